@@ -64,6 +64,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [routing](routing.md): where an actor's queue of requests lives, and how their order is kept.
 - [door](door.md): how the listener knows when a request arrived, and why refusals came late.
 - [starvation](starvation.md): refusing requests in time on a machine that is short of CPU time.
+- [confirms](confirms.md): bounding the load that streams put on the registry, and speeding up uploads through the gate.
 - [registry-client](registry-client.md): why we wrote our own client for etcd, and do not use etcd's leases.
 - [lapsed-leases](lapsed-leases.md): why a node whose lease ran out can carry on with its actors.
 - [lifelines](lifelines.md): telling a node whose process has died from one that is only silent, so that its actors need not wait for its lease.

@@ -1,6 +1,6 @@
 # A model of the protocol
 
-2027-01-04. Status: in use. A model of the packs that forks share, `pins.pml`, has been added since.
+2027-01-04. Status: in use. A model of the packs that forks share, `pins.pml`, has been added since, and so has [one of the gate](confirms.md), `gate.pml`.
 
 Fault tests cannot try every order of events, and a bug in the ownership protocol may need one exact order.
 So the model checker Spin tries every order, in a small model of the protocol that is written by hand.

@@ -131,11 +131,12 @@ func (d *daemon) startRuntime(ctx context.Context) error {
 		return err
 	}
 	rt := &instance.Runtime{
-		Machines: &d.addresses.Machines,
-		Proxy:    d.proxy,
-		Agent:    filepath.Join(d.Bin, "torpor-agent"),
-		Metrics:  d.metrics,
-		Log:      d.Log,
+		Machines:  &d.addresses.Machines,
+		Proxy:     d.proxy,
+		Agent:     filepath.Join(d.Bin, "torpor-agent"),
+		Metrics:   d.metrics,
+		Log:       d.Log,
+		NextRound: d.registry.NextRound,
 	}
 	rt.Engine, err = checkpoint.NewEngine(checkpoint.Config{
 		Store:       d.store,

@@ -75,11 +75,26 @@ func (x *exchange) copyBody(out *bodyBuffer, body io.Reader) error {
 	}
 }
 
+// isUrgent reports whether waiting can gather no more, because the body has ended or the buffer is full.
+func (b *bodyBuffer) isUrgent() bool { return b.ended || len(b.received) >= chunkSize*chunksAhead }
+
+// awaitRound waits until the body ends, the buffer is full, or round is closed.
+func (b *bodyBuffer) awaitRound(round <-chan struct{}) {
+	for !b.isUrgent() {
+		select {
+		case chunk, ok := <-b.chunks:
+			b.add(chunk, ok)
+		case <-round:
+			return
+		}
+	}
+}
+
 // awaitEnd waits until the body ends, the buffer is full, or the timeout has passed.
 func (b *bodyBuffer) awaitEnd(timeout time.Duration) {
 	timer := time.NewTimer(timeout)
 	defer timer.Stop()
-	for !b.ended && len(b.received) < chunkSize*chunksAhead {
+	for !b.isUrgent() {
 		select {
 		case chunk, ok := <-b.chunks:
 			b.add(chunk, ok)

@@ -203,13 +203,19 @@ func (x *exchange) awaitDurable(h http.Header, out *bodyBuffer) error {
 }
 
 // relay passes the answer through the gate, as much at a time as the guest has made. e is its first event.
+// The header, the first bytes of the body and its end go to the gate at once. The rest waits for the node's next round.
 func (x *exchange) relay(e peer.Event, out *bodyBuffer) error {
+	sentBytes := false
 	for {
 		isHeader := e.Stage == peer.Begun
 		if !isHeader {
 			out.awaitMore()
 		}
+		if sentBytes && !out.isUrgent() {
+			out.awaitRound(x.local.node.cfg.Registry.NextRound())
+		}
 		body, more := out.take()
+		sentBytes = sentBytes || len(body) > 0
 		brokenOff := !more && out.err != nil
 		if brokenOff && (len(body) == 0 || isHeader) {
 			return x.interrupted(errBrokenOff)

@@ -14,6 +14,7 @@ import (
 type Registry interface {
 	Apply(ctx context.Context, s ownership.Step) (actor.Record, []actor.Entry, error)
 	Confirm(ctx context.Context, rec actor.Record) error
+	NextRound() <-chan struct{}
 	CatalogMark() int64
 	CatalogTrouble() error
 	AwaitCatalog(ctx context.Context, revision int64, giveUp bool) error

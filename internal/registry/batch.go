@@ -10,6 +10,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/torpor-dev/torpor/internal/registry/rounds"
 )
 
 const (
@@ -19,6 +21,11 @@ const (
 	// leaves room for its last job, since etcd allows 128 along any path of a transaction.
 	maxBatch      = 64
 	maxBatchBytes = 256 << 10
+
+	// Batches are held back for the confirms of a round for at most maxGather, and for at most
+	// one part in gatherShare of the time between rounds. Both are judgements. See expectRound.
+	maxGather   = 10 * time.Millisecond
+	gatherShare = 10
 )
 
 // batcher combines concurrent calls in one transaction. A call waits only while all the senders are busy.
@@ -31,6 +38,9 @@ type batcher struct {
 	queue   []*job
 	senders int         // senders counts the goroutines that take batches from the queue.
 	sent    []time.Time // sent has the start of each batch in flight, oldest first.
+	// roundStreams counts the streams whose round has begun since the last batch left. The next batch tells the member of them.
+	roundStreams int
+	expected     int // expected counts the calls that must still come before a batch may leave. See expectRound.
 }
 
 // job is one caller's part of a batch.
@@ -58,14 +68,8 @@ func (b *batcher) do(ctx context.Context, key string, ops ...*pb.RequestOp) (*pb
 	}
 	b.mu.Lock()
 	b.queue = append(b.queue, j)
-	if b.senders < maxSenders && !b.lateLocked() {
-		b.senders++
-		go func() {
-			for jobs := b.take(); len(jobs) > 0; jobs = b.take() {
-				b.send(jobs)
-			}
-		}()
-	}
+	b.expected = max(b.expected-1, 0)
+	b.addSendersLocked()
 	b.mu.Unlock()
 	select {
 	case <-j.done:
@@ -73,6 +77,53 @@ func (b *batcher) do(ctx context.Context, key string, ops ...*pb.RequestOp) (*pb
 	case <-ctx.Done():
 		return nil, fmt.Errorf("wait for the registry: %w", ctx.Err())
 	}
+}
+
+// addSendersLocked starts more senders, if that is allowed. One that finds the queue empty just ends.
+func (b *batcher) addSendersLocked() {
+	if !b.mayLeaveLocked() {
+		return
+	}
+	for range min(len(b.queue), maxSenders-b.senders) {
+		b.senders++
+		go func() {
+			for jobs := b.take(); len(jobs) > 0; jobs = b.take() {
+				b.send(jobs)
+			}
+		}()
+	}
+}
+
+// mayLeaveLocked reports whether another batch may leave now.
+func (b *batcher) mayLeaveLocked() bool { return b.expected == 0 && !b.lateLocked() }
+
+// expectRound is called as a round of some streams begins, after a pause. It holds batches back until so
+// many calls have come, so that they share one. A stream may have stopped waiting, so the wait is bounded.
+func (b *batcher) expectRound(streams int, pause time.Duration) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.roundStreams += streams
+	if streams == 1 {
+		return
+	}
+	b.expected = streams
+	time.AfterFunc(min(pause/gatherShare, maxGather), func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.expected = 0
+		b.addSendersLocked()
+	})
+}
+
+// markIfRound marks the context of a batch that is about to leave, if it is the first since a round began.
+func (b *batcher) markIfRound(ctx context.Context) context.Context {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.roundStreams > 0 {
+		ctx = rounds.Mark(ctx, b.roundStreams)
+		b.roundStreams = 0
+	}
+	return ctx
 }
 
 // take returns the next batch. If it returns none, the calling sender no longer counts, and must end.
@@ -83,8 +134,8 @@ func (b *batcher) take() []*job {
 	keys := map[string]bool{}
 	ops := 0
 	size := 0
-	late := b.lateLocked()
-	for !late && len(b.queue) > 0 && ops < maxBatch && size < maxBatchBytes {
+	mayLeave := b.mayLeaveLocked()
+	for mayLeave && len(b.queue) > 0 && ops < maxBatch && size < maxBatchBytes {
 		j := b.queue[0]
 		b.queue = b.queue[1:]
 		switch {
@@ -142,7 +193,7 @@ func (b *batcher) send(jobs []*job) {
 		defer stop()
 	}
 	finished := b.inFlight()
-	resp, err := b.r.run(ctx, append(batch, get(markKey))...)
+	resp, err := b.r.run(b.markIfRound(ctx), append(batch, get(markKey))...)
 	finished()
 	if err == nil {
 		b.r.mark.noteKey(one(resp, len(batch)), resp.Header.Revision)

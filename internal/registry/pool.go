@@ -26,6 +26,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/registry/logmark"
+	"github.com/torpor-dev/torpor/internal/registry/rounds"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
@@ -54,6 +55,7 @@ type pool struct {
 	file  string // file is the path where the members' addresses are remembered, or empty.
 
 	witness *witness
+	pacer   rounds.Pacer
 
 	mu sync.Mutex
 	// conns is replaced, never changed in place. It begins with the member that gave the latest answer. It is empty after close.
@@ -233,6 +235,9 @@ func (p *pool) txn(ctx context.Context, t *pb.TxnRequest) (*pb.TxnResponse, erro
 		var trailer metadata.MD
 		before := p.witness.furthest()
 		resp, err := pb.NewKVClient(c).Txn(ctx, t, grpc.Trailer(&trailer))
+		if pause, wasRound := rounds.PauseIn(trailer); wasRound {
+			p.pacer.Pause(pause)
+		}
 		if err == nil && len(t.Success) > 0 { // A member that is behind may answer an empty transaction by itself.
 			err = p.witness.hear(before, logmark.In(trailer))
 		}

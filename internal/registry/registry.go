@@ -96,6 +96,7 @@ func connect(ctx context.Context, addrs []string, keys *trust.Keys, dir string, 
 	r.replaced, r.replace = context.WithCancel(context.Background())
 	r.reads = &batcher{r: r}
 	r.writes = &batcher{r: r}
+	p.pacer.Beginning = r.reads.expectRound
 	w.life = r.life
 	if err := r.identify(ctx); err != nil {
 		r.Close()

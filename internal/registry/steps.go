@@ -165,6 +165,10 @@ func (r *Registry) Confirm(ctx context.Context, rec actor.Record) error {
 	}
 }
 
+// NextRound returns a channel that is closed when this node's streams should next call Confirm. It confirms nothing.
+// Streams that wait for it share one read, and cannot swamp the registry. See package rounds.
+func (r *Registry) NextRound() <-chan struct{} { return r.pool.pacer.Next() }
+
 // awaitLease gives h, which had no lease at revision, a moment to take one.
 func (r *Registry) awaitLease(ctx context.Context, h actor.Holder, revision int64) error {
 	if s := r.session.Load(); s != nil && s.node.Holder == h {

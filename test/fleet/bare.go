@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -22,6 +23,9 @@ import (
 
 // bareNodes is the number of nodes that Torpor is designed for.
 const bareNodes = 1000
+
+// bareMemory is how much garbage the bare nodes may make before it is collected.
+const bareMemory = 24 << 30
 
 // bareNode is only a node's part in the registry: its connections, its lease and its collector.
 // A thousand in one process leave the machine's cores to the registry, so its own limit can be found.
@@ -41,6 +45,9 @@ func (f *fleet) joinBare(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// Real nodes share no garbage collector. This one would stall all the bare nodes at once, so it runs as seldom as it can.
+	debug.SetGCPercent(-1)
+	debug.SetMemoryLimit(bareMemory)
 	var names []string
 	for i := range bareNodes {
 		names = append(names, fmt.Sprint("bare-", i))

@@ -32,17 +32,21 @@ const startingAtOnce = 32
 
 // fleet is the processes under test: the registry's members, and the nodes.
 type fleet struct {
-	dir   string   // dir holds the members' folders and the log.
-	store string   // store is the folder that all nodes save to.
-	log   *os.File // log is the standard error of every process.
-	token string
-	nice  int // nice is the nodes' niceness.
+	dir        string   // dir holds the members' folders and the log.
+	store      string   // store is the folder that all nodes save to.
+	log        *os.File // log is the standard error of every process.
+	token      string
+	nice       int // nice is the nodes' niceness.
+	streamRoom int // streamRoom is how many streams each node has room for.
 
 	members []*process
 	nodes   []*process
 	routers []*client.Client // routers has a client for each node.
 	bare    []bareNode       // bare is nil until the step "bare".
 	actors  int              // actors counts the registered actors.
+
+	streams      *streams // streams is nil until the step "streams".
+	streamActors int      // streamActors counts the actors that have been made for streams.
 }
 
 // process is a member or a node. Its Cmd is nil before its first start, and is replaced at each restart.
@@ -55,7 +59,7 @@ type process struct {
 
 // startFleet starts the registry. The caller must stop the fleet, even after an error.
 func startFleet(ctx context.Context, o options) (f *fleet, err error) {
-	f = &fleet{nice: o.nice}
+	f = &fleet{nice: o.nice, streamRoom: o.streams}
 	if err := raiseLoopback(); err != nil {
 		return f, err
 	}
@@ -186,7 +190,7 @@ func (f *fleet) stop() {
 }
 
 func (f *fleet) startNode(ctx context.Context, i int) error {
-	cmd := self(context.Background(), "node", strconv.Itoa(i), f.store)
+	cmd := self(context.Background(), "node", strconv.Itoa(i), f.store, strconv.Itoa(f.streamRoom))
 	// Without a limit, a thousand nodes would have more threads than the machine has pids.
 	cmd.Env = append(cmd.Env, "GOMAXPROCS=1")
 	if err := f.start(f.nodes[i], cmd); err != nil {

@@ -8,10 +8,11 @@
 //	rest=30s              does nothing
 //	load=600,10m[,FAULT]  wakes 600 actors a second; see faults.go
 //	ramp=600,30s          repeats such a load, a fifth faster each time, until p99 reaches 500 ms
+//	streams=10000,25ms    keeps that many streams open from now on, each with an event every 25 ms; see -streams
 //	ask                   makes the calls that reach every node
 //	bare                  has later loads reach only the registry; see bare.go
 //
-// It fails if an answer was wrong, or a request was never served.
+// It fails if an answer was wrong, a request was never served, or a stream broke off.
 package main
 
 import (
@@ -40,6 +41,7 @@ type options struct {
 	storeDir string
 	active   int
 	nice     int
+	streams  int
 	seed     uint64
 }
 
@@ -85,6 +87,7 @@ func drive(ctx context.Context, args []string) error {
 	flags.StringVar(&o.storeDir, "store-dir", "/dev/shm", "where the store's folder goes. One disk cannot sync for a thousand nodes")
 	flags.IntVar(&o.active, "active", 40000, "how many actors are in use at a time")
 	flags.IntVar(&o.nice, "nice", 19, "the nodes' niceness. They give way to the registry, which would have machines of its own")
+	flags.IntVar(&o.streams, "streams", 0, "how many streams each node has room for. Each adds a worker, and RAM for a guest")
 	flags.Uint64Var(&o.seed, "seed", uint64(time.Now().UnixNano()), "seed of the traffic")
 	_ = flags.Parse(args) // It exits on an error.
 	f, err := startFleet(ctx, o)
@@ -98,8 +101,9 @@ func drive(ctx context.Context, args []string) error {
 		step := steps[0]
 		before := f.measure()
 		result, err := runStep(ctx, f, t, step)
-		fmt.Printf("%s: %s\n%s", step, result, f.measure().since(before))
-		if err := errors.Join(err, ctx.Err(), f.checkAlive()); err != nil {
+		streamed, streamErr := f.streams.report()
+		fmt.Printf("%s: %s\n%s%s", step, result, streamed, f.measure().since(before))
+		if err := errors.Join(err, streamErr, ctx.Err(), f.checkAlive()); err != nil {
 			return fmt.Errorf("%s: %w", step, err)
 		}
 		var rate int
@@ -121,8 +125,10 @@ func runStep(ctx context.Context, f *fleet, t *traffic, step string) (result str
 	args := append(strings.Split(arg, ","), "", "")
 	n, _ := strconv.Atoi(args[0])
 	length, _ := time.ParseDuration(args[0])
-	if verb == "load" || verb == "ramp" {
+	if verb == "ramp" {
 		verb = "load"
+	}
+	if verb == "load" || verb == "streams" {
 		length, _ = time.ParseDuration(args[1])
 	}
 	began := time.Now()
@@ -136,6 +142,8 @@ func runStep(ctx context.Context, f *fleet, t *traffic, step string) (result str
 		err = f.register(ctx, n)
 	case verb == "load" && n > 0 && length > 0 && f.actors > 0 && faults[args[2]] != nil:
 		return t.run(ctx, n, length, faults[args[2]])
+	case verb == "streams" && n > 0 && length > 0 && len(f.nodes) > 0:
+		err = f.openStreams(ctx, n, length)
 	case verb == "bare" && f.bare == nil:
 		err = f.joinBare(ctx)
 	case verb == "ask" && f.actors > 0:

@@ -53,9 +53,11 @@ func newLog(name string) *slog.Logger {
 	return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn})).With("from", name)
 }
 
-// runNode is `torpor node` with its default lease and checkpoints. args are its number and the store's folder.
+// runNode is `torpor node` with its default lease and checkpoints.
+// args are its number, the store's folder, and how many streams it has room for.
 func runNode(ctx context.Context, args []string) error {
 	i, _ := strconv.Atoi(args[0])
+	streams, _ := strconv.Atoi(args[2])
 	keys, err := trust.New(secret)
 	if err != nil {
 		return err
@@ -71,8 +73,8 @@ func runNode(ctx context.Context, args []string) error {
 		Listen:          addr(apiPorts, i),
 		PeerListen:      addr(nodePeerPorts, i),
 		PeerAddr:        addr(nodePeerPorts, i),
-		Workers:         workersOf(i),
-		Memory:          guestsInRAM * standin.Bytes * 8 / 7, // Eviction begins at 7/8 of the memory.
+		Workers:         workersOf(i) + streams,
+		Memory:          int64(guestsInRAM+streams) * standin.Bytes * 8 / 7, // Eviction begins at 7/8 of the memory.
 		CheckpointEvery: 10 * time.Second,
 		Lease:           leaseTime,
 		StandIn:         standin.New,

@@ -53,6 +53,7 @@ func TestThePromisesHold(t *testing.T) {
 		"lease": {"lease.pml", "LIVES=2"},
 		// This allows all that the last does, and more. So leases only decide how soon we recover.
 		"lease, with no lease checked": {"lease.pml", "NO_LEASES " + *size},
+		"gate":                         {"gate.pml", ""},
 		"order":                        {"order.pml", ""},
 		"pins":                         {"pins.pml", ""},
 		// A router names a fence only once every lower one has ended, so going back just wastes a trip.
@@ -89,6 +90,14 @@ var guards = map[string]map[string]string{
 		"NO_ONE_READ":             "headIsWhole",
 		"NO_SPARING_THE_HOLDER":   "headIsWhole",
 		"NO_SPARING_THE_HEAD":     "headIsWhole",
+	},
+	"gate.pml": {
+		"NO_FORGETTING_A_CONFIRM":      "oneIncarnation",
+		"NO_WAITING_FOR_THE_NEXT_READ": "oneIncarnation",
+		"NO_TAKING_FIRST":              "oneIncarnation",
+		"NO_READING_EACH_RECORD":       "oneIncarnation",
+		"NO_READ_INDEX":                "oneIncarnation",
+		"NO_IDENTITY":                  "oneIncarnation",
 	},
 	"pins.pml": {
 		"NO_REVISION_IN_FORK":    "headIsWhole",

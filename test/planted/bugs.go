@@ -714,9 +714,56 @@ var bugs = []bug{
 		promise: 3, name: "outbound-write-skips-the-confirm",
 		step:   "confirm: of each outbound write",
 		test:   "TestAFenceStopsOpenConnections/write",
-		in:     "send",
+		in:     "confirmAndWrite",
 		sound:  `if err := f.passGate(); err != nil {`,
 		broken: `if err := f.ctx.Err(); err != nil {`,
+	},
+	{
+		promise: 3, name: "confirm-trusts-a-recent-answer",
+		step:  "confirm: never by a clock, or by an earlier answer",
+		test:  "TestARoundSeesEachActorThatWasFencedSinceTheLast",
+		in:    "Confirm",
+		sound: `resp, err := r.read(ctx, get(recordKey(rec.ID)), get(nodeKey(rec.Holder)))`,
+		broken: `if r.pool.silence(r.pool.members()[0]) < time.Second { return nil }
+			resp, err := r.read(ctx, get(recordKey(rec.ID)), get(nodeKey(rec.Holder)))`,
+	},
+	{
+		promise: 3, name: "confirm-joins-a-read-in-flight",
+		step:  "confirm: by a read that began after the call",
+		test:  "TestAConfirmNeverSharesAReadThatHadBegun",
+		in:    "send",
+		sound: `b.r.mark.noteKey(one(resp, len(batch)), resp.Header.Revision)`,
+		broken: `b.r.mark.noteKey(one(resp, len(batch)), resp.Header.Revision); b.mu.Lock()
+			if len(b.queue) > 0 && proto.Equal(b.queue[0].ops[0], batch[0]) {
+				b.queue[0].resp = &pb.TxnResponse{Header: resp.Header, Responses: resp.Responses}
+				close(b.queue[0].done); b.queue = b.queue[1:]
+			}
+			b.mu.Unlock()`,
+	},
+	{
+		promise: 3, name: "round-counts-as-a-confirm",
+		step:   "confirm: after a stream's wait for its round",
+		test:   "TestAFenceDuringTheWaitForARoundIsSeen",
+		in:     "relay",
+		sound:  `out.awaitRound(x.local.node.cfg.Registry.NextRound())`,
+		broken: `out.awaitRound(x.local.node.cfg.Registry.NextRound()); e.Body, _ = out.take(); _ = x.emit(e)`,
+	},
+	{
+		promise: 3, name: "chunk-grows-after-its-confirm",
+		step:   "confirm: a stream's bytes are taken first",
+		test:   "TestAChunkThatIsMadeDuringAConfirmWaitsForTheNext",
+		in:     "relay",
+		sound:  `e.Body = body; if len(body) > 0 || isHeader {`,
+		broken: `e.Body = body; if !isHeader { since, _ := out.take(); e.Body = append(body, since...) }; if len(body) > 0 || isHeader {`,
+	},
+	{
+		promise: 3, name: "outbound-confirm-comes-too-early",
+		step:  "confirm: outbound bytes are taken first",
+		test:  "TestBytesThatAreSentDuringAConfirmWaitForTheNext",
+		in:    "send",
+		sound: `taken, readErr := out.take()`,
+		broken: `gate := f.gate; verdict := gate(f.ctx); f.gate = func(context.Context) error { f.gate = gate; return verdict }
+			taken, readErr := out.take()`,
 	},
 	{
 		promise: 3, name: "outbound-connect-skips-the-confirm",

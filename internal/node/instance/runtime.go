@@ -34,6 +34,8 @@ type Runtime struct {
 	ImageDir  string             // ImageDir is a folder on the disk, where parked guests keep their memory.
 	Metrics   *metrics.Metrics
 	Log       *slog.Logger
+	// NextRound paces the confirms of outbound traffic, as it does in node.Registry. If it is nil, none waits.
+	NextRound func() <-chan struct{}
 }
 
 // Start implements node.Runtime.
@@ -186,6 +188,9 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 	inst.policy.Intercept(rt.Proxy.For(spec.EgressHeaders))
 	if inst.network, err = network.New(sandbox.Link(), inst.policy); err != nil {
 		return nil, err
+	}
+	if rt.NextRound != nil {
+		inst.network.SetRounds(rt.NextRound)
 	}
 	inst.frozen.Store(opts.frozen)
 	inst.SetGate(opts.gate)

@@ -16,8 +16,8 @@ import (
 )
 
 var (
-	actors = flag.Int("actors", 5000, "how many actors TestManyActors registers")
-	rounds = flag.Int("rounds", 6000, "how many steps each of its trials takes")
+	actors     = flag.Int("actors", 5000, "how many actors TestManyActors registers")
+	roundCount = flag.Int("rounds", 6000, "how many steps each of its trials takes")
 )
 
 // spread calls fn(0) to fn(n-1) from some goroutines, and describes how fast that went.
@@ -55,10 +55,10 @@ func TestManyActors(t *testing.T) {
 		recs[i] = first(r.Apply(ctx, ownership.Activate(first(r.Get(ctx, id(i))), self)))
 	}
 	for _, n := range []int{4, len(recs)} {
-		t.Log("deliver,", spread(*rounds, n, func(_, g int) {
+		t.Log("deliver,", spread(*roundCount, n, func(_, g int) {
 			recs[g] = first(r.Apply(ctx, ownership.Deliver(recs[g], actor.Entry{Seq: recs[g].Seq + 1, Epoch: 1})))
 		}))
-		t.Log("confirm,", spread(*rounds, n, func(_, g int) { check(r.Confirm(ctx, recs[g])) }))
+		t.Log("confirm,", spread(*roundCount, n, func(_, g int) { check(r.Confirm(ctx, recs[g])) }))
 	}
 	t.Log("list 100,", spread(100, 1, func(int, int) { first(r.List(ctx, "", 100)) }))
 	t.Log("the database has", members[0].status().GetDbSizeInUse()>>20, "MiB in use")

@@ -26,6 +26,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/registry/heartbeat"
+	"github.com/torpor-dev/torpor/internal/registry/rounds"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
@@ -202,7 +203,7 @@ func (m *Member) serveClients(ctx context.Context, s *etcdserver.EtcdServer) err
 		grpc.Creds(credentials.NewTLS(m.cfg.Keys.TLS())),
 		grpc.WaitForHandlers(true),
 		grpc.ConnectionTimeout(5*time.Second),
-		grpc.ChainUnaryInterceptor(m.addLogPoint(s)),
+		grpc.ChainUnaryInterceptor(m.addLogPoint(s), new(rounds.Schedule).Intercept),
 		// A worker's stack has grown already, whereas a new goroutine's would have to grow for each call.
 		grpc.NumStreamWorkers(256),
 		// With windows that adapt, gRPC follows nearly every message with a ping.

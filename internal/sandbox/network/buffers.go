@@ -16,17 +16,18 @@ import (
 // buffers is what one outbound connection may hold. A guest can fill them all and leave them so.
 type buffers struct {
 	stack int64 // stack is the buffer in our own stack, each way.
-	chunk int   // chunk is the most that leaves on one confirmation of the lease.
+	chunk int   // chunk is the most that leaves on one confirmation of the lease. As much again may wait behind it.
+	loan  int   // loan is how much more than chunk may do so, as far as bulkMemory has room.
 	// send and receive are in the host's kernel, which doubles them. Left to itself, it would allow many megabytes.
 	send, receive int
 }
 
-// A guest's first maxLargeFlows connections get large buffers, so that a download is quick. Together, all of its
-// connections hold at most about 150 MiB.
+// A guest's first maxLargeFlows connections get large buffers, so that a transfer is quick. Together, all of its
+// connections hold at most about 170 MiB, and what they borrow of bulkMemory.
 const maxLargeFlows = 16
 
 var (
-	largeBuffers = buffers{stack: egressBuffer, chunk: 128 << 10, send: 512 << 10, receive: 1 << 20}
+	largeBuffers = buffers{stack: egressBuffer, chunk: 128 << 10, loan: 896 << 10, send: 512 << 10, receive: 1 << 20}
 	smallBuffers = buffers{stack: 64 << 10, chunk: 32 << 10, send: 32 << 10, receive: 64 << 10}
 )
 

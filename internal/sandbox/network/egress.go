@@ -22,10 +22,11 @@ const (
 
 // flow is one outbound connection or lookup.
 type flow struct {
-	gate    Gate
-	buffers *buffers
-	ctx     context.Context // ctx ends when the flow is reset.
-	cancel  context.CancelFunc
+	gate      Gate
+	nextRound func() <-chan struct{}
+	buffers   *buffers
+	ctx       context.Context // ctx ends when the flow is reset.
+	cancel    context.CancelFunc
 
 	mu     sync.Mutex   // mu is taken after Network.mu.
 	guest  *conn        // guest is nil until both sides are connected.
@@ -39,7 +40,7 @@ func (nw *Network) beginFlow() *flow {
 	if nw.gate == nil || len(nw.flows) >= maxFlows {
 		return nil
 	}
-	f := &flow{gate: nw.gate, buffers: &smallBuffers}
+	f := &flow{gate: nw.gate, nextRound: nw.nextRound, buffers: &smallBuffers}
 	if nw.largeFlows < maxLargeFlows {
 		f.buffers = &largeBuffers
 		nw.largeFlows++
@@ -194,28 +195,6 @@ func (nw *Network) accept(ctx context.Context, req *tcp.ForwarderRequest) *conn 
 		return nil
 	}
 	return newConn(&queue, ep, nil)
-}
-
-// send copies from the guest. It reads, then confirms the lease, and only then writes. In that order, a node that has
-// lost its lease lets out nothing that the guest made afterwards.
-func (f *flow) send(guest io.Reader) error {
-	buf := make([]byte, f.buffers.chunk)
-	for {
-		n, readErr := guest.Read(buf)
-		if readErr != nil && readErr != io.EOF {
-			return readErr
-		}
-		if err := f.passGate(); err != nil {
-			return err
-		}
-		if readErr == io.EOF {
-			f.remote.SetLinger(-1)
-			return f.remote.CloseWrite()
-		}
-		if _, err := f.remote.Write(buf[:n]); err != nil {
-			return err
-		}
-	}
 }
 
 // receive copies to the guest. Input needs no gate.

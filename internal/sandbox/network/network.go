@@ -7,7 +7,7 @@
 //   - The node connects to the guest, to deliver requests (dial.go).
 //   - The guest looks up names, and gets made-up addresses for those that its rules list (dns.go, alias.go).
 //   - The guest connects outwards, if its Policy allows (policy.go). The node makes the same connection from the host,
-//     and copies the data. Whatever leaves must first pass the Gate (egress.go).
+//     and copies the data. Whatever leaves must first pass the Gate (egress.go and send.go).
 //
 // For some hosts the node also adds headers to the guest's requests (intercept.go).
 // address.go says which addresses are public, and which belong to the cluster's own machines.
@@ -78,16 +78,17 @@ type Network struct {
 	cancel context.CancelFunc
 
 	mu         sync.Mutex
-	gate       Gate               // gate is nil while egress is closed.
-	flows      map[*flow]struct{} // flows has the outbound connections and lookups in progress.
-	largeFlows int                // largeFlows counts those that have large buffers.
-	lingering  []tcpip.Endpoint   // These are closed connections of Dial's. See maxLingering.
+	gate       Gate                   // gate is nil while egress is closed.
+	nextRound  func() <-chan struct{} // See SetRounds.
+	flows      map[*flow]struct{}     // flows has the outbound connections and lookups in progress.
+	largeFlows int                    // largeFlows counts those that have large buffers.
+	lingering  []tcpip.Endpoint       // These are closed connections of Dial's. See maxLingering.
 }
 
 // New serves link, which the caller keeps. Nothing gets out until OpenEgress, or at all with a nil policy.
 // The Network closes by itself when the other end of the link does.
 func New(link *os.File, policy *Policy) (_ *Network, err error) {
-	nw := &Network{flowRate: rate.NewLimiter(flowsPerSecond, maxFlows), flows: map[*flow]struct{}{}}
+	nw := &Network{flowRate: rate.NewLimiter(flowsPerSecond, maxFlows), flows: map[*flow]struct{}{}, nextRound: roundAtOnce}
 	nw.policy.Store(cmp.Or(policy, new(Policy)))
 	if nw.link, err = newEndpoint(link); err != nil {
 		return nil, fmt.Errorf("take the guest's link: %w", err)
@@ -138,6 +139,20 @@ func (nw *Network) configure() (err error) {
 	}
 	nw.dns, err = gonet.DialUDP(s, &tcpip.FullAddress{NIC: nicID, Addr: hostAddr, Port: 53}, nil, ipv4.ProtocolNumber)
 	return err
+}
+
+// SetRounds has later connections gather their small writes until the channel that next returns is closed, and only
+// then ask the gate. That lets a node confirm the traffic of all its guests together. Without it, they ask at once.
+func (nw *Network) SetRounds(next func() <-chan struct{}) {
+	nw.mu.Lock()
+	defer nw.mu.Unlock()
+	nw.nextRound = next
+}
+
+func roundAtOnce() <-chan struct{} {
+	begun := make(chan struct{})
+	close(begun)
+	return begun
 }
 
 // OpenEgress lets outbound traffic leave through gate. Each connection keeps the gate that it began under.

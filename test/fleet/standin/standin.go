@@ -181,6 +181,10 @@ func (g *guest) serve(conn net.Conn) {
 	if err != nil {
 		return
 	}
+	if every, err := time.ParseDuration(req.Header.Get(StreamHeader)); err == nil {
+		stream(conn, every)
+		return
+	}
 	sleep, _ := time.ParseDuration(req.Header.Get(SleepHeader))
 	time.Sleep(sleep)
 	g.mu.Lock()
