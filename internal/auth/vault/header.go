@@ -33,7 +33,7 @@ var (
 	// reserved lists the headers that say where a request goes, where it ends, or what its method is.
 	reserved = []string{
 		"Connection", "Content-Length", "Expect", "Host", "Keep-Alive", "Proxy-Connection", "Te", "Trailer", "Transfer-Encoding", "Upgrade",
-		"X-Http-Method", "X-Http-Method-Override", "X-Method-Override",
+		"Forwarded", "X-Forwarded-Host", "X-Http-Method", "X-Http-Method-Override", "X-Method-Override",
 	}
 )
 
@@ -94,7 +94,8 @@ func normalize(h actor.EgressHeader) (actor.EgressHeader, error) {
 	}
 	h.Host = host
 	h.Name = http.CanonicalHeaderKey(h.Name)
-	if !httpguts.ValidHeaderFieldName(h.Name) || slices.Contains(reserved, h.Name) {
+	withHyphens := http.CanonicalHeaderKey(strings.ReplaceAll(h.Name, "_", "-")) // Some servers read the name so.
+	if !httpguts.ValidHeaderFieldName(h.Name) || slices.Contains(reserved, withHyphens) {
 		return h, actor.Errorf(actor.BadRequest, "an egress header for %s needs a valid name, and none of %q", h.Host, reserved)
 	}
 	references := reference.FindAllStringSubmatch(h.Value, -1)

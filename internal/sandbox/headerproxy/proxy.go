@@ -1,8 +1,8 @@
 // Package headerproxy adds an actor's egress headers to its HTTPS requests, so that the guest never holds a secret.
 //
 // The guest's network hands it each connection to a host that has such headers. It ends the guest's TLS with a certificate
-// of the cluster's egress authority (authority.go), begins its own with the real server, and passes on one request at a
-// time (session.go). The guest is hostile, so each request is parsed, checked (request.go) and written afresh.
+// of the cluster's egress authority (authority.go), begins its own with the real server (handshake.go), and passes on one
+// request at a time (session.go). The guest is hostile, so each request is parsed, checked (request.go) and written afresh.
 //
 // One connection of the guest's is one connection to the server, which the network has already made. So this package
 // dials nothing, pools nothing, follows no redirect and repeats no request. The network's rules, bounds and gate all apply as they are.
@@ -57,13 +57,19 @@ func (p *Proxy) For(headers []actor.EgressHeader) network.Interceptor {
 	if len(headers) == 0 {
 		return nil
 	}
-	return interceptor{p, headers}
+	return interceptor{proxy: p, headers: headers, reading: make(chan struct{}, maxReading)}
 }
+
+// maxReading is how many of a guest's connections may be reading secrets at once. Those reads share
+// their batches with the confirms of the node's other actors, so one guest must not fill them.
+const maxReading = 8
 
 // interceptor implements network.Interceptor.
 type interceptor struct {
 	proxy   *Proxy
 	headers []actor.EgressHeader
+	// reading has a value for each connection that is reading secrets.
+	reading chan struct{}
 }
 
 func (i interceptor) Covers(name string) bool {
@@ -80,7 +86,7 @@ func (i interceptor) Relay(host string, port uint16) network.Relay {
 		return nil
 	}
 	return func(ctx context.Context, guest, server net.Conn) {
-		s := &session{proxy: i.proxy, host: host, port: portText, headers: headers, ended: make(chan struct{})}
+		s := &session{proxy: i.proxy, host: host, port: portText, headers: headers, reading: i.reading, ended: make(chan struct{})}
 		s.run(ctx, guest, server)
 	}
 }

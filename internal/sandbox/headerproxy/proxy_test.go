@@ -21,6 +21,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/sandbox/network"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -34,6 +35,8 @@ type rig struct {
 	proxy  *Proxy
 	server *httptest.Server
 	secret atomic.Value // secret is a string, which is empty once the secret has been deleted.
+	// guest, if it is set, serves every connection. Otherwise each has a guest of its own.
+	guest network.Interceptor
 
 	mu   sync.Mutex
 	seen []*http.Request
@@ -93,7 +96,11 @@ func (r *rig) dial(host string) net.Conn {
 	server, err := net.Dial("tcp", r.server.Listener.Addr().String())
 	must(r.t, err)
 
-	relay := r.proxy.For([]actor.EgressHeader{{Host: host, Name: "X-Key"}}).Relay(host, 443)
+	interceptor := r.guest
+	if interceptor == nil {
+		interceptor = r.proxy.For([]actor.EgressHeader{{Host: host, Name: "X-Key"}})
+	}
+	relay := interceptor.Relay(host, 443)
 	var relaying sync.WaitGroup
 	relaying.Go(func() {
 		defer server.Close()

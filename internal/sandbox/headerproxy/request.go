@@ -1,7 +1,7 @@
 package headerproxy
 
 import (
-	"fmt"
+	"context"
 	"net"
 	"net/http"
 	"net/http/httputil"
@@ -16,6 +16,8 @@ var (
 	forbiddenMethods = []string{"TRACE", "TRACK", "CONNECT"}
 	// methodOverrides are the headers by which some servers let a request change its method.
 	methodOverrides = []string{"X-Http-Method-Override", "X-Http-Method", "X-Method-Override"}
+	// guardedHeaders are those with a hyphen in their names that the proxy checks, removes or writes afresh.
+	guardedHeaders = append([]string{"Content-Length", "Transfer-Encoding", "X-Forwarded-Host"}, methodOverrides...)
 	// methodsWithBody are those whose body a server expects.
 	methodsWithBody = []string{http.MethodPost, http.MethodPut, http.MethodPatch}
 )
@@ -38,14 +40,14 @@ func (s *session) admit(r *http.Request) (http.Header, *refusal) {
 	if refused := s.check(r); refused != nil {
 		return nil, refused
 	}
-	if s.serverErr != nil {
-		reason := fmt.Sprintf("%.300v. An operator can add a private root with --egress-roots", s.serverErr)
+	if s.server == nil {
+		reason := s.distrust + ". An operator can add a private root with --egress-roots"
 		return nil, &refusal{http.StatusBadGateway, "untrusted_server", reason}
 	}
 	added := http.Header{}
 	size := 0
 	for _, h := range s.headers {
-		value, err := s.proxy.Fill(r.Context(), h)
+		value, err := s.fill(r.Context(), h)
 		if actor.CodeOf(err) == actor.NotFound {
 			return nil, &refusal{http.StatusForbidden, "no_secret", err.Error()}
 		}
@@ -61,10 +63,24 @@ func (s *session) admit(r *http.Request) (http.Header, *refusal) {
 	return added, nil
 }
 
+// fill returns a header's value, once it is this connection's turn to read secrets.
+func (s *session) fill(ctx context.Context, h actor.EgressHeader) (string, error) {
+	select {
+	case s.reading <- struct{}{}:
+		defer func() { <-s.reading }()
+		return s.proxy.Fill(ctx, h)
+	case <-ctx.Done():
+		return "", ctx.Err()
+	}
+}
+
 // check refuses a request that could bring the secret to another site, or back to the guest.
 func (s *session) check(r *http.Request) *refusal {
 	if asksForForbiddenMethod(r) {
 		return &refusal{http.StatusMethodNotAllowed, "refused", "TRACE, TRACK and CONNECT are not allowed to this host"}
+	}
+	if disguisesHeader(r) {
+		return &refusal{http.StatusBadRequest, "refused", "a header that routes or frames it is spelt with an underscore"}
 	}
 	// A server goes by the host in a whole URL, if there is one, and not by the Host header.
 	if !strings.HasPrefix(r.RequestURI, "/") {
@@ -90,6 +106,16 @@ func asksForForbiddenMethod(r *http.Request) bool {
 		methods = append(methods, r.Header[name]...)
 	}
 	return slices.ContainsFunc(methods, func(method string) bool { return slices.Contains(forbiddenMethods, strings.ToUpper(method)) })
+}
+
+// disguisesHeader reports whether a request has a guarded header under another name. Servers of the CGI kind read _ as -.
+func disguisesHeader(r *http.Request) bool {
+	for name := range r.Header {
+		if strings.Contains(name, "_") && slices.Contains(guardedHeaders, http.CanonicalHeaderKey(strings.ReplaceAll(name, "_", "-"))) {
+			return true
+		}
+	}
+	return false
 }
 
 // sameHost reports whether what the guest wrote is a spelling of host.

@@ -4,13 +4,13 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"log"
 	"net"
 	"net/http"
 	"net/http/httputil"
 	"sync"
-	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 )
@@ -23,8 +23,6 @@ const (
 	maxAddedHeaders   = 32 << 10
 	maxResponseHeader = 32 << 10
 	maxResponseFields = 256
-	// handshakeTimeout bounds the server's handshake. The guest's has no bound, since the guest may be waiting for a worker.
-	handshakeTimeout = time.Minute
 )
 
 // quiet is the log of net/http, whose messages can quote what a guest or a server has sent.
@@ -35,11 +33,13 @@ type session struct {
 	proxy      *Proxy
 	host, port string
 	headers    []actor.EgressHeader
+	// reading is the interceptor's.
+	reading chan struct{}
 
 	guest *tls.Conn
-	// server is nil if its handshake failed, and serverErr then says why.
-	server    *http.ClientConn
-	serverErr error
+	// server is nil if it is not trusted, and distrust then says why. That is text, since the error holds the certificates.
+	server   *http.ClientConn
+	distrust string
 
 	// ended is closed when net/http has finished with the guest's connection.
 	ended chan struct{}
@@ -62,12 +62,16 @@ func (s *session) run(ctx context.Context, guest, server net.Conn) {
 	}
 	defer s.guest.Close()
 
-	s.server, s.serverErr = s.connect(ctx, server)
-	if s.serverErr == nil {
+	var err error
+	s.server, err = s.connect(ctx, server)
+	switch {
+	case err == nil:
 		defer s.server.Close()
 		s.server.SetStateHook(s.noteServerState)
 		s.noteServerState(s.server)
-	} else if _, untrusted := errors.AsType[*tls.CertificateVerificationError](s.serverErr); !untrusted {
+	case isDistrust(err):
+		s.distrust = fmt.Sprintf("%.300v", err)
+	default:
 		return // The guest sees a closed connection, as it would without the proxy.
 	}
 
@@ -92,12 +96,10 @@ func (s *session) certificate(hello *tls.ClientHelloInfo) (*tls.Certificate, err
 	return s.proxy.Authority.issue(s.host)
 }
 
-// connect begins TLS with the server, and verifies it.
+// connect makes the client for the server's connection.
 func (s *session) connect(ctx context.Context, server net.Conn) (*http.ClientConn, error) {
-	secured := tls.Client(server, &tls.Config{ServerName: s.host, RootCAs: s.proxy.Roots, NextProtos: []string{"http/1.1"}})
-	shaking, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
-	if err := secured.HandshakeContext(shaking); err != nil {
+	secured, err := s.handshake(ctx, server)
+	if err != nil {
 		return nil, err
 	}
 	transport := &http.Transport{
@@ -177,12 +179,14 @@ func (s *session) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 // checkResponse refuses a head that would take much memory for as long as its body lasts.
-// It also tells the guest if the connection will close after this response.
+// It also tells net/http and the guest if the connection must close after this response.
 func checkResponse(resp *http.Response) error {
 	if len(resp.Header) > maxResponseFields {
 		return errors.New("the response has too many headers")
 	}
-	if resp.StatusCode != http.StatusSwitchingProtocols && (resp.Close || resp.Request.Close) {
+	// A server that turns a request down or redirects it may not have read its body. See rewrite for why no request may follow.
+	bodyMayBeUnread := resp.Request.ContentLength != 0 && resp.StatusCode >= http.StatusMultipleChoices
+	if resp.StatusCode != http.StatusSwitchingProtocols && (resp.Close || resp.Request.Close || bodyMayBeUnread) {
 		resp.Header.Set("Connection", "close")
 	}
 	return nil
