@@ -89,6 +89,14 @@ func TestCopiesOfTransactionsDoNoHarm(t *testing.T) {
 		replay()
 		check(r.Secrets().Delete(ctx, "admin", "key"))
 		replay()
+		// A node that was wrongly taken for dead has the same key in its next lease.
+		survivor := actor.Holder{Node: "survivor", Boot: 1}
+		takeLease := &pb.TxnRequest{Success: do(put(nodeKey(survivor), encodeJSON(actor.Node{Holder: survivor})))}
+		must(plain.txn(ctx, takeLease))
+		check(r.EndLease(ctx, survivor))
+		equal(t, "the ended lease", len(all(must(plain.read(ctx, get(nodeKey(survivor)))), 0)), 0)
+		must(plain.txn(ctx, takeLease))
+		replay()
 		if round == 1 {
 			rec = forkAndUndo(t, r, rec, replay)
 		}

@@ -225,7 +225,13 @@ func (r *Registry) ExpireLeases(ctx context.Context) (int, error) {
 
 // EndLease ends the lease of a node whose process has died. If the node lives after all, it takes a new one.
 func (r *Registry) EndLease(ctx context.Context, h actor.Holder) error {
-	_, err := r.txn(ctx, &pb.TxnRequest{Success: heartbeat.End(nodeKey(h))})
+	key := nodeKey(h)
+	resp, err := r.read(ctx, get(key))
+	if err != nil || one(resp, 0) == nil {
+		return err
+	}
+	// A late copy of this must spare that new lease, which has the same key.
+	_, err = r.txn(ctx, &pb.TxnRequest{Compare: when(unchanged(key, one(resp, 0).ModRevision)), Success: heartbeat.End(key)})
 	return err
 }
 
