@@ -201,6 +201,34 @@ func TestStartMendsVolumes(t *testing.T) {
 	mustBeWritable(t, s)
 }
 
+// startDiskClock starts a clock that syncs a file at each tick. It keeps real time while a sync takes less than a tick,
+// and otherwise runs as slowly as the disk does.
+func startDiskClock(t *testing.T) (elapsed func() time.Duration) {
+	const tick = 30 * time.Millisecond
+	file, err := os.Create(filepath.Join(t.TempDir(), "clock"))
+	Must(t, err)
+	var (
+		ticking sync.WaitGroup
+		counted atomic.Int64
+	)
+	ticking.Go(func() {
+		defer file.Close()
+		for t.Context().Err() == nil {
+			began := time.Now()
+			_, err := file.WriteString(".")
+			if err := errors.Join(err, file.Sync()); err != nil {
+				t.Error(err)
+				return
+			}
+			excused := max(time.Since(began)-tick, 0)
+			time.Sleep(tick - time.Since(began))
+			counted.Add(int64(time.Since(began) - excused))
+		}
+	})
+	t.Cleanup(ticking.Wait)
+	return func() time.Duration { return time.Duration(counted.Load()) }
+}
+
 func TestVacuumsRaceWrites(t *testing.T) {
 	t.Parallel()
 	s := NewCluster(t, 1).Servers[0]
@@ -208,7 +236,6 @@ func TestVacuumsRaceWrites(t *testing.T) {
 	var (
 		wg   sync.WaitGroup
 		kept [8][]actor.PackID
-		puts atomic.Int64
 	)
 	for range 3 {
 		wg.Go(func() {
@@ -224,7 +251,6 @@ func TestVacuumsRaceWrites(t *testing.T) {
 				if err := s.Put(t.Context(), id, Pack(id, 2000)); err != nil {
 					t.Error(err)
 				}
-				puts.Add(1)
 				if _, err := s.Get(t.Context(), id, 100, 100); err != nil {
 					t.Error(err)
 				}
@@ -238,10 +264,10 @@ func TestVacuumsRaceWrites(t *testing.T) {
 	}
 	defer wg.Wait()
 	defer stop()
-	// A vacuum waits for some twenty syncs in a row, so on a slow disk a hundred take minutes. The puts are then slow too,
-	// and a hundred vacuums still take fewer than 5,000 of them. Only that excuses a run of over two minutes.
-	const vacuums, mostPuts = 100, 10_000
-	began := time.Now()
+	// A vacuum waits for some twenty syncs in a row, so on a slow disk a hundred take minutes. Only that excuses
+	// a run of over two minutes. The disk is measured outside the server, so a stall of the server excuses nothing.
+	const vacuums = 100
+	elapsed := startDiskClock(t)
 	for done := 0; done < vacuums; {
 		Eventually(t, func() error {
 			status, err := s.Status(ctx)
@@ -251,8 +277,8 @@ func TestVacuumsRaceWrites(t *testing.T) {
 			done = status.Volumes[0].Vacuums
 			return nil
 		})
-		if took := time.Since(began); took > 2*time.Minute && puts.Load() > mostPuts {
-			t.Fatalf("only %d vacuums in %v, though there were %d puts", done, took, puts.Load())
+		if took := elapsed(); took > 2*time.Minute {
+			t.Fatalf("only %d vacuums in %v, not counting the time that a slow disk took", done, took)
 		}
 	}
 	stop()
