@@ -22,7 +22,7 @@ This list was made from the promises and the API, as `docs/` states them, by som
 | K7 | A copy that is made just as its source or its snapshot is deleted is whole, or is not made | forks.md |
 | T1 | A timer that the guest remembers fires, with no other request, also if the client that caused it has left | api.md |
 | T2 | None fires early, nor after it was cancelled in good time | api.md |
-| T3 | Its effect is there once, though a crash undid a call. Each setting that a rollback undid may bring one more call, and nothing else may | api.md |
+| T3 | Its effect is there once, though a crash undid a call. Each setting that a rollback undid may bring one more call, no sooner than its own time, and nothing else may | api.md |
 | T4 | Only a crash leaves a timer that the guest does not remember | api.md |
 | T5 | No client can send `Torpor-Timer` | api.md |
 | P1 | An answer that sets a timer is durable | api.md |

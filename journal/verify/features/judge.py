@@ -7,6 +7,7 @@ Faults from outside go in FOLDER/faults.jsonl: {"kind": "fault", "what": "kill",
 """
 import base64, os, json, sys, zlib
 from collections import Counter, defaultdict
+from urllib.parse import parse_qs, urlsplit
 import plant
 
 RETRYABLE = 0, 429, 503, 504
@@ -122,8 +123,8 @@ class Judge:
             if e["status"] not in RETRYABLE:
                 self.want("K4 a refused fork is never made", e["status"] == 404, e)
 
-    def undone_settings(self, actor, name, remembered):
-        """Returns how many settings of a timer a rollback can have undone. Each may leave one call that the guest does not want."""
+    def undone_settings(self, actor, name, remembered, last_call):
+        """Returns how many settings of a timer a rollback can have undone. Each may leave one call, at its own time or later."""
         rollbacks = self.status[actor]["actor"]["rollbacks"]
         if not rollbacks:
             return 0
@@ -131,7 +132,8 @@ class Judge:
             return 1 - remembered
         kept = {n["key"] for n in self.own(actor) if n["what"] == "request"}
         settings = [e for e in self.calls[actor] if e.get("name") == name and "/set?" in e["path"]]
-        undone = {e["key"] for e in settings if e["key"] not in kept and e["status"] not in (429, 503)}
+        came_due = [e for e in settings if e["sent"] + float(parse_qs(urlsplit(e["path"]).query)["in"][0]) <= last_call + self.skew]
+        undone = {e["key"] for e in came_due if e["key"] not in kept and e["status"] not in (429, 503)}
         # A timer that repeats is set again in answers that no client sees. One rollback can undo both of its repeats.
         repeats = remembered > 1 and any("again=2" in e["path"] for e in settings)
         return len(undone) + (min(2 * rollbacks, 9) if repeats else 0)
@@ -164,8 +166,9 @@ class Judge:
                             self.want("T2 no timer fires early, or once cancelled", unsure and n["at"] + self.skew >= sets[0]["due"] if sets else crashed, actor, story)
                         else:
                             self.want("T4 only a crash leaves a timer that is not remembered", crashed, actor, story)
-                fired = sum(n["what"] == "fire" for n in story)
-                self.want("T3 a timer's effect is there once", fired <= len(sets) + self.undone_settings(actor, name, len(sets)), actor, story)
+                fired = [n["at"] for n in story if n["what"] == "fire"]
+                excused = self.undone_settings(actor, name, len(sets), max(fired, default=0))
+                self.want("T3 a timer's effect is there once", len(fired) <= len(sets) + excused, actor, story)
                 self.want("T2 no timer fires early, or once cancelled", not sets or all(n["at"] + self.skew >= sets[0]["due"] for n in story[story.index(sets[0]):] if n["what"] == "fire"), actor, story)
                 if due and actor in settled:
                     self.want("T1 a remembered timer fires", False, actor, story)

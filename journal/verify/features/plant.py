@@ -51,13 +51,19 @@ def undo_a_setting(j):
     undone = first(j.calls[actor], lambda e: e.get("name") not in (None, n["name"]))
     undone.update(name=n["name"], op="unset", path=f"/set?name={n['name']}&in=7", key="undone", status=502, sent=setting["sent"])
     j.status[actor]["actor"]["rollbacks"] += 1
-    notes.append(dict(n, wanted=False))
+    notes.append(dict(n, wanted=False, at=max(n["at"], setting["sent"] + 7.5)))
     return notes, notes[-1]
 
 
 def fires_twice_for_an_undone_setting(j):
     notes, extra = undo_a_setting(j)
     notes.append(dict(extra))
+
+
+def fires_twice_before_an_undone_setting_is_due(j):
+    _, extra = undo_a_setting(j)
+    undone = first(j.calls[extra["actor"]], lambda e: e.get("key") == "undone")
+    undone["sent"] = extra["at"] - 1
 
 
 def never_fires(j):
@@ -107,6 +113,7 @@ PLANTS = [
     ("K6", lambda j: first(j.ops["shared"], lambda e: e["status"] == 200)["h"].update(replayed="true")),
     ("K6", lambda j: answered(j, "timers")["body"].update(timers=[{}])),
     ("T1", never_fires), ("T2", fires_early), ("T3", fires_twice), ("T3", fires_twice_for_an_undone_setting),
+    ("T3", fires_twice_before_an_undone_setting_is_due),
     ("S1", lambda j: rewrite(j, "exec", "large", lambda b, _: b[:1 << 20] + b[(1 << 20) + 1:])),
     ("S1", lambda j: rewrite(j, "sdk", "pty", lambda b, _: b[:-500] + b[-501:])),
     ("S1", lambda j: rewrite(j, "sdk", "stdin", lambda b, e: b.replace(e["fed"].encode()[-14:], b""))),
