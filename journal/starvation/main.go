@@ -80,7 +80,7 @@ func main() {
 	script := fmt.Sprintf("#!/bin/sh\nexec taskset -c %s %s \"$@\"\n", *cpus, must(filepath.Abs(*program)))
 	check(os.WriteFile(dir+"/confined", []byte(script), 0o700))
 	running := must(localcluster.Launch(ctx, localcluster.Options{Program: dir + "/confined", Dir: dir + "/cluster", Nodes: *nodes, Workers: *workers,
-		Args: []string{"--checkpoint-every", "2s", "--node-memory", "4GiB", "--node-cache", "256MiB"}}))
+		Args: []string{"--checkpoint-every", "2s", "--node-memory", "4GiB", "--node-cache", "256MiB", "--deny-egress", "0.0.0.0/0,::/0"}}))
 	defer running.Stop()
 	api := running.Client(0)
 

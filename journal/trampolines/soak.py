@@ -10,7 +10,7 @@ RUN, FILE, FILES = 256 * 192, 16384, 200
 runs, end = mib * 16, time.time() + seconds
 os.makedirs(logs, exist_ok=True)
 events = open(logs + "/events", "a", buffering=1)
-up = subprocess.Popen([torpor, "up", "--dir", folder, "--port", "0", "--node-cache", "1GiB", "--lease", "30s"],
+up = subprocess.Popen([torpor, "up", "--dir", folder, "--port", "0", "--deny-egress", "0.0.0.0/0,::/0", "--node-cache", "1GiB", "--lease", "30s"],
                       stdout=open(logs + "/up.log", "a"), stderr=subprocess.STDOUT)
 while not os.path.exists(folder + "/cluster.json") and up.poll() is None:
     time.sleep(0.2)

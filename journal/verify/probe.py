@@ -58,7 +58,7 @@ class Cluster:
     def __init__(self, name, *flags):
         self.dir = f"{WORK}/{name} {'long' * 25}"
         with socket.create_server(("127.0.0.1", 0)) as s:
-            self.flags = [*flags, "--port", str(20000 + s.getsockname()[1] % 10000)]
+            self.flags = [*flags, "--deny-egress", "0.0.0.0/0,::/0", "--port", str(20000 + s.getsockname()[1] % 10000)]
         self.up()
 
     def up(self):

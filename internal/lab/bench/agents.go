@@ -86,7 +86,7 @@ func (w Agents) needs(cfg Config) (int64, []string) {
 func (w Agents) upArgs(cfg Config, workers int) []string {
 	perNode := w.PerWorker * cfg.Workers * cfg.Nodes / max(1, cfg.Nodes-1)
 	memory := perNode*agentMemory + 2<<30
-	return []string{"--workers", fmt.Sprint(workers), "--node-memory", fmt.Sprint(memory), "--deny-egress=0.0.0.0/0,::/0"}
+	return []string{"--workers", fmt.Sprint(workers), "--node-memory", fmt.Sprint(memory)}
 }
 
 func (w Agents) check(cfg Config) error {

@@ -86,8 +86,9 @@ func (t *target) launch(ctx context.Context, cfg Config, w Workload) (err error)
 // up starts the benchmark's own cluster. The user's flags come after args, and so override them.
 func (t *target) up(ctx context.Context, args []string) (err error) {
 	cfg := t.config
+	denyEgress := []string{"--deny-egress=0.0.0.0/0,::/0"} // A guest reaches only the addresses that it is given outright.
 	t.local, err = localcluster.Launch(ctx, localcluster.Options{
-		Program: cfg.Program, Dir: cfg.Dir, Nodes: cfg.Nodes, Workers: cfg.Workers, Args: slices.Concat(args, cfg.UpArgs),
+		Program: cfg.Program, Dir: cfg.Dir, Nodes: cfg.Nodes, Workers: cfg.Workers, Args: slices.Concat(denyEgress, args, cfg.UpArgs),
 	})
 	if err != nil {
 		return err

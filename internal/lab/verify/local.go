@@ -60,6 +60,7 @@ func withCluster(ctx context.Context, cfg Config, scenario faults.Scenario, test
 		Workers: workers,
 		Netns:   true,
 		Args: []string{
+			"--deny-egress", "0.0.0.0/0,::/0", // The guests reach only the witness, whose address they are given outright.
 			"--lease", cfg.Lease.String(),
 			"--checkpoint-every", cfg.CheckpointEvery.String(),
 			"--node-memory", "1GiB",

@@ -129,7 +129,7 @@ if mode == "outside":
     record(lambda load: time.sleep(float(sys.argv[3])))
 else:
     flags = ["--netns"] if mode == "harsh" else certify(c) and ["--tls-cert", folder + "/tls.crt", "--tls-key", folder + "/tls.key"]
-    cluster = Cluster(c, *"--nodes 4 --workers 7 --port 0 --hurry --checkpoint-every 3s".split(), *flags)
+    cluster = Cluster(c, *"--nodes 4 --workers 7 --port 0 --deny-egress 0.0.0.0/0,::/0 --hurry --checkpoint-every 3s".split(), *flags)
     try:
         record(lambda load: globals()[mode](cluster, load))
         r = sh(c.torpor, "store", "check", "--dir", cluster.dir)
