@@ -75,6 +75,15 @@ We changed the router, and not the rule. For a lease's time after a node has gon
 That run broke no other rule, in 21,974 calls. Its only verdicts of death were for the three nodes that it killed while others ran, and there were none for its five stalls and cuts of nodes.
 With the router changed, one more run broke no rule in 22,696 calls. Its undrain got a 503, and then a 200.
 
+## What a reviewer found
+
+Someone who wrote none of this looked for a way to end a live node's lease, and found one small one. `EndLease` had no condition, and the registry's client may send a transaction twice.
+After a wrong verdict, a late copy could end the same process's next lease too. It now ends only the lease that it has read, and `TestCopiesOfTransactionsDoNoHarm` covers it.
+The second watcher can still end that next lease once, if its own wrong verdict comes late.
+
+The rest is from reading only. A restarted node's lease has another key, since that holds the boot's random number. A lifeline needs a certificate of the cluster, so no guest or client can have one,
+and a flood of the port brings timeouts and not refusals. At 1,000 nodes each node still has two lifelines out and two in, and a death costs at most two reads and two writes.
+
 ## What it does not do
 
 - A machine that dies or loses its network sends no FIN, so its actors still wait for the lease. Giving up on a silent node sooner is not built.

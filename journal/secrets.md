@@ -76,7 +76,7 @@ Debian's Node reads the system's bundle, so `base` needs none. What is left is a
 | It names another site in TLS or in `Host`, at an address that serves many. | The name comes from the made-up address that the guest connected to. The other two must agree with it. |
 | It sends `GET x:https://evil.test/`. Go parses that as an opaque URL with no host, and would write `GET https://evil.test/`. | The target must begin with a slash. |
 | It sends both `Content-Length` and `Transfer-Encoding`. | net/http parses the request, and writes it with one framing. |
-| It sends a `GET` with a body that the server ignores, so that the next request, with its key, becomes the body of a smuggled one. | The connection ends after such a request. A server that ignores the body of a `POST` and keeps the connection is still open to this. |
+| It sends a `GET` with a body that the server ignores, so that the next request, with its key, becomes the body of a smuggled one. | The connection ends after such a request. It also ends after any body whose answer is 300 or above. A server that ignores the body of a `POST`, answers 2xx and keeps the connection is still open to this. |
 | It sends `TRACE`, or asks for it by a header that overrides the method. | The node refuses it. A token cannot add such a header either. |
 | It names the key's header in `Connection`. | The key is added after those are removed. |
 | It upgrades to HTTP/2, or goes on after an upgrade that the server has declined. | Only a WebSocket may be asked for, and only a 101 ends the parsing. |
@@ -85,6 +85,24 @@ Debian's Node reads the system's bundle, so `base` needs none. What is left is a
 net/http's client logs, through the global logger, any bytes that a server sends unasked. Those could repeat a key, so `logging.SetDefault` drops that message.
 
 We do not search responses for the key. A server that echoes can also compress or encode, so a search would promise more than it could keep, and it would hold back a stream.
+
+## What a reviewer found
+
+Someone who wrote none of this attacked it as a guest and as a tenant. Each row has a test that failed before its fix, in `headerproxy/attack_test.go` or `TestAccept`.
+
+| attack | what happened | now |
+|---|---|---|
+| The guest hides the head of a request in the body of a `POST` that the server refuses unread. | The next request became that one's body, and the guest read its key from a page that echoes only bodies. | The connection ends after a body whose answer is 300 or above. |
+| A tenant's server adds a certificate full of URIs to a sound chain. | Each connection held 13 MiB, which is over 3 GiB for a guest's 256. A bound of 32 KiB alone would still allow 1.5 MiB. | A handshake may have 32 KiB, and its certificates 64 URIs. |
+| The guest sends requests on many connections at once. | All of them read secrets at once, in the batches that carry other actors' confirms. | Eight of a guest's connections read at a time. |
+| The guest writes `X_HTTP_Method_Override` or `Transfer_Encoding`. | They reached the server, and one of the CGI kind reads them as the real headers. | The node refuses them. |
+| A token adds `X-Forwarded-Host` as a header of its own, beside another owner's key. | It was accepted, although the node removes that header when the guest sends it. | The name is reserved. |
+
+To close the connection after every `POST` would end the first attack for all servers. We did not, since each call to a model would then need a new connection.
+Reading found no way to skip the gate, to aim a key at another host or port, to get one into a log, or to make the authority sign for another name.
+
+**Memory is bounded, but is not charged to the guest.** By our estimate, which we did not measure, a hostile guest and server together can still make a connection hold about 1 MiB,
+with unfinished TLS messages and heads. The node sets nothing aside for that.
 
 ## The cost
 

@@ -252,7 +252,22 @@ We had two wrong guesses. One was that the volume outgrows its vacuums, but it s
 but only its own assigning of file ids makes those, and we do not use that. From its source, each step of a vacuum also has a timeout, so none can hold the master's lock for ever.
 
 The test has the same load, and still wants 100 vacuums. It now fails if no vacuum comes for two minutes. It also still fails after two minutes in all, if there have been over 10,000 puts, which shows that the disk is not to blame.
-**It is less strict in one case:** several stalls that are each under two minutes, and that hold up the puts too, now pass. This change needs a second reader.
+**It is less strict in one case:** several stalls that are each under two minutes, and that hold up the puts too, now pass.
+
+#### The second reader's verdict on the vacuums
+
+Someone who wrote neither test read the change. **The old limit was wrong,** since it failed a sound server on a disk whose syncs take over about 60 ms.
+**Its replacement was not as strict.** It took slow puts as proof of a slow disk, but a server that stalls holds up the puts too.
+
+The test now has the first limit of two minutes again, on a clock that only the disk can slow. That clock syncs a file of its own every 30 ms, outside the server,
+and leaves out the time by which a sync exceeds 30 ms. On a quicker disk it keeps real time. The test's load is otherwise the same.
+
+| planted fault, one run each | with the count of puts | with the disk's clock |
+|---|---|---|
+| The server is frozen for 2 s at a time, for 135 s | passes in 142 s, which is wrong | fails in 125 s, after 20 vacuums |
+| `strace` adds 70 ms to every sync | not run | passes in 144 s |
+
+A server that itself made the whole disk slow would still be excused. The second reader wrote this clock, so it needs another reader in turn.
 
 ### The scenario `kill`: the system is quicker
 

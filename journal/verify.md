@@ -650,8 +650,20 @@ So the second call is very likely the undone request's timer. We infer that from
 and the API allows what is then left. The new rule allows one extra call for each request that set the timer, was not refused, and is missing from the guest's memory, in an actor that has been rolled back.
 A timer that repeats is also set in answers that no client sees, so for those it allows two calls for each rollback, and nine at most.
 The old rule allowed nine extra calls whenever the guest remembered no setting or several, so the new one is stricter there.
-A new planted fault adds two calls for one undone setting, and the judge finds it. With only one call added, the judge accepts the record. This change needs a second reader.
+A new planted fault adds two calls for one undone setting, and the judge finds it. With only one call added, the judge accepts the record.
 The new rule held in all 1,098 cases of two runs of `harsh`. The first of those failed another rule, because of [a change in the system](lifelines.md#what-we-got-wrong).
+
+### The second reading of rule T3
+
+Someone who wrote neither form of the rule read 087d890. **The old rule was wrong:** the API says that a crash may leave a timer that the guest does not remember, and the rule allowed none beside a single remembered one.
+**The new rule was stricter in most cases, but weaker in one.** An undone setting excused an extra call at any time, even before that setting was due.
+Such a call can only be a true duplicate, and the old rule refused it. The judge of 087d890 missed it when it was planted.
+
+An undone setting now excuses a call only if the timer's last call came at that setting's time or later. The recorded failure meets that, by 0.3 s.
+The judge finds the new planted fault, and still accepts one extra call that comes in time. One run of `harsh` broke no rule in 24,070 calls, with 570 cases of T3, and all 24 planted faults were found.
+The second reader wrote this condition, so it needs another reader in turn.
+
+That run was also the first with `--deny-egress`. The features' script, the probe, `torpor verify` and the benchmarks had all started their clusters without it, and now have it.
 
 ### The second reading of two more changes
 
