@@ -296,6 +296,9 @@ func (x *exchange) finishWork() {
 	x.update(func() {
 		x.working = false
 		x.inc.working--
+		if x.lifetime.Err() != nil {
+			x.inc.abandonedFrom = x.queued
+		}
 	})
 	close(x.finished)
 }

@@ -1,11 +1,11 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/node/peer"
-	"github.com/torpor-dev/torpor/internal/policy/ownership"
 )
 
 // minResponseTime is the least time that a drain gives any response, from when the response begins. It is a judgement.
@@ -18,9 +18,11 @@ const minResponseTime = 5 * time.Second
 //   - A request that has not begun its response is waited for, up to the template's limit.
 //   - A stream is waited for until the drain's deadline, and is then ended. It may be able to end only by another
 //     request, such as the input of a command, so its actor takes requests until minResponseTime before then.
-//   - A hold moves with the actor, which is resumed on another node.
+//   - An outbound call is waited for until the deadline, and the next one is held back, so that the actor leaves between two.
+//   - Any other hold moves with the actor, which is resumed on another node.
 type drain struct {
-	deadline time.Time // deadline is when streams will be ended.
+	began    time.Time
+	deadline time.Time // deadline is when streams and outbound calls will be ended.
 }
 
 func (d drain) active() bool { return !d.deadline.IsZero() }
@@ -33,7 +35,7 @@ func (n *Node) Drain(_ context.Context, order peer.Drain) error {
 	if order.Undo {
 		n.drain = drain{}
 	} else if !n.drain.active() || deadline.Before(n.drain.deadline) {
-		n.drain = drain{deadline}
+		n.drain = drain{began: cmp.Or(n.drain.began, time.Now()), deadline: deadline}
 	}
 	for _, a := range n.actors {
 		a.notify()
@@ -45,7 +47,7 @@ func (n *Node) Drain(_ context.Context, order peer.Drain) error {
 // If it is, it sets v.Closing, and sends the actor's requests back to their routers.
 func (d drain) dismissLocked(a *localActor, v view) {
 	streaming := a.inc != nil && a.inc.streamingLocked(v.Now)
-	if streaming && !v.ReachedOrSetAlarm(d.deadline.Add(-minResponseTime)) {
+	if (streaming || v.AwaitsCall()) && !v.ReachedOrSetAlarm(d.deadline.Add(-minResponseTime)) {
 		return
 	}
 	v.Closing = true
@@ -78,12 +80,13 @@ func (n *Node) handOverHold(a *localActor) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	until := a.inc.holdUntil
-	if a.pause != nil || n.cfg.HandOver == nil || time.Now().After(until) {
+	calls := a.callsToCarry().Calls
+	if a.pause != nil || n.cfg.HandOver == nil || time.Now().After(until) && !calls {
 		return
 	}
 	n.handOvers++
 	n.work.Go(func() {
-		if err := n.cfg.HandOver(n.ctx, rec, until); err != nil {
+		if err := n.cfg.HandOver(n.ctx, rec, until, calls); err != nil {
 			a.log.Warn("the actor sleeps before its hold has ended", "error", err)
 		}
 		n.mu.Lock()
@@ -94,20 +97,16 @@ func (n *Node) handOverHold(a *localActor) {
 
 // takeHold has an actor go on with a hold that another node has handed over. It returns false if the incarnation has ended.
 func takeHold(a *localActor, hold peer.Hold) bool {
-	if hold.For <= 0 || hold.UID != a.uid {
+	if hold.For <= 0 && !hold.Calls || hold.UID != a.uid {
 		return true
 	}
 	inc := a.inc
 	now := time.Now()
-	// Work under a hold counts as unsaved, so that a crash is counted as a rollback.
-	if !inc.rec.Unsaved && !a.apply(ownership.Hold(inc.rec)) {
+	if !a.markHeld() {
 		return false
 	}
-	if inc.save != nil {
-		inc.save.checkpoint.Busy = true
-	}
-	if inc.dueAt.IsZero() {
-		inc.dueAt = now.Add(a.node.cfg.CheckpointEvery)
+	if hold.Calls {
+		inc.calls.BeginGap(now)
 	}
 	a.node.mu.Lock()
 	defer a.node.mu.Unlock()

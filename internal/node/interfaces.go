@@ -84,6 +84,8 @@ type Instance interface {
 	Continue() error
 	// RanSinceCut reports whether the guest has run since the last Cut.
 	RanSinceCut() bool
+	// Outbound returns how many outbound connections are in use, and a channel that gets a value when that may have changed.
+	Outbound() (int, <-chan struct{})
 	// SetLimits puts limits in force at once, whether or not the guest runs. It does nothing if they are the same as before.
 	// A larger disk takes a new Start.
 	SetLimits(actor.Limits) error
@@ -125,6 +127,14 @@ type Instance interface {
 type CrashAwareConn interface {
 	// Dropped reports, after the end of file, whether a crash closed the connection.
 	Dropped() bool
+}
+
+// Caller is an Instance that knows more of its guest's outbound calls than their number. network.Network describes the methods.
+// The channel of Instance.Outbound also tells of a change in HeldCalls.
+type Caller interface {
+	LastCalled() time.Time
+	HoldCalls(hold bool)
+	HeldCalls() int
 }
 
 // Exiter is an Instance that can tell when its guest has begun to exit.

@@ -22,7 +22,7 @@ func (a *localActor) stepLeave(v view) bool {
 			deadline = p.deadline
 		}
 	}
-	if v.open > 0 && !deadline.IsZero() && v.ReachedOrSetAlarm(deadline) {
+	if (v.open > 0 || v.Calls.InUse > 0) && !deadline.IsZero() && v.ReachedOrSetAlarm(deadline) {
 		if a.pause != nil {
 			a.pause.overran.Store(true)
 		}

@@ -137,12 +137,13 @@ func (a *localActor) run() {
 
 // awaitEvent returns when any of the facts may have changed.
 func (a *localActor) awaitEvent(v view, alarm <-chan time.Time) {
-	var crashed, ended, uploaded, moved <-chan struct{}
+	var crashed, ended, uploaded, moved, called <-chan struct{}
 	if a.instance != nil {
 		crashed = a.instance.Done()
 	}
 	if a.inc != nil {
 		ended = a.inc.ctx.Done()
+		called = a.inc.outboundCalls.changed
 		if a.inc.save != nil {
 			uploaded = a.inc.save.done
 		}
@@ -162,6 +163,7 @@ func (a *localActor) awaitEvent(v view, alarm <-chan time.Time) {
 	case <-ended:
 	case <-uploaded:
 	case <-moved:
+	case <-called:
 	case <-a.workingSet.done:
 	}
 }
@@ -205,10 +207,17 @@ func (a *localActor) do(action lifecycle.Action, v view) bool {
 		return a.fork.step(v)
 	case lifecycle.BeginPause:
 		beginPause(a, v.head)
+	case lifecycle.HoldCalls:
+		a.holdCalls(!v.Calls.Holding)
 	case lifecycle.Leave:
 		return a.stepLeave(v)
 	case lifecycle.ResumeHold:
 		a.keepRunning = true
+	case lifecycle.MarkHeld:
+		a.markHeld()
+	case lifecycle.EndStuckStreams:
+		a.inc.endStreamsBetweenCalls(v)
+		return false // The streams end in their own goroutines.
 	case lifecycle.EndStreams:
 		v.drain.endStreams(a.inc, v)
 		return false // The streams end in their own goroutines.

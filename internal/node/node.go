@@ -12,6 +12,7 @@
 //	deliver.go  looks its id up in the ledger, and records the delivery in the registry
 //	call.go     sends it to the guest, and passes the answer through the gate
 //	waiting.go  takes the guest off its worker while it is blocked or its turn is over, and puts it back
+//	calls.go    keeps the actor awake for its outbound calls
 //	save.go     later puts its effects in a checkpoint
 //
 // The gate is incarnation.confirm. No output leaves the node until the registry has confirmed, after
@@ -56,8 +57,8 @@ type Config struct {
 	// Stray, if set, reports whether an actor's packs belong only on other machines. It is for the metrics.
 	Stray func(actor.UID) bool
 
-	// HandOver, if set, resumes an actor on another node, with a hold that a drain has interrupted.
-	HandOver func(ctx context.Context, rec actor.Record, until time.Time) error
+	// HandOver, if set, resumes an actor on another node, with a hold that a drain has interrupted. calls is as in peer.Hold.
+	HandOver func(ctx context.Context, rec actor.Record, until time.Time, calls bool) error
 
 	// OutputKey encrypts the last output of a guest that crashes. It is needed only if instances are LogSources.
 	OutputKey guestlog.Key

@@ -27,9 +27,10 @@ type saveRequest struct {
 	// overran is set if the request's time has gone on waiting for the guest, which shows no progress.
 	overran atomic.Bool
 
-	// done is closed once rec and err hold the result.
+	// done is closed once rec, hold and err have the result.
 	done chan struct{}
 	rec  actor.Record
+	hold peer.Hold // hold is what a move takes along.
 	err  error
 }
 
@@ -87,7 +88,9 @@ func (s *saveRequest) await(giveUp func() error) error {
 				return s.err
 			}
 			// The commit was conditional on the lease, so this answer needs no gate.
-			return s.emit(peer.Checkpointed(s.rec))
+			answer := peer.Checkpointed(s.rec)
+			answer.Hold = s.hold
+			return s.emit(answer)
 		}
 	}
 }

@@ -27,6 +27,7 @@ type view struct {
 
 // observe gathers a view. If the actor is to leave the node, it first turns the actor's requests back.
 func (a *localActor) observe() view {
+	a.readCalls()
 	a.node.mu.Lock()
 	v := a.observeLocked()
 	a.node.mu.Unlock()
@@ -53,6 +54,10 @@ func (a *localActor) observeLocked() view {
 	}
 	if len(a.limits) > 0 {
 		v.limits = a.limits[0]
+	}
+	if a.inc != nil {
+		a.followCallsLocked(v.Facts)
+		v.Calls = a.inc.calls
 	}
 	if v.Closing {
 		turnBack(a.mailbox.Drain(), peer.Busy, detailStopping)
@@ -149,6 +154,7 @@ func (inc *incarnation) factsLocked(f *lifecycle.Facts) *lifecycle.Incarnation {
 		HoldUntil:        inc.holdUntil,
 		LastBusy:         inc.lastBusy,
 		DialAt:           inc.dialAt,
+		Unmarked:         !inc.marked(),
 		Dirty:            inc.dirty,
 		DueAt:            inc.dueAt,
 		UnsavedAt:        inc.oldestUnsavedLocked(),

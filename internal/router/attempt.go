@@ -88,6 +88,7 @@ func (rr *routedRequest) newMessage(kind peer.Kind, rt *route) *peer.Attempt {
 		Wait:       time.Until(rr.deadline),
 		WorkerWait: rt.workerWait,
 		IfWarm:     rt.ifWarm,
+		Move:       kind != rr.Kind,
 		Request:    rr.Request.Request,
 	}
 	if rr.attempts <= maxTraced {
@@ -184,6 +185,7 @@ func (a *activeAttempt) handle(ctx context.Context, e peer.Event) error {
 		a.noteDelivery()
 	case a.kind != rr.Kind:
 		// This is the answer to the pause before a move, which the client did not ask for.
+		rr.Hold = e.Hold
 	case rr.delivered && rr.router.rolledBackSince(rr.queue, a.route.rec):
 		// The answer was valid when it left the node, but was delayed. The client is better off without it.
 		return actor.Errorf(actor.Interrupted, "the actor crashed after the request was delivered")

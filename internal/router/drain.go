@@ -60,8 +60,8 @@ func (r *Router) Load(ctx context.Context, name string) (NodeLoad, error) {
 }
 
 // HandOver resumes, on another node, an actor that this node has released while the actor had a hold.
-// The other node then keeps the actor awake until holdUntil.
-func (r *Router) HandOver(ctx context.Context, rec actor.Record, holdUntil time.Time) error {
+// The other node then keeps the actor awake until holdUntil, and for its next outbound call if calls is set.
+func (r *Router) HandOver(ctx context.Context, rec actor.Record, holdUntil time.Time, calls bool) error {
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	go func() {
@@ -75,9 +75,12 @@ func (r *Router) HandOver(ctx context.Context, rec actor.Record, holdUntil time.
 	}()
 	var err error
 	deadline := time.Now().Add(handOverWait)
-	for time.Now().Before(deadline) && time.Now().Before(holdUntil) {
-		req := &Request{ID: rec.ID, Kind: peer.Resume, Arrived: time.Now(), Wait: min(time.Until(deadline), time.Until(holdUntil))}
-		req.Hold = peer.Hold{UID: rec.UID, For: time.Until(holdUntil)}
+	if !calls && holdUntil.Before(deadline) {
+		deadline = holdUntil
+	}
+	for time.Now().Before(deadline) {
+		req := &Request{ID: rec.ID, Kind: peer.Resume, Arrived: time.Now(), Wait: time.Until(deadline)}
+		req.Hold = peer.Hold{UID: rec.UID, For: max(time.Until(holdUntil), 0), Calls: calls}
 		err = r.Do(ctx, req, func(peer.Event) error { return nil })
 		if err == nil || actor.CodeOf(err) == actor.NotFound {
 			return nil

@@ -144,3 +144,27 @@ func TestActorsThatComputeTakeTurnsOnOneWorker(t *testing.T) {
 	}
 	g.want(g.do(0, call(g.create("short"), "1", "/")), "1")
 }
+
+func TestACrashDuringAnOutboundCallIsARollback(t *testing.T) {
+	g := newRig(t, 1, 1)
+	guests := make(chan *nodetest.Instance, 1)
+	g.runtime.Serve = func(self *nodetest.Instance, w http.ResponseWriter, r *http.Request) {
+		select {
+		case guests <- self:
+		default:
+		}
+		g.guest(self, w, r)
+	}
+	a := g.create("a")
+	g.want(g.do(0, call(a, "1", "/")), "1")
+	g.want(g.do(0, pause(a)), "")
+	g.want(g.do(0, resume(a, "node-0")), "")
+	if g.record(a).Unsaved {
+		t.Fatal("the actor has unsaved work before its call")
+	}
+	guest := <-guests
+	guest.SetOutbound(1)
+	g.await(func() bool { return g.record(a).Unsaved })
+	guest.Close()
+	g.await(func() bool { return g.record(a).Rollbacks == 1 })
+}

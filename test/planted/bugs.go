@@ -584,8 +584,8 @@ var bugs = []bug{
 		step:   "pause: it waits for open streams",
 		test:   "TestAPauseWaitsForAStream",
 		in:     "stepLeave",
-		sound:  `if v.open > 0 && !deadline.IsZero() && v.ReachedOrSetAlarm(deadline) {`,
-		broken: `if v.open > 0 && !deadline.IsZero() {`,
+		sound:  `if (v.open > 0 || v.Calls.InUse > 0) && !deadline.IsZero() && v.ReachedOrSetAlarm(deadline) {`,
+		broken: `if (v.open > 0 || v.Calls.InUse > 0) && !deadline.IsZero() {`,
 	},
 	{
 		promise: 2, name: "fork-does-not-wait-for-a-save",

@@ -1,11 +1,15 @@
 package nodetest
 
-import "sync"
+import (
+	"sync"
+	"sync/atomic"
+)
 
 // turns is what an Instance knows of its guest's tasks. A guest counts as computing, except inside Block.
 // Nothing can really stop a handler, so one that must not go on without a worker calls Block or AwaitWorker.
 type turns struct {
-	blockedSign, runnableSign chan struct{}
+	blockedSign, runnableSign, outboundSign chan struct{}
+	outbound                                atomic.Int64
 
 	mu      sync.Mutex
 	blocked bool
@@ -16,7 +20,7 @@ type turns struct {
 }
 
 func newTurns() *turns {
-	return &turns{blockedSign: make(chan struct{}, 1), runnableSign: make(chan struct{}, 1)}
+	return &turns{blockedSign: make(chan struct{}, 1), runnableSign: make(chan struct{}, 1), outboundSign: make(chan struct{}, 1)}
 }
 
 func signal(c chan struct{}) {
@@ -134,3 +138,14 @@ func (in *Instance) Continue() error { return in.Thaw() }
 
 // RanSinceCut implements node.Instance.
 func (in *Instance) RanSinceCut() bool { return in.ran.Load() }
+
+// SetOutbound sets how many outbound connections the guest has in use.
+func (in *Instance) SetOutbound(n int) {
+	in.turns.outbound.Store(int64(n))
+	signal(in.turns.outboundSign)
+}
+
+// Outbound implements node.Instance.
+func (in *Instance) Outbound() (int, <-chan struct{}) {
+	return int(in.turns.outbound.Load()), in.turns.outboundSign
+}

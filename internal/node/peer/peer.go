@@ -70,6 +70,8 @@ type Attempt struct {
 	WorkerWait time.Duration
 	// IfWarm makes the node turn the attempt back unless it has the actor in RAM or in its cache.
 	IfWarm bool
+	// Move is set on a Pause that the router makes in order to wake the actor on another node. It waits for an outbound call to end.
+	Move bool
 	// Trace is the router's span, if the node should add its own.
 	Trace tracing.Parent
 
@@ -108,7 +110,7 @@ type Request struct {
 	ForkTargets actor.ForkTargets
 	Reboot      actor.Reboot
 	Limits      actor.LimitChange
-	// Hold is what a Resume brings along from a node that is draining.
+	// Hold is what a Resume brings along from the node that the actor has left.
 	Hold Hold
 }
 
@@ -141,6 +143,8 @@ type Event struct {
 	// CommitRevision is set in an answer that names a checkpoint which may not be complete yet.
 	// The router holds the answer until the store's catalog has reached that revision.
 	CommitRevision int64
+	// Hold is set in the answer to the pause before a move, if the Resume should bring it along.
+	Hold Hold
 }
 
 // Reason is why an attempt was turned back.
@@ -206,6 +210,8 @@ type Drain struct {
 type Hold struct {
 	UID actor.UID // UID identifies the actor, since its id may have been used again.
 	For time.Duration
+	// Calls is set if the guest was between two outbound calls, which is a hold of its own.
+	Calls bool
 }
 
 // The headers of the HTTP API.

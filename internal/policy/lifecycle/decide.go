@@ -111,8 +111,8 @@ func (f *Facts) ShouldFreeze() bool {
 	switch {
 	case !f.Awake() || inc.Working > 0:
 		return false
-	case f.Leaving(): // A hold does not count here, because it ends with the incarnation.
-		return true
+	case f.Leaving(): // No other hold counts here, because it ends with the incarnation or moves with the actor.
+		return !f.AwaitsCall()
 	case f.Busy():
 		return false
 	case f.Stopped():

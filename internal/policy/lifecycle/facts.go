@@ -5,7 +5,7 @@
 // If there is none, they wait for an event or for Facts.Alarm.
 //
 // next.go gives the order of the actions. decide.go has the conditions and times for a freeze, a cut, a release and a delivery.
-// waiting.go has those for stopping a busy guest and continuing it.
+// waiting.go has those for stopping a busy guest and continuing it, and calls.go those that concern its outbound calls.
 package lifecycle
 
 import (
@@ -57,6 +57,7 @@ type Facts struct {
 	ComputingUntil time.Time // ComputingUntil is the result of Computing.Until.
 	FillReasons    FillReasons
 	Turns          Turns
+	Calls          Calls
 
 	Resumed     bool        // Resumed is set if a client has resumed the actor here, and it has had no request since.
 	KeepRunning bool        // KeepRunning is set if the actor should run although no request asks for that.
@@ -106,6 +107,9 @@ type Incarnation struct {
 	LastBusy         time.Time // LastBusy is when the actor woke, or when a request last made progress.
 	DialAt           time.Time // No request is delivered before DialAt.
 
+	// Unmarked is set if a crash might not count as a rollback, or if no checkpoint is due.
+	Unmarked bool
+
 	Dirty bool      // Dirty is set if the instance differs from the last cut, or if that cut was not saved.
 	DueAt time.Time // DueAt is when the next checkpoint is due. It is zero if no promise calls for one.
 	// UnsavedAt is when the oldest answer began that is in no complete checkpoint. It is zero if there is none.
@@ -143,7 +147,7 @@ func (f *Facts) Leaving() bool { return f.Pausing || f.Rebooting || f.Closing }
 
 // Busy reports whether the guest has a request or stream in progress, or a hold.
 func (f *Facts) Busy() bool {
-	return f.Inc != nil && (f.Inc.Working > 0 || !f.ReachedOrSetAlarm(f.Inc.HoldUntil))
+	return f.Inc != nil && (f.Inc.Working > 0 || !f.ReachedOrSetAlarm(f.Inc.HoldUntil) || f.calling())
 }
 
 func later(a, b time.Time) time.Time {

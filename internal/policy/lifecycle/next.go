@@ -13,30 +13,33 @@ type Action uint8
 const (
 	Wait Action = iota // Wait means that there is nothing to do until an event, or until Facts.Alarm.
 
-	Fail         // Fail throws away an instance that has crashed, or whose incarnation is over.
-	Commit       // Commit records a checkpoint whose upload has ended, or notes that the upload failed.
-	Reboot       // Reboot carries a reboot forward, as far as halting the instance.
-	SetLimits    // SetLimits makes the first change of limits that waits.
-	Fetch        // Fetch finds out where the working set is, and fetches it if the scheduler says so.
-	Drop         // Drop parks or closes an instance that is only a cache.
-	CheckHint    // CheckHint forgets a prefetch hint that is of no use, or an instance that the hint shows to be old.
-	Move         // Move begins, stops or completes a move between rungs.
-	RejectStale  // RejectStale turns back the first request, which names the wrong fence.
-	BeginFork    // BeginFork takes a fork out of the mailbox.
-	FinishFork   // FinishFork makes the fork once the actor is saved, or gives it up.
-	BeginPause   // BeginPause takes a pause out of the mailbox.
-	Leave        // Leave gives up a pause that has failed, or ends the answers that outlast a pause or a shutdown.
-	ResumeHold   // ResumeHold asks for a worker for a hold that an undone drain had interrupted.
-	EndStreams   // EndStreams ends the streams that outlast a drain.
-	Freeze       // Freeze puts the guest to sleep, and gives up its worker if it has one.
-	Stop         // Stop gives up the worker of a busy guest, if all its tasks are blocked.
-	Preempt      // Preempt gives up the worker of a busy guest whose time slice is over.
-	Release      // Release ends an incarnation that has nothing left to save.
-	Cut          // Cut begins a checkpoint.
-	Wake         // Wake runs the actor on the worker that it has been given.
-	Continue     // Continue runs a stopped guest on the worker that it has been given.
-	TryElsewhere // TryElsewhere turns back all requests, because the first has waited too long for a worker.
-	Deliver      // Deliver hands the first request to the guest.
+	Fail            // Fail throws away an instance that has crashed, or whose incarnation is over.
+	Commit          // Commit records a checkpoint whose upload has ended, or notes that the upload failed.
+	Reboot          // Reboot carries a reboot forward, as far as halting the instance.
+	SetLimits       // SetLimits makes the first change of limits that waits.
+	Fetch           // Fetch finds out where the working set is, and fetches it if the scheduler says so.
+	Drop            // Drop parks or closes an instance that is only a cache.
+	CheckHint       // CheckHint forgets a prefetch hint that is of no use, or an instance that the hint shows to be old.
+	Move            // Move begins, stops or completes a move between rungs.
+	RejectStale     // RejectStale turns back the first request, which names the wrong fence.
+	BeginFork       // BeginFork takes a fork out of the mailbox.
+	FinishFork      // FinishFork makes the fork once the actor is saved, or gives it up.
+	BeginPause      // BeginPause takes a pause out of the mailbox.
+	HoldCalls       // HoldCalls begins or ceases to hold the guest's new outbound calls back.
+	Leave           // Leave gives up a pause that has failed, or ends the answers that outlast a pause or a shutdown.
+	ResumeHold      // ResumeHold asks for a worker for a frozen guest that has a hold, as after a drain that was undone.
+	MarkHeld        // MarkHeld has the work under an outbound call count as unsaved.
+	EndStuckStreams // EndStuckStreams ends the streams that wait for a call that is held back.
+	EndStreams      // EndStreams ends the streams that outlast a drain.
+	Freeze          // Freeze puts the guest to sleep, and gives up its worker if it has one.
+	Stop            // Stop gives up the worker of a busy guest, if all its tasks are blocked.
+	Preempt         // Preempt gives up the worker of a busy guest whose time slice is over.
+	Release         // Release ends an incarnation that has nothing left to save.
+	Cut             // Cut begins a checkpoint.
+	Wake            // Wake runs the actor on the worker that it has been given.
+	Continue        // Continue runs a stopped guest on the worker that it has been given.
+	TryElsewhere    // TryElsewhere turns back all requests, because the first has waited too long for a worker.
+	Deliver         // Deliver hands the first request to the guest.
 
 	actionCount
 )
@@ -85,10 +88,16 @@ func (f *Facts) callFor(action Action) bool {
 		return held && f.Forking
 	case BeginPause:
 		return f.mayBeginPauseOrFork() && f.Head.Pause
+	case HoldCalls:
+		return held && f.Calls.Holding != f.ShouldHoldCalls()
 	case Leave:
 		return held && f.Leaving()
 	case ResumeHold:
 		return held && f.Frozen && !f.KeepRunning && !f.Leaving() && f.Busy()
+	case MarkHeld:
+		return held && f.Inc.Unmarked && f.Awake() && f.calling()
+	case EndStuckStreams:
+		return held && f.stuckBetweenCalls()
 	case EndStreams:
 		return held && f.Draining && f.Inc.Open > 0
 	case Freeze:

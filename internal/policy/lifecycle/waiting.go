@@ -62,6 +62,14 @@ func (t *Turns) NoteBusy(now time.Time) {
 // Taken reports whether the guest has been stopped since it was woken.
 func (t *Turns) Taken() bool { return !t.stoppedAt.IsZero() }
 
+// Computing reports whether the guest has used up a slice, or has been on its worker for two without being blocked.
+func (f *Facts) Computing() bool {
+	if f.Stopped() {
+		return f.Turns.preempted
+	}
+	return f.Running() && !f.Turns.MayBeBlocked && f.Now.Sub(later(f.WokeAt, f.Turns.continuedAt)) > 2*Slice
+}
+
 // ShouldStop reports whether the guest should be stopped, if all its tasks really are blocked.
 func (f *Facts) ShouldStop() bool {
 	if !f.Running() || !f.Turns.MayBeBlocked || !f.Busy() || f.MayDeliver() {

@@ -104,6 +104,7 @@ type conn struct {
 	*gonet.TCPConn
 	ep         tcpip.Endpoint
 	closed     atomic.Bool
+	call       *call                // call is nil unless the connection is an outbound one.
 	afterClose func(tcpip.Endpoint) // afterClose, if set, is called after the first Close.
 }
 
@@ -122,7 +123,32 @@ func (c *conn) Read(p []byte) (int, error) {
 	case tcp.EndpointState(c.ep.State()) == tcp.StateError:
 		err = syscall.ECONNRESET
 	}
+	if c.call == nil {
+		return n, err
+	}
+	if n > 0 {
+		if err := c.call.sent(p[:n]); err != nil {
+			return 0, err
+		}
+	}
+	if err == io.EOF { // The guest may still wait for an answer.
+		c.call.halfClosed(afterPreamble)
+	}
 	return n, err
+}
+
+func (c *conn) Write(p []byte) (int, error) {
+	if c.call != nil {
+		c.call.got(p)
+	}
+	return c.TCPConn.Write(p)
+}
+
+func (c *conn) CloseWrite() error {
+	if c.call != nil {
+		c.call.halfClosed(afterServerClosed)
+	}
+	return c.TCPConn.CloseWrite()
 }
 
 func (c *conn) Close() error {

@@ -107,6 +107,9 @@ func (nw *Network) forward(req *tcp.ForwarderRequest) {
 		return
 	}
 
+	call := nw.calls.begin(f.ctx)
+	defer call.end()
+
 	var remote *net.TCPConn
 	var shared bool
 	err := nw.admit(f)
@@ -127,6 +130,7 @@ func (nw *Network) forward(req *tcp.ForwarderRequest) {
 		return
 	}
 	defer guest.Close()
+	guest.call = call
 	guest.ep.SocketOptions().SetSendBufferSize(f.buffers.stack, true) // With true, the buffer does not grow.
 	guest.ep.SocketOptions().SetReceiveBufferSize(f.buffers.stack, true)
 	f.mu.Lock()

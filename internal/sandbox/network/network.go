@@ -10,6 +10,7 @@
 //     and copies the data. Whatever leaves must first pass the Gate (egress.go and send.go).
 //
 // For some hosts the node also adds headers to the guest's requests (intercept.go).
+// calls.go says which outbound connections are in use.
 // address.go says which addresses are public, and which belong to the cluster's own machines.
 package network
 
@@ -72,6 +73,7 @@ type Network struct {
 	policy    atomic.Pointer[Policy]
 	flowRate  *rate.Limiter // flowRate paces new connections and real lookups.
 	lastPort  atomic.Uint32 // lastPort picks the source port of the next Dial.
+	calls     *calls
 	closeOnce sync.Once
 
 	ctx    context.Context // ctx ends at Close.
@@ -89,6 +91,7 @@ type Network struct {
 // The Network closes by itself when the other end of the link does.
 func New(link *os.File, policy *Policy) (_ *Network, err error) {
 	nw := &Network{flowRate: rate.NewLimiter(flowsPerSecond, maxFlows), flows: map[*flow]struct{}{}, nextRound: roundAtOnce}
+	nw.calls = newCalls()
 	nw.policy.Store(cmp.Or(policy, new(Policy)))
 	if nw.link, err = newEndpoint(link); err != nil {
 		return nil, fmt.Errorf("take the guest's link: %w", err)
@@ -172,6 +175,7 @@ func (nw *Network) CloseEgress() {
 	for f := range nw.flows {
 		f.reset()
 	}
+	nw.HoldCalls(false)
 }
 
 // SetPolicy resets all outbound connections, since the new policy may not allow them, and has new ones follow it.

@@ -274,6 +274,8 @@ func (g *guest) Preempt() error               { return nil }
 func (g *guest) Continue() error              { return nil }
 func (g *guest) RanSinceCut() bool            { return true }
 
+func (g *guest) Outbound() (int, <-chan struct{}) { return 0, nil }
+
 func (g *guest) Runnable() <-chan struct{} {
 	now := make(chan struct{})
 	close(now)

@@ -1,0 +1,143 @@
+package node
+
+import (
+	"errors"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/policy/lifecycle"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
+)
+
+// A guest's outbound calls are a hold. This file follows them, and has an actor that must leave its node go between two of them.
+// policy/lifecycle/calls.go makes the decisions, and docs/waiting.md describes the result.
+
+// shortRequest is how long a request may wait because its guest's new calls are held back. It is a judgement.
+const shortRequest = time.Second
+
+var errBetweenCalls = errors.New("the actor has left its node, between two outbound calls")
+
+// outboundCalls is what the instance last said of its guest's outbound calls.
+type outboundCalls struct {
+	inUse, held int
+	last        time.Time
+	changed     <-chan struct{}
+}
+
+// readCalls asks the instance about its calls. It is called without the node's lock.
+func (a *localActor) readCalls() {
+	inc := a.inc
+	if inc == nil || a.instance == nil {
+		return
+	}
+	if inc.halted {
+		inc.outboundCalls = outboundCalls{}
+		inc.calls = lifecycle.Calls{}
+		return
+	}
+	c := &inc.outboundCalls
+	c.inUse, c.changed = a.instance.Outbound()
+	if caller, ok := a.instance.(Caller); ok {
+		c.held = caller.HeldCalls()
+		c.last = caller.LastCalled()
+	}
+}
+
+// followCallsLocked brings the facts about the incarnation's calls up to date.
+func (a *localActor) followCallsLocked(f *lifecycle.Facts) {
+	inc := a.inc
+	c := &inc.calls
+	c.InUse = inc.outboundCalls.inUse
+	c.Held = inc.outboundCalls.held
+	c.Limit = inc.lastBusy.Add(inc.spec.MaxBusy)
+	if inc.working > 0 {
+		c.Limit = f.Now.Add(inc.spec.MaxBusy)
+	}
+
+	last := inc.outboundCalls.last
+	unattended := inc.working == 0 && last.After(inc.lastBusy)
+	c.NoteUse(last, unattended)
+	if !inc.abandonedFrom.IsZero() && last.After(inc.abandonedFrom) && !inc.halted {
+		c.BeginGap(f.Now)
+	}
+	inc.abandonedFrom = time.Time{}
+	if f.Computing() {
+		c.ExtendGap(f.Now)
+	}
+
+	c.Departure = a.departureLocked()
+	c.Attended = false
+	if !c.Departure.Deadline.IsZero() {
+		for x := range inc.exchanges {
+			old := x.working && f.ReachedOrSetAlarm(x.queued.Add(shortRequest))
+			c.Attended = c.Attended || old
+		}
+	}
+}
+
+// departureLocked returns the earliest of the drain, the shutdown and the move that want the actor off this node.
+// A client's own pause and a reboot wait for no call, so with those it returns the zero value.
+func (a *localActor) departureLocked() (first lifecycle.Departure) {
+	n := a.node
+	if a.reboot != nil || a.pause != nil && !a.pause.Move {
+		return lifecycle.Departure{}
+	}
+	all := [3]lifecycle.Departure{{Began: n.drain.began, Deadline: n.drain.deadline}, {Deadline: n.closeDeadline}}
+	if a.pause != nil {
+		all[2] = lifecycle.Departure{Began: a.pause.queued, Deadline: a.pause.deadline}
+	}
+	for _, d := range all {
+		if !d.Deadline.IsZero() && (first.Deadline.IsZero() || d.Deadline.Before(first.Deadline)) {
+			first = d
+		}
+	}
+	return first
+}
+
+// holdCalls has the guest's new calls wait, or lets them go on.
+func (a *localActor) holdCalls(hold bool) {
+	a.inc.calls.Holding = hold
+	if caller, ok := a.instance.(Caller); ok {
+		caller.HoldCalls(hold)
+	}
+}
+
+// endStreamsBetweenCalls ends the streams that could go on only after a call that is held back.
+func (inc *incarnation) endStreamsBetweenCalls(v view) {
+	inc.node.mu.Lock()
+	defer inc.node.mu.Unlock()
+	for x := range inc.exchanges {
+		if x.working && !x.began.IsZero() && v.ReachedOrSetAlarm(x.began.Add(minResponseTime)) {
+			x.cancel(errBetweenCalls)
+		}
+	}
+}
+
+// markHeld has work under a hold count as unsaved, so that it is saved in time and its loss is counted as a rollback.
+// It is for a hold that no request began. It returns false if the incarnation has ended.
+func (a *localActor) markHeld() bool {
+	inc := a.inc
+	if !inc.rec.Unsaved && !a.apply(ownership.Hold(inc.rec)) {
+		return false
+	}
+	if inc.save != nil {
+		inc.save.checkpoint.Busy = true
+	}
+	if inc.dueAt.IsZero() {
+		inc.dueAt = time.Now().Add(a.node.cfg.CheckpointEvery)
+	}
+	return true
+}
+
+// marked reports whether markHeld would change nothing.
+func (inc *incarnation) marked() bool {
+	return inc.rec.Unsaved && (inc.save == nil || inc.save.checkpoint.Busy) && !inc.dueAt.IsZero()
+}
+
+// callsToCarry returns the hold with which another node goes on from between the guest's calls. It is zero if the guest made none lately.
+func (a *localActor) callsToCarry() peer.Hold {
+	if !a.inc.calls.InProgress(time.Now()) {
+		return peer.Hold{}
+	}
+	return peer.Hold{UID: a.uid, Calls: true}
+}

@@ -1,0 +1,97 @@
+package lifecycle
+
+import "time"
+
+// An outbound connection that is in use is a hold. So is the gap between two calls of a guest that works with no client,
+// such as a coding agent that runs a tool between two answers of its model.
+//
+// callGap is how long that gap may last while the guest does not compute. Nine in ten runs of a tool take less than 14 s.
+const callGap = 15 * time.Second
+
+// Calls is what is known of a guest's outbound calls. The zero value is ready.
+type Calls struct {
+	InUse int // InUse counts the connections that are in use.
+	Held  int // Held counts the calls that wait, because Holding is set.
+	// Holding is set while the guest's new calls are held back.
+	Holding bool
+	// Limit is when calls stop counting as a hold. It is the template's --max-busy after a request last made progress.
+	Limit time.Time
+
+	// Departure says when the actor has to leave the node. It is zero if it need not.
+	Departure Departure
+	// Attended is set if it has to, and a request or a stream has been open for some time.
+	Attended bool
+
+	lastUse  time.Time // lastUse is the latest time that NoteUse has been given.
+	gapUntil time.Time // gapUntil is when the gap after the last call stops being a hold.
+}
+
+// Departure is the time that a drain, a move or a shutdown gives an actor. Began is zero if new calls should be held back at once.
+type Departure struct{ Began, Deadline time.Time }
+
+// NoteUse notes when a connection was last used. unattended is set if no request or stream has been open since then.
+// A call that ends within its request is that request's work, and no gap follows it.
+func (c *Calls) NoteUse(at time.Time, unattended bool) {
+	if !at.After(c.lastUse) {
+		return
+	}
+	c.lastUse = at
+	if unattended || at.Before(c.gapUntil) {
+		c.BeginGap(at)
+	}
+}
+
+// BeginGap holds the actor for a gap between two calls.
+func (c *Calls) BeginGap(at time.Time) { c.gapUntil = later(c.gapUntil, at.Add(callGap)) }
+
+// ExtendGap notes that the guest is computing. If that is in a gap, the gap begins again.
+func (c *Calls) ExtendGap(now time.Time) {
+	if now.Before(c.gapUntil) {
+		c.BeginGap(now)
+	}
+}
+
+// InProgress reports whether the guest is in a call or between two, and so has a hold.
+func (c *Calls) InProgress(now time.Time) bool {
+	return now.Before(c.Limit) && (c.InUse > 0 || c.Held > 0 || now.Before(c.gapUntil))
+}
+
+// calling is Calls.InProgress. It sets the alarm for when the result will change.
+func (f *Facts) calling() bool {
+	c := &f.Calls
+	if !c.InProgress(f.Now) {
+		return false
+	}
+	f.ReachedOrSetAlarm(c.Limit)
+	f.ReachedOrSetAlarm(c.gapUntil)
+	return true
+}
+
+// AwaitsCall reports whether an actor that has to leave the node should first finish a call.
+func (f *Facts) AwaitsCall() bool {
+	c := &f.Calls
+	return c.InUse > 0 && !f.ReachedOrSetAlarm(c.Departure.Deadline) && !f.ReachedOrSetAlarm(c.Limit)
+}
+
+// ShouldHoldCalls reports whether the guest's new calls should wait, so that it can leave between two of them.
+//
+// A request that has not begun its response is always waited for, so its calls go on. A stream may well end by itself,
+// and gets the first third of the time. The rest is for the call that is then in progress.
+func (f *Facts) ShouldHoldCalls() bool {
+	d := f.Calls.Departure
+	switch {
+	case d.Deadline.IsZero():
+		return false
+	case !f.Calls.Attended:
+		return true
+	case f.Inc.AwaitingResponse:
+		return false
+	}
+	return d.Began.IsZero() || f.ReachedOrSetAlarm(d.Began.Add(d.Deadline.Sub(d.Began)/3))
+}
+
+// stuckBetweenCalls reports whether the guest's streams could go on only after a call that is held back.
+func (f *Facts) stuckBetweenCalls() bool {
+	c := &f.Calls
+	return c.Holding && c.Attended && c.Held > 0 && c.InUse == 0
+}
