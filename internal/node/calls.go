@@ -39,7 +39,7 @@ func (a *localActor) readCalls() {
 	c.inUse, c.changed = a.instance.Outbound()
 	if caller, ok := a.instance.(Caller); ok {
 		c.held = caller.HeldCalls()
-		c.last = caller.LastCalled()
+		c.last = caller.LastAnswered()
 	}
 }
 

@@ -132,7 +132,7 @@ type CrashAwareConn interface {
 // Caller is an Instance that knows more of its guest's outbound calls than their number. network.Network describes the methods.
 // The channel of Instance.Outbound also tells of a change in HeldCalls.
 type Caller interface {
-	LastCalled() time.Time
+	LastAnswered() time.Time
 	HoldCalls(hold bool)
 	HeldCalls() int
 }

@@ -5,7 +5,7 @@ import "time"
 // These methods tell of the guest's outbound calls. They are described in node.Instance and node.Caller.
 
 func (inst *instance) Outbound() (int, <-chan struct{}) { return inst.network.Outbound() }
-func (inst *instance) LastCalled() time.Time            { return inst.network.LastCalled() }
+func (inst *instance) LastAnswered() time.Time          { return inst.network.LastAnswered() }
 func (inst *instance) HoldCalls(hold bool)              { inst.network.HoldCalls(hold) }
 func (inst *instance) HeldCalls() int                   { return inst.network.HeldCalls() }
 

@@ -29,7 +29,7 @@ type Calls struct {
 // Departure is the time that a drain, a move or a shutdown gives an actor. Began is zero if new calls should be held back at once.
 type Departure struct{ Began, Deadline time.Time }
 
-// NoteUse notes when a connection was last used. unattended is set if no request or stream has been open since then.
+// NoteUse notes when a server last answered. unattended is set if no request or stream has been open since then.
 // A call that ends within its request is that request's work, and no gap follows it.
 func (c *Calls) NoteUse(at time.Time, unattended bool) {
 	if !at.After(c.lastUse) {

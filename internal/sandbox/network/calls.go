@@ -3,25 +3,13 @@ package network
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
 // This file tells which of a guest's outbound connections are in use, and can hold back its next call.
-//
-// Under TLS the node cannot see where an answer ends. It sees only who spoke last, how much, and when. To take an idle
-// connection for one in use costs some RAM. The opposite mistake breaks a call that the user has paid for, so the times are long.
-const (
-	// A connection on which the guest spoke last is in use until it is answered. Once the server has sent at least
-	// answerBytes, it is in use for afterAnswer from the last byte. A model's p99 for a whole answer is 84 s.
-	answerBytes = 2 << 10
-	afterAnswer = 2 * time.Minute
-	// Less than that may be only TLS session tickets, or the header of an answer that a model is still thinking about.
-	// The models' SDKs give up after 10 minutes.
-	afterPreamble = 10 * time.Minute
-	// afterServerClosed gives the guest time to read the rest, if it does not close its own side.
-	afterServerClosed = 5 * time.Second
+// usage.go judges each connection.
 
+const (
 	// A write of requestBytes or more, after the server has spoken, begins a new call. HTTP/2's acknowledgements are smaller.
 	requestBytes = 128
 	// In a connection's first second, such a write is likely to be part of a handshake.
@@ -31,11 +19,10 @@ const (
 // calls is what a Network knows of its guest's outbound calls.
 type calls struct {
 	changed chan struct{} // changed gets a value when the result of Outbound or HeldCalls may have changed.
-	// lastUsed is when a connection was last opened or carried data, in Unix nanoseconds.
-	lastUsed atomic.Int64
 
-	mu   sync.Mutex
-	open map[*call]struct{}
+	mu           sync.Mutex
+	open         map[*call]struct{}
+	lastAnswered time.Time
 	// released is nil unless new calls are held back. It is closed when they may go on.
 	released chan struct{}
 	// expiry fires when the next connection has been silent for too long.
@@ -48,10 +35,7 @@ type call struct {
 	ctx context.Context // ctx ends with the connection.
 
 	opened time.Time
-	// idleAt is when the connection stops being in use. It is zero while the guest waits for an answer.
-	idleAt time.Time
-	// received counts the server's bytes since the guest last spoke.
-	received int
+	usage  usage
 	// answered is set if the server has spoken since the guest last began a call.
 	answered bool
 	held     bool
@@ -83,8 +67,8 @@ func (nw *Network) Outbound() (inUse int, changed <-chan struct{}) {
 			continue
 		}
 		inUse++
-		if !call.idleAt.IsZero() && (nextIdle.IsZero() || call.idleAt.Before(nextIdle)) {
-			nextIdle = call.idleAt
+		if idleAt := call.idleAtLocked(); nextIdle.IsZero() || idleAt.Before(nextIdle) {
+			nextIdle = idleAt
 		}
 	}
 	if nextIdle.IsZero() {
@@ -95,8 +79,12 @@ func (nw *Network) Outbound() (inUse int, changed <-chan struct{}) {
 	return inUse, c.changed
 }
 
-// LastCalled returns when an outbound connection was last opened or carried data. It is long ago if none has.
-func (nw *Network) LastCalled() time.Time { return time.Unix(0, nw.calls.lastUsed.Load()) }
+// LastAnswered returns when a server last sent anything on an outbound connection, or zero.
+func (nw *Network) LastAnswered() time.Time {
+	nw.calls.mu.Lock()
+	defer nw.calls.mu.Unlock()
+	return nw.calls.lastAnswered
+}
 
 // HoldCalls has new calls wait before any of their bytes leave, or lets them go on. A call that waits is not in use.
 // A new call is a new connection, or a new request on a connection whose server has answered.
@@ -104,6 +92,7 @@ func (nw *Network) HoldCalls(hold bool) {
 	c := nw.calls
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	defer c.notify()
 	if hold && c.released == nil {
 		c.released = make(chan struct{})
 	}
@@ -134,7 +123,7 @@ func (c *calls) begin(ctx context.Context) *call {
 	c.open[call] = struct{}{}
 	call.awaitReleaseLocked()
 	call.opened = time.Now()
-	c.lastUsed.Store(call.opened.UnixNano())
+	call.usage.last = call.opened
 	c.notify()
 	return call
 }
@@ -147,8 +136,10 @@ func (c *call) end() {
 }
 
 func (c *call) inUseLocked(now time.Time) bool {
-	return c.ctx.Err() == nil && !c.held && (c.idleAt.IsZero() || now.Before(c.idleAt))
+	return c.ctx.Err() == nil && !c.held && now.Before(c.idleAtLocked())
 }
+
+func (c *call) idleAtLocked() time.Time { return c.usage.idleAt(c.all.released != nil) }
 
 // awaitReleaseLocked returns once new calls may go on, or the connection has ended. It lets go of the lock meanwhile.
 func (c *call) awaitReleaseLocked() {
@@ -168,14 +159,15 @@ func (c *call) awaitReleaseLocked() {
 	}
 }
 
-// setIdleAtLocked changes when the connection stops being in use.
-// It has Outbound asked again unless the timer that Outbound has set will still do.
-func (c *call) setIdleAtLocked(now, idleAt time.Time) {
-	sooner := !idleAt.IsZero() && (c.idleAt.IsZero() || idleAt.Before(c.idleAt))
-	if sooner || !c.inUseLocked(now) {
+// changeLocked makes a change to the connection's usage.
+// It has Outbound asked again, unless the timer that Outbound has set will still do.
+func (c *call) changeLocked(change func(now time.Time)) {
+	now := time.Now()
+	before := c.idleAtLocked()
+	change(now)
+	if !now.Before(before) || c.idleAtLocked().Before(before) {
 		c.all.notify()
 	}
-	c.idleAt = idleAt
 }
 
 // sent notes bytes from the guest. If they begin a new call, it waits while those are held back.
@@ -186,16 +178,13 @@ func (c *call) sent(data []byte) error {
 	}
 	c.all.mu.Lock()
 	defer c.all.mu.Unlock()
-	if len(data) >= requestBytes {
+	if len(data) >= requestBytes || c.usage.answer.ended {
 		if c.answered && time.Since(c.opened) > handshakeTime {
 			c.awaitReleaseLocked()
 		}
 		c.answered = false
 	}
-	now := time.Now()
-	c.all.lastUsed.Store(now.UnixNano())
-	c.received = 0
-	c.setIdleAtLocked(now, time.Time{})
+	c.changeLocked(func(now time.Time) { c.usage.sent(data, now) })
 	return c.ctx.Err()
 }
 
@@ -206,33 +195,26 @@ func (c *call) got(data []byte) {
 	}
 	c.all.mu.Lock()
 	defer c.all.mu.Unlock()
-	now := time.Now()
-	c.all.lastUsed.Store(now.UnixNano())
 	c.answered = true
-	c.received += len(data)
-	if c.received < answerBytes {
-		c.setIdleAtLocked(now, now.Add(afterPreamble))
-	} else {
-		c.setIdleAtLocked(now, now.Add(afterAnswer))
-	}
+	c.changeLocked(func(now time.Time) { c.usage.got(data, now) })
+	c.all.lastAnswered = c.usage.last
 }
 
-// halfClosed notes that one side has no more to say. Unless more bytes come, the connection is in use for so long at most.
-func (c *call) halfClosed(atMost time.Duration) {
+// guestClosed notes that the guest has no more to say. It may still wait for an answer.
+func (c *call) guestClosed() {
 	c.all.mu.Lock()
 	defer c.all.mu.Unlock()
-	now := time.Now()
-	if latest := now.Add(atMost); c.idleAt.IsZero() || latest.Before(c.idleAt) {
-		c.setIdleAtLocked(now, latest)
-	}
+	c.changeLocked(func(time.Time) { c.usage.guestClosed = true })
 }
 
-// isTLSAlert reports whether data looks like the record with which TLS closes a connection. The end of an idle one is no use of it.
-func isTLSAlert(data []byte) bool {
-	const (
-		alert, application = 21, 23 // These are types of record. TLS 1.3 sends its alerts as application data.
-		tls13AlertBytes    = 24
-	)
-	isRecord := len(data) > 5 && data[1] == 3 && len(data) == 5+int(data[3])<<8+int(data[4])
-	return isRecord && (data[0] == alert || data[0] == application && len(data) == tls13AlertBytes)
+// serverClosed notes that the server has no more to say.
+func (c *call) serverClosed() {
+	c.all.mu.Lock()
+	defer c.all.mu.Unlock()
+	c.changeLocked(func(now time.Time) {
+		if c.inUseLocked(now) { // The guest may be waiting for just that.
+			c.usage.last = now
+		}
+		c.usage.serverClosed = true
+	})
 }

@@ -1,9 +1,9 @@
 package network
 
 import (
-	"bytes"
 	"fmt"
 	"io"
+	"strings"
 	"testing"
 	"time"
 )
@@ -26,29 +26,46 @@ func awaitOutbound(t *testing.T, nw *Network, inUse, held int) {
 }
 
 func TestHowLongASilentConnectionIsInUse(t *testing.T) {
-	closeNotify := append([]byte{23, 3, 3, 0, 19}, make([]byte, 19)...)
-	request := bytes.Repeat([]byte("q"), 500)
+	const (
+		hello   = ">\x16\x03\x01 and so on"
+		get     = ">GET / HTTP/1.1\r\n\r\n"
+		sized   = "<HTTP/1.1 200 OK\r\nContent-Length: 4\r\n\r\nab"
+		chunked = "<HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"
+	)
+	long := "<" + strings.Repeat("x", 5000)
 	for _, c := range []struct {
-		name  string
-		after func(*call)
-		want  time.Duration
+		name string
+		// Each piece begins with > if the guest sends it, and with < if the server does. They are a second apart.
+		pieces        []string
+		want, hurried time.Duration
 	}{
-		{"an unanswered request", func(*call) {}, 24 * time.Hour},
-		{"session tickets", func(c *call) { c.got(make([]byte, 600)) }, afterPreamble},
-		{"an answer", func(c *call) { c.got(make([]byte, 5000)) }, afterAnswer},
-		{"an answer and the end of TLS", func(c *call) { c.got(make([]byte, 5000)); c.sent(closeNotify) }, afterAnswer},
-		{"a second request", func(c *call) { c.got(make([]byte, 5000)); c.sent(request) }, 24 * time.Hour},
-		{"a server that has closed", func(c *call) { c.halfClosed(afterServerClosed) }, afterServerClosed},
+		{"a request under TLS", []string{hello, long, ">request"}, forever, forever},
+		{"session tickets", []string{hello, long, ">request", "<tickets"}, afterPreamble, afterPreamble},
+		{"an answer under TLS", []string{hello, long, ">request", long}, afterAnswer, afterAnswer},
+		{"a plain request", []string{get}, forever, forever},
+		{"half a plain answer", []string{get, sized}, afterPreamble, afterPreamble},
+		{"a whole plain answer", []string{get, sized, "<cd"}, afterEnd, afterEnd},
+		{"a second plain request", []string{get, sized, "<cd", get}, forever, forever},
+		{"some chunks", []string{get, chunked, long}, afterPreamble, afterPreamble},
+		{"the last chunk", []string{get, chunked, "<1\r\na\r\n0\r\n\r\n"}, afterEnd, afterEnd},
+		{"one message", []string{">message"}, afterMessage, afterMessageHurried},
+		{"two messages and no answer", []string{">message", ">message"}, afterEnd, betweenMessages},
+		{"a question to a server that has spoken", []string{"<welcome", ">question"}, forever, forever},
 	} {
-		call := newCalls().begin(t.Context())
-		before := time.Now()
-		must(t, call.sent(request))
-		c.after(call)
-		if !call.inUseLocked(before.Add(c.want - time.Millisecond)) {
-			t.Errorf("after %s, a connection is in use for less than %v", c.name, c.want)
+		var u usage
+		now := time.Unix(1e9, 0)
+		for _, piece := range c.pieces {
+			now = now.Add(time.Second)
+			if piece[0] == '>' {
+				u.sent([]byte(piece[1:]), now)
+			} else {
+				u.got([]byte(piece[1:]), now)
+			}
 		}
-		if c.want < time.Hour && call.inUseLocked(time.Now().Add(c.want)) {
-			t.Errorf("after %s, a connection is in use for more than %v", c.name, c.want)
+		got := u.idleAt(false).Sub(now)
+		hurried := u.idleAt(true).Sub(now)
+		if got != c.want || hurried != c.hurried {
+			t.Errorf("after %s, a connection is in use for %v, or %v in a hurry; want %v and %v", c.name, got, hurried, c.want, c.hurried)
 		}
 	}
 }

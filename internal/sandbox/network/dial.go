@@ -131,8 +131,8 @@ func (c *conn) Read(p []byte) (int, error) {
 			return 0, err
 		}
 	}
-	if err == io.EOF { // The guest may still wait for an answer.
-		c.call.halfClosed(afterPreamble)
+	if err == io.EOF {
+		c.call.guestClosed()
 	}
 	return n, err
 }
@@ -146,7 +146,7 @@ func (c *conn) Write(p []byte) (int, error) {
 
 func (c *conn) CloseWrite() error {
 	if c.call != nil {
-		c.call.halfClosed(afterServerClosed)
+		c.call.serverClosed()
 	}
 	return c.TCPConn.CloseWrite()
 }
