@@ -4,7 +4,7 @@
 
 A coding agent needs API keys, and whatever a guest holds is also in its checkpoints and its forks, and within reach of whatever the model runs.
 So the node ends the guest's TLS for the hosts that have an egress header, and adds the key there. Each scope of token has secrets of its own.
-On a busy machine that adds about 1.5 ms to a request, and halves the speed of a bulk transfer or worse.
+On a busy machine that adds about 1.5 ms to a request, and halves the speed of a download.
 
     go test ./test/secrets -run '^$' -bench Cost -benchtime 1x -v
 
@@ -108,11 +108,22 @@ with unfinished TLS messages and heads. The node sets nothing aside for that.
 
 Both hosts are the same server on this machine, and Python in one actor calls them in turn. The figures are medians, on a shared machine of 32 cores.
 
-| first run, at a load of 100 | host without a header | host with one |
-|---|---|---|
-| A request on an open connection | 2.3 ms | 3.8 ms |
-| A connection and a request | 19.8 ms | 23.1 ms |
-| A download of 64 MiB | 1.66 s | 2.92 s |
-| An upload of 64 MiB | 0.79 s | 2.72 s |
+Each cell has three runs, at loads of about 100, 50 and 60.
 
-A guest that left 250 connections in the middle of a 30 KiB head added 43 MiB to the node.
+| what was timed | host without a header | host with one |
+|---|---|---|
+| A request on an open connection | 2.3, 2.3, 2.7 ms | 3.8, 3.9, 4.3 ms |
+| A connection and a request | 19.8, 13.6, 17.1 ms | 23.1, 16.7, 20.0 ms |
+| A download of 64 MiB | 1.66, 0.39, 0.71 s | 2.92, 0.79, 1.30 s |
+| An upload of 64 MiB | 0.79, 0.53, 0.31 s | 2.72, 3.06, 0.31 s |
+
+In the first two runs, `send` confirmed each read by itself, and the pipe gives it one TLS record of 16 KiB at a time. So an upload went at 22 to 25 MB/s.
+Before the third, `send` had learnt to read ahead while it waits for the gate. The proxy gained from that with no change, since it uses the same code.
+Downloads still take about twice as long. The node decrypts and encrypts each byte, and flushes each read. We have not profiled which of those costs most.
+
+A guest that left 250 connections in the middle of a 30 KiB head added 43, 49 and 60 MiB to the node.
+
+## What was not tried
+
+The tests run curl, git, npm, Debian's Node and Python's `urllib`. By hand we also ran Node 24, Python with `VERIFY_X509_STRICT`, and curl after `update-ca-certificates --fresh`.
+We did not run `requests`, `httpx` or `pip`, nor an image from Red Hat or SUSE.
