@@ -22,7 +22,7 @@ Variants ran side by side, so compare only within a table. [docs/waiting.md](../
 
 So a system call that was waiting may end during a stop. `read` copies its bytes, and the task then waits at the check. That is the moment at which the guest is *runnable*.
 The rule is exact by construction: a guest is runnable if and only if some of its code would have run. A wake-up that leads to nothing, such as an ignored signal, is dealt with in the sentry.
-The sentry's work for a stopped guest is done with no worker. It is bounded by one system call, or one exit, for each task.
+The sentry's work for a stopped guest is done with no worker. It is the rest of one system call, or one exit, for each task, and whatever its timers and packets cost. The guest's limit on processors covers it.
 
 `Preempt` sets the same flag, and kicks every task out of the application with the platform's interrupt. That interrupt, unlike a task's, never cuts a system call short, so there is no `EINTR`.
 
@@ -30,7 +30,7 @@ The sentry's work for a stopped guest is done with no worker. It is bounded by o
 
 The sentry counts the tasks that are neither in an interruptible sleep nor in a task stop (`vfork`, `ptrace`, `SIGSTOP`). gVisor's own two counts would not do, since both are zero for a moment when a task begins to wait for the disk.
 These also count as not blocked: a task that waits for a page, asynchronous I/O, and a call to a FUSE server in the guest. A save must not find such a call half done (patch 0084), and a stopped server could not finish it.
-For the same reason `Preempt` first waits for those calls, and new ones wait for `Continue`.
+For the same reason `Preempt` first waits for those calls, and new ones wait for `Continue`. A server that never answers makes each preemption take 5 s, as it does each freeze.
 
 `StopIfBlocked` sets the flag and then looks at the count, and a task raises the count and then looks at the flag. So no task slips through.
 
@@ -78,12 +78,27 @@ A held task touches no page, and makes the guest runnable at once, also in the m
 
 The trap was the clock. Reading it can write the guest's VDSO page, which waits for a lowering to end, and every packet and timer reads it. So the sentry keeps those parameters aside until the hold ends.
 
+We missed a second trap at first, and found it by reading every place where gVisor blocks. A paused task holds no locks, but a held one is in the middle of its system call.
+That matters only for a call to a FUSE server, which a page fault can make with its address space locked. So the sentry refuses to lower a guest that has such a call waiting.
+
 The sentry buffers no more for a stopped guest than for one that does not read, which is each socket's receive buffer. In `TestAStoppedGuestBuffersLittle` the guest's stack and the node's together took 1.5 MiB of a flood.
 
 ## Testing
 
 `TestRealProgramsUnderRandomStops` runs curl, Node, Python, `sleep`, a limit on processor time, and the kernel's stories about `ptrace`, FUSE, seccomp and blocked calls.
 It continues the guest only after the guest has said that it is runnable, so one lost wake-up would hang it. Eight runs passed, with 14,605 stops, of which 12,931 were preemptions. They had 1,874 saves, followed by 777 lowerings and 370 freezes.
+
+We then broke five things, one at a time, to see a test fail. Two tests passed all the same, and we made them stricter.
+
+| what we broke | the test that fails |
+|---|---|
+| A task goes back to the application after a save. | `TestASaveLeavesAStoppedGuestWaitingAndClean` |
+| The clock's parameters are written during a lowering. | `TestAGuestBecomesRunnableWhileItIsBeingLowered` |
+| A restore resets a `connect` that has had no answer. | `TestAConnectWithNoAnswerCarriesOnAfterARestore` |
+| A task that wakes is not held. | `TestALoweredGuestKeepsItsConnections`, since it counts the pages that came back |
+| `Preempt` does not wait for calls to a FUSE server. | `TestRealProgramsUnderRandomStops`, since it saves at every other stop of that story |
+
+No test covers the refusal to lower a guest during a page fault on a FUSE file.
 
 ## What a word costs
 
@@ -117,5 +132,26 @@ The timer slack needs no patch to Go, and we nearly took it. But each thread tha
 It also slows `sysmon` just when it is needed, which is when every processor is held by a thread in a system call. The patch leaves that case alone.
 Its price is that the sentry shares no compiled packages with the rest of the build, which adds about 120 CPU-seconds to a first build.
 
-We could not tell on this machine whether short tools are slower. Six scripts took from 0.86 to 1.3 times as long with patch 0143, with no pattern, and the same build varied fivefold between runs.
-By its design, it makes at most 16 more calls of each burst sleep, which is about 1 ms.
+**What else was tried.** The threads that wait for the link and for the node's calls each keep one of Go's processors meanwhile, and so keep `sysmon` awake.
+Having them give it up cut `sysmon`'s sleeps from 20 for each word to 8, and saved nothing: 3,720 and 3,840 µs, against 3,860 and 3,720. Other threads woke more often.
+
+**What it costs.** A small request to a guest with one processor takes 0.2 to 0.6 ms longer. The table has medians from guests that took turns, in ms. The last five rows had a load of 75, and are mostly noise.
+
+| work | before | now |
+|---|---|---|
+| an echo of one byte, with one processor | 1.21 | 1.19 |
+| an HTTP request on a new connection, with one processor | 2.72 | 2.92 |
+| a thaw, such a request and a freeze, with one processor | 3.60 | 4.16 |
+| a thaw, such a request and a freeze, with four processors | 14.1 | 11.5 |
+| `ls` ten times | 437 | 386 |
+| Python importing two modules | 204 | 204 |
+| `sha1sum` on Python's library, eight at once | 414 | 393 |
+| 30 MB through three `cat`s | 256 | 394 |
+
+## What a stop costs
+
+A stop and a continue are two calls to the sentry and two pieces of news. In `BenchmarkWords` they add 0.7 to 1.3 ms of processor time in the sandbox, and 0.7 to 1.1 ms in the node.
+A word alone takes 3.7 to 4.4 ms in the one, and 1.3 to 1.5 ms in the other.
+
+With six real agents on one worker, those calls were 5% of all samples, without the scheduling that they cause. A word in shared memory could replace `StopIfBlocked`, and perhaps halve that.
+We did not build it, since the node would then share the stop's state with a sentry that it does not trust. Fewer stops gain more, and those are the node's to choose.

@@ -2,6 +2,7 @@ package gvisor
 
 import (
 	"bufio"
+	"context"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -11,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -81,6 +83,13 @@ func (g *guest) stopAtRandom() (preempted bool) {
 	}
 }
 
+// lowerUnlessInFUSE allows the one refusal that the sentry may make of a stopped guest that has just been saved.
+func (g *guest) lowerUnlessInFUSE(dir string) {
+	if err := g.Lower(context.Background(), dir); err != nil && !strings.Contains(err.Error(), "FUSE server") {
+		g.rig.t.Fatal(err)
+	}
+}
+
 // The guest runs only after it has said that it is runnable, so a single wake-up that was lost would hang it.
 func TestRealProgramsUnderRandomStops(t *testing.T) {
 	r := newRig(t)
@@ -94,26 +103,37 @@ func TestRealProgramsUnderRandomStops(t *testing.T) {
 		text, _ := os.ReadFile(filepath.Join(r.dir, "root", name))
 		return string(text)
 	}
+	exists := func(name string) bool {
+		_, err := os.Stat(filepath.Join(r.dir, "root", name))
+		return err == nil
+	}
 
 	counts := map[string]int{}
+	saves := 2000 / *stopsPerSave // On a slow machine the programs need more stops, and each save takes longer too.
 	for {
 		if g.stopAtRandom() {
 			counts["preemptions"]++
 		} else {
 			counts["stops"]++
 		}
-		if file("result") != "" {
+		if exists("result") {
 			break
 		}
-		if rand.N(*stopsPerSave) == 0 {
+		due := saves > 0 && rand.N(*stopsPerSave) == 0
+		if due {
+			saves--
+		}
+		// The story about FUSE is short, and needs saves in the middle of its calls.
+		inFUSEStory := exists("tmp/fuse") && !exists("tmp/enough")
+		if due || inFUSEStory && rand.N(2) == 0 {
 			g.save()
 			next := []string{"saves", "saves", "compressions", "parkings", "freezes"}[rand.N(5)]
 			counts[next]++
 			switch next {
 			case "compressions":
-				check(t, g.Lower(t.Context(), inRAM))
+				g.lowerUnlessInFUSE(inRAM)
 			case "parkings":
-				check(t, g.Lower(t.Context(), images))
+				g.lowerUnlessInFUSE(images)
 			case "freezes":
 				check(t, g.Freeze())
 				g.thaw()
@@ -129,7 +149,7 @@ func TestRealProgramsUnderRandomStops(t *testing.T) {
 	}
 
 	g.thaw()
-	eventually(t, "three programs wait for an answer", func() bool { return words.silent.Load() == 3 })
+	eventually(t, "two programs wait for an answer", func() bool { return words.silent.Load() == 2 })
 	eventually(t, "programs that only wait stay clean through a save and a lowering", func() bool {
 		g.stopAndSave()
 		check(t, g.Lower(t.Context(), images))
@@ -141,7 +161,7 @@ func TestRealProgramsUnderRandomStops(t *testing.T) {
 	close(words.speak)
 	g.await(g.Runnable(), "runnable")
 	g.thaw()
-	for _, program := range []string{"curl", "node", "python"} {
+	for _, program := range []string{"node", "python"} {
 		eventually(t, program+" has its answer", func() bool { return file("heard-by-"+program) == "at last" })
 	}
 }

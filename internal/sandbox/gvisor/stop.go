@@ -84,10 +84,10 @@ func (n *taskNews) deliverLocked() {
 }
 
 // read returns when the sentry has ended, or has lied. So a sentry cannot make the node read more often than the node calls it.
-func (n *taskNews) read() {
+func (n *taskNews) read(pipe io.Reader) {
 	var number [8]byte
 	for {
-		if _, err := io.ReadFull(n.pipe, number[:]); err != nil {
+		if _, err := io.ReadFull(pipe, number[:]); err != nil {
 			return
 		}
 		if !n.hear(binary.LittleEndian.Uint64(number[:])) {
@@ -103,9 +103,9 @@ type guestState struct {
 	dirty atomic.Bool
 	// ranBefore is what dirty was when the guest last began to run.
 	ranBefore bool
-	// resumed gets a value when the guest begins to run. idle is set while it does not.
-	resumed chan struct{}
+	// idle is set while the guest does not run, and resumed gets a value when it begins to. Both are for watchMemory.
 	idle    atomic.Bool
+	resumed chan struct{}
 }
 
 // periodArgs is the argument of the sentry's calls that begin a period.
@@ -128,7 +128,7 @@ func (s *Sandbox) watchTasksLocked() error {
 		return err
 	}
 	s.news.pipe = ours
-	go s.news.read()
+	go s.news.read(ours)
 	return nil
 }
 

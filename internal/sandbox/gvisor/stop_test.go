@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -266,16 +267,98 @@ func aLoweredGuestKeepsItsConnections(t *testing.T, r *rig) {
 		if damage != "" {
 			damageImage(t, dir, damage, random)
 		}
+		lowered := g.Usage().Present
 		_, err := io.WriteString(conn, "word")
 		check(t, err)
 		g.await(g.Runnable(), "runnable")
-		if usage := g.Usage(); usage.Present > mib {
-			t.Errorf("a lowered guest has %d bytes in RAM", usage.Present)
+		// The task that woke must have touched no page. After the first round, a load that the last one began may add some.
+		if present := g.Usage().Present; present > mib || damage == "" && present > lowered {
+			t.Errorf("a lowered guest had %d bytes in RAM, and has %d now that it is runnable", lowered, present)
 		}
 		g.thaw()
 		g.wantEcho(conn, "word")
 		g.do("verify", 1)
 	}
+}
+
+// stallingContext stalls the pager in the middle of a lowering, when that first looks at its context.
+type stallingContext struct {
+	context.Context
+	stall func()
+}
+
+func (c stallingContext) Done() <-chan struct{} {
+	c.stall()
+	return nil
+}
+
+func TestAGuestBecomesRunnableWhileItIsBeingLowered(t *testing.T) {
+	g := newRig(t).boot()
+	conn := g.echo()
+	eventually(t, "the guest has been idle for so long that its clock's updater has parked", func() bool {
+		g.stopAndSave()
+		time.Sleep(2500 * time.Millisecond)
+		return len(g.Runnable()) == 0
+	})
+	stalled := make(chan struct{})
+	resume := make(chan struct{})
+	ctx := stallingContext{context.Background(), sync.OnceFunc(func() {
+		close(stalled)
+		<-resume
+	})}
+	lowered := make(chan error, 1)
+	go func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		lowered <- g.pager.Lower(ctx, inRAM, func() error { return g.callLocked("Lower", nil) })
+	}()
+	func() {
+		defer close(resume)
+		g.await(stalled, "being lowered")
+		_, err := io.WriteString(conn, "word")
+		check(t, err)
+		g.await(g.Runnable(), "runnable")
+	}()
+	check(t, <-lowered)
+	g.thaw()
+	g.wantEcho(conn, "word")
+}
+
+func TestAFillLeavesAStoppedGuestWaiting(t *testing.T) {
+	g := newRig(t).boot()
+	g.do("heap", 32, 1)
+	g = g.cycle()
+	conn := g.echo()
+	g.stopAndSave()
+	check(t, g.Lower(t.Context(), t.TempDir()))
+	check(t, errors.Join(g.Raise(t.Context()), g.Fill(t.Context())))
+	if usage := g.Usage(); usage.Lowered+usage.Stored > 0 || g.RanSinceSave() {
+		t.Errorf("after a fill, the guest's memory is %+v, and it has run: %v", usage, g.RanSinceSave())
+	}
+	_, err := io.WriteString(conn, "word")
+	check(t, err)
+	g.await(g.Runnable(), "runnable")
+	g.thaw()
+	g.wantEcho(conn, "word")
+	g.do("verify", 1)
+}
+
+// A checkpoint of an older build is restored by that build, whose sentry cannot stop its guest.
+func TestAnOlderBuildIsFrozenInPlaceOfAPreemption(t *testing.T) {
+	g := newRig(t).boot()
+	g.mu.Lock()
+	pipe := g.news.pipe
+	g.news.pipe = nil
+	g.mu.Unlock()
+	defer pipe.Close()
+	if stopped, err := g.StopIfBlocked(); stopped || err != nil {
+		t.Fatalf("StopIfBlocked returned %v and %v", stopped, err)
+	}
+	check(t, g.Preempt())
+	g.await(g.Runnable(), "runnable")
+	g.save()
+	g.thaw()
+	g.do("ping")
 }
 
 // The sentry holds no more for a stopped guest than for one that does not read: each socket's buffer.

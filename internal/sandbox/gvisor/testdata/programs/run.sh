@@ -31,7 +31,7 @@ work() {
 }
 (work "$1") >/result.new 2>&1
 
-curl -sN "$1/silence" >/heard-by-curl &
+# curl is not among these, since it wakes every second.
 node -e 'require("http").get(process.argv[1], r => r.pipe(process.stdout))' "$1/silence" >/heard-by-node &
 python3 -c 'import sys, urllib.request; print(urllib.request.urlopen(sys.argv[1]).read().decode(), end="")' "$1/silence" >/heard-by-python &
 # posix_spawn leaves this one in vfork, since its child waits to open a FIFO.
