@@ -155,3 +155,21 @@ A word alone takes 3.7 to 4.4 ms in the one, and 1.3 to 1.5 ms in the other.
 
 With six real agents on one worker, those calls were 5% of all samples, without the scheduling that they cause. A word in shared memory could replace `StopIfBlocked`, and perhaps halve that.
 We did not build it, since the node would then share the stop's state with a sentry that it does not trust. Fewer stops gain more, and those are the node's to choose.
+
+## A whole turn
+
+**These changes alone miss the target** of 5 CPU-seconds and 12 MiB for a turn. They save nothing in the store, where the cost is the pages that Node changes between two saves.
+These runs are from before the node put off its saves or gathered words. Each has 7 to 12 turns of different lengths, so they say less than `BenchmarkWords` does.
+
+    bin/torpor bench agents --per-worker 6 --mid-turn 1 --duration 60s --phases shared     # after make build agents-rootfs
+
+| run | load | CPU-seconds, in all and in the node | stored, MiB | a word's lag at p99, s | turns stalled |
+|---|---|---|---|---|---|
+| before, eight agents with a worker each, under `perf` | 80 | 10.6, 3.6 | 18.8 | 0.13 | 0 |
+| before, six agents with a worker each | 84 | 8.1, 3.0 | 17.5 | 0.08 | 0 |
+| now, six agents on one worker, under `perf` | 47 | 12.3, 5.5 | 24.5 | 0.20 | 0 |
+| now, six agents on one worker, first run | 91 | 9.9, 4.5 | 17.3 | 0.14 | 0 |
+| now, six agents on one worker, second run | 202 | 8.5, 4.3 | 25.2 | 4.9 | 0 |
+| now, six agents on one worker, third run | 415 | 8.4, 4.4 | 26.7 | 19 | 9 of 12 |
+
+Every answer was right in every run, and no call was repeated. We take the stalls of the last run to be queueing: a guest keeps its worker while it waits for the host's processors, and six shared one. We did not confirm that.
