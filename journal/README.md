@@ -101,6 +101,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [deploying](deploying.md): following the deployment guide under systemd, on five machines.
 - [drain](drain.md): restarting nodes in turn with no loss, and failover when the registry's leader dies too.
 - [waiting](waiting.md): giving up the worker in the middle of a request, time slices, and leaving a node between two outbound calls.
+- [agents](agents.md): measuring a real coding agent inside each actor, batching a model's words, and saving less often while they come.
 - [monitoring](monitoring.md): tracing page faults, what tracing costs, and metrics for the registry and the store.
 - [guest-output](guest-output.md): keeping a guest's stdout and stderr through sleeps and crashes.
 - [dashboard](dashboard.md): where an actor's timeline is kept, and counting 2,000,000 actors without stopping the registry.

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -108,6 +107,7 @@ func (x *exchange) receive(conn net.Conn, turn time.Time) (*response, error) {
 		return nil, timerErr
 	}
 	x.durable = x.Durable || len(timers) > 0
+	x.openEnded = raw.ContentLength < 0 && raw.StatusCode != http.StatusSwitchingProtocols
 
 	resp := &response{body: body, timers: timers, upgraded: raw.StatusCode == http.StatusSwitchingProtocols}
 	resp.holdUntil, resp.setsHold = x.holdOf(raw.Header)
@@ -173,14 +173,15 @@ func (x *exchange) begin(resp *response) *bodyBuffer {
 	return out
 }
 
-// markBegun notes that the response has begun, and starts the clock of promise 1. finishBy is zero for a stream.
+// markBegun notes that the response has begun, and starts the clock of promise 1 if its length is known. finishBy is zero for a stream.
 func (x *exchange) markBegun(finishBy time.Time) {
 	x.update(func() {
 		inc := x.inc
 		x.began = time.Now()
 		x.finishBy = finishBy
-		inc.unsavedAt = cmp.Or(inc.unsavedAt, x.began)
-		inc.uncutAt = cmp.Or(inc.uncutAt, x.began)
+		if !x.openEnded {
+			inc.noteAnswerLocked(x.entry.Epoch, x.began)
+		}
 		inc.awaitingResponse = false
 		if x.durable {
 			inc.awaited = max(inc.awaited, x.entry.Epoch)
@@ -290,7 +291,7 @@ func (x *exchange) awaitExit() {
 	}
 }
 
-// finishWork notes that the guest has no more to say.
+// finishWork notes that the guest has no more to say. The client cannot have seen the end of an open-ended answer yet.
 func (x *exchange) finishWork() {
 	x.guestSpan.End(nil)
 	x.update(func() {
@@ -298,6 +299,9 @@ func (x *exchange) finishWork() {
 		x.inc.working--
 		if x.lifetime.Err() != nil {
 			x.inc.abandonedFrom = x.queued
+		}
+		if x.openEnded {
+			x.inc.noteAnswerLocked(x.entry.Epoch, time.Now())
 		}
 	})
 	close(x.finished)

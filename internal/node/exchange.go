@@ -31,6 +31,8 @@ type exchange struct {
 	guestSpan *tracing.Span
 	// durable is set if the answer waits for a checkpoint, because the client asked for that or the guest set a timer.
 	durable bool
+	// openEnded is set if the answer's length is not known, so that the client learns of its end only from this node.
+	openEnded bool
 
 	// lifetime ends with the incarnation, or when the exchange ends or is interrupted. It outlasts the client.
 	lifetime context.Context

@@ -40,9 +40,10 @@ type incarnation struct {
 	abandonedFrom time.Time
 	committed     actor.Record  // committed is rec as of the latest commit. Until the first, it is the record before the activation.
 	headMoved     chan struct{} // headMoved is closed and replaced at each commit.
-	unsavedAt     time.Time     // unsavedAt is when the first answer began that is in no complete checkpoint.
-	uncutAt       time.Time     // uncutAt is when the first answer began that is in no cut.
-	// lastSavedFrom is when the first answer began that the latest commit saved. See oldestUnsavedLocked.
+	unsavedAt     time.Time     // unsavedAt is when the first answer was given that is in no complete checkpoint.
+	uncutAt       time.Time     // uncutAt is when the first answer was given that is in no cut.
+	cutEpoch      actor.Epoch   // cutEpoch is the last epoch that a cut has ended.
+	// lastSavedFrom is when the first answer was given that the latest commit saved. See oldestUnsavedLocked.
 	lastSavedFrom time.Time
 
 	// The remaining fields belong to the actor's goroutine.

@@ -140,6 +140,14 @@ type Caller interface {
 // Exiter is an Instance that can tell when its guest has begun to exit.
 type Exiter interface{ Exiting() bool }
 
+// Trickler is an Instance that can tell a trickle, which is a server's answer in many small parts, such as a model's words.
+type Trickler interface {
+	// BatchTrickles says whether the parts are gathered for a moment, so that the guest runs less often.
+	BatchTrickles(on bool)
+	// LastTrickle returns when such a part last came.
+	LastTrickle() time.Time
+}
+
 // Meter is an Instance that can tell where its guest's time goes.
 type Meter interface {
 	// Stalled returns how long the guest has waited for pages of its memory since the instance started.

@@ -42,6 +42,7 @@ func (a *localActor) cut(v view) {
 	s.span = a.traceSave(began)
 	n.mu.Lock()
 	inc.uncutAt = time.Time{}
+	inc.cutEpoch = inc.epoch
 	n.mu.Unlock()
 	a.cutting.Store(true)
 	err := a.interruptibly(func() (err error) {

@@ -49,7 +49,17 @@ func (n *Node) explain(reason string) string {
 	return n.explainLocked(reason)
 }
 
-// oldestUnsavedLocked returns when the oldest answer began that a client cannot yet know to be saved, or zero.
+// noteAnswerLocked starts the clock of promise 1 for an answer of an epoch, unless a checkpoint holds that epoch already.
+func (inc *incarnation) noteAnswerLocked(epoch actor.Epoch, at time.Time) {
+	if epoch > inc.committed.Head.Epoch {
+		inc.unsavedAt = cmp.Or(inc.unsavedAt, at)
+	}
+	if epoch > inc.cutEpoch {
+		inc.uncutAt = cmp.Or(inc.uncutAt, at)
+	}
+}
+
+// oldestUnsavedLocked returns when the oldest answer was given that a client cannot yet know to be saved, or zero.
 // A client hears of a checkpoint only once the store's catalog has its commit.
 func (inc *incarnation) oldestUnsavedLocked() time.Time {
 	if !inc.lastSavedFrom.IsZero() && inc.committed.CommitRevision > inc.node.cfg.Registry.CatalogMark() {

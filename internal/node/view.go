@@ -14,15 +14,16 @@ type view struct {
 	*lifecycle.Facts
 	activity
 
-	head          *queuedRequest // head is the first request in the mailbox, or nil.
-	limits        *queuedRequest // limits is the first change of limits that waits, or nil.
-	reboot        *reboot
-	drops         []drop
-	deleted       bool
-	hinted        actor.Record // hinted is the record that came with the prefetch hint.
-	closeDeadline time.Time
-	drain         drain
-	failure       error // failure says why Facts.Broken is set.
+	head           *queuedRequest // head is the first request in the mailbox, or nil.
+	limits         *queuedRequest // limits is the first change of limits that waits, or nil.
+	reboot         *reboot
+	drops          []drop
+	deleted        bool
+	hinted         actor.Record // hinted is the record that came with the prefetch hint.
+	closeDeadline  time.Time
+	oversubscribed bool // oversubscribed is set if the node has more busy actors than workers.
+	drain          drain
+	failure        error // failure says why Facts.Broken is set.
 }
 
 // observe gathers a view. If the actor is to leave the node, it first turns the actor's requests back.
@@ -38,6 +39,9 @@ func (a *localActor) observe() view {
 	if a.inc != nil && a.inc.save != nil {
 		v.Inc.UploadEnded = closed(a.inc.save.done)
 	}
+	if trickler, ok := a.instance.(Trickler); ok && a.inc != nil {
+		v.Inc.LastTrickle = trickler.LastTrickle()
+	}
 	return v
 }
 
@@ -51,6 +55,8 @@ func (a *localActor) observeLocked() view {
 		hinted:        a.hint.record,
 		closeDeadline: n.closeDeadline,
 		drain:         n.drain,
+
+		oversubscribed: n.table.Oversubscribed(),
 	}
 	if len(a.limits) > 0 {
 		v.limits = a.limits[0]
@@ -157,6 +163,7 @@ func (inc *incarnation) factsLocked(f *lifecycle.Facts) *lifecycle.Incarnation {
 		Unmarked:         !inc.marked(),
 		Dirty:            inc.dirty,
 		DueAt:            inc.dueAt,
+		UncutAt:          inc.uncutAt,
 		UnsavedAt:        inc.oldestUnsavedLocked(),
 		Awaited:          inc.awaited,
 		SaveFailed:       inc.lastSaveErr != nil,

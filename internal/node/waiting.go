@@ -43,6 +43,9 @@ func (a *localActor) preempt() {
 
 // continueGuest lets a stopped guest run on the worker that it has been given. If a request is about to be delivered, that is a wake.
 func (a *localActor) continueGuest(v view) {
+	if trickler, ok := a.instance.(Trickler); ok {
+		trickler.BatchTrickles(v.oversubscribed)
+	}
 	report := wakeReport{unused: true, from: "memory", began: time.Now()}
 	if err := a.interruptibly(a.instance.Continue); err != nil {
 		a.fail(err)

@@ -51,6 +51,26 @@ func TestAnActorThatCannotBeSavedTakesNoMoreRequests(t *testing.T) {
 	g.want(<-held, "1 3", peer.HeaderRollbacks, "0")
 }
 
+func TestAnAnswerOfUnknownLengthCountsAsUnsavedFromItsEnd(t *testing.T) {
+	t.Parallel()
+	g := newRig(t, 1, 1, savingOften)
+	a := g.create("a")
+	g.runtime.Full.Store(true)
+	stream := g.start(0, call(a, "1", "/stream"))
+	g.await(func() bool { return g.record(a).Seq == 1 })
+	outlastSave()
+
+	g.want(g.do(0, call(a, "2", "/trickle")), "") // The stream has not been acknowledged, so it holds nothing up.
+	outlastSave()
+	g.wantRefusal(call(a, "3", "/"), "the disk is full")
+
+	g.runtime.Full.Store(false)
+	brief := pause(a)
+	brief.Wait = time.Second
+	g.await(func() bool { return g.do(0, brief).err == nil })
+	<-stream
+}
+
 func TestASlowSaveHoldsRequestsAndBlamesNoFault(t *testing.T) {
 	t.Parallel()
 	g := newRig(t, 1, 1, savingOften)

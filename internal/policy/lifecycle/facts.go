@@ -112,7 +112,12 @@ type Incarnation struct {
 
 	Dirty bool      // Dirty is set if the instance differs from the last cut, or if that cut was not saved.
 	DueAt time.Time // DueAt is when the next checkpoint is due. It is zero if no promise calls for one.
-	// UnsavedAt is when the oldest answer began that is in no complete checkpoint. It is zero if there is none.
+	// UncutAt is when the oldest answer was given that is in no cut. It is zero if there is none.
+	UncutAt time.Time
+	// LastTrickle is when a server last sent the guest a small part of a long answer, as a model does.
+	LastTrickle time.Time
+	// UnsavedAt is when the oldest answer was given that is in no complete checkpoint. It is zero if there is none.
+	// An answer of unknown length counts from its end, and any other from its beginning.
 	UnsavedAt   time.Time
 	Awaited     actor.Epoch // Awaited is the latest checkpoint that a client has waited for.
 	Uploading   time.Time   // Uploading is when the upload in progress began. It is zero if there is none.
@@ -148,6 +153,13 @@ func (f *Facts) Leaving() bool { return f.Pausing || f.Rebooting || f.Closing }
 // Busy reports whether the guest has a request or stream in progress, or a hold.
 func (f *Facts) Busy() bool {
 	return f.Inc != nil && (f.Inc.Working > 0 || !f.ReachedOrSetAlarm(f.Inc.HoldUntil) || f.calling())
+}
+
+func earlier(a, b time.Time) time.Time {
+	if a.Before(b) {
+		return a
+	}
+	return b
 }
 
 func later(a, b time.Time) time.Time {

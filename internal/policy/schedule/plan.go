@@ -70,6 +70,7 @@ func (t *Table[K]) Plan(now time.Time) (changed []K) {
 	t.admitFills(&c, &d, unserved, now)
 	excess, spared := t.makeRoom(&c, d, now)
 	t.workerFree = c.running < t.workers
+	t.oversubscribed = len(c.busy)+c.stopped > t.workers
 	t.endTurns(&c, len(c.idle))
 	if unserved > 0 || excess > 0 {
 		t.rank(c.idle, func(e *entry[K]) float64 {

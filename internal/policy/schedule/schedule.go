@@ -85,13 +85,14 @@ type Table[K comparable] struct {
 	byKey   map[K]*entry[K]
 
 	// Plan sets the fields below.
-	workerFree bool        // workerFree is the result of WorkerFree.
-	lastWake   time.Time   // lastWake is when a worker was last given to an actor that was not awake.
-	diskUsed   int64       // diskUsed is the result of DiskUsed.
-	starved    bool        // starved is set if some waiter has no worker coming.
-	pressed    bool        // pressed is set if RAM is short, and no idle actor is left to give any up.
-	saving     int         // saving is the result of Saving.
-	grants     []time.Time // grants has the latest times at which a wake got a worker, since the queue was last empty.
+	workerFree     bool        // workerFree is the result of WorkerFree.
+	oversubscribed bool        // oversubscribed is the result of Oversubscribed.
+	lastWake       time.Time   // lastWake is when a worker was last given to an actor that was not awake.
+	diskUsed       int64       // diskUsed is the result of DiskUsed.
+	starved        bool        // starved is set if some waiter has no worker coming.
+	pressed        bool        // pressed is set if RAM is short, and no idle actor is left to give any up.
+	saving         int         // saving is the result of Saving.
+	grants         []time.Time // grants has the latest times at which a wake got a worker, since the queue was last empty.
 }
 
 // entry is one actor's row in the table.

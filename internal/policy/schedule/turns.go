@@ -33,6 +33,9 @@ func (t *Table[K]) Turn(k K) Turn {
 // WorkerFree reports whether the last Plan left a worker that nobody wants.
 func (t *Table[K]) WorkerFree() bool { return t.workerFree }
 
+// Oversubscribed reports whether the last Plan found more actors in the middle of their work than there are workers.
+func (t *Table[K]) Oversubscribed() bool { return t.oversubscribed }
+
 // Stopped returns the actors that are awake and have no worker.
 func (t *Table[K]) Stopped() (stopped []K) {
 	for _, e := range t.entries {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/network/ipv4"
@@ -28,6 +29,10 @@ type flow struct {
 	ctx       context.Context // ctx ends when the flow is reset.
 	cancel    context.CancelFunc
 
+	// These are for the flow's trickleReader.
+	trickles   *trickles
+	guestSpoke atomic.Bool
+
 	mu     sync.Mutex   // mu is taken after Network.mu.
 	guest  *conn        // guest is nil until both sides are connected.
 	remote *net.TCPConn // remote is the host's connection to where the guest wants to go.
@@ -40,7 +45,7 @@ func (nw *Network) beginFlow() *flow {
 	if nw.gate == nil || len(nw.flows) >= maxFlows {
 		return nil
 	}
-	f := &flow{gate: nw.gate, nextRound: nw.nextRound, buffers: &smallBuffers}
+	f := &flow{gate: nw.gate, nextRound: nw.nextRound, buffers: &smallBuffers, trickles: &nw.trickles}
 	if nw.largeFlows < maxLargeFlows {
 		f.buffers = &largeBuffers
 		nw.largeFlows++
@@ -203,7 +208,7 @@ func (nw *Network) accept(ctx context.Context, req *tcp.ForwarderRequest) *conn 
 
 // receive copies to the guest. Input needs no gate.
 func (f *flow) receive() error {
-	if _, err := io.Copy(f.guest, f.remote); err != nil {
+	if _, err := io.Copy(f.guest, f.input()); err != nil {
 		return err
 	}
 	return f.guest.CloseWrite()

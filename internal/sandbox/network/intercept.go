@@ -57,7 +57,7 @@ func (f *flow) copyThrough(relay Relay) {
 	receiving := make(chan struct{})
 	go func() {
 		defer close(receiving)
-		_, err := io.Copy(received, f.remote)
+		_, err := io.Copy(received, f.input())
 		received.CloseWithError(err)
 	}()
 	sending := make(chan struct{})

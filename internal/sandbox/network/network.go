@@ -74,6 +74,7 @@ type Network struct {
 	flowRate  *rate.Limiter // flowRate paces new connections and real lookups.
 	lastPort  atomic.Uint32 // lastPort picks the source port of the next Dial.
 	calls     *calls
+	trickles  trickles
 	closeOnce sync.Once
 
 	ctx    context.Context // ctx ends at Close.

@@ -56,6 +56,7 @@ func (f *flow) confirmAndWrite(c chunk) error {
 	if err := f.passGate(); err != nil {
 		return err
 	}
+	f.guestSpoke.Store(true)
 	unwritten := net.Buffers(slices.Clone(c.blocks)) // WriteTo uses up its list.
 	_, err := unwritten.WriteTo(f.remote)
 	return err
