@@ -1,10 +1,12 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -166,4 +168,54 @@ func TestAnActorLeavesItsNodeBetweenTwoCalls(t *testing.T) {
 	rig.Equal(t, "the broken calls", len(broken), 0)
 	rig.Equal(t, "the guest's output", out, strings.Join(want, "\n"))
 	rig.Equal(t, "the rollbacks", a.status().Rollbacks, 0)
+}
+
+// The node has RAM for fewer than the four actors. Each is in a call, and has a timer that ticks twice a second.
+func TestWaitingActorsLeaveRAMWithTheirConnections(t *testing.T) {
+	t.Parallel()
+	r := ownCluster(t, localcluster.Options{Nodes: 1, Workers: 1, Args: withMemory("1GiB")})
+	s := newSite(t)
+	var actors []*actor
+	var outputs []func() string
+	for i := range 4 {
+		a := r.actor(t, probe)
+		actors = append(actors, a)
+		curl := s.admit(a)
+		a.call("/log?keep=130&header=Torpor-Keep-Awake:1m", "Torpor-Wait: 5m").ok()
+		// The second call comes from a timer, in a guest that may be out of RAM by then.
+		command := fmt.Sprintf("%[1]sfirst-%[2]d & sleep 15; %[1]ssecond-%[2]d >/dev/null; wait", curl, i)
+		if i%2 == 0 { // This one waits before its response has begun.
+			conn := a.sendBody("/http/sh", []byte(command))
+			outputs = append(outputs, func() string { return strings.TrimSpace(a.receive(conn).ok().seen().Output) })
+		} else {
+			a.inBackground(command)
+			outputs = append(outputs, a.outputOnceEnded)
+		}
+		poll.Eventually(t, func() error {
+			if calls, _ := s.seen(); !slices.Contains(calls, fmt.Sprint("first-", i)) {
+				return fmt.Errorf("the site has had only %v", calls)
+			}
+			return nil
+		})
+	}
+	s.awaitCalls(2 * len(actors))
+	poll.Eventually(t, func() error {
+		metrics := string(api(t, r.Client(0), http.MethodGet, "/metrics", "").ok().Body)
+		if strings.Contains(metrics, "\ntorpor_parked_bytes 0\n") {
+			return errors.New("no actor is parked")
+		}
+		return nil
+	})
+	rig.Equal(t, "the checkpoint of the one that has waited longest, in a request", actors[0].status().Checkpoint, 0)
+
+	close(s.answer)
+	for i, a := range actors {
+		rig.Equal(t, "the output", outputs[i](), fmt.Sprint("answer first-", i))
+		a.pause(client.DropAll)
+	}
+	for _, a := range actors { // At each request, the guest checks all the memory that it keeps.
+		rig.Equal(t, "the rollbacks", a.call("/log", "Torpor-Wait: 5m").ok().rollbacks(), 0)
+	}
+	calls, broken := s.seen()
+	rig.Equal(t, "the calls, and the broken ones", fmt.Sprint(len(calls), broken), "8 []")
 }

@@ -102,9 +102,10 @@ type Instance interface {
 	Trim()
 	// Rung returns the rung that the instance is on. A running instance is on schedule.Frozen.
 	Rung() schedule.Rung
-	// Lower moves a frozen instance down to a rung. The guest must not have run since its last cut was committed.
+	// Lower moves a frozen or a stopped instance down to a rung.
+	// The guest must not have run since its last cut, and no upload may be in progress.
 	// If ctx ends first, Lower stops soon. After an error the instance is still usable, and Rung says where it is.
-	// A Thaw, a Fill or a Close may overlap a Lower, and ends it.
+	// A Thaw, a Continue, a Fill or a Close may overlap a Lower, and ends it.
 	Lower(ctx context.Context, to schedule.Rung) error
 	// Fill brings into RAM all that the guest is likely to need: its memory, and the files that it has been using.
 	// It needs no worker, and works on any rung, for a frozen or a running instance. It leaves the instance on schedule.Frozen.
@@ -135,6 +136,12 @@ type Caller interface {
 	LastAnswered() time.Time
 	HoldCalls(hold bool)
 	HeldCalls() int
+}
+
+// Listener is an Instance that knows when its guest last heard from outside.
+type Listener interface {
+	// Input returns when the guest's network last carried anything to it, and a channel that gets a value when it next does.
+	Input() (time.Time, <-chan struct{})
 }
 
 // Exiter is an Instance that can tell when its guest has begun to exit.

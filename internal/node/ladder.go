@@ -97,7 +97,7 @@ func (a *localActor) shouldStop(m *move, v view) bool {
 	case v.Closing || v.deleted:
 		return true
 	case m.kind.Lowers():
-		return v.head != nil || v.reboot != nil || v.ReasonToFill() == schedule.Hinted
+		return v.head != nil || v.Stopped() && v.WantsWorker() || v.reboot != nil || v.ReasonToFill() == schedule.Hinted
 	case m.starts():
 		outdated := v.head != nil && v.head.Record.Head.Root != m.record.Head.Root
 		evicted := v.Order == schedule.Displace || v.Order == schedule.Evict && v.head == nil
@@ -109,10 +109,11 @@ func (a *localActor) shouldStop(m *move, v view) bool {
 // beginMove begins the move that the scheduler asks for, if it can be made now.
 func (a *localActor) beginMove(v view) bool {
 	reason := v.ReasonToFill()
+	next := v.NextMove()
 	switch {
-	case v.Move.Lowers() && v.MayLower() && a.instance.Rung() < v.Move.Target():
-		a.lower(v.Move)
-	case v.Move != schedule.Fill || reason == schedule.NoReason || len(v.drops) > 0:
+	case next.Lowers() && v.MayLower() && a.instance.Rung() < next.Target():
+		a.lower(next)
+	case next != schedule.Fill || reason == schedule.NoReason || len(v.drops) > 0:
 		return false
 	case a.instance == nil:
 		a.startAhead(v.hinted)
@@ -238,6 +239,10 @@ func (a *localActor) endLowering(m *move) {
 		a.discard()
 		return
 	}
+	if m.err != nil && !m.cancelled && a.stopped() {
+		a.log.Warn("could not lower the waiting guest, so it stays in RAM", "error", m.err)
+		a.inc.loweringFailed = true
+	}
 	if m.err != nil || a.instance.Rung() != m.kind.Target() {
 		return
 	}
@@ -316,10 +321,11 @@ func (a *localActor) stopMove() {
 	}
 }
 
-// awaitLowering is called before a freeze. The last wake has stopped any lowering, but the lowering may not have noticed yet.
-// It must not find the instance frozen again, with changes that are not saved.
+// awaitLowering is called before a freeze, a stop or a cut. The last wake has stopped any lowering, but the
+// lowering may not have noticed yet. It must not find the instance at rest again, with changes that no cut holds.
 func (a *localActor) awaitLowering() {
 	if a.move != nil && a.move.kind.Lowers() {
+		a.move.stop() // A waiting guest is frozen or cut without a wake.
 		<-a.move.done
 	}
 }
@@ -403,6 +409,9 @@ func (a *localActor) measureRungs(s *schedule.State) {
 		return
 	}
 	s.Rung = a.instance.Rung()
+	if a.aside() && !s.Wants && s.Rung < a.turns.Aside.Target() {
+		s.Moving = a.turns.Aside // The save that comes first is part of the move.
+	}
 	s.Disk = a.instance.DiskBytes()
 	s.Filled = a.memory.filled
 	if s.Moving == schedule.Fill || s.Reason != schedule.NoReason || !s.Wants {

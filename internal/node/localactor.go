@@ -124,7 +124,8 @@ func (a *localActor) run() {
 		if !a.updateScheduler(v.State()) {
 			return
 		}
-		if a.running() || a.move != nil {
+		awaitsRAM := a.aside() && v.WantsWorker() // Only a new plan can end that wait.
+		if a.running() || a.move != nil || awaitsRAM {
 			v.ReachedOrSetAlarm(time.Now().Add(measureEvery))
 		}
 		timer.Stop()
@@ -137,7 +138,7 @@ func (a *localActor) run() {
 
 // awaitEvent returns when any of the facts may have changed.
 func (a *localActor) awaitEvent(v view, alarm <-chan time.Time) {
-	var crashed, ended, uploaded, moved, called <-chan struct{}
+	var crashed, ended, uploaded, moved, called, input <-chan struct{}
 	if a.instance != nil {
 		crashed = a.instance.Done()
 	}
@@ -150,6 +151,9 @@ func (a *localActor) awaitEvent(v view, alarm <-chan time.Time) {
 	}
 	if a.move != nil {
 		moved = a.move.done
+	}
+	if a.aside() && !v.WantsWorker() {
+		input = v.input
 	}
 	blocked, runnable := a.turnSignals(v)
 	select {
@@ -164,6 +168,7 @@ func (a *localActor) awaitEvent(v view, alarm <-chan time.Time) {
 	case <-uploaded:
 	case <-moved:
 	case <-called:
+	case <-input:
 	case <-a.workingSet.done:
 	}
 }
@@ -197,6 +202,8 @@ func (a *localActor) do(action lifecycle.Action, v view) bool {
 		return a.stepDrop(v)
 	case lifecycle.CheckHint:
 		return a.stepHint(v)
+	case lifecycle.SetAside:
+		a.setAside(v)
 	case lifecycle.Move:
 		return a.stepMove(v)
 	case lifecycle.RejectStale:
@@ -231,6 +238,8 @@ func (a *localActor) do(action lifecycle.Action, v view) bool {
 		a.release()
 	case lifecycle.Cut:
 		a.cut(v)
+	case lifecycle.CutLocally:
+		a.cutLocally()
 	case lifecycle.Wake:
 		return a.stepWake(v)
 	case lifecycle.Continue:

@@ -56,7 +56,7 @@ type measurement struct {
 // A guest may be stopped and continued hundreds of times a second, and is not measured again each time.
 func (a *localActor) measure(s *schedule.State) {
 	now := time.Now()
-	takesTurns := a.awake() && a.turns.Taken() && !s.Idle && a.move == nil
+	takesTurns := a.awake() && a.turns.Taken() && !s.Idle && a.move == nil && !a.aside() && (s.QuietSince.IsZero() || s.Wants)
 	if takesTurns && now.Sub(a.measured.at) < measureEvery {
 		s.Bytes = a.measured.bytes
 		s.Rung = a.instance.Rung()
@@ -80,7 +80,8 @@ func (a *localActor) expectLocked(s *schedule.State) {
 	if a.running() && !a.lastWake.unused && !a.inc.awaitingResponse {
 		n.sizes.Observe(a.uid, a.template, s.Bytes)
 	}
-	if a.growth.MayGrow(*s, a.awake(), time.Now()) {
+	mayGrow := a.growth.MayGrow(*s, a.awake() && s.Rung == schedule.Frozen, time.Now())
+	if mayGrow && s.QuietSince.IsZero() { // A quiet guest runs only for its timers.
 		s.Expect = n.sizes.Expect(a.uid, a.template)
 	}
 }

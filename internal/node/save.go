@@ -32,6 +32,7 @@ type save struct {
 func (a *localActor) cut(v view) {
 	inc := a.inc
 	n := a.node
+	a.awaitLowering()
 	s := &save{done: make(chan struct{})}
 	s.checkpoint.Epoch = inc.epoch
 	s.checkpoint.Seq = inc.rec.Seq

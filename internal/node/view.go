@@ -23,7 +23,8 @@ type view struct {
 	closeDeadline  time.Time
 	oversubscribed bool // oversubscribed is set if the node has more busy actors than workers.
 	drain          drain
-	failure        error // failure says why Facts.Broken is set.
+	input          <-chan struct{} // input is the channel of Listener.Input.
+	failure        error           // failure says why Facts.Broken is set.
 }
 
 // observe gathers a view. If the actor is to leave the node, it first turns the actor's requests back.
@@ -34,6 +35,9 @@ func (a *localActor) observe() view {
 	a.node.mu.Unlock()
 
 	// The instance has locks of its own, so it is asked without the node's.
+	if listener, ok := a.instance.(Listener); ok {
+		v.LastInput, v.input = listener.Input()
+	}
 	v.failure = a.failure(v)
 	v.Broken = v.failure != nil
 	if a.inc != nil && a.inc.save != nil {
@@ -167,6 +171,7 @@ func (inc *incarnation) factsLocked(f *lifecycle.Facts) *lifecycle.Incarnation {
 		UnsavedAt:        inc.oldestUnsavedLocked(),
 		Awaited:          inc.awaited,
 		SaveFailed:       inc.lastSaveErr != nil,
+		LoweringFailed:   inc.loweringFailed,
 		RetryAt:          inc.retryAt,
 	}
 	if inc.save != nil {

@@ -47,6 +47,9 @@ func (a *localActor) continueGuest(v view) {
 		trickler.BatchTrickles(v.oversubscribed)
 	}
 	report := wakeReport{unused: true, from: "memory", began: time.Now()}
+	if a.aside() {
+		report.from = a.noteWakeFromInstance()
+	}
 	if err := a.interruptibly(a.instance.Continue); err != nil {
 		a.fail(err)
 		return
@@ -59,6 +62,30 @@ func (a *localActor) continueGuest(v view) {
 	if v.ReadyForRequest() {
 		a.recordWake(report)
 	}
+}
+
+// setAside has the stopped guest saved and lowered, as the scheduler asks.
+func (a *localActor) setAside(v view) {
+	a.node.cfg.Metrics.SetAside.Inc()
+	a.turns.SetAside(v.Move, v.Now)
+}
+
+// aside reports whether the guest has been set aside, and has not been continued or frozen since.
+func (a *localActor) aside() bool { return a.stopped() && a.turns.Aside != schedule.NoMove }
+
+// cutLocally makes a cut, and drops it. Its pages stay with the node's unsaved ones, which spill to the disk,
+// and become part of the next cut, as those of a failed save do. The epoch goes on.
+func (a *localActor) cutLocally() {
+	a.awaitLowering()
+	err := a.interruptibly(func() error {
+		_, err := a.instance.Cut()
+		return err
+	})
+	if err != nil {
+		a.saveFailed(err)
+		return
+	}
+	a.turns.CutLocally = true
 }
 
 // turnSignals returns the channels that tell when the guest may have to be stopped or continued. Either may be nil.

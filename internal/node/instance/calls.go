@@ -9,4 +9,7 @@ func (inst *instance) LastAnswered() time.Time          { return inst.network.La
 func (inst *instance) HoldCalls(hold bool)              { inst.network.HoldCalls(hold) }
 func (inst *instance) HeldCalls() int                   { return inst.network.HeldCalls() }
 
+// Input implements node.Listener.
+func (inst *instance) Input() (time.Time, <-chan struct{}) { return inst.network.Input() }
+
 func (haltedInstance) Outbound() (int, <-chan struct{}) { return 0, nil }

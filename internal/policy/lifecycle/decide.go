@@ -183,7 +183,7 @@ func (f *Facts) WantsCut() bool {
 	readyToLeave := f.Leaving() && f.Frozen
 	clientWaits := inc.Awaited >= inc.Epoch
 	needsRetry := inc.SaveFailed && inc.Uploading.IsZero()
-	if readyToLeave || clientWaits || needsRetry || f.checkpointDue() {
+	if readyToLeave || clientWaits || needsRetry || f.isAside() && f.Quiet() || f.checkpointDue() {
 		return true
 	}
 	// Only a saved actor can give up its RAM, or go to another node.

@@ -57,6 +57,7 @@ type Facts struct {
 	ComputingUntil time.Time // ComputingUntil is the result of Computing.Until.
 	FillReasons    FillReasons
 	Turns          Turns
+	LastInput      time.Time // LastInput is when anything last reached the guest over its network.
 	Calls          Calls
 
 	Resumed     bool        // Resumed is set if a client has resumed the actor here, and it has had no request since.
@@ -123,7 +124,9 @@ type Incarnation struct {
 	Uploading   time.Time   // Uploading is when the upload in progress began. It is zero if there is none.
 	UploadEnded bool        // UploadEnded is set once that upload has succeeded or failed.
 	SaveFailed  bool        // SaveFailed is set if the last save failed.
-	RetryAt     time.Time   // RetryAt is when a failed save may be tried again.
+	// LoweringFailed is set if the guest could not be lowered while it waited.
+	LoweringFailed bool
+	RetryAt        time.Time // RetryAt is when a failed save may be tried again.
 }
 
 // ReachedOrSetAlarm reports whether it is t yet. If it is not, it makes sure that the alarm is no later than t.

@@ -89,5 +89,18 @@ func (f *Facts) ReasonToFill() schedule.Reason {
 	return schedule.NoReason
 }
 
-// MayLower reports whether the instance is only a cache of the actor's head, and no request wants it.
-func (f *Facts) MayLower() bool { return f.HasInstance && f.Inc == nil && f.Head == nil && !f.Closing }
+// NextMove returns the move that should begin, once it can. A guest that has been set aside is lowered whatever later plans say.
+func (f *Facts) NextMove() schedule.Move {
+	if f.isAside() {
+		return f.Turns.Aside
+	}
+	return f.Move
+}
+
+// MayLower reports whether a cut holds all that the instance does, and nothing wants the instance.
+func (f *Facts) MayLower() bool {
+	if f.isAside() {
+		return f.Quiet() && f.readyToLower() && !f.WantsWorker()
+	}
+	return f.HasInstance && f.Inc == nil && f.Head == nil && !f.Closing
+}

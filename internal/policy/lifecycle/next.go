@@ -20,6 +20,7 @@ const (
 	Fetch           // Fetch finds out where the working set is, and fetches it if the scheduler says so.
 	Drop            // Drop parks or closes an instance that is only a cache.
 	CheckHint       // CheckHint forgets a prefetch hint that is of no use, or an instance that the hint shows to be old.
+	SetAside        // SetAside has a waiting guest saved and lowered, because its RAM is wanted.
 	Move            // Move begins, stops or completes a move between rungs.
 	RejectStale     // RejectStale turns back the first request, which names the wrong fence.
 	BeginFork       // BeginFork takes a fork out of the mailbox.
@@ -36,6 +37,7 @@ const (
 	Preempt         // Preempt gives up the worker of a busy guest whose time slice is over.
 	Release         // Release ends an incarnation that has nothing left to save.
 	Cut             // Cut begins a checkpoint.
+	CutLocally      // CutLocally makes a cut that is never stored, so that a guest can be lowered before its response has begun.
 	Wake            // Wake runs the actor on the worker that it has been given.
 	Continue        // Continue runs a stopped guest on the worker that it has been given.
 	TryElsewhere    // TryElsewhere turns back all requests, because the first has waited too long for a worker.
@@ -78,8 +80,10 @@ func (f *Facts) callFor(action Action) bool {
 		return f.DropAsked || f.ShouldEvict()
 	case CheckHint:
 		return !held && f.Hinted()
+	case SetAside:
+		return f.shouldSetAside()
 	case Move:
-		return f.Moving || f.Move != schedule.NoMove
+		return f.Moving || f.NextMove() != schedule.NoMove
 	case RejectStale:
 		return f.Stale()
 	case BeginFork:
@@ -110,6 +114,8 @@ func (f *Facts) callFor(action Action) bool {
 		return held && f.Inc.Uploading.IsZero() && f.MayRelease()
 	case Cut:
 		return f.ShouldCut()
+	case CutLocally:
+		return f.shouldCutLocally()
 	case Wake:
 		return !f.Awake() && f.WantsWorker() && f.Order == schedule.Run
 	case Continue:

@@ -26,6 +26,9 @@ func (f *Facts) State() schedule.State {
 		s.Passing = f.Head.WorkerWait == placement.ShortWorkerWait
 		s.MayMove = !f.Awake() && f.Head.WorkerWait > 0 && f.workerWait() <= Slice
 	}
+	if f.Quiet() {
+		s.QuietSince = later(f.LastInput, f.Inc.LastBusy)
+	}
 	if f.Stopped() {
 		s.Since = f.placeInLine()
 		s.Unblocked = s.Wants && !f.Turns.preempted

@@ -36,7 +36,13 @@ type Turns struct {
 	MayBeBlocked bool
 	// RunnableAt is when a task of a stopped guest got a reason to run. It is zero while none has one.
 	RunnableAt time.Time
+	// Aside is the move that lowers a stopped guest, once it has been set aside.
+	Aside schedule.Move
+	// CutLocally is set once such a guest has had a cut that stays on this node.
+	CutLocally bool
 
+	asideAt     time.Time // asideAt is when it was set aside.
+	rested      bool      // rested is set if it stayed blocked for restFor the last time.
 	stoppedAt   time.Time // stoppedAt is when the guest was last stopped.
 	continuedAt time.Time // continuedAt is when it was last continued.
 	busyAt      time.Time // busyAt is when it last got a request while it was idle.
@@ -45,12 +51,18 @@ type Turns struct {
 
 // NoteStop notes that the guest has been stopped, either because it was blocked or because its slice was over.
 func (t *Turns) NoteStop(now time.Time, preempted bool) {
-	*t = Turns{Stopped: true, stoppedAt: now, preempted: preempted}
+	*t = Turns{Stopped: true, stoppedAt: now, preempted: preempted, rested: t.rested && !preempted}
 }
 
 // NoteContinue notes that the guest runs again. One that had no reason to run may stay blocked, and would give no new sign of that.
 func (t *Turns) NoteContinue(now time.Time) {
-	*t = Turns{MayBeBlocked: t.RunnableAt.IsZero(), stoppedAt: t.stoppedAt, continuedAt: now, preempted: t.preempted}
+	*t = Turns{
+		MayBeBlocked: t.RunnableAt.IsZero(),
+		rested:       t.RunnableAt.Sub(t.stoppedAt) >= restFor,
+		stoppedAt:    t.stoppedAt,
+		continuedAt:  now,
+		preempted:    t.preempted,
+	}
 }
 
 // NoteBusy notes that an idle guest has been given a request.
@@ -100,11 +112,14 @@ func (f *Facts) ShouldPreempt() bool {
 // wantsToContinue is WantsWorker for a stopped guest.
 func (f *Facts) wantsToContinue() bool {
 	if f.Busy() {
-		return !f.Turns.RunnableAt.IsZero() || f.ReadyForRequest()
+		if f.isAside() && (f.LastInput.After(f.Turns.asideAt) || f.Inc.LoweringFailed) {
+			return true
+		}
+		return !f.Turns.RunnableAt.IsZero() && !f.timersWait() || f.ReadyForRequest()
 	}
 	// Its last request or its hold has ended meanwhile. Like any idle guest, it runs for as long as a worker is spare.
 	spare := f.WorkerFree || f.Order == schedule.Run
-	return spare && !f.Leaving()
+	return spare && !f.Leaving() && !f.isAside()
 }
 
 // placeInLine returns the time by which a stopped guest is ordered among those that wait for a worker.

@@ -16,6 +16,7 @@ type tally[K comparable] struct {
 	idle    []*entry[K] // These have a worker, and could give it up.
 	busy    []*entry[K] // These have a worker, and are not idle.
 	frozen  []*entry[K] // These sleep in RAM, on whatever rung.
+	quiet   []*entry[K] // These are awake without a worker, and could be lowered.
 	rising  []*entry[K] // These are being filled, or have a reason to be.
 
 	// These fields count actors.
@@ -87,6 +88,7 @@ func (t *Table[K]) Plan(now time.Time) (changed []K) {
 			}
 		}
 	}
+	t.lowerQuiet(&c, excess-(t.fullMark()-t.closeMark()))
 	t.starved = unserved > 0
 	t.pressed = excess > spared
 	t.saving = c.saving
@@ -162,8 +164,13 @@ func (c *tally[K]) countStopped(e *entry[K], now time.Time) {
 	if e.Wants {
 		c.waiting = append(c.waiting, e)
 	}
-	if now.Sub(e.woken) > longWait {
-		c.longBusy += e.Bytes
+	switch {
+	case e.QuietSince.IsZero():
+		if now.Sub(e.woken) > longWait {
+			c.longBusy += e.Bytes
+		}
+	case !e.Wants:
+		c.quiet = append(c.quiet, e)
 	}
 }
 
@@ -209,9 +216,9 @@ func (t *Table[K]) admit(c *tally[K], now time.Time) (unserved int, wanted int64
 	for i, e := range c.waiting {
 		switch {
 		case e.order == Displace:
-		case !e.ready() && c.longBusy > 0 && c.longBusy+e.Expect > t.memory:
+		case !e.ready() && !e.Awake && c.longBusy > 0 && c.longBusy+e.Expect > t.memory:
 			// It may have long to wait, so smaller ones go past it.
-		case !e.ready() && (lacking > 0 || !t.fits(c, i)):
+		case t.lacksRAM(c, i, lacking > 0, now):
 			if c.running+c.blocked < t.workers {
 				c.blocked++
 				e.blockedAt = cmp.Or(e.blockedAt, now)
@@ -251,15 +258,35 @@ func (t *Table[K]) grant(c *tally[K], e *entry[K], now time.Time) {
 	e.order = Run
 	e.granted = now
 	e.blockedAt = time.Time{}
+	e.lackedAt = time.Time{}
 	c.running++
 	c.busy = append(c.busy, e)
 	if e.Awake {
+		if !e.ready() { // Otherwise countStopped has counted this.
+			c.used += e.growth()
+		}
 		return
 	}
 	e.woken = now
 	t.lastWake = now
 	t.grants = append(t.grants[max(0, len(t.grants)+1-paceSample):], now)
 	c.used += e.growth()
+}
+
+// lacksRAM reports whether the ith waiter has to wait for RAM. behind is set if RAM is being freed for an earlier one.
+//
+// An awake actor that has been lowered waits only for longWait. It is in the middle of its work, and
+// those that have taken its RAM may be too, so it comes back as any busy actor may grow: past the bound.
+func (t *Table[K]) lacksRAM(c *tally[K], i int, behind bool, now time.Time) bool {
+	e := c.waiting[i]
+	switch {
+	case e.ready():
+		return false
+	case e.Awake:
+		e.lackedAt = cmp.Or(e.lackedAt, now)
+		return e.growth() > 0 && !t.fits(c, i) && now.Sub(e.lackedAt) < longWait
+	}
+	return behind || !t.fits(c, i)
 }
 
 // fits reports whether there is RAM for the ith waiter. One that is larger than all of it runs alone.

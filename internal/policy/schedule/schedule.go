@@ -30,6 +30,8 @@ type State struct {
 	// Awake is set from the actor's wake until it is frozen. One that is awake without a worker has been stopped in the middle
 	// of its work. It is never closed, and keeps its claim to the RAM that it is expected to grow to.
 	Awake bool
+	// QuietSince is when an awake actor last heard from outside, if it only waits and could be lowered. Otherwise it is zero.
+	QuietSince time.Time
 	// Unblocked is set if the actor was stopped because it was blocked, and now wants a worker again.
 	Unblocked bool
 	// MayMove is set if the actor will soon try another node. No guest is preempted for it, since a worker may be free there.
@@ -107,6 +109,7 @@ type entry[K comparable] struct {
 
 	granted   time.Time // granted is when the actor got its worker.
 	woken     time.Time // woken is when it last got one while it was not awake.
+	lackedAt  time.Time // lackedAt is when it first asked to come back into RAM, if it is awake and lowered.
 	blockedAt time.Time // blockedAt is when it began to lack nothing but RAM.
 
 	// These fields have meaning only during one Plan.

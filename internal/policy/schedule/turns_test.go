@@ -71,3 +71,43 @@ func TestStoppedActorsKeepTheirRAMAndTheirClaimToMore(t *testing.T) {
 	table.Remove("blocked")
 	wantOrders(t, table, map[string]Order{"cold": Run})
 }
+
+func TestQuietActorsAreLoweredLastAndNeverClosed(t *testing.T) {
+	table := New(1, 1000<<20, next{})
+	waiter := func(quietSince time.Time) State {
+		s := State{Awake: true, Bytes: 300 << 20, QuietSince: quietSince}
+		s.Footprint = [Closed]int64{300 << 20, 100 << 20, 20 << 20}
+		return s
+	}
+	wantMoves := func(want map[string]Move) {
+		t.Helper()
+		for k, move := range want {
+			if table.Move(k) != move || table.Order(k) != None {
+				t.Errorf("%s has move %d and order %d, want move %d", k, table.Move(k), table.Order(k), move)
+			}
+		}
+	}
+	table.Update("streaming", waiter(time.Time{}))
+	table.Update("quiet", waiter(start.Add(-time.Second)))
+	table.Update("quietest", waiter(start.Add(-time.Minute)))
+	table.Plan(start)
+	wantMoves(map[string]Move{"streaming": NoMove, "quiet": NoMove, "quietest": NoMove})
+
+	table.Update("cold", State{Wants: true, Since: start, Expect: 200 << 20})
+	wantOrders(t, table, map[string]Order{"cold": None})
+	wantMoves(map[string]Move{"streaming": NoMove, "quiet": NoMove, "quietest": Park})
+
+	parked := State{Awake: true, Bytes: 20 << 20, QuietSince: start, Ladder: Ladder{Rung: Parked}}
+	table.Update("quietest", parked)
+	wantOrders(t, table, map[string]Order{"cold": Run})
+
+	// When its data comes, it waits for room, but not for ever.
+	table.Update("cold", State{Awake: true, Bytes: 300 << 20})
+	table.Update("quiet", waiter(time.Time{}))
+	table.Update("quietest", State{Wants: true, Awake: true, Since: start, Bytes: 20 << 20, Expect: 300 << 20, Ladder: parked.Ladder})
+	wantOrders(t, table, map[string]Order{"quietest": None})
+	table.Plan(start.Add(longWait))
+	if table.Order("quietest") != Run {
+		t.Error("an actor in the middle of its work is kept out of RAM")
+	}
+}

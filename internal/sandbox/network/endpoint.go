@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 	"gvisor.dev/gvisor/pkg/buffer"
@@ -23,6 +25,10 @@ var frames = sync.Pool{New: func() any { return new([1 << 16]byte) }}
 // endpoint joins the stack to the link. gVisor's own, fdbased, keeps a thread in poll(2)
 // for each link; this one waits in Go's poller. The link has only two ends, so it needs no ARP.
 type endpoint struct {
+	// lastSent is when a packet last went to the guest, in Unix nanoseconds. sent gets a value each time.
+	lastSent atomic.Int64
+	sent     chan struct{}
+
 	file       *os.File
 	raw        syscall.RawConn
 	dispatcher stack.NetworkDispatcher // dispatcher is set before receive starts.
@@ -46,7 +52,7 @@ func newEndpoint(link *os.File) (*endpoint, error) {
 		return nil, err
 	}
 	setBuffer(fd, unix.SO_SNDBUFFORCE, unix.SO_SNDBUF, linkBuffer)
-	e := &endpoint{file: os.NewFile(uintptr(fd), "guest link")}
+	e := &endpoint{file: os.NewFile(uintptr(fd), "guest link"), sent: make(chan struct{}, 1)}
 	e.raw, err = e.file.SyscallConn()
 	return e, err
 }
@@ -133,6 +139,11 @@ func (e *endpoint) send(protocol tcpip.NetworkProtocolNumber, payload [][]byte) 
 func (e *endpoint) WritePackets(pkts stack.PacketBufferList) (int, tcpip.Error) {
 	for _, pkt := range pkts.AsSlice() {
 		e.send(pkt.NetworkProtocolNumber, pkt.AsSlices())
+	}
+	e.lastSent.Store(time.Now().UnixNano())
+	select {
+	case e.sent <- struct{}{}:
+	default:
 	}
 	return pkts.Len(), nil
 }

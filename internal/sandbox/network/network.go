@@ -24,6 +24,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 	"gvisor.dev/gvisor/pkg/gomaxprocs"
@@ -187,6 +188,11 @@ func (nw *Network) SetPolicy(policy *Policy) {
 	for f := range nw.flows {
 		f.reset()
 	}
+}
+
+// Input returns when a packet last went to the guest, and a channel that gets a value when one next does.
+func (nw *Network) Input() (time.Time, <-chan struct{}) {
+	return time.Unix(0, nw.link.lastSent.Load()), nw.link.sent
 }
 
 // Close fails every connection.

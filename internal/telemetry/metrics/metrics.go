@@ -29,6 +29,7 @@ type Metrics struct {
 	Rollbacks      prometheus.Counter
 	SavingSeconds  prometheus.Counter
 	Stops          *prometheus.CounterVec
+	SetAside       prometheus.Counter
 	Evictions      prometheus.Counter
 	Fetches        prometheus.Counter
 	RungWakes      *prometheus.CounterVec
@@ -93,6 +94,7 @@ func New() *Metrics {
 		"Workers' time spent on a cut, waiting for a save, or waiting for the RAM that a save will free.")
 	m.Evictions = counter("torpor_evictions_total", "Sleeping actors whose sandboxes were closed to make room.")
 	m.Stops = counters("torpor_stops_total", "Times that a busy actor gave up its worker, by reason.", "reason", "blocked", "preempted")
+	m.SetAside = counter("torpor_waiting_lowered_total", "Times that a waiting actor was told to leave RAM.")
 	m.RungWakes = counters("torpor_rung_wakes_total", "Wakes of actors that still had a sandbox, by its rung.",
 		"rung", "frozen", "compressed", "parked")
 	m.Fills = counters("torpor_fills_total", "Actors brought wholly into RAM ahead of a request, by the reason.",

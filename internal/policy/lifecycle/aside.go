@@ -1,0 +1,79 @@
+package lifecycle
+
+import (
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/policy/schedule"
+)
+
+// When RAM is short, a waiting guest that hears nothing from outside can be set aside: it is saved and lowered, and keeps
+// its lease and its connections. Nearly every real program has a timer that ticks once or twice a second, so no guest would
+// get that far if its timers had it continued at once. They wait for a while, and only input or a request does not.
+//
+// These times are judgements.
+const (
+	// A guest is quiet once nothing has reached it for silentFor, if it blocks for at least restFor at a time.
+	silentFor = 2 * time.Second
+	restFor   = 200 * time.Millisecond
+
+	// timerSlack is how late a timer of a lowered guest fires. While the guest is still being saved and lowered, it is twice that.
+	timerSlack = 5 * time.Second
+)
+
+// SetAside notes that the stopped guest is to be saved, and then lowered by a move. That lasts until it is continued.
+func (t *Turns) SetAside(move schedule.Move, now time.Time) {
+	t.Aside = move
+	t.asideAt = now
+}
+
+// Quiet reports whether the guest only waits, and could be set aside the next time that it is stopped.
+func (f *Facts) Quiet() bool {
+	if !f.Awake() || !f.Busy() || f.Leaving() || f.Forking || f.Head != nil || f.Computing() {
+		return false
+	}
+	if f.Inc.SaveFailed || f.Inc.LoweringFailed {
+		return false
+	}
+	t := &f.Turns
+	if t.Aside != schedule.NoMove {
+		return !f.LastInput.After(t.asideAt)
+	}
+	if !f.ReachedOrSetAlarm(later(f.LastInput, f.Inc.LastBusy).Add(silentFor)) {
+		return false
+	}
+	return t.rested || t.Stopped && t.RunnableAt.IsZero() && f.ReachedOrSetAlarm(t.stoppedAt.Add(restFor))
+}
+
+// isAside reports whether the guest is stopped, and on its way down the ladder or at the end of it.
+func (f *Facts) isAside() bool { return f.Stopped() && f.Turns.Aside != schedule.NoMove }
+
+// shouldSetAside reports whether the scheduler wants the RAM of a stopped guest that can give it up.
+func (f *Facts) shouldSetAside() bool {
+	return f.Stopped() && !f.isAside() && f.Move.Lowers() && f.Quiet()
+}
+
+// shouldCutLocally reports whether a guest that has been set aside needs a cut that is never stored or committed.
+// Only pages that a cut holds can be lowered, and no checkpoint may hold a request whose response has not begun.
+func (f *Facts) shouldCutLocally() bool {
+	if !f.isAside() || f.Turns.CutLocally || !f.Inc.AwaitingResponse {
+		return false
+	}
+	return f.Inc.Dirty && f.Inc.Uploading.IsZero() && f.Quiet() && !f.WantsWorker()
+}
+
+// readyToLower reports whether a cut holds all of a guest that has been set aside, and is not being uploaded.
+func (f *Facts) readyToLower() bool {
+	return (!f.Inc.Dirty || f.Turns.CutLocally) && f.Inc.Uploading.IsZero()
+}
+
+// timersWait reports whether a stopped guest that has a reason to run should stay aside for now.
+func (f *Facts) timersWait() bool {
+	if !f.isAside() || !f.Quiet() {
+		return false
+	}
+	slack := timerSlack
+	if !f.readyToLower() || f.Moving {
+		slack *= 2
+	}
+	return !f.ReachedOrSetAlarm(f.Turns.RunnableAt.Add(slack))
+}

@@ -1,0 +1,60 @@
+package lifecycle
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/policy/schedule"
+)
+
+// setAside returns the facts of a blocked guest under a hold, which was set aside a second ago.
+func setAside() Facts {
+	now := time.Unix(1e9, 0)
+	f := Facts{Now: now, HasInstance: true, CheckpointEvery: time.Hour}
+	f.Inc = &Incarnation{Fence: 1, Epoch: 1, Dirty: true, HoldUntil: now.Add(time.Hour)}
+	f.Turns.NoteStop(now.Add(-time.Minute), false)
+	f.Turns.SetAside(schedule.Park, now.Add(-time.Second))
+	return f
+}
+
+func TestAGuestThatIsSetAside(t *testing.T) {
+	for _, c := range []struct {
+		name         string
+		change       func(*Facts)
+		cut          Action
+		lowers, runs bool
+	}{
+		{"is saved first", func(*Facts) {}, Cut, false, false},
+		{"is then lowered", func(f *Facts) { f.Inc.Dirty = false }, Wait, true, false},
+		{"is not saved before its response begins", func(f *Facts) { f.Inc.AwaitingResponse = true }, CutLocally, false, false},
+		{"lets a timer wait", func(f *Facts) { f.Turns.RunnableAt = f.Now.Add(-timerSlack) }, Cut, false, false},
+		{
+			"runs for a timer that has waited",
+			func(f *Facts) {
+				f.Inc.Dirty = false
+				f.Turns.RunnableAt = f.Now.Add(-timerSlack)
+			},
+			Wait, false, true,
+		},
+		{"runs for input", func(f *Facts) { f.LastInput = f.Now }, Wait, false, true},
+		{
+			"runs for a request that comes during its upload",
+			func(f *Facts) {
+				f.Inc.Uploading = f.Now
+				f.Head = &Request{Fence: 1}
+			},
+			Wait, false, true,
+		},
+	} {
+		f := setAside()
+		c.change(&f)
+		due := allDue(f)
+		if slices.Contains(due, Cut) != (c.cut == Cut) || slices.Contains(due, CutLocally) != (c.cut == CutLocally) {
+			t.Errorf("it %s, but the actions are %v", c.name, due)
+		}
+		if f.MayLower() != c.lowers || f.WantsWorker() != c.runs {
+			t.Errorf("it %s, but it may be lowered: %v, and wants a worker: %v", c.name, f.MayLower(), f.WantsWorker())
+		}
+	}
+}
