@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"time"
 
@@ -132,6 +133,38 @@ func (a *localActor) markHeld() bool {
 // marked reports whether markHeld would change nothing.
 func (inc *incarnation) marked() bool {
 	return inc.rec.Unsaved && (inc.save == nil || inc.save.checkpoint.Busy) && !inc.dueAt.IsZero()
+}
+
+// awaitMark returns nil once the guest's work so far is saved, or its loss would be counted as a rollback.
+// Outbound traffic waits for that, because the actor's goroutine may learn of a call only after the server has.
+func (inc *incarnation) awaitMark(ctx context.Context) error {
+	if inc.lossCounts.Load() {
+		return nil
+	}
+	done := make(chan struct{})
+	select {
+	case inc.markRequests <- done:
+		<-done
+		return nil
+	case <-inc.ctx.Done():
+		return context.Cause(inc.ctx)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// answerMarkRequest is the other side of awaitMark. If the mark fails, the incarnation ends, and so the traffic is not confirmed.
+func (a *localActor) answerMarkRequest(done chan struct{}) {
+	defer close(done)
+	allSaved := !a.inc.dirty && a.inc.save == nil
+	if !allSaved && !a.inc.staysUnsaved() {
+		a.markHeld()
+	}
+}
+
+// staysUnsaved reports whether the record says that there is unsaved work, and will still say so after the save in progress.
+func (inc *incarnation) staysUnsaved() bool {
+	return inc.rec.Unsaved && (inc.save == nil || inc.save.checkpoint.Busy || inc.rec.Seq > inc.save.checkpoint.Seq)
 }
 
 // callsToCarry returns the hold with which another node goes on from between the guest's calls. It is zero if the guest made none lately.

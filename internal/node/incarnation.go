@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -32,6 +33,11 @@ type incarnation struct {
 
 	active      chan struct{} // active is closed once the registry knows of the incarnation.
 	endRecorded chan struct{} // endRecorded is closed once the registry knows that it is over.
+
+	// lossCounts is set while a crash would surely count as a rollback. Otherwise outbound traffic first has the actor's
+	// goroutine see to that: it sends a channel on markRequests, and waits until that is closed. See awaitMark.
+	lossCounts   atomic.Bool
+	markRequests chan chan struct{}
 
 	// Node.mu guards these fields.
 	activity
@@ -83,15 +89,16 @@ type activity struct {
 // The registry does not yet know of it.
 func newIncarnation(n *Node, spec actor.Spec, before, activated actor.Record) *incarnation {
 	inc := &incarnation{
-		node:        n,
-		spec:        spec,
-		activated:   activated,
-		epoch:       activated.Epoch,
-		committed:   before,
-		active:      make(chan struct{}),
-		endRecorded: make(chan struct{}),
-		headMoved:   make(chan struct{}),
-		exchanges:   map[*exchange]struct{}{},
+		node:         n,
+		spec:         spec,
+		activated:    activated,
+		epoch:        activated.Epoch,
+		committed:    before,
+		active:       make(chan struct{}),
+		endRecorded:  make(chan struct{}),
+		headMoved:    make(chan struct{}),
+		markRequests: make(chan chan struct{}),
+		exchanges:    map[*exchange]struct{}{},
 	}
 	inc.ctx, inc.end = context.WithCancelCause(n.ctx)
 	return inc
@@ -145,7 +152,10 @@ func (inc *incarnation) confirm(ctx context.Context) error {
 
 // outbound is the Gate for the guest's outbound traffic.
 func (inc *incarnation) outbound(ctx context.Context) error {
-	err := inc.confirm(ctx)
+	err := inc.awaitMark(ctx)
+	if err == nil {
+		err = inc.confirm(ctx)
+	}
 	if errors.Is(err, actor.ErrFenced) {
 		inc.node.cfg.Metrics.Fenced.WithLabelValues("outbound").Inc()
 	}

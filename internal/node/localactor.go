@@ -139,12 +139,15 @@ func (a *localActor) run() {
 // awaitEvent returns when any of the facts may have changed.
 func (a *localActor) awaitEvent(v view, alarm <-chan time.Time) {
 	var crashed, ended, uploaded, moved, called, input <-chan struct{}
+	var markRequests <-chan chan struct{}
 	if a.instance != nil {
 		crashed = a.instance.Done()
 	}
 	if a.inc != nil {
 		ended = a.inc.ctx.Done()
 		called = a.inc.outboundCalls.changed
+		markRequests = a.inc.markRequests
+		a.inc.lossCounts.Store(a.inc.staysUnsaved())
 		if a.inc.save != nil {
 			uploaded = a.inc.save.done
 		}
@@ -169,6 +172,8 @@ func (a *localActor) awaitEvent(v view, alarm <-chan time.Time) {
 	case <-moved:
 	case <-called:
 	case <-input:
+	case done := <-markRequests:
+		a.answerMarkRequest(done)
 	case <-a.workingSet.done:
 	}
 }

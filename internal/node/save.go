@@ -37,6 +37,9 @@ func (a *localActor) cut(v view) {
 	s.checkpoint.Epoch = inc.epoch
 	s.checkpoint.Seq = inc.rec.Seq
 	s.checkpoint.Busy = v.Busy()
+	if !s.checkpoint.Busy { // This checkpoint will clear the mark, and holds only what the guest has done before the cut.
+		inc.lossCounts.Store(false)
+	}
 	a.updateScheduler(schedule.State{Wants: a.running(), Saving: true}) // The actor cannot give up its worker during the cut.
 
 	began := time.Now()

@@ -168,3 +168,25 @@ func TestACrashDuringAnOutboundCallIsARollback(t *testing.T) {
 	guest.Close()
 	g.await(func() bool { return g.record(a).Rollbacks == 1 })
 }
+
+// A node hears of a call only some time after it has begun, and may die meanwhile. So this guest never reports its call as in use.
+func TestNoOutboundBytesLeaveBeforeTheirLossWouldBeCounted(t *testing.T) {
+	g := newRig(t, 1, 1)
+	var guest atomic.Pointer[nodetest.Instance]
+	g.runtime.Serve = func(self *nodetest.Instance, w http.ResponseWriter, r *http.Request) {
+		guest.Store(self)
+		g.guest(self, w, r)
+	}
+	a := g.create("a")
+	g.want(g.do(0, call(a, "1", "/")), "1")
+	g.check(guest.Load().PassGate(t.Context()))
+	g.want(g.do(0, pause(a)), "")
+	g.want(g.do(0, resume(a, "node-0")), "")
+	if g.record(a).Unsaved {
+		t.Fatal("the actor has unsaved work before its call")
+	}
+	g.check(guest.Load().PassGate(t.Context()))
+	if !g.record(a).Unsaved {
+		t.Fatal("the guest's bytes have left, and a crash would not count as a rollback")
+	}
+}

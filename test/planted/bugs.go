@@ -561,6 +561,14 @@ var bugs = []bug{
 		sound:  `if f.SaveOverdue() && !f.Closing {`,
 		broken: `if false {`,
 	},
+	{
+		promise: 1, name: "call-leaves-before-its-mark",
+		step:   "hold: outbound bytes wait until their loss would be counted",
+		test:   "TestNoOutboundBytesLeaveBeforeTheirLossWouldBeCounted",
+		in:     "awaitMark",
+		sound:  `if inc.lossCounts.Load() {`,
+		broken: `if true {`,
+	},
 
 	// Promise 2: a completed pause holds all that was acknowledged before it.
 	{

@@ -52,7 +52,7 @@ func (s state) clone() state {
 }
 
 // Start implements node.Runtime.
-func (rt *Runtime) Start(_ context.Context, rec actor.Record, _ actor.Template, _ node.Gate) (node.Instance, error) {
+func (rt *Runtime) Start(_ context.Context, rec actor.Record, _ actor.Template, gate node.Gate) (node.Instance, error) {
 	rt.Starts.Add(1)
 	from, _ := rt.saved.Load(rec.Head.Root)
 	s, _ := from.(state)
@@ -62,6 +62,7 @@ func (rt *Runtime) Start(_ context.Context, rec actor.Record, _ actor.Template, 
 	}
 	in := &Instance{rt: rt, uid: rec.UID, addr: l.Addr().String(), state: s.clone(), done: make(chan struct{}), turns: newTurns()}
 	in.ran.Store(true)
+	in.SetGate(gate)
 	in.server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if in.frozen.Load() {
 			panic("a frozen guest got a request")
@@ -118,6 +119,7 @@ type Instance struct {
 	halted atomic.Bool
 	rung   atomic.Uint32 // rung holds a schedule.Rung.
 	ran    atomic.Bool   // ran is the result of RanSinceCut.
+	gate   atomic.Pointer[node.Gate]
 	turns  *turns
 	once   sync.Once
 	done   chan struct{}
@@ -142,8 +144,13 @@ func (in *Instance) Dial(ctx context.Context, _ int) (net.Conn, error) {
 // SetLimits implements node.Instance, and does nothing.
 func (in *Instance) SetLimits(actor.Limits) error { return nil }
 
-// SetGate implements node.Instance, and does nothing.
-func (in *Instance) SetGate(node.Gate) {}
+// SetGate implements node.Instance.
+func (in *Instance) SetGate(gate node.Gate) { in.gate.Store(&gate) }
+
+// PassGate returns nil once the guest's outbound bytes may leave.
+//
+// Preconditions: the instance has a gate.
+func (in *Instance) PassGate(ctx context.Context) error { return (*in.gate.Load())(ctx) }
 
 // Freeze implements node.Instance. A request that reaches a frozen guest panics.
 func (in *Instance) Freeze() error {
