@@ -1,6 +1,7 @@
 # A model of the protocol
 
 2027-01-04. Status: in use. A model of the packs that forks share, `pins.pml`, has been added since, and so has [one of the gate](confirms.md), `gate.pml`.
+[One of waiting actors](#waiting-actors), `waiting.pml`, has a bug that the code had too.
 
 Fault tests cannot try every order of events, and a bug in the ownership protocol may need one exact order.
 So the model checker Spin tries every order, in a small model of the protocol that is written by hand.
@@ -48,8 +49,20 @@ dangerous case:
 
 The model found no bug in the protocol.
 
+## Waiting actors
+
+`waiting.pml` has one incarnation, with a guest that is stopped, lowered and continued, and that makes two outbound calls, while another actor wants its worker.
+It has 141,703 states. A crash can come between any two steps, so the model asserts after each that a crash would be counted, and that the head holds no half of a request.
+Each of its nine guards is needed.
+
+One of those guards was not in the code. The node marked a call as unsaved work when the actor's goroutine heard of it, and the call's bytes did not wait for that.
+A node that died in between lost the call with no rise of `Torpor-Rollbacks`. `NO_MARKING_FIRST` shows it. Outbound bytes now wait at the gate for the mark.
+We never saw it in a run: killing a node as its guest's call arrived did not hit the gap, which is about as long as one write to the registry.
+
+The model leaves out deadlines, streams, failed saves, and the time for which a connection counts as in use. In it, a call is in use until the guest has read the answer.
+
 ## What it leaves out
 
 It is a model of the design, written by hand, and nothing ties it to the Go code. It checks that nothing bad happens, and not that anything
-good ever does. It has no holds or streams, no deletion, no failed saves, no ranges of lost requests and no recovery of a lost registry. It
+good ever does. `lease.pml` has no holds or streams, no deletion, no failed saves, no ranges of lost requests and no recovery of a lost registry. It
 takes etcd and the store to be correct.

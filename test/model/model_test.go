@@ -55,6 +55,7 @@ func TestThePromisesHold(t *testing.T) {
 		"lease, with no lease checked": {"lease.pml", "NO_LEASES " + *size},
 		"gate":                         {"gate.pml", ""},
 		"order":                        {"order.pml", ""},
+		"waiting":                      {"waiting.pml", ""},
 		"pins":                         {"pins.pml", ""},
 		// A router names a fence only once every lower one has ended, so going back just wastes a trip.
 		"order, with fences that fall": {"order.pml", "FALLING_FENCES LIVES=2"},
@@ -98,6 +99,17 @@ var guards = map[string]map[string]string{
 		"NO_READING_EACH_RECORD":       "oneIncarnation",
 		"NO_READ_INDEX":                "oneIncarnation",
 		"NO_IDENTITY":                  "oneIncarnation",
+	},
+	"waiting.pml": {
+		"NO_STOPPING_FIRST":           "oneActorOnAWorker",
+		"NO_MARKING_FIRST":            "noSilentRollback",
+		"NO_KEEPING_BUSY":             "noSilentRollback",
+		"NO_AWAITING_THE_RESPONSE":    "wholeRequests",
+		"NO_DIRTYING_AT_CONTINUE":     "noSilentRollback|noCallRepeated|loweredIsSaved",
+		"NO_SAVING_BEFORE_LOWERING":   "loweredIsSaved",
+		"NO_FORGETTING_THE_LOCAL_CUT": "loweredIsSaved",
+		"NO_HOLDING_BACK":             "noCallRepeated",
+		"NO_AWAITING_THE_CALL":        "noCallRepeated",
 	},
 	"pins.pml": {
 		"NO_REVISION_IN_FORK":    "headIsWhole",
