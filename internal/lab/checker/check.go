@@ -20,6 +20,8 @@ var (
 	ErrRecovery    = errors.New("service returns by itself")
 	ErrHarm        = errors.New("these faults roll back no actor")
 	ErrGentle      = errors.New("a drain or an orderly restart fails no request")
+	ErrWorkers     = errors.New("a worker runs one actor at a time")
+	ErrCalls       = errors.New("an outbound call is a hold, and is not repeated")
 	// ErrWeak means that the run proves too little, not that the system is wrong.
 	ErrWeak = errors.New("the run is too weak to count")
 )
@@ -50,8 +52,9 @@ func Check(h *History) []error {
 		l.checkProtocol()
 		l.checkRecovery()
 		l.checkGentle()
+		l.checkOutboundCalls()
 	}
-	found = slices.Concat(found, checkNonces(h), checkSlowRequests(h))
+	found = slices.Concat(found, checkNonces(h), checkSlowRequests(h), checkWorkers(h, actors), checkWaitingStrength(h))
 	return append(found, checkStrength(h, actors)...)
 }
 

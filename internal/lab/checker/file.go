@@ -10,12 +10,13 @@ import (
 
 // Event is one line of a saved history. Exactly one field is set.
 type Event struct {
-	Run    *Run    `json:"run,omitempty"`
-	Op     *Op     `json:"op,omitempty"`
-	Link   *Link   `json:"link,omitempty"`
-	Output *Output `json:"output,omitempty"`
-	Fault  *Fault  `json:"fault,omitempty"`
-	Lag    *Span   `json:"lag,omitempty"`
+	Run    *Run          `json:"run,omitempty"`
+	Op     *Op           `json:"op,omitempty"`
+	Link   *Link         `json:"link,omitempty"`
+	Output *Output       `json:"output,omitempty"`
+	Call   *OutboundCall `json:"call,omitempty"`
+	Fault  *Fault        `json:"fault,omitempty"`
+	Lag    *Span         `json:"lag,omitempty"`
 }
 
 // Writer saves events as JSON lines, as they happen. It is safe for concurrent use.
@@ -65,6 +66,8 @@ func Read(r io.Reader) (*History, error) {
 			h.Links = append(h.Links, *e.Link)
 		case e.Output != nil:
 			h.Outputs = append(h.Outputs, *e.Output)
+		case e.Call != nil:
+			h.Calls = append(h.Calls, *e.Call)
 		case e.Fault != nil:
 			h.Faults = append(h.Faults, *e.Fault)
 		case e.Lag != nil:

@@ -22,6 +22,7 @@ type History struct {
 	Ops     []Op
 	Links   []Link
 	Outputs []Output
+	Calls   []OutboundCall
 	Faults  []Fault
 	// Lags are the times when the recorder itself was kept from running.
 	Lags []Span
@@ -44,6 +45,8 @@ type Run struct {
 	Harmless bool `json:"harmless,omitempty"`
 	// Gentle is set if the run's faults must also fail no request, except in ways that can be retried.
 	Gentle bool `json:"gentle,omitempty"`
+	// Workers is how many each node has. It is set only if the run has actors that make outbound calls and take turns.
+	Workers int `json:"workers,omitempty"`
 }
 
 // Actor names one actor. Life rises when an id is used again after a deletion.
@@ -98,12 +101,14 @@ type Op struct {
 
 // Work is what a call asks of the guest, beyond one link.
 type Work struct {
-	Sleep  time.Duration `json:"sleep,omitempty"`  // before its response begins
-	Hold   time.Duration `json:"hold,omitempty"`   // ask for a hold, and tick through half of it
-	Stream int           `json:"stream,omitempty"` // ticks to stream
-	Pace   time.Duration `json:"pace,omitempty"`   // more time between them
-	Crash  bool          `json:"crash,omitempty"`  // exit without an answer
-	Audit  bool          `json:"audit,omitempty"`  // check every byte of the state
+	Sleep   time.Duration `json:"sleep,omitempty"`   // before its response begins
+	Hold    time.Duration `json:"hold,omitempty"`    // ask for a hold, and tick through half of it
+	Stream  int           `json:"stream,omitempty"`  // ticks to stream
+	Pace    time.Duration `json:"pace,omitempty"`    // more time between them
+	Crash   bool          `json:"crash,omitempty"`   // exit without an answer
+	Audit   bool          `json:"audit,omitempty"`   // check every byte of the state
+	Compute time.Duration `json:"compute,omitempty"` // before its response begins
+	Calls   int           `json:"calls,omitempty"`   // outbound calls to make, which outlast its response
 }
 
 // Failure says why an Op has no whole answer.
@@ -211,6 +216,18 @@ type Output struct {
 	Damage []string `json:"damage,omitempty"`
 	// Flaws lists what it found wrong with the way the request came.
 	Flaws []string `json:"flaws,omitempty"`
+	// Ran lists the stretches in which the request computed with no gap, by the guest's clock.
+	Ran []Span `json:"ran,omitempty"`
+}
+
+// OutboundCall is a call of a guest's that the witness got and answered.
+type OutboundCall struct {
+	Actor Actor `json:"actor"`
+	Op    int   `json:"op"` // the request that asked for it
+	N     int   `json:"n"`  // its place among that request's calls, from 0
+	Seen  Time  `json:"seen"`
+	// Answered is a time before the answer's first byte left.
+	Answered Time `json:"answered"`
 }
 
 // Span is a stretch of time.

@@ -78,6 +78,9 @@ func withCluster(ctx context.Context, cfg Config, scenario faults.Scenario, test
 	target := Target{Routers: info.Routers, Token: info.Token, Witness: net.JoinHostPort(info.Host, "0"), Skew: 250 * time.Millisecond}
 	cfg.ladder = scenario.Ladder
 	run := checker.Run{Name: scenario.Name, Calm: scenario.Calm(), Harmless: scenario.Harmless, Gentle: scenario.Gentle}
+	if scenario.Waiting {
+		run.Workers = workers
+	}
 	s, err := Open(ctx, cfg, target, run)
 	if err != nil {
 		return err

@@ -123,6 +123,11 @@ func Open(ctx context.Context, cfg Config, t Target, run checker.Run) (_ *Sessio
 			return nil, err
 		}
 	}
+	if run.Workers > 0 {
+		if err := s.Load.AddWaiting(ctx, run.Workers, run.Gentle); err != nil {
+			return nil, err
+		}
+	}
 	s.Canary, err = s.Load.NewCanary(ctx)
 	return s, err
 }

@@ -22,6 +22,7 @@ const tickEvery = 100 * time.Millisecond
 type Guest struct {
 	start   time.Time // of the run, by the wall clock
 	boot    time.Time
+	witness string
 	reports chan Report
 	// working counts the requests that have not begun their response.
 	working atomic.Int32
@@ -37,7 +38,8 @@ type Guest struct {
 
 // NewGuest returns a guest that will keep its files in dir, which must not exist.
 func NewGuest(dir, witness string, start time.Time) *Guest {
-	g := &Guest{start: start.Round(0), boot: time.Now(), reports: make(chan Report, 64), state: state{dir: dir}}
+	g := &Guest{start: start.Round(0), boot: time.Now(), witness: witness,
+		reports: make(chan Report, 64), state: state{dir: dir}}
 	go reportToWitness(witness, g.reports)
 	return g
 }
@@ -60,6 +62,10 @@ func (g *Guest) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		os.Exit(1)
 	}
 	time.Sleep(order.Sleep)
+	report.Ran = g.compute(order.Compute)
+	if order.Calls > 0 {
+		g.startCalls(op, r.Header.Get("Idempotency-Key"), order.Calls)
+	}
 
 	for _, name := range []string{"Epoch", "Checkpoint", "Seq", "Rollbacks", "Node", "Woke-From", "Replayed", "Error"} {
 		w.Header().Set("Torpor-"+name, Forged)

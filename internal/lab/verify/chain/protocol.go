@@ -26,6 +26,17 @@ type Order struct {
 	Variant int `json:",omitempty"`
 }
 
+// Call is the body of an outbound call to the witness.
+type Call struct {
+	Report
+	// Op and Key name the request that asked for the calls.
+	Op  int
+	Key string
+	// N is the call's place among them, from 0.
+	N    int
+	Last bool
+}
+
 // Report is one line of a response, or one line to the witness.
 type Report struct {
 	checker.Output

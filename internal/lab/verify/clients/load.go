@@ -17,9 +17,11 @@ type Load struct {
 	*Client
 	nodes  []string
 	actors []*testActor
-	// reserved counts the actors at the end of the list that get no random sessions: the canary and the slow actors.
+	// reserved counts the actors at the end of the list that get no random sessions: the canary, and those with regular work.
 	reserved int
 	slow     []checker.Actor
+	// regulars are the clients of the agents and the builders. See AddWaiting.
+	regulars []func(context.Context, *rand.Rand)
 	// suspended keeps new sessions from starting. See Canary.SuspendLoad.
 	suspended atomic.Bool
 }
@@ -71,6 +73,9 @@ func (l *Load) Run(ctx context.Context, rate float64, seed uint64) {
 	sessions.Go(func() { l.createAndDelete(ctx, rand.New(rand.NewPCG(seed, 1))) })
 	for i, a := range l.slow {
 		sessions.Go(func() { l.sendSlowRequests(ctx, a, rand.New(rand.NewPCG(seed, uint64(3+i)))) })
+	}
+	for i, regular := range l.regulars {
+		sessions.Go(func() { repeat(ctx, rand.New(rand.NewPCG(seed, uint64(3+len(l.slow)+i))), regular) })
 	}
 	popular := rand.NewZipf(rng, 1.1, 2, uint64(len(l.actors)-l.reserved-1))
 	for continueAfter(ctx, time.Duration(rng.ExpFloat64()/rate*float64(time.Second))) {

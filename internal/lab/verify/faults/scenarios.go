@@ -22,6 +22,8 @@ type Scenario struct {
 	Gentle bool
 	// Ladder is set if the guests are so large that nodes compress and park them, and clients send prefetches.
 	Ladder bool
+	// Waiting is set if some guests make outbound calls with no client, and others compute in turns.
+	Waiting bool
 
 	rounds []round
 	// draws is the number of further rounds that are drawn at random.
@@ -259,6 +261,23 @@ var Scenarios = []Scenario{
 			inject(brief, replace, named("node-2")).on("node-2").streaming(2),
 			inject(0, noFault).on("node-2"),
 		},
+	},
+	{
+		Name:    "waiting-crash",
+		About:   "kill a node and cut off another, while guests wait for outbound calls and take turns",
+		Waiting: true,
+		rounds: []round{
+			inject(brief, kill, named("node-2")).on("node-2"),
+			inject(long, isolate, named("node-3")).on("node-3"),
+		},
+	},
+	{
+		Name:     "waiting-drain",
+		About:    "drain and restart a node, while guests wait for outbound calls and take turns",
+		Harmless: true,
+		Gentle:   true,
+		Waiting:  true,
+		rounds:   []round{inject(0, drain, named("node-2")).on("node-2").slowly(3)},
 	},
 	{
 		Name:     "calm",

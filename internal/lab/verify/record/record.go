@@ -20,12 +20,14 @@ type Recorder struct {
 	parent map[string]string
 	newest map[checker.Actor]string
 	lastID map[checker.Actor]string
+	turns  map[string]*Turn
 }
 
 // New starts the history of run in w.
 func New(w io.Writer, run checker.Run) *Recorder {
 	r := &Recorder{Writer: checker.NewWriter(w), start: run.Start,
-		parent: map[string]string{}, newest: map[checker.Actor]string{}, lastID: map[checker.Actor]string{}}
+		parent: map[string]string{}, newest: map[checker.Actor]string{}, lastID: map[checker.Actor]string{},
+		turns: map[string]*Turn{}}
 	r.Add(checker.Event{Run: &run})
 	return r
 }
