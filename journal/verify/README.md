@@ -2,9 +2,9 @@
 
     sudo journal/verify/check.sh
 
-That runs every scenario of `torpor verify`, [the probe](probe.py), [the check of features](features) and [the check of recovery](#the-check-of-recovery),
+That runs every scenario of `torpor verify`, [the probe](probe.py), [the check of features](features), [the check of recovery](#the-check-of-recovery) and [the check of waiting](#the-check-of-waiting),
 side by side, and prints a verdict.
-[verify.md](../verify.md) has the results. A record can be judged again with `features/judge.py FOLDER` or `recovery/judge.py FOLDER`.
+[verify.md](../verify.md) has the results. A record can be judged again with the `judge.py` of its check, as in `features/judge.py FOLDER`.
 
 ## What the documents promise
 
@@ -106,3 +106,41 @@ a change of the secret; alerts and metrics; a full disk under a node or a member
 | `judge.py`, `plant.py` | They judge the record, and then spoil it in about 30 ways, one at a time. A run fails if the judge misses one, or if it did too little (R2) |
 
 Just before a registry is lost, the clients make a durable request, a fork, a snapshot, a creation, a deletion and a revocation, all at once. The `kill -9` follows the last answer.
+
+## The check of waiting
+
+These promises came with waiting actors and secrets. They were listed from `docs/` by someone who wrote none of that code. [waiting/judge.py](waiting/judge.py) applies them.
+
+| rule | promise | from |
+|---|---|---|
+| W1 | A worker runs one actor at a time | architecture.md |
+| W2 | Actors that compute take turns. A run must show more builds in progress on a node than it has workers | waiting.md |
+| W3 | An outbound connection in use is a hold: its actor is `running` or `waiting`, and never `asleep` | waiting.md |
+| W4 | A waiting actor's clocks run, in RAM or out of it | waiting.md |
+| W5 | An actor that has not run since its last checkpoint is not saved again | waiting.md |
+| W6 | A cut that is made before a request has begun its response is never committed, so no part of a lost request lives on | waiting.md |
+| W7 | A turn goes on with no request: after a hang-up, between two calls, and on another node after a move, a drain or a restart | waiting.md |
+| W8 | None of those repeats a call, or rolls an actor back | waiting.md |
+| W9 | If a call that reached its server is lost, `Torpor-Rollbacks` rises, also if the guest was idle when it made the call | waiting.md |
+| W10 | A guest gets the words of its own call, in order and with no gap, and its memory is intact | waiting.md |
+| W11 | No connection outlives a rollback, or lives on in a fork | waiting.md |
+| W12 | The bytes of a stream and of an upload arrive once and in order, though they are confirmed in rounds | registry.md |
+| P3 | No call, upload or line of a stream gets out that was made after the next incarnation had run | architecture.md, registry.md |
+| W13 | A node whose process has died loses its lease before that runs out | architecture.md |
+| W14 | A node that is only stalled keeps its lease | architecture.md |
+| W15 | When RAM is short, waiting actors leave it with their connections. A run must show that, and keep the rules above | waiting.md |
+| Y1, Y2 | A secret is added for its host and port alone. Once a change has been answered, every new call has the new value | secrets.md |
+| Y3 | Neither a guest nor its fork holds the secret in its server's memory | secrets.md |
+| Y4 | No call returns a secret, and no file or log of the cluster has one in the clear | secrets.md |
+
+**Promised, and not checked here:** the lengths of slices, lingers and timers' slack, which are speed; the order of the queue; that `--max-busy` ends a hold by calls;
+the times for which a silent connection stays in use; a call that outlasts a drain's deadline; HTTP/2 and WebSockets to the outside; a pause or a reboot in the middle of a call;
+the bound on the registry's reads; whose secrets a token may use, and the requests that a node refuses to send; and that a running E2B sandbox makes progress.
+
+| file | does |
+|---|---|
+| `guest.py` | It calls the server in plain HTTP, under TLS or with a secret, on new connections or on a kept one. It asks for no hold |
+| `model.py` | It is that server, and records every call, every word of an answer and every line of an upload |
+| `load.py` | It has 28 clients, which only act and record. Their actors share 6 workers |
+| `run.py` | `waiting-gentle` moves, drains and restarts. `waiting-harsh` kills, stalls and cuts off. `waiting-tight` has one node with too little RAM |
+| `judge.py`, `plant.py` | They judge the record, and then spoil it in up to 24 ways, one at a time. A run fails if the judge misses one, or if it did too little (R2) |
