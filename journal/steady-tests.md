@@ -283,3 +283,44 @@ A download now goes on until it has got no further for the call's wait.
 **We could not make the real test fail.** Before the fix it passed 108 runs, 48 of them on two cores, and 36 more with twelve moves or sixty pauses. After it, we logged every attempt of 43 downloads.
 They were cut 76 times, mostly after 4 to 12 MB, which fits the 8 MB of the failure. But no cut came within the first 256 KiB of an attempt, so two in a row must be very rare.
 Another cause is therefore possible. The router used to break an answer off without a word, and it now logs "broke off an answer" with the reason.
+
+## A second reading of the tests that changed with waiting actors
+
+2027-01-05. Someone who wrote none of these changes read each old test beside its new form.
+
+### e29ccaf and 874c7a1: a guest that sleeps no longer holds a worker
+
+**The old tests were wrong,** because the promise changed. They took it that a hold or an open request keeps a worker, and now only computing does.
+
+| change | is the new form as strict? |
+|---|---|
+| The checker, its client, `TestStreamsDoNotBlockRequests` and the agent's test accept `waiting` where they wanted `running`. | Yes. `asleep` still fails under a hold, and `waiting` still fails after a pause. |
+| Two tests of the node's bounds wait for `waiting`. | Yes. Their actor gets no request, so if it had been put to sleep it would never be waiting again. |
+| Two tests of the router use a guest that cannot be stopped. | Yes. Their assertions are the same. |
+| `TestNodesAndMetrics` and the dashboard's test make their guest compute. | Yes. Their assertions are the same. |
+| `TestRefusalsAreInTimeOnASwampedProcessor` shuts requests out by RAM, and not by the worker. | Yes. It has the same 400 requests and the same second, and a request that gets in fails it. |
+| `TestAHoldKeepsItsActorAwake` replaces `TestHoldKeepsItsWorker`. | Not by itself. It no longer shows that a timer fires with no request, since its own request would bring that about. `TestManyActorsWorkOnOneWorker` shows that, and the router's test has the refusal that it dropped. |
+| `TestHeaders` makes its guest compute, and then wants `Torpor-Woke-From: running`. | Yes, **but it can now fail by chance.** On a shared cluster, another test's actor may take the worker just then. We have not seen that happen. |
+
+### 1cae72a and 669aa1b: outbound calls
+
+The first changes a function's arguments in one test, and a planted bug follows its line of code. Both are as strict.
+The second replaces the table of how long a connection is in use. The old table was out of date, since the rules had changed. **The new one was not as strict:** it lost the rows for
+the end of TLS and for a server that closes, and nothing else tested those. `TestTheEndOfAConnectionIsNoNewUseOfIt` brings them back.
+
+### a95be7c: confirms in rounds
+
+The planted bug `outbound-write-skips-the-confirm` only names the function that its line moved to. Its sound code, its broken code and its test are the same.
+The fleet's bare nodes now collect garbage seldom. That changes no assertion, but it can only flatter the tail of a figure, so figures from before and after it must not be compared.
+[The entry](confirms.md) says which runs are which. Such a run may also take 24 GiB.
+
+### bf44ea7: the vacuums' clock
+
+**The form with the count of puts was wrong,** since a stalled server excused itself. **The new one is stricter than that form, and as strict as the first wherever a sync takes under 30 ms.**
+Its clock always advances by at least 30 ms for each sync, so the test still ends. It is weaker than the first form in two cases, which we accept.
+With syncs of 30 to 60 ms, which the first form bore, it allows up to twice as long. And time in which the test's own thread waits for a processor during a sync is put down to the disk.
+
+### 74baa96: rule T3
+
+**The form before it was too weak, and the new one is stricter.** It only takes excuses away, and every request that it reads has the parameter that it needs.
+It compares each undone setting with the timer's last call, and not with each call. So an early duplicate could still be excused by a later call, but only in place of the extra call that the setting may bring.

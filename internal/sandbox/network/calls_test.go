@@ -113,3 +113,22 @@ func TestNewCallsAreHeldBackAndTheOneInProgressIsNot(t *testing.T) {
 	nw.CloseEgress()
 	awaitOutbound(t, nw, 0, 0)
 }
+
+func TestTheEndOfAConnectionIsNoNewUseOfIt(t *testing.T) {
+	closeNotify := append([]byte{tlsApplication, 3, 3, 0, 19}, make([]byte, 19)...)
+	for name, c := range map[string]struct {
+		end  func(*call)
+		want time.Duration
+	}{
+		"the guest ends TLS": {func(c *call) { must(t, c.sent(closeNotify)) }, afterAnswer},
+		"the server closes":  {(*call).serverClosed, afterEnd},
+	} {
+		call := newCalls().begin(t.Context())
+		must(t, call.sent([]byte("\x16\x03\x01 and so on")))
+		call.got(make([]byte, answerBytes))
+		c.end(call)
+		if got := call.idleAtLocked().Sub(call.usage.last); got != c.want {
+			t.Errorf("after %s, an answered connection is in use for %v, want %v", name, got, c.want)
+		}
+	}
+}
