@@ -3,6 +3,7 @@ package gvisor
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/sandbox/pager/userfault"
 )
 
 // inRAM is the folder that Lower takes for an image in RAM.
@@ -340,5 +342,35 @@ func TestMemoryThatDoesNotCompressIsNotHeldTwice(t *testing.T) {
 	})
 	if lost := g.Stats().ImageLost; lost > 0 {
 		t.Errorf("the image lost %d bytes", lost)
+	}
+}
+
+// watchedMappings counts the host's mappings of the guest's memory that a userfaultfd watches.
+func (g *guest) watchedMappings() (count int) {
+	for _, pid := range g.group.Processes() {
+		maps, _ := os.ReadFile(fmt.Sprintf("/proc/%d/smaps", pid)) // The process may have ended.
+		count += strings.Count(string(maps), " um ")
+	}
+	return count
+}
+
+func TestAFilledGuestIsNotWatchedUntilItIsLoweredAgain(t *testing.T) {
+	g := newRig(t).boot()
+	g.do("heap", 32, 1)
+	for range 2 {
+		g.lower(inRAM)
+		if userfault.Available() && g.watchedMappings() == 0 {
+			t.Error("no mapping of a lowered guest is watched")
+		}
+		g.thaw()
+		g.do("verify", 1)
+		g.lower(inRAM)
+		check(t, g.Raise(context.Background()))
+		check(t, g.Fill(context.Background()))
+		if count := g.watchedMappings(); count > 0 {
+			t.Errorf("%d mappings of a filled guest are watched", count)
+		}
+		g.thaw()
+		g.do("verify", 1)
 	}
 }

@@ -54,6 +54,7 @@ func (p *Pager) Fill(ctx context.Context) error {
 			return err
 		}
 	}
+	p.unwatchIfWhole()
 	return nil
 }
 

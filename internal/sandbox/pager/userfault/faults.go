@@ -65,6 +65,11 @@ func (f *Faults) Watch(address, length uint64) error {
 	return err
 }
 
+// Unwatch undoes Watch. It fails if something else has been mapped in the range since.
+func (f *Faults) Unwatch(address, length uint64) error {
+	return f.ioctl(ioctlUnregister, arguments{address, length})
+}
+
 // Next waits for a fault, and returns the address of its page. It has one caller at a time.
 func (f *Faults) Next() (address uint64, err error) {
 	closed := f.conn.Read(func(fd uintptr) bool {

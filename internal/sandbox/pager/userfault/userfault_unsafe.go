@@ -12,10 +12,11 @@ const (
 	api          = 0xaa
 	userModeOnly = 1
 
-	ioctlAPI      = 0xc018aa3f
-	ioctlRegister = 0xc020aa00
-	ioctlWake     = 0x8010aa02
-	ioctlCopy     = 0xc028aa03
+	ioctlAPI        = 0xc018aa3f
+	ioctlRegister   = 0xc020aa00
+	ioctlUnregister = 0x8010aa01
+	ioctlWake       = 0x8010aa02
+	ioctlCopy       = 0xc028aa03
 
 	featureSIGBUS = 1 << 7
 	modeMissing   = 1
