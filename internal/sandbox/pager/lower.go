@@ -380,7 +380,9 @@ func (p *Pager) freePages(ctx context.Context, work []lowerBlock, imageBytes int
 		var holes []span
 		for i := range batch {
 			w := &batch[i]
-			gone := w.inImage & w.present &^ (w.b.loading | w.b.streaming)
+			free := w.inImage & w.present &^ (w.b.loading | w.b.streaming)
+			gone := free &^ w.b.kept
+			p.markUnusedLocked(w.n, w.b, free)
 			holes = appendSpans(holes, w.n, gone|w.zeros)
 			p.makeAbsentLocked(w.n, w.b, gone)
 			took = took || gone != 0
@@ -398,19 +400,25 @@ func (p *Pager) freePages(ctx context.Context, work []lowerBlock, imageBytes int
 	return took, err
 }
 
-// makeAbsentLocked puts a set of block n's pages in the state that they have after a restore, except that they keep
-// their digests and are in the image.
+// markUnusedLocked forgets that the guest has used a set of block n's pages, so that the next awake period shows whether it does.
+//
+// Preconditions: p.mu is held.
+func (p *Pager) markUnusedLocked(n uint32, b *block, set uint64) {
+	b.restored |= set
+	b.used &^= set
+	b.faulted &^= set
+	b.probes &^= set
+	p.shared.cold[n].Or(set)
+}
+
+// makeAbsentLocked makes a set of block n's pages absent, as after a restore, except that they keep their digests and
+// are in the image.
 //
 // Preconditions: p.mu is held.
 func (p *Pager) makeAbsentLocked(n uint32, b *block, set uint64) {
 	b.absent |= set
 	p.setInImageLocked(b, b.inImage|set)
-	b.restored |= set
-	b.used &^= set
-	b.faulted &^= set
-	b.probes &^= set
 	p.shared.absent[n].Store(b.absent)
-	p.shared.cold[n].Or(set)
 	p.shared.likely[n].And(^set)
 	p.absent.Add(int64(bits.OnesCount64(set)))
 }

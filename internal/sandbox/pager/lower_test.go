@@ -152,3 +152,39 @@ func TestACancelledLoweringTakesNothing(t *testing.T) {
 		t.Errorf("Lower returned %v, and the page holds %d", err, s.read(5))
 	}
 }
+
+func TestALonePageStaysInRAMWhileItIsInUse(t *testing.T) {
+	const lone = piecePages
+	s := newSentry(t, &ram{pages: map[uint32][]byte{}}, nil)
+	for page := range uint64(4 * piecePages) {
+		s.write(page, 1)
+	}
+	// presentAfter has the guest change some pages in one awake period, and returns how many pages the lowering leaves.
+	value := byte(1)
+	presentAfter := func(pages ...uint64) int64 {
+		s.Wake()
+		value++
+		for _, page := range pages {
+			s.call(opLoad, page, page+1)
+			s.write(page, value)
+		}
+		s.mustSave()
+		s.lower("")
+		present, _ := s.Size()
+		return present / pageSize
+	}
+	presentAfter()
+	for range 3 {
+		presentAfter(lone, 3*piecePages, 3*piecePages+1, 3*piecePages+2)
+	}
+	if present := presentAfter(lone); present != 1 || s.read(lone) != value {
+		t.Errorf("%d pages are in RAM, and the one in use holds %d, want %d", present, s.read(lone), value)
+	}
+	if present := presentAfter(); present != 0 {
+		t.Errorf("%d pages are in RAM, though none is in use", present)
+	}
+	s.call(opLoad, lone, lone+1)
+	if got := s.read(lone); got != value-1 {
+		t.Errorf("the page came back with %d, want %d", got, value-1)
+	}
+}

@@ -37,6 +37,7 @@ type block struct {
 	writing   uint64 // These are absent, and an install is writing them. Only that install may make them present.
 	inImage   uint64 // These are absent, and the image has them.
 	used      uint64 // These are known to have been used, whatever the cold bitmap says.
+	kept      uint64 // The last lowering left these in RAM, because the guest keeps using them and not their neighbours.
 
 	faulted uint64 // These were loaded for a fault.
 	probes  uint64 // Each of these was loaded alone, to see whether the guest goes on to a neighbour.

@@ -28,14 +28,21 @@ const (
 
 	// After every matchFaults faults, the pager looks for an earlier period that used at least half of those pieces.
 	matchFaults = 8
-	// It loads that period only if it has at most piecesPerFault pieces left for each fault so far.
-	piecesPerFault = 32
+	// It loads that period only if that costs no more than the faults so far have. So each fault pays for
+	// maxPiecesPerFault pieces, or for faultBytes of the image if that is fewer.
+	maxPiecesPerFault = 32
 
 	// A fault takes about as long as streaming faultPieces does, or as reading faultBytes from a disk. Once a period's
 	// faults have taken as long as a stream of the whole image would, and are at least minFaultLimit, that stream begins.
 	faultPieces   = 24
 	faultBytes    = 300 << 10
 	minFaultLimit = 64
+
+	// V8 visits the first page of every 256 KiB of its heap at each request. To load a piece for each would load a quarter
+	// of the heap. So if a piece is used again, and only for up to sparsePages pages, those stay in RAM while they are in use.
+	sparsePages = 2
+	// maxKept bounds those pages. It is enough for a heap of 1 GiB.
+	maxKept = 16 << 20 / pageSize
 )
 
 // A history has a bit for each of the remembered periods, with the latest as bit 0.
@@ -68,6 +75,8 @@ type predictor struct {
 	odds [recentPeriods + 1]float64 // odds is the chance that a piece will be used, by the recent part of its history.
 	// faultLimit is how many faults start a stream of the whole image.
 	faultLimit int
+	// piecesPerFault is how many pieces of an earlier period each fault pays for.
+	piecesPerFault int
 	// heavy has the periods that would have reached faultLimit, whichever earlier period had been loaded.
 	heavy history
 
@@ -142,7 +151,7 @@ func (s *predictor) fault(number uint32) (to streamScope, more bool) {
 		}
 	}
 	m.hits = periodCounts{}
-	if best < 0 || m.left[best] > piecesPerFault*m.faults {
+	if best < 0 || m.left[best] > s.piecesPerFault*m.faults {
 		return m.scope, false
 	}
 	s.widen(streamScope{periods: 1 << best})
@@ -184,6 +193,7 @@ func (s *predictor) record(touched map[uint32]bool, imageBytes int64) {
 		}
 	}
 	s.faultLimit = max(minFaultLimit, len(touched)/faultPieces, int(imageBytes/faultBytes))
+	s.piecesPerFault = min(maxPiecesPerFault, int(faultBytes*int64(len(touched))/max(imageBytes, 1)))
 	heavy := unpredicted-slices.Max(explained[:]) >= s.faultLimit
 	s.match = nil
 	s.asleep = true
@@ -209,7 +219,17 @@ func (s *predictor) record(touched map[uint32]bool, imageBytes int64) {
 	}
 }
 
-// recordPeriodLocked adds the period that has just ended to the predictor.
+// worthKeeping returns the pages of a piece that should stay in RAM. used is the piece's pages that the period has used,
+// and kept is the pages that stayed last time. All are sets of the block's pages.
+func (s *predictor) worthKeeping(number uint32, used, kept uint64) uint64 {
+	usedLastTime := s.used[number]&1 != 0
+	if usedLastTime && bits.OnesCount64(used) <= sparsePages {
+		return used
+	}
+	return used & kept
+}
+
+// recordPeriodLocked adds the period that has just ended to the predictor, and chooses the pages that stay in RAM.
 //
 // Preconditions: p.mu is held.
 func (p *Pager) recordPeriodLocked(imageBytes int64) {
@@ -217,13 +237,22 @@ func (p *Pager) recordPeriodLocked(imageBytes int64) {
 		return
 	}
 	touched := map[uint32]bool{}
+	room := maxKept
 	for n, b := range p.blocks.all() {
+		keptBefore := b.kept
+		b.kept = 0
 		if b.stored == 0 {
 			continue
 		}
-		used := b.stored &^ b.absent & (b.used | ^p.shared.cold[n].Load())
+		usedOfBlock := b.stored &^ b.absent & (b.used | ^p.shared.cold[n].Load())
 		for number := range piecesOf(n, b.stored) {
-			touched[number] = used&pieceMask(number) != 0
+			used := usedOfBlock & pieceMask(number)
+			if room > 0 {
+				keep := p.predictor.worthKeeping(number, used, keptBefore)
+				b.kept |= keep
+				room -= bits.OnesCount64(keep)
+			}
+			touched[number] = used&^b.kept != 0
 		}
 	}
 	p.predictor.record(touched, imageBytes)

@@ -74,7 +74,7 @@ func TestAGuestWithManyProgramsGetsWhatTheyShare(t *testing.T) {
 	}
 	// It gets the rest of one program as soon as it has shown which, and nothing of the others.
 	faults, r := s.touch(1000+1000*program, 2000+1000*program)
-	if faults > 1000/piecesPerFault+matchFaults || s.covered(r) != s.predicted()+1000 {
+	if faults > 1000/maxPiecesPerFault+matchFaults || s.covered(r) != s.predicted()+1000 {
 		t.Errorf("a program of 1,000 pieces had %d faults, and %d pieces were loaded", faults, s.covered(r))
 	}
 }
@@ -103,5 +103,28 @@ func TestAGuestThatIsLikeNoEarlierPeriodGetsEverything(t *testing.T) {
 	}
 	if !s.firstScope().all {
 		t.Error("three periods were like no other, and yet the next does not begin with a whole stream")
+	}
+}
+
+func TestASweepThatDoesNotCompressTakesMoreFaultsToLoad(t *testing.T) {
+	faultsBeforeSweep := func(imageBytes int64) int {
+		var s predictor
+		s.period()
+		s.period([2]uint32{0, 4000})
+		for range 4 {
+			s.period()
+		}
+		untouched := map[uint32]bool{}
+		for number := range uint32(recordedPieces) {
+			untouched[number] = false
+		}
+		s.record(untouched, imageBytes)
+		faults, _ := s.touch(0, 4000)
+		return faults
+	}
+	small := faultsBeforeSweep(recordedPieces * pieceBytes / 8)
+	large := faultsBeforeSweep(recordedPieces * pieceBytes)
+	if small > 4000/maxPiecesPerFault+matchFaults || large < 4*small {
+		t.Errorf("the sweep was loaded after %d faults from a small image, and after %d from a large one", small, large)
 	}
 }
