@@ -112,7 +112,7 @@ func (a *localActor) beginMove(v view) bool {
 	next := v.NextMove()
 	switch {
 	case next.Lowers() && v.MayLower() && a.instance.Rung() < next.Target():
-		a.lower(next)
+		a.lower(next, iopriority.Background)
 	case next != schedule.Fill || reason == schedule.NoReason || len(v.drops) > 0:
 		return false
 	case a.instance == nil:
@@ -141,7 +141,7 @@ func (a *localActor) launch(m *move, work func(context.Context) error) {
 }
 
 // lower begins to compress or park the instance.
-func (a *localActor) lower(kind schedule.Move) {
+func (a *localActor) lower(kind schedule.Move, priority iopriority.Class) {
 	m := &move{kind: kind, instance: a.instance, before: a.instance.Resident()}
 	if a.instance.Rung() == schedule.Frozen {
 		a.memory.awake = max(a.memory.awake, m.before)
@@ -149,7 +149,9 @@ func (a *localActor) lower(kind schedule.Move) {
 	a.memory.filled = false
 	// An instance that has all its memory is not filled unasked, only to be lowered again.
 	a.memory.costly = a.memory.costly && a.memory.partial
-	a.launch(m, func(ctx context.Context) error { return m.instance.Lower(ctx, kind.Target()) })
+	a.launch(m, func(ctx context.Context) error {
+		return m.instance.Lower(iopriority.With(ctx, priority), kind.Target())
+	})
 }
 
 // fill begins to bring all that the guest is likely to need into RAM.
@@ -282,7 +284,7 @@ func (a *localActor) stepDrop(v view) bool {
 		}
 		return false
 	case park && a.hasRoomToPark():
-		a.lower(schedule.Park)
+		a.lower(schedule.Park, iopriority.Upload) // A client waits for it, as for a save.
 		return true
 	default:
 		if evict {

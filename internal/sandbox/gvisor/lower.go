@@ -90,9 +90,9 @@ func (s *Sandbox) excludeLowering() (done func()) {
 // Raise returns when all the pages that Lower took are back, but for any that the image has lost. The guest may be running.
 func (s *Sandbox) Raise(ctx context.Context) error {
 	done := s.excludeLowering()
-	await := s.pager.Raise()
+	await := s.pager.Raise(ctx)
 	done()
-	if err := await(ctx); err != nil && s.Err() == nil {
+	if err := await(); err != nil && s.Err() == nil {
 		return err
 	}
 	return s.Err()

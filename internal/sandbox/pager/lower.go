@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
-	"runtime"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -213,7 +212,7 @@ func (p *Pager) copyBlocks(ctx context.Context, work []lowerBlock, target *memim
 	}
 	close(parts)
 	threads, ctx := errgroup.WithContext(ctx)
-	for range min(runtime.GOMAXPROCS(0), lowerThreads) {
+	for range threadsFor(ctx, lowerThreads) {
 		threads.Go(func() error {
 			out := target.NewWriter()
 			defer out.Close()

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/torpor-dev/torpor/internal/policy/iopriority"
 	"github.com/torpor-dev/torpor/internal/sandbox/pager/memimage"
 )
 
@@ -20,6 +21,16 @@ const (
 	streamThreads = 8
 )
 
+// threadsFor returns how many threads, up to most, may do the work of ctx. Background work gets a quarter of the
+// processors. With all of them, it added 300 ms to the requests of other guests on a machine of eight.
+func threadsFor(ctx context.Context, most int) int {
+	processors := runtime.GOMAXPROCS(0)
+	if iopriority.Of(ctx) == iopriority.Background {
+		return min(most, max(processors/4, 1))
+	}
+	return min(most, max(processors-1, 1))
+}
+
 // Wake comes before a frozen guest runs. If the guest has been lowered, it starts to bring pages back. It does not wait for them.
 func (p *Pager) Wake() {
 	p.mu.Lock()
@@ -28,7 +39,7 @@ func (p *Pager) Wake() {
 		return
 	}
 	p.predictor.asleep = false
-	p.streamImageLocked(p.predictor.firstScope())
+	p.streamImageLocked(p.predictor.firstScope(), threadsFor(p.ctx, streamThreads))
 }
 
 // noteFaultLocked tells the predictor of the pieces that a fault is about to load, in order, and widens the stream if
@@ -42,7 +53,7 @@ func (p *Pager) noteFaultLocked(loads []pieceLoad) {
 	}
 	for _, l := range loads {
 		if to, more := s.fault(l.number); more {
-			p.streamImageLocked(to)
+			p.streamImageLocked(to, threadsFor(p.ctx, streamThreads))
 		}
 	}
 	// What a guest uses together seldom ends where a piece does, so the next one is loaded alongside.
@@ -52,13 +63,13 @@ func (p *Pager) noteFaultLocked(loads []pieceLoad) {
 	}
 }
 
-// Raise starts to load all that the image has. await returns when that has ended, or a Lower has stopped it.
-// If await's context ends first, the loading goes on.
-func (p *Pager) Raise() (await func(context.Context) error) {
+// Raise starts to load all that the image has, at the priority of ctx. await returns when that has ended, or a Lower has stopped it.
+// If ctx ends first, await returns and the loading goes on.
+func (p *Pager) Raise(ctx context.Context) (await func() error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	s := p.streamImageLocked(streamScope{all: true})
-	return func(ctx context.Context) error {
+	s := p.streamImageLocked(streamScope{all: true}, threadsFor(ctx, streamThreads))
+	return func() error {
 		select {
 		case <-s.done:
 			return s.ctx.Err()
@@ -70,17 +81,18 @@ func (p *Pager) Raise() (await func(context.Context) error) {
 
 // An imageStream loads pieces of the image in the background. A pager runs one at a time.
 type imageStream struct {
-	ctx    context.Context
-	cancel context.CancelFunc
-	done   chan struct{}
-	scope  streamScope
+	ctx     context.Context
+	cancel  context.CancelFunc
+	done    chan struct{}
+	scope   streamScope
+	threads int
 }
 
 // streamImageLocked returns a stream whose scope includes to. If the current stream is too narrow, a wider one replaces
 // it.
 //
 // Preconditions: p.mu is held.
-func (p *Pager) streamImageLocked(to streamScope) *imageStream {
+func (p *Pager) streamImageLocked(to streamScope, threads int) *imageStream {
 	last := p.predictor.stream
 	if last != nil && last.ctx.Err() == nil {
 		to = to.with(last.scope)
@@ -88,7 +100,7 @@ func (p *Pager) streamImageLocked(to streamScope) *imageStream {
 			return last
 		}
 	}
-	s := &imageStream{done: make(chan struct{}), scope: to}
+	s := &imageStream{done: make(chan struct{}), scope: to, threads: threads}
 	s.ctx, s.cancel = context.WithCancel(p.ctx)
 	if p.ctx.Err() != nil { // Close may be waiting for the tasks already.
 		close(s.done)
@@ -151,7 +163,7 @@ func (p *Pager) runStream(s *imageStream) {
 	order := p.streamOrder(s.scope)
 	var next atomic.Int64
 	var wg sync.WaitGroup
-	for range min(streamThreads, cmp.Or(runtime.GOMAXPROCS(0)-1, 1)) {
+	for range s.threads {
 		wg.Go(func() {
 			loads := make([]pieceLoad, 0, memimage.MaxBatch)
 			for s.ctx.Err() == nil {
