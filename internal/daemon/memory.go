@@ -49,11 +49,11 @@ func heapFor(live int64) int64 { return live*5/4 + 32<<20 }
 // margin is for what the node cannot measure, or not in time. A pack that is being saved can be in the kernel's cache
 // twice before warmMemory counts it: on its way to the disk cache, and on its way to a store in a folder.
 func (d *daemon) margin() int64 {
-	return max(d.Memory/16, kernelMemory+2*checkpoint.PackMemory(d.engineMemory())+minSlack)
+	return max(min(d.Memory/16, 1<<30), kernelMemory+2*checkpoint.PackMemory(d.engineMemory())+minSlack)
 }
 
 // warmMemory is for the kernel's cache of the disk cache, and of spilled pages.
-func (d *daemon) warmMemory() int64 { return d.Memory / 16 }
+func (d *daemon) warmMemory() int64 { return min(d.Memory/16, 1<<30) }
 
 // requestMemory is the most for the requests in progress, and idleConnMemory for the other connections.
 // Neither is set aside: they are part of the heap, which is measured, and taken from the guests' part.

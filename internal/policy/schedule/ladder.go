@@ -19,6 +19,8 @@ const (
 	loweringPerMiB = time.Millisecond
 	// loweringBytes is a guess at what a lowering holds for its buffers, and for the sentry's collection.
 	loweringBytes = 16 << 20
+	// ampleHeadroom is enough free RAM for a node of small actors, however much it has. It is a judgement.
+	ampleHeadroom = 2 << 30
 	// minLoss keeps a step that seems to lose nothing from having no price at all.
 	minLoss = 1e-6
 	// slowWake is our target for a wake. A guest that is not whole is lowered only if its wake from packs would take longer.
@@ -31,11 +33,17 @@ const (
 	longIdle = 40 * time.Minute
 )
 
-// closeMark is the RAM in use above which guests are closed. It is short of the bound, so that wakes seldom wait for that.
-func (t *Table[K]) closeMark() int64 { return t.memory / 8 * 7 }
+// headroom is the RAM that is kept free, so that wakes seldom wait for a guest to be closed. It is an eighth,
+// unless less than that holds the largest actor once for each worker.
+func (t *Table[K]) headroom() int64 {
+	return min(t.memory/8, max(int64(t.workers)*t.largest, ampleHeadroom))
+}
+
+// closeMark is the RAM in use above which guests are closed.
+func (t *Table[K]) closeMark() int64 { return t.memory - t.headroom() }
 
 // fullMark is the most RAM that is planned for anything but a wake. The rest is for guests that outgrow their estimates meanwhile.
-func (t *Table[K]) fullMark() int64 { return t.memory / 16 * 15 }
+func (t *Table[K]) fullMark() int64 { return t.memory - t.headroom()/2 }
 
 // lowerMark is the RAM in use above which guests are lowered. It leaves room for the two largest wakes
 // from a lower rung, so that a second one need not wait while room is made again after the first.
@@ -55,6 +63,13 @@ func (t *Table[K]) parkMark(c *tally[K]) int64 {
 // maxLowerings returns how many guests may be lowered at once. Each keeps about one core busy.
 func (t *Table[K]) maxLowerings() int { return max(2, t.workers/2) }
 
+// loweringsShouldWait reports whether a guest is waking from its image, and the RAM allows lowerings to wait for that.
+// Such a wake is what makes a lowering necessary, and each of the two takes several cores for a moment.
+func (t *Table[K]) loweringsShouldWait(c *tally[K], d demand) bool {
+	roomToWait := c.used <= t.fullMark() && d.wakes == 0 && d.hints == 0
+	return c.loading > 0 && roomToWait
+}
+
 // toFill returns the RAM that a fill would take, beyond what the actor holds.
 func (e *entry[K]) toFill() int64 { return max(e.Footprint[Frozen]-e.Bytes, 0) }
 
@@ -71,6 +86,10 @@ func (c *tally[K]) countLadder(e *entry[K]) {
 	e.move = NoMove
 	e.kept = false
 	c.disk += e.Disk
+	c.largest = max(c.largest, e.Bytes, e.Expect, e.Footprint[Frozen])
+	if e.Wants && !e.Idle && e.Imaged {
+		c.loading++
+	}
 	if e.Rung != Frozen || e.Moving.Lowers() {
 		c.lowered++
 	}
@@ -351,7 +370,7 @@ func (t *Table[K]) takeSteps(c *tally[K], d demand, r *room[K], now time.Time) {
 		if r.used <= t.lowerMark(c)-d.hints-d.fills {
 			return
 		}
-		busy := r.lowerings >= t.maxLowerings()
+		busy := r.lowerings >= t.maxLowerings() || t.loweringsShouldWait(c, d)
 		hurried := busy && !t.costlyToClose(c, e) && c.blocked > 0 && r.used-r.further > t.memory
 		switch {
 		case e.step != Closed && !hurried && t.mayLower(c, e, e.step):

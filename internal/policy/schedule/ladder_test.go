@@ -225,3 +225,32 @@ func TestNoGuestIsParkedAtTheCostOfAnotherWhileCompressionMakesRoom(t *testing.T
 	table.Update("busy", State{Wants: true, Bytes: 1600 * mib})
 	wantMoves(t, table, map[string]Move{"cold": Park})
 }
+
+func TestALoweringWaitsForAWakeFromAnImageWhileThereIsRoom(t *testing.T) {
+	table := New(2, 8000*mib, next{"0": time.Hour})
+	for i := range 11 {
+		table.Update(fmt.Sprint(i), workspace(Frozen))
+	}
+	waking := waiting(workspace(Compressed))
+	waking.Imaged = true
+	table.Update("waking", waking)
+	wantMoves(t, table, map[string]Move{"0": NoMove})
+
+	table.Update("grown", State{Wants: true, Bytes: 400 * mib})
+	wantMoves(t, table, map[string]Move{"0": Park})
+	table.Remove("grown")
+
+	waking.Idle = true
+	table.Update("waking", waking)
+	wantMoves(t, table, map[string]Move{"0": Compress})
+}
+
+func TestALargeNodeKeepsFreeOnlyWhatItsWorkersCanUse(t *testing.T) {
+	for workers, want := range map[int]Move{4: NoMove, 16: Compress} {
+		table := New(workers, 40_000*mib, next{"0": time.Hour})
+		for i := range 62 {
+			table.Update(fmt.Sprint(i), workspace(Frozen))
+		}
+		wantMoves(t, table, map[string]Move{"0": want})
+	}
+}

@@ -30,6 +30,7 @@ type tally[K comparable] struct {
 	slowed         int // They use the link to the store, with a worker.
 	blocked        int // They wait although a worker is free, and lack only RAM.
 	blockedBySaves int // They are blocked, and the RAM will be free after a save.
+	loading        int // They have a request, and much of their memory is still in their images.
 	lowered        int // They are below the top rung, or on their way there.
 
 	// These fields count bytes of RAM.
@@ -38,6 +39,7 @@ type tally[K comparable] struct {
 	longBusy     int64 // The actors that have been awake and busy for longer than longWait hold this much.
 	ifAllParked  int64 // The sleeping guests would hold this much if all were parked.
 	compressible int64 // To compress the frozen guests would free this much.
+	largest      int64 // The largest actor holds this much when it is awake.
 	largestRise  int64 // One wake from the lowest rung would take at most this much.
 
 	// disk is the bytes that images hold on the node's disk.
@@ -63,6 +65,7 @@ func (t *Table[K]) Plan(now time.Time) (changed []K) {
 	// The entries remain nearly in order from one plan to the next, so this is cheap however many wait.
 	slices.SortStableFunc(t.entries, func(a, b *entry[K]) int { return a.Since.Compare(b.Since) })
 	c := t.count(now)
+	t.largest = c.largest
 	t.admitBytes(&c, now)
 	t.mergeLines(&c, now)
 	unserved, wanted := t.admit(&c, now)

@@ -95,6 +95,7 @@ type Table[K comparable] struct {
 	pressed        bool        // pressed is set if RAM is short, and no idle actor is left to give any up.
 	saving         int         // saving is the result of Saving.
 	grants         []time.Time // grants has the latest times at which a wake got a worker, since the queue was last empty.
+	largest        int64       // largest is the RAM that the largest actor holds when it is awake.
 }
 
 // entry is one actor's row in the table.
