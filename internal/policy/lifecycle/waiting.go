@@ -12,8 +12,8 @@ import (
 const (
 	// Slice is how long a busy guest may compute on a worker that another actor waits for.
 	Slice = 100 * time.Millisecond
-	// firstSlice takes its place for work that has just begun, unless the other actor is in the middle of a stream or a call.
-	// Most requests end within it. To slice those would only make them all late, and keep them all in RAM.
+	// On an overloaded node, firstSlice takes its place for work that has just begun, unless the other actor is in the middle of
+	// a stream or a call. Most requests end within it. To slice those would only make them all late, and keep them all in RAM.
 	firstSlice = time.Second
 	// A guest that has used up its slice lets others go first that come within demotion.
 	// So an actor that needs only a moment does not wait for a slice of each long build.
@@ -103,7 +103,7 @@ func (f *Facts) ShouldPreempt() bool {
 		return false
 	}
 	began := later(f.WokeAt, later(f.Turns.continuedAt, f.Turns.busyAt))
-	if f.Turns.preempted || f.Turn.Urgent {
+	if f.Turns.preempted || f.Turn.Urgent || !f.Turn.Overloaded {
 		return f.ReachedOrSetAlarm(began.Add(Slice))
 	}
 	return f.ReachedOrSetAlarm(began.Add(firstSlice))

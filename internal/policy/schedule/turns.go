@@ -12,6 +12,10 @@ import (
 // builds would then shut out every new request. So only the first wake in line competes with them, and it counts as having
 // come when the wake before it got a worker. The more awake actors want a worker, the fewer others are woken.
 
+// longLine is how many waiters for each worker show that the node is overloaded. A node whose workers are
+// busy for a quarter of the time seldom has more, and one that is offered more than it can serve soon does.
+const longLine = 2
+
 // Turn tells an actor that has a worker, and is not idle, whether others need it.
 type Turn struct {
 	// Wanted is set if another actor lacks nothing but a worker. The actor should give its own up as soon as it is blocked.
@@ -20,6 +24,8 @@ type Turn struct {
 	Ending bool
 	// Urgent is set if the turn is ending for an actor that was blocked, and has just got data or a timer.
 	Urgent bool
+	// Overloaded is set if more than longLine actors wait for each worker.
+	Overloaded bool
 }
 
 // Turn returns what the last Plan told an actor about its worker.
@@ -72,7 +78,8 @@ func (t *Table[K]) endTurns(c *tally[K], coming int) {
 		return
 	}
 	slices.SortStableFunc(c.busy, func(a, b *entry[K]) int { return a.granted.Compare(b.granted) })
+	overloaded := c.contenders > longLine*t.workers
 	for i, e := range c.busy {
-		e.turn = Turn{Wanted: true, Ending: i < c.insisting-coming, Urgent: i < c.unblocked-coming}
+		e.turn = Turn{Wanted: true, Ending: i < c.insisting-coming, Urgent: i < c.unblocked-coming, Overloaded: overloaded}
 	}
 }

@@ -111,3 +111,16 @@ func TestQuietActorsAreLoweredLastAndNeverClosed(t *testing.T) {
 		t.Error("an actor in the middle of its work is kept out of RAM")
 	}
 }
+
+func TestOnlyALongLineCountsAsOverload(t *testing.T) {
+	table := New(1, 1000, next{})
+	table.Update("running", State{Wants: true})
+	table.Plan(start)
+	for waiters := 1; waiters <= longLine+1; waiters++ {
+		table.Update(fmt.Sprint(waiters), State{Wants: true, Since: start})
+		table.Plan(start)
+		if turn := table.Turn("running"); turn.Overloaded != (waiters > longLine) {
+			t.Errorf("with %d waiters, the turn is %+v", waiters, turn)
+		}
+	}
+}
