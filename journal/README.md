@@ -129,6 +129,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [cycle-cpu](cycle-cpu.md): where the CPU time of a wake and a sleep goes, and how a lowered guest loads less.
 - [ladder](ladder.md): which guest is compressed, parked, closed or brought back, and the `prefetch` call.
 - [crowd](crowd.md): the crowd of real workspaces at full size, and what sets its tail.
+- [crowd-tail](crowd-tail.md): the floor of the crowd's tail, five changes to what lay above it, and the figures against the old code.
 - [workspace](workspace.md): every target for a real workspace, with the old and the new figures, and what the gains cost.
 - [ladder-review](ladder-review.md): what a reviewer found in the ladder, in parking and in shared files.
 - [eviction](eviction.md): which actor leaves RAM first.

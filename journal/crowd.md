@@ -1,6 +1,6 @@
 # The crowd at full size
 
-2027-01-05. Status: a record. Both changes to the ladder are in use. The targets for the p99 were missed, and that for the p50 in two runs of three.
+2027-01-05. Status: a record, which [crowd-tail](crowd-tail.md) carries on with newer figures. Both changes to the ladder are in use. The targets for the p99 were missed, and that for the p50 in two runs of three.
 
 With 108 real workspaces on 4 workers and RAM for half, three runs had an added p50 of 31, 69 and 67 ms against a target of 50, and a p99 of 690, 1,225 and 1,449 against 500.
 With hints the p99 was 624, 1,970 and 1,673 ms against 150. Most slow requests were test runs, and the host was busy in the last two runs. We have no figure for the old code.
@@ -21,7 +21,7 @@ Each run restarted the cluster, with one node, 4 workers and a `--node-memory` o
     sudo $crowd --duration 0 -- $up
     sudo $crowd --duration 117s --prefetch 0,1s --json -- $up    # and then 154s and 162s
 
-[crowd/compare.py](crowd/compare.py) chose each length from the time that was left, and summed up the JSON. Times are added ms.
+A script, which [crowd/measure.py](crowd/measure.py) has since replaced, chose each length from the time that was left, and summed up the JSON. Times are added ms.
 All 1,996 answers that were checked were right. No request went unserved, and no actor was rolled back.
 
 | phase | run | requests | p50 | p90 | p99 | worst | over 500 | waited behind others | p99 without those waits | CPU ms for each request |
@@ -56,7 +56,7 @@ That may be why the last two were slower, but we did not show it. The crowd was 
 
 We did not measure the pause in these runs.
 
-**The old code was not measured.** We first tried to start two crowds at once on one machine, with `compare.py fill` and a `--node-cache` of 4 GiB.
+**The old code was not measured.** We first tried to start two crowds at once on one machine, with that script and a `--node-cache` of 4 GiB.
 One was of this commit, and one of 0b1bb61, which is the product of 9f51070 with the new benchmark. Both reached our time limits:
 the new code had started 90 actors in 20 minutes, and the old had not finished in 18. Alone, and with 16 GiB, the new code took about 11 minutes.
 The time that was left allowed only the new code, with phases shorter than the 300 requests that we wanted. To compare them, start the crowds one after the other.
