@@ -242,6 +242,10 @@ func (a *localActor) do(action lifecycle.Action, v view) bool {
 	case lifecycle.Release:
 		a.release()
 	case lifecycle.Cut:
+		if v.oversubscribed && v.Running() && v.Busy() { // A cut can take many slices, and needs no worker.
+			a.preempt()
+			break
+		}
 		a.cut(v)
 	case lifecycle.CutLocally:
 		a.cutLocally()

@@ -77,7 +77,7 @@ func (t *Turns) Taken() bool { return !t.stoppedAt.IsZero() }
 // Computing reports whether the guest has used up a slice, or has been on its worker for two without being blocked.
 func (f *Facts) Computing() bool {
 	if f.Stopped() {
-		return f.Turns.preempted
+		return f.Turns.preempted && !f.Turns.RunnableAt.IsZero() // It may have blocked just before it was preempted.
 	}
 	return f.Running() && !f.Turns.MayBeBlocked && f.Now.Sub(later(f.WokeAt, f.Turns.continuedAt)) > 2*Slice
 }
