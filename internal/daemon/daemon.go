@@ -36,6 +36,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/sandbox/volume"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
 	"github.com/torpor-dev/torpor/internal/storage/store"
+	"github.com/torpor-dev/torpor/internal/support/pagecache"
 	"github.com/torpor-dev/torpor/internal/support/systemd"
 	"github.com/torpor-dev/torpor/internal/telemetry/guestlog/gather"
 	"github.com/torpor-dev/torpor/internal/telemetry/metrics"
@@ -113,6 +114,7 @@ type daemon struct {
 	store   store.Store
 	packKey *checkpoint.Key
 	link    iopriority.Link
+	warm    pagecache.Budget // warm keeps the kernel's cache of the node's files within warmMemory.
 	// machines returns the machines that store an actor's packs. It returns none for a folder or a bucket.
 	machines func(actor.UID) []string
 

@@ -52,7 +52,7 @@ func (d *daemon) margin() int64 {
 	return max(min(d.Memory/16, 1<<30), kernelMemory+2*checkpoint.PackMemory(d.engineMemory())+minSlack)
 }
 
-// warmMemory is for the kernel's cache of the disk cache, and of spilled pages.
+// warmMemory is for the kernel's cache of the disk cache, of spilled pages, and of what the node reads from a store server's files.
 func (d *daemon) warmMemory() int64 { return min(d.Memory/16, 1<<30) }
 
 // requestMemory is the most for the requests in progress, and idleConnMemory for the other connections.

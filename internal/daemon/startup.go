@@ -72,6 +72,7 @@ func (d *daemon) startOwnRegistry(ctx context.Context) (addr string, err error) 
 
 // startStore opens the folder or the bucket that is configured, or else follows the cluster's store servers.
 func (d *daemon) startStore(ctx context.Context) (err error) {
+	d.warm.Limit = d.warmMemory()
 	if d.Store != "" {
 		d.machines = func(actor.UID) []string { return nil }
 		d.store, err = store.Open(ctx, d.Store)
@@ -80,6 +81,7 @@ func (d *daemon) startStore(ctx context.Context) (err error) {
 	copies := replica.New(d.Keys, d.Machine, d.Log)
 	copies.Lister = d.registry.Stores
 	copies.ShortCircuit = d.DirectReads
+	copies.Warm = &d.warm
 	// Only transfers to store servers are prioritized. A folder's or a bucket's delays
 	// vary too much to tell when a link is full.
 	copies.Link = &d.link
@@ -146,7 +148,7 @@ func (d *daemon) startRuntime(ctx context.Context) error {
 		Dir:         filepath.Join(d.Dir, "cache"),
 		CacheBytes:  d.Cache - d.Cache/cacheSlack,
 		MemoryBytes: d.engineMemory(),
-		WarmBytes:   d.warmMemory(),
+		Warm:        &d.warm,
 		Log:         d.Log,
 	})
 	if err != nil {

@@ -40,7 +40,7 @@ import (
 // ErrClosed is the error of any use of an image after it, or its engine, was closed.
 var ErrClosed = errors.New("the image is closed")
 
-// defaultMemory is the default of Config.MemoryBytes and of Config.WarmBytes. It is a judgement.
+// defaultMemory is the default of Config.MemoryBytes and of Config.Warm. It is a judgement.
 const defaultMemory = 256 << 20
 
 // Key is what a cluster's packs are encrypted with.
@@ -53,11 +53,12 @@ type Config struct {
 	Dir        string // Dir holds the disk cache, and the unsaved pages that do not fit in RAM.
 	CacheBytes int64  // CacheBytes bounds the disk cache. With 0 there is none.
 	// MemoryBytes bounds what the engine keeps in RAM. PackMemory of it is for the packs that are being saved.
-	// Half of the rest is for cached frames, and half for unsaved pages. The default is 256 MiB.
+	// Half of the rest is for unsaved pages. The other half is for cached frames, and for those on their way to the disk cache.
+	// The default is 256 MiB.
 	MemoryBytes int64
-	// WarmBytes bounds what the kernel keeps in RAM of the files in Dir. The default is 256 MiB.
-	WarmBytes int64
-	Log       *slog.Logger
+	// Warm bounds what the kernel keeps in RAM of the files in Dir. The default is a budget of 256 MiB.
+	Warm *pagecache.Budget
+	Log  *slog.Logger
 	// Local, if set, reports whether the store keeps a pack on this machine's disk.
 	Local func(actor.PackID) bool
 	// LocalIsWarm says that a local pack is still in the kernel's page cache after it has been put. The disk cache then
@@ -99,7 +100,7 @@ func NewEngine(cfg Config) (*Engine, error) {
 	if err := errors.Join(os.RemoveAll(spill), os.MkdirAll(spill, 0o700)); err != nil {
 		log.Warn("unsaved pages have nowhere to spill", "error", err)
 	}
-	warm := &pagecache.Budget{Limit: cmp.Or(cfg.WarmBytes, defaultMemory)}
+	warm := cmp.Or(cfg.Warm, &pagecache.Budget{Limit: defaultMemory})
 	disk := cache.OpenDisk(filepath.Join(cfg.Dir, "packs"), cfg.CacheBytes, warm, log)
 	e := &Engine{
 		reader:   fetch.NewReader(cfg.Store, cfg.Key, cache.NewRAM(half), disk),

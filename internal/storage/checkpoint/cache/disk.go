@@ -21,11 +21,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/support/pagecache"
 )
 
-const (
-	blockSize = 4096
-	// maxWaiting bounds the bytes that wait in RAM for a slow disk. Further writes are skipped.
-	maxWaiting = 128 << 20
-)
+const blockSize = 4096
 
 // Disk keeps a sparse file for each pack, with the parts that this node has
 // read or written at their own offsets.
@@ -39,7 +35,6 @@ type Disk struct {
 	lent       atomic.Int64 // lent is set by Lend.
 	warm       *pagecache.Budget
 	log        *slog.Logger
-	waiting    atomic.Int64 // waiting is the bytes of the writes in progress.
 	warned     atomic.Int64 // warned is the time of the last warning, in Unix seconds.
 
 	// mu guards the fields below, and is taken after File.mu.
@@ -186,13 +181,12 @@ func (d *Disk) File(id actor.PackID) *File {
 // Off reports whether the cache can hold nothing at all.
 func (d *Disk) Off() bool { return d.limit.Load() <= 0 }
 
-// Write stores data at off in the pack's file, if it can.
+// Write stores data at off in the pack's file, if it can. It may wait for the disk, so the caller must bound the bytes
+// that its writes hold.
 func (f *File) Write(off int, data []byte) {
 	d := f.disk
 	room := int64(len(data)) + 3*blockSize // This allows for a partial block at each end, and for the inode.
-	waiting := d.waiting.Add(room)
-	defer d.waiting.Add(-room)
-	if waiting > maxWaiting || room > d.limit.Load() {
+	if room > d.limit.Load() {
 		return
 	}
 	// The room is reserved before the write, so that the cache never exceeds its bound.

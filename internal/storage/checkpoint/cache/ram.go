@@ -12,8 +12,12 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
 )
 
-// entryCost is an estimate of the bytes of bookkeeping for one frame.
-const entryCost = 256
+const (
+	// entryCost is an estimate of the bytes of bookkeeping for one frame.
+	entryCost = 256
+	// minLendable is what even a tiny cache lends. It is enough for the largest request to the store, once that is decoded.
+	minLendable = 8 << 20
+)
 
 // RAM holds frames that have been checked and decoded. Nobody may change them.
 type RAM struct {
@@ -23,6 +27,7 @@ type RAM struct {
 	frames *simplelru.LRU[pack.Ref, []byte]
 	owners map[actor.UID]map[pack.Ref]struct{}
 	bytes  int64
+	lent   int64 // lent is the part of limit that Lend has given out.
 }
 
 // NewRAM returns a cache of at most limit bytes.
@@ -66,9 +71,33 @@ func (c *RAM) Put(ref pack.Ref, data []byte) {
 		c.owners[ref.Pack.Owner] = map[pack.Ref]struct{}{}
 	}
 	c.owners[ref.Pack.Owner][ref] = struct{}{}
-	for c.bytes > c.limit && c.frames.Len() > 0 {
+	c.shrinkLocked()
+}
+
+func (c *RAM) shrinkLocked() {
+	for c.bytes+c.lent > c.limit && c.frames.Len() > 0 {
 		c.frames.RemoveOldest()
 	}
+}
+
+// Lend makes room within the cache's bound for n bytes that the caller holds, until it calls TakeBack.
+// It reports false if more than half of the bound would then be lent, and more than minLendable.
+func (c *RAM) Lend(n int64) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.lent+n > max(c.limit/2, minLendable) {
+		return false
+	}
+	c.lent += n
+	c.shrinkLocked()
+	return true
+}
+
+// TakeBack ends a loan of n bytes.
+func (c *RAM) TakeBack(n int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lent -= n
 }
 
 // Drop forgets the frames of those of owner's packs that pass a test.

@@ -19,6 +19,7 @@ type fetchBatch struct {
 	*Reader
 	pending     []*inFlight  // pending is indexed by Want.Tag.
 	cacheWrites []cacheWrite // cacheWrites has the bytes from the store that the disk cache should get.
+	decoded     int          // decoded counts the bytes of the frames that were decoded into buffers of their own.
 	err         error        // err is the worst failure so far.
 }
 
@@ -38,6 +39,9 @@ func (b *fetchBatch) accept(w Want, frame []byte) {
 	}
 	if w.Keep && pack.Shares(frame) {
 		data = bytes.Clone(data) // A part of the span would keep all of it in RAM.
+	}
+	if w.Keep || !pack.Shares(frame) {
+		b.decoded += cap(data)
 	}
 	b.pending[w.Tag].data = data
 }

@@ -258,7 +258,7 @@ func (r *Reader) fetchClaimed(ctx context.Context, mine []Want, pending []*inFli
 	unlist(func(f *inFlight) bool { return f.failed() || len(b.cacheWrites) == 0 })
 	close(done)
 	if len(b.cacheWrites) > 0 {
-		r.writeCacheLocked(b.cacheWrites, func() { unlist(func(*inFlight) bool { return true }) })
+		r.writeCacheLocked(b.cacheWrites, b.decoded, func() { unlist(func(*inFlight) bool { return true }) })
 	}
 	return b.err
 }
@@ -271,8 +271,15 @@ type cacheWrite struct {
 }
 
 // writeCacheLocked writes to the disk cache in the background, and then calls after with r.mu held.
-func (r *Reader) writeCacheLocked(cacheWrites []cacheWrite, after func()) {
-	if r.closed || r.Disk.Off() {
+//
+// Until then the heap holds each byte twice, encrypted and decrypted, and decoded bytes besides. The RAM cache lends the
+// room for them. If it has none left, the disk is too far behind, and the writes are skipped.
+func (r *Reader) writeCacheLocked(cacheWrites []cacheWrite, decoded int, after func()) {
+	held := int64(decoded)
+	for _, w := range cacheWrites {
+		held += 2 * int64(len(w.data))
+	}
+	if r.closed || r.Disk.Off() || !r.RAM.Lend(held) {
 		after()
 		return
 	}
@@ -284,6 +291,7 @@ func (r *Reader) writeCacheLocked(cacheWrites []cacheWrite, after func()) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		after()
+		r.RAM.TakeBack(held)
 		r.cacheWriters--
 		if r.cacheWriters == 0 {
 			r.cacheIdle.Broadcast()

@@ -18,6 +18,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/policy/iopriority"
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
+	"github.com/torpor-dev/torpor/internal/support/pagecache"
 )
 
 // Copies is how many copies make a pack safe.
@@ -39,6 +40,8 @@ type Store struct {
 	// ShortCircuit, if set before SetServers, lets Read take a range that it can check straight
 	// from the files of a server on this machine. Such a read says nothing of that server's health.
 	ShortCircuit bool
+	// Warm bounds what those reads leave in the kernel's page cache. By default they leave nothing.
+	Warm *pagecache.Budget
 	// Link, if set, makes transfers to and from servers take turns, by the class in their context.
 	// Disk does the same for reads of this machine's files, which wait for nothing on the network.
 	Link, Disk *iopriority.Link
@@ -58,7 +61,7 @@ type Store struct {
 
 // New returns a store with no servers yet. machine is where this process runs.
 func New(keys *trust.Keys, machine string, log *slog.Logger) *Store {
-	s := &Store{keys: keys, machine: machine, log: log, needsRepair: make(chan actor.PackID, 256)}
+	s := &Store{Warm: new(pagecache.Budget), keys: keys, machine: machine, log: log, needsRepair: make(chan actor.PackID, 256)}
 	s.servers.Store(new(Servers))
 	return s
 }
@@ -96,7 +99,7 @@ func (s *Store) SetServers(list []actor.StoreServer) {
 		delete(gone, info.Addr)
 		server := &Server{StoreServer: info, link: l, seed: Seed(info.Name)}
 		if s.ShortCircuit && info.Machine == s.machine && info.Dir != "" {
-			server.files = cmp.Or(files[info.Dir], seaweed.NewFiles(info.Dir))
+			server.files = cmp.Or(files[info.Dir], seaweed.NewFiles(info.Dir, s.Warm))
 		}
 		servers = append(servers, server)
 	}

@@ -4,8 +4,10 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"os"
 	"path/filepath"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -39,11 +41,23 @@ var (
 //
 // What the page cache has is read by the caller's goroutine. The rest is read by another, so that a hung
 // disk can be left behind. While such a read is overdue, all others miss at once.
+//
+// The kernel charges the pages that a read brings into its cache to this process, so they count towards a budget.
 type Files struct {
 	dir     string
 	rows    [cachedRows]atomic.Pointer[cachedRow] // rows caches the results of find, by key.
 	waiting chan struct{}                         // waiting is a semaphore for the reads that wait for the disk.
 	overdue atomic.Int32                          // overdue counts those that have waited for longer than diskTimeout.
+
+	warm   *pagecache.Budget
+	mu     sync.Mutex                 // mu guards warmed, and is not held while the budget is called.
+	warmed map[extent]*pagecache.File // warmed has the packs that reads have brought into the page cache.
+}
+
+// An extent is where a pack's needle lies in a volume's file.
+type extent struct {
+	path         string
+	offset, size int
 }
 
 // A cachedRow is a key's last row in one version of an index. The zero row stands for none.
@@ -61,8 +75,13 @@ type version struct {
 }
 
 // NewFiles returns a reader of the server whose Config.Dir is dir. It does no I/O.
-func NewFiles(dir string) *Files {
-	return &Files{dir: filepath.Join(dir, "volumes"), waiting: make(chan struct{}, maxWaiting)}
+func NewFiles(dir string, warm *pagecache.Budget) *Files {
+	return &Files{
+		dir:     filepath.Join(dir, "volumes"),
+		waiting: make(chan struct{}, maxWaiting),
+		warm:    warm,
+		warmed:  map[extent]*pagecache.File{},
+	}
 }
 
 // Read returns what seem to be some ranges of a pack, end to end, or nil.
@@ -146,6 +165,8 @@ func (f *Files) read(place Place, ranges []store.Range, mode readMode) ([]byte, 
 	}
 	// This lets the disk work on the header and all the ranges at once.
 	if mode == throughCache {
+		defer f.countWarm(extent{base + ".dat", int(r.offset), len(header) + int(r.size)}, ranges)
+		_ = unix.Fadvise(dat.fd, 0, 0, unix.FADV_RANDOM) // The budget would not know of what the kernel read ahead.
 		for _, part := range ranges {
 			_ = unix.Fadvise(dat.fd, start+int64(part.Off), int64(min(part.N, int(r.size))), unix.FADV_WILLNEED)
 		}
@@ -177,6 +198,32 @@ func (f *Files) read(place Place, ranges []store.Range, mode readMode) ([]byte, 
 		rest = rest[part.N:]
 	}
 	return data, nil
+}
+
+// countWarm tells the budget that a pack's header, and some ranges of the pack, are now in the page cache.
+func (f *Files) countWarm(needle extent, ranges []store.Range) {
+	f.mu.Lock()
+	warmed := f.warmed[needle]
+	if warmed == nil {
+		warmed = f.warm.Track(func() { f.drop(needle) })
+		f.warmed[needle] = warmed
+	}
+	f.mu.Unlock()
+	warmed.Used(0, needleHeaderSize)
+	for _, part := range ranges {
+		warmed.Used(int64(part.Off), int64(min(part.N, needle.size)))
+	}
+}
+
+// drop takes a pack out of the page cache. After a vacuum it may drop another pack, which costs only time.
+func (f *Files) drop(needle extent) {
+	f.mu.Lock()
+	delete(f.warmed, needle)
+	f.mu.Unlock()
+	if dat, err := pagecache.Open(needle.path, os.O_RDONLY); err == nil {
+		pagecache.DropPart(dat, needle.offset, needle.size)
+		dat.Close()
+	}
 }
 
 // find returns a pack's last row. A million packs make an index of only 128 KiB

@@ -10,7 +10,10 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/storage/store"
@@ -66,9 +69,10 @@ func newOnePack(t testing.TB, size int) onePack {
 	binary.BigEndian.PutUint32(volume[offset:], place.cookie)
 	binary.BigEndian.PutUint64(volume[offset+4:], uint64(place.Key))
 	binary.BigEndian.PutUint32(volume[offset+needleHeaderSize:], uint32(size))
-	files := &Files{dir: t.TempDir(), waiting: make(chan struct{}, maxWaiting)}
+	files := NewFiles(t.TempDir(), &pagecache.Budget{Limit: 1 << 30})
 	base := filepath.Join(files.dir, strconv.Itoa(place.Volume))
 	err := errors.Join(
+		os.Mkdir(files.dir, 0o700),
 		os.WriteFile(base+".idx", encodeRows([]row{{place.Key, offset, int32(size + 4)}}), 0o600),
 		os.WriteFile(base+".dat", volume, 0o600))
 	dat, openErr := os.Open(base + ".dat")
@@ -92,6 +96,37 @@ func TestColdRangesAreReadInEitherMode(t *testing.T) {
 			}
 		}
 	}
+}
+
+// cachedBytes returns how much of the volume's file is in the page cache.
+func (p onePack) cachedBytes(t *testing.T) int {
+	var stat unix.Cachestat_t
+	if err := unix.Cachestat(uint(p.dat.Fd()), new(unix.CachestatRange), &stat, 0); err != nil {
+		t.Skipf("this kernel cannot say what is in its page cache: %v", err)
+	}
+	return int(stat.Cache) * os.Getpagesize()
+}
+
+func TestPrefetchesLeaveNoMoreInThePageCacheThanTheBudget(t *testing.T) {
+	const size, part, limit = 32 << 20, 512 << 10, 4 << 20
+	synctest.Test(t, func(t *testing.T) {
+		pack := newOnePack(t, size)
+		pack.files.warm.Limit = limit
+		pagecache.Drop(pack.dat)
+		if pack.cachedBytes(t) > 0 {
+			t.Skip("this file system keeps its files in RAM")
+		}
+		for off := 0; off < size; off += part {
+			got, err := pack.files.read(PlaceOf(actor.PackID{}), []store.Range{{Off: off, N: part}}, throughCache)
+			if err != nil || !bytes.Equal(got, pack.data[off:][:part]) {
+				t.Fatalf("reading at %d gave %d bytes that differ, or the error %v", off, len(got), err)
+			}
+			synctest.Wait()
+			if cached := pack.cachedBytes(t); cached > limit {
+				t.Fatalf("after reading %d KiB, the page cache has %d KiB, and the budget is %d", (off+part)>>10, cached>>10, limit>>10)
+			}
+		}
+	})
 }
 
 // BenchmarkColdRead reads two frames that the page cache lacks, as the read of one cold file does.
