@@ -121,10 +121,11 @@ writing out and dropping its page cache, a wake that reads a cached pack can wai
 A running guest can grow past its estimate. It cannot be saved before its response begins, and stopping it
 frees nothing, so the only way to keep the bound would be to kill it. Instead the node evicts every other actor that it can, and wakes none.
 
-Three smaller things are measured every 200 ms and taken from the guests' part, but have no room set aside beyond the margin:
+Two smaller things are measured every 200 ms and taken from the guests' part, but have no room set aside beyond the margin:
 
 - Each large save holds up to 4 MiB of encoded pages while it waits for a buffer.
-- Up to 128 MiB that came from a remote store can wait in the heap for a slow disk cache. We have not measured this on a small node.
 - The volume server can pass its 64 MiB if many guests write at once.
+
+[remote-wakes](remote-wakes.md#two-gaps-in-the-memory-bound) has since bounded what waits for a slow disk cache, and the page cache of direct reads.
 
 Below about 640 MiB, the guests' minimum of 192 MiB overlaps the margin.

@@ -1,8 +1,9 @@
-# SeaweedFS, unpatched, at the version that third_party/seaweedfs/go.mod pins.
+# SeaweedFS, at the version that third_party/seaweedfs/go.mod pins, with our patches.
 .PHONY: seaweedfs
 build: seaweedfs
 seaweedfs: bin/weed
 
-bin/weed: third_party/seaweedfs/go.mod third_party/seaweedfs/go.sum
-	go build -C third_party/seaweedfs -trimpath -buildvcs=false -ldflags='-s -w' -o $(CURDIR)/$@ github.com/seaweedfs/seaweedfs/weed
+bin/weed: $(addprefix third_party/seaweedfs/,go.mod go.sum build.sh) $(wildcard third_party/seaweedfs/patches/*.patch)
+	@$(call need,patch,patch)
+	third_party/seaweedfs/build.sh $@
 	touch $@

@@ -10,6 +10,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/storage/store"
+	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 )
 
 // Read implements store.Store. It calls check from the caller's goroutine.
@@ -35,7 +36,7 @@ func (s *Store) Gather(ctx context.Context, id actor.PackID, ranges []store.Rang
 				return whole()
 			}
 			divided = true
-			part, err := s.search(ctx, s.Servers(), id, store.Part(ranges, off, n), nil)
+			part, err := s.search(seaweed.CallerChecks(ctx), s.Servers(), id, store.Part(ranges, off, n), nil)
 			data = append(data, part...)
 			return err
 		})
@@ -61,11 +62,16 @@ func idlestFirst(copies Servers) {
 // current list of servers.
 func (s *Store) readFromServers(ctx context.Context, id actor.PackID, ranges []store.Range, check func([]byte) error) ([]byte, error) {
 	servers := s.Servers()
-	data, err := s.search(ctx, servers, id, ranges, check)
+	quick := ctx
+	if check != nil {
+		quick = seaweed.CallerChecks(ctx)
+	}
+	data, err := s.search(quick, servers, id, ranges, check)
 	if !isVerdict(err) {
 		return data, err
 	}
 	// Repair may have moved the copies past our search, or to servers that we have not heard of yet.
+	// This time each server checks its whole copy, so that the error can say whether smaller reads are worth trying.
 	data, err = s.search(ctx, servers, id, ranges, check)
 	if !isVerdict(err) {
 		return data, err

@@ -130,12 +130,28 @@ func (l *revocableBody) revoke() {
 // actor.ErrDamaged, if the server says that its copy is missing or damaged.
 func (c *Client) Get(ctx context.Context, id actor.PackID, off, n int) ([]byte, error) {
 	place := PlaceOf(id)
-	req := c.request(ctx, http.MethodGet, place.String())
+	req := c.readRequest(ctx, place)
 	if n >= 0 {
 		req.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", off, off+max(n, 1)-1))
 	}
 	data, err := c.get(req, n)
 	return data, c.explain(ctx, place, err)
+}
+
+type callerChecksKey struct{}
+
+// CallerChecks returns a context for reads whose caller checks the bytes itself. The server then reads only the ranges
+// that it is asked for. Otherwise its first read of any range of a pack reads the whole pack, to check its CRC.
+func CallerChecks(ctx context.Context) context.Context {
+	return context.WithValue(ctx, callerChecksKey{}, true)
+}
+
+func (c *Client) readRequest(ctx context.Context, place Place) *http.Request {
+	path := place.String()
+	if ctx.Value(callerChecksKey{}) != nil {
+		path += "?skipRangeCheck=true" // This is from our patch, and a server without it ignores the parameter.
+	}
+	return c.request(ctx, http.MethodGet, path)
 }
 
 // explain returns the reason for a read's error. When a needle fails its CRC, the server closes the connection, just as

@@ -24,7 +24,7 @@ func (c *Client) GetRanges(ctx context.Context, id actor.PackID, ranges []store.
 	for i, r := range ranges {
 		list[i] = fmt.Sprintf("%d-%d", r.Off, r.Off+r.N-1)
 	}
-	req := c.request(ctx, http.MethodGet, place.String())
+	req := c.readRequest(ctx, place)
 	req.Header.Set("Range", "bytes="+strings.Join(list, ","))
 	resp, err := c.http.RoundTrip(req)
 	if err != nil {
