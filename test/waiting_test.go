@@ -74,6 +74,13 @@ func TestManyActorsWorkOnOneWorker(t *testing.T) {
 				continue
 			}
 			a.do("POST", path, nil).ok()
+			if path == "/reboot" {
+				// A reboot ends by booting the guest, which then runs until it has been idle. The old hold would keep it waiting.
+				if state := a.status().State; state == "waiting" {
+					t.Errorf("the state after a reboot is %s", state)
+				}
+				a.awaitState("asleep")
+			}
 			rig.Equal(t, "the state after "+path, a.status().State, "asleep")
 		}
 	})
