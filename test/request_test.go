@@ -77,9 +77,7 @@ func TestHeaders(t *testing.T) {
 			t.Errorf("Server-Timing is %q, for a request of 200 ms", got.Header.Get("Server-Timing"))
 		}
 
-		a.compute()
 		next := a.call("/x").ok()
-		rig.Equal(t, "Torpor-Woke-From", next.wokeFrom(), "running")
 		if next.Header.Get("Idempotency-Key") == got.Header.Get("Idempotency-Key") {
 			t.Error("two requests were given one id")
 		}

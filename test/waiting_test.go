@@ -23,6 +23,14 @@ func TestManyActorsWorkOnOneWorker(t *testing.T) {
 	t.Parallel()
 	r := ownCluster(t, localcluster.Options{Nodes: 1, Workers: 1, Args: withMemory("2GiB")})
 
+	t.Run("one that computes alone keeps the worker", func(t *testing.T) {
+		a := r.actor(t, probe)
+		a.call("/hold?header=Torpor-Keep-Awake:10m").ok()
+		a.compute()
+		rig.Equal(t, "Torpor-Woke-From", a.call("/next").ok().wokeFrom(), "running")
+		a.pause(client.DropAll)
+	})
+
 	t.Run("in the middle of requests", func(t *testing.T) {
 		var actors []*actor
 		var blockers []blocker
