@@ -167,10 +167,10 @@ func (inc *incarnation) staysUnsaved() bool {
 	return inc.rec.Unsaved && (inc.save == nil || inc.save.checkpoint.Busy || inc.rec.Seq > inc.save.checkpoint.Seq)
 }
 
-// callsToCarry returns the hold with which another node goes on from between the guest's calls. It is zero if the guest made none lately.
-func (a *localActor) callsToCarry() peer.Hold {
-	if !a.inc.calls.InProgress(time.Now()) {
-		return peer.Hold{}
-	}
-	return peer.Hold{UID: a.uid, Calls: true}
+// holdToCarry returns what is left of the actor's holds, for the node that a client moves it to.
+func (a *localActor) holdToCarry() peer.Hold {
+	now := time.Now()
+	a.node.mu.Lock()
+	defer a.node.mu.Unlock()
+	return peer.Hold{UID: a.uid, For: max(a.inc.holdUntil.Sub(now), 0), Calls: a.inc.calls.InProgress(now)}
 }

@@ -80,7 +80,7 @@ func (n *Node) handOverHold(a *localActor) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	until := a.inc.holdUntil
-	calls := a.callsToCarry().Calls
+	calls := a.inc.calls.InProgress(time.Now())
 	if a.pause != nil || n.cfg.HandOver == nil || time.Now().After(until) && !calls {
 		return
 	}

@@ -37,7 +37,7 @@ func (p *pause) giveUpIfHopeless(v view) bool {
 func (p *pause) end(err error) {
 	p.local.pause = nil
 	if p.Move {
-		p.hold = p.local.callsToCarry()
+		p.hold = p.local.holdToCarry()
 	}
 	p.complete(p.local.inc.rec, err)
 }

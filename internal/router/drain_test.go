@@ -83,6 +83,17 @@ func TestAHoldMovesWithItsActor(t *testing.T) {
 	g.await(func() bool { return g.record(id).Holder.Node == "node-0" })
 }
 
+func TestAHoldSurvivesAMoveThatAClientAsksFor(t *testing.T) {
+	g, id := newDrainRig(t, "/hold")
+	g.want(g.do(1, resume(id, "node-1")), "")
+	if rec := g.record(id); rec.Holder.Node != "node-1" || !rec.Unsaved {
+		t.Fatalf("the work under the hold does not go on, or would be lost uncounted: %+v", rec)
+	}
+	// A drain hands over nothing but a hold, so it shows that the hold has come along.
+	g.check(g.routers[1].Drain(g.Context(), "node-1", peer.Drain{}, false))
+	g.await(func() bool { return g.record(id).Holder.Node == "node-0" })
+}
+
 func TestAHoldGoesOnAfterADrainThatCouldNotSave(t *testing.T) {
 	g, id := newDrainRig(t, "/hold")
 	running := func() bool {
