@@ -31,7 +31,7 @@ func (f *Facts) Quiet() bool {
 	if !f.Awake() || !f.Busy() || f.Leaving() || f.Forking || f.Head != nil || f.Computing() {
 		return false
 	}
-	if f.Inc.SaveFailed || f.Inc.LoweringFailed {
+	if f.Inc.SaveFailed || f.Inc.LoweringFailed || f.holdEndsSoon() {
 		return false
 	}
 	t := &f.Turns
@@ -42,6 +42,16 @@ func (f *Facts) Quiet() bool {
 		return false
 	}
 	return t.rested || t.Stopped && t.RunnableAt.IsZero() && f.ReachedOrSetAlarm(t.stoppedAt.Add(restFor))
+}
+
+// holdEndsSoon reports whether the guest will be idle within timerSlack, and may then be put to sleep.
+// Its timers must not wait any more, or the work that the hold was for would not be done until the next request.
+func (f *Facts) holdEndsSoon() bool {
+	if f.Inc.Working > 0 || f.Calls.InUse > 0 {
+		return false
+	}
+	end := later(f.Inc.HoldUntil, f.Calls.gapUntil)
+	return f.ReachedOrSetAlarm(end.Add(-timerSlack))
 }
 
 // isAside reports whether the guest is stopped, and on its way down the ladder or at the end of it.

@@ -58,3 +58,27 @@ func TestAGuestThatIsSetAside(t *testing.T) {
 		}
 	}
 }
+
+// A guest is put to sleep when its hold ends. A timer that is still waiting then would not fire until the next request.
+func TestATimerDoesNotWaitPastTheEndOfAHold(t *testing.T) {
+	for _, c := range []struct {
+		name   string
+		change func(f *Facts, end time.Time)
+		runs   bool
+	}{
+		{"a hold that the guest asked for", func(f *Facts, end time.Time) { f.Inc.HoldUntil = end }, true},
+		{"a gap between two calls", func(f *Facts, end time.Time) { f.Calls.BeginGap(end.Add(-callGap)) }, true},
+		{"a request, which has no such end", func(f *Facts, _ time.Time) { f.Inc.Working = 1 }, false},
+		{"a call, which has no such end", func(f *Facts, _ time.Time) { f.Calls.InUse = 1 }, false},
+	} {
+		f := setAside()
+		f.Inc.Dirty = false
+		f.Inc.HoldUntil = time.Time{}
+		f.Calls.Limit = f.Now.Add(time.Hour)
+		f.Turns.RunnableAt = f.Now
+		c.change(&f, f.Now.Add(timerSlack-time.Second))
+		if f.WantsWorker() != c.runs {
+			t.Errorf("under %s, the guest wants a worker for its timer: %v", c.name, f.WantsWorker())
+		}
+	}
+}
