@@ -90,3 +90,21 @@ We did not build a relay of frames from the old node to the new. It would keep t
 
 The fault scenario `ladder` found a bug in the first version, before it was merged. Two of the decisions called each other without end when a request came for a guest that was being saved, and the node died.
 `TestAGuestThatIsSetAside` now has that case.
+
+## What a review found
+
+A second reader went through the code, and then tried it on three nodes with a Python guest, using only the API. Two bugs left an actor asleep in the middle of its work.
+
+- **A move dropped a `Torpor-Keep-Awake` hold.** A drain carried it, but `resume?node=` carried only the gap between two calls. An actor with a hold of 5 minutes was asleep 15 s after its move.
+- **A lowered guest's timer could wait past the end of its hold.** Four guests of 130 MiB shared a node of 1 GiB, each with a timer due 3 s before the end of its hold.
+  One timer, due after 17.5 s, fired only with the next request, after 32.8 s. Now no guest is set aside, and no timer is put off, in the last 5 s of a hold.
+  In one run of the same test, the four timers were then 0.1 to 0.4 s late. The first attempt to show this failed: guests that never touch their memory again stay small, so RAM was no longer short.
+
+These were tried, and held:
+
+- The images of lowered guests were truncated or overwritten, also after a cut that stays on the node. Memory, files and connections were intact.
+- Waiting guests were forked, paused, rebooted, given new limits and deleted while RAM was short.
+- Guests that made calls without end slept at their `--max-busy`.
+- Three guests computed on one worker for 5 s. Of their 2,369 steps of 2 ms, 5 were shared by two guests, as a change of turns within a step would cause.
+
+One cost remains. An idle connection to a database looks like an answer that has only begun. So it keeps its actor waiting for 10 minutes, and a move takes all of its `Torpor-Wait`.
