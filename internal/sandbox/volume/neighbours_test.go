@@ -2,11 +2,13 @@ package volume
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
+	"runtime/pprof"
 	"slices"
 	"testing"
 	"time"
@@ -30,7 +32,9 @@ func TestFoldersAreReadAheadOfAWalk(t *testing.T) {
 	host := newHost(t)
 	disk := withFolders(t, host)
 	v := attach(t, host, disk, testSize)
-	v.ReadNeighbours(t.Context(), disk)
+	ctx, stopReadingAhead := context.WithCancel(t.Context())
+	defer stopReadingAhead()
+	v.ReadNeighbours(ctx, disk)
 	// This sees every fourth folder, which is several of each window.
 	for i := 0; i < manyFolders; i += 4 {
 		_, err := os.ReadDir(in(v, fmt.Sprintf("tree/%d/%d", i/20, i)))
@@ -41,6 +45,9 @@ func TestFoldersAreReadAheadOfAWalk(t *testing.T) {
 			t.Fatalf("only %d blocks were read, of a tree of %d folders", len(disk.counts()), manyFolders)
 		}
 	}
+	// The last windows may still be on their way. They would come into the cache after the drop, and rightly be counted.
+	stopReadingAhead()
+	eventually(t, "reading ahead ended", func() bool { return !readingAhead() })
 	if v.NeighboursCached() < manyFolders/2*blockSize {
 		t.Errorf("%d bytes are counted as read ahead", v.NeighboursCached())
 	}
@@ -48,6 +55,13 @@ func TestFoldersAreReadAheadOfAWalk(t *testing.T) {
 	if v.NeighboursCached() != 0 {
 		t.Errorf("%d bytes are counted after a drop", v.NeighboursCached())
 	}
+}
+
+// readingAhead reports whether any goroutine of this process works for a readahead.Neighbours.
+func readingAhead() bool {
+	var stacks bytes.Buffer
+	_ = pprof.Lookup("goroutine").WriteTo(&stacks, 2) // A write to a buffer cannot fail.
+	return bytes.Contains(stacks.Bytes(), []byte("readahead.(*Neighbours)."))
 }
 
 func TestADamagedFolderIsNotReadAhead(t *testing.T) {

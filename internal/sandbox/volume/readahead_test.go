@@ -43,7 +43,10 @@ func (w *watched) ReadAt(p []byte, off int64) error {
 	return w.Disk.ReadAt(p, off)
 }
 
-func (w *watched) Load(_ context.Context, blocks []uint32, fn func(uint32, []byte) error) error {
+func (w *watched) Load(ctx context.Context, blocks []uint32, fn func(uint32, []byte) error) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
 	data := make([]byte, blockSize)
 	for _, n := range blocks {
 		if n != 0 && n == w.damaged {
