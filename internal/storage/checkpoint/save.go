@@ -12,6 +12,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/fetch"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/index"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/ledger"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/overlay"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pageset"
 )
@@ -240,10 +241,24 @@ func (s *save) writeGuest(space *Space, pages []uint32) error {
 		pages = slices.DeleteFunc(pages, func(n uint32) bool { return s.unchanged(id, n, get) })
 	}
 	cold := without(pages, s.child.used[id].Stable())
-	if err := s.out.write(id, without(pages, cold), get); err != nil {
-		return err
+	for _, run := range [][]uint32{without(pages, cold), cold} {
+		for part := range slices.Chunk(run, window) {
+			s.prefetch(id, part)
+			if err := s.out.write(id, part, get); err != nil {
+				return err
+			}
+		}
 	}
-	return s.out.write(id, cold, get)
+	return nil
+}
+
+// prefetch starts to read some of the cut's changed pages, in case they have spilled to the disk.
+func (s *save) prefetch(space index.Space, pages []uint32) {
+	held := make([]*overlay.Page, len(pages))
+	for i, n := range pages {
+		held[i], _ = s.changes.pages[space].Get(n)
+	}
+	s.im.holder.Prefetch(held)
 }
 
 // unchanged reports whether the RAM cache shows that a page was rewritten with the bytes that it had.

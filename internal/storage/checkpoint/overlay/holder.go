@@ -186,6 +186,35 @@ func (h *Holder) allocate(pages []*Page) (*os.File, *pagecache.File, error) {
 	return h.file, h.warm, nil
 }
 
+// Prefetch starts to read those of the pages that have spilled, and does not wait for them. The disk can then work on
+// all of them at once, whereas Read waits for it once for each readAhead bytes. The caller must read them next.
+func (h *Holder) Prefetch(pages []*Page) {
+	h.mu.Lock()
+	file := h.file
+	warm := h.warm
+	h.mu.Unlock()
+	if file == nil {
+		return
+	}
+	var offsets []int64
+	for _, p := range pages {
+		if p.data == nil && !warm.Cached(p.slot*pageSize) {
+			offsets = append(offsets, p.slot*pageSize)
+		}
+	}
+	slices.Sort(offsets)
+	for len(offsets) > 0 {
+		// The kernel cuts long advice short, so each run of neighbours is at most readAhead bytes.
+		n := 1
+		for n < min(len(offsets), readAhead/pageSize) && offsets[n] == offsets[n-1]+pageSize {
+			n++
+		}
+		pagecache.Want(file, int(offsets[0]), n*pageSize)
+		warm.Used(offsets[0], int64(n)*pageSize)
+		offsets = offsets[n:]
+	}
+}
+
 // Read returns the bytes of a page that has not been released. The caller must not change them.
 func (h *Holder) Read(p *Page) ([]byte, error) {
 	if p.data != nil {

@@ -3,6 +3,7 @@ package overlay
 import (
 	"bytes"
 	"os"
+	"slices"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -73,5 +74,31 @@ func TestTheKernelCachesNoMoreOfASpillFileThanTheBudgetCounts(t *testing.T) {
 	}
 	if cached := cachedPages(t, holder.file); cached == 0 || cached > counted {
 		t.Errorf("the kernel has %d pages, and the budget counts %d", cached, counted)
+	}
+}
+
+func TestPrefetchAsksForItsOwnPagesAndCountsThem(t *testing.T) {
+	const size = 8 << 20
+	pool := &Pool{Dir: t.TempDir(), Warm: &pagecache.Budget{Limit: 2 * size}, Yield: func(int64) {}, Log: storetest.Log(t)}
+	holder := pool.NewHolder()
+	defer holder.Close()
+	pages := holder.Hold(t.Context(), bytes.Repeat([]byte{1}, size))
+	pagecache.Drop(holder.file)
+	holder.warm.Gone()
+	if cachedPages(t, holder.file) > 0 {
+		t.Skip("the temporary folder is in RAM")
+	}
+
+	// These are two runs, out of order, and each is longer than one piece of advice.
+	wanted := slices.Concat(pages[1200:1400], pages[100:300])
+	holder.Prefetch(wanted)
+	// The kernel counts a page as cached from the start of its read.
+	if cached := cachedPages(t, holder.file); cached != len(wanted) {
+		t.Errorf("the kernel has %d pages, want %d", cached, len(wanted))
+	}
+	for _, page := range wanted {
+		if !holder.warm.Cached(page.slot * pageSize) {
+			t.Fatalf("the budget does not count the page in slot %d", page.slot)
+		}
 	}
 }
