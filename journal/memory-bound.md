@@ -110,6 +110,35 @@ Our wrong guesses:
 We rejected three designs without building them. To run one large save at a time would keep a save of 5 MiB behind one of 5 GiB. To charge each guest for
 its own save's buffers would cost a node of 100 workers 3 GiB. Direct I/O for the store's folder would spare one copy of each pack, but needs aligned lengths.
 
+## A crowd that ran out of time
+
+2027-01-05. In a run of the whole suite, at a load of 450 to 660, a request of `TestNodeKeepsItsBounds` was held for four minutes and refused.
+We suspected a stall in the scheduler's two new lines, or that the guests' smaller part had made actors go one at a time.
+
+**Both guesses were wrong.** We logged the scheduler's table at each change. Each actor is let in, answers, is saved and is closed, and the next follows at once.
+Only the last actor of a round, and those that are called one by one, are lowered. The guests get 172 MiB and an actor takes 122, so they go one at a time.
+The first round costs 1.8 s of processor time for each actor, or 36 s for all twenty, and did so before the changes too.
+
+**The test's cluster was short of processor time.** Its cgroup is meant only to count, but a new cgroup also weighs as much as one thread.
+The servers of every other test's cluster [weigh as much as 100](starvation.md). In the failed run, no other node's log that we have shows etcd being late.
+The table gives the first round of four actors, in seconds, with one run for each figure. The machine's own load was 70 to 160.
+
+| conditions | before the room for saves was set aside | after | with `Holder.Prefetch` |
+|---|---|---|---|
+| no limits | 8.0 | 7.6 | not run |
+| four processors, shared with 40 busy programs | 155 | 146 | not run |
+| the same, and the cgroup weighs as much as 32 threads | not run | 11.9 | not run |
+| a disk of 60 MB and 150 operations a second, each way | 21.7, 25.0 | 26.5, 27.8 | 23.8 |
+
+We did find one smaller loss. Without the kernel's reading ahead, a save waited for the disk once for each 256 KiB of its spill file.
+A save now asks for the next 4 MiB of its own pages at once. On the slow disk, that took the round's reads from 2,339 to 1,628.
+
+We rejected two designs without building them:
+
+- **To lend the saves' room to a second guest.** The node peaks at about 420 MiB with one guest, so a second of 122 would pass the bound of 512.
+- **To save a frozen guest straight from its memory.** This is still worth doing. A small node now writes about 220 MiB and reads 70 to store a guest of 100,
+  because the cut spills to the disk first. But a request may thaw the guest during the upload, so its pages would have to be copied at that moment.
+
 ## In doubt
 
 One later run of `thrash` fell to 22% of its peak goodput, while the machine's load rose from 17 to 500 and its disk was saturated. We do
