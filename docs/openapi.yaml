@@ -272,7 +272,7 @@ paths:
                       properties:
                         name: {type: string}
                         at: {type: string, format: date-time}
-                        do: {type: string, enum: [call, pause, delete]}
+                        do: {type: string, enum: [call, pause, delete, wake]}
                         failed: {type: integer, description: How often it has been fired in vain.}
         default: {$ref: "#/components/responses/Problem"}
 

@@ -44,6 +44,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [base](base.md): when the ready-made template is built, what a first command costs, and how tools compare with the host.
 - [awake](awake.md): why `git status`, `rg` and `gcc` were slow in an actor that is awake, and the patches that speed them up.
 - [e2b](e2b.md): serving E2B's SDK, which sends no request ids, and when an E2B sandbox may sleep.
+- [e2b-running](e2b-running.md): how a running E2B sandbox makes progress, and what that costs while it only waits.
 - [e2b-speed](e2b-speed.md): the time to create twenty E2B sandboxes at once.
 - [service-clock](service-clock.md): why neither a wrong clock nor an outage deletes an E2B sandbox.
 

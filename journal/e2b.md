@@ -1,6 +1,6 @@
 # Serving E2B's SDK, which has no request ids and never retries
 
-2027-01-04. Status: in use. The last section, of 2027-01-05, changes the rule for when a command may sleep.
+2027-01-04. Status: in use, but [e2b-running](e2b-running.md) has replaced all that it says of when a sandbox may sleep.
 
 E2B's SDK has to work unchanged, but it has no request ids, never repeats a command, and keeps a stream open for every background server.
 So the router makes the ids and resumes the streams for it, and the guest agent looks at a command's processes to decide whether the sandbox may sleep.

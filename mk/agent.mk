@@ -3,4 +3,4 @@
 build: agent
 
 agent:
-	go build -trimpath -ldflags=-s -tags nethttpomithttp2 -o bin/torpor-agent ./cmd/torpor-agent
+	go build -trimpath -ldflags='-s -checklinkname=0' -tags nethttpomithttp2,still -o bin/torpor-agent ./cmd/torpor-agent

@@ -95,6 +95,7 @@ func nodeFlags(flags *pflag.FlagSet, cfg *daemon.Config) {
 		"an `ADDRESS[/BITS]` that no wildcard, range or DNS answer may lead guests to, such as one that NAT gives this machine")
 	flags.StringVar(&cfg.EgressRoots, "egress-roots", "",
 		"a PEM `file` of private authorities to trust, besides this machine's, for the servers that get egress headers")
+	flags.BoolVar(&cfg.E2BBackground, "e2b-background", true, "let new E2B sandboxes go on with their work while no call is open")
 	flags.BoolVar(&cfg.Hurry, "hurry", false, "for fault tests: collect, scrub, vacuum and repair with hardly a rest")
 	flags.MarkHidden("hurry")
 	flags.StringVar(&cfg.TLSCert, "tls-cert", "",

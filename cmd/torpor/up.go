@@ -110,6 +110,9 @@ func nodeArgs(node daemon.Config) []string {
 	if node.EgressRoots != "" {
 		args = append(args, "--egress-roots", node.EgressRoots)
 	}
+	if !node.E2BBackground {
+		args = append(args, "--e2b-background=false")
+	}
 	if !node.DirectReads {
 		args = append(args, "--direct-reads=false")
 	}

@@ -33,6 +33,8 @@ type Error struct {
 	Detail string
 	// NeedsReboot is set if the actor's memory cannot be restored, so that to try again is of no use.
 	NeedsReboot bool
+	// AsleepAt is set if a stream that can be resumed has ended because its actor went to sleep.
+	AsleepAt *Position
 }
 
 func (e *Error) Error() string { return e.Detail }
@@ -48,6 +50,14 @@ func CodeOf(err error) Code {
 		return e.Code
 	}
 	return ""
+}
+
+// AsleepAt returns the AsleepAt of the Error in err's chain, and whether there is one.
+func AsleepAt(err error) (Position, bool) {
+	if e, ok := errors.AsType[*Error](err); ok && e.AsleepAt != nil {
+		return *e.AsleepAt, true
+	}
+	return Position{}, false
 }
 
 var (

@@ -46,11 +46,22 @@ type Record struct {
 	Lent PackID
 
 	Limits Limits
+	// Background is set if the actor goes on with its work while no request is open, as an E2B sandbox does.
+	Background bool
 	// LastReboot is a hash of the request id of the latest reboot, so that a repeat of that request does not reboot the actor again.
 	LastReboot uint64
 	// Command, if the latest reboot gave one, is started in place of the template's, as root and in /. It is for a rescue.
 	Command []string
 }
+
+// Position is how far an actor had got when it went to sleep: the fence of that incarnation, and its last request.
+type Position struct {
+	Fence Fence
+	Seq   Seq
+}
+
+// StillAsleep reports whether r shows no request and no incarnation since. The release that follows a sleep raises the fence by one.
+func (p Position) StillAsleep(r Record) bool { return r.Seq <= p.Seq && r.Fence <= p.Fence+1 }
 
 // Exits is how the guest has ended by itself since Head was saved.
 type Exits struct {

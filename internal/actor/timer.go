@@ -10,6 +10,10 @@ import (
 // then costs a wake every few minutes.
 const maxRetryDelay = 2 * time.Minute
 
+// WakeCheck is how often the wake timer of a background actor is due while the actor is awake.
+// So it is how long the actor may stand still once its node is lost. Each check costs two writes to the registry.
+const WakeCheck = 30 * time.Second
+
 // Timer is something to be done to an actor at a time.
 type Timer struct {
 	Name string    `json:"name"`
@@ -47,4 +51,5 @@ const (
 	DoCall   Action = "call"
 	DoPause  Action = "pause"
 	DoDelete Action = "delete"
+	DoWake   Action = "wake"
 )

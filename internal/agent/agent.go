@@ -44,7 +44,6 @@ type Agent struct {
 func New(user, workdir string) *Agent {
 	mux := http.NewServeMux()
 	a := &Agent{mux: mux, templateUser: user, defaults: protocol.Init{Workdir: workdir, Envs: map[string]string{}}}
-	a.streams.idle.processes = a.running
 	a.cpu.at = time.Now()
 	for pattern, h := range map[string]http.HandlerFunc{
 		"POST /process.Process/Start":       streaming(a.start),

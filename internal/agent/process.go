@@ -161,7 +161,9 @@ func (a *Agent) supervise(p *process, outputs []output, first *stream, timeout t
 		}).Stop
 	}
 	status := p.child.wait()
-	stop()
+	if stop() {
+		forgetStoppedTimers()
+	}
 	for _, o := range outputs {
 		_ = o.file.SetReadDeadline(time.Now().Add(outputGrace)) // The file may have been closed.
 	}

@@ -29,7 +29,6 @@ const (
 // stream is the messages on their way to one client.
 type stream struct {
 	named   bool          // The stream has a name, and so can be resumed.
-	idle    *idleDetector // All the agent's streams share one.
 	done    chan struct{} // It is closed once no message will be added.
 	pushing sync.Mutex    // It keeps waiting messages in order, and is taken before mu.
 
@@ -139,10 +138,15 @@ func (s *stream) limit(c *call) {
 			case <-time.After(d):
 				s.finish(timedOut(d))
 			case <-s.done:
+				forgetStoppedTimers()
 			}
 		}()
 	}
 }
+
+// forgetStoppedTimers follows the stop of a long timer. A thread of the runtime's may still be sleeping until then, and to the node
+// that is a timer like any other, for which it keeps a running E2B sandbox awake. A short timer makes that thread look again.
+func forgetStoppedTimers() { time.AfterFunc(10*time.Millisecond, func() {}) }
 
 func timedOut(d time.Duration) error {
 	return protocol.Errorf(protocol.DeadlineExceeded, "the timeout of %v is over", d)
@@ -220,20 +224,12 @@ func (s *stream) serve(c *call, after uint64, keepalive string) error {
 		case <-changed:
 		case <-ping:
 			if !r.stopped {
-				r.frames = protocol.AppendFrame(r.frames, 0, s.keepaliveFor(c, keepalive))
+				r.frames = protocol.AppendFrame(r.frames, 0, []byte(keepalive))
 			}
 		case <-c.r.Context().Done():
 			return nil
 		}
 	}
-}
-
-// keepaliveFor returns a keepalive, which also says if the processes are idle, for a client that has asked to know.
-func (s *stream) keepaliveFor(c *call, keepalive string) []byte {
-	if c.r.Header.Get(protocol.HeaderIdle) != "" && s.idle.check() {
-		return []byte(`{"idle":true,` + keepalive[1:])
-	}
-	return []byte(keepalive)
 }
 
 // response is how far one call has got in a stream.

@@ -25,8 +25,6 @@ const (
 
 // streams finds streams by name.
 type streams struct {
-	idle idleDetector
-
 	// mu is taken before any stream's mu.
 	mu    sync.Mutex
 	named []namedStream
@@ -45,7 +43,6 @@ type namedStream struct {
 func (t *streams) open(name, keepalive string) (*stream, error) {
 	s := &stream{
 		named:      name != "",
-		idle:       &t.idle,
 		done:       make(chan struct{}),
 		changed:    make(chan struct{}),
 		lastReadAt: time.Now(),

@@ -78,8 +78,10 @@ type Config struct {
 	Workers         int
 	Memory, Cache   int64 // These bound the node's RAM and its disk cache, in bytes.
 	CheckpointEvery time.Duration
-	Lease           time.Duration
-	Log             *slog.Logger
+	// E2BBackground makes the E2B sandboxes that this node creates background actors.
+	E2BBackground bool
+	Lease         time.Duration
+	Log           *slog.Logger
 }
 
 // Check says what this host lacks, and how to mend it.

@@ -210,7 +210,7 @@ func (x *exchange) relay(e peer.Event, out *bodyBuffer) error {
 	for {
 		isHeader := e.Stage == peer.Begun
 		if !isHeader {
-			out.awaitMore()
+			x.awaitMore(out)
 		}
 		if sentBytes && !out.isUrgent() {
 			out.awaitRound(x.local.node.cfg.Registry.NextRound())
@@ -242,6 +242,16 @@ func (x *exchange) relay(e peer.Event, out *bodyBuffer) error {
 	}
 }
 
+// awaitMore waits for more of the body. It tells the actor that a stream which can be resumed has caught up, since it may then sleep.
+func (x *exchange) awaitMore(out *bodyBuffer) {
+	x.caughtUp.Store(true)
+	if x.Resumable && len(out.chunks) == 0 {
+		x.local.notify()
+	}
+	out.awaitMore()
+	x.caughtUp.Store(false)
+}
+
 // interrupted ends the exchange, and returns the error for a delivered request whose answer cannot get out.
 func (x *exchange) interrupted(err error) error {
 	if cause := context.Cause(x.lifetime); cause != nil {
@@ -263,6 +273,9 @@ func (x *exchange) interrupted(err error) error {
 		case <-x.inc.endRecorded:
 		case <-time.After(endRecordedWait):
 		}
+	}
+	if errors.Is(context.Cause(x.lifetime), errFellAsleep) {
+		return &actor.Error{Code: actor.Interrupted, Detail: errFellAsleep.Error(), AsleepAt: x.asleepAt}
 	}
 	message := fmt.Sprintf("request %d was delivered, but its answer did not get out: %v", x.entry.Seq, err)
 	return actor.Errorf(actor.Interrupted, "%s", x.local.withAdvice(message, err))
@@ -297,7 +310,7 @@ func (x *exchange) finishWork() {
 	x.update(func() {
 		x.working = false
 		x.inc.working--
-		if x.lifetime.Err() != nil {
+		if x.lifetime.Err() != nil && x.asleepAt == nil {
 			x.inc.abandonedFrom = x.queued
 		}
 		if x.openEnded {

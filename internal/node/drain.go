@@ -65,9 +65,10 @@ func (d drain) endStreams(inc *incarnation, v view) {
 }
 
 // streamingLocked reports whether a response has been going on for so long that it counts as a stream.
+// One that its router can resume does not count, since nothing is lost if it ends.
 func (inc *incarnation) streamingLocked(now time.Time) bool {
 	for x := range inc.exchanges {
-		if x.working && !x.began.IsZero() && !x.finishBy.After(now) {
+		if x.working && !x.began.IsZero() && !x.finishBy.After(now) && !x.Resumable {
 			return true
 		}
 	}

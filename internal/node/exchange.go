@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -39,6 +40,10 @@ type exchange struct {
 	cancel   context.CancelCauseFunc
 	// finished is closed once the guest has no more to say.
 	finished chan struct{}
+	// caughtUp is set while the router has been sent all that has come from the guest.
+	caughtUp atomic.Bool
+	// asleepAt is set just before the exchange is cancelled with errFellAsleep.
+	asleepAt *actor.Position
 
 	// Node.mu guards these fields.
 	working  bool      // working is set from the delivery until finished is closed.

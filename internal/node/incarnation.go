@@ -68,6 +68,12 @@ type incarnation struct {
 	outboundCalls  outboundCalls
 	loweringFailed bool // loweringFailed is as in lifecycle.Incarnation.
 	calls          lifecycle.Calls
+	// wakeAt is when a background actor must be woken, as of its last freeze. It is zero if it need not be.
+	wakeAt time.Time
+	// hasWakeTimer is set once a checkpoint's upload has seen to the actor's wake timer.
+	hasWakeTimer bool
+	// streamsEndedAt is where a freeze last ended streams that can be resumed. It is nil if none has.
+	streamsEndedAt *actor.Position
 	// watchedCommit is the revision of the last commit that watchCatalog has waited for.
 	watchedCommit int64
 	// After obstacle has kept a request from being delivered, the request is tried again at dialAt.

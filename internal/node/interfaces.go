@@ -22,6 +22,8 @@ type Registry interface {
 	AddGuestTimers(ctx context.Context, rec actor.Record, timers []actor.Timer) error
 	RetryGuestTimer(ctx context.Context, rec actor.Record, callID string) error
 	DropGuestTimers(ctx context.Context, rec actor.Record, names []string, seq actor.Seq) error
+	KeepWakeTimer(ctx context.Context, rec actor.Record) error
+	SetWakeTimer(ctx context.Context, rec actor.Record, at time.Time) error
 	BuildRetired(ctx context.Context, build string) (bool, error)
 }
 
@@ -142,6 +144,14 @@ type Caller interface {
 type Listener interface {
 	// Input returns when the guest's network last carried anything to it, and a channel that gets a value when it next does.
 	Input() (time.Time, <-chan struct{})
+}
+
+// Sleeper is an Instance that can sleep in the middle of its work. gvisor.Sandbox and network.Network describe the methods.
+type Sleeper interface {
+	CanStop() bool
+	NextTimer() (time.Duration, error)
+	CountSleep() error
+	Connections() int
 }
 
 // Exiter is an Instance that can tell when its guest has begun to exit.

@@ -233,6 +233,8 @@ func (a *localActor) do(action lifecycle.Action, v view) bool {
 	case lifecycle.EndStreams:
 		v.drain.endStreams(a.inc, v)
 		return false // The streams end in their own goroutines.
+	case lifecycle.ReadTimer:
+		a.readTimer()
 	case lifecycle.Freeze:
 		a.freeze(v)
 	case lifecycle.Stop:
@@ -368,6 +370,9 @@ func (a *localActor) take(req *queuedRequest) (ok, late bool) {
 
 // freeze puts the guest to sleep, and decides when the actor will be saved.
 func (a *localActor) freeze(v view) {
+	if a.becameRunnable() {
+		return
+	}
 	a.awaitLowering()
 	if err := a.interruptibly(a.instance.Freeze); err != nil {
 		a.fail(err)
@@ -378,6 +383,9 @@ func (a *localActor) freeze(v view) {
 	a.yielded = now
 	if a.turns.Stopped { // Even if the guest has not run since its last cut, the ledger may have kept an answer since.
 		a.inc.dirty = true
+	}
+	if !a.leaveWork(v) {
+		return
 	}
 	a.node.mu.Lock()
 	nextRequest := now.Add(a.node.predictor.Next(a.uid, now))

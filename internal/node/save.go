@@ -22,6 +22,8 @@ type save struct {
 	began time.Time // began is when the upload did.
 	done  chan struct{}
 	span  *tracing.Span
+	// keepsWakeTimer is set if the actor must have a wake timer before the commit.
+	keepsWakeTimer bool
 
 	// These are complete once done is closed.
 	checkpoint ownership.Checkpoint
@@ -40,6 +42,7 @@ func (a *localActor) cut(v view) {
 	if !s.checkpoint.Busy { // This checkpoint will clear the mark, and holds only what the guest has done before the cut.
 		inc.lossCounts.Store(false)
 	}
+	s.keepsWakeTimer = inc.needsWakeTimer(v)
 	a.updateScheduler(schedule.State{Wants: a.running(), Saving: true}) // The actor cannot give up its worker during the cut.
 
 	began := time.Now()
@@ -89,6 +92,9 @@ func (s *save) upload(inc *incarnation, lent actor.PackID, lastCommit int64) {
 	}
 	// At most one commit of an actor may be missing from the catalog: see actor.Record.Complete.
 	s.err = n.awaitCommit(inc.ctx, lastCommit)
+	if s.err == nil && s.keepsWakeTimer {
+		s.err = n.cfg.Registry.KeepWakeTimer(inc.ctx, inc.activated)
+	}
 	if s.err != nil {
 		s.span.End(s.err)
 		inc.end(s.err) // The guest's pages count as saved, so another cut would not hold them.
@@ -165,6 +171,7 @@ func (a *localActor) commit(v view) {
 		return
 	}
 	inc.rebooted = filesOnly
+	inc.hasWakeTimer = inc.hasWakeTimer || s.keepsWakeTimer
 	s.span.Past("commit", began, time.Now())
 	s.span.End(nil)
 	n.cfg.Metrics.SaveSeconds.WithLabelValues("commit").Observe(time.Since(began).Seconds())
@@ -219,6 +226,7 @@ func (a *localActor) afterRelease() {
 		a.turnBackPauseAndFork(errRebooted.Error())
 	}
 	a.node.handOverHold(a)
+	a.setWakeTimer()
 	if a.pause != nil {
 		a.pause.end(nil)
 	}

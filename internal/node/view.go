@@ -68,6 +68,7 @@ func (a *localActor) observeLocked() view {
 	if a.inc != nil {
 		a.followCallsLocked(v.Facts)
 		v.Calls = a.inc.calls
+		v.Background = a.backgroundLocked()
 	}
 	if v.Closing {
 		turnBack(a.mailbox.Drain(), peer.Busy, detailStopping)

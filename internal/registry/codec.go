@@ -26,6 +26,7 @@ import (
 //	  5      lastReboot command(texts)
 //	  6      memory disk cpus(IEEE 754 bits) (0, or 1 allowEgress(texts))
 //	  8      count (host(text) name(text) value(text) owner(text) encrypted(text))..., which are the actor's own egress headers
+//	  9      nothing, for a background actor
 //	texts:   count text...
 //	origin:  source[16] checkpoint rollbacks pin(pack)
 //	lost:    format ranges
@@ -47,6 +48,7 @@ const (
 	tagLimits
 	tagCommit
 	tagHeaders
+	tagBackground
 )
 
 // stamp identifies the step that wrote a record.
@@ -275,6 +277,9 @@ func (e *encoder) optionalParts(r *actor.Record) {
 		e.Uint(tagHeaders)
 		e.headers(r.Limits.EgressHeaders)
 	}
+	if r.Background {
+		e.Uint(tagBackground)
+	}
 }
 
 func decodeRecord(kv *mvccpb.KeyValue) (actor.Record, error) {
@@ -347,6 +352,8 @@ func (d *decoder) optionalPart(r *actor.Record) {
 		if r.Limits.SetsEgress {
 			r.Limits.AllowEgress = d.texts()
 		}
+	case tagBackground:
+		r.Background = true
 	case tagHeaders:
 		r.Limits.SetsHeaders = true
 		r.Limits.EgressHeaders = d.headers()

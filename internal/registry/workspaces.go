@@ -11,6 +11,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/token"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
@@ -34,6 +35,7 @@ type Workspace struct {
 	Metadata   map[string]string `json:",omitempty"`
 	Env        []byte            `json:",omitempty"` // Env has its environment variables, encrypted.
 	Life       time.Duration     // Life is the timeout that it began with.
+	Background bool              `json:",omitempty"` // Background is as in actor.Record.
 	AutoPause  bool              `json:",omitempty"` // AutoPause has it paused at Ends, and not deleted.
 	FilesOnly  bool              `json:",omitempty"` // FilesOnly has that pause keep no memory.
 	AutoResume bool              `json:",omitempty"` // AutoResume lets a request end a pause.
@@ -50,6 +52,11 @@ type Workspace struct {
 	Told uint64 `json:",omitempty"`
 	// Grants are those of the latest access tokens. Without the cluster's secret they are of no use.
 	Grants []token.Grant
+}
+
+// IsPaused reports whether the workspace is paused in E2B's sense, by its user or by its timeout. Torpor's own sleep does not change that.
+func (w Workspace) IsPaused() bool {
+	return w.Paused || w.AutoPause && !time.Now().Before(w.Ends)
 }
 
 // Moment is one instant, on a node's wall clock and on the service clock.
@@ -109,6 +116,10 @@ func (ws Workspaces) Create(ctx context.Context, w *Workspace, accept func(actor
 	_, created, err := ws.r.create(ctx, w.ID, w.Template, func(t actor.Template, rec *actor.Record) ([]*pb.RequestOp, error) {
 		w.UID = rec.UID
 		timers := timerSet{ID: w.ID, Timers: []actor.Timer{w.timeout()}}
+		rec.Background = w.Background
+		if w.Background && t.Snapshot { // The snapshot's processes may be in the middle of their work.
+			timers.setWake(w.Started)
+		}
 		ops := append(w.puts(), timers.writes(w.UID, "")...)
 		limits, err := accept(t)
 		rec.Limits = limits
@@ -120,8 +131,14 @@ func (ws Workspaces) Create(ctx context.Context, w *Workspace, accept func(actor
 	return err
 }
 
-// Add makes the actor of w.UID a workspace, unless it is one.
-func (ws Workspaces) Add(ctx context.Context, w Workspace) error {
+// Add makes a fork that nobody has used yet a workspace, unless it is one. rec is the fork's record.
+func (ws Workspaces) Add(ctx context.Context, w Workspace, rec actor.Record) error {
+	if rec.Background != w.Background {
+		rec.Background = w.Background
+		if _, _, err := ws.r.Apply(ctx, ownership.Step{Record: rec}); err != nil {
+			return err
+		}
+	}
 	if _, err := ws.update(ctx, w, true, func(*Workspace) error { return nil }); err != nil {
 		return err
 	}
@@ -182,7 +199,10 @@ func (ws Workspaces) update(ctx context.Context, initial Workspace, mayAdd bool,
 		}
 		timeoutChanged := w.Paused != before.Paused || w.timeout().Nonce != before.timeout().Nonce
 		if stored == nil || timeoutChanged {
-			ops = append(ops, w.replaceTimeout(timers, uid)...)
+			_, hasWork := timers.wakeAt()
+			isNew := stored == nil && w.Background
+			wake := isNew || hasWork && before.IsPaused() && !w.IsPaused()
+			ops = append(ops, w.replaceTimers(timers, uid, wake)...)
 		}
 		resp, err = ws.r.write(ctx, deletionKey(id), &pb.TxnRequest{
 			Compare: when(
@@ -199,9 +219,12 @@ func (ws Workspaces) update(ctx context.Context, initial Workspace, mayAdd bool,
 	}
 }
 
-// replaceTimeout returns the operations that bring the timers of actor uid into line with w.
-func (w Workspace) replaceTimeout(timers timerSet, uid actor.UID) []*pb.RequestOp {
+// replaceTimers returns the operations that bring the timers of actor uid into line with w. If wake is set, the actor is woken at once.
+func (w Workspace) replaceTimers(timers timerSet, uid actor.UID, wake bool) []*pb.RequestOp {
 	oldDueKey := timers.dueKey(uid)
+	if wake {
+		timers.setWake(time.Now())
+	}
 	timers.remove(runtimeTimerNamed(timeoutTimer))
 	if !w.Paused {
 		timers.add(w.timeout())
@@ -239,22 +262,22 @@ func (r *Registry) dropWorkspace(ctx context.Context, id actor.ID) (*pb.Compare,
 	return present(key), ops, err
 }
 
-// AwaitRequest returns once an actor has got a request after seq, or is gone. It is a hint, and may return early.
-func (r *Registry) AwaitRequest(ctx context.Context, id actor.ID, seq actor.Seq) {
+// AwaitChange returns once same is false of an actor's record, or the actor is gone. It is a hint, and may return early.
+func (r *Registry) AwaitChange(ctx context.Context, id actor.ID, same func(actor.Record) bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stillAtSeq := func(kv *mvccpb.KeyValue) bool {
+	stillSame := func(kv *mvccpb.KeyValue) bool {
 		rec, err := decodeRecord(kv) // A deletion has no value, and so gives an error.
-		return err == nil && rec.Seq == seq
+		return err == nil && same(rec)
 	}
 	key := span{from: recordKey(id)}
 	for {
 		l, err := r.list(ctx, key)
-		if err != nil || len(l.kvs) == 0 || !stillAtSeq(l.kvs[0]) {
+		if err != nil || len(l.kvs) == 0 || !stillSame(l.kvs[0]) {
 			return
 		}
 		r.follow(ctx, key, l, func(events []*mvccpb.Event) {
-			if len(events) > 0 && !stillAtSeq(events[len(events)-1].Kv) {
+			if len(events) > 0 && !stillSame(events[len(events)-1].Kv) {
 				cancel()
 			}
 		})

@@ -63,7 +63,7 @@ func TestAPausedWorkspaceHasNoTimerAndADeletedOneLeavesNothing(t *testing.T) {
 	equal(t, "timers while it is paused", len(due(t, r, noon.Add(time.Hour))), 0)
 	must(r.Delete(ctx, w.ID))
 	equal(t, "keys left", len(first(r.page(ctx, prefixed(labelPrefix), 100)))+len(first(r.page(ctx, prefixed(workspacePrefix), 100))), 0)
-	equal(t, "adding it late", actor.CodeOf(r.Workspaces().Add(ctx, w)), actor.NotFound)
+	equal(t, "adding it late", actor.CodeOf(r.Workspaces().Add(ctx, w, actor.Record{})), actor.NotFound)
 }
 
 func TestWorkspacesAreListedAsAFullScanWould(t *testing.T) {

@@ -2,7 +2,7 @@ import assert from 'node:assert/strict'
 import { describe, it } from 'node:test'
 import { Sandbox } from 'e2b'
 import { wait } from './patient.mjs'
-import { actorOf, create, eventually, flood, routers, run, template, torpor, unhurried, via } from './rig.mjs'
+import { actorOf, create, detach, eventually, flood, routers, run, settles, template, torpor, unhurried, via } from './rig.mjs'
 
 // atWork has a sandbox busy on node-2, with a change that is not saved. The handle goes through a router of the caller's choice.
 async function atWork(box, router) {
@@ -63,6 +63,32 @@ describe('faults', () => {
     await counting.more()
     await counting.end()
     assert.equal((await silent.wait()).stdout, 'done\n')
+  })
+
+  it('goes on with no request after a drain and a crash, and spares a sandbox that has nothing to wait for', async (t) => {
+    const [idle, box] = await Promise.all([create(t), create(t)])
+    const moveToNode2 = (b) => eventually('a move', async () => (await torpor('POST', `actors/${b.sandboxId}/resume?node=node-2`)).status === 200)
+    const waitsWith = (what, holds) => eventually(what, async () => {
+      const actor = await actorOf(box)
+      return actor.state === 'waiting' && holds(actor)
+    })
+    await moveToNode2(idle)
+    await detach(box, 'while touch tick; do sleep 1; done')
+    await settles(idle)
+
+    await moveToNode2(box)
+    await torpor('POST', 'nodes/node-2/drain')
+    await waitsWith('another node', ({ node }) => node !== 'node-2')
+    await torpor('DELETE', 'nodes/node-2/drain')
+
+    await moveToNode2(box)
+    await waitsWith('node-2', ({ node }) => node === 'node-2')
+    assert.equal((await fetch(`${process.env.RESTART}/node-2`, { method: 'POST' })).status, 200)
+    const crashed = Date.now() / 1000
+    await waitsWith('a rollback', ({ rollbacks }) => rollbacks === 1)
+    await assert.rejects(run(box, 'true'), /data_loss/)
+    await eventually('a tick', async () => Number(await run(box, 'stat -c %.3Y tick')) > crashed)
+    assert.equal(await run(idle, 'echo unharmed'), 'unharmed')
   })
 
   it('refuses a command in the stream when no worker is free', async (t) => {

@@ -98,3 +98,26 @@ export async function flood(box) {
     },
   }
 }
+
+// detach starts a command that has no handle.
+export async function detach(box, command) {
+  await box.files.write('job', command, { requestTimeoutMs: patience })
+  await run(box, 'nohup sh job >/dev/null 2>&1 &')
+}
+
+// wakeTimerOf returns when a sandbox will be woken or checked, in milliseconds. It is NaN if it has no work left.
+export async function wakeTimerOf(box) {
+  const { timers } = await torpor('GET', `actors/${box.sandboxId}/timers`)
+  return Date.parse(timers.find((timer) => timer.do === 'wake')?.at)
+}
+
+// settles waits until a sandbox sleeps with nothing to wait for.
+export const settles = (box) =>
+  eventually('sleep with no timer', async () => (await actorOf(box)).state === 'asleep' && Number.isNaN(await wakeTimerOf(box)))
+
+// whenDone sends no request until a sandbox has settled. Its work must have made the file `done` by then.
+export async function whenDone(box) {
+  await settles(box)
+  const settled = Date.now() / 1000
+  assert.ok(Number(await run(box, 'stat -c %.3Y done')) < settled)
+}

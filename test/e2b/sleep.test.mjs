@@ -2,8 +2,7 @@ import assert from 'node:assert/strict'
 import { createHash } from 'node:crypto'
 import { describe, it } from 'node:test'
 import { setTimeout as sleep } from 'node:timers/promises'
-import { Sandbox } from 'e2b'
-import { actorOf, create, eventually, flood, move, request, routers, run, terminal, torpor, unhurried, via } from './rig.mjs'
+import { actorOf, create, eventually, flood, move, run, terminal, torpor, unhurried } from './rig.mjs'
 
 // listeningJob looks just like a server that nobody calls, until it ends. A sleep of the sandbox does not shorten its wait.
 const listeningJob = (seconds) => `python3 -uc "
@@ -78,45 +77,6 @@ describe('sleep', { concurrency: true }, () => {
     assert.deepEqual((await run(box, 'cat log')).split('\n').sort(), lines.sort())
   })
 
-  it('lets a server, a REPL, a terminal and a watch sleep, and wakes their streams from any router', async (t) => {
-    const busy = await Promise.all(['mkfifo gate; cat gate', 'python3 -m http.server >/dev/null 2>&1 & sleep infinity'].map(async (command) => {
-      const b = await create(t)
-      await b.commands.run(command, { background: true, ...unhurried })
-      return b
-    }))
-    const box = await create(t)
-    await box.commands.run('python3 -iuq', { background: true, stdin: true, ...unhurried })
-    const server = await box.commands.run('python3 -u -m http.server 3000', { background: true, ...unhurried })
-    await eventually('the server', () => server.stdout.includes('Serving'))
-    const names = []
-    await box.files.watchDir('.', (e) => names.push(e.name), unhurried)
-    const term = await terminal(box)
-    await eventually('sleep', async () => (await actorOf(box)).state === 'asleep')
-    for (const b of busy) assert.equal((await actorOf(b)).state, 'running', 'a command that has been silent for longer holds its worker')
-
-    await term.type('touch new; echo $((6*7))\n', await Sandbox.connect(box.sandboxId, via(routers[1])))
-    assert.equal((await request('/', { Host: box.getHost(3000) }, routers[2])).status, 200)
-    await term.shows('42')
-    await eventually('the log and the event', () => server.stderr.includes('GET /') && names.includes('new'))
-  })
-
-  it('keeps a command that has a timeout awake, whatever other calls are made', async (t) => {
-    const [alone, called, server] = await Promise.all([create(t), create(t), create(t)])
-    const serve = async (box, timeoutMs) => {
-      const handle = await box.commands.run('python3 -u -m http.server 3000', { background: true, ...unhurried, timeoutMs })
-      await eventually('the server', () => handle.stdout.includes('Serving'))
-    }
-    await serve(alone, 3_600_000)
-    await serve(called, 3_600_000)
-    await called.files.list('.')
-    assert.equal((await request('/', { Host: called.getHost(3000) })).status, 200)
-    await sleep(3000) // so that those two would be the first to sleep
-    await serve(server, 0)
-    await eventually('sleep', async () => (await actorOf(server)).state === 'asleep')
-    assert.equal((await actorOf(alone)).state, 'running')
-    assert.equal((await actorOf(called)).state, 'running')
-  })
-
   it('finishes a silent job that listens on a port, though another call is made meanwhile', async (t) => {
     const box = await create(t)
     const job = await box.commands.run(listeningJob(55), { background: true, ...unhurried, timeoutMs: 180_000 })
@@ -139,7 +99,7 @@ describe('sleep', { concurrency: true }, () => {
     let failed = false
     silent.wait().catch(() => { failed = true })
     for (let pauses = 0; pauses < 8; pauses++) {
-      await eventually('the resumed stream', async () => failed || (await actorOf(box)).state === 'running')
+      await eventually('the resumed stream', async () => failed || (await actorOf(box)).state !== 'asleep')
       await torpor('POST', `actors/${box.sandboxId}/pause`, { wait: '200ms' })
     }
     await run(box, 'touch stop')

@@ -18,8 +18,6 @@ const (
 	HeaderUser = "Agent-User"
 	// HeaderStream names a stream, so that it can be resumed.
 	HeaderStream = "Agent-Stream"
-	// HeaderIdle asks for keepalives that say whether the processes are only waiting for a client.
-	HeaderIdle = "Agent-Idle"
 	// HeaderTimeout limits a stream, and a process that it starts, in milliseconds.
 	HeaderTimeout = "Connect-Timeout-Ms"
 	// StreamType is the content type of a run of frames.

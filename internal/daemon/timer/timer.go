@@ -52,10 +52,14 @@ type Config struct {
 	// Fired is told of each timer that has done its work.
 	Fired func(actor.Timer)
 	Log   *slog.Logger
+
+	// waking has a value for each actor that this node is waking. Run makes it.
+	waking chan struct{}
 }
 
 // Run works until ctx ends.
 func Run(ctx context.Context, c Config) {
+	c.waking = make(chan struct{}, maxWaking)
 	var counting sync.WaitGroup
 	counting.Go(func() { c.keepClock(ctx) })
 	defer counting.Wait()
@@ -115,6 +119,9 @@ func (c Config) fire(ctx context.Context, d registry.Due) error {
 	}
 	if t.Do == actor.DoDelete {
 		return c.delete(ctx, d, t)
+	}
+	if t.Do == actor.DoWake {
+		return c.wake(ctx, d, t)
 	}
 
 	answered, err := c.send(ctx, d, t)

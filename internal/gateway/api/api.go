@@ -41,6 +41,8 @@ type Config struct {
 	Vault    *vault.Vault
 	Registry *registry.Registry
 	Router   *router.Router
+	// E2BBackground is e2b.Config.Background.
+	E2BBackground bool
 	// EnvKey encrypts the environment variables of E2B sandboxes. All routers have the same key.
 	EnvKey   [32]byte
 	Overview func() actor.Overview

@@ -10,15 +10,16 @@ import (
 // newE2B returns the server of E2B's API. It shares this API's listener, tokens and memory budget.
 func (s *server) newE2B() *e2b.Server {
 	return e2b.New(e2b.Config{
-		Tokens:   s.Tokens,
-		Vault:    s.Vault,
-		Registry: s.Registry,
-		Router:   s.Router,
-		Base:     s.Base,
-		EnvKey:   s.EnvKey,
-		Log:      s.Log,
-		Admit:    s.admit,
-		Wait:     waitOf,
+		Tokens:     s.Tokens,
+		Vault:      s.Vault,
+		Registry:   s.Registry,
+		Router:     s.Router,
+		Base:       s.Base,
+		EnvKey:     s.EnvKey,
+		Background: s.E2BBackground,
+		Log:        s.Log,
+		Admit:      s.admit,
+		Wait:       waitOf,
 		Streamed: func(r *http.Request, keeps int64) error {
 			markStreamed(r)
 			return r.Body.(*chargedBody).share.take(keeps)

@@ -111,7 +111,7 @@ func (s *Server) serveAgentCall(out *clientResponse, r *http.Request, id actor.I
 	}
 	if r.URL.Path == "/health" {
 		// A health check does not wake the actor.
-		if isPaused(ws) {
+		if ws.IsPaused() {
 			return pausedError(ws)
 		}
 		return httpx.NoContent(out.w, nil)

@@ -109,6 +109,7 @@ func (s *Server) create(w http.ResponseWriter, r *http.Request, g token.Grant) e
 		Template:   templateName(body.TemplateID),
 		Metadata:   body.Metadata,
 		Life:       life,
+		Background: s.Background,
 		AutoPause:  body.AutoPause,
 		FilesOnly:  isFalse(body.AutoPauseMemory),
 		AutoResume: body.AutoResume.Enabled,

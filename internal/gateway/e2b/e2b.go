@@ -55,6 +55,8 @@ type Config struct {
 	Router   *router.Router
 	// EnvKey encrypts the environment variables of E2B sandboxes. All routers have the same key.
 	EnvKey [32]byte
+	// Background makes new E2B sandboxes go on with their work while no call is open. Without it they sleep then, as other actors do.
+	Background bool
 	// Admit gives a request its share of the router's memory, and a context that ends with its grant. The caller must call
 	// stop when the request ends.
 	Admit func(*http.Request, token.Grant) (_ *http.Request, stop func(), _ error)

@@ -83,7 +83,7 @@ func (s *Server) fork(w http.ResponseWriter, r *http.Request, g token.Grant) err
 					rec, _, err := s.Registry.Get(ctx, id)
 					ws.UID = rec.UID
 					if err == nil {
-						err = s.Registry.Workspaces().Add(ctx, ws)
+						err = s.Registry.Workspaces().Add(ctx, ws, rec)
 					}
 					return err
 				})

@@ -168,13 +168,13 @@ func pausedError(ws registry.Workspace) error {
 // is.
 func (s *Server) ensureRunning(ctx context.Context, ws registry.Workspace) (registry.Workspace, error) {
 	switch {
-	case !isPaused(ws):
+	case !ws.IsPaused():
 		return ws, nil
 	case !ws.AutoResume:
 		return ws, pausedError(ws)
 	}
 	return s.changeTimeout(ctx, ws, func(ws *registry.Workspace, now registry.Moment) error {
-		if isPaused(*ws) {
+		if ws.IsPaused() {
 			resume(ws, now, max(ws.Life, defaultTimeout))
 		}
 		return nil

@@ -15,7 +15,7 @@ func isFalse(choice *bool) bool { return choice != nil && !*choice }
 
 // needsReboot reports whether a timeout has paused a sandbox that was to keep only its files then.
 // The timer itself only pauses it. Its memory is given up before anything can run in it again.
-func needsReboot(ws registry.Workspace) bool { return ws.FilesOnly && isPaused(ws) && !ws.Paused }
+func needsReboot(ws registry.Workspace) bool { return ws.FilesOnly && ws.IsPaused() && !ws.Paused }
 
 // reboot gives up a sandbox's memory. Its next call boots it.
 //

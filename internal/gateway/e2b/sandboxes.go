@@ -32,13 +32,8 @@ const (
 	maxPage     = 1000
 )
 
-// isPaused reports whether an E2B sandbox is paused in E2B's sense. Torpor's own sleep does not change that.
-func isPaused(ws registry.Workspace) bool {
-	return ws.Paused || ws.AutoPause && !time.Now().Before(ws.Ends)
-}
-
 func stateOf(ws registry.Workspace) string {
-	if isPaused(ws) {
+	if ws.IsPaused() {
 		return "paused"
 	}
 	return "running"
@@ -142,7 +137,7 @@ func (s *Server) access(r *http.Request, g token.Grant, ws registry.Workspace) m
 
 // resume ends any pause, and sees that at least life is left before the timeout.
 func resume(ws *registry.Workspace, now registry.Moment, life time.Duration) {
-	if isPaused(*ws) {
+	if ws.IsPaused() {
 		ws.Paused = false
 		ws.SetTimeout(now, life)
 	} else {
@@ -167,7 +162,7 @@ func (s *Server) connect(w http.ResponseWriter, r *http.Request, g token.Grant) 
 	if err != nil {
 		return err
 	}
-	if isPaused(ws) && isFalse(body.Memory) || needsReboot(ws) {
+	if ws.IsPaused() && isFalse(body.Memory) || needsReboot(ws) {
 		if err := s.reboot(r.Context(), ws); err != nil {
 			return err
 		}
@@ -175,7 +170,7 @@ func (s *Server) connect(w http.ResponseWriter, r *http.Request, g token.Grant) 
 	status := http.StatusOK
 	ours := s.Tokens.Mint(accessGrant(g, ws.ID))
 	ws, err = s.changeTimeout(r.Context(), ws, func(ws *registry.Workspace, now registry.Moment) error {
-		if isPaused(*ws) {
+		if ws.IsPaused() {
 			status = http.StatusCreated
 		}
 		resume(ws, now, life)
@@ -204,7 +199,7 @@ func (s *Server) setTimeout(w http.ResponseWriter, r *http.Request, g token.Gran
 		return err
 	}
 	_, err = s.changeTimeout(r.Context(), ws, func(ws *registry.Workspace, now registry.Moment) error {
-		if isPaused(*ws) {
+		if ws.IsPaused() {
 			return actor.Errorf(actor.Conflict, "the sandbox is paused, so it has no timeout: connect to it first")
 		}
 		ws.SetTimeout(now, life)
@@ -231,7 +226,7 @@ func (s *Server) pause(w http.ResponseWriter, r *http.Request, g token.Grant) er
 		}
 	}
 	ws, err = s.change(ctx, ws, func(ws *registry.Workspace) error {
-		already = isPaused(*ws)
+		already = ws.IsPaused()
 		ws.Paused = true
 		return nil
 	})

@@ -31,7 +31,6 @@ const (
 // These errors end one response of the guest agent's. Only errLast ends the stream.
 var (
 	errMore = errors.New("the agent asks to be resumed")
-	errIdle = errors.New("the stream is idle")
 	errLast = errors.New("the stream is over")
 	// errEndedEarly is the guest agent's own doing. A response that the runtime breaks off ends with an error that has a
 	// code.
@@ -52,7 +51,6 @@ type stream struct {
 	last   []byte // This is the guest agent's last frame, once it has come.
 	opened bool   // The guest agent may know of the stream.
 	node   string // This node gave the latest response.
-	parkingState
 }
 
 // stream serves a call whose answer is a stream. first is the request that begins it.
@@ -60,10 +58,8 @@ func (c *agentCall) stream(ctx context.Context, out *clientResponse, first peer.
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	s := &stream{agentCall: c, out: out, name: rand.Text(), cancel: cancel, done: make(chan struct{})}
-	s.command = isCommand(first)
 	defer c.streams.add(s)()
 	if ms, err := strconv.ParseInt(first.Header.Get(protocol.HeaderTimeout), 10, 40); err == nil && ms > 0 {
-		s.timed = true
 		defer time.AfterFunc(time.Duration(ms)*time.Millisecond, func() {
 			cancel(protocol.Errorf(protocol.DeadlineExceeded, "the timeout of %d ms is over", ms))
 		}).Stop()
@@ -102,13 +98,14 @@ func (s *stream) run(ctx context.Context, req peer.Request) error {
 		if answered {
 			lastAnswer = time.Now()
 		}
-		if s.seq > seq || err == errIdle {
+		if s.seq > seq {
 			emptyResponses = 0
 		} else if err == errEndedEarly || err == errMore {
 			emptyResponses++
 		}
 		code := actor.CodeOf(err)
 		_, agentRefused := errors.AsType[*protocol.Error](err)
+		asleepAt, fellAsleep := actor.AsleepAt(err)
 		switch {
 		case err == errLast:
 			return nil
@@ -121,8 +118,8 @@ func (s *stream) run(ctx context.Context, req peer.Request) error {
 				"the stream was cut, and could not be resumed (%v). Its process may still be there: connect to it", err)
 		case emptyResponses > maxAttempts:
 			return actor.Errorf(actor.Unconfirmed, "the guest agent keeps breaking the stream off: %v", err)
-		case err == errIdle:
-			err = s.park(ctx)
+		case fellAsleep:
+			err = s.awaitWake(ctx, asleepAt)
 		case err == errMore, code == actor.AlreadyRan:
 			err = nil
 			answered = true
@@ -158,8 +155,7 @@ func (s *stream) resumeRequest() peer.Request {
 
 // attach passes on the messages of one response. It always returns an error, which says how that ended.
 func (s *stream) attach(ctx context.Context, req peer.Request) (answered bool, err error) {
-	req.Header.Set("Keepalive-Ping-Interval", strconv.Itoa(int(agentKeepaliveEvery/time.Second)))
-	req.Header.Set(protocol.HeaderIdle, "true")
+	req.Resumable = true
 	opened := s.opened
 	s.opened = true
 	var pending []byte
@@ -178,7 +174,7 @@ func (s *stream) attach(ctx context.Context, req peer.Request) (answered bool, e
 			frame, err := firstFrame(pending)
 			pending = pending[len(frame):]
 			if frame != nil {
-				batch, err = s.take(ctx, batch, frame)
+				batch, err = s.take(batch, frame)
 			}
 			if frame == nil || err != nil {
 				return cmp.Or(s.out.send(batch), err)
@@ -195,10 +191,10 @@ func (s *stream) attach(ctx context.Context, req peer.Request) (answered bool, e
 }
 
 // take adds a frame to batch, if it is one for the client.
-func (s *stream) take(ctx context.Context, batch, frame []byte) ([]byte, error) {
+func (s *stream) take(batch, frame []byte) ([]byte, error) {
 	var m struct {
-		Seq        uint64
-		More, Idle bool
+		Seq  uint64
+		More bool
 	}
 	switch err := json.Unmarshal(frame[frameHeaderSize:], &m); {
 	case err != nil:
@@ -208,16 +204,11 @@ func (s *stream) take(ctx context.Context, batch, frame []byte) ([]byte, error) 
 	case frame[0] == protocol.FlagLast:
 		s.last = frame
 		return batch, errLast
-	case m.Seq == 0:
-		// Only a keepalive has no number.
-		return batch, s.handleKeepalive(ctx, m.Idle)
 	case m.Seq != s.seq+1:
 		return batch, protocol.Errorf(protocol.DataLoss, "the guest agent sent message %d after %d", m.Seq, s.seq)
 	}
 	s.seq = m.Seq
 	s.size += len(frame)
-	s.idle = false
-	s.outputAt = time.Now()
 	return append(batch, frame...), nil
 }
 
@@ -244,7 +235,7 @@ func (s *stream) release(ctx context.Context) {
 	pauseWaits := actor.CodeOf(context.Cause(ctx)) == paused
 	ctx, cancel := withStepTimeout(context.WithoutCancel(ctx))
 	defer cancel()
-	if ws, _, err := s.load(ctx, s.ws.ID); !s.opened || err != nil || isPaused(ws) && !pauseWaits {
+	if ws, _, err := s.load(ctx, s.ws.ID); !s.opened || err != nil || ws.IsPaused() && !pauseWaits {
 		return
 	}
 	req := peer.Request{

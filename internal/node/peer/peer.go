@@ -102,6 +102,8 @@ type Request struct {
 	Port int
 	// Durable holds the answer back until a checkpoint has the request's effects.
 	Durable bool
+	// Resumable lets the node end the response when the actor has nothing to do but wait. The error then has AsleepAt set.
+	Resumable bool
 	// If Expects is set, the actor's rollback count has to be Rollbacks.
 	Expects   bool
 	Rollbacks uint64

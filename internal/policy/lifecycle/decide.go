@@ -112,7 +112,9 @@ func (f *Facts) Stale() bool {
 func (f *Facts) ShouldFreeze() bool {
 	inc := f.Inc
 	switch {
-	case !f.Awake() || inc.Working > 0:
+	case f.shouldSleepUnattended():
+		return true
+	case !f.Awake() || inc.Working > f.Background.Streams:
 		return false
 	case f.Leaving(): // No other hold counts here, because it ends with the incarnation or moves with the actor.
 		return !f.AwaitsCall()
@@ -140,7 +142,7 @@ func (f *Facts) ShouldFreeze() bool {
 // workers, that request may well find none free, and would then wait for the save before it could move.
 func (f *Facts) SaveAt(next time.Time) time.Time {
 	due := f.Inc.DueAt
-	if due.IsZero() {
+	if due.IsZero() || f.Background.On { // A background actor gets its wake timer only with a checkpoint.
 		return f.Now
 	}
 	likelyToWakeHere := !f.Movable || f.Workers > fewWorkers

@@ -6,6 +6,7 @@
 //
 // next.go gives the order of the actions. decide.go has the conditions and times for a freeze, a cut, a release and a delivery.
 // waiting.go has those for stopping a busy guest and continuing it, and calls.go those that concern its outbound calls.
+// background.go has those for an actor that goes on with its work while no request is open.
 package lifecycle
 
 import (
@@ -59,6 +60,7 @@ type Facts struct {
 	Turns          Turns
 	LastInput      time.Time // LastInput is when anything last reached the guest over its network.
 	Calls          Calls
+	Background     Background
 
 	Resumed     bool        // Resumed is set if a client has resumed the actor here, and it has had no request since.
 	KeepRunning bool        // KeepRunning is set if the actor should run although no request asks for that.
@@ -153,9 +155,9 @@ func (f *Facts) Stopped() bool { return f.Awake() && f.Turns.Stopped }
 // Leaving reports whether the actor is to be saved and released, whatever else it wants.
 func (f *Facts) Leaving() bool { return f.Pausing || f.Rebooting || f.Closing }
 
-// Busy reports whether the guest has a request or stream in progress, or a hold.
+// Busy reports whether the guest has a request or stream in progress, or a hold, or works in the background.
 func (f *Facts) Busy() bool {
-	return f.Inc != nil && (f.Inc.Working > 0 || !f.ReachedOrSetAlarm(f.Inc.HoldUntil) || f.calling())
+	return f.Inc != nil && (f.Inc.Working > 0 || !f.ReachedOrSetAlarm(f.Inc.HoldUntil) || f.calling() || f.inBackground())
 }
 
 func earlier(a, b time.Time) time.Time {

@@ -29,9 +29,10 @@ const (
 	HoldCalls       // HoldCalls begins or ceases to hold the guest's new outbound calls back.
 	Leave           // Leave gives up a pause that has failed, or ends the answers that outlast a pause or a shutdown.
 	ResumeHold      // ResumeHold asks for a worker for a frozen guest that has a hold, as after a drain that was undone.
-	MarkHeld        // MarkHeld has the work under an outbound call count as unsaved.
+	MarkHeld        // MarkHeld has the work under an outbound call, or in the background, count as unsaved.
 	EndStuckStreams // EndStuckStreams ends the streams that wait for a call that is held back.
 	EndStreams      // EndStreams ends the streams that outlast a drain.
+	ReadTimer       // ReadTimer asks a stopped guest when its next timer expires.
 	Freeze          // Freeze puts the guest to sleep, and gives up its worker if it has one.
 	Stop            // Stop gives up the worker of a busy guest, if all its tasks are blocked.
 	Preempt         // Preempt gives up the worker of a busy guest whose time slice is over.
@@ -99,11 +100,13 @@ func (f *Facts) callFor(action Action) bool {
 	case ResumeHold:
 		return held && f.Frozen && !f.KeepRunning && !f.Leaving() && f.Busy()
 	case MarkHeld:
-		return held && f.Inc.Unmarked && f.Awake() && f.calling()
+		return held && f.Inc.Unmarked && f.Awake() && (f.calling() || f.inBackground())
 	case EndStuckStreams:
 		return held && f.stuckBetweenCalls()
 	case EndStreams:
 		return held && f.Draining && f.Inc.Open > 0
+	case ReadTimer:
+		return f.shouldReadTimer()
 	case Freeze:
 		return f.ShouldFreeze()
 	case Stop:

@@ -17,6 +17,7 @@ func (f *Facts) State() schedule.State {
 	s.Reason = f.ReasonToFill()
 	s.Idle = f.Running() && f.Head == nil && !f.Busy()
 	s.Computing = s.Idle && f.Now.Before(f.ComputingUntil)
+	s.MayGiveWay = f.mayGiveWay()
 	if inc := f.Inc; inc != nil {
 		s.Pinned = inc.SaveFailed
 		s.Saving = f.Frozen || f.requestWaitsForUpload()

@@ -47,6 +47,9 @@ type Turns struct {
 	continuedAt time.Time // continuedAt is when it was last continued.
 	busyAt      time.Time // busyAt is when it last got a request while it was idle.
 	preempted   bool      // preempted is set if its last stop was at the end of a slice, and it has been busy ever since.
+
+	timerReadAt time.Time // timerReadAt is when its timers were last read, during this stop.
+	timerAt     time.Time // timerAt is when the next of them expires. It is zero if it has none.
 }
 
 // NoteStop notes that the guest has been stopped, either because it was blocked or because its slice was over.

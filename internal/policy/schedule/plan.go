@@ -18,6 +18,8 @@ type tally[K comparable] struct {
 	frozen  []*entry[K] // These sleep in RAM, on whatever rung.
 	quiet   []*entry[K] // These are awake without a worker, and could be lowered.
 	rising  []*entry[K] // These are being filled, or have a reason to be.
+	// background has the awake actors that would sleep if their RAM were needed.
+	background []*entry[K]
 
 	// These fields count actors.
 	running        int // They have a worker.
@@ -91,6 +93,7 @@ func (t *Table[K]) Plan(now time.Time) (changed []K) {
 			}
 		}
 	}
+	excess = t.askToGiveWay(&c, excess)
 	t.lowerQuiet(&c, excess-(t.fullMark()-t.closeMark()))
 	t.starved = unserved > 0
 	t.pressed = excess > spared
@@ -153,9 +156,7 @@ func (c *tally[K]) countRunning(e *entry[K], now time.Time) {
 		return
 	}
 	c.busy = append(c.busy, e)
-	if now.Sub(e.woken) > longWait {
-		c.longBusy += e.Bytes
-	}
+	c.countAwake(e, now.Sub(e.woken) > longWait)
 }
 
 // countStopped adds an actor that is awake without a worker to the tally.
@@ -168,10 +169,8 @@ func (c *tally[K]) countStopped(e *entry[K], now time.Time) {
 		c.waiting = append(c.waiting, e)
 	}
 	switch {
-	case e.QuietSince.IsZero():
-		if now.Sub(e.woken) > longWait {
-			c.longBusy += e.Bytes
-		}
+	case e.MayGiveWay || e.QuietSince.IsZero():
+		c.countAwake(e, now.Sub(e.woken) > longWait)
 	case !e.Wants:
 		c.quiet = append(c.quiet, e)
 	}

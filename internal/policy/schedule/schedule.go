@@ -38,6 +38,8 @@ type State struct {
 	MayMove bool
 	// Idle is set if the actor has a worker, and could give it up.
 	Idle bool
+	// MayGiveWay is set if the actor is awake only for its work in the background, and would sleep if its RAM were needed.
+	MayGiveWay bool
 	// Computing is set if the actor is idle and yet keeps a core busy, as in a garbage collection. Other idle actors yield before it.
 	Computing bool
 	// Saving is set while the actor is being cut, or its requests wait for a save, or it has no worker and is unsaved.

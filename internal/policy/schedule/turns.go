@@ -26,6 +26,8 @@ type Turn struct {
 	Urgent bool
 	// Overloaded is set if more than longLine actors wait for each worker.
 	Overloaded bool
+	// GiveWay is set if the actor should go to sleep. Only one that has State.MayGiveWay set is told that, with or without a worker.
+	GiveWay bool
 }
 
 // Turn returns what the last Plan told an actor about its worker.

@@ -218,3 +218,10 @@ func (c *call) serverClosed() {
 		c.usage.serverClosed = true
 	})
 }
+
+// Connections returns how many outbound connections are open, whether or not they are in use.
+func (nw *Network) Connections() int {
+	nw.calls.mu.Lock()
+	defer nw.calls.mu.Unlock()
+	return len(nw.calls.open)
+}

@@ -1,0 +1,76 @@
+package timer
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/router"
+)
+
+// A wake timer has an E2B sandbox go on with its work, with no request. To fire it never removes it: while the actor is awake,
+// it comes due again and again, and so notices the loss of the actor's node. node/background.go sets it and removes it.
+const (
+	// maxWaking is how many actors a node wakes at once. So few of them are ever in the queues, ahead of clients' requests.
+	maxWaking = 4
+	// A wake waits for its turn for turnWait, and is then put off by up to putOff. It must not hold up the other timers.
+	turnWait = time.Second
+	putOff   = 10 * time.Second
+	// The timer of a paused sandbox is put off by untilResumed. The end of the pause makes it due.
+	untilResumed = 100 * 365 * 24 * time.Hour
+)
+
+// wake fires a wake timer, and sets when it is next due.
+func (c Config) wake(ctx context.Context, d registry.Due, t actor.Timer) error {
+	after, err := c.keepAwake(ctx, d)
+	if err != nil {
+		after = rand.N(putOff)
+	}
+	// The wake may have used up the claim's time.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
+	defer cancel()
+	return errors.Join(err, c.Registry.Timers().Postpone(ctx, d, t, time.Now().Add(after)))
+}
+
+// keepAwake sees that a sandbox is awake if it is running, and asleep if it is paused. It returns when to look again.
+func (c Config) keepAwake(ctx context.Context, d registry.Due) (time.Duration, error) {
+	ws, rec, err := c.Registry.Workspaces().Get(ctx, d.ID)
+	if err != nil {
+		return 0, err
+	}
+	if ws.IsPaused() {
+		if rec.Held() {
+			err = c.ask(ctx, d, peer.Pause)
+		}
+		return untilResumed, err
+	}
+	if awake, err := c.Registry.HeldByLiveNode(ctx, rec); awake || err != nil {
+		return actor.WakeCheck, err
+	}
+
+	select {
+	case c.waking <- struct{}{}:
+		defer func() { <-c.waking }()
+	case <-time.After(turnWait):
+		return rand.N(putOff), nil
+	}
+	if err := c.ask(ctx, d, peer.Resume); err != nil {
+		return 0, err
+	}
+	// A pause that came meanwhile may have found the actor still asleep.
+	ws, _, err = c.Registry.Workspaces().Get(ctx, d.ID)
+	if err == nil && ws.IsPaused() {
+		return untilResumed, c.ask(ctx, d, peer.Pause)
+	}
+	return actor.WakeCheck, err
+}
+
+// ask pauses or resumes an actor.
+func (c Config) ask(ctx context.Context, d registry.Due, kind peer.Kind) error {
+	req := &router.Request{ID: d.ID, UID: d.UID, Kind: kind, Arrived: time.Now(), Wait: requestWait}
+	return c.Router.Do(ctx, req, func(peer.Event) error { return nil })
+}

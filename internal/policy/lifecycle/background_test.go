@@ -1,0 +1,53 @@
+package lifecycle
+
+import (
+	"testing"
+	"time"
+)
+
+func TestWhenABackgroundActorSleepsAndIsWoken(t *testing.T) {
+	stopped := time.Unix(1e9, 0)
+	now := stopped.Add(idleFor)
+	var never time.Time
+	for name, c := range map[string]struct {
+		timer  time.Duration
+		change func(*Facts)
+		sleeps bool
+		wakeAt time.Time
+	}{
+		"no timer":      {noTimer, func(*Facts) {}, true, never},
+		"a far timer":   {time.Hour, func(*Facts) {}, true, stopped.Add(time.Hour)},
+		"a near timer":  {time.Minute, func(*Facts) {}, false, never},
+		"a connection":  {noTimer, func(f *Facts) { f.Background.Connections = 1 }, false, never},
+		"unsent output": {noTimer, func(f *Facts) { f.Background.Unsent = true }, false, never},
+		"a request":     {noTimer, func(f *Facts) { f.Inc.Working = 1 }, false, never},
+		"a stream that can be resumed": {noTimer, func(f *Facts) {
+			f.Inc.Working = 1
+			f.Background.Streams = 1
+		}, true, never},
+		"such a stream and a timer, with nothing to wake the actor": {time.Hour, func(f *Facts) {
+			f.Inc.Working = 1
+			f.Background = Background{Streams: 1}
+		}, false, never},
+		"timers that have only just been read": {noTimer, func(f *Facts) { f.Turns.NoteTimer(now, noTimer) }, false, never},
+		"a near timer, when RAM is short":      {idleFor + time.Second, func(f *Facts) { f.Turn.GiveWay = true }, true, now.Add(Slack)},
+		"a task that can run, when RAM is short": {noTimer, func(f *Facts) {
+			f.Turn.GiveWay = true
+			f.Turns.RunnableAt = now
+		}, true, now.Add(Slack)},
+		"a connection, when the node stops": {noTimer, func(f *Facts) {
+			f.Closing = true
+			f.Background.Connections = 1
+		}, true, now},
+	} {
+		f := &Facts{Now: now, HasInstance: true, Background: Background{On: true}, Inc: &Incarnation{LastBusy: stopped}}
+		f.Turns.NoteStop(stopped, false)
+		f.Turns.NoteTimer(stopped, c.timer)
+		c.change(f)
+		if got := f.ShouldFreeze(); got != c.sleeps {
+			t.Errorf("with %s, ShouldFreeze is %v", name, got)
+		} else if at := f.WakeAt(); c.sleeps && !at.Equal(c.wakeAt) {
+			t.Errorf("with %s, it is woken at %v, want %v", name, at, c.wakeAt)
+		}
+	}
+}

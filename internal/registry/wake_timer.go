@@ -1,0 +1,62 @@
+package registry
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// A background actor has a wake timer for as long as its newest checkpoint has work left. Only the node that has just
+// released the actor removes it. Each change gives the timer a new nonce, so that whoever is firing the old one cannot put it off.
+
+// wakeTimer names that timer.
+const wakeTimer = "wake"
+
+// setWake replaces the wake timer. A zero time removes it.
+func (s *timerSet) setWake(at time.Time) {
+	s.remove(runtimeTimerNamed(wakeTimer))
+	if !at.IsZero() {
+		s.add(actor.Timer{Name: wakeTimer, At: at.UTC(), Do: actor.DoWake, Nonce: rand.Text()})
+	}
+}
+
+// wakeAt returns when the wake timer is due, and whether there is one.
+func (s timerSet) wakeAt() (time.Time, bool) {
+	i := slices.IndexFunc(s.Timers, runtimeTimerNamed(wakeTimer))
+	if i < 0 {
+		return time.Time{}, false
+	}
+	return s.Timers[i].At, true
+}
+
+// KeepWakeTimer sees that an actor has a wake timer that is due within actor.WakeCheck. The error is actor.ErrFenced or ctx's.
+func (r *Registry) KeepWakeTimer(ctx context.Context, rec actor.Record) error {
+	latest := time.Now().Add(actor.WakeCheck)
+	return r.changeTimers(ctx, rec, sameIncarnation, func(set *timerSet) error {
+		if at, ok := set.wakeAt(); !ok || at.After(latest) {
+			set.setWake(latest)
+		}
+		return nil
+	})
+}
+
+// SetWakeTimer sets an actor's wake timer, or removes it if at is zero. rec is the record that a release has left.
+// The error is ctx's, or actor.ErrFenced if the actor has been woken since.
+func (r *Registry) SetWakeTimer(ctx context.Context, rec actor.Record, at time.Time) error {
+	return r.changeTimers(ctx, rec, sameIncarnation, func(set *timerSet) error {
+		set.setWake(at)
+		return nil
+	})
+}
+
+// HeldByLiveNode reports whether rec has a holder, and that holder has its lease.
+func (r *Registry) HeldByLiveNode(ctx context.Context, rec actor.Record) (bool, error) {
+	if !rec.Held() {
+		return false, nil
+	}
+	resp, err := r.read(ctx, get(nodeKey(rec.Holder)))
+	return err == nil && one(resp, 0) != nil, err
+}
