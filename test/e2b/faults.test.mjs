@@ -95,10 +95,11 @@ describe('faults', () => {
     const { nodes } = await torpor('GET', 'nodes')
     const late = await Sandbox.create(template, { timeoutMs: 3_600_000 })
     t.after(() => late.kill())
-    await Promise.all(nodes.flatMap((node) => Array.from({ length: node.workers }, async () => {
-      const box = await create(t)
-      await box.commands.run('sleep infinity', { background: true, ...unhurried })
-    })))
+    // Guests take turns, so none can keep a worker from another for long. A drained node gives its workers to nobody.
+    for (const { name } of nodes) {
+      t.after(() => torpor('DELETE', `nodes/${name}/drain`))
+      assert.ok((await torpor('POST', `nodes/${name}/drain?force=true`)).status < 300)
+    }
     wait.text = '500ms'
     await Promise.all([
       assert.rejects(late.commands.run('touch ran', unhurried), { name: 'RateLimitError', message: /resource_exhausted/ }),
