@@ -4,7 +4,7 @@
 
 A sandbox ran only while a call or a handle was open, so `sleep 2; touch done` never ended, and the guest agent guessed from `/proc` whether a handle could sleep.
 Now it waits without a worker, and sleeps only when the sentry says that its next timer is far off, or when RAM is short. A timer in the registry wakes it.
-One with nothing to wait for costs what a sleeping actor does. One that ticks every second costs about 2% of a core. [docs/e2b.md](../docs/e2b.md#sleep) has the rules.
+One with nothing to wait for costs what a sleeping actor does. One that ticks every second costs about 2.4% of a core. [docs/e2b.md](../docs/e2b.md#sleep) has the rules.
 
     make build base e2b-sdk && build/node test/e2b/running-bench.mjs cost --nodes 1
 

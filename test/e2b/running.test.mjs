@@ -70,6 +70,22 @@ describe('a running sandbox', { concurrency: true }, () => {
     await eventually('the log and the event', () => server.stderr.includes('GET /') && names.includes('new'))
   })
 
+  it('stays awake for a server that polls, whatever other calls are made, and finishes a command that slept', async (t) => {
+    const [alone, called, gated] = await Promise.all([create(t), create(t), create(t)])
+    for (const box of [alone, called]) {
+      const handle = await box.commands.run('python3 -u -m http.server 3000', { background: true, ...unhurried, timeoutMs: 3_600_000 })
+      await eventually('the server', () => handle.stdout.includes('Serving'))
+    }
+    await called.files.list('.')
+    assert.equal((await request('/', { Host: called.getHost(3000) })).status, 200)
+    await sleep(3000) // so that those two would be the first to sleep
+    const reader = await gated.commands.run('mkfifo gate; cat gate', { background: true, ...unhurried })
+    await settles(gated)
+    for (const box of [alone, called]) assert.notEqual((await actorOf(box)).state, 'asleep')
+    await run(gated, 'echo open > gate')
+    assert.equal((await reader.wait()).stdout, 'open\n')
+  })
+
   it('holds no worker while it waits, stands still while it is paused, and goes on at connect', async (t) => {
     const box = await create(t)
     await detach(box, 'until [ -e stop ]; do sleep 1; done; sleep 2; touch done')
