@@ -66,8 +66,11 @@ A run at a load of 460 gave no figure: the registry did not answer a `kill` in t
 |---|---|---|---|---|
 | create and a command | 454, 531, 527 | 909, 631, 365 | 750, 1237, 789 | 1993, 1074, 511 |
 | create with `envs`, and a command | 1269, 870, 538 | 894, 460, 409 | 6498, 3757, 1429 | 2508, 742, 624 |
+| create and a command, in three more pairs of 8 rounds | 278, 419, 309 | 368, 425, 339 | 452, 690, 400 | 585, 661, 603 |
+| create with `envs`, and a command, in those pairs | 458, 392, 349 | 397, 511, 365 | 895, 625, 493 | 895, 797, 552 |
 
-The machine's noise is larger than any difference.
+The new code had the higher median in five of six pairs without `envs`, and in two of six with them. The noise is as large as the differences,
+so a loss of about a tenth is neither shown nor ruled out. This needs a quiet machine.
 
 ## What we got wrong
 
