@@ -145,6 +145,7 @@ func (d *daemon) startRuntime(ctx context.Context) error {
 		Key:         d.packKey,
 		Local:       d.local(),
 		LocalIsWarm: d.Store == "",
+		LinkHasRoom: d.linkHasRoom,
 		Dir:         filepath.Join(d.Dir, "cache"),
 		CacheBytes:  d.Cache - d.Cache/cacheSlack,
 		MemoryBytes: d.engineMemory(),

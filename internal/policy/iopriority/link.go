@@ -99,6 +99,12 @@ func (l *Link) InUse() (used bool) {
 	return used
 }
 
+// HasRoom is Queue.HasRoom.
+func (l *Link) HasRoom() (room bool) {
+	l.withLock(func(time.Time) { room = l.queue.HasRoom() })
+	return room
+}
+
 // Delay is Queue.Delay.
 func (l *Link) Delay() (d time.Duration) {
 	l.withLock(func(now time.Time) { d = l.queue.Delay(now) })

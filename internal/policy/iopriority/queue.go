@@ -146,6 +146,9 @@ func (q *Queue) moveFloor(took time.Duration) {
 // InUse reports whether wakes or saves have lately needed the link.
 func (q *Queue) InUse(now time.Time) bool { return now.Sub(q.lastUsed) < recentPeriod }
 
+// HasRoom reports whether no request waits for its turn, and the link has not been found to be slow.
+func (q *Queue) HasRoom() bool { return len(q.waiting) == 0 && q.floor == 0 }
+
 // Delay returns about how long a wake has lately had to wait for its working set.
 // A wake asks for all of it at once, so that is how long the last of its requests takes.
 func (q *Queue) Delay(now time.Time) time.Duration {

@@ -20,3 +20,26 @@ func TestAQuickReadDoesNotBringBackAForgottenDelay(t *testing.T) {
 		t.Errorf("an hour after a slow read, and just after a quick one, the delay is %v", delay)
 	}
 }
+
+func TestALinkHasRoomUntilARequestWaitsOrItIsSlow(t *testing.T) {
+	var q Queue
+	now := time.Now()
+	first := &Request{Class: Prefetch, Bytes: normalFloor, Start: func() {}}
+	second := &Request{Class: Prefetch, Bytes: normalFloor, Start: func() {}}
+	q.Add(first, now)
+	if !q.HasRoom() {
+		t.Error("there is no room beside one request")
+	}
+	q.Add(second, now)
+	if q.HasRoom() {
+		t.Error("there is room while a request waits")
+	}
+	q.Done(first, true, now.Add(time.Millisecond))
+	if !q.HasRoom() {
+		t.Error("there is no room after a quick request")
+	}
+	q.Done(second, true, now.Add(Slow))
+	if q.HasRoom() {
+		t.Error("there is room on a slow link")
+	}
+}

@@ -64,6 +64,9 @@ type Config struct {
 	// LocalIsWarm says that a local pack is still in the kernel's page cache after it has been put. The disk cache then
 	// takes only the manifest of a large local pack.
 	LocalIsWarm bool
+	// LinkHasRoom, if set, reports whether the link to the store can carry bytes that may never be used.
+	// While it can, a fault that goes to another machine also reads the frames around its own.
+	LinkHasRoom func() bool
 }
 
 // PackMemory returns the part of Config.MemoryBytes that is for the packs that are being saved.
@@ -112,6 +115,7 @@ func NewEngine(cfg Config) (*Engine, error) {
 		largePacks: make(chan struct{}, max(PackMemory(memory)/pack.Size, minLargePacks)),
 	}
 	e.reader.Local = cfg.Local
+	e.reader.LinkHasRoom = cfg.LinkHasRoom
 	e.life, e.end = context.WithCancelCause(context.Background())
 	return e, nil
 }

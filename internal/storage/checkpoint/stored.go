@@ -168,6 +168,9 @@ func (s *storedCheckpoint) readPages(ctx context.Context, space index.Space, pag
 		wants[i].Keep = why == forGuest && !readOnce
 		wants[i].Borrow = why == forGuest && readOnce
 		wants[i].Alone = why == forCopy
+		if why == forGuest && space < guestSpaces {
+			wants[i].PackSize = s.index.PackSize(f.loc.Place)
+		}
 	}
 	err = s.reader.Read(ctx, wants, func(wants []fetch.Want, data [][]byte) error {
 		batch := make([]page, 0, len(wants))

@@ -4,6 +4,7 @@
 // A Read has four steps. It plans the wanted frames into spans, each a range of one pack (plan.go). It claims each
 // frame that no other Read is fetching, and waits for the others. It fetches those that it has claimed (batch.go).
 // Then it decodes the frames and passes them to the caller (decode.go), while the disk cache is filled in the background.
+// A fault may fetch more than its frames (region.go).
 package fetch
 
 import (
@@ -38,6 +39,9 @@ type Reader struct {
 	// Local, if set, reports whether the store keeps a pack on this machine.
 	// Its frames are not copied to the disk cache, from where they would come no sooner.
 	Local func(actor.PackID) bool
+	// LinkHasRoom, if set, reports whether the link to the store can carry bytes that may never be used.
+	// While it can, faults read whole regions.
+	LinkHasRoom func() bool
 
 	Fetched   atomic.Int64 // Fetched counts the bytes read from the store.
 	Requests  atomic.Int64 // Requests counts the requests to the store.
@@ -45,6 +49,9 @@ type Reader struct {
 
 	// These semaphores bound how many borrowed frames are decoded at once: for wakes' prefetches, and for work in the background.
 	wakeTurns, backgroundTurns chan struct{}
+
+	regionTurns chan struct{} // regionTurns is a semaphore for the reads of whole regions.
+	recent      regionList
 
 	// mu guards the fields below, and is taken before the RAM cache's lock.
 	mu           sync.Mutex
@@ -70,6 +77,7 @@ func NewReader(st store.Store, key *pack.Key, ram *cache.RAM, disk *cache.Disk) 
 	r := &Reader{Store: st, Key: key, RAM: ram, Disk: disk, pending: map[pack.Ref]*inFlight{}}
 	r.wakeTurns = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2))
 	r.backgroundTurns = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))
+	r.regionTurns = make(chan struct{}, maxRegionReads)
 	r.cacheIdle = sync.NewCond(&r.mu)
 	return r
 }
@@ -238,8 +246,13 @@ func (r *Reader) claim(wants []Want, hurry func()) (pending []*inFlight, mine []
 func (r *Reader) fetchClaimed(ctx context.Context, mine []Want, pending []*inFlight, done chan struct{}) error {
 	b := fetchBatch{Reader: r, pending: pending}
 	missing := b.fromDisk(mine)
+	if iopriority.Of(ctx) == iopriority.Fault {
+		missing = b.fromRecentRegions(missing)
+	}
 	for _, spans := range batches(replan(missing), r.rangesPerRequest()) {
-		b.fromStore(ctx, spans...)
+		if len(spans) > 1 || !b.fromRegion(ctx, spans[0]) {
+			b.fromStore(ctx, spans...)
+		}
 	}
 	unlist := func(test func(*inFlight) bool) {
 		for _, w := range mine {
@@ -325,6 +338,7 @@ func (r *Reader) Drop(owner actor.UID, disk bool, test func(actor.PackID) bool) 
 		}
 	}
 	r.mu.Unlock()
+	r.recent.drop(owner, test)
 	r.RAM.Drop(owner, test)
 	if disk {
 		r.Disk.Drop(owner, test)

@@ -24,8 +24,10 @@ const (
 // Want is a frame to read.
 type Want struct {
 	pack.Ref
-	Size int  // Size is how many bytes the frame decodes to, or 0 if that is small and not known.
-	Keep bool // Keep says that the frame is worth a place in the RAM cache.
+	Size int // Size is how many bytes the frame decodes to, or 0 if that is small and not known.
+	// PackSize is the size of the frame's pack, or 0 if a fault on this frame says nothing of the frames around it.
+	PackSize int
+	Keep     bool // Keep says that the frame is worth a place in the RAM cache.
 	// Alone says that the fetch of this frame is not shared with other Reads. It is for
 	// a save, which must neither wait for a guest's stalled read nor slow one down.
 	Alone bool

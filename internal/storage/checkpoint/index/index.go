@@ -152,6 +152,14 @@ func (x *Index) Ref(p Place) (pack.Ref, error) {
 	return pack.Ref{Pack: row.ID, Salt: row.Salt, Offset: p.Offset, Length: p.Length}, nil
 }
 
+// PackSize returns the size of the pack that holds a frame, or 0 if the manifest lacks that pack.
+func (x *Index) PackSize(p Place) int {
+	if row := find(x.Packs, p.Serial); row != nil {
+		return int(row.Size)
+	}
+	return 0
+}
+
 func find(packs []Pack, serial uint32) *Pack {
 	i, ok := slices.BinarySearchFunc(packs, serial, func(p Pack, s uint32) int { return cmp.Compare(p.Serial, s) })
 	if !ok {
