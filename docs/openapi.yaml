@@ -761,6 +761,7 @@ components:
           properties:
             registered: {$ref: "#/components/schemas/Count"}
             running: {$ref: "#/components/schemas/Count"}
+            waiting: {$ref: "#/components/schemas/Count"}
             memory: {$ref: "#/components/schemas/Count"}
             disk: {$ref: "#/components/schemas/Count"}
             stored: {$ref: "#/components/schemas/Count"}
@@ -806,7 +807,8 @@ components:
                   properties:
                     id: {$ref: "#/components/schemas/Name"}
                     idle: {type: boolean}
-              waiting: {type: integer}
+              stopped: {type: integer, description: The actors whose state is waiting.}
+              waiting: {type: integer, description: The actors that stand in line for a worker.}
               frozen: {type: integer}
               memory_bytes: {$ref: "#/components/schemas/Count"}
               memory_limit_bytes: {$ref: "#/components/schemas/Count"}

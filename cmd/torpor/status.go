@@ -40,13 +40,13 @@ func statusCommand() *cobra.Command {
 			value["overview"] = nil
 		}
 		return result{value, func(w io.Writer) {
-			waiting := map[string]any{}
+			counts := map[string]string{}
 			for _, n := range overview.Nodes {
-				waiting[n.Name] = n.Waiting
+				counts[n.Name] = fmt.Sprintf("%d\t%d", n.Stopped, n.Waiting)
 			}
-			fmt.Fprintln(w, "NODE\tWORKERS\tFREE\tSTATE\tWAITING")
+			fmt.Fprintln(w, "NODE\tWORKERS\tFREE\tSTATE\tWAITING\tIN LINE")
 			for _, n := range nodes {
-				fmt.Fprintf(w, "%s\t%d\t%d\t%s\t%v\n", n.Name, n.Workers, n.FreeWorkers, n.State, cmp.Or[any](waiting[n.Name], "-"))
+				fmt.Fprintf(w, "%s\t%d\t%d\t%s\t%s\n", n.Name, n.Workers, n.FreeWorkers, n.State, cmp.Or(counts[n.Name], "-\t-"))
 			}
 			if len(found) > 0 {
 				fmt.Fprintf(w, "\nPROBLEMS\n%s\n", strings.Join(found, "\n"))
@@ -69,8 +69,9 @@ func writeOverview(w io.Writer, overview client.Overview) {
 		return humanize.Comma(n)
 	}
 	a := overview.Actors
-	fmt.Fprintf(w, "\nACTORS\tRUNNING\tIN MEMORY\tON DISK\tSTORED OR NEVER RUN\n%s\t%d\t%s\t%s\t%s\n",
-		count("registered", a.Registered), a.Running, count("memory", a.Memory), count("disk", a.Disk), count("stored", a.Stored))
+	fmt.Fprintf(w, "\nACTORS\tRUNNING\tWAITING\tIN MEMORY\tON DISK\tSTORED OR NEVER RUN\n%s\t%d\t%d\t%s\t%s\t%s\n",
+		count("registered", a.Registered), a.Running, a.Waiting,
+		count("memory", a.Memory), count("disk", a.Disk), count("stored", a.Stored))
 	if a.Stale {
 		fmt.Fprintln(w, "The registry has not answered yet, so the first and the last are out of date.")
 	}

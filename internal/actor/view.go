@@ -46,6 +46,7 @@ type Overview struct {
 type Census struct {
 	Registered int64 `json:"registered"`
 	Running    int64 `json:"running"`
+	Waiting    int64 `json:"waiting"` // in the middle of their work, with no worker
 	Memory     int64 `json:"memory"`
 	Disk       int64 `json:"disk"`
 	Stored     int64 `json:"stored"` // only in the store, or never run
@@ -67,7 +68,7 @@ type Wakes struct {
 type Queues struct {
 	// Held counts the requests that routers have not yet had delivered.
 	Held int `json:"held"`
-	// Waiting counts the actors that wait for a worker.
+	// Waiting counts the actors that stand in line for a worker.
 	Waiting int `json:"waiting"`
 	// Saving counts the actors that wait for a save.
 	Saving  int       `json:"saving"`
@@ -89,7 +90,8 @@ type NodeOverview struct {
 	Draining    bool     `json:"draining"`
 	Workers     int      `json:"workers"`
 	Running     []Worker `json:"running"`
-	Waiting     int      `json:"waiting"`
+	Stopped     int      `json:"stopped"` // Stopped counts the actors whose state is "waiting".
+	Waiting     int      `json:"waiting"` // Waiting counts the actors that stand in line for a worker.
 	Frozen      int      `json:"frozen"`
 	Memory      int64    `json:"memory_bytes"`
 	MemoryLimit int64    `json:"memory_limit_bytes"`

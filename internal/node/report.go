@@ -26,13 +26,16 @@ func (n *Node) Report(sample overview.Sample) overview.Report {
 			out.Running = append(out.Running, actor.Worker{ID: a.id, Idle: s.Idle})
 			// The actor may not have its fence yet, so the highest stands in for it.
 			kept.Fence = ^actor.Fence(0)
-			kept.Place = overview.OnWorker
+			kept.Place = overview.Awake
+		case s.Awake:
+			out.Stopped++
+			kept.Place = overview.Awake
 		case s.Rung == schedule.Parked:
 			kept.Place = overview.OnDisk
 		case s.Bytes > 0:
 			out.Frozen++
 		}
-		if (hasWorker || s.Bytes > 0) && sample.Has(uid) {
+		if (kept.Place == overview.Awake || s.Bytes > 0) && sample.Has(uid) {
 			out.Copies = append(out.Copies, kept)
 		}
 		if s.Wants && !hasWorker {

@@ -76,15 +76,18 @@ func (r fixture) signingIn(t *testing.T) {
 
 func (r fixture) aWorkerFillsAndEmpties(t *testing.T) {
 	p := r.admin(t)
-	const tiers = "[class*=count-]" // These count the actors that are running, in memory, on disk, and elsewhere.
+	const tiers = "[class*=count-]" // These count the actors that are running, waiting, in memory, on disk, and elsewhere.
 	rig.Check(t, r.api.CreateActors(t.Context(), []string{"ada", "bob-1", "bob-2", "cy"}, "probe"))
-	p.shows(tiers, `0 \| 0 \| 0 \| 4`)
+	p.shows(tiers, `0 \| 0 \| 0 \| 0 \| 4`)
 
 	rig.Check(t, post(t, r.api, "ada/resume?node=node-3"))
 	p.shows(".wakes-template", "1")
+	rig.Check(t, post(t, r.api, "ada"+hold))
+	p.shows(tiers, `0 \| 1 \| 0 \| 0 \| 3`)
+	p.shows("[data-node=node-3] .note", "1 waiting · 0 frozen .*")
 	rig.Check(t, post(t, r.api, "ada"+hold+"&compute=1"))
 	p.shows("[data-node=node-3] .slot.busy, #in-use p", `1 of 6 \| ada`)
-	p.shows(tiers, `1 \| 0 \| 0 \| 3`)
+	p.shows(tiers, `1 \| 0 \| 0 \| 0 \| 3`)
 
 	// A request that the guest sits on keeps the next two in the mailbox.
 	rig.Check(t, post(t, r.api, "bob-1/resume?node=node-3"))
@@ -102,7 +105,11 @@ func (r fixture) aWorkerFillsAndEmpties(t *testing.T) {
 	p.do(chromedp.Click(chromedp.CSS(".slot[title=ada]")))
 	p.shows("#actor h2, #actor .pill", `ada \| Running on node-3`)
 
-	for _, step := range [][2]string{{"", `0 \| 1 \| 0 \| 2`}, {"?drop=memory", `0 \| 0 \| 1 \| 2`}, {"?drop=true", `0 \| 0 \| 0 \| 3`}} {
+	for _, step := range [][2]string{
+		{"", `0 \| 0 \| 1 \| 0 \| 2`},
+		{"?drop=memory", `0 \| 0 \| 0 \| 1 \| 2`},
+		{"?drop=true", `0 \| 0 \| 0 \| 0 \| 3`},
+	} {
 		rig.Check(t, post(t, r.api, "ada/pause"+step[0]))
 		p.shows(tiers, step[1])
 	}

@@ -157,6 +157,17 @@ func TestEachActorCountsOnceInItsNearestTier(t *testing.T) {
 	}
 }
 
+func TestAWaitingActorIsInNoOtherTier(t *testing.T) {
+	waiter, sleeper := actor.UID{1}, actor.UID{2}
+	holder := Report{Copies: []Copy{{waiter, 3, Awake}, {waiter, 3, OnDisk}, {sleeper, 1, InMemory}}}
+	holder.Stopped = 1
+	formerHolder := Report{Copies: []Copy{{waiter, 2, InMemory}}}
+	o, _ := sum([]Report{holder, formerHolder}, count{n: 10})
+	if c := o.Actors; c.Running != 0 || c.Waiting != 1 || c.Memory != 1 || c.Disk != 0 || c.Stored != 8 {
+		t.Errorf("one waiting actor and one frozen, of ten: %+v", c)
+	}
+}
+
 func TestPercentilesAreOfAllNodesAndOfTheLastMinute(t *testing.T) {
 	var quick, slow Window
 	now := time.Unix(1_800_000_000, 0)

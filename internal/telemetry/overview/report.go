@@ -30,7 +30,7 @@ type Place uint8
 
 // These are the places, with the quickest to wake from first.
 const (
-	OnWorker Place = iota
+	Awake Place = iota // An awake actor is running or waiting. Those are counted exactly, and not from the sample.
 	InMemory
 	OnDisk
 )

@@ -18,6 +18,7 @@ func sum(reports []Report, registered count) (o actor.Overview, next Sample) {
 	for _, r := range reports {
 		sample = max(sample, r.Sample)
 		o.Actors.Running += int64(len(r.Running))
+		o.Actors.Waiting += int64(r.Stopped)
 		o.Queues.Held += r.Held
 		o.Queues.Waiting += r.Waiting
 		o.Queues.Saving += r.Saving
@@ -50,7 +51,9 @@ func sum(reports []Report, registered count) (o actor.Overview, next Sample) {
 	for _, c := range nearest {
 		places[min(c.Place, OnDisk)] += 1 << sample
 	}
-	o.Actors = census(o.Actors.Running, places[InMemory], places[OnDisk], sample, registered)
+	o.Actors.Memory = places[InMemory]
+	o.Actors.Disk = places[OnDisk]
+	o.Actors = census(o.Actors, sample, registered)
 
 	// Each step of the sample halves or doubles it. Aim for between a quarter of maxCopies and all of it.
 	for next = sample; copies > maxCopies; copies /= 2 {
@@ -62,16 +65,19 @@ func sum(reports []Report, registered count) (o actor.Overview, next Sample) {
 	return o, next
 }
 
-// census makes the tiers add up. A node may still cache an actor that has been deleted, and the counts are from different moments.
-func census(running, memory, disk int64, sample Sample, registered count) actor.Census {
-	c := actor.Census{Registered: registered.n, Running: running, Memory: memory, Disk: disk, Estimated: []string{},
-		Stale: registered.stale}
+// census completes the nodes' counts in c, so that the tiers add up.
+// A node may still cache an actor that has been deleted, and the counts are from different moments.
+func census(c actor.Census, sample Sample, registered count) actor.Census {
+	c.Registered = registered.n
+	c.Stale = registered.stale
+	c.Estimated = []string{}
+	awake := c.Running + c.Waiting
 	if !c.Stale {
-		c.Registered = max(c.Registered, running)
-		c.Memory = min(c.Memory, c.Registered-running)
-		c.Disk = min(c.Disk, c.Registered-running-c.Memory)
+		c.Registered = max(c.Registered, awake)
+		c.Memory = min(c.Memory, c.Registered-awake)
+		c.Disk = min(c.Disk, c.Registered-awake-c.Memory)
 	}
-	c.Stored = max(0, c.Registered-running-c.Memory-c.Disk)
+	c.Stored = max(0, c.Registered-awake-c.Memory-c.Disk)
 	if registered.estimated {
 		c.Estimated = append(c.Estimated, "registered")
 	}

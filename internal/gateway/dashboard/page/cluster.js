@@ -55,7 +55,9 @@ const label = (tier, name) => el("th", { scope: "row" }, el(`i.dot.${tier}`), na
 function showTiers(census) {
   const count = (field) => (census.estimated.includes(field) ? "≈ " + rounded(census[field], 3) : whole(census[field]));
   fill($("#registered"), census.stale ? "waiting for the registry" : `${count("registered")} registered`);
-  const tiers = [["running", "Running"], ["memory", "In memory"], ["disk", "On disk"], ["stored", "Stored or never run"]];
+  const tiers = [
+    ["running", "Running"], ["waiting", "Waiting"], ["memory", "In memory"], ["disk", "On disk"], ["stored", "Stored or never run"],
+  ];
   const most = Math.max(9, ...tiers.map(([field]) => census[field]));
   fill($("#tiers"),
     el("tr", el("td"), el("td.axis", "log scale"), el("td.number", "actors")),
@@ -79,7 +81,7 @@ function showWakes(wakes) {
 }
 
 function showQueues({ waiting, saving, longest }) {
-  fill($("#queue-sums"), `${plural(waiting, "actor")} waiting for a worker · ${whole(saving)} for a save`);
+  fill($("#queue-sums"), `${plural(waiting, "actor")} in line for a worker · ${whole(saving)} held up by a save`);
   fill($("#longest"), longest.length === 0 ? el("p.empty", "No request is waiting in any mailbox.") : longest.map((box) =>
     el("a.mailbox", { href: actorHash(box.id) },
       el("span.id", box.id),

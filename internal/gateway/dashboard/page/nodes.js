@@ -60,17 +60,19 @@ function newTile({ name }) {
 }
 
 function showTile(tile, node) {
-  tile.title = `${node.name}: ${trouble[node.state] ?? `${node.running.length} of ${node.workers} in use, ${node.waiting} waiting`}`;
+  const load = `${node.running.length} of ${node.workers} in use, ${node.stopped} waiting, ${node.waiting} in line`;
+  tile.title = `${node.name}: ${trouble[node.state] ?? load}`;
   tile.style.setProperty("--full", percent(node.running.length / node.workers));
   tile.classList.toggle("picked", node.name === picked);
 }
 
 const newRow = ({ name }) =>
-  el("div.node", el("div", el("div.title", el("b", name), el("span.waiting")), el("span.note")), el("div.slots"));
+  el("div.node", el("div", el("div.title", el("b", name), el("span.in-line")), el("span.note")), el("div.slots"));
 
 function showRow(row, node) {
-  fill($(".note", row), trouble[node.state] ?? `${whole(node.frozen)} frozen · ${bytes(node.memory_bytes)}`);
-  fill($(".waiting", row), node.draining ? "draining" : node.waiting > 0 && `${whole(node.waiting)} waiting`);
+  const waiting = node.stopped > 0 ? `${whole(node.stopped)} waiting · ` : "";
+  fill($(".note", row), trouble[node.state] ?? `${waiting}${whole(node.frozen)} frozen · ${bytes(node.memory_bytes)}`);
+  fill($(".in-line", row), node.draining ? "draining" : node.waiting > 0 && `${whole(node.waiting)} in line`);
   $(".note", row).title = node.state === "up" ? `Its actors may use ${bytes(node.memory_limit_bytes)} of RAM` : "";
 
   const box = $(".slots", row);
