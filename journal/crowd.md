@@ -66,7 +66,7 @@ The time that was left allowed only the new code, with phases shorter than the 3
 A temporary log in the node gave each request's rung, faults, reads of files, and the processor time of its sandbox. No answer was wrong in any run.
 
 These six ran in turn on a quiet machine of 32 cores, from one crowd, with a `--node-memory` of 45.8 GiB and no hints. Each measured 80 s,
-so its p99 is its second slowest request. They came before this round's changes to the pager and to gVisor. Times are added ms.
+so its p99 is its second slowest request. They came before the latest changes to the pager and to gVisor. Times are added ms.
 
 | code | requests | p50 | p90 | p99 | worst | p99 of the waits behind others | met a lowered guest | met one that was partly in its image |
 |---|---|---|---|---|---|---|---|---|

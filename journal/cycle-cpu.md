@@ -77,7 +77,7 @@ The sentry now collects while the pager copies. **The pause is shorter than it w
 ## Results
 
 The CPU time of a cycle of the TypeScript workspace, in ms, in three alternating runs of 18 cycles (12 from the store, and 6 while running).
-"Before" is this round's code without the three changes. A share is of what 9f51070 took above its warm call, in the same run.
+"Before" is the same code without the three changes. A share is of what 9f51070 took above its warm call, in the same run.
 
 | | 9f51070 | before | now (cf3d87d) |
 |---|---|---|---|
