@@ -129,13 +129,14 @@ These promises came with waiting actors and secrets. They were listed from `docs
 | W13 | A node whose process has died loses its lease before that runs out | architecture.md |
 | W14 | A node that is only stalled keeps its lease | architecture.md |
 | W15 | When RAM is short, waiting actors leave it with their connections. A run must show that, and keep the rules above | waiting.md |
+| W16 | A running E2B sandbox makes progress with no request, and goes on after a drain, a restart and a crash | e2b.md |
 | Y1, Y2 | A secret is added for its host and port alone. Once a change has been answered, every new call has the new value | secrets.md |
 | Y3 | Neither a guest nor its fork holds the secret in its server's memory | secrets.md |
 | Y4 | No call returns a secret, and no file or log of the cluster has one in the clear | secrets.md |
 
 **Promised, and not checked here:** the lengths of slices, lingers and timers' slack, which are speed; the order of the queue; that `--max-busy` ends a hold by calls;
 the times for which a silent connection stays in use; a call that outlasts a drain's deadline; HTTP/2 and WebSockets to the outside; a pause or a reboot in the middle of a call;
-the bound on the registry's reads; whose secrets a token may use, and the requests that a node refuses to send; and that a running E2B sandbox makes progress.
+the bound on the registry's reads; whose secrets a token may use, and the requests that a node refuses to send; and E2B sandboxes that give way when RAM is short.
 
 | file | does |
 |---|---|
@@ -143,4 +144,4 @@ the bound on the registry's reads; whose secrets a token may use, and the reques
 | `model.py` | It is that server, and records every call, every word of an answer and every line of an upload |
 | `load.py` | It has 28 clients, which only act and record. Their actors share 6 workers |
 | `run.py` | `waiting-gentle` moves, drains and restarts. `waiting-harsh` kills, stalls and cuts off. `waiting-tight` has one node with too little RAM |
-| `judge.py`, `plant.py` | They judge the record, and then spoil it in up to 24 ways, one at a time. A run fails if the judge misses one, or if it did too little (R2) |
+| `judge.py`, `plant.py` | They judge the record, and then spoil it in up to 25 ways, one at a time. A run fails if the judge misses one, or if it did too little (R2) |

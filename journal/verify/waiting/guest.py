@@ -172,6 +172,12 @@ class Handler(http.server.BaseHTTPRequestHandler):
         time.sleep(order["delay"])
         run_turn(order)
 
+    def tick(self, order):
+        self.answer()
+        while True:
+            time.sleep(order["every"])
+            note("tick")
+
     def talk(self, order):
         self.stream(talk, order)
 

@@ -9,7 +9,7 @@ import plant
 
 # A guest's clock is taken to be this near to the recorder's, in seconds. They are on one machine.
 SKEW = 0.05
-CHECKS = "workers", "states", "clocks", "saves", "turns", "rollbacks", "connections", "incarnations", "leases", "secrets", "run"
+CHECKS = "workers", "states", "clocks", "saves", "turns", "rollbacks", "connections", "incarnations", "leases", "sandboxes", "secrets", "run"
 
 
 def show(e):
@@ -226,6 +226,16 @@ class Judge:
             if e["end"] - e["start"] < left - 1:
                 self.want("W14 a stalled node keeps its lease", e["listed"], e)
 
+    def sandboxes(self):
+        """A crash may cost a sandbox 30 s, or a lease, and the work since its last save. The limits here are well above that, and far below a run's length."""
+        allowed = 60 if self.mode == "harsh" else 30
+        for e in self.ops["tick"]:
+            if e["status"] == 200 and e["actor"] in self.final:
+                times = [n["made"] for n in self.final[e["actor"]] if n["what"] in ("tick", "request")]
+                late = [b - a - e["every"] - self.stalled(a, b) for a, b in zip(times, times[1:])]
+                self.want("W16 a running E2B sandbox makes progress with no request", max(late) < allowed, e, max(late))
+                self.figures.setdefault("seconds by which each sandbox's latest tick was late", []).append(round(max(late), 1))
+
     def secrets(self):
         versions = {e["value"]: e["version"] for e in self.kinds["secret"]}
         changes = [e for e in self.ops["secret"] if e["status"] in (200, 201)]
@@ -252,7 +262,7 @@ class Judge:
             self.want("R1 every actor answers in the end", actor in self.final, actor)
         floors = {"W3": 50, "(W3": 50, "W4": 20, "W7": 5, "W8 no": 10, "W9": 20, "Y2": 3}
         if self.mode != "tight":
-            floors.update({"W1 ": 200, "(W2": 5, "W6 no cut": 20, "W11 no connection outlives": 1, "W11 no connection lives": 1, "W12": 10})
+            floors.update({"W1 ": 200, "(W2": 5, "W6 no cut": 20, "W11 no connection outlives": 1, "W11 no connection lives": 1, "W12": 10, "W16": 6})
         if self.mode == "gentle":
             floors.update({"W5": 1, "(W8": 10})
         if self.mode == "harsh":

@@ -19,6 +19,13 @@ class Load:
         self.threads.append(c.spawn(self.repeat, self.rotate_secret))
         self.threads.append(c.spawn(self.repeat, self.watch))
 
+    def start_sandboxes(self):
+        """These are made through E2B's API, and have only a timer. Until the audit they get no request, and make no call."""
+        for every in (2, 2, 2, 2, 2, 65):
+            e = self.c.insist("sandbox", "POST", "/sandboxes", {"templateID": "sandbox", "timeout": 3600}, headers={"X-Api-Key": self.c.token})
+            self.actors.append(e["body"]["sandboxID"])
+            self.ask(self.actors[-1], "tick", {"every": every}, durable=True, every=every)
+
     def repeat(self, step, *args):
         while not self.stopping.wait(random.uniform(0.1, 1)):
             step(*args)

@@ -91,6 +91,11 @@ def old_guest_streams(j):
     answered(j, "talk")[0].update(actor=actor, lines=[(0, json.dumps(n))])
 
 
+def sandbox_stops(j):
+    notes = j.final[answered(j, "tick")[0]["actor"]]
+    notes[:] = [n for n in notes if n["what"] != "tick"]
+
+
 def last_call(j, port):
     return [call for call in j.kinds["call"] if call["port"] == port][-1]
 
@@ -119,6 +124,7 @@ IN_A_CROWD = [
     ("W11 no connection lives", "connections", lambda j: hears_on(j, answered(j, "audit-copy"))),
     ("P3 one incarnation: an upload", "incarnations", old_guest_uploads),
     ("P3 one incarnation: a stream", "incarnations", old_guest_streams),
+    ("W16", "sandboxes", sandbox_stops),
     ("W12 an upload", "incarnations", lambda j: j.kinds["upload"][5]["note"].update(n=-1)),
     ("W12 a stream", "incarnations", lambda j: answered(j, "talk")[0]["lines"].pop(0)),
 ]

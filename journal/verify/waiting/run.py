@@ -121,17 +121,18 @@ def note_metrics():
         c.log("metrics", node=name, values={k: float(v) for k, v in (line.rsplit(" ", 1) for line in lines if re.match(r"torpor_\w+_total", line))})
 
 
-def create_template(host, ports):
+def create_templates(host, ports):
     with tarfile.open(REPO + "/build/rootfs.tar") as whole, tarfile.open(folder + "/small.tar", "w") as small:  # to spare the disk
         for m in whole:
             if not re.search("node|icu|perl|git|usr/share/", m.name + m.linkname):
                 small.addfile(m, whole.extractfile(m) if m.isfile() else None)
     allowed = [flag for port in ports.values() for flag in ("--allow-egress", f"{host}:{port}")]
-    r = c.cli("template", "create", "guest", "--rootfs", folder + "/small.tar", "--warm", *allowed,
-              "--egress-header", f"{host}:{ports['secret']}=X-Key: ${{secrets.model}}",
-              "--env", "MODEL_HOST=" + host, "--env", "MODEL_PORTS=" + json.dumps(ports), "--env", "DECOY=key-0-0123456789",
-              "--copy", HERE + "/guest.py:/guest.py", "--copy", folder + "/ca.crt:/model-ca.crt", "--", "python3", "/guest.py")
-    assert r.returncode == 0, r
+    header = f"{host}:{ports['secret']}=X-Key: ${{secrets.model}}"
+    for name, flags in dict(guest=[*allowed, "--egress-header", header], sandbox=["--agent"]).items():
+        r = c.cli("template", "create", name, "--rootfs", folder + "/small.tar", "--warm", *flags,
+                  "--env", "MODEL_HOST=" + host, "--env", "MODEL_PORTS=" + json.dumps(ports), "--env", "DECOY=key-0-0123456789",
+                  "--copy", HERE + "/guest.py:/guest.py", "--copy", folder + "/ca.crt:/model-ca.crt", "--", "python3", "/guest.py")
+        assert r.returncode == 0, r
     os.remove(folder + "/small.tar")
 
 
@@ -153,9 +154,11 @@ cluster = Cluster(c, *f"{size} --workers {WORKERS} --netns --port 0 --deny-egres
 try:
     host = json.load(open(cluster.dir + "/cluster.json"))["host"]
     model = Model(c, host)
-    create_template(host, model.ports)
+    create_templates(host, model.ports)
     c.log("run", mode=mode, start=time.time(), workers=WORKERS, lease=LEASE)
     load = Load(c, model, HEAVY_CROWD if mode == "tight" else CROWD, patience=30 if mode == "harsh" else 90)
+    if mode != "tight":
+        load.start_sandboxes()
     print(time.strftime("%T"), "under load", flush=True)
     time.sleep(20)
     globals()[mode](cluster, load)
