@@ -324,3 +324,17 @@ With syncs of 30 to 60 ms, which the first form bore, it allows up to twice as l
 
 **The form before it was too weak, and the new one is stricter.** It only takes excuses away, and every request that it reads has the parameter that it needs.
 It compares each undone setting with the timer's last call, and not with each call. So an early duplicate could still be excused by a later call, but only in place of the extra call that the setting may bring.
+
+### The tests of running E2B sandboxes
+
+| change | was the old one wrong? | is the new one as strict? |
+|---|---|---|
+| The two tests of handles that sleep have moved from `sleep.test.mjs` to `running.test.mjs`. | Yes. They wanted a silent command to hold its worker, which is no longer promised. | Yes, for what is still promised. Their server must now have no timer in order to sleep, so **nothing shows any more that an idle `python3 -m http.server` sleeps. It does not:** it polls, and stays awake. |
+| The test of quick pauses waits for any state but `asleep`. | Yes. Its guest is now mostly `waiting`. | Yes. |
+| "No worker is free" drains every node, where it used to fill each worker with a guest in `sleep infinity`. | Yes. Those guests hold no worker now. | Its wait and its three assertions are the same. But a drained node takes no request, so it no longer tries the SDK on a request that runs out of time in a node's queue. The router's own tests have that case. |
+| `idle_test.go` and `parking_test.go` are deleted. | They tested code that is gone. | There is nothing to compare. |
+
+### ab1e2e2: the state after a reboot
+
+**The old test was wrong.** A reboot boots the guest, so its actor may be `running` afterwards. **The new one is as strict** about what the test is for, which is that a reboot ends the hold.
+The hold is for 10 minutes, and the actor must be asleep well before that.
