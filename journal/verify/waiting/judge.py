@@ -113,7 +113,9 @@ class Judge:
         for call, start, end in self.silences():
             actor = call["note"]["actor"]
             seen = {e["body"]["checkpoint"] for e in self.gets_between(actor, start + 1, end)}
-            if kind_of(actor) == "quiet" and seen:
+            # A resume gives the guest a worker, even on the node where it is.
+            resumed = any(e["actor"] == actor and start < e["end"] < end for e in self.ops["move"])
+            if kind_of(actor) == "quiet" and seen and not resumed:
                 self.want("W5 an actor that has not run is not saved again", len(seen) <= 3, call, sorted(seen))
         for e in self.ops["blocking"]:
             if e["status"] == 200 and not e["h"].get("replayed"):
@@ -139,8 +141,11 @@ class Judge:
             # Where nodes are cut off, a connection can break with no rollback.
             if self.mode == "harsh" and self.disturbed(started["sent"], t["end"]):
                 continue
+            # A later rollback may take the guest back into this turn. Calls are judged up to the last answer with the turn's own count.
+            answers = self.answers[t["actor"]]
+            until = max(e["end"] for e in answers + [after] if e["h"]["rollbacks"] == after["h"]["rollbacks"])
             for n in range(t["order"]["calls"]):
-                calls = seen[t["order"]["turn"], n]
+                calls = [call for call in seen[t["order"]["turn"], n] if call["seen"] < until]
                 self.want("W8 no call is repeated", len(calls) <= 1, t["order"], t["how"], *calls)
             if after["h"]["node"] != started["h"]["node"] and self.disturbed(started["sent"], t["end"]):
                 self.judged["(W8 the turn changed nodes)"] += 1

@@ -47,7 +47,9 @@ def calm_turn(j):
 
 def call_is_repeated(j):
     turn = calm_turn(j)["order"]["turn"]
-    first, second = [call for call in j.kinds["call"] if call["note"]["turn"] == turn][:1] + j.kinds["call"][-1:]
+    first = next(call for call in j.kinds["call"] if call["note"]["turn"] == turn)
+    second = j.kinds["call"][-1]
+    second["seen"] = first["seen"] + 0.5
     second["note"].update(turn=turn, call=first["note"]["call"])
 
 
