@@ -34,6 +34,9 @@ func clusterInCgroup(t *testing.T, o localcluster.Options) (*testCluster, cgroup
 	group := own.Child(filepath.Base(rig.Scratch()) + "-" + filepath.Base(dir))
 	rig.Check(t, group.Make())
 	t.Cleanup(func() { rig.Check(t, group.Remove()) })
+	// A new cgroup weighs as much as one thread, and on a busy machine that is a limit.
+	// The servers of every other test's cluster weigh as much as 100: see cgroup.Prioritize.
+	rig.Check(t, group.SetWeight(100))
 
 	o.Program = filepath.Join(dir, "launcher")
 	rig.Check(t, rig.WriteCgroupLauncher(o.Program, group.JoinFiles()))

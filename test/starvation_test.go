@@ -27,6 +27,7 @@ func TestRefusalsAreInTimeOnASwampedProcessor(t *testing.T) {
 	const requests, wait = 400, time.Second
 	t.Parallel()
 	r, machine := clusterInCgroup(t, localcluster.Options{Nodes: 1, Workers: 1, Args: withMemory("1GiB")})
+	rig.Check(t, machine.SetWeight(1))
 	// Workers are taken in turns, so it is RAM that shuts the others out. An actor whose stream is flowing keeps all of its own.
 	hog := r.actor(t, probe)
 	hog.call("/?keep=600&header=Torpor-Keep-Awake:1h").ok()
