@@ -300,7 +300,7 @@ Another cause is therefore possible. The router used to break an answer off with
 | `TestNodesAndMetrics` and the dashboard's test make their guest compute. | Yes. Their assertions are the same. |
 | `TestRefusalsAreInTimeOnASwampedProcessor` shuts requests out by RAM, and not by the worker. | Yes. It has the same 400 requests and the same second, and a request that gets in fails it. |
 | `TestAHoldKeepsItsActorAwake` replaces `TestHoldKeepsItsWorker`. | Not by itself. It no longer shows that a timer fires with no request, since its own request would bring that about. `TestManyActorsWorkOnOneWorker` shows that, and the router's test has the refusal that it dropped. |
-| `TestHeaders` makes its guest compute, and then wants `Torpor-Woke-From: running`. | Yes, **but it can now fail by chance.** On a shared cluster, another test's actor may take the worker just then. We have not seen that happen. |
+| `TestHeaders` makes its guest compute, and then wants `Torpor-Woke-From: running`. | Yes, **but it can now fail by chance.** On a shared cluster, another test's actor may take the worker just then. We have not seen that happen. 6f6d5dd has since moved the assertion to a cluster of its own, where it is the same and has no rival. |
 
 ### 1cae72a and 669aa1b: outbound calls
 
@@ -325,7 +325,7 @@ With syncs of 30 to 60 ms, which the first form bore, it allows up to twice as l
 **The form before it was too weak, and the new one is stricter.** It only takes excuses away, and every request that it reads has the parameter that it needs.
 It compares each undone setting with the timer's last call, and not with each call. So an early duplicate could still be excused by a later call, but only in place of the extra call that the setting may bring.
 
-### The tests of running E2B sandboxes
+### 9a2bc9f, 69fee5c and 0273bb1: running E2B sandboxes
 
 | change | was the old one wrong? | is the new one as strict? |
 |---|---|---|
@@ -337,4 +337,20 @@ It compares each undone setting with the timer's last call, and not with each ca
 ### ab1e2e2: the state after a reboot
 
 **The old test was wrong.** A reboot boots the guest, so its actor may be `running` afterwards. **The new one is as strict** about what the test is for, which is that a reboot ends the hold.
-The hold is for 10 minutes, and the actor must be asleep well before that.
+The hold is for 10 minutes, and the actor must be asleep within 4.
+
+### 3cd82e1: reading ahead of a walk
+
+**The old test was wrong.** It dropped the cache while windows were still being read, and those are rightly counted. **The new one is as strict:** it has the same assertions, and stops reading ahead only after the one that needs it to go on.
+It no longer drops the cache in the middle of a read, but the old test could not judge that case either.
+
+### The processor weight of a cluster in a cgroup
+
+**The old setup was wrong.** The cgroup is meant only to count. But it gave the whole cluster the weight of one thread, which undid the priority that a node gives itself.
+So a test of memory also asserted that 36 s of work is done within four minutes on one thread's share of the machine. At a load of 500 on 32 cores, that share is about 15 s in four minutes.
+
+**The new setup is as strict.** No bound, deadline, load or assertion has changed, and the test of a swamped processor has exactly its old weight.
+We asked whether the starving was what had exposed [the saves that passed the bound](memory-bound.md#saves-passed-the-bound). It was not: that fault showed in two of six runs with no limits, and one processor alone hid it.
+
+Something is lost all the same. The worst peak of that fault came with a slow processor and a slow disk together, and a busy machine used to try that by accident.
+No test tries it on purpose. The run by hand with those limits, after the fix, kept the bound.
