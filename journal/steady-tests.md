@@ -354,3 +354,8 @@ We asked whether the starving was what had exposed [the saves that passed the bo
 
 Something is lost all the same. The worst peak of that fault came with a slow processor and a slow disk together, and a busy machine used to try that by accident.
 No test tries it on purpose. The run by hand with those limits, after the fix, kept the bound.
+
+### 27f2696 and 2db3f3f: two tests that follow the code
+
+`newOnePack` now makes its `Files` with the product's constructor, which has gained a budget for the page cache. Its budget of 1 GiB is far above any pack in those tests, so they try what they did.
+The dashboard's test expects a fifth count, which is 0 wherever the old test looked, and has one more step. Neither old test was wrong for its code, and both new ones are as strict.

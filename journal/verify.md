@@ -674,6 +674,43 @@ But such a run passes with no pause of an overdue actor on a full store, and H3'
 **2767601 does what the second reader of [`crash-in-move`](steady-tests.md#the-second-readers-verdict-on-crash-in-move) asked.** The round for `fill` is again exactly what it was before f46a271,
 so a node that finishes no fill under load fails it.
 
+## A thirteenth check: waiting actors, outbound calls and secrets
+
+Someone who wrote none of that code listed [its promises](verify/README.md#the-check-of-waiting), and wrote a check of them, two scenarios for `torpor verify`, and [a model](model.md#waiting-actors).
+The rest of `check.sh` was not run. **One bug was found, by reading, and is fixed:** a call could reach its server before its loss would have counted as a rollback.
+
+The last runs were of 64a8877, at a load of 20 to 70. They broke no rule, and the judge found every fault that was planted in their records.
+
+| run | requests | outbound calls | faults | what it met |
+|---|---|---|---|---|
+| `waiting-gentle` | 4,204 | 553 | 6 | 46 turns changed nodes. No E2B sandbox's tick was over 2.4 s late. |
+| `waiting-harsh` | 3,696 | 423 | 9 | Rollbacks undid 20 calls. A killed node was off the list in 0.3 s. No sandbox's tick was over 30 s late. |
+| `waiting-tight` | 2,005 | 71 | 1 | Waiting actors were told to leave RAM 55 times. |
+
+`waiting-crash` and `waiting-drain` passed all six of their runs. They take 33 to 49 s at a load of about 130. They took 69 and 148 s on two cores, and 190 s at a load of about 500.
+
+### Bugs that were planted in the system
+
+| bug | `waiting-drain` | `waiting-gentle` |
+|---|---|---|
+| A preempted guest gives up its worker, and is not stopped. | It fails with `ErrWorkers`. | W1 fails 76 times. |
+| An actor leaves its node without waiting for its call. | It fails with `ErrCalls`. | W8 fails 26 times. |
+| The code from before running sandboxes made progress. | It has no such rule. | W16 fails for all six sandboxes. |
+
+The first two were in one build. The other rules have been shown to fail only on spoiled records.
+
+### The runs that failed, all by the check's own mistakes
+
+Each change below was made by the check's author, after a run had failed. **The last two changed rules that had been committed, and need a second reader.**
+
+| failure | cause | change |
+|---|---|---|
+| 13 turns did not go on (W7). | The guest answered before it began its first call. It was then idle, and was rightly put to sleep. | It answers once that call has been sent. |
+| One turn did not end in 30 s, at a load of about 500 (W7). | It was making calls all the time, and ended after 32 s. | The client's patience runs from the turn's latest call. |
+| Runs did too little (R2). | Few GETs fell in a silence far from any fault. The guest that was to call when idle had been put to sleep for its worker. | W3 covers the whole of a call. That guest runs once the load has stopped. |
+| Three calls were repeated (W8). | The node was killed over 20 s after those turns had ended, and the newest checkpoints were from the middle of them. The count had risen. | Calls are judged up to the last answer that has the turn's own count. With no rollback, that is the whole run. |
+| A silent actor was saved three times (W5). | A client had resumed it on the node where it was, which gave it a worker. | A silence with a resume in it is not judged. |
+
 ## Not covered
 
 - A jump of the wall clock and a loss of power need real machines: see [baseline](baseline.md#faults-on-separate-machines). A time namespace shifts only the
