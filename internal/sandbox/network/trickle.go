@@ -18,7 +18,7 @@ const (
 	smallRead    = 1 << 10
 	// A batch gathers the reads that follow one another within batchGap, for batchTime at most.
 	batchGap  = 50 * time.Millisecond
-	batchTime = 200 * time.Millisecond
+	batchTime = 400 * time.Millisecond
 )
 
 // trickles is what all the connections of a Network share about trickles.

@@ -21,7 +21,7 @@ func TestOnlyATrickleIsBatched(t *testing.T) {
 		wantReads       int
 		wantDelay       time.Duration
 	}{
-		{name: "a model's words", size: 100, gap: 24 * time.Millisecond, wantTrickle: true, wantReads: 18, wantDelay: batchTime},
+		{name: "a model's words", size: 100, gap: 24 * time.Millisecond, wantTrickle: true, wantReads: 13, wantDelay: batchTime},
 		{name: "with workers to spare", off: true, size: 100, gap: 24 * time.Millisecond, wantTrickle: true, wantReads: writes},
 		{name: "answers to the guest", guestTalks: true, size: 100, gap: time.Millisecond, wantReads: writes},
 		{name: "a download", size: smallRead + 1, gap: time.Millisecond, wantReads: writes},
