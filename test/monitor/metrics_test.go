@@ -100,11 +100,14 @@ func TestMetricsFollowAnActor(t *testing.T) {
 		}
 	}()
 	poll.Eventually(t, func() error {
-		if shared.scrape(t)["torpor_unsaved_age_seconds"] == 0 || logsOf(t, c, busy) == "" {
-			return fmt.Errorf("an answer that no checkpoint holds has no age")
+		if logsOf(t, c, busy) == "" {
+			return fmt.Errorf("the stream has not begun")
 		}
 		return nil
 	})
+	// A stream is acknowledged only when it ends, so it is the next answer that must have an age.
+	becomes(t, "unsaved_age_seconds", 0)
+	raises(t, func() { send(t, 200, c, ask(busy, "")) }, "unsaved_age_seconds")
 	first := hang(t, c, busy, "out=hanging")
 	_, home := holder(t, busy)
 	poll.Eventually(t, func() error {
