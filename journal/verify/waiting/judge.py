@@ -112,11 +112,14 @@ class Judge:
         """Two saves may follow the start of a silence: one that was under way, and one of what the guest did after that."""
         for call, start, end in self.silences():
             actor = call["note"]["actor"]
-            seen = {e["body"]["checkpoint"] for e in self.gets_between(actor, start + 1, end)}
-            # A resume gives the guest a worker, even on the node where it is.
-            resumed = any(e["actor"] == actor and start < e["end"] < end for e in self.ops["move"])
-            if kind_of(actor) == "quiet" and seen and not resumed:
-                self.want("W5 an actor that has not run is not saved again", len(seen) <= 3, call, sorted(seen))
+            if kind_of(actor) != "quiet":
+                continue
+            # A resume gives the guest a worker, even on the node where it is. So the silence is judged afresh from each resume.
+            resumes = sorted(e["end"] for e in self.ops["move"] if e["actor"] == actor and start < e["end"] < end)
+            for since, until in zip([start] + resumes, resumes + [end]):
+                seen = {e["body"]["checkpoint"] for e in self.gets_between(actor, since + 1, until)}
+                if seen:
+                    self.want("W5 an actor that has not run is not saved again", len(seen) <= 3, call, sorted(seen))
         for e in self.ops["blocking"]:
             if e["status"] == 200 and not e["h"].get("replayed"):
                 for get in self.gets_between(e["actor"], e["sent"], e["body"]["note"]["made"] - SKEW):
@@ -141,18 +144,28 @@ class Judge:
             # Where nodes are cut off, a connection can break with no rollback.
             if self.mode == "harsh" and self.disturbed(started["sent"], t["end"]):
                 continue
-            # A later rollback may take the guest back into this turn. Calls are judged up to the last answer with the turn's own count.
-            answers = self.answers[t["actor"]]
-            until = max(e["end"] for e in answers + [after] if e["h"]["rollbacks"] == after["h"]["rollbacks"])
             for n in range(t["order"]["calls"]):
-                calls = [call for call in seen[t["order"]["turn"], n] if call["seen"] < until]
-                self.want("W8 no call is repeated", len(calls) <= 1, t["order"], t["how"], *calls)
+                calls = seen[t["order"]["turn"], n]
+                self.want("W8 no call is repeated", len(calls) <= 1 or self.rollbacks_explain(t, calls), t["order"], t["how"], *calls)
             if after["h"]["node"] != started["h"]["node"] and self.disturbed(started["sent"], t["end"]):
                 self.judged["(W8 the turn changed nodes)"] += 1
         if self.mode == "gentle":
             for actor, answers in self.answers.items():
                 if kind_of(actor) != "crasher":
                     self.want("W8 moves, drains and orderly restarts roll nothing back", answers[-1]["h"]["rollbacks"] == 0, answers[-1])
+
+    def rollbacks_explain(self, turn, calls):
+        """A later rollback may take the guest back into a turn. Each explains one repeat of a call, and none before the fault that caused it."""
+        count, answers = turn["after"]["h"]["rollbacks"], self.answers[turn["actor"]] + [turn["after"]]
+        allowed = max(e["h"]["rollbacks"] for e in answers) - count
+        last_sound = max(e["end"] for e in answers if e["h"]["rollbacks"] == count)
+        faults = [f for f in self.kinds["fault"] if f["end"] > last_sound]
+        repeats = sorted(call["seen"] for call in calls)[1:]
+        if not allowed or not faults or repeats[0] < max(last_sound, faults[0]["start"]):
+            return False
+        if self.mode == "harsh":  # A further fault can break a repeated call with no rollback.
+            allowed += sum(f["start"] < repeats[-1] for f in faults[1:])
+        return len(repeats) <= allowed
 
     def rollbacks(self):
         """The server has had a call. The next answer must show that the guest remembers it, or a higher count than the request before it."""

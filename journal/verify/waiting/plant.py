@@ -53,6 +53,15 @@ def call_is_repeated(j):
     second["note"].update(turn=turn, call=first["note"]["call"])
 
 
+def call_is_repeated_often_after_a_rollback(j):
+    t = calm_turn(j)
+    j.answers[t["actor"]][-1]["h"]["rollbacks"] += 1
+    first = next(call for call in j.kinds["call"] if call["note"]["turn"] == t["order"]["turn"])
+    for call in j.kinds["call"][-30:]:
+        call["seen"] = j.answers[t["actor"]][-1]["end"] + 1
+        call["note"].update(turn=t["order"]["turn"], call=first["note"]["call"])
+
+
 def call_is_forgotten(j):
     t = calm_turn(j)
     for e in j.answers[t["actor"]]:
@@ -109,6 +118,7 @@ EVERYWHERE = [
     ("W6 no part", "saves", lost_request_lives_on),
     ("W7", "turns", lambda j: calm_turn(j).update(ended=False)),
     ("W8 no call", "turns", call_is_repeated),
+    ("W8 no call", "turns", call_is_repeated_often_after_a_rollback),
     ("W9", "rollbacks", call_is_forgotten),
     ("W10 a guest", "connections", word_is_skipped),
     ("P3 one incarnation: a call", "incarnations", old_guest_calls),
