@@ -93,20 +93,16 @@ func TestMetricsFollowAnActor(t *testing.T) {
 
 	// An actor that is busy for good has its next request wait, and its answered ones go unsaved.
 	busy := newActor(t, c)
-	go func() {
-		if resp, err := c.Open(t.Context(), "POST", client.ActorPath(busy, "?then=stream"), nil, nil); err == nil {
-			<-t.Context().Done()
-			resp.Body.Close()
-		}
-	}()
-	poll.Eventually(t, func() error {
-		if logsOf(t, c, busy) == "" {
-			return fmt.Errorf("the stream has not begun")
-		}
-		return nil
-	})
-	// A stream is acknowledged only when it ends, so it is the next answer that must have an age.
+	raises(t, func() { send(t, 200, c, ask(busy, "then=end-stream")) }, "unsaved_age_seconds")
+	pause(t, c, busy, "false")
 	becomes(t, "unsaved_age_seconds", 0)
+	stream, err := c.Open(t.Context(), "POST", client.ActorPath(busy, "?then=stream"), nil, nil)
+	rig.Check(t, err)
+	defer stream.Body.Close()
+	// A stream is acknowledged only when it ends, so it is the next answer that must have an age.
+	if age := shared.scrape(t)["torpor_unsaved_age_seconds"]; age != 0 {
+		t.Errorf("an open stream has an age of %v s", age)
+	}
 	raises(t, func() { send(t, 200, c, ask(busy, "")) }, "unsaved_age_seconds")
 	first := hang(t, c, busy, "out=hanging")
 	_, home := holder(t, busy)

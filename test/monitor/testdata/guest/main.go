@@ -51,6 +51,9 @@ func serve(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "text/event-stream")
 		w.(http.Flusher).Flush()
 		select {}
+	case "end-stream":
+		w.Header().Set("Content-Type", "text/event-stream")
+		w.(http.Flusher).Flush()
 	case "hang":
 		select {}
 	}
