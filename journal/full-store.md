@@ -98,6 +98,8 @@ With the fix, the packs still grew by about 100 MiB in that time. The guests' ow
 The scenario itself is unchanged. It passed four runs of four with the fix, in 3 to 5 s, but it had also passed our six runs without it.
 `TestDeadPagesDoNotFillTheStore` shows the same wedge with no timing in it.
 
+**The scenario has since [failed once more](verify.md#the-failure-of-full-machine) in much the same way,** so this may not be the whole cure.
+
 ## Room on the wrong server
 
 The outside check's mode `tight` (`journal/verify/recovery/run.py FOLDER tight`) leaves two actors with 130 to 180 MiB of new files each, and then frees little more than they need.

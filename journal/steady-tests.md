@@ -359,3 +359,13 @@ No test tries it on purpose. The run by hand with those limits, after the fix, k
 
 `newOnePack` now makes its `Files` with the product's constructor, which has gained a budget for the page cache. Its budget of 1 GiB is far above any pack in those tests, so they try what they did.
 The dashboard's test expects a fifth count, which is 0 wherever the old test looked, and has one more step. Neither old test was wrong for its code, and both new ones are as strict.
+
+### 9145e3a: the age of an open stream
+
+**The product is right, and the old test was wrong.** Promise 1 sets a time only for an acknowledged request, and a request is acknowledged when its response has ended.
+The old test wanted an age for a stream that never ends. A WebSocket, and an answer whose length is known, still count from their start, which can only bring a save forward.
+
+**The new test was not quite as strict.** It took the guest's line of output for the start of the stream, and the guest prints that before it responds.
+So it could read an age of zero too early, and then take the stream's age for that of the next answer. It also no longer showed that a stream ever gets an age.
+The test now waits for the stream's headers, and also ends a stream. We planted two bugs in the node: one gives an open stream an age, and one gives an ended stream none. The test failed for each.
+The second reader made this change, so it needs another reader in turn.

@@ -701,7 +701,7 @@ The first two were in one build. The other rules have been shown to fail only on
 
 ### The runs that failed, all by the check's own mistakes
 
-Each change below was made by the check's author, after a run had failed. **The last two changed rules that had been committed, and need a second reader.**
+Each change below was made by the check's author, after a run had failed. **The last two changed rules that had been committed, and have had [a second reader](#the-second-reading-of-rules-w5-and-w8).**
 
 | failure | cause | change |
 |---|---|---|
@@ -710,6 +710,60 @@ Each change below was made by the check's author, after a run had failed. **The 
 | Runs did too little (R2). | Few GETs fell in a silence far from any fault. The guest that was to call when idle had been put to sleep for its worker. | W3 covers the whole of a call. That guest runs once the load has stopped. |
 | Three calls were repeated (W8). | The node was killed over 20 s after those turns had ended, and the newest checkpoints were from the middle of them. The count had risen. | Calls are judged up to the last answer that has the turn's own count. With no rollback, that is the whole run. |
 | A silent actor was saved three times (W5). | A client had resumed it on the node where it was, which gave it a worker. | A silence with a resume in it is not judged. |
+
+### The second reading of rules W5 and W8
+
+Someone who wrote neither form of the rules read 7066df8, and the table above. **Both old rules were wrong, and neither new one was as strict.**
+
+| rule | why the old one was wrong | what the new one let pass | what it wants now |
+|---|---|---|---|
+| W5 | A resume gives the guest a worker, so the actor may rightly be saved once more. | Any number of saves, in a silence that had a resume anywhere in it. | The silence is split at each resume, and each part has the old limit. |
+| W8 | A rollback to the middle of a turn rightly repeats its calls. | Any number of repeats after the last answer with the turn's own count, even before the fault. | Each later rollback explains one repeat of a call, and none before its fault. In `waiting-harsh`, so does each further fault, which can break the repeated call. |
+
+A new planted fault repeats a call 30 times after one rollback, and the judge finds it. No planted fault is aimed at the split of W5.
+The second reader wrote these conditions, so they need another reader in turn.
+
+## A fourteenth check: all of `check.sh`, after the last fixes
+
+Someone who wrote none of the code ran the check once, with its own seed of 900, at a load of up to about 230. The product was that of 9145e3a, and the rules W5 and W8 were the stricter ones above.
+**It passed 51 of the 52 parts, in 749 s, and failed the scenario `full-machine`.** No record broke one of the five promises. The judges found every planted fault.
+
+| part | calls | faults | result |
+|---|---|---|---|
+| the 30 scenarios of `torpor verify` | 35,303 | 133 | 29 passed, and **`full-machine` failed.** There were 248 rollbacks. |
+| the probe's six parts | | | All 257 claims held. |
+| `harsh` | 21,509 | 11 | passed |
+| `gentle` | 10,151 | 15 | passed |
+| `lone` | 4,733 | 7 | passed |
+| `cluster` | 8,368 | 11 | passed |
+| `full` | 6,722 | 2 | passed |
+| `waiting-gentle` | 4,299, and 567 outbound | 6 | passed |
+| `waiting-harsh` | 3,440, and 375 outbound | 9 | passed |
+| `waiting-tight` | 2,072, and 78 outbound | 1 | passed |
+| all, without the probe's and the outbound ones | 96,597 | 195 | |
+
+In `kill`, the last actor of a dead node answered after 5.3 s. The check used 14 GiB of disk at its peak.
+
+Three scenarios ran once more beside it, with `--direct-reads=false --seed 900`, so that every read went through a store server. All three passed:
+`rot` with 2,162 calls and 2 faults, `cut-store` with 991 calls and 3 faults, and `waiting-crash` with 787 calls and 2 faults.
+
+### The failure of `full-machine`
+
+The scenario wants `torpor ready` to pass after the deletions, and it did not pass once in 90 s. That was its only violation.
+
+| time | what the record has |
+|---|---|
+| 8 to 28 s | The disk is full, and requests are refused. Then the spare actors are deleted. |
+| 28 to 70 s | The cluster serves again, and about 90 durable requests are answered. But some saves fail in every ten seconds of it. |
+| 70 to 121 s | The store is full again. At most one durable request is answered, and about 600 requests are refused. In the end 17 actors cannot be saved. |
+| 121 s | The scenario gives the disk its size back, and the cluster recovers at once. |
+
+This looks like [the wedge that we took for mended](full-store.md#a-store-full-of-replaced-pages), in which the load takes the freed room back, and then no save has room to free any.
+[The documents](../docs/full-store.md) promise that saves go on "if those free enough room". **The record does not show whether they did,** since it has neither the disk's size nor the share of replaced pages.
+When the servers stopped, ten seconds after the disk had grown, their volumes held 935 MiB of packs and 644 MiB of garbage. We cannot tell how much of that garbage was there while the store was full.
+
+We have no evidence that the rule is wrong, so we count this against the system. **We did not run the scenario again, and changed neither it nor the system, so it stands as failed.**
+The next step is to record the disk's size, the live bytes and the garbage each second during this scenario.
 
 ## Not covered
 
