@@ -26,7 +26,7 @@ Each cell has three seeds. The time is what a request takes beyond its own compu
 | 3 s | 100 ms | 16.1, 16.1, 15.4 | 28, 31, 25 | 30 |
 | 3 s | **first 1 s, then 100 ms** | 15.9, 16.2, 15.7 | 27, 27, 28 | 30 |
 
-So work that has just begun gets a first slice of 1 s, within which most tools end. An actor that was blocked, and has just got a word from its model,
+So work that has just begun gets a first slice of 1 s, within which most tools end. ([crowd-tail](crowd-tail.md) has since kept that for overload alone.) An actor that was blocked, and has just got a word from its model,
 still waits only 100 ms for it. The last rows are the price that remains: an overload of long jobs finishes slightly more of them, and each much later.
 
 ## Two lines

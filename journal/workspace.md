@@ -1,6 +1,6 @@
 # A real coding workspace: the results
 
-2027-01-05. Status: a record of measurements. Most of the targets for a p99 were missed.
+2027-01-05. Status: a record of measurements. Most of the targets for a p99 were missed. [crowd-tail](crowd-tail.md) has newer figures for the crowd, and for `full --node` from `disk`.
 
 We measured each [target for a real workspace](targets.md#a-real-coding-workspace) on machines of 8 cores, in turn with commit 9f51070.
 The median wake of a workspace now meets its target from `disk` and from the store, in every run of all three kinds. No answer was wrong.
