@@ -369,3 +369,12 @@ The old test wanted an age for a stream that never ends. A WebSocket, and an ans
 So it could read an age of zero too early, and then take the stream's age for that of the next answer. It also no longer showed that a stream ever gets an age.
 The test now waits for the stream's headers, and also ends a stream. We planted two bugs in the node: one gives an open stream an age, and one gives an ended stream none. The test failed for each.
 The second reader made this change, so it needs another reader in turn.
+
+### d98f18f and aab6d1a: the second reader's own changes
+
+A third person read both. **Both are at least as strict as what they replace.**
+
+- **W5** judges a silence with no resume exactly as before. It now also judges each part of a silence that has one.
+- **W8** still fails every repeat that comes before the last answer with the turn's own count, which is all that the old rule failed. A later repeat now needs a rollback and a fault to explain it.
+  In the mode `harsh`, each further fault excuses one more repeat, so "one for each rollback" is exact only in the other modes. We read these two rules, and did not run them.
+- **`TestMetricsFollowAnActor`** keeps its old assertions. It now has the stream's headers before it reads the age, wants that age to be zero at once, and wants an ended stream to have one. It passed two runs of two.
