@@ -98,7 +98,76 @@ With the fix, the packs still grew by about 100 MiB in that time. The guests' ow
 The scenario itself is unchanged. It passed four runs of four with the fix, in 3 to 5 s, but it had also passed our six runs without it.
 `TestDeadPagesDoNotFillTheStore` shows the same wedge with no timing in it.
 
-**The scenario has since [failed once more](verify.md#the-failure-of-full-machine) in much the same way,** so this may not be the whole cure.
+**The scenario has since [failed once more](verify.md#the-failure-of-full-machine) in much the same way,** so this was not the whole cure. The next section has the cause.
+
+## The wedge came back
+
+[sample.py](full-store/sample.py) plays the scenario with seed 900, and prints the disk's size, the packs and the garbage each second. A scratch build also logged each save's live bytes.
+`make test` plays the same scenario, as `TestScenarios/full-machine`, but with 12 actors, 12 visits a second and seed 1. The command has 16 actors and 20 visits.
+
+### The cause
+
+**The failure is older than waiting actors.** The build of 97109e0 failed two runs of two on a quiet machine. The newer build passed four of four just afterwards, but two of those needed 25 and 43 s.
+
+**The size of the disk decides it, and that is left to chance.** The scenario shrinks the disk to what it holds once the spare actors have been made. The quieter the machine, the sooner that is, and the smaller the disk.
+The two failed runs had 1,050 and 1,088 MiB, and the four that passed had 1,157 to 1,184. At a load of 500, three runs had about 1,600. The check's failed run came last, when the load had fallen.
+
+The registry takes 210 MiB, the reserve 96, and the ballast 33. So the two failed runs had room for 706 and 746 MiB of packs. This is the smaller one:
+
+| seconds after the deletions | free, in MiB | packs | garbage and ballast |
+|---|---|---|---|
+| before | 31 | 787 | 17 |
+| 1 | 280 | 483 | 80 |
+| 5 | 109 | 587 | 133 |
+| 12 | 113 | 606 | 115 |
+| 17 | 99 | 697 | 38 |
+| 19, and to the end | 95 | 706 | 33 |
+
+- **The collector and the vacuum are not at fault.** A wedged store has no garbage, only its ballast. The caches were empty. Spills and logs together took at most 4 MiB in the samples that we read from the ends of four runs.
+- **The live bytes alone fit, but not by much.** With no fault, the 17 lasting actors had 449 MiB with their copies after 10 s, 516 after 40 s and 570 after 90 s. A short-lived actor and the template add 35.
+- **The rest is replaced pages, so the wedge is real.** At 1.25 times the live bytes, the load wants about 750 MiB. The garbage of the last two seconds wants up to 100 more.
+
+Two things made it worse. A save failed whenever that passing garbage filled the store, and its actor then kept `ready` from passing until it had had its turn.
+And a save copied at most a quarter of the room that was left, so cleaning stopped just when it was needed. Small saves still fitted, and their replaced pages took the last room.
+
+### What we tried
+
+A scratch copy of the scenario gave the disk 1,100 MiB after the deletions, and asked `ready` for 50 s. Each row is one run, at a load of 30 to 100, so the table shows only tendencies.
+
+| change | `ready` first passed after | wedged after |
+|---|---|---|
+| none | never | 28 s |
+| a large retry skips its turn if there is room | never | 37 s |
+| vacuum sooner, and four times as often | 14 s | 37 s |
+| both of those | never | 36 s |
+| a put waits 2 s for room | 14 s | 30 s |
+| wait, and vacuum sooner | 9 s | 29 s |
+| wait, and let a first try clean whatever the room | never | not in 50 s |
+| wait, clean whatever the room, and vacuum sooner | 13 s | not in 50 s |
+| clean down to an eighth, and vacuum sooner | 8 s | 45 s |
+| wait, clean whatever the room, clean down to an eighth, and vacuum sooner | 11 s, and nearly always from then on | not in 50 s |
+
+We built the last row without its change to the vacuum, which would have a large server copy whole volumes for a thousandth of garbage.
+The wait is in the store's client, because the checkpoint engine never puts one name twice.
+`TestAPutWaitsWhileTheStoreIsFullForAMoment` and `TestSavesKeepCleaningWhenLittleRoomIsLeft` guard those changes. The scenario is unchanged.
+
+**This puts the wedge off, and does not cure it.** At a load of 600, we ran the same scratch scenario six times with those three changes, and in three of them with more frequent vacuums too.
+`ready` passed within 8 s in five of the six, but five of them also wedged later, after 16 to 44 s.
+
+Then we played the real scenario on a machine that was growing quiet, with and without the three changes. These are all of those runs:
+
+| build | disks that passed, in MiB | disks that wedged |
+|---|---|---|
+| without the changes | 1,078 and 1,240 | 1,020, 1,029 and 1,079 |
+| with them | 1,006, 1,065 and 1,081 | 982 and 1,025 |
+
+At a load of 400 to 500 the disks had 1,437 MiB or more, and every run passed: six with the changes, and three without.
+
+**The changes are not in use, and the scenario stands as failed.** They are kept as [a patch](full-store/wait-and-clean.patch). They do not make the scenario pass, and five runs a side do not show how much they help.
+Nor have we shown the scenario to be wrong. The disk of 982 MiB had room for about 640 MiB of packs, and the live bytes reach about 605.
+
+A cure would let a save that frees more than it writes borrow from the reserve. We did not build it, because deletions depend on the reserve, and that needs more testing than we could give it.
+Even then, the load's live bytes keep growing, so the smallest of these disks would not hold it for long.
 
 ## Room on the wrong server
 

@@ -763,7 +763,7 @@ This looks like [the wedge that we took for mended](full-store.md#a-store-full-o
 When the servers stopped, ten seconds after the disk had grown, their volumes held 935 MiB of packs and 644 MiB of garbage. We cannot tell how much of that garbage was there while the store was full.
 
 We have no evidence that the rule is wrong, so we count this against the system. **We did not run the scenario again, and changed neither it nor the system, so it stands as failed.**
-The next step is to record the disk's size, the live bytes and the garbage each second during this scenario.
+We have since [found the cause](full-store.md#the-wedge-came-back), but have not cured it.
 
 ## Not covered
 
