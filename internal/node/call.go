@@ -159,6 +159,9 @@ func (x *exchange) begin(resp *response) *bodyBuffer {
 	if resp.setsHold { // The hold must be in place before anything can find the guest idle.
 		x.update(func() { x.inc.holdUntil = resp.holdUntil })
 	}
+	if len(resp.timers) > 0 {
+		x.update(func() { x.settingTimers = true })
+	}
 	out := x.readBody(resp)
 	switch {
 	case resp.stream:
@@ -227,6 +230,9 @@ func (x *exchange) relay(e peer.Event, out *bodyBuffer) error {
 		// The end of an answer is output too, so it is confirmed even if it has no bytes.
 		if err := x.inc.confirm(x.lifetime); err != nil {
 			return x.interrupted(err)
+		}
+		if isHeader && x.settingTimers { // Only this goroutine writes the field.
+			x.update(func() { x.settingTimers = false })
 		}
 		e.Body = body
 		if len(body) > 0 || isHeader {

@@ -49,6 +49,8 @@ type exchange struct {
 	working  bool      // working is set from the delivery until finished is closed.
 	began    time.Time // began is when the response began.
 	finishBy time.Time // After finishBy, a response that has begun is taken for a stream.
+	// settingTimers is set while a response that names timers has not yet passed the gate.
+	settingTimers bool
 }
 
 // newExchange returns the exchange of a request whose turn has just come.

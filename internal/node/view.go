@@ -144,6 +144,7 @@ func (req *queuedRequest) facts() *lifecycle.Request {
 	return &lifecycle.Request{
 		Pause:      req.Kind == peer.Pause,
 		Fork:       req.Kind == peer.Fork,
+		Timer:      req.Header.Get(peer.HeaderTimer) != "",
 		Held:       req.Record.Held(),
 		Fence:      req.Fence(),
 		WorkerWait: req.WorkerWait,
@@ -174,6 +175,9 @@ func (inc *incarnation) factsLocked(f *lifecycle.Facts) *lifecycle.Incarnation {
 		SaveFailed:       inc.lastSaveErr != nil,
 		LoweringFailed:   inc.loweringFailed,
 		RetryAt:          inc.retryAt,
+	}
+	for x := range inc.exchanges {
+		facts.SettingTimers = facts.SettingTimers || x.settingTimers
 	}
 	if inc.save != nil {
 		facts.Uploading = inc.save.began

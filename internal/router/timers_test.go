@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -46,6 +47,32 @@ func TestATimerIsPutOffThoughTheClientHasGone(t *testing.T) {
 	if left := g.timers(id)[0]; left.Seq != 2 {
 		t.Errorf("%+v is left", left)
 	}
+}
+
+func TestATimersCallDoesNotOvertakeTheAnswerThatSetIt(t *testing.T) {
+	g, id := newTimerRig(t)
+	serve := g.runtime.Serve
+	var called atomic.Bool
+	g.runtime.Serve = func(self *nodetest.Instance, w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get(peer.HeaderTimer) != "" {
+			called.Store(true)
+		}
+		serve(self, w, r)
+	}
+	g.runtime.Stall.Lock()
+	setting := g.start(0, call(id, "1", "/"))
+	g.await(func() bool { return len(g.timers(id)) == 1 })
+	timersCall := call(id, "2", "/")
+	timersCall.Header.Set(peer.HeaderTimer, "idle")
+	firing := g.start(0, timersCall)
+	time.Sleep(time.Second) // This is ample time for a delivery that should not happen.
+	early := called.Load()
+	g.runtime.Stall.Unlock()
+	if early {
+		t.Error("the guest was called before the timer's setting had been saved")
+	}
+	g.want(<-setting, "1")
+	g.want(<-firing, "1 2")
 }
 
 // slowTimers is a registry that takes its time to add timers.

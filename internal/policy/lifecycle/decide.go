@@ -234,6 +234,10 @@ func (f *Facts) ReadyForRequest() bool {
 	if !f.Awake() || inc.AwaitingResponse || f.Leaving() || f.Forking {
 		return false
 	}
+	// A slow save must not let a timer's call overtake the answer that set it. A crash in that call would undo the setting too.
+	if f.Head.Timer && inc.SettingTimers {
+		return false
+	}
 	if !f.ReachedOrSetAlarm(inc.DialAt) {
 		return false
 	}

@@ -83,6 +83,7 @@ type Facts struct {
 type Request struct {
 	Pause bool // Pause is set if the request is a pause.
 	Fork  bool // Fork is set if it is a fork or a snapshot.
+	Timer bool // Timer is set if it is a timer's call.
 
 	Held  bool        // Held is set if its router saw a holder in the actor's record.
 	Fence actor.Fence // Fence is the only one that it may be delivered under.
@@ -103,6 +104,7 @@ type Incarnation struct {
 	Epoch actor.Epoch // Epoch is that of the next request.
 
 	AwaitingResponse bool      // AwaitingResponse is set if a delivered request has not begun its response.
+	SettingTimers    bool      // SettingTimers is set if a response that names timers has not yet passed the gate.
 	Working          int       // Working counts the requests and streams that the guest has not finished.
 	Finishing        bool      // Finishing is set if there are some, and all are likely to end at once.
 	Open             int       // Open counts those, and the answers that have not yet passed the gate.
