@@ -86,6 +86,17 @@ These targets came last. Each is judged by three runs, with the worst reported t
 | `packed --no-hold` | 2 wakes a second for each core, at a p99 under 500 ms |
 | `git status`, `rg` and `gcc` in an actor that is awake | two thirds of their time at commit 9f51070 |
 
+## A coding agent inside the actor
+
+[agents](agents.md) measured these with `torpor bench agents`.
+
+| what is measured | target |
+|---|---|
+| 27 agents for each worker, a quarter of them in mid-turn | a turn's p90 within 1 s of having a worker each, and no call repeated |
+| A word's lag from the model to the client, beside tools that compute for 14 s | p99 under 1 s |
+| The cost of a turn | at most 5 CPU-seconds, and 12 MiB stored |
+| A hang-up, a drain or a rolling restart in mid-turn | no call repeated, and no turn stalled |
+
 ## Nothing confirmed is lost, and nobody is locked out
 
 These targets are about behaviour, and tests check them.
