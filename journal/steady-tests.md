@@ -378,3 +378,37 @@ A third person read both. **Both are at least as strict as what they replace.**
 - **W8** still fails every repeat that comes before the last answer with the turn's own count, which is all that the old rule failed. A later repeat now needs a rollback and a fault to explain it.
   In the mode `harsh`, each further fault excuses one more repeat, so "one for each rollback" is exact only in the other modes. We read these two rules, and did not run them.
 - **`TestMetricsFollowAnActor`** keeps its old assertions. It now has the stream's headers before it reads the age, wants that age to be zero at once, and wants an ended stream to have one. It passed two runs of two.
+
+### db32542: the dashboard's page is loaded again
+
+**The old test was open to an outside cause, and the new one is as strict.** It loads the page again only after Chromium's `ERR_NETWORK_CHANGED`, and only at the start.
+No assertion has changed, and the addresses and exceptions of a load that was given up are still checked. That this error caused the one failure is a guess: nothing recorded it.
+
+### 5359007: a timer's call waits for the answer that set it
+
+This changes the product and adds a test. It changes no existing test. We read it, did not run it, and found no fault.
+The mark is set before the next request may be delivered, and goes when the header passes the gate or the exchange ends. Requests that are queued behind the timer's call wait with it.
+
+## `ladder` saw no wake from the compressed rung
+
+**This failure stands, and is not mended.** At c73f4d2, at a load of 620, `ladder` ended with `torpor_rung_wakes_total{rung="compressed"} was never seen above zero`, and a timeout of `/metrics`. No promise was broken.
+
+**No node hung.** The last fault ended at 76 s, and the check then asks the nodes in turn for 90 s. The timeout is that deadline, which fell during a scrape of node-4.
+That node served new requests at 163, 165, 168 and 170 s, and stopped cleanly. The run kept no counters, so we cannot prove that they were zero, but the check would have ended at the first that was not.
+
+**Such a wake is rare in this scenario.** We ran it with its own load and seed and `--for 70s`, to count and not to pass. Each cell gives the wakes from the compressed rung, out of the wakes from all three rungs, on all four nodes.
+
+| Build | A node's own RAM, of 1 GiB | First run | Second run | On two cores |
+|---|---|---|---|---|
+| As it is | 550 MiB | 2 of 170 | 1 of 285 | 5 of 106 |
+| Lowerings do not wait for a wake (9d0e643), nor run in the background (548c312) | 550 MiB | 1 of 186 | 3 of 176 | 3 of 99 |
+| The node sets aside what it did at 97109e0 | 380 MiB | 4 of 178 | 6 of 413 | 4 of 131 |
+
+The machine's load was between 60 and 370. Eight runs passed, and we stopped the one with 413 wakes to free the machine. The run with 285 had seen none after two minutes, so it nearly failed in the same way.
+
+- A run compresses only 13 to 23 guests, and parks up to 205. A guest is compressed only if its image fits in RAM beside it, and with 128 MiB of ballast there is room for few guests.
+- The two changes to lowering make no difference that we can see. The other changes of 9d0e643 apply only to nodes with more than 16 GiB.
+- The node's larger own RAM may have made it rarer: 8 of 561 wakes against 14 of 722. These counts are too small to tell. That RAM keeps [the node's bound](memory-bound.md), so we did not give it back.
+
+With so few in a run, some runs will have none, and `ladder` will fail again. The scenario leaves this wake to chance, as it once did its fault.
+A replacement needs a load that brings such wakes about reliably, and a second reader. We changed neither the test nor the product.
