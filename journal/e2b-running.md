@@ -77,5 +77,7 @@ so a loss of about a tenth is neither shown nor ruled out. This needs a quiet ma
 - **An idle Go program is not still.** Its monitor thread wakes every minute. Only the runtime's own variable stops that, and the linker refuses a reference to it from assembly too. So `make agent` passes `-checklinkname=0`.
 - **A timer that Go has stopped can live on.** One sandbox in twelve had a wake timer for the timeout of a command that had long ended. We think that a thread was still in `epoll_wait` with the old deadline.
   The guest agent now sets a short timer after it stops a long one. One of the next 82 was still awake after 55 s, at a load of 460. Such a timer costs one needless wait or wake, and no more.
+- **A guest that blocked just before it was preempted never slept.** We read the timers only of a guest that had been stopped for being blocked.
+  So in a whole run of the tests, a sandbox in `time.sleep(3000)` got no wake timer for four minutes. We found this cause by reading, and a unit test shows it. It may also explain that one of 82.
 - **A pause waited for open handles.** The old router hung up after 4 s of idleness, so nobody had noticed. The example then sat out its whole `Torpor-Wait`. A pause, a move and a drain now end a stream at once if it can be resumed.
 - **Torpor's own pause first lasted 2 s.** That made `pause?drop=` useless to an operator. It now lasts for the slack.

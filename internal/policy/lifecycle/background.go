@@ -71,7 +71,7 @@ func (f *Facts) blocked() bool { return f.Stopped() && f.Turns.RunnableAt.IsZero
 func (f *Facts) shouldReadTimer() bool {
 	t := &f.Turns
 	switch {
-	case !f.blocked() || t.preempted || !f.unattended():
+	case !f.blocked() || !f.unattended():
 		return false
 	case t.timerReadAt.IsZero():
 		return f.ReachedOrSetAlarm(t.stoppedAt.Add(settleFor))

@@ -51,3 +51,17 @@ func TestWhenABackgroundActorSleepsAndIsWoken(t *testing.T) {
 		}
 	}
 }
+
+// A guest may block just before it is preempted. It then never becomes runnable, and so is never stopped again.
+func TestTheTimersOfAGuestThatWasPreemptedWhileBlockedAreRead(t *testing.T) {
+	stopped := time.Unix(1e9, 0)
+	f := &Facts{Now: stopped.Add(settleFor), HasInstance: true, Background: Background{On: true}, Inc: &Incarnation{LastBusy: stopped}}
+	f.Turns.NoteStop(stopped, true)
+	if !f.shouldReadTimer() {
+		t.Error("its timers are not read, so it can never sleep")
+	}
+	f.Turns.RunnableAt = stopped
+	if f.shouldReadTimer() {
+		t.Error("the timers of a guest that has a reason to run are read")
+	}
+}
