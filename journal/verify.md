@@ -765,6 +765,17 @@ When the servers stopped, ten seconds after the disk had grown, their volumes he
 We have no evidence that the rule is wrong, so we count this against the system. **We did not run the scenario again, and changed neither it nor the system, so it stands as failed.**
 We have since [found the cause](full-store.md#the-wedge-came-back), but have not cured it.
 
+## A fifteenth check, after the fix to timers' calls
+
+The whole of `check.sh` ran once on 9ceaf0f, with its own seed, in 638 s. **It passed 51 of the 52 parts, and failed `judge-gentle`.** No record broke one of the five promises.
+`full-machine` passed this time, and nothing had been changed for it. The one-line fix of 8246ce6 came after this run.
+
+Rule S4 says that a move ends no command. One of 65 commands through E2B's SDK broke it, in a run with 308 moves and pauses under commands. The command was being fed through stdin, and there was no rollback.
+The client got "the call ran, but its answer was lost when the sandbox slept or moved: do not repeat it blindly". No byte was repeated, and no command ran twice.
+
+**This stands as failed, and its cause is not known.** The first suspect is 9a2bc9f, since which a pause or a move ends a stream at once if it can be resumed.
+The check before this one had that commit too, and passed the rule.
+
 ## Not covered
 
 - A jump of the wall clock and a loss of power need real machines: see [baseline](baseline.md#faults-on-separate-machines). A time namespace shifts only the
