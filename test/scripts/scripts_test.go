@@ -1,0 +1,209 @@
+// Package scripts runs the scripts in testdata. Each plays one failure, or one mistake of an operator, against a real cluster.
+package scripts
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/test/knownbug"
+	"github.com/torpor-dev/torpor/test/rig"
+)
+
+// run fails the test unless the script exits with 0. The script has a network namespace of its own, which has only
+// the loopback device. So its fixed ports clash with nothing, and nothing that it sends can leave the machine.
+func run(t *testing.T, script string, args ...string) {
+	t.Parallel()
+	interpreter := "bash"
+	if filepath.Ext(script) == ".py" {
+		interpreter = "python3"
+	}
+	argv := []string{"-c", `ip link set lo up && exec "$@"`, "sh", interpreter, filepath.Join("test/scripts/testdata", script)}
+	cmd := exec.CommandContext(rig.Context(t, 5*time.Minute), "sh", append(argv, args...)...)
+	cmd.Dir = rig.Root
+	cmd.Env = append(os.Environ(), "PYTHONDONTWRITEBYTECODE=1")
+	cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET, Setpgid: true}
+	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGINT) }
+	cmd.WaitDelay = 30 * time.Second
+	output, err := cmd.CombinedOutput()
+	t.Logf("%s", output)
+	rig.Check(t, err)
+}
+
+func TestAStoreThatIsMountedLateIsNotOverwritten(t *testing.T) {
+	if knownbug.Open(t, "OPS-1") {
+		return
+	}
+	run(t, "power_late_mount.py")
+}
+
+func TestAFolderThatIsMountedLateIsNotOverwritten(t *testing.T) {
+	if knownbug.Open(t, "OPS-1") {
+		return
+	}
+	run(t, "power_late_dir.py")
+}
+
+func TestAStartOnAnOldCopyOfTheStoreHarmsNothing(t *testing.T) {
+	if knownbug.Open(t, "OPS-2") {
+		return
+	}
+	run(t, "power_stale_store.py")
+}
+
+func TestARebuildFromAnOldCopyOfTheStoreHarmsNothing(t *testing.T) {
+	if knownbug.Open(t, "OPS-2") {
+		return
+	}
+	run(t, "power_stale_store_rebuild.py")
+}
+
+func TestAChangeOfSecretOnACopyKeepsTheRealStoreOpen(t *testing.T) {
+	if knownbug.Open(t, "OPS-3") {
+		return
+	}
+	run(t, "power_secret_change_copy.py")
+}
+
+func TestNothingIsConfirmedIntoABareMountPoint(t *testing.T) {
+	if knownbug.Open(t, "OPS-4") {
+		return
+	}
+	run(t, "power_store_unmounted.py")
+}
+
+func TestAClonedNodeDestroysNothing(t *testing.T) {
+	if knownbug.Open(t, "OPS-5") {
+		return
+	}
+	run(t, "power_cloned_node.py")
+}
+
+func TestAPowerCutAfterTheFirstStartKeepsTheSecret(t *testing.T) {
+	if knownbug.Open(t, "OPS-6") {
+		return
+	}
+	run(t, "power_secret_unsynced.py")
+}
+
+func TestTwoFirstStartsLeaveAClusterThatStartsAgain(t *testing.T) {
+	if knownbug.Open(t, "OPS-7") {
+		return
+	}
+	run(t, "power_two_first_starts.py")
+}
+
+func TestALoneNodeStartsAfterACutInItsFirstStart(t *testing.T) {
+	if knownbug.Open(t, "OPS-8") {
+		return
+	}
+	run(t, "power_first_start_hang.py", "1")
+}
+
+func TestFourNodesStartAfterACutInTheirFirstStart(t *testing.T) {
+	if knownbug.Open(t, "OPS-8") {
+		return
+	}
+	run(t, "power_first_start_hang.py", "4")
+}
+
+func TestAFrozenNodeDoesNotUndoAChangeOfSecret(t *testing.T) {
+	if knownbug.Open(t, "OPS-9") {
+		return
+	}
+	run(t, "power_secret_change_frozen.py")
+}
+
+func TestAClustersNodeDoesNotServeAlone(t *testing.T) {
+	if knownbug.Open(t, "OPS-10") {
+		return
+	}
+	run(t, "power_no_join.py")
+}
+
+func TestAnOldRegistryOverwritesNoPack(t *testing.T) {
+	if knownbug.Open(t, "CHK-1") {
+		return
+	}
+	run(t, "promises_old_registry_destroys_actor.py", "overwrite")
+}
+
+func TestAnOldRegistryCollectsNoLivePack(t *testing.T) {
+	if knownbug.Open(t, "CHK-2") {
+		return
+	}
+	run(t, "promises_old_registry_destroys_actor.py", "collect")
+}
+
+func TestAnOldRegistryServesNoOldState(t *testing.T) {
+	if knownbug.Open(t, "CHK-3") {
+		return
+	}
+	run(t, "promises_old_registry_serves_old_state.py")
+}
+
+func TestACrashInADownloadIsTold(t *testing.T) {
+	if knownbug.Open(t, "CHK-4") {
+		return
+	}
+	run(t, "promises_download_hides_rollback.py")
+}
+
+func TestARebuildUndoesNoConfirmedChange(t *testing.T) {
+	if knownbug.Open(t, "CHK-5") {
+		return
+	}
+	run(t, "promises_rebuild_undoes_answers.py", "changes")
+}
+
+func TestARebuildForgetsNoSpentID(t *testing.T) {
+	if knownbug.Open(t, "CHK-6") {
+		return
+	}
+	run(t, "promises_rebuild_undoes_answers.py", "ids")
+}
+
+func TestAPauseFailsNoInputToACommand(t *testing.T) {
+	if knownbug.Open(t, "CHK-7") {
+		return
+	}
+	run(t, "promises_pause_fails_e2b_input.py")
+}
+
+func TestASandboxIsSavedWhileAModelStreams(t *testing.T) {
+	if knownbug.Open(t, "CHK-8") {
+		return
+	}
+	run(t, "promises_sandbox_loses_a_minute.py")
+}
+
+func TestHeartbeatsKeepNoActorFromWaking(t *testing.T) {
+	if knownbug.Open(t, "RUN-1") {
+		return
+	}
+	run(t, "heartbeats.py")
+}
+
+func TestADyingGuestIsNotSaved(t *testing.T) {
+	if knownbug.Open(t, "RUN-2") {
+		return
+	}
+	run(t, "dying-guest.sh")
+}
+
+func TestADeliveredRequestIsAnsweredWithoutAQuorum(t *testing.T) {
+	if knownbug.Open(t, "RUN-3") {
+		return
+	}
+	run(t, "no-quorum.sh")
+}
+
+func TestANodeStartsWithoutAMachineOfThreeServers(t *testing.T) {
+	if knownbug.Open(t, "STO-3") {
+		return
+	}
+	run(t, "lost-large-machine.sh")
+}
