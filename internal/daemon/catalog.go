@@ -56,7 +56,7 @@ func (d *daemon) startCatalog(ctx context.Context) error {
 	}
 	d.background(func(ctx context.Context) {
 		if err := w.Run(ctx); err != nil {
-			d.failed <- err
+			d.registry.Disown(err)
 		}
 	})
 

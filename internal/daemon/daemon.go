@@ -1,6 +1,6 @@
 // Package daemon builds one node from its parts, starts them, and stops them.
 //
-// Run lists the steps of a start. Each step may use what the earlier ones have made, and registers its own clean-up,
+// daemon.start lists the steps of a start. Each step may use what the earlier ones have made, and registers its own clean-up,
 // which runs in the opposite order. startup.go has the main steps, and drain.go has the way a node stops.
 // memory.go divides the node's RAM among its parts, which also sets the number of spare sandboxes.
 //
@@ -8,6 +8,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -102,8 +103,10 @@ type daemon struct {
 	Config
 	self    actor.Node
 	metrics *metrics.Metrics
-	// lifetime outlasts the context of Run, because saving the actors needs every part.
+	// lifetime outlasts the context of Run, because saving the actors needs every part. It ends early, and
+	// every part with it, if the registry turns out to be old, replaced or superseded.
 	lifetime context.Context
+	end      context.CancelFunc
 	// cleanups are run, last first, when Run returns.
 	cleanups []func() error
 	// failed gets the error of any part that stops by itself. The node then stops.
@@ -143,8 +146,9 @@ type daemon struct {
 	server   *http.Server
 }
 
-func newDaemon(lifetime context.Context, cfg Config) *daemon {
-	d := &daemon{Config: cfg, metrics: metrics.New(), lifetime: lifetime, failed: make(chan error, 4)}
+func newDaemon(ctx context.Context, cfg Config) *daemon {
+	d := &daemon{Config: cfg, metrics: metrics.New(), failed: make(chan error, 4)}
+	d.lifetime, d.end = context.WithCancel(context.WithoutCancel(ctx))
 	d.self = actor.Node{
 		Holder:    actor.Holder{Node: cfg.Name, Boot: rand.Uint64() | 1}, // A boot is never zero.
 		Addr:      cfg.PeerAddr,
@@ -158,15 +162,22 @@ func newDaemon(lifetime context.Context, cfg Config) *daemon {
 
 // Run serves until ctx ends, and then checkpoints every actor and cleans up.
 // /healthz answers only once the node serves.
+//
+// A node that finds its registry old, replaced or superseded stops at once, and saves, deletes and answers nothing more.
 func Run(ctx context.Context, cfg Config) (err error) {
-	lifetime, end := context.WithCancel(context.WithoutCancel(ctx))
-	defer end()
-	d := newDaemon(lifetime, cfg)
-	defer func() {
-		for _, cleanup := range slices.Backward(d.cleanups) {
-			err = errors.Join(err, cleanup())
-		}
-	}()
+	d := newDaemon(ctx, cfg)
+	defer d.end()
+	defer func() { err = errors.Join(err, d.cleanUp()) }()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(d.lifetime, cancel)
+	if err := d.start(ctx); err != nil {
+		return cmp.Or(d.whyHalted(), err)
+	}
+	return d.serveUntilStopped(ctx)
+}
+
+func (d *daemon) start(ctx context.Context) error {
 	steps := []func(context.Context) error{
 		d.startRegistry,
 		d.keepRoster,
@@ -189,15 +200,45 @@ func Run(ctx context.Context, cfg Config) (err error) {
 			return err
 		}
 	}
-	d.Log.Info("serving", "listen", cfg.Listen, "workers", cfg.Workers, "drained", d.draining.Load())
+	return nil
+}
+
+func (d *daemon) serveUntilStopped(ctx context.Context) (err error) {
+	d.Log.Info("serving", "listen", d.Listen, "workers", d.Workers, "drained", d.draining.Load())
 	systemd.Ready()
 	select {
 	case <-ctx.Done():
+	case <-d.lifetime.Done():
 	case err = <-d.failed:
-	case <-d.registry.Replaced():
-		err = registry.ErrReplaced
 	}
-	return errors.Join(err, d.stop(err == nil))
+	err = errors.Join(err, d.stop(err == nil))
+	return cmp.Or(d.whyHalted(), err)
+}
+
+// haltWhenReplaced ends the node's lifetime as soon as its registry is found to be wrong, even during a start or a stop.
+// That ends the collector, repair and every save, and closes every connection.
+func (d *daemon) haltWhenReplaced() {
+	select {
+	case <-d.registry.Replaced():
+		d.end()
+		d.Log.Error("stopping at once, and saving nothing", "error", d.whyHalted())
+	case <-d.lifetime.Done():
+	}
+}
+
+// whyHalted returns what is wrong with the registry, or nil.
+func (d *daemon) whyHalted() error {
+	if d.registry == nil {
+		return nil
+	}
+	return d.registry.WhyReplaced()
+}
+
+func (d *daemon) cleanUp() (err error) {
+	for _, cleanup := range slices.Backward(d.cleanups) {
+		err = errors.Join(err, cleanup())
+	}
+	return err
 }
 
 // atExit registers a clean-up.
@@ -243,8 +284,13 @@ func cannotListen(err error) error {
 
 // serveOn runs s in the background, until the node stops.
 func (d *daemon) serveOn(l net.Listener, s *http.Server) {
-	serving, giveUp := context.WithCancel(d.lifetime)
+	// If the lifetime ends, the connections close before their requests end, so that no handler's last words get out.
+	serving, giveUp := context.WithCancel(context.WithoutCancel(d.lifetime))
 	s.BaseContext = func(net.Listener) context.Context { return serving }
+	context.AfterFunc(d.lifetime, func() {
+		s.Close()
+		giveUp()
+	})
 	go func() {
 		if s.TLSConfig != nil {
 			d.failed <- s.ServeTLS(l, "", "")

@@ -129,7 +129,11 @@ func (d *daemon) closeWhenDraining(next http.Handler) http.Handler {
 }
 
 // stop saves every actor. If gently is set, it first drains the node and its listener.
+// Once the node's lifetime has ended, it only throws the actors away.
 func (d *daemon) stop(gently bool) error {
+	if d.lifetime.Err() != nil {
+		return d.node.Close(d.lifetime, 0)
+	}
 	d.Log.Info("saving every actor, and stopping")
 	d.changing.Lock()
 	d.stopping.Store(true)
@@ -153,7 +157,7 @@ func (d *daemon) stop(gently bool) error {
 // because when the whole cluster stops there is nowhere for clients and actors to go.
 func (d *daemon) awaitWhileRelieved(limit time.Duration, done func() bool) bool {
 	deadline := time.Now().Add(limit)
-	for d.router.Relieved(d.Name) {
+	for d.lifetime.Err() == nil && d.router.Relieved(d.Name) {
 		if done() || time.Now().After(deadline) {
 			return true
 		}

@@ -2,27 +2,53 @@ package daemon
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
+	"github.com/torpor-dev/torpor/internal/daemon/catalog"
 	"github.com/torpor-dev/torpor/internal/daemon/gc"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
+	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/repair"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 )
+
+// checkBeforeDeleting checks the registry against the store's catalog. If the registry is old, the node stops.
+func (d *daemon) checkBeforeDeleting(ctx context.Context) error {
+	c := catalog.Catalog{Store: d.store.(store.ObjectStore), Key: d.packKey}
+	err := c.Check(store.SkipSilent(ctx), d.registry)
+	if errors.Is(err, catalog.ErrBehind) {
+		d.registry.Disown(fmt.Errorf("%w: run `torpor registry rebuild`, and start this node again", err))
+	}
+	return err
+}
 
 // startRepair takes on this node's share of keeping the store whole and small.
 func (d *daemon) startRepair(context.Context) error {
 	nodes := func() []string { return *d.nodeNames.Load() }
 	collected := new(gc.Stats)
 	stats := new(repair.Stats)
-	collecting := gc.Config{Registry: d.registry, Store: d.store, Key: d.packKey, Self: d.Name, Nodes: nodes, Stats: collected, Log: d.Log}
+	proof := &gc.Proof{Check: d.checkBeforeDeleting}
+	detector := gc.NewDetector(d.registry, d.store, d.packKey)
+	detector.Proof = proof
+	collecting := gc.Config{
+		Registry: d.registry,
+		Store:    d.store,
+		Key:      d.packKey,
+		Proof:    proof,
+		Self:     d.Name,
+		Nodes:    nodes,
+		Stats:    collected,
+		Log:      d.Log,
+	}
 	repairing := repair.Config{
 		Store: d.store,
 		Link:  &d.link,
 		Self:  d.Name,
 		Nodes: nodes,
 		Check: checkpoint.CheckPack,
-		Dead:  gc.NewDetector(d.registry, d.store, d.packKey).Dead,
+		Dead:  detector.Dead,
 		Stats: stats,
 		Log:   d.Log,
 	}

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -147,15 +148,6 @@ func (d *daemon) keepRoster(ctx context.Context) error {
 	}
 	watch, started := d.watching(ctx)
 	defer started()
-	behind := make(chan error, 1)
-	err := d.witness().KeepRoster(watch, d.registry, func(err error) {
-		select {
-		case behind <- err:
-		default: // The node has started, and the catalog's writer will stop it.
-		}
-	})
-	if len(behind) > 0 {
-		return <-behind
-	}
-	return err
+	err := d.witness().KeepRoster(watch, d.registry, d.registry.Disown)
+	return cmp.Or(d.registry.WhyReplaced(), err)
 }

@@ -51,6 +51,7 @@ func (d *daemon) startRegistry(ctx context.Context) (err error) {
 		return fmt.Errorf("reach the registry: %w", err)
 	}
 	d.atExit(d.registry.Close)
+	go d.haltWhenReplaced()
 	d.background(func(ctx context.Context) { d.addresses.follow(ctx, d.registry.Addrs) })
 	return nil
 }

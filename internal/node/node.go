@@ -154,8 +154,11 @@ func (n *Node) Drop(ctx context.Context, d peer.Drop) error {
 }
 
 // Close turns new requests back, gives those in progress grace to end, and then
-// saves and releases every actor. It fails if ctx ends first.
+// saves and releases every actor. It fails if ctx ends first. If ctx has already ended, it saves nothing.
 func (n *Node) Close(ctx context.Context, grace time.Duration) error {
+	if ctx.Err() != nil {
+		n.stop()
+	}
 	n.mu.Lock()
 	n.closeDeadline = time.Now().Add(grace)
 	for _, a := range n.actors {

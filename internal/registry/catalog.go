@@ -264,7 +264,7 @@ func (c Catalog) FollowChanges(ctx context.Context, after int64, f Follower) err
 		return err
 	}
 	if len(start.kvs) == 0 || string(start.kvs[0].Value) != c.r.identity {
-		c.r.replace()
+		c.r.replace(ErrReplaced)
 		return ErrReplaced
 	}
 	start.revision = after

@@ -104,7 +104,11 @@ func (t *markTracker) highest() int64 {
 // Get, Confirm and Apply keep it fresh: each reads the mark at its own revision.
 //
 // A registry has no catalog until a node has started on it. Until then, this is the highest revision that the client has seen.
+// It is zero once the registry has been replaced, because the revisions of two registries cannot be compared.
 func (r *Registry) CatalogMark() int64 {
+	if r.isReplaced() {
+		return 0
+	}
 	t := r.mark
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -123,9 +123,22 @@ func one(resp *pb.TxnResponse, i int) *mvccpb.KeyValue {
 	return nil
 }
 
-// page returns the first keys of s, and whether there are more. It reads a stream and abandons it,
-// because for a range with a limit etcd counts all of s, and holds up writers meanwhile.
+// page returns the first keys of s, and whether there are more, unless the registry has been replaced.
 func (r *Registry) page(ctx context.Context, s span, limit int) (kvs []*mvccpb.KeyValue, more bool, err error) {
+	kvs, more, err = r.peek(ctx, s, limit)
+	if err != nil {
+		return nil, false, err
+	}
+	// A stream cannot carry the conditions of run, so a read follows that does.
+	if _, err := r.read(ctx, get(identityKey)); err != nil {
+		return nil, false, err
+	}
+	return kvs, more, nil
+}
+
+// peek is page for keys that are only hints, since they may come from a registry that has been replaced. It reads a
+// stream and abandons it, because for a range with a limit etcd counts all of s, and holds up writers meanwhile.
+func (r *Registry) peek(ctx context.Context, s span, limit int) (kvs []*mvccpb.KeyValue, more bool, err error) {
 	kvs, err = call(ctx, r.pool, func(ctx context.Context, c *grpc.ClientConn) ([]*mvccpb.KeyValue, error) {
 		stream, err := pb.NewKVClient(c).RangeStream(ctx, &pb.RangeRequest{Key: []byte(s.from), RangeEnd: []byte(s.to)})
 		var kvs []*mvccpb.KeyValue

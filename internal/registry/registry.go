@@ -54,8 +54,8 @@ type Registry struct {
 	session   atomic.Pointer[Session] // session is the result of the latest Join, or nil.
 	templates *lru.Cache[family, actor.Template]
 
-	replaced context.Context // replaced ends at the first ErrReplaced.
-	replace  context.CancelFunc
+	replaced context.Context // replaced ends at the first ErrReplaced, or at Disown.
+	replace  context.CancelCauseFunc
 
 	life context.Context // life ends at Close.
 	stop context.CancelFunc
@@ -93,7 +93,7 @@ func connect(ctx context.Context, addrs []string, keys *trust.Keys, dir string, 
 	r := &Registry{pool: p, mark: newMarkTracker(), log: log}
 	r.templates, _ = lru.New[family, actor.Template](cachedTemplates) // New fails only for a size below 1.
 	r.life, r.stop = context.WithCancel(context.Background())
-	r.replaced, r.replace = context.WithCancel(context.Background())
+	r.replaced, r.replace = context.WithCancelCause(context.Background())
 	r.reads = &batcher{r: r}
 	r.writes = &batcher{r: r}
 	p.pacer.Beginning = r.reads.expectRound
@@ -145,12 +145,24 @@ func (r *Registry) Close() error {
 	return nil
 }
 
-// Replaced is closed once a call has met ErrReplaced. The client is of no more use.
+// Replaced is closed once a call has met ErrReplaced, or Disown has been called. The client is of no more use:
+// it sends no more transactions, and each call that could report or allow anything fails with ErrReplaced.
 func (r *Registry) Replaced() <-chan struct{} { return r.replaced.Done() }
+
+// Disown is for a caller that has learnt from the store that this registry is old or superseded. It closes Replaced.
+func (r *Registry) Disown(why error) { r.replace(why) }
+
+// WhyReplaced returns why Replaced is closed, or nil if it is not.
+func (r *Registry) WhyReplaced() error { return context.Cause(r.replaced) }
+
+func (r *Registry) isReplaced() bool { return r.replaced.Err() != nil }
 
 // run runs ops as one transaction, unless the registry has been replaced. Revisions
 // start again in a new registry, so an old one could match by chance.
 func (r *Registry) run(ctx context.Context, ops ...*pb.RequestOp) (*pb.TxnResponse, error) {
+	if r.isReplaced() {
+		return nil, ErrReplaced
+	}
 	same := when(valueIs(identityKey, r.identity))
 	// The catalog's mark never falls, except in a rebuild. So a lower one shows that the members' disks have been put back.
 	if reached := r.mark.highest(); reached != 0 && !r.HalfRebuilt() {
@@ -161,7 +173,9 @@ func (r *Registry) run(ctx context.Context, ops ...*pb.RequestOp) (*pb.TxnRespon
 		return nil, err
 	}
 	if !resp.GetSucceeded() {
-		r.replace()
+		r.replace(ErrReplaced)
+	}
+	if r.isReplaced() {
 		return nil, ErrReplaced
 	}
 	return resp, nil

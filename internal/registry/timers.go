@@ -61,7 +61,7 @@ func (ts Timers) Due(ctx context.Context, shares []int, now time.Time, limit int
 	var reading errgroup.Group
 	for i, share := range shares {
 		reading.Go(func() error {
-			kvs, _, err := ts.r.page(ctx, span{dueAt(share, time.Time{}), dueAt(share, now)}, limit)
+			kvs, _, err := ts.r.peek(ctx, span{dueAt(share, time.Time{}), dueAt(share, now)}, limit)
 			for _, kv := range kvs {
 				uid := actor.UID(kv.Key[len(kv.Key)-len(actor.UID{}):])
 				due[i] = append(due[i], Due{ID: actor.ID(kv.Value), UID: uid, key: string(kv.Key)})

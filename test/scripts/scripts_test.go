@@ -132,9 +132,6 @@ func TestAnOldRegistryOverwritesNoPack(t *testing.T) {
 }
 
 func TestAnOldRegistryCollectsNoLivePack(t *testing.T) {
-	if knownbug.Open(t, "CHK-2") {
-		return
-	}
 	run(t, "promises_old_registry_destroys_actor.py", "collect")
 }
 

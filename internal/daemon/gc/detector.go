@@ -21,6 +21,8 @@ const (
 
 // Detector tells the scrubber which of the packs that it meets are dead. It is safe for concurrent use.
 type Detector struct {
+	Proof *Proof // Proof is set before the first call of Dead.
+
 	registry *registry.Registry
 	store    store.Store
 	key      *checkpoint.Key
@@ -54,7 +56,7 @@ func (d *Detector) Dead(ctx context.Context, id actor.PackID) (bool, error) {
 		return false, err
 	}
 	// A registry that was rebuilt from the store's catalog must find the pack dead too, so the catalog must have all that was read.
-	if err := d.registry.AwaitCatalog(ctx, 0, true); err != nil {
+	if err := awaitFinal(ctx, d.registry, d.Proof, 0); err != nil {
 		return false, err
 	}
 	return true, nil

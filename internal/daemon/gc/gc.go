@@ -6,7 +6,8 @@
 // note, or if one stalls halfway. What the notes miss, the scrubber finds with a Detector.
 //
 // A pack is deleted only once the store's catalog has the step that made it dead. Otherwise a registry
-// that is rebuilt from the catalog could have a head that names it.
+// that is rebuilt from the catalog could have a head that names it. The store must then show
+// that this registry is its present one (proof.go). Without that proof, the garbage is kept.
 //
 // A pack that a fork or a snapshot shares is dead only once its owner has let go of it, and every pin has too.
 package gc
@@ -55,6 +56,7 @@ type Config struct {
 	Registry *registry.Registry
 	Store    store.Store
 	Key      *checkpoint.Key
+	Proof    *Proof
 	// Self is this node's name, and Nodes returns those of the live nodes, sorted.
 	Self  string
 	Nodes func() []string
@@ -178,7 +180,7 @@ func (c *collector) attempt(ctx context.Context, note registry.Note, p *progress
 			p.due = time.Now().Add(p.retry)
 		}
 	}()
-	if err := c.Registry.AwaitCatalog(ctx, note.Revision, true); err != nil {
+	if err := awaitFinal(ctx, c.Registry, c.Proof, note.Revision); err != nil {
 		return false, err
 	}
 	if note.Unpin != (actor.PackID{}) {

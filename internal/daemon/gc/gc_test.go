@@ -51,7 +51,7 @@ type world struct {
 
 func newWorld(t *testing.T) *world {
 	t.Parallel()
-	etcd := registrytest.Start(t)
+	etcd := registrytest.StartApart(t)
 	w := &world{T: t, ctx: t.Context(), etcd: etcd, reg: etcd.Connect(t), store: must(store.Open(t.Context(), t.TempDir()))}
 	cfg := checkpoint.Config{Store: w.store, Key: testKey, Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler)}
 	w.engine = must(checkpoint.NewEngine(cfg))

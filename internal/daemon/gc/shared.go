@@ -60,7 +60,7 @@ func (c *collector) unneeded(ctx context.Context, g actor.Garbage, packs []actor
 	lent, err = c.Registry.Unpinned(ctx, g.Owner, lent)
 	if err == nil && len(lent) > 0 {
 		// The head and the pins that we read may be newer than the note.
-		err = c.Registry.AwaitCatalog(ctx, 0, true)
+		err = awaitFinal(ctx, c.Registry, c.Proof, 0)
 	}
 	return append(dead, lent...), err
 }

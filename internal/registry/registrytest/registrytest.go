@@ -2,6 +2,9 @@
 package registrytest
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"sync"
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/auth/trust"
@@ -13,25 +16,55 @@ import (
 type Server struct {
 	*server.Member
 	Keys *trust.Keys
+	dir  string
+	stop func()
 }
 
 // Start starts an empty registry.
 func Start(t testing.TB) Server {
 	t.Helper()
+	return startAt(t, "")
+}
+
+// StartApart is Start for a registry that will be restarted. It has a loopback address of its own, so nothing takes its port meanwhile.
+func StartApart(t testing.TB) Server {
+	t.Helper()
+	return startAt(t, fmt.Sprintf("127.77.%d.%d:0", rand.N(256), 1+rand.N(254)))
+}
+
+func startAt(t testing.TB, addr string) Server {
+	t.Helper()
 	keys, err := trust.New(trust.NewSecret())
 	if err != nil {
 		t.Fatal(err)
 	}
-	m, err := server.Start(t.Context(), server.Config{Dir: t.TempDir(), Keys: keys})
+	s := Server{Keys: keys, dir: t.TempDir()}
+	s.start(t, addr)
+	return s
+}
+
+func (s *Server) start(t testing.TB, addr string) {
+	t.Helper()
+	m, err := server.Start(t.Context(), server.Config{Dir: s.dir, Listen: addr, Keys: s.Keys})
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() {
+	s.Member = m
+	s.stop = sync.OnceFunc(func() {
 		if err := m.Close(); err != nil {
 			t.Error(err)
 		}
 	})
-	return Server{m, keys}
+	t.Cleanup(s.stop)
+}
+
+// Restart stops the member, calls meanwhile with its folder, and starts it again at the same address.
+func (s *Server) Restart(t testing.TB, meanwhile func(dir string)) {
+	t.Helper()
+	addr := s.Addr()
+	s.stop()
+	meanwhile(s.dir)
+	s.start(t, addr)
 }
 
 // Connect returns a client that is closed when the test ends.
