@@ -7,10 +7,14 @@ import (
 	"io/fs"
 	"log/slog"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -20,6 +24,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/storage/store/roster"
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
+	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
 	"github.com/torpor-dev/torpor/test/knownbug"
 	"github.com/torpor-dev/torpor/test/rig"
 )
@@ -206,14 +211,25 @@ func TestAMembersDiskFromBeforeARebuildDoesNotStopTheCluster(t *testing.T) {
 	}
 }
 
-// linkedStore returns the options of one node that reaches its store through a link, as it would through a mount.
-func linkedStore(t *testing.T) (options localcluster.Options, folder string, cut, mend func()) {
-	folder = rig.TempDir(t)
-	link := filepath.Join(rig.TempDir(t), "store")
-	cut = func() { rig.Check(t, os.Remove(link)) }
-	mend = func() { rig.Check(t, os.Symlink(folder, link)) }
-	mend()
-	return localcluster.Options{Nodes: 1, Workers: 4, Args: append([]string{"--store", link}, smallNodes...)}, folder, cut, mend
+// linkedStore returns the options of one node that reaches its store, a bucket, through a proxy. direct is the
+// same bucket without that. While the link is cut, each call fails at once, and the bucket's client does not repeat it.
+func linkedStore(t *testing.T) (options localcluster.Options, direct string, cut, mend func()) {
+	vars := &envOf{TB: t}
+	direct = storetest.S3(vars)
+	bucket, gateway, _ := strings.Cut(direct, "http://")
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: gateway})
+	proxy.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
+	var isCut atomic.Bool
+	link := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if isCut.Load() {
+			http.Error(w, "the link is cut", http.StatusForbidden)
+			return
+		}
+		proxy.ServeHTTP(w, r)
+	}))
+	t.Cleanup(link.Close)
+	options = localcluster.Options{Nodes: 1, Workers: 4, Args: append([]string{"--store", bucket + link.URL}, smallNodes...), Env: vars.env}
+	return options, direct, func() { isCut.Store(true) }, func() { isCut.Store(false) }
 }
 
 func callE2B(t *testing.T, r *testCluster, method, path, body string) (status int, id string) {
@@ -336,7 +352,7 @@ func TestASupersededNodeHarmsNothingWhenItsLinkReturns(t *testing.T) {
 	t.Parallel()
 	for round := range 3 { // The first node looks for its successor once a second, so now and then it finds that in time.
 		t.Run(fmt.Sprint("round ", round), func(t *testing.T) {
-			options, folder, cut, mend := linkedStore(t)
+			options, direct, cut, mend := linkedStore(t)
 			first := ownCluster(t, options)
 			a := first.actor(t, probe)
 			confirmed := "one two three"
@@ -346,7 +362,7 @@ func TestASupersededNodeHarmsNothingWhenItsLinkReturns(t *testing.T) {
 			cut()
 
 			options.Dir = rig.TempDir(t)
-			options.Args = append([]string{"--store", folder}, smallNodes...)
+			options.Args = append([]string{"--store", direct}, smallNodes...)
 			copyInto(t, options.Dir, []string{localcluster.SecretPath(first.Dir())})
 			second := ownCluster(t, options)
 
@@ -365,7 +381,7 @@ func TestASupersededNodeHarmsNothingWhenItsLinkReturns(t *testing.T) {
 			_ = first.Stop() // Stop may report the node.
 			first.Running = nil
 
-			if said, err := torpor(t, nil, "store", "check", "--dir", second.Dir()); err != nil {
+			if said, err := torpor(t, options.Env, "store", "check", "--dir", second.Dir()); err != nil {
 				t.Errorf("the first node has deleted packs that the second needs: %s", said)
 			}
 			mustRemember(t, "on the second node", second.handle(t, a.id), confirmed)
