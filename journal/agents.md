@@ -4,7 +4,7 @@
 
 A real coding agent waits for its model for nine tenths of a turn. `torpor bench agents` showed that such a turn cost 12 CPU-seconds and stored 25 MiB,
 and that sharing a worker starved its tools. The node now batches a model's words while workers are short, and saves less often while they come.
-With 27 agents on a worker, a turn costs 4.0 to 5.4 CPU-seconds and stores 7 to 11 MiB. The worst run misses the target of 5 s. A crash can now undo a minute of a turn.
+With 27 agents on a worker, a turn costs 4.0 to 5.4 CPU-seconds and stores 7 to 11 MiB. The worst run misses the target of 5 s. A crash could then undo a minute of a turn, so [that delay has been removed](bugs/CHK-8.md).
 
     make agents-rootfs && bin/torpor bench agents
 

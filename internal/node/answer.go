@@ -13,6 +13,27 @@ import (
 	"github.com/torpor-dev/torpor/internal/node/peer"
 )
 
+// headerEndEpoch is in the header of a kept answer that ended in a later epoch than it began in, and names that epoch.
+// No client sees it.
+const headerEndEpoch = "Torpor-End-Epoch"
+
+// keepAnswer puts an answer that has ended in the ledger, for repeats.
+func (x *exchange) keepAnswer(h http.Header, out *bodyBuffer) {
+	h = h.Clone()
+	h.Del(headerEndEpoch)
+	if out.endEpoch > x.entry.Epoch {
+		peer.SetNumber(h, headerEndEpoch, out.endEpoch)
+	}
+	x.instance.Ledger().Keep(x.entry.Seq, encodeAnswer(out.status, h, out.kept))
+}
+
+// takeEndEpoch removes headerEndEpoch from a kept answer's header, and returns its value, or zero if there is none.
+func takeEndEpoch(h http.Header) actor.Epoch {
+	n, _ := strconv.ParseUint(h.Get(headerEndEpoch), 10, 64) // An error gives zero.
+	h.Del(headerEndEpoch)
+	return actor.Epoch(n)
+}
+
 // encodeAnswer lays an answer out for the ledger:
 //
 //	the status in decimal, CRLF

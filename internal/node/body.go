@@ -5,6 +5,8 @@ import (
 	"context"
 	"io"
 	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
 )
 
 const (
@@ -30,6 +32,11 @@ type bodyBuffer struct {
 	keep   bool   // keep is set if the answer is kept for repeats.
 	kept   []byte // kept is then the whole body.
 	err    error  // err says why the body was broken off.
+	// last has the bytes that complete a body of known length. They tell the client that the answer has ended,
+	// so they are received only together with the end.
+	last []byte
+	// endEpoch is the epoch in which the body ended.
+	endEpoch actor.Epoch
 }
 
 // readBody reads a body in the background until the guest has finished it. It puts a small one in the ledger, for repeats.
@@ -39,28 +46,35 @@ func (x *exchange) readBody(resp *response) *bodyBuffer {
 	go func() {
 		defer close(out.chunks)
 		defer x.finishWork()
-		if err := x.copyBody(out, resp.body); err != io.EOF {
+		if err := x.copyBody(out, resp); err != io.EOF {
 			out.err = err
 			out.keep = false
 			x.awaitExit()
 			return
 		}
 		if out.keep {
-			x.instance.Ledger().Keep(x.entry.Seq, encodeAnswer(out.status, header, out.kept))
+			x.update(func() { out.endEpoch = x.openEpochLocked() })
+			x.keepAnswer(header, out)
 		}
 	}()
 	return out
 }
 
-// copyBody fills out from body. It returns io.EOF if it has reached the end.
-func (x *exchange) copyBody(out *bodyBuffer, body io.Reader) error {
+// copyBody fills out from a response's body. It returns io.EOF if it has reached the end.
+func (x *exchange) copyBody(out *bodyBuffer, resp *response) error {
 	buf := make([]byte, chunkSize)
+	var copied int64
 	for {
-		n, err := body.Read(buf)
+		n, err := resp.body.Read(buf)
+		copied += int64(n)
 		if n > 0 {
 			out.keep = out.keep && len(out.kept)+n <= maxKept
 			if out.keep {
 				out.kept = append(out.kept, buf[:n]...)
+			}
+			if copied == resp.length {
+				out.last = buf[:n]
+				return io.EOF
 			}
 			select {
 			case out.chunks <- bytes.Clone(buf[:n]):
@@ -134,6 +148,9 @@ func (b *bodyBuffer) receiveReady() {
 
 // add takes the two results of a receive from b.chunks.
 func (b *bodyBuffer) add(chunk []byte, ok bool) {
+	if !ok {
+		chunk = b.last
+	}
 	b.received = append(b.received, chunk...)
 	b.ended = !ok
 }

@@ -24,7 +24,7 @@ const (
 	finishWait = 250 * time.Millisecond
 	// clientGoneWait is how long a response is still read after its client has gone, so that a repeat can find it.
 	clientGoneWait = time.Second
-	// exitWait is how long no cut is made after a guest hangs up. It may be exiting, and its checkpoint could then only crash again.
+	// exitWait is how long after a guest hangs up it gets no request, and its port is not believed. It may be exiting.
 	exitWait = time.Second
 	// endRecordedWait bounds how long the news of a crash is kept from the client, so that the registry hears of it first.
 	endRecordedWait = 2 * time.Second
@@ -41,6 +41,7 @@ var (
 type response struct {
 	first    peer.Event // first has the status and the header, as the client will see them.
 	body     io.Reader
+	length   int64    // length is that of the body, or negative if it is not known.
 	upgraded bool     // upgraded is set if the connection has switched to another protocol.
 	stream   bool     // stream is set if the header says that the body will not end soon.
 	timers   []string // timers names the timers that the response sets or cancels.
@@ -109,7 +110,7 @@ func (x *exchange) receive(conn net.Conn, turn time.Time) (*response, error) {
 	x.durable = x.Durable || len(timers) > 0
 	x.openEnded = raw.ContentLength < 0 && raw.StatusCode != http.StatusSwitchingProtocols
 
-	resp := &response{body: body, timers: timers, upgraded: raw.StatusCode == http.StatusSwitchingProtocols}
+	resp := &response{body: body, length: raw.ContentLength, timers: timers, upgraded: raw.StatusCode == http.StatusSwitchingProtocols}
 	resp.holdUntil, resp.setsHold = x.holdOf(raw.Header)
 	resp.first = x.describe(raw, turn)
 	if timerErr != nil {
@@ -182,6 +183,7 @@ func (x *exchange) markBegun(finishBy time.Time) {
 		inc := x.inc
 		x.began = time.Now()
 		x.finishBy = finishBy
+		x.atGate = true
 		if !x.openEnded {
 			inc.noteAnswerLocked(x.entry.Epoch, x.began)
 		}
@@ -201,9 +203,29 @@ func (x *exchange) awaitDurable(h http.Header, out *bodyBuffer) error {
 	// The checkpoint that the header named has failed, and a later one has taken its place.
 	peer.SetNumber(h, peer.HeaderCheckpoint, head)
 	if closed(x.finished) && out.keep {
-		x.instance.Ledger().Keep(x.entry.Seq, encodeAnswer(out.status, h, out.kept))
+		x.keepAnswer(h, out)
 	}
 	return nil
+}
+
+// awaitDurableEnd returns once all that the guest did up to the end of its answer is in a complete checkpoint.
+// The checkpoint that the header waited for may have been cut in the middle of the body.
+func (x *exchange) awaitDurableEnd() error {
+	if x.endEpoch == x.entry.Epoch {
+		return nil
+	}
+	x.update(func() { x.atGate = true })
+	_, err := x.awaitCheckpoint(x.lifetime, x.endEpoch)
+	return err
+}
+
+// passGate notes that the exchange no longer waits for the node, but at most for its guest or its client.
+func (x *exchange) passGate() {
+	x.update(func() {
+		x.atGate = false
+		x.passedGate = time.Now()
+		x.settingTimers = false
+	})
 }
 
 // relay passes the answer through the gate, as much at a time as the guest has made. e is its first event.
@@ -224,6 +246,12 @@ func (x *exchange) relay(e peer.Event, out *bodyBuffer) error {
 		if brokenOff && (len(body) == 0 || isHeader) {
 			return x.interrupted(errBrokenOff)
 		}
+		endsDurably := x.durable && !more && !brokenOff
+		if endsDurably {
+			if err := x.awaitDurableEnd(); err != nil {
+				return x.interrupted(err)
+			}
+		}
 		if err := x.instance.Err(); err != nil { // A crash may have shaped these bytes.
 			x.inc.end(err)
 		}
@@ -231,8 +259,8 @@ func (x *exchange) relay(e peer.Event, out *bodyBuffer) error {
 		if err := x.inc.confirm(x.lifetime); err != nil {
 			return x.interrupted(err)
 		}
-		if isHeader && x.settingTimers { // Only this goroutine writes the field.
-			x.update(func() { x.settingTimers = false })
+		if isHeader || endsDurably {
+			x.passGate()
 		}
 		e.Body = body
 		if len(body) > 0 || isHeader {
@@ -290,6 +318,9 @@ func (x *exchange) interrupted(err error) error {
 // awaitExit follows a hang-up, and waits to see whether the guest is exiting.
 // That keeps the next request from being spent on a guest that is dying, however slowly.
 func (x *exchange) awaitExit() {
+	if x.lifetime.Err() == nil { // Otherwise it was the node that hung up.
+		x.update(func() { x.inc.doubt.noteHangUp(time.Now()) })
+	}
 	timeout := time.After(exitWait)
 	for {
 		select {
@@ -315,6 +346,7 @@ func (x *exchange) finishWork() {
 	x.guestSpan.End(nil)
 	x.update(func() {
 		x.working = false
+		x.endEpoch = x.openEpochLocked()
 		x.inc.working--
 		if x.lifetime.Err() != nil && x.asleepAt == nil {
 			x.inc.abandonedFrom = x.queued
@@ -325,6 +357,9 @@ func (x *exchange) finishWork() {
 	})
 	close(x.finished)
 }
+
+// openEpochLocked returns the first checkpoint that is sure to hold all that the guest has done for the request so far.
+func (x *exchange) openEpochLocked() actor.Epoch { return max(x.entry.Epoch, x.inc.cutEpoch+1) }
 
 // holdOf returns until when the guest asks to stay awake. A hold is never shortened by another, but one of zero ends it.
 func (x *exchange) holdOf(h http.Header) (until time.Time, asked bool) {

@@ -51,6 +51,11 @@ type exchange struct {
 	finishBy time.Time // After finishBy, a response that has begun is taken for a stream.
 	// settingTimers is set while a response that names timers has not yet passed the gate.
 	settingTimers bool
+	// atGate is set while the response's header, or the end of a durable answer, waits for the registry or for a checkpoint.
+	atGate     bool
+	passedGate time.Time // passedGate is when that wait last ended.
+	// endEpoch is the checkpoint that holds the guest's work up to the end of its answer. It is fixed once finished is closed.
+	endEpoch actor.Epoch
 }
 
 // newExchange returns the exchange of a request whose turn has just come.
@@ -201,9 +206,10 @@ func (x *exchange) replay(ctx context.Context, first actor.Entry, sameRequest bo
 	if sameRequest && !haveAnswer {
 		return e, actor.Errorf(actor.Unconfirmed, "the answer to request %d was lost on its way", first.Seq)
 	}
+	endEpoch := max(first.Epoch, takeEndEpoch(e.Header))
 	// The first answer of a durable request names a checkpoint that may not be complete yet.
 	if epoch := checkpointOf(e.Header); x.Durable || epoch >= first.Epoch {
-		if _, err := x.awaitCheckpoint(ctx, first.Epoch); err != nil {
+		if _, err := x.awaitCheckpoint(ctx, endEpoch); err != nil {
 			return e, err
 		}
 	}

@@ -42,6 +42,7 @@ type incarnation struct {
 	// Node.mu guards these fields.
 	activity
 	exchanges map[*exchange]struct{}
+	doubt     doubt
 	// abandonedFrom is when a request came whose response has since been broken off from outside. followCallsLocked clears it.
 	abandonedFrom time.Time
 	committed     actor.Record  // committed is rec as of the latest commit. Until the first, it is the record before the activation.

@@ -161,8 +161,6 @@ type Exiter interface{ Exiting() bool }
 type Trickler interface {
 	// BatchTrickles says whether the parts are gathered for a moment, so that the guest runs less often.
 	BatchTrickles(on bool)
-	// LastTrickle returns when such a part last came.
-	LastTrickle() time.Time
 }
 
 // Meter is an Instance that can tell where its guest's time goes.

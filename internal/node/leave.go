@@ -5,8 +5,13 @@ import (
 	"time"
 )
 
-// flushFor is how long finished answers get to reach slow clients, once the actor is saved. It is a judgement.
-const flushFor = time.Second
+// These times are judgements.
+const (
+	// flushFor is how long finished answers get to reach slow clients, once the actor is saved.
+	flushFor = time.Second
+	// closeGateWait is how long after its deadline a shutdown waits for an answer that is at the gate.
+	closeGateWait = 30 * time.Second
+)
 
 var errPutToSleep = errors.New("the actor was put to sleep")
 
@@ -31,16 +36,27 @@ func (a *localActor) stepLeave(v view) bool {
 	return false
 }
 
-// interruptExchanges ends the exchanges for which due returns true.
-// An answer that the guest has finished is spared until flushFor after the save, so that it can reach its client.
+// interruptExchanges ends the exchanges for which due returns true, unless they are spared.
 func (inc *incarnation) interruptExchanges(v view, due func(*exchange) bool) {
-	saved := !inc.dirty && inc.save == nil
-	flushed := saved && v.ReachedOrSetAlarm(inc.savedAt.Add(flushFor))
 	inc.node.mu.Lock()
 	defer inc.node.mu.Unlock()
 	for x := range inc.exchanges {
-		if (flushed || x.working) && due(x) {
+		if !x.sparedLocked(v) && due(x) {
 			x.cancel(errPutToSleep)
 		}
 	}
+}
+
+// sparedLocked reports whether an exchange whose time is up should still go on, because nothing but the node has held it up,
+// or because it is about to end. The client of a request that has run must get its status.
+func (x *exchange) sparedLocked(v view) bool {
+	inc := x.inc
+	switch {
+	case x.atGate:
+		return v.closeDeadline.IsZero() || !v.ReachedOrSetAlarm(v.closeDeadline.Add(closeGateWait))
+	case x.working:
+		return !v.ReachedOrSetAlarm(x.finishBy)
+	}
+	saved := !v.Inc.Dirty && inc.save == nil
+	return !saved || !v.ReachedOrSetAlarm(later(inc.savedAt, x.passedGate).Add(flushFor))
 }

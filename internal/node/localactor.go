@@ -233,6 +233,8 @@ func (a *localActor) do(action lifecycle.Action, v view) bool {
 	case lifecycle.EndStreams:
 		v.drain.endStreams(a.inc, v)
 		return false // The streams end in their own goroutines.
+	case lifecycle.Probe:
+		a.probe(v)
 	case lifecycle.ReadTimer:
 		a.readTimer()
 	case lifecycle.Freeze:

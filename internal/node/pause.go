@@ -19,11 +19,17 @@ func beginPause(a *localActor, req *queuedRequest) {
 	req.next <- func() error { return p.await(nil) }
 }
 
-// giveUpIfHopeless refuses the pause if its client has gone, or if its time is up and the last save failed.
+// giveUpIfHopeless refuses the pause if its client has gone, or if its time is up and the actor cannot be saved.
 // It reports whether it did.
 func (p *pause) giveUpIfHopeless(v view) bool {
 	a := p.local
 	saveErr := a.inc.lastSaveErr
+	if v.Doubted() {
+		p.overran.Store(true)
+		if v.doubt.refused {
+			saveErr = errDoubted
+		}
+	}
 	hopeless := p.ctx.Err() != nil || saveErr != nil && v.ReachedOrSetAlarm(p.deadline)
 	if !hopeless {
 		return false

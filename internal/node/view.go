@@ -23,6 +23,7 @@ type view struct {
 	closeDeadline  time.Time
 	oversubscribed bool // oversubscribed is set if the node has more busy actors than workers.
 	drain          drain
+	doubt          doubt
 	input          <-chan struct{} // input is the channel of Listener.Input.
 	failure        error           // failure says why Facts.Broken is set.
 }
@@ -42,9 +43,6 @@ func (a *localActor) observe() view {
 	v.Broken = v.failure != nil
 	if a.inc != nil && a.inc.save != nil {
 		v.Inc.UploadEnded = closed(a.inc.save.done)
-	}
-	if trickler, ok := a.instance.(Trickler); ok && a.inc != nil {
-		v.Inc.LastTrickle = trickler.LastTrickle()
 	}
 	return v
 }
@@ -81,6 +79,7 @@ func (a *localActor) observeLocked() view {
 	}
 	if a.inc != nil {
 		v.activity = a.inc.activity
+		v.doubt = a.inc.doubt
 		v.Inc = a.inc.factsLocked(v.Facts)
 	}
 	return v
@@ -166,10 +165,10 @@ func (inc *incarnation) factsLocked(f *lifecycle.Facts) *lifecycle.Incarnation {
 		HoldUntil:        inc.holdUntil,
 		LastBusy:         inc.lastBusy,
 		DialAt:           inc.dialAt,
+		ProbeAt:          inc.doubt.probeAt,
 		Unmarked:         !inc.marked(),
-		Dirty:            inc.dirty,
+		Dirty:            inc.dirty || inc.awaited >= inc.epoch, // An answer may have ended since a cut of a stopped guest.
 		DueAt:            inc.dueAt,
-		UncutAt:          inc.uncutAt,
 		UnsavedAt:        inc.oldestUnsavedLocked(),
 		Awaited:          inc.awaited,
 		SaveFailed:       inc.lastSaveErr != nil,

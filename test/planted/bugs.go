@@ -186,6 +186,22 @@ var bugs = []bug{
 		broken: `head, err := x.entry.Epoch, error(nil)`,
 	},
 	{
+		promise: 1, name: "durable-end-does-not-wait",
+		step:   "the end of a durable answer waits for a checkpoint of all its work",
+		test:   "TestTheEndOfADurableAnswerWaitsForItsCheckpoint",
+		in:     "awaitDurableEnd",
+		sound:  `if x.endEpoch == x.entry.Epoch {`,
+		broken: `if true {`,
+	},
+	{
+		promise: 1, name: "dying-guest-is-saved",
+		step:   "cut: a guest that has hung up is saved only once it listens again",
+		test:   "TestAGuestThatHungUpIsSavedOnlyOnceItListensAgain",
+		in:     "probe",
+		sound:  `case err == nil || time.Since(inc.doubt.since) > doubtFor:`,
+		broken: `case true:`,
+	},
+	{
 		promise: 1, name: "durable-replay-does-not-wait",
 		step:   "so does the replay of a durable answer",
 		test:   "TestADurableAnswerWaitsForItsCheckpoint",

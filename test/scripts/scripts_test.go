@@ -164,16 +164,10 @@ func TestARebuildForgetsNoSpentID(t *testing.T) {
 }
 
 func TestAPauseFailsNoInputToACommand(t *testing.T) {
-	if knownbug.Open(t, "CHK-7") {
-		return
-	}
 	run(t, "promises_pause_fails_e2b_input.py")
 }
 
 func TestASandboxIsSavedWhileAModelStreams(t *testing.T) {
-	if knownbug.Open(t, "CHK-8") {
-		return
-	}
 	run(t, "promises_sandbox_loses_a_minute.py")
 }
 
@@ -185,10 +179,11 @@ func TestHeartbeatsKeepNoActorFromWaking(t *testing.T) {
 }
 
 func TestADyingGuestIsNotSaved(t *testing.T) {
-	if knownbug.Open(t, "RUN-2") {
-		return
-	}
 	run(t, "dying-guest.sh")
+}
+
+func TestAGuestThatDiesVerySlowlyIsNotSaved(t *testing.T) {
+	run(t, "dying-guest.sh", "20")
 }
 
 func TestADeliveredRequestIsAnsweredWithoutAQuorum(t *testing.T) {

@@ -1,8 +1,4 @@
 package instance
 
-import "time"
-
-// These implement node.Trickler.
-
-func (inst *instance) BatchTrickles(on bool)  { inst.network.BatchTrickles(on) }
-func (inst *instance) LastTrickle() time.Time { return inst.network.LastTrickle() }
+// BatchTrickles implements node.Trickler.
+func (inst *instance) BatchTrickles(on bool) { inst.network.BatchTrickles(on) }

@@ -63,9 +63,9 @@ func (f *Facts) shouldSetAside() bool {
 }
 
 // shouldCutLocally reports whether a guest that has been set aside needs a cut that is never stored or committed.
-// Only pages that a cut holds can be lowered, and no checkpoint may hold a request whose response has not begun.
+// Only pages that a cut holds can be lowered, and no checkpoint may hold a request whose response has not begun, or a doubted guest.
 func (f *Facts) shouldCutLocally() bool {
-	if !f.isAside() || f.Turns.CutLocally || !f.Inc.AwaitingResponse {
+	if !f.isAside() || f.Turns.CutLocally || !f.Inc.AwaitingResponse && !f.Doubted() {
 		return false
 	}
 	return f.Inc.Dirty && f.Inc.Uploading.IsZero() && f.Quiet() && !f.WantsWorker()

@@ -58,7 +58,7 @@ func (f *Facts) unattended() bool {
 	switch {
 	case !f.Awake() || !b.On && b.Streams == 0:
 		return false
-	case f.Head != nil || f.Leaving() || f.Forking || inc.SaveFailed:
+	case f.Head != nil || f.Leaving() || f.Forking || inc.SaveFailed || f.Doubted():
 		return false
 	}
 	return inc.Working == b.Streams && f.ReachedOrSetAlarm(inc.HoldUntil) && !f.calling()

@@ -23,9 +23,6 @@ const (
 	fewWorkers = 2
 	// Promise 1 stops deliveries once an answer has been unsaved for overdueIntervals times --checkpoint-every.
 	overdueIntervals = 3
-	// Work that nobody has been promised is saved at least every trickleIntervals times --checkpoint-every.
-	// Four in five turns of a coding agent then need only the save at their end: see journal/agents.md.
-	trickleIntervals = 6
 
 	// SaveRetry is how soon a failed save is tried again.
 	SaveRetry = time.Second
@@ -112,6 +109,8 @@ func (f *Facts) Stale() bool {
 func (f *Facts) ShouldFreeze() bool {
 	inc := f.Inc
 	switch {
+	case f.Doubted():
+		return false
 	case f.shouldSleepUnattended():
 		return true
 	case !f.Awake() || inc.Working > f.Background.Streams:
@@ -154,32 +153,16 @@ func (f *Facts) SaveAt(next time.Time) time.Time {
 
 // checkpointDue reports whether promise 1 calls for a checkpoint now.
 func (f *Facts) checkpointDue() bool {
-	if !f.Inc.DueAt.IsZero() && f.ReachedOrSetAlarm(f.Inc.DueAt) && !f.putsOffCheckpoint() {
+	if !f.Inc.DueAt.IsZero() && f.ReachedOrSetAlarm(f.Inc.DueAt) {
 		return true
 	}
 	return f.SaveOverdue()
 }
 
-// putsOffCheckpoint reports whether a checkpoint that is due should wait until the guest has had no trickle for an interval.
-//
-// A guest that reads a model's words rewrites much of its heap every few seconds. A checkpoint of that is worth little,
-// since the call does not survive a rollback. No acknowledged request waits longer for this than promise 1 allows.
-func (f *Facts) putsOffCheckpoint() bool {
-	inc := f.Inc
-	if f.Frozen {
-		return false
-	}
-	until := earlier(inc.LastTrickle.Add(f.CheckpointEvery), inc.DueAt.Add((trickleIntervals-1)*f.CheckpointEvery))
-	if !inc.UncutAt.IsZero() {
-		until = earlier(until, inc.UncutAt.Add(f.CheckpointEvery))
-	}
-	return !f.ReachedOrSetAlarm(until)
-}
-
 // WantsCut reports whether a cut should be the next thing that happens to the guest.
 func (f *Facts) WantsCut() bool {
 	inc := f.Inc
-	if inc == nil || !inc.Dirty || !f.ReachedOrSetAlarm(inc.RetryAt) {
+	if inc == nil || !inc.Dirty || f.Doubted() || !f.ReachedOrSetAlarm(inc.RetryAt) {
 		return false
 	}
 	readyToLeave := f.Leaving() && f.Frozen

@@ -111,16 +111,14 @@ type Incarnation struct {
 	HoldUntil        time.Time // HoldUntil is until when the guest has asked to stay awake.
 	LastBusy         time.Time // LastBusy is when the actor woke, or when a request last made progress.
 	DialAt           time.Time // No request is delivered before DialAt.
+	// ProbeAt is when the guest's port is next tried, if the guest has hung up in a request and may be dying. Otherwise it is zero.
+	ProbeAt time.Time
 
 	// Unmarked is set if a crash might not count as a rollback, or if no checkpoint is due.
 	Unmarked bool
 
 	Dirty bool      // Dirty is set if the instance differs from the last cut, or if that cut was not saved.
 	DueAt time.Time // DueAt is when the next checkpoint is due. It is zero if no promise calls for one.
-	// UncutAt is when the oldest answer was given that is in no cut. It is zero if there is none.
-	UncutAt time.Time
-	// LastTrickle is when a server last sent the guest a small part of a long answer, as a model does.
-	LastTrickle time.Time
 	// UnsavedAt is when the oldest answer was given that is in no complete checkpoint. It is zero if there is none.
 	// An answer of unknown length counts from its end, and any other from its beginning.
 	UnsavedAt   time.Time
@@ -157,16 +155,15 @@ func (f *Facts) Stopped() bool { return f.Awake() && f.Turns.Stopped }
 // Leaving reports whether the actor is to be saved and released, whatever else it wants.
 func (f *Facts) Leaving() bool { return f.Pausing || f.Rebooting || f.Closing }
 
-// Busy reports whether the guest has a request or stream in progress, or a hold, or works in the background.
-func (f *Facts) Busy() bool {
-	return f.Inc != nil && (f.Inc.Working > 0 || !f.ReachedOrSetAlarm(f.Inc.HoldUntil) || f.calling() || f.inBackground())
-}
+// Doubted reports whether the guest may be dying. It must then go on running, and no checkpoint may hold it.
+func (f *Facts) Doubted() bool { return f.Awake() && f.Inc != nil && !f.Inc.ProbeAt.IsZero() }
 
-func earlier(a, b time.Time) time.Time {
-	if a.Before(b) {
-		return a
+// Busy reports whether the guest has a request or stream in progress, or a hold, or works in the background, or is doubted.
+func (f *Facts) Busy() bool {
+	if f.Doubted() {
+		return true
 	}
-	return b
+	return f.Inc != nil && (f.Inc.Working > 0 || !f.ReachedOrSetAlarm(f.Inc.HoldUntil) || f.calling() || f.inBackground())
 }
 
 func later(a, b time.Time) time.Time {

@@ -32,33 +32,6 @@ func TestASaveIsPutOffOnlyIfThatIsLikelyToPay(t *testing.T) {
 	}
 }
 
-func TestATricklePutsOffOnlyWhatNobodyWasPromised(t *testing.T) {
-	at := func(seconds int) time.Time { return time.Unix(1e9+int64(seconds), 0) }
-	for why, c := range map[string]struct {
-		Incarnation
-		frozen bool
-		want   int
-	}{
-		"there has been no trickle":   {Incarnation{}, false, 10},
-		"the trickle has ended":       {Incarnation{LastTrickle: at(25)}, false, 35},
-		"the trickle goes on":         {Incarnation{LastTrickle: at(100)}, false, 60},
-		"a request has been answered": {Incarnation{LastTrickle: at(100), UncutAt: at(7)}, false, 17},
-		"a client waits":              {Incarnation{LastTrickle: at(100), Awaited: 1}, false, 0},
-		"the guest is asleep":         {Incarnation{LastTrickle: at(25)}, true, 10},
-	} {
-		c.Epoch = 1
-		c.Dirty = true
-		c.DueAt = at(10)
-		wantsCut := func(seconds int) bool {
-			f := Facts{Now: at(seconds), CheckpointEvery: 10 * time.Second, HasInstance: true, Frozen: c.frozen, Inc: &c.Incarnation}
-			return f.WantsCut()
-		}
-		if !wantsCut(c.want) || c.want > 0 && wantsCut(c.want-1) {
-			t.Errorf("%s: the cut does not fall due after %d s", why, c.want)
-		}
-	}
-}
-
 func TestARequestThatFoundEveryNodeBusyStaysWhileItsQueueMoves(t *testing.T) {
 	now := time.Unix(1e9, 0)
 	moving := now.Add(time.Second)

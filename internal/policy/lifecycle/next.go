@@ -32,6 +32,7 @@ const (
 	MarkHeld        // MarkHeld has the work under an outbound call, or in the background, count as unsaved.
 	EndStuckStreams // EndStuckStreams ends the streams that wait for a call that is held back.
 	EndStreams      // EndStreams ends the streams that outlast a drain.
+	Probe           // Probe tries the port of a guest that may be dying.
 	ReadTimer       // ReadTimer asks a stopped guest when its next timer expires.
 	Freeze          // Freeze puts the guest to sleep, and gives up its worker if it has one.
 	Stop            // Stop gives up the worker of a busy guest, if all its tasks are blocked.
@@ -105,6 +106,8 @@ func (f *Facts) callFor(action Action) bool {
 		return held && f.stuckBetweenCalls()
 	case EndStreams:
 		return held && f.Draining && f.Inc.Open > 0
+	case Probe:
+		return f.Doubted() && f.ReachedOrSetAlarm(f.Inc.ProbeAt)
 	case ReadTimer:
 		return f.shouldReadTimer()
 	case Freeze:

@@ -23,15 +23,11 @@ const (
 
 // trickles is what all the connections of a Network share about trickles.
 type trickles struct {
-	batched atomic.Bool  // batched is the setting of BatchTrickles.
-	last    atomic.Int64 // last is the result of LastTrickle, in Unix nanoseconds.
+	batched atomic.Bool // batched is the setting of BatchTrickles.
 }
 
 // BatchTrickles says whether trickles reach the guest in batches.
 func (nw *Network) BatchTrickles(on bool) { nw.trickles.batched.Store(on) }
-
-// LastTrickle returns when a server last sent a part of a trickle. It is long ago if none has.
-func (nw *Network) LastTrickle() time.Time { return time.Unix(0, nw.trickles.last.Load()) }
 
 // trickleReader reads from a server. It notices a trickle, and may gather it into batches.
 type trickleReader struct {
@@ -83,9 +79,6 @@ func (r *trickleReader) readOnce(p []byte) (int, error) {
 	r.inRow++
 	if r.guestSpoke.Swap(false) || n > smallRead {
 		r.inRow = 0
-	}
-	if r.inRow >= trickleReads {
-		r.all.last.Store(now.UnixNano())
 	}
 	return n, err
 }

@@ -17,15 +17,14 @@ func TestOnlyATrickleIsBatched(t *testing.T) {
 		off, guestTalks bool
 		size            int
 		gap             time.Duration
-		wantTrickle     bool
 		wantReads       int
 		wantDelay       time.Duration
 	}{
-		{name: "a model's words", size: 100, gap: 24 * time.Millisecond, wantTrickle: true, wantReads: 13, wantDelay: batchTime},
-		{name: "with workers to spare", off: true, size: 100, gap: 24 * time.Millisecond, wantTrickle: true, wantReads: writes},
+		{name: "a model's words", size: 100, gap: 24 * time.Millisecond, wantReads: 13, wantDelay: batchTime},
+		{name: "with workers to spare", off: true, size: 100, gap: 24 * time.Millisecond, wantReads: writes},
 		{name: "answers to the guest", guestTalks: true, size: 100, gap: time.Millisecond, wantReads: writes},
 		{name: "a download", size: smallRead + 1, gap: time.Millisecond, wantReads: writes},
-		{name: "rare events", size: 100, gap: 2 * batchGap, wantTrickle: true, wantReads: writes},
+		{name: "rare events", size: 100, gap: 2 * batchGap, wantReads: writes},
 	}
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
@@ -62,9 +61,6 @@ func TestOnlyATrickleIsBatched(t *testing.T) {
 				if !bytes.Equal(got, want) || reads != test.wantReads || longestDelay != test.wantDelay {
 					t.Errorf("got %d bytes in %d reads, up to %v late, want the %d that were sent in %d reads, up to %v late",
 						len(got), reads, longestDelay, len(want), test.wantReads, test.wantDelay)
-				}
-				if noticed := r.all.last.Load() != 0; noticed != test.wantTrickle {
-					t.Errorf("a trickle was noticed: %v, want %v", noticed, test.wantTrickle)
 				}
 				if late := time.Since(start) - writes*test.gap; late > batchGap {
 					t.Errorf("the last bytes were %v late", late)

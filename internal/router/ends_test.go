@@ -1,0 +1,136 @@
+package router
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/node"
+	"github.com/torpor-dev/torpor/internal/node/nodetest"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+)
+
+// A guest may send its header first, and then do the work. The end of a durable answer, and its replay, wait for that work's checkpoint.
+func TestTheEndOfADurableAnswerWaitsForItsCheckpoint(t *testing.T) {
+	for name, length := range map[string]string{"length": "5", "chunks": ""} {
+		t.Run(name, func(t *testing.T) {
+			g := newRig(t, 1, 1)
+			a := g.create("a")
+			g.runtime.Serve = func(self *nodetest.Instance, w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path != "/late" {
+					g.guest(self, w, r)
+					return
+				}
+				if length != "" {
+					w.Header().Set("Content-Length", length)
+				}
+				http.NewResponseController(w).Flush()
+				<-g.proceed
+				self.Append("work")
+				io.WriteString(w, "saved")
+			}
+			durable := func() *Request {
+				req := call(a, "1", "/late")
+				req.Durable = true
+				return req
+			}
+			first := g.start(0, durable())
+			g.await(func() bool { return g.record(a).Head.Epoch == 1 })
+			resumeSaves := g.stallSaves()
+			close(g.proceed)
+			g.wantHeld("the end of the answer", first)
+			replay := g.start(0, durable())
+			time.Sleep(time.Second) // A request waits so long for an upload, before it gets its turn.
+			g.wantHeld("its replay", replay)
+			resumeSaves()
+			g.want(<-first, "saved")
+			g.want(<-replay, "saved", "Torpor-End-Epoch", "")
+			g.wantError(g.do(0, call(a, "2", "/crash")), actor.Interrupted)
+			g.want(g.do(0, call(a, "3", "/")), "work 3")
+		})
+	}
+}
+
+// deafened is a guest whose port refuses while deaf is set.
+type deafened struct {
+	node.Instance
+	deaf *atomic.Bool
+}
+
+func (g deafened) Dial(ctx context.Context, port int) (net.Conn, error) {
+	if g.deaf.Load() {
+		return nil, syscall.ECONNREFUSED
+	}
+	return g.Instance.Dial(ctx, port)
+}
+
+func TestAGuestThatHungUpIsSavedOnlyOnceItListensAgain(t *testing.T) {
+	var cuts atomic.Int64
+	var deaf atomic.Bool
+	g := newRig(t, 1, 1, countCuts(&cuts), func(cfg *node.Config) {
+		cfg.Runtime = altered{cfg.Runtime, func(g node.Instance) (node.Instance, error) { return deafened{g, &deaf}, nil }}
+	})
+	g.runtime.Serve = func(*nodetest.Instance, http.ResponseWriter, *http.Request) {
+		deaf.Store(true)
+		panic(http.ErrAbortHandler)
+	}
+	defer deaf.Store(false)
+	a := g.create("a")
+	g.wantError(g.do(0, call(a, "1", "/")), actor.Interrupted)
+
+	hasty := pause(a)
+	hasty.Wait = time.Second
+	g.wantError(g.do(0, hasty), actor.NotDelivered)
+	patient := g.start(0, pause(a))
+	g.wantHeld("the pause", patient)
+	if n := cuts.Load(); n > 0 {
+		t.Errorf("the guest was cut %d times while it did not listen", n)
+	}
+	deaf.Store(false)
+	g.want(<-patient, "", peer.HeaderRollbacks, "0")
+}
+
+// gated is a registry whose confirmations wait until open is closed.
+type gated struct {
+	node.Registry
+	waiting chan struct{}
+	open    <-chan struct{}
+}
+
+func (r gated) Confirm(ctx context.Context, rec actor.Record) error {
+	select {
+	case r.waiting <- struct{}{}:
+	default:
+	}
+	select {
+	case <-r.open:
+	case <-ctx.Done():
+	}
+	return r.Registry.Confirm(ctx, rec)
+}
+
+// The client of a request that has run must get its status, however slow the gate is.
+func TestAPauseCutsOnlyAResponseWhoseHeaderHasGoneOut(t *testing.T) {
+	waiting := make(chan struct{}, 1)
+	open := make(chan struct{})
+	g := newRig(t, 1, 1, func(cfg *node.Config) { cfg.Registry = gated{cfg.Registry, waiting, open} })
+	a := g.create("a")
+	stream := g.start(0, call(a, "1", "/stream"))
+	<-waiting
+	hasty := pause(a)
+	hasty.Wait = time.Second
+	paused := g.start(0, hasty)
+	time.Sleep(hasty.Wait + aWhile)
+	close(open)
+	g.want(g.do(0, pause(a)), "")
+	<-paused
+	if res := <-stream; res.Header == nil {
+		t.Errorf("the client got no header, but %v", res.err)
+	}
+}
