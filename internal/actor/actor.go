@@ -5,7 +5,10 @@ package actor
 import (
 	"encoding/hex"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"regexp"
+	"strings"
 )
 
 // ID is the name that a user gives an actor. It can be deleted and used again,
@@ -56,16 +59,44 @@ const TemplateFence Fence = 0
 // PageSize is the unit in which memory and disks are tracked.
 const PageSize = 4096
 
-// PackID names a pack. Only the incarnation that has Fence writes it, and only
+// Nonce is a random number that an incarnation draws. A registry that has been put back gives out
+// fences again, and then only their nonces keep the packs of two incarnations apart. A template has none.
+type Nonce uint32
+
+// NewNonce draws a nonce, which is never zero.
+func NewNonce() Nonce { return 1 + rand.N[Nonce](math.MaxUint32) }
+
+// PackID names a pack. Only the incarnation that has Fence and Nonce writes it, and only
 // once, so a fenced incarnation can make garbage but cannot overwrite anything.
 type PackID struct {
 	Owner UID
 	Fence Fence
+	Nonce Nonce
 	// N counts the packs of one incarnation, from 0.
 	N uint32
 }
 
-func (p PackID) String() string { return fmt.Sprintf("%s/%d-%d", p.Owner, p.Fence, p.N) }
+func (p PackID) String() string { return p.Owner.String() + "/" + p.withinOwner() }
+
+// FileName returns the name of the pack's file, in a store or in a cache.
+func (p PackID) FileName() string { return p.Owner.String() + "-" + p.withinOwner() }
+
+func (p PackID) withinOwner() string {
+	if p.Nonce == 0 {
+		return fmt.Sprintf("%d-%d", p.Fence, p.N)
+	}
+	return fmt.Sprintf("%d-%d-%08x", p.Fence, p.N, p.Nonce)
+}
+
+// ParseFileName is the reverse of PackID.FileName.
+func ParseFileName(name string) (p PackID, ok bool) {
+	owner, rest, _ := strings.Cut(name, "-")
+	if p.Owner.UnmarshalText([]byte(owner)) != nil {
+		return p, false
+	}
+	_, _ = fmt.Sscanf(rest, "%d-%d-%x", &p.Fence, &p.N, &p.Nonce) // The nonce may be absent, and the comparison finds any other fault.
+	return p, p.FileName() == name
+}
 
 // Root locates a checkpoint's manifest. The zero Root is the empty checkpoint.
 type Root struct {

@@ -30,7 +30,7 @@ type Origin struct {
 
 // Compare orders packs by owner, and one owner's by age.
 func (p PackID) Compare(q PackID) int {
-	return cmp.Or(bytes.Compare(p.Owner[:], q.Owner[:]), cmp.Compare(p.Fence, q.Fence), cmp.Compare(p.N, q.N))
+	return cmp.Or(bytes.Compare(p.Owner[:], q.Owner[:]), cmp.Compare(p.Fence, q.Fence), cmp.Compare(p.Nonce, q.Nonce), cmp.Compare(p.N, q.N))
 }
 
 // Home returns the owner of the packs beside which the actor wakes fastest. For a fork, that is its source until the fork

@@ -11,6 +11,8 @@ type Record struct {
 	Revision int64
 
 	Fence Fence
+	// Nonce is that of the latest incarnation, which draws it before its activation.
+	Nonce Nonce
 	// Holder is the node process that runs the actor. It is zero while no incarnation exists.
 	Holder Holder
 	// LastNode is the node that ran the actor last, and so has the warmest cache.
@@ -157,7 +159,7 @@ type Garbage struct {
 	// Packs were dropped by a commit.
 	Packs []PackID
 	// Orphans, if set, is the first pack that an ended incarnation may have
-	// written and not committed. Its successors in the same fence are dead too.
+	// written and not committed. Its successors with the same fence and nonce are dead too.
 	Orphans PackID
 	// Deleted, if set, is the last head of an owner that no longer exists.
 	Deleted Root

@@ -173,6 +173,8 @@ type Meter interface {
 
 // Cut is a checkpoint on its way to the store.
 type Cut interface {
+	// SetNonce gives the nonce with which Save names its packs.
+	SetNonce(actor.Nonce)
 	// Save returns once the store has synced the checkpoint. After an error, its changes are part of the next cut.
 	// lent is as in actor.Record, and dropped is as in ownership.Checkpoint.
 	Save(ctx context.Context, fence actor.Fence, lent actor.PackID) (root actor.Root, dropped []actor.PackID, err error)

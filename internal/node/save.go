@@ -84,6 +84,7 @@ func (s *save) upload(inc *incarnation, lent actor.PackID, lastCommit int64) {
 	defer close(s.done)
 	n := inc.node
 	ctx := tracing.NewScope(s.span).In(inc.ctx)
+	s.cut.SetNonce(inc.activated.Nonce)
 	s.checkpoint.Root, s.checkpoint.Dropped, s.err = s.cut.Save(ctx, inc.activated.Fence, lent)
 	n.cfg.Metrics.SaveSeconds.WithLabelValues("upload").Observe(time.Since(s.began).Seconds())
 	if s.err != nil {

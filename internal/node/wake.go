@@ -129,6 +129,7 @@ func (a *localActor) activate(rec actor.Record, report *wakeReport, span *tracin
 		return err
 	}
 	step := ownership.Activate(rec, n.cfg.Self)
+	step.Record.Nonce = actor.NewNonce()
 	inc := newIncarnation(n, template.Spec, rec, step.Record)
 
 	// A new instance starts while the registry is asked. Until the registry has agreed, the gate keeps the guest silent.

@@ -27,6 +27,7 @@ import (
 //	  6      memory disk cpus(IEEE 754 bits) (0, or 1 allowEgress(texts))
 //	  8      count (host(text) name(text) value(text) owner(text) encrypted(text))..., which are the actor's own egress headers
 //	  9      nothing, for a background actor
+//	  10     nonce
 //	texts:   count text...
 //	origin:  source[16] checkpoint rollbacks pin(pack)
 //	lost:    format ranges
@@ -35,7 +36,7 @@ import (
 //	garbage: format owner[16] count pack... orphans(pack) deleted(root), and then lent(pack) unpin(pack) unless both are zero
 //	packs:   format count (first(pack) length)..., where a run's implied owner is that of the run before
 //	root:    0, or 1 pack offset length sum[16]
-//	pack:    0 for the implied owner or 1 owner[16], then fence n
+//	pack:    0 for the implied owner or 1 owner[16], then fence n. If 2 is added to that first number, a nonce follows
 const format = 1
 
 // These are the tags of a record's optional parts.
@@ -49,6 +50,13 @@ const (
 	tagCommit
 	tagHeaders
 	tagBackground
+	tagNonce
+)
+
+// These are the bits of the number that begins a pack's name.
+const (
+	hasOwner = 1 << iota
+	hasNonce
 )
 
 // stamp identifies the step that wrote a record.
@@ -81,12 +89,22 @@ func (e *encoder) flag(set bool) {
 
 // pack leaves out the pack's owner if that is the implied one.
 func (e *encoder) pack(implied actor.UID, p actor.PackID) {
-	e.flag(p.Owner != implied)
+	var has uint64
 	if p.Owner != implied {
+		has |= hasOwner
+	}
+	if p.Nonce != 0 {
+		has |= hasNonce
+	}
+	e.Uint(has)
+	if has&hasOwner != 0 {
 		e.Bytes(p.Owner[:])
 	}
 	e.Uint(uint64(p.Fence))
 	e.Uint32(p.N)
+	if has&hasNonce != 0 {
+		e.Uint32(uint32(p.Nonce))
+	}
 }
 
 func (e *encoder) root(implied actor.UID, r actor.Root) {
@@ -158,11 +176,15 @@ func (d *decoder) texts() []string {
 
 func (d *decoder) pack(implied actor.UID) actor.PackID {
 	p := actor.PackID{Owner: implied}
-	if d.flag() {
+	has := d.Uint(hasOwner | hasNonce)
+	if has&hasOwner != 0 {
 		d.fill(p.Owner[:])
 	}
 	p.Fence = actor.Fence(d.number())
 	p.N = d.Uint32()
+	if has&hasNonce != 0 {
+		p.Nonce = actor.Nonce(d.Uint32())
+	}
 	return p
 }
 
@@ -280,6 +302,10 @@ func (e *encoder) optionalParts(r *actor.Record) {
 	if r.Background {
 		e.Uint(tagBackground)
 	}
+	if r.Nonce != 0 {
+		e.Uint(tagNonce)
+		e.Uint32(uint32(r.Nonce))
+	}
 }
 
 func decodeRecord(kv *mvccpb.KeyValue) (actor.Record, error) {
@@ -354,6 +380,8 @@ func (d *decoder) optionalPart(r *actor.Record) {
 		}
 	case tagBackground:
 		r.Background = true
+	case tagNonce:
+		r.Nonce = actor.Nonce(d.Uint32())
 	case tagHeaders:
 		r.Limits.SetsHeaders = true
 		r.Limits.EgressHeaders = d.headers()
@@ -429,7 +457,7 @@ func decodeGarbage(kv *mvccpb.KeyValue) (actor.Garbage, error) {
 	return g, d.finish(kv)
 }
 
-// packRun is a run of packs of one owner and one fence, whose numbers follow one another.
+// packRun is a run of packs of one incarnation, whose numbers follow one another.
 type packRun struct {
 	first  actor.PackID
 	length int

@@ -107,6 +107,11 @@ func TestTheStoredFormOfGarbageAndPins(t *testing.T) {
 		"01020101020300000000000000000000000004ac02f0a204020105060700000000000000000000000008808080808020ffffffff0f01")
 }
 
+func TestTheStoredFormOfNonces(t *testing.T) {
+	g := actor.Garbage{Owner: ownUID, Orphans: actor.PackID{Owner: ownUID, Fence: 3, Nonce: 5, N: 4}}
+	checkStoredForm(t, g, encodeGarbage, decodeGarbage, "0101020300000000000000000000000004000203040500")
+}
+
 func TestTheStampOfAStep(t *testing.T) {
 	step := ownership.Step{Record: fullRecord(), Clear: 5, Alive: ann, Gone: bob}
 	step.Add = &actor.Entry{Seq: 9}

@@ -137,6 +137,7 @@ func deletedKey(owner actor.UID) string { return garbagePrefix + string(owner[:]
 
 const deletedSuffix = "deleted"
 
+// packKey leaves the nonce out, since in one registry's history a fence has only one.
 func packKey(p actor.PackID) string {
 	return string(p.Owner[:]) + be64(uint64(p.Fence)) + string(binary.BigEndian.AppendUint32(nil, p.N))
 }

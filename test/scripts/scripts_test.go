@@ -125,9 +125,6 @@ func TestAClustersNodeDoesNotServeAlone(t *testing.T) {
 }
 
 func TestAnOldRegistryOverwritesNoPack(t *testing.T) {
-	if knownbug.Open(t, "CHK-1") {
-		return
-	}
 	run(t, "promises_old_registry_destroys_actor.py", "overwrite")
 }
 

@@ -97,6 +97,7 @@ func (w *world) wake(id actor.ID) *incarnation {
 func (in *incarnation) upload(pages int) (commit func()) {
 	scribble(in.image.Memory, pages)
 	cut := in.image.Cut()
+	cut.SetNonce(in.rec.Nonce)
 	saved := must(cut.Save(in.ctx, in.rec.Fence))
 	return func() {
 		head := actor.Head{Epoch: in.rec.Epoch + 1, Root: saved.Root}

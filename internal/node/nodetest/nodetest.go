@@ -119,6 +119,7 @@ type Instance struct {
 	halted atomic.Bool
 	rung   atomic.Uint32 // rung holds a schedule.Rung.
 	ran    atomic.Bool   // ran is the result of RanSinceCut.
+	nonce  atomic.Uint32 // nonce holds the actor.Nonce of the latest cut.
 	gate   atomic.Pointer[node.Gate]
 	turns  *turns
 	once   sync.Once
@@ -261,6 +262,8 @@ func (c cut) Build() string { return c.build }
 
 func (c cut) Committed() {}
 
+func (c cut) SetNonce(nonce actor.Nonce) { c.in.nonce.Store(uint32(nonce)) }
+
 func (c cut) Save(_ context.Context, fence actor.Fence, _ actor.PackID) (actor.Root, []actor.PackID, error) {
 	c.in.rt.Stall.RLock()
 	defer c.in.rt.Stall.RUnlock()
@@ -268,6 +271,7 @@ func (c cut) Save(_ context.Context, fence actor.Fence, _ actor.PackID) (actor.R
 		return actor.Root{}, nil, &actor.StoreError{Cause: actor.StoreFull, Err: errors.New("the disk is full")}
 	}
 	root := actor.Root{Pack: actor.PackID{Owner: c.in.uid, Fence: fence, N: uint32(c.in.rt.stored.Add(1))}}
+	root.Pack.Nonce = actor.Nonce(c.in.nonce.Load())
 	c.in.rt.saved.Store(root, c.state)
 	return root, nil, nil
 }

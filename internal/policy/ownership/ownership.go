@@ -178,12 +178,13 @@ func FirstOrphan(r actor.Record) actor.PackID {
 		last.N++
 		return last
 	}
-	return actor.PackID{Owner: r.UID, Fence: r.Fence}
+	return actor.PackID{Owner: r.UID, Fence: r.Fence, Nonce: r.Nonce}
 }
 
 // IsDead reports whether a pack of r's that r.Head does not name can never be
 // named again. Only the packs that the holder has written since the head may yet be named.
 func IsDead(r actor.Record, unnamed actor.PackID) bool {
 	first := FirstOrphan(r)
-	return unnamed.Fence < first.Fence || unnamed.Fence == first.Fence && unnamed.N < first.N
+	sameIncarnation := unnamed.Fence == first.Fence && unnamed.Nonce == first.Nonce
+	return unnamed.Fence < first.Fence || sameIncarnation && unnamed.N < first.N
 }

@@ -17,6 +17,7 @@ type Cut struct {
 
 	changes // The changes are fixed when the cut is taken.
 	im      *Image
+	nonce   actor.Nonce
 
 	// These are guarded by im.mu.
 	started bool              // started is set once Save has been called.
@@ -61,7 +62,10 @@ func (im *Image) foldLocked() {
 	}
 }
 
-// Save writes the cut to the store, in packs that are named with fence. After an error the cut is finished, and its
+// SetNonce gives the nonce of the incarnation that saves the cut. It comes before Save.
+func (c *Cut) SetNonce(nonce actor.Nonce) { c.nonce = nonce }
+
+// Save writes the cut to the store, in packs that are named with fence and the nonce. After an error the cut is finished, and its
 // changes are part of the next cut. An error may be temporary, unless it wraps actor.ErrDamaged or ErrClosed.
 func (c *Cut) Save(ctx context.Context, fence actor.Fence) (Saved, error) {
 	im := c.im

@@ -47,8 +47,12 @@ func testVersion(t *testing.T, version int) {
 		im.SetKernel([]byte("kernel"), "build")
 		im.Ledger.Add(entry)
 		im.Ledger.Keep(entry.Seq, []byte("answer"))
+		cut := im.Cut()
+		cut.SetNonce(0x89abcdef)
+		saved, err := cut.Save(t.Context(), 1)
+		r.must(err)
 		var file bytes.Buffer
-		r.must(gob.NewEncoder(&file).Encode(golden{r.save(im), r.st.packs}))
+		r.must(gob.NewEncoder(&file).Encode(golden{saved.Root, r.st.packs}))
 		r.must(os.WriteFile(goldenPath(version), file.Bytes(), 0o644))
 		return
 	}

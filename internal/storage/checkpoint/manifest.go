@@ -48,7 +48,7 @@ func (m *manifest) encode() []byte {
 func decodeManifest(data []byte) (m manifest, err error) {
 	in := varint.NewReader(data)
 	version := in.Uint32()
-	if in.Require(version > 0) && version != pack.Version {
+	if in.Require(version > 0) && (version < pack.OldestVersion || version > pack.Version) {
 		return m, pack.VersionError(version)
 	}
 	m.build = string(in.Bytes(in.Len()))

@@ -23,6 +23,7 @@ type save struct {
 	im      *Image
 	changes changes
 	lent    actor.PackID // lent is the cut's Lent.
+	nonce   actor.Nonce  // nonce is the cut's.
 	parent  *storedCheckpoint
 	child   manifest // child is the new manifest, which starts as a copy of the parent's.
 	edit    *index.Editor
@@ -41,6 +42,7 @@ func newSave(ctx context.Context, c *Cut, parent *storedCheckpoint) *save {
 		im:      c.im,
 		changes: c.changes,
 		lent:    c.Lent,
+		nonce:   c.nonce,
 		parent:  parent,
 		child:   parent.manifest,
 		edit:    parent.index.Edit(),
@@ -59,8 +61,9 @@ func (s *save) run(fence actor.Fence) (child *storedCheckpoint, unused []actor.P
 	switch next := s.out.next; {
 	case fence < next.Fence:
 		return nil, nil, fmt.Errorf("fence %d is older than %d, which this image has used", fence, next.Fence)
-	case fence > next.Fence:
+	case fence > next.Fence, s.nonce != next.Nonce:
 		next.Fence = fence
+		next.Nonce = s.nonce
 		next.N = 0
 	}
 	if err = s.writeChanges(); err == nil {

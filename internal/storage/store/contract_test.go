@@ -104,6 +104,21 @@ func testContract(t *testing.T, st store.Counter, copies int) {
 		}
 	})
 
+	t.Run("names that differ only in their nonces", func(t *testing.T) {
+		id := NewID()
+		nonces := []actor.Nonce{0, 1, 0xffffffff}
+		for _, id.Nonce = range nonces {
+			live[id] = true
+			Must(t, st.Put(ctx, id, Pack(id, 20000)))
+		}
+		for _, id.Nonce = range nonces {
+			data, err := st.Read(ctx, id, 0, -1, nil)
+			if err != nil || !bytes.Equal(data, Pack(id, 20000)) {
+				t.Errorf("%v has other bytes: %v", id, err)
+			}
+		}
+	})
+
 	t.Run("near names at once", func(t *testing.T) {
 		var wg sync.WaitGroup
 		owner := NewID().Owner

@@ -131,17 +131,10 @@ func countOne(_ []byte, err error) (int, error) {
 }
 
 // Name returns the name of a pack's file or object.
-func Name(id actor.PackID) string { return fmt.Sprintf("%s-%d-%d", id.Owner, id.Fence, id.N) }
+func Name(id actor.PackID) string { return id.FileName() }
 
 // ParseName is the reverse of Name.
-func ParseName(name string) (id actor.PackID, ok bool) {
-	owner, rest, _ := strings.Cut(name, "-")
-	if id.Owner.UnmarshalText([]byte(owner)) != nil {
-		return id, false
-	}
-	_, err := fmt.Sscanf(rest, "%d-%d", &id.Fence, &id.N)
-	return id, err == nil && Name(id) == name
-}
+func ParseName(name string) (id actor.PackID, ok bool) { return actor.ParseFileName(name) }
 
 // UsualPack is the size to expect of a whole pack.
 const UsualPack = 4 << 20

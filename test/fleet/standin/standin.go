@@ -246,10 +246,12 @@ type cut struct {
 
 func (c cut) Build() string { return c.build }
 
+func (c cut) SetNonce(nonce actor.Nonce) { c.g.next.Nonce = nonce }
+
 func (c cut) Save(ctx context.Context, fence actor.Fence, _ actor.PackID) (actor.Root, []actor.PackID, error) {
 	g := c.g
 	if g.next.Fence != fence {
-		g.next = actor.PackID{Owner: g.uid, Fence: fence}
+		g.next = actor.PackID{Owner: g.uid, Fence: fence, Nonce: g.next.Nonce}
 	}
 	root := rootOf(g.next, c.pack)
 	dropped := g.packs

@@ -1,14 +1,12 @@
 package cache
 
 import (
-	"fmt"
 	"io/fs"
 	"log/slog"
 	"math/big"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -81,7 +79,7 @@ func OpenDisk(dir string, limit int64, warm *pagecache.Budget, log *slog.Logger)
 	}
 	slices.SortFunc(found, func(a, b fs.FileInfo) int { return a.ModTime().Compare(b.ModTime()) })
 	for _, info := range found {
-		if id, ok := parseName(info.Name()); ok && info.Mode().IsRegular() {
+		if id, ok := actor.ParseFileName(info.Name()); ok && info.Mode().IsRegular() {
 			f := d.File(id)
 			f.old = true
 			d.resize(f, func(int64) int64 { return allocated(info) })
@@ -93,18 +91,7 @@ func OpenDisk(dir string, limit int64, warm *pagecache.Budget, log *slog.Logger)
 	return d
 }
 
-func fileName(id actor.PackID) string { return fmt.Sprintf("%s-%d-%d", id.Owner, id.Fence, id.N) }
-
-func parseName(name string) (id actor.PackID, ok bool) {
-	owner, rest, _ := strings.Cut(name, "-")
-	_, err := fmt.Sscanf(rest, "%d-%d", &id.Fence, &id.N)
-	if err != nil || id.Owner.UnmarshalText([]byte(owner)) != nil {
-		return id, false
-	}
-	return id, fileName(id) == name
-}
-
-func (d *Disk) path(id actor.PackID) string { return filepath.Join(d.dir, fileName(id)) }
+func (d *Disk) path(id actor.PackID) string { return filepath.Join(d.dir, id.FileName()) }
 
 // allocated is what a file costs: its blocks, and one more for its name and inode.
 func allocated(info fs.FileInfo) int64 { return info.Sys().(*syscall.Stat_t).Blocks*512 + blockSize }

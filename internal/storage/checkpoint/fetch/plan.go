@@ -1,7 +1,6 @@
 package fetch
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
@@ -147,11 +146,7 @@ func bridge(wants []Want, share, cheapShare float64) []Span {
 		if a.Pack == b.Pack {
 			return cmp.Compare(a.Offset, b.Offset)
 		}
-		return cmp.Or(
-			bytes.Compare(a.Pack.Owner[:], b.Pack.Owner[:]),
-			cmp.Compare(a.Pack.Fence, b.Pack.Fence),
-			cmp.Compare(a.Pack.N, b.Pack.N),
-		)
+		return a.Pack.Compare(b.Pack)
 	})
 	gap := func(i int) int { return int(wants[i].Offset) - wants[i-1].End() }
 	joined := make([]bool, len(wants)) // joined says which wants are in the same span as the one before.

@@ -19,18 +19,25 @@ func (x *Index) Encode(w *varint.Writer) {
 	var last Pack
 	for _, p := range x.Packs {
 		w.Uint32(p.Serial - last.Serial)
+		var nonceChange uint64
+		if p.ID.Nonce != last.ID.Nonce {
+			nonceChange = newNonce
+		}
 		switch {
 		case p.ID.Owner != last.ID.Owner:
-			w.Uint(newOwner)
+			w.Uint(newOwner | nonceChange)
 			w.Bytes(p.ID.Owner[:])
 			w.Uint(uint64(p.ID.Fence))
 			w.Fixed(p.Salt)
 		case p.ID.Fence != last.ID.Fence || p.Salt != last.Salt:
-			w.Uint(newSave)
+			w.Uint(newSave | nonceChange)
 			w.Uint(uint64(p.ID.Fence))
 			w.Fixed(p.Salt)
 		default:
-			w.Uint(sameSave)
+			w.Uint(sameSave | nonceChange)
+		}
+		if nonceChange != 0 {
+			w.Uint32(uint32(p.ID.Nonce))
 		}
 		w.Delta(last.ID.N, p.ID.N)
 		w.Uint(uint64(p.Size))
@@ -47,6 +54,9 @@ const (
 	sameSave = iota
 	newSave
 	newOwner
+
+	// newNonce is added to one of those if the nonce differs too.
+	newNonce = 4
 )
 
 func encodeBranches(w *varint.Writer, branches []*Branch) {
@@ -82,13 +92,18 @@ func Decode(in *varint.Reader) *Index {
 			break
 		}
 		p.Serial = serial
-		change := in.Uint(newOwner)
+		changes := in.Uint(newOwner | newNonce)
+		change := changes &^ newNonce
+		in.Require(change <= newOwner)
 		if change == newOwner {
 			copy(p.ID.Owner[:], in.Bytes(len(p.ID.Owner)))
 		}
 		if change != sameSave {
 			p.ID.Fence = actor.Fence(in.Uint(math.MaxUint64))
 			p.Salt = in.Fixed()
+		}
+		if changes&newNonce != 0 {
+			p.ID.Nonce = actor.Nonce(in.Uint32())
 		}
 		p.ID.N = in.Delta(p.ID.N)
 		p.Size = int64(in.Uint32())

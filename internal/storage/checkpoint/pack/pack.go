@@ -2,7 +2,7 @@
 //
 //	offset  size  field (numbers are little-endian)
 //	     0     8  "TORPORPK"
-//	     8     2  format version: 3
+//	     8     2  format version: 4
 //	    10     2  cipher: 1, AES-256-GCM
 //	    12     4  the pack's number
 //	    16    16  its owner
@@ -10,7 +10,7 @@
 //	    40     8  salt
 //	    48     8  the name of the cluster's key
 //	    56     4  the manifest's offset, or 0
-//	    60     4  zeros
+//	    60     4  its nonce
 //	    64        frames
 //	   -16    16  XXH3-128 of all that comes before, big-endian
 package pack
@@ -30,10 +30,13 @@ const (
 	// Size is the most bytes that a pack is filled to. Only a manifest can make a pack larger.
 	Size = 4 << 20
 	// Version is the format of packs and of all that is in them.
-	Version = 3
+	Version = 4
+	// OldestVersion is the first format that can be read. It differs from Version only in that no pack has a nonce.
+	OldestVersion = 3
 
 	magic       = "TORPORPK"
 	headerSize  = 64
+	nonceOffset = 60
 	trailerSize = 16
 	cipherNone  = 0 // Wrap makes packs with no cipher.
 	cipherGCM   = 1
@@ -43,7 +46,7 @@ const (
 
 var le = binary.LittleEndian
 
-// ErrVersion means that a checkpoint is in an older or a newer format than Version. Such a checkpoint is not damaged.
+// ErrVersion means that a checkpoint is older than OldestVersion, or newer than Version. Such a checkpoint is not damaged.
 var ErrVersion = errors.New("this Torpor cannot read the checkpoint's format")
 
 // VersionError returns an error that wraps ErrVersion, and tells the user what to do about a checkpoint of that version.
@@ -85,7 +88,8 @@ func NewBuilder(key *Key, id actor.PackID, salt uint64, buf []byte) *Builder {
 	data = le.AppendUint16(data, cipherGCM)
 	data = appendName(data, id, salt)
 	data = append(data, name[:]...)
-	data = append(data, make([]byte, headerSize-len(data))...)
+	data = append(data, make([]byte, nonceOffset-len(data))...)
+	data = le.AppendUint32(data, uint32(id.Nonce))
 	return &Builder{id, salt, key.Cipher(id, salt), data}
 }
 
@@ -147,6 +151,7 @@ const Margin = headerSize
 func WrapInPlace(id actor.PackID, padded []byte) []byte {
 	clear(padded[:Margin])
 	appendName(padded[:copy(padded, magic)+4], id, 0)
+	le.PutUint32(padded[nonceOffset:], uint32(id.Nonce))
 	return (&Builder{data: padded[:len(padded)-trailerSize]}).Finish()
 }
 
@@ -157,7 +162,8 @@ func Wrap(id actor.PackID, payload []byte) []byte {
 	data = le.AppendUint16(data, Version)
 	data = le.AppendUint16(data, cipherNone)
 	data = appendName(data, id, 0)
-	data = append(data[:headerSize], payload...)
+	data = le.AppendUint32(data[:nonceOffset], uint32(id.Nonce))
+	data = append(data, payload...)
 	return (&Builder{data: data}).Finish()
 }
 
@@ -184,5 +190,10 @@ func Check(data []byte) (actor.PackID, error) {
 	}
 	// Every version keeps the name and the checksum in these places, so that
 	// an old node can repair a new node's packs.
-	return actor.PackID{N: le.Uint32(data[12:]), Owner: actor.UID(data[16:32]), Fence: actor.Fence(le.Uint64(data[32:]))}, nil
+	return actor.PackID{
+		N:     le.Uint32(data[12:]),
+		Owner: actor.UID(data[16:32]),
+		Fence: actor.Fence(le.Uint64(data[32:])),
+		Nonce: actor.Nonce(le.Uint32(data[nonceOffset:])),
+	}, nil
 }

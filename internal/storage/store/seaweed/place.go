@@ -75,7 +75,11 @@ type Place struct {
 // PlaceOf returns a pack's place.
 func PlaceOf(id actor.PackID) Place {
 	name := binary.BigEndian.AppendUint64(id.Owner[:], uint64(id.Fence))
-	sum := sha256.Sum256(binary.BigEndian.AppendUint32(name, id.N))
+	name = binary.BigEndian.AppendUint32(name, id.N)
+	if id.Nonce != 0 {
+		name = binary.BigEndian.AppendUint32(name, uint32(id.Nonce))
+	}
+	sum := sha256.Sum256(name)
 	cookie := binary.BigEndian.Uint32(sum[12:])
 	if store.IsObject(id) {
 		o := store.ObjectIn(id)
