@@ -48,8 +48,14 @@ type Workspace struct {
 
 	// Paused is set while its user has paused it, which stops its timeout.
 	Paused bool `json:",omitempty"`
-	// Told is the count of rollbacks that a client has been told of.
+	// Told is the highest count of rollbacks that any client has been told of.
 	Told uint64 `json:",omitempty"`
+	// Clients has the count that each client has been told of, by the number in its access token. None is above Told.
+	Clients []uint64 `json:",omitempty"`
+	// Connects counts the clients that have connected, to number them.
+	Connects uint64 `json:",omitempty"`
+	// Rebooted is the key of the latest reboot that a client asked for, once it has been counted as told.
+	Rebooted uint64 `json:",omitempty"`
 	// Grants are those of the latest access tokens. Without the cluster's secret they are of no use.
 	Grants []token.Grant
 }

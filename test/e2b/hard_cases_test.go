@@ -17,7 +17,6 @@ import (
 // openBugs marks the cases that are expected to fail. A fix deletes its lines.
 var openBugs = map[string]string{
 	"alarm-during-a-sleep":        "CLI-1",
-	"crash-under-a-download":      "CLI-2",
 	"resume-during-a-save":        "CLI-3",
 	"stdin-and-a-pause":           "CLI-4",
 	"many-commands-and-a-move":    "CLI-5",
@@ -27,7 +26,6 @@ var openBugs = map[string]string{
 	"listing-and-a-move":          "CLI-6",
 	"handle-after-a-long-sleep":   "CLI-7",
 	"endless-timeout":             "CLI-12",
-	"connects-at-once":            "CLI-13",
 	"streamed-input":              "CLI-14",
 	"much-streamed-input":         "CLI-14",
 	"upload-that-fails":           "CLI-15",

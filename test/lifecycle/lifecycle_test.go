@@ -136,9 +136,6 @@ func (c cluster) sh(id, command string) string {
 }
 
 func TestEveryPauseThatKeepsNoMemorySavesTheFiles(t *testing.T) {
-	if knownbug.Open(t, "LIF-1") {
-		return
-	}
 	c := start(t, 1)
 	c.template("--rootfs", rig.Rootfs, "--agent")
 	control, crashed := c.sandbox("notes"), c.sandbox("notes")

@@ -140,9 +140,6 @@ func TestAnOldRegistryServesNoOldState(t *testing.T) {
 }
 
 func TestACrashInADownloadIsTold(t *testing.T) {
-	if knownbug.Open(t, "CHK-4") {
-		return
-	}
 	run(t, "promises_download_hides_rollback.py")
 }
 

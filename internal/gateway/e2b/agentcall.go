@@ -35,7 +35,9 @@ const (
 // agentCall is one call of a client into a sandbox. It may take any number of requests to the guest agent.
 type agentCall struct {
 	*Server
-	ws registry.Workspace
+	// ws is the workspace as the call found it, but that its Told is the count that this client has been told of.
+	ws     registry.Workspace
+	client client
 	// conn is handed to the call's first request, which takes the call's place in the order. Then it is nil.
 	conn router.ArrivalOrder
 }
@@ -45,7 +47,7 @@ func (s *Server) serveAgent(w http.ResponseWriter, r *http.Request, id actor.ID)
 	out := &clientResponse{w: browserGuard{ResponseWriter: w}}
 	id, g, err := s.agentGrant(r, id)
 	if err == nil {
-		err = s.serveWithGrant(r, g, func(r *http.Request) error { return s.serveAgentCall(out, r, id) })
+		err = s.serveWithGrant(r, g, func(r *http.Request) error { return s.serveAgentCall(out, r, id, clientOf(r, g)) })
 	}
 	if errors.Is(err, context.Canceled) {
 		// Either the router is stopping, or the client has gone and will not see this.
@@ -54,6 +56,7 @@ func (s *Server) serveAgent(w http.ResponseWriter, r *http.Request, id actor.ID)
 	switch {
 	case isStream(r):
 		if err != nil {
+			defer s.beginTelling(w, r, err)()
 			_ = out.write(protocol.FlagLast, encode(protocol.Last{Error: connectError(err)})) // If this fails, the client has gone.
 		}
 	case err == nil:
@@ -64,7 +67,8 @@ func (s *Server) serveAgent(w http.ResponseWriter, r *http.Request, id actor.ID)
 		panic(http.ErrAbortHandler) // The connection is aborted, so that the client cannot take part of an answer for the whole.
 	case isConnect(r):
 		e := connectError(err)
-		_ = httpx.Reply(w, connectStatus(e.Code), e)
+		defer s.beginTelling(w, r, err)()
+		replyWhole(w, connectStatus(e.Code), e)
 	case actor.CodeOf(err) == actor.NotFound:
 		// The SDK would take a 404 to mean that the file does not exist.
 		s.report(w, r, actor.Errorf(paused, "%v", err))
@@ -103,8 +107,9 @@ func (s *Server) agentGrant(r *http.Request, id actor.ID) (_ actor.ID, g token.G
 }
 
 // serveAgentCall serves a call that has been admitted.
-func (s *Server) serveAgentCall(out *clientResponse, r *http.Request, id actor.ID) error {
+func (s *Server) serveAgentCall(out *clientResponse, r *http.Request, id actor.ID, caller client) error {
 	ctx := r.Context()
+	s.tellings.await(r, id)
 	ws, _, err := s.load(ctx, id)
 	if err != nil {
 		return err
@@ -120,7 +125,8 @@ func (s *Server) serveAgentCall(out *clientResponse, r *http.Request, id actor.I
 		return err
 	}
 	s.signers.remember(ws)
-	c := &agentCall{Server: s, ws: ws, conn: listener.ConnOf(r)}
+	ws.Told = caller.told(ws)
+	c := &agentCall{Server: s, ws: ws, client: caller, conn: listener.ConnOf(r)}
 	req := peer.Request{Method: r.Method, Target: r.URL.EscapedPath(), Header: headerFor(r)}
 	if r.URL.Path == filesPath {
 		return c.files(out, r, req)
@@ -196,7 +202,7 @@ func mayRunTwice(req peer.Request) bool {
 // is larger than maxBuffered and onLarge is set, onLarge gets all of it, and ask returns only the header.
 func (c *agentCall) ask(ctx context.Context, req peer.Request, onLarge func(peer.Event) error) (peer.Event, error) {
 	a, err := c.askWithRetries(ctx, req, onLarge)
-	return a, c.translateError(ctx, c.ws, err)
+	return a, c.translateError(ctx, c.ws, c.client, err)
 }
 
 // askWithRetries does the work of ask, and returns the router's errors as they are. If an answer is lost, it repeats
@@ -262,40 +268,20 @@ func (c *agentCall) relay(ctx context.Context, out *clientResponse, req peer.Req
 	return out.pass(a)
 }
 
-// translateError turns the error of a request into one for a client that knows nothing of ids or rollbacks. After a
-// crash, it records in Workspace.Told that the client has been told, so that the next call goes through.
-func (s *Server) translateError(ctx context.Context, ws registry.Workspace, err error) error {
+// translateError turns the error of a request into one for a client that knows nothing of ids or rollbacks.
+func (s *Server) translateError(ctx context.Context, ws registry.Workspace, to client, err error) error {
 	switch actor.CodeOf(err) {
 	case actor.StateLost, actor.RolledBack:
+		return s.reportCrash(ctx, ws, to)
 	case actor.AlreadyRan:
 		return actor.Errorf(actor.AlreadyRan, "the call ran, but its answer was lost when the sandbox slept or moved: do not repeat it blindly")
 	case actor.Unconfirmed, actor.Interrupted:
 		return actor.Errorf(actor.Unconfirmed, "it is not known whether the call ran: %v", err)
 	case actor.PortClosed:
 		return actor.Errorf(actor.PortClosed, "no guest agent runs in this sandbox: make its template, %q, with --agent", ws.Template)
-	default:
-		return err
 	}
-	// If this fails, the next call is told again.
-	_ = callRegistry(ctx, actor.NotDelivered, func(ctx context.Context) error {
-		rec, err := s.Router.Lookup(ctx, ws.ID)
-		if err == nil {
-			err = s.restoreEnv(ctx, ws, rec)
-		}
-		if err == nil {
-			_, err = s.Registry.Workspaces().Change(ctx, ws, func(ws *registry.Workspace) error {
-				ws.Told = max(ws.Told, rec.Rollbacks)
-				return nil
-			})
-		}
-		return err
-	})
-	return errCrashed
+	return err
 }
-
-var errCrashed = actor.Errorf(actor.StateLost, "the sandbox crashed, and was rolled back to its last checkpoint: "+
-	"what it did in its last seconds is undone, so check its files and processes before you go on. "+
-	"If it was rebooted instead, it has all its files and none of its processes")
 
 // connectCodes gives the Connect code of each error code. The SDK takes "unavailable" to mean that the E2B sandbox is
 // gone, and "not_found" to be about a file or a process.

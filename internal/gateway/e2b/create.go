@@ -146,12 +146,12 @@ func (s *Server) create(w http.ResponseWriter, r *http.Request, g token.Grant) e
 		return err
 	}
 	if len(body.EnvVars) > 0 {
-		if err := s.translateError(ctx, ws, s.setEnv(ctx, ws, env)); err != nil {
+		if err := s.translateError(ctx, ws, creator, s.setEnv(ctx, ws, env)); err != nil {
 			s.discard(ctx, ws.ID)
 			return err
 		}
 	}
-	return httpx.Reply(w, http.StatusCreated, s.access(r, g, ws))
+	return httpx.Reply(w, http.StatusCreated, s.access(r, g, ws, creator))
 }
 
 // startWorkspace returns a copy of ws for the actor id, whose timeout starts now.
@@ -161,6 +161,9 @@ func startWorkspace(ws registry.Workspace, id actor.ID, g token.Grant, now regis
 	ws.SetTimeout(now, ws.Life)
 	ws.Paused = false
 	ws.Told = 0
+	ws.Clients = []uint64{creator: 0}
+	ws.Connects = 0
+	ws.Rebooted = 0
 	ws.Grants = []token.Grant{accessGrant(g, id)}
 	return ws
 }

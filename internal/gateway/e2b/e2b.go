@@ -16,6 +16,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -76,15 +77,17 @@ type Config struct {
 // Server is an http.Handler for the requests that Handles picks. Its http.Server must serve a listener.Listener.
 type Server struct {
 	Config
-	mux     *http.ServeMux
-	signers signers
-	streams streams
+	mux      *http.ServeMux
+	signers  signers
+	streams  streams
+	tellings tellings
 }
 
 // New returns a Server.
 func New(cfg Config) *Server {
 	s := &Server{Config: cfg, mux: http.NewServeMux()}
 	s.signers.turn = make(chan struct{}, 1)
+	s.tellings.open = map[actor.ID]map[chan struct{}]bool{}
 	s.streams.open = map[actor.UID]map[*stream]bool{}
 	s.handle("POST /sandboxes", s.create)
 	s.handle("POST /v2/sandboxes", s.create)
@@ -182,6 +185,7 @@ func (s *Server) serveWithGrant(r *http.Request, g token.Grant, serve func(*http
 func (s *Server) check(ctx context.Context, text, advice string) (token.Grant, error) {
 	ctx, cancel := withStepTimeout(ctx)
 	defer cancel()
+	text, _, _ = strings.Cut(text, clientMark)
 	g, err := s.Tokens.Check(ctx, text)
 	if actor.CodeOf(err) == actor.Unauthenticated {
 		err = actor.Errorf(actor.Unauthenticated, "the token is missing, wrong, expired or revoked: %s", advice)
@@ -242,7 +246,17 @@ func (s *Server) report(w http.ResponseWriter, r *http.Request, err error) {
 	if e.Code == http.StatusTooManyRequests {
 		w.Header().Set("Retry-After", "1")
 	}
-	_ = httpx.Reply(w, e.Code, e)
+	defer s.beginTelling(w, r, err)()
+	replyWhole(w, e.Code, e)
+}
+
+// replyWhole answers with body as JSON. The answer has a length, so that a flush completes it.
+func replyWhole(w http.ResponseWriter, status int, body any) {
+	text := append(encode(body), '\n')
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Content-Length", strconv.Itoa(len(text)))
+	w.WriteHeader(status)
+	_, _ = w.Write(text) // If this fails, the client has gone.
 }
 
 // decode reads a JSON body, which may be empty. It refuses a field that it does not know, since that may be an option

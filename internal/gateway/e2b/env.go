@@ -41,14 +41,14 @@ func (s *Server) setEnv(ctx context.Context, ws registry.Workspace, env []byte) 
 }
 
 // restoreEnv sends the variables again, if there has been a rollback that the client has not been told of.
-func (s *Server) restoreEnv(ctx context.Context, ws registry.Workspace, rec actor.Record) error {
-	if ws.Env == nil || ws.Told >= rec.Rollbacks {
+func (s *Server) restoreEnv(ctx context.Context, ws registry.Workspace, rollbacks uint64) error {
+	if ws.Env == nil || ws.Told >= rollbacks {
 		return nil
 	}
 	env, err := s.envCipher().Open(nil, nil, ws.Env, nil)
 	if err != nil {
 		return err
 	}
-	ws.Told = rec.Rollbacks
+	ws.Told = rollbacks
 	return s.setEnv(ctx, ws, env)
 }

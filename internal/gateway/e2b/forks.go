@@ -38,7 +38,7 @@ func (s *Server) createForks(ctx context.Context, ws registry.Workspace, want ac
 			break
 		}
 	}
-	return created, s.translateError(ctx, ws, err)
+	return created, s.translateError(ctx, ws, anyClient, err)
 }
 
 func (s *Server) fork(w http.ResponseWriter, r *http.Request, g token.Grant) error {
@@ -92,7 +92,7 @@ func (s *Server) fork(w http.ResponseWriter, r *http.Request, g token.Grant) err
 				s.discard(ctx, id)
 				results[i] = map[string]any{"error": s.describeError(err)}
 			} else {
-				results[i] = map[string]any{"sandbox": s.access(r, g, ws)}
+				results[i] = map[string]any{"sandbox": s.access(r, g, ws, creator)}
 			}
 			return forkErr
 		})

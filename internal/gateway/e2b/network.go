@@ -146,7 +146,7 @@ func (s *Server) updateNetwork(w http.ResponseWriter, r *http.Request, g token.G
 	req.Kind = peer.Limit
 	req.Expects = false // The rules do not depend on the guest's state, so a crash is no reason to refuse them.
 	if err := s.Router.Do(r.Context(), req, func(peer.Event) error { return nil }); err != nil {
-		return s.translateError(r.Context(), ws, err)
+		return s.translateError(r.Context(), ws, anyClient, err)
 	}
 	recorded := func(ctx context.Context) error { return s.Registry.AwaitRecorded(ctx, 0) }
 	return httpx.NoContent(w, callRegistry(r.Context(), actor.Unconfirmed, recorded))

@@ -17,15 +17,21 @@ func isFalse(choice *bool) bool { return choice != nil && !*choice }
 // The timer itself only pauses it. Its memory is given up before anything can run in it again.
 func needsReboot(ws registry.Workspace) bool { return ws.FilesOnly && ws.IsPaused() && !ws.Paused }
 
-// reboot gives up a sandbox's memory. Its next call boots it.
+// rebootKey names the one reboot of a sandbox's present pause. All who ask for that reboot, or ask again, use the same key.
+// The timeout stays as it is during a pause, and whatever ends the pause sets a new one, so the next pause has another key.
+func rebootKey(ws registry.Workspace) uint64 {
+	return actor.RebootKey(fmt.Sprint("e2b ", ws.Ends.UnixNano(), int64(ws.ServiceEnds)))
+}
+
+// reboot gives up a paused sandbox's memory, unless that has been done in this pause. Its next call boots it.
 //
 // That raises its count of rollbacks, which the next call would report as a crash. So the rise is noted as told,
-// unless a real crash came before it. Until then the reboot's id stays the same, so a retry does not reboot it again.
+// but not for a client that has yet to be told of a real crash before it.
 func (s *Server) reboot(ctx context.Context, ws registry.Workspace) error {
 	req := requestFor(ctx, ws, peer.Request{})
 	req.Kind = peer.Reboot
 	req.Expects = false // An E2B sandbox that keeps crashing needs a reboot most.
-	req.Reboot.Key = actor.RebootKey(fmt.Sprint("e2b ", ws.Told))
+	req.Reboot.Key = rebootKey(ws)
 	var rollbacks uint64
 	err := s.Router.Do(ctx, req, func(e peer.Event) (err error) {
 		rollbacks, err = strconv.ParseUint(e.Header.Get(peer.HeaderRollbacks), 10, 64)
@@ -36,8 +42,17 @@ func (s *Server) reboot(ctx context.Context, ws registry.Workspace) error {
 		return err
 	}
 	_, err = s.change(ctx, ws, func(ws *registry.Workspace) error {
+		if ws.Rebooted == req.Reboot.Key {
+			return nil // A repeat is answered with the present count, which may include a crash since the reboot.
+		}
+		ws.Rebooted = req.Reboot.Key
 		if rollbacks == ws.Told+1 {
 			ws.Told = rollbacks
+		}
+		for client, told := range ws.Clients {
+			if rollbacks == told+1 {
+				ws.Clients[client] = rollbacks
+			}
 		}
 		return nil
 	})

@@ -61,6 +61,7 @@ func (s *Server) ownedWorkspace(r *http.Request, g token.Grant) (registry.Worksp
 	if !g.Allows(id) {
 		return registry.Workspace{}, forbidden(g, id)
 	}
+	s.tellings.await(r, id)
 	ws, _, err := s.load(r.Context(), id)
 	return ws, err
 }
@@ -121,7 +122,7 @@ func (s *Server) checkAccessToken(ctx context.Context, text, advice string) (tok
 }
 
 // access returns the answer that lets a client into an E2B sandbox. Its tokens end when the API key does.
-func (s *Server) access(r *http.Request, g token.Grant, ws registry.Workspace) map[string]any {
+func (s *Server) access(r *http.Request, g token.Grant, ws registry.Workspace, c client) map[string]any {
 	s.signers.remember(ws)
 	text := s.Tokens.Mint(accessGrant(g, ws.ID))
 	return map[string]any{
@@ -129,7 +130,7 @@ func (s *Server) access(r *http.Request, g token.Grant, ws registry.Workspace) m
 		"templateID":         ws.Template,
 		"clientID":           "torpor",
 		"envdVersion":        agentVersion,
-		"envdAccessToken":    text,
+		"envdAccessToken":    text + c.suffix(),
 		"trafficAccessToken": trafficToken(ws, text),
 		"domain":             domainOf(r, ws, text),
 	}
@@ -169,11 +170,13 @@ func (s *Server) connect(w http.ResponseWriter, r *http.Request, g token.Grant) 
 	}
 	status := http.StatusOK
 	ours := s.Tokens.Mint(accessGrant(g, ws.ID))
+	var connected client
 	ws, err = s.changeTimeout(r.Context(), ws, func(ws *registry.Workspace, now registry.Moment) error {
 		if ws.IsPaused() {
 			status = http.StatusCreated
 		}
 		resume(ws, now, life)
+		connected = addClient(ws)
 		others := slices.DeleteFunc(ws.Grants, func(old token.Grant) bool { return s.Tokens.Mint(old) == ours })
 		newest := others[max(0, len(others)-maxGrants+1):]
 		ws.Grants = append(newest, accessGrant(g, ws.ID))
@@ -182,7 +185,7 @@ func (s *Server) connect(w http.ResponseWriter, r *http.Request, g token.Grant) 
 	if err != nil {
 		return err
 	}
-	return httpx.Reply(w, status, s.access(r, g, ws))
+	return httpx.Reply(w, status, s.access(r, g, ws, connected))
 }
 
 func (s *Server) setTimeout(w http.ResponseWriter, r *http.Request, g token.Grant) error {
@@ -235,10 +238,13 @@ func (s *Server) pause(w http.ResponseWriter, r *http.Request, g token.Grant) er
 	}
 	s.streams.end(ctx, ws.UID, pausedError(ws))
 	// It is saved even if it was paused already, since that pause may not have got as far as a checkpoint.
-	if isFalse(body.Memory) {
+	// A reboot does not stand in for the save: it may be a repeat, and Torpor's own API can run the actor during a pause.
+	keepsMemory := !isFalse(body.Memory)
+	if !keepsMemory {
 		err = s.reboot(ctx, ws)
-	} else {
-		err = s.save(ctx, ws)
+	}
+	if err == nil {
+		err = s.save(ctx, ws, keepsMemory)
 	}
 	switch {
 	case wasRefused(err):
@@ -246,15 +252,17 @@ func (s *Server) pause(w http.ResponseWriter, r *http.Request, g token.Grant) er
 	case err == nil && already:
 		return actor.Errorf(actor.Conflict, "the sandbox was paused already")
 	}
-	return httpx.NoContent(w, s.translateError(ctx, ws, err))
+	return httpx.NoContent(w, s.translateError(ctx, ws, anyClient, err))
 }
 
 // save puts an E2B sandbox's actor to sleep, with its memory. The first try has a short wait, so that calls which are
 // still open are soon broken off. If that is too short to deliver the pause, the second has the client's whole wait.
-func (s *Server) save(ctx context.Context, ws registry.Workspace) (err error) {
+// If reportsCrash is set, a crash that no client has been told of is an error.
+func (s *Server) save(ctx context.Context, ws registry.Workspace, reportsCrash bool) (err error) {
 	for _, timeout := range []time.Duration{pauseWait, waitFrom(ctx)} {
 		req := requestFor(ctx, ws, peer.Request{})
 		req.Kind = peer.Pause
+		req.Expects = reportsCrash
 		req.Wait = timeout
 		err = s.Router.Do(ctx, req, func(peer.Event) error { return nil })
 		s.Count(err, false)

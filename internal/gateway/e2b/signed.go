@@ -7,7 +7,9 @@ import (
 	"encoding/base64"
 	"hash"
 	"io"
+	"maps"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -35,31 +37,37 @@ type signers struct {
 	// turn is a lock that a context can give up on. It is held by the one search in progress.
 	turn chan struct{}
 	// These are guarded by turn. One search of the registry serves all who were waiting when it began.
-	newest   []token.Grant
+	newest   []holders
 	searched time.Time
 
 	mu sync.Mutex
 	// young and old hold the E2B sandboxes that were served lately. When young has recentSigners, it replaces old.
-	young, old map[actor.ID][]token.Grant
+	young, old map[actor.ID]holders
 }
+
+// holders describes the access tokens of one E2B sandbox. Any of its clients may hold one for any of its grants.
+type holders struct {
+	grants  []token.Grant
+	clients int
+}
+
+func holdersOf(ws registry.Workspace) holders { return holders{ws.Grants, max(len(ws.Clients), 1)} }
 
 func (s *signers) remember(ws registry.Workspace) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.young == nil || len(s.young) >= recentSigners {
 		s.old = s.young
-		s.young = map[actor.ID][]token.Grant{}
+		s.young = map[actor.ID]holders{}
 	}
-	s.young[ws.ID] = ws.Grants
+	s.young[ws.ID] = holdersOf(ws)
 }
 
-func (s *signers) grants() (all []token.Grant) {
+func (s *signers) recent() (all []holders) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, m := range []map[actor.ID][]token.Grant{s.young, s.old} {
-		for _, grants := range m {
-			all = append(all, grants...)
-		}
+	for _, m := range []map[actor.ID]holders{s.young, s.old} {
+		all = slices.AppendSeq(all, maps.Values(m))
 	}
 	return all
 }
@@ -97,17 +105,30 @@ func signatureOf(r *http.Request) (signature, error) {
 	return sig, nil
 }
 
-// signer returns the access token that made sig, or "".
-func (s *Server) signer(sig signature, grants []token.Grant) string {
-	for _, g := range grants {
-		text := s.Tokens.Mint(g)
-		h, _ := sig.before.Clone() // SHA-256 can always be cloned.
-		_, _ = io.WriteString(h, text+sig.after)
-		if subtle.ConstantTimeCompare(h.Sum(nil), sig.sum) == 1 {
-			return text
+// signer returns the access token that made sig, without its client's number, or "".
+func (s *Server) signer(sig signature, sandboxes ...holders) string {
+	for _, sandbox := range sandboxes {
+		for _, g := range sandbox.grants {
+			if text := s.Tokens.Mint(g); sig.isBy(text, sandbox.clients) {
+				return text
+			}
 		}
 	}
 	return ""
+}
+
+// isBy reports whether one of a sandbox's clients made the signature, with its own form of an access token.
+func (sig signature) isBy(text string, clients int) bool {
+	shared, _ := sig.before.Clone() // SHA-256 can always be cloned.
+	_, _ = io.WriteString(shared, text)
+	for c := range client(clients) {
+		h, _ := shared.Clone()
+		_, _ = io.WriteString(h, c.suffix()+sig.after)
+		if subtle.ConstantTimeCompare(h.Sum(nil), sig.sum) == 1 {
+			return true
+		}
+	}
+	return false
 }
 
 // signedBy returns the access token that has signed a request for a file. id may be empty.
@@ -125,7 +146,7 @@ func (s *Server) signedBy(r *http.Request, id actor.ID) (string, error) {
 		if ws, _, err = s.load(r.Context(), id); actor.CodeOf(err) == actor.NotFound {
 			err = nil
 		}
-		text = s.signer(sig, ws.Grants)
+		text = s.signer(sig, holdersOf(ws))
 	} else {
 		err = callRegistry(r.Context(), actor.NotDelivered, func(ctx context.Context) (err error) {
 			text, err = s.search(ctx, sig)
@@ -148,7 +169,7 @@ func (s *Server) search(ctx context.Context, sig signature) (string, error) {
 		return "", actor.Errorf(actor.Overloaded, "too many signed URLs are being looked up: add &sandbox=ID, or try again")
 	}
 	defer func() { <-known.turn }()
-	if text := s.signer(sig, known.grants()); text != "" {
+	if text := s.signer(sig, known.recent()...); text != "" {
 		return text, nil
 	}
 	if known.searched.Before(arrived) {
@@ -161,8 +182,8 @@ func (s *Server) search(ctx context.Context, sig signature) (string, error) {
 		known.newest = nil
 		known.searched = began
 		for _, ws := range newest {
-			known.newest = append(known.newest, ws.Grants...)
+			known.newest = append(known.newest, holdersOf(ws))
 		}
 	}
-	return s.signer(sig, known.newest), nil
+	return s.signer(sig, known.newest...), nil
 }

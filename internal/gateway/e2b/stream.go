@@ -133,7 +133,7 @@ func (s *stream) run(ctx context.Context, req peer.Request) error {
 			// report it too.
 			return errCrashed
 		} else if err != nil {
-			return s.translateError(ctx, s.ws, err)
+			return s.translateError(ctx, s.ws, s.client, err)
 		}
 		// If there was no answer, the same request is sent again, and its id finds out whether it was delivered.
 		if answered {

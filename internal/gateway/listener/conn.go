@@ -9,6 +9,8 @@ import (
 	"os"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // ErrOvertaken means that a request held up the others for so long that they went ahead. It must not be delivered.
@@ -85,6 +87,26 @@ func (c *Conn) Await(ctx context.Context) error {
 
 // Pass says that the request has its place in the order, or needs none. It then holds up no other request.
 func (c *Conn) Pass() { c.passed.Store(true) }
+
+// AwaitAcknowledged reports whether the client's machine has acknowledged all that was written, before ctx ended.
+func (c *Conn) AwaitAcknowledged(ctx context.Context) bool {
+	for ctx.Err() == nil {
+		var unacknowledged int
+		var failed error
+		err := c.socket.raw.Control(func(fd uintptr) { unacknowledged, failed = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) })
+		if err != nil || failed != nil {
+			return false
+		}
+		if unacknowledged == 0 {
+			return true
+		}
+		if info, _ := c.socket.info(); info.State == unix.BPF_TCP_CLOSE {
+			return false // It has been reset.
+		}
+		time.Sleep(sweepEvery)
+	}
+	return false
+}
 
 // WriteCharge reserves memory for the time in which a write waits for a slow client. If it returns an error, the write
 // waits only for unchargedWriteTimeout, and then fails.

@@ -1,0 +1,79 @@
+package lifecycle
+
+import (
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/json"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/torpor-dev/torpor/test/rig"
+)
+
+func (c cluster) status(id string) (status struct {
+	State     string
+	Rollbacks int
+}) {
+	rig.Check(c.t, json.Unmarshal([]byte(c.must("GET", "/v1/actors/"+id, "")), &status))
+	return status
+}
+
+func TestEachPauseRebootsOnceAndAlwaysSaves(t *testing.T) {
+	c := start(t, 1)
+	c.template("--rootfs", rig.Rootfs, "--agent")
+	id := c.sandbox("notes")
+	c.call("GET", "/crash", "", portOf(id)...)
+	for pause := 1; pause <= 2; pause++ {
+		c.must("POST", "/sandboxes/"+id+"/connect", `{"timeout":3600}`)
+		c.port(id, "/put/first")
+		before := c.status(id).Rollbacks
+		c.must("POST", "/sandboxes/"+id+"/pause", `{"memory":false}`)
+		// Torpor's own API can run the actor of a paused sandbox.
+		c.must("GET", "/v1/actors/"+id+"/http/put/second", "")
+		again, text := c.call("POST", "/sandboxes/"+id+"/pause", `{"memory":false}`)
+		if got := c.status(id); again != http.StatusConflict || got.State != "asleep" || got.Rollbacks != before+1 {
+			t.Errorf("pause %d began at %d rollbacks, and its repeat got %d %s, and left %+v", pause, before, again, text, got)
+		}
+	}
+}
+
+func TestEveryClientIsToldOfARollbackOnce(t *testing.T) {
+	c := start(t, 1)
+	c.template("--rootfs", rig.Rootfs, "--agent")
+	var box struct{ SandboxID, EnvdAccessToken string }
+	tokenFrom := func(path, body string) string {
+		rig.Check(t, json.Unmarshal([]byte(c.must("POST", path, body)), &box))
+		return box.EnvdAccessToken
+	}
+	creator := tokenFrom("/sandboxes", `{"timeout":3600,"templateID":"notes"}`)
+	connect := func() string { return tokenFrom("/sandboxes/"+box.SandboxID+"/connect", `{"timeout":3600}`) }
+	read := func(who, token string, wants ...int) {
+		t.Helper()
+		for i, want := range wants {
+			if got, text := c.call("GET", "/files?path=/guest.py", "", "X-Access-Token: "+token); got != want {
+				t.Errorf("call %d of %s got %d, and not %d: %.100s", i+1, who, got, want, text)
+			}
+		}
+	}
+	second := connect()
+	read("the creator", creator, http.StatusOK)
+	read("the second client", second, http.StatusOK)
+	c.call("GET", "/crash", "", portOf(box.SandboxID)...)
+
+	// Whoever follows a link is not the client that made it.
+	sum := sha256.Sum256([]byte("/guest.py:read::" + second))
+	link := "/files?path=/guest.py&signature=v1_" + strings.ReplaceAll(base64.RawStdEncoding.EncodeToString(sum[:]), "+", "%2B")
+	if got, text := c.call("GET", link, ""); got != http.StatusGone {
+		t.Errorf("the link got %d: %.100s", got, text)
+	}
+	c.must("GET", link, "")
+	read("the creator", creator, http.StatusGone, http.StatusOK)
+	read("a client that came later", connect(), http.StatusOK)
+
+	// A reboot that was asked for is no news, and hides no crash.
+	c.must("POST", "/sandboxes/"+box.SandboxID+"/pause", `{"memory":false}`)
+	connect()
+	read("the creator, after the reboot", creator, http.StatusOK)
+	read("the second client", second, http.StatusGone, http.StatusOK)
+}
