@@ -8,6 +8,7 @@ import (
 	"hash"
 	"io"
 	"maps"
+	"net"
 	"net/http"
 	"slices"
 	"strconv"
@@ -30,6 +31,9 @@ const (
 	newestSigners = 2000
 	// searchInterval is the least time between two searches of the registry.
 	searchInterval = 100 * time.Millisecond
+	// maxSearches is how many requests from one address may wait for a search. It is a judgement. It bounds how long that
+	// address can delay the others. The listener bounds the memory of all who wait, since they have shown no token.
+	maxSearches = 256
 )
 
 // signers remembers the grants of the E2B sandboxes that may have signed a URL.
@@ -43,6 +47,37 @@ type signers struct {
 	mu sync.Mutex
 	// young and old hold the E2B sandboxes that were served lately. When young has recentSigners, it replaces old.
 	young, old map[actor.ID]holders
+	// waiting counts the requests that are in a search or wait for one, by their address.
+	waiting map[string]int
+}
+
+var errManySearches = actor.Errorf(actor.Overloaded, "too many signed URLs are being looked up: add &sandbox=ID, or try again")
+
+// awaitTurn returns once a request from an address may search. Unless there is an error, it must call done afterwards.
+func (s *signers) awaitTurn(ctx context.Context, address string) (done func(), _ error) {
+	if s.addWaiting(address, 1) <= maxSearches {
+		select {
+		case s.turn <- struct{}{}:
+			return func() {
+				<-s.turn
+				s.addWaiting(address, -1)
+			}, nil
+		case <-ctx.Done():
+		}
+	}
+	s.addWaiting(address, -1)
+	return nil, errManySearches
+}
+
+// addWaiting changes an address's count, and returns the new one.
+func (s *signers) addWaiting(address string, n int) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.waiting[address] += n
+	if s.waiting[address] == 0 {
+		delete(s.waiting, address)
+	}
+	return s.waiting[address]
 }
 
 // holders describes the access tokens of one E2B sandbox. Any of its clients may hold one for any of its grants.
@@ -149,7 +184,8 @@ func (s *Server) signedBy(r *http.Request, id actor.ID) (string, error) {
 		text = s.signer(sig, holdersOf(ws))
 	} else {
 		err = callRegistry(r.Context(), actor.NotDelivered, func(ctx context.Context) (err error) {
-			text, err = s.search(ctx, sig)
+			address, _, _ := net.SplitHostPort(r.RemoteAddr)
+			text, err = s.search(ctx, sig, address)
 			return err
 		})
 	}
@@ -160,15 +196,14 @@ func (s *Server) signedBy(r *http.Request, id actor.ID) (string, error) {
 }
 
 // search returns the access token that made sig, or "", when nothing names the E2B sandbox.
-func (s *Server) search(ctx context.Context, sig signature) (string, error) {
+func (s *Server) search(ctx context.Context, sig signature, address string) (string, error) {
 	arrived := time.Now()
 	known := &s.signers
-	select {
-	case known.turn <- struct{}{}:
-	case <-ctx.Done():
-		return "", actor.Errorf(actor.Overloaded, "too many signed URLs are being looked up: add &sandbox=ID, or try again")
+	done, err := known.awaitTurn(ctx, address)
+	if err != nil {
+		return "", err
 	}
-	defer func() { <-known.turn }()
+	defer done()
 	if text := s.signer(sig, known.recent()...); text != "" {
 		return text, nil
 	}

@@ -2,6 +2,7 @@ package listener
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -42,6 +43,8 @@ type connCharge struct {
 	since    moment // It became idle then.
 	hadToken bool   // An earlier request on it was authenticated.
 	closed   bool
+	// cancel ends the contexts of the connection's requests. It is nil until the server has taken the connection.
+	cancel context.CancelFunc
 }
 
 // IdleBytes returns the bytes that are held for connections with no authenticated request in progress.
@@ -87,12 +90,31 @@ func (c *Conn) MarkAuthenticated() {
 	})
 }
 
-// endCharge takes a connection that is being closed out of the account for good.
+// untilClosed returns a context that ends when the connection is closed. net/http does not notice a close while a request's
+// body is unread, so without this a handler that waits would keep its request, which nothing counts any longer.
+func (c *Conn) untilClosed(ctx context.Context) context.Context {
+	ctx, cancel := context.WithCancel(ctx)
+	t := &c.charge
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.cancel = cancel
+	if t.closed {
+		cancel()
+	}
+	return ctx
+}
+
+// endCharge takes a connection that is being closed out of the account for good, and ends any request that it has.
 func (c *Conn) endCharge() {
 	c.updateCharge(func(t *connCharge) {
 		t.bytes = 0
 		t.closed = true
 	})
+	c.charge.mu.Lock()
+	defer c.charge.mu.Unlock()
+	if c.charge.cancel != nil {
+		c.charge.cancel()
+	}
 }
 
 // markIdle begins to charge for a connection that is new, or whose answer has ended.

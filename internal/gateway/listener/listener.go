@@ -118,7 +118,7 @@ func Listen(ctx context.Context, addr string, s *http.Server) (*Listener, error)
 	s.MaxHeaderBytes = maxHead
 	s.DisableGeneralOptionsHandler = true
 	s.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
-		return context.WithValue(ctx, connKey{}, unwrap(c))
+		return unwrap(c).untilClosed(context.WithValue(ctx, connKey{}, unwrap(c)))
 	}
 	s.ConnState = func(c net.Conn, state http.ConnState) {
 		if state == http.StateIdle {
