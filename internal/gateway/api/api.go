@@ -189,8 +189,9 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	r = admitted
 	// A request for an actor bypasses the mux, which would clean the guest's path.
 	if id, target, ok := splitCall(r); ok {
+		filter := answerFilter(r, actor.ID(id), e2b.OtherAPI)
 		r.Header.Del("Authorization") // The guest never sees the token.
-		s.fail(w, r, s.call(redirectFilter{w, r.URL, id}, r, id, target))
+		s.fail(w, r, s.call(w, r, id, target, filter))
 		return
 	}
 	if at := r.URL.EscapedPath(); path.Clean("/"+at) != strings.TrimSuffix(at, "/") {

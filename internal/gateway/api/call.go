@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/gateway/e2b"
 	"github.com/torpor-dev/torpor/internal/gateway/httpx"
 	"github.com/torpor-dev/torpor/internal/gateway/listener"
 	"github.com/torpor-dev/torpor/internal/node/peer"
@@ -121,7 +122,7 @@ func (s *server) prefetch(w http.ResponseWriter, r *http.Request) error {
 }
 
 // call is the API's main job: it hands a request to an actor as target, and writes the actor's answer.
-func (s *server) call(w http.ResponseWriter, r *http.Request, id, target string) error {
+func (s *server) call(w http.ResponseWriter, r *http.Request, id, target string, filter e2b.Filter) error {
 	if err := mayUse(r, actor.ID(id)); err != nil {
 		return err
 	}
@@ -157,7 +158,7 @@ func (s *server) call(w http.ResponseWriter, r *http.Request, id, target string)
 	if r.ContentLength < 0 {
 		peer.SetNumber(req.Header, "Content-Length", len(req.Body))
 	}
-	return s.route(w, r, req)
+	return s.routeThrough(filter, w, r, req)
 }
 
 func headSize(r *http.Request) int {
@@ -170,8 +171,13 @@ func headSize(r *http.Request) int {
 	return size
 }
 
-// route takes a request to its actor, and writes the answer.
+// route takes a request that the runtime answers, and not the guest, to its actor, and writes the answer.
 func (s *server) route(w http.ResponseWriter, r *http.Request, req *router.Request) error {
+	return s.routeThrough(func(int, http.Header) {}, w, r, req)
+}
+
+// routeThrough takes a request to its actor, and writes the answer, whose head first passes filter.
+func (s *server) routeThrough(filter e2b.Filter, w http.ResponseWriter, r *http.Request, req *router.Request) error {
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	a := &answer{w: w, control: http.NewResponseController(w), gone: cancel}
@@ -182,6 +188,7 @@ func (s *server) route(w http.ResponseWriter, r *http.Request, req *router.Reque
 	err := s.Router.Do(ctx, req, func(e peer.Event) error {
 		if e.Stage == peer.Begun {
 			s.Metrics.RequestSeconds.WithLabelValues(req.Kind.String()).Observe(time.Since(req.Arrived).Seconds())
+			e.Header = filter.Apply(e.Status, e.Header)
 		}
 		return a.write(e)
 	})

@@ -24,9 +24,10 @@ func (s *server) newE2B() *e2b.Server {
 			markStreamed(r)
 			return r.Body.(*chargedBody).share.take(keeps)
 		},
-		Forward: func(w http.ResponseWriter, r *http.Request, id actor.ID, target string) {
-			s.fail(w, r, s.call(w, r, string(id), target))
+		Forward: func(w http.ResponseWriter, r *http.Request, id actor.ID, target string, filter e2b.Filter) {
+			s.fail(w, r, s.call(w, r, string(id), target, filter))
 		},
-		Count: func(err error, begun bool) { s.Metrics.Requests.WithLabelValues(outcome(err, begun)).Inc() },
+		FilterFor: answerFilter,
+		Count:     func(err error, begun bool) { s.Metrics.Requests.WithLabelValues(outcome(err, begun)).Inc() },
 	})
 }

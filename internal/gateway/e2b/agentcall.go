@@ -44,7 +44,7 @@ type agentCall struct {
 
 // serveAgent serves a call into an E2B sandbox, and reports any error in the form that the call's protocol has.
 func (s *Server) serveAgent(w http.ResponseWriter, r *http.Request, id actor.ID) {
-	out := &clientResponse{w: browserGuard{ResponseWriter: w}}
+	out := &clientResponse{w: w, filter: s.FilterFor(r, id, Agent)}
 	id, g, err := s.agentGrant(r, id)
 	if err == nil {
 		err = s.serveWithGrant(r, g, func(r *http.Request) error { return s.serveAgentCall(out, r, id, clientOf(r, g)) })

@@ -68,7 +68,9 @@ type Config struct {
 	// Base makes the ready-made template when it is first wanted.
 	Base *base.Maker
 	// Forward hands an admitted request to a guest, as Torpor's own API does.
-	Forward func(w http.ResponseWriter, r *http.Request, id actor.ID, target string)
+	Forward func(w http.ResponseWriter, r *http.Request, id actor.ID, target string, filter Filter)
+	// FilterFor returns the filter for a guest's answer to a request, which must still have its credentials.
+	FilterFor func(r *http.Request, id actor.ID, entry Entry) Filter
 	// Count is told how each request to an actor ended, and whether its answer had begun.
 	Count func(err error, begun bool)
 	Log   *slog.Logger

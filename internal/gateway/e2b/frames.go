@@ -22,6 +22,8 @@ const (
 // clientResponse writes the answer to a client: a stream's frames, or else the guest agent's own bytes.
 type clientResponse struct {
 	w http.ResponseWriter
+	// filter is nil only in tests.
+	filter Filter
 
 	// mu is needed because a stream's keepalives have their own goroutine.
 	mu    sync.Mutex
@@ -58,8 +60,10 @@ func (f *clientResponse) pass(e peer.Event) error {
 	defer f.mu.Unlock()
 	if !f.begun {
 		f.begun = true
+		if f.filter != nil {
+			e.Header = f.filter.Apply(e.Status, e.Header)
+		}
 		maps.Copy(f.w.Header(), e.Header)
-		f.w.Header().Del("Location") // The SDK would follow a redirect, from inside the user's own network.
 		f.w.WriteHeader(e.Status)
 	}
 	if len(e.Body) > 0 {

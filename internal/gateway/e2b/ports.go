@@ -5,10 +5,10 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/hex"
+	"maps"
 	"net"
 	"net/http"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -93,6 +93,11 @@ func (s *Server) servePort(w http.ResponseWriter, r *http.Request, to address) e
 	if err != nil && actor.CodeOf(err) != actor.NotFound {
 		return err
 	}
+	entry := SharedHost
+	if to.own {
+		entry = OwnHost
+	}
+	filter := s.FilterFor(r, to.id, entry)
 	g, refusal := s.portGrant(r, to, ws)
 	if refusal != nil {
 		// The refusal comes first, so that a caller without a token cannot learn whether the E2B sandbox exists.
@@ -116,7 +121,7 @@ func (s *Server) servePort(w http.ResponseWriter, r *http.Request, to address) e
 		target = r.URL.RequestURI()
 	}
 	return s.serveWithGrant(r, g, func(r *http.Request) error {
-		s.Forward(browserGuard{w, to.own}, r, ws.ID, target)
+		s.Forward(w, r, ws.ID, target, filter)
 		return nil
 	})
 }
@@ -181,30 +186,35 @@ func (s *Server) ensureRunning(ctx context.Context, ws registry.Workspace) (regi
 	})
 }
 
-// browserGuard keeps a guest's answer from doing anything, in a browser, to the router's origin or to another E2B
-// sandbox's.
-type browserGuard struct {
-	http.ResponseWriter
-	// own says that the origin is the E2B sandbox's own.
-	own bool
+// Entry says how a request has come to a guest.
+type Entry int
+
+// These are the entries.
+const (
+	OtherAPI   Entry = iota // OtherAPI is Torpor's own API.
+	Agent                   // Agent is a call of the SDK's, or a signed URL.
+	SharedHost              // SharedHost is a request to a port, under the router's own host name.
+	OwnHost                 // OwnHost is a request to a port, under the E2B sandbox's own host name.
+)
+
+// Filter takes out of the head of a guest's answer what could harm its caller.
+type Filter func(status int, h http.Header)
+
+// Apply returns a filtered copy of h, which the node may still hold for a replay.
+func (f Filter) Apply(status int, h http.Header) http.Header {
+	filtered := http.Header{}
+	maps.Copy(filtered, h.Clone())
+	f(status, filtered)
+	return filtered
 }
 
-func (g browserGuard) Unwrap() http.ResponseWriter { return g.ResponseWriter }
+// SandboxAt returns the E2B sandbox whose host name host is, or "".
+func SandboxAt(host string) actor.ID {
+	to, _ := addressOf(&http.Request{Host: host})
+	return to.id
+}
 
-func (g browserGuard) WriteHeader(status int) {
-	h := g.Header()
-	h["Set-Cookie"] = slices.DeleteFunc(h["Set-Cookie"], func(line string) bool {
-		_, attributes, _ := strings.Cut(strings.ToLower(line), ";")
-		return !g.own || strings.Contains(attributes, "domain")
-	})
-	h.Del("Clear-Site-Data") // This header would clear the cookies of the whole site.
-	if !g.own {
-		for _, name := range []string{"Strict-Transport-Security", "Alt-Svc", "Service-Worker-Allowed", "Nel", "Report-To"} {
-			h.Del(name)
-		}
-		h.Add("Content-Security-Policy", "sandbox")
-		h.Set("X-Content-Type-Options", "nosniff")
-		h.Set("Cache-Control", "no-store") // Otherwise the answer could stand in for the router's own page at that path.
-	}
-	g.ResponseWriter.WriteHeader(status)
+// HasToken reports whether a request has one of the headers in which E2B's API takes a token.
+func HasToken(r *http.Request) bool {
+	return r.Header[headerAPIKey] != nil || r.Header[headerAccess] != nil
 }
