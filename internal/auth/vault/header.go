@@ -154,6 +154,45 @@ func (v *Vault) Fill(ctx context.Context, h actor.EgressHeader) (string, error) 
 	return filled, nil
 }
 
+// descriptive matches the names of headers that describe a request, and whose values answers often repeat.
+var descriptive = regexp.MustCompile(
+	`^(Accept.*|Content-.*|Cache-Control|Origin|User-Agent|(.*-)?(Referer|Version|Beta|Organization|Project|Id))$`)
+
+// SecretsIn returns the texts by which an answer could give away what Fill has put in value. It reads no secret.
+func (v *Vault) SecretsIn(h actor.EgressHeader, value string) []string {
+	text, _ := v.textOf(h) // Fill has done this, and succeeded.
+	literals := reference.Split(text, -1)
+	// E2B's API also takes a key in place of a reference, and nothing but the header's name tells it from other text.
+	isLiteral := len(literals) <= 1
+	if isLiteral && descriptive.MatchString(h.Name) {
+		return nil
+	}
+	secrets := []string{value}
+	if encoded, ok := strings.CutPrefix(value, "Basic "); ok {
+		secrets = append(secrets, strings.TrimRight(encoded, "="))
+		if pair, err := base64.StdEncoding.DecodeString(encoded); err == nil {
+			user, password, _ := strings.Cut(string(pair), ":")
+			if isLiteral || !strings.Contains(text, ":") {
+				// The key may be either, and is the longer.
+				secrets = append(secrets, slices.MaxFunc([]string{password, user}, func(a, b string) int { return len(a) - len(b) }))
+			} else {
+				value = "Basic " + string(pair)
+			}
+		}
+	}
+	if isLiteral {
+		_, afterScheme, _ := strings.Cut(value, " ")
+		return append(secrets, afterScheme)
+	}
+	rest := strings.TrimSuffix(strings.TrimPrefix(value, literals[0]), literals[len(literals)-1])
+	for _, between := range literals[1 : len(literals)-1] {
+		var secret string
+		secret, rest, _ = strings.Cut(rest, between)
+		secrets = append(secrets, secret)
+	}
+	return append(secrets, rest)
+}
+
 // textOf returns a header's value, in which the secrets are still only named.
 func (v *Vault) textOf(h actor.EgressHeader) (string, error) {
 	if h.Encrypted == "" {

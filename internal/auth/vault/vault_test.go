@@ -2,6 +2,7 @@ package vault
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"testing"
 
@@ -93,5 +94,28 @@ func TestOnlyAWritingTokenHasSecrets(t *testing.T) {
 		if owner, err := ChooseOwner(g, ""); actor.CodeOf(err) != actor.Forbidden {
 			t.Errorf("%v has the secrets of %q", g, owner)
 		}
+	}
+}
+
+func TestEachFormOfASecretIsWatchedFor(t *testing.T) {
+	v := newVault(t, "the-key")
+	for text, wants := range map[string][]string{
+		"Bearer ${secrets.key}":               {"the-key"},
+		"a=${secrets.key}; b=${secrets.key};": {"the-key"},
+		"Basic x-access-token:${secrets.key}": {"the-key", "eC1hY2Nlc3MtdG9rZW46dGhlLWtleQ"},
+		"Bearer literal-key":                  {"literal-key"},
+		"Basic me:literal-key":                {"literal-key"},
+	} {
+		h := actor.EgressHeader{Name: "Authorization", Value: text, Owner: "admin"}
+		value, _ := v.Fill(t.Context(), h)
+		got := v.SecretsIn(h, value)
+		for _, want := range wants {
+			if !slices.Contains(got, want) || slices.Contains(got, "x-access-token") {
+				t.Errorf("%s gives %q", text, got)
+			}
+		}
+	}
+	if got := v.SecretsIn(actor.EgressHeader{Name: "Accept", Value: "application/json"}, "application/json"); got != nil {
+		t.Errorf("%q passes for a secret", got)
 	}
 }

@@ -45,11 +45,15 @@ func TestTheBodyOfARefusedPostCannotCaptureTheNextRequest(t *testing.T) {
 	}
 }
 
-func TestAPostThatSucceedsKeepsItsConnection(t *testing.T) {
+func TestOnlyARequestWithNoBodyKeepsItsConnection(t *testing.T) {
 	c := newRig(t, func(_ http.ResponseWriter, req *http.Request) { io.Copy(io.Discard, req.Body) }).connect(site)
-	if c.send("POST / HTTP/1.1\nHost: example.com\nContent-Length: 2\n\nab").Close {
+	if c.send("POST / HTTP/1.1\nHost: example.com\nContent-Length: 0\n\n").Close {
 		t.Error("the guest was told to close")
 	}
+	if !c.send("POST / HTTP/1.1\nHost: example.com\nContent-Length: 2\n\nab").Close {
+		t.Error("the guest was not told to close")
+	}
+	c.wantClosed()
 }
 
 // Servers of the CGI kind read an underscore in a header's name as a hyphen.

@@ -3,6 +3,7 @@
 // The guest's network hands it each connection to a host that has such headers. It ends the guest's TLS with a certificate
 // of the cluster's egress authority (authority.go), begins its own with the real server (handshake.go), and passes on one
 // request at a time (session.go). The guest is hostile, so each request is parsed, checked (request.go) and written afresh.
+// An answer that quotes a secret is broken off (quotes.go).
 //
 // One connection of the guest's is one connection to the server, which the network has already made. So this package
 // dials nothing, pools nothing, follows no redirect and repeats no request. The network's rules, bounds and gate all apply as they are.
@@ -29,7 +30,10 @@ type Proxy struct {
 	Roots *x509.CertPool
 	// Fill returns a header's value. It is called for each request, so a secret's change or deletion counts at once.
 	Fill func(context.Context, actor.EgressHeader) (string, error)
+	// SecretsIn returns the texts that no answer may quote, given a value that Fill returned. Nil means the whole value.
+	SecretsIn func(h actor.EgressHeader, value string) []string
 	// Count is told the outcome of each request: "sent", "refused", "no_secret" or "untrusted_server".
+	// After "sent" it is also told "quoted_secret", if the answer is broken off for that.
 	Count func(outcome string)
 }
 

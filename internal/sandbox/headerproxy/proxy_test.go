@@ -198,7 +198,7 @@ func TestARequestIsWrittenAfresh(t *testing.T) {
 	must(t, err)
 	seen := r.requests()
 	got := fmt.Sprintf("%d %s %s %v %d", len(seen), seen[0].Host, seen[0].RequestURI, seen[0].Header, len(body))
-	if want := "1 example.com /a/../b%2Fc?x=1;y=%zz map[X-Key:[the-key]] 43"; got != want {
+	if want := "1 example.com /a/../b%2Fc?x=1;y=%zz map[Connection:[close] X-Key:[the-key]] 43"; got != want {
 		t.Errorf("the server got %s, not %s", got, want)
 	}
 }

@@ -18,8 +18,6 @@ var (
 	methodOverrides = []string{"X-Http-Method-Override", "X-Http-Method", "X-Method-Override"}
 	// guardedHeaders are those with a hyphen in their names that the proxy checks, removes or writes afresh.
 	guardedHeaders = append([]string{"Content-Length", "Transfer-Encoding", "X-Forwarded-Host"}, methodOverrides...)
-	// methodsWithBody are those whose body a server expects.
-	methodsWithBody = []string{http.MethodPost, http.MethodPut, http.MethodPatch}
 )
 
 // A refusal is the node's own answer to a request that it has not sent on.
@@ -61,6 +59,20 @@ func (s *session) admit(r *http.Request) (http.Header, *refusal) {
 		added.Set(h.Name, value)
 	}
 	return added, nil
+}
+
+// watchFor returns a watch for the secrets in the headers that admit has returned.
+func (s *session) watchFor(added http.Header) *quoteWatch {
+	var secrets []string
+	for _, h := range s.headers {
+		value := added.Get(h.Name)
+		if s.proxy.SecretsIn == nil {
+			secrets = append(secrets, value)
+		} else {
+			secrets = append(secrets, s.proxy.SecretsIn(h, value)...)
+		}
+	}
+	return newQuoteWatch(secrets, func() { s.proxy.Count("quoted_secret") })
 }
 
 // fill returns a header's value, once it is this connection's turn to read secrets.
@@ -141,10 +153,16 @@ func (s *session) rewrite(p *httputil.ProxyRequest, added http.Header) {
 	out.URL.RawQuery = p.In.URL.RawQuery // ReverseProxy drops the parameters that Go cannot parse.
 	out.Trailer = nil
 	out.Header.Del("Expect") // net/http answers it when the body is first read.
+	// A secret cannot be found in an answer that is compressed.
+	out.Header.Del("Sec-Websocket-Extensions")
+	if out.Header["Accept-Encoding"] != nil {
+		out.Header.Set("Accept-Encoding", "identity")
+	}
 	for name, values := range added {
 		out.Header[name] = values
 	}
 	// A server that ignores a body takes it for the start of the next request, and could then take
 	// the next real request, secret and all, for a body to store or to echo. So there must be no next request.
-	out.Close = p.In.ContentLength != 0 && !slices.Contains(methodsWithBody, out.Method)
+	// Nothing in an answer shows that the body was read.
+	out.Close = p.In.ContentLength != 0
 }

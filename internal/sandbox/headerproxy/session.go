@@ -1,6 +1,7 @@
 package headerproxy
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -166,16 +167,17 @@ func (s *session) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	s.proxy.Count("sent")
 	_ = http.NewResponseController(w).EnableFullDuplex() // A server may answer while the guest is still sending.
 	w.Header()["Content-Type"] = nil                     // This keeps net/http from guessing one.
+	watch := s.watchFor(added)
 	reverse := httputil.ReverseProxy{
 		Rewrite:        func(p *httputil.ProxyRequest) { s.rewrite(p, added) },
 		Transport:      s.server,
 		FlushInterval:  -1,
-		ModifyResponse: checkResponse,
+		ModifyResponse: func(resp *http.Response) error { return cmp.Or(checkResponse(resp), watch.guard(resp)) },
 		// The guest sees a broken connection, as it would without the proxy. The error could quote the server, and so the secret.
 		ErrorHandler: func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) },
 		ErrorLog:     quiet,
 	}
-	reverse.ServeHTTP(w, r)
+	reverse.ServeHTTP(interimGuard{w, watch}, r)
 }
 
 // checkResponse refuses a head that would take much memory for as long as its body lasts.
@@ -184,9 +186,7 @@ func checkResponse(resp *http.Response) error {
 	if len(resp.Header) > maxResponseFields {
 		return errors.New("the response has too many headers")
 	}
-	// A server that turns a request down or redirects it may not have read its body. See rewrite for why no request may follow.
-	bodyMayBeUnread := resp.Request.ContentLength != 0 && resp.StatusCode >= http.StatusMultipleChoices
-	if resp.StatusCode != http.StatusSwitchingProtocols && (resp.Close || resp.Request.Close || bodyMayBeUnread) {
+	if resp.StatusCode != http.StatusSwitchingProtocols && (resp.Close || resp.Request.Close) {
 		resp.Header.Set("Connection", "close")
 	}
 	return nil

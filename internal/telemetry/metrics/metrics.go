@@ -87,7 +87,7 @@ func New() *Metrics {
 	m.Fenced = counters("torpor_fenced_total", "Output of fenced incarnations that was kept in.",
 		"kind", "answer", "outbound", "checkpoint")
 	m.EgressRequests = counters("torpor_egress_requests_total", "Guests' requests to hosts that have egress headers.",
-		"outcome", "sent", "refused", "no_secret", "untrusted_server")
+		"outcome", "sent", "refused", "no_secret", "untrusted_server", "quoted_secret")
 	m.Crashes = counter("torpor_crashes_total", "Incarnations on this node that failed.")
 	m.Rollbacks = counter("torpor_rollbacks_total", "Rollbacks that this node recorded, of its own actors or a dead node's.")
 	m.SavingSeconds = counter("torpor_worker_saving_seconds_total",

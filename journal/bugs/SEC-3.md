@@ -1,0 +1,26 @@
+# SEC-3. A guest could read the secret that the node adds to its requests
+
+## How it showed
+
+A server answered 200 to a `POST` without reading its body. That body began a request to an echo, which swallowed the next request and its key. Another server quoted the key in a 403.
+
+## Cause
+
+The proxy kept a connection after a 2xx to a request with a body. Nothing looked for the secret in an answer.
+
+## Fix
+
+No request follows one with a body on the same connection. Each answer is searched for the request's secrets, in its heads, body, trailers and WebSocket frames, and is broken off before the quote. The proxy asks for no compression, which would hide a quote.
+
+The end of each read is held back, since a quote may be split. How much is held does not depend on the secret, because the delay would otherwise confirm a guess at each of its bytes. A server that encodes the secret, or gives it in pieces, cannot be stopped.
+
+## Test
+
+    go test ./internal/sandbox/headerproxy
+    go test ./internal/auth/vault -run TestEachFormOfASecret
+
+`TestAPostThatSucceedsKeepsItsConnection` demanded the hole. `TestOnlyARequestWithNoBodyKeepsItsConnection` replaces it.
+
+## Cost
+
+Each request with a body, such as a call of a model, costs a new connection and two TLS handshakes. Answers from such hosts are not compressed. The last 256 bytes of a stream of plain text can wait a second. Each open answer holds 16 KiB more. None of this was measured.
