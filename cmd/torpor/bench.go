@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/internal/lab/bench"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
@@ -159,6 +160,11 @@ func benchCommand(name, short string, nodes, workers int, workload workloadFunc)
 		}
 
 		w := workload(cmd, &cfg)
+		if crowd, ok := w.(bench.Crowd); ok && crowd.StoreRate > 0 { // Its cluster has network namespaces.
+			if err := localcluster.Isolate(); err != nil {
+				return err
+			}
+		}
 		report, err := bench.Run(cmd.Context(), cfg, w)
 		if report == nil {
 			return err

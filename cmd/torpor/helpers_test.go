@@ -24,6 +24,11 @@ const patience = 5 * time.Minute
 
 var poll = rig.Poller{Every: 20 * time.Millisecond, Limit: patience}
 
+func TestMain(m *testing.M) {
+	rig.Isolate()
+	m.Run()
+}
+
 // waitUntil ends the test if something has not happened in time.
 func waitUntil(t *testing.T, what string, happened func() bool) {
 	t.Helper()
@@ -150,7 +155,10 @@ func wantNothingLeft(t *testing.T, dir string, info localcluster.Info) {
 	paths := []string{filepath.Join(dir, "cluster.json")}
 	for _, p := range info.Processes {
 		if p.Netns != "" {
-			paths = append(paths, "/run/netns/"+p.Netns, "/sys/class/net/"+strings.TrimSuffix(p.Netns, "-"+p.Name))
+			paths = append(paths, "/run/netns/"+p.Netns)
+			if bridge, err := net.InterfaceByName(strings.TrimSuffix(p.Netns, "-"+p.Name)); err == nil {
+				t.Errorf("the bridge %s is left", bridge.Name)
+			}
 		}
 	}
 	for _, path := range paths {

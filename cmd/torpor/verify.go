@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/internal/lab/checker"
 	"github.com/torpor-dev/torpor/internal/lab/verify"
 	"github.com/torpor-dev/torpor/internal/lab/verify/faults"
@@ -68,6 +69,9 @@ func verifyCommand() *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, names []string) error {
 		scenarios, err := faults.Find(names...)
 		if err != nil {
+			return err
+		}
+		if err := localcluster.Isolate(); err != nil {
 			return err
 		}
 		cfg, err := config()

@@ -10,9 +10,10 @@ import glob, os, signal, subprocess, sys, time
 
 REPO = os.path.abspath(__file__ + "/../../..")
 sys.path.insert(0, REPO + "/journal/verify/features")
-from rig import Client, Cluster, until
+from rig import Client, Cluster, leave_the_network, until
 
 folder, mode = os.path.abspath(sys.argv[1]), sys.argv[2]
+leave_the_network()
 os.makedirs(folder, 0o700)
 client = Client(folder, os.environ.get("TORPOR", REPO + "/bin/torpor"))
 lease = "5s" if mode == "kills" else "5m"

@@ -10,6 +10,10 @@ from types import SimpleNamespace
 from urllib.parse import urlsplit
 
 HERE = os.path.dirname(os.path.abspath(__file__))
+sys.path.append(HERE + "/features")
+from rig import leave_the_network
+
+leave_the_network()
 REPO, WORK = os.path.dirname(os.path.dirname(HERE)), os.path.abspath(sys.argv[1])
 TORPOR = WORK + "/install/torpor"
 os.mkdir(WORK, 0o700)

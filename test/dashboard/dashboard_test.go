@@ -22,6 +22,13 @@ import (
 // hold keeps an actor awake, and unsaved.
 const hold = "/http/?header=Torpor-Keep-Awake:1h"
 
+// Chromium gives up its requests, even those to loopback, when an address of its machine changes.
+// Other tests add and remove addresses all the time, so these have a network namespace of their own.
+func TestMain(m *testing.M) {
+	rig.Isolate()
+	m.Run()
+}
+
 // fixture is one cluster and one browser. The tests take turns on it, and later ones see the earlier ones' actors.
 type fixture struct {
 	*localcluster.Running

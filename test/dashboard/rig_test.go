@@ -3,7 +3,6 @@ package dashboard
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"path/filepath"
@@ -72,7 +71,6 @@ type page struct {
 	mu     sync.Mutex
 	urls   []string
 	thrown []string
-	failed []string // failed has Chromium's reason for each request that failed since the page was last loaded.
 	tokens []string
 }
 
@@ -83,9 +81,6 @@ func open(t *testing.T, browser context.Context, router string) *page {
 		stop()
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		if t.Failed() {
-			t.Logf("the page's requests failed with %q", p.failed)
-		}
 		for _, url := range p.urls {
 			holds := func(token string) bool { return strings.Contains(url, token) }
 			if !strings.HasPrefix(url, router+"/") || slices.ContainsFunc(p.tokens, holds) {
@@ -103,32 +98,12 @@ func open(t *testing.T, browser context.Context, router string) *page {
 		switch e := event.(type) {
 		case *network.EventRequestWillBeSent:
 			p.urls = append(p.urls, e.Request.URL)
-		case *network.EventLoadingFailed:
-			p.failed = append(p.failed, e.ErrorText)
 		case *runtime.EventExceptionThrown:
 			p.thrown = append(p.thrown, fmt.Sprintf("%+v", e.ExceptionDetails.Exception))
 		}
 	}))
-	poll.Eventually(t, func() error { return p.load(router + "/") })
+	p.do(chromedp.Navigate(router + "/"))
 	return p
-}
-
-// load returns an error only if the page must be loaded again. Chromium gives up its requests, even those to loopback, when
-// the machine's network interfaces change, and other tests add and remove those all the time. Any other failure stands.
-func (p *page) load(url string) error {
-	const networkChanged = "net::ERR_NETWORK_CHANGED"
-	ctx, cancel := context.WithTimeout(p.ctx, patience)
-	defer cancel()
-	err := chromedp.Do(ctx, chromedp.Navigate(url))
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if slices.Contains(p.failed, networkChanged) || err != nil && strings.Contains(err.Error(), networkChanged) {
-		p.failed = nil
-		p.t.Log("loading the page again, after", networkChanged)
-		return errors.New(networkChanged)
-	}
-	rig.Check(p.t, err)
-	return nil
 }
 
 func (p *page) do(steps ...chromedp.Action[chromedp.Void]) {

@@ -15,6 +15,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/lab/checker"
 	"github.com/torpor-dev/torpor/internal/lab/verify"
 	"github.com/torpor-dev/torpor/internal/lab/verify/faults"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 var (
@@ -37,6 +38,11 @@ var stories = map[string]func(*testing.T, *checker.History){
 	"old-member":        workIsLost,
 	"lost-registry":     everyCountRises,
 	"node-parts":        workIsLost,
+}
+
+func TestMain(m *testing.M) {
+	rig.Isolate()
+	m.Run()
 }
 
 func TestScenarios(t *testing.T) {

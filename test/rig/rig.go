@@ -12,6 +12,8 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 )
 
 var (
@@ -45,9 +47,19 @@ var scratch string
 // Scratch returns a folder that lasts until the package's tests have ended. It is empty in a package that does not use Main.
 func Scratch() string { return scratch }
 
-// Main is the body of a TestMain. It makes the scratch folder, calls setUp unless that is nil, and runs the tests.
+// Isolate moves a package's tests to a network namespace that has no route out. It must come first in TestMain.
+// Nothing that the tests send can then leave the machine, and other packages cannot take their ports or change their addresses.
+func Isolate() {
+	if err := localcluster.Isolate(); err != nil {
+		fmt.Println(err)
+		os.Exit(1)
+	}
+}
+
+// Main is the body of a TestMain. It calls Isolate, makes the scratch folder, calls setUp unless that is nil, and runs the tests.
 // Then it stops the shared clusters, removes the folder, and exits.
 func Main(m *testing.M, setUp func() error) {
+	Isolate()
 	var err error
 	scratch, err = os.MkdirTemp("", "torpor-test-")
 	if err == nil && setUp != nil {

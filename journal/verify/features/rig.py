@@ -1,5 +1,5 @@
 """A client that records all that it sends and gets, and a cluster on this machine to harm."""
-import http.client, json, os, random, signal, ssl, subprocess, threading, time, traceback, uuid
+import ctypes, http.client, json, os, random, signal, ssl, subprocess, threading, time, traceback, uuid
 from urllib.parse import urlsplit
 
 HERE = os.path.dirname(os.path.abspath(__file__))
@@ -19,6 +19,20 @@ def until(test, seconds):
 
 def sh(*argv, **options):
     return subprocess.run(argv, capture_output=True, text=True, timeout=300, **options)
+
+
+def leave_the_network():
+    """Moves this process to a network namespace with no route out, so that a client that outlives its cluster's bridge sends nothing.
+
+    Call it before any thread starts. The namespace has one address that is not a loopback address, as a machine has.
+    """
+    clone_newnet, clone_newns = 0x40000000, 0x20000
+    if ctypes.CDLL(None, use_errno=True).unshare(clone_newnet | clone_newns) != 0:
+        raise OSError(ctypes.get_errno(), "namespaces could not be made")
+    os.makedirs("/run/netns", exist_ok=True)
+    for command in ("mount --make-rslave /", "mount -t tmpfs torpor-netns /run/netns", "ip link set lo up",
+                    "ip link add name own up type bridge", "ip address add 10.0.0.1/32 dev own"):
+        sh(*command.split()).check_returncode()
 
 
 class Client:

@@ -7,9 +7,11 @@
 """
 import contextlib, glob, hashlib, json, mmap, os, random, re, shutil, signal, ssl, sys, tarfile, time
 from load import Load
-from rig import HERE, Client, Cluster, certify, sh, until
+from rig import HERE, Client, Cluster, certify, leave_the_network, sh, until
 
 REPO, folder, mode = os.path.dirname(os.path.dirname(os.path.dirname(HERE))), os.path.abspath(sys.argv[1]), sys.argv[2]
+if mode != "outside":
+    leave_the_network()
 os.makedirs(folder, 0o700)
 c = Client(folder, os.environ.get("TORPOR", REPO + "/bin/torpor"))
 

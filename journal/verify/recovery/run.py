@@ -24,12 +24,14 @@ import time
 HERE = os.path.dirname(os.path.abspath(__file__))
 sys.path.append(HERE + "/../features")
 from load import MIB, Load
-from rig import Client, Cluster, fresh, sh, until
+from rig import Client, Cluster, fresh, leave_the_network, sh, until
 
 REPO = os.path.abspath(HERE + "/../../..")
 CHECKPOINT_EVERY = 2
 folder = os.path.abspath(sys.argv[1])
 mode = sys.argv[2]
+if mode != "outside":
+    leave_the_network()
 os.makedirs(folder, 0o700)
 c = Client(folder, os.environ.get("TORPOR", REPO + "/bin/torpor"))
 

@@ -11,10 +11,11 @@ HERE = os.path.dirname(os.path.abspath(__file__))
 sys.path.append(HERE + "/../features")
 from load import CROWD, HEAVY_CROWD, Load
 from model import Model, make_authority
-from rig import Client, Cluster, until
+from rig import Client, Cluster, leave_the_network, until
 
 LEASE, WORKERS = 9, 2
 REPO, folder, mode = os.path.abspath(HERE + "/../../.."), os.path.abspath(sys.argv[1]), sys.argv[2].removeprefix("waiting-")
+leave_the_network()
 os.makedirs(folder, 0o700)
 c = Client(folder, os.environ.get("TORPOR", REPO + "/bin/torpor"))
 
