@@ -1,5 +1,5 @@
 # `make test` sets up, builds, lints and runs every test. It needs root.
-.PHONY: test test-unit test-tools test-race test-long test-system iproute2
+.PHONY: test test-unit test-tools test-race test-long test-system test-apart test-known-bugs iproute2
 
 # A file in mk/ whose tests need a tool adds it with `test-tools: its-target`.
 test-tools:
@@ -26,10 +26,27 @@ SYSTEM_PACKAGES := /(test|cmd|internal/sandbox/(gvisor|pager|cgroup|volume)|inte
 LONG_TESTS := TestAnOldActorCostsWhatAYoungOneDoes|TestCostFollowsUseNotSize|TestManyActors|TestTheRegistryDoesNotGrowWithUse
 LONG_PACKAGES := ./internal/storage/checkpoint ./internal/registry/server
 
+empty :=
+# $(call any,NAMES) is a pattern for -run or -skip that matches exactly those tests.
+any = ^($(subst $(empty) $(empty),|,$(strip $(1))))$$
+TEST_NAMES := sed -n 's/^func \(Test[A-Za-z0-9_]*\)(t .*/\1/p'
+# $(call packages_of,FILES) lists the packages that the files are in.
+packages_of = $(sort $(addprefix ./,$(dir $(1))))
+
+# The tests of open bugs are expected to fail: see test/knownbug. Some wedge a process or swamp the machine, so they run last.
+KNOWN_BUG_FILES = $(shell grep -rlF --include='*_test.go' --exclude-dir=lint --exclude-dir=knownbug 'if knownbug.Open' client cmd internal test)
+KNOWN_BUG_TESTS = $(shell cat /dev/null $(KNOWN_BUG_FILES) | grep -B1 -F 'if knownbug.Open' | $(TEST_NAMES))
+
+# The tests in these files fill gigabytes, or each play a disaster on a cluster of their own.
+# They run apart from the tests that keep deadlines.
+APART_FILES := $(wildcard test/hostile/*_test.go test/scripts/*_test.go) test/e2b/hard_cases_test.go \
+	$(addprefix test/,hard_limit_test.go olddisk_audit_test.go reclaim_deadlock_test.go scattered_mappings_test.go wake_gaps_test.go)
+APART_TESTS = $(shell cat $(APART_FILES) | $(TEST_NAMES))
+
 test: build rootfs test-tools
 	@[ "$$(id -u)" = 0 ] || { echo "The tests start sandboxes and mount images: run them as root." >&2; exit 1; }
 	@$(MAKE) --no-print-directory --keep-going --jobs=$(shell [ $(CORES) -ge 16 ] && echo 4 || echo 1) lint test-race test-long workspace-rootfs
-	@$(MAKE) --no-print-directory test-system
+	@$(MAKE) --no-print-directory --keep-going --jobs=1 test-system test-apart test-known-bugs
 	@# The database changes without us, so a finding is shown here, and fails only `make vulncheck`.
 	@$(MAKE) --no-print-directory vulncheck || echo "The tests have passed, but see what vulncheck says above." >&2
 
@@ -40,15 +57,15 @@ NOT_UNIT_PACKAGES := $(NOT_UNIT_PACKAGES)|/internal/storage/(store|datakey)(/|$$
 NOT_UNIT_TESTS := TestFolder|TestCopies|TestARuinedPackIsNotSearchedFrameByFrame|TestSpilledPagesLeaveRoomForTheStore
 NOT_UNIT_TESTS := $(NOT_UNIT_TESTS)|TestANamespaceReachesAMachineThatSetsARPIgnore|TestPortsAvoidTheOutgoingOnesOfANewNamespaceToo
 # Newer kernels let only root put a filter on a TCP socket.
-NOT_UNIT_TESTS := $(NOT_UNIT_TESTS)|TestAGracefulCloseAnswersAllWhoGotIn
+NOT_UNIT_TESTS := $(NOT_UNIT_TESTS)|TestAGracefulCloseAnswersAllWhoGotIn|TestAnIsolatedProcessHasNoRouteOut
 
 test-unit:
-	@go test -skip '^($(NOT_UNIT_TESTS)|$(LONG_TESTS))$$' $$(go list ./... | grep -Ev '$(NOT_UNIT_PACKAGES)')
+	@go test -skip '$(call any,$(NOT_UNIT_TESTS) $(LONG_TESTS) $(KNOWN_BUG_TESTS))' $$(go list ./... | grep -Ev '$(NOT_UNIT_PACKAGES)')
 
 # -p also limits the compiler, so each of these compiles first, on every core.
 test-race:
 	@export CGO_ENABLED=1; packages=$$(go list ./... | grep -Ev '$(SYSTEM_PACKAGES)') && \
-	go list -race -test -export $$packages >/dev/null && go test -race $(TEST_FLAGS) -skip '$(LONG_TESTS)' $$packages
+	go list -race -test -export $$packages >/dev/null && go test -race $(TEST_FLAGS) -skip '$(LONG_TESTS)|$(call any,$(KNOWN_BUG_TESTS))' $$packages
 
 test-long:
 	@go test $(TEST_FLAGS) -run '$(LONG_TESTS)' $(LONG_PACKAGES)
@@ -59,13 +76,31 @@ SLOWEST_PACKAGES := ./test ./test/faults ./test/e2b ./test/files
 
 test-system:
 	@packages=$$(go list ./... | grep -E '$(SYSTEM_PACKAGES)') && \
-	go list -test -export $$packages >/dev/null && go test $(TEST_FLAGS) $(SLOWEST_PACKAGES) $$packages
+	go list -test -export $$packages >/dev/null && \
+	go test $(TEST_FLAGS) -skip '$(call any,$(APART_TESTS) $(KNOWN_BUG_TESTS))' $(SLOWEST_PACKAGES) $$packages
+
+test-apart:
+	@go test $(TEST_FLAGS) -parallel=$(shell echo $$(( ($(TESTS_AT_ONCE) + 1) / 2 ))) \
+		-run '$(call any,$(filter-out $(KNOWN_BUG_TESTS),$(APART_TESTS)))' $(call packages_of,$(APART_FILES))
+
+# This prints a line for each test of an open bug, and keeps their whole output in build/known-bugs.log.
+test-known-bugs:
+	@[ -z "$(KNOWN_BUG_TESTS)" ] || { \
+	go test -v $(TEST_FLAGS) -run '$(call any,$(KNOWN_BUG_TESTS))' $(call packages_of,$(KNOWN_BUG_FILES)) >build/known-bugs.log 2>&1; \
+	status=$$?; sed -n 's/^    [a-z0-9_]*\.go:[0-9]*: \(known bug [^:]*\).*/\1/p; /^ok/p; /^FAIL/p; /^--- FAIL/p' build/known-bugs.log; \
+	[ $$status = 0 ] || echo "See build/known-bugs.log." >&2; exit $$status; }
 
 # test/ops has systemd check the units in deploy/.
 .PHONY: systemd-analyze
 test-tools: systemd-analyze
 systemd-analyze:
 	@$(call need,systemd-analyze,systemd)
+
+# test/scripts is in Python.
+.PHONY: python3
+test-tools: python3
+python3:
+	@$(call need,python3,python3)
 
 # test/examples runs the example in plain curl.
 .PHONY: curl

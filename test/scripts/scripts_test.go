@@ -193,3 +193,7 @@ func TestANodeStartsWithoutAMachineOfThreeServers(t *testing.T) {
 	}
 	run(t, "lost-large-machine.sh")
 }
+
+func TestTheDashboardsTestBearsChangesOfTheMachinesAddresses(t *testing.T) {
+	run(t, "dashboard-beside-other-tests.sh")
+}

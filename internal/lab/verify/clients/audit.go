@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/lab/checker"
@@ -64,7 +65,8 @@ type Canary struct {
 	*Client
 	load   *Load
 	actor  checker.Actor
-	spares int // how many AddSpares has made
+	spares int          // how many AddSpares has made
+	pairs  atomic.Int64 // how many PlayPairs has made
 }
 
 // NewCanary registers a canary, which Audit will cover.

@@ -37,6 +37,8 @@ type Canary interface {
 	Pause(ctx context.Context) error
 	// SuspendLoad keeps the other actors from getting new requests, until resume is called.
 	SuspendLoad() (resume func())
+	// PlayPairs replaces the load with one of two actors on each node, until ctx ends.
+	PlayPairs(ctx context.Context) error
 	// Park has a node park it, unless that node has no room for its image.
 	Park(ctx context.Context, node string) error
 	// Audit wakes it on a node, and has it check all of its memory and files. It returns once it has been saved.

@@ -131,29 +131,40 @@ func (in *Injector) metric(ctx context.Context, p localcluster.Process, series s
 
 // everyRungWoke waits, under load, until guests have woken from every rung, and some have been started for a hint.
 // The load must bring that about by itself: a wake that damageImages has arranged does not count.
+// The usual load seldom leaves a node the room to compress a guest, so that rung gets a load that does.
 func everyRungWoke(ctx context.Context, in *Injector) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
+	for _, series := range []string{`torpor_rung_wakes_total{rung="frozen"}`, parkedWakes, `torpor_move_seconds_count{to="started"}`} {
+		if err := in.awaitAboveZero(ctx, series); err != nil {
+			return err
+		}
+	}
+	played := make(chan error)
+	go func() { played <- in.Canary.PlayPairs(ctx) }()
+	err := in.awaitAboveZero(ctx, `torpor_rung_wakes_total{rung="compressed"}`)
+	cancel()
+	return errors.Join(err, <-played)
+}
+
+// awaitAboveZero asks the nodes in turn, until one of them has a series above zero.
+func (in *Injector) awaitAboveZero(ctx context.Context, series string) error {
 	nodes, err := allBut(0, localcluster.RoleNode)(ctx, in)
 	if err != nil {
 		return err
 	}
-	for _, series := range []string{`torpor_rung_wakes_total{rung="frozen"}`, `torpor_rung_wakes_total{rung="compressed"}`,
-		parkedWakes, `torpor_move_seconds_count{to="started"}`} {
-		for i := 0; ; i++ {
-			node := nodes[i%len(nodes)]
-			value, err := in.metric(ctx, node, series)
-			if err != nil {
-				return errors.Join(fmt.Errorf("%s was never seen above zero", series), err)
-			}
-			if series == parkedWakes {
-				value -= in.arrangedWakes[node.Name]
-			}
-			if value > 0 {
-				break
-			}
-			wait.Sleep(ctx, 100*time.Millisecond)
+	for i := 0; ; i++ {
+		node := nodes[i%len(nodes)]
+		value, err := in.metric(ctx, node, series)
+		if err != nil {
+			return errors.Join(fmt.Errorf("%s was never seen above zero", series), err)
 		}
+		if series == parkedWakes {
+			value -= in.arrangedWakes[node.Name]
+		}
+		if value > 0 {
+			return nil
+		}
+		wait.Sleep(ctx, 100*time.Millisecond)
 	}
-	return nil
 }

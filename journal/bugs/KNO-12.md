@@ -1,0 +1,28 @@
+# KNO-12. The scenario `ladder` failed by chance
+
+## How it showed
+
+Two runs of five ended with `torpor_rung_wakes_total{rung="compressed"} was never seen above zero`. No promise was broken.
+
+## Cause
+
+The node is right to skip that rung. It compresses a guest only if the guest's memory is whole, and its image fits in RAM beside it.
+A node of the scenario has about 455 MiB for guests. The scenario took its guests to hold about 165 MiB, but after an audit a guest's heap has doubled,
+and we measured 300 MiB. One such guest needs no lowering, and two leave no room for an image. The load also drops guests all the time, so few are whole.
+
+More RAM did not help: with 1,280 MiB, and with 1,536 MiB and more ballast, a run had 4 such wakes, where it had 1.
+Nor did two of the usual actors on each node, which were too large to be there together.
+
+## Fix
+
+The faults, their load and the demands for the other rungs are as they were. Then the load changes to two new actors on each node, which get requests in turn (`Canary.PlayPairs`).
+The node still decides by itself to compress them, and the scenario still demands a wake from that rung within the same 90 s.
+At a machine's load of 150, every node had such wakes, 10 in all, within 30 s.
+
+## Test
+
+    go test ./test/faults -run 'TestScenarios/^ladder$' -count 5
+
+## Cost
+
+None to the product.
