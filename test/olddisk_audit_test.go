@@ -57,9 +57,6 @@ func ends(t *testing.T, p localcluster.Process, within time.Duration) bool {
 
 // This is TestRunningNodesRefuseMembersThatWerePutBack, except that the store comes back some seconds after the members.
 func TestAFrozenNodeRefusesOldMembersThoughTheStoreIsLate(t *testing.T) {
-	if knownbug.Open(t, "REG-2") {
-		return
-	}
 	t.Parallel()
 	r := ownCluster(t, localcluster.Options{Nodes: 3, Workers: 2, Args: smallNodes})
 	members := r.Info().Role(localcluster.RoleRegistry)
@@ -346,9 +343,6 @@ func TestAnAnsweredIDIsNotDeliveredAgainAfterARebuild(t *testing.T) {
 
 // A lone node is cut off from its store, and a replacement is started on that store. Then the first node's link comes back.
 func TestASupersededNodeHarmsNothingWhenItsLinkReturns(t *testing.T) {
-	if knownbug.Open(t, "REG-1") {
-		return
-	}
 	t.Parallel()
 	for round := range 3 { // The first node looks for its successor once a second, so now and then it finds that in time.
 		t.Run(fmt.Sprint("round ", round), func(t *testing.T) {

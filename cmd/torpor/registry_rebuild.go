@@ -48,7 +48,7 @@ that is down, and try again before you use --accept-loss. docs/registry.md has t
 		"the `folder` of any node or member, which has a list of the store servers")
 	addrs := flags.StringSlice("servers", nil, "or else, `HOST[:PORT]` of every store server")
 	force := flags.Bool("force", false, "rebuild even if the registry has everything that the catalog has")
-	acceptLoss := flags.Bool("accept-loss", false, "rebuild from the last sound revision of a broken catalog, and lose what came after")
+	acceptLoss := flags.Bool("accept-loss", false, "rebuild from the last sound revision of a broken or old catalog, and lose what came after")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		ctx := cmd.Context()
 		if err := access.resolve(cmd); err != nil {
@@ -68,6 +68,7 @@ that is down, and try again before you use --accept-loss. docs/registry.md has t
 		}
 		var report catalog.Report
 		err := access.withRebuild(ctx, newLog(), func(rebuild catalog.Rebuild) error {
+			rebuild.AcceptLoss = *acceptLoss
 			why, err := rebuild.Needed(ctx)
 			if err != nil {
 				return err
@@ -76,7 +77,6 @@ that is down, and try again before you use --accept-loss. docs/registry.md has t
 				return errors.New("the registry has everything that the store's catalog has, so nothing was changed. " +
 					"If the nodes refuse it all the same, add --force")
 			}
-			rebuild.AcceptLoss = *acceptLoss
 			report, err = rebuild.Run(ctx)
 			return err
 		})

@@ -80,9 +80,7 @@ func (d *daemon) beginCatalog(ctx context.Context, w *catalog.Writer) error {
 	for {
 		err := w.Begin(ctx)
 		switch {
-		case errors.Is(err, catalog.ErrBehind):
-			return fmt.Errorf("%w: run `torpor registry rebuild`, and start this node again", err)
-		case err == nil, ctx.Err() != nil, errors.Is(err, catalog.ErrForeign), errors.Is(err, registry.ErrReplaced):
+		case err == nil, ctx.Err() != nil, w.IsFinal(err):
 			return err
 		case time.Since(warned) >= checkWarning:
 			d.Log.Warn("waiting to check the registry against the store's catalog", "error", err)

@@ -112,6 +112,14 @@ func (c Catalog) Begin(ctx context.Context) (CatalogState, error) {
 	return c.changeState(ctx, when(absent(generationKey)), put(generationKey, []byte(be64(1))), put(markKey, Mark{}.encode()))
 }
 
+// Lineage is a random name that the registry has had since it was founded or last rebuilt. It is empty during a rebuild.
+func (c Catalog) Lineage() string {
+	if c.r.HalfRebuilt() {
+		return ""
+	}
+	return c.r.identity
+}
+
 // Claim is a number that no other claim of its generation has, and the revision at which the registry gave it out.
 type Claim struct {
 	Number   uint64

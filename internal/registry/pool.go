@@ -56,6 +56,7 @@ type pool struct {
 
 	witness *witness
 	pacer   rounds.Pacer
+	contact contact
 
 	mu sync.Mutex
 	// conns is replaced, never changed in place. It begins with the member that gave the latest answer. It is empty after close.
@@ -98,7 +99,13 @@ func (p *pool) dial(addr string, more ...grpc.DialOption) (*grpc.ClientConn, err
 	}
 	return grpc.NewClient(scheme+addr, append(more,
 		grpc.WithTransportCredentials(credentials.NewTLS(p.keys.TLS())),
-		grpc.WithContextDialer(func(ctx context.Context, addr string) (net.Conn, error) { return dialer.DialContext(ctx, "tcp", addr) }),
+		grpc.WithContextDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+			conn, err := dialer.DialContext(ctx, "tcp", addr)
+			if err == nil {
+				p.contact.dialed(addr)
+			}
+			return conn, err
+		}),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 300 * time.Millisecond},
 			MinConnectTimeout: attemptTimeout,
@@ -234,11 +241,13 @@ func (p *pool) txn(ctx context.Context, t *pb.TxnRequest) (*pb.TxnResponse, erro
 	return call(ctx, p, func(ctx context.Context, c *grpc.ClientConn) (*pb.TxnResponse, error) {
 		var trailer metadata.MD
 		before := p.witness.furthest()
+		answered := p.contact.sending()
 		resp, err := pb.NewKVClient(c).Txn(ctx, t, grpc.Trailer(&trailer))
 		if pause, wasRound := rounds.PauseIn(trailer); wasRound {
 			p.pacer.Pause(pause)
 		}
 		if err == nil && len(t.Success) > 0 { // A member that is behind may answer an empty transaction by itself.
+			answered(strings.TrimPrefix(c.Target(), scheme))
 			err = p.witness.hear(before, logmark.In(trailer))
 		}
 		return resp, err

@@ -163,6 +163,9 @@ func (r *Registry) run(ctx context.Context, ops ...*pb.RequestOp) (*pb.TxnRespon
 	if r.isReplaced() {
 		return nil, ErrReplaced
 	}
+	if err := r.awaitCheck(ctx); err != nil {
+		return nil, err
+	}
 	same := when(valueIs(identityKey, r.identity))
 	// The catalog's mark never falls, except in a rebuild. So a lower one shows that the members' disks have been put back.
 	if reached := r.mark.highest(); reached != 0 && !r.HalfRebuilt() {
@@ -174,6 +177,10 @@ func (r *Registry) run(ctx context.Context, ops ...*pb.RequestOp) (*pb.TxnRespon
 	}
 	if !resp.GetSucceeded() {
 		r.replace(ErrReplaced)
+	}
+	// This very answer may have shown that the client had lost touch.
+	if err := r.awaitCheck(ctx); err != nil {
+		return nil, err
 	}
 	if r.isReplaced() {
 		return nil, ErrReplaced
@@ -195,6 +202,9 @@ func (r *Registry) txn(ctx context.Context, t *pb.TxnRequest) (*pb.TxnResponse, 
 //
 // Preconditions: len(gets) > 0.
 func (r *Registry) read(ctx context.Context, gets ...*pb.RequestOp) (*pb.TxnResponse, error) {
+	if goesEvenInDoubt(ctx) { // The batches may all be waiting for this caller's check.
+		return r.run(ctx, gets...)
+	}
 	return r.reads.do(ctx, "", gets...)
 }
 

@@ -116,7 +116,8 @@ func (s *Session) keep(ctx context.Context) {
 		case <-s.wake:
 		}
 		// The heartbeat is not sent in a batch, where it would queue behind the node's other work.
-		resp, err := s.r.txn(ctx, beat)
+		// It waits for no check, so that the lease does not depend on the store. It does no harm in an old registry.
+		resp, err := s.r.txn(evenInDoubt(ctx), beat)
 		if err == nil && !resp.Succeeded {
 			s.missingAt(resp.Header.Revision)
 		} else if err == nil {

@@ -48,16 +48,10 @@ func TestAFolderThatIsMountedLateIsNotOverwritten(t *testing.T) {
 }
 
 func TestAStartOnAnOldCopyOfTheStoreHarmsNothing(t *testing.T) {
-	if knownbug.Open(t, "OPS-2") {
-		return
-	}
 	run(t, "power_stale_store.py")
 }
 
 func TestARebuildFromAnOldCopyOfTheStoreHarmsNothing(t *testing.T) {
-	if knownbug.Open(t, "OPS-2") {
-		return
-	}
 	run(t, "power_stale_store_rebuild.py")
 }
 
@@ -133,9 +127,6 @@ func TestAnOldRegistryCollectsNoLivePack(t *testing.T) {
 }
 
 func TestAnOldRegistryServesNoOldState(t *testing.T) {
-	if knownbug.Open(t, "CHK-3") {
-		return
-	}
 	run(t, "promises_old_registry_serves_old_state.py")
 }
 

@@ -18,17 +18,18 @@
 // One node at a time is the writer, but safety does not rest on that. The registry has one history, so the segments of two
 // writers agree wherever they overlap, and each claim belongs to the one node that was the writer at its revision.
 //
-// A rebuild begins a new generation, whose revisions and claims start again. docs/registry.md says what a rebuild promises.
+// A rebuild begins a new generation, whose revisions and claims start again. It first puts a closure, which says that the
+// last generation is over, and then looks at the catalog's end again. A writer first puts its segment, and then looks for
+// a closure before it raises the mark. So either the rebuild sees the segment, or the writer sees the closure.
+// docs/registry.md says what a rebuild promises.
 package catalog
 
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/registry/logmark"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
 	"github.com/torpor-dev/torpor/internal/storage/store"
@@ -37,6 +38,8 @@ import (
 var (
 	// ErrBehind means that the registry is old or empty, and must be rebuilt before it is used.
 	ErrBehind = errors.New("the registry is behind the catalog in the store, so its disks are old or empty")
+	// ErrStoreBehind means that the store lacks what the registry has seen it take.
+	ErrStoreBehind = errors.New("the store is behind the registry, so it is an old copy, or another history's")
 	// ErrForeign means that the catalog is not that of the registry's cluster.
 	ErrForeign = errors.New("the store belongs to another cluster")
 	// ErrSuperseded means that another registry has been rebuilt from the store.
@@ -55,9 +58,10 @@ type End struct {
 	Generation, Number uint64
 	// The rest comes from the newest segment or snapshot that can be read. It is zero if all are damaged.
 	Cluster  string
+	Lineage  string
 	Revision int64
 	Point    logmark.Point // Point is a committed place in the registry's log, no earlier than Revision.
-	// Claim is the ID of the claim that was made at Revision. It is empty if that was in an earlier generation.
+	// Claim is the ID of the claim that was made at Revision. It and Lineage are empty if that was in an earlier generation.
 	Claim string
 }
 
@@ -65,8 +69,15 @@ type End struct {
 func FindEnd(ctx context.Context, st store.ObjectStore, key *pack.Key) (End, error) {
 	c := Catalog{Store: st, Key: key}
 	objects, err := c.list(ctx)
-	if err != nil || len(objects) == 0 {
+	if err != nil {
 		return End{}, err
+	}
+	return c.endOf(ctx, objects)
+}
+
+func (c Catalog) endOf(ctx context.Context, objects []store.Object) (End, error) {
+	if len(objects) == 0 {
+		return End{}, nil
 	}
 	last := objects[len(objects)-1]
 	end := End{Generation: generationOf(last), Number: claimOf(last)}
@@ -83,6 +94,7 @@ func FindEnd(ctx context.Context, st store.ObjectStore, key *pack.Key) (End, err
 		end.Point = found.Point
 		if generationOf(o) == end.Generation {
 			end.Claim = found.Claim
+			end.Lineage = found.Lineage
 		}
 		return end, err
 	}
@@ -92,52 +104,4 @@ func FindEnd(ctx context.Context, st store.ObjectStore, key *pack.Key) (End, err
 // isLost reports whether a read failed because the store has no good copy, so that trying again is of no use.
 func isLost(err error) bool {
 	return errors.Is(err, store.ErrNotFound) || errors.Is(err, actor.ErrDamaged)
-}
-
-// Check returns ErrBehind or ErrForeign unless the registry may be used with this store. Any other error may be temporary.
-func (c Catalog) Check(ctx context.Context, reg *registry.Registry) error {
-	// The store is read first. A registry that is in use can only have made more claims by the time that it is read.
-	end, err := FindEnd(ctx, c.Store, c.Key)
-	if err != nil {
-		return err
-	}
-	state, err := reg.Catalog().State(ctx)
-	if err != nil {
-		return err
-	}
-	if end.Cluster != "" && end.Cluster != reg.Identity() {
-		// An empty registry has made up a name of its own.
-		used, err := reg.HasTemplates(ctx)
-		if err != nil {
-			return err
-		}
-		if used {
-			return fmt.Errorf("%w: the registry has templates that the store's catalog never knew", ErrForeign)
-		}
-		return fmt.Errorf("%w: it is empty", ErrBehind)
-	}
-	if numberOf(end.Generation, end.Number) > numberOf(state.Generation, state.Claims) {
-		return fmt.Errorf("%w: the store has claim %d of generation %d, and the registry ends at claim %d of generation %d",
-			ErrBehind, end.Number, end.Generation, state.Claims, state.Generation)
-	}
-	return checkHistory(ctx, reg, end, state)
-}
-
-// checkHistory looks for the catalog's last claim in the registry's history. That is for a registry that was put back
-// under running nodes, whose claims may have let its counter catch up. No writer raises the mark of such a registry.
-func checkHistory(ctx context.Context, reg *registry.Registry, end End, state registry.CatalogState) error {
-	sameGeneration := end.Claim != "" && end.Generation == state.Generation
-	if !sameGeneration || end.Revision < state.Reached {
-		return nil
-	}
-	if end.Revision <= state.Revision {
-		id, err := reg.Catalog().ClaimAt(ctx, end.Revision)
-		if errors.Is(err, registry.ErrCompacted) || err == nil && id == end.Claim {
-			return nil
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return fmt.Errorf("%w: it never made the claim that the store has for revision %d", ErrBehind, end.Revision)
 }

@@ -47,6 +47,7 @@ const (
 	kindSnapshot = store.KindSnapshot
 	kindPart     = store.KindPart
 	kindInquiry  = store.KindInquiry
+	kindClosure  = store.KindClosure
 )
 
 // An object's number is its generation, followed by claimBits of its claim. That is 400 years of 10,000 claims a second.
@@ -68,6 +69,8 @@ func describe(o store.Object) string {
 // header describes a segment or a snapshot. That of a part is empty.
 type header struct {
 	Cluster string `json:",omitzero"`
+	// Lineage tells apart the registries that were rebuilt from two copies of a store. A rebuild's own snapshot has none.
+	Lineage string `json:",omitzero"`
 	// The object has each key that changed after revision From, as it was at revision To. A snapshot's From is zero.
 	From int64 `json:",omitzero"`
 	To   int64 `json:",omitzero"`
@@ -219,13 +222,27 @@ func (c Catalog) open(o store.Object, sealed []byte) (contents, error) {
 
 // list returns the segments, snapshots and parts, in the order of their numbers.
 func (c Catalog) list(ctx context.Context) ([]store.Object, error) {
-	objects, err := c.Store.Objects(ctx)
+	objects, _, err := c.survey(ctx)
+	return objects, err
+}
+
+// survey is list, and also returns the latest generation that is over: one that has a closure, or a successor.
+func (c Catalog) survey(ctx context.Context) (objects []store.Object, over uint64, err error) {
+	objects, err = c.Store.Objects(ctx)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
+	}
+	for _, o := range objects {
+		if o.Kind == kindClosure {
+			over = max(over, generationOf(o))
+		}
 	}
 	objects = slices.DeleteFunc(objects, func(o store.Object) bool {
 		return o.Kind != kindSegment && o.Kind != kindSnapshot && o.Kind != kindPart
 	})
 	slices.SortStableFunc(objects, func(a, b store.Object) int { return cmp.Compare(a.Number, b.Number) })
-	return objects, nil
+	if len(objects) > 0 {
+		over = max(over+1, generationOf(objects[len(objects)-1])) - 1
+	}
+	return objects, over, nil
 }

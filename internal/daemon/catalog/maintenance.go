@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/storage/store"
@@ -49,7 +48,7 @@ func (w *Writer) written() int64 {
 func (w *Writer) maintain(ctx context.Context) error {
 	u := &maintenance{Writer: w}
 	for wait.Sleep(ctx, maintainEvery) == nil {
-		if w.Stats.Writing.Load() == 0 {
+		if w.checkedTerms.Load() == 0 {
 			u.verified = time.Time{}
 			w.Stats.Broken.Store(false) // The next writer finds that out for itself.
 			continue
@@ -126,26 +125,20 @@ func findsInquiries(st store.ObjectStore) bool {
 	return single
 }
 
-// answerInquiries keeps a second registry from being rebuilt beside this one, or else finds out that it has been.
-func (w *Writer) answerInquiries(ctx context.Context) error {
+// answerInquiries keeps a second registry from being rebuilt beside this one.
+func (w *Writer) answerInquiries(ctx context.Context) {
 	if !findsInquiries(w.Store) {
-		<-ctx.Done()
-		return nil
+		return
 	}
 	for wait.Sleep(ctx, inquiryEvery) == nil {
-		if w.Stats.Writing.Load() == 0 {
+		if w.checkedTerms.Load() == 0 {
 			continue
 		}
 		if _, err := store.ReadObject(ctx, w.Store, inquiry(w.generation), nil); err != nil {
 			continue
 		}
-		objects, err := w.list(ctx)
-		if err != nil {
+		if w.checkNoSuccessor(ctx, w.generation) != nil { // If it is too late to answer, the term finds that out too.
 			continue
-		}
-		ofLaterGeneration := func(o store.Object) bool { return o.Kind != kindPart && generationOf(o) > w.generation }
-		if slices.ContainsFunc(objects, ofLaterGeneration) {
-			return ErrSuperseded
 		}
 		w.Log.Warn("another process was about to rebuild a registry from this node's store, and is told that the store is in use")
 		w.mustWrite.Store(true)
@@ -153,5 +146,4 @@ func (w *Writer) answerInquiries(ctx context.Context) error {
 			_ = store.DeleteObject(ctx, w.Store, inquiry(w.generation)) // If this fails, the inquiry is answered again.
 		}
 	}
-	return nil
 }

@@ -62,6 +62,7 @@ func (o *output) finish(ctx context.Context, kind store.Kind, claim uint64, from
 		return err
 	}
 	o.header.Cluster = o.reg.Identity()
+	o.header.Lineage = o.reg.Catalog().Lineage()
 	o.header.From = from
 	o.header.To = to.Revision
 	o.header.Claim = to.ID

@@ -47,7 +47,7 @@ func (b Rebuild) Needed(ctx context.Context) (why string, err error) {
 		return "an earlier rebuild did not finish", nil
 	}
 	err = b.Check(ctx, b.Registry)
-	if errors.Is(err, ErrBehind) {
+	if errors.Is(err, ErrBehind) || errors.Is(err, ErrStoreBehind) && b.AcceptLoss {
 		return err.Error(), nil
 	}
 	return "", err
@@ -106,12 +106,8 @@ func (b Rebuild) Run(ctx context.Context) (report Report, err error) {
 
 	var saved snapshot
 	save := func(ctx context.Context) (revision int64, err error) {
-		saved, err = b.save(ctx, end, report.Generation)
-		if err != nil {
-			return 0, err
-		}
-		// A writer that was frozen until now may have deleted the inquiry. It must look again, and find the new generation.
-		return saved.revision, b.inquire(ctx, found.Generation)
+		saved, err = b.save(ctx, end, found.Generation, report.Generation)
+		return saved.revision, err
 	}
 	source := registry.Source{Cluster: found.Cluster, Generation: report.Generation, Each: found.Each, Save: save}
 	if report.Contents, err = b.Registry.Rebuild(ctx, source); err != nil {
@@ -143,12 +139,16 @@ func (b Rebuild) checkUnchanged(ctx context.Context, end End, moved error) error
 	return err
 }
 
-// save puts the first snapshot of a new generation. From then on, the store is that generation's.
-func (b Rebuild) save(ctx context.Context, end End, generation uint64) (snapshot, error) {
+// save ends the generation that was read, and puts the first snapshot of a new one. From then on, the store is that generation's.
+func (b Rebuild) save(ctx context.Context, end End, read, generation uint64) (snapshot, error) {
 	if b.Loaded != nil {
 		if err := b.Loaded(ctx); err != nil {
 			return snapshot{}, err
 		}
+	}
+	// A writer that still runs raises its mark no more once this is in the store. So the look that follows misses nothing.
+	if err := store.PutObject(ctx, b.Store, closure(read), nil); err != nil {
+		return snapshot{}, fmt.Errorf("end generation %d: %w", read, err)
 	}
 	moved := errors.New("the store has more of the catalog than was read: stop any node that still runs, and run the rebuild again")
 	if err := b.checkUnchanged(ctx, end, moved); err != nil {

@@ -28,6 +28,22 @@ type faultyStore struct {
 	store.Scanner
 	// fault, if set, is called before each put or deletion, and again after it. Its error is the call's.
 	fault atomic.Pointer[func(o store.Object, done bool) error]
+	// unlisted makes listings fail, and unread makes reads fail.
+	unlisted, unread atomic.Bool
+}
+
+func (s *faultyStore) Objects(ctx context.Context) ([]store.Object, error) {
+	if s.unlisted.Load() {
+		return nil, errRefused
+	}
+	return s.Scanner.Objects(ctx)
+}
+
+func (s *faultyStore) Read(ctx context.Context, id actor.PackID, off, n int, check func([]byte) error) ([]byte, error) {
+	if s.unread.Load() {
+		return nil, errRefused
+	}
+	return s.Scanner.Read(ctx, id, off, n, check)
 }
 
 func (s *faultyStore) setFault(fault func(o store.Object, done bool) error) { s.fault.Store(&fault) }
@@ -84,7 +100,7 @@ func emptyRig(t *testing.T, c Catalog) *rig {
 	// The limit only turns a hang into a failure.
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
 	t.Cleanup(cancel)
-	r := &rig{T: t, Catalog: c, ctx: ctx, server: registrytest.Start(t)}
+	r := &rig{T: t, Catalog: c, ctx: ctx, server: registrytest.StartApart(t)}
 	r.reg = r.server.Connect(t)
 	return r
 }

@@ -78,13 +78,17 @@ func (o *output) discardParts(ctx context.Context) {
 	}
 }
 
-// prune deletes the objects that a snapshot has replaced.
+// prune deletes the objects that a snapshot has replaced. The error is ErrSuperseded if its generation
+// is over, since a rebuild may be reading those objects.
 //
 // Preconditions: that snapshot's put has succeeded.
 func (c Catalog) prune(ctx context.Context, by snapshot) error {
-	objects, err := c.list(ctx)
+	objects, over, err := c.survey(ctx)
 	if err != nil {
 		return err
+	}
+	if over >= by.number>>claimBits {
+		return ErrSuperseded
 	}
 	var deleting errgroup.Group
 	deleting.SetLimit(objectsAtOnce)

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/registry"
-	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
@@ -26,8 +25,10 @@ const (
 	slowPut    = time.Second
 	// retryEvery is the pause after the store has refused.
 	retryEvery = 250 * time.Millisecond
-	// checkTimeout is how long a new writer tries to check the registry. It outlasts the wait for a silent store server.
-	checkTimeout = 5 * time.Second
+	// A new writer that checks the registry shows for slowCheck that it is alive. That outlasts the wait for a silent store server.
+	slowCheck = 5 * time.Second
+	// checkTimeout ends one try of a check, in case the store's link has gone silent.
+	checkTimeout = 20 * time.Second
 )
 
 // maxBacklog is the most revisions that a new writer catches up on. Beyond that it puts a snapshot. For each thousand
@@ -43,14 +44,16 @@ type term struct {
 	mark     registry.Mark
 	changes  changeSet // changes has those after mark.Logged, up to the latest claim.
 	unlogged bool      // unlogged is set while no segment has followed this term's snapshot.
-	failing  bool      // failing is set if the last put failed.
+	failing  bool      // failing is set if the store has refused since this term last made progress.
 }
 
 // run writes until another takes over, or the watch on the registry breaks. state shows this term as the writer.
 func (t *term) run(ctx context.Context, state registry.CatalogState) error {
-	if err := t.checkAgain(ctx); err != nil {
+	if err := t.checkAgain(ctx, state.Revision); err != nil {
 		return err
 	}
+	t.checkedTerms.Add(1)
+	defer t.checkedTerms.Add(-1)
 	t.mark = state.Mark
 	backlog := state.Revision - t.mark.Reached
 	if t.mark.Reached != 0 && backlog <= cmp.Or(t.maxBacklog, maxBacklog) {
@@ -80,25 +83,24 @@ func (t *term) run(ctx context.Context, state registry.CatalogState) error {
 	return t.writeSegments(ctx, state.Revision)
 }
 
-// checkAgain returns ErrBehind if the registry has been put back since this node started. A node that has seen a later mark
-// finds that out by itself, but this one may have seen none. If the store cannot be read, the puts will report that.
-func (t *term) checkAgain(ctx context.Context) error {
-	checking, cancel := context.WithTimeout(ctx, checkTimeout)
-	defer cancel()
-	stop := t.showAlive(checking, 0)
-	defer stop()
-	// A store server may have died with the last writer, and callers are waiting. So the first try does not wait for a silent server.
-	err := t.Check(store.SkipSilent(checking), t.Registry)
-	if err != nil && !errors.Is(err, ErrBehind) {
-		err = t.Check(checking, t.Registry)
+// checkAgain tries until a check has passed or failed for good, or another writer has taken over. The term began at revision.
+// The registry may have been put back since this node started. One segment would then make its history the catalog's.
+func (t *term) checkAgain(ctx context.Context, revision int64) error {
+	for {
+		alive, cancel := context.WithTimeout(ctx, slowCheck)
+		stop := t.showAlive(alive, 0)
+		err := t.checkSoon(ctx)
+		stop()
+		cancel()
+		if err == nil || t.IsFinal(err) {
+			t.failing = false
+			return err
+		}
+		t.reportTrouble(ctx, revision, err)
+		if err := t.stillWriter(ctx); err != nil {
+			return err
+		}
 	}
-	if errors.Is(err, ErrBehind) {
-		return fmt.Errorf("%w: run `torpor registry rebuild`, and start this node again", err)
-	}
-	if err != nil && ctx.Err() == nil {
-		t.Log.Warn("this node takes over the store's catalog without having read its end", "error", err)
-	}
-	return ctx.Err()
 }
 
 // writeFirstSnapshot tries until the snapshot is in the store, or another writer has taken over. The term began at revision.
@@ -112,14 +114,19 @@ func (t *term) writeFirstSnapshot(ctx context.Context, revision int64) (snapshot
 			return s, nil
 		}
 		t.reportTrouble(ctx, revision, err)
-		state, err := t.Registry.Catalog().State(ctx)
-		if err != nil {
+		if err := t.stillWriter(ctx); err != nil {
 			return snapshot{}, err
 		}
-		if state.Writer != t.name {
-			return snapshot{}, errReplacedAsWriter
-		}
 	}
+}
+
+// stillWriter returns errReplacedAsWriter if another has taken over.
+func (t *term) stillWriter(ctx context.Context) error {
+	state, err := t.Registry.Catalog().State(ctx)
+	if err == nil && state.Writer != t.name {
+		return errReplacedAsWriter
+	}
+	return err
 }
 
 // writeSegments serves the claims that follow revision since, at which this term was the writer.
@@ -167,7 +174,7 @@ func (t *term) writeSegments(ctx context.Context, since int64) error {
 }
 
 // serve puts the segment of a claim, if there is anything to put, and raises the mark. If the store refuses, the
-// changes wait for the next claim, because a name is never put twice. It returns only the registry's errors.
+// changes wait for the next claim, because a name is never put twice. It returns only the registry's errors, and ErrSuperseded.
 func (t *term) serve(ctx context.Context, claim registry.Claim) error {
 	asked := t.mustWrite.Swap(false)
 	if len(t.changes) > 0 || t.unlogged || asked {
@@ -179,8 +186,19 @@ func (t *term) serve(ctx context.Context, claim registry.Claim) error {
 		t.mark.Logged = claim.Revision
 		t.changes = changeSet{}
 		t.unlogged = false
-		t.failing = false
 	}
+	// The mark lets answers out and lets packs be deleted, even when it rises without a segment.
+	stop := t.showAlive(ctx, claim.Revision)
+	err := t.checkNoSuccessor(ctx, t.generation)
+	stop()
+	if errors.Is(err, ErrSuperseded) {
+		return err
+	}
+	if err != nil {
+		t.reportTrouble(ctx, claim.Revision, err)
+		return ctx.Err()
+	}
+	t.failing = false
 	t.mark.Reached = claim.Revision
 	return t.Registry.Catalog().RaiseMark(ctx, t.mark)
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
@@ -48,6 +49,9 @@ type Writer struct {
 	generation uint64
 	mustWrite  atomic.Bool // mustWrite has the next claim get a segment, even an empty one.
 	refused    atomic.Bool // refused is set if the store has refused this node since the mark last rose.
+
+	// checkedTerms counts the terms that have passed their check, and have not ended. Without one, this node puts nothing.
+	checkedTerms atomic.Int64
 }
 
 // Stats counts what one node has done for the catalog.
@@ -65,8 +69,12 @@ type Stats struct {
 }
 
 // Begin checks the registry against the catalog, and gives it a mark if it has none. The errors are those of Check.
+// From then on the registry's client repeats the check whenever it has lost touch, and is disowned if that fails.
 func (w *Writer) Begin(ctx context.Context) error {
-	if err := w.Check(ctx, w.Registry); err != nil {
+	err := w.Registry.CheckNowAndAfterLosingTouch(ctx, func(ctx context.Context) error {
+		return advise(w.Check(ctx, w.Registry))
+	}, w.checkAfterLosingTouch)
+	if err != nil {
 		return err
 	}
 	state, err := w.Registry.Catalog().Begin(ctx)
@@ -74,7 +82,41 @@ func (w *Writer) Begin(ctx context.Context) error {
 	return err
 }
 
-// Run works until ctx ends, and then records the last changes and hands over. It returns early only with ErrSuperseded or ErrBehind.
+// advise adds what an operator should do to the result of a check.
+func advise(err error) error {
+	if errors.Is(err, ErrBehind) {
+		return fmt.Errorf("%w: run `torpor registry rebuild`, and start this node again", err)
+	}
+	return err
+}
+
+// checkSoon is Check for a node whose callers are waiting.
+func (w *Writer) checkSoon(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	// A store server may just have died, so the first try does not wait for a silent one.
+	err := w.Check(store.SkipSilent(ctx), w.Registry)
+	if err != nil && !w.IsFinal(err) {
+		err = w.Check(ctx, w.Registry)
+	}
+	return advise(err)
+}
+
+// checkAfterLosingTouch tries until a check passes or fails for good, or ctx ends.
+func (w *Writer) checkAfterLosingTouch(ctx context.Context) error {
+	for warned := false; ; warned = true {
+		err := w.checkSoon(ctx)
+		if err == nil || w.IsFinal(err) || ctx.Err() != nil {
+			return err
+		}
+		if !warned {
+			w.Log.Warn("this node lost touch with the registry, and answers nothing until it has checked that against the store", "error", err)
+		}
+		wait.Sleep(ctx, retryEvery)
+	}
+}
+
+// Run works until ctx ends, and then records the last changes and hands over. It returns early only with an error that IsFinal.
 //
 // Preconditions: Begin has succeeded.
 func (w *Writer) Run(ctx context.Context) error {
@@ -82,7 +124,7 @@ func (w *Writer) Run(ctx context.Context) error {
 	var work sync.WaitGroup
 	work.Go(func() { w.standBy(life, &work, stop) })
 	work.Go(func() { stop(w.maintain(life)) })
-	work.Go(func() { stop(w.answerInquiries(life)) })
+	work.Go(func() { w.answerInquiries(life) })
 	select {
 	case <-life.Done():
 		work.Wait()
@@ -121,7 +163,7 @@ func (w *Writer) isOurs(name string) bool { return strings.HasPrefix(name, w.Nod
 
 // standBy makes this node the writer whenever there is none, or the writer makes no progress.
 // It does so even if this node is that writer, since its watch may be behind a frozen member.
-// It calls fail if a term finds the registry to be old.
+// It calls fail if a term finds that the registry may not be used with the store.
 func (w *Writer) standBy(ctx context.Context, terms *sync.WaitGroup, fail func(error)) {
 	var (
 		last       registry.CatalogState
@@ -180,7 +222,7 @@ func (w *Writer) takeOver(ctx context.Context, last registry.CatalogState, terms
 		defer w.Stats.Writing.Add(-1)
 		t := &term{Writer: w, name: name, changes: changeSet{}}
 		err := t.run(ctx, state)
-		if errors.Is(err, ErrBehind) {
+		if w.IsFinal(err) {
 			fail(err)
 		} else if ctx.Err() == nil && !errors.Is(err, errReplacedAsWriter) {
 			w.Log.Warn("this node has stopped writing the store's catalog", "error", err)

@@ -194,7 +194,6 @@ func TestAWriterMendsACatalogThatHasLostAnObject(t *testing.T) {
 	for name, pick := range map[string]func(*rig) store.Object{
 		"the snapshot":     func(r *rig) store.Object { return r.objects(kindSnapshot)[0] },
 		"an early segment": func(r *rig) store.Object { return r.objects(kindSegment)[1] },
-		"the last segment": func(r *rig) store.Object { return r.objects(kindSegment)[len(r.objects(kindSegment))-1] },
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -26,6 +27,7 @@ const (
 	KindKeyProposal Kind = 4 // KindKeyProposal is a wrapped key that a node offered when the store was new.
 	KindPart        Kind = 5 // KindPart is a part of a large segment or snapshot.
 	KindInquiry     Kind = 6 // KindInquiry asks whether the catalog still has a writer.
+	KindClosure     Kind = 8 // KindClosure says that a generation of the catalog is over.
 )
 
 // An object's kind and number together fill the 64 bits of a key in a store server's index.
@@ -113,6 +115,27 @@ func ReadObject(ctx context.Context, st Store, o Object, check func(payload []by
 		return nil, err
 	}
 	return payload, nil
+}
+
+// ObjectFinder is a Store that has a better way than a read to find out that an object does not exist.
+type ObjectFinder interface {
+	// HasObject reports whether Objects would return o.
+	HasObject(ctx context.Context, o Object) (bool, error)
+}
+
+// HasObject reports whether an object exists, sound or damaged. It finds any that was put before the call, or else it fails.
+func HasObject(ctx context.Context, st Store, o Object) (bool, error) {
+	if finder, ok := st.(ObjectFinder); ok {
+		return finder.HasObject(ctx, o)
+	}
+	_, err := ReadObject(ctx, st, o, nil)
+	switch {
+	case errors.Is(err, ErrNotFound):
+		return false, nil
+	case err == nil, errors.Is(err, actor.ErrDamaged):
+		return true, nil
+	}
+	return false, err
 }
 
 // DeleteObject removes an object, if it exists. If a copy is missed, repair brings the object back, so a caller should

@@ -1,0 +1,150 @@
+package registry
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+)
+
+// The members' disks may have been put back while a client was frozen or cut off. Nothing that the client has seen need
+// show that, so only the store can tell. A node therefore takes no answer from the registry, once it has lost touch
+// with it, until it has checked the registry against the store's catalog.
+//
+// A member must restart to get an old disk, and that ends its connections. So a client is in touch for as long as its answers
+// come on connections that it knows. A new connection becomes known when a known one answers a call that began after it was
+// made, since a member that has run all along still has its quorum. So the restart of one member needs no check.
+
+// lostAfter is a silence that counts as losing touch even if the connections have lasted, as they
+// do when a machine is put back together with its memory. It is a judgement, and is longer than an election.
+const lostAfter = 3 * time.Second
+
+// contact notices when a client loses touch with the registry. Its zero value is ready to use, and holds no call back.
+type contact struct {
+	mu      sync.Mutex
+	dials   uint64            // dials counts the connections that have been made.
+	dialOf  map[string]uint64 // dialOf has the number of each member's latest connection, by its address.
+	known   uint64            // known is the number of the latest connection that is known. All before it are known too.
+	heardAt time.Time         // heardAt is when the latest answer came.
+
+	losses  uint64        // losses counts the times that the client has lost touch.
+	checked uint64        // checked is what losses was when the last check that passed began.
+	guarded bool          // guarded is set once calls wait for a check.
+	changed chan struct{} // changed, unless it is nil, is closed when losses or checked rises.
+}
+
+// dialed notes a new connection to a member.
+func (t *contact) dialed(addr string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.dialOf == nil {
+		t.dialOf = map[string]uint64{}
+	}
+	t.dials++
+	t.dialOf[addr] = t.dials
+}
+
+// sending is called before a call that takes a quorum. answered must be called with the member's address if that call succeeds.
+func (t *contact) sending() (answered func(addr string)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	dials := t.dials
+	return func(addr string) {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.known = max(t.known, t.vouchLocked(addr, dials))
+		t.heardAt = time.Now()
+	}
+}
+
+// vouchLocked returns the number of the latest connection that an answer makes known. The call began after so many dials.
+func (t *contact) vouchLocked(addr string, dials uint64) uint64 {
+	if t.dialOf[addr] <= t.known && time.Since(t.heardAt) < lostAfter {
+		return dials
+	}
+	t.losses++
+	t.wakeLocked()
+	return t.dials // The check that must now follow speaks for them all.
+}
+
+func (t *contact) wakeLocked() {
+	if t.changed != nil {
+		close(t.changed)
+		t.changed = nil
+	}
+}
+
+// state returns the count of losses, whether the client must wait for a check, and a channel that is closed when either may change.
+func (t *contact) state() (losses uint64, inDoubt bool, changed <-chan struct{}) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.changed == nil {
+		t.changed = make(chan struct{})
+	}
+	return t.losses, t.guarded && t.checked < t.losses, t.changed
+}
+
+// check calls fn. If that succeeds, the losses that came before the call count no more.
+func (t *contact) check(ctx context.Context, fn func(context.Context) error) error {
+	losses, _, _ := t.state()
+	if err := fn(evenInDoubt(ctx)); err != nil {
+		return err
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.guarded = true
+	t.checked = max(t.checked, losses)
+	t.wakeLocked()
+	return nil
+}
+
+type evenInDoubtKey struct{}
+
+// evenInDoubt returns a context whose reads and transactions do not wait for a check.
+func evenInDoubt(ctx context.Context) context.Context {
+	return context.WithValue(ctx, evenInDoubtKey{}, true)
+}
+
+func goesEvenInDoubt(ctx context.Context) bool { return ctx.Value(evenInDoubtKey{}) != nil }
+
+// CheckNowAndAfterLosingTouch returns the error of first. If that is nil, then whenever the client has lost touch with the
+// registry, it calls again, and all other calls but heartbeats wait for that. If again fails, the registry is disowned.
+// Both may read the registry with the context that they are given.
+func (r *Registry) CheckNowAndAfterLosingTouch(ctx context.Context, first, again func(context.Context) error) error {
+	if err := r.pool.contact.check(ctx, first); err != nil {
+		return err
+	}
+	go func() {
+		for r.life.Err() == nil && !r.isReplaced() {
+			_, inDoubt, changed := r.pool.contact.state()
+			if !inDoubt {
+				select {
+				case <-changed:
+				case <-r.life.Done():
+				}
+			} else if err := r.pool.contact.check(r.life, again); err != nil && r.life.Err() == nil {
+				r.Disown(err)
+			}
+		}
+	}()
+	return nil
+}
+
+// awaitCheck returns once the client has been in touch with the registry ever since it was last checked.
+func (r *Registry) awaitCheck(ctx context.Context) error {
+	for {
+		_, inDoubt, changed := r.pool.contact.state()
+		if !inDoubt || goesEvenInDoubt(ctx) {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return fmt.Errorf("wait for a check of the registry against the store's catalog: %w", ctx.Err())
+		case <-r.replaced.Done():
+			return ErrReplaced
+		case <-r.life.Done():
+			return errClosed
+		}
+	}
+}
