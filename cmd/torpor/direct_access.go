@@ -49,12 +49,12 @@ func (access *directAccess) storeFlag(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&access.store, "store", "", "the nodes' --store, if they have one: a `folder` or s3://BUCKET")
 }
 
-// openStore opens the folder or bucket that --store names. Unlike a node, it does not make a folder that is missing.
+// openStore opens the folder or bucket that --store names. Unlike a node, it refuses a folder that is missing.
 func (access *directAccess) openStore(ctx context.Context) (store.Scanner, error) {
 	if _, err := os.Stat(access.store); err != nil && !strings.Contains(access.store, "://") {
 		return nil, err
 	}
-	return store.Open(ctx, access.store)
+	return store.Find(ctx, access.store)
 }
 
 // resolve checks the flags, works out from --dir what they leave unsaid, and reads the secret.

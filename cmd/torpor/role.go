@@ -11,6 +11,7 @@ import (
 	"strconv"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
@@ -32,6 +33,7 @@ type role struct {
 	netns      string
 	clusterDir string // clusterDir is the folder of `torpor up`, if that started this process.
 	readSecret func() (*trust.Keys, error)
+	secretFile *pflag.Flag
 
 	// These are set by begin.
 	keys *trust.Keys
@@ -43,6 +45,7 @@ type role struct {
 func roleFlags(cmd *cobra.Command) *role {
 	r := &role{kind: cmd.Name(), readSecret: secretFlag(cmd)}
 	flags := cmd.Flags()
+	r.secretFile = flags.Lookup("secret-file")
 	flags.StringVar(&r.name, "name", hostname(), "a name that no other "+cmd.Name()+" of the cluster has")
 	flags.StringVar(&r.dir, "dir", "", "`folder` for its data")
 	// `torpor up` sets these two.
@@ -67,6 +70,11 @@ func (r *role) begin() (err error) {
 	logging.SetDefault(r.log)
 	if r.keys, err = r.readSecret(); err != nil {
 		return err
+	}
+	if path := r.secretFile.Value.String(); path != "" {
+		if err := syncSecret(path); err != nil {
+			return fmt.Errorf("sync --secret-file: %w", err)
+		}
 	}
 	os.Unsetenv("TORPOR_SECRET") // Child processes must not inherit the secret.
 	setPath()

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -17,8 +18,15 @@ func secretNewCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "new", Short: "Print a secret for a new cluster", Args: takes(0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			_, err := fmt.Fprintln(cmd.OutOrStdout(), trust.NewSecret())
-			return err
+			out := cmd.OutOrStdout()
+			if _, err := fmt.Fprintln(out, trust.NewSecret()); err != nil {
+				return err
+			}
+			if file, ok := out.(*os.File); ok {
+				// A node syncs its --secret-file too, but it cannot find a file from which $TORPOR_SECRET was filled.
+				_ = syncSecret(fmt.Sprintf("/proc/self/fd/%d", file.Fd()))
+			}
+			return nil
 		},
 	}
 }

@@ -31,7 +31,8 @@ func secretChangeCommand() *cobra.Command {
 		Short: "Change the secret of a cluster whose nodes are stopped",
 		Long: `Change the secret of a cluster whose nodes are stopped.
 
-For a cluster of "torpor up", stop it and give only --dir. The new secret replaces DIR/secret.
+For a cluster of "torpor up", stop it and give only --dir. The new secret replaces DIR/secret,
+and the old one stays in DIR/secret.old-N until the cluster has started.
 For any other, give --secret-file and --new-secret-file. Stop every node, and leave the registry
 and all the store's servers running. Read "Changing the secret" in docs/deploy.md first.
 
@@ -68,6 +69,7 @@ Actors are not touched. Every token stops working. If the command is interrupted
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), `The store now opens only with the secret in %s. Keep a copy of it off the cluster.
 Start every process with that secret. The admin's token has changed, and no older token works.
+Keep the old secret until the cluster has started.
 `, *newFile)
 		return nil
 	}
@@ -77,6 +79,9 @@ Start every process with that secret. The admin's token has changed, and no olde
 // changeSecretOfUp changes the secret of a stopped cluster that `torpor up` made.
 func (access *directAccess) changeSecretOfUp(cmd *cobra.Command, processes []localcluster.Process) (err error) {
 	if err := access.resolve(cmd); err != nil {
+		return err
+	}
+	if err := refuseOtherStore(access.store, processes); err != nil {
 		return err
 	}
 	cfg := localcluster.Config{Clean: daemon.Clean, Log: newLog()}
@@ -95,6 +100,21 @@ func (access *directAccess) changeSecretOfUp(cmd *cobra.Command, processes []loc
 	return localcluster.ChangeSecret(cmd.Context(), cfg, func(oldKeys, newKeys *trust.Keys) error {
 		return access.rewrap(cmd.Context(), roster.Newest(dirs...), oldKeys, newKeys)
 	})
+}
+
+// refuseOtherStore returns an error unless where is the store of the cluster of `torpor up` that has these processes.
+// A change of any other store would replace the secret, and leave the cluster's own store under the old one.
+func refuseOtherStore(where string, processes []localcluster.Process) error {
+	if where == "" {
+		return nil
+	}
+	own := localcluster.Info{Processes: processes}.StoreDirs()
+	given, givenErr := os.Stat(where)
+	expected, err := os.Stat(own[0])
+	if len(own) == 1 && (where == own[0] || givenErr == nil && err == nil && os.SameFile(given, expected)) {
+		return nil
+	}
+	return fmt.Errorf("%s is not the store of this cluster, so nothing was changed: leave --store out", where)
 }
 
 // changeSecret changes the secret of a cluster whose processes the operator starts, or of a node that stands alone.

@@ -23,10 +23,7 @@ func (d *daemon) rebuildIfOld(ctx context.Context, addrs []string) error {
 	if d.Store == "" {
 		return nil
 	}
-	st, err := store.Open(ctx, d.Store)
-	if err != nil {
-		return err
-	}
+	st := d.single
 	key, err := datakey.Load(ctx, st, d.Keys)
 	if errors.Is(err, datakey.ErrNone) {
 		return nil // The store is new.
@@ -52,6 +49,9 @@ func (d *daemon) startCatalog(ctx context.Context) error {
 		Log:      d.Log,
 	}
 	if err := d.beginCatalog(ctx, w); err != nil {
+		return err
+	}
+	if err := d.claimStore(ctx, w.Catalog); err != nil {
 		return err
 	}
 	d.background(func(ctx context.Context) {

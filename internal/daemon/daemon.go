@@ -16,6 +16,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -112,6 +113,10 @@ type daemon struct {
 	// failed gets the error of any part that stops by itself. The node then stops.
 	failed chan error
 
+	// dir is the node's own folder. single is its store if that is a folder or a bucket, and otherwise nil.
+	dir    *os.File
+	single store.Scanner
+
 	registry *registry.Registry
 	// addresses has those of the cluster's machines, which guests may not reach.
 	addresses clusterAddresses
@@ -179,7 +184,10 @@ func Run(ctx context.Context, cfg Config) (err error) {
 
 func (d *daemon) start(ctx context.Context) error {
 	steps := []func(context.Context) error{
+		d.holdFolders,
+		d.checkForm,
 		d.startRegistry,
+		d.keepPlace,
 		d.keepRoster,
 		d.startStore,
 		d.loadDataKey,
@@ -193,6 +201,7 @@ func (d *daemon) start(ctx context.Context) error {
 		d.startBaseTemplate,
 		d.startTimers,
 		d.recordStart,
+		d.recordForm,
 		d.startAPI,
 	}
 	for _, step := range steps {

@@ -2,10 +2,12 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/storage/datakey"
+	"github.com/torpor-dev/torpor/internal/storage/store"
 )
 
 // checkKeyEvery is how often a node reads the wrapped data key. A thousand nodes then make 17 small reads a second.
@@ -30,7 +32,11 @@ func (d *daemon) keepDataKey(ctx context.Context) {
 			return
 		case <-tick.C:
 		}
-		repaired, err := datakey.Repair(ctx, d.store, d.Keys, d.packKey)
+		repaired, err := datakey.Repair(ctx, d.store.(store.ObjectStore), d.Keys, d.packKey)
+		if errors.Is(err, datakey.ErrDisplaced) {
+			d.registry.Disown(err)
+			return
+		}
 		if repaired {
 			d.Log.Error("the store had lost the wrapped data key, and this node has put it back")
 		} else if err != nil && ctx.Err() == nil {

@@ -30,15 +30,21 @@ type Witness struct {
 	Store string // Store is as in Config.
 	Keys  *trust.Keys
 	Log   *slog.Logger
+
+	held store.Scanner // held is Store, if this process holds that open.
 }
 
 // ReadStore returns the last point of the registry's log that the store's catalog has. It is a registry.StoreReader.
 func (w Witness) ReadStore(ctx context.Context) (logmark.Point, error) {
+	if w.held != nil {
+		return w.findEnd(ctx, w.held)
+	}
 	if w.Store != "" {
-		st, err := store.Open(ctx, w.Store)
+		st, err := store.Find(ctx, w.Store)
 		if err != nil {
 			return logmark.Point{}, err
 		}
+		defer st.Close()
 		return w.findEnd(ctx, st)
 	}
 	servers, err := roster.Load(w.Dir)
@@ -138,7 +144,7 @@ func (w Witness) open(servers []actor.StoreServer) *replica.Store {
 }
 
 func (d *daemon) witness() Witness {
-	return Witness{Dir: d.Dir, Store: d.Store, Keys: d.Keys, Log: d.Log}
+	return Witness{Dir: d.Dir, Store: d.Store, Keys: d.Keys, Log: d.Log, held: d.single}
 }
 
 // keepRoster comes before the node's own use of the store, which trusts the registry's list.

@@ -25,7 +25,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/sandbox/volume"
 	"github.com/torpor-dev/torpor/internal/sandbox/volume/templatemount"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
-	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 )
 
@@ -71,13 +70,13 @@ func (d *daemon) startOwnRegistry(ctx context.Context) (addr string, err error) 
 	return member.Addr(), nil
 }
 
-// startStore opens the folder or the bucket that is configured, or else follows the cluster's store servers.
+// startStore uses the folder or the bucket that is configured, or else follows the cluster's store servers.
 func (d *daemon) startStore(ctx context.Context) (err error) {
 	d.warm.Limit = d.warmMemory()
 	if d.Store != "" {
 		d.machines = func(actor.UID) []string { return nil }
-		d.store, err = store.Open(ctx, d.Store)
-		return err
+		d.store = d.single
+		return nil
 	}
 	copies := replica.New(d.Keys, d.Machine, d.Log)
 	copies.Lister = d.registry.Stores

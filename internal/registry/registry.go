@@ -226,5 +226,14 @@ func (r *Registry) Agree(ctx context.Context, key, proposal string) (string, err
 	return string(one(resp, len(resp.Responses)-1).GetValue()), nil
 }
 
+// Agreed returns a cluster-wide value, or "" if Agree has not set it.
+func (r *Registry) Agreed(ctx context.Context, key string) (string, error) {
+	resp, err := r.read(ctx, get(agreedPrefix+key))
+	if err != nil {
+		return "", fmt.Errorf("read %s: %w", key, err)
+	}
+	return string(one(resp, 0).GetValue()), nil
+}
+
 // Identity names the cluster. A registry that is rebuilt from the store keeps it, and one that starts afresh has a new one.
 func (r *Registry) Identity() string { return r.cluster }

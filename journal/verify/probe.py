@@ -284,7 +284,7 @@ def egress(c):
 
 
 def unreadable(c):
-    a, store = c.actor("plain"), c.processes()[0]["dir"] + "/store"
+    a, store = c.actor("plain"), c.processes()[0]["dir"] + "/store/packs"  # The node holds the store's own folder open.
     for _ in "12":
         a.call()
         a.post("/pause?drop=true")

@@ -34,16 +34,10 @@ func run(t *testing.T, script string, args ...string) {
 }
 
 func TestAStoreThatIsMountedLateIsNotOverwritten(t *testing.T) {
-	if knownbug.Open(t, "OPS-1") {
-		return
-	}
 	run(t, "power_late_mount.py")
 }
 
 func TestAFolderThatIsMountedLateIsNotOverwritten(t *testing.T) {
-	if knownbug.Open(t, "OPS-1") {
-		return
-	}
 	run(t, "power_late_dir.py")
 }
 
@@ -56,65 +50,42 @@ func TestARebuildFromAnOldCopyOfTheStoreHarmsNothing(t *testing.T) {
 }
 
 func TestAChangeOfSecretOnACopyKeepsTheRealStoreOpen(t *testing.T) {
-	if knownbug.Open(t, "OPS-3") {
-		return
-	}
 	run(t, "power_secret_change_copy.py")
 }
 
 func TestNothingIsConfirmedIntoABareMountPoint(t *testing.T) {
-	if knownbug.Open(t, "OPS-4") {
-		return
-	}
 	run(t, "power_store_unmounted.py")
 }
 
 func TestAClonedNodeDestroysNothing(t *testing.T) {
-	if knownbug.Open(t, "OPS-5") {
-		return
-	}
 	run(t, "power_cloned_node.py")
 }
 
 func TestAPowerCutAfterTheFirstStartKeepsTheSecret(t *testing.T) {
-	if knownbug.Open(t, "OPS-6") {
-		return
-	}
 	run(t, "power_secret_unsynced.py")
 }
 
+func TestASecretThatWasCopiedIntoPlaceOutlastsAPowerCut(t *testing.T) {
+	run(t, "power_secret_unsynced.py", "copied")
+}
+
 func TestTwoFirstStartsLeaveAClusterThatStartsAgain(t *testing.T) {
-	if knownbug.Open(t, "OPS-7") {
-		return
-	}
 	run(t, "power_two_first_starts.py")
 }
 
 func TestALoneNodeStartsAfterACutInItsFirstStart(t *testing.T) {
-	if knownbug.Open(t, "OPS-8") {
-		return
-	}
 	run(t, "power_first_start_hang.py", "1")
 }
 
 func TestFourNodesStartAfterACutInTheirFirstStart(t *testing.T) {
-	if knownbug.Open(t, "OPS-8") {
-		return
-	}
 	run(t, "power_first_start_hang.py", "4")
 }
 
 func TestAFrozenNodeDoesNotUndoAChangeOfSecret(t *testing.T) {
-	if knownbug.Open(t, "OPS-9") {
-		return
-	}
 	run(t, "power_secret_change_frozen.py")
 }
 
 func TestAClustersNodeDoesNotServeAlone(t *testing.T) {
-	if knownbug.Open(t, "OPS-10") {
-		return
-	}
 	run(t, "power_no_join.py")
 }
 

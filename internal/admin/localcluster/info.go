@@ -4,6 +4,7 @@
 // The cluster's folder holds:
 //
 //	secret        the join secret
+//	secret.old-N  an earlier secret, from a change until the cluster has started with the new one
 //	layout.json   the shape and the ports, which outlast a stop
 //	cluster.json  the token, routers and processes; only while the cluster is up
 //	lock          locked by `torpor up`

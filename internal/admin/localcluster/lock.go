@@ -54,6 +54,18 @@ func (l Lock) KeepAcrossExec() error {
 	return err
 }
 
+// checkInPlace returns an error if dir is no longer the folder that was locked, as when its disk has been mounted late.
+func (l Lock) checkInPlace(dir string) error {
+	var held, now unix.Stat_t
+	if err := unix.Fstat(l.fd, &held); err != nil {
+		return err
+	}
+	if unix.Stat(filepath.Join(dir, "lock"), &now) != nil || now.Dev != held.Dev || now.Ino != held.Ino {
+		return fmt.Errorf("%s is no longer the folder in which this start began: mount its disk first, and start again", dir)
+	}
+	return nil
+}
+
 // lockHolder returns the pid that has locked dir, or 0.
 //
 // Preconditions: this process has not locked dir, since closing the file would unlock it.

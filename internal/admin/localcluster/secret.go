@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"net"
 	"os"
+	"path/filepath"
+	"strconv"
 	"strings"
 
 	"github.com/torpor-dev/torpor/internal/auth/trust"
@@ -45,6 +47,7 @@ func refuseUnfinishedChange(dir string) error {
 //
 // The new secret is synced before rewrap is called, and takes the old one's place afterwards.
 // So if this is killed at any point, both secrets are still there, and the next call goes on with them.
+// The old secret is then kept beside the new one, until the cluster has started.
 func ChangeSecret(ctx context.Context, cfg Config, rewrap func(oldKeys, newKeys *trust.Keys) error) error {
 	if _, err := LockDir(cfg.Dir); err != nil {
 		return fmt.Errorf("%w\nThe cluster must be stopped before its secret is changed", err)
@@ -75,7 +78,45 @@ func ChangeSecret(ctx context.Context, cfg Config, rewrap func(oldKeys, newKeys 
 	if err := errors.Join(err, r.stop()); err != nil {
 		return err
 	}
+	if err := keepOldSecret(r.Dir); err != nil {
+		return err
+	}
 	return renameDurably(newSecretPath(r.Dir), SecretPath(r.Dir))
+}
+
+// oldSecretPrefix begins the name of each file that holds an earlier secret.
+const oldSecretPrefix = "secret.old-"
+
+// keepOldSecret copies the secret that is about to be replaced. The store that was changed may have been only a copy,
+// as when the real one's disk is not mounted, and then the old secret is the only one that opens the real store.
+func keepOldSecret(dir string) error {
+	secret, err := os.ReadFile(SecretPath(dir))
+	if err != nil {
+		return err
+	}
+	for n := 1; ; n++ {
+		path := filepath.Join(dir, oldSecretPrefix+strconv.Itoa(n))
+		_, err := os.Lstat(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			return writeFile(path, secret)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// forgetOldSecrets deletes what keepOldSecret has kept.
+//
+// Preconditions: the cluster serves, which shows that its present secret opens its store.
+func forgetOldSecrets(dir string) error {
+	entries, err := os.ReadDir(dir)
+	for _, e := range entries {
+		if strings.HasPrefix(e.Name(), oldSecretPrefix) {
+			err = errors.Join(err, os.Remove(filepath.Join(dir, e.Name())))
+		}
+	}
+	return err
 }
 
 // startStores starts the store's servers at the addresses that they had, where they need no registry.

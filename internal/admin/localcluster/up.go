@@ -37,6 +37,7 @@ type Config struct {
 // run is one run of a cluster.
 type run struct {
 	Config
+	lock      Lock
 	layout    layout
 	keys      *trust.Keys
 	processes []Process
@@ -51,10 +52,11 @@ func Up(ctx context.Context, cfg Config) error {
 	case cfg.Port < 0 || cfg.Port+cfg.Nodes-1 > maxPort:
 		return fmt.Errorf("--port must be from 1 to %d, or 0 for free ports", maxPort-cfg.Nodes+1)
 	}
-	if _, err := LockDir(cfg.Dir); err != nil {
+	lock, err := LockDir(cfg.Dir)
+	if err != nil {
 		return err
 	}
-	r := &run{Config: cfg, children: map[string]*child{}}
+	r := &run{Config: cfg, lock: lock, children: map[string]*child{}}
 	if err := r.clearLastRun(); err != nil {
 		return err
 	}
@@ -123,7 +125,15 @@ func (r *run) prepare(claims *claims) (token string, err error) {
 		return "", err
 	}
 	r.processes = r.layout.processes(r.Config)
-	return keys.Token(), writeJSON(layoutPath(r.Dir), r.layout)
+	return keys.Token(), r.saveLayout()
+}
+
+// saveLayout writes layout.json, but never over that of a cluster whose disk was mounted during this start.
+func (r *run) saveLayout() error {
+	if err := r.lock.checkInPlace(r.Dir); err != nil {
+		return err
+	}
+	return writeJSON(layoutPath(r.Dir), r.layout)
 }
 
 // start starts the registry, the store and the nodes, in that order. Once every node sees all the others, it writes cluster.json.
@@ -155,7 +165,10 @@ func (r *run) start(ctx context.Context, token string) error {
 	}
 	r.layout.Served = true
 	r.layout.Flags = r.Flags
-	if err := writeJSON(layoutPath(r.Dir), r.layout); err != nil {
+	if err := r.saveLayout(); err != nil {
+		return err
+	}
+	if err := forgetOldSecrets(r.Dir); err != nil {
 		return err
 	}
 	if err := withInfoLock(r.Dir, func() error { return writeJSON(infoPath(r.Dir), info) }); err != nil {

@@ -1,14 +1,8 @@
 package catalog
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"crypto/aes"
-	"crypto/cipher"
-	"crypto/hkdf"
-	"crypto/rand"
-	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -21,26 +15,15 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/registry/logmark"
+	"github.com/torpor-dev/torpor/internal/storage/datakey"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 )
 
-// Every object of the catalog is laid out like this:
-//
-//	size  field
-//	   8  "TORPORC1"
-//	  16  a random salt
-//	   n  the body, compressed with zstd, in AES-256-GCM
-//	  16  its tag, which also covers the object's kind and number
-//
-// The key is HKDF-Expand(the data key, "catalog" salt). It seals one object, so the nonce is zero.
+// Every object of the catalog is a body, compressed with zstd and then encrypted by datakey.Seal.
 // In the body, numbers are uvarints:
 //
 //	body:   length header(JSON) change...
 //	change: length key (0 for a deletion, or else length+1 value)
-const (
-	magic    = "TORPORC1"
-	saltSize = 16
-)
 
 const (
 	kindSegment  = store.KindSegment
@@ -161,26 +144,11 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-var zeroNonce = make([]byte, 12)
-
-func (c Catalog) cipher(salt []byte) cipher.AEAD {
-	key := must(hkdf.Expand(sha256.New, c.Key[:], "catalog"+string(salt), 32))
-	return must(cipher.NewGCM(must(aes.NewCipher(key))))
-}
-
-func associatedData(o store.Object) []byte {
-	return binary.BigEndian.AppendUint64([]byte{byte(o.Kind)}, o.Number)
-}
-
 // put stores an object, and returns its size. changes is what appendChange has made.
 func (c Catalog) put(ctx context.Context, o store.Object, h header, changes []byte) (int, error) {
 	text := must(json.Marshal(h))
 	body := slices.Concat(binary.AppendUvarint(nil, uint64(len(text))), text, changes)
-	salt := make([]byte, saltSize)
-	rand.Read(salt)
-	prefix := append([]byte(magic), salt...)
-	compressed := compressor().EncodeAll(body, nil)
-	sealed := c.cipher(salt).Seal(prefix, zeroNonce, compressed, associatedData(o))
+	sealed := datakey.Seal(c.Key, o, compressor().EncodeAll(body, nil))
 	if err := store.PutObject(ctx, c.Store, o, sealed); err != nil {
 		return 0, fmt.Errorf("put %s: %w", describe(o), err)
 	}
@@ -203,11 +171,10 @@ func (c Catalog) read(ctx context.Context, o store.Object) (contents, error) {
 
 // open decrypts, decompresses and decodes an object.
 func (c Catalog) open(o store.Object, sealed []byte) (contents, error) {
-	rest, ok := bytes.CutPrefix(sealed, []byte(magic))
-	if !ok || len(rest) < saltSize {
+	compressed, err := datakey.Unseal(c.Key, o, sealed)
+	if errors.Is(err, datakey.ErrNotSealed) {
 		return contents{}, errMalformed
 	}
-	compressed, err := c.cipher(rest[:saltSize]).Open(nil, zeroNonce, rest[saltSize:], associatedData(o))
 	if err != nil {
 		return contents{}, fmt.Errorf("%w, or its catalog was encrypted under another data key", ErrForeign)
 	}

@@ -57,6 +57,10 @@ type Config struct {
 
 // Member is a running member.
 type Member struct {
+	// heldDir leads to cfg.Dir through an open descriptor. etcd makes and deletes its files by
+	// their paths, and must not do so on a disk that is mounted over the folder after the start.
+	heldDir string
+
 	cfg     Config
 	files   trust.Files
 	lock    *os.File // lock is the folder, which is locked against other processes.
@@ -117,6 +121,7 @@ func (m *Member) open() (err error) {
 	if err := lock(m.lock); err != nil {
 		return err
 	}
+	m.heldDir = fmt.Sprintf("/proc/self/fd/%d", m.lock.Fd())
 	if err := m.checkFormat(); err != nil {
 		return err
 	}

@@ -32,7 +32,7 @@ import (
 
 func urls(addr string) types.URLs { return types.URLs{url.URL{Scheme: "https", Host: addr}} }
 
-func (m *Member) dataDir() string { return filepath.Join(m.cfg.Dir, "etcd") }
+func (m *Member) dataDir() string { return filepath.Join(m.heldDir, "etcd") }
 
 // etcdConfig returns the settings of a founding member. rejoin changes them for one that joins afresh.
 func (m *Member) etcdConfig() config.ServerConfig {
@@ -98,6 +98,9 @@ func (m *Member) serve(ctx context.Context) error {
 			return err
 		}
 		m.group.voting.Store(true)
+	}
+	if err := m.discardUnusedLog(cfg); err != nil {
+		return err
 	}
 	s, err := etcdserver.NewServer(cfg)
 	if err != nil && !cfg.NewCluster {

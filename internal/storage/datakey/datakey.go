@@ -9,7 +9,10 @@
 //  2. The registry picks one proposal, by its name. The registry never holds a key, wrapped or not.
 //  3. Each node puts that key in the store as the data key, and uses it only if the store then holds no other.
 //
-// Nothing is encrypted before step 3, so a crash at any point loses nothing. A node never deletes a key.
+// Nothing is encrypted before step 3, so a crash at any point loses nothing. A node never deletes a key that can be read.
+//
+// If two clusters are given one new store at once, at most one finds its key alone, and goes on to write a catalog.
+// The other's key may still land beside it. The store then belongs to the key under which its catalog is encrypted.
 package datakey
 
 import (
@@ -19,6 +22,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -35,14 +39,19 @@ const (
 	warnEvery = 5 * time.Second
 )
 
+// registryKey is where the registry keeps the name of the key that it has picked.
+const registryKey = "pack-key"
+
 // To try again does not help with these errors.
 var (
 	// ErrNone means that the store holds no data key.
 	ErrNone = errors.New("the store holds no data key")
 	// ErrWrongSecret means that the store holds a data key, and that this join secret does not open it.
 	ErrWrongSecret = errors.New("the store's data key is wrapped under another join secret: use that secret")
-	// ErrTwoKeys means that two clusters were given one new store at the same moment.
+	// ErrTwoKeys means that two clusters were given one new store at the same moment, and that neither has used it.
 	ErrTwoKeys = errors.New("the store holds the data keys of two clusters: give each cluster an empty store of its own")
+	// ErrDisplaced means that the store has lost a running node's wrapping of the key, and has another.
+	ErrDisplaced = errors.New("the store no longer holds this node's data key, and holds another cluster's, or one under a new join secret")
 
 	errOtherStore = errors.New("the registry belongs to a store with another data key: check --store, or the store's servers")
 )
@@ -59,16 +68,20 @@ type Store interface {
 // Registry is the part of *registry.Registry that picks a proposal.
 type Registry interface {
 	Agree(ctx context.Context, key, proposal string) (string, error)
+	Agreed(ctx context.Context, key string) (string, error)
 }
 
 // Load returns the store's data key. It needs no registry. ErrNone, ErrWrongSecret, ErrTwoKeys and actor.ErrDamaged are
 // final. Any other error may be temporary.
 func Load(ctx context.Context, st store.ObjectStore, keys *trust.Keys) (*pack.Key, error) {
+	return newWrapper(keys).load(ctx, st)
+}
+
+func (w wrapper) load(ctx context.Context, st store.ObjectStore) (*pack.Key, error) {
 	objects, err := st.Objects(ctx)
 	if err != nil {
 		return nil, err
 	}
-	w := newWrapper(keys)
 	var all, ours []store.Object
 	for _, o := range objects {
 		if o.Kind != store.KindKey {
@@ -85,12 +98,57 @@ func Load(ctx context.Context, st store.ObjectStore, keys *trust.Keys) (*pack.Ke
 	if len(ours) == 0 {
 		return nil, ErrWrongSecret
 	}
-	for _, o := range all {
-		if keyIDOf(o) != keyIDOf(ours[0]) {
-			return nil, fmt.Errorf("%w (objects %s and %s)", ErrTwoKeys, ours[0], o)
-		}
+	if slices.ContainsFunc(all, func(o store.Object) bool { return keyIDOf(o) != keyIDOf(ours[0]) }) {
+		return w.readKeyOfCatalog(ctx, st, objects, ours)
 	}
 	return w.read(ctx, st, ours[0])
+}
+
+// readKeyOfCatalog returns the one of our keys under which the store's catalog is encrypted. objects lists the store.
+func (w wrapper) readKeyOfCatalog(ctx context.Context, st store.Store, objects, ours []store.Object) (*pack.Key, error) {
+	opens, err := sampleCatalog(ctx, st, objects)
+	if err != nil {
+		return nil, err
+	}
+	if opens == nil {
+		return nil, ErrTwoKeys
+	}
+	failure := ErrWrongSecret
+	for _, o := range ours {
+		key, err := w.read(ctx, st, o)
+		if err != nil {
+			failure = err
+		} else if opens(key) {
+			return key, nil
+		}
+	}
+	return nil, failure
+}
+
+// sampleCatalog reads one object of the catalog, and returns the test of whether a key opens it.
+// It returns nil if objects has no catalog.
+func sampleCatalog(ctx context.Context, st store.Store, objects []store.Object) (opens func(*pack.Key) bool, err error) {
+	for _, o := range slices.Backward(objects) {
+		if o.Kind != store.KindSnapshot && o.Kind != store.KindSegment {
+			continue
+		}
+		var sealed []byte
+		if sealed, err = store.ReadObject(ctx, st, o, nil); err == nil {
+			return func(key *pack.Key) bool {
+				_, err := Unseal(key, o, sealed)
+				return err == nil
+			}, nil
+		}
+		if !isLost(err) {
+			break
+		}
+	}
+	return nil, err
+}
+
+// isLost reports whether a read failed because the store has no good copy.
+func isLost(err error) bool {
+	return errors.Is(err, store.ErrNotFound) || errors.Is(err, actor.ErrDamaged)
 }
 
 // LoadOrCreate returns the store's data key, and first makes one if the store is empty.
@@ -135,12 +193,7 @@ func createIfEmpty(ctx context.Context, st Store, w wrapper, reg Registry) error
 	if err != nil || used {
 		return err
 	}
-	proposal := new(pack.Key)
-	rand.Read(proposal[:])
-	if err := w.put(ctx, st, store.KindKeyProposal, proposal); err != nil {
-		return err
-	}
-	name, err := agree(ctx, reg, proposal)
+	name, err := propose(ctx, st, w, reg)
 	if err != nil {
 		return err
 	}
@@ -151,7 +204,29 @@ func createIfEmpty(ctx context.Context, st Store, w wrapper, reg Registry) error
 	if err != nil {
 		return err
 	}
+	// Another cluster may have taken the store meanwhile. If so, it is spared a second key.
+	if _, err := w.load(ctx, st); !errors.Is(err, ErrNone) {
+		return err
+	}
 	return w.put(ctx, st, store.KindKey, key)
+}
+
+// propose returns the name of the key that the registry has picked, and first offers one if it has picked none.
+// So a registry that has a key puts nothing in an empty store, which may be a mount point whose disk is missing.
+func propose(ctx context.Context, st Store, w wrapper, reg Registry) ([8]byte, error) {
+	agreed, err := reg.Agreed(ctx, registryKey)
+	if err != nil {
+		return [8]byte{}, err
+	}
+	if agreed != "" {
+		return parseName(agreed)
+	}
+	proposal := new(pack.Key)
+	rand.Read(proposal[:])
+	if err := w.put(ctx, st, store.KindKeyProposal, proposal); err != nil {
+		return [8]byte{}, err
+	}
+	return agree(ctx, reg, proposal)
 }
 
 // hasData reports whether the store holds anything but proposals.
@@ -171,10 +246,14 @@ func hasData(ctx context.Context, st Store) (bool, error) {
 // agree returns the name of the key that the registry has picked. If it has picked none yet, it picks this one.
 func agree(ctx context.Context, reg Registry, key *pack.Key) ([8]byte, error) {
 	name := key.Name()
-	agreed, err := reg.Agree(ctx, "pack-key", hex.EncodeToString(name[:]))
+	agreed, err := reg.Agree(ctx, registryKey, hex.EncodeToString(name[:]))
 	if err != nil {
 		return name, err
 	}
+	return parseName(agreed)
+}
+
+func parseName(agreed string) (name [8]byte, err error) {
 	decoded, err := hex.DecodeString(agreed)
 	if err != nil || len(decoded) != len(name) {
 		return name, errOtherStore
@@ -184,14 +263,42 @@ func agree(ctx context.Context, reg Registry, key *pack.Key) ([8]byte, error) {
 
 // Repair puts the wrapped key in the store again if every copy of it is lost or damaged, and reports whether it did.
 // All data would be lost with that one object, so the nodes, which have the key in memory, call this now and then.
-func Repair(ctx context.Context, st store.Store, keys *trust.Keys, key *pack.Key) (repaired bool, err error) {
+// The error is ErrDisplaced if the store is another cluster's, or its secret has been changed. The node must then stop.
+func Repair(ctx context.Context, st store.ObjectStore, keys *trust.Keys, key *pack.Key) (repaired bool, err error) {
 	w := newWrapper(keys)
-	_, err = w.read(ctx, st, w.object(store.KindKey, key.Name()))
-	if !errors.Is(err, store.ErrNotFound) && !errors.Is(err, actor.ErrDamaged) {
+	own := w.object(store.KindKey, key.Name())
+	_, err = w.read(ctx, st, own)
+	if !isLost(err) {
 		return false, err
+	}
+	if errors.Is(err, store.ErrNotFound) {
+		if err := checkNotDisplaced(ctx, st, own, key); err != nil {
+			return false, err
+		}
 	}
 	err = w.put(ctx, st, store.KindKey, key)
 	return err == nil, err
+}
+
+// checkNotDisplaced tells a wrapping that was lost from one that was erased, or that this store never had.
+func checkNotDisplaced(ctx context.Context, st store.ObjectStore, own store.Object, key *pack.Key) error {
+	objects, err := st.Objects(ctx)
+	if err != nil {
+		return err
+	}
+	others := slices.DeleteFunc(slices.Clone(objects), func(o store.Object) bool { return o.Kind != store.KindKey || o == own })
+	if slices.ContainsFunc(others, func(o store.Object) bool { return keyIDOf(o) == keyIDOf(own) }) {
+		return ErrDisplaced
+	}
+	opens, err := sampleCatalog(ctx, st, objects)
+	if err != nil && !isLost(err) {
+		return err
+	}
+	// Another key does not count if the catalog is ours, since the loser of a first start may have left it.
+	if opens != nil && !opens(key) || opens == nil && len(others) > 0 {
+		return ErrDisplaced
+	}
+	return nil
 }
 
 // retry calls try until it succeeds, or fails for good, or ctx ends.

@@ -51,6 +51,12 @@ func (r *memoryRegistry) Agree(_ context.Context, key, proposal string) (string,
 	return value.(string), nil
 }
 
+func (r *memoryRegistry) Agreed(_ context.Context, key string) (string, error) {
+	value, _ := r.values.Load(key)
+	agreed, _ := value.(string)
+	return agreed, nil
+}
+
 func create(t *testing.T, st Store, keys *trust.Keys) *pack.Key {
 	t.Helper()
 	key, err := LoadOrCreate(t.Context(), st, keys, new(memoryRegistry), quiet)

@@ -55,12 +55,33 @@ func (w wrapper) owns(o store.Object) bool {
 	return isKey && o.Number>>keyIDBits == w.secretID
 }
 
+// put stores a wrapped key. A folder or a bucket that has the name keeps what it has, unless that is damaged.
 func (w wrapper) put(ctx context.Context, st store.Store, kind store.Kind, key *pack.Key) error {
 	o := w.object(kind, key.Name())
-	if err := store.PutObject(ctx, st, o, w.aead.Seal(nil, nil, key[:], []byte(o.String()))); err != nil {
+	wrapped := w.aead.Seal(nil, nil, key[:], []byte(o.String()))
+	err := store.PutObject(ctx, st, o, wrapped)
+	if errors.Is(err, store.ErrTaken) {
+		err = w.keepOrMend(ctx, st, o, key, wrapped)
+	}
+	if err != nil {
 		return fmt.Errorf("store the data key: %w", err)
 	}
 	return nil
+}
+
+// keepOrMend settles a put of a wrapped key whose name is taken.
+func (w wrapper) keepOrMend(ctx context.Context, st store.Store, o store.Object, key *pack.Key, wrapped []byte) error {
+	stored, err := w.read(ctx, st, o)
+	if err == nil && *stored != *key {
+		return ErrTwoKeys
+	}
+	if !isLost(err) {
+		return err
+	}
+	if err := store.DeleteObject(ctx, st, o); err != nil {
+		return err
+	}
+	return store.PutObject(ctx, st, o, wrapped)
 }
 
 // read fetches and unwraps a key. It skips copies that are damaged or forged.

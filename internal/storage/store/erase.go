@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"errors"
-	"path/filepath"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 )
@@ -30,7 +29,7 @@ func (f *Folder) EraseObjects(ctx context.Context, chosen func(Object) bool) err
 	if err := deleteObjects(ctx, f, chosen); err != nil {
 		return err
 	}
-	return syncDir(filepath.Join(f.dir, objectFolder))
+	return f.root.syncDir(objectFolder)
 }
 
 // EraseObjects deletes the chosen objects. A bucket that keeps old versions still has those.

@@ -1,13 +1,16 @@
 package store
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -20,58 +23,101 @@ import (
 //	packs/<first two digits of the owner>/<owner>-<fence>-<n>
 //
 // Objects have such names too, and are all in catalog/.
-// A pack is written under tmp/, and gets its name only once it is synced.
+// A pack is written under tmp/, and gets its name only once it is synced. It never replaces a file.
+//
+// A Folder keeps to the folder that it first found at its path, whatever comes to be there later.
 type Folder struct {
-	dir string
+	root root
+	rivalry
+
+	// preparing serializes prepare, which sets prepared once it has made the folders.
+	preparing sync.Mutex
+	prepared  atomic.Bool
 	// ballastDropped is set while the file named torpor-ballast is missing. See Ballast.
 	ballastDropped atomic.Bool
 }
 
-// NewFolder opens the store in dir, which it makes if need be.
-func NewFolder(dir string) (*Folder, error) {
+// FindFolder opens the store in dir, and makes nothing there before the first Put. A missing folder is an empty store.
+func FindFolder(dir string) (*Folder, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return nil, err
 	}
-	f := &Folder{dir: dir}
+	f := &Folder{root: root{path: dir}}
+	if _, err := f.root.hold(); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("open the store: %w", err)
+	}
+	return f, nil
+}
+
+// NewFolder opens the store in dir, which it makes if need be.
+func NewFolder(dir string) (*Folder, error) {
+	f, err := FindFolder(dir)
+	if err != nil {
+		return nil, err
+	}
 	if err := f.prepare(); err != nil {
+		f.Close()
 		return nil, fmt.Errorf("open the store in %s: %w", dir, err)
 	}
 	return f, nil
 }
 
-// prepare makes the folders, syncs their names, and clears up after an earlier run.
+// Close implements Scanner.
+func (f *Folder) Close() error { return f.root.close() }
+
+// Hidden reports whether the folder's path now leads to another store, as it does once a late disk has been mounted over it.
+func (f *Folder) Hidden() bool {
+	if !f.root.isDisplaced() {
+		return false
+	}
+	objects, _ := os.ReadDir(filepath.Join(f.root.path, objectFolder))
+	return len(objects) > 0
+}
+
+// prepare makes the folders, syncs their names, and clears up after an earlier run. It does so only once.
 func (f *Folder) prepare() error {
-	if err := os.MkdirAll(filepath.Join(f.dir, "tmp"), 0o700); err != nil {
+	f.preparing.Lock()
+	defer f.preparing.Unlock()
+	if f.prepared.Load() {
+		return nil
+	}
+	if err := f.root.create(); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(filepath.Join(f.dir, objectFolder), 0o700); err != nil {
-		return err
-	}
+	folders := []string{"tmp", objectFolder, "packs"}
 	for i := range 256 {
-		if err := os.MkdirAll(f.shard(byte(i)), 0o700); err != nil {
+		folders = append(folders, shard(byte(i)))
+	}
+	for _, name := range folders {
+		if err := f.root.mkdir(name); err != nil {
 			return err
 		}
 	}
-	for _, dir := range []string{filepath.Join(f.dir, "packs"), f.dir, filepath.Dir(f.dir)} {
-		if err := syncDir(dir); err != nil {
+	for _, name := range []string{"packs", "."} {
+		if err := f.root.syncDir(name); err != nil {
 			return err
 		}
 	}
 	f.takeBallast()
-	return f.removeAbandoned()
+	if err := f.removeAbandoned(); err != nil {
+		return err
+	}
+	f.prepared.Store(true)
+	return nil
 }
 
 // removeAbandoned removes the temporary files of dead writers. A live writer holds a lock on its own.
 func (f *Folder) removeAbandoned() error {
-	entries, err := os.ReadDir(filepath.Join(f.dir, "tmp"))
-	for _, e := range entries {
-		file, err := os.Open(filepath.Join(f.dir, "tmp", e.Name()))
+	names, err := f.root.list("tmp")
+	for _, name := range names {
+		name = filepath.Join("tmp", name)
+		file, err := f.root.open(name, os.O_RDONLY)
 		if err != nil {
 			continue // Its writer has just finished.
 		}
 		if tryLock(file) == nil {
-			os.Remove(file.Name())
+			f.root.remove(name)
 		}
 		file.Close()
 	}
@@ -79,26 +125,35 @@ func (f *Folder) removeAbandoned() error {
 }
 
 // shard returns the folder for the owners that begin with a byte.
-func (f *Folder) shard(first byte) string {
-	return filepath.Join(f.dir, "packs", fmt.Sprintf("%02x", first))
-}
+func shard(first byte) string { return fmt.Sprintf("packs/%02x", first) }
 
-func (f *Folder) path(id actor.PackID) string {
+// fileOf returns the path of a pack's file within the store.
+func fileOf(id actor.PackID) string {
 	if IsObject(id) {
-		return filepath.Join(f.dir, objectFolder, Name(id))
+		return filepath.Join(objectFolder, Name(id))
 	}
-	return filepath.Join(f.shard(id.Owner[0]), Name(id))
+	return filepath.Join(shard(id.Owner[0]), Name(id))
 }
 
 // Put implements Store.
 func (f *Folder) Put(ctx context.Context, id actor.PackID, data []byte) error {
-	if err := ctx.Err(); err != nil {
+	if err := cmp.Or(ctx.Err(), f.Contested()); err != nil {
 		return err
+	}
+	if err := f.prepare(); err != nil {
+		return fmt.Errorf("make the store in %s: %w", f.root.path, err)
 	}
 	if err := f.checkRoom(len(data), IsObject(id)); err != nil {
 		return err
 	}
-	err := f.publish(f.path(id), data)
+	err := f.publish(fileOf(id), data)
+	if errors.Is(err, fs.ErrExist) {
+		// Whoever gave the file its name may not have synced that yet.
+		err = f.root.syncDir(filepath.Dir(fileOf(id)))
+		if err == nil {
+			err = f.compare(ctx, f, id, data)
+		}
+	}
 	if errors.Is(err, syscall.ENOSPC) {
 		return f.full()
 	}
@@ -109,8 +164,10 @@ func (f *Folder) Put(ctx context.Context, id actor.PackID, data []byte) error {
 }
 
 // publish writes and syncs a temporary file, renames it to path, and syncs the new name.
+// The error is fs.ErrExist if there is a file at path.
 func (f *Folder) publish(path string, data []byte) error {
-	tmp, err := os.CreateTemp(filepath.Join(f.dir, "tmp"), "")
+	name := filepath.Join("tmp", rand.Text())
+	tmp, err := f.root.open(name, os.O_RDWR|os.O_CREATE|os.O_EXCL)
 	if err != nil {
 		return err
 	}
@@ -124,13 +181,13 @@ func (f *Folder) publish(path string, data []byte) error {
 	}
 	if err == nil {
 		pagecache.Drop(tmp) // The node has caches of its own, and this keeps the kernel from adding to them.
-		err = os.Rename(tmp.Name(), path)
+		err = f.root.rename(name, path)
 	}
 	if err != nil {
-		os.Remove(tmp.Name())
+		f.root.remove(name)
 		return err
 	}
-	return syncDir(filepath.Dir(path))
+	return f.root.syncDir(filepath.Dir(path))
 }
 
 // Read implements Store.
@@ -138,7 +195,7 @@ func (f *Folder) Read(ctx context.Context, id actor.PackID, off, n int, check fu
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	data, err := readFile(f.path(id), off, n)
+	data, err := f.readFile(fileOf(id), off, n)
 	return readResult(id, data, err, check)
 }
 
@@ -147,14 +204,14 @@ func (f *Folder) Gather(ctx context.Context, id actor.PackID, ranges []Range, ch
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	data, err := gatherFile(f.path(id), ranges)
+	data, err := f.gatherFile(fileOf(id), ranges)
 	return readResult(id, data, err, check)
 }
 
 // gatherFile reads ranges of a file, end to end. It goes through the page cache, which lets the disk work on all the
 // ranges at once.
-func gatherFile(path string, ranges []Range) ([]byte, error) {
-	file, err := pagecache.Open(path, os.O_RDONLY)
+func (f *Folder) gatherFile(path string, ranges []Range) ([]byte, error) {
+	file, err := f.root.open(path, os.O_RDONLY)
 	if err != nil {
 		return nil, err
 	}
@@ -192,11 +249,11 @@ func readResult(id actor.PackID, data []byte, err error, check func([]byte) erro
 }
 
 // readFile reads n bytes at off, or the whole file if n < 0. It leaves nothing in the page cache.
-func readFile(path string, off, n int) ([]byte, error) {
+func (f *Folder) readFile(path string, off, n int) ([]byte, error) {
 	if n >= 0 {
-		return pagecache.ReadPast(path, off, n)
+		return pagecache.ReadPastWith(func(flags int) (*os.File, error) { return f.root.open(path, flags) }, off, n)
 	}
-	file, err := os.Open(path)
+	file, err := f.root.open(path, os.O_RDONLY)
 	if err != nil {
 		return nil, err
 	}
@@ -207,11 +264,11 @@ func readFile(path string, off, n int) ([]byte, error) {
 
 // Delete implements Store.
 func (f *Folder) Delete(ctx context.Context, id actor.PackID) (found bool, err error) {
-	if err := ctx.Err(); err != nil {
+	if err := cmp.Or(ctx.Err(), f.Contested()); err != nil {
 		return false, err
 	}
 	// The removal is not synced. A pack that comes back after a power cut is garbage that the next Scan finds.
-	err = os.Remove(f.path(id))
+	err = f.root.remove(fileOf(id))
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
@@ -226,12 +283,12 @@ func (f *Folder) Copies(ctx context.Context, id actor.PackID, check func([]byte)
 // Scan implements Scanner.
 func (f *Folder) Scan(ctx context.Context, fn func(actor.PackID) error) error {
 	for i := range 256 {
-		entries, err := os.ReadDir(f.shard(byte(i)))
+		names, err := f.list(shard(byte(i)))
 		if err := errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}
-		for _, e := range entries {
-			if id, ok := ParseName(e.Name()); ok {
+		for _, name := range names {
+			if id, ok := ParseName(name); ok {
 				if err := fn(id); err != nil {
 					return err
 				}
@@ -243,26 +300,23 @@ func (f *Folder) Scan(ctx context.Context, fn func(actor.PackID) error) error {
 
 // Objects implements ObjectStore.
 func (f *Folder) Objects(ctx context.Context) ([]Object, error) {
-	entries, err := os.ReadDir(filepath.Join(f.dir, objectFolder))
+	names, err := f.list(objectFolder)
 	if err := errors.Join(err, ctx.Err()); err != nil {
 		return nil, fmt.Errorf("list the store's objects: %w", err)
-	}
-	var names []string
-	for _, e := range entries {
-		names = append(names, e.Name())
 	}
 	return objectsNamed(names), nil
 }
 
-func tryLock(file *os.File) error {
-	return syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+// list returns the names in one of the store's folders. Until the folders have been made, a missing one is empty.
+func (f *Folder) list(folder string) ([]string, error) {
+	prepared := f.prepared.Load()
+	names, err := f.root.list(folder)
+	if errors.Is(err, fs.ErrNotExist) && !prepared {
+		return nil, nil
+	}
+	return names, err
 }
 
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
-	return dir.Sync()
+func tryLock(file *os.File) error {
+	return syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
 }

@@ -3,7 +3,6 @@ package store
 import (
 	"fmt"
 	"os"
-	"path/filepath"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -18,7 +17,13 @@ import (
 const Ballast = 2 * UsualPack
 
 // Disk measures the folder's file system.
-func (f *Folder) Disk() (diskroom.Disk, error) { return diskroom.Of(f.dir) }
+func (f *Folder) Disk() (disk diskroom.Disk, err error) {
+	err = f.root.use(func(dir int) error {
+		disk, err = diskroom.OfFile(dir)
+		return err
+	})
+	return disk, err
+}
 
 // NearlyFull implements Bounded.
 func (f *Folder) NearlyFull() (room int64, nearlyFull bool) {
@@ -51,11 +56,11 @@ func (f *Folder) checkRoom(bytes int, useReserve bool) error {
 
 // full returns the error of a put for which there is no room.
 func (f *Folder) full() error {
-	err := fmt.Errorf("the store is full: %s has %w: delete actors, or give it more disk", f.dir, syscall.ENOSPC)
+	err := fmt.Errorf("the store is full: %s has %w: delete actors, or give it more disk", f.root.path, syscall.ENOSPC)
 	return &actor.StoreError{Cause: actor.StoreFull, Err: err}
 }
 
-func (f *Folder) ballastPath() string { return filepath.Join(f.dir, "torpor-ballast") }
+const ballastFile = "torpor-ballast"
 
 // takeBallast allocates the ballast if there is room. The folder works without it.
 func (f *Folder) takeBallast() {
@@ -65,7 +70,7 @@ func (f *Folder) takeBallast() {
 		return
 	}
 	f.ballastDropped.Store(false)
-	file, err := os.OpenFile(f.ballastPath(), os.O_WRONLY|os.O_CREATE, 0o600)
+	file, err := f.root.open(ballastFile, os.O_WRONLY|os.O_CREATE)
 	if err != nil {
 		return
 	}
@@ -74,6 +79,6 @@ func (f *Folder) takeBallast() {
 }
 
 func (f *Folder) dropBallast() {
-	os.Remove(f.ballastPath())
+	f.root.remove(ballastFile)
 	f.ballastDropped.Store(true)
 }

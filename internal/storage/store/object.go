@@ -44,7 +44,7 @@ var objectOwner = actor.UID{0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff
 const objectFolder = "catalog"
 
 // Object names an object. The copies of one name have no order, so if a name is put
-// twice with different contents, a read may return either.
+// twice with different contents, a read from store servers may return either. A folder and a bucket keep the first.
 type Object struct {
 	Kind   Kind   // Kind is from 1 to MaxKind.
 	Number uint64 // Number is at most MaxNumber.

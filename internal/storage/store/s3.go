@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -17,8 +18,13 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
+// callTimeout ends a call in which the service has stalled, so that the caller can try again. A call to a store server has as long.
+const callTimeout = time.Minute
+
 // S3 is a Store that keeps each pack as one object, and trusts the service with its durability.
+// It never replaces an object, provided that the service heeds If-None-Match.
 type S3 struct {
+	rivalry
 	client         minio.Core
 	bucket, prefix string
 }
@@ -46,6 +52,8 @@ func NewS3(ctx context.Context, where string) (*S3, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", where, err)
 	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
 	exists, err := client.BucketExists(ctx, u.Host)
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", where, err)
@@ -60,6 +68,9 @@ func NewS3(ctx context.Context, where string) (*S3, error) {
 	return s, nil
 }
 
+// Close implements Scanner.
+func (s *S3) Close() error { return nil }
+
 func (s *S3) key(id actor.PackID) string {
 	if IsObject(id) {
 		return s.prefix + objectFolder + "/" + Name(id)
@@ -69,9 +80,18 @@ func (s *S3) key(id actor.PackID) string {
 
 // Put implements Store.
 func (s *S3) Put(ctx context.Context, id actor.PackID, data []byte) error {
+	if err := s.Contested(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
 	data = bytes.Clone(data) // Package net/http may still read the body after Put has returned.
-	_, err := s.client.Client.PutObject(ctx, s.bucket, s.key(id), bytes.NewReader(data), int64(len(data)),
-		minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true})
+	opts := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true}
+	opts.SetMatchETagExcept("*")
+	_, err := s.client.Client.PutObject(ctx, s.bucket, s.key(id), bytes.NewReader(data), int64(len(data)), opts)
+	if minio.ToErrorResponse(err).Code == minio.PreconditionFailed {
+		err = s.compare(ctx, s, id, data)
+	}
 	if err != nil {
 		return fmt.Errorf("put pack %s: %w", id, err)
 	}
@@ -93,6 +113,8 @@ func (s *S3) Read(ctx context.Context, id actor.PackID, off, n int, check func([
 }
 
 func (s *S3) get(ctx context.Context, id actor.PackID, off, n int) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
 	var opts minio.GetObjectOptions
 	if n >= 0 {
 		opts.Set("Range", fmt.Sprintf("bytes=%d-%d", off, off+max(n, 1)-1))
@@ -115,6 +137,11 @@ func (s *S3) get(ctx context.Context, id actor.PackID, off, n int) ([]byte, erro
 
 // Delete implements Store.
 func (s *S3) Delete(ctx context.Context, id actor.PackID) (found bool, err error) {
+	if err := s.Contested(); err != nil {
+		return false, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
 	// S3 answers a deletion in the same way whether or not the object existed, so Delete asks first.
 	_, err = s.client.StatObject(ctx, s.bucket, s.key(id), minio.StatObjectOptions{})
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
@@ -136,31 +163,42 @@ func (s *S3) Copies(ctx context.Context, id actor.PackID, check func([]byte) err
 
 // Scan implements Scanner.
 func (s *S3) Scan(ctx context.Context, fn func(actor.PackID) error) error {
-	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.prefix}) {
-		if object.Err != nil {
-			return fmt.Errorf("list packs: %w", object.Err)
+	return s.list(ctx, s.prefix, func(name string) error {
+		if id, ok := ParseName(name); ok {
+			return fn(id)
 		}
-		if id, ok := ParseName(strings.TrimPrefix(object.Key, s.prefix)); ok {
-			if err := fn(id); err != nil {
-				return err
-			}
-		}
-	}
-	return ctx.Err()
+		return nil
+	})
 }
 
 // Objects implements ObjectStore.
 func (s *S3) Objects(ctx context.Context) ([]Object, error) {
-	prefix := s.prefix + objectFolder + "/"
 	var names []string
-	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: prefix}) {
-		if object.Err != nil {
-			return nil, fmt.Errorf("list the store's objects: %w", object.Err)
-		}
-		names = append(names, strings.TrimPrefix(object.Key, prefix))
-	}
-	if err := ctx.Err(); err != nil {
+	err := s.list(ctx, s.prefix+objectFolder+"/", func(name string) error {
+		names = append(names, name)
+		return nil
+	})
+	if err != nil {
 		return nil, err
 	}
 	return objectsNamed(names), nil
+}
+
+// list calls fn with what follows prefix in each key. A listing may be long, so callTimeout bounds only each wait for the service.
+func (s *S3) list(ctx context.Context, prefix string, fn func(name string) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stalled := time.AfterFunc(callTimeout, func() { cancel(context.DeadlineExceeded) })
+	defer stalled.Stop()
+	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: prefix}) {
+		if object.Err != nil {
+			return fmt.Errorf("list the bucket: %w", cmp.Or(context.Cause(ctx), object.Err))
+		}
+		stalled.Stop()
+		if err := fn(strings.TrimPrefix(object.Key, prefix)); err != nil {
+			return err
+		}
+		stalled.Reset(callTimeout)
+	}
+	return context.Cause(ctx)
 }

@@ -87,16 +87,30 @@ type Counter interface {
 	Copies(ctx context.Context, id actor.PackID, check func([]byte) error) (int, error)
 }
 
-// Scanner is a Store that keeps one copy of each pack, and can list them.
+// Scanner is a Store that keeps one copy of each pack, and can list them. Its Put never replaces a pack:
+// the error is ErrTaken if the name has other bytes.
 type Scanner interface {
 	Counter
 	ObjectStore
 	// Scan calls fn with every pack that exists throughout the call, and perhaps others, but with no object.
 	// It stops at fn's first error.
 	Scan(ctx context.Context, fn func(actor.PackID) error) error
+	// Contested returns an error once a put has shown that the store has another writer. Every later put and deletion fails.
+	Contested() error
+	// Close lets go of the store.
+	Close() error
 }
 
-// Open returns the store at a folder's path or an s3:// URL.
+// Find returns the store at a folder's path or an s3:// URL. It makes nothing there before the first Put,
+// so it is for a caller that has yet to find out whose store that is.
+func Find(ctx context.Context, where string) (Scanner, error) {
+	if strings.Contains(where, "://") {
+		return NewS3(ctx, where)
+	}
+	return FindFolder(where)
+}
+
+// Open is like Find, but makes a folder's store at once.
 func Open(ctx context.Context, where string) (Scanner, error) {
 	if strings.Contains(where, "://") {
 		return NewS3(ctx, where)

@@ -23,7 +23,20 @@ func Of(path string) (Disk, error) {
 	if err := syscall.Statfs(path, &fs); err != nil {
 		return Disk{}, err
 	}
-	return Disk{Size: int64(fs.Blocks) * fs.Bsize, Free: int64(fs.Bavail) * fs.Bsize}, nil
+	return diskOf(fs), nil
+}
+
+// OfFile measures the file system that holds an open file.
+func OfFile(fd int) (Disk, error) {
+	var fs syscall.Statfs_t
+	if err := syscall.Fstatfs(fd, &fs); err != nil {
+		return Disk{}, err
+	}
+	return diskOf(fs), nil
+}
+
+func diskOf(fs syscall.Statfs_t) Disk {
+	return Disk{Size: int64(fs.Blocks) * fs.Bsize, Free: int64(fs.Bavail) * fs.Bsize}
 }
 
 // Reserve returns how much space packs must leave free.

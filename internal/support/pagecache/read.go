@@ -28,12 +28,17 @@ func Open(path string, flags int) (*os.File, error) {
 // ReadPast returns n bytes of a file, or io.EOF, and leaves none of them in the page cache. It uses direct I/O. An
 // ordinary read followed by Drop would also work, but that copies each byte, and a drop may interrupt every processor.
 func ReadPast(path string, off, n int) ([]byte, error) {
-	data, err := readDirect(path, off, n)
+	return ReadPastWith(func(flags int) (*os.File, error) { return Open(path, flags) }, off, n)
+}
+
+// ReadPastWith is ReadPast for the file that open opens.
+func ReadPastWith(open func(flags int) (*os.File, error), off, n int) ([]byte, error) {
+	data, err := readDirect(open, off, n)
 	if !errors.Is(err, unix.EINVAL) {
 		return data, err
 	}
 	// This file system has no direct I/O.
-	file, err := Open(path, unix.O_RDONLY)
+	file, err := open(unix.O_RDONLY)
 	if err != nil {
 		return nil, err
 	}
@@ -45,8 +50,8 @@ func ReadPast(path string, off, n int) ([]byte, error) {
 	return data, err
 }
 
-func readDirect(path string, off, n int) ([]byte, error) {
-	file, err := Open(path, unix.O_RDONLY|unix.O_DIRECT)
+func readDirect(open func(flags int) (*os.File, error), off, n int) ([]byte, error) {
+	file, err := open(unix.O_RDONLY | unix.O_DIRECT)
 	if err != nil {
 		return nil, err
 	}
@@ -58,7 +63,7 @@ func readDirect(path string, off, n int) ([]byte, error) {
 		switch {
 		case err == unix.EINTR:
 		case err != nil:
-			return nil, &fs.PathError{Op: "read", Path: path, Err: err}
+			return nil, &fs.PathError{Op: "read", Path: file.Name(), Err: err}
 		case more == 0 || more%sector != 0 && got+more < skip+n:
 			return nil, io.EOF
 		default:

@@ -1,0 +1,31 @@
+# OPS-5. A copy of a lone node ran beside the original, and the two destroyed each other's actors
+
+## How it showed
+
+The folder of an idle `torpor up` was copied, and the copy was started on the same `--store`. Both confirmed durable writes, and the actor could then never wake.
+
+## Cause
+
+Only a rebuild asked whether the store was in use, and the copy's registry needed no rebuild. Each node replaced the other's packs and segments without noticing.
+
+## Fix
+
+A put never replaces other bytes, in a folder or a bucket. A client that meets them puts and deletes nothing more, and its node stops at once.
+
+That alone is not enough, because an idle writer uses numbers up, so two writers need never meet. So the copy is also refused at its start.
+In a folder, a lone node holds a lock. There is one for each generation, so that a rebuild can still supersede a frozen node.
+In a bucket, a lone node whose registry still names a writer makes the inquiry that a rebuild makes.
+
+That inquiry cannot find an original that is frozen or cut off at that moment, or that starts at the same moment.
+Such a pair on a bucket is found out only later, when one of them meets the other's segments.
+
+## Test
+
+The script failed before the fix.
+
+    go test ./test/scripts -run TestAClonedNodeDestroysNothing
+    go test ./test -run 'TestACopyOfALoneNodeRefusesItsStore|TestANodeStopsWhenItMeetsOtherBytes'
+
+## Cost
+
+A lone node on a bucket takes 3 s longer to start after a crash. A bucket's service must accept `If-None-Match: *`. A folder has one more file, `torpor-lock`.
