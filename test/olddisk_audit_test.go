@@ -419,9 +419,6 @@ func TestAnOutageOfTwoStoreServersDoesNotFillTheOthers(t *testing.T) {
 
 // Each fork's record repeats its source's limits, and one transaction writes them all.
 func TestForkingAnActorWithALongAllowListDoesNotWedgeIt(t *testing.T) {
-	if knownbug.Open(t, "REG-7") {
-		return
-	}
 	t.Parallel()
 	host := strings.Repeat("a", 60) + "." + strings.Repeat("b", 30) + ".invalid"
 	r := ownCluster(t, localcluster.Options{Nodes: 1, Workers: 1, Args: smallNodes})

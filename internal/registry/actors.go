@@ -75,6 +75,9 @@ func (r *Registry) register(ctx context.Context, id actor.ID, template string, w
 		if storedTemplate == nil {
 			return actor.Record{}, false, noTemplate(template)
 		}
+		if err := r.CheckRoom(); err != nil {
+			return actor.Record{}, false, err
+		}
 		t, err := decodeTemplate(storedTemplate)
 		if err != nil {
 			return actor.Record{}, false, err

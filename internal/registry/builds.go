@@ -1,10 +1,6 @@
 package registry
 
-import (
-	"context"
-
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-)
+import "context"
 
 // SetBuildRetired says whether nodes must refuse to restore memory on a sandbox build.
 func (r *Registry) SetBuildRetired(ctx context.Context, build string, retired bool) error {
@@ -12,11 +8,19 @@ func (r *Registry) SetBuildRetired(ctx context.Context, build string, retired bo
 	if retired {
 		op = put(retiredPrefix+build, nil)
 	}
-	resp, err := r.txn(ctx, &pb.TxnRequest{Success: do(op)})
-	if err != nil {
-		return err
+	for {
+		resp, err := r.read(ctx, get(retiredChangedKey))
+		if err != nil {
+			return err
+		}
+		revision, err := r.writeGuarded(ctx, retiredChangedKey, one(resp, 0).GetModRevision(), op)
+		if err != nil {
+			return err
+		}
+		if revision != 0 {
+			return r.AwaitRecorded(ctx, revision)
+		}
 	}
-	return r.AwaitRecorded(ctx, resp.Header.Revision)
 }
 
 // BuildRetired reports whether a sandbox build is retired.

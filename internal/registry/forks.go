@@ -1,9 +1,11 @@
 package registry
 
 import (
+	"cmp"
 	"context"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
@@ -25,12 +27,24 @@ func (r *Registry) PlanFork(ctx context.Context, rec actor.Record, want actor.Fo
 	}
 	if err == nil && !b.Root.IsZero() {
 		b.Packs, err = packs(ctx, b.Root)
-		if err == nil {
-			// Find out now if the pin is too large, because a holder cannot survive the failure of a step.
-			_, err = newPin(b.Root.Pack, b.Packs)
-		}
+	}
+	// Whatever would refuse the step is found out now, because a holder cannot survive the failure of a step.
+	if err == nil {
+		err = cmp.Or(checkForkSize(rec, b), r.CheckRoom())
 	}
 	return ownership.Fork(rec, b), err
+}
+
+// maxForkBytes leaves room for the source's own record within the 8 MiB that a member takes in one transaction.
+const maxForkBytes = 6 << 20
+
+func checkForkSize(source actor.Record, b ownership.ForkPlan) error {
+	txn, err := forkTxn(source, b)
+	if size := proto.Size(txn); err == nil && size > maxForkBytes {
+		return actor.Errorf(actor.TooLarge, "these forks would take %d KiB of the registry, since each repeats the actor's own limits, "+
+			"and one call may take %d: ask for fewer at a time", size>>10, maxForkBytes>>10)
+	}
+	return err
 }
 
 // forkTxn makes all of a step's forks and its snapshot, or none of them if a name is taken. The step that

@@ -35,6 +35,8 @@ const (
 	tokenPrefix       = "tk/" // ID → a token that was issued
 	revokedPrefix     = "tr/" // ID → nothing; that token is revoked
 	retiredPrefix     = "br/" // BUILD → nothing; that sandbox build is retired
+	retiredChangedKey = "brc" // → a nonce; written with each change to the retired builds
+	tokenTimeKey      = "tkc" // → the time by the clock of the last machine that issued a token
 	revokedChangedKey = "trc" // → nothing; written with each revocation
 )
 
@@ -56,7 +58,7 @@ const (
 // These are for the secrets that nodes add to guests' requests.
 const (
 	secretPrefix         = "sk/" // OWNER 0 NAME → a secret, with its value encrypted
-	secretsChangedPrefix = "sw/" // a hash of OWNER → nothing; written with each change to such an owner's secrets
+	secretsChangedPrefix = "sw/" // a hash of OWNER → a nonce, or nothing; written with each change to such an owner's secrets
 )
 
 func secretsOf(owner string) span         { return prefixed(secretPrefix + owner + "\x00") }

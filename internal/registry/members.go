@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry/logmark"
 )
 
 // memberCheckTimeout is how long a member has to show that it serves.
@@ -53,13 +54,15 @@ func (r *Registry) describeMember(ctx context.Context, m *pb.Member) actor.Membe
 		Name:  m.Name,
 		Addr:  addr,
 		State: "serving",
-		Size:  own.GetDbSizeQuota(),
-		Free:  own.GetDbSizeQuota() - own.GetDbSizeInUse(),
 	}
 	if err != nil {
 		member.State = "down"
 		member.Problem = status.Convert(err).Message()
-	} else if own.Leader == m.ID {
+		return member
+	}
+	member.Size = logmark.Room
+	member.Free = max(0, logmark.Room-own.DbSizeInUse)
+	if own.Leader == m.ID {
 		member.State = "leading"
 	}
 	return member

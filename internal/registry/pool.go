@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -57,6 +58,7 @@ type pool struct {
 	witness *witness
 	pacer   rounds.Pacer
 	contact contact
+	full    atomic.Bool // full is set if the latest answer said that the registry is full.
 
 	mu sync.Mutex
 	// conns is replaced, never changed in place. It begins with the member that gave the latest answer. It is empty after close.
@@ -246,6 +248,9 @@ func (p *pool) txn(ctx context.Context, t *pb.TxnRequest) (*pb.TxnResponse, erro
 		if pause, wasRound := rounds.PauseIn(trailer); wasRound {
 			p.pacer.Pause(pause)
 		}
+		if err == nil {
+			p.full.Store(len(trailer[logmark.FullKey]) > 0)
+		}
 		if err == nil && len(t.Success) > 0 { // A member that is behind may answer an empty transaction by itself.
 			answered(strings.TrimPrefix(c.Target(), scheme))
 			err = p.witness.hear(before, logmark.In(trailer))
@@ -256,6 +261,10 @@ func (p *pool) txn(ctx context.Context, t *pb.TxnRequest) (*pb.TxnResponse, erro
 
 // isFinal reports whether it is of no use to try again after err.
 func isFinal(err error) bool {
+	// gRPC gives a message that is too large the same code as etcd gives a member that is overloaded.
+	if status.Code(err) == codes.ResourceExhausted && strings.Contains(err.Error(), "larger than max") {
+		return true
+	}
 	return err == ErrWentBack || errors.Is(err, rpctypes.ErrGRPCCompacted) || status.Code(err) == codes.InvalidArgument
 }
 

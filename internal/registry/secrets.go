@@ -1,7 +1,6 @@
 package registry
 
 import (
-	"bytes"
 	"context"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -42,21 +41,19 @@ func (ss Secrets) Change(ctx context.Context, owner, name string, change func(*a
 	count.GetRequestRange().CountOnly = true
 
 	var secret actor.StoredSecret
-	var sent []byte // sent is the value that the last attempt tried to store.
 	for {
 		resp, err := ss.r.run(ctx, get(key), get(guard), count)
 		if err != nil {
 			return secret, err
 		}
 		stored := one(resp, 0)
-		if sent != nil && bytes.Equal(stored.GetValue(), sent) {
-			return secret, ss.r.AwaitRecorded(ctx, stored.ModRevision) // Another copy of our write got there first.
-		}
 		secret = actor.StoredSecret{Secret: actor.Secret{Owner: owner, Name: name}}
 		if stored != nil {
 			secret, err = decodeJSON[actor.StoredSecret](stored)
 		} else if resp.Responses[2].GetResponseRange().Count >= maxSecrets {
 			err = actor.Errorf(actor.Conflict, "the owner %q has %d secrets, which is the limit: delete one first", owner, maxSecrets)
+		} else {
+			err = ss.r.CheckRoom()
 		}
 		if err != nil {
 			return secret, err
@@ -64,16 +61,12 @@ func (ss Secrets) Change(ctx context.Context, owner, name string, change func(*a
 		if err := change(&secret); err != nil {
 			return secret, err
 		}
-		sent = encodeJSON(secret)
-		resp, err = ss.r.txn(ctx, &pb.TxnRequest{
-			Compare: when(unchanged(guard, one(resp, 1).GetModRevision())),
-			Success: do(put(key, sent), put(guard, nil)),
-		})
+		revision, err := ss.r.writeGuarded(ctx, guard, one(resp, 1).GetModRevision(), put(key, encodeJSON(secret)))
 		if err != nil {
 			return secret, err
 		}
-		if resp.Succeeded {
-			return secret, ss.r.AwaitRecorded(ctx, resp.Header.Revision)
+		if revision != 0 {
+			return secret, ss.r.AwaitRecorded(ctx, revision)
 		}
 	}
 }

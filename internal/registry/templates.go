@@ -75,6 +75,9 @@ func (r *Registry) BeginTemplate(ctx context.Context, name string, by actor.Hold
 	if err := actor.CheckName("template name", name); err != nil {
 		return actor.UID{}, err
 	}
+	if err := r.CheckRoom(); err != nil {
+		return actor.UID{}, err
+	}
 	for {
 		uid := newTemplateUID()
 		resp, err := r.txn(ctx, &pb.TxnRequest{
@@ -228,6 +231,9 @@ func (r *Registry) DeleteTemplate(ctx context.Context, name string) error {
 		}
 		if resp.Succeeded || one(resp, 2) == nil {
 			return r.AwaitRecorded(ctx, resp.Header.Revision)
+		}
+		if string(one(resp, 2).Value) != name {
+			return r.DeleteTemplate(ctx, name) // Another template has taken the name, so all that was read is of the wrong one.
 		}
 		revision = one(resp, 1).GetModRevision()
 	}

@@ -28,17 +28,46 @@ func (r *Registry) Tokens() Tokens { return Tokens{r} }
 // Identity names the cluster whose tokens these are.
 func (ts Tokens) Identity() string { return ts.r.Identity() }
 
-// forgetExpired deletes the expired ids under prefix. Each Put does that, so that neither list grows with the cluster's age.
-func forgetExpired(prefix string) *pb.RequestOp {
-	return delSpan(span{prefix, prefix + token.ForgetHorizon(time.Now())})
+// machineTime is what one machine's clock has said.
+type machineTime struct {
+	Machine string
+	Time    time.Time
+}
+
+// forgetExpired returns the writes that keep the lists of tokens and revocations from growing with the cluster's age.
+// To forget a revocation too soon makes its token work again, so the clocks of two machines must agree that it has expired.
+func (ts Tokens) forgetExpired(ctx context.Context) ([]*pb.RequestOp, error) {
+	s := ts.r.session.Load()
+	if s == nil {
+		return nil, nil
+	}
+	resp, err := ts.r.read(ctx, get(tokenTimeKey))
+	if err != nil {
+		return nil, err
+	}
+	own := machineTime{s.node.Machine, time.Now()}
+	ops := do(put(tokenTimeKey, encodeJSON(own)))
+	if one(resp, 0) == nil {
+		return ops, nil
+	}
+	other, err := decodeJSON[machineTime](one(resp, 0))
+	if err != nil || other.Machine == own.Machine {
+		return ops, err
+	}
+	horizon := min(token.ForgetHorizon(own.Time), token.ForgetHorizon(other.Time))
+	return append(ops, delSpan(span{tokenPrefix, tokenPrefix + horizon}), delSpan(span{revokedPrefix, revokedPrefix + horizon})), nil
 }
 
 // Put notes a token, so that it can be listed and revoked.
 func (ts Tokens) Put(ctx context.Context, t Token) error {
 	id := t.Grant.ID()
+	forget, err := ts.forgetExpired(ctx)
+	if err != nil {
+		return err
+	}
 	resp, err := ts.r.txn(ctx, &pb.TxnRequest{
 		Compare: when(absent(tokenPrefix+id), absent(revokedPrefix+id)),
-		Success: do(forgetExpired(tokenPrefix), forgetExpired(revokedPrefix), put(tokenPrefix+id, encodeJSON(t))),
+		Success: append(forget, put(tokenPrefix+id, encodeJSON(t))),
 	})
 	if err != nil {
 		return err

@@ -129,18 +129,12 @@ func (r *revocations) run(ctx context.Context) {
 	// It has its own goroutine, so that tokens still expire while the registry does not answer.
 	refreshing.Go(func() { r.keepFresh(ctx) })
 	endInvalid := time.Tick(refreshEvery)
-	forget := time.Tick(forgetEvery)
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-endInvalid:
 			r.endInvalid(time.Now())
-		case <-forget:
-			horizon := ForgetHorizon(time.Now())
-			r.mu.Lock()
-			maps.DeleteFunc(r.ids, func(id string, _ bool) bool { return id < horizon })
-			r.mu.Unlock()
 		}
 	}
 }
@@ -163,13 +157,39 @@ func (r *revocations) endInvalid(now time.Time) {
 	}
 }
 
+// forget drops the revocations that have expired by this router's clock, which may be wrong, only if the registry has dropped them too.
+func (r *revocations) forget(ctx context.Context) {
+	horizon := ForgetHorizon(time.Now())
+	r.mu.Lock()
+	expired := maps.Clone(r.ids)
+	r.mu.Unlock()
+	maps.DeleteFunc(expired, func(id string, _ bool) bool { return id >= horizon })
+	if len(expired) == 0 {
+		return
+	}
+	kept, _, err := r.registry.Revoked(ctx, 0)
+	if err != nil {
+		return
+	}
+	for _, id := range kept {
+		delete(expired, id)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	maps.DeleteFunc(r.ids, func(id string, _ bool) bool { return expired[id] })
+}
+
 func (r *revocations) keepFresh(ctx context.Context) {
 	var revision int64
 	tick := time.Tick(refreshEvery)
+	forget := time.Tick(forgetEvery)
 	for {
 		select {
 		case <-ctx.Done():
 			return
+		case <-forget:
+			r.forget(ctx)
+			continue
 		case <-r.refreshWanted:
 		case <-tick:
 			r.mu.Lock()

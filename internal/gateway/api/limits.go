@@ -56,6 +56,9 @@ func (s *server) requestedLimits(r *http.Request, j limitsJSON) (l actor.Limits,
 		l.SetsHeaders = true
 	}
 	err = s.CheckLimits(l)
+	if err == nil && len(l.AllowEgress)+len(l.EgressHeaders) > 0 { // These lists can make a record a thousand times larger.
+		err = s.Registry.CheckRoom()
+	}
 	l.Disk -= l.Disk % actor.PageSize // A template's disk is rounded in the same way.
 	return l, err
 }

@@ -27,6 +27,12 @@ const (
 	AnswerKey   = "torpor-answer"
 )
 
+// FullKey is in the trailer of each answer of a member that has Room bytes in use, or more.
+const FullKey = "torpor-full"
+
+// Room is how many bytes the registry may have in use before it is full. It is twenty times what 2,000,000 new actors take.
+const Room = 8 << 30
+
 // IdentityKey is the registry's key whose value is random, and new after a rebuild.
 const IdentityKey = "i"
 

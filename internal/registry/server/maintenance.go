@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"math"
@@ -25,9 +26,11 @@ const (
 	// is small enough to defragment is also compacted after a time in proportion to its size.
 	minGrowth        = 1 << 20
 	compactPerSecond = 1 << 20
+	// compactWhenFull is the least time between the compactions of a registry that is full. It is a judgement.
+	compactWhenFull = 10 * time.Second
 	// maxCompaction is how long an unfinished compaction holds up the next.
 	maxCompaction = 5 * time.Minute
-	// History that the store's catalog lacks is kept until it takes this much room, a sixteenth of the quota.
+	// History that the store's catalog lacks is kept until it takes this much room, an eighth of logmark.Room.
 	// After that, the catalog's writer must start again with a snapshot.
 	maxHeldHistory = 1 << 30
 	// Defragmenting stops the member while it copies what is in use. So it is done
@@ -75,8 +78,24 @@ func (m *Member) maintain(ctx context.Context, s *etcdserver.EtcdServer) error {
 		t.snapshot()
 		t.compact(ctx)
 		t.defragment()
+		t.judgeRoom(ctx)
 	}
 	return errNoSpace
+}
+
+// judgeRoom decides whether clients are told that the registry is full. It also clears etcd's
+// alarm of no space, which only an older Torpor can have raised, and which would refuse every write for good.
+func (t *maintenance) judgeRoom(ctx context.Context) {
+	t.m.full.Store(t.s.Backend().SizeInUse() >= cmp.Or(t.m.cfg.room, logmark.Room))
+	if t.s.Leader() != t.s.MemberID() {
+		return
+	}
+	for _, alarm := range t.s.Alarms() {
+		if alarm.Alarm == pb.AlarmType_NOSPACE {
+			request := &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: alarm.MemberID, Alarm: alarm.Alarm}
+			_, _ = t.s.Alarm(ctx, request) // If this fails, the next tick tries again.
+		}
+	}
 }
 
 // fullDiskHook stands in for etcd's panics. A snapshot is written some time after it is asked for, and the disk may
@@ -125,6 +144,8 @@ func (t *maintenance) compact(ctx context.Context) {
 	grown := inUse-t.least >= max(minGrowth, t.least/2)
 	interval := time.Duration(10+inUse/compactPerSecond) * time.Second
 	overdue := inUse <= maxDefragInUse && time.Since(t.compactedAt) >= interval
+	// Deletions free their room only at a compaction, and a registry that is full does not grow.
+	overdue = overdue || t.m.full.Load() && time.Since(t.compactedAt) >= compactWhenFull
 	leads := t.s.Leader() == t.s.MemberID()
 	due := revision > t.compactedTo && (grown || overdue)
 	if !leads || !due || t.compacting() {

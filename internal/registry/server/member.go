@@ -53,6 +53,8 @@ type Config struct {
 
 	Keys *trust.Keys
 	Log  *slog.Logger
+
+	room int64 // Tests lower room. Zero means logmark.Room.
 }
 
 // Member is a running member.
@@ -69,6 +71,7 @@ type Member struct {
 	dbSize  int64  // dbSize is the size of the database when it was last checked.
 
 	maintenance atomic.Pointer[maintenance] // maintenance is that of the latest server.
+	full        atomic.Bool                 // full is set while the database has no room for more.
 	identity    atomic.Uint64               // identity is a hash of the registry's identity, or 0 until that is known.
 
 	serving chan struct{} // serving is closed when the member first serves.

@@ -51,7 +51,7 @@ func (m *Member) etcdConfig() config.ServerConfig {
 
 		SnapshotCount:        math.MaxUint64, // maintenance.snapshot decides when to take one.
 		MaxSnapFiles:         2,
-		QuotaBackendBytes:    16 << 30,
+		QuotaBackendBytes:    -1, // At its quota etcd would refuse deletions too. See logmark.Room.
 		BackendFreelistType:  bolt.FreelistMapType,
 		MaxTxnOps:            128,
 		MaxRequestBytes:      8 << 20,

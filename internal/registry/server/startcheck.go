@@ -61,7 +61,11 @@ func (m *Member) addLogPoint(s *etcdserver.EtcdServer) grpc.UnaryServerIntercept
 			m.learnIdentity(ctx, s)
 		}
 		at := logmark.Point{Registry: m.identity.Load(), Term: s.Term(), Index: max(s.CommittedIndex(), s.AppliedIndex())}
-		_ = grpc.SetTrailer(ctx, metadata.MD{logmark.Key: {at.String()}}) // It fails only if the client has gone.
+		trailer := metadata.MD{logmark.Key: {at.String()}}
+		if m.full.Load() {
+			trailer.Set(logmark.FullKey, "true")
+		}
+		_ = grpc.SetTrailer(ctx, trailer) // It fails only if the client has gone.
 		return resp, err
 	}
 }

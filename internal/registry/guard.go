@@ -1,0 +1,46 @@
+package registry
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// writeGuarded applies op and writes the key guard, unless guard has changed since the revision seen. It returns the
+// revision of the write, or 0 if no copy of it has been applied or ever will be. The error is Unconfirmed if nobody can tell.
+//
+// Others may have written both keys between two copies of the transaction, so only the guard's history can show an earlier copy.
+func (r *Registry) writeGuarded(ctx context.Context, guard string, seen int64, op *pb.RequestOp) (revision int64, err error) {
+	nonce := rand.Text()
+	resp, err := r.txn(ctx, &pb.TxnRequest{
+		Compare: when(unchanged(guard, seen)),
+		Success: do(op, put(guard, []byte(nonce))),
+		Failure: do(get(guard)),
+	})
+	if err != nil {
+		return 0, err
+	}
+	if resp.Succeeded {
+		return resp.Header.Revision, nil
+	}
+	for kv := one(resp, 0); kv.GetModRevision() > seen; kv = one(resp, 0) {
+		if string(kv.Value) == nonce {
+			return kv.ModRevision, nil
+		}
+		earlier := get(guard)
+		earlier.GetRequestRange().Revision = kv.ModRevision - 1
+		resp, err = r.run(ctx, earlier) // The read stays out of the batches, because its error would fail the whole batch.
+		if errors.Is(err, rpctypes.ErrGRPCCompacted) {
+			return 0, actor.Errorf(actor.Unconfirmed, "the change may or may not have been made before another: look, and make it again if need be")
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	return 0, nil
+}

@@ -1,0 +1,39 @@
+package server
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// REG-13.
+func TestAFullRegistryRefusesCreationsAndTakesDeletions(t *testing.T) {
+	t.Parallel()
+	m := must(Start(t.Context(), Config{Dir: t.TempDir(), Keys: keys, room: 2 << 20}))
+	defer m.Close()
+	r := dial(t, m.Addr())
+	publish(t, r)
+	large := func(actor.Template) (actor.Limits, error) {
+		return actor.Limits{SetsEgress: true, AllowEgress: []string{strings.Repeat("a", 100<<10)}}, nil
+	}
+	var made []actor.ID
+	eventually(t, "a creation is refused", func() bool {
+		id := actor.ID(fmt.Sprint("a", len(made)))
+		_, _, err := r.CreateWithLimits(t.Context(), id, "box", large)
+		if actor.CodeOf(err) == actor.Overloaded {
+			return true
+		}
+		check(err)
+		made = append(made, id)
+		return false
+	})
+	for _, id := range made {
+		must(r.Delete(t.Context(), id))
+	}
+	eventually(t, "there is room again", func() bool {
+		_, _, err := r.Create(t.Context(), "afterwards", "box")
+		return err == nil
+	})
+}

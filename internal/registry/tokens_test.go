@@ -1,0 +1,30 @@
+package registry
+
+import (
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/auth/token"
+)
+
+// REG-12. By this machine's clock, the revoked token expired two days ago.
+func TestARevocationIsForgottenOnlyWhenTwoMachinesAgree(t *testing.T) {
+	r, ctx := start(t)
+	must(r.Join(ctx, actor.Node{Holder: ann, Machine: "this"}, time.Minute))
+	admin := token.Grant{Scope: token.ScopeAdmin}
+	id := must(admin.Child(token.ScopeAdmin, "", time.Now().Add(-48*time.Hour))).ID()
+	must(r.txn(ctx, &pb.TxnRequest{Success: do(put(tokenPrefix+id, nil))}))
+	check(r.Tokens().Revoke(ctx, id))
+
+	revokedAfter := func(last machineTime) []string {
+		must(r.txn(ctx, &pb.TxnRequest{Success: do(put(tokenTimeKey, encodeJSON(last)))}))
+		check(r.Tokens().Put(ctx, Token{Grant: must(admin.Child(token.ScopeRead, "", time.Time{}))}))
+		return first(r.Tokens().Revoked(ctx, 0))
+	}
+	equal(t, "with only this machine's word", revokedAfter(machineTime{"this", time.Now()}), []string{id})
+	equal(t, "against another's word", revokedAfter(machineTime{"other", time.Now().Add(-72 * time.Hour)}), []string{id})
+	equal(t, "with another's word", len(revokedAfter(machineTime{"other", time.Now()})), 0)
+}

@@ -1,0 +1,24 @@
+# REG-12. One node whose clock was days fast erased revocations for the whole cluster
+
+## How it showed
+
+When such a node issued any token, it deleted the notes and the revocations of all the tokens that had expired by its own clock. Routers that started afterwards accepted the revoked tokens.
+
+## Cause
+
+`forgetExpired` deleted a range by one node's clock. Each router also dropped revocations from its own copy by its own clock, and did not read them again once that was set right.
+
+## Fix
+
+A node that issues a token notes its machine and its time in the registry. Tokens are forgotten only by a node on another machine, and only as far as both clocks agree.
+A router drops a revocation only once the registry has dropped it. The service clock would not do, since it runs only while there are E2B sandboxes, and has no date.
+
+## Test
+
+    go test ./internal/registry -run 'TestOneFastClockUndoesNoRevocation|TestARevocationIsForgottenOnlyWhenTwoMachinesAgree'
+    go test ./internal/auth/token -run TestARouterForgetsOnly
+
+## Cost
+
+A cluster whose tokens are all issued on one machine never forgets an expired token, which takes a few hundred bytes of the registry.
+Issuing a token takes one more read. That was not measured.
