@@ -165,9 +165,6 @@ func TestARebuildDoesNotTrustAStoreServerWithAnOldDisk(t *testing.T) {
 
 // One member's machine was given up for lost, and the registry was rebuilt. Then its disk turns up again.
 func TestAMembersDiskFromBeforeARebuildDoesNotStopTheCluster(t *testing.T) {
-	if knownbug.Open(t, "REG-5") {
-		return
-	}
 	t.Parallel()
 	r := ownCluster(t, localcluster.Options{Nodes: 3, Workers: 2, Args: smallNodes})
 	members := r.Info().Role(localcluster.RoleRegistry)

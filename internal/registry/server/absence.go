@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -29,10 +30,12 @@ import (
 //   - If not, and they have since elected a leader, their log stands. It reports what was lost, and joins afresh.
 //   - If not, and they have neither elected one nor are about to, its own log stands, and as a witness it exposes the old disk.
 //
-// Then it tells them to drop the absence.
+// Then it tells them to drop the absence. Every member remembers which absences have been settled in this way, and passes that
+// on to one that joins afresh. Otherwise an old disk could bring an absence back, and condemn a log that began long after it.
 const (
 	absencePath = "/torpor/absence"
 	returnPath  = "/torpor/return"
+	settledPath = "/torpor/settled"
 )
 
 var (
@@ -130,6 +133,9 @@ func (g *group) recordAbsence(_ context.Context, a absence) (struct{}, error) {
 func (g *group) dropAbsence(_ context.Context, a absence) (struct{}, error) {
 	g.absences.mu.Lock()
 	defer g.absences.mu.Unlock()
+	if err := g.state.put(comparedBucket, a.ID, nil); err != nil {
+		return struct{}{}, err
+	}
 	if err := g.state.remove(absencesBucket, a.ID); err != nil {
 		return struct{}{}, err
 	}
@@ -140,6 +146,34 @@ func (g *group) dropAbsence(_ context.Context, a absence) (struct{}, error) {
 		}
 	}
 	return struct{}{}, nil
+}
+
+// settled returns the IDs of the absences with which their members have compared their logs.
+func (g *group) settled(context.Context, struct{}) ([]string, error) {
+	compared, err := g.state.all(comparedBucket)
+	return slices.Collect(maps.Keys(compared)), err
+}
+
+// learnSettled takes in the settled absences that the other members know of. One that does not answer is passed over.
+func (g *group) learnSettled(ctx context.Context) error {
+	var mu sync.Mutex
+	var all []string
+	g.others(func(_, addr string) {
+		var ids []string
+		_ = g.call(ctx, addr, settledPath, logTimeout, struct{}{}, &ids)
+		mu.Lock()
+		defer mu.Unlock()
+		all = append(all, ids...)
+	})
+	for _, id := range all {
+		if g.state.has(comparedBucket, id) {
+			continue
+		}
+		if err := g.state.put(comparedBucket, id, nil); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // blockAbsent stops s from sending raft messages to absent members, and from reading their streams.
@@ -226,13 +260,8 @@ func (m *Member) compare(ctx context.Context, a absence) error {
 		}
 	}
 	// Whatever their disks had forgotten, their log is now the true one, so this member forgets their counters.
-	for name := range g.cfg.Peers {
-		if name == g.cfg.Name {
-			continue
-		}
-		if err := g.state.remove(countersBucket, name); err != nil {
-			return err
-		}
+	if err := g.forgetCounters(); err != nil {
+		return err
 	}
 	return g.state.put(comparedBucket, a.ID, nil)
 }

@@ -34,14 +34,14 @@ const (
 // counter, the highest that it has heard from each other member, and the records of absences.
 type state struct{ db *bolt.DB }
 
-// countersBucket has a number for each member's name, and for staleKey and identityKey.
+// countersBucket has a number for each member's name, and for staleKey, identityKey and foundingKey.
 var countersBucket = []byte("marks")
 
 // These buckets are keyed by the ID of an absence.
 var (
 	// absencesBucket has the absences of other members.
 	absencesBucket = []byte("absences")
-	// comparedBucket has, with no value, this member's own absences with which it has compared its log.
+	// comparedBucket has, with no value, the absences of any member with which that one has compared its log.
 	comparedBucket = []byte("compared")
 	// lostBucket has the keys that this member had written beyond an absence of its own, until they are reported.
 	lostBucket = []byte("lost")
@@ -145,14 +145,17 @@ func (m *state) has(bucket []byte, key string) bool {
 
 // announcement tells a witness of a member's counter. A counter of 0 only asks what the witness knows.
 type announcement struct {
-	Name    string
-	Counter uint64 `json:"Mark"`
+	Name     string
+	Counter  uint64 `json:"Mark"`
+	Founding uint64
 }
 
 // witnessReply is what one witness says of a member.
 type witnessReply struct {
 	Highest  uint64 // Highest is the highest counter that the member has ever announced.
 	Absences []absence
+	// Founding and Seed are the witness's own. They are all that a member of another founding is told.
+	Founding, Seed uint64
 }
 
 // witness handles another member's announcement.
@@ -160,8 +163,14 @@ func (g *group) witness(_ context.Context, c announcement) (witnessReply, error)
 	if g.cfg.Peers[c.Name] == "" || c.Name == g.cfg.Name {
 		return witnessReply{}, fmt.Errorf("%q is not another member", c.Name)
 	}
-	highest, err := g.state.raise(c.Name, c.Counter)
-	return witnessReply{Highest: highest, Absences: g.absencesOf(c.Name)}, err
+	founding, err := g.state.get(foundingKey)
+	reply := witnessReply{Founding: founding, Seed: g.seed}
+	if err != nil || foreign(founding, c.Founding) {
+		return reply, err
+	}
+	reply.Highest, err = g.state.raise(c.Name, c.Counter)
+	reply.Absences = g.absencesOf(c.Name)
+	return reply, err
 }
 
 // replies is what all the witnesses that answered say of this member.
@@ -170,6 +179,10 @@ type replies struct {
 	heard    []string  // heard has the witnesses' names.
 	absences []absence // absences has those with which it has yet to compare its log.
 	err      error     // err is why one of the other witnesses did not count.
+
+	ownFounding uint64
+	foundings   map[uint64]int // foundings counts the members that replied, by their foundings.
+	seeds       uint64         // seeds is the XOR of their seeds.
 }
 
 // majority reports whether this member and the witnesses that answered are a majority. complete reports whether they are all.
@@ -179,17 +192,29 @@ func (g *group) complete(t replies) bool { return len(t.heard)+1 == len(g.cfg.Pe
 // tell announces a counter to all the witnesses at once, and gathers their replies.
 func (g *group) tell(ctx context.Context, counter uint64) replies {
 	var mu sync.Mutex
-	var t replies
+	founding, err := g.state.get(foundingKey)
+	t := replies{ownFounding: founding, foundings: map[uint64]int{}, err: err}
+	if err != nil {
+		return t
+	}
 	g.others(func(name, addr string) {
 		wasAbsent := len(g.absencesOf(name)) > 0
 		var said witnessReply
-		err := g.call(ctx, addr, witnessPath, witnessTimeout, announcement{g.cfg.Name, counter}, &said)
+		err := g.call(ctx, addr, witnessPath, witnessTimeout, announcement{g.cfg.Name, counter, founding}, &said)
+		replied := err == nil
+		if replied && foreign(founding, said.Founding) {
+			err = fmt.Errorf("the members were emptied between the disk of %s and this one's", name)
+		}
 		if err == nil && (wasAbsent || len(g.absencesOf(name)) > 0) {
 			err = fmt.Errorf("%s was absent, and has yet to compare its log", name)
 		}
 		absences := g.uncompared(ctx, addr, said.Absences)
 		mu.Lock()
 		defer mu.Unlock()
+		if replied {
+			t.foundings[said.Founding]++
+			t.seeds ^= said.Seed
+		}
 		for _, a := range absences {
 			if !slices.Contains(t.absences, a) {
 				t.absences = append(t.absences, a)
@@ -229,7 +254,7 @@ func (g *group) announce(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	t, err := g.tellUntil(ctx, counter, func(t replies) bool { return g.majority(t) || len(t.absences) > 0 })
+	t, err := g.tellUntil(ctx, counter, func(t replies) bool { return g.majority(t) || len(t.absences) > 0 || g.outvoted(t) })
 	return errors.Join(err, g.checkReplies(t, counter))
 }
 
@@ -239,7 +264,7 @@ func (g *group) checkReplies(t replies, counter uint64) error {
 	if len(t.absences) > 0 {
 		return errAbsent
 	}
-	if t.highest <= counter {
+	if t.highest <= counter && !g.outvoted(t) {
 		return nil
 	}
 	return errors.Join(g.markStale(), fmt.Errorf("%w: its disk is old", errRejoin))

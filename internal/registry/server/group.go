@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -27,6 +28,7 @@ import (
 type group struct {
 	cfg    Config
 	state  *state
+	seed   uint64 // seed is this member's random part in the id of a founding.
 	server *http.Server
 	mux    *http.ServeMux
 	client *http.Client
@@ -47,7 +49,7 @@ func openGroup(cfg Config) (*group, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &group{cfg: cfg, state: state}
+	g := &group{cfg: cfg, state: state, seed: rand.Uint64()}
 	if err := g.loadAbsences(); err != nil {
 		state.close()
 		return nil, err
@@ -71,6 +73,8 @@ func openGroup(cfg Config) (*group, error) {
 	mux.Handle("POST "+readmitPath, handle(g.readmit))
 	mux.Handle("POST "+absencePath, handle(g.recordAbsence))
 	mux.Handle("POST "+returnPath, handle(g.dropAbsence))
+	mux.Handle("POST "+settledPath, handle(g.settled))
+	mux.Handle("POST "+acknowledgedPath, handle(g.acknowledged))
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		if etcd := g.etcd.Load(); etcd != nil && !g.isAbsent(r.Header.Get("X-Server-From")) {
 			etcd.ServeHTTP(w, r)

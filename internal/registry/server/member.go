@@ -1,7 +1,7 @@
 // Package server runs one member of the registry: an embedded etcd server.
 //
 // A loop, supervise, starts one etcd server after another. It starts one only once the disk has room (space.go), and is known
-// not to have gone back in time, as it would if it were restored from a backup (counters.go, startcheck.go). A member whose
+// not to have gone back in time, as it would if it were restored from a backup (counters.go, founding.go, startcheck.go). A member whose
 // disk has gone back joins afresh (rejoin.go). So does one whose log the others have left behind (absence.go).
 // While a server runs, maintenance.go keeps its history short.
 package server

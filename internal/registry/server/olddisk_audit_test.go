@@ -9,7 +9,6 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/registry"
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // keepWriting makes the log move for a while, as the heartbeats of any node do.
@@ -43,9 +42,6 @@ func mustNotRejoin(t *testing.T, sound ...*process) {
 
 // The members are emptied, as for a rebuild. Later one of them comes back with the disk that it had before.
 func TestADiskFromBeforeTheMembersWereEmptiedIsOnlyAnOldDisk(t *testing.T) {
-	if knownbug.Open(t, "REG-5") {
-		return
-	}
 	members, r := three(t)
 	keepWriting(t, r, "before-", 10*time.Second)
 	r.Close()
@@ -77,9 +73,6 @@ func TestADiskFromBeforeTheMembersWereEmptiedIsOnlyAnOldDisk(t *testing.T) {
 
 // Each fault here is over, and all three members serve again, before the next one comes.
 func TestAnAbsenceOnAnOldDiskCondemnsNoSoundMember(t *testing.T) {
-	if knownbug.Open(t, "REG-6") {
-		return
-	}
 	members, r := three(t)
 	keeper := members[0]
 	victim := members[1]
@@ -124,11 +117,8 @@ func TestAnAbsenceOnAnOldDiskCondemnsNoSoundMember(t *testing.T) {
 	}
 }
 
-// The copy is too recent for the counters. docs/registry.md says that the member then "stops with a message".
+// The copy is too recent for the counters.
 func TestAMemberWhoseDiskIsOnlyAMomentOldDoesNotPanic(t *testing.T) {
-	if knownbug.Open(t, "REG-16") {
-		return
-	}
 	members, r := three(t)
 	victim := members[1]
 	for round := range 3 { // Now and then the counter rises in just that moment.

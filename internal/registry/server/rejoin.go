@@ -42,8 +42,12 @@ func (m *Member) prepareStart(ctx context.Context, cfg *config.ServerConfig) err
 		return err
 	}
 	neverStarted := counter == 0
-	if stale == 0 && t.highest <= counter && (hasLog || neverStarted) {
+	sound := stale == 0 && t.highest <= counter && !g.outvoted(t)
+	if sound && hasLog {
 		return nil
+	}
+	if sound && neverStarted {
+		return g.found(t)
 	}
 	m.cfg.Log.Warn("this registry member's disk is empty or old, so it will join afresh", "mark", counter, "witnessed", t.highest)
 	return m.rejoin(ctx, cfg, t.highest)
@@ -65,6 +69,9 @@ func (m *Member) rejoin(ctx context.Context, cfg *config.ServerConfig, witnessed
 		return err
 	}
 	if err := m.lock.Sync(); err != nil { // This syncs the folder, and so the deletion.
+		return err
+	}
+	if err := errors.Join(g.adoptFounding(g.tell(ctx, 0)), g.learnSettled(ctx)); err != nil {
 		return err
 	}
 	// The counter must catch up with every witness, or the new data would look old too.
@@ -125,7 +132,7 @@ func (m *Member) checkStart(ctx context.Context, h *evidence, t replies, counter
 		return err
 	case len(t.absences) > 0: // The next round has them dropped.
 		return errTooFew
-	case t.highest > counter:
+	case t.highest > counter, g.outvoted(t):
 		return nil
 	case !g.majority(t):
 		return errTooFew
@@ -193,8 +200,8 @@ func (m *Member) promote(ctx context.Context, s *etcdserver.EtcdServer) error {
 	}
 }
 
-// logIsShort is called just before raft ends the process. The disk has
-// gone back by less than the counters could show. The next start will rejoin.
+// logIsShort is called just before raft ends the process. The disk has gone back by less than the
+// counters could show, and the leader could not be asked before the start. The next start will rejoin.
 func (m *Member) logIsShort() {
 	if m.group != nil && m.group.markStale() == nil {
 		m.cfg.Log.Error("this registry member's disk is old: start it again, and it will join afresh")

@@ -232,7 +232,7 @@ func (m *Member) checkLogs(ctx context.Context, h *evidence, t replies) error {
 	needEnds := obstacle == nil
 	others := g.otherLogs(ctx, answered, needEnds)
 	if slices.ContainsFunc(others, func(log logState) bool { return log.Serving }) {
-		return nil // The others have a quorum without this member, and so they have every write.
+		return m.checkAcknowledged(ctx, t) // The others have a quorum without this member, and so they have every write.
 	}
 	if len(others)+1 < len(m.cfg.Peers) && obstacle == nil {
 		obstacle = checkWithoutAll()

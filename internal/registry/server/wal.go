@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"expvar"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -18,6 +19,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -25,8 +27,9 @@ import (
 )
 
 const (
-	logPath    = "/torpor/log"
-	logTimeout = 3 * time.Second
+	logPath          = "/torpor/log"
+	acknowledgedPath = "/torpor/acknowledged"
+	logTimeout       = 3 * time.Second
 )
 
 // logState is what one member tells another that is in doubt whether to start.
@@ -37,6 +40,50 @@ type logState struct {
 	Stale     bool          `json:"Condemned"` // Stale means that it will not vote until it has joined afresh.
 	End       logmark.Point // End is where its log ends. It is zero if the member serves, or was not asked for it.
 	Committed uint64        // Committed is the index up to which its log is known to be committed.
+}
+
+// acknowledged returns the index up to which the member at addr has told this one that it has the log.
+// It is zero unless this member is the leader.
+func (g *group) acknowledged(_ context.Context, addr string) (uint64, error) {
+	s := g.etcd.Load()
+	if s == nil {
+		return 0, nil
+	}
+	// etcd shows raft's status only as a variable of the process, which belongs to the server that started last.
+	variable, _ := expvar.Get("raft.status").(expvar.Func)
+	status, _ := variable.Value().(raft.Status)
+	for _, member := range s.Cluster().Members() {
+		if status.ID == uint64(s.MemberID()) && slices.Equal(member.PeerURLs, urls(addr).StringSlice()) {
+			return status.Progress[uint64(member.ID)].Match, nil
+		}
+	}
+	return 0, nil
+}
+
+// checkAcknowledged marks the data as stale if the leader remembers entries of this member's that its log lacks. The disk has
+// then gone back by less than the counters can show, and raft would end the process at the leader's first message.
+//
+// Preconditions: this member's server is not running.
+func (m *Member) checkAcknowledged(ctx context.Context, t replies) error {
+	g := m.group
+	var mu sync.Mutex
+	var acknowledged uint64
+	g.others(func(name, addr string) {
+		var index uint64
+		if slices.Contains(t.heard, name) && g.call(ctx, addr, acknowledgedPath, logTimeout, g.cfg.PeerAddr, &index) == nil {
+			mu.Lock()
+			defer mu.Unlock()
+			acknowledged = max(acknowledged, index)
+		}
+	})
+	if acknowledged == 0 {
+		return nil
+	}
+	own, err := m.describeLog(ctx, true)
+	if err != nil || own.End.Index >= acknowledged {
+		return err
+	}
+	return g.markStale()
 }
 
 // describeLog returns this member's logState. If end is set, it finds the log's end by reading
