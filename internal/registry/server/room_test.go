@@ -33,6 +33,7 @@ func TestAFullRegistryRefusesCreationsAndTakesDeletions(t *testing.T) {
 		must(r.Delete(t.Context(), id))
 	}
 	eventually(t, "there is room again", func() bool {
+		must(r.Catalog().ClaimNumber(t.Context())) // The database counts its free pages only at a write, which a cluster makes each second.
 		_, _, err := r.Create(t.Context(), "afterwards", "box")
 		return err == nil
 	})
