@@ -14,9 +14,6 @@ import (
 
 // The guests of this node get about 455 MiB. A neighbour of 20 MiB only waits, under a hold.
 func TestATinyWaitingActorDoesNotLockOthersOut(t *testing.T) {
-	if knownbug.Open(t, "KNO-7") {
-		return
-	}
 	r := ownCluster(t, localcluster.Options{Nodes: 1, Workers: 2, Args: []string{"--node-memory", "1GiB", "--lease", "1m"}})
 	large := r.actor(t, probe)
 	large.call("/first?keep=500&text=1").ok()

@@ -117,6 +117,11 @@ func (d *daemon) handOver(ctx context.Context, rec actor.Record, until time.Time
 	return d.router.HandOver(ctx, rec, until, calls)
 }
 
+// comeBack is a method of its own for the same reason.
+func (d *daemon) comeBack(ctx context.Context, rec actor.Record, limit time.Time) error {
+	return d.router.ComeBack(ctx, rec, limit)
+}
+
 // closeWhenDraining asks clients to close their connections while the node drains.
 // If the node closed a connection itself, a request might be on its way in it.
 func (d *daemon) closeWhenDraining(next http.Handler) http.Handler {

@@ -226,6 +226,7 @@ func (d *daemon) startNode(ctx context.Context) error {
 		Link:            link{d},
 		Stray:           d.awayFromPacks,
 		HandOver:        d.handOver,
+		ComeBack:        d.comeBack,
 		OutputKey:       d.outputKey(),
 		Passed:          passed,
 		Metrics:         d.metrics,

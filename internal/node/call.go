@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -26,6 +27,8 @@ const (
 	clientGoneWait = time.Second
 	// exitWait is how long after a guest hangs up it gets no request, and its port is not believed. It may be exiting.
 	exitWait = time.Second
+	// sealAfter is how long a client must take over one part of an answer to count as slow.
+	sealAfter = 500 * time.Millisecond
 	// endRecordedWait bounds how long the news of a crash is kept from the client, so that the registry hears of it first.
 	endRecordedWait = 2 * time.Second
 )
@@ -232,6 +235,12 @@ func (x *exchange) passGate() {
 // The header, the first bytes of the body and its end go to the gate at once. The rest waits for the node's next round.
 func (x *exchange) relay(e peer.Event, out *bodyBuffer) error {
 	sentBytes := false
+	var sealing atomic.Bool
+	seal := func() {
+		if !sealing.Swap(true) {
+			x.seal(out)
+		}
+	}
 	for {
 		isHeader := e.Stage == peer.Begun
 		if !isHeader {
@@ -247,16 +256,8 @@ func (x *exchange) relay(e peer.Event, out *bodyBuffer) error {
 			return x.interrupted(errBrokenOff)
 		}
 		endsDurably := x.durable && !more && !brokenOff
-		if endsDurably {
-			if err := x.awaitDurableEnd(); err != nil {
-				return x.interrupted(err)
-			}
-		}
-		if err := x.instance.Err(); err != nil { // A crash may have shaped these bytes.
-			x.inc.end(err)
-		}
 		// The end of an answer is output too, so it is confirmed even if it has no bytes.
-		if err := x.inc.confirm(x.lifetime); err != nil {
+		if err := x.clear(endsDurably); err != nil && !x.sealed.Load() {
 			return x.interrupted(err)
 		}
 		if isHeader || endsDurably {
@@ -264,7 +265,10 @@ func (x *exchange) relay(e peer.Event, out *bodyBuffer) error {
 		}
 		e.Body = body
 		if len(body) > 0 || isHeader {
-			if err := x.emit(e); err != nil {
+			slow := time.AfterFunc(sealAfter, seal)
+			err := x.emit(e)
+			slow.Stop()
+			if err != nil {
 				<-x.finished // The rest is still read, so that a repeat can find it.
 				return err
 			}
@@ -273,6 +277,32 @@ func (x *exchange) relay(e peer.Event, out *bodyBuffer) error {
 			return nil
 		}
 		e = peer.Event{Stage: peer.Flowing}
+	}
+}
+
+// clear returns nil once all that the guest has made so far may leave the node.
+func (x *exchange) clear(endsDurably bool) error {
+	if x.sealed.Load() {
+		return nil
+	}
+	if endsDurably {
+		if err := x.awaitDurableEnd(); err != nil {
+			return err
+		}
+	}
+	if err := x.instance.Err(); err != nil { // A crash may have shaped these bytes.
+		x.inc.end(err)
+	}
+	return x.inc.confirm(x.lifetime)
+}
+
+// seal is for an answer whose client is slow. Once the guest has finished it, seal takes all the rest through the gate at once,
+// and ends the exchange. So the actor can be released, and give up its RAM, while the client reads on.
+func (x *exchange) seal(out *bodyBuffer) {
+	<-x.finished
+	if out.err == nil && x.lifetime.Err() == nil && x.clear(x.durable) == nil {
+		x.sealed.Store(true)
+		x.cancel(nil)
 	}
 }
 

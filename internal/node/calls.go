@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -21,6 +22,7 @@ var errBetweenCalls = errors.New("the actor has left its node, between two outbo
 // outboundCalls is what the instance last said of its guest's outbound calls.
 type outboundCalls struct {
 	inUse, held int
+	open        int
 	last        time.Time
 	changed     <-chan struct{}
 }
@@ -42,6 +44,9 @@ func (a *localActor) readCalls() {
 		c.held = caller.HeldCalls()
 		c.last = caller.LastAnswered()
 	}
+	if sleeper, ok := a.instance.(Sleeper); ok {
+		c.open = sleeper.Connections()
+	}
 }
 
 // followCallsLocked brings the facts about the incarnation's calls up to date.
@@ -50,7 +55,9 @@ func (a *localActor) followCallsLocked(f *lifecycle.Facts) {
 	c := &inc.calls
 	c.InUse = inc.outboundCalls.inUse
 	c.Held = inc.outboundCalls.held
-	c.Limit = inc.lastBusy.Add(inc.spec.MaxBusy)
+	c.Open = inc.outboundCalls.open
+	c.MayComeBack = a.node.cfg.ComeBack != nil
+	c.Limit = cmp.Or(inc.callsUntil, inc.lastBusy.Add(inc.spec.MaxBusy))
 	if inc.working > 0 {
 		c.Limit = f.Now.Add(inc.spec.MaxBusy)
 	}
@@ -62,7 +69,7 @@ func (a *localActor) followCallsLocked(f *lifecycle.Facts) {
 		c.BeginGap(f.Now)
 	}
 	inc.abandonedFrom = time.Time{}
-	if f.Computing() {
+	if f.Computing() || f.OwedTurn() || f.GivingWay {
 		c.ExtendGap(f.Now)
 	}
 

@@ -127,6 +127,7 @@ func (a *localActor) deliver(req *queuedRequest, entry actor.Entry, conn net.Con
 		return false
 	}
 	a.instance.Ledger().Add(entry)
+	inc.callsUntil = time.Time{}
 	a.resumed = false
 	a.movable = req.WorkerWait > 0
 	if inc.dueAt.IsZero() {
@@ -150,7 +151,7 @@ func (a *localActor) deliver(req *queuedRequest, entry actor.Entry, conn net.Con
 
 // resume answers a request to resume the actor, once the actor could take an ordinary request.
 func (a *localActor) resume(ctx context.Context, req *queuedRequest) {
-	if a.lastWake.unused && a.lastWake.booted {
+	if a.lastWake.unused && a.booting || req.AwaitPort {
 		conn, err := a.dial(ctx, cmp.Or(req.Port, a.inc.spec.Port))
 		if err != nil {
 			return
@@ -182,6 +183,7 @@ func (a *localActor) dial(ctx context.Context, port int) (net.Conn, error) {
 	defer cancel()
 	conn, err := a.instance.Dial(ctx, port)
 	if err != nil {
+		a.refusedAt = time.Now()
 		a.retryLater(fmt.Sprintf("the guest was not listening on port %d", port))
 		return nil, err
 	}
@@ -190,6 +192,7 @@ func (a *localActor) dial(ctx context.Context, port int) (net.Conn, error) {
 		w.restore += now.Sub(w.at)
 		w.at = now
 	}
+	a.booting = false
 	a.inc.obstacle = ""
 	return conn, nil
 }

@@ -80,6 +80,10 @@ func (n *Node) handOverHold(a *localActor) {
 	rec := a.inc.rec
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	if a.inc.gaveWay && a.pause == nil && !a.inc.halted && !n.closingLocked() {
+		n.comeBackLocked(a)
+		return
+	}
 	until := a.inc.holdUntil
 	calls := a.inc.calls.InProgress(time.Now())
 	if a.pause != nil || n.cfg.HandOver == nil || time.Now().After(until) && !calls {
@@ -108,6 +112,7 @@ func takeHold(a *localActor, hold peer.Hold) bool {
 	}
 	if hold.Calls {
 		inc.calls.BeginGap(now)
+		inc.limitCalls(hold, now)
 	}
 	a.node.mu.Lock()
 	defer a.node.mu.Unlock()

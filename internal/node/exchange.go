@@ -42,6 +42,8 @@ type exchange struct {
 	finished chan struct{}
 	// caughtUp is set while the router has been sent all that has come from the guest.
 	caughtUp atomic.Bool
+	// sealed is set once the whole answer has passed the gate, though its client has yet to take some of it.
+	sealed atomic.Bool
 	// asleepAt is set just before the exchange is cancelled with errFellAsleep.
 	asleepAt *actor.Position
 

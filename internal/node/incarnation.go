@@ -69,6 +69,10 @@ type incarnation struct {
 	outboundCalls  outboundCalls
 	loweringFailed bool // loweringFailed is as in lifecycle.Incarnation.
 	calls          lifecycle.Calls
+	// gaveWay is set once the guest has been put to sleep between two calls, to make room.
+	gaveWay bool
+	// callsUntil is the limit of the calls of an actor that has come back from such a sleep. Its next request clears it.
+	callsUntil time.Time
 	// wakeAt is when a background actor must be woken, as of its last freeze. It is zero if it need not be.
 	wakeAt time.Time
 	// hasWakeTimer is set once a checkpoint's upload has seen to the actor's wake timer.

@@ -96,6 +96,8 @@ func (a *localActor) shouldStop(m *move, v view) bool {
 	switch {
 	case v.Closing || v.deleted:
 		return true
+	case m.kind.Lowers() && v.StaysAside():
+		return false
 	case m.kind.Lowers():
 		return v.head != nil || v.Stopped() && v.WantsWorker() || v.reboot != nil || v.ReasonToFill() == schedule.Hinted
 	case m.starts():
@@ -212,6 +214,7 @@ func (a *localActor) endStart(m *move) {
 	}
 	a.instance = m.started
 	a.frozen = true
+	a.booting = false
 	a.cachedRoot = m.record.Head.Root
 	a.disk = m.record.Limits.Disk
 	a.memory = memoryState{partial: true, comingFrom: m.from}
@@ -247,6 +250,9 @@ func (a *localActor) endLowering(m *move) {
 	}
 	if m.err != nil || a.instance.Rung() != m.kind.Target() {
 		return
+	}
+	if a.aside() {
+		a.turns.LoweredAt = time.Now()
 	}
 	a.memory.image = 0
 	if m.kind == schedule.Compress {

@@ -71,6 +71,8 @@ type localActor struct {
 	resumed     bool
 	movable     bool
 	keepRunning bool
+	booting     bool
+	refusedAt   time.Time
 	growth      lifecycle.Growth
 	turns       lifecycle.Turns
 
@@ -81,6 +83,7 @@ type localActor struct {
 	move       *move // move is the one in progress, or nil.
 	memory     memoryState
 	measured   measurement
+	floor      floorEstimate
 	dropped    bool          // dropped is set if a client has parked the actor. It stays parked until a request or a hint comes.
 	workerWait time.Duration // workerWait is the latest result of lifecycle.WorkerWait.
 }
@@ -124,8 +127,7 @@ func (a *localActor) run() {
 		if !a.updateScheduler(v.State()) {
 			return
 		}
-		awaitsRAM := a.aside() && v.WantsWorker() // Only a new plan can end that wait.
-		if a.running() || a.move != nil || awaitsRAM {
+		if a.running() || a.move != nil || v.OwedTurn() { // A guest that is owed a turn has its gap between two calls renewed.
 			v.ReachedOrSetAlarm(time.Now().Add(measureEvery))
 		}
 		timer.Stop()
@@ -207,6 +209,8 @@ func (a *localActor) do(action lifecycle.Action, v view) bool {
 		return a.stepDrop(v)
 	case lifecycle.CheckHint:
 		return a.stepHint(v)
+	case lifecycle.GiveWay:
+		return a.giveWay(v)
 	case lifecycle.SetAside:
 		a.setAside(v)
 	case lifecycle.Move:
@@ -278,6 +282,7 @@ func (a *localActor) updateScheduler(s schedule.State) bool {
 	s.Fresh = a.workingSet.fresh
 	s.Awake = a.awake()
 	a.measure(&s)
+	a.measureFloor(&s)
 	a.watchIdle(s.Idle)
 
 	n := a.node

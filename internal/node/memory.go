@@ -74,6 +74,21 @@ func (a *localActor) measure(s *schedule.State) {
 	}
 }
 
+// floorEstimate is how much RAM a busy guest would hold if it were parked, as of some moment.
+type floorEstimate struct {
+	at    time.Time
+	bytes int64
+}
+
+// measureFloor adds that to a report for the scheduler. It changes slowly, and a short request does not wait for it to be measured.
+func (a *localActor) measureFloor(s *schedule.State) {
+	const every = time.Second
+	if s.MayStepAside && time.Since(a.floor.at) > every && time.Since(a.lastWake.at) > measureEvery {
+		a.floor = floorEstimate{at: time.Now(), bytes: a.instance.Footprint(schedule.Parked)}
+	}
+	s.Floor = a.floor.bytes
+}
+
 // expectLocked adds to a report for the scheduler the RAM that the actor is likely to grow to.
 func (a *localActor) expectLocked(s *schedule.State) {
 	n := a.node
@@ -83,5 +98,6 @@ func (a *localActor) expectLocked(s *schedule.State) {
 	mayGrow := a.growth.MayGrow(*s, a.awake() && s.Rung == schedule.Frozen, time.Now())
 	if mayGrow && s.QuietSince.IsZero() { // A quiet guest runs only for its timers.
 		s.Expect = n.sizes.Expect(a.uid, a.template)
+		s.Guessed = !n.sizes.Knows(a.uid)
 	}
 }

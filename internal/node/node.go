@@ -59,6 +59,8 @@ type Config struct {
 
 	// HandOver, if set, resumes an actor on another node, with a hold that a drain has interrupted. calls is as in peer.Hold.
 	HandOver func(ctx context.Context, rec actor.Record, until time.Time, calls bool) error
+	// ComeBack, if set, resumes an actor that has gone to sleep between two outbound calls. limit is when its calls stop holding it.
+	ComeBack func(ctx context.Context, rec actor.Record, limit time.Time) error
 
 	// OutputKey encrypts the last output of a guest that crashes. It is needed only if instances are LogSources.
 	OutputKey guestlog.Key
@@ -90,8 +92,9 @@ type Node struct {
 	predictor    schedule.Predictor[actor.UID]
 	sizes        schedule.Sizes[actor.UID]
 	costs        schedule.Costs[actor.UID]
-	closingBytes int64     // closingBytes is the RAM of instances that are closing, and no longer belong to an actor.
-	planned      time.Time // planned is when the scheduler last decided.
+	closingBytes int64       // closingBytes is the RAM of instances that are closing, and no longer belong to an actor.
+	planned      time.Time   // planned is when the scheduler last decided.
+	replan       *time.Timer // replan is set while an actor waits for RAM, since no event may come to end that wait.
 	// closeDeadline is when requests in progress will be interrupted. It is zero until Close.
 	closeDeadline time.Time
 	drain         drain
@@ -185,5 +188,13 @@ func (n *Node) planLocked() {
 	}
 	for _, uid := range n.table.Plan(now) {
 		n.actors[uid].notify()
+	}
+	if n.table.AwaitsRAM() && n.replan == nil {
+		n.replan = time.AfterFunc(measureEvery, func() {
+			n.mu.Lock()
+			defer n.mu.Unlock()
+			n.replan = nil
+			n.planLocked()
+		})
 	}
 }

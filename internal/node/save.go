@@ -134,6 +134,7 @@ func (a *localActor) saveFailed(err error) {
 	inc := a.inc
 	inc.dirty = true
 	inc.lastSaveErr = err
+	inc.gaveWay = false // The guest cannot leave, so it goes on.
 	inc.retryAt = time.Now().Add(lifecycle.SaveRetry)
 	a.node.cfg.Metrics.SaveFailures.Inc()
 	if errors.Is(err, actor.ErrDamaged) {

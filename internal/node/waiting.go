@@ -64,10 +64,21 @@ func (a *localActor) continueGuest(v view) {
 	}
 }
 
-// setAside has the stopped guest saved and lowered, as the scheduler asks.
+// setAside has the guest saved and lowered, as the scheduler asks. One that is to step aside may have to be stopped first.
 func (a *localActor) setAside(v view) {
-	a.node.cfg.Metrics.SetAside.Inc()
-	a.turns.SetAside(v.Move, v.Now)
+	if !a.aside() {
+		a.node.cfg.Metrics.SetAside.Inc()
+	}
+	if !v.ShouldStepAside() {
+		a.turns.SetAside(v.Move, v.Now)
+		return
+	}
+	if a.running() {
+		a.preempt()
+	}
+	if a.stopped() {
+		a.turns.StepAside(v.Move, v.Now)
+	}
 }
 
 // aside reports whether the guest has been set aside, and has not been continued or frozen since.

@@ -230,6 +230,7 @@ func (a *localActor) adoptIncarnation(inc *incarnation) {
 func (a *localActor) adoptInstance(instance Instance, rec actor.Record, template actor.Template) {
 	a.instance = instance
 	a.frozen = false
+	a.booting = rec.Head.Build == ""
 	a.memory = memoryState{}
 	fromWarmTemplate := rec.Head.Root.IsZero() && template.Build != ""
 	if restored := rec.Head.Build != "" || fromWarmTemplate; restored {

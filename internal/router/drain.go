@@ -11,8 +11,14 @@ import (
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
-// handOverWait is how long an actor that is handed over may wait for a worker on another node. It is a judgement.
-const handOverWait = time.Minute
+// These times are judgements.
+const (
+	// handOverWait is how long an actor that is handed over may wait for a worker on another node.
+	handOverWait = time.Minute
+	// An actor that has gone to sleep to make room is left there for comeBackAfter. Each try to resume it then lasts for comeBackWait.
+	comeBackAfter = 10 * time.Second
+	comeBackWait  = 5 * time.Minute
+)
 
 var errLastNode = errors.New("no other node serves")
 
@@ -91,6 +97,20 @@ func (r *Router) HandOver(ctx context.Context, rec actor.Record, holdUntil time.
 		_ = wait.Sleep(ctx, pollEvery)
 	}
 	return err
+}
+
+// ComeBack resumes an actor that this node has put to sleep between two outbound calls, because RAM was short.
+// It keeps trying until limit, when those calls would have ceased to hold the actor.
+func (r *Router) ComeBack(ctx context.Context, rec actor.Record, limit time.Time) error {
+	for wait.Sleep(ctx, comeBackAfter) == nil && time.Now().Before(limit) {
+		req := &Request{ID: rec.ID, UID: rec.UID, Kind: peer.Resume, Arrived: time.Now(), Wait: comeBackWait}
+		req.Hold = peer.Hold{UID: rec.UID, Calls: true, CallsFor: time.Until(limit)}
+		err := r.Do(ctx, req, func(peer.Event) error { return nil })
+		if err == nil || actor.CodeOf(err) == actor.NotFound {
+			return nil
+		}
+	}
+	return ctx.Err()
 }
 
 // State returns "serving", "draining", "drained" or "unreachable".

@@ -139,9 +139,6 @@ func TestAPauseThatIsRefusedDoesNotEndTheHold(t *testing.T) {
 
 // An actor that is idle and saved gives up its RAM, though the end of one of its answers still waits for a slow client.
 func TestASlowClientDoesNotPinASleepingActorsRAM(t *testing.T) {
-	if knownbug.Open(t, "REQ-16") {
-		return
-	}
 	for _, slow := range []bool{false, true} {
 		t.Run(fmt.Sprint("slow=", slow), func(t *testing.T) {
 			g := newRig(t, 1, 2, func(c *node.Config) { c.Memory = 200 << 20 })

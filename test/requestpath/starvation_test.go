@@ -21,9 +21,6 @@ func (c cluster) logState() {
 // The guests of a node of 1 GiB have about 450 MiB. An actor that is larger than that has to wait until it can run alone.
 // Others must not wait with it.
 func TestAnActorThatCannotFitDoesNotHoldUpSmallOnes(t *testing.T) {
-	if knownbug.Open(t, "REQ-9") {
-		return
-	}
 	c := start(t, 1, 4)
 	c.template("large")
 	c.create("large", "large")
@@ -46,9 +43,6 @@ func TestAnActorThatCannotFitDoesNotHoldUpSmallOnes(t *testing.T) {
 
 // One actor of a template was once large. A new actor of that template is small, and there is room for it.
 func TestANewActorWakesAfterOneOfItsTemplateWasLarge(t *testing.T) {
-	if knownbug.Open(t, "REQ-8") {
-		return
-	}
 	c := start(t, 1, 4)
 	c.template("other")
 	c.create("guest", "large", "new")
@@ -65,9 +59,6 @@ func TestANewActorWakesAfterOneOfItsTemplateWasLarge(t *testing.T) {
 
 // A guest that has long since booted, and has stopped listening, must share its worker like any other.
 func TestAGuestThatStoppedListeningSharesItsWorker(t *testing.T) {
-	if knownbug.Open(t, "REQ-6") {
-		return
-	}
 	c := start(t, 1, 1)
 	c.create("guest", "deaf", "bystander")
 	c.get("bystander", "/ping")

@@ -128,9 +128,6 @@ func TestASandboxIsSavedWhileAModelStreams(t *testing.T) {
 }
 
 func TestHeartbeatsKeepNoActorFromWaking(t *testing.T) {
-	if knownbug.Open(t, "RUN-1") {
-		return
-	}
 	run(t, "heartbeats.py")
 }
 

@@ -79,6 +79,7 @@ func (s *server) boot(ctx context.Context, reboot *router.Request, port int) err
 		Wait:    max(0, wait.Round(time.Millisecond)),
 	}
 	req.Port = port
+	req.AwaitPort = true
 	return s.Router.Do(ctx, req, func(peer.Event) error { return nil })
 }
 

@@ -112,6 +112,8 @@ type Request struct {
 	ForkTargets actor.ForkTargets
 	Reboot      actor.Reboot
 	Limits      actor.LimitChange
+	// AwaitPort makes a Resume wait until the guest's port accepts a connection, however the guest was woken.
+	AwaitPort bool
 	// Hold is what a Resume brings along from the node that the actor has left.
 	Hold Hold
 }
@@ -214,6 +216,8 @@ type Hold struct {
 	For time.Duration
 	// Calls is set if the guest was between two outbound calls, which is a hold of its own.
 	Calls bool
+	// CallsFor is set only if the guest went to sleep there to make room. It is how much longer its calls may hold it.
+	CallsFor time.Duration
 }
 
 // The headers of the HTTP API.

@@ -10,6 +10,9 @@ import (
 // its lease and its connections. Nearly every real program has a timer that ticks once or twice a second, so no guest would
 // get that far if its timers had it continued at once. They wait for a while, and only input or a request does not.
 //
+// If that frees too little, the scheduler has a busy guest step aside. That is the same,
+// but nothing brings it back until it has been lowered.
+//
 // These times are judgements.
 const (
 	// A guest is quiet once nothing has reached it for silentFor, if it blocks for at least restFor at a time.
@@ -18,6 +21,11 @@ const (
 
 	// timerSlack is how late a timer of a lowered guest fires. While the guest is still being saved and lowered, it is twice that.
 	timerSlack = 5 * time.Second
+
+	// A guest that has stepped aside stays there for leastAside once it has been lowered, so that the room goes to the one it was for.
+	// If its save or its lowering is stuck, it stays for mostAside.
+	leastAside = time.Second
+	mostAside  = time.Minute
 )
 
 // SetAside notes that the stopped guest is to be saved, and then lowered by a move. That lasts until it is continued.
@@ -26,12 +34,45 @@ func (t *Turns) SetAside(move schedule.Move, now time.Time) {
 	t.asideAt = now
 }
 
+// StepAside is SetAside for a guest that may have work to do.
+func (t *Turns) StepAside(move schedule.Move, now time.Time) {
+	t.SetAside(move, now)
+	t.SteppedAside = true
+}
+
+// mayStepAside reports whether the guest could be stopped and lowered, whatever it is doing.
+func (f *Facts) mayStepAside() bool {
+	return f.Awake() && f.Busy() && !f.Leaving() && !f.Forking && !f.Inc.SaveFailed && !f.Inc.LoweringFailed
+}
+
+// ShouldStepAside reports whether the scheduler wants the RAM of a guest that is not quiet, or cannot wait for it to stay so.
+func (f *Facts) ShouldStepAside() bool {
+	return f.Turn.StepAside && f.Move.Lowers() && !f.Turns.SteppedAside && f.mayStepAside()
+}
+
+// StaysAside reports whether a guest that has stepped aside must not run yet, whatever comes for it.
+func (f *Facts) StaysAside() bool {
+	t := &f.Turns
+	if !t.SteppedAside || !f.mayStepAside() || f.ReachedOrSetAlarm(t.asideAt.Add(mostAside)) {
+		return false
+	}
+	return t.LoweredAt.IsZero() || !f.ReachedOrSetAlarm(t.LoweredAt.Add(leastAside))
+}
+
+// OwedTurn reports whether a guest has work that it cannot do, because it has stepped aside. Its holds do not end meanwhile.
+func (f *Facts) OwedTurn() bool {
+	return f.Stopped() && f.Turns.SteppedAside && !f.Turns.RunnableAt.IsZero()
+}
+
+// goesDown reports whether a guest that has been set aside is still to be saved and lowered.
+func (f *Facts) goesDown() bool { return f.isAside() && (f.StaysAside() || f.Quiet()) }
+
 // Quiet reports whether the guest only waits, and could be set aside the next time that it is stopped.
 func (f *Facts) Quiet() bool {
 	if !f.Awake() || !f.Busy() || f.Leaving() || f.Forking || f.Head != nil || f.Computing() {
 		return false
 	}
-	if f.Inc.SaveFailed || f.Inc.LoweringFailed || f.holdEndsSoon() {
+	if f.Inc.SaveFailed || f.Inc.LoweringFailed || f.holdEndsSoon() || f.OwedTurn() {
 		return false
 	}
 	t := &f.Turns
@@ -57,9 +98,9 @@ func (f *Facts) holdEndsSoon() bool {
 // isAside reports whether the guest is stopped, and on its way down the ladder or at the end of it.
 func (f *Facts) isAside() bool { return f.Stopped() && f.Turns.Aside != schedule.NoMove }
 
-// shouldSetAside reports whether the scheduler wants the RAM of a stopped guest that can give it up.
+// shouldSetAside reports whether the scheduler wants the RAM of a busy guest that can give it up.
 func (f *Facts) shouldSetAside() bool {
-	return f.Stopped() && !f.isAside() && f.Move.Lowers() && f.Quiet()
+	return f.ShouldStepAside() || f.Stopped() && !f.isAside() && f.Move.Lowers() && f.Quiet()
 }
 
 // shouldCutLocally reports whether a guest that has been set aside needs a cut that is never stored or committed.
@@ -68,7 +109,7 @@ func (f *Facts) shouldCutLocally() bool {
 	if !f.isAside() || f.Turns.CutLocally || !f.Inc.AwaitingResponse && !f.Doubted() {
 		return false
 	}
-	return f.Inc.Dirty && f.Inc.Uploading.IsZero() && f.Quiet() && !f.WantsWorker()
+	return f.Inc.Dirty && f.Inc.Uploading.IsZero() && f.goesDown() && !f.WantsWorker()
 }
 
 // readyToLower reports whether a cut holds all of a guest that has been set aside, and is not being uploaded.

@@ -12,6 +12,9 @@ const callGap = 15 * time.Second
 type Calls struct {
 	InUse int // InUse counts the connections that are in use.
 	Held  int // Held counts the calls that wait, because Holding is set.
+	Open  int // Open counts the connections that are open, whether or not they are in use.
+	// MayComeBack is set if the node can have an actor resumed that has gone to sleep between two calls.
+	MayComeBack bool
 	// Holding is set while the guest's new calls are held back.
 	Holding bool
 	// Limit is when calls stop counting as a hold. It is the template's --max-busy after a request last made progress.
@@ -67,6 +70,17 @@ func (f *Facts) calling() bool {
 	return true
 }
 
+// maySleepBetweenCalls reports whether only the gap after a call keeps the guest awake, and a sleep would cost it nothing but time.
+// A sleep resets its connections, so it must have read all that has come on them.
+func (f *Facts) maySleepBetweenCalls() bool {
+	c := &f.Calls
+	if !c.MayComeBack || !f.mayStepAside() || f.Doubted() || f.Head != nil || f.Draining {
+		return false
+	}
+	onlyTheGap := f.Inc.Working == 0 && f.ReachedOrSetAlarm(f.Inc.HoldUntil) && f.calling() && c.InUse == 0
+	return onlyTheGap && (c.Open == 0 || f.blocked())
+}
+
 // AwaitsCall reports whether an actor that has to leave the node should first finish a call.
 func (f *Facts) AwaitsCall() bool {
 	c := &f.Calls
@@ -80,6 +94,8 @@ func (f *Facts) AwaitsCall() bool {
 func (f *Facts) ShouldHoldCalls() bool {
 	d := f.Calls.Departure
 	switch {
+	case f.GivingWay:
+		return true
 	case d.Deadline.IsZero():
 		return false
 	case !f.Calls.Attended:

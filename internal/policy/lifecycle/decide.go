@@ -13,8 +13,9 @@ const (
 	idleFor = 10 * time.Second
 	// An actor that has been idle for quietFor when a checkpoint is due goes to sleep with that checkpoint.
 	quietFor = 2 * time.Second
-	// A guest that is not yet listening keeps a worker that others want until it has not grown for bootQuantum.
+	// A guest that boots keeps a worker that others want until it has not grown for bootQuantum, and for longestBoot at most.
 	bootQuantum = 5 * time.Second
+	longestBoot = 20 * time.Second
 	// resumeWorkerWait is how long the first request after a resume waits for a worker here. It spends at most half its time so.
 	resumeWorkerWait = 5 * time.Second
 	// uploadWait is how long deliveries wait for an upload that stands between them and a cut that is due.
@@ -122,8 +123,7 @@ func (f *Facts) ShouldFreeze() bool {
 	case f.Stopped():
 		return !f.wantsToContinue()
 	case f.Head != nil:
-		booting := f.Unused && f.Now.Sub(later(f.WokeAt, f.GrewAt)) < bootQuantum
-		return f.MustShareWorker && !booting
+		return f.MustShareWorker && !f.gettingReady()
 	case f.Order == schedule.Yield:
 		return true
 	case inc.SaveFailed: // Sleep would not save the actor.
@@ -134,6 +134,19 @@ func (f *Facts) ShouldFreeze() bool {
 		return true
 	}
 	return f.checkpointDue() && f.idleLongEnough(idleSince, quietFor)
+}
+
+// gettingReady reports whether a guest that has been woken keeps its worker, because it has yet to get its first request.
+// One that booted long ago, and has stopped listening, gets no more than any guest that computes.
+func (f *Facts) gettingReady() bool {
+	awakeFor := f.Now.Sub(f.WokeAt)
+	switch {
+	case !f.Unused:
+		return false
+	case !f.Booting && f.RefusedAt.After(f.WokeAt):
+		return awakeFor < firstSlice
+	}
+	return f.Now.Sub(later(f.WokeAt, f.GrewAt)) < bootQuantum && awakeFor < longestBoot
 }
 
 // SaveAt returns when a guest that has just been frozen is saved. The save is put off only if
@@ -168,7 +181,7 @@ func (f *Facts) WantsCut() bool {
 	readyToLeave := f.Leaving() && f.Frozen
 	clientWaits := inc.Awaited >= inc.Epoch
 	needsRetry := inc.SaveFailed && inc.Uploading.IsZero()
-	if readyToLeave || clientWaits || needsRetry || f.isAside() && f.Quiet() || f.checkpointDue() {
+	if readyToLeave || clientWaits || needsRetry || f.goesDown() || f.checkpointDue() {
 		return true
 	}
 	// Only a saved actor can give up its RAM, or go to another node.

@@ -41,6 +41,7 @@ type Facts struct {
 	Pausing       bool // Pausing is set from a pause's turn until it is answered.
 	Forking       bool // Forking is set from a fork's turn until it is made or given up.
 	Rebooting     bool // Rebooting is set from when the node accepts a reboot until it answers it.
+	GivingWay     bool // GivingWay is set from when the guest is put to sleep between two calls until its release.
 	LimitsWaiting bool // LimitsWaiting is set if a change of limits waits.
 	DropAsked     bool // DropAsked is set if a router has asked the node to park or close the instance.
 	Moving        bool // Moving is set while a move between rungs is in progress.
@@ -53,6 +54,8 @@ type Facts struct {
 	Broken         bool      // Broken is set if the instance has crashed, or its incarnation is over.
 	WokeAt         time.Time // WokeAt is when it last woke.
 	Unused         bool      // Unused is set if it has had no request since WokeAt.
+	Booting        bool      // Booting is set if it began from a template or from files alone, and no port has accepted since.
+	RefusedAt      time.Time // RefusedAt is when a request last found its port closed.
 	GrewAt         time.Time // GrewAt is when its RAM last grew.
 	Yielded        time.Time // Yielded is when it last gave up a worker.
 	ComputingUntil time.Time // ComputingUntil is the result of Computing.Until.
@@ -84,6 +87,8 @@ type Request struct {
 	Pause bool // Pause is set if the request is a pause.
 	Fork  bool // Fork is set if it is a fork or a snapshot.
 	Timer bool // Timer is set if it is a timer's call.
+	// Return is set if it resumes an actor that has given way, and no client waits for it.
+	Return bool
 
 	Held  bool        // Held is set if its router saw a holder in the actor's record.
 	Fence actor.Fence // Fence is the only one that it may be delivered under.
@@ -153,14 +158,15 @@ func (f *Facts) Awake() bool { return f.HasInstance && !f.Frozen }
 func (f *Facts) Stopped() bool { return f.Awake() && f.Turns.Stopped }
 
 // Leaving reports whether the actor is to be saved and released, whatever else it wants.
-func (f *Facts) Leaving() bool { return f.Pausing || f.Rebooting || f.Closing }
+func (f *Facts) Leaving() bool { return f.Pausing || f.Rebooting || f.Closing || f.GivingWay }
 
 // Doubted reports whether the guest may be dying. It must then go on running, and no checkpoint may hold it.
 func (f *Facts) Doubted() bool { return f.Awake() && f.Inc != nil && !f.Inc.ProbeAt.IsZero() }
 
-// Busy reports whether the guest has a request or stream in progress, or a hold, or works in the background, or is doubted.
+// Busy reports whether the guest has a request or stream in progress, or a hold, or works in the background.
+// So is one that is doubted, or is owed a turn.
 func (f *Facts) Busy() bool {
-	if f.Doubted() {
+	if f.Doubted() || f.OwedTurn() {
 		return true
 	}
 	return f.Inc != nil && (f.Inc.Working > 0 || !f.ReachedOrSetAlarm(f.Inc.HoldUntil) || f.calling() || f.inBackground())

@@ -100,7 +100,7 @@ func (f *Facts) NextMove() schedule.Move {
 // MayLower reports whether a cut holds all that the instance does, and nothing wants the instance.
 func (f *Facts) MayLower() bool {
 	if f.isAside() {
-		return f.Quiet() && f.readyToLower() && !f.WantsWorker()
+		return f.goesDown() && f.readyToLower() && !f.WantsWorker()
 	}
 	return f.HasInstance && f.Inc == nil && f.Head == nil && !f.Closing
 }

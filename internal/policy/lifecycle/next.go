@@ -20,7 +20,8 @@ const (
 	Fetch           // Fetch finds out where the working set is, and fetches it if the scheduler says so.
 	Drop            // Drop parks or closes an instance that is only a cache.
 	CheckHint       // CheckHint forgets a prefetch hint that is of no use, or an instance that the hint shows to be old.
-	SetAside        // SetAside has a waiting guest saved and lowered, because its RAM is wanted.
+	GiveWay         // GiveWay puts a guest to sleep between two outbound calls, because its RAM is wanted.
+	SetAside        // SetAside has a busy guest saved and lowered, because its RAM is wanted.
 	Move            // Move begins, stops or completes a move between rungs.
 	RejectStale     // RejectStale turns back the first request, which names the wrong fence.
 	BeginFork       // BeginFork takes a fork out of the mailbox.
@@ -82,6 +83,8 @@ func (f *Facts) callFor(action Action) bool {
 		return f.DropAsked || f.ShouldEvict()
 	case CheckHint:
 		return !held && f.Hinted()
+	case GiveWay:
+		return f.Turn.GiveWay && f.maySleepBetweenCalls()
 	case SetAside:
 		return f.shouldSetAside()
 	case Move:

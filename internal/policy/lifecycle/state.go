@@ -11,6 +11,9 @@ import (
 // That is long, because on a busy machine a guest may stall for seconds.
 const grownAfter = 10 * time.Second
 
+// An actor that has given way lets the requests go first that come within returnDemotion of its resume. It is a judgement.
+const returnDemotion = 30 * time.Second
+
 // State returns what to report to the scheduler. The caller adds the sizes.
 func (f *Facts) State() schedule.State {
 	s := schedule.State{Wants: f.Running() || f.WantsWorker(), Since: f.Yielded}
@@ -18,7 +21,11 @@ func (f *Facts) State() schedule.State {
 	s.Idle = f.Running() && f.Head == nil && !f.Busy()
 	s.Computing = s.Idle && f.Now.Before(f.ComputingUntil)
 	s.MayGiveWay = f.mayGiveWay()
+	s.MayStepAside = f.mayStepAside()
+	s.SteppedAside = f.Stopped() && f.Turns.SteppedAside
+	s.MaySleep = f.maySleepBetweenCalls()
 	if inc := f.Inc; inc != nil {
+		s.Answering = inc.AwaitingResponse
 		s.Pinned = inc.SaveFailed
 		s.Saving = f.Frozen || f.requestWaitsForUpload()
 	}
@@ -26,6 +33,10 @@ func (f *Facts) State() schedule.State {
 		s.Since = later(s.Since, f.Head.Arrived)
 		s.Passing = f.Head.WorkerWait == placement.ShortWorkerWait
 		s.MayMove = !f.Awake() && f.Head.WorkerWait > 0 && f.workerWait() <= Slice
+		s.Returning = f.Head.Return
+	}
+	if s.Returning {
+		s.Since = s.Since.Add(returnDemotion)
 	}
 	if f.Quiet() {
 		s.QuietSince = later(f.LastInput, f.Inc.LastBusy)

@@ -38,6 +38,9 @@ type Turns struct {
 	RunnableAt time.Time
 	// Aside is the move that lowers a stopped guest, once it has been set aside.
 	Aside schedule.Move
+	// SteppedAside is set if that was done although the guest may have work. LoweredAt is when its lowering ended.
+	SteppedAside bool
+	LoweredAt    time.Time
 	// CutLocally is set once such a guest has had a cut that stays on this node.
 	CutLocally bool
 
@@ -114,6 +117,9 @@ func (f *Facts) ShouldPreempt() bool {
 
 // wantsToContinue is WantsWorker for a stopped guest.
 func (f *Facts) wantsToContinue() bool {
+	if f.StaysAside() {
+		return false
+	}
 	if f.Busy() {
 		if f.isAside() && (f.LastInput.After(f.Turns.asideAt) || f.Inc.LoweringFailed) {
 			return true

@@ -29,5 +29,6 @@ func (c *tally[K]) countAwake(e *entry[K], busyForLong bool) {
 		c.spare += e.Bytes
 	} else if busyForLong {
 		c.longBusy += e.Bytes
+		c.countLasting(e)
 	}
 }

@@ -20,6 +20,7 @@ type tally[K comparable] struct {
 	rising  []*entry[K] // These are being filled, or have a reason to be.
 	// background has the awake actors that would sleep if their RAM were needed.
 	background []*entry[K]
+	crowd[K]
 
 	// These fields count actors.
 	running        int // They have a worker.
@@ -62,7 +63,7 @@ func (e *entry[K]) growth() int64 { return max(e.Expect-e.Bytes, 0) }
 //
 // It gives out turns on the link, then workers, then RAM for fills. It then frees RAM by lowering
 // or closing sleeping guests. If workers or RAM are still short, it tells idle actors to yield.
-// If that frees too few workers, it ends the turns of busy actors.
+// If that frees too few workers, it ends the turns of busy actors. If it frees too little RAM, it has them lowered.
 func (t *Table[K]) Plan(now time.Time) (changed []K) {
 	// The entries remain nearly in order from one plan to the next, so this is cheap however many wait.
 	slices.SortStableFunc(t.entries, func(a, b *entry[K]) int { return a.Since.Compare(b.Since) })
@@ -70,6 +71,7 @@ func (t *Table[K]) Plan(now time.Time) (changed []K) {
 	t.largest = c.largest
 	t.admitBytes(&c, now)
 	t.mergeLines(&c, now)
+	t.chooseClaimant(&c, now)
 	unserved, wanted := t.admit(&c, now)
 
 	d := demand{wakes: wanted}
@@ -94,8 +96,10 @@ func (t *Table[K]) Plan(now time.Time) (changed []K) {
 		}
 	}
 	excess = t.askToGiveWay(&c, excess)
+	t.makeWay(&c, now)
 	t.lowerQuiet(&c, excess-(t.fullMark()-t.closeMark()))
 	t.starved = unserved > 0
+	t.awaitsRAM = unserved > c.contenders
 	t.pressed = excess > spared
 	t.saving = c.saving
 	t.diskUsed = c.disk
@@ -173,6 +177,9 @@ func (c *tally[K]) countStopped(e *entry[K], now time.Time) {
 		c.countAwake(e, now.Sub(e.woken) > longWait)
 	case !e.Wants:
 		c.quiet = append(c.quiet, e)
+		c.countLasting(e)
+	default:
+		c.countLasting(e)
 	}
 }
 
@@ -218,8 +225,7 @@ func (t *Table[K]) admit(c *tally[K], now time.Time) (unserved int, wanted int64
 	for i, e := range c.waiting {
 		switch {
 		case e.order == Displace:
-		case !e.ready() && !e.Awake && c.longBusy > 0 && c.longBusy+e.Expect > t.memory:
-			// It may have long to wait, so smaller ones go past it.
+		case t.isPassedOver(c, e):
 		case t.lacksRAM(c, i, lacking > 0, now):
 			if c.running+c.blocked < t.workers {
 				c.blocked++
@@ -255,8 +261,24 @@ func (t *Table[K]) admit(c *tally[K], now time.Time) (unserved int, wanted int64
 	return unserved, wanted
 }
 
+// isPassedOver reports whether a wake may have long to wait for room, so that smaller ones go past it.
+func (t *Table[K]) isPassedOver(c *tally[K], e *entry[K]) bool {
+	if e.ready() || e.Awake || e == c.claimant {
+		return false
+	}
+	return c.longBusy > 0 && c.longBusy+e.Expect > t.memory || t.cannotFit(c, e)
+}
+
 // grant gives a waiter a worker.
 func (t *Table[K]) grant(c *tally[K], e *entry[K], now time.Time) {
+	if e == c.claimant {
+		t.endClaim(c)
+	}
+	if !e.Awake || !e.ready() {
+		e.roseAt = now
+	}
+	e.claimedAt = time.Time{}
+	e.deferred = false
 	e.order = Run
 	e.granted = now
 	e.blockedAt = time.Time{}
@@ -276,24 +298,24 @@ func (t *Table[K]) grant(c *tally[K], e *entry[K], now time.Time) {
 }
 
 // lacksRAM reports whether the ith waiter has to wait for RAM. behind is set if RAM is being freed for an earlier one.
-//
-// An awake actor that has been lowered waits only for longWait. It is in the middle of its work, and
-// those that have taken its RAM may be too, so it comes back as any busy actor may grow: past the bound.
 func (t *Table[K]) lacksRAM(c *tally[K], i int, behind bool, now time.Time) bool {
 	e := c.waiting[i]
 	switch {
 	case e.ready():
 		return false
 	case e.Awake:
-		e.lackedAt = cmp.Or(e.lackedAt, now)
-		return e.growth() > 0 && !t.fits(c, i) && now.Sub(e.lackedAt) < longWait
+		return e.growth() > 0 && !t.fits(c, i) && !t.comesBackAnyway(c, e, now)
 	}
-	return behind || !t.fits(c, i)
+	return behind && e != c.claimant || !t.fits(c, i)
 }
 
-// fits reports whether there is RAM for the ith waiter. One that is larger than all of it runs alone.
+// fits reports whether there is RAM for the ith waiter. One that is larger than all of it runs alone, or beside lowered actors only.
 func (t *Table[K]) fits(c *tally[K], i int) bool {
-	if c.used+max(c.waiting[i].growth(), 1) <= t.memory {
+	e := c.waiting[i]
+	if c.used+c.reservedAgainst(e)+max(e.growth(), 1) <= t.memory {
+		return true
+	}
+	if e == c.claimant && !e.Awake && c.running == 0 && c.used-e.Bytes <= min(c.aside, t.mostAside()) {
 		return true
 	}
 	return c.running == 0 && c.stopped == 0 && len(c.frozen) == 0 && !slices.ContainsFunc(c.waiting[i+1:], (*entry[K]).inRAM)

@@ -2,7 +2,7 @@ package schedule
 
 import "slices"
 
-// lowerQuiet is the last way to free RAM: it has waiting actors saved and lowered, until so many bytes will be free.
+// lowerQuiet frees RAM once no sleeping actor can: it has quiet actors saved and lowered, until so many bytes will be free.
 // They are never closed, since that would break their connections. Those that have been quiet for longest go first.
 func (t *Table[K]) lowerQuiet(c *tally[K], bytes int64) {
 	lowerings := 0
@@ -10,6 +10,9 @@ func (t *Table[K]) lowerQuiet(c *tally[K], bytes int64) {
 		if e.Moving.Lowers() {
 			lowerings++
 			bytes -= e.Bytes + loweringBytes - e.Footprint[e.Moving.Target()]
+		} else if e.turn.StepAside {
+			lowerings++
+			bytes -= e.Bytes - e.floor()
 		}
 	}
 	slices.SortStableFunc(c.quiet, func(a, b *entry[K]) int { return a.QuietSince.Compare(b.QuietSince) })
@@ -18,7 +21,7 @@ func (t *Table[K]) lowerQuiet(c *tally[K], bytes int64) {
 			return
 		}
 		switch {
-		case e.Moving != NoMove || e.Rung != Frozen:
+		case e.Moving != NoMove || e.Rung != Frozen || e.turn.StepAside || e.turn.GiveWay:
 			continue
 		case e.freesEnough(Parked) && c.disk+e.toPark() <= t.disk:
 			e.step = Parked

@@ -40,6 +40,17 @@ type State struct {
 	Idle bool
 	// MayGiveWay is set if the actor is awake only for its work in the background, and would sleep if its RAM were needed.
 	MayGiveWay bool
+	// MayStepAside is set if the actor is awake and busy, and could be lowered whatever it is doing. It would then hold Floor bytes.
+	MayStepAside bool
+	Floor        int64
+	// SteppedAside is set from when the actor obeys Turn.StepAside until it has a worker again.
+	SteppedAside bool
+	// MaySleep is set if only the gap between two outbound calls keeps the actor awake, and it could sleep there and be resumed.
+	MaySleep bool
+	// Returning is set if the actor waits for that resume.
+	Returning bool
+	// Answering is set while a request has been delivered, and has not begun its response.
+	Answering bool
 	// Computing is set if the actor is idle and yet keeps a core busy, as in a garbage collection. Other idle actors yield before it.
 	Computing bool
 	// Saving is set while the actor is being cut, or its requests wait for a save, or it has no worker and is unsaved.
@@ -55,6 +66,8 @@ type State struct {
 
 	// Bytes is the RAM that the actor holds, and Expect is what it is likely to hold once it has had a worker for a while.
 	Bytes, Expect int64
+	// Guessed is set if Expect comes from other actors, because this one has not run here.
+	Guessed bool
 
 	Ladder
 }
@@ -98,6 +111,8 @@ type Table[K comparable] struct {
 	saving         int         // saving is the result of Saving.
 	grants         []time.Time // grants has the latest times at which a wake got a worker, since the queue was last empty.
 	largest        int64       // largest is the RAM that the largest actor holds when it is awake.
+	awaitsRAM      bool        // awaitsRAM is the result of AwaitsRAM.
+	claims         claims
 }
 
 // entry is one actor's row in the table.
@@ -114,6 +129,9 @@ type entry[K comparable] struct {
 	woken     time.Time // woken is when it last got one while it was not awake.
 	lackedAt  time.Time // lackedAt is when it first asked to come back into RAM, if it is awake and lowered.
 	blockedAt time.Time // blockedAt is when it began to lack nothing but RAM.
+	roseAt    time.Time // roseAt is when it last got a worker while it was asleep or lowered.
+	claimedAt time.Time // claimedAt is when it first became the claimant, if it is awake and lowered.
+	deferred  bool      // deferred is set if it was lowered while it was quiet, but must come back in turn, since a wake needs the room.
 
 	// These fields have meaning only during one Plan.
 	place time.Time // place is the key by which mergeLines sorts.
@@ -175,6 +193,9 @@ func (t *Table[K]) RefetchDelay() time.Duration {
 
 // Pressed reports whether running actors should give back what RAM they can.
 func (t *Table[K]) Pressed() bool { return t.pressed }
+
+// AwaitsRAM reports whether the last Plan left a waiter without room. The passing of time alone may then change the plan.
+func (t *Table[K]) AwaitsRAM() bool { return t.awaitsRAM }
 
 // Saving returns how many workers are idle because of a save: either their own actor's, or one that will make room in RAM.
 func (t *Table[K]) Saving() int { return t.saving }

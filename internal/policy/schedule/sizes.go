@@ -26,6 +26,9 @@ func (s *Sizes[K]) Expect(k K, kind string) int64 {
 	return cmp.Or(s.actors.get(k), s.kinds.get(kind), firstGuess)
 }
 
+// Knows reports whether Expect goes by the actor's own past.
+func (s *Sizes[K]) Knows(k K) bool { return s.actors.get(k) != 0 }
+
 // recent is a bounded map. Once young has generation keys, it replaces old, whose keys are forgotten.
 type recent[K comparable, V any] struct{ young, old map[K]V }
 

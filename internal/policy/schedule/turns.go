@@ -26,8 +26,10 @@ type Turn struct {
 	Urgent bool
 	// Overloaded is set if more than longLine actors wait for each worker.
 	Overloaded bool
-	// GiveWay is set if the actor should go to sleep. Only one that has State.MayGiveWay set is told that, with or without a worker.
+	// GiveWay is set if the actor should go to sleep. Only one that has State.MayGiveWay or State.MaySleep set is told that.
 	GiveWay bool
+	// StepAside is set if the actor should stop, and make its Move although it has work to do. It need not have a worker to be told that.
+	StepAside bool
 }
 
 // Turn returns what the last Plan told an actor about its worker.

@@ -1,0 +1,161 @@
+package schedule
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+const (
+	crowdMemory = 1000 * mib
+	crowdFloor  = 10 * mib
+	crowdStep   = 100 * time.Millisecond
+)
+
+// habit is what a model of an actor does once it has been woken.
+type habit int
+
+const (
+	finishes habit = iota // It answers, and leaves the node.
+	waits                 // It has a hold, and is quiet.
+	beats                 // It has a hold, and runs for a moment each second.
+	computes              // It never blocks.
+	hangs                 // It computes, and never begins its response.
+	habits
+)
+
+// model is an actor that obeys the table as the node's actors do.
+type model struct {
+	habit habit
+	size  int64
+	State
+	wantedAt  time.Time // wantedAt is when it last began to want a worker. It is zero if it has since had one.
+	loweredAt time.Time // loweredAt is when its lowering will end.
+	nextRun   time.Time
+}
+
+func (m *model) step(table *Table[int], k int, now time.Time) {
+	switch {
+	case m.Awake && table.Move(k).Lowers() && m.Moving == NoMove:
+		m.Wants = false
+		m.Moving = table.Move(k)
+		m.SteppedAside = table.Turn(k).StepAside
+		m.loweredAt = now.Add(time.Second)
+	case m.Moving != NoMove && !now.Before(m.loweredAt):
+		m.Rung = m.Moving.Target()
+		m.Moving = NoMove
+		m.Bytes = crowdFloor
+		m.nextRun = now.Add(time.Second)
+	case table.Order(k) == Run && m.Wants:
+		m.State = State{Awake: true, MayStepAside: true, Answering: m.habit == hangs, Floor: crowdFloor, Bytes: m.size, Expect: m.size}
+		m.wantedAt = time.Time{}
+		m.nextRun = now
+		switch m.habit {
+		case beats:
+			m.nextRun = now.Add(time.Second)
+		case waits:
+			m.QuietSince = now
+		}
+	case m.Awake && m.habit != waits && m.Moving == NoMove && !m.Wants && !now.Before(m.nextRun):
+		m.Wants = true
+		m.Since = now
+		if m.wantedAt.IsZero() {
+			m.wantedAt = now
+		}
+	}
+}
+
+// Whatever the awake actors do, each new request is served in a bounded time, and each of them goes on with its work.
+func TestEveryActorGetsItsTurnInRAM(t *testing.T) {
+	const requests = 20
+	var slowestWake, slowestReturn time.Duration
+	for seed := range uint64(100) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		table := New(1+random.IntN(8), crowdMemory, new(Predictor[int]))
+		var models []*model
+		var asking *model
+		now := start
+		for end := start.Add(10 * time.Minute); now.Before(end); now = now.Add(crowdStep) {
+			if asking == nil && len(models) < requests && random.IntN(10) == 0 {
+				most := []int64{60, 300, 1200}[random.IntN(3)]
+				asking = &model{habit: habit(random.IntN(int(habits))), size: (20 + random.Int64N(most)) * mib, wantedAt: now}
+				asking.State = State{Wants: true, Since: now, Expect: asking.size}
+				models = append(models, asking)
+			}
+			for k, m := range models {
+				if m != nil {
+					table.Update(k, m.State)
+				}
+			}
+			table.Plan(now)
+			for k, m := range models {
+				if m == nil {
+					continue
+				}
+				if !m.wantedAt.IsZero() {
+					slowest, limit := &slowestReturn, 6*time.Minute
+					if m == asking {
+						slowest, limit = &slowestWake, 45*time.Second
+					}
+					*slowest = max(*slowest, now.Sub(m.wantedAt))
+					if *slowest > limit {
+						t.Fatalf("with seed %d, actor %d has waited for %v: %+v", seed, k, limit, m)
+					}
+				}
+				m.step(table, k, now)
+				if m == asking && m.Awake {
+					asking = nil
+				}
+				if m.habit == finishes && m.Awake {
+					table.Remove(k)
+					models[k] = nil
+				}
+			}
+		}
+		if len(models) < requests {
+			t.Fatalf("with seed %d, only %d requests were made", seed, len(models))
+		}
+	}
+	t.Logf("the slowest wake took %v, and the slowest return %v", slowestWake, slowestReturn)
+}
+
+func TestOnlyActorsBetweenTwoCallsAreSentToSleep(t *testing.T) {
+	table := New(4, 1000, next{})
+	for i := range 20 {
+		s := State{Awake: true, MayStepAside: true, MaySleep: i%2 == 0, Bytes: 48, Ladder: Ladder{Rung: Parked}}
+		table.Update(fmt.Sprint(i), s)
+	}
+	table.Update("new", State{Wants: true, Since: start, Expect: 100})
+	table.Plan(start.Add(claimAfter))
+	for i := 1; i < 20; i += 2 {
+		if table.Turn(fmt.Sprint(i)).GiveWay {
+			t.Errorf("actor %d has a hold, and is sent to sleep", i)
+		}
+	}
+	if n := givingWay(table, 20); n != 7 {
+		t.Errorf("%d actors are sent to sleep, want the 7 that leave a quarter of the RAM free", n)
+	}
+}
+
+func TestAWakeThatCannotFitHoldsUpNoOther(t *testing.T) {
+	table := New(4, 1000, next{})
+	table.Update("parked", State{Awake: true, QuietSince: start, Bytes: 300, Ladder: Ladder{Rung: Parked}})
+	table.Update("large", State{Wants: true, Since: start.Add(-time.Minute), Expect: 1200})
+	table.Update("small", State{Wants: true, Since: start, Expect: 20})
+	wantOrders(t, table, map[string]Order{"large": None, "small": Run})
+}
+
+func TestALargeActorRunsBesideLoweredOnes(t *testing.T) {
+	table := New(4, 1000, next{})
+	table.Update("parked", State{Awake: true, QuietSince: start, Bytes: 20, Ladder: Ladder{Rung: Parked}})
+	table.Update("large", State{Wants: true, Since: start.Add(-time.Minute), Expect: 1200})
+	wantOrders(t, table, map[string]Order{"large": Run})
+}
+
+func TestAGuessAloneKeepsNoActorOut(t *testing.T) {
+	table := New(4, 1000*mib, next{})
+	table.Update("parked", State{Awake: true, QuietSince: start, Bytes: 300 * mib, Ladder: Ladder{Rung: Parked}})
+	table.Update("new", State{Wants: true, Since: start, Expect: 1200 * mib, Guessed: true})
+	wantOrders(t, table, map[string]Order{"new": Run})
+}

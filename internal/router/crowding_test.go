@@ -1,0 +1,91 @@
+package router
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/node"
+	"github.com/torpor-dev/torpor/internal/node/nodetest"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/policy/schedule"
+)
+
+// Each guest computes for ever, in a request or under a hold, and the node has room for one of them.
+func TestBusyActorsTakeTurnsInRAM(t *testing.T) {
+	t.Parallel()
+	g := newRig(t, 1, 4, func(c *node.Config) { c.Memory = 200 << 20 })
+	g.runtime.Bytes = 130 << 20
+	var progress [3]atomic.Int64
+	g.runtime.Serve = func(self *nodetest.Instance, w http.ResponseWriter, r *http.Request) {
+		mine := &progress[r.URL.Path[1]-'0']
+		compute := func() {
+			for t.Context().Err() == nil {
+				self.AwaitWorker()
+				mine.Add(1)
+				time.Sleep(10 * time.Millisecond)
+			}
+		}
+		if r.URL.Path == "/0" {
+			compute()
+			return
+		}
+		w.Header().Set(peer.HeaderKeepAwake, "1h")
+		go compute()
+	}
+	ids := []actor.ID{g.create("a"), g.create("b"), g.create("c")}
+	g.start(0, call(ids[0], "1", "/0"))
+	g.await(func() bool { return progress[0].Load() > 0 })
+	for i := 1; i < len(ids); i++ {
+		g.want(g.do(0, call(ids[i], "1", fmt.Sprint("/", i))), "")
+	}
+	for i, id := range ids {
+		before := progress[i].Load()
+		g.await(func() bool { return progress[i].Load() > before+10 })
+		if rec := g.record(id); !rec.Held() || rec.Fence != 1 {
+			t.Errorf("%s has been put to sleep in the middle of its work", id)
+		}
+	}
+}
+
+// beating is a guest whose server has always just answered it, and whose lowering would free nothing.
+type beating struct{ node.Instance }
+
+func (beating) LastAnswered() time.Time { return time.Now() }
+func (beating) HoldCalls(bool)          {}
+func (beating) HeldCalls() int          { return 0 }
+
+func (g beating) Footprint(schedule.Rung) int64 { return g.Instance.Footprint(schedule.Frozen) }
+func (g beating) Resident() int64               { return g.Footprint(schedule.Frozen) }
+
+func TestAnActorThatSleptBetweenTwoCallsComesBack(t *testing.T) {
+	t.Parallel()
+	var g *rig
+	var starts atomic.Int64
+	g = newRig(t, 1, 2, func(c *node.Config) {
+		c.Memory = 200 << 20
+		c.ComeBack = func(ctx context.Context, rec actor.Record, limit time.Time) error {
+			return g.routers[0].ComeBack(ctx, rec, limit)
+		}
+		c.Runtime = altered{c.Runtime, func(in node.Instance) (node.Instance, error) {
+			if starts.Add(1) == 1 {
+				return beating{in}, nil
+			}
+			return in, nil
+		}}
+	})
+	g.runtime.Bytes = 130 << 20
+	agent := g.create("agent")
+	g.want(g.do(0, call(agent, "1", "/")), "1")
+	time.Sleep(aWhile)
+	g.want(g.do(0, call(g.create("other"), "1", "/")), "1")
+	g.await(func() bool {
+		rec := g.record(agent)
+		return rec.Fence > 1 && rec.Held() && rec.Unsaved
+	})
+	g.want(g.do(0, call(agent, "2", "/")), "1 2", peer.HeaderRollbacks, "0")
+}
