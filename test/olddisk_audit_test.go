@@ -127,9 +127,6 @@ func copyStores(t *testing.T, r *testCluster, servers []localcluster.Process) (p
 
 // Every confirmed byte is still on a store server, but that server is down for the moment.
 func TestARebuildDoesNotTrustAStoreServerWithAnOldDisk(t *testing.T) {
-	if knownbug.Open(t, "REG-3") {
-		return
-	}
 	t.Parallel()
 	for name, c := range map[string]struct{ nodes, old int }{"two old and one down": {3, 2}, "one old and two down": {5, 1}} {
 		t.Run(name, func(t *testing.T) {
@@ -242,28 +239,28 @@ func callE2B(t *testing.T, r *testCluster, method, path, body string) (status in
 // The store is out of reach for some seconds, and then the node's disk is put back.
 // A call may be refused, but one that succeeds must stand.
 func TestWhatIsConfirmedDuringAnOutageOfTheStoreOutlivesAnOldDisk(t *testing.T) {
-	if knownbug.Open(t, "REG-4") {
-		return
-	}
 	t.Parallel()
 	options, _, cut, mend := linkedStore(t)
 	r := ownCluster(t, options)
 	admin := r.Client(0)
 	doomed := r.actor(t, probe)
 	limited := r.actor(t, probe)
-	caller := r.actor(t, probe)
-	caller.call("/one", "Torpor-Durable: true").ok()
-	caller.pause(client.DropNothing)
 	leaked, err := admin.CreateToken(t.Context(), client.Scope{Admin: true}, 0, "")
 	rig.Check(t, err)
-	_, id := callE2B(t, r, http.MethodPost, "/sandboxes", `{"templateID": "probe", "timeout": 20}`)
+	_, id := callE2B(t, r, http.MethodPost, "/sandboxes", `{"templateID": "probe", "timeout": 600}`)
 	sandbox := r.handle(t, id)
 	sandbox.call("/work", "Torpor-Durable: true").ok()
 	sandbox.pause(client.DropNothing)
+	status, _ := callE2B(t, r, http.MethodPost, "/sandboxes/"+id+"/timeout", `{"timeout": 20}`)
+	rig.Equal(t, "the status of setTimeout", status, http.StatusNoContent)
 	time.Sleep(time.Second)
 	putBack := copiedWhileRunning(t, r, []localcluster.Process{r.node()})
 
 	cut()
+	paused, _ := callE2B(t, r, http.MethodPost, "/sandboxes/"+id+"/pause", "{}") // This comes before the timeout can.
+	if paused == http.StatusNotFound {
+		t.Log("the sandbox's timeout ran out before its pause")
+	}
 	const brief = "Torpor-Wait: 5s"
 	created := r.handle(t, "created")
 	wasCreated := created.do(http.MethodPut, "", []byte(`{"template": "probe"}`), brief).Status == http.StatusCreated
@@ -272,14 +269,12 @@ func TestWhatIsConfirmedDuringAnOutageOfTheStoreOutlivesAnOldDisk(t *testing.T) 
 	wasRevoked := admin.RevokeToken(t.Context(), leaked.ID) == nil
 	secret, err := admin.Do(t.Context(), http.MethodPut, "/v1/secrets/key", nil, strings.NewReader(`{"value": "new"}`))
 	rig.Check(t, err)
-	paused, _ := callE2B(t, r, http.MethodPost, "/sandboxes/"+id+"/pause", "{}")
-	once := caller.call("/pay", "Idempotency-Key: pay", brief)
 
 	r.kill(t, r.node())
 	putBack()
 	mend()
 	r.startAll(t, r.node())
-	for _, a := range []*actor{created, doomed, limited, caller, sandbox} {
+	for _, a := range []*actor{created, doomed, limited, sandbox} {
 		a.connect()
 	}
 	if got := created.do(http.MethodGet, "", nil); wasCreated && got.Status != http.StatusOK {
@@ -299,14 +294,38 @@ func TestWhatIsConfirmedDuringAnOutageOfTheStoreOutlivesAnOldDisk(t *testing.T) 
 	if secret.Status == http.StatusCreated && !strings.Contains(string(secrets.Body), `"key"`) {
 		t.Error("a secret got 201, and is gone")
 	}
+	time.Sleep(30 * time.Second)
+	if got := sandbox.do(http.MethodGet, "", nil); paused == http.StatusNoContent && got.Status != http.StatusOK {
+		t.Errorf("E2B's pause got 204, and the old timeout has deleted the sandbox with its durable write: %d", got.Status)
+	}
+}
+
+// The faults are those of the test above.
+func TestAnIDThatIsAnsweredDuringAnOutageOfTheStoreOutlivesAnOldDisk(t *testing.T) {
+	if knownbug.Open(t, "REG-10") {
+		return
+	}
+	t.Parallel()
+	options, _, cut, mend := linkedStore(t)
+	r := ownCluster(t, options)
+	caller := r.actor(t, probe)
+	caller.call("/one", "Torpor-Durable: true").ok()
+	caller.pause(client.DropNothing)
+	time.Sleep(time.Second)
+	putBack := copiedWhileRunning(t, r, []localcluster.Process{r.node()})
+
+	cut()
+	once := caller.call("/pay", "Idempotency-Key: pay", "Torpor-Wait: 5s")
+
+	r.kill(t, r.node())
+	putBack()
+	mend()
+	r.startAll(t, r.node())
+	caller.connect()
 	again := caller.call("/pay", "Idempotency-Key: pay", fmt.Sprint("Torpor-Expect-Rollbacks: ", once.rollbacks()))
 	if once.Status == http.StatusOK && again.Status == http.StatusOK && again.Header.Get("Torpor-Replayed") == "" {
 		t.Errorf("one id ran twice, with seqs %d and %d, epochs %d and %d, and rollbacks %d and %d",
 			once.seq(), again.seq(), once.epoch(), again.epoch(), once.rollbacks(), again.rollbacks())
-	}
-	time.Sleep(30 * time.Second)
-	if got := sandbox.do(http.MethodGet, "", nil); paused == http.StatusNoContent && got.Status != http.StatusOK {
-		t.Errorf("E2B's pause got 204, and the old timeout has deleted the sandbox with its durable write: %d", got.Status)
 	}
 }
 

@@ -299,10 +299,16 @@ func TestAClusterIsRebuiltByOneCommand(t *testing.T) {
 			log, readErr := os.ReadFile(nodes[0].Log())
 			mentions(t, errors.Join(err, readErr, errors.New(string(log))), "torpor registry rebuild")
 
-			// The rebuild can do without one of the store's servers.
+			// The rebuild does without one of the store's servers only once the operator has named it.
 			server := r.Info().Role(localcluster.RoleStore)[0]
 			r.kill(t, server)
-			said, err := torpor(t, nil, rebuild...)
+			absent := server.Name
+			if name == "emptied" { // The servers' names are in the catalog, which has not been read yet.
+				absent = server.Addr
+			}
+			_, err = torpor(t, nil, rebuild...)
+			mentions(t, err, "may have a newer catalog", absent, "--without")
+			said, err := torpor(t, nil, append(rebuild, "--without", absent)...)
 			rig.Check(t, err)
 			mentions(t, errors.New(said), "5 actors and 2 templates")
 			r.startAll(t, server)

@@ -18,6 +18,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/registry/server"
 	"github.com/torpor-dev/torpor/internal/storage/datakey"
+	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 	"github.com/torpor-dev/torpor/internal/storage/store/roster"
 )
@@ -37,8 +38,11 @@ The registry's members must be running, with empty folders or old ones, and so m
 Start the nodes afterwards. It needs no backup, and can be run again if it is interrupted.
 "torpor up", and a node that stands alone, do this by themselves when they start.
 
-If a part of the catalog is missing or damaged, it changes nothing. Bring back any store server
-that is down, and try again before you use --accept-loss. docs/registry.md has the details.`,
+If a store server does not answer, it changes nothing, since only that server may have the end of
+the catalog. Bring the server back, or else name it with --without.
+
+Nor does it if a part of the catalog is missing or damaged. Bring back any store server that is
+down, and try again before you use --accept-loss. docs/registry.md has the details.`,
 		Args: takes(0),
 	}
 	access := directAccessFlags(cmd)
@@ -48,7 +52,9 @@ that is down, and try again before you use --accept-loss. docs/registry.md has t
 		"the `folder` of any node or member, which has a list of the store servers")
 	addrs := flags.StringSlice("servers", nil, "or else, `HOST[:PORT]` of every store server")
 	force := flags.Bool("force", false, "rebuild even if the registry has everything that the catalog has")
-	acceptLoss := flags.Bool("accept-loss", false, "rebuild from the last sound revision of a broken or old catalog, and lose what came after")
+	without := flags.StringSlice("without", nil, "go on without the store server of this `NAME` or address, and lose what only it has")
+	acceptLoss := flags.Bool("accept-loss", false,
+		"rebuild from the last sound revision of a broken or old catalog, without any server that is down, and lose what came after")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		ctx := cmd.Context()
 		if err := access.resolve(cmd); err != nil {
@@ -69,6 +75,9 @@ that is down, and try again before you use --accept-loss. docs/registry.md has t
 		var report catalog.Report
 		err := access.withRebuild(ctx, newLog(), func(rebuild catalog.Rebuild) error {
 			rebuild.AcceptLoss = *acceptLoss
+			for _, server := range *without {
+				rebuild.Without = append(rebuild.Without, server, withPort(server, storePort))
+			}
 			why, err := rebuild.Needed(ctx)
 			if err != nil {
 				return err
@@ -80,6 +89,9 @@ that is down, and try again before you use --accept-loss. docs/registry.md has t
 			report, err = rebuild.Run(ctx)
 			return err
 		})
+		if errors.Is(err, store.ErrUnheard) {
+			err = fmt.Errorf("%w\nStart that server. If it is lost for good, and no other has an old disk, name it with --without", err)
+		}
 		if err != nil {
 			return fmt.Errorf("rebuild the registry: %w", err)
 		}

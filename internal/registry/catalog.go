@@ -34,6 +34,8 @@ type CatalogState struct {
 	// Claims counts the claims of this generation.
 	Claims uint64
 	Mark
+	// Interim is how far the catalog has come if interim segments count too. It means nothing unless it is beyond Mark.
+	Interim Mark
 	// Writer is the name that the current writer chose, or empty if there is none.
 	Writer string
 	// Trouble is why the store has refused the catalog, if it has since the mark last rose.
@@ -74,6 +76,8 @@ func (c Catalog) stateIn(resp *pb.TxnResponse) CatalogState {
 		case markKey:
 			s.Mark = decodeMark(kv.Value)
 			s.Progress = max(s.Progress, kv.ModRevision)
+		case interimKey:
+			s.Interim = decodeMark(kv.Value)
 		case writerKey:
 			s.Writer = string(kv.Value)
 			s.Progress = max(s.Progress, kv.ModRevision)
@@ -175,6 +179,21 @@ func (c Catalog) Release(ctx context.Context, writer string) error {
 // Preconditions: the store has every lasting change up to m.Reached.
 func (c Catalog) RaiseMark(ctx context.Context, m Mark) error {
 	_, err := c.changeState(ctx, when(markBelow(m.Reached)), put(markKey, m.encode()), del(troubleKey))
+	return err
+}
+
+// RaiseInterimMark sets the mark of the interim segments, unless it is that high already.
+//
+// Preconditions: two store servers have every lasting change up to m.Reached.
+func (c Catalog) RaiseInterimMark(ctx context.Context, m Mark) error {
+	below := valueIs(interimKey, be64(uint64(m.Reached)))
+	below.Result = pb.Compare_LESS
+	raise := nested(&pb.TxnRequest{Compare: when(below), Success: do(put(interimKey, m.encode()))})
+	_, err := c.changeState(ctx, nil, nested(&pb.TxnRequest{
+		Compare: when(absent(interimKey)),
+		Success: do(put(interimKey, m.encode())),
+		Failure: do(raise),
+	}))
 	return err
 }
 

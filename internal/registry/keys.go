@@ -72,6 +72,7 @@ const (
 	catalogPrefix = "m/"
 	claimKey      = "m/claim"       // → the latest claim's ID; the key's version counts the claims
 	generationKey = "m/generation"  // → a number
+	interimKey    = "m/interim"     // → Mark, of the segments that may have only two copies
 	markKey       = logmark.MarkKey // → Mark
 	troubleKey    = "m/trouble"     // → why the store refuses the catalog
 	writerKey     = "m/writer"      // → the writer's name, or nothing

@@ -57,6 +57,8 @@ type Registry struct {
 	replaced context.Context // replaced ends at the first ErrReplaced, or at Disown.
 	replace  context.CancelCauseFunc
 
+	interimWriter atomic.Pointer[InterimWriter]
+
 	life context.Context // life ends at Close.
 	stop context.CancelFunc
 	wg   sync.WaitGroup

@@ -59,7 +59,7 @@ func (ss Secrets) Change(ctx context.Context, owner, name string, change func(*a
 			return secret, err
 		}
 		if err := change(&secret); err != nil {
-			return secret, err
+			return secret, ss.r.AwaitOutcome(ctx, err)
 		}
 		revision, err := ss.r.writeGuarded(ctx, guard, one(resp, 1).GetModRevision(), put(key, encodeJSON(secret)))
 		if err != nil {

@@ -91,7 +91,7 @@ func (r *Registry) BeginTemplate(ctx context.Context, name string, by actor.Hold
 		case resp.Succeeded || one(resp, 0) != nil: // This copy of the transaction succeeded, or an earlier one did.
 			return uid, nil
 		case one(resp, 1) != nil:
-			return actor.UID{}, nameTaken(name)
+			return actor.UID{}, r.AwaitOutcome(ctx, nameTaken(name))
 		}
 	}
 }
@@ -122,7 +122,7 @@ func (r *Registry) CommitTemplate(ctx context.Context, t actor.Template, dropped
 	if err := r.AbortTemplate(ctx, t.UID); err != nil {
 		return err
 	}
-	return nameTaken(t.Name)
+	return r.AwaitOutcome(ctx, nameTaken(t.Name))
 }
 
 // AbortTemplate leaves Garbage for all the packs of an unpublished template, which are of fence 1.

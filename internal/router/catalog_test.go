@@ -1,6 +1,7 @@
 package router
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -124,7 +125,7 @@ func TestAForkWaitsForTheCatalog(t *testing.T) {
 	g.want(<-forked, "")
 }
 
-func TestADeletionIsRecordedUnlessTheStoreRefuses(t *testing.T) {
+func TestADeletionIsConfirmedOnlyOnceItIsRecorded(t *testing.T) {
 	g := newRig(t, 1, 1)
 	catalog := g.etcd.StartCatalog(t)
 	a, b := g.create("a"), g.create("b")
@@ -134,8 +135,20 @@ func TestADeletionIsRecordedUnlessTheStoreRefuses(t *testing.T) {
 		t.Fatalf("the deletion came after revision %d, but was answered with the catalog at %d", revision, mark)
 	}
 
-	defer catalog.Stall()()
-	g.check(g.routers[0].Delete(t.Context(), b))
+	// The deletion takes effect at once, but neither its answer nor that of a repeat may confirm it.
+	resume := catalog.Stall()
+	for range 2 {
+		waiting, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		err := g.routers[0].Delete(waiting, b)
+		cancel()
+		if err == nil || actor.CodeOf(err) == actor.NotFound {
+			t.Fatalf("while the store refuses the catalog, a deletion gave %v", err)
+		}
+	}
+	if _, err := g.routers[0].Lookup(t.Context(), b); actor.CodeOf(err) != actor.NotFound {
+		t.Fatalf("the deletion has not taken effect: %v", err)
+	}
+	resume()
 	if err := g.routers[0].Delete(t.Context(), b); actor.CodeOf(err) != actor.NotFound {
 		t.Fatalf("a repeated deletion gave %v", err)
 	}

@@ -192,7 +192,9 @@ func TestADeletionWaitsForTheCatalog(t *testing.T) {
 	a := g.create("a")
 	began := time.Now()
 	defer catalog.Stall()()
-	g.check(g.routers[0].Delete(t.Context(), a))
+	if err := g.routers[0].Delete(t.Context(), a); actor.CodeOf(err) != actor.Unconfirmed {
+		t.Errorf("a deletion that the catalog cannot have had gave %v", err)
+	}
 	if took := time.Since(began); took < time.Second {
 		t.Errorf("it was answered after %v, though the catalog cannot have had it", took)
 	}

@@ -106,9 +106,6 @@ func TestACrashInADownloadIsTold(t *testing.T) {
 }
 
 func TestARebuildUndoesNoConfirmedChange(t *testing.T) {
-	if knownbug.Open(t, "CHK-5") {
-		return
-	}
 	run(t, "promises_rebuild_undoes_answers.py", "changes")
 }
 

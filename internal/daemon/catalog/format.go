@@ -30,6 +30,7 @@ const (
 	kindSnapshot = store.KindSnapshot
 	kindPart     = store.KindPart
 	kindInquiry  = store.KindInquiry
+	kindInterim  = store.KindInterim
 	kindClosure  = store.KindClosure
 )
 
@@ -43,9 +44,14 @@ func numberOf(generation, claim uint64) uint64 { return generation<<claimBits | 
 func generationOf(o store.Object) uint64       { return o.Number >> claimBits }
 func claimOf(o store.Object) uint64            { return o.Number & (1<<claimBits - 1) }
 
+// isSegment reports whether an object is a segment, of either kind.
+func isSegment(o store.Object) bool { return o.Kind == kindSegment || o.Kind == kindInterim }
+
 // describe names an object in a message.
 func describe(o store.Object) string {
-	kinds := map[store.Kind]string{kindSegment: "segment", kindSnapshot: "snapshot", kindPart: "part", kindInquiry: "inquiry"}
+	kinds := map[store.Kind]string{
+		kindSegment: "segment", kindSnapshot: "snapshot", kindPart: "part", kindInquiry: "inquiry", kindInterim: "interim segment",
+	}
 	return fmt.Sprintf("%s %d of generation %d", kinds[o.Kind], claimOf(o), generationOf(o))
 }
 
@@ -205,7 +211,7 @@ func (c Catalog) survey(ctx context.Context) (objects []store.Object, over uint6
 		}
 	}
 	objects = slices.DeleteFunc(objects, func(o store.Object) bool {
-		return o.Kind != kindSegment && o.Kind != kindSnapshot && o.Kind != kindPart
+		return !isSegment(o) && o.Kind != kindSnapshot && o.Kind != kindPart
 	})
 	slices.SortStableFunc(objects, func(a, b store.Object) int { return cmp.Compare(a.Number, b.Number) })
 	if len(objects) > 0 {

@@ -105,6 +105,7 @@ func (c Catalog) readListed(ctx context.Context, objects []store.Object, keep bo
 
 	// An older snapshot serves as well as the newest, if it has not been pruned.
 	problem := fmt.Errorf("generation %d has no snapshot", generation)
+	var lost error // lost is why the newest snapshot cannot be read.
 	for _, o := range slices.Backward(objects) {
 		if o.Kind != kindSnapshot {
 			continue
@@ -116,13 +117,21 @@ func (c Catalog) readListed(ctx context.Context, objects []store.Object, keep bo
 		err := found.readSnapshot(ctx, o)
 		if isLost(err) {
 			problem = err
+			lost = cmp.Or(lost, err)
 			continue
 		}
 		if err != nil {
 			return nil, err
 		}
-		segments := slices.DeleteFunc(objects, func(s store.Object) bool { return s.Kind != kindSegment || s.Number < o.Number })
-		return found, found.readSegments(ctx, segments)
+		newest := newestSnapshot(objects)
+		segments := slices.DeleteFunc(objects, func(s store.Object) bool { return !isSegment(s) || s.Number < o.Number })
+		err = found.readSegments(ctx, segments)
+		// The newest may have replaced segments that are gone. Only a chain that goes past it shows that none is missing.
+		passesNewest := len(segments) > 0 && segments[len(segments)-1].Number >= newest.Number
+		if err == nil && lost != nil && !passesNewest {
+			err = fmt.Errorf("%w after revision %d: %w", ErrBroken, found.Revision, lost)
+		}
+		return found, err
 	}
 	return nil, fmt.Errorf("%w: %w", ErrBroken, problem)
 }

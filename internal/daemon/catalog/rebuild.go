@@ -16,13 +16,18 @@ import (
 // ErrInUse means that the catalog has a live writer, which belongs to another registry.
 var ErrInUse = errors.New("the store is in use, by a node that has another registry: stop that node, or give this one a store of its own")
 
+// serverWait is how long a rebuild waits for a store server that does not answer. It is a judgement.
+const serverWait = 15 * time.Second
+
 // Rebuild is one rebuild of a registry from a catalog.
 type Rebuild struct {
 	Catalog
 	// Registry comes from registry.ConnectToRebuild. It is of no use once it has been rebuilt.
 	Registry *registry.Registry
-	// AcceptLoss rebuilds from the last revision before a broken part of the catalog.
+	// AcceptLoss rebuilds from the last revision before a broken part of the catalog, and without any server that does not answer.
 	AcceptLoss bool
+	// Without has the names or addresses of the store servers that the operator knows to be absent.
+	Without []string
 	// Loaded, if set, is called once the registry has its keys, and so the whole list of store servers.
 	Loaded func(context.Context) error
 	Log    *slog.Logger
@@ -30,6 +35,7 @@ type Rebuild struct {
 	// Tests lower these. Zero means the constant of the same name.
 	partBytes   int
 	inquiryWait time.Duration
+	serverWait  time.Duration
 }
 
 // Report says what a rebuild has done.
@@ -41,8 +47,35 @@ type Report struct {
 	Broken string `json:"broken,omitempty"`
 }
 
-// Needed returns why the registry must be rebuilt, or "" if it need not be.
+// hearingAll returns a context in which the catalog is listed only if every server that could have a part of it answers.
+// Those that do answer may have old disks, and a new generation would put an end to whatever the others have.
+func (b Rebuild) hearingAll(ctx context.Context) context.Context {
+	if b.AcceptLoss {
+		return ctx
+	}
+	return store.HearAll(ctx, b.Without)
+}
+
+// awaitServers gives the store's servers some time to answer, since they may have been started a moment ago.
+func (b Rebuild) awaitServers(ctx context.Context) error {
+	for began := time.Now(); ; wait.Sleep(ctx, retryEvery) {
+		_, err := b.list(ctx)
+		if !errors.Is(err, store.ErrUnheard) || time.Since(began) >= cmp.Or(b.serverWait, serverWait) {
+			return err
+		}
+	}
+}
+
+// Needed returns why the registry must be rebuilt, or "" if it need not be. The error may be store.ErrUnheard.
 func (b Rebuild) Needed(ctx context.Context) (why string, err error) {
+	ctx = b.hearingAll(ctx)
+	if err := b.awaitServers(ctx); err != nil {
+		return "", err
+	}
+	return b.needed(ctx)
+}
+
+func (b Rebuild) needed(ctx context.Context) (why string, err error) {
 	if b.Registry.HalfRebuilt() {
 		return "an earlier rebuild did not finish", nil
 	}
@@ -55,13 +88,13 @@ func (b Rebuild) Needed(ctx context.Context) (why string, err error) {
 
 // RunIfNeeded calls Run if Needed gives a reason. A process that owns all of the registry's members calls it at its start.
 func (b Rebuild) RunIfNeeded(ctx context.Context) error {
-	why, err := b.Needed(ctx)
+	why, err := b.needed(ctx) // A start that needs no rebuild bears the loss of a server.
 	if err != nil || why == "" {
 		return err
 	}
 	b.Log.Warn("rebuilding the registry from the store", "reason", why)
 	report, err := b.Run(ctx)
-	if errors.Is(err, ErrBroken) {
+	if errors.Is(err, ErrBroken) || errors.Is(err, store.ErrUnheard) {
 		err = fmt.Errorf("%w\nSee `torpor registry rebuild --help`", err)
 	}
 	if err != nil {
@@ -74,8 +107,12 @@ func (b Rebuild) RunIfNeeded(ctx context.Context) error {
 
 // Run replaces the registry's contents with the catalog's, in a new generation. It reads no pack. It changes nothing in the
 // registry until it has read the whole catalog. If it is interrupted at any step, it can be run again.
-// The error may be ErrNone, ErrForeign, ErrBroken or ErrInUse.
+// The error may be ErrNone, ErrForeign, ErrBroken, ErrInUse or store.ErrUnheard.
 func (b Rebuild) Run(ctx context.Context) (report Report, err error) {
+	ctx = b.hearingAll(ctx)
+	if err := b.awaitServers(ctx); err != nil {
+		return Report{}, err
+	}
 	end, err := FindEnd(ctx, b.Store, b.Key)
 	if err != nil {
 		return Report{}, err

@@ -14,9 +14,6 @@ import (
 
 // A server that was down during a prune, or a power cut just after one, brings an earlier snapshot back.
 func TestARebuildDoesNotFallBackToAnEarlierSnapshotInSilence(t *testing.T) {
-	if knownbug.Open(t, "REG-11") {
-		return
-	}
 	r := newRig(t)
 	r.fill(0)
 	found, _ := r.stored()

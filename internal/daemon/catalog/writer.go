@@ -121,6 +121,7 @@ func (w *Writer) checkAfterLosingTouch(ctx context.Context) error {
 // Preconditions: Begin has succeeded.
 func (w *Writer) Run(ctx context.Context) error {
 	life, stop := context.WithCancelCause(context.WithoutCancel(ctx))
+	w.offerInterims()
 	var work sync.WaitGroup
 	work.Go(func() { w.standBy(life, &work, stop) })
 	work.Go(func() { stop(w.maintain(life)) })

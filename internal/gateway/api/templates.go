@@ -65,7 +65,7 @@ func (s *server) deleteTemplate(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	if err := s.mayDeleteTemplate(r, name); err != nil {
-		return err
+		return s.Registry.AwaitOutcome(r.Context(), err)
 	}
 	return httpx.NoContent(w, s.Registry.DeleteTemplate(r.Context(), name))
 }

@@ -37,5 +37,6 @@ func (s *server) deleteTimer(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	names := []string{r.PathValue("name")}
-	return httpx.NoContent(w, s.Registry.DropGuestTimers(r.Context(), rec, names, math.MaxUint64))
+	err = s.Registry.DropGuestTimers(r.Context(), rec, names, math.MaxUint64)
+	return httpx.NoContent(w, s.Registry.AwaitOutcome(r.Context(), err))
 }

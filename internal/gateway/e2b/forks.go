@@ -176,7 +176,7 @@ func (s *Server) deleteSnapshot(w http.ResponseWriter, r *http.Request, g token.
 	return httpx.NoContent(w, callRegistry(r.Context(), actor.Unconfirmed, func(ctx context.Context) error {
 		t, err := s.Registry.Template(ctx, name)
 		if err != nil {
-			return err
+			return s.Registry.AwaitOutcome(ctx, err)
 		}
 		if !t.Snapshot {
 			return actor.Errorf(actor.Forbidden, "template %q is no snapshot: use torpor template delete", name)

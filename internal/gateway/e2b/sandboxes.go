@@ -76,13 +76,13 @@ func (s *Server) now(ctx context.Context) (now registry.Moment, err error) {
 	return now, err
 }
 
-// change edits a workspace in the registry, and returns the new version.
+// change edits a workspace in the registry, and returns the new version once the store's catalog has it.
 func (s *Server) change(
 	ctx context.Context, ws registry.Workspace, change func(*registry.Workspace) error,
 ) (now registry.Workspace, err error) {
 	err = callRegistry(ctx, actor.Unconfirmed, func(ctx context.Context) error {
 		now, err = s.Registry.Workspaces().Change(ctx, ws, change)
-		return err
+		return s.Registry.AwaitOutcome(ctx, err)
 	})
 	return now, err
 }
@@ -283,6 +283,9 @@ func requestFor(ctx context.Context, ws registry.Workspace, req peer.Request) *r
 
 func (s *Server) kill(w http.ResponseWriter, r *http.Request, g token.Grant) error {
 	ws, err := s.ownedWorkspace(r, g)
+	if actor.CodeOf(err) == actor.NotFound { // This may be the answer to a repeat, so it confirms a deletion too.
+		return callRegistry(r.Context(), actor.Unconfirmed, func(ctx context.Context) error { return s.Registry.AwaitOutcome(ctx, err) })
+	}
 	if err != nil {
 		return err
 	}

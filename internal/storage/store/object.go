@@ -27,6 +27,7 @@ const (
 	KindKeyProposal Kind = 4 // KindKeyProposal is a wrapped key that a node offered when the store was new.
 	KindPart        Kind = 5 // KindPart is a part of a large segment or snapshot.
 	KindInquiry     Kind = 6 // KindInquiry asks whether the catalog still has a writer.
+	KindInterim     Kind = 7 // KindInterim is a segment that was put while the store could not take three copies.
 	KindClosure     Kind = 8 // KindClosure says that a generation of the catalog is over.
 )
 
@@ -84,6 +85,34 @@ func SkipSilent(ctx context.Context) context.Context {
 
 // SkipsSilent reports whether ctx comes from SkipSilent.
 func SkipsSilent(ctx context.Context) bool { return ctx.Value(skipSilentKey{}) != nil }
+
+// ErrUnheard means that a listing under HearAll lacks the answer of a server.
+var ErrUnheard = errors.New("a store server that may have a newer catalog does not answer")
+
+type hearAllKey struct{}
+
+// HearAll returns a context in which a listing fails with ErrUnheard unless every server that could hold an object answers.
+// An ordinary listing trusts any one holder of an object to have it still, which a server with an old disk does not.
+// The servers with these names or addresses need not answer.
+func HearAll(ctx context.Context, except []string) context.Context {
+	return context.WithValue(ctx, hearAllKey{}, except)
+}
+
+// MustHear reports whether ctx comes from HearAll, and makes no exception for a server.
+func MustHear(ctx context.Context, server actor.StoreServer) bool {
+	except, ok := ctx.Value(hearAllKey{}).([]string)
+	return ok && !slices.Contains(except, server.Name) && !slices.Contains(except, server.Addr)
+}
+
+type settleForTwoKey struct{}
+
+// SettleForTwo returns a context in which the put of an object succeeds with two copies, if no third server will take one.
+func SettleForTwo(ctx context.Context) context.Context {
+	return context.WithValue(ctx, settleForTwoKey{}, true)
+}
+
+// SettlesForTwo reports whether ctx comes from SettleForTwo.
+func SettlesForTwo(ctx context.Context) bool { return ctx.Value(settleForTwoKey{}) != nil }
 
 // SortObjects puts objects in the order that ObjectStore promises, and drops repeats.
 func SortObjects(objects []Object) []Object {

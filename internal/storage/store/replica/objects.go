@@ -48,7 +48,7 @@ func (s *Store) Objects(ctx context.Context) ([]store.Object, error) {
 	}
 	moved, failedAgain := listObjects(ctx, front)
 
-	var failures []error
+	var failures, unheard []error
 	for i, server := range order {
 		err := failed[server]
 		if err == nil {
@@ -57,6 +57,9 @@ func (s *Store) Objects(ctx context.Context) ([]store.Object, error) {
 		// A retiring server is last in the order, wherever it was when it took its copies.
 		if err != nil && (i < objectListSpan || server.Retiring) {
 			failures = append(failures, fmt.Errorf("%s: %w", server.Name, err))
+			if store.MustHear(ctx, server.StoreServer) {
+				unheard = append(unheard, failures[len(failures)-1])
+			}
 		}
 	}
 	if err := ctx.Err(); err != nil {
@@ -64,6 +67,9 @@ func (s *Store) Objects(ctx context.Context) ([]store.Object, error) {
 	}
 	if len(failures) >= Copies {
 		return nil, fmt.Errorf("list the store's objects: %w: %v", ErrTooFew, failures)
+	}
+	if len(unheard) > 0 {
+		return nil, fmt.Errorf("list the store's objects: %w: %v", store.ErrUnheard, unheard)
 	}
 	current, err := s.Current(ctx, servers)
 	if !current {

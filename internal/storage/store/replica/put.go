@@ -41,6 +41,11 @@ func (s *Store) putCopies(ctx context.Context, id actor.PackID, data []byte) err
 	if store.IsObject(id) {
 		untried = untried[:min(objectPutSpan, len(untried))]
 	}
+	enough := Copies
+	if store.IsObject(id) && store.SettlesForTwo(ctx) {
+		enough = Copies - 1
+		untried = slices.DeleteFunc(untried, (*Server).Silent)
+	}
 	// Servers that are known to be full are left out now, so that a put that must fail writes no copy at all.
 	failures := make(map[string]error)
 	untried = slices.DeleteFunc(untried, func(s *Server) bool {
@@ -78,8 +83,11 @@ func (s *Store) putCopies(ctx context.Context, id actor.PackID, data []byte) err
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		if synced+len(writing)+len(untried) < Copies {
+		if synced+len(writing)+len(untried) < enough {
 			return putError(order, failures)
+		}
+		if len(writing)+len(untried) == 0 {
+			return nil // The put has settled for two copies.
 		}
 		if synced+healthyWrites() < Copies && len(untried) > 0 {
 			// The next server is the first that is healthy, or failing that the first of all.

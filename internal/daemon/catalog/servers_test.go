@@ -1,0 +1,123 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
+	"github.com/torpor-dev/torpor/internal/storage/store"
+	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
+)
+
+// onServers starts some store servers, a registry with one template, and a writer. The rig's client is the writer's own.
+// These tests are not parallel, because the start of so many servers would hold up the writers of the others.
+func onServers(t *testing.T, servers int) (r *rig, c *Cluster, kill func()) {
+	c = NewCluster(t, servers)
+	r = emptyRig(t, Catalog{Store: c.Store(""), Key: &pack.Key{1}})
+	r.addTemplate("shell")
+	w := &Writer{Catalog: r.Catalog, Registry: r.reg, Node: "node", Log: quiet, partBytes: 700}
+	Must(t, w.Begin(r.ctx))
+	ctx, cancel := context.WithCancel(r.ctx)
+	var running sync.WaitGroup
+	running.Go(func() { _ = w.Run(ctx) })
+	kill = sync.OnceFunc(func() {
+		w.Registry.Close()
+		cancel()
+		running.Wait()
+	})
+	t.Cleanup(kill)
+	r.await()
+	return r, c, kill
+}
+
+func TestTwoServersRecordAChangeButNoCheckpoint(t *testing.T) {
+	r, c, kill := onServers(t, 4)
+	r.create("doomed")
+	c.Servers[0].Kill()
+	c.Servers[1].Freeze()
+	created := r.create("a")
+	_, err := r.reg.Delete(r.ctx, "doomed")
+	Must(t, err)
+	Must(t, r.reg.AwaitRecorded(r.ctx, 0))
+	Must(t, r.reg.CreateAll(r.ctx, []actor.ID{"b", "c", "d", "e", "f", "g", "h", "i"}, "shell")) // These need parts.
+	if mark := r.state().Reached; mark >= created.Revision {
+		t.Errorf("with two servers the mark has risen to %d, past a change at %d", mark, created.Revision)
+	}
+	want := r.dump()
+	kill()
+
+	// The writer's own failed puts may have left copies, which must not be what saves the changes.
+	c.Servers[0].Start()
+	c.Servers[1].Thaw()
+	r = emptyRig(t, Catalog{Store: c.Store(""), Key: r.Key})
+	objects, err := r.list(r.ctx)
+	Must(t, err)
+	for _, o := range objects {
+		if head, err := r.read(r.ctx, o); o.Kind == kindSegment && (err != nil || head.To >= created.Revision) {
+			Must(t, store.DeleteObject(r.ctx, r.Store, o))
+		}
+	}
+	if _, got := r.stored(); !maps.Equal(got, want) {
+		t.Errorf("a rebuild would find %d keys, and not the %d that were confirmed", len(got), len(want))
+	}
+}
+
+func TestTheMarkCatchesUpWithInterimSegments(t *testing.T) {
+	r, c, _ := onServers(t, 3)
+	for _, id := range []actor.ID{"a", "b"} {
+		c.Servers[0].Kill()
+		r.create(id)
+		c.Servers[0].Start()
+		r.await()
+		r.isCurrent()
+	}
+}
+
+func TestOneServerConfirmsNoChange(t *testing.T) {
+	r, c, _ := onServers(t, 3)
+	c.Servers[0].Kill()
+	c.Servers[1].Kill()
+	if _, _, err := r.reg.Create(r.ctx, "a", "shell"); actor.CodeOf(err) != actor.Unconfirmed {
+		t.Fatalf("with one server, a creation gave %v", err)
+	}
+	c.Servers[0].Start()
+	c.Servers[1].Start()
+	r.await()
+	r.create("a")
+	r.isCurrent()
+}
+
+func TestARebuildNeedsEveryServerThatIsNotNamed(t *testing.T) {
+	r, c, kill := onServers(t, 5)
+	r.create("a")
+	kill()
+	c.Servers[0].Kill()
+	c.Servers[1].Kill()
+	r = emptyRig(t, Catalog{Store: c.Store(""), Key: r.Key})
+
+	b := r.rebuilder()
+	b.serverWait = time.Millisecond
+	for _, b.Without = range [][]string{nil, {c.Servers[0].Name}} {
+		if _, err := b.Run(r.ctx); !errors.Is(err, store.ErrUnheard) {
+			t.Fatalf("with two servers down, of which the operator has named %v, the rebuild gave %v", b.Without, err)
+		}
+		if r.state().Generation != 0 {
+			t.Fatal("the rebuild has refused, and yet has changed the registry")
+		}
+	}
+	b.Without = append(b.Without, c.Servers[1].Addr)
+	report, err := b.Run(r.ctx)
+	if err != nil || report.Actors != 1 {
+		t.Fatalf("with both servers named, the rebuild gave %+v, %v", report, err)
+	}
+
+	b = r.rebuilder()
+	b.AcceptLoss = true
+	_, err = b.Run(r.ctx)
+	Must(t, err)
+}
