@@ -1,19 +1,18 @@
 package replica_test
 
 import (
+	"context"
+	"errors"
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/storage/store"
+	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // docs/store.md tells a large machine to run several servers with one --machine. That machine has only one copy of
 // anything. A node lists the objects before it starts, to find the data key and the catalog.
 func TestObjectsCanBeListedWithoutOneMachineOfThreeServers(t *testing.T) {
-	if knownbug.Open(t, "STO-3") {
-		return
-	}
 	t.Parallel()
 	c := NewCluster(t, 6)
 	large := c.Servers[:3]
@@ -33,4 +32,23 @@ func TestObjectsCanBeListedWithoutOneMachineOfThreeServers(t *testing.T) {
 	if err != nil || len(objects) != 1 {
 		t.Fatalf("with one machine of four down, the listing has %v: %v", objects, err)
 	}
+}
+
+// A listing can do without a machine only because no object is on that machine alone.
+func TestNoObjectIsPutOnOneMachineAlone(t *testing.T) {
+	t.Parallel()
+	c := NewCluster(t, 5)
+	for _, s := range c.Servers[:3] {
+		s.Machine = "large"
+	}
+	c.Servers[3].Kill()
+	c.Servers[4].Kill()
+	segment := store.Object{Kind: store.KindSegment, Number: 1}
+	for _, ctx := range []context.Context{t.Context(), store.SettleForTwo(t.Context())} {
+		if err := store.PutObject(ctx, c.Store(""), segment, nil); !errors.Is(err, replica.ErrTooFew) {
+			t.Errorf("with one machine of three up, a put gave %v", err)
+		}
+	}
+	c.Servers[3].Start()
+	Must(t, store.PutObject(t.Context(), c.Store(""), segment, nil))
 }

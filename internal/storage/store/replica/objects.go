@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -17,6 +19,9 @@ import (
 // far down the order. It fails if three of the servers that could have been given an object do not answer.
 // In a cluster of a thousand, some three servers are often down, so puts keep to the front of the order,
 // and only silence near the front counts. Both bounds are chosen, not measured.
+//
+// One machine may run three servers or more. In a cluster of three machines or more, no put leaves all the
+// copies of an object on one, so a listing does without any number of servers that share a machine.
 const (
 	// objectPutSpan is how far down the order an object may be put. It lets a put skip five servers.
 	objectPutSpan = 8
@@ -48,7 +53,10 @@ func (s *Store) Objects(ctx context.Context) ([]store.Object, error) {
 	}
 	moved, failedAgain := listObjects(ctx, front)
 
-	var failures, unheard []error
+	var (
+		failures, unheard []error
+		absent            Servers
+	)
 	for i, server := range order {
 		err := failed[server]
 		if err == nil {
@@ -57,6 +65,7 @@ func (s *Store) Objects(ctx context.Context) ([]store.Object, error) {
 		// A retiring server is last in the order, wherever it was when it took its copies.
 		if err != nil && (i < objectListSpan || server.Retiring) {
 			failures = append(failures, fmt.Errorf("%s: %w", server.Name, err))
+			absent = append(absent, server)
 			if store.MustHear(ctx, server.StoreServer) {
 				unheard = append(unheard, failures[len(failures)-1])
 			}
@@ -65,7 +74,11 @@ func (s *Store) Objects(ctx context.Context) ([]store.Object, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	if len(failures) >= Copies {
+	objects = store.SortObjects(append(objects, moved...))
+	// The data key is the oldest object. Without it, the others may be new machines that repair has yet to fill.
+	hasKey := slices.ContainsFunc(objects, func(o store.Object) bool { return o.Kind == store.KindKey })
+	oneMachineIsAbsent := absent.machines() == 1 && servers.machines() >= Copies && hasKey
+	if len(failures) >= Copies && !oneMachineIsAbsent {
 		return nil, fmt.Errorf("list the store's objects: %w: %v", ErrTooFew, failures)
 	}
 	if len(unheard) > 0 {
@@ -75,7 +88,29 @@ func (s *Store) Objects(ctx context.Context) ([]store.Object, error) {
 	if !current {
 		return nil, fmt.Errorf("list the store's objects: the list of store servers may be out of date (%v)", err)
 	}
-	return store.SortObjects(append(objects, moved...)), nil
+	return objects, nil
+}
+
+// machines counts the machines of the servers. A server whose machine is not known counts for one.
+func (all Servers) machines() int {
+	seen := make(map[string]bool)
+	for _, s := range all {
+		seen[cmp.Or(s.Machine, s.Addr)] = true
+	}
+	return len(seen)
+}
+
+// atMostPerMachine returns the first n servers of each machine, in the same order.
+func (all Servers) atMostPerMachine(n int) (kept Servers) {
+	seen := make(map[string]int)
+	for _, s := range all {
+		machine := cmp.Or(s.Machine, s.Addr)
+		seen[machine]++
+		if seen[machine] <= n {
+			kept = append(kept, s)
+		}
+	}
+	return kept
 }
 
 // listObjects returns the objects that the servers hold, with repeats, and the error of each server that did not say.

@@ -46,6 +46,15 @@ func (s *Store) putCopies(ctx context.Context, id actor.PackID, data []byte) err
 		enough = Copies - 1
 		untried = slices.DeleteFunc(untried, (*Server).Silent)
 	}
+	if store.IsObject(id) && order.machines() >= Copies { // See Objects.
+		// The servers that answer come first, so that those of a machine are the ones that are kept.
+		untried = untried.by(func(s *Server) int {
+			if s.avoided() {
+				return 1
+			}
+			return 0
+		}).atMostPerMachine(enough - 1)
+	}
 	// Servers that are known to be full are left out now, so that a put that must fail writes no copy at all.
 	failures := make(map[string]error)
 	untried = slices.DeleteFunc(untried, func(s *Server) bool {

@@ -1,0 +1,23 @@
+# STO-3. When one machine with three store servers was lost, no node could start
+
+## How it showed
+
+Four other machines were well, and the lost one had at most one copy of anything. A node logged "waiting for the store, which holds the data key" for ever.
+
+## Cause
+
+A listing of the store's objects failed if any three servers did not answer. It counted servers, and not the copies that they could hold.
+
+## Fix
+
+In a cluster of three machines or more, the put of an object now fails rather than leave all its copies on one machine. A listing therefore does without any
+number of servers that share a machine. It does so only if it finds the data key, in case the other machines are new and repair has yet to fill them.
+
+## Test
+
+    go test ./internal/storage/store/replica -run 'TestObjectsCanBeListedWithoutOneMachineOfThreeServers|TestNoObjectIsPutOnOneMachineAlone'
+
+## Cost
+
+If only one machine of three or more is up, the catalog cannot be written, even if that machine has three servers.
+A cluster of two machines still cannot do without one that has three servers. No cost in speed was measured.
