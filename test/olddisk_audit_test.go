@@ -471,9 +471,6 @@ func TestForkingAnActorWithALongAllowListDoesNotWedgeIt(t *testing.T) {
 
 // Two machines are lost, each with a member and a store server. The rebuild is run before the new store servers are up.
 func TestNewStoreServersCanJoinAfterARebuildHasFailedForLackOfThem(t *testing.T) {
-	if knownbug.Open(t, "REG-8") {
-		return
-	}
 	t.Parallel()
 	r := ownCluster(t, localcluster.Options{Nodes: 3, Workers: 2, Args: smallNodes})
 	members := r.Info().Role(localcluster.RoleRegistry)
@@ -487,8 +484,8 @@ func TestNewStoreServersCanJoinAfterARebuildHasFailedForLackOfThem(t *testing.T)
 		rig.Check(t, os.RemoveAll(p.Dir))
 	}
 	r.startAll(t, members...)
-	_, err := torpor(t, nil, "registry", "rebuild", "--dir", r.Dir())
-	t.Log("with two store servers, the rebuild says:", err)
+	_, err := torpor(t, nil, "registry", "rebuild", "--dir", r.Dir(), "--without", lost[0].Name, "--without", lost[1].Name)
+	mentions(t, err, "too few store servers serve") // It has begun, and cannot finish.
 
 	for _, p := range lost {
 		if err := r.Restart(p.Name); err != nil || ends(t, p, 10*time.Second) {
@@ -504,9 +501,6 @@ func TestNewStoreServersCanJoinAfterARebuildHasFailedForLackOfThem(t *testing.T)
 
 // Each member's folder is copied at one instant, but not at the same instant as the others.
 func TestUpRebuildsFromMembersThatWereCopiedOneAfterAnother(t *testing.T) {
-	if knownbug.Open(t, "REG-17") {
-		return
-	}
 	t.Parallel()
 	r := ownCluster(t, localcluster.Options{Nodes: 3, Workers: 2, Args: smallNodes})
 	members := r.Info().Role(localcluster.RoleRegistry)

@@ -27,7 +27,7 @@ func Store(ctx context.Context, s actor.StoreServer, dir string, join []string, 
 	}
 	log.Info("enrolling in the registry", "join", join)
 	lastName, _, _ := strings.Cut(string(last), " at ")
-	if err := register(ctx, s, lastName, join, keys, log); err != nil {
+	if err := register(ctx, s, lastName, join, keys); err != nil {
 		return fmt.Errorf("enrol %s: %w", s.Name, err)
 	}
 	if err := os.WriteFile(path, []byte(note), 0o600); err != nil {
@@ -46,8 +46,9 @@ func Addr(dir string) (addr string, err error) {
 }
 
 // register puts s in the registry. lastName is the name under which its folder was enrolled, or empty if it never was.
-func register(ctx context.Context, s actor.StoreServer, lastName string, join []string, keys *trust.Keys, log *slog.Logger) error {
-	reg, err := registry.Connect(ctx, join, keys, "", log)
+func register(ctx context.Context, s actor.StoreServer, lastName string, join []string, keys *trust.Keys) error {
+	// A rebuild may have stopped for lack of store servers. It keeps those that enrol before it is run again.
+	reg, err := registry.ConnectToRebuild(ctx, join, keys)
 	if err != nil {
 		return err
 	}

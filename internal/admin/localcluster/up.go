@@ -31,6 +31,7 @@ type Config struct {
 	Ready func(Info)                 // Ready is called once the cluster serves.
 	Log   *slog.Logger
 	// CatchUp rebuilds the registry if it is old or empty. It is called once the members and the store serve, before any node starts.
+	// Its error may be ErrNoQuorum.
 	CatchUp func(context.Context, Config, *trust.Keys, []Process) error
 }
 
@@ -149,7 +150,7 @@ func (r *run) start(ctx context.Context, token string) error {
 	defer cancel()
 	for _, role := range []string{RoleRegistry, RoleStore, RoleNode} {
 		if role == RoleNode && r.CatchUp != nil {
-			if err := r.CatchUp(ctx, r.Config, r.keys, r.processes); err != nil {
+			if err := r.catchUp(ctx); err != nil {
 				return err
 			}
 		}

@@ -86,6 +86,16 @@ func (b Rebuild) needed(ctx context.Context) (why string, err error) {
 	return "", err
 }
 
+// CheckSource returns nil if Run could read the whole catalog. It needs no Registry.
+func (b Rebuild) CheckSource(ctx context.Context) error {
+	ctx = b.hearingAll(ctx)
+	if err := b.awaitServers(ctx); err != nil {
+		return err
+	}
+	_, err := b.readAll(ctx, false)
+	return err
+}
+
 // RunIfNeeded calls Run if Needed gives a reason. A process that owns all of the registry's members calls it at its start.
 func (b Rebuild) RunIfNeeded(ctx context.Context) error {
 	why, err := b.needed(ctx) // A start that needs no rebuild bears the loss of a server.

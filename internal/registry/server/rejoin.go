@@ -27,6 +27,9 @@ var errRejoin = errors.New("it must join afresh")
 
 // prepareStart decides whether this member carries on, founds the registry or joins it afresh, and sets cfg for that.
 func (m *Member) prepareStart(ctx context.Context, cfg *config.ServerConfig) error {
+	if err := m.showAwaitsReadmission(false); err != nil {
+		return err
+	}
 	g := m.group
 	counter, err := g.state.get(m.cfg.Name)
 	if err != nil {
@@ -60,8 +63,11 @@ func (m *Member) rejoin(ctx context.Context, cfg *config.ServerConfig, witnessed
 	if err := g.markStale(); err != nil {
 		return err
 	}
+	if err := m.showAwaitsReadmission(true); err != nil {
+		return err
+	}
 	members, err := g.askToRejoin(ctx)
-	if err != nil {
+	if err = errors.Join(err, m.showAwaitsReadmission(false)); err != nil {
 		return err
 	}
 	// A quorum of the others has just agreed to that, so this copy is not the last.
