@@ -295,6 +295,17 @@ func (c Catalog) FollowChanges(ctx context.Context, after int64, f Follower) err
 		return ErrReplaced
 	}
 	start.revision = after
+
+	// The clock is written four times a second, and an idle cluster must put nothing in the store. So its latest
+	// value is told only along with the next other change, which may hold a time that was read from it.
+	read, err := c.r.list(ctx, span{from: clockKey})
+	if err != nil {
+		return err
+	}
+	var clock *mvccpb.KeyValue
+	if len(read.kvs) > 0 {
+		clock = read.kvs[0]
+	}
 	err = c.r.follow(ctx, everyKey, start, func(events []*mvccpb.Event) {
 		for _, e := range events {
 			switch key := string(e.Kv.Key); {
@@ -303,8 +314,14 @@ func (c Catalog) FollowChanges(ctx context.Context, after int64, f Follower) err
 			case key == writerKey:
 				f.WriterIs(string(e.Kv.Value), e.Kv.ModRevision)
 			case key == clockKey:
-				// The clock is written four times a second, and an old value does no harm, so only snapshots have it.
+				if e.Kv.ModRevision > read.revision {
+					clock = e.Kv
+				}
 			case lasting(key):
+				if clock != nil {
+					f.Changed(Change{Key: clockKey, Value: clock.Value})
+					clock = nil
+				}
 				f.Changed(Change{Key: key, Value: e.Kv.Value, Deleted: e.Type == mvccpb.Event_DELETE})
 			}
 		}

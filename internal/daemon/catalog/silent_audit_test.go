@@ -48,11 +48,8 @@ func TestARebuildDoesNotFallBackToAnEarlierSnapshotInSilence(t *testing.T) {
 	}
 }
 
-// Only snapshots have the service clock. A sandbox's end on that clock is in every segment.
+// A segment has a sandbox's end on the service clock, so it must have that clock too.
 func TestTheServiceClockDoesNotFallInARebuild(t *testing.T) {
-	if knownbug.Open(t, "REG-18") {
-		return
-	}
 	r := newRig(t)
 	n := r.start("node")
 	r.await()
@@ -81,4 +78,16 @@ func TestTheServiceClockDoesNotFallInARebuild(t *testing.T) {
 	if left := w.ServiceEnds - now; left > 6*time.Minute {
 		t.Errorf("the service clock fell from 24h to %v, so a sandbox with a timeout of 5m is deleted after %v", now, left)
 	}
+}
+
+// The clock moves under one writer, which has no reason to put it. The change that follows is the next writer's.
+func TestANewWriterPutsTheServiceClockWithItsFirstChange(t *testing.T) {
+	r := newRig(t)
+	n := r.start("first")
+	r.await()
+	Must(t, r.reg.ServiceClock().Advance(r.ctx, func(registry.Clock) registry.Clock { return registry.Clock{Now: time.Hour} }))
+	r.await()
+	Must(t, n.stop())
+	r.record("key")
+	r.isCurrent()
 }
