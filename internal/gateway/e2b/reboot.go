@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strconv"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node/peer"
@@ -13,9 +14,20 @@ import (
 // isFalse reports whether a client has said no, as opposed to yes or nothing.
 func isFalse(choice *bool) bool { return choice != nil && !*choice }
 
+// serviceClockLag is how far the service clock may be behind the time that the cluster has served.
+const serviceClockLag = 3 * time.Second
+
 // needsReboot reports whether a timeout has paused a sandbox that was to keep only its files then.
 // The timer itself only pauses it. Its memory is given up before anything can run in it again.
-func needsReboot(ws registry.Workspace) bool { return ws.FilesOnly && ws.IsPaused() && !ws.Paused }
+//
+// That cannot be undone, so the service clock must agree. A sandbox that a wrong clock or an outage has paused early keeps its memory.
+func (s *Server) needsReboot(ctx context.Context, ws registry.Workspace) (bool, error) {
+	if !ws.FilesOnly || !ws.IsPaused() || ws.Paused {
+		return false, nil
+	}
+	now, err := s.now(ctx)
+	return err == nil && ws.ServiceEnds <= now.Service+serviceClockLag, err
+}
 
 // rebootKey names the one reboot of a sandbox's present pause. All who ask for that reboot, or ask again, use the same key.
 // The timeout stays as it is during a pause, and whatever ends the pause sets a new one, so the next pause has another key.

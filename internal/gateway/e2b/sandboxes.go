@@ -163,7 +163,11 @@ func (s *Server) connect(w http.ResponseWriter, r *http.Request, g token.Grant) 
 	if err != nil {
 		return err
 	}
-	if ws.IsPaused() && isFalse(body.Memory) || needsReboot(ws) {
+	timedOut, err := s.needsReboot(r.Context(), ws)
+	if err != nil {
+		return err
+	}
+	if ws.IsPaused() && isFalse(body.Memory) || timedOut {
 		if err := s.reboot(r.Context(), ws); err != nil {
 			return err
 		}
@@ -222,7 +226,11 @@ func (s *Server) pause(w http.ResponseWriter, r *http.Request, g token.Grant) er
 	}
 	ctx := r.Context()
 	already := false
-	if needsReboot(ws) {
+	timedOut, err := s.needsReboot(ctx, ws)
+	if err != nil {
+		return err
+	}
+	if timedOut {
 		// This must come before the change below, after which nothing would show that a reboot was due.
 		if err := s.reboot(ctx, ws); err != nil {
 			return err
