@@ -157,6 +157,12 @@ type Sleeper interface {
 // Exiter is an Instance that can tell when its guest has begun to exit.
 type Exiter interface{ Exiting() bool }
 
+// MemoryChecker is an Instance that can tell a limit on memory which its guest could not meet by losing processes.
+type MemoryChecker interface {
+	// CheckMemory refuses such a limit with actor.Conflict.
+	CheckMemory(limit int64) error
+}
+
 // Trickler is an Instance that can tell a trickle, which is a server's answer in many small parts, such as a model's words.
 type Trickler interface {
 	// BatchTrickles says whether the parts are gathered for a moment, so that the guest runs less often.

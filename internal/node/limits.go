@@ -50,6 +50,12 @@ func (a *localActor) setLimits(req *queuedRequest) error {
 	if err != nil {
 		return err
 	}
+	if checker, ok := a.instance.(MemoryChecker); ok {
+		limit := a.inc.spec.Limits().With(step.Record.Limits).Memory
+		if err := a.interruptibly(func() error { return checker.CheckMemory(limit) }); err != nil {
+			return err
+		}
+	}
 	if !a.apply(step) {
 		return errors.New("the incarnation ended during a change of limits")
 	}

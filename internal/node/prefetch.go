@@ -8,6 +8,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/policy/lifecycle"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 // unstartedPerWorker bounds the actors that have neither an instance nor a worker. Beyond it, the node takes
@@ -78,7 +79,7 @@ func (a *localActor) stepHint(v view) bool {
 // startFrozen restores rec's head with no worker and no incarnation.
 // The instance is a cache of that head, like one that has been released.
 func (n *Node) startFrozen(ctx context.Context, rec actor.Record) (Instance, error) {
-	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	ctx, cancel := wait.WithPatience(ctx, startTimeout)
 	defer cancel()
 	t, err := n.cfg.Registry.TemplateOf(ctx, rec)
 	if err != nil {

@@ -11,11 +11,13 @@ import (
 	"github.com/torpor-dev/torpor/internal/policy/lifecycle"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
 	"github.com/torpor-dev/torpor/internal/policy/schedule"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 	"github.com/torpor-dev/torpor/internal/telemetry/timeline"
 	"github.com/torpor-dev/torpor/internal/telemetry/tracing"
 )
 
 // startTimeout bounds how long a store that cannot be reached holds a worker. It is a judgement.
+// A restore that makes progress starts it afresh.
 const startTimeout = 30 * time.Second
 
 // wakeReport describes a wake, for the headers of the first answer after it.
@@ -122,7 +124,7 @@ func (a *localActor) wakeFailed(head *queuedRequest, err error) {
 func (a *localActor) activate(rec actor.Record, report *wakeReport, span *tracing.Span) error {
 	n := a.node
 	a.discardIfOutdated(rec)
-	ctx, cancel := context.WithTimeout(n.ctx, startTimeout)
+	ctx, cancel := wait.WithPatience(n.ctx, startTimeout)
 	defer cancel()
 	template, err := a.templateForWake(ctx, rec)
 	if err != nil {

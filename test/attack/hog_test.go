@@ -52,12 +52,12 @@ func TestMemoryHogs(t *testing.T) {
 	r := newHogCluster(t, 3<<30, 3000)
 	template := r.template(t, small)
 	// Each tries for about 1 GiB: the first of its own pages, and the rest of its sentry's heap. The hog is pid 1.
-	for _, hog := range []string{"anonymous?n=1000", "pipes?n=1000", "sockets?n=5000", "xattrs?n=17000"} {
+	for _, hog := range []string{"anonymous?n=1000", "pipes?n=1000", "sockets?n=5000"} {
 		name, _, _ := strings.Cut(hog, "?")
 		r.attack(t, name, template, func(_ *testing.T, a actor) { a.dies("/"+hog, "memory") })
 	}
 	// These try for as much in /dev/shm, which is full at half of the guest's memory.
-	for _, hog := range []string{"tmpfs?n=1000", "inodes?n=200000"} {
+	for _, hog := range []string{"tmpfs?n=1000", "inodes?n=200000", "xattrs?n=17000"} {
 		name, _, _ := strings.Cut(hog, "?")
 		r.attack(t, name, template, func(t *testing.T, a actor) {
 			contains(t, name, a.must("/http/"+hog), "no space left")

@@ -16,7 +16,6 @@ import (
 
 // openBugs marks the cases that are expected to fail. A fix deletes its lines.
 var openBugs = map[string]string{
-	"alarm-during-a-sleep":        "CLI-1",
 	"resume-during-a-save":        "CLI-3",
 	"stdin-and-a-pause":           "CLI-4",
 	"many-commands-and-a-move":    "CLI-5",

@@ -101,10 +101,10 @@ func (c Config) threads() (string, error) {
 		sysctl("kernel.pid_max"), sysctl("kernel.threads-max"), cgroupLimit)
 }
 
-// mappings checks vm.max_map_count. The kernel's old default earns only a warning, although a guest with a large and scattered
-// heap can use it up.
+// mappings checks vm.max_map_count. The kernel's old default earns only a warning. A guest with a large and scattered
+// heap can use it up, and is then slower.
 func mappings() (string, error) {
-	return checkLimits(65530, 1<<20, "a guest crashes if its memory is in more pieces", sysctl("vm.max_map_count"))
+	return checkLimits(65530, 1<<20, "a guest is slow if its memory is in more pieces", sysctl("vm.max_map_count"))
 }
 
 func (c Config) memory() (string, error) {

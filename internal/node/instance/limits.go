@@ -28,6 +28,23 @@ func CheckLimits(l actor.Limits) error {
 	return network.CheckAllow(l.AllowEgress)
 }
 
+// CheckMemory implements node.MemoryChecker.
+func (inst *instance) CheckMemory(limit int64) error {
+	lowered := limit != 0 && (inst.limits.Memory == 0 || limit < inst.limits.Memory)
+	if !lowered {
+		return nil
+	}
+	lasting, err := inst.sandbox.LastingMemory()
+	if err != nil {
+		return inst.unlessHalted(err)
+	}
+	if lasting > limit/2 {
+		return actor.Errorf(actor.Conflict, "the guest has %d MiB in /dev/shm, other tmpfs mounts and System V segments, "+
+			"which may have only half of its memory: delete some of that first", lasting>>20)
+	}
+	return nil
+}
+
 // SetLimits implements node.Instance.
 func (inst *instance) SetLimits(to actor.Limits) error {
 	from := inst.limits

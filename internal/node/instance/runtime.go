@@ -2,10 +2,12 @@ package instance
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"sync"
+	"syscall"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
@@ -148,6 +150,7 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 		spec.Env = unpack.AuthorityForNode(spec.Env) // Only a boot uses the variables.
 	}
 	var names []byte
+	var agent *os.File
 	sandbox, err := rt.Sandboxes.Start(ctx, gvisor.Options{
 		Spec:        spec,
 		Memory:      image.Memory,
@@ -156,12 +159,13 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 		Output:      output,
 		DiskStalled: func() bool { return reads.stalled() || inst.share.Reading() },
 		Template:    func() *os.File { return inst.templateRoot(ctx) },
+		Program:     func() *os.File { return agent },
 		Files: func() (root, unlinked *os.File, err error) {
 			if err := mount(); err != nil {
 				return nil, nil, err
 			}
 			if image.Build() == "" {
-				err = rt.prepareBoot(ctx, inst.volume, opts.rescue)
+				agent, err = rt.prepareBoot(ctx, inst.volume, opts.rescue)
 			}
 			return inst.volume.Root, inst.volume.Unlinked, err
 		},
@@ -212,17 +216,22 @@ func (rt *Runtime) mountVolume(ctx context.Context, inst *instance, size int64, 
 	return nil
 }
 
-// prepareBoot readies the files of an actor that has no saved memory.
-func (rt *Runtime) prepareBoot(ctx context.Context, v *volume.Volume, rescue bool) error {
+// prepareBoot readies the files of an actor that has no saved memory. If a rescue's guest agent
+// does not fit among them, it returns the agent's program, for the sandbox to keep in memory.
+func (rt *Runtime) prepareBoot(ctx context.Context, v *volume.Volume, rescue bool) (agent *os.File, _ error) {
 	if err := v.ClearUnlinked(); err != nil {
-		return fmt.Errorf("free the deleted files of earlier processes: %w", err)
+		return nil, fmt.Errorf("free the deleted files of earlier processes: %w", err)
 	}
 	if !rescue {
-		return nil
+		return nil, nil
 	}
-	if err := unpack.Program(ctx, v.Root, protocol.Program, rt.Agent); err != nil {
+	err := unpack.Program(ctx, v.Root, protocol.Program, rt.Agent)
+	if errors.Is(err, syscall.ENOSPC) {
+		return os.Open(rt.Agent)
+	}
+	if err != nil {
 		// The error is not wrapped, because unpack's errors blame the client and this one must not.
-		return fmt.Errorf("put the guest agent among the actor's files: %v", err)
+		return nil, fmt.Errorf("put the guest agent among the actor's files: %v", err)
 	}
-	return nil
+	return nil, nil
 }

@@ -76,6 +76,19 @@ func (s *Sandbox) SetMemory(bytes int64) error {
 	return s.callLocked("SetMemory", memoryArgs{bytes, s.hostMemoryLocked()})
 }
 
+// LastingMemory returns how many bytes of the guest's memory no kill would free: files in a tmpfs, and System V segments.
+// The sentry lets them have half of the limit.
+func (s *Sandbox) LastingMemory() (bytes int64, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.Err(); err != nil {
+		return 0, err
+	}
+	defer s.limitSilence()()
+	_, err = s.sentry.call("Lasting", nil, &bytes, nil, 0)
+	return bytes, s.explainCallError(err)
+}
+
 // killLargestProcess returns when the process's memory is free. It fails if that is pid 1, or if the guest is frozen.
 func (s *Sandbox) killLargestProcess(reason string) error {
 	s.mu.Lock()

@@ -2,6 +2,7 @@ package gvisor
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -11,31 +12,42 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 // A restore is watched, so that one that hangs is told from one that waits for the store or for a processor. Time is
 // counted in checks, so that time in which the node itself was stopped does not count.
 const (
 	restoreCheckEvery = 100 * time.Millisecond
-	// A restore has hung once the sentry has been asleep at maxAsleepChecks checks, with nothing asked of the store. One
-	// that works is hardly ever found so. Two tries of 3 s fit in the default Torpor-Wait, with room to spare.
+	// A restore has hung once the sentry has been asleep at maxAsleepChecks checks, with nothing asked of the store, if the
+	// sandbox has meanwhile neither grown nor used workTime of processor time. The sentry of one that works sleeps while
+	// it starts each host process. Two tries of 3 s fit in the default Torpor-Wait, with room to spare.
 	maxAsleepChecks = 30
-	// It has also hung if it has used spinTime of processor time after spinChecks checks. The node gives up on any start after 30 s.
+	workTime        = 300 * time.Millisecond
+	// It has also hung if the sandbox has not grown for spinChecks checks, in which the sentry has used spinTime of
+	// processor time. The node gives up on any start after 30 s with no growth.
 	spinChecks = 250
 	spinTime   = 20 * time.Second
+	// A sandbox has grown if it has more processes than ever, or minGrowth more memory. Both have limits, so no restore
+	// grows for ever. That is measured at one check in growthCheckEvery.
+	minGrowth        = 1 << 20
+	growthCheckEvery = 10
 )
 
 // errSentryFailed means that the sentry ended itself, as it does when it panics.
 var errSentryFailed = errors.New("the sandbox failed")
 
-// watchRestore kills the sandbox if its restore hangs before ended is called.
+// watchRestore kills the sandbox if its restore hangs before ended is called. It tells ctx of each sign of progress.
 //
 // Preconditions: the volume is mounted, since the sentry sleeps until then.
-func (s *Sandbox) watchRestore(diskStalled func() bool) (ended func()) {
+func (s *Sandbox) watchRestore(ctx context.Context, diskStalled func() bool) (ended func()) {
 	done := make(chan struct{})
 	go func() {
-		asleep := 0
-		for checks := 1; ; checks++ {
+		w := restoreWatch{
+			size:    func() (int, int64) { return len(s.group.Processes()), s.group.MemoryUsed() },
+			cpuTime: s.CPUTime,
+		}
+		for {
 			select {
 			case <-done:
 				return
@@ -43,17 +55,62 @@ func (s *Sandbox) watchRestore(diskStalled func() bool) (ended func()) {
 			}
 			waiting := s.pager.Busy() || diskStalled != nil && diskStalled()
 			awake, used := s.sentry.activity()
-			if !waiting && !awake {
-				asleep++
+			grew, hung := w.check(!waiting && !awake, used)
+			if grew {
+				wait.Progress(ctx)
 			}
-			spinning := checks >= spinChecks && used >= spinTime
-			if asleep == maxAsleepChecks || spinning {
+			if hung {
 				s.fail(fmt.Errorf("%w: the restore hung", actor.ErrUnrestorable))
 				return
 			}
 		}
 	}()
 	return func() { close(done) }
+}
+
+// A restoreWatch tells a restore that has hung from one that is slow.
+type restoreWatch struct {
+	// These measure the whole sandbox, which is slow if it has many processes.
+	size    func() (processes int, memory int64)
+	cpuTime func() time.Duration
+
+	checks int
+	// processes and memory are the sandbox's size when it last grew, which was at the check grewAt.
+	// The sentry had then used usedAtGrowth of processor time.
+	processes    int
+	memory       int64
+	grewAt       int
+	usedAtGrowth time.Duration
+	// asleep counts the checks that have found the sentry asleep since the last progress.
+	// At the first of them the sandbox had used cpuAtSleep.
+	asleep     int
+	cpuAtSleep time.Duration
+}
+
+// check is told whether the sentry is asleep with nothing to wait for, and how much processor time it has used.
+func (w *restoreWatch) check(asleep bool, used time.Duration) (grew, hung bool) {
+	if w.checks%growthCheckEvery == 0 {
+		processes, memory := w.size()
+		if grew = processes > w.processes || memory >= w.memory+minGrowth; grew {
+			w.processes, w.memory = max(w.processes, processes), max(w.memory, memory)
+			w.grewAt, w.usedAtGrowth = w.checks, used
+			w.asleep = 0
+		}
+	}
+	w.checks++
+	if asleep {
+		w.asleep++
+		if w.asleep == 1 {
+			w.cpuAtSleep = w.cpuTime()
+		}
+	}
+	if w.asleep == maxAsleepChecks {
+		w.asleep = 0
+		if w.cpuTime()-w.cpuAtSleep < workTime {
+			return grew, true
+		}
+	}
+	return grew, w.checks-w.grewAt >= spinChecks && used-w.usedAtGrowth >= spinTime
 }
 
 // activity reports whether a thread of the sentry runs, or waits for a processor or a disk. It also adds up the threads' processor time.

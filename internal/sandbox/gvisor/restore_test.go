@@ -120,3 +120,35 @@ func TestARestoreHangsOnlyIfItWaitsForNothing(t *testing.T) {
 		t.Errorf("after %d looks, of which %d found the disk stalled: %v", checks.Load(), maxAsleepChecks, err)
 	}
 }
+
+func TestARestoreHangsOnlyIfItMakesNoProgress(t *testing.T) {
+	const checks = 10 * spinChecks
+	for name, c := range map[string]struct {
+		asleep bool
+		// These say how much each check adds.
+		processes       int
+		memory          int64
+		sentry, sandbox time.Duration
+		hangsAt         int
+	}{
+		"it starts processes":      {asleep: true, processes: 1},
+		"its other processes work": {asleep: true, sandbox: restoreCheckEvery},
+		"it loads a large state":   {memory: minGrowth, sentry: restoreCheckEvery},
+		"it sleeps":                {asleep: true, sandbox: time.Millisecond, hangsAt: maxAsleepChecks},
+		"it spins":                 {sentry: restoreCheckEvery, hangsAt: spinChecks},
+	} {
+		var n, hungAt int
+		w := restoreWatch{
+			size:    func() (int, int64) { return 1 + n*c.processes, int64(n) * c.memory },
+			cpuTime: func() time.Duration { return time.Duration(n) * (c.sentry + c.sandbox) },
+		}
+		for n = 1; n <= checks && hungAt == 0; n++ {
+			if _, hung := w.check(c.asleep, time.Duration(n)*c.sentry); hung {
+				hungAt = n
+			}
+		}
+		if hungAt != c.hangsAt {
+			t.Errorf("a restore hung at check %d, and not at %d, when %s", hungAt, c.hangsAt, name)
+		}
+	}
+}

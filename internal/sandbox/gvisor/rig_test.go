@@ -276,7 +276,7 @@ func (r *rig) startUnwatched(ctx context.Context, o Options) *Sandbox {
 	check(r.t, err)
 	s.pager.Descriptor = nil
 	s.taken.Store(true)
-	check(r.t, s.start(o, args))
+	check(r.t, s.start(ctx, o, args))
 	return s
 }
 

@@ -35,6 +35,9 @@ type Options struct {
 	Files func() (root, unlinked *os.File, err error)
 	// Template, if set, is called after Files. It returns the root of the template's shared mount, or nil. The caller keeps it.
 	Template func() *os.File
+	// Program, if set, is called after Files at a boot. If it returns a file, the guest gets a copy of that as the
+	// command's program, in a tmpfs that covers the program's folder. The file is closed afterwards.
+	Program func() *os.File
 	// Kernel returns the state to restore. If Build is empty it is not called, and Spec.Command boots.
 	Kernel func() ([]byte, error)
 	// Build names the sandbox build that saved that state.
@@ -184,7 +187,7 @@ func (p *Pool) Start(ctx context.Context, o Options) (*Sandbox, error) {
 	}
 	s.taken.Store(true)
 	stop := context.AfterFunc(ctx, func() { s.fail(context.Cause(ctx)) })
-	err = s.start(o, args)
+	err = s.start(ctx, o, args)
 	if !stop() && err == nil {
 		err = context.Cause(ctx)
 	}
@@ -195,7 +198,7 @@ func (p *Pool) Start(ctx context.Context, o Options) (*Sandbox, error) {
 	return s, nil
 }
 
-func (s *Sandbox) start(o Options, args guestArgs) error {
+func (s *Sandbox) start(ctx context.Context, o Options, args guestArgs) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err := s.Err(); err != nil {
@@ -218,7 +221,7 @@ func (s *Sandbox) start(o Options, args guestArgs) error {
 	if o.Build == "" {
 		err = s.bootLocked(o, args)
 	} else {
-		err = s.restoreLocked(o, args)
+		err = s.restoreLocked(ctx, o, args)
 	}
 	if err != nil {
 		return err
@@ -240,6 +243,12 @@ func (s *Sandbox) bootLocked(o Options, args guestArgs) error {
 	}
 	s.pager.Start(s.memoryFiles[0], o.Memory, s.ceiling.Load(), s.fail)
 	files, err := s.readyLocked(o, args)
+	if err == nil && o.Program != nil {
+		if program := o.Program(); program != nil {
+			defer program.Close()
+			files = append(files, program)
+		}
+	}
 	if err == nil {
 		err = s.callLocked("Boot", args, files...)
 	}
@@ -249,7 +258,7 @@ func (s *Sandbox) bootLocked(o Options, args guestArgs) error {
 	return nil
 }
 
-func (s *Sandbox) restoreLocked(o Options, args guestArgs) error {
+func (s *Sandbox) restoreLocked(ctx context.Context, o Options, args guestArgs) error {
 	saved, err := o.Kernel()
 	if err != nil {
 		return err
@@ -273,7 +282,7 @@ func (s *Sandbox) restoreLocked(o Options, args guestArgs) error {
 	if err != nil {
 		return fmt.Errorf("restore the sandbox: %w", err)
 	}
-	ended := s.watchRestore(o.DiskStalled)
+	ended := s.watchRestore(ctx, o.DiskStalled)
 	defer ended()
 	if err := s.callLocked("Restore", args, append(files, state)...); err != nil {
 		return s.classifyRestoreError(err)

@@ -1,0 +1,24 @@
+# CLI-1. A signal that came due during a sleep or a save did not interrupt its call
+
+## How it showed
+
+Up to a third of the Python programs that waited in `read` or `pause` for an alarm hung for good, once their E2B sandbox had slept.
+
+## Cause
+
+A freeze or a save interrupts each call that waits. Most were then restarted from the program's own code. A timer that was due fired at just that moment,
+so the handler ran outside of the call, and the call went back to waiting.
+
+## Fix
+
+Patch 0082 now makes every such call again inside the sentry, as it already did for a few. The task never leaves its call, so any signal finds it there, also under a tracer.
+A relative timeout of `poll` or `select` keeps its deadline too. And patch 0150 no longer says that a guest has no timer when its alarm has just fired, and its task has yet to run.
+
+## Test
+
+    go test ./test -run 'TestASignalThatComesDueInASleep'
+    go test ./test/e2b -run TestHardCases/alarm-during-a-sleep
+
+## Cost
+
+A checkpoint has a few more bytes for each task that waits. The time was not measured.

@@ -1,0 +1,26 @@
+# SBX-1. A process that forked after a wake was killed, or crashed its sandbox
+
+## How it showed
+
+A process of 1,000 MiB forked after a wake and wrote one page in six. It died of `SIGSEGV`, or the sentry panicked in `munmap`.
+The harm added up over wakes: stock Redis lost its background save in the eighth.
+
+## Cause
+
+For speed, patch 0001 broke copy-on-write one page at a time while memory was cold, where stock gVisor copies 2 MiB.
+Each copy is a host mapping of its own, and the host allows a process 65,530.
+
+## Fix
+
+That line of patch 0001 is gone. Patch 0160 also lets the sentry survive the limit: see [KNO-10](KNO-10.md).
+
+## Test
+
+    go test ./test -run 'TestAForkAfterAWake|TestForksOverManyWakes'
+
+## Cost
+
+The first write to a shared page after a fork now fetches and copies the 2 MiB around it, as it does in a guest that never slept.
+We woke a guest with a heap of 128 MiB from a store in RAM, forked it, and wrote 60 scattered pages, three times on a busy machine.
+The writes took 280 to 350 ms, where they had taken 54 to 106 ms. The guest then had 158 MiB resident, where it had had 8 MiB.
+The copies count against its limit. With a remote store the wait is longer, which we did not measure.

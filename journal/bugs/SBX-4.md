@@ -1,0 +1,22 @@
+# SBX-4. Many small kernel objects made a save run out of memory
+
+## How it showed
+
+An actor crashed as it was saved, if a child had left a million inotify events unread, or had filled a few Unix sockets one byte at a time.
+
+## Cause
+
+An inotify queue had no bound, and a socket's queue counted only bytes. A save needs far more memory for a small object than five times its size.
+
+## Fix
+
+Patch 0166 bounds an inotify queue at 16,384 events with `IN_Q_OVERFLOW`, and a socket's queue at one message for every 768 bytes of its buffer, or 512. Linux allows no more.
+The estimate of a save's need still goes by bytes alone, so thousands of such full queues may still be too much for a small guest.
+
+## Test
+
+    go test ./test -run 'TestAnUnreadInotifyQueue|TestSmallWritesToSockets'
+
+## Cost
+
+A writer of small messages waits sooner, as it would on Linux. The time was not measured.
