@@ -7,7 +7,8 @@
 //	the cache       stops first, because it can be rebuilt
 //	spilled pages   stop next, because they can be held in RAM, and a save needs room to get rid of them
 //	packs           stop at the reserve
-//	the reserve     is for what frees space or must not stop: deletions, vacuums, the store's metadata and the registry
+//	the reserve     is for what frees space or must not stop: deletions, vacuums, the store's metadata and the registry,
+//	                and saves that free as much as they write
 package diskroom
 
 import "syscall"
@@ -50,6 +51,12 @@ func (d Disk) Reserve() int64 {
 // ForPacks returns how many more bytes of packs the disk should be given. It is negative if the reserve is in use.
 func (d Disk) ForPacks() int64 {
 	return d.Free - d.Reserve()
+}
+
+// Loan returns how much of the reserve a save may use for a moment, if it frees at least as much as it writes. The rest
+// is enough for deletions and the registry.
+func (d Disk) Loan() int64 {
+	return d.Reserve() / 3
 }
 
 // NearlyFull reports whether saves should do extra work to free room. That work needs room itself, so it starts well

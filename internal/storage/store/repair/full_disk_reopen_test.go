@@ -10,8 +10,8 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/storage/store"
+	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // brimful is three servers on one disk that another program has filled, ballast and all. Each has so many objects
@@ -62,9 +62,6 @@ func (b *brimful) failToPut() {
 
 // Nothing has been lost, so a read must succeed, or say "try again".
 func TestRepairOnAFullDiskDoesNotMakeStoredDataMissing(t *testing.T) {
-	if knownbug.Open(t, "STO-6") {
-		return
-	}
 	b := newBrimful(t)
 	b.failToPut()
 	id := b.objects[0]
@@ -84,13 +81,14 @@ func TestRepairOnAFullDiskDoesNotMakeStoredDataMissing(t *testing.T) {
 // A deletion adds an empty needle, and then finds no room for its row. When repair reopens the volume, SeaweedFS takes
 // that needle for a live one.
 func TestADeletionThatMetAFullDiskIsNotTakenForLostData(t *testing.T) {
-	if knownbug.Open(t, "STO-12") {
-		return
-	}
 	b := newBrimful(t)
 	b.st.Delete(t.Context(), b.objects[0])
 	b.failToPut()
 	Must(t, os.Remove(b.filler))
+	// Repair tries a vacuum first, which hides the needle if it succeeds.
+	for _, s := range b.Servers {
+		Must(t, s.Reopen(t.Context(), seaweed.CatalogVolume, false))
+	}
 	b.run(true)
 	Eventually(t, b.putObject)
 

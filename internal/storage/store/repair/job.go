@@ -25,7 +25,7 @@ func (r *repairer) repairKey(ctx context.Context, pace pace, volume int, key sea
 			ids = append(ids, id)
 		case errors.Is(err, seaweed.ErrMisfiled):
 			r.Stats.Damaged.Add(1)
-			erase(ctx, server, volume, key)
+			r.eraseMisfiled(ctx, server, volume, key, id)
 		case err != nil && !errors.Is(err, store.ErrNotFound):
 			unnamed = append(unnamed, fmt.Errorf("%s: %w", server.Name, err))
 		}
@@ -46,6 +46,17 @@ func (r *repairer) repairKey(ctx context.Context, pace pace, volume int, key sea
 		done = r.repair(ctx, pace, r.view.Load(), id, holders) && done
 	}
 	return done
+}
+
+// eraseMisfiled erases a copy of a pack that is under another's key, unless it may be the last copy.
+func (r *repairer) eraseMisfiled(ctx context.Context, server *replica.Server, volume int, key seaweed.Key, id actor.PackID) {
+	copies, _ := r.store.Copies(ctx, id, func(data []byte) error {
+		_, err := r.Check(data)
+		return err
+	})
+	if copies > 0 || r.dead(ctx, id) {
+		erase(ctx, server, volume, key)
+	}
 }
 
 // repair gives a live pack verified copies on the first three servers that will take them, and then removes the spare
@@ -84,7 +95,8 @@ func (r *repairer) repair(ctx context.Context, pace pace, view *view, id actor.P
 			kept = append(kept, server)
 		case err == nil: // The copy reads back, but the server's index on disk lacks it.
 			done = false
-		case !isVerdict(err):
+		case errors.Is(err, seaweed.ErrRefused) && !state.accepts(j.place.Volume): // Its volume is out of order.
+		case !needsNewCopy(err):
 			trusted++
 			done = false
 		case !state.accepts(j.place.Volume): // The server cannot take a copy, so the next one is tried.
@@ -126,6 +138,12 @@ func isVerdict(err error) bool {
 	return errors.Is(err, store.ErrNotFound) || errors.Is(err, actor.ErrDamaged)
 }
 
+// needsNewCopy reports whether err shows that a server has no copy that it can serve.
+func needsNewCopy(err error) bool { return isVerdict(err) || errors.Is(err, seaweed.ErrUnreadable) }
+
+// isBadCopy reports whether err shows that a server has a copy, and cannot serve it.
+func isBadCopy(err error) bool { return needsNewCopy(err) && !errors.Is(err, store.ErrNotFound) }
+
 // inspect returns nil if a server has a good copy. It reads each server's copy only once.
 func (j *job) inspect(ctx context.Context, server *replica.Server) error {
 	if err, ok := j.verdicts[server.Name]; ok {
@@ -145,7 +163,7 @@ func (j *job) inspect(ctx context.Context, server *replica.Server) error {
 			j.data = data
 		}
 	}
-	if errors.Is(err, actor.ErrDamaged) {
+	if isBadCopy(err) {
 		j.Stats.Damaged.Add(1)
 		j.Log.Warn("found a damaged copy", "pack", j.id, "server", server.Name, "error", err)
 	}
@@ -200,7 +218,7 @@ func (j *job) copyTo(ctx context.Context, server *replica.Server) bool {
 	}
 	err := try()
 	// If a needle's header is corrupt, the server refuses its key until the needle has been erased and vacuumed away.
-	if isVerdict(err) && j.remove(ctx, server) {
+	if needsNewCopy(err) && j.remove(ctx, server) {
 		server.Do(ctx, func(ctx context.Context) error { return server.Vacuum(ctx, j.place.Volume, 0) })
 		err = try()
 	}
@@ -223,7 +241,7 @@ func (j *job) trim(ctx context.Context, view *view, holders, kept replica.Server
 	last := slices.Index(order, kept[len(kept)-1])
 	done := true
 	for i, server := range order {
-		spare := holds(holders, server) && (i > last || errors.Is(j.verdicts[server.Name], actor.ErrDamaged))
+		spare := holds(holders, server) && (i > last || isBadCopy(j.verdicts[server.Name]))
 		if !spare {
 			continue
 		}
@@ -286,7 +304,7 @@ func (j *job) remove(ctx context.Context, server *replica.Server) (found bool) {
 		return true
 	}
 	id, err := identify(ctx, server, j.place.Volume, j.place.Key)
-	if id != j.id && !errors.Is(err, actor.ErrDamaged) {
+	if id != j.id && !isBadCopy(err) {
 		return false
 	}
 	return erase(ctx, server, j.place.Volume, j.place.Key) == nil

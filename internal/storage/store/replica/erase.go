@@ -18,7 +18,10 @@ func (s *Store) HasPacks(ctx context.Context) (bool, error) {
 	var found atomic.Bool
 	failures := s.askAll(ctx, func(ctx context.Context, server *Server) error {
 		status, err := server.Status(ctx)
-		for _, v := range status.Volumes {
+		for i, v := range status.Volumes {
+			if !v.Open() {
+				err = fmt.Errorf("volume %d is not open", i+1)
+			}
 			if v.ID != seaweed.CatalogVolume && v.Puts > v.Deletes {
 				found.Store(true)
 			}

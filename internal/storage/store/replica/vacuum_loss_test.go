@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,7 +12,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
 	"github.com/torpor-dev/torpor/internal/support/diskroom"
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 func newIDOfVolume(volume int) actor.PackID {
@@ -25,9 +25,18 @@ func newIDOfVolume(volume int) actor.PackID {
 // A vacuum ends by copying the packs that were put while it ran. Here each disk has room for the vacuum, and for one
 // such pack, but not for that pack's second copy. The vacuum may fail, but the pack was acknowledged and must stay.
 func TestAPackThatIsPutDuringAVacuumSurvivesAFullDisk(t *testing.T) {
-	if knownbug.Open(t, "STO-1") {
-		return
+	// On a busy machine a vacuum can get too far before its server is stopped. Each attempt has its own servers.
+	arranged := false
+	for attempt := 0; attempt < 20 && !arranged && !t.Failed(); attempt++ {
+		t.Run("attempt", func(t *testing.T) { arranged = putDuringVacuums(t) })
 	}
+	if !arranged && !t.Failed() {
+		t.Fatal("no put was acknowledged during the vacuums")
+	}
+}
+
+// putDuringVacuums reports whether its put fell into the vacuums, and was acknowledged.
+func putDuringVacuums(t *testing.T) bool {
 	const (
 		volume = 1
 		mib    = 1 << 20
@@ -63,7 +72,9 @@ func TestAPackThatIsPutDuringAVacuumSurvivesAFullDisk(t *testing.T) {
 			_, err := os.Stat(s.File(volume, ".cpd"))
 			return err == nil
 		}
+		var ended atomic.Bool
 		vacuums.Go(func() {
+			defer ended.Store(true)
 			// The server's master ignores the call until it has heard of the volume.
 			for range 300 {
 				if s.Vacuum(t.Context(), volume, 0) != nil {
@@ -75,9 +86,10 @@ func TestAPackThatIsPutDuringAVacuumSurvivesAFullDisk(t *testing.T) {
 				time.Sleep(100 * time.Millisecond)
 			}
 		})
-		for deadline := time.Now().Add(time.Minute); !copying(); {
-			if time.Now().After(deadline) {
-				t.Fatal("no vacuum has begun")
+		for !copying() {
+			if ended.Load() {
+				t.Log("the vacuum was missed")
+				return false
 			}
 		}
 		s.Freeze()
@@ -91,7 +103,8 @@ func TestAPackThatIsPutDuringAVacuumSurvivesAFullDisk(t *testing.T) {
 	err = <-put
 	vacuums.Wait()
 	if err != nil {
-		t.Skipf("the put was refused, which is harmless: %v", err)
+		t.Logf("the put was refused, which is harmless: %v", err)
+		return false
 	}
 
 	for _, s := range c.Servers {
@@ -103,4 +116,5 @@ func TestAPackThatIsPutDuringAVacuumSurvivesAFullDisk(t *testing.T) {
 		_, err := st.Read(t.Context(), id, 0, -1, Check(id))
 		t.Fatalf("an acknowledged pack has %d good copies, and a read of it gives: %v", copies, err)
 	}
+	return true
 }

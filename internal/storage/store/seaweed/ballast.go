@@ -30,10 +30,7 @@ func ballastSize(volume int) int64 { return store.Ballast << (volume - firstBall
 
 // wantedBallast returns the smallest ballast that is a hundredth of what the server holds, and so enough for a vacuum.
 func (s Status) wantedBallast() (volume int) {
-	var held int64
-	for _, v := range s.Volumes {
-		held += v.Bytes
-	}
+	held := s.held()
 	volume = firstBallast
 	for volume < lastBallast && ballastSize(volume) < held/100 {
 		volume++

@@ -33,6 +33,8 @@ const (
 var (
 	// ErrRefused means that the server is alive, and has answered with an error.
 	ErrRefused = errors.New("refused")
+	// ErrUnreadable means that the disk gave an error in place of a needle. That says nothing of the needle, and may pass.
+	ErrUnreadable = fmt.Errorf("%w: the disk cannot read the copy", ErrRefused)
 	// ErrMisfiled means that a needle's key is corrupt, so that no read of its pack can find it.
 	ErrMisfiled = fmt.Errorf("%w: the needle is under another's key", actor.ErrDamaged)
 
@@ -161,7 +163,7 @@ func (c *Client) explain(ctx context.Context, place Place, err error) error {
 		ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 		defer cancel()
 		_, verdict := c.examine(ctx, place.Volume, place.Key)
-		if errors.Is(verdict, actor.ErrDamaged) || errors.Is(verdict, store.ErrNotFound) {
+		if errors.Is(verdict, actor.ErrDamaged) || errors.Is(verdict, store.ErrNotFound) || errors.Is(verdict, ErrUnreadable) {
 			return verdict
 		}
 	}
@@ -248,6 +250,21 @@ func (s Status) Disk() diskroom.Disk {
 
 // Room returns how many more bytes of packs the server should be given. Ballast that it has given up is not for them.
 func (s Status) Room() int64 { return s.Disk().ForPacks() - s.missingBallast() }
+
+// Loan returns how far a save that frees room may go beyond Room. It leaves enough to vacuum a volume of average size,
+// since only a vacuum can pay the loan back.
+func (s Status) Loan() int64 {
+	forVacuum := s.held() / Volumes * 9 / 8
+	return max(min(s.Disk().Loan(), s.Disk().Reserve()-forVacuum), 0)
+}
+
+// held returns the bytes of all the volumes.
+func (s Status) held() (bytes int64) {
+	for _, v := range s.Volumes {
+		bytes += v.Bytes
+	}
+	return bytes
+}
 
 // Status returns the server's status, with volume v at Volumes[v-1].
 func (c *Client) Status(ctx context.Context) (Status, error) {

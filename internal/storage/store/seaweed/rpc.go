@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"google.golang.org/grpc"
@@ -65,7 +66,7 @@ func (c *Client) List(ctx context.Context, volume int) (map[Key]bool, error) {
 }
 
 // Identify returns the name of the pack that has a key. The error is store.ErrNotFound or ErrMisfiled, or wraps
-// actor.ErrDamaged, if the server's answer shows that the needle is missing or damaged.
+// actor.ErrDamaged, if the server's answer shows that the needle is missing or damaged. ErrMisfiled comes with the name.
 func (c *Client) Identify(ctx context.Context, volume int, key Key) (actor.PackID, error) {
 	place, err := c.examine(ctx, volume, key)
 	if err != nil {
@@ -80,25 +81,28 @@ func (c *Client) Identify(ctx context.Context, volume int, key Key) (actor.PackI
 	case ok && PlaceOf(id) == place:
 		return id, nil
 	case ok && PlaceOf(id).cookie == place.cookie:
-		return actor.PackID{}, ErrMisfiled
+		return id, ErrMisfiled
 	}
 	return actor.PackID{}, fmt.Errorf("%w: needle %s is named %q", actor.ErrDamaged, place, params["filename"])
 }
 
-// examine has the server read a whole needle, and check its CRC.
+// examine has the server read a whole needle, and check its CRC. A server that cannot tell, because the volume is not open
+// or the disk fails, gives ErrRefused.
 func (c *Client) examine(ctx context.Context, volume int, key Key) (Place, error) {
 	var reply message
 	const volumeID, needleID = 1, 2 // These are the numbers of the request's fields.
 	req := message{}.uint(volumeID, uint64(volume)).uint(needleID, uint64(key))
 	err := c.volume.Invoke(ctx, volumeService+"VolumeNeedleStatus", req, &reply)
 	switch s := status.Convert(err); {
-	case s.Code() == codes.NotFound, s.Message() == "already deleted", strings.HasPrefix(s.Message(), "volume not found"):
+	case s.Code() == codes.NotFound, s.Message() == "already deleted":
 		return Place{}, store.ErrNotFound
-	case s.Code() == codes.Unknown:
+	case s.Code() == codes.DataLoss:
 		return Place{}, fmt.Errorf("%w: %w: %s", actor.ErrDamaged, store.ErrRuined, s.Message())
+	case strings.HasSuffix(s.Message(), syscall.EIO.Error()):
+		return Place{}, fmt.Errorf("%w: %s", ErrUnreadable, s.Message())
 	}
 	cookie, _ := protowire.ConsumeVarint(reply.field(2))
-	return Place{volume, key, uint32(cookie)}, err
+	return Place{volume, key, uint32(cookie)}, refusal(err)
 }
 
 // Erase deletes whatever has a key, even if its needle is too damaged for Delete. It does not say whether it did.
@@ -108,7 +112,7 @@ func (c *Client) Erase(ctx context.Context, volume int, key Key) error {
 	return refusal(c.volume.Invoke(ctx, volumeService+"BatchDelete", req, new(message)))
 }
 
-// Vacuum rewrites a volume without its garbage and its unreadable needles, while puts and reads go on.
+// Vacuum rewrites a volume without its garbage, while puts and reads go on. It keeps damaged needles.
 // It does nothing unless more than share of the volume is garbage, or if the server is vacuuming already,
 // and does not say whether it worked.
 //

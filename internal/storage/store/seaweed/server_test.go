@@ -171,6 +171,7 @@ func TestStartMendsVolumes(t *testing.T) {
 		{"a rotten TTL", ".dat", func(b []byte) []byte { b[2], b[3] = 1, 1; return b }, 3},
 		{"no data", ".dat", func([]byte) []byte { return nil }, 0},
 		{"rotten settings", ".vif", func([]byte) []byte { return []byte(`{"readOnly":true}`) }, 3},
+		{"a write that could not be taken back", ".unavailable", func([]byte) []byte { return []byte("EIO") }, 3},
 		{"half a vacuum", ".cpd", func([]byte) []byte { return []byte("junk") }, 3},
 	}
 	ids := make([][3]actor.PackID, len(cases))
@@ -341,14 +342,20 @@ func TestFullDiskCanBeRestarted(t *testing.T) {
 
 func TestRevive(t *testing.T) {
 	t.Parallel()
-	s := NewCluster(t, 1).Servers[0]
-	// A commit with no vacuum before it fails as one on a full disk does.
+	s := NewCluster(t, 0).Add(NewDisk(t).Dir)
+	s.Start()
+	putWithGarbage(t, s)
 	for i, harm := range []string{"VacuumVolumeCommit", "VolumeMarkReadonly", "VolumeUnmount"} {
 		id := idIn(i + 1)
 		Must(t, s.Put(t.Context(), id, Pack(id, 1000)))
 		var volume seaweed.Volume
 		Eventually(t, func() error {
-			harmErr := s.Order(t.Context(), harm, i+1)
+			var harmErr error
+			if harm == "VacuumVolumeCommit" {
+				harmErr = closeVolume(t, s, i+1)
+			} else {
+				harmErr = s.Order(t.Context(), harm, i+1)
+			}
 			status, err := s.Status(t.Context())
 			Must(t, err)
 			if volume = status.Volumes[i]; volume.Open() && !volume.ReadOnly {

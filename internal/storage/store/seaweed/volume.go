@@ -127,9 +127,12 @@ func prepareVolume(base string, log *slog.Logger) error {
 	}
 	if end < size {
 		log.Info("dropping a write that was never acknowledged", "file", base+".dat", "bytes", size-end)
-		return errors.Join(dat.Truncate(end), dat.Sync())
+		if err := errors.Join(dat.Truncate(end), dat.Sync()); err != nil {
+			return err
+		}
 	}
-	return nil
+	// SeaweedFS leaves this marker when it cannot take a failed write back, and serves nothing until the files are checked.
+	return os.RemoveAll(base + ".unavailable")
 }
 
 // recoverVacuum finishes a vacuum that was interrupted after it wrote its marker, N.cpc, and undoes any other.
@@ -137,6 +140,13 @@ func recoverVacuum(base string) error {
 	_, err := os.Stat(base + ".cpc")
 	if errors.Is(err, fs.ErrNotExist) {
 		return errors.Join(os.RemoveAll(base+".cpd"), os.RemoveAll(base+".cpx"))
+	}
+	if err != nil {
+		return err
+	}
+	// The vacuum may have stopped before its marker was synced.
+	if err := syncPath(filepath.Dir(base)); err != nil {
+		return err
 	}
 	for _, ext := range [][2]string{{".cpd", ".dat"}, {".cpx", ".idx"}} {
 		if err := os.Rename(base+ext[0], base+ext[1]); err != nil && !errors.Is(err, fs.ErrNotExist) {
