@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/torpor-dev/torpor/internal/admin/storecheck"
+	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/daemon/catalog"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/storage/datakey"
@@ -49,10 +50,7 @@ func storeCheckCommand() *cobra.Command {
 		}
 		defer reg.Close()
 		go func() { giveUp(watchRegistry(ctx, reg)) }()
-		var st interface {
-			store.Counter
-			store.ObjectStore
-		}
+		var st checkableStore
 		storeCopies := 1
 		if access.store == "" {
 			servers := replica.New(access.keys, hostname(), newLog())
@@ -70,34 +68,53 @@ func storeCheckCommand() *cobra.Command {
 			return err
 		}
 
-		key, err := datakey.Load(ctx, st, access.keys)
-		if err != nil {
-			return err
-		}
-
-		summary := checkSummary{Copies: storeCopies, Problems: []storecheck.Finding{}}
-		timed := storecheck.Timed{Counter: st, Limit: readLimit, GiveUp: giveUp}
-		err = storecheck.Run(ctx, reg, timed, key, cmp.Or(int(*want), storeCopies), func(f storecheck.Finding) {
-			summary.Copies = min(summary.Copies, f.Copies)
-			if f.Kind == "actor" {
-				summary.Actors++
-			} else {
-				summary.Templates++
-			}
-			if f.Problem != "" {
-				summary.Problems = append(summary.Problems, f)
-			}
-		})
+		summary, err := checkStore(ctx, reg, st, access.keys, storeCopies, cmp.Or(int(*want), storeCopies))
 		if err := cmp.Or(context.Cause(ctx), err); err != nil {
 			return err
-		}
-		if _, err := (catalog.Catalog{Store: st, Key: key}).Verify(ctx, reg); err != nil {
-			problem := "could not rebuild the registry: " + err.Error()
-			summary.Problems = append(summary.Problems, storecheck.Finding{Kind: "catalog", Name: "of the registry", Problem: problem})
 		}
 		return summary.show(cmd)
 	}
 	return cmd
+}
+
+type checkableStore interface {
+	store.Counter
+	store.ObjectStore
+}
+
+// checkStore reads the catalog, every template and every head from a store that keeps storeCopies copies. A pack with fewer
+// than want is a problem.
+func checkStore(
+	ctx context.Context, reg *registry.Registry, st checkableStore, keys *trust.Keys, storeCopies, want int,
+) (checkSummary, error) {
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	key, err := datakey.Load(ctx, st, keys)
+	if err != nil {
+		return checkSummary{}, err
+	}
+
+	summary := checkSummary{Copies: storeCopies, Problems: []storecheck.Finding{}}
+	timed := storecheck.Timed{Counter: st, Limit: readLimit, GiveUp: giveUp}
+	err = storecheck.Run(ctx, reg, timed, key, want, func(f storecheck.Finding) {
+		summary.Copies = min(summary.Copies, f.Copies)
+		if f.Kind == "actor" {
+			summary.Actors++
+		} else {
+			summary.Templates++
+		}
+		if f.Problem != "" {
+			summary.Problems = append(summary.Problems, f)
+		}
+	})
+	if err := cmp.Or(context.Cause(ctx), err); err != nil {
+		return checkSummary{}, err
+	}
+	if _, err := (catalog.Catalog{Store: st, Key: key}).Verify(ctx, reg); err != nil {
+		problem := "could not rebuild the registry: " + err.Error()
+		summary.Problems = append(summary.Problems, storecheck.Finding{Kind: "catalog", Name: "of the registry", Problem: problem})
+	}
+	return summary, nil
 }
 
 // watchRegistry returns an error once the registry has stopped answering. The check's own calls would wait for ever.

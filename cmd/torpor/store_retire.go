@@ -10,9 +10,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/storage/store/repair"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
+	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
@@ -28,6 +30,7 @@ func storeRetireCommand() *cobra.Command {
 	}
 	access := directAccessFlags(cmd)
 	cancel := cmd.Flags().Bool("cancel", false, "keep a server that has begun to retire")
+	acceptLoss := cmd.Flags().Bool("accept-loss", false, "remove a server that is down, though it may have the last copy of a pack")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		ctx := cmd.Context()
 		name := args[0]
@@ -41,7 +44,8 @@ func storeRetireCommand() *cobra.Command {
 		}
 		st := replica.New(access.keys, "", newLog())
 		defer st.Close()
-		if err := awaitEmpty(ctx, reg, st, name, cmd.ErrOrStderr()); err != nil {
+		r := retirement{reg: reg, st: st, keys: access.keys, name: name, acceptLoss: *acceptLoss, progress: cmd.ErrOrStderr()}
+		if err := r.await(ctx); err != nil {
 			return err
 		}
 		if err := reg.RemoveStore(ctx, name); err != nil {
@@ -81,35 +85,90 @@ func markRetiring(ctx context.Context, reg *registry.Registry, name string, reti
 	return reg.PutStore(ctx, servers[i])
 }
 
-// awaitEmpty returns once two looks in a row find no pack that needs the server. The second look catches puts that were under way
-// during the first.
-func awaitEmpty(ctx context.Context, reg *registry.Registry, st *replica.Store, name string, progress io.Writer) error {
-	lastNews := ""
-	for emptyLooks := 0; emptyLooks < 2; {
-		if wait.Sleep(ctx, time.Second) != nil {
-			return fmt.Errorf("%s is still retiring: run this again to finish, or with --cancel", name)
-		}
-		servers, err := reg.Stores(ctx)
+// A retirement is the wait until one server can be removed.
+type retirement struct {
+	reg        *registry.Registry
+	st         *replica.Store
+	keys       *trust.Keys
+	name       string
+	acceptLoss bool
+	progress   io.Writer
+	lastNews   string
+}
+
+// await returns once the server is not needed.
+//
+// Two looks in a row must find no pack that needs it, because the second catches puts that were under way during the first.
+// Unless the server then says that it is empty, the others must also prove that they have everything. They are asked for that
+// proof too if the count stands still, because a server whose disk has failed cannot delete its dead packs.
+func (r *retirement) await(ctx context.Context) error {
+	const stalled = time.Minute
+	var (
+		emptyLooks, lastLeft int
+		movedAt              = time.Now()
+		nextProof            time.Time
+	)
+	for wait.Sleep(ctx, time.Second) == nil {
+		servers, err := r.reg.Stores(ctx)
 		if err != nil {
 			return err
 		}
-		if !slices.ContainsFunc(servers, func(s actor.StoreServer) bool { return s.Name == name && s.Retiring }) {
-			return fmt.Errorf("%s is no longer retiring", name)
+		if !slices.ContainsFunc(servers, func(s actor.StoreServer) bool { return s.Name == r.name && s.Retiring }) {
+			return fmt.Errorf("%s is no longer retiring", r.name)
 		}
-		st.SetServers(servers)
-		left, err := repair.Remaining(ctx, st, name)
-		news := fmt.Sprintf("%d packs still need %s", left, name)
-		if err != nil {
-			news = "waiting: " + err.Error()
-		}
+		r.st.SetServers(servers)
+		left, err := repair.Remaining(ctx, r.st, r.name)
 		emptyLooks++
 		if left > 0 || err != nil {
 			emptyLooks = 0
 		}
-		if news != lastNews {
-			lastNews = news
-			fmt.Fprintln(progress, news)
+		if left != lastLeft {
+			lastLeft, movedAt = left, time.Now()
+		}
+		switch {
+		case err != nil:
+			r.tell("waiting: " + err.Error())
+		case emptyLooks < 2:
+			r.tell(fmt.Sprintf("%d packs still need %s", left, r.name))
+		case r.acceptLoss || repair.IsEmpty(ctx, r.st, r.name):
+			return nil
+		}
+		if began := time.Now(); (emptyLooks >= 2 || time.Since(movedAt) > stalled) && began.After(nextProof) {
+			err := r.proveOthersHaveAll(ctx, servers)
+			if err == nil {
+				return nil
+			}
+			if emptyLooks >= 2 {
+				r.tell(fmt.Sprintf("waiting: %s may have the last copy of a pack, so start it, or use --accept-loss: %v", r.name, err))
+			}
+			// The proof reads the whole store, so it gets a fifth of the time.
+			nextProof = time.Now().Add(4 * time.Since(began))
 		}
 	}
-	return nil
+	return fmt.Errorf("%s is still retiring: run this again to finish, or with --cancel", r.name)
+}
+
+// tell prints news, unless it was the last to be printed.
+func (r *retirement) tell(news string) {
+	if news != r.lastNews {
+		r.lastNews = news
+		fmt.Fprintln(r.progress, news)
+	}
+}
+
+// proveOthersHaveAll does `torpor store check` on the servers that are up and staying.
+func (r *retirement) proveOthersHaveAll(ctx context.Context, servers []actor.StoreServer) error {
+	others := replica.New(r.keys, "", newLog())
+	defer others.Close()
+	others.SetServers(slices.DeleteFunc(servers, func(s actor.StoreServer) bool {
+		asking, cancel := context.WithTimeout(ctx, 10*time.Second)
+		defer cancel()
+		return s.Retiring || seaweed.Serves(asking, s.Addr, r.keys) != nil
+	}))
+	summary, err := checkStore(ctx, r.reg, others, r.keys, replica.Copies, replica.Copies)
+	if err == nil && len(summary.Problems) > 0 {
+		f := summary.Problems[0]
+		err = fmt.Errorf("%s %s: %s", f.Kind, f.Name, f.Problem)
+	}
+	return err
 }

@@ -1,10 +1,17 @@
 package main
 
 import (
+	"bufio"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -30,4 +37,61 @@ func TestRetireAStoreServer(t *testing.T) {
 	rig.Check(t, r.Signal("store-2", syscall.SIGCONT))
 	rig.Check(t, r.Signal("store-3", syscall.SIGCONT))
 	sh.ok(t, "actor", "pause", "a")
+}
+
+// No server that is up has the actor's packs, so no listing shows that they are missing.
+func TestAServerThatIsDownWithTheLastCopyOfAHeadIsNotRetired(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	r := launch(t, localcluster.Options{Dir: dir, Nodes: 3})
+	sh := clientOf(r.Info())
+	sh.newActor(t)
+	sh.counts(t, 1)
+	sh.ok(t, "actor", "pause", "a", "--drop")
+
+	// All the servers but one lose their packs, and keep the catalog.
+	var stores []localcluster.Process
+	for _, p := range r.Info().Processes {
+		if p.Role == localcluster.RoleStore {
+			rig.Check(t, r.Signal(p.Name, syscall.SIGKILL))
+			r.Wait(t.Context(), p.Name)
+			stores = append(stores, p)
+		}
+	}
+	for _, p := range stores[1:] {
+		for volume := 1; volume < seaweed.CatalogVolume; volume++ {
+			for _, ext := range []string{".dat", ".idx"} {
+				rig.Check(t, os.Remove(filepath.Join(p.Dir, "volumes", fmt.Sprint(volume, ext))))
+			}
+		}
+		rig.Check(t, r.Restart(p.Name))
+	}
+
+	retire := []string{"store", "retire", stores[0].Name, "--dir", dir}
+	cmd := exec.CommandContext(rig.Context(t, patience), rig.Program, retire...)
+	progress, err := cmd.StderrPipe()
+	rig.Check(t, err)
+	rig.Check(t, cmd.Start())
+	warned := false
+	for lines := bufio.NewScanner(progress); !warned && lines.Scan(); {
+		warned = strings.Contains(lines.Text(), "may have the last copy")
+	}
+	cmd.Process.Kill()
+	err = cmd.Wait()
+	if !warned {
+		t.Fatalf("the command did not wait for the last copies: %v", err)
+	}
+	sh.prints(t, "is retired", append(retire, "--accept-loss")...)
+}
+
+func TestRetireAStoreServerThatIsGone(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	r := launch(t, localcluster.Options{Dir: dir, Nodes: 3})
+	sh := clientOf(r.Info())
+	sh.newActor(t)
+	sh.counts(t, 1)
+	rig.Check(t, r.Signal("store-1", syscall.SIGKILL))
+	sh.prints(t, "is retired", "store", "retire", "store-1", "--dir", dir)
+	sh.counts(t, 2)
 }

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -9,54 +10,115 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 )
 
-// Remaining returns how many packs stand in the way of removing a retiring server.
-// If the server is up, those are the packs on it. If it is down, they are the packs that have
-// fewer than three copies on the others. It is an error if that cannot be known.
+// Remaining returns how many packs stand in the way of removing a retiring server. If the server is up, those are its
+// packs that lack three sound copies on the servers that are staying. If it is down, they are all the packs that have fewer
+// than three copies on those. It is an error if that cannot be known.
+//
+// A pack that only a server which is down has cannot be seen. So unless IsEmpty, the caller must also check that all that
+// the registry names can be found without the server.
 func Remaining(ctx context.Context, st *replica.Store, name string) (packs int, err error) {
-	servers := st.Servers()
-	i := slices.IndexFunc(servers, func(s *replica.Server) bool { return s.Name == name })
-	if i < 0 {
-		return 0, fmt.Errorf("there is no store server named %s", name)
+	leaving, own, err := surveyOne(ctx, st, name)
+	if err != nil {
+		return 0, err
 	}
-	// Remaining is called repeatedly, so the other servers are asked only if this one cannot say.
-	state := survey(ctx, servers[i:i+1]).states[name]
-	if state.up() && !slices.ContainsFunc(state.Volumes, func(v seaweed.Volume) bool { return !v.Open() }) {
-		for _, v := range state.Volumes {
-			packs += v.Puts - v.Deletes
-		}
-		return packs, nil
+	held, known := own.states[name].packs()
+	if known && held == 0 {
+		return 0, nil
 	}
-	view := survey(ctx, servers)
-	for other, state := range view.states {
-		if other != name && !state.up() {
-			return 0, fmt.Errorf("both %s and %s are down", name, other)
-		}
-	}
+	staying := survey(ctx, slices.DeleteFunc(slices.Clone(st.Servers()), func(s *replica.Server) bool { return s.Retiring || s == leaving }))
+	seenAny := false
+	lists := true // Once a listing has failed no more are tried, because each might take a minute.
 	for volume := 1; volume <= seaweed.Volumes; volume++ {
-		holders, complete := view.list(ctx, volume)
+		v := own.states[name].volume(volume)
+		if v.Open() && v.Puts == v.Deletes {
+			seenAny = seenAny || staying.holdsAny(volume)
+			continue
+		}
+		var keys map[seaweed.Key]replica.Servers
+		if v.Open() && lists {
+			keys, lists = own.list(ctx, volume)
+			known = known && lists
+		}
+		holders, complete := staying.list(ctx, volume)
 		if !complete {
 			return 0, fmt.Errorf("cannot list volume %d on every server", volume)
 		}
-		var short []seaweed.Key
-		for key, servers := range holders {
-			if needs(servers, name) {
-				short = append(short, key)
+		seenAny = seenAny || len(holders) > 0
+		if !v.Open() || !lists {
+			packs += staying.shortOfCopies(ctx, volume, holders)
+			continue
+		}
+		for key := range keys {
+			if hasSoundCopies(ctx, volume, key, holders[key]) {
+				continue
 			}
+			if known {
+				return held, nil // Remaining is called repeatedly, and need not look at the rest until this pack has moved.
+			}
+			packs++
 		}
-		if len(short) > 0 {
-			// Some of these packs may just have been in the middle of a put or a deletion, so look again.
-			holders, _ = view.list(ctx, volume)
-			packs += len(slices.DeleteFunc(short, func(key seaweed.Key) bool { return !needs(holders[key], name) }))
-		}
+	}
+	if !known && !seenAny {
+		return packs, errors.New("the other servers hold nothing, so it may have the only copy of anything")
 	}
 	return packs, nil
 }
 
-// needs reports whether a pack exists, and has too few copies without the named server.
-func needs(holders replica.Servers, name string) bool {
-	others := len(holders)
-	if slices.ContainsFunc(holders, func(s *replica.Server) bool { return s.Name == name }) {
-		others--
+// IsEmpty reports whether a server says that it holds no pack.
+func IsEmpty(ctx context.Context, st *replica.Store, name string) bool {
+	_, own, err := surveyOne(ctx, st, name)
+	if err != nil {
+		return false
 	}
-	return len(holders) > 0 && others < replica.Copies
+	held, known := own.states[name].packs()
+	return known && held == 0
+}
+
+// surveyOne returns the named server, and a view of it alone.
+func surveyOne(ctx context.Context, st *replica.Store, name string) (*replica.Server, *view, error) {
+	servers := st.Servers()
+	i := slices.IndexFunc(servers, func(s *replica.Server) bool { return s.Name == name })
+	if i < 0 {
+		return nil, nil, fmt.Errorf("there is no store server named %s", name)
+	}
+	return servers[i], survey(ctx, servers[i:i+1]), nil
+}
+
+// packs returns how many packs the server holds. That is known only if all of its volumes are open.
+func (s state) packs() (packs int, known bool) {
+	known = s.up()
+	for _, v := range s.Volumes {
+		packs += v.Puts - v.Deletes
+		known = known && v.Open()
+	}
+	return packs, known
+}
+
+// shortOfCopies counts the packs of a volume that have fewer than three copies. holders is the result of v.list.
+func (v *view) shortOfCopies(ctx context.Context, volume int, holders map[seaweed.Key]replica.Servers) int {
+	var short []seaweed.Key
+	for key, servers := range holders {
+		if len(servers) < replica.Copies {
+			short = append(short, key)
+		}
+	}
+	if len(short) == 0 {
+		return 0
+	}
+	// Some of these packs may just have been in the middle of a put or a deletion, so look again.
+	holders, complete := v.list(ctx, volume)
+	return len(slices.DeleteFunc(short, func(key seaweed.Key) bool {
+		return len(holders[key]) >= replica.Copies || complete && len(holders[key]) == 0
+	}))
+}
+
+// hasSoundCopies reports whether three of the holders find their copies sound.
+func hasSoundCopies(ctx context.Context, volume int, key seaweed.Key, holders replica.Servers) bool {
+	sound := 0
+	for i := 0; sound < replica.Copies && sound+len(holders)-i >= replica.Copies; i++ {
+		if _, err := identify(ctx, holders[i], volume, key); err == nil {
+			sound++
+		}
+	}
+	return sound == replica.Copies
 }
