@@ -147,7 +147,14 @@ func (q *copySearch) ask(ctx context.Context, hedged bool) {
 		q.store.hedges.Add(1)
 		q.store.hedging.Add(1)
 	}
-	delay := server.hedgeAfter(lengthOf(q.ranges))
+	// A server is slow if another copy would have answered by now. Its own past is no guide, since it may be stuck.
+	n := lengthOf(q.ranges)
+	delay := server.hedgeAfter(n)
+	for _, other := range q.queue[q.asked:min(max(q.asked, Copies), len(q.queue))] {
+		if slices.Contains(q.preferred, other) {
+			delay = min(delay, other.hedgeAfter(n))
+		}
+	}
 	q.hedgeAt = time.Now().Add(delay)
 	q.hedgeTimer.Reset(min(delay, silentAfter))
 
@@ -181,6 +188,7 @@ func (q *copySearch) accept(a answer, check func([]byte) error) bool {
 	case errors.Is(a.err, store.ErrNotFound):
 		q.needsRepair = q.needsRepair || slices.Contains(q.preferred, a.server)
 	default:
+		q.needsRepair = q.needsRepair || errors.Is(a.err, seaweed.ErrUnreadable)
 		q.failures = append(q.failures, fmt.Errorf("%s: %w", a.server.Name, a.err))
 	}
 	return false
