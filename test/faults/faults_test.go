@@ -29,15 +29,16 @@ var clusters = make(chan struct{}, max(1, runtime.NumCPU()/4))
 
 // stories check more of a scenario's history than the promises.
 var stories = map[string]func(*testing.T, *checker.History){
-	"double-activation": doubleActivation,
-	"kill":              failoverIsMeasured,
-	"outage":            requestsAreRefused,
-	"full-cluster":      refusalsBlameTheStore,
-	"full-machine":      refusalsBlameTheStore,
-	"all-at-once":       workIsLost,
-	"old-member":        workIsLost,
-	"lost-registry":     everyCountRises,
-	"node-parts":        workIsLost,
+	"double-activation":  doubleActivation,
+	"kill":               failoverIsMeasured,
+	"outage":             requestsAreRefused,
+	"full-cluster":       refusalsBlameTheStore,
+	"full-machine":       refusalsBlameTheStore,
+	"full-small-machine": refusalsBlameTheStore,
+	"all-at-once":        workIsLost,
+	"old-member":         workIsLost,
+	"lost-registry":      everyCountRises,
+	"node-parts":         workIsLost,
 }
 
 func TestMain(m *testing.M) {
@@ -61,6 +62,10 @@ func TestScenarios(t *testing.T) {
 			}
 			cfg := verify.Config{Bin: bin, Dir: dir, Actors: 12, Rate: *rate, Seed: *seed, For: *length,
 				Lease: 5 * time.Second, CheckpointEvery: 2 * time.Second, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}
+			if s.Name == "full-small-machine" {
+				// This is the load of `torpor verify`. The lighter one does not fill that disk again.
+				cfg.Actors, cfg.Rate = 16, 20
+			}
 			if err := verify.Conclude(t.Output(), dir, verify.Play(t.Context(), cfg, s)); err != nil {
 				t.Errorf("%s:\n%v", s.About, err)
 			}

@@ -64,6 +64,9 @@ func (s *save) compact() error {
 	if deadline, ok := s.ctx.Deadline(); ok && time.Until(deadline)/2 < compactionTimeout {
 		c.deadline = time.Now().Add(time.Until(deadline) / 2)
 	}
+	if room, tight := c.tightRoom(); tight {
+		return c.cleanTightly(room)
+	}
 	c.gatherLeaves()
 	for _, space := range []index.Space{index.Disk, index.Memory} {
 		if err := c.gather(space); err != nil {
@@ -163,7 +166,7 @@ func (c *compaction) gather(space index.Space) error {
 // clean copies all the live pages and leaves out of the packs that overLimit, toFreeRoom or toMerge picks.
 func (c *compaction) clean() error {
 	old, added := c.edit.Packs()
-	old = slices.DeleteFunc(slices.Clone(old), func(p index.Pack) bool { return !c.parent.movable(p.ID) || p.Live == 0 })
+	old = c.worthCopying(old)
 	// Inherited packs are pinned, so copying them frees nothing. Only toMerge, which spends credit, considers them.
 	own := slices.DeleteFunc(slices.Clone(old), func(p index.Pack) bool { return p.ID.Owner != c.parent.owner })
 	victims, cost := overLimit(own, added)
@@ -178,6 +181,11 @@ func (c *compaction) clean() error {
 	}
 	c.child.credit.clean = max(c.child.credit.clean-cost, 0)
 	return c.evacuate(victims, cost)
+}
+
+// worthCopying returns the packs that have live pages, which compaction may move.
+func (c *compaction) worthCopying(packs []index.Pack) []index.Pack {
+	return slices.DeleteFunc(slices.Clone(packs), func(p index.Pack) bool { return !c.parent.movable(p.ID) || p.Live == 0 })
 }
 
 // evacuate copies what is live in the packs with the given serials, which is cost bytes in all.

@@ -76,47 +76,128 @@ func (s *save) runInTurn(fence actor.Fence) (child *storedCheckpoint, unused []a
 }
 
 // An actor's packs may hold nearly as many dead bytes as live ones, and only its own saves can free those. If they
-// filled the store, no save could succeed, and none of that room would come back. So on a store that is nearly full, saves clean sooner.
+// filled the store, no save could succeed, and none of that room would come back. So on a store that is nearly full, saves
+// clean sooner. Cleaning needs room too, so when room is tight, a save that frees as much as it writes may borrow from
+// the store's reserve.
 const (
-	// On such a store, saves keep the dead bytes to one part in deadShare of the live ones.
+	// On a store that is nearly full, saves keep the dead bytes to one part in deadShare of the live ones.
 	deadShare = 4
-	// A save copies at most one part in roomShare of the room that is left. The store's three copies may all be on one
-	// disk.
+	// With less room than tightRoom, they keep them to one part in tightDeadShare, and copy nothing for layout. To go
+	// lower would not help, because each copy leaves garbage that takes room for some seconds.
+	tightRoom      = 16 * pack.Size
+	tightDeadShare = 8
+	// To earn a loan, a retry empties even a pack whose dead bytes are one part in leastDeadShare of its live ones.
+	leastDeadShare = 64
+	// A save that does not borrow copies at most one part in roomShare of the room that is left. The store's three copies
+	// may all be on one disk.
 	roomShare = 4
 	// maxCopiedToFreeRoom bounds what one save copies for this reason, so that it stays quick.
 	maxCopiedToFreeRoom = 2 * pack.Size
+	// indexSlack is allowed for the leaves and the manifest, which are written after cleaning is planned.
+	indexSlack = 64 << 10
 )
 
-// toFreeRoom picks packs of own to empty if the store is nearly full, the emptiest first. Its results are like
-// overLimit's.
-func (c *compaction) toFreeRoom(own, added []index.Pack) (victims map[uint32]bool, cost int64) {
-	bounded, ok := c.im.engine.reader.Store.(store.Bounded)
-	if !ok {
-		return nil, 0
+// nearlyFull is like store.Bounded's NearlyFull, for any store.
+func (s *save) nearlyFull() (room int64, nearlyFull bool) {
+	if bounded, ok := s.im.engine.reader.Store.(store.Bounded); ok {
+		return bounded.NearlyFull()
 	}
-	room, nearlyFull := bounded.NearlyFull()
+	return 0, false
+}
+
+// tightRoom returns the store's room, and reports whether that is tight, or was too little for the image's last save.
+func (s *save) tightRoom() (room int64, tight bool) {
+	room, nearlyFull := s.nearlyFull()
+	return room, nearlyFull && (room < tightRoom || s.im.noRoom != nil)
+}
+
+// canFree reports whether a pack leaves the store once this actor drops it. A fork or a snapshot may keep it.
+func (s *save) canFree(p index.Pack) bool {
+	return p.ID.Owner == s.parent.owner && !actor.Garbage{Lent: s.lent}.MayBePinned(p.ID)
+}
+
+// growth returns how many bytes the save has added to the store so far, less those of the packs that it has emptied.
+func (s *save) growth() int64 {
+	old, added := s.edit.Packs()
+	growth, _ := totals(nil, added)
+	for _, p := range old {
+		if p.Live == 0 && s.canFree(p) {
+			growth -= p.Size
+		}
+	}
+	return growth
+}
+
+// mostlyRewrites reports whether nearly all of the written pages replace pages that the parent has.
+func (s *save) mostlyRewrites(written [index.Spaces][]uint32) bool {
+	added, all := 0, 0
+	for space := range index.Space(guestSpaces) {
+		all += len(written[space])
+		for _, n := range written[space] {
+			if !s.parent.index.Has(space, n) {
+				added++
+			}
+		}
+	}
+	return added <= all/deadShare
+}
+
+// toFreeRoom picks packs of own to empty if the store is nearly full. Its results are like overLimit's.
+func (c *compaction) toFreeRoom(own, added []index.Pack) (victims map[uint32]bool, cost int64) {
+	room, nearlyFull := c.nearlyFull()
 	if !nearlyFull {
 		return nil, 0
 	}
-	budget := min((room-c.out.bytes)/roomShare, maxCopiedToFreeRoom)
+	victims, cost, _ = c.emptiest(own, added, deadShare, min((room-c.out.bytes)/roomShare, maxCopiedToFreeRoom))
+	return victims, cost
+}
 
+// cleanTightly does all of a save's compaction when room is tight, and decides whether the save may borrow.
+func (c *compaction) cleanTightly(room int64) error {
+	old, added := c.edit.Packs()
+	old = c.worthCopying(old)
+	spare := (room - c.out.bytes) / roomShare
+	budget := max(spare, maxCopiedToFreeRoom)
+	victims, cost, freed := c.emptiest(old, added, tightDeadShare, budget)
+	for share := int64(2 * tightDeadShare); c.im.noRoom != nil && share <= leastDeadShare; share *= 2 {
+		if c.growth()+indexSlack+cost/leastDeadShare > freed {
+			victims, cost, freed = c.emptiest(old, added, share, budget)
+		}
+	}
+	c.out.borrows = c.growth()+indexSlack <= freed
+	if !c.out.borrows {
+		// The save needs room of its own, which copies must not take from it.
+		victims, cost, _ = c.emptiest(old, added, tightDeadShare, spare)
+	}
+	if len(victims) == 0 && c.im.noRoom == nil {
+		victims, cost = toMerge(old, added, min(c.child.credit.clean, spare))
+	}
+	if len(victims) == 0 {
+		return nil
+	}
+	c.child.credit.clean = max(c.child.credit.clean-cost, 0)
+	return c.evacuate(victims, cost)
+}
+
+// emptiest picks the emptiest packs of old, until the dead bytes are one part in share of the live ones. It returns their
+// serials, their live bytes, which are at most budget, and their dead bytes.
+func (c *compaction) emptiest(old, added []index.Pack, share, budget int64) (victims map[uint32]bool, cost, freed int64) {
 	// To copy a pack that a fork or a snapshot keeps would take room, and free none.
-	own = slices.DeleteFunc(slices.Clone(own), func(p index.Pack) bool { return actor.Garbage{Lent: c.lent}.MayBePinned(p.ID) })
-	slices.SortStableFunc(own, emptiestFirst)
-	size, live := totals(own, added)
-	dead := size - live
+	old = slices.DeleteFunc(slices.Clone(old), func(p index.Pack) bool { return !c.canFree(p) })
+	slices.SortStableFunc(old, emptiestFirst)
+	size, live := totals(old, added)
 	victims = map[uint32]bool{}
-	for _, p := range own {
-		if dead <= live/deadShare || p.Size-p.Live <= p.Live/deadShare {
+	for _, p := range old {
+		if size-live-freed <= live/share || p.Size-p.Live <= p.Live/share {
 			break
 		}
 		if cost+p.Live <= budget {
 			victims[p.Serial] = true
 			cost += p.Live
-			dead -= p.Size - p.Live
+			freed += p.Size - p.Live
 		}
 	}
-	return victims, cost
+	return victims, cost, freed
 }
 
 // discard deletes the packs of a failed save, as far as it can. The collector would hear of them only with the next

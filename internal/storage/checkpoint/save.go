@@ -101,6 +101,8 @@ func (s *save) writeManifest() (*storedCheckpoint, []actor.PackID, error) {
 		return nil, nil, fmt.Errorf("its manifest, of %d bytes, could not be read back: %v", len(data), err)
 	}
 	s.out.root = s.out.open.AddRoot(pack.Compress(data))
+	// Whatever was planned, a save that adds to the store ends only if there is room for that.
+	s.out.borrows = s.out.borrows && s.growth() <= 0
 	s.out.seal()
 	child := &storedCheckpoint{manifest: s.child, root: s.out.root, owner: s.parent.owner, reader: s.parent.reader}
 	child.countManifest()
@@ -162,6 +164,8 @@ func (s *save) writeChanges() error {
 		return fmt.Errorf("read the index: %w", err)
 	}
 
+	// A large save uploads packs before it knows what it frees.
+	s.out.borrows = s.im.noRoom != nil && s.mostlyRewrites(written)
 	for _, space := range []*Space{s.im.Memory, s.im.Disk} {
 		s.out.clear(space.id, zeroed[space.id])
 		if err := s.writeGuest(space, written[space.id]); err != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/index"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
+	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/support/buffer"
 	"github.com/torpor-dev/torpor/internal/telemetry/tracing"
 )
@@ -52,6 +53,7 @@ type writer struct {
 	root      actor.Root     // root locates the manifest, once the last pack has it.
 	named     []actor.PackID // named lists every pack that has been started.
 	bytes     int64          // bytes is the length of all the frames so far.
+	borrows   bool           // borrows is set if the packs that are sealed from now on may use the store's reserve.
 	storedAny atomic.Bool    // storedAny is set once the store has taken a pack.
 }
 
@@ -92,17 +94,22 @@ func (w *writer) enlarge() {
 	buf, free := packBuffers.Get()
 	w.open.MoveTo(buf)
 	w.free()
-	w.free = func() {
-		free()
+	w.free = free
+	w.large = true
+}
+
+// release gives back the place that a pack has had among the engine's large ones, if any.
+func (w *writer) release(large bool) {
+	if large {
 		<-w.engine.largePacks
 	}
-	w.large = true
 }
 
 // close gives back the buffer of a pack that a failed save has left open.
 func (w *writer) close() {
 	if w.open != nil {
 		w.free()
+		w.release(w.large)
 	}
 	w.open = nil
 	w.free = nil
@@ -127,36 +134,46 @@ func (w *writer) add(body pack.Body) index.Place {
 func (w *writer) seal() {
 	b := w.open
 	free := w.free
+	large := w.large
 	root := w.root
 	if b == nil {
 		return
 	}
 	w.open = nil
 	w.free = nil
+	ctx := store.Borrowing(w.ctx, w.borrows)
 	w.uploads.Go(func() error {
-		defer free()
+		defer w.release(large)
 		if err := context.Cause(w.ctx); err != nil {
+			free()
 			return err
 		}
-		return w.upload(b, root)
+		return w.upload(ctx, b, root, free)
 	})
 }
 
 // upload puts a pack in the store, and in the disk cache meanwhile. root is zero unless the pack holds the manifest.
-func (w *writer) upload(b *pack.Builder, root actor.Root) error {
+// It calls free at the end, unless the cache's disk is stuck with the pack's buffer.
+func (w *writer) upload(ctx context.Context, b *pack.Builder, root actor.Root, free func()) error {
 	data := b.Finish()
 	reader := w.engine.reader
 	var caching sync.WaitGroup
+	cacheKeepsData := false
+	defer func() {
+		if !cacheKeepsData {
+			free()
+		}
+	}()
 	off, n := 0, len(data)
 	if n > smallPack && w.engine.near(b.ID()) {
 		off, n = int(root.Offset), int(root.Length)
 	}
 	if n > 0 {
 		file := reader.Disk.File(b.ID())
-		caching.Go(func() { file.Write(off, data[off:][:n]) })
+		caching.Go(func() { cacheKeepsData = file.Write(off, data[off:][:n]) })
 	}
 	span := tracing.StoreCall(w.ctx, "store put", len(data))
-	err := reader.Store.Put(w.ctx, b.ID(), data)
+	err := reader.Store.Put(ctx, b.ID(), data)
 	span.End(err)
 	caching.Wait()
 	if err != nil {

@@ -143,7 +143,7 @@ func (f *Folder) Put(ctx context.Context, id actor.PackID, data []byte) error {
 	if err := f.prepare(); err != nil {
 		return fmt.Errorf("make the store in %s: %w", f.root.path, err)
 	}
-	if err := f.checkRoom(len(data), IsObject(id)); err != nil {
+	if err := f.checkRoom(len(data), IsObject(id), MayBorrow(ctx)); err != nil {
 		return err
 	}
 	err := f.publish(fileOf(id), data)

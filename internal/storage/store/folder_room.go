@@ -37,7 +37,7 @@ func (f *Folder) NearlyFull() (room int64, nearlyFull bool) {
 // checkRoom returns an error unless the folder may be given so many bytes. It also drops the ballast, or takes it back,
 // as the free space requires. The store's objects may use the reserve, because without them no deletion could be
 // recorded.
-func (f *Folder) checkRoom(bytes int, useReserve bool) error {
+func (f *Folder) checkRoom(bytes int, useReserve, mayBorrow bool) error {
 	disk, err := f.Disk()
 	if err != nil {
 		return err
@@ -46,6 +46,7 @@ func (f *Folder) checkRoom(bytes int, useReserve bool) error {
 	case useReserve && disk.Free < int64(bytes)+Ballast/2:
 		f.dropBallast()
 	case useReserve:
+	case mayBorrow && disk.ForPacks()+disk.Loan() >= int64(bytes):
 	case disk.ForPacks() < int64(bytes):
 		return f.full()
 	case f.ballastDropped.Load():

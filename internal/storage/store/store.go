@@ -80,6 +80,17 @@ type Bounded interface {
 	NearlyFull() (room int64, nearlyFull bool)
 }
 
+type borrowingKey struct{}
+
+// Borrowing returns a context that says whether its puts may use a part of a Bounded store's reserve. That is for a save
+// that frees at least as much as it writes, so that the room soon comes back.
+func Borrowing(ctx context.Context, may bool) context.Context {
+	return context.WithValue(ctx, borrowingKey{}, may)
+}
+
+// MayBorrow reports whether Borrowing has allowed that.
+func MayBorrow(ctx context.Context) bool { return ctx.Value(borrowingKey{}) == true }
+
 // Counter is a Store that can count a pack's copies. All of Torpor's stores can.
 type Counter interface {
 	Store

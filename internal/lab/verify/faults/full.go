@@ -11,6 +11,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/internal/lab/checker"
+	"github.com/torpor-dev/torpor/internal/support/diskroom"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
@@ -39,10 +40,28 @@ var keepFull = faultType{kind: "keep-full", do: func(ctx context.Context, in *In
 // fillMachine takes the last byte of the one disk that the whole cluster is on. It is undone only by deleting
 // actors: the disk gets its size back once the cluster has recovered without it. The process that it is aimed at does not matter.
 var fillMachine = faultType{kind: "fill-machine", do: func(ctx context.Context, in *Injector, p localcluster.Process) error {
+	return in.fillMachine(ctx, p, in.recoverByDeleting)
+}, undo: runRegisteredUndo}
+
+// fillSmallMachine is fillMachine, but the disk stays small for a while after the deletions. It holds the load's live
+// pages, and not all the pages that the load replaces.
+var fillSmallMachine = faultType{kind: "fill-machine", do: func(ctx context.Context, in *Injector, p localcluster.Process) error {
+	return in.fillMachine(ctx, p, in.recoverOnSmallDisk)
+}, undo: runRegisteredUndo}
+
+// A recovery frees a full disk by calling deleteSpares, and checks the cluster.
+type recovery func(ctx context.Context, deleteSpares func(context.Context) error) error
+
+func (in *Injector) fillMachine(ctx context.Context, p localcluster.Process, recoverBy recovery) error {
 	// Each actor takes 24 MiB with its copies. Together they are about twice the disk's reserve and the ballast.
 	const spareActors = 12
-	// The caches give way first. This much is left meanwhile, or the servers would give up their ballast, and we would take that too.
-	const whileCachesShrink = 64 << 20
+	// The caches give way first, and the packs that saves have dropped are vacuumed. Otherwise that room would let saves go on.
+	// This much is left meanwhile. It is too little for any save, and enough that the servers keep their ballast, which we would
+	// take too. It is over when nothing has been freed for some seconds.
+	const (
+		whileRoomIsFreed = 48 << 20
+		nothingFreedFor  = 4 * time.Second
+	)
 
 	dir := in.Cluster.Dir()
 	deleteSpares, err := in.Canary.AddSpares(ctx, spareActors)
@@ -50,21 +69,58 @@ var fillMachine = faultType{kind: "fill-machine", do: func(ctx context.Context, 
 		return err
 	}
 	in.onHeal(p, func(ctx context.Context) error {
-		return errors.Join(in.recoverByDeleting(ctx, deleteSpares), resize(dir, normalDiskSize))
+		return errors.Join(recoverBy(ctx, deleteSpares), resize(dir, normalDiskSize))
 	})
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
-	for ctx.Err() == nil {
+	for freedAt := time.Now(); ctx.Err() == nil; {
 		cached, _ := filepath.Glob(filepath.Join(dir, "*", "cache", "packs", "*")) // the pattern is well formed
-		if len(cached) > 0 {
-			_ = shrink(dir, whileCachesShrink) // it is tried again
+		if disk, err := diskroom.Of(dir); err != nil || disk.Free > whileRoomIsFreed+1<<20 {
+			freedAt = time.Now()
+		}
+		if len(cached) > 0 || time.Since(freedAt) < nothingFreedFor {
+			_ = shrink(dir, whileRoomIsFreed) // it is tried again
 		} else if shrink(dir, 0) == nil {
 			return nil
 		}
 		wait.Sleep(ctx, 5*time.Millisecond)
 	}
-	return fmt.Errorf("the caches did not give way: %w", ctx.Err())
-}, undo: runRegisteredUndo}
+	return fmt.Errorf("the caches and the garbage did not give way: %w", ctx.Err())
+}
+
+// recoverOnSmallDisk is recoverByDeleting on a disk of 1,050 MiB. When the load has had time to fill that with replaced
+// pages, it checks that the canary can still be saved.
+func (in *Injector) recoverOnSmallDisk(ctx context.Context, deleteSpares func(context.Context) error) error {
+	const (
+		smallDisk = 1050 << 20
+		toRefill  = 30 * time.Second
+	)
+	dir := in.Cluster.Dir()
+	disk, err := diskroom.Of(dir)
+	if err != nil {
+		return err
+	}
+	// On a slow machine the load has grown more before the disk was filled. The disk then keeps its size.
+	size := max(smallDisk, disk.Size)
+	in.Log.Info("the disk gets its size", "was_mib", disk.Size>>20, "mib", size>>20)
+	err = in.recoverByDeleting(ctx, func(ctx context.Context) error {
+		return errors.Join(deleteSpares(ctx), resize(dir, fmt.Sprint("size=", size)))
+	})
+	if err != nil {
+		return err
+	}
+	wait.Sleep(ctx, toRefill)
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
+	defer cancel()
+	began := time.Now()
+	for range 3 {
+		if err := errors.Join(in.Canary.CallUntilAnswered(ctx, nil), in.Canary.Pause(ctx)); err != nil {
+			return fmt.Errorf("%w: the store has filled again: %v", checker.ErrRecovery, err)
+		}
+	}
+	in.Log.Info("saves still go on", "took", time.Since(began).Round(100*time.Millisecond))
+	return nil
+}
 
 // recoverByDeleting checks that the canary is saved, and that `torpor ready` passes, within two minutes of the deletions.
 func (in *Injector) recoverByDeleting(ctx context.Context, deleteSpares func(context.Context) error) error {

@@ -252,6 +252,13 @@ var Scenarios = []Scenario{
 		rounds:     []round{untilRefusals(fillMachine, store1)},
 	},
 	{
+		Name:       "full-small-machine",
+		About:      "the same, but the disk is left so small that replaced pages would fill it again",
+		Harmless:   true,
+		smallDisks: []string{"."},
+		rounds:     []round{untilRefusals(fillSmallMachine, store1)},
+	},
+	{
 		Name:     "drain",
 		About:    "drain a node, restart it and undrain it; then one leaves, and a new one joins",
 		Harmless: true,

@@ -34,12 +34,15 @@ type Disk struct {
 	warm       *pagecache.Budget
 	log        *slog.Logger
 	warned     atomic.Int64 // warned is the time of the last warning, in Unix seconds.
+	overdue    atomic.Int64 // overdue counts the calls to the disk that were left behind, and have not ended.
 
 	// mu guards the fields below, and is taken after File.mu.
 	mu     sync.Mutex
 	files  *simplelru.LRU[actor.PackID, *File]
 	owners map[actor.UID]map[actor.PackID]*File
 	bytes  int64 // bytes is the sum of the files' sizes.
+	// undropped has the files that were dropped while a call was overdue, and are still to be removed.
+	undropped map[*File]bool
 }
 
 // File is the cache's copy of one pack. Once the pack is removed, writes to it do nothing.
@@ -60,6 +63,7 @@ type File struct {
 // OpenDisk returns a cache of at most limit bytes, with what an earlier run left in dir.
 func OpenDisk(dir string, limit int64, warm *pagecache.Budget, log *slog.Logger) *Disk {
 	d := &Disk{dir: dir, configured: limit, warm: warm, log: log, owners: map[actor.UID]map[actor.PackID]*File{}}
+	d.undropped = map[*File]bool{}
 	d.limit.Store(limit)
 	d.files = newLRU(func(id actor.PackID, f *File) {
 		d.bytes -= f.size
@@ -101,7 +105,7 @@ func (d *Disk) Lacks(id actor.PackID, off, n int) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	f, ok := d.files.Peek(id)
-	if !ok {
+	if !ok || d.stuck() {
 		return true
 	}
 	if f.old {
@@ -121,10 +125,15 @@ func (d *Disk) Read(id actor.PackID, off, n int) []byte {
 	f, ok := d.files.Get(id)
 	ok = ok && f.size > blockSize
 	d.mu.Unlock()
-	if !ok {
+	var data []byte
+	if !ok || d.stuck() || !d.inTime(func() { data = f.read(off, n) }) {
 		return nil
 	}
-	file, err := pagecache.Open(d.path(id), os.O_RDONLY)
+	return data
+}
+
+func (f *File) read(off, n int) []byte {
+	file, err := pagecache.Open(f.disk.path(f.id), os.O_RDONLY)
 	if err != nil {
 		return nil
 	}
@@ -166,11 +175,15 @@ func (d *Disk) File(id actor.PackID) *File {
 }
 
 // Off reports whether the cache can hold nothing at all.
-func (d *Disk) Off() bool { return d.limit.Load() <= 0 }
+func (d *Disk) Off() bool { return d.limit.Load() <= 0 || d.stuck() }
 
 // Write stores data at off in the pack's file, if it can. It may wait for the disk, so the caller must bound the bytes
-// that its writes hold.
-func (f *File) Write(off int, data []byte) {
+// that its writes hold. If the disk is stuck, Write may go on using data after it has returned, and then reports that.
+func (f *File) Write(off int, data []byte) (keepsData bool) {
+	return !f.disk.stuck() && !f.disk.inTime(func() { f.reserveAndWrite(off, data) })
+}
+
+func (f *File) reserveAndWrite(off int, data []byte) {
 	d := f.disk
 	room := int64(len(data)) + 3*blockSize // This allows for a partial block at each end, and for the inode.
 	if room > d.limit.Load() {
@@ -279,20 +292,45 @@ func (d *Disk) Drop(owner actor.UID, test func(actor.PackID) bool) {
 			dropped = append(dropped, f)
 		}
 	}
+	if d.stuck() {
+		for _, f := range dropped {
+			d.undropped[f] = true
+		}
+		dropped = nil
+	}
 	d.mu.Unlock()
-	for _, f := range dropped {
+	for i, f := range dropped {
+		if !d.inTime(f.remove) {
+			go removeAll(dropped[i+1:])
+			return
+		}
+	}
+}
+
+func removeAll(files []*File) {
+	for _, f := range files {
 		f.remove()
 	}
 }
 
 // Yield gives n bytes back to the file system, for a use that matters more.
-func (d *Disk) Yield(n int64) { d.shrinkTo(max(d.Bytes()-n, 0)) }
+func (d *Disk) Yield(n int64) {
+	if !d.stuck() {
+		d.inTime(func() { d.shrinkTo(max(d.Bytes()-n, 0)) })
+	}
+}
 
 // Lend says how many bytes of the cache's bound something else is using. It takes effect at the next Fit.
 func (d *Disk) Lend(bytes int64) { d.lent.Store(bytes) }
 
 // Fit bounds the cache, until the next call, so that it leaves room for a store or a registry on the same file system.
 func (d *Disk) Fit() {
+	if !d.stuck() {
+		d.inTime(d.fit)
+	}
+}
+
+func (d *Disk) fit() {
 	disk, err := diskroom.Of(filepath.Dir(d.dir))
 	if err != nil {
 		return

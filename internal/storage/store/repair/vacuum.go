@@ -29,6 +29,10 @@ const (
 	fullShare = 1000
 	// A server that is short of room is checked this many times as often.
 	shortOfRoomSpeedup = 5
+	// With less room than urgentRoom, saves are about to wait for the vacuum. The server is then checked urgentSpeedup times as
+	// often, and its disk gets no rest between vacuums.
+	urgentRoom    = 16 * store.UsualPack
+	urgentSpeedup = 20
 	// quietChecks is how many checks in a row must find no new deletions before they count as having stopped.
 	quietChecks = 3
 
@@ -80,6 +84,11 @@ func (r *repairer) maintain(ctx context.Context, name string) {
 		if status.Room() < status.Disk().Reserve() {
 			rest = r.Every / shortOfRoomSpeedup
 		}
+		// A server with nothing to vacuum may stay full for days.
+		urgent := status.Room() < urgentRoom && (deletedSince(last, status.Volumes) || quiet < urgentSpeedup)
+		if urgent {
+			rest = r.Every / urgentSpeedup
+		}
 		r.adjustBallast(ctx, server, status)
 
 		quiet++
@@ -96,7 +105,11 @@ func (r *repairer) maintain(ctx context.Context, name string) {
 		}
 		last = status.Volumes
 		for _, volume := range dirty(status, quiet >= quietChecks) {
-			r.vacuum(ctx, server, volume)
+			began := time.Now()
+			if r.vacuum(ctx, server, volume) && !urgent {
+				// The disk is left alone for as long again. The bound is for a server that was frozen during the call.
+				_ = wait.Sleep(ctx, min(time.Since(began), r.Every))
+			}
 		}
 	}
 }
@@ -144,18 +157,17 @@ func dirty(status seaweed.Status, quiet bool) (volumes []seaweed.Volume) {
 	return volumes
 }
 
-func (r *repairer) vacuum(ctx context.Context, server *replica.Server, v seaweed.Volume) {
+// vacuum reports whether the server took the call.
+func (r *repairer) vacuum(ctx context.Context, server *replica.Server, v seaweed.Volume) bool {
 	ctx, cancel := context.WithTimeout(ctx, vacuumTimeout)
 	defer cancel()
-	start := time.Now()
 	// The server skips a volume with less than half the share of garbage that was seen, because another vacuum has come between.
 	threshold := float32(v.Garbage) / float32(v.Bytes) / 2
 	if err := server.Vacuum(ctx, v.ID, threshold); err != nil {
 		r.Log.Debug("cannot vacuum", "server", server.Name, "volume", v.ID, "error", err)
-		return
+		return false
 	}
-	// The disk is left alone for as long again. The bound is for a server that was frozen during the call.
-	_ = wait.Sleep(ctx, min(time.Since(start), r.Every))
+	return true
 }
 
 // reopen reopens the volumes that were out of order at two checks in a row, and reports whether there were any.

@@ -26,7 +26,13 @@ func (s *Store) Put(ctx context.Context, id actor.PackID, data []byte) error {
 	if store.IsObject(id) && len(data) <= smallObject {
 		return s.putCopies(ctx, id, data)
 	}
-	return s.Link.Do(iopriority.With(ctx, iopriority.Upload), len(data), func() error { return s.putCopies(ctx, id, data) })
+	put := func(ctx context.Context) error {
+		return s.Link.Do(iopriority.With(ctx, iopriority.Upload), len(data), func() error { return s.putCopies(ctx, id, data) })
+	}
+	if store.IsObject(id) {
+		return put(ctx)
+	}
+	return s.retryWhileFull(ctx, put)
 }
 
 // putCopies does the work of Put, once it is the put's turn on the link.
@@ -58,7 +64,7 @@ func (s *Store) putCopies(ctx context.Context, id actor.PackID, data []byte) err
 	// Servers that are known to be full are left out now, so that a put that must fail writes no copy at all.
 	failures := make(map[string]error)
 	untried = slices.DeleteFunc(untried, func(s *Server) bool {
-		full := !store.IsObject(id) && s.room.lacks(int64(len(data)))
+		full := !store.IsObject(id) && s.room.lacks(int64(len(data)), store.MayBorrow(ctx))
 		if full {
 			failures[s.Name] = errFull
 		}
@@ -163,7 +169,7 @@ func putError(servers Servers, failures map[string]error) error {
 			other = append(other, fmt.Sprintf("%s (%v)", s.Name, err))
 		case err != nil || s.Silent():
 			down = append(down, s.Name)
-		case s.room.lacks(store.UsualPack): // The put gave up before it had heard from this server.
+		case s.room.lacks(store.UsualPack, false): // The put gave up before it had heard from this server.
 			full = append(full, s.Name)
 		}
 	}

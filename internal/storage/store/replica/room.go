@@ -10,7 +10,10 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 // A server does not guard its reserve, so its clients do. They do not know of each other, and several servers
@@ -30,6 +33,37 @@ var errFull = errors.New("its disk is full")
 // isFull reports whether a put failed for want of space. A server sends only the text of its error.
 func isFull(err error) bool {
 	return errors.Is(err, errFull) || errors.Is(err, seaweed.ErrRefused) && strings.Contains(err.Error(), syscall.ENOSPC.Error())
+}
+
+// A busy store can be full for a moment, because the packs that saves have dropped take a second or two to be collected
+// and vacuumed. A save that failed then would only add its own packs to that garbage. So a put waits for room.
+//
+// One that may borrow waits for a while too. Otherwise such puts would keep the room below zero, and no other would get any.
+const (
+	waitBeforeLoan  = time.Second
+	maxWaitForRoom  = 5 * time.Second
+	askForRoomEvery = 100 * time.Millisecond
+)
+
+// retryWhileFull calls put, and calls it again for up to maxWaitForRoom while the store is full. Once the store has taken
+// no pack for that long, puts fail at once, so that many saves do not queue up behind each other's waits.
+func (s *Store) retryWhileFull(ctx context.Context, put func(context.Context) error) error {
+	began := time.Now()
+	for {
+		fullSince := s.fullSince.Load()
+		lastTry := time.Since(began) > maxWaitForRoom || fullSince != nil && time.Since(*fullSince) > maxWaitForRoom
+		err := put(store.Borrowing(ctx, store.MayBorrow(ctx) && (lastTry || time.Since(began) > waitBeforeLoan)))
+		if err == nil {
+			s.fullSince.Store(nil)
+		}
+		if refusal, ok := errors.AsType[*actor.StoreError](err); !ok || refusal.Cause != actor.StoreFull {
+			return err
+		}
+		s.fullSince.CompareAndSwap(nil, new(time.Now()))
+		if lastTry || wait.Sleep(ctx, askForRoomEvery) != nil {
+			return err
+		}
+	}
 }
 
 // NearlyFull implements store.Bounded. A pack needs three servers, so the answer is that of the server with the third most room.
@@ -65,6 +99,7 @@ type room struct {
 	// mu guards the fields below.
 	mu         sync.Mutex
 	bytes      int64 // bytes is how much room the server had at measuredAt.
+	loan       int64 // loan is how much more it had for puts that may borrow.
 	nearlyFull bool  // nearlyFull says whether it was nearly full at that time.
 	measuredAt time.Time
 	inFlight   int64 // inFlight is the bytes of this client's puts that have not ended.
@@ -74,9 +109,10 @@ type room struct {
 }
 
 // take reserves room for n bytes, or returns errFull. After it has returned nil, the caller must call done when the put
-// ends.
+// ends. If store.MayBorrow, the room includes the server's loan.
 func (r *room) take(ctx context.Context, n int64) error {
-	if decided, err := r.takeFromShare(n); decided {
+	borrow := store.MayBorrow(ctx)
+	if decided, err := r.takeFromShare(n, borrow); decided {
 		return err
 	}
 	select {
@@ -86,14 +122,14 @@ func (r *room) take(ctx context.Context, n int64) error {
 	}
 	defer func() { <-r.measuring }()
 	// Another put may have measured meanwhile.
-	if decided, err := r.takeFromShare(n); decided {
+	if decided, err := r.takeFromShare(n, borrow); decided {
 		return err
 	}
 	for {
 		if err := r.measure(ctx); err != nil {
 			return err
 		}
-		idle, err := r.takeAfterMeasuring(n)
+		idle, err := r.takeAfterMeasuring(n, borrow)
 		if idle == nil {
 			return err
 		}
@@ -108,10 +144,10 @@ func (r *room) take(ctx context.Context, n int64) error {
 // takeAfterMeasuring is like take, for a caller that has just measured. A measurement does not show the puts that
 // other clients have on their way, so only one put at a time may go beyond this client's share. If this put must wait
 // for that reason, it gets a channel that is closed when the others have ended.
-func (r *room) takeAfterMeasuring(n int64) (idle <-chan struct{}, err error) {
+func (r *room) takeAfterMeasuring(n int64, borrow bool) (idle <-chan struct{}, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.spent+n > r.bytes {
+	if r.spent+n > r.limitLocked(borrow) {
 		return nil, errFull
 	}
 	beyondShare := r.spent+n > r.bytes/roomShare
@@ -124,10 +160,10 @@ func (r *room) takeAfterMeasuring(n int64) (idle <-chan struct{}, err error) {
 }
 
 // takeFromShare is like take, but only if the last measurement is enough to decide.
-func (r *room) takeFromShare(n int64) (decided bool, err error) {
+func (r *room) takeFromShare(n int64, borrow bool) (decided bool, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.lacksLocked(n) {
+	if r.lacksLocked(n, borrow) {
 		return true, errFull
 	}
 	share := r.bytes / roomShare
@@ -149,13 +185,23 @@ func (r *room) left() (bytes int64, nearlyFull bool) {
 }
 
 // lacks reports whether the server has just been found to have no room for n bytes.
-func (r *room) lacks(n int64) bool {
+func (r *room) lacks(n int64, borrow bool) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.lacksLocked(n)
+	return r.lacksLocked(n, borrow)
 }
 
-func (r *room) lacksLocked(n int64) bool { return r.bytes < n && time.Since(r.measuredAt) < fullFor }
+func (r *room) lacksLocked(n int64, borrow bool) bool {
+	return r.limitLocked(borrow) < n && time.Since(r.measuredAt) < fullFor
+}
+
+// limitLocked returns how many bytes the last measurement found room for.
+func (r *room) limitLocked(borrow bool) int64 {
+	if borrow {
+		return r.bytes + r.loan
+	}
+	return r.bytes
+}
 
 func (r *room) spendLocked(n int64) {
 	r.spent += n
@@ -173,6 +219,7 @@ func (r *room) done(n int64, err error) {
 	}
 	if isFull(err) { // Something else has filled the disk.
 		r.bytes = 0
+		r.loan = 0
 		r.nearlyFull = true
 		r.measuredAt = time.Now()
 	}
@@ -212,6 +259,7 @@ func (r *room) measure(ctx context.Context) error {
 		r.log.Warn("a store server is full")
 	}
 	r.bytes = status.Room()
+	r.loan = status.Loan()
 	r.nearlyFull = status.Disk().NearlyFull()
 	r.measuredAt = time.Now()
 	r.spent -= ended

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
@@ -52,6 +53,8 @@ type Store struct {
 	needsRepair chan actor.PackID // needsRepair is the channel that NeedsRepair returns.
 
 	hedging atomic.Int32 // hedging counts the hedged reads in progress.
+	// fullSince is when a put first found the store full. It is nil if a pack has been stored since.
+	fullSince atomic.Pointer[time.Time]
 
 	hedges, detours, badCopies, direct atomic.Int64 // These count for Stats.
 
