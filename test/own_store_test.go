@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/test/rig"
 )
@@ -76,6 +77,30 @@ func TestANodeStopsWhenItMeetsOtherBytesUnderItsNames(t *testing.T) {
 			t.Fatalf("%s has been replaced: %v", path, err)
 		}
 	}
+}
+
+func TestTheSecretOfALoneNodeIsNotChangedInAnOldCopyOfItsStore(t *testing.T) {
+	t.Parallel()
+	options := withStore(t, "folder")
+	r := ownCluster(t, options)
+	dir := r.node().Dir
+	rig.Check(t, r.Stop())
+	old := filepath.Join(rig.TempDir(t), "old")
+	rig.Check(t, exec.Command("cp", "-a", options.Args[1], old).Run())
+	rig.Check(t, r.Launch())
+	_, err := r.torpor(t, "token", "create", "--read")
+	rig.Check(t, err)
+	rig.Check(t, r.Stop())
+
+	next := filepath.Join(rig.TempDir(t), "next")
+	rig.Check(t, os.WriteFile(next, []byte(trust.NewSecret()), 0o600))
+	change := []string{"secret", "change", "--dir", dir, "--secret-file", localcluster.SecretPath(r.Options.Dir), "--new-secret-file", next}
+	_, err = torpor(t, nil, append(change, "--store", old)...)
+	mentions(t, err, "the store is behind the registry")
+	_, err = torpor(t, nil, append(change, "--store", options.Args[1])...)
+	rig.Check(t, err)
+	rig.Check(t, os.Rename(next, localcluster.SecretPath(r.Options.Dir)))
+	rig.Check(t, r.Launch())
 }
 
 // The cluster's path shows a copy of the store, as it does when a disk is not mounted. The command cannot know that.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -15,7 +16,9 @@ import (
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/daemon"
+	"github.com/torpor-dev/torpor/internal/daemon/catalog"
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/server"
 	"github.com/torpor-dev/torpor/internal/storage/datakey"
 	"github.com/torpor-dev/torpor/internal/storage/store/roster"
 )
@@ -130,6 +133,9 @@ func (access *directAccess) changeSecret(cmd *cobra.Command, newFile string) err
 		if _, err := localcluster.LockDir(access.dir); err != nil {
 			return fmt.Errorf("%w\nThe node must be stopped before its secret is changed", err)
 		}
+		if err := access.refuseOldStoreOfLoneNode(cmd.Context(), newKeys); err != nil {
+			return err
+		}
 		return access.rewrap(cmd.Context(), nil, access.keys, newKeys)
 	}
 
@@ -143,11 +149,58 @@ func (access *directAccess) changeSecret(cmd *cobra.Command, newFile string) err
 	if err := refuseLiveNodes(ctx, reg); err != nil {
 		return err
 	}
+	if err := access.refuseOldStore(ctx, reg, newKeys); err != nil {
+		return err
+	}
 	servers, err := reg.Stores(ctx)
 	if err != nil {
 		return err
 	}
 	return access.rewrap(cmd.Context(), servers, access.keys, newKeys)
+}
+
+// refuseOldStoreOfLoneNode is refuseOldStore for a stopped node that has its own registry. One that has lost it is not checked.
+func (access *directAccess) refuseOldStoreOfLoneNode(ctx context.Context, newKeys *trust.Keys) error {
+	if _, err := os.Stat(access.soloRegistryDir); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, secretChangeTimeout)
+	defer cancel()
+	member, err := server.Start(ctx, server.Config{Dir: access.soloRegistryDir, Keys: access.keys})
+	if err != nil {
+		return err
+	}
+	defer member.Close()
+	reg, err := registry.ConnectToRebuild(ctx, []string{member.Addr()}, access.keys)
+	if err != nil {
+		return err
+	}
+	defer reg.Close()
+	return access.refuseOldStore(ctx, reg, newKeys)
+}
+
+// refuseOldStore returns an error if the folder or the bucket is an old copy of the registry's store, or is another's.
+// The operator would take the change for done, and destroy the only secret that opens the real store.
+func (access *directAccess) refuseOldStore(ctx context.Context, reg *registry.Registry, newKeys *trust.Keys) error {
+	if access.store == "" || reg.HalfRebuilt() {
+		return nil
+	}
+	st, err := access.openStore(ctx)
+	if err != nil {
+		return err
+	}
+	defer st.Close()
+	key, err := datakey.Load(ctx, st, access.keys)
+	if errors.Is(err, datakey.ErrWrongSecret) { // An earlier run may have erased the old wrapping.
+		key, err = datakey.Load(ctx, st, newKeys)
+	}
+	if err == nil {
+		err = catalog.Catalog{Store: st, Key: key}.Check(ctx, reg)
+	}
+	if err == nil || errors.Is(err, catalog.ErrBehind) { // An old registry says nothing against the store.
+		return nil
+	}
+	return fmt.Errorf("check %s against the registry, before its secret is changed: %w", access.store, err)
 }
 
 // readNewSecret returns the keys of the secret in a file. It syncs the file, which will soon be the only thing that opens the

@@ -12,14 +12,15 @@
 
 The command refuses a `--store` that is not the cluster's. The right path may still show a copy, so the old secret stays in `DIR/secret.old-N` until
 the cluster has served with the new one. For a deployment, whose secrets the operator keeps, the steps in docs/deploy.md now keep the old one as long.
+There the command also checks a folder or a bucket against the registry, and refuses one that is behind it.
 
 ## Test
 
 The script failed before the fix.
 
     go test ./test/scripts -run TestAChangeOfSecretOnACopy
-    go test ./test -run TestTheOldSecretIsKeptUntilTheClusterHasStarted
+    go test ./test -run 'TestTheOldSecretIsKept|TestTheSecretOfALoneNodeIsNotChanged'
 
 ## Cost
 
-The old secret stays on the disk until the next start.
+The old secret stays on the disk until the next start. For a lone `torpor node`, the command runs the node's registry for a moment.
