@@ -63,10 +63,9 @@ func (x *exchange) readBody(resp *response) *bodyBuffer {
 // copyBody fills out from a response's body. It returns io.EOF if it has reached the end.
 func (x *exchange) copyBody(out *bodyBuffer, resp *response) error {
 	buf := make([]byte, chunkSize)
-	var copied int64
 	for {
 		n, err := resp.body.Read(buf)
-		copied += int64(n)
+		copied := x.received.Add(int64(n))
 		if n > 0 {
 			out.keep = out.keep && len(out.kept)+n <= maxKept
 			if out.keep {

@@ -58,7 +58,7 @@ type response struct {
 func (x *exchange) call(conn net.Conn) error {
 	defer x.cancel(nil)
 	defer conn.Close()
-	stopClosing := context.AfterFunc(x.lifetime, func() { conn.Close() })
+	stopClosing := context.AfterFunc(x.lifetime, func() { x.closeGuestConn(conn) })
 	defer stopClosing()
 	limit := time.AfterFunc(x.inc.spec.MaxBusy, func() {
 		x.cancel(fmt.Errorf("it lasted longer than the template's limit of %v", x.inc.spec.MaxBusy))
@@ -75,9 +75,10 @@ func (x *exchange) call(conn net.Conn) error {
 		return x.interrupted(err)
 	}
 	if resp.upgraded && x.Upstream != nil {
+		x.upstreamOpen.Store(true)
 		go func() {
 			<-sent
-			_, _ = io.Copy(conn, x.Upstream) // The copy ends when either side does.
+			x.passUpstream(conn)
 		}()
 	}
 	return x.answer(resp)
@@ -132,14 +133,17 @@ func (x *exchange) answer(resp *response) error {
 	}
 	out := x.begin(resp)
 	if x.durable {
-		if err := x.awaitDurable(resp.first.Header, out); err != nil {
+		stopWatching := x.watchRegistry()
+		err := x.awaitDurable(resp.first.Header, out)
+		if err == nil && len(resp.timers) > 0 {
+			err = x.dropOldTimers(resp.timers)
+		}
+		stopWatching()
+		if err != nil {
 			return x.interrupted(err)
 		}
 	}
 	if len(resp.timers) > 0 {
-		if err := x.dropOldTimers(resp.timers); err != nil {
-			return x.interrupted(err)
-		}
 		stop := x.endWithClient(resp)
 		defer stop()
 	}
@@ -285,6 +289,7 @@ func (x *exchange) clear(endsDurably bool) error {
 	if x.sealed.Load() {
 		return nil
 	}
+	defer x.watchRegistry()()
 	if endsDurably {
 		if err := x.awaitDurableEnd(); err != nil {
 			return err
@@ -340,6 +345,9 @@ func (x *exchange) interrupted(err error) error {
 	}
 	if errors.Is(context.Cause(x.lifetime), errFellAsleep) {
 		return &actor.Error{Code: actor.Interrupted, Detail: errFellAsleep.Error(), AsleepAt: x.asleepAt}
+	}
+	if errors.Is(err, errNoRegistry) {
+		return actor.Errorf(actor.Unconfirmed, "request %d was delivered, but %v: send it again with the same id", x.entry.Seq, err)
 	}
 	message := fmt.Sprintf("request %d was delivered, but its answer did not get out: %v", x.entry.Seq, err)
 	return actor.Errorf(actor.Interrupted, "%s", x.local.withAdvice(message, err))

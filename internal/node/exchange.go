@@ -42,6 +42,10 @@ type exchange struct {
 	finished chan struct{}
 	// caughtUp is set while the router has been sent all that has come from the guest.
 	caughtUp atomic.Bool
+	// upstreamOpen is set while the client of an upgraded connection may have more bytes for the guest.
+	upstreamOpen atomic.Bool
+	// received counts the bytes of the body that have come from the guest.
+	received atomic.Int64
 	// sealed is set once the whole answer has passed the gate, though its client has yet to take some of it.
 	sealed atomic.Bool
 	// asleepAt is set just before the exchange is cancelled with errFellAsleep.

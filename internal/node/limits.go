@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"net/http"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node/peer"
@@ -38,7 +39,12 @@ func (a *localActor) changeLimits(req *queuedRequest) {
 		req.finish(err)
 		return
 	}
-	req.next <- func() error { return req.emit(peer.Event{Stage: peer.Begun}) }
+	answer := peer.Event{Stage: peer.Begun, Header: http.Header{}}
+	template := a.inc.spec.Limits()
+	if template.With(actor.Limits{Disk: a.disk}).Disk != template.With(a.inc.rec.Limits).Disk {
+		answer.Header.Set(peer.HeaderDiskPending, "true")
+	}
+	req.next <- func() error { return req.emit(answer) }
 }
 
 // setLimits writes new limits to the actor's record, and then puts them in force.

@@ -37,6 +37,8 @@ type localActor struct {
 	scope    *tracing.Scope // scope names the span under which the instance's reads are traced.
 	// cutting is set while the instance's changes are copied. That takes longer the more there are, and shows no progress.
 	cutting atomic.Bool
+	// uploaded rises while the actor's own uploads make progress.
+	uploaded atomic.Int64
 
 	// Node.mu guards these fields.
 	mailbox    mailbox.Box[*queuedRequest]
@@ -248,7 +250,7 @@ func (a *localActor) do(action lifecycle.Action, v view) bool {
 	case lifecycle.Preempt:
 		a.preempt()
 	case lifecycle.Release:
-		a.release()
+		a.release(v)
 	case lifecycle.Cut:
 		if v.oversubscribed && v.Running() && v.Busy() { // A cut can take many slices, and needs no worker.
 			a.preempt()

@@ -1,10 +1,29 @@
 package node
 
-import "github.com/torpor-dev/torpor/internal/actor"
+import (
+	"cmp"
+	"errors"
+	"sync/atomic"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+var errStalled = errors.New("its save has stopped making progress")
 
 // pause is a pause whose turn has come. While an actor has one, package lifecycle has the actor frozen,
 // saved and released. The pause is answered when the incarnation ends.
-type pause struct{ *saveRequest }
+type pause struct {
+	*saveRequest
+	// fate is decided once, so that a pause that has been refused never takes effect.
+	fate atomic.Int32
+}
+
+// These are the values of pause.fate.
+const (
+	pauseOpen int32 = iota
+	pauseRefused
+	pauseTakesEffect
+)
 
 // beginPause gives the actor's first request, which is a pause, its turn.
 func beginPause(a *localActor, req *queuedRequest) {
@@ -12,7 +31,8 @@ func beginPause(a *localActor, req *queuedRequest) {
 	if turn == nil {
 		return
 	}
-	p := &pause{turn}
+	p := &pause{saveRequest: turn}
+	p.refuseStalled = p.refuse
 	a.pause = p
 	a.keepRunning = false
 	a.inc.allowSaveNow()
@@ -30,13 +50,38 @@ func (p *pause) giveUpIfHopeless(v view) bool {
 			saveErr = errDoubted
 		}
 	}
-	hopeless := p.ctx.Err() != nil || saveErr != nil && v.ReachedOrSetAlarm(p.deadline)
+	hopeless := p.ctx.Err() != nil || p.fate.Load() == pauseRefused || saveErr != nil && v.ReachedOrSetAlarm(p.deadline)
 	if !hopeless {
 		return false
 	}
-	p.end(actor.Errorf(actor.NotDelivered, "the actor could not be saved, and goes on running with its changes: %v", saveErr))
+	p.end(notPaused(saveErr))
 	a.keepRunning = a.frozen && (saveErr != nil || v.Busy())
 	return true
+}
+
+func notPaused(cause error) error {
+	return actor.Errorf(actor.NotDelivered, "the actor could not be saved, and goes on running with its changes: %v", cause)
+}
+
+// refuse returns the answer for a pause whose save has stalled. It runs in the request's goroutine, since the actor's may be stuck.
+func (p *pause) refuse() error {
+	if !p.fate.CompareAndSwap(pauseOpen, pauseRefused) {
+		return actor.Errorf(actor.Unconfirmed, "the registry has not yet recorded the pause: it is safe to make the same call again")
+	}
+	a := p.local
+	a.node.mu.Lock()
+	defer a.node.mu.Unlock()
+	return notPaused(cmp.Or(a.saveErr, errStalled))
+}
+
+// claimPause comes just before a release. If the actor has a pause that has been refused or given up, it ends that, and returns false.
+func (a *localActor) claimPause(v view) bool {
+	p := a.pause
+	if p == nil || p.ctx.Err() == nil && p.fate.CompareAndSwap(pauseOpen, pauseTakesEffect) {
+		return true
+	}
+	p.giveUpIfHopeless(v)
+	return false
 }
 
 // end answers the pause. A nil error says that the actor's record has the checkpoint.

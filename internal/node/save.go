@@ -3,12 +3,14 @@ package node
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/lifecycle"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
 	"github.com/torpor-dev/torpor/internal/policy/schedule"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 	"github.com/torpor-dev/torpor/internal/telemetry/timeline"
 	"github.com/torpor-dev/torpor/internal/telemetry/tracing"
 )
@@ -75,15 +77,15 @@ func (a *localActor) cut(v view) {
 	if s.checkpoint.Busy { // The guest's work goes on, so it will need another checkpoint.
 		inc.dueAt = began.Add(n.cfg.CheckpointEvery)
 	}
-	go s.upload(inc, inc.rec.Lent, inc.rec.CommitRevision)
+	go s.upload(inc, &a.uploaded, inc.rec.Lent, inc.rec.CommitRevision)
 }
 
 // upload stores the cut, waits until it may be committed, and closes s.done. It runs in a goroutine of its own.
 // lastCommit is the revision of the actor's previous commit.
-func (s *save) upload(inc *incarnation, lent actor.PackID, lastCommit int64) {
+func (s *save) upload(inc *incarnation, progress *atomic.Int64, lent actor.PackID, lastCommit int64) {
 	defer close(s.done)
 	n := inc.node
-	ctx := tracing.NewScope(s.span).In(inc.ctx)
+	ctx := wait.WithProgress(tracing.NewScope(s.span).In(inc.ctx), progress)
 	s.cut.SetNonce(inc.activated.Nonce)
 	s.checkpoint.Root, s.checkpoint.Dropped, s.err = s.cut.Save(ctx, inc.activated.Fence, lent)
 	n.cfg.Metrics.SaveSeconds.WithLabelValues("upload").Observe(time.Since(s.began).Seconds())
@@ -166,6 +168,9 @@ func (a *localActor) commit(v view) {
 		}
 		return
 	}
+	if v.MayRelease() && !a.claimPause(v) {
+		return // The commit is made on new facts.
+	}
 	n.cfg.Passed("packs")
 	began := time.Now()
 	if !a.apply(a.commitStep(v, s.checkpoint, began)) {
@@ -211,7 +216,10 @@ func (a *localActor) commitStep(v view, c ownership.Checkpoint, now time.Time) o
 }
 
 // release ends an incarnation that could not end with its last commit.
-func (a *localActor) release() {
+func (a *localActor) release(v view) {
+	if !a.claimPause(v) {
+		return
+	}
 	rec := a.inc.rec
 	step := ownership.CommitAndRelease(rec, ownership.Checkpoint{Head: rec.Head, Seq: rec.Seq})
 	if a.apply(timeline.Committed(rec, step, time.Now())) {

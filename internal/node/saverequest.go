@@ -6,6 +6,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/policy/placement"
 )
 
 // These times are judgements.
@@ -14,6 +15,10 @@ const (
 	progressEvery = 150 * time.Millisecond
 	// pauseOvertime is how long after its deadline a saveRequest that has overrun may go on without progress.
 	pauseOvertime = 10 * time.Second
+	// excusedFor is how long after its deadline, or after its own last progress, a save may be cut or wait behind other uploads.
+	excusedFor = 15 * time.Second
+	// stalledAfter is how long a save may show no progress, once the request's deadline has passed.
+	stalledAfter = 900 * time.Millisecond
 )
 
 // saveRequest is what a pause, a fork and a reboot have in common: a request that is answered once the actor has been saved.
@@ -26,6 +31,8 @@ type saveRequest struct {
 
 	// overran is set if the request's time has gone on waiting for the guest, which shows no progress.
 	overran atomic.Bool
+	// refuseStalled, if set, returns the answer for a request whose save has stalled. Otherwise the node falls silent, and the router gives up.
+	refuseStalled func() error
 
 	// done is closed once rec, hold and err have the result.
 	done chan struct{}
@@ -65,18 +72,19 @@ func (s *saveRequest) await(giveUp func() error) error {
 	defer a.notify()
 	tick := time.NewTicker(progressEvery)
 	defer tick.Stop()
-	lastStored := int64(-1)
+	progress := saveProgress{stored: -1, uploaded: a.uploaded.Load(), ownAt: s.deadline}
 	for {
 		if giveUp != nil {
 			if err := giveUp(); err != nil {
 				return err
 			}
 		}
-		inOvertime := s.overran.Load() && time.Since(s.deadline) < pauseOvertime
-		excused := a.cutting.Load() || inOvertime
-		stored := a.node.cfg.Runtime.Stored()
-		if stored != lastStored || excused {
-			lastStored = stored
+		moving := progress.look(s)
+		stalled := time.Since(progress.at) > stalledAfter && time.Since(s.deadline) > placement.Lateness
+		if stalled && s.refuseStalled != nil && !closed(s.done) {
+			return s.refuseStalled()
+		}
+		if moving || s.refuseStalled != nil {
 			_ = s.emit(peer.Event{Stage: peer.Delivered}) // If this fails, s.ctx ends.
 		}
 		select {
@@ -93,4 +101,33 @@ func (s *saveRequest) await(giveUp func() error) error {
 			return s.emit(answer)
 		}
 	}
+}
+
+// saveProgress follows the signs that a save is moving.
+type saveProgress struct {
+	stored, uploaded int64     // These are the latest counts of the whole node's uploads, and of the actor's.
+	ownAt            time.Time // ownAt is when the actor's count last rose, or the request's deadline if that is later.
+	at               time.Time // at is when there was last any sign.
+}
+
+// look reports whether there has been a sign since the last call. A cut and the uploads of others count only for a while,
+// since they also go on when this save is stuck.
+func (p *saveProgress) look(s *saveRequest) bool {
+	a := s.local
+	now := time.Now()
+	stored := a.node.cfg.Runtime.Stored()
+	uploaded := a.uploaded.Load()
+	own := uploaded != p.uploaded
+	if own {
+		p.ownAt = later(p.ownAt, now)
+	}
+	excused := (a.cutting.Load() || stored != p.stored) && now.Sub(p.ownAt) < excusedFor
+	inOvertime := s.overran.Load() && now.Sub(s.deadline) < pauseOvertime
+	p.stored = stored
+	p.uploaded = uploaded
+	moving := own || excused || inOvertime
+	if moving {
+		p.at = now
+	}
+	return moving
 }

@@ -25,8 +25,9 @@ const (
 )
 
 var (
-	errNodeSilent = errors.New("it did not answer")
-	errNodeGone   = errors.New("its lease ran out")
+	errNodeSilent  = errors.New("it did not answer")
+	errNodeGone    = errors.New("its lease ran out")
+	errAttemptOver = errors.New("the attempt has ended")
 )
 
 // activeAttempt is the router's side of an attempt that a node is serving.
@@ -67,7 +68,7 @@ func (rr *routedRequest) attempt(ctx context.Context, kind peer.Kind, rt *route)
 	if rr.Upstream != nil {
 		// Each attempt has its own pipe, so that only the one that is answered gets the client's bytes.
 		message.Upstream, a.upstream = io.Pipe()
-		defer a.upstream.Close()
+		defer a.upstream.CloseWithError(errAttemptOver)
 	}
 	go a.serve(serving, message)
 
@@ -221,8 +222,8 @@ func (a *activeAttempt) forwardAnswer(ctx context.Context, e peer.Event) error {
 	}
 	if e.Stage == peer.Begun && a.upstream != nil {
 		go func() {
-			_, _ = io.Copy(a.upstream, a.rr.Upstream) // However the copy ends, the client has gone.
-			a.upstream.Close()
+			_, err := io.Copy(a.upstream, a.rr.Upstream)
+			a.upstream.CloseWithError(err) // The node sees a clean end only if the client made one.
 		}()
 	}
 	return nil

@@ -48,8 +48,8 @@ func (rr *routedRequest) prepareRetry(rt *route, err error) (delay time.Duration
 
 // noteUnreachable is prepareRetry for a node that gave no verdict on the attempt.
 func (rr *routedRequest) noteUnreachable(rt *route, err error, onlyChoice bool) time.Duration {
-	// It does not matter whether a lost pause or resume took effect, because to repeat one is harmless.
-	repeatable := rr.Kind == peer.Pause || rr.Kind == peer.Resume
+	// To repeat a pause or a resume is harmless. But once a node has taken a pause up, that may yet end a hold.
+	repeatable := (rr.Kind == peer.Pause || rr.Kind == peer.Resume) && !rr.saving
 	if !repeatable && !errors.Is(err, peer.ErrUnsent) {
 		rr.uncertain = true
 	}

@@ -122,9 +122,6 @@ func (r slowCommits) Apply(ctx context.Context, s ownership.Step) (actor.Record,
 
 // A pause that gets not_delivered has not happened, and the actor goes on with its hold.
 func TestAPauseThatIsRefusedDoesNotEndTheHold(t *testing.T) {
-	if knownbug.Open(t, "REQ-14") {
-		return
-	}
 	g := newRig(t, 1, 1, roomy, func(c *node.Config) { c.Registry = slowCommits{c.Registry} })
 	id := g.create("a")
 	g.want(g.do(0, call(id, "1", "/hold")), "1")
@@ -208,9 +205,6 @@ func (c stuckCut) Save(ctx context.Context, fence actor.Fence, lent actor.PackID
 
 // A pause outlasts its Torpor-Wait only while its own save makes progress.
 func TestAPauseWhoseSaveIsStuckIsRefused(t *testing.T) {
-	if knownbug.Open(t, "REQ-10") {
-		return
-	}
 	for _, test := range []struct {
 		name              string
 		inCut, othersSave bool

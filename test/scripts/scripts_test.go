@@ -137,9 +137,6 @@ func TestAGuestThatDiesVerySlowlyIsNotSaved(t *testing.T) {
 }
 
 func TestADeliveredRequestIsAnsweredWithoutAQuorum(t *testing.T) {
-	if knownbug.Open(t, "RUN-3") {
-		return
-	}
 	run(t, "no-quorum.sh")
 }
 

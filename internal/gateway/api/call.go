@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -185,21 +186,32 @@ func (s *server) routeThrough(filter e2b.Filter, w http.ResponseWriter, r *http.
 		req.Upstream = a
 	}
 	req.ArrivalOrder = listener.ConnOf(r)
+	// An HTTP/1.0 client gets no chunks, and would take a clean close for the end. That is how the kernel closes, if this process dies.
+	var endsAtClose bool
 	err := s.Router.Do(ctx, req, func(e peer.Event) error {
 		if e.Stage == peer.Begun {
+			endsAtClose = !r.ProtoAtLeast(1, 1) && e.Header.Get("Content-Length") == ""
+			if endsAtClose {
+				listener.ConnOf(r).ResetOnClose(true)
+			}
 			s.Metrics.RequestSeconds.WithLabelValues(req.Kind.String()).Observe(time.Since(req.Arrived).Seconds())
 			e.Header = filter.Apply(e.Status, e.Header)
 		}
 		return a.write(e)
 	})
 	s.Metrics.Requests.WithLabelValues(outcome(err, a.begun)).Inc()
+	if endsAtClose && err == nil {
+		listener.ConnOf(r).ResetOnClose(false)
+	}
 	switch {
+	case a.conn != nil && err != nil:
+		listener.ConnOf(r).Reset()
+		return nil
 	case a.conn != nil:
 		a.conn.Close()
 		return nil
 	case a.begun && err != nil:
 		if !r.ProtoAtLeast(1, 1) {
-			// An HTTP/1.0 client gets no chunks, and would take a clean close for the end.
 			listener.ConnOf(r).Reset()
 		}
 		panic(http.ErrAbortHandler) // The connection is aborted, so that the client cannot take part of an answer for the whole.
@@ -263,7 +275,9 @@ func (a *answer) begin(e peer.Event) error {
 		return err
 	}
 	a.conn = conn
-	a.upstream = buffered
+	// The server's own reader would end the request at the client's end of file, before the guest had the last bytes.
+	early, _ := buffered.Peek(buffered.Reader.Buffered()) // These bytes are there, so this cannot fail.
+	a.upstream = io.MultiReader(bytes.NewReader(early), conn)
 	fmt.Fprintf(buffered, "HTTP/1.1 %d %s\r\n", e.Status, http.StatusText(e.Status))
 	_ = e.Header.Write(buffered) // Flush returns any error.
 	_, _ = buffered.WriteString("\r\n")
@@ -277,9 +291,8 @@ func (a *answer) Read(p []byte) (int, error) {
 		return 0, io.EOF
 	}
 	n, err := a.upstream.Read(p)
-	if err != nil {
-		// The delay lets the guest send its last bytes, such as a WebSocket's close frame.
-		time.AfterFunc(time.Second, a.gone)
+	if err != nil && err != io.EOF { // After a clean end, the node lets the guest send its last bytes.
+		a.gone()
 	}
 	return n, err
 }

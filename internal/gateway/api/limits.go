@@ -91,7 +91,6 @@ func (s *server) patchActor(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	var growsDisk bool
 	err = s.withRegistryTimeout(func(_ http.ResponseWriter, r *http.Request) error {
 		rec, err := s.record(r)
 		if err != nil {
@@ -100,16 +99,20 @@ func (s *server) patchActor(w http.ResponseWriter, r *http.Request) error {
 		t, err := s.Registry.TemplateOf(r.Context(), rec)
 		req.UID = rec.UID
 		req.Limits = limitChange(r, t, to)
-		growsDisk = to.Disk > rec.Spec(t).Disk
 		return err
 	})(w, r)
 	if err != nil {
 		return err
 	}
-	if err := s.Router.Do(r.Context(), req, func(peer.Event) error { return nil }); err != nil {
+	var diskPending bool
+	err = s.Router.Do(r.Context(), req, func(e peer.Event) error {
+		diskPending = e.Header.Get(peer.HeaderDiskPending) != ""
+		return nil
+	})
+	if err != nil {
 		return err
 	}
-	if growsDisk {
+	if to.Disk > 0 && diskPending {
 		// A disk grows only at the next wake, so the actor is put to sleep.
 		pause := &router.Request{ID: req.ID, UID: req.UID, Kind: peer.Pause, Arrived: req.Arrived, Wait: req.Wait}
 		if err := s.Router.Do(r.Context(), pause, func(peer.Event) error { return nil }); err != nil {

@@ -209,6 +209,15 @@ func (c *Conn) Reset() {
 	c.Close()
 }
 
+// ResetOnClose says whether any close of the connection is a reset, even the one that follows the death of this process.
+func (c *Conn) ResetOnClose(on bool) {
+	seconds := -1
+	if on {
+		seconds = 0
+	}
+	_ = c.socket.SetLinger(seconds) // This fails only if the connection is closed.
+}
+
 // arrival returns when the newest bytes arrived, and whether the server has yet to deal with them.
 func (c *Conn) arrival() (arrived moment, unseen bool) {
 	seen := c.socket.seen.Load()

@@ -101,17 +101,40 @@ func (inst *instance) Dial(ctx context.Context, port int) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return conn{c, inst.sandbox, c.LocalAddr().(*net.TCPAddr).Port}, nil
+	return &conn{guestConn: c.(guestConn), sandbox: inst.sandbox, port: c.LocalAddr().(*net.TCPAddr).Port}, nil
+}
+
+// guestConn is what network.Network.Dial returns.
+type guestConn interface {
+	net.Conn
+	CloseWrite() error
+	Abort()
 }
 
 // conn implements node.CrashAwareConn.
 type conn struct {
-	net.Conn
+	guestConn
 	sandbox *gvisor.Sandbox
 	port    int // port is that of our end of the connection.
+	closed  atomic.Bool
 }
 
-func (c conn) Dropped() bool { return c.sandbox.Dropped(c.port) }
+func (c *conn) Close() error {
+	c.closed.Store(true)
+	return c.guestConn.Close()
+}
+
+// Dropped waits here and not in the sentry, so that the guest can be stopped or saved meanwhile.
+func (c *conn) Dropped() bool {
+	const firstPause, longestPause = 250 * time.Microsecond, 100 * time.Millisecond
+	for pause := firstPause; !c.closed.Load(); pause = min(2*pause, longestPause) {
+		if dropped, known := c.sandbox.Dropped(c.port); known {
+			return dropped
+		}
+		time.Sleep(pause)
+	}
+	return true
+}
 
 func (inst *instance) Freeze() error {
 	inst.frozen.Store(true)

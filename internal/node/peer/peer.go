@@ -220,6 +220,9 @@ type Hold struct {
 	CallsFor time.Duration
 }
 
+// HeaderDiskPending is in a node's answer to a Limit if the running instance has a smaller disk than the actor's record.
+const HeaderDiskPending = "Torpor-Disk-Pending"
+
 // The headers of the HTTP API.
 const (
 	HeaderKey             = "Idempotency-Key"

@@ -125,25 +125,30 @@ func (s *Sandbox) Save(alongside func() error) (kernel []byte, err error) {
 	return kernel, nil
 }
 
-// Dropped reports whether a connection from the node's port ended because its process failed,
-// or the whole guest did, and not because the guest closed it. Ask once, after the end of file.
-func (s *Sandbox) Dropped(port int) (dropped bool) {
+// Dropped reports whether a connection from the node's port ended because its process failed, or the whole guest did,
+// and not because the guest closed it. Ask after the end of file, until the answer is known. That may need the guest to run.
+func (s *Sandbox) Dropped(port int) (dropped, known bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.Err() != nil {
-		return true
+		return true, true
 	}
 	defer s.limitSilence()()
-	_, err := s.sentry.call("Dropped", port, &dropped, nil, 0)
+	var verdict struct{ Dropped, Known bool }
+	_, err := s.sentry.call("HangUp", port, &verdict, nil, 0)
 	if _, refused := err.(refusal); refused { // An older build cannot tell.
-		return false
+		return false, true
 	}
-	return s.explainCallError(err) != nil || dropped
+	if s.explainCallError(err) != nil {
+		return true, true
+	}
+	return verdict.Dropped, verdict.Known
 }
 
 // Exiting reports whether the guest's first process has begun to exit. Done may come seconds later.
 func (s *Sandbox) Exiting() bool {
-	return s.Dropped(0) // No connection has that port, so the answer is only about the whole guest.
+	exiting, _ := s.Dropped(0) // No connection has that port, so the answer is only about the whole guest, and is always known.
+	return exiting
 }
 
 // SetCPUs changes the guest's share of the processors. The number that it sees stays as it was at its boot.

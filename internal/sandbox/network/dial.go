@@ -151,6 +151,9 @@ func (c *conn) CloseWrite() error {
 	return c.TCPConn.CloseWrite()
 }
 
+// Abort resets the connection.
+func (c *conn) Abort() { c.ep.Abort() }
+
 func (c *conn) Close() error {
 	if !c.closed.Swap(true) && c.afterClose != nil {
 		defer c.afterClose(c.ep)

@@ -17,6 +17,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/support/buffer"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 	"github.com/torpor-dev/torpor/internal/telemetry/tracing"
 )
 
@@ -185,6 +186,7 @@ func (w *writer) upload(ctx context.Context, b *pack.Builder, root actor.Root, f
 	}
 	w.storedAny.Store(true)
 	w.engine.stored.Add(int64(len(data)))
+	wait.NoteProgress(w.ctx)
 	return nil
 }
 

@@ -1,0 +1,22 @@
+# REQ-14. A pause got `not_delivered`, and then took effect
+
+## How it showed
+
+The registry took 3 s over a commit. A pause with a wait of 1 s got `not_delivered`. A moment later the actor was asleep, and its hold was gone.
+
+## Cause
+
+The router refused a pause whose node had fallen silent, though the node might still complete it.
+
+## Fix
+
+The node itself now refuses a pause whose save has stalled. That refusal and the release exclude each other (`pause.fate`), so a refused pause never takes effect.
+If the release is already on its way to the registry, or the node falls silent after it has taken the pause up, the answer is `unconfirmed`.
+
+## Test
+
+    go test ./internal/router -run TestAPauseThatIsRefusedDoesNotEndTheHold
+
+## Cost
+
+Some pauses and moves get 504 where they got 503.

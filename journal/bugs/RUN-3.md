@@ -1,0 +1,22 @@
+# RUN-3. A delivered request got no answer while the registry had no quorum
+
+## How it showed
+
+Two members were stopped while a guest worked on a request. The client had nothing after 90 s.
+
+## Cause
+
+An answer waited at the gate for as long as its exchange lived, which is an hour.
+
+## Fix
+
+After 30 s at the gate, the node asks the registry (`internal/node/quorum.go`). If that is silent for 30 s more, the client gets 504 `unconfirmed`, or its stream is broken off.
+The incarnation goes on, so nothing is rolled back, and a repeat gets the kept answer. An answer that sets a timer still waits for the registry to take that timer, with no limit.
+
+## Test
+
+    go test ./test/scripts -run TestADeliveredRequestIsAnsweredWithoutAQuorum
+
+## Cost
+
+A stream that has bytes to send no longer outlives a loss of the quorum that lasts for over a minute.
