@@ -219,3 +219,47 @@ func TestWaitingActorsLeaveRAMWithTheirConnections(t *testing.T) {
 	calls, broken := s.seen()
 	rig.Equal(t, "the calls, and the broken ones", fmt.Sprint(len(calls), broken), "8 []")
 }
+
+// The node has RAM for a few of these guests, and none is ever quiet. Each makes its calls one after another, with no retry and no request.
+func TestAgentsTakeTurnsInRAMAndRepeatNoCall(t *testing.T) {
+	t.Parallel()
+	const agents, callsEach = 10, 12
+	r := ownCluster(t, localcluster.Options{Nodes: 1, Workers: 4, Args: withMemory("768MiB")})
+	s := newSite(t)
+	close(s.answer)
+	var want []string
+	var actors []*actor
+	for i := range agents {
+		a := r.actor(t, probe)
+		actors = append(actors, a)
+		curl := s.admit(a)
+		a.call("/log?keep=30", "Torpor-Wait: 5m").ok()
+		turn := fmt.Sprintf("(for n in $(seq %d); do %s%d-$n || break; sleep 1; done) >/tmp/out 2>&1 &", callsEach, curl, i)
+		a.do(http.MethodPost, "/http/sh?header=Torpor-Keep-Awake:20s", []byte(turn), "Torpor-Wait: 5m").ok()
+		for n := range callsEach {
+			want = append(want, fmt.Sprintf("%d-%d", i, n+1))
+		}
+		poll.Eventually(t, func() error {
+			if calls, _ := s.seen(); !slices.Contains(calls, fmt.Sprint(i, "-1")) {
+				return fmt.Errorf("agent %d has made no call", i)
+			}
+			return nil
+		})
+	}
+	for n := range want { // The test is patient for as long as there is progress.
+		s.awaitCalls(n + 1)
+	}
+	calls, broken := s.seen()
+	slices.Sort(want)
+	rig.Equal(t, "the calls", fmt.Sprint(slices.Sorted(slices.Values(calls))), fmt.Sprint(want))
+	rig.Equal(t, "the broken calls", len(broken), 0)
+	for _, a := range actors {
+		status := a.status()
+		rig.Equal(t, "the rollbacks", status.Rollbacks, 0)
+		t.Logf("%s is in epoch %d", a.id, status.Epoch)
+	}
+	metrics := string(api(t, r.Client(0), http.MethodGet, "/metrics", "").ok().Body)
+	if strings.Contains(metrics, "\ntorpor_waiting_lowered_total 0\n") {
+		t.Error("no actor had to leave RAM")
+	}
+}

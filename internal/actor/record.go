@@ -50,6 +50,8 @@ type Record struct {
 	Limits Limits
 	// Background is set if the actor goes on with its work while no request is open, as an E2B sandbox does.
 	Background bool
+	// GaveWay is set while the actor sleeps between two outbound calls, to make room. Its next wake goes on with them, unless it is paused.
+	GaveWay bool
 	// LastReboot is a hash of the request id of the latest reboot, so that a repeat of that request does not reboot the actor again.
 	LastReboot uint64
 	// Command, if the latest reboot gave one, is started in place of the template's, as root and in /. It is for a rescue.

@@ -22,6 +22,9 @@ func (a *localActor) giveWay(v view) bool {
 	return true
 }
 
+// willComeBack reports whether a release that is made now leaves the actor between two calls that are to go on.
+func (a *localActor) willComeBack() bool { return a.inc.gaveWay && a.pause == nil }
+
 // comeBackLocked follows the release of an actor that has given way, and has the actor resumed.
 func (n *Node) comeBackLocked(a *localActor) {
 	rec := a.inc.rec

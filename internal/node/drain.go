@@ -80,7 +80,7 @@ func (n *Node) handOverHold(a *localActor) {
 	rec := a.inc.rec
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if a.inc.gaveWay && a.pause == nil && !a.inc.halted && !n.closingLocked() {
+	if rec.GaveWay && !n.closingLocked() {
 		n.comeBackLocked(a)
 		return
 	}

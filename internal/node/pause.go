@@ -78,6 +78,7 @@ func (p *pause) refuse() error {
 func (a *localActor) claimPause(v view) bool {
 	p := a.pause
 	if p == nil || p.ctx.Err() == nil && p.fate.CompareAndSwap(pauseOpen, pauseTakesEffect) {
+		a.uploaded.Add(1) // This is progress, so the step in the registry gets a time of its own.
 		return true
 	}
 	p.giveUpIfHopeless(v)

@@ -210,6 +210,7 @@ func (a *localActor) commitStep(v view, c ownership.Checkpoint, now time.Time) o
 		return timeline.Rebooted(rec, ownership.Reboot(rec, c, v.reboot.Reboot), now)
 	case v.MayRelease():
 		c.Busy = false // A hold ends with the release.
+		rec.GaveWay = a.willComeBack()
 		return timeline.Committed(rec, ownership.CommitAndRelease(rec, c), now)
 	}
 	return timeline.Committed(rec, ownership.Commit(rec, c), now)
@@ -221,6 +222,7 @@ func (a *localActor) release(v view) {
 		return
 	}
 	rec := a.inc.rec
+	rec.GaveWay = a.willComeBack()
 	step := ownership.CommitAndRelease(rec, ownership.Checkpoint{Head: rec.Head, Seq: rec.Seq})
 	if a.apply(timeline.Committed(rec, step, time.Now())) {
 		a.afterRelease()

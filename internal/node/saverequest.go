@@ -31,7 +31,7 @@ type saveRequest struct {
 
 	// overran is set if the request's time has gone on waiting for the guest, which shows no progress.
 	overran atomic.Bool
-	// refuseStalled, if set, returns the answer for a request whose save has stalled. Otherwise the node falls silent, and the router gives up.
+	// refuseStalled, if set, returns the answer for a request whose save has stalled. Otherwise the node only falls silent.
 	refuseStalled func() error
 
 	// done is closed once rec, hold and err have the result.

@@ -165,6 +165,9 @@ func (a *localActor) activate(rec actor.Record, report *wakeReport, span *tracin
 		return err
 	}
 	a.adoptIncarnation(inc)
+	if rec.GaveWay {
+		inc.calls.BeginGap(time.Now())
+	}
 
 	<-started
 	if startErr != nil {

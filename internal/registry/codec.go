@@ -28,6 +28,7 @@ import (
 //	  8      count (host(text) name(text) value(text) owner(text) encrypted(text))..., which are the actor's own egress headers
 //	  9      nothing, for a background actor
 //	  10     nonce
+//	  11     nothing, for an actor that has given way
 //	texts:   count text...
 //	origin:  source[16] checkpoint rollbacks pin(pack)
 //	lost:    format ranges
@@ -51,6 +52,7 @@ const (
 	tagHeaders
 	tagBackground
 	tagNonce
+	tagGaveWay
 )
 
 // These are the bits of the number that begins a pack's name.
@@ -306,6 +308,9 @@ func (e *encoder) optionalParts(r *actor.Record) {
 		e.Uint(tagNonce)
 		e.Uint32(uint32(r.Nonce))
 	}
+	if r.GaveWay {
+		e.Uint(tagGaveWay)
+	}
 }
 
 func decodeRecord(kv *mvccpb.KeyValue) (actor.Record, error) {
@@ -382,6 +387,8 @@ func (d *decoder) optionalPart(r *actor.Record) {
 		r.Background = true
 	case tagNonce:
 		r.Nonce = actor.Nonce(d.Uint32())
+	case tagGaveWay:
+		r.GaveWay = true
 	case tagHeaders:
 		r.Limits.SetsHeaders = true
 		r.Limits.EgressHeaders = d.headers()

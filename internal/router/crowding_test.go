@@ -62,14 +62,14 @@ func (beating) HeldCalls() int          { return 0 }
 func (g beating) Footprint(schedule.Rung) int64 { return g.Instance.Footprint(schedule.Frozen) }
 func (g beating) Resident() int64               { return g.Footprint(schedule.Frozen) }
 
-func TestAnActorThatSleptBetweenTwoCallsComesBack(t *testing.T) {
-	t.Parallel()
-	var g *rig
+// giveWay returns an actor that has just been put to sleep between two calls. cameBack gets the result of its ComeBack.
+func giveWay(t *testing.T, cameBack chan<- error) (g *rig, agent actor.ID) {
 	var starts atomic.Int64
 	g = newRig(t, 1, 2, func(c *node.Config) {
 		c.Memory = 200 << 20
 		c.ComeBack = func(ctx context.Context, rec actor.Record, limit time.Time) error {
-			return g.routers[0].ComeBack(ctx, rec, limit)
+			cameBack <- g.routers[0].ComeBack(ctx, rec, limit)
+			return nil
 		}
 		c.Runtime = altered{c.Runtime, func(in node.Instance) (node.Instance, error) {
 			if starts.Add(1) == 1 {
@@ -79,13 +79,31 @@ func TestAnActorThatSleptBetweenTwoCallsComesBack(t *testing.T) {
 		}}
 	})
 	g.runtime.Bytes = 130 << 20
-	agent := g.create("agent")
+	agent = g.create("agent")
 	g.want(g.do(0, call(agent, "1", "/")), "1")
 	time.Sleep(aWhile)
 	g.want(g.do(0, call(g.create("other"), "1", "/")), "1")
-	g.await(func() bool {
-		rec := g.record(agent)
-		return rec.Fence > 1 && rec.Held() && rec.Unsaved
-	})
+	return g, agent
+}
+
+func TestAnActorThatSleptBetweenTwoCallsComesBack(t *testing.T) {
+	t.Parallel()
+	cameBack := make(chan error, 1)
+	g, agent := giveWay(t, cameBack)
+	g.check(<-cameBack)
+	if rec := g.record(agent); !rec.Held() || !rec.Unsaved {
+		t.Errorf("the actor does not go on with its calls: %+v", rec)
+	}
 	g.want(g.do(0, call(agent, "2", "/")), "1 2", peer.HeaderRollbacks, "0")
+}
+
+func TestAPauseKeepsAnActorThatGaveWayAsleep(t *testing.T) {
+	t.Parallel()
+	cameBack := make(chan error, 1)
+	g, agent := giveWay(t, cameBack)
+	g.want(g.do(0, pause(agent)), "")
+	g.check(<-cameBack)
+	if g.record(agent).Held() {
+		t.Error("the actor was paused, and has been woken with no request")
+	}
 }

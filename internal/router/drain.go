@@ -8,6 +8,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
@@ -15,9 +16,10 @@ import (
 const (
 	// handOverWait is how long an actor that is handed over may wait for a worker on another node.
 	handOverWait = time.Minute
-	// An actor that has gone to sleep to make room is left there for comeBackAfter. Each try to resume it then lasts for comeBackWait.
+	// An actor that has gone to sleep to make room is left there for comeBackAfter.
 	comeBackAfter = 10 * time.Second
-	comeBackWait  = 5 * time.Minute
+	// comeBackWait is how long each try to resume it lasts. That is short, since its clients' requests queue behind the try.
+	comeBackWait = 2 * time.Second
 )
 
 var errLastNode = errors.New("no other node serves")
@@ -102,15 +104,33 @@ func (r *Router) HandOver(ctx context.Context, rec actor.Record, holdUntil time.
 // ComeBack resumes an actor that this node has put to sleep between two outbound calls, because RAM was short.
 // It keeps trying until limit, when those calls would have ceased to hold the actor.
 func (r *Router) ComeBack(ctx context.Context, rec actor.Record, limit time.Time) error {
-	for wait.Sleep(ctx, comeBackAfter) == nil && time.Now().Before(limit) {
-		req := &Request{ID: rec.ID, UID: rec.UID, Kind: peer.Resume, Arrived: time.Now(), Wait: comeBackWait}
+	first := time.Now().Add(comeBackAfter) // Every try counts as having arrived then, and so keeps the actor's place in line.
+	for pause := comeBackAfter; wait.Sleep(ctx, pause) == nil && time.Now().Before(limit); pause = pollEvery {
+		req := &Request{ID: rec.ID, UID: rec.UID, Kind: peer.Resume, Arrived: first, Wait: time.Since(first) + comeBackWait}
 		req.Hold = peer.Hold{UID: rec.UID, Calls: true, CallsFor: time.Until(limit)}
 		err := r.Do(ctx, req, func(peer.Event) error { return nil })
 		if err == nil || actor.CodeOf(err) == actor.NotFound {
 			return nil
 		}
+		if time.Since(first) < req.Wait { // It was refused at once, and the next try would be too.
+			_ = wait.Sleep(ctx, comeBackWait)
+		}
 	}
 	return ctx.Err()
+}
+
+// keepAsleep is the first step of a pause of an actor that ComeBack would otherwise resume.
+func (rr *routedRequest) keepAsleep(untilDeadline context.Context, rec actor.Record) (nextStep, error) {
+	if err := rr.CheckRollbacks(rec.Rollbacks); err != nil {
+		return finished, err
+	}
+	_, _, err := rr.router.cfg.Registry.Apply(untilDeadline, ownership.StayAsleep(rec))
+	if err != nil && !errors.Is(err, actor.ErrFenced) {
+		rr.uncertain = true
+		rr.obstacle = "the registry did not answer"
+		_ = wait.Sleep(untilDeadline, pollEvery)
+	}
+	return planAgain, nil
 }
 
 // State returns "serving", "draining", "drained" or "unreachable".

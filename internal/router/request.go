@@ -183,6 +183,7 @@ func (rr *routedRequest) run(ctx context.Context) error {
 		if err == nil && kind != rr.Kind {
 			// That was the pause before a move, so the actor can now be woken on the chosen node.
 			// If open streams or a large save have used up the wait, the wake gets a new deadline, once.
+			rr.saving = false
 			if untilDeadline.Err() != nil && !rr.extended {
 				rr.deadline = time.Now().Add(max(rr.Wait, minWait))
 				rr.extended = true
@@ -230,6 +231,10 @@ const (
 // tryWithoutNode settles the requests that need only the registry, such as a pause or a fork of a sleeping actor.
 func (rr *routedRequest) tryWithoutNode(ctx, untilDeadline context.Context, kind peer.Kind, rec actor.Record) (nextStep, error) {
 	switch {
+	case kind == peer.Resume && rr.Hold.CallsFor > 0 && !rec.GaveWay:
+		return finished, nil // The actor has been woken or paused since it gave way.
+	case kind == peer.Pause && rec.GaveWay:
+		return rr.keepAsleep(untilDeadline, rec)
 	case kind == peer.Pause && !rec.Held():
 		return finished, rr.answerFromRecord(ctx, rec)
 	case kind == peer.Fork:

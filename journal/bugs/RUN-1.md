@@ -14,17 +14,19 @@ Busy actors take turns in RAM (`internal/policy/schedule/crowding.go`). Those th
 Room goes alternately to a wake and to an actor that comes back, so neither starves the other. A guest that waits for its turn loses no hold meanwhile.
 
 Lowering alone is not enough, since 60 sandboxes do not fit on such a node. So an actor that is only between two calls may be put to sleep there, and its node resumes it later (`internal/node/comeback.go`).
-That resume is only in the node's memory. The loss of the node leaves the actor asleep, with all of its state, until its next request.
+The actor's record says so (`GaveWay`). Any wake therefore goes on with its calls, and a pause calls the resume off.
+Only that node has the task of resuming it. The loss of the node leaves the actor asleep, with all of its state, until its next request.
 
 ## Test
 
     go test ./test/scripts -run TestHeartbeatsKeepNoActorFromWaking
     go test ./internal/policy/schedule -run TestEveryActorGetsItsTurnInRAM
-    go test ./internal/router -run 'TestBusyActorsTakeTurnsInRAM|TestAnActorThatSleptBetweenTwoCallsComesBack'
+    go test ./test -run TestAgentsTakeTurnsInRAMAndRepeatNoCall
+    go test ./internal/router -run 'TestAPauseKeepsAnActorThatGaveWayAsleep|TestBusyActorsTakeTurnsInRAM|TestAnActorThatSleptBetweenTwoCallsComesBack'
 
 The second is a test of liveness over 100 random mixes of actors that wait, beat, compute and never answer.
 
 ## Cost
 
 Only a node that is out of RAM pays. Each turn costs a save and a lowering, and a busy actor may stand still for many seconds. The script's 60 wakes took about a second each.
-In the model, with 20 actors of up to 1.2 times the node's RAM, the slowest wake took 35 s and the slowest return 92 s. A resume between nodes has a new field, `Hold.CallsFor`.
+In the model, with 20 actors of up to 1.2 times the node's RAM, the slowest wake took 35 s and the slowest return 92 s. A resume between nodes has a new field, `Hold.CallsFor`, and a record has a new optional part.

@@ -50,6 +50,7 @@ func Activate(r actor.Record, by actor.Holder) Step {
 	r.Epoch++
 	r.Holder = by
 	r.LastNode = by.Node
+	r.GaveWay = false
 	return Step{Record: r, Alive: by, WantEntries: true}
 }
 
@@ -108,6 +109,14 @@ func CommitAndRelease(r actor.Record, c Checkpoint) Step {
 	s.Record.Fence++
 	s.Record.Holder = actor.Holder{}
 	return s
+}
+
+// StayAsleep is the pause of an actor that has given way. It ends the hold of its outbound calls.
+//
+// Preconditions: !r.Held().
+func StayAsleep(r actor.Record) Step {
+	r.GaveWay = false
+	return Step{Record: r}
 }
 
 // Abandon ends an incarnation that has failed, and counts what it lost. Its holder calls it.
