@@ -16,6 +16,7 @@ number of servers that share a machine. It does so only if it finds the data key
 ## Test
 
     go test ./internal/storage/store/replica -run 'TestObjectsCanBeListedWithoutOneMachineOfThreeServers|TestNoObjectIsPutOnOneMachineAlone'
+    go test ./test/scripts -run TestANodeStartsWithoutAMachineOfThreeServers
 
 ## Cost
 

@@ -141,9 +141,6 @@ func TestADeliveredRequestIsAnsweredWithoutAQuorum(t *testing.T) {
 }
 
 func TestANodeStartsWithoutAMachineOfThreeServers(t *testing.T) {
-	if knownbug.Open(t, "STO-3") {
-		return
-	}
 	run(t, "lost-large-machine.sh")
 }
 

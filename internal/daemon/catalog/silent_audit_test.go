@@ -38,6 +38,7 @@ func TestARebuildDoesNotFallBackToAnEarlierSnapshotInSilence(t *testing.T) {
 	data, err := r.Store.Read(r.ctx, damaged.ID(), 0, -1, nil)
 	Must(t, err)
 	data[len(data)/2] ^= 1
+	Must(t, store.DeleteObject(r.ctx, r.Store, damaged)) // The store overwrites nothing.
 	Must(t, r.Store.Put(r.ctx, damaged.ID(), data))
 
 	r = emptyRig(t, r.Catalog)
