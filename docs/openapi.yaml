@@ -835,6 +835,7 @@ components:
         env: {type: array, items: {type: string}}
         workdir: {type: string}
         user: {type: string, description: "UID:GID, in numbers."}
+        groups: {type: array, items: {type: integer}, description: "The user's other groups."}
         port: {type: integer}
         warm: {type: boolean}
         build: {type: string, description: "The sandbox build that saved its memory, if it has any."}

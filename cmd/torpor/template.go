@@ -92,6 +92,7 @@ func templateCreateCommand() *cobra.Command {
 		spec.Env = mergeEnv(image.Env, spec.Env)
 		spec.Workdir = cmp.Or(spec.Workdir, image.Workdir)
 		spec.User = image.User
+		spec.Groups = image.Groups
 		if *withAgent {
 			spec = base.UnderAgent(spec)
 		}

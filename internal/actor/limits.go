@@ -54,6 +54,19 @@ func (s Spec) Limits() Limits {
 
 // Spec returns the spec that the actor runs with: its template's, but for its own limits and command.
 func (r Record) Spec(t Template) Spec {
+	spec := r.SnapshotSpec(t)
+	if len(r.Command) > 0 {
+		spec.Command = r.Command
+		spec.User = ""
+		spec.Groups = nil
+		spec.Workdir = "/"
+	}
+	return spec
+}
+
+// SnapshotSpec returns the spec of a snapshot of the actor: its template's, but for its own limits. A rescue's command
+// lasts only until the next plain reboot, so it is no part of that.
+func (r Record) SnapshotSpec(t Template) Spec {
 	spec := t.Spec
 	limits := spec.Limits().With(r.Limits)
 	spec.Memory = limits.Memory
@@ -61,11 +74,6 @@ func (r Record) Spec(t Template) Spec {
 	spec.CPUs = limits.CPUs
 	spec.AllowEgress = limits.AllowEgress
 	spec.EgressHeaders = limits.EgressHeaders
-	if len(r.Command) > 0 {
-		spec.Command = r.Command
-		spec.User = ""
-		spec.Workdir = "/"
-	}
 	return spec
 }
 

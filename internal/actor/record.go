@@ -194,7 +194,8 @@ type Spec struct {
 	Command []string `json:"command"`
 	Env     []string `json:"env,omitempty"`
 	Workdir string   `json:"workdir,omitempty"`
-	User    string   `json:"user,omitempty"` // "UID:GID", in numbers; root if empty
+	User    string   `json:"user,omitempty"`   // "UID:GID", in numbers; root if empty
+	Groups  []uint32 `json:"groups,omitempty"` // the user's other groups
 	Port    int      `json:"port"`
 	Warm    bool     `json:"warm"`
 	// AllowEgress lists HOST or HOST:PORT, where HOST is a name, *.DOMAIN, an IPv4 address or range, or * for

@@ -19,7 +19,7 @@ func (r *Registry) PlanFork(ctx context.Context, rec actor.Record, want actor.Fo
 	if actor.CodeOf(err) == actor.NotFound {
 		return ownership.Step{}, actor.ErrFenced
 	}
-	b := ownership.ForkPlan{ForkTargets: want, Spec: rec.Spec(t), Root: rec.Head.Root, Build: rec.Head.Build}
+	b := ownership.ForkPlan{ForkTargets: want, Spec: rec.SnapshotSpec(t), Root: rec.Head.Root, Build: rec.Head.Build}
 	if b.Root.IsZero() && want.Snapshot != "" {
 		// The actor has never been saved, so its snapshot is that of its template.
 		b.Root = t.Root

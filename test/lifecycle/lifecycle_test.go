@@ -207,9 +207,6 @@ func TestASnapshotThatIsAnswered201HoldsWhatCameBeforeTheCall(t *testing.T) {
 }
 
 func TestASnapshotOfARescuedActorKeepsTheTemplatesCommand(t *testing.T) {
-	if knownbug.Open(t, "LIF-4") {
-		return
-	}
 	c := start(t, 1)
 	c.template("--rootfs", rig.Rootfs)
 	c.torpor("actor", "create", "source", "--template", "notes")
@@ -225,9 +222,6 @@ func TestASnapshotOfARescuedActorKeepsTheTemplatesCommand(t *testing.T) {
 }
 
 func TestAFileIsCopiedIntoAFolderThatLiesBehindASymlink(t *testing.T) {
-	if knownbug.Open(t, "LIF-2") {
-		return
-	}
 	c := start(t, 1)
 	dir := t.TempDir()
 	app := filepath.Dir(write(t, dir+"/app/main.py", "code"))
@@ -242,9 +236,6 @@ func TestAFileIsCopiedIntoAFolderThatLiesBehindASymlink(t *testing.T) {
 }
 
 func TestAnImagesUserKeepsItsOtherGroups(t *testing.T) {
-	if knownbug.Open(t, "LIF-5") {
-		return
-	}
 	c := start(t, 1)
 	var top bytes.Buffer
 	w := tar.NewWriter(&top)
@@ -282,9 +273,6 @@ func TestAnImagesUserKeepsItsOtherGroups(t *testing.T) {
 }
 
 func TestAnAttributeFromGNUTarKeepsItsName(t *testing.T) {
-	if knownbug.Open(t, "LIF-6") {
-		return
-	}
 	c := start(t, 1)
 	dir := t.TempDir()
 	write(t, dir+"/file", "")

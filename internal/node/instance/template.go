@@ -34,6 +34,9 @@ const (
 	minCPUs, maxCPUs = 0.01, 4096
 )
 
+// maxGroups keeps the arguments of a boot small.
+const maxGroups = 1024
+
 var userPattern = regexp.MustCompile(`^(\d{1,9}:\d{1,9})?$`)
 
 // CompleteSpec fills in the defaults, and refuses a spec that cannot work.
@@ -58,6 +61,8 @@ func CompleteSpec(s actor.Spec) (actor.Spec, error) {
 		problem = "--cpus, --processes and --max-busy must be above zero"
 	case !userPattern.MatchString(s.User):
 		problem = "the user must be UID:GID, in numbers"
+	case len(s.Groups) > maxGroups:
+		problem = fmt.Sprintf("the user may have at most %d other groups", maxGroups)
 	default:
 		if err := network.CheckAllow(s.AllowEgress); err != nil {
 			problem = err.Error()

@@ -151,6 +151,7 @@ type guestArgs struct {
 	Command, Env []string
 	Workdir      string
 	UID, GID     uint32
+	Groups       []uint32
 }
 
 func newGuestArgs(spec actor.Spec) (guestArgs, error) {
@@ -161,6 +162,7 @@ func newGuestArgs(spec actor.Spec) (guestArgs, error) {
 		Command: spec.Command,
 		Env:     spec.Env,
 		Workdir: spec.Workdir,
+		Groups:  spec.Groups,
 	}
 	// The sentry adds HOME, from the guest's /etc/passwd.
 	if !slices.ContainsFunc(a.Env, func(v string) bool { return strings.HasPrefix(v, "PATH=") }) {

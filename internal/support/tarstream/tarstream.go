@@ -18,6 +18,24 @@ const blockSize = 512
 // XattrPrefix begins the key of a PAX record that holds an extended attribute.
 const XattrPrefix = "SCHILY.xattr."
 
+// GNU tar escapes these two characters in an attribute's name, because a record's key ends at an equals sign.
+var (
+	escapeXattr   = strings.NewReplacer("%", "%25", "=", "%3D")
+	unescapeXattr = strings.NewReplacer("%25", "%", "%3D", "=")
+)
+
+// XattrKey returns the key of the PAX record for an extended attribute.
+func XattrKey(name string) string { return XattrPrefix + escapeXattr.Replace(name) }
+
+// XattrName returns the extended attribute that a PAX record holds, if it holds one.
+func XattrName(key string) (string, bool) {
+	name, ok := strings.CutPrefix(key, XattrPrefix)
+	return unescapeXattr.Replace(name), ok
+}
+
+// EssentialFolders are in every template, even if its tar lacks them.
+var EssentialFolders = []string{"/dev", "/etc", "/proc", "/sys", "/tmp"}
+
 // Simplify turns the rare kinds of regular file into the usual one, and reports whether h names a file at all.
 func Simplify(h *tar.Header) bool {
 	if h.Typeflag == tar.TypeGNUSparse || h.Typeflag == tar.TypeCont {

@@ -56,6 +56,7 @@ func Agent(bin string) (string, error) {
 func UnderAgent(spec actor.Spec) actor.Spec {
 	spec.Command = append([]string{protocol.Program, "serve", spec.User}, spec.Command...)
 	spec.User = ""
+	spec.Groups = nil // The agent finds them in /etc/group.
 	return spec
 }
 

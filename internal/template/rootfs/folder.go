@@ -22,7 +22,7 @@ type folder string
 func (f folder) Close() error { return nil }
 
 func (f folder) writeTo(out *output) error {
-	return addTree(out, string(f), "/", func(*tar.Header) {})
+	return addTree(out, string(f), "/", func(*tar.Header) error { return nil })
 }
 
 // copyRule is one --copy.
@@ -52,18 +52,22 @@ func (c copyRule) writeTo(out *output) error {
 	if !c.isFolder && (strings.HasSuffix(dst, "/") || out.isFolder(dst)) {
 		dst = path.Join(dst, filepath.Base(c.src))
 	}
-	return addTree(out, c.src, dst, func(h *tar.Header) {
+	return addTree(out, c.src, dst, func(h *tar.Header) error {
 		h.Uid = 0
 		h.Gid = 0
 		if h.Typeflag == tar.TypeDir {
 			// Otherwise a copy to /bin would replace that symlink.
 			h.Name = tarstream.IfMissing(h.Name)
+		} else if out.folders[out.placeOf(h.Name)] {
+			return actor.Errorf(actor.BadRequest, "--copy %s:%s would replace the folder %.200q, and all in it, with a file: "+
+				"rename that file, or choose another DST", c.src, c.dst, tarstream.Clean(h.Name))
 		}
+		return nil
 	})
 }
 
 // addTree adds src, and all below it, as dst. It follows a symlink only at src itself.
-func addTree(out *output, src, dst string, edit func(*tar.Header)) error {
+func addTree(out *output, src, dst string, edit func(*tar.Header) error) error {
 	src, err := filepath.EvalSymlinks(src)
 	if err != nil {
 		return err
@@ -102,7 +106,9 @@ func addTree(out *output, src, dst string, edit func(*tar.Header)) error {
 				firstName[inode{st.Dev, st.Ino}] = h.Name
 			}
 		}
-		edit(h)
+		if err := edit(h); err != nil {
+			return err
+		}
 		if h.Typeflag != tar.TypeReg {
 			return out.add(h, nil)
 		}
@@ -152,7 +158,7 @@ func xattrs(file string) (map[string]string, error) {
 		if err != nil {
 			return nil, err
 		}
-		records[tarstream.XattrPrefix+name] = string(buf[:n])
+		records[tarstream.XattrKey(name)] = string(buf[:n])
 	}
 	return records, nil
 }

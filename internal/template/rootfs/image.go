@@ -98,5 +98,6 @@ func specOf(file *v1.ConfigFile, files *layers) (actor.Spec, error) {
 		return spec, err
 	}
 	spec.User, err = numericUser(c.User, string(passwd), string(group))
+	spec.Groups = otherGroups(c.User, string(passwd), string(group))
 	return spec, err
 }

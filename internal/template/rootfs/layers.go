@@ -188,6 +188,7 @@ func (l *layers) writeTo(out *output) error {
 	l.root.collect(".", names)
 	for layer := range l.blobs {
 		err := l.scan(layer, func(at position, h *tar.Header, data io.Reader) error {
+			h.PAXRecords = escapeXattrs(h.PAXRecords)
 			for _, name := range names[at] {
 				h.Name = name
 				if err := out.add(h, data); err != nil {
@@ -212,4 +213,17 @@ func (n *node) collect(name string, names map[position][]string) {
 	for _, child := range slices.Sorted(maps.Keys(n.children)) {
 		n.children[child].collect(path.Join(name, child), names)
 	}
+}
+
+// escapeXattrs returns a layer's records with the keys that GNU tar would give them. The tools that make and unpack
+// images escape nothing, so a %25 in a layer stands for itself.
+func escapeXattrs(records map[string]string) map[string]string {
+	escaped := make(map[string]string, len(records))
+	for key, value := range records {
+		if name, ok := strings.CutPrefix(key, tarstream.XattrPrefix); ok {
+			key = tarstream.XattrKey(name)
+		}
+		escaped[key] = value
+	}
+	return escaped
 }

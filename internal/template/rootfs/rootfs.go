@@ -100,6 +100,12 @@ func write(w io.Writer, files sourceTree, workdir string, copies []copyRule) err
 			return err
 		}
 	}
+	// The unpacker makes these last, but a copy must find them.
+	for _, name := range tarstream.EssentialFolders {
+		if err := out.remember(&tar.Header{Typeflag: tar.TypeDir, Name: tarstream.IfMissing(name)}); err != nil {
+			return err
+		}
+	}
 	for _, c := range copies {
 		if err := c.writeTo(out); err != nil {
 			return err
@@ -115,6 +121,7 @@ func write(w io.Writer, files sourceTree, workdir string, copies []copyRule) err
 type output struct {
 	tar *tar.Writer
 	// folders says of each name so far whether it is a folder, and symlinks has the targets of the links.
+	// Their keys come from placeOf.
 	folders  map[string]bool
 	symlinks map[string]string
 	memory   tarstream.Budget
@@ -125,19 +132,10 @@ func (o *output) add(h *tar.Header, data io.Reader) error {
 	if err := checkEntry(h, &o.memory); err != nil {
 		return err
 	}
+	if err := o.remember(h); err != nil {
+		return err
+	}
 	name := tarstream.Clean(h.Name)
-	for dir := path.Dir(name); !o.folders[dir]; dir = path.Dir(dir) {
-		if err := o.memory.Spend(len(dir)); err != nil {
-			return err
-		}
-		o.folders[dir] = true
-	}
-	o.folders[name] = h.Typeflag == tar.TypeDir || name == "/"
-	if h.Typeflag == tar.TypeSymlink {
-		o.symlinks[name] = strings.Clone(h.Linkname) // Without a copy, the string would keep the whole header in memory.
-	} else if !tarstream.IsIfMissing(h.Name) {
-		delete(o.symlinks, name)
-	}
 
 	h.Format = tar.FormatPAX // PAX is the only format that holds nanoseconds and extended attributes.
 	if h.Typeflag != tar.TypeReg {
@@ -154,6 +152,33 @@ func (o *output) add(h *tar.Header, data io.Reader) error {
 	return nil
 }
 
+// remember notes what an entry leaves in the tree, in the place where the unpacker will put it.
+func (o *output) remember(h *tar.Header) error {
+	if h.Typeflag == tar.TypeDir && tarstream.IsIfMissing(h.Name) && o.isFolder(h.Name) {
+		return nil
+	}
+	name := o.placeOf(h.Name)
+	// The caller has paid for the entry's own name, but symlinks can lead to a longer one.
+	if more := len(name) - len(tarstream.Clean(h.Name)); more > 0 {
+		if err := o.memory.Spend(more); err != nil {
+			return err
+		}
+	}
+	for dir := path.Dir(name); !o.folders[dir]; dir = path.Dir(dir) {
+		if err := o.memory.Spend(len(dir)); err != nil {
+			return err
+		}
+		o.folders[dir] = true
+	}
+	o.folders[name] = h.Typeflag == tar.TypeDir || name == "/"
+	if h.Typeflag == tar.TypeSymlink {
+		o.symlinks[name] = strings.Clone(h.Linkname) // Without a copy, the string would keep the whole header in memory.
+	} else {
+		delete(o.symlinks, name)
+	}
+	return nil
+}
+
 // checkEntry refuses an entry that could not be unpacked, or remembered.
 func checkEntry(h *tar.Header, memory *tarstream.Budget) error {
 	if max(len(h.Name), len(h.Linkname)) > maxPath {
@@ -166,9 +191,18 @@ func tooLong(h *tar.Header) error {
 	return actor.Errorf(actor.BadRequest, "the path of %.200q, or what it links to, is over %d bytes long: remove that entry", h.Name, maxPath)
 }
 
-func (o *output) isFolder(name string) bool {
-	return o.folders[resolve(name, func(name string) string { return o.symlinks[name] })]
+func (o *output) isFolder(name string) bool { return o.folders[resolve(name, o.readlink)] }
+
+// placeOf follows the symlinks in all of an entry's name but its last part.
+func (o *output) placeOf(name string) string {
+	name = tarstream.Clean(name)
+	if len(o.symlinks) == 0 {
+		return name
+	}
+	return path.Join(resolve(path.Dir(name), o.readlink), path.Base(name))
 }
+
+func (o *output) readlink(name string) string { return o.symlinks[name] }
 
 // resolve follows the symlinks in a path. readlink must return "" for a name that is no symlink. resolve gives up at a
 // path that is longer than maxPath, and returns that path.

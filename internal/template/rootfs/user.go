@@ -1,6 +1,7 @@
 package rootfs
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 
@@ -24,6 +25,26 @@ func numericUser(user, passwd, groups string) (string, error) {
 			"the image runs as %q, whom its /etc/passwd and /etc/group do not name: build it with a numeric USER", user)
 	}
 	return uid + ":" + gid, nil
+}
+
+// otherGroups returns the groups that list an image's USER as a member. As the OCI specification says, a USER that
+// names a group gets no others.
+func otherGroups(user, passwd, groups string) (ids []uint32) {
+	name, group, _ := strings.Cut(user, ":")
+	account := findRow(passwd, name)
+	if group != "" || account == nil {
+		return nil
+	}
+	for line := range strings.Lines(groups) {
+		row := strings.Split(strings.TrimSpace(line), ":")
+		if len(row) < 4 || !slices.Contains(strings.Split(row[3], ","), account[0]) {
+			continue
+		}
+		if id, err := strconv.ParseUint(row[2], 10, 32); err == nil {
+			ids = append(ids, uint32(id))
+		}
+	}
+	return ids
 }
 
 // findRow looks in /etc/passwd or /etc/group for a name or a number.

@@ -17,7 +17,7 @@ import (
 // addEssentials adds what a container runtime would provide, and images therefore lack.
 func (u *unpacker) addEssentials() error {
 	now := time.Now()
-	for _, name := range []string{"/dev", "/etc", "/proc", "/sys", "/tmp"} {
+	for _, name := range tarstream.EssentialFolders {
 		header := &tar.Header{Typeflag: tar.TypeDir, Name: tarstream.IfMissing(name), Mode: 0o755, ModTime: now}
 		if err := u.add(header, nil); err != nil {
 			return err

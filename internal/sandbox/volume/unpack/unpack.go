@@ -221,7 +221,7 @@ func setMetadata(p dirEntry, h *tar.Header) error {
 		}
 	}
 	for key, value := range h.PAXRecords {
-		if attr, ok := strings.CutPrefix(key, tarstream.XattrPrefix); ok && attr != defaultACL {
+		if attr, ok := tarstream.XattrName(key); ok && attr != defaultACL {
 			if err := setXattr(p, attr, value); err != nil {
 				return err
 			}
