@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 // The members' disks may have been put back while a client was frozen or cut off. Nothing that the client has seen need
@@ -111,7 +113,7 @@ func goesEvenInDoubt(ctx context.Context) bool { return ctx.Value(evenInDoubtKey
 // registry, it calls again, and all other calls but heartbeats wait for that. If again fails, the registry is disowned.
 // Both may read the registry with the context that they are given.
 func (r *Registry) CheckNowAndAfterLosingTouch(ctx context.Context, first, again func(context.Context) error) error {
-	if err := r.pool.contact.check(ctx, first); err != nil {
+	if err := r.checkInTouch(ctx, first); err != nil {
 		return err
 	}
 	go func() {
@@ -122,12 +124,24 @@ func (r *Registry) CheckNowAndAfterLosingTouch(ctx context.Context, first, again
 				case <-changed:
 				case <-r.life.Done():
 				}
-			} else if err := r.pool.contact.check(r.life, again); err != nil && r.life.Err() == nil {
+			} else if err := r.checkInTouch(r.life, again); err != nil && r.life.Err() == nil {
 				r.Disown(err)
 			}
 		}
 	}()
 	return nil
+}
+
+// checkInTouch makes a check, and reads the registry meanwhile. Otherwise a slow check would itself be a silence, and need another.
+func (r *Registry) checkInTouch(ctx context.Context, fn func(context.Context) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for wait.Sleep(ctx, lostAfter/6) == nil {
+			_, _ = r.read(evenInDoubt(ctx), get(identityKey)) // Only the answer's coming matters.
+		}
+	}()
+	return r.pool.contact.check(ctx, fn)
 }
 
 // awaitCheck returns once the client has been in touch with the registry ever since it was last checked.

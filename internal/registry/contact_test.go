@@ -42,3 +42,19 @@ func TestAClientLosesTouchOnlyIfNoMemberThatItKnowsHasLasted(t *testing.T) {
 		equal(t, "doubt after a loss during a check", inDoubtAfter("a"), true)
 	})
 }
+
+// With a long lease, a node makes no other call during a check.
+func TestASlowCheckDoesNotNeedAnotherForEver(t *testing.T) {
+	r, ctx := start(t)
+	slow := func(ctx context.Context) error {
+		time.Sleep(lostAfter + time.Second)
+		_, err := r.Catalog().State(ctx)
+		return err
+	}
+	check(r.CheckNowAndAfterLosingTouch(ctx, slow, slow))
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	if _, err := r.Catalog().State(ctx); err != nil {
+		t.Errorf("the client's calls still wait: %v", err)
+	}
+}
