@@ -399,23 +399,28 @@ func TestASupersededNodeHarmsNothingWhenItsLinkReturns(t *testing.T) {
 	}
 }
 
-// Nothing can be saved, so the store should not grow.
+// Nothing can be saved, so the store should not grow. Only repair may add to it, by one copy of the packs that the other survivor has.
 func TestAnOutageOfTwoStoreServersDoesNotFillTheOthers(t *testing.T) {
-	if knownbug.Open(t, "REG-9") {
-		return
-	}
 	t.Parallel()
 	r := ownCluster(t, localcluster.Options{Nodes: 3, Workers: 1, Args: smallNodes})
 	template := r.template(t, probe)
 	holders := catalogHolders(t, r)
-	size := func() (bytes int64) {
-		rig.Check(t, filepath.WalkDir(filepath.Join(holders[0].Dir, "volumes"), func(path string, e fs.DirEntry, err error) error {
-			if info, statErr := os.Stat(path); statErr == nil && !e.IsDir() {
-				bytes += info.Size()
+	others := slices.DeleteFunc(r.Info().Role(localcluster.RoleStore), func(p localcluster.Process) bool {
+		return slices.ContainsFunc(holders, func(h localcluster.Process) bool { return h.Name == p.Name })
+	})
+	size := func(server localcluster.Process) (catalog, packs int64) {
+		rig.Check(t, filepath.WalkDir(filepath.Join(server.Dir, "volumes"), func(path string, e fs.DirEntry, err error) error {
+			info, statErr := os.Stat(path)
+			switch {
+			case statErr != nil || e.IsDir():
+			case strings.HasPrefix(e.Name(), fmt.Sprint(seaweed.CatalogVolume, ".")):
+				catalog += info.Size()
+			default:
+				packs += info.Size()
 			}
 			return err
 		}))
-		return bytes
+		return catalog, packs
 	}
 	r.signal(t, syscall.SIGSTOP, holders[1:])
 	defer r.signal(t, syscall.SIGCONT, holders[1:])
@@ -426,9 +431,11 @@ func TestAnOutageOfTwoStoreServersDoesNotFillTheOthers(t *testing.T) {
 		}
 		_ = r.Client(0).CreateActors(rig.Context(t, 10*time.Second), ids, template) // The call may rightly be left unconfirmed.
 	}
-	before := size()
+	catalogBefore, packsBefore := size(holders[0])
+	_, repairable := size(others[0])
 	time.Sleep(time.Minute)
-	if grown := size() - before; grown > 2<<20 {
+	catalog, packs := size(holders[0])
+	if grown := catalog - catalogBefore + max(packs-packsBefore-repairable, 0); grown > 2<<20 {
 		t.Errorf("in a minute with no calls at all, %s has grown by %d KiB", holders[0].Name, grown>>10)
 	}
 }

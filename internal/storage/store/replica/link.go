@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
@@ -36,6 +37,8 @@ type link struct {
 	life context.Context // life ends when the link is closed.
 	end  context.CancelFunc
 	room *room
+	// failedObject is set if the last put of an object failed.
+	failedObject atomic.Bool
 
 	// mu guards the fields below.
 	mu        sync.Mutex

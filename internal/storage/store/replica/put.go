@@ -91,8 +91,24 @@ func (s *Store) putCopies(ctx context.Context, id actor.PackID, data []byte) err
 		}
 		return n
 	}
+	write := func(server *Server) {
+		untried = slices.DeleteFunc(untried, func(s *Server) bool { return s == server })
+		writing[server] = time.Now()
+		writers.Go(func() { results <- result{server, server.put(ctx, id, data)} })
+	}
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
+
+	// The catalog's writer tries again and again under new names, and may use the reserve. So if its put needs
+	// servers that have been failing, those go first. The others get no copy until the put can succeed.
+	doubtful := slices.DeleteFunc(slices.Clone(untried), func(s *Server) bool { return !s.avoided() && !s.failedObject.Load() })
+	needed := 0
+	if sound := len(untried) - len(doubtful); store.IsObject(id) && sound < enough {
+		needed = enough - sound
+		for _, server := range doubtful {
+			write(server)
+		}
+	}
 
 	for synced := 0; synced < Copies; {
 		if err := ctx.Err(); err != nil {
@@ -104,13 +120,10 @@ func (s *Store) putCopies(ctx context.Context, id actor.PackID, data []byte) err
 		if len(writing)+len(untried) == 0 {
 			return nil // The put has settled for two copies.
 		}
-		if synced+healthyWrites() < Copies && len(untried) > 0 {
+		if synced >= needed && synced+healthyWrites() < Copies && len(untried) > 0 {
 			// The next server is the first that is healthy, or failing that the first of all.
 			i := max(slices.IndexFunc(untried, func(s *Server) bool { return !s.avoided() }), 0)
-			server := untried[i]
-			untried = slices.Delete(untried, i, i+1)
-			writing[server] = time.Now()
-			writers.Go(func() { results <- result{server, server.put(ctx, id, data)} })
+			write(untried[i])
 			continue
 		}
 		select {
@@ -134,7 +147,11 @@ func (s *Store) putCopies(ctx context.Context, id actor.PackID, data []byte) err
 }
 
 func (l *link) put(ctx context.Context, id actor.PackID, data []byte) error {
-	return l.callUnlessSilent(ctx, giveUpAfter, func(ctx context.Context) error { return l.PutIfRoom(ctx, id, data) })
+	err := l.callUnlessSilent(ctx, giveUpAfter, func(ctx context.Context) error { return l.PutIfRoom(ctx, id, data) })
+	if store.IsObject(id) && ctx.Err() == nil {
+		l.failedObject.Store(err != nil)
+	}
+	return err
 }
 
 // PutIfRoom is like Put, but refuses a pack that would use the server's reserve. The reserve is left to the store's
