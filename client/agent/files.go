@@ -3,11 +3,13 @@ package agent
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
 )
@@ -52,26 +54,42 @@ func (c *Client) Remove(ctx context.Context, path string) error {
 	return c.callRepeatable(ctx, filesRequest("Remove", protocol.Files{Path: path}), nil)
 }
 
-// WriteFile replaces a file's contents with r's, which may be of any size. It makes the folders that are missing.
-func (c *Client) WriteFile(ctx context.Context, path string, r io.Reader) error {
-	c, err := c.untilRollback(ctx)
-	if err != nil {
+// WriteFile replaces a file's contents with r's, which may be of any size, once all of them have arrived.
+// It makes the folders that are missing.
+func (c *Client) WriteFile(ctx context.Context, path string, r io.Reader) (err error) {
+	if c, err = c.untilRollback(ctx); err != nil {
 		return err
 	}
+	name := rand.Text()
+	gathering := false
+	defer func() {
+		if err != nil && gathering {
+			c.releaseName(ctx, name)
+		}
+	}()
 	for offset := int64(0); ; offset += partSize {
 		var part bytes.Buffer
 		size, err := part.ReadFrom(io.LimitReader(r, partSize))
 		if err != nil {
 			return err
 		}
-		target := fmt.Sprintf("files?path=%s&offset=%d", url.QueryEscape(path), offset)
-		if err := c.callRepeatable(ctx, post(target, "application/octet-stream", part.Bytes()), nil); err != nil {
+		last := size < partSize
+		gathering = gathering || !last
+		target := "files?path=" + url.QueryEscape(path)
+		if gathering {
+			target += fmt.Sprintf("&upload=%s&offset=%d&last=%t", name, offset, last)
+		}
+		if err := c.callRepeatable(ctx, post(target, "application/octet-stream", part.Bytes()), nil); err != nil || last {
 			return err
 		}
-		if size < partSize {
-			return nil
-		}
 	}
+}
+
+// releaseName has the agent drop what it keeps for a transfer, if that can be done soon. Otherwise it does so in the end.
+func (c *Client) releaseName(ctx context.Context, name string) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
+	defer cancel()
+	_ = c.callRepeatable(ctx, jsonRequest("agent.Stream/Release", protocol.Resume{Stream: name}), nil)
 }
 
 // ReadFile copies a file to w. It fails if it has to resume, and the file has changed.

@@ -29,6 +29,7 @@ type Agent struct {
 	// defaultsFile is where /init's defaults are kept, or empty. See KeepDefaults.
 	defaultsFile string
 	streams      streams
+	uploads      uploads
 	cpu          cpuMeter
 
 	// mu is taken before any process's mu.
@@ -44,6 +45,7 @@ type Agent struct {
 func New(user, workdir string) *Agent {
 	mux := http.NewServeMux()
 	a := &Agent{mux: mux, templateUser: user, defaults: protocol.Init{Workdir: workdir, Envs: map[string]string{}}}
+	a.uploads.folder = protocol.Program + "-uploads"
 	a.cpu.at = time.Now()
 	for pattern, h := range map[string]http.HandlerFunc{
 		"POST /process.Process/Start":       streaming(a.start),

@@ -12,7 +12,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"syscall"
 
@@ -89,20 +88,20 @@ type written struct {
 // upload is what the files of one request share.
 type upload struct {
 	account
-	// offset is where in the file the bytes go. It is above zero for the later parts of a large file.
-	offset   int64
+	uploads  *uploads
+	part     part
 	metadata map[string]string
 	written  []written
 }
 
 func (a *Agent) upload(c *call) (err error) {
-	u := upload{metadata: map[string]string{}, written: []written{}}
+	u := upload{uploads: &a.uploads, metadata: map[string]string{}, written: []written{}}
 	query := c.r.URL.Query()
 	if u.account, err = a.accountOf(c); err != nil {
 		return err
 	}
-	if u.offset, err = strconv.ParseInt(cmp.Or(query.Get("offset"), "0"), 10, 64); err != nil {
-		return malformed(err)
+	if u.part, err = partOf(query); err != nil {
+		return err
 	}
 	for name, values := range c.r.Header {
 		if key, ok := strings.CutPrefix(name, "X-Metadata-"); ok {
@@ -155,40 +154,22 @@ func (u *upload) saveParts(path string, parts *multipart.Reader) error {
 	}
 }
 
-// save writes a file in place, so that it keeps its owner, its mode and its links.
+// save takes a file, or one part of it. The target changes only once all of the file has come.
 func (u *upload) save(name string, body io.Reader) error {
 	if name == "" {
 		return errNoPath
 	}
 	path := u.resolve(name)
-	f, info, err := openFile(path, os.O_WRONLY)
-	if isNotFound(err) && u.offset == 0 {
-		f, info, err = u.create(path)
+	var err error
+	if u.part.upload == "" {
+		err = u.saveWhole(path, body)
+	} else {
+		err = u.savePart(path, body)
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		u.written = append(u.written, written{filepath.Base(path), "file", path, metadataOf(path)})
 	}
-	defer f.Close()
-	if u.offset > info.Size() {
-		return protocol.Errorf(protocol.FailedPrecondition, "%s has %d bytes, so a part cannot begin at %d", path, info.Size(), u.offset)
-	}
-	if u.offset < info.Size() {
-		if err := f.Truncate(u.offset); err != nil {
-			return err
-		}
-	}
-	chunk := bufferPool.Get().(*[32 << 10]byte)
-	defer bufferPool.Put(chunk)
-	if _, err := io.CopyBuffer(io.NewOffsetWriter(f, u.offset), body, chunk[:]); err != nil {
-		return err
-	}
-	if u.offset == 0 || len(u.metadata) > 0 {
-		if err := setMetadata(path, u.metadata); err != nil {
-			return err
-		}
-	}
-	u.written = append(u.written, written{filepath.Base(path), "file", path, metadataOf(path)})
-	return f.Close()
+	return err
 }
 
 func (u *upload) create(path string) (*os.File, fs.FileInfo, error) {

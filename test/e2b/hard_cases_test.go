@@ -27,8 +27,6 @@ var openBugs = map[string]string{
 	"endless-timeout":             "CLI-12",
 	"streamed-input":              "CLI-14",
 	"much-streamed-input":         "CLI-14",
-	"upload-that-fails":           "CLI-15",
-	"uploads-that-overlap":        "CLI-15",
 	"late-output":                 "CLI-16",
 	"idempotency-key":             "CLI-17",
 	"type-of-a-symlink":           "CLI-18",

@@ -231,11 +231,18 @@ func (s *stream) keepAlive(ctx context.Context, watch bool) {
 // release has the guest agent drop the stream. Otherwise the process would block for a while, once its output had
 // filled the stream's buffer.
 func (s *stream) release(ctx context.Context) {
+	if s.opened {
+		s.releaseName(ctx, s.name)
+	}
+}
+
+// releaseName has the guest agent drop what it keeps under a name, for a stream or a transfer. It does so even if ctx has ended.
+func (c *agentCall) releaseName(ctx context.Context, name string) {
 	// A paused E2B sandbox must not be woken. But a pause on this router waits for the release before it saves.
 	pauseWaits := actor.CodeOf(context.Cause(ctx)) == paused
 	ctx, cancel := withStepTimeout(context.WithoutCancel(ctx))
 	defer cancel()
-	if ws, _, err := s.load(ctx, s.ws.ID); !s.opened || err != nil || ws.IsPaused() && !pauseWaits {
+	if ws, _, err := c.load(ctx, c.ws.ID); err != nil || ws.IsPaused() && !pauseWaits {
 		return
 	}
 	req := peer.Request{
@@ -243,10 +250,10 @@ func (s *stream) release(ctx context.Context) {
 		Method: http.MethodPost,
 		Target: "/agent.Stream/Release",
 		Header: http.Header{"Content-Type": {"application/json"}},
-		Body:   encode(protocol.Resume{Stream: s.name}),
+		Body:   encode(protocol.Resume{Stream: name}),
 	}
-	// If this fails, the guest agent drops the stream by itself in the end.
-	_ = s.send(ctx, req, func(peer.Event) error { return nil })
+	// If this fails, the guest agent drops it by itself in the end.
+	_ = c.send(ctx, req, func(peer.Event) error { return nil })
 }
 
 // streams holds this router's open streams, by actor.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"compress/gzip"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"io"
@@ -139,17 +140,27 @@ func (u *upload) flush(ctx context.Context) error {
 	return u.post(ctx, u.params, b.form.FormDataContentType(), b.body.Bytes(), true)
 }
 
-// file writes one file, in parts that say where they go, and so may be sent twice.
-func (u *upload) file(ctx context.Context, path string, content io.Reader) error {
+// file writes one file, in parts that say where they go, and so may be sent twice. The guest agent gathers them under a name.
+func (u *upload) file(ctx context.Context, path string, content io.Reader) (err error) {
 	params := maps.Clone(u.params)
 	params.Set("path", path)
+	defer func() {
+		if err != nil && params.Has("upload") {
+			u.releaseName(ctx, params.Get("upload"))
+		}
+	}()
+	name := rand.Text()
 	for offset := 0; ; offset += partSize {
 		var part bytes.Buffer // Each part has a new buffer, since a request that was given up may still be reading the last.
 		if _, err := part.ReadFrom(io.LimitReader(content, partSize)); err != nil {
 			return unreadable(err)
 		}
-		params.Set("offset", strconv.Itoa(offset))
 		last := part.Len() < partSize
+		if offset > 0 || !last {
+			params.Set("upload", name)
+			params.Set("offset", strconv.Itoa(offset))
+			params.Set("last", strconv.FormatBool(last))
+		}
 		if err := u.post(ctx, params, "application/octet-stream", part.Bytes(), last); err != nil || last {
 			return err
 		}
