@@ -24,7 +24,6 @@ var openBugs = map[string]string{
 	"download-of-a-replaced-file": "CLI-6",
 	"listing-and-a-move":          "CLI-6",
 	"handle-after-a-long-sleep":   "CLI-7",
-	"endless-timeout":             "CLI-12",
 	"streamed-input":              "CLI-14",
 	"much-streamed-input":         "CLI-14",
 	"late-output":                 "CLI-16",

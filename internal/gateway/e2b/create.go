@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"math"
 	"net/http"
 	"strings"
 	"time"
@@ -27,7 +28,7 @@ const (
 // createJSON is the body of a call that creates an E2B sandbox.
 type createJSON struct {
 	TemplateID string
-	Timeout    *int32
+	Timeout    json.RawMessage
 	Metadata   map[string]string
 	EnvVars    map[string]string
 	AutoPause  bool
@@ -62,12 +63,14 @@ func (c createJSON) check(t actor.Template) error {
 }
 
 // timeoutOf reads an E2B sandbox's timeout, which a client may leave out.
-func timeoutOf(seconds *int32) (time.Duration, error) {
-	if seconds == nil {
+func timeoutOf(given json.RawMessage) (time.Duration, error) {
+	if given == nil {
 		return defaultTimeout, nil
 	}
-	if *seconds < 0 {
-		return 0, actor.Errorf(actor.BadRequest, "a timeout cannot be negative")
+	// The SDK sends null for Infinity, so that must not pass for the default.
+	var seconds *int32
+	if json.Unmarshal(given, &seconds) != nil || seconds == nil || *seconds < 0 {
+		return 0, actor.Errorf(actor.BadRequest, "a timeout must be a whole number of seconds from 0 to %d, not %.40s", math.MaxInt32, given)
 	}
 	return time.Duration(*seconds) * time.Second, nil
 }

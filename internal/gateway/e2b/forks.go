@@ -3,6 +3,7 @@ package e2b
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"net/http"
 	"strings"
 
@@ -43,7 +44,7 @@ func (s *Server) createForks(ctx context.Context, ws registry.Workspace, want ac
 
 func (s *Server) fork(w http.ResponseWriter, r *http.Request, g token.Grant) error {
 	body := struct {
-		Timeout *int32
+		Timeout json.RawMessage
 		Count   int
 	}{Count: 1}
 	if err := decode(r, &body); err != nil {

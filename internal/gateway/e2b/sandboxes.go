@@ -3,6 +3,7 @@ package e2b
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"math"
 	"net/http"
 	"net/url"
@@ -149,7 +150,7 @@ func resume(ws *registry.Workspace, now registry.Moment, life time.Duration) {
 // connect ends a pause, and gives the client an access token. It does not wake the actor: the next call will.
 func (s *Server) connect(w http.ResponseWriter, r *http.Request, g token.Grant) error {
 	var body struct {
-		Timeout *int32
+		Timeout json.RawMessage
 		Memory  *bool
 	}
 	if err := decode(r, &body); err != nil {
@@ -193,9 +194,12 @@ func (s *Server) connect(w http.ResponseWriter, r *http.Request, g token.Grant) 
 }
 
 func (s *Server) setTimeout(w http.ResponseWriter, r *http.Request, g token.Grant) error {
-	var body struct{ Timeout *int32 }
+	var body struct{ Timeout json.RawMessage }
 	if err := decode(r, &body); err != nil {
 		return err
+	}
+	if body.Timeout == nil {
+		return actor.Errorf(actor.BadRequest, "give the timeout, in seconds")
 	}
 	life, err := timeoutOf(body.Timeout)
 	if err != nil {
