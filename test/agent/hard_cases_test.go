@@ -35,9 +35,6 @@ func TestSignalsFromInsideSpareTheGuestAgent(t *testing.T) {
 }
 
 func TestCopyingOutLeavesADeviceInPlace(t *testing.T) {
-	if knownbug.Open(t, "CLI-8") {
-		return
-	}
 	b := newBox(t)
 	null := filepath.Join(t.TempDir(), "null") // It stands in for /dev/null.
 	rig.Check(t, syscall.Mknod(null, syscall.S_IFCHR|0o666, 1<<8|3))
@@ -48,9 +45,6 @@ func TestCopyingOutLeavesADeviceInPlace(t *testing.T) {
 }
 
 func TestCopyingOutKeepsAPrivateFilePrivate(t *testing.T) {
-	if knownbug.Open(t, "CLI-8") {
-		return
-	}
 	b := newBox(t)
 	private := filepath.Join(t.TempDir(), "private")
 	rig.Check(t, os.WriteFile(private, nil, 0o600))

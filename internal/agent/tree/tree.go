@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 )
 
@@ -102,6 +103,14 @@ func Unpack(r io.Reader, src, dst string) error {
 	case top.Typeflag != tar.TypeReg:
 		return errors.New("the copy is neither a file nor a folder")
 	}
+	switch info, _ := os.Lstat(dst); {
+	case info == nil || info.Mode().IsRegular():
+	case info.Mode().Type() == fs.ModeSymlink:
+		// It is not followed, since an earlier copy may have planted it. Nor is it replaced, since it may be /dev/stdout.
+		return fmt.Errorf("%s is a symlink: name the file that it leads to, or remove it", dst)
+	default:
+		return writeInto(dst, in)
+	}
 	folder, name := filepath.Split(dst)
 	root, err := os.OpenRoot(cmp.Or(folder, "."))
 	if err != nil {
@@ -109,6 +118,16 @@ func Unpack(r io.Reader, src, dst string) error {
 	}
 	defer root.Close()
 	return unpack(root, name, top, in)
+}
+
+// writeInto writes to a device or a FIFO.
+func writeInto(path string, data io.Reader) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|syscall.O_NOFOLLOW|syscall.O_NOCTTY, 0)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(f, data)
+	return cmp.Or(err, f.Close())
 }
 
 func unpackFolder(in *tar.Reader, top *tar.Header, dst string) error {
@@ -167,16 +186,36 @@ func finishFolders(root *os.Root, order []string, made map[string]*tar.Header) e
 func modeOf(h *tar.Header) fs.FileMode { return fs.FileMode(h.Mode) & 0o775 }
 
 // unpack replaces a file only once the new one is whole, and never writes through a link.
+// A file that replaces another gets its mode, and its owner if this user may give that.
 func unpack(root *os.Root, name string, h *tar.Header, data io.Reader) error {
 	err := create(root, name, h, data)
 	if !errors.Is(err, fs.ErrExist) {
 		return err
 	}
+	old, err := root.Lstat(name)
+	if err != nil {
+		return err
+	}
+	if !old.Mode().IsRegular() && old.Mode().Type() != fs.ModeSymlink {
+		return fmt.Errorf("%q is in the way, and is neither a file nor a symlink", name)
+	}
+	inherits := old.Mode().IsRegular() && h.Typeflag == tar.TypeReg
+	if inherits {
+		h.Mode = 0o600 // Nobody else may open it while it is written.
+	}
 	temp := filepath.Join(filepath.Dir(name), ".copy-"+rand.Text())
 	if err := create(root, temp, h, data); err != nil {
 		return err
 	}
-	if err = root.Rename(temp, name); err != nil {
+	if inherits {
+		owner := old.Sys().(*syscall.Stat_t)
+		_ = root.Lchown(temp, int(owner.Uid), int(owner.Gid))
+		err = root.Chmod(temp, old.Mode().Perm())
+	}
+	if err == nil {
+		err = root.Rename(temp, name)
+	}
+	if err != nil {
 		_ = root.Remove(temp)
 	}
 	return err
