@@ -20,6 +20,9 @@ const (
 	mostStreams = 4096
 	mostBytes   = 64 << 20
 
+	// maxSpared is how many bytes of streams may wait for their clients to come back before a new stream is refused.
+	maxSpared = 256 << 20
+
 	maxStreamName = 128
 )
 
@@ -58,7 +61,9 @@ func (t *streams) open(name, keepalive string) (*stream, error) {
 	if t.indexLocked(name) >= 0 {
 		return nil, protocol.Errorf(protocol.AlreadyExists, "there is a stream %q: resume it, or pick another name", name)
 	}
-	t.sweepLocked(time.Now())
+	if kept := t.sweepLocked(time.Now()); kept > maxSpared {
+		return nil, protocol.Errorf(protocol.ResourceExhausted, "%d MiB of output wait for their clients: try again in a minute", kept>>20)
+	}
 	t.named = append(t.named, namedStream{name, keepalive, s})
 	return s, nil
 }
@@ -104,32 +109,38 @@ func (t *streams) noteActor(actor string) {
 	})
 }
 
-// sweepLocked forgets old streams, as the constants above describe.
-func (t *streams) sweepLocked(now time.Time) {
-	t.trimLocked(fewStreams, fewBytes, func(s *stream) bool { return s.sentWhole && now.Sub(s.lastReadAt) > deliveryGrace })
-	t.trimLocked(mostStreams/2, mostBytes/2, func(s *stream) bool { return s.sentWhole })
-	t.trimLocked(mostStreams, mostBytes, func(*stream) bool { return true })
+// sweepLocked forgets old streams, as the constants above describe. It returns the bytes of those with no response that it keeps.
+func (t *streams) sweepLocked(now time.Time) (kept int) {
+	t.trimLocked(now, fewStreams, fewBytes, func(s *stream) bool { return s.sentWhole && now.Sub(s.lastReadAt) > deliveryGrace })
+	t.trimLocked(now, mostStreams/2, mostBytes/2, func(s *stream) bool { return s.sentWhole })
+	return t.trimLocked(now, mostStreams, mostBytes, func(*stream) bool { return true })
 }
 
 // trimLocked looks at the streams that picked chooses, and that have no open response. It keeps the newest, up to count
-// and bytes, and forgets the rest.
-func (t *streams) trimLocked(count, bytes int, picked func(*stream) bool) {
+// and bytes, and forgets the rest. It returns the bytes that it keeps.
+//
+// A move ends all responses at once, though their clients are still there. So a stream with more to send is spared for fullTimeout.
+func (t *streams) trimLocked(now time.Time, count, bytes int, picked func(*stream) bool) (kept int) {
 	for i, s := range slices.Backward(t.named) {
 		s.mu.Lock()
 		counts := s.reader == nil && picked(s.stream)
 		size := s.size
+		spared := !s.sentWhole && now.Sub(s.lastReadAt) < fullTimeout
 		s.mu.Unlock()
 		if !counts {
 			continue
 		}
 		count--
 		bytes -= size
-		if count < 0 || bytes < 0 {
+		if (count < 0 || bytes < 0) && !spared {
 			s.discard()
 			t.named[i].stream = nil
+		} else {
+			kept += size
 		}
 	}
 	t.named = slices.DeleteFunc(t.named, func(s namedStream) bool { return s.stream == nil })
+	return kept
 }
 
 // answer opens the stream that c asks for, has feed start to fill it, and serves it. An error of

@@ -1,10 +1,12 @@
 package agent
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"testing"
 	"testing/synctest"
+	"time"
 )
 
 func TestAForkDoesNotWaitForItsSourcesClients(t *testing.T) {
@@ -34,5 +36,24 @@ func TestAForkDoesNotWaitForItsSourcesClients(t *testing.T) {
 			t.Errorf("in the fork, the command's stream has ended: %v; the watcher: %v", s.finished(), watcher.finished())
 		}
 		<-free
+	})
+}
+
+func TestStreamsThatAMoveHasCutAreKeptAndBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := new(streams)
+		message := make([]byte, capacity)
+		for n := 0; ; n++ {
+			s, err := table.open(fmt.Sprint(n), processKeepalive)
+			if err != nil {
+				break
+			}
+			s.push(message)
+			if _, err := table.find("0"); err != nil || n > maxSpared/capacity {
+				t.Fatalf("with %d full streams, looking for the first gave %v", n, err)
+			}
+		}
+		time.Sleep(fullTimeout)
+		open(t, table, "later")
 	})
 }

@@ -18,7 +18,6 @@ import (
 var openBugs = map[string]string{
 	"resume-during-a-save":        "CLI-3",
 	"stdin-and-a-pause":           "CLI-4",
-	"many-commands-and-a-move":    "CLI-5",
 	"download-and-a-refusal":      "CLI-6",
 	"download-of-a-growing-file":  "CLI-6",
 	"download-of-a-replaced-file": "CLI-6",

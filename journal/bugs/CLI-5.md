@@ -1,0 +1,24 @@
+# CLI-5. One move threw away the output of running commands
+
+## How it showed
+
+Forty commands each printed 10 MiB to a slow client. After a move and a new command, nine handles ended with `not_found`.
+
+## Cause
+
+A move closes every response. The next `Start` swept the streams that had none, down to 64 MiB.
+
+## Fix
+
+A stream that has more to send is spared for a minute after its last response. Memory is bounded by refusing new streams while 256 MiB are kept.
+
+A stream that was sent to its end is still kept only within 32 MiB, though a move may have lost its last bytes.
+
+## Test
+
+    go test ./test/e2b -run TestHardCases/many-commands-and-a-move
+    go test ./internal/agent -run TestStreamsThatAMoveHasCut
+
+## Cost
+
+The guest agent may hold 256 MiB in place of 64, and can refuse a command for a minute.
