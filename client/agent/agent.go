@@ -83,6 +83,9 @@ func post(path, contentType string, body []byte) request {
 // errAnswerLost means that the agent has had a request, and its answer is lost.
 var errAnswerLost = errors.New("the call was made, but its answer was lost")
 
+// errBodyLost is errAnswerLost for an answer that began with a success.
+var errBodyLost = fmt.Errorf("%w", errAnswerLost)
+
 // send delivers a request once, under one id however often it has to try, and returns when the agent's answer has begun.
 func (c *Client) send(ctx context.Context, req request) (*http.Response, error) {
 	h := req.header.Clone()
@@ -145,7 +148,8 @@ func readRefusal(resp *http.Response) error {
 		Message string
 	}
 	if json.NewDecoder(io.LimitReader(resp.Body, 1<<20)).Decode(&body) != nil {
-		body.Message = "the agent answered " + strconv.Itoa(resp.StatusCode)
+		// The status alone is not enough: an older agent answers 404 to a call that it does not have.
+		return &Error{Code: protocol.Internal, Message: "the agent answered " + strconv.Itoa(resp.StatusCode)}
 	}
 	code, named := body.Code.(string)
 	if !named {
@@ -166,7 +170,7 @@ func (c *Client) callOnce(ctx context.Context, req request, out any) error {
 	}
 	body, err := io.ReadAll(io.LimitReader(resp.Body, maxAnswer))
 	if err != nil {
-		return fmt.Errorf("%w: %w", errAnswerLost, err)
+		return fmt.Errorf("%w: %w", errBodyLost, err)
 	}
 	if out == nil {
 		return nil

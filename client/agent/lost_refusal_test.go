@@ -12,14 +12,10 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	guest "github.com/torpor-dev/torpor/internal/agent"
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // The guest agent refuses input while 8 MiB are queued. If that refusal is the answer that gets lost, the input was not taken.
 func TestInputThatWasRefusedIsNotTakenForSentWhenTheAnswerIsLost(t *testing.T) {
-	if knownbug.Open(t, "CLI-10") {
-		return
-	}
 	gate := filepath.Join(t.TempDir(), "gate")
 	real := http.StripPrefix("/v1/actors/a/http", guest.New("", ""))
 	lostOne := false
@@ -31,15 +27,14 @@ func TestInputThatWasRefusedIsNotTakenForSentWhenTheAnswerIsLost(t *testing.T) {
 			real.ServeHTTP(w, r)
 		default:
 			// A move cuts each call once its answer has begun, and a repeat finds that the call has run.
-			answer := &cutAnswer{httptest.NewRecorder(), make(chan struct{}, 1)}
+			answer := &cutAnswer{httptest.NewRecorder(), make(chan int, 1)}
 			body, _ := io.ReadAll(r.Body)
 			r.Body = io.NopCloser(bytes.NewReader(body))
 			go func() {
 				real.ServeHTTP(answer, r)
 				answer.Flush()
 			}()
-			<-answer.begun
-			if answer.Code == http.StatusTooManyRequests {
+			if <-answer.begun == http.StatusTooManyRequests {
 				lostOne = true
 				os.WriteFile(gate, nil, 0o600)
 			}
@@ -64,12 +59,12 @@ func TestInputThatWasRefusedIsNotTakenForSentWhenTheAnswerIsLost(t *testing.T) {
 
 type cutAnswer struct {
 	*httptest.ResponseRecorder
-	begun chan struct{}
+	begun chan int // It gets the status.
 }
 
 func (a *cutAnswer) Flush() {
 	select {
-	case a.begun <- struct{}{}:
+	case a.begun <- a.Code:
 	default:
 	}
 }

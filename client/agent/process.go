@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"io"
 	"slices"
@@ -100,7 +101,8 @@ func (p *Process) Wait(stdout, stderr io.Writer) (End, error) {
 // Detach leaves the process to run in the background, and to sleep with its actor. Its output is thrown away.
 func (p *Process) Detach() { p.stream.release() }
 
-// control sends the process one call. A lost answer counts as a success, since the agent has had the call.
+// control sends the process one call. A lost answer counts as a success, since the agent has had the call,
+// and has no passing reason to refuse it.
 func (p *Process) control(method string, req protocol.Control) error {
 	req.Process.PID = p.PID
 	if err := p.stream.c.callOnce(p.ctx, jsonRequest("process.Process/"+method, req), nil); !errors.Is(err, errAnswerLost) {
@@ -125,11 +127,23 @@ func (p *Process) Write(data []byte) (n int, err error) {
 }
 
 // sendInput sends one part of the input, and tries again for as long as the agent has no room for it.
+// An answer that is lost may have been a refusal, so the part is then sent again, and the agent drops it if it has it.
 func (p *Process) sendInput(part []byte) error {
+	message := protocol.Control{Process: Selector{PID: p.PID}, Input: protocol.Data{Stdin: part}}
+	req := jsonRequest("process.Process/SendInput", message)
+	req.header.Set(protocol.HeaderInput, rand.Text())
 	var b backoff
 	for {
-		err := p.control("SendInput", protocol.Control{Input: protocol.Data{Stdin: part}})
-		if !hasCode(err, protocol.ResourceExhausted) || b.sleep(p.ctx, err) != nil {
+		err := p.stream.c.callOnce(p.ctx, req, nil)
+		switch {
+		case errors.Is(err, errBodyLost): // The answer begins only once the input is queued.
+			return p.ctx.Err()
+		case errors.Is(err, errAnswerLost):
+			req.path = protocol.ResendInput[1:]
+		case !hasCode(err, protocol.ResourceExhausted):
+			return err
+		}
+		if b.sleep(p.ctx, err) != nil {
 			return err
 		}
 	}

@@ -67,8 +67,9 @@ func New(user, workdir string) *Agent {
 		"POST /filesystem.Filesystem/GetWatcherEvents": plain(a.watcherEvents),
 		"POST /filesystem.Filesystem/RemoveWatcher":    plain(a.removeWatcher),
 
-		"POST /agent.Stream/Resume":  streaming(a.resume),
-		"POST /agent.Stream/Release": plain(a.release),
+		"POST /agent.Stream/Resume":    streaming(a.resume),
+		"POST /agent.Stream/Release":   plain(a.release),
+		"POST " + protocol.ResendInput: plain(a.sendInput),
 
 		"GET /files":   restCall(a.download),
 		"POST /files":  restCall(a.upload),

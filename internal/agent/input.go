@@ -2,9 +2,11 @@ package agent
 
 import (
 	"encoding/json"
+	"hash/fnv"
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"sync"
 
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
@@ -12,6 +14,9 @@ import (
 
 // maxQueued is how much input may wait for a process before more is refused.
 const maxQueued = 8 << 20
+
+// rememberedInputs is how many of a process's named inputs are remembered, for a client that has lost an answer. It is a judgement.
+const rememberedInputs = 4096
 
 // input writes to a process in the order of the calls, without making the mailbox wait for it to read.
 type input struct {
@@ -23,6 +28,20 @@ type input struct {
 	// queued is the memory that the waiting writes hold, in bytes.
 	queued int
 	closed bool
+	// taken has hashes of the names of the latest inputs that were queued.
+	taken []uint64
+}
+
+// inputName is what a client calls one input. again says that it has sent that before.
+type inputName struct {
+	name  string
+	again bool
+}
+
+func (n inputName) hash() uint64 {
+	h := fnv.New64a()
+	_, _ = io.WriteString(h, n.name)
+	return h.Sum64()
 }
 
 // queueLocked runs do after all that was queued before. The channel that it returns is closed after that.
@@ -39,14 +58,21 @@ func (in *input) queueLocked(do func()) <-chan struct{} {
 	return done
 }
 
-func (in *input) write(data []byte) (<-chan struct{}, error) {
+func (in *input) write(data []byte, n inputName) (<-chan struct{}, error) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	switch {
+	case n.again && slices.Contains(in.taken, n.hash()):
+		return in.last, nil
+	case n.again && (n.name == "" || len(in.taken) == rememberedInputs):
+		return nil, protocol.Errorf(protocol.Internal, "it is no longer known whether the process was given this input")
 	case in.closed:
 		return nil, protocol.Errorf(protocol.FailedPrecondition, "the process's stdin is closed")
 	case in.queued >= maxQueued:
 		return nil, protocol.Errorf(protocol.ResourceExhausted, "the process has not read the %d MiB that it was sent before", in.queued>>20)
+	}
+	if n.name != "" {
+		in.taken = append(in.taken[max(0, len(in.taken)+1-rememberedInputs):], n.hash())
 	}
 	cost := len(data) + 4096 // The extra bytes are for the goroutine.
 	in.queued += cost
@@ -66,7 +92,7 @@ func (in *input) close() {
 	in.queueLocked(func() { in.file.Close() })
 }
 
-func (a *Agent) write(sel protocol.Selector, data protocol.Data) (written <-chan struct{}, err error) {
+func (a *Agent) write(sel protocol.Selector, data protocol.Data, n inputName) (written <-chan struct{}, err error) {
 	p, err := a.find(sel)
 	if err != nil {
 		return nil, err
@@ -74,11 +100,13 @@ func (a *Agent) write(sel protocol.Selector, data protocol.Data) (written <-chan
 	if p.input == nil {
 		return nil, protocol.Errorf(protocol.FailedPrecondition, "process %d was started without stdin", p.PID)
 	}
-	return p.input.write(append(data.Stdin, data.PTY...))
+	return p.input.write(append(data.Stdin, data.PTY...), n)
 }
 
+// sendInput serves SendInput, and ResendInput, which drops an input that has been taken.
 func (a *Agent) sendInput(c *call, req protocol.Control) (any, error) {
-	written, err := a.write(req.Process, req.Input)
+	n := inputName{name: c.r.Header.Get(protocol.HeaderInput), again: c.r.URL.Path == protocol.ResendInput}
+	written, err := a.write(req.Process, req.Input, n)
 	if err != nil {
 		return nil, err
 	}
@@ -133,7 +161,7 @@ func (a *Agent) queueFrames(r io.Reader) error {
 		case m.Start != nil:
 			sel = m.Start.Process
 		case m.Data != nil:
-			if _, err := a.write(sel, m.Data.Input); err != nil {
+			if _, err := a.write(sel, m.Data.Input, inputName{}); err != nil {
 				return err
 			}
 		}

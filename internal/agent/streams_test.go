@@ -2,8 +2,10 @@ package agent
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -56,4 +58,19 @@ func TestStreamsThatAMoveHasCutAreKeptAndBounded(t *testing.T) {
 		time.Sleep(fullTimeout)
 		open(t, table, "later")
 	})
+}
+
+func TestAnInputThatIsSentAgainIsTakenOnce(t *testing.T) {
+	from, to, err := os.Pipe()
+	check(t, err)
+	defer from.Close()
+	in := &input{file: to}
+	for _, n := range []inputName{{"taken", false}, {"taken", true}, {"refused", true}, {"refused", true}} {
+		_, err := in.write([]byte(n.name+" "), n)
+		check(t, err)
+	}
+	in.close()
+	if got, _ := io.ReadAll(from); string(got) != "taken refused " {
+		t.Errorf("the process got %q", got)
+	}
 }

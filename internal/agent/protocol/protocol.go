@@ -18,8 +18,12 @@ const (
 	HeaderUser = "Agent-User"
 	// HeaderStream names a stream, so that it can be resumed.
 	HeaderStream = "Agent-Stream"
+	// HeaderInput names the input of a SendInput, so that ResendInput can tell whether it was taken.
+	HeaderInput = "Agent-Input"
 	// HeaderTimeout limits a stream, and a process that it starts, in milliseconds.
 	HeaderTimeout = "Connect-Timeout-Ms"
+	// ResendInput is the path of a SendInput that is made again. An agent that cannot drop a repeat does not have it.
+	ResendInput = "/agent.Input/Resend"
 	// StreamType is the content type of a run of frames.
 	StreamType = "application/connect+json"
 )

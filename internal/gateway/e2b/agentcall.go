@@ -209,6 +209,10 @@ func (c *agentCall) ask(ctx context.Context, req peer.Request, onLarge func(peer
 // the request with the same id, to which the node replays the first answer.
 func (c *agentCall) askWithRetries(ctx context.Context, req peer.Request, onLarge func(peer.Event) error) (a peer.Event, err error) {
 	req.Key = rand.Text()
+	isInput := path.Base(req.Target) == "SendInput"
+	if isInput {
+		req.Header.Set(protocol.HeaderInput, rand.Text())
+	}
 	streaming := false  // Part of the answer has gone to onLarge, so the request cannot be repeated.
 	mayHaveRun := false // An earlier attempt may have been delivered.
 	for range maxAttempts {
@@ -236,10 +240,20 @@ func (c *agentCall) askWithRetries(ctx context.Context, req peer.Request, onLarg
 			req.Key = rand.Text()
 			continue
 		}
-		if actor.CodeOf(err) == actor.AlreadyRan && a.Status == http.StatusOK && path.Base(req.Target) == "SendInput" {
+		if actor.CodeOf(err) == actor.AlreadyRan && a.Status == http.StatusOK && isInput {
 			// This answer begins only once the input is queued, so the call succeeded.
 			a.Body = []byte("{}")
 			err = nil
+		}
+		if actor.CodeOf(err) == actor.AlreadyRan && isInput {
+			// The answer that was lost may have been a refusal. The guest agent drops the input if it has it.
+			req.Key = rand.Text()
+			req.Target = protocol.ResendInput
+			mayHaveRun = true
+			continue
+		}
+		if err == nil && req.Target == protocol.ResendInput && a.Status == http.StatusNotFound {
+			return a, actor.Errorf(actor.AlreadyRan, "the process has ended since, or the guest agent is too old to tell")
 		}
 		if streaming || !answerWasLost(ctx, err) {
 			break
