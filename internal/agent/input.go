@@ -144,26 +144,31 @@ func (a *Agent) streamInput(w http.ResponseWriter, r *http.Request) {
 	_, _ = w.Write(appendLast(frames, protocol.Last{Error: protocolError(err)}))
 }
 
+// queueFrames queues the messages for one process as one write, since each write has a cost of its own.
 func (a *Agent) queueFrames(r io.Reader) error {
-	var sel protocol.Selector
+	var run protocol.Control
 	for {
 		var m struct{ Start, Data *protocol.Control }
 		_, message, err := protocol.ReadFrame(r, maxMessage)
-		if err == io.EOF {
-			return nil
-		}
 		if err == nil {
 			err = json.Unmarshal(message, &m)
 		}
-		switch {
-		case err != nil:
+		if err != nil && err != io.EOF {
 			return malformed(err)
-		case m.Start != nil:
-			sel = m.Start.Process
-		case m.Data != nil:
-			if _, err := a.write(sel, m.Data.Input, inputName{}); err != nil {
+		}
+		if m.Data != nil {
+			run.Input.Stdin = append(append(run.Input.Stdin, m.Data.Input.Stdin...), m.Data.Input.PTY...)
+		}
+		if (err == io.EOF || m.Start != nil) && len(run.Input.Stdin) > 0 {
+			if _, err := a.write(run.Process, run.Input, inputName{}); err != nil {
 				return err
 			}
+		}
+		if err == io.EOF {
+			return nil
+		}
+		if m.Start != nil {
+			run = protocol.Control{Process: m.Start.Process}
 		}
 	}
 }

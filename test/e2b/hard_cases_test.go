@@ -23,8 +23,6 @@ var openBugs = map[string]string{
 	"download-of-a-replaced-file": "CLI-6",
 	"listing-and-a-move":          "CLI-6",
 	"handle-after-a-long-sleep":   "CLI-7",
-	"streamed-input":              "CLI-14",
-	"much-streamed-input":         "CLI-14",
 	"late-output":                 "CLI-16",
 	"idempotency-key":             "CLI-17",
 	"type-of-a-symlink":           "CLI-18",

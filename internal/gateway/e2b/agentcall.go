@@ -56,6 +56,7 @@ func (s *Server) serveAgent(w http.ResponseWriter, r *http.Request, id actor.ID)
 	switch {
 	case isStream(r):
 		if err != nil {
+			httpx.CloseIfBodyUnread(w, r)
 			defer s.beginTelling(w, r, err)()
 			_ = out.write(protocol.FlagLast, encode(protocol.Last{Error: connectError(err)})) // If this fails, the client has gone.
 		}
@@ -131,10 +132,13 @@ func (s *Server) serveAgentCall(out *clientResponse, r *http.Request, id actor.I
 	if r.URL.Path == filesPath {
 		return c.files(out, r, req)
 	}
+	if isStream(r) && path.Base(r.URL.Path) == "StreamInput" {
+		return c.streamInput(out, r, req)
+	}
 	if req.Body, err = readBody(r, maxMessage); err != nil {
 		return err
 	}
-	if isStream(r) && path.Base(r.URL.Path) != "StreamInput" {
+	if isStream(r) {
 		return c.stream(ctx, out, req)
 	}
 	return c.relay(ctx, out, req)

@@ -44,6 +44,14 @@ func (c *Conn) AllowSlowBody() {
 	}
 }
 
+// AllowIdleBody lets the request's body pause for any time. It is for a request that has been admitted, and is a stream.
+func (c *Conn) AllowIdleBody() {
+	if b := c.body; b != nil {
+		b.slack = 100 * 365 * 24 * time.Hour
+		b.left = b.slack
+	}
+}
+
 // HasUnreadBody reports whether some of the request's body may be still to come.
 func (c *Conn) HasUnreadBody() bool { return c.body != nil && c.body.err != io.EOF }
 
