@@ -12,6 +12,8 @@ const MaxForks = 100
 type ForkTargets struct {
 	Forks    []ID
 	Snapshot string // a template's name
+	// Call is a random number that the snapshot will have in its Origin, so that a caller can tell its own from another's.
+	Call uint64 `json:",omitempty"`
 }
 
 // Empty reports whether there is nothing to make.
@@ -26,6 +28,8 @@ type Origin struct {
 	// Pin names the pin that keeps the source's packs from being deleted, by the pack of the checkpoint's manifest. It is zero
 	// if no pin is needed.
 	Pin PackID
+	// Call is the ForkTargets.Call that made a snapshot. It is zero for a fork.
+	Call uint64 `json:",omitempty"`
 }
 
 // Compare orders packs by owner, and one owner's by age.

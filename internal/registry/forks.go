@@ -84,6 +84,7 @@ func forkTxn(source actor.Record, b ownership.ForkPlan) (*pb.TxnRequest, error) 
 			Of:     source.ID,
 			Origin: origin,
 		}
+		t.Origin.Call = b.Call
 		t.Warm = t.Warm || !source.Head.Root.IsZero()
 		txn.Compare = append(txn.Compare, absent(templatePrefix+t.Name), absent(familyKey(t.UID)))
 		ops = append(ops, put(familyKey(t.UID), nil))
@@ -110,6 +111,7 @@ func putTemplate(t actor.Template) []*pb.RequestOp {
 // It says that all of them exist only once the store's catalog has them, because a fork is a checkpoint too.
 func (r *Registry) MissingForkTargets(ctx context.Context, source actor.UID,
 	want actor.ForkTargets) (rest actor.ForkTargets, from actor.Origin, err error) {
+	rest.Call = want.Call
 	var gets []*pb.RequestOp
 	for _, id := range want.Forks {
 		gets = append(gets, get(recordKey(id)))

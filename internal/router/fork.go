@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node/peer"
@@ -19,7 +20,7 @@ type Forks interface {
 
 // Forked is the outcome of a fork or a snapshot.
 type Forked struct {
-	Created    bool        // Created is false if an earlier call had already made every target.
+	Created    bool        // Created is false if other calls have made every target.
 	Checkpoint actor.Epoch // Checkpoint is the source's checkpoint that the targets start from.
 	Rollbacks  uint64      // Rollbacks is the source's count of rollbacks at that time.
 }
@@ -29,6 +30,9 @@ type Forked struct {
 //
 // Preconditions: the names are valid and distinct, and are at most actor.MaxForks.
 func (r *Router) Fork(ctx context.Context, req *Request) (Forked, error) {
+	if req.ForkTargets.Snapshot != "" {
+		req.ForkTargets.Call = cmp.Or(req.ForkTargets.Call, rand.Uint64())
+	}
 	want := req.ForkTargets
 	req.Kind = peer.Fork
 	rr := r.newRoutedRequest(req, func(peer.Event) error { return nil })
@@ -46,7 +50,11 @@ func (r *Router) Fork(ctx context.Context, req *Request) (Forked, error) {
 	missing, from, checkErr := r.cfg.Forks.MissingForkTargets(asking, rr.uid, want)
 	switch {
 	case checkErr == nil && missing.Empty():
-		return Forked{Created: rr.forkPending, Checkpoint: from.Checkpoint, Rollbacks: from.Rollbacks}, nil
+		created := rr.forkPending
+		if want.Snapshot != "" {
+			created = from.Call == want.Call // Another call may have taken the name since this one found it free.
+		}
+		return Forked{Created: created, Checkpoint: from.Checkpoint, Rollbacks: from.Rollbacks}, nil
 	case actor.CodeOf(checkErr) != "":
 		return Forked{}, checkErr
 	case err != nil && checkErr == nil:

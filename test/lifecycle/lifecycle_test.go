@@ -159,9 +159,6 @@ func TestEveryPauseThatKeepsNoMemorySavesTheFiles(t *testing.T) {
 }
 
 func TestASnapshotThatIsAnswered201HoldsWhatCameBeforeTheCall(t *testing.T) {
-	if knownbug.Open(t, "LIF-3") {
-		return
-	}
 	c := start(t, 3)
 	c.template("--rootfs", rig.Rootfs, "--agent")
 	id := c.sandbox("notes")

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"math/rand/v2"
 	"net/http"
 	"strings"
 
@@ -28,11 +29,12 @@ func forbiddenSnapshot(g token.Grant, name string) error {
 	return actor.Errorf(actor.Forbidden, "this token is %v: a snapshot needs one that would allow an actor called %.80q", g, name)
 }
 
-// createForks makes forks or a snapshot, and reports whether this call made them. They are safe to ask for twice.
+// createForks makes forks or a snapshot, and reports whether this call made the snapshot. They are safe to ask for twice.
 func (s *Server) createForks(ctx context.Context, ws registry.Workspace, want actor.ForkTargets) (created bool, err error) {
-	for try := range maxAttempts {
+	want.Call = rand.Uint64() // All the tries have it, since an earlier one may have made the snapshot.
+	for range maxAttempts {
 		forked, failed := s.Router.Fork(ctx, requestFor(ctx, ws, peer.Request{ForkTargets: want}))
-		created = forked.Created || try > 0 // An earlier try may have made them.
+		created = forked.Created
 		err = failed
 		s.Count(err, false)
 		if actor.CodeOf(err) != actor.Unconfirmed {
