@@ -24,7 +24,6 @@ var openBugs = map[string]string{
 	"listing-and-a-move":          "CLI-6",
 	"handle-after-a-long-sleep":   "CLI-7",
 	"late-output":                 "CLI-16",
-	"idempotency-key":             "CLI-17",
 	"type-of-a-symlink":           "CLI-18",
 	"dots-after-a-symlink":        "CLI-18",
 	"path-in-envs":                "CLI-18",

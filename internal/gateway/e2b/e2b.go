@@ -16,6 +16,8 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"path"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -26,6 +28,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/auth/vault"
 	"github.com/torpor-dev/torpor/internal/gateway/httpx"
 	"github.com/torpor-dev/torpor/internal/gateway/listener"
+	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/router"
 	"github.com/torpor-dev/torpor/internal/template/base"
@@ -164,6 +167,9 @@ func (s *Server) handle(pattern string, h func(http.ResponseWriter, *http.Reques
 	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		g, err := s.check(r.Context(), r.Header.Get(headerAPIKey),
 			"set E2B_API_KEY to the token from cluster.json, or to one from torpor token create")
+		if err == nil && makesSomething(r) && r.Header.Get(peer.HeaderKey) != "" {
+			err = actor.Errorf(unsupported, "Torpor does not support idempotencyKey: see docs/e2b.md")
+		}
 		if err == nil {
 			err = s.serveWithGrant(r, g, func(r *http.Request) error { return h(w, r, g) })
 		}
@@ -249,8 +255,16 @@ func (s *Server) report(w http.ResponseWriter, r *http.Request, err error) {
 	if e.Code == http.StatusTooManyRequests {
 		w.Header().Set("Retry-After", "1")
 	}
+	if e.Code == http.StatusGatewayTimeout && makesSomething(r) {
+		w.Header().Set("Should-Retry", "false") // The newest SDK would try again, and so make a second one.
+	}
 	defer s.beginTelling(w, r, err)()
 	replyWhole(w, e.Code, e)
+}
+
+// makesSomething reports whether a call makes a sandbox or a snapshot.
+func makesSomething(r *http.Request) bool {
+	return r.Method == http.MethodPost && slices.Contains([]string{"sandboxes", "fork", "snapshots"}, path.Base(r.URL.Path))
 }
 
 // replyWhole answers with body as JSON. The answer has a length, so that a flush completes it.
