@@ -92,13 +92,19 @@ func (c *Client) releaseName(ctx context.Context, name string) {
 	_ = c.callRepeatable(ctx, jsonRequest("agent.Stream/Release", protocol.Resume{Stream: name}), nil)
 }
 
-// ReadFile copies a file to w. It fails if it has to resume, and the file has changed.
-func (c *Client) ReadFile(ctx context.Context, path string, w io.Writer) error {
-	c, err := c.untilRollback(ctx)
-	if err != nil {
+// ReadFile copies a file to w. It fails if it has to resume a small file, and that has changed.
+func (c *Client) ReadFile(ctx context.Context, path string, w io.Writer) (err error) {
+	if c, err = c.untilRollback(ctx); err != nil {
 		return err
 	}
 	d := download{request: request{http.MethodGet, "files?path=" + url.QueryEscape(path), http.Header{}, nil}, to: w}
+	name := rand.Text()
+	d.header.Set(protocol.HeaderDownload, name)
+	defer func() {
+		if err != nil && d.etag != "" || d.size > protocol.KeptAbove {
+			c.releaseName(ctx, name)
+		}
+	}()
 	var b backoff
 	for {
 		before := d.size

@@ -30,6 +30,7 @@ type Agent struct {
 	defaultsFile string
 	streams      streams
 	uploads      uploads
+	downloads    downloads
 	cpu          cpuMeter
 
 	// mu is taken before any process's mu.
@@ -85,6 +86,7 @@ func New(user, workdir string) *Agent {
 
 func (a *Agent) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	a.streams.noteActor(r.Header.Get("Torpor-Actor"))
+	a.downloads.forget("") // The agent has no timer for this.
 	a.mux.ServeHTTP(w, r)
 }
 

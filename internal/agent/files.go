@@ -47,11 +47,11 @@ func (a *Agent) download(c *call) error {
 	if err != nil {
 		return err
 	}
-	f, info, err := openFile(path, os.O_RDONLY)
+	f, info, done, err := a.downloads.open(c.r.Header.Get(protocol.HeaderDownload), path)
 	if err != nil {
 		return err
 	}
-	defer f.Close()
+	defer done()
 	h := c.w.Header()
 	h.Set("Content-Type", "application/octet-stream")
 	h.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": info.Name()}))
@@ -64,12 +64,12 @@ func (a *Agent) download(c *call) error {
 		h.Set("Content-Encoding", "gzip")
 		c.begin()
 		z, _ := gzip.NewWriterLevel(c.w, gzip.BestSpeed)
-		if _, err = io.Copy(z, f); err == nil {
+		if _, err = io.Copy(z, io.NewSectionReader(f, 0, info.Size())); err == nil {
 			err = z.Close()
 		}
 	default:
-		h.Set("ETag", fmt.Sprintf(`"%x-%x"`, info.ModTime().UnixNano(), info.Size()))
-		http.ServeContent(c.w, c.r, "", info.ModTime(), f)
+		h.Set("ETag", fmt.Sprintf(`"%x-%x-%x"`, info.ModTime().UnixNano(), info.Size(), info.Sys().(*syscall.Stat_t).Ino))
+		http.ServeContent(c.w, c.r, "", info.ModTime(), io.NewSectionReader(f, 0, info.Size()))
 	}
 	if err != nil {
 		panic(http.ErrAbortHandler)

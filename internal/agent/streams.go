@@ -166,6 +166,7 @@ func (a *Agent) resume(c *call, req protocol.Resume) error {
 
 func (a *Agent) release(_ *call, req protocol.Resume) (any, error) {
 	a.streams.forget(req.Stream)
+	a.downloads.forget(req.Stream)
 	if uploadName.MatchString(req.Stream) {
 		a.uploads.discard(req.Stream)
 	}

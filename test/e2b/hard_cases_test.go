@@ -16,17 +16,13 @@ import (
 
 // openBugs marks the cases that are expected to fail. A fix deletes its lines.
 var openBugs = map[string]string{
-	"resume-during-a-save":        "CLI-3",
-	"stdin-and-a-pause":           "CLI-4",
-	"download-and-a-refusal":      "CLI-6",
-	"download-of-a-growing-file":  "CLI-6",
-	"download-of-a-replaced-file": "CLI-6",
-	"listing-and-a-move":          "CLI-6",
-	"handle-after-a-long-sleep":   "CLI-7",
-	"late-output":                 "CLI-16",
-	"type-of-a-symlink":           "CLI-18",
-	"dots-after-a-symlink":        "CLI-18",
-	"path-in-envs":                "CLI-18",
+	"resume-during-a-save":      "CLI-3",
+	"stdin-and-a-pause":         "CLI-4",
+	"handle-after-a-long-sleep": "CLI-7",
+	"late-output":               "CLI-16",
+	"type-of-a-symlink":         "CLI-18",
+	"dots-after-a-symlink":      "CLI-18",
+	"path-in-envs":              "CLI-18",
 }
 
 // TestHardCases runs each case of hard-cases.mjs as a subtest.

@@ -18,6 +18,10 @@ const (
 	HeaderUser = "Agent-User"
 	// HeaderStream names a stream, so that it can be resumed.
 	HeaderStream = "Agent-Stream"
+	// HeaderDownload names a download, so that the agent keeps a large file open, and the rest of it can be asked for.
+	HeaderDownload = "Agent-Download"
+	// KeptAbove is the size above which it does so.
+	KeptAbove = 256 << 10
 	// HeaderInput names the input of a SendInput, so that ResendInput can tell whether it was taken.
 	HeaderInput = "Agent-Input"
 	// HeaderTimeout limits a stream, and a process that it starts, in milliseconds.

@@ -141,6 +141,9 @@ func (s *Server) serveAgentCall(out *clientResponse, r *http.Request, id actor.I
 	if isStream(r) {
 		return c.stream(ctx, out, req)
 	}
+	if path.Base(r.URL.Path) == "ListDir" && len(req.Body) > 0 {
+		return c.list(out, r, req)
+	}
 	return c.relay(ctx, out, req)
 }
 
@@ -280,10 +283,15 @@ func (c *agentCall) relay(ctx context.Context, out *clientResponse, req peer.Req
 	if err != nil || out.begun {
 		return err
 	}
+	return out.passPlain(a)
+}
+
+// passPlain writes the whole answer to a plain call.
+func (f *clientResponse) passPlain(a peer.Event) error {
 	if a.Status == http.StatusTooManyRequests || a.Status == http.StatusServiceUnavailable {
 		a.Status = http.StatusInternalServerError // connectStatus says why.
 	}
-	return out.pass(a)
+	return f.pass(a)
 }
 
 // translateError turns the error of a request into one for a client that knows nothing of ids or rollbacks.

@@ -2,10 +2,13 @@ package e2b
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -13,6 +16,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/gateway/httpx"
 	"github.com/torpor-dev/torpor/internal/gateway/listener"
 	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 // files serves a download or an upload. It passes on only the parameters that a signature covers.
@@ -49,35 +53,132 @@ func (c *agentCall) files(out *clientResponse, r *http.Request, req peer.Request
 	return httpx.Reply(out.w, http.StatusOK, u.written)
 }
 
-// download asks for the rest of a file if the answer is broken off, as long as the file stays the same. It gives up once
-// it has got no further for as long as a step may take. The answer is never compressed, so a range of bytes can be asked for.
+// download asks for the rest of a file if the answer is broken off. The guest agent keeps the file open meanwhile, under the
+// download's name. The answer is never compressed, so a range of bytes can be asked for.
 func (c *agentCall) download(ctx context.Context, out *clientResponse, req peer.Request) error {
-	var first peer.Event
-	var sent int64
-	progressAt := time.Now()
-	pass := func(e peer.Event) error {
-		if e.Stage == peer.Begun && !out.begun {
-			first = e
-		} else if e.Stage == peer.Begun && e.Status != http.StatusPartialContent {
-			return actor.Errorf(actor.Conflict, "the file changed while it was being read")
-		}
-		sent += int64(len(e.Body))
-		err := out.pass(e)
-		progressAt = time.Now() // The time that the client takes to read does not count.
-		return err
+	name := rand.Text()
+	if req.Method == http.MethodGet {
+		req.Header.Set(protocol.HeaderDownload, name)
 	}
+	d := &download{out: out, progressAt: time.Now()}
+	err := c.fetch(ctx, d, req)
+	if req.Method == http.MethodGet && d.mayBeKept() {
+		// This comes before the client sees the end. Otherwise it could follow the client's pause, and wake the actor.
+		c.releaseName(ctx, name)
+	}
+	if d.last != nil {
+		return out.pass(*d.last)
+	}
+	return err
+}
+
+// download is the answer to a client that reads a file. It may be made of any number of the guest agent's.
+type download struct {
+	out *clientResponse
+	// first begins the answer, and length is what it says of its body, or -1.
+	first  peer.Event
+	length int64
+	// got counts the bytes of the body that have come. The last of them are in last, and not yet passed on.
+	got        int64
+	last       *peer.Event
+	progressAt time.Time
+}
+
+// take passes on part of an answer, unless that completes it.
+func (d *download) take(e peer.Event) (err error) {
+	if e.Stage == peer.Begun && !d.out.begun {
+		d.first = e
+		if d.length, err = strconv.ParseInt(e.Header.Get("Content-Length"), 10, 64); err != nil {
+			d.length = -1
+		}
+	} else if e.Stage == peer.Begun && e.Status != http.StatusPartialContent {
+		return actor.Errorf(actor.Conflict, "the file changed while it was being read")
+	}
+	if d.last != nil {
+		return nil
+	}
+	d.got += int64(len(e.Body))
+	if d.got == d.length {
+		e.Body = slices.Clone(e.Body)
+		d.last = &e
+		return nil
+	}
+	err = d.out.pass(e)
+	d.progressAt = time.Now() // The time that the client takes to read does not count.
+	return err
+}
+
+// mayBeKept reports whether the guest agent may have kept the file open.
+func (d *download) mayBeKept() bool {
+	_, whole, _ := strings.Cut(d.first.Header.Get("Content-Range"), "/")
+	size, _ := strconv.ParseInt(whole, 10, 64)
+	return max(size, d.length) > protocol.KeptAbove
+}
+
+// fetch gets all of a download. Once that has begun, it gives up only when it has got no further for resumeTimeout.
+func (c *agentCall) fetch(ctx context.Context, d *download, req peer.Request) error {
 	for {
-		before := sent
-		a, err := c.ask(ctx, req, pass)
-		if err == nil && sent == before {
-			return pass(a)
+		before := d.got
+		a, err := c.ask(ctx, req, d.take)
+		if err == nil && d.got == before {
+			return d.take(a)
+		}
+		limit := stepTimeout(ctx)
+		if d.out.begun {
+			limit = resumeTimeout
 		}
 		// AlreadyRan means here that ask has had several answers broken off, each before it had passed on a byte.
 		brokenOff := answerWasLost(ctx, err) || actor.CodeOf(err) == actor.AlreadyRan
-		if !brokenOff || time.Since(progressAt) > stepTimeout(ctx) {
+		refused := wasRefused(err) && d.out.begun
+		if !brokenOff && !refused || d.last != nil || time.Since(d.progressAt) > limit {
 			return err
 		}
-		if out.begun && !askForRest(req.Header, first, sent) {
+		if d.out.begun && !askForRest(req.Header, d.first, d.got) {
+			return err
+		}
+		_ = wait.Sleep(ctx, pollEvery) // Both calls below report the end of ctx.
+		if refused {
+			err = c.stillRunning(ctx)
+		} else {
+			err = c.awaitNextNode(ctx, a.Header.Get(peer.HeaderNode))
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// list serves ListDir, whose answer cannot be resumed. So it is gathered, and asked for again if it is broken off.
+// One that does not fit in maxListing, or in the token's share, is passed on as it comes.
+func (c *agentCall) list(out *clientResponse, r *http.Request, req peer.Request) error {
+	ctx := r.Context()
+	reserved := 0
+	for tries := 1; ; tries++ {
+		var whole peer.Event
+		a, err := c.ask(ctx, req, func(e peer.Event) error {
+			switch {
+			case out.begun:
+				return out.pass(e)
+			case e.Stage == peer.Begun:
+				whole = e
+			default:
+				whole.Body = append(whole.Body, e.Body...)
+			}
+			more := cap(whole.Body) - reserved
+			if len(whole.Body) > maxListing || more > 0 && c.Streamed(r, int64(more)) != nil {
+				return out.pass(whole)
+			}
+			reserved += max(more, 0)
+			return nil
+		})
+		switch {
+		case out.begun:
+			return err
+		case err == nil && whole.Status != 0:
+			return out.pass(whole)
+		case err == nil:
+			return out.passPlain(a)
+		case !answerWasLost(ctx, err) || whole.Status == 0 || tries == 2*maxAttempts:
 			return err
 		}
 		if err := c.awaitNextNode(ctx, a.Header.Get(peer.HeaderNode)); err != nil {

@@ -28,7 +28,7 @@ const (
 	// Files below smallFile share a request, until it has batchFiles of them or half of partSize.
 	smallFile  = partSize / 8
 	batchFiles = 200
-	// maxListing bounds the answer to an upload of many files.
+	// maxListing bounds the answer to an upload of many files, and what is gathered of a folder's list.
 	maxListing = 16 << 20
 )
 
