@@ -15,6 +15,8 @@ const (
 	// outputGrace is how long the children of a process that has ended may add to its output. They may be servers, which
 	// never close it. The value is a judgement.
 	outputGrace = 250 * time.Millisecond
+	// filterGrace is how long they may while a filter is among them. See filters.go. The value is a judgement.
+	filterGrace = 30 * time.Second
 	// maxPipe is the most that a pipe can hold.
 	maxPipe = 1 << 20
 )
@@ -29,8 +31,8 @@ type output struct {
 	wrap func([]byte) *protocol.Data
 }
 
-// copy passes output on until its end or the file's deadline, and then calls drained.
-func (o output) copy(p *process, drained func()) {
+// copy passes output on until its end or the file's deadline, and then calls drained. leftOpen says that more may come, and be lost.
+func (o output) copy(p *process, drained func(leftOpen bool)) {
 	var err error
 	for err == nil {
 		_, err = o.pass(p, true)
@@ -42,7 +44,7 @@ func (o output) copy(p *process, drained func()) {
 			n, err = o.pass(p, false)
 		}
 	}
-	drained()
+	drained(err == nil || err == syscall.EAGAIN)
 	if o.file != p.terminal {
 		// A terminal is closed with the input. A pipe is read to its end, or a server that the process left behind would die of
 		// SIGPIPE.

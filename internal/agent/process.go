@@ -26,6 +26,8 @@ type process struct {
 	terminal *os.File
 	// input is nil if the process takes none.
 	input *input
+	// pipes has the names of its stdin, stdout and stderr, for those that are pipes.
+	pipes [3]string
 
 	mu sync.Mutex
 	// streams get the process's output. The slice is replaced and never written, so it can be read without mu.
@@ -77,6 +79,9 @@ func (p *process) spawn(acc account, req protocol.Start, defaults map[string]str
 		return nil, err
 	}
 	for fd, f := range files.theirs {
+		if info, err := f.Stat(); err == nil && info.Mode().Type() == os.ModeNamedPipe {
+			p.pipes[fd] = fmt.Sprintf("pipe:[%d]", info.Sys().(*syscall.Stat_t).Ino)
+		}
 		if fd > 0 || p.input != nil { // Otherwise the file is /dev/null.
 			_ = f.Chown(acc.uid, acc.gid) // This only lets the process open /dev/stdout and the like.
 		}
@@ -148,10 +153,9 @@ func closeAll(files []*os.File) {
 
 // supervise copies a process's output until it ends, and then tells its streams. first is the stream that started it.
 func (a *Agent) supervise(p *process, outputs []output, first *stream, timeout time.Duration) {
-	var drained sync.WaitGroup
+	drained := make(chan bool, len(outputs))
 	for _, o := range outputs {
-		drained.Add(1)
-		go o.copy(p, drained.Done)
+		go o.copy(p, func(leftOpen bool) { drained <- leftOpen })
 	}
 	stop := func() bool { return false }
 	if timeout > 0 {
@@ -164,10 +168,8 @@ func (a *Agent) supervise(p *process, outputs []output, first *stream, timeout t
 	if stop() {
 		forgetStoppedTimers()
 	}
-	for _, o := range outputs {
-		_ = o.file.SetReadDeadline(time.Now().Add(outputGrace)) // The file may have been closed.
-	}
-	drained.Wait()
+	end := endOf(status)
+	end.OutputOpen = p.awaitOutput(outputs, drained)
 	if p.input != nil {
 		p.input.file.Close()
 	}
@@ -176,9 +178,33 @@ func (a *Agent) supervise(p *process, outputs []output, first *stream, timeout t
 	a.processes = slices.DeleteFunc(a.processes, func(other *process) bool { return other == p })
 	a.mu.Unlock()
 	for _, s := range p.readers() {
-		s.add(protocol.Message{Event: protocol.Event{End: endOf(status)}})
+		s.add(protocol.Message{Event: protocol.Event{End: end}})
 		s.finish(nil)
 	}
+}
+
+// awaitOutput follows the process's end, and returns when its output has been passed on. drained gets a value for each output.
+// It reports whether a child still has one open.
+func (p *process) awaitOutput(outputs []output, drained <-chan bool) (leftOpen bool) {
+	grace := time.NewTimer(outputGrace)
+	defer grace.Stop()
+	for open, waited := len(outputs), outputGrace; open > 0; {
+		select {
+		case stillOpen := <-drained:
+			leftOpen = leftOpen || stillOpen
+			open--
+		case <-grace.C:
+			if waited < filterGrace && p.terminal == nil && hasFilter(pipeUsers(), p.pipes) {
+				waited += outputGrace
+				grace.Reset(outputGrace)
+				continue
+			}
+			for _, o := range outputs {
+				_ = o.file.SetReadDeadline(time.Now()) // The file may have been closed.
+			}
+		}
+	}
+	return leftOpen
 }
 
 func endOf(status syscall.WaitStatus) *protocol.End {

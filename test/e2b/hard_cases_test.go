@@ -19,7 +19,6 @@ var openBugs = map[string]string{
 	"resume-during-a-save":      "CLI-3",
 	"stdin-and-a-pause":         "CLI-4",
 	"handle-after-a-long-sleep": "CLI-7",
-	"late-output":               "CLI-16",
 	"type-of-a-symlink":         "CLI-18",
 	"dots-after-a-symlink":      "CLI-18",
 	"path-in-envs":              "CLI-18",

@@ -68,6 +68,8 @@ type End struct {
 	Signal   int    `json:"signal,omitempty"`
 	Status   string `json:"status"`
 	Error    string `json:"error,omitempty"`
+	// OutputOpen says that a child of the process still has its output open. What that writes from now on is thrown away.
+	OutputOpen bool `json:"outputOpen,omitempty"`
 }
 
 // Event is a step in a process's life. One field is set, or none in a keepalive.

@@ -1,0 +1,24 @@
+# CLI-16. A command succeeded without the output that a filter wrote late
+
+## How it showed
+
+`exec > >(sleep 1; tee log); echo hello` gave the status 0, and no output.
+
+## Cause
+
+The guest agent waited 250 ms for the children of a command that had ended, since a server never closes its output.
+
+## Fix
+
+After those 250 ms the guest agent looks for a filter: a child that writes to the output, and whose input is a pipe that has no writer left. It waits for one for up to 30 s. If a child still has the output open, the `end` event says so.
+
+A job such as `(sleep 1; echo late) &` cannot be told from a server. Its output is still lost, and E2B's SDK does not show `outputOpen`.
+
+## Test
+
+    go test ./test/e2b -run TestHardCases/late-output
+    go test ./test/agent -run TestACommandWaitsForItsFilters
+
+## Cost
+
+A server that is started as `echo text | server &`, with its output not redirected, delays its command's end by 30 s. A command that leaves its output open costs one search of `/proc`.
