@@ -15,6 +15,7 @@ import (
 	"net/http"
 	"strconv"
 	"time"
+	"unicode/utf8"
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
@@ -53,6 +54,8 @@ type Client struct {
 	API   *client.Client // API reaches the cluster.
 	Actor string         // Actor is the actor's id.
 	User  string         // User is the guest's user to act as. It is empty for the default.
+	// OnAnswer, if it is set, is shown the headers of each of the agent's answers. They have the actor's counters.
+	OnAnswer func(http.Header)
 
 	// expectedRollbacks is the rollback count that every call expects. It is set only in a copy that untilRollback made.
 	expectedRollbacks string
@@ -74,10 +77,12 @@ type request struct {
 	method, path string
 	header       http.Header
 	body         []byte
+	// err is set if the call cannot be made.
+	err error
 }
 
 func post(path, contentType string, body []byte) request {
-	return request{http.MethodPost, path, http.Header{"Content-Type": {contentType}}, body}
+	return request{method: http.MethodPost, path: path, header: http.Header{"Content-Type": {contentType}}, body: body}
 }
 
 // errAnswerLost means that the agent has had a request, and its answer is lost.
@@ -88,6 +93,9 @@ var errBodyLost = fmt.Errorf("%w", errAnswerLost)
 
 // send delivers a request once, under one id however often it has to try, and returns when the agent's answer has begun.
 func (c *Client) send(ctx context.Context, req request) (*http.Response, error) {
+	if req.err != nil {
+		return nil, req.err
+	}
 	h := req.header.Clone()
 	h.Set("Idempotency-Key", rand.Text())
 	h.Set("Torpor-Port", strconv.Itoa(protocol.Port))
@@ -101,6 +109,9 @@ func (c *Client) send(ctx context.Context, req request) (*http.Response, error) 
 	for {
 		resp, err := c.API.Open(ctx, req.method, client.ActorPath(c.Actor, req.path), h, bytes.NewReader(req.body))
 		if err == nil && resp.Header.Get("Torpor-Error") == "" {
+			if c.OnAnswer != nil {
+				c.OnAnswer(resp.Header)
+			}
 			return resp, nil
 		}
 		if err == nil {
@@ -192,6 +203,16 @@ func (c *Client) callRepeatable(ctx context.Context, req request, out any) error
 
 func jsonRequest(path string, message any) request {
 	return post(path, "application/json", encode(message))
+}
+
+// checkText refuses what JSON would change into other text.
+func checkText(texts ...string) error {
+	for _, text := range texts {
+		if !utf8.ValidString(text) {
+			return fmt.Errorf("%.80q is not UTF-8, which the agent's protocol needs", text)
+		}
+	}
+	return nil
 }
 
 func encode(message any) []byte {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
@@ -21,13 +22,14 @@ func (c *Client) CopyIn(ctx context.Context, src, dst string, progress io.Writer
 	r, w := io.Pipe()
 	defer r.Close()
 	go func() { w.CloseWithError(tree.Pack(io.MultiWriter(w, progress), src)) }()
-	return c.runAgentProgram(ctx, r, io.Discard, "unpack", src, cmp.Or(dst, "."))
+	folder, dst := splitHome(dst)
+	return c.runAgentProgram(ctx, folder, r, io.Discard, "unpack", filepath.Base(src), dst)
 }
 
 // CopyOut copies a file or a folder out of the actor, as CopyIn copies one in. Whatever the guest sends, nothing outside the copy
 // is written.
 func (c *Client) CopyOut(ctx context.Context, src, dst string, progress io.Writer) error {
-	src = cmp.Or(src, ".")
+	folder, src := splitHome(src)
 	r, w := io.Pipe()
 	unpacked := make(chan error)
 	go func() {
@@ -38,15 +40,23 @@ func (c *Client) CopyOut(ctx context.Context, src, dst string, progress io.Write
 		r.CloseWithError(err)
 		unpacked <- err
 	}()
-	err := c.runAgentProgram(ctx, nil, io.MultiWriter(w, progress), "pack", src)
+	err := c.runAgentProgram(ctx, folder, nil, io.MultiWriter(w, progress), "pack", src)
 	w.CloseWithError(err)
 	return cmp.Or(err, <-unpacked)
 }
 
+// splitHome returns the folder that a path in the actor starts from, which is "~" or empty, and the rest of the path.
+func splitHome(path string) (folder, rest string) {
+	if path == "~" || strings.HasPrefix(path, "~/") {
+		return "~", cmp.Or(strings.TrimLeft(path[1:], "/"), ".")
+	}
+	return "", cmp.Or(path, ".")
+}
+
 // runAgentProgram runs the agent's own program, so that a copy is resumed as any command is, and needs no tar in the guest.
-func (c *Client) runAgentProgram(ctx context.Context, stdin io.Reader, stdout io.Writer, args ...string) error {
+func (c *Client) runAgentProgram(ctx context.Context, folder string, stdin io.Reader, stdout io.Writer, args ...string) error {
 	var stderr firstBytes
-	end, err := c.Run(ctx, Config{Cmd: protocol.Program, Args: args}, stdin, stdout, &stderr)
+	end, err := c.Run(ctx, Config{Cmd: protocol.Program, Args: args, Cwd: folder}, stdin, stdout, &stderr)
 	if err != nil || end.ExitCode == 0 {
 		return err
 	}

@@ -19,7 +19,9 @@ import (
 const partSize = 8 << 20
 
 func filesRequest(method string, req protocol.Files) request {
-	return jsonRequest("filesystem.Filesystem/"+method, req)
+	r := jsonRequest("filesystem.Filesystem/"+method, req)
+	r.err = checkText(req.Path, req.Source, req.Destination)
+	return r
 }
 
 // Stat describes a file, and does not follow a symlink.
@@ -97,7 +99,7 @@ func (c *Client) ReadFile(ctx context.Context, path string, w io.Writer) (err er
 	if c, err = c.untilRollback(ctx); err != nil {
 		return err
 	}
-	d := download{request: request{http.MethodGet, "files?path=" + url.QueryEscape(path), http.Header{}, nil}, to: w}
+	d := download{request: request{method: http.MethodGet, path: "files?path=" + url.QueryEscape(path), header: http.Header{}}, to: w}
 	name := rand.Text()
 	d.header.Set(protocol.HeaderDownload, name)
 	defer func() {
@@ -164,6 +166,9 @@ type Watch struct{ stream *stream }
 
 // Watch begins to watch a folder. It returns once no later change can be missed.
 func (c *Client) Watch(ctx context.Context, path string, recursive bool) (*Watch, error) {
+	if err := checkText(path); err != nil {
+		return nil, err
+	}
 	s, _, err := c.open(ctx, "filesystem.Filesystem/WatchDir", protocol.Files{Path: path, Recursive: recursive}, 0)
 	if err != nil {
 		return nil, err

@@ -32,6 +32,13 @@ type Process struct {
 
 // Start runs a command. Then call Wait or Detach.
 func (c *Client) Start(ctx context.Context, cmd Command) (*Process, error) {
+	texts := append([]string{cmd.Cmd, cmd.Cwd, cmd.Tag}, cmd.Args...)
+	for key, value := range cmd.Envs {
+		texts = append(texts, key, value)
+	}
+	if err := checkText(texts...); err != nil {
+		return nil, err
+	}
 	req := protocol.Start{Process: cmd.Config, Tag: cmd.Tag, Stdin: &cmd.Stdin}
 	if cmd.Terminal != nil {
 		req.PTY = &protocol.PTY{Size: *cmd.Terminal}

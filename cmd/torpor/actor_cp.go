@@ -20,8 +20,9 @@ func actorCopyCommand() *cobra.Command {
 		Long: `Copy a file or a folder to or from an actor that has the agent.
 
 If the target is a folder, the copy goes into it. End the source in /. to copy only what it holds.
-A relative path in the actor starts from the user's home. Symlinks in a folder stay links, and nothing
-outside the copy is written, whatever the actor sends. It carries on if the actor is paused or moved.`,
+A relative path in the actor starts from the template's folder, or else the user's home, which is also ~.
+Symlinks in a folder stay links, and nothing outside the copy is written, whatever the actor sends.
+It carries on if the actor is paused or moved.`,
 		Example: "  torpor actor cp ./project work:\n  torpor actor cp work:project/dist .",
 		Args:    takes(2),
 	}
@@ -55,7 +56,7 @@ outside the copy is written, whatever the actor sends. It carries on if the acto
 // splitActorPath takes ID:PATH apart. As for scp, a slash before the colon makes it a local path.
 func splitActorPath(arg string) (id, path string) {
 	if id, path, ok := strings.Cut(arg, ":"); ok && id != "" && !strings.Contains(id, "/") {
-		return id, strings.TrimPrefix(path, "~/")
+		return id, path
 	}
 	return "", arg
 }

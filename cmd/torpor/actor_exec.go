@@ -5,8 +5,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -106,7 +108,9 @@ func wakeAgent(cmd *cobra.Command, c *client.Client, id, user string) (*agent.Cl
 	}
 	api := *c
 	api.KeepTrying = oneRound(otherRouters(c.URL))
-	return &agent.Client{API: &api, Actor: id, User: user}, err
+	var first sync.Once
+	warn := func(h http.Header) { first.Do(func() { warnOfRollback(cmd, c, id, &client.Response{Header: h}) }) }
+	return &agent.Client{API: &api, Actor: id, User: user, OnAnswer: warn}, err
 }
 
 // agentFlags adds the flags of every command that uses the guest agent, and returns the value of --user.

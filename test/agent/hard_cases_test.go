@@ -55,9 +55,6 @@ func TestCopyingOutKeepsAPrivateFilePrivate(t *testing.T) {
 }
 
 func TestCopyingToATildeMeansTheHome(t *testing.T) {
-	if knownbug.Open(t, "CLI-19") {
-		return
-	}
 	b := newBox(t)
 	note := filepath.Join(t.TempDir(), "note")
 	rig.Check(t, os.WriteFile(note, nil, 0o644))
@@ -68,9 +65,6 @@ func TestCopyingToATildeMeansTheHome(t *testing.T) {
 }
 
 func TestCopyingAFileOfProcGivesItsContents(t *testing.T) {
-	if knownbug.Open(t, "CLI-19") {
-		return
-	}
 	b := newBox(t)
 	to := filepath.Join(t.TempDir(), "cpuinfo")
 	out, status := outcome(t, torpor(t, "actor", "cp", b.Actor+":/proc/cpuinfo", to))
@@ -80,9 +74,6 @@ func TestCopyingAFileOfProcGivesItsContents(t *testing.T) {
 }
 
 func TestArgumentsThatAreNotUTF8AreKeptOrRefused(t *testing.T) {
-	if knownbug.Open(t, "CLI-19") {
-		return
-	}
 	b := newBox(t)
 	if out, status := outcome(t, torpor(t, "actor", "exec", b.Actor, "--", "printf", "%s", "caf\xe9")); status == 0 && out != "caf\xe9" {
 		t.Errorf("the command got %+q", out)
@@ -90,9 +81,6 @@ func TestArgumentsThatAreNotUTF8AreKeptOrRefused(t *testing.T) {
 }
 
 func TestATerminalsInputEndsAfterHalfALine(t *testing.T) {
-	if knownbug.Open(t, "CLI-19") {
-		return
-	}
 	b := newBox(t)
 	cmd := torpor(t, "actor", "exec", b.Actor, "--tty", "--timeout", "30s", "--", "cat")
 	cmd.Stdin = strings.NewReader("no end of line")
@@ -102,9 +90,6 @@ func TestATerminalsInputEndsAfterHalfALine(t *testing.T) {
 }
 
 func TestExecWarnsOfARollbackSinceTheLastCommand(t *testing.T) {
-	if knownbug.Open(t, "CLI-19") {
-		return
-	}
 	b := newBox(t)
 	b.insist("/resume?node=node-2")
 	succeeds(t, "actor", "exec", b.Actor, "--", "touch", "note")

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/term"
@@ -81,14 +82,33 @@ func terminalSize() agent.Size {
 
 // sendInput sends this process's input to the command, and then tells the command that there is no more.
 func sendInput(p *agent.Process, tty bool) error {
-	if err := p.Feed(os.Stdin); err != nil {
+	typed := &lineWatcher{Reader: os.Stdin}
+	if err := p.Feed(typed); err != nil {
 		return err
 	} else if !tty {
 		return p.CloseStdin()
 	}
 	const ctrlD = 4
-	_, _ = p.Write([]byte{ctrlD}) // This fails if the command has already ended.
+	end := []byte{ctrlD}
+	if typed.inLine.Load() {
+		end = append(end, ctrlD) // The first only passes on the half of a line.
+	}
+	_, _ = p.Write(end) // This fails if the command has already ended.
 	return nil
+}
+
+// lineWatcher notes whether what has been read ends in the middle of a line.
+type lineWatcher struct {
+	io.Reader
+	inLine atomic.Bool
+}
+
+func (w *lineWatcher) Read(p []byte) (int, error) {
+	n, err := w.Reader.Read(p)
+	if n > 0 {
+		w.inLine.Store(p[n-1] != '\n' && p[n-1] != '\r')
+	}
+	return n, err
 }
 
 // forwardSignals passes the first signal on. A second kills the command, and a third gives up on it.

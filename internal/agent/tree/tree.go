@@ -3,6 +3,7 @@ package tree
 
 import (
 	"archive/tar"
+	"bytes"
 	"cmp"
 	"crypto/rand"
 	"errors"
@@ -15,6 +16,9 @@ import (
 	"syscall"
 	"time"
 )
+
+// maxUnsized bounds a file that does not know its size, and so is read into memory.
+const maxUnsized = 64 << 20
 
 // Pack writes src as an entry called ".", and then what it holds. It follows src itself if that is a
 // symlink, and no other. Devices, FIFOs and sockets are left out.
@@ -45,10 +49,23 @@ func pack(out *tar.Writer, path, name string, info fs.FileInfo) (err error) {
 		defer f.Close()
 		h.Typeflag = tar.TypeReg
 		h.Size = info.Size()
+		var content io.Reader = f
+		if h.Size == 0 {
+			// The files of /proc claim to be empty.
+			text, err := io.ReadAll(io.LimitReader(f, maxUnsized+1))
+			if err != nil {
+				return err
+			}
+			if len(text) > maxUnsized {
+				return fmt.Errorf("%s claims to be empty, and has over %d MiB", path, maxUnsized>>20)
+			}
+			h.Size = int64(len(text))
+			content = bytes.NewReader(text)
+		}
 		if err := out.WriteHeader(h); err != nil {
 			return err
 		}
-		if _, err = io.CopyN(out, f, h.Size); err == io.EOF {
+		if _, err = io.CopyN(out, content, h.Size); err == io.EOF {
 			err = fmt.Errorf("%s shrank while it was being copied", path)
 		}
 		return err
