@@ -24,7 +24,7 @@ func filesRequest(method string, req protocol.Files) request {
 	return r
 }
 
-// Stat describes a file, and does not follow a symlink.
+// Stat describes a file. A symlink has a SymlinkTarget, and the type and the mode of any file or folder that it leads to.
 func (c *Client) Stat(ctx context.Context, path string) (Entry, error) {
 	var answer struct{ Entry Entry }
 	err := c.callRepeatable(ctx, filesRequest("Stat", protocol.Files{Path: path}), &answer)

@@ -53,6 +53,14 @@ func (d entryMaker) describe(path string) (*protocol.Entry, error) {
 		if !filepath.IsAbs(e.SymlinkTarget) {
 			e.SymlinkTarget = targetOf(path, e.SymlinkTarget)
 		}
+		// As at E2B, a link has the type and the mode of the file or the folder that it leads to.
+		if target, err := os.Stat(path); err == nil && (target.IsDir() || target.Mode().IsRegular()) {
+			e.Mode = uint32(target.Mode().Perm())
+			e.Type = protocol.TypeFile
+			if target.IsDir() {
+				e.Type = protocol.TypeFolder
+			}
+		}
 	}
 	return e, err
 }

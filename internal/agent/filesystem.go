@@ -103,7 +103,7 @@ func (a *Agent) listDir(c *call, req protocol.Files) (any, error) {
 			}
 			_, err = io.WriteString(c.w, comma+string(encode(e)))
 			comma = ","
-			if err == nil && depth > 1 && e.Type == protocol.TypeFolder {
+			if err == nil && depth > 1 && files[i].IsDir() {
 				err = list(e.Path, depth-1)
 			}
 		}

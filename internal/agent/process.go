@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -94,11 +95,20 @@ func (p *process) spawn(acc account, req protocol.Start, defaults map[string]str
 	maps.Copy(env, defaults)
 	maps.Copy(env, p.Config.Envs)
 	argv := append([]string{p.Config.Cmd}, p.Config.Args...)
+	if path := cmp.Or(p.Config.Envs["PATH"], defaults["PATH"]); path != "" && isLoginCommand(argv) {
+		// The shell reads /etc/profile first, which sets a PATH of its own in most images.
+		argv[3] = "PATH='" + strings.ReplaceAll(path, "'", `'\''`) + "'; " + argv[3]
+	}
 	if p.child, err = spawn(acc, argv, env, acc.resolve(p.Config.Cwd), files.theirs, req.PTY != nil); err != nil {
 		return nil, err
 	}
 	p.PID = p.child.pid
 	return files.outputs, nil
+}
+
+// isLoginCommand reports whether argv runs a command as E2B's SDK does.
+func isLoginCommand(argv []string) bool {
+	return len(argv) == 4 && slices.Equal(argv[:3], []string{"/bin/bash", "-l", "-c"})
 }
 
 // useTerminal fills files with the two ends of a new terminal.

@@ -81,11 +81,29 @@ func (acc account) credential() *syscall.Credential {
 func (acc account) resolve(path string) string {
 	switch {
 	case path == "~" || strings.HasPrefix(path, "~/"):
-		return filepath.Join(acc.user.HomeDir, path[1:])
-	case filepath.IsAbs(path):
-		return filepath.Clean(path)
+		path = acc.user.HomeDir + path[1:]
+	case !filepath.IsAbs(path):
+		path = acc.workdir + "/" + path
 	}
-	return filepath.Join(acc.workdir, path)
+	// After a symlink, .. means the parent of where that leads.
+	resolved := "/"
+	for name := range strings.SplitSeq(path, "/") {
+		if name == ".." {
+			resolved = followIfLink(resolved)
+		}
+		resolved = filepath.Join(resolved, name)
+	}
+	return resolved
+}
+
+// followIfLink returns where path leads, if it is a symlink that leads somewhere. Otherwise it returns path.
+func followIfLink(path string) string {
+	if info, err := os.Lstat(path); err == nil && info.Mode().Type() == fs.ModeSymlink {
+		if target, err := filepath.EvalSymlinks(path); err == nil {
+			return target
+		}
+	}
+	return path
 }
 
 // locate returns who a call is for, and what path means to them.

@@ -19,9 +19,6 @@ var openBugs = map[string]string{
 	"resume-during-a-save":      "CLI-3",
 	"stdin-and-a-pause":         "CLI-4",
 	"handle-after-a-long-sleep": "CLI-7",
-	"type-of-a-symlink":         "CLI-18",
-	"dots-after-a-symlink":      "CLI-18",
-	"path-in-envs":              "CLI-18",
 }
 
 // TestHardCases runs each case of hard-cases.mjs as a subtest.
