@@ -54,6 +54,9 @@ type Workspace struct {
 	Clients []uint64 `json:",omitempty"`
 	// Connects counts the clients that have connected, to number them.
 	Connects uint64 `json:",omitempty"`
+	// LastConnect is a random number from the latest connect. Without it, two at once could store the same bytes,
+	// and each take the other's write for a copy of its own.
+	LastConnect uint64 `json:",omitempty"`
 	// Rebooted is the key of the latest reboot that a client asked for, once it has been counted as told.
 	Rebooted uint64 `json:",omitempty"`
 	// Grants are those of the latest access tokens. Without the cluster's secret they are of no use.

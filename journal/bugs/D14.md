@@ -20,4 +20,4 @@ The planted bug is `e2b-tells-only-one-client`.
 
 ## Cost
 
-A workspace has the new fields `Clients` and `Connects`. A signed URL costs one more hash for each client that is tried, which was not measured. A client whose `pause` reported a crash is told again by its next command. Torpor's own API answers a numbered access token with 401, and not 403.
+A workspace has the new fields `Clients`, `Connects` and `LastConnect`. A signed URL costs one more hash for each client that is tried, which was not measured. A client whose `pause` reported a crash is told again by its next command. Torpor's own API answers a numbered access token with 401, and not 403.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strconv"
@@ -37,6 +38,7 @@ const (
 func addClient(ws *registry.Workspace) client {
 	c := client(1 + ws.Connects%(maxClients-1))
 	ws.Connects++
+	ws.LastConnect = rand.Uint64()
 	for len(ws.Clients) <= int(c) {
 		ws.Clients = append(ws.Clients, ws.Told)
 	}
