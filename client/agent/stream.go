@@ -41,6 +41,7 @@ func (c *Client) open(ctx context.Context, path string, message any, timeout tim
 	s.ctx, s.stop = context.WithCancel(ctx)
 	req := streamRequest(path, message)
 	req.header.Set(protocol.HeaderStream, s.name)
+	req.header.Set(protocol.HeaderReleases, "true")
 	if timeout > 0 {
 		req.header.Set(protocol.HeaderTimeout, strconv.FormatInt(max(timeout.Milliseconds(), 1), 10))
 	}

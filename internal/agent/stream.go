@@ -47,7 +47,10 @@ type stream struct {
 	reader *call
 	// lastReadAt is when the last response or poll ended.
 	lastReadAt time.Time
-	// sentWhole is set once a response has been given the stream's end.
+	// releases is set if the client has sent HeaderReleases.
+	releases bool
+	// sentWhole is set once a response has been given the stream's end, which is then taken to arrive.
+	// It stays unset for a large stream whose client releases it, since only that release shows that the end has arrived.
 	sentWhole bool
 }
 
@@ -170,6 +173,7 @@ func (s *stream) attach(c *call, after uint64) error {
 		return protocol.Errorf(protocol.DataLoss, "the stream can be resumed after %d to %d, not after %d", s.forgotten, end, after)
 	}
 	s.reader = c
+	s.releases = s.releases || c.r.Header.Get(protocol.HeaderReleases) == "true"
 	s.forgetLocked(int(after - s.forgotten))
 	return nil
 }
@@ -263,7 +267,7 @@ func (r *response) fillLocked(s *stream) (ended bool) {
 	switch {
 	case len(unsent) == 0 && s.last != nil:
 		r.frames = appendLast(r.frames, *s.last)
-		s.sentWhole = true
+		s.sentWhole = !s.releases || s.size <= protocol.KeptAbove
 		return true
 	case s.named && r.size >= window:
 		r.frames = appendLast(r.frames, protocol.Last{More: true})

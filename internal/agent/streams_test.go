@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
 )
 
 func TestAForkDoesNotWaitForItsSourcesClients(t *testing.T) {
@@ -73,4 +75,23 @@ func TestAnInputThatIsSentAgainIsTakenOnce(t *testing.T) {
 	if got, _ := io.ReadAll(from); string(got) != "taken refused " {
 		t.Errorf("the process got %q", got)
 	}
+}
+
+// A move throws away what is on its way, and that may be the end of a stream.
+func TestALargeStreamThatHasEndedIsKeptForAClientThatReleases(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := new(streams)
+		for n := range 80 {
+			s := open(t, table, fmt.Sprint(n))
+			feed(s, 1, window/2)
+			synctest.Wait()
+			r := httptest.NewRequest(http.MethodPost, "/", nil)
+			r.Header.Set(protocol.HeaderReleases, "true")
+			check(t, s.serve(&call{w: httptest.NewRecorder(), r: r}, 0, ""))
+		}
+		time.Sleep(2 * deliveryGrace)
+		open(t, table, "later")
+		_, err := table.find("0")
+		check(t, err)
+	})
 }

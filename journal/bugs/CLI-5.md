@@ -12,12 +12,12 @@ A move closes every response. The next `Start` swept the streams that had none, 
 
 A stream that has more to send is spared for a minute after its last response. Memory is bounded by refusing new streams while 256 MiB are kept.
 
-A stream that was sent to its end is still kept only within 32 MiB, though a move may have lost its last bytes.
+A move may also lose the last bytes of a stream that was sent to its end. So one of over 256 KiB counts as unsent until it is released, if its client promises that with the new header `Agent-Releases`. Smaller ones are still kept only within 32 MiB.
 
 ## Test
 
     go test ./test/e2b -run TestHardCases/many-commands-and-a-move
-    go test ./internal/agent -run TestStreamsThatAMoveHasCut
+    go test ./internal/agent -run 'TestStreamsThatAMoveHasCut|TestALargeStreamThatHasEnded'
 
 ## Cost
 

@@ -18,9 +18,11 @@ const (
 	HeaderUser = "Agent-User"
 	// HeaderStream names a stream, so that it can be resumed.
 	HeaderStream = "Agent-Stream"
+	// HeaderReleases says that the client will release the stream if it is larger than KeptAbove.
+	HeaderReleases = "Agent-Releases"
 	// HeaderDownload names a download, so that the agent keeps a large file open, and the rest of it can be asked for.
 	HeaderDownload = "Agent-Download"
-	// KeptAbove is the size above which it does so.
+	// KeptAbove is the size above which the agent keeps a file or a stream until it is released.
 	KeptAbove = 256 << 10
 	// HeaderInput names the input of a SendInput, so that ResendInput can tell whether it was taken.
 	HeaderInput = "Agent-Input"

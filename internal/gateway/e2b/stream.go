@@ -25,7 +25,7 @@ const (
 	resumeTimeout = 5 * time.Minute
 	// releaseAfter is the amount of output above which the guest agent is told to drop a stream that has ended. It keeps a
 	// smaller one for a while, which saves a request.
-	releaseAfter = 256 << 10
+	releaseAfter = protocol.KeptAbove
 )
 
 // These errors end one response of the guest agent's. Only errLast ends the stream.
@@ -156,6 +156,7 @@ func (s *stream) resumeRequest() peer.Request {
 // attach passes on the messages of one response. It always returns an error, which says how that ended.
 func (s *stream) attach(ctx context.Context, req peer.Request) (answered bool, err error) {
 	req.Resumable = true
+	req.Header.Set(protocol.HeaderReleases, "true")
 	opened := s.opened
 	s.opened = true
 	var pending []byte
