@@ -13,11 +13,14 @@ etcd makes its log before it writes the entries that name the founders. It takes
 A founder whose log has no commit, and whose database has applied nothing, deletes both, says so, and founds itself again. It has never voted or confirmed anything.
 That comes after the checks for an old disk, and leaves alone a member that has joined afresh.
 
+With that fixed, 1 of 35 real cuts of four nodes still left a member whose new database would not open. So a member that has no log
+also deletes any database of its own that is too small to have had a transaction.
+
 ## Test
 
 The scripts aim a real cut at that moment, and often miss it. The Go tests build the state that such a cut leaves, for one member and for three, and so fail every time without the fix.
 
-    go test ./internal/registry/server -run AfterAnInterruptedFirstStart
+    go test ./internal/registry/server -run 'AfterAnInterruptedFirstStart|EmptiedTheirNewDatabases'
     go test ./test/scripts -run AfterACutIn
 
 ## Cost

@@ -55,8 +55,10 @@ const (
 	identityKey = "\x00identity"
 )
 
+const stateFile = "marks.db"
+
 func openState(dir string) (*state, error) {
-	db, err := bolt.Open(filepath.Join(dir, "marks.db"), 0o600, &bolt.Options{Timeout: 2 * time.Second})
+	db, err := bolt.Open(filepath.Join(dir, stateFile), 0o600, &bolt.Options{Timeout: 2 * time.Second})
 	if err != nil {
 		return nil, fmt.Errorf("open marks.db: %w", err)
 	}

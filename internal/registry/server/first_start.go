@@ -2,14 +2,35 @@ package server
 
 import (
 	"os"
+	"path/filepath"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"google.golang.org/protobuf/proto"
 )
+
+// discardUnusedDatabases deletes each database that an interrupted first start was making. bbolt writes a new file's first
+// pages in place, so a power cut can leave one that never opens. A file that has had a transaction is larger than those pages.
+func (m *Member) discardUnusedDatabases() error {
+	const firstPages = 4
+	if wal.Exist(datadir.ToWALDir(m.dataDir())) {
+		return nil // Both databases are whole before the log is made.
+	}
+	for _, path := range []string{datadir.ToBackendFileName(m.dataDir()), filepath.Join(m.heldDir, stateFile)} {
+		info, err := os.Stat(path)
+		if err != nil || info.Size() > int64(firstPages*os.Getpagesize()) {
+			continue
+		}
+		if err := os.Remove(path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // discardUnusedLog deletes what an interrupted first start has left, so that etcd founds the member again.
 //

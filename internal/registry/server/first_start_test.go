@@ -42,6 +42,27 @@ func TestALoneMemberStartsAfterAnInterruptedFirstStart(t *testing.T) {
 	publish(t, dial(t, m.Addr()))
 }
 
+// The cut came after each database had got its first size, and before its bytes were on the disk.
+func TestMembersStartAfterAPowerCutHasEmptiedTheirNewDatabases(t *testing.T) {
+	members, _ := three(t)
+	for _, p := range members {
+		p.kill()
+	}
+	for _, p := range members {
+		check(os.Remove(p.store()))
+		p.wipe()
+		data := filepath.Join(p.cfg.Dir, "etcd")
+		check(os.MkdirAll(datadir.ToSnapDir(data), 0o700))
+		for _, path := range []string{datadir.ToBackendFileName(data), filepath.Join(p.cfg.Dir, "marks.db")} {
+			check(os.WriteFile(path, make([]byte, 4*os.Getpagesize()), 0o600))
+		}
+		p.start()
+	}
+	for _, p := range members {
+		p.id()
+	}
+}
+
 func TestThreeMembersStartAfterAnInterruptedFirstStart(t *testing.T) {
 	members, _ := three(t)
 	for _, p := range members {

@@ -125,6 +125,9 @@ func (m *Member) open() (err error) {
 		return err
 	}
 	m.heldDir = fmt.Sprintf("/proc/self/fd/%d", m.lock.Fd())
+	if err := m.discardUnusedDatabases(); err != nil {
+		return err
+	}
 	if err := m.checkFormat(); err != nil {
 		return err
 	}
