@@ -15,6 +15,8 @@ const (
 	// saveSilence is how long a save may show no progress, once the request's deadline has passed.
 	// It is under the second of lateness that promise 5 allows.
 	saveSilence = 900 * time.Millisecond
+	// pauseSilence takes its place for a pause. The node refuses one whose save has stalled, so this is only for a node that has failed.
+	pauseSilence = 2 * saveSilence
 	// endGrace is how long a node has to end an attempt whose answer is complete. It is short,
 	// because the client may already have sent its next request on the same connection.
 	endGrace = 50 * time.Millisecond
@@ -180,7 +182,11 @@ func (a *activeAttempt) handle(ctx context.Context, e peer.Event) error {
 		}
 	case e.Stage == peer.Delivered && a.kind != peer.Call:
 		rr.saving = true
-		a.giveUp.Reset(max(rr.timeLeft(), saveSilence))
+		silence := saveSilence
+		if a.kind == peer.Pause {
+			silence = pauseSilence
+		}
+		a.giveUp.Reset(max(rr.timeLeft(), silence))
 	case e.Stage == peer.Delivered:
 		a.giveUp.Stop()
 		a.noteDelivery()

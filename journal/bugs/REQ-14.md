@@ -19,4 +19,4 @@ If the release is already on its way to the registry, or the node falls silent a
 
 ## Cost
 
-Some pauses and moves get 504 where they got 503.
+Some pauses and moves get 504 where they got 503. If the node fails near the end of the wait, that answer comes up to 1.8 s after its last word, where it came after 0.9 s.
