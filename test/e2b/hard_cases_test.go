@@ -17,7 +17,6 @@ import (
 // openBugs marks the cases that are expected to fail. A fix deletes its lines.
 var openBugs = map[string]string{
 	"resume-during-a-save":      "CLI-3",
-	"stdin-and-a-pause":         "CLI-4",
 	"handle-after-a-long-sleep": "CLI-7",
 }
 
