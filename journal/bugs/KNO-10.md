@@ -15,7 +15,7 @@ but the trampolines, and tries again. That covers faults, unmapping, and the sta
 
 ## Test
 
-    go test ./test -run 'TestScatteredPagesOfASharedMappingDoNotCrashAGuest'
+    go test ./test -run 'TestScatteredPagesOfASharedMappingDoNotCrashAGuest|TestScatteredPagesSurviveASleep'
 
 ## Cost
 

@@ -11,11 +11,11 @@ An inotify queue had no bound, and a socket's queue counted only bytes. A save n
 ## Fix
 
 Patch 0166 bounds an inotify queue at 16,384 events with `IN_Q_OVERFLOW`, and a socket's queue at one message for every 768 bytes of its buffer, or 512. Linux allows no more.
-The estimate of a save's need still goes by bytes alone, so thousands of such full queues may still be too much for a small guest.
+Ninety full queues still crashed a guest, so the estimate of a save's need now adds 800 bytes for each queued event or message, and their holder is killed in time.
 
 ## Test
 
-    go test ./test -run 'TestAnUnreadInotifyQueue|TestSmallWritesToSockets'
+    go test ./test -run 'TestAnUnreadInotifyQueue|TestSmallWritesToSockets|TestManyFullQueues'
 
 ## Cost
 

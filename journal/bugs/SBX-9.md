@@ -11,11 +11,11 @@ The node copied the guest agent on to the actor's disk, and the sentry failed a 
 ## Fix
 
 If the copy gives `ENOSPC`, the node passes the program to the sentry, which keeps it in a tmpfs over `/.torpor` (patch 0167). A boot goes on without `/tmp` if there is no room for it.
-A plain file at `/.torpor` still defeats a rescue.
+Whatever else is in the way at `/.torpor`, such as a plain file, is renamed.
 
 ## Test
 
-    go test ./test -run 'TestAFullDiskCanBeRescued'
+    go test ./test -run 'TestAFullDiskCanBeRescued|TestAFileInTheGuestAgentsPlace'
 
 ## Cost
 

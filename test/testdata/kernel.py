@@ -859,6 +859,46 @@ def story_long_write():
     equal(got.decode(), text)
 
 
+def story_long_sendfile():
+    data = blob("data", 4 << 20)
+    with open("/tmp/data", "wb") as f:
+        f.write(data)
+    sender, receiver = socket.socketpair()
+    sender.setblocking(True)
+    sent = []
+    thread = threading.Thread(target=lambda: sent.append(os.sendfile(sender.fileno(), os.open("/tmp/data", os.O_RDONLY), 0, len(data))))
+    thread.start()
+    got = b""
+    for _ in range(2):
+        got += receive(receiver, 100_000)
+        time.sleep(0.1)
+        yield
+    equal(sent, [])
+    got += receive(receiver, len(data) - len(got))
+    thread.join()
+    equal(sent, [len(data)])
+    equal(got, data)
+
+
+def story_many_messages():
+    """recvmmsg waits for all of its three messages."""
+    sender, receiver = socket.socketpair(type=socket.SOCK_DGRAM)
+    receiver.setblocking(True)
+    buffers = [ctypes.create_string_buffer(8) for _ in range(3)]
+    vectors = [(ctypes.c_size_t * 2)(ctypes.addressof(b), 8) for b in buffers]
+    headers = ctypes.create_string_buffer(b"".join(struct.pack("16xQQ32x", ctypes.addressof(v), 1) for v in vectors))
+    counts = []
+    thread = threading.Thread(target=lambda: counts.append(libc.recvmmsg(receiver.fileno(), headers, 3, 0, None)))
+    thread.start()
+    for message in b"one", b"two":
+        sender.send(message)
+        time.sleep(0.1)
+        yield
+    sender.send(b"three")
+    thread.join()
+    equal((counts, [b.value for b in buffers]), ([3], [b"one", b"two", b"three"]))
+
+
 def story_socket_timeout():
     """A timeout ends, though the guest is saved more often than that."""
     socket.setdefaulttimeout(None)

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
@@ -226,6 +228,13 @@ func (rt *Runtime) prepareBoot(ctx context.Context, v *volume.Volume, rescue boo
 		return nil, nil
 	}
 	err := unpack.Program(ctx, v.Root, protocol.Program, rt.Agent)
+	if actor.CodeOf(err) == actor.BadRequest {
+		// Something of the guest's own is in the way. It is kept, under another name.
+		root, folder := int(v.Root.Fd()), path.Base(path.Dir(protocol.Program))
+		if err = syscall.Renameat(root, folder, root, fmt.Sprintf("%s.%d", folder, time.Now().UnixNano())); err == nil {
+			err = unpack.Program(ctx, v.Root, protocol.Program, rt.Agent)
+		}
+	}
 	if errors.Is(err, syscall.ENOSPC) {
 		return os.Open(rt.Agent)
 	}
