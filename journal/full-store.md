@@ -11,6 +11,7 @@ With everything on one small disk, saves went on 2 to 12 s after the deletions, 
     go test ./internal/storage/store/repair -run 'Reserve|NoByte|Little|PutFailed'
 
 All times here are from a shared machine of 32 cores that was busy with other tests, and the disks were tmpfs. [docs/full-store.md](../docs/full-store.md) describes the result.
+Two failures that this entry leaves open have since been mended: see [STO-2](bugs/STO-2.md) and [D2](bugs/D2.md).
 
 ## The problem
 

@@ -102,7 +102,7 @@ a change of the secret; alerts and metrics; a full disk under a node or a member
 |---|---|
 | `guest.py` | It appends each request to a log in a file, which outlives a reboot. The log at the end shows which requests lasted |
 | `load.py` | It has about 20 clients, which only act and record |
-| `run.py` | It makes the faults of `lone`, `cluster`, `full` and `tight`. `check.sh` leaves `tight` out, since its load can need more room than it frees. `outside` drives real machines |
+| `run.py` | It makes the faults of `lone`, `cluster`, `full` and `tight`. `outside` drives real machines |
 | `judge.py`, `plant.py` | They judge the record, and then spoil it in about 30 ways, one at a time. A run fails if the judge misses one, or if it did too little (R2) |
 
 Just before a registry is lost, the clients make a durable request, a fork, a snapshot, a creation, a deletion and a revocation, all at once. The `kill -9` follows the last answer.

@@ -63,7 +63,7 @@ lane() {
 
 # Long jobs come first. `harsh` needs the most disk, so those beside it are the ones that need the least.
 scenarios=$("$TORPOR" verify --help | sed -n '/^Scenarios:/,/^$/s/^  \([a-z-]*\) .*/verify:\1/p')
-all_jobs="features:harsh probe:crashes recovery:full recovery:lone probe:one probe:three probe:disks probe:store probe:four
+all_jobs="features:harsh probe:crashes recovery:full recovery:tight recovery:lone probe:one probe:three probe:disks probe:store probe:four
 	recovery:cluster features:gentle waiting:waiting-harsh waiting:waiting-gentle waiting:waiting-tight $scenarios"
 mkdir "$out/taken"
 while [ -d "$out/taken" ]; do
@@ -88,7 +88,7 @@ for name in $failed; do
 	echo "--- $out/$name.log"
 	grep -A2 -m5 '^FAIL' "$out/$name.log" | cut -c1-300 | grep -v '^ok' || tail -n5 "$out/$name.log"
 done
-parts=$(wc -l <"$out/parts") want=$(($(wc -w <<<"$scenarios") + 22))
+parts=$(wc -l <"$out/parts") want=$(($(wc -w <<<"$scenarios") + 24))
 if [ -z "$failed" ] && [ "$parts" = $want ] && [ $want -gt 40 ]; then
 	echo "VERDICT: passed, all $parts parts, in $SECONDS s"
 else

@@ -824,10 +824,18 @@ var bugs = []bug{
 	{
 		promise: 1, name: "cleaning-cannot-borrow",
 		step:   "full store: a save that frees room may use a part of the reserve",
-		test:   "TestActorsThatOnlyRewriteCanAlwaysBeSavedAfterDeletions",
+		test:   "TestASaveThatFreesRoomNeedsNone",
 		in:     "cleanTightly",
 		sound:  `c.out.borrows = c.growth()+indexSlack <= freed`,
 		broken: `c.out.borrows = freed < 0`,
+	},
+	{
+		promise: 1, name: "fourth-server-keeps-its-room",
+		step:   "full store: a put goes round a nearly full server if another has more room",
+		test:   "TestANearlyFullStoreUsesTheRoomOfEveryServer",
+		in:     "putCopies",
+		sound:  `spreadByRoom(ctx, untried)`,
+		broken: ``,
 	},
 	{
 		promise: 1, name: "repair-counts-an-unsynced-copy",

@@ -159,3 +159,48 @@ func TestAClientKnowsWhenTheStoreIsNearlyFull(t *testing.T) {
 		t.Errorf("the warning came %d puts before the refusal, and now says %v, with %d bytes of room", warned, nearlyFull, room)
 	}
 }
+
+// All of one actor's packs prefer the same three servers, but the room of the fourth must be used too.
+func TestANearlyFullStoreUsesTheRoomOfEveryServer(t *testing.T) {
+	const size, room = 1 << 20, 120 << 20
+	r := newRig(t, 0, 0)
+	for range 4 {
+		disk := SmallDisk(t, 512<<20)
+		s := r.Add(disk)
+		s.Start()
+		status, err := s.Status(t.Context())
+		Must(t, err)
+		filler, err := os.Create(filepath.Join(disk, "filler"))
+		Must(t, err)
+		Must(t, errors.Join(unix.Fallocate(int(filler.Fd()), 0, 0, status.Room()-room), filler.Close()))
+	}
+	r.announce()
+	r.run(false)
+
+	// The servers have room for three copies of four thirds of what one has. A put that is refused is not tried again.
+	id := NewID()
+	for range room * 8 / 7 / size {
+		id.N++
+		Must(t, r.st.Put(t.Context(), id, Pack(id, size)))
+	}
+}
+
+func TestOnlyAPutThatMayBorrowUsesTheReserveAndItLeavesMostOfIt(t *testing.T) {
+	const size = 1 << 20
+	r, disk := newSharedDiskRig(t, 256<<20)
+	fill := func(mayBorrow bool) (free int64) {
+		for id := NewID(); r.st.Put(store.Borrowing(t.Context(), mayBorrow), id, Pack(id, size)) == nil; {
+			id = NewID()
+		}
+		var stat unix.Statfs_t
+		Must(t, unix.Statfs(disk, &stat))
+		return int64(stat.Bavail) * stat.Bsize
+	}
+	// The reserve is 32 MiB. The three copies of a put do not see each other.
+	if free := fill(false); free < 27<<20 {
+		t.Errorf("ordinary puts have left %d bytes", free)
+	}
+	if free := fill(true); free < 17<<20 || free > 26<<20 {
+		t.Errorf("puts that may borrow have left %d bytes", free)
+	}
+}

@@ -25,12 +25,13 @@ type volumeState struct {
 	server        actor.StoreServer
 	volume        seaweed.Volume
 	lost, accepts bool
+	nearlyFull    bool
 }
 
 func (v *view) volumeStates(volume int) (volumeStates []volumeState) {
 	for _, server := range v.servers {
 		s := v.states[server.Name]
-		volumeStates = append(volumeStates, volumeState{server.StoreServer, s.volume(volume), s.lost, s.accepts(volume)})
+		volumeStates = append(volumeStates, volumeState{server.StoreServer, s.volume(volume), s.lost, s.accepts(volume), s.nearlyFull()})
 	}
 	return volumeStates
 }
@@ -77,7 +78,7 @@ func (r *repairer) review(ctx context.Context, view *view, volume int, moves *al
 	}
 	var keys []seaweed.Key
 	for key := range holders {
-		if !view.settled(volume, key, holders[key]) {
+		if !view.settled(volume, key, holders[key]) && !view.spread(volume, key, holders[key]) {
 			keys = append(keys, key)
 		}
 	}

@@ -41,6 +41,9 @@ func (s state) accepts(v int) bool {
 	return s.volume(v).Open() && !s.volume(v).ReadOnly && (s.Room() > 0 || v == seaweed.CatalogVolume)
 }
 
+// nearlyFull reports whether puts may go round the server, to spare its room.
+func (s state) nearlyFull() bool { return s.up() && s.Disk().NearlyFull() }
+
 // In a large cluster, a server that seems well is not asked at every survey. Its last status is used for one more
 // survey for each serversPerSkip servers, up to maxSkips. Reviews follow the statuses, so they slow down too.
 const (
@@ -152,6 +155,17 @@ func (v *view) settled(volume int, key seaweed.Key, holders replica.Servers) boo
 		}
 	}
 	return held < replica.Copies || held == len(holders)
+}
+
+// spread reports whether a pack is safe, and is missing only from servers that are nearly full. To move it
+// there would undo what its put did to spare their room.
+func (v *view) spread(volume int, key seaweed.Key, holders replica.Servers) bool {
+	if len(holders) != replica.Copies || !safe(holders) {
+		return false
+	}
+	return !slices.ContainsFunc(v.servers.First(key.Group(volume)), func(s *replica.Server) bool {
+		return !slices.Contains(holders, s) && !v.states[s.Name].nearlyFull()
+	})
 }
 
 // list returns who holds each key of a volume, of the servers that are up. A server

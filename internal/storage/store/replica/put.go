@@ -46,6 +46,8 @@ func (s *Store) putCopies(ctx context.Context, id actor.PackID, data []byte) err
 	untried := slices.DeleteFunc(slices.Clone(order), func(s *Server) bool { return s.Retiring })
 	if store.IsObject(id) {
 		untried = untried[:min(objectPutSpan, len(untried))]
+	} else {
+		spreadByRoom(ctx, untried)
 	}
 	enough := Copies
 	if store.IsObject(id) && store.SettlesForTwo(ctx) {
