@@ -20,17 +20,18 @@ Nor would the inquiry, which a writer deletes.
 The writer also looks before the mark rises without a segment, and before it prunes. `Check` refuses a registry whose generation has a closure.
 On store servers the look asks the eight servers that a put may use, and needs all but two to answer.
 
-A writer uses only numbers above all that its check has seen, so it puts no name twice.
+A writer uses only numbers above all that its check has seen, so it puts no name twice. Two rebuilds at once could, since store servers
+take any put. So a rebuild puts a bid with a random name for its generation, and gives up if it then finds another. It also closes every generation before its own.
 
 ## Test
 
-    go test ./internal/daemon/catalog -run 'TestTheMarkRisesOnlyWithProof|TestASupersededWriter|TestARebuildEndsTheOldGeneration'
+    go test ./internal/daemon/catalog -run 'TestTheMarkRisesOnlyWithProof|TestASupersededWriter|TestARebuildEndsTheOldGeneration|TestTwoRebuildsAtOnce'
     go test ./internal/storage/store/replica -run TestALookForAnObjectFindsItOrFails
     go test ./test -run TestASupersededNodeHarmsNothingWhenItsLinkReturns
 
 The last used to cut the node off by removing a link to its store's folder, which does nothing to a node that holds the folder open. It now uses a bucket
 behind a proxy. In that form it failed in 3 of 3 rounds on the old code. The planted bugs are `mark-rises-beside-a-successor`,
-`superseded-writer-prunes` and `rebuild-leaves-the-old-generation-open`.
+`superseded-writer-prunes`, `rebuild-leaves-the-old-generation-open` and `two-rebuilds-share-a-generation`.
 
 ## Cost
 

@@ -569,8 +569,16 @@ var bugs = []bug{
 		step:   "rebuild: it ends the old generation before it begins a new one",
 		test:   "TestARebuildEndsTheOldGenerationBeforeItsLastLook",
 		in:     "save",
-		sound:  `store.PutObject(ctx, b.Store, closure(read), nil)`,
+		sound:  `store.PutObject(ctx, b.Store, closure(earlier), nil)`,
 		broken: `error(nil)`,
+	},
+	{
+		promise: 1, name: "two-rebuilds-share-a-generation",
+		step:   "rebuild: its generation is its alone, so no object of the catalog is overwritten",
+		test:   "TestTwoRebuildsAtOncePutNoNameTwice",
+		in:     "bid",
+		sound:  `if err == nil && taken >= generation {`,
+		broken: `if _ = taken; false {`,
 	},
 	{
 		promise: 1, name: "old-store-passes-the-check",

@@ -165,6 +165,46 @@ func TestARebuildEndsTheOldGenerationBeforeItsLastLook(t *testing.T) {
 	Must(t, err)
 }
 
+// REG-1. Each of two rebuilds has chosen its generation, and the first has taken its last look, when the second runs to its end.
+func TestTwoRebuildsAtOncePutNoNameTwice(t *testing.T) {
+	r := newRig(t)
+	r.fill(1)
+	chosen, looked, finished := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	second := emptyRig(t, r.Catalog).rebuilder()
+	second.Loaded = func(context.Context) error {
+		close(chosen)
+		<-looked
+		return nil
+	}
+	go func() {
+		defer close(finished)
+		_, err := second.Run(r.ctx)
+		wantError(t, "the second rebuild", err, errRival)
+	}()
+	<-chosen
+
+	giveWay := sync.OnceFunc(func() {
+		close(looked)
+		<-finished
+	})
+	defer giveWay()
+	st := &faultyStore{Scanner: r.Store.(store.Scanner)}
+	st.setFault(func(o store.Object, _ bool) error {
+		if o.Kind == kindPart {
+			giveWay()
+		}
+		return nil
+	})
+	r = emptyRig(t, r.Catalog)
+	first := r.rebuilder()
+	first.Store = st
+	_, err := first.Run(r.ctx)
+	Must(t, err)
+	r.reg = r.server.Connect(t)
+	r.record("key")
+	r.isCurrent()
+}
+
 // OPS-2.
 func TestCheckRefusesAStoreThatIsBehindTheRegistry(t *testing.T) {
 	r := newRig(t)

@@ -206,7 +206,7 @@ func (c Catalog) survey(ctx context.Context) (objects []store.Object, over uint6
 		return nil, 0, err
 	}
 	for _, o := range objects {
-		if o.Kind == kindClosure {
+		if o == closure(generationOf(o)) {
 			over = max(over, generationOf(o))
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/registry"
@@ -146,7 +147,11 @@ func (b Rebuild) Run(ctx context.Context) (report Report, err error) {
 	if err != nil {
 		return Report{}, err
 	}
-	report.Generation = max(end.Generation, state.Generation) + 1
+	taken, err := b.highestTaken(ctx, store.Object{})
+	if err != nil {
+		return Report{}, err
+	}
+	report.Generation = max(end.Generation, state.Generation, taken) + 1
 	if report.Generation > maxGeneration {
 		return Report{}, fmt.Errorf("a store allows %d rebuilds, and this one has had them all", maxGeneration-1)
 	}
@@ -186,6 +191,34 @@ func (b Rebuild) checkUnchanged(ctx context.Context, end End, moved error) error
 	return err
 }
 
+// errRival means that two rebuilds, of two registries, have run at once.
+var errRival = errors.New("another registry is being rebuilt from this store: stop one of the two, and run the other's rebuild again")
+
+// bid makes a generation this rebuild's alone, so that no name in it is put twice. Store servers would not refuse that.
+// It puts an object with a random name and then looks for others, so of two rebuilds at least one sees the other.
+func (b Rebuild) bid(ctx context.Context, generation uint64) error {
+	own := store.Object{Kind: kindClosure, Number: numberOf(generation, 1+rand.Uint64N(1<<claimBits-1))}
+	if err := store.PutObject(ctx, b.Store, own, nil); err != nil {
+		return fmt.Errorf("bid for generation %d: %w", generation, err)
+	}
+	taken, err := b.highestTaken(ctx, own)
+	if err == nil && taken >= generation {
+		return errRival
+	}
+	return err
+}
+
+// highestTaken returns the highest generation that has a closure, or a bid other than own.
+func (b Rebuild) highestTaken(ctx context.Context, own store.Object) (generation uint64, err error) {
+	objects, err := b.Store.Objects(ctx)
+	for _, o := range objects {
+		if o.Kind == kindClosure && o != own {
+			generation = max(generation, generationOf(o))
+		}
+	}
+	return generation, err
+}
+
 // save ends the generation that was read, and puts the first snapshot of a new one. From then on, the store is that generation's.
 func (b Rebuild) save(ctx context.Context, end End, read, generation uint64) (snapshot, error) {
 	if b.Loaded != nil {
@@ -193,9 +226,15 @@ func (b Rebuild) save(ctx context.Context, end End, read, generation uint64) (sn
 			return snapshot{}, err
 		}
 	}
-	// A writer that still runs raises its mark no more once this is in the store. So the look that follows misses nothing.
-	if err := store.PutObject(ctx, b.Store, closure(read), nil); err != nil {
-		return snapshot{}, fmt.Errorf("end generation %d: %w", read, err)
+	// A writer that still runs raises its mark no more once its closure is in the store. So the look that follows misses nothing.
+	// The generations after the one that was read are those of other rebuilds, which may yet finish.
+	for earlier := read; earlier < generation; earlier++ {
+		if err := store.PutObject(ctx, b.Store, closure(earlier), nil); err != nil {
+			return snapshot{}, fmt.Errorf("end generation %d: %w", earlier, err)
+		}
+	}
+	if err := b.bid(ctx, generation); err != nil {
+		return snapshot{}, err
 	}
 	moved := errors.New("the store has more of the catalog than was read: stop any node that still runs, and run the rebuild again")
 	if err := b.checkUnchanged(ctx, end, moved); err != nil {
