@@ -62,7 +62,7 @@ func (r *rig) markPasses() {
 func TestAnIdleClusterPutsNothingAndAChangeNeedsNoWaiter(t *testing.T) {
 	r := newRig(t)
 	n := r.start("node")
-	_, err := r.reg.Join(r.ctx, actor.Node{Holder: ann}, 200*time.Millisecond)
+	session, err := r.reg.Join(r.ctx, actor.Node{Holder: ann}, 200*time.Millisecond)
 	Must(t, err)
 	r.await()
 	before := n.Stats.Segments.Load()
@@ -70,7 +70,8 @@ func TestAnIdleClusterPutsNothingAndAChangeNeedsNoWaiter(t *testing.T) {
 		r.markPasses()
 		r.await()
 	}
-	if put := n.Stats.Segments.Load() - before; put != 0 {
+	// On a busy machine so short a lease may run out, and to take a new one is a lasting change.
+	if put := n.Stats.Segments.Load() - before; put > session.Lapses.Load() {
 		t.Errorf("it put %d segments for heartbeats", put)
 	}
 	r.change("key")
