@@ -169,7 +169,9 @@ func TestARebuildEndsTheOldGenerationBeforeItsLastLook(t *testing.T) {
 func TestTwoRebuildsAtOncePutNoNameTwice(t *testing.T) {
 	r := newRig(t)
 	r.fill(1)
-	chosen, looked, finished := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	chosen := make(chan struct{})
+	looked := make(chan struct{})
+	finished := make(chan struct{})
 	second := emptyRig(t, r.Catalog).rebuilder()
 	second.Loaded = func(context.Context) error {
 		close(chosen)
