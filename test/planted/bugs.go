@@ -697,8 +697,8 @@ var bugs = []bug{
 		step:   "catalog: an interim segment needs two copies",
 		test:   "TestOneServerConfirmsNoChange",
 		in:     "putCopies",
-		sound:  `synced+len(writing)+len(untried) < enough {`,
-		broken: `synced+len(writing)+len(untried) < enough-1 {`,
+		sound:  `enough = Copies - 1`,
+		broken: `enough = 1`,
 	},
 	{
 		promise: 1, name: "interim-segment-raises-the-mark",

@@ -16,8 +16,11 @@ import (
 
 // onServers starts some store servers, a registry with one template, and a writer. The rig's client is the writer's own.
 // These tests are not parallel, because the start of so many servers would hold up the writers of the others.
-func onServers(t *testing.T, servers int) (r *rig, c *Cluster, kill func()) {
+func onServers(t *testing.T, servers int, machines ...string) (r *rig, c *Cluster, kill func()) {
 	c = NewCluster(t, servers)
+	for i, machine := range machines {
+		c.Servers[i].Machine = machine
+	}
 	r = emptyRig(t, Catalog{Store: c.Store(""), Key: &pack.Key{1}})
 	r.addTemplate("shell")
 	w := &Writer{Catalog: r.Catalog, Registry: r.reg, Node: "node", Log: quiet, partBytes: 700}
@@ -79,7 +82,7 @@ func TestTheMarkCatchesUpWithInterimSegments(t *testing.T) {
 }
 
 func TestOneServerConfirmsNoChange(t *testing.T) {
-	r, c, _ := onServers(t, 3)
+	r, c, _ := onServers(t, 3, "one", "one", "one") // Otherwise the rule of two machines would refuse one copy too.
 	c.Servers[0].Kill()
 	c.Servers[1].Kill()
 	if _, _, err := r.reg.Create(r.ctx, "a", "shell"); actor.CodeOf(err) != actor.Unconfirmed {
