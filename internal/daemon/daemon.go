@@ -38,6 +38,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/sandbox/volume"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
 	"github.com/torpor-dev/torpor/internal/storage/store"
+	"github.com/torpor-dev/torpor/internal/support/handshakes"
 	"github.com/torpor-dev/torpor/internal/support/pagecache"
 	"github.com/torpor-dev/torpor/internal/support/systemd"
 	"github.com/torpor-dev/torpor/internal/telemetry/guestlog/gather"
@@ -149,6 +150,8 @@ type daemon struct {
 	// listener and server are those for clients.
 	listener *listener.Listener
 	server   *http.Server
+
+	liveHeap atomic.Int64 // liveHeap is the bytes that the last garbage collection left.
 }
 
 func newDaemon(ctx context.Context, cfg Config) *daemon {
@@ -302,6 +305,7 @@ func (d *daemon) serveOn(l net.Listener, s *http.Server) {
 	})
 	go func() {
 		if s.TLSConfig != nil {
+			handshakes.Bound(s)
 			d.failed <- s.ServeTLS(l, "", "")
 		} else {
 			d.failed <- s.Serve(l)

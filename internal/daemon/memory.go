@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/torpor-dev/torpor/internal/sandbox/network"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
 )
 
@@ -60,16 +61,31 @@ func (d *daemon) warmMemory() int64 { return min(d.Memory/16, 1<<30) }
 func (d *daemon) requestMemory() int64  { return min(d.Memory/8, 1<<30) }
 func (d *daemon) idleConnMemory() int64 { return min(max(d.Memory/16, 256<<20), 1<<30) }
 
+// flowMemory is the most for the guests' outbound connections. It is not set aside either.
+func (d *daemon) flowMemory() int64 { return d.Memory / 6 }
+
+// registryHeap is the live heap past which a node that runs its own registry lets nothing be added to that. Nothing else
+// bounds the registry's index, and this leaves the guests about their minimum on a small node.
+func (d *daemon) registryHeap() int64 { return max(d.Memory*2/5, 256<<20) }
+
+// strainedHeap is the live heap past which the router takes no more from tokens that have many requests. All that is
+// counted stays below it, so it is a backstop for what is not.
+func (d *daemon) strainedHeap() int64 { return max(d.Memory, 1<<30) * 3 / 4 }
+
+func (d *daemon) isStrained() bool { return d.liveHeap.Load() > d.strainedHeap() }
+
 // spares returns how many sandboxes are started ahead of need: one for each worker, as far as the RAM allows, and at most 16.
 func (d *daemon) spares() int { return int(min(int64(d.Workers), 16, 1+d.Memory/(256<<20))) }
 
 // startMemoryBound gives the guests what the rest of the node leaves of its bound.
 func (d *daemon) startMemoryBound() {
+	network.SetFlowMemory(d.flowMemory())
 	var own atomic.Int64
 	lowered := mostLowered()
 	rebalance := func() {
 		d.shareCache(lowered)
 		d.limitHeap()
+		d.registry.SetShortOfMemory(len(d.Registry) == 0 && d.liveHeap.Load() > d.registryHeap())
 		own.Store(d.ownMemory())
 		forGuests := max(d.Memory-own.Load(), min(d.Memory, minGuestMemory))
 
@@ -98,6 +114,7 @@ func (d *daemon) limitHeap() {
 	metrics.Read(samples)
 	live := samples[0].Value.Uint64()
 	stacks := samples[1].Value.Uint64()
+	d.liveHeap.Store(int64(live))
 	debug.SetMemoryLimit(max(d.heapMemory(), heapFor(int64(live))+int64(stacks)))
 }
 

@@ -307,6 +307,7 @@ func (d *daemon) startAPI(ctx context.Context) error {
 			Tokens:        tokens,
 			Vault:         d.vault,
 			Memory:        d.requestMemory(),
+			Strained:      d.isStrained,
 			Registry:      d.registry,
 			Router:        d.router,
 			CheckLimits:   instance.CheckLimits,

@@ -16,6 +16,18 @@ import (
 // maxHeader bounds the header of a guest's response. It is a judgement.
 const maxHeader = 64 << 10
 
+// maxFields bounds the fields of that header, since each takes far more memory than its few bytes.
+const maxFields = 500
+
+var errTooManyFields = fmt.Errorf("the guest's answer has more than %d headers", maxFields)
+
+func countFields(h http.Header) (n int) {
+	for _, values := range h {
+		n += len(values)
+	}
+	return n
+}
+
 // writeRequest sends the request to the guest as it came, on a connection of its own.
 // It ignores errors, because they show when the response is read.
 func (x *exchange) writeRequest(conn net.Conn) {
@@ -56,6 +68,8 @@ func (x *exchange) readResponse(conn net.Conn) (*http.Response, io.Reader, error
 		switch {
 		case err != nil:
 			return nil, nil, err
+		case countFields(resp.Header) > maxFields:
+			return nil, nil, errTooManyFields
 		case resp.StatusCode == http.StatusSwitchingProtocols && x.Header.Get("Upgrade") != "":
 			limited.N = math.MaxInt64
 			return resp, reader, nil

@@ -154,9 +154,9 @@ func (r *Registry) Lost(ctx context.Context, rec actor.Record) ([]actor.SeqRange
 	return slices.Concat(append(pages, rec.Lost)...), err
 }
 
-// List returns up to limit records whose ids follow after, and whether there are more.
+// List returns up to limit records whose ids follow after, and whether there are more. It returns fewer if they are large.
 func (r *Registry) List(ctx context.Context, after actor.ID, limit int) (recs []actor.Record, more bool, err error) {
-	kvs, more, err := r.page(ctx, prefixed(recordPrefix).beyond(recordKey(after)), max(limit, 0))
+	kvs, more, err := r.pageWithin(ctx, prefixed(recordPrefix).beyond(recordKey(after)), max(limit, 0), pageBytes)
 	if err != nil {
 		return nil, false, err
 	}

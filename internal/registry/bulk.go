@@ -59,8 +59,10 @@ func (r *Registry) createSome(ctx context.Context, ids []actor.ID, template stri
 		txn.Compare = append(txn.Compare, absent(recordKey(id)), modified(deletionKey(id), pb.Compare_LESS, resp.Header.Revision+1))
 		txn.Success = append(txn.Success, put(recordKey(id), encodeRecord(rec, stamp{})), put(userKey(rec.UID), []byte(id)))
 	}
-	if resp, err = r.txn(ctx, txn); err != nil || resp.Succeeded {
-		return err
+	if r.CheckRoom() == nil { // Otherwise Create refuses the new ids, and accepts those that exist.
+		if resp, err = r.txn(ctx, txn); err != nil || resp.Succeeded {
+			return err
+		}
 	}
 	var each errgroup.Group
 	for _, id := range ids {

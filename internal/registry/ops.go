@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -125,7 +126,15 @@ func one(resp *pb.TxnResponse, i int) *mvccpb.KeyValue {
 
 // page returns the first keys of s, and whether there are more, unless the registry has been replaced.
 func (r *Registry) page(ctx context.Context, s span, limit int) (kvs []*mvccpb.KeyValue, more bool, err error) {
-	kvs, more, err = r.peek(ctx, s, limit)
+	return r.pageWithin(ctx, s, limit, math.MaxInt)
+}
+
+// pageBytes is where a page that a client has asked for is cut short, since a tenant can make each value large.
+const pageBytes = 1 << 20
+
+// pageWithin is page, but returns fewer keys once their values pass maxBytes. It never cuts a page to less than two.
+func (r *Registry) pageWithin(ctx context.Context, s span, limit, maxBytes int) (kvs []*mvccpb.KeyValue, more bool, err error) {
+	kvs, more, err = r.peekWithin(ctx, s, limit, maxBytes)
 	if err != nil {
 		return nil, false, err
 	}
@@ -139,10 +148,14 @@ func (r *Registry) page(ctx context.Context, s span, limit int) (kvs []*mvccpb.K
 // peek is page for keys that are only hints, since they may come from a registry that has been replaced. It reads a
 // stream and abandons it, because for a range with a limit etcd counts all of s, and holds up writers meanwhile.
 func (r *Registry) peek(ctx context.Context, s span, limit int) (kvs []*mvccpb.KeyValue, more bool, err error) {
+	return r.peekWithin(ctx, s, limit, math.MaxInt)
+}
+
+func (r *Registry) peekWithin(ctx context.Context, s span, limit, maxBytes int) (kvs []*mvccpb.KeyValue, more bool, err error) {
 	kvs, err = call(ctx, r.pool, func(ctx context.Context, c *grpc.ClientConn) ([]*mvccpb.KeyValue, error) {
 		stream, err := pb.NewKVClient(c).RangeStream(ctx, &pb.RangeRequest{Key: []byte(s.from), RangeEnd: []byte(s.to)})
 		var kvs []*mvccpb.KeyValue
-		for err == nil && len(kvs) <= limit {
+		for err == nil && len(kvs) <= fitting(kvs, limit, maxBytes) {
 			var chunk *pb.RangeStreamResponse
 			chunk, err = stream.Recv()
 			kvs = append(kvs, chunk.GetRangeResponse().GetKvs()...)
@@ -152,5 +165,14 @@ func (r *Registry) peek(ctx context.Context, s span, limit int) (kvs []*mvccpb.K
 		}
 		return kvs, err
 	})
-	return kvs[:min(limit, len(kvs))], len(kvs) > limit, err
+	n := fitting(kvs, limit, maxBytes)
+	return kvs[:n], len(kvs) > n, err
+}
+
+// fitting returns how many of kvs make a page.
+func fitting(kvs []*mvccpb.KeyValue, limit, maxBytes int) (n int) {
+	for size := 0; n < min(limit, len(kvs)) && (size < maxBytes || n < 2); n++ {
+		size += len(kvs[n].Value)
+	}
+	return n
 }

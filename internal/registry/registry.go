@@ -54,6 +54,8 @@ type Registry struct {
 	session   atomic.Pointer[Session] // session is the result of the latest Join, or nil.
 	templates *lru.Cache[family, actor.Template]
 
+	shortOfMemory atomic.Bool // See SetShortOfMemory.
+
 	replaced context.Context // replaced ends at the first ErrReplaced, or at Disown.
 	replace  context.CancelCauseFunc
 

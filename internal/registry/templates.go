@@ -189,6 +189,22 @@ func (r *Registry) Templates(ctx context.Context) ([]actor.Template, error) {
 	return decodeAll(all(resp, 0), decodeTemplate)
 }
 
+// TemplatesAfter returns the next few templates whose names have a prefix and follow after, and whether there are more.
+func (r *Registry) TemplatesAfter(ctx context.Context, prefix, after string) (some []actor.Template, more bool, err error) {
+	const perPage = 1000
+	s := prefixed(templatePrefix + prefix)
+	s.from = max(s.from, s.beyond(templatePrefix+after).from)
+	if s.from >= s.to {
+		return nil, false, nil
+	}
+	kvs, more, err := r.pageWithin(ctx, s, perPage, pageBytes)
+	if err != nil {
+		return nil, false, err
+	}
+	some, err = decodeAll(kvs, decodeTemplate)
+	return some, more, err
+}
+
 // HasTemplates reports whether the registry has been used, since no actor is without a template.
 func (r *Registry) HasTemplates(ctx context.Context) (bool, error) {
 	found, _, err := r.page(ctx, prefixed(templatePrefix), 1)

@@ -110,7 +110,7 @@ func (ws Workspaces) List(ctx context.Context, q WorkspaceQuery, limit int) (fou
 	if err != nil {
 		return nil, "", actor.Errorf(actor.BadRequest, "nextToken must be one that an earlier page gave")
 	}
-	reads := 0
+	reads, size := 0, 0
 	for pages := 0; pages < pagesPerCall && reads < readsPerCall; pages++ {
 		entries, more, err := ws.indexPage(ctx, q, string(cursor))
 		if err != nil {
@@ -125,9 +125,10 @@ func (ws Workspaces) List(ctx context.Context, q WorkspaceQuery, limit int) (fou
 				if !q.matches(w) {
 					continue
 				}
-				if len(found) == limit {
-					return found, hex.EncodeToString([]byte(found[limit-1].cursor())), nil
+				if len(found) == limit || size > pageBytes {
+					return found, hex.EncodeToString([]byte(found[len(found)-1].cursor())), nil
 				}
+				size += w.variableSize()
 				found = append(found, w)
 			}
 			reads += len(workspaces)
@@ -138,6 +139,16 @@ func (ws Workspaces) List(ctx context.Context, q WorkspaceQuery, limit int) (fou
 		}
 	}
 	return found, hex.EncodeToString(hideOthers(cursor, q.Prefix)), nil
+}
+
+// variableSize returns about how much memory the parts of w take whose size its user has chosen.
+func (w Workspace) variableSize() int {
+	const perPair = 48
+	size := len(w.Env)
+	for key, value := range w.Metadata {
+		size += perPair + len(key) + len(value)
+	}
+	return size
 }
 
 // listOnly is List for a query that names one workspace.

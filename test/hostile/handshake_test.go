@@ -2,12 +2,20 @@ package hostile
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"io"
 	"net"
+	"os"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
-	"github.com/torpor-dev/torpor/test/knownbug"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // unfinishedHello is most of a TLS ClientHello of 65,000 bytes.
@@ -23,10 +31,7 @@ var unfinishedHello = func() []byte {
 
 // A stranger begins handshakes on the port that nodes use among themselves, and finishes none.
 func TestHandshakesOnTheInternalPortCannotFillTheNode(t *testing.T) {
-	if knownbug.Open(t, "SEC-6") {
-		return
-	}
-	w := newWorld(t)
+	w := newWorld(t, "--lease", "5m") // A handshake may take a lease, so none times out even on a slow machine.
 	addr := w.Info().Role(localcluster.RoleNode)[0].Addr
 	w.wantBoundedMemory(func(ctx context.Context) {
 		open := 0
@@ -41,4 +46,56 @@ func TestHandshakesOnTheInternalPortCannotFillTheNode(t *testing.T) {
 		time.Sleep(time.Second)
 		t.Logf("%d connections were made", open)
 	})
+}
+
+// Each internal port of a node, a registry member and a store server gets more handshakes than a process keeps.
+func TestEveryInternalPortClosesItsOldestHandshakes(t *testing.T) {
+	const tooMany = 1200
+	c := rig.Start(t, localcluster.Options{Nodes: 3, Workers: 1, Args: []string{"--lease", "5m"}})
+	for _, role := range []string{localcluster.RoleNode, localcluster.RoleRegistry, localcluster.RoleStore} {
+		p := c.Info().Role(role)[0]
+		addrs := slices.DeleteFunc(listeningAddrs(t, p.PID), func(addr string) bool { return strings.HasSuffix(p.Router, addr) })
+		if len(addrs) == 0 {
+			t.Errorf("%s has no internal port", p.Name)
+		}
+		for _, addr := range addrs {
+			t.Run(role, func(t *testing.T) {
+				var conns []net.Conn
+				for range tooMany {
+					conn, err := net.DialTimeout("tcp", addr, time.Minute)
+					rig.Check(t, err)
+					defer conn.Close()
+					conn.Write(unfinishedHello[:100])
+					conns = append(conns, conn)
+				}
+				conns[0].SetReadDeadline(time.Now().Add(20 * time.Second))
+				if _, err := io.Copy(io.Discard, conns[0]); errors.Is(err, os.ErrDeadlineExceeded) {
+					t.Errorf("%s keeps all of %d unfinished handshakes at %s", p.Name, tooMany, addr)
+				}
+			})
+		}
+	}
+	_, err := c.Client(0).Templates(t.Context())
+	rig.Check(t, err)
+}
+
+// listeningAddrs returns the addresses on which a process of a local cluster listens.
+func listeningAddrs(t *testing.T, pid int) (addrs []string) {
+	const listening = "0A"
+	p, err := procfs.NewProc(pid)
+	rig.Check(t, err)
+	files, err := p.FileDescriptorTargets()
+	rig.Check(t, err)
+	table, err := os.ReadFile("/proc/net/tcp")
+	rig.Check(t, err)
+	for line := range strings.Lines(string(table)) {
+		var ip, port int
+		row := strings.Fields(line)
+		if row[3] == listening && slices.Contains(files, "socket:["+row[9]+"]") {
+			_, err := fmt.Sscanf(row[1], "%x:%x", &ip, &port)
+			rig.Check(t, err)
+			addrs = append(addrs, fmt.Sprintf("127.0.0.1:%d", port))
+		}
+	}
+	return addrs
 }

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // atOnce sends a request on many connections, and reads the answers.
@@ -33,9 +32,6 @@ var padding = strings.Repeat("<", 16_000)
 
 // GET /snapshots reads every template of the cluster, and only then looks at what the token may see.
 func TestListingSnapshotsCannotFillTheNode(t *testing.T) {
-	if knownbug.Open(t, "SEC-4") {
-		return
-	}
 	w := newWorld(t)
 	header := fmt.Sprintf(`{"host": "a.test", "name": "A", "value": "${secrets.a}%s"}`, padding)
 	w.must(w.tenant, "PUT /v1/actors/evil-source", `{"template": "guest", "egress_headers": [`+header+`]}`)
@@ -51,9 +47,6 @@ func TestListingSnapshotsCannotFillTheNode(t *testing.T) {
 
 // Each of these requests counts as its 1 MiB. Its three bytes for an egress header become 80 in memory, several times over.
 func TestSmallJSONCannotFillTheNode(t *testing.T) {
-	if knownbug.Open(t, "SEC-7") {
-		return
-	}
 	w := newWorld(t)
 	body := `{"egress_headers": [{}` + strings.Repeat(",{}", 349_000) + `]}`
 	w.wantBoundedMemory(func(ctx context.Context) {
@@ -63,9 +56,6 @@ func TestSmallJSONCannotFillTheNode(t *testing.T) {
 
 // The tenant reads all that it is sent, so each of these streams counts as 32 KiB of its share.
 func TestAGuestsHeadersCannotFillTheNode(t *testing.T) {
-	if knownbug.Open(t, "SEC-8") {
-		return
-	}
 	w := newWorld(t)
 	w.must(w.tenant, "PUT /v1/actors/evil-wide", `{"template": "guest"}`)
 	w.wantBoundedMemory(func(ctx context.Context) {

@@ -65,15 +65,16 @@ func (s *server) authenticate(r *http.Request) (_ *http.Request, stop func(), er
 // whose context ends if the grant does. The caller must call stop when the request ends.
 func (s *server) admit(r *http.Request, g token.Grant) (_ *http.Request, stop func(), err error) {
 	share := s.budget.open(g)
+	if err := share.checkStrain(); err != nil {
+		return nil, nil, err
+	}
 	if err := share.take(share.cost(r)); err != nil {
 		return nil, nil, err
 	}
 	listener.ConnOf(r).MarkAuthenticated()
-	if !g.Admin() {
-		listener.ConnOf(r).SetWriteCharge(s.budget.backlogCharge(g))
-	}
+	listener.ConnOf(r).SetWriteCharge(s.budget.backlogCharge(g))
 	ctx, end := s.Tokens.While(tracing.WithParent(r.Context(), r.Header), g)
-	r = r.WithContext(context.WithValue(ctx, grantKey{}, g))
+	r = r.WithContext(context.WithValue(context.WithValue(ctx, grantKey{}, g), shareKey{}, share))
 	if r.ContentLength != 0 {
 		r.Body = &chargedBody{ReadCloser: r.Body, share: share, chargeable: maxBody}
 	}

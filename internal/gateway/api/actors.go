@@ -125,7 +125,7 @@ func (s *server) createActor(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	text, tooLarge, err := httpx.ReadAtMost(r.Body, httpx.MaxJSON)
+	text, tooLarge, err := httpx.ReadJSON(r)
 	if tooLarge {
 		return actor.Errorf(actor.TooLarge, `the body is too large: send {"template": "NAME"}`)
 	}
@@ -167,7 +167,7 @@ func (s *server) createActor(w http.ResponseWriter, r *http.Request) error {
 // createActors registers many actors of one template.
 func (s *server) createActors(w http.ResponseWriter, r *http.Request) error {
 	const shape = `{"template": "NAME", "ids": ["ID", ...]}`
-	text, tooLarge, err := httpx.ReadAtMost(r.Body, httpx.MaxJSON)
+	text, tooLarge, err := httpx.ReadJSON(r)
 	var body struct {
 		Template string
 		IDs      []actor.ID
@@ -237,9 +237,12 @@ func (s *server) listActors(w http.ResponseWriter, r *http.Request) error {
 	// this token may not see.
 	g := grantOf(r)
 	after := max(actor.ID(r.URL.Query().Get("after")), g.ListStart())
-	page, _, err := s.Registry.List(r.Context(), after, limit+1)
+	page, more, err := s.Registry.List(r.Context(), after, limit+1)
 	if err != nil {
 		return err
+	}
+	if more {
+		limit = len(page) - 1 // Large records make a short page.
 	}
 	page = slices.DeleteFunc(page, func(rec actor.Record) bool { return !g.Sees(rec.ID) })
 	var next actor.ID

@@ -49,6 +49,8 @@ type Config struct {
 	Logs     gather.Sources
 	// Memory bounds the bytes of the requests in progress.
 	Memory int64
+	// Strained, if set, reports whether the node is short of memory. Tokens that have many requests then get no more.
+	Strained func() bool
 	// Build makes and publishes a template from a tar stream.
 	Build func(ctx context.Context, name string, spec actor.Spec, tar io.Reader) (actor.Template, error)
 	// Base makes the ready-made template. It may be nil.
@@ -75,6 +77,7 @@ type server struct {
 // New returns the API's handler. Its server must serve a listener.Listener.
 func New(cfg Config) http.Handler {
 	s := &server{Config: cfg, mux: http.NewServeMux(), budget: newBudget(cfg.Memory)}
+	s.budget.strained = cfg.Strained
 	cfg.Metrics.Gauge("torpor_request_bytes", "Memory that is held for the requests in progress.", s.budget.used)
 	s.e2b = s.newE2B()
 	s.handle("PUT /v1/actors/{id}", owners, s.withRegistryTimeout(s.createActor))
@@ -82,7 +85,7 @@ func New(cfg Config) http.Handler {
 	s.handle("PATCH /v1/actors/{id}", owners, s.patchActor)
 	s.handle("DELETE /v1/actors/{id}", owners, s.withRegistryTimeout(s.deleteActor))
 	s.handle("POST /v1/actors", anyToken, s.withRegistryTimeout(s.createActors))
-	s.handle("GET /v1/actors", anyToken, s.withRegistryTimeout(s.listActors))
+	s.handle("GET /v1/actors", anyToken, asList(s.withRegistryTimeout(s.listActors)))
 	s.handle("GET /v1/actors/{id}/timeline", viewers, s.withRegistryTimeout(s.getTimeline))
 	s.handle("GET /v1/actors/{id}/logs", owners, s.getLogs)
 	s.handle("POST /v1/actors/{id}/pause", owners, s.pause)

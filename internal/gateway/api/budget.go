@@ -2,13 +2,16 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"io"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/token"
 	"github.com/torpor-dev/torpor/internal/gateway/listener"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 const (
@@ -17,6 +20,15 @@ const (
 	// backlogCost is for what piles up, here and on the actor's node, behind a client that does not take its answer. It is
 	// 2.5 MiB.
 	backlogCost = 5 << 19
+	// fieldCost and headCopies are for the head of a guest's answer, which the node and the router keep until its end.
+	// requestCost covers the first freeHead bytes of that.
+	fieldCost  = 400
+	headCopies = 4
+	freeHead   = 24 << 10
+	// listCost is for one page of a list: what is read from the registry, its decoded form, and the answer.
+	listCost = 24 << 20
+	// strainedShare is what any one caller may hold while the node is short of memory.
+	strainedShare = 1 << 20
 	// minBudget is large enough to let a token that is not an admin's send the largest body.
 	minBudget = 2*maxBody + 32<<20
 	// adminWeight is the weight of an admin's share. Any other has the weight 1.
@@ -27,6 +39,8 @@ const (
 // one alone gets half, two get a third each, and a new caller always finds room.
 type budget struct {
 	size int64
+	// strained, if set, reports whether the node is short of memory, whatever the budget has counted.
+	strained func() bool
 
 	mu    sync.Mutex
 	total int64
@@ -76,12 +90,15 @@ func (s *share) cost(r *http.Request) int64 {
 }
 
 // take adds n bytes to the share, or returns actor.Overloaded.
-func (s *share) take(n int64) error {
+func (s *share) take(n int64) error { return s.takeWithin(n, 1) }
+
+// takeWithin is take for a caller whose weight has been divided by part, so that room is left for its other requests.
+func (s *share) takeWithin(n, part int64) error {
 	b := s.budget
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	freeAfter := b.size - b.total - n
-	if s.ended || b.held[s.caller]+n > s.weight*freeAfter {
+	if s.ended || (b.held[s.caller]+n)*part > s.weight*freeAfter {
 		return actor.Errorf(actor.Overloaded,
 			"this router holds too many requests, or too large ones, for this token: try again, or use another router")
 	}
@@ -105,12 +122,63 @@ func (s *share) end() {
 	s.ended = true
 }
 
-// backlogCharge charges a token for each write that waits for its client. An admin is not charged, since to break off
-// an answer is worse than a 429.
+// checkStrain refuses a new request of a caller that holds much already, while the node is short of memory.
+func (s *share) checkStrain() error {
+	b := s.budget
+	if b.strained == nil || !b.strained() {
+		return nil
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.held[s.caller] < strainedShare {
+		return nil
+	}
+	return actor.Errorf(actor.Overloaded,
+		"this router is short of memory: try again when this token has fewer requests, or use another router")
+}
+
+// backlogCharge charges a token for each write that waits for its client. An admin's answers leave a part of its share
+// for new requests, since one such token often serves many users.
 func (b *budget) backlogCharge(g token.Grant) listener.WriteCharge {
 	return func() (func(), error) {
 		s := b.open(g)
+		if g.Admin() {
+			return s.end, s.takeWithin(backlogCost, 2)
+		}
 		return s.end, s.take(backlogCost)
+	}
+}
+
+type shareKey struct{}
+
+// chargeHead charges a request for a large head of its answer.
+func chargeHead(r *http.Request, h http.Header) error {
+	cost := int64(-freeHead)
+	for name, values := range h {
+		for _, value := range values {
+			cost += fieldCost + headCopies*int64(len(name)+len(value))
+		}
+	}
+	s, admitted := r.Context().Value(shareKey{}).(*share)
+	if cost <= 0 || !admitted || s.take(cost) == nil {
+		return nil
+	}
+	// The error must not be Overloaded, which promises that nothing was done.
+	return actor.Errorf(actor.Unconfirmed, "the request was delivered, but this router has no room for the large headers of its "+
+		"answer: this token has too many requests in progress")
+}
+
+// chargeList charges an admitted request for a page of a list. It waits for room, since lists are soon done.
+func chargeList(r *http.Request) error {
+	const patience = 5 * time.Second
+	s := r.Context().Value(shareKey{}).(*share)
+	ctx, cancel := context.WithTimeout(r.Context(), patience)
+	defer cancel()
+	for {
+		err := s.takeWithin(listCost, 2)
+		if err == nil || wait.Sleep(ctx, 10*time.Millisecond) != nil {
+			return err
+		}
 	}
 }
 
@@ -139,6 +207,14 @@ func (c *chargedBody) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// Charge implements httpx.Charger.
+func (c *chargedBody) Charge(n int64) error {
+	if c.err == nil {
+		c.err = c.share.take(n)
+	}
+	return c.err
+}
+
 // markStreamed says that the handler keeps none of the body, so that none is charged.
 func markStreamed(r *http.Request) {
 	if c, ok := r.Body.(*chargedBody); ok {
@@ -152,4 +228,14 @@ func bodyError(r *http.Request) error {
 		return c.err
 	}
 	return nil
+}
+
+// asList has a handler run once there is room for a page of a list.
+func asList(h func(http.ResponseWriter, *http.Request) error) func(http.ResponseWriter, *http.Request) error {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if err := chargeList(r); err != nil {
+			return err
+		}
+		return h(w, r)
+	}
 }

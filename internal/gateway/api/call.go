@@ -190,6 +190,9 @@ func (s *server) routeThrough(filter e2b.Filter, w http.ResponseWriter, r *http.
 	var endsAtClose bool
 	err := s.Router.Do(ctx, req, func(e peer.Event) error {
 		if e.Stage == peer.Begun {
+			if err := chargeHead(r, e.Header); err != nil {
+				return err
+			}
 			endsAtClose = !r.ProtoAtLeast(1, 1) && e.Header.Get("Content-Length") == ""
 			if endsAtClose {
 				listener.ConnOf(r).ResetOnClose(true)

@@ -19,6 +19,7 @@ func (s *server) newE2B() *e2b.Server {
 		Background: s.E2BBackground,
 		Log:        s.Log,
 		Admit:      s.admit,
+		ChargeList: chargeList,
 		Wait:       waitOf,
 		Streamed: func(r *http.Request, keeps int64) error {
 			markStreamed(r)

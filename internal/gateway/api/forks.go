@@ -85,7 +85,7 @@ func (s *server) createForks(w http.ResponseWriter, r *http.Request, want actor.
 
 // decodeJSON reads a request's body into a value. shape shows the client what to send, in any error.
 func decodeJSON(r *http.Request, into any, shape string) error {
-	text, tooLarge, err := httpx.ReadAtMost(r.Body, httpx.MaxJSON)
+	text, tooLarge, err := httpx.ReadJSON(r)
 	if tooLarge {
 		return actor.Errorf(actor.TooLarge, "the body is too large: send %s", shape)
 	}

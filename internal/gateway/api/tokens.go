@@ -80,7 +80,7 @@ func (s *server) createToken(w http.ResponseWriter, r *http.Request) error {
 		scopeJSON
 		TTL, Note string
 	}
-	text, tooLarge, err := httpx.ReadAtMost(r.Body, httpx.MaxJSON)
+	text, tooLarge, err := httpx.ReadJSON(r)
 	if tooLarge {
 		return actor.Errorf(actor.TooLarge, "the body is too large: send %s", shape)
 	}

@@ -68,6 +68,8 @@ type Config struct {
 	Wait func(*http.Request) (time.Duration, error)
 	// Streamed says that the handler holds at most keeps bytes of an admitted request's body at a time.
 	Streamed func(r *http.Request, keeps int64) error
+	// ChargeList charges an admitted request for a page of a list. It may wait for room.
+	ChargeList func(*http.Request) error
 	// Base makes the ready-made template when it is first wanted.
 	Base *base.Maker
 	// Forward hands an admitted request to a guest, as Torpor's own API does.
@@ -280,6 +282,9 @@ func replyWhole(w http.ResponseWriter, status int, body any) {
 // that somebody relies on.
 func decode(r *http.Request, into any) error {
 	body, err := readBody(r, httpx.MaxJSON)
+	if err == nil {
+		err = httpx.ChargeJSON(r, body)
+	}
 	if err != nil {
 		return err
 	}

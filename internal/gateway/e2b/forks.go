@@ -145,28 +145,35 @@ func (s *Server) listSnapshots(w http.ResponseWriter, r *http.Request, g token.G
 	if err != nil {
 		return err
 	}
-	var all []actor.Template
-	if err := callRegistry(r.Context(), actor.NotDelivered, func(ctx context.Context) (err error) {
-		all, err = s.Registry.Templates(ctx)
-		return err
-	}); err != nil {
+	if err := s.ChargeList(r); err != nil {
 		return err
 	}
 	name := templateName(q.Get("name"))
 	source := actor.ID(q.Get("sandboxID"))
 	after := q.Get("nextToken")
 	page := []any{}
-	for _, t := range all {
-		visible := t.Snapshot && g.Sees(actor.ID(t.Name))
-		wanted := (name == "" || t.Name == name) && (source == "" || t.Of == source)
-		if !visible || !wanted || t.Name <= after {
-			continue
+	var last string
+	for more := true; more; {
+		var some []actor.Template
+		if err := callRegistry(r.Context(), actor.NotDelivered, func(ctx context.Context) (err error) {
+			some, more, err = s.Registry.TemplatesAfter(ctx, g.Name, after)
+			return err
+		}); err != nil {
+			return err
 		}
-		if len(page) == limit {
-			return replyPage(w, page, after)
+		for _, t := range some {
+			after = t.Name
+			visible := t.Snapshot && g.Sees(actor.ID(t.Name))
+			wanted := (name == "" || t.Name == name) && (source == "" || t.Of == source)
+			if !visible || !wanted {
+				continue
+			}
+			if len(page) == limit {
+				return replyPage(w, page, last)
+			}
+			page = append(page, describeSnapshot(t.Name))
+			last = t.Name
 		}
-		page = append(page, describeSnapshot(t.Name))
-		after = t.Name
 	}
 	return replyPage(w, page, "")
 }

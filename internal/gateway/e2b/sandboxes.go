@@ -416,6 +416,9 @@ func (s *Server) list(w http.ResponseWriter, r *http.Request, g token.Grant) err
 	if err != nil {
 		return err
 	}
+	if err := s.ChargeList(r); err != nil {
+		return err
+	}
 	var found []registry.Workspace
 	var next string
 	if err := callRegistry(r.Context(), actor.NotDelivered, func(ctx context.Context) (err error) {

@@ -3,6 +3,7 @@
 package httpx
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"io"
@@ -23,6 +24,34 @@ func ReadAtMost(body io.Reader, limit int64) (data []byte, tooLarge bool, err er
 		return nil, true, nil
 	}
 	return data, false, err
+}
+
+// A Charger is a request's body whose caller pays for the memory that it takes.
+type Charger interface {
+	// Charge reserves n more bytes until the request ends, or returns actor.Overloaded.
+	Charge(n int64) error
+}
+
+// ReadJSON is ReadAtMost for a body of JSON that is about to be decoded.
+func ReadJSON(r *http.Request) (text []byte, tooLarge bool, err error) {
+	if text, tooLarge, err = ReadAtMost(r.Body, MaxJSON); err == nil {
+		err = ChargeJSON(r, text)
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	return text, tooLarge, nil
+}
+
+// ChargeJSON charges a request for the decoded form of text, in which the three bytes of an empty object can take hundreds.
+func ChargeJSON(r *http.Request, text []byte) error {
+	const copies, valueCost = 3, 256
+	body, ok := r.Body.(Charger)
+	if !ok {
+		return nil
+	}
+	values := bytes.Count(text, []byte(",")) + bytes.Count(text, []byte("{"))
+	return body.Charge(int64(copies*len(text) + valueCost*values))
 }
 
 // ReadBody returns a request's whole body. The limit is a whole number of MiB. A larger body is actor.TooLarge, with

@@ -21,6 +21,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+
+	"github.com/torpor-dev/torpor/internal/support/handshakes"
 )
 
 // group is this member's side of a registry of several members. It serves the port for other members,
@@ -83,6 +85,7 @@ func openGroup(cfg Config) (*group, error) {
 		}
 	})
 	g.server = &http.Server{Handler: mux, ErrorLog: log.New(io.Discard, "", 0)}
+	handshakes.Bound(g.server)
 	go func() { _ = g.server.Serve(tls.NewListener(l, cfg.Keys.TLS())) }() // It serves until close is called.
 	return g, nil
 }

@@ -27,6 +27,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/registry/heartbeat"
 	"github.com/torpor-dev/torpor/internal/registry/rounds"
+	"github.com/torpor-dev/torpor/internal/support/handshakes"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
@@ -203,7 +204,7 @@ func (m *Member) serveClients(ctx context.Context, s *etcdserver.EtcdServer) err
 		return err
 	}
 	server := v3rpc.Server(s, nil, failAtElections(ctx, s),
-		grpc.Creds(credentials.NewTLS(m.cfg.Keys.TLS())),
+		grpc.Creds(handshakes.Bounded(credentials.NewTLS(m.cfg.Keys.TLS()))),
 		grpc.WaitForHandlers(true),
 		grpc.ConnectionTimeout(5*time.Second),
 		grpc.ChainUnaryInterceptor(m.addLogPoint(s), new(rounds.Schedule).Intercept),

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/torpor-dev/torpor/internal/registry/logmark"
+	"github.com/torpor-dev/torpor/internal/support/handshakes"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
@@ -99,7 +100,7 @@ func (m *Member) gatherEvidence() (*evidence, error) {
 		stopReading: func() {},
 		clientsSaw:  map[uint64]logmark.Point{},
 	}
-	h.server = grpc.NewServer(grpc.Creds(credentials.NewTLS(m.cfg.Keys.TLS())), grpc.ConnectionTimeout(time.Second),
+	h.server = grpc.NewServer(grpc.Creds(handshakes.Bounded(credentials.NewTLS(m.cfg.Keys.TLS()))), grpc.ConnectionTimeout(time.Second),
 		grpc.UnknownServiceHandler(func(_ any, call grpc.ServerStream) error {
 			h.noteClient(call)
 			return status.Errorf(codes.Unavailable, "%s is waiting for the other members", m.cfg.Name)

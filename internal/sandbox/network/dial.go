@@ -65,7 +65,7 @@ func (nw *Network) connect(ctx context.Context, from, to uint16, timeout time.Du
 			ep.Close()
 		}
 	}()
-	ep.SocketOptions().SetSendBufferSize(dialBuffer, false)
+	ep.SocketOptions().SetSendBufferSize(dialBuffer, true) // With true, the buffer does not grow.
 	ep.SocketOptions().SetReceiveBufferSize(dialBuffer, false)
 	entry, settled := waiter.NewChannelEntry(waiter.WritableEvents)
 	queue.EventRegister(&entry)
@@ -90,7 +90,7 @@ func (nw *Network) connect(ctx context.Context, from, to uint16, timeout time.Du
 	}
 	switch problem.(type) {
 	case nil:
-		return newConn(&queue, ep, nw.linger), nil
+		return newConn(&queue, ep, dialBuffer, nw.linger), nil
 	case *tcpip.ErrPortInUse:
 		return nil, errNextPort
 	case *tcpip.ErrConnectionRefused:
@@ -103,13 +103,14 @@ func (nw *Network) connect(ctx context.Context, from, to uint16, timeout time.Du
 type conn struct {
 	*gonet.TCPConn
 	ep         tcpip.Endpoint
+	sendBuffer int64 // sendBuffer is the most bytes that may wait for the guest.
 	closed     atomic.Bool
 	call       *call                // call is nil unless the connection is an outbound one.
 	afterClose func(tcpip.Endpoint) // afterClose, if set, is called after the first Close.
 }
 
-func newConn(queue *waiter.Queue, ep tcpip.Endpoint, after func(tcpip.Endpoint)) *conn {
-	return &conn{TCPConn: gonet.NewTCPConn(queue, ep), ep: ep, afterClose: after}
+func newConn(queue *waiter.Queue, ep tcpip.Endpoint, sendBuffer int64, after func(tcpip.Endpoint)) *conn {
+	return &conn{TCPConn: gonet.NewTCPConn(queue, ep), ep: ep, sendBuffer: sendBuffer, afterClose: after}
 }
 
 // Read gives io.EOF only for the guest's own clean close. The stack also gives it after our
@@ -137,10 +138,23 @@ func (c *conn) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// The stack keeps each write as a segment of its own, which costs about 700 bytes, and counts only the bytes in it. So a
+// write of less than smallWrite goes in only while less than writesAhead times its size is waiting. In whatever order
+// such writes come, at most about 300 of them wait.
+const (
+	smallWrite  = 4 << 10
+	writesAhead = 32
+)
+
 func (c *conn) Write(p []byte) (int, error) {
 	if c.call != nil {
 		c.call.got(p)
 	}
+	room := c.sendBuffer
+	if len(p) > 0 && len(p) < smallWrite {
+		room = min(room, int64(len(p))*writesAhead)
+	}
+	c.ep.SocketOptions().SetSendBufferSize(room, false)
 	return c.TCPConn.Write(p)
 }
 

@@ -26,6 +26,7 @@ type flow struct {
 	gate      Gate
 	nextRound func() <-chan struct{}
 	buffers   *buffers
+	cost      int64           // cost is what the flow has taken of flowMemory.
 	ctx       context.Context // ctx ends when the flow is reset.
 	cancel    context.CancelFunc
 
@@ -38,16 +39,24 @@ type flow struct {
 	remote *net.TCPConn // remote is the host's connection to where the guest wants to go.
 }
 
-// beginFlow returns a new flow, or nil if egress is closed or the guest has too many.
-func (nw *Network) beginFlow() *flow {
+// beginFlow returns a new flow, or nil if egress is closed, the guest has too many, or the node has no room for more of
+// this guest's. extra is what the flow may hold beside its buffers.
+func (nw *Network) beginFlow(extra int64) *flow {
 	nw.mu.Lock()
 	defer nw.mu.Unlock()
 	if nw.gate == nil || len(nw.flows) >= maxFlows {
 		return nil
 	}
 	f := &flow{gate: nw.gate, nextRound: nw.nextRound, buffers: &smallBuffers, trickles: &nw.trickles}
-	if nw.largeFlows < maxLargeFlows {
+	if nw.largeFlows < maxLargeFlows && flowMemory.isRoomy() {
 		f.buffers = &largeBuffers
+	}
+	f.cost = f.buffers.heap() + extra
+	if !flowMemory.take(f.cost, nw.flowBytes, len(nw.flows) < assuredFlows) {
+		return nil
+	}
+	nw.flowBytes += f.cost
+	if f.buffers == &largeBuffers {
 		nw.largeFlows++
 	}
 	f.ctx, f.cancel = context.WithCancel(nw.ctx)
@@ -60,6 +69,8 @@ func (nw *Network) endFlow(f *flow) {
 	nw.mu.Lock()
 	defer nw.mu.Unlock()
 	delete(nw.flows, f)
+	nw.flowBytes -= f.cost
+	flowMemory.give(f.cost)
 	if f.buffers == &largeBuffers {
 		nw.largeFlows--
 	}
@@ -100,7 +111,11 @@ func (nw *Network) forward(req *tcp.ForwarderRequest) {
 	to, allowed := policy.match(netip.AddrPortFrom(netip.AddrFrom4(id.LocalAddress.As4()), id.LocalPort))
 	var f *flow
 	if allowed {
-		f = nw.beginFlow()
+		var extra int64
+		if policy.relayFor(to) != nil {
+			extra = relayCost
+		}
+		f = nw.beginFlow(extra)
 	}
 	if f == nil {
 		req.Complete(true)
@@ -129,7 +144,7 @@ func (nw *Network) forward(req *tcp.ForwarderRequest) {
 	// Until the guest closes cleanly, any end is a reset, this process's death too.
 	remote.SetLinger(0)
 
-	guest := nw.accept(f.ctx, req)
+	guest := nw.accept(f.ctx, req, f.buffers.stack)
 	req.Complete(guest == nil)
 	if guest == nil {
 		return
@@ -180,7 +195,7 @@ func (f *flow) copyBothWays(send func() error) {
 }
 
 // accept finishes the guest's handshake, or returns nil.
-func (nw *Network) accept(ctx context.Context, req *tcp.ForwarderRequest) *conn {
+func (nw *Network) accept(ctx context.Context, req *tcp.ForwarderRequest, sendBuffer int64) *conn {
 	// CreateEndpoint takes no context, and waits minutes for a frozen guest. Only an
 	// abort of its endpoint stops it, and that endpoint may not exist yet when ctx ends.
 	id := req.ID()
@@ -203,7 +218,7 @@ func (nw *Network) accept(ctx context.Context, req *tcp.ForwarderRequest) *conn 
 	if err != nil {
 		return nil
 	}
-	return newConn(&queue, ep, nil)
+	return newConn(&queue, ep, sendBuffer, nil)
 }
 
 // receive copies to the guest. Input needs no gate.

@@ -102,7 +102,8 @@ func (e *endpoint) handle(frame []byte) {
 			return
 		}
 		if p := ip.TransportProtocol(); p == header.TCPProtocolNumber || p == header.UDPProtocolNumber {
-			pkt := stack.NewPacketBuffer(stack.PacketBufferOptions{Payload: buffer.MakeWithData(ip)})
+			// The stack would keep any padding after the packet, and not count it.
+			pkt := stack.NewPacketBuffer(stack.PacketBufferOptions{Payload: buffer.MakeWithData(ip[:ip.TotalLength()])})
 			e.dispatcher.DeliverNetworkPacket(header.IPv4ProtocolNumber, pkt)
 			pkt.DecRef()
 		}

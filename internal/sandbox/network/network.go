@@ -86,6 +86,7 @@ type Network struct {
 	nextRound  func() <-chan struct{} // See SetRounds.
 	flows      map[*flow]struct{}     // flows has the outbound connections and lookups in progress.
 	largeFlows int                    // largeFlows counts those that have large buffers.
+	flowBytes  int64                  // flowBytes is the sum of their costs.
 	lingering  []tcpip.Endpoint       // These are closed connections of Dial's. See maxLingering.
 }
 

@@ -7,8 +7,6 @@ import (
 
 	"golang.org/x/sys/unix"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
-
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // paddedSegment returns a frame that has a TCP segment with data bytes in it, and then padding bytes that are no part of the packet.
@@ -29,9 +27,6 @@ func paddedSegment(fields header.TCPFields, data, padding int) []byte {
 
 // A sentry that is taken over sends single bytes out of order. All of its connections together may hold about 170 MiB.
 func TestPaddedFramesCannotFillTheNode(t *testing.T) {
-	if knownbug.Open(t, "SEC-9") {
-		return
-	}
 	const connections, segments, promised = 100, 300, 170 << 20
 	for _, c := range []struct {
 		name    string

@@ -1,6 +1,7 @@
 package unpack
 
 import (
+	"crypto/rand"
 	"fmt"
 	"os"
 	"path"
@@ -53,6 +54,20 @@ func (p dirEntry) replace(create func() error) error {
 		return err
 	}
 	return create()
+}
+
+// moveFolderAside renames the folder at a clean, absolute name, if there is one. A guest can make a folder of any depth
+// and size, and to remove it would take a descriptor for each level, and time without bound.
+func (t tree) moveFolderAside(name string) error {
+	p, err := t.find(name)
+	if err != nil {
+		return nil // Whoever goes on to create the entry makes its parents, or reports what is wrong with them.
+	}
+	defer p.close()
+	if !p.isFolder() {
+		return nil
+	}
+	return unix.Renameat(p.dir, p.name, p.dir, p.name+".was-"+rand.Text())
 }
 
 // find opens the parent of a clean, absolute name.

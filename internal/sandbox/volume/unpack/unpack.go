@@ -68,6 +68,7 @@ func Tar(ctx context.Context, root *os.File, r io.Reader) error {
 }
 
 // Program copies one of the host's programs to name in root, in place of whatever is there. It distrusts the tree as Tar does.
+// A folder of that name is kept, under another.
 func Program(ctx context.Context, root *os.File, name, hostPath string) error {
 	program, err := os.Open(hostPath)
 	if err != nil {
@@ -79,6 +80,9 @@ func Program(ctx context.Context, root *os.File, name, hostPath string) error {
 		return err
 	}
 	u := &unpacker{ctx: ctx, tree: tree{int(root.Fd())}, buf: make([]byte, 256<<10)}
+	if err := u.moveFolderAside(name); err != nil {
+		return err
+	}
 	return u.add(&tar.Header{Typeflag: tar.TypeReg, Name: name, Mode: 0o755, Size: info.Size(), ModTime: info.ModTime()}, program)
 }
 

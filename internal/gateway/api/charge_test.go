@@ -1,0 +1,41 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/auth/token"
+)
+
+func TestALargeHeadIsCharged(t *testing.T) {
+	s := newBudget(0).open(token.Grant{Scope: token.ScopePrefix, Name: "a"})
+	r := new(http.Request).WithContext(context.WithValue(t.Context(), shareKey{}, s))
+	var err error
+	for heads := 0; heads < 1000 && err == nil; heads++ {
+		err = chargeHead(r, http.Header{"A": slices.Repeat([]string{"b"}, 500)})
+	}
+	if actor.CodeOf(err) != actor.Unconfirmed {
+		t.Errorf("a thousand large heads gave %v", err)
+	}
+	if err := chargeHead(r, http.Header{"A": {"b"}}); err != nil {
+		t.Errorf("an ordinary head gave %v", err)
+	}
+}
+
+func TestAStrainedRouterRefusesOnlyThoseWhoHoldMuch(t *testing.T) {
+	b := newBudget(0)
+	b.strained = func() bool { return true }
+	greedy := b.open(token.Grant{Scope: token.ScopePrefix, Name: "a"})
+	if err := greedy.take(strainedShare); err != nil {
+		t.Fatal(err)
+	}
+	if err := greedy.checkStrain(); actor.CodeOf(err) != actor.Overloaded {
+		t.Errorf("the greedy token got %v", err)
+	}
+	if err := b.open(token.Grant{Scope: token.ScopePrefix, Name: "b"}).checkStrain(); err != nil {
+		t.Errorf("the bystander got %v", err)
+	}
+}
