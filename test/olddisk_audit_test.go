@@ -25,7 +25,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store/roster"
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
-	"github.com/torpor-dev/torpor/test/knownbug"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -302,9 +301,6 @@ func TestWhatIsConfirmedDuringAnOutageOfTheStoreOutlivesAnOldDisk(t *testing.T) 
 
 // The faults are those of the test above.
 func TestAnIDThatIsAnsweredDuringAnOutageOfTheStoreOutlivesAnOldDisk(t *testing.T) {
-	if knownbug.Open(t, "REG-10") {
-		return
-	}
 	t.Parallel()
 	options, _, cut, mend := linkedStore(t)
 	r := ownCluster(t, options)
@@ -331,9 +327,6 @@ func TestAnIDThatIsAnsweredDuringAnOutageOfTheStoreOutlivesAnOldDisk(t *testing.
 
 // The store is healthy throughout.
 func TestAnAnsweredIDIsNotDeliveredAgainAfterARebuild(t *testing.T) {
-	if knownbug.Open(t, "REG-10") {
-		return
-	}
 	t.Parallel()
 	options, _, _, _ := linkedStore(t)
 	r := ownCluster(t, options)

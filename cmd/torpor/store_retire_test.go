@@ -29,13 +29,12 @@ func TestRetireAStoreServer(t *testing.T) {
 	sh.prints(t, "is retired", retire("store-1")...)
 	sh.fails(t, "add one first", retire("store-2")...)
 
-	// Each of the other three now has everything.
+	// Each of the other three now has everything, which the check reads. An answer needs two of them, to record its id.
 	rig.Check(t, r.Signal("store-1", syscall.SIGKILL))
+	sh.ok(t, "store", "check", "--dir", dir, "--copies", "3")
 	rig.Check(t, r.Signal("store-2", syscall.SIGSTOP))
-	rig.Check(t, r.Signal("store-3", syscall.SIGSTOP))
 	sh.counts(t, 2)
 	rig.Check(t, r.Signal("store-2", syscall.SIGCONT))
-	rig.Check(t, r.Signal("store-3", syscall.SIGCONT))
 	sh.ok(t, "actor", "pause", "a")
 }
 

@@ -238,6 +238,11 @@ func (x *exchange) passGate() {
 // relay passes the answer through the gate, as much at a time as the guest has made. e is its first event.
 // The header, the first bytes of the body and its end go to the gate at once. The rest waits for the node's next round.
 func (x *exchange) relay(e peer.Event, out *bodyBuffer) error {
+	// The client of an answer that has not begun can be told that it is unconfirmed, so this wait has a bound.
+	if err := x.inc.awaitRecorded(x.lifetime); err != nil {
+		return x.interrupted(err)
+	}
+	x.recorded = true
 	sentBytes := false
 	var sealing atomic.Bool
 	seal := func() {
@@ -342,6 +347,9 @@ func (x *exchange) interrupted(err error) error {
 		case <-x.inc.endRecorded:
 		case <-time.After(endRecordedWait):
 		}
+	}
+	if doubt := x.checkSpent(err); doubt != nil {
+		return doubt
 	}
 	if errors.Is(context.Cause(x.lifetime), errFellAsleep) {
 		return &actor.Error{Code: actor.Interrupted, Detail: errFellAsleep.Error(), AsleepAt: x.asleepAt}

@@ -128,6 +128,7 @@ func (a *localActor) markHeld() bool {
 	if !inc.rec.Unsaved && !a.apply(ownership.Hold(inc.rec)) {
 		return false
 	}
+	inc.latestStep.Store(inc.rec.Revision)
 	if inc.save != nil {
 		inc.save.checkpoint.Busy = true
 	}

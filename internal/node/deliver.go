@@ -64,6 +64,11 @@ func (a *localActor) tryDeliver(req *queuedRequest) {
 		return
 	}
 
+	if err := a.checkRecordable(ctx); err != nil {
+		a.retryLater(err.Error())
+		return
+	}
+
 	// The connection comes first, so that no id is spent on a guest that cannot be reached.
 	conn, err := a.dial(ctx, port)
 	if errors.Is(err, syscall.ECONNREFUSED) && otherPort {
@@ -126,6 +131,7 @@ func (a *localActor) deliver(req *queuedRequest, entry actor.Entry, conn net.Con
 		req.finish(errors.New("the incarnation ended during a delivery"))
 		return false
 	}
+	inc.latestStep.Store(inc.rec.Revision)
 	a.instance.Ledger().Add(entry)
 	inc.callsUntil = time.Time{}
 	a.resumed = false

@@ -28,6 +28,8 @@ type exchange struct {
 	rec      actor.Record // rec is the actor's record as of the request's turn.
 	lastWake wakeReport   // lastWake describes the wake that the request waited for, if there was one.
 	entry    actor.Entry  // entry is set if the request was delivered.
+	// recorded is set once the catalog is known to have the delivery. It belongs to the goroutine that sends the answer.
+	recorded bool
 	// guestSpan lasts until the guest has no more to say.
 	guestSpan *tracing.Span
 	// durable is set if the answer waits for a checkpoint, because the client asked for that or the guest set a timer.

@@ -22,6 +22,8 @@ type incarnation struct {
 	node      *Node
 	spec      actor.Spec
 	activated actor.Record // activated is the record that began the incarnation. It never changes.
+	// latestStep is the revision of the activation, or of the latest delivery or hold. Output waits for the catalog to have it.
+	latestStep atomic.Int64
 
 	// These are fixed before the incarnation is published. logSource is the instance, if that is a LogSource.
 	instance  Instance
@@ -140,7 +142,7 @@ func (inc *incarnation) finishByLocked(now time.Time) time.Time {
 }
 
 // confirm is the gate of promise 3. It asks the registry whether this node still holds the actor,
-// and returns nil if output that was made before the call may leave.
+// and returns nil if output that was made before the call may leave. For promise 4, it first waits for the catalog.
 func (inc *incarnation) confirm(ctx context.Context) error {
 	ctx, cancel := inc.within(ctx)
 	defer cancel()
@@ -149,6 +151,9 @@ func (inc *incarnation) confirm(ctx context.Context) error {
 	case <-ctx.Done():
 	}
 	err := ctx.Err()
+	if err == nil {
+		err = inc.outwaitStore(ctx)
+	}
 	if err == nil {
 		err = inc.node.cfg.Registry.Confirm(ctx, inc.activated)
 	}

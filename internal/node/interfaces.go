@@ -17,6 +17,7 @@ type Registry interface {
 	NextRound() <-chan struct{}
 	CatalogMark() int64
 	CatalogTrouble() error
+	AwaitRecorded(ctx context.Context, revision int64) error
 	AwaitCatalog(ctx context.Context, revision int64, giveUp bool) error
 	TemplateOf(ctx context.Context, rec actor.Record) (actor.Template, error)
 	AddGuestTimers(ctx context.Context, rec actor.Record, timers []actor.Timer) error

@@ -28,6 +28,9 @@ const measureEvery = 200 * time.Millisecond
 //	stopped   set  in the middle of its work, without a worker: clients see it as "waiting"
 //	running   set  on a worker
 type localActor struct {
+	// probing is set while the first request waits to learn whether its id could be recorded.
+	probing atomic.Bool
+
 	node     *Node
 	id       actor.ID
 	uid      actor.UID

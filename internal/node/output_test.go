@@ -18,6 +18,8 @@ type gate struct {
 	confirm func() error
 }
 
+func (gate) AwaitRecorded(context.Context, int64) error { return nil }
+
 func (g gate) Confirm(context.Context, actor.Record) error { return g.confirm() }
 
 func TestLiveOutputPassesTheGate(t *testing.T) {

@@ -103,6 +103,11 @@ func (a *localActor) whyHeldLocked(now time.Time) string {
 			return held + ": its save is still in progress"
 		}
 	}
+	if a.probing.Load() {
+		if err := a.node.cfg.Registry.CatalogTrouble(); err != nil {
+			return fmt.Sprintf("%s: %v", detailUnrecordable, err)
+		}
+	}
 	if a.waitingFor == detailNoWorker {
 		return a.node.explainLocked(detailNoWorker)
 	}

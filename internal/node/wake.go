@@ -222,6 +222,7 @@ func (a *localActor) templateForWake(ctx context.Context, rec actor.Record) (act
 
 // adoptIncarnation opens the gate of an incarnation that the registry has just accepted, and makes it the actor's.
 func (a *localActor) adoptIncarnation(inc *incarnation) {
+	inc.latestStep.Store(inc.rec.Revision)
 	close(inc.active)
 	a.inc = inc
 	a.fence = inc.rec.Fence

@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -45,6 +46,7 @@ func TestAPauseWaitsForTheCatalog(t *testing.T) {
 
 func TestADurableAnswerWaitsForTheCatalog(t *testing.T) {
 	g := newRig(t, 1, 1)
+	g.twoServers.Store(true)
 	catalog := g.etcd.StartCatalog(t)
 	a := g.create("a")
 	resume := catalog.Stall()
@@ -61,8 +63,9 @@ func TestADurableAnswerWaitsForTheCatalog(t *testing.T) {
 	g.want(<-repeat, "1", peer.HeaderCheckpoint, "1", peer.HeaderReplayed, "true")
 }
 
-func TestAWakeDoesNotWaitForTheCatalog(t *testing.T) {
+func TestAWakeNeedsNoMoreThanAnInterimSegment(t *testing.T) {
 	g := newRig(t, 2, 1)
+	g.twoServers.Store(true)
 	catalog := g.etcd.StartCatalog(t)
 	a := g.create("a")
 	g.want(g.do(0, call(a, "1", "/")), "1")
@@ -84,6 +87,7 @@ func TestAWakeDoesNotWaitForTheCatalog(t *testing.T) {
 // A record remembers only one earlier checkpoint, so that one has to be in the catalog.
 func TestASecondCommitWaitsUntilTheCatalogHasTheFirst(t *testing.T) {
 	g := newRig(t, 1, 1)
+	g.twoServers.Store(true)
 	catalog := g.etcd.StartCatalog(t)
 	a := g.create("a")
 	resume := catalog.Stall()
@@ -152,4 +156,51 @@ func TestADeletionIsConfirmedOnlyOnceItIsRecorded(t *testing.T) {
 	if err := g.routers[0].Delete(t.Context(), b); actor.CodeOf(err) != actor.NotFound {
 		t.Fatalf("a repeated deletion gave %v", err)
 	}
+}
+
+// putInterim is each node's registry.InterimWriter.
+func (g *rig) putInterim(context.Context, int64) error {
+	if g.twoServers.Load() {
+		return nil
+	}
+	return errors.New("the test has no two servers")
+}
+
+// A rebuild would forget the id, so nothing may show that it has been delivered.
+func TestNoAnswerLeavesBeforeTheCatalogHasItsID(t *testing.T) {
+	t.Parallel()
+	g := newRig(t, 1, 2)
+	catalog := g.etcd.StartCatalog(t)
+	a, b := g.create("a"), g.create("b")
+	g.want(g.do(0, call(a, "1", "/")), "1")
+	g.want(g.do(0, call(b, "1", "/")), "1")
+	resume := catalog.Stall()
+	answered := g.start(0, call(a, "2", "/"))
+	crashed := g.start(0, call(b, "2", "/crash"))
+	for _, res := range []result{<-answered, <-crashed} {
+		// On a slow machine, the store's refusal is known before the request has been delivered.
+		if code := actor.CodeOf(res.err); code != actor.Unconfirmed && code != actor.NotDelivered {
+			t.Errorf("while the catalog could not have its id, a request got %q, %v", res.body, res.err)
+		}
+	}
+	g.wantRefusal(call(a, "3", "/"), "the test has stalled it")
+
+	resume()
+	g.want(g.do(0, call(a, "2", "/")), "1 2")
+	g.want(g.do(0, call(a, "4", "/")), "1 2 4")
+	g.want(g.do(0, pause(a)), "") // the catalog stops before the node does
+}
+
+func TestAWakeIsNotShownBeforeTheCatalogHasIt(t *testing.T) {
+	t.Parallel()
+	g := newRig(t, 1, 1)
+	catalog := g.etcd.StartCatalog(t)
+	a := g.create("a")
+	resume := catalog.Stall()
+	resumed := g.start(0, &Request{ID: a, Kind: peer.Resume, Wait: time.Minute})
+	g.await(func() bool { return g.record(a).Held() })
+	g.stillWaiting("a resume", resumed)
+	resume()
+	g.want(<-resumed, "")
+	g.want(g.do(0, pause(a)), "") // the catalog stops before the node does
 }

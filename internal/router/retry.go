@@ -107,6 +107,14 @@ func (rr *routedRequest) noteTurnedBack(rt *route, back *peer.TurnedBack, onlyCh
 	return rr.search.Failed(), nil
 }
 
+// awaitSpent waits, for a bounded time, until the store's catalog has every delivery so far.
+func (rr *routedRequest) awaitSpent(ctx context.Context) error {
+	const spentWait = 10 * time.Second // It outlasts a change of the catalog's writer, which may have died with the node.
+	ctx, cancel := context.WithTimeout(ctx, spentWait)
+	defer cancel()
+	return rr.router.cfg.Registry.AwaitRecorded(ctx, 0)
+}
+
 // explainLostAnswer returns the error for a delivered request whose node has fallen silent. It watches the record for a
 // little longer than a lease, which is time enough for a dead node's incarnation to be abandoned.
 // sent is the record that the attempt carried.
@@ -123,6 +131,11 @@ func (rr *routedRequest) explainLostAnswer(ctx context.Context, sent actor.Recor
 		deleted := actor.CodeOf(err) == actor.NotFound || found && rec.UID != sent.UID
 		rolledBack := found && rec.Rollbacks > sent.Rollbacks
 		if deleted || rolledBack {
+			// The error says that the id is spent, which holds across a rebuild only once the catalog has the delivery.
+			if err := rr.awaitSpent(ctx); err != nil {
+				return actor.Errorf(actor.Unconfirmed,
+					"the request was delivered, but its node was lost (%v): send it again with the same id", err)
+			}
 			return actor.Errorf(actor.Interrupted, "the request was delivered, but its node was lost before the answer got out: %v", cause)
 		}
 		released := found && rec.Fence > fence

@@ -24,6 +24,9 @@ import (
 
 // rig is nodes and routers on a real registry and real connections, with stand-in guests.
 type rig struct {
+	// twoServers has a catalog that is stalled take interim segments, as it would with two store servers.
+	twoServers atomic.Bool
+
 	*testing.T
 	etcd     registrytest.Server
 	registry *registry.Registry
@@ -61,6 +64,7 @@ func newRig(t *testing.T, nodes, workers int, tweaks ...func(*node.Config)) *rig
 		g.check(err)
 		self := actor.Node{Holder: actor.Holder{Node: fmt.Sprint("node-", i), Boot: uint64(i+1) << 40}, Addr: l.Addr().String()}
 		reg, m := etcd.Connect(t), metrics.New()
+		reg.Catalog().SetInterimWriter(g.putInterim)
 		session, err := reg.Join(t.Context(), self, lease)
 		g.check(err)
 		cfg := node.Config{Self: self.Holder, Registry: reg, Runtime: g.runtime, PlanFork: forks{reg}.PlanFork, Workers: workers, Memory: 4 << 20,

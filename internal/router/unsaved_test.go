@@ -137,6 +137,7 @@ func TestRequestsThatUnsavedActorsKeepOutAreToldWhy(t *testing.T) {
 func TestAHeldRequestIsToldOfTheCheckpointThatItWaitedFor(t *testing.T) {
 	t.Parallel()
 	g := newRig(t, 1, 1, savingOften)
+	g.twoServers.Store(true)
 	catalog := g.etcd.StartCatalog(t)
 	a := g.create("a")
 	resume := catalog.Stall()
@@ -158,6 +159,7 @@ func TestAHeldRequestIsToldOfTheCheckpointThatItWaitedFor(t *testing.T) {
 func TestARequestBehindAPauseIsToldOfTheOverdueCheckpoint(t *testing.T) {
 	t.Parallel()
 	g := newRig(t, 1, 1, savingOften)
+	g.twoServers.Store(true)
 	catalog := g.etcd.StartCatalog(t)
 	a := g.create("a")
 	resume := catalog.Stall()

@@ -655,7 +655,7 @@ var bugs = []bug{
 	{
 		promise: 1, name: "header-names-an-unrecorded-checkpoint",
 		step:   "catalog: `Torpor-Checkpoint` names only a commit that it has",
-		test:   "TestAWakeDoesNotWaitForTheCatalog",
+		test:   "TestAWakeNeedsNoMoreThanAnInterimSegment",
 		in:     "describe",
 		sound:  `head = x.inc.committed.Complete(mark)`,
 		broken: `head = x.inc.committed.Complete(mark + 1<<40)`,
@@ -723,6 +723,14 @@ var bugs = []bug{
 		in:     "readListed",
 		sound:  `lost != nil && !passesNewest {`,
 		broken: `lost != nil && !passesNewest && false {`,
+	},
+	{
+		promise: 1, name: "wake-is-shown-before-the-catalog-has-it",
+		step:   "gate: output waits until the catalog has the latest wake, delivery or hold",
+		test:   "TestAWakeIsNotShownBeforeTheCatalogHasIt",
+		in:     "confirm",
+		sound:  `err = inc.outwaitStore(ctx)`,
+		broken: `err = nil`,
 	},
 	{
 		promise: 1, name: "collector-runs-ahead-of-the-catalog",
@@ -1155,6 +1163,14 @@ var bugs = []bug{
 	},
 
 	// Promise 4: at most once, in order.
+	{
+		promise: 4, name: "answer-leaves-before-its-id-is-recorded",
+		step:   "deliver: no answer leaves until the catalog has the id",
+		test:   "TestNoAnswerLeavesBeforeTheCatalogHasItsID",
+		in:     "deliver",
+		sound:  `inc.latestStep.Store(inc.rec.Revision); a.instance.Ledger().Add(entry)`,
+		broken: `a.instance.Ledger().Add(entry)`,
+	},
 	{
 		promise: 4, name: "deliver-spends-no-id",
 		step:   "deliver: the registry keeps the id until a checkpoint does",

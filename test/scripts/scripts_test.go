@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/torpor-dev/torpor/test/knownbug"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -110,9 +109,6 @@ func TestARebuildUndoesNoConfirmedChange(t *testing.T) {
 }
 
 func TestARebuildForgetsNoSpentID(t *testing.T) {
-	if knownbug.Open(t, "CHK-6") {
-		return
-	}
 	run(t, "promises_rebuild_undoes_answers.py", "ids")
 }
 

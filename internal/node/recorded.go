@@ -1,0 +1,84 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// A registry can lose its disk, and is then rebuilt from the store's catalog. An id that only the registry knew would be
+// delivered again, and an epoch or a seq would be used again. So nothing that shows a wake or a delivery leaves the node
+// until the catalog has that step. The guest need not wait, since whatever it does in silence is lost with the id.
+
+// These times are judgements.
+const (
+	// probeWait is how long an actor waits to learn whether the catalog can be written at all. It outlasts an interim segment.
+	probeWait = 2 * time.Second
+	// spentWait is how long the news that a request was interrupted waits for the catalog to have the request's id.
+	spentWait = 5 * time.Second
+)
+
+const detailUnrecordable = "the request's id could not be recorded"
+
+// awaitRecorded returns nil once the catalog has the incarnation's latest activation, delivery or hold.
+// The error is Unconfirmed if the store keeps refusing.
+//
+// Preconditions: inc.active is closed.
+func (inc *incarnation) awaitRecorded(ctx context.Context) error {
+	return inc.node.cfg.Registry.AwaitRecorded(ctx, inc.latestStep.Load())
+}
+
+// outwaitStore is awaitRecorded for output that can wait for as long as the store refuses.
+func (inc *incarnation) outwaitStore(ctx context.Context) error {
+	for {
+		err := inc.awaitRecorded(ctx)
+		if err != nil && ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if actor.CodeOf(err) != actor.Unconfirmed {
+			return err
+		}
+	}
+}
+
+// checkRecordable returns why no request should be delivered now: its id could not be recorded, so it could get no answer.
+// It makes no call while the store accepts the catalog.
+func (a *localActor) checkRecordable(ctx context.Context) error {
+	n := a.node
+	trouble := n.cfg.Registry.CatalogTrouble()
+	if trouble == nil {
+		return nil
+	}
+	a.probing.Store(true)
+	defer a.probing.Store(false)
+	ctx, cancel := context.WithTimeout(ctx, probeWait)
+	defer cancel()
+	if n.cfg.Registry.AwaitRecorded(ctx, 0) == nil { // Two servers may be enough for that.
+		return nil
+	}
+	return fmt.Errorf("%s: %w", detailUnrecordable, trouble)
+}
+
+// checkSpent returns nil if the client may be told that its request's id is spent. cause is what interrupted the request.
+func (x *exchange) checkSpent(cause error) error {
+	if x.recorded {
+		return nil
+	}
+	err := cause
+	if actor.CodeOf(cause) != actor.Unconfirmed { // Otherwise it has waited for the catalog already.
+		ctx, cancel := context.WithTimeout(x.ctx, spentWait)
+		defer cancel()
+		err = x.local.node.cfg.Registry.AwaitRecorded(ctx, x.rec.Revision)
+	}
+	if err == nil {
+		return nil
+	}
+	why := x.local.node.cfg.Registry.CatalogTrouble()
+	if why == nil {
+		why = err
+	}
+	return actor.Errorf(actor.Unconfirmed,
+		"request %d was delivered, but the store has not recorded that (%v): send it again with the same id to find out", x.entry.Seq, why)
+}

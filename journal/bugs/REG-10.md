@@ -1,0 +1,34 @@
+# REG-10. After a node lost its disk, ids that had been delivered and answered were delivered again
+
+## How it showed
+
+A lone node answered 25 requests, was killed, and came back with an empty folder. Repeats of the last few ids ran again.
+An id that was answered during an outage of the store did the same after an old disk, with the same seq and epoch.
+
+## Cause
+
+A delivery waited only for the registry. The catalog followed up to 0.1 s later, or much later while the store refused.
+
+## Fix
+
+The gate holds an incarnation's answers and outbound traffic until the catalog has its latest activation, delivery or hold (`node/recorded.go`).
+The guest does not wait, since what it does in silence is lost with the id. `interrupted` says that an id is spent, so it waits too, at the node and at the router.
+
+An interim segment ([REG-4](REG-4.md)) is enough, so requests are answered with two store servers. While the catalog can be written nowhere, a request that
+was delivered gets 504 `unconfirmed`, and new ones are held and refused with the cause.
+
+Five tests of the router stall the catalog and expect answers, among them the former `TestAWakeDoesNotWaitForTheCatalog`.
+Their store now takes interim segments, and their assertions are as they were.
+`TestRetireAStoreServer` wanted an answer with one store server, to show that it had everything. It now reads three copies of everything with `torpor store check`.
+
+## Test
+
+    go test ./test -run 'TestAnAnsweredIDIsNotDeliveredAgainAfterARebuild|TestAnIDThatIsAnsweredDuringAnOutageOfTheStoreOutlivesAnOldDisk'
+    go test ./internal/router -run 'TestNoAnswerLeavesBeforeTheCatalogHasItsID|TestAWakeIsNotShownBeforeTheCatalogHasIt'
+
+## Cost
+
+- Speed: each answer waits for a segment, which concurrent requests share. We sent 300 requests in turn to a running actor, once before and once after,
+  on 32 cores at a load of 70 to 117. The median rose from 9.7 to 15.7 ms on a lone node, and from 17.7 to 26.9 ms with three nodes. A quiet machine and a bucket were not measured.
+- A busy cluster puts a segment for each batch of answers, and no longer ten a second at most. So it also puts snapshots more often.
+- Availability: with fewer than two store servers, or a folder or a bucket that is away, no request is answered. If the catalog's writer dies, every answer waits for the next one.
