@@ -25,12 +25,21 @@ type Timer struct {
 	// for the runtime's own timers, whose names are apart from the guest's.
 	Seq Seq `json:"seq,omitempty"`
 
+	// GaveWay is set only in the timer of an actor that sleeps between two outbound calls.
+	GaveWay Absence `json:"gave_way,omitzero"`
+
 	// Nonce is unique to this timer. The registry sets it, and the fields below.
 	Nonce string `json:"nonce"`
 	// Failed counts the times that the timer has fired without success.
 	Failed int `json:"failed,omitempty"`
 	// Undone counts the failed calls that used up their request ids.
 	Undone int `json:"undone,omitempty"`
+}
+
+// Absence is the sleep of an actor that has given way. It began at Since, and at Limit the actor's calls cease to hold it.
+type Absence struct {
+	Since time.Time `json:"since"`
+	Limit time.Time `json:"limit"`
 }
 
 // CallID returns the request id of the timer's call.

@@ -54,8 +54,8 @@ type response struct {
 	holdUntil time.Time
 }
 
-// call hands a delivered request to the guest, and lets its answer out through the gate.
-func (x *exchange) call(conn net.Conn) error {
+// converse hands a delivered request to the guest, and lets its answer out through the gate.
+func (x *exchange) converse(conn net.Conn) error {
 	defer x.cancel(nil)
 	defer conn.Close()
 	stopClosing := context.AfterFunc(x.lifetime, func() { x.closeGuestConn(conn) })
@@ -133,7 +133,7 @@ func (x *exchange) answer(resp *response) error {
 	}
 	out := x.begin(resp)
 	if x.durable {
-		stopWatching := x.watchRegistry()
+		stopWatching := x.watchRegistry(x.letClientGo)
 		err := x.awaitDurable(resp.first.Header, out)
 		if err == nil && len(resp.timers) > 0 {
 			err = x.dropOldTimers(resp.timers)
@@ -294,7 +294,7 @@ func (x *exchange) clear(endsDurably bool) error {
 	if x.sealed.Load() {
 		return nil
 	}
-	defer x.watchRegistry()()
+	defer x.watchRegistry(x.breakOff)()
 	if endsDurably {
 		if err := x.awaitDurableEnd(); err != nil {
 			return err
@@ -355,7 +355,7 @@ func (x *exchange) interrupted(err error) error {
 		return &actor.Error{Code: actor.Interrupted, Detail: errFellAsleep.Error(), AsleepAt: x.asleepAt}
 	}
 	if errors.Is(err, errNoRegistry) {
-		return actor.Errorf(actor.Unconfirmed, "request %d was delivered, but %v: send it again with the same id", x.entry.Seq, err)
+		return x.unconfirmed()
 	}
 	message := fmt.Sprintf("request %d was delivered, but its answer did not get out: %v", x.entry.Seq, err)
 	return actor.Errorf(actor.Interrupted, "%s", x.local.withAdvice(message, err))
@@ -365,7 +365,7 @@ func (x *exchange) interrupted(err error) error {
 // That keeps the next request from being spent on a guest that is dying, however slowly.
 func (x *exchange) awaitExit() {
 	if x.lifetime.Err() == nil { // Otherwise it was the node that hung up.
-		x.update(func() { x.inc.doubt.noteHangUp(time.Now()) })
+		x.update(func() { x.noteHangUpLocked(time.Now()) })
 	}
 	timeout := time.After(exitWait)
 	for {

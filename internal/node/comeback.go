@@ -8,6 +8,7 @@ import (
 
 // A guest that only its outbound calls keep awake may have to sleep between two of them, if lowering cannot make room for a wake.
 // It leaves as it would for a drain, with no call open, and is resumed a little later with no request.
+// This node does that. In case it is lost, the actor also gets a timer in the registry, which daemon/timer/wake.go fires.
 
 // giveWay puts such a guest to sleep. It does nothing if a call has begun since the view was gathered.
 func (a *localActor) giveWay(v view) bool {

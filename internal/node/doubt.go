@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
 )
 
 // A guest that hangs up in the middle of a request may be dying: its server is gone, and the shell or the agent that started
 // the server will exit too. A checkpoint of it could only crash again, and would replace a sound one. So such a guest is
-// doubted. It is kept awake, and is not saved, until the template's port accepts a connection or the guest has lived on for long.
+// doubted. It is kept awake, and is not saved, until its server accepts a connection or the guest has lived on for long.
 //
 // These times are judgements.
 const (
@@ -28,30 +30,55 @@ type doubt struct {
 	since   time.Time // since is when the guest first hung up.
 	probeAt time.Time // probeAt is when its port is next tried.
 	refused bool      // refused is set once its port has failed to accept.
+	// port is where it hung up, or the template's port if it has hung up on several.
+	port int
+	// epoch is the earliest in which one of those requests began. A cut of that epoch or a later one may already hold the death.
+	epoch actor.Epoch
 }
 
-func (d *doubt) noteHangUp(now time.Time) {
-	d.since = cmp.Or(d.since, now)
+// noteHangUpLocked makes the node doubt the exchange's guest.
+func (x *exchange) noteHangUpLocked(now time.Time) {
+	d := &x.inc.doubt
+	port := cmp.Or(x.Port, x.inc.spec.Port)
+	if d.since.IsZero() {
+		*d = doubt{since: now, port: port, epoch: x.entry.Epoch}
+	}
+	if port != d.port {
+		d.port = x.inc.spec.Port
+	}
+	d.epoch = min(d.epoch, x.entry.Epoch)
 	if now.Sub(d.since) < firstProbeBy {
 		d.probeAt = now.Add(exitWait)
 	}
 }
 
-// probe tries the port of a doubted guest, and ends the doubt if it can. A guest's TCP answers even while the guest has no worker.
-func (a *localActor) probe(v view) {
-	inc := a.inc
-	ctx, cancel := context.WithTimeout(inc.ctx, dialTimeout)
+// withholdsCommit reports whether the save in progress has been uploaded, and must wait for the end of a doubt.
+func (a *localActor) withholdsCommit(v view) bool {
+	s := a.inc.save
+	return v.Doubted() && closed(s.done) && s.err == nil && v.doubt.epoch <= s.checkpoint.Epoch
+}
+
+// accepts reports whether a port of the guest accepts a connection. A guest's TCP answers even while the guest has no worker.
+func (a *localActor) accepts(port int) bool {
+	ctx, cancel := context.WithTimeout(a.inc.ctx, dialTimeout)
 	defer cancel()
-	conn, err := a.instance.Dial(ctx, inc.spec.Port)
+	conn, err := a.instance.Dial(ctx, port)
 	if err == nil {
 		conn.Close()
 	}
+	return err == nil
+}
+
+// probe ends the doubt of a guest if the template's port accepts, or the port on which it hung up.
+func (a *localActor) probe(v view) {
+	inc := a.inc
+	listens := a.accepts(inc.spec.Port) || v.doubt.port != inc.spec.Port && a.accepts(v.doubt.port)
 
 	a.node.mu.Lock()
 	defer a.node.mu.Unlock()
 	switch {
 	case inc.doubt != v.doubt: // The guest has hung up again meanwhile.
-	case err == nil || time.Since(inc.doubt.since) > doubtFor:
+	case listens || time.Since(inc.doubt.since) > doubtFor:
 		inc.doubt = doubt{}
 	default:
 		inc.doubt.refused = true

@@ -42,6 +42,8 @@ type exchange struct {
 	cancel   context.CancelCauseFunc
 	// finished is closed once the guest has no more to say.
 	finished chan struct{}
+	// letGo is closed once the client is to be told that its request is unconfirmed, while the exchange goes on.
+	letGo chan struct{}
 	// caughtUp is set while the router has been sent all that has come from the guest.
 	caughtUp atomic.Bool
 	// upstreamOpen is set while the client of an upgraded connection may have more bytes for the guest.
@@ -75,6 +77,7 @@ func (a *localActor) newExchange(req *queuedRequest) *exchange {
 func (a *localActor) exchangeAt(req *queuedRequest, turn time.Time) *exchange {
 	inc := a.inc
 	x := &exchange{queuedRequest: req, local: a, inc: inc, instance: a.instance, rec: inc.rec, finished: make(chan struct{})}
+	x.letGo = make(chan struct{})
 	x.lifetime, x.cancel = context.WithCancelCause(inc.ctx)
 	x.lastWake.from = "running"
 	if a.lastWake.unused && !req.queued.After(a.lastWake.at) {

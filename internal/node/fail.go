@@ -76,6 +76,8 @@ func (inc *incarnation) recordCrash(cause error) {
 		hadRequest := inc.rec.Seq > inc.activated.Seq
 		step = ownership.Exit(inc.rec, hadRequest, shortCause, time.Now())
 		end = timeline.Crashed
+	case inc.instance == nil: // The guest never started, so one that had given way has yet to come back.
+		step.Record.GaveWay = inc.committed.GaveWay
 	}
 	step = timeline.Abandoned(inc.rec, step, end, fmt.Sprint(cause), time.Now())
 	step.CrashOutput = inc.crashOutput()

@@ -155,7 +155,7 @@ func (a *localActor) awaitEvent(v view, alarm <-chan time.Time) {
 		called = a.inc.outboundCalls.changed
 		markRequests = a.inc.markRequests
 		a.inc.lossCounts.Store(a.inc.staysUnsaved())
-		if a.inc.save != nil {
+		if a.inc.save != nil && !a.withholdsCommit(v) {
 			uploaded = a.inc.save.done
 		}
 	}

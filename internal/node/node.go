@@ -53,6 +53,8 @@ type Config struct {
 	Workers         int
 	Memory          int64 // Memory is the bytes of RAM for all instances, running or frozen.
 	CheckpointEvery time.Duration
+	// RegistryWait is how long an answer waits for a registry that is silent. Zero stands for a minute.
+	RegistryWait time.Duration
 
 	// Stray, if set, reports whether an actor's packs belong only on other machines. It is for the metrics.
 	Stray func(actor.UID) bool

@@ -26,6 +26,8 @@ type save struct {
 	span  *tracing.Span
 	// keepsWakeTimer is set if the actor must have a wake timer before the commit.
 	keepsWakeTimer bool
+	// away is set if the actor is giving way. It must then have a timer that brings it back, before the commit.
+	away actor.Absence
 
 	// These are complete once done is closed.
 	checkpoint ownership.Checkpoint
@@ -45,6 +47,9 @@ func (a *localActor) cut(v view) {
 		inc.lossCounts.Store(false)
 	}
 	s.keepsWakeTimer = inc.needsWakeTimer(v)
+	if inc.gaveWay {
+		s.away = actor.Absence{Since: v.Now.UTC(), Limit: inc.calls.Limit.UTC()}
+	}
 	a.updateScheduler(schedule.State{Wants: a.running(), Saving: true}) // The actor cannot give up its worker during the cut.
 
 	began := time.Now()
@@ -97,6 +102,9 @@ func (s *save) upload(inc *incarnation, progress *atomic.Int64, lent actor.PackI
 	s.err = n.awaitCommit(inc.ctx, lastCommit)
 	if s.err == nil && s.keepsWakeTimer {
 		s.err = n.cfg.Registry.KeepWakeTimer(inc.ctx, inc.activated)
+	}
+	if s.err == nil && !s.away.Since.IsZero() {
+		s.err = n.cfg.Registry.SetComeBackTimer(inc.ctx, inc.activated, s.away)
 	}
 	if s.err != nil {
 		s.span.End(s.err)

@@ -28,6 +28,7 @@ type queuedRequest struct {
 	*peer.Attempt
 	slot     *mailbox.QueuedRequest[*queuedRequest] // slot is its place in the mailbox. A reboot or a change of limits has none.
 	ctx      context.Context                        // ctx ends when its client or its router goes.
+	dismiss  context.CancelFunc                     // dismiss ends ctx.
 	emit     func(peer.Event) error                 // emit sends a part of the answer to the router.
 	queued   time.Time                              // queued is when it reached this node.
 	deadline time.Time                              // deadline is when it is refused, unless it has had its turn.
@@ -75,10 +76,12 @@ func (n *Node) Serve(ctx context.Context, attempt *peer.Attempt, emit func(peer.
 
 // serve runs in the request's own goroutine, and returns when the request has been answered.
 func (n *Node) serve(ctx context.Context, attempt *peer.Attempt, span *tracing.Span, emit func(peer.Event) error) error {
+	ctx, dismiss := context.WithCancel(ctx) // The caller ends its own context, and with it this one.
 	now := time.Now()
 	req := &queuedRequest{
 		Attempt:  attempt,
 		ctx:      ctx,
+		dismiss:  dismiss,
 		span:     span,
 		queued:   now,
 		deadline: now.Add(attempt.Wait),

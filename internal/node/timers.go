@@ -30,6 +30,7 @@ func (x *exchange) addTimers(h http.Header) (names []string, err error) {
 		for i := range timers {
 			timers[i].Seq = x.entry.Seq
 		}
+		defer x.watchRegistry(x.letClientGo)()
 		// The context is the incarnation's, because a checkpoint will hold the request even if the exchange is interrupted.
 		err = x.local.node.cfg.Registry.AddGuestTimers(x.inc.ctx, x.inc.activated, timers)
 	}

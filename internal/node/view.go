@@ -42,7 +42,7 @@ func (a *localActor) observe() view {
 	v.failure = a.failure(v)
 	v.Broken = v.failure != nil
 	if a.inc != nil && a.inc.save != nil {
-		v.Inc.UploadEnded = closed(a.inc.save.done)
+		v.Inc.UploadEnded = closed(a.inc.save.done) && !a.withholdsCommit(v)
 	}
 	return v
 }

@@ -15,6 +15,9 @@ import (
 // wakeTimer names that timer.
 const wakeTimer = "wake"
 
+// comeBackTimer names the timer of an actor that has given way between two outbound calls. Whoever fires it removes it.
+const comeBackTimer = "come-back"
+
 // setWake replaces the wake timer. A zero time removes it.
 func (s *timerSet) setWake(at time.Time) {
 	s.remove(runtimeTimerNamed(wakeTimer))
@@ -48,6 +51,17 @@ func (r *Registry) KeepWakeTimer(ctx context.Context, rec actor.Record) error {
 func (r *Registry) SetWakeTimer(ctx context.Context, rec actor.Record, at time.Time) error {
 	return r.changeTimers(ctx, rec, sameIncarnation, func(set *timerSet) error {
 		set.setWake(at)
+		return nil
+	})
+}
+
+// SetComeBackTimer sees that an actor which is about to give way is resumed even if its node is lost.
+// The error is actor.ErrFenced or ctx's.
+func (r *Registry) SetComeBackTimer(ctx context.Context, rec actor.Record, away actor.Absence) error {
+	t := actor.Timer{Name: comeBackTimer, At: away.Since.Add(actor.WakeCheck).UTC(), Do: actor.DoWake, GaveWay: away, Nonce: rand.Text()}
+	return r.changeTimers(ctx, rec, sameIncarnation, func(set *timerSet) error {
+		set.remove(runtimeTimerNamed(comeBackTimer))
+		set.add(t)
 		return nil
 	})
 }

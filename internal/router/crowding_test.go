@@ -13,6 +13,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/node/nodetest"
 	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/policy/schedule"
+	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // Each guest computes for ever, in a request or under a hold, and the node has room for one of them.
@@ -63,7 +64,7 @@ func (g beating) Footprint(schedule.Rung) int64 { return g.Instance.Footprint(sc
 func (g beating) Resident() int64               { return g.Footprint(schedule.Frozen) }
 
 // giveWay returns an actor that has just been put to sleep between two calls. cameBack gets the result of its ComeBack.
-func giveWay(t *testing.T, cameBack chan<- error) (g *rig, agent actor.ID) {
+func giveWay(t *testing.T, cameBack chan<- error, tweaks ...func(*node.Config)) (g *rig, agent actor.ID) {
 	var starts atomic.Int64
 	g = newRig(t, 1, 2, func(c *node.Config) {
 		c.Memory = 200 << 20
@@ -77,6 +78,9 @@ func giveWay(t *testing.T, cameBack chan<- error) (g *rig, agent actor.ID) {
 			}
 			return in, nil
 		}}
+		for _, tweak := range tweaks {
+			tweak(c)
+		}
 	})
 	g.runtime.Bytes = 130 << 20
 	agent = g.create("agent")
@@ -106,4 +110,67 @@ func TestAPauseKeepsAnActorThatGaveWayAsleep(t *testing.T) {
 	if g.record(agent).Held() {
 		t.Error("the actor was paused, and has been woken with no request")
 	}
+}
+
+// unstartable is a runtime that starts no instance while broken is set.
+type unstartable struct {
+	node.Runtime
+	broken *atomic.Bool
+}
+
+func (rt unstartable) Start(ctx context.Context, rec actor.Record, t actor.Template, gate node.Gate) (node.Instance, error) {
+	if rt.broken.Load() {
+		return nil, context.DeadlineExceeded
+	}
+	return rt.Runtime.Start(ctx, rec, t, gate)
+}
+
+// The actor's node forgets it, as one that is killed does. The registry then has all that another needs, even after a wake has failed.
+func TestAnActorThatGaveWayComesBackWithoutItsNode(t *testing.T) {
+	t.Parallel()
+	var broken atomic.Bool
+	g, agent := giveWay(t, nil, func(c *node.Config) {
+		c.ComeBack = func(context.Context, actor.Record, time.Time) error { return nil }
+		c.Runtime = unstartable{c.Runtime, &broken}
+	})
+	g.await(func() bool { return g.record(agent).GaveWay })
+	timers := g.timers(agent)
+	if len(timers) != 1 || time.Until(timers[0].At) > actor.WakeCheck {
+		t.Fatalf("the actor has the timers %+v", timers)
+	}
+
+	g.routers[0].drop(t.Context(), peer.Drop{UID: g.record(agent).UID}, "node-0")
+	broken.Store(true)
+	hasty := call(agent, "2", "/")
+	hasty.Wait = 2 * time.Second
+	g.wantError(g.do(0, hasty), actor.NotDelivered)
+	broken.Store(false)
+	g.await(func() bool { return !g.record(agent).Held() })
+
+	g.check(g.routers[0].BringBack(t.Context(), g.record(agent), timers[0].GaveWay))
+	if rec := g.record(agent); !rec.Held() || !rec.Unsaved {
+		t.Errorf("the actor does not go on with its calls: %+v", rec)
+	}
+}
+
+// unlowerable is a guest whose lowering would free nothing. It stands for many guests whose sandboxes fill the node.
+type unlowerable struct{ node.Instance }
+
+func (g unlowerable) Footprint(schedule.Rung) int64 { return g.Instance.Footprint(schedule.Frozen) }
+func (g unlowerable) Resident() int64               { return g.Footprint(schedule.Frozen) }
+
+func TestSandboxesUnderHoldsKeepNoWakeOut(t *testing.T) {
+	if knownbug.Open(t, "NEW-21") {
+		return
+	}
+	g := newRig(t, 1, 2, func(c *node.Config) {
+		c.Memory = 200 << 20
+		c.Runtime = altered{c.Runtime, func(in node.Instance) (node.Instance, error) { return unlowerable{in}, nil }}
+	})
+	g.runtime.Bytes = 130 << 20
+	g.want(g.do(0, call(g.create("holder"), "1", "/hold")), "1")
+	time.Sleep(aWhile)
+	req := call(g.create("other"), "1", "/")
+	req.Wait = 15 * time.Second
+	g.want(g.do(0, req), "1")
 }

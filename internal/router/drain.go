@@ -104,8 +104,14 @@ func (r *Router) HandOver(ctx context.Context, rec actor.Record, holdUntil time.
 // ComeBack resumes an actor that this node has put to sleep between two outbound calls, because RAM was short.
 // It keeps trying until limit, when those calls would have ceased to hold the actor.
 func (r *Router) ComeBack(ctx context.Context, rec actor.Record, limit time.Time) error {
-	first := time.Now().Add(comeBackAfter) // Every try counts as having arrived then, and so keeps the actor's place in line.
-	for pause := comeBackAfter; wait.Sleep(ctx, pause) == nil && time.Now().Before(limit); pause = pollEvery {
+	return r.BringBack(ctx, rec, actor.Absence{Since: time.Now(), Limit: limit})
+}
+
+// BringBack is ComeBack for an actor that gave way earlier, perhaps on another node.
+func (r *Router) BringBack(ctx context.Context, rec actor.Record, away actor.Absence) error {
+	limit := away.Limit
+	first := away.Since.Add(comeBackAfter) // Every try counts as having arrived then, and so keeps the actor's place in line.
+	for pause := time.Until(first); wait.Sleep(ctx, pause) == nil && time.Now().Before(limit); pause = pollEvery {
 		req := &Request{ID: rec.ID, UID: rec.UID, Kind: peer.Resume, Arrived: first, Wait: time.Since(first) + comeBackWait}
 		req.Hold = peer.Hold{UID: rec.UID, Calls: true, CallsFor: time.Until(limit)}
 		err := r.Do(ctx, req, func(peer.Event) error { return nil })

@@ -14,6 +14,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/nodetest"
 	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // A guest may send its header first, and then do the work. The end of a durable answer, and its replay, wait for that work's checkpoint.
@@ -57,25 +58,30 @@ func TestTheEndOfADurableAnswerWaitsForItsCheckpoint(t *testing.T) {
 	}
 }
 
-// deafened is a guest whose port refuses while deaf is set.
+// deafened is a guest whose template's port refuses while deaf is set.
 type deafened struct {
 	node.Instance
 	deaf *atomic.Bool
 }
 
 func (g deafened) Dial(ctx context.Context, port int) (net.Conn, error) {
-	if g.deaf.Load() {
+	if g.deaf.Load() && port == 0 {
 		return nil, syscall.ECONNREFUSED
 	}
 	return g.Instance.Dial(ctx, port)
 }
 
+// deafen is a tweak for newRig.
+func deafen(deaf *atomic.Bool) func(*node.Config) {
+	return func(cfg *node.Config) {
+		cfg.Runtime = altered{cfg.Runtime, func(g node.Instance) (node.Instance, error) { return deafened{g, deaf}, nil }}
+	}
+}
+
 func TestAGuestThatHungUpIsSavedOnlyOnceItListensAgain(t *testing.T) {
 	var cuts atomic.Int64
 	var deaf atomic.Bool
-	g := newRig(t, 1, 1, countCuts(&cuts), func(cfg *node.Config) {
-		cfg.Runtime = altered{cfg.Runtime, func(g node.Instance) (node.Instance, error) { return deafened{g, &deaf}, nil }}
-	})
+	g := newRig(t, 1, 1, countCuts(&cuts), deafen(&deaf))
 	g.runtime.Serve = func(*nodetest.Instance, http.ResponseWriter, *http.Request) {
 		deaf.Store(true)
 		panic(http.ErrAbortHandler)
@@ -94,6 +100,71 @@ func TestAGuestThatHungUpIsSavedOnlyOnceItListensAgain(t *testing.T) {
 	}
 	deaf.Store(false)
 	g.want(<-patient, "", peer.HeaderRollbacks, "0")
+}
+
+// The server may have died just before the cut, and the node hears of that only during the upload.
+func TestACutIsNotCommittedOnceAStreamInItHasBroken(t *testing.T) {
+	t.Parallel()
+	var cuts atomic.Int64
+	var deaf atomic.Bool
+	g := newRig(t, 1, 1, countCuts(&cuts), deafen(&deaf))
+	g.runtime.Serve = func(self *nodetest.Instance, w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/doomed" {
+			http.NewResponseController(w).Flush()
+			<-g.proceed
+			panic(http.ErrAbortHandler)
+		}
+	}
+	defer deaf.Store(false)
+	a := g.create("a")
+	resumeSaves := g.stallSaves()
+	stream := g.start(0, call(a, "1", "/doomed"))
+	req := call(a, "2", "/")
+	req.Durable = true
+	durable := g.start(0, req)
+	g.await(func() bool { return cuts.Load() > 0 })
+	deaf.Store(true)
+	close(g.proceed)
+	<-stream
+	resumeSaves()
+	g.wantHeld("the durable answer", durable)
+	if head := g.record(a).Head; head.Epoch > 0 {
+		t.Errorf("checkpoint %d holds a guest that may be dying", head.Epoch)
+	}
+	deaf.Store(false)
+	g.want(<-durable, "", peer.HeaderRollbacks, "0")
+}
+
+func TestAGuestThatHungUpOnAnotherPortIsSavedIfThatPortListens(t *testing.T) {
+	t.Parallel()
+	var deaf atomic.Bool
+	deaf.Store(true)
+	g := newRig(t, 1, 1, deafen(&deaf))
+	defer deaf.Store(false)
+	g.runtime.Serve = func(*nodetest.Instance, http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
+	a := g.create("a")
+	req := call(a, "1", "/")
+	req.Port = 3000
+	g.wantError(g.do(0, req), actor.Interrupted)
+	hasty := pause(a)
+	hasty.Wait = 10 * time.Second
+	g.want(g.do(0, hasty), "", peer.HeaderRollbacks, "0")
+}
+
+// To the node, this guest is like one that has closed its port on purpose, and that one must be saved.
+func TestAGuestWhoseServerDiedBetweenRequestsIsNotSaved(t *testing.T) {
+	if knownbug.Open(t, "NEW-20") {
+		return
+	}
+	var deaf atomic.Bool
+	g := newRig(t, 1, 1, deafen(&deaf))
+	defer deaf.Store(false)
+	a := g.create("a")
+	g.want(g.do(0, call(a, "1", "/")), "1")
+	deaf.Store(true)
+	hasty := pause(a)
+	hasty.Wait = time.Second
+	g.wantError(g.do(0, hasty), actor.NotDelivered)
 }
 
 // gated is a registry whose confirmations wait until open is closed.

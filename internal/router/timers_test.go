@@ -1,7 +1,9 @@
 package router
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -99,5 +101,57 @@ func TestANodeThatStopsSavesNoRequestWithoutItsTimer(t *testing.T) {
 	<-answer
 	if rec, timers := g.record(id), g.timers(id); rec.Settled != 1 || rec.Rollbacks != 0 || len(timers) != 1 {
 		t.Errorf("the actor is saved as %+v, with the timers %v", rec, timers)
+	}
+}
+
+// silenced is a registry that confirms nothing, and adds no timer, while quiet is set.
+type silenced struct {
+	node.Registry
+	quiet *atomic.Bool
+}
+
+func (s silenced) await(ctx context.Context) {
+	for s.quiet.Load() && ctx.Err() == nil {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func (s silenced) Confirm(ctx context.Context, rec actor.Record) error {
+	s.await(ctx)
+	return cmp.Or(ctx.Err(), s.Registry.Confirm(ctx, rec))
+}
+
+func (s silenced) AddGuestTimers(ctx context.Context, rec actor.Record, timers []actor.Timer) error {
+	s.await(ctx)
+	return s.Registry.AddGuestTimers(ctx, rec, timers)
+}
+
+// The client is let go, and the timer is still put off, whether the registry falls silent before the checkpoint or during it.
+func TestAnAnswerThatSetsATimerIsUnconfirmedWhileTheRegistryIsSilent(t *testing.T) {
+	for _, timersBefore := range []int{1, 2} {
+		t.Run(fmt.Sprint(timersBefore), func(t *testing.T) {
+			var quiet atomic.Bool
+			g, id := newTimerRig(t, func(cfg *node.Config) {
+				cfg.Registry = silenced{cfg.Registry, &quiet}
+				cfg.RegistryWait = 6 * time.Second
+			})
+			defer quiet.Store(false)
+			g.want(g.do(0, call(id, "1", "/")), "1")
+			resumeSaves := g.stallSaves()
+			quiet.Store(timersBefore == 1)
+			answer := g.start(0, call(id, "2", "/"))
+			g.await(func() bool { return len(g.timers(id)) == timersBefore })
+			quiet.Store(true)
+			g.await(func() bool { return len(answer) > 0 })
+			g.wantError(<-answer, actor.Unconfirmed)
+
+			quiet.Store(false)
+			resumeSaves()
+			g.want(g.do(0, call(id, "2", "/")), "1 2", peer.HeaderRollbacks, "0")
+			g.await(func() bool {
+				timers := g.timers(id)
+				return len(timers) == 1 && timers[0].Seq == 2
+			})
+		})
 	}
 }

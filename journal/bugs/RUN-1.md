@@ -15,7 +15,7 @@ Room goes alternately to a wake and to an actor that comes back, so neither star
 
 Lowering alone is not enough, since 60 sandboxes do not fit on such a node. So an actor that is only between two calls may be put to sleep there, and its node resumes it later (`internal/node/comeback.go`).
 The actor's record says so (`GaveWay`). Any wake therefore goes on with its calls, and a pause calls the resume off.
-Only that node has the task of resuming it. The loss of the node leaves the actor asleep, with all of its state, until its next request.
+Before the release the actor also gets a timer in the registry, so another node resumes it if its own is lost.
 
 ## Test
 
@@ -30,3 +30,12 @@ The second is a test of liveness over 100 random mixes of actors that wait, beat
 
 Only a node that is out of RAM pays. Each turn costs a save and a lowering, and a busy actor may stand still for many seconds. The script's 60 wakes took about a second each.
 In the model, with 20 actors of up to 1.2 times the node's RAM, the slowest wake took 35 s and the slowest return 92 s. A resume between nodes has a new field, `Hold.CallsFor`, and a record has a new optional part.
+
+## Review
+
+A second engineer found two ways in which an actor that had given way never went on: its node was lost, or the wake that was to bring it back failed to start the guest.
+Both are mended, by the timer `come-back` and by keeping `GaveWay` through such a wake. Each sleep of this kind now costs at least three more writes to the registry.
+Sandboxes under real holds can still fill a node, which is [NEW-21](NEW-21.md).
+
+    go test ./internal/router -run TestAnActorThatGaveWayComesBackWithoutItsNode
+    go test ./internal/daemon/timer -run TestTheTimerOfAnActorThatGaveWayFiresUntilItIsNoLongerNeeded

@@ -10,7 +10,7 @@ After a hang-up the node waited for a second, and asked only whether pid 1 was e
 
 ## Fix
 
-A guest that hangs up in a request is doubted (`internal/node/doubt.go`). It stays awake, and no checkpoint is cut, until the template's port accepts a connection or a minute has passed.
+A guest that hangs up in a request is doubted (`internal/node/doubt.go`). It stays awake, and no checkpoint is cut, until that port or the template's accepts a connection, or a minute has passed.
 A pause waits meanwhile, and is refused with the cause if its wait ends first.
 
 The node has no sign of a server that dies between two requests, and it believes a guest that has lived on for a minute. Such a guest can still be saved just before it exits.
@@ -25,3 +25,11 @@ The scripts' guests take 2 s and 20 s to exit. The planted bug is `dying-guest-i
 ## Cost
 
 A guest that hangs up and lives on is not saved for a second, and sees one empty connection. One that has stopped listening for good delays its checkpoints, a drain or a shutdown by up to a minute.
+
+## Review
+
+A second engineer broke it in two ways, and mended both. A cut that was being uploaded when a stream in it broke was still committed. Its commit now waits for the end of the doubt.
+And a guest that hung up on another port could be neither saved nor paused for a minute if the template's port was closed, though the server that hung up still listened.
+A server that dies between two requests is still not noticed, which is [NEW-20](NEW-20.md).
+
+    go test ./internal/router -run 'TestACutIsNotCommittedOnceAStreamInItHasBroken|TestAGuestThatHungUpOnAnotherPortIsSavedIfThatPortListens'

@@ -38,6 +38,7 @@ const (
 type Router interface {
 	Do(ctx context.Context, req *router.Request, emit func(peer.Event) error) error
 	Forget(ctx context.Context, rec actor.Record)
+	BringBack(ctx context.Context, rec actor.Record, away actor.Absence) error
 }
 
 // Config describes one node's part in firing timers.
@@ -55,11 +56,14 @@ type Config struct {
 
 	// waking has a value for each actor that this node is waking. Run makes it.
 	waking chan struct{}
+	// bringingBack is the same for actors that have given way.
+	bringingBack chan struct{}
 }
 
 // Run works until ctx ends.
 func Run(ctx context.Context, c Config) {
 	c.waking = make(chan struct{}, maxWaking)
+	c.bringingBack = make(chan struct{}, maxWaking)
 	var counting sync.WaitGroup
 	counting.Go(func() { c.keepClock(ctx) })
 	defer counting.Wait()
@@ -119,6 +123,9 @@ func (c Config) fire(ctx context.Context, d registry.Due) error {
 	}
 	if t.Do == actor.DoDelete {
 		return c.delete(ctx, d, t)
+	}
+	if !t.GaveWay.Since.IsZero() {
+		return c.comeBack(ctx, d, t)
 	}
 	if t.Do == actor.DoWake {
 		return c.wake(ctx, d, t)

@@ -69,6 +69,36 @@ func (c Config) keepAwake(ctx context.Context, d registry.Due) (time.Duration, e
 	return actor.WakeCheck, err
 }
 
+// comeBack fires the timer of an actor that has given way between two outbound calls. Its own node has most likely resumed it.
+// The timer stays while the actor has an incarnation, since that may be the one that is giving way, or a wake that will fail.
+func (c Config) comeBack(ctx context.Context, d registry.Due, t actor.Timer) error {
+	rec, _, err := c.Registry.Get(ctx, d.ID)
+	if err != nil {
+		return err
+	}
+	if !rec.GaveWay && !rec.Held() || time.Now().After(t.GaveWay.Limit) {
+		return c.Registry.Timers().Fired(ctx, d, t)
+	}
+	after := actor.WakeCheck
+	if rec.GaveWay && !c.bringBack(ctx, rec, t.GaveWay) {
+		after = rand.N(putOff)
+	}
+	return c.Registry.Timers().Postpone(ctx, d, t, time.Now().Add(after))
+}
+
+// bringBack tries for a while to resume such an actor, and reports whether that is no longer needed.
+func (c Config) bringBack(ctx context.Context, rec actor.Record, away actor.Absence) bool {
+	select {
+	case c.bringingBack <- struct{}{}:
+		defer func() { <-c.bringingBack }()
+	case <-time.After(turnWait):
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestWait)
+	defer cancel()
+	return c.Router.BringBack(ctx, rec, away) == nil
+}
+
 // ask pauses or resumes an actor.
 func (c Config) ask(ctx context.Context, d registry.Due, kind peer.Kind) error {
 	req := &router.Request{ID: d.ID, UID: d.UID, Kind: kind, Arrived: time.Now(), Wait: requestWait}

@@ -1,0 +1,75 @@
+package timer
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/registrytest"
+)
+
+// bringer is a router that counts the calls of BringBack, and fails them.
+type bringer struct {
+	Router
+	calls *int
+}
+
+func (b bringer) BringBack(context.Context, actor.Record, actor.Absence) error {
+	*b.calls++
+	return errors.New("no room")
+}
+
+func TestTheTimerOfAnActorThatGaveWayFiresUntilItIsNoLongerNeeded(t *testing.T) {
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	ctx := t.Context()
+	reg := registrytest.Start(t).Connect(t)
+	self := actor.Node{Holder: actor.Holder{Node: "a", Boot: 1}}
+	_, err := reg.Join(ctx, self, time.Hour)
+	check(err)
+	uid, err := reg.BeginTemplate(ctx, "t", self.Holder)
+	check(err)
+	check(reg.CommitTemplate(ctx, actor.Template{Name: "t", UID: uid}, nil))
+	rec, _, err := reg.Create(ctx, "agent", "t")
+	check(err)
+	apply := func(s ownership.Step) {
+		t.Helper()
+		rec, _, err = reg.Apply(ctx, s)
+		check(err)
+	}
+
+	calls := 0
+	c := Config{Registry: reg, Router: bringer{calls: &calls}, bringingBack: make(chan struct{}, 1)}
+	// fire fires the timer without waiting for its time.
+	fire := func(when string, wantCalls, wantTimers int) {
+		t.Helper()
+		timers, err := reg.Timers().List(ctx, rec)
+		check(err)
+		check(reg.Timers().Postpone(ctx, registry.Due{ID: rec.ID, UID: rec.UID}, timers[0], time.Now().Add(-time.Minute)))
+		due, err := reg.Timers().Due(ctx, sharesOf("a", []string{"a"}), time.Now(), 1)
+		check(err)
+		check(c.fire(ctx, due[0]))
+		timers, err = reg.Timers().List(ctx, rec)
+		check(err)
+		if calls != wantCalls || len(timers) != wantTimers {
+			t.Fatalf("%s, there have been %d tries, and the timers are %+v", when, calls, timers)
+		}
+	}
+
+	apply(ownership.Activate(rec, self.Holder))
+	check(reg.SetComeBackTimer(ctx, rec, actor.Absence{Since: time.Now(), Limit: time.Now().Add(time.Hour)}))
+	fire("before the release", 0, 1)
+	rec.GaveWay = true
+	apply(ownership.CommitAndRelease(rec, ownership.Checkpoint{}))
+	fire("while the actor sleeps", 1, 1)
+	apply(ownership.StayAsleep(rec))
+	fire("after a pause", 1, 0)
+}
