@@ -239,7 +239,10 @@ func (x *exchange) passGate() {
 // The header, the first bytes of the body and its end go to the gate at once. The rest waits for the node's next round.
 func (x *exchange) relay(e peer.Event, out *bodyBuffer) error {
 	// The client of an answer that has not begun can be told that it is unconfirmed, so this wait has a bound.
-	if err := x.inc.awaitRecorded(x.lifetime); err != nil {
+	stopWatching := x.watchRegistry(x.breakOff)
+	err := x.inc.awaitRecorded(x.lifetime)
+	stopWatching()
+	if err != nil {
 		return x.interrupted(err)
 	}
 	x.recorded = true

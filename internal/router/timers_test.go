@@ -104,7 +104,7 @@ func TestANodeThatStopsSavesNoRequestWithoutItsTimer(t *testing.T) {
 	}
 }
 
-// silenced is a registry that confirms nothing, and adds no timer, while quiet is set.
+// silenced is a registry that confirms and records nothing, and adds no timer, while quiet is set.
 type silenced struct {
 	node.Registry
 	quiet *atomic.Bool
@@ -119,6 +119,11 @@ func (s silenced) await(ctx context.Context) {
 func (s silenced) Confirm(ctx context.Context, rec actor.Record) error {
 	s.await(ctx)
 	return cmp.Or(ctx.Err(), s.Registry.Confirm(ctx, rec))
+}
+
+func (s silenced) AwaitRecorded(ctx context.Context, revision int64) error {
+	s.await(ctx)
+	return cmp.Or(ctx.Err(), s.Registry.AwaitRecorded(ctx, revision))
 }
 
 func (s silenced) AddGuestTimers(ctx context.Context, rec actor.Record, timers []actor.Timer) error {
@@ -154,4 +159,18 @@ func TestAnAnswerThatSetsATimerIsUnconfirmedWhileTheRegistryIsSilent(t *testing.
 			})
 		})
 	}
+}
+
+func TestAnAnswerIsUnconfirmedIfTheRegistryFallsSilentBeforeItsIDIsRecorded(t *testing.T) {
+	t.Parallel()
+	var quiet atomic.Bool
+	g := newRig(t, 1, 1, func(cfg *node.Config) {
+		cfg.Registry = silenced{cfg.Registry, &quiet}
+		cfg.RegistryWait = 6 * time.Second
+	})
+	defer quiet.Store(false)
+	g.runtime.Serve = func(*nodetest.Instance, http.ResponseWriter, *http.Request) { quiet.Store(true) }
+	answer := g.start(0, call(g.create("a"), "1", "/"))
+	g.await(func() bool { return len(answer) > 0 })
+	g.wantError(<-answer, actor.Unconfirmed)
 }

@@ -25,5 +25,6 @@ A stream that has bytes to send no longer outlives a loss of the quorum that las
 
 A second engineer found that an answer which set a timer still waited without limit. If the registry fell silent a little later, the exchange was ended, and the timer that the guest had replaced was never dropped.
 Both are mended: the client gets `unconfirmed`, and the exchange goes on without it. Each delivered request costs one more goroutine, which was not measured.
+The wait for the catalog that [REG-10](REG-10.md) added had no limit either while the registry was silent, and now has the same one.
 
-    go test ./internal/router -run TestAnAnswerThatSetsATimerIsUnconfirmedWhileTheRegistryIsSilent
+    go test ./internal/router -run 'TestAnAnswer.*IsUnconfirmed'
