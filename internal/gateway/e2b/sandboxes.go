@@ -268,7 +268,7 @@ func (s *Server) pause(w http.ResponseWriter, r *http.Request, g token.Grant) er
 }
 
 // save puts an E2B sandbox's actor to sleep, with its memory. The first try has a short wait, so that calls which are
-// still open are soon broken off. If that is too short to deliver the pause, the second has the client's whole wait.
+// still open are soon broken off. If that is too short to complete the pause, the second has the client's whole wait.
 // If reportsCrash is set, a crash that no client has been told of is an error.
 func (s *Server) save(ctx context.Context, ws registry.Workspace, reportsCrash bool) (err error) {
 	for _, timeout := range []time.Duration{pauseWait, waitFrom(ctx)} {
@@ -278,7 +278,7 @@ func (s *Server) save(ctx context.Context, ws registry.Workspace, reportsCrash b
 		req.Wait = timeout
 		err = s.Router.Do(ctx, req, func(peer.Event) error { return nil })
 		s.Count(err, false)
-		if actor.CodeOf(err) != actor.NotDelivered {
+		if code := actor.CodeOf(err); code != actor.NotDelivered && code != actor.Unconfirmed {
 			break
 		}
 	}

@@ -1,0 +1,37 @@
+package e2b
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/router"
+	"github.com/torpor-dev/torpor/internal/support/wait"
+	"github.com/torpor-dev/torpor/internal/telemetry/metrics"
+)
+
+// slowCatalog is a registry with one actor, which has been saved. It takes longer than pauseWait to confirm that.
+type slowCatalog struct{ router.Registry }
+
+func (slowCatalog) Get(_ context.Context, id actor.ID) (actor.Record, bool, error) {
+	return actor.Record{ID: id, CommitRevision: 1}, false, nil
+}
+
+func (slowCatalog) CatalogMark() int64 { return 0 }
+
+func (slowCatalog) AwaitCatalog(ctx context.Context, _ int64, _ bool) error {
+	return wait.Sleep(ctx, 3*pauseWait)
+}
+
+func TestAPauseWhoseShortTryIsUnconfirmedGetsTheClientsWholeWait(t *testing.T) {
+	r := router.New(router.Config{Registry: slowCatalog{}, Lapsed: func() time.Time { return time.Time{} },
+		Metrics: metrics.New(), Log: slog.New(slog.DiscardHandler)})
+	s := &Server{Config: Config{Router: r, Count: func(error, bool) {}}}
+	ctx := context.WithValue(t.Context(), waitKey{}, time.Minute)
+	if err := s.save(ctx, registry.Workspace{ID: "box"}, true); err != nil {
+		t.Error(err)
+	}
+}
