@@ -20,3 +20,7 @@ A pause gets its turn once the last response has begun. If its wait was over, it
 ## Cost
 
 A pause whose wait is over may take 250 ms longer, plus the time of one confirmation.
+
+## Review
+
+A second engineer saw `TestAPauseCutsOnlyAResponseWhoseHeaderHasGoneOut` fail on the code before the fix, and found no hole by reading. The script was not run on the old code. The reproduction is unchanged but for its mark.

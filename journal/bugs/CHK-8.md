@@ -20,3 +20,8 @@ The delay is removed, for every actor, with the code that told the node of the l
 
 A coding agent's turn of 40 s is saved 4.2 times and stores 25 MiB, where it was saved 1.1 times and stored 7 to 11 MiB.
 Those figures were [measured when the delay was added](../agents.md), and not again. The processor time of a turn rises too, which was not measured.
+
+## Review
+
+A second engineer read the rule for a cut, and nothing in it depends on a trickle now. The script was not run on the old code.
+`TestATricklePutsOffOnlyWhatNobodyWasPromised` and the field `wantTrickle` demanded the delay and its signal, so they were rightly deleted. The checks of batching are as they were.

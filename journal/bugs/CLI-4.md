@@ -19,3 +19,7 @@ A pause cuts only a response whose header has gone out, and that began over 250 
 ## Cost
 
 A pause whose wait is over may take 250 ms longer, plus the time of one confirmation.
+
+## Review
+
+The review of [CHK-7](CHK-7.md) covers its cause. The test with E2B's SDK was not run on the old code.

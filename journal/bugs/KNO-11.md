@@ -26,3 +26,8 @@ The first test runs the dashboard's test while addresses come and go around it.
 ## Cost
 
 A cluster that `torpor verify` has started can no longer be reached from the machine's own namespace. Use `nsenter --net --target PID` to look at one.
+
+## Review
+
+A second engineer read the change. The dashboard's test is stricter than it was, since it no longer loads a page again, and it has lost no assertion.
+It no longer logs why a request failed. The tests of `./test` and `./test/faults` that the review ran passed in the new namespace.

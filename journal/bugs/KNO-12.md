@@ -26,3 +26,9 @@ At a machine's load of 150, every node had such wakes, 10 in all, within 30 s.
 ## Cost
 
 None to the product.
+
+## Review
+
+A second engineer compared the scenario with the old one, and ran it once on a busy machine, where it passed. The faults, the seed, the 90 s and the four demands are the same,
+and the pairs are audited and recorded like any other actor. One thing is less strict: the wake from the compressed rung need no longer come from the usual load, and may come after the faults have ended.
+The old scenario accepted a late one too, and its load was not sure to bring one about, so the change is accepted. The figures above suggest that few faults meet a compressed guest, before the change or after it.

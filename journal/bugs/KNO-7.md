@@ -20,3 +20,7 @@ The others step aside for it, as in [RUN-1](RUN-1.md). It counts as alone once t
 ## Cost
 
 Such an actor takes the node past its bound by up to a quarter of the guests' RAM more than it did.
+
+## Review
+
+A second engineer read the scheduler's rule, and ran the reproduction and the tests of the bounds on RAM, which passed. The reproduction is unchanged but for its mark.

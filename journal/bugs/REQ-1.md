@@ -24,3 +24,8 @@ The planted bug is `durable-end-does-not-wait`.
 
 A durable answer whose body takes over 250 ms costs a second checkpoint, and its end comes that much later. That checkpoint also waits for any later request to begin its response.
 Other answers cost nothing more. The time was not measured. A kept answer may have one more header, which no client sees.
+
+## Review
+
+A second engineer followed bodies of known and unknown length, replays, slow clients, pauses and failed cuts through the code, and found no way for an end to pass before its checkpoint.
+The test in `internal/router` fails on the code before the fix. The reproduction is unchanged but for its mark.

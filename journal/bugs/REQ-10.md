@@ -20,3 +20,7 @@ Only the actor's own uploads count as progress without limit. A cut, or the uplo
 ## Cost
 
 A pause or a fork whose sound cut ends over 15 s after its wait is refused, and must be sent again. The answer to one that is stuck may still come that much after its wait.
+
+## Review
+
+A second engineer saw `TestAPauseWhoseSaveIsStuckIsRefused/cut` fail on the code before the fix, and found no hole by reading. The reproductions are unchanged but for their marks.

@@ -19,3 +19,7 @@ The node says whether the running instance was started with another size. If so,
 ## Cost
 
 None is known.
+
+## Review
+
+A second engineer checked only that the reproduction is unchanged but for its mark.

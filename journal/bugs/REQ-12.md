@@ -19,3 +19,7 @@ That resume now always waits for the port (`peer.Request.AwaitPort`).
 ## Cost
 
 A message between nodes has one more field.
+
+## Review
+
+A second engineer read the node's part, and found no hole. No new attack was run. The reproduction is unchanged but for its mark.

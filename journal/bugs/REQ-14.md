@@ -20,3 +20,10 @@ If the release is already on its way to the registry, or the node falls silent a
 ## Cost
 
 Some pauses and moves get 504 where they got 503. If the node fails near the end of the wait, that answer comes up to 1.8 s after its last word, where it came after 0.9 s.
+
+## Review
+
+A second engineer saw the test fail on the code before the fix. The limit of 900 ms without progress is the one that the router had before, so it refuses no more pauses than it did.
+But E2B's pause tries first with a wait of a second, and tried again only after `not_delivered`. So a slow commit now failed it with 504. It now tries again after `unconfirmed` too.
+
+    go test ./internal/gateway/e2b -run TestAPauseWhoseShortTryIsUnconfirmedGetsTheClientsWholeWait

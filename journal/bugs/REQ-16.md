@@ -19,3 +19,8 @@ Once a client is slow and the guest has finished, `exchange.seal` takes all the 
 ## Cost
 
 A slow client costs one more confirmation. Up to about 2 MiB of an answer that was confirmed in time may reach its client after the actor has moved.
+
+## Review
+
+A second engineer saw the test fail on the code before the fix. The rest of a sealed answer passes the same gate as any other, with the wait of a durable end.
+The three planted bugs of `relay` were rewritten for `exchange.clear`. Each still skips the same confirmation, and names the same test.

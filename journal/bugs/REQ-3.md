@@ -20,3 +20,7 @@ and the exchange goes on until the guest closes or falls silent. If the connecti
 ## Cost
 
 A guest that ignores its client's end stays busy for 10 to 20 s. One whose connection is cut by a pause sees a reset, where it saw an end of file.
+
+## Review
+
+A second engineer read the node's and the router's parts, and found no hole. No new attack was run. The reproduction is unchanged but for its mark.

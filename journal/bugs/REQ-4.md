@@ -19,3 +19,7 @@ With gVisor's patch 0170, the wait for a worker does not count. The second that 
 ## Cost
 
 On a busy node, the end of such an answer can wait for more than a second. The sandbox build changes.
+
+## Review
+
+A second engineer checked only that the reproduction is unchanged but for its mark.

@@ -19,3 +19,7 @@ The socket lingers for zero seconds from the start of such an answer until its c
 ## Cost
 
 Each answer of unknown length to an HTTP/1.0 client costs two more system calls.
+
+## Review
+
+A second engineer checked only that the reproduction is unchanged but for its mark.

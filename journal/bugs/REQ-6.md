@@ -19,3 +19,7 @@ Only an instance that has really booted, and has not yet accepted a connection, 
 ## Cost
 
 A boot that takes over 20 s on a node whose workers are wanted is interrupted, and goes on in its next turn.
+
+## Review
+
+A second engineer read the fix, and found no hole in it. No new attack was run. The reproduction is unchanged but for its mark.

@@ -19,3 +19,7 @@ With gVisor's patch 0170 the sentry answers at once, and may say that it does no
 ## Cost
 
 The end of such an answer may come up to 100 ms after the verdict is known. The sandbox build changes.
+
+## Review
+
+A second engineer checked only that the reproduction is unchanged but for its mark.

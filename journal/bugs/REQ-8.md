@@ -22,3 +22,7 @@ The first shows the bug only if the node has measured the large actor in time. T
 ## Cost
 
 If the guess was right, that actor takes the node past its bound, as any guest that grows does.
+
+## Review
+
+A second engineer read the fix, and found no hole in it. No new attack was run. The reproduction is unchanged but for its mark.

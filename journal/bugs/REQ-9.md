@@ -22,3 +22,7 @@ The first shows the bug only while the holder is wholly quiet. The second depend
 ## Cost
 
 None is known.
+
+## Review
+
+A second engineer read the fix, and found no hole in it. No new attack was run. The reproduction is unchanged but for its mark.
