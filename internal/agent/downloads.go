@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"hash/crc32"
 	"io/fs"
 	"os"
 	"slices"
@@ -29,22 +30,51 @@ type keptFile struct {
 	name      string
 	file      *os.File
 	info      fs.FileInfo
+	ends      uint32 // This is what sumOfEnds gave at first.
 	responses int
 	lastUsed  time.Time
 }
 
+// sumOfEnds returns a checksum of the first and the last page of a file's first size bytes.
+func sumOfEnds(f *os.File, size int64) uint32 {
+	var ends [2 << 12]byte
+	// After a short read the sum differs, which is all that matters.
+	_, _ = f.ReadAt(ends[:len(ends)/2], 0)
+	_, _ = f.ReadAt(ends[len(ends)/2:], size-int64(len(ends)/2))
+	return crc32.ChecksumIEEE(ends[:])
+}
+
+// wasRewritten reports whether the file has been written to, other than by appending to it.
+func (k *keptFile) wasRewritten() bool {
+	now, err := k.file.Stat()
+	switch size := k.info.Size(); {
+	case err != nil || now.Size() < size:
+		return true
+	case now.Size() == size:
+		return !now.ModTime().Equal(k.info.ModTime())
+	default:
+		return sumOfEnds(k.file, size) != k.ends
+	}
+}
+
 // open returns the file of the download that is called name, or else the one at path. The caller must call done.
+// A file that was rewritten is opened afresh, so its ETag shows that the download cannot go on.
 func (t *downloads) open(name, path string) (_ *os.File, _ fs.FileInfo, done func(), _ error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	i := slices.IndexFunc(t.kept, func(k *keptFile) bool { return k.name == name })
+	if i >= 0 && t.kept[i].wasRewritten() {
+		t.kept[i].file.Close()
+		t.kept = slices.Delete(t.kept, i, i+1)
+		i = -1
+	}
 	if i < 0 {
 		f, info, err := openFile(path, os.O_RDONLY)
 		if err != nil || name == "" || len(name) > maxStreamName || info.Size() <= protocol.KeptAbove {
 			return f, info, func() { f.Close() }, err
 		}
 		i = len(t.kept)
-		t.kept = append(t.kept, &keptFile{name: name, file: f, info: info})
+		t.kept = append(t.kept, &keptFile{name: name, file: f, info: info, ends: sumOfEnds(f, info.Size())})
 	}
 	k := t.kept[i]
 	k.responses++

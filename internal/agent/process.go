@@ -95,9 +95,14 @@ func (p *process) spawn(acc account, req protocol.Start, defaults map[string]str
 	maps.Copy(env, defaults)
 	maps.Copy(env, p.Config.Envs)
 	argv := append([]string{p.Config.Cmd}, p.Config.Args...)
-	if path := cmp.Or(p.Config.Envs["PATH"], defaults["PATH"]); path != "" && isLoginCommand(argv) {
-		// The shell reads /etc/profile first, which sets a PATH of its own in most images.
+	// A login shell reads /etc/profile first, which sets a PATH of its own in most images.
+	switch path := cmp.Or(p.Config.Envs["PATH"], defaults["PATH"]); {
+	case path == "":
+	case isLoginCommand(argv):
 		argv[3] = "PATH='" + strings.ReplaceAll(path, "'", `'\''`) + "'; " + argv[3]
+	case slices.Equal(argv, []string{"/bin/bash", "-i", "-l"}): // This is the SDK's terminal.
+		env["TORPOR_PATH"] = path
+		env["PROMPT_COMMAND"] = strings.TrimSpace(env["PROMPT_COMMAND"] + "\nPATH=${TORPOR_PATH-$PATH}; unset TORPOR_PATH")
 	}
 	if p.child, err = spawn(acc, argv, env, acc.resolve(p.Config.Cwd), files.theirs, req.PTY != nil); err != nil {
 		return nil, err

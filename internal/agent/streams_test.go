@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
+	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 func TestAForkDoesNotWaitForItsSourcesClients(t *testing.T) {
@@ -91,6 +92,25 @@ func TestALargeStreamThatHasEndedIsKeptForAClientThatReleases(t *testing.T) {
 		}
 		time.Sleep(2 * deliveryGrace)
 		open(t, table, "later")
+		_, err := table.find("0")
+		check(t, err)
+	})
+}
+
+func TestSmallStreamsThatHaveJustEndedAreKeptHoweverMany(t *testing.T) {
+	if knownbug.Open(t, "CLI-5") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		table := new(streams)
+		for n := range 2 * mostBytes / protocol.KeptAbove {
+			s := open(t, table, fmt.Sprint(n))
+			feed(s, 1, protocol.KeptAbove/2)
+			synctest.Wait()
+			r := httptest.NewRequest(http.MethodPost, "/", nil)
+			r.Header.Set(protocol.HeaderReleases, "true")
+			check(t, s.serve(&call{w: httptest.NewRecorder(), r: r}, 0, ""))
+		}
 		_, err := table.find("0")
 		check(t, err)
 	})

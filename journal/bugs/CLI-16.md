@@ -21,4 +21,9 @@ A job such as `(sleep 1; echo late) &` cannot be told from a server. Its output 
 
 ## Cost
 
-A server that is started as `echo text | server &`, with its output not redirected, delays its command's end by 30 s. A command that leaves its output open costs one search of `/proc`.
+A few jobs pass for filters, and delay their command's end by 30 s: see [NEW-10](NEW-10.md). A command that leaves its output open costs one search of `/proc`.
+
+## Review
+
+The fix took `echo text | server &` for a filter, which is [NEW-10](NEW-10.md), and is mended. The output of `(sleep 2; echo late) &` is still lost.
+To wait for it would hold up every `server &`. `TestTheOutputOfABackgroundJobArrives` is marked as expected to fail.

@@ -10,7 +10,7 @@ The guest agent described a link by `Lstat` alone, and cleaned paths as text. Th
 
 ## Fix
 
-A link has the type and the mode of its target, though a list does not descend into it. A link that comes before `..` is followed first. For the SDK's form of command, the guest agent sets a given `PATH` again after the profile, so any image honours it. A terminal's login shell still sets its own.
+A link has the type and the mode of its target, though a list does not descend into it. A link that comes before `..` is followed first. For the SDK's form of command, the guest agent sets a given `PATH` again after the profile, so any image honours it. A terminal sets it before its first prompt.
 
 ## Test
 
@@ -19,3 +19,7 @@ A link has the type and the mode of its target, though a list does not descend i
 ## Cost
 
 Each symlink in a list costs one more `stat`.
+
+## Review
+
+The symlinks held. A terminal still ignored a given `PATH`, which is mended through `PROMPT_COMMAND`. `TestHardCases/path-in-a-terminal` shows that, and that the user can still change it.

@@ -22,3 +22,8 @@ A move may also lose the last bytes of a stream that was sent to its end. So one
 ## Cost
 
 The guest agent may hold 256 MiB in place of 64, and can refuse a command for a minute.
+
+## Review
+
+The fix holds for streams that have more to send. One case is still open: a command with under 256 KiB of output ends during a move, and over 32 MiB of such output is newer.
+Its handle then ends with `not_found`. To mend that, every command would need one more request. `TestSmallStreamsThatHaveJustEndedAreKeptHoweverMany` is marked as expected to fail.

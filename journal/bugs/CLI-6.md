@@ -19,3 +19,7 @@ A download has a name, under which the guest agent keeps its file open, with its
 ## Cost
 
 A download of over 256 KiB makes one more request, to release its file, which was not measured. If its router dies, a deleted file keeps its room for ten minutes or more. A large list counts against its token's share.
+
+## Review
+
+A file that grows, or is replaced by a rename, is downloaded rightly. One that was rewritten in place was spliced, which is [NEW-11](NEW-11.md), and is mended.

@@ -65,7 +65,7 @@ func TestHardCases(t *testing.T) {
 		"handle-after-a-long-sleep", "resume-during-a-save", "alarm-during-a-sleep", "endless-timeout", "connects-at-once",
 		"download-and-a-refusal", "download-of-a-growing-file", "download-of-a-replaced-file", "listing-and-a-move",
 		"upload-that-fails", "uploads-that-overlap", "streamed-input", "much-streamed-input", "idempotency-key",
-		"late-output", "type-of-a-symlink", "dots-after-a-symlink", "path-in-envs",
+		"late-output", "type-of-a-symlink", "dots-after-a-symlink", "path-in-envs", "path-in-a-terminal",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -1,0 +1,44 @@
+package agent
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
+)
+
+func TestADownloadGoesOnOnlyWhileItsBytesAreThere(t *testing.T) {
+	const size = 2 * protocol.KeptAbove
+	old := strings.Repeat("o", size)
+	for change, content := range map[string]string{
+		"appended to":           old + "more",
+		"cut short":             old[:size/2],
+		"rewritten":             strings.Repeat("n", size),
+		"rewritten, and longer": strings.Repeat("n", size+1),
+		"changed in its middle": old[:size/2] + "n" + old[size/2+1:],
+	} {
+		a := New("", "")
+		path := filepath.Join(t.TempDir(), "file")
+		check(t, os.WriteFile(path, []byte(old), 0o600))
+		check(t, os.Chtimes(path, time.Time{}, time.Unix(1, 0)))
+		req := httptest.NewRequest(http.MethodGet, "/files?path="+path, nil)
+		req.Header.Set(protocol.HeaderDownload, "name")
+		first, rest := httptest.NewRecorder(), httptest.NewRecorder()
+		a.ServeHTTP(first, req)
+
+		check(t, os.WriteFile(path, []byte(content), 0o600))
+		req.Header.Set("Range", "bytes=10-")
+		req.Header.Set("If-Range", first.Header().Get("ETag"))
+		a.ServeHTTP(rest, req)
+		goesOn := rest.Code == http.StatusPartialContent
+		if goesOn != (change == "appended to") || goesOn && rest.Body.String() != old[10:] {
+			t.Errorf("the rest of a file that was %s got %d, with %d bytes", change, rest.Code, rest.Body.Len())
+		}
+		a.downloads.forget("name")
+	}
+}
