@@ -50,8 +50,8 @@ type Workspace struct {
 	Paused bool `json:",omitempty"`
 	// Told is the highest count of rollbacks that any client has been told of.
 	Told uint64 `json:",omitempty"`
-	// Clients has the count that each client has been told of, by the number in its access token. None is above Told.
-	Clients []uint64 `json:",omitempty"`
+	// Clients has the count that each client has been told of, in the order of their numbers. None is above Told.
+	Clients []ClientRun `json:"ClientRuns,omitempty"`
 	// Connects counts the clients that have connected, to number them.
 	Connects uint64 `json:",omitempty"`
 	// LastConnect is a random number from the latest connect. Without it, two at once could store the same bytes,
@@ -62,6 +62,9 @@ type Workspace struct {
 	// Grants are those of the latest access tokens. Without the cluster's secret they are of no use.
 	Grants []token.Grant
 }
+
+// ClientRun says that the clients from the number From, and up to the next run, have been told of Told rollbacks.
+type ClientRun struct{ From, Told uint64 }
 
 // IsPaused reports whether the workspace is paused in E2B's sense, by its user or by its timeout. Torpor's own sleep does not change that.
 func (w Workspace) IsPaused() bool {

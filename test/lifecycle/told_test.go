@@ -38,6 +38,41 @@ func TestEachPauseRebootsOnceAndAlwaysSaves(t *testing.T) {
 	}
 }
 
+func TestNoNumberOfConnectsHidesARollback(t *testing.T) {
+	c := start(t, 1)
+	c.template("--rootfs", rig.Rootfs, "--agent")
+	id := c.sandbox("notes")
+	connect := func() string {
+		var box struct{ EnvdAccessToken string }
+		rig.Check(t, json.Unmarshal([]byte(c.must("POST", "/sandboxes/"+id+"/connect", `{"timeout":3600}`)), &box))
+		return box.EnvdAccessToken
+	}
+	read := func(who, token string, want int) {
+		t.Helper()
+		if got, text := c.call("GET", "/files?path=/guest.py", "", "X-Access-Token: "+token); got != want {
+			t.Errorf("%s got %d, and not %d: %.100s", who, got, want, text)
+		}
+	}
+	patient, other := connect(), connect()
+	read("the patient client", patient, http.StatusOK)
+	c.call("GET", "/crash", "", portOf(id)...)
+	read("the other client", other, http.StatusGone)
+	for range 70 {
+		read("a later client", connect(), http.StatusOK)
+	}
+	read("the patient client", patient, http.StatusGone)
+	read("the patient client", patient, http.StatusOK)
+	read("the other client", other, http.StatusOK)
+
+	sum := sha256.Sum256([]byte("/guest.py:read::" + patient))
+	link := "/files?path=/guest.py&signature=v1_" + strings.ReplaceAll(base64.RawStdEncoding.EncodeToString(sum[:]), "+", "%2B")
+	c.must("GET", link, "")
+	c.must("GET", link+"&sandbox="+id, "")
+	if got, text := c.call("GET", strings.Replace(link, "guest", "other", 1), ""); got != http.StatusUnauthorized {
+		t.Errorf("a forged link got %d: %.100s", got, text)
+	}
+}
+
 func TestEveryClientIsToldOfARollbackOnce(t *testing.T) {
 	c := start(t, 1)
 	c.template("--rootfs", rig.Rootfs, "--agent")

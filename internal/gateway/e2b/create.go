@@ -164,7 +164,7 @@ func startWorkspace(ws registry.Workspace, id actor.ID, g token.Grant, now regis
 	ws.SetTimeout(now, ws.Life)
 	ws.Paused = false
 	ws.Told = 0
-	ws.Clients = []uint64{creator: 0}
+	ws.Clients = []registry.ClientRun{{}}
 	ws.Connects = 0
 	ws.Rebooted = 0
 	ws.Grants = []token.Grant{accessGrant(g, id)}

@@ -94,6 +94,7 @@ type Server struct {
 func New(cfg Config) *Server {
 	s := &Server{Config: cfg, mux: http.NewServeMux()}
 	s.signers.turn = make(chan struct{}, 1)
+	s.signers.oldTurn = make(chan struct{}, 1)
 	s.signers.waiting = map[string]int{}
 	s.tellings.open = map[actor.ID]map[chan struct{}]bool{}
 	s.streams.open = map[actor.UID]map[*stream]bool{}

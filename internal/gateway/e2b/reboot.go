@@ -61,9 +61,9 @@ func (s *Server) reboot(ctx context.Context, ws registry.Workspace) error {
 		if rollbacks == ws.Told+1 {
 			ws.Told = rollbacks
 		}
-		for client, told := range ws.Clients {
-			if rollbacks == told+1 {
-				ws.Clients[client] = rollbacks
+		for i, run := range ws.Clients {
+			if rollbacks == run.Told+1 {
+				ws.Clients[i].Told = rollbacks
 			}
 		}
 		return nil

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"sort"
 	"strconv"
 	"strings"
 	"sync"
@@ -20,30 +21,64 @@ import (
 // The SDK knows nothing of rollbacks. So the workspace keeps, for each client, the count that it has been told of, and
 // each of its calls expects that count. After a rollback its calls fail, until one of those errors has reached it.
 
-// client is the number of one create or connect, and so of one Sandbox object of the SDK's. It is an index of Workspace.Clients.
+// client is the number of one create or connect, and so of one Sandbox object of the SDK's. No number is used twice.
 type client int
 
 const (
 	// anyClient stands for a caller with no access token of its own, such as one with an API key or a signed URL.
 	anyClient client = -1
 	creator   client = 0
-	// maxClients bounds the numbers, since a router must try each to check a signed URL. It is a judgement.
-	maxClients = 64
+	// maxRuns bounds Workspace.Clients. It is a judgement.
+	maxRuns = 256
 	// clientMark comes between an access token and its client's number. The number needs no signature, since it allows nothing.
 	clientMark = "~"
 )
 
 // addClient numbers a client that connects. It has seen none of the state that earlier rollbacks undid, so it is told of those
-// only if nobody has been. Once all the numbers are in use, it takes over the oldest but the creator's.
+// only if nobody has been.
 func addClient(ws *registry.Workspace) client {
-	c := client(1 + ws.Connects%(maxClients-1))
+	if len(ws.Clients) == 0 {
+		ws.Clients = []registry.ClientRun{{Told: ws.Told}}
+	}
 	ws.Connects++
 	ws.LastConnect = rand.Uint64()
-	for len(ws.Clients) <= int(c) {
-		ws.Clients = append(ws.Clients, ws.Told)
-	}
-	ws.Clients[c] = ws.Told
+	c := client(ws.Connects)
+	c.noteTold(ws, ws.Told)
 	return c
+}
+
+// noteTold raises the count that a known client has been told of. If that makes too many runs, the oldest connects share the
+// lower of their counts. So one of those may be told again, but none misses a rollback.
+func (c client) noteTold(ws *registry.Workspace, rollbacks uint64) {
+	i := c.runIn(*ws)
+	old := ws.Clients[i]
+	if old.Told >= rollbacks {
+		return
+	}
+	runs := slices.Clone(ws.Clients[:i+1])
+	rest := ws.Clients[i+1:]
+	if old.From == uint64(c) {
+		runs = runs[:i]
+	}
+	runs = append(runs, registry.ClientRun{From: uint64(c), Told: rollbacks})
+	if next := uint64(c) + 1; next <= ws.Connects && (len(rest) == 0 || rest[0].From > next) {
+		runs = append(runs, registry.ClientRun{From: next, Told: old.Told})
+	}
+	runs = slices.CompactFunc(append(runs, rest...), func(a, b registry.ClientRun) bool { return a.Told == b.Told })
+	for len(runs) > maxRuns {
+		oldest := 1 // The first run has the creator.
+		for runs[oldest].From <= uint64(c) && uint64(c) < runs[oldest+2].From {
+			oldest++ // This client's calls must go through.
+		}
+		runs[oldest].Told = min(runs[oldest].Told, runs[oldest+1].Told)
+		runs = slices.Delete(runs, oldest+1, oldest+2)
+	}
+	ws.Clients = runs
+}
+
+// runIn returns the index of a known client's run.
+func (c client) runIn(ws registry.Workspace) int {
+	return sort.Search(len(ws.Clients), func(i int) bool { return ws.Clients[i].From > uint64(c) }) - 1
 }
 
 // suffix returns what follows the signature in the client's access token.
@@ -61,16 +96,18 @@ func clientOf(r *http.Request, g token.Grant) client {
 		return anyClient
 	}
 	_, number, _ := strings.Cut(text, clientMark)
-	n, _ := strconv.ParseUint(number, 10, 16) // The creator's token has no number.
+	n, _ := strconv.ParseUint(number, 10, 63) // The creator's token has no number.
 	return client(n)
 }
 
-func (c client) isKnownTo(ws registry.Workspace) bool { return c >= 0 && int(c) < len(ws.Clients) }
+func (c client) isKnownTo(ws registry.Workspace) bool {
+	return c >= 0 && uint64(c) <= ws.Connects && len(ws.Clients) > 0
+}
 
 // told returns the count of rollbacks that the client has been told of.
 func (c client) told(ws registry.Workspace) uint64 {
 	if c.isKnownTo(ws) {
-		return ws.Clients[c]
+		return ws.Clients[c.runIn(ws)].Told
 	}
 	return ws.Told
 }
@@ -130,7 +167,7 @@ func (s *Server) recordTold(ctx context.Context, report *crashReport) {
 	_, _ = s.Registry.Workspaces().Change(ctx, report.ws, func(ws *registry.Workspace) error {
 		ws.Told = max(ws.Told, report.rollbacks)
 		if report.to.isKnownTo(*ws) {
-			ws.Clients[report.to] = max(ws.Clients[report.to], report.rollbacks)
+			report.to.noteTold(ws, report.rollbacks)
 		}
 		return nil
 	})

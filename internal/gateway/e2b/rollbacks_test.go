@@ -1,6 +1,7 @@
 package e2b
 
 import (
+	"math/rand/v2"
 	"sync"
 	"testing"
 
@@ -29,5 +30,36 @@ func TestClientsThatConnectAtOnceGetDifferentNumbers(t *testing.T) {
 	connecting.Wait()
 	if numbers[0] == numbers[1] {
 		t.Errorf("both are client %d", numbers[0])
+	}
+}
+
+func TestNoClientCountsAsToldOfMoreThanItWas(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	ws := registry.Workspace{Clients: []registry.ClientRun{{}}}
+	told := []uint64{creator: 0}
+	wasFull := false
+	for range 3000 {
+		c := client(random.IntN(len(told)))
+		switch n := random.IntN(100); {
+		case n < 60:
+			c = addClient(&ws)
+			told = append(told, 0)
+		case n == 99:
+			ws.Told++
+			fallthrough
+		default:
+			c.noteTold(&ws, ws.Told)
+		}
+		told[c] = ws.Told
+		wasFull = wasFull || len(ws.Clients) == maxRuns
+		for other := range client(len(told)) {
+			got, want := other.told(ws), told[other]
+			if got > want || got < want && (other == c || !wasFull) || len(ws.Clients) > maxRuns {
+				t.Fatalf("client %d was told of %d, and has %d in %d runs", other, want, got, len(ws.Clients))
+			}
+		}
+	}
+	if !wasFull {
+		t.Error("the runs never met their bound")
 	}
 }

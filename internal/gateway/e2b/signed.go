@@ -34,6 +34,8 @@ const (
 	// maxSearches is how many requests from one address may wait for a search. It is a judgement. It bounds how long that
 	// address can delay the others. The listener bounds the memory of all who wait, since they have shown no token.
 	maxSearches = 256
+	// newestClients is how many connects of each E2B sandbox are tried at first, besides its creator. It is a judgement.
+	newestClients = 63
 )
 
 // signers remembers the grants of the E2B sandboxes that may have signed a URL.
@@ -43,6 +45,8 @@ type signers struct {
 	// These are guarded by turn. One search of the registry serves all who were waiting when it began.
 	newest   []holders
 	searched time.Time
+	// oldTurn is such a lock for the search among older clients. That has no bound but its time, so it must hold up no other.
+	oldTurn chan struct{}
 
 	mu sync.Mutex
 	// young and old hold the E2B sandboxes that were served lately. When young has recentSigners, it replaces old.
@@ -82,11 +86,12 @@ func (s *signers) addWaiting(address string, n int) int {
 
 // holders describes the access tokens of one E2B sandbox. Any of its clients may hold one for any of its grants.
 type holders struct {
-	grants  []token.Grant
-	clients int
+	grants []token.Grant
+	// newest is the highest number of a client.
+	newest client
 }
 
-func holdersOf(ws registry.Workspace) holders { return holders{ws.Grants, max(len(ws.Clients), 1)} }
+func holdersOf(ws registry.Workspace) holders { return holders{ws.Grants, client(ws.Connects)} }
 
 func (s *signers) remember(ws registry.Workspace) {
 	s.mu.Lock()
@@ -140,11 +145,13 @@ func signatureOf(r *http.Request) (signature, error) {
 	return sig, nil
 }
 
-// signer returns the access token that made sig, without its client's number, or "".
+// signer returns the access token that made sig, without its client's number, or "". It tries only creators and the newest clients.
 func (s *Server) signer(sig signature, sandboxes ...holders) string {
 	for _, sandbox := range sandboxes {
 		for _, g := range sandbox.grants {
-			if text := s.Tokens.Mint(g); sig.isBy(text, sandbox.clients) {
+			text := s.Tokens.Mint(g)
+			first := sandbox.newest - newestClients + 1
+			if sig.isBy(text, first, sandbox.newest) || first > creator && sig.isBy(text, creator, creator) {
 				return text
 			}
 		}
@@ -152,11 +159,43 @@ func (s *Server) signer(sig signature, sandboxes ...holders) string {
 	return ""
 }
 
-// isBy reports whether one of a sandbox's clients made the signature, with its own form of an access token.
-func (sig signature) isBy(text string, clients int) bool {
+// oldSigner is signer for all the other clients. The sandboxes take turns, so that one with very many keeps out no other's.
+func (s *Server) oldSigner(ctx context.Context, sig signature, sandboxes []holders) (string, error) {
+	const step = 1024
+	skipped := client(newestClients)
+	isDone := func(h holders) bool { return h.newest <= skipped }
+	if sandboxes = slices.DeleteFunc(sandboxes, isDone); len(sandboxes) == 0 {
+		return "", nil
+	}
+	ctx, cancel := withStepTimeout(ctx)
+	defer cancel()
+	select {
+	case s.signers.oldTurn <- struct{}{}:
+		defer func() { <-s.signers.oldTurn }()
+	case <-ctx.Done():
+		return "", errManySearches
+	}
+	for ; len(sandboxes) > 0; sandboxes = slices.DeleteFunc(sandboxes, isDone) {
+		for _, sandbox := range sandboxes {
+			for _, g := range sandbox.grants {
+				if text := s.Tokens.Mint(g); sig.isBy(text, sandbox.newest-skipped-step+1, sandbox.newest-skipped) {
+					return text, nil
+				}
+			}
+			if ctx.Err() != nil {
+				return "", errManySearches
+			}
+		}
+		skipped += step
+	}
+	return "", nil
+}
+
+// isBy reports whether one of the clients from first to last made the signature, with its own form of an access token.
+func (sig signature) isBy(text string, first, last client) bool {
 	shared, _ := sig.before.Clone() // SHA-256 can always be cloned.
 	_, _ = io.WriteString(shared, text)
-	for c := range client(clients) {
+	for c := max(first, creator); c <= last; c++ {
 		h, _ := shared.Clone()
 		_, _ = io.WriteString(h, c.suffix()+sig.after)
 		if subtle.ConstantTimeCompare(h.Sum(nil), sig.sum) == 1 {
@@ -176,18 +215,23 @@ func (s *Server) signedBy(r *http.Request, id actor.ID) (string, error) {
 		id = actor.ID(r.URL.Query().Get("sandbox"))
 	}
 	text := ""
+	var tried []holders
 	if id != "" {
 		var ws registry.Workspace
 		if ws, _, err = s.load(r.Context(), id); actor.CodeOf(err) == actor.NotFound {
 			err = nil
 		}
-		text = s.signer(sig, holdersOf(ws))
+		tried = []holders{holdersOf(ws)}
+		text = s.signer(sig, tried...)
 	} else {
 		err = callRegistry(r.Context(), actor.NotDelivered, func(ctx context.Context) (err error) {
 			address, _, _ := net.SplitHostPort(r.RemoteAddr)
-			text, err = s.search(ctx, sig, address)
+			text, tried, err = s.search(ctx, sig, address)
 			return err
 		})
+	}
+	if err == nil && text == "" {
+		text, err = s.oldSigner(r.Context(), sig, tried)
 	}
 	if err == nil && text == "" {
 		err = errBadSignature
@@ -195,24 +239,26 @@ func (s *Server) signedBy(r *http.Request, id actor.ID) (string, error) {
 	return text, err
 }
 
-// search returns the access token that made sig, or "", when nothing names the E2B sandbox.
-func (s *Server) search(ctx context.Context, sig signature, address string) (string, error) {
+// search returns the access token that made sig, when nothing names the E2B sandbox.
+// If it finds none, it returns those of the sandboxes that have older clients.
+func (s *Server) search(ctx context.Context, sig signature, address string) (_ string, older []holders, _ error) {
 	arrived := time.Now()
 	known := &s.signers
 	done, err := known.awaitTurn(ctx, address)
 	if err != nil {
-		return "", err
+		return "", nil, err
 	}
 	defer done()
-	if text := s.signer(sig, known.recent()...); text != "" {
-		return text, nil
+	recent := known.recent()
+	if text := s.signer(sig, recent...); text != "" {
+		return text, nil, nil
 	}
 	if known.searched.Before(arrived) {
 		_ = wait.Sleep(ctx, searchInterval-time.Since(known.searched)) // If ctx ends, the read below fails too.
 		began := time.Now()
 		newest, _, err := s.Registry.Workspaces().List(ctx, registry.WorkspaceQuery{}, newestSigners)
 		if err != nil {
-			return "", err
+			return "", nil, err
 		}
 		known.newest = nil
 		known.searched = began
@@ -220,5 +266,10 @@ func (s *Server) search(ctx context.Context, sig signature, address string) (str
 			known.newest = append(known.newest, holdersOf(ws))
 		}
 	}
-	return s.signer(sig, known.newest...), nil
+	for _, sandbox := range slices.Concat(recent, known.newest) {
+		if sandbox.newest > newestClients {
+			older = append(older, sandbox)
+		}
+	}
+	return s.signer(sig, known.newest...), older, nil
 }
