@@ -20,3 +20,7 @@ The filter judged each `Location` alone, and only Torpor's own API had it. E2B's
 ## Cost
 
 The head of each answer is copied once more, which was not measured. A sandbox cannot redirect a browser to another sandbox, nor to a host whose name is not spelt in ASCII.
+
+## Review
+
+A second engineer found no way back to either API. But a redirect to another host took the caller's API key along, which is [NEW-13](NEW-13.md), and is mended.

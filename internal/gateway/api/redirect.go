@@ -21,8 +21,10 @@ type redirectFilter struct {
 	// id is the actor that answers. It may redirect to its own paths.
 	id string
 	// e2bToken is set if the request had a token in one of E2B's headers. Only then are E2B's paths of use to the guest,
-	// and they are too common to be refused always.
+	// and they are too common to be refused always. Clients also take those headers to any other host, unlike Authorization.
 	e2bToken bool
+	// host is the one that the request came to.
+	host string
 	// ownHost is the E2B sandbox's own host name, if the request came to that with no token. Every path there is the guest's.
 	ownHost string
 }
@@ -60,7 +62,8 @@ var (
 	browserSpelling = strings.NewReplacer(`\`, "/", "\t", "")
 )
 
-// leadsToAPI reports whether a client could take location for a call of the API. If clients might differ, it says yes.
+// leadsToAPI reports whether a client could take location for a call of the API, or take a token to another host.
+// If clients might differ, it says yes.
 func (c redirectFilter) leadsToAPI(location string) bool {
 	location, _, _ = strings.Cut(location, "#")
 	inBrowser := browserSpelling.Replace(location)
@@ -71,6 +74,9 @@ func (c redirectFilter) leadsToAPI(location string) bool {
 		}
 		schemeWithoutHost := strings.HasPrefix(to.Scheme, "http") && to.Host == ""
 		if schemeWithoutHost || strings.Contains(to.Path, "/..") {
+			return true
+		}
+		if c.e2bToken && to.Host != "" && !strings.EqualFold(to.Host, c.host) {
 			return true
 		}
 		if c.ownHost != "" && cmp.Or(to.Host, c.ownHost) == c.ownHost {
