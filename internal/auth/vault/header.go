@@ -158,13 +158,24 @@ func (v *Vault) Fill(ctx context.Context, h actor.EgressHeader) (string, error) 
 var descriptive = regexp.MustCompile(
 	`^(Accept.*|Content-.*|Cache-Control|Origin|User-Agent|(.*-)?(Referer|Version|Beta|Organization|Project|Id))$`)
 
+var (
+	// credentialName matches the names of headers that may hold a key, whatever that looks like.
+	credentialName = regexp.MustCompile(`(?i)auth|key|token|secret|pass|cred|cookie|sign`)
+	// plainWords matches a value such as "production" or "My App", which an answer may have by chance.
+	plainWords = regexp.MustCompile(`^[A-Za-z][a-z]{0,11}([ _-][A-Za-z][a-z]{0,11}){0,3}$`)
+)
+
+// mayBeKey reports whether a value that names no secret may be one itself. E2B's API takes a key in place of a reference.
+func mayBeKey(name, value string) bool {
+	return credentialName.MatchString(name) || !descriptive.MatchString(name) && !plainWords.MatchString(value)
+}
+
 // SecretsIn returns the texts by which an answer could give away what Fill has put in value. It reads no secret.
 func (v *Vault) SecretsIn(h actor.EgressHeader, value string) []string {
 	text, _ := v.textOf(h) // Fill has done this, and succeeded.
 	literals := reference.Split(text, -1)
-	// E2B's API also takes a key in place of a reference, and nothing but the header's name tells it from other text.
 	isLiteral := len(literals) <= 1
-	if isLiteral && descriptive.MatchString(h.Name) {
+	if isLiteral && !mayBeKey(h.Name, value) {
 		return nil
 	}
 	secrets := []string{value}

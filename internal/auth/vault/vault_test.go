@@ -115,6 +115,15 @@ func TestEachFormOfASecretIsWatchedFor(t *testing.T) {
 			}
 		}
 	}
+	for line, isSecret := range map[string]bool{
+		"X-Environment: production": false, "X-Title: My Coding Agent": false, "X-Request-Id: 4f9c2a7e": false,
+		"X-Api-Key: production": true, "X-Key-Id: 4f9c2a7e": true, "X-Custom: 4f9c2a7e": true, "X-Custom: qwhdkajsnelfiuahzm": true,
+	} {
+		name, value, _ := strings.Cut(line, ": ")
+		if got := v.SecretsIn(actor.EgressHeader{Name: name, Value: value}, value); slices.Contains(got, value) != isSecret {
+			t.Errorf("%s gives %q", line, got)
+		}
+	}
 	if got := v.SecretsIn(actor.EgressHeader{Name: "Accept", Value: "application/json"}, "application/json"); got != nil {
 		t.Errorf("%q passes for a secret", got)
 	}

@@ -8,6 +8,8 @@ import (
 	"testing/iotest"
 	"testing/synctest"
 	"time"
+
+	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 func TestNoPartOfAnAnswerMayQuoteTheKey(t *testing.T) {
@@ -84,4 +86,22 @@ func TestWhatIsHeldBackDoesNotDependOnTheSecret(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAQuoteThatStallsGivesNoneOfTheKey(t *testing.T) {
+	if knownbug.Open(t, "NEW-14") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		from, server := io.Pipe()
+		go func() {
+			defer server.Close()
+			io.WriteString(server, "the-ke")
+			time.Sleep(2 * holdTimeout)
+			io.WriteString(server, "y")
+		}()
+		if got, _ := io.ReadAll(watched(from)); len(got) > 0 {
+			t.Errorf("the guest got %q", got)
+		}
+	})
 }
