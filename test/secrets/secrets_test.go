@@ -112,8 +112,10 @@ END`
 
 func (w *world) fork(t *testing.T) {
 	// This program stays, with a connection on which the key was sent. It holds a canary, which the search must find.
+	// The canary is in a global, or else Node would free it after some idle seconds.
 	canary := rand.Text()
-	w.sh(t, "work", `node -e 'fetch(process.env.KEYED + "/digest", {headers: {Canary: process.argv[1] + process.argv[2]}}).then(r => r.text())
+	w.sh(t, "work", `node -e 'globalThis.canary = Buffer.from(process.argv[1] + process.argv[2])
+		fetch(process.env.KEYED + "/digest", {headers: {Canary: String(canary)}}).then(r => r.text())
 		.then(() => { fs.writeFileSync("/tmp/done", ""); net.createServer().listen(9000) })' `+canary[:9]+" "+canary[9:]+` &>/dev/null &
 		until [ -e /tmp/done ]; do sleep 0.1; done`)
 	_, err := w.admin().Fork(w.ctx, "work", "copy")
