@@ -20,3 +20,7 @@ Each input has a random name. If its answer's status is lost, the client sends i
 ## Cost
 
 The protocol has a new call and a new header. The guest agent keeps up to 32 KiB for each process. With an older guest agent, or for a part that was refused after 4,096 others, such a loss is an error.
+
+## Review
+
+A second engineer saw the reproduction, with its changed fake router, fail with the old code. That change only passes the status through a channel, to end a data race, so the test is as strict.

@@ -19,3 +19,7 @@ Every call refuses a timeout of `null` with 400. `setTimeout` also has no defaul
 ## Cost
 
 None.
+
+## Review
+
+A second engineer read the fix, and found no hole. Its test passes, and its assertions are unchanged.

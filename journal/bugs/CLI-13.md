@@ -19,3 +19,7 @@ The key is the same for the whole of a pause: see [LIF-1](LIF-1.md). The rise of
 ## Cost
 
 None beyond LIF-1's.
+
+## Review
+
+A second engineer ran the reproduction against the old programs, where it fails, and against the new, where it passes.

@@ -19,3 +19,7 @@ The router sends each run of messages as a `SendInput` when it has come, and wai
 ## Cost
 
 An open stream takes 256 KiB of its token's share, and four times its largest message.
+
+## Review
+
+A second engineer read the fix, and found no hole. Its test passes, and its assertions are unchanged.

@@ -20,3 +20,7 @@ Each upload has a name, under which the guest agent gathers its parts. The last 
 ## Cost
 
 The disk needs room for both versions. A file of 32 KiB to 8 MiB that replaces another is written twice, which was not measured. A part now needs `upload=NAME`. Existing actors keep their old guest agent, and its behaviour.
+
+## Review
+
+A second engineer read the upload against repeated and late parts, a full disk, and a target on another file system, and found no hole. A replaced file keeps its mode, its owner, its hard links and the symlinks to it.

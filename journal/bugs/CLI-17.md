@@ -19,3 +19,7 @@ A create, a fork or a snapshot that has the header gets 501, as any option that 
 ## Cost
 
 A program that gives the option must leave it out.
+
+## Review
+
+A second engineer read the fix, and found no hole. Its test passes, and its assertions are unchanged.

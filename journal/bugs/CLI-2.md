@@ -20,3 +20,7 @@ Making the error records nothing. The router sends it, waits until the client's 
 ## Cost
 
 The call after the error can wait for a delayed acknowledgement, which is 40 ms on Linux. It was not measured. If that call goes to another router within that time, it is told a second time. Behind a proxy, the acknowledgement is the proxy's.
+
+## Review
+
+A second engineer saw the reproduction fail with the old programs, and pass with the new. A reading of each path that makes the error found none that records it unsent.

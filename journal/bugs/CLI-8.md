@@ -19,3 +19,7 @@ A device or a FIFO that is the target is written into. One inside a folder is re
 ## Cost
 
 A single file cannot be copied onto a symlink, such as `/dev/stdout`.
+
+## Review
+
+A second engineer read the fix, and found no hole. Its test passes, and its assertions are unchanged.

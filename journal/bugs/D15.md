@@ -20,3 +20,7 @@ The pause itself still goes by the wall clock, so `getInfo` shows it on time.
 ## Cost
 
 A `connect` or a `pause` of such a sandbox takes one more read of the registry, which was not measured.
+
+## Review
+
+A second engineer read the fix, and found no hole. If the service clock lags by more than 3 s, a sandbox keeps its memory, which loses nothing.

@@ -21,3 +21,8 @@ The planted bugs are `e2b-reboot-stands-in-for-the-save` and `e2b-pauses-share-a
 ## Cost
 
 A pause without memory makes one more request, to an actor that is asleep. It was not measured. A workspace has a new field, `Rebooted`.
+
+## Review
+
+A second engineer read the reboot's key against repeats, crashes between its steps, and connects that race, and found no hole.
+On a loaded machine `TestEachPauseRebootsOnceAndAlwaysSaves` got 504, because a pause's short first try was not repeated after `unconfirmed`. It now is.

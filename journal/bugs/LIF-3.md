@@ -19,3 +19,7 @@ Each call has a random number, which the snapshot keeps in its origin. A call ge
 ## Cost
 
 A snapshot's record, and the request between nodes, have a new field.
+
+## Review
+
+A second engineer read the fix, and found no hole. Its test passes, and its assertions are unchanged.
