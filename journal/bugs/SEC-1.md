@@ -20,3 +20,8 @@ A request's context now ends when its connection is closed, so whatever the list
 ## Cost
 
 A burst of more than 256 signed URLs that name no sandbox, from one address, gets 429. Behind a proxy all clients have one address, so a stranger there can have such URLs refused. No other call is affected.
+
+## Review
+
+A second engineer ran the attack on a real node, with a bystander at another address. The node went from 119 MiB to 267 MiB. All 984 of the bystander's calls with a token were answered, within 121 ms.
+But 91 of its 113 signed URLs lost their connections, which is [NEW-15](NEW-15.md).

@@ -141,11 +141,13 @@ func (c *Conn) chargeRead(n int) {
 
 // Connections are shed in the order of these ranks. Within a rank, the oldest go first.
 const (
-	// An anonymous connection has never shown a token, or is sending a large head.
-	anonymous = iota
+	// A bulky connection is sending a large head, or has sent one with no token.
+	bulky = iota
+	// An anonymous connection has never shown a token.
+	anonymous
 	// An authenticated connection has shown a token with an earlier request.
 	authenticated
-	// A recentAnonymous connection is an anonymous one in the youngest quarter of the room.
+	// A recentAnonymous connection is one of the first two kinds, in the youngest quarter of the room.
 	// Without this rank, idle authenticated connections could shut out every new client.
 	recentAnonymous
 )
@@ -175,16 +177,16 @@ func (l *Listener) shed() {
 	// Anonymous connections that are spared now, or that grow meanwhile, go at the next shedding.
 	var higherRanks int64
 	for _, c := range candidates {
-		if c.rank != anonymous {
+		if c.rank > anonymous {
 			higherRanks += c.bytes
 		}
 	}
 	target := l.IdleMemory - l.IdleMemory/8
 	for _, c := range candidates {
-		if l.IdleBytes() <= target || c.rank != anonymous && higherRanks <= target {
+		if l.IdleBytes() <= target || c.rank > anonymous && higherRanks <= target {
 			break
 		}
-		if c.tryClose() && c.rank != anonymous {
+		if c.tryClose() && c.rank > anonymous {
 			higherRanks -= c.bytes
 		}
 	}
@@ -208,7 +210,7 @@ func (l *Listener) shedCandidates() []shedCandidate {
 	slices.SortFunc(all, func(a, b shedCandidate) int { return cmp.Compare(a.since, b.since) })
 	room := l.IdleMemory / 4
 	for i := len(all) - 1; i >= 0 && room > 0; i-- {
-		if all[i].rank == anonymous {
+		if all[i].rank <= anonymous {
 			all[i].rank = recentAnonymous
 			room -= all[i].bytes
 		}
@@ -248,7 +250,10 @@ func (c shedCandidate) tryClose() bool {
 func (t *connCharge) large() bool { return t.read > 4*ordinaryHead }
 
 func (t *connCharge) rank() int {
-	if t.hadToken && !t.large() {
+	switch {
+	case t.large():
+		return bulky
+	case t.hadToken:
 		return authenticated
 	}
 	return anonymous
