@@ -19,3 +19,7 @@ See CLI-2.
 ## Cost
 
 See CLI-2.
+
+## Review
+
+A second engineer saw the script fail with the old programs, and pass with the new.

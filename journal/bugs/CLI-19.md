@@ -19,3 +19,7 @@ The first answer of the guest agent is checked for a rollback, as `actor call` d
 ## Cost
 
 A command for an actor that has ever been rolled back makes one more call.
+
+## Review
+
+A second engineer saw the terminal's case fail with the old programs, and pass with the new, and found no hole in the others by reading.
