@@ -51,5 +51,6 @@ func (d *daemon) logSources(dialer *peer.Dialer) gather.Sources {
 			}
 			return key.Open(rec.UID, sealed)
 		},
+		AwaitRecorded: d.registry.AwaitRecorded,
 	}
 }

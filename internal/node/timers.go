@@ -56,8 +56,13 @@ func (x *exchange) retryTimer() {
 }
 
 // dropOldTimers removes the timers that a response has replaced or cancelled. It is called once a checkpoint holds the request.
+// It waits for the catalog, or a rebuild could bring them back after the answer.
 func (x *exchange) dropOldTimers(names []string) error {
-	return x.local.node.cfg.Registry.DropGuestTimers(x.lifetime, x.inc.activated, names, x.entry.Seq)
+	registry := x.local.node.cfg.Registry
+	if err := registry.DropGuestTimers(x.lifetime, x.inc.activated, names, x.entry.Seq); err != nil {
+		return err
+	}
+	return registry.AwaitRecorded(x.lifetime, 0)
 }
 
 // parseTimers reads lines such as "poll=90s, report=2031-05-01T08:00:00Z, retry=off".

@@ -130,6 +130,7 @@ func TestAForkWaitsForTheCatalog(t *testing.T) {
 }
 
 func TestADeletionIsConfirmedOnlyOnceItIsRecorded(t *testing.T) {
+	t.Parallel()
 	g := newRig(t, 1, 1)
 	catalog := g.etcd.StartCatalog(t)
 	a, b := g.create("a"), g.create("b")
@@ -142,10 +143,7 @@ func TestADeletionIsConfirmedOnlyOnceItIsRecorded(t *testing.T) {
 	// The deletion takes effect at once, but neither its answer nor that of a repeat may confirm it.
 	resume := catalog.Stall()
 	for range 2 {
-		waiting, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-		err := g.routers[0].Delete(waiting, b)
-		cancel()
-		if err == nil || actor.CodeOf(err) == actor.NotFound {
+		if err := g.routers[0].Delete(t.Context(), b); actor.CodeOf(err) != actor.Unconfirmed {
 			t.Fatalf("while the store refuses the catalog, a deletion gave %v", err)
 		}
 	}

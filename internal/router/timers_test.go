@@ -13,6 +13,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/nodetest"
 	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/registry/registrytest"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
@@ -173,4 +174,39 @@ func TestAnAnswerIsUnconfirmedIfTheRegistryFallsSilentBeforeItsIDIsRecorded(t *t
 	answer := g.start(0, call(g.create("a"), "1", "/"))
 	g.await(func() bool { return len(answer) > 0 })
 	g.wantError(<-answer, actor.Unconfirmed)
+}
+
+// stallsAtDrop is a registry whose catalog stalls just before a timer is dropped.
+type stallsAtDrop struct {
+	node.Registry
+	stall func()
+}
+
+func (s stallsAtDrop) DropGuestTimers(ctx context.Context, rec actor.Record, names []string, seq actor.Seq) error {
+	s.stall()
+	return s.Registry.DropGuestTimers(ctx, rec, names, seq)
+}
+
+// The old timer goes after the checkpoint, so the catalog can have that and still have the timer.
+func TestAnAnswerWaitsUntilTheCatalogLacksTheTimerThatItReplaced(t *testing.T) {
+	var catalog atomic.Pointer[registrytest.Catalog]
+	resumes := make(chan func(), 1)
+	g, id := newTimerRig(t, func(cfg *node.Config) {
+		cfg.Registry = stallsAtDrop{cfg.Registry, func() {
+			if c := catalog.Load(); c != nil {
+				resumes <- c.Stall()
+			}
+		}}
+	})
+	started := g.etcd.StartCatalog(t)
+	g.want(g.do(0, call(id, "1", "/")), "1")
+	catalog.Store(started)
+	answer := g.start(0, call(id, "2", "/"))
+	resume := <-resumes
+	if res := <-answer; actor.CodeOf(res.err) != actor.Unconfirmed {
+		t.Errorf("while a rebuild would bring the old timer back, the request got %q, %v", res.body, res.err)
+	}
+	resume()
+	g.want(g.do(0, call(id, "2", "/")), "1 2")
+	g.want(g.do(0, pause(id)), "") // the catalog stops before the node does
 }

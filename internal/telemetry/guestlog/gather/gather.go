@@ -25,6 +25,8 @@ type Sources struct {
 	Saved func(context.Context, actor.Record) ([]guestlog.Chunk, error)
 	// CrashOutput reads the output that the actor's last crash left in the registry.
 	CrashOutput func(context.Context, actor.Record) ([]guestlog.Chunk, error)
+	// AwaitRecorded returns nil once the store's catalog has a revision of the registry.
+	AwaitRecorded func(ctx context.Context, revision int64) error
 }
 
 // Reader follows one actor, and no later one of the same id.
@@ -83,6 +85,12 @@ func (r *Reader) try(ctx context.Context) ([]byte, error) {
 	}
 	if err := errors.Join(savedErr, crashErr); err != nil {
 		return nil, err
+	}
+	// This output has not passed the gate, and may tell of a request whose id a rebuild would forget.
+	if len(saved)+len(last) > 0 {
+		if err := r.AwaitRecorded(ctx, rec.Revision); err != nil {
+			return nil, err
+		}
 	}
 	// Leave out the output of a crash that came after rec was read. It would move r.next past bytes that we have not seen.
 	last = slices.DeleteFunc(last, func(c guestlog.Chunk) bool { return c.Fence >= rec.Fence })
