@@ -20,3 +20,7 @@ That of REG-4. All three calls now get 504 `unconfirmed`. The script also fails 
 ## Cost
 
 See REG-4.
+
+## Review
+
+See [REG-4](REG-4.md). The script has only gained an assertion.

@@ -19,3 +19,7 @@ That of REG-10. With the store away, the script's request now gets 504 `unconfir
 ## Cost
 
 See REG-10.
+
+## Review
+
+See [REG-10](REG-10.md).

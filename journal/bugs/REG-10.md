@@ -32,3 +32,12 @@ Their store now takes interim segments, and their assertions are as they were.
   on 32 cores at a load of 70 to 117. The median rose from 9.7 to 15.7 ms on a lone node, and from 17.7 to 26.9 ms with three nodes. A quiet machine and a bucket were not measured.
 - A busy cluster puts a segment for each batch of answers, and no longer ten a second at most. So it also puts snapshots more often.
 - Availability: with fewer than two store servers, or a folder or a bucket that is away, no request is answered. If the catalog's writer dies, every answer waits for the next one.
+
+## Review
+
+A second engineer followed answers, replays, errors, outbound traffic, timers' calls and each `GET`. An actor's log did not wait: the output of a crash or a checkpoint was shown
+while the catalog lacked the request that it told of. It now waits (`TestNoOutputIsShownBeforeTheCatalogHasItsRecord`, which failed first).
+An actor's status still shows its epoch and its `lost` at once. Those name no id, and a rebuild uses none of those numbers again.
+
+The modes `full` and `lone` of the check of recovery pass, with the rules H2 and H3 unchanged. The five tests of the router have kept their assertions, and two new ones show the new rule.
+`TestRetireAStoreServer` cannot have an answer from one server under that rule. Its check now reads all three copies of each pack, where the answer read one, so it is as strict.

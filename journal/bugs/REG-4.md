@@ -33,3 +33,12 @@ The reproduction also saw an id run twice. That is REG-10, and the assertion has
   and a request that would resume a paused sandbox. With two servers, the first change waits for at least 1.5 s.
 - Speed: E2B's pause, `setTimeout` and `connect`, and the deletion of a timer, each wait for one segment. Not measured.
 - Format: objects of kind 7, and the key `m/interim`. An older Torpor passes over both.
+
+## Review
+
+A second engineer followed every call of both APIs that changes something, and its repeat. An E2B pause that got 504 is saved by its repeat, which then gets 409.
+One change did not wait: the timers that a guest's response cancels or replaces go after its checkpoint, so a rebuild could bring them back after the answer.
+That response now waits for one more segment (`TestAnAnswerWaitsUntilTheCatalogLacksTheTimerThatItReplaced`, which failed first). Interim segments opened [NEW-50](NEW-50.md) and [NEW-51](NEW-51.md).
+
+`TestADeletionIsConfirmedOnlyOnceItIsRecorded` took any error but "not found", and so passed on its own timeout. It now wants `unconfirmed`.
+`TestADeletionWaitsForTheCatalog` is stricter than before, and the reproduction has kept every assertion, one of them in a test of its own.

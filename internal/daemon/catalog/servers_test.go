@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"sync"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
+	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // onServers starts some store servers, a registry with one template, and a writer. The rig's client is the writer's own.
@@ -123,4 +125,52 @@ func TestARebuildNeedsEveryServerThatIsNotNamed(t *testing.T) {
 	b.AcceptLoss = true
 	_, err = b.Run(r.ctx)
 	Must(t, err)
+}
+
+// NEW-50. Two of four servers take an interim segment, and go down. The other two come back, and so does an old registry.
+func TestNoOldRegistryPassesWithoutBothHoldersOfAnInterimSegment(t *testing.T) {
+	r, c, kill := onServers(t, 4, "one", "one", "one", "one")
+	kill()
+	newWriter := func() *Writer {
+		return &Writer{Catalog: Catalog{Store: c.Store(""), Key: r.Key}, Registry: r.server.Connect(t), Node: "node", Log: quiet}
+	}
+	running := newWriter()
+	Must(t, running.Begin(r.ctx))
+	r.reg = r.server.Connect(t)
+	state := r.state()
+	c.Servers[0].Kill()
+	c.Servers[1].Kill()
+	// All that shows of the registry's later life is a claim that it has not made.
+	interim := store.Object{Kind: kindInterim, Number: numberOf(state.Generation, state.Claims+1000)}
+	head := header{Cluster: r.reg.Identity(), From: state.Logged, To: state.Revision + 1000}
+	Eventually(t, func() error { // A node tries again too, since a slow server may count as silent.
+		interim.Number++
+		_, err := r.put(store.SettleForTwo(r.ctx), interim, head, nil)
+		return err
+	})
+	c.Servers[0].Start()
+	c.Servers[1].Start()
+	c.Servers[2].Kill()
+	c.Servers[3].Kill()
+	r.server.Restart(t, func(string) {})
+
+	starting := newWriter()
+	if err := starting.Begin(r.ctx); err == nil || starting.IsFinal(err) {
+		t.Errorf("a node's start gave %v", err)
+	}
+	brief, cancel := context.WithTimeout(r.ctx, 3*time.Second)
+	defer cancel()
+	var stale error
+	if _, err := running.Registry.Templates(brief); err == nil {
+		stale = errors.New("a node that was silent all along has taken an answer from the old registry")
+	}
+	knownbug.Expect(t, "NEW-51", stale)
+
+	c.Servers[2].Start()
+	Eventually(t, func() error {
+		if err := starting.Begin(r.ctx); !errors.Is(err, ErrBehind) {
+			return fmt.Errorf("with one holder back, a node's start gave %v", err)
+		}
+		return nil
+	})
 }

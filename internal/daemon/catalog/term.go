@@ -14,7 +14,6 @@ import (
 // These are judgements, and were not measured.
 const (
 	// lazyEvery is the least time between a segment and the next that nobody waits for.
-	// It is also about how much of the latest deliveries a rebuild can forget.
 	lazyEvery = 100 * time.Millisecond
 	// idleEvery is how often the mark rises while nothing lasting changes. That shows the writer
 	// to be alive, and lets the registry compact its history. It writes nothing to the store.

@@ -72,7 +72,9 @@ type Stats struct {
 // From then on the registry's client repeats the check whenever it has lost touch, and is disowned if that fails.
 func (w *Writer) Begin(ctx context.Context) error {
 	err := w.Registry.CheckNowAndAfterLosingTouch(ctx, func(ctx context.Context) error {
-		return advise(w.Check(ctx, w.Registry))
+		// Only an interim segment may show that the registry is old. Later checks do without that, so that
+		// a node which has merely lost its connections goes on answering while two servers are down.
+		return advise(w.Check(store.HearOneOfTwo(ctx), w.Registry))
 	}, w.checkAfterLosingTouch)
 	if err != nil {
 		return err

@@ -86,7 +86,7 @@ func SkipSilent(ctx context.Context) context.Context {
 // SkipsSilent reports whether ctx comes from SkipSilent.
 func SkipsSilent(ctx context.Context) bool { return ctx.Value(skipSilentKey{}) != nil }
 
-// ErrUnheard means that a listing under HearAll lacks the answer of a server.
+// ErrUnheard means that a listing under HearAll or HearOneOfTwo lacks the answer of a server.
 var ErrUnheard = errors.New("a store server that may have a newer catalog does not answer")
 
 type hearAllKey struct{}
@@ -113,6 +113,16 @@ func SettleForTwo(ctx context.Context) context.Context {
 
 // SettlesForTwo reports whether ctx comes from SettleForTwo.
 func SettlesForTwo(ctx context.Context) bool { return ctx.Value(settleForTwoKey{}) != nil }
+
+type hearOneOfTwoKey struct{}
+
+// HearOneOfTwo returns a context in which a listing fails with ErrUnheard if it could miss an object that was put under SettleForTwo.
+func HearOneOfTwo(ctx context.Context) context.Context {
+	return context.WithValue(ctx, hearOneOfTwoKey{}, true)
+}
+
+// HearsOneOfTwo reports whether ctx comes from HearOneOfTwo.
+func HearsOneOfTwo(ctx context.Context) bool { return ctx.Value(hearOneOfTwoKey{}) != nil }
 
 // SortObjects puts objects in the order that ObjectStore promises, and drops repeats.
 func SortObjects(objects []Object) []Object {

@@ -81,6 +81,9 @@ func (s *Store) Objects(ctx context.Context) ([]store.Object, error) {
 	if len(failures) >= Copies && !oneMachineIsAbsent {
 		return nil, fmt.Errorf("list the store's objects: %w: %v", ErrTooFew, failures)
 	}
+	if store.HearsOneOfTwo(ctx) && servers.mayHideTwoCopies(absent) {
+		unheard = failures
+	}
 	if len(unheard) > 0 {
 		return nil, fmt.Errorf("list the store's objects: %w: %v", store.ErrUnheard, unheard)
 	}
@@ -89,6 +92,21 @@ func (s *Store) Objects(ctx context.Context) ([]store.Object, error) {
 		return nil, fmt.Errorf("list the store's objects: the list of store servers may be out of date (%v)", err)
 	}
 	return objects, nil
+}
+
+// mayHideTwoCopies reports whether the absent servers may be the only ones that have an object with two copies.
+//
+// Such an object is put only by a node that can list the store, and finds no three servers for a put. So if the servers that
+// answer are enough for three copies, one of them has it. The absence of one machine among several is always borne.
+func (all Servers) mayHideTwoCopies(absent Servers) bool {
+	if len(absent) < Copies-1 || absent.machines() == 1 && all.machines() > 1 {
+		return false
+	}
+	present := slices.DeleteFunc(slices.Clone(all), func(s *Server) bool { return slices.Contains(absent, s) })
+	if all.machines() >= Copies {
+		present = present.atMostPerMachine(Copies - 1)
+	}
+	return len(present) < Copies
 }
 
 // machines counts the machines of the servers. A server whose machine is not known counts for one.
