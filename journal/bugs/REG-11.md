@@ -20,3 +20,8 @@ it is given `--accept-loss`, and a writer that reads the catalog puts a new snap
 ## Cost
 
 None in speed or format. A rebuild also refuses in the rare case that the damaged snapshot held nothing new.
+
+## Review
+
+A second engineer went through a damaged part, a pruned segment and a damaged last segment on paper, and each ends in `ErrBroken`.
+The reproduction now deletes the snapshot before it puts the damaged one, since the store overwrites nothing. Its assertions are as they were.

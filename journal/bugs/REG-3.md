@@ -26,3 +26,8 @@ One step of `TestAClusterIsRebuiltByOneCommand` demanded that a rebuild do witho
 ## Cost
 
 A rebuild with a store server down needs the operator's word. So `torpor up` does not rebuild by itself until all of its servers answer.
+
+## Review
+
+A second engineer read every listing of a rebuild, and found none that does without a server which the operator has not named. `TestAClusterIsRebuiltByOneCommand` is stricter than before:
+it wants the refusal to name the server, and has kept all its assertions for the rebuild that follows.

@@ -21,3 +21,7 @@ Since [REG-3](REG-3.md) a rebuild refuses absent servers before it changes anyth
 ## Cost
 
 None.
+
+## Review
+
+A second engineer ran the reproduction. It is stricter than before, since it now demands that the first rebuild has begun and failed.
