@@ -33,3 +33,12 @@ Checkpoints are now in format 4. Format 3 is the same with every nonce zero, so 
 An older node refuses the new records and manifests, and the protocol between nodes is now v3, so this upgrade cannot roll.
 The record of an actor that has run is about 11 bytes longer. Speed was not measured.
 Two incarnations with one fence draw the same nonce once in four billion times.
+
+## Review
+
+A second engineer saw `TestAnOldRegistryOverwritesNoPack` fail on the old programs, and pass on the new. The script is unchanged.
+Each place that names, orders, pins, lends, caches or scrubs a pack was read, and each has the nonce or does not need it. The keys of pins leave it out, but their values have it.
+A save's key does not depend on it, but on a random salt of 64 bits. No fault was found.
+
+The catalog's objects have no nonce. A folder and a bucket refuse a second put of a name, but store servers take it, so there only the writer's check keeps an object from being overwritten.
+By reading, no way round that check was found. The changes to existing tests add a nonce, and take no assertion away.

@@ -35,3 +35,9 @@ The first two put a real member back to a copy of its disk, and depend on no tim
 A node that has garbage lists the catalog and reads its last segment, about once for each scan of its notes. An idle node does neither.
 Each page of a listing takes one more read of the registry, which shares a batch with other reads. Neither was measured.
 No garbage is deleted while the catalog cannot be listed. A node that stops in this way breaks off its clients' connections, as a crash does.
+
+## Review
+
+A second engineer saw `TestAnOldRegistryCollectsNoLivePack` fail on the old programs, and pass on the new. The script is unchanged, and the two planted bugs that were reworded are as strict.
+Nothing showed that a real node gives its collector a `gc.Proof`, and a nil one skips the check. `TestANodesCollectorAsksTheStoreBeforeItDeletes` now does, with the planted bug `node-collects-without-proof`.
+The scrubber's proof is set in the same place, and has no such test.

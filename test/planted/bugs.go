@@ -781,6 +781,14 @@ var bugs = []bug{
 		broken: `r.read(ctx, get(identityKey)); false { return nil, false, err }`,
 	},
 	{
+		promise: 1, name: "node-collects-without-proof",
+		step:   "collector: a node gives it the check against the store",
+		test:   "TestANodesCollectorAsksTheStoreBeforeItDeletes",
+		in:     "startRepair",
+		sound:  `Proof: proof,`,
+		broken: `Proof: nil,`,
+	},
+	{
 		promise: 1, name: "wrong-node-goes-on",
 		step:   "registry: a node that finds it old, replaced or superseded stops at once",
 		test:   "TestANodeThatFindsItsRegistryWrongSavesAndAnswersNothingMore",
