@@ -2,6 +2,7 @@ package registry
 
 import (
 	"context"
+	"os"
 	"strings"
 	"time"
 
@@ -32,6 +33,19 @@ func (ts Tokens) Identity() string { return ts.r.Identity() }
 type machineTime struct {
 	Machine string
 	Time    time.Time
+	// Nodes that call themselves different machines may share a clock. Those of `torpor up` have one Host, and containers have one Kernel.
+	Host, Kernel string
+}
+
+func newMachineTime(machine string) machineTime {
+	// Whatever cannot be read stays empty, and then two clocks can only be taken for one, which is safe.
+	host, _ := os.Hostname()
+	kernel, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return machineTime{Machine: machine, Time: time.Now(), Host: host, Kernel: strings.TrimSpace(string(kernel))}
+}
+
+func (t machineTime) mayShareClock(other machineTime) bool {
+	return t.Machine == other.Machine || t.Host == other.Host || t.Kernel == other.Kernel
 }
 
 // forgetExpired returns the writes that keep the lists of tokens and revocations from growing with the cluster's age.
@@ -45,13 +59,13 @@ func (ts Tokens) forgetExpired(ctx context.Context) ([]*pb.RequestOp, error) {
 	if err != nil {
 		return nil, err
 	}
-	own := machineTime{s.node.Machine, time.Now()}
+	own := newMachineTime(s.node.Machine)
 	ops := do(put(tokenTimeKey, encodeJSON(own)))
 	if one(resp, 0) == nil {
 		return ops, nil
 	}
 	other, err := decodeJSON[machineTime](one(resp, 0))
-	if err != nil || other.Machine == own.Machine {
+	if err != nil || own.mayShareClock(other) {
 		return ops, err
 	}
 	horizon := min(token.ForgetHorizon(own.Time), token.ForgetHorizon(other.Time))
@@ -60,6 +74,9 @@ func (ts Tokens) forgetExpired(ctx context.Context) ([]*pb.RequestOp, error) {
 
 // Put notes a token, so that it can be listed and revoked.
 func (ts Tokens) Put(ctx context.Context, t Token) error {
+	if err := ts.r.CheckRoom(); err != nil {
+		return err
+	}
 	id := t.Grant.ID()
 	forget, err := ts.forgetExpired(ctx)
 	if err != nil {

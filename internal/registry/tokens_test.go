@@ -1,6 +1,8 @@
 package registry
 
 import (
+	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -24,7 +26,11 @@ func TestARevocationIsForgottenOnlyWhenTwoMachinesAgree(t *testing.T) {
 		check(r.Tokens().Put(ctx, Token{Grant: must(admin.Child(token.ScopeRead, "", time.Time{}))}))
 		return first(r.Tokens().Revoked(ctx, 0))
 	}
-	equal(t, "with only this machine's word", revokedAfter(machineTime{"this", time.Now()}), []string{id})
-	equal(t, "against another's word", revokedAfter(machineTime{"other", time.Now().Add(-72 * time.Hour)}), []string{id})
-	equal(t, "with another's word", len(revokedAfter(machineTime{"other", time.Now()})), 0)
+	equal(t, "with only this machine's word", revokedAfter(machineTime{Machine: "this", Time: time.Now()}), []string{id})
+	equal(t, "against another's word", revokedAfter(machineTime{Machine: "other", Time: time.Now().Add(-72 * time.Hour)}), []string{id})
+	host := must(os.Hostname())
+	kernel := strings.TrimSpace(string(must(os.ReadFile("/proc/sys/kernel/random/boot_id"))))
+	equal(t, "with the word of another node of `torpor up`", revokedAfter(machineTime{"other", time.Now(), host, "earlier"}), []string{id})
+	equal(t, "with the word of another container", revokedAfter(machineTime{"other", time.Now(), "other", kernel}), []string{id})
+	equal(t, "with another's word", len(revokedAfter(machineTime{Machine: "other", Time: time.Now()})), 0)
 }

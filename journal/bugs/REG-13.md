@@ -22,3 +22,8 @@ to the registry: actors, forks, templates, secrets and lists of egress. A full r
 
 Creations stop at 8 GiB in use, where all writes used to stop at a file of 16 GiB. The actors that exist can still grow their records and timers, within their own limits,
 so only the disk bounds the file. The tests lower the limit, and a registry of 8 GiB was not tried.
+
+## Review
+
+A full registry still took new tokens, which a tenant can ask for without limit, and etcd's quota no longer stops that. It now refuses them.
+`TestAFullRegistryRefusesCreationsAndTakesDeletions` has that case. The reproduction is unchanged.

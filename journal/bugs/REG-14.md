@@ -19,3 +19,7 @@ A failed try also reads the name that the template's uid has now. If that is ano
 ## Cost
 
 None.
+
+## Review
+
+A second engineer read the loop for other orders of a deletion and a renewal, and found no fault. The reproduction is unchanged, and passes.

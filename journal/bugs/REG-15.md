@@ -20,3 +20,8 @@ history back to the revision that it had seen, and so learns whether an earlier 
 ## Cost
 
 A retirement takes one more read. A write that loses a race takes one more read for each write that came between. Neither was measured.
+
+## Review
+
+A second engineer read `writeGuarded` for a late first copy, an absent guard, a guard that several owners share and a compacted history, and found no fault.
+The reproductions are unchanged, and pass.

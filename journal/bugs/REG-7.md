@@ -19,3 +19,7 @@ Each fork's record repeats the limits, so the transaction was larger than a memb
 ## Cost
 
 Such an actor must be forked in several calls. A fork's transaction is built twice, which was not measured.
+
+## Review
+
+A second engineer saw the reproduction fail on the old programs, with 504 and then 503 for both actors, and pass on the new. It is unchanged. No fault was found by reading.

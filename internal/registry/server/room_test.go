@@ -4,8 +4,11 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/auth/token"
+	"github.com/torpor-dev/torpor/internal/registry"
 )
 
 // REG-13.
@@ -29,6 +32,10 @@ func TestAFullRegistryRefusesCreationsAndTakesDeletions(t *testing.T) {
 		made = append(made, id)
 		return false
 	})
+	grant := must(token.Grant{Scope: token.ScopeAdmin}.Child(token.ScopeRead, "", time.Time{}))
+	if err := r.Tokens().Put(t.Context(), registry.Token{Grant: grant}); actor.CodeOf(err) != actor.Overloaded {
+		t.Errorf("a full registry was asked to note a token, and said: %v", err)
+	}
 	for _, id := range made {
 		must(r.Delete(t.Context(), id))
 	}
