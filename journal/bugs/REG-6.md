@@ -22,3 +22,9 @@ and cannot count it until it has heard of its absence.
 ## Cost
 
 Each member keeps 26 bytes for each absence that there has ever been. Joining afresh takes one more round of calls.
+
+## Review
+
+A member that joined afresh asked the others only once, so one lost call left it without the settled absences, or without its founding's id. It now asks until a majority of all the members have answered.
+It needs as many to get its vote, so that costs no availability. `TestAMemberThatJoinsAfreshWaitsToHearOfTheSettledAbsences` fails without that.
+The random faults of [REG-5](REG-5.md) included disks that were copied during an absence. The reproduction is unchanged.

@@ -154,18 +154,27 @@ func (g *group) settled(context.Context, struct{}) ([]string, error) {
 	return slices.Collect(maps.Keys(compared)), err
 }
 
-// learnSettled takes in the settled absences that the other members know of. One that does not answer is passed over.
+// learnSettled takes in the settled absences that the other members know of. It asks until a majority has answered.
 func (g *group) learnSettled(ctx context.Context) error {
 	var mu sync.Mutex
-	var all []string
-	g.others(func(_, addr string) {
-		var ids []string
-		_ = g.call(ctx, addr, settledPath, logTimeout, struct{}{}, &ids)
-		mu.Lock()
-		defer mu.Unlock()
-		all = append(all, ids...)
-	})
-	for _, id := range all {
+	known := map[string][]string{}
+	for {
+		g.others(func(name, addr string) {
+			var ids []string
+			if g.call(ctx, addr, settledPath, logTimeout, struct{}{}, &ids) == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				known[name] = ids
+			}
+		})
+		if len(known) > len(g.cfg.Peers)/2 {
+			break
+		}
+		if err := wait.Sleep(ctx, 100*time.Millisecond); err != nil {
+			return err
+		}
+	}
+	for _, id := range slices.Concat(slices.Collect(maps.Values(known))...) {
 		if g.state.has(comparedBucket, id) {
 			continue
 		}

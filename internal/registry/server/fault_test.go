@@ -379,6 +379,8 @@ func TestShortLogsDoNotOutvoteAMemberThatIsSlowToStart(t *testing.T) {
 	state := must(openState(s.keeper.cfg.Dir))
 	check(state.remove(countersBucket, s.victim.cfg.Name))
 	state.close()
+	// The keeper's port is shut while its process starts. Without the store, the others wait for it however long that takes.
+	check(errors.Join(os.Remove(s.victim.store()), os.Remove(s.laggard.store())))
 
 	cfg := s.keeper.cfg
 	cfg.Keys, cfg.Log = keys, slog.New(slog.DiscardHandler)

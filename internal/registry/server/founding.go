@@ -1,11 +1,12 @@
 package server
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 )
 
-// Members that have all been emptied found a new log, with the raft ids that they had before, and with their counters at zero.
+// Members that have all been emptied found a new log, with their counters at zero.
 // A disk from before then has higher counters than any of them, for itself and for the others, so counters cannot expose it.
 //
 // So each founding has a random id, which the founders agree on before they start, and keep in marks.db. A member of another
@@ -13,6 +14,15 @@ import (
 
 // foundingKey is a key of countersBucket. Its value is zero until the member has founded a log, or joined one.
 const foundingKey = "\x00founding"
+
+// clusterToken is what etcd makes the ids of the cluster and of its founders from. Raft refuses the messages of another
+// cluster, so a leader that was frozen through a founding cannot speak in the moment before it learns that it is outvoted.
+func clusterToken(founding uint64) string {
+	if founding == 0 {
+		return "torpor"
+	}
+	return fmt.Sprint("torpor-", founding)
+}
 
 // foreign reports whether two members are known to be of different foundings.
 func foreign(a, b uint64) bool { return a != 0 && b != 0 && a != b }
@@ -28,6 +38,14 @@ func (t replies) commonFounding() (id uint64, members int) {
 	return id, members
 }
 
+// replied counts the members that replied, whatever their foundings.
+func (t replies) replied() (members int) {
+	for _, n := range t.foundings {
+		members += n
+	}
+	return members
+}
+
 // outvoted reports whether a majority is of another founding than this member.
 func (g *group) outvoted(t replies) bool {
 	id, members := t.commonFounding()
@@ -37,22 +55,20 @@ func (g *group) outvoted(t replies) bool {
 // found gives a founder the id of its founding. That is the id of any founder that has started, or else comes from all their seeds.
 //
 // Preconditions: every other member has replied.
-func (g *group) found(t replies) error {
+func (g *group) found(t replies) (uint64, error) {
 	if t.ownFounding != 0 {
-		return nil
+		return t.ownFounding, nil
 	}
 	id, _ := t.commonFounding()
 	if id == 0 {
 		id = max(t.seeds^g.seed, 1)
 	}
-	_, err := g.state.raise(foundingKey, id)
-	return err
+	return g.state.raise(foundingKey, id)
 }
 
-// adoptFounding makes a member that has been readmitted one of the others' founding. If too few
-// have replied, it changes nothing, and a member of another founding is found to be old again.
+// adoptFounding makes a member that has been readmitted one of the others' founding.
 //
-// Preconditions: etcd's data has been deleted.
+// Preconditions: etcd's data has been deleted, and those that replied are a majority without this member.
 func (g *group) adoptFounding(t replies) error {
 	id, _ := t.commonFounding()
 	if g.outvoted(t) {

@@ -30,7 +30,7 @@ import (
 type group struct {
 	cfg    Config
 	state  *state
-	seed   uint64 // seed is this member's random part in the id of a founding.
+	seed   uint64 // seed is this member's random part in the id of a founding. It also tells this process from any other.
 	server *http.Server
 	mux    *http.ServeMux
 	client *http.Client

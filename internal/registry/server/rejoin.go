@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"time"
@@ -47,10 +48,13 @@ func (m *Member) prepareStart(ctx context.Context, cfg *config.ServerConfig) err
 	neverStarted := counter == 0
 	sound := stale == 0 && t.highest <= counter && !g.outvoted(t)
 	if sound && hasLog {
+		cfg.InitialClusterToken = clusterToken(t.ownFounding)
 		return nil
 	}
 	if sound && neverStarted {
-		return g.found(t)
+		founding, err := g.found(t)
+		cfg.InitialClusterToken = clusterToken(founding)
+		return err
 	}
 	m.cfg.Log.Warn("this registry member's disk is empty or old, so it will join afresh", "mark", counter, "witnessed", t.highest)
 	return m.rejoin(ctx, cfg, t.highest)
@@ -77,7 +81,12 @@ func (m *Member) rejoin(ctx context.Context, cfg *config.ServerConfig, witnessed
 	if err := m.lock.Sync(); err != nil { // This syncs the folder, and so the deletion.
 		return err
 	}
-	if err := errors.Join(g.adoptFounding(g.tell(ctx, 0)), g.learnSettled(ctx)); err != nil {
+	// A quorum of the others has answered a moment ago, and this member gets no vote without one, so it can wait for them.
+	t, err := g.tellUntil(ctx, 0, func(t replies) bool { return t.replied() > len(g.cfg.Peers)/2 })
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(g.adoptFounding(t), g.learnSettled(ctx)); err != nil {
 		return err
 	}
 	// The counter must catch up with every witness, or the new data would look old too.
@@ -160,7 +169,7 @@ func (g *group) askToRejoin(ctx context.Context) (members []*membership.Member, 
 			if name == g.cfg.Name {
 				continue
 			}
-			if err = g.call(ctx, addr, readmitPath, readmitTimeout, g.cfg.PeerAddr, &members); err == nil {
+			if err = g.call(ctx, addr, readmitPath, readmitTimeout, applicant{g.cfg.PeerAddr, g.seed}, &members); err == nil {
 				return members, nil
 			}
 		}
@@ -173,21 +182,35 @@ func (g *group) askToRejoin(ctx context.Context) (members []*membership.Member, 
 	return nil, ctx.Err()
 }
 
-// readmit removes the member at addr, and adds it with a new id and no vote. It returns all the members.
-func (g *group) readmit(ctx context.Context, addr string) ([]*membership.Member, error) {
+// applicant is a process that asks to be readmitted.
+type applicant struct {
+	Addr string
+	Seed uint64
+}
+
+// readmit removes the applicant's member, and adds it with a new id and no vote. It returns all the members.
+func (g *group) readmit(ctx context.Context, a applicant) ([]*membership.Member, error) {
 	s := g.etcd.Load()
 	if s == nil || s.Leader() != s.MemberID() {
 		return nil, errors.New("this member is not the leader")
 	}
+	// A machine that was given up may return after another has taken its address. The two would remove each other for ever.
+	var there witnessReply
+	if err := g.call(ctx, a.Addr, witnessPath, witnessTimeout, announcement{Name: g.cfg.Name}, &there); err != nil {
+		return nil, err
+	}
+	if there.Seed != a.Seed {
+		return nil, fmt.Errorf("another process has the address %s, so stop this one", a.Addr)
+	}
 	for _, member := range s.Cluster().Members() {
-		if slices.Equal(member.PeerURLs, urls(addr).StringSlice()) {
+		if slices.Equal(member.PeerURLs, urls(a.Addr).StringSlice()) {
 			if _, err := s.RemoveMember(ctx, uint64(member.ID)); err != nil {
 				return nil, err
 			}
 		}
 	}
 	now := time.Now()
-	return s.AddMember(ctx, *membership.NewMemberAsLearner("", urls(addr), now.Format(time.RFC3339Nano), &now))
+	return s.AddMember(ctx, *membership.NewMemberAsLearner("", urls(a.Addr), now.Format(time.RFC3339Nano), &now))
 }
 
 // promote gets s its vote, which the leader gives once s has caught up.
@@ -207,7 +230,7 @@ func (m *Member) promote(ctx context.Context, s *etcdserver.EtcdServer) error {
 }
 
 // logIsShort is called just before raft ends the process. The disk has gone back by less than the
-// counters could show, and the leader could not be asked before the start. The next start will rejoin.
+// counters could show, and the leader did not say so before the start. The next start will rejoin.
 func (m *Member) logIsShort() {
 	if m.group != nil && m.group.markStale() == nil {
 		m.cfg.Log.Error("this registry member's disk is old: start it again, and it will join afresh")

@@ -44,7 +44,7 @@ func (m *Member) etcdConfig() config.ServerConfig {
 		ClientURLs: urls(m.cfg.Addr),
 
 		NewCluster:                 true,
-		InitialClusterToken:        "torpor",
+		InitialClusterToken:        clusterToken(0),
 		InitialPeerURLsMap:         types.URLsMap{},
 		PreVote:                    true,
 		InitialElectionTickAdvance: true,
@@ -124,9 +124,13 @@ func (m *Member) serve(ctx context.Context) error {
 
 	ctx, stop := context.WithCancelCause(ctx)
 	var wg sync.WaitGroup
+	// If etcd stops by itself, it must not close its database while anything here may read that.
+	unused := make(chan struct{})
+	s.GoAttach(func() { <-unused })
 	defer func() {
 		stop(nil)
 		wg.Wait()
+		close(unused)
 		handOver(s)
 		s.HardStop()
 	}()
@@ -142,7 +146,7 @@ func (m *Member) serve(ctx context.Context) error {
 	select {
 	case <-ctx.Done():
 		return context.Cause(ctx)
-	case <-s.StopNotify():
+	case <-s.StoppingNotify():
 		if m.group == nil {
 			return errors.New("etcd has stopped")
 		}
@@ -207,6 +211,9 @@ func (m *Member) serveClients(ctx context.Context, s *etcdserver.EtcdServer) err
 		grpc.Creds(handshakes.Bounded(credentials.NewTLS(m.cfg.Keys.TLS()))),
 		grpc.WaitForHandlers(true),
 		grpc.ConnectionTimeout(5*time.Second),
+		// gRPC runs these two before any chain, and so before etcd's own.
+		grpc.UnaryInterceptor(surviveRemovalInCall),
+		grpc.StreamInterceptor(surviveRemovalInStream),
 		grpc.ChainUnaryInterceptor(m.addLogPoint(s), new(rounds.Schedule).Intercept),
 		// A worker's stack has grown already, whereas a new goroutine's would have to grow for each call.
 		grpc.NumStreamWorkers(256),

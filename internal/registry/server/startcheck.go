@@ -232,8 +232,11 @@ func (m *Member) checkLogs(ctx context.Context, h *evidence, t replies) error {
 	answered := func(name string) bool { return slices.Contains(t.heard, name) }
 	needEnds := obstacle == nil
 	others := g.otherLogs(ctx, answered, needEnds)
-	if slices.ContainsFunc(others, func(log logState) bool { return log.Serving }) {
-		return m.checkAcknowledged(ctx, t) // The others have a quorum without this member, and so they have every write.
+	if err := m.checkAcknowledged(ctx, others); err != nil {
+		return err
+	}
+	if anyServes(others) {
+		return nil // The others have a quorum without this member, and so they have every write.
 	}
 	if len(others)+1 < len(m.cfg.Peers) && obstacle == nil {
 		obstacle = checkWithoutAll()

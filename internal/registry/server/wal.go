@@ -42,48 +42,69 @@ type logState struct {
 	Committed uint64        // Committed is the index up to which its log is known to be committed.
 }
 
-// acknowledged returns the index up to which the member at addr has told this one that it has the log.
-// It is zero unless this member is the leader.
-func (g *group) acknowledged(_ context.Context, addr string) (uint64, error) {
+// acknowledgement is what a member remembers of another's log.
+type acknowledgement struct {
+	Leads bool   // Only the leader remembers anything.
+	Index uint64 // Index is how far the other has said that it has the log.
+}
+
+// acknowledged returns what this member remembers of the log of the member at addr.
+func (g *group) acknowledged(_ context.Context, addr string) (acknowledgement, error) {
 	s := g.etcd.Load()
-	if s == nil {
-		return 0, nil
+	if s == nil || s.Leader() != s.MemberID() {
+		return acknowledgement{}, nil
 	}
 	// etcd shows raft's status only as a variable of the process, which belongs to the server that started last.
 	variable, _ := expvar.Get("raft.status").(expvar.Func)
 	status, _ := variable.Value().(raft.Status)
 	for _, member := range s.Cluster().Members() {
 		if status.ID == uint64(s.MemberID()) && slices.Equal(member.PeerURLs, urls(addr).StringSlice()) {
-			return status.Progress[uint64(member.ID)].Match, nil
+			return acknowledgement{Leads: true, Index: status.Progress[uint64(member.ID)].Match}, nil
 		}
 	}
-	return 0, nil
+	return acknowledgement{Leads: true}, nil
 }
 
 // checkAcknowledged marks the data as stale if the leader remembers entries of this member's that its log lacks. The disk has
 // then gone back by less than the counters can show, and raft would end the process at the leader's first message.
+// The error is errTooFew while that cannot be told, and while such a leader has no quorum, and so is about to forget.
 //
 // Preconditions: this member's server is not running.
-func (m *Member) checkAcknowledged(ctx context.Context, t replies) error {
+func (m *Member) checkAcknowledged(ctx context.Context, others []logState) error {
 	g := m.group
 	var mu sync.Mutex
-	var acknowledged uint64
+	var said []acknowledgement
 	g.others(func(name, addr string) {
-		var index uint64
-		if slices.Contains(t.heard, name) && g.call(ctx, addr, acknowledgedPath, logTimeout, g.cfg.PeerAddr, &index) == nil {
+		var a acknowledgement
+		wanted := slices.ContainsFunc(others, func(log logState) bool { return log.Name == name })
+		if wanted && g.call(ctx, addr, acknowledgedPath, logTimeout, g.cfg.PeerAddr, &a) == nil {
 			mu.Lock()
 			defer mu.Unlock()
-			acknowledged = max(acknowledged, index)
+			said = append(said, a)
 		}
 	})
-	if acknowledged == 0 {
+	var leader acknowledgement
+	for _, a := range said {
+		leader = acknowledgement{Leads: leader.Leads || a.Leads, Index: max(leader.Index, a.Index)}
+	}
+	if !leader.Leads && (anyServes(others) || len(said) < len(others)) {
+		return errTooFew
+	}
+	if leader.Index == 0 {
 		return nil
 	}
 	own, err := m.describeLog(ctx, true)
-	if err != nil || own.End.Index >= acknowledged {
+	if err != nil || own.End.Index >= leader.Index {
 		return err
 	}
+	if !anyServes(others) {
+		return errTooFew
+	}
 	return g.markStale()
+}
+
+func anyServes(logs []logState) bool {
+	return slices.ContainsFunc(logs, func(log logState) bool { return log.Serving })
 }
 
 // describeLog returns this member's logState. If end is set, it finds the log's end by reading
