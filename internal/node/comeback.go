@@ -32,7 +32,7 @@ func (n *Node) comeBackLocked(a *localActor) {
 	limit := a.inc.calls.Limit
 	go func() {
 		if err := n.cfg.ComeBack(n.ctx, rec, limit); err != nil {
-			a.log.Warn("the actor sleeps between two outbound calls, until its next request", "error", err)
+			a.log.Warn("the actor sleeps between two outbound calls, until its timer or a request wakes it", "error", err)
 		}
 	}()
 }

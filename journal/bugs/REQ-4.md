@@ -22,4 +22,4 @@ On a busy node, the end of such an answer can wait for more than a second. The s
 
 ## Review
 
-A second engineer checked only that the reproduction is unchanged but for its mark.
+A second engineer read the fix, and found no hole in it. No new attack was run. The reproduction is unchanged but for its mark.

@@ -22,4 +22,4 @@ Each answer of unknown length to an HTTP/1.0 client costs two more system calls.
 
 ## Review
 
-A second engineer checked only that the reproduction is unchanged but for its mark.
+A second engineer read the fix, and found no hole in it. No new attack was run. The reproduction is unchanged but for its mark.

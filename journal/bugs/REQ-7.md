@@ -22,4 +22,4 @@ The end of such an answer may come up to 100 ms after the verdict is known. The 
 
 ## Review
 
-A second engineer checked only that the reproduction is unchanged but for its mark.
+A second engineer read the fix, and found no hole in it. No new attack was run. The reproduction is unchanged but for its mark.
