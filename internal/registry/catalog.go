@@ -50,16 +50,23 @@ type Mark struct {
 	Reached int64
 	// Logged is where the last segment or snapshot ends. Invariant: nothing lasting changed between Logged and Reached.
 	Logged int64
+	// Claim is the number of the claim that was made at Logged. It is zero until a generation's first segment.
+	Claim uint64
 }
 
 // encode writes Reached first, so that etcd's comparison of two values compares the marks.
-func (m Mark) encode() []byte { return []byte(be64(uint64(m.Reached)) + be64(uint64(m.Logged))) }
+func (m Mark) encode() []byte {
+	return []byte(be64(uint64(m.Reached)) + be64(uint64(m.Logged)) + be64(m.Claim))
+}
 
 func decodeMark(value []byte) Mark {
-	if len(value) != 16 {
-		return Mark{}
+	var fields [24]byte
+	copy(fields[:], value)
+	return Mark{
+		Reached: int64(binary.BigEndian.Uint64(fields[:])),
+		Logged:  int64(binary.BigEndian.Uint64(fields[8:])),
+		Claim:   binary.BigEndian.Uint64(fields[16:]),
 	}
-	return Mark{Reached: int64(binary.BigEndian.Uint64(value)), Logged: int64(binary.BigEndian.Uint64(value[8:]))}
 }
 
 func getCatalogState() *pb.RequestOp { return getSpan(prefixed(catalogPrefix)) }
@@ -231,6 +238,8 @@ type Change struct {
 	Key     string
 	Value   []byte
 	Deleted bool
+	// Revision is when the change was made. It is zero in the catalog, and for the service clock, which the mark does not wait for.
+	Revision int64
 }
 
 // lasting reports whether the catalog keeps a key. It keeps all that outlive the processes which wrote them.
@@ -263,7 +272,11 @@ func (c Catalog) LastingKeys(ctx context.Context, fn func(Change) error) error {
 			if !lasting(key) {
 				continue
 			}
-			if err := fn(Change{Key: key, Value: kv.Value}); err != nil {
+			change := Change{Key: key, Value: kv.Value}
+			if key != clockKey {
+				change.Revision = kv.ModRevision
+			}
+			if err := fn(change); err != nil {
 				return err
 			}
 		}
@@ -322,7 +335,7 @@ func (c Catalog) FollowChanges(ctx context.Context, after int64, f Follower) err
 					f.Changed(Change{Key: clockKey, Value: clock.Value})
 					clock = nil
 				}
-				f.Changed(Change{Key: key, Value: e.Kv.Value, Deleted: e.Type == mvccpb.Event_DELETE})
+				f.Changed(Change{Key: key, Value: e.Kv.Value, Deleted: e.Type == mvccpb.Event_DELETE, Revision: e.Kv.ModRevision})
 			}
 		}
 	})

@@ -30,3 +30,8 @@ The planted bug is `node-out-of-touch-answers-unchecked`.
 
 After a freeze, a cut, or a restart of all the members, a node's first answer waits for one listing of the catalog. That was not measured.
 If the store cannot be listed then, the node answers nothing that needs the registry until it can. It keeps its lease meanwhile, so its actors stay with it.
+
+## Review
+
+A second engineer read every call that goes round the wait. They are heartbeats, the check's own reads, and watches. The watch of the store's servers must go round it, or a check could not find a server that had moved.
+No wrong answer was found that way. The script is stricter than it was, since it fails on any status below 500.

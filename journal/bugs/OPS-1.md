@@ -27,3 +27,8 @@ Both scripts failed before the fix.
 ## Cost
 
 A store that is unmounted by force and mounted again is used only after the node's restart. A node makes two `stat` calls of paths in each look. The time was not measured.
+
+## Review
+
+A second engineer swapped a store server's folder for its real one after its start, and then had it put, delete and vacuum. The real folder's pack survived, so for one server a late mount is like an old disk.
+Power cuts on one node and on four lost nothing. The probe of an unreadable store now takes `packs` away instead of the whole folder, and asserts the same.

@@ -21,3 +21,7 @@ The script failed before the fix.
 ## Cost
 
 A folder cannot change from one form to the other. A start makes one more sync.
+
+## Review
+
+A second engineer read the fix. A node whose disk is too full for the empty file is not protected, and logs that.

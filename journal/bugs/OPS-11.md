@@ -22,3 +22,7 @@ It runs on a folder, a bucket and store servers.
 ## Cost
 
 A change makes one more read.
+
+## Review
+
+A second engineer showed that the kill which is admitted above does lose the key. It is [NEW-43](NEW-43.md), and is open.

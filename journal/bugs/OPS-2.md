@@ -31,5 +31,13 @@ The planted bug is `old-store-passes-the-check`.
 ## Cost
 
 A store that has lost every copy of its last segment looks like an old copy. A node that started on it used to put a new snapshot. It now refuses, and the
-operator must accept the loss of that segment. A last segment that is only damaged is still mended.
+operator must accept the loss of that segment. A last segment that is only damaged is still mended. The mark has eight more bytes, for that segment's number.
 A check takes one more read of the registry, and often one more of the store, which was not measured. An object's header has a new field.
+
+## Review
+
+A second engineer broke this twice. An old copy passed if any one of its segments or snapshots was damaged, as one is after a copy that was interrupted. The mark now has its segment's number, and
+only damage at that number or above is excused. `TestAnOldCopyOfTheStoreIsRefusedThoughItIsDamaged` failed before that. The other hole is [NEW-40](NEW-40.md), which is mended too.
+A store that is put back under a running writer is [NEW-41](NEW-41.md), and is open.
+
+The case "the last segment" rightly left `TestAWriterMendsACatalogThatHasLostAnObject`, since it demanded that a store which is behind be used. Two tests replace it, one for a missing segment and one for a damaged one.

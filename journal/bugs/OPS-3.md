@@ -24,3 +24,8 @@ The script failed before the fix.
 ## Cost
 
 The old secret stays on the disk until the next start. For a lone `torpor node`, the command runs the node's registry for a moment.
+
+## Review
+
+A second engineer read the fix. The old secret goes only once the cluster has served, and it serves only on a store that is level with its registry, unless the operator accepts the loss or the registry is lost too.
+That check was fooled by a damaged copy, which is mended under [OPS-2](OPS-2.md).

@@ -23,3 +23,7 @@ The script failed before the fix. Its plain `umount` can no longer succeed, so i
 ## Cost
 
 A store's disk cannot be unmounted under a running node. A start on an empty store reads the registry once more.
+
+## Review
+
+A second engineer read the fix, and found no put that goes by path. The script is stricter than it was: it still takes the store away, and also fails if the refused start leaves anything.

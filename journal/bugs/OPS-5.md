@@ -29,3 +29,8 @@ The script failed before the fix.
 ## Cost
 
 A lone node on a bucket takes 3 s longer to start after a crash. A bucket's service must accept `If-None-Match: *`. A folder has one more file, `torpor-lock`.
+
+## Review
+
+A second engineer used the copy and the original one after the other, and that destroyed the actor. It is [NEW-40](NEW-40.md), and is mended. Two that start together on a bucket are [NEW-42](NEW-42.md), which is open.
+The inquiry is a put, so by the code a lone node that has crashed does not start while its bucket refuses every put.

@@ -21,3 +21,7 @@ The first script failed before the fix. In the second the secret is written by a
 ## Cost
 
 Each process makes a few syncs at its start. The time was not measured.
+
+## Review
+
+A second engineer read the fix, and cut the power after a change of secret, on one node and on four, and during one. Nothing was lost. The script's first form is unchanged, and its second is an addition.

@@ -25,3 +25,7 @@ The script failed before the fix.
 ## Cost
 
 A first start lists the store once more. The format has not changed.
+
+## Review
+
+A second engineer read the fix, and found no order of two first starts in which a cluster that has written a catalog is locked out.

@@ -26,3 +26,7 @@ The scripts aim a real cut at that moment, and often miss it. The Go tests build
 ## Cost
 
 A start opens the database once more, to read one value.
+
+## Review
+
+A second engineer read the fix, and found no way for it to delete a log that has a commit, or a database that has applied anything.

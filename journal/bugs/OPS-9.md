@@ -22,3 +22,7 @@ The script failed before the fix.
 ## Cost
 
 A node that finds its wrapping missing lists the store before it puts it back.
+
+## Review
+
+A second engineer read the fix. The thawed node has the same data key, and confirms changes through the catalog as before, so its last minute loses nothing. It does accept the old tokens until it stops.

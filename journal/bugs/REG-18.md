@@ -22,3 +22,7 @@ A rebuild still loses the time since the catalog's last change, because an idle 
 ## Cost
 
 A segment may have one more small key, and each term and each snapshot takes one more read of the registry. Neither was measured.
+
+## Review
+
+A second engineer read the fix. The clock is the one lasting key that the mark does not wait for, so the fix of [NEW-40](NEW-40.md) leaves it out.

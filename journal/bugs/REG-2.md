@@ -26,3 +26,7 @@ The planted bug is `writer-goes-on-unchecked`.
 ## Cost
 
 While the catalog cannot be listed, no new writer can write it, even if three servers would take a put. That takes three servers down in a store of six or more.
+
+## Review
+
+A second engineer read every path that puts a segment, an interim segment or a snapshot, or that prunes. Each comes after a check that has passed. The check itself had a hole, which is [NEW-40](NEW-40.md), and is mended.

@@ -21,3 +21,7 @@ It takes a minute.
 ## Cost
 
 A pack of 4 MiB can no longer be moved over a link that gives it less than 70 kB/s.
+
+## Review
+
+A second engineer read the fix. Each call to the bucket has the limit, and it covers the reading of the answer's body.

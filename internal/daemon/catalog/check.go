@@ -107,7 +107,10 @@ func checkHistory(ctx context.Context, reg *registry.Registry, end End, state re
 }
 
 // checkMark returns ErrStoreBehind unless objects has the one at which the registry's mark was logged, or a snapshot that has
-// replaced it. A damaged object may be either. The store has not gone back then, and the writer puts a new snapshot.
+// replaced it. A damaged object may be either, if its number is high enough. The writer then puts a new snapshot.
+//
+// It returns ErrBehind if the store has a change from a time in which this registry was idle. That is the work of a copy
+// of the registry. The counters cannot show it, since an idle registry uses up claims and revisions without any segment.
 func (c Catalog) checkMark(ctx context.Context, objects []store.Object, state registry.CatalogState) error {
 	if state.Reached == 0 {
 		return nil
@@ -117,9 +120,13 @@ func (c Catalog) checkMark(ctx context.Context, objects []store.Object, state re
 	})
 	slices.Reverse(objects)
 	errFound := errors.New("the mark is in the store")
+	var behind error
 	look := func(o store.Object, found contents, err error) error {
+		if state.Logged < found.Changed && found.Changed <= state.Reached {
+			behind = fmt.Errorf("%w: it never made the change that the store has for revision %d", ErrBehind, found.Changed)
+		}
 		switch {
-		case errors.Is(err, store.ErrNotFound):
+		case errors.Is(err, store.ErrNotFound), isLost(err) && claimOf(o) < state.Claim:
 			return nil
 		case isLost(err), err == nil && (found.To == state.Logged || o.Kind == kindSnapshot && found.To > state.Logged):
 			return errFound
@@ -134,7 +141,7 @@ func (c Catalog) checkMark(ctx context.Context, objects []store.Object, state re
 	}
 	switch err {
 	case errFound:
-		return nil
+		return behind
 	case nil:
 		return storeIsBehind("its catalog lacks revision %d of generation %d", state.Logged, state.Generation)
 	}

@@ -63,6 +63,8 @@ type header struct {
 	// The object has each key that changed after revision From, as it was at revision To. A snapshot's From is zero.
 	From int64 `json:",omitzero"`
 	To   int64 `json:",omitzero"`
+	// Changed is the revision of the latest change that the object has.
+	Changed int64 `json:",omitzero"`
 	// Point is a committed place in the registry's log, no earlier than To.
 	Point logmark.Point `json:",omitzero"`
 	// Claim is the ID of the claim that was made at revision To.

@@ -71,6 +71,7 @@ func (w *Writer) putInterim(ctx context.Context, revision int64) error {
 		}
 		w.Stats.Bytes.Add(int64(out.stored))
 		mark.Logged = claim.Revision
+		mark.Claim = claim.Number
 	}
 	// Another registry may have been rebuilt from the store meanwhile, without this segment.
 	if err := w.checkNoSuccessor(ctx, w.generation); err != nil {

@@ -33,6 +33,7 @@ type output struct {
 
 // add adds a change, and puts a part if there are enough for one.
 func (o *output) add(ctx context.Context, c registry.Change) error {
+	o.header.Changed = max(o.header.Changed, c.Revision)
 	o.changes = appendChange(o.changes, c)
 	if len(o.changes) < o.partBytes {
 		return nil

@@ -183,6 +183,7 @@ func (t *term) serve(ctx context.Context, claim registry.Claim) error {
 			return ctx.Err()
 		}
 		t.mark.Logged = claim.Revision
+		t.mark.Claim = claim.Number
 		t.changes = changeSet{}
 		t.unlogged = false
 	}

@@ -1,0 +1,152 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"testing"
+
+	"github.com/torpor-dev/torpor/internal/storage/store"
+	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
+	"github.com/torpor-dev/torpor/test/knownbug"
+)
+
+// idle does at once what a writer does in as many seconds without a change.
+func (r *rig) idle(seconds int) {
+	mark := r.state().Mark
+	for range seconds {
+		claim, err := r.reg.Catalog().ClaimNumber(r.ctx)
+		Must(r, err)
+		mark.Reached = claim.Revision
+	}
+	Must(r, r.reg.Catalog().RaiseMark(r.ctx, mark))
+}
+
+func (r *rig) damage(o store.Object) {
+	Must(r, store.DeleteObject(r.ctx, r.Store, o))
+	Must(r, r.Store.Put(r.ctx, o.ID(), []byte("damaged")))
+}
+
+// NEW-40. A copy of an idle registry is used for a while, and then the original, whose counters are further on, comes back.
+func TestARegistryThatWasIdleIsBehindACopyThatWorked(t *testing.T) {
+	for _, withSnapshot := range []bool{false, true} {
+		t.Run(fmt.Sprint("snapshot ", withSnapshot), func(t *testing.T) {
+			r := newRig(t)
+			r.fill(1)
+			useCopy := r.copyRegistry()
+			r.idle(500)
+			Must(t, r.Check(r.ctx, r.reg))
+			useOriginal := r.copyRegistry()
+
+			useCopy()
+			r.record("confirmed")
+			if withSnapshot {
+				w, _ := r.idleWriter()
+				s, err := w.writeSnapshot(r.ctx)
+				Must(t, err)
+				Must(t, r.prune(r.ctx, s))
+				Must(t, r.Check(r.ctx, r.reg))
+			}
+			useOriginal()
+			wantError(t, "the original", r.Check(r.ctx, r.reg), ErrBehind)
+		})
+	}
+}
+
+// NEW-40. An object that has no news may end anywhere before the mark.
+func TestARegistryThatWasIdleAfterItsOwnSnapshotPasses(t *testing.T) {
+	r := newRig(t)
+	r.fill(1)
+	w, _ := r.idleWriter()
+	s, err := w.writeSnapshot(r.ctx)
+	Must(t, err)
+	Must(t, r.prune(r.ctx, s))
+	claim, err := r.reg.Catalog().ClaimNumber(r.ctx)
+	Must(t, err)
+	Must(t, w.newOutput().finish(r.ctx, kindSegment, claim.Number, r.state().Logged, claim))
+	r.idle(3)
+	Must(t, r.Check(r.ctx, r.reg))
+}
+
+// OPS-2. A copy that was interrupted has a file that is cut short, and that may be any of them.
+func TestAnOldCopyOfTheStoreIsRefusedThoughItIsDamaged(t *testing.T) {
+	r := newRig(t)
+	r.fill(3)
+	old := &rig{T: t, ctx: r.ctx, Catalog: r.copyStore()}
+	r.record("key")
+	for _, o := range append(old.objects(kindSnapshot), old.objects(kindSegment)...) {
+		old.damage(o)
+		wantError(t, "damage to "+describe(o), old.Check(r.ctx, r.reg), ErrStoreBehind)
+	}
+}
+
+// A writer checks only at the start of its term. Its next segment then makes the old copy look as if it were up to date.
+func TestAStoreThatIsPutBackUnderItsWriterConfirmsNothing(t *testing.T) {
+	if knownbug.Open(t, "NEW-41") {
+		return
+	}
+	r := newRig(t)
+	r.fill(1)
+	r.start("node")
+	r.await()
+	old := len(r.objects(kindSegment))
+	r.change("lost")
+	r.await()
+	for _, o := range r.objects(kindSegment)[old:] {
+		Must(t, store.DeleteObject(r.ctx, r.Store, o))
+	}
+	r.change("later")
+	if r.reg.AwaitCatalog(r.ctx, 0, true) != nil {
+		return
+	}
+	if _, err := r.Read(r.ctx); errors.Is(err, ErrBroken) {
+		t.Error("a change is confirmed, but no rebuild would find it:", err)
+	}
+}
+
+// A bucket has no lock, and neither of two nodes that start at the same moment answers the other's inquiry.
+func TestOfTwoCopiesThatStartTogetherOnlyOneConfirms(t *testing.T) {
+	if knownbug.Open(t, "NEW-42") {
+		return
+	}
+	first := newRig(t)
+	first.fill(1)
+	saved := t.TempDir()
+	first.server.Restart(t, func(dir string) { Must(t, os.CopyFS(saved, os.DirFS(dir))) })
+	second := emptyRig(t, first.Catalog)
+	second.server.Keys = first.server.Keys
+	second.server.Restart(t, func(dir string) {
+		Must(t, os.RemoveAll(dir))
+		Must(t, os.CopyFS(dir, os.DirFS(saved)))
+	})
+	second.reg = second.server.Connect(t)
+	second.idle(500)
+	var writers []*Writer
+	for _, r := range []*rig{first, second} {
+		w, _ := r.idleWriter()
+		if r.RefuseLiveWriter(r.ctx, r.state()) == nil {
+			writers = append(writers, w)
+		}
+	}
+	// Each term passes its check while both are still idle.
+	ctx, stop := context.WithCancel(first.ctx)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	for _, w := range writers {
+		running.Go(func() { _ = w.Run(ctx) })
+		_ = w.Registry.AwaitCatalog(ctx, 0, true)
+	}
+	confirmed := 0
+	for i, w := range writers {
+		_, err := w.Registry.Agree(ctx, fmt.Sprint("key-", i), "value")
+		if err == nil && w.Registry.AwaitCatalog(ctx, 0, true) == nil {
+			confirmed++
+		}
+	}
+	if confirmed > 1 {
+		t.Error("both have confirmed a change")
+	}
+}
