@@ -1,10 +1,10 @@
-# NEW-42. Two copies of a lone node that start together on one bucket both confirm changes
+# NEW-42. On a bucket, a copy of a lone node starts while the original is frozen, and both then confirm changes
 
 This is open.
 
 ## How it showed
 
-A registry was copied, and one of the two idled on. Both made their checks before either wrote, and both then had a change confirmed. Their histories are mixed in one catalog.
+A registry was copied, and one of the two idled on. The copy made its inquiry while the original did not run. Both then had a change confirmed, and their histories were mixed in one catalog.
 
 ## Cause
 
@@ -12,13 +12,14 @@ A bucket has no lock, so [OPS-5](OPS-5.md) is refused there by an inquiry, which
 
 ## Fix
 
-None has been tried. Each could put a segment at its start, and then look for one that is not its own, as a rebuild does with its bid. The loser's segment would have to be kept out of the catalog.
+The case of two copies that start together is mended, as OPS-5 says. This case has not been tried. A start could put a closure for the boot that its registry names,
+and a lone writer could look for that along with its generation's.
 
 ## Test
 
 It makes the calls of a node on a bucket, against a folder.
 
-    KNOWN_BUGS=fail go test ./internal/daemon/catalog -run TestOfTwoCopiesThatStartTogether
+    KNOWN_BUGS=fail go test ./internal/daemon/catalog -run TestACopyAndAFrozenNode
 
 ## Cost
 

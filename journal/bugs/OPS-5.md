@@ -14,9 +14,9 @@ A put never replaces other bytes, in a folder or a bucket. A client that meets t
 
 That alone is not enough, because an idle writer uses numbers up, so two writers need never meet. So the copy is also refused at its start.
 In a folder, a lone node holds a lock. There is one for each generation, so that a rebuild can still supersede a frozen node.
-In a bucket, a lone node whose registry still names a writer makes the inquiry that a rebuild makes.
+In a bucket, a lone node makes the inquiry that a rebuild makes.
 
-That inquiry cannot find an original that is frozen or cut off at that moment, or that starts at the same moment.
+That inquiry cannot find an original that is frozen or cut off at that moment.
 Such a pair on a bucket is found out only later, when one of them meets the other's segments.
 
 ## Test
@@ -28,9 +28,10 @@ The script failed before the fix.
 
 ## Cost
 
-A lone node on a bucket takes 3 s longer to start after a crash. A bucket's service must accept `If-None-Match: *`. A folder has one more file, `torpor-lock`.
+A lone node on a bucket takes 3 s longer to start, except the first time. A bucket's service must accept `If-None-Match: *`. A folder has one more file, `torpor-lock`.
 
 ## Review
 
-A second engineer used the copy and the original one after the other, and that destroyed the actor. It is [NEW-40](NEW-40.md), and is mended. Two that start together on a bucket are [NEW-42](NEW-42.md), which is open.
+A second engineer used the copy and the original one after the other, and that destroyed the actor. It is [NEW-40](NEW-40.md), and is mended. Two that started together on a bucket both went on.
+Each now puts its name in the inquiry, and only the last goes on (`TestOfTwoCopiesThatStartTogetherOneIsRefused`). A copy beside a frozen original is [NEW-42](NEW-42.md), which is open.
 The inquiry is a put, so by the code a lone node that has crashed does not start while its bucket refuses every put.

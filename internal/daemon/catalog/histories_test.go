@@ -8,6 +8,8 @@ import (
 	"sync"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
 	"github.com/torpor-dev/torpor/test/knownbug"
@@ -15,12 +17,18 @@ import (
 
 // idle does at once what a writer does in as many seconds without a change.
 func (r *rig) idle(seconds int) {
-	mark := r.state().Mark
+	var claiming errgroup.Group
+	claiming.SetLimit(50)
 	for range seconds {
-		claim, err := r.reg.Catalog().ClaimNumber(r.ctx)
-		Must(r, err)
-		mark.Reached = claim.Revision
+		claiming.Go(func() error {
+			_, err := r.reg.Catalog().ClaimNumber(r.ctx)
+			return err
+		})
 	}
+	Must(r, claiming.Wait())
+	state := r.state()
+	mark := state.Mark
+	mark.Reached = state.Revision
 	Must(r, r.reg.Catalog().RaiseMark(r.ctx, mark))
 }
 
@@ -36,7 +44,7 @@ func TestARegistryThatWasIdleIsBehindACopyThatWorked(t *testing.T) {
 			r := newRig(t)
 			r.fill(1)
 			useCopy := r.copyRegistry()
-			r.idle(500)
+			r.idle(200)
 			Must(t, r.Check(r.ctx, r.reg))
 			useOriginal := r.copyRegistry()
 
@@ -106,8 +114,37 @@ func TestAStoreThatIsPutBackUnderItsWriterConfirmsNothing(t *testing.T) {
 	}
 }
 
-// A bucket has no lock, and neither of two nodes that start at the same moment answers the other's inquiry.
-func TestOfTwoCopiesThatStartTogetherOnlyOneConfirms(t *testing.T) {
+// OPS-5. A bucket has no lock, and neither of two nodes that start at the same moment answers the other's inquiry.
+func TestOfTwoCopiesThatStartTogetherOneIsRefused(t *testing.T) {
+	r := newRig(t)
+	r.fill(1)
+	state := r.state()
+	st := &faultyStore{Scanner: r.Store.(store.Scanner)}
+	second := sync.OnceValue(func() error { return r.RefuseLiveWriter(r.ctx, state) })
+	calls := 0
+	st.setFault(func(_ store.Object, done bool) error {
+		if calls++; done && calls > 2 { // The first has cleared the name of the inquiry, and has put its own.
+			_ = second()
+		}
+		return nil
+	})
+	wantError(t, "the first", Catalog{Store: st, Key: r.Key}.RefuseLiveWriter(r.ctx, state), ErrInUse)
+	Must(t, second())
+}
+
+// OPS-5. The inquiry of a start that was killed stands in nobody's way.
+func TestAnAbandonedInquiryIsReplaced(t *testing.T) {
+	r := newRig(t)
+	r.fill(1)
+	Must(t, store.PutObject(r.ctx, r.Store, inquiry(1), []byte("abandoned")))
+	Must(t, r.RefuseLiveWriter(r.ctx, r.state()))
+	Must(t, store.PutObject(r.ctx, r.Store, inquiry(1), []byte("abandoned")))
+	_, err := emptyRig(t, r.Catalog).rebuilder().Run(r.ctx)
+	Must(t, err)
+}
+
+// A bucket has no lock, and a node that is frozen answers no inquiry. Here the first does not run until the second has started.
+func TestACopyAndAFrozenNodeDoNotBothConfirm(t *testing.T) {
 	if knownbug.Open(t, "NEW-42") {
 		return
 	}
@@ -122,7 +159,7 @@ func TestOfTwoCopiesThatStartTogetherOnlyOneConfirms(t *testing.T) {
 		Must(t, os.CopyFS(dir, os.DirFS(saved)))
 	})
 	second.reg = second.server.Connect(t)
-	second.idle(500)
+	second.idle(200)
 	var writers []*Writer
 	for _, r := range []*rig{first, second} {
 		w, _ := r.idleWriter()
@@ -130,7 +167,6 @@ func TestOfTwoCopiesThatStartTogetherOnlyOneConfirms(t *testing.T) {
 			writers = append(writers, w)
 		}
 	}
-	// Each term passes its check while both are still idle.
 	ctx, stop := context.WithCancel(first.ctx)
 	var running sync.WaitGroup
 	defer running.Wait()

@@ -1,25 +1,37 @@
 package catalog
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
+	"errors"
 
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
-// RefuseLiveWriter returns ErrInUse if another process writes the catalog. It is for a node that has a registry of its own,
-// whose state this is. If that names a writer, then either the node was killed, or its folder is a copy of one that still runs.
+// RefuseLiveWriter returns ErrInUse if another process writes the catalog, or is about to. It is for a node that has a registry
+// of its own, whose state this is. The node's folder may be a copy of one that still runs, or that starts at the same moment.
+//
+// Neither of two nodes that start together answers an inquiry. So each puts its own name in it, and only the last to do so goes on.
 func (c Catalog) RefuseLiveWriter(ctx context.Context, state registry.CatalogState) error {
-	if state.Writer == "" {
-		return nil // Any writer that has begun since has put a segment, by which Check knows this registry to be old.
+	if state.Writer == "" && state.Claim == 0 {
+		return nil // The registry has just been founded or rebuilt.
 	}
 	end, err := FindEnd(ctx, c.Store, c.Key)
 	if err != nil {
 		return err
 	}
 	asking := Rebuild{Catalog: c}
-	if err := asking.inquire(ctx, state.Generation); err != nil {
+	name := []byte(rand.Text())
+	err = asking.inquire(ctx, state.Generation, name)
+	switch {
+	case errors.Is(err, store.ErrTaken):
+		return ErrInUse
+	case err != nil && state.Writer == "":
+		return nil // After a clean stop, a node starts even if the store is full, because it may be needed to delete actors.
+	case err != nil:
 		return err
 	}
 	if err := wait.Sleep(ctx, inquiryWait); err != nil {
@@ -27,6 +39,13 @@ func (c Catalog) RefuseLiveWriter(ctx context.Context, state registry.CatalogSta
 	}
 	if err := asking.checkUnchanged(ctx, end, ErrInUse); err != nil {
 		return err
+	}
+	last, err := store.ReadObject(ctx, c.Store, inquiry(state.Generation), nil)
+	if err != nil && !errors.Is(err, store.ErrNotFound) {
+		return err
+	}
+	if !bytes.Equal(last, name) {
+		return ErrInUse
 	}
 	return store.DeleteObject(ctx, c.Store, inquiry(state.Generation))
 }

@@ -134,7 +134,7 @@ func (b Rebuild) Run(ctx context.Context) (report Report, err error) {
 	} else if err != nil {
 		return Report{}, err
 	}
-	if err := b.inquire(ctx, found.Generation); err != nil {
+	if err := b.inquire(ctx, found.Generation, nil); err != nil {
 		return Report{}, err
 	}
 	wait.Sleep(ctx, cmp.Or(b.inquiryWait, inquiryWait))
@@ -172,11 +172,16 @@ func (b Rebuild) Run(ctx context.Context) (report Report, err error) {
 }
 
 // inquire asks any writer of a generation to put a segment. See Writer.answerInquiries.
-func (b Rebuild) inquire(ctx context.Context, generation uint64) error {
+// The inquiry takes the place of any other, and holds the asker's name, if that is given.
+func (b Rebuild) inquire(ctx context.Context, generation uint64, asker []byte) error {
 	if !findsInquiries(b.Store) {
 		return nil
 	}
-	if err := store.PutObject(ctx, b.Store, inquiry(generation), nil); err != nil {
+	err := store.DeleteObject(ctx, b.Store, inquiry(generation))
+	if err == nil {
+		err = store.PutObject(ctx, b.Store, inquiry(generation), asker)
+	}
+	if err != nil {
 		return fmt.Errorf("ask whether the store is in use: %w", err)
 	}
 	return nil
