@@ -25,3 +25,7 @@ packs that has only one left. So the test now allows one copy of the other survi
 ## Cost
 
 The first put after such servers return makes its writes in two steps, and so does each put while too many servers lag. That was not measured.
+
+## Review
+
+A second engineer ran the changed test on the old code. It failed, with 13 MiB of growth beyond what repair is allowed. The catalog's volume, which is what the bug filled, keeps the whole bound of 2 MiB.
