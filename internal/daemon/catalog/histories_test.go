@@ -123,7 +123,8 @@ func TestOfTwoCopiesThatStartTogetherOneIsRefused(t *testing.T) {
 	second := sync.OnceValue(func() error { return r.RefuseLiveWriter(r.ctx, state) })
 	calls := 0
 	st.setFault(func(_ store.Object, done bool) error {
-		if calls++; done && calls > 2 { // The first has cleared the name of the inquiry, and has put its own.
+		calls++
+		if done && calls > 2 { // The first has cleared the name of the inquiry, and has put its own.
 			_ = second()
 		}
 		return nil
