@@ -34,7 +34,8 @@ func TestADoomedIncarnationEnds(t *testing.T) {
 		a := r.actor(t, probe)
 		a.call("/kept").ok()
 		a.pause(client.DropNothing)
-		unblock := block(t, filepath.Join(store, "tmp"))
+		// Only the packs are blocked, since no request is answered while the catalog cannot be written.
+		unblock := block(t, filepath.Join(store, "packs"))
 		rig.Equal(t, "the exit status", a.shell("head -c 150M /dev/urandom >/big").Exit, 0)
 		a.do(http.MethodPost, "/pause", nil, "Torpor-Wait: 1s").refused(http.StatusServiceUnavailable, "not_delivered")
 		poll.Eventually(t, func() error { return rotSpills(r.Info().Role(localcluster.RoleNode)[0].PID) })

@@ -41,3 +41,8 @@ An actor's status still shows its epoch and its `lost` at once. Those name no id
 
 The modes `full` and `lone` of the check of recovery pass, with the rules H2 and H3 unchanged. The five tests of the router have kept their assertions, and two new ones show the new rule.
 `TestRetireAStoreServer` cannot have an answer from one server under that rule. Its check now reads all three copies of each pack, where the answer read one, so it is as strict.
+
+## A test that this fix broke
+
+The case "its unsaved pages rot" of `TestADoomedIncarnationEnds` kept its actor unsaved by failing every put, and then wanted an answer. No answer is now given while the catalog cannot be written.
+The case now fails the puts and reads of packs only. Its assertions are as they were.
