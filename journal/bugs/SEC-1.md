@@ -10,7 +10,8 @@ Any number of requests could wait for the search of signatures. The listener clo
 
 ## Fix
 
-A request's context now ends when its connection is closed, so whatever the listener stops counting also ends. That holds for every wait that comes before a token is checked. Besides, only 256 requests from one address may wait for the search.
+A request's context now ends when its connection is closed, so whatever the listener stops counting also ends. That holds for every wait that comes before a token is checked. Besides, addresses take turns at the search for a signed URL, so one cannot keep another waiting.
+A first form of the fix refused more than 256 searches from one address. That broke `TestForgedLinksKeepNoOtherWaiting`, and let a stranger behind a proxy have the links of others refused.
 
 ## Test
 
@@ -19,7 +20,7 @@ A request's context now ends when its connection is closed, so whatever the list
 
 ## Cost
 
-A burst of more than 256 signed URLs that name no sandbox, from one address, gets 429. Behind a proxy all clients have one address, so a stranger there can have such URLs refused. No other call is affected.
+None is known.
 
 ## Review
 

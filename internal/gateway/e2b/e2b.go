@@ -95,7 +95,7 @@ func New(cfg Config) *Server {
 	s := &Server{Config: cfg, mux: http.NewServeMux()}
 	s.signers.turn = make(chan struct{}, 1)
 	s.signers.oldTurn = make(chan struct{}, 1)
-	s.signers.waiting = map[string]int{}
+	s.signers.waiting = map[string]*line{}
 	s.tellings.open = map[actor.ID]map[chan struct{}]bool{}
 	s.streams.open = map[actor.UID]map[*stream]bool{}
 	s.handle("POST /sandboxes", s.create)

@@ -31,9 +31,6 @@ const (
 	newestSigners = 2000
 	// searchInterval is the least time between two searches of the registry.
 	searchInterval = 100 * time.Millisecond
-	// maxSearches is how many requests from one address may wait for a search. It is a judgement. It bounds how long that
-	// address can delay the others. The listener bounds the memory of all who wait, since they have shown no token.
-	maxSearches = 256
 	// newestClients is how many connects of each E2B sandbox are tried at first, besides its creator. It is a judgement.
 	newestClients = 63
 )
@@ -51,37 +48,60 @@ type signers struct {
 	mu sync.Mutex
 	// young and old hold the E2B sandboxes that were served lately. When young has recentSigners, it replaces old.
 	young, old map[actor.ID]holders
-	// waiting counts the requests that are in a search or wait for one, by their address.
-	waiting map[string]int
+	// waiting has the requests that are in a search or wait for one, by their address.
+	waiting map[string]*line
 }
 
 var errManySearches = actor.Errorf(actor.Overloaded, "too many signed URLs are being looked up: add &sandbox=ID, or try again")
 
-// awaitTurn returns once a request from an address may search. Unless there is an error, it must call done afterwards.
-func (s *signers) awaitTurn(ctx context.Context, address string) (done func(), _ error) {
-	if s.addWaiting(address, 1) <= maxSearches {
-		select {
-		case s.turn <- struct{}{}:
-			return func() {
-				<-s.turn
-				s.addWaiting(address, -1)
-			}, nil
-		case <-ctx.Done():
-		}
-	}
-	s.addWaiting(address, -1)
-	return nil, errManySearches
+// line is the requests of one address that are in a search or wait for one. Only the one that holds front waits for
+// signers.turn, so an address can delay each other by one search. The listener bounds the memory of all who wait.
+type line struct {
+	front   chan struct{}
+	members int // members is guarded by signers.mu.
 }
 
-// addWaiting changes an address's count, and returns the new one.
-func (s *signers) addWaiting(address string, n int) int {
+// awaitTurn returns once a request from an address may search. Unless there is an error, it must call done afterwards.
+func (s *signers) awaitTurn(ctx context.Context, address string) (done func(), _ error) {
+	l, leave := s.join(address)
+	select {
+	case l.front <- struct{}{}:
+	case <-ctx.Done():
+		leave()
+		return nil, errManySearches
+	}
+	select {
+	case s.turn <- struct{}{}:
+	case <-ctx.Done():
+		<-l.front
+		leave()
+		return nil, errManySearches
+	}
+	return func() {
+		<-s.turn
+		<-l.front
+		leave()
+	}, nil
+}
+
+// join counts a request among an address's line, until leave is called.
+func (s *signers) join(address string) (l *line, leave func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.waiting[address] += n
-	if s.waiting[address] == 0 {
-		delete(s.waiting, address)
+	l = s.waiting[address]
+	if l == nil {
+		l = &line{front: make(chan struct{}, 1)}
+		s.waiting[address] = l
 	}
-	return s.waiting[address]
+	l.members++
+	return l, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		l.members--
+		if l.members == 0 {
+			delete(s.waiting, address)
+		}
+	}
 }
 
 // holders describes the access tokens of one E2B sandbox. Any of its clients may hold one for any of its grants.

@@ -10,14 +10,15 @@ func TestOneAddressCannotCrowdOutTheSearchesOfAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		known := &New(Config{}).signers
 		release, _ := known.awaitTurn(t.Context(), "stranger")
-		served := make(chan string, 2*maxSearches)
+		const crowd = 512
+		served := make(chan string, crowd+1)
 		search := func(address string) {
 			if done, err := known.awaitTurn(context.Background(), address); err == nil {
 				served <- address
 				done()
 			}
 		}
-		for range 2 * maxSearches {
+		for range crowd {
 			go search("stranger")
 		}
 		synctest.Wait()
@@ -26,12 +27,8 @@ func TestOneAddressCannotCrowdOutTheSearchesOfAnother(t *testing.T) {
 		release()
 		synctest.Wait()
 		close(served)
-		count := map[string]int{}
-		for address := range served {
-			count[address]++
-		}
-		if count["stranger"] != maxSearches-1 || count["bystander"] != 1 || len(known.waiting) > 0 {
-			t.Errorf("%v were served, and %v still wait", count, known.waiting)
+		if first := <-served; first != "bystander" || len(served) != crowd || len(known.waiting) > 0 {
+			t.Errorf("the %s was served first, then %d others, and %v still wait", first, len(served), known.waiting)
 		}
 	})
 }
