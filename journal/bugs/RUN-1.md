@@ -36,6 +36,7 @@ In the model, with 20 actors of up to 1.2 times the node's RAM, the slowest wake
 A second engineer found two ways in which an actor that had given way never went on: its node was lost, or the wake that was to bring it back failed to start the guest.
 Both are mended, by the timer `come-back` and by keeping `GaveWay` through such a wake. Each sleep of this kind now costs at least three more writes to the registry.
 On three nodes of 640 MiB, with the machine at a load of 400, 48 such agents were all woken, the slowest in 16 s, and all went on with their calls.
+A lone node was killed and restarted while nine agents slept in this way. All nine went on within a minute, with no rollback and no call repeated.
 Sandboxes under real holds can still fill a node, which is [NEW-21](NEW-21.md).
 
     go test ./internal/router -run TestAnActorThatGaveWayComesBackWithoutItsNode
