@@ -49,6 +49,10 @@ var fillSmallMachine = faultType{kind: "fill-machine", do: func(ctx context.Cont
 	return in.fillMachine(ctx, p, in.recoverOnSmallDisk)
 }, undo: runRegisteredUndo}
 
+// whileRoomIsFreed is how much a fault leaves free while it takes the room that the cluster frees. It is too little for any
+// save, and enough that the servers keep their ballast, which the fault would take too.
+const whileRoomIsFreed = 48 << 20
+
 // A recovery frees a full disk by calling deleteSpares, and checks the cluster.
 type recovery func(ctx context.Context, deleteSpares func(context.Context) error) error
 
@@ -56,12 +60,8 @@ func (in *Injector) fillMachine(ctx context.Context, p localcluster.Process, rec
 	// Each actor takes 24 MiB with its copies. Together they are about twice the disk's reserve and the ballast.
 	const spareActors = 12
 	// The caches give way first, and the packs that saves have dropped are vacuumed. Otherwise that room would let saves go on.
-	// This much is left meanwhile. It is too little for any save, and enough that the servers keep their ballast, which we would
-	// take too. It is over when nothing has been freed for some seconds.
-	const (
-		whileRoomIsFreed = 48 << 20
-		nothingFreedFor  = 4 * time.Second
-	)
+	// It is over when nothing has been freed for some seconds.
+	const nothingFreedFor = 4 * time.Second
 
 	dir := in.Cluster.Dir()
 	deleteSpares, err := in.Canary.AddSpares(ctx, spareActors)
@@ -89,22 +89,17 @@ func (in *Injector) fillMachine(ctx context.Context, p localcluster.Process, rec
 }
 
 // recoverOnSmallDisk is recoverByDeleting on a disk of 1,050 MiB. When the load has had time to fill that with replaced
-// pages, it checks that the canary can still be saved.
+// pages, it checks that the canary can still be saved, and that `torpor ready` still passes.
 func (in *Injector) recoverOnSmallDisk(ctx context.Context, deleteSpares func(context.Context) error) error {
 	const (
 		smallDisk = 1050 << 20
 		toRefill  = 30 * time.Second
 	)
-	dir := in.Cluster.Dir()
-	disk, err := diskroom.Of(dir)
-	if err != nil {
-		return err
-	}
-	// On a slow machine the load has grown more before the disk was filled. The disk then keeps its size.
-	size := max(smallDisk, disk.Size)
-	in.Log.Info("the disk gets its size", "was_mib", disk.Size>>20, "mib", size>>20)
-	err = in.recoverByDeleting(ctx, func(ctx context.Context) error {
-		return errors.Join(deleteSpares(ctx), resize(dir, fmt.Sprint("size=", size)))
+	err := in.recoverByDeleting(ctx, func(ctx context.Context) error {
+		if err := deleteSpares(ctx); err != nil {
+			return err
+		}
+		return in.resizeAsRoomIsFreed(ctx, smallDisk)
 	})
 	if err != nil {
 		return err
@@ -118,8 +113,30 @@ func (in *Injector) recoverOnSmallDisk(ctx context.Context, deleteSpares func(co
 			return fmt.Errorf("%w: the store has filled again: %v", checker.ErrRecovery, err)
 		}
 	}
+	if err := in.awaitReady(ctx); err != nil {
+		return fmt.Errorf("%w: the store has filled again: %v", checker.ErrRecovery, err)
+	}
 	in.Log.Info("saves still go on", "took", time.Since(began).Round(100*time.Millisecond))
 	return nil
+}
+
+// resizeAsRoomIsFreed gives the cluster's one disk a size. On a slow machine the load has grown more before the disk was
+// filled, so it may hold more than that. The room that deletions free is then taken, until the disk is small enough.
+func (in *Injector) resizeAsRoomIsFreed(ctx context.Context, size int64) error {
+	dir := in.Cluster.Dir()
+	for ; ctx.Err() == nil; wait.Sleep(ctx, 5*time.Millisecond) {
+		disk, err := diskroom.Of(dir)
+		if err != nil {
+			return err
+		}
+		next := max(size, min(disk.Size, disk.Size-disk.Free+whileRoomIsFreed))
+		// It fails if the disk's use has just grown.
+		if resize(dir, fmt.Sprint("size=", next)) == nil && next == size {
+			in.Log.Info("the disk has its size", "mib", size>>20, "used_mib", (disk.Size-disk.Free)>>20)
+			return nil
+		}
+	}
+	return fmt.Errorf("%w: the deletions did not free enough for a disk of %d MiB", checker.ErrRecovery, size>>20)
 }
 
 // recoverByDeleting checks that the canary is saved, and that `torpor ready` passes, within two minutes of the deletions.
