@@ -3,9 +3,10 @@ package replica
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
-	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -41,7 +42,7 @@ func (s *Store) Objects(ctx context.Context) ([]store.Object, error) {
 		return nil, fmt.Errorf("list the store's objects: %w: only %d are known", ErrTooFew, len(servers))
 	}
 	order := servers.Order(seaweed.CatalogGroup)
-	objects, failed := listObjects(ctx, order)
+	objects, failed := listObjects(ctx, order, 0)
 
 	// Repair may have copied an object to a server that had already answered, and removed it from one that had not.
 	// It moves copies only towards the front of the order, so a second look there finds the object.
@@ -51,7 +52,7 @@ func (s *Store) Objects(ctx context.Context) ([]store.Object, error) {
 			front = append(front, server)
 		}
 	}
-	moved, failedAgain := listObjects(ctx, front)
+	moved, failedAgain := listObjects(ctx, front, len(failed))
 
 	var (
 		failures, unheard []error
@@ -131,37 +132,62 @@ func (all Servers) atMostPerMachine(n int) (kept Servers) {
 	return kept
 }
 
+// errLagging is the failure of a server that a listing has left behind.
+var errLagging = errors.New("it takes far longer than the others, so its disk may be stuck")
+
 // listObjects returns the objects that the servers hold, with repeats, and the error of each server that did not say.
-func listObjects(ctx context.Context, servers Servers) ([]store.Object, map[*Server]error) {
-	var (
-		mu      sync.Mutex
-		objects []store.Object
-		failed  = make(map[*Server]error)
-		asking  errgroup.Group
-	)
-	asking.SetLimit(listers)
+// absent counts the servers that the listing already does without.
+//
+// A server with a stuck disk answers pings, and its call would take a minute to fail. So if the listing can do without
+// the last server, that one is left behind once it lags as it would in a put. It then counts as down.
+func listObjects(ctx context.Context, servers Servers, absent int) ([]store.Object, map[*Server]error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	maxSilence := giveUpAfter
 	if store.SkipsSilent(ctx) {
 		maxSilence = silentAfter
 	}
+	type answer struct {
+		server *Server
+		keys   map[seaweed.Key]bool
+		err    error
+	}
+	answers := make(chan answer, len(servers))
+	began := time.Now()
+	var asking errgroup.Group
+	asking.SetLimit(listers)
 	for _, server := range servers {
 		asking.Go(func() error {
-			var keys map[seaweed.Key]bool
-			err := server.callUnlessSilent(ctx, maxSilence, func(ctx context.Context) (err error) {
-				keys, err = server.List(ctx, seaweed.CatalogVolume)
+			a := answer{server: server}
+			a.err = server.callUnlessSilent(ctx, maxSilence, func(ctx context.Context) (err error) {
+				a.keys, err = server.List(ctx, seaweed.CatalogVolume)
 				return err
 			})
-			mu.Lock()
-			defer mu.Unlock()
-			if err != nil {
-				failed[server] = err
-			}
-			for key := range keys {
-				objects = append(objects, key.Object())
-			}
+			answers <- a
 			return nil
 		})
 	}
-	_ = asking.Wait() // the errors are in failed
+
+	var objects []store.Object
+	failed := make(map[*Server]error)
+	for awaited := slices.Clone(servers); len(awaited) > 0; {
+		var lagging <-chan time.Time
+		if len(awaited) == 1 && absent+len(failed)+1 < Copies && !store.MustHear(ctx, awaited[0].StoreServer) {
+			lagging = time.After(2*time.Since(began) + slowPut)
+		}
+		select {
+		case <-lagging:
+			failed[awaited[0]] = errLagging
+			return objects, failed
+		case a := <-answers:
+			awaited = slices.DeleteFunc(awaited, func(s *Server) bool { return s == a.server })
+			if a.err != nil {
+				failed[a.server] = a.err
+			}
+			for key := range a.keys {
+				objects = append(objects, key.Object())
+			}
+		}
+	}
 	return objects, failed
 }
