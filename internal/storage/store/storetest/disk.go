@@ -26,8 +26,11 @@ type Disk struct {
 }
 
 // NewDisk mounts a new one.
-func NewDisk(t testing.TB) *Disk {
-	d := &Disk{Dir: t.TempDir(), image: filepath.Join(t.TempDir(), "image"), t: t}
+func NewDisk(t testing.TB) *Disk { return NewDiskIn(t, t.TempDir()) }
+
+// NewDiskIn is NewDisk with its sparse image in a folder. While that is full, the disk takes writes, and fails to sync them.
+func NewDiskIn(t testing.TB, folder string) *Disk {
+	d := &Disk{Dir: t.TempDir(), image: filepath.Join(folder, "image"), t: t}
 	Run(t, "mkfs.ext4", "-q", "-b", "4096", d.image, "1G")
 	t.Cleanup(func() { unix.Unmount(d.Dir, unix.MNT_DETACH) })
 	Run(t, "mount", "-o", "loop", d.image, d.Dir)
