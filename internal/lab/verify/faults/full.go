@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -20,18 +21,9 @@ var keepFull = faultType{kind: "keep-full", do: func(ctx context.Context, in *In
 	if err := fill.do(ctx, in, p); err != nil {
 		return err
 	}
-	filling, cancel := context.WithCancel(ctx)
-	stopped := make(chan struct{})
-	go func() {
-		defer close(stopped)
-		for filling.Err() == nil {
-			_ = shrink(p.Dir, 0) // it fails if the disk's use has just grown
-			wait.Sleep(filling, 5*time.Millisecond)
-		}
-	}()
+	stopTaking := takeFreedRoom(ctx, p.Dir, 0)
 	in.onHeal(p, func(context.Context) error {
-		cancel()
-		<-stopped
+		stopTaking()
 		return resize(p.Dir, normalDiskSize)
 	})
 	return nil
@@ -59,33 +51,48 @@ type recovery func(ctx context.Context, deleteSpares func(context.Context) error
 func (in *Injector) fillMachine(ctx context.Context, p localcluster.Process, recoverBy recovery) error {
 	// Each actor takes 24 MiB with its copies. Together they are about twice the disk's reserve and the ballast.
 	const spareActors = 12
-	// The caches give way first, and the packs that saves have dropped are vacuumed. Otherwise that room would let saves go on.
-	// It is over when nothing has been freed for some seconds.
-	const nothingFreedFor = 4 * time.Second
 
 	dir := in.Cluster.Dir()
 	deleteSpares, err := in.Canary.AddSpares(ctx, spareActors)
 	if err != nil {
 		return err
 	}
+	stopTaking := func() {}
 	in.onHeal(p, func(ctx context.Context) error {
+		stopTaking()
 		return errors.Join(recoverBy(ctx, deleteSpares), resize(dir, normalDiskSize))
 	})
-	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	filling, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
-	for freedAt := time.Now(); ctx.Err() == nil; {
+	for filling.Err() == nil {
 		cached, _ := filepath.Glob(filepath.Join(dir, "*", "cache", "packs", "*")) // the pattern is well formed
-		if disk, err := diskroom.Of(dir); err != nil || disk.Free > whileRoomIsFreed+1<<20 {
-			freedAt = time.Now()
-		}
-		if len(cached) > 0 || time.Since(freedAt) < nothingFreedFor {
+		if len(cached) > 0 {
 			_ = shrink(dir, whileRoomIsFreed) // it is tried again
 		} else if shrink(dir, 0) == nil {
+			// The packs that saves have dropped are still to be collected and vacuumed. That room would let saves go on.
+			stopTaking = takeFreedRoom(ctx, dir, whileRoomIsFreed)
 			return nil
 		}
-		wait.Sleep(ctx, 5*time.Millisecond)
+		wait.Sleep(filling, 5*time.Millisecond)
 	}
-	return fmt.Errorf("the caches and the garbage did not give way: %w", ctx.Err())
+	return fmt.Errorf("the caches did not give way: %w", filling.Err())
+}
+
+// takeFreedRoom keeps a disk from MountDisks from having more than so many bytes free, until stop is called.
+func takeFreedRoom(ctx context.Context, dir string, free int64) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var taking sync.WaitGroup
+	taking.Go(func() {
+		for ; ctx.Err() == nil; wait.Sleep(ctx, 5*time.Millisecond) {
+			if disk, err := diskroom.Of(dir); err == nil && disk.Free > free {
+				_ = shrink(dir, free) // it fails if the disk's use has just grown
+			}
+		}
+	})
+	return func() {
+		cancel()
+		taking.Wait()
+	}
 }
 
 // recoverOnSmallDisk is recoverByDeleting on a disk of 1,050 MiB. When the load has had time to fill that with replaced
