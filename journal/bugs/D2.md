@@ -27,3 +27,7 @@ So if the deletions free barely enough, new actors can still take the room first
 ## Cost
 
 On a nearly full store, each put first asks up to six servers for their status. A wake may find no copy on its own machine. Not measured.
+
+## Review
+
+A second engineer read the change, and found that a put still needs three machines and stays among the servers that reads ask. It was not attacked on a cluster.

@@ -8,7 +8,7 @@ Three servers were vacuuming one volume on disks that were nearly full. A put wa
 
 SeaweedFS ignored the error of the write that copies late needles, and committed. We read the rest of that path, and found more:
 
-- If it could not open the old index, or the new one, it took that for an empty index. A passing error, such as a lack of descriptors, then emptied the whole volume.
+- If it could not open the old index, or the new one, it took that for an empty index. A passing error, such as a lack of descriptors, then emptied the whole volume ([NEW-60](NEW-60.md)).
 - It ignored the errors of its syncs of the old files. The kernel reports a failed write once, so such a sync could also take the error that a put should have got.
 - It skipped the sync of the folder if it could not open the folder.
 - A commit did not check that a whole copy had been made.
@@ -24,8 +24,13 @@ A vacuum that fails before its marker is written leaves the volume in service, w
     go test ./internal/storage/store/seaweed -run 'NoRoomForALatePack|CannotOpenTheIndex'
 
 The first now tries again if its put is refused. The others hold the vacuum with a file lease, so they depend on no timing.
-No test fails only a sync, because we cannot inject that fault.
 
 ## Cost
 
 A vacuum makes two more syncs, and puts to its volume wait for its first two. Not measured.
+
+## Review
+
+The fix held. Both tests with a file lease fail with the old server. The reproduction keeps its assertions, and is stricter now that it retries where it skipped.
+`TestAVacuumWhoseSyncFailsLosesNothing` is new. It fails only the sync of the vacuum's copy, with a sparse disk image whose own file system is full. The old server passes it too.
+No test fails only a sync of the old files.

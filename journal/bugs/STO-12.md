@@ -21,3 +21,7 @@ The test used to pass if a vacuum came before the mount. It now reopens the volu
 ## Cost
 
 None.
+
+## Review
+
+The reproduction keeps its assertions, and is stricter now that no vacuum can hide the needle. A second engineer read the patch, and found no fault.

@@ -24,11 +24,20 @@ A save whose own changes are larger than the room and the loan together still ne
     go test ./internal/storage/checkpoint -run TestActorsThatOnlyRewriteCanAlwaysBeSavedAfterDeletions
     go test ./test/faults -run 'TestScenarios/full-(small-)?machine'
 
-`full-small-machine` is new. It gives the disk 1,050 MiB after the deletions, unless it is larger already, and checks that saves still go on 30 s after the recovery.
+`full-small-machine` is new. It gives the disk 1,050 MiB after the deletions, and checks that saves go on and `torpor ready` passes, at once and again 30 s later.
 
 The fault of both scenarios had to change. It left the store's passing garbage on the disk, and with this fix that room alone could keep saves going,
-so that no request was refused. It now takes that room too, which leaves a smaller disk to recover on.
+so that no request was refused. It now takes that room as it is freed, which leaves a smaller disk to recover on.
 
 ## Cost
 
 On a store with little room, a save copies up to 16 MiB more, and wakes may get slower for want of layout. The first save that meets a full store fails up to 5 s later.
+
+## Review
+
+The fix held, but the scenarios needed three changes. `full-small-machine` kept a larger disk on a busy machine, and now takes the freed room until the disk has 1,050 MiB.
+Its second `torpor ready` had been dropped, and is back beside the saves.
+The changed fault stopped taking room once nothing had been freed for 4 s. In one run of two, garbage was freed later than that, saves went on, and the test failed because nothing was refused.
+The fault now keeps the free space at 48 MiB or less until the deletions, so it depends on no timing. It is stricter than the one before the fix.
+
+The round `full-of-replaced-pages` of the outside check passed at its first run.

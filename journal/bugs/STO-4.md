@@ -21,3 +21,8 @@ Such a server may also hold dead packs that it cannot delete. So if the count st
 ## Cost
 
 See STO-11.
+
+## Review
+
+The fix held. `TestAServerWhoseDiskFailsEveryCallCanBeRetired` is new, for a disk that gives EIO.
+On a real cluster, a server whose disk was frozen was retired in 54 s, just after an actor had been deleted.

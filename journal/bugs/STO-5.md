@@ -20,3 +20,7 @@ A pack's buffer that such a write still holds is not used again. Spilled pages a
 ## Cost
 
 Each call to the cache's disk starts a goroutine and a timer. Not measured.
+
+## Review
+
+A second engineer read each use of the cache's disk, and found none that waits without a limit once the node runs, and no buffer that is used again under a late write. It was not attacked on a cluster.

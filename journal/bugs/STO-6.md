@@ -23,3 +23,8 @@ A read-only volume keeps its index in memory, so it mounts on a full disk. Repai
 ## Cost
 
 An actor whose last copy is on a bad sector now waits, where it was called damaged. A node needs the patched server to tell damage from other errors.
+
+## Review
+
+The fix held. `TestAVolumeThatIsNotOpenGivesNoVerdict` fails with the old server. By reading, repair erases a copy that gives EIO only while it holds a good one, or if the pack is dead.
+No test has a single bad sector.

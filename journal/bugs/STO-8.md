@@ -21,3 +21,8 @@ Patch 0002 has every mount finish or undo a vacuum first, and refuse if it canno
 ## Cost
 
 None.
+
+## Review
+
+A second engineer read the patch, and found no way left to open a volume past a marker.
+`TestRevive` now closes its volume with a real vacuum that fails, because a bare commit no longer does. Its assertions are the same, so it is as strict.

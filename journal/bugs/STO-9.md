@@ -19,3 +19,7 @@ Patches 0003 and 0004 let a needle expire only in a volume that has a TTL, and o
 ## Cost
 
 None.
+
+## Review
+
+The fix held when each byte of a needle's header and trailer was damaged in turn, before reads, a vacuum and a restart. See [STO-11](STO-11.md).
