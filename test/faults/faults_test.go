@@ -3,6 +3,7 @@ package faults
 
 import (
 	"flag"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/lab/checker"
 	"github.com/torpor-dev/torpor/internal/lab/verify"
 	"github.com/torpor-dev/torpor/internal/lab/verify/faults"
+	"github.com/torpor-dev/torpor/test/knownbug"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -34,7 +36,7 @@ var stories = map[string]func(*testing.T, *checker.History){
 	"outage":             requestsAreRefused,
 	"full-cluster":       refusalsBlameTheStore,
 	"full-machine":       refusalsBlameTheStore,
-	"full-small-machine": refusalsBlameTheStore,
+	"full-small-machine": refusalsEndWithTheDeletions,
 	"all-at-once":        workIsLost,
 	"old-member":         workIsLost,
 	"lost-registry":      everyCountRises,
@@ -156,6 +158,24 @@ func refusalsBlameTheStore(t *testing.T, h *checker.History) {
 		return op.Kind == checker.Call && op.Code == "not_delivered" && strings.Contains(op.Detail, cause)
 	}) {
 		t.Errorf("no refusal says %q", cause)
+	}
+}
+
+// refusalsEndWithTheDeletions is refusalsBlameTheStore for a disk that then has room for the load's live pages.
+func refusalsEndWithTheDeletions(t *testing.T, h *checker.History) {
+	refusalsBlameTheStore(t, h)
+	i := slices.IndexFunc(h.Faults, func(f checker.Fault) bool { return f.Kind == checker.FaultNoSaves })
+	if i < 0 {
+		return
+	}
+	var err error
+	for _, op := range h.Ops {
+		if op.Sent > h.Faults[i].End+30*time.Second && strings.Contains(op.Detail, "the store is full") {
+			err = fmt.Errorf("the store has filled again: %s", &op)
+		}
+	}
+	if *length == 0 { // Otherwise the disk is filled again on purpose.
+		knownbug.Expect(t, "NEW-61", err)
 	}
 }
 

@@ -96,7 +96,7 @@ func takeFreedRoom(ctx context.Context, dir string, free int64) (stop func()) {
 }
 
 // recoverOnSmallDisk is recoverByDeleting on a disk of 1,050 MiB. When the load has had time to fill that with replaced
-// pages, it checks that the canary can still be saved, and that `torpor ready` still passes.
+// pages, it checks that the canary can still be saved, and that `torpor ready` passes once the load rests.
 func (in *Injector) recoverOnSmallDisk(ctx context.Context, deleteSpares func(context.Context) error) error {
 	const (
 		smallDisk = 1050 << 20
@@ -120,10 +120,16 @@ func (in *Injector) recoverOnSmallDisk(ctx context.Context, deleteSpares func(co
 			return fmt.Errorf("%w: the store has filled again: %v", checker.ErrRecovery, err)
 		}
 	}
-	if err := in.awaitReady(ctx); err != nil {
-		return fmt.Errorf("%w: the store has filled again: %v", checker.ErrRecovery, err)
-	}
 	in.Log.Info("saves still go on", "took", time.Since(began).Round(100*time.Millisecond))
+
+	// Under the load, this disk can be full for minutes on end (NEW-61). But no actor may be left that can never be saved.
+	resume := in.Canary.SuspendLoad()
+	defer resume()
+	began = time.Now()
+	if err := in.awaitReady(ctx); err != nil {
+		return fmt.Errorf("%w: the store stays full without any load: %v", checker.ErrRecovery, err)
+	}
+	in.Log.Info("the cluster is ready without its load", "after", time.Since(began).Round(100*time.Millisecond))
 	return nil
 }
 

@@ -1,0 +1,27 @@
+# NEW-61. A busy store that its actors nearly fill keeps saying that it is full
+
+This bug is open. Nothing is lost, and it ends when the load falls or there is more room.
+
+## How it showed
+
+In `full-small-machine`, the store has about 710 MiB for packs, and the load's actors need 570 to 640 MiB of it. In one run of three, on an overloaded machine,
+`torpor ready` failed for all of 90 s, beginning a minute after the deletions. The clients saw two or three saves a second succeed, and up to one request a second refused because the store was full.
+
+## Cause
+
+Cleaning to an eighth copies much, and the packs that it empties take some seconds to be collected and vacuumed. They take the rest of the room.
+Saves that may borrow then keep the room below zero, so those that may not, because their actors have grown, keep failing. This follows from samples of the volumes, and from reading.
+
+## Fix
+
+None has been tried. Saves could copy less while much garbage is on its way out, or loans could pause while another save waits for room.
+
+## Test
+
+    KNOWN_BUGS=fail go test ./test/faults -run TestScenarios/full-small-machine
+
+It fails if a request that was sent 30 s or more after the deletions is refused for a full store. That depends on timing, so it passes in some runs.
+
+## Cost
+
+None.
