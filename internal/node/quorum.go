@@ -30,8 +30,10 @@ func (x *exchange) call(conn net.Conn) error {
 	return x.unconfirmed()
 }
 
+// unconfirmed is the error of an answer that the gate has held for too long. The gate waits for the catalog as well as the registry.
 func (x *exchange) unconfirmed() error {
-	return actor.Errorf(actor.Unconfirmed, "request %d was delivered, but %v: send it again with the same id", x.entry.Seq, errNoRegistry)
+	why := cmp.Or(x.local.node.cfg.Registry.CatalogTrouble(), errNoRegistry)
+	return actor.Errorf(actor.Unconfirmed, "request %d was delivered, but %v: send it again with the same id", x.entry.Seq, why)
 }
 
 // letClientGo answers the client that its request is unconfirmed. The exchange goes on as if that client had gone,

@@ -3,10 +3,12 @@ package router
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/peer"
 )
 
@@ -200,5 +202,22 @@ func TestAWakeIsNotShownBeforeTheCatalogHasIt(t *testing.T) {
 	g.stillWaiting("a resume", resumed)
 	resume()
 	g.want(<-resumed, "")
+	g.want(g.do(0, pause(a)), "") // the catalog stops before the node does
+}
+
+func TestADurableRequestIsToldThatItIsTheStoreThatRefuses(t *testing.T) {
+	t.Parallel()
+	g := newRig(t, 1, 1, func(cfg *node.Config) { cfg.RegistryWait = 20 * time.Second })
+	catalog := g.etcd.StartCatalog(t)
+	a := g.create("a")
+	g.want(g.do(0, call(a, "1", "/")), "1")
+	resume := catalog.Stall()
+	durable := call(a, "2", "/")
+	durable.Durable = true
+	// On a slow machine it is refused before its delivery, with the same cause.
+	if res := g.do(0, durable); res.err == nil || !strings.Contains(res.err.Error(), "the test has stalled it") {
+		t.Errorf("it got %q, %v", res.body, res.err)
+	}
+	resume()
 	g.want(g.do(0, pause(a)), "") // the catalog stops before the node does
 }

@@ -39,6 +39,9 @@ A second engineer followed answers, replays, errors, outbound traffic, timers' c
 while the catalog lacked the request that it told of. It now waits (`TestNoOutputIsShownBeforeTheCatalogHasItsRecord`, which failed first).
 An actor's status still shows its epoch and its `lost` at once. Those name no id, and a rebuild uses none of those numbers again.
 
+With two of four servers frozen, the first request took 3 s, and each later one 0.8 s. With all four frozen, a delivered request got 504 after 13 s, and the next was refused with the cause.
+A durable one got 504 after a minute, which blamed the registry. It now names the store (`TestADurableRequestIsToldThatItIsTheStoreThatRefuses`).
+
 The modes `full` and `lone` of the check of recovery pass, with the rules H2 and H3 unchanged. The five tests of the router have kept their assertions, and two new ones show the new rule.
 `TestRetireAStoreServer` cannot have an answer from one server under that rule. Its check now reads all three copies of each pack, where the answer read one, so it is as strict.
 

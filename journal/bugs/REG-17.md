@@ -20,3 +20,7 @@ stop the members, move each one's data to `set-aside-TIME` in that member's fold
 ## Cost
 
 That start is a rebuild, so every actor's count of rollbacks rises. The folders that are set aside stay until the operator deletes them.
+
+## Review
+
+A second engineer saw the test fail on the old programs, with "Start the registry's members first", and pass on the new ones. Only its mark has changed.

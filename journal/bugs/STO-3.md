@@ -22,3 +22,8 @@ number of servers that share a machine. It does so only if it finds the data key
 
 If only one machine of three or more is up, the catalog cannot be written, even if that machine has three servers.
 A cluster of two machines still cannot do without one that has three servers. No cost in speed was measured.
+
+## Review
+
+A second engineer saw the script fail on the old programs, with "waiting for the store, which holds the data key", and pass on the new ones. The script has not changed.
+A cluster of two machines may have all three copies on the one that has three servers. Without that machine its nodes wait, which loses nothing and gives no wrong answer.
