@@ -10,7 +10,7 @@ A signed URL has shown no token while it waits for its search. The listener clos
 
 ## Fix
 
-Those with large heads are closed first.
+Those with large heads are closed first. In the same attack, all 94 signed URLs were then answered.
 
 ## Test
 
