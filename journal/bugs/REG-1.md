@@ -45,4 +45,4 @@ The format has a new kind of object, 8.
 A second engineer went through the orders of a segment, a closure and a bid, and through rebuilds that stop at each step, and found no way to raise a superseded mark. A server says that a
 closure is damaged only if its index has one, so a bad disk cannot stop a sound writer. Thirteen power cuts on one node and thirteen on four, a rebuild among each, lost nothing.
 
-The new `linkedStore` is as strict, since the test's assertions are unchanged and the cut now takes effect. The test of an idle cluster excuses only as many segments as its session counted lapses, so it is as strict whenever the lease holds.
+The new `linkedStore` is as strict, since the test's assertions are unchanged. On the old code it failed in three of four rounds. The round that passed ran on a starved machine. The test of an idle cluster excuses only as many segments as its session counted lapses, so it is as strict whenever the lease holds.
