@@ -106,6 +106,16 @@ func (c LimitChange) Apply(own Limits) (Limits, error) {
 	return own.With(c.To), nil
 }
 
+// CheckLasting refuses a lower limit on memory that a guest might not meet by losing processes.
+// lasting is how many of its bytes no kill would free.
+func CheckLasting(lasting, limit int64) error {
+	if lasting > limit/2 {
+		return Errorf(Conflict, "the guest has %d MiB in /dev/shm, other tmpfs mounts and System V segments, "+
+			"which may have only half of its memory: delete some of that first", lasting>>20)
+	}
+	return nil
+}
+
 // refuseRaise returns an error if any of the new limits would give the actor more than it has now.
 func (c LimitChange) refuseRaise(now Limits) error {
 	to := c.To

@@ -98,6 +98,8 @@ type Head struct {
 	// Build names the sandbox build that saved its memory, and that alone can restore it.
 	// It is empty if the checkpoint holds only files, as that of a reboot does.
 	Build string
+	// Lasting is how many bytes of that memory no kill would free. See CheckLasting.
+	Lasting int64
 }
 
 // SeqRange is a run of requests, both ends included.

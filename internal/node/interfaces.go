@@ -192,6 +192,9 @@ type Cut interface {
 	Build() string
 }
 
+// MeasuredCut is a Cut that knows the Lasting of its actor.Head.
+type MeasuredCut interface{ Lasting() int64 }
+
 // Ledger holds an actor's spent request ids, and its latest answers.
 type Ledger interface {
 	// Lookup returns the entry of a request id, given its hash, and whether the id is spent.

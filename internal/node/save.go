@@ -71,6 +71,9 @@ func (a *localActor) cut(v view) {
 	}
 	s.began = time.Now()
 	s.checkpoint.Build = s.cut.Build()
+	if measured, ok := s.cut.(MeasuredCut); ok {
+		s.checkpoint.Lasting = measured.Lasting()
+	}
 	n.cfg.Metrics.SaveSeconds.WithLabelValues("cut").Observe(s.began.Sub(began).Seconds())
 	s.span.Past("cut", began, s.began)
 	n.cfg.Passed("cut")

@@ -29,6 +29,7 @@ import (
 //	  9      nothing, for a background actor
 //	  10     nonce
 //	  11     nothing, for an actor that has given way
+//	  12     headLasting
 //	texts:   count text...
 //	origin:  source[16] checkpoint rollbacks pin(pack)
 //	lost:    format ranges
@@ -53,6 +54,7 @@ const (
 	tagBackground
 	tagNonce
 	tagGaveWay
+	tagLasting
 )
 
 // These are the bits of the number that begins a pack's name.
@@ -311,6 +313,10 @@ func (e *encoder) optionalParts(r *actor.Record) {
 	if r.GaveWay {
 		e.Uint(tagGaveWay)
 	}
+	if r.Head.Lasting != 0 {
+		e.Uint(tagLasting)
+		e.Uint(uint64(r.Head.Lasting))
+	}
 }
 
 func decodeRecord(kv *mvccpb.KeyValue) (actor.Record, error) {
@@ -389,6 +395,8 @@ func (d *decoder) optionalPart(r *actor.Record) {
 		r.Nonce = actor.Nonce(d.Uint32())
 	case tagGaveWay:
 		r.GaveWay = true
+	case tagLasting:
+		r.Head.Lasting = int64(d.number())
 	case tagHeaders:
 		r.Limits.SetsHeaders = true
 		r.Limits.EgressHeaders = d.headers()

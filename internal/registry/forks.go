@@ -66,7 +66,7 @@ func forkTxn(source actor.Record, b ownership.ForkPlan) (*pb.TxnRequest, error) 
 			UID:      newActorUID(source.UID),
 			Template: source.Template,
 			LastNode: source.LastNode,
-			Head:     actor.Head{Root: b.Root, Build: b.Build},
+			Head:     actor.Head{Root: b.Root, Build: b.Build, Lasting: source.Head.Lasting},
 			Origin:   origin,
 			Limits:   source.Limits,
 			Command:  source.Command,

@@ -13,6 +13,7 @@ so the handler ran outside of the call, and the call went back to waiting.
 
 Patch 0082 now makes every such call again inside the sentry, as it already did for a few. The task never leaves its call, so any signal finds it there, also under a tracer.
 A relative timeout of `poll` or `select` keeps its deadline too. And patch 0150 no longer says that a guest has no timer when its alarm has just fired, and its task has yet to run.
+Patch 0180 gives such a signal to the main thread, as Linux does.
 
 ## Test
 

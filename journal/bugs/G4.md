@@ -12,13 +12,14 @@ A freeze or a save interrupts each call that waits. Patch 0082 continued only so
 ## Fix
 
 Patches 0082 and 0168 continue all of those but `close`. `splice` needed nothing, since it waits only while it has moved no byte.
-Two cases are left: a `close` stops lingering, and `sendmmsg` or `recvmmsg` on a stream returns if it is in the middle of a message.
+Patch 0181 continues a lingering `close`, and `sendmmsg` or `recvmmsg` in the middle of a message.
 
 ## Test
 
     go test ./test -run 'TestKernelStories/(long_sendfile|many_messages)|TestRecvmsgWaitsForAll'
+    go test ./test -run 'TestACloseGoesOnLingering|TestHalfMovedMessagesAreFinished'
 
-`pwritev2`, `sendmmsg`, `io_getevents` and `fallocate` use the same code, and have no test of their own.
+`pwritev2`, `io_getevents` and `fallocate` use the same code, and have no test of their own.
 
 ## Cost
 

@@ -10,7 +10,7 @@ The spec had only `UID:GID`, and the sentry took no more.
 
 ## Fix
 
-The import collects the groups if `USER` names none. The spec keeps them, and patch 0168 gives them to the first process.
+The import collects the groups if `USER` names none. The spec keeps them, and patch 0169 gives them to the first process.
 
 ## Test
 

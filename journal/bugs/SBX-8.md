@@ -11,12 +11,13 @@ The node put a limit in force that no kill could meet.
 ## Fix
 
 The node that holds the actor first asks the sentry how much memory no kill would free. It refuses the change with 409 if that is more than half of the new limit.
-An actor that is asleep is not asked. It loses nothing by such a change, but cannot wake until an admin has raised the limit again.
+Each checkpoint also puts that figure in the actor's record, so that a router can refuse the same change of an actor that is asleep.
 
 ## Test
 
-    go test ./test -run 'TestALimitBelowDevShmLosesNothing'
+    go test ./test -run 'TestALimitBelowDevShm'
 
 ## Cost
 
-To lower a limit takes one more call to the sentry.
+To lower a limit takes one more call to the sentry, and so does each checkpoint. The time was not measured.
+An actor's record has a new optional part of a few bytes, with the tag 12.

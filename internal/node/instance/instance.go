@@ -208,6 +208,7 @@ func (inst *instance) Cut() (node.Cut, error) {
 	if !inst.frozen.Load() {
 		_ = inst.volume.Flush() // This leaves less to do while the guest is stopped. SyncAndTrim reports any failure.
 	}
+	lasting, _ := inst.sandbox.LastingMemory() // An older sandbox build cannot say. Save reports any other failure.
 	release := func() {}
 	defer func() { release() }()
 	kernel, err := inst.sandbox.Save(func() error {
@@ -224,16 +225,18 @@ func (inst *instance) Cut() (node.Cut, error) {
 	inst.image.AddOutput(inst.Output().Take())
 	state := joinHint(inst.share.Hint(), joinNames(inst.policy.Save(), kernel))
 	inst.image.SetKernel(state, inst.sandbox.Build())
-	return cut{inst.image.Cut(), inst.sandbox.Build()}, nil
+	return cut{inst.image.Cut(), inst.sandbox.Build(), lasting}, nil
 }
 
 // cut implements node.Cut.
 type cut struct {
 	*checkpoint.Cut
-	build string
+	build   string
+	lasting int64
 }
 
-func (c cut) Build() string { return c.build }
+func (c cut) Build() string  { return c.build }
+func (c cut) Lasting() int64 { return c.lasting }
 
 func (c cut) Save(ctx context.Context, fence actor.Fence, lent actor.PackID) (actor.Root, []actor.PackID, error) {
 	c.Lent = lent

@@ -38,11 +38,7 @@ func (inst *instance) CheckMemory(limit int64) error {
 	if err != nil {
 		return inst.unlessHalted(err)
 	}
-	if lasting > limit/2 {
-		return actor.Errorf(actor.Conflict, "the guest has %d MiB in /dev/shm, other tmpfs mounts and System V segments, "+
-			"which may have only half of its memory: delete some of that first", lasting>>20)
-	}
-	return nil
+	return actor.CheckLasting(lasting, limit)
 }
 
 // SetLimits implements node.Instance.

@@ -9,6 +9,12 @@ func SetLimits(r actor.Record, change actor.LimitChange) (Step, error) {
 	if err != nil {
 		return Step{}, err
 	}
+	// A holder asks the guest itself, which may have run since its head.
+	if to := change.To.Memory; !r.Held() && to != 0 && to < change.Template.With(r.Limits).Memory {
+		if err := actor.CheckLasting(r.Head.Lasting, to); err != nil {
+			return Step{}, err
+		}
+	}
 	if !r.Limits.Has(limits) {
 		r.Exits = actor.Exits{}
 	}
