@@ -96,3 +96,19 @@ save after 6 minutes, and now the whole story takes 9 s.
 **FUSE (0084).** A FUSE server is a task of the guest too, so the call cannot end once all are stopped, and its half-done state is on a
 goroutine's stack, which cannot be saved. So a freeze now first holds back new FUSE calls, and waits up to 5 s for those in progress. A
 guest that uses no FUSE waits for nothing.
+
+## After the audit's fixes
+
+The whole of `make suites` has not run on patches 0160 to 0182. This part ran on those up to 0170, with `-parallel 3`, at a load of 50 to 200:
+
+- CPython's `test_signal`, `eintr`, `select`, `selectors`, `poll`, `epoll`, `wait3`, `wait4`, `fork1`, `threadsignals`, `pty`, `fcntl`, `os`, `posix`, `socket`, `subprocess` and `threading`.
+- stress-ng's `aiol`, `clone`, `epoll`, `exec`, `fallocate`, `fifo`, `flock`, `futex`, `inotify`, `itimer`, `kill`, `msg`, `nanosleep`, `pipe`, `poll`, `pthread`, `ptrace`,
+  `sem-sysv`, `sendfile`, `shm-sysv`, `sigsuspend`, `sigq`, `sigrt`, `signal`, `sock`, `sockfd`, `sockpair`, `splice`, `timerfd`, `udp`, `vfork`, `wait` and `xattr`.
+
+These 50 jobs slept 465 times, and lost no actor. Of 1,588 tests that passed awake, `test_epoll`'s `test_control_and_wait` did not pass with sleeps, and so neither did its job.
+It expects bytes on loopback to be readable as soon as they are sent. gVisor delivers them on another thread, which is the likely cause. We have not shown that.
+
+A C program, which was not kept, made 24 kinds of call that wait, with masks, signals, stops, `vfork` and `exec`, and ran under `strace` too. All 24 pass on Linux.
+With patches up to 0181 and a move every second, 22 passed. One found the bug that patch 0182 ends. The other is a `waitpid` that gives `EINTR`.
+That one also fails on the build from before the audit, with no sleep, and so does a call of a function from gdb. [docs/sandbox.md](../docs/sandbox.md#gaps) lists both.
+PostgreSQL 15 under pgbench, and bindfs, held in the same run.

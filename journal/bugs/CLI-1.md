@@ -23,3 +23,14 @@ Patch 0180 gives such a signal to the main thread, as Linux does.
 ## Cost
 
 A checkpoint has a few more bytes for each task that waits. The time was not measured.
+
+## Review
+
+A second engineer found two holes, and mended both.
+In a process with several threads, any of them could take the signal, so 13 of 16 Python programs still hung. Patch 0180 ends that.
+And a `select` that timed out after a save said that some time was left. Patch 0182 ends that.
+
+    go test ./test -run 'TestASignalThatComesDueInASleepGoesToTheMainThread|TestASelectThatTimesOutLeavesNoTime'
+
+Temporary masks, `SA_RESTART`, `nanosleep`, futexes, stops, `vfork`, `exec` and `strace` held in a guest that was moved every second.
+[suites.md](../suites.md#after-the-audits-fixes) says what ran, and what is still unexplained.

@@ -24,3 +24,8 @@ Patch 0181 continues a lingering `close`, and `sendmmsg` or `recvmmsg` in the mi
 ## Cost
 
 Not measured.
+
+## Review
+
+A second engineer saw the two cases that had been left fail, and mended them with patch 0181.
+A small C program, which was not kept, tried `pwritev2`, `sendmmsg`, `io_getevents` and `fallocate` in a guest that was moved every second. They held.

@@ -21,3 +21,7 @@ but the trampolines, and tries again. That covers faults, unmapping, and the sta
 
 None below the limit. A process that keeps using more pieces than the limit faults on each of them again and again, so `torpor doctor` still suggests a higher one.
 The pager may also miss that those pages were used, and prefetch fewer at the next wake. Neither was measured.
+
+## Review
+
+A second engineer read patch 0160, and reran `TestScatteredPagesSurviveASleep`, which starts threads at the limit. It held.

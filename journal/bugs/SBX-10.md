@@ -19,3 +19,7 @@ With patch 0162 a failed `fallocate` reads the size from the host, and only a wr
 ## Cost
 
 One `statx` after a `fallocate` that fails.
+
+## Review
+
+A second engineer read the patch, and reran its tests under load. They held. No new case was tried.

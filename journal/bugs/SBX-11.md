@@ -19,3 +19,7 @@ Patch 0166 ends the memory file at 1 TiB too. An allocation beyond that fails wi
 ## Cost
 
 None.
+
+## Review
+
+A second engineer read the patch, and reran its test under load. It held. No new case was tried.

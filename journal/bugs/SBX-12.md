@@ -19,3 +19,7 @@ With patch 0165, `Thaw` and `Continue` return only once the guest fits, as `Rest
 ## Cost
 
 A guest that is within its limit pays one atomic load.
+
+## Review
+
+A second engineer read the patch, and reran its test under load. It held. No new case was tried.

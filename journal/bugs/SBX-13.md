@@ -20,3 +20,8 @@ Patch 0082 now continues `recvmsg`, and `pwritev2` too. Patch 0163 keeps the att
 ## Cost
 
 A system call keeps up to 256 FUSE answers until it returns. The time was not measured.
+
+## Review
+
+A second engineer read the replay, and ran Debian's bindfs in a guest that was moved every second. It held, though none of its calls was slow.
+By the code, a `pwrite` of several requests can still return early if its server keeps a save waiting for 5 s. No test shows that.

@@ -23,3 +23,8 @@ A sentry that is asleep has also not hung while the sandbox's other processes us
 ## Cost
 
 A restore that hangs may be found a second later. One that works may hold its worker for more than 30 s.
+
+## Review
+
+A second engineer read the watch, and woke 3,500 processes on a machine with a load of over 400. It held.
+Only a save's compaction asks for its context's deadline, so no code of ours misses the one that `wait.WithPatience` lacks.

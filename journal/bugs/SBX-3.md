@@ -19,3 +19,7 @@ With patch 0165 the killer scores address spaces, and kills every process that s
 ## Cost
 
 Not measured.
+
+## Review
+
+A second engineer read the patch, and found nothing. The only change to the reproduction is `t.Parallel`, so it is as strict.

@@ -20,3 +20,8 @@ Ninety full queues still crashed a guest, so the estimate of a save's need now a
 ## Cost
 
 A writer of small messages waits sooner, as it would on Linux. The time was not measured.
+
+## Review
+
+A second engineer ran CPython's tests of sockets, and stress-ng's `sockpair` and `inotify`, under the new limits, with sleeps and without. They did not differ.
+The only change to the reproductions is `t.Parallel`, so they are as strict.

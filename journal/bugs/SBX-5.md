@@ -20,3 +20,7 @@ Both are guesses, so neither counts against pid 1. When the heap is too large, p
 ## Cost
 
 If pid 1 itself leaks pipes or memfds, its children are killed before it is. The time was not measured.
+
+## Review
+
+A second engineer read the patch, and reran its tests under load. They held. No new case was tried.

@@ -21,3 +21,8 @@ Patch 0166 counts both against the half of the memory that tmpfs has, and gives 
 ## Cost
 
 A segment counts at its full size from its creation, so `shmget` of more than half of the memory now fails even if little of it would be touched.
+
+## Review
+
+A second engineer ran PostgreSQL 15 with `shared_memory_type=sysv` under pgbench, in a guest of 1 GiB that was moved every second. It held.
+The change to `TestMemoryHogs` is stricter: the hog must now get an error and live, where it had to crash.

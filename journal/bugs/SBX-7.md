@@ -19,3 +19,7 @@ Patch 0161 keeps a set of all timerfds, and pauses, resumes and reads those.
 ## Cost
 
 Not measured.
+
+## Review
+
+A second engineer read the patch, reran its tests under load, and ran stress-ng's `timerfd` with sleeps. They held.

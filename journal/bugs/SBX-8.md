@@ -21,3 +21,8 @@ Each checkpoint also puts that figure in the actor's record, so that a router ca
 
 To lower a limit takes one more call to the sentry, and so does each checkpoint. The time was not measured.
 An actor's record has a new optional part of a few bytes, with the tag 12.
+
+## Review
+
+A second engineer saw that an actor which was asleep still took such a limit, and mended that, also for its forks.
+An actor of a warm template or a snapshot is not checked until its first checkpoint, because a template does not record the figure.

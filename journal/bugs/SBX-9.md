@@ -20,3 +20,7 @@ Whatever else is in the way at `/.torpor`, such as a plain file, is renamed.
 ## Cost
 
 In such a rescue the guest agent's program counts as the guest's memory.
+
+## Review
+
+A second engineer read the patch, and reran its tests under load. They held. No new case was tried.
