@@ -1,0 +1,31 @@
+# NEW-70. A move cuts the end of a call that carries a secret, and the guest makes the call again
+
+## How it showed
+
+`waiting-gentle` of `journal/verify` broke its rule W8, and so promise 112, on 912a0c3. Three of 448 calls were made twice, one at a move and two at an orderly restart.
+All three carried a secret. Each guest had read every word of its answer, was saved just as the server sent the last line, and woke to "the answer was cut short".
+Nothing was rolled back.
+
+## Cause
+
+A connection that is only copied stays in use for 2 s after its server has closed, so that the guest can read the end (`afterEnd`).
+One that has a relay does not. `copyThrough` returns once the relay has finished and the guest's kernel has the bytes, and that ends the call.
+An actor that is to leave its node then goes at once, and its sleep resets the connection with the bytes unread.
+
+That was rare until 3083361, which rightly ends the connection after every request that has a body. Since then it is how every call to a model ends.
+
+## Fix
+
+None yet. `copyThrough` should keep the call in use until the guest has closed its side, or for `afterEnd`.
+A trial that called `serverClosed` and waited for `afterEnd` made the test pass. It would keep each flow's memory for 2 s, so the wait should end when the guest closes.
+
+## Test
+
+    KNOWN_BUGS=fail go test ./internal/sandbox/network -run TestACallThatARelayEndsStaysInUse
+    sudo journal/verify/waiting/run.py FOLDER waiting-gentle && journal/verify/waiting/judge.py FOLDER
+
+The first found the call in use for 4 ms after its answer.
+
+## Cost
+
+Not measured.
