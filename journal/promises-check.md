@@ -1,0 +1,47 @@
+# Checking the frozen promises after the fixes
+
+2027-01-05. Status: a record. Each section describes the code of its commit.
+
+On ecc1796 the check of [the frozen promises](../test/promises/promises.md) broke up to ten rules, and destroyed actors.
+Somebody who wrote none of the code or the fixes ran it again with new seeds, added the requests and faults behind the fixed bugs, and ran `check.sh`.
+Every run is here, the failures too. No run was repeated to get a pass.
+
+    sudo test/promises/check/run.py --seed 70202
+    sudo journal/verify/check.sh
+
+Every node, member and store server was its own process. The machine had 32 cores, and other tests ran on it throughout.
+[The check's README](../test/promises/check/README.md) says what was added, and what is still not covered.
+
+## Seed 70101 on 912a0c3, with the check as it was before the fixes
+
+It **failed**, at a load of 358 that passed 500 at times. It had 35,125 calls, 199 actors and 25 faults, in 893 s.
+63 rules held. No actor was destroyed, no saved work was lost, and no id ran twice.
+
+| rule | promises | what the record shows | whose fault |
+|---|---|---|---|
+| `refused-on-time` | 51, 52, 55, 57, 167 | 7 of 14,566 refusals came 1.07 to 1.26 s after their wait, where 1 s is allowed. | Most likely the load's. All fell within 8 s of `full-disk`, at a load of about 500, when the recorder itself stalled for up to 0.5 s. They came at two moments, on several routers at once, whatever their deadlines. |
+| `never-dropped` | 53, 59, 185 | One durable request had no answer when its client gave up after 100 s. | The check's. Its clients insisted for 90 s on changes that now get `unconfirmed`, so the store was away for 108 s. Promise 185 has a durable answer wait for its save. |
+| `no-process-dies-unasked` | 165 | `registry-3` "died" 0.14 s after the check had begun to kill the members. | The check's. The member's last line of log is from after that beginning. The watcher read "may end" before the kill, and "alive" after it. |
+| `rebuild-keeps-what-was-answered` | 191 | It was not exercised. | The check's. While the store is away a change now gets `unconfirmed`, so none was confirmed. |
+| the spoiler of `repeats-are-told-the-truth` | 45 | The judge missed it. | The check's. The spoiler took the last six cases, and in those the record cannot prove a loss. |
+
+## What was mended in the check
+
+No rule convicts less than it did.
+
+- While the store is away, the round makes each change once, and leaves its requests open. So the fault is again shorter than a client's patience.
+- `rebuild-keeps-what-was-answered` counts a change that got `unconfirmed` as a case in order. A new spoiler shows that it still convicts one that was confirmed.
+- The watcher of deaths reads "may end" again after it has found a process dead.
+- The spoiler of `repeats-are-told-the-truth` first takes the cases in which the loss had shown. The judge then notices it in the record above.
+
+## Trials of the machinery
+
+These ran on 912a0c3 at loads of 100 to 520, to see that the scripts work in a network namespace with no route out. None needed a change.
+
+| part | result |
+|---|---|
+| `probe.py one` | None of 71 claims failed. |
+| `recovery lone` | It passed, with 4,967 calls and 7 faults. |
+| `features gentle` | It passed, with 8,750 calls and 15 faults. |
+| `waiting waiting-gentle` | It **failed** rule W8, which is promise 112: 3 of 448 calls were made twice. That is a new bug, [NEW-70](bugs/NEW-70.md), which a fix had made common. |
+| `replaced-node-returns`, alone | No rule was broken. The replaced node stopped 0.2 s after its link returned. |
