@@ -24,3 +24,9 @@ The first write to a shared page after a fork now fetches and copies the 2 MiB a
 We woke a guest with a heap of 128 MiB from a store in RAM, forked it, and wrote 60 scattered pages, three times on a busy machine.
 The writes took 280 to 350 ms, where they had taken 54 to 106 ms. The guest then had 158 MiB resident, where it had had 8 MiB.
 The copies count against its limit. With a remote store the wait is longer, which we did not measure.
+
+## Review
+
+A second engineer read the change, and reran `TestAForkAfterAWakeKeepsItsSandbox`. It held.
+Stock Redis with 400 MB began ten background saves over 24 moves, and neither it nor its sandbox died.
+But no save was seen to finish. The trial's disk was too small for the dump, and a second trial ran out of time. So that case is not confirmed.
