@@ -37,6 +37,7 @@ On a store with little room, a save copies up to 16 MiB more, and wakes may get 
 ## Review
 
 The store never wedged at 1,050 MiB, but the scenarios needed three changes. `full-small-machine` kept a larger disk on a busy machine, and now takes the freed room until the disk has 1,050 MiB.
+Its load rests while the spare actors are made, because in one slow run the load had meanwhile grown too much for that size to be reached.
 Its second `torpor ready` had been dropped for three saves of the canary, which cannot show that another actor is stuck. Put back under load, it failed one run of three, which is [NEW-61](NEW-61.md).
 It now runs once the load rests, where it still catches a wedge, and the refusals under load are a marked failure.
 The changed fault stopped taking room once nothing had been freed for 4 s. In one run of two, garbage was freed later than that, saves went on, and the test failed because nothing was refused.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/internal/lab/checker"
+	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/support/diskroom"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
@@ -32,13 +33,13 @@ var keepFull = faultType{kind: "keep-full", do: func(ctx context.Context, in *In
 // fillMachine takes the last byte of the one disk that the whole cluster is on. It is undone only by deleting
 // actors: the disk gets its size back once the cluster has recovered without it. The process that it is aimed at does not matter.
 var fillMachine = faultType{kind: "fill-machine", do: func(ctx context.Context, in *Injector, p localcluster.Process) error {
-	return in.fillMachine(ctx, p, in.recoverByDeleting)
+	return in.fillMachine(ctx, p, in.Canary.AddSpares, in.recoverByDeleting)
 }, undo: runRegisteredUndo}
 
 // fillSmallMachine is fillMachine, but the disk stays small for a while after the deletions. It holds the load's live
 // pages, and not all the pages that the load replaces.
 var fillSmallMachine = faultType{kind: "fill-machine", do: func(ctx context.Context, in *Injector, p localcluster.Process) error {
-	return in.fillMachine(ctx, p, in.recoverOnSmallDisk)
+	return in.fillMachine(ctx, p, in.addSparesAtRest, in.recoverOnSmallDisk)
 }, undo: runRegisteredUndo}
 
 // whileRoomIsFreed is how much a fault leaves free while it takes the room that the cluster frees. It is too little for any
@@ -48,12 +49,26 @@ const whileRoomIsFreed = 48 << 20
 // A recovery frees a full disk by calling deleteSpares, and checks the cluster.
 type recovery func(ctx context.Context, deleteSpares func(context.Context) error) error
 
-func (in *Injector) fillMachine(ctx context.Context, p localcluster.Process, recoverBy recovery) error {
+// A spareMaker is like the canary's AddSpares.
+type spareMaker func(ctx context.Context, n int) (deleteAll func(context.Context) error, err error)
+
+// addSparesAtRest adds the spares while the load rests, and then lets the load run for a fixed time. So the load has
+// grown no more on a slow machine than on a fast one.
+func (in *Injector) addSparesAtRest(ctx context.Context, n int) (deleteAll func(context.Context) error, err error) {
+	const toGrow = 10 * time.Second
+	resume := in.Canary.SuspendLoad()
+	deleteAll, err = in.Canary.AddSpares(ctx, n)
+	resume()
+	wait.Sleep(ctx, toGrow)
+	return deleteAll, err
+}
+
+func (in *Injector) fillMachine(ctx context.Context, p localcluster.Process, addSpares spareMaker, recoverBy recovery) error {
 	// Each actor takes 24 MiB with its copies. Together they are about twice the disk's reserve and the ballast.
 	const spareActors = 12
 
 	dir := in.Cluster.Dir()
-	deleteSpares, err := in.Canary.AddSpares(ctx, spareActors)
+	deleteSpares, err := addSpares(ctx, spareActors)
 	if err != nil {
 		return err
 	}
@@ -133,8 +148,8 @@ func (in *Injector) recoverOnSmallDisk(ctx context.Context, deleteSpares func(co
 	return nil
 }
 
-// resizeAsRoomIsFreed gives the cluster's one disk a size. On a slow machine the load has grown more before the disk was
-// filled, so it may hold more than that. The room that deletions free is then taken, until the disk is small enough.
+// resizeAsRoomIsFreed gives the cluster's one disk a size. If it holds more than that, the room that is freed is taken until
+// the disk is small enough. The reserve and one pack's room are left, so that saves can go on cleaning.
 func (in *Injector) resizeAsRoomIsFreed(ctx context.Context, size int64) error {
 	dir := in.Cluster.Dir()
 	for ; ctx.Err() == nil; wait.Sleep(ctx, 5*time.Millisecond) {
@@ -142,7 +157,7 @@ func (in *Injector) resizeAsRoomIsFreed(ctx context.Context, size int64) error {
 		if err != nil {
 			return err
 		}
-		next := max(size, min(disk.Size, disk.Size-disk.Free+whileRoomIsFreed))
+		next := max(size, min(disk.Size, disk.Size-disk.Free+disk.Reserve()+store.UsualPack))
 		// It fails if the disk's use has just grown.
 		if resize(dir, fmt.Sprint("size=", next)) == nil && next == size {
 			in.Log.Info("the disk has its size", "mib", size>>20, "used_mib", (disk.Size-disk.Free)>>20)
