@@ -68,6 +68,12 @@ func (d *daemon) flowMemory() int64 { return d.Memory / 6 }
 // bounds the registry's index, and this leaves the guests about their minimum on a small node.
 func (d *daemon) registryHeap() int64 { return max(d.Memory*2/5, 256<<20) }
 
+// registryIsTooLarge reports whether the heap has passed that. A small registry is not the cause, and goes on growing:
+// otherwise whoever fills the router's or the guests' buffers could have everybody's creations refused.
+func (d *daemon) registryIsTooLarge(inUse int64) bool {
+	return d.liveHeap.Load() > d.registryHeap() && inUse > d.registryHeap()/16
+}
+
 // strainedHeap is the live heap past which the router takes no more from tokens that have many requests. All that is
 // counted stays below it, so it is a backstop for what is not.
 func (d *daemon) strainedHeap() int64 { return max(d.Memory, 1<<30) * 3 / 4 }
@@ -85,7 +91,6 @@ func (d *daemon) startMemoryBound() {
 	rebalance := func() {
 		d.shareCache(lowered)
 		d.limitHeap()
-		d.registry.SetShortOfMemory(len(d.Registry) == 0 && d.liveHeap.Load() > d.registryHeap())
 		own.Store(d.ownMemory())
 		forGuests := max(d.Memory-own.Load(), min(d.Memory, minGuestMemory))
 

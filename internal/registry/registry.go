@@ -54,8 +54,6 @@ type Registry struct {
 	session   atomic.Pointer[Session] // session is the result of the latest Join, or nil.
 	templates *lru.Cache[family, actor.Template]
 
-	shortOfMemory atomic.Bool // See SetShortOfMemory.
-
 	replaced context.Context // replaced ends at the first ErrReplaced, or at Disown.
 	replace  context.CancelCauseFunc
 

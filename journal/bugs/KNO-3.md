@@ -19,3 +19,8 @@ All flows share one budget, of a sixth of `--node-memory` and at least 192 MiB. 
 ## Cost
 
 A connection can be refused before a guest has 256. On the smallest budget, one guest can have about 65 to hosts that have egress headers. The host's socket buffers are still not counted.
+
+## Review
+
+A second engineer looked for a leak. Both callers of `beginFlow` end their flow on every path, which gives back exactly what it took.
+A lookup counts as a flow, so on a node whose budget is used up a guest with eight connections cannot resolve a name either. That was read, and not run.

@@ -20,3 +20,7 @@ As a backstop, a router whose live heap nears the node's bound refuses the token
 ## Cost
 
 An admin's stalled answers beyond its share are now broken off after a second. That is beyond 56 of them on the smallest router, and beyond 361 on the largest.
+
+## Review
+
+A second engineer found no leak, since each charge ends with its write. An admin's stalled answers left too little room for any list, which is mended under [SEC-4](SEC-4.md).

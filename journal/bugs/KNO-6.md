@@ -19,3 +19,8 @@ Once its live heap passes two fifths of `--node-memory`, and at least 256 MiB, s
 ## Cost
 
 A lone node whose heap is that large for another reason refuses creations too, until the next collection finds it smaller.
+
+## Review
+
+A second engineer found that the refusal could outlast its cause, and could have another cause. Both are mended under [NEW-81](NEW-81.md), so a large heap no longer stops a small registry.
+A lone node with 2,000,000 actors was not run.

@@ -19,3 +19,7 @@ An entry is remembered in the place where the unpacker will put it. The essentia
 ## Cost
 
 Each entry's folder is resolved during an import. That was not measured.
+
+## Review
+
+A second engineer read the change against the unpacker's rules, for symlinks in a name and for the folders that are always made, and found no hole. The reproduction lost only its mark, and passes.

@@ -19,3 +19,7 @@ It takes `Record.SnapshotSpec`, which has only the actor's own limits. The snaps
 ## Cost
 
 None.
+
+## Review
+
+A second engineer read the change, and found no hole. The reproduction lost only its mark, and passes.

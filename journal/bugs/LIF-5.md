@@ -19,3 +19,7 @@ The import collects the groups if `USER` names none. The spec keeps them, and pa
 ## Cost
 
 A spec has the new field `groups`, and the sandbox has a new build.
+
+## Review
+
+A second engineer read the change for an empty `USER`, a numeric one, one that names a group, and groups with no members, and found no hole. The reproduction lost only its mark, and passes.

@@ -19,3 +19,7 @@ The unpacker undoes it. Names from a folder or from an image's layers are escape
 ## Cost
 
 In an uploaded tar, `%25` and `%3D` in an attribute's name now mean what they mean to GNU tar.
+
+## Review
+
+A second engineer followed a name from a folder, a layer and a tar to the unpacker. Each is escaped once and unescaped once. The reproduction lost only its mark, and passes.

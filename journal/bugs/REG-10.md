@@ -49,3 +49,5 @@ The modes `full` and `lone` of the check of recovery pass, with the rules H2 and
 
 The case "its unsaved pages rot" of `TestADoomedIncarnationEnds` kept its actor unsaved by failing every put, and then wanted an answer. No answer is now given while the catalog cannot be written.
 The case now fails the puts and reads of packs only. Its assertions are as they were.
+
+A second engineer read that change, and found it as strict. The refused pause still shows that the pages are unsaved, and the case still wants exactly the rollback and the earlier note.

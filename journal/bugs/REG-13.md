@@ -27,3 +27,5 @@ so only the disk bounds the file. The tests lower the limit, and a registry of 8
 
 A full registry still took new tokens, which a tenant can ask for without limit, and etcd's quota no longer stops that. It now refuses them.
 `TestAFullRegistryRefusesCreationsAndTakesDeletions` has that case. The reproduction is unchanged.
+
+Creations in bulk did not ask whether the registry was full. That was found and fixed with [KNO-6](KNO-6.md), whose reproduction registers its actors in bulk.

@@ -30,3 +30,5 @@ The reproduction's assertions are unchanged.
 
 `TestShortLogsDoNotOutvoteAMemberThatIsSlowToStart`, an older test, failed once on a swamped machine. It shuts the keeper's port while that process starts, and after 1.5 s the others rightly go on with the store's word.
 The test is about members that all answer, so the other two now have no store to read. Its assertions are the same.
+
+Another engineer read that change, and found it as strict. A missing store only holds the two back while the keeper is missing. The test still waits for `errBehind`, and for the write to be kept.

@@ -26,3 +26,6 @@ None is known.
 
 A second engineer ran the attack on a real node, with a bystander at another address. The node went from 119 MiB to 267 MiB. All 984 of the bystander's calls with a token were answered, within 121 ms.
 But 91 of its 113 signed URLs lost their connections, which is [NEW-15](NEW-15.md).
+
+Another engineer read the turns by address, and found that every path leaves its line. The changed unit test is stricter on what matters: the bystander must be served first, where it only had to be served.
+It no longer bounds how many wait, which is now the listener's job, and the reproduction checks that.

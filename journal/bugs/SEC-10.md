@@ -19,3 +19,7 @@ A folder that is in the way is renamed, and never walked.
 ## Cost
 
 The folder stays on the actor's disk until its owner removes it.
+
+## Review
+
+`ClearUnlinked` had the same flaw, for a sentry that is taken over. It now leaves a tree that it finds among the deleted files, and reads their names in batches. `TestATreeAmongTheUnlinkedFilesIsNotWalked` fails without that.

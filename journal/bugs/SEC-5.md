@@ -19,3 +19,7 @@ The stack keeps each write as a segment, and counts only its payload against the
 ## Cost
 
 A small write that follows large ones waits until the guest's kernel has taken them. That was not measured.
+
+## Review
+
+A second engineer read the change for a writer that would never be woken, and found none. The reproductions lost only their marks.

@@ -19,3 +19,8 @@ Package `handshakes` keeps a process's newest 1,024, and closes the oldest. The 
 ## Cost
 
 A goroutine for each handshake, and one more patch. A flood can close a real handshake that is slow, which is then tried again.
+
+## Review
+
+A second engineer found that a node has one connection to each other node, so a cluster whose nodes all connect at once stays under 1,024 handshakes at a node's port up to about that many nodes. No such cluster was run.
+The reproduction's longer lease keeps more handshakes open, and its bound is the same, so it is stricter.

@@ -19,3 +19,7 @@ The node refuses an answer with more than 500 headers. The router charges the to
 ## Cost
 
 An answer with more than 500 headers fails as one with more than 64 KiB of them does. One whose head does not fit in its token's share gets 504 `unconfirmed`.
+
+## Review
+
+A second engineer read the change. The charge goes back with the request's share, and its refusal does not claim that nothing was delivered. The reproduction lost only its mark.

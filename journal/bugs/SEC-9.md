@@ -19,3 +19,7 @@ Only the packet is copied.
 ## Cost
 
 None.
+
+## Review
+
+A second engineer read the change, and found no hole. The reproduction lost only its mark.

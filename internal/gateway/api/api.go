@@ -98,10 +98,10 @@ func New(cfg Config) http.Handler {
 	s.handle("DELETE /v1/actors/{id}/timers/{name}", owners, s.withRegistryTimeout(s.deleteTimer))
 
 	s.handle("PUT /v1/templates/{name}", admins, s.createTemplate)
-	s.handle("GET /v1/templates", observers, s.withRegistryTimeout(s.listTemplates))
+	s.handle("GET /v1/templates", observers, asList(s.withRegistryTimeout(s.listTemplates)))
 	s.handle("DELETE /v1/templates/{name}", anyToken, s.withRegistryTimeout(s.deleteTemplate))
 
-	s.handle("GET /v1/builds", observers, s.withRegistryTimeout(s.listBuilds))
+	s.handle("GET /v1/builds", observers, asList(s.withRegistryTimeout(s.listBuilds)))
 	s.handle("POST /v1/builds/{build}/retire", admins, s.withRegistryTimeout(s.retireBuild))
 	s.handle("DELETE /v1/builds/{build}/retire", admins, s.withRegistryTimeout(s.retireBuild))
 

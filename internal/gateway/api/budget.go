@@ -11,7 +11,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/token"
 	"github.com/torpor-dev/torpor/internal/gateway/listener"
-	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 const (
@@ -41,6 +40,8 @@ type budget struct {
 	size int64
 	// strained, if set, reports whether the node is short of memory, whatever the budget has counted.
 	strained func() bool
+	// spareList is held by the one list at a time that may run though its share has no room for listCost.
+	spareList chan struct{}
 
 	mu    sync.Mutex
 	total int64
@@ -49,7 +50,7 @@ type budget struct {
 }
 
 func newBudget(size int64) *budget {
-	return &budget{size: max(size, minBudget), held: map[string]int64{}}
+	return &budget{size: max(size, minBudget), held: map[string]int64{}, spareList: make(chan struct{}, 1)}
 }
 
 func (b *budget) used() int64 {
@@ -168,7 +169,11 @@ func chargeHead(r *http.Request, h http.Header) error {
 		"answer: this token has too many requests in progress")
 }
 
+// charge adds n bytes to the share of the admitted request that ctx belongs to.
+func charge(ctx context.Context, n int64) error { return ctx.Value(shareKey{}).(*share).take(n) }
+
 // chargeList charges an admitted request for a page of a list. It waits for room, since lists are soon done.
+// Long requests can leave less than a list takes for hours, so it may take the spare place instead.
 func chargeList(r *http.Request) error {
 	const patience = 5 * time.Second
 	s := r.Context().Value(shareKey{}).(*share)
@@ -176,8 +181,21 @@ func chargeList(r *http.Request) error {
 	defer cancel()
 	for {
 		err := s.takeWithin(listCost, 2)
-		if err == nil || wait.Sleep(ctx, 10*time.Millisecond) != nil {
+		if err == nil {
+			return nil
+		}
+		select {
+		case s.budget.spareList <- struct{}{}:
+			// A client that reads slowly does not keep the place. It is charged for its backlog.
+			held, cancel := context.WithTimeout(r.Context(), time.Second)
+			context.AfterFunc(held, func() {
+				cancel()
+				<-s.budget.spareList
+			})
+			return nil
+		case <-ctx.Done():
 			return err
+		case <-time.After(10 * time.Millisecond):
 		}
 	}
 }

@@ -39,10 +39,6 @@ func (s *server) listBuilds(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	templates, err := s.Registry.Templates(r.Context())
-	if err != nil {
-		return err
-	}
 	builds := map[string]*buildJSON{}
 	entry := func(id string) *buildJSON {
 		if builds[id] == nil {
@@ -56,9 +52,12 @@ func (s *server) listBuilds(w http.ResponseWriter, r *http.Request) error {
 	for _, id := range retired {
 		entry(id).Retired = true
 	}
-	for _, t := range templates {
+	if err := s.eachTemplate(r.Context(), func(t actor.Template) error {
 		b := entry(t.Build)
 		b.Templates = append(b.Templates, t.Name)
+		return charge(r.Context(), 32+3*int64(len(t.Name)))
+	}); err != nil {
+		return err
 	}
 	delete(builds, "") // Templates that hold only files need no build.
 	list := slices.SortedFunc(maps.Values(builds), func(a, b *buildJSON) int { return cmp.Compare(a.ID, b.ID) })

@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/token"
@@ -38,4 +40,26 @@ func TestAStrainedRouterRefusesOnlyThoseWhoHoldMuch(t *testing.T) {
 	if err := b.open(token.Grant{Scope: token.ScopePrefix, Name: "b"}).checkStrain(); err != nil {
 		t.Errorf("the bystander got %v", err)
 	}
+}
+
+// Two tenants hold their thirds in long streams, which leaves less than a list needs.
+func TestABystanderCanListWhileOthersHoldTheirShares(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBudget(0)
+		for range b.size / requestCost {
+			for _, name := range []string{"a", "b"} {
+				_ = b.open(token.Grant{Scope: token.ScopePrefix, Name: name}).take(requestCost)
+			}
+		}
+		began := time.Now()
+		for range 3 { // None of these ends, as with a client that does not read.
+			s := b.open(token.Grant{Scope: token.ScopePrefix, Name: "c"})
+			if err := chargeList(new(http.Request).WithContext(context.WithValue(t.Context(), shareKey{}, s))); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if took := time.Since(began); took != 2*time.Second {
+			t.Errorf("three lists took turns in %v", took)
+		}
+	})
 }

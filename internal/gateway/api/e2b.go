@@ -20,6 +20,7 @@ func (s *server) newE2B() *e2b.Server {
 		Log:        s.Log,
 		Admit:      s.admit,
 		ChargeList: chargeList,
+		Charge:     charge,
 		Wait:       waitOf,
 		Streamed: func(r *http.Request, keeps int64) error {
 			markStreamed(r)

@@ -2,9 +2,9 @@ package api
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"net/http"
-	"slices"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/vault"
@@ -45,18 +45,46 @@ func (s *server) createTemplate(w http.ResponseWriter, r *http.Request) error {
 
 // listTemplates also names, as offered, the ready-made template if it can be made and does not exist yet.
 func (s *server) listTemplates(w http.ResponseWriter, r *http.Request) error {
-	all, err := s.Registry.Templates(r.Context())
+	all := []json.RawMessage{}
+	hasBase := false
+	err := s.eachTemplate(r.Context(), func(t actor.Template) error {
+		hasBase = hasBase || t.Name == base.Name
+		t.EgressHeaders = actor.Redacted(t.EgressHeaders)
+		text, err := json.Marshal(t)
+		if err != nil {
+			return err
+		}
+		all = append(all, text)
+		return charge(r.Context(), 3*int64(len(text))) // The answer's buffer takes up to twice its text.
+	})
 	if err != nil {
 		return err
 	}
-	for i := range all {
-		all[i].EgressHeaders = actor.Redacted(all[i].EgressHeaders)
-	}
 	offered := []string{}
-	if s.Base.Available() && !slices.ContainsFunc(all, func(t actor.Template) bool { return t.Name == base.Name }) {
+	if s.Base.Available() && !hasBase {
 		offered = append(offered, base.Name)
 	}
-	return httpx.Reply(w, http.StatusOK, map[string]any{"templates": append([]actor.Template{}, all...), "offered": offered})
+	return httpx.Reply(w, http.StatusOK, map[string]any{"templates": all, "offered": offered})
+}
+
+// eachTemplate visits the templates in the order of their names. It holds only a page of them at a time, since any
+// token can make many large snapshots.
+func (s *server) eachTemplate(ctx context.Context, visit func(actor.Template) error) error {
+	for after := ""; ; {
+		some, more, err := s.Registry.TemplatesAfter(ctx, "", after)
+		if err != nil {
+			return err
+		}
+		for _, t := range some {
+			if err := visit(t); err != nil {
+				return err
+			}
+			after = t.Name
+		}
+		if !more {
+			return nil
+		}
+	}
 }
 
 func (s *server) deleteTemplate(w http.ResponseWriter, r *http.Request) error {

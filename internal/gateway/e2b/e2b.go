@@ -70,6 +70,8 @@ type Config struct {
 	Streamed func(r *http.Request, keeps int64) error
 	// ChargeList charges an admitted request for a page of a list. It may wait for room.
 	ChargeList func(*http.Request) error
+	// Charge charges the admitted request that ctx belongs to for n more bytes, until it ends.
+	Charge func(ctx context.Context, n int64) error
 	// Base makes the ready-made template when it is first wanted.
 	Base *base.Maker
 	// Forward hands an admitted request to a guest, as Torpor's own API does.

@@ -13,7 +13,6 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
-	"github.com/torpor-dev/torpor/internal/gateway/httpx"
 	"github.com/torpor-dev/torpor/internal/gateway/listener"
 	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/support/wait"
@@ -50,7 +49,7 @@ func (c *agentCall) files(out *clientResponse, r *http.Request, req peer.Request
 	if err := u.run(ctx, r.Body); err != nil || out.begun {
 		return err
 	}
-	return httpx.Reply(out.w, http.StatusOK, u.written)
+	return u.reply()
 }
 
 // download asks for the rest of a file if the answer is broken off. The guest agent keeps the file open meanwhile, under the

@@ -276,15 +276,12 @@ func (s *Server) search(ctx context.Context, sig signature, address string) (_ s
 	if known.searched.Before(arrived) {
 		_ = wait.Sleep(ctx, searchInterval-time.Since(known.searched)) // If ctx ends, the read below fails too.
 		began := time.Now()
-		newest, _, err := s.Registry.Workspaces().List(ctx, registry.WorkspaceQuery{}, newestSigners)
+		newest, err := s.newestHolders(ctx)
 		if err != nil {
 			return "", nil, err
 		}
-		known.newest = nil
+		known.newest = newest
 		known.searched = began
-		for _, ws := range newest {
-			known.newest = append(known.newest, holdersOf(ws))
-		}
 	}
 	for _, sandbox := range slices.Concat(recent, known.newest) {
 		if sandbox.newest > newestClients {
@@ -292,4 +289,22 @@ func (s *Server) search(ctx context.Context, sig signature, address string) (_ s
 		}
 	}
 	return s.signer(sig, known.newest...), older, nil
+}
+
+// newestHolders reads the newest E2B sandboxes. Large metadata makes a page short, so it may take many.
+func (s *Server) newestHolders(ctx context.Context) (newest []holders, _ error) {
+	var q registry.WorkspaceQuery
+	for {
+		page, next, err := s.Registry.Workspaces().List(ctx, q, newestSigners-len(newest))
+		if err != nil {
+			return nil, err
+		}
+		for _, ws := range page {
+			newest = append(newest, holdersOf(ws))
+		}
+		if next == "" || len(newest) == newestSigners {
+			return newest, nil
+		}
+		q.After = next
+	}
 }

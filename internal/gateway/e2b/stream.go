@@ -1,6 +1,7 @@
 package e2b
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -50,6 +51,7 @@ type stream struct {
 	size   int    // The client has been sent this many bytes.
 	last   []byte // This is the guest agent's last frame, once it has come.
 	opened bool   // The guest agent may know of the stream.
+	large  bool   // The request has been charged for a frame of any size.
 	node   string // This node gave the latest response.
 }
 
@@ -178,7 +180,10 @@ func (s *stream) attach(ctx context.Context, req peer.Request) (answered bool, e
 				batch, err = s.take(batch, frame)
 			}
 			if frame == nil || err != nil {
-				return cmp.Or(s.out.send(batch), err)
+				if len(batch) > 0 {
+					pending = bytes.Clone(pending) // Otherwise it would keep the frames that have been sent.
+				}
+				return cmp.Or(s.out.send(batch), err, s.chargePending(ctx, len(pending)))
 			}
 		}
 	})
@@ -189,6 +194,19 @@ func (s *stream) attach(ctx context.Context, req peer.Request) (answered bool, e
 		err = errEndedEarly
 	}
 	return answered, err
+}
+
+// chargePending charges the stream, once, if it holds an unusually large part of a frame.
+func (s *stream) chargePending(ctx context.Context, size int) error {
+	if s.large || size <= usualFrame {
+		return nil
+	}
+	if s.Charge(ctx, 2*maxFrame) != nil {
+		return protocol.Errorf(protocol.Internal,
+			"this router has no room for a large message of the guest agent's. The process may still be there: connect to it")
+	}
+	s.large = true
+	return nil
 }
 
 // take adds a frame to batch, if it is one for the client.

@@ -15,6 +15,7 @@ import (
 	"net/http"
 	"net/textproto"
 	"net/url"
+	"slices"
 	"strconv"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -46,9 +47,9 @@ type upload struct {
 	batch *batch
 	// begun is set once the guest agent has written something.
 	begun bool
-	// written describes the files that are complete, and listing counts its bytes.
-	written []json.RawMessage
-	listing int
+	// written describes the files that are complete. It is what goes between the brackets of a list in JSON, since a
+	// decoded list can take many times its text.
+	written []byte
 }
 
 // batch is a multipart form that collects small files for one request.
@@ -194,20 +195,45 @@ func (u *upload) post(ctx context.Context, params url.Values, contentType string
 	if err != nil {
 		return err
 	}
-	var entries []json.RawMessage
 	a.Body = append(large, a.Body...)
-	if a.Status != http.StatusOK || json.Unmarshal(a.Body, &entries) != nil {
+	entries, isList := entriesOf(a.Body)
+	if a.Status != http.StatusOK || !isList {
 		return cmp.Or(u.out.pass(a), errRefused)
 	}
 	u.begun = true
-	if complete {
-		u.written = append(u.written, entries...)
-		u.listing += len(a.Body)
+	if !complete || len(entries) == 0 {
+		return nil
 	}
-	if u.listing > maxListing {
+	if len(u.written)+len(entries) > maxListing {
 		return tooMany
 	}
+	// The second half is for the slice's growth, and for the answer's copy.
+	if err := u.Charge(ctx, 2*int64(len(entries))); err != nil {
+		return actor.Errorf(actor.Unconfirmed, "some or all of the upload was written (%v): send it again", err)
+	}
+	if len(u.written) > 0 {
+		u.written = append(u.written, ',')
+	}
+	u.written = append(u.written, entries...)
 	return nil
+}
+
+// entriesOf returns what lies between the brackets of a list in JSON. It takes null for an empty list.
+func entriesOf(text []byte) (entries []byte, isList bool) {
+	text = bytes.TrimSpace(text)
+	if !json.Valid(text) || text[0] != '[' {
+		return nil, string(text) == "null"
+	}
+	return bytes.TrimSpace(text[1 : len(text)-1]), true
+}
+
+// reply gives the client the list of its files.
+func (u *upload) reply() error {
+	return u.out.pass(peer.Event{
+		Status: http.StatusOK,
+		Header: http.Header{"Content-Type": {"application/json"}},
+		Body:   slices.Concat([]byte("["), u.written, []byte("]\n")),
+	})
 }
 
 func unreadable(err error) error {

@@ -86,7 +86,9 @@ func (m *Member) maintain(ctx context.Context, s *etcdserver.EtcdServer) error {
 // judgeRoom decides whether clients are told that the registry is full. It also clears etcd's
 // alarm of no space, which only an older Torpor can have raised, and which would refuse every write for good.
 func (t *maintenance) judgeRoom(ctx context.Context) {
-	t.m.full.Store(t.s.Backend().SizeInUse() >= cmp.Or(t.m.cfg.room, logmark.Room))
+	inUse := t.s.Backend().SizeInUse()
+	short := t.m.cfg.ShortOfMemory
+	t.m.full.Store(inUse >= cmp.Or(t.m.cfg.room, logmark.Room) || short != nil && short(inUse))
 	if t.s.Leader() != t.s.MemberID() {
 		return
 	}

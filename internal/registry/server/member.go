@@ -55,6 +55,10 @@ type Config struct {
 	Log  *slog.Logger
 
 	room int64 // Tests lower room. Zero means logmark.Room.
+
+	// ShortOfMemory, if set, reports whether the process has too little RAM for a database with so many bytes in use to
+	// grow. The registry is then full.
+	ShortOfMemory func(inUse int64) bool `json:"-"`
 }
 
 // Member is a running member.

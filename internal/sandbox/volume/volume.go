@@ -3,6 +3,7 @@ package volume
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"sync"
 
@@ -243,12 +244,26 @@ func (v *Volume) Close() error {
 // ClearUnlinked frees the deleted files that earlier processes had open. It comes before a boot, when no sandbox uses the volume.
 func (v *Volume) ClearUnlinked() error {
 	return control(v.Unlinked, func(fd int) error {
-		// The folder's contents are an earlier sandbox's work. RemoveAll follows no symlink that it finds there.
-		folder := fmt.Sprintf("/proc/self/fd/%d/", fd)
-		entries, err := os.ReadDir(folder)
-		for _, entry := range entries {
-			err = errors.Join(err, os.RemoveAll(folder+entry.Name()))
+		// The folder's contents are an earlier sandbox's work. Only one that was taken over makes a tree there. That is
+		// left, since to remove it would take a descriptor for each level, and time without bound.
+		path := fmt.Sprintf("/proc/self/fd/%d/", fd)
+		folder, err := os.Open(path)
+		if err != nil {
+			return err
 		}
-		return err
+		defer folder.Close()
+		for {
+			names, err := folder.Readdirnames(1024)
+			if err == io.EOF {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			for _, name := range names {
+				if err := os.Remove(path + name); err != nil && !errors.Is(err, unix.ENOTEMPTY) {
+					return err
+				}
+			}
+		}
 	})
 }
