@@ -16,16 +16,15 @@ That was rare until 3083361, which rightly ends the connection after every reque
 
 ## Fix
 
-None yet. `copyThrough` should keep the call in use until the guest has closed its side, or for `afterEnd`.
-A trial that called `serverClosed` and waited for `afterEnd` made the test pass. It would keep each flow's memory for 2 s, so the wait should end when the guest closes.
+`copyThrough` now keeps the call in use until the guest has closed its side, or for `afterEnd`.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./internal/sandbox/network -run TestACallThatARelayEndsStaysInUse
+    go test ./internal/sandbox/network -run TestACallThatARelayEndsStaysInUse
     sudo journal/verify/waiting/run.py FOLDER waiting-gentle && journal/verify/waiting/judge.py FOLDER
 
-The first found the call in use for 4 ms after its answer.
+Before the fix, the first found the call in use for 4 ms after its answer.
 
 ## Cost
 
-Not measured.
+A guest that leaves such a connection open keeps its memory in the node, and puts off a move, for up to 2 s.

@@ -7,6 +7,10 @@ import (
 	"net"
 	"syscall"
 	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
+
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 // An Interceptor chooses outbound connections that the node is to take part in, and not only copy.
@@ -78,6 +82,20 @@ func (f *flow) copyThrough(relay Relay) {
 	f.remote.CloseRead() // This ends the other goroutine, even if the server never closes.
 	<-receiving
 	f.drain()
+	f.awaitGuestClose()
+}
+
+// awaitGuestClose keeps the call in use until the guest has closed its side, or for afterEnd, as one that is only copied is.
+// Otherwise an actor that is to leave its node would go with the end of the answer unread, and make the call again.
+func (f *flow) awaitGuestClose() {
+	const pollEvery = 10 * time.Millisecond
+	for began := time.Now(); time.Since(began) < afterEnd; {
+		state := tcp.EndpointState(f.guest.ep.State())
+		guestIsOpen := state == tcp.StateFinWait1 || state == tcp.StateFinWait2
+		if !guestIsOpen || wait.Sleep(f.ctx, pollEvery) != nil {
+			return
+		}
+	}
 }
 
 func closedByPeer(err error) bool {

@@ -3,15 +3,10 @@ package network
 import (
 	"testing"
 	"time"
-
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // A sleep resets a guest's connections, and drops what it has not read. So the guest needs time for the end of an answer.
 func TestACallThatARelayEndsStaysInUse(t *testing.T) {
-	if knownbug.Open(t, "NEW-70") {
-		return
-	}
 	l, port := outside(t)
 	g := newGuest(t)
 	nw := g.connectIntercepted(t, alwaysOpen, "127.0.0.1")
