@@ -17,6 +17,7 @@ A writer's check, and the check after losing touch, are as they were, so the nod
 
 Three cases are left, and docs/registry.md names them. With two machines, no check can both bear the loss of either and hear a segment that only one has.
 With five servers or more, a put may settle for two if the others fail just then. To cover that, any two lost servers would have to keep every node from starting, and so from repairing them.
+Those two are [NEW-91](NEW-91.md).
 The third is a node that has run all along, and has seen nothing since the copy: [NEW-51](NEW-51.md).
 
 ## Test

@@ -25,3 +25,8 @@ It fails if a request that was sent 30 s or more after the deletions is refused 
 ## Cost
 
 None.
+
+## Review
+
+A second engineer read the change to `full-small-machine`. It is less strict than the version that showed this bug: that wanted `torpor ready` to pass under load, and this one rests the load first and only logs the refusals.
+That is sound only as the mark of an open bug, so a fix must take the mark off and ask for `torpor ready` under load again.

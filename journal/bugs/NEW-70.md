@@ -28,3 +28,11 @@ Before the fix, the first found the call in use for 4 ms after its answer.
 ## Cost
 
 A guest that leaves such a connection open keeps its memory in the node, and puts off a move, for up to 2 s.
+
+## Review
+
+A second engineer compared a relayed connection with a copied one, with a relay that closes both ways as the header proxy does. The fix held for a guest that is slow to read: both stay in use for 2 s.
+Both end at once if the guest closes, if it has half closed, or if the network is closed.
+
+One difference is left. A guest that sends more bytes after the relay has closed, as in an upload that was answered early, is reset, and its call ends at once. A copied one stayed in use for 2 s.
+A move just then could still cut that answer. To wait after a reset too would hold up every client that says goodbye in TLS, so this was not changed.

@@ -29,5 +29,5 @@ The nodes of `torpor up` call themselves different machines, and so do container
 The two notes must now differ in their host's name and their kernel's boot id too. `TestARevocationIsForgottenOnlyWhenTwoMachinesAgree` has both cases, and failed without that.
 The reproduction is unchanged, but its client has not joined, and so would forget nothing whatever the clocks say. It is the other test that holds the rule.
 
-One case is left. A router whose clock is more than a day slow takes an expired token even if that was revoked, once the revocation has been forgotten. It takes any other expired token too.
+One case is left. A router whose clock is more than a day slow takes an expired token even if that was revoked, once the revocation has been forgotten. It takes any other expired token too. This is [NEW-90](NEW-90.md).
 Routers could refuse all that expires before the last horizon, but then one jump of a whole cluster's clocks would lock out every token with a `ttl` until that date.

@@ -42,3 +42,5 @@ That response now waits for one more segment (`TestAnAnswerWaitsUntilTheCatalogL
 
 `TestADeletionIsConfirmedOnlyOnceItIsRecorded` took any error but "not found", and so passed on its own timeout. It now wants `unconfirmed`.
 `TestADeletionWaitsForTheCatalog` is stricter than before, and the reproduction has kept every assertion, one of them in a test of its own.
+
+A third engineer read the change to `TestADeletionIsConfirmedOnlyOnceItIsRecorded`. It is stricter: one code is accepted where any error but "not found" was, and no other assertion has changed.

@@ -33,3 +33,6 @@ And a guest that hung up on another port could be neither saved nor paused for a
 A server that dies between two requests is still not noticed, which is [NEW-20](NEW-20.md).
 
     go test ./internal/router -run 'TestACutIsNotCommittedOnceAStreamInItHasBroken|TestAGuestThatHungUpOnAnotherPortIsSavedIfThatPortListens'
+
+A third engineer read the changes to `deafened` and to `dying-guest-is-saved`. Both are as strict as before.
+The old test calls only the template's port, which still refuses, and the planted bug still turns the same condition into `true`.

@@ -25,4 +25,4 @@ An actor's record has a new optional part of a few bytes, with the tag 12.
 ## Review
 
 A second engineer saw that an actor which was asleep still took such a limit, and mended that, also for its forks.
-An actor of a warm template or a snapshot is not checked until its first checkpoint, because a template does not record the figure.
+An actor of a warm template or a snapshot is not checked until its first checkpoint, because a template does not record the figure. This is [NEW-92](NEW-92.md).

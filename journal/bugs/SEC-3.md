@@ -31,3 +31,6 @@ A second engineer saw both reproductions fail with the old code. Values in the c
 A quote that stalls is [NEW-14](NEW-14.md), and is open. Nothing can protect a secret of under 6 bytes from a host that echoes, since the break itself confirms a guess.
 
 Both changed tests are as strict as before. The replacement still demands that a `POST` with no body keeps its connection, and `TestARequestIsWrittenAfresh` still compares every header.
+
+A third engineer read the change to the canary of `TestSecrets`. The search for the key and its assertions are the same, so the test is as strict about the key.
+The canary is now held on purpose, so it shows that the search reads the program's memory, but no longer that a freed copy of a header would still be there to find.

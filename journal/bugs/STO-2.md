@@ -44,3 +44,6 @@ The changed fault stopped taking room once nothing had been freed for 4 s. In on
 The fault now keeps the free space at 48 MiB or less until the deletions, so it depends on no timing. It is stricter than the one before the fix.
 
 The round `full-of-replaced-pages` of the outside check passed at its first run.
+
+A third engineer read these changes, and did not run the scenarios. `full-machine` is as strict as before or stricter, since its fault now lasts until the deletions and its checks are the same.
+`full-small-machine` is stricter than its first version in its disk's size and its last `torpor ready`, but its load is lighter on a slow machine, and it does not demand that `torpor ready` keeps passing under load (NEW-61).

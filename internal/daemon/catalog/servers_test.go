@@ -174,3 +174,53 @@ func TestNoOldRegistryPassesWithoutBothHoldersOfAnInterimSegment(t *testing.T) {
 		return nil
 	})
 }
+
+// These are the two layouts in which a node's start does without both holders of an interim segment.
+// It is not marked as a whole, because that would make it parallel.
+func TestNoOldRegistryPassesWithTwoMachinesOrFiveServers(t *testing.T) {
+	for name, machines := range map[string][]string{
+		"two machines": {"a", "a", "b", "b"},
+		"five servers": {"a", "b", "c", "d", "e"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, c, kill := onServers(t, len(machines), machines...)
+			kill()
+			r.reg = r.server.Connect(t)
+			state := r.state()
+			holders, others := c.Servers[:2], c.Servers[2:]
+			for _, s := range others {
+				s.Kill()
+			}
+			// All that shows of the registry's later life is a claim that it has not made.
+			interim := store.Object{Kind: kindInterim, Number: numberOf(state.Generation, state.Claims+1000)}
+			head := header{Cluster: r.reg.Identity(), From: state.Logged, To: state.Revision + 1000}
+			Eventually(t, func() error {
+				interim.Number++
+				_, err := r.put(store.SettleForTwo(r.ctx), interim, head, nil)
+				return err
+			})
+			for _, s := range others {
+				s.Start()
+			}
+			for _, s := range holders {
+				s.Kill()
+			}
+			r.server.Restart(t, func(string) {})
+
+			starting := &Writer{Catalog: Catalog{Store: c.Store(""), Key: r.Key}, Registry: r.server.Connect(t), Node: "node", Log: quiet}
+			var stale error
+			if starting.Begin(r.ctx) == nil {
+				stale = errors.New("a node has started on a registry that is older than an interim segment")
+			}
+			knownbug.Expect(t, "NEW-91", stale)
+
+			holders[0].Start()
+			Eventually(t, func() error {
+				if err := starting.Begin(r.ctx); !errors.Is(err, ErrBehind) {
+					return fmt.Errorf("with one holder back, a node's start gave %v", err)
+				}
+				return nil
+			})
+		})
+	}
+}
