@@ -12,6 +12,9 @@ Every run is here, the failures too. No run was repeated to get a pass.
 Every node, member and store server was its own process. The machine had 32 cores, and other tests ran on it throughout.
 [The check's README](../test/promises/check/README.md) says what was added, and what is still not covered.
 
+**The first two runs, and the trials, had the store server's program of ecc1796 by mistake.** So they lacked this round's patches to SeaweedFS.
+The patched program was put in place near the end of the second run, before its last round of faults. The third run had it throughout.
+
 ## Seed 70101 on 912a0c3, with the check as it was before the fixes
 
 It **failed**, at a load of 358 that passed 500 at times. It had 35,125 calls, 199 actors and 25 faults, in 893 s.
@@ -24,6 +27,16 @@ It **failed**, at a load of 358 that passed 500 at times. It had 35,125 calls, 1
 | `no-process-dies-unasked` | 165 | `registry-3` "died" 0.14 s after the check had begun to kill the members. | The check's. The member's last line of log is from after that beginning. The watcher read "may end" before the kill, and "alive" after it. |
 | `rebuild-keeps-what-was-answered` | 191 | It was not exercised. | The check's. While the store is away a change now gets `unconfirmed`, so none was confirmed. |
 | the spoiler of `repeats-are-told-the-truth` | 45 | The judge missed it. | The check's. The spoiler took the last six cases, and in those the record cannot prove a loss. |
+
+## Seed 70202 on ed2cad1, with the extended check
+
+It **failed**, at a load of 343. It had 45,242 calls, 258 actors and 29 faults, in 1,025 s. It played every round of the default, and so the faults of REG-1, REG-2 and REG-3.
+Two rules were broken, and all the others were exercised and held. No actor was destroyed, no saved work was lost, and no id ran twice.
+
+| rule | promises | what the record shows | whose fault |
+|---|---|---|---|
+| `turns-go-on-and-repeat-no-call` | 69, 110, 111, 112 | In 2 of 31 turns a move made the guest repeat an outbound call. | The system's, when a guest is short of processor time. It is a new bug, [NEW-71](bugs/NEW-71.md), and breaks promise 112. |
+| `store-is-repaired` | 16, 130, 175, 178, 181 | One of four runs of `torpor store check` did not end in the 180 s that it is given. | Most likely the load's. It began just after a server had been emptied, and checks a busy actor up to 20 times while a copy is missing. It was still reading 180 MB a second. The next check passed, after four more rounds. |
 
 ## What was mended in the check
 
@@ -43,5 +56,5 @@ These ran on 912a0c3 at loads of 100 to 520, to see that the scripts work in a n
 | `probe.py one` | None of 71 claims failed. |
 | `recovery lone` | It passed, with 4,967 calls and 7 faults. |
 | `features gentle` | It passed, with 8,750 calls and 15 faults. |
-| `waiting waiting-gentle` | It **failed** rule W8, which is promise 112: 3 of 448 calls were made twice. That is a new bug, [NEW-70](bugs/NEW-70.md), which a fix had made common. |
+| `waiting waiting-gentle` | It **failed** rule W8, which is promise 112: 3 of 448 calls were made twice. That is a new bug, [NEW-70](bugs/NEW-70.md), which a fix had made common. 64d02df fixes it, and this part has not been run on that. |
 | `replaced-node-returns`, alone | No rule was broken. The replaced node stopped 0.2 s after its link returned. |
