@@ -1,0 +1,24 @@
+# NEW-72. A download fails if pauses and moves keep its first byte from the client for too long
+
+## How it showed
+
+The check of the promises broke `moves-end-no-command`, and so promise 144, with seed 70303 on 48785f2, at a load of about 300. That was 1 of 129 cases.
+A download of 300,000 bytes met two pauses and a move, which took 8 of its 10.9 s. It then got 500, "the call ran, but its answer was lost when the sandbox slept or moved".
+There was no crash and no rollback, and no wrong byte.
+
+## Cause
+
+This is inferred from the record and the code. `fetch` in `internal/gateway/e2b/files.go` asks again when an answer is broken off.
+Until the client has had a byte it does so only for `stepTimeout`, and then returns the last error. The time that pauses and moves take counts against that.
+
+## Fix
+
+None was tried. A read is safe to repeat, so a try that a pause or a move has cut need not count against the limit.
+
+## Test
+
+There is none yet. `TestADownloadOutlastsMovesThatComeCloseTogether` is the nearest, and the rule above finds it by chance.
+
+## Cost
+
+Not measured.
