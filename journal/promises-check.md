@@ -44,7 +44,7 @@ Two rules were broken, and all the others were exercised and held. The judge not
 
 It **failed**, at a load of 298. It had 33,541 calls, 166 actors and 12 faults, in 699 s. There was no time for every round, so it played these:
 `drain`, `heartbeats`, `vacuum-on-full-disks`, `kill-node`, `freeze-node`, `lost-registry-while-the-store-is-away`, `old-registry-under-a-frozen-node`,
-`old-registry-and-a-late-store`, `rebuild-beside-old-stores` and `replaced-node-returns`. Its spoilings were not waited for.
+`old-registry-and-a-late-store`, `rebuild-beside-old-stores` and `replaced-node-returns`. The judge noticed all 43 spoilings.
 70 rules held. No actor was destroyed, no saved work was lost, and no id ran twice. Nothing shows whether a full disk struck a vacuum's last step.
 
 | rule | promises | what the record shows | whose fault |

@@ -9,7 +9,7 @@ There was no crash and no rollback, and no wrong byte.
 ## Cause
 
 This is inferred from the record and the code. `fetch` in `internal/gateway/e2b/files.go` asks again when an answer is broken off.
-Until the client has had a byte it does so only for `stepTimeout`, and then returns the last error. The time that pauses and moves take counts against that.
+Until the client has had a byte it does so only for `stepTimeout`, which is 10 s, and then returns the last error. The time that pauses and moves take counts against that.
 
 ## Fix
 
