@@ -7,6 +7,8 @@ Read [docs/architecture.md](../docs/architecture.md) first, and keep [the glossa
 
 - [targets](targets.md): every figure that Torpor should reach, in one place.
 - [baseline](baseline.md): which targets for speed were met and which were missed, and why.
+- [bugs](bugs/README.md): one entry for each bug that an audit found, or that turned up while those were being fixed.
+- [cost-of-fixes](cost-of-fixes.md): what the fixes of those bugs cost in time and in availability.
 - [early-experiments](early-experiments.md): the prototypes and measurements that came before the first design.
 
 ## How an entry is laid out

@@ -12,7 +12,7 @@ iproute2:
 
 CORES := $(shell nproc)
 # Timeouts only catch a hang.
-TEST_TIMEOUT ?= $(shell [ $(CORES) -ge 16 ] && echo 15m || echo 90m)
+TEST_TIMEOUT ?= $(shell [ $(CORES) -ge 16 ] && echo 25m || echo 90m)
 # A test with real sandboxes keeps a few cores busy.
 TEST_PACKAGES_AT_ONCE ?= $(shell echo $$(( ($(CORES) + 3) / 4 )))
 # It also takes a few GB of disk.

@@ -1,0 +1,145 @@
+# Bugs
+
+Each entry says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
+An audit of commit ecc1796 found most of them, and gave them their ids. [The README](../../README.md#known-issues) lists those that are still open.
+
+- [CHK-1](CHK-1.md): A node on a registry that was put back overwrote the packs of newer checkpoints.
+- [CHK-2](CHK-2.md): Nodes that had refused an old registry still collected its notes, and deleted the packs of live heads.
+- [CHK-3](CHK-3.md): A node on a registry that had been put back answered from before a durable write, with the same count of rollbacks.
+- [CHK-4](CHK-4.md): A crash in the middle of a download was never told.
+- [CHK-5](CHK-5.md): A rebuild undid a creation, a deletion and a revocation that had been answered while the store was away.
+- [CHK-6](CHK-6.md): A request id ran twice across a rebuild of the registry.
+- [CHK-7](CHK-7.md): A pause or a move failed a command's input with "its answer was lost".
+- [CHK-8](CHK-8.md): A crash undid up to a minute of work while a model streamed.
+- [CLI-1](CLI-1.md): A signal that came due during a sleep or a save did not interrupt its call.
+- [CLI-2](CLI-2.md): A crash during a download hid a rollback from E2B's SDK.
+- [CLI-4](CLI-4.md): A pause or a move failed `sendStdin` with "the call ran, but its answer was lost".
+- [CLI-5](CLI-5.md): One move threw away the output of running commands.
+- [CLI-6](CLI-6.md): A move broke a download off, or spliced two files into one.
+- [CLI-8](CLI-8.md): `torpor actor cp` replaced a device with a plain file.
+- [CLI-10](CLI-10.md): The Go client took refused input for delivered.
+- [CLI-12](CLI-12.md): `setTimeout(Infinity)` had a sandbox deleted in five minutes.
+- [CLI-13](CLI-13.md): Clients that connected at once rebooted a sandbox twice.
+- [CLI-14](CLI-14.md): `streamInput` delivered nothing until it was closed, and then only the first part.
+- [CLI-15](CLI-15.md): A failed upload destroyed the saved file, and two that overlapped left a mixture.
+- [CLI-16](CLI-16.md): A command succeeded without the output that a filter wrote late.
+- [CLI-17](CLI-17.md): `idempotencyKey` was accepted and ignored.
+- [CLI-18](CLI-18.md): A symlink had the wrong type, `..` after one named the wrong file, and `PATH` was ignored.
+- [CLI-19](CLI-19.md): The command line exited with 0 after a wrong result, and hung on half a line.
+- [KNO-3](KNO-3.md): Small guests that filled their outbound connections got the node killed.
+- [KNO-5](KNO-5.md): Answers that an admin's clients did not read got the node killed.
+- [KNO-6](KNO-6.md): A tenant that only registered actors got a lone node killed.
+- [KNO-7](KNO-7.md): One tiny waiting actor locked out a large actor.
+- [KNO-10](KNO-10.md): A guest that touched 70,000 scattered pages of one shared mapping crashed.
+- [KNO-11](KNO-11.md): The dashboard's test failed by chance.
+- [KNO-12](KNO-12.md): The scenario `ladder` failed by chance.
+- [LIF-1](LIF-1.md): After a crash, E2B's pause without memory succeeded and saved nothing.
+- [LIF-2](LIF-2.md): A copy of a file deleted a folder that lay behind a symlink.
+- [LIF-3](LIF-3.md): Two snapshots of one name both succeeded, and the later caller got the earlier one.
+- [LIF-4](LIF-4.md): A snapshot of a rescued actor lost the template's command.
+- [LIF-5](LIF-5.md): An image's user lost its other groups.
+- [LIF-6](LIF-6.md): An attribute from a GNU tar was imported under another name.
+- [NEW-1](NEW-1.md): A member that was removed while it ran could panic.
+- [NEW-10](NEW-10.md): A job that read a pipe delayed its command by 30 s.
+- [NEW-11](NEW-11.md): A download went on in a file that had been rewritten.
+- [NEW-12](NEW-12.md): A header such as `X-Environment: production` broke off every answer that had that word.
+- [NEW-13](NEW-13.md): A guest could redirect its caller's API key to any host.
+- [NEW-14](NEW-14.md): A quote of a secret that stalls for a second gives the guest its first part.
+- [NEW-15](NEW-15.md): A stranger's large heads had a bystander's signed URLs cut off.
+- [NEW-20](NEW-20.md): A guest whose server dies between two requests can be saved just before it exits.
+- [NEW-21](NEW-21.md): Actors under holds can fill a node with their sandboxes, and keep wakes out until the holds end.
+- [NEW-40](NEW-40.md): An idle registry passed the check after a copy of it had worked, and its actors could not be woken.
+- [NEW-41](NEW-41.md): A store that is put back under a running writer goes unnoticed.
+- [NEW-42](NEW-42.md): On a bucket, a copy of a lone node starts while the original is frozen, and both then confirm changes.
+- [NEW-43](NEW-43.md): A stalled change of the secret that is killed after a change back loses the data key.
+- [NEW-50](NEW-50.md): An old registry passed a node's check while both holders of an interim segment were down.
+- [NEW-51](NEW-51.md): A node that was cut off can accept an old registry while both holders of an interim segment are down.
+- [NEW-60](NEW-60.md): One failed open of its index made a vacuum empty a whole volume.
+- [NEW-61](NEW-61.md): A busy store that its actors nearly fill keeps saying that it is full.
+- [NEW-70](NEW-70.md): A move cuts the end of a call that carries a secret, and the guest makes the call again.
+- [NEW-80](NEW-80.md): Large metadata made the signed URLs of other sandboxes fail.
+- [NEW-81](NEW-81.md): A lone node went on refusing creations after its actors were deleted.
+- [OPS-1](OPS-1.md): A node that started before its disk was mounted overwrote what was on that disk.
+- [OPS-2](OPS-2.md): One start on an old copy of the store destroyed the newer data in the real store.
+- [OPS-3](OPS-3.md): A change of secret on a copy of the store threw away the only secret of the real one.
+- [OPS-4](OPS-4.md): A node confirmed durable writes into a bare mount point.
+- [OPS-5](OPS-5.md): A copy of a lone node ran beside the original, and the two destroyed each other's actors.
+- [OPS-6](OPS-6.md): A power cut soon after the first start emptied the secret.
+- [OPS-7](OPS-7.md): Two first starts on one store locked the winner out.
+- [OPS-8](OPS-8.md): A kill in the first start left a registry that never started.
+- [OPS-9](OPS-9.md): A node that was frozen during a change of secret undid it.
+- [OPS-10](OPS-10.md): A cluster's node that was started without `--join` served an empty cluster.
+- [OPS-11](OPS-11.md): A stalled change of the secret, and a change back, erased the data key.
+- [REG-1](REG-1.md): A node that was cut off from its store, and replaced, destroyed the actors of its replacement when its link returned.
+- [REG-2](REG-2.md): If the store was a few seconds late, a node adopted an old registry for good.
+- [REG-3](REG-3.md): A rebuild believed a store server that had an old disk, and threw away the newer catalog of one that was only down.
+- [REG-4](REG-4.md): While the store was out of reach, changes were confirmed that an old disk then undid in silence.
+- [REG-5](REG-5.md): One member with its disk from before a rebuild stopped the whole registry for good.
+- [REG-6](REG-6.md): A record of an absence on one old disk made a sound member give up its log.
+- [REG-7](REG-7.md): A fork of an actor with a long `allow_egress` wedged that actor and its worker.
+- [REG-8](REG-8.md): A rebuild that had failed for lack of store servers kept new store servers from joining.
+- [REG-9](REG-9.md): While two of four store servers were silent, the catalog's retries filled the disks of the others.
+- [REG-10](REG-10.md): After a node lost its disk, ids that had been delivered and answered were delivered again.
+- [REG-11](REG-11.md): If the newest snapshot was damaged, a rebuild could use an earlier one and say nothing.
+- [REG-12](REG-12.md): One node whose clock was days fast erased revocations for the whole cluster.
+- [REG-13](REG-13.md): A registry that once reached its quota never took a write again.
+- [REG-14](REG-14.md): Deleting a template while it was being renewed deleted the new one from under its actors.
+- [REG-15](REG-15.md): A second copy of a transaction undid a build's retirement, or brought back a deleted secret.
+- [REG-16](REG-16.md): A member whose disk was only a moment old panicked.
+- [REG-17](REG-17.md): `torpor up` did not start on members' folders that had been copied one after another.
+- [REG-18](REG-18.md): A rebuild set the service clock back, so sandboxes outlived their timeouts.
+- [REQ-1](REQ-1.md): A durable request that was answered in full lost its work.
+- [REQ-3](REQ-3.md): A client's last bytes on an upgraded connection were dropped.
+- [REQ-4](REQ-4.md): A failed answer with no length passed for whole if its guest shared a worker.
+- [REQ-5](REQ-5.md): When a router died, an HTTP/1.0 client took its cut-off answer for whole.
+- [REQ-6](REQ-6.md): A guest that had stopped listening, and kept growing, held its worker.
+- [REQ-7](REQ-7.md): A guest that ended many streams and then computed could not be preempted.
+- [REQ-8](REQ-8.md): After one actor of a template had been large, its new actors were never woken.
+- [REQ-9](REQ-9.md): A request for an actor that could not fit stopped every other wake.
+- [REQ-10](REQ-10.md): A fork or a pause whose save was stuck was never answered.
+- [REQ-11](REQ-11.md): A repeated PATCH answered 200, and the disk had not grown.
+- [REQ-12](REQ-12.md): A reboot answered that a command had started, though it never listened.
+- [REQ-14](REQ-14.md): A pause got `not_delivered`, and then took effect.
+- [REQ-16](REQ-16.md): A slow client kept a sleeping actor in RAM.
+- [RUN-1](RUN-1.md): Idle guests that sent a heartbeat kept every other actor from waking.
+- [RUN-2](RUN-2.md): A guest that was slow to exit was saved while it died.
+- [RUN-3](RUN-3.md): A delivered request got no answer while the registry had no quorum.
+- [SBX-1](SBX-1.md): A process that forked after a wake was killed, or crashed its sandbox.
+- [SBX-2](SBX-2.md): A restore of thousands of processes was taken to have hung.
+- [SBX-3](SBX-3.md): A child that leaked while it started a subprocess got pid 1 killed.
+- [SBX-4](SBX-4.md): Many small kernel objects made a save run out of memory.
+- [SBX-5](SBX-5.md): The OOM killer blamed a small pid 1 for memory that its children held.
+- [SBX-6](SBX-6.md): System V segments, and attributes of files in /dev/shm, crashed the guest.
+- [SBX-7](SBX-7.md): A timerfd that was in flight at a save woke dead.
+- [SBX-8](SBX-8.md): A limit below what /dev/shm held undid requests, and left an actor that could not wake.
+- [SBX-9](SBX-9.md): A rescue could not start on a full disk.
+- [SBX-10](SBX-10.md): After a failed write or fallocate, a file had one size before a sleep and another after it.
+- [SBX-11](SBX-11.md): A guest that had allocated more than 1 TiB could not be saved.
+- [SBX-12](SBX-12.md): A frozen guest that could not run under its new limit was given a request.
+- [SBX-13](SBX-13.md): A program could tell from three calls' results that it had been saved.
+- [SEC-1](SEC-1.md): A stranger with no token could fill a node's memory through the API's port.
+- [SEC-2](SEC-2.md): A guest could redirect its caller to the API, and so delete another actor.
+- [SEC-3](SEC-3.md): A guest could read the secret that the node adds to its requests.
+- [SEC-4](SEC-4.md): Listing snapshots let any token fill a router and the registry.
+- [SEC-5](SEC-5.md): Single bytes for a guest that did not read cost 700 bytes each.
+- [SEC-6](SEC-6.md): Unfinished handshakes on an internal port filled its process.
+- [SEC-7](SEC-7.md): Seventy small bodies of JSON took a router to 2 GiB.
+- [SEC-8](SEC-8.md): An answer with many headers held 3.5 MiB, and counted as 32 KiB.
+- [SEC-9](SEC-9.md): A sentry could make the node hold 64 KB for each byte.
+- [SEC-10](SEC-10.md): A rescue could use up the node's descriptors.
+- [STO-1](STO-1.md): A vacuum that met a full disk destroyed the packs that were put while it ran.
+- [STO-2](STO-2.md): A store that was a quarter replaced pages stayed full for good.
+- [STO-3](STO-3.md): When one machine with three store servers was lost, no node could start.
+- [STO-4](STO-4.md): `torpor store retire` never returned if two servers were gone, or the server's disk had failed.
+- [STO-5](STO-5.md): A stuck disk under a node's cache hung its actors' saves.
+- [STO-6](STO-6.md): On a full disk, reads said that intact data did not exist.
+- [STO-7](STO-7.md): Reads waited longer and longer for a server whose disk was stuck.
+- [STO-8](STO-8.md): After a vacuum that failed at its last step, the next start dropped the volume's newer packs.
+- [STO-9](STO-9.md): One flipped bit killed a store server after every start.
+- [STO-10](STO-10.md): A call to a bucket had no time limit.
+- [STO-11](STO-11.md): Upkeep threw away the last copy of a pack.
+- [STO-12](STO-12.md): Repair reported lost data when nothing was lost.
+- [D14](D14.md): Only one of an E2B sandbox's clients was told of a rollback.
+- [D15](D15.md): A timeout with `keepMemory: false` ended a sandbox's processes early, after a wrong clock or an outage.
+- [D2](D2.md): A save did not fit, because the room was on the wrong server.
+- [G4](G4.md): A checkpoint cut calls short, even in a guest that never slept.
