@@ -17,7 +17,7 @@ None was tried. A read is safe to repeat, so a try that a pause or a move has cu
 
 ## Test
 
-There is none yet. `TestADownloadOutlastsMovesThatComeCloseTogether` is the nearest, and the rule above finds it by chance.
+    KNOWN_BUGS=fail go test ./internal/gateway/e2b -run TestADownloadOutlastsMovesThatKeepItsFirstByteBack
 
 ## Cost
 

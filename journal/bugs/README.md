@@ -57,8 +57,13 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-60](NEW-60.md): One failed open of its index made a vacuum empty a whole volume.
 - [NEW-61](NEW-61.md): A busy store that its actors nearly fill keeps saying that it is full.
 - [NEW-70](NEW-70.md): A move cuts the end of a call that carries a secret, and the guest makes the call again.
+- [NEW-71](NEW-71.md): A move makes a guest repeat a call, if the guest gets no processor for 2 s after the answer.
+- [NEW-72](NEW-72.md): A download fails if pauses and moves keep its first byte from the client for too long.
 - [NEW-80](NEW-80.md): Large metadata made the signed URLs of other sandboxes fail.
 - [NEW-81](NEW-81.md): A lone node went on refusing creations after its actors were deleted.
+- [NEW-90](NEW-90.md): A router whose clock is more than a day slow accepts a revoked token that has expired.
+- [NEW-91](NEW-91.md): With two machines, or five store servers, an old registry can pass a node's check.
+- [NEW-92](NEW-92.md): A new actor of a snapshot or a warm template takes a limit below what its /dev/shm holds.
 - [OPS-1](OPS-1.md): A node that started before its disk was mounted overwrote what was on that disk.
 - [OPS-2](OPS-2.md): One start on an old copy of the store destroyed the newer data in the real store.
 - [OPS-3](OPS-3.md): A change of secret on a copy of the store threw away the only secret of the real one.

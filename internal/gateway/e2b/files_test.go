@@ -16,6 +16,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/registry/registrytest"
 	"github.com/torpor-dev/torpor/internal/router"
 	"github.com/torpor-dev/torpor/internal/telemetry/metrics"
+	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // cuttingNode serves one file, and breaks its answers off as a node does when the actor is moved.
@@ -97,5 +98,27 @@ func TestADownloadOutlastsMovesThatComeCloseTogether(t *testing.T) {
 				t.Errorf("got %d bytes of %d, and the error %v", got.Body.Len(), len(file), err)
 			}
 		})
+	}
+}
+
+// slowNode takes a second over each answer, as a node does whose actor is paused or moved meanwhile.
+type slowNode struct{ *cuttingNode }
+
+func (n slowNode) Serve(ctx context.Context, a *peer.Attempt, emit func(peer.Event) error) error {
+	time.Sleep(time.Second)
+	return n.cuttingNode.Serve(ctx, a, emit)
+}
+
+func TestADownloadOutlastsMovesThatKeepItsFirstByteBack(t *testing.T) {
+	if knownbug.Open(t, "NEW-72") {
+		return
+	}
+	file := make([]byte, 2*maxBuffered)
+	call := callTo(t, slowNode{&cuttingNode{file: file, cuts: make([]int, 15), spent: map[string]bool{}}})
+	ctx := context.WithValue(t.Context(), waitKey{}, 10*time.Second)
+	got := httptest.NewRecorder()
+	err := call.download(ctx, &clientResponse{w: got}, peer.Request{Method: http.MethodGet, Target: filesPath, Header: http.Header{}})
+	if err != nil || !bytes.Equal(got.Body.Bytes(), file) {
+		t.Errorf("got %d bytes of %d, and the error %v", got.Body.Len(), len(file), err)
 	}
 }
