@@ -25,7 +25,7 @@ func (f *Facts) State() schedule.State {
 	s.SteppedAside = f.Stopped() && f.Turns.SteppedAside
 	s.MaySleep = f.maySleepBetweenCalls()
 	if inc := f.Inc; inc != nil {
-		s.Answering = inc.AwaitingResponse
+		s.Answering = inc.AwaitingResponse || inc.Working > 0
 		s.Pinned = inc.SaveFailed
 		s.Saving = f.Frozen || f.requestWaitsForUpload()
 	}

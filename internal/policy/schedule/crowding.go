@@ -19,8 +19,11 @@ const (
 	// An actor stays in RAM for leastStay, and for stayPerMiB more for each MiB, since a large one takes long to go and to come back.
 	leastStay  = 2 * time.Second
 	stayPerMiB = 10 * time.Millisecond
-	// answerStay is added while a request has not begun its response. That will most likely end soon, and free the RAM.
+	// answerStay is added while a request is in progress. That will most likely end soon, and free the RAM.
 	answerStay = 5 * time.Second
+	// firstAnswerStay takes its place in the first turn, which includes the wake.
+	// A return may take the node past its bound, so it is better to wait for a request that is only slow.
+	firstAnswerStay = 15 * time.Second
 	// A lowered actor for which no room has been made in returnAfter comes back as any busy actor may grow: past the bound.
 	returnAfter = 20 * time.Second
 	// A line whose claimant has got no room in turnFor loses its turn.
@@ -257,8 +260,11 @@ func (t *Table[K]) sendToSleep(c *tally[K], now time.Time) (freed int64) {
 // hasStayed reports whether an actor has had its turn in RAM.
 func (e *entry[K]) hasStayed(now time.Time) bool {
 	stay := leastStay + stayPerMiB*time.Duration(e.Bytes>>20)
-	if e.Answering {
+	switch {
+	case e.Answering && e.returned:
 		stay += answerStay
+	case e.Answering:
+		stay += firstAnswerStay
 	}
 	return now.Sub(e.roseAt) >= stay
 }

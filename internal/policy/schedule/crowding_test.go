@@ -159,3 +159,19 @@ func TestAGuessAloneKeepsNoActorOut(t *testing.T) {
 	table.Update("new", State{Wants: true, Since: start, Expect: 1200 * mib, Guessed: true})
 	wantOrders(t, table, map[string]Order{"new": Run})
 }
+
+func TestARequestThatIsOnlySlowIsNotSetAside(t *testing.T) {
+	table := New(4, 1000, next{})
+	table.Update("slow", State{Wants: true, Since: start, Expect: 700})
+	table.Plan(start)
+	table.Update("slow", State{Wants: true, Awake: true, MayStepAside: true, Answering: true, Bytes: 700, Floor: 50})
+	table.Update("new", State{Wants: true, Since: start, Expect: 700})
+	table.Plan(start.Add(10 * time.Second))
+	if table.Turn("slow").StepAside {
+		t.Error("a request was set aside 10 s after its wake")
+	}
+	table.Plan(start.Add(20 * time.Second))
+	if !table.Turn("slow").StepAside {
+		t.Error("a request still keeps a wake out after 20 s")
+	}
+}

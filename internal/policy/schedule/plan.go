@@ -276,6 +276,7 @@ func (t *Table[K]) grant(c *tally[K], e *entry[K], now time.Time) {
 	}
 	if !e.Awake || !e.ready() {
 		e.roseAt = now
+		e.returned = e.Awake
 	}
 	e.claimedAt = time.Time{}
 	e.deferred = false

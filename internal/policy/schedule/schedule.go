@@ -49,7 +49,7 @@ type State struct {
 	MaySleep bool
 	// Returning is set if the actor waits for that resume.
 	Returning bool
-	// Answering is set while a request has been delivered, and has not begun its response.
+	// Answering is set while a request has been delivered, and the guest has not ended its response.
 	Answering bool
 	// Computing is set if the actor is idle and yet keeps a core busy, as in a garbage collection. Other idle actors yield before it.
 	Computing bool
@@ -130,6 +130,7 @@ type entry[K comparable] struct {
 	lackedAt  time.Time // lackedAt is when it first asked to come back into RAM, if it is awake and lowered.
 	blockedAt time.Time // blockedAt is when it began to lack nothing but RAM.
 	roseAt    time.Time // roseAt is when it last got a worker while it was asleep or lowered.
+	returned  bool      // returned is set if it was lowered then, and not asleep.
 	claimedAt time.Time // claimedAt is when it first became the claimant, if it is awake and lowered.
 	deferred  bool      // deferred is set if it was lowered while it was quiet, but must come back in turn, since a wake needs the room.
 
