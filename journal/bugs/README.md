@@ -148,3 +148,4 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [D15](D15.md): A timeout with `keepMemory: false` ended a sandbox's processes early, after a wrong clock or an outage.
 - [D2](D2.md): A save did not fit, because the room was on the wrong server.
 - [G4](G4.md): A checkpoint cut calls short, even in a guest that never slept.
+- [NEW-180](NEW-180.md): A test's S3 gateway could choose a port that was taken.

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -56,7 +57,7 @@ func NewCluster(t testing.TB, n int) *Cluster {
 func (c *Cluster) Add(dir string) *Server {
 	name := fmt.Sprintf("store-%d", len(c.Servers)+1)
 	cfg := seaweed.Config{Name: name, Dir: dir, Bin: Bin(c.t), Keys: c.Keys, Log: Log(c.t)}
-	cfg.Host, cfg.Port = address()
+	cfg.Host, cfg.Port = address(c.t, 10000, 20000, seaweed.Ports) // These are below the ephemeral ports.
 	addr := net.JoinHostPort(cfg.Host, strconv.Itoa(cfg.Port))
 	client, err := seaweed.NewClient(addr, c.Keys)
 	Must(c.t, err)
@@ -69,9 +70,32 @@ func (c *Cluster) Add(dir string) *Server {
 	return s
 }
 
-// address returns a loopback address that nobody else will have, and a port below the ephemeral ones.
-func address() (string, int) {
-	return fmt.Sprintf("127.%d.%d.%d", 1+rand.N(254), rand.N(256), 1+rand.N(254)), 10000 + rand.N(10000)
+// address returns a loopback address that nobody else will have, and the first of n free ports in a range.
+// A program that listens on every address of the machine has its port on this one too.
+func address(t testing.TB, lowest, highest, n int) (string, int) {
+	host := [4]byte{127, byte(1 + rand.N(254)), byte(rand.N(256)), byte(1 + rand.N(254))}
+	for {
+		if port := lowest + rand.N(highest-lowest); areFree(t, host, port, n) {
+			return netip.AddrFrom4(host).String(), port
+		}
+	}
+}
+
+// areFree reports whether nobody listens on any of n ports. It only binds them, so
+// a child process that has a copy of the socket for a moment keeps no server out.
+func areFree(t testing.TB, host [4]byte, first, n int) bool {
+	for port := first; port < first+n; port++ {
+		fd, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
+		Must(t, err)
+		Must(t, syscall.SetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1))
+		err = syscall.Bind(fd, &syscall.SockaddrInet4{Addr: host, Port: port})
+		syscall.Close(fd)
+		if err == syscall.EADDRINUSE {
+			return false
+		}
+		Must(t, err)
+	}
+	return true
 }
 
 // List returns the servers as the registry would.

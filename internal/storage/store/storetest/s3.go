@@ -3,7 +3,6 @@ package storetest
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"os/exec"
 	"path/filepath"
 	"testing"
@@ -18,8 +17,7 @@ func S3(t testing.TB) string {
 	t.Setenv("AWS_ACCESS_KEY_ID", user)
 	t.Setenv("AWS_SECRET_ACCESS_KEY", secret)
 	dir := t.TempDir()
-	host, _ := address()
-	port := 2000 + rand.N(3000) // Its sockets in /tmp are named by port, so these ports differ from the store servers'.
+	host, port := address(t, 2000, 5000, 8) // Its sockets in /tmp are named by port, so these ports differ from the store servers'.
 	args := []string{"-logtostderr", "server", "-s3", "-dir=" + dir, "-ip=" + host, "-ip.bind=" + host,
 		"-master.peers=none", "-master.telemetry=false", "-volume.minFreeSpace=0", "-volume.max=20", "-master.volumeSizeLimitMB=100",
 		"-s3.port.iceberg=0", "-s3.port.lance=0",
