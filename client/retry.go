@@ -198,6 +198,14 @@ func isTransient(err error) bool {
 	return network || errors.Is(err, io.EOF) || errors.Is(err, errSilentRouter) || os.IsTimeout(err)
 }
 
+type resumableKey struct{}
+
+// Resumable marks the calls whose caller can ask again for the rest of an answer. A retrying client breaks such an answer off
+// if its router freezes, and makes its next call through another. Any other answer waits for the router that it began with.
+func Resumable(ctx context.Context) context.Context {
+	return context.WithValue(ctx, resumableKey{}, true)
+}
+
 // sendOnce sends a request once, to the router with the given number. sent reports whether the router may have received it.
 func (c *Client) sendOnce(
 	ctx context.Context, router int64, method, path string, header http.Header, body io.Reader, whole bool,
@@ -205,6 +213,9 @@ func (c *Client) sendOnce(
 	ctx, cancel := context.WithCancelCause(ctx)
 	watching, stop := context.WithCancel(ctx)
 	defer stop()
+	if ctx.Value(resumableKey{}) != nil {
+		watching = ctx // It ends when the answer's body is closed.
+	}
 	go c.watchRouter(watching, router, cancel)
 
 	var connected atomic.Bool
@@ -237,6 +248,7 @@ func (c *Client) watchRouter(ctx context.Context, router int64, giveUp context.C
 	for round := int64(0); wait.Sleep(ctx, probeEvery) == nil; round++ {
 		other := router + 1 + round%others
 		if c.plainClient(router).isSilent(ctx) && !c.plainClient(other).isSilent(ctx) && ctx.Err() == nil {
+			c.routers.current.CompareAndSwap(router, router+1)
 			giveUp(errSilentRouter)
 		}
 	}

@@ -105,6 +105,7 @@ func (c *Client) send(ctx context.Context, req request) (*http.Response, error) 
 	if c.expectedRollbacks != "" {
 		h.Set("Torpor-Expect-Rollbacks", c.expectedRollbacks)
 	}
+	ctx = client.Resumable(ctx) // Every caller copes with an answer that is broken off, since a move does that too.
 	var b backoff
 	for {
 		resp, err := c.API.Open(ctx, req.method, client.ActorPath(c.Actor, req.path), h, bytes.NewReader(req.body))

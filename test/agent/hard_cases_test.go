@@ -10,15 +10,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/torpor-dev/torpor/test/knownbug"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // On Linux, no process can kill or stop the pid 1 of its own namespace.
 func TestSignalsFromInsideSpareTheGuestAgent(t *testing.T) {
-	if knownbug.Open(t, "CLI-9") {
-		return
-	}
 	for name, script := range map[string]string{"kill": "sudo pkill -9 agent", "stop": "sudo pkill -STOP agent"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -32,6 +28,19 @@ func TestSignalsFromInsideSpareTheGuestAgent(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The protection is saved with the guest, and covers the signals that a terminal would stop a process with.
+func TestSignalsSpareTheGuestAgentAfterAMove(t *testing.T) {
+	t.Parallel()
+	b := newBox(t)
+	for _, node := range []string{"node-1", "node-2"} {
+		b.insist("/pause")
+		b.insist("/resume?node=" + node)
+		script := `for s in KILL STOP TSTP TTIN TTOU TERM USR1; do sudo kill -s $s 1 || exit; done; echo alive`
+		rig.Equal(t, "the answer on "+node, b.sh(script), "alive")
+	}
+	rig.Equal(t, "rollbacks", b.status().Rollbacks, 0)
 }
 
 func TestCopyingOutLeavesADeviceInPlace(t *testing.T) {
@@ -106,9 +115,6 @@ func TestExecWarnsOfARollbackSinceTheLastCommand(t *testing.T) {
 
 // The actor is on node-1. The command goes through node-2, which freezes, and TORPOR_ROUTERS names both.
 func TestExecGoesRoundARouterThatFreezesInTheMiddle(t *testing.T) {
-	if knownbug.Open(t, "CLI-11") {
-		return
-	}
 	b := newBox(t)
 	b.insist("/resume?node=node-1")
 	routers := running.Info().Routers
