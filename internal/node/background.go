@@ -30,8 +30,6 @@ func (a *localActor) backgroundLocked() lifecycle.Background {
 		return lifecycle.Background{}
 	}
 	b := lifecycle.Background{On: inc.rec.Background}
-	// If no request has come since streams were ended, their routers may not know that the guest has run again.
-	b.Unsent = inc.streamsEndedAt != nil && inc.streamsEndedAt.Seq == inc.rec.Seq
 	for x := range inc.exchanges {
 		if x.resumableLocked() {
 			b.Streams++
@@ -83,6 +81,7 @@ func (a *localActor) leaveWork(v view) bool {
 	}
 
 	var ending []*exchange
+	inc.thawed = make(chan struct{})
 	a.node.mu.Lock()
 	for x := range inc.exchanges {
 		if !x.resumableLocked() {
@@ -93,8 +92,8 @@ func (a *localActor) leaveWork(v view) bool {
 			x.cancel(errPutToSleep)
 			continue
 		}
-		inc.streamsEndedAt = &actor.Position{Fence: inc.rec.Fence, Seq: inc.rec.Seq}
-		x.asleepAt = inc.streamsEndedAt
+		x.asleepAt = &actor.Position{Fence: inc.rec.Fence, Seq: inc.rec.Seq}
+		x.thawed = inc.thawed
 		x.cancel(errFellAsleep)
 	}
 	a.node.mu.Unlock()
@@ -102,6 +101,28 @@ func (a *localActor) leaveWork(v view) bool {
 		<-x.finished // Until then the guest would seem to have work, and be woken.
 	}
 	return true
+}
+
+// noteThaw has the streams that the last freeze ended resumed at once.
+func (inc *incarnation) noteThaw() {
+	if inc.thawed != nil {
+		close(inc.thawed)
+		inc.thawed = nil
+	}
+}
+
+// awaitRelease returns the error of a stream that a freeze has ended. Its router would wait for the actor's record to show a wake,
+// and a thaw does not show there. So the router is told of the sleep only once the incarnation is over.
+func (x *exchange) awaitRelease() error {
+	select {
+	case <-x.thawed:
+	case <-x.inc.ctx.Done():
+	case <-x.ctx.Done():
+	}
+	if closed(x.thawed) {
+		return actor.Errorf(actor.Interrupted, "the actor went to sleep and has woken again, so the stream can be resumed")
+	}
+	return &actor.Error{Code: actor.Interrupted, Detail: errFellAsleep.Error(), AsleepAt: x.asleepAt}
 }
 
 // needsWakeTimer reports whether a cut that is made now has work left, and the actor may have no timer to go on with it.

@@ -355,7 +355,7 @@ func (x *exchange) interrupted(err error) error {
 		return doubt
 	}
 	if errors.Is(context.Cause(x.lifetime), errFellAsleep) {
-		return &actor.Error{Code: actor.Interrupted, Detail: errFellAsleep.Error(), AsleepAt: x.asleepAt}
+		return x.awaitRelease()
 	}
 	if errors.Is(err, errNoRegistry) {
 		return x.unconfirmed()

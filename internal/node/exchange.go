@@ -54,6 +54,8 @@ type exchange struct {
 	sealed atomic.Bool
 	// asleepAt is set just before the exchange is cancelled with errFellAsleep.
 	asleepAt *actor.Position
+	// thawed is set together with asleepAt. It is closed if the guest runs again in the same incarnation.
+	thawed <-chan struct{}
 
 	// Node.mu guards these fields.
 	working  bool      // working is set from the delivery until finished is closed.

@@ -79,8 +79,8 @@ type incarnation struct {
 	wakeAt time.Time
 	// hasWakeTimer is set once a checkpoint's upload has seen to the actor's wake timer.
 	hasWakeTimer bool
-	// streamsEndedAt is where a freeze last ended streams that can be resumed. It is nil if none has.
-	streamsEndedAt *actor.Position
+	// thawed is made at a freeze, and closed at the thaw that follows it. Otherwise it is nil.
+	thawed chan struct{}
 	// watchedCommit is the revision of the last commit that watchCatalog has waited for.
 	watchedCommit int64
 	// After obstacle has kept a request from being delivered, the request is tried again at dialAt.

@@ -53,6 +53,7 @@ func (a *localActor) stepWake(v view) bool {
 		return true
 	}
 	a.frozen = false
+	a.inc.noteThaw()
 	a.keepRunning = false
 	a.dropped = false
 	a.inc.dirty = true
