@@ -9,16 +9,17 @@ There was no crash and no rollback, and no wrong byte.
 ## Cause
 
 This is inferred from the record and the code. `fetch` in `internal/gateway/e2b/files.go` asks again when an answer is broken off.
-Until the client has had a byte it does so only for `stepTimeout`, which is 10 s, and then returns the last error. The time that pauses and moves take counts against that.
+Until the client had had a byte it did so only for `stepTimeout`, which is 10 s, and then returned the last error. The time that pauses and moves took counted against that.
 
 ## Fix
 
-None was tried. A read is safe to repeat, so a try that a pause or a move has cut need not count against the limit.
+A download counts as begun once the guest agent has had its request, and not only once the client has had a byte.
+From then on the router asks again for five minutes, after refusals too.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./internal/gateway/e2b -run TestADownloadOutlastsMovesThatKeepItsFirstByteBack
+    go test ./internal/gateway/e2b -run TestADownloadOutlastsMovesThatKeepItsFirstByteBack
 
 ## Cost
 
-Not measured.
+If a guest agent breaks every answer off by itself, the client gets its error after five minutes, in place of 10 s.

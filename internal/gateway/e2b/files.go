@@ -115,20 +115,24 @@ func (d *download) mayBeKept() bool {
 }
 
 // fetch gets all of a download. Once that has begun, it gives up only when it has got no further for resumeTimeout.
+// It has begun when the guest agent has had the request, even if moves have kept every byte from the client so far.
 func (c *agentCall) fetch(ctx context.Context, d *download, req peer.Request) error {
+	begun := false
 	for {
 		before := d.got
 		a, err := c.ask(ctx, req, d.take)
 		if err == nil && d.got == before {
 			return d.take(a)
 		}
-		limit := stepTimeout(ctx)
-		if d.out.begun {
-			limit = resumeTimeout
-		}
 		// AlreadyRan means here that ask has had several answers broken off, each before it had passed on a byte.
-		brokenOff := answerWasLost(ctx, err) || actor.CodeOf(err) == actor.AlreadyRan
-		refused := wasRefused(err) && d.out.begun
+		alreadyRan := actor.CodeOf(err) == actor.AlreadyRan
+		begun = begun || d.out.begun || a.Status != 0 || alreadyRan
+		limit := stepTimeout(ctx)
+		if begun {
+			limit = max(limit, resumeTimeout)
+		}
+		brokenOff := answerWasLost(ctx, err) || alreadyRan
+		refused := wasRefused(err) && begun
 		if !brokenOff && !refused || d.last != nil || time.Since(d.progressAt) > limit {
 			return err
 		}

@@ -16,7 +16,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/registry/registrytest"
 	"github.com/torpor-dev/torpor/internal/router"
 	"github.com/torpor-dev/torpor/internal/telemetry/metrics"
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // cuttingNode serves one file, and breaks its answers off as a node does when the actor is moved.
@@ -49,7 +48,7 @@ func (n *cuttingNode) Serve(_ context.Context, a *peer.Attempt, emit func(peer.E
 }
 
 // callTo returns a call into a new workspace, whose actor is served by node.
-func callTo(t *testing.T, node peer.Node) *agentCall {
+func callTo(t *testing.T, node peer.Node, tweaks ...func(*router.Config)) *agentCall {
 	check := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -66,7 +65,7 @@ func callTo(t *testing.T, node peer.Node) *agentCall {
 	ws := registry.Workspace{ID: "w", Template: "box", Ends: time.Now().Add(time.Hour)}
 	check(reg.Workspaces().Create(t.Context(), &ws, func(actor.Template) (actor.Limits, error) { return actor.Limits{}, nil }))
 
-	r := router.New(router.Config{
+	cfg := router.Config{
 		Self:     self.Holder,
 		Registry: reg,
 		Reach:    func(actor.Node) peer.Node { return node },
@@ -75,7 +74,11 @@ func callTo(t *testing.T, node peer.Node) *agentCall {
 		Lease:    time.Hour,
 		Metrics:  metrics.New(),
 		Log:      slog.New(slog.DiscardHandler),
-	})
+	}
+	for _, tweak := range tweaks {
+		tweak(&cfg)
+	}
+	r := router.New(cfg)
 	r.SetNodes([]actor.Node{self})
 	return &agentCall{Server: New(Config{Registry: reg, Router: r, Count: func(error, bool) {}}), ws: ws}
 }
@@ -110,9 +113,7 @@ func (n slowNode) Serve(ctx context.Context, a *peer.Attempt, emit func(peer.Eve
 }
 
 func TestADownloadOutlastsMovesThatKeepItsFirstByteBack(t *testing.T) {
-	if knownbug.Open(t, "NEW-72") {
-		return
-	}
+	t.Parallel()
 	file := make([]byte, 2*maxBuffered)
 	call := callTo(t, slowNode{&cuttingNode{file: file, cuts: make([]int, 15), spent: map[string]bool{}}})
 	ctx := context.WithValue(t.Context(), waitKey{}, 10*time.Second)
