@@ -82,10 +82,13 @@ func (p *Process) Wait(stdout, stderr io.Writer) (End, error) {
 		case err == io.EOF:
 			return End{}, errors.New("the agent did not say how the process ended")
 		case err != nil:
+			if p.ctx.Err() != nil {
+				p.Detach() // Otherwise the process could wait for minutes for a reader.
+			}
 			return End{}, err
 		case m.Event.End != nil:
 			_, _ = p.stream.next() // Read the stream to its end, so that the connection can be used again.
-			if size > releaseAbove {
+			if size > releaseAbove || p.stream.releaseAsked {
 				p.stream.release()
 			}
 			return *m.Event.End, nil

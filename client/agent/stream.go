@@ -9,9 +9,11 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 // maxMessage bounds the size of one message, since the guest may be hostile.
@@ -26,6 +28,9 @@ type stream struct {
 	name  string
 	after uint64        // after is the number of the last message that has been read.
 	body  io.ReadCloser // body is the current response. It is nil if the stream has to be resumed.
+
+	releaseAsked bool        // releaseAsked is set if the last frame has asked for a release.
+	callerAway   atomic.Bool // callerAway is set between a message and the next call of next.
 }
 
 func streamRequest(path string, message any) request {
@@ -52,7 +57,18 @@ func (c *Client) open(ctx context.Context, path string, message any, timeout tim
 		s.stop()
 		return nil, first, err
 	}
+	go s.keepWhileBehind()
 	return s, first, nil
+}
+
+// keepWhileBehind tells the agent that a slow caller is still there, until the stream is stopped.
+// Only next would notice that a move has cut the response, and resume it.
+func (s *stream) keepWhileBehind() {
+	for wait.Sleep(s.ctx, protocol.KeepEvery) == nil {
+		if s.callerAway.Load() {
+			_ = s.c.callOnce(s.ctx, jsonRequest("agent.Stream/Keep", protocol.Resume{Stream: s.name}), nil) // The next one may succeed.
+		}
+	}
 }
 
 // sendAndSwitch sends a request, and goes on reading from its response. It closes the last response only once the next has begun, so that
@@ -86,6 +102,7 @@ func (s *stream) resume() error {
 
 // next returns the next message, and resumes the stream if need be. It returns io.EOF at the stream's clean end.
 func (s *stream) next() (m protocol.Message, err error) {
+	s.callerAway.Store(false)
 	var b backoff
 	for err == nil {
 		if s.body == nil {
@@ -106,6 +123,7 @@ func (s *stream) next() (m protocol.Message, err error) {
 				err = fmt.Errorf("the agent sent message %d after %d", m.Seq, s.after)
 			} else if err == nil {
 				s.after++
+				s.callerAway.Store(true)
 				return m, nil
 			}
 		}
@@ -120,6 +138,7 @@ func (s *stream) handleLast(message []byte) error {
 	if err := json.Unmarshal(message, &frame); err != nil {
 		return err
 	}
+	s.releaseAsked = frame.Release
 	switch {
 	case frame.More:
 		return s.resume()

@@ -69,6 +69,7 @@ func New(user, workdir string) *Agent {
 		"POST /filesystem.Filesystem/RemoveWatcher":    plain(a.removeWatcher),
 
 		"POST /agent.Stream/Resume":    streaming(a.resume),
+		"POST /agent.Stream/Keep":      plain(a.keep),
 		"POST /agent.Stream/Release":   plain(a.release),
 		"POST " + protocol.ResendInput: plain(a.sendInput),
 
@@ -86,6 +87,7 @@ func New(user, workdir string) *Agent {
 
 func (a *Agent) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	a.streams.noteActor(r.Header.Get("Torpor-Actor"))
+	a.streams.notePauses(r.Header.Get(protocol.HeaderPauses))
 	a.downloads.forget("") // The agent has no timer for this.
 	a.mux.ServeHTTP(w, r)
 }

@@ -20,14 +20,15 @@ const (
 	// batch is the most bytes that are written at a time.
 	batch = 64 << 10
 
-	// fullTimeout is how long a full stream with no response blocks what feeds it. It is counted in steps, because the
-	// clock runs on while the guest is frozen, and that must cost one step only.
+	// fullTimeout is the least time for which a full stream with no response blocks what feeds it. It is counted in steps,
+	// because the clock runs on while the guest is frozen, and that must cost one step only.
 	fullTimeout      = time.Minute
 	fullTimeoutSteps = 60
 )
 
 // stream is the messages on their way to one client.
 type stream struct {
+	table   *streams      // It is the table that made the stream.
 	named   bool          // The stream has a name, and so can be resumed.
 	done    chan struct{} // It is closed once no message will be added.
 	pushing sync.Mutex    // It keeps waiting messages in order, and is taken before mu.
@@ -45,12 +46,14 @@ type stream struct {
 	last *protocol.Last
 	// reader is the call whose response is open, or nil.
 	reader *call
-	// lastReadAt is when the last response or poll ended.
+	// lastReadAt is when the last response or poll ended, or the client last called Keep.
 	lastReadAt time.Time
-	// releases is set if the client has sent HeaderReleases.
+	// releases is set if the client has sent HeaderReleases, and no pause has ended its handle since.
 	releases bool
+	// pauses is the client's HeaderPauses.
+	pauses string
 	// sentWhole is set once a response has been given the stream's end, which is then taken to arrive.
-	// It stays unset for a large stream whose client releases it, since only that release shows that the end has arrived.
+	// It stays unset if the client has been asked to release the stream, since only that release shows that the end has arrived.
 	sentWhole bool
 }
 
@@ -59,15 +62,24 @@ func (s *stream) changeLocked() {
 	s.changed = make(chan struct{})
 }
 
+// awaitsClientLocked reports whether the stream's client may still be trying to come back to it.
+func (s *stream) awaitsClientLocked(now time.Time) bool {
+	return s.releases && now.Sub(s.lastReadAt) < protocol.KeptFor
+}
+
 // push adds a message once there is room. It reports whether the stream goes on.
 func (s *stream) push(message []byte) bool {
 	s.pushing.Lock()
 	defer s.pushing.Unlock()
-	for steps := 0; steps < fullTimeoutSteps; {
+	for steps := 0; ; {
 		s.mu.Lock()
 		if s.last != nil || s.size < capacity {
 			defer s.mu.Unlock()
 			return s.addLocked(message)
+		}
+		if s.reader == nil && steps >= fullTimeoutSteps && !s.awaitsClientLocked(time.Now()) {
+			s.mu.Unlock()
+			break
 		}
 		changed := s.changed
 		var step <-chan time.Time
@@ -83,7 +95,7 @@ func (s *stream) push(message []byte) bool {
 			steps++
 		}
 	}
-	s.finish(protocol.Errorf(protocol.DataLoss, "nobody read the stream for %v while it was full, so the rest was not kept", fullTimeout))
+	s.finish(protocol.Errorf(protocol.DataLoss, "nobody read the full stream for %v or more, so the rest was not kept", fullTimeout))
 	return false
 }
 
@@ -174,6 +186,7 @@ func (s *stream) attach(c *call, after uint64) error {
 	}
 	s.reader = c
 	s.releases = s.releases || c.r.Header.Get(protocol.HeaderReleases) == "true"
+	s.pauses = c.r.Header.Get(protocol.HeaderPauses)
 	s.forgetLocked(int(after - s.forgotten))
 	return nil
 }
@@ -266,8 +279,10 @@ func (r *response) fillLocked(s *stream) (ended bool) {
 	}
 	switch {
 	case len(unsent) == 0 && s.last != nil:
-		r.frames = appendLast(r.frames, *s.last)
-		s.sentWhole = !s.releases || s.size <= protocol.KeptAbove
+		last := *s.last
+		last.Release = s.releases && !s.sentWhole && !s.table.keepUnreleased(s.size)
+		s.sentWhole = !last.Release
+		r.frames = appendLast(r.frames, last)
 		return true
 	case s.named && r.size >= window:
 		r.frames = appendLast(r.frames, protocol.Last{More: true})

@@ -1,17 +1,18 @@
 package agent
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 func TestAForkDoesNotWaitForItsSourcesClients(t *testing.T) {
@@ -98,9 +99,6 @@ func TestALargeStreamThatHasEndedIsKeptForAClientThatReleases(t *testing.T) {
 }
 
 func TestSmallStreamsThatHaveJustEndedAreKeptHoweverMany(t *testing.T) {
-	if knownbug.Open(t, "CLI-5") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		table := new(streams)
 		for n := range 2 * mostBytes / protocol.KeptAbove {
@@ -113,5 +111,88 @@ func TestSmallStreamsThatHaveJustEndedAreKeptHoweverMany(t *testing.T) {
 		}
 		_, err := table.find("0")
 		check(t, err)
+	})
+}
+
+// serveCut gives a stream one response, which is cut at once, to a client that releases its streams. It returns the last frame.
+func serveCut(t *testing.T, s *stream) *protocol.Last {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	r := httptest.NewRequestWithContext(ctx, http.MethodPost, "/", nil)
+	r.Header.Set(protocol.HeaderReleases, "true")
+	r.Header.Set(protocol.HeaderPauses, "0")
+	w := httptest.NewRecorder()
+	synctest.Wait()
+	check(t, s.serve(&call{w: w, r: r}, 0, ""))
+	_, last := frames(t, w.Body.Bytes())
+	return last
+}
+
+func TestAClientIsAskedToReleaseSmallStreamsOnlyWhileManyAreKept(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := new(streams)
+		// run returns whether the client was asked to release the stream, which it then does.
+		run := func(name string) bool {
+			s := open(t, table, name)
+			feed(s, 1, protocol.KeptAbove/2)
+			asked := serveCut(t, s).Release
+			if asked {
+				table.forget(name)
+			}
+			return asked
+		}
+		if run("first") {
+			t.Error("the first small stream cost a request")
+		}
+		for n := range 200 {
+			run(fmt.Sprint(n))
+		}
+		time.Sleep(protocol.KeptFor - time.Second)
+		if kept := table.sweepLocked(time.Now()); kept > fewBytes {
+			t.Errorf("%d bytes are kept", kept)
+		}
+		_, err := table.find("first")
+		check(t, err)
+		time.Sleep(time.Second)
+		if run("later") {
+			t.Error("a small stream cost a request, long after the others")
+		}
+	})
+}
+
+func TestAFullStreamWaitsForAsLongAsItsClientMayComeBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := New("", "")
+		keep := func(name, pauses string) {
+			r := httptest.NewRequest(http.MethodPost, "/agent.Stream/Keep", strings.NewReader(`{"stream":"`+name+`"}`))
+			r.Header.Set("Content-Type", "application/json")
+			r.Header.Set(protocol.HeaderPauses, pauses)
+			a.ServeHTTP(httptest.NewRecorder(), r)
+		}
+		cut := func(name string) *stream {
+			s := open(t, &a.streams, name)
+			feed(s, 100, 100<<10)
+			serveCut(t, s)
+			return s
+		}
+		s := cut("slow")
+		for range 3 {
+			time.Sleep(protocol.KeptFor - time.Second)
+			if s.finished() {
+				t.Fatalf("the stream was given up while its client was still there: %v", s.last.Error)
+			}
+			keep("slow", "0")
+		}
+		time.Sleep(protocol.KeptFor + 2*time.Second)
+		if !s.finished() {
+			t.Error("the process still waits for a client that has gone")
+		}
+
+		s = cut("ended by a pause")
+		keep("another", "1")
+		time.Sleep(fullTimeout + 2*time.Second)
+		if !s.finished() {
+			t.Error("the process still waits for a handle that a pause has ended")
+		}
 	})
 }

@@ -48,6 +48,8 @@ type Workspace struct {
 
 	// Paused is set while its user has paused it, which stops its timeout.
 	Paused bool `json:",omitempty"`
+	// Pauses counts the pauses that have ended.
+	Pauses uint64 `json:",omitempty"`
 	// Told is the highest count of rollbacks that any client has been told of.
 	Told uint64 `json:",omitempty"`
 	// Clients has the count that each client has been told of, in the order of their numbers. None is above Told.

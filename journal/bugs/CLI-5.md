@@ -12,18 +12,20 @@ A move closes every response. The next `Start` swept the streams that had none, 
 
 A stream that has more to send is spared for a minute after its last response. Memory is bounded by refusing new streams while 256 MiB are kept.
 
-A move may also lose the last bytes of a stream that was sent to its end. So one of over 256 KiB counts as unsent until it is released, if its client promises that with the new header `Agent-Releases`. Smaller ones are still kept only within 32 MiB.
+A move may also lose the last bytes of a stream that was sent to its end. So one of over 256 KiB counts as unsent until it is released, if its client promises that with the new header `Agent-Releases`.
+
+A smaller one of such a client is kept for 7 minutes, and nothing pushes it out. While 8 MiB or 2,048 of those are kept, the last frame of each further one asks its client to release it.
 
 ## Test
 
     go test ./test/e2b -run TestHardCases/many-commands-and-a-move
-    go test ./internal/agent -run 'TestStreamsThatAMoveHasCut|TestALargeStreamThatHasEnded'
+    go test ./internal/agent -run 'TestStreamsThatAMoveHasCut|TestALargeStreamThatHasEnded|SmallStreams'
+    go test ./internal/gateway/e2b -run TestASmallStreamIsReleased
 
 ## Cost
 
-The guest agent may hold 256 MiB in place of 64, and can refuse a command for a minute.
+The guest agent may hold 256 MiB in place of 64, and refuses commands while it does. Beyond 2,048 commands or 8 MiB of their output in 7 minutes, each command costs one more request. That was not measured.
 
 ## Review
 
-The fix holds for streams that have more to send. One case is still open: a command with under 256 KiB of output ends during a move, and over 32 MiB of such output is newer.
-Its handle then ends with `not_found`. To mend that, every command would need one more request. `TestSmallStreamsThatHaveJustEndedAreKeptHoweverMany` is marked as expected to fail.
+The first fix still lost the end of a command with under 256 KiB of output, if over 32 MiB of such output was newer. The request for a release mends that.

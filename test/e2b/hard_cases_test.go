@@ -15,10 +15,7 @@ import (
 )
 
 // openBugs marks the cases that are expected to fail. A fix deletes its lines.
-var openBugs = map[string]string{
-	"resume-during-a-save":      "CLI-3",
-	"handle-after-a-long-sleep": "CLI-7",
-}
+var openBugs = map[string]string{}
 
 // TestHardCases runs each case of hard-cases.mjs as a subtest.
 func TestHardCases(t *testing.T) {

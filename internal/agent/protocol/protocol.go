@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"time"
 )
 
 const (
@@ -18,8 +19,15 @@ const (
 	HeaderUser = "Agent-User"
 	// HeaderStream names a stream, so that it can be resumed.
 	HeaderStream = "Agent-Stream"
-	// HeaderReleases says that the client will release the stream if it is larger than KeptAbove.
+	// HeaderReleases says that the client will release the stream if it loses interest, if the stream is larger than KeptAbove,
+	// or if its last frame asks for that. In return the agent gives the stream up only when it has not heard of it for KeptFor.
 	HeaderReleases = "Agent-Releases"
+	// KeptFor is more than the five minutes for which our clients try to resume a stream, plus KeepEvery.
+	KeptFor = 7 * time.Minute
+	// KeepEvery is how often such a client calls Keep while it is too far behind to notice that its response has been cut.
+	KeepEvery = time.Minute
+	// HeaderPauses counts the E2B sandbox's pauses. A pause ends its handles, whose router cannot then release their streams.
+	HeaderPauses = "Agent-Pauses"
 	// HeaderDownload names a download, so that the agent keeps a large file open, and the rest of it can be asked for.
 	HeaderDownload = "Agent-Download"
 	// KeptAbove is the size above which the agent keeps a file or a stream until it is released.
@@ -103,6 +111,8 @@ const FlagLast = 2
 type Last struct {
 	Error *Error `json:"error,omitempty"`
 	More  bool   `json:"more,omitempty"`
+	// Release asks a client that has sent HeaderReleases to release the stream.
+	Release bool `json:"release,omitempty"`
 }
 
 // AppendFrame lays a message, given in pieces, out as:

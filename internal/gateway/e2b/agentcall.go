@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -166,6 +167,7 @@ func headerFor(r *http.Request) http.Header {
 func (c *agentCall) send(ctx context.Context, req peer.Request, emit func(peer.Event) error) error {
 	h := http.Header{"Host": {"localhost"}}
 	maps.Copy(h, req.Header)
+	h.Set(protocol.HeaderPauses, strconv.FormatUint(c.ws.Pauses, 10))
 	req.Header = h
 	req.Port = protocol.Port
 	routed := requestFor(ctx, c.ws, req)

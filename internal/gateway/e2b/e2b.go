@@ -90,11 +90,13 @@ type Server struct {
 	signers  signers
 	streams  streams
 	tellings tellings
+	// keepEvery is protocol.KeepEvery, but in tests.
+	keepEvery time.Duration
 }
 
 // New returns a Server.
 func New(cfg Config) *Server {
-	s := &Server{Config: cfg, mux: http.NewServeMux()}
+	s := &Server{Config: cfg, mux: http.NewServeMux(), keepEvery: protocol.KeepEvery}
 	s.signers.turn = make(chan struct{}, 1)
 	s.signers.oldTurn = make(chan struct{}, 1)
 	s.signers.waiting = map[string]*line{}

@@ -141,6 +141,7 @@ func (s *Server) access(r *http.Request, g token.Grant, ws registry.Workspace, c
 func resume(ws *registry.Workspace, now registry.Moment, life time.Duration) {
 	if ws.IsPaused() {
 		ws.Paused = false
+		ws.Pauses++
 		ws.SetTimeout(now, life)
 	} else {
 		ws.ExtendTimeout(now, life)

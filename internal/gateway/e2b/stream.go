@@ -11,6 +11,7 @@ import (
 	"path"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -23,9 +24,10 @@ const (
 	// keepaliveEvery is how often a client hears from its stream. Without that it would hang up.
 	keepaliveEvery = 20 * time.Second
 	// resumeTimeout is how long a stream that has begun waits for a worker. It is long, since its process is waiting too.
+	// The guest agent waits longer: see protocol.KeptFor.
 	resumeTimeout = 5 * time.Minute
 	// releaseAfter is the amount of output above which the guest agent is told to drop a stream that has ended. It keeps a
-	// smaller one for a while, which saves a request.
+	// smaller one for a while, which saves a request, unless it asks for a release.
 	releaseAfter = protocol.KeptAbove
 )
 
@@ -53,6 +55,9 @@ type stream struct {
 	opened bool   // The guest agent may know of the stream.
 	large  bool   // The request has been charged for a frame of any size.
 	node   string // This node gave the latest response.
+
+	releaseAsked bool        // The last frame has asked for a release.
+	sending      atomic.Bool // Messages are being written to the client.
 }
 
 // stream serves a call whose answer is a stream. first is the request that begins it.
@@ -68,12 +73,13 @@ func (c *agentCall) stream(ctx context.Context, out *clientResponse, first peer.
 	}
 	var pinging sync.WaitGroup
 	pinging.Go(func() { s.keepAlive(ctx, path.Base(first.Target) == "WatchDir") })
+	pinging.Go(func() { s.keepWhileBehind(ctx) })
 
 	err := s.run(ctx, first)
 	if ctx.Err() != nil && s.last == nil {
 		err = context.Cause(ctx)
 		s.release(ctx)
-	} else if s.size > releaseAfter && s.last != nil {
+	} else if s.last != nil && (s.size > releaseAfter || s.releaseAsked) {
 		// This comes before the client sees the end. Otherwise it could follow the client's pause, and wake the actor.
 		s.release(ctx)
 	}
@@ -122,6 +128,7 @@ func (s *stream) run(ctx context.Context, req peer.Request) error {
 			return actor.Errorf(actor.Unconfirmed, "the guest agent keeps breaking the stream off: %v", err)
 		case fellAsleep:
 			err = s.awaitWake(ctx, asleepAt)
+			lastAnswer = time.Now() // No answer was due during the sleep.
 		case err == errMore, code == actor.AlreadyRan:
 			err = nil
 			answered = true
@@ -183,7 +190,7 @@ func (s *stream) attach(ctx context.Context, req peer.Request) (answered bool, e
 				if len(batch) > 0 {
 					pending = bytes.Clone(pending) // Otherwise it would keep the frames that have been sent.
 				}
-				return cmp.Or(s.out.send(batch), err, s.chargePending(ctx, len(pending)))
+				return cmp.Or(s.sendToClient(batch), err, s.chargePending(ctx, len(pending)))
 			}
 		}
 	})
@@ -194,6 +201,23 @@ func (s *stream) attach(ctx context.Context, req peer.Request) (answered bool, e
 		err = errEndedEarly
 	}
 	return answered, err
+}
+
+func (s *stream) sendToClient(frames []byte) error {
+	s.sending.Store(true)
+	defer s.sending.Store(false)
+	return s.out.send(frames)
+}
+
+// keepWhileBehind tells the guest agent that a slow client is still there, until ctx ends. While a write to the client
+// waits, the stream would not notice that a move has cut its response, and so would not resume it.
+func (s *stream) keepWhileBehind(ctx context.Context) {
+	own := &agentCall{Server: s.Server, ws: s.ws, client: s.client} // It takes no place in the client's order.
+	for wait.Sleep(ctx, s.keepEvery) == nil {
+		if s.sending.Load() {
+			own.tellAgent(ctx, "Keep", s.name, false)
+		}
+	}
 }
 
 // chargePending charges the stream, once, if it holds an unusually large part of a frame.
@@ -212,8 +236,8 @@ func (s *stream) chargePending(ctx context.Context, size int) error {
 // take adds a frame to batch, if it is one for the client.
 func (s *stream) take(batch, frame []byte) ([]byte, error) {
 	var m struct {
-		Seq  uint64
-		More bool
+		Seq           uint64
+		More, Release bool
 	}
 	switch err := json.Unmarshal(frame[frameHeaderSize:], &m); {
 	case err != nil:
@@ -222,6 +246,7 @@ func (s *stream) take(batch, frame []byte) ([]byte, error) {
 		return batch, errMore
 	case frame[0] == protocol.FlagLast:
 		s.last = frame
+		s.releaseAsked = m.Release
 		return batch, errLast
 	case m.Seq != s.seq+1:
 		return batch, protocol.Errorf(protocol.DataLoss, "the guest agent sent message %d after %d", m.Seq, s.seq)
@@ -259,19 +284,24 @@ func (s *stream) release(ctx context.Context) {
 func (c *agentCall) releaseName(ctx context.Context, name string) {
 	// A paused E2B sandbox must not be woken. But a pause on this router waits for the release before it saves.
 	pauseWaits := actor.CodeOf(context.Cause(ctx)) == paused
-	ctx, cancel := withStepTimeout(context.WithoutCancel(ctx))
+	// If this fails, the guest agent drops it by itself in the end.
+	c.tellAgent(context.WithoutCancel(ctx), "Release", name, pauseWaits)
+}
+
+// tellAgent makes one try of a call about a name, whose answer does not matter.
+func (c *agentCall) tellAgent(ctx context.Context, method, name string, evenIfPaused bool) {
+	ctx, cancel := withStepTimeout(ctx)
 	defer cancel()
-	if ws, _, err := c.load(ctx, c.ws.ID); err != nil || ws.IsPaused() && !pauseWaits {
+	if ws, _, err := c.load(ctx, c.ws.ID); err != nil || ws.IsPaused() && !evenIfPaused {
 		return
 	}
 	req := peer.Request{
 		Key:    rand.Text(),
 		Method: http.MethodPost,
-		Target: "/agent.Stream/Release",
+		Target: "/agent.Stream/" + method,
 		Header: http.Header{"Content-Type": {"application/json"}},
 		Body:   encode(protocol.Resume{Stream: name}),
 	}
-	// If this fails, the guest agent drops it by itself in the end.
 	_ = c.send(ctx, req, func(peer.Event) error { return nil })
 }
 

@@ -1,0 +1,78 @@
+package e2b
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"path"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+)
+
+// commandNode answers a Start with one message and a last frame, and passes the name of any other call to onCall.
+type commandNode struct {
+	peer.Node
+	last   protocol.Last
+	onCall func(method string)
+}
+
+func (n commandNode) Serve(_ context.Context, a *peer.Attempt, emit func(peer.Event) error) error {
+	answer := peer.Event{Stage: peer.Begun, Status: http.StatusOK, Header: http.Header{}}
+	if method := path.Base(a.Target); method != "Start" {
+		n.onCall(method)
+		return emit(answer)
+	}
+	answer.Body = protocol.AppendFrame(nil, 0, []byte(`{"seq":1}`))
+	answer.Body = protocol.AppendFrame(answer.Body, protocol.FlagLast, encode(n.last))
+	return emit(answer)
+}
+
+func startRequest() peer.Request {
+	return peer.Request{Method: http.MethodPost, Target: "/process.Process/Start", Header: http.Header{}}
+}
+
+func TestASmallStreamIsReleasedOnlyIfTheGuestAgentAsks(t *testing.T) {
+	for _, asks := range []bool{false, true} {
+		var released atomic.Bool
+		call := callTo(t, commandNode{last: protocol.Last{Release: asks}, onCall: func(method string) { released.Store(method == "Release") }})
+		ctx := context.WithValue(t.Context(), waitKey{}, time.Minute)
+		err := call.stream(ctx, &clientResponse{w: httptest.NewRecorder()}, startRequest())
+		if err != nil || released.Load() != asks {
+			t.Errorf("asked: %v, released: %v, error: %v", asks, released.Load(), err)
+		}
+	}
+}
+
+// stuckClient takes no byte until reads is closed.
+type stuckClient struct {
+	*httptest.ResponseRecorder
+	reads <-chan struct{}
+}
+
+func (c stuckClient) Write(p []byte) (int, error) {
+	<-c.reads
+	return len(p), nil
+}
+
+func TestTheGuestAgentHearsOfAClientThatIsBehind(t *testing.T) {
+	ctx, cancel := context.WithTimeout(context.WithValue(t.Context(), waitKey{}, time.Minute), 2*time.Minute)
+	defer cancel()
+	kept, noteKept := context.WithCancel(ctx)
+	defer noteKept()
+	var first sync.Once
+	var got string
+	call := callTo(t, commandNode{onCall: func(method string) {
+		first.Do(func() { got = method })
+		noteKept()
+	}})
+	call.keepEvery = time.Millisecond
+	err := call.stream(ctx, &clientResponse{w: stuckClient{httptest.NewRecorder(), kept.Done()}}, startRequest())
+	if err != nil || got != "Keep" {
+		t.Errorf("while the client did not read, the guest agent got %q, and the error is %v", got, err)
+	}
+}
