@@ -3,6 +3,7 @@ package actor
 import (
 	"bytes"
 	"cmp"
+	"time"
 )
 
 // MaxForks is how many forks one call may make.
@@ -14,6 +15,14 @@ type ForkTargets struct {
 	Snapshot string // a template's name
 	// Call is a random number that the snapshot will have in its Origin, so that a caller can tell its own from another's.
 	Call uint64 `json:",omitempty"`
+	// Expiry, if it is set, gives each fork a timeout that deletes it. It is for a caller that has more to do to them, and may die first.
+	Expiry Expiry `json:",omitzero"`
+}
+
+// Expiry is a time on the wall clock and on the service clock, as in Timer.
+type Expiry struct {
+	At        time.Time
+	NotBefore time.Duration
 }
 
 // Empty reports whether there is nothing to make.

@@ -73,6 +73,10 @@ func forkTxn(source actor.Record, b ownership.ForkPlan) (*pb.TxnRequest, error) 
 		}
 		txn.Compare = append(txn.Compare, absent(recordKey(id)))
 		ops = append(ops, putActor(rec)...)
+		if !b.Expiry.At.IsZero() {
+			timeout := Workspace{Ends: b.Expiry.At, ServiceEnds: b.Expiry.NotBefore}.timeout() // Workspaces.Add replaces it.
+			ops = append(ops, timerSet{ID: id, Timers: []actor.Timer{timeout}}.writes(rec.UID, "")...)
+		}
 	}
 	if b.Snapshot != "" {
 		t := actor.Template{
@@ -112,6 +116,7 @@ func putTemplate(t actor.Template) []*pb.RequestOp {
 func (r *Registry) MissingForkTargets(ctx context.Context, source actor.UID,
 	want actor.ForkTargets) (rest actor.ForkTargets, from actor.Origin, err error) {
 	rest.Call = want.Call
+	rest.Expiry = want.Expiry
 	var gets []*pb.RequestOp
 	for _, id := range want.Forks {
 		gets = append(gets, get(recordKey(id)))

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,6 +18,9 @@ import (
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/template/base"
 )
+
+// unfinishedForkLife is how long a fork lasts if the router that made it dies before it has made it a sandbox. It is a judgement.
+const unfinishedForkLife = 10 * time.Minute
 
 // templateName drops the tag that E2B gives a template that has only one version.
 func templateName(id string) string {
@@ -71,9 +75,15 @@ func (s *Server) fork(w http.ResponseWriter, r *http.Request, g token.Grant) err
 			return err
 		}
 	}
-	// The work goes on if the client leaves. Otherwise it could leave forks that have no timeout.
+	began, err := s.now(r.Context())
+	if err != nil {
+		return err
+	}
+	// The work goes on if the client leaves, so that no fork is left half made.
 	ctx := context.WithoutCancel(r.Context())
-	_, forkErr := s.createForks(ctx, source, actor.ForkTargets{Forks: ids})
+	life := maxAttempts*stepTimeout(ctx) + unfinishedForkLife
+	expiry := actor.Expiry{At: began.Wall.Add(life), NotBefore: began.Service + life}
+	_, forkErr := s.createForks(ctx, source, actor.ForkTargets{Forks: ids, Expiry: expiry})
 	now, clockErr := s.now(ctx)
 	results := make([]map[string]any, len(ids))
 	var each errgroup.Group
