@@ -27,3 +27,18 @@ A few jobs pass for filters, and delay their command's end by 30 s: see [NEW-10]
 
 The fix took `echo text | server &` for a filter, which is [NEW-10](NEW-10.md), and is mended. The output of `(sleep 2; echo late) &` is still lost.
 To wait for it would hold up every `server &`. `TestTheOutputOfABackgroundJobArrives` is marked as expected to fail.
+
+## Why the rest stays open
+
+Two things are wanted of a command that has exited. `server &` must return, and the result must have all that its jobs print. No rule gives both.
+Suppose that `sleep 1000000 &` returns after some time T. Until T, the job `sleep N && echo late`, with N above T, does the same things: it holds the output open, and waits for a timer.
+To tell the two apart, the guest agent would have to know what a program will do. So it returns at T for that job too, and the SDK's result cannot be added to afterwards.
+
+These were weighed, and not made:
+
+- To wait until the output is closed loses nothing. But then `server &` never returns, and its timeout kills the server. [agent.md](../../docs/agent.md) promises that it is left running.
+- A longer grace would pass the test, and fail for a job that sleeps a little longer. It would also delay every `server &`.
+- To wait while a job computes or has a timer would hold up any server that polls, or is slow to start.
+- A warning in `stderr` would change the output of every command that starts a server.
+
+Only the user knows which is meant, and can say so: a command that ends with `wait` gets all of its jobs' output.

@@ -13,11 +13,15 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [CHK-8](CHK-8.md): A crash undid up to a minute of work while a model streamed.
 - [CLI-1](CLI-1.md): A signal that came due during a sleep or a save did not interrupt its call.
 - [CLI-2](CLI-2.md): A crash during a download hid a rollback from E2B's SDK.
+- [CLI-3](CLI-3.md): A handle hung if its sandbox was resumed while it was being saved.
 - [CLI-4](CLI-4.md): A pause or a move failed `sendStdin` with "the call ran, but its answer was lost".
 - [CLI-5](CLI-5.md): One move threw away the output of running commands.
 - [CLI-6](CLI-6.md): A move broke a download off, or spliced two files into one.
+- [CLI-7](CLI-7.md): After a sleep of five minutes, the first refusal ended a handle.
 - [CLI-8](CLI-8.md): `torpor actor cp` replaced a device with a plain file.
+- [CLI-9](CLI-9.md): `sudo pkill -9 agent` crashed a sandbox, and a stop signal hung it.
 - [CLI-10](CLI-10.md): The Go client took refused input for delivered.
+- [CLI-11](CLI-11.md): `torpor actor exec` hung if its router froze while the command ran.
 - [CLI-12](CLI-12.md): `setTimeout(Infinity)` had a sandbox deleted in five minutes.
 - [CLI-13](CLI-13.md): Clients that connected at once rebooted a sandbox twice.
 - [CLI-14](CLI-14.md): `streamInput` delivered nothing until it was closed, and then only the first part.
@@ -61,6 +65,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-72](NEW-72.md): A download fails if pauses and moves keep its first byte from the client for too long.
 - [NEW-80](NEW-80.md): Large metadata made the signed URLs of other sandboxes fail.
 - [NEW-81](NEW-81.md): A lone node went on refusing creations after its actors were deleted.
+- [NEW-160](NEW-160.md): A stream with no reader lost its output after 60 s.
+- [NEW-161](NEW-161.md): A router that died in an E2B `fork` left actors with no timeout.
 - [NEW-90](NEW-90.md): A router whose clock is more than a day slow accepts a revoked token that has expired.
 - [NEW-91](NEW-91.md): With two machines, or five store servers, an old registry can pass a node's check.
 - [NEW-92](NEW-92.md): A new actor of a snapshot or a warm template takes a limit below what its /dev/shm holds.
