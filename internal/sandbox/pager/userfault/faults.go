@@ -7,7 +7,9 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
+	"runtime"
 	"strconv"
+	"sync"
 	"syscall"
 	"time"
 
@@ -98,13 +100,47 @@ func read(fd int) (address uint64, err error) {
 		// The other process shares the descriptor's flags, and so could make a plain read block for ever.
 		_, err = unix.Preadv2(fd, [][]byte{message[:]}, -1, unix.RWF_NOWAIT)
 		if err == unix.EOPNOTSUPP { // Linux before 6.10 lacks that flag.
-			_, err = unix.Read(fd, message[:])
+			err = readWithoutFlag(fd, message[:])
 		}
 		if err != nil && err != unix.EINTR {
 			return 0, err
 		}
 	}
 	return binary.NativeEndian.Uint64(message[16:]) &^ (pageSize - 1), nil
+}
+
+// readWithoutFlag is a read that does not wait for long, even if the other process has made the descriptor a blocking one.
+// It then undoes that, and interrupts its own thread, whose read starts again and finds the new flags.
+// A process that keeps changing them can delay the read only until that process is killed.
+func readWithoutFlag(fd int, p []byte) error {
+	const interruptEvery = 100 * time.Millisecond
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	thread := unix.Gettid()
+
+	var mu sync.Mutex // mu guards timer and returned, so that fd is not used after the caller may have closed it.
+	var timer *time.Timer
+	returned := false
+	mu.Lock()
+	timer = time.AfterFunc(interruptEvery, func() {
+		mu.Lock()
+		defer mu.Unlock()
+		if returned {
+			return
+		}
+		// Neither can fail while the descriptor and the thread exist. Go uses this signal itself, and ignores a spare one.
+		_ = unix.SetNonblock(fd, true)
+		_ = unix.Tgkill(os.Getpid(), thread, unix.SIGURG)
+		timer.Reset(interruptEvery)
+	})
+	mu.Unlock()
+
+	_, err := unix.Read(fd, p)
+	mu.Lock()
+	defer mu.Unlock()
+	returned = true
+	timer.Stop()
+	return err
 }
 
 // Wake lets the threads that wait for a page try again.
