@@ -30,3 +30,5 @@ A second engineer found three holes, and mended them.
   The turns are not fair, so a flood of lists on a router that is full can still have another's refused.
 - `GET /v1/templates` and `GET /v1/builds` read every template at once, and were not charged. They now read pages, and are charged for what they keep. No test floods those two.
   Their pages are not read at one revision, and a list of templates that is larger than a third of the token's share gets 429.
+
+The unfair turns have since been fixed, as [NEW-171](NEW-171.md).

@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -47,6 +48,8 @@ type budget struct {
 	total int64
 	// held has the bytes that each caller holds, and total has their sum. Both are guarded by mu.
 	held map[string]int64
+	// listLine has the lists that wait for spareList, in order, and at most one of each caller's. It is guarded by mu.
+	listLine []*share
 }
 
 func newBudget(size int64) *budget {
@@ -179,13 +182,18 @@ func chargeList(r *http.Request) error {
 	s := r.Context().Value(shareKey{}).(*share)
 	ctx, cancel := context.WithTimeout(r.Context(), patience)
 	defer cancel()
+	defer s.leaveListLine()
 	for {
 		err := s.takeWithin(listCost, 2)
 		if err == nil {
 			return nil
 		}
+		var place chan<- struct{}
+		if s.joinListLine() {
+			place = s.budget.spareList
+		}
 		select {
-		case s.budget.spareList <- struct{}{}:
+		case place <- struct{}{}:
 			// A client that reads slowly does not keep the place. It is charged for its backlog.
 			held, cancel := context.WithTimeout(r.Context(), time.Second)
 			context.AfterFunc(held, func() {
@@ -198,6 +206,25 @@ func chargeList(r *http.Request) error {
 		case <-time.After(10 * time.Millisecond):
 		}
 	}
+}
+
+// joinListLine puts a list in line for the spare place, unless its caller has one there. It reports whether this list is the first.
+// So a flood of one caller's lists delays each other caller by one list.
+func (s *share) joinListLine() (first bool) {
+	b := s.budget
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !slices.ContainsFunc(b.listLine, func(other *share) bool { return other.caller == s.caller }) {
+		b.listLine = append(b.listLine, s)
+	}
+	return b.listLine[0] == s
+}
+
+func (s *share) leaveListLine() {
+	b := s.budget
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.listLine = slices.DeleteFunc(b.listLine, func(other *share) bool { return other == s })
 }
 
 // chargedBody is a body whose bytes are charged to a share as they are read.

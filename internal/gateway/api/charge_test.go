@@ -63,3 +63,32 @@ func TestABystanderCanListWhileOthersHoldTheirShares(t *testing.T) {
 		}
 	})
 }
+
+// NEW-171.
+func TestAFloodOfListsKeepsNoOtherTokensListOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBudget(0)
+		for range b.size / requestCost {
+			for _, name := range []string{"a", "b"} {
+				_ = b.open(token.Grant{Scope: token.ScopePrefix, Name: name}).take(requestCost)
+			}
+		}
+		list := func(name string) error {
+			s := b.open(token.Grant{Scope: token.ScopePrefix, Name: name})
+			return chargeList(new(http.Request).WithContext(context.WithValue(t.Context(), shareKey{}, s)))
+		}
+		for range 200 {
+			go func() {
+				for t.Context().Err() == nil {
+					_ = list("flood")
+				}
+			}()
+		}
+		for range 5 {
+			began := time.Now()
+			if err := list("bystander"); err != nil || time.Since(began) > 3*time.Second {
+				t.Errorf("the bystander's list took %v, with the error %v", time.Since(began), err)
+			}
+		}
+	})
+}
