@@ -25,3 +25,4 @@ A token can have fewer large bodies of JSON in progress.
 The JSON of a guest agent, which its guest controls, was not charged. An upload kept up to 16 MiB of it in decoded form, and each stream could hold 1 MiB of an unfinished message.
 An upload now keeps only the text, and is charged for it. A stream that holds more than 48 KiB of a message, which a command's output never takes, is charged 2 MiB, and ends with an error if that does not fit.
 `TestWhatAGuestMakesTheRouterKeepIsCharged` shows both. Up to 48 KiB for each stream is still not counted.
+That has since been fixed, as [NEW-172](NEW-172.md).

@@ -79,3 +79,22 @@ func TestLargeMetadataHidesNoSandboxFromASignedURL(t *testing.T) {
 		t.Errorf("%d of %d sandboxes were tried, with the error %v", len(call.signers.newest), count+1, err)
 	}
 }
+
+// NEW-172. A guest can have each stream hold a usual frame that it never finishes.
+func TestAStreamIsChargedForAUsualFrameBeforeItBegins(t *testing.T) {
+	call := callTo(t, &repeatingNode{body: protocol.AppendFrame(nil, protocol.FlagLast, []byte("{}"))})
+	call.Charge = func(_ context.Context, n int64) error {
+		if n < usualFrame {
+			return nil
+		}
+		return actor.Errorf(actor.Overloaded, "no room")
+	}
+	call.streams.open = map[actor.UID]map[*stream]bool{}
+	ctx := context.WithValue(t.Context(), waitKey{}, time.Hour)
+	got := httptest.NewRecorder()
+	start := peer.Request{Method: http.MethodPost, Target: "/process.Process/Start", Header: http.Header{}}
+	err := call.stream(ctx, &clientResponse{w: got}, start)
+	if actor.CodeOf(err) != actor.Overloaded || got.Body.Len() > 0 {
+		t.Errorf("a stream for which there is no room gave %q and %v", got.Body, err)
+	}
+}

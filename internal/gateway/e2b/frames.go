@@ -17,7 +17,8 @@ const (
 	frameHeaderSize = 5
 	// maxFrame is the size of the largest message that the guest agent may send.
 	maxFrame = 1 << 20
-	// usualFrame is more than any message of a command's output takes. A stream is charged for waiting on a larger one.
+	// usualFrame is more than any message of a command's output takes. Every stream is charged for that,
+	// and more if it waits on a larger one.
 	usualFrame = 48 << 10
 )
 

@@ -62,6 +62,10 @@ type stream struct {
 
 // stream serves a call whose answer is a stream. first is the request that begins it.
 func (c *agentCall) stream(ctx context.Context, out *clientResponse, first peer.Request) error {
+	// This comes first, so that a refusal means that nothing has run.
+	if err := c.Charge(ctx, usualFrame); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	s := &stream{agentCall: c, out: out, name: rand.Text(), cancel: cancel, done: make(chan struct{})}
