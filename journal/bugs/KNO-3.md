@@ -24,3 +24,4 @@ A connection can be refused before a guest has 256. On the smallest budget, one 
 
 A second engineer looked for a leak. Both callers of `beginFlow` end their flow on every path, which gives back exactly what it took.
 A lookup counts as a flow, so on a node whose budget is used up a guest with eight connections cannot resolve a name either. That was read, and not run.
+It has since been shown and fixed, as [NEW-173](NEW-173.md).

@@ -5,8 +5,8 @@ import "sync"
 const (
 	// minFlowMemory lets a guest that is alone on its node have all of its maxFlows.
 	minFlowMemory = 192 << 20
-	// assuredFlows is how many flows a guest may have whatever the others hold. With small buffers they cost about a tenth
-	// of what the smallest sandbox does.
+	// assuredFlows is how many flows of each kind a guest may have whatever the others hold. With small buffers so many
+	// connections cost about a tenth of what the smallest sandbox does.
 	assuredFlows = 8
 	// flowOverhead is for a flow's goroutines, the two blocks that it copies with, and the stack's records.
 	flowOverhead = 2*blockSize + 48<<10

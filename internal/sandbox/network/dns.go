@@ -59,7 +59,7 @@ func (nw *Network) answerDNS(head dnsmessage.Header, q dnsmessage.Question, to n
 		reply(dnsmessage.RCodeSuccess) // The name exists, with no such record.
 		return
 	}
-	f := nw.beginFlow(0)
+	f := nw.beginFlow(lookupFlow, 0)
 	if f == nil {
 		reply(dnsmessage.RCodeServerFailure)
 		return

@@ -21,8 +21,18 @@ const (
 	flowsPerSecond = 200
 )
 
+// flowKind tells connections from lookups. A guest is assured of some of each, so that neither keeps the other out.
+type flowKind int
+
+const (
+	connectionFlow flowKind = iota
+	lookupFlow
+	flowKinds
+)
+
 // flow is one outbound connection or lookup.
 type flow struct {
+	kind      flowKind
 	gate      Gate
 	nextRound func() <-chan struct{}
 	buffers   *buffers
@@ -41,18 +51,18 @@ type flow struct {
 
 // beginFlow returns a new flow, or nil if egress is closed, the guest has too many, or the node has no room for more of
 // this guest's. extra is what the flow may hold beside its buffers.
-func (nw *Network) beginFlow(extra int64) *flow {
+func (nw *Network) beginFlow(kind flowKind, extra int64) *flow {
 	nw.mu.Lock()
 	defer nw.mu.Unlock()
 	if nw.gate == nil || len(nw.flows) >= maxFlows {
 		return nil
 	}
-	f := &flow{gate: nw.gate, nextRound: nw.nextRound, buffers: &smallBuffers, trickles: &nw.trickles}
+	f := &flow{kind: kind, gate: nw.gate, nextRound: nw.nextRound, buffers: &smallBuffers, trickles: &nw.trickles}
 	if nw.largeFlows < maxLargeFlows && flowMemory.isRoomy() {
 		f.buffers = &largeBuffers
 	}
 	f.cost = f.buffers.heap() + extra
-	if !flowMemory.take(f.cost, nw.flowBytes, len(nw.flows) < assuredFlows) {
+	if !flowMemory.take(f.cost, nw.flowBytes, nw.flowsOfKind[kind] < assuredFlows) {
 		return nil
 	}
 	nw.flowBytes += f.cost
@@ -61,6 +71,7 @@ func (nw *Network) beginFlow(extra int64) *flow {
 	}
 	f.ctx, f.cancel = context.WithCancel(nw.ctx)
 	nw.flows[f] = struct{}{}
+	nw.flowsOfKind[kind]++
 	return f
 }
 
@@ -69,6 +80,7 @@ func (nw *Network) endFlow(f *flow) {
 	nw.mu.Lock()
 	defer nw.mu.Unlock()
 	delete(nw.flows, f)
+	nw.flowsOfKind[f.kind]--
 	nw.flowBytes -= f.cost
 	flowMemory.give(f.cost)
 	if f.buffers == &largeBuffers {
@@ -115,7 +127,7 @@ func (nw *Network) forward(req *tcp.ForwarderRequest) {
 		if policy.relayFor(to) != nil {
 			extra = relayCost
 		}
-		f = nw.beginFlow(extra)
+		f = nw.beginFlow(connectionFlow, extra)
 	}
 	if f == nil {
 		req.Complete(true)

@@ -81,13 +81,14 @@ type Network struct {
 	ctx    context.Context // ctx ends at Close.
 	cancel context.CancelFunc
 
-	mu         sync.Mutex
-	gate       Gate                   // gate is nil while egress is closed.
-	nextRound  func() <-chan struct{} // See SetRounds.
-	flows      map[*flow]struct{}     // flows has the outbound connections and lookups in progress.
-	largeFlows int                    // largeFlows counts those that have large buffers.
-	flowBytes  int64                  // flowBytes is the sum of their costs.
-	lingering  []tcpip.Endpoint       // These are closed connections of Dial's. See maxLingering.
+	mu          sync.Mutex
+	gate        Gate                   // gate is nil while egress is closed.
+	nextRound   func() <-chan struct{} // See SetRounds.
+	flows       map[*flow]struct{}     // flows has the outbound connections and lookups in progress.
+	flowsOfKind [flowKinds]int         // flowsOfKind counts them by kind.
+	largeFlows  int                    // largeFlows counts those that have large buffers.
+	flowBytes   int64                  // flowBytes is the sum of their costs.
+	lingering   []tcpip.Endpoint       // These are closed connections of Dial's. See maxLingering.
 }
 
 // New serves link, which the caller keeps. Nothing gets out until OpenEgress, or at all with a nil policy.
