@@ -263,3 +263,28 @@ func TestAgentsTakeTurnsInRAMAndRepeatNoCall(t *testing.T) {
 		t.Error("no actor had to leave RAM")
 	}
 }
+
+// NEW-71. A move waits for a guest to read its answer. It must see that a guest which only waits, with its connection open, has done so.
+func TestAnIdleGuestWithAnAnsweredConnectionPutsOffNoMove(t *testing.T) {
+	t.Parallel()
+	r := ownCluster(t, localcluster.Options{Nodes: 2, Workers: 1, Args: withMemory("1GiB")})
+	s := newSite(t)
+	close(s.answer)
+	a := r.actor(t, probe)
+	s.admit(a)
+	a.inBackground(fmt.Sprintf(`python3 -c "import http.client, time; c = http.client.HTTPConnection('169.254.7.1', %d); `+
+		`c.request('GET', '/only'); c.getresponse().read(); open('/tmp/read', 'w'); time.sleep(1e6)"`, s.port))
+	a.run("until [ -e /tmp/read ]; do sleep 0.05; done")
+	time.Sleep(3 * time.Second) // The call is then no longer in use.
+
+	to := "node-1"
+	if a.status().Node == to {
+		to = "node-2"
+	}
+	began := time.Now()
+	a.start("/resume?node="+to, "Torpor-Wait: 5m")().ok()
+	t.Log("the move took", time.Since(began))
+	if took := time.Since(began); took > 100*time.Second {
+		t.Errorf("the move took %v, as if the guest had yet to read its answer", took)
+	}
+}

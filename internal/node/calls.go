@@ -24,6 +24,7 @@ type outboundCalls struct {
 	inUse, held int
 	open        int
 	last        time.Time
+	unread      time.Time
 	changed     <-chan struct{}
 }
 
@@ -43,9 +44,13 @@ func (a *localActor) readCalls() {
 	if caller, ok := a.instance.(Caller); ok {
 		c.held = caller.HeldCalls()
 		c.last = caller.LastAnswered()
+		c.unread = caller.LastUnread()
 	}
 	if sleeper, ok := a.instance.(Sleeper); ok {
 		c.open = sleeper.Connections()
+	}
+	if !c.unread.IsZero() {
+		a.becameRunnable() // A guest that has just been preempted must not pass for one that has blocked.
 	}
 }
 
@@ -76,6 +81,9 @@ func (a *localActor) followCallsLocked(f *lifecycle.Facts) {
 	c.Departure = a.departureLocked()
 	c.Attended = false
 	if !c.Departure.Deadline.IsZero() {
+		if f.MayHaveYetToRead(inc.outboundCalls.unread) {
+			c.InUse++
+		}
 		for x := range inc.exchanges {
 			old := x.working && f.ReachedOrSetAlarm(x.queued.Add(shortRequest))
 			c.Attended = c.Attended || old

@@ -140,6 +140,7 @@ type Caller interface {
 	LastAnswered() time.Time
 	HoldCalls(hold bool)
 	HeldCalls() int
+	LastUnread() time.Time
 }
 
 // Listener is an Instance that knows when its guest last heard from outside.

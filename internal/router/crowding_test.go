@@ -57,6 +57,7 @@ func TestBusyActorsTakeTurnsInRAM(t *testing.T) {
 type beating struct{ node.Instance }
 
 func (beating) LastAnswered() time.Time { return time.Now() }
+func (beating) LastUnread() time.Time   { return time.Time{} }
 func (beating) HoldCalls(bool)          {}
 func (beating) HeldCalls() int          { return 0 }
 

@@ -13,14 +13,22 @@ The sleep then resets the connection, with the answer unread. That code is as it
 
 ## Fix
 
-None was tried. While an actor is to leave its node, those 2 s could begin only once its guest has blocked, and end early if it closes the connection.
+The network notes when the latest answer came after which the guest has not closed or reset its connection (`LastUnread`). That outlasts a connection which has ended in another way.
+While an actor is to leave its node, such an answer counts as a call in use until the guest is stopped, with all its tasks blocked, by a stop that came after the answer. No clock decides that the guest has read it.
+
+That also closes the hole that the review of [NEW-70](NEW-70.md) names. Besides, what a guest sends after a relay has closed is now dropped for 2 s, and not answered with a reset. So the node can tell a goodbye in TLS from an upload that goes on.
+
+Two limits are left. A guest that gets no processor for 2 minutes, or until the deadline, is moved as before. And a guest that blocks on something else before it reads its answer passes for one that has read it.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./internal/sandbox/network -run TestAnAnswerThatTheGuestHasNotReadStaysInUse
+    go test ./internal/router -run TestAMoveWaitsUntilTheGuestHasReadItsAnswer
+    go test ./internal/sandbox/network -run 'TestAnAnswerStaysUnread|TestAGuestThatCloses'
+    go test ./test -run TestAnIdleGuestWithAnAnsweredConnectionPutsOffNoMove
 
-It shows only that the call stops being in use while it is unread. A fix in the node would need a test there instead.
+The first failed before the fix. It replaces `TestAnAnswerThatTheGuestHasNotReadStaysInUse`, which asked the network alone for what only the node can know.
+The run that first showed the bug, at a load of 390, was not repeated.
 
 ## Cost
 
-Not measured.
+A guest that leaves an answered connection open, and computes without ever blocking, puts off a move until its deadline, or for 2 minutes after the answer. An idle connection under TLS already did that.

@@ -8,6 +8,9 @@ import "time"
 // callGap is how long that gap may last while the guest does not compute. Nine in ten runs of a tool take less than 14 s.
 const callGap = 15 * time.Second
 
+// readTime is how long a guest that never blocks gets to read an answer. An idle connection under TLS is in use for as long.
+const readTime = 2 * time.Minute
+
 // Calls is what is known of a guest's outbound calls. The zero value is ready.
 type Calls struct {
 	InUse int // InUse counts the connections that are in use.
@@ -85,6 +88,19 @@ func (f *Facts) maySleepBetweenCalls() bool {
 func (f *Facts) AwaitsCall() bool {
 	c := &f.Calls
 	return c.InUse > 0 && !f.ReachedOrSetAlarm(c.Departure.Deadline) && !f.ReachedOrSetAlarm(c.Limit)
+}
+
+// MayHaveYetToRead reports whether the guest may be about to read an answer that came at the given time.
+// Its call is then still in progress. The clock cannot tell, because a guest may get no processor for seconds.
+// But a guest that has blocked since, and has no reason to run, has read all that it was waiting for.
+func (f *Facts) MayHaveYetToRead(answered time.Time) bool {
+	if !f.Awake() || !answered.After(f.WokeAt) {
+		return false
+	}
+	if f.blocked() && f.Turns.stoppedAt.After(answered) {
+		return false
+	}
+	return !f.ReachedOrSetAlarm(answered.Add(readTime))
 }
 
 // ShouldHoldCalls reports whether the guest's new calls should wait, so that it can leave between two of them.

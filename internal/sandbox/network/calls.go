@@ -2,6 +2,8 @@ package network
 
 import (
 	"context"
+	"errors"
+	"net"
 	"sync"
 	"time"
 )
@@ -23,6 +25,8 @@ type calls struct {
 	mu           sync.Mutex
 	open         map[*call]struct{}
 	lastAnswered time.Time
+	// endedUnreadAt is the latest unreadAt of the calls that have ended. The guest's kernel may still hold their answers.
+	endedUnreadAt time.Time
 	// released is nil unless new calls are held back. It is closed when they may go on.
 	released chan struct{}
 	// expiry fires when the next connection has been silent for too long.
@@ -39,6 +43,10 @@ type call struct {
 	// answered is set if the server has spoken since the guest last began a call.
 	answered bool
 	held     bool
+	// unreadAt is when the server last spoke. It is zero if the guest has since shown that it wants no more.
+	unreadAt time.Time
+	// guestEnded is set once the guest has closed its side, or reset the connection.
+	guestEnded bool
 }
 
 func newCalls() *calls {
@@ -84,6 +92,21 @@ func (nw *Network) LastAnswered() time.Time {
 	nw.calls.mu.Lock()
 	defer nw.calls.mu.Unlock()
 	return nw.calls.lastAnswered
+}
+
+// LastUnread returns when the latest answer came that the guest may have yet to read, or zero. The node cannot see a guest read,
+// so that is any answer after which the guest has not closed its connection.
+func (nw *Network) LastUnread() time.Time {
+	c := nw.calls
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	last := c.endedUnreadAt
+	for call := range c.open {
+		if call.unreadAt.After(last) {
+			last = call.unreadAt
+		}
+	}
+	return last
 }
 
 // HoldCalls has new calls wait before any of their bytes leave, or lets them go on. A call that waits is not in use.
@@ -132,6 +155,9 @@ func (c *call) end() {
 	c.all.mu.Lock()
 	defer c.all.mu.Unlock()
 	delete(c.all.open, c)
+	if c.unreadAt.After(c.all.endedUnreadAt) {
+		c.all.endedUnreadAt = c.unreadAt
+	}
 	c.all.notify()
 }
 
@@ -198,6 +224,22 @@ func (c *call) got(data []byte) {
 	c.answered = true
 	c.changeLocked(func(now time.Time) { c.usage.got(data, now) })
 	c.all.lastAnswered = c.usage.last
+	c.unreadAt = c.usage.last
+}
+
+// readEnded notes why a read from the guest has ended. If the guest ended it, then the guest has finished with what came before.
+func (c *call) readEnded(err error) {
+	if netErr, ok := errors.AsType[net.Error](err); ok && netErr.Timeout() {
+		return
+	}
+	c.all.mu.Lock()
+	defer c.all.mu.Unlock()
+	if c.guestEnded || c.ctx.Err() != nil {
+		return
+	}
+	c.guestEnded = true
+	c.unreadAt = time.Time{}
+	c.all.notify()
 }
 
 // guestClosed notes that the guest has no more to say. It may still wait for an answer.

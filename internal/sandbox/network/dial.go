@@ -135,6 +135,9 @@ func (c *conn) Read(p []byte) (int, error) {
 	if err == io.EOF {
 		c.call.guestClosed()
 	}
+	if err != nil {
+		c.call.readEnded(err)
+	}
 	return n, err
 }
 

@@ -5,12 +5,9 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync"
 	"syscall"
 	"time"
-
-	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
-
-	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 // An Interceptor chooses outbound connections that the node is to take part in, and not only copy.
@@ -75,39 +72,71 @@ func (f *flow) copyThrough(relay Relay) {
 		}
 	}()
 
-	relay(f.ctx, keptOpen{f.guest}, server)
+	guest := &keptOpen{conn: f.guest}
+	relay(f.ctx, guest, server)
 	server.Close()
-	f.guest.CloseWrite()
+	guest.Close()
 	<-sending
 	f.remote.CloseRead() // This ends the other goroutine, even if the server never closes.
 	<-receiving
-	f.drain()
 	f.awaitGuestClose()
+	f.drain()
 }
 
 // awaitGuestClose keeps the call in use until the guest has closed its side, or for afterEnd, as one that is only copied is.
 // Otherwise an actor that is to leave its node would go with the end of the answer unread, and make the call again.
+// What the guest sends meanwhile is dropped. To answer it with a reset would end the call at once.
 func (f *flow) awaitGuestClose() {
-	const pollEvery = 10 * time.Millisecond
-	for began := time.Now(); time.Since(began) < afterEnd; {
-		state := tcp.EndpointState(f.guest.ep.State())
-		guestIsOpen := state == tcp.StateFinWait1 || state == tcp.StateFinWait2
-		if !guestIsOpen || wait.Sleep(f.ctx, pollEvery) != nil {
-			return
-		}
-	}
+	f.guest.SetReadDeadline(time.Now().Add(afterEnd))
+	_, err := io.Copy(io.Discard, f.guest.TCPConn)
+	f.guest.call.readEnded(err)
+	f.guest.CloseRead()
 }
 
 func closedByPeer(err error) bool {
 	return errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.ENOTCONN)
 }
 
-// keptOpen is the guest's connection as a relay has it. Close ends it both ways, and leaves it to the flow to free it.
-type keptOpen struct{ *conn }
+// keptOpen is the guest's connection as a relay has it. Close ends it for the relay, and leaves it to the flow to read on and free it.
+type keptOpen struct {
+	*conn
 
-func (c keptOpen) Close() error {
-	c.CloseWrite()
-	return c.CloseRead()
+	mu       sync.Mutex
+	finished bool
+}
+
+func (c *keptOpen) Close() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.finished {
+		return nil
+	}
+	c.finished = true
+	c.conn.SetReadDeadline(time.Unix(1, 0)) // This ends a read that is in progress.
+	return c.CloseWrite()
+}
+
+func (c *keptOpen) Read(p []byte) (int, error) {
+	c.mu.Lock()
+	finished := c.finished
+	c.mu.Unlock()
+	if finished {
+		return 0, io.EOF
+	}
+	return c.conn.Read(p)
+}
+
+func (c *keptOpen) SetReadDeadline(t time.Time) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.finished {
+		return net.ErrClosed
+	}
+	return c.conn.SetReadDeadline(t)
+}
+
+func (c *keptOpen) SetDeadline(t time.Time) error {
+	return errors.Join(c.SetReadDeadline(t), c.SetWriteDeadline(t))
 }
 
 // pipeConn is a server's connection as a relay has it. It takes only its addresses from the real one, and has no deadlines.
