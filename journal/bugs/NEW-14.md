@@ -10,13 +10,17 @@ The node lets go of the bytes that it holds back once the server has been silent
 
 ## Fix
 
-It is open, and we see no sound fix. To hold those bytes for good would keep the last message of many binary streams from the guest, for as long as the server is silent.
-To hold them only if they match the key's start would let a guest test its guesses, one byte at a time.
+Those bytes are now held until more come or the answer ends, however long that takes. To hold them only if they matched the key's start would let a guest test its guesses, one byte at a time.
+So that binary streams wait less often, a byte that is not ASCII now ends what is held, unless a secret has such a byte.
+The head of an answer is now sent at once. Without that, an answer that broke while its whole body was held sometimes lost its head too, which `TestABrokenResponseIsBrokenForTheGuest` showed in one run of twenty.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./internal/sandbox/headerproxy -run TestAQuoteThatStalls
+    go test ./internal/sandbox/headerproxy -run 'TestAQuoteThatStalls|TestWhatIsHeldBack'
+
+The second test demanded that the bytes be let go after a second. It now demands that a right guess and a wrong one both wait until the answer ends.
 
 ## Cost
 
-None.
+If a stream from a host with egress headers pauses after a printable character, up to 256 bytes (more for a longer secret) reach the guest only when it goes on. A protocol in which the server then waits for the guest would hang.
+Lines, events, JSON objects, WebSocket messages and whole answers do not wait.

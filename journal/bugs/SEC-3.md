@@ -28,7 +28,7 @@ Each request with a body, such as a call of a model, costs a new connection and 
 ## Review
 
 A second engineer saw both reproductions fail with the old code. Values in the clear were judged wrongly in both directions, which is [NEW-12](NEW-12.md), and is mended.
-A quote that stalls is [NEW-14](NEW-14.md), and is open. Nothing can protect a secret of under 6 bytes from a host that echoes, since the break itself confirms a guess.
+A quote that stalls is [NEW-14](NEW-14.md), which has since been fixed. Nothing can protect a secret of under 6 bytes from a host that echoes, since the break itself confirms a guess.
 
 Both changed tests are as strict as before. The replacement still demands that a `POST` with no body keeps its connection, and `TestARequestIsWrittenAfresh` still compares every header.
 

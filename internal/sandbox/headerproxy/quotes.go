@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 )
 
 // A server may quote a request's key, as many do in an error. This file breaks such an answer off before the guest has any of the key.
@@ -17,13 +16,12 @@ import (
 // depend on the secret. If only what matched its start were held, a guest could have its guesses echoed, watch which
 // of them were delayed, and learn the secret byte by byte. So all the last bytes that could be part of any key are held.
 // An event, a line or a JSON value ends in a byte that cannot, and so passes at once.
+// What is held stays held however long the server is silent, since the silence may be in the middle of a quote.
 const (
 	// minSecret is the length of the shortest secret that is looked for. A shorter one would turn up by chance.
 	minSecret = 6
 	// holdUnit is what the most that is held is a multiple of, so that it does not show a secret's length.
 	holdUnit = 256
-	// holdTimeout is how long a server must be silent before the held bytes are let go. It is a judgement.
-	holdTimeout = time.Second
 	// notInKeys has the printable bytes that keys seldom have.
 	notInKeys = `"<>[]{}`
 )
@@ -35,7 +33,7 @@ type quoteWatch struct {
 	secrets []string
 	// reach is at least the length of the longest secret.
 	reach int
-	// unusual is set if a secret has a byte of notInKeys.
+	// unusual is set if a secret has a byte that keys seldom have.
 	unusual bool
 	// found is called for an answer that is broken off.
 	found func()
@@ -48,11 +46,13 @@ func newQuoteWatch(secrets []string, found func()) *quoteWatch {
 		if secret = strings.TrimSpace(secret); len(secret) >= minSecret {
 			q.secrets = append(q.secrets, secret)
 			q.reach = max(q.reach, (len(secret)/holdUnit+1)*holdUnit)
-			q.unusual = q.unusual || strings.ContainsAny(secret, notInKeys)
+			q.unusual = q.unusual || slices.ContainsFunc([]byte(secret), isUnusual)
 		}
 	}
 	return q
 }
+
+func isUnusual(b byte) bool { return b > '~' || strings.IndexByte(notInKeys, b) >= 0 }
 
 func (q *quoteWatch) isIn(text []byte) bool {
 	return slices.ContainsFunc(q.secrets, func(secret string) bool { return bytes.Contains(text, []byte(secret)) })
@@ -73,7 +73,7 @@ func (q *quoteWatch) isInHeader(h http.Header) bool {
 func (q *quoteWatch) mayBeginQuote(text []byte) (n int) {
 	for _, b := range slices.Backward(text) {
 		control := b < ' ' && b != '\t'
-		if n == q.reach || control || !q.unusual && strings.IndexByte(notInKeys, b) >= 0 {
+		if n == q.reach || control || !q.unusual && isUnusual(b) {
 			break
 		}
 		n++
@@ -111,6 +111,10 @@ func (g interimGuard) WriteHeader(status int) {
 	if status >= http.StatusOK || !g.watch.isInHeader(g.Header()) {
 		g.ResponseWriter.WriteHeader(status)
 	}
+	// ReverseProxy sends the head from a timer, which loses the race with a body that breaks while all of it is held back.
+	if status >= http.StatusOK {
+		_ = http.NewResponseController(g.ResponseWriter).Flush() // If the guest has gone, the next write fails too.
+	}
 }
 
 // watchedBody gives an answer's body, or errQuoted in place of the part that has a secret.
@@ -125,14 +129,7 @@ type watchedBody struct {
 	// the next. Those from cleared on are held back. Invariant: given <= cleared <= len(window).
 	window         []byte
 	given, cleared int
-	// reading is set while a read into the room after window is in progress, and gives its result.
-	reading chan readResult
-	err     error
-}
-
-type readResult struct {
-	n   int
-	err error
+	err            error
 }
 
 // readSize is the most that is read from the server at a time.
@@ -150,51 +147,23 @@ func (b *watchedBody) Read(p []byte) (int, error) {
 	return n, nil
 }
 
-// advance reads more, or lets go of what is held if the server is silent. A quote that goes on after that is still found.
+// advance drops all of the window that a quote cannot begin in, reads more, searches it, and clears as much as it can.
 //
 // Preconditions: b.given == b.cleared.
 func (b *watchedBody) advance() {
-	if b.reading == nil {
-		b.beginRead()
-	}
-	var silence <-chan time.Time
-	if b.cleared < len(b.window) {
-		silence = time.After(holdTimeout)
-	}
-	select {
-	case got := <-b.reading:
-		b.reading = nil
-		b.take(got)
-	case <-silence:
-		b.cleared = len(b.window)
-	}
-}
-
-// beginRead drops all of the window that a quote cannot begin in, and starts a read. Close ends that.
-func (b *watchedBody) beginRead() {
 	dropped := max(0, len(b.window)-b.watch.reach)
 	b.window = slices.Grow(b.window[:copy(b.window, b.window[dropped:])], readSize)
 	b.given -= dropped
 	b.cleared -= dropped
-	room := b.window[len(b.window):][:readSize]
-	result := make(chan readResult, 1)
-	b.reading = result
-	go func() {
-		n, err := b.ReadCloser.Read(room)
-		result <- readResult{n, err}
-	}()
-}
-
-// take searches what a read has brought, and clears as much as it can.
-func (b *watchedBody) take(got readResult) {
 	before := len(b.window)
-	b.window = b.window[:before+got.n]
-	b.err = got.err
+	n, err := b.ReadCloser.Read(b.window[before:][:readSize])
+	b.window = b.window[:before+n]
+	b.err = err
 	switch {
-	case b.watch.isIn(b.window) || got.err == io.EOF && b.watch.isInHeader(b.resp.Trailer):
+	case b.watch.isIn(b.window) || err == io.EOF && b.watch.isInHeader(b.resp.Trailer):
 		b.watch.found()
 		b.err = errQuoted
-	case got.err == io.EOF:
+	case err == io.EOF:
 		b.cleared = len(b.window)
 	default:
 		open := len(b.window)

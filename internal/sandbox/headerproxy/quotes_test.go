@@ -8,8 +8,6 @@ import (
 	"testing/iotest"
 	"testing/synctest"
 	"time"
-
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 func TestNoPartOfAnAnswerMayQuoteTheKey(t *testing.T) {
@@ -66,13 +64,15 @@ func TestAQuoteIsFoundWhereverItIsSplit(t *testing.T) {
 
 // The delay of a right guess at the key's start must be that of a wrong one.
 func TestWhatIsHeldBackDoesNotDependOnTheSecret(t *testing.T) {
+	const silence = time.Hour
 	for sent, want := range map[string]time.Duration{
-		"the-": holdTimeout, "abc-": holdTimeout, "data: the-\n\n": 0, `{"a":1}`: 0,
-		"\x81\x04ping": 0, "\x81\x7e\x00\x7e" + strings.Repeat("a", 126): 0, "\x81\x07the-": holdTimeout,
+		"the-": silence, "abc-": silence, "data: the-\n\n": 0, `{"a":1}`: 0, "binary\xff": 0,
+		"\x81\x04ping": 0, "\x81\x7e\x00\x7e" + strings.Repeat("a", 126): 0, "\x81\x07the-": silence,
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			from, server := io.Pipe()
 			defer server.Close()
+			defer time.AfterFunc(silence, func() { server.Close() }).Stop()
 			body := watched(from)
 			if sent[0] == 0x81 {
 				body.frames = new(frameCounter)
@@ -89,15 +89,12 @@ func TestWhatIsHeldBackDoesNotDependOnTheSecret(t *testing.T) {
 }
 
 func TestAQuoteThatStallsGivesNoneOfTheKey(t *testing.T) {
-	if knownbug.Open(t, "NEW-14") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		from, server := io.Pipe()
 		go func() {
 			defer server.Close()
 			io.WriteString(server, "the-ke")
-			time.Sleep(2 * holdTimeout)
+			time.Sleep(time.Hour)
 			io.WriteString(server, "y")
 		}()
 		if got, _ := io.ReadAll(watched(from)); len(got) > 0 {
