@@ -11,7 +11,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/token"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // revokedIDs is what a router has read from the registry. A router on a clock of its own cannot share the registry's client.
@@ -22,9 +21,6 @@ func (revokedIDs) Identity() string { return "cluster" }
 func (ids revokedIDs) Revoked(context.Context, int64) ([]string, int64, error) { return ids, 1, nil }
 
 func TestARouterWithASlowClockRefusesARevokedToken(t *testing.T) {
-	if knownbug.Open(t, "NEW-90") {
-		return
-	}
 	r, ctx := start(t)
 	must(r.Join(ctx, actor.Node{Holder: ann, Machine: "this"}, time.Minute))
 	admin := token.Grant{Scope: token.ScopeAdmin}

@@ -48,8 +48,9 @@ func (t machineTime) mayShareClock(other machineTime) bool {
 	return t.Machine == other.Machine || t.Host == other.Host || t.Kernel == other.Kernel
 }
 
-// forgetExpired returns the writes that keep the lists of tokens and revocations from growing with the cluster's age.
-// To forget a revocation too soon makes its token work again, so the clocks of two machines must agree that it has expired.
+// forgetExpired returns the writes that keep the list of tokens from growing with the cluster's age.
+// A token that is forgotten can no longer be revoked, so the clocks of two machines must agree that it has expired.
+// A revocation is never forgotten. Only a router's own clock would then refuse its token, and that clock may be slow.
 func (ts Tokens) forgetExpired(ctx context.Context) ([]*pb.RequestOp, error) {
 	s := ts.r.session.Load()
 	if s == nil {
@@ -69,7 +70,7 @@ func (ts Tokens) forgetExpired(ctx context.Context) ([]*pb.RequestOp, error) {
 		return ops, err
 	}
 	horizon := min(token.ForgetHorizon(own.Time), token.ForgetHorizon(other.Time))
-	return append(ops, delSpan(span{tokenPrefix, tokenPrefix + horizon}), delSpan(span{revokedPrefix, revokedPrefix + horizon})), nil
+	return append(ops, delSpan(span{tokenPrefix, tokenPrefix + horizon})), nil
 }
 
 // Put notes a token, so that it can be listed and revoked.

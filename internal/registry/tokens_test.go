@@ -12,25 +12,31 @@ import (
 	"github.com/torpor-dev/torpor/internal/auth/token"
 )
 
-// REG-12. By this machine's clock, the revoked token expired two days ago.
-func TestARevocationIsForgottenOnlyWhenTwoMachinesAgree(t *testing.T) {
+// REG-12. By this machine's clock, both tokens expired two days ago.
+func TestATokenIsForgottenOnlyWhenTwoMachinesAgreeAndARevocationNever(t *testing.T) {
 	r, ctx := start(t)
 	must(r.Join(ctx, actor.Node{Holder: ann, Machine: "this"}, time.Minute))
 	admin := token.Grant{Scope: token.ScopeAdmin}
 	id := must(admin.Child(token.ScopeAdmin, "", time.Now().Add(-48*time.Hour))).ID()
 	must(r.txn(ctx, &pb.TxnRequest{Success: do(put(tokenPrefix+id, nil))}))
-	check(r.Tokens().Revoke(ctx, id))
+	revoked := must(admin.Child(token.ScopeAdmin, "", time.Now().Add(-48*time.Hour))).ID()
+	must(r.txn(ctx, &pb.TxnRequest{Success: do(put(tokenPrefix+revoked, nil))}))
+	check(r.Tokens().Revoke(ctx, revoked))
 
-	revokedAfter := func(last machineTime) []string {
+	notedAfter := func(last machineTime) []string {
 		must(r.txn(ctx, &pb.TxnRequest{Success: do(put(tokenTimeKey, encodeJSON(last)))}))
 		check(r.Tokens().Put(ctx, Token{Grant: must(admin.Child(token.ScopeRead, "", time.Time{}))}))
-		return first(r.Tokens().Revoked(ctx, 0))
+		equal(t, "the revocations", first(r.Tokens().Revoked(ctx, 0)), []string{revoked})
+		if one(must(r.read(ctx, get(tokenPrefix+id))), 0) == nil {
+			return nil
+		}
+		return []string{id}
 	}
-	equal(t, "with only this machine's word", revokedAfter(machineTime{Machine: "this", Time: time.Now()}), []string{id})
-	equal(t, "against another's word", revokedAfter(machineTime{Machine: "other", Time: time.Now().Add(-72 * time.Hour)}), []string{id})
+	equal(t, "with only this machine's word", notedAfter(machineTime{Machine: "this", Time: time.Now()}), []string{id})
+	equal(t, "against another's word", notedAfter(machineTime{Machine: "other", Time: time.Now().Add(-72 * time.Hour)}), []string{id})
 	host := must(os.Hostname())
 	kernel := strings.TrimSpace(string(must(os.ReadFile("/proc/sys/kernel/random/boot_id"))))
-	equal(t, "with the word of another node of `torpor up`", revokedAfter(machineTime{"other", time.Now(), host, "earlier"}), []string{id})
-	equal(t, "with the word of another container", revokedAfter(machineTime{"other", time.Now(), "other", kernel}), []string{id})
-	equal(t, "with another's word", len(revokedAfter(machineTime{Machine: "other", Time: time.Now()})), 0)
+	equal(t, "with the word of another node of `torpor up`", notedAfter(machineTime{"other", time.Now(), host, "earlier"}), []string{id})
+	equal(t, "with the word of another container", notedAfter(machineTime{"other", time.Now(), "other", kernel}), []string{id})
+	equal(t, "with another's word", len(notedAfter(machineTime{Machine: "other", Time: time.Now()})), 0)
 }

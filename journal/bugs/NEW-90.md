@@ -1,6 +1,6 @@
 # NEW-90. A router whose clock is more than a day slow accepts a revoked token that has expired
 
-This bug is open. It is what [REG-12](REG-12.md) left.
+It is what [REG-12](REG-12.md) left.
 
 ## How it showed
 
@@ -8,16 +8,20 @@ A token was revoked, and expired two days ago. A router whose clock was three da
 
 ## Cause
 
-The registry forgets a revocation a day after its token has expired, if two machines agree on the time. From then on only the router's own clock refuses the token.
+The registry forgot a revocation a day after its token had expired, if two machines agreed on the time. From then on only the router's own clock refused the token.
 
 ## Fix
 
-None has been tried. Routers could refuse all that expires before the last horizon, but one jump of a whole cluster's clocks would then lock out every token with a `ttl` until that date.
+Neither the registry nor a router forgets a revocation any more. That was already so for tokens that never expire, and for a cluster on one machine.
+Routers could instead have refused all that expires before the last horizon, but one jump of a whole cluster's clocks would then lock out every token with a `ttl` until that date.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./internal/registry -run TestARouterWithASlowClockRefusesARevokedToken
+    go test ./internal/registry -run 'TestARouterWithASlowClock|TestATokenIsForgottenOnly'
+    go test ./internal/auth/token -run 'TestARouterForgetsNoRevocation|TestRevocationsOutlast'
+
+The last three replace tests that demanded the forgetting. The rule that two machines must agree is still tested, on the notes of tokens.
 
 ## Cost
 
-None.
+Each revocation takes about 100 bytes for good, in the registry and on each router. Only an admin can make one.

@@ -15,8 +15,8 @@ A router drops a revocation only once the registry has dropped it. The service c
 
 ## Test
 
-    go test ./internal/registry -run 'TestOneFastClockUndoesNoRevocation|TestARevocationIsForgottenOnlyWhenTwoMachinesAgree'
-    go test ./internal/auth/token -run TestARouterForgetsOnly
+    go test ./internal/registry -run 'TestOneFastClockUndoesNoRevocation|TestATokenIsForgottenOnly'
+    go test ./internal/auth/token -run TestARouterForgetsNoRevocation
 
 ## Cost
 
@@ -31,3 +31,4 @@ The reproduction is unchanged, but its client has not joined, and so would forge
 
 One case is left. A router whose clock is more than a day slow takes an expired token even if that was revoked, once the revocation has been forgotten. It takes any other expired token too. This is [NEW-90](NEW-90.md).
 Routers could refuse all that expires before the last horizon, but then one jump of a whole cluster's clocks would lock out every token with a `ttl` until that date.
+It has since been fixed: no revocation is forgotten, and the two machines now agree only on the notes of tokens.

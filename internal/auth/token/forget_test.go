@@ -3,6 +3,7 @@ package token
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -14,12 +15,15 @@ func (listed) Identity() string { return "cluster" }
 func (l listed) Revoked(context.Context, int64) ([]string, int64, error) { return l, 1, nil }
 
 // REG-12. This router's clock may be the fast one, and may be set right later.
-func TestARouterForgetsOnlyTheRevocationsThatTheRegistryHasDropped(t *testing.T) {
-	past := idAt(time.Now().Add(-72 * time.Hour))
-	r := newRevocations(listed{past + "kept"})
-	r.add([]string{past + "kept", past + "dropped"})
-	r.forget(t.Context())
-	if len(r.ids) != 1 || !r.ids[past+"kept"] {
-		t.Errorf("the router has %v", r.ids)
-	}
+func TestARouterForgetsNoRevocation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		id := idAt(time.Now().Add(-72 * time.Hour))
+		r := newRevocations(listed{})
+		r.add([]string{id})
+		go r.run(t.Context())
+		time.Sleep(3 * time.Hour)
+		if r.checkGrant(Grant{Lineage: []string{id}}, time.Now()) == nil {
+			t.Error("the router has forgotten a revocation")
+		}
+	})
 }

@@ -142,6 +142,6 @@ func idAt(t time.Time) string {
 	return fmt.Sprintf("%09x", t.Unix())
 }
 
-// ForgetHorizon returns the id below which tokens may be forgotten, revoked or not. They expired a day ago, so even a
+// ForgetHorizon returns the id below which tokens need no longer be listed. They expired a day ago, so even a
 // router whose clock is slow by less than that does not accept them.
 func ForgetHorizon(now time.Time) string { return idAt(now.Add(-24 * time.Hour)) }

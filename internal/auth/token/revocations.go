@@ -2,7 +2,6 @@ package token
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -20,8 +19,6 @@ const (
 	freshFor = 5 * time.Second
 	// graceFor is how long it lets the requests in progress go on.
 	graceFor = time.Minute
-	// forgetEvery is the time between searches for revocations that have outlived their tokens.
-	forgetEvery = time.Hour
 )
 
 var errStale = actor.Errorf(actor.NotDelivered,
@@ -157,39 +154,13 @@ func (r *revocations) endInvalid(now time.Time) {
 	}
 }
 
-// forget drops the revocations that have expired by this router's clock, which may be wrong, only if the registry has dropped them too.
-func (r *revocations) forget(ctx context.Context) {
-	horizon := ForgetHorizon(time.Now())
-	r.mu.Lock()
-	expired := maps.Clone(r.ids)
-	r.mu.Unlock()
-	maps.DeleteFunc(expired, func(id string, _ bool) bool { return id >= horizon })
-	if len(expired) == 0 {
-		return
-	}
-	kept, _, err := r.registry.Revoked(ctx, 0)
-	if err != nil {
-		return
-	}
-	for _, id := range kept {
-		delete(expired, id)
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	maps.DeleteFunc(r.ids, func(id string, _ bool) bool { return expired[id] })
-}
-
 func (r *revocations) keepFresh(ctx context.Context) {
 	var revision int64
 	tick := time.Tick(refreshEvery)
-	forget := time.Tick(forgetEvery)
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-forget:
-			r.forget(ctx)
-			continue
 		case <-r.refreshWanted:
 		case <-tick:
 			r.mu.Lock()

@@ -141,7 +141,7 @@ func TestChecksCostTheRegistryNothing(t *testing.T) {
 	})
 }
 
-func TestRevocationsGoOnlyAfterTheirTokens(t *testing.T) {
+func TestRevocationsOutlastTheirTokens(t *testing.T) {
 	story(t, func(t *testing.T, a *Authority, _ *ledger, want func(Grant, actor.Code)) {
 		grants := []Grant{issue(t, "a", time.Now().Add(time.Hour)), issue(t, "b", time.Now().Add(100*time.Hour)), issue(t, "c", time.Time{})}
 		for _, g := range grants {
@@ -153,7 +153,7 @@ func TestRevocationsGoOnlyAfterTheirTokens(t *testing.T) {
 		}
 		a.revoked.mu.Lock()
 		defer a.revoked.mu.Unlock()
-		if len(a.revoked.ids) != 2 {
+		if len(a.revoked.ids) != len(grants) {
 			t.Errorf("it keeps %v", a.revoked.ids)
 		}
 	})
