@@ -50,6 +50,10 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-13](NEW-13.md): A guest could redirect its caller's API key to any host.
 - [NEW-14](NEW-14.md): A quote of a secret that stalls for a second gives the guest its first part.
 - [NEW-15](NEW-15.md): A stranger's large heads had a bystander's signed URLs cut off.
+- [NEW-170](NEW-170.md): Before Linux 6.10, a sentry that was taken over could make a thread of the node wait for good.
+- [NEW-171](NEW-171.md): One token's flood of lists had another's lists refused on a full router.
+- [NEW-172](NEW-172.md): Each E2B stream could hold 48 KiB that was not counted.
+- [NEW-173](NEW-173.md): A guest was refused lookups while others had used up the budget for connections.
 - [NEW-20](NEW-20.md): A guest whose server dies between two requests can be saved just before it exits.
 - [NEW-21](NEW-21.md): Actors under holds can fill a node with their sandboxes, and keep wakes out until the holds end.
 - [NEW-40](NEW-40.md): An idle registry passed the check after a copy of it had worked, and its actors could not be woken.
