@@ -56,21 +56,21 @@ type incarnation struct {
 	lastSavedFrom time.Time
 
 	// The remaining fields belong to the actor's goroutine.
-	rec            actor.Record  // rec is the record as of this node's latest step.
-	epoch          actor.Epoch   // epoch is that of the next request. The registry hears of it with that request.
-	dueAt          time.Time     // dueAt is when the next checkpoint is due. It is zero if no promise calls for one.
-	dirty          bool          // dirty is set if the instance differs from the last cut, or if that cut was not saved.
-	save           *save         // save is the one in progress, or nil.
-	savedAt        time.Time     // savedAt is the time of the latest commit.
-	lastSaveErr    error         // lastSaveErr is set if the last save failed.
-	retryAt        time.Time     // retryAt is when a failed save may be tried again.
-	warnedAt       time.Time     // warnedAt is when a failed save was last logged.
-	durable        *tracing.Span // durable is the span of a request that waits for the next cut.
-	halted         bool          // halted is set once a reboot has halted the instance.
-	rebooted       bool          // rebooted is set once that reboot has been committed.
-	outboundCalls  outboundCalls
-	loweringFailed bool // loweringFailed is as in lifecycle.Incarnation.
-	calls          lifecycle.Calls
+	rec              actor.Record  // rec is the record as of this node's latest step.
+	epoch            actor.Epoch   // epoch is that of the next request. The registry hears of it with that request.
+	dueAt            time.Time     // dueAt is when the next checkpoint is due. It is zero if no promise calls for one.
+	dirty            bool          // dirty is set if the instance differs from the last cut, or if that cut was not saved.
+	save             *save         // save is the one in progress, or nil.
+	savedAt          time.Time     // savedAt is the time of the latest commit.
+	lastSaveErr      error         // lastSaveErr is set if the last save failed.
+	retryAt          time.Time     // retryAt is when a failed save may be tried again.
+	warnedAt         time.Time     // warnedAt is when a failed save was last logged.
+	durable          *tracing.Span // durable is the span of a request that waits for the next cut.
+	halted           bool          // halted is set once a reboot has halted the instance.
+	rebooted         bool          // rebooted is set once that reboot has been committed.
+	outboundCalls    outboundCalls
+	loweringFailedAt time.Time // loweringFailedAt is when the guest last could not be lowered while it waited.
+	calls            lifecycle.Calls
 	// gaveWay is set once the guest has been put to sleep between two calls, to make room.
 	gaveWay bool
 	// callsUntil is the limit of the calls of an actor that has come back from such a sleep. Its next request clears it.

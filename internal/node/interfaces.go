@@ -111,6 +111,8 @@ type Instance interface {
 	// If ctx ends first, Lower stops soon. After an error the instance is still usable, and Rung says where it is.
 	// A Thaw, a Continue, a Fill or a Close may overlap a Lower, and ends it.
 	Lower(ctx context.Context, to schedule.Rung) error
+	// Unload is Lower to schedule.Parked, but writes no image. The guest's pages come back from its cuts.
+	Unload(ctx context.Context) error
 	// Fill brings into RAM all that the guest is likely to need: its memory, and the files that it has been using.
 	// It needs no worker, and works on any rung, for a frozen or a running instance. It leaves the instance on schedule.Frozen.
 	// A Thaw may overlap it. The priority class of ctx says how urgent it is.

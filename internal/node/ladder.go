@@ -48,7 +48,7 @@ func (m *move) starts() bool { return m != nil && m.instance == nil }
 
 // memoryState is what a localActor knows of its instance's memory. It is reset with each new instance.
 type memoryState struct {
-	// partial is set if the instance was restored from packs, and has not been filled since. Some of its pages are only there.
+	// partial is set if the instance was restored from packs or unloaded, and has not been filled since. Some of its pages are only there.
 	partial bool
 	// filled is set from a fill until the instance is next lowered.
 	filled bool
@@ -142,7 +142,7 @@ func (a *localActor) launch(m *move, work func(context.Context) error) {
 	}()
 }
 
-// lower begins to compress or park the instance.
+// lower begins to compress, park or unload the instance.
 func (a *localActor) lower(kind schedule.Move, priority iopriority.Class) {
 	m := &move{kind: kind, instance: a.instance, before: a.instance.Resident()}
 	if a.instance.Rung() == schedule.Frozen {
@@ -151,8 +151,13 @@ func (a *localActor) lower(kind schedule.Move, priority iopriority.Class) {
 	a.memory.filled = false
 	// An instance that has all its memory is not filled unasked, only to be lowered again.
 	a.memory.costly = a.memory.costly && a.memory.partial
+	a.memory.partial = a.memory.partial || kind == schedule.Unload
 	a.launch(m, func(ctx context.Context) error {
-		return m.instance.Lower(iopriority.With(ctx, priority), kind.Target())
+		ctx = iopriority.With(ctx, priority)
+		if kind == schedule.Unload {
+			return m.instance.Unload(ctx)
+		}
+		return m.instance.Lower(ctx, kind.Target())
 	})
 }
 
@@ -246,7 +251,7 @@ func (a *localActor) endLowering(m *move) {
 	}
 	if m.err != nil && !m.cancelled && a.stopped() {
 		a.log.Warn("could not lower the waiting guest, so it stays in RAM", "error", m.err)
-		a.inc.loweringFailed = true
+		a.inc.loweringFailedAt = time.Now()
 	}
 	if m.err != nil || a.instance.Rung() != m.kind.Target() {
 		return

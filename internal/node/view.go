@@ -176,7 +176,7 @@ func (inc *incarnation) factsLocked(f *lifecycle.Facts) *lifecycle.Incarnation {
 		UnsavedAt:        inc.oldestUnsavedLocked(),
 		Awaited:          inc.awaited,
 		SaveFailed:       inc.lastSaveErr != nil,
-		LoweringFailed:   inc.loweringFailed,
+		LoweringFailed:   !f.ReachedOrSetAlarm(inc.loweringFailedAt.Add(lifecycle.LoweringRetry)),
 		RetryAt:          inc.retryAt,
 	}
 	for x := range inc.exchanges {

@@ -74,6 +74,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-90](NEW-90.md): A router whose clock is more than a day slow accepts a revoked token that has expired.
 - [NEW-91](NEW-91.md): With two machines, or five store servers, an old registry can pass a node's check.
 - [NEW-92](NEW-92.md): A new actor of a snapshot or a warm template takes a limit below what its /dev/shm holds.
+- [NEW-100](NEW-100.md): Actors that took turns in RAM took their node past its bound.
 - [OPS-1](OPS-1.md): A node that started before its disk was mounted overwrote what was on that disk.
 - [OPS-2](OPS-2.md): One start on an old copy of the store destroyed the newer data in the real store.
 - [OPS-3](OPS-3.md): A change of secret on a copy of the store threw away the only secret of the real one.

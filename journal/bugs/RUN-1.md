@@ -47,8 +47,4 @@ Sandboxes under real holds can still fill a node, which is [NEW-21](NEW-21.md).
 `TestNodeKeepsItsBounds` failed in one whole run of two, with 513 MiB of 512. We then ran it four times each on the old code and the new. The old code peaked at 422 to 448 MiB.
 The new one peaked at 413 to 429 in three runs, and at 549 in the one run in which it set an actor aside.
 
-So a guest whose request was only slow had to step aside, and by all signs came back beside the next one. Its turn was 8 s, wake included, and only 3 s once its header was out.
-A turn now lasts longer for as long as a request is in progress, and by 15 s if it is the first after a wake. `TestARequestThatIsOnlySlowIsNotSetAside` shows the second part.
-
-A request that outlasts that turn can still take the node past its bound, as docs/architecture.md says of any actor that comes back.
-The cost is that a wake can wait 10 s longer behind a request that hangs. The model's slowest wake rose from 35 s to 40 s.
+A longer first turn made that rarer, and `TestARequestThatIsOnlySlowIsNotSetAside` keeps it so. [NEW-100](NEW-100.md) has the causes, and their fix.

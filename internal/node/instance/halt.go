@@ -70,6 +70,7 @@ func (haltedInstance) Rung() schedule.Rung { return schedule.Frozen }
 func (haltedInstance) Lower(context.Context, schedule.Rung) error {
 	return errors.New("the guest is halted")
 }
+func (haltedInstance) Unload(context.Context) error       { return errors.New("the guest is halted") }
 func (haltedInstance) Fill(context.Context) error         { return nil }
 func (inst haltedInstance) Footprint(schedule.Rung) int64 { return inst.Resident() }
 func (haltedInstance) DiskBytes() int64                   { return 0 }

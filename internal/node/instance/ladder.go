@@ -47,6 +47,23 @@ func (inst *instance) Rung() schedule.Rung {
 
 // Lower implements node.Instance.
 func (inst *instance) Lower(ctx context.Context, to schedule.Rung) error {
+	dir := ""
+	if to == schedule.Parked {
+		dir = inst.rungs.dir
+		if dir == "" {
+			return errors.New("this node has no folder for parked guests")
+		}
+	}
+	return inst.lower(to, func() error { return inst.sandbox.Lower(ctx, dir) })
+}
+
+// Unload implements node.Instance.
+func (inst *instance) Unload(ctx context.Context) error {
+	return inst.lower(schedule.Parked, func() error { return inst.sandbox.Unload(ctx) })
+}
+
+// lower puts the guest on a rung. free takes its memory from the sandbox.
+func (inst *instance) lower(to schedule.Rung, free func() error) error {
 	r := &inst.rungs
 	r.mu.Lock()
 	from := r.rung
@@ -55,15 +72,8 @@ func (inst *instance) Lower(ctx context.Context, to schedule.Rung) error {
 	if to <= from {
 		return nil
 	}
-	dir := ""
-	if to == schedule.Parked {
-		dir = r.dir
-		if dir == "" {
-			return errors.New("this node has no folder for parked guests")
-		}
-	}
 	defer inst.countFaults()
-	if err := inst.sandbox.Lower(ctx, dir); err != nil {
+	if err := free(); err != nil {
 		return fmt.Errorf("lower the guest to the rung %s: %w", to, err)
 	}
 	usage := inst.sandbox.Usage()

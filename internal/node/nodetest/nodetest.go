@@ -195,6 +195,9 @@ func (in *Instance) Lower(ctx context.Context, to schedule.Rung) error {
 	return nil
 }
 
+// Unload implements node.Instance.
+func (in *Instance) Unload(ctx context.Context) error { return in.Lower(ctx, schedule.Parked) }
+
 // Fill implements node.Instance.
 func (in *Instance) Fill(ctx context.Context) error {
 	in.rung.Store(uint32(schedule.Frozen))

@@ -26,6 +26,9 @@ const (
 	// If its save or its lowering is stuck, it stays for mostAside.
 	leastAside = time.Second
 	mostAside  = time.Minute
+
+	// LoweringRetry is how long a waiting guest stays in RAM after its lowering has failed. Others may be waiting for that RAM.
+	LoweringRetry = 30 * time.Second
 )
 
 // SetAside notes that the stopped guest is to be saved, and then lowered by a move. That lasts until it is continued.
@@ -38,6 +41,7 @@ func (t *Turns) SetAside(move schedule.Move, now time.Time) {
 func (t *Turns) StepAside(move schedule.Move, now time.Time) {
 	t.SetAside(move, now)
 	t.SteppedAside = true
+	t.LoweredAt = time.Time{}
 }
 
 // mayStepAside reports whether the guest could be stopped and lowered, whatever it is doing.
@@ -47,7 +51,7 @@ func (f *Facts) mayStepAside() bool {
 
 // ShouldStepAside reports whether the scheduler wants the RAM of a guest that is not quiet, or cannot wait for it to stay so.
 func (f *Facts) ShouldStepAside() bool {
-	return f.Turn.StepAside && f.Move.Lowers() && !f.Turns.SteppedAside && f.mayStepAside()
+	return f.Turn.StepAside && f.Move.Lowers() && f.mayStepAside() && !f.StaysAside()
 }
 
 // StaysAside reports whether a guest that has stepped aside must not run yet, whatever comes for it.
@@ -59,9 +63,11 @@ func (f *Facts) StaysAside() bool {
 	return t.LoweredAt.IsZero() || !f.ReachedOrSetAlarm(t.LoweredAt.Add(leastAside))
 }
 
-// OwedTurn reports whether a guest has work that it cannot do, because it has stepped aside. Its holds do not end meanwhile.
+// OwedTurn reports whether a guest has work that it cannot do, because it has stepped aside or waits for RAM. Its holds do not end meanwhile.
 func (f *Facts) OwedTurn() bool {
-	return f.Stopped() && f.Turns.SteppedAside && !f.Turns.RunnableAt.IsZero()
+	turnHasCome := f.isAside() && f.Order == schedule.Run
+	keptOut := f.Turns.SteppedAside || f.Turn.Withheld || turnHasCome
+	return f.Stopped() && keptOut && !f.Turns.RunnableAt.IsZero()
 }
 
 // goesDown reports whether a guest that has been set aside is still to be saved and lowered.

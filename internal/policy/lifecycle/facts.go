@@ -131,7 +131,7 @@ type Incarnation struct {
 	Uploading   time.Time   // Uploading is when the upload in progress began. It is zero if there is none.
 	UploadEnded bool        // UploadEnded is set once that upload has succeeded or failed.
 	SaveFailed  bool        // SaveFailed is set if the last save failed.
-	// LoweringFailed is set if the guest could not be lowered while it waited.
+	// LoweringFailed is set if the guest could not be lowered while it waited, less than LoweringRetry ago.
 	LoweringFailed bool
 	RetryAt        time.Time // RetryAt is when a failed save may be tried again.
 }

@@ -11,6 +11,7 @@ import (
 //
 // Room is made for one waiter at a time, the claimant. It is by turns a wake, and an actor that comes back to its work.
 // So neither line keeps the other out, and the first wake in line waits for one turn of the other at most.
+// No time limit lets a waiter in without room: on a slow disk or processor, any such limit would be reached.
 //
 // These times are judgements.
 const (
@@ -21,11 +22,9 @@ const (
 	stayPerMiB = 10 * time.Millisecond
 	// answerStay is added while a request is in progress. That will most likely end soon, and free the RAM.
 	answerStay = 5 * time.Second
-	// firstAnswerStay takes its place in the first turn, which includes the wake.
-	// A return may take the node past its bound, so it is better to wait for a request that is only slow.
-	firstAnswerStay = 15 * time.Second
-	// A lowered actor for which no room has been made in returnAfter comes back as any busy actor may grow: past the bound.
-	returnAfter = 20 * time.Second
+	// The first turn of such an actor includes the wake, and lasts for at least firstAnswerStay.
+	// To step aside costs a save and a lowering, so it is better to wait for a request that is only slow.
+	firstAnswerStay = 17 * time.Second
 	// A line whose claimant has got no room in turnFor loses its turn.
 	turnFor = 30 * time.Second
 )
@@ -35,12 +34,11 @@ type crowd[K comparable] struct {
 	lasting []*entry[K]
 
 	// These fields count bytes of RAM.
-	held    int64 // The lasting actors hold this much, or will grow to it.
-	floor   int64 // They would hold this much if all were lowered that can be.
-	asleep  int64 // This part of floor belongs to those that could go to sleep instead.
-	aside   int64 // Those that have been lowered hold this much.
-	stuck   int64 // Those that cannot be lowered hold this much.
-	movable int64 // The others hold this much.
+	held   int64 // The lasting actors hold this much, or will grow to it.
+	floor  int64 // They would hold this much if all were lowered that can be.
+	asleep int64 // This part of floor belongs to those that could go to sleep instead.
+	aside  int64 // Those that have been lowered as far as they can be hold this much.
+	stuck  int64 // Those that cannot be lowered hold this much.
 
 	claimant *entry[K] // claimant is the waiter that room is being made for. It may be nil.
 	// reserved is the RAM that the line whose turn it is has claimed, and has yet to get.
@@ -73,7 +71,7 @@ func (e *entry[K]) held() int64 {
 
 // floor is the RAM that an awake actor would hold if it were lowered, as far as it can be.
 func (e *entry[K]) floor() int64 {
-	if e.Rung == Frozen && e.lowerable() {
+	if e.Rung != Parked && e.lowerable() {
 		return min(e.Bytes, e.Floor)
 	}
 	return e.held()
@@ -95,11 +93,9 @@ func (c *crowd[K]) countLasting(e *entry[K]) {
 		c.asleep += e.floor()
 	}
 	switch {
-	case e.Rung != Frozen:
+	case e.Rung == Parked:
 		c.aside += e.Bytes
-	case e.lowerable():
-		c.movable += e.Bytes
-	default:
+	case !e.lowerable():
 		c.stuck += e.Bytes
 	}
 }
@@ -147,7 +143,6 @@ func (t *Table[K]) chooseClaimant(c *tally[K], now time.Time) {
 	case returner != nil:
 		c.claimant = returner
 		c.reserved = returner.growth()
-		returner.claimedAt = cmp.Or(returner.claimedAt, now)
 	}
 }
 
@@ -159,7 +154,7 @@ func (t *Table[K]) firstInEachLine(c *tally[K], now time.Time) (wake, returner *
 		}
 		switch {
 		case e.ready() || e.Since.After(now):
-		case e.Awake && !e.SteppedAside && !e.deferred: // It was lowered while it was quiet, and comes back without a turn.
+		case e.Awake && !e.SteppedAside && !e.deferred: // It was lowered while it was quiet, and may yet find room without a turn.
 		case !e.Awake && t.cannotFit(c, e):
 		case e.returns():
 			if returner == nil || e.Since.Before(returner.Since) {
@@ -181,18 +176,30 @@ func (c *crowd[K]) reservedAgainst(e *entry[K]) int64 {
 	return c.reserved
 }
 
-// comesBackAnyway reports whether a lowered actor that does not fit gets a worker all the same, which takes the node past its bound.
-func (t *Table[K]) comesBackAnyway(c *tally[K], e *entry[K], now time.Time) bool {
-	e.lackedAt = cmp.Or(e.lackedAt, now)
-	e.deferred = e.deferred || c.wakeCrowdedOut
-	switch {
-	case !e.SteppedAside && !e.deferred:
-		return now.Sub(e.lackedAt) >= longWait
-	case e != c.claimant:
-		return false
+// mayComeBack reports whether the ith waiter, which is awake and lowered, has the RAM to go on. If it has not, it joins the line for a turn.
+func (t *Table[K]) mayComeBack(c *tally[K], i int, now time.Time) bool {
+	e := c.waiting[i]
+	// One that runs only for its timers takes little RAM. But it would keep out a claimant that has to run alone.
+	needsNoRoom := e.growth() == 0 && (e == c.claimant || !t.claimantNeedsAll(c))
+	if needsNoRoom || t.fits(c, i) || e == c.claimant && t.othersAreParked(e) {
+		return true
 	}
-	noMoreToFree := c.movable == 0 && t.crowdedOut(c, e)
-	return noMoreToFree && now.Sub(e.lackedAt) >= longWait || now.Sub(e.claimedAt) >= returnAfter
+	e.lackedAt = cmp.Or(e.lackedAt, now)
+	e.deferred = e.deferred || c.wakeCrowdedOut || now.Sub(e.lackedAt) >= longWait
+	return false
+}
+
+// claimantNeedsAll reports whether the claimant would not fit even if all the lasting actors were lowered.
+func (t *Table[K]) claimantNeedsAll(c *tally[K]) bool {
+	return c.claimant != nil && c.floor+c.claimant.need() > t.memory
+}
+
+// othersAreParked reports whether no RAM is left to free for an actor: all the others hold none, or only their sandboxes.
+func (t *Table[K]) othersAreParked(e *entry[K]) bool {
+	return !slices.ContainsFunc(t.entries, func(other *entry[K]) bool {
+		parked := other.Awake && other.Rung == Parked
+		return other != e && (other.hasWorker() || other.inRAM() && !parked)
+	})
 }
 
 // endClaim notes that the claimant has got its room.
@@ -217,7 +224,7 @@ func (t *Table[K]) makeWay(c *tally[K], now time.Time) {
 	lowerings := 0
 	for _, e := range c.lasting {
 		switch {
-		case e.turn.GiveWay || e.Rung != Frozen:
+		case e.turn.GiveWay || e.Rung == Parked || e == c.claimant:
 		case e.Moving.Lowers():
 			lowerings++
 			bytes -= e.held() - e.floor()
@@ -232,14 +239,22 @@ func (t *Table[K]) makeWay(c *tally[K], now time.Time) {
 		if bytes <= 0 || lowerings >= t.maxLowerings() {
 			return
 		}
-		e.step = Compressed
-		if c.disk+e.Bytes <= t.disk {
-			e.step = Parked
-		}
-		c.lower(e)
-		e.turn.StepAside = true
+		t.stepAside(c, e)
 		lowerings++
 		bytes -= e.held() - e.floor()
+	}
+}
+
+// stepAside has a busy actor stopped and parked. It is never only compressed, since that may free nothing, and takes more RAM at first.
+func (t *Table[K]) stepAside(c *tally[K], e *entry[K]) {
+	e.step = Parked
+	c.lower(e)
+	e.turn.StepAside = true
+	// The size of an image is not known for an actor that runs, so this assumes the worst.
+	c.disk += max(e.Bytes-e.toPark(), 0)
+	if c.disk > t.disk {
+		e.move = Unload
+		c.disk -= max(e.Bytes, e.toPark())
 	}
 }
 
@@ -260,11 +275,11 @@ func (t *Table[K]) sendToSleep(c *tally[K], now time.Time) (freed int64) {
 // hasStayed reports whether an actor has had its turn in RAM.
 func (e *entry[K]) hasStayed(now time.Time) bool {
 	stay := leastStay + stayPerMiB*time.Duration(e.Bytes>>20)
-	switch {
-	case e.Answering && e.returned:
+	if e.Answering {
 		stay += answerStay
-	case e.Answering:
-		stay += firstAnswerStay
+	}
+	if e.Answering && !e.returned {
+		stay = max(stay, firstAnswerStay)
 	}
 	return now.Sub(e.roseAt) >= stay
 }

@@ -66,7 +66,22 @@ func (m *model) step(table *Table[int], k int, now time.Time) {
 	}
 }
 
+// heldBy returns the RAM that the models hold, and how many of them have all their memory there.
+func heldBy(models []*model) (bytes int64, inRAM int) {
+	for _, m := range models {
+		if m == nil {
+			continue
+		}
+		bytes += m.Bytes
+		if m.Bytes > crowdFloor {
+			inRAM++
+		}
+	}
+	return bytes, inRAM
+}
+
 // Whatever the awake actors do, each new request is served in a bounded time, and each of them goes on with its work.
+// Only an actor that runs alone takes the node past its bound.
 func TestEveryActorGetsItsTurnInRAM(t *testing.T) {
 	const requests = 20
 	var slowestWake, slowestReturn time.Duration
@@ -111,6 +126,9 @@ func TestEveryActorGetsItsTurnInRAM(t *testing.T) {
 					table.Remove(k)
 					models[k] = nil
 				}
+			}
+			if held, inRAM := heldBy(models); held > crowdMemory && inRAM > 1 {
+				t.Fatalf("with seed %d, %d actors that are not lowered hold %d MiB", seed, inRAM, held/mib)
 			}
 		}
 		if len(models) < requests {
@@ -173,5 +191,55 @@ func TestARequestThatIsOnlySlowIsNotSetAside(t *testing.T) {
 	table.Plan(start.Add(20 * time.Second))
 	if !table.Turn("slow").StepAside {
 		t.Error("a request still keeps a wake out after 20 s")
+	}
+}
+
+// However long the RAM takes to come free, and whatever holds it, a return waits for it as a wake does.
+func TestAReturnNeverPassesTheBound(t *testing.T) {
+	obstacles := map[string]State{
+		"a slow wake":          {Wants: true, Since: start, Expect: 700},
+		"a slow save":          {Bytes: 700, Saving: true},
+		"a failed save":        {Bytes: 700, Pinned: true},
+		"a slow lowering":      {Awake: true, MayStepAside: true, SteppedAside: true, Bytes: 700, Floor: 50, Ladder: Ladder{Moving: Park}},
+		"an actor that leaves": {Awake: true, Bytes: 700},
+		"a compressed actor":   {Awake: true, MayStepAside: true, Bytes: 700, Floor: 50, Ladder: Ladder{Rung: Compressed}},
+	}
+	for name, obstacle := range obstacles {
+		for _, steppedAside := range []bool{false, true} {
+			table := New(4, 1000, next{})
+			table.Update("obstacle", obstacle)
+			table.Plan(start)
+			table.Update("returner", State{Wants: true, Awake: true, MayStepAside: true, SteppedAside: steppedAside,
+				Since: start, Bytes: 50, Expect: 700, Ladder: Ladder{Rung: Parked}})
+			now := start
+			for ; now.Sub(start) < 10*time.Minute; now = now.Add(time.Second) {
+				table.Plan(now)
+				if table.Order("returner") == Run {
+					t.Errorf("an actor came back beside %s after %v", name, now.Sub(start))
+					break
+				}
+			}
+			table.Remove("obstacle")
+			table.Plan(now)
+			if table.Order("returner") != Run {
+				t.Errorf("an actor did not come back after %s", name)
+			}
+		}
+	}
+}
+
+// To compress memory may free none of it, so only a parked actor has made way.
+func TestAnActorStepsAsideWithoutRoomOnTheDisk(t *testing.T) {
+	for _, from := range []Rung{Frozen, Compressed} {
+		for disk, want := range map[int64]Move{700: Park, 699: Unload} {
+			table := New(4, 1000, next{})
+			table.LimitLowered(disk, 100)
+			table.Update("busy", State{Awake: true, MayStepAside: true, Bytes: 700, Floor: 50, Ladder: Ladder{Rung: from}})
+			table.Update("new", State{Wants: true, Since: start, Expect: 700})
+			table.Plan(start.Add(claimAfter))
+			if got := table.Move("busy"); got != want {
+				t.Errorf("a %s actor on a disk of %d bytes has the move %d, want %d", from, disk, got, want)
+			}
+		}
 	}
 }

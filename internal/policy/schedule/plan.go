@@ -227,13 +227,14 @@ func (t *Table[K]) admit(c *tally[K], now time.Time) (unserved int, wanted int64
 		case e.order == Displace:
 		case t.isPassedOver(c, e):
 		case t.lacksRAM(c, i, lacking > 0, now):
+			e.turn.Withheld = e.Awake
 			if c.running+c.blocked < t.workers {
 				c.blocked++
 				e.blockedAt = cmp.Or(e.blockedAt, now)
 				c.overdue = c.overdue || now.Sub(e.blockedAt) > longWait
 			}
 			overdue := now.Sub(e.Since) > longWait
-			if lacking < c.blocked || overdue && 2*lacking < t.workers {
+			if lacking < c.blocked || overdue && 2*lacking < t.workers || e == c.claimant && e.Awake {
 				lacking++
 				wanted += e.growth()
 				if overdue {
@@ -278,7 +279,6 @@ func (t *Table[K]) grant(c *tally[K], e *entry[K], now time.Time) {
 		e.roseAt = now
 		e.returned = e.Awake
 	}
-	e.claimedAt = time.Time{}
 	e.deferred = false
 	e.order = Run
 	e.granted = now
@@ -305,7 +305,7 @@ func (t *Table[K]) lacksRAM(c *tally[K], i int, behind bool, now time.Time) bool
 	case e.ready():
 		return false
 	case e.Awake:
-		return e.growth() > 0 && !t.fits(c, i) && !t.comesBackAnyway(c, e, now)
+		return !t.mayComeBack(c, i, now)
 	}
 	return behind && e != c.claimant || !t.fits(c, i)
 }

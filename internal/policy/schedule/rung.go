@@ -26,17 +26,18 @@ const (
 	Compress      // Compress lowers the guest to Compressed, once it is saved.
 	Park          // Park lowers the guest to Parked, once it is saved.
 	Fill          // Fill brings all that the guest is likely to need into RAM, and starts a frozen instance if there is none.
+	Unload        // Unload is Park without an image, for when the disk has no room. The guest's pages come back from its packs.
 )
 
 // Lowers reports whether the move goes down the ladder.
-func (m Move) Lowers() bool { return m == Compress || m == Park }
+func (m Move) Lowers() bool { return m == Compress || m == Park || m == Unload }
 
 // Target returns the rung on which the move ends.
 func (m Move) Target() Rung {
 	switch m {
 	case Compress:
 		return Compressed
-	case Park:
+	case Park, Unload:
 		return Parked
 	}
 	return Frozen

@@ -131,8 +131,7 @@ type entry[K comparable] struct {
 	blockedAt time.Time // blockedAt is when it began to lack nothing but RAM.
 	roseAt    time.Time // roseAt is when it last got a worker while it was asleep or lowered.
 	returned  bool      // returned is set if it was lowered then, and not asleep.
-	claimedAt time.Time // claimedAt is when it first became the claimant, if it is awake and lowered.
-	deferred  bool      // deferred is set if it was lowered while it was quiet, but must come back in turn, since a wake needs the room.
+	deferred  bool      // deferred is set if it was lowered while it was quiet, but must come back in turn, since room is short.
 
 	// These fields have meaning only during one Plan.
 	place time.Time // place is the key by which mergeLines sorts.

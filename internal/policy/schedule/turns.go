@@ -30,6 +30,8 @@ type Turn struct {
 	GiveWay bool
 	// StepAside is set if the actor should stop, and make its Move although it has work to do. It need not have a worker to be told that.
 	StepAside bool
+	// Withheld is set if the actor is awake, and may not run until there is RAM for it.
+	Withheld bool
 }
 
 // Turn returns what the last Plan told an actor about its worker.

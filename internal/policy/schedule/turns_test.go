@@ -101,12 +101,18 @@ func TestQuietActorsAreLoweredLastAndNeverClosed(t *testing.T) {
 	table.Update("quietest", parked)
 	wantOrders(t, table, map[string]Order{"cold": Run})
 
-	// When its data comes, it waits for room, but not for ever.
-	table.Update("cold", State{Awake: true, Bytes: 300 << 20})
+	// When its data comes, it waits for room, but not for ever: a busy actor steps aside for it.
+	table.Update("cold", State{Awake: true, MayStepAside: true, Bytes: 300 << 20, Floor: 20 << 20})
 	table.Update("quiet", waiter(time.Time{}))
 	table.Update("quietest", State{Wants: true, Awake: true, Since: start, Bytes: 20 << 20, Expect: 300 << 20, Ladder: parked.Ladder})
 	wantOrders(t, table, map[string]Order{"quietest": None})
 	table.Plan(start.Add(longWait))
+	table.Plan(start.Add(3 * longWait))
+	if table.Order("quietest") != None || !table.Turn("cold").StepAside {
+		t.Errorf("the actor has the order %d, and the one in its way the turn %+v", table.Order("quietest"), table.Turn("cold"))
+	}
+	table.Update("cold", State{Awake: true, SteppedAside: true, Bytes: 20 << 20, Ladder: parked.Ladder})
+	table.Plan(start.Add(3 * longWait))
 	if table.Order("quietest") != Run {
 		t.Error("an actor in the middle of its work is kept out of RAM")
 	}

@@ -14,6 +14,14 @@ var errRunning = errors.New("a running guest cannot be lowered")
 // It takes only pages that the last Save wrote or found unchanged. Thaw, Raise and the end of ctx all stop it soon.
 // After an error the guest is as usable as before, unless Err says otherwise.
 func (s *Sandbox) Lower(ctx context.Context, dir string) error {
+	return s.lower(ctx, func(ctx context.Context, ask func() error) error { return s.pager.Lower(ctx, dir, ask) })
+}
+
+// Unload is Lower without an image. The pages come back from the guest's Memory, as after a restore.
+func (s *Sandbox) Unload(ctx context.Context) error { return s.lower(ctx, s.pager.Unload) }
+
+// lower has the sentry give up what memory it can, while takePages does the pager's part.
+func (s *Sandbox) lower(ctx context.Context, takePages func(ctx context.Context, ask func() error) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	s.lowering.Lock()
@@ -45,7 +53,7 @@ func (s *Sandbox) Lower(ctx context.Context, dir string) error {
 	if err := s.callLocked("BeginShrink", nil); err != nil {
 		return err
 	}
-	if err := s.pager.Lower(ctx, dir, func() error { return s.callLocked("Lower", nil) }); err != nil {
+	if err := takePages(ctx, func() error { return s.callLocked("Lower", nil) }); err != nil {
 		return err
 	}
 	// The rest only saves RAM, and time at the next wake.

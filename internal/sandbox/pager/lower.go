@@ -41,10 +41,22 @@ const (
 //
 // Preconditions: The guest is frozen. No Save or other Lower is in progress.
 func (p *Pager) Lower(ctx context.Context, dir string, ask func() error) error {
+	return p.whileSentryWaits(ask, func() (bool, error) { return p.lower(ctx, dir) })
+}
+
+// Unload is Lower without an image, and drops any image that there is. The pages are loaded from Memory when they are needed.
+//
+// Preconditions: They are those of Lower.
+func (p *Pager) Unload(ctx context.Context, ask func() error) error {
+	return p.whileSentryWaits(ask, func() (bool, error) { return p.unload(ctx) })
+}
+
+// whileSentryWaits runs work inside the opLower that ask makes the sentry send.
+func (p *Pager) whileSentryWaits(ask func() error, work func() (took bool, err error)) error {
 	p.stopStream()
 	done := make(chan error, 1)
 	p.pendingLower <- func() (took bool) {
-		took, err := p.lower(ctx, dir)
+		took, err := work()
 		done <- err
 		return took
 	}
@@ -97,11 +109,8 @@ func (p *Pager) lower(ctx context.Context, dir string) (took bool, err error) {
 	if err != nil || len(work) == 0 {
 		return false, err
 	}
-	if p.filler != nil {
-		end := int64(work[len(work)-1].n+1) * blockPages * pageSize
-		if err := p.filler.Grow(end); err != nil {
-			return false, fmt.Errorf("map the guest's memory: %w", err)
-		}
+	if err := p.growFiller(work); err != nil {
+		return false, err
 	}
 	before := target.Bytes()
 	for left := work; len(left) > 0 && err == nil; {
@@ -128,6 +137,55 @@ func (p *Pager) lower(ctx context.Context, dir string) (took bool, err error) {
 		p.image.ram.Swap(nil).Close()
 	}
 	return took, err
+}
+
+// unload does the work of Unload while the sentry waits. It frees the pages that lower would, and then forgets the image.
+func (p *Pager) unload(ctx context.Context) (took bool, err error) {
+	p.setLowering(true)
+	defer p.setLowering(false)
+	work, err := p.planLowering()
+	if err != nil || len(work) == 0 {
+		return false, err
+	}
+	if err := p.growFiller(work); err != nil {
+		return false, err
+	}
+	plain, freePlain := buffer.Get(blockPages * pageSize)
+	defer freePlain()
+	for i := range work {
+		if err := cmp.Or(context.Cause(ctx), p.ctx.Err()); err != nil {
+			return false, err
+		}
+		if _, err := p.compareBlock(&work[i], plain); err != nil {
+			return false, err
+		}
+	}
+	took, err = p.freePages(ctx, work, 0)
+	p.dropImage()
+	return took, err
+}
+
+// dropImage frees the image. A load that is reading from it finds its pages lost, and gets them from Memory.
+func (p *Pager) dropImage() {
+	p.mu.Lock()
+	for _, b := range p.blocks.all() {
+		p.setInImageLocked(b, 0)
+	}
+	p.mu.Unlock()
+	p.image.ram.Swap(nil).Close()
+	p.image.disk.Swap(nil).Close()
+}
+
+// growFiller lets the filler reach all the pages of work.
+func (p *Pager) growFiller(work []lowerBlock) error {
+	if p.filler == nil {
+		return nil
+	}
+	end := int64(work[len(work)-1].n+1) * blockPages * pageSize
+	if err := p.filler.Grow(end); err != nil {
+		return fmt.Errorf("map the guest's memory: %w", err)
+	}
+	return nil
 }
 
 // copySome brings target up to date for the first blocks of work, and returns how many. That is all

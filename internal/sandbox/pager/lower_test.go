@@ -74,6 +74,51 @@ func TestLoweringAgainstAFullCopy(t *testing.T) {
 	}
 }
 
+func TestUnloadingAgainstAFullCopy(t *testing.T) {
+	const base, size = 4000, 200
+	random := rand.New(rand.NewPCG(7, 8))
+	s := newSentry(t, &ram{pages: map[uint32][]byte{}}, nil)
+	dirs := []string{"", t.TempDir()}
+	var want [size]byte
+	for range 2000 {
+		i := random.Uint64N(size)
+		end := min(i+1+random.Uint64N(30), size)
+		switch op := random.IntN(12); op {
+		case 0:
+			s.free(base+i, base+end)
+			clear(want[i:end])
+		case 1, 2:
+			s.mustSave()
+		case 3:
+			s.lower(dirs[random.IntN(2)])
+		case 4, 5:
+			check(t, s.Unload(t.Context(), func() error {
+				s.call(opLower, 0, 0)
+				return nil
+			}))
+			if ram, disk := s.ImageBytes(); ram+disk+s.Lowered() > 0 {
+				t.Fatalf("an unloaded guest has images of %d and %d bytes", ram, disk)
+			}
+		case 6:
+			s.Wake()
+		default:
+			s.call(opLoad, base+i, base+end)
+			for ; i < end; i++ {
+				if got := s.read(base + i); got != want[i] {
+					t.Fatalf("page %d holds %d, want %d", i, got, want[i])
+				}
+				if op < 10 {
+					want[i] = byte(random.IntN(4))
+					s.write(base+i, want[i])
+				}
+			}
+		}
+	}
+	if stats := s.Stats(); stats.FromImage == stats.Faulted+stats.Prefetched {
+		t.Errorf("nothing was loaded from Memory: %+v", stats)
+	}
+}
+
 func TestALateLoadDoesNotFindItsPageAbsentAgain(t *testing.T) {
 	memory, pageMap := onePage(t)
 	memory.gate = make(chan struct{})

@@ -1,0 +1,35 @@
+# NEW-100. Actors that took turns in RAM took their node past its bound
+
+## How it showed
+
+After the fix of [RUN-1](RUN-1.md), `TestNodeKeepsItsBounds` saw 513 to 517 MiB of 512 in about one run of four, on a busy machine.
+A longer first turn only made that rarer. With turns cut short and requests of 4 s, six actors of 120 MiB held over 600 MiB between them, where their part was 172.
+The audit's inventory had the second cause below as "A lowered waiting actor comes back after 2 s".
+
+## Cause
+
+- **An actor that stepped aside was only compressed if the disk's part for images was full.** Random bytes do not compress, so that freed nothing.
+  The scheduler still counted the actor as having made way, and never lowered it further.
+- **A return had two time limits, after which it needed no room:** 2 s if nobody could step aside just then, and 20 s otherwise. A slow wake, save or lowering reached them.
+
+## Fix
+
+A return has no time limit. It gets a worker when it fits, or when all other actors are parked, so that nothing is left to free.
+A quiet actor that finds no room in 2 s joins the line for a turn. Its holds do not end while it waits (`Turn.Withheld`).
+
+An actor that steps aside is always parked, even if it was compressed before. If the disk has no room, it is **unloaded:** its saved pages are freed without an image, and come back from its cuts.
+The pager already did that for the pages of a damaged image. A lowering that fails is tried again after 30 s, since others may now be waiting for it.
+
+## Test
+
+    go test ./internal/policy/schedule -run 'TestAReturnNeverPassesTheBound|TestAnActorStepsAsideWithoutRoomOnTheDisk|TestEveryActorGetsItsTurnInRAM'
+    go test ./internal/sandbox/pager -run TestUnloadingAgainstAFullCopy
+
+The model of liveness now also checks, at each step, that only an actor which runs alone passes the bound.
+The end of `TestQuietActorsAreLoweredLastAndNeverClosed` demanded a return without room. It now demands that room is made, and that the actor then runs.
+
+## Cost
+
+On a node that is out of RAM, a lowered actor can wait longer than before. If the actors in RAM cannot be saved, it waits until they can.
+An unloaded actor comes back as slowly as one that wakes from packs, and needs the store if they are not in the disk cache.
+In the model the slowest wake takes 38 s, and the slowest return 99 s.
