@@ -104,9 +104,13 @@ func (f *Facts) ShouldStop() bool {
 }
 
 // ShouldPreempt reports whether a busy guest's slice is over, and another actor needs its worker.
+// One that has grown while the node has no RAM for that is stopped at once.
 func (f *Facts) ShouldPreempt() bool {
-	if !f.Running() || !f.Turn.Ending || !f.Busy() {
+	if !f.Running() || !f.Turn.Ending && !f.Turn.Withheld || !f.Busy() {
 		return false
+	}
+	if f.Turn.Withheld {
+		return true
 	}
 	began := later(f.WokeAt, later(f.Turns.continuedAt, f.Turns.busyAt))
 	if f.Turns.preempted || f.Turn.Urgent || !f.Turn.Overloaded {

@@ -225,7 +225,7 @@ func (t *Table[K]) makeWay(c *tally[K], now time.Time) {
 	for _, e := range c.lasting {
 		switch {
 		case e.turn.GiveWay || e.Rung == Parked || e == c.claimant:
-		case e.Moving.Lowers():
+		case e.Moving.Lowers() || e.turn.StepAside:
 			lowerings++
 			bytes -= e.held() - e.floor()
 		case !e.MayStepAside || e.Moving != NoMove || !e.hasStayed(now):

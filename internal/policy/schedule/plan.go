@@ -21,6 +21,7 @@ type tally[K comparable] struct {
 	// background has the awake actors that would sleep if their RAM were needed.
 	background []*entry[K]
 	crowd[K]
+	overrun[K]
 
 	// These fields count actors.
 	running        int // They have a worker.
@@ -69,6 +70,7 @@ func (t *Table[K]) Plan(now time.Time) (changed []K) {
 	slices.SortStableFunc(t.entries, func(a, b *entry[K]) int { return a.Since.Compare(b.Since) })
 	c := t.count(now)
 	t.largest = c.largest
+	t.findGrown(&c, now)
 	t.admitBytes(&c, now)
 	t.mergeLines(&c, now)
 	t.chooseClaimant(&c, now)
@@ -96,6 +98,7 @@ func (t *Table[K]) Plan(now time.Time) (changed []K) {
 		}
 	}
 	excess = t.askToGiveWay(&c, excess)
+	t.stopGrown(&c, now)
 	t.makeWay(&c, now)
 	t.lowerQuiet(&c, excess-(t.fullMark()-t.closeMark()))
 	t.starved = unserved > 0
@@ -278,6 +281,8 @@ func (t *Table[K]) grant(c *tally[K], e *entry[K], now time.Time) {
 	if !e.Awake || !e.ready() {
 		e.roseAt = now
 		e.returned = e.Awake
+		e.admitted = max(e.Expect, e.Bytes)
+		e.stoppedAt = time.Time{}
 	}
 	e.deferred = false
 	e.order = Run
@@ -303,7 +308,7 @@ func (t *Table[K]) lacksRAM(c *tally[K], i int, behind bool, now time.Time) bool
 	e := c.waiting[i]
 	switch {
 	case e.ready():
-		return false
+		return c.mustNotGrow(e)
 	case e.Awake:
 		return !t.mayComeBack(c, i, now)
 	}

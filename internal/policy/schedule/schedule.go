@@ -133,6 +133,10 @@ type entry[K comparable] struct {
 	returned  bool      // returned is set if it was lowered then, and not asleep.
 	deferred  bool      // deferred is set if it was lowered while it was quiet, but must come back in turn, since room is short.
 
+	admitted    int64     // admitted is the RAM that it was expected to hold at roseAt.
+	withinBound int64     // withinBound is the RAM that it held when the node was last within its bound.
+	stoppedAt   time.Time // stoppedAt is when it was stopped for having grown past both, if the node has been over its bound since.
+
 	// These fields have meaning only during one Plan.
 	place time.Time // place is the key by which mergeLines sorts.
 	score float64   // score is the key by which rank sorts.

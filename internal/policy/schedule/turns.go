@@ -30,7 +30,7 @@ type Turn struct {
 	GiveWay bool
 	// StepAside is set if the actor should stop, and make its Move although it has work to do. It need not have a worker to be told that.
 	StepAside bool
-	// Withheld is set if the actor is awake, and may not run until there is RAM for it.
+	// Withheld is set if the actor is awake, and may not run until there is RAM for it. One that has a worker should give it up at once.
 	Withheld bool
 }
 

@@ -102,11 +102,17 @@ func (s *Sandbox) killLargestProcess(reason string) error {
 // watchMemory enforces the ceiling until the guest ends. The cgroup cannot: it sees neither the absent pages nor those
 // that the pager wrote. It rests while the guest does not run. Each run leads to a measurement, however short it is.
 func (s *Sandbox) watchMemory() {
-	least, _ := s.pager.Size() // least is the guest's smallest size since onGrowth was last called.
+	least, absent := s.pager.Size() // least is the guest's smallest size since onGrowth was last called.
+	leastInAll := least + absent    // leastInAll includes its absent pages, and goes back to the last call of noteGrowth.
 	timesOver := 0
 	for ticks := 1; s.awaitMeasurement(); ticks++ {
 		resident, absent := s.pager.Size()
 		s.setOOMScore(resident)
+		leastInAll = min(leastInAll, resident+absent)
+		if grown := resident + absent - leastInAll; grown >= checkPoolEvery {
+			leastInAll += grown
+			s.noteGrowth(grown)
+		}
 		least = min(least, resident)
 		if resident-least >= checkPoolEvery {
 			least = resident

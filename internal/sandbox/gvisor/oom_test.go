@@ -236,6 +236,20 @@ func TestAFullMachineCostsTheLargestGuestAProcess(t *testing.T) {
 	}
 }
 
+func TestAFullMachineSparesAGuestThatKeepsItsSize(t *testing.T) {
+	r := newRig(t)
+	r.pool.capacity.Bytes = 768 * mib
+	r.spec.Memory = 4096 * mib
+	steady, growing := r.boot(), r.boot()
+	steady.leak("child", "touch", 400, "ok")
+	eventually(t, "the growth is noted", func() bool { return steady.spurt.Load() != nil })
+	eventually(t, "the growth is over", func() bool { return steady.recentGrowth() == 0 })
+	growing.leak("child", "slow", 2000, killed)
+	steady.leak("child", "touch", 1, "ok")
+	steady.wantKills(0)
+	growing.wantKills(1)
+}
+
 // The test plays a sentry that has been taken over, and enforces nothing.
 func TestTheNodeEnforcesTheCeiling(t *testing.T) {
 	r := newCrampedRig(t)

@@ -38,23 +38,47 @@ const checkPoolEvery = 32 << 20
 // so this only bounds what a sentry that does not answer can do. It is a guess, far above what we have seen.
 const killProcessTimeout = 10 * time.Second
 
-// killIfFull has the largest guest lose its largest process, for as long as the pool is about to run out of memory. The
+// killIfFull has the guest that is most to blame lose its largest process, for as long as the pool is about to run out of memory. The
 // kernel would kill too, but only a whole sandbox, and only after it has evicted every program's text, which it may
 // read in and evict again for minutes. journal/hogs.md has the measurements.
 func (p *Pool) killIfFull() {
 	p.killMu.Lock()
 	defer p.killMu.Unlock()
-	for largest := p.largestIfFull(); largest != nil; largest = p.largestIfFull() {
-		timeout := time.AfterFunc(killProcessTimeout, func() { largest.fail(errMachineFull) })
-		if err := largest.killLargestProcess(machineFull); err != nil {
-			largest.fail(errMachineFull)
+	for victim := p.victimIfFull(); victim != nil; victim = p.victimIfFull() {
+		timeout := time.AfterFunc(killProcessTimeout, func() { victim.fail(errMachineFull) })
+		if err := victim.killLargestProcess(machineFull); err != nil {
+			victim.fail(errMachineFull)
 		}
+		victim.spurt.Store(nil)
 		timeout.Stop()
 	}
 }
 
-// largestIfFull returns the guest that holds the most RAM, or nil if the pool has enough left.
-func (p *Pool) largestIfFull() (largest *Sandbox) {
+// spurtGap is how long a guest must not have grown by checkPoolEvery for its growth to count as over. It is a judgement.
+const spurtGap = 10 * time.Second
+
+// A spurt is a guest's growth since it last kept its size for spurtGap. Pages that only come back into RAM are no growth.
+type spurt struct {
+	bytes int64
+	until time.Time
+}
+
+// recentGrowth returns the bytes of the guest's spurt, unless that is over.
+func (s *Sandbox) recentGrowth() int64 {
+	if last := s.spurt.Load(); last != nil && time.Now().Before(last.until) {
+		return last.bytes
+	}
+	return 0
+}
+
+// noteGrowth adds to the guest's spurt, or begins one.
+func (s *Sandbox) noteGrowth(bytes int64) {
+	s.spurt.Store(&spurt{bytes: s.recentGrowth() + bytes, until: time.Now().Add(spurtGap)})
+}
+
+// victimIfFull returns the guest that is most to blame for a full pool, or nil if the pool has enough left.
+// What a guest has just grown by counts four times, so one that keeps its size goes first only if it is far larger.
+func (p *Pool) victimIfFull() (victim *Sandbox) {
 	const perSandbox = 9 << 20 // This is about what a sandbox holds besides its guest's memory.
 	p.mu.Lock()
 	live := slices.Collect(maps.Keys(p.live))
@@ -66,9 +90,9 @@ func (p *Pool) largestIfFull() (largest *Sandbox) {
 		}
 		resident, _ := s.pager.Size()
 		sum += resident + perSandbox
-		if resident > most {
-			largest = s
-			most = resident
+		if blame := resident + 3*min(s.recentGrowth(), resident); blame > most {
+			victim = s
+			most = blame
 		}
 	}
 	capacity := p.capacity.Bytes
@@ -76,7 +100,7 @@ func (p *Pool) largestIfFull() (largest *Sandbox) {
 	if sum <= capacity-margin {
 		return nil
 	}
-	return largest
+	return victim
 }
 
 // setOOMScore tells the host's kernel to kill the largest guest first, if it must kill. By itself it goes by what a

@@ -32,6 +32,7 @@ type Sandbox struct {
 	oomScore atomic.Int64 // oomScore is what setOOMScore last added to the sentry's score.
 	limit    atomic.Int64 // limit is the guest's own limit on memory, which its sentry enforces.
 	ceiling  atomic.Int64 // ceiling is the higher limit that the node enforces. See memory.go.
+	spurt    atomic.Pointer[spurt]
 
 	tasks    sync.WaitGroup
 	failOnce sync.Once

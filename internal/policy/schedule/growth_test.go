@@ -1,0 +1,131 @@
+package schedule
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+// grownTable has a bystander of 300 MiB, and builders that were small and now hold the given MiB. All but the first have a worker.
+func grownTable(change func(*State), sizes ...int64) *Table[string] {
+	table := New(len(sizes), 1000*mib, next{})
+	busy := func(size int64) State {
+		return State{Wants: true, Awake: true, MayStepAside: true, Since: start, Bytes: size * mib, Floor: 20 * mib}
+	}
+	for i := range sizes {
+		table.Update(fmt.Sprint(i), busy(30))
+	}
+	table.Plan(start)
+	table.Update("bystander", busy(300))
+	table.Plan(start)
+	table.Update("0", State{})
+	for i, size := range sizes {
+		s := busy(size)
+		change(&s)
+		table.Update(fmt.Sprint(i), s)
+	}
+	table.Plan(start)
+	return table
+}
+
+func TestActorsThatGrowPastTheBoundAreStoppedAndThenLowered(t *testing.T) {
+	table := grownTable(func(*State) {}, 200, 250, 300)
+	for k, want := range map[string]bool{"0": true, "1": true, "2": false, "bystander": false} {
+		if got := table.Turn(k); got.Withheld != want || got.StepAside {
+			t.Errorf("actor %s has the turn %+v, want Withheld to be %v", k, got, want)
+		}
+	}
+	if table.Order("0") != None || table.Order("bystander") != Run {
+		t.Errorf("the worker should go to the bystander, but the orders are %d and %d", table.Order("0"), table.Order("bystander"))
+	}
+	table.Plan(start.Add(stopFor))
+	for k, want := range map[string]bool{"0": true, "1": false, "2": false, "bystander": false} {
+		if got := table.Turn(k); got.StepAside != want {
+			t.Errorf("actor %s has the turn %+v, want StepAside to be %v", k, got, want)
+		}
+	}
+}
+
+func TestActorsThatCannotBeSavedStopGrowingAndHoldUpNoOther(t *testing.T) {
+	pin := func(s *State) {
+		s.MayStepAside = false
+		s.Pinned = true
+	}
+	table := grownTable(pin, 400, 400, 400)
+	table.Plan(start.Add(time.Hour))
+	for _, k := range []string{"0", "1", "2"} {
+		if got := table.Turn(k); !got.Withheld || got.StepAside {
+			t.Errorf("actor %s has the turn %+v", k, got)
+		}
+	}
+	if table.Order("bystander") != Run {
+		t.Error("the bystander has no worker")
+	}
+}
+
+// builder is a model of an actor under a hold that grows by 40 MiB in each step in which it runs, up to its size.
+type builder struct {
+	State
+	size, reached int64
+	loweredAt     time.Time
+}
+
+func (b *builder) step(table *Table[int], k int, now time.Time) {
+	turn := table.Turn(k)
+	switch {
+	case b.Moving != NoMove && now.Before(b.loweredAt):
+	case b.Moving != NoMove:
+		b.Ladder = Ladder{Rung: Parked}
+		b.Bytes = crowdFloor
+	case turn.StepAside:
+		b.Wants = false
+		b.SteppedAside = true
+		b.Moving = table.Move(k)
+		b.loweredAt = now.Add(3 * time.Second)
+	case table.Order(k) == Run && b.Wants:
+		if !turn.Withheld {
+			b.reached = min(b.reached+40*mib, b.size)
+		}
+		b.State = State{Awake: true, MayStepAside: true, Floor: crowdFloor, Bytes: b.reached, Expect: b.reached}
+	case !b.Wants && b.reached < b.size:
+		b.Wants = true
+		b.Since = now
+	}
+}
+
+// Many small actors each begin a build at the same moment. All of them finish, and the node stays near its bound.
+func TestACrowdThatGrowsAtOnceTakesTurns(t *testing.T) {
+	const workers, largest = 4, 400 * mib
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		table := New(workers, crowdMemory, new(Predictor[int]))
+		builders := make([]*builder, 5+random.IntN(35))
+		for k := range builders {
+			builders[k] = &builder{size: largest - random.Int64N(300)*mib, reached: 20 * mib}
+			builders[k].State = State{Awake: true, MayStepAside: true, Floor: crowdFloor, Bytes: 20 * mib}
+		}
+		unfinished := len(builders)
+		for now := start; unfinished > 0; now = now.Add(crowdStep) {
+			for k, b := range builders {
+				table.Update(k, b.State)
+			}
+			table.Plan(now)
+			var held int64
+			unfinished = 0
+			for k, b := range builders {
+				b.step(table, k, now)
+				held += b.Bytes
+				if b.reached < b.size {
+					unfinished++
+				}
+			}
+			if held > crowdMemory+largest+workers*40*mib {
+				t.Fatalf("with seed %d, the actors hold %d MiB", seed, held/mib)
+			}
+			if now.Sub(start) > 15*time.Minute {
+				t.Fatalf("with seed %d, %d builds have not finished", seed, unfinished)
+			}
+		}
+	}
+}
