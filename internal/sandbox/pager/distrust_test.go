@@ -147,11 +147,11 @@ func TestMovingPagesAboutDoesNotGrowThePager(t *testing.T) {
 	blocks, digests := 0, 0
 	for _, b := range s.blocks.all() {
 		blocks++
-		if b.sums != nil {
+		if b.sums.set != 0 {
 			digests++
 		}
 	}
-	if blocks != 21*leafBlocks || digests != 21 {
+	if blocks != 21 || digests != 21 {
 		t.Errorf("for 21 pages, the pager keeps %d blocks, %d of them with digests", blocks, digests)
 	}
 }

@@ -125,7 +125,7 @@ type pieceLoad struct {
 // Preconditions: p.mu is held.
 func (p *Pager) beginPieceLocked(number uint32, ours uint64) (l pieceLoad, ok bool) {
 	b := p.blocks.find(number / blockPieces)
-	if b == nil || b.sums == nil {
+	if b == nil || b.sums.set == 0 {
 		return l, false
 	}
 	wanted := b.inImage & pieceMask(number)
@@ -134,7 +134,7 @@ func (p *Pager) beginPieceLocked(number uint32, ours uint64) (l pieceLoad, ok bo
 	if l.pages == 0 {
 		return l, false
 	}
-	copy(l.sums[:], b.sums[number%blockPieces*piecePages:])
+	b.sums.copyTo(l.sums[:], int(number%blockPieces*piecePages))
 	b.loading |= l.marked
 	p.shared.likely[number/blockPieces].Or(l.pages)
 	return l, true

@@ -46,7 +46,7 @@ func (p *Pager) finishInstall(n uint32, b *block, set uint64, sums *[blockPages]
 	p.installed.Broadcast()
 	for lo, hi := range runs(set) {
 		for i := lo; i < hi; i++ {
-			b.setSum(i, sums[i])
+			b.sums.put(i, sums[i])
 		}
 	}
 	p.clearAbsentLocked(n, b, set)

@@ -90,7 +90,7 @@ func TestASaveHasAChangeToAPageThatIsStillArriving(t *testing.T) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		b.writing &^= set
-		b.setSum(5, digestOf(bytes.Repeat([]byte{1}, pageSize)))
+		b.sums.put(5, digestOf(bytes.Repeat([]byte{1}, pageSize)))
 		s.clearAbsentLocked(0, b, set)
 		s.installed.Broadcast()
 	}()

@@ -324,9 +324,7 @@ func (p *Pager) compareBlock(w *lowerBlock, plain []byte) (sums [blockPages]dige
 	p.mu.Lock()
 	stored := w.b.stored
 	w.inImage = w.b.inImage
-	if w.b.sums != nil {
-		sums = *w.b.sums
-	}
+	w.b.sums.copyTo(sums[:], 0)
 	p.mu.Unlock()
 	for lo, hi := range runs(w.present) {
 		if _, err := p.file.ReadAt(plain[lo*pageSize:hi*pageSize], (int64(w.n)*blockPages+int64(lo))*pageSize); err != nil {

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
+	"reflect"
 	"slices"
 	"sync"
 	"testing"
@@ -250,7 +251,7 @@ func FuzzPageMap(f *testing.F) {
 		again, err := decode(blocks.encode())
 		check(t, err)
 		for n, b := range blocks.all() {
-			if twin := again.at(n); *twin != *b {
+			if twin := again.at(n); !reflect.DeepEqual(twin, b) {
 				t.Fatalf("block %d went from %+v to %+v", n, b, twin)
 			}
 		}

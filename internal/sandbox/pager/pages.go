@@ -6,6 +6,7 @@ import (
 	"errors"
 	"iter"
 	"math/bits"
+	"slices"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/sandbox/pager/pagesum"
@@ -17,7 +18,7 @@ const (
 	blockPages = 64
 	// maxPages is 1 TiB. The memory file is sparse, and may be far longer than the guest's limit.
 	maxPages = 1 << 28
-	// leafBlocks is how many blocks a table allocates at once. They cover 16 MiB.
+	// leafBlocks is how many blocks one leaf of a table has places for. They cover 16 MiB.
 	leafBlocks = 64
 )
 
@@ -43,18 +44,58 @@ type block struct {
 	probes  uint64 // Each of these was loaded alone, to see whether the guest goes on to a neighbour.
 
 	// sums describes what Memory holds of the stored pages that have ever been present.
-	sums *[blockPages]digest
+	sums digests
 }
 
-func (b *block) setSum(i int, d digest) {
-	if b.sums == nil {
-		b.sums = new([blockPages]digest)
+// digests has a digest for some of a block's pages. It takes memory only for those, since a guest may use one page of each block.
+type digests struct {
+	set  uint64
+	list []digest // list has one for each page of set, in order.
+}
+
+// position counts the pages before i that have a digest.
+func (d *digests) position(i int) int { return bits.OnesCount64(d.set & (1<<i - 1)) }
+
+// get returns the digest of page i, or the zero digest if it has none.
+func (d *digests) get(i int) digest {
+	if d.set>>i&1 == 0 {
+		return digest{}
 	}
-	b.sums[i] = d
+	return d.list[d.position(i)]
+}
+
+// copyTo fills sums with the digests of the pages from first on.
+func (d *digests) copyTo(sums []digest, first int) {
+	for i := range sums {
+		sums[i] = d.get(first + i)
+	}
+}
+
+func (d *digests) put(i int, sum digest) {
+	if d.set>>i&1 != 0 {
+		d.list[d.position(i)] = sum
+		return
+	}
+	d.list = slices.Insert(d.list, d.position(i), sum)
+	d.set |= 1 << i
+}
+
+// keepOnly forgets the digests of the pages that are not in a set.
+func (d *digests) keepOnly(set uint64) {
+	if d.set&^set == 0 {
+		return
+	}
+	var kept digests
+	for lo, hi := range runs(d.set & set) {
+		for i := lo; i < hi; i++ {
+			kept.put(i, d.get(i))
+		}
+	}
+	*d = kept
 }
 
 // table is a sparse array of blocks.
-type table []*[leafBlocks]block
+type table []*[leafBlocks]*block
 
 // at returns block n, and makes it if need be.
 func (t *table) at(n uint32) *block {
@@ -63,9 +104,13 @@ func (t *table) at(n uint32) *block {
 		*t = append(*t, make(table, leaf+1-len(*t))...)
 	}
 	if (*t)[leaf] == nil {
-		(*t)[leaf] = new([leafBlocks]block)
+		(*t)[leaf] = new([leafBlocks]*block)
 	}
-	return &(*t)[leaf][n%leafBlocks]
+	slot := &(*t)[leaf][n%leafBlocks]
+	if *slot == nil {
+		*slot = new(block)
+	}
+	return *slot
 }
 
 // prune forgets what is no longer stored, so that a sandbox cannot grow the table by moving its pages about.
@@ -74,15 +119,16 @@ func (t *table) prune() {
 		if leaf == nil {
 			continue
 		}
-		var kept uint64
-		for n := range leaf {
-			b := &leaf[n]
-			kept |= b.stored | b.restored
-			if b.stored == 0 { // The block itself is kept, since a load may still come for what was restored.
-				b.sums = nil
+		for n, b := range leaf {
+			switch {
+			case b == nil:
+			case b.stored|b.restored == 0:
+				leaf[n] = nil
+			default: // Even with nothing stored the block is kept, since a load may still come for what was restored.
+				b.sums.keepOnly(b.stored)
 			}
 		}
-		if kept == 0 {
+		if *leaf == [leafBlocks]*block{} {
 			(*t)[i] = nil
 		}
 	}
@@ -91,7 +137,7 @@ func (t *table) prune() {
 // find returns block n, or nil.
 func (t table) find(n uint32) *block {
 	if leaf := int(n / leafBlocks); leaf < len(t) && t[leaf] != nil {
-		return &t[leaf][n%leafBlocks]
+		return t[leaf][n%leafBlocks]
 	}
 	return nil
 }
@@ -102,7 +148,7 @@ func (t table) within(start, end uint32) iter.Seq2[uint32, *block] {
 		for n := start / blockPages; n*blockPages < end && int(n/leafBlocks) < len(t); n++ {
 			if leaf := t[n/leafBlocks]; leaf == nil {
 				n |= leafBlocks - 1 // Skip the rest of this leaf.
-			} else if !yield(n, &leaf[n%leafBlocks]) {
+			} else if b := leaf[n%leafBlocks]; b != nil && !yield(n, b) {
 				return
 			}
 		}

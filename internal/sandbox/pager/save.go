@@ -180,7 +180,7 @@ func (p *Pager) saveBlock(w *presentBlock, buf []byte) error {
 				continue
 			}
 			sums[i] = digestOf(page)
-			if b.stored>>i&1 == 0 || b.sums == nil || b.sums[i] != sums[i] {
+			if b.stored>>i&1 == 0 || b.sums.get(i) != sums[i] {
 				changed |= 1 << i
 			}
 		}
@@ -193,7 +193,7 @@ func (p *Pager) saveBlock(w *presentBlock, buf []byte) error {
 				sums[i] = digest{} // The write may have happened in part, so the next save repeats it.
 			}
 			b.stored |= 1 << i
-			b.setSum(i, sums[i])
+			b.sums.put(i, sums[i])
 		}
 		if err != nil {
 			return err
@@ -221,7 +221,7 @@ func (p *Pager) discardLocked(kept []presentBlock) error {
 			if err == nil {
 				b.stored &^= mask(n, s.start, s.end)
 			} else {
-				b.sums = nil // The discard may have happened in part.
+				b.sums = digests{} // The discard may have happened in part.
 			}
 		}
 		if err != nil {

@@ -20,7 +20,7 @@ type Editor struct {
 // A draft is a leaf that will be written again.
 type draft struct {
 	old  *Leaf
-	locs *[pageset.Group]Loc // locs is nil until a page changes.
+	locs *pageset.Sparse[Loc] // locs is nil until a page changes. It may have the zero Loc for a page.
 }
 
 // Edit starts a child of x.
@@ -84,16 +84,15 @@ func (e *Editor) Set(s Space, page uint32, loc Loc) {
 	}
 	d := e.draft(s, page/pageset.Group)
 	if d.locs == nil {
-		d.locs = new([pageset.Group]Loc)
+		d.locs = new(pageset.Sparse[Loc])
 		for i, loc := range d.old.All() {
-			d.locs[i] = loc
+			d.locs.Set(i, loc)
 		}
 	}
-	at := &d.locs[page%pageset.Group]
-	if !at.IsZero() {
+	if at := d.locs.Get(page % pageset.Group); !at.IsZero() {
 		e.count(at.Serial, -at.Weight())
 	}
-	*at = loc
+	d.locs.Set(page%pageset.Group, loc)
 	if !loc.IsZero() {
 		e.count(loc.Serial, loc.Weight())
 	}
@@ -102,7 +101,7 @@ func (e *Editor) Set(s Space, page uint32, loc Loc) {
 // Changed reports whether a page is no longer where the parent has it.
 func (e *Editor) Changed(s Space, page uint32) bool {
 	d := e.open[s][page/pageset.Group]
-	return d != nil && d.locs != nil && d.locs[page%pageset.Group] != d.old.Get(page%pageset.Group)
+	return d != nil && d.locs != nil && d.locs.Get(page%pageset.Group) != d.old.Get(page%pageset.Group)
 }
 
 // WriteLeaves hands each new leaf to write, and returns the child's branches.
@@ -112,7 +111,7 @@ func (e *Editor) WriteLeaves(write func(data []byte) Place) (branches [Spaces][]
 		for _, group := range slices.Sorted(maps.Keys(open)) {
 			leaf := open[group].old
 			if locs := open[group].locs; locs != nil {
-				leaf = newLeaf(locs)
+				leaf = newLeaf(locs.All())
 			}
 			if len(leaf.runs) == 0 {
 				continue

@@ -48,7 +48,8 @@ func (r run) end() uint32 { return r.loc.after(r.count-1).Offset + r.loc.Length 
 // Leaf maps the pages of one group. It never changes.
 type Leaf struct{ runs []run }
 
-func newLeaf(locs *[pageset.Group]Loc) *Leaf {
+// newLeaf makes a leaf of pages that come in order.
+func newLeaf(locs iter.Seq2[uint32, Loc]) *Leaf {
 	var runs []run
 	for i, loc := range locs {
 		if loc.IsZero() {
@@ -56,12 +57,12 @@ func newLeaf(locs *[pageset.Group]Loc) *Leaf {
 		}
 		if len(runs) > 0 {
 			last := &runs[len(runs)-1]
-			if last.first+last.count == uint32(i) && last.loc.after(last.count) == loc {
+			if last.first+last.count == i && last.loc.after(last.count) == loc {
 				last.count++
 				continue
 			}
 		}
-		runs = append(runs, run{uint32(i), 1, loc})
+		runs = append(runs, run{i, 1, loc})
 	}
 	return &Leaf{runs}
 }

@@ -8,6 +8,14 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pageset"
 )
 
+func leafOf(locs *[pageset.Group]Loc) *Leaf {
+	var sparse pageset.Sparse[Loc]
+	for i, loc := range locs {
+		sparse.Set(uint32(i), loc)
+	}
+	return newLeaf(sparse.All())
+}
+
 func inOrder() *[pageset.Group]Loc {
 	locs := new([pageset.Group]Loc)
 	for i := range locs {
@@ -17,18 +25,18 @@ func inOrder() *[pageset.Group]Loc {
 }
 
 func TestPagesStoredInOrderAreOneRun(t *testing.T) {
-	if n := len(newLeaf(inOrder()).encode()); n > 16 {
+	if n := len(leafOf(inOrder()).encode()); n > 16 {
 		t.Fatalf("the leaf takes %d bytes", n)
 	}
 }
 
 func FuzzLeaf(f *testing.F) {
 	locs := inOrder()
-	f.Add(newLeaf(locs).encode())
+	f.Add(leafOf(locs).encode())
 	locs[5] = Loc{}
 	locs[6] = Loc{Place{1, 900, 70}, 14, 16}
 	locs[7] = Loc{Place{1, 900, 70}, 15, 16}
-	f.Add(newLeaf(locs).encode())
+	f.Add(leafOf(locs).encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		leaf, err := decodeLeaf(data)
 		if err != nil {
@@ -41,7 +49,7 @@ func FuzzLeaf(f *testing.F) {
 		for i, loc := range leaf.All() {
 			locs[i] = loc
 		}
-		again, err := decodeLeaf(newLeaf(&locs).encode())
+		again, err := decodeLeaf(leafOf(&locs).encode())
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -13,8 +13,8 @@ type Layer map[uint32]*chunk
 
 // A chunk is the changes to one group of pages. Invariant: written and zeroed share no page.
 type chunk struct {
-	written, zeroed pageset.Bits
-	pages           [pageset.Group]*Page
+	written pageset.Sparse[*Page]
+	zeroed  pageset.Bits
 }
 
 // chunk returns a group's chunk, which it adds if need be.
@@ -32,16 +32,16 @@ func (l Layer) Get(page uint32) (p *Page, changed bool) {
 	if c == nil {
 		return nil, false
 	}
-	return c.pages[i], c.pages[i] != nil || c.zeroed.Has(i)
+	p = c.written.Get(i)
+	return p, p != nil || c.zeroed.Has(i)
 }
 
 // Put changes a page, and returns the Page that it displaces, if any.
 func (l Layer) Put(page uint32, p *Page) (old *Page) {
 	c := l.chunk(page / pageset.Group)
 	i := page % pageset.Group
-	old = c.pages[i]
-	c.pages[i] = p
-	c.written.Add(i)
+	old = c.written.Get(i)
+	c.written.Set(i, p)
 	c.zeroed.Remove(i)
 	return old
 }
@@ -53,11 +53,10 @@ func (l Layer) Zero(group uint32, pages, below pageset.Bits) (old []*Page) {
 		return nil
 	}
 	c := l.chunk(group)
-	for i := range c.written.And(pages).All() {
-		old = append(old, c.pages[i])
-		c.pages[i] = nil
+	for i := range c.written.Pages().And(pages).All() {
+		old = append(old, c.written.Get(i))
 	}
-	c.written = c.written.Minus(pages)
+	c.written.Delete(pages)
 	c.zeroed = c.zeroed.Or(pages.And(below))
 	return old
 }
@@ -65,7 +64,7 @@ func (l Layer) Zero(group uint32, pages, below pageset.Bits) (old []*Page) {
 // Over returns the pages of a group that are not zeros, given those under the layer.
 func (l Layer) Over(group uint32, below pageset.Bits) pageset.Bits {
 	if c := l[group]; c != nil {
-		return below.Minus(c.zeroed).Or(c.written)
+		return below.Minus(c.zeroed).Or(c.written.Pages())
 	}
 	return below
 }
@@ -74,15 +73,14 @@ func (l Layer) Over(group uint32, below pageset.Bits) pageset.Bits {
 func (l Layer) Absorb(under Layer) (hidden []*Page) {
 	for group, u := range under {
 		c := l.chunk(group)
-		newer := c.written.Or(c.zeroed)
-		for i := range u.written.All() {
+		newer := c.written.Pages().Or(c.zeroed)
+		for i, p := range u.written.All() {
 			if newer.Has(i) {
-				hidden = append(hidden, u.pages[i])
+				hidden = append(hidden, p)
 			} else {
-				c.pages[i] = u.pages[i]
+				c.written.Set(i, p)
 			}
 		}
-		c.written = c.written.Or(u.written.Minus(newer))
 		c.zeroed = c.zeroed.Or(u.zeroed.Minus(newer))
 	}
 	return hidden
@@ -104,8 +102,8 @@ func (l Layer) Changes() (written, zeroed []uint32) {
 // Pages lists the layer's Pages.
 func (l Layer) Pages() (pages []*Page) {
 	for _, c := range l {
-		for i := range c.written.All() {
-			pages = append(pages, c.pages[i])
+		for _, p := range c.written.All() {
+			pages = append(pages, p)
 		}
 	}
 	return pages
