@@ -58,6 +58,9 @@ type memoryState struct {
 	comingFrom string
 	// awake is the most RAM that the instance has held just before a lowering. It is zero until the first.
 	awake int64
+	// beforeAside is the most that it has held just before it was set aside, since its latest wake. It may finish its work
+	// without touching that memory again, and will still need it for the next request.
+	beforeAside int64
 	// image is the RAM that its compressed image holds. A wake gives that back only once it has loaded all the pages.
 	image int64
 
@@ -147,6 +150,9 @@ func (a *localActor) lower(kind schedule.Move, priority iopriority.Class) {
 	m := &move{kind: kind, instance: a.instance, before: a.instance.Resident()}
 	if a.instance.Rung() == schedule.Frozen {
 		a.memory.awake = max(a.memory.awake, m.before)
+	}
+	if a.aside() {
+		a.memory.beforeAside = max(a.memory.beforeAside, m.before)
 	}
 	a.memory.filled = false
 	// An instance that has all its memory is not filled unasked, only to be lowered again.

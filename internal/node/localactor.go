@@ -393,6 +393,7 @@ func (a *localActor) freeze(v view) {
 	now := time.Now()
 	a.frozen = true
 	a.yielded = now
+	a.memory.beforeAside = 0
 	if a.turns.Stopped { // Even if the guest has not run since its last cut, the ledger may have kept an answer since.
 		a.inc.dirty = true
 	}

@@ -93,9 +93,10 @@ func (a *localActor) measureFloor(s *schedule.State) {
 func (a *localActor) expectLocked(s *schedule.State) {
 	n := a.node
 	if a.running() && !a.lastWake.unused && !a.inc.awaitingResponse {
-		n.sizes.Observe(a.uid, a.template, s.Bytes)
+		n.sizes.Observe(a.uid, a.template, max(s.Bytes, a.memory.beforeAside))
 	}
 	mayGrow := a.growth.MayGrow(*s, a.awake() && s.Rung == schedule.Frozen, time.Now())
+	mayGrow = mayGrow || a.awake() && a.inc != nil && a.inc.awaitingResponse // However long it stalls, it has yet to do its work.
 	if mayGrow && s.QuietSince.IsZero() { // A quiet guest runs only for its timers.
 		s.Expect = n.sizes.Expect(a.uid, a.template)
 		s.Guessed = !n.sizes.Knows(a.uid)

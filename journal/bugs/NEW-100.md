@@ -11,6 +11,8 @@ The audit's inventory had the second cause below as "A lowered waiting actor com
 - **An actor that stepped aside was only compressed if the disk's part for images was full.** Random bytes do not compress, so that freed nothing.
   The scheduler still counted the actor as having made way, and never lowered it further.
 - **A return had two time limits, after which it needed no room:** 2 s if nobody could step aside just then, and 20 s otherwise. A slow wake, save or lowering reached them.
+- **The node learned too small a size.** An actor that had stepped aside could finish its request without touching its memory again, so its next wake was expected to take 25 MiB and not 120.
+- **An actor lost its claim to the RAM that it would grow to,** if it stalled for 10 s, and for a moment after each return, in which it counted as quiet. Another was then woken beside it.
 
 ## Fix
 
@@ -20,9 +22,13 @@ A quiet actor that finds no room in 2 s joins the line for a turn. Its holds do 
 An actor that steps aside is always parked, even if it was compressed before. If the disk has no room, it is **unloaded:** its saved pages are freed without an image, and come back from its cuts.
 The pager already did that for the pages of a damaged image. A lowering that fails is tried again after 30 s, since others may now be waiting for it.
 
+An actor's size is the most that it held before it was set aside. One that was preempted does not count as quiet, and one that works on a request keeps its claim until the response begins.
+
 ## Test
 
     go test ./internal/policy/schedule -run 'TestAReturnNeverPassesTheBound|TestAnActorStepsAsideWithoutRoomOnTheDisk|TestEveryActorGetsItsTurnInRAM'
+    go test ./internal/node -run 'TestAnActorThatSteppedAsideIsNotTakenForASmallOne|TestAnActorThatStallsInARequestKeepsItsClaim'
+    go test ./internal/policy/lifecycle -run 'TestAGuestThatComesBackToItsWorkIsNotQuiet|TestAHoldDoesNotEndWhileItsGuestWaitsForRAM'
     go test ./internal/sandbox/pager -run TestUnloadingAgainstAFullCopy
 
 The model of liveness now also checks, at each step, that only an actor which runs alone passes the bound.

@@ -82,3 +82,29 @@ func TestATimerDoesNotWaitPastTheEndOfAHold(t *testing.T) {
 		}
 	}
 }
+
+func TestAGuestThatComesBackToItsWorkIsNotQuiet(t *testing.T) {
+	f := setAside()
+	f.Turns.NoteStop(f.Now.Add(-time.Minute), true)
+	f.Turns.StepAside(schedule.Park, f.Now.Add(-time.Minute))
+	f.Turns.RunnableAt = f.Now.Add(-time.Second)
+	f.Turns.NoteContinue(f.Now)
+	if f.Quiet() {
+		t.Error("a guest that was preempted counts as quiet, and so claims no RAM")
+	}
+}
+
+func TestAHoldDoesNotEndWhileItsGuestWaitsForRAM(t *testing.T) {
+	f := setAside()
+	f.Inc.HoldUntil = f.Now
+	f.Turns.RunnableAt = f.Now.Add(-time.Minute)
+	f.Turn.Withheld = true
+	if f.ShouldFreeze() || !f.WantsWorker() {
+		t.Error("the guest is put to sleep before its turn")
+	}
+	f.Turn.Withheld = false
+	f.Order = schedule.Run
+	if f.ShouldFreeze() || !f.WantsWorker() {
+		t.Error("the guest is put to sleep when its turn has come")
+	}
+}

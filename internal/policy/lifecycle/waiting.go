@@ -64,7 +64,7 @@ func (t *Turns) NoteStop(now time.Time, preempted bool) {
 func (t *Turns) NoteContinue(now time.Time) {
 	*t = Turns{
 		MayBeBlocked: t.RunnableAt.IsZero(),
-		rested:       t.RunnableAt.Sub(t.stoppedAt) >= restFor,
+		rested:       !t.preempted && t.RunnableAt.Sub(t.stoppedAt) >= restFor, // A save can delay the news that a preempted guest has work.
 		stoppedAt:    t.stoppedAt,
 		continuedAt:  now,
 		preempted:    t.preempted,
