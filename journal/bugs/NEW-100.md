@@ -17,6 +17,7 @@ The audit's inventory had the second cause below as "A lowered waiting actor com
 ## Fix
 
 A return has no time limit. It gets a worker when it fits, or when all other actors are parked, so that nothing is left to free.
+Sleeping actors that wait for a wake lose their lowered instances to it, since a first form of this fix deadlocked on those.
 A quiet actor that finds no room in 2 s joins the line for a turn. Its holds do not end while it waits (`Turn.Withheld`).
 
 An actor that steps aside is always parked, even if it was compressed before. If the disk has no room, it is **unloaded:** its saved pages are freed without an image, and come back from its cuts.
@@ -26,7 +27,7 @@ An actor's size is the most that it held before it was set aside. One that was p
 
 ## Test
 
-    go test ./internal/policy/schedule -run 'TestAReturnNeverPassesTheBound|TestAnActorStepsAsideWithoutRoomOnTheDisk|TestEveryActorGetsItsTurnInRAM'
+    go test ./internal/policy/schedule -run 'TestAReturnNeverPassesTheBound|TestAnActorStepsAsideWithoutRoomOnTheDisk|TestNoWaiterKeepsAReturnOutForGood|TestEveryActorGetsItsTurnInRAM'
     go test ./internal/node -run 'TestAnActorThatSteppedAsideIsNotTakenForASmallOne|TestAnActorThatStallsInARequestKeepsItsClaim'
     go test ./internal/policy/lifecycle -run 'TestAGuestThatComesBackToItsWorkIsNotQuiet|TestAHoldDoesNotEndWhileItsGuestWaitsForRAM'
     go test ./internal/sandbox/pager -run TestUnloadingAgainstAFullCopy

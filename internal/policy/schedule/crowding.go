@@ -194,12 +194,25 @@ func (t *Table[K]) claimantNeedsAll(c *tally[K]) bool {
 	return c.claimant != nil && c.floor+c.claimant.need() > t.memory
 }
 
-// othersAreParked reports whether no RAM is left to free for an actor: all the others hold none, or only their sandboxes.
+// othersAreParked reports whether no RAM is left to free for an actor: all the others hold none, or cannot be lowered further.
 func (t *Table[K]) othersAreParked(e *entry[K]) bool {
 	return !slices.ContainsFunc(t.entries, func(other *entry[K]) bool {
-		parked := other.Awake && other.Rung == Parked
-		return other != e && (other.hasWorker() || other.inRAM() && !parked)
+		lowest := other.Rung == Parked || other.Rung == Compressed && !other.lowerable()
+		return other != e && (other.hasWorker() || other.inRAM() && !(other.Awake && lowest))
 	})
+}
+
+// displaceForClaimant closes the lowered instances of sleeping waiters, wherever they are in line, if the claimant has long
+// lacked their RAM. They cannot run before it has, and nothing else would take that RAM from them.
+func (t *Table[K]) displaceForClaimant(c *tally[K], now time.Time) {
+	e := c.claimant
+	if e == nil || now.Sub(e.Since) <= longWait {
+		return
+	}
+	lowered := slices.DeleteFunc(slices.Clone(c.waiting), func(other *entry[K]) bool {
+		return other == e || other.hasWorker() || other.ready()
+	})
+	displace(lowered, c.used-c.spare+e.growth()-t.memory)
 }
 
 // endClaim notes that the claimant has got its room.

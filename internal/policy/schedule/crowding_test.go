@@ -243,3 +243,21 @@ func TestAnActorStepsAsideWithoutRoomOnTheDisk(t *testing.T) {
 		}
 	}
 }
+
+// Each of these waiters holds RAM that only its own turn would free, and its turn comes after that of the large actor.
+func TestNoWaiterKeepsAReturnOutForGood(t *testing.T) {
+	table := New(4, 1000, next{})
+	parked := Ladder{Rung: Parked}
+	table.Update("asleep", State{Wants: true, Since: start.Add(-time.Second), Bytes: 100, Expect: 900, Ladder: parked})
+	table.Update("leaving", State{Wants: true, Awake: true, Since: start.Add(time.Second), Bytes: 200, Expect: 900, Ladder: Ladder{Rung: Compressed}})
+	table.Update("large", State{Wants: true, Awake: true, SteppedAside: true, Since: start, Bytes: 100, Expect: 900, Ladder: parked})
+	table.Plan(start.Add(2 * longWait))
+	if table.Order("asleep") != Displace {
+		t.Fatalf("the sleeping waiter has the order %d, and keeps its RAM", table.Order("asleep"))
+	}
+	table.Update("asleep", State{Wants: true, Since: start.Add(-time.Second), Expect: 900})
+	table.Plan(start.Add(2 * longWait))
+	if table.Order("large") != Run {
+		t.Error("the large actor waits, although no more RAM can be freed")
+	}
+}

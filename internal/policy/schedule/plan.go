@@ -259,6 +259,7 @@ func (t *Table[K]) admit(c *tally[K], now time.Time) (unserved int, wanted int64
 		}
 		unserved++
 	}
+	t.displaceForClaimant(c, now)
 	if unserved == 0 {
 		t.grants = t.grants[:0]
 	}
