@@ -97,7 +97,7 @@ func (a *localActor) expectLocked(s *schedule.State) {
 	}
 	mayGrow := a.growth.MayGrow(*s, a.awake() && s.Rung == schedule.Frozen, time.Now())
 	mayGrow = mayGrow || a.awake() && a.inc != nil && a.inc.awaitingResponse // However long it stalls, it has yet to do its work.
-	if mayGrow && s.QuietSince.IsZero() { // A quiet guest runs only for its timers.
+	if mayGrow && s.QuietSince.IsZero() {                                    // A quiet guest runs only for its timers.
 		s.Expect = n.sizes.Expect(a.uid, a.template)
 		s.Guessed = !n.sizes.Knows(a.uid)
 	}

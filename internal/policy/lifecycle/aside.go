@@ -49,6 +49,11 @@ func (f *Facts) mayStepAside() bool {
 	return f.Awake() && f.Busy() && !f.Leaving() && !f.Forking && !f.Inc.SaveFailed && !f.Inc.LoweringFailed
 }
 
+// mayAwaitSave reports whether a guest whose save has failed could be stopped until one succeeds. No cut may need it to run first.
+func (f *Facts) mayAwaitSave() bool {
+	return f.Awake() && f.Busy() && f.Inc.SaveFailed && !f.Inc.AwaitingResponse && !f.Doubted() && !f.Leaving()
+}
+
 // ShouldStepAside reports whether the scheduler wants the RAM of a guest that is not quiet, or cannot wait for it to stay so.
 func (f *Facts) ShouldStepAside() bool {
 	return f.Turn.StepAside && f.Move.Lowers() && f.mayStepAside() && !f.StaysAside()

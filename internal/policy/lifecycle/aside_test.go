@@ -108,3 +108,17 @@ func TestAHoldDoesNotEndWhileItsGuestWaitsForRAM(t *testing.T) {
 		t.Error("the guest is put to sleep when its turn has come")
 	}
 }
+
+func TestAGuestThatCannotBeSavedIsStoppedOnlyIfASaveCanFollow(t *testing.T) {
+	f := setAside()
+	f.Turns.NoteContinue(f.Now)
+	f.Inc.SaveFailed = true
+	f.Turn.Withheld = true
+	if !f.State().MayAwaitSave || !f.ShouldPreempt() {
+		t.Error("a guest under a hold cannot be stopped")
+	}
+	f.Inc.AwaitingResponse = true
+	if f.State().MayAwaitSave {
+		t.Error("a guest may be stopped before its response, which its next save waits for")
+	}
+}

@@ -22,6 +22,7 @@ func (f *Facts) State() schedule.State {
 	s.Computing = s.Idle && f.Now.Before(f.ComputingUntil)
 	s.MayGiveWay = f.mayGiveWay()
 	s.MayStepAside = f.mayStepAside()
+	s.MayAwaitSave = f.mayAwaitSave()
 	s.SteppedAside = f.Stopped() && f.Turns.SteppedAside
 	s.MaySleep = f.maySleepBetweenCalls()
 	if inc := f.Inc; inc != nil {

@@ -12,12 +12,17 @@ import (
 //
 // The largest of them goes on if the others would fit without it. That lets one actor be larger than the bound, and no more than one.
 //
+// A node can also be over its bound with nobody to stop, since the actors' part shrinks as the node's own heap grows.
+// If it stays over for any reason, all busy actors take turns.
+//
 // These values are judgements.
 const (
 	// growthSlack is how much an actor may grow by without counting as having grown.
 	growthSlack = 8 << 20
 	// stopFor is how long a stopped actor waits for cheaper ways to free RAM, before it steps aside.
 	stopFor = time.Second
+	// overFor is how long the node may stay over its bound before actors step aside that have not grown.
+	overFor = 15 * time.Second
 )
 
 // overrun is the part of a tally that says who is kept from running while the node is over its bound.
@@ -28,9 +33,9 @@ type overrun[K comparable] struct {
 }
 
 // hasGrown reports whether an actor holds more than it was let in with, and more than when the node was last within its bound.
-// Only one that is busy counts, since only that can be stopped.
+// Only one that can be stopped counts.
 func (e *entry[K]) hasGrown() bool {
-	stoppable := e.Awake && !e.Idle && (e.MayStepAside || e.Pinned)
+	stoppable := e.Awake && !e.Idle && (e.MayStepAside || e.MayAwaitSave)
 	return stoppable && e.Rung == Frozen && e.Bytes > max(e.admitted, e.withinBound)+growthSlack
 }
 
@@ -40,11 +45,17 @@ func (t *Table[K]) findGrown(c *tally[K], now time.Time) {
 	for _, e := range t.entries {
 		bytes += e.Bytes
 	}
-	for _, e := range t.entries {
-		if bytes <= t.memory {
+	if bytes <= t.memory {
+		t.overSince = time.Time{}
+		for _, e := range t.entries {
 			e.withinBound = e.Bytes
 			e.stoppedAt = time.Time{}
-		} else if e.hasGrown() {
+		}
+		return
+	}
+	t.overSince = cmp.Or(t.overSince, now)
+	for _, e := range t.entries {
+		if e.hasGrown() {
 			c.grown = append(c.grown, e)
 		}
 	}
@@ -53,10 +64,11 @@ func (t *Table[K]) findGrown(c *tally[K], now time.Time) {
 	}
 	slices.SortStableFunc(c.grown, func(a, b *entry[K]) int { return cmp.Compare(a.Bytes, b.Bytes) })
 	largest := c.grown[len(c.grown)-1]
-	if bytes-c.aside-largest.Bytes <= t.memory {
-		c.grown = c.grown[:len(c.grown)-1]
-	} else {
+	switch {
+	case bytes-c.aside-largest.Bytes > t.memory:
 		c.allWait = slices.ContainsFunc(c.grown, func(e *entry[K]) bool { return e.MayStepAside })
+	case !largest.Pinned: // What a pinned actor writes to its files may stay in RAM too, and its own limit does not bound that.
+		c.grown = c.grown[:len(c.grown)-1]
 	}
 	for _, e := range c.grown {
 		e.stoppedAt = cmp.Or(e.stoppedAt, now)
@@ -70,7 +82,7 @@ func (c *overrun[K]) mustNotGrow(e *entry[K]) bool {
 
 // stopGrown stops the actors that have grown, and has them step aside until the node will be within its bound.
 func (t *Table[K]) stopGrown(c *tally[K], now time.Time) {
-	if len(c.grown) == 0 {
+	if t.overSince.IsZero() {
 		return
 	}
 	bytes := -t.fullMark()
@@ -83,10 +95,29 @@ func (t *Table[K]) stopGrown(c *tally[K], now time.Time) {
 	}
 	for _, e := range c.grown {
 		e.turn.Withheld = true
-		goesDown := e.Moving != NoMove || e.move != NoMove || e.turn.GiveWay
-		if bytes > 0 && e.MayStepAside && !goesDown && now.Sub(e.stoppedAt) >= stopFor {
+		if bytes > 0 && e.mayBeToldToStepAside() && now.Sub(e.stoppedAt) >= stopFor {
 			t.stepAside(c, e)
 			bytes -= e.Bytes - e.floor()
 		}
 	}
+	if now.Sub(t.overSince) >= overFor {
+		t.relieve(c, bytes-c.spare, now)
+	}
+}
+
+// relieve has busy actors step aside until so many bytes will be free, the longest in RAM first. It leaves one to run.
+func (t *Table[K]) relieve(c *tally[K], bytes int64, now time.Time) {
+	inRAM := slices.DeleteFunc(slices.Clone(c.lasting), func(e *entry[K]) bool { return !e.mayBeToldToStepAside() })
+	slices.SortStableFunc(inRAM, func(a, b *entry[K]) int { return a.roseAt.Compare(b.roseAt) })
+	for _, e := range inRAM[:max(len(inRAM)-1, 0)] {
+		if bytes > 0 && e.hasStayed(now) {
+			t.stepAside(c, e)
+			bytes -= e.Bytes - e.floor()
+		}
+	}
+}
+
+// mayBeToldToStepAside reports whether a busy actor has all its memory in RAM, and is not yet on its way to give that up.
+func (e *entry[K]) mayBeToldToStepAside() bool {
+	return e.MayStepAside && e.Rung == Frozen && e.Moving == NoMove && e.move == NoMove && !e.turn.GiveWay
 }

@@ -47,11 +47,43 @@ func TestActorsThatGrowPastTheBoundAreStoppedAndThenLowered(t *testing.T) {
 	}
 }
 
-func TestActorsThatCannotBeSavedStopGrowingAndHoldUpNoOther(t *testing.T) {
-	pin := func(s *State) {
-		s.MayStepAside = false
-		s.Pinned = true
+func pin(s *State) {
+	s.MayStepAside = false
+	s.MayAwaitSave = true
+	s.Pinned = true
+}
+
+func TestEvenTheLargestActorStopsGrowingWhileItCannotBeSaved(t *testing.T) {
+	table := grownTable(pin, 30, 800)
+	if !table.Turn("1").Withheld || table.Turn("0").Withheld || table.Turn("bystander").Withheld {
+		t.Errorf("the turns are %+v, %+v and %+v", table.Turn("0"), table.Turn("1"), table.Turn("bystander"))
 	}
+}
+
+// Clients' requests and connections have taken RAM from the actors, which are busy and do not grow.
+func TestBusyActorsMakeRoomWhenTheirPartShrinks(t *testing.T) {
+	table := New(4, 1000, next{})
+	for i := range 3 {
+		table.Update(fmt.Sprint(i), State{Awake: true, MayStepAside: true, Bytes: 300, Floor: 20})
+	}
+	table.Plan(start)
+	for _, c := range []struct{ memory, aside int64 }{{700, 1}, {100, 2}} {
+		table.SetMemory(c.memory)
+		table.Plan(start)
+		table.Plan(start.Add(overFor))
+		var aside int64
+		for i := range 3 {
+			if table.Turn(fmt.Sprint(i)).StepAside {
+				aside++
+			}
+		}
+		if aside != c.aside {
+			t.Errorf("with %d bytes, %d actors step aside, want %d", c.memory, aside, c.aside)
+		}
+	}
+}
+
+func TestActorsThatCannotBeSavedStopGrowingAndHoldUpNoOther(t *testing.T) {
 	table := grownTable(pin, 400, 400, 400)
 	table.Plan(start.Add(time.Hour))
 	for _, k := range []string{"0", "1", "2"} {

@@ -43,6 +43,8 @@ type State struct {
 	// MayStepAside is set if the actor is awake and busy, and could be lowered whatever it is doing. It would then hold Floor bytes.
 	MayStepAside bool
 	Floor        int64
+	// MayAwaitSave is set if the actor is awake and busy, and its last save failed. It could be stopped until one succeeds.
+	MayAwaitSave bool
 	// SteppedAside is set from when the actor obeys Turn.StepAside until it has a worker again.
 	SteppedAside bool
 	// MaySleep is set if only the gap between two outbound calls keeps the actor awake, and it could sleep there and be resumed.
@@ -112,6 +114,7 @@ type Table[K comparable] struct {
 	grants         []time.Time // grants has the latest times at which a wake got a worker, since the queue was last empty.
 	largest        int64       // largest is the RAM that the largest actor holds when it is awake.
 	awaitsRAM      bool        // awaitsRAM is the result of AwaitsRAM.
+	overSince      time.Time   // overSince is since when the actors have held more than the bound. It is zero while they do not.
 	claims         claims
 }
 
