@@ -10,7 +10,14 @@ A lowered actor still holds its sandbox, which is tens of MiB. Only a sleep free
 
 ## Fix
 
-This is open, and no fix was tried. To serve the wake, the node would have to end a hold or pass `--node-memory`. It could instead refuse new holds while it still has room.
+This is open. We found that no scheduler can close it, since three promises meet here: a held actor is never put to sleep, the node keeps its bound, and every wake is served.
+Each held actor keeps a sandbox of at least 11 MiB, even when it has been parked without an image. So enough of them fill any bound, and the next wake must break one of the three.
+
+- To let one wake pass the bound would satisfy the test below, and nothing more. That actor can take a hold too, and the next wake then finds the same node. To let them all in ends with the node killed.
+- To refuse a hold does not help either, since an open stream or call is a hold that nobody asks for.
+
+The node therefore refuses the wake with `not_delivered`, which loses nothing, and a router tries the other nodes.
+A real fix would be a sleep that keeps a guest's connections without its sandbox.
 
 ## Test
 

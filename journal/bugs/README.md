@@ -30,7 +30,9 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [CLI-17](CLI-17.md): `idempotencyKey` was accepted and ignored.
 - [CLI-18](CLI-18.md): A symlink had the wrong type, `..` after one named the wrong file, and `PATH` was ignored.
 - [CLI-19](CLI-19.md): The command line exited with 0 after a wrong result, and hung on half a line.
+- [KNO-2](KNO-2.md): One guest with a sparse heap got its node killed.
 - [KNO-3](KNO-3.md): Small guests that filled their outbound connections got the node killed.
+- [KNO-4](KNO-4.md): Other actors' growth crashed an innocent actor.
 - [KNO-5](KNO-5.md): Answers that an admin's clients did not read got the node killed.
 - [KNO-6](KNO-6.md): A tenant that only registered actors got a lone node killed.
 - [KNO-7](KNO-7.md): One tiny waiting actor locked out a large actor.
@@ -75,6 +77,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-91](NEW-91.md): With two machines, or five store servers, an old registry can pass a node's check.
 - [NEW-92](NEW-92.md): A new actor of a snapshot or a warm template takes a limit below what its /dev/shm holds.
 - [NEW-100](NEW-100.md): Actors that took turns in RAM took their node past its bound.
+- [NEW-101](NEW-101.md): A node could stay over its bound for as long as its actors were busy.
 - [OPS-1](OPS-1.md): A node that started before its disk was mounted overwrote what was on that disk.
 - [OPS-2](OPS-2.md): One start on an old copy of the store destroyed the newer data in the real store.
 - [OPS-3](OPS-3.md): A change of secret on a copy of the store threw away the only secret of the real one.
