@@ -68,7 +68,8 @@ func (f *Facts) StaysAside() bool {
 	return t.LoweredAt.IsZero() || !f.ReachedOrSetAlarm(t.LoweredAt.Add(leastAside))
 }
 
-// OwedTurn reports whether a guest has work that it cannot do, because it has stepped aside or waits for RAM. Its holds do not end meanwhile.
+// OwedTurn reports whether a guest has work that it cannot do, because it has stepped aside or waits for RAM.
+// Its holds do not end meanwhile.
 func (f *Facts) OwedTurn() bool {
 	turnHasCome := f.isAside() && f.Order == schedule.Run
 	keptOut := f.Turns.SteppedAside || f.Turn.Withheld || turnHasCome

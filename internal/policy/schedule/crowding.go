@@ -176,7 +176,8 @@ func (c *crowd[K]) reservedAgainst(e *entry[K]) int64 {
 	return c.reserved
 }
 
-// mayComeBack reports whether the ith waiter, which is awake and lowered, has the RAM to go on. If it has not, it joins the line for a turn.
+// mayComeBack reports whether the ith waiter, which is awake and lowered, has the RAM to go on.
+// If it has not, it joins the line for a turn.
 func (t *Table[K]) mayComeBack(c *tally[K], i int, now time.Time) bool {
 	e := c.waiting[i]
 	// One that runs only for its timers takes little RAM. But it would keep out a claimant that has to run alone.

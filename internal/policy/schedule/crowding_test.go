@@ -249,7 +249,8 @@ func TestNoWaiterKeepsAReturnOutForGood(t *testing.T) {
 	table := New(4, 1000, next{})
 	parked := Ladder{Rung: Parked}
 	table.Update("asleep", State{Wants: true, Since: start.Add(-time.Second), Bytes: 100, Expect: 900, Ladder: parked})
-	table.Update("leaving", State{Wants: true, Awake: true, Since: start.Add(time.Second), Bytes: 200, Expect: 900, Ladder: Ladder{Rung: Compressed}})
+	compressed := Ladder{Rung: Compressed}
+	table.Update("leaving", State{Wants: true, Awake: true, Since: start.Add(time.Second), Bytes: 200, Expect: 900, Ladder: compressed})
 	table.Update("large", State{Wants: true, Awake: true, SteppedAside: true, Since: start, Bytes: 100, Expect: 900, Ladder: parked})
 	table.Plan(start.Add(2 * longWait))
 	if table.Order("asleep") != Displace {

@@ -286,6 +286,7 @@ func (g *guest) Runnable() <-chan struct{} {
 
 func (g *guest) Rung() schedule.Rung                        { return schedule.Frozen }
 func (g *guest) Lower(context.Context, schedule.Rung) error { return errors.ErrUnsupported }
+func (g *guest) Unload(context.Context) error               { return errors.ErrUnsupported }
 func (g *guest) Fill(context.Context) error                 { return nil }
 func (g *guest) Footprint(schedule.Rung) int64              { return g.Resident() }
 func (g *guest) DiskBytes() int64                           { return 0 }
