@@ -4,6 +4,7 @@
 
 After the fix of [RUN-1](RUN-1.md), `TestNodeKeepsItsBounds` saw 513 to 517 MiB of 512 in about one run of four, on a busy machine.
 A longer first turn only made that rarer. With turns cut short and requests of 4 s, six actors of 120 MiB held over 600 MiB between them, where their part was 172.
+The node then peaked at 934 MiB. With the fix, the same run peaked at 448.
 The audit's inventory had the second cause below as "A lowered waiting actor comes back after 2 s".
 
 ## Cause
@@ -40,3 +41,4 @@ The end of `TestQuietActorsAreLoweredLastAndNeverClosed` demanded a return witho
 On a node that is out of RAM, a lowered actor can wait longer than before. If the actors in RAM cannot be saved, it waits until they can.
 An unloaded actor comes back as slowly as one that wakes from packs, and needs the store if they are not in the disk cache.
 In the model the slowest wake takes 38 s, and the slowest return 99 s.
+The script of RUN-1 took 169 s, where the old code took 151 s beside it on a busy machine.
