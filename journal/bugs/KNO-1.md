@@ -1,0 +1,26 @@
+# KNO-1. Guests that write files can deadlock a node that has a limit on memory
+
+## How it showed
+
+A node of 1 GiB ran in a cgroup of 1,280 MiB. Four guests each kept 150 MiB and wrote large files. Within a minute nothing moved, and SIGKILL could not end the node.
+
+## Cause
+
+When the cgroup is at its limit, an allocation in the node or its volume server makes the kernel reclaim from all of it.
+On cgroup v1 that can wait for the writeback of a guest's page, which only those two processes can serve.
+
+## Fix
+
+This is open. It has become rarer, since the fix of [KNO-4](KNO-4.md) stops guests that grow, and counts their cached files as growth.
+The test's node then stays short of its cgroup's limit, so the test often passes. Nothing has changed in what happens at that limit.
+
+- We tried to leave the node its true part, 512 MiB, when the sandboxes' own limit is set. The node did not deadlock, but a guest that was within its limits was killed, since guests grow faster than they are stopped. We did not keep that.
+- `PR_SET_IO_FLUSHER` in both processes should end the wait itself. It needs `CAP_SYS_RESOURCE`, which our test machine does not grant, so we could not try it, and have not added it.
+
+## Test
+
+    KNOWN_BUGS=fail go test ./test -run TestWritingFilesDoesNotDeadlockANodeUnderAHardLimit
+
+## Cost
+
+None beyond that of KNO-4.
