@@ -10,7 +10,8 @@
 //     at once. For changes that nobody waits for, the writer does so within 100 ms.
 //  2. The writer, which watches the whole registry, sees the claim. It puts the changes that came before the claim in the
 //     store, under the claim's number.
-//  3. The writer raises the mark in the registry to the claim's revision. Those who waited may now report their changes.
+//  3. The writer makes sure that the store still has the previous segment, and raises the mark in the registry to the
+//     claim's revision. Those who waited may now report their changes.
 //
 // An object is in the store only after the registry has committed the claim of its number. So a registry is old if the
 // store has a number above its counter, however far its revision has moved since. Check finds that out.

@@ -13,10 +13,14 @@ import (
 // Check returns ErrBehind, ErrStoreBehind or ErrForeign unless the registry may be used with this store.
 // Any other error may be temporary, and means that nothing is known.
 func (c Catalog) Check(ctx context.Context, reg *registry.Registry) error {
-	err := c.compare(ctx, reg)
+	return repeatIfStoreBehind(func() error { return c.compare(ctx, reg) })
+}
+
+// repeatIfStoreBehind gives a check a second try, because a writer may have deleted what was listed, after it had put a newer snapshot.
+func repeatIfStoreBehind(check func() error) error {
+	err := check()
 	if errors.Is(err, ErrStoreBehind) {
-		// A writer may have deleted what was listed, after it had put a newer snapshot.
-		err = c.compare(ctx, reg)
+		err = check()
 	}
 	return err
 }
@@ -63,8 +67,11 @@ func (c Catalog) compare(ctx context.Context, reg *registry.Registry) error {
 	if old != nil && !errors.Is(old, ErrBehind) {
 		return old
 	}
-	if old == nil && sameGeneration && end.Claim != "" && end.Revision >= state.Reached {
-		return nil // The catalog ends at the mark or beyond it, in this registry's own history.
+	endsAtMark := old == nil && sameGeneration && end.Claim != "" && end.Revision >= state.Reached
+	// A writer that had not yet noticed may have put that end in an old copy of the store. So the mark's own
+	// segment must be there too. A writer that has since raised the mark to a later segment has seen to that.
+	if endsAtMark && (state.Claim != before.Claim || listsMark(objects, before)) {
+		return nil
 	}
 	// If neither has all that the other has, a rebuild would lose what only the registry knows of.
 	if err := c.checkMark(ctx, objects, before); err != nil {
@@ -104,6 +111,38 @@ func checkHistory(ctx context.Context, reg *registry.Registry, end End, state re
 		}
 	}
 	return fmt.Errorf("%w: it never made the claim that the store has for revision %d", ErrBehind, end.Revision)
+}
+
+// listsMark reports whether objects has the segment at which the mark was logged, or a snapshot that began no earlier.
+func listsMark(objects []store.Object, state registry.CatalogState) bool {
+	number := numberOf(state.Generation, state.Claim)
+	return slices.ContainsFunc(objects, func(o store.Object) bool {
+		replaces := o.Kind == kindSnapshot && o.Number >= number && generationOf(o) == state.Generation
+		return replaces || o.Kind == kindSegment && o.Number == number
+	})
+}
+
+// checkPrevious returns ErrStoreBehind if the store no longer has the segment at which a writer's mark was logged.
+// The store has then been put back under that writer, and a new segment would follow a gap.
+func (c Catalog) checkPrevious(ctx context.Context, generation uint64, mark registry.Mark) error {
+	ctx, cancel := context.WithTimeout(store.SkipSilent(ctx), putTimeout)
+	defer cancel()
+	found, err := store.HasObject(ctx, c.Store, store.Object{Kind: kindSegment, Number: numberOf(generation, mark.Claim)})
+	if err != nil {
+		return fmt.Errorf("look for the catalog's previous segment: %w", err)
+	}
+	if found {
+		return nil
+	}
+	// It has probably been pruned.
+	state := registry.CatalogState{Generation: generation, Mark: mark}
+	return repeatIfStoreBehind(func() error {
+		objects, err := c.list(ctx)
+		if err != nil || listsMark(objects, state) {
+			return err
+		}
+		return c.checkMark(ctx, objects, state)
+	})
 }
 
 // checkMark returns ErrStoreBehind unless objects has the one at which the registry's mark was logged, or a snapshot that has

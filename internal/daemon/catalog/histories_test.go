@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"sync"
@@ -90,14 +89,11 @@ func TestAnOldCopyOfTheStoreIsRefusedThoughItIsDamaged(t *testing.T) {
 	}
 }
 
-// A writer checks only at the start of its term. Its next segment then makes the old copy look as if it were up to date.
+// NEW-41. The writer's next segment must not make the old copy look as if it were up to date.
 func TestAStoreThatIsPutBackUnderItsWriterConfirmsNothing(t *testing.T) {
-	if knownbug.Open(t, "NEW-41") {
-		return
-	}
 	r := newRig(t)
 	r.fill(1)
-	r.start("node")
+	n := r.start("node")
 	r.await()
 	old := len(r.objects(kindSegment))
 	r.change("lost")
@@ -106,12 +102,51 @@ func TestAStoreThatIsPutBackUnderItsWriterConfirmsNothing(t *testing.T) {
 		Must(t, store.DeleteObject(r.ctx, r.Store, o))
 	}
 	r.change("later")
-	if r.reg.AwaitCatalog(r.ctx, 0, true) != nil {
-		return
+	revision := r.state().Revision
+	if confirms(r.ctx, n, revision) {
+		t.Fatal("a change is confirmed, but no rebuild would find it")
 	}
-	if _, err := r.Read(r.ctx); errors.Is(err, ErrBroken) {
-		t.Error("a change is confirmed, but no rebuild would find it:", err)
+	wantError(t, "the writer", n.stop(), ErrStoreBehind)
+	wantError(t, "the node's next start", r.Check(r.ctx, r.reg), ErrStoreBehind)
+}
+
+// confirms waits until the mark has reached a revision, or the node has stopped by itself. It reports whether the mark has.
+func confirms(ctx context.Context, n *node, revision int64) bool {
+	waiting, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		<-n.done
+		cancel()
+	}()
+	return n.Registry.AwaitCatalog(waiting, revision, false) == nil
+}
+
+// NEW-41. A new snapshot would make the catalog whole, though the packs of the same time are gone too.
+func TestNoSnapshotHidesThatTheStoreWasPutBack(t *testing.T) {
+	r := newRig(t)
+	r.fill(3)
+	w, _ := r.idleWriter()
+	segments := r.objects(kindSegment)
+	Must(t, store.DeleteObject(r.ctx, r.Store, segments[len(segments)-1]))
+	wantError(t, "the writer's maintenance", (&maintenance{Writer: w}).step(r.ctx), ErrStoreBehind)
+	wantError(t, "a node's start", r.Check(r.ctx, r.reg), ErrStoreBehind)
+}
+
+// NEW-41.
+func TestAWriterGoesOnAfterItsLastSegmentHasBeenPruned(t *testing.T) {
+	r := newRig(t)
+	r.fill(1)
+	n := r.start("node")
+	r.change("first")
+	r.await()
+	s, err := n.writeSnapshot(r.ctx)
+	Must(t, err)
+	Must(t, r.prune(r.ctx, s))
+	r.change("second")
+	if !confirms(r.ctx, n, r.state().Revision) {
+		t.Fatal("the writer has stopped:", n.stop())
 	}
+	r.isCurrent()
 }
 
 // OPS-5. A bucket has no lock, and neither of two nodes that start at the same moment answers the other's inquiry.

@@ -52,6 +52,13 @@ func (w *Writer) putInterim(ctx context.Context, revision int64) error {
 	if err := w.Check(ctx, w.Registry); err != nil {
 		return err
 	}
+	if mark != state.Mark {
+		// The check does not look for the last interim segment. If that cannot be found, this one has its changes too.
+		found, err := store.HasObject(ctx, w.Store, store.Object{Kind: kindInterim, Number: numberOf(w.generation, mark.Claim)})
+		if err != nil || !found {
+			mark = state.Mark
+		}
+	}
 	claim, err := w.Registry.Catalog().ClaimNumber(ctx)
 	if err != nil {
 		return err

@@ -54,7 +54,7 @@ func (w *Writer) maintain(ctx context.Context) error {
 			continue
 		}
 		err := u.step(ctx)
-		if errors.Is(err, ErrSuperseded) {
+		if u.IsFinal(err) {
 			return err
 		}
 		if err != nil && ctx.Err() == nil {
@@ -75,6 +75,10 @@ func (u *maintenance) step(ctx context.Context) error {
 	weight := u.written() - u.before
 	allowed := int64(max(u.snapshot.size, cmp.Or(u.minLogBytes, minLogBytes)))
 	if u.Stats.Broken.Load() || weight > allowed {
+		// A snapshot would hide that the store has been put back, and has lost packs too.
+		if err := u.checkSoon(ctx); err != nil {
+			return err
+		}
 		before := u.written()
 		s, err := u.writeSnapshot(ctx)
 		if err != nil {

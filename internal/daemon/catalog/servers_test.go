@@ -224,3 +224,24 @@ func TestNoOldRegistryPassesWithTwoMachinesOrFiveServers(t *testing.T) {
 		})
 	}
 }
+
+// NEW-41. An interim segment must not go on from one that the store no longer has.
+func TestAnInterimSegmentCoversAnEarlierOneThatIsGone(t *testing.T) {
+	r, c, kill := onServers(t, 3)
+	kill()
+	r.reg = r.server.Connect(t)
+	w := &Writer{Catalog: r.Catalog, Registry: r.reg, Node: "node", Log: quiet}
+	Must(t, w.Begin(r.ctx))
+	c.Servers[0].Kill()
+	record := func(key string) {
+		r.change(key)
+		Eventually(t, func() error { return w.putInterim(store.SettleForTwo(r.ctx), r.state().Revision) })
+	}
+	record("first")
+	for _, o := range r.objects(kindInterim) {
+		Must(t, store.DeleteObject(r.ctx, r.Store, o))
+	}
+	record("second")
+	c.Servers[0].Start()
+	r.isCurrent()
+}

@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
@@ -69,7 +71,7 @@ func (t *term) run(ctx context.Context, state registry.CatalogState) error {
 		return err
 	}
 	// The log goes on from where the snapshot began. Another writer's snapshot may have a higher number, and yet have ended sooner.
-	t.mark = registry.Mark{Reached: s.began, Logged: s.began}
+	t.mark = registry.Mark{Reached: s.began, Logged: s.began, Claim: claimOf(store.Object{Number: s.number})}
 	t.changes = changeSet{}
 	t.unlogged = true
 	state, err = t.Registry.Catalog().State(ctx)
@@ -172,35 +174,51 @@ func (t *term) writeSegments(ctx context.Context, since int64) error {
 	}
 }
 
-// serve puts the segment of a claim, if there is anything to put, and raises the mark. If the store refuses, the
-// changes wait for the next claim, because a name is never put twice. It returns only the registry's errors, and ErrSuperseded.
+// serve puts the segment of a claim, if there is anything to put, and raises the mark. If the store refuses, the changes wait
+// for the next claim, because a name is never put twice. It returns only the registry's errors, and the verdicts of checkStore.
 func (t *term) serve(ctx context.Context, claim registry.Claim) error {
 	asked := t.mustWrite.Swap(false)
-	if len(t.changes) > 0 || t.unlogged || asked {
+	putting := len(t.changes) > 0 || t.unlogged || asked
+	if putting {
 		if err := t.putSegment(ctx, claim); err != nil {
 			t.Stats.Failures.Add(1)
 			t.reportTrouble(ctx, claim.Revision, err)
 			return ctx.Err()
 		}
-		t.mark.Logged = claim.Revision
-		t.mark.Claim = claim.Number
-		t.changes = changeSet{}
-		t.unlogged = false
 	}
 	// The mark lets answers out and lets packs be deleted, even when it rises without a segment.
 	stop := t.showAlive(ctx, claim.Revision)
-	err := t.checkNoSuccessor(ctx, t.generation)
+	err := t.checkStore(ctx, putting)
 	stop()
-	if errors.Is(err, ErrSuperseded) {
+	if t.IsFinal(err) || errors.Is(err, ErrStoreBehind) {
 		return err
 	}
 	if err != nil {
 		t.reportTrouble(ctx, claim.Revision, err)
 		return ctx.Err()
 	}
+	if putting {
+		t.mark.Logged = claim.Revision
+		t.mark.Claim = claim.Number
+		t.changes = changeSet{}
+		t.unlogged = false
+	}
 	t.failing = false
 	t.mark.Reached = claim.Revision
 	return t.Registry.Catalog().RaiseMark(ctx, t.mark)
+}
+
+// checkStore returns nil if the mark may rise: nobody has replaced this writer's registry, and the
+// segment that has just been put, if any, follows no gap. The two looks at the store are made at once.
+func (t *term) checkStore(ctx context.Context, afterSegment bool) error {
+	var looking sync.WaitGroup
+	var gap error
+	if afterSegment {
+		looking.Go(func() { gap = t.checkPrevious(ctx, t.generation, t.mark) })
+	}
+	err := t.checkNoSuccessor(ctx, t.generation)
+	looking.Wait()
+	return cmp.Or(err, gap)
 }
 
 func (t *term) putSegment(ctx context.Context, claim registry.Claim) error {
