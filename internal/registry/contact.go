@@ -3,9 +3,15 @@ package registry
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/torpor-dev/torpor/internal/registry/logmark"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
@@ -16,6 +22,9 @@ import (
 // A member must restart to get an old disk, and that ends its connections. So a client is in touch for as long as its answers
 // come on connections that it knows. A new connection becomes known when a known one answers a call that began after it was
 // made, since a member that has run all along still has its quorum. So the restart of one member needs no check.
+//
+// Connections also break on a busy machine. So each answer names the member's process too, and MemberHasLasted tells
+// whether the members have really restarted. A check can then ask more of the store if they have.
 
 // lostAfter is a silence that counts as losing touch even if the connections have lasted, as they
 // do when a machine is put back together with its memory. It is a judgement, and is longer than an election.
@@ -28,6 +37,8 @@ type contact struct {
 	dialOf  map[string]uint64 // dialOf has the number of each member's latest connection, by its address.
 	known   uint64            // known is the number of the latest connection that is known. All before it are known too.
 	heardAt time.Time         // heardAt is when the latest answer came.
+	// firstHeard has, for each process of a member, what losses was after its first answer.
+	firstHeard map[string]uint64
 
 	losses  uint64        // losses counts the times that the client has lost touch.
 	checked uint64        // checked is what losses was when the last check that passed began.
@@ -67,6 +78,53 @@ func (t *contact) vouchLocked(addr string, dials uint64) uint64 {
 	t.losses++
 	t.wakeLocked()
 	return t.dials // The check that must now follow speaks for them all.
+}
+
+// processIn returns the name of the process that gave an answer.
+func processIn(trailer metadata.MD) string { return strings.Join(trailer[logmark.ProcessKey], "") }
+
+// heardFrom notes the process that gave an answer.
+//
+// Preconditions: that answer has been reported as sending says.
+func (t *contact) heardFrom(process string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.firstHeard == nil {
+		t.firstHeard = map[string]uint64{}
+	}
+	if _, heard := t.firstHeard[process]; !heard && process != "" {
+		t.firstHeard[process] = t.losses
+	}
+}
+
+// wasChecked reports whether a process has been a member of a registry that passed a check.
+func (t *contact) wasChecked(process string) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	losses, heard := t.firstHeard[process]
+	return heard && losses <= t.checked
+}
+
+// MemberHasLasted reports whether some member has run ever since the registry passed a check, and still has its quorum.
+// If so, the members' disks have not been put back. It asks all the members, and does not wait for a check.
+func (r *Registry) MemberHasLasted(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	members := r.pool.members()
+	lasted := make(chan bool, len(members))
+	for _, member := range members {
+		go func() {
+			var trailer metadata.MD
+			_, err := pb.NewKVClient(member).Txn(ctx, &pb.TxnRequest{Success: do(get(identityKey))}, grpc.Trailer(&trailer))
+			lasted <- err == nil && r.pool.contact.wasChecked(processIn(trailer))
+		}()
+	}
+	for range members {
+		if <-lasted {
+			return true
+		}
+	}
+	return false
 }
 
 func (t *contact) wakeLocked() {

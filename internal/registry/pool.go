@@ -253,6 +253,7 @@ func (p *pool) txn(ctx context.Context, t *pb.TxnRequest) (*pb.TxnResponse, erro
 		}
 		if err == nil && len(t.Success) > 0 { // A member that is behind may answer an empty transaction by itself.
 			answered(strings.TrimPrefix(c.Target(), scheme))
+			p.contact.heardFrom(processIn(trailer))
 			err = p.witness.hear(before, logmark.In(trailer))
 		}
 		return resp, err

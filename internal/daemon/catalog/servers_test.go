@@ -10,10 +10,11 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
 	"github.com/torpor-dev/torpor/internal/storage/store"
+	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // onServers starts some store servers, a registry with one template, and a writer. The rig's client is the writer's own.
@@ -160,11 +161,9 @@ func TestNoOldRegistryPassesWithoutBothHoldersOfAnInterimSegment(t *testing.T) {
 	}
 	brief, cancel := context.WithTimeout(r.ctx, 3*time.Second)
 	defer cancel()
-	var stale error
 	if _, err := running.Registry.Templates(brief); err == nil {
-		stale = errors.New("a node that was silent all along has taken an answer from the old registry")
+		t.Error("a node that was silent all along has taken an answer from the old registry") // NEW-51.
 	}
-	knownbug.Expect(t, "NEW-51", stale)
 
 	c.Servers[2].Start()
 	Eventually(t, func() error {
@@ -173,17 +172,37 @@ func TestNoOldRegistryPassesWithoutBothHoldersOfAnInterimSegment(t *testing.T) {
 		}
 		return nil
 	})
+	_, err := running.Registry.Templates(r.ctx)
+	wantError(t, "with one holder back, the node that was silent", err, registry.ErrReplaced)
 }
 
-// These are the two layouts in which a node's start does without both holders of an interim segment.
-// It is not marked as a whole, because that would make it parallel.
+// NEW-51. The member has run all along, so there is no need to hear from the two servers.
+func TestANodeThatWasOnlySilentGoesOnWithTwoServers(t *testing.T) {
+	r, c, kill := onServers(t, 4)
+	kill()
+	w := &Writer{Catalog: r.Catalog, Registry: r.server.Connect(t), Node: "node", Log: quiet}
+	Must(t, w.Begin(r.ctx))
+	c.Servers[0].Kill()
+	c.Servers[1].Kill()
+	time.Sleep(4 * time.Second) // The client loses touch after 3 s.
+	_, err := w.Registry.Templates(r.ctx)
+	Must(t, err)
+}
+
+// NEW-91. Only the first two servers are up for an interim segment, and only the others for a node's start.
+// If that start does without the two, the segment must not have counted.
 func TestNoOldRegistryPassesWithTwoMachinesOrFiveServers(t *testing.T) {
-	for name, machines := range map[string][]string{
-		"two machines": {"a", "a", "b", "b"},
-		"five servers": {"a", "b", "c", "d", "e"},
+	for _, layout := range []struct {
+		name     string
+		machines []string
+		settles  bool
+	}{
+		{"one of two machines", []string{"a", "a", "b", "b"}, false},
+		{"half of each of two machines", []string{"a", "b", "a", "b"}, true},
+		{"five servers", []string{"a", "b", "c", "d", "e"}, false},
 	} {
-		t.Run(name, func(t *testing.T) {
-			r, c, kill := onServers(t, len(machines), machines...)
+		t.Run(layout.name, func(t *testing.T) {
+			r, c, kill := onServers(t, len(layout.machines), layout.machines...)
 			kill()
 			r.reg = r.server.Connect(t)
 			state := r.state()
@@ -194,11 +213,18 @@ func TestNoOldRegistryPassesWithTwoMachinesOrFiveServers(t *testing.T) {
 			// All that shows of the registry's later life is a claim that it has not made.
 			interim := store.Object{Kind: kindInterim, Number: numberOf(state.Generation, state.Claims+1000)}
 			head := header{Cluster: r.reg.Identity(), From: state.Logged, To: state.Revision + 1000}
-			Eventually(t, func() error {
+			put := func() error {
 				interim.Number++
 				_, err := r.put(store.SettleForTwo(r.ctx), interim, head, nil)
 				return err
-			})
+			}
+			if !layout.settles {
+				for range 3 { // The first put finds out which servers are down, and the others know.
+					wantError(t, "a put that a node's start could miss", put(), replica.ErrTooFew)
+				}
+				return
+			}
+			Eventually(t, put)
 			for _, s := range others {
 				s.Start()
 			}
@@ -208,12 +234,9 @@ func TestNoOldRegistryPassesWithTwoMachinesOrFiveServers(t *testing.T) {
 			r.server.Restart(t, func(string) {})
 
 			starting := &Writer{Catalog: Catalog{Store: c.Store(""), Key: r.Key}, Registry: r.server.Connect(t), Node: "node", Log: quiet}
-			var stale error
 			if starting.Begin(r.ctx) == nil {
-				stale = errors.New("a node has started on a registry that is older than an interim segment")
+				t.Error("a node has started on a registry that is older than an interim segment")
 			}
-			knownbug.Expect(t, "NEW-91", stale)
-
 			holders[0].Start()
 			Eventually(t, func() error {
 				if err := starting.Begin(r.ctx); !errors.Is(err, ErrBehind) {

@@ -72,8 +72,7 @@ type Stats struct {
 // From then on the registry's client repeats the check whenever it has lost touch, and is disowned if that fails.
 func (w *Writer) Begin(ctx context.Context) error {
 	err := w.Registry.CheckNowAndAfterLosingTouch(ctx, func(ctx context.Context) error {
-		// Only an interim segment may show that the registry is old. Later checks do without that, so that
-		// a node which has merely lost its connections goes on answering while two servers are down.
+		// Only an interim segment may show that the registry is old.
 		return advise(w.Check(store.HearOneOfTwo(ctx), w.Registry))
 	}, w.checkAfterLosingTouch)
 	if err != nil {
@@ -98,7 +97,7 @@ func (w *Writer) checkSoon(ctx context.Context) error {
 	defer cancel()
 	// A store server may just have died, so the first try does not wait for a silent one.
 	err := w.Check(store.SkipSilent(ctx), w.Registry)
-	if err != nil && !w.IsFinal(err) {
+	if err != nil && !w.IsFinal(err) && !errors.Is(err, store.ErrUnheard) {
 		err = w.Check(ctx, w.Registry)
 	}
 	return advise(err)
@@ -107,7 +106,12 @@ func (w *Writer) checkSoon(ctx context.Context) error {
 // checkAfterLosingTouch tries until a check passes or fails for good, or ctx ends.
 func (w *Writer) checkAfterLosingTouch(ctx context.Context) error {
 	for warned := false; ; warned = true {
-		err := w.checkSoon(ctx)
+		// If the members have restarted, only an interim segment may show that the registry is old, as at a node's start.
+		// A node that has merely lost its connections does without that, and goes on answering while two servers are down.
+		err := w.checkSoon(store.HearOneOfTwo(ctx))
+		if errors.Is(err, store.ErrUnheard) && w.Registry.MemberHasLasted(ctx) {
+			err = w.checkSoon(ctx)
+		}
 		if err == nil || w.IsFinal(err) || ctx.Err() != nil {
 			return err
 		}

@@ -27,6 +27,9 @@ const (
 	AnswerKey   = "torpor-answer"
 )
 
+// ProcessKey is in the trailer of each answer. Its value is random, and is new whenever the member starts.
+const ProcessKey = "torpor-process"
+
 // FullKey is in the trailer of each answer of a member that has Room bytes in use, or more.
 const FullKey = "torpor-full"
 

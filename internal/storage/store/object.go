@@ -107,6 +107,7 @@ func MustHear(ctx context.Context, server actor.StoreServer) bool {
 type settleForTwoKey struct{}
 
 // SettleForTwo returns a context in which the put of an object succeeds with two copies, if no third server will take one.
+// The two must be on servers that a listing under HearOneOfTwo cannot do without.
 func SettleForTwo(ctx context.Context) context.Context {
 	return context.WithValue(ctx, settleForTwoKey{}, true)
 }

@@ -97,8 +97,8 @@ func (s *Store) Objects(ctx context.Context) ([]store.Object, error) {
 
 // mayHideTwoCopies reports whether the absent servers may be the only ones that have an object with two copies.
 //
-// Such an object is put only by a node that can list the store, and finds no three servers for a put. So if the servers that
-// answer are enough for three copies, one of them has it. The absence of one machine among several is always borne.
+// A node's start must bear the absence of one machine among several, and of two servers while the rest are enough for
+// three copies. So no put settles for two copies on such servers. Puts and listings share this rule, and so always meet.
 func (all Servers) mayHideTwoCopies(absent Servers) bool {
 	if len(absent) < Copies-1 || absent.machines() == 1 && all.machines() > 1 {
 		return false
@@ -139,7 +139,7 @@ var errLagging = errors.New("it takes far longer than the others, so its disk ma
 // absent counts the servers that the listing already does without.
 //
 // A server with a stuck disk answers pings, and its call would take a minute to fail. So if the listing can do without
-// the last server, that one is left behind once it lags as it would in a put. It then counts as down.
+// the last servers, they are left behind once they lag as they would in a put. They then count as down.
 func listObjects(ctx context.Context, servers Servers, absent int) ([]store.Object, map[*Server]error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -172,12 +172,15 @@ func listObjects(ctx context.Context, servers Servers, absent int) ([]store.Obje
 	failed := make(map[*Server]error)
 	for awaited := slices.Clone(servers); len(awaited) > 0; {
 		var lagging <-chan time.Time
-		if len(awaited) == 1 && absent+len(failed)+1 < Copies && !store.MustHear(ctx, awaited[0].StoreServer) {
+		mustHear := slices.ContainsFunc(awaited, func(s *Server) bool { return store.MustHear(ctx, s.StoreServer) })
+		if absent+len(failed)+len(awaited) < Copies && !mustHear {
 			lagging = time.After(2*time.Since(began) + slowPut)
 		}
 		select {
 		case <-lagging:
-			failed[awaited[0]] = errLagging
+			for _, server := range awaited {
+				failed[server] = errLagging
+			}
 			return objects, failed
 		case a := <-answers:
 			awaited = slices.DeleteFunc(awaited, func(s *Server) bool { return s == a.server })

@@ -50,7 +50,7 @@ func (s *Store) putCopies(ctx context.Context, id actor.PackID, data []byte) err
 		spreadByRoom(ctx, untried)
 	}
 	enough := Copies
-	if store.IsObject(id) && store.SettlesForTwo(ctx) {
+	if store.IsObject(id) && store.SettlesForTwo(ctx) && order.maySettleAmong(untried) {
 		enough = Copies - 1
 		untried = slices.DeleteFunc(untried, (*Server).Silent)
 	}
@@ -103,7 +103,7 @@ func (s *Store) putCopies(ctx context.Context, id actor.PackID, data []byte) err
 
 	// The catalog's writer tries again and again under new names, and may use the reserve. So if its put needs
 	// servers that have been failing, those go first. The others get no copy until the put can succeed.
-	doubtful := slices.DeleteFunc(slices.Clone(untried), func(s *Server) bool { return !s.avoided() && !s.failedObject.Load() })
+	doubtful := slices.DeleteFunc(slices.Clone(untried), func(s *Server) bool { return !s.isDoubtful() })
 	needed := 0
 	if sound := len(untried) - len(doubtful); store.IsObject(id) && sound < enough {
 		needed = enough - sound
@@ -112,15 +112,21 @@ func (s *Store) putCopies(ctx context.Context, id actor.PackID, data []byte) err
 		}
 	}
 
-	for synced := 0; synced < Copies; {
+	var holders Servers
+	for len(holders) < Copies {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
+		synced := len(holders)
 		if synced+len(writing)+len(untried) < enough {
 			return putError(order, failures)
 		}
 		if len(writing)+len(untried) == 0 {
-			return nil // The put has settled for two copies.
+			// Two copies are enough only if a listing under HearOneOfTwo would not do without both of their servers.
+			if synced == Copies-1 && !order.mayHideTwoCopies(holders) {
+				return putError(order, failures)
+			}
+			return nil
 		}
 		if synced >= needed && synced+healthyWrites() < Copies && len(untried) > 0 {
 			// The next server is the first that is healthy, or failing that the first of all.
@@ -136,7 +142,7 @@ func (s *Store) putCopies(ctx context.Context, id actor.PackID, data []byte) err
 				failures[r.server.Name] = r.err
 				continue
 			}
-			synced++
+			holders = append(holders, r.server)
 			lagAfter = min(lagAfter, 3*took+slowPut)
 			if slices.Index(order, r.server) >= Copies {
 				s.detours.Add(1)
@@ -146,6 +152,15 @@ func (s *Store) putCopies(ctx context.Context, id actor.PackID, data []byte) err
 		}
 	}
 	return nil
+}
+
+// isDoubtful reports whether the put of an object is likely to fail on a server.
+func (s *Server) isDoubtful() bool { return s.avoided() || s.failedObject.Load() }
+
+// maySettleAmong reports false if the two copies that a put could expect to make would not count. It then makes none.
+func (all Servers) maySettleAmong(candidates Servers) bool {
+	sound := slices.DeleteFunc(slices.Clone(candidates), (*Server).isDoubtful)
+	return len(sound) != Copies-1 || all.mayHideTwoCopies(sound)
 }
 
 func (l *link) put(ctx context.Context, id actor.PackID, data []byte) error {

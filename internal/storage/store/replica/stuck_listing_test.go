@@ -47,3 +47,33 @@ func TestAListingGoesRoundAStuckDisk(t *testing.T) {
 		t.Fatalf("a listing that must hear all did not wait for the stuck server: %v", err)
 	}
 }
+
+// NEW-110. A listing does without two servers that are down, so it must do without two that are stuck.
+func TestAListingGoesRoundTwoStuckDisks(t *testing.T) {
+	t.Parallel()
+	c := NewCluster(t, 1)
+	disk := NewDisk(t)
+	for _, name := range []string{"one", "two"} {
+		c.Add(filepath.Join(disk.Dir, name)).Start()
+	}
+	st := c.Store("")
+	want := store.Object{Kind: store.KindSegment, Number: 1}
+	Must(t, store.PutObject(t.Context(), st, want, nil))
+
+	disk.Stall()
+	next := store.Object{Kind: store.KindSegment, Number: 2}.ID()
+	for _, stuck := range c.Servers[1:] {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if stuck.Put(ctx, next, Pack(next, 4096)) == nil {
+			t.Fatal("the disk is not stuck")
+		}
+	}
+
+	ctx, cancel := context.WithTimeout(t.Context(), 45*time.Second)
+	defer cancel()
+	objects, err := st.Objects(ctx)
+	if err != nil || !slices.Contains(objects, want) {
+		t.Fatalf("the listing gave %v, %v", objects, err)
+	}
+}
