@@ -48,6 +48,8 @@ func (d *daemon) startCatalog(ctx context.Context) error {
 		Node:     d.Name,
 		Log:      d.Log,
 	}
+	_, onBucket := d.single.(*store.S3)
+	w.NeedsTenure = onBucket && len(d.Registry) == 0
 	if err := d.beginCatalog(ctx, w); err != nil {
 		return err
 	}

@@ -79,7 +79,7 @@ func (d *daemon) checkPlace() error {
 // level with the catalog, so it needs no rebuild, and nothing else would refuse it.
 //
 // A folder has a lock for each generation, because a registry that is rebuilt must be able to supersede a frozen node.
-// A bucket has no locks, so there the node asks whether the catalog still has a writer.
+// A bucket has no locks, so there the node asks whether the catalog still has a writer, and later takes a tenure.
 func (d *daemon) claimStore(ctx context.Context, c catalog.Catalog) error {
 	if len(d.Registry) > 0 || d.single == nil {
 		return nil

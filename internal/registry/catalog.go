@@ -31,8 +31,9 @@ type CatalogState struct {
 	Revision int64
 	// Generation is zero until BeginCatalog, and rises at each rebuild.
 	Generation uint64
-	// Claims counts the claims of this generation.
-	Claims uint64
+	// Claims counts the claims of this generation, with those that were skipped.
+	Claims  uint64
+	skipped uint64
 	Mark
 	// Interim is how far the catalog has come if interim segments count too. It means nothing unless it is beyond Mark.
 	Interim Mark
@@ -79,7 +80,10 @@ func (c Catalog) stateIn(resp *pb.TxnResponse) CatalogState {
 		case generationKey:
 			s.Generation = binary.BigEndian.Uint64(kv.Value)
 		case claimKey:
-			s.Claims = uint64(kv.Version)
+			s.Claims += uint64(kv.Version)
+		case skippedKey:
+			s.skipped = binary.BigEndian.Uint64(kv.Value)
+			s.Claims += s.skipped
 		case markKey:
 			s.Mark = decodeMark(kv.Value)
 			s.Progress = max(s.Progress, kv.ModRevision)
@@ -145,6 +149,18 @@ func (c Catalog) ClaimNumber(ctx context.Context) (Claim, error) {
 	id := rand.Text()
 	s, err := c.changeState(ctx, nil, put(claimKey, []byte(id)))
 	return Claim{Number: s.Claims, Revision: s.Revision, ID: id}, err
+}
+
+// SkipClaims gives every later claim a number above least.
+//
+// Preconditions: no call of FollowChanges is in progress, on any node.
+func (c Catalog) SkipClaims(ctx context.Context, least uint64) error {
+	s, err := c.State(ctx)
+	for err == nil && s.Claims < least {
+		notSince := when(modified(skippedKey, pb.Compare_LESS, s.Revision+1))
+		s, err = c.changeState(ctx, notSince, put(skippedKey, []byte(be64(s.skipped+least-s.Claims))))
+	}
+	return err
 }
 
 // ClaimAt returns the ID of the claim that was the latest at a revision. The error may be ErrCompacted.
@@ -308,6 +324,10 @@ func (c Catalog) FollowChanges(ctx context.Context, after int64, f Follower) err
 		return ErrReplaced
 	}
 	start.revision = after
+	state, err := c.State(ctx)
+	if err != nil {
+		return err
+	}
 
 	// The clock is written four times a second, and an idle cluster must put nothing in the store. So its latest
 	// value is told only along with the next other change, which may hold a time that was read from it.
@@ -323,7 +343,7 @@ func (c Catalog) FollowChanges(ctx context.Context, after int64, f Follower) err
 		for _, e := range events {
 			switch key := string(e.Kv.Key); {
 			case key == claimKey:
-				f.Claimed(Claim{Number: uint64(e.Kv.Version), Revision: e.Kv.ModRevision, ID: string(e.Kv.Value)})
+				f.Claimed(Claim{Number: state.skipped + uint64(e.Kv.Version), Revision: e.Kv.ModRevision, ID: string(e.Kv.Value)})
 			case key == writerKey:
 				f.WriterIs(string(e.Kv.Value), e.Kv.ModRevision)
 			case key == clockKey:

@@ -74,6 +74,7 @@ const (
 	generationKey = "m/generation"  // → a number
 	interimKey    = "m/interim"     // → Mark, of the segments that may have only two copies
 	markKey       = logmark.MarkKey // → Mark
+	skippedKey    = "m/skipped"     // → the number of claims that SkipClaims has left out
 	troubleKey    = "m/trouble"     // → why the store refuses the catalog
 	writerKey     = "m/writer"      // → the writer's name, or nothing
 )

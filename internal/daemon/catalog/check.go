@@ -214,6 +214,6 @@ func (c Catalog) IsFinal(err error) bool {
 		_, single := c.Store.(store.Scanner)
 		return single
 	}
-	final := []error{ErrBehind, ErrForeign, ErrSuperseded, registry.ErrReplaced}
+	final := []error{ErrBehind, ErrForeign, ErrSuperseded, ErrInUse, registry.ErrReplaced}
 	return slices.ContainsFunc(final, func(target error) bool { return errors.Is(err, target) })
 }

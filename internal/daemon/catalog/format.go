@@ -32,6 +32,7 @@ const (
 	kindInquiry  = store.KindInquiry
 	kindInterim  = store.KindInterim
 	kindClosure  = store.KindClosure
+	kindTenure   = store.KindTenure
 )
 
 // An object's number is its generation, followed by claimBits of its claim. That is 400 years of 10,000 claims a second.

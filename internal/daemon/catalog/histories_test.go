@@ -4,14 +4,15 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // idle does at once what a writer does in as many seconds without a change.
@@ -179,46 +180,125 @@ func TestAnAbandonedInquiryIsReplaced(t *testing.T) {
 	Must(t, err)
 }
 
-// A bucket has no lock, and a node that is frozen answers no inquiry. Here the first does not run until the second has started.
+// clone returns a rig with a copy of the registry, beside the same store.
+func (r *rig) clone() *rig {
+	saved := r.TempDir()
+	r.server.Restart(r.T, func(dir string) { Must(r, os.CopyFS(saved, os.DirFS(dir))) })
+	second := emptyRig(r.T, r.Catalog)
+	second.server.Keys = r.server.Keys
+	second.server.Restart(r.T, func(dir string) {
+		Must(r, os.RemoveAll(dir))
+		Must(r, os.CopyFS(dir, os.DirFS(saved)))
+	})
+	second.reg = second.server.Connect(r)
+	return second
+}
+
+// loneNode makes the calls with which a lone node starts on a bucket. Its writer does not run yet.
+func (r *rig) loneNode() *node {
+	w, st := r.idleWriter()
+	w.NeedsTenure = true
+	Must(r, w.RefuseLiveWriter(r.ctx, r.state()))
+	return &node{Writer: w, store: st, done: make(chan struct{})}
+}
+
+// confirmsChange makes a change, and reports whether a node confirms it.
+func (r *rig) confirmsChange(n *node, key string) bool {
+	r.change(key)
+	return confirms(r.ctx, n, r.state().Revision)
+}
+
+// NEW-42. A bucket has no lock, and a node that is frozen answers no inquiry. Here the first does not run until the second has started.
 func TestACopyAndAFrozenNodeDoNotBothConfirm(t *testing.T) {
-	if knownbug.Open(t, "NEW-42") {
-		return
-	}
 	first := newRig(t)
 	first.fill(1)
-	saved := t.TempDir()
-	first.server.Restart(t, func(dir string) { Must(t, os.CopyFS(saved, os.DirFS(dir))) })
-	second := emptyRig(t, first.Catalog)
-	second.server.Keys = first.server.Keys
-	second.server.Restart(t, func(dir string) {
-		Must(t, os.RemoveAll(dir))
-		Must(t, os.CopyFS(dir, os.DirFS(saved)))
-	})
-	second.reg = second.server.Connect(t)
+	second := first.clone()
 	second.idle(200)
-	var writers []*Writer
-	for _, r := range []*rig{first, second} {
-		w, _ := r.idleWriter()
-		if r.RefuseLiveWriter(r.ctx, r.state()) == nil {
-			writers = append(writers, w)
+	a, b := first.loneNode(), second.loneNode()
+	first.run(a)
+	confirms(first.ctx, a, 0)
+	second.run(b)
+	confirms(second.ctx, b, 0)
+	if first.confirmsChange(a, "first") == second.confirmsChange(b, "second") {
+		t.Error("both have confirmed a change, or neither has")
+	}
+}
+
+// NEW-42. The original is frozen in a put, which it finishes after the copy has confirmed a change. Its counters are further on.
+func TestAFrozenNodeLeavesNothingInTheCatalogOfItsCopy(t *testing.T) {
+	original := newRig(t)
+	original.fill(1)
+	a := original.loneNode()
+	original.run(a)
+	if !original.confirmsChange(a, "shared") {
+		t.Fatal("the original has stopped:", a.stop())
+	}
+	Eventually(t, func() error { // On a busy machine, a term that was replaced may still be putting its snapshot.
+		if terms := a.Stats.Writing.Load(); terms > 1 {
+			return fmt.Errorf("the original has %d terms", terms)
 		}
-	}
-	ctx, stop := context.WithCancel(first.ctx)
-	var running sync.WaitGroup
-	defer running.Wait()
-	defer stop()
-	for _, w := range writers {
-		running.Go(func() { _ = w.Run(ctx) })
-		_ = w.Registry.AwaitCatalog(ctx, 0, true)
-	}
-	confirmed := 0
-	for i, w := range writers {
-		_, err := w.Registry.Agree(ctx, fmt.Sprint("key-", i), "value")
-		if err == nil && w.Registry.AwaitCatalog(ctx, 0, true) == nil {
-			confirmed++
+		return nil
+	})
+	frozen := make(chan struct{})
+	putting := make(chan struct{})
+	thaw := sync.OnceFunc(func() { close(frozen) })
+	defer thaw()
+	announce := sync.OnceFunc(func() { close(putting) })
+	a.store.setFault(func(o store.Object, _ bool) error {
+		if o.Kind == kindSegment {
+			announce()
+			<-frozen
 		}
+		return nil
+	})
+	duplicate := original.clone()
+	original.idle(200)
+	original.change("unconfirmed")
+	revision := original.state().Revision
+	<-putting
+
+	b := duplicate.loneNode()
+	duplicate.run(b)
+	if !duplicate.confirmsChange(b, "confirmed") {
+		t.Fatal("the copy has stopped:", b.stop())
 	}
-	if confirmed > 1 {
-		t.Error("both have confirmed a change")
+	thaw()
+	if confirms(original.ctx, a, revision) {
+		t.Error("the original has confirmed a change too")
 	}
+	if !duplicate.confirmsChange(b, "later") {
+		t.Fatal("the copy has stopped:", b.stop())
+	}
+	duplicate.isCurrent()
+	Must(t, duplicate.Check(duplicate.ctx, duplicate.reg))
+	wantError(t, "the original's next start", original.Check(original.ctx, original.reg), ErrBehind)
+}
+
+// NEW-111.
+func TestALoneNodeThatCrashedStartsWhileItsBucketRefusesPuts(t *testing.T) {
+	r := newRig(t)
+	r.fill(1)
+	crashed := r.loneNode()
+	r.run(crashed)
+	r.await()
+	crashed.kill()
+
+	w, st := r.idleWriter()
+	w.NeedsTenure = true
+	st.setFault(func(store.Object, bool) error { return errRefused })
+	Must(t, w.RefuseLiveWriter(r.ctx, r.state()))
+	n := &node{Writer: w, store: st, done: make(chan struct{})}
+	r.run(n)
+	r.change("key")
+	wantError(t, "a change while the bucket refuses", w.Registry.AwaitCatalog(r.ctx, 0, true), registry.ErrCatalogStuck)
+	st.heal()
+	r.await()
+	r.isCurrent()
+	Eventually(t, func() error {
+		tenures := slices.DeleteFunc(r.everything(), func(o store.Object) bool { return o.Kind != kindTenure })
+		if oldest := r.objects(kindSnapshot)[0]; len(tenures) != 1 || oldest.Number < tenures[0].Number {
+			return fmt.Errorf("the store has the tenures %v, and still has the snapshot %v", tenures, oldest)
+		}
+		return nil
+	})
 }

@@ -15,6 +15,7 @@ import (
 // of its own, whose state this is. The node's folder may be a copy of one that still runs, or that starts at the same moment.
 //
 // Neither of two nodes that start together answers an inquiry. So each puts its own name in it, and only the last to do so goes on.
+// This spares a node that runs from being stopped by a copy. Safety rests on tenures, since a frozen node cannot answer.
 func (c Catalog) RefuseLiveWriter(ctx context.Context, state registry.CatalogState) error {
 	if state.Writer == "" && state.Claim == 0 {
 		return nil // The registry has just been founded or rebuilt.
@@ -29,10 +30,8 @@ func (c Catalog) RefuseLiveWriter(ctx context.Context, state registry.CatalogSta
 	switch {
 	case errors.Is(err, store.ErrTaken):
 		return ErrInUse
-	case err != nil && state.Writer == "":
-		return nil // After a clean stop, a node starts even if the store is full, because it may be needed to delete actors.
 	case err != nil:
-		return err
+		return ctx.Err() // A node starts even if the store refuses puts. It confirms nothing until it has a tenure.
 	}
 	if err := wait.Sleep(ctx, inquiryWait); err != nil {
 		return err

@@ -72,6 +72,10 @@ func (u *maintenance) step(ctx context.Context) error {
 			return err
 		}
 	}
+	if s := u.tenure.snapshot.Swap(nil); s != nil {
+		u.snapshot = *s
+		u.pruned = false
+	}
 	weight := u.written() - u.before
 	allowed := int64(max(u.snapshot.size, cmp.Or(u.minLogBytes, minLogBytes)))
 	if u.Stats.Broken.Load() || weight > allowed {

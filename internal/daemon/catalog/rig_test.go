@@ -150,6 +150,12 @@ func (r *rig) startWith(name string, fault func(o store.Object, done bool) error
 	n.Writer = &Writer{Catalog: Catalog{Store: n.store, Key: r.Key}, Registry: r.server.Connect(r), Node: name,
 		Log: quiet, partBytes: 700, minLogBytes: 40 * segmentCost, maxBacklog: r.maxBacklog}
 	Must(r, n.Begin(r.ctx))
+	r.run(n)
+	return n
+}
+
+// run runs a node's writer, which has begun.
+func (r *rig) run(n *node) {
 	ctx, cancel := context.WithCancel(r.ctx)
 	var err error
 	go func() {
@@ -162,7 +168,6 @@ func (r *rig) startWith(name string, fault func(o store.Object, done bool) error
 		return err
 	})
 	r.Cleanup(n.kill)
-	return n
 }
 
 // kill stops a node, and lets it do nothing more in the registry or the store.

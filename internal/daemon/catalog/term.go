@@ -42,6 +42,8 @@ type term struct {
 	*Writer
 	name string // name is what the registry shows as the writer during this term.
 
+	firstClaim uint64 // firstClaim is where this process's tenure begins, or zero if it needs none.
+
 	mark     registry.Mark
 	changes  changeSet // changes has those after mark.Logged, up to the latest claim.
 	unlogged bool      // unlogged is set while no segment has followed this term's snapshot.
@@ -57,7 +59,7 @@ func (t *term) run(ctx context.Context, state registry.CatalogState) error {
 	defer t.checkedTerms.Add(-1)
 	t.mark = state.Mark
 	backlog := state.Revision - t.mark.Reached
-	if t.mark.Reached != 0 && backlog <= cmp.Or(t.maxBacklog, maxBacklog) {
+	if t.mark.Reached != 0 && t.mark.Claim >= t.firstClaim && backlog <= cmp.Or(t.maxBacklog, maxBacklog) {
 		err := t.writeSegments(ctx, state.Revision)
 		if !errors.Is(err, registry.ErrCompacted) {
 			return err
@@ -69,6 +71,9 @@ func (t *term) run(ctx context.Context, state registry.CatalogState) error {
 	s, err := t.writeFirstSnapshot(ctx, state.Revision)
 	if err != nil {
 		return err
+	}
+	if t.NeedsTenure {
+		t.tenure.snapshot.Store(&s)
 	}
 	// The log goes on from where the snapshot began. Another writer's snapshot may have a higher number, and yet have ended sooner.
 	t.mark = registry.Mark{Reached: s.began, Logged: s.began, Claim: claimOf(store.Object{Number: s.number})}
@@ -91,6 +96,9 @@ func (t *term) checkAgain(ctx context.Context, revision int64) error {
 		alive, cancel := context.WithTimeout(ctx, slowCheck)
 		stop := t.showAlive(alive, 0)
 		err := t.checkSoon(ctx)
+		if err == nil {
+			t.firstClaim, err = t.takeTenure(ctx)
+		}
 		stop()
 		cancel()
 		if err == nil || t.IsFinal(err) {
@@ -208,17 +216,20 @@ func (t *term) serve(ctx context.Context, claim registry.Claim) error {
 	return t.Registry.Catalog().RaiseMark(ctx, t.mark)
 }
 
-// checkStore returns nil if the mark may rise: nobody has replaced this writer's registry, and the
-// segment that has just been put, if any, follows no gap. The two looks at the store are made at once.
+// checkStore returns nil if the mark may rise: nobody has replaced this writer's registry or ended its tenure,
+// and the segment that has just been put, if any, follows no gap. The looks at the store are made at once.
 func (t *term) checkStore(ctx context.Context, afterSegment bool) error {
 	var looking sync.WaitGroup
-	var gap error
+	var ousted, gap error
+	if t.NeedsTenure {
+		looking.Go(func() { ousted = t.checkTenure(ctx) })
+	}
 	if afterSegment {
 		looking.Go(func() { gap = t.checkPrevious(ctx, t.generation, t.mark) })
 	}
 	err := t.checkNoSuccessor(ctx, t.generation)
 	looking.Wait()
-	return cmp.Or(err, gap)
+	return cmp.Or(err, ousted, gap)
 }
 
 func (t *term) putSegment(ctx context.Context, claim registry.Claim) error {

@@ -41,12 +41,15 @@ type Writer struct {
 	Node     string
 	Log      *slog.Logger
 	Stats    Stats
+	// NeedsTenure is set for a node that has a registry of its own, and a store that it cannot lock. See tenure.go.
+	NeedsTenure bool
 
 	// Tests lower these. Zero means the constant of the same name.
 	partBytes, minLogBytes int
 	maxBacklog             int64
 
 	generation uint64
+	tenure     tenure
 	mustWrite  atomic.Bool // mustWrite has the next claim get a segment, even an empty one.
 	refused    atomic.Bool // refused is set if the store has refused this node since the mark last rose.
 

@@ -29,6 +29,7 @@ const (
 	KindInquiry     Kind = 6 // KindInquiry asks whether the catalog still has a writer.
 	KindInterim     Kind = 7 // KindInterim is a segment that was put while the store could not take three copies.
 	KindClosure     Kind = 8 // KindClosure says that a generation of the catalog is over.
+	KindTenure      Kind = 9 // KindTenure names the one process that may write the catalog of a lone node in a bucket.
 )
 
 // An object's kind and number together fill the 64 bits of a key in a store server's index.
