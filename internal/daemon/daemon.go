@@ -195,6 +195,7 @@ func (d *daemon) start(ctx context.Context) error {
 		d.startStore,
 		d.loadDataKey,
 		d.startCatalog,
+		d.agreeOnFormat,
 		d.startSecrets,
 		d.startRuntime,
 		d.startNode,

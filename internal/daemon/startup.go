@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -25,6 +26,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/sandbox/volume"
 	"github.com/torpor-dev/torpor/internal/sandbox/volume/templatemount"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 )
 
@@ -118,6 +120,19 @@ func (d *daemon) local() func(actor.PackID) bool {
 	}
 	if filepath.Dir(d.Store) == filepath.Clean(d.Dir) {
 		return func(actor.PackID) bool { return true }
+	}
+	return nil
+}
+
+// agreeOnFormat keeps this node out of a cluster that saves checkpoints in a later format, since it could wake none of those.
+func (d *daemon) agreeOnFormat(ctx context.Context) error {
+	agreed, err := d.registry.Agree(ctx, "checkpoint-format", strconv.Itoa(pack.Version))
+	if err != nil {
+		return err
+	}
+	if version, err := strconv.Atoi(agreed); err != nil || version > pack.Version {
+		return fmt.Errorf("this cluster saves checkpoints in format %s, and this Torpor reads only up to format %d: start the newer Torpor",
+			agreed, pack.Version)
 	}
 	return nil
 }

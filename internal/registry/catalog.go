@@ -72,8 +72,9 @@ func decodeMark(value []byte) Mark {
 
 func getCatalogState() *pb.RequestOp { return getSpan(prefixed(catalogPrefix)) }
 
-// stateIn decodes the answer to a transaction whose last operation was getCatalogState, and tells the waiters.
-func (c Catalog) stateIn(resp *pb.TxnResponse) CatalogState {
+// stateIn decodes the answer to a transaction whose last operation was getCatalogState. It tells
+// the waiters, unless the transaction is a check's: that may yet find that the mark is another history's.
+func (c Catalog) stateIn(ctx context.Context, resp *pb.TxnResponse) CatalogState {
 	s := CatalogState{Revision: resp.Header.Revision}
 	for _, kv := range all(resp, len(resp.Responses)-1) {
 		switch string(kv.Key) {
@@ -96,7 +97,9 @@ func (c Catalog) stateIn(resp *pb.TxnResponse) CatalogState {
 			s.Trouble = string(kv.Value)
 		}
 	}
-	c.r.mark.noteState(s)
+	if !goesEvenInDoubt(ctx) {
+		c.r.mark.noteState(s)
+	}
 	return s
 }
 
@@ -110,7 +113,7 @@ func (c Catalog) changeState(ctx context.Context, conditions []*pb.Compare, ops 
 	if err != nil {
 		return CatalogState{}, err
 	}
-	return c.stateIn(resp), nil
+	return c.stateIn(ctx, resp), nil
 }
 
 // State reads the state now.
@@ -119,7 +122,7 @@ func (c Catalog) State(ctx context.Context) (CatalogState, error) {
 	if err != nil {
 		return CatalogState{}, err
 	}
-	return c.stateIn(resp), nil
+	return c.stateIn(ctx, resp), nil
 }
 
 // Begin gives a registry that has never had a catalog its first generation, and a mark of zero.

@@ -3,6 +3,8 @@ package registry
 import (
 	"context"
 	"fmt"
+	"iter"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -85,7 +87,7 @@ func processIn(trailer metadata.MD) string { return strings.Join(trailer[logmark
 
 // heardFrom notes the process that gave an answer.
 //
-// Preconditions: that answer has been reported as sending says.
+// Preconditions: that answer has been reported as sending says, or a member has been seen to have lasted since.
 func (t *contact) heardFrom(process string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -108,23 +110,47 @@ func (t *contact) wasChecked(process string) bool {
 // MemberHasLasted reports whether some member has run ever since the registry passed a check, and still has its quorum.
 // If so, the members' disks have not been put back. It asks all the members, and does not wait for a check.
 func (r *Registry) MemberHasLasted(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
-	defer cancel()
-	members := r.pool.members()
-	lasted := make(chan bool, len(members))
-	for _, member := range members {
-		go func() {
-			var trailer metadata.MD
-			_, err := pb.NewKVClient(member).Txn(ctx, &pb.TxnRequest{Success: do(get(identityKey))}, grpc.Trailer(&trailer))
-			lasted <- err == nil && r.pool.contact.wasChecked(processIn(trailer))
-		}()
-	}
-	for range members {
-		if <-lasted {
+	for process := range r.askMembers(ctx) {
+		if r.pool.contact.wasChecked(process) {
 			return true
 		}
 	}
 	return false
+}
+
+// meetMembers learns the processes of the members that this client does not call, so that any one of them can be seen to have lasted.
+func (r *Registry) meetMembers(ctx context.Context) {
+	processes := slices.Collect(r.askMembers(ctx))
+	if len(processes) > 1 && r.MemberHasLasted(ctx) {
+		for _, process := range processes {
+			r.pool.contact.heardFrom(process)
+		}
+	}
+}
+
+// askMembers makes a linearizable read at every member, and yields the process of each that answers.
+func (r *Registry) askMembers(ctx context.Context) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+		defer cancel()
+		members := r.pool.members()
+		answers := make(chan string, len(members))
+		for _, member := range members {
+			go func() {
+				var trailer metadata.MD
+				_, err := pb.NewKVClient(member).Txn(ctx, &pb.TxnRequest{Success: do(get(identityKey))}, grpc.Trailer(&trailer))
+				if err != nil {
+					trailer = nil
+				}
+				answers <- processIn(trailer)
+			}()
+		}
+		for range members {
+			if process := <-answers; process != "" && !yield(process) {
+				return
+			}
+		}
+	}
 }
 
 func (t *contact) wakeLocked() {
@@ -168,11 +194,18 @@ func evenInDoubt(ctx context.Context) context.Context {
 func goesEvenInDoubt(ctx context.Context) bool { return ctx.Value(evenInDoubtKey{}) != nil }
 
 // CheckNowAndAfterLosingTouch returns the error of first. If that is nil, then whenever the client has lost touch with the
-// registry, it calls again, and all other calls but heartbeats wait for that. If again fails, the registry is disowned.
-// Both may read the registry with the context that they are given.
+// registry, it calls again, and all other calls but heartbeats wait for that. If again fails, or the registry has lost a
+// write of this client's, the registry is disowned. Both functions may read the registry with the context that they are given.
 func (r *Registry) CheckNowAndAfterLosingTouch(ctx context.Context, first, again func(context.Context) error) error {
 	if err := r.checkInTouch(ctx, first); err != nil {
 		return err
+	}
+	both := func(ctx context.Context) error {
+		// This comes first, because the store may be slow, and the members compact their history meanwhile.
+		if err := r.checkOwnWrites(ctx); err != nil {
+			return err
+		}
+		return again(ctx)
 	}
 	go func() {
 		for r.life.Err() == nil && !r.isReplaced() {
@@ -182,7 +215,7 @@ func (r *Registry) CheckNowAndAfterLosingTouch(ctx context.Context, first, again
 				case <-changed:
 				case <-r.life.Done():
 				}
-			} else if err := r.checkInTouch(r.life, again); err != nil && r.life.Err() == nil {
+			} else if err := r.checkInTouch(r.life, both); err != nil && r.life.Err() == nil {
 				r.Disown(err)
 			}
 		}
@@ -199,7 +232,11 @@ func (r *Registry) checkInTouch(ctx context.Context, fn func(context.Context) er
 			_, _ = r.read(evenInDoubt(ctx), get(identityKey)) // Only the answer's coming matters.
 		}
 	}()
-	return r.pool.contact.check(ctx, fn)
+	err := r.pool.contact.check(ctx, fn)
+	if err == nil {
+		go r.meetMembers(r.life)
+	}
+	return err
 }
 
 // awaitCheck returns once the client has been in touch with the registry ever since it was last checked.

@@ -55,10 +55,11 @@ type pool struct {
 	keys  *trust.Keys
 	file  string // file is the path where the members' addresses are remembered, or empty.
 
-	witness *witness
-	pacer   rounds.Pacer
-	contact contact
-	full    atomic.Bool // full is set if the latest answer said that the registry is full.
+	witness    *witness
+	pacer      rounds.Pacer
+	contact    contact
+	unrecorded unrecorded
+	full       atomic.Bool // full is set if the latest answer said that the registry is full.
 
 	mu sync.Mutex
 	// conns is replaced, never changed in place. It begins with the member that gave the latest answer. It is empty after close.
@@ -252,6 +253,7 @@ func (p *pool) txn(ctx context.Context, t *pb.TxnRequest) (*pb.TxnResponse, erro
 			p.full.Store(len(trailer[logmark.FullKey]) > 0)
 		}
 		if err == nil && len(t.Success) > 0 { // A member that is behind may answer an empty transaction by itself.
+			p.unrecorded.note(processIn(trailer), t, resp)
 			answered(strings.TrimPrefix(c.Target(), scheme))
 			p.contact.heardFrom(processIn(trailer))
 			err = p.witness.hear(before, logmark.In(trailer))

@@ -117,8 +117,9 @@ func (r *Registry) identify(ctx context.Context) error {
 		Success: do(put(identityKey, []byte(rand.Text())), put(clusterKey, []byte(rand.Text()))),
 	})
 	txn := &pb.TxnRequest{Success: do(nameIfNew, get(identityKey), get(clusterKey))}
-	for {
-		try, cancel := context.WithTimeout(ctx, 2*time.Second)
+	// The first try is short, so that a wrong secret is reported soon. The others leave a slow disk the time for this write.
+	for limit := 2 * time.Second; ; limit = attemptTimeout {
+		try, cancel := context.WithTimeout(ctx, limit)
 		resp, err := r.pool.txn(try, txn)
 		cancel()
 		switch {
@@ -170,7 +171,8 @@ func (r *Registry) run(ctx context.Context, ops ...*pb.RequestOp) (*pb.TxnRespon
 	}
 	same := when(valueIs(identityKey, r.identity))
 	// The catalog's mark never falls, except in a rebuild. So a lower one shows that the members' disks have been put back.
-	if reached := r.mark.highest(); reached != 0 && !r.HalfRebuilt() {
+	reached := r.mark.highest()
+	if reached != 0 && !r.HalfRebuilt() {
 		same = append(same, markReaches(reached))
 	}
 	resp, err := r.pool.txn(ctx, &pb.TxnRequest{Compare: same, Success: ops})
@@ -186,6 +188,9 @@ func (r *Registry) run(ctx context.Context, ops ...*pb.RequestOp) (*pb.TxnRespon
 	}
 	if r.isReplaced() {
 		return nil, ErrReplaced
+	}
+	if !goesEvenInDoubt(ctx) {
+		r.pool.unrecorded.forgetUpTo(reached)
 	}
 	return resp, nil
 }

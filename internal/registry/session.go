@@ -236,6 +236,12 @@ func (r *Registry) EndLease(ctx context.Context, h actor.Holder) error {
 	return err
 }
 
+// HasLease reports whether some boot of a node has a lease.
+func (r *Registry) HasLease(ctx context.Context, node string) (bool, error) {
+	resp, err := r.read(ctx, getSpan(bootsOf(node)))
+	return err == nil && len(all(resp, 0)) > 0, err
+}
+
 // Leave revokes the lease.
 func (s *Session) Leave(ctx context.Context) error {
 	s.stop()

@@ -432,15 +432,27 @@ def outages(c):
         for p in victims:
             os.kill(p["pid"], sig)
         time.sleep(0.5)
-        calls = {"a request": lambda: busy.call(Torpor_Wait="2s"), "a wake": lambda: cold.call(Torpor_Wait="2s"),
+        calls = {"a request": lambda: busy.call(Torpor_Wait="2s", Idempotency_Key="unrecorded"), "a wake": lambda: cold.call(Torpor_Wait="2s"),
                  "a pause": lambda: held.post("/pause", Torpor_Wait="2s"), "a resume": lambda: cold.post("/resume", Torpor_Wait="2s")}
         threads = [spawn(lambda k=k: out.update({k: calls[k]()})) for k in calls]
         time.sleep(12)
+        back = time.time()
         for p in victims:
             os.kill(p["pid"], signal.SIGCONT) if sig == signal.SIGSTOP else c.restart(p["name"])
         [t.join() for t in threads]
         if (role, n) == ("store", 4):
             claim("with no store server to read from, a dropped actor waits", out["a wake"].error == "not_delivered", out["a wake"])
+            # Torpor-Wait bounds only the delivery. No answer may leave until the store has recorded the request's id.
+            r = out.pop("a request")
+            again = busy.call(Idempotency_Key="unrecorded", Torpor_Wait="30s")
+            if r.error == "not_delivered":
+                claim("with no store server, a request is refused on time", r.took < 3 and again.status == 200 and "replayed" not in again.h, (r, again))
+            else:
+                claim("with no store server, a request is delivered on time, and its repeat is replayed",
+                      again.h.get("replayed") == "true" and again.json()["now"] / 1000 - r.sent < 3, (r, again))
+                answered = r.status == 200 and back < r.sent + r.took < back + 3
+                claim(f"it is answered as soon as the store is back and no sooner, or gets `unconfirmed` within 15 s ({r.status})",
+                      answered or r.error == "unconfirmed" and r.took < 15, r)
         for k, r in out.items():
             claim(f"{sig.name} of {n} {role} processes: {k} ends on time ({r.status})", r.status in (200, 204, 503, 504) and r.took < 3, r)
         claim("a WebSocket outlasts that", chat(ws))

@@ -15,6 +15,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
+	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // onServers starts some store servers, a registry with one template, and a writer. The rig's client is the writer's own.
@@ -267,4 +268,50 @@ func TestAnInterimSegmentCoversAnEarlierOneThatIsGone(t *testing.T) {
 	record("second")
 	c.Servers[0].Start()
 	r.isCurrent()
+}
+
+// outdateRegistry makes the registry look old, by a segment with a claim that it has not made. It returns that segment and its holders.
+func (r *rig) outdateRegistry(c *Cluster) (segment store.Object, holders []*Server) {
+	state := r.state()
+	segment = store.Object{Kind: kindSegment, Number: numberOf(state.Generation, state.Claims+1000)}
+	_, err := r.put(r.ctx, segment, header{Cluster: r.reg.Identity(), From: state.Logged, To: state.Revision + 1000}, nil)
+	Must(r, err)
+	for _, s := range c.Servers {
+		if _, err := s.Get(r.ctx, segment.ID(), 0, -1); err == nil {
+			holders = append(holders, s)
+		}
+	}
+	return segment, holders
+}
+
+// Two holders of the catalog's end are down, and the others answer without it. It is not marked as a whole, because that would make it parallel.
+func TestNoOldRegistryPassesOnTheWordOfAServerThatHasLostTheEnd(t *testing.T) {
+	r, c, kill := onServers(t, 5)
+	kill()
+	r.reg = r.server.Connect(t)
+	objects := r.everything()
+	end, holders := r.outdateRegistry(c)
+	holders[0].Kill()
+	holders[1].Kill()
+	erase := func(objects ...store.Object) {
+		for _, s := range c.Servers {
+			for _, o := range objects {
+				if s != holders[0] && s != holders[1] {
+					_, err := s.Delete(r.ctx, o.ID())
+					Must(t, err)
+				}
+			}
+		}
+	}
+	start := func() error {
+		w := &Writer{Catalog: Catalog{Store: c.Store(""), Key: r.Key}, Registry: r.server.Connect(t), Node: "node", Log: quiet}
+		if w.Begin(r.ctx) == nil {
+			return errors.New("a node has started on an old registry")
+		}
+		return nil
+	}
+	erase(end) // The third holder has an old disk.
+	knownbug.Expect(t, "NEW-119", start())
+	erase(objects...) // It has an empty one.
+	Must(t, start())
 }

@@ -47,6 +47,8 @@ type Writer struct {
 	// Tests lower these. Zero means the constant of the same name.
 	partBytes, minLogBytes int
 	maxBacklog             int64
+	// markAge, if a test sets it, stands for the time since the mark last rose.
+	markAge time.Duration
 
 	generation uint64
 	tenure     tenure
@@ -201,7 +203,7 @@ func (w *Writer) standBy(ctx context.Context, terms *sync.WaitGroup, fail func(e
 		// The time that the read took does not count: it is the registry's doing, and has slowed the writer too.
 		stalled := lastRead.Sub(progressAt) - time.Since(lastRead)
 		ownTermEnded := w.isOurs(state.Writer) && w.Stats.Writing.Load() == 0
-		if state.Writer == "" || ownTermEnded || w.writerIsOverdue(stalled, awaited) {
+		if state.Writer == "" || ownTermEnded || w.writerIsOverdue(ctx, state.Writer, stalled, awaited) {
 			w.takeOver(ctx, state, terms, fail)
 		}
 	}
@@ -209,14 +211,24 @@ func (w *Writer) standBy(ctx context.Context, terms *sync.WaitGroup, fail func(e
 
 // writerIsOverdue reports whether this node should take over. The writer has made no
 // progress for the time stalled, and this node's callers have waited for the time awaited.
-func (w *Writer) writerIsOverdue(stalled, awaited time.Duration) bool {
+func (w *Writer) writerIsOverdue(ctx context.Context, writer string, stalled, awaited time.Duration) bool {
 	// If one writer after another fails, the fault is not theirs, so each gets longer.
-	busyLimit := min(max(busyTakeover, w.Registry.Catalog().MarkAge()/8), maxTakeover)
+	busyLimit := min(max(busyTakeover, cmp.Or(w.markAge, w.Registry.Catalog().MarkAge())/8), maxTakeover)
+	if idleTakeover <= stalled && stalled < busyLimit && w.hasLeft(ctx, writer) {
+		busyLimit = idleTakeover // A writer that has died is not waiting for the store.
+	}
 	idleLimit := max(busyLimit, idleTakeover)
 	if w.refused.Load() {
 		return stalled >= idleLimit+refusedDelay
 	}
 	return min(stalled, awaited) >= busyLimit || stalled >= idleLimit
+}
+
+// hasLeft reports whether the node that has a name as writer is known to have no lease.
+func (w *Writer) hasLeft(ctx context.Context, writer string) bool {
+	node, _, _ := strings.Cut(writer, " ")
+	alive, err := w.Registry.HasLease(ctx, node)
+	return err == nil && !alive
 }
 
 // takeOver starts a term as the writer, unless there has been progress since last.

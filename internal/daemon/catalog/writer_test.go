@@ -310,3 +310,24 @@ func TestAWriterPutsASnapshotInPlaceOfALongBacklog(t *testing.T) {
 	}
 	r.isCurrent()
 }
+
+// NEW-117. After a long outage a writer that lives is given 30 s.
+func TestADeadWriterIsReplacedSoonAfterALongOutage(t *testing.T) {
+	r := newRig(t)
+	dead := r.start("dead")
+	r.await()
+	dead.kill()
+	w, st := r.idleWriter()
+	w.markAge = time.Hour
+	if !w.writerIsOverdue(r.ctx, r.state().Writer, idleTakeover, 0) {
+		t.Error("a writer whose node has no lease is still waited for")
+	}
+	_, err := r.reg.Join(r.ctx, actor.Node{Holder: ann}, time.Hour)
+	Must(t, err)
+	if w.writerIsOverdue(r.ctx, ann.Node+" term", idleTakeover, 0) {
+		t.Error("a writer whose node has a lease is not given longer")
+	}
+	r.run(&node{Writer: w, store: st, done: make(chan struct{})})
+	r.change("key")
+	r.await()
+}

@@ -1,13 +1,16 @@
 package peer
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"syscall"
 	"time"
 
@@ -17,9 +20,14 @@ import (
 // A lifeline is an idle connection to a node, which that node never closes while it serves. When the node's process ends,
 // its kernel closes the connection in the orderly way, with a FIN. A stall, a partition or a firewall can bring silence,
 // a reset or a refusal, but never a FIN. So a lifeline tells a dead node from one that only cannot be reached.
+//
+// A proxy that dies sends a FIN too. So the node says which port the connection comes from, and a connection is a
+// lifeline only if that is the watcher's own. Behind a proxy there is none, and a dead node's lease runs out.
 
 // lifelineProtocol is the name by which a TLS handshake asks for a lifeline.
-const lifelineProtocol = "torpor-lifeline"
+const lifelineProtocol = "torpor-lifeline-2"
+
+var errIndirect = errors.New("something between the two nodes has made a connection of its own")
 
 // These values are judgements.
 const (
@@ -39,14 +47,20 @@ func acceptLifelines(s *http.Server) {
 	hold := func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
 		stop := context.AfterFunc(serving, func() { conn.Close() })
 		defer stop()
-		// This byte says that the whole handshake has been read. A socket that is closed with unread bytes sends no FIN.
-		if _, err := conn.Write([]byte{0}); err == nil {
+		// These bytes also say that the whole handshake has been read. A socket that is closed with unread bytes sends no FIN.
+		if _, err := conn.Write(portOf(conn.RemoteAddr())); err == nil {
 			_, _ = io.Copy(io.Discard, conn)
 		}
 	}
 	s.TLSConfig = cmp.Or(s.TLSConfig, &tls.Config{}).Clone()
 	s.TLSConfig.NextProtos = []string{lifelineProtocol}
 	s.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){lifelineProtocol: hold}
+}
+
+// portOf returns the port of a TCP address, in two bytes.
+func portOf(addr net.Addr) []byte {
+	parsed, _ := netip.ParseAddrPort(addr.String()) // Any other address has port 0.
+	return binary.BigEndian.AppendUint16(nil, parsed.Port())
 }
 
 // AwaitDeath keeps a lifeline to the node at addr. It returns nil once that node's process is known to have ended,
@@ -73,7 +87,12 @@ func (d *Dialer) dialLifeline(ctx context.Context, addr string) (net.Conn, error
 	}
 	stop := context.AfterFunc(ctx, func() { line.Close() })
 	defer stop()
-	if _, err := io.ReadFull(line, make([]byte, 1)); err != nil {
+	seen := make([]byte, 2)
+	_, err = io.ReadFull(line, seen)
+	if err == nil && !bytes.Equal(seen, portOf(line.LocalAddr())) {
+		err = errIndirect
+	}
+	if err != nil {
 		line.Close()
 		return nil, err
 	}

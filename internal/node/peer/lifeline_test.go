@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -82,5 +83,53 @@ func TestOnlyTheEndOfAProcessCountsAsADeath(t *testing.T) {
 				t.Errorf("taken for dead: %t", dead)
 			}
 		})
+	}
+}
+
+// NEW-116. The proxy's kernel closes its sockets and its port, just as that of a dead node would.
+func TestTheDeathOfAProxyIsNotTakenForTheNodes(t *testing.T) {
+	keys, err := trust.New(trust.NewSecret())
+	if err != nil {
+		t.Fatal(err)
+	}
+	listen := func() net.Listener {
+		port, err := net.Listen("tcp", "127.0.77.2:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		return port
+	}
+	nodePort, proxyPort := listen(), listen()
+	server := NewServer(nil, keys.TLS(), time.Minute, slog.New(slog.DiscardHandler))
+	defer server.Close()
+	go server.ServeTLS(nodePort, "", "")
+	accepted := make(chan net.Conn, 1)
+	go func() {
+		defer close(accepted)
+		in, err := proxyPort.Accept()
+		if err != nil {
+			return
+		}
+		accepted <- in
+		// A port below the ephemeral ones cannot be the watcher's by chance.
+		for port := 20000; port < 21000; port++ {
+			from := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 77, 2), Port: port}}
+			if out, err := from.Dial("tcp", nodePort.Addr().String()); err == nil {
+				defer out.Close()
+				go io.Copy(in, out)
+				_, _ = io.Copy(out, in)
+				return
+			}
+		}
+	}()
+
+	dialer := NewDialer(keys.TLS(), time.Minute)
+	line, err := dialer.dialLifeline(t.Context(), proxyPort.Addr().String())
+	proxyPort.Close()
+	if in := <-accepted; in != nil {
+		in.Close()
+	}
+	if err == nil && dialer.endsInDeath(t.Context(), line, proxyPort.Addr().String()) {
+		t.Error("a node that serves is taken for dead")
 	}
 }
