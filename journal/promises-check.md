@@ -60,7 +60,7 @@ The first ten jobs began with the old store server's program, and the others had
 | part | what the record shows | whose fault |
 |---|---|---|
 | `judge-waiting-gentle` | W8: 4 of 449 calls were made twice, and all four carried a secret. | The system's: [NEW-70](bugs/NEW-70.md), which was fixed after this commit. It breaks promise 112. |
-| `probe-three` | With all four store servers frozen, a request with a wait of 2 s was delivered at once. Its 200 came after 12.4 s, when they were back. | It is the cost of the fix of [REG-10](bugs/REG-10.md): no answer leaves until the catalog has its id. Promise 52 asks only for delivery or refusal, and holds. The probe's claim asks for more. It was not changed, so it will fail again. |
+| `probe-three` | With all four store servers frozen, a request with a wait of 2 s was delivered at once. Its 200 came after 12.4 s, when they were back. | It is the cost of the fix of [REG-10](bugs/REG-10.md): no answer leaves until the catalog has its id. Promise 52 asks only for delivery or refusal, and holds. The probe's claim asked for more, and has been replaced. It now wants the delivery on time, no answer before the store is back, and then the answer at once or `unconfirmed` within 15 s. |
 | `judge-gentle` | R2: rule K1 had 269 cases, where 500 are wanted. No promise was broken. | Most likely the load's. The same part passed in its trial, below. |
 
 ## What was mended in the check

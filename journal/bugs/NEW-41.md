@@ -1,6 +1,4 @@
-# NEW-41. A store that is put back under a running writer goes unnoticed
-
-This is open.
+# NEW-41. A store that was put back under a running writer went unnoticed
 
 ## How it showed
 
@@ -8,19 +6,26 @@ The newest segments were taken from the store while its writer ran, as when a bu
 
 ## Cause
 
-A writer compares the store with the registry only at the start of its term. Its next segment then has the mark, so later checks pass too.
-The hole is mended when the writer next reads the whole catalog, within ten minutes. A rebuild before that refuses, or with `--accept-loss` loses the change.
-Actors whose packs went with the put-back are reported as damaged.
+A writer compared the store with the registry only at the start of its term. Its next segment then had the mark, so later checks passed too.
 
 ## Fix
 
-None has been tried. The writer could look for its previous segment along with the closure, before each rise of the mark, and the check would have to follow the chain back to the mark.
-That adds a read to every answer's wait.
+After each segment, the writer looks for the previous one, or for a snapshot that has replaced it. If neither is there the mark does not rise, and the store counts as behind.
+A node on a folder or a bucket then stops, and one on store servers waits. Three other things would have hidden the hole:
+
+- The check passed if the catalog ended beyond the mark. It now wants the mark's own segment too.
+- A new snapshot would have mended the catalog, though packs are missing too. The writer now checks before it puts one.
+- An interim segment went on from the last one unseen. If that cannot be found, it now goes on from the mark.
+
+What was confirmed before the store was put back is gone with it. No node can prevent that.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./internal/daemon/catalog -run TestAStoreThatIsPutBackUnderItsWriter
+All but the last of these failed before the fix.
+
+    go test ./internal/daemon/catalog -run 'TestAStoreThatIsPutBack|TestNoSnapshotHides|TestAnInterimSegmentCovers|TestAWriterGoesOnAfter'
 
 ## Cost
 
-None so far.
+Each segment takes one more read of the store, which is made at the same time as the look for a closure. Each snapshot takes one more listing. Neither was measured.
+If every copy of the last segment is lost, a running writer used to go on. It now needs `torpor registry rebuild --accept-loss`, as a node's start does.

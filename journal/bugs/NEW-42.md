@@ -1,6 +1,4 @@
-# NEW-42. On a bucket, a copy of a lone node starts while the original is frozen, and both then confirm changes
-
-This is open.
+# NEW-42. On a bucket, a copy of a lone node started while the original was frozen, and both then confirmed changes
 
 ## How it showed
 
@@ -8,19 +6,22 @@ A registry was copied, and one of the two idled on. The copy made its inquiry wh
 
 ## Cause
 
-A bucket has no lock, so [OPS-5](OPS-5.md) is refused there by an inquiry, which only a running writer answers. The two use different numbers, so neither meets the other's bytes.
+A bucket has no lock, so [OPS-5](OPS-5.md) was refused there by an inquiry, which only a running writer answers. The two use different numbers, so neither meets the other's bytes.
 
 ## Fix
 
-The case of two copies that start together is mended, as OPS-5 says. This case has not been tried. A start could put a closure for the boot that its registry names,
-and a lone writer could look for that along with its generation's.
+A lone node on a bucket takes a tenure before it writes the catalog (`daemon/catalog/tenure.go`). That deletes the earlier tenures, and a writer reads its own before each rise of the mark.
+The new node then checks its registry again, so it sees all that the other has confirmed.
+
+The frozen node may still finish a put. So the new one skips its claims far forward and puts a snapshot, below which no reader looks.
 
 ## Test
 
-It makes the calls of a node on a bucket, against a folder.
+Both fail without a tenure. They make the calls of a node on a bucket, against a folder.
 
-    KNOWN_BUGS=fail go test ./internal/daemon/catalog -run TestACopyAndAFrozenNode
+    go test ./internal/daemon/catalog -run 'TestACopyAndAFrozenNode|TestAFrozenNodeLeavesNothing'
 
 ## Cost
 
-None so far.
+A lone node on a bucket puts a whole snapshot at each start, before it answers, and makes one more read for each rise of the mark. Neither was measured.
+The format has objects of kind 9, and the key `m/skipped`. An older Torpor takes such a registry for an old one. A generation has numbers for about two million starts.

@@ -15,7 +15,7 @@ The check at a node's start must hear from a holder of any interim segment (`sto
 It does not pass while two servers are absent and the rest are too few for three copies. It still bears the loss of one machine among several, as [STO-3](STO-3.md) demands.
 A writer's check, and the check after losing touch, are as they were, so the nodes that run go on answering with two servers.
 
-Three cases are left, and docs/registry.md names them. With two machines, no check can both bear the loss of either and hear a segment that only one has.
+Three cases were left, and have since been mended. With two machines, no check can both bear the loss of either and hear a segment that only one has.
 With five servers or more, a put may settle for two if the others fail just then. To cover that, any two lost servers would have to keep every node from starting, and so from repairing them.
 Those two are [NEW-91](NEW-91.md).
 The third is a node that has run all along, and has seen nothing since the copy: [NEW-51](NEW-51.md).

@@ -1,29 +1,27 @@
-# NEW-51. A node that was cut off can accept an old registry while both holders of an interim segment are down
-
-This bug is open.
+# NEW-51. A node that was cut off could accept an old registry while both holders of an interim segment were down
 
 ## How it showed
 
 The faults are those of [NEW-50](NEW-50.md), but the node does not start afresh. It has been frozen or cut off since before the interim segment, so it has seen nothing that the old registry lacks.
-Its check after losing touch passes, and it answers from the old registry.
+Its check after losing touch passed, and it answered from the old registry.
 
 ## Cause
 
-That check does without any two store servers, and an interim segment has only two copies.
+That check did without any two store servers, and an interim segment has only two copies.
 
 ## Fix
 
-None yet. We made the check as strict as that of a node's start whenever all of the node's connections to the members were new. But on a busy machine connections break though no member has restarted.
-`TestTwoOfFourStoreServersAreDown` then failed, since its nodes answered nothing until a third server was back, so we undid that.
+Each answer of a member names its process. The check after losing touch is as strict as that of a node's start, unless a process that was a member at an earlier check still answers with a quorum.
+An earlier attempt judged by connections, which also break on a busy machine, and was undone.
 
-A way that is untried: have each member name its process in its answers. A node could then tell a restart from a broken connection, and be strict only after all the members have restarted.
+Machines that are put back together with their memory keep their processes' names. That looks the same as a node that was only frozen, which must go on with two servers down, so it is not caught.
 
 ## Test
 
-One case of this test is marked:
+The first failed before the fix.
 
-    KNOWN_BUGS=fail go test ./internal/daemon/catalog -run TestNoOldRegistryPassesWithoutBothHoldersOfAnInterimSegment
+    go test ./internal/daemon/catalog -run 'TestNoOldRegistryPassesWithoutBothHolders|TestANodeThatWasOnlySilentGoesOn'
 
 ## Cost
 
-None.
+If all the members restart while two of four store servers are down, the nodes answer nothing until a third server is up. Each answer has one more trailer.

@@ -1,6 +1,4 @@
-# NEW-91. With two machines, or five store servers, an old registry can pass a node's check
-
-This bug is open. It is what [NEW-50](NEW-50.md) left.
+# NEW-91. With two machines, or five store servers, an old registry could pass a node's check
 
 ## How it showed
 
@@ -9,16 +7,19 @@ A node started on it. So a change that the segment had confirmed would be undone
 
 ## Cause
 
-The check at a node's start bears the loss of one machine among several, and of any servers while the rest are enough for three copies. Either loss can hide both copies of an interim segment.
+The check at a node's start bears the loss of one machine among several, and of any servers while the rest are enough for three copies. Either loss could hide both copies of an interim segment.
 
 ## Fix
 
-None has been tried. A check that waited for those servers would keep every node from starting after such a loss, and so from repairing it.
+A put settles for two copies only if a node's start would refuse to do without those two servers. The put and the listing call the same function, so they always meet.
+With two machines, a change that one has confirmed cannot be heard by a start that bears its loss. One of the two had to go, and [STO-3](STO-3.md) demands the start.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./internal/daemon/catalog -run TestNoOldRegistryPassesWithTwoMachinesOrFiveServers
+The test used to put such a segment, and want the start refused. It now wants the put refused, which failed before the fix. A new case, with one holder on each of two machines, has the old assertions.
+
+    go test ./internal/daemon/catalog -run 'TestNoOldRegistryPassesWithTwoMachinesOrFiveServers'
 
 ## Cost
 
-None.
+Availability: no request is answered and no change confirmed while only two of five or more servers take writes, or only two servers on one of two machines. A retiring server counts among the five.

@@ -38,6 +38,6 @@ A check takes one more read of the registry, and often one more of the store, wh
 
 A second engineer broke this twice. An old copy passed if any one of its segments or snapshots was damaged, as one is after a copy that was interrupted. The mark now has its segment's number, and
 only damage at that number or above is excused. `TestAnOldCopyOfTheStoreIsRefusedThoughItIsDamaged` failed before that. The other hole is [NEW-40](NEW-40.md), which is mended too.
-A store that is put back under a running writer is [NEW-41](NEW-41.md), and is open.
+A store that is put back under a running writer is [NEW-41](NEW-41.md), and has since been mended.
 
 The case "the last segment" rightly left `TestAWriterMendsACatalogThatHasLostAnObject`, since it demanded that a store which is behind be used. Two tests replace it, one for a missing segment and one for a damaged one.

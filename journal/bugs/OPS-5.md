@@ -33,5 +33,5 @@ A lone node on a bucket takes 3 s longer to start, except the first time. A buck
 ## Review
 
 A second engineer used the copy and the original one after the other, and that destroyed the actor. It is [NEW-40](NEW-40.md), and is mended. Two that started together on a bucket both went on.
-Each now puts its name in the inquiry, and only the last goes on (`TestOfTwoCopiesThatStartTogetherOneIsRefused`). A copy beside a frozen original is [NEW-42](NEW-42.md), which is open.
-The inquiry is a put, so by the code a lone node that has crashed does not start while its bucket refuses every put.
+Each now puts its name in the inquiry, and only the last goes on (`TestOfTwoCopiesThatStartTogetherOneIsRefused`). A copy beside a frozen original is [NEW-42](NEW-42.md), which has since been mended.
+The inquiry is a put, so by the code a lone node that has crashed does not start while its bucket refuses every put. That was so, and is [NEW-111](NEW-111.md).

@@ -60,11 +60,11 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-20](NEW-20.md): A guest whose server dies between two requests can be saved just before it exits.
 - [NEW-21](NEW-21.md): Actors under holds can fill a node with their sandboxes, and keep wakes out until the holds end.
 - [NEW-40](NEW-40.md): An idle registry passed the check after a copy of it had worked, and its actors could not be woken.
-- [NEW-41](NEW-41.md): A store that is put back under a running writer goes unnoticed.
-- [NEW-42](NEW-42.md): On a bucket, a copy of a lone node starts while the original is frozen, and both then confirm changes.
+- [NEW-41](NEW-41.md): A store that was put back under a running writer went unnoticed.
+- [NEW-42](NEW-42.md): On a bucket, a copy of a lone node started while the original was frozen, and both then confirmed changes.
 - [NEW-43](NEW-43.md): A stalled change of the secret that is killed after a change back loses the data key.
 - [NEW-50](NEW-50.md): An old registry passed a node's check while both holders of an interim segment were down.
-- [NEW-51](NEW-51.md): A node that was cut off can accept an old registry while both holders of an interim segment are down.
+- [NEW-51](NEW-51.md): A node that was cut off could accept an old registry while both holders of an interim segment were down.
 - [NEW-60](NEW-60.md): One failed open of its index made a vacuum empty a whole volume.
 - [NEW-61](NEW-61.md): A busy store that its actors nearly fill keeps saying that it is full.
 - [NEW-70](NEW-70.md): A move cuts the end of a call that carries a secret, and the guest makes the call again.
@@ -75,10 +75,20 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-160](NEW-160.md): A stream with no reader lost its output after 60 s.
 - [NEW-161](NEW-161.md): A router that died in an E2B `fork` left actors with no timeout.
 - [NEW-90](NEW-90.md): A router whose clock is more than a day slow accepts a revoked token that has expired.
-- [NEW-91](NEW-91.md): With two machines, or five store servers, an old registry can pass a node's check.
+- [NEW-91](NEW-91.md): With two machines, or five store servers, an old registry could pass a node's check.
 - [NEW-92](NEW-92.md): A new actor of a snapshot or a warm template takes a limit below what its /dev/shm holds.
 - [NEW-100](NEW-100.md): Actors that took turns in RAM took their node past its bound.
 - [NEW-101](NEW-101.md): A node could stay over its bound for as long as its actors were busy.
+- [NEW-110](NEW-110.md): Two stuck disks blocked a listing of the catalog.
+- [NEW-111](NEW-111.md): A lone node that had crashed did not start while its bucket refused puts.
+- [NEW-112](NEW-112.md): A node that had been silent answered a request whose delivery the registry had lost.
+- [NEW-113](NEW-113.md): Seven items of the audit's inventory had been ended by other fixes.
+- [NEW-114](NEW-114.md): No client could connect to a registry whose writes took over 2 s.
+- [NEW-115](NEW-115.md): A node could join a cluster whose checkpoints it cannot read.
+- [NEW-116](NEW-116.md): The death of a proxy between two nodes ended a live node's lease.
+- [NEW-117](NEW-117.md): After a long outage, a dead writer of the catalog was replaced only after 30 s.
+- [NEW-118](NEW-118.md): A late segment of a history that the registry has lost spoils the catalog.
+- [NEW-119](NEW-119.md): An old registry passes while two holders of the catalog are down and the third has an old disk.
 - [OPS-1](OPS-1.md): A node that started before its disk was mounted overwrote what was on that disk.
 - [OPS-2](OPS-2.md): One start on an old copy of the store destroyed the newer data in the real store.
 - [OPS-3](OPS-3.md): A change of secret on a copy of the store threw away the only secret of the real one.

@@ -1,0 +1,26 @@
+# NEW-117. After a long outage, a dead writer of the catalog was replaced only after 30 s
+
+## How it showed
+
+The audit's inventory called it R6, along with two other faults. A moved store server could not enrol during a rebuild, which [REG-8](REG-8.md) ended.
+
+The third has not been reproduced or mended. If a change of the secret fails, and a store server then loses its folder, `secret.new` keeps the cluster from the start that would mend that server.
+Both secrets are kept, so nothing is lost, but the operator must sort them out by hand.
+
+## Cause
+
+While the mark stands still, each writer is given longer, since the fault is probably the store's. That held for a writer that had died, too.
+
+## Fix
+
+A writer whose node has no lease is given 3 s.
+
+## Test
+
+It fails without the fix.
+
+    go test ./internal/daemon/catalog -run 'TestADeadWriterIsReplacedSoonAfterALongOutage'
+
+## Cost
+
+During a long outage of the store, a node that stands by reads the registry up to twice as often.
