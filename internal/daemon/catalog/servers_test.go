@@ -284,7 +284,8 @@ func (r *rig) outdateRegistry(c *Cluster) (segment store.Object, holders []*Serv
 	return segment, holders
 }
 
-// Two holders of the catalog's end are down, and the others answer without it. It is not marked as a whole, because that would make it parallel.
+// Two holders of the catalog's end are down, and the others answer without it.
+// It is not marked as a whole, because that would make it parallel.
 func TestNoOldRegistryPassesOnTheWordOfAServerThatHasLostTheEnd(t *testing.T) {
 	r, c, kill := onServers(t, 5)
 	kill()

@@ -122,7 +122,8 @@ func (c Catalog) endTenuresBefore(ctx context.Context, own store.Object) error {
 	return nil
 }
 
-// checkTenure returns ErrInUse if this process's tenure is over. If it returns nil, the next tenure will find all that was put before the call.
+// checkTenure returns ErrInUse if this process's tenure is over.
+// If it returns nil, the next tenure will find all that was put before the call.
 //
 // Preconditions: takeTenure has succeeded.
 func (w *Writer) checkTenure(ctx context.Context) error {

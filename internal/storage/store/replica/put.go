@@ -113,11 +113,10 @@ func (s *Store) putCopies(ctx context.Context, id actor.PackID, data []byte) err
 	}
 
 	var holders Servers
-	for len(holders) < Copies {
+	for synced := 0; synced < Copies; {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		synced := len(holders)
 		if synced+len(writing)+len(untried) < enough {
 			return putError(order, failures)
 		}
@@ -142,6 +141,7 @@ func (s *Store) putCopies(ctx context.Context, id actor.PackID, data []byte) err
 				failures[r.server.Name] = r.err
 				continue
 			}
+			synced++
 			holders = append(holders, r.server)
 			lagAfter = min(lagAfter, 3*took+slowPut)
 			if slices.Index(order, r.server) >= Copies {
