@@ -32,6 +32,9 @@ import (
 // do when a machine is put back together with its memory. It is a judgement, and is longer than an election.
 const lostAfter = 3 * time.Second
 
+// meetEvery is how often a node asks every member for the name of its process. It is a judgement.
+const meetEvery = 10 * time.Second
+
 // contact notices when a client loses touch with the registry. Its zero value is ready to use, and holds no call back.
 type contact struct {
 	mu      sync.Mutex
@@ -118,12 +121,18 @@ func (r *Registry) MemberHasLasted(ctx context.Context) bool {
 	return false
 }
 
-// meetMembers learns the processes of the members that this client does not call, so that any one of them can be seen to have lasted.
+// meetMembers keeps learning the processes of the members that this client does not call, until ctx ends.
+// Any one of them can then be seen to have lasted.
 func (r *Registry) meetMembers(ctx context.Context) {
-	processes := slices.Collect(r.askMembers(ctx))
-	if len(processes) > 1 && r.MemberHasLasted(ctx) {
-		for _, process := range processes {
-			r.pool.contact.heardFrom(process)
+	for ; ctx.Err() == nil; wait.Sleep(ctx, meetEvery) {
+		if len(r.pool.members()) < 2 {
+			continue
+		}
+		strangers := slices.DeleteFunc(slices.Collect(r.askMembers(ctx)), r.pool.contact.wasChecked)
+		if len(strangers) > 0 && r.MemberHasLasted(ctx) {
+			for _, process := range strangers {
+				r.pool.contact.heardFrom(process)
+			}
 		}
 	}
 }
@@ -200,6 +209,7 @@ func (r *Registry) CheckNowAndAfterLosingTouch(ctx context.Context, first, again
 	if err := r.checkInTouch(ctx, first); err != nil {
 		return err
 	}
+	go r.meetMembers(r.life)
 	both := func(ctx context.Context) error {
 		// This comes first, because the store may be slow, and the members compact their history meanwhile.
 		if err := r.checkOwnWrites(ctx); err != nil {
@@ -232,11 +242,7 @@ func (r *Registry) checkInTouch(ctx context.Context, fn func(context.Context) er
 			_, _ = r.read(evenInDoubt(ctx), get(identityKey)) // Only the answer's coming matters.
 		}
 	}()
-	err := r.pool.contact.check(ctx, fn)
-	if err == nil {
-		go r.meetMembers(r.life)
-	}
-	return err
+	return r.pool.contact.check(ctx, fn)
 }
 
 // awaitCheck returns once the client has been in touch with the registry ever since it was last checked.

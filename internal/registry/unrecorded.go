@@ -8,9 +8,12 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 // The catalog shows that a registry is old only if it has something that the registry lacks. So the members may lose a write
@@ -21,6 +24,12 @@ import (
 
 // errWriteLost means that the registry may not have a write that it had acknowledged to this client.
 var errWriteLost = fmt.Errorf("%w. It may have lost this process's last writes, which nobody had been told of", ErrReplaced)
+
+// These are judgements. Together they outlast an election.
+const (
+	lastingTries = 6
+	lastingRetry = 250 * time.Millisecond
+)
 
 // ownWrite is a put of a lasting key that this client has made.
 type ownWrite struct {
@@ -91,12 +100,33 @@ func (r *Registry) checkOwnWrites(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		// The history may be too short to show the write. It is there all the same if the members have not all restarted.
-		if !found && !r.MemberHasLasted(ctx) {
-			return errWriteLost
+		if !found {
+			// The history may be too short to show the write. All are there if the members have not all restarted.
+			return r.awaitLastingMember(ctx)
 		}
 	}
 	return nil
+}
+
+// awaitLastingMember returns nil once a member is seen to have lasted. The error is errWriteLost if only others answer, several times.
+// An election, or a busy machine, is therefore not taken for a restart.
+func (r *Registry) awaitLastingMember(ctx context.Context) error {
+	for refusals := 0; refusals < lastingTries; {
+		answered := false
+		for process := range r.askMembers(ctx) {
+			if r.pool.contact.wasChecked(process) {
+				return nil
+			}
+			answered = true
+		}
+		if answered {
+			refusals++
+		}
+		if err := wait.Sleep(ctx, lastingRetry); err != nil {
+			return err
+		}
+	}
+	return errWriteLost
 }
 
 // hasWrite reports whether the registry shows a write, now or in the history that it has kept.

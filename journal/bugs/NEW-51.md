@@ -24,4 +24,4 @@ The first failed before the fix.
 
 ## Cost
 
-If all the members restart while two of four store servers are down, the nodes answer nothing until a third server is up. Each answer has one more trailer.
+If all the members restart while two of four store servers are down, the nodes answer nothing until a third server is up. Each answer has one more trailer, and a node makes one more read at each member every 10 s.
