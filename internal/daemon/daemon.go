@@ -239,6 +239,17 @@ func (d *daemon) haltWhenReplaced() {
 	}
 }
 
+// breakOffWhenHalted drops the answer of a request that has ended because the registry was found to be wrong.
+// Such a request may end a moment before its connection is closed.
+func (d *daemon) breakOffWhenHalted(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		next.ServeHTTP(w, r)
+		if d.whyHalted() != nil {
+			panic(http.ErrAbortHandler)
+		}
+	})
+}
+
 // whyHalted returns what is wrong with the registry, or nil.
 func (d *daemon) whyHalted() error {
 	if d.registry == nil {

@@ -337,7 +337,7 @@ func (d *daemon) startAPI(ctx context.Context) error {
 			Log:           d.Log,
 		}),
 	}
-	s.Handler = d.closeWhenDraining(s.Handler)
+	s.Handler = d.breakOffWhenHalted(d.closeWhenDraining(s.Handler))
 	clients, err := d.listenForClients(ctx, s)
 	if err != nil {
 		return err

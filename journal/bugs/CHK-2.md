@@ -41,3 +41,6 @@ No garbage is deleted while the catalog cannot be listed. A node that stops in t
 A second engineer saw `TestAnOldRegistryCollectsNoLivePack` fail on the old programs, and pass on the new. The script is unchanged, and the two planted bugs that were reworded are as strict.
 Nothing showed that a real node gives its collector a `gc.Proof`, and a nil one skips the check. `TestANodesCollectorAsksTheStoreBeforeItDeletes` now does, with the planted bug `node-collects-without-proof`.
 The scrubber's proof is set in the same place, and has no such test.
+
+`TestANodeThatFindsItsRegistryWrongSavesAndAnswersNothingMore` failed once on a swamped machine: its request got 504 a moment before the connections were closed.
+The API now drops an answer that it has not yet sent when the registry is found to be wrong.
