@@ -74,6 +74,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-81](NEW-81.md): A lone node went on refusing creations after its actors were deleted.
 - [NEW-160](NEW-160.md): A stream with no reader lost its output after 60 s.
 - [NEW-161](NEW-161.md): A router that died in an E2B `fork` left actors with no timeout.
+- [NEW-162](NEW-162.md): Three failures of E2B's API whose causes were not proved.
 - [NEW-90](NEW-90.md): A router whose clock is more than a day slow accepts a revoked token that has expired.
 - [NEW-91](NEW-91.md): With two machines, or five store servers, an old registry could pass a node's check.
 - [NEW-92](NEW-92.md): A new actor of a snapshot or a warm template takes a limit below what its /dev/shm holds.
