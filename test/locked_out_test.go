@@ -43,11 +43,8 @@ func TestATinyWaitingActorDoesNotLockOthersOut(t *testing.T) {
 	})
 }
 
-// A stop breaks off a slow request and saves the actor. After the restart the guest finishes it, and sets a timer in its answer.
+// If a stop broke off a slow request, the guest would finish it after the restart, and the timer in its answer would go nowhere.
 func TestAnOrderlyStopLosesNoTimerThatAGuestGoesOnToSet(t *testing.T) {
-	if knownbug.Open(t, "KNO-9") {
-		return
-	}
 	r := ownCluster(t, localcluster.Options{Nodes: 1, Workers: 1, Args: withMemory("1GiB")})
 	a := r.actor(t, probe)
 	a.call("/boot").ok()

@@ -28,7 +28,7 @@ func nodeCommand() *cobra.Command {
 		Long: `Run a node, which routes requests and hosts workers.
 
 Without --join it stands alone, with its own registry and store under --dir.
-SIGINT or SIGTERM drains it, with 30 s for the requests in progress, and stops it.`,
+SIGINT or SIGTERM drains it, with 30 s for streams, and stops it once every actor is saved.`,
 		Args: takes(0),
 	}
 	var cfg daemon.Config

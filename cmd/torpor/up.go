@@ -43,7 +43,7 @@ that you leave out then keeps its last value.`,
 	flags.IntVar(&cfg.Port, "port", 7420, "port of the first router, which the others follow; 0 picks free ones")
 	flags.BoolVar(&cfg.Netns, "netns", false, "give each process its own network namespace")
 	nodeFlags(flags, &node)
-	watchStdin := flags.Bool("watch-stdin", false, "stop when standard input closes")
+	watchStdin := flags.Bool("watch-stdin", false, "for tests: stop when standard input closes, and kill a node that is slow to stop")
 	flags.MarkHidden("watch-stdin")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
@@ -81,6 +81,7 @@ that you leave out then keeps its last value.`,
 			ctx, _ = signal.NotifyContext(ctx, syscall.SIGHUP)
 		}
 		if *watchStdin {
+			cfg.Disposable = true
 			go func() {
 				io.Copy(io.Discard, os.Stdin)
 				stop()

@@ -156,6 +156,7 @@ type daemon struct {
 
 func newDaemon(ctx context.Context, cfg Config) *daemon {
 	d := &daemon{Config: cfg, metrics: metrics.New(), failed: make(chan error, 4)}
+	d.closeGrace = closeGrace
 	d.lifetime, d.end = context.WithCancel(context.WithoutCancel(ctx))
 	d.self = actor.Node{
 		Holder:    actor.Holder{Node: cfg.Name, Boot: rand.Uint64() | 1}, // A boot is never zero.

@@ -15,18 +15,21 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
-// The steps of a stop. deploy/systemd allows for their sum.
+// The steps of a stop. It has no limit as a whole, because the node has the only copy of its actors' unsaved work.
 const (
 	// Clients are told to close their connections for this long, before the listener takes no new ones.
 	closeNotice = time.Second
 	// Requests and streams in progress get this long to end, while other nodes can take over.
 	drainGrace = 30 * time.Second
-	// Those that are still open then get this much longer.
+	// Outbound calls in progress get this long, while other nodes can take over. The models' SDKs wait as long for an answer.
+	callGrace = 10 * time.Minute
+	// Streams and calls that are still open then get this much longer.
 	requestGrace = 5 * time.Second
-	// The actors get this long to be saved.
-	saveGrace = 2 * time.Minute
+	// A node that has nothing left to save gets this long for the rest.
+	closeGrace = 2 * time.Minute
 )
 
 // drain says whether a node is draining or stopping.
@@ -34,6 +37,10 @@ type drain struct {
 	// changing serializes the changes of both flags, and guards daemon.session until the node has joined.
 	changing           sync.Mutex
 	draining, stopping atomic.Bool
+	// ownRegistryStopped is set if the registry in this process has stopped, so that nothing can be saved any more.
+	ownRegistryStopped atomic.Bool
+	// closeGrace is the constant of that name, but in tests.
+	closeGrace time.Duration
 }
 
 // localNode is this node as routers see it. It adds two things to a drain: the registry hears of it, and it lasts through a restart.
@@ -143,19 +150,43 @@ func (d *daemon) stop(gently bool) error {
 	d.changing.Lock()
 	d.stopping.Store(true)
 	d.setDrainLocked(peer.Drain{Streams: drainGrace})
+	d.node.AwaitCalls(callGrace)
 	d.changing.Unlock()
 
 	if gently && d.awaitWhileRelieved(closeNotice, func() bool { return false }) {
 		d.listener.CloseGracefully()
 		d.server.SetKeepAlivesEnabled(false) // This closes the connections that are still idle.
-		d.awaitWhileRelieved(drainGrace, func() bool {
+		began := time.Now()
+		d.awaitWhileRelieved(callGrace, func() bool {
 			load, _ := d.node.Load(d.lifetime)
+			if time.Since(began) > drainGrace {
+				return !d.node.Calling()
+			}
 			return load.Left == 0 && d.listener.Empty()
 		})
 	}
-	saving, cancel := context.WithTimeout(d.lifetime, saveGrace)
-	defer cancel()
+	saving, giveUp := context.WithCancel(d.lifetime)
+	defer giveUp()
+	go func() {
+		d.awaitSaves(saving)
+		giveUp()
+	}()
 	return d.node.Close(saving, requestGrace)
+}
+
+// awaitSaves returns when ctx ends, or when the node has had nothing that it could save for closeGrace.
+// Meanwhile it says in the log what the stop waits for.
+func (d *daemon) awaitSaves(ctx context.Context) {
+	const looks = 12
+	for idle := 0; idle < looks && wait.Sleep(ctx, d.closeGrace/looks) == nil; {
+		held, why := d.node.Held()
+		if held == 0 || d.ownRegistryStopped.Load() {
+			idle++
+			continue
+		}
+		idle = 0
+		d.Log.Warn("the stop waits until every actor is saved: SIGKILL would lose their unsaved work", "actors", held, "one", why)
+	}
 }
 
 // awaitWhileRelieved waits until done returns true or the limit has passed. It returns false as soon as no other node serves,

@@ -68,6 +68,7 @@ func (d *daemon) startOwnRegistry(ctx context.Context) (addr string, err error) 
 	d.atExit(member.Close)
 	go func() {
 		<-member.Done()
+		d.ownRegistryStopped.Store(true)
 		d.failed <- errors.New("the registry has stopped")
 	}()
 	return member.Addr(), nil

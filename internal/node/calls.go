@@ -78,7 +78,11 @@ func (a *localActor) followCallsLocked(f *lifecycle.Facts) {
 		c.ExtendGap(f.Now)
 	}
 
+	inc.inCall = c.InUse > 0
 	c.Departure = a.departureLocked()
+	if a.reboot == nil && a.pause == nil {
+		c.Departure.CallDeadline = a.node.callDeadline
+	}
 	c.Attended = false
 	if !c.Departure.Deadline.IsZero() {
 		if f.MayHaveYetToRead(inc.outboundCalls.unread) {

@@ -50,6 +50,9 @@ func (d drain) dismissLocked(a *localActor, v view) {
 	if (streaming || v.AwaitsCall()) && !v.ReachedOrSetAlarm(d.deadline.Add(-minResponseTime)) {
 		return
 	}
+	if v.AwaitsCall() && !v.ReachedOrSetAlarm(v.Calls.Departure.CallDeadline.Add(-minResponseTime)) {
+		return
+	}
 	v.Closing = true
 	if head := a.mailbox.Head(); head != nil && head.Value.Kind == peer.Pause {
 		return // A pause ends a hold, so it keeps its turn. Otherwise the hold would move to another node.

@@ -3,6 +3,8 @@ package node
 import (
 	"errors"
 	"time"
+
+	"github.com/torpor-dev/torpor/internal/node/peer"
 )
 
 // These times are judgements.
@@ -11,6 +13,8 @@ const (
 	flushFor = time.Second
 	// closeGateWait is how long after its deadline a shutdown waits for an answer that is at the gate.
 	closeGateWait = 30 * time.Second
+	// abandonedWait is how long after its deadline a shutdown waits for the response to a request whose client has gone.
+	abandonedWait = 30 * time.Second
 )
 
 var errPutToSleep = errors.New("the actor was put to sleep")
@@ -54,9 +58,24 @@ func (x *exchange) sparedLocked(v view) bool {
 	switch {
 	case x.atGate:
 		return v.closeDeadline.IsZero() || !v.ReachedOrSetAlarm(v.closeDeadline.Add(closeGateWait))
+	case x.working && x.began.IsZero() && !v.closeDeadline.IsZero():
+		return x.awaitedByShutdown(v)
 	case x.working:
 		return !v.ReachedOrSetAlarm(x.finishBy)
 	}
 	saved := !v.Inc.Dirty && inc.save == nil
 	return !saved || !v.ReachedOrSetAlarm(later(inc.savedAt, x.passedGate).Add(flushFor))
+}
+
+// awaitedByShutdown reports whether a shutdown still waits for a request that has not begun its response.
+// If that were cut, the guest would finish it after its next wake, and the timers in its answer would go nowhere.
+func (x *exchange) awaitedByShutdown(v view) bool {
+	if x.Header.Get(peer.HeaderTimer) != "" { // A timer's call is made again.
+		return false
+	}
+	if !v.ReachedOrSetAlarm(v.closeDeadline.Add(abandonedWait)) {
+		return true
+	}
+	v.ReachedOrSetAlarm(v.Now.Add(time.Second)) // Nothing tells the actor when a client goes.
+	return x.ctx.Err() == nil
 }

@@ -99,8 +99,10 @@ type Node struct {
 	replan       *time.Timer // replan is set while an actor waits for RAM, since no event may come to end that wait.
 	// closeDeadline is when requests in progress will be interrupted. It is zero until Close.
 	closeDeadline time.Time
-	drain         drain
-	handOvers     int // handOvers counts the holds that are on their way to other nodes.
+	// callDeadline is until when a drain that comes before Close waits for outbound calls. It is zero until AwaitCalls.
+	callDeadline time.Time
+	drain        drain
+	handOvers    int // handOvers counts the holds that are on their way to other nodes.
 	// refused has the actors whose latest saves the store did not take. lastRefusal is the newest of those errors.
 	refused     map[actor.UID]*actor.StoreError
 	lastRefusal *actor.StoreError
@@ -158,14 +160,15 @@ func (n *Node) Drop(ctx context.Context, d peer.Drop) error {
 	return ctx.Err()
 }
 
-// Close turns new requests back, gives those in progress grace to end, and then
-// saves and releases every actor. It fails if ctx ends first. If ctx has already ended, it saves nothing.
+// Close turns new requests back, gives streams and outbound calls grace to end, and then saves and releases every actor.
+// It waits longer for a request that has not begun its response. It fails if ctx ends first. If ctx has already ended, it saves nothing.
 func (n *Node) Close(ctx context.Context, grace time.Duration) error {
 	if ctx.Err() != nil {
 		n.stop()
 	}
 	n.mu.Lock()
 	n.closeDeadline = time.Now().Add(grace)
+	n.callDeadline = time.Time{}
 	for _, a := range n.actors {
 		a.notify()
 	}

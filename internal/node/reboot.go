@@ -46,7 +46,7 @@ func (n *Node) acceptReboot(req *queuedRequest) (*reboot, error) {
 	defer n.mu.Unlock()
 	a := n.actors[req.Record.UID]
 	switch {
-	case n.closingLocked():
+	case n.closingLocked() && (a == nil || a.published == nil): // A reboot is a way out for a stop that waits for this actor.
 		return nil, &peer.TurnedBack{Reason: peer.Busy, Detail: detailStopping}
 	case req.ctx.Err() != nil:
 		return nil, req.ctx.Err()

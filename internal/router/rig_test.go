@@ -32,6 +32,7 @@ type rig struct {
 	registry *registry.Registry
 	runtime  *nodetest.Runtime
 	routers  []*Router
+	nodes    []*node.Node
 	// meddle, if set, stands between every router and every node.
 	meddle atomic.Pointer[func(context.Context, peer.Node, *peer.Attempt, func(peer.Event) error) error]
 	// proceed lets a guest that was asked to /block go on.
@@ -73,6 +74,7 @@ func newRig(t *testing.T, nodes, workers int, tweaks ...func(*node.Config)) *rig
 			tweak(&cfg)
 		}
 		n := node.New(cfg)
+		g.nodes = append(g.nodes, n)
 		server := peer.NewServer(n, etcd.Keys.TLS(), lease, log)
 		go server.ServeTLS(l, "", "")
 		dialer := peer.NewDialer(etcd.Keys.TLS(), lease)

@@ -37,6 +37,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [KNO-5](KNO-5.md): Answers that an admin's clients did not read got the node killed.
 - [KNO-6](KNO-6.md): A tenant that only registered actors got a lone node killed.
 - [KNO-7](KNO-7.md): One tiny waiting actor locked out a large actor.
+- [KNO-9](KNO-9.md): An orderly stop lost a timer that a guest was about to set.
 - [KNO-10](KNO-10.md): A guest that touched 70,000 scattered pages of one shared mapping crashed.
 - [KNO-11](KNO-11.md): The dashboard's test failed by chance.
 - [KNO-12](KNO-12.md): The scenario `ladder` failed by chance.
@@ -51,6 +52,9 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-11](NEW-11.md): A download went on in a file that had been rewritten.
 - [NEW-12](NEW-12.md): A header such as `X-Environment: production` broke off every answer that had that word.
 - [NEW-13](NEW-13.md): A guest could redirect its caller's API key to any host.
+- [NEW-130](NEW-130.md): An orderly stop on a full or absent store lost acknowledged work.
+- [NEW-131](NEW-131.md): SIGTERM cut an outbound call after 30 s.
+- [NEW-132](NEW-132.md): A stop loses the timer of a very slow request whose client has gone.
 - [NEW-14](NEW-14.md): A quote of a secret that stalls for a second gives the guest its first part.
 - [NEW-15](NEW-15.md): A stranger's large heads had a bystander's signed URLs cut off.
 - [NEW-170](NEW-170.md): Before Linux 6.10, a sentry that was taken over could make a thread of the node wait for good.

@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	// nodeStopTimeout gives a node time to take the last checkpoint of every actor.
+	// nodeStopTimeout is ample time for a node to take the last checkpoint of every actor, if nothing is wrong.
 	nodeStopTimeout = 3 * time.Minute
+	// stopNoticeEvery is how often the log names a node that has not stopped yet.
+	stopNoticeEvery = 20 * time.Second
 	// The registry and the store have synced all that they acknowledged, so killing them loses nothing.
 	serverStopTimeout = 10 * time.Second
 	// A process that outlives SIGKILL for this long is taken to be stuck in the kernel.
@@ -79,11 +81,11 @@ func (r *run) forEachInParallel(match func(Process) bool, do func(Process) error
 	return errors.Join(errs...)
 }
 
-// stopNode stops a node, kills it if it takes too long, and removes whatever it has left behind.
+// stopNode stops a node, and removes whatever it has left behind.
 func (r *run) stopNode(p Process) (err error) {
 	c := r.children[p.Name]
 	startedHere := c != nil && !c.hasExited()
-	if !r.signalAndWait(p, syscall.SIGTERM, nodeStopTimeout) {
+	if !r.awaitNodeStop(p) {
 		err = fmt.Errorf("%s did not stop within %s, so its actors will resume from their last checkpoints: see %s",
 			p.Name, nodeStopTimeout, p.Log())
 		if killErr := r.kill(p); killErr != nil {
@@ -98,6 +100,19 @@ func (r *run) stopNode(p Process) (err error) {
 		}
 	}
 	return err
+}
+
+// awaitNodeStop tells a node to stop, and reports whether it did. Only a disposable cluster gives up,
+// since the node has the only copy of its actors' unsaved work.
+func (r *run) awaitNodeStop(p Process) bool {
+	if r.Disposable {
+		return r.signalAndWait(p, syscall.SIGTERM, nodeStopTimeout)
+	}
+	for !r.signalAndWait(p, syscall.SIGTERM, stopNoticeEvery) {
+		r.Log.Warn("waiting for a node to save its actors: its log says why, and SIGKILL to it would lose their unsaved work",
+			"process", p.Name, "pid", p.livePID(), "log", p.Log())
+	}
+	return true
 }
 
 func (r *run) kill(p Process) error {

@@ -25,6 +25,8 @@ type Config struct {
 	Store    string            // Store is a folder or a bucket to use instead of store servers.
 	NodeArgs []string          // NodeArgs are more flags for `torpor node`.
 	Flags    map[string]string // Flags are saved, for LastFlags to return.
+	// Disposable is set for the cluster of a test or a benchmark. A node that is slow to stop is then killed.
+	Disposable bool
 
 	Check func() error               // Check says what this machine lacks for a node.
 	Clean func(nodeDir string) error // Clean removes what a killed node left behind.

@@ -33,7 +33,14 @@ type Calls struct {
 }
 
 // Departure is the time that a drain, a move or a shutdown gives an actor. Began is zero if new calls should be held back at once.
-type Departure struct{ Began, Deadline time.Time }
+type Departure struct {
+	Began, Deadline time.Time
+	// CallDeadline is until when a call in progress is waited for, if that is after Deadline.
+	CallDeadline time.Time
+}
+
+// CallsEnd returns when a call in progress is reset.
+func (d Departure) CallsEnd() time.Time { return later(d.Deadline, d.CallDeadline) }
 
 // NoteUse notes when a server last answered. unattended is set if no request or stream has been open since then.
 // A call that ends within its request is that request's work, and no gap follows it.
@@ -87,7 +94,7 @@ func (f *Facts) maySleepBetweenCalls() bool {
 // AwaitsCall reports whether an actor that has to leave the node should first finish a call.
 func (f *Facts) AwaitsCall() bool {
 	c := &f.Calls
-	return c.InUse > 0 && !f.ReachedOrSetAlarm(c.Departure.Deadline) && !f.ReachedOrSetAlarm(c.Limit)
+	return c.InUse > 0 && !f.ReachedOrSetAlarm(c.Departure.CallsEnd()) && !f.ReachedOrSetAlarm(c.Limit)
 }
 
 // MayHaveYetToRead reports whether the guest may be about to read an answer that came at the given time.
