@@ -199,6 +199,7 @@ func (a *localActor) dial(ctx context.Context, port int) (net.Conn, error) {
 		w.at = now
 	}
 	a.booting = false
+	a.inc.listened = a.inc.listened || port == a.inc.spec.Port
 	a.inc.obstacle = ""
 	return conn, nil
 }

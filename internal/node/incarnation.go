@@ -69,6 +69,7 @@ type incarnation struct {
 	durable          *tracing.Span // durable is the span of a request that waits for the next cut.
 	halted           bool          // halted is set once a reboot has halted the instance.
 	rebooted         bool          // rebooted is set once that reboot has been committed.
+	listened         bool          // listened is set if the template's port was open when the node last looked.
 	outboundCalls    outboundCalls
 	loweringFailedAt time.Time // loweringFailedAt is when the guest last could not be lowered while it waited.
 	calls            lifecycle.Calls

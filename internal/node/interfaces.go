@@ -162,6 +162,11 @@ type Sleeper interface {
 // Exiter is an Instance that can tell when its guest has begun to exit.
 type Exiter interface{ Exiting() bool }
 
+// PortChecker is an Instance that can tell whether its guest listens on a port, with no connection that the guest would see.
+type PortChecker interface {
+	Listening(port int) (bool, error)
+}
+
 // MemoryChecker is an Instance that can tell a limit on memory which its guest could not meet by losing processes.
 type MemoryChecker interface {
 	// CheckMemory refuses such a limit with actor.Conflict.

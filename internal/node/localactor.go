@@ -386,6 +386,9 @@ func (a *localActor) freeze(v view) {
 		return
 	}
 	a.awaitLowering()
+	if a.doubtIfClosed(a.inc.epoch) {
+		return
+	}
 	if err := a.interruptibly(a.instance.Freeze); err != nil {
 		a.fail(err)
 		return

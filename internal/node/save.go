@@ -77,6 +77,7 @@ func (a *localActor) cut(v view) {
 	n.cfg.Metrics.SaveSeconds.WithLabelValues("cut").Observe(s.began.Sub(began).Seconds())
 	s.span.Past("cut", began, s.began)
 	n.cfg.Passed("cut")
+	a.doubtIfClosed(inc.epoch) // The commit then waits for the end of the doubt.
 
 	inc.save = s
 	inc.epoch++

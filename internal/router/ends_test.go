@@ -14,7 +14,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/nodetest"
 	"github.com/torpor-dev/torpor/internal/node/peer"
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // A guest may send its header first, and then do the work. The end of a durable answer, and its replay, wait for that work's checkpoint.
@@ -151,20 +150,50 @@ func TestAGuestThatHungUpOnAnotherPortIsSavedIfThatPortListens(t *testing.T) {
 	g.want(g.do(0, hasty), "", peer.HeaderRollbacks, "0")
 }
 
-// To the node, this guest is like one that has closed its port on purpose, and that one must be saved.
+// checked is a deafened guest whose port can be checked with no connection.
+type checked struct{ deafened }
+
+func (g checked) Listening(int) (bool, error) { return !g.deaf.Load(), nil }
+
+// The guest is about to exit. Or it has closed its port on purpose, and must be saved a little later.
 func TestAGuestWhoseServerDiedBetweenRequestsIsNotSaved(t *testing.T) {
-	if knownbug.Open(t, "NEW-20") {
-		return
+	for _, fate := range []string{"exits", "lives on"} {
+		for _, by := range []string{"pause", "fork"} {
+			t.Run(fate+" "+by, func(t *testing.T) {
+				t.Parallel()
+				var deaf atomic.Bool
+				g := newRig(t, 1, 1, func(cfg *node.Config) {
+					cfg.Runtime = altered{cfg.Runtime, func(g node.Instance) (node.Instance, error) {
+						return dying{checked{deafened{g, &deaf}}, fate == "exits"}, nil
+					}}
+				})
+				a := g.create("a")
+				g.want(g.do(0, call(a, "1", "/hold")), "1")
+				deaf.Store(true)
+				if by == "pause" { // A pause freezes the guest first. A fork cuts it while it runs.
+					g.do(0, pause(a))
+				} else {
+					g.fork(0, a, "fork")
+				}
+				if saved := g.record(a).Head.Epoch > 0; saved != (fate == "lives on") {
+					t.Errorf("saved is %v", saved)
+				}
+			})
+		}
 	}
-	var deaf atomic.Bool
-	g := newRig(t, 1, 1, deafen(&deaf))
-	defer deaf.Store(false)
-	a := g.create("a")
-	g.want(g.do(0, call(a, "1", "/")), "1")
-	deaf.Store(true)
-	hasty := pause(a)
-	hasty.Wait = time.Second
-	g.wantError(g.do(0, hasty), actor.NotDelivered)
+}
+
+// dying is a guest that, if it exits, does so when the node first tries its closed port.
+type dying struct {
+	checked
+	exits bool
+}
+
+func (g dying) Dial(ctx context.Context, port int) (net.Conn, error) {
+	if g.exits && g.deaf.Load() {
+		g.Close()
+	}
+	return g.checked.Dial(ctx, port)
 }
 
 // gated is a registry whose confirmations wait until open is closed.

@@ -1,4 +1,4 @@
-# NEW-20. A guest whose server dies between two requests can be saved just before it exits
+# NEW-20. A guest whose server died between two requests was saved just before it exited
 
 ## How it showed
 
@@ -6,17 +6,28 @@ The review of [RUN-2](RUN-2.md) closed a guest's port while it had no request, a
 
 ## Cause
 
-The node doubts a guest only if it hangs up in a request.
+The node doubted a guest only if it hung up in a request.
 
 ## Fix
 
-This is open, and no fix was tried. The node could try the port before each cut, but it cannot tell such a guest from one that has closed its port on purpose.
-That one must be saved in the time of promise 1, and promise 1 also forbids going back to an older checkpoint.
+Before each freeze, and after each cut of a guest that is awake, the node asks the sentry whether the template's port listens (`doubtIfClosed` in `internal/node/doubt.go`, and patch 0171).
+A connection would not do, since it would wake the server. If the port was open earlier in the incarnation and is now closed, the guest is doubted as in RUN-2:
+it stays awake, and no checkpoint that may hold the death is committed.
+
+This doubt lasts 5 s and not a minute, and comes once for each closing. A guest may close its port on purpose, and must then be saved.
+
+No fix can cover every guest. One that takes longer than the doubt to exit looks, until it does, just like one that lives on. So does one that has decided to exit and still listens.
+Each must be saved, and promise 1 forbids going back to an older checkpoint. A reboot is the way out, and keeps its files.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./internal/router -run TestAGuestWhoseServerDiedBetweenRequestsIsNotSaved
+    go test ./internal/router -run TestAGuestWhoseServerDiedBetweenRequestsIsNotSaved
+    go test ./internal/sandbox/gvisor -run TestAPortIsKnownToListenWithNoConnection
+
+The first was marked as a known bug, and demanded only that a pause of one second be refused. It now demands that a guest which exits is not saved, and that one which lives on is,
+by a pause and by a fork. Its stand-in has gained the new question.
 
 ## Cost
 
-None, since nothing has changed.
+Each freeze, and each cut of a guest that is awake, makes one more call to the sentry. A guest that closes its port on purpose has one checkpoint, pause or fork put off by 5 s.
+Actors that still run on an older sandbox build are not checked.

@@ -62,6 +62,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-172](NEW-172.md): Each E2B stream could hold 48 KiB that was not counted.
 - [NEW-173](NEW-173.md): A guest was refused lookups while others had used up the budget for connections.
 - [NEW-20](NEW-20.md): A guest whose server dies between two requests can be saved just before it exits.
+- [NEW-20](NEW-20.md): A guest whose server died between two requests was saved just before it exited.
 - [NEW-21](NEW-21.md): Actors under holds can fill a node with their sandboxes, and keep wakes out until the holds end.
 - [NEW-40](NEW-40.md): An idle registry passed the check after a copy of it had worked, and its actors could not be woken.
 - [NEW-41](NEW-41.md): A store that was put back under a running writer went unnoticed.

@@ -13,7 +13,7 @@ After a hang-up the node waited for a second, and asked only whether pid 1 was e
 A guest that hangs up in a request is doubted (`internal/node/doubt.go`). It stays awake, and no checkpoint is cut, until that port or the template's accepts a connection, or a minute has passed.
 A pause waits meanwhile, and is refused with the cause if its wait ends first.
 
-The node has no sign of a server that dies between two requests, and it believes a guest that has lived on for a minute. Such a guest can still be saved just before it exits.
+A server that dies between two requests is [NEW-20](NEW-20.md). The node believes a guest that has lived on for a minute. Such a guest can still be saved just before it exits.
 
 ## Test
 
@@ -30,7 +30,7 @@ A guest that hangs up and lives on is not saved for a second, and sees one empty
 
 A second engineer broke it in two ways, and mended both. A cut that was being uploaded when a stream in it broke was still committed. Its commit now waits for the end of the doubt.
 And a guest that hung up on another port could be neither saved nor paused for a minute if the template's port was closed, though the server that hung up still listened.
-A server that dies between two requests is still not noticed, which is [NEW-20](NEW-20.md).
+A server that dies between two requests was still not noticed, which is [NEW-20](NEW-20.md).
 
     go test ./internal/router -run 'TestACutIsNotCommittedOnceAStreamInItHasBroken|TestAGuestThatHungUpOnAnotherPortIsSavedIfThatPortListens'
 

@@ -144,6 +144,9 @@ func (inst *instance) Freeze() error {
 func (inst *instance) Exiting() bool       { return inst.sandbox.Exiting() }
 func (inst *instance) Ledger() node.Ledger { return inst.image.Ledger }
 
+// Listening implements node.PortChecker.
+func (inst *instance) Listening(port int) (bool, error) { return inst.sandbox.Listening(port) }
+
 func (inst *instance) Done() <-chan struct{} {
 	if inst.halted.Load() {
 		return inst.ioFailed

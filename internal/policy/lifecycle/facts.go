@@ -116,7 +116,7 @@ type Incarnation struct {
 	HoldUntil        time.Time // HoldUntil is until when the guest has asked to stay awake.
 	LastBusy         time.Time // LastBusy is when the actor woke, or when a request last made progress.
 	DialAt           time.Time // No request is delivered before DialAt.
-	// ProbeAt is when the guest's port is next tried, if the guest has hung up in a request and may be dying. Otherwise it is zero.
+	// ProbeAt is when the guest's port is next tried, if the guest may be dying. Otherwise it is zero.
 	ProbeAt time.Time
 
 	// Unmarked is set if a crash might not count as a rollback, or if no checkpoint is due.

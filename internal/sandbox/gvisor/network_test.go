@@ -188,3 +188,17 @@ func TestAConnectWithNoAnswerCarriesOnAfterARestore(t *testing.T) {
 	check(t, err)
 	far.Close()
 }
+
+func TestAPortIsKnownToListenWithNoConnection(t *testing.T) {
+	g := newRig(t).boot()
+	g.echo()
+	for range 2 {
+		for port, want := range map[int]bool{8080: true, 8089: false} {
+			if got, err := g.Listening(port); err != nil || got != want {
+				t.Errorf("port %d listens: %v, %v", port, got, err)
+			}
+		}
+		g = g.cycle()
+		g.echo()
+	}
+}

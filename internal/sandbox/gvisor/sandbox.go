@@ -152,6 +152,18 @@ func (s *Sandbox) Exiting() bool {
 	return exiting
 }
 
+// Listening reports whether the guest listens on a TCP port. The guest sees nothing of the question, and need not run.
+func (s *Sandbox) Listening(port int) (listening bool, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.Err(); err != nil {
+		return false, err
+	}
+	defer s.limitSilence()()
+	_, err = s.sentry.call("Listening", port, &listening, nil, 0)
+	return listening, s.explainCallError(err)
+}
+
 // SetCPUs changes the guest's share of the processors. The number that it sees stays as it was at its boot.
 func (s *Sandbox) SetCPUs(cpus float64) error {
 	s.mu.Lock()
