@@ -69,6 +69,8 @@ var (
 	ErrOutOfMemory = errors.New("the guest ran out of memory")
 	// ErrDamaged means that no copy of some stored bytes passes its checksum, or that none exists.
 	ErrDamaged = errors.New("stored data is damaged")
+	// ErrChangesDamaged comes with ErrDamaged if the bytes are changes that no checkpoint has, and so no copy can come back.
+	ErrChangesDamaged = errors.New("unsaved changes are lost")
 	// ErrPackNotFound means that every place that could hold a pack says that it does not.
 	ErrPackNotFound = errors.New("pack not found")
 )

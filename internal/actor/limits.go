@@ -116,6 +116,14 @@ func CheckLasting(lasting, limit int64) error {
 	return nil
 }
 
+// CheckLasting is the function of that name, for a change that lowers the memory of an actor with its own limits.
+func (c LimitChange) CheckLasting(own Limits, lasting int64) error {
+	if to := c.To.Memory; to != 0 && to < c.Template.With(own).Memory {
+		return CheckLasting(lasting, to)
+	}
+	return nil
+}
+
 // refuseRaise returns an error if any of the new limits would give the actor more than it has now.
 func (c LimitChange) refuseRaise(now Limits) error {
 	to := c.To

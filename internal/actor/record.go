@@ -182,6 +182,8 @@ type Template struct {
 	Root Root `json:"-"` // the files, and with Warm the booted memory too
 	// Build names the sandbox build that saved the template's memory, like Head.Build.
 	Build string `json:"build,omitempty"`
+	// Lasting is as in Head, for the template's memory.
+	Lasting int64 `json:"-"`
 	// Ready is set on a ready-made template, which Torpor made by itself and so may make again.
 	Ready bool `json:"-"`
 

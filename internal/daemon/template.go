@@ -50,6 +50,7 @@ func (d *daemon) build(ctx context.Context, t actor.Template, tar io.Reader,
 	}
 	saved, err := d.runtime.BuildTemplate(ctx, t.UID, &t.Spec, tar)
 	t.Root = saved.Root
+	t.Lasting = saved.Lasting
 	if err == nil {
 		err = withTimeout(func(ctx context.Context) error { return commit(ctx, t, saved.Dropped) })
 	}

@@ -142,8 +142,8 @@ func (a *localActor) traceSave(began time.Time) *tracing.Span {
 	return span
 }
 
-// saveFailed leaves the actor as it is, with its changes, for a later save. After damage
-// there can be none, and the actor must not go on acknowledging what it is bound to lose.
+// saveFailed leaves the actor as it is, with its changes, for a later save or a reboot. Meanwhile promise 1 bounds what it acknowledges.
+// Damage ends the incarnation only if the changes themselves are lost, or if there is no work to lose.
 func (a *localActor) saveFailed(err error) {
 	inc := a.inc
 	inc.dirty = true
@@ -151,7 +151,7 @@ func (a *localActor) saveFailed(err error) {
 	inc.gaveWay = false // The guest cannot leave, so it goes on.
 	inc.retryAt = time.Now().Add(lifecycle.SaveRetry)
 	a.node.cfg.Metrics.SaveFailures.Inc()
-	if errors.Is(err, actor.ErrDamaged) {
+	if errors.Is(err, actor.ErrChangesDamaged) || errors.Is(err, actor.ErrDamaged) && !inc.rec.Unsaved {
 		inc.end(err)
 	}
 	if cause := context.Cause(inc.ctx); cause != nil {

@@ -97,7 +97,7 @@ func (a *localActor) whyHeldLocked(now time.Time) string {
 	if a.saveOverdueLocked(now) {
 		const held = "the actor takes no more requests until its overdue checkpoint is complete"
 		if err := cmp.Or(a.saveErr, a.node.cfg.Registry.CatalogTrouble()); err != nil {
-			return fmt.Sprintf("%s: %v", held, err)
+			return a.withAdvice(fmt.Sprintf("%s: %v", held, err), err)
 		}
 		if !a.published.awaitingResponse { // Otherwise the save is late only because a request is slow.
 			return held + ": its save is still in progress"

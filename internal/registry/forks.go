@@ -20,10 +20,12 @@ func (r *Registry) PlanFork(ctx context.Context, rec actor.Record, want actor.Fo
 		return ownership.Step{}, actor.ErrFenced
 	}
 	b := ownership.ForkPlan{ForkTargets: want, Spec: rec.SnapshotSpec(t), Root: rec.Head.Root, Build: rec.Head.Build}
+	b.Lasting = rec.Head.Lasting
 	if b.Root.IsZero() && want.Snapshot != "" {
 		// The actor has never been saved, so its snapshot is that of its template.
 		b.Root = t.Root
 		b.Build = t.Build
+		b.Lasting = t.Lasting
 	}
 	if err == nil && !b.Root.IsZero() {
 		b.Packs, err = packs(ctx, b.Root)
@@ -66,7 +68,7 @@ func forkTxn(source actor.Record, b ownership.ForkPlan) (*pb.TxnRequest, error) 
 			UID:      newActorUID(source.UID),
 			Template: source.Template,
 			LastNode: source.LastNode,
-			Head:     actor.Head{Root: b.Root, Build: b.Build, Lasting: source.Head.Lasting},
+			Head:     actor.Head{Root: b.Root, Build: b.Build, Lasting: b.Lasting},
 			Origin:   origin,
 			Limits:   source.Limits,
 			Command:  source.Command,
@@ -80,13 +82,14 @@ func forkTxn(source actor.Record, b ownership.ForkPlan) (*pb.TxnRequest, error) 
 	}
 	if b.Snapshot != "" {
 		t := actor.Template{
-			Name:   b.Snapshot,
-			Spec:   b.Spec,
-			UID:    newTemplateUID(),
-			Root:   b.Root,
-			Build:  b.Build,
-			Of:     source.ID,
-			Origin: origin,
+			Name:    b.Snapshot,
+			Spec:    b.Spec,
+			UID:     newTemplateUID(),
+			Root:    b.Root,
+			Build:   b.Build,
+			Lasting: b.Lasting,
+			Of:      source.ID,
+			Origin:  origin,
 		}
 		t.Origin.Call = b.Call
 		t.Warm = t.Warm || !source.Head.Root.IsZero()

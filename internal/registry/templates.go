@@ -21,22 +21,24 @@ type storedTemplate struct {
 	UID  actor.UID
 	Root actor.Root
 
-	Build  string       `json:",omitzero"`
-	Ready  bool         `json:",omitzero"`
-	Origin actor.Origin `json:",omitzero"`
-	Of     actor.ID     `json:",omitzero"`
+	Build   string       `json:",omitzero"`
+	Lasting int64        `json:",omitzero"`
+	Ready   bool         `json:",omitzero"`
+	Origin  actor.Origin `json:",omitzero"`
+	Of      actor.ID     `json:",omitzero"`
 }
 
 func encodeTemplate(t actor.Template) []byte {
 	return encodeJSON(storedTemplate{
-		Name:   t.Name,
-		Spec:   t.Spec,
-		UID:    t.UID,
-		Root:   t.Root,
-		Build:  t.Build,
-		Ready:  t.Ready,
-		Origin: t.Origin,
-		Of:     t.Of,
+		Name:    t.Name,
+		Spec:    t.Spec,
+		UID:     t.UID,
+		Root:    t.Root,
+		Build:   t.Build,
+		Lasting: t.Lasting,
+		Ready:   t.Ready,
+		Origin:  t.Origin,
+		Of:      t.Of,
 	})
 }
 
@@ -48,6 +50,7 @@ func decodeTemplate(kv *mvccpb.KeyValue) (actor.Template, error) {
 		UID:      t.UID,
 		Root:     t.Root,
 		Build:    t.Build,
+		Lasting:  t.Lasting,
 		Ready:    t.Ready,
 		Snapshot: t.Origin != actor.Origin{},
 		Of:       t.Of,

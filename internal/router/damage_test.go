@@ -75,7 +75,7 @@ func (g rotten) Cut() (node.Cut, error) {
 }
 
 func (rottenCut) Save(context.Context, actor.Fence, actor.PackID) (actor.Root, []actor.PackID, error) {
-	return actor.Root{}, nil, fmt.Errorf("a page that spilled fails its checksum: %w", actor.ErrDamaged)
+	return actor.Root{}, nil, fmt.Errorf("a page that spilled fails its checksum: %w: %w", actor.ErrDamaged, actor.ErrChangesDamaged)
 }
 
 // Or it would go on acknowledging requests that no checkpoint can ever hold.
@@ -102,6 +102,50 @@ func TestASaveThatMeetsDamageEndsTheIncarnation(t *testing.T) {
 	g.await(func() bool { return g.record(a).Rollbacks == 1 })
 	g.wantError(<-done, actor.Interrupted)
 	g.want(g.do(0, call(a, "3", "/")), "1 3", peer.HeaderRollbacks, "1")
+}
+
+// overDamage is a guest whose saves need stored bytes that cannot be read while damaged is set.
+type overDamage struct {
+	node.Instance
+	damaged *atomic.Bool
+}
+
+type overDamageCut struct {
+	node.Cut
+	damaged *atomic.Bool
+}
+
+func (g overDamage) Cut() (node.Cut, error) {
+	c, err := g.Instance.Cut()
+	return overDamageCut{c, g.damaged}, err
+}
+
+func (c overDamageCut) Save(ctx context.Context, fence actor.Fence, lent actor.PackID) (actor.Root, []actor.PackID, error) {
+	if c.damaged.Load() {
+		return actor.Root{}, nil, fmt.Errorf("read the index: %w: %w", actor.ErrDamaged, actor.ErrPackNotFound)
+	}
+	return c.Cut.Save(ctx, fence, lent)
+}
+
+// A disk may come back, and a crash would only lead to the same damaged checkpoint.
+func TestASaveOutlastsDamageInTheStore(t *testing.T) {
+	t.Parallel()
+	var damaged atomic.Bool
+	damaged.Store(true)
+	defer damaged.Store(false)
+	g := newRig(t, 1, 1, func(cfg *node.Config) {
+		cfg.Runtime = altered{cfg.Runtime, func(g node.Instance) (node.Instance, error) { return overDamage{g, &damaged}, nil }}
+	})
+	a := g.create("a")
+	g.want(g.do(0, call(a, "1", "/")), "1")
+	hasty := pause(a)
+	hasty.Wait = time.Second
+	if res := g.do(0, hasty); res.err == nil {
+		t.Fatalf("the pause succeeded, with %s rollbacks", res.Get(peer.HeaderRollbacks))
+	}
+	damaged.Store(false)
+	g.want(g.do(0, pause(a)), "", peer.HeaderRollbacks, "0")
+	g.want(g.do(0, call(a, "2", "/")), "1 2")
 }
 
 // stuck is a guest that waits for a page which the store cannot give, so that it can be killed but not stopped.

@@ -7,7 +7,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/peer"
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // hoarding is a guest with 300 MiB in /dev/shm.
@@ -23,9 +22,6 @@ type hoardingCut struct{ node.Cut }
 func (hoardingCut) Lasting() int64 { return 300 << 20 }
 
 func TestALimitBelowDevShmIsRefusedOfASnapshotsActor(t *testing.T) {
-	if knownbug.Open(t, "NEW-92") {
-		return
-	}
 	g := newRig(t, 1, 1, func(cfg *node.Config) {
 		cfg.Runtime = altered{cfg.Runtime, func(g node.Instance) (node.Instance, error) { return hoarding{g}, nil }}
 	})

@@ -12,6 +12,17 @@ import (
 
 // limitAsleep changes the limits of an actor that no node holds.
 func (rr *routedRequest) limitAsleep(ctx, untilDeadline context.Context, rec actor.Record) (nextStep, error) {
+	if rec.Head.Root.IsZero() && rr.Limits.To.Memory != 0 { // The actor will start from its template's memory.
+		t, err := rr.router.cfg.Registry.TemplateOf(untilDeadline, rec)
+		if err != nil { // If the actor has been deleted, the next plan finds that out.
+			rr.obstacle = "the registry did not answer"
+			_ = wait.Sleep(untilDeadline, pollEvery)
+			return planAgain, nil
+		}
+		if err := rr.Limits.CheckLasting(rec.Limits, t.Lasting); err != nil {
+			return finished, err
+		}
+	}
 	step, err := ownership.SetLimits(rec, rr.Limits)
 	if err != nil {
 		return finished, err

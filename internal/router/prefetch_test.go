@@ -193,3 +193,24 @@ func TestAPrefetchThatEndsDuringARebootLosesNoWrite(t *testing.T) {
 	g.want(g.do(0, reboot("a", "r")), "", peer.HeaderRollbacks, "1")
 	g.want(g.do(0, call("a", "c", "/")), "a b c")
 }
+
+func TestADeletedActorLeavesEveryNodesRAM(t *testing.T) {
+	t.Parallel()
+	done, tweak := filled()
+	g := newRig(t, 2, 1, tweak)
+	g.sleepIn("a", peer.Drop{Disk: true})
+	rec := g.record("a")
+	other := g.nodes[0]
+	if rec.LastNode == "node-0" {
+		other = g.nodes[1]
+	}
+	g.check(other.Prefetch(t.Context(), peer.Prefetch{Record: rec}))
+	<-done
+	rec, err := g.registry.Delete(t.Context(), "a")
+	g.check(err)
+	g.routers[0].Forget(t.Context(), rec)
+	g.await(func() bool {
+		load, _ := other.Load(t.Context())
+		return load.Left == 0
+	})
+}

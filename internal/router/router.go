@@ -53,6 +53,7 @@ type Registry interface {
 	Get(ctx context.Context, id actor.ID) (rec actor.Record, alive bool, err error)
 	Apply(ctx context.Context, s ownership.Step) (actor.Record, []actor.Entry, error)
 	Delete(ctx context.Context, id actor.ID) (actor.Record, error)
+	TemplateOf(ctx context.Context, rec actor.Record) (actor.Template, error)
 	AwaitRecorded(ctx context.Context, revision int64) error
 	CatalogMark() int64
 	AwaitCatalog(ctx context.Context, revision int64, giveUp bool) error
@@ -211,7 +212,7 @@ func (r *Router) Delete(ctx context.Context, id actor.ID) error {
 	return cmp.Or(r.cfg.Registry.AwaitRecorded(ctx, 0), err)
 }
 
-// Forget tells the node that last ran an actor that the actor has been deleted.
+// Forget tells the node that last ran an actor that the actor has been deleted, and has the others free its RAM.
 // A node that misses this finds out when it next checks its ownership in the registry.
 func (r *Router) Forget(ctx context.Context, rec actor.Record) {
 	r.mu.Lock()
@@ -220,6 +221,9 @@ func (r *Router) Forget(ctx context.Context, rec actor.Record) {
 	}
 	r.mu.Unlock()
 	r.drop(ctx, peer.Drop{UID: rec.UID, Disk: true, Deleted: true}, rec.LastNode)
+	if !rec.Head.Root.IsZero() { // Any node may have its memory, from a hint or from an earlier incarnation.
+		go r.drop(context.WithoutCancel(ctx), peer.Drop{UID: rec.UID}, "")
+	}
 }
 
 // drop sends d to the named node. With no name it sends d to every node, unless d is for a deleted actor, which then never ran.

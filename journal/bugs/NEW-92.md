@@ -1,6 +1,6 @@
-# NEW-92. A new actor of a snapshot or a warm template takes a limit below what its /dev/shm holds
+# NEW-92. A new actor of a snapshot or a warm template took a limit below what its /dev/shm held
 
-This bug is open. It is what [SBX-8](SBX-8.md) left.
+It is what [SBX-8](SBX-8.md) left.
 
 ## How it showed
 
@@ -13,14 +13,13 @@ A router checks the limit against the figure in the actor's last checkpoint. Thi
 
 ## Fix
 
-None has been tried. A template could record the figure, for the actors that have no checkpoint of their own.
+A snapshot and a warm template record the figure. A router checks against it for an actor that has no checkpoint, and so does the creation of an actor with a limit of its own.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./internal/router -run TestALimitBelowDevShmIsRefusedOfASnapshotsActor
-
-It uses a stand-in guest and a snapshot. A warm template has no test of its own.
+    go test ./internal/router -run TestALimitBelowDevShmIsRefusedOfASnapshotsActor
+    go test ./test -run TestALimitBelowAWarmTemplatesDevShmIsRefused
 
 ## Cost
 
-None.
+A stored template has one more field. One that was made earlier lacks it, and is not checked.

@@ -55,6 +55,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-130](NEW-130.md): An orderly stop on a full or absent store lost acknowledged work.
 - [NEW-131](NEW-131.md): SIGTERM cut an outbound call after 30 s.
 - [NEW-132](NEW-132.md): A stop loses the timer of a very slow request whose client has gone.
+- [NEW-133](NEW-133.md): An actor whose saves kept failing was crashed, and lost acknowledged work.
+- [NEW-134](NEW-134.md): A deleted actor's memory stayed in another node's RAM.
 - [NEW-14](NEW-14.md): A quote of a secret that stalls for a second gives the guest its first part.
 - [NEW-15](NEW-15.md): A stranger's large heads had a bystander's signed URLs cut off.
 - [NEW-170](NEW-170.md): Before Linux 6.10, a sentry that was taken over could make a thread of the node wait for good.
@@ -95,6 +97,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-117](NEW-117.md): After a long outage, a dead writer of the catalog was replaced only after 30 s.
 - [NEW-118](NEW-118.md): A late segment of a history that the registry has lost spoils the catalog.
 - [NEW-119](NEW-119.md): An old registry passes while two holders of the catalog are down and the third has an old disk.
+- [NEW-92](NEW-92.md): A new actor of a snapshot or a warm template took a limit below what its /dev/shm held.
 - [OPS-1](OPS-1.md): A node that started before its disk was mounted overwrote what was on that disk.
 - [OPS-2](OPS-2.md): One start on an old copy of the store destroyed the newer data in the real store.
 - [OPS-3](OPS-3.md): A change of secret on a copy of the store threw away the only secret of the real one.

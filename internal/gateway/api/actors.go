@@ -145,7 +145,11 @@ func (s *server) createActor(w http.ResponseWriter, r *http.Request) error {
 	}
 	return s.withTemplate(r, body.Template, func(r *http.Request) error {
 		rec, created, err := s.Registry.CreateWithLimits(r.Context(), id, body.Template, func(t actor.Template) (actor.Limits, error) {
-			return limitChange(r, t, limits).Apply(actor.Limits{})
+			change := limitChange(r, t, limits)
+			if err := change.CheckLasting(actor.Limits{}, t.Lasting); err != nil {
+				return actor.Limits{}, err
+			}
+			return change.Apply(actor.Limits{})
 		})
 		if err != nil {
 			return err

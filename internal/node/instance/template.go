@@ -14,7 +14,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/sandbox/network"
 	"github.com/torpor-dev/torpor/internal/sandbox/volume/unpack"
-	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
 	"github.com/torpor-dev/torpor/internal/telemetry/guestlog"
 )
 
@@ -74,12 +73,19 @@ func CompleteSpec(s actor.Spec) (actor.Spec, error) {
 	return s, nil
 }
 
+// SavedTemplate is a template's checkpoint.
+type SavedTemplate struct {
+	Root    actor.Root
+	Dropped []actor.PackID // Dropped is as in checkpoint.Saved.
+	Lasting int64          // Lasting is as in actor.Template.
+}
+
 // BuildTemplate stores a template's files as packs of uid, and boots its command
 // once to see it listen. A warm template is saved after that boot, and any other before it.
 //
 // The files are made to trust the egress authority, and the variables for that are added to spec. That is
 // done for every template, because an actor can be given egress headers after its programs have started.
-func (rt *Runtime) BuildTemplate(ctx context.Context, uid actor.UID, spec *actor.Spec, tar io.Reader) (saved checkpoint.Saved, err error) {
+func (rt *Runtime) BuildTemplate(ctx context.Context, uid actor.UID, spec *actor.Spec, tar io.Reader) (saved SavedTemplate, err error) {
 	image, err := rt.Engine.Open(ctx, uid, actor.Root{})
 	if err != nil {
 		return saved, err
@@ -118,7 +124,7 @@ func (rt *Runtime) BuildTemplate(ctx context.Context, uid actor.UID, spec *actor
 }
 
 // saveWarm saves a running guest as a template, and closes it.
-func saveWarm(ctx context.Context, inst *instance) (saved checkpoint.Saved, err error) {
+func saveWarm(ctx context.Context, inst *instance) (saved SavedTemplate, err error) {
 	defer inst.Close()
 	time.Sleep(settleFor)
 	if err := inst.Freeze(); err != nil {
@@ -131,11 +137,14 @@ func saveWarm(ctx context.Context, inst *instance) (saved checkpoint.Saved, err 
 	return saveTemplate(ctx, c)
 }
 
-func saveTemplate(ctx context.Context, c node.Cut) (saved checkpoint.Saved, err error) {
+func saveTemplate(ctx context.Context, c node.Cut) (saved SavedTemplate, err error) {
 	if saved.Root, saved.Dropped, err = c.Save(ctx, actor.TemplateFence, actor.PackID{}); err != nil {
 		return saved, fmt.Errorf("store the template: %w", err)
 	}
 	c.Committed()
+	if measured, ok := c.(node.MeasuredCut); ok {
+		saved.Lasting = measured.Lasting()
+	}
 	return saved, nil
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
-	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
 	"github.com/torpor-dev/torpor/internal/telemetry/guestlog"
 )
 
@@ -26,7 +25,7 @@ func onlyAgent(spec actor.Spec) bool {
 
 // warmUp wakes a warm template a few times, and has its guest agent start a shell. Its actors then
 // inherit a working set, and their first command does not fetch bash one page after another.
-func (rt *Runtime) warmUp(ctx context.Context, uid actor.UID, spec actor.Spec, saved checkpoint.Saved) (checkpoint.Saved, error) {
+func (rt *Runtime) warmUp(ctx context.Context, uid actor.UID, spec actor.Spec, saved SavedTemplate) (SavedTemplate, error) {
 	for range warmUpRounds {
 		image, err := rt.Engine.Open(ctx, uid, saved.Root)
 		if err != nil {
@@ -42,6 +41,7 @@ func (rt *Runtime) warmUp(ctx context.Context, uid actor.UID, spec actor.Spec, s
 			return saved, err
 		}
 		saved.Root = next.Root
+		saved.Lasting = next.Lasting
 		saved.Dropped = append(saved.Dropped, next.Dropped...)
 	}
 	return saved, nil

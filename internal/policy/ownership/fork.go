@@ -10,7 +10,9 @@ type ForkPlan struct {
 	// Both are zero for forks of an actor that has no head.
 	Root  actor.Root
 	Packs []actor.PackID
-	Build string // Build is as in actor.Head.
+	// These are as in actor.Head.
+	Build   string
+	Lasting int64
 }
 
 // Fork pins r's head for the targets of a plan. Since this is a step of r's, none of the head's packs can have been

@@ -10,8 +10,8 @@ func SetLimits(r actor.Record, change actor.LimitChange) (Step, error) {
 		return Step{}, err
 	}
 	// A holder asks the guest itself, which may have run since its head.
-	if to := change.To.Memory; !r.Held() && to != 0 && to < change.Template.With(r.Limits).Memory {
-		if err := actor.CheckLasting(r.Head.Lasting, to); err != nil {
+	if !r.Held() {
+		if err := change.CheckLasting(r.Limits, r.Head.Lasting); err != nil {
 			return Step{}, err
 		}
 	}

@@ -14,9 +14,6 @@ import (
 )
 
 // This file keeps one guest from taking so much of the machine's memory, threads or descriptors that the node fails.
-// maxRefusals is how many saves in a row a sentry may refuse, which takes about as many seconds.
-// Then it has crashed: it must not hold its RAM for ever, nor go on acknowledging what it is bound to lose.
-const maxRefusals = 300
 
 // machineFull is the reason that a guest is given when it loses a process because the whole machine is short of memory.
 const machineFull = "the node's machine had no more"
@@ -142,18 +139,5 @@ func (s *sentry) withPid(do func(pid int)) {
 	defer s.reaping.Unlock()
 	if !s.reaped {
 		do(s.pid)
-	}
-}
-
-// countRefusalLocked counts the saves in a row that the sentry has refused, and kills it after too many. err is nil
-// unless the sentry is at fault.
-//
-// Preconditions: s.mu is held.
-func (s *Sandbox) countRefusalLocked(err error) {
-	s.refusals++
-	if err == nil {
-		s.refusals = 0
-	} else if s.refusals == maxRefusals {
-		s.fail(fmt.Errorf("the sandbox could not be saved in %d tries: %w", maxRefusals, err))
 	}
 }

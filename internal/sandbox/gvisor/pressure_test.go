@@ -12,11 +12,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func TestAGuestThatCannotBeSavedCrashesInTheEnd(t *testing.T) {
+// The guest has the only copy of its unsaved work, and whatever keeps it from being saved may pass.
+func TestAGuestOutlivesSavesThatItsSandboxRefuses(t *testing.T) {
 	g := newRig(t).boot()
 	check(t, unix.Prlimit(g.sentry.pid, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: 3, Max: 3}, nil))
-	for try := 1; try <= maxRefusals; try++ {
-		if _, err := g.Save(nil); err == nil || (g.Err() != nil) != (try == maxRefusals) {
+	for try := range 310 {
+		if _, err := g.Save(nil); err == nil || g.Err() != nil {
 			t.Fatalf("save %d gave %v, and the guest's error is %v", try, err, g.Err())
 		}
 	}

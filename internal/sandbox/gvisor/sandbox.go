@@ -59,7 +59,6 @@ type Sandbox struct {
 	cpus         float64       // cpus is how many processors' worth of time it may use, or zero for any.
 	tick         time.Duration // tick is silenceTick, except in tests.
 	diskStalled  func() bool
-	refusals     int  // refusals counts the saves in a row that the sentry has refused.
 	usesTemplate bool // usesTemplate is set if the sentry has accepted the template's shared mount.
 }
 
@@ -100,16 +99,10 @@ func (s *Sandbox) Save(alongside func() error) (kernel []byte, err error) {
 	}
 	s.sentry.reserveDescriptors(false)
 	defer s.sentry.reserveDescriptors(true)
-	var refused error
-	pageMap, err := s.pager.Save(func() error {
-		refused = s.callLocked("Save", nil, file)
-		return refused
-	}, alongside)
+	pageMap, err := s.pager.Save(func() error { return s.callLocked("Save", nil, file) }, alongside)
 	if err == nil {
-		kernel, refused = joinState(pageMap, file, s.ceiling.Load())
-		err = refused
+		kernel, err = joinState(pageMap, file, s.ceiling.Load())
 	}
-	s.countRefusalLocked(refused)
 	// The kernel may have killed one process and left the rest. That is a crash, and no state to keep.
 	if errors.Is(err, pager.ErrOverLimit) || s.group.OOMKilled() {
 		s.fail(s.outOfMemory())

@@ -66,7 +66,7 @@ func (im *Image) foldLocked() {
 func (c *Cut) SetNonce(nonce actor.Nonce) { c.nonce = nonce }
 
 // Save writes the cut to the store, in packs that are named with fence and the nonce. After an error the cut is finished, and its
-// changes are part of the next cut. An error may be temporary, unless it wraps actor.ErrDamaged or ErrClosed.
+// changes are part of the next cut. An error may be temporary, unless it wraps actor.ErrChangesDamaged or ErrClosed.
 func (c *Cut) Save(ctx context.Context, fence actor.Fence) (Saved, error) {
 	im := c.im
 	im.saving.Lock()

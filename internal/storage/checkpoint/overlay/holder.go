@@ -19,6 +19,8 @@ import (
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
+var errSpillDamaged = fmt.Errorf("%w: %w", actor.ErrDamaged, actor.ErrChangesDamaged)
+
 const (
 	pageSize = actor.PageSize
 	// pagePause is how long a writer is delayed for each page when there is no room anywhere, which allows 4 MiB a
@@ -237,10 +239,10 @@ func (h *Holder) Read(p *Page) ([]byte, error) {
 	defer warm.Used(start, size)
 	data := make([]byte, pageSize, pageSize+tagSize)
 	if _, err := file.ReadAt(data, off); err != nil {
-		return nil, fmt.Errorf("read a spilled page: %w: %w", err, actor.ErrDamaged)
+		return nil, fmt.Errorf("read a spilled page: %w: %w", err, errSpillDamaged)
 	}
 	if !p.seal.open(data) {
-		return nil, fmt.Errorf("a page that spilled to %s fails its checksum: %w", h.pool.Dir, actor.ErrDamaged)
+		return nil, fmt.Errorf("a page that spilled to %s fails its checksum: %w", h.pool.Dir, errSpillDamaged)
 	}
 	return data, nil
 }
