@@ -117,8 +117,10 @@ func (a *localActor) accepts(port int) bool {
 // probe ends the doubt of a guest if the template's port accepts, or the port on which it hung up.
 func (a *localActor) probe(v view) {
 	inc := a.inc
-	inc.listened = a.accepts(inc.spec.Port)
-	listens := inc.listened || v.doubt.port != inc.spec.Port && a.accepts(v.doubt.port)
+	accepted := a.accepts(inc.spec.Port)
+	// A probe never sets this. Otherwise a port that accepts with no listener, by a redirect, would be doubted again and again.
+	inc.listened = inc.listened && accepted
+	listens := accepted || v.doubt.port != inc.spec.Port && a.accepts(v.doubt.port)
 
 	a.node.mu.Lock()
 	defer a.node.mu.Unlock()

@@ -193,6 +193,7 @@ func TestAPortIsKnownToListenWithNoConnection(t *testing.T) {
 	g := newRig(t).boot()
 	g.echo()
 	for range 2 {
+		g.save()
 		for port, want := range map[int]bool{8080: true, 8089: false} {
 			if got, err := g.Listening(port); err != nil || got != want {
 				t.Errorf("port %d listens: %v, %v", port, got, err)
