@@ -197,7 +197,7 @@ func TestAPrefetchThatEndsDuringARebootLosesNoWrite(t *testing.T) {
 func TestADeletedActorLeavesEveryNodesRAM(t *testing.T) {
 	t.Parallel()
 	done, tweak := filled()
-	g := newRig(t, 2, 1, tweak)
+	g := newRig(t, 2, 1, tweak, func(cfg *node.Config) { cfg.Memory = 8 << 30 }) // It has room for a guest of unknown size.
 	g.sleepIn("a", peer.Drop{Disk: true})
 	rec := g.record("a")
 	other := g.nodes[0]
