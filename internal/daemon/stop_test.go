@@ -64,7 +64,8 @@ func TestAStopWaitsForAStoreThatIsFull(t *testing.T) {
 		resp, err := http.DefaultClient.Do(req)
 		must(err)
 		defer resp.Body.Close()
-		if body, _ := io.ReadAll(resp.Body); resp.StatusCode >= 300 {
+		body, _ := io.ReadAll(resp.Body)
+		if resp.StatusCode >= 300 {
 			must(errors.New(string(body)))
 		}
 	}

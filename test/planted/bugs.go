@@ -142,10 +142,10 @@ var bugs = []bug{
 	},
 	{
 		promise: 1, name: "damaged-save-is-tried-for-ever",
-		step:   "save: one that meets damage is a crash",
+		step:   "save: one whose own changes are damaged is a crash",
 		test:   "TestASaveThatMeetsDamageEndsTheIncarnation",
 		in:     "saveFailed",
-		sound:  `if errors.Is(err, actor.ErrDamaged) { inc.end(err) }`,
+		sound:  `if errors.Is(err, actor.ErrChangesDamaged) || errors.Is(err, actor.ErrDamaged) && !inc.rec.Unsaved { inc.end(err) }`,
 		broken: `_ = errors.Is(err, actor.ErrDamaged)`,
 	},
 	{

@@ -43,7 +43,8 @@ func TestADepartureHoldsCallsBackInTime(t *testing.T) {
 		{name: "the deadline", after: 30 * time.Second, hold: true},
 	} {
 		f := Facts{Now: began.Add(c.after), Inc: &Incarnation{AwaitingResponse: c.awaiting}}
-		f.Calls = Calls{InUse: 1, Limit: began.Add(time.Hour), Attended: c.attended, Departure: Departure{Began: began, Deadline: began.Add(30 * time.Second)}}
+		f.Calls = Calls{InUse: 1, Limit: began.Add(time.Hour), Attended: c.attended}
+		f.Calls.Departure = Departure{Began: began, Deadline: began.Add(30 * time.Second)}
 		if f.ShouldHoldCalls() != c.hold || f.AwaitsCall() != c.awaits {
 			t.Errorf("%s: it holds new calls: %v, and awaits the one in progress: %v", c.name, f.ShouldHoldCalls(), f.AwaitsCall())
 		}
