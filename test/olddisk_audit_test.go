@@ -378,7 +378,7 @@ func TestASupersededNodeHarmsNothingWhenItsLinkReturns(t *testing.T) {
 				}
 				confirmed += " more"
 			}
-			if !ends(t, first.node(), 5*time.Second) { // It would try for two minutes to save its actor.
+			if !ends(t, first.node(), 5*time.Second) { // It would go on trying to save its actor.
 				first.kill(t, first.node())
 			}
 			_ = first.Stop() // Stop may report the node.
