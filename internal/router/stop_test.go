@@ -71,6 +71,6 @@ func TestAStopWaitsForARequestWhoseClientHasGone(t *testing.T) {
 	select {
 	case <-g.closeNode():
 		t.Error("the guest was saved in the middle of its request")
-	case <-time.After(time.Minute):
+	case <-time.After(2 * time.Minute):
 	}
 }
