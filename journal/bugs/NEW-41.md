@@ -25,6 +25,8 @@ All but the last of these failed before the fix.
 
     go test ./internal/daemon/catalog -run 'TestAStoreThatIsPutBack|TestNoSnapshotHides|TestAnInterimSegmentCovers|TestAWriterGoesOnAfter'
 
+`TestTheMarkRisesOnlyWithProofThatThereIsNoSuccessor` used to fail every read. The new look then held the mark too, and hid a planted bug. It now fails only the reads of closures, and its assertions are as they were.
+
 ## Cost
 
 Each segment takes one more read of the store, which is made at the same time as the look for a closure. Each snapshot takes one more listing. Neither was measured.

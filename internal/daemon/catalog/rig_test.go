@@ -28,7 +28,7 @@ type faultyStore struct {
 	store.Scanner
 	// fault, if set, is called before each put or deletion, and again after it. Its error is the call's.
 	fault atomic.Pointer[func(o store.Object, done bool) error]
-	// unlisted makes listings fail, and unread makes reads fail.
+	// unlisted makes listings fail, and unread makes the reads of closures fail.
 	unlisted, unread atomic.Bool
 }
 
@@ -40,7 +40,7 @@ func (s *faultyStore) Objects(ctx context.Context) ([]store.Object, error) {
 }
 
 func (s *faultyStore) Read(ctx context.Context, id actor.PackID, off, n int, check func([]byte) error) ([]byte, error) {
-	if s.unread.Load() {
+	if s.unread.Load() && store.ObjectIn(id).Kind == kindClosure {
 		return nil, errRefused
 	}
 	return s.Scanner.Read(ctx, id, off, n, check)
