@@ -497,8 +497,8 @@ var bugs = []bug{
 		step:   "cut: every page that changed is copied",
 		test:   "TestAgainstAFullCopy",
 		in:     "saveBlock",
-		sound:  `b.sums == nil || b.sums[i] != sums[i] {`,
-		broken: `b.sums == nil {`,
+		sound:  `b.sums.get(i) != sums[i] {`,
+		broken: `b.sums.set == 0 {`,
 	},
 	{
 		promise: 1, name: "failed-cut-drops-its-pages",
