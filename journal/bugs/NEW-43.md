@@ -1,6 +1,4 @@
-# NEW-43. A stalled change of the secret that is killed after a change back loses the data key
-
-This is open.
+# NEW-43. A stalled change of the secret that was killed after a change back lost the data key
 
 ## How it showed
 
@@ -8,17 +6,20 @@ A change from A to B stalled before its erasure, and a change back to A ran to i
 
 ## Cause
 
-This is what the fix of [OPS-11](OPS-11.md) leaves. A wrapping's name depends only on the secret and the key, so a late erasure removes a wrapping that was put after it began.
-With `--dir`, the folder's lock keeps two changes apart, so it takes two commands with `--join`.
+This is what the fix of [OPS-11](OPS-11.md) left. A wrapping's name depended only on the secret and the key, so a late erasure removed a wrapping that was put after it began.
+With `--dir`, the folder's lock keeps two changes apart, so it took two commands with `--join`.
 
 ## Fix
 
-None has been tried. Each wrapping could have a name of its own, and a change could erase only the names that it had listed before it put its own. That changes the format.
+Each wrapping now has a generation in its name. A change puts a higher one than any that it has listed under its two secrets, and erases only lower ones.
+So the highest is never erased, in whatever order the steps of several changes come. This replaces the putting back of OPS-11.
+A change that finds at its end that it has been overtaken fails, and says to keep every secret.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./internal/storage/datakey -run TestAStalledChangeThatIsKilled
+    go test ./internal/storage/datakey -run 'TestAStalledChange|TestChangesThatCross|TestAChangeThatWasOvertaken'
 
 ## Cost
 
-None so far.
+The format grows, but the old name is that of generation 0, so an older store still opens. A store's secret can be changed 4,095 times.
+About one new secret in 500,000 is refused, because its names would meet those of the old one. A node's check of the key, once a minute, now lists the objects before its read.

@@ -25,4 +25,4 @@ A change makes one more read.
 
 ## Review
 
-A second engineer showed that the kill which is admitted above does lose the key. It is [NEW-43](NEW-43.md), and is open.
+A second engineer showed that the kill which is admitted above does lose the key. It is [NEW-43](NEW-43.md), whose fix has replaced this one.

@@ -70,6 +70,9 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-41](NEW-41.md): A store that was put back under a running writer went unnoticed.
 - [NEW-42](NEW-42.md): On a bucket, a copy of a lone node started while the original was frozen, and both then confirmed changes.
 - [NEW-43](NEW-43.md): A stalled change of the secret that is killed after a change back loses the data key.
+- [NEW-41](NEW-41.md): A store that is put back under a running writer goes unnoticed.
+- [NEW-42](NEW-42.md): On a bucket, a copy of a lone node starts while the original is frozen, and both then confirm changes.
+- [NEW-43](NEW-43.md): A stalled change of the secret that was killed after a change back lost the data key.
 - [NEW-50](NEW-50.md): An old registry passed a node's check while both holders of an interim segment were down.
 - [NEW-51](NEW-51.md): A node that was cut off could accept an old registry while both holders of an interim segment were down.
 - [NEW-60](NEW-60.md): One failed open of its index made a vacuum empty a whole volume.

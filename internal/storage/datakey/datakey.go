@@ -101,7 +101,7 @@ func (w wrapper) load(ctx context.Context, st store.ObjectStore) (*pack.Key, err
 	if slices.ContainsFunc(all, func(o store.Object) bool { return keyIDOf(o) != keyIDOf(ours[0]) }) {
 		return w.readKeyOfCatalog(ctx, st, objects, ours)
 	}
-	return w.read(ctx, st, ours[0])
+	return w.readAny(ctx, st, ours)
 }
 
 // readKeyOfCatalog returns the one of our keys under which the store's catalog is encrypted. objects lists the store.
@@ -266,28 +266,38 @@ func parseName(agreed string) (name [8]byte, err error) {
 // The error is ErrDisplaced if the store is another cluster's, or its secret has been changed. The node must then stop.
 func Repair(ctx context.Context, st store.ObjectStore, keys *trust.Keys, key *pack.Key) (repaired bool, err error) {
 	w := newWrapper(keys)
-	own := w.object(store.KindKey, key.Name())
-	_, err = w.read(ctx, st, own)
+	objects, err := st.Objects(ctx)
+	if err != nil {
+		return false, err
+	}
+	own := w.wrappingsOf(key, objects)
+	_, err = w.readAny(ctx, st, own)
 	if !isLost(err) {
 		return false, err
 	}
 	if errors.Is(err, store.ErrNotFound) {
-		if err := checkNotDisplaced(ctx, st, own, key); err != nil {
+		if err := checkNotDisplaced(ctx, st, w, key); err != nil {
 			return false, err
 		}
 	}
-	err = w.put(ctx, st, store.KindKey, key)
+	if len(own) == 0 {
+		own = append(own, w.wrapping(key, 0))
+	}
+	err = w.putAs(ctx, st, own[len(own)-1], key)
 	return err == nil, err
 }
 
 // checkNotDisplaced tells a wrapping that was lost from one that was erased, or that this store never had.
-func checkNotDisplaced(ctx context.Context, st store.ObjectStore, own store.Object, key *pack.Key) error {
+func checkNotDisplaced(ctx context.Context, st store.ObjectStore, w wrapper, key *pack.Key) error {
 	objects, err := st.Objects(ctx)
 	if err != nil {
 		return err
 	}
-	others := slices.DeleteFunc(slices.Clone(objects), func(o store.Object) bool { return o.Kind != store.KindKey || o == own })
-	if slices.ContainsFunc(others, func(o store.Object) bool { return keyIDOf(o) == keyIDOf(own) }) {
+	own := w.wrappingsOf(key, objects)
+	others := slices.DeleteFunc(slices.Clone(objects), func(o store.Object) bool {
+		return o.Kind != store.KindKey || slices.Contains(own, o)
+	})
+	if slices.ContainsFunc(others, func(o store.Object) bool { return keyIDOf(o) == keyIDOf(w.wrapping(key, 0)) }) {
 		return ErrDisplaced
 	}
 	opens, err := sampleCatalog(ctx, st, objects)
@@ -320,7 +330,7 @@ func retry(ctx context.Context, log *slog.Logger, try func() error) error {
 }
 
 func isFinal(err error) bool {
-	for _, final := range []error{ErrNone, ErrWrongSecret, ErrTwoKeys, errOtherStore, actor.ErrDamaged} {
+	for _, final := range []error{ErrNone, ErrWrongSecret, ErrTwoKeys, errOtherStore, errOvertaken, errNoGenerations, actor.ErrDamaged} {
 		if errors.Is(err, final) {
 			return true
 		}

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
@@ -21,12 +22,16 @@ import (
 //
 // The object's number is 32 bits that tell join secrets apart, and then 28 bits that tell data keys apart.
 // So one name only ever holds one key under one secret, and a listing alone says which secret opens what.
-const keyIDBits = store.NumberBits - 32
+// The wrapping's generation is added to the first 32 bits. It is 0 at first, and each change of the secret raises it.
+const (
+	keyIDBits   = store.NumberBits - 32
+	generations = 1 << 12
+)
 
 // wrapper wraps and unwraps data keys under one join secret.
 type wrapper struct {
 	aead     cipher.AEAD
-	secretID uint64
+	secretID uint32
 }
 
 func newWrapper(keys *trust.Keys) wrapper {
@@ -38,26 +43,62 @@ func newWrapper(keys *trust.Keys) wrapper {
 	if err != nil {
 		panic(err) // only for a cipher other than AES
 	}
-	return wrapper{aead: aead, secretID: uint64(binary.BigEndian.Uint32(keys.Derive("name of the join secret")))}
+	return wrapper{aead: aead, secretID: binary.BigEndian.Uint32(keys.Derive("name of the join secret"))}
 }
 
-// object returns where the key of that name is kept under this secret.
+// object returns where the key of that name is first kept under this secret.
 func (w wrapper) object(kind store.Kind, keyName [8]byte) store.Object {
 	keyID := binary.BigEndian.Uint64(keyName[:]) >> (64 - keyIDBits)
-	return store.Object{Kind: kind, Number: w.secretID<<keyIDBits | keyID}
+	return store.Object{Kind: kind, Number: uint64(w.secretID)<<keyIDBits | keyID}
 }
+
+// wrapping returns the name of one generation of the data key under this secret.
+func (w wrapper) wrapping(key *pack.Key, generation uint32) store.Object {
+	w.secretID += generation
+	return w.object(store.KindKey, key.Name())
+}
+
+// generationOf returns the generation of an object that this secret opens. For any other it returns generations or more.
+func (w wrapper) generationOf(o store.Object) uint32 { return uint32(o.Number>>keyIDBits) - w.secretID }
 
 func keyIDOf(o store.Object) uint64 { return o.Number & (1<<keyIDBits - 1) }
 
 // owns reports whether an object is a key, or a proposal, that this secret opens.
 func (w wrapper) owns(o store.Object) bool {
 	isKey := o.Kind == store.KindKey || o.Kind == store.KindKeyProposal
-	return isKey && o.Number>>keyIDBits == w.secretID
+	return isKey && w.generationOf(o) < generations
 }
 
-// put stores a wrapped key. A folder or a bucket that has the name keeps what it has, unless that is damaged.
+// wrappingsOf returns those of the objects that hold the data key under this secret.
+func (w wrapper) wrappingsOf(key *pack.Key, objects []store.Object) []store.Object {
+	return slices.DeleteFunc(slices.Clone(objects), func(o store.Object) bool {
+		return !w.owns(o) || o != w.wrapping(key, w.generationOf(o))
+	})
+}
+
+// readAny returns the key from the first of some wrappings that can be read. If none can, the error says that the key
+// is lost only if every one of them is.
+func (w wrapper) readAny(ctx context.Context, st store.Store, wrappings []store.Object) (*pack.Key, error) {
+	failure := store.ErrNotFound
+	for _, o := range wrappings {
+		key, err := w.read(ctx, st, o)
+		if err == nil {
+			return key, nil
+		}
+		if !isLost(err) || errors.Is(failure, store.ErrNotFound) {
+			failure = err
+		}
+	}
+	return nil, failure
+}
+
+// put stores the first generation of a wrapped key.
 func (w wrapper) put(ctx context.Context, st store.Store, kind store.Kind, key *pack.Key) error {
-	o := w.object(kind, key.Name())
+	return w.putAs(ctx, st, w.object(kind, key.Name()), key)
+}
+
+// putAs stores a wrapped key. A folder or a bucket that has the name keeps what it has, unless that is damaged.
+func (w wrapper) putAs(ctx context.Context, st store.Store, o store.Object, key *pack.Key) error {
 	wrapped := w.aead.Seal(nil, nil, key[:], []byte(o.String()))
 	err := store.PutObject(ctx, st, o, wrapped)
 	if errors.Is(err, store.ErrTaken) {
