@@ -77,6 +77,12 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-51](NEW-51.md): A node that was cut off could accept an old registry while both holders of an interim segment were down.
 - [NEW-60](NEW-60.md): One failed open of its index made a vacuum empty a whole volume.
 - [NEW-61](NEW-61.md): A busy store that its actors nearly fill keeps saying that it is full.
+- [NEW-120](NEW-120.md): After a failed sync, a server counted a copy that was not on its disk.
+- [NEW-121](NEW-121.md): A pack whose copies had each rotted somewhere got no good copy.
+- [NEW-122](NEW-122.md): Repair could replace a pack's true copies with a forged one.
+- [NEW-123](NEW-123.md): Repair counts a forged copy as one of the three.
+- [NEW-124](NEW-124.md): A server did not vacuum in root's reserve, and a bucket was never known to be full.
+- [NEW-125](NEW-125.md): The packs of a save that was under way at a rebuild stay for good.
 - [NEW-70](NEW-70.md): A move cuts the end of a call that carries a secret, and the guest makes the call again.
 - [NEW-71](NEW-71.md): A move makes a guest repeat a call, if the guest gets no processor for 2 s after the answer.
 - [NEW-72](NEW-72.md): A download fails if pauses and moves keep its first byte from the client for too long.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Three servers were vacuuming one volume on disks that were nearly full. A put was acknowledged, and afterwards the pack had no copy.
+Three servers were vacuuming one volume on disks that were nearly full. A put was acknowledged, and afterwards the pack had no copy. The audit's inventory called it R1.
 
 ## Cause
 

@@ -32,4 +32,4 @@ To retire a server that is down takes as long as `torpor store check`, which rea
 The fix held. A second engineer damaged each of the 20 bytes before a pack, one byte in it and each of the 100 after it, in a volume each, and then vacuumed and restarted.
 The pack's bytes stayed, whatever could be read before still could, its neighbour was whole, and the volume took puts.
 The reproduction of the retirement is a weak test of the fix, since the other servers hold nothing there. The test in `cmd/torpor` covers the real case.
-A pack whose every copy has some damage is kept now, but still gets no new copies.
+A pack whose every copy has some damage is kept now, and [NEW-121](NEW-121.md) pieces it together.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"net/url"
 	"os"
 	"strings"
@@ -92,10 +93,22 @@ func (s *S3) Put(ctx context.Context, id actor.PackID, data []byte) error {
 	if minio.ToErrorResponse(err).Code == minio.PreconditionFailed {
 		err = s.compare(ctx, s, id, data)
 	}
+	if isOutOfSpace(err) {
+		err = fmt.Errorf("the store is full: its bucket has no space (%w): delete actors, or give it more", err)
+		return &actor.StoreError{Cause: actor.StoreFull, Err: err}
+	}
 	if err != nil {
 		return fmt.Errorf("put pack %s: %w", id, err)
 	}
 	return nil
+}
+
+// isOutOfSpace reports whether a service has refused a put for want of space. S3 has no error for that, so these are
+// HTTP's status, and the codes that Ceph and MinIO give for a quota.
+func isOutOfSpace(err error) bool {
+	refusal := minio.ToErrorResponse(err)
+	return refusal.StatusCode == http.StatusInsufficientStorage ||
+		refusal.Code == "QuotaExceeded" || refusal.Code == "XMinioAdminBucketQuotaExceeded"
 }
 
 // Read implements Store.

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -15,8 +16,9 @@ import (
 // repairKey finds out which pack has a key, and repairs it. It reports whether nothing is left to do.
 func (r *repairer) repairKey(ctx context.Context, pace pace, volume int, key seaweed.Key, holders replica.Servers) bool {
 	var (
-		ids     []actor.PackID // There are two only if their hashes collide.
-		unnamed []error        // These are the errors of the servers that could not name the pack.
+		ids     []actor.PackID  // There are two only if their hashes collide.
+		unnamed []error         // These are the errors of the servers that could not name the pack.
+		damaged replica.Servers // These are those of them whose copies are to blame.
 	)
 	for _, server := range holders {
 		id, err := identify(ctx, server, volume, key)
@@ -28,12 +30,17 @@ func (r *repairer) repairKey(ctx context.Context, pace pace, volume int, key sea
 			r.eraseMisfiled(ctx, server, volume, key, id)
 		case err != nil && !errors.Is(err, store.ErrNotFound):
 			unnamed = append(unnamed, fmt.Errorf("%s: %w", server.Name, err))
+			if errors.Is(err, actor.ErrDamaged) {
+				damaged = append(damaged, server)
+			}
 		}
 	}
 	if len(ids) == 0 && len(unnamed) > 0 {
+		if id, data := r.salvage(ctx, pace, volume, key, damaged); data != nil {
+			return r.repair(ctx, pace, r.view.Load(), id, holders)
+		}
 		// A copy that cannot be named is not deleted, because the disk may read again tomorrow.
-		notDamage := func(err error) bool { return !errors.Is(err, actor.ErrDamaged) }
-		if len(unnamed) == len(holders) && !slices.ContainsFunc(unnamed, notDamage) {
+		if len(damaged) == len(holders) {
 			r.Stats.Unrepairable.Add(1)
 			r.Log.Error("every copy of a pack is damaged; `torpor store check` says whose it is",
 				"volume", volume, "error", fmt.Sprint(unnamed))
@@ -75,7 +82,13 @@ func (r *repairer) repair(ctx context.Context, pace pace, view *view, id actor.P
 		return j.deleteDead(ctx, holders)
 	}
 	if !slices.ContainsFunc(holders, func(s *replica.Server) bool { return j.inspect(ctx, s) == nil }) {
-		return j.noGoodCopy(holders)
+		damaged := slices.DeleteFunc(slices.Clone(holders), func(s *replica.Server) bool { return !isBadCopy(j.verdicts[s.Name]) })
+		salvaged, data := r.salvage(ctx, pace, j.place.Volume, j.place.Key, damaged)
+		if data == nil || salvaged != id {
+			return j.noGoodCopy(holders)
+		}
+		j.data = data
+		j.onlyInRAM = true
 	}
 
 	var kept replica.Servers // These servers have a good copy.
@@ -131,6 +144,10 @@ type job struct {
 	verdicts map[string]error // verdicts has the result of inspect for each server, by name.
 	synced   map[string]bool  // synced has the servers that have acknowledged this job's put since it last tried to remove a spare.
 	wrote    bool             // wrote is set once this job has sent a put, whatever came of it.
+	// onlyInRAM is set if data was pieced together, until a server has synced it. The damaged copies must stay till then.
+	onlyInRAM bool
+	// disputed is set if two copies pass their checksums and differ. One is forged, and only a reader can tell which.
+	disputed bool
 }
 
 // isVerdict reports whether err is a server's verdict on its copy, and so would come again on a retry.
@@ -160,6 +177,11 @@ func (j *job) inspect(ctx context.Context, server *replica.Server) error {
 		} else if id != j.id {
 			err = store.Damaged(j.id, fmt.Errorf("the copy is of pack %s", id))
 		} else {
+			// An object may have been put twice, each time with a nonce of its own.
+			if j.data != nil && !store.IsObject(j.id) && !bytes.Equal(data, j.data) {
+				j.disputed = true
+				j.Log.Error("two copies of a pack differ, so one is forged", "pack", j.id, "server", server.Name)
+			}
 			j.data = data
 		}
 	}
@@ -193,6 +215,9 @@ func (j *job) sync(ctx context.Context, server *replica.Server) bool {
 	if j.synced[server.Name] {
 		return true
 	}
+	if j.disputed { // The put could replace a true copy with the forged one.
+		return false
+	}
 	err := j.put(ctx, server, server.Put)
 	if err != nil && ctx.Err() == nil {
 		j.Log.Warn("a copy reads back, but its server cannot sync it", "pack", j.id, "server", server.Name, "error", err)
@@ -218,7 +243,7 @@ func (j *job) copyTo(ctx context.Context, server *replica.Server) bool {
 	}
 	err := try()
 	// If a needle's header is corrupt, the server refuses its key until the needle has been erased and vacuumed away.
-	if needsNewCopy(err) && j.remove(ctx, server) {
+	if needsNewCopy(err) && !j.onlyInRAM && j.remove(ctx, server) {
 		server.Do(ctx, func(ctx context.Context) error { return server.Vacuum(ctx, j.place.Volume, 0) })
 		err = try()
 	}
@@ -228,6 +253,7 @@ func (j *job) copyTo(ctx context.Context, server *replica.Server) bool {
 		}
 		return false
 	}
+	j.onlyInRAM = false
 	j.Stats.Copied.Add(1)
 	return true
 }
@@ -248,6 +274,10 @@ func (j *job) trim(ctx context.Context, view *view, holders, kept replica.Server
 		// The holders may be a guess, and a spare that does not exist is not worth the puts below.
 		if _, err := identify(ctx, server, j.place.Volume, j.place.Key); errors.Is(err, store.ErrNotFound) {
 			continue
+		}
+		// The kept copies may all come from a forged one, and then the spare is the true one.
+		if j.inspect(ctx, server) == nil && j.disputed {
+			return false
 		}
 		for _, keeper := range kept {
 			if !j.sync(ctx, keeper) {

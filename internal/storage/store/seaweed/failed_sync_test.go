@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/torpor-dev/torpor/internal/actor"
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
 	"github.com/torpor-dev/torpor/internal/support/diskroom"
 )
@@ -37,4 +38,33 @@ func TestAVacuumWhoseSyncFailsLosesNothing(t *testing.T) {
 	disk.RestorePower()
 	s.Start()
 	mustHave(t, s, kept, large)
+}
+
+// The kernel reports a failed write only once, and goes on serving the bytes from its cache. Repair counts a copy
+// that its server lists, and trims a spare once a put of the same bytes has succeeded.
+func TestARowThatNeverReachedTheDiskIsNotCounted(t *testing.T) {
+	t.Parallel()
+	disk := NewDisk(t)
+	s := NewCluster(t, 0).Add(disk.Dir)
+	s.Start()
+	var confirmed []actor.PackID
+	for i, forgetTheError := range []func(volume int){
+		func(int) { s.Kill(); s.Start() },
+		func(volume int) { Must(t, s.Reopen(t.Context(), volume, false)) },
+	} {
+		volume := i + 1
+		earlier, doubtful := idIn(volume), idIn(volume)
+		Must(t, s.Put(t.Context(), earlier, Pack(earlier, 1000)))
+		Must(t, s.Put(t.Context(), doubtful, Pack(doubtful, 1000)))
+		const secondRow = 16
+		disk.LoseWrite(s.File(volume, ".idx"), secondRow)
+		forgetTheError(volume)
+		Must(t, s.Put(t.Context(), doubtful, Pack(doubtful, 1000)))
+		confirmed = append(confirmed, earlier, doubtful)
+	}
+	disk.CutPower()
+	s.Kill()
+	disk.RestorePower()
+	s.Start()
+	mustHave(t, s, confirmed...)
 }

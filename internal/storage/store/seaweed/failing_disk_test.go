@@ -149,3 +149,25 @@ func TestADiskThatFailsAReadGivesNoVerdict(t *testing.T) {
 		t.Errorf("a read gives: %v", err)
 	}
 }
+
+// Ext4 keeps some blocks for root, and says that no space is available once those are in use.
+func TestAVacuumGoesOnWhileRootsBlocksAreInUse(t *testing.T) {
+	t.Parallel()
+	disk := NewDisk(t)
+	s := NewCluster(t, 0).Add(disk.Dir)
+	s.Start()
+	kept := putWithGarbage(t, s)
+	vacuumWithAPause(t, s, func() {}) // After this the server's master knows the volume, and ignores no call.
+	putWithGarbage(t, s)
+	status, err := s.Status(t.Context())
+	Must(t, err)
+	Run(t, "fallocate", "-l", fmt.Sprint(status.Disk().Free+8<<20), filepath.Join(disk.Dir, "filler"))
+	Eventually(t, func() error {
+		Must(t, s.Vacuum(t.Context(), 1, 0))
+		if status, err = s.Status(t.Context()); err != nil || status.Volumes[0].Garbage > 0 {
+			return fmt.Errorf("the garbage is still there: %v", err)
+		}
+		return nil
+	})
+	mustHave(t, s, kept)
+}

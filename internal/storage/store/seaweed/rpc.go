@@ -2,6 +2,7 @@ package seaweed
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -30,6 +31,22 @@ const volumeService = "/volume_server_pb.VolumeServer/"
 
 // List returns the keys that a volume holds. It syncs the volume first.
 func (c *Client) List(ctx context.Context, volume int) (map[Key]bool, error) {
+	rows, err := c.index(ctx, volume)
+	if err != nil {
+		return nil, err
+	}
+	live := make(map[Key]bool)
+	for _, r := range rows {
+		live[r.key] = true
+		if r.deleted() {
+			delete(live, r.key)
+		}
+	}
+	return live, nil
+}
+
+// index returns the rows of a volume's index.
+func (c *Client) index(ctx context.Context, volume int) ([]row, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := c.volume.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, volumeService+"CopyFile")
@@ -55,14 +72,43 @@ func (c *Client) List(ctx context.Context, volume int) (map[Key]bool, error) {
 		content, _ := protowire.ConsumeBytes(part.field(1))
 		idx = append(idx, content...)
 	}
-	live := make(map[Key]bool)
-	for _, r := range decodeRows(idx) {
-		live[r.key] = true
-		if r.deleted() {
-			delete(live, r.key)
+	return decodeRows(idx), nil
+}
+
+// Salvage returns the bytes that a server has in the place of a pack, however damaged. Nothing has checked them.
+func (c *Client) Salvage(ctx context.Context, volume int, key Key) ([]byte, error) {
+	rows, err := c.index(ctx, volume)
+	if err != nil {
+		return nil, err
+	}
+	var last row
+	for _, r := range rows {
+		if r.key == key {
+			last = r
 		}
 	}
-	return live, nil
+	if last.deleted() {
+		return nil, store.ErrNotFound
+	}
+	if last.size > maxPack {
+		return nil, fmt.Errorf("%w: the index gives it %d bytes", actor.ErrDamaged, last.size)
+	}
+	var reply message
+	const volumeID, offset, size = 1, 3, 4 // These are the numbers of the request's fields.
+	req := message{}.uint(volumeID, uint64(volume)).uint(offset, uint64(last.offset)).uint(size, uint64(last.size))
+	if err := c.volume.Invoke(ctx, volumeService+"ReadNeedleBlob", req, &reply, grpc.MaxCallRecvMsgSize(2*maxPack)); err != nil {
+		return nil, refusal(err)
+	}
+	needle, _ := protowire.ConsumeBytes(reply.field(1))
+	const start = needleHeaderSize + 4 // A needle's bytes begin with the length of its pack.
+	if len(needle) < start {
+		return nil, errShort
+	}
+	length := int(binary.BigEndian.Uint32(needle[needleHeaderSize:]))
+	if length > len(needle)-start {
+		return nil, errShort
+	}
+	return needle[start:][:length], nil
 }
 
 // Identify returns the name of the pack that has a key. The error is store.ErrNotFound or ErrMisfiled, or wraps

@@ -13,6 +13,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+
+	"github.com/torpor-dev/torpor/internal/support/pagecache"
 )
 
 // A volume is two files that only grow, until a vacuum replaces both. Numbers are big-endian.
@@ -104,7 +106,7 @@ func prepareVolume(base string, log *slog.Logger) error {
 			return err
 		}
 	}
-	idx, err := os.ReadFile(base + ".idx")
+	idx, err := readFromDisk(base + ".idx")
 	if errors.Is(err, fs.ErrNotExist) {
 		if size > superBlockSize {
 			return nil // SeaweedFS rebuilds the index.
@@ -133,6 +135,18 @@ func prepareVolume(base string, log *slog.Logger) error {
 	}
 	// SeaweedFS leaves this marker when it cannot take a failed write back, and serves nothing until the files are checked.
 	return os.RemoveAll(base + ".unavailable")
+}
+
+// readFromDisk returns what the disk has of a file. After a failed sync the page cache keeps the bytes that were not written,
+// and no later sync writes them or fails. A row that is only there would pass for a synced copy.
+func readFromDisk(path string) ([]byte, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	pagecache.Drop(f)
+	return io.ReadAll(f)
 }
 
 // recoverVacuum finishes a vacuum that was interrupted after it wrote its marker, N.cpc, and undoes any other.

@@ -85,3 +85,19 @@ func Run(t testing.TB, name string, args ...string) {
 		t.Fatalf("%s: %v: %s", name, err, out)
 	}
 }
+
+// LoseWrite leaves what a failed sync does: the page cache has the first block of a file, and takes it for written, while the
+// disk has zeros from off to the end of that block. The file must have been synced.
+func (d *Disk) LoseWrite(path string, off int64) {
+	const blockSize, blockOf = 4096, 1 // FIBMAP
+	f, err := os.Open(path)
+	Must(d.t, err)
+	defer f.Close()
+	block, err := unix.IoctlGetInt(int(f.Fd()), blockOf)
+	Must(d.t, err)
+	image, err := os.OpenFile(d.image, os.O_WRONLY, 0)
+	Must(d.t, err)
+	defer image.Close()
+	_, err = image.WriteAt(make([]byte, blockSize-off), int64(block)*blockSize+off)
+	Must(d.t, err)
+}

@@ -1,0 +1,104 @@
+package repair_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
+	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
+	"github.com/torpor-dev/torpor/test/knownbug"
+)
+
+func TestAPackIsPiecedTogetherFromItsDamagedCopies(t *testing.T) {
+	r := newRig(t, 3, 0)
+	const size = 4 << 20
+	for _, damage := range [][3][]int{
+		{{AtData}, {AtData + 1}, {AtData + 2}},         // Only a vote on each byte mends this one.
+		{{AtData, 9000}, {AtData, 20_000}, {size - 1}}, // Here the vote is wrong.
+		{{AtData, 9000}, {5000, size - 1}, nil},        // This one has only two copies.
+		{{AtKey, AtData}, {AtSize, 5000}, {9000}},
+	} {
+		id := NewID()
+		for i, s := range r.Servers {
+			if damage[i] != nil {
+				Must(t, s.Put(t.Context(), id, Pack(id, size)))
+			}
+			for _, at := range damage[i] {
+				Rot(t, s.File(seaweed.PlaceOf(id).Volume, ".dat"), id, at)
+			}
+		}
+		r.live = append(r.live, id)
+	}
+	r.run(true)
+	r.settle()
+}
+
+// The pack is pieced together in a node's RAM, and no server has room for it.
+func TestDamagedCopiesStayUntilAGoodOneIsStored(t *testing.T) {
+	r := newRig(t, 0, 0)
+	id := NewID()
+	place := seaweed.PlaceOf(id)
+	for i := range 3 {
+		s := r.Add(SmallDisk(t, 32<<20))
+		s.Start()
+		Must(t, s.Put(t.Context(), id, Pack(id, 11<<20)))
+		Rot(t, s.File(place.Volume, ".dat"), id, AtData+i)
+	}
+	r.announce()
+	r.run(true)
+	Eventually(t, func() error {
+		if r.stats.Damaged.Load() < 24 && r.stats.Copied.Load() == 0 {
+			return errors.New("repair has not been over it a few times")
+		}
+		return nil
+	})
+	for _, s := range r.Servers {
+		if keys, err := s.List(t.Context(), place.Volume); !keys[place.Key] || s.Has(id) {
+			t.Errorf("%s no longer has its damaged copy: %v", s.Name, err)
+		}
+	}
+}
+
+// forge gives the first server of a pack's order a forgery with a good checksum, and the last two true copies. It returns
+// when repair has been over the pack a few times.
+func (r *rig) forge() (id actor.PackID, order []*Server) {
+	id = NewID()
+	order = r.Order(r.st, id.Owner)
+	Must(r.t, order[0].Put(r.t.Context(), id, Pack(id, 1001)))
+	for _, s := range order[len(order)-2:] {
+		Must(r.t, s.Put(r.t.Context(), id, Pack(id, 1000)))
+	}
+	r.run(true)
+	Eventually(r.t, func() error {
+		if r.stats.ScrubbedBytes.Load() < 20*1000 {
+			return errors.New("the scrubber has not been over the pack a few times")
+		}
+		return nil
+	})
+	return id, order
+}
+
+func hasTrueCopy(t *testing.T, s *Server, id actor.PackID) error {
+	if data, err := s.Get(t.Context(), id, 0, -1); len(data) != 1000 {
+		return fmt.Errorf("%s has %d bytes in place of the true copy: %v", s.Name, len(data), err)
+	}
+	return nil
+}
+
+// The pack belongs on the server with the forgery, and on two new ones.
+func TestAForgedCopyDisplacesNoTrueOne(t *testing.T) {
+	id, order := newRig(t, 5, 0).forge()
+	for _, s := range order[3:] {
+		Must(t, hasTrueCopy(t, s, id))
+	}
+}
+
+func TestAForgedCopyIsReplaced(t *testing.T) {
+	if knownbug.Open(t, "NEW-123") {
+		return
+	}
+	id, order := newRig(t, 3, 0).forge()
+	Must(t, hasTrueCopy(t, order[0], id))
+}
