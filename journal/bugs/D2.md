@@ -14,7 +14,7 @@ If one of a pack's three servers is nearly full, the put measures the likely ser
 They are measured at one moment, so that servers which share a disk do not seem to differ. Repair's reviews do not move such a pack back while its own server is nearly full. The scrubber still does, slowly.
 
 No room is kept for the save that has waited longest, since one actor that cannot fit would then stop all the others.
-So if the deletions free barely enough, new actors can still take the room first.
+So if the deletions free barely enough, new actors can still take the room first, which is [NEW-126](NEW-126.md).
 
 ## Test
 

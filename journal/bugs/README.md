@@ -69,9 +69,6 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-40](NEW-40.md): An idle registry passed the check after a copy of it had worked, and its actors could not be woken.
 - [NEW-41](NEW-41.md): A store that was put back under a running writer went unnoticed.
 - [NEW-42](NEW-42.md): On a bucket, a copy of a lone node started while the original was frozen, and both then confirmed changes.
-- [NEW-43](NEW-43.md): A stalled change of the secret that is killed after a change back loses the data key.
-- [NEW-41](NEW-41.md): A store that is put back under a running writer goes unnoticed.
-- [NEW-42](NEW-42.md): On a bucket, a copy of a lone node starts while the original is frozen, and both then confirm changes.
 - [NEW-43](NEW-43.md): A stalled change of the secret that was killed after a change back lost the data key.
 - [NEW-50](NEW-50.md): An old registry passed a node's check while both holders of an interim segment were down.
 - [NEW-51](NEW-51.md): A node that was cut off could accept an old registry while both holders of an interim segment were down.
@@ -83,6 +80,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-123](NEW-123.md): Repair counts a forged copy as one of the three.
 - [NEW-124](NEW-124.md): A server did not vacuum in root's reserve, and a bucket was never known to be full.
 - [NEW-125](NEW-125.md): The packs of a save that was under way at a rebuild stay for good.
+- [NEW-126](NEW-126.md): The room that deletions free is not kept for the save that has waited.
 - [NEW-70](NEW-70.md): A move cuts the end of a call that carries a secret, and the guest makes the call again.
 - [NEW-71](NEW-71.md): A move makes a guest repeat a call, if the guest gets no processor for 2 s after the answer.
 - [NEW-72](NEW-72.md): A download fails if pauses and moves keep its first byte from the client for too long.
