@@ -190,7 +190,7 @@ all four servers together never had more than 515. So that workload can ask for 
 `full-machine`, whose servers share one disk, failed 5 times of 8 with the patch. It also fails without it ([verify.md](verify.md#a-review-of-the-tenth-checks-changed-tests)),
 but we could not show that the patch made it no worse. **The uneven use of room is therefore not mended.**
 The extra cleaning above does not help here, since new files leave no replaced pages, and the patch has not been tried with it.
-[docs/full-store.md](../docs/full-store.md#how-much-room-recovery-needs) says how much room is needed, and where.
+[docs/full-store.md](../docs/full-store.md#what-an-operator-sees) says how much room is needed.
 
 ## A copy whose put failed
 
