@@ -8,7 +8,6 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
-	"github.com/torpor-dev/torpor/test/knownbug"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -64,9 +63,6 @@ func TestAnOrderlyStopLosesNoTimerThatAGuestGoesOnToSet(t *testing.T) {
 
 // The node that a move names has no RAM for the actor, so the move is refused. The actor's hold must go on.
 func TestARefusedMoveLeavesTheHoldInForce(t *testing.T) {
-	if knownbug.Open(t, "KNO-8") {
-		return
-	}
 	r := ownCluster(t, localcluster.Options{Nodes: 2, Workers: 2, Args: withMemory("1GiB")})
 	hog := r.actor(t, guest{name: "other", script: probe.script}).pinned()
 	hog.do(http.MethodPost, "/resume?node=node-2", nil).ok()

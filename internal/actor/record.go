@@ -50,13 +50,30 @@ type Record struct {
 	Limits Limits
 	// Background is set if the actor goes on with its work while no request is open, as an E2B sandbox does.
 	Background bool
-	// GaveWay is set while the actor sleeps between two outbound calls, to make room. Its next wake goes on with them, unless it is paused.
+	// Hold is what kept the actor awake when it had to leave its last node. Whichever wake comes next goes on with it.
+	// It stays until the next commit, so that a wake which fails does not lose it. A pause ends it.
+	Hold Hold
+	// GaveWay is set while the actor sleeps in the middle of that hold to make room, and so is in no hurry to come back.
 	GaveWay bool
 	// LastReboot is a hash of the request id of the latest reboot, so that a repeat of that request does not reboot the actor again.
 	LastReboot uint64
 	// Command, if the latest reboot gave one, is started in place of the template's, as root and in /. It is for a rescue.
 	Command []string
 }
+
+// Hold is why an actor should be awake with no request. Its times are Unix milliseconds, and zero stands for none.
+type Hold struct {
+	// Until is the end of the time that the guest has asked for.
+	Until int64
+	// CallsUntil is set if the guest is between two outbound calls. It is when its calls cease to hold it.
+	CallsUntil int64
+}
+
+// IsZero reports whether there is no hold.
+func (h Hold) IsZero() bool { return h == Hold{} }
+
+// End returns the time after which the hold keeps the actor awake no longer.
+func (h Hold) End() time.Time { return time.UnixMilli(max(h.Until, h.CallsUntil)) }
 
 // Position is how far an actor had got when it went to sleep: the fence of that incarnation, and its last request.
 type Position struct {

@@ -25,8 +25,8 @@ type Timer struct {
 	// for the runtime's own timers, whose names are apart from the guest's.
 	Seq Seq `json:"seq,omitempty"`
 
-	// GaveWay is set only in the timer of an actor that sleeps between two outbound calls.
-	GaveWay Absence `json:"gave_way,omitzero"`
+	// Away is set only in the timer of an actor that sleeps in the middle of a hold.
+	Away Absence `json:"gave_way,omitzero"`
 
 	// Nonce is unique to this timer. The registry sets it, and the fields below.
 	Nonce string `json:"nonce"`
@@ -36,10 +36,12 @@ type Timer struct {
 	Undone int `json:"undone,omitempty"`
 }
 
-// Absence is the sleep of an actor that has given way. It began at Since, and at Limit the actor's calls cease to hold it.
+// Absence is the sleep of an actor in the middle of a hold. It began at Since, and the hold ends at Limit.
 type Absence struct {
 	Since time.Time `json:"since"`
 	Limit time.Time `json:"limit"`
+	// Fence is that of the incarnation whose release begins the sleep.
+	Fence Fence `json:"fence,omitempty"`
 }
 
 // CallID returns the request id of the timer's call.

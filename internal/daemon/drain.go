@@ -120,8 +120,8 @@ func (d *daemon) join(ctx context.Context) error {
 }
 
 // handOver is a method of its own because the node, which calls it, is made before the router.
-func (d *daemon) handOver(ctx context.Context, rec actor.Record, until time.Time, calls bool) error {
-	return d.router.HandOver(ctx, rec, until, calls)
+func (d *daemon) handOver(ctx context.Context, rec actor.Record) error {
+	return d.router.HandOver(ctx, rec)
 }
 
 // comeBack is a method of its own for the same reason.

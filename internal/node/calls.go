@@ -6,7 +6,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/policy/lifecycle"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
 )
@@ -185,12 +184,4 @@ func (a *localActor) answerMarkRequest(done chan struct{}) {
 // staysUnsaved reports whether the record says that there is unsaved work, and will still say so after the save in progress.
 func (inc *incarnation) staysUnsaved() bool {
 	return inc.rec.Unsaved && (inc.save == nil || inc.save.checkpoint.Busy || inc.rec.Seq > inc.save.checkpoint.Seq)
-}
-
-// holdToCarry returns what is left of the actor's holds, for the node that a client moves it to.
-func (a *localActor) holdToCarry() peer.Hold {
-	now := time.Now()
-	a.node.mu.Lock()
-	defer a.node.mu.Unlock()
-	return peer.Hold{UID: a.uid, For: max(a.inc.holdUntil.Sub(now), 0), Calls: a.inc.calls.InProgress(now)}
 }

@@ -167,10 +167,6 @@ func (a *localActor) resume(ctx context.Context, req *queuedRequest) {
 	if ok, _ := a.take(req); !ok {
 		return
 	}
-	if !takeHold(a, req.Hold) {
-		req.finish(&peer.TurnedBack{Reason: peer.Stale, Detail: detailMoved})
-		return
-	}
 	a.resumed = true
 	x := a.newExchange(req)
 	req.next <- x.undelivered(func(context.Context) (peer.Event, error) {

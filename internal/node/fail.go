@@ -79,6 +79,9 @@ func (inc *incarnation) recordCrash(cause error) {
 	case inc.instance == nil: // The guest never started, so one that had given way has yet to come back.
 		step.Record.GaveWay = inc.committed.GaveWay
 	}
+	if inc.instance != nil || end == timeline.Crashed || step.Record.Exits.Unrestorable {
+		step.Record.Hold = actor.Hold{} // A guest that fails is not woken again and again with no request.
+	}
 	step = timeline.Abandoned(inc.rec, step, end, fmt.Sprint(cause), time.Now())
 	step.CrashOutput = inc.crashOutput()
 	// An error means that another node has made this step, or will once this node's lease is gone.

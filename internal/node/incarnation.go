@@ -75,7 +75,7 @@ type incarnation struct {
 	calls            lifecycle.Calls
 	// gaveWay is set once the guest has been put to sleep between two calls, to make room.
 	gaveWay bool
-	// callsUntil is the limit of the calls of an actor that has come back from such a sleep. Its next request clears it.
+	// callsUntil is the limit of the calls of an actor that slept between two of them. Its next request clears it.
 	callsUntil time.Time
 	// wakeAt is when a background actor must be woken, as of its last freeze. It is zero if it need not be.
 	wakeAt time.Time

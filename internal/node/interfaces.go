@@ -25,7 +25,7 @@ type Registry interface {
 	DropGuestTimers(ctx context.Context, rec actor.Record, names []string, seq actor.Seq) error
 	KeepWakeTimer(ctx context.Context, rec actor.Record) error
 	SetWakeTimer(ctx context.Context, rec actor.Record, at time.Time) error
-	SetComeBackTimer(ctx context.Context, rec actor.Record, away actor.Absence) error
+	SetComeBackTimer(ctx context.Context, rec actor.Record, at time.Time, hold actor.Hold) error
 	BuildRetired(ctx context.Context, build string) (bool, error)
 }
 

@@ -59,8 +59,8 @@ type Config struct {
 	// Stray, if set, reports whether an actor's packs belong only on other machines. It is for the metrics.
 	Stray func(actor.UID) bool
 
-	// HandOver, if set, resumes an actor on another node, with a hold that a drain has interrupted. calls is as in peer.Hold.
-	HandOver func(ctx context.Context, rec actor.Record, until time.Time, calls bool) error
+	// HandOver, if set, resumes an actor on another node, for the hold in its record, which a drain has interrupted.
+	HandOver func(ctx context.Context, rec actor.Record) error
 	// ComeBack, if set, resumes an actor that has gone to sleep between two outbound calls. limit is when its calls stop holding it.
 	ComeBack func(ctx context.Context, rec actor.Record, limit time.Time) error
 

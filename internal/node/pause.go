@@ -88,8 +88,5 @@ func (a *localActor) claimPause(v view) bool {
 // end answers the pause. A nil error says that the actor's record has the checkpoint.
 func (p *pause) end(err error) {
 	p.local.pause = nil
-	if p.Move {
-		p.hold = p.local.holdToCarry()
-	}
 	p.complete(p.local.inc.rec, err)
 }

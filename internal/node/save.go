@@ -26,8 +26,6 @@ type save struct {
 	span  *tracing.Span
 	// keepsWakeTimer is set if the actor must have a wake timer before the commit.
 	keepsWakeTimer bool
-	// away is set if the actor is giving way. It must then have a timer that brings it back, before the commit.
-	away actor.Absence
 
 	// These are complete once done is closed.
 	checkpoint ownership.Checkpoint
@@ -47,9 +45,6 @@ func (a *localActor) cut(v view) {
 		inc.lossCounts.Store(false)
 	}
 	s.keepsWakeTimer = inc.needsWakeTimer(v)
-	if inc.gaveWay {
-		s.away = actor.Absence{Since: v.Now.UTC(), Limit: inc.calls.Limit.UTC()}
-	}
 	a.updateScheduler(schedule.State{Wants: a.running(), Saving: true}) // The actor cannot give up its worker during the cut.
 
 	began := time.Now()
@@ -106,9 +101,6 @@ func (s *save) upload(inc *incarnation, progress *atomic.Int64, lent actor.PackI
 	s.err = n.awaitCommit(inc.ctx, lastCommit)
 	if s.err == nil && s.keepsWakeTimer {
 		s.err = n.cfg.Registry.KeepWakeTimer(inc.ctx, inc.activated)
-	}
-	if s.err == nil && !s.away.Since.IsZero() {
-		s.err = n.cfg.Registry.SetComeBackTimer(inc.ctx, inc.activated, s.away)
 	}
 	if s.err != nil {
 		s.span.End(s.err)
@@ -180,8 +172,12 @@ func (a *localActor) commit(v view) {
 		}
 		return
 	}
-	if v.MayRelease() && !a.claimPause(v) {
-		return // The commit is made on new facts.
+	if v.MayRelease() {
+		hold, ok := a.prepareRelease(v)
+		if !ok {
+			return // The commit is made on new facts, if the incarnation goes on.
+		}
+		s.checkpoint.Hold = hold
 	}
 	n.cfg.Passed("packs")
 	began := time.Now()
@@ -221,7 +217,7 @@ func (a *localActor) commitStep(v view, c ownership.Checkpoint, now time.Time) o
 	case c.Build == "": // Only a reboot halts an instance, and the actor keeps that reboot until the incarnation ends.
 		return timeline.Rebooted(rec, ownership.Reboot(rec, c, v.reboot.Reboot), now)
 	case v.MayRelease():
-		c.Busy = false // A hold ends with the release.
+		c.Busy = false // No work is done under a hold until the next wake.
 		rec.GaveWay = a.willComeBack()
 		return timeline.Committed(rec, ownership.CommitAndRelease(rec, c), now)
 	}
@@ -230,12 +226,13 @@ func (a *localActor) commitStep(v view, c ownership.Checkpoint, now time.Time) o
 
 // release ends an incarnation that could not end with its last commit.
 func (a *localActor) release(v view) {
-	if !a.claimPause(v) {
+	hold, ok := a.prepareRelease(v)
+	if !ok {
 		return
 	}
 	rec := a.inc.rec
 	rec.GaveWay = a.willComeBack()
-	step := ownership.CommitAndRelease(rec, ownership.Checkpoint{Head: rec.Head, Seq: rec.Seq})
+	step := ownership.CommitAndRelease(rec, ownership.Checkpoint{Head: rec.Head, Seq: rec.Seq, Hold: hold})
 	if a.apply(timeline.Committed(rec, step, time.Now())) {
 		a.afterRelease()
 	}

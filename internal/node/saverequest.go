@@ -34,10 +34,9 @@ type saveRequest struct {
 	// refuseStalled, if set, returns the answer for a request whose save has stalled. Otherwise the node only falls silent.
 	refuseStalled func() error
 
-	// done is closed once rec, hold and err have the result.
+	// done is closed once rec and err have the result.
 	done chan struct{}
 	rec  actor.Record
-	hold peer.Hold // hold is what a move takes along.
 	err  error
 }
 
@@ -96,9 +95,7 @@ func (s *saveRequest) await(giveUp func() error) error {
 				return s.err
 			}
 			// The commit was conditional on the lease, so this answer needs no gate.
-			answer := peer.Checkpointed(s.rec)
-			answer.Hold = s.hold
-			return s.emit(answer)
+			return s.emit(peer.Checkpointed(s.rec))
 		}
 	}
 }

@@ -147,7 +147,7 @@ func (req *queuedRequest) facts() *lifecycle.Request {
 		Pause:      req.Kind == peer.Pause,
 		Fork:       req.Kind == peer.Fork,
 		Timer:      req.Header.Get(peer.HeaderTimer) != "",
-		Return:     req.Hold.CallsFor > 0,
+		Return:     req.ForHold && req.Record.GaveWay,
 		Held:       req.Record.Held(),
 		Fence:      req.Fence(),
 		WorkerWait: req.WorkerWait,

@@ -48,6 +48,7 @@ func (a *localActor) stepWake(v view) bool {
 		waited := report.began.Sub(later(v.head.queued, a.yielded))
 		n.cfg.Metrics.QueueSeconds.WithLabelValues("worker").Observe(waited.Seconds())
 	}
+	activates := a.inc == nil
 	if err := a.wake(v.head, &report); err != nil {
 		a.wakeFailed(v.head, err)
 		return true
@@ -59,6 +60,9 @@ func (a *localActor) stepWake(v view) bool {
 	a.inc.dirty = true
 	a.recordWake(report)
 	a.memory.restore = a.lastWake.restore
+	if activates {
+		takeHold(a)
+	}
 	return true
 }
 
@@ -166,9 +170,6 @@ func (a *localActor) activate(rec actor.Record, report *wakeReport, span *tracin
 		return err
 	}
 	a.adoptIncarnation(inc)
-	if rec.GaveWay {
-		inc.calls.BeginGap(time.Now())
-	}
 
 	<-started
 	if startErr != nil {

@@ -30,6 +30,7 @@ import (
 //	  10     nonce
 //	  11     nothing, for an actor that has given way
 //	  12     headLasting
+//	  13     holdUntil callsUntil
 //	texts:   count text...
 //	origin:  source[16] checkpoint rollbacks pin(pack)
 //	lost:    format ranges
@@ -55,6 +56,7 @@ const (
 	tagNonce
 	tagGaveWay
 	tagLasting
+	tagHold
 )
 
 // These are the bits of the number that begins a pack's name.
@@ -317,6 +319,11 @@ func (e *encoder) optionalParts(r *actor.Record) {
 		e.Uint(tagLasting)
 		e.Uint(uint64(r.Head.Lasting))
 	}
+	if !r.Hold.IsZero() {
+		e.Uint(tagHold)
+		e.Uint(uint64(r.Hold.Until))
+		e.Uint(uint64(r.Hold.CallsUntil))
+	}
 }
 
 func decodeRecord(kv *mvccpb.KeyValue) (actor.Record, error) {
@@ -395,6 +402,9 @@ func (d *decoder) optionalPart(r *actor.Record) {
 		r.Nonce = actor.Nonce(d.Uint32())
 	case tagGaveWay:
 		r.GaveWay = true
+	case tagHold:
+		r.Hold.Until = int64(d.number())
+		r.Hold.CallsUntil = int64(d.number())
 	case tagLasting:
 		r.Head.Lasting = int64(d.number())
 	case tagHeaders:

@@ -15,7 +15,7 @@ import (
 // wakeTimer names that timer.
 const wakeTimer = "wake"
 
-// comeBackTimer names the timer of an actor that has given way between two outbound calls. Whoever fires it removes it.
+// comeBackTimer names the timer of an actor that sleeps in the middle of a hold. Whoever fires it removes it.
 const comeBackTimer = "come-back"
 
 // setWake replaces the wake timer. A zero time removes it.
@@ -55,10 +55,11 @@ func (r *Registry) SetWakeTimer(ctx context.Context, rec actor.Record, at time.T
 	})
 }
 
-// SetComeBackTimer sees that an actor which is about to give way is resumed even if its node is lost.
-// The error is actor.ErrFenced or ctx's.
-func (r *Registry) SetComeBackTimer(ctx context.Context, rec actor.Record, away actor.Absence) error {
-	t := actor.Timer{Name: comeBackTimer, At: away.Since.Add(actor.WakeCheck).UTC(), Do: actor.DoWake, GaveWay: away, Nonce: rand.Text()}
+// SetComeBackTimer sees that an actor which is about to be released with a hold is resumed, whichever node or router is lost.
+// The timer is due at the given time. The error is actor.ErrFenced or ctx's.
+func (r *Registry) SetComeBackTimer(ctx context.Context, rec actor.Record, at time.Time, hold actor.Hold) error {
+	away := actor.Absence{Since: time.Now().UTC(), Limit: hold.End().UTC(), Fence: rec.Fence}
+	t := actor.Timer{Name: comeBackTimer, At: at.UTC(), Do: actor.DoWake, Away: away, Nonce: rand.Text()}
 	return r.changeTimers(ctx, rec, sameIncarnation, func(set *timerSet) error {
 		set.remove(runtimeTimerNamed(comeBackTimer))
 		set.add(t)

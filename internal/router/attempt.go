@@ -62,6 +62,7 @@ type activeAttempt struct {
 // or says why the router gave up. The node's side runs in another goroutine, so that the router can give up at any moment.
 func (rr *routedRequest) attempt(ctx context.Context, kind peer.Kind, rt *route) error {
 	rr.attempts++
+	rr.moving = rr.moving || kind != rr.Kind
 	message := rr.newMessage(kind, rt)
 	a := &activeAttempt{rr: rr, kind: kind, route: rt, events: make(chan peer.Event), done: make(chan error, 1)}
 
@@ -192,7 +193,6 @@ func (a *activeAttempt) handle(ctx context.Context, e peer.Event) error {
 		a.noteDelivery()
 	case a.kind != rr.Kind:
 		// This is the answer to the pause before a move, which the client did not ask for.
-		rr.Hold = e.Hold
 	case rr.delivered && rr.router.rolledBackSince(rr.queue, a.route.rec):
 		// The answer was valid when it left the node, but was delayed. The client is better off without it.
 		return actor.Errorf(actor.Interrupted, "the actor crashed after the request was delivered")

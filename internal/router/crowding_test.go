@@ -148,7 +148,7 @@ func TestAnActorThatGaveWayComesBackWithoutItsNode(t *testing.T) {
 	broken.Store(false)
 	g.await(func() bool { return !g.record(agent).Held() })
 
-	g.check(g.routers[0].BringBack(t.Context(), g.record(agent), timers[0].GaveWay))
+	g.check(g.routers[0].BringBack(t.Context(), g.record(agent), timers[0].Away))
 	if rec := g.record(agent); !rec.Held() || !rec.Unsaved {
 		t.Errorf("the actor does not go on with its calls: %+v", rec)
 	}

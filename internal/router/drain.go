@@ -68,8 +68,7 @@ func (r *Router) Load(ctx context.Context, name string) (NodeLoad, error) {
 }
 
 // HandOver resumes, on another node, an actor that this node has released while the actor had a hold.
-// The other node then keeps the actor awake until holdUntil, and for its next outbound call if calls is set.
-func (r *Router) HandOver(ctx context.Context, rec actor.Record, holdUntil time.Time, calls bool) error {
+func (r *Router) HandOver(ctx context.Context, rec actor.Record) error {
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	go func() {
@@ -81,14 +80,15 @@ func (r *Router) HandOver(ctx context.Context, rec actor.Record, holdUntil time.
 		}
 		giveUp(errLastNode)
 	}()
-	var err error
-	deadline := time.Now().Add(handOverWait)
-	if !calls && holdUntil.Before(deadline) {
-		deadline = holdUntil
-	}
+	return r.resumeForHold(ctx, rec)
+}
+
+// resumeForHold wakes an actor on any node, unless it has been woken or paused meanwhile. If it gives up, the actor's timer goes on trying.
+func (r *Router) resumeForHold(ctx context.Context, rec actor.Record) (err error) {
+	deadline := time.Now().Add(min(handOverWait, time.Until(rec.Hold.End())))
 	for time.Now().Before(deadline) {
-		req := &Request{ID: rec.ID, Kind: peer.Resume, Arrived: time.Now(), Wait: time.Until(deadline)}
-		req.Hold = peer.Hold{UID: rec.UID, For: max(time.Until(holdUntil), 0), Calls: calls}
+		req := &Request{ID: rec.ID, UID: rec.UID, Kind: peer.Resume, Arrived: time.Now(), Wait: time.Until(deadline)}
+		req.ForHold = true
 		err = r.Do(ctx, req, func(peer.Event) error { return nil })
 		if err == nil || actor.CodeOf(err) == actor.NotFound {
 			return nil
@@ -101,19 +101,31 @@ func (r *Router) HandOver(ctx context.Context, rec actor.Record, holdUntil time.
 	return err
 }
 
+// afterFailedMove resumes an actor that a move has put to sleep in the middle of its hold, and has not woken again.
+func (r *Router) afterFailedMove(id actor.ID) {
+	ctx, cancel := context.WithTimeout(context.Background(), handOverWait)
+	defer cancel()
+	if rec, err := r.Lookup(ctx, id); err == nil {
+		_ = r.BringBack(ctx, rec, actor.Absence{Since: time.Now(), Limit: rec.Hold.End()}) // If this fails, the actor has its timer.
+	}
+}
+
 // ComeBack resumes an actor that this node has put to sleep between two outbound calls, because RAM was short.
 // It keeps trying until limit, when those calls would have ceased to hold the actor.
 func (r *Router) ComeBack(ctx context.Context, rec actor.Record, limit time.Time) error {
 	return r.BringBack(ctx, rec, actor.Absence{Since: time.Now(), Limit: limit})
 }
 
-// BringBack is ComeBack for an actor that gave way earlier, perhaps on another node.
+// BringBack is ComeBack for an actor that was released with a hold earlier, perhaps by another node.
 func (r *Router) BringBack(ctx context.Context, rec actor.Record, away actor.Absence) error {
 	limit := away.Limit
-	first := away.Since.Add(comeBackAfter) // Every try counts as having arrived then, and so keeps the actor's place in line.
+	first := away.Since // Every try counts as having arrived then, and so keeps the actor's place in line.
+	if rec.GaveWay {
+		first = first.Add(comeBackAfter)
+	}
 	for pause := time.Until(first); wait.Sleep(ctx, pause) == nil && time.Now().Before(limit); pause = pollEvery {
 		req := &Request{ID: rec.ID, UID: rec.UID, Kind: peer.Resume, Arrived: first, Wait: time.Since(first) + comeBackWait}
-		req.Hold = peer.Hold{UID: rec.UID, Calls: true, CallsFor: time.Until(limit)}
+		req.ForHold = true
 		err := r.Do(ctx, req, func(peer.Event) error { return nil })
 		if err == nil || actor.CodeOf(err) == actor.NotFound {
 			return nil
@@ -125,7 +137,7 @@ func (r *Router) BringBack(ctx context.Context, rec actor.Record, away actor.Abs
 	return ctx.Err()
 }
 
-// keepAsleep is the first step of a pause of an actor that ComeBack would otherwise resume.
+// keepAsleep is the first step of a pause of an actor that sleeps in the middle of a hold, and so would be resumed.
 func (rr *routedRequest) keepAsleep(untilDeadline context.Context, rec actor.Record) (nextStep, error) {
 	if err := rr.CheckRollbacks(rec.Rollbacks); err != nil {
 		return finished, err

@@ -16,8 +16,8 @@ import (
 func newDrainRig(t *testing.T, path string) (g *rig, id actor.ID) {
 	t.Parallel()
 	g = newRig(t, 2, 2, func(cfg *node.Config) {
-		cfg.HandOver = func(ctx context.Context, rec actor.Record, until time.Time, calls bool) error {
-			return g.routers[0].HandOver(ctx, rec, until, calls)
+		cfg.HandOver = func(ctx context.Context, rec actor.Record) error {
+			return g.routers[0].HandOver(ctx, rec)
 		}
 	})
 	t.Cleanup(func() { g.routers[0].SetNodes(nil) }) // or a hold would look for a node that has closed

@@ -78,6 +78,7 @@ type routedRequest struct {
 	// These fields say how far the request has got.
 	uncertain   bool  // uncertain is set once an attempt may or may not have taken effect.
 	forkPending bool  // forkPending is set once a fork has found targets that do not exist yet.
+	moving      bool  // moving is set once the pause before a move has been sent.
 	delivered   bool  // delivered is set once a call's id has been spent.
 	saving      bool  // saving is set once a node has taken up a request that is not a call.
 	answering   bool  // answering is set once the router has begun to send the answer.
@@ -127,6 +128,9 @@ func (rr *routedRequest) queueAndRun(ctx context.Context) error {
 	}
 	defer rr.router.releaseQueue(rr)
 	err := rr.run(ctx)
+	if err != nil && rr.moving {
+		go rr.router.afterFailedMove(rr.ID)
+	}
 	code := actor.CodeOf(err)
 	claimsUndelivered := code == actor.NotDelivered || code == actor.Overloaded
 	if rr.uncertain && claimsUndelivered {
@@ -231,9 +235,9 @@ const (
 // tryWithoutNode settles the requests that need only the registry, such as a pause or a fork of a sleeping actor.
 func (rr *routedRequest) tryWithoutNode(ctx, untilDeadline context.Context, kind peer.Kind, rec actor.Record) (nextStep, error) {
 	switch {
-	case kind == peer.Resume && rr.Hold.CallsFor > 0 && !rec.GaveWay:
-		return finished, nil // The actor has been woken or paused since it gave way.
-	case kind == peer.Pause && rec.GaveWay:
+	case rr.ForHold && (rec.Held() || rec.Hold.IsZero()):
+		return finished, nil // The actor has been woken or paused since its release.
+	case kind == peer.Pause && !rec.Held() && !rec.Hold.IsZero():
 		return rr.keepAsleep(untilDeadline, rec)
 	case kind == peer.Pause && !rec.Held():
 		return finished, rr.answerFromRecord(ctx, rec)

@@ -45,9 +45,6 @@ func TestARebootIsAcceptedThoughTheRoutersQueueIsFull(t *testing.T) {
 
 // A move takes the hold along, also if a request from another router wakes the actor between the move's pause and its wake.
 func TestAMoveKeepsTheHoldThoughARequestComesMeanwhile(t *testing.T) {
-	if knownbug.Open(t, "REQ-2") {
-		return
-	}
 	for _, withRequest := range []bool{false, true} {
 		t.Run(fmt.Sprint("request=", withRequest), func(t *testing.T) {
 			g := newRig(t, 2, 1, roomy, func(c *node.Config) { c.CheckpointEvery = time.Second })
@@ -75,16 +72,13 @@ func TestAMoveKeepsTheHoldThoughARequestComesMeanwhile(t *testing.T) {
 
 // A pause ends a hold, also one that a drain is taking to another node.
 func TestAPauseEndsAHoldThatADrainIsHandingOver(t *testing.T) {
-	if knownbug.Open(t, "REQ-13") {
-		return
-	}
 	var g *rig
 	g = newRig(t, 2, 1, roomy, func(c *node.Config) {
-		c.HandOver = func(ctx context.Context, rec actor.Record, until time.Time, calls bool) error {
+		c.HandOver = func(ctx context.Context, rec actor.Record) error {
 			if c.Self.Node != "node-0" {
 				return nil
 			}
-			return g.routers[0].HandOver(ctx, rec, until, calls)
+			return g.routers[0].HandOver(ctx, rec)
 		}
 	})
 	id := g.create("a")

@@ -38,6 +38,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [KNO-6](KNO-6.md): A tenant that only registered actors got a lone node killed.
 - [KNO-7](KNO-7.md): One tiny waiting actor locked out a large actor.
 - [KNO-9](KNO-9.md): An orderly stop lost a timer that a guest was about to set.
+- [KNO-8](KNO-8.md): A move that was refused put the actor to sleep in the middle of its hold.
 - [KNO-10](KNO-10.md): A guest that touched 70,000 scattered pages of one shared mapping crashed.
 - [KNO-11](KNO-11.md): The dashboard's test failed by chance.
 - [KNO-12](KNO-12.md): The scenario `ladder` failed by chance.
@@ -105,6 +106,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-118](NEW-118.md): A late segment of a history that the registry has lost spoils the catalog.
 - [NEW-119](NEW-119.md): An old registry passes while two holders of the catalog are down and the third has an old disk.
 - [NEW-92](NEW-92.md): A new actor of a snapshot or a warm template took a limit below what its /dev/shm held.
+- [NEW-140](NEW-140.md): A drain lost the hold if the old node died between its two steps.
+- [NEW-141](NEW-141.md): A drain's resume overrode a pause that came between the drain's two steps.
 - [OPS-1](OPS-1.md): A node that started before its disk was mounted overwrote what was on that disk.
 - [OPS-2](OPS-2.md): One start on an old copy of the store destroyed the newer data in the real store.
 - [OPS-3](OPS-3.md): A change of secret on a copy of the store threw away the only secret of the real one.
@@ -135,6 +138,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [REG-17](REG-17.md): `torpor up` did not start on members' folders that had been copied one after another.
 - [REG-18](REG-18.md): A rebuild set the service clock back, so sandboxes outlived their timeouts.
 - [REQ-1](REQ-1.md): A durable request that was answered in full lost its work.
+- [REQ-2](REQ-2.md): A move lost the actor's hold if another router had a request for that actor meanwhile.
 - [REQ-3](REQ-3.md): A client's last bytes on an upgraded connection were dropped.
 - [REQ-4](REQ-4.md): A failed answer with no length passed for whole if its guest shared a worker.
 - [REQ-5](REQ-5.md): When a router died, an HTTP/1.0 client took its cut-off answer for whole.
@@ -145,6 +149,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [REQ-10](REQ-10.md): A fork or a pause whose save was stuck was never answered.
 - [REQ-11](REQ-11.md): A repeated PATCH answered 200, and the disk had not grown.
 - [REQ-12](REQ-12.md): A reboot answered that a command had started, though it never listened.
+- [REQ-13](REQ-13.md): A pause that was answered during a drain did not end the hold.
 - [REQ-14](REQ-14.md): A pause got `not_delivered`, and then took effect.
 - [REQ-16](REQ-16.md): A slow client kept a sleeping actor in RAM.
 - [RUN-1](RUN-1.md): Idle guests that sent a heartbeat kept every other actor from waking.

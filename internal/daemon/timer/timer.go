@@ -56,7 +56,7 @@ type Config struct {
 
 	// waking has a value for each actor that this node is waking. Run makes it.
 	waking chan struct{}
-	// bringingBack is the same for actors that have given way.
+	// bringingBack is the same for actors that sleep in the middle of a hold.
 	bringingBack chan struct{}
 }
 
@@ -124,7 +124,7 @@ func (c Config) fire(ctx context.Context, d registry.Due) error {
 	if t.Do == actor.DoDelete {
 		return c.delete(ctx, d, t)
 	}
-	if !t.GaveWay.Since.IsZero() {
+	if !t.Away.Since.IsZero() {
 		return c.comeBack(ctx, d, t)
 	}
 	if t.Do == actor.DoWake {

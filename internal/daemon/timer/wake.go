@@ -43,7 +43,7 @@ func (c Config) keepAwake(ctx context.Context, d registry.Due) (time.Duration, e
 		return 0, err
 	}
 	if ws.IsPaused() {
-		if rec.Held() {
+		if rec.Held() || !rec.Hold.IsZero() {
 			err = c.ask(ctx, d, peer.Pause)
 		}
 		return untilResumed, err
@@ -69,18 +69,19 @@ func (c Config) keepAwake(ctx context.Context, d registry.Due) (time.Duration, e
 	return actor.WakeCheck, err
 }
 
-// comeBack fires the timer of an actor that has given way between two outbound calls. Its own node has most likely resumed it.
-// The timer stays while the actor has an incarnation, since that may be the one that is giving way, or a wake that will fail.
+// comeBack fires the timer of an actor that was released in the middle of a hold. It has most likely been resumed already.
+// The timer stays until that release has come, and then for as long as the record has the hold, since a wake may fail or its node die.
 func (c Config) comeBack(ctx context.Context, d registry.Due, t actor.Timer) error {
-	rec, _, err := c.Registry.Get(ctx, d.ID)
+	rec, alive, err := c.Registry.Get(ctx, d.ID)
 	if err != nil {
 		return err
 	}
-	if !rec.GaveWay && !rec.Held() || time.Now().After(t.GaveWay.Limit) {
+	beforeRelease := rec.Fence == t.Away.Fence
+	if rec.Hold.IsZero() && !beforeRelease || time.Now().After(t.Away.Limit) {
 		return c.Registry.Timers().Fired(ctx, d, t)
 	}
-	after := actor.WakeCheck
-	if rec.GaveWay && !c.bringBack(ctx, rec, t.GaveWay) {
+	after := putOff
+	if !rec.Hold.IsZero() && !alive && !c.bringBack(ctx, rec, t.Away) {
 		after = rand.N(putOff)
 	}
 	return c.Registry.Timers().Postpone(ctx, d, t, time.Now().Add(after))

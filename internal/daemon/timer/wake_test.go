@@ -65,11 +65,22 @@ func TestTheTimerOfAnActorThatGaveWayFiresUntilItIsNoLongerNeeded(t *testing.T) 
 	}
 
 	apply(ownership.Activate(rec, self.Holder))
-	check(reg.SetComeBackTimer(ctx, rec, actor.Absence{Since: time.Now(), Limit: time.Now().Add(time.Hour)}))
+	hold := actor.Hold{CallsUntil: time.Now().Add(time.Hour).UnixMilli()}
+	check(reg.SetComeBackTimer(ctx, rec, time.Now(), hold))
 	fire("before the release", 0, 1)
 	rec.GaveWay = true
-	apply(ownership.CommitAndRelease(rec, ownership.Checkpoint{}))
+	apply(ownership.CommitAndRelease(rec, ownership.Checkpoint{Hold: hold}))
 	fire("while the actor sleeps", 1, 1)
 	apply(ownership.StayAsleep(rec))
 	fire("after a pause", 1, 0)
+
+	// A drain leaves the same timer, which outlasts the wake until the new node has saved the actor.
+	apply(ownership.Activate(rec, self.Holder))
+	check(reg.SetComeBackTimer(ctx, rec, time.Now(), hold))
+	apply(ownership.CommitAndRelease(rec, ownership.Checkpoint{Hold: hold}))
+	fire("after a drain's release", 2, 1)
+	apply(ownership.Activate(rec, self.Holder))
+	fire("after the wake", 2, 1)
+	apply(ownership.Commit(rec, ownership.Checkpoint{Busy: true}))
+	fire("after the next checkpoint", 2, 0)
 }

@@ -3,6 +3,7 @@ package api
 import (
 	"math"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -24,6 +25,7 @@ func (s *server) listTimers(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	timers = slices.DeleteFunc(timers, func(t actor.Timer) bool { return !t.Away.Since.IsZero() }) // That one only guards a hold.
 	out := make([]timerJSON, len(timers))
 	for i, t := range timers {
 		out[i] = timerJSON{Name: t.Name, At: t.At.UTC(), Do: t.Do, Failed: t.Failed}

@@ -114,8 +114,8 @@ type Request struct {
 	Limits      actor.LimitChange
 	// AwaitPort makes a Resume wait until the guest's port accepts a connection, however the guest was woken.
 	AwaitPort bool
-	// Hold is what a Resume brings along from the node that the actor has left.
-	Hold Hold
+	// ForHold is set on a Resume that no client has asked for. It wakes the actor only while its record has a hold.
+	ForHold bool
 }
 
 // CheckRollbacks returns the error for a request that expects another count.
@@ -147,8 +147,6 @@ type Event struct {
 	// CommitRevision is set in an answer that names a checkpoint which may not be complete yet.
 	// The router holds the answer until the store's catalog has reached that revision.
 	CommitRevision int64
-	// Hold is set in the answer to the pause before a move, if the Resume should bring it along.
-	Hold Hold
 }
 
 // Reason is why an attempt was turned back.
@@ -208,16 +206,6 @@ type Load struct {
 type Drain struct {
 	Undo    bool          // Undo ends the drain.
 	Streams time.Duration // Streams is how long the streams that are open may go on.
-}
-
-// Hold is what is left of the time for which a guest has asked to be kept awake.
-type Hold struct {
-	UID actor.UID // UID identifies the actor, since its id may have been used again.
-	For time.Duration
-	// Calls is set if the guest was between two outbound calls, which is a hold of its own.
-	Calls bool
-	// CallsFor is set only if the guest went to sleep there to make room. It is how much longer its calls may hold it.
-	CallsFor time.Duration
 }
 
 // HeaderDiskPending is in a node's answer to a Limit if the running instance has a smaller disk than the actor's record.

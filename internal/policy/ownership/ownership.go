@@ -77,6 +77,7 @@ type Checkpoint struct {
 	actor.Head
 	Seq     actor.Seq      // Seq is the last request that was delivered before the cut.
 	Busy    bool           // Busy is set if a request, stream or hold was open at the cut, or has been since.
+	Hold    actor.Hold     // Hold is set only if the actor is released with this checkpoint, and is to go on with a hold.
 	Dropped []actor.PackID // Dropped lists the packs that the previous head names and this one does not.
 }
 
@@ -93,6 +94,7 @@ func Commit(r actor.Record, c Checkpoint) Step {
 	r.Epoch = max(r.Epoch, c.Epoch)
 	r.Settled = max(r.Settled, c.Seq)
 	r.Unsaved = c.Busy || r.Seq > c.Seq
+	r.Hold = c.Hold
 	s := Step{Record: r, Alive: r.Holder, Clear: c.Seq}
 	if len(c.Dropped) > 0 {
 		s.Garbage = &actor.Garbage{Owner: r.UID, Packs: c.Dropped, Lent: r.Lent}
@@ -111,10 +113,11 @@ func CommitAndRelease(r actor.Record, c Checkpoint) Step {
 	return s
 }
 
-// StayAsleep is the pause of an actor that has given way. It ends the hold of its outbound calls.
+// StayAsleep is the pause of an actor that sleeps in the middle of a hold. It ends that hold.
 //
 // Preconditions: !r.Held().
 func StayAsleep(r actor.Record) Step {
+	r.Hold = actor.Hold{}
 	r.GaveWay = false
 	return Step{Record: r}
 }
@@ -173,6 +176,7 @@ func Rebuild(r actor.Record, floor uint64) actor.Record {
 	r.Lost = append(slices.Clone(r.Lost), actor.SeqRange{First: r.Settled + 1, Last: actor.Seq(floor)})
 	r.Holder = actor.Holder{}
 	r.Unsaved = false
+	r.Hold = actor.Hold{} // A pause may have ended it since.
 	r.Fence = actor.Fence(floor)
 	r.Epoch = actor.Epoch(floor)
 	r.Seq = actor.Seq(floor)
