@@ -30,8 +30,7 @@ type route struct {
 // plan waits for the request's turn, and decides on its next attempt. The attempt's kind is the request's own,
 // except that a move begins with a pause. An *actor.Error ends the request. After any other error, plan may be called again.
 func (rr *routedRequest) plan(ctx context.Context) (peer.Kind, *route, error) {
-	// A reboot or a change of limits skips the queue, because the earlier requests may be stuck for want of it.
-	if rr.Kind != peer.Reboot && rr.Kind != peer.Limit {
+	if !rr.skipsQueue() {
 		mayFollow := rr.Kind == peer.Call && rr.search.MayFollow()
 		follow, err := rr.router.awaitTurn(ctx, rr, mayFollow)
 		if err != nil {
@@ -51,6 +50,9 @@ func (rr *routedRequest) plan(ctx context.Context) (peer.Kind, *route, error) {
 	}
 	return rr.chooseRoute(rec)
 }
+
+// skipsQueue reports whether the request is a reboot or a change of limits, for want of which the earlier requests may be stuck.
+func (rr *routedRequest) skipsQueue() bool { return rr.Kind == peer.Reboot || rr.Kind == peer.Limit }
 
 // readRecord returns the actor's record. A call may use the cached one, because the node turns it back if that is stale.
 func (rr *routedRequest) readRecord(ctx context.Context) (actor.Record, error) {

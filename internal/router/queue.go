@@ -31,7 +31,7 @@ func (r *Router) enqueue(rr *routedRequest) error {
 	}
 	r.counter++
 	rr.queue = q
-	rr.place = &mailbox.Place[route]{Counter: r.counter, Notify: rr.signalTurn}
+	rr.place = &mailbox.Place[route]{Counter: r.counter, Notify: rr.signalTurn, Urgent: rr.skipsQueue()}
 	if q.Enter(rr.place) != nil {
 		return actor.Errorf(actor.Overloaded, "%d requests are waiting for this actor: send fewer at once", mailbox.MaxRequests)
 	}

@@ -15,14 +15,10 @@ import (
 	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/policy/mailbox"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // A reboot is the way out of a request that never answers, and a PATCH may be too. Neither queues, however many requests wait.
 func TestARebootIsAcceptedThoughTheRoutersQueueIsFull(t *testing.T) {
-	if knownbug.Open(t, "REQ-15") {
-		return
-	}
 	g := newRig(t, 1, 1, roomy)
 	id := g.create("a")
 	g.start(0, call(id, "stuck", "/block"))

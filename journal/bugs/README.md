@@ -151,6 +151,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [REQ-12](REQ-12.md): A reboot answered that a command had started, though it never listened.
 - [REQ-13](REQ-13.md): A pause that was answered during a drain did not end the hold.
 - [REQ-14](REQ-14.md): A pause got `not_delivered`, and then took effect.
+- [REQ-15](REQ-15.md): A reboot and a PATCH got 429 when the actor was stuck and its queue was full.
 - [REQ-16](REQ-16.md): A slow client kept a sleeping actor in RAM.
 - [RUN-1](RUN-1.md): Idle guests that sent a heartbeat kept every other actor from waking.
 - [RUN-2](RUN-2.md): A guest that was slow to exit was saved while it died.

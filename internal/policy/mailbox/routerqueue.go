@@ -28,13 +28,19 @@ type Place[R any] struct {
 	Counter uint64
 	// Notify is called when the request's turn may have come.
 	Notify func()
+	// Urgent is set if the request waits for no earlier one, and so may enter a queue that those have filled.
+	Urgent bool
 	// queued is the route to the mailbox that the request is in, or nil.
 	queued *R
 }
 
 // Enter puts p last, or returns ErrFull.
 func (q *RouterQueue[R]) Enter(p *Place[R]) error {
-	if len(q.waiting) >= MaxRequests {
+	limit := MaxRequests
+	if p.Urgent {
+		limit = 2 * MaxRequests
+	}
+	if len(q.waiting) >= limit {
 		return ErrFull
 	}
 	q.waiting = append(q.waiting, p)
