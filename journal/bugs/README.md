@@ -108,6 +108,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-92](NEW-92.md): A new actor of a snapshot or a warm template took a limit below what its /dev/shm held.
 - [NEW-140](NEW-140.md): A drain lost the hold if the old node died between its two steps.
 - [NEW-141](NEW-141.md): A drain's resume overrode a pause that came between the drain's two steps.
+- [NEW-142](NEW-142.md): A request with `Expect: 100-continue` had no place in the order.
+- [NEW-143](NEW-143.md): A pipelined request is overtaken by a later one on another connection.
 - [OPS-1](OPS-1.md): A node that started before its disk was mounted overwrote what was on that disk.
 - [OPS-2](OPS-2.md): One start on an old copy of the store destroyed the newer data in the real store.
 - [OPS-3](OPS-3.md): A change of secret on a copy of the store threw away the only secret of the real one.
@@ -153,6 +155,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [REQ-14](REQ-14.md): A pause got `not_delivered`, and then took effect.
 - [REQ-15](REQ-15.md): A reboot and a PATCH got 429 when the actor was stuck and its queue was full.
 - [REQ-16](REQ-16.md): A slow client kept a sleeping actor in RAM.
+- [REQ-17](REQ-17.md): A request with a large body was overtaken by a later one while its router was frozen.
 - [RUN-1](RUN-1.md): Idle guests that sent a heartbeat kept every other actor from waking.
 - [RUN-2](RUN-2.md): A guest that was slow to exit was saved while it died.
 - [RUN-3](RUN-3.md): A delivered request got no answer while the registry had no quorum.

@@ -17,7 +17,7 @@ import (
 var ErrOvertaken = errors.New("later requests have gone ahead")
 
 // Conn is a client's connection, above any TLS. It holds up later requests from when bytes arrive, until
-// the server asks it for more, writes to it, or calls Pass. So a slow client holds up nobody.
+// the server asks it for more, answers, or calls Pass. So a slow client holds up nobody, but see reserve.go.
 type Conn struct {
 	net.Conn // It is the socket, or TLS over the socket.
 	socket   *socket
@@ -29,8 +29,10 @@ type Conn struct {
 	order atomic.Int32
 	// lastAnswerEnd is the moment at which the last answer ended. A request that was sent earlier counts as arriving then.
 	lastAnswerEnd atomic.Int64
-	blocked       blockedTime
-	charge        connCharge
+	// reserved is nil unless the router has kept the rest of the current request from coming.
+	reserved atomic.Pointer[reservation]
+	blocked  blockedTime
+	charge   connCharge
 
 	// bufferEnd is the last byte of the server's latest read buffer. See asksForMore.
 	bufferEnd atomic.Pointer[byte]
@@ -72,7 +74,7 @@ func (c *Conn) Await(ctx context.Context) error {
 	if c.order.Load() == overtaken {
 		return ErrOvertaken
 	}
-	arrived, _ := c.arrival()
+	arrived, _ := c.place()
 	// Both of the times that are compared may be off by a tick.
 	mustBeOrdered := arrived - moment(OrderGap-2*kernelTick)
 	behind := func() bool { return c.listener.orderedUntil.Load() < mustBeOrdered }
@@ -128,6 +130,7 @@ func (c *Conn) resetAfterAnswer() {
 	c.handlerDeadline.Store(false)
 	c.writeCharge.Store(nil)
 	c.lastAnswerEnd.Store(now())
+	c.reserved.Store(nil)
 	c.order.Store(undecided)
 	c.passed.Store(false)
 	c.markIdle() // This comes last. Otherwise shedding could reset the connection with its answer unsent.
@@ -171,7 +174,13 @@ func (c *Conn) Write(p []byte) (int, error) {
 }
 
 func (c *Conn) write(p []byte) (int, error) {
-	c.Pass()
+	if isContinue(p) { // The request has yet to take its place.
+		c.reserveIfLate(0)
+		c.socket.continuing.Store(true)
+		defer c.socket.continuing.Store(false)
+	} else {
+		c.Pass()
+	}
 	if !c.handlerDeadline.Load() {
 		_ = c.Conn.SetWriteDeadline(time.Now().Add(c.listener.StallTimeout)) // If this fails, so does Write.
 	}

@@ -4,7 +4,7 @@
 // Each connection has a goroutine, and on a busy or frozen machine those run late and in any order. The kernel knows
 // better: it says how many bytes a connection has received, and when. So a request's wait is counted from that time,
 // and the request takes its place in its router's order only once every request that arrived an OrderGap before it has
-// one. See Conn.Await, and sweep.go.
+// one. See Conn.Await, sweep.go and reserve.go.
 //
 // The listener also speaks TLS (tls.go), and protects the API from clients that are slow (body.go), many (idle.go) or
 // malformed (refuse.go). journal/door.md and journal/front-door.md have the measurements.
@@ -59,10 +59,12 @@ type Listener struct {
 	// StallTimeout is how long a client may send nothing of a body, or take nothing of an answer.
 	StallTimeout time.Duration
 
-	maxBlocking time.Duration // Only tests change it from the constant.
-	unread      *unreadSockets
-	idle        idleConns
-	conns       sync.Map // The keys are the open connections, as *Conn.
+	// Only tests change these from the constants.
+	maxBlocking, maxReserved time.Duration
+
+	unread *unreadSockets
+	idle   idleConns
+	conns  sync.Map // The keys are the open connections, as *Conn.
 
 	// dupFile is a second descriptor of the listening socket, and acceptQueue is the raw access to it.
 	// They let the listener wait for a connection without accepting it.
@@ -104,6 +106,7 @@ func Listen(ctx context.Context, addr string, s *http.Server) (*Listener, error)
 		IdleMemory:   256 << 20,
 		StallTimeout: time.Minute,
 		maxBlocking:  maxBlocking,
+		maxReserved:  maxReserved,
 		unread:       unread,
 		dupFile:      dupFile,
 	}

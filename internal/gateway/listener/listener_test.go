@@ -20,7 +20,7 @@ type rig struct {
 	*testing.T
 	listener *Listener
 	server   *http.Server
-	// A request for /late is kept from its place until proceed is closed.
+	// A request for /late is kept from its place until proceed is closed, and one for /slow from its answer.
 	proceed chan struct{}
 	arrived sync.Map // It has each request's time of arrival, by path.
 
@@ -52,6 +52,9 @@ func (g *rig) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	n := g.count
 	g.mu.Unlock()
 	c.Pass()
+	if r.URL.Path == "/slow" {
+		<-g.proceed
+	}
 	if r.URL.Path == "/stream" {
 		<-r.Context().Done()
 	}

@@ -29,6 +29,8 @@ type socket struct {
 	// TLS asks for no more while it holds a whole record.
 	seen    atomic.Uint64
 	closing atomic.Bool
+	// continuing is set while the server writes "100 Continue".
+	continuing atomic.Bool
 }
 
 // Read makes the system call itself, so that a sweep never finds bytes that are neither in the kernel nor counted.
@@ -40,6 +42,9 @@ func (s *socket) Read(p []byte) (n int, err error) {
 		s.seen.Store(s.read.Load())
 	}
 	take := func(fd uintptr) bool {
+		if s.serverWaiting.Load() {
+			s.conn.reserveIfLate(fullSocket)
+		}
 		s.taking.Store(true)
 		defer s.taking.Store(false)
 		for n, err = unix.Read(int(fd), p); err == unix.EINTR; {
@@ -82,6 +87,10 @@ func (s *socket) Write(p []byte) (int, error) {
 		return n, nil
 	}
 	s.conn.Pass()
+	if s.continuing.Load() { // The client has yet to read an earlier answer.
+		more, err := s.writeAll(p[n:])
+		return n + more, err
+	}
 	s.Close()
 	return n, io.ErrShortWrite
 }

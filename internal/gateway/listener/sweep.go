@@ -39,11 +39,15 @@ func (l *Listener) sweep() {
 		}
 		s := c.socket
 		hasNewBytes := readable(s.fd) || s.taking.Load() || s.read.Load() != s.seen.Load()
-		if !hasNewBytes {
-			continue
+		var arrived moment
+		holdsUp := false
+		if hasNewBytes {
+			arrived, holdsUp = c.place()
 		}
-		arrived, unseen := c.arrival()
-		if !unseen {
+		if !holdsUp {
+			arrived, holdsUp = c.awaitsRest(elapsed)
+		}
+		if !holdsUp {
 			continue
 		}
 		blockedTooLong := c.blocked.add(arrived, elapsed) >= l.maxBlocking

@@ -1,0 +1,109 @@
+package listener
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/test/knownbug"
+)
+
+func post(path string, size int, headers string) string {
+	return fmt.Sprintf("POST %s HTTP/1.1\r\nHost: x\r\nContent-Length: %d\r\n%s\r\n", path, size, headers)
+}
+
+const expectContinue = "Expect: 100-continue\r\n"
+
+// awaitContinue reads the server's interim answer, and nothing after it.
+func (g *rig) awaitContinue(c net.Conn) {
+	g.Helper()
+	line := make([]byte, len("HTTP/1.1 100 Continue\r\n\r\n"))
+	_, err := io.ReadFull(c, line)
+	g.check(err)
+	if !strings.HasPrefix(string(line), "HTTP/1.1 100 ") {
+		g.Fatalf("got %q", line)
+	}
+}
+
+func TestALargeBodyKeepsItsPlaceAtAFrozenServer(t *testing.T) {
+	t.Parallel()
+	g := newRig(t)
+	g.listener.maxReserved = time.Hour
+	const size = 1 << 20
+	first := g.send(g.dial(), post("/", size, "")+strings.Repeat("x", 2*fullSocket))
+	second := g.send(g.dial(), get("/"))
+	go g.server.Serve(g.listener)
+	g.send(first, "")
+	g.send(first, strings.Repeat("x", size-2*fullSocket))
+	g.want(first, 1)
+	g.want(second, 2)
+}
+
+func TestARequestThatExpectsContinueKeepsItsPlaceAtAFrozenServer(t *testing.T) {
+	t.Parallel()
+	g := newRig(t)
+	g.listener.maxReserved = time.Hour
+	first := g.send(g.dial(), post("/", 2, expectContinue))
+	second := g.send(g.dial(), get("/"))
+	go g.server.Serve(g.listener)
+	g.awaitContinue(first)
+	g.send(first, "")
+	g.send(first, "hi")
+	g.want(first, 1)
+	g.want(second, 2)
+}
+
+func TestARequestThatWasToldToContinueIsNotOvertaken(t *testing.T) {
+	t.Parallel()
+	g := newRig(t)
+	go g.server.Serve(g.listener)
+	first := g.send(g.dial(), post("/late", 2, expectContinue))
+	g.awaitContinue(first)
+	g.send(first, "hi")
+	second := g.send(g.dial(), get("/"))
+	close(g.proceed)
+	g.want(first, 1)
+	g.want(second, 2)
+}
+
+func TestAClientThatDoesNotSendTheRestLosesItsPlace(t *testing.T) {
+	t.Parallel()
+	g := newRig(t)
+	g.listener.maxReserved = OrderGap
+	large := g.send(g.dial(), post("/", 2*fullSocket+1, "")+strings.Repeat("x", 2*fullSocket))
+	asking := g.send(g.dial(), post("/", 2, expectContinue))
+	last := g.send(g.dial(), get("/"))
+	go g.server.Serve(g.listener)
+	g.want(last, 1)
+	g.want(g.send(large, "x"), 2)
+	g.awaitContinue(asking)
+	g.want(g.send(asking, "hi"), 3)
+}
+
+// The first request has its place, and is slow to answer. The one that was sent behind it arrived well before the third.
+func TestAPipelinedRequestIsNotOvertaken(t *testing.T) {
+	if knownbug.Open(t, "NEW-143") {
+		return
+	}
+	g := newRig(t)
+	go g.server.Serve(g.listener)
+	pipeline := g.send(g.dial(), get("/slow")+get("/"))
+	third := g.send(g.dial(), get("/"))
+	close(g.proceed)
+	answers := bufio.NewReader(pipeline)
+	for n := range 2 {
+		resp, err := http.ReadResponse(answers, nil)
+		g.check(err)
+		body, err := io.ReadAll(resp.Body)
+		g.check(err)
+		if string(body) != fmt.Sprint(n+1) {
+			t.Errorf("request %d of the pipeline was numbered %s", n+1, body)
+		}
+	}
+	g.want(third, 3)
+}
