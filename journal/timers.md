@@ -72,7 +72,7 @@ Each cell is the median and the p99, in ms:
 | streams | 12, 41 | 0.9, 23 | 3, 33 |
 
 One limit remains. Timers fire in the order of their times, 256 at once on a node, so many timers at once, or slow handlers, make later
-timers late. That includes E2B's timeouts.
+timers late. That includes E2B's timeouts. (Slow handlers [no longer do](bugs/NEW-144.md).)
 
 ## A call that never answered
 

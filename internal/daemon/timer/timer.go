@@ -15,12 +15,12 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/router"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 const (
@@ -31,6 +31,7 @@ const (
 	// claimFor is how long a firing may take. After that it is tried again, by whichever node has its share then.
 	claimFor = 15 * time.Second
 	// maxFiring is how many timers a node fires at once. It bounds the load when a million are set for midnight.
+	// A timer that waits only for its own guest does not count.
 	maxFiring = 256
 )
 
@@ -68,8 +69,8 @@ func Run(ctx context.Context, c Config) {
 	counting.Go(func() { c.keepClock(ctx) })
 	defer counting.Wait()
 
-	var firing errgroup.Group
-	firing.SetLimit(maxFiring)
+	slots := make(chan struct{}, maxFiring)
+	var firing sync.WaitGroup
 	defer firing.Wait()
 	tick := time.NewTicker(pollEvery)
 	defer tick.Stop()
@@ -88,14 +89,31 @@ func Run(ctx context.Context, c Config) {
 			c.Log.Warn("cannot look for timers", "error", err)
 		}
 		for _, d := range due {
-			firing.Go(func() error {
+			slots <- struct{}{}
+			inProgress, done := context.WithCancel(ctx)
+			firing.Go(func() {
+				c.awaitGuestsTurn(inProgress, d)
+				<-slots
+			})
+			firing.Go(func() {
+				defer done()
 				err := c.fire(ctx, d)
 				nothingToFire := errors.Is(err, registry.ErrNotDue) || actor.CodeOf(err) == actor.NotFound
 				if err != nil && !nothingToFire && ctx.Err() == nil {
 					c.Log.Info("a timer will be fired again", "actor", d.ID, "error", err)
 				}
-				return nil
 			})
+		}
+	}
+}
+
+// awaitGuestsTurn returns when ctx ends, or when it is up to the guest how long its timer takes: the actor is awake, or keeps crashing.
+// Such a timer must give up its slot, or a few hundred slow guests would make everybody's timers late.
+func (c Config) awaitGuestsTurn(ctx context.Context, d registry.Due) {
+	for wait.Sleep(ctx, pollEvery) == nil {
+		rec, alive, err := c.Registry.Get(ctx, d.ID)
+		if err == nil && (alive || ownership.CrashLooping(rec)) {
+			return
 		}
 	}
 }

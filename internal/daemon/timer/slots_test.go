@@ -1,0 +1,83 @@
+package timer
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/registry/registrytest"
+	"github.com/torpor-dev/torpor/internal/router"
+)
+
+// slowGuests is a router at which only the actor "quick" answers. The other calls last until ended is closed.
+type slowGuests struct {
+	Router
+	called *atomic.Int64
+	ended  <-chan struct{}
+}
+
+func (s slowGuests) Do(_ context.Context, req *router.Request, emit func(peer.Event) error) error {
+	if req.ID == "quick" {
+		return emit(peer.Event{Stage: peer.Begun})
+	}
+	s.called.Add(1)
+	<-s.ended
+	return context.Canceled
+}
+
+func TestGuestsThatAreSlowToAnswerTheirTimersDelayNoOther(t *testing.T) {
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	ctx := t.Context()
+	reg := registrytest.Start(t).Connect(t)
+	self := actor.Node{Holder: actor.Holder{Node: "a", Boot: 1}}
+	_, err := reg.Join(ctx, self, time.Hour)
+	check(err)
+	uid, err := reg.BeginTemplate(ctx, "t", self.Holder)
+	check(err)
+	check(reg.CommitTemplate(ctx, actor.Template{Name: "t", UID: uid}, nil))
+	awakeWithADueTimer := func(id actor.ID) error {
+		rec, _, err := reg.Create(ctx, id, "t")
+		if err == nil {
+			rec, _, err = reg.Apply(ctx, ownership.Activate(rec, self.Holder))
+		}
+		if err != nil {
+			return err
+		}
+		return reg.AddGuestTimers(ctx, rec, []actor.Timer{{Name: "n", At: time.Now(), Do: actor.DoCall, Seq: 1}})
+	}
+	var creating errgroup.Group
+	creating.SetLimit(32)
+	for i := range maxFiring {
+		creating.Go(func() error { return awakeWithADueTimer(actor.ID(fmt.Sprint("slow-", i))) })
+	}
+	check(creating.Wait())
+
+	running, stop := context.WithTimeout(ctx, 3*time.Minute)
+	defer stop()
+	guests := slowGuests{called: new(atomic.Int64), ended: running.Done()}
+	creating.Go(func() error {
+		for guests.called.Load() < maxFiring && running.Err() == nil {
+			time.Sleep(10 * time.Millisecond)
+		}
+		return awakeWithADueTimer("quick")
+	})
+	Run(running, Config{Registry: reg, Router: guests, Self: "a", Nodes: func() []string { return []string{"a"} },
+		Serving: func() bool { return true }, Fired: func(actor.Timer) { stop() }, Log: slog.New(slog.DiscardHandler)})
+	check(creating.Wait())
+	if running.Err() == context.DeadlineExceeded {
+		t.Errorf("a timer did not fire while %d guests were answering theirs", maxFiring)
+	}
+}
