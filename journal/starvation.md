@@ -40,7 +40,7 @@ differ in other changes too.
 |---|---|
 | **The kernel's scheduler** | This is the main cause. In one bad run the node ran for 0.2 s of 20, and its threads waited for a processor for 101 s between them. A refusal needs several turns on a processor, and each cost hundreds of milliseconds |
 | Go's scheduler, behind compression and the collector | A small part. With the guests' saves filling the node's two processors, the worst refusal came 0.2 s after its wait |
-| Thousands of actors that wait at one node | This part is not fixed. With 4,000 requests held and idle guests, the node used 32 of its 40 processor-seconds. With writing guests, a trace showed its goroutines queueing for `Node.mu`, under which each arrival and refusal plans for every waiting actor again |
+| Thousands of actors that wait at one node | This part was [fixed later](bugs/NEW-145.md). With 4,000 requests held and idle guests, the node used 32 of its 40 processor-seconds. With writing guests, a trace showed its goroutines queueing for `Node.mu`, under which each arrival and refusal plans for every waiting actor again |
 | A wait that outlasts the deadline | None found. `TestARefusalWaitsForNothing` has a silent registry, a silent node and a stuck wake on a fake clock. Each refusal comes within 450 ms of its wait |
 
 ## Options

@@ -293,8 +293,12 @@ func (a *localActor) updateScheduler(s schedule.State) bool {
 	n := a.node
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	defer n.planLocked()
 	holdsNothing := a.instance == nil && a.workingSet.done == nil && a.move == nil
+	if holdsNothing && n.table.Order(a.uid) == schedule.None {
+		defer n.planForWaiterLocked()
+	} else {
+		defer n.planLocked()
+	}
 	if holdsNothing && !s.Wants && !a.askedForLocked() {
 		n.table.Remove(a.uid)
 		delete(n.actors, a.uid)

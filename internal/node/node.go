@@ -97,6 +97,7 @@ type Node struct {
 	closingBytes int64       // closingBytes is the RAM of instances that are closing, and no longer belong to an actor.
 	planned      time.Time   // planned is when the scheduler last decided.
 	replan       *time.Timer // replan is set while an actor waits for RAM, since no event may come to end that wait.
+	sharedPlan   *time.Timer // sharedPlan is set while the changes of some waiters await a plan.
 	// closeDeadline is when requests in progress will be interrupted. It is zero until Close.
 	closeDeadline time.Time
 	// callDeadline is until when a drain that comes before Close waits for outbound calls. It is zero until AwaitCalls.
@@ -199,6 +200,31 @@ func (n *Node) planLocked() {
 			n.mu.Lock()
 			defer n.mu.Unlock()
 			n.replan = nil
+			n.planLocked()
+		})
+	}
+}
+
+// These values are judgements.
+const (
+	// manyWaiters is how long the line for workers must be before those in it share their plans.
+	manyWaiters = 256
+	// sharedPlanDelay is how long they then wait for one.
+	sharedPlanDelay = 10 * time.Millisecond
+)
+
+// planForWaiterLocked is planLocked after a change to an actor that holds nothing. A plan looks at every waiter,
+// so with thousands of them, a plan for each arrival and each refusal would keep the lock from the refusals that are due.
+func (n *Node) planForWaiterLocked() {
+	if n.table.Unserved() < manyWaiters {
+		n.planLocked()
+		return
+	}
+	if n.sharedPlan == nil {
+		n.sharedPlan = time.AfterFunc(sharedPlanDelay, func() {
+			n.mu.Lock()
+			defer n.mu.Unlock()
+			n.sharedPlan = nil
 			n.planLocked()
 		})
 	}

@@ -110,6 +110,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-141](NEW-141.md): A drain's resume overrode a pause that came between the drain's two steps.
 - [NEW-142](NEW-142.md): A request with `Expect: 100-continue` had no place in the order.
 - [NEW-143](NEW-143.md): A pipelined request is overtaken by a later one on another connection.
+- [NEW-144](NEW-144.md): Guests that were slow to answer their timers made everybody's timers late.
+- [NEW-145](NEW-145.md): Refusals came late when thousands of requests waited at one node.
 - [OPS-1](OPS-1.md): A node that started before its disk was mounted overwrote what was on that disk.
 - [OPS-2](OPS-2.md): One start on an old copy of the store destroyed the newer data in the real store.
 - [OPS-3](OPS-3.md): A change of secret on a copy of the store threw away the only secret of the real one.

@@ -102,6 +102,7 @@ func (t *Table[K]) Plan(now time.Time) (changed []K) {
 	t.makeWay(&c, now)
 	t.lowerQuiet(&c, excess-(t.fullMark()-t.closeMark()))
 	t.starved = unserved > 0
+	t.unserved = unserved
 	t.awaitsRAM = unserved > c.contenders
 	t.pressed = excess > spared
 	t.saving = c.saving

@@ -109,6 +109,7 @@ type Table[K comparable] struct {
 	lastWake       time.Time   // lastWake is when a worker was last given to an actor that was not awake.
 	diskUsed       int64       // diskUsed is the result of DiskUsed.
 	starved        bool        // starved is set if some waiter has no worker coming.
+	unserved       int         // unserved is the result of Unserved.
 	pressed        bool        // pressed is set if RAM is short, and no idle actor is left to give any up.
 	saving         int         // saving is the result of Saving.
 	grants         []time.Time // grants has the latest times at which a wake got a worker, since the queue was last empty.
@@ -232,6 +233,9 @@ func (t *Table[K]) Remove(k K) {
 	delete(t.byKey, k)
 	t.entries = slices.DeleteFunc(t.entries, func(e *entry[K]) bool { return e.key == k })
 }
+
+// Unserved returns how many waiters the last Plan left without a worker.
+func (t *Table[K]) Unserved() int { return t.unserved }
 
 // Order returns what the last Plan told an actor.
 func (t *Table[K]) Order(k K) Order {
