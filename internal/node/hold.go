@@ -13,8 +13,24 @@ import (
 // The node has the actor woken at once, or the router does if it is moving the actor. In case they are lost,
 // the actor gets a timer in the registry before the release, which daemon/timer/wake.go fires.
 
-// handOverCheck is how long after the release that timer is due, unless the actor has given way. It is a judgement.
-const handOverCheck = 10 * time.Second
+// These times are judgements.
+const (
+	// handOverCheck is how long after a drain's release that timer is due.
+	handOverCheck = 10 * time.Second
+	// longestMove is how long a move may keep the actor asleep, before the timer wakes it on any node.
+	longestMove = time.Minute
+)
+
+// comeBackDelay returns how long after a release that is made now the timer is due.
+func (a *localActor) comeBackDelay() time.Duration {
+	switch {
+	case a.pause != nil: // If the timer woke the actor, the move would have to begin again.
+		return min(max(time.Until(a.pause.deadline), handOverCheck), longestMove)
+	case a.inc.gaveWay:
+		return actor.WakeCheck
+	}
+	return handOverCheck
+}
 
 // holdToKeep returns the hold that a release would interrupt. A client's own pause leaves none.
 func (a *localActor) holdToKeep() (hold actor.Hold) {
@@ -40,12 +56,9 @@ func (a *localActor) holdToKeep() (hold actor.Hold) {
 func (a *localActor) prepareRelease(v view) (hold actor.Hold, ok bool) {
 	hold = a.holdToKeep()
 	if !hold.IsZero() {
-		wait := handOverCheck
-		if a.willComeBack() {
-			wait = actor.WakeCheck
-		}
+		due := time.Now().Add(a.comeBackDelay())
 		a.uploaded.Add(1) // This is progress, so a move gives the write a time of its own.
-		if err := a.node.cfg.Registry.SetComeBackTimer(a.node.ctx, a.inc.activated, time.Now().Add(wait), hold); err != nil {
+		if err := a.node.cfg.Registry.SetComeBackTimer(a.node.ctx, a.inc.activated, due, hold); err != nil {
 			a.fail(err)
 			return hold, false
 		}

@@ -19,4 +19,4 @@ The hold is in the record: see [REQ-2](REQ-2.md). A router whose move fails resu
 
 ## Cost
 
-The actor still sleeps while the move waits, which is at most 10 s unless the timer fires on the move's own router. If the timer wakes it elsewhere, a move that is still waiting pauses it again.
+The actor still sleeps while the move waits. After a minute its timer may wake it elsewhere, and a move that is still waiting then pauses it again.

@@ -15,7 +15,7 @@ A hold now lives in the actor's record. The same change fixes [REQ-13](REQ-13.md
 - The step that releases an actor in the middle of a hold writes it in `Record.Hold`. Whichever wake comes next goes on with it, and no message carries a hold any more.
 - The record keeps the hold until the new incarnation's first commit, so a wake that fails, or whose node dies, does not lose it. A guest that crashes does.
 - A pause of a sleeping actor clears the hold. A wake is conditional on the record that it read, so one of the two comes first.
-- Before the release, the actor gets the timer `come-back`, which has it woken if nobody else has done so after 10 s. An actor that gave way already had that timer.
+- Before the release, the actor gets the timer `come-back`, which has it woken if nobody else has done so after 10 s, or by the end of a move's wait. An actor that gave way already had that timer.
 
 ## Test
 
