@@ -55,7 +55,7 @@ A *story* is one case of `TestKernelStories`, in which a guest sets something up
 | iptables rules were forgotten | We found it by reading. In the story `firewall`, a dropped packet got through | 0063 |
 
 Ten kinds of iptables match and two kinds of iptables target cannot be saved, so patch 0063 keeps the last `setsockopt` for each table and
-makes it again. Tracked connections are not kept.
+makes it again. Tracked connections were not kept until [NEW-159](bugs/NEW-159.md).
 
 ## With real programs
 

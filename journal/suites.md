@@ -110,5 +110,5 @@ It expects bytes on loopback to be readable as soon as they are sent. gVisor del
 
 A C program, which was not kept, made 24 kinds of call that wait, with masks, signals, stops, `vfork` and `exec`, and ran under `strace` too. All 24 pass on Linux.
 With patches up to 0181 and a move every second, 22 passed. One found the bug that patch 0182 ends. The other is a `waitpid` that gives `EINTR`.
-That one also fails on the build from before the audit, with no sleep, and so does a call of a function from gdb. [docs/sandbox.md](../docs/sandbox.md#gaps) lists both.
+That one also fails on the build from before the audit, with no sleep, and so does a call of a function from gdb. [NEW-154](bugs/NEW-154.md) has ended the first, and [docs/sandbox.md](../docs/sandbox.md#gaps) lists the second.
 PostgreSQL 15 under pgbench, and bindfs, held in the same run.

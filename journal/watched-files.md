@@ -43,7 +43,7 @@ resumes. Folders, and files of which the sentry knows two names, stay in the gra
 A wake holds fewer descriptors: one for each watched file that it has used since, and not one to three for each that is watched. A file's
 first use after a wake costs one more `openat`. If the host has no descriptor to spare just then, opening, renaming or deleting the file
 gives `EMFILE`, and other calls give `EBADF`. Before, the whole restore failed. Each sandbox starts with a table of 16,384 descriptors,
-which is 128 KiB.
+which is 128 KiB. Since [NEW-151](bugs/NEW-151.md), a restore keeps a descriptor for each watched file.
 
 ## Wrong guesses
 

@@ -144,8 +144,7 @@ func (d *daemon) startRuntime(ctx context.Context) error {
 		d.nodeRuntime = d.StandIn(d.store)
 		return nil
 	}
-	// The first node sets the features that guests see, for good, so that any node can resume any guest.
-	features, err := d.registry.Agree(ctx, "cpu-features", strings.Join(gvisor.PortableCPUFeatures(), ","))
+	features, err := d.agreeOnCPUFeatures(ctx)
 	if err != nil {
 		return err
 	}
@@ -191,7 +190,7 @@ func (d *daemon) startRuntime(ctx context.Context) error {
 		Builds:      filepath.Join(d.Bin, "sandbox"),
 		Dir:         filepath.Join(d.Dir, "sandboxes"),
 		Spares:      d.spares(),
-		CPUFeatures: strings.Split(features, ","),
+		CPUFeatures: features,
 		Log:         d.Log,
 	})
 	if err != nil {
@@ -202,6 +201,22 @@ func (d *daemon) startRuntime(ctx context.Context) error {
 	d.nodeRuntime = rt
 	d.exportRuntimeMetrics()
 	return nil
+}
+
+// agreeOnCPUFeatures returns the features that guests are given. The first node sets them, for good, so that any node can
+// resume any guest. It fails if a guest could find other features here than on that node.
+func (d *daemon) agreeOnCPUFeatures(ctx context.Context) ([]string, error) {
+	agreed, err := d.registry.Agree(ctx, "cpu-features", strings.Join(gvisor.PortableCPUFeatures(), ","))
+	if err != nil {
+		return nil, err
+	}
+	given := strings.Split(agreed, ",")
+	processor := gvisor.HostProcessor()
+	exposed, err := d.registry.Agree(ctx, "cpu-features-exposed", processor.Exposed(given))
+	if err != nil {
+		return nil, err
+	}
+	return given, processor.CheckExposed(given, exposed)
 }
 
 func (d *daemon) exportRuntimeMetrics() {

@@ -64,6 +64,16 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-171](NEW-171.md): One token's flood of lists had another's lists refused on a full router.
 - [NEW-172](NEW-172.md): Each E2B stream could hold 48 KiB that was not counted.
 - [NEW-173](NEW-173.md): A guest was refused lookups while others had used up the budget for connections.
+- [NEW-150](NEW-150.md): A wait to open a FIFO did not last through a save, and a ctime moved by itself.
+- [NEW-151](NEW-151.md): After a wake, a watched file gave EBADF if the host had no descriptor to spare.
+- [NEW-152](NEW-152.md): A node that could not hide its processor's features joined any cluster.
+- [NEW-153](NEW-153.md): A save changed the results of reads, writes and closes on a FUSE server in the guest.
+- [NEW-154](NEW-154.md): waitpid failed with EINTR for the signal of its own child.
+- [NEW-155](NEW-155.md): Hard links in /dev/shm, semaphores and messages crashed the guest.
+- [NEW-156](NEW-156.md): The OOM killer blamed a bystander for the buffers of pipes and sockets.
+- [NEW-157](NEW-157.md): A leak can outrun a sentry that gets no processor, and crash the whole guest.
+- [NEW-158](NEW-158.md): A killed sandbox that waits for a template's folder stays in RAM while the store is away.
+- [NEW-159](NEW-159.md): A sleep broke connections that iptables had redirected.
 - [NEW-20](NEW-20.md): A guest whose server dies between two requests can be saved just before it exits.
 - [NEW-20](NEW-20.md): A guest whose server died between two requests was saved just before it exited.
 - [NEW-21](NEW-21.md): Actors under holds can fill a node with their sandboxes, and keep wakes out until the holds end.

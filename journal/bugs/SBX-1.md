@@ -29,7 +29,10 @@ The copies count against its limit. With a remote store the wait is longer, whic
 
 A second engineer read the change, and reran `TestAForkAfterAWakeKeepsItsSandbox`. It held.
 Stock Redis with 400 MB began ten background saves over 24 moves, and neither it nor its sandbox died.
-But no save was seen to finish. The trial's disk was too small for the dump, and a second trial ran out of time. So that case is not confirmed.
+But no save was seen to finish. The trial's disk was too small for the dump, and a second trial ran out of time. So that case was not confirmed.
+
+It has been since, by hand. Debian's Redis 7.0.15, with 627 MiB in two million keys, got a `BGSAVE` and 6,000 writes after each of 12 wakes, nine from a parked image and three from the store.
+All 12 saves succeeded, nothing was rolled back, and `redis-check-rdb` read every key of the last dump.
 
 A third engineer read the change that made `test/wake_gaps_test.go` parallel. No story, size or assertion has changed, and each control still runs before its wakes, so the tests are as strict.
 Each large guest now gets a node of its own with 4 GiB, so these tests no longer meet other guests on their node.

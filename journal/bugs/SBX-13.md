@@ -24,4 +24,4 @@ A system call keeps up to 256 FUSE answers until it returns. The time was not me
 ## Review
 
 A second engineer read the replay, and ran Debian's bindfs in a guest that was moved every second. It held, though none of its calls was slow.
-By the code, a `pwrite` of several requests can still return early if its server keeps a save waiting for 5 s. No test shows that.
+By the code, a `pwrite` of several requests can still return early if its server keeps a save waiting for 5 s. [NEW-153](NEW-153.md) has ended that.

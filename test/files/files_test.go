@@ -48,7 +48,7 @@ func TestStories(t *testing.T) {
 		"deleted_files", "metadata", "tmpfile", "xattrs", "deleted_folders", "full_volume", "fifos_and_sockets",
 		"waiting_on_a_fifo", "sparse_files", "punch_hole", "rename_onto_link", "setuid", "other_users",
 		"renamed_folders", "locks_and_watches", "races",
-		"watched_files", "template_files", "template_races",
+		"watched_files", "template_files", "template_races", "moved_fifos", "other_names",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -201,7 +201,9 @@ func TestFewDescriptors(t *testing.T) {
 	var now unix.Rlimit
 	rig.Check(t, unix.Getrlimit(unix.RLIMIT_NOFILE, &now))
 	if now.Max <= limit {
-		newNodeParts(t).tell(t, story{name: "many_files"})
+		r := newNodeParts(t)
+		r.tell(t, story{name: "many_files"})
+		r.tell(t, story{name: "watches_and_no_descriptors"})
 		return
 	}
 	t.Parallel()

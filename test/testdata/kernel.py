@@ -450,6 +450,40 @@ def story_firewall():
     equal(udp.recv(9), b"accepted")
 
 
+def story_redirected_connection():
+    """A connection that `iptables-legacy -t nat -A OUTPUT -p tcp -j REDIRECT --to-ports PORT` has redirected."""
+    enter_user_namespace()
+    enter_network_namespace()
+    server = socket.create_server(("127.0.0.1", 0))
+    control = socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_RAW)
+    get_info, get_entries, set_replace, output, original_destination = 64, 65, 64, 3, 80
+
+    def get(option, request):
+        buffer = ctypes.create_string_buffer(request, len(request))
+        checked(libc.getsockopt(control.fileno(), socket.IPPROTO_IP, option, buffer, ctypes.byref(ctypes.c_int(len(request)))))
+        return buffer.raw
+
+    name, valid_hooks, *offsets, count, size = struct.unpack("32sI10III", get(get_info, struct.pack("84s", b"nat")))
+    rules = get(get_entries, struct.pack("32sI4x", name, size) + bytes(size))[40:]
+    port = struct.pack("!H", server.getsockname()[1])
+    rule = struct.pack("80xH6xHH20x", socket.IPPROTO_TCP, 112, 168) + struct.pack("H30sII8x2s2s4x", 56, b"REDIRECT", 1, 2, port, port)
+    at = offsets[output]
+    starts = [n + len(rule) * (n > at) for n in offsets[:5]]
+    policies = [n + len(rule) * (n >= at) for n in offsets[5:]]
+    counters = ctypes.create_string_buffer(16 * count)
+    header = struct.pack("32sIII10IIP", name, valid_hooks, count + 1, size + len(rule), *starts, *policies, count, ctypes.addressof(counters))
+    control.setsockopt(socket.IPPROTO_IP, set_replace, header + rules[:at] + rule + rules[at:])
+
+    client = socket.create_connection(("127.0.0.1", 9))
+    accepted = server.accept()[0]
+    for _ in range(2):
+        client.send(b"unread")
+        yield
+        accepted.send(b"answer")
+        equal((receive(client, 6), receive(accepted, 6)), (b"answer", b"unread"))
+        equal(struct.unpack_from("!2xH", accepted.getsockopt(socket.IPPROTO_IP, original_destination, 16)), (9,))
+
+
 def story_cpuid_loop():
     """Processes that run nothing but CPUID, which the sentry emulates, can be stopped for a save."""
     code = mmap.mmap(-1, 4096, prot=mmap.PROT_READ | mmap.PROT_WRITE | mmap.PROT_EXEC)

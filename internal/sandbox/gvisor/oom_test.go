@@ -6,6 +6,11 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 const killed = "signal: killed"
@@ -120,6 +125,32 @@ func TestALeakOfBuffersDoesNotCrashASave(t *testing.T) {
 			g.cycle().do("verify", 1)
 		})
 	}
+}
+
+func TestTheHolderOfTheLargestBuffersIsTheVictim(t *testing.T) {
+	g := newCrampedRig(t).boot()
+	g.leak("bystander", "idle-sockets", 1000, "ok")
+	g.leak("child", "large-pipes", 2000, killed)
+	g.leak("bystander", "touch", 1, "ok")
+	g.wantKills(1)
+}
+
+// A sentry that is stopped stands for one that a busy machine gives no processor.
+func TestALeakDoesNotOutrunAStarvedSentry(t *testing.T) {
+	if knownbug.Open(t, "NEW-157") {
+		return
+	}
+	g := newCrampedRig(t).boot()
+	g.leak("child", "unseen", 2000, "ok")
+	time.Sleep(time.Second) // The child returns from its write, and computes.
+	check(t, unix.Kill(g.sentry.pid, unix.SIGSTOP))
+	select {
+	case <-g.Done():
+		t.Fatalf("the whole guest ended: %v", g.Err())
+	case <-time.After(15 * time.Second):
+	}
+	check(t, unix.Kill(g.sentry.pid, unix.SIGCONT))
+	g.do("ping")
 }
 
 func TestTheVictimIsTheLargestProcess(t *testing.T) {

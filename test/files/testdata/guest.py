@@ -104,6 +104,32 @@ def deleted_files():
     assert free_bytes() - before >= 8 << 20, "closing a deleted file freed nothing"
 
 
+def other_names():
+    """The end of a deleted name's use changes nothing under the file's other names, and they still free it."""
+    names = "cached", "uncached", "replaced"
+    held = []
+    for name in names:
+        write("/tmp/" + name, b"x" * (4 << 20))
+        os.link("/tmp/" + name, "/" + name)
+        held.append(os.open("/tmp/" + name, os.O_RDONLY))
+        os.unlink("/tmp/" + name)
+    before = [fields(os.stat("/" + name)) for name in names]
+    yield
+    for fd in held:
+        os.close(fd)
+    for _ in range(2):
+        equal([fields(os.stat("/" + name)) for name in names], before)
+        yield
+    free = free_bytes()
+    os.stat("/cached")
+    os.unlink("/cached")
+    os.unlink("/uncached")
+    write("/new", b"")
+    os.rename("/new", "/replaced")
+    yield
+    assert free_bytes() - free > 11 << 20, "deleting the last names did not free all three files"
+
+
 def metadata():
     os.mkdir("dir")
     held = os.open("dir", os.O_RDONLY)
@@ -242,6 +268,28 @@ def many_files():
         equal(read(f"{i}"), b"data")
 
 
+def watches_and_no_descriptors():
+    """A watched file can still be used when open files have taken every other descriptor of the host."""
+    names = [f"/watched/{i}" for i in range(100)]
+    os.mkdir("/watched")
+    w = Watcher()
+    for name in names:
+        write(name)
+        w.add(name)
+    for i in range(1100):
+        write(f"/tmp/{i}")
+    yield
+    held = []
+    with fails(errno.EMFILE):
+        for i in range(1100):
+            held.append(os.open(f"/tmp/{i}", os.O_PATH))
+    for name in names:
+        os.chmod(name, 0o600)
+        os.setxattr(name, "user.a", b"value")
+    for fd in held:
+        os.close(fd)
+
+
 def fifos_and_sockets():
     os.mkdir("dir")
     os.mkfifo("dir/fifo")
@@ -294,6 +342,32 @@ def waiting_on_a_fifo():
     equal((reader.poll(), writer.poll()), (None, None))
     write("in", b"hello")
     equal((reader.communicate()[0], read("out"), writer.wait()), (b"hello", b"data", 0))
+
+
+def waiting_for(fifo, *argv):
+    """Makes a FIFO, and starts a command that opens it."""
+    os.mkfifo(fifo)
+    return blocked(*argv)
+
+
+def moved_fifos():
+    """Those who wait keep their ends through a sleep, although the names that they opened are gone."""
+    write("source")
+    reader = waiting_for("in", "cat", "in")
+    writer = waiting_for("out", "dd", "if=source", "of=out", "status=none")
+    doomed = waiting_for("doomed", "cat", "doomed")
+    for name in "in", "out", "doomed":
+        os.rename(name, name + "2")
+    yield
+    yield
+    fd = os.open("in2", os.O_WRONLY | os.O_NONBLOCK)
+    os.write(fd, b"hello")
+    os.close(fd)
+    equal((reader.communicate()[0], read("out2"), writer.wait()), (b"hello", b"data", 0))
+    doomed.terminate()
+    doomed.wait()
+    with fails(errno.ENXIO):
+        os.open("doomed2", os.O_WRONLY | os.O_NONBLOCK)
 
 
 def sparse_files():

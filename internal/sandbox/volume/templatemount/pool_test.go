@@ -8,6 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -17,6 +20,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/sandbox/volume"
 	"github.com/torpor-dev/torpor/internal/sandbox/volume/volumetest"
+	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 const (
@@ -57,6 +61,7 @@ type rig struct {
 	open    atomic.Int64 // images
 	read    atomic.Int64 // bytes, by the kernel
 	damaged atomic.Bool
+	away    sync.RWMutex // Reads wait while it is locked.
 }
 
 func newRig(t *testing.T, linger time.Duration) *rig {
@@ -74,6 +79,7 @@ func newRig(t *testing.T, linger time.Duration) *rig {
 		_, err := w.Write(r.data)
 		must(t, err)
 	}
+	must(t, w.WriteHeader(&tar.Header{Name: "folder/", Typeflag: tar.TypeDir, Mode: 0o755}))
 	must(t, w.Close())
 	must(t, volumes.Build(t.Context(), r.disk, diskSize, &files))
 	r.Pool = NewPool(Config{Volumes: volumes, Linger: linger, Open: func(context.Context, actor.Template) (Image, error) {
@@ -93,6 +99,8 @@ func (image) Latest() []uint32 { return nil }
 func (i image) Close()         { i.rig.open.Add(-1) }
 
 func (i image) ReadAt(p []byte, off int64) error {
+	i.rig.away.RLock()
+	defer i.rig.away.RUnlock()
 	if i.rig.damaged.Load() {
 		return actor.ErrDamaged
 	}
@@ -228,6 +236,29 @@ func TestAFailedReadWaitsUntilEveryUserHasLeft(t *testing.T) {
 	}
 	if r.Join(r.template) != nil {
 		t.Error("the damaged template is shared again at once")
+	}
+}
+
+func TestAKilledUserCanDieWhileTheStoreIsAway(t *testing.T) {
+	if knownbug.Open(t, "NEW-158") {
+		return
+	}
+	r := newRig(t, time.Minute)
+	dying := r.join(t)
+	r.join(t)
+	r.away.Lock()
+	defer r.away.Unlock()
+	lookup := exec.Command("test", "-e", strings.Replace(dying.root, "self", fmt.Sprint(os.Getpid()), 1)+"folder/name")
+	must(t, lookup.Start())
+	await(t, "the lookup reads the folder", dying.Reading)
+	must(t, lookup.Process.Kill())
+	dying.Release()
+	died := make(chan error, 1)
+	go func() { died <- lookup.Wait() }()
+	select {
+	case <-died:
+	case <-time.After(15 * time.Second):
+		t.Error("the process is still there, 15 s after it was killed")
 	}
 }
 

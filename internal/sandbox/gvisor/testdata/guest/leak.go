@@ -91,6 +91,29 @@ var ways = map[string]func(size int){
 	"sockets": func(size int) {
 		fillBuffers(size, func() [2]int { return must(unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_NONBLOCK, 0)) })
 	},
+	"large-pipes": func(size int) {
+		data := make([]byte, 1<<20)
+		for range size >> 20 {
+			var ends [2]int
+			check(unix.Pipe(ends[:]))
+			must(unix.FcntlInt(uintptr(ends[1]), unix.F_SETPIPE_SZ, len(data)))
+			must(unix.Write(ends[1], data))
+		}
+	},
+	// This one leaves one byte unread in each of so many sockets.
+	"idle-sockets": func(count int) {
+		for range count >> 20 {
+			must(unix.Write(must(unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM, 0))[0], []byte{0}))
+		}
+	},
+	// This one answers first, and then fills pages that the sentry has mapped already, with no system call.
+	"unseen": func(size int) {
+		memory := mmap(size)
+		touch(memory, 2<<20)
+		fmt.Println("ok")
+		computeFor(3 * time.Second)
+		touch(memory, page)
+	},
 	"memfd": func(size int) {
 		fd := must(unix.MemfdCreate("leak", 0))
 		data := make([]byte, 1<<20)
