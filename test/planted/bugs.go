@@ -313,8 +313,8 @@ var bugs = []bug{
 		step:   "store: a node that meets another key does not add its own",
 		test:   "TestAKeyIsNotPutBackBesideAnother",
 		in:     "Repair",
-		sound:  `checkNotDisplaced(ctx, st, own, key); err != nil {`,
-		broken: `checkNotDisplaced(ctx, st, own, key); false {`,
+		sound:  `checkNotDisplaced(ctx, st, w, key); err != nil {`,
+		broken: `checkNotDisplaced(ctx, st, w, key); false {`,
 	},
 	{
 		promise: 1, name: "copy-of-a-node-shares-its-store", runsProgram: true,
@@ -342,11 +342,11 @@ var bugs = []bug{
 	},
 	{
 		promise: 1, name: "change-forgets-the-key",
-		step:   "secret: a change looks for its wrapping after it has erased the old one",
+		step:   "secret: a change erases only the wrappings of lower generations",
 		test:   "TestAStalledChangeAndItsReverseKeepTheDataKey",
-		in:     "ChangeSecret",
-		sound:  `return errors.Join(erased, keepWrapping(ctx, st, after, key))`,
-		broken: `return erased`,
+		in:     "rewrap",
+		sound:  `return before.generationOf(o) < generation || after.generationOf(o) < generation`,
+		broken: `return before.owns(o)`,
 	},
 	{
 		promise: 1, name: "bucket-hides-a-failed-put",
