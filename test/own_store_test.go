@@ -56,10 +56,11 @@ func TestANodeStopsWhenItMeetsOtherBytesUnderItsNames(t *testing.T) {
 			last = max(last, o.Number)
 		}
 	}
-	// These take the names of the node's next segments.
+	// These take the names of the node's next segments. The highest comes first: the node may read the catalog meanwhile, and
+	// could not tell a few of the lowest, whose numbers it has claimed while idle, from damaged segments of its own.
 	var taken []string
 	for n := range uint64(1000) {
-		name := store.Name(store.Object{Kind: store.KindSegment, Number: last + 1 + n}.ID())
+		name := store.Name(store.Object{Kind: store.KindSegment, Number: last + 1000 - n}.ID())
 		path := filepath.Join(options.Args[1], "catalog", name)
 		if file, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL, 0o600); err == nil {
 			file.Close()

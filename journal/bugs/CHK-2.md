@@ -44,3 +44,4 @@ The scrubber's proof is set in the same place, and has no such test.
 
 `TestANodeThatFindsItsRegistryWrongSavesAndAnswersNothingMore` failed once on a swamped machine: its request got 504 a moment before the connections were closed.
 The API now drops an answer that it has not yet sent when the registry is found to be wrong.
+A reviewer found the cause: a connection that is being closed ends its request just before it closes its socket. With a pause between the two, the test failed each time without that change, and never with it.

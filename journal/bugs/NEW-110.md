@@ -20,4 +20,4 @@ It failed before the fix.
 
 ## Cost
 
-None.
+Two servers that each take over 2 s longer than the others now count as down, though they would have answered. With three or four servers, a node's start then tries again until one of them keeps up.

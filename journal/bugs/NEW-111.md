@@ -21,3 +21,7 @@ It failed before the fix.
 ## Cost
 
 A copy that starts while the bucket refuses puts is not refused at once. One of the two stops when the bucket takes puts again.
+
+## Review
+
+A reviewer saw the test fail without the fix.

@@ -29,3 +29,8 @@ The first fails without either half of the fix. They make a node's calls against
 ## Cost
 
 A check after losing touch makes one or two more reads. A node stops needlessly if it is silent while all the members restart and compact, and its last write has been changed since.
+
+## Review
+
+A reviewer saw the test fail without the look for the write. A client remembers only puts, but the deletion of an actor, a template, a secret, a token or a store server makes a put too.
+The members compact only up to the mark, so a needless stop takes a node that misses the mark's rise, a compaction, and the restart of every member that it knew. No fault scenario is made of those.

@@ -21,3 +21,7 @@ It failed before the fix.
 ## Cost
 
 "Waiting for the registry" is logged every 5 s, and no longer every 2 s.
+
+## Review
+
+A reviewer saw the test fail without the fix.

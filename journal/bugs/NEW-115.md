@@ -22,3 +22,7 @@ It failed before the fix.
 ## Cost
 
 The registry has one more key, and a start makes one more call.
+
+## Review
+
+A reviewer saw the test fail without the fix.

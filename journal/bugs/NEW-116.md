@@ -22,3 +22,7 @@ It failed before the fix.
 ## Cost
 
 Behind a proxy, or NAT that changes ports, a dead node's actors wait for its lease to run out. The lifeline's protocol has a new name, so old and new nodes keep none to each other.
+
+## Review
+
+A reviewer saw the test fail without the fix. `--netns` puts no NAT between nodes. Where a port is changed, the watcher only has no lifeline, and dials again each second.

@@ -24,3 +24,7 @@ It fails without the fix.
 ## Cost
 
 During a long outage of the store, a node that stands by reads the registry up to twice as often.
+
+## Review
+
+A reviewer saw the test fail without the fix. To replace a writer too soon costs only time.

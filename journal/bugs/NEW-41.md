@@ -31,3 +31,8 @@ All but the last of these failed before the fix.
 
 Each segment takes one more read of the store, which is made at the same time as the look for a closure. Each snapshot takes one more listing. Neither was measured.
 If every copy of the last segment is lost, a running writer used to go on. It now needs `torpor registry rebuild --accept-loss`, as a node's start does.
+
+## Review
+
+A reviewer saw the tests fail without the look for the previous segment, and without the check before a snapshot. The rewritten test asks for more than the old one, and the test of closures lost nothing.
+No false alarm was found by reading. A pruned segment is covered by its snapshot, a damaged one counts as present, and a server that is down gives an error that is tried again. Only a folder or a bucket stops its node.

@@ -25,3 +25,8 @@ Both fail without a tenure. They make the calls of a node on a bucket, against a
 
 A lone node on a bucket puts a whole snapshot at each start, before it answers, and makes one more read for each rise of the mark. Neither was measured.
 The format has objects of kind 9, and the key `m/skipped`. An older Torpor takes such a registry for an old one. A generation has numbers for about two million starts.
+
+## Review
+
+A reviewer saw both tests fail without a tenure. The first is stricter than the test that it replaced, which also passed if neither node confirmed.
+If the original puts a segment between the copy's two checks, both stop. That is safe, and the original can be started again.

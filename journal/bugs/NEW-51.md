@@ -25,3 +25,7 @@ The first failed before the fix.
 ## Cost
 
 If all the members restart while two of four store servers are down, the nodes answer nothing until a third server is up. Each answer has one more trailer, and a node makes one more read at each member every 10 s.
+
+## Review
+
+A reviewer read the fix for false alarms. If no member is seen to have lasted, the node only tries again, and does not stop.

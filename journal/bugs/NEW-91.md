@@ -23,3 +23,7 @@ The test used to put such a segment, and want the start refused. It now wants th
 ## Cost
 
 Availability: no request is answered and no change confirmed while only two of five or more servers take writes, or only two servers on one of two machines. A retiring server counts among the five.
+
+## Review
+
+A reviewer read the changed test. It is as strict: a put that is refused confirms nothing, and the new layout keeps the old assertions.

@@ -133,6 +133,24 @@ func TestNoSnapshotHidesThatTheStoreWasPutBack(t *testing.T) {
 	wantError(t, "a node's start", r.Check(r.ctx, r.reg), ErrStoreBehind)
 }
 
+// NEW-200. Objects that cannot be read make the catalog look broken. Those with numbers that this registry never gave out
+// show that the store has another writer, so no snapshot may replace them, or those before them.
+func TestAWriterPrunesNothingBesideNumbersThatItNeverClaimed(t *testing.T) {
+	r := newRig(t)
+	r.fill(1)
+	w, _ := r.idleWriter()
+	r.idle(3)
+	claims := r.state().Claims
+	for _, claim := range []uint64{claims, claims + 1000} {
+		Must(t, store.PutObject(r.ctx, r.Store, store.Object{Kind: kindSegment, Number: numberOf(w.generation, claim)}, nil))
+	}
+	before := r.everything()
+	wantError(t, "the writer's maintenance", (&maintenance{Writer: w}).step(r.ctx), ErrBehind)
+	if after := r.everything(); !slices.Equal(before, after) {
+		t.Errorf("the store had %v, and now has %v", before, after)
+	}
+}
+
 // NEW-41.
 func TestAWriterGoesOnAfterItsLastSegmentHasBeenPruned(t *testing.T) {
 	r := newRig(t)
