@@ -13,8 +13,13 @@ No check can see that such a registry is old, because the store has nothing of w
 
 ## Fix
 
-None has been tried for a cluster. A lone node on a bucket is safe, because [its tenure](NEW-42.md) skips the claims forward and puts a snapshot at each start.
-A cluster could do the same whenever all the members have restarted while there was a writer. The registry would have to record its members' processes, and every answer after such a restart would wait for a whole snapshot.
+A lone node on a bucket is safe, because [its tenure](NEW-42.md) skips the claims forward and puts a snapshot at each start.
+
+The same was tried for a cluster. The registry recorded its members' processes, and a writer that found none of them running skipped the claims forward and put a snapshot.
+The test below then passed, but the bug had only moved. A history that is lost during that very snapshot has skipped to the same numbers as the next one, and its late snapshot spoilt the catalog in a second test. The change was dropped.
+
+What is left to try is to put an object that takes the new numbers before any is used, as a tenure does. Interim segments would need that too, from nodes that are not the writer, and with two copies.
+Every answer after a restart of all the members would then wait for a whole snapshot.
 
 ## Test
 

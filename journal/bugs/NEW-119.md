@@ -12,8 +12,11 @@ A listing does without two servers, and trusts the third to have what it was giv
 
 ## Fix
 
-None has been tried. The only cure is to start no node while two of the catalog's holders are down. If those are lost for good and no node runs, nothing could then repair the store without a rebuild.
-A start could be let through if it sees the catalog's end on two servers, as it would once repair has run.
+The only cure is to start no node while two of the catalog's holders are down. If those are lost for good and no node runs, nothing could then repair the store without a rebuild.
+
+That was tried: a start was refused while servers on two machines did not answer, and the test below passed. It was dropped, because a cluster that had lost two disks and then its power could not start, even with new servers added.
+That takes fewer faults than this bug does. A fix needs a way for an operator to name the servers that are lost when a node starts, as a rebuild has.
+To let a start through if it sees the catalog's end on two servers would not be sound, since an earlier end may have copies on other servers.
 
 ## Test
 
