@@ -49,7 +49,7 @@ func (a *localActor) readCalls() {
 		c.open = sleeper.Connections()
 	}
 	if !c.unread.IsZero() {
-		a.becameRunnable() // A guest that has just been preempted must not pass for one that has blocked.
+		a.becameRunnable() // A guest that an answer has just woken must not pass for one that has blocked.
 	}
 }
 
@@ -83,10 +83,11 @@ func (a *localActor) followCallsLocked(f *lifecycle.Facts) {
 		c.Departure.CallDeadline = a.node.callDeadline
 	}
 	c.Attended = false
+	c.Unread = !c.Departure.Deadline.IsZero() && f.MayHaveYetToRead(inc.outboundCalls.unread)
+	if c.Unread {
+		c.InUse++
+	}
 	if !c.Departure.Deadline.IsZero() {
-		if f.MayHaveYetToRead(inc.outboundCalls.unread) {
-			c.InUse++
-		}
 		for x := range inc.exchanges {
 			old := x.working && f.ReachedOrSetAlarm(x.queued.Add(shortRequest))
 			c.Attended = c.Attended || old

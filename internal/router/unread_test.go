@@ -36,8 +36,26 @@ func (g *slowReader) Freeze() error {
 	return g.Instance.Freeze()
 }
 
+// Runnable never has news, as if the sentry had yet to get round to sending it.
+func (g *slowReader) Runnable() <-chan struct{} { return nil }
+
 // NEW-71. A sleep drops what a guest has not read, and the guest then makes its call again.
 func TestAMoveWaitsUntilTheGuestHasReadItsAnswer(t *testing.T) {
+	moveSlowReader(t, func(*rig, *slowReader) {})
+}
+
+// NEW-190. A guest that has been preempted seems blocked until its sentry says that it has work.
+func TestAMoveDoesNotTakeAPreemptedGuestForOneThatHasRead(t *testing.T) {
+	moveSlowReader(t, func(g *rig, guest *slowReader) {
+		b := g.create("b")
+		g.want(g.do(0, resume(b, "node-0")), "")
+		g.want(g.do(0, call(b, "1", "/hold")), "1")
+		g.await(guest.Stopped)
+	})
+}
+
+// moveSlowReader moves a guest that has an answer to read. It calls afterAnswer just before the move.
+func moveSlowReader(t *testing.T, afterAnswer func(*rig, *slowReader)) {
 	guest := new(slowReader)
 	var started atomic.Bool
 	g := newRig(t, 2, 1, func(c *node.Config) {
@@ -53,6 +71,7 @@ func TestAMoveWaitsUntilTheGuestHasReadItsAnswer(t *testing.T) {
 	g.want(g.do(0, resume(a, "node-0")), "")
 	g.want(g.do(0, call(a, "1", "/hold")), "1")
 	guest.answered.Store(new(time.Now()))
+	afterAnswer(g, guest)
 
 	move := resume(a, "node-1")
 	move.Wait = 5 * time.Minute

@@ -32,3 +32,17 @@ The run that first showed the bug, at a load of 390, was not repeated.
 ## Cost
 
 A guest that leaves an answered connection open, and computes without ever blocking, puts off a move until its deadline, or for 2 minutes after the answer. An idle connection under TLS already did that.
+
+## Review
+
+A second engineer broke the fix with a guest that is preempted. That is [NEW-190](NEW-190.md), which is fixed. The tests that replace the old one are as strict, and the first fails without the fix.
+
+The cost was measured on real sandboxes, each with an answered connection left open, and with a `Torpor-Wait` of 10 s.
+The move of a guest that computed succeeded after 10.2 to 10.8 s, since the wake gets a time of its own. Other requests to that actor wait meanwhile.
+A pause of such a guest took 0.3 s. The move of one that woke every 10 ms took 0.2 s.
+
+Three more limits were found by reading, and not shown:
+
+- A guest that is stopped while its answer is still on the link passes for one that has read it, if its sentry then gets no processor for 2 s.
+- So does a stopped guest that is continued for a request after the answer came, since that counts as a wake. It has at least run for long enough to begin a response.
+- A stopped guest that is sent bytes for which no task waits puts off a move, as one that computes does.

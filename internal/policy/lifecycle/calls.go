@@ -27,6 +27,8 @@ type Calls struct {
 	Departure Departure
 	// Attended is set if it has to, and a request or a stream has been open for some time.
 	Attended bool
+	// Unread is set if it has to, and its guest may have yet to read an answer. That answer counts in InUse.
+	Unread bool
 
 	lastUse  time.Time // lastUse is the latest time that NoteUse has been given.
 	gapUntil time.Time // gapUntil is when the gap after the last call stops being a hold.
@@ -100,11 +102,12 @@ func (f *Facts) AwaitsCall() bool {
 // MayHaveYetToRead reports whether the guest may be about to read an answer that came at the given time.
 // Its call is then still in progress. The clock cannot tell, because a guest may get no processor for seconds.
 // But a guest that has blocked since, and has no reason to run, has read all that it was waiting for.
+// One that was preempted only seems blocked until its sentry says otherwise, so it is continued until it is seen to block.
 func (f *Facts) MayHaveYetToRead(answered time.Time) bool {
 	if !f.Awake() || !answered.After(f.WokeAt) {
 		return false
 	}
-	if f.blocked() && f.Turns.stoppedAt.After(answered) {
+	if f.blocked() && !f.Turns.preempted && f.Turns.stoppedAt.After(answered) {
 		return false
 	}
 	return !f.ReachedOrSetAlarm(answered.Add(readTime))
