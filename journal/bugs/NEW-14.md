@@ -24,3 +24,10 @@ The second test demanded that the bytes be let go after a second. It now demands
 
 If a stream from a host with egress headers pauses after a printable character, up to 256 bytes (more for a longer secret) reach the guest only when it goes on. A protocol in which the server then waits for the guest would hang.
 Lines, events, JSON objects, WebSocket messages and whole answers do not wait.
+
+## Review
+
+A second engineer followed events, chunked JSON, git's packets, and WebSocket frames of each kind through the code. None of them waits, and any other upgrade is refused.
+Spaces that keep an answer alive did wait. That is [NEW-191](NEW-191.md), which is fixed. The changed test is as strict as before, and both tests fail without the fix.
+
+The cost is larger than it says above in one case. If a secret has a quotation mark, a bracket or a byte that is not ASCII, then a JSON object with no newline after it waits too.

@@ -78,7 +78,7 @@ func (q *quoteWatch) mayBeginQuote(text []byte) (n int) {
 		}
 		n++
 	}
-	return n
+	return len(bytes.TrimLeft(text[len(text)-n:], " \t")) // No secret begins with a space, and servers send those to show that they live.
 }
 
 // guard returns errQuoted if an answer's head has a secret. Otherwise it has the rest of the answer watched.

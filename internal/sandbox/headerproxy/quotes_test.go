@@ -102,3 +102,26 @@ func TestAQuoteThatStallsGivesNoneOfTheKey(t *testing.T) {
 		}
 	})
 }
+
+// NEW-191. Some servers send spaces while they work, so that their clients do not time out.
+func TestSpacesThatKeepAnAnswerAliveDoNotWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		from, server := io.Pipe()
+		go func() {
+			defer server.Close()
+			for _, part := range []string{" ", "\t ", " the-ke", "y"} {
+				io.WriteString(server, part)
+				time.Sleep(time.Minute)
+			}
+		}()
+		body := watched(from)
+		began := time.Now()
+		if _, err := io.ReadFull(body, make([]byte, 3)); err != nil || time.Since(began) != time.Minute {
+			t.Errorf("the first spaces took %v, with the error %v", time.Since(began), err)
+		}
+		if rest, err := io.ReadAll(body); string(rest) != " " || err != errQuoted {
+			t.Errorf("the guest then got %q and %v", rest, err)
+		}
+		time.Sleep(time.Hour) // This lets the server end.
+	})
+}
