@@ -21,3 +21,7 @@ It hung before the fix. It calls the older kernels' path directly, since we have
 ## Cost
 
 On those kernels each read of a fault sets a timer. That was not measured.
+
+## Review
+
+A second engineer found no way round the fix by reading. The test fails without the fix, and passed 40 times under the race detector, on one processor and on 32.

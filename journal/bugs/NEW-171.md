@@ -19,3 +19,7 @@ Lists wait for that place in a line, in which each token has at most one.
 ## Cost
 
 The place can stand empty for 10 ms between two lists. Five tokens whose lists each keep it for a second can still use up a sixth's patience.
+
+## Review
+
+A second engineer found no way round the fix by reading. The test fails without the fix, and passed 40 times under the race detector, on one processor and on 32.

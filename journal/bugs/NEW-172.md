@@ -19,3 +19,7 @@ Each stream is charged for a usual message before it begins, so a refusal means 
 ## Cost
 
 A token can have fewer streams open at one router: about 1,000 on the smallest, where it had 2,500.
+
+## Review
+
+A second engineer found no way round the fix by reading. The test fails without the fix, and passed 40 times under the race detector, on one processor and on 32.

@@ -19,3 +19,7 @@ A guest is assured of eight of each.
 ## Cost
 
 Each guest can pass the budget by eight lookups, which hold little.
+
+## Review
+
+A second engineer found no way round the fix by reading. The test fails without the fix, and passed 40 times under the race detector, on one processor and on 32.

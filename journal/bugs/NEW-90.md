@@ -25,3 +25,9 @@ The last three replace tests that demanded the forgetting. The rule that two mac
 ## Cost
 
 Each revocation takes about 100 bytes for good, in the registry and on each router. Only an admin can make one.
+
+## Review
+
+A second engineer found that all four tests fail without the fix, and that the rule of two machines is tested as strictly as before.
+Only an admin's token can issue or revoke one, so no tenant can fill the registry or a router this way. A revocation replaces a larger note, and a nearly full registry issues no token.
+Nothing removes revocations, and after each new one every router has the registry scan them all. What that costs with millions of them was not measured.

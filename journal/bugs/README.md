@@ -74,6 +74,10 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-157](NEW-157.md): A leak can outrun a sentry that gets no processor, and crash the whole guest.
 - [NEW-158](NEW-158.md): A killed sandbox that waits for a template's folder stays in RAM while the store is away.
 - [NEW-159](NEW-159.md): A sleep broke connections that iptables had redirected.
+- [NEW-190](NEW-190.md): A move took a guest that had been preempted for one that had read its answer.
+- [NEW-191](NEW-191.md): Spaces that keep an answer alive did not reach the guest.
+- [NEW-192](NEW-192.md): Any token that can create an actor can spend a template's secrets.
+- [NEW-193](NEW-193.md): A guest can tell by timing which of a template's files another tenant has read.
 - [NEW-20](NEW-20.md): A guest whose server dies between two requests can be saved just before it exits.
 - [NEW-20](NEW-20.md): A guest whose server died between two requests was saved just before it exited.
 - [NEW-21](NEW-21.md): Actors under holds can fill a node with their sandboxes, and keep wakes out until the holds end.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/test/knownbug"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -29,6 +30,24 @@ func TestSecrets(t *testing.T) {
 	t.Run("a limited token cannot aim a secret", w.limitedToken)
 	t.Run("a move, a restart and a rebuild", w.outlasts)
 	t.Run("no answer, log or stored file has it", w.nowhereOutside)
+}
+
+// A token should be able to use only its own secrets. The template's secret is the admin's.
+func TestATenantCannotSpendATemplatesSecret(t *testing.T) {
+	if knownbug.Open(t, "NEW-192") {
+		return
+	}
+	w := newWorld(t, 1)
+	issued, err := w.admin().CreateToken(w.ctx, client.Scope{Prefix: "team-"}, 0, "")
+	rig.Check(t, err)
+	err = client.New(w.Info().Routers[0], issued.Token).CreateActor(w.ctx, "team-a", "keyed")
+	if client.Code(err) == client.Forbidden {
+		return
+	}
+	rig.Check(t, err)
+	if w.sh(t, "team-a", "curl -sS $KEYED/digest") == digest("Bearer "+w.key) {
+		t.Error("the tenant's actor has sent the admin's secret")
+	}
 }
 
 func (w *world) programs(t *testing.T) {
