@@ -80,7 +80,8 @@ func callTo(t *testing.T, node peer.Node, tweaks ...func(*router.Config)) *agent
 	}
 	r := router.New(cfg)
 	r.SetNodes([]actor.Node{self})
-	return &agentCall{Server: New(Config{Registry: reg, Router: r, Count: func(error, bool) {}}), ws: ws}
+	free := func(context.Context, int64) error { return nil }
+	return &agentCall{Server: New(Config{Registry: reg, Router: r, Count: func(error, bool) {}, Charge: free}), ws: ws}
 }
 
 // Two moves in a row once ended a download, if each came before the answer had filled the router's buffer.

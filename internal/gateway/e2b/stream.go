@@ -240,8 +240,8 @@ func (s *stream) chargePending(ctx context.Context, size int) error {
 // take adds a frame to batch, if it is one for the client.
 func (s *stream) take(batch, frame []byte) ([]byte, error) {
 	var m struct {
-		Seq           uint64
-		More, Release bool
+		Seq uint64
+		protocol.Last
 	}
 	switch err := json.Unmarshal(frame[frameHeaderSize:], &m); {
 	case err != nil:
@@ -249,7 +249,7 @@ func (s *stream) take(batch, frame []byte) ([]byte, error) {
 	case frame[0] == protocol.FlagLast && m.More:
 		return batch, errMore
 	case frame[0] == protocol.FlagLast:
-		s.last = frame
+		s.last = protocol.AppendFrame(nil, protocol.FlagLast, encode(protocol.Last{Error: m.Error})) // The rest is not for the client.
 		s.releaseAsked = m.Release
 		return batch, errLast
 	case m.Seq != s.seq+1:

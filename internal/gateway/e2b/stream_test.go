@@ -1,6 +1,7 @@
 package e2b
 
 import (
+	"bytes"
 	"context"
 	"net/http"
 	"net/http/httptest"
@@ -41,9 +42,13 @@ func TestASmallStreamIsReleasedOnlyIfTheGuestAgentAsks(t *testing.T) {
 		var released atomic.Bool
 		call := callTo(t, commandNode{last: protocol.Last{Release: asks}, onCall: func(method string) { released.Store(method == "Release") }})
 		ctx := context.WithValue(t.Context(), waitKey{}, time.Minute)
-		err := call.stream(ctx, &clientResponse{w: httptest.NewRecorder()}, startRequest())
+		answer := httptest.NewRecorder()
+		err := call.stream(ctx, &clientResponse{w: answer}, startRequest())
 		if err != nil || released.Load() != asks {
 			t.Errorf("asked: %v, released: %v, error: %v", asks, released.Load(), err)
+		}
+		if plainEnd := protocol.AppendFrame(nil, protocol.FlagLast, []byte("{}")); !bytes.HasSuffix(answer.Body.Bytes(), plainEnd) {
+			t.Errorf("asked: %v, and the client got %q", asks, answer.Body)
 		}
 	}
 }
