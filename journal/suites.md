@@ -112,3 +112,17 @@ A C program, which was not kept, made 24 kinds of call that wait, with masks, si
 With patches up to 0181 and a move every second, 22 passed. One found the bug that patch 0182 ends. The other is a `waitpid` that gives `EINTR`.
 That one also fails on the build from before the audit, with no sleep, and so does a call of a function from gdb. [NEW-154](bugs/NEW-154.md) has ended the first, and [docs/sandbox.md](../docs/sandbox.md#gaps) lists the second.
 PostgreSQL 15 under pgbench, and bindfs, held in the same run.
+
+## After patches 0183 to 0199
+
+The whole of `make suites` has still not run. This part ran on patches up to 0190 and 0199, with `-parallel 3`, at a load of 200 to 450:
+
+- CPython's `test_signal`, `eintr`, `wait3`, `wait4`, `fork1`, `os`, `posix`, `shutil`, `tempfile`, `fcntl`, `socket`, `subprocess`, `mmap`, `select` and `poll`.
+- stress-ng's `close`, `dentry`, `fifo`, `inotify`, `kill`, `link`, `mknod`, `msg`, `open`, `pipe`, `pipeherd`, `rename`, `sem-sysv`, `shm`, `shm-sysv`, `sigchld`, `signal`,
+  `sock`, `sockfd`, `sockpair`, `tmpfs`, `udp`, `unshare`, `wait` and `zombie`.
+
+These 40 jobs slept 687 times, and lost no actor. Of 1,558 tests that passed awake, one did not pass with sleeps: `test_socket`'s `SendmsgTCPTest.testSendmsgTimeout`.
+Its server gave up waiting for its client to fill the connection. That limit is a few seconds by a clock that runs during a sleep, which is the likely cause. We have not shown that.
+
+`sem-sysv` fails with no sleeps too, so it checked little. It gets `EACCES` from `semop` and `IPC_STAT`, which is not an error that patch 0188 gives. We have not looked for the cause.
+No job uses FUSE, which only our own stories cover.

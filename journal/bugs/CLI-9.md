@@ -22,3 +22,7 @@ Any other pid 1 is the user's program, which may kill itself to crash the actor.
 ## Cost
 
 It is a new sandbox build. An actor that sleeps on an older one is protected after its next reboot.
+
+## Review
+
+It was read, and its tests were run again. A process cannot forge the kernel's own code in a signal to another.

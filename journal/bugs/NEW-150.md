@@ -25,3 +25,8 @@ A reboot removes such links, and so does a full disk that has no room for a new 
 ## Cost
 
 Each hidden link that stays takes an entry of a folder, and a few bytes of each checkpoint. While a guest has any hidden link, to delete a file that is not cached takes one more `statx`.
+
+## Review
+
+It held. Two new stories pass: `deleted_fifos` waits on FIFOs that are deleted, on the volume and in a tmpfs, and kills a waiter after its wakes. `watched_last_name` watches a file that has an idle link.
+A reading of the references and of the order of locks found nothing.

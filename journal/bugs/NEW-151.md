@@ -20,3 +20,7 @@ The spares take at most half of the sandbox's limit. So a guest that watches mor
 ## Cost
 
 A restore makes one `dup` for each watched file. The time was not measured.
+
+## Review
+
+It was read, and its test was run again. Nothing was found.

@@ -24,3 +24,9 @@ The first checks the rule with made-up processors. No real host that lacks the a
 ## Cost
 
 A host that cannot make `CPUID` fault cannot join a cluster whose first node could, so start such a host first. The registry has one more key, `cpu-features-exposed`.
+
+## Review
+
+It was read, and no other model was tried. Nodes of one machine describe the same processor, so none keeps another out.
+The agreement lasts as long as the registry, and nothing overrides it. So a cluster does not start on new hosts that lack `cpuid_fault`, unless its first node exposed the same features.
+Nor does one that began on such a host start on a model that lacks any of its features, even to reboot its actors.

@@ -16,8 +16,7 @@ A file that has just been created is no longer truncated, as on Linux, so no req
 
 The inventory also asked about a fault on a mapped FUSE file. There is none: this gVisor refuses to map such a file.
 
-By the code, three rare cases are left, each with a server that keeps a save waiting for 5 s. A program that is being executed is opened again.
-A read of more than 256 requests repeats some. And on a server that lacks `FUSE_CREATE`, an open with `O_EXCL` can find its own new file.
+It left three rare cases: an open with `O_EXCL` ([NEW-221](NEW-221.md)), and an `execve` or a read of more than 256 requests ([NEW-222](NEW-222.md)).
 
 ## Test
 
@@ -26,3 +25,7 @@ A read of more than 256 requests repeats some. And on a server that lacks `FUSE_
 ## Cost
 
 Not measured.
+
+## Review
+
+Its own calls held. The three cases that it left were written as tests, and all showed. One was worse than this entry had said: `execve` failed with `EINTR` ([NEW-223](NEW-223.md)).

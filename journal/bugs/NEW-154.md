@@ -19,3 +19,7 @@ Patch 0183 does the same.
 ## Cost
 
 An interrupted wait looks at its children once more.
+
+## Review
+
+It held in CPython's tests of signals and waits, and in stress-ng's. See [suites.md](../suites.md).

@@ -21,3 +21,8 @@ Semaphores and messages share the half of the memory that tmpfs has. Beyond it `
 ## Cost
 
 A guest that has used up its inodes in one tmpfs cannot mount another. The time was not measured.
+
+## Review
+
+A refused mount leaked, which is [NEW-220](NEW-220.md). Ordinary programs are far from the limits, by arithmetic: a guest of 1 GiB has 32,768 inodes and links in tmpfs, an empty mount takes one,
+and a set of 17 semaphores, as PostgreSQL can make, counts as 10 KiB. `npm` and `/tmp` use the volume, whose links do not count. But `semget` and `msgsnd` now fail while `/dev/shm` is full.

@@ -21,3 +21,7 @@ We did not refuse writes with `ENOBUFS`, as the inventory suggested: that would 
 ## Cost
 
 Not measured. The killer asks only when the heap is too large.
+
+## Review
+
+It was read, and its test was run again. It takes much the same locks as the check of readiness that it replaces.

@@ -482,6 +482,12 @@ def story_redirected_connection():
         accepted.send(b"answer")
         equal((receive(client, 6), receive(accepted, 6)), (b"answer", b"unread"))
         equal(struct.unpack_from("!2xH", accepted.getsockopt(socket.IPPROTO_IP, original_destination, 16)), (9,))
+    client.shutdown(socket.SHUT_WR)
+    equal(accepted.recv(1), b"")
+    yield
+    accepted.send(b"answer")
+    accepted.close()
+    equal((receive(client, 6), client.recv(1)), (b"answer", b""))
 
 
 def story_cpuid_loop():

@@ -370,6 +370,41 @@ def moved_fifos():
         os.open("doomed2", os.O_WRONLY | os.O_NONBLOCK)
 
 
+def deleted_fifos():
+    """Those who wait keep their ends through a sleep, although their FIFOs have been deleted."""
+    readers, paths = [], []
+    for name in "/tmp/fifo", "/dev/shm/fifo":
+        readers.append(waiting_for(name, "cat", name))
+        paths.append(os.open(name, os.O_PATH))
+        os.unlink(name)
+    alone = waiting_for("/tmp/alone", "cat", "/tmp/alone")
+    os.unlink("/tmp/alone")
+    yield
+    yield
+    for reader, path in zip(readers, paths):
+        fd = os.open(f"/proc/self/fd/{path}", os.O_WRONLY | os.O_NONBLOCK)
+        os.write(fd, b"hello")
+        os.close(fd)
+        equal(reader.communicate()[0], b"hello")
+    equal(alone.poll(), None)
+    alone.kill()
+    alone.wait()
+    yield
+
+
+def watched_last_name():
+    """A watcher hears of the deletion of a file's last name, although an earlier one was deleted while in use."""
+    write("/last")
+    os.link("/last", "/tmp/first")
+    with open("/tmp/first"):
+        os.unlink("/tmp/first")
+    yield
+    w = Watcher()
+    watch = w.add("/last")
+    os.unlink("/last")
+    equal(w.events(), [(watch, w.ATTRIB), (watch, w.DELETE_SELF), (watch, w.IGNORED)])
+
+
 def sparse_files():
     with open("sparse", "wb", buffering=0) as f:
         for i in range(1, 20):
