@@ -196,3 +196,36 @@ func TestAFullStreamWaitsForAsLongAsItsClientMayComeBack(t *testing.T) {
 		}
 	})
 }
+
+// Each kind is more than the sweep would keep for a client that does not release its streams.
+func TestNewCommandsPushOutNoStreamWhoseClientMayComeBack(t *testing.T) {
+	for name, kind := range map[string]struct{ count, size int }{
+		"ended":          {2 * fewStreams, 1},
+		"to be released": {mostBytes/window + 8, window},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				table := new(streams)
+				message := append([]byte("{"), make([]byte, kind.size)...)
+				for n := range kind.count {
+					s := open(t, table, fmt.Sprint(n))
+					s.push(message)
+					s.finish(nil)
+					r := httptest.NewRequest(http.MethodPost, "/", nil)
+					r.Header.Set(protocol.HeaderReleases, "true")
+					check(t, s.serve(&call{w: httptest.NewRecorder(), r: r}, 0, ""))
+				}
+				time.Sleep(protocol.KeptFor - time.Second)
+				open(t, table, "in time")
+				_, err := table.find("0")
+				check(t, err)
+
+				time.Sleep(time.Second)
+				open(t, table, "too late")
+				if _, err := table.find("0"); err == nil {
+					t.Error("the stream of a client that has gone is still kept")
+				}
+			})
+		})
+	}
+}

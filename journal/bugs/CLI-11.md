@@ -20,3 +20,7 @@ Other answers are not broken off, since their callers could not ask for the rest
 ## Cost
 
 A client that knows several routers makes a health check every 2 s for each open stream.
+
+## Review
+
+Both callers of `send` were read: a stream and a download go on where they were, and a plain call reports a lost answer. So a router that is wrongly taken for frozen costs what a move does.

@@ -31,7 +31,8 @@ To wait for it would hold up every `server &`. `TestTheOutputOfABackgroundJobArr
 ## Why the rest stays open
 
 Two things are wanted of a command that has exited. `server &` must return, and the result must have all that its jobs print. No rule gives both.
-Suppose that `sleep 1000000 &` returns after some time T. Until T, the job `sleep N && echo late`, with N above T, does the same things: it holds the output open, and waits for a timer.
+Suppose that a server which sleeps for a second at a time, for ever, returns after some time T. Take a job that does so N times, with N above T, and then prints.
+Until T the two make the same system calls, and have the same timers.
 To tell the two apart, the guest agent would have to know what a program will do. So it returns at T for that job too, and the SDK's result cannot be added to afterwards.
 
 These were weighed, and not made:

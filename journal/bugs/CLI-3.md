@@ -10,7 +10,7 @@ A freeze ended the stream, and its router then waited for the actor's record to 
 
 ## Fix
 
-The node keeps the router's request open after the freeze, until the incarnation ends or the guest is thawed. Only in the first case does it say that the actor is asleep. In the second, the router resumes the stream at once.
+The node keeps the router's request open after the freeze, until the incarnation ends or the guest is thawed. Only in the first case does it say that the actor is asleep. In the second, the router resumes the stream as after any cut, in about 3 s.
 That covers every kind of thaw, such as the one after a pause whose save has failed.
 
 The node used to keep such a guest awake until its next request. That rule is gone.
@@ -23,3 +23,8 @@ The node used to keep such a guest awake until its next request. That rule is go
 ## Cost
 
 A stream's request between two nodes lasts until the release, and not only until the freeze.
+
+## Review
+
+The unit test fails without the fix. A kill, a crash, a reboot, a failed save and a slow client were followed through the code: each ends the incarnation or passes through the thaw.
+The system test now makes a new sandbox if it misses the save, and checks the same things as before.

@@ -19,7 +19,7 @@ A smaller one of such a client is kept for 7 minutes, and nothing pushes it out.
 ## Test
 
     go test ./test/e2b -run TestHardCases/many-commands-and-a-move
-    go test ./internal/agent -run 'TestStreamsThatAMoveHasCut|TestALargeStreamThatHasEnded|SmallStreams'
+    go test ./internal/agent -run 'TestStreamsThatAMoveHasCut|TestALargeStreamThatHasEnded|SmallStreams|TestNewCommandsPushOut'
     go test ./internal/gateway/e2b -run TestASmallStreamIsReleased
 
 ## Cost
@@ -29,3 +29,5 @@ The guest agent may hold 256 MiB in place of 64, and refuses commands while it d
 ## Review
 
 The first fix still lost the end of a command with under 256 KiB of output, if over 32 MiB of such output was newer. The request for a release mends that.
+
+A second review found no way to lose output. But the unit tests of small streams still passed when the sweep no longer spared a stream for its 7 minutes. `TestNewCommandsPushOutNoStreamWhoseClientMayComeBack` fails then.

@@ -19,3 +19,7 @@ The five minutes begin at the wake.
 ## Cost
 
 None.
+
+## Review
+
+Without the fix the test fails, with the message above. Its set-up is now tried again only after a refusal, so the handle still has the SDK's own wait.

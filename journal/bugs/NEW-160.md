@@ -27,5 +27,11 @@ A client that cannot reach the guest agent at all for 7 minutes still gets `data
 
 ## Cost
 
-If a client or its router dies, a process that prints 2 MiB more may wait once for up to 7 minutes, in place of one. A reader that is stuck costs one request a minute.
+If a client or its router dies, a process that prints 2 MiB more may wait once for up to 7 minutes, in place of one. A handle that connects to it meanwhile gets no output until then.
+A reader that is stuck costs one request a minute.
 The guest agent's protocol has a new call and a new header. An existing actor keeps its old guest agent, and so the 60 s.
+
+## Review
+
+The guest agent's test fails without the longer wait, and the Go client's without `Keep`. Sleeps, forks and a stale count of pauses were followed through the code, and none loses output silently.
+A handle that outlives a short pause through another router may get only the 60 s, and then `data_loss`. A pause is allowed to end it.

@@ -20,3 +20,7 @@ The whole workspaces are not written in that transaction, since 100 of them with
 ## Cost
 
 A fork reads the service clock once more, and writes two more keys. A message between nodes has a new field, so the protocol's version is raised.
+
+## Review
+
+The test fails without the timers. The expiry reaches the node that holds the source, and the router's later tries. If the timer fires before a fork has become a sandbox, that step fails, and the client is told.

@@ -19,3 +19,7 @@ The router writes the last frame again, with only its error.
 ## Cost
 
 None.
+
+## Review
+
+The test fails without the fix. An error keeps its code and its message.

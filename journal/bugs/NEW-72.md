@@ -23,3 +23,7 @@ From then on the router asks again for five minutes, after refusals too.
 ## Cost
 
 If a guest agent breaks every answer off by itself, the client gets its error after five minutes, in place of 10 s.
+
+## Review
+
+The loop was read for a byte that is sent twice, and for a wait with no end. Neither was found: until the client has had a byte the whole file is asked for, and a pause or a kill ends the tries.
