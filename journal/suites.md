@@ -125,4 +125,7 @@ These 40 jobs slept 687 times, and lost no actor. Of 1,558 tests that passed awa
 Its server gave up waiting for its client to fill the connection. That limit is a few seconds by a clock that runs during a sleep, which is the likely cause. We have not shown that.
 
 `sem-sysv` fails with no sleeps too, so it checked little. It gets `EACCES` from `semop` and `IPC_STAT`, which is not an error that patch 0188 gives. We have not looked for the cause.
-No job uses FUSE, which only our own stories cover.
+`tmpfs` found no mount that it would use, and checked nothing. No job uses FUSE, which only our own stories cover.
+
+With patches 0191 to 0193 as well, we ran CPython's `test_posix`, `socket` and `subprocess`, and stress-ng's `exec`, `open`, `spawn`, `tmpfs` and `vfork`.
+These 8 jobs slept 143 times, and lost no actor. All 909 tests that passed awake passed with sleeps.
