@@ -39,6 +39,8 @@ type crowd[K comparable] struct {
 	asleep int64 // This part of floor belongs to those that could go to sleep instead.
 	aside  int64 // Those that have been lowered as far as they can be hold this much.
 	stuck  int64 // Those that cannot be lowered hold this much.
+	// pinned is the RAM of all actors whose last save failed, whether or not they are lasting. Those that sleep hold pinnedAsleep.
+	pinned, pinnedAsleep int64
 
 	claimant *entry[K] // claimant is the waiter that room is being made for. It may be nil.
 	// reserved is the RAM that the line whose turn it is has claimed, and has yet to get.
@@ -100,6 +102,16 @@ func (c *crowd[K]) countLasting(e *entry[K]) {
 	}
 }
 
+func (c *crowd[K]) countPinned(e *entry[K]) {
+	if !e.Pinned || e.Rung != Frozen {
+		return
+	}
+	c.pinned += e.Bytes
+	if !e.Awake {
+		c.pinnedAsleep += e.Bytes
+	}
+}
+
 // crowdedOut reports whether the lasting actors leave no room for a waiter.
 func (t *Table[K]) crowdedOut(c *tally[K], e *entry[K]) bool {
 	return c.held > 0 && c.held+e.need() > t.memory
@@ -113,6 +125,15 @@ func (t *Table[K]) cannotFit(c *tally[K], e *entry[K]) bool {
 	floor := c.floor - c.asleep
 	couldRunAlone := c.stuck == 0 && floor <= t.mostAside()
 	return floor+e.need() > t.memory && !couldRunAlone
+}
+
+// awaitsOthersSave reports whether a lowered actor has no room to come back until a save succeeds that has failed.
+// That may take for ever, so no room is kept or made for it meanwhile.
+func (t *Table[K]) awaitsOthersSave(c *tally[K], e *entry[K]) bool {
+	if c.pinned == 0 || !e.Awake || e.ready() || e.growth() == 0 {
+		return false
+	}
+	return c.floor-c.asleep+c.pinnedAsleep+e.growth() > t.memory
 }
 
 // chooseClaimant decides whom room is made for.
@@ -155,7 +176,7 @@ func (t *Table[K]) firstInEachLine(c *tally[K], now time.Time) (wake, returner *
 		switch {
 		case e.ready() || e.Since.After(now):
 		case e.Awake && !e.SteppedAside && !e.deferred: // It was lowered while it was quiet, and may yet find room without a turn.
-		case !e.Awake && t.cannotFit(c, e):
+		case !e.Awake && t.cannotFit(c, e) || t.awaitsOthersSave(c, e):
 		case e.returns():
 			if returner == nil || e.Since.Before(returner.Since) {
 				returner = e

@@ -262,3 +262,39 @@ func TestNoWaiterKeepsAReturnOutForGood(t *testing.T) {
 		t.Error("the large actor waits, although no more RAM can be freed")
 	}
 }
+
+// The large actor cannot come back until the other has been saved, which may be never. The RAM that is left is for those that fit in it.
+func TestAReturnThatAFailedSaveKeepsOutHoldsUpNoOther(t *testing.T) {
+	for name, unsaved := range map[string]State{
+		"asleep": {Bytes: 600, Pinned: true},
+		"awake":  {Bytes: 600, Pinned: true, Awake: true, MayAwaitSave: true},
+	} {
+		table := New(4, 1000, next{})
+		returner := func(since time.Time, size int64) State {
+			return State{Wants: true, Awake: true, MayStepAside: true, SteppedAside: true, Since: since,
+				Bytes: 20, Expect: size, Ladder: Ladder{Rung: Parked}}
+		}
+		table.Update("unsaved", unsaved)
+		table.Update("large", returner(start, 600))
+		now := start
+		for i := range 100 {
+			now = now.Add(time.Second)
+			small := State{Wants: true, Since: now.Add(-claimAfter), Expect: 100}
+			if i%2 == 0 {
+				small = returner(now, 100)
+			}
+			table.Update("small", small)
+			table.Plan(now)
+			if table.Order("small") != Run || table.Order("large") == Run || !table.Turn("large").Withheld {
+				t.Fatalf("beside an unsaved actor that is %s, small actor %d has the order %d, and the large one %d with the turn %+v",
+					name, i, table.Order("small"), table.Order("large"), table.Turn("large"))
+			}
+			table.Remove("small")
+		}
+		table.Remove("unsaved")
+		table.Plan(now)
+		if table.Order("large") != Run {
+			t.Errorf("the large actor did not come back after an unsaved one that was %s", name)
+		}
+	}
+}

@@ -124,6 +124,7 @@ func (t *Table[K]) count(now time.Time) (c tally[K]) {
 	for _, e := range t.entries {
 		c.used += e.Bytes
 		c.countLadder(e)
+		c.countPinned(e)
 		e.turn = Turn{}
 		switch {
 		case e.Cold && e.order == Fetch:
@@ -230,6 +231,8 @@ func (t *Table[K]) admit(c *tally[K], now time.Time) (unserved int, wanted int64
 		switch {
 		case e.order == Displace:
 		case t.isPassedOver(c, e):
+		case t.awaitsOthersSave(c, e):
+			e.turn.Withheld = true
 		case t.lacksRAM(c, i, lacking > 0, now):
 			e.turn.Withheld = e.Awake
 			if c.running+c.blocked < t.workers {
