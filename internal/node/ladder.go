@@ -255,6 +255,11 @@ func (a *localActor) endLowering(m *move) {
 		a.discard()
 		return
 	}
+	if m.err != nil && !m.cancelled && a.aside() && m.kind == schedule.Park {
+		a.log.Warn("could not park the waiting guest, so it will come back from its packs", "error", m.err)
+		a.turns.Aside = schedule.Unload
+		return
+	}
 	if m.err != nil && !m.cancelled && a.stopped() {
 		a.log.Warn("could not lower the waiting guest, so it stays in RAM", "error", m.err)
 		a.inc.loweringFailedAt = time.Now()

@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"log/slog"
+	"syscall"
 	"testing"
 	"time"
 
@@ -43,5 +45,20 @@ func TestAnActorThatStallsInARequestKeepsItsClaim(t *testing.T) {
 	a.expectLocked(&s)
 	if s.Expect != whole {
 		t.Errorf("it claims %d MiB, want %d", s.Expect>>20, whole>>20)
+	}
+}
+
+// A disk can be full or broken although the images are within their part of it. Others may be waiting for this guest's RAM.
+func TestAGuestThatCannotBeParkedIsUnloaded(t *testing.T) {
+	a := &localActor{instance: sized{}, inc: &incarnation{}, log: slog.New(slog.DiscardHandler)}
+	a.turns.NoteStop(time.Now(), true)
+	a.turns.StepAside(schedule.Park, time.Now())
+	a.endLowering(&move{kind: schedule.Park, err: syscall.ENOSPC})
+	if a.turns.Aside != schedule.Unload || !a.inc.loweringFailedAt.IsZero() {
+		t.Fatalf("after a failed parking, its move is %d, and it stays in RAM from %v", a.turns.Aside, a.inc.loweringFailedAt)
+	}
+	a.endLowering(&move{kind: schedule.Unload, err: syscall.EIO})
+	if a.inc.loweringFailedAt.IsZero() {
+		t.Error("a failed unloading is tried again at once")
 	}
 }
