@@ -40,6 +40,8 @@ type doubt struct {
 	port int
 	// epoch is the earliest in which one of those requests began. A cut of that epoch or a later one may already hold the death.
 	epoch actor.Epoch
+	// keptOut is for how long since then the guest has waited for RAM. It could not exit meanwhile, so that is no sign of life.
+	keptOut time.Duration
 }
 
 // noteHangUpLocked makes the node doubt the exchange's guest.
@@ -91,10 +93,11 @@ func (a *localActor) doubtIfClosed(epoch actor.Epoch) bool {
 
 // outlived reports whether the guest has lived on for so long that it is believed without its port.
 func (d doubt) outlived() bool {
+	lived := time.Since(d.since) - d.keptOut
 	if d.brief {
-		return time.Since(d.since) > briefDoubtFor
+		return lived > briefDoubtFor
 	}
-	return time.Since(d.since) > doubtFor
+	return lived > doubtFor
 }
 
 // withholdsCommit reports whether the save in progress has been uploaded, and must wait for the end of a doubt.
@@ -126,10 +129,23 @@ func (a *localActor) probe(v view) {
 	defer a.node.mu.Unlock()
 	switch {
 	case inc.doubt != v.doubt: // The guest has hung up again meanwhile.
-	case listens || inc.doubt.outlived():
+	case listens:
 		inc.doubt = doubt{}
 	default:
-		inc.doubt.refused = true
-		inc.doubt.probeAt = time.Now().Add(probeEvery)
+		inc.doubt.noteRefusal(v.OwedTurn())
 	}
+}
+
+// noteRefusal follows a probe that has failed, and ends the doubt if the guest has outlived it.
+// owedTurn is set if the guest has work to do, and is kept from it for lack of RAM.
+func (d *doubt) noteRefusal(owedTurn bool) {
+	if owedTurn {
+		d.keptOut += time.Since(d.probeAt) + probeEvery
+	}
+	if d.outlived() {
+		*d = doubt{}
+		return
+	}
+	d.refused = true
+	d.probeAt = time.Now().Add(probeEvery)
 }
