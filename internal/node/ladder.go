@@ -97,10 +97,12 @@ func (a *localActor) stepMove(v view) bool {
 // shouldStop reports whether a move in progress is no longer wanted.
 func (a *localActor) shouldStop(m *move, v view) bool {
 	switch {
-	case v.Closing || v.deleted:
+	case v.deleted:
 		return true
 	case m.kind.Lowers() && v.StaysAside():
 		return false
+	case v.Closing:
+		return true
 	case m.kind.Lowers():
 		return v.head != nil || v.Stopped() && v.WantsWorker() || v.reboot != nil || v.ReasonToFill() == schedule.Hinted
 	case m.starts():

@@ -53,6 +53,36 @@ func TestBusyActorsTakeTurnsInRAM(t *testing.T) {
 	}
 }
 
+// The node has room for one of two guests, and neither can answer until the other has run, as when one has called the other.
+// A drain waits for both answers, and so does a stop.
+func TestActorsThatMustLeaveStillTakeTurnsInRAM(t *testing.T) {
+	t.Parallel()
+	g := newRig(t, 1, 2, func(c *node.Config) { c.Memory = 200 << 20 })
+	g.runtime.Bytes = 130 << 20
+	var began, ranInDrain atomic.Int64
+	var draining atomic.Bool
+	g.runtime.Serve = func(self *nodetest.Instance, _ http.ResponseWriter, r *http.Request) {
+		bit := int64(1) << (r.URL.Path[1] - '0')
+		began.Or(bit)
+		for ; ranInDrain.Load() != 3 && t.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
+			self.AwaitWorker()
+			if draining.Load() {
+				ranInDrain.Or(bit)
+			}
+		}
+	}
+	first := g.start(0, call(g.create("a"), "1", "/0"))
+	g.await(func() bool { return began.Load() == 1 })
+	second := g.start(0, call(g.create("b"), "1", "/1"))
+	g.await(func() bool { return began.Load() == 3 })
+	g.check(g.nodes[0].Drain(g.Context(), peer.Drain{}))
+	draining.Store(true)
+	g.await(func() bool { return ranInDrain.Load() == 3 })
+	g.await(func() bool { return len(first) == 1 && len(second) == 1 })
+	g.want(<-first, "")
+	g.want(<-second, "")
+}
+
 // beating is a guest whose server has always just answered it, and whose lowering would free nothing.
 type beating struct{ node.Instance }
 

@@ -46,7 +46,12 @@ func (t *Turns) StepAside(move schedule.Move, now time.Time) {
 
 // mayStepAside reports whether the guest could be stopped and lowered, whatever it is doing.
 func (f *Facts) mayStepAside() bool {
-	return f.Awake() && f.Busy() && !f.Leaving() && !f.Forking && !f.Inc.SaveFailed && !f.Inc.LoweringFailed
+	if !f.Awake() || !f.Busy() || f.Forking || f.Inc.SaveFailed || f.Inc.LoweringFailed {
+		return false
+	}
+	// A drain or a stop waits for each response to begin. This guest's may depend on another guest that needs its RAM.
+	mustAnswerFirst := f.Closing && f.Inc.AwaitingResponse && !f.Rebooting
+	return !f.Leaving() || mustAnswerFirst
 }
 
 // mayAwaitSave reports whether a guest whose save has failed could be stopped until one succeeds. No cut may need it to run first.
