@@ -113,6 +113,10 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-92](NEW-92.md): A new actor of a snapshot or a warm template takes a limit below what its /dev/shm holds.
 - [NEW-100](NEW-100.md): Actors that took turns in RAM took their node past its bound.
 - [NEW-101](NEW-101.md): A node could stay over its bound for as long as its actors were busy.
+- [NEW-205](NEW-205.md): A drain or a stop could deadlock two actors that took turns in RAM.
+- [NEW-206](NEW-206.md): One actor that could not come back into RAM held up all others.
+- [NEW-207](NEW-207.md): A disk that failed to take an image kept a lowered actor out of RAM for good.
+- [NEW-208](NEW-208.md): A dying guest could be believed, and saved, because it had waited for RAM.
 - [NEW-110](NEW-110.md): Two stuck disks blocked a listing of the catalog.
 - [NEW-111](NEW-111.md): A lone node that had crashed did not start while its bucket refused puts.
 - [NEW-112](NEW-112.md): A node that had been silent answered a request whose delivery the registry had lost.
