@@ -24,3 +24,9 @@ The last one now allows 21 blocks where it allowed 1,344.
 ## Cost
 
 To find a page's record takes a count of bits, and to add one out of order moves up to 8 KB. We have not measured that. No format has changed.
+
+## Review
+
+A second engineer ran the test three times, and the node's own process peaked at 600 to 618 MiB. The pager's and the checkpoints' tables passed under the race detector.
+A block that a load holds is never pruned, since its pages count as restored until the load ends. `TestDigestsAgainstAnArray` now checks the digests against a plain array.
+The planted bug `cut-misses-a-changed-page` no longer applied to the new code, and now does.

@@ -26,3 +26,8 @@ If the machine runs out all the same, what a guest has just grown by counts four
 
 Only a node that is over its bound pays. An actor that grows there may stand still for many seconds, and in a rush of growth so may every waiting actor, for as long as a save and a lowering take.
 A guest's cache of its files counts as growth. Sizes are measured every 200 ms, so each worker can pass the bound by what its guest takes in that time.
+
+## Review
+
+A second engineer ran the test four times on a busy machine. It passed each time, with at most 2,114 MiB of the machine's 3,072 in use.
+By reading: if the store hangs during a rush of growth, every waiting actor stands still until the save of a grown one fails.

@@ -42,3 +42,21 @@ On a node that is out of RAM, a lowered actor can wait longer than before. If th
 An unloaded actor comes back as slowly as one that wakes from packs, and needs the store if they are not in the disk cache.
 In the model the slowest wake takes 38 s, and the slowest return 99 s.
 The script of RUN-1 took 169 s, where the old code took 151 s beside it on a busy machine.
+
+## Review
+
+A second engineer attacked the returns without a time limit, and mended four bugs that they had caused or made worse:
+[NEW-205](NEW-205.md), [NEW-206](NEW-206.md), [NEW-207](NEW-207.md) and [NEW-208](NEW-208.md). `TestNodeKeepsItsBounds` peaked at 401 to 424 MiB of 512 in four runs.
+
+Unloading held. Two real guests of 280 MiB took turns on a node with no room for images, and each rewrote 100 to 180 MiB in a turn, while garbage was collected.
+They were unloaded 14 times, twice in the middle of a request, and every byte was intact. This test keeps the sandbox's part of that:
+
+    go test ./internal/sandbox/gvisor -run TestMemorySurvivesUnloading
+
+The script of RUN-1 took 163 s at a load of 100. It sleeps for 90 s of those. Each wake on the full node took about 1.2 s, of which half a second is the wait before others make way.
+At a load of 330 on 32 cores such a wake took about 3.4 s, which brings the script near its limit of 300 s.
+
+These waits remain. We found them by reading, and have not run them.
+
+- A guest whose save has failed cannot be saved again until its response begins, and does not step aside meanwhile. If that response depends on a parked actor that needs its RAM, both wait until the call between them times out.
+- A guest that computes in a request keeps its claim to the size that it is expected to reach, even if that is only a guess. So two small actors can take turns although both would fit.

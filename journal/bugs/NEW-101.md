@@ -34,3 +34,7 @@ These test the decisions. No test has a real guest write on a full store until i
 ## Cost
 
 On a node that is over its bound, a growing actor stands still until the store takes saves again. An actor that is larger than the bound takes turns with the other busy ones.
+
+## Review
+
+A second engineer took out each of the two rules in turn, and saw its test fail. An actor that cannot be saved could hold up others that had room, which is [NEW-206](NEW-206.md).
