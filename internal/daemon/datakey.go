@@ -10,7 +10,8 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store"
 )
 
-// checkKeyEvery is how often a node reads the wrapped data key. A thousand nodes then make 17 small reads a second.
+// checkKeyEvery is how often a node lists the store's objects and reads the wrapped data key. A listing asks every store
+// server, so with a thousand nodes each server is asked 17 times a second.
 const checkKeyEvery = time.Minute
 
 // loadDataKey sets d.packKey, and sees to it that the store keeps a copy.

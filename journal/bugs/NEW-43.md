@@ -23,3 +23,11 @@ A change that finds at its end that it has been overtaken fails, and says to kee
 
 The format grows, but the old name is that of generation 0, so an older store still opens. A store's secret can be changed 4,095 times.
 About one new secret in 500,000 is refused, because its names would meet those of the old one. A node's check of the key, once a minute, now lists the objects before its read.
+
+## Review
+
+A second engineer found no order of steps and kills that loses the key: a wrapping is erased only by a change that has stored a higher one. A low generation from an old disk is erased by the next change from or to its secret.
+But a change to B that stalled, while the secret went to B and then to C, still succeeded, and told the operator to destroy C. It now fails if a wrapping under any other secret has appeared since its start.
+`TestAChangeThatWasOvertakenByAThirdSecretDoesNotSucceed` stalls it at each step. Such a change may still have stored its wrapping, so B opens the key until a change from B to C is run again.
+
+The listing in a node's check goes to every store server. With a thousand nodes, each server is asked 17 times a second.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
@@ -31,38 +32,50 @@ func ChangeSecret(ctx context.Context, st Store, oldKeys, newKeys *trust.Keys, l
 		return errors.New("the new secret is the same as the old one, or would get the same name: make another")
 	}
 	var key *pack.Key
-	var generation uint32
+	var atStart, atEnd []store.Object
 	err := retry(ctx, log, func() (err error) {
 		key, err = Load(ctx, st, oldKeys)
 		if errors.Is(err, ErrWrongSecret) { // An earlier call may have erased the old wrapping.
 			key, err = Load(ctx, st, newKeys)
 		}
 		if err == nil {
-			generation, err = nextGeneration(ctx, st, key, before, after)
+			atStart, err = st.Objects(ctx)
 		}
 		return err
 	})
+	var generation uint32
 	if err == nil {
-		err = retry(ctx, log, func() error { return rewrap(ctx, st, key, before, after, generation) })
+		generation, err = nextGeneration(atStart, key, before, after)
+	}
+	if err == nil {
+		err = retry(ctx, log, func() (err error) {
+			if err := rewrap(ctx, st, key, before, after, generation); err != nil {
+				return err
+			}
+			atEnd, err = st.Objects(ctx)
+			return err
+		})
+	}
+	if err == nil {
+		err = checkOutcome(atStart, atEnd, key, before, after, log)
 	}
 	if err != nil {
 		return fmt.Errorf("change the join secret: %w", err)
 	}
-	return warnOfOtherSecrets(ctx, st, after, key, log)
+	return nil
 }
 
-// nextGeneration returns a generation above that of every wrapping that the store has under these secrets.
-func nextGeneration(ctx context.Context, st Store, key *pack.Key, wrappers ...wrapper) (next uint32, err error) {
-	objects, err := st.Objects(ctx)
-	if err != nil {
-		return 0, err
-	}
+// nextGeneration returns a generation above that of every wrapping among the objects that is under these secrets.
+func nextGeneration(objects []store.Object, key *pack.Key, wrappers ...wrapper) (next uint32, err error) {
 	for _, w := range wrappers {
 		for _, o := range w.wrappingsOf(key, objects) {
 			next = max(next, w.generationOf(o)+1)
 		}
 	}
-	if next == generations {
+	switch next {
+	case 0: // The wrapping that gave us the key has been erased since.
+		return 0, errOvertaken
+	case generations:
 		return 0, errNoGenerations
 	}
 	return next, nil
@@ -84,36 +97,35 @@ func rewrap(ctx context.Context, st Store, key *pack.Key, before, after wrapper,
 	if *stored != *key {
 		return ErrTwoKeys
 	}
-	err = st.EraseObjects(ctx, func(o store.Object) bool {
+	return st.EraseObjects(ctx, func(o store.Object) bool {
 		if o.Kind == store.KindKey && keyIDOf(o) == keyIDOf(own) {
 			return before.generationOf(o) < generation || after.generationOf(o) < generation
 		}
 		return before.owns(o)
 	})
-	if err != nil {
-		return err
-	}
-
-	// After a success the operator destroys the old secret, so the new one must be the one that opens the store.
-	objects, err := st.Objects(ctx)
-	if err != nil {
-		return err
-	}
-	if len(before.wrappingsOf(key, objects)) > 0 || len(after.wrappingsOf(key, objects)) == 0 {
-		return errOvertaken
-	}
-	return nil
 }
 
-// warnOfOtherSecrets reports what a change to a third secret left when it was given up.
-// It erases nothing, because that change may still be running, and may have erased every other wrapping.
-func warnOfOtherSecrets(ctx context.Context, st Store, w wrapper, key *pack.Key, log *slog.Logger) error {
-	objects, err := st.Objects(ctx)
-	own := w.object(store.KindKey, key.Name())
-	for _, o := range objects {
-		if o.Kind == store.KindKey && !w.owns(o) && keyIDOf(o) == keyIDOf(own) {
-			log.Warn("the secret of a change that was given up still opens the data key: destroy that secret", "object", o)
-		}
+// checkOutcome compares the store's objects at the start of a change and at its end. After a success the operator destroys
+// every other secret, so the new one must open the store, and no other change may have come between.
+//
+// It warns of what a change to a third secret left when it was given up. That is not erased, because the change may still
+// be running, and may have erased every other wrapping.
+func checkOutcome(atStart, atEnd []store.Object, key *pack.Key, before, after wrapper, log *slog.Logger) error {
+	if len(after.wrappingsOf(key, atEnd)) == 0 {
+		return errOvertaken
 	}
-	return err
+	var leftOver []store.Object
+	for _, o := range atEnd {
+		if o.Kind != store.KindKey || keyIDOf(o) != keyIDOf(after.wrapping(key, 0)) || after.owns(o) {
+			continue
+		}
+		if before.owns(o) || !slices.Contains(atStart, o) {
+			return errOvertaken
+		}
+		leftOver = append(leftOver, o)
+	}
+	for _, o := range leftOver {
+		log.Warn("the secret of a change that was given up still opens the data key: destroy that secret", "object", o)
+	}
+	return nil
 }

@@ -330,7 +330,7 @@ func retry(ctx context.Context, log *slog.Logger, try func() error) error {
 }
 
 func isFinal(err error) bool {
-	for _, final := range []error{ErrNone, ErrWrongSecret, ErrTwoKeys, errOtherStore, errOvertaken, errNoGenerations, actor.ErrDamaged} {
+	for _, final := range []error{ErrNone, ErrWrongSecret, ErrTwoKeys, errOtherStore, actor.ErrDamaged} {
 		if errors.Is(err, final) {
 			return true
 		}
