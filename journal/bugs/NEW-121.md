@@ -23,3 +23,8 @@ A pack that is damaged in one place in every copy cannot be made whole. Its copi
 ## Cost
 
 Each scrub of a hopeless pack reads its copies once more, and computes up to 1,025 checksums.
+
+## Review
+
+A second engineer found no way to lose a damaged copy before a good one is synced. A put adds a needle and leaves the old one, and `TestDamagedCopiesStayUntilAGoodOneIsStored` fails without the guard against an erasure.
+A hopeless pack that is also out of place, or short of a copy, pays the cost above at every review, and not only at every scrub.

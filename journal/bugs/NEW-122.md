@@ -24,3 +24,11 @@ The limit on moves holds back neither the scrubber nor the repairs that reads as
 ## Cost
 
 To move a pack takes one more read.
+
+## Review
+
+A second engineer found two faults, and mended both. The read of the spare let it overwrite an object's other copies, which is [NEW-210](NEW-210.md).
+And a spare whose read failed, as by a timeout, was removed unread. It now stays until it can be read, as `TestASpareThatCouldNotBeReadIsNotRemoved` shows.
+
+The copies of a checkpoint's pack never differ rightly, since its name has its incarnation's nonce. Copies that do differ hold up no retirement, as `TestCopiesThatDifferDoNotHoldUpARetirement` shows.
+The fix does not protect the store's objects, or a true copy on a server that is then retired. Both are left to NEW-123.

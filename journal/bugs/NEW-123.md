@@ -13,12 +13,14 @@ A pack's checksum needs no key. Its frames are authenticated, but only the index
 
 ## Fix
 
-Since [NEW-122](NEW-122.md), repair logs copies that differ, and harms no true one. A vote among the copies would let two forgeries destroy the true copy.
+Since [NEW-122](NEW-122.md), repair logs the copies of a checkpoint's pack that differ, and harms no true one. A vote among the copies would let two forgeries destroy the true copy.
+The copies of a wrapped key differ rightly, so repair does not compare those of any object. If it has copied a forged object to all three servers, it removes the true copies as spares.
+A retirement counts forged copies too.
 The cure is a tag over the whole pack, under the data key. That changes the format, and has not been tried.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./internal/storage/store/repair -run TestAForgedCopyIsReplaced
+    KNOWN_BUGS=fail go test ./internal/storage/store/repair -run 'TestAForgedCopyIsReplaced|TestForgedCopiesOfAnObjectDisplaceNoTrueOne'
 
 ## Cost
 

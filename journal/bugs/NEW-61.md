@@ -12,6 +12,9 @@ In `full-small-machine`, the store has about 710 MiB for packs, and the load's a
 Cleaning to an eighth copies much, and the packs that it empties take some seconds to be collected and vacuumed. They take the rest of the room.
 Saves that may borrow then keep the room below zero, so those that may not, because their actors have grown, keep failing. This follows from samples of the volumes, and from reading.
 
+A later reading, with no new samples, found why the guard against this in `replica.retryWhileFull` is not enough. A put that may borrow waits one second, and then takes its loan whether or not another put is waiting.
+Meanwhile it competes for any room above zero. A put that may not borrow needs every loan to be repaid first, and gives up after 5 s. So it fails whenever a new loan is taken before the last one's garbage has been vacuumed.
+
 ## Fix
 
 None has been tried. Saves could copy less while much garbage is on its way out, or loans could pause while another save waits for room.

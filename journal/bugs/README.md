@@ -225,3 +225,4 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [G4](G4.md): A checkpoint cut calls short, even in a guest that never slept.
 - [NEW-180](NEW-180.md): A test's S3 gateway could choose a port that was taken.
 - [NEW-181](NEW-181.md): A field of the guest agent's own protocol reached E2B's clients.
+- [NEW-210](NEW-210.md): Repair overwrote an object's three copies with a spare that differed.

@@ -70,14 +70,7 @@ func (r *repairer) eraseMisfiled(ctx context.Context, server *replica.Server, vo
 // copies. It deletes a dead pack. It reports whether nothing is left to do. holders are the servers that are likely to
 // have a copy.
 func (r *repairer) repair(ctx context.Context, pace pace, view *view, id actor.PackID, holders replica.Servers) bool {
-	j := &job{
-		repairer: r,
-		pace:     pace,
-		id:       id,
-		place:    seaweed.PlaceOf(id),
-		verdicts: make(map[string]error),
-		synced:   make(map[string]bool),
-	}
+	j := r.newJob(pace, id)
 	if r.dead(ctx, id) {
 		return j.deleteDead(ctx, holders)
 	}
@@ -140,14 +133,27 @@ type job struct {
 	pace     pace
 	id       actor.PackID
 	place    seaweed.Place
-	data     []byte           // data is the bytes of a good copy.
-	verdicts map[string]error // verdicts has the result of inspect for each server, by name.
-	synced   map[string]bool  // synced has the servers that have acknowledged this job's put since it last tried to remove a spare.
-	wrote    bool             // wrote is set once this job has sent a put, whatever came of it.
+	data     []byte            // data is the bytes of a good copy.
+	verdicts map[string]error  // verdicts has the result of inspect for each server, by name.
+	copies   map[string][]byte // copies has the bytes of each good copy that inspect has read, by its server's name.
+	synced   map[string]bool   // synced has the servers that have acknowledged this job's put since it last tried to remove a spare.
+	wrote    bool              // wrote is set once this job has sent a put, whatever came of it.
 	// onlyInRAM is set if data was pieced together, until a server has synced it. The damaged copies must stay till then.
 	onlyInRAM bool
 	// disputed is set if two copies pass their checksums and differ. One is forged, and only a reader can tell which.
 	disputed bool
+}
+
+func (r *repairer) newJob(pace pace, id actor.PackID) *job {
+	return &job{
+		repairer: r,
+		pace:     pace,
+		id:       id,
+		place:    seaweed.PlaceOf(id),
+		verdicts: make(map[string]error),
+		copies:   make(map[string][]byte),
+		synced:   make(map[string]bool),
+	}
 }
 
 // isVerdict reports whether err is a server's verdict on its copy, and so would come again on a retry.
@@ -177,12 +183,7 @@ func (j *job) inspect(ctx context.Context, server *replica.Server) error {
 		} else if id != j.id {
 			err = store.Damaged(j.id, fmt.Errorf("the copy is of pack %s", id))
 		} else {
-			// An object may have been put twice, each time with a nonce of its own.
-			if j.data != nil && !store.IsObject(j.id) && !bytes.Equal(data, j.data) {
-				j.disputed = true
-				j.Log.Error("two copies of a pack differ, so one is forged", "pack", j.id, "server", server.Name)
-			}
-			j.data = data
+			j.noteGoodCopy(server, data)
 		}
 	}
 	if isBadCopy(err) {
@@ -197,11 +198,24 @@ func (j *job) inspect(ctx context.Context, server *replica.Server) error {
 	return err
 }
 
-// put writes the good copy to a server, with one of that server's two ways to put.
-func (j *job) put(ctx context.Context, server *replica.Server, put func(context.Context, actor.PackID, []byte) error) error {
-	j.pace.spend(ctx, len(j.data))
+// noteGoodCopy records the bytes of a server's copy, which have passed their checksum.
+func (j *job) noteGoodCopy(server *replica.Server, data []byte) {
+	if !bytes.Equal(data, j.data) {
+		// An object may have been put twice, each time with a nonce of its own.
+		if j.data != nil && !store.IsObject(j.id) {
+			j.disputed = true
+			j.Log.Error("two copies of a pack differ, so one is forged", "pack", j.id, "server", server.Name)
+		}
+		j.data = data
+	}
+	j.copies[server.Name] = j.data // Equal copies share their RAM.
+}
+
+// put writes a good copy to a server, with one of that server's two ways to put.
+func (j *job) put(ctx context.Context, server *replica.Server, data []byte, put func(context.Context, actor.PackID, []byte) error) error {
+	j.pace.spend(ctx, len(data))
 	j.wrote = true
-	err := j.transfer(ctx, server, func(ctx context.Context) error { return put(ctx, j.id, j.data) })
+	err := j.transfer(ctx, server, func(ctx context.Context) error { return put(ctx, j.id, data) })
 	j.synced[server.Name] = err == nil
 	return err
 }
@@ -211,14 +225,14 @@ func (j *job) put(ctx context.Context, server *replica.Server, put func(context.
 // A read cannot show that. A server serves a copy from RAM even if its put failed, or has not yet ended, and
 // we cannot know whose put that was. So we put the same bytes again. The server stores nothing new, which is why
 // a full one may be asked. But it syncs the volume, and it refuses if an earlier write or sync of that volume has failed.
+//
+// Preconditions: inspect has found the server's copy good.
 func (j *job) sync(ctx context.Context, server *replica.Server) bool {
 	if j.synced[server.Name] {
 		return true
 	}
-	if j.disputed { // The put could replace a true copy with the forged one.
-		return false
-	}
-	err := j.put(ctx, server, server.Put)
+	// Copies may differ, so each server gets its own bytes. Another's could be forged, or stale.
+	err := j.put(ctx, server, j.copies[server.Name], server.Put)
 	if err != nil && ctx.Err() == nil {
 		j.Log.Warn("a copy reads back, but its server cannot sync it", "pack", j.id, "server", server.Name, "error", err)
 	}
@@ -229,7 +243,7 @@ func (j *job) sync(ctx context.Context, server *replica.Server) bool {
 // back.
 func (j *job) copyTo(ctx context.Context, server *replica.Server) bool {
 	try := func() error {
-		putErr := j.put(ctx, server, server.PutIfRoom)
+		putErr := j.put(ctx, server, j.data, server.PutIfRoom)
 		// Even if that failed, another node may have made a good copy since we looked, and counted on it.
 		// We do not count such a copy, and we must not remove it.
 		delete(j.verdicts, server.Name)
@@ -276,8 +290,13 @@ func (j *job) trim(ctx context.Context, view *view, holders, kept replica.Server
 			continue
 		}
 		// The kept copies may all come from a forged one, and then the spare is the true one.
-		if j.inspect(ctx, server) == nil && j.disputed {
+		err := j.inspect(ctx, server)
+		if j.disputed {
 			return false
+		}
+		if err != nil && !needsNewCopy(err) { // The spare could not be read this time.
+			done = false
+			continue
 		}
 		for _, keeper := range kept {
 			if !j.sync(ctx, keeper) {

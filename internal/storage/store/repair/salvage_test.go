@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/storage/store/repair"
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
 	"github.com/torpor-dev/torpor/test/knownbug"
@@ -101,4 +102,20 @@ func TestAForgedCopyIsReplaced(t *testing.T) {
 	}
 	id, order := newRig(t, 3, 0).forge()
 	Must(t, hasTrueCopy(t, order[0], id))
+}
+
+// Repair removes no copy of such a pack, but a retirement needs only that the servers which stay have three.
+func TestCopiesThatDifferDoNotHoldUpARetirement(t *testing.T) {
+	r := newRig(t, 4, 0)
+	id, order := r.forge()
+	leaving := order[2]
+	leaving.Retiring = true
+	r.announce()
+	Eventually(t, func() error {
+		if left, err := repair.Remaining(t.Context(), r.st, leaving.Name); left > 0 || err != nil {
+			return fmt.Errorf("%d packs are said to need the server: %v", left, err)
+		}
+		return nil
+	})
+	Must(t, hasTrueCopy(t, order[3], id))
 }

@@ -6,18 +6,20 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/iopriority"
+	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
 )
 
-// threeSpares is a pack that is on all of six servers, of which three are retiring.
-type threeSpares struct {
+// sparePack is a pack on a cluster in which some servers are retiring.
+type sparePack struct {
 	t       *testing.T
 	cluster *storetest.Cluster
 	id      actor.PackID
 	staying []*storetest.Server
 }
 
-func newThreeSpares(t *testing.T) threeSpares {
+// newThreeSpares puts a pack on all of six servers, of which three are retiring.
+func newThreeSpares(t *testing.T) sparePack {
 	t.Parallel()
 	cluster := storetest.NewCluster(t, 6)
 	id := storetest.NewID()
@@ -27,11 +29,11 @@ func newThreeSpares(t *testing.T) threeSpares {
 	for _, s := range cluster.Servers[:3] {
 		s.Retiring = true
 	}
-	return threeSpares{t: t, cluster: cluster, id: id, staying: cluster.Servers[3:]}
+	return sparePack{t: t, cluster: cluster, id: id, staying: cluster.Servers[3:]}
 }
 
 // repair mends the pack once. Each time that the repairer checks its list of servers, it first stalls in the given function.
-func (p threeSpares) repair(stall func(check int)) {
+func (p sparePack) repair(stall func(check int)) {
 	st := p.cluster.Store("")
 	checks := 0
 	st.Lister = func(context.Context) ([]actor.StoreServer, error) {
@@ -39,6 +41,11 @@ func (p threeSpares) repair(stall func(check int)) {
 		stall(checks)
 		return p.cluster.List(), nil
 	}
+	r := p.repairer(st)
+	r.repair(p.t.Context(), r.repairing, survey(p.t.Context(), st.Servers()), p.id, st.Servers())
+}
+
+func (p sparePack) repairer(st *replica.Store) *repairer {
 	cfg := Config{
 		Check: storetest.CheckPack,
 		Dead:  func(context.Context, actor.PackID) (bool, error) { return false, nil },
@@ -46,11 +53,10 @@ func (p threeSpares) repair(stall func(check int)) {
 		Log:   storetest.Log(p.t),
 		Link:  new(iopriority.Link),
 	}
-	r := &repairer{Config: cfg, store: st, repairing: newPace(1 << 30)}
-	r.repair(p.t.Context(), r.repairing, survey(p.t.Context(), st.Servers()), p.id, st.Servers())
+	return &repairer{Config: cfg, store: st, repairing: newPace(1 << 30)}
 }
 
-func (p threeSpares) copies() (n int) {
+func (p sparePack) copies() (n int) {
 	for _, s := range p.cluster.Servers {
 		if s.Has(p.id) {
 			n++

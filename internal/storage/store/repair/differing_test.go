@@ -1,0 +1,87 @@
+package repair
+
+import (
+	"bytes"
+	"context"
+	"testing"
+
+	"github.com/torpor-dev/torpor/internal/storage/store"
+	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
+	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
+	"github.com/torpor-dev/torpor/test/knownbug"
+)
+
+// newOneSpare makes four servers, of which the one that it returns is retiring. It puts no pack.
+func newOneSpare(t *testing.T) (sparePack, *storetest.Server) {
+	t.Parallel()
+	cluster := storetest.NewCluster(t, 4)
+	cluster.Servers[3].Retiring = true
+	return sparePack{t: t, cluster: cluster, id: storetest.NewID(), staying: cluster.Servers[:3]}, cluster.Servers[3]
+}
+
+// putVersion gives the servers a copy with a good checksum. Copies of different sizes stand for different contents.
+func (p sparePack) putVersion(size int, servers ...*storetest.Server) {
+	for _, s := range servers {
+		storetest.Must(p.t, s.Put(p.t.Context(), p.id, storetest.Pack(p.id, size)))
+	}
+}
+
+func (p sparePack) mustHaveVersion(size int, servers ...*storetest.Server) {
+	p.t.Helper()
+	for _, s := range servers {
+		if data, err := s.Get(p.t.Context(), p.id, 0, -1); !bytes.Equal(data, storetest.Pack(p.id, size)) {
+			p.t.Errorf("%s has %d bytes in place of its copy of %d: %v", s.Name, len(data), size, err)
+		}
+	}
+}
+
+// The other bytes may be a forgery, or what an old disk has brought back. The object may be the data key.
+func TestOneCopyOfAnObjectOverwritesNoOther(t *testing.T) {
+	p, spare := newOneSpare(t)
+	for i, odd := range p.cluster.Servers {
+		p.id = store.Object{Kind: store.KindKey, Number: uint64(i + 1)}.ID()
+		p.putVersion(1000, p.cluster.Servers...)
+		p.putVersion(1001, odd)
+		p.repair(func(int) {})
+		for _, s := range p.staying {
+			if s != odd {
+				p.mustHaveVersion(1000, s)
+			}
+		}
+	}
+	if spare.Has(p.id) {
+		t.Error("the spare is still there, although the copies of a wrapped key may differ")
+	}
+}
+
+// The spare is the only true copy. Its read has timed out, but its server would take a deletion.
+func TestASpareThatCouldNotBeReadIsNotRemoved(t *testing.T) {
+	p, spare := newOneSpare(t)
+	p.putVersion(1001, p.staying...)
+	p.putVersion(1000, spare)
+	ctx, st := t.Context(), p.cluster.Store("")
+	r := p.repairer(st)
+	j := r.newJob(r.repairing, p.id)
+	j.verdicts[spare.Name] = context.DeadlineExceeded
+	view := survey(ctx, st.Servers())
+	kept := view.servers.Order(seaweed.GroupOfPack(p.id))[:3]
+	for _, s := range kept {
+		storetest.Must(t, j.inspect(ctx, s))
+	}
+	if j.trim(ctx, view, view.servers, kept) {
+		t.Error("repair sees nothing left to do")
+	}
+	p.mustHaveVersion(1000, spare)
+}
+
+func TestForgedCopiesOfAnObjectDisplaceNoTrueOne(t *testing.T) {
+	if knownbug.Open(t, "NEW-123") {
+		return
+	}
+	p, spare := newOneSpare(t)
+	p.id = store.Object{Kind: store.KindSnapshot, Number: 1}.ID()
+	p.putVersion(1001, p.staying...)
+	p.putVersion(1000, spare)
+	p.repair(func(int) {})
+	p.mustHaveVersion(1000, spare)
+}
