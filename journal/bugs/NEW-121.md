@@ -28,3 +28,4 @@ Each scrub of a hopeless pack reads its copies once more, and computes up to 1,0
 
 A second engineer found no way to lose a damaged copy before a good one is synced. A put adds a needle and leaves the old one, and `TestDamagedCopiesStayUntilAGoodOneIsStored` fails without the guard against an erasure.
 A hopeless pack that is also out of place, or short of a copy, pays the cost above at every review, and not only at every scrub.
+That test failed once on an overloaded machine, because it gave repair two minutes to go over a large pack several times. It now calls repair itself, twice, and makes the same checks.

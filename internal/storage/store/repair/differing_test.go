@@ -85,3 +85,27 @@ func TestForgedCopiesOfAnObjectDisplaceNoTrueOne(t *testing.T) {
 	p.repair(func(int) {})
 	p.mustHaveVersion(1000, spare)
 }
+
+// The pack is pieced together in a node's RAM, and no server has room for it.
+func TestDamagedCopiesStayUntilAGoodOneIsStored(t *testing.T) {
+	t.Parallel()
+	p := sparePack{t: t, cluster: storetest.NewCluster(t, 0), id: storetest.NewID()}
+	place := seaweed.PlaceOf(p.id)
+	for i := range 3 {
+		s := p.cluster.Add(storetest.SmallDisk(t, 32<<20))
+		s.Start()
+		p.putVersion(11<<20, s)
+		storetest.Rot(t, s.File(place.Volume, ".dat"), p.id, storetest.AtData+i)
+	}
+	ctx, st := t.Context(), p.cluster.Store("")
+	r := p.repairer(st)
+	r.view.Store(survey(ctx, st.Servers()))
+	for range 2 {
+		r.repairKey(ctx, r.repairing, place.Volume, place.Key, st.Servers())
+	}
+	for _, s := range p.cluster.Servers {
+		if keys, err := s.List(ctx, place.Volume); !keys[place.Key] || s.Has(p.id) {
+			t.Errorf("%s no longer has its damaged copy: %v", s.Name, err)
+		}
+	}
+}

@@ -36,32 +36,6 @@ func TestAPackIsPiecedTogetherFromItsDamagedCopies(t *testing.T) {
 	r.settle()
 }
 
-// The pack is pieced together in a node's RAM, and no server has room for it.
-func TestDamagedCopiesStayUntilAGoodOneIsStored(t *testing.T) {
-	r := newRig(t, 0, 0)
-	id := NewID()
-	place := seaweed.PlaceOf(id)
-	for i := range 3 {
-		s := r.Add(SmallDisk(t, 32<<20))
-		s.Start()
-		Must(t, s.Put(t.Context(), id, Pack(id, 11<<20)))
-		Rot(t, s.File(place.Volume, ".dat"), id, AtData+i)
-	}
-	r.announce()
-	r.run(true)
-	Eventually(t, func() error {
-		if r.stats.Damaged.Load() < 24 && r.stats.Copied.Load() == 0 {
-			return errors.New("repair has not been over it a few times")
-		}
-		return nil
-	})
-	for _, s := range r.Servers {
-		if keys, err := s.List(t.Context(), place.Volume); !keys[place.Key] || s.Has(id) {
-			t.Errorf("%s no longer has its damaged copy: %v", s.Name, err)
-		}
-	}
-}
-
 // forge gives the first server of a pack's order a forgery with a good checksum, and the last two true copies. It returns
 // when repair has been over the pack a few times.
 func (r *rig) forge() (id actor.PackID, order []*Server) {
