@@ -24,3 +24,7 @@ It makes the state that a failed sync leaves by changing the disk's image under 
 ## Cost
 
 A start reads each index from the disk twice. That is 16 bytes a pack.
+
+## Review
+
+A second engineer read the fix, and ran the store's tests. It drops no confirmed row, since a put is confirmed only after its row has been synced, and the unsynced rows of deletions are written out first.

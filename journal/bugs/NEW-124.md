@@ -24,4 +24,9 @@ and room that its deletions free goes the same way. Nothing is lost meanwhile, a
 
 ## Cost
 
-None.
+While it runs, a vacuum may use root's blocks, which other programs may be counting on.
+
+## Review
+
+A second engineer ran `TestFullDisk` and the four `full-*` scenarios, which passed. Ext4's count of free blocks includes up to 16 MiB that not even root may use.
+So a vacuum can begin and then find no room. That is an error like any other, and leaves its volume as it was.
