@@ -24,3 +24,13 @@ The test's node then stays short of its cgroup's limit, so the test often passes
 ## Cost
 
 None beyond that of KNO-4.
+
+## Review
+
+A second engineer tried six other loads, once each, to make the test show the bug again. None deadlocked, so the test is unchanged, and may pass.
+
+- One guest kept 600 or 750 MiB and wrote large files. Both runs took the machine to its limit of 1,280 MiB, and went on.
+- One guest that kept nothing, two that kept 350 MiB each, and the test's four on a node of 1,280 MiB stayed short of the limit.
+- With a machine no larger than `--node-memory`, a guest was ended for lack of memory.
+
+That does not close the bug. A guest that is larger than the bound still reaches the limit, and nothing keeps the node from reclaiming there.

@@ -54,7 +54,7 @@ They were unloaded 14 times, twice in the middle of a request, and every byte wa
     go test ./internal/sandbox/gvisor -run TestMemorySurvivesUnloading
 
 The script of RUN-1 took 163 s at a load of 100. It sleeps for 90 s of those. Each wake on the full node took about 1.2 s, of which half a second is the wait before others make way.
-At a load of 330 on 32 cores such a wake took about 3.4 s, which brings the script near its limit of 300 s.
+At a load of 330 on 32 cores such a wake took about 3.4 s, which would bring the script near its limit of 300 s. That run took 218 s, at loads of 160 to 350.
 
 These waits remain. We found them by reading, and have not run them.
 
