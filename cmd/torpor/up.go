@@ -17,6 +17,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/internal/daemon"
+	"github.com/torpor-dev/torpor/internal/registry/server"
 )
 
 func init() { register("", upCommand) }
@@ -36,6 +37,7 @@ that you leave out then keeps its last value.`,
 		Args: takes(0),
 	}
 	cfg := localcluster.Config{Clean: daemon.Clean, CatchUp: catchUp, Log: newLog(), Flags: map[string]string{}}
+	cfg.Stranded = server.AwaitsReadmission
 	var node daemon.Config
 	flags := cmd.Flags()
 	flags.StringVar(&cfg.Dir, "dir", "", "`folder` for all of the cluster's data")

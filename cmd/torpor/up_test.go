@@ -177,3 +177,20 @@ func TestUpWithoutPrivilegeSaysSo(t *testing.T) {
 		t.Errorf("got %v and %q", err, out)
 	}
 }
+
+// The node's lease may lapse, but nobody takes its actor over, so it can be saved once its link is back.
+func TestAStopReconnectsNodesThatWereLeftCutOff(t *testing.T) {
+	t.Parallel()
+	options := localcluster.Options{Dir: t.TempDir(), Nodes: 2, Netns: true, Args: []string{"--checkpoint-every=1h"}}
+	r := launch(t, options)
+	info := r.Info()
+	sh := clientOf(info)
+	sh.newActor(t)
+	sh.counts(t, 1)
+	for _, p := range info.Role(localcluster.RoleNode) {
+		rig.Check(t, exec.Command("ip", "-netns", p.Netns, "link", "set", "dev", "eth0", "down").Run())
+	}
+	rig.Check(t, r.Stop())
+	wantNothingLeft(t, options.Dir, info)
+	clientOf(launch(t, options).Info()).counts(t, 2)
+}

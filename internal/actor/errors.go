@@ -71,6 +71,8 @@ var (
 	ErrDamaged = errors.New("stored data is damaged")
 	// ErrChangesDamaged comes with ErrDamaged if the bytes are changes that no checkpoint has, and so no copy can come back.
 	ErrChangesDamaged = errors.New("unsaved changes are lost")
+	// ErrSaveRefused means that a sandbox would not save its guest's memory. The guest's files can still be saved.
+	ErrSaveRefused = errors.New("the sandbox refused")
 	// ErrPackNotFound means that every place that could hold a pack says that it does not.
 	ErrPackNotFound = errors.New("pack not found")
 )

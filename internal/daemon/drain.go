@@ -25,6 +25,7 @@ const (
 	// Requests and streams in progress get this long to end, while other nodes can take over.
 	drainGrace = 30 * time.Second
 	// Outbound calls in progress get this long, while other nodes can take over. The models' SDKs wait as long for an answer.
+	// So does a request that has not begun its response, if its client still waits.
 	callGrace = 10 * time.Minute
 	// Streams and calls that are still open then get this much longer.
 	requestGrace = 5 * time.Second
@@ -160,25 +161,34 @@ func (d *daemon) stop(gently bool) error {
 		d.awaitWhileRelieved(callGrace, func() bool {
 			load, _ := d.node.Load(d.lifetime)
 			if time.Since(began) > drainGrace {
-				return !d.node.Calling()
+				return !d.node.Calling() && !d.node.Awaited()
 			}
 			return load.Left == 0 && d.listener.Empty()
 		})
 	}
 	saving, giveUp := context.WithCancel(d.lifetime)
 	defer giveUp()
+	lost := make(chan error, 1)
 	go func() {
-		d.awaitSaves(saving)
+		lost <- d.awaitSaves(saving)
 		giveUp()
 	}()
-	return d.node.Close(saving, requestGrace)
+	err := d.node.Close(saving, requestGrace)
+	giveUp()
+	return errors.Join(err, <-lost)
 }
 
 // awaitSaves returns when ctx ends, or when the node has had nothing that it could save for closeGrace.
-// Meanwhile it says in the log what the stop waits for.
-func (d *daemon) awaitSaves(ctx context.Context) {
+// Meanwhile it says in the log what the stop waits for. Its error names the actors that it has found to be unsaveable.
+func (d *daemon) awaitSaves(ctx context.Context) (lost error) {
 	const looks = 12
-	for idle := 0; idle < looks && wait.Sleep(ctx, d.closeGrace/looks) == nil; {
+	// An unsaveable actor gets so many looks, in which a client can still reboot it.
+	const unsaveableLooks = 3
+	every := d.closeGrace / looks
+	for look, idle := 1, 0; idle < looks && wait.Sleep(ctx, every) == nil; look++ {
+		if look >= unsaveableLooks {
+			lost = errors.Join(lost, d.node.GiveUpUnsaveable((unsaveableLooks-1)*every))
+		}
 		held, why := d.node.Held()
 		if held == 0 || d.ownRegistryStopped.Load() {
 			idle++
@@ -187,6 +197,7 @@ func (d *daemon) awaitSaves(ctx context.Context) {
 		idle = 0
 		d.Log.Warn("the stop waits until every actor is saved: SIGKILL would lose their unsaved work", "actors", held, "one", why)
 	}
+	return lost
 }
 
 // awaitWhileRelieved waits until done returns true or the limit has passed. It returns false as soon as no other node serves,

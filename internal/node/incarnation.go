@@ -46,6 +46,7 @@ type incarnation struct {
 	exchanges map[*exchange]struct{}
 	doubt     doubt
 	inCall    bool // inCall is set while the guest has an outbound connection in use.
+	unsaved   bool // unsaved is rec.Unsaved, for other goroutines.
 	// abandonedFrom is when a request came whose response has since been broken off from outside. followCallsLocked clears it.
 	abandonedFrom time.Time
 	committed     actor.Record  // committed is rec as of the latest commit. Until the first, it is the record before the activation.

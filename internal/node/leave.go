@@ -13,8 +13,8 @@ const (
 	flushFor = time.Second
 	// closeGateWait is how long after its deadline a shutdown waits for an answer that is at the gate.
 	closeGateWait = 30 * time.Second
-	// abandonedWait is how long after its deadline a shutdown waits for the response to a request whose client has gone.
-	abandonedWait = 30 * time.Second
+	// responseWait is how long after its deadline a shutdown waits for a response to begin. A guest that hangs must not hold it up for long.
+	responseWait = 30 * time.Second
 )
 
 var errPutToSleep = errors.New("the actor was put to sleep")
@@ -70,12 +70,8 @@ func (x *exchange) sparedLocked(v view) bool {
 // awaitedByShutdown reports whether a shutdown still waits for a request that has not begun its response.
 // If that were cut, the guest would finish it after its next wake, and the timers in its answer would go nowhere.
 func (x *exchange) awaitedByShutdown(v view) bool {
-	if x.Header.Get(peer.HeaderTimer) != "" { // A timer's call is made again.
-		return false
-	}
-	if !v.ReachedOrSetAlarm(v.closeDeadline.Add(abandonedWait)) {
-		return true
-	}
-	v.ReachedOrSetAlarm(v.Now.Add(time.Second)) // Nothing tells the actor when a client goes.
-	return x.ctx.Err() == nil
+	return !x.isTimerCall() && !v.ReachedOrSetAlarm(v.closeDeadline.Add(responseWait))
 }
+
+// isTimerCall reports whether the request is a timer's call. A shutdown need not wait for one, since it is made again.
+func (x *exchange) isTimerCall() bool { return x.Header.Get(peer.HeaderTimer) != "" }

@@ -58,6 +58,8 @@ type localActor struct {
 	published      *incarnation            // published is inc for other goroutines, once inc has an instance.
 	endIncarnation context.CancelCauseFunc // endIncarnation ends the latest incarnation. It is nil if there has been none.
 	lastFence      actor.Fence             // lastFence is the fence of that incarnation.
+	// unsaveableSince is when saves began to fail because of the actor itself. It is zero unless saveErr is such a failure.
+	unsaveableSince time.Time
 
 	// The remaining fields belong to the goroutine of run.
 	instance   Instance

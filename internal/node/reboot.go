@@ -139,6 +139,7 @@ func (rb *reboot) halt() {
 	inc := a.inc
 	a.node.mu.Lock()
 	inc.holdUntil = time.Time{}
+	a.unsaveableSince = time.Time{} // The files alone may be saveable.
 	for x := range inc.exchanges {
 		x.cancel(errRebooted)
 	}

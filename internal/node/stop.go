@@ -1,8 +1,11 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
 )
 
 // This file has what a node's stop needs besides Drain and Close.
@@ -26,19 +29,56 @@ func (n *Node) Calling() bool {
 	return false
 }
 
-// Held returns how many actors would lose work if the node ended now. why names one of them, and says what keeps it.
+// Awaited reports whether any client still waits for a guest to begin its response.
+func (n *Node) Awaited() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, a := range n.actors {
+		if a.published == nil {
+			continue
+		}
+		for x := range a.published.exchanges {
+			if x.working && x.began.IsZero() && x.ctx.Err() == nil && !x.isTimerCall() {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// GiveUpUnsaveable crashes the actors whose saves have been failing for a while because of the actor itself: its sandbox refuses them,
+// or its last checkpoint is damaged. A stop has frozen their guests, so more waiting would change nothing. It returns an error for each.
+//
+// It does not reboot them. That would keep their newest files, but lose the memory in a checkpoint that clients know to be saved.
+func (n *Node) GiveUpUnsaveable(atLeast time.Duration) (lost error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, a := range n.actors {
+		inc := a.published
+		if inc == nil || inc.ctx.Err() != nil || a.unsaveableSince.IsZero() || time.Since(a.unsaveableSince) < atLeast {
+			continue
+		}
+		inc.end(a.saveErr)
+		lost = errors.Join(lost, fmt.Errorf("%s could not be saved, and will resume from its last checkpoint: %w", a.id, a.saveErr))
+	}
+	return lost
+}
+
+// Held returns how many actors would lose acknowledged work if the node ended now. why names one of them, and says what keeps it.
 func (n *Node) Held() (count int, why string) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, a := range n.actors {
 		inc := a.published
-		if inc == nil || inc.ctx.Err() != nil {
+		if inc == nil || inc.ctx.Err() != nil || !inc.unsaved {
 			continue
 		}
 		count++
 		switch {
 		case inc.awaitingResponse:
 			why = fmt.Sprintf("%s has a request that has not begun its response", a.id)
+		case !a.unsaveableSince.IsZero():
+			why = fmt.Sprintf("%s will soon be rolled back: %v. %s", a.id, a.saveErr, actor.RebootAdvice(a.id))
 		case a.saveErr != nil:
 			why = fmt.Sprintf("the last save of %s failed: %v", a.id, a.saveErr)
 		case why == "":

@@ -18,6 +18,11 @@ func (a *localActor) noteSave(err error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	a.saveErr = err
+	if errors.Is(err, actor.ErrSaveRefused) || errors.Is(err, actor.ErrDamaged) {
+		a.unsaveableSince = cmp.Or(a.unsaveableSince, time.Now())
+	} else {
+		a.unsaveableSince = time.Time{}
+	}
 	delete(n.refused, a.uid)
 	if refusal, ok := errors.AsType[*actor.StoreError](err); ok {
 		a.saveErr = refusal // The rest of the error names only packs.

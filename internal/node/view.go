@@ -64,6 +64,7 @@ func (a *localActor) observeLocked() view {
 		v.limits = a.limits[0]
 	}
 	if a.inc != nil {
+		a.inc.unsaved = a.inc.rec.Unsaved
 		a.followCallsLocked(v.Facts)
 		v.Calls = a.inc.calls
 		v.Background = a.backgroundLocked()

@@ -3,9 +3,13 @@ package router
 import (
 	"context"
 	"net/http"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/nodetest"
 	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/test/knownbug"
@@ -29,6 +33,56 @@ func TestAStopWaitsForARequestThatHasNotBegunItsResponse(t *testing.T) {
 	close(g.proceed)
 	g.want(<-slow, "1")
 	g.want(<-closed, "")
+}
+
+func TestAStopEndsThoughAClientWaitsForAGuestThatHangs(t *testing.T) {
+	t.Parallel()
+	g := newRig(t, 1, 1)
+	a := g.create("a")
+	g.start(0, call(a, "1", "/block"))
+	g.await(g.nodes[0].Awaited)
+	// The deadline is so far past that the wait for the response is over too.
+	g.check(g.nodes[0].Close(t.Context(), -time.Minute))
+	if rec := g.record(a); rec.Held() || rec.Rollbacks > 0 || rec.Head.Epoch == 0 {
+		t.Errorf("the actor was not saved: %+v", rec)
+	}
+}
+
+// refusing is a guest whose sandbox refuses every save.
+type refusing struct{ node.Instance }
+
+func (refusing) Cut() (node.Cut, error) { return nil, actor.ErrSaveRefused }
+
+func TestAStopGivesUpOnlyAnActorThatWaitingCannotSave(t *testing.T) {
+	t.Parallel()
+	var refuses atomic.Bool
+	g := newRig(t, 1, 2, func(cfg *node.Config) {
+		cfg.Runtime = altered{cfg.Runtime, func(g node.Instance) (node.Instance, error) {
+			if refuses.Load() {
+				return refusing{g}, nil
+			}
+			return g, nil
+		}}
+	})
+	g.runtime.Full.Store(true)
+	defer g.runtime.Full.Store(false)
+	kept, lost := g.create("kept"), g.create("lost")
+	g.want(g.do(0, call(kept, "1", "/")), "1")
+	refuses.Store(true)
+	g.want(g.do(0, call(lost, "1", "/")), "1")
+	n := g.nodes[0]
+	closed := g.closeNode()
+	g.await(func() bool { return n.GiveUpUnsaveable(0) != nil })
+	g.await(func() bool {
+		held, why := n.Held()
+		return held == 1 && strings.Contains(why, "full")
+	})
+	g.check(n.GiveUpUnsaveable(0))
+	g.runtime.Full.Store(false)
+	g.want(<-closed, "")
+	if k, l := g.record(kept).Rollbacks, g.record(lost).Rollbacks; k != 0 || l != 1 {
+		t.Errorf("the actors have %d and %d rollbacks, want 0 and 1", k, l)
+	}
 }
 
 func TestAStopWaitsForAnOutboundCallPastItsDrainsDeadline(t *testing.T) {

@@ -12,8 +12,8 @@ A stop cut every request after 5 s, or 35 s if other nodes served, and saved it 
 
 A stop waits for a request that has not begun its response, as a drain does (`awaitedByShutdown` in `internal/node/leave.go`). A timer's call is still cut, since it is made again.
 
-If the request's client has gone, the stop waits only 30 s longer than before. Otherwise one guest that hangs would keep every stop waiting for `--max-busy`, an hour, with nobody to call that off.
-Such a request, like one that outlasts `--max-busy`, can still lose its timer. That is [NEW-132](NEW-132.md).
+It waits 30 s longer than before, or 10 minutes if other nodes serve and the client still waits. Otherwise one guest that hangs would keep a stop waiting for `--max-busy`, an hour.
+A slower request can still lose its timer. That is [NEW-132](NEW-132.md).
 
 ## Test
 
@@ -22,4 +22,9 @@ Such a request, like one that outlasts `--max-busy`, can still lose its timer. T
 
 ## Cost
 
-A stop takes as long as the slowest request whose client waits.
+A guest that hangs in a request makes a cluster's stop take 35 s, and one node's up to 10 minutes.
+
+## Review
+
+The fix at first waited for as long as the client did, so a guest that hung held a cluster's stop up for an hour. [NEW-195](NEW-195.md) bounded that.
+The system test fails with the programs from before the fix.

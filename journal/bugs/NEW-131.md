@@ -25,3 +25,7 @@ It has a node and a stand-in guest. No test sends the signal itself during so lo
 ## Cost
 
 A stop can take 10 minutes, also for a connection that only looks as if it were in use.
+
+## Review
+
+When the whole cluster stops, a long call holds the stop up for 5 s, as before. The 10 minutes end as soon as no other node serves.

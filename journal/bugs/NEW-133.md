@@ -26,5 +26,11 @@ The first replaces `TestAGuestThatCannotBeSavedCrashesInTheEnd`, which demanded 
 
 ## Cost
 
-If the cause never passes, the actor no longer recovers by itself. It holds its RAM, and keeps its node from [stopping](NEW-130.md), until somebody reboots or deletes it.
+If the cause never passes, the actor no longer recovers by itself. It holds its RAM until somebody reboots or deletes it, or its node [stops](NEW-195.md).
 `torpor_actors_save_overdue` counts it. If the damage is in the index of its files or in its ledger, a reboot cannot be saved either.
+
+## Review
+
+Such an actor kept its node from ever stopping, which [NEW-195](NEW-195.md) mends. The new gVisor test fails at the 300th save without the fix, and now also checks the kind of error.
+The test that it replaces demanded a crash so that the actor would stop acknowledging work. The hold on an overdue actor's requests does that now.
+`TestASaveThatMeetsDamageEndsTheIncarnation` has all its assertions, and still catches the planted bug `damaged-save-is-tried-for-ever`.

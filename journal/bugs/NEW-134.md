@@ -21,3 +21,7 @@ If the actor has a checkpoint, the router also has every node drop it from RAM. 
 ## Cost
 
 The deletion of an actor that has a checkpoint sends one message to each node.
+
+## Review
+
+The test fails without the fix. The message names the actor's UID, so it cannot touch a newer actor with the same id.

@@ -31,3 +31,9 @@ by a pause and by a fork. Its stand-in has gained the new question.
 
 Each freeze, and each cut of a guest that is awake, makes one more call to the sentry. A guest that closes its port on purpose has one checkpoint, pause or fork put off by 5 s.
 Actors that still run on an older sandbox build are not checked.
+
+## Review
+
+Real guests closed their port for good, or closed and reopened it with periods from 25 ms to 5 s. Every pause and durable request succeeded within 7 s, and every idle guest fell asleep.
+A doubt cannot be renewed without end, because the next one needs the port to be seen open again, and a freeze that sees it open goes ahead. A pause whose `Torpor-Wait` is under 5 s can be refused.
+The rewritten test fails without the fix, and is stricter than the first, since it also demands that a guest which lives on is saved. The gVisor test fails on a build without the patch.

@@ -23,3 +23,7 @@ A snapshot and a warm template record the figure. A router checks against it for
 ## Cost
 
 A stored template has one more field. One that was made earlier lacks it, and is not checked.
+
+## Review
+
+The test of a warm template fails with the programs from before the fix. We found no way round the check.

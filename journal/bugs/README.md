@@ -55,9 +55,10 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-13](NEW-13.md): A guest could redirect its caller's API key to any host.
 - [NEW-130](NEW-130.md): An orderly stop on a full or absent store lost acknowledged work.
 - [NEW-131](NEW-131.md): SIGTERM cut an outbound call after 30 s.
-- [NEW-132](NEW-132.md): A stop loses the timer of a very slow request whose client has gone.
+- [NEW-132](NEW-132.md): A stop loses the timer of a very slow request.
 - [NEW-133](NEW-133.md): An actor whose saves kept failing was crashed, and lost acknowledged work.
 - [NEW-134](NEW-134.md): A deleted actor's memory stayed in another node's RAM.
+- [NEW-195](NEW-195.md): A stop that waiting could not help never ended.
 - [NEW-14](NEW-14.md): A quote of a secret that stalls for a second gives the guest its first part.
 - [NEW-15](NEW-15.md): A stranger's large heads had a bystander's signed URLs cut off.
 - [NEW-170](NEW-170.md): Before Linux 6.10, a sentry that was taken over could make a thread of the node wait for good.
@@ -110,7 +111,6 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-162](NEW-162.md): Three failures of E2B's API whose causes were not proved.
 - [NEW-90](NEW-90.md): A router whose clock is more than a day slow accepts a revoked token that has expired.
 - [NEW-91](NEW-91.md): With two machines, or five store servers, an old registry could pass a node's check.
-- [NEW-92](NEW-92.md): A new actor of a snapshot or a warm template takes a limit below what its /dev/shm holds.
 - [NEW-100](NEW-100.md): Actors that took turns in RAM took their node past its bound.
 - [NEW-101](NEW-101.md): A node could stay over its bound for as long as its actors were busy.
 - [NEW-205](NEW-205.md): A drain or a stop could deadlock two actors that took turns in RAM.

@@ -226,7 +226,7 @@ var bugs = []bug{
 		test:   "TestAGuestThatHungUpIsSavedOnlyOnceItListensAgain",
 		in:     "probe",
 		sound:  `case listens || inc.doubt.outlived():`,
-		broken: `case true:`,
+		broken: `case listens || true:`,
 	},
 	{
 		promise: 1, name: "durable-replay-does-not-wait",

@@ -16,11 +16,16 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-const netnsDir = "/run/netns"
+const (
+	netnsDir = "/run/netns"
+	// reachTimeout is how long one namespace may take to connect to another. The kernel answers that, however busy the process is.
+	reachTimeout = time.Second
+)
 
 // subnet is the /24 of a cluster whose processes have network namespaces. Each has
 // an eth0 on one bridge, where the host is at .1. Every name derives from the subnet.
@@ -175,10 +180,7 @@ func (l layout) removeNetwork(dir string) error {
 		return err
 	}
 	defer unlock()
-	if _, err := net.InterfaceByName(s.bridge()); err != nil {
-		return nil
-	}
-	if out, err := ip("", "link", "show", "dev", s.bridge()); err != nil || !bytes.Contains(out, []byte(bridgeAlias(dir))) {
+	if ours, err := l.ownsNetwork(dir); !ours {
 		return err
 	}
 	var commands []string
@@ -191,6 +193,79 @@ func (l layout) removeNetwork(dir string) error {
 		}
 	}
 	return ipBatch("", append(commands, "link delete dev "+s.bridge())...)
+}
+
+// ownsNetwork reports whether the subnet's bridge exists, and is that of the cluster in dir.
+func (l layout) ownsNetwork(dir string) (bool, error) {
+	if !l.Subnet.IsValid() {
+		return false, nil
+	}
+	if _, err := net.InterfaceByName(l.Subnet.bridge()); err != nil {
+		return false, nil
+	}
+	out, err := ip("", "link", "show", "dev", l.Subnet.bridge())
+	return bytes.Contains(out, []byte(bridgeAlias(dir))), err
+}
+
+// reconnect undoes the usual ways of cutting a process off. It touches only the process's own namespace and link,
+// and does no harm to a sound one. Most of its commands fail, because there is nothing to undo or the tool is not installed.
+func (s subnet) reconnect(m slot) {
+	host := fmt.Sprintf("link set dev %s master %s up\n", s.veth(m), s.bridge())
+	_, _ = ip(host, "-batch", "-")
+	inside := "link set dev eth0 up\nneigh flush dev eth0 nud permanent\n" +
+		"route flush type blackhole\nroute flush type unreachable\nroute flush type prohibit\n"
+	_, _ = ip(inside, "-netns", s.namespace(m), "-force", "-batch", "-")
+	const unshape = "qdisc delete dev %[1]s root\nqdisc delete dev %[1]s ingress\n"
+	tc := exec.Command("tc", "-force", "-batch", "-")
+	tc.Stdin = strings.NewReader(fmt.Sprintf(unshape, s.veth(m)))
+	_ = tc.Run()
+	_, _ = ip(fmt.Sprintf(unshape, "eth0"), "netns", "exec", s.namespace(m), "tc", "-force", "-batch", "-")
+	_, _ = ip("", "netns", "exec", s.namespace(m), "nft", "flush", "ruleset")
+}
+
+// cutOffFrom reports whether p's namespace has no way to another process's port. A refusal shows that there is one.
+func (p Process) cutOffFrom(other Process) bool {
+	if p.Netns == "" {
+		return false
+	}
+	cutOff := make(chan bool)
+	go func() {
+		err := inNetns(p.Netns, func() error {
+			conn, err := net.DialTimeout("tcp", other.Addr, reachTimeout)
+			if err == nil {
+				conn.Close()
+			}
+			return err
+		})
+		_, dialed := errors.AsType[*net.OpError](err)
+		cutOff <- dialed && !errors.Is(err, unix.ECONNREFUSED)
+	}()
+	return <-cutOff
+}
+
+// inNetns calls fn on a thread that is in a named network namespace.
+//
+// Preconditions: the goroutine ends after this call, since its thread may be left in that namespace.
+func inNetns(name string, fn func() error) error {
+	runtime.LockOSThread()
+	home, err := os.Open("/proc/thread-self/ns/net")
+	if err != nil {
+		return err
+	}
+	defer home.Close()
+	there, err := os.Open(filepath.Join(netnsDir, name))
+	if err != nil {
+		return err
+	}
+	defer there.Close()
+	if err := unix.Setns(int(there.Fd()), unix.CLONE_NEWNET); err != nil {
+		return err
+	}
+	err = fn()
+	if unix.Setns(int(home.Fd()), unix.CLONE_NEWNET) == nil {
+		runtime.UnlockOSThread()
+	}
+	return err
 }
 
 // ipBatch runs several ip commands in a namespace, or on the host if namespace is empty.

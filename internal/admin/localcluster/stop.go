@@ -16,8 +16,10 @@ import (
 const (
 	// nodeStopTimeout is ample time for a node to take the last checkpoint of every actor, if nothing is wrong.
 	nodeStopTimeout = 3 * time.Minute
-	// stopNoticeEvery is how often the log names a node that has not stopped yet.
-	stopNoticeEvery = 20 * time.Second
+	// lookEvery is how often a stop looks at the nodes that have not ended yet.
+	lookEvery = 5 * time.Second
+	// patientLooks is how many looks come between two lines in the log, and how many in a row must find that a node can never save.
+	patientLooks = 4
 	// The registry and the store have synced all that they acknowledged, so killing them loses nothing.
 	serverStopTimeout = 10 * time.Second
 	// A process that outlives SIGKILL for this long is taken to be stuck in the kernel.
@@ -26,16 +28,20 @@ const (
 
 // stop ends every process and cleans up. Nodes go first, since their last checkpoints need the rest.
 func (r *run) stop() error {
+	r.clearTheWay()
+	nodesErr := r.stopNodes()
+	isServer := func(p Process) bool { return p.Role != RoleNode }
+	serversErr := r.forEachInParallel(isServer, r.stopServer)
+	return errors.Join(nodesErr, serversErr, r.layout.removeNetwork(r.Dir))
+}
+
+// clearTheWay thaws every process, and restarts the servers without which nothing can be saved.
+func (r *run) clearTheWay() {
 	for _, p := range r.processes {
 		r.signal(p, syscall.SIGCONT)
 	}
 	r.restartIfNeeded(RoleRegistry, registryMembers/2+1)
 	r.restartIfNeeded(RoleStore, minStores-1)
-	isNode := func(p Process) bool { return p.Role == RoleNode }
-	isServer := func(p Process) bool { return p.Role != RoleNode }
-	nodesErr := r.forEachInParallel(isNode, r.stopNode)
-	serversErr := r.forEachInParallel(isServer, r.stopServer)
-	return errors.Join(nodesErr, serversErr, r.layout.removeNetwork(r.Dir))
 }
 
 // stopServer stops a store server or a registry member.
@@ -52,7 +58,7 @@ func (r *run) stopServer(p Process) error {
 // restartIfNeeded restarts a role's dead processes, if live nodes could not save their actors without them.
 func (r *run) restartIfNeeded(role string, needed int) {
 	info := Info{Processes: r.processes}
-	dead := slices.DeleteFunc(info.Role(role), Process.Alive)
+	dead := slices.DeleteFunc(info.Role(role), func(p Process) bool { return !r.hasEnded(p) })
 	alive := len(info.Role(role)) - len(dead)
 	anyNodeAlive := slices.ContainsFunc(info.Role(RoleNode), Process.Alive)
 	if alive >= needed || !anyNodeAlive {
@@ -81,38 +87,118 @@ func (r *run) forEachInParallel(match func(Process) bool, do func(Process) error
 	return errors.Join(errs...)
 }
 
-// stopNode stops a node, and removes whatever it has left behind.
-func (r *run) stopNode(p Process) (err error) {
-	c := r.children[p.Name]
-	startedHere := c != nil && !c.hasExited()
-	if !r.awaitNodeStop(p) {
-		err = fmt.Errorf("%s did not stop within %s, so its actors will resume from their last checkpoints: see %s",
-			p.Name, nodeStopTimeout, p.Log())
-		if killErr := r.kill(p); killErr != nil {
-			return errors.Join(err, killErr)
-		}
-	} else if startedHere && c.failed() {
-		err = fmt.Errorf("%s did not stop cleanly. %s ends:\n%s", p.Name, p.Log(), tail(p.Log()))
+// stoppingNode is a node that has been told to stop.
+type stoppingNode struct {
+	Process
+	startedHere bool  // startedHere is set if it was a live child of this run's when the stop began.
+	hopeless    int   // hopeless counts the looks in a row that have found that it can never save.
+	err         error // err says why it was killed.
+}
+
+// stopNodes stops every node, and removes whatever they have left behind.
+//
+// A node has the only copy of its actors' unsaved work, so it is waited for without limit, and whatever may be in its way is removed.
+// It is killed only if it can never save, or if the cluster is disposable.
+func (r *run) stopNodes() error {
+	nodes := map[string]*stoppingNode{}
+	for _, p := range (Info{Processes: r.processes}).Role(RoleNode) {
+		c := r.children[p.Name]
+		nodes[p.Name] = &stoppingNode{Process: p, startedHere: c != nil && !c.hasExited()}
 	}
-	if _, statErr := os.Stat(p.Dir); statErr == nil {
-		if cleanErr := r.Clean(p.Dir); cleanErr != nil {
-			err = errors.Join(err, fmt.Errorf("clean up after %s: %w", p.Name, cleanErr))
+	isNode := func(p Process) bool { return p.Role == RoleNode }
+	awaited := func(p Process) bool { return isNode(p) && nodes[p.Name].err == nil && !r.hasEnded(p) }
+	began := time.Now()
+	for look := 1; ; look++ {
+		_ = r.forEachInParallel(awaited, func(p Process) error {
+			r.signalAndWait(p, syscall.SIGTERM, lookEvery)
+			return nil
+		})
+		if !slices.ContainsFunc(r.processes, awaited) {
+			break
+		}
+		r.clearTheWay()
+		r.reconnect()
+		if look%patientLooks == 0 { // A server that runs may yet be full, or have lost its disk.
+			r.restartIfNeeded(RoleRegistry, registryMembers)
+			r.restartIfNeeded(RoleStore, r.layout.Stores)
+		}
+		_ = r.forEachInParallel(awaited, func(p Process) error {
+			r.lookAt(nodes[p.Name], look, time.Since(began))
+			return nil
+		})
+	}
+	return r.forEachInParallel(isNode, func(p Process) error { return r.cleanUpAfter(nodes[p.Name]) })
+}
+
+// lookAt kills a node that is not worth waiting for.
+func (r *run) lookAt(n *stoppingNode, look int, waited time.Duration) {
+	why := r.whyHopeless(n.Process)
+	n.hopeless++
+	if why == nil {
+		n.hopeless = 0
+	}
+	switch {
+	case n.hopeless >= patientLooks:
+		n.err = fmt.Errorf("%s could not save, because %w", n.Name, why)
+	case r.Disposable && waited > nodeStopTimeout:
+		n.err = fmt.Errorf("%s did not stop within %s", n.Name, nodeStopTimeout)
+	case look%patientLooks == 0:
+		r.Log.Warn("waiting for a node to save its actors: its log says why, and SIGKILL to it would lose their unsaved work",
+			"process", n.Name, "pid", n.livePID(), "log", n.Log())
+	}
+	if n.err != nil {
+		n.err = errors.Join(fmt.Errorf("%w, so its actors will resume from their last checkpoints: see %s", n.err, n.Log()), r.kill(n.Process))
+	}
+}
+
+// whyHopeless says why the registry will commit nothing more of a node's, although all has been done for it. Otherwise it returns nil.
+func (r *run) whyHopeless(node Process) error {
+	members := Info{Processes: r.processes}.Role(RoleRegistry)
+	stranded, cutOff := 0, 0
+	for _, m := range members {
+		if r.Stranded != nil && r.Stranded(m.Dir) {
+			stranded++
+		}
+		if node.cutOffFrom(m) {
+			cutOff++
+		}
+	}
+	switch {
+	case stranded > len(members)/2:
+		return ErrNoQuorum
+	case cutOff > len(members)/2:
+		return errors.New("it is cut off from the registry")
+	}
+	return nil
+}
+
+// cleanUpAfter removes what a node has left behind, and returns what went wrong in its stop.
+func (r *run) cleanUpAfter(n *stoppingNode) error {
+	err := n.err
+	if err != nil && !r.hasEnded(n.Process) {
+		return err
+	}
+	if err == nil && n.startedHere && r.children[n.Name].failed() {
+		err = fmt.Errorf("%s did not stop cleanly. %s ends:\n%s", n.Name, n.Log(), tail(n.Log()))
+	}
+	if _, statErr := os.Stat(n.Dir); statErr == nil {
+		if cleanErr := r.Clean(n.Dir); cleanErr != nil {
+			err = errors.Join(err, fmt.Errorf("clean up after %s: %w", n.Name, cleanErr))
 		}
 	}
 	return err
 }
 
-// awaitNodeStop tells a node to stop, and reports whether it did. Only a disposable cluster gives up,
-// since the node has the only copy of its actors' unsaved work.
-func (r *run) awaitNodeStop(p Process) bool {
-	if r.Disposable {
-		return r.signalAndWait(p, syscall.SIGTERM, nodeStopTimeout)
+// reconnect mends every process's link. Whoever has cut one off for a drill need not undo that before a stop.
+func (r *run) reconnect() {
+	if ours, _ := r.layout.ownsNetwork(r.Dir); !ours {
+		return
 	}
-	for !r.signalAndWait(p, syscall.SIGTERM, stopNoticeEvery) {
-		r.Log.Warn("waiting for a node to save its actors: its log says why, and SIGKILL to it would lose their unsaved work",
-			"process", p.Name, "pid", p.livePID(), "log", p.Log())
+	var wg sync.WaitGroup
+	for _, m := range r.layout.slots() {
+		wg.Go(func() { r.layout.Subnet.reconnect(m) })
 	}
-	return true
+	wg.Wait()
 }
 
 func (r *run) kill(p Process) error {
@@ -126,7 +212,6 @@ func (r *run) kill(p Process) error {
 func (r *run) signalAndWait(p Process, sig os.Signal, timeout time.Duration) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	c := r.children[p.Name]
 	var sent time.Time
 	return poll(ctx, func() (bool, error) {
 		// The signal is repeated, because a process that is just starting loses a signal when it calls exec.
@@ -134,8 +219,13 @@ func (r *run) signalAndWait(p Process, sig os.Signal, timeout time.Duration) boo
 			sent = time.Now()
 			r.signal(p, sig)
 		}
-		return !p.Alive() && (c == nil || c.hasExited()), nil
+		return r.hasEnded(p), nil
 	}) == nil
+}
+
+func (r *run) hasEnded(p Process) bool {
+	c := r.children[p.Name]
+	return !p.Alive() && (c == nil || c.hasExited())
 }
 
 // signal signals p. It also reaches a child whose folder, and so whose lock, has been deleted while it ran.

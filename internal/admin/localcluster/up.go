@@ -32,6 +32,8 @@ type Config struct {
 	Clean func(nodeDir string) error // Clean removes what a killed node left behind.
 	Ready func(Info)                 // Ready is called once the cluster serves.
 	Log   *slog.Logger
+	// Stranded reports whether the registry member in a folder has lost its log, and waits for the others to readmit it.
+	Stranded func(memberDir string) bool
 	// CatchUp rebuilds the registry if it is old or empty. It is called once the members and the store serve, before any node starts.
 	// Its error may be ErrNoQuorum.
 	CatchUp func(context.Context, Config, *trust.Keys, []Process) error

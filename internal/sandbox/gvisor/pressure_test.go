@@ -1,6 +1,7 @@
 package gvisor
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strconv"
@@ -10,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/internal/actor"
 )
 
 // The guest has the only copy of its unsaved work, and whatever keeps it from being saved may pass.
@@ -17,7 +20,7 @@ func TestAGuestOutlivesSavesThatItsSandboxRefuses(t *testing.T) {
 	g := newRig(t).boot()
 	check(t, unix.Prlimit(g.sentry.pid, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: 3, Max: 3}, nil))
 	for try := range 310 {
-		if _, err := g.Save(nil); err == nil || g.Err() != nil {
+		if _, err := g.Save(nil); !errors.Is(err, actor.ErrSaveRefused) || g.Err() != nil {
 			t.Fatalf("save %d gave %v, and the guest's error is %v", try, err, g.Err())
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
 	"github.com/torpor-dev/torpor/internal/sandbox/pager"
 )
@@ -99,9 +100,17 @@ func (s *Sandbox) Save(alongside func() error) (kernel []byte, err error) {
 	}
 	s.sentry.reserveDescriptors(false)
 	defer s.sentry.reserveDescriptors(true)
-	pageMap, err := s.pager.Save(func() error { return s.callLocked("Save", nil, file) }, alongside)
+	var refused error
+	pageMap, err := s.pager.Save(func() error {
+		refused = s.callLocked("Save", nil, file)
+		return refused
+	}, alongside)
 	if err == nil {
-		kernel, err = joinState(pageMap, file, s.ceiling.Load())
+		kernel, refused = joinState(pageMap, file, s.ceiling.Load())
+		err = refused
+	}
+	if err != nil && refused != nil {
+		err = fmt.Errorf("%w: %w", actor.ErrSaveRefused, err)
 	}
 	// The kernel may have killed one process and left the rest. That is a crash, and no state to keep.
 	if errors.Is(err, pager.ErrOverLimit) || s.group.OOMKilled() {
