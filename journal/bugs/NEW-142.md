@@ -20,3 +20,7 @@ That line no longer counts as an answer. If the router is 60 ms late with it, th
 ## Cost
 
 It is that of REQ-17. A router that keeps up counts such a request from its last byte. To give it its place with its head always would let any client hold up the router at will.
+
+## Review
+
+Both tests fail without the fix. A slow handler also earned a reservation, which [NEW-216](NEW-216.md) now keeps in proportion.

@@ -20,5 +20,9 @@ it counts from when its client had to stop, and later requests wait for the rest
 
 ## Cost
 
-Each read of a request costs one more system call. After a router has fallen behind, one slow upload can hold its other requests up for a second.
+Each read of a request costs one more system call. After a router has fallen behind, one slow upload can hold its other requests up for four times as long, up to a second.
 A client that needs longer than that for the rest loses the place, and counts from its last byte like any slow upload. So does one whose router is slow to read, but never by 60 ms at a time.
+
+## Review
+
+The order held, and the tests fail without the reservation. But a short delay could buy a whole second of everybody's time. That is [NEW-216](NEW-216.md), and is mended.

@@ -170,16 +170,19 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		s.e2b.ServeHTTP(w, r)
 		return
 	}
+	// The next three need no token, so nothing that their clients do may hold up the others.
 	if r.URL.Path == "/healthz" {
+		listener.ConnOf(r).Pass()
 		_, _ = io.WriteString(w, "ok\n")
 		return
 	}
 	if r.URL.Path == "/readyz" {
+		listener.ConnOf(r).Pass()
 		s.report(w, s.ready(w))
 		return
 	}
 	if dashboard.Handles(r) {
-		listener.ConnOf(r).Pass() // Otherwise a client that does not read could hold up the others.
+		listener.ConnOf(r).Pass()
 		dashboard.Serve(w, r)
 		return
 	}

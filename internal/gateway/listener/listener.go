@@ -61,6 +61,7 @@ type Listener struct {
 
 	// Only tests change these from the constants.
 	maxBlocking, maxReserved time.Duration
+	reserveFactor            int64
 
 	unread *unreadSockets
 	idle   idleConns
@@ -102,13 +103,14 @@ func Listen(ctx context.Context, addr string, s *http.Server) (*Listener, error)
 		return nil, errors.Join(err, dupFile.Close(), tcp.Close())
 	}
 	l := &Listener{
-		TCPListener:  tcp,
-		IdleMemory:   256 << 20,
-		StallTimeout: time.Minute,
-		maxBlocking:  maxBlocking,
-		maxReserved:  maxReserved,
-		unread:       unread,
-		dupFile:      dupFile,
+		TCPListener:   tcp,
+		IdleMemory:    256 << 20,
+		StallTimeout:  time.Minute,
+		maxBlocking:   maxBlocking,
+		maxReserved:   maxReserved,
+		reserveFactor: reserveFactor,
+		unread:        unread,
+		dupFile:       dupFile,
 	}
 	l.acceptQueue, _ = dupFile.SyscallConn() // It fails only for a nil receiver.
 	// Without SO_OOBINLINE, a client could send an urgent byte that is counted and never read, and so hold up all the

@@ -10,7 +10,8 @@ import (
 // itself keep that byte from coming: its socket is full, or it has not said "100 Continue". Such a request gets a
 // reservation, and counts from when its client had to stop. Later requests then wait for the rest of it.
 //
-// A router that keeps up gives no reservation, so a client cannot get one at will.
+// A client may be able to make the router a little late with its own request, as by calling a sandbox that is paused.
+// So the wait is in proportion to how late the router was, and a short delay never becomes a long one for everybody.
 
 // These values are judgements.
 const (
@@ -20,11 +21,15 @@ const (
 	lateRead = OrderGap - 2*kernelTick
 	// maxReserved is how long later requests wait in all for the client of a request that has a reservation.
 	maxReserved = time.Second
+	// reserveFactor also bounds that wait, as a multiple of the time for which the router left the client waiting.
+	reserveFactor = 4
 )
 
 // reservation is a request's place in the order, from before all of it had come.
 type reservation struct {
 	arrived moment
+	// late is the longest time for which the router has left the client waiting.
+	late atomic.Int64
 	// waited is how long sweeps have seen the server wait for the client. Only sweeps touch it.
 	waited  time.Duration
 	expired atomic.Bool
@@ -33,14 +38,20 @@ type reservation struct {
 // reserveIfLate gives the request a reservation, if the router has left it waiting with at least minUnread bytes unread.
 // It must come before the read or the write that lets the client go on.
 func (c *Conn) reserveIfLate(minUnread uint64) {
-	if c.passed.Load() || c.reserved.Load() != nil {
+	r := c.reserved.Load()
+	if c.passed.Load() || r != nil && r.expired.Load() {
 		return
 	}
 	info, at := c.socket.info()
 	arrived := max(momentBefore(at, info.Last_data_recv), c.lastAnswerEnd.Load())
-	if info.Bytes_received >= c.socket.read.Load()+minUnread && at-arrived >= moment(lateRead) {
-		c.reserved.Store(&reservation{arrived: arrived})
+	if info.Bytes_received < c.socket.read.Load()+minUnread || at-arrived < moment(lateRead) {
+		return
 	}
+	if r == nil {
+		r = &reservation{arrived: arrived}
+	}
+	r.late.Store(max(r.late.Load(), at-arrived))
+	c.reserved.Store(r)
 }
 
 // reservation returns the request's reservation, or nil if it has none in force.
@@ -68,7 +79,8 @@ func (c *Conn) awaitsRest(elapsed time.Duration) (arrived moment, waits bool) {
 		return 0, false
 	}
 	r.waited += elapsed
-	if r.waited >= c.listener.maxReserved || !c.handled.Load() { // Anybody can send half of a large head.
+	limit := min(c.listener.maxReserved, time.Duration(c.listener.reserveFactor*r.late.Load()))
+	if r.waited >= limit || !c.handled.Load() { // Anybody can send half of a large head.
 		r.expired.Store(true)
 		return 0, false
 	}

@@ -30,10 +30,16 @@ func (g *rig) awaitContinue(c net.Conn) {
 	}
 }
 
+// awaitRestForEver keeps a reservation from running out on a slow machine.
+func (g *rig) awaitRestForEver() {
+	g.listener.maxReserved = time.Hour
+	g.listener.reserveFactor = 1 << 20
+}
+
 func TestALargeBodyKeepsItsPlaceAtAFrozenServer(t *testing.T) {
 	t.Parallel()
 	g := newRig(t)
-	g.listener.maxReserved = time.Hour
+	g.awaitRestForEver()
 	const size = 1 << 20
 	first := g.send(g.dial(), post("/", size, "")+strings.Repeat("x", 2*fullSocket))
 	second := g.send(g.dial(), get("/"))
@@ -47,7 +53,7 @@ func TestALargeBodyKeepsItsPlaceAtAFrozenServer(t *testing.T) {
 func TestARequestThatExpectsContinueKeepsItsPlaceAtAFrozenServer(t *testing.T) {
 	t.Parallel()
 	g := newRig(t)
-	g.listener.maxReserved = time.Hour
+	g.awaitRestForEver()
 	first := g.send(g.dial(), post("/", 2, expectContinue))
 	second := g.send(g.dial(), get("/"))
 	go g.server.Serve(g.listener)
@@ -83,6 +89,17 @@ func TestAClientThatDoesNotSendTheRestLosesItsPlace(t *testing.T) {
 	g.want(g.send(large, "x"), 2)
 	g.awaitContinue(asking)
 	g.want(g.send(asking, "hi"), 3)
+}
+
+// The client never sends its body. Only the shortness of the router's delay ends the reservation here.
+func TestAShortDelayGivesAShortReservation(t *testing.T) {
+	t.Parallel()
+	g := newRig(t)
+	g.listener.maxReserved = time.Hour
+	asking := g.send(g.dial(), post("/", 2, expectContinue))
+	go g.server.Serve(g.listener)
+	g.awaitContinue(asking)
+	g.want(g.send(g.dial(), get("/")), 1)
 }
 
 // The first request has its place, and is slow to answer. The one that was sent behind it arrived well before the third.
