@@ -79,3 +79,16 @@ func TestARefusedMoveLeavesTheHoldInForce(t *testing.T) {
 		}
 	}
 }
+
+// The node's timer for a hold that it could not hand over would be due 10 s after the stop.
+func TestAStopOfTheWholeClusterEndsAHold(t *testing.T) {
+	t.Parallel()
+	r := ownCluster(t, localcluster.Options{Nodes: 1, Workers: 1})
+	a := r.actor(t, probe)
+	a.call("/hold?header=Torpor-Keep-Awake:1h").ok()
+	rig.Check(t, r.Stop())
+	rig.Check(t, r.Launch())
+	a.connect()
+	time.Sleep(15 * time.Second)
+	rig.Equal(t, "the state", a.status().State, "asleep")
+}

@@ -15,6 +15,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/router"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
@@ -120,12 +121,16 @@ func (d *daemon) join(ctx context.Context) error {
 	return err
 }
 
-// handOver is a method of its own because the node, which calls it, is made before the router.
+// handOver has an actor go on with its hold on another node. When the whole cluster stops, the hold ends instead.
 func (d *daemon) handOver(ctx context.Context, rec actor.Record) error {
-	return d.router.HandOver(ctx, rec)
+	err := d.router.HandOver(ctx, rec)
+	if errors.Is(err, router.ErrLastNode) && d.stopping.Load() {
+		return d.router.EndHold(ctx, rec)
+	}
+	return err
 }
 
-// comeBack is a method of its own for the same reason.
+// comeBack is a method of its own because the node, which calls it, is made before the router.
 func (d *daemon) comeBack(ctx context.Context, rec actor.Record, limit time.Time) error {
 	return d.router.ComeBack(ctx, rec, limit)
 }

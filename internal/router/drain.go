@@ -16,13 +16,16 @@ import (
 const (
 	// handOverWait is how long an actor that is handed over may wait for a worker on another node.
 	handOverWait = time.Minute
+	// endHoldWait is how long a stop waits for the registry to end a hold. The actor is saved by then.
+	endHoldWait = 30 * time.Second
 	// An actor that has gone to sleep to make room is left there for comeBackAfter.
 	comeBackAfter = 10 * time.Second
 	// comeBackWait is how long each try to resume it lasts. That is short, since its clients' requests queue behind the try.
 	comeBackWait = 2 * time.Second
 )
 
-var errLastNode = errors.New("no other node serves")
+// ErrLastNode means that an actor could not be handed over, because there is nowhere for it to go.
+var ErrLastNode = errors.New("no other node serves")
 
 // Relieved reports whether any node but the named one takes new actors.
 func (r *Router) Relieved(name string) bool {
@@ -67,7 +70,7 @@ func (r *Router) Load(ctx context.Context, name string) (NodeLoad, error) {
 	}
 }
 
-// HandOver resumes, on another node, an actor that this node has released while the actor had a hold.
+// HandOver resumes, on another node, an actor that this node has released while the actor had a hold. The error may be ErrLastNode.
 func (r *Router) HandOver(ctx context.Context, rec actor.Record) error {
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
@@ -78,7 +81,7 @@ func (r *Router) HandOver(ctx context.Context, rec actor.Record) error {
 				break
 			}
 		}
-		giveUp(errLastNode)
+		giveUp(ErrLastNode)
 	}()
 	return r.resumeForHold(ctx, rec)
 }
@@ -99,6 +102,21 @@ func (r *Router) resumeForHold(ctx context.Context, rec actor.Record) (err error
 		_ = wait.Sleep(ctx, pollEvery)
 	}
 	return err
+}
+
+// EndHold ends the hold in the record of an actor that this node has released, unless another node has woken the actor.
+func (r *Router) EndHold(ctx context.Context, released actor.Record) error {
+	ctx, cancel := context.WithTimeout(ctx, endHoldWait)
+	defer cancel()
+	for {
+		rec, err := r.Lookup(ctx, released.ID)
+		if err != nil || rec.UID != released.UID || rec.Held() || rec.Hold != released.Hold {
+			return err
+		}
+		if _, _, err := r.cfg.Registry.Apply(ctx, ownership.StayAsleep(rec)); !errors.Is(err, actor.ErrFenced) {
+			return err
+		}
+	}
 }
 
 // afterFailedMove resumes an actor that a move has put to sleep in the middle of its hold, and has not woken again.

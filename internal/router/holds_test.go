@@ -98,3 +98,46 @@ func TestAnActorWhoseMoveIsRefusedGoesOnWithItsHold(t *testing.T) {
 	g.meddle.Store(nil)
 	g.wantHold(id)
 }
+
+// wantNoHold checks that nothing wakes an actor for a hold, and that its next wake has none.
+func (g *rig) wantNoHold(released actor.Record) {
+	g.Helper()
+	before := g.record(released.ID)
+	g.check(g.routers[0].HandOver(g.Context(), released))
+	if now := g.record(released.ID); now.Fence != before.Fence || !now.Hold.IsZero() {
+		g.Fatalf("the hold has not ended: %+v", now)
+	}
+}
+
+func TestWhatEndsTheHoldInARecord(t *testing.T) {
+	t.Parallel()
+	for name, end := range map[string]func(*rig, actor.Record){
+		"a reboot": func(g *rig, rec actor.Record) { g.want(g.do(1, reboot(rec.ID, "r")), "") },
+		"a crash": func(g *rig, rec actor.Record) {
+			g.wantError(g.do(1, call(rec.ID, "2", "/crash")), actor.Interrupted)
+			g.await(func() bool { return !g.record(rec.ID).Held() })
+		},
+		"a deletion": func(g *rig, rec actor.Record) {
+			g.check(g.routers[1].Delete(g.Context(), rec.ID))
+			g.create(rec.ID)
+		},
+		"a stop of the cluster": func(g *rig, rec actor.Record) { g.check(g.routers[0].EndHold(g.Context(), rec)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g, rec := releasedByADrain(t)
+			end(g, rec)
+			g.wantNoHold(rec)
+		})
+	}
+}
+
+func TestAForkLeavesTheHoldWithItsSource(t *testing.T) {
+	g, rec := releasedByADrain(t)
+	_, err := g.fork(1, rec.ID, "f")
+	g.check(err)
+	if fork := g.record("f"); !fork.Hold.IsZero() || len(g.timers("f")) != 0 {
+		t.Errorf("the fork would be woken with no request: %+v", fork)
+	}
+	g.check(g.routers[0].HandOver(t.Context(), rec))
+	g.wantHold(rec.ID)
+}

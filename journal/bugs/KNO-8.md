@@ -20,3 +20,7 @@ The hold is in the record: see [REQ-2](REQ-2.md). A router whose move fails resu
 ## Cost
 
 The actor still sleeps while the move waits. After a minute its timer may wake it elsewhere, and a move that is still waiting then pauses it again.
+
+## Review
+
+It held. Its unit test fails if the router does not resume the actor after the refusal.

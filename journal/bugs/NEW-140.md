@@ -20,3 +20,7 @@ The hold is in the record, and the actor has a timer from before its release. Se
 ## Cost
 
 After such a death the actor sleeps for about 10 s, and that time counts against its hold.
+
+## Review
+
+It held. Its tests fail if a wake does not take up the hold in the record.

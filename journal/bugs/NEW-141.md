@@ -19,3 +19,7 @@ That resume wakes an actor only while its record has a hold, and a pause clears 
 ## Cost
 
 It costs nothing more.
+
+## Review
+
+It held. Its test fails if the drain's resume does not look at the record's hold.

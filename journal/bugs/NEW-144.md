@@ -21,3 +21,7 @@ A slot now bounds only the wakes. A timer that has taken 250 ms gives its slot u
 A timer that is slow costs a read of the registry every 250 ms until its actor is awake.
 
 Timers still fire in the order of their times, about a thousand a second on a node at most, and the slots are not shared out among tokens. While 256 timers wait for workers, later ones wait too, even those that need none.
+
+## Review
+
+It held, and its test hangs without the fix. A slot is free once the actor has a holder, which may be before its restore has ended, so the workers bound those restores.

@@ -19,3 +19,7 @@ While 256 or more actors wait for a worker, the changes of those that hold nothi
 ## Cost
 
 An actor that joins so long a line is considered up to 10 ms later.
+
+## Review
+
+It held, and its test fails without the fix.

@@ -19,3 +19,7 @@ The hold is in the record, and the pause clears it there. See [REQ-2](REQ-2.md).
 ## Cost
 
 Such a pause costs one write to the registry.
+
+## Review
+
+It held. E2B's pause, a timeout's pause and the pause for a larger disk all go through the same step of the router.

@@ -19,3 +19,7 @@ Those two kinds have as many places again, which no other request can take. They
 ## Cost
 
 One actor's queue at a router can hold 2,048 requests, if half of them are of those kinds.
+
+## Review
+
+It held. Calls cannot take the extra places, and the token's share of the router's memory still bounds them.

@@ -28,4 +28,9 @@ The record has a new optional part, and the protocol between nodes is now v4. Ea
 
 The record has the end of the hold as a time of day, where the message had a duration. So if two nodes' clocks disagree, a hold that moves is longer or shorter by that much, though never longer than `--max-busy`.
 
-A hold now also outlasts a stop of the whole cluster. If it has not run out by the next start, the actor is woken with no request.
+## Review
+
+The fix let a hold outlast a stop of the whole cluster, against the documents. That is [NEW-215](NEW-215.md), and is mended.
+
+A hold in the record was tried against a reboot, a crash, a fork, and a deletion followed by a new actor of the same id: see `TestWhatEndsTheHoldInARecord` and `TestAForkLeavesTheHoldWithItsSource`. It held.
+A rebuild, a snapshot and E2B's pause were only read. The timer `come-back` does not count against a guest's 64 timers, and a client cannot delete it, because both rules look only at a guest's own timers.
