@@ -92,7 +92,9 @@ func (a *localActor) measureFloor(s *schedule.State) {
 // expectLocked adds to a report for the scheduler the RAM that the actor is likely to grow to.
 func (a *localActor) expectLocked(s *schedule.State) {
 	n := a.node
-	if a.running() && !a.lastWake.unused && !a.inc.awaitingResponse {
+	// A guest may be put to sleep before any report has shown it running after its first request. Its size then replaces the guess.
+	firstSight := a.frozen && a.inc != nil && !a.inc.halted && s.Rung == schedule.Frozen && !n.sizes.Knows(a.uid)
+	if (a.running() || firstSight) && !a.lastWake.unused && !a.inc.awaitingResponse {
 		n.sizes.Observe(a.uid, a.template, max(s.Bytes, a.memory.beforeAside))
 	}
 	mayGrow := a.growth.MayGrow(*s, a.awake() && s.Rung == schedule.Frozen, time.Now())

@@ -137,6 +137,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-145](NEW-145.md): Refusals came late when thousands of requests waited at one node.
 - [NEW-215](NEW-215.md): After a stop of the whole cluster, an actor with a hold woke with no request.
 - [NEW-216](NEW-216.md): A client could turn a short delay of its own request into a second for everybody.
+- [NEW-217](NEW-217.md): A guest that went to sleep right after its first request was never measured.
 - [OPS-1](OPS-1.md): A node that started before its disk was mounted overwrote what was on that disk.
 - [OPS-2](OPS-2.md): One start on an old copy of the store destroyed the newer data in the real store.
 - [OPS-3](OPS-3.md): A change of secret on a copy of the store threw away the only secret of the real one.
