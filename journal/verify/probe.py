@@ -461,6 +461,25 @@ def outages(c):
         claim("and nothing is lost", all(r.status == 200 and r.h["rollbacks"] == 0 for r in after), after)
 
 
+def bounded_wait_for_the_store(c):
+    """The store in `outages` is back before a delivered request's time is over, so that cannot show that the time is bounded."""
+    a = c.actor("plain")
+    a.call("/?hold=1m")
+    stores, out = [p["pid"] for p in c.processes() if p["role"] == "store"], []
+    for pid in stores:
+        os.kill(pid, signal.SIGSTOP)
+    time.sleep(0.5)
+    asking = spawn(lambda: out.extend(a.call(Torpor_Wait="2s", Idempotency_Key=key) for key in ("first", "second")))
+    asking.join(25)
+    for pid in stores:
+        os.kill(pid, signal.SIGCONT)
+    asking.join()
+    first, second = out
+    claim("while the store stays away, a request ends with an error within 15 s", first.error in ("unconfirmed", "not_delivered") and first.took < 15, first)
+    claim("and the next is refused on time, with the cause", second.error == "not_delivered" and second.took < 3 and "store" in second.json()["detail"], second)
+    claim("and nothing is lost", (r := a.post("/pause", Torpor_Wait="30s")).status == 200 and r.h["rollbacks"] == 0, r)
+
+
 def egress_after_a_cut(c):
     own = sh("hostname", "-I").stdout.split()[0]
     w = Witness(own)
@@ -690,7 +709,7 @@ def capped_storm(c):
 
 PARTS = {
     "one": ([], [readme, edges, egress, unreadable, stock_servers, no_length, crash_loop, streams_across_a_kill, stop_and_return]),
-    "three": (["--nodes", "3", "--workers", "3"], [slow_clients, outages, stop_with_a_frozen_node]),
+    "three": (["--nodes", "3", "--workers", "3"], [slow_clients, outages, bounded_wait_for_the_store, stop_with_a_frozen_node]),
     "four": (["--nodes", "4", "--workers", "2", "--netns"], [edges, egress, egress_after_a_cut, streams_across_a_kill, cut_off, warm_under_faults, stop_and_return]),
     "crashes": ([], [many_crashes]),
     "disks": (["--nodes", "3", "--workers", "2"], [frozen_router, old_registry_disk, rebuild_by_command, rebuild_at_start, bulk]),
