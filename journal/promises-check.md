@@ -9,6 +9,8 @@ Every run is here, the failures too. No run was repeated to get a pass.
     sudo test/promises/check/run.py --seed 70202
     sudo journal/verify/check.sh
 
+[A second check](#the-second-check-after-the-later-fixes) follows this one.
+
 No run was of the last commit. The three seeds broke promises 112 and 144, and under a load of 500 promise 52.
 
 Every node, member and store server was its own process. The machine had 32 cores, and other tests ran on it throughout.
@@ -83,3 +85,74 @@ These ran on 912a0c3 at loads of 100 to 520, to see that the scripts work in a n
 | `features gentle` | It passed, with 8,750 calls and 15 faults. |
 | `waiting waiting-gentle` | It **failed** rule W8, which is promise 112: 3 of 448 calls were made twice. That is a new bug, [NEW-70](bugs/NEW-70.md), which a fix had made common. 64d02df fixes it. On 0f291af, at a load of about 300, this part passed, and none of 439 calls was repeated. |
 | `replaced-node-returns`, alone | No rule was broken. The replaced node stopped 0.2 s after its link returned. |
+
+# The second check, after the later fixes
+
+Somebody else, who wrote none of the code, the fixes or the earlier mends, extended the check and ran it. Every run is here, and none was repeated to get a pass.
+Other tests ran on the machine throughout. The store server's program was built from the patches of each run's commit.
+The commits named are those of the product, with the check's own changes on top. No run was of the last commit.
+
+The runs found two bugs: [NEW-181](bugs/NEW-181.md), which is fixed, and [NEW-182](bugs/NEW-182.md), which is open and cost one actor its use.
+No run after the fixes lost saved work, hid a rollback or ran an id twice.
+
+## Seed 80101 on 9517097, with every default round
+
+It **failed**, at a load of 276 that was near 400 for most of the run. It had 80,117 calls, 282 actors and 35 faults, in 1,720 s, among them those of REG-1, REG-2 and REG-3.
+Of 79 rules, 74 held and 5 were broken. The judge noticed all 49 spoilings.
+The run's own judge raised an exception on a deleted actor's timer calls, so its record was judged again once that was mended. The long stop took 135 s here, and not 170 s.
+
+| rule | promises | what the record shows | whose fault |
+|---|---|---|---|
+| `every-actor-wakes-from-the-store`, `guest-whose-server-died-is-not-saved` | 19, 60 | One guest was saved while it died, and crashed at every later wake. The second rule looked only for a 502 at first, and was then taught to see this too. | The system's: NEW-182. |
+| `full-store-recovers` | 186 | One of eight durable requests was refused for the whole two minutes. | The load's. Saves went on 14 s after the deletions, and that actor made about 20 checkpoints in the two minutes. It is the most popular one, and each refusal named its queue or the lack of a worker. |
+| `turns-go-on-and-repeat-no-call` | 111, 112 | One turn of 46 had not ended when its client gave up, 20 s after a move. It ended 0.3 s later, and repeated no call. | Most likely the load's. The turn met a move and then a drain, and once took 14 s from one call to the next. |
+| `no-byte-is-lost-or-repeated` | 146 | One command of 404 was ended by its own alarm of 150 s. No byte was wrong. | Most likely the load's. One node of four was out, and the sandbox slept three times for 20 s or more, as one does that gives way. Whether the new bounds on RAM make that more common was not measured. |
+
+## Seed 80202 on 0bbf400, with nine chosen rounds
+
+No rule was broken, at a load of 287. It had 30,416 calls, 128 actors and 11 faults, in 642 s. It counts as **failed**, since the choice of rounds left 5 rules not exercised, and 3 spoilers with no case.
+It played `drain`, `kill-node`, `lost-registry-while-the-store-is-away`, `old-registry-under-a-frozen-node`, `old-registry-and-a-late-store`,
+`rebuild-beside-old-stores`, `long-stop-while-the-store-is-away`, `store-is-put-back` and `replaced-node-returns`.
+
+## Seed 80404 on ff15209, with three chosen rounds
+
+This was for the fix of NEW-181, and played `holds-on-the-move`, `drain` and `kill-node`. It had 3,407 calls and 455 commands and transfers, in 118 s at a load of 207.
+No rule was broken, and no stream ended with the stray field. It counts as **failed**, since 12 rules were not exercised, and 6 spoilers had no case.
+
+## All of `check.sh`, with seed 80303 on 9517097
+
+It **failed, with 53 of its 55 parts passed,** in 1,054 s at loads of 250 to 470. Its data was on a tmpfs. `probe-three`, `tight` and all the scenarios of `torpor verify` passed.
+
+| part | what the record shows | whose fault |
+|---|---|---|
+| `judge-cluster` | P5: "a sound router dropped a call", once in 3,579. The client had the header. The actor's node was cut off 0.4 s after the request was sent, and the body was broken off 5 s later. | The judge's. Promise 58 asks for just that, and this judge takes any broken body for a dropped call. It was not changed, so it can fail so again. |
+| `judge-gentle` | R2: rule K1 had 191 cases, where 500 are wanted. No promise was broken. | Most likely the load's. It failed in the same way in the first check, so no whole run of `check.sh` has passed this part since the fixes. |
+
+## Trials of the new rounds
+
+Seed 80001 played the six new rounds and one old one on 1d1dda9, **before** the fixes that they are for, at loads of 100 to 230. It was ended by hand after its last round.
+
+| rule | what the record shows | whose fault |
+|---|---|---|
+| `old-store-confirms-nothing` | Three creations got 201 on the old store. The cluster then refused its real store, which also broke `service-returns` and one last audit. | NEW-41, as it should. |
+| `hold-goes-on` | An actor stopped ticking after a move that was refused. | Most likely KNO-8, as it should. |
+| `every-actor-wakes-from-the-store` | A guest whose server had died crashed at every wake. | NEW-20, as it should. |
+| `moves-end-no-command` | 7 of 281 streams ended with a stray field. | The system's: NEW-181, which a fix had caused. |
+| `store-is-repaired` | The templates' packs had two copies after `rebuild-without-a-store`. | Most likely the load's. It seems that one run of `store check` began just after the loss, and used up the 90 s. The next check passed. |
+| `actors-exist-until-deleted`, `deleted-is-gone`, `the-check-itself-ran` | The last listing was missing. | The ending by hand. |
+
+`stop-keeps-unsaved-work` held there, though NEW-130 was not fixed: 135 s was less than the old limit of 150 s. The round now lasts 170 s, and has not been seen to fail on the old code.
+`probe.py three` was also tried alone, before the fixes to holds and saves. None of its 46 claims failed.
+
+## The second reading of changed checks
+
+| change | verdict |
+|---|---|
+| Each change is made once while the store is away. | **It convicted less.** No repeat was made, so a repeat that was wrongly confirmed could not show. Each change is now made twice. |
+| `unconfirmed` counts as a case in order. | It convicts the same records. It only ends "not exercised". |
+| The watcher reads "may end" again. | It is as strict, but for a process that dies in the instant before it is killed. |
+| The spoiler of `repeats-are-told-the-truth` sorts its cases. | It is as strict. The rule is unchanged. |
+| `probe-three` has a new claim for a request while the store is frozen. | It is as strict as promise 52 and the wait for the catalog demand: delivery in time by the guest's clock, no early answer, and a replay. But its store is back after 12 s, so it cannot show that the wait is bounded. `bounded_wait_for_the_store` now does. |
+| The mode `tight` is in `check.sh`. | Its workload and its judge are those of ecc1796. |
+
+The limit on a whole run rose from 25 to 32 minutes, for six more rounds. `deleted-is-gone` now leaves out timers' calls, on which it raised an exception.

@@ -83,7 +83,6 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-221](NEW-221.md): After a save, an open on a FUSE server found its own new file.
 - [NEW-222](NEW-222.md): A save makes an execve or a very long read send its FUSE requests again.
 - [NEW-223](NEW-223.md): A save made an execve on a FUSE server fail with EINTR.
-- [NEW-20](NEW-20.md): A guest whose server dies between two requests can be saved just before it exits.
 - [NEW-20](NEW-20.md): A guest whose server died between two requests was saved just before it exited.
 - [NEW-21](NEW-21.md): Actors under holds can fill a node with their sandboxes, and keep wakes out until the holds end.
 - [NEW-40](NEW-40.md): An idle registry passed the check after a copy of it had worked, and its actors could not be woken.
@@ -228,4 +227,5 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [G4](G4.md): A checkpoint cut calls short, even in a guest that never slept.
 - [NEW-180](NEW-180.md): A test's S3 gateway could choose a port that was taken.
 - [NEW-181](NEW-181.md): A field of the guest agent's own protocol reached E2B's clients.
+- [NEW-182](NEW-182.md): On a swamped machine, a guest whose server has died outlasts its doubt, and is saved as it dies.
 - [NEW-210](NEW-210.md): Repair overwrote an object's three copies with a spare that differed.
