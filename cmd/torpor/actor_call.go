@@ -33,6 +33,8 @@ The command fails if the actor's status is 400 or more.`,
 	headers := flags.StringArrayP("header", "H", nil, "add a header, as `'Name: value'`; may be repeated")
 	include := flags.BoolP("include", "i", false, "print the status and headers first")
 	flags.String("id", "", "the request's id, with which it is safe to run this again (default: a new one)")
+	// --durable keeps a crash from undoing the request. It is off because the answer waits for a checkpoint: about 32 ms in place of
+	// 10, for a small actor on one node. Turn it on for work that must not be lost. See journal/cost-of-fixes.md.
 	flags.Bool("durable", false, "answer only once no crash can undo the request")
 	flags.Uint64("expect-rollbacks", 0, "do not deliver it unless the actor's rollback count is still `N`")
 	flags.Uint16("port", 0, "send it to this `port` of the guest (default: the template's)")

@@ -24,6 +24,8 @@ func actorLogsCommand() *cobra.Command {
 	}
 	follow := cmd.Flags().BoolP("follow", "f", false, "go on until Ctrl-C, or until the actor is deleted")
 	tail := cmd.Flags().IntP("tail", "n", -1, "begin with the last `N` lines; -1 is all that is kept")
+	// --raw gives the guest's exact bytes, with their colours. It is off because a guest could then command the reader's terminal.
+	// Turn it on for a file, or for a guest that you trust. It has no gain to measure. See journal/guest-output.md.
 	raw := cmd.Flags().Bool("raw", false, "pass on control characters, with which the actor can command your terminal")
 	withClient(cmd, func(c *client.Client, args []string) (result, error) {
 		text, err := c.Logs(cmd.Context(), args[0], *tail, *follow)

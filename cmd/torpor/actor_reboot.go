@@ -19,6 +19,8 @@ func actorRebootCommand() *cobra.Command {
 			"Its memory is given up, so this works even if that cannot be restored.",
 		Args: takes(1),
 	}
+	// --rescue reaches the files of an actor whose own command cannot start. It is off because that command then does not run. Turn it
+	// on when a plain reboot fails. It has no gain to measure. See journal/reboot.md.
 	rescue := cmd.Flags().Bool("rescue", false, "start only the guest agent, so that exec and cp can reach the files")
 	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
 		id := args[0]

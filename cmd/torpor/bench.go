@@ -41,6 +41,8 @@ func benchFullCommand() *cobra.Command {
 	})
 	access.readSecret = secretFlag(cmd)
 	f := cmd.Flags()
+	// --peer adds stock gVisor's times to the report. It is off because it needs a second build, and lengthens the run. Turn it on to
+	// see what paging gains. It makes nothing faster. See journal/peer-and-floor.md.
 	f.BoolVar(&withStock, "peer", false, "compare with stock gVisor and whole images; needs make stock")
 	f.IntVar(&w.StockWakes, "peer-wakes", 5, "requests for the peer")
 	f.StringSliceVar(&access.join, "join", nil, "for the floor and the peer on a running cluster: `HOST[:PORT]` of its registry")
@@ -49,6 +51,8 @@ func benchFullCommand() *cobra.Command {
 	f.Float64SliceVar(&w.Scales, "scale", []float64{1},
 		"multiplies each actor's memory and files, but not what a request uses; actors take several in turn")
 	f.Lookup("scale").DefValue = "1"
+	// --scatter and --node each give the guest a harder heap to page in. They are off because most figures are for the plain heap.
+	// Turn one on to judge a change to the pager. They make nothing faster: journal/wakes-from-packs.md has their times.
 	f.BoolVar(&w.Scatter, "scatter", false, "use memory in scattered 4 KiB pages, not 64 KiB runs")
 	f.BoolVar(&w.Node, "node", false, "use a garbage-collected heap of small objects, in Node.js")
 	f.StringSliceVar(&w.Tiers, "tiers", bench.Tiers[:4], "where actors wait between requests: any of "+strings.Join(bench.Tiers, ", "))
@@ -97,10 +101,14 @@ func benchCrowdCommand(kind, short string, perWorker int) func() *cobra.Command 
 			f.Float64Var(&w.Rate, "rate", 0.4, "requests a second for each worker")
 			f.Float64SliceVar(&w.Climb, "climb", nil, "first try each of these `rates`, to find the highest with a p99 under 500 ms")
 			f.DurationVar(&w.Step, "step", time.Minute, "how long each rate of --climb lasts")
+			// --no-hold leaves only the cost of wakes in the figures. It is off because the workload is meant to keep its workers for a while.
+			// Turn it on to find how many wakes a core serves. See journal/small-wakes.md, which has such runs.
 			f.BoolVar(&w.NoHold, "no-hold", false, "do not ask guests to go on computing after their work")
 		}
 		if kind == "storm" {
 			f.Float64Var(&w.StoreRate, "store-rate", 0, "cap what the store's servers send, all together, at this many `MB` a second")
+			// --first-wakes shows a storm with no working sets to prefetch. It is off because such actors are not ordinary ones. Turn it on to
+			// judge that worst case. The figures differed little: see journal/admission.md.
 			f.BoolVar(&w.FirstWakes, "first-wakes", false,
 				"the storm's actors have not woken since they were filled, so little is known of what they touch")
 		}
@@ -132,6 +140,8 @@ func benchCommand(name, short string, nodes, workers int, workload workloadFunc)
 	f.IntVar(&cfg.Workers, "workers", workers, "workers on each node that it starts")
 	f.StringVar(&cfg.Dir, "dir", "", "`folder` for the cluster that it starts, kept with its logs (default: a temporary one)")
 	f.StringVar(&cfg.Rootfs, "rootfs", "", "a `tar` with python3 and node (default: the one from make rootfs)")
+	// --json gives every request's times to a script. It is off because people read the tables. It has no gain to measure. See
+	// journal/measuring.md.
 	f.BoolVar(&asJSON, "json", false, "print JSON, with every request in it")
 	f.StringVar(&html, "html", "", "also write a report with charts to this `file`")
 

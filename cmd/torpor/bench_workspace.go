@@ -28,6 +28,8 @@ func benchWorkspaceCommand() *cobra.Command {
 		"the projects, which actors take in turn: any of "+strings.Join(workspace.Kinds, ", "))
 	f.StringSliceVar(&w.Tiers, "tiers", bench.Tiers[:4], "where one actor of each kind waits between requests")
 	f.IntVar(&w.Wakes, "wakes", 40, "requests for each kind in each tier")
+	// --crowd measures wakes while actors compete for RAM. It is off because the tiers, which show one rung at a time, are the simpler
+	// run. Turn it on to judge the scheduler. It makes nothing faster: journal/crowd.md has its times.
 	f.BoolVar(&w.Crowd, "crowd", false, "in place of the tiers, give many actors the traffic of coding agents, with RAM for half of them")
 	f.IntVar(&w.PerWorker, "per-worker", 27, "actors in the crowd for each worker")
 	f.Float64Var(&w.Rate, "rate", 0.4, "the crowd's requests a second for each worker")

@@ -108,6 +108,8 @@ func buildRetireCommand() *cobra.Command {
 			"and their requests are refused until they are rebooted. One that is running goes on until it sleeps.",
 		Args: takes(1),
 	}
+	// --reboot empties a retired build at once, so that it can be removed. It is off because its actors lose their memory. Turn it on
+	// when the build must go, as for a flaw in its security. Its gain was not measured. See journal/reboot.md.
 	reboot := cmd.Flags().Bool("reboot", false, "also reboot every actor on it, which gives up their memory and keeps their files")
 	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
 		build := args[0]

@@ -91,13 +91,21 @@ func nodeFlags(flags *pflag.FlagSet, cfg *daemon.Config) {
 	flags.DurationVar(&cfg.Lease, "lease", 5*time.Second, "how long a silent node keeps its actors")
 	flags.BoolVar(&cfg.DirectReads, "direct-reads", true, "read the files of a store server on the same machine, rather than ask it")
 	flags.BoolVar(&cfg.ShareTemplates, "share-templates", true, "cache a template's files once for all of a node's actors; see SECURITY.md")
+	// --deny-egress keeps guests from addresses of the cluster that are on no interface. It is empty because a node cannot find those
+	// itself. Set it on a machine behind NAT. It has no gain to measure. See journal/egress.md.
 	flags.StringSliceVar(&cfg.DenyEgress, "deny-egress", nil,
 		"an `ADDRESS[/BITS]` that no wildcard, range or DNS answer may lead guests to, such as one that NAT gives this machine")
+	// --egress-roots lets secrets go to servers that have private certificates. It is empty because each authority in it could pose as
+	// any such server. Set it for a company's own hosts. It has no gain to measure. See journal/secrets.md.
 	flags.StringVar(&cfg.EgressRoots, "egress-roots", "",
 		"a PEM `file` of private authorities to trust, besides this machine's, for the servers that get egress headers")
 	flags.BoolVar(&cfg.E2BBackground, "e2b-background", true, "let new E2B sandboxes go on with their work while no call is open")
+	// --hurry makes a short fault test meet the races of the store's upkeep. It is off because that work then competes with wakes all
+	// the time. Turn it on only in tests. Its gain was not measured: journal/verify.md lists the runs that used it.
 	flags.BoolVar(&cfg.Hurry, "hurry", false, "for fault tests: collect, scrub, vacuum and repair with hardly a rest")
 	flags.MarkHidden("hurry")
+	// --tls-cert hides clients' tokens and data from the network. It is off because it needs a certificate. Turn it on whenever
+	// clients come from another machine, unless a proxy ends TLS. It has no gain to measure. See journal/front-door.md.
 	flags.StringVar(&cfg.TLSCert, "tls-cert", "",
 		"serve HTTPS with the certificate chain in this PEM `file`, which is read again when it changes")
 	flags.StringVar(&cfg.TLSKey, "tls-key", "", "the PEM `file` of its key")

@@ -23,6 +23,8 @@ The node goes on draining if this command is stopped, and stays drained through 
 		Args: takes(1),
 	}
 	streams := cmd.Flags().Duration("streams", 30*time.Second, "how long open streams may go on before they are cut")
+	// --force empties the last node that serves. It is off because no actor can then be woken. Turn it on to bring the whole cluster
+	// to rest. It has no gain to measure. See journal/drain.md.
 	force := cmd.Flags().Bool("force", false, "drain even the last node that serves")
 	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
 		ctx := cmd.Context()

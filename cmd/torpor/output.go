@@ -76,6 +76,8 @@ func (r result) print(cmd *cobra.Command) error {
 }
 
 func jsonFlag(cmd *cobra.Command) {
+	// --json gives a result that a script can rely on. It is off because people read the plain form. It has no gain to measure. See
+	// journal/command-line.md.
 	cmd.Flags().Bool("json", false, "print the result as JSON, and an error too")
 }
 

@@ -55,8 +55,12 @@ down, and try again before you use --accept-loss. docs/registry.md has the detai
 	flags.StringSliceVar(&access.rosterDirs, "servers-from", nil,
 		"the `folder` of any node or member, which has a list of the store servers")
 	addrs := flags.StringSlice("servers", nil, "or else, `HOST[:PORT]` of every store server")
+	// --force rebuilds a registry that seems to lack nothing. It is off because a rebuild interrupts the whole cluster. Turn it on if
+	// the registry is wrong in a way that its revision does not show. Its gain was not measured. See journal/catalog.md.
 	force := flags.Bool("force", false, "rebuild even if the registry has everything that the catalog has")
 	without := flags.StringSlice("without", nil, "go on without the store server of this `NAME` or address, and lose what only it has")
+	// --accept-loss brings back a cluster whose catalog is broken or old. It is off because it can lose confirmed changes. Turn it on
+	// only when what is missing is gone for good. Its gain was not measured. See journal/bugs/REG-3.md and journal/bugs/REG-11.md.
 	acceptLoss := flags.Bool("accept-loss", false,
 		"rebuild from the last sound revision of a broken or old catalog, without any server that is down, and lose what came after")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

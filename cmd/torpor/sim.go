@@ -42,6 +42,8 @@ func simCommand(scenario, short string) func() *cobra.Command {
 		switch scenario {
 		case "storm":
 			f.IntVar(&c.Storm, "storm", c.Storm, "cold actors that wake")
+			// --read-all shows the worst storm, in which the store is the limit. It is off because a request seldom touches all of an actor's
+			// memory. Turn it on to size a store. It gains no speed: journal/simulator.md has its runs, which fetched 6.3 TB.
 			f.BoolVar(&c.ReadAll, "read-all", false, "they go on to read all their memory")
 		case "stall":
 			f.IntVar(&c.Stalled, "stalled", c.Stalled, "machines that stop; at most half of them do")

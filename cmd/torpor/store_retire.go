@@ -29,7 +29,11 @@ func storeRetireCommand() *cobra.Command {
 		Args: takes(1),
 	}
 	access := directAccessFlags(cmd)
+	// --cancel keeps a retiring server, and spares the copying that is left. It is off because it reverses the command. Turn it on
+	// after retiring the wrong server. Its gain was not measured. See journal/repair.md.
 	cancel := cmd.Flags().Bool("cancel", false, "keep a server that has begun to retire")
+	// --accept-loss lets a dead server go without proof that its packs have other copies. It is off because it can drop a last copy.
+	// Turn it on only when that disk is gone for good. Its gain was not measured. See journal/bugs/STO-11.md.
 	acceptLoss := cmd.Flags().Bool("accept-loss", false, "remove a server that is down, though it may have the last copy of a pack")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		ctx := cmd.Context()

@@ -44,7 +44,11 @@ func templateCreateCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&src.Path, "rootfs", "", "a folder or a tar that holds the root file system")
 	flags.StringVar(&src.Image, "image", "", "an OCI image that holds it")
+	// --base spares making a root file system. It is off because --rootfs and --image are the other sources of the files. Turn it on
+	// when the tools of the template base are enough. Its gain was not measured. See journal/base.md.
 	fromBase := flags.Bool("base", false, "use the files of the ready template base, and the agent")
+	// --agent gives exec, shell, cp and E2B's SDK. It is off because a token that can call the actor can then run any command in it.
+	// Turn it on for workspaces. It has no gain to measure. See journal/agent.md.
 	withAgent := flags.Bool("agent", false, "add the guest agent, for exec, shell, cp and E2B's SDK. COMMAND may then be left out")
 	flags.StringArrayVar(&src.Copies, "copy", nil, "add a file or folder, as `SRC:DST`; may be repeated")
 	flags.IntVar(&spec.Port, "port", 8080, "where the guest serves HTTP")
@@ -53,6 +57,9 @@ func templateCreateCommand() *cobra.Command {
 	flags.StringArrayVar(&spec.AllowEgress, "allow-egress", nil,
 		"let the guest reach `HOST[:PORT]`: a name, *.DOMAIN, an address, a range, or * for the public internet; may be repeated")
 	flags.Var((*headerList)(&spec.EgressHeaders), "egress-header", headerUsage)
+	// --warm spares each new actor its boot. For the template base, a first command took 115 ms in place of 136, and with 20 at once
+	// the median fell from 802 ms to 620, and from 669 to 547 in a second pass. It is off because the clones repeat each other's
+	// random numbers. Turn it on for a guest that boots slowly and seeds no generator as it does. See journal/base.md.
 	flags.BoolVar(&spec.Warm, "warm", false,
 		"start actors as clones of the booted memory. They then share the state of the guest's own random generators")
 	flags.Var((*size)(&spec.Memory), "memory", "ceiling on an actor's memory")

@@ -23,7 +23,11 @@ func tokenCreateCommand() *cobra.Command {
 	var scope client.Scope
 	cmd.Flags().StringVar(&scope.Actor, "actor", "", "allow anything to the actor of this `id`")
 	cmd.Flags().StringVar(&scope.Prefix, "prefix", "", "allow anything to the actors whose ids begin with this `text`, such as team-a-")
+	// --read lets a token see the whole cluster's status and metrics. It is off because they tell of all the tenants. Turn it on for
+	// Prometheus or the dashboard. It has no gain to measure. See journal/tokens.md.
 	cmd.Flags().BoolVar(&scope.Read, "read", false, "allow the status and metrics, as for Prometheus or the dashboard")
+	// --admin lets a token do everything. It is off so that no token gets that by omission. Turn it on for an operator. It has no gain
+	// to measure. See journal/tokens.md.
 	cmd.Flags().BoolVar(&scope.Admin, "admin", false, "allow everything")
 	cmd.MarkFlagsMutuallyExclusive("actor", "prefix", "read", "admin")
 	ttl := cmd.Flags().Duration("ttl", 0, "how long it lasts (default: until it is revoked)")

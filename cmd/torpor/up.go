@@ -43,8 +43,12 @@ that you leave out then keeps its last value.`,
 	flags.StringVar(&cfg.Dir, "dir", "", "`folder` for all of the cluster's data")
 	flags.IntVar(&cfg.Nodes, "nodes", 1, "number of nodes")
 	flags.IntVar(&cfg.Port, "port", 7420, "port of the first router, which the others follow; 0 picks free ones")
+	// --netns lets a test cut one process off from the others. It is off because it adds a bridge and namespaces to the machine, which
+	// nothing else needs. Turn it on to try faults of the network. It gains no speed. See journal/one-machine-cluster.md.
 	flags.BoolVar(&cfg.Netns, "netns", false, "give each process its own network namespace")
 	nodeFlags(flags, &node)
+	// --watch-stdin ends the cluster of a test that has died. It is off because a node that is killed loses its unsaved work. Turn it
+	// on only for a cluster whose data is thrown away. Its gain was not measured. See journal/one-machine-cluster.md.
 	watchStdin := flags.Bool("watch-stdin", false, "for tests: stop when standard input closes, and kill a node that is slow to stop")
 	flags.MarkHidden("watch-stdin")
 

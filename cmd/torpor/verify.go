@@ -63,7 +63,11 @@ func verifyCommand() *cobra.Command {
 		Args: cobra.ArbitraryArgs,
 	}
 	config := verifyFlags(cmd, 0, 2*time.Second)
+	// --keep-data leaves each cluster's disks to be examined. It is off because they take much room. Turn it on to look into a
+	// failure. It has no gain to measure. See journal/verify.md.
 	keep := cmd.Flags().Bool("keep-data", false, "keep each cluster's data as well as its logs")
+	// --hurry makes the faults meet the races of the store's upkeep. It is off so that the cluster runs as a real one does. Turn it on
+	// for the scenarios of storage. Its gain was not measured: journal/verify.md lists the runs that used it.
 	hurry := cmd.Flags().Bool("hurry", false, "have the cluster collect, scrub, vacuum and repair with hardly a rest")
 	direct := cmd.Flags().Bool("direct-reads", true, "as for a node; without it, every read goes through a store server and feels its faults")
 	cmd.RunE = func(cmd *cobra.Command, names []string) error {
@@ -117,6 +121,8 @@ func verifyLoadCommand() *cobra.Command {
 	cmd.Flags().StringSliceVar(&target.Routers, "router", nil, "`URL` of a router; give them all")
 	cmd.Flags().StringVar(&target.Witness, "witness", "", "`IP:PORT` of this machine at which the nodes can reach it")
 	cmd.Flags().DurationVar(&target.Skew, "skew", time.Second, "how far the nodes' clocks may be from this machine's")
+	// --harmless and --gentle each make the checker stricter. They are off because a crash may rightly roll an actor back, or fail a
+	// request. Turn them on for faults that should do neither, such as drains. They have no gain to measure. See journal/deploying.md.
 	cmd.Flags().BoolVar(&run.Harmless, "harmless", false, "the faults must roll back no actor")
 	cmd.Flags().BoolVar(&run.Gentle, "gentle", false,
 		"nor fail a request, as befits drains and orderly restarts; adds slow requests to the load")

@@ -14,6 +14,8 @@ import (
 // crashPoint lets a fault test kill the node at an exact step of a save, or of a move between rungs.
 // TORPOR_CRASH_AT=STEP:N does so the Nth time that the node has passed STEP.
 func crashPoint() (passed func(step string), err error) {
+	// This reaches steps that a kill at a random time seldom hits. It is off by default because it crashes the node, so set it only in
+	// tests. Its gain was not measured. See journal/verify.md.
 	setting := os.Getenv("TORPOR_CRASH_AT")
 	if setting == "" {
 		return func(string) {}, nil

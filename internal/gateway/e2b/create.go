@@ -31,6 +31,9 @@ type createJSON struct {
 	Timeout    json.RawMessage
 	Metadata   map[string]string
 	EnvVars    map[string]string
+	// AutoPause keeps a sandbox at its timeout, and AutoResume lets a request wake a paused one. They are off unless the client asks,
+	// as they are at E2B. A client turns them on for work that must outlast the timeout. They have no gain to measure. See
+	// journal/e2b.md.
 	AutoPause  bool
 	AutoResume struct{ Enabled bool }
 	Secure     bool // It is ignored, since every E2B sandbox needs a token.

@@ -36,6 +36,8 @@ var tracer trace.Tracer
 
 // Start turns tracing on, if the OTEL_* variables say so. It comes before any other use of the package.
 func Start(ctx context.Context, node string, log *slog.Logger) (stop func(), err error) {
+	// Tracing shows where a request's time went. It is off by default because it needs a collector, and costs about 35 µs a request.
+	// Turn it on to look into slow wakes. Its gain was not measured. See journal/monitoring.md.
 	kind := os.Getenv("OTEL_TRACES_EXPORTER")
 	if strings.EqualFold(os.Getenv("OTEL_SDK_DISABLED"), "true") || kind == "none" || kind+setting("ENDPOINT") == "" {
 		return func() {}, nil
