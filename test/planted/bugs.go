@@ -225,7 +225,7 @@ var bugs = []bug{
 		step:   "cut: a guest that has hung up is saved only once it listens again",
 		test:   "TestAGuestThatHungUpIsSavedOnlyOnceItListensAgain",
 		in:     "probe",
-		sound:  `case listens || inc.doubt.outlived():`,
+		sound:  `case listens:`,
 		broken: `case listens || true:`,
 	},
 	{
