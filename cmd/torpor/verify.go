@@ -25,7 +25,7 @@ func init() {
 
 // verifyFlags adds the flags that all runs share, and returns a function that completes them.
 func verifyFlags(cmd *cobra.Command, length, checkpointEvery time.Duration) func() (verify.Config, error) {
-	cfg := verify.Config{Log: newLog()}
+	cfg := verify.Config{Log: newLog(), Strict: true}
 	f := cmd.Flags()
 	f.StringVar(&cfg.Dir, "dir", "", "`folder` for the history and the logs (default: a new temporary one)")
 	f.DurationVar(&cfg.For, "for", length, "keep the load and the faults going for at least this long")

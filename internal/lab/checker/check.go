@@ -32,6 +32,8 @@ const (
 	grace = time.Second
 	// transit is how long a running router may take to notice a request, or that its client left.
 	transit = time.Second
+	// orderGap is how far apart two requests must reach a router, for it to keep their order. A run that is not strict allows transit.
+	orderGap = 100 * time.Millisecond
 	// normalDelay is how long a save, or a guest's first step after a wake, may take when nothing is wrong.
 	normalDelay = 10 * time.Second
 	// faultAftermath is how long a fault may be felt after its end.

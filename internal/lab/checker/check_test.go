@@ -68,7 +68,14 @@ var lawful = map[string]func(*story){
 	"a slow answer after a wake that had begun earlier": func(s *story) {
 		s.late(s.call(), 3*time.Second).Held = 3 * time.Second
 	},
-	"a long audit that began in time": func(s *story) { longAudit(s, 20*time.Second) },
+	"a long audit that began in time":             func(s *story) { longAudit(s, 20*time.Second) },
+	"a guest that reads its request just in time": func(s *story) { readLate(s, 900*ms) },
+	"a slow first step, in a run that is not strict": func(s *story) {
+		readLate(s, 3*time.Second)
+		s.Run.Strict = false
+	},
+	"a guest whose node was frozen after the delivery": func(s *story) { readLate(s, 3*time.Second, Fault{Target: "n1", Node: true}) },
+	"a guest that waited for a frozen store server":    func(s *story) { readLate(s, 3*time.Second, Fault{Target: "s1"}) },
 	"a recorder that looks late": func(s *story) {
 		op := s.late(s.refuse("k", "not_delivered"), 3*time.Second)
 		s.Lags = append(s.Lags, Span{op.Sent, op.Ended})
@@ -180,6 +187,13 @@ var planted = []struct {
 		b.Wrote -= 3 * time.Second
 		b.Wait = time.Minute
 	}},
+	{"a router that reorders requests 200 ms apart", ErrOrder, "overtook", func(s *story) {
+		s.Run.Strict = true
+		s.call()
+		b := s.call()
+		b.Sent -= 300 * ms
+		b.Wrote -= 300 * ms
+	}},
 
 	{"a late refusal", ErrHeld, "was answered after", func(s *story) { s.late(s.refuse("k", "not_delivered"), 2*time.Second) }},
 	{"a late doubt", ErrHeld, "was answered after", func(s *story) { s.late(s.refuse("k", "unconfirmed"), 2*time.Second); s.callAs("k") }},
@@ -194,6 +208,17 @@ var planted = []struct {
 		s.late(s.call(), 3*time.Second)
 	}},
 	{"a long audit that began late", ErrHeld, "delivered late", func(s *story) { longAudit(s, 5*time.Second) }},
+	{"a delivery 1.1 s late that Server-Timing hides", ErrHeld, "delivered late", func(s *story) { readLate(s, 1100*ms) }},
+	{"a hidden late delivery after a failover", ErrHeld, "delivered late", func(s *story) {
+		readLate(s, 1100*ms, Fault{Target: "n2", Node: true})
+	}},
+	{"a hidden late delivery after an outage of the registry", ErrHeld, "delivered late", func(s *story) {
+		readLate(s, 1100*ms, Fault{Target: "m1", Registry: true})
+	}},
+	{"a hidden late delivery long after its node's fault", ErrHeld, "delivered late", func(s *story) {
+		op := readLate(s, 15*time.Second, Fault{Target: "n1", Node: true})
+		s.Faults[1].End = op.Sent + time.Second
+	}},
 	{"a false refusal", ErrHeld, "refused, yet delivered", func(s *story) { s.call().Answer = Answer{Status: 503, Code: "not_delivered"} }},
 	{"a dropped request", ErrHeld, "dropped", func(s *story) { s.op(Call).Failure = Broken }},
 	{"a hang", ErrHeld, "hung", func(s *story) { s.late(s.op(Pause), time.Minute).Failure = TimedOut }},
@@ -253,6 +278,22 @@ func longAudit(s *story, auditTime time.Duration) {
 	link.Made += took
 	link.AuditTime = auditTime
 	s.Outputs[len(s.Outputs)-1].Seen += took
+}
+
+// readLate makes the run strict, and adds a call that the guest reads some time after its wait. Server-Timing shows no delay.
+// The faults last as long as the call.
+func readLate(s *story, after time.Duration, faults ...Fault) *Op {
+	s.Run.Strict = true
+	op := s.call()
+	took := op.Wait + after
+	s.late(op, took)
+	s.linkOf(op).Made += took
+	s.Outputs[len(s.Outputs)-1].Seen += took
+	for _, f := range faults {
+		f.Span = Span{op.Sent, op.Ended}
+		s.Faults = append(s.Faults, f)
+	}
+	return op
 }
 
 func TestLawfulHistoriesPass(t *testing.T) {

@@ -40,6 +40,7 @@ func (l *actorHistory) checkDeadline(op *Op) {
 		skew := l.h.Run.Skew
 		began := n.Made - n.AuditTime
 		byClock := l.notBefore(n) > deadline || began-skew > deadline+normalDelay && l.undisturbed(op.Sent, op.Ended)
+		byClock = byClock || l.h.Run.Strict && began-skew > max(deadline, l.mayBeStoppedUntil(op, deadline))
 		// Server-Timing may cover a wake that began before the request came. The guest can vouch for that.
 		agree := l.h.clocksAgree(op.Ended)
 		byTiming := op.Wrote+op.Held > deadline && !(agree && n.Made+skew <= deadline)
@@ -57,6 +58,18 @@ func (l *actorHistory) checkDeadline(op *Op) {
 	if op.Refused() || free {
 		l.fail(ErrHeld, "%s, with a wait of %v, was answered after %v", op, op.Wait, op.Answered-op.Wrote)
 	}
+}
+
+// mayBeStoppedUntil returns until when faults may have kept a guest from reading op, if op was delivered by its deadline.
+// A guest needs its own node to run, and the store for its pages. A fault of another node or of the registry does not stop it.
+func (l *actorHistory) mayBeStoppedUntil(op *Op, deadline Time) (until Time) {
+	for _, f := range l.h.Faults {
+		elsewhere := f.Registry || f.Node && op.Node != "" && op.Node != f.Target
+		if !elsewhere && f.Kind != FaultNoSaves && f.overlaps(op.Sent, deadline) {
+			until = max(until, f.End+faultAftermath)
+		}
+	}
+	return until
 }
 
 // notBefore returns a time before which n cannot have been delivered, because the last request was still at work.

@@ -45,6 +45,8 @@ type Run struct {
 	Harmless bool `json:"harmless,omitempty"`
 	// Gentle is set if the run's faults must also fail no request, except in ways that can be retried.
 	Gentle bool `json:"gentle,omitempty"`
+	// Strict is set if the run must also meet the demands that a right system can miss on a swamped machine.
+	Strict bool `json:"strict,omitempty"`
 	// Workers is how many each node has. It is set only if the run has actors that make outbound calls and take turns.
 	Workers int `json:"workers,omitempty"`
 }
@@ -245,6 +247,8 @@ type Fault struct {
 	Target string `json:"target,omitempty"`
 	// Node is set if the target is a node.
 	Node bool `json:"node,omitempty"`
+	// Registry is set if the target is a member of the registry.
+	Registry bool `json:"registry,omitempty"`
 	// Routers lists the routers that were dead, frozen or out of the clients' reach.
 	Routers []string `json:"routers,omitempty"`
 }

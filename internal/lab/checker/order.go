@@ -41,12 +41,16 @@ func usesUpID(op *Op) bool {
 // routerKeepsOrder checks that no request overtook one that the same router had received earlier. Its argument has the
 // requests that came through one router, sorted by seq.
 func (l *actorHistory) routerKeepsOrder(requests []*linkNode) {
+	gap := transit
+	if l.h.Run.Strict {
+		gap = orderGap
+	}
 	latest := requests[0].op
 	for _, n := range requests[1:] {
 		op := n.op
 		if op.Sent > latest.Sent {
 			latest = op
-		} else if op.Wrote > 0 && latest.Sent > op.Wrote+transit+l.h.lag(op.Wrote, latest.Sent) &&
+		} else if op.Wrote > 0 && latest.Sent > op.Wrote+gap+l.h.lag(op.Wrote, latest.Sent) &&
 			!l.h.stalled(op.Router, op.Sent, latest.Sent) {
 			l.fail(ErrOrder, "%s overtook %s, which the same router had first", latest, op)
 		}

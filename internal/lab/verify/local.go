@@ -88,6 +88,9 @@ func withCluster(ctx context.Context, cfg Config, scenario faults.Scenario, test
 	in := &faults.Injector{Cluster: running, Record: s.Record, Canary: s.Canary, Rand: rand.New(rand.NewPCG(cfg.Seed, 2)),
 		CheckpointEvery: cfg.CheckpointEvery, Log: cfg.Log}
 	err = errors.Join(test(s, in), s.Close())
+	if cfg.Strict {
+		err = errors.Join(err, in.Arranged())
+	}
 	for _, p := range running.Info().Processes {
 		if !p.Alive() {
 			err = errors.Join(err, fmt.Errorf("%w: %s has died: see %s", checker.ErrRecovery, p.Name, p.Log()))

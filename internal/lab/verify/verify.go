@@ -46,6 +46,8 @@ type Config struct {
 	Hurry bool
 	// AskServers keeps a local cluster's nodes from reading the store servers' files directly.
 	AskServers bool
+	// Strict adds the demands that a right system can miss by chance, or on a swamped machine. docs/promises.md lists them.
+	Strict bool
 	// These are the cluster's settings.
 	Lease, CheckpointEvery time.Duration
 	Log                    *slog.Logger
@@ -84,6 +86,7 @@ func Open(ctx context.Context, cfg Config, t Target, run checker.Run) (_ *Sessio
 	run.Start = time.Now()
 	run.Seed = cfg.Seed
 	run.Skew = t.Skew
+	run.Strict = cfg.Strict
 	run.Lease = cfg.Lease
 	run.CheckpointEvery = cfg.CheckpointEvery
 	// The final audit alone gets two answers from each actor.

@@ -61,6 +61,8 @@ type Injector struct {
 
 	// busy is the name of the canary's node.
 	busy string
+	// arranged has an error for each fault that the load did not bring about.
+	arranged []error
 	// arrangedWakes counts, by node, the wakes of parked guests that a fault arranged. See arrangeWakes.
 	arrangedWakes map[string]float64
 
@@ -169,6 +171,15 @@ func (in *Injector) Play(ctx context.Context, s Scenario) error {
 	return nil
 }
 
+// noteArranged records that a fault has to be arranged, since the load has not brought it about.
+func (in *Injector) noteArranged(what string, p localcluster.Process) {
+	in.Log.Info("the load has not brought a fault about, so it is arranged", "fault", what, "node", p.Name)
+	in.arranged = append(in.arranged, fmt.Errorf("%w: the load did not bring about %s on %s", checker.ErrWeak, what, p.Name))
+}
+
+// Arranged returns an error if any fault had to be arranged, with the load suspended.
+func (in *Injector) Arranged() error { return errors.Join(in.arranged...) }
+
 // play gives the canary unsaved work, injects the faults of one round, undoes them, and waits for the cluster to recover.
 func (in *Injector) play(ctx context.Context, r round) (err error) {
 	if in.busy, err = in.Canary.Work(ctx, r.node); err != nil {
@@ -229,6 +240,7 @@ func (in *Injector) plan(ctx context.Context, r round) (active []*activeFault, s
 		}
 		for _, p := range targets {
 			w := &activeFault{b.faultType, p, checker.Fault{Kind: b.kind, Target: p.Name, Node: p.Role == localcluster.RoleNode}}
+			w.Registry = p.Role == localcluster.RoleRegistry
 			if w.Node {
 				struck = append(struck, p.Router)
 			}

@@ -33,7 +33,7 @@ var (
 //
 // On a slow machine the load may never bring that about: wakes queue for the node's RAM, so it closes each parked
 // guest before that is wanted again. If so, the load is then suspended, and the canary is made to meet a damaged image.
-// That does not excuse a node that never wakes a parked guest under load: see everyRungWoke.
+// A strict run then fails as too weak. Nor does it excuse a node that never wakes a parked guest under load: see everyRungWoke.
 func damageImages(kind string, damage func(in *Injector, path string) bool) faultType {
 	return faultType{kind: kind, do: func(ctx context.Context, in *Injector, p localcluster.Process) error {
 		damageAll := func(context.Context) (damaged int, err error) {
@@ -56,7 +56,7 @@ func damageImages(kind string, damage func(in *Injector, path string) bool) faul
 		if !errors.Is(err, context.DeadlineExceeded) {
 			return err
 		}
-		in.Log.Info("the load has met no damaged image, so the canary will", "node", p.Name)
+		in.noteArranged("a wake from a damaged image", p)
 		resume := in.Canary.SuspendLoad()
 		defer resume()
 		return in.arrangeWakes(ctx, p, func() error { return in.repeatUntilPagesAreLost(ctx, p, damageCanary) })

@@ -26,6 +26,7 @@ const (
 //
 // The load may not bring a node to that step often enough. Few of its hints are for an actor that has just been closed on
 // that very node, and a node holds those back while a wake waits for RAM. If the node outlives the load, the moves are arranged.
+// A strict run then fails as too weak.
 func crashInMove(step string) faultType {
 	fault := crashAt(step)
 	crashUnderLoad := fault.do
@@ -34,7 +35,7 @@ func crashInMove(step string) faultType {
 		if !errors.Is(err, errStillRuns) {
 			return err
 		}
-		in.Log.Info("the load has not crashed the node, so its moves are arranged", "node", p.Name, "step", step)
+		in.noteArranged("a crash at the step "+step, p)
 		return in.arrangeMovesUntilCrash(ctx, p)
 	}
 	return fault
