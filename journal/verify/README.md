@@ -3,7 +3,7 @@
     sudo journal/verify/check.sh
 
 That runs every scenario of `torpor verify`, [the probe](probe.py), [the check of features](features), [the check of recovery](#the-check-of-recovery) and [the check of waiting](#the-check-of-waiting),
-side by side, and prints a verdict.
+side by side. It then runs `make test-strict`, and prints a verdict.
 [verify.md](../verify.md) has the results. A record can be judged again with the `judge.py` of its check, as in `features/judge.py FOLDER`.
 
 ## What the documents promise
@@ -83,7 +83,7 @@ These promises came later. They too were listed from the promises and the API, a
 | P4 | A rebuild forgets an id only if its request was lost, and no durable request was sent and answered after it | registry.md |
 | P1 | A lone node whose folder is old or empty, and an old member beside one that lagged, lose nothing that was reported as saved | registry.md |
 | H1 | No request is delivered once an answer has been unsaved for three times `--checkpoint-every` | full-store.md |
-| H2 | The refusal names the cause, and `torpor ready` fails (R1). On a full store the actor may answer again, but only after such a refusal, and with all its earlier answers saved | full-store.md |
+| H2 | The refusal names the cause, and `torpor ready` fails (R1). On a full store the actor may answer again, but only after such a refusal, and with all its earlier answers saved by the registry's word. It then grows until it is refused again | full-store.md |
 | H3 | A pause, a reboot and a DELETE are still accepted, the last two even behind a held request | full-store.md |
 | H4 | Saves, and a reboot that was waiting, are complete within two minutes of the deletions or of the servers' return | full-store.md |
 | T6 | A repeating timer outlives every fault, and an orderly stop that cuts its call | api.md |
@@ -91,6 +91,8 @@ These promises came later. They too were listed from the promises and the API, a
 | F1 | A write to one of the template's files shows in that actor's reads and old mappings (I1), and in no other actor | files.md |
 | C1 | Wall time and the boot clock move on in a sleep. The monotonic clock stands still, whatever the pause, and through a prefetch | sandbox.md |
 | C2 | A prefetch gets 202 | api.md |
+
+Under P5, a sound router may break off a guest's response that has begun, but only while a fault takes that guest's node away.
 
 C2 and the monotonic half of C1 apply only to a build that has `prefetch`. The verdict says which kind it was.
 

@@ -54,7 +54,7 @@ def fire(name):
     note("fire", name=name, wanted=wanted)
     if wanted:
         del timers[name]
-        if t["crash"] and time.time() < t["at"] + 20 and os.urandom(1)[0] < 100:  # Later, the next try could be minutes away.
+        if t["crash"] and os.urandom(1)[0] < 100:
             os._exit(1)
         if t["again"]:
             return wish(name, 1, t["again"] - 1, t["crash"])

@@ -42,6 +42,10 @@ class Load:
                 c.call(source, f"/set?name={fresh('t')}&in=3")
             writers = [c.spawn(self.write, source, stop, keys) for _ in "12"]
             time.sleep(random.uniform(0.3, 1.5))
+            # A swamped machine makes only a few writes in that time, so every other fork waits for what a quiet one makes.
+            # Under crashes none waits, since writes then stall, and forks would miss the faults.
+            if not self.crashes and self.forks % 2:
+                until(lambda: len(keys) >= 40, 30)
             if self.crashes and random.random() < 0.1:
                 c.spawn(c.call, source, "/exit", send=c.once)
                 time.sleep(random.uniform(0, 0.05))

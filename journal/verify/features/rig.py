@@ -86,6 +86,7 @@ class Client:
             c.request(method, path, body and json.dumps(body), {"Authorization": "Bearer " + (token or self.token), "Torpor-Wait": f"{wait}s", "X-Attempt": attempt, **headers})
             e["wrote"] = time.time()
             r = c.getresponse()
+            e["began"] = r.status  # `status` stays 0 unless the body is whole too.
             e["h"] = {k.lower().removeprefix("torpor-"): int(v) if v.isdigit() else v for k, v in r.getheaders() if k.startswith("Torpor-")}
             if lines and r.status == 200:
                 e["lines"], e["status"], rest = [], 200, b""

@@ -103,7 +103,7 @@ class Judge:
                 continue
             struck = any(e["via"] in f["routers"] for f in self.faults_in(e["sent"], e["end"]))
             if not struck and not self.gave_up_on_a_save(e):
-                self.require("P5 dropped", e["status"], "a sound router dropped a call", e)
+                self.require("P5 dropped", e["status"] or self.was_rightly_broken_off(e), "a sound router dropped a call", e)
             may_be_late = e["op"] != "call" or e["status"] == 504 and e["asked"]["Torpor-Durable"] == "true"
             if e["status"] in (429, 503, 504) and not struck and not may_be_late and not self.was_cut_off_after_delivery(e):
                 held = e["end"] - e["wrote"] - self.stalled(e)
@@ -113,6 +113,12 @@ class Judge:
             if e["op"] in ("call", "pause", "reboot", "patch") and e["status"]:
                 expected = e["status"] in (200, 409, 410, 429, 502, 503, 504)
                 self.require("P5 errors", expected, "a good call got a wrong error", e)
+
+    def was_rightly_broken_off(self, e):
+        """A guest's response that has begun is broken off if its node is taken away. It must not hang, and no other fault excuses it."""
+        if e.get("began") != 200 or "seq" not in e["h"] or e["failure"] == "TimeoutError":
+            return False
+        return any(f["crashes"] and e["h"]["node"] in f.get("names", []) for f in self.faults_in(e["sent"], e["end"]))
 
     def gave_up_on_a_save(self, e):
         """A durable answer waits while the store refuses saves, so our client may time out. It must have been delivered in time."""
@@ -192,6 +198,8 @@ class Judge:
                 self.judge_delivery_on_a_full_store(e)
             else:
                 self.require("H2", is_refusal_with(e["cause"], e), "an overdue actor's request was not refused with the cause", e)
+        for last in {e["cause"]: e for e in self.ops["overdue"]}.values():
+            self.require("H2 tried", last["status"] != 200, "the run is too weak: no pause was tried on an overdue actor", last)
         for e in self.calls:
             if e.get("overdue") and e["op"] == "delete":
                 self.require("H3", e["status"] == 204, "a DELETE was not accepted while saves were overdue", e)
@@ -208,9 +216,12 @@ class Judge:
         answers = list(filter(is_first_answer, earlier))
         last_answered = max(a["end"] for a in answers)
         refusals = [o for o in earlier if o["op"] == "call" and o["sent"] >= last_answered]
+        heads = [o for o in self.ops["head"] if o["after"] == e["attempt"] and o["status"] == 200]
         problem = None
         if not all(count(a) == count(e) and a["h"]["epoch"] <= e["h"]["checkpoint"] for a in answers):
             problem = "a request was delivered though an overdue answer was not saved"
+        elif not any(head["body"]["checkpoint"] >= max(a["h"]["epoch"] for a in answers) for head in heads):
+            problem = "the registry does not have the save that the node reported"
         elif not refusals:
             problem = "the run is too weak: the actor was not refused while its last answer was unsaved"
         elif not all(is_refusal_with(e["cause"], refusal) for refusal in refusals):
@@ -452,9 +463,6 @@ def main(folder):
     for rule, cases in judge.broken.items():
         for what, evidence in cases[:3]:
             print(f"FAIL {rule}, one of {len(cases)}: {what}", *map(brief, evidence), sep="\n    ")
-    for e in judge.ops["overdue"]:
-        if e["status"] == 200:
-            print(f"note: {e['actor']} took a request before its pause, so this run does not show that pause on an overdue actor")
     plants = [(rule, plant) for rule, plant in PLANTS if judge.applied[rule]]
     found = 0
     for rule, plant in plants:

@@ -127,6 +127,40 @@ def drop_a_request(j):
     lasting(j)[0]["status"] = 0
 
 
+def break_off(j):
+    """Breaks off the body of an answer while its node is cut off, which P5 allows. Returns the call and the fault."""
+    e = next(e for e in lasting(j) if not j.faults_in(e["sent"], e["end"]))
+    e.update(status=0, began=200, failure="IncompleteRead")
+    j.faults.append(dict(what="planted", names=[e["h"]["node"]], routers=[], crashes=True, start=e["sent"], end=e["end"]))
+    return e, j.faults[-1]
+
+
+@plant("P5 dropped")
+def break_off_for_another_nodes_fault(j):
+    break_off(j)[1]["names"] = ["another"]
+
+
+@plant("P5 dropped")
+def break_off_for_a_harmless_fault(j):
+    break_off(j)[1]["crashes"] = False
+
+
+@plant("P5 dropped")
+def break_off_before_the_fault(j):
+    e, fault = break_off(j)
+    fault.update(start=e["end"] + 0.1, end=e["end"] + 0.2)
+
+
+@plant("P5 dropped")
+def drop_before_the_header(j):
+    del break_off(j)[0]["began"]
+
+
+@plant("P5 dropped")
+def hang_in_a_body(j):
+    break_off(j)[0]["failure"] = "TimeoutError"
+
+
 def time_out(j, refusing):
     """Has the client of a durable request time out, under a fault that may be one in which the store refuses saves."""
     e = next(e for e in lasting(j) if e["asked"]["Torpor-Durable"] == "true" and not j.faults_in(e["sent"], e["end"]))
@@ -263,12 +297,24 @@ def deliver_after_a_save(j):
 
     Returns that request, and the refusal that came before it.
     """
-    e = next(e for e in j.ops["overdue"] if e["cause"] == "full")
+    e = [e for e in j.ops["overdue"] if e["cause"] == "full"][-1]
     calls = [o for o in j.ops["call"] if o["actor"] == e["actor"] and o["sent"] < e["sent"]]
     last = [o for o in calls if o["status"] == 200][-1]
     headers = dict(last["h"], checkpoint=last["h"]["epoch"], epoch=last["h"]["epoch"] + 1, seq=last["h"]["seq"] + 1)
     e.update(status=200, h=headers, body=dict(last["body"]))
+    j.ops["head"].append(dict(after=e["attempt"], status=200, body={"checkpoint": last["h"]["epoch"]}))
     return e, calls[-1]
+
+
+@plant("H2")
+def report_a_save_that_the_registry_lacks(j):
+    deliver_after_a_save(j)
+    j.ops["head"][-1]["body"]["checkpoint"] -= 1
+
+
+@plant("H2 tried")
+def pause_no_overdue_actor(j):
+    deliver_after_a_save(j)
 
 
 @plant("H2")

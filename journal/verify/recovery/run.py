@@ -251,11 +251,23 @@ def whole_cluster(load):
     lose_members(load, put_back)
 
 
-def while_overdue(load, actors, cause):
+def call_when_overdue(actor, cause):
+    """Returns whether the actor took the request. If so, a router that does not hold it is asked at once for the registry's head."""
+    time.sleep(3 * CHECKPOINT_EVERY + 2)
+    e = c.call(actor, op="overdue", send=c.once, wait=2, cause=cause)
+    if e["status"] == 200:
+        c.do("head", actor, "GET", via=c.router(but=c.nodes[e["h"]["node"]]), send=c.once, after=e["attempt"])
+    return e["status"] == 200
+
+
+def while_overdue(load, actors, cause, grow=None):
     """Tries each kind of call on actors whose work cannot be saved. Returns a step that finishes the reboot."""
     held, rebooted, deleted = actors
-    time.sleep(3 * CHECKPOINT_EVERY + 2)
-    c.call(held, op="overdue", send=c.once, wait=2, cause=cause)
+    # A full store can gain room, and save the actor. It then grows again, so that its pause finds it overdue.
+    tries_left = 3 if grow else 0
+    while call_when_overdue(held, cause) and tries_left:
+        tries_left -= 1
+        grow(held)
     c.log("claim", what="`torpor ready` fails while saves are refused", ok=not is_ready())
     c.do("pause", held, suffix="/pause", send=c.once, overdue=True)
     # A request is held ahead of the reboot and the deletion, for longer than either waits.
@@ -309,7 +321,7 @@ def full(load):
         event["refusing"] = [time.time()]
         for thread in [c.spawn(grow_until_refused, actor) for actor in actors]:
             thread.join()
-        finish_reboot = while_overdue(load, actors, "full")
+        finish_reboot = while_overdue(load, actors, "full", grow_until_refused)
         is_over.set()
         for thread in threads:
             thread.join()
@@ -333,7 +345,7 @@ def tight(load):
         event["refusing"] = [time.time()]
         for thread in [c.spawn(grow_without_rest, actor) for actor in actors]:
             thread.join()
-        finish_reboot = while_overdue(load, actors, "full")
+        finish_reboot = while_overdue(load, actors, "full", grow_without_rest)
         event["refusing"].append(time.time())
         for hog in hogs:
             load.delete(hog)
