@@ -1,5 +1,5 @@
 # `make test` sets up, builds, lints and runs every test. It needs root.
-.PHONY: test test-unit test-tools test-race test-long test-system test-apart test-known-bugs iproute2
+.PHONY: test test-steps test-unit test-tools test-race test-long test-system test-apart test-known-bugs test-strict iproute2
 
 # A file in mk/ whose tests need a tool adds it with `test-tools: its-target`.
 test-tools:
@@ -17,6 +17,8 @@ TEST_TIMEOUT ?= $(shell [ $(CORES) -ge 16 ] && echo 25m || echo 90m)
 TEST_PACKAGES_AT_ONCE ?= $(shell echo $$(( ($(CORES) + 3) / 4 )))
 # It also takes a few GB of disk.
 TESTS_AT_ONCE ?= $(shell echo $$(( $(CORES) < 8 ? 2 : $(CORES) > 32 ? 10 : $(CORES) / 3 )))
+# This runs a command, and then names the tests that this machine could not run.
+REPORT_SKIPS := test/skip/report.sh
 TEST_FLAGS = -count=1 -timeout=$(TEST_TIMEOUT) -p=$(TEST_PACKAGES_AT_ONCE) -parallel=$(TESTS_AT_ONCE)
 
 # These run real sandboxes, mounts or clusters, where the race detector would see little and cost much.
@@ -45,6 +47,9 @@ APART_TESTS = $(shell cat $(APART_FILES) | $(TEST_NAMES))
 
 test: build rootfs test-tools
 	@[ "$$(id -u)" = 0 ] || { echo "The tests start sandboxes and mount images: run them as root." >&2; exit 1; }
+	@$(REPORT_SKIPS) $(MAKE) --no-print-directory test-steps
+
+test-steps:
 	@$(MAKE) --no-print-directory --keep-going --jobs=$(shell [ $(CORES) -ge 16 ] && echo 4 || echo 1) lint test-race test-long workspace-rootfs
 	@$(MAKE) --no-print-directory --keep-going --jobs=1 test-system test-apart test-known-bugs
 	@# The database changes without us, so a finding is shown here, and fails only `make vulncheck`.
@@ -60,12 +65,13 @@ NOT_UNIT_TESTS := $(NOT_UNIT_TESTS)|TestANamespaceReachesAMachineThatSetsARPIgno
 NOT_UNIT_TESTS := $(NOT_UNIT_TESTS)|TestAGracefulCloseAnswersAllWhoGotIn|TestAnIsolatedProcessHasNoRouteOut
 
 test-unit:
-	@go test -skip '$(call any,$(NOT_UNIT_TESTS) $(LONG_TESTS) $(KNOWN_BUG_TESTS))' $$(go list ./... | grep -Ev '$(NOT_UNIT_PACKAGES)')
+	@$(REPORT_SKIPS) go test -skip '$(call any,$(NOT_UNIT_TESTS) $(LONG_TESTS) $(KNOWN_BUG_TESTS))' $$(go list ./... | grep -Ev '$(NOT_UNIT_PACKAGES)')
 
 # -p also limits the compiler, so each of these compiles first, on every core.
 test-race:
 	@export CGO_ENABLED=1; packages=$$(go list ./... | grep -Ev '$(SYSTEM_PACKAGES)') && \
-	go list -race -test -export $$packages >/dev/null && go test -race $(TEST_FLAGS) -skip '$(LONG_TESTS)|$(call any,$(KNOWN_BUG_TESTS))' $$packages
+	go list -race -test -export $$packages >/dev/null && \
+	$(REPORT_SKIPS) go test -race $(TEST_FLAGS) -skip '$(LONG_TESTS)|$(call any,$(KNOWN_BUG_TESTS))' $$packages
 
 test-long:
 	@go test $(TEST_FLAGS) -run '$(LONG_TESTS)' $(LONG_PACKAGES)
@@ -77,7 +83,7 @@ SLOWEST_PACKAGES := ./test ./test/faults ./test/e2b ./test/files
 test-system:
 	@packages=$$(go list ./... | grep -E '$(SYSTEM_PACKAGES)') && \
 	go list -test -export $$packages >/dev/null && \
-	go test $(TEST_FLAGS) -skip '$(call any,$(APART_TESTS) $(KNOWN_BUG_TESTS))' $(SLOWEST_PACKAGES) $$packages
+	$(REPORT_SKIPS) go test $(TEST_FLAGS) -skip '$(call any,$(APART_TESTS) $(KNOWN_BUG_TESTS))' $(SLOWEST_PACKAGES) $$packages
 
 test-apart:
 	@go test $(TEST_FLAGS) -parallel=$(shell echo $$(( ($(TESTS_AT_ONCE) + 1) / 2 ))) \
@@ -89,6 +95,19 @@ test-known-bugs:
 	go test -v $(TEST_FLAGS) -run '$(call any,$(KNOWN_BUG_TESTS))' $(call packages_of,$(KNOWN_BUG_FILES)) >build/known-bugs.log 2>&1; \
 	status=$$?; sed -n 's/^    [a-z0-9_]*\.go:[0-9]*: \(known bug [^:]*\).*/\1/p; /^ok/p; /^FAIL/p; /^--- FAIL/p' build/known-bugs.log; \
 	[ $$status = 0 ] || echo "See build/known-bugs.log." >&2; exit $$status; }
+
+# `make test-strict` runs the tests that have a harder form: see test/strict. It is no part of `make test`.
+# In ./test, those are the tests that use a shared cluster, or a cluster in a cgroup.
+STRICT_TESTS_OF_CLUSTERS = $(shell cat test/*_test.go | grep -E '^func |(onEach|one\.get|four\.get|clusterInCgroup).t\b' | \
+	grep -B1 -v '^func ' | $(TEST_NAMES))
+
+test-strict: export STRICT_TESTS := 1
+test-strict: build rootfs e2b-sdk
+	@status=0; \
+	go test $(TEST_FLAGS) -run '$(call any,$(sort $(filter-out $(KNOWN_BUG_TESTS),$(STRICT_TESTS_OF_CLUSTERS))))' ./test || status=1; \
+	go test $(TEST_FLAGS) -run '^(TestNamesAreBounded|TestVacuumsRaceWrites|TestHardCases)$$/^calls-in-a-queue$$' \
+		./internal/template/rootfs ./internal/storage/store/seaweed ./test/e2b || status=1; \
+	exit $$status
 
 # test/ops has systemd check the units in deploy/.
 .PHONY: systemd-analyze

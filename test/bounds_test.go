@@ -21,6 +21,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
 	"github.com/torpor-dev/torpor/test/rig"
+	"github.com/torpor-dev/torpor/test/strict"
 )
 
 var leakCycles = flag.Int("leak-cycles", 120, "how many times TestCyclesLeakNothing wakes an actor")
@@ -36,7 +37,10 @@ func clusterInCgroup(t *testing.T, o localcluster.Options) (*testCluster, cgroup
 	t.Cleanup(func() { rig.Check(t, group.Remove()) })
 	// A new cgroup weighs as much as one thread, and on a busy machine that is a limit.
 	// The servers of every other test's cluster weigh as much as 100: see cgroup.Prioritize.
-	rig.Check(t, group.SetWeight(100))
+	// A strict run keeps that limit, since the node's RAM has peaked highest when its processor and its disk were both slow.
+	if !strict.On() {
+		rig.Check(t, group.SetWeight(100))
+	}
 
 	o.Program = filepath.Join(dir, "launcher")
 	rig.Check(t, rig.WriteCgroupLauncher(o.Program, group.JoinFiles()))

@@ -19,6 +19,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/internal/lab/bench/model"
 	"github.com/torpor-dev/torpor/test/rig"
+	"github.com/torpor-dev/torpor/test/strict"
 )
 
 // patience bounds every wait. No test passes or fails by being quick.
@@ -50,11 +51,19 @@ var unharmed = append([]string{"--lease", "1m"}, rarely...)
 // withMemory is unharmed with less than the default memory, with which a few nodes' caches would fill a machine of 8 GiB.
 func withMemory(size string) []string { return append([]string{"--node-memory", size}, unharmed...) }
 
+// sharedArgs is withMemory for a shared cluster. In a strict run it has the default lease, which a stall of a node can end.
+func sharedArgs(memory string) []string {
+	if strict.On() {
+		return append([]string{"--node-memory", memory}, rarely...)
+	}
+	return withMemory(memory)
+}
+
 // The shared clusters. Each starts when a test first needs it. Each node has about a worker for
 // every test that can run at once, because a busy node rightly passes an actor on, to a colder tier.
 var (
-	one  = newCluster(localcluster.Options{Nodes: 1, Workers: 12, Args: withMemory("4GiB")})
-	four = newCluster(localcluster.Options{Nodes: 4, Workers: 8, Args: withMemory("3GiB")})
+	one  = newCluster(localcluster.Options{Nodes: 1, Workers: 12, Args: sharedArgs("4GiB")})
+	four = newCluster(localcluster.Options{Nodes: 4, Workers: 8, Args: sharedArgs("3GiB")})
 )
 
 // get launches a shared cluster, unless an earlier test has.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	guest "github.com/torpor-dev/torpor/internal/agent"
+	"github.com/torpor-dev/torpor/test/skip"
 )
 
 // The guest agent refuses input while 8 MiB are queued. If that refusal is the answer that gets lost, the input was not taken.
@@ -47,7 +48,7 @@ func TestInputThatWasRefusedIsNotTakenForSentWhenTheAnswerIsLost(t *testing.T) {
 	c := New(client.New(router.URL, "token"), "a")
 	c.User = "root"
 	if os.Getuid() != 0 {
-		t.Skip("the guest agent needs root")
+		skip.Loudly(t, "the guest agent needs root")
 	}
 	var out bytes.Buffer
 	script := `for n in $(seq 100); do [ -e "$0" ] && break; sleep .1; done; wc -c`

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -112,6 +113,19 @@ func TestPackedStatementsAreRecognised(t *testing.T) {
 		statement := function.(*ast.FuncLit).Body.List[0]
 		if got := packedStatement(statement) != ""; got != packed {
 			t.Errorf("%s: packed is %v, want %v", code, got, packed)
+		}
+	}
+}
+
+func TestStyleNoTestIsSkippedInSilence(t *testing.T) {
+	silentSkip := regexp.MustCompile(`\b(t|tb)\.Skip(f|Now)?\(`)
+	for _, path := range sourceFiles(t) {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if silentSkip.Match(text) && path != "../../test/skip/skip.go" {
+			t.Errorf("%s skips a test, which `go test` prints as a pass: use Loudly of test/skip", path)
 		}
 	}
 }

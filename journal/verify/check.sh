@@ -80,6 +80,8 @@ wait "${lanes[@]}"
 rm -r "$out/taken"
 wait
 rm -rf "$out/bin"
+# These tests start many clusters of their own, so they come last.
+part go-tests make -C "$repo" test-strict
 
 grep -hE '^(passed|FAILED): |violations\. Of' "$out"/judge-*.log
 echo "It used at most $(sort -n "$out/disk" | tail -n1) MiB of disk."
@@ -88,7 +90,7 @@ for name in $failed; do
 	echo "--- $out/$name.log"
 	grep -A2 -m5 '^FAIL' "$out/$name.log" | cut -c1-300 | grep -v '^ok' || tail -n5 "$out/$name.log"
 done
-parts=$(wc -l <"$out/parts") want=$(($(wc -w <<<"$scenarios") + 24))
+parts=$(wc -l <"$out/parts") want=$(($(wc -w <<<"$scenarios") + 25))
 if [ -z "$failed" ] && [ "$parts" = $want ] && [ $want -gt 40 ]; then
 	echo "VERDICT: passed, all $parts parts, in $SECONDS s"
 else

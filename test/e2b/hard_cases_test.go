@@ -12,6 +12,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/test/knownbug"
 	"github.com/torpor-dev/torpor/test/rig"
+	"github.com/torpor-dev/torpor/test/strict"
 )
 
 // openBugs marks the cases that are expected to fail. A fix deletes its lines.
@@ -57,6 +58,9 @@ func TestHardCases(t *testing.T) {
 	// These have the cluster to themselves.
 	for _, name := range []string{"crash-under-a-download", "many-commands-and-a-move", "stdin-and-a-pause"} {
 		t.Run(name, func(t *testing.T) { runCase(t, name) })
+	}
+	if strict.On() { // A node that is slow to refuse leaves its router to answer `unconfirmed`.
+		t.Run("calls-in-a-queue", func(t *testing.T) { runCase(t, "calls-in-a-queue") })
 	}
 	for _, name := range []string{
 		"handle-after-a-long-sleep", "resume-during-a-save", "alarm-during-a-sleep", "endless-timeout", "connects-at-once",

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"testing"
+
+	"github.com/torpor-dev/torpor/test/skip"
 )
 
 func TestCPUIDIsAnsweredForEveryThread(t *testing.T) {
@@ -12,10 +14,10 @@ func TestCPUIDIsAnsweredForEveryThread(t *testing.T) {
 	info, err := os.ReadFile("/proc/cpuinfo")
 	check(t, err)
 	if !bytes.Contains(info, []byte(" cpuid_fault")) {
-		t.Skip("this processor cannot make CPUID fault")
+		skip.Loudly(t, "this processor cannot make CPUID fault")
 	}
 	if hostLacks("avx512f") && hostLacks("sha_ni") {
-		t.Skip("this processor has no feature to hide")
+		skip.Loudly(t, "this processor has no feature to hide")
 	}
 	r := newRig(t)
 	r.spec.CPUs = 4

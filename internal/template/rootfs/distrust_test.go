@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
+
+	"github.com/torpor-dev/torpor/test/strict"
 )
 
 func TestAFolderThatChangesLeadsNowhereElse(t *testing.T) {
@@ -54,19 +56,24 @@ func TestNamesAreBounded(t *testing.T) {
 	}
 
 	// Each of these costs an image a few bytes, and us 2,000 folders.
+	entries := 500
 	files := newLayers()
-	out := &output{tar: tar.NewWriter(io.Discard), folders: map[string]bool{"/": true}, memory: 16 << 20}
-	files.memory = out.memory
+	out := &output{tar: tar.NewWriter(io.Discard), folders: map[string]bool{"/": true}, memory: nameMemory}
+	if !strict.On() { // The product's own bound takes gigabytes to reach.
+		entries = 20
+		files.memory = 16 << 20
+		out.memory = 16 << 20
+	}
 	for name, add := range map[string]func(*tar.Header) error{
 		"image": func(h *tar.Header) error { return files.apply(position{}, h) },
 		"tar":   func(h *tar.Header) error { return out.add(h, nil) },
 	} {
 		var err error
-		for i := 0; i < 20 && err == nil; i++ {
+		for i := 0; i < entries && err == nil; i++ {
 			err = add(&tar.Header{Name: fmt.Sprint(i, "/", deep, "x")})
 		}
 		if err == nil || !strings.Contains(err.Error(), "too many names") {
-			t.Errorf("40,000 folders in one %s: %.200v", name, err)
+			t.Errorf("%d folders in one %s: %.200v", 2000*entries, name, err)
 		}
 	}
 }

@@ -5,11 +5,13 @@ import (
 	"testing"
 
 	"golang.org/x/sys/cpu"
+
+	"github.com/torpor-dev/torpor/test/skip"
 )
 
 func TestTheAssemblyMatchesTheDefinition(t *testing.T) {
 	if !cpu.X86.HasAVX2 {
-		t.Skip("this processor never runs the assembly")
+		skip.Loudly(t, "this processor never runs the assembly")
 	}
 	for range 1000 {
 		var p page

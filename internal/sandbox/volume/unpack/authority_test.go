@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/torpor-dev/torpor/test/skip"
 )
 
 const (
@@ -17,7 +19,7 @@ const (
 func addAuthority(t *testing.T, dir string, env ...string) []string {
 	t.Helper()
 	if os.Getuid() != 0 {
-		t.Skip("only root can give files to root")
+		skip.Loudly(t, "only root can give files to root")
 	}
 	root, err := os.Open(dir)
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
 	"github.com/torpor-dev/torpor/internal/support/diskroom"
 	"github.com/torpor-dev/torpor/internal/support/pagecache"
+	"github.com/torpor-dev/torpor/test/skip"
 )
 
 func TestSpilledPagesLeaveRoomForTheStore(t *testing.T) {
@@ -44,7 +45,7 @@ func cachedPages(t *testing.T, file *os.File) int {
 	var stat unix.Cachestat_t
 	err := unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{}, &stat, 0)
 	if err == unix.ENOSYS {
-		t.Skip("cachestat needs Linux 6.5")
+		skip.Loudly(t, "cachestat needs Linux 6.5")
 	}
 	storetest.Must(t, err)
 	return int(stat.Cache)
@@ -59,7 +60,7 @@ func TestTheKernelCachesNoMoreOfASpillFileThanTheBudgetCounts(t *testing.T) {
 	pagecache.Drop(holder.file)
 	holder.warm.Gone()
 	if cachedPages(t, holder.file) == len(pages) {
-		t.Skip("the temporary folder is in RAM")
+		skip.Loudly(t, "the temporary folder is in RAM")
 	}
 
 	for _, page := range pages[:len(pages)/4] {
@@ -86,7 +87,7 @@ func TestPrefetchAsksForItsOwnPagesAndCountsThem(t *testing.T) {
 	pagecache.Drop(holder.file)
 	holder.warm.Gone()
 	if cachedPages(t, holder.file) > 0 {
-		t.Skip("the temporary folder is in RAM")
+		skip.Loudly(t, "the temporary folder is in RAM")
 	}
 
 	// These are two runs, out of order, and each is longer than one piece of advice.

@@ -18,6 +18,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/support/pagecache"
+	"github.com/torpor-dev/torpor/test/skip"
 )
 
 // longIndex is one volume's share of a million packs. Key 7 has been deleted, and a row is half written.
@@ -102,7 +103,7 @@ func TestColdRangesAreReadInEitherMode(t *testing.T) {
 func (p onePack) cachedBytes(t *testing.T) int {
 	var stat unix.Cachestat_t
 	if err := unix.Cachestat(uint(p.dat.Fd()), new(unix.CachestatRange), &stat, 0); err != nil {
-		t.Skipf("this kernel cannot say what is in its page cache: %v", err)
+		skip.Loudly(t, "this kernel cannot say what is in its page cache: "+err.Error())
 	}
 	return int(stat.Cache) * os.Getpagesize()
 }
@@ -114,7 +115,7 @@ func TestPrefetchesLeaveNoMoreInThePageCacheThanTheBudget(t *testing.T) {
 		pack.files.warm.Limit = limit
 		pagecache.Drop(pack.dat)
 		if pack.cachedBytes(t) > 0 {
-			t.Skip("this file system keeps its files in RAM")
+			skip.Loudly(t, "this file system keeps its files in RAM")
 		}
 		for off := 0; off < size; off += part {
 			got, err := pack.files.read(PlaceOf(actor.PackID{}), []store.Range{{Off: off, N: part}}, throughCache)

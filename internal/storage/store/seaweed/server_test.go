@@ -22,6 +22,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
+	"github.com/torpor-dev/torpor/test/strict"
 )
 
 // idIn returns a new pack that belongs in a volume.
@@ -269,6 +270,10 @@ func TestVacuumsRaceWrites(t *testing.T) {
 	// a run of over two minutes. The disk is measured outside the server, so a stall of the server excuses nothing.
 	const vacuums = 100
 	elapsed := startDiskClock(t)
+	if strict.On() { // A server that itself slows the disk is then not excused.
+		began := time.Now()
+		elapsed = func() time.Duration { return time.Since(began) }
+	}
 	for done := 0; done < vacuums; {
 		Eventually(t, func() error {
 			status, err := s.Status(ctx)
