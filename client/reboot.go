@@ -23,6 +23,11 @@ func (c *Client) Reboot(ctx context.Context, id string) (Rebooted, error) {
 	return c.reboot(ctx, actorPath(id)+"/reboot")
 }
 
+// RebootIfOnBuild is Reboot for an actor whose memory needs a certain sandbox build. Any other is left alone, with the code Conflict.
+func (c *Client) RebootIfOnBuild(ctx context.Context, id, build string) (Rebooted, error) {
+	return c.reboot(ctx, actorPath(id)+"/reboot"+optionalQuery("build", build))
+}
+
 // Rescue is Reboot for an actor whose command no longer starts on its files. It starts only the guest agent,
 // through which the files can be read and mended. The next Reboot starts the template's command again.
 func (c *Client) Rescue(ctx context.Context, id string) (Rebooted, error) {

@@ -176,6 +176,7 @@ paths:
         - $ref: "#/components/parameters/ExpectRollbacks"
         - {name: Idempotency-Key, in: header, schema: {type: string, maxLength: 128}, description: A repeat of the latest reboot does nothing.}
         - {name: rescue, in: query, schema: {type: boolean}, description: Start only the guest agent.}
+        - {name: build, in: query, schema: {type: string}, description: "Refuse with 409, unless the actor's memory needs this sandbox build."}
       responses:
         "200":
           description: A checkpoint that holds only the files is complete.

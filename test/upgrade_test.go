@@ -3,6 +3,9 @@ package test
 import (
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -146,6 +149,60 @@ func TestAnOldBuildIsFoundAndRetired(t *testing.T) {
 		a.pause(client.DropAll)
 		rig.Equal(t, "the build after a reboot", a.status().Build, "newer")
 	}
+}
+
+// The command works from a listing. A proxy lets the owners act after it was made.
+func TestRetiringABuildSparesTheActorsThatHaveLeftIt(t *testing.T) {
+	t.Parallel()
+	u := newUpgradable(t)
+	u.upgrade("older")
+	stays := u.actor(t, probe)
+	leaves := u.actor(t, probe)
+	stays.call("/one").ok()
+	leaves.call("/one").ok()
+	u.stopCleanly(t)
+	u.upgrade("newer")
+	stays.connect()
+	leaves.connect()
+
+	listed, goOn := make(chan struct{}), make(chan struct{})
+	router, err := url.Parse(u.Client(0).URL)
+	rig.Check(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(router)
+	proxy.ModifyResponse = func(resp *http.Response) error {
+		if resp.Request.URL.Path == "/v1/actors" {
+			close(listed)
+			select {
+			case <-goOn:
+			case <-t.Context().Done():
+			}
+		}
+		return nil
+	}
+	front := httptest.NewServer(proxy)
+	t.Cleanup(front.Close)
+	command := exec.CommandContext(t.Context(), rig.Program, "build", "retire", "older", "--reboot")
+	command.Env = append(os.Environ(), "TORPOR_URL="+front.URL, "TORPOR_TOKEN="+u.Client(0).Token)
+	ended := make(chan string, 1)
+	go func() {
+		out, err := command.CombinedOutput()
+		ended <- fmt.Sprintf("%s%v", out, err)
+	}()
+	select {
+	case <-listed:
+	case out := <-ended:
+		t.Fatalf("the command ended before it had listed the actors: %s", out)
+	}
+	_, err = leaves.router().Reboot(t.Context(), leaves.id)
+	rig.Check(t, err)
+	leaves.call("/two").ok()
+	close(goOn)
+
+	if out := <-ended; !strings.HasSuffix(out, "rebooted 1 actors\n<nil>") {
+		t.Errorf("the command said %q", out)
+	}
+	stays.remembers("", "one")
+	leaves.remembers("two", "one two")
 }
 
 func TestBaseIsWarmAgainAfterAnUpgrade(t *testing.T) {

@@ -139,13 +139,14 @@ func rebootAll(cmd *cobra.Command, c *client.Client, build string) (rebooted int
 			break
 		}
 		work.Go(func() error {
-			_, err := c.Reboot(cmd.Context(), a.ID)
+			// The listing may be minutes old, and the actor's owner may have rebooted or replaced it since.
+			_, err := c.RebootIfOnBuild(cmd.Context(), a.ID, build)
 			mu.Lock()
 			defer mu.Unlock()
 			if err == nil {
 				rebooted++
 				progress(cmd).Say("Rebooted %d actors", rebooted)
-			} else if client.Code(err) != client.NotFound {
+			} else if code := client.Code(err); code != client.NotFound && code != client.Conflict {
 				failed++
 				firstFailure = cmp.Or(firstFailure, fmt.Errorf("%s: %w", a.ID, err))
 			}

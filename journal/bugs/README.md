@@ -229,3 +229,4 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-181](NEW-181.md): A field of the guest agent's own protocol reached E2B's clients.
 - [NEW-182](NEW-182.md): On a swamped machine, a guest whose server has died outlasts its doubt, and is saved as it dies.
 - [NEW-210](NEW-210.md): Repair overwrote an object's three copies with a spare that differed.
+- [NEW-280](NEW-280.md): Retiring a build rebooted actors that had already left it.

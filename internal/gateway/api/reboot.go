@@ -38,6 +38,12 @@ func (s *server) reboot(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return actor.Errorf(actor.BadRequest, "rescue must be true or false")
 	}
+	if build := r.URL.Query().Get("build"); build != "" {
+		onlyOnBuild := func(_ http.ResponseWriter, r *http.Request) error { return s.bindToBuild(r, req, build) }
+		if err := s.withRegistryTimeout(onlyOnBuild)(w, r); err != nil {
+			return err
+		}
+	}
 	port := 0
 	if rescue {
 		if err := s.withRegistryTimeout(s.mayRescue)(w, r); err != nil {
@@ -66,6 +72,31 @@ func (s *server) reboot(w http.ResponseWriter, r *http.Request) error {
 		answer.Started = true
 	}
 	return httpx.Reply(w, http.StatusOK, answer)
+}
+
+// bindToBuild refuses a reboot unless the actor's memory needs a build. It also makes the reboot fail
+// if the actor is replaced or rebooted from now on, since its memory would then be that of another build.
+func (s *server) bindToBuild(r *http.Request, req *router.Request, build string) error {
+	rec, err := s.record(r)
+	if err != nil {
+		return err
+	}
+	req.UID = rec.UID
+	if rec.LastReboot == req.Reboot.Key { // It is a repeat, and the router answers those from the record.
+		return nil
+	}
+	onBuild, err := s.filterByBuild(r.Context(), []actor.Record{rec}, build)
+	if err != nil {
+		return err
+	}
+	if len(onBuild) == 0 {
+		return actor.Errorf(actor.Conflict, "actor %q is not on build %.80q, so it was not rebooted", rec.ID, build)
+	}
+	if !req.Expects {
+		req.Expects = true
+		req.Rollbacks = rec.Rollbacks
+	}
+	return nil
 }
 
 // boot wakes an actor that has been rebooted, and waits for a port to accept. It gets what is left of the reboot's
