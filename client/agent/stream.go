@@ -19,6 +19,9 @@ import (
 // maxMessage bounds the size of one message, since the guest may be hostile.
 const maxMessage = 1 << 20
 
+// mostAfterCuts is how much of the earlier pauses counts after a response is cut. It keeps the next pause near a quarter of a second.
+const mostAfterCuts = 500 * time.Millisecond
+
 // stream reads the messages of a call that streams its answer. The agent numbers them, and keeps them under the stream's name. So
 // when a response breaks off, as it does if the actor moves, the stream resumes after the last message that it has read.
 type stream struct {
@@ -113,8 +116,12 @@ func (s *stream) next() (m protocol.Message, err error) {
 		switch {
 		case hasCode(broken, protocol.InvalidArgument):
 			err = broken
-		case broken != nil:
+		case broken == io.EOF: // The agent has ended its response with no last frame, which only a faulty one does.
 			s.closeBody()
+			err = b.sleep(s.ctx, broken)
+		case broken != nil: // A pause or a move has cut the response, and a quiet command may meet any number of those.
+			s.closeBody()
+			b.waited = min(b.waited, mostAfterCuts)
 			err = b.sleep(s.ctx, broken)
 		case flags == protocol.FlagLast:
 			err = s.handleLast(message)

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"bytes"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/iotest"
 	"testing/synctest"
 	"time"
 
@@ -53,4 +55,45 @@ func TestASlowCallerKeepsItsStreamAndReleasesItWhenAsked(t *testing.T) {
 			t.Errorf("the calls were %q, want %q", guest.calls, want)
 		}
 	})
+}
+
+// quietAgent runs a command that prints nothing. Its first responses fail with cut, and the one after has the command's end.
+type quietAgent struct {
+	responses int
+	cut       error
+}
+
+func (a *quietAgent) RoundTrip(r *http.Request) (*http.Response, error) {
+	body := []byte("{}")
+	end := io.EOF
+	switch method := path.Base(r.URL.Path); {
+	case method == "Start":
+		body = protocol.AppendFrame(nil, 0, []byte(`{"seq":1,"event":{"start":{"pid":2}}}`))
+		end = a.cut
+	case method == "Resume" && a.responses > 0:
+		a.responses--
+		body = nil
+		end = a.cut
+	case method == "Resume":
+		body = protocol.AppendFrame(nil, 0, []byte(`{"seq":2,"event":{"end":{}}}`))
+		body = protocol.AppendFrame(body, protocol.FlagLast, []byte("{}"))
+	}
+	answer := httptest.NewRecorder().Result()
+	answer.Body = io.NopCloser(io.MultiReader(bytes.NewReader(body), iotest.ErrReader(end)))
+	return answer, nil
+}
+
+func TestAQuietCommandOutlastsAnyNumberOfPauses(t *testing.T) {
+	for cut, outlasts := range map[error]bool{io.ErrUnexpectedEOF: true, io.EOF: false} {
+		synctest.Test(t, func(t *testing.T) {
+			api := &client.Client{URL: "http://router", HTTP: &http.Client{Transport: &quietAgent{5000, cut}}}
+			p, err := New(api, "a").Start(t.Context(), Command{Config: Config{Cmd: "sleep"}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if _, err := p.Wait(io.Discard, io.Discard); (err == nil) != outlasts {
+				t.Errorf("after 5,000 responses that ended with %q, the error is %v", cut, err)
+			}
+		})
+	}
 }

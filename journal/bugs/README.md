@@ -230,3 +230,4 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-182](NEW-182.md): On a swamped machine, a guest whose server has died outlasts its doubt, and is saved as it dies.
 - [NEW-210](NEW-210.md): Repair overwrote an object's three copies with a spare that differed.
 - [NEW-280](NEW-280.md): Retiring a build rebooted actors that had already left it.
+- [NEW-281](NEW-281.md): A quiet command was lost at its 163rd pause or move.
