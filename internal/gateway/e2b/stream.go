@@ -124,7 +124,8 @@ func (s *stream) run(ctx context.Context, req peer.Request) error {
 		case ctx.Err() != nil || agentRefused:
 			return err
 		case wasRefused(err) && s.opened && time.Since(lastAnswer) < resumeTimeout:
-			err = wait.Sleep(ctx, pollEvery)
+			_ = wait.Sleep(ctx, pollEvery) // stillRunning reports the end of ctx.
+			err = s.stillRunning(ctx)
 		case wasRefused(err) && s.opened, answerWasLost(ctx, err) && time.Since(lastAnswer) >= resumeTimeout:
 			return actor.Errorf(actor.Unconfirmed,
 				"the stream was cut, and could not be resumed (%v). Its process may still be there: connect to it", err)
@@ -134,7 +135,7 @@ func (s *stream) run(ctx context.Context, req peer.Request) error {
 			err = s.awaitWake(ctx, asleepAt)
 			lastAnswer = time.Now() // No answer was due during the sleep.
 		case err == errMore, code == actor.AlreadyRan:
-			err = nil
+			err = s.stillRunning(ctx) // Another router may have paused the sandbox, and the next request would wake it.
 			answered = true
 		case answerWasLost(ctx, err):
 			s.opened = true

@@ -11,8 +11,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
 	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/registry"
 )
 
 // commandNode answers a Start with one message and a last frame, and passes the name of any other call to onCall.
@@ -79,5 +81,43 @@ func TestTheGuestAgentHearsOfAClientThatIsBehind(t *testing.T) {
 	err := call.stream(ctx, &clientResponse{w: stuckClient{httptest.NewRecorder(), kept.Done()}}, startRequest())
 	if err != nil || got != "Keep" {
 		t.Errorf("while the client did not read, the guest agent got %q, and the error is %v", got, err)
+	}
+}
+
+// loudNode has more output after each response. It calls onStart once, and counts the requests to resume.
+type loudNode struct {
+	peer.Node
+	onStart func()
+	resumes atomic.Int64
+}
+
+func (n *loudNode) Serve(_ context.Context, a *peer.Attempt, emit func(peer.Event) error) error {
+	answer := peer.Event{Stage: peer.Begun, Status: http.StatusOK, Header: http.Header{}}
+	if path.Base(a.Target) == "Start" {
+		n.onStart()
+		answer.Body = protocol.AppendFrame(nil, 0, []byte(`{"seq":1}`))
+	} else {
+		n.resumes.Add(1)
+	}
+	answer.Body = protocol.AppendFrame(answer.Body, protocol.FlagLast, encode(protocol.Last{More: true}))
+	return emit(answer)
+}
+
+func TestAStreamDoesNotWakeASandboxThatAnotherRouterHasPaused(t *testing.T) {
+	ctx := context.WithValue(t.Context(), waitKey{}, time.Minute)
+	node := new(loudNode)
+	call := callTo(t, node)
+	node.onStart = func() {
+		_, err := call.change(ctx, call.ws, func(ws *registry.Workspace) error {
+			ws.Paused = true
+			return nil
+		})
+		if err != nil {
+			t.Error(err)
+		}
+	}
+	err := call.stream(ctx, &clientResponse{w: httptest.NewRecorder()}, startRequest())
+	if actor.CodeOf(err) != paused || node.resumes.Load() > 0 {
+		t.Errorf("the paused sandbox got %d requests, and the error is %v", node.resumes.Load(), err)
 	}
 }
