@@ -31,6 +31,7 @@ type Agent struct {
 	streams      streams
 	uploads      uploads
 	downloads    downloads
+	transfers    transfers
 	cpu          cpuMeter
 
 	// mu is taken before any process's mu.

@@ -42,3 +42,41 @@ func TestADownloadGoesOnOnlyWhileItsBytesAreThere(t *testing.T) {
 		a.downloads.forget("name")
 	}
 }
+
+// interruptedClient calls interrupt when it gets the first bytes of an answer.
+type interruptedClient struct {
+	*httptest.ResponseRecorder
+	interrupt func()
+}
+
+func (c interruptedClient) Write(p []byte) (int, error) {
+	if c.Body.Len() == 0 {
+		c.interrupt()
+	}
+	return c.ResponseRecorder.Write(p)
+}
+
+func TestADownloadNeverMixesTwoUploads(t *testing.T) {
+	const size = 1 << 20
+	a := New("", "")
+	a.uploads.folder = t.TempDir()
+	target := "/files?username=root&path=" + filepath.Join(t.TempDir(), "file")
+	upload := func(letter string) {
+		answer := httptest.NewRecorder()
+		a.ServeHTTP(answer, httptest.NewRequest(http.MethodPost, target, strings.NewReader(strings.Repeat(letter, size))))
+		if answer.Code != http.StatusOK {
+			t.Fatalf("an upload got %d: %s", answer.Code, answer.Body)
+		}
+	}
+	upload("a")
+	first := interruptedClient{httptest.NewRecorder(), func() { upload("b") }}
+	a.ServeHTTP(first, httptest.NewRequest(http.MethodGet, target, nil))
+	if got := first.Body.String(); strings.Contains(got, "b") {
+		t.Errorf("a download has %d bytes of the old file, and %d of the new", strings.Count(got, "a"), strings.Count(got, "b"))
+	}
+	second := httptest.NewRecorder()
+	a.ServeHTTP(second, httptest.NewRequest(http.MethodGet, target, nil))
+	if second.Body.String() != strings.Repeat("b", size) {
+		t.Errorf("the next download has %d bytes, and is not the new file", second.Body.Len())
+	}
+}

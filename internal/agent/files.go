@@ -47,7 +47,19 @@ func (a *Agent) download(c *call) error {
 	if err != nil {
 		return err
 	}
-	f, info, done, err := a.downloads.open(c.r.Header.Get(protocol.HeaderDownload), path)
+	name := c.r.Header.Get(protocol.HeaderDownload)
+	// The first opening only finds out which file it is. The second takes its length while no upload is overwriting it.
+	_, info, done, err := a.downloads.open(name, path)
+	if err != nil {
+		return err
+	}
+	defer done()
+	shared, leave := a.transfers.join(info)
+	defer leave()
+	shared.contents.RLock()
+	f, info, done, err := a.downloads.open(name, path)
+	version := oneVersion{f, shared, shared.overwrites}
+	shared.contents.RUnlock()
 	if err != nil {
 		return err
 	}
@@ -64,12 +76,12 @@ func (a *Agent) download(c *call) error {
 		h.Set("Content-Encoding", "gzip")
 		c.begin()
 		z, _ := gzip.NewWriterLevel(c.w, gzip.BestSpeed)
-		if _, err = io.Copy(z, io.NewSectionReader(f, 0, info.Size())); err == nil {
+		if _, err = io.Copy(z, io.NewSectionReader(version, 0, info.Size())); err == nil {
 			err = z.Close()
 		}
 	default:
 		h.Set("ETag", fmt.Sprintf(`"%x-%x-%x"`, info.ModTime().UnixNano(), info.Size(), info.Sys().(*syscall.Stat_t).Ino))
-		http.ServeContent(c.w, c.r, "", info.ModTime(), io.NewSectionReader(f, 0, info.Size()))
+		http.ServeContent(c.w, c.r, "", info.ModTime(), io.NewSectionReader(version, 0, info.Size()))
 	}
 	if err != nil {
 		panic(http.ErrAbortHandler)
@@ -88,14 +100,15 @@ type written struct {
 // upload is what the files of one request share.
 type upload struct {
 	account
-	uploads  *uploads
-	part     part
-	metadata map[string]string
-	written  []written
+	uploads   *uploads
+	transfers *transfers
+	part      part
+	metadata  map[string]string
+	written   []written
 }
 
 func (a *Agent) upload(c *call) (err error) {
-	u := upload{uploads: &a.uploads, metadata: map[string]string{}, written: []written{}}
+	u := upload{uploads: &a.uploads, transfers: &a.transfers, metadata: map[string]string{}, written: []written{}}
 	query := c.r.URL.Query()
 	if u.account, err = a.accountOf(c); err != nil {
 		return err

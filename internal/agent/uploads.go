@@ -104,13 +104,17 @@ func (u *upload) saveWhole(path string, body io.Reader) error {
 	}
 	if head.Len() < len(chunk)-bytes.MinRead {
 		return u.replace(path, func(target *os.File, info fs.FileInfo) error {
-			return overwrite(target, info.Size(), bytes.NewReader(head.Bytes()), int64(head.Len()))
+			return u.transfers.overwrite(info, func() error {
+				return overwrite(target, info.Size(), bytes.NewReader(head.Bytes()), int64(head.Len()))
+			})
 		})
 	}
 	body = io.MultiReader(head, body)
 	if _, err := os.Lstat(path); isNotFound(err) {
 		// There is nothing to lose, so the file is not written twice.
-		return u.replace(path, func(target *os.File, _ fs.FileInfo) error { return copyAt(target, 0, body) })
+		return u.replace(path, func(target *os.File, info fs.FileInfo) error {
+			return u.transfers.overwrite(info, func() error { return copyAt(target, 0, body) })
+		})
 	}
 	gathered, err := u.uploads.begin("")
 	if err != nil {
@@ -186,7 +190,7 @@ func (u *upload) putInPlace(path string, gathered *os.File) error {
 				return err
 			}
 		}
-		return overwrite(target, info.Size(), gathered, size)
+		return u.transfers.overwrite(info, func() error { return overwrite(target, info.Size(), gathered, size) })
 	})
 }
 

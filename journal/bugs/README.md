@@ -232,3 +232,4 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-280](NEW-280.md): Retiring a build rebooted actors that had already left it.
 - [NEW-281](NEW-281.md): A quiet command was lost at its 163rd pause or move.
 - [NEW-282](NEW-282.md): A loud command woke its sandbox after a pause through another router.
+- [NEW-283](NEW-283.md): A download returned half of an old file and half of a new one.
