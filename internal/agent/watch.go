@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -35,9 +36,15 @@ type watch struct {
 	folders map[int]string
 
 	// A new folder may be filled before we watch it. What we then find in it is reported as created,
-	// and noted here with the number of the read, so that it is not reported twice.
-	found map[string]int
+	// and noted here, so that it is not reported twice.
+	found map[string]foundFile
 	reads int
+}
+
+// foundFile is a file that was in a new folder when its watch began.
+type foundFile struct {
+	info fs.FileInfo // info is nil if the file had gone again.
+	read int         // read is the number of the read whose event led to it.
 }
 
 func (a *Agent) watchDir(c *call, req protocol.Files) error {
@@ -99,7 +106,7 @@ func (a *Agent) newWatch(c *call, req protocol.Files, s *stream, wrap func(*prot
 		wrap:    wrap,
 		inotify: os.NewFile(uintptr(fd), "inotify"),
 		folders: map[int]string{},
-		found:   map[string]int{},
+		found:   map[string]foundFile{},
 	}
 	go func() {
 		<-s.done
@@ -127,7 +134,8 @@ func (w *watch) add(folder string, fresh bool) error {
 	for _, f := range files {
 		name := filepath.Join(folder, f.Name())
 		if fresh {
-			w.found[name] = w.reads
+			info, _ := f.Info()
+			w.found[name] = foundFile{info, w.reads}
 			w.report(name, protocol.Created)
 		}
 		if f.IsDir() {
@@ -170,7 +178,7 @@ func (w *watch) run() {
 		}
 		if n < len(buf)-longest {
 			// The read emptied the queue, so no event can still come for a name that was found earlier.
-			maps.DeleteFunc(w.found, func(_ string, read int) bool { return read < w.reads })
+			maps.DeleteFunc(w.found, func(_ string, f foundFile) bool { return f.read < w.reads })
 		}
 	}
 	w.stream.finish(err)
@@ -192,8 +200,10 @@ func (w *watch) handle(wd int, mask uint32, name string) error {
 	name = filepath.Join(folder, name)
 	switch {
 	case has(unix.IN_CREATE | unix.IN_MOVED_TO):
-		if _, reported := w.found[name]; reported {
-			delete(w.found, name)
+		found, reported := w.found[name]
+		delete(w.found, name)
+		// A rename can put another file under a name, with no event for the one that it replaces.
+		if reported && (has(unix.IN_CREATE) || w.isStill(name, found.info)) {
 			return nil
 		}
 		return w.handleNewName(name, has(unix.IN_ISDIR), has(unix.IN_CREATE))
@@ -212,6 +222,12 @@ func (w *watch) handle(wd int, mask uint32, name string) error {
 		}
 	}
 	return nil
+}
+
+// isStill reports whether a name leads to the file that info describes.
+func (w *watch) isStill(name string, info fs.FileInfo) bool {
+	now, err := os.Lstat(filepath.Join(w.Path, name))
+	return err == nil && os.SameFile(now, info)
 }
 
 // handleNewName reports a name that was created or moved here. It reports a fresh folder before what that holds, and a
