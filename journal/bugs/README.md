@@ -234,3 +234,4 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-282](NEW-282.md): A loud command woke its sandbox after a pause through another router.
 - [NEW-283](NEW-283.md): A download returned half of an old file and half of a new one.
 - [NEW-284](NEW-284.md): A recursive watch missed a file that was replaced by a rename.
+- [NEW-285](NEW-285.md): With an egress header, an answer that was broken off looked whole to an HTTP/1.0 guest.

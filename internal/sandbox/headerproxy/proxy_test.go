@@ -105,7 +105,7 @@ func (r *rig) dial(host string) net.Conn {
 	relaying.Go(func() {
 		defer server.Close()
 		defer accepted.Close()
-		relay(context.Background(), accepted, server)
+		relay(context.Background(), abortable{accepted.(*net.TCPConn)}, server)
 	})
 	r.t.Cleanup(func() {
 		guest.Close()
@@ -337,5 +337,35 @@ func TestASeedGivesOneAuthority(t *testing.T) {
 	tooLarge := [32]byte(bytes.Repeat([]byte{0xff}, 32))
 	if first != pemOf([32]byte{1}) || first == pemOf(tooLarge) {
 		t.Error("the certificate does not follow from the seed")
+	}
+}
+
+// abortable can be reset, as a guest's real connection can.
+type abortable struct{ *net.TCPConn }
+
+func (c abortable) Abort() {
+	_ = c.SetLinger(0)
+	c.Close()
+}
+
+func TestAnAnswerThatIsBrokenOffNeverLooksWholeToAnOldGuest(t *testing.T) {
+	for _, brokenOff := range []bool{false, true} {
+		begun := make(chan struct{})
+		r := newRig(t, func(w http.ResponseWriter, req *http.Request) {
+			io.WriteString(w, "the first half")
+			w.(http.Flusher).Flush()
+			select {
+			case <-begun:
+			case <-req.Context().Done():
+			}
+			if brokenOff {
+				panic(http.ErrAbortHandler)
+			}
+		})
+		resp := r.connect(site).send("GET / HTTP/1.0\nHost: " + site + "\n\n")
+		close(begun)
+		if body, err := io.ReadAll(resp.Body); (err != nil) != brokenOff {
+			t.Errorf("broken off: %v, and the guest read %q with the error %v", brokenOff, body, err)
+		}
 	}
 }

@@ -177,7 +177,22 @@ func (s *session) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		ErrorHandler: func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) },
 		ErrorLog:     quiet,
 	}
-	reverse.ServeHTTP(interimGuard{w, watch}, r)
+	whole := false
+	defer func() {
+		// An HTTP/1.0 guest gets no chunks, and would take a clean close for the end of the answer.
+		if !whole && !r.ProtoAtLeast(1, 1) {
+			s.resetGuest()
+		}
+	}()
+	reverse.ServeHTTP(interimGuard{w, watch}, r) // It panics if the answer is broken off.
+	whole = true
+}
+
+// resetGuest ends the guest's connection with a reset, and without the alert by which TLS marks a clean end.
+func (s *session) resetGuest() {
+	if conn, ok := s.guest.NetConn().(interface{ Abort() }); ok {
+		conn.Abort()
+	}
 }
 
 // checkResponse refuses a head that would take much memory for as long as its body lasts.
