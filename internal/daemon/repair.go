@@ -9,6 +9,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/daemon/catalog"
 	"github.com/torpor-dev/torpor/internal/daemon/gc"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
+	"github.com/torpor-dev/torpor/internal/storage/datakey"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/repair"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
@@ -51,6 +52,8 @@ func (d *daemon) startRepair(context.Context) error {
 		Dead:  detector.Dead,
 		Stats: stats,
 		Log:   d.Log,
+
+		Authentic: datakey.Authenticator(d.Keys, d.packKey),
 	}
 	if d.Hurry {
 		collecting.Every = 20 * time.Millisecond

@@ -31,4 +31,4 @@ A second engineer found two faults, and mended both. The read of the spare let i
 And a spare whose read failed, as by a timeout, was removed unread. It now stays until it can be read, as `TestASpareThatCouldNotBeReadIsNotRemoved` shows.
 
 The copies of a checkpoint's pack never differ rightly, since its name has its incarnation's nonce. Copies that do differ hold up no retirement, as `TestCopiesThatDifferDoNotHoldUpARetirement` shows.
-The fix does not protect the store's objects, or a true copy on a server that is then retired. Both are left to NEW-123.
+The fix does not protect the store's objects, or a true copy on a server that is then retired. NEW-123 has since fixed both.

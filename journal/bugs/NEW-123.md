@@ -1,11 +1,9 @@
-# NEW-123. Repair counts a forged copy as one of the three
-
-This is open.
+# NEW-123. Repair counted a forged copy as one of the three
 
 ## How it showed
 
 The audit's inventory had it under R3. Somebody who can write a server's disk replaces a pack with other bytes and a good checksum. Readers refuse those, and go to another copy.
-But repair leaves the forgery, and may copy it to a server that has lost the pack. So the pack has fewer than three true copies.
+But repair left the forgery, and could copy it to a server that had lost the pack. Once it had copied a forged object of the catalog to three servers, it removed the true copies as spares.
 
 ## Cause
 
@@ -13,15 +11,22 @@ A pack's checksum needs no key. Its frames are authenticated, but only the index
 
 ## Fix
 
-Since [NEW-122](NEW-122.md), repair logs the copies of a checkpoint's pack that differ, and harms no true one. A vote among the copies would let two forgeries destroy the true copy.
-The copies of a wrapped key differ rightly, so repair does not compare those of any object. If it has copied a forged object to all three servers, it removes the true copies as spares.
-A retirement counts forged copies too.
-The cure is a tag over the whole pack, under the data key. That changes the format, and has not been tried.
+A pack now has a tag of all its bytes, under its save's key. The catalog's objects and the wrapped key had tags already, which repair now checks.
+Repair reads copies until it finds an authentic one, or pieces one together. Every copy that is not authentic then counts as damaged, and is replaced.
+`torpor store check`, on which a retirement rests, counts a pack's copies by the same rule.
+
+The lack of a tag alone condemns no copy, since older packs and some objects have none. So a forger gains nothing by making a pack look old, and no mistake about a key can make repair destroy a pack.
+If no true copy can be reached, repair may still copy a forgery. It replaces those copies when a true one is back, and before it removes that one.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./internal/storage/store/repair -run 'TestAForgedCopyIsReplaced|TestForgedCopiesOfAnObjectDisplaceNoTrueOne'
+    go test ./internal/storage/store/repair -run 'Forged|NoProof'
+    go test ./internal/storage/datakey -run TestNoForgeryIsAuthentic
+    go test ./test -run TestAForgedCopyIsMended
+
+`TestForgedCopiesOfAnObjectDisplaceNoTrueOne` wanted the one true copy to stay on its retiring server. It now wants true copies on all three servers that stay.
+`TestAFlippedBitInAPackIsAnErrorOrHarmless` knows where the frames end, which is now 16 bytes earlier.
 
 ## Cost
 
-None so far.
+Each pack has 16 more bytes, and a save and the scrubber each make one more pass over it, with GCM's hash. Old and new nodes read each other's packs, so the format keeps its number.

@@ -96,7 +96,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-120](NEW-120.md): After a failed sync, a server counted a copy that was not on its disk.
 - [NEW-121](NEW-121.md): A pack whose copies had each rotted somewhere got no good copy.
 - [NEW-122](NEW-122.md): Repair could replace a pack's true copies with a forged one.
-- [NEW-123](NEW-123.md): Repair counts a forged copy as one of the three.
+- [NEW-123](NEW-123.md): Repair counted a forged copy as one of the three.
 - [NEW-124](NEW-124.md): A server did not vacuum in root's reserve, and a bucket was never known to be full.
 - [NEW-125](NEW-125.md): The packs of a save that was under way at a rebuild stay for good.
 - [NEW-126](NEW-126.md): The room that deletions free is not kept for the save that has waited.

@@ -4,9 +4,11 @@ package storecheck
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -164,7 +166,7 @@ func (c *checker) check(ctx context.Context, f Finding, root actor.Root, counted
 		copies[i] = counted[id]
 		if copies[i] == 0 {
 			work.Go(func() (err error) {
-				copies[i], err = c.store.Copies(ctx, id, func(data []byte) error { return checkPack(id, data) })
+				copies[i], err = c.goodCopies(ctx, id)
 				return err
 			})
 		}
@@ -195,6 +197,22 @@ func (c *checker) check(ctx context.Context, f Finding, root actor.Root, counted
 		f.Problem = fmt.Sprintf("can be read, but pack %s has %d of %d good copies", worst, f.Copies, c.want)
 	}
 	return f
+}
+
+// goodCopies counts the good copies of a pack. If any is authentic, only those count. The oldest packs have no tag to show that.
+func (c *checker) goodCopies(ctx context.Context, id actor.PackID) (int, error) {
+	var untagged atomic.Int32
+	authentic, err := c.store.Copies(ctx, id, func(data []byte) error {
+		if err := checkPack(id, data); err != nil || c.key.Authentic(data) {
+			return err
+		}
+		untagged.Add(1)
+		return errors.New("it has no valid tag")
+	})
+	if authentic == 0 && untagged.Load() > 0 {
+		return int(untagged.Load()), ctx.Err()
+	}
+	return authentic, err
 }
 
 // checkPack returns nil if data is an undamaged copy of the pack with this id.

@@ -124,7 +124,7 @@ func TestAFlippedBitInAPackIsAnErrorOrHarmless(t *testing.T) {
 			im.Close()
 			r.Drop(alice, true)
 		}
-		inFrame := at >= 64 && at < len(data)-16
+		inFrame := at >= 64 && at < len(data)-32 // The tag and the checksum follow the frames.
 		verified := Verify(t.Context(), r.st, testKey, root)
 		if errors.Is(err, actor.ErrDamaged) != inFrame || errors.Is(verified, actor.ErrDamaged) != inFrame {
 			t.Fatalf("byte %d of %d: the read gave %v, and Verify %v", at, len(data), err, verified)

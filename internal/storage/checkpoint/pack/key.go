@@ -48,6 +48,7 @@ func (k *Key) Cipher(id actor.PackID, salt uint64) *Cipher {
 const (
 	ofPages = iota
 	ofManifest
+	ofWholePack // This nonce is for the tag that ends a pack, which is no frame.
 )
 
 // nonceAt returns the nonce of a frame. The result is valid until the next call.
@@ -61,6 +62,11 @@ func (c *Cipher) nonceAt(id actor.PackID, offset, of uint32) []byte {
 func (c *Cipher) seal(data []byte, nonce []byte, body Body) []byte {
 	data = append(data, body.codec)
 	return c.aead.Seal(data, nonce, body.payload, data[len(data)-1:])
+}
+
+// tagOf returns the tag of all of a pack's bytes before that tag.
+func (c *Cipher) tagOf(id actor.PackID, data []byte) []byte {
+	return c.aead.Seal(nil, c.nonceAt(id, 0, ofWholePack), nil, data)
 }
 
 // Open decrypts a frame in place, and reports whether it is the one that r refers to, unchanged. If it is not, its bytes

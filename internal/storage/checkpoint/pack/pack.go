@@ -12,11 +12,13 @@
 //	    56     4  the manifest's offset, or 0
 //	    60     4  its nonce
 //	    64        frames
+//	   -32    16  GCM's tag of all that comes before, unless there is no cipher
 //	   -16    16  XXH3-128 of all that comes before, big-endian
 package pack
 
 import (
 	"bytes"
+	"crypto/subtle"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -37,6 +39,8 @@ const (
 	magic       = "TORPORPK"
 	headerSize  = 64
 	nonceOffset = 60
+	saltOffset  = 40
+	packTagSize = 16
 	trailerSize = 16
 	cipherNone  = 0 // Wrap makes packs with no cipher.
 	cipherGCM   = 1
@@ -108,7 +112,7 @@ func (b *Builder) MoveTo(buf []byte) { b.data = append(buf[:0], b.data...) }
 func (b *Builder) ID() actor.PackID { return b.id }
 
 // Len is the size that the pack would have if it ended here.
-func (b *Builder) Len() int { return len(b.data) + trailerSize }
+func (b *Builder) Len() int { return len(b.data) + packTagSize + trailerSize }
 
 // Fits reports whether there is room for a frame with this body.
 func (b *Builder) Fits(body Body) bool { return b.LenWith(body) <= Size }
@@ -139,8 +143,24 @@ func (r Ref) root() actor.Root {
 
 // Finish returns the whole pack.
 func (b *Builder) Finish() []byte {
-	sum := Sum(b.data)
-	return append(b.data, sum[:]...)
+	return appendSum(append(b.data, b.cipher.tagOf(b.id, b.data)...))
+}
+
+func appendSum(data []byte) []byte {
+	sum := Sum(data)
+	return append(data, sum[:]...)
+}
+
+// Authentic reports whether a whole pack was made with this key, and has not been changed since. A pack with no cipher has
+// no tag, and nor have the oldest packs. So false proves a forgery only if another copy of the pack is authentic.
+func (k *Key) Authentic(data []byte) bool {
+	id, err := Check(data)
+	tagAt := len(data) - trailerSize - packTagSize
+	if err != nil || tagAt < headerSize {
+		return false
+	}
+	tag := k.Cipher(id, le.Uint64(data[saltOffset:])).tagOf(id, data[:tagAt])
+	return subtle.ConstantTimeCompare(tag, data[tagAt:][:packTagSize]) == 1
 }
 
 // Margin is how many bytes WrapInPlace needs before its data, and how many after.
@@ -152,7 +172,7 @@ func WrapInPlace(id actor.PackID, padded []byte) []byte {
 	clear(padded[:Margin])
 	appendName(padded[:copy(padded, magic)+4], id, 0)
 	le.PutUint32(padded[nonceOffset:], uint32(id.Nonce))
-	return (&Builder{data: padded[:len(padded)-trailerSize]}).Finish()
+	return appendSum(padded[:len(padded)-trailerSize])
 }
 
 // Wrap returns a pack that holds payload in place of frames. Repair can check it as it checks any pack.
@@ -164,7 +184,7 @@ func Wrap(id actor.PackID, payload []byte) []byte {
 	data = appendName(data, id, 0)
 	data = le.AppendUint32(data[:nonceOffset], uint32(id.Nonce))
 	data = append(data, payload...)
-	return (&Builder{data: data}).Finish()
+	return appendSum(data)
 }
 
 // Unwrap checks a pack that Wrap made for id, and returns its payload.

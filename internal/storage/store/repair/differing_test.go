@@ -8,7 +8,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // newOneSpare makes four servers, of which the one that it returns is retiring. It puts no pack.
@@ -74,16 +73,38 @@ func TestASpareThatCouldNotBeReadIsNotRemoved(t *testing.T) {
 	p.mustHaveVersion(1000, spare)
 }
 
+// ofSize returns a Config.Authentic for which the true version is the one of that size.
+func ofSize(size int) func([]byte) bool { return func(data []byte) bool { return len(data) == size } }
+
 func TestForgedCopiesOfAnObjectDisplaceNoTrueOne(t *testing.T) {
-	if knownbug.Open(t, "NEW-123") {
-		return
-	}
 	p, spare := newOneSpare(t)
+	p.authentic = ofSize(1000)
 	p.id = store.Object{Kind: store.KindSnapshot, Number: 1}.ID()
 	p.putVersion(1001, p.staying...)
 	p.putVersion(1000, spare)
 	p.repair(func(int) {})
-	p.mustHaveVersion(1000, spare)
+	p.mustHaveVersion(1000, p.staying...)
+}
+
+func TestAForgedCopyIsNotSpreadOverRottenTrueOnes(t *testing.T) {
+	p, _ := newOneSpare(t)
+	p.authentic = ofSize(2000)
+	p.putVersion(2001, p.staying[0])
+	for i, s := range p.staying[1:] {
+		p.putVersion(2000, s)
+		storetest.Rot(t, s.File(seaweed.PlaceOf(p.id).Volume, ".dat"), p.id, storetest.AtData+i*pieceSize*2)
+	}
+	p.repair(func(int) {})
+	p.mustHaveVersion(2000, p.staying...)
+}
+
+// Such are the oldest packs, and the objects that are not encrypted.
+func TestAPackWithNoProofIsRepairedAllTheSame(t *testing.T) {
+	p, spare := newOneSpare(t)
+	p.authentic = func([]byte) bool { return false }
+	p.putVersion(1000, spare)
+	p.repair(func(int) {})
+	p.mustHaveVersion(1000, p.staying...)
 }
 
 // The pack is pieced together in a node's RAM, and no server has room for it.

@@ -74,14 +74,9 @@ func (r *repairer) repair(ctx context.Context, pace pace, view *view, id actor.P
 	if r.dead(ctx, id) {
 		return j.deleteDead(ctx, holders)
 	}
-	if !slices.ContainsFunc(holders, func(s *replica.Server) bool { return j.inspect(ctx, s) == nil }) {
-		damaged := slices.DeleteFunc(slices.Clone(holders), func(s *replica.Server) bool { return !isBadCopy(j.verdicts[s.Name]) })
-		salvaged, data := r.salvage(ctx, pace, j.place.Volume, j.place.Key, damaged)
-		if data == nil || salvaged != id {
-			return j.noGoodCopy(holders)
-		}
-		j.data = data
-		j.onlyInRAM = true
+	j.findSource(ctx, holders)
+	if j.data == nil {
+		return j.noGoodCopy(holders)
 	}
 
 	var kept replica.Servers // These servers have a good copy.
@@ -122,6 +117,31 @@ func (r *repairer) repair(ctx context.Context, pace pace, view *view, id actor.P
 	return done
 }
 
+// findSource sets j.data to the bytes to repair from, if there are any. It prefers an authentic copy, even one that must be
+// pieced together, to a copy that only passes its checksum.
+func (j *job) findSource(ctx context.Context, holders replica.Servers) {
+	var damaged replica.Servers
+	for _, server := range holders {
+		if isBadCopy(j.inspect(ctx, server)) {
+			damaged = append(damaged, server)
+		}
+		if j.proved {
+			return
+		}
+	}
+	salvaged, data := j.salvage(ctx, j.pace, j.place.Volume, j.place.Key, damaged)
+	if data == nil || salvaged != j.id {
+		return
+	}
+	if j.authentic(data) {
+		j.noteProof()
+	}
+	if j.data == nil {
+		j.data = data
+		j.onlyInRAM = true
+	}
+}
+
 // holds reports whether a list has a server. It compares names, because the two may come from different views.
 func holds(list replica.Servers, server *replica.Server) bool {
 	return slices.ContainsFunc(list, func(s *replica.Server) bool { return s.Name == server.Name })
@@ -140,7 +160,9 @@ type job struct {
 	wrote    bool              // wrote is set once this job has sent a put, whatever came of it.
 	// onlyInRAM is set if data was pieced together, until a server has synced it. The damaged copies must stay till then.
 	onlyInRAM bool
-	// disputed is set if two copies pass their checksums and differ. One is forged, and only a reader can tell which.
+	// proved is set if data is authentic. A copy that is not then counts as damaged.
+	proved bool
+	// disputed is set if two copies differ, and Config.Authentic does not tell them apart. Only a reader can tell which is forged.
 	disputed bool
 }
 
@@ -183,24 +205,49 @@ func (j *job) inspect(ctx context.Context, server *replica.Server) error {
 		} else if id != j.id {
 			err = store.Damaged(j.id, fmt.Errorf("the copy is of pack %s", id))
 		} else {
-			j.noteGoodCopy(server, data)
+			err = j.judge(server, data)
 		}
 	}
-	if isBadCopy(err) {
-		j.Stats.Damaged.Add(1)
-		j.Log.Warn("found a damaged copy", "pack", j.id, "server", server.Name, "error", err)
-	}
+	j.setVerdict(server.Name, err)
 	if j.pace == j.scrubbing {
 		j.Stats.ScrubbedBytes.Add(int64(len(data)))
 	}
 	j.pace.spend(ctx, len(data))
-	j.verdicts[server.Name] = err
 	return err
 }
 
-// noteGoodCopy records the bytes of a server's copy, which have passed their checksum.
-func (j *job) noteGoodCopy(server *replica.Server, data []byte) {
+func (j *job) setVerdict(server string, err error) {
+	if isBadCopy(err) {
+		j.Stats.Damaged.Add(1)
+		j.Log.Warn("found a damaged copy", "pack", j.id, "server", server, "error", err)
+	}
+	j.verdicts[server] = err
+}
+
+var errForged = errors.New("it has a good checksum, but is forged")
+
+func (j *job) authentic(data []byte) bool { return j.Authentic == nil || j.Authentic(data) }
+
+// noteProof records that the job has met its first authentic copy. So those that it has taken for good until now are forged.
+func (j *job) noteProof() {
+	for server := range j.copies {
+		j.setVerdict(server, store.Damaged(j.id, errForged))
+	}
+	clear(j.copies)
+	j.data = nil
+	j.disputed = false
+	j.proved = true
+}
+
+// judge returns an error if a server's copy, which has passed its checksum, is known to be forged. Otherwise it records the bytes.
+func (j *job) judge(server *replica.Server, data []byte) error {
 	if !bytes.Equal(data, j.data) {
+		switch authentic := j.authentic(data); {
+		case j.proved && !authentic:
+			return store.Damaged(j.id, errForged)
+		case authentic && !j.proved:
+			j.noteProof()
+		}
 		// An object may have been put twice, each time with a nonce of its own.
 		if j.data != nil && !store.IsObject(j.id) {
 			j.disputed = true
@@ -209,6 +256,7 @@ func (j *job) noteGoodCopy(server *replica.Server, data []byte) {
 		j.data = data
 	}
 	j.copies[server.Name] = j.data // Equal copies share their RAM.
+	return nil
 }
 
 // put writes a good copy to a server, with one of that server's two ways to put.
@@ -291,7 +339,7 @@ func (j *job) trim(ctx context.Context, view *view, holders, kept replica.Server
 		}
 		// The kept copies may all come from a forged one, and then the spare is the true one.
 		err := j.inspect(ctx, server)
-		if j.disputed {
+		if j.disputed || slices.ContainsFunc(kept, func(s *replica.Server) bool { return j.verdicts[s.Name] != nil }) {
 			return false
 		}
 		if err != nil && !needsNewCopy(err) { // The spare could not be read this time.

@@ -36,6 +36,9 @@ type Config struct {
 	Nodes func() []string
 	// Check checks a whole pack, and returns its name.
 	Check func([]byte) (actor.PackID, error)
+	// Authentic reports whether a pack that has passed Check is proved to be the cluster's own. Some true packs have no proof,
+	// so a copy counts as forged only beside one that has. If Authentic is nil, Check is taken for the proof.
+	Authentic func([]byte) bool
 	// Dead reports whether a pack will never be needed again.
 	Dead  func(context.Context, actor.PackID) (bool, error)
 	Stats *Stats // Stats may be nil.

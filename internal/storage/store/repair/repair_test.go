@@ -30,6 +30,8 @@ type rig struct {
 	dead    sync.Map
 	live    []actor.PackID
 	halt    func()
+
+	authentic func([]byte) bool
 }
 
 func newRig(t *testing.T, servers, packs int) *rig {
@@ -70,7 +72,7 @@ func (r *rig) run(scrub bool) {
 
 func (r *rig) config(st store.Store) repair.Config {
 	return repair.Config{
-		Store: st, Nodes: func() []string { return nil }, Check: CheckPack, Stats: &r.stats, Log: Log(r.t),
+		Store: st, Nodes: func() []string { return nil }, Check: CheckPack, Stats: &r.stats, Log: Log(r.t), Authentic: r.authentic,
 		Dead: func(_ context.Context, id actor.PackID) (bool, error) {
 			_, dead := r.dead.Load(id)
 			return dead, nil

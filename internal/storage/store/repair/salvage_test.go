@@ -9,7 +9,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store/repair"
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 func TestAPackIsPiecedTogetherFromItsDamagedCopies(t *testing.T) {
@@ -71,11 +70,10 @@ func TestAForgedCopyDisplacesNoTrueOne(t *testing.T) {
 }
 
 func TestAForgedCopyIsReplaced(t *testing.T) {
-	if knownbug.Open(t, "NEW-123") {
-		return
-	}
-	id, order := newRig(t, 3, 0).forge()
-	Must(t, hasTrueCopy(t, order[0], id))
+	r := newRig(t, 3, 0)
+	r.authentic = func(data []byte) bool { return len(data) == 1000 }
+	id, order := r.forge()
+	Eventually(t, func() error { return hasTrueCopy(t, order[0], id) })
 }
 
 // Repair removes no copy of such a pack, but a retirement needs only that the servers which stay have three.

@@ -16,6 +16,8 @@ type sparePack struct {
 	cluster *storetest.Cluster
 	id      actor.PackID
 	staying []*storetest.Server
+
+	authentic func([]byte) bool
 }
 
 // newThreeSpares puts a pack on all of six servers, of which three are retiring.
@@ -52,6 +54,8 @@ func (p sparePack) repairer(st *replica.Store) *repairer {
 		Stats: new(Stats),
 		Log:   storetest.Log(p.t),
 		Link:  new(iopriority.Link),
+
+		Authentic: p.authentic,
 	}
 	return &repairer{Config: cfg, store: st, repairing: newPace(1 << 30)}
 }

@@ -1,0 +1,36 @@
+package datakey
+
+import (
+	"bytes"
+
+	"github.com/torpor-dev/torpor/internal/auth/trust"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
+	"github.com/torpor-dev/torpor/internal/storage/store"
+)
+
+// Authenticator returns the test of whether a whole pack or object was written by this cluster, for repair.Config.Authentic.
+// A key that is wrapped under another secret fails it, and so do the objects that have no contents to protect, such as closures.
+func Authenticator(keys *trust.Keys, key *pack.Key) func(data []byte) bool {
+	w := newWrapper(keys)
+	return func(data []byte) bool {
+		id, err := pack.Check(data)
+		if err != nil {
+			return false
+		}
+		if !store.IsObject(id) {
+			return key.Authentic(data)
+		}
+		payload, err := pack.Unwrap(id, data)
+		o := store.ObjectIn(id)
+		// An object's own tag covers its kind, its number and its payload. The comparison covers the rest of its header.
+		if err != nil || !bytes.Equal(data, pack.Wrap(o.ID(), payload)) {
+			return false
+		}
+		if w.owns(o) {
+			_, err = w.aead.Open(nil, nil, payload, []byte(o.String()))
+		} else {
+			_, err = Unseal(key, o, payload)
+		}
+		return err == nil
+	}
+}

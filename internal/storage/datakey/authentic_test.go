@@ -1,0 +1,44 @@
+package datakey
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/torpor-dev/torpor/internal/auth/trust"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
+	"github.com/torpor-dev/torpor/internal/storage/store"
+	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
+)
+
+// NEW-123. The forger changes any one byte, and mends the checksum.
+func TestNoForgeryIsAuthentic(t *testing.T) {
+	keys, err := trust.New(trust.NewSecret())
+	storetest.Must(t, err)
+	key := &pack.Key{1}
+	builder := pack.NewBuilder(key, storetest.NewID(), 5, nil)
+	builder.Add(pack.Raw([]byte("pages")))
+	builder.AddRoot(pack.Raw([]byte("a manifest")))
+	snapshot := store.Object{Kind: store.KindSnapshot, Number: 7}
+	w := newWrapper(keys)
+	wrapping := w.wrapping(key, 3)
+
+	authentic := Authenticator(keys, key)
+	for what, data := range map[string][]byte{
+		"a pack":        builder.Finish(),
+		"a snapshot":    pack.Wrap(snapshot.ID(), Seal(key, snapshot, []byte("records"))),
+		"a wrapped key": pack.Wrap(wrapping.ID(), w.aead.Seal(nil, nil, key[:], []byte(wrapping.String()))),
+	} {
+		if !authentic(data) {
+			t.Errorf("%s is not authentic", what)
+		}
+		end := len(data) - 16
+		for i := range end {
+			forged := bytes.Clone(data[:end])
+			forged[i]++
+			sum := pack.Sum(forged)
+			if authentic(append(forged, sum[:]...)) {
+				t.Errorf("%s is authentic with byte %d changed", what, i)
+			}
+		}
+	}
+}
