@@ -22,4 +22,4 @@ None.
 
 ## Review
 
-The test fails without the fix. An error keeps its code and its message.
+The test fails without the fix. An error keeps its code and its message. But to write it again could make it six times as large, which is [NEW-250](NEW-250.md).

@@ -226,6 +226,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [D2](D2.md): A save did not fit, because the room was on the wrong server.
 - [G4](G4.md): A checkpoint cut calls short, even in a guest that never slept.
 - [NEW-180](NEW-180.md): A test's S3 gateway could choose a port that was taken.
+- [NEW-250](NEW-250.md): A guest's error of 1 MiB became 6 MiB that the router did not count.
 - [NEW-181](NEW-181.md): A field of the guest agent's own protocol reached E2B's clients.
 - [NEW-182](NEW-182.md): On a swamped machine, a guest whose server has died outlasts its doubt, and is saved as it dies.
 - [NEW-210](NEW-210.md): Repair overwrote an object's three copies with a spare that differed.

@@ -98,3 +98,21 @@ func TestAStreamIsChargedForAUsualFrameBeforeItBegins(t *testing.T) {
 		t.Errorf("a stream for which there is no room gave %q and %v", got.Body, err)
 	}
 }
+
+// NEW-250. The router holds a stream's last frame until the client has read it. JSON writes each < as six bytes.
+func TestAGuestsErrorStaysWithinWhatItsStreamIsCharged(t *testing.T) {
+	long := strings.Repeat("<", maxFrame-100)
+	for _, fields := range []string{`"code": "internal", "message": "` + long + `"`, `"code": "` + long + `"`} {
+		call := callTo(t, &repeatingNode{body: protocol.AppendFrame(nil, protocol.FlagLast, []byte(`{"error": {`+fields+`}}`))})
+		charged := 0
+		call.Charge = func(_ context.Context, n int64) error {
+			charged += int(n)
+			return nil
+		}
+		got := httptest.NewRecorder()
+		err := call.stream(context.WithValue(t.Context(), waitKey{}, time.Hour), &clientResponse{w: got}, startRequest())
+		if err != nil || got.Body.Len() > charged || !strings.Contains(got.Body.String(), `\u003c`) {
+			t.Errorf("the stream was charged %d bytes, and ended with a frame of %d, and the error %v", charged, got.Body.Len(), err)
+		}
+	}
+}

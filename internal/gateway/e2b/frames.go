@@ -2,6 +2,7 @@ package e2b
 
 import (
 	"encoding/binary"
+	"fmt"
 	"maps"
 	"net/http"
 	"strings"
@@ -82,6 +83,15 @@ func (f *clientResponse) pass(e peer.Event) error {
 
 // errClientGone has a code, so that answerWasLost does not take it for a lost answer.
 var errClientGone = actor.Errorf("client_gone", "the client has gone")
+
+// shorten cuts a guest's error, which may be nil, so that it fits in a usualFrame when it is encoded again. JSON can take six
+// bytes for a character that the guest sent as one. The message still has room for the longest path.
+func shorten(e *protocol.Error) *protocol.Error {
+	if e == nil {
+		return nil
+	}
+	return protocol.Errorf(protocol.Code(fmt.Sprintf("%.64s", e.Code)), "%.6000s", e.Message)
+}
 
 // firstFrame returns the first frame of b, or nil if it is not yet whole.
 func firstFrame(b []byte) (frame []byte, err error) {

@@ -74,7 +74,7 @@ func (c *agentCall) sendInput(ctx context.Context, req peer.Request) error {
 		if err == nil && a.Status != http.StatusOK {
 			refusal := &protocol.Error{Code: protocol.CodeOf(a.Status), Message: "the guest agent refused the input"}
 			_ = json.Unmarshal(a.Body, refusal) // If this fails, the status is all that is known.
-			err = refusal
+			err = shorten(refusal)
 		}
 		if !wasRefused(err) && (err == nil || a.Status != http.StatusTooManyRequests) {
 			return err

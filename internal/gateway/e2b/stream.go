@@ -250,7 +250,8 @@ func (s *stream) take(batch, frame []byte) ([]byte, error) {
 	case frame[0] == protocol.FlagLast && m.More:
 		return batch, errMore
 	case frame[0] == protocol.FlagLast:
-		s.last = protocol.AppendFrame(nil, protocol.FlagLast, encode(protocol.Last{Error: m.Error})) // The rest is not for the client.
+		// Only the error is for the client.
+		s.last = protocol.AppendFrame(nil, protocol.FlagLast, encode(protocol.Last{Error: shorten(m.Error)}))
 		s.releaseAsked = m.Release
 		return batch, errLast
 	case m.Seq != s.seq+1:
