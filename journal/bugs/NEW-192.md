@@ -1,28 +1,29 @@
-# NEW-192. Any token that can create an actor can spend a template's secrets
-
-This bug is open. The audit's inventory called it S3.
+# NEW-192. Any token that could create an actor could spend a template's secrets
 
 ## How it showed
 
-A token for a prefix created an actor of the admin's template, and that actor's requests carried the admin's secret. The token cannot read the secret, or aim it at another host.
-The documents have always said so. But promise 243 says that a token can use only its own secrets, and makes no exception.
+The audit's inventory called it S3. A token for a prefix created an actor of the admin's template, and that actor's requests carried the admin's secret.
+Promise 243 says that a token can use only its own secrets.
 
 ## Cause
 
-A template has no owner, and nothing says which tokens may use it.
+A token could not add another owner's egress header to an actor, but nothing checked the headers that an actor gets from its template.
 
 ## Fix
 
-None has been tried. To refuse such a creation would take away the only way to give all tenants one key, which [secrets.md](../../docs/secrets.md#whose-secrets) describes and `TestSecrets` demands.
-To keep that, a template must name the tokens that may use it, which is a new feature. Until then, put a tenant's secrets in a snapshot under its prefix, or give them to single actors.
+Both APIs refuse, with 403, to create an actor of a template whose headers have an owner other than the token's. An admin is not refused, and a snapshot goes by its name, as before.
+Each header had its owner already, so nothing new is stored. No promise says that every template is open to every token.
+An admin can still choose to give a tenant's actor a header, or create that actor. The tenant can then fork it, and make a snapshot of it.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./test/secrets -run TestATenantCannotSpendATemplatesSecret
+    go test ./test/secrets -run 'TestATenantCannotSpendATemplatesSecret|TestSecrets'
+
+`TestSecrets` demanded the bug, since its token created an actor of the admin's template. The admin now creates that actor, and the token's refused `PUT`s name its own snapshot.
 
 ## Cost
 
-None.
+One template no longer gives all tenants one key without a step for each. A creation by a limited token always reads the template first, as most did already.
 
 ## The rest of the inventory
 

@@ -77,7 +77,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-159](NEW-159.md): A sleep broke connections that iptables had redirected.
 - [NEW-190](NEW-190.md): A move took a guest that had been preempted for one that had read its answer.
 - [NEW-191](NEW-191.md): Spaces that keep an answer alive did not reach the guest.
-- [NEW-192](NEW-192.md): Any token that can create an actor can spend a template's secrets.
+- [NEW-192](NEW-192.md): Any token that could create an actor could spend a template's secrets.
 - [NEW-193](NEW-193.md): A guest can tell by timing which of a template's files another tenant has read.
 - [NEW-220](NEW-220.md): A tmpfs that was refused stayed in the sentry for good.
 - [NEW-221](NEW-221.md): After a save, an open on a FUSE server found its own new file.

@@ -14,7 +14,6 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
-	"github.com/torpor-dev/torpor/test/knownbug"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -32,21 +31,28 @@ func TestSecrets(t *testing.T) {
 	t.Run("no answer, log or stored file has it", w.nowhereOutside)
 }
 
-// A token should be able to use only its own secrets. The template's secret is the admin's.
+// NEW-192. A token can use only its own secrets. The template's secret is the admin's.
 func TestATenantCannotSpendATemplatesSecret(t *testing.T) {
-	if knownbug.Open(t, "NEW-192") {
-		return
-	}
 	w := newWorld(t, 1)
-	issued, err := w.admin().CreateToken(w.ctx, client.Scope{Prefix: "team-"}, 0, "")
-	rig.Check(t, err)
-	err = client.New(w.Info().Routers[0], issued.Token).CreateActor(w.ctx, "team-a", "keyed")
-	if client.Code(err) == client.Forbidden {
-		return
-	}
-	rig.Check(t, err)
-	if w.sh(t, "team-a", "curl -sS $KEYED/digest") == digest("Bearer "+w.key) {
-		t.Error("the tenant's actor has sent the admin's secret")
+	// The second token would allow an actor that had the template's name.
+	for _, prefix := range []string{"team-", "key"} {
+		issued, err := w.admin().CreateToken(w.ctx, client.Scope{Prefix: prefix}, 0, "")
+		rig.Check(t, err)
+		tenant := client.New(w.Info().Routers[0], issued.Token)
+		rig.Equal(t, "a PUT", client.Code(tenant.CreateActor(w.ctx, prefix+"a", "keyed")), client.Forbidden)
+		for path, body := range map[string]string{
+			"/v1/actors": `{"template": "keyed", "ids": ["` + prefix + `b"]}`,
+			"/sandboxes": `{"templateID": "keyed"}`,
+		} {
+			req, err := http.NewRequestWithContext(w.ctx, http.MethodPost, w.Info().Routers[0]+path, strings.NewReader(body))
+			rig.Check(t, err)
+			req.Header.Set("Authorization", "Bearer "+issued.Token)
+			req.Header.Set("X-Api-Key", issued.Token)
+			resp, err := http.DefaultClient.Do(req)
+			rig.Check(t, err)
+			resp.Body.Close()
+			rig.Equal(t, "POST "+path, resp.StatusCode, http.StatusForbidden)
+		}
 	}
 }
 
@@ -205,8 +211,8 @@ func (w *world) limitedToken(t *testing.T) {
 		return client.Limits{EgressHeaders: []client.EgressHeader{h}}
 	}
 
-	// The token may spend the template's secret at the template's host, also from a fork and a clone.
-	rig.Check(t, team.CreateActor(w.ctx, "team-a", "keyed"))
+	// An admin gives the token an actor that has the secret. The token may spend it at that host, also from a fork and a clone.
+	rig.Check(t, w.admin().CreateActor(w.ctx, "team-a", "keyed"))
 	_, err = team.Fork(w.ctx, "team-a", "team-fork")
 	rig.Check(t, err)
 	_, err = team.Snapshot(w.ctx, "team-a", "team-snapshot")
@@ -220,7 +226,7 @@ func (w *world) limitedToken(t *testing.T) {
 	renamed := given
 	renamed.Name = "User-Agent" // A server might show this one back.
 	for _, h := range []client.EgressHeader{aimed, renamed} {
-		wantForbidden("a PUT", team.CreateActorWithLimits(w.ctx, "team-b", "keyed", only(h)))
+		wantForbidden("a PUT", team.CreateActorWithLimits(w.ctx, "team-b", "team-snapshot", only(h)))
 		for _, id := range []string{"team-a", "team-fork", "team-clone"} {
 			_, err := team.SetLimits(w.ctx, id, only(h))
 			wantForbidden("a PATCH of "+id, err)

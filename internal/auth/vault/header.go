@@ -72,6 +72,21 @@ func (v *Vault) Encrypt(g token.Grant, host, name, value string) (actor.EgressHe
 
 func headerLabel(h actor.EgressHeader) []byte { return label("header", h.Owner, h.Host, h.Name) }
 
+// CheckTemplate refuses g a template whose egress headers have another owner's secrets, since its actors could spend them.
+// A snapshot goes by its name instead. It has the headers of an actor that were given to whoever may use that name.
+func CheckTemplate(g token.Grant, t actor.Template) error {
+	if g.Admin() || t.Snapshot {
+		return nil
+	}
+	for _, h := range t.EgressHeaders {
+		if h.Owner != OwnerOf(g) {
+			return actor.Errorf(actor.Forbidden,
+				"this token is %v, and template %q has the secrets of the owner %q: have an admin create the actor", g, t.Name, h.Owner)
+		}
+	}
+	return nil
+}
+
 // CheckSize refuses a list of headers that is too large.
 func CheckSize(headers []actor.EgressHeader) error {
 	size := 0

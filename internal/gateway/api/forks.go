@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/auth/vault"
 	"github.com/torpor-dev/torpor/internal/gateway/httpx"
 	"github.com/torpor-dev/torpor/internal/gateway/listener"
 	"github.com/torpor-dev/torpor/internal/node/peer"
@@ -103,17 +104,19 @@ func mayUseSnapshot(r *http.Request, name string) error {
 	return nil
 }
 
-// mayClone refuses a template that is a snapshot which the token does not allow.
+// mayClone refuses a snapshot that the token does not allow, and any other template that has another owner's secrets.
 func (s *server) mayClone(r *http.Request, name string) error {
-	refusal := mayUseSnapshot(r, name)
-	if refusal == nil {
+	if grantOf(r).Admin() {
 		return nil
 	}
 	t, err := s.Registry.Template(r.Context(), name)
-	if err == nil && t.Snapshot {
-		return refusal
+	if err != nil {
+		return err
 	}
-	return err
+	if t.Snapshot {
+		return mayUseSnapshot(r, name)
+	}
+	return vault.CheckTemplate(grantOf(r), t)
 }
 
 // mayDeleteTemplate lets an admin delete any template, and other tokens only the snapshots that they allow.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/token"
+	"github.com/torpor-dev/torpor/internal/auth/vault"
 	"github.com/torpor-dev/torpor/internal/gateway/httpx"
 	"github.com/torpor-dev/torpor/internal/registry"
 )
@@ -134,6 +135,9 @@ func (s *Server) create(w http.ResponseWriter, r *http.Request, g token.Grant) e
 		return s.Registry.Workspaces().Create(ctx, &ws, func(t actor.Template) (own actor.Limits, _ error) {
 			if t.Snapshot && !g.Allows(actor.ID(t.Name)) {
 				return own, forbiddenSnapshot(g, t.Name)
+			}
+			if err := vault.CheckTemplate(g, t); err != nil {
+				return own, err
 			}
 			if err := body.check(t); err != nil || body.Network.Rules == nil {
 				return own, err
