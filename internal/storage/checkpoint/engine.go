@@ -83,6 +83,7 @@ type Engine struct {
 	stored   atomic.Int64 // stored counts for Stats.Stored.
 	copied   atomic.Int64 // copied counts for Stats.Compacted.
 	retrying retryTurn
+	claims   claims
 	// largePacks has a value for each pack that holds one of packBuffers. All saves share its capacity.
 	largePacks chan struct{}
 

@@ -54,12 +54,23 @@ func (t *retryTurn) release(leftGarbage bool) {
 }
 
 // runInTurn calls run. But if the image's last save found the store full, and this save is large and cannot have the
-// node's retryTurn, it fails at once with the last save's error.
+// node's retryTurn, it fails at once with the last save's error. It also fails at once if it would take another's claim.
 //
 // Preconditions: s.im.saving is held.
 func (s *save) runInTurn(fence actor.Fence) (child *storedCheckpoint, unused []actor.PackID, err error) {
 	im := s.im
 	inRAM, spilled := im.holder.Bytes()
+	st := im.engine.reader.Store
+	bytes := inRAM + spilled + indexSlack
+	if err := im.engine.claims.check(im, bytes, st); err != nil {
+		s.abort(nil)
+		return nil, nil, err
+	}
+	if im.noRoom != nil {
+		// If the save fails with this much room, it needs more, whatever it seems to need. Its claim then stops nobody.
+		room, _ := exactRoom(st)
+		bytes = max(bytes, room+1)
+	}
 	if im.noRoom != nil && inRAM+spilled > pack.Size {
 		if !im.engine.retrying.tryTake() {
 			s.abort(nil)
@@ -72,6 +83,7 @@ func (s *save) runInTurn(fence actor.Fence) (child *storedCheckpoint, unused []a
 	if refusal, ok := errors.AsType[*actor.StoreError](err); ok && refusal.Cause == actor.StoreFull {
 		im.noRoom = refusal
 	}
+	im.engine.claims.note(im, bytes, im.noRoom)
 	return child, unused, err
 }
 

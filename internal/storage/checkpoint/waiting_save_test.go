@@ -12,11 +12,15 @@ import (
 	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
-// A deletion frees room for a save that is waiting, and a new actor is saved before that save is tried again.
-func TestTheRoomThatADeletionFreesGoesToTheSaveThatHasWaited(t *testing.T) {
-	if knownbug.Open(t, "NEW-126") {
-		return
-	}
+// A waitingSave is a save of 12 MiB that a folder with no room has refused.
+type waitingSave struct {
+	*rig
+	image *Image
+	disk  string
+}
+
+// newWaitingSave also makes a file of so many bytes, which freeRoom deletes.
+func newWaitingSave(t *testing.T, toFree int64) waitingSave {
 	disk := storetest.SmallDisk(t, 64*mib)
 	folder, err := store.NewFolder(filepath.Join(disk, "store"))
 	storetest.Must(t, err)
@@ -25,21 +29,75 @@ func TestTheRoomThatADeletionFreesGoesToTheSaveThatHasWaited(t *testing.T) {
 	r.restart()
 	space, err := folder.Disk()
 	r.must(err)
-	r.must(os.WriteFile(filepath.Join(disk, "deleted"), make([]byte, 16*mib), 0o600))
-	r.must(os.WriteFile(filepath.Join(disk, "other actors"), make([]byte, space.ForPacks()-16*mib), 0o600))
+	r.must(os.WriteFile(filepath.Join(disk, "deleted"), make([]byte, toFree), 0o600))
+	r.must(os.WriteFile(filepath.Join(disk, "other actors"), make([]byte, space.ForPacks()-toFree), 0o600))
 
-	rng := newRand(1)
-	waiting, late := r.open(actor.UID{1}, actor.Root{}), r.open(actor.UID{2}, actor.Root{})
-	r.write(waiting.Memory, 0, noise(rng, 12*mib/pageSize))
-	_, err = waiting.Cut().Save(t.Context(), r.fence)
+	w := waitingSave{rig: r, image: r.open(actor.UID{1}, actor.Root{}), disk: disk}
+	r.write(w.image.Memory, 0, noise(newRand(1), 12*mib/pageSize))
+	err = w.retry()
 	if refusal, ok := errors.AsType[*actor.StoreError](err); !ok || refusal.Cause != actor.StoreFull {
 		t.Fatalf("a save with no room got: %v", err)
 	}
+	return w
+}
 
-	r.must(os.Remove(filepath.Join(disk, "deleted")))
-	r.write(late.Memory, 0, noise(rng, 6*mib/pageSize))
-	_, _ = late.Cut().Save(t.Context(), r.fence) // The two do not both fit, so this one may be refused.
-	if _, err := waiting.Cut().Save(t.Context(), r.fence); err != nil {
+func (w waitingSave) freeRoom() { w.must(os.Remove(filepath.Join(w.disk, "deleted"))) }
+
+func (w waitingSave) retry() error {
+	_, err := w.image.Cut().Save(w.Context(), w.fence)
+	return err
+}
+
+// saveNewActor saves a new actor of so many bytes.
+func (r *rig) saveNewActor(bytes int) error {
+	late := r.open(actor.UID{2}, actor.Root{})
+	r.write(late.Memory, 0, noise(newRand(2), bytes/pageSize))
+	_, err := late.Cut().Save(r.Context(), r.fence)
+	return err
+}
+
+// A deletion frees room for a save that is waiting, and a new actor is saved before that save is tried again.
+func TestTheRoomThatADeletionFreesGoesToTheSaveThatHasWaited(t *testing.T) {
+	w := newWaitingSave(t, 16*mib)
+	w.freeRoom()
+	_ = w.saveNewActor(6 * mib) // The two do not both fit, so this one may be refused.
+	if err := w.retry(); err != nil {
+		t.Fatalf("the deletion freed 16 MiB, and a save of 12 MiB still waits: %v", err)
+	}
+}
+
+func TestASaveThatWaitsHoldsUpNoOtherInVain(t *testing.T) {
+	t.Run("both fit", func(t *testing.T) {
+		w := newWaitingSave(t, 16*mib)
+		w.freeRoom()
+		w.must(w.saveNewActor(2 * mib))
+		w.must(w.retry())
+	})
+	t.Run("it cannot fit", func(t *testing.T) {
+		w := newWaitingSave(t, 8*mib)
+		w.freeRoom()
+		w.must(w.saveNewActor(6 * mib))
+	})
+	t.Run("it is deleted", func(t *testing.T) {
+		w := newWaitingSave(t, 16*mib)
+		w.freeRoom()
+		w.image.Close()
+		w.must(w.saveNewActor(6 * mib))
+	})
+}
+
+// The new actor is on another node. The folder stands for the store servers that the two nodes share.
+func TestAnotherNodeLeavesTheRoomToTheSaveThatHasWaited(t *testing.T) {
+	if knownbug.Open(t, "NEW-126") {
+		return
+	}
+	w := newWaitingSave(t, 16*mib)
+	w.freeRoom()
+	other := newRig(t, 0, 64*mib)
+	other.cfg.Store = w.cfg.Store
+	other.restart()
+	_ = other.saveNewActor(6 * mib)
+	if err := w.retry(); err != nil {
 		t.Fatalf("the deletion freed 16 MiB, and a save of 12 MiB still waits: %v", err)
 	}
 }
