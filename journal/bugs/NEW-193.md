@@ -5,16 +5,29 @@ This bug is open. The audit's inventory called it S4.
 ## How it showed
 
 The node loaded a large file for the first tenant that read it, and not for the second. A guest can time that, and with Flush+Reload it can follow another's use of a shared library. We have not run that attack.
-Promise 72 says that a guest cannot tell that it shares those files. Promise 226 says that it cannot see another's memory or disk, and counts the exception for shared pages as a weakening.
+Promise 72 says that a guest cannot tell that it shares its template's files. Promise 226 says that it cannot see another's memory or disk, and counts the exception for shared pages as a weakening.
 
 ## Cause
 
-By default, the actors of one template on one node share the pages of its unchanged files, whoever has created them.
+A template's bytes are stored once, and every cache between that copy and a guest serves all of the template's actors. The shared mount is only the nearest of them.
 
 ## Fix
 
-None has been tried. To share only within a tenant, each actor needs an owner, which is a new feature.
-`--share-templates=false` closes this channel, and costs a copy of those pages for each actor. It is not the default, because fewer actors would then fit in a node.
+The smallest change is to make `--share-templates=false` the default. We tried that setting, on a lone node that had just started, with its store out of the host's cache.
+Three actors of one template, one after another, timed the same 46 reads of 256 KiB from one of its files:
+
+| reader | median read, as the guest timed it | the node loaded | the node read from the disk |
+|---|---|---|---|
+| the first actor | 5.8 ms | 15.0 MB | 12.5 MB |
+| the second actor | 2.5 ms | 14.3 MB | 0.06 MB |
+| the third actor | 2.9 ms | 14.3 MB | 0.01 MB |
+
+The marked test counts what the node loads, so that change would satisfy it. But the guest can still tell, so it is no fix, and the default stays. The documents had said that the setting closes the channel, and no longer do.
+
+To close it, no two actors may read the same stored bytes through one cache, and the caches include the node's, the host's, a store server's and a disk's own.
+That takes a stored copy of the template for each actor or tenant. But the contract says that an actor which never ran costs no storage, and that it boots on a copy-on-write clone of its template's files.
+A copy for each tenant needs actors to have owners. An operator gets the same today by giving each tenant a template of its own.
+The only other way is to make every read of a template as slow as the store's slowest, for which there is no bound.
 
 ## Test
 
