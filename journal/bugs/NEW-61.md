@@ -17,7 +17,12 @@ Meanwhile it competes for any room above zero. A put that may not borrow needs e
 
 ## Fix
 
-None has been tried. Saves could copy less while much garbage is on its way out, or loans could pause while another save waits for room.
+Two were built, and neither was kept. In the first, a node's puts that may borrow stand back for up to 5 s while another of its puts waits for room. In the second, a put takes no loan for 5 s while the room is below zero.
+In one run each, at a load of about 200, the first refused none of 473 late requests, and the unchanged code refused none of 371. So the bug did not show, and the runs cannot tell whether a change helps.
+
+Both slow the saves that free room, which is how [STO-2](STO-2.md) arose, so neither should go in unproved. The first also does nothing about other nodes' loans.
+And neither makes room: 640 MiB of live pages, with the eighth that cleaning leaves, is more than the 710 MiB that there are.
+The next step is a test that shows the bug in every run, such as one with a smaller disk, or with vacuums on fake time.
 
 ## Test
 
