@@ -152,9 +152,24 @@ func (c *Client) ActorsWithPrefix(ctx context.Context, prefix, after string, lim
 
 // DeleteActor ends an actor and frees its storage.
 func (c *Client) DeleteActor(ctx context.Context, id string) error {
-	_, err := c.callAPI(ctx, http.MethodDelete, actorPath(id), nil, nil)
+	path := actorPath(id)
+	if c.routers != nil {
+		// An attempt that was given up can arrive after a later one has succeeded, and must not delete the next actor of this id.
+		uid := noUID // The call is made even so, since its "not found" confirms an earlier deletion.
+		resp, err := c.callAPI(ctx, http.MethodGet, path, nil, nil)
+		if err == nil {
+			uid = resp.Header.Get("Torpor-Uid")
+		} else if Code(err) != NotFound {
+			return err
+		}
+		path += "?uid=" + url.QueryEscape(uid)
+	}
+	_, err := c.callAPI(ctx, http.MethodDelete, path, nil, nil)
 	return err
 }
+
+// noUID is the uid of no actor.
+const noUID = "00000000000000000000000000000000"
 
 // Pause returns once the actor is in a complete checkpoint and its worker is free.
 func (c *Client) Pause(ctx context.Context, id string, drop Drop) (p Paused, err error) {

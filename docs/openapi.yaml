@@ -100,6 +100,8 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     delete:
       summary: Fence an actor, and free its storage
+      parameters:
+        - {name: uid, in: query, schema: {type: string}, description: "Delete only the actor whose GET had this in its header Torpor-Uid."}
       responses:
         "204": {description: It is gone.}
         default: {$ref: "#/components/responses/Problem"}

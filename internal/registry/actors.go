@@ -167,11 +167,16 @@ func (r *Registry) List(ctx context.Context, after actor.ID, limit int) (recs []
 // Delete removes an actor and its ids, leaves its Garbage, and returns its last record.
 // The caller must call AwaitRecorded before it tells a client.
 func (r *Registry) Delete(ctx context.Context, id actor.ID) (actor.Record, error) {
-	return r.deleteIf(ctx, id, func(timerSet) error { return nil })
+	return r.DeleteOnly(ctx, id, nil)
 }
 
-// deleteIf deletes nothing if check objects to the actor's timers.
-func (r *Registry) deleteIf(ctx context.Context, id actor.ID, check func(timerSet) error) (actor.Record, error) {
+// DeleteOnly is Delete, except that an actor with another uid counts as not found. A nil uid matches any.
+func (r *Registry) DeleteOnly(ctx context.Context, id actor.ID, uid *actor.UID) (actor.Record, error) {
+	return r.deleteIf(ctx, id, uid, func(timerSet) error { return nil })
+}
+
+// deleteIf is DeleteOnly, but deletes nothing if check objects to the actor's timers.
+func (r *Registry) deleteIf(ctx context.Context, id actor.ID, uid *actor.UID, check func(timerSet) error) (actor.Record, error) {
 	resp, err := r.read(ctx, get(recordKey(id)))
 	if err != nil {
 		return actor.Record{}, err
@@ -182,6 +187,9 @@ func (r *Registry) deleteIf(ctx context.Context, id actor.ID, check func(timerSe
 	rec, err := decodeRecord(one(resp, 0))
 	if err != nil {
 		return actor.Record{}, err
+	}
+	if uid != nil && *uid != rec.UID {
+		return actor.Record{}, noActor(id)
 	}
 	// The tombstone's value says which uid was deleted, and by which call.
 	ours := append(bytes.Clone(rec.UID[:]), rand.Text()...)

@@ -52,7 +52,7 @@ const (
 type Registry interface {
 	Get(ctx context.Context, id actor.ID) (rec actor.Record, alive bool, err error)
 	Apply(ctx context.Context, s ownership.Step) (actor.Record, []actor.Entry, error)
-	Delete(ctx context.Context, id actor.ID) (actor.Record, error)
+	DeleteOnly(ctx context.Context, id actor.ID, uid *actor.UID) (actor.Record, error)
 	TemplateOf(ctx context.Context, rec actor.Record) (actor.Template, error)
 	AwaitRecorded(ctx context.Context, revision int64) error
 	CatalogMark() int64
@@ -200,8 +200,11 @@ func (r *Router) askEach(ctx context.Context, nodes []actor.Node, timeout time.D
 }
 
 // Delete removes an actor, and has its node let go of it. It returns once the deletion would outlive the registry.
-func (r *Router) Delete(ctx context.Context, id actor.ID) error {
-	rec, err := r.cfg.Registry.Delete(ctx, id)
+func (r *Router) Delete(ctx context.Context, id actor.ID) error { return r.DeleteOnly(ctx, id, nil) }
+
+// DeleteOnly is Delete, except that an actor with another uid counts as not found. A nil uid matches any.
+func (r *Router) DeleteOnly(ctx context.Context, id actor.ID, uid *actor.UID) error {
+	rec, err := r.cfg.Registry.DeleteOnly(ctx, id, uid)
 	switch {
 	case err == nil:
 		r.Forget(ctx, rec)

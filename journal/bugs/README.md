@@ -236,3 +236,4 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-283](NEW-283.md): A download returned half of an old file and half of a new one.
 - [NEW-284](NEW-284.md): A recursive watch missed a file that was replaced by a rename.
 - [NEW-285](NEW-285.md): With an egress header, an answer that was broken off looked whole to an HTTP/1.0 guest.
+- [NEW-286](NEW-286.md): A deletion that the Go client had given up arrived late, and deleted the next actor of that id.

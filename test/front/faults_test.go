@@ -1,9 +1,11 @@
 package front
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -18,6 +20,7 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/test/knownbug"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -82,10 +85,11 @@ func TestRevocationThroughFaults(t *testing.T) {
 }
 
 // lossy is a proxy to a router that passes each request on, and loses the answers to the first few.
-func lossy(t *testing.T, to *client.Client, lose *atomic.Int32) string {
+// It always answers the methods that are spared.
+func lossy(t *testing.T, to *client.Client, lose *atomic.Int32, spared ...string) string {
 	s := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		resp, err := to.Do(r.Context(), r.Method, r.RequestURI, r.Header, r.Body)
-		if err != nil || lose.Add(-1) >= 0 {
+		if err != nil || !slices.Contains(spared, r.Method) && lose.Add(-1) >= 0 {
 			panic(http.ErrAbortHandler)
 		}
 		for name, values := range resp.Header {
@@ -96,6 +100,67 @@ func lossy(t *testing.T, to *client.Client, lose *atomic.Int32) string {
 	}))
 	t.Cleanup(s.Close)
 	return s.URL
+}
+
+// delaying returns a retrying client whose first call with the given method breaks off. deliver sends that call on to the router.
+func delaying(t *testing.T, to *client.Client, method string) (_ *client.Client, deliver func()) {
+	late := make(chan func(), 1)
+	var delayed atomic.Bool
+	s := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		send := func() (*client.Response, error) {
+			return to.Do(t.Context(), r.Method, r.RequestURI, r.Header, bytes.NewReader(body))
+		}
+		if r.Method == method && !delayed.Swap(true) {
+			late <- func() {
+				_, err := send()
+				rig.Check(t, err)
+			}
+			panic(http.ErrAbortHandler)
+		}
+		resp, err := send()
+		if err != nil {
+			panic(http.ErrAbortHandler)
+		}
+		maps.Copy(w.Header(), resp.Header)
+		w.WriteHeader(resp.Status)
+		w.Write(resp.Body)
+	}))
+	t.Cleanup(s.Close)
+	return client.New(s.URL, "").Retrying(), func() { (<-late)() }
+}
+
+func TestALateDeletionSparesTheNextActorOfItsID(t *testing.T) {
+	t.Parallel()
+	r, ctx := pair(t), rig.Context(t, patience)
+	for _, existed := range []bool{true, false} {
+		c, deliver := delaying(t, r.admin(t), http.MethodDelete)
+		id := rig.NewName("late")
+		if existed {
+			rig.Check(t, c.CreateActor(ctx, id, "probe"))
+		}
+		rig.Check(t, c.DeleteActor(ctx, id))
+		rig.Check(t, c.CreateActor(ctx, id, "probe"))
+		deliver()
+		if _, err := c.Actor(ctx, id); err != nil {
+			t.Errorf("the first actor existed: %v, and the next one gave %v", existed, err)
+		}
+	}
+}
+
+func TestALateCreationBringsNoActorBack(t *testing.T) {
+	if knownbug.Open(t, "NEW-287") {
+		return
+	}
+	r, ctx := pair(t), rig.Context(t, patience)
+	c, deliver := delaying(t, r.admin(t), http.MethodPut)
+	id := rig.NewName("late")
+	rig.Check(t, c.CreateActor(ctx, id, "probe"))
+	rig.Check(t, c.DeleteActor(ctx, id))
+	deliver()
+	if _, err := c.Actor(ctx, id); client.Code(err) != client.NotFound {
+		t.Errorf("the deleted actor gave %v", err)
+	}
 }
 
 func TestTheClientRepeatsOnlyWhatIsSafe(t *testing.T) {
@@ -123,7 +188,8 @@ func TestTheClientRepeatsOnlyWhatIsSafe(t *testing.T) {
 		t.Errorf("a body that cannot be sent again: %v", err)
 	}
 	lose.Store(1)
-	rig.Check(t, c.DeleteActor(ctx, id))
+	rig.Check(t, client.New(lossy(t, r.admin(t), &lose, http.MethodGet), "").Retrying().DeleteActor(ctx, id))
+	rig.Equal(t, "whether the answer to the deletion was lost", lose.Load() <= 0, true)
 	if err := c.DeleteActor(ctx, id); client.Code(err) != client.NotFound {
 		t.Errorf("a second deletion: %v", err)
 	}

@@ -23,6 +23,9 @@ const (
 	catalogWait = 500 * time.Millisecond
 )
 
+// headerUID tells an actor from the earlier and later actors of its id.
+const headerUID = "Torpor-Uid"
+
 // actorJSON is an actor's status, as GET /v1/actors/ID shows it.
 type actorJSON struct {
 	ID         actor.ID         `json:"id"`
@@ -216,6 +219,7 @@ func (s *server) getActor(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	w.Header().Set(headerUID, rec.UID.String())
 	return httpx.Reply(w, http.StatusOK, s.describe(r.Context(), rec)[0])
 }
 
@@ -283,5 +287,12 @@ func (s *server) deleteActor(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return httpx.NoContent(w, s.Router.Delete(r.Context(), id))
+	var uid *actor.UID
+	if r.URL.Query().Has("uid") {
+		uid = new(actor.UID)
+		if uid.UnmarshalText([]byte(r.URL.Query().Get("uid"))) != nil {
+			return actor.Errorf(actor.BadRequest, "uid must be as in the header %s of the actor's description", headerUID)
+		}
+	}
+	return httpx.NoContent(w, s.Router.DeleteOnly(r.Context(), id, uid))
 }
