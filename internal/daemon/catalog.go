@@ -49,7 +49,8 @@ func (d *daemon) startCatalog(ctx context.Context) error {
 		Log:      d.Log,
 	}
 	_, onBucket := d.single.(*store.S3)
-	w.NeedsTenure = onBucket && len(d.Registry) == 0
+	w.StandsAlone = len(d.Registry) == 0
+	w.NeedsTenure = onBucket && w.StandsAlone
 	if err := d.beginCatalog(ctx, w); err != nil {
 		return err
 	}

@@ -18,13 +18,21 @@ import (
 
 // Catalog has the calls with which package catalog copies the registry into the store.
 // That package explains claims, the mark and generations. mark.go has the calls that wait for the copy.
-type Catalog struct{ r *Registry }
+type Catalog struct {
+	r *Registry
+	// InEraOf sets era, which holds while just so many claims have been skipped.
+	era     []*pb.Compare
+	skipped uint64
+}
 
 // Catalog returns the calls for the catalog's writers and readers.
-func (r *Registry) Catalog() Catalog { return Catalog{r} }
+func (r *Registry) Catalog() Catalog { return Catalog{r: r} }
 
 // ErrCompacted means that the registry no longer has the history that it was asked for.
 var ErrCompacted = errors.New("the registry has compacted its history past the catalog's mark")
+
+// ErrEraOver means that claims have been skipped since the one that InEraOf was given.
+var ErrEraOver = errors.New("the catalog has entered a new era")
 
 // CatalogState is what the registry knows of the catalog, at one revision.
 type CatalogState struct {
@@ -32,8 +40,9 @@ type CatalogState struct {
 	// Generation is zero until BeginCatalog, and rises at each rebuild.
 	Generation uint64
 	// Claims counts the claims of this generation, with those that were skipped.
-	Claims  uint64
-	skipped uint64
+	Claims    uint64
+	skipped   uint64
+	skippedAt int64 // skippedAt is the revision of the latest skip.
 	Mark
 	// Interim is how far the catalog has come if interim segments count too. It means nothing unless it is beyond Mark.
 	Interim Mark
@@ -84,6 +93,7 @@ func (c Catalog) stateIn(ctx context.Context, resp *pb.TxnResponse) CatalogState
 			s.Claims += uint64(kv.Version)
 		case skippedKey:
 			s.skipped = binary.BigEndian.Uint64(kv.Value)
+			s.skippedAt = kv.ModRevision
 			s.Claims += s.skipped
 		case markKey:
 			s.Mark = decodeMark(kv.Value)
@@ -106,7 +116,7 @@ func (c Catalog) stateIn(ctx context.Context, resp *pb.TxnResponse) CatalogState
 // changeState applies ops if the conditions hold, and returns the state that follows in either case.
 func (c Catalog) changeState(ctx context.Context, conditions []*pb.Compare, ops ...*pb.RequestOp) (CatalogState, error) {
 	resp, err := c.r.txn(ctx, &pb.TxnRequest{
-		Compare: conditions,
+		Compare: append(conditions, c.era...),
 		Success: append(ops, getCatalogState()),
 		Failure: do(getCatalogState()),
 	})
@@ -144,6 +154,8 @@ type Claim struct {
 	Revision int64
 	// ID is random. A registry that has been put back may give out the same number at the same revision, but not the same ID.
 	ID string
+
+	skipped uint64 // skipped is how many claims had been skipped before it.
 }
 
 // ClaimNumber makes a claim. The counter is the version that etcd keeps for the key, so no two claims
@@ -151,12 +163,10 @@ type Claim struct {
 func (c Catalog) ClaimNumber(ctx context.Context) (Claim, error) {
 	id := rand.Text()
 	s, err := c.changeState(ctx, nil, put(claimKey, []byte(id)))
-	return Claim{Number: s.Claims, Revision: s.Revision, ID: id}, err
+	return Claim{Number: s.Claims, Revision: s.Revision, ID: id, skipped: s.skipped}, err
 }
 
 // SkipClaims gives every later claim a number above least.
-//
-// Preconditions: no call of FollowChanges is in progress, on any node.
 func (c Catalog) SkipClaims(ctx context.Context, least uint64) error {
 	s, err := c.State(ctx)
 	for err == nil && s.Claims < least {
@@ -166,20 +176,59 @@ func (c Catalog) SkipClaims(ctx context.Context, least uint64) error {
 	return err
 }
 
+// InEraOf returns a Catalog whose RaiseMark and RaiseInterimMark do nothing, and return ErrEraOver, if claims have been
+// skipped since claim. That claim may then be of a history that the registry has lost.
+func (c Catalog) InEraOf(claim Claim) Catalog {
+	c.era = when(absent(skippedKey))
+	if claim.skipped != 0 {
+		c.era = when(valueIs(skippedKey, be64(claim.skipped)))
+	}
+	c.skipped = claim.skipped
+	return c
+}
+
+// raise is changeState for a rise of either mark.
+func (c Catalog) raise(ctx context.Context, conditions []*pb.Compare, ops ...*pb.RequestOp) error {
+	s, err := c.changeState(ctx, conditions, ops...)
+	if err == nil && c.era != nil && s.skipped != c.skipped {
+		return ErrEraOver
+	}
+	return err
+}
+
 // ClaimAt returns the ID of the claim that was the latest at a revision. The error may be ErrCompacted.
 //
 // Preconditions: the registry has reached that revision.
 func (c Catalog) ClaimAt(ctx context.Context, revision int64) (id string, err error) {
-	then := get(claimKey)
+	value, err := c.valueAt(ctx, claimKey, revision)
+	return string(value), err
+}
+
+// valueAt returns a key's value at a revision, or nil if it had none. The error may be ErrCompacted.
+func (c Catalog) valueAt(ctx context.Context, key string, revision int64) ([]byte, error) {
+	then := get(key)
 	then.GetRequestRange().Revision = revision
 	resp, err := c.r.run(ctx, then) // The read stays out of the batches, because its error would fail the whole batch.
 	if errors.Is(err, rpctypes.ErrGRPCCompacted) {
-		return "", ErrCompacted
+		return nil, ErrCompacted
 	}
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	return string(one(resp, 0).GetValue()), nil
+	return one(resp, 0).GetValue(), nil
+}
+
+// skippedAt returns how many claims had been skipped at a revision that the registry has reached. The error may be ErrCompacted.
+func (c Catalog) skippedAt(ctx context.Context, revision int64) (uint64, error) {
+	s, err := c.State(ctx)
+	if err != nil || s.skippedAt <= revision {
+		return s.skipped, err
+	}
+	value, err := c.valueAt(ctx, skippedKey, revision)
+	if value == nil {
+		return 0, err
+	}
+	return binary.BigEndian.Uint64(value), nil
 }
 
 // TakeOver makes writer the catalog's writer, unless there has been progress since last. The returned state says who is the writer.
@@ -204,8 +253,7 @@ func (c Catalog) Release(ctx context.Context, writer string) error {
 //
 // Preconditions: the store has every lasting change up to m.Reached.
 func (c Catalog) RaiseMark(ctx context.Context, m Mark) error {
-	_, err := c.changeState(ctx, when(markBelow(m.Reached)), put(markKey, m.encode()), del(troubleKey))
-	return err
+	return c.raise(ctx, when(markBelow(m.Reached)), put(markKey, m.encode()), del(troubleKey))
 }
 
 // RaiseInterimMark sets the mark of the interim segments, unless it is that high already.
@@ -215,12 +263,11 @@ func (c Catalog) RaiseInterimMark(ctx context.Context, m Mark) error {
 	below := valueIs(interimKey, be64(uint64(m.Reached)))
 	below.Result = pb.Compare_LESS
 	raise := nested(&pb.TxnRequest{Compare: when(below), Success: do(put(interimKey, m.encode()))})
-	_, err := c.changeState(ctx, nil, nested(&pb.TxnRequest{
+	return c.raise(ctx, nil, nested(&pb.TxnRequest{
 		Compare: when(absent(interimKey)),
 		Success: do(put(interimKey, m.encode())),
 		Failure: do(raise),
 	}))
-	return err
 }
 
 // ReportTrouble tells those who wait why the store has not taken the changes up to revision, unless it has by now.
@@ -327,7 +374,7 @@ func (c Catalog) FollowChanges(ctx context.Context, after int64, f Follower) err
 		return ErrReplaced
 	}
 	start.revision = after
-	state, err := c.State(ctx)
+	skipped, err := c.skippedAt(ctx, after)
 	if err != nil {
 		return err
 	}
@@ -346,7 +393,9 @@ func (c Catalog) FollowChanges(ctx context.Context, after int64, f Follower) err
 		for _, e := range events {
 			switch key := string(e.Kv.Key); {
 			case key == claimKey:
-				f.Claimed(Claim{Number: state.skipped + uint64(e.Kv.Version), Revision: e.Kv.ModRevision, ID: string(e.Kv.Value)})
+				f.Claimed(Claim{Number: skipped + uint64(e.Kv.Version), Revision: e.Kv.ModRevision, ID: string(e.Kv.Value), skipped: skipped})
+			case key == skippedKey && e.Type == mvccpb.Event_PUT:
+				skipped = binary.BigEndian.Uint64(e.Kv.Value)
 			case key == writerKey:
 				f.WriterIs(string(e.Kv.Value), e.Kv.ModRevision)
 			case key == clockKey:

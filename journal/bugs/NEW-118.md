@@ -1,10 +1,8 @@
 # NEW-118. A late segment of a history that the registry has lost spoils the catalog
 
-This bug is open.
-
 ## How it showed
 
-A writer was frozen in a put. The registry was put back to just before that segment's claim, and went on. The writer then finished its put, and a rebuild would have had a mixture of two histories.
+An earlier review of the catalog found it. A writer was frozen in a put. The registry was put back to just before that segment's claim, and went on. The writer then finished its put, and a rebuild would have had a mixture of two histories.
 On store servers the late put can also replace a segment of the same number, since they refuse no second put. By reading, that is the only way in which a segment is overwritten.
 
 ## Cause
@@ -13,18 +11,26 @@ No check can see that such a registry is old, because the store has nothing of w
 
 ## Fix
 
-A lone node on a bucket is safe, because [its tenure](NEW-42.md) skips the claims forward and puts a snapshot at each start.
+A node of a cluster enters a new era before its first put, and again whenever all the members may have restarted (`daemon/catalog/era.go`).
+It puts an empty marker far above every number that it has seen in the store, and only then skips the claims forward. So two histories never put one name, and the one that goes on has the higher numbers.
 
-The same was tried for a cluster. The registry recorded its members' processes, and a writer that found none of them running skipped the claims forward and put a snapshot.
-The test below then passed, but the bug had only moved. A history that is lost during that very snapshot has skipped to the same numbers as the next one, and its late snapshot spoilt the catalog in a second test. The change was dropped.
+- A reader ignores a segment that reaches beyond the point from which a later era goes on. So an era needs no snapshot, and two store servers can begin one.
+- A claim of an earlier era raises neither mark, so the frozen node cannot tell the new history of its segment.
+- A snapshot cannot be ignored in that way, since it may have replaced all before it. So it is put only after a part with a later claim, and a read of the registry.
+  A registry that lacks anything of that snapshot is then seen to be old.
 
-What is left to try is to put an object that takes the new numbers before any is used, as a tenure does. Interim segments would need that too, from nodes that are not the writer, and with two copies.
-Every answer after a restart of all the members would then wait for a whole snapshot.
+A node that stands alone enters no era. Its folder is locked, and on a bucket it has [a tenure](NEW-42.md).
+
+An earlier attempt skipped the claims with no marker, and put a snapshot. A history that was lost during that snapshot had the same numbers as the next one, so it was dropped.
+To announce each segment, as a snapshot now is, would have put a second write to the store before every answer.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./internal/daemon/catalog -run TestALateSegmentOfALostHistory
+    go test ./internal/daemon/catalog -run 'TestALate|TestANodeThatOutlivesALostHistory|TestAWriterFollowsTheClaims'
 
 ## Cost
 
-None so far.
+A node puts one empty object before it first writes the catalog, and one more after each restart of all the members. A writer then begins a new term, and gives up a snapshot that is under way.
+A snapshot takes one more put, and a reader reads the segments of later eras twice. None of this was measured. A segment costs what it did.
+
+The format has objects of kind 10. A generation has numbers for about two million eras, and then needs `torpor registry rebuild --force`.

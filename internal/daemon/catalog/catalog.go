@@ -19,6 +19,8 @@
 // One node at a time is the writer, but safety does not rest on that. The registry has one history, so the segments of two
 // writers agree wherever they overlap, and each claim belongs to the one node that was the writer at its revision.
 //
+// A registry that is put back may lose claims whose objects are still on their way to the store. era.go deals with those.
+//
 // A rebuild begins a new generation, whose revisions and claims start again. It first puts a closure, which says that the
 // last generation is over, and then looks at the catalog's end again. A writer first puts its segment, and then looks for
 // a closure before it raises the mark. So either the rebuild sees the segment, or the writer sees the closure.
@@ -51,6 +53,8 @@ var (
 type Catalog struct {
 	Store store.ObjectStore
 	Key   *pack.Key // Key is the cluster's data key.
+
+	listed *listedClaims // listed is set in a Writer's own Catalog.
 }
 
 // End says how far the catalog has come. It is zero if the store has no catalog.

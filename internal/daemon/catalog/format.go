@@ -33,6 +33,7 @@ const (
 	kindInterim  = store.KindInterim
 	kindClosure  = store.KindClosure
 	kindTenure   = store.KindTenure
+	kindEra      = store.KindEra
 )
 
 // An object's number is its generation, followed by claimBits of its claim. That is 400 years of 10,000 claims a second.
@@ -48,10 +49,16 @@ func claimOf(o store.Object) uint64            { return o.Number & (1<<claimBits
 // isSegment reports whether an object is a segment, of either kind.
 func isSegment(o store.Object) bool { return o.Kind == kindSegment || o.Kind == kindInterim }
 
+// hasChanges reports whether an object is a segment, a snapshot or a part.
+func hasChanges(o store.Object) bool {
+	return isSegment(o) || o.Kind == kindSnapshot || o.Kind == kindPart
+}
+
 // describe names an object in a message.
 func describe(o store.Object) string {
 	kinds := map[store.Kind]string{
 		kindSegment: "segment", kindSnapshot: "snapshot", kindPart: "part", kindInquiry: "inquiry", kindInterim: "interim segment",
+		kindEra: "era",
 	}
 	return fmt.Sprintf("%s %d of generation %d", kinds[o.Kind], claimOf(o), generationOf(o))
 }
@@ -204,18 +211,22 @@ func (c Catalog) list(ctx context.Context) ([]store.Object, error) {
 
 // survey is list, and also returns the latest generation that is over: one that has a closure, or a successor.
 func (c Catalog) survey(ctx context.Context) (objects []store.Object, over uint64, err error) {
+	return c.surveyFor(ctx, hasChanges)
+}
+
+// surveyFor is survey for the objects that are wanted.
+func (c Catalog) surveyFor(ctx context.Context, wanted func(store.Object) bool) (objects []store.Object, over uint64, err error) {
 	objects, err = c.Store.Objects(ctx)
 	if err != nil {
 		return nil, 0, err
 	}
+	c.listed.note(objects)
 	for _, o := range objects {
 		if o == closure(generationOf(o)) {
 			over = max(over, generationOf(o))
 		}
 	}
-	objects = slices.DeleteFunc(objects, func(o store.Object) bool {
-		return !isSegment(o) && o.Kind != kindSnapshot && o.Kind != kindPart
-	})
+	objects = slices.DeleteFunc(objects, func(o store.Object) bool { return !wanted(o) })
 	slices.SortStableFunc(objects, func(a, b store.Object) int { return cmp.Compare(a.Number, b.Number) })
 	if len(objects) > 0 {
 		over = max(over+1, generationOf(objects[len(objects)-1])) - 1

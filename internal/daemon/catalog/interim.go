@@ -59,6 +59,10 @@ func (w *Writer) putInterim(ctx context.Context, revision int64) error {
 			mark = state.Mark
 		}
 	}
+	current, err := w.enterEra(ctx)
+	if err != nil {
+		return err
+	}
 	claim, err := w.Registry.Catalog().ClaimNumber(ctx)
 	if err != nil {
 		return err
@@ -69,6 +73,7 @@ func (w *Writer) putInterim(ctx context.Context, revision int64) error {
 	}
 	if len(changes) > 0 {
 		out := w.newOutput()
+		out.era = current
 		if err := out.addAll(ctx, changes); err != nil {
 			out.discardParts(ctx)
 			return err
@@ -85,7 +90,7 @@ func (w *Writer) putInterim(ctx context.Context, revision int64) error {
 		return err
 	}
 	mark.Reached = claim.Revision
-	return w.Registry.Catalog().RaiseInterimMark(ctx, mark)
+	return w.Registry.Catalog().InEraOf(claim).RaiseInterimMark(ctx, mark)
 }
 
 // changesUpTo returns the changes between a revision and a claim.

@@ -10,7 +10,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // holdActor returns the client of a node that holds an actor, and that actor's record. The catalog has that, and has no writer.
@@ -83,12 +82,9 @@ func TestANodeThatWasOnlySilentNeedsNoHistory(t *testing.T) {
 	Must(t, node.Confirm(r.ctx, rec))
 }
 
-// A writer is frozen in a put. The registry is put back to just before that segment's claim, which nothing can show, and goes on.
+// NEW-118. A writer is frozen in a put. The registry is put back to just before that segment's claim, which nothing can show, and goes on.
 // On store servers the late put may also replace a segment that has the same number.
 func TestALateSegmentOfALostHistoryStaysOutOfTheCatalog(t *testing.T) {
-	if knownbug.Open(t, "NEW-118") {
-		return
-	}
 	r := newRig(t)
 	r.fill(1)
 	putBack := r.copyRegistry()

@@ -25,6 +25,7 @@ type output struct {
 	log        *slog.Logger
 	generation uint64
 	partBytes  int
+	era        era
 
 	header  header
 	changes []byte // changes has the encoded changes that no part holds yet.
@@ -38,6 +39,11 @@ func (o *output) add(ctx context.Context, c registry.Change) error {
 	if len(o.changes) < o.partBytes {
 		return nil
 	}
+	return o.putPart(ctx)
+}
+
+// putPart puts the changes that no part holds yet, under a new claim.
+func (o *output) putPart(ctx context.Context) error {
 	claim, err := o.reg.Catalog().ClaimNumber(ctx)
 	if err != nil {
 		return err
@@ -73,6 +79,9 @@ func (o *output) finish(ctx context.Context, kind store.Kind, claim uint64, from
 
 // flush puts the changes that no part holds in the store, as one object.
 func (o *output) flush(ctx context.Context, object store.Object, h header) error {
+	if err := o.era.check(); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, putTimeout)
 	defer cancel()
 	size, err := o.put(ctx, object, h, o.changes)

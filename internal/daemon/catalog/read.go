@@ -207,9 +207,16 @@ func (c *Copy) readSnapshot(ctx context.Context, o store.Object) error {
 
 // readSegments follows the chain of revisions. A segment that cannot be read does no harm if a later one covers it.
 func (c *Copy) readSegments(ctx context.Context, segments []store.Object) error {
+	starts, err := c.catalog.findEraStarts(ctx, segments)
+	if err != nil {
+		return err
+	}
 	var gap error // gap is why the chain may not go on from c.Revision.
-	err := c.catalog.readEach(ctx, segments, objectsAtOnce, func(o store.Object, segment contents, err error) error {
+	err = c.catalog.readEach(ctx, segments, objectsAtOnce, func(o store.Object, segment contents, err error) error {
 		c.segments++
+		if err == nil && starts.overrule(o, segment.To) {
+			return nil // It may be of a history that the registry has lost.
+		}
 		if err == nil && segment.From > c.Revision {
 			// A slower writer's segment, with a higher number, may yet cover the gap.
 			gap = cmp.Or(gap, fmt.Errorf("%s begins at revision %d", describe(o), segment.From))

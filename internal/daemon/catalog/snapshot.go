@@ -52,12 +52,15 @@ func (o *output) writeSnapshot(ctx context.Context) (snapshot, error) {
 	if err := o.addAll(ctx, changes); err != nil {
 		return snapshot{}, err
 	}
+	if err := o.announce(ctx); err != nil {
+		return snapshot{}, err
+	}
 	// It is named for its first claim, so that of two snapshots that are written at once, the
 	// one with the higher number has lost none of its parts to the other's call of prune.
 	if err := o.finish(ctx, kindSnapshot, first.Number, 0, last); err != nil {
 		return snapshot{}, err
 	}
-	if len(o.header.Parts) > 0 { // Small snapshots are too frequent to log.
+	if len(o.header.Parts) > 1 { // Small snapshots are too frequent to log.
 		o.log.Info("put a snapshot of the registry in the store", "bytes", o.stored, "seconds", time.Since(started).Seconds())
 	}
 	return snapshot{
@@ -66,6 +69,19 @@ func (o *output) writeSnapshot(ctx context.Context) (snapshot, error) {
 		revision: last.Revision,
 		size:     o.stored,
 	}, nil
+}
+
+// announce puts a snapshot's last part, and then reads the registry. If that has been put back meanwhile, the era ends
+// and the snapshot is not put. If it is put back later, to before the snapshot's end, the part shows that it is old.
+func (o *output) announce(ctx context.Context) error {
+	if o.era == (era{}) {
+		return nil
+	}
+	if err := o.putPart(ctx); err != nil {
+		return err
+	}
+	_, err := o.reg.Catalog().State(ctx)
+	return err
 }
 
 // discardParts gives back the room of a segment or snapshot that has failed, perhaps for lack of room.
@@ -83,7 +99,7 @@ func (o *output) discardParts(ctx context.Context) {
 //
 // Preconditions: that snapshot's put has succeeded.
 func (c Catalog) prune(ctx context.Context, by snapshot) error {
-	objects, over, err := c.survey(ctx)
+	objects, over, err := c.surveyFor(ctx, func(o store.Object) bool { return hasChanges(o) || o.Kind == kindEra })
 	if err != nil {
 		return err
 	}

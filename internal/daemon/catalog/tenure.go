@@ -23,7 +23,7 @@ import (
 // that segment, or the earlier writer sees that its tenure is over. The earlier writer may still put a segment that it had
 // begun. That has a lower number than the snapshot of step 3, so no reader uses it.
 
-// tenureGap is the least distance from the catalog's end to a new tenure. An idle writer takes a year to make so many claims.
+// tenureGap is the least distance from the catalog's end to a new tenure or era. An idle writer takes a year to make so many claims.
 const tenureGap = 1 << 25
 
 // tenure is one process's right to write the catalog of a node that stands alone.
@@ -95,11 +95,17 @@ func (w *Writer) nextTenure(ctx context.Context) (store.Object, error) {
 			highest = max(highest, claimOf(o))
 		}
 	}
+	claim, err := claimFarAbove(highest)
+	return store.Object{Kind: kindTenure, Number: numberOf(w.generation, claim)}, err
+}
+
+// claimFarAbove returns the multiple of tenureGap at which a tenure or an era begins.
+func claimFarAbove(highest uint64) (uint64, error) {
 	claim := (highest/tenureGap + 2) * tenureGap
 	if claim >= 1<<claimBits-tenureGap {
-		return store.Object{}, errors.New("this generation of the catalog has no numbers left: run `torpor registry rebuild --force`")
+		return 0, errors.New("this generation of the catalog has no numbers left: run `torpor registry rebuild --force`")
 	}
-	return store.Object{Kind: kindTenure, Number: numberOf(w.generation, claim)}, nil
+	return claim, nil
 }
 
 // endTenuresBefore deletes the earlier tenures. The error is ErrInUse if there is a later one.

@@ -43,6 +43,7 @@ type term struct {
 	name string // name is what the registry shows as the writer during this term.
 
 	firstClaim uint64 // firstClaim is where this process's tenure begins, or zero if it needs none.
+	era        era
 
 	mark     registry.Mark
 	changes  changeSet // changes has those after mark.Logged, up to the latest claim.
@@ -99,6 +100,9 @@ func (t *term) checkAgain(ctx context.Context, revision int64) error {
 		if err == nil {
 			t.firstClaim, err = t.takeTenure(ctx)
 		}
+		if err == nil {
+			t.era, err = t.enterEra(ctx)
+		}
 		stop()
 		cancel()
 		if err == nil || t.IsFinal(err) {
@@ -144,12 +148,20 @@ func (t *term) writeSegments(ctx context.Context, since int64) error {
 	defer cancel()
 	feed := follow(ctx, t.Registry, t.mark.Reached, t.name, since)
 	var lastClaim, lastBusy time.Time // lastBusy is when a segment was last claimed or written.
+	watching := false
 	for {
 		claim, err := feed.take(t.changes)
 		if err != nil {
 			return err
 		}
-		if claim.Number != 0 {
+		if claim.Number > t.era.first {
+			if !watching {
+				// The watch may have begun on a registry that had just been put back. This read then ends the era.
+				if _, err := t.Registry.Catalog().State(ctx); err != nil {
+					return err
+				}
+				watching = true
+			}
 			lastClaim = time.Now()
 			if len(t.changes) > 0 {
 				lastBusy = time.Now()
@@ -185,6 +197,9 @@ func (t *term) writeSegments(ctx context.Context, since int64) error {
 // serve puts the segment of a claim, if there is anything to put, and raises the mark. If the store refuses, the changes wait
 // for the next claim, because a name is never put twice. It returns only the registry's errors, and the verdicts of checkStore.
 func (t *term) serve(ctx context.Context, claim registry.Claim) error {
+	if err := t.era.check(); err != nil {
+		return err
+	}
 	asked := t.mustWrite.Swap(false)
 	putting := len(t.changes) > 0 || t.unlogged || asked
 	if putting {
@@ -213,7 +228,11 @@ func (t *term) serve(ctx context.Context, claim registry.Claim) error {
 	}
 	t.failing = false
 	t.mark.Reached = claim.Revision
-	return t.Registry.Catalog().RaiseMark(ctx, t.mark)
+	err = t.Registry.Catalog().InEraOf(claim).RaiseMark(ctx, t.mark)
+	if errors.Is(err, registry.ErrEraOver) { // Those who wait need a claim of the new era.
+		_, err = t.Registry.Catalog().ClaimNumber(ctx)
+	}
+	return err
 }
 
 // checkStore returns nil if the mark may rise: nobody has replaced this writer's registry or ended its tenure,
@@ -236,6 +255,7 @@ func (t *term) putSegment(ctx context.Context, claim registry.Claim) error {
 	stop := t.showAlive(ctx, claim.Revision)
 	defer stop()
 	out := t.newOutput()
+	out.era = t.era
 	if err := out.addAll(ctx, t.changes); err != nil {
 		out.discardParts(ctx)
 		return err

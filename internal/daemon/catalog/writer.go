@@ -41,6 +41,8 @@ type Writer struct {
 	Node     string
 	Log      *slog.Logger
 	Stats    Stats
+	// StandsAlone is set for a node that has a registry of its own, and so needs no eras. See era.go.
+	StandsAlone bool
 	// NeedsTenure is set for a node that has a registry of its own, and a store that it cannot lock. See tenure.go.
 	NeedsTenure bool
 
@@ -52,6 +54,7 @@ type Writer struct {
 
 	generation uint64
 	tenure     tenure
+	eras       eras
 	mustWrite  atomic.Bool // mustWrite has the next claim get a segment, even an empty one.
 	refused    atomic.Bool // refused is set if the store has refused this node since the mark last rose.
 
@@ -76,6 +79,9 @@ type Stats struct {
 // Begin checks the registry against the catalog, and gives it a mark if it has none. The errors are those of Check.
 // From then on the registry's client repeats the check whenever it has lost touch, and is disowned if that fails.
 func (w *Writer) Begin(ctx context.Context) error {
+	if w.listed == nil {
+		w.listed = new(listedClaims)
+	}
 	err := w.Registry.CheckNowAndAfterLosingTouch(ctx, func(ctx context.Context) error {
 		// Only an interim segment may show that the registry is old.
 		return advise(w.Check(store.HearOneOfTwo(ctx), w.Registry))
@@ -110,6 +116,9 @@ func (w *Writer) checkSoon(ctx context.Context) error {
 
 // checkAfterLosingTouch tries until a check passes or fails for good, or ctx ends.
 func (w *Writer) checkAfterLosingTouch(ctx context.Context) error {
+	if !w.Registry.MemberHasLasted(ctx) {
+		w.eras.doubts.Add(1)
+	}
 	for warned := false; ; warned = true {
 		// If the members have restarted, only an interim segment may show that the registry is old, as at a node's start.
 		// A node that has merely lost its connections does without that, and goes on answering while two servers are down.
@@ -264,7 +273,12 @@ func (w *Writer) newOutput() *output {
 
 func (w *Writer) writeSnapshot(ctx context.Context) (snapshot, error) {
 	out := w.newOutput()
-	s, err := out.writeSnapshot(ctx)
+	var s snapshot
+	var err error
+	out.era, err = w.enterEra(ctx)
+	if err == nil {
+		s, err = out.writeSnapshot(ctx)
+	}
 	w.Stats.Bytes.Add(int64(out.stored))
 	if err != nil {
 		w.Stats.Failures.Add(1)

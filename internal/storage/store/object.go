@@ -21,15 +21,16 @@ type Kind uint8
 
 // These are the kinds of object.
 const (
-	KindSegment     Kind = 1 // KindSegment is a segment of the catalog's log.
-	KindSnapshot    Kind = 2 // KindSnapshot is a snapshot of the catalog.
-	KindKey         Kind = 3 // KindKey is a wrapped data key.
-	KindKeyProposal Kind = 4 // KindKeyProposal is a wrapped key that a node offered when the store was new.
-	KindPart        Kind = 5 // KindPart is a part of a large segment or snapshot.
-	KindInquiry     Kind = 6 // KindInquiry asks whether the catalog still has a writer.
-	KindInterim     Kind = 7 // KindInterim is a segment that was put while the store could not take three copies.
-	KindClosure     Kind = 8 // KindClosure says that a generation of the catalog is over.
-	KindTenure      Kind = 9 // KindTenure names the one process that may write the catalog of a lone node in a bucket.
+	KindSegment     Kind = 1  // KindSegment is a segment of the catalog's log.
+	KindSnapshot    Kind = 2  // KindSnapshot is a snapshot of the catalog.
+	KindKey         Kind = 3  // KindKey is a wrapped data key.
+	KindKeyProposal Kind = 4  // KindKeyProposal is a wrapped key that a node offered when the store was new.
+	KindPart        Kind = 5  // KindPart is a part of a large segment or snapshot.
+	KindInquiry     Kind = 6  // KindInquiry asks whether the catalog still has a writer.
+	KindInterim     Kind = 7  // KindInterim is a segment that was put while the store could not take three copies.
+	KindClosure     Kind = 8  // KindClosure says that a generation of the catalog is over.
+	KindTenure      Kind = 9  // KindTenure names the one process that may write the catalog of a lone node in a bucket.
+	KindEra         Kind = 10 // KindEra says that the catalog's numbers may have been skipped forward to its own.
 )
 
 // An object's kind and number together fill the 64 bits of a key in a store server's index.

@@ -1,0 +1,135 @@
+package catalog
+
+import (
+	"errors"
+	"sync"
+	"testing"
+
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/storage/store"
+	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
+)
+
+// freezeIn starts some work, and returns once that is about to put an object of a kind. thaw lets it finish.
+func (r *rig) freezeIn(st *faultyStore, kind store.Kind, work func()) (thaw func()) {
+	putting := make(chan struct{})
+	frozen := make(chan struct{})
+	announce := sync.OnceFunc(func() { close(putting) })
+	st.setFault(func(o store.Object, _ bool) error {
+		if o.Kind == kind {
+			announce()
+			<-frozen
+		}
+		return nil
+	})
+	var working sync.WaitGroup
+	ended := make(chan struct{})
+	working.Go(func() {
+		defer close(ended)
+		work()
+	})
+	thaw = sync.OnceFunc(func() {
+		close(frozen)
+		working.Wait()
+	})
+	r.Cleanup(thaw)
+	select {
+	case <-putting:
+	case <-ended:
+		r.Fatal("nothing of that kind was put")
+	}
+	return thaw
+}
+
+// NEW-118. The lost history has entered an era of its own, and has used more of its numbers than the next history does.
+func TestALateInterimSegmentOfALostEraStaysOutOfTheCatalog(t *testing.T) {
+	r := newRig(t)
+	r.fill(1)
+	putBack := r.copyRegistry()
+	w, st := r.idleWriter()
+	_, err := w.enterEra(r.ctx)
+	Must(t, err)
+	r.idle(200)
+	r.change("lost")
+	revision := r.state().Revision
+	thaw := r.freezeIn(st, kindInterim, func() {
+		if w.putInterim(r.ctx, revision) == nil {
+			t.Error("a change of the lost history was confirmed")
+		}
+	})
+
+	putBack()
+	r.record("confirmed")
+	thaw()
+	r.isCurrent()
+	Must(t, r.Check(r.ctx, r.reg))
+	if interim := r.state().Interim; interim != (registry.Mark{}) {
+		t.Errorf("the lost history has set the interim mark to %+v", interim)
+	}
+}
+
+// NEW-118. Either the registry is refused, or the snapshot does not arrive.
+func TestALateSnapshotOfALostHistoryStaysOutOfTheCatalog(t *testing.T) {
+	for name, kind := range map[string]store.Kind{"frozen in the snapshot": kindSnapshot, "frozen in its last part": kindPart} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.fill(1)
+			putBack := r.copyRegistry()
+			w, st := r.idleWriter()
+			r.change("lost")
+			thaw := r.freezeIn(st, kind, func() { _, _ = w.writeSnapshot(r.ctx) })
+
+			putBack()
+			if err := r.Check(r.ctx, r.reg); errors.Is(err, ErrBehind) {
+				return
+			}
+			r.record("confirmed")
+			thaw()
+			r.isCurrent()
+		})
+	}
+}
+
+// NEW-118. The node has seen nothing of the lost history, so it goes on. Its own era is earlier than the late segment's.
+func TestANodeThatOutlivesALostHistoryEntersANewEra(t *testing.T) {
+	r := newRig(t)
+	r.fill(1)
+	survivor, _ := r.idleWriter()
+	_, err := survivor.enterEra(r.ctx)
+	Must(t, err)
+	putBack := r.copyRegistry()
+	w, st := r.idleWriter()
+	r.change("lost")
+	revision := r.state().Revision
+	thaw := r.freezeIn(st, kindInterim, func() { _ = w.putInterim(r.ctx, revision) })
+
+	putBack()
+	r.change("confirmed")
+	Must(t, survivor.putInterim(r.ctx, r.state().Revision))
+	thaw()
+	r.isCurrent()
+}
+
+// NEW-118. Another node enters an era while this one is the writer.
+func TestAWriterFollowsTheClaimsIntoAnotherNodesEra(t *testing.T) {
+	r := newRig(t)
+	r.fill(1)
+	r.start("node")
+	r.await()
+	before, err := r.reg.Catalog().ClaimNumber(r.ctx)
+	Must(t, err)
+	other, _ := r.idleWriter()
+	entered, err := other.enterEra(r.ctx)
+	Must(t, err)
+	r.change("later")
+	r.await()
+	r.isCurrent()
+	if mark := r.state().Mark; mark.Claim <= entered.first {
+		t.Errorf("the last segment has the claim %d, but the era begins at %d", mark.Claim, entered.first)
+	}
+	far := registry.Mark{Reached: 1 << 40}
+	wantError(t, "a claim of an earlier era", r.reg.Catalog().InEraOf(before).RaiseMark(r.ctx, far), registry.ErrEraOver)
+	if r.state().Reached >= far.Reached {
+		t.Error("it has raised the mark")
+	}
+}
