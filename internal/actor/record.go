@@ -46,6 +46,8 @@ type Record struct {
 	Origin Origin
 	// Lent is the newest of the actor's own packs that a fork or a snapshot has ever been allowed to pin.
 	Lent PackID
+	// Stranded has the first uncommitted pack of each incarnation that a rebuild has ended. They are collected when the actor is deleted.
+	Stranded []PackID
 
 	Limits Limits
 	// Background is set if the actor goes on with its work while no request is open, as an E2B sandbox does.

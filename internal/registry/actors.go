@@ -261,6 +261,9 @@ func (r *Registry) deletionTxn(ctx context.Context, rec actor.Record, tombstoneV
 		ops = append(ops, putGarbage(g, rec.Revision))
 		ops = append(ops, releasePin(rec.Origin, rec.UID)...)
 	}
+	for _, first := range rec.Stranded {
+		ops = append(ops, put(strandedKey(first), encodeGarbage(actor.Garbage{Owner: rec.UID, Orphans: first})))
+	}
 	return &pb.TxnRequest{
 		Compare: when(unchanged(key, rec.Revision), unchanged(timersKey(rec.UID), timersRevision), sameWorkspace),
 		Success: ops,

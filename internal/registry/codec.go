@@ -57,6 +57,7 @@ const (
 	tagGaveWay
 	tagLasting
 	tagHold
+	tagStranded
 )
 
 // These are the bits of the number that begins a pack's name.
@@ -324,6 +325,10 @@ func (e *encoder) optionalParts(r *actor.Record) {
 		e.Uint(uint64(r.Hold.Until))
 		e.Uint(uint64(r.Hold.CallsUntil))
 	}
+	for _, first := range r.Stranded {
+		e.Uint(tagStranded)
+		e.pack(r.UID, first)
+	}
 }
 
 func decodeRecord(kv *mvccpb.KeyValue) (actor.Record, error) {
@@ -405,6 +410,8 @@ func (d *decoder) optionalPart(r *actor.Record) {
 	case tagHold:
 		r.Hold.Until = int64(d.number())
 		r.Hold.CallsUntil = int64(d.number())
+	case tagStranded:
+		r.Stranded = append(r.Stranded, d.pack(r.UID))
 	case tagLasting:
 		r.Head.Lasting = int64(d.number())
 	case tagHeaders:

@@ -136,6 +136,11 @@ func garbageKey(owner actor.UID, revision int64) string {
 	return garbagePrefix + string(owner[:]) + be64(uint64(revision))
 }
 
+// strandedKey is the key of the note for the packs of an incarnation that a rebuild has ended.
+func strandedKey(first actor.PackID) string {
+	return garbagePrefix + string(first.Owner[:]) + be64(uint64(first.Fence)) + "stranded"
+}
+
 // deletedKey is the key of the note that an owner's deletion leaves, if it may have lent packs.
 func deletedKey(owner actor.UID) string { return garbagePrefix + string(owner[:]) + deletedSuffix }
 

@@ -1,7 +1,5 @@
 # NEW-125. The packs of a save that was under way at a rebuild stay for good
 
-This is open. It costs only room.
-
 ## How it showed
 
 The audit's inventory called it R10. An actor uploads a pack, the registry is rebuilt before the commit, and the actor is then deleted. The pack stays.
@@ -12,14 +10,19 @@ A rebuilt registry spares every pack that it does not know, since its catalog ma
 
 ## Fix
 
-None has been tried. The deletion of an actor could collect the packs of the fence that it had at the rebuild, once it is proved that no fork of a lost catalog can come back.
+A rebuild notes in the record of each actor that was awake where that incarnation's uncommitted packs begin. The actor's deletion gives those to the collector, as a crash does with its orphans.
+
+No such pack is live. It follows the head that the catalog had, and its fence is never used again, so no head or pin of the rebuilt registry can name it.
+A fork that the catalog missed cannot come back, because its generation is closed. The same deletion removes the older packs that such a fork would need, as it always did.
+
+If the catalog had missed the wake too, nothing has the names of its packs, and they stay. So do those of an actor that it had missed: nothing is deleted because its owner is unknown.
 
 R10 also names two things that stay by design. A snapshot's tag, of 8 bytes, is the proof that its actors' packs may be deleted. An actor's `lost` must name every range that a crash has undone, for as long as the actor lives.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./internal/daemon/gc -run TestASaveThatWasUnderWayAtARebuildIsCollected
+    go test ./internal/daemon/gc -run 'TestASaveThatWasUnderWayAtARebuildIsCollected|TestAForkOutlivesTheStrandedPacks'
 
 ## Cost
 
-None so far.
+A record has a new optional part, of about 15 bytes for each rebuild at which its actor was awake. It keeps the first 32.

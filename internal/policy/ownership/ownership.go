@@ -17,6 +17,9 @@ import (
 // Once the record has this many ranges of lost requests, they move to a page of their own.
 const maxLost = 32
 
+// maxStranded bounds the record too, and the transaction that deletes it. It is a judgement.
+const maxStranded = 32
+
 // Step is one transaction. The registry applies it only if the stored record still has
 // Record.Revision, Alive has a lease, and Gone has none.
 type Step struct {
@@ -173,6 +176,11 @@ func Rebuild(r actor.Record, floor uint64) actor.Record {
 	r.CommitRevision = 0
 	r.PreviousCheckpoint = r.Head.Epoch
 
+	// These packs may hold a head that the catalog has missed, so they stay for as long as the actor does.
+	// Nothing in the new registry can come to name them: they follow the head, and their fence is over.
+	if r.Held() && len(r.Stranded) < maxStranded {
+		r.Stranded = append(slices.Clone(r.Stranded), FirstOrphan(r))
+	}
 	r.Lost = append(slices.Clone(r.Lost), actor.SeqRange{First: r.Settled + 1, Last: actor.Seq(floor)})
 	r.Holder = actor.Holder{}
 	r.Unsaved = false
