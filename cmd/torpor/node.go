@@ -35,6 +35,8 @@ SIGINT or SIGTERM drains it, with 30 s for streams, and stops it once every acto
 	role := roleFlags(cmd)
 	address := addressFlags(cmd, 7450, "port for other nodes")
 	cmd.Flags().StringVar(&cfg.Listen, "listen", "127.0.0.1:7420", "`HOST:PORT` of the HTTP API")
+	cmd.Flags().StringSliceVar(&cfg.Without, "without", nil,
+		"the `NAME` of a store server that is lost for good; what only it has is lost, if the registry or another server is old")
 	nodeFlags(cmd.Flags(), &cfg)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := checkNodeFlags(&cfg); err != nil {

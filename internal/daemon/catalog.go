@@ -47,6 +47,7 @@ func (d *daemon) startCatalog(ctx context.Context) error {
 		Registry: d.registry,
 		Node:     d.Name,
 		Log:      d.Log,
+		Without:  d.Without,
 	}
 	_, onBucket := d.single.(*store.S3)
 	w.StandsAlone = len(d.Registry) == 0

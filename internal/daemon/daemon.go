@@ -73,6 +73,8 @@ type Config struct {
 	DenyEgress []string
 	// EgressRoots names a PEM file of private authorities, which may vouch for a server that gets egress headers.
 	EgressRoots string
+	// Without names the store servers that are lost for good, so that the node's start does not wait for them.
+	Without []string
 	// Hurry runs collection, scrubbing, vacuum and repair with hardly a pause, so that a fault test meets their races.
 	Hurry bool
 	// StandIn makes what runs and saves guests in place of sandboxes. Only test/fleet sets it.

@@ -22,7 +22,7 @@ None was needed.
 | D11 | A node confirmed changes after another had taken its store over | [REG-1](REG-1.md) | `TestASupersededWriterConfirmsAndPrunesNothing` |
 | R7 | A member whose disk was under 0.2 s old stopped | [REG-16](REG-16.md) | `TestAMemberWhoseDiskIsOnlyAMomentOldDoesNotPanic` |
 
-D6 with an old disk, or one that repair has half filled, is [NEW-119](NEW-119.md), and is open.
+D6 with an old disk, or one that repair has half filled, is [NEW-119](NEW-119.md).
 
 ## Test
 

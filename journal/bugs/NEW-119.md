@@ -1,10 +1,8 @@
 # NEW-119. An old registry passes while two holders of the catalog are down and the third has an old disk
 
-This bug is open.
-
 ## How it showed
 
-In a cluster of five store servers, two holders of the last segment were down, and the third had lost it. A node started on a registry from before that segment. With three or four servers, the start waits.
+A review of the audit's item D6 found it. In a cluster of five store servers, two holders of the last segment were down, and the third had lost it. A node started on a registry from before that segment. With three or four servers, the start waits.
 
 ## Cause
 
@@ -12,18 +10,21 @@ A listing does without two servers, and trusts the third to have what it was giv
 
 ## Fix
 
-The only cure is to start no node while two of the catalog's holders are down. If those are lost for good and no node runs, nothing could then repair the store without a rebuild.
+A node's start, and its check after all the members have restarted, do without one server or one machine, and no more (`daemon/catalog/hearing.go`).
 
-That was tried: a start was refused while servers on two machines did not answer, and the test below passed. It was dropped, because a cluster that had lost two disks and then its power could not start, even with new servers added.
-That takes fewer faults than this bug does. A fix needs a way for an operator to name the servers that are lost when a node starts, as a rebuild has.
-To let a start through if it sees the catalog's end on two servers would not be sound, since an earlier end may have copies on other servers.
+An earlier attempt did only that, and was dropped: a cluster that had lost two disks and then its power could never start. There are now two ways on.
+
+- `torpor node --without NAME` names the servers that are lost, as a rebuild does.
+- A node that sees the mark rise twice needs no more servers than before, since the writer has passed the strict check. So one node's flag is enough, and a node can join a cluster that runs.
+
+If one machine is down and the holders on all other machines have old disks, an old registry still passes. No fix is possible while a start must bear the loss of a machine,
+since the servers that answer then look just as they would beside a current registry.
 
 ## Test
 
-One case of this test is marked:
-
-    KNOWN_BUGS=fail go test ./internal/daemon/catalog -run TestNoOldRegistryPassesOnTheWord
+    go test ./internal/daemon/catalog -run 'TestNoOldRegistryPassesOnTheWord|TestAClusterThatHasLostTwoServers'
 
 ## Cost
 
-None so far.
+This concerns clusters of five servers or more, while servers on two machines are down. If no node writes the catalog, or all the members restart, nothing is served until a server returns or an operator names it.
+A node that joins a running cluster then waits for two rises of the mark, which an idle writer makes in about 2 s. In a large cluster only the first 32 servers in the catalog's order count.

@@ -15,7 +15,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // onServers starts some store servers, a registry with one template, and a writer. The rig's client is the writer's own.
@@ -284,8 +283,7 @@ func (r *rig) outdateRegistry(c *Cluster) (segment store.Object, holders []*Serv
 	return segment, holders
 }
 
-// Two holders of the catalog's end are down, and the others answer without it.
-// It is not marked as a whole, because that would make it parallel.
+// NEW-119. Two holders of the catalog's end are down, and the others answer without it.
 func TestNoOldRegistryPassesOnTheWordOfAServerThatHasLostTheEnd(t *testing.T) {
 	r, c, kill := onServers(t, 5)
 	kill()
@@ -312,7 +310,39 @@ func TestNoOldRegistryPassesOnTheWordOfAServerThatHasLostTheEnd(t *testing.T) {
 		return nil
 	}
 	erase(end) // The third holder has an old disk.
-	knownbug.Expect(t, "NEW-119", start())
+	Must(t, start())
 	erase(objects...) // It has an empty one.
 	Must(t, start())
+}
+
+// NEW-119. The cluster loses two disks and then its power.
+func TestAClusterThatHasLostTwoServersStartsOnceTheyAreNamed(t *testing.T) {
+	r, c, kill := onServers(t, 5, "a", "b", "c", "d", "e")
+	kill()
+	r.reg = r.server.Connect(t)
+	newWriter := func(without ...string) *Writer {
+		own := Catalog{Store: c.Store(""), Key: r.Key}
+		return &Writer{Catalog: own, Registry: r.server.Connect(t), Node: "node", Log: quiet, Without: without}
+	}
+	starts := func(w *Writer) { Eventually(t, func() error { return w.Begin(r.ctx) }) } // A node tries again too.
+	c.Servers[0].Kill()
+	starts(newWriter())
+
+	c.Servers[1].Kill()
+	waiting := newWriter()
+	for range 3 {
+		if err := waiting.Begin(r.ctx); err == nil || waiting.IsFinal(err) {
+			t.Fatalf("with two servers down and no writer, a node's start gave %v", err)
+		}
+	}
+
+	named := newWriter(c.Servers[0].Name, c.Servers[1].Name)
+	starts(named)
+	ctx, stop := context.WithCancel(r.ctx)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	running.Go(func() { _ = named.Run(ctx) })
+	starts(waiting) // The other nodes need no flag.
+	r.create("a")
 }

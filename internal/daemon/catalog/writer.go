@@ -41,6 +41,8 @@ type Writer struct {
 	Node     string
 	Log      *slog.Logger
 	Stats    Stats
+	// Without has the names of the store servers that the operator knows to be lost. See checkAsIfPutBack.
+	Without []string
 	// StandsAlone is set for a node that has a registry of its own, and so needs no eras. See era.go.
 	StandsAlone bool
 	// NeedsTenure is set for a node that has a registry of its own, and a store that it cannot lock. See tenure.go.
@@ -54,6 +56,7 @@ type Writer struct {
 
 	generation uint64
 	tenure     tenure
+	rises      markRises
 	eras       eras
 	mustWrite  atomic.Bool // mustWrite has the next claim get a segment, even an empty one.
 	refused    atomic.Bool // refused is set if the store has refused this node since the mark last rose.
@@ -83,8 +86,7 @@ func (w *Writer) Begin(ctx context.Context) error {
 		w.listed = new(listedClaims)
 	}
 	err := w.Registry.CheckNowAndAfterLosingTouch(ctx, func(ctx context.Context) error {
-		// Only an interim segment may show that the registry is old.
-		return advise(w.Check(store.HearOneOfTwo(ctx), w.Registry))
+		return w.checkAsIfPutBack(ctx, func(ctx context.Context) error { return advise(w.Check(ctx, w.Registry)) })
 	}, w.checkAfterLosingTouch)
 	if err != nil {
 		return err
@@ -119,10 +121,11 @@ func (w *Writer) checkAfterLosingTouch(ctx context.Context) error {
 	if !w.Registry.MemberHasLasted(ctx) {
 		w.eras.doubts.Add(1)
 	}
+	w.rises = markRises{}
 	for warned := false; ; warned = true {
-		// If the members have restarted, only an interim segment may show that the registry is old, as at a node's start.
-		// A node that has merely lost its connections does without that, and goes on answering while two servers are down.
-		err := w.checkSoon(store.HearOneOfTwo(ctx))
+		// If the members have restarted, the check must hear as many servers as at a node's start.
+		// A node that has merely lost its connections needs fewer, and goes on answering while two servers are down.
+		err := w.checkAsIfPutBack(ctx, w.checkSoon)
 		if errors.Is(err, store.ErrUnheard) && w.Registry.MemberHasLasted(ctx) {
 			err = w.checkSoon(ctx)
 		}

@@ -88,7 +88,7 @@ func SkipSilent(ctx context.Context) context.Context {
 // SkipsSilent reports whether ctx comes from SkipSilent.
 func SkipsSilent(ctx context.Context) bool { return ctx.Value(skipSilentKey{}) != nil }
 
-// ErrUnheard means that a listing under HearAll or HearOneOfTwo lacks the answer of a server.
+// ErrUnheard means that a listing under HearAll, HearOneOfTwo or HearMost lacks the answer of a server.
 var ErrUnheard = errors.New("a store server that may have a newer catalog does not answer")
 
 type hearAllKey struct{}
@@ -126,6 +126,20 @@ func HearOneOfTwo(ctx context.Context) context.Context {
 
 // HearsOneOfTwo reports whether ctx comes from HearOneOfTwo.
 func HearsOneOfTwo(ctx context.Context) bool { return ctx.Value(hearOneOfTwoKey{}) != nil }
+
+type hearMostKey struct{}
+
+// HearMost returns a context in which a listing does without one server, or one machine among several, and otherwise fails
+// with ErrUnheard. So it does not rest on one holder, whose disk may be old. The servers with these names need not answer.
+func HearMost(ctx context.Context, except []string) context.Context {
+	return context.WithValue(ctx, hearMostKey{}, except)
+}
+
+// CountsAsAbsent reports whether ctx comes from HearMost, and makes no exception for a server.
+func CountsAsAbsent(ctx context.Context, server actor.StoreServer) bool {
+	except, ok := ctx.Value(hearMostKey{}).([]string)
+	return ok && !slices.Contains(except, server.Name)
+}
 
 // SortObjects puts objects in the order that ObjectStore promises, and drops repeats.
 func SortObjects(objects []Object) []Object {

@@ -85,6 +85,10 @@ func (s *Store) Objects(ctx context.Context) ([]store.Object, error) {
 	if store.HearsOneOfTwo(ctx) && servers.mayHideTwoCopies(absent) {
 		unheard = failures
 	}
+	unnamed := slices.DeleteFunc(slices.Clone(absent), func(s *Server) bool { return !store.CountsAsAbsent(ctx, s.StoreServer) })
+	if servers.isMoreThanOneLoss(unnamed) {
+		unheard = failures
+	}
 	if len(unheard) > 0 {
 		return nil, fmt.Errorf("list the store's objects: %w: %v", store.ErrUnheard, unheard)
 	}
@@ -95,10 +99,15 @@ func (s *Store) Objects(ctx context.Context) ([]store.Object, error) {
 	return objects, nil
 }
 
+// isMoreThanOneLoss reports whether more is absent than one server, or one machine among several.
+func (all Servers) isMoreThanOneLoss(absent Servers) bool {
+	return len(absent) > 1 && (absent.machines() > 1 || all.machines() == 1)
+}
+
 // mayHideTwoCopies reports whether the absent servers may be the only ones that have an object with two copies.
 //
-// A node's start must bear the absence of one machine among several, and of two servers while the rest are enough for
-// three copies. So no put settles for two copies on such servers. Puts and listings share this rule, and so always meet.
+// A node's start must bear the absence of one machine among several, and may bear that of two servers while the rest are
+// enough for three copies. So no put settles for two copies on such servers. Puts and listings share this rule, and so always meet.
 func (all Servers) mayHideTwoCopies(absent Servers) bool {
 	if len(absent) < Copies-1 || absent.machines() == 1 && all.machines() > 1 {
 		return false
