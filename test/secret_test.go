@@ -114,6 +114,18 @@ func TestTorporUpRefusesToStartInTheMiddleOfAChangeOfSecret(t *testing.T) {
 	mentions(t, r.Launch(), "torpor secret change")
 }
 
+// NEW-240. The new secret keeps the cluster from starting, and no registry runs in which the server could enrol.
+func TestAChangeOfSecretIsFinishedThoughAStoreServerHasLostItsFolder(t *testing.T) {
+	throughAChangeOfSecret(t, localcluster.Options{Nodes: 3}, func(r *testCluster) {
+		server := r.Info().Role(localcluster.RoleStore)[0]
+		rig.Check(t, r.Stop())
+		rig.Check(t, os.WriteFile(localcluster.SecretPath(r.Options.Dir)+".new", []byte(trust.NewSecret()), 0o600))
+		rig.Check(t, os.RemoveAll(server.Dir))
+		_, err := torpor(t, nil, "secret", "change", "--dir", r.Options.Dir)
+		rig.Check(t, err)
+	})
+}
+
 // This follows "Changing the secret" in docs/deploy.md, for a cluster and for a node that stands alone.
 func TestTheSecretOfADeploymentIsChanged(t *testing.T) {
 	t.Parallel()

@@ -25,6 +25,8 @@ func storeCommand() *cobra.Command {
 	}
 	role := roleFlags(cmd)
 	address := addressFlags(cmd, storePort, fmt.Sprintf("the first of its %d ports", seaweed.Ports))
+	enrols := cmd.Flags().Bool("enrol", true, "list a new server in the registry; `torpor secret change` turns this off")
+	cmd.Flags().MarkHidden("enrol")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if len(address.join) == 0 {
 			return errors.New("give --join, the address of a registry member")
@@ -47,8 +49,10 @@ func storeCommand() *cobra.Command {
 			Dir:       dir,
 			Addresses: network.OwnAddresses(),
 		}
-		if err := enroll.Store(cmd.Context(), server, role.dir, address.join, role.keys, log); err != nil {
-			return unlessStopped(cmd, err)
+		if *enrols {
+			if err := enroll.Store(cmd.Context(), server, role.dir, address.join, role.keys, log); err != nil {
+				return unlessStopped(cmd, err)
+			}
 		}
 		if err := role.lock.KeepAcrossExec(); err != nil {
 			return err

@@ -4,8 +4,7 @@
 
 The audit's inventory called it R6, along with two other faults. A moved store server could not enrol during a rebuild, which [REG-8](REG-8.md) ended.
 
-The third has not been reproduced or mended. If a change of the secret fails, and a store server then loses its folder, `secret.new` keeps the cluster from the start that would mend that server.
-Both secrets are kept, so nothing is lost, but the operator must sort them out by hand.
+The third, a change of the secret that could not be finished, is [NEW-240](NEW-240.md).
 
 ## Cause
 

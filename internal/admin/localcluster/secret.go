@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -66,7 +67,8 @@ func ChangeSecret(ctx context.Context, cfg Config, rewrap func(oldKeys, newKeys 
 
 	var claims claims
 	defer claims.releaseFrom(0)
-	err = r.startStores(ctx, &claims)
+	_, statErr := os.Stat(newSecretPath(r.Dir))
+	err = r.startStores(ctx, &claims, statErr == nil)
 	// The new secret keeps the cluster from starting, and only a start can mend a store server that does not come up here.
 	var newKeys *trust.Keys
 	if err == nil {
@@ -120,7 +122,10 @@ func forgetOldSecrets(dir string) error {
 }
 
 // startStores starts the store's servers at the addresses that they had, where they need no registry.
-func (r *run) startStores(ctx context.Context, claims *claims) error {
+//
+// A server that has lost its folder would wait for the registry, to enrol. No start can mend that once a change has begun,
+// so a change that is being resumed runs it without. The next start enrols it, and repair fills it.
+func (r *run) startStores(ctx context.Context, claims *claims, resuming bool) error {
 	stores := Info{Processes: r.processes}.Role(RoleStore)
 	if len(stores) > 0 && r.layout.Subnet.IsValid() {
 		if err := r.layout.assignSubnet(claims); err != nil {
@@ -138,6 +143,9 @@ func (r *run) startStores(ctx context.Context, claims *claims) error {
 				return fmt.Errorf("start %s: %w", p.Name, err)
 			}
 			listener.Close()
+		}
+		if resuming {
+			p.Argv = append(slices.Clone(p.Argv), "--enrol=false")
 		}
 		c, err := p.start()
 		if err != nil {
