@@ -124,7 +124,9 @@ Every run is here, and none was repeated to get a pass. Other tests swamped the 
 | `torpor verify ladder crash-in-move --seed 900` | 550 | Both **failed** before their first fault. `ladder` answered 56 requests in four minutes, and `crash-in-move` could not make its template. We take the clusters to have been starved. So the demand for faults under load has not been seen to pass. |
 | `make test-race-cluster`, the part `waiting-crash` | 400 | **No race** in 1,176 operations and 2 faults. It **failed** the new rule for late deliveries at least eight times, with guests that read their requests up to 27 s late. `Server-Timing` showed seven of those as in time. The record cannot tell a late delivery from a starved guest. |
 | `make test-race-cluster`, the part `harsh` | 300 | **No race** in 16,155 calls and 7 of its 11 faults. It then **failed**, since a member that had been cut off for 13 s was not ready 150 s later. Its reads timed out, as they do while a member is still applying its log. We suspect the race detector's slowness, and have not shown that. |
-| `torpor verify kill --seed 900` | 250 | It passed with the new rules, in 1,227 operations and 6 faults. We then moved one request's sending back, to make its delivery 1.5 s late after a failover. The new rule convicted it, and the old one did not. |
-| `TestNamesAreBounded`, in its strict form | 300 | It passed. |
+| `torpor verify kill --seed 900` | 250 | It passed with the new rules, in 1,227 operations and 6 faults. We then moved one request's sending back, to make its delivery 1.5 s late while another node was dead. The new rule convicted it, and the old one did not. |
+| `full`, recorded and judged | 200 | P5 and H2 held, and the judge noticed all 49 spoilers, once a slip in the new P5 was mended. No actor took a request on the full store, so the new growth was not tried. It **failed** H1 three times, and B3 and C1 once each. All five lie just after a gap of 36 s in the whole record, in which the guests' clocks moved by 2 s. So the machine stood still, or its clock jumped. |
+| `TestNamesAreBounded`, `TestVacuumsRaceWrites` and `calls-in-a-queue`, in their strict forms | 200 to 300 | They passed. The strict forms in `./test` were not run. |
+| `gentle`, after the change for K1 | 200 | No rule was broken, and K1 had 1,770 cases. The machine was less busy than in the first run, with a median write of 0.2 s. The spoilers were not tried. |
 
 The other four parts of `make test-race-cluster` were not run. A small program with a race showed that its script reports one.

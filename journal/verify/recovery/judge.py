@@ -116,7 +116,7 @@ class Judge:
 
     def was_rightly_broken_off(self, e):
         """A guest's response that has begun is broken off if its node is taken away. It must not hang, and no other fault excuses it."""
-        if e.get("began") != 200 or "seq" not in e["h"] or e["failure"] == "TimeoutError":
+        if e.get("began") != 200 or "seq" not in e["h"] or e.get("failure") == "TimeoutError":
             return False
         return any(f["crashes"] and e["h"]["node"] in f.get("names", []) for f in self.faults_in(e["sent"], e["end"]))
 
