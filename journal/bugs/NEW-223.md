@@ -19,4 +19,4 @@ Patch 0193 starts the call again if a stop has interrupted it. It also drops the
 
 ## Cost
 
-The server sees the file opened twice, which is NEW-222.
+The server saw the file opened twice, until NEW-222 was fixed.

@@ -81,7 +81,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-193](NEW-193.md): A guest can tell by timing which of a template's files another tenant has read.
 - [NEW-220](NEW-220.md): A tmpfs that was refused stayed in the sentry for good.
 - [NEW-221](NEW-221.md): After a save, an open on a FUSE server found its own new file.
-- [NEW-222](NEW-222.md): A save makes an execve or a very long read send its FUSE requests again.
+- [NEW-222](NEW-222.md): A save made an execve or a very long read send its FUSE requests again.
 - [NEW-223](NEW-223.md): A save made an execve on a FUSE server fail with EINTR.
 - [NEW-20](NEW-20.md): A guest whose server died between two requests was saved just before it exited.
 - [NEW-21](NEW-21.md): Actors under holds can fill a node with their sandboxes, and keep wakes out until the holds end.
