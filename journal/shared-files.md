@@ -47,8 +47,8 @@ A failed read kills a guest before it can see the error. The simplest rule for a
 actors that never needed that page. The loop device does not say whose read it is. So the node holds the failed read back, and asks every
 user to stop its tasks and move to its own files. A guest that is waiting for the page cannot stop, and is killed after 10 s.
 
-One thing is worse than before. A sandbox that is killed while it waits for one of the template's folders cannot die until that read ends.
-If the store is away and others still use the mount, its RAM is freed only when the store is back.
+A sandbox that is killed while it waits for one of the template's folders cannot die until that read ends. So the node
+[fails such a read](bugs/NEW-158.md) if it is slow. A living guest that waited for it too opens its own copy of the file.
 
 ## Counting the pages once
 

@@ -1,28 +1,32 @@
-# NEW-158. A killed sandbox that waits for a template's folder stays in RAM while the store is away
-
-This bug is open.
+# NEW-158. A killed sandbox that waited for a template's folder stayed in RAM while the store was away
 
 ## How it showed
 
-The audit's inventory called it G11. A process that looks a name up in a template's shared mount cannot die until the read of that folder ends.
-If other actors use the mount, that is when the store is back. No answer is wrong, and nothing is lost.
+The audit's inventory found it, and called it G11. A process that looked a name up in a template's shared mount could not die until the read of that folder ended.
+If other actors used the mount, that was when the store was back. No answer was wrong, and nothing was lost.
 
 ## Cause
 
-The host waits for a folder's block uninterruptibly, and the loop device does not say whose read it is.
+The host waits for a block of metadata uninterruptibly, and the loop device does not say whose read it is. To fail any read could give a living guest an I/O error.
 
 ## Fix
 
-None has been built. We weighed three:
+The node cannot tell whose a read is, but it can tell what the read is for. It learns that from the inodes that the kernel reads (`internal/sandbox/volume/lookups.go`).
 
-- To fail the read could give a living guest an I/O error.
-- To move the other guests off the mount would make them wait for the store too, for their own copies of its files.
-- To free the dead guest's pages early needs all of its host processes gone first, and leaves the sandbox counted all the same.
+- Inodes, folders, symlinks and attributes are read only to open a file, and a sentry that cannot open the template's copy opens its own.
+  So for 30 s after a guest has left the mount, such a read fails once it has waited for 3 s. No guest sees that, and the mount stays in use.
+- A regular file's extent tree is read along with its data, so that read must not fail. The node loads the tree with the inode, and keeps it.
+- The host's wait for a file's data already ends at a kill.
+
+We rejected two other ways. To move the other guests off the mount would make them wait for the store too, for their own copies of its files.
+To free the dead guest's pages early needs all of its host processes gone first.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./internal/sandbox/volume/templatemount -run TestAKilledUserCanDieWhileTheStoreIsAway
+    go test ./internal/sandbox/volume/templatemount -run 'TestAKilledUserCanDie|TestKilledUsersDie'
 
 ## Cost
 
-None.
+A file whose open is failed in this way is not shared by that guest until its next wake, and the host's kernel logs an error of ext4.
+A mount keeps 4 KiB for each file of more than four extents whose inode it has read. It stops at 16 MiB, and a killed reader of any further such file still waits for the store.
+A damaged tree now ends the sharing of its template when its inode's block is read, and not only when its file is.

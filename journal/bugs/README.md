@@ -73,7 +73,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-155](NEW-155.md): Hard links in /dev/shm, semaphores and messages crashed the guest.
 - [NEW-156](NEW-156.md): The OOM killer blamed a bystander for the buffers of pipes and sockets.
 - [NEW-157](NEW-157.md): A leak can outrun a sentry that gets no processor, and crash the whole guest.
-- [NEW-158](NEW-158.md): A killed sandbox that waits for a template's folder stays in RAM while the store is away.
+- [NEW-158](NEW-158.md): A killed sandbox that waited for a template's folder stayed in RAM while the store was away.
 - [NEW-159](NEW-159.md): A sleep broke connections that iptables had redirected.
 - [NEW-190](NEW-190.md): A move took a guest that had been preempted for one that had read its answer.
 - [NEW-191](NEW-191.md): Spaces that keep an answer alive did not reach the guest.

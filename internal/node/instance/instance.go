@@ -247,7 +247,8 @@ func (c cut) Save(ctx context.Context, fence actor.Fence, lent actor.PackID) (ac
 	return saved.Root, saved.Dropped, err
 }
 
-// endReads fails the reads that the guest is waiting for. Those of its template fail only if no other guest uses it.
+// endReads fails the reads that the guest is waiting for.
+// If other guests use its template, only those reads of it fail that would keep it from dying.
 //
 // Preconditions: the guest has been killed, or its start has been called off.
 func (inst *instance) endReads() {

@@ -28,6 +28,7 @@ type Volume struct {
 	readOnly bool
 	guard    *guard
 	trimmer  *trimmer
+	lookups  *lookups // lookups is nil unless the volume is read-only.
 	recorder *recorder
 	file     *fusefile.File
 	loop     *os.File
@@ -91,11 +92,19 @@ func (v *Volume) mountImage() (err error) {
 	if v.trimmer, err = newTrimmer(v.guard, v.guard.size); err != nil {
 		return err
 	}
-	if err := v.bind(v.trimmer); err != nil {
+	var top Device = v.trimmer
+	if v.readOnly {
+		v.lookups = newLookups(v.trimmer, v.trimmer.head)
+		top = v.lookups
+	}
+	if err := v.bind(top); err != nil {
 		return err
 	}
 	if v.mount, err = mountExt4(v.loop.Name(), v.readOnly); err != nil {
 		return fmt.Errorf("mount %s: %w", v.loop.Name(), err)
+	}
+	if v.readOnly {
+		v.lookups.mounted()
 	}
 	return nil
 }

@@ -147,10 +147,13 @@ func (h *Handle) Release() {
 		return
 	}
 	delete(m.handles, h)
+	// A sandbox cannot die while it waits for a folder's block, so that read must end even if the store is away.
 	if len(m.handles) > 0 {
+		if v := m.volume.Load(); v != nil && h.user != nil {
+			v.AbandonLookups()
+		}
 		return
 	}
-	// A sandbox cannot die while it waits for a folder's block. Only closing the mount ends that read.
 	if !m.currentLocked() || m.reads.Load() > 0 {
 		m.closeLocked()
 		return

@@ -20,7 +20,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/sandbox/volume"
 	"github.com/torpor-dev/torpor/internal/sandbox/volume/volumetest"
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 const (
@@ -60,11 +59,13 @@ type rig struct {
 
 	open    atomic.Int64 // images
 	read    atomic.Int64 // bytes, by the kernel
+	begun   atomic.Int64 // reads, by the kernel
 	damaged atomic.Bool
+	noLoads atomic.Bool  // Nothing is read ahead while it is set.
 	away    sync.RWMutex // Reads wait while it is locked.
 }
 
-func newRig(t *testing.T, linger time.Duration) *rig {
+func newRig(t *testing.T, linger time.Duration, more ...func(*tar.Writer)) *rig {
 	t.Parallel()
 	dir := t.TempDir()
 	volumes, err := volume.NewHost(dir, nil)
@@ -80,6 +81,9 @@ func newRig(t *testing.T, linger time.Duration) *rig {
 		must(t, err)
 	}
 	must(t, w.WriteHeader(&tar.Header{Name: "folder/", Typeflag: tar.TypeDir, Mode: 0o755}))
+	for _, add := range more {
+		add(w)
+	}
 	must(t, w.Close())
 	must(t, volumes.Build(t.Context(), r.disk, diskSize, &files))
 	r.Pool = NewPool(Config{Volumes: volumes, Linger: linger, Open: func(context.Context, actor.Template) (Image, error) {
@@ -99,6 +103,7 @@ func (image) Latest() []uint32 { return nil }
 func (i image) Close()         { i.rig.open.Add(-1) }
 
 func (i image) ReadAt(p []byte, off int64) error {
+	i.rig.begun.Add(1)
 	i.rig.away.RLock()
 	defer i.rig.away.RUnlock()
 	if i.rig.damaged.Load() {
@@ -109,6 +114,9 @@ func (i image) ReadAt(p []byte, off int64) error {
 }
 
 func (i image) Load(_ context.Context, blocks []uint32, fn func(uint32, []byte) error) error {
+	if i.rig.noLoads.Load() {
+		return errors.ErrUnsupported
+	}
 	data := make([]byte, actor.PageSize)
 	for _, n := range blocks {
 		if err := errors.Join(i.Disk.ReadAt(data, int64(n)*actor.PageSize), fn(n, data)); err != nil {
@@ -240,9 +248,6 @@ func TestAFailedReadWaitsUntilEveryUserHasLeft(t *testing.T) {
 }
 
 func TestAKilledUserCanDieWhileTheStoreIsAway(t *testing.T) {
-	if knownbug.Open(t, "NEW-158") {
-		return
-	}
 	r := newRig(t, time.Minute)
 	dying := r.join(t)
 	r.join(t)
@@ -259,6 +264,75 @@ func TestAKilledUserCanDieWhileTheStoreIsAway(t *testing.T) {
 	case <-died:
 	case <-time.After(15 * time.Second):
 		t.Error("the process is still there, 15 s after it was killed")
+	}
+}
+
+// The processes wait for an inode, for a folder with an extent tree, and for a file with one.
+func TestKilledUsersDieAndTheLivingSeeNoError(t *testing.T) {
+	const names, pieces, pieceSize = 1000, 8, 2 << 20
+	long := strings.Repeat("n", 200)
+	r := newRig(t, time.Minute, func(w *tar.Writer) {
+		add := func(name string, data []byte) {
+			must(t, w.WriteHeader(&tar.Header{Name: name, Mode: 0o644, Size: int64(len(data))}))
+			_, err := w.Write(data)
+			must(t, err)
+		}
+		piece := make([]byte, pieceSize)
+		piece[0] = 1
+		add("sparse", bytes.Repeat(piece, pieces))
+		for i := range names {
+			add(fmt.Sprint("folder/", i), nil)
+			add(fmt.Sprint("large/", long, i), []byte{1})
+		}
+	})
+	r.noLoads.Store(true) // Otherwise a process could wait for a block that was asked for earlier, and make no read of its own.
+	dying, living := r.join(t), r.join(t)
+	root := strings.Replace(dying.root, "self", fmt.Sprint(os.Getpid()), 1)
+	_, err := os.ReadDir(root + "folder")
+	must(t, err)
+	_, err = os.Stat(root + "large")
+	must(t, err)
+	sparse, err := os.Open(root + "sparse")
+	must(t, err)
+	defer sparse.Close()
+
+	r.away.Lock()
+	storeReturns := sync.OnceFunc(r.away.Unlock)
+	defer storeReturns()
+	read := make(chan error, 1)
+	go func() {
+		_, err := sparse.ReadAt(make([]byte, 1), (pieces-1)*pieceSize)
+		read <- err
+	}()
+	await(t, "the living user reads", living.Reading)
+	paths := []string{fmt.Sprint(root, "folder/", names/2), root + "large/" + long + "1", root + "sparse"}
+	var died atomic.Int64
+	for _, path := range paths {
+		before := r.begun.Load()
+		reader := exec.Command("cat", path)
+		must(t, reader.Start())
+		await(t, "a process reads "+path, func() bool { return r.begun.Load() > before })
+		must(t, reader.Process.Kill())
+		go func() {
+			_ = reader.Wait()
+			died.Add(1)
+		}()
+	}
+	dying.Release()
+	await(t, "the processes have died", func() bool { return died.Load() == int64(len(paths)) })
+
+	storeReturns()
+	must(t, errors.Join(<-read, living.Err()))
+	for _, path := range paths {
+		// An open may be abandoned again on a slow machine, but it must work in the end.
+		await(t, path+" can be read", func() bool {
+			_, err := os.ReadFile(path)
+			return err == nil
+		})
+	}
+	r.wantFile(t, living, "a")
+	if living.failed.Load() || r.Join(r.template) == nil {
+		t.Error("the mount has been given up")
 	}
 }
 
