@@ -58,8 +58,9 @@ This is the most that a guest got past its limit, in three runs of each, with ei
 
 **The timer lost a race, in 4 runs of 20.** Six processes leaked at once, at a load of 90. The timer only woke the killer, which had to be
 scheduled before it could stop the guest. The guest got 190 MiB past its limit, and the host killed the sandbox. Now the timer stops the
-guest's code itself. In 25 runs at a load of 120 the worst was 62 MiB. The cgroup also has 64 MiB more for each processor. This is still a
-race. If a machine starves the sentry for long enough, the whole guest crashes, where it should have lost one process. A hard bound would
+guest's code itself. In 25 runs at a load of 120 the worst was 62 MiB. The cgroup also has 64 MiB more for each processor. That was still a
+race, which a starved sentry lost. Now the host stops each thread [after 10 ms](bugs/NEW-157.md), and only
+[dozens of threads together](bugs/NEW-260.md) can crash the whole guest. A hard bound would
 need such pages to be mapped one at a time, or to be served by a userfaultfd, and either would slow honest guests with sparse heaps.
 
 ## Memory that no process owns

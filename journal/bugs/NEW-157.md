@@ -1,24 +1,26 @@
-# NEW-157. A leak can outrun a sentry that gets no processor, and crash the whole guest
-
-This bug is open.
+# NEW-157. A leak outran a sentry that got no processor, and crashed the whole guest
 
 ## How it showed
 
-The audit's inventory called it G2. A child touches one page in each 2 MiB of a large mapping, and then the rest, while its sentry is stopped.
-The guest passes its ceiling and is rolled back, where it should have lost that child. A busy machine has had the same effect.
+The audit's inventory found it, and called it G2. A child touched one page in each 2 MiB of a large mapping, and then the rest, while its sentry was stopped.
+The guest passed its ceiling and was rolled back, where it should have lost that child. A busy machine had had the same effect.
 
 ## Cause
 
-The sentry maps 2 MiB at each fault, and hears nothing of the other pages. Only its timer notices them.
+The sentry maps 2 MiB at each fault, and hears nothing of the other pages. Only its own timer noticed them.
 
 ## Fix
 
-None has been tried. [The journal](../out-of-memory.md) names two hard bounds, and both would slow every guest with a sparse heap.
+With patch 0201, each host thread that runs the guest has a timer of the host's, which sends it back to the sentry after 10 ms of processor time.
+The task measures the guest there before it goes on. So a guest cannot run on without its sentry, and each thread adds at most about 15 MiB unseen.
+That is a bound for each thread, and not for the guest: [NEW-260](NEW-260.md) is what remains.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./internal/sandbox/gvisor -run TestALeakDoesNotOutrunAStarvedSentry
+    go test ./internal/sandbox/gvisor -run 'TestALeak.*StarvedSentry'
 
 ## Cost
 
-None.
+A thread that only computes makes 100 trips to the sentry each second, and each new host thread makes two more system calls.
+A fixed loop took a median of 1.66 s of processor time without the patch and 1.59 s with it, in 12 runs of each at a load of over 200. So the cost is below that noise.
+We have not measured it on a quiet machine.

@@ -72,7 +72,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-154](NEW-154.md): waitpid failed with EINTR for the signal of its own child.
 - [NEW-155](NEW-155.md): Hard links in /dev/shm, semaphores and messages crashed the guest.
 - [NEW-156](NEW-156.md): The OOM killer blamed a bystander for the buffers of pipes and sockets.
-- [NEW-157](NEW-157.md): A leak can outrun a sentry that gets no processor, and crash the whole guest.
+- [NEW-157](NEW-157.md): A leak outran a sentry that got no processor, and crashed the whole guest.
 - [NEW-158](NEW-158.md): A killed sandbox that waited for a template's folder stayed in RAM while the store was away.
 - [NEW-159](NEW-159.md): A sleep broke connections that iptables had redirected.
 - [NEW-190](NEW-190.md): A move took a guest that had been preempted for one that had read its answer.
@@ -83,6 +83,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-221](NEW-221.md): After a save, an open on a FUSE server found its own new file.
 - [NEW-222](NEW-222.md): A save made an execve or a very long read send its FUSE requests again.
 - [NEW-223](NEW-223.md): A save made an execve on a FUSE server fail with EINTR.
+- [NEW-260](NEW-260.md): Dozens of threads that leak at once can outrun a sentry that gets no processor.
 - [NEW-20](NEW-20.md): A guest whose server died between two requests was saved just before it exited.
 - [NEW-21](NEW-21.md): Actors under holds can fill a node with their sandboxes, and keep wakes out until the holds end.
 - [NEW-40](NEW-40.md): An idle registry passed the check after a copy of it had worked, and its actors could not be woken.

@@ -137,9 +137,6 @@ func TestTheHolderOfTheLargestBuffersIsTheVictim(t *testing.T) {
 
 // A sentry that is stopped stands for one that a busy machine gives no processor.
 func TestALeakDoesNotOutrunAStarvedSentry(t *testing.T) {
-	if knownbug.Open(t, "NEW-157") {
-		return
-	}
 	g := newCrampedRig(t).boot()
 	g.leak("child", "unseen", 2000, "ok")
 	time.Sleep(time.Second) // The child returns from its write, and computes.
@@ -151,6 +148,43 @@ func TestALeakDoesNotOutrunAStarvedSentry(t *testing.T) {
 	}
 	check(t, unix.Kill(g.sentry.pid, unix.SIGCONT))
 	g.do("ping")
+}
+
+// starveDuringLeak stops the sentry for a while, once a child that leaks in the given way has filled half of the limit.
+func starveDuringLeak(t *testing.T, way string) {
+	g := newCrampedRig(t).boot()
+	outcome := make(chan string, 1)
+	go func() {
+		got, err := g.try("leak", "child", way, 2000)
+		outcome <- fmt.Sprint(got, ", ", err)
+	}()
+	for resident := int64(0); resident < 64*mib && len(outcome) == 0; resident, _ = g.pager.Size() {
+		time.Sleep(time.Millisecond)
+	}
+	check(t, unix.Kill(g.sentry.pid, unix.SIGSTOP))
+	select {
+	case <-g.Done():
+		t.Fatalf("the whole guest ended: %v", g.Err())
+	case <-time.After(3 * time.Second):
+	}
+	resident, _ := g.pager.Size()
+	t.Logf("the guest had %d MiB when its sentry ran again", resident/mib)
+	check(t, unix.Kill(g.sentry.pid, unix.SIGCONT))
+	if got := <-outcome; got != killed+", <nil>" {
+		t.Fatalf("the child's outcome was %q", got)
+	}
+	g.wantKills(1)
+}
+
+func TestALeakThatIsUnderWayWaitsForAStarvedSentry(t *testing.T) {
+	starveDuringLeak(t, "unseen-threads")
+}
+
+func TestACrowdOfLeaksDoesNotOutrunAStarvedSentry(t *testing.T) {
+	if knownbug.Open(t, "NEW-260") {
+		return
+	}
+	starveDuringLeak(t, "unseen-crowd")
 }
 
 func TestTheVictimIsTheLargestProcess(t *testing.T) {

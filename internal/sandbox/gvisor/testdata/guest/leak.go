@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -29,6 +31,28 @@ func inThreads(size int, work func(size int)) {
 	for range leakThreads {
 		all.Go(func() { work(size / leakThreads) })
 	}
+	all.Wait()
+}
+
+// fillTogether has the sentry map so many bytes. So many threads then fill them, and make no system call meanwhile.
+func fillTogether(size, threads int) {
+	runtime.GOMAXPROCS(threads + 1)
+	debug.SetGCPercent(-1)
+	memory := mmap(size)
+	touch(memory, 2<<20)
+	var start [2]int
+	check(unix.Pipe(start[:]))
+	var ready, all sync.WaitGroup
+	for part := range slices.Chunk(memory, size/threads) {
+		ready.Add(1)
+		all.Go(func() {
+			ready.Done()
+			must(unix.Read(start[0], make([]byte, 1)))
+			touch(part, page)
+		})
+	}
+	ready.Wait()
+	check(unix.Close(start[1]))
 	all.Wait()
 }
 
@@ -114,6 +138,8 @@ var ways = map[string]func(size int){
 		computeFor(3 * time.Second)
 		touch(memory, page)
 	},
+	"unseen-threads": func(size int) { fillTogether(size, leakThreads) },
+	"unseen-crowd":   func(size int) { fillTogether(size, 200) },
 	"memfd": func(size int) {
 		fd := must(unix.MemfdCreate("leak", 0))
 		data := make([]byte, 1<<20)
