@@ -84,6 +84,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-222](NEW-222.md): A save made an execve or a very long read send its FUSE requests again.
 - [NEW-223](NEW-223.md): A save made an execve on a FUSE server fail with EINTR.
 - [NEW-260](NEW-260.md): Dozens of threads that leak at once can outrun a sentry that gets no processor.
+- [NEW-261](NEW-261.md): A wake makes an edge-triggered epoll report its ready descriptors again.
 - [NEW-262](NEW-262.md): A sandbox outlived its node if its guest opened a file just then.
 - [NEW-20](NEW-20.md): A guest whose server died between two requests was saved just before it exited.
 - [NEW-21](NEW-21.md): Actors under holds can fill a node with their sandboxes, and keep wakes out until the holds end.
