@@ -92,7 +92,7 @@ Somebody else, who wrote none of the code, the fixes or the earlier mends, exten
 Other tests ran on the machine throughout. The store server's program was built from the patches of each run's commit.
 The commits named are those of the product, with the check's own changes on top. No run was of the last commit.
 
-The runs found two bugs: [NEW-181](bugs/NEW-181.md), which is fixed, and [NEW-182](bugs/NEW-182.md), which is open and cost one actor its use.
+The runs found two bugs: [NEW-181](bugs/NEW-181.md), which is fixed, and [NEW-182](bugs/NEW-182.md), which cost one actor its use, and has been fixed since.
 No run after the fixes lost saved work, hid a rollback or ran an id twice.
 
 ## Seed 80101 on 9517097, with every default round

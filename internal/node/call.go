@@ -25,7 +25,7 @@ const (
 	finishWait = 250 * time.Millisecond
 	// clientGoneWait is how long a response is still read after its client has gone, so that a repeat can find it.
 	clientGoneWait = time.Second
-	// exitWait is how long after a guest hangs up it gets no request, and its port is not believed. It may be exiting.
+	// exitWait is how long after a guest hangs up it gets no request, and how long it must live before its port is believed.
 	exitWait = time.Second
 	// sealAfter is how long a client must take over one part of an answer to count as slow.
 	sealAfter = 500 * time.Millisecond

@@ -16,32 +16,52 @@ import (
 // So is a guest whose port is found closed at a freeze or a cut, since its server may have died between two requests.
 // That doubt is brief, because a guest may also close its port on purpose, and must then be saved.
 //
+// A doubt is not measured by the clock, since a guest that cannot run cannot exit either. It may lack a worker, RAM, the host's
+// processors or a page from the store, or its node may be frozen. So only the time counts in which it has lived:
+// that in which it has computed, or has had nothing to do. Each probe takes a sample of that.
+//
 // These times are judgements.
 const (
-	// probeEvery is how often the port of a doubted guest is tried.
+	// probeEvery is how often a doubted guest is looked at.
 	probeEvery = 250 * time.Millisecond
+	// longestSample is the most time that one probe can vouch for, however late it comes.
+	longestSample = 2 * probeEvery
 	// firstProbeBy keeps a guest that hangs up again and again from putting its checkpoints off for good.
 	firstProbeBy = 5 * time.Second
-	// doubtFor is how long a guest must live on without its port. It leaves a node that shuts down the time to save it.
+	// doubtFor is how long a guest must live on without its port.
 	doubtFor = time.Minute
 	// briefDoubtFor is the same for a guest that has not hung up. It is half of the default Torpor-Wait, so a pause outlasts it.
 	briefDoubtFor = 5 * time.Second
 )
 
-var errDoubted = errors.New("its server no longer listens, so it may be about to exit")
+var errDoubted = errors.New("its server has hung up or no longer listens, so it may be about to exit")
 
 // doubt is the node's doubt of a guest. The zero value means that there is none.
 type doubt struct {
 	since   time.Time // since is when the guest first hung up, or its port was found closed.
 	brief   bool      // brief is set if it has not hung up.
-	probeAt time.Time // probeAt is when its port is next tried.
+	probeAt time.Time // probeAt is when the guest is next looked at.
 	refused bool      // refused is set once its port has failed to accept.
 	// port is where it hung up, or the template's port if it has hung up on several.
 	port int
 	// epoch is the earliest in which one of those requests began. A cut of that epoch or a later one may already hold the death.
 	epoch actor.Epoch
-	// keptOut is for how long since then the guest has waited for RAM. It could not exit meanwhile, so that is no sign of life.
-	keptOut time.Duration
+	// lived is for how long the guest has lived since the doubt began, as of the latest sample.
+	lived time.Duration
+	// trustPortAt is the value of lived from which an open port is believed. A server that is exiting may close its port last.
+	trustPortAt time.Duration
+	latest      lifeSample
+}
+
+// lifeSample is what a probe sees of a guest.
+type lifeSample struct {
+	at time.Time
+	// idle is set if the guest has nothing to do.
+	idle bool
+	// awaitsStore is set if it may be waiting for the store or the disk. Its sandbox uses some processor time even then.
+	awaitsStore bool
+	// used is all the processor time that its sandbox has used.
+	used time.Duration
 }
 
 // noteHangUpLocked makes the node doubt the exchange's guest.
@@ -49,15 +69,15 @@ func (x *exchange) noteHangUpLocked(now time.Time) {
 	d := &x.inc.doubt
 	port := cmp.Or(x.Port, x.inc.spec.Port)
 	if d.since.IsZero() {
-		*d = doubt{since: now, port: port, epoch: x.entry.Epoch}
+		*d = doubt{since: now, probeAt: now.Add(probeEvery), port: port, epoch: x.entry.Epoch}
 	}
 	d.brief = false
 	if port != d.port {
 		d.port = x.inc.spec.Port
 	}
 	d.epoch = min(d.epoch, x.entry.Epoch)
-	if now.Sub(d.since) < firstProbeBy {
-		d.probeAt = now.Add(exitWait)
+	if d.lived < firstProbeBy {
+		d.trustPortAt = d.lived + exitWait
 	}
 }
 
@@ -93,11 +113,15 @@ func (a *localActor) doubtIfClosed(epoch actor.Epoch) bool {
 
 // outlived reports whether the guest has lived on for so long that it is believed without its port.
 func (d doubt) outlived() bool {
-	lived := time.Since(d.since) - d.keptOut
 	if d.brief {
-		return lived > briefDoubtFor
+		return d.lived > briefDoubtFor
 	}
-	return lived > doubtFor
+	return d.lived > doubtFor
+}
+
+// mayLast reports whether the doubt may go on for long, so that a pause should not wait for its end.
+func (d doubt) mayLast(now time.Time) bool {
+	return d.refused || now.Sub(d.since) > firstProbeBy+exitWait
 }
 
 // withholdsCommit reports whether the save in progress has been uploaded, and must wait for the end of a doubt.
@@ -117,35 +141,74 @@ func (a *localActor) accepts(port int) bool {
 	return err == nil
 }
 
-// probe ends the doubt of a guest if the template's port accepts, or the port on which it hung up.
-func (a *localActor) probe(v view) {
+// sampleLife looks at what a doubted guest is doing. It stops one that is blocked, which may end the incarnation.
+func (a *localActor) sampleLife() lifeSample {
+	sleeper, canStop := a.sleeper()
+	meter, hasMeter := a.instance.(Meter)
+	if !canStop || !hasMeter { // An older sandbox build cannot tell. Its guest lives unless it waits for a worker or for RAM.
+		return lifeSample{at: time.Now(), idle: !a.stopped() || a.turns.RunnableAt.IsZero()}
+	}
+	s := lifeSample{at: time.Now(), used: meter.CPUTime()}
+	if waiter, ok := a.instance.(StoreWaiter); ok {
+		s.awaitsStore = waiter.AwaitsStore()
+	}
+	if a.running() {
+		a.stopIfBlocked()
+	}
+	if a.stopped() && a.turns.RunnableAt.IsZero() {
+		// A starved sandbox is late with its timers and its news, so silence proves nothing. It must say that no timer is due.
+		var next time.Duration
+		err := a.interruptibly(func() (err error) {
+			next, err = sleeper.NextTimer()
+			return err
+		})
+		s.idle = err == nil && next > 0
+	}
+	return s
+}
+
+// noteSample adds the time that the guest has lived since the sample before, and plans the next.
+func (d *doubt) noteSample(s lifeSample) {
+	passed := min(s.at.Sub(later(d.since, d.latest.at)), longestSample)
+	switch {
+	case s.idle:
+		d.lived += passed
+	case !s.awaitsStore && !d.latest.at.IsZero():
+		d.lived += min(max(s.used-d.latest.used, 0), passed)
+	}
+	d.latest = s
+	d.probeAt = time.Now().Add(probeEvery)
+}
+
+// probe ends the doubt of a guest that has outlived it, or if the template's port accepts, or the port on which it hung up.
+func (a *localActor) probe() {
 	inc := a.inc
+	sample := a.sampleLife()
+	if a.inc == nil {
+		return
+	}
+	a.node.mu.Lock()
+	inc.doubt.noteSample(sample)
+	d := inc.doubt
+	a.node.mu.Unlock()
+	if d.lived < d.trustPortAt {
+		return
+	}
+
 	accepted := a.accepts(inc.spec.Port)
 	// A probe never sets this. Otherwise a port that accepts with no listener, by a redirect, would be doubted again and again.
 	inc.listened = inc.listened && accepted
-	listens := accepted || v.doubt.port != inc.spec.Port && a.accepts(v.doubt.port)
+	listens := accepted || d.port != inc.spec.Port && a.accepts(d.port)
 
 	a.node.mu.Lock()
 	defer a.node.mu.Unlock()
 	switch {
-	case inc.doubt != v.doubt: // The guest has hung up again meanwhile.
+	case inc.doubt != d: // The guest has hung up again meanwhile.
 	case listens:
 		inc.doubt = doubt{}
+	case d.outlived():
+		inc.doubt = doubt{}
 	default:
-		inc.doubt.noteRefusal(v.OwedTurn())
+		inc.doubt.refused = true
 	}
-}
-
-// noteRefusal follows a probe that has failed, and ends the doubt if the guest has outlived it.
-// owedTurn is set if the guest has work to do, and is kept from it for lack of RAM.
-func (d *doubt) noteRefusal(owedTurn bool) {
-	if owedTurn {
-		d.keptOut += time.Since(d.probeAt) + probeEvery
-	}
-	if d.outlived() {
-		*d = doubt{}
-		return
-	}
-	d.refused = true
-	d.probeAt = time.Now().Add(probeEvery)
 }

@@ -7,25 +7,50 @@ import (
 )
 
 // A dying guest that cannot run cannot exit either. If that time counted, it would be believed and saved.
-func TestADoubtOutlastsAWaitForRAM(t *testing.T) {
+func TestADoubtCountsOnlyTheTimeInWhichItsGuestLives(t *testing.T) {
+	type phase struct {
+		idle, awaitsStore bool
+		processors        float64
+		late              time.Duration // late is how late each probe comes.
+	}
+	keptFromRunning := map[string]phase{
+		"a wait for RAM, a worker or a processor": {},
+		"a wait for the store":                    {awaitsStore: true, processors: 0.1},
+	}
+	lives := []struct {
+		phase
+		slowdown time.Duration
+	}{
+		{phase{idle: true, late: 10 * time.Millisecond}, 1},
+		{phase{processors: 8}, 1},
+		{phase{processors: 0.1}, 10},
+		{phase{idle: true, late: 20*longestSample - probeEvery}, 20}, // The node is frozen again and again.
+	}
 	for brief, lasts := range map[bool]time.Duration{false: doubtFor, true: briefDoubtFor} {
-		synctest.Test(t, func(t *testing.T) {
-			d := doubt{since: time.Now(), brief: brief, probeAt: time.Now().Add(probeEvery)}
-			probeFor := func(long time.Duration, owedTurn bool) {
-				for end := time.Now().Add(long); time.Now().Before(end) && d != (doubt{}); {
-					time.Sleep(time.Until(d.probeAt) + 10*time.Millisecond)
-					d.noteRefusal(owedTurn)
-				}
+		for name, kept := range keptFromRunning {
+			for _, life := range lives {
+				synctest.Test(t, func(t *testing.T) {
+					d := doubt{since: time.Now(), brief: brief, probeAt: time.Now().Add(probeEvery)}
+					used := time.Hour
+					probeFor := func(long time.Duration, p phase) {
+						for end := time.Now().Add(long); time.Now().Before(end); {
+							step := time.Until(d.probeAt) + p.late
+							time.Sleep(step)
+							used += time.Duration(p.processors * float64(step))
+							d.noteSample(lifeSample{at: time.Now(), idle: p.idle, awaitsStore: p.awaitsStore, used: used})
+						}
+					}
+					probeFor(10*time.Minute, kept)
+					probeFor((lasts-time.Second)*life.slowdown, life.phase)
+					if d.outlived() {
+						t.Fatalf("after %s and %+v, a guest is believed before it could run for %v", name, life.phase, lasts)
+					}
+					probeFor(2*time.Second*life.slowdown, life.phase)
+					if !d.outlived() {
+						t.Errorf("after %s and %+v, a guest is still doubted after it could run for %v", name, life.phase, lasts)
+					}
+				})
 			}
-			probeFor(10*time.Minute, true)
-			probeFor(lasts-time.Second, false)
-			if d == (doubt{}) {
-				t.Fatalf("a guest is believed before it could run for %v", lasts)
-			}
-			probeFor(2*time.Second, false)
-			if d != (doubt{}) {
-				t.Errorf("a guest is still doubted after it could run for %v", lasts)
-			}
-		})
+		}
 	}
 }

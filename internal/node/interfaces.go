@@ -162,6 +162,9 @@ type Sleeper interface {
 // Exiter is an Instance that can tell when its guest has begun to exit.
 type Exiter interface{ Exiting() bool }
 
+// StoreWaiter is an Instance that can tell when its guest may be waiting for the store or the disk.
+type StoreWaiter interface{ AwaitsStore() bool }
+
 // PortChecker is an Instance that can tell whether its guest listens on a port, with no connection that the guest would see.
 type PortChecker interface {
 	Listening(port int) (bool, error)

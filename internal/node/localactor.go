@@ -245,7 +245,7 @@ func (a *localActor) do(action lifecycle.Action, v view) bool {
 		v.drain.endStreams(a.inc, v)
 		return false // The streams end in their own goroutines.
 	case lifecycle.Probe:
-		a.probe(v)
+		a.probe()
 	case lifecycle.ReadTimer:
 		a.readTimer()
 	case lifecycle.Freeze:

@@ -46,7 +46,7 @@ func (p *pause) giveUpIfHopeless(v view) bool {
 	saveErr := a.inc.lastSaveErr
 	if v.Doubted() {
 		p.overran.Store(true)
-		if v.doubt.refused {
+		if v.doubt.mayLast(v.Now) {
 			saveErr = errDoubted
 		}
 	}

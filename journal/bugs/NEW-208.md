@@ -15,9 +15,9 @@ The time in which a guest has work to do, and is kept from it for lack of RAM, d
 
 ## Test
 
-    go test ./internal/node -run TestADoubtOutlastsAWaitForRAM
+    go test ./internal/node -run TestADoubtCountsOnlyTheTimeInWhichItsGuestLives
 
-It tests the count of time, and has no real guest.
+It tests the count of time, and has no real guest. [NEW-182](NEW-182.md) has since replaced the fix and its test with wider ones.
 
 ## Cost
 

@@ -132,6 +132,14 @@ func TestAGuestThatDiesVerySlowlyIsNotSaved(t *testing.T) {
 	run(t, "dying-guest.sh", "20")
 }
 
+func TestAStarvedGuestThatClosedItsPortIsNotSaved(t *testing.T) {
+	run(t, "starved-guest.sh", "between")
+}
+
+func TestAStarvedGuestThatHungUpIsNotSaved(t *testing.T) {
+	run(t, "starved-guest.sh", "in")
+}
+
 func TestADeliveredRequestIsAnsweredWithoutAQuorum(t *testing.T) {
 	run(t, "no-quorum.sh")
 }

@@ -7,3 +7,6 @@ func (inst *instance) Stalled() time.Duration { return inst.sandbox.Stats().Faul
 
 // CPUTime implements node.Meter.
 func (inst *instance) CPUTime() time.Duration { return inst.sandbox.CPUTime() }
+
+// AwaitsStore implements node.StoreWaiter.
+func (inst *instance) AwaitsStore() bool { return inst.sandbox.AwaitsStore() }

@@ -136,7 +136,7 @@ func (f *Facts) readyToLower() bool {
 
 // timersWait reports whether a stopped guest that has a reason to run should stay aside for now.
 func (f *Facts) timersWait() bool {
-	if !f.isAside() || !f.Quiet() {
+	if !f.isAside() || !f.Quiet() || f.Doubted() { // A doubt stands still while the guest's timers wait.
 		return false
 	}
 	slack := timerSlack

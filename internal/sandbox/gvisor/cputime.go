@@ -18,3 +18,8 @@ func (s *Sandbox) CPUTime() time.Duration {
 	}
 	return time.Duration(seconds * float64(time.Second))
 }
+
+// AwaitsStore reports whether the sandbox may be waiting for a page of its memory, or for its disk.
+func (s *Sandbox) AwaitsStore() bool {
+	return s.pager.Busy() || s.diskStalled != nil && s.diskStalled()
+}
