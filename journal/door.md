@@ -52,7 +52,7 @@ In the table's runs the node gets about 1% of the machine. No design keeps a dea
 A request waits in the listener only if a request that came 60 ms before it has no number yet. That holds for any actor, since the earlier request's actor is not yet
 known. To find such requests, the listener *sweeps* its connections. That costs a system call for each idle connection, at most every 60 ms, and nothing more while the router keeps up.
 A client that sends half a request, or a byte of urgent data, holds up nobody. Two cases had no order: a request with
-`Expect: 100-continue`, which [now has](bugs/NEW-142.md), and one that was sent before the router had finished the last on its connection, which [still has none](bugs/NEW-143.md).
+`Expect: 100-continue`, which [now has](bugs/NEW-142.md), and one that was sent before the router had finished the last on its connection, which [now has if it was pipelined](bugs/NEW-143.md), but [not otherwise](bugs/NEW-230.md).
 
 ## What a review found
 

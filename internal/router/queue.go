@@ -12,6 +12,7 @@ import (
 // mailbox.RouterQueue has the rules, and this file adds the lock and the waiting. Router.mu guards every field.
 type actorQueue struct {
 	mailbox.RouterQueue[route]
+	arrivals mailbox.Arrivals
 	// users counts the requests that wait in the queue, and those that have left it and are still being answered.
 	users int
 	// expiry deletes the queue once it has had no users for a while.
@@ -21,14 +22,18 @@ type actorQueue struct {
 }
 
 // enqueue gives a request its number, and the last place in its actor's queue. Unless it fails, releaseQueue must follow.
-func (r *Router) enqueue(rr *routedRequest) error {
+func (r *Router) enqueue(rr *routedRequest, arrival mailbox.Arrival) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	q := r.queues[rr.ID]
 	if q == nil {
-		q = new(actorQueue)
-		r.queues[rr.ID] = q
+		q = &actorQueue{arrivals: mailbox.ArrivalsSince(r.forgottenArrival)}
 	}
+	if !q.arrivals.Admit(arrival) {
+		return actor.Errorf(actor.NotDelivered,
+			"the request was pipelined behind a slow one, and a later one may have gone ahead: send it again with the same id")
+	}
+	r.queues[rr.ID] = q
 	r.counter++
 	rr.queue = q
 	rr.place = &mailbox.Place[route]{Counter: r.counter, Notify: rr.signalTurn, Urgent: rr.skipsQueue()}
@@ -64,6 +69,9 @@ func (r *Router) releaseQueue(rr *routedRequest) {
 		defer r.mu.Unlock()
 		if q.users == 0 && r.queues[rr.ID] == q {
 			delete(r.queues, rr.ID)
+			if latest := q.arrivals.Latest(); latest.After(r.forgottenArrival) {
+				r.forgottenArrival = latest
+			}
 		}
 	})
 }

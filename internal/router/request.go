@@ -47,6 +47,8 @@ type Request struct {
 type ArrivalOrder interface {
 	// Await returns once the earlier requests have been numbered.
 	Await(context.Context) error
+	// Arrival says how the request came.
+	Arrival() mailbox.Arrival
 	// Pass lets the later requests go on.
 	Pass()
 }
@@ -143,6 +145,7 @@ func (rr *routedRequest) queueAndRun(ctx context.Context) error {
 // enqueue numbers the request, after those that arrived before it.
 // A request whose deadline passes first is never sent, so it overtakes nothing.
 func (rr *routedRequest) enqueue(ctx context.Context) error {
+	var arrival mailbox.Arrival
 	if rr.ArrivalOrder != nil {
 		untilDeadline, cancel := context.WithDeadline(ctx, rr.deadline)
 		defer cancel()
@@ -151,8 +154,9 @@ func (rr *routedRequest) enqueue(ctx context.Context) error {
 			rr.obstacle = "the router was too busy"
 			return cmp.Or(ctx.Err(), rr.refusal())
 		}
+		arrival = rr.ArrivalOrder.Arrival()
 	}
-	return rr.router.enqueue(rr)
+	return rr.router.enqueue(rr, arrival)
 }
 
 // run plans and makes attempts, until one settles the request or the deadline passes.

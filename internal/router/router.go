@@ -85,6 +85,8 @@ type Router struct {
 	// mu guards the fields below, and every actorQueue.
 	mu     sync.Mutex
 	queues map[actor.ID]*actorQueue
+	// forgottenArrival is a time by which all the requests of deleted queues had arrived.
+	forgottenArrival time.Time
 	// counter is the number of the latest request, for whichever actor.
 	counter uint64
 	budget  placement.Budget

@@ -1,4 +1,4 @@
-# NEW-143. A pipelined request is overtaken by a later one on another connection
+# NEW-143. A pipelined request was overtaken by a later one on another connection
 
 ## How it showed
 
@@ -10,18 +10,26 @@ net/http reads a connection's next request only when the last has been answered.
 
 ## Fix
 
-**It is still open.** These ways were weighed, and none was built:
+A pipelined request gets `not_delivered` if a later request for the same actor, from another connection, may have gone ahead. So whatever is delivered is in order.
+A request that holds up a router for 5 s has always been treated in that way.
 
-| option | why not |
-|---|---|
-| Hold later requests until the pipelined one has its place | It would stop the whole router for as long as one answer lasts, and for ever if that answer waits for one of them |
-| Refuse a pipelined request that has been overtaken | The kernel keeps only the time of a connection's last bytes. An ordinary client's next request can also come before the server has finished with the last, so on a busy router such clients would be refused too |
-| Read ahead, and queue each request of a pipeline at once | This is the real fix. It needs an HTTP server of our own |
+An earlier attempt gave this up, because it could not tell a pipelined request from an ordinary one at a busy router. Bytes can tell what times cannot (`internal/gateway/listener/pipeline.go`).
+Just before each write of an answer, the connection notes how many bytes it has received. A request is pipelined if all of it lies before the mark of the last write.
+A client that waits for each answer can never meet that test. The router then compares the request with the latest arrivals for its actor (`internal/policy/mailbox/arrivals.go`).
+
+We did not make later requests wait instead. That would last as long as the slow answer, and for ever if that answer waits for one of them.
+[NEW-230](NEW-230.md) is what remains when the router itself is late.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./internal/gateway/listener -run TestAPipelinedRequestIsNotOvertaken
+    go test ./internal/router -run TestAPipelinedRequestIsNeverDeliveredAfterALaterOne
+    go test ./internal/gateway/listener -run 'TestAPipelinedRequestIsNotOvertaken|TestOnlyAPipelinedRequestThatWasOvertakenIsRefused'
+
+`TestAPipelinedRequestIsNotOvertaken` was marked as a known bug, and demanded that the third request wait for the second. `TestNoClientCanHoldUpAnother` demands the opposite of the same bytes, so no server could pass both.
+It now demands that the second is refused, and covers TLS, separate writes and a large body.
 
 ## Cost
 
-Nothing has changed.
+Each request, and each write of an answer, makes one more system call. A client that pipelines must be ready to send a request again, if others use the same actor.
+The kernel does not say just when a pipelined request came, so it counts from the request or the answer before it, and may be refused needlessly.
+It may also be if it waits for over 2 s behind a request to another actor, since a router remembers an idle actor no longer.

@@ -135,7 +135,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-140](NEW-140.md): A drain lost the hold if the old node died between its two steps.
 - [NEW-141](NEW-141.md): A drain's resume overrode a pause that came between the drain's two steps.
 - [NEW-142](NEW-142.md): A request with `Expect: 100-continue` had no place in the order.
-- [NEW-143](NEW-143.md): A pipelined request is overtaken by a later one on another connection.
+- [NEW-143](NEW-143.md): A pipelined request was overtaken by a later one on another connection.
+- [NEW-230](NEW-230.md): A router that is late can take a request for younger than it is.
 - [NEW-144](NEW-144.md): Guests that were slow to answer their timers made everybody's timers late.
 - [NEW-145](NEW-145.md): Refusals came late when thousands of requests waited at one node.
 - [NEW-215](NEW-215.md): After a stop of the whole cluster, an actor with a hold woke with no request.

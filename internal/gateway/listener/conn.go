@@ -22,17 +22,20 @@ type Conn struct {
 	net.Conn // It is the socket, or TLS over the socket.
 	socket   *socket
 	listener *Listener
+	number   uint64 // number counts the listener's connections, from 1.
 
 	// passed is set once the current request has its place in the order, or needs none.
 	passed atomic.Bool
 	// order is undecided, awaiting or overtaken, for the current request.
 	order atomic.Int32
-	// lastAnswerEnd is the moment at which the last answer ended. A request that was sent earlier counts as arriving then.
+	// lastAnswerEnd is the moment at which the last answer ended. A request that was sent earlier counts as arriving then,
+	// but see pipeline.go.
 	lastAnswerEnd atomic.Int64
 	// reserved is nil unless the router has kept the rest of the current request from coming.
 	reserved atomic.Pointer[reservation]
 	blocked  blockedTime
 	charge   connCharge
+	pipeline pipeline
 
 	// bufferEnd is the last byte of the server's latest read buffer. See asksForMore.
 	bufferEnd atomic.Pointer[byte]
@@ -130,6 +133,7 @@ func (c *Conn) resetAfterAnswer() {
 	c.handlerDeadline.Store(false)
 	c.writeCharge.Store(nil)
 	c.lastAnswerEnd.Store(now())
+	c.pipeline.noteAnswerEnd()
 	c.reserved.Store(nil)
 	c.order.Store(undecided)
 	c.passed.Store(false)
@@ -141,6 +145,9 @@ func (c *Conn) Read(p []byte) (int, error) {
 	serverWaiting := c.asksForMore(p)
 	c.socket.serverWaiting.Store(serverWaiting)
 	n, err := c.Conn.Read(p)
+	if serverWaiting {
+		c.pipeline.noteNeeded(c.socket.read.Load())
+	}
 	if serverWaiting && !c.handled.Load() {
 		c.head = append(c.head, p[:n]...)
 		if errors.Is(err, os.ErrDeadlineExceeded) && len(c.head) > 0 {
@@ -180,6 +187,7 @@ func (c *Conn) write(p []byte) (int, error) {
 		defer c.socket.continuing.Store(false)
 	} else {
 		c.Pass()
+		c.pipeline.noteWrite(c.socket)
 	}
 	if !c.handlerDeadline.Load() {
 		_ = c.Conn.SetWriteDeadline(time.Now().Add(c.listener.StallTimeout)) // If this fails, so does Write.

@@ -4,7 +4,7 @@
 // Each connection has a goroutine, and on a busy or frozen machine those run late and in any order. The kernel knows
 // better: it says how many bytes a connection has received, and when. So a request's wait is counted from that time,
 // and the request takes its place in its router's order only once every request that arrived an OrderGap before it has
-// one. See Conn.Await, sweep.go and reserve.go.
+// one. See Conn.Await, sweep.go, reserve.go and pipeline.go.
 //
 // The listener also speaks TLS (tls.go), and protects the API from clients that are slow (body.go), many (idle.go) or
 // malformed (refuse.go). journal/door.md and journal/front-door.md have the measurements.
@@ -72,6 +72,8 @@ type Listener struct {
 	dupFile     *os.File
 	acceptQueue syscall.RawConn
 
+	// accepted counts the connections that have been accepted.
+	accepted atomic.Uint64
 	// accepting is set while a connection may have left the kernel's queue, and not yet be in conns.
 	accepting atomic.Bool
 	// acceptFailing is set after a failed accept. The queue cannot be emptied then, so no request waits for it.
@@ -164,7 +166,7 @@ func (l *Listener) acceptOne() (*Conn, error) {
 		return nil, err
 	}
 	s := &socket{TCPConn: tcp}
-	c := &Conn{Conn: s, socket: s, listener: l}
+	c := &Conn{Conn: s, socket: s, listener: l, number: l.accepted.Add(1)}
 	s.conn = c
 	if l.TLS != nil {
 		c.Conn = tls.Server(s, l.TLS)

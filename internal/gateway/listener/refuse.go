@@ -112,6 +112,8 @@ func withChecks(next http.Handler) http.HandlerFunc {
 		}
 		ambiguous, sure := checkFraming(r, c.head)
 		c.handled.Store(true)
+		arrived, _ := c.arrival()
+		c.pipeline.noteRequest(arrived)
 		if r.ContentLength != 0 {
 			r = paceBody(r)
 		}

@@ -1,16 +1,12 @@
 package listener
 
 import (
-	"bufio"
 	"fmt"
 	"io"
 	"net"
-	"net/http"
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 func post(path string, size int, headers string) string {
@@ -100,27 +96,4 @@ func TestAShortDelayGivesAShortReservation(t *testing.T) {
 	go g.server.Serve(g.listener)
 	g.awaitContinue(asking)
 	g.want(g.send(g.dial(), get("/")), 1)
-}
-
-// The first request has its place, and is slow to answer. The one that was sent behind it arrived well before the third.
-func TestAPipelinedRequestIsNotOvertaken(t *testing.T) {
-	if knownbug.Open(t, "NEW-143") {
-		return
-	}
-	g := newRig(t)
-	go g.server.Serve(g.listener)
-	pipeline := g.send(g.dial(), get("/slow")+get("/"))
-	third := g.send(g.dial(), get("/"))
-	close(g.proceed)
-	answers := bufio.NewReader(pipeline)
-	for n := range 2 {
-		resp, err := http.ReadResponse(answers, nil)
-		g.check(err)
-		body, err := io.ReadAll(resp.Body)
-		g.check(err)
-		if string(body) != fmt.Sprint(n+1) {
-			t.Errorf("request %d of the pipeline was numbered %s", n+1, body)
-		}
-	}
-	g.want(third, 3)
 }

@@ -38,6 +38,7 @@ func (s *socket) Read(p []byte) (n int, err error) {
 	if len(p) == 0 {
 		return 0, nil
 	}
+	p = s.conn.pipeline.limit(p, s.read.Load())
 	if s.serverWaiting.Load() {
 		s.seen.Store(s.read.Load())
 	}
