@@ -158,6 +158,9 @@ type daemon struct {
 
 func newDaemon(ctx context.Context, cfg Config) *daemon {
 	d := &daemon{Config: cfg, metrics: metrics.New(), failed: make(chan error, 4)}
+	d.drainGrace = drainGrace
+	d.callGrace = callGrace
+	d.requestGrace = requestGrace
 	d.closeGrace = closeGrace
 	d.lifetime, d.end = context.WithCancel(context.WithoutCancel(ctx))
 	d.self = actor.Node{

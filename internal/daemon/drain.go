@@ -26,7 +26,6 @@ const (
 	// Requests and streams in progress get this long to end, while other nodes can take over.
 	drainGrace = 30 * time.Second
 	// Outbound calls in progress get this long, while other nodes can take over. The models' SDKs wait as long for an answer.
-	// So does a request that has not begun its response, if its client still waits.
 	callGrace = 10 * time.Minute
 	// Streams and calls that are still open then get this much longer.
 	requestGrace = 5 * time.Second
@@ -41,8 +40,8 @@ type drain struct {
 	draining, stopping atomic.Bool
 	// ownRegistryStopped is set if the registry in this process has stopped, so that nothing can be saved any more.
 	ownRegistryStopped atomic.Bool
-	// closeGrace is the constant of that name, but in tests.
-	closeGrace time.Duration
+	// These are the constants of their names, but in tests.
+	drainGrace, callGrace, requestGrace, closeGrace time.Duration
 }
 
 // localNode is this node as routers see it. It adds two things to a drain: the registry hears of it, and it lasts through a restart.
@@ -155,21 +154,28 @@ func (d *daemon) stop(gently bool) error {
 	d.Log.Info("saving every actor, and stopping")
 	d.changing.Lock()
 	d.stopping.Store(true)
-	d.setDrainLocked(peer.Drain{Streams: drainGrace})
-	d.node.AwaitCalls(callGrace)
+	d.setDrainLocked(peer.Drain{Streams: d.drainGrace})
+	d.node.AwaitCalls(d.callGrace)
 	d.changing.Unlock()
 
 	if gently && d.awaitWhileRelieved(closeNotice, func() bool { return false }) {
 		d.listener.CloseGracefully()
 		d.server.SetKeepAlivesEnabled(false) // This closes the connections that are still idle.
 		began := time.Now()
-		d.awaitWhileRelieved(callGrace, func() bool {
+		d.awaitWhileRelieved(d.callGrace, func() bool {
 			load, _ := d.node.Load(d.lifetime)
-			if time.Since(began) > drainGrace {
-				return !d.node.Calling() && !d.node.Awaited()
+			if time.Since(began) > d.drainGrace {
+				return !d.node.Calling()
 			}
 			return load.Left == 0 && d.listener.Empty()
 		})
+		// The timers in a response are lost if its request is cut. So only the template's limit on a request bounds this wait.
+		for d.node.Awaited() && d.awaitWhileRelieved(time.Minute, func() bool { return !d.node.Awaited() }) {
+			if d.node.Awaited() {
+				_, why := d.node.Held()
+				d.Log.Warn("the stop waits for guests to begin their responses: reboot or delete an actor that hangs", "one", why)
+			}
+		}
 	}
 	saving, giveUp := context.WithCancel(d.lifetime)
 	defer giveUp()
@@ -178,7 +184,7 @@ func (d *daemon) stop(gently bool) error {
 		lost <- d.awaitSaves(saving)
 		giveUp()
 	}()
-	err := d.node.Close(saving, requestGrace)
+	err := d.node.Close(saving, d.requestGrace)
 	giveUp()
 	return errors.Join(err, <-lost)
 }

@@ -29,7 +29,7 @@ func (n *Node) Calling() bool {
 	return false
 }
 
-// Awaited reports whether any client still waits for a guest to begin its response.
+// Awaited reports whether any guest has yet to begin a response, even one whose client has gone.
 func (n *Node) Awaited() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -38,7 +38,7 @@ func (n *Node) Awaited() bool {
 			continue
 		}
 		for x := range a.published.exchanges {
-			if x.working && x.began.IsZero() && x.ctx.Err() == nil && !x.isTimerCall() {
+			if x.working && x.began.IsZero() && !x.isTimerCall() {
 				return true
 			}
 		}

@@ -1,11 +1,12 @@
 # NEW-132. A stop loses the timer of a very slow request
 
-This bug is open. It is what [KNO-9](KNO-9.md) left.
+This bug is fixed for a node that stops while others serve. It is open for a stop of the whole cluster.
 
 ## How it showed
 
-A request's client went, and its guest had not begun the response 30 s after a stop's deadline. The request was cut, and the guest was saved in the middle of it. A timer in its later answer is not set.
-Since [NEW-195](NEW-195.md) that also happens to a client that still waits: after 35 s when the whole cluster stops, and otherwise after 10 minutes.
+It is what [KNO-9](KNO-9.md) left, and the engineer who fixed that recorded it. A request's client went, and its guest had not begun the response 30 s after a stop's deadline.
+The request was cut, and the guest was saved in the middle of it. A timer in its later answer is not set.
+Since [NEW-195](NEW-195.md) that also happened to a client that still waited: after 35 s when the whole cluster stops, and otherwise after 10 minutes.
 
 ## Cause
 
@@ -13,17 +14,27 @@ The answer can come only on a connection, which no sleep keeps.
 
 ## Fix
 
-The stop could wait, which is one line in `awaitedByShutdown`. But a request that hangs would then hold every stop up for an hour.
-Or it could roll the guest back, which loses acknowledged work. We judged both to be worse. A drain before the stop waits for such a request.
+While another node serves, a stop waits for every request to begin its response, whether or not its client is still there (`stop` in `internal/daemon/drain.go`).
+A drain has always done so. The node's other actors have left by then, so the wait keeps no other actor waiting. A rolling restart therefore loses no timer.
+
+When the whole cluster stops, the wait keeps every actor from being served, and the node cannot tell a slow guest from one that hangs. There are three ways to go on:
+
+| option | result |
+|---|---|
+| Wait there too | We tried it, in `awaitedByShutdown`, and undid it. It brings [NEW-195](NEW-195.md) back: `TestAStopEndsThoughAClientWaitsForAGuestThatHangs` does not end, and one guest could keep a cluster down for an hour |
+| Roll the guest back | It loses acknowledged work, and an orderly stop must roll back no actor |
+| Keep the connection through the checkpoint, and read the answer after the next start | This is the real fix, and we have not built it. The sentry and the node's network would have to restore one TCP connection, and the record would have to name the request |
+
+A forced drain of every node before the stop waits for such a request.
 
 ## Test
 
+    go test ./internal/daemon -run TestAStopLosesNoTimerWhileAnotherNodeServes
     KNOWN_BUGS=fail go test ./internal/router -run TestAStopWaitsForARequestWhoseClientHasGone
+
+The second shows the part that is open.
 
 ## Cost
 
-None.
-
-## Review
-
-We found no way that loses neither the timer nor an hour. The node cannot tell a slow guest from one that hangs, and a timer exists only once the guest has written it.
+A guest that hangs in a request keeps its node from stopping until its template's `--max-busy`, which is an hour by default. It was 65 s, or 10 minutes if the client waited.
+The log says so once a minute. A reboot or a deletion of the actor ends the wait.
