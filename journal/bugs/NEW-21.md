@@ -19,6 +19,12 @@ Each held actor keeps a sandbox of at least 11 MiB, even when it has been parked
 The node therefore refuses the wake with `not_delivered`, which loses nothing, and a router tries the other nodes.
 A real fix would be a sleep that keeps a guest's connections without its sandbox.
 
+### An attempt that we undid
+
+We let an actor whose only hold is `Torpor-Keep-Awake` give way, as one does between two outbound calls (`maySleepBetweenCalls`). Its record keeps the hold, and it is resumed later.
+The wake in the test's case was then served. But the held actor was released and asleep, which breaks the promise that it never is, and its hold ran on while it could do no work.
+With an open stream in place of the hold, the wake was still refused after 15 s. So the change traded a refusal that loses nothing for a broken promise, and did not close the bug.
+
 ## Test
 
     KNOWN_BUGS=fail go test ./internal/router -run TestSandboxesUnderHoldsKeepNoWakeOut
