@@ -245,3 +245,4 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-300](NEW-300.md): A node on a copy of its cluster's `--store` confirms writes that the real store never gets.
 - [NEW-301](NEW-301.md): A node founds a second cluster on a registry that was emptied for a rebuild.
 - [NEW-302](NEW-302.md): A copy of an idle cluster starts beside the original, on the same `--store`.
+- [NEW-288](NEW-288.md): A timer's call was hung up on after 16 s, and its job was frozen half way.

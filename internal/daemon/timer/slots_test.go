@@ -81,3 +81,52 @@ func TestGuestsThatAreSlowToAnswerTheirTimersDelayNoOther(t *testing.T) {
 		t.Errorf("a timer did not fire while %d guests were answering theirs", maxFiring)
 	}
 }
+
+// longAnswer is a router at which each answer begins at once. It calls during, and then ends the answer.
+type longAnswer struct {
+	Router
+	during func(ctx context.Context)
+}
+
+func (a longAnswer) Do(ctx context.Context, _ *router.Request, emit func(peer.Event) error) error {
+	err := emit(peer.Event{Stage: peer.Begun})
+	a.during(ctx)
+	return err
+}
+
+func TestATimersAnswerMayOutlastItsClaim(t *testing.T) {
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	ctx := t.Context()
+	reg := registrytest.Start(t).Connect(t)
+	self := actor.Node{Holder: actor.Holder{Node: "a", Boot: 1}}
+	_, err := reg.Join(ctx, self, time.Hour)
+	check(err)
+	uid, err := reg.BeginTemplate(ctx, "t", self.Holder)
+	check(err)
+	check(reg.CommitTemplate(ctx, actor.Template{Name: "t", UID: uid}, nil))
+	rec, _, err := reg.Create(ctx, "job", "t")
+	check(err)
+	rec, _, err = reg.Apply(ctx, ownership.Activate(rec, self.Holder))
+	check(err)
+	check(reg.AddGuestTimers(ctx, rec, []actor.Timer{{Name: "n", At: time.Now(), Do: actor.DoCall, Seq: 1}}))
+
+	running, stop := context.WithCancel(ctx)
+	defer stop()
+	guest := longAnswer{during: func(call context.Context) {
+		defer stop()
+		select {
+		case <-call.Done():
+			if running.Err() == nil {
+				t.Error("the call was hung up on in the middle of its answer")
+			}
+		case <-time.After(claimFor + time.Second):
+		}
+	}}
+	Run(running, Config{Registry: reg, Router: guest, Self: "a", Nodes: func() []string { return []string{"a"} },
+		Serving: func() bool { return true }, Fired: func(actor.Timer) {}, Log: slog.New(slog.DiscardHandler)})
+}

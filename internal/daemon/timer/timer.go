@@ -130,10 +130,10 @@ func sharesOf(self string, nodes []string) (shares []int) {
 }
 
 // fire claims one of an actor's due timers, does what it asks, and records the outcome.
-func (c Config) fire(ctx context.Context, d registry.Due) error {
+func (c Config) fire(running context.Context, d registry.Due) error {
 	now := time.Now()
 	until := now.Add(claimFor)
-	ctx, cancel := context.WithDeadline(ctx, until)
+	ctx, cancel := context.WithDeadline(running, until)
 	defer cancel()
 	t, err := c.Registry.Timers().Claim(ctx, d, now, until)
 	if err != nil {
@@ -149,21 +149,40 @@ func (c Config) fire(ctx context.Context, d registry.Due) error {
 		return c.wake(ctx, d, t)
 	}
 
-	answered, err := c.send(ctx, d, t)
-	if actor.CodeOf(err) == actor.Interrupted { // A repeat of the request finds out whether it was undone.
-		answered, err = c.send(ctx, d, t)
-	}
-	// The answer may have used up the claim's time, so recording it gets a deadline of its own.
-	ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), time.Second)
-	defer cancel()
-	code := actor.CodeOf(err)
-	if answered || code == actor.AlreadyRan {
+	// The claim's time bounds only the wait for an answer to begin. That ends the timer, and the rest of it may take as long as any.
+	calling, hangUp := context.WithCancel(running)
+	defer hangUp()
+	keepCalling := context.AfterFunc(ctx, hangUp)
+	var answered bool
+	var recordErr error
+	onAnswer := func() {
+		keepCalling()
+		answered = true
 		c.Fired(t)
-		return c.Registry.Timers().Fired(ctx, d, t)
+		recording, cancel := withRecordTimeout(running)
+		defer cancel()
+		recordErr = c.Registry.Timers().Fired(recording, d, t)
 	}
-	undone := code == actor.RolledBack
+	err = c.send(calling, d, t, onAnswer)
+	if !answered && actor.CodeOf(err) == actor.Interrupted { // A repeat of the request finds out whether it was undone.
+		err = c.send(calling, d, t, onAnswer)
+	}
+	if !answered && actor.CodeOf(err) == actor.AlreadyRan {
+		onAnswer()
+	}
+	if answered {
+		return recordErr
+	}
+	recording, cancel := withRecordTimeout(running)
+	defer cancel()
+	undone := actor.CodeOf(err) == actor.RolledBack
 	next := time.Now().Add(t.RetryDelay())
-	return errors.Join(err, c.Registry.Timers().Failed(ctx, d, t, undone, next))
+	return errors.Join(err, c.Registry.Timers().Failed(recording, d, t, undone, next))
+}
+
+// withRecordTimeout gives the record of a firing a deadline of its own, since the call may have used up the claim's time.
+func withRecordTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(context.WithoutCancel(ctx), time.Second)
 }
 
 // delete deletes the actor if the service clock agrees that t is due. Otherwise it postpones t by the time that is left.
@@ -184,8 +203,8 @@ func (c Config) delete(ctx context.Context, d registry.Due, t actor.Timer) error
 	return nil
 }
 
-// send sends the timer's call or pause. It reports whether an answer began, which happens only once the actor is saved.
-func (c Config) send(ctx context.Context, d registry.Due, t actor.Timer) (answered bool, err error) {
+// send sends the timer's call or pause. It calls onAnswer when an answer begins, which happens only once the actor is saved.
+func (c Config) send(ctx context.Context, d registry.Due, t actor.Timer, onAnswer func()) error {
 	req := &router.Request{ID: d.ID, UID: d.UID, Kind: peer.Pause, Arrived: time.Now(), Wait: requestWait}
 	if t.Do == actor.DoCall {
 		req.Kind = peer.Call
@@ -197,9 +216,9 @@ func (c Config) send(ctx context.Context, d registry.Due, t actor.Timer) (answer
 			Header:  http.Header{"Host": {"localhost"}, "Content-Length": {"0"}, peer.HeaderTimer: {t.Name}},
 		}
 	}
-	err = c.Router.Do(ctx, req, func(peer.Event) error {
-		answered = true
+	once := sync.OnceFunc(onAnswer)
+	return c.Router.Do(ctx, req, func(peer.Event) error {
+		once()
 		return nil
 	})
-	return answered, err
 }

@@ -1,0 +1,23 @@
+# NEW-288. A timer's call was hung up on after 16 s, and its job was frozen half way
+
+## How it showed
+
+The tester of the core found it, with no fault. A guest answered a timer's call with a header, and then worked for 45 s. The node hung up after 16 s, and put the actor to sleep.
+While that answer was open, none of the actor's other timers fired. That breaks promises 106, 107, 121 and 122.
+
+## Cause
+
+The whole call ran under the 15 s of the claim on the actor's timers, and the claim was given up only at its end.
+
+## Fix
+
+The timer is ended, and the claim given up, as soon as the answer begins. The rest of the answer may take as long as that of any request.
+If the header itself takes over 15 s, the call is still given up and made again, and a long body after such a header is still cut.
+
+## Test
+
+    go test ./internal/daemon/timer -run TestATimersAnswerMayOutlastItsClaim
+
+## Cost
+
+A guest that never ends its answer to a timer stays awake until `--max-busy`.
