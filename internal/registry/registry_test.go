@@ -346,6 +346,8 @@ func TestStoresAndAgreement(t *testing.T) {
 	check(r.WatchStores(ctx, func(s []actor.StoreServer) { stores.Store(s) }))
 	equal(t, "the stores", stores.Load(), []actor.StoreServer{{Name: "s2"}})
 	check(r.PutStore(ctx, actor.StoreServer{Name: "s1", Retiring: true}))
+	equal(t, "the removal of a server that is not retiring", actor.CodeOf(r.RemoveStore(ctx, "s2")), actor.Conflict)
+	check(r.PutStore(ctx, actor.StoreServer{Name: "s2", Retiring: true}))
 	check(r.RemoveStore(ctx, "s2"))
 	eventually(t, "the watch has caught up", func() bool {
 		return slices.Equal(stores.Load().([]actor.StoreServer), []actor.StoreServer{{Name: "s1", Retiring: true}})

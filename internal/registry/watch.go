@@ -51,23 +51,35 @@ func (r *Registry) Stores(ctx context.Context) ([]actor.StoreServer, error) {
 
 // PutStore adds a store server, or replaces the one of that name.
 func (r *Registry) PutStore(ctx context.Context, s actor.StoreServer) error {
-	return r.changeStore(ctx, put(storePrefix+s.Name, encodeJSON(s)))
+	return r.changeStore(ctx, s.Name, put(storePrefix+s.Name, encodeJSON(s)), func(*mvccpb.KeyValue) error { return nil })
 }
 
-// RemoveStore forgets a store server.
+// RemoveStore forgets a store server that is retiring. It refuses any other, since its retirement may have been cancelled.
 func (r *Registry) RemoveStore(ctx context.Context, name string) error {
-	return r.changeStore(ctx, del(storePrefix+name))
+	return r.changeStore(ctx, name, del(storePrefix+name), func(current *mvccpb.KeyValue) error {
+		if current == nil {
+			return nil
+		}
+		s, err := decodeJSON[actor.StoreServer](current)
+		if err == nil && !s.Retiring {
+			return actor.Errorf(actor.Conflict, "%s is no longer retiring", name)
+		}
+		return err
+	})
 }
 
-// changeStore applies op in such a way that a late copy cannot undo a later change.
-func (r *Registry) changeStore(ctx context.Context, op *pb.RequestOp) error {
+// changeStore applies op unless check objects to the named server's entry. A late copy cannot undo a later change.
+func (r *Registry) changeStore(ctx context.Context, name string, op *pb.RequestOp, check func(*mvccpb.KeyValue) error) error {
 	ours := rand.Text()
-	resp, err := r.read(ctx, get(storesChangedKey))
+	resp, err := r.read(ctx, get(storesChangedKey), get(storePrefix+name))
 	for err == nil && string(one(resp, 0).GetValue()) != ours {
+		if err := check(one(resp, 1)); err != nil {
+			return err
+		}
 		resp, err = r.txn(ctx, &pb.TxnRequest{
 			Compare: when(unchanged(storesChangedKey, one(resp, 0).GetModRevision())),
 			Success: do(op, put(storesChangedKey, []byte(ours))),
-			Failure: do(get(storesChangedKey)),
+			Failure: do(get(storesChangedKey), get(storePrefix+name)),
 		})
 		if resp.GetSucceeded() {
 			break

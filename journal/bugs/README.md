@@ -246,3 +246,4 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-301](NEW-301.md): A node founds a second cluster on a registry that was emptied for a rebuild.
 - [NEW-302](NEW-302.md): A copy of an idle cluster starts beside the original, on the same `--store`.
 - [NEW-288](NEW-288.md): A timer's call was hung up on after 16 s, and its job was frozen half way.
+- [NEW-289](NEW-289.md): A retirement that had been cancelled still removed its server.
