@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/torpor-dev/torpor/test/knownbug"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -150,4 +151,46 @@ func TestANodeStartsWithoutAMachineOfThreeServers(t *testing.T) {
 
 func TestTheDashboardsTestBearsChangesOfTheMachinesAddresses(t *testing.T) {
 	run(t, "dashboard-beside-other-tests.sh")
+}
+
+func TestReadyWaitsUntilAReplacedDiskIsFilled(t *testing.T) {
+	if knownbug.Open(t, "NEW-315") {
+		return
+	}
+	run(t, "deployed_ready.py")
+}
+
+func TestAnOldDiskDoesNotBringBackTheOldSecret(t *testing.T) {
+	if knownbug.Open(t, "NEW-316") {
+		return
+	}
+	run(t, "deployed_old_wrapping.py")
+}
+
+func TestADeletionDuringARestartFreesItsRoomAfterARebuild(t *testing.T) {
+	if knownbug.Open(t, "NEW-317") {
+		return
+	}
+	run(t, "deployed_leak.py")
+}
+
+func TestTheCommandLineTellsOfALongCommandsRollback(t *testing.T) {
+	if knownbug.Open(t, "NEW-312") {
+		return
+	}
+	run(t, "deployed_silent_rollback.py")
+}
+
+func TestAnOutageOfTheStoreRefusesNoTimer(t *testing.T) {
+	if knownbug.Open(t, "NEW-313") {
+		return
+	}
+	run(t, "deployed_timers.py")
+}
+
+func TestAnswersThatAreBrokenOffDelayNoSave(t *testing.T) {
+	if knownbug.Open(t, "NEW-314") {
+		return
+	}
+	run(t, "deployed_broken_answers.py")
 }
