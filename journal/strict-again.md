@@ -130,3 +130,29 @@ Every run is here, and none was repeated to get a pass. Other tests swamped the 
 | `gentle`, after the change for K1 | 200 | No rule was broken, and K1 had 1,770 cases. The machine was less busy than in the first run, with a median write of 0.2 s. The spoilers were not tried. |
 
 The other four parts of `make test-race-cluster` were not run. A small program with a race showed that its script reports one.
+
+## Review
+
+A second reader, who wrote none of these changes, compared each with its parent and with ecc1796. No cluster was started, so no verdict here rests on a new run of one.
+
+| the change | is it as strict as before, and as at ecc1796? |
+|---|---|
+| A late delivery, by the guest's clock | **Yes, and stricter.** It only adds a way to convict. The checker's lawful and planted stories pass. It can convict a right system whose guest is starved, as the run of `waiting-crash` may have done. |
+| The order of requests 100 ms apart | **Yes, and stricter.** |
+| An arranged fault fails `torpor verify` | **Yes, and stricter.** The faults themselves are the same. No run has yet met this demand. |
+| Rule P5 of the check of recovery | **It allows one thing more, and rightly:** api.md says that a response which fails after it has begun is broken off. **It also allowed too much, and is mended.** A durable request whose answer was broken off could be lost unseen, though api.md says that its work up to the header is kept. That fails again, and has a spoiler. |
+| Rule H2, and `H2 tried` | **The rules are stricter, but the floor had become weaker, and is mended.** H2 can now apply four times to one outage, so its floor of 2 no longer asked for both outages. `H2 tried` now has that floor. The growth after a save, and the reading of the registry, have still not run on a cluster. |
+| A timer's call crashes its guest at any age | **Yes, and stricter.** The line is what it was before 03c2f59. |
+| Every other fork of `gentle` waits for 40 writes | **Yes.** No rule or floor has changed, and `harsh` has its old load. It does change the load: a slow machine makes fewer forks, with more writes each. The floors of K2 and K5 still bound how few. |
+| The five forms in `make test-strict` | **Yes.** Each adds to `make test`, whose forms have the same values as before. `check.sh` gives them 11 minutes in all, and nobody has seen whether that is enough. |
+| `make test-race-cluster`, and the last part of `check.sh` | They only add checks. |
+| The loud skips | **Yes.** The ten skips have the same conditions, and the house rule is new. |
+
+We tried P5 and H2 on small records that we wrote by hand. A body that is rightly broken off passes. The six spoilers of a broken body fail, and the new one passed before the mend.
+
+**The wrapper of `make test`** ran for real, with `mk/test.mk` unchanged, on a module of tiny packages. Only the builds, the lint and `vulncheck` were stubs.
+It passed a pass and a run with skips, which it named last. It failed a failure, a panic and a build error, and between them those struck each of the five steps that run tests. Failures print as before, with one more line from `make`.
+**It could fail a good run:** a skip became a failure if the report's temporary file had gone, or could not be written. The file is now made again, and an error is only logged. `TestASkipThatCannotBeReportedFailsNothing` fails without that.
+
+**These changes give `make test` no other way to fail by chance.** Only the command sets `Strict`, and no test runs `torpor verify` as a command. Only `make test-strict` sets `STRICT_TESTS`.
+`make test` runs nothing in `journal/verify`, and its new tests use no clock and no random number.

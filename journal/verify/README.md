@@ -92,7 +92,7 @@ These promises came later. They too were listed from the promises and the API, a
 | C1 | Wall time and the boot clock move on in a sleep. The monotonic clock stands still, whatever the pause, and through a prefetch | sandbox.md |
 | C2 | A prefetch gets 202 | api.md |
 
-Under P5, a sound router may break off a guest's response that has begun, but only while a fault takes that guest's node away.
+Under P5, a sound router may break off a guest's response that has begun, but only while a fault takes that guest's node away. If the request was durable, it must have lasted.
 
 C2 and the monotonic half of C1 apply only to a build that has `prefetch`. The verdict says which kind it was.
 

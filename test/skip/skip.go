@@ -13,14 +13,15 @@ func Loudly(t testing.TB, reason string) {
 	t.Helper()
 	if path := os.Getenv("SKIPPED_TESTS"); path != "" {
 		if err := appendLine(path, t.Name()+": "+reason); err != nil {
-			t.Fatalf("report a skip (%s): %v", reason, err)
+			// The report must not fail a good run.
+			t.Logf("report a skip: %v", err)
 		}
 	}
 	t.Skip(reason)
 }
 
 func appendLine(path, line string) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}

@@ -19,6 +19,14 @@ func TestASkipIsReported(t *testing.T) {
 	}
 }
 
+func TestASkipThatCannotBeReportedFailsNothing(t *testing.T) {
+	cmd := exec.Command(os.Args[0], "-test.run=^TestASkipIsReported$")
+	cmd.Env = append(os.Environ(), "SKIP_NOW=1", "SKIPPED_TESTS="+t.TempDir())
+	if out, err := cmd.CombinedOutput(); err != nil {
+		t.Errorf("the run gave %v, and printed %q", err, out)
+	}
+}
+
 func TestTheReportKeepsAFailure(t *testing.T) {
 	for _, outer := range []string{"", "a file"} {
 		cmd := exec.Command("./report.sh", "false")

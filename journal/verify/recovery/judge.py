@@ -23,7 +23,7 @@ MADE = 200, 201
 # These are the least numbers of times that rules must have applied. They are a fraction of what a swamped machine gives.
 FLOORS = {"P1 durable": 30, "P2": 30, "P4 order": 500, "P4 repeat": 30, "B1": 8, "B2": 8, "M1": 15, "M2": 3, "N1": 100, "F1": 500,
           "C1": 3, "G1": 3, "G2": 3, "G3": 3, "G4": 3, "T6": 1}
-FLOORS_OF_OUTAGES = {"H2": 2, "H3": 6, "H4": 4}
+FLOORS_OF_OUTAGES = {"H2": 2, "H2 tried": 2, "H3": 6, "H4": 4}
 FLOORS_OF_REBUILDS = {"G5": 10, "P1 lost": 1}
 FLOORS_OF_MODES = {"full": FLOORS_OF_OUTAGES, "tight": FLOORS_OF_OUTAGES, "lone": FLOORS_OF_REBUILDS, "cluster": FLOORS_OF_REBUILDS}
 
@@ -118,6 +118,10 @@ class Judge:
         """A guest's response that has begun is broken off if its node is taken away. It must not hang, and no other fault excuses it."""
         if e.get("began") != 200 or "seq" not in e["h"] or e.get("failure") == "TimeoutError":
             return False
+        # A durable answer that is broken off still holds the work up to its header.
+        if e["asked"].get("Torpor-Durable") == "true" and "replayed" not in e["h"] and e["actor"] in self.logs:
+            if not any(entry["attempt"] == e["attempt"] for entry in self.logs[e["actor"]]):
+                return False
         return any(f["crashes"] and e["h"]["node"] in f.get("names", []) for f in self.faults_in(e["sent"], e["end"]))
 
     def gave_up_on_a_save(self, e):
@@ -198,6 +202,7 @@ class Judge:
                 self.judge_delivery_on_a_full_store(e)
             else:
                 self.require("H2", is_refusal_with(e["cause"], e), "an overdue actor's request was not refused with the cause", e)
+        # This applies once to each cause, so its floor asks for both outages.
         for last in {e["cause"]: e for e in self.ops["overdue"]}.values():
             self.require("H2 tried", last["status"] != 200, "the run is too weak: no pause was tried on an overdue actor", last)
         for e in self.calls:
@@ -226,7 +231,6 @@ class Judge:
             problem = "the run is too weak: the actor was not refused while its last answer was unsaved"
         elif not all(is_refusal_with(e["cause"], refusal) for refusal in refusals):
             problem = "an overdue actor's request was not refused with the cause"
-        # The rule applies once to each request, so that its floor still asks for both outages.
         self.require("H2", problem is None, problem, *refusals, e)
 
     def judge_run(self):

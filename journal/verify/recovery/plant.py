@@ -161,6 +161,13 @@ def hang_in_a_body(j):
     break_off(j)[0]["failure"] = "TimeoutError"
 
 
+@plant("P5 dropped")
+def lose_a_durable_request_that_was_broken_off(j):
+    e, _ = break_off(j)
+    e["asked"]["Torpor-Durable"] = "true"
+    lose(j, e)
+
+
 def time_out(j, refusing):
     """Has the client of a durable request time out, under a fault that may be one in which the store refuses saves."""
     e = next(e for e in lasting(j) if e["asked"]["Torpor-Durable"] == "true" and not j.faults_in(e["sent"], e["end"]))
