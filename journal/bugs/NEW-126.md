@@ -32,3 +32,9 @@ A bucket does not say how much room it has.
 ## Cost
 
 In a folder that has just been full, a save that would fit can be refused until the waiting one has had its try, which is up to about 10 s later.
+
+## Review
+
+The first test fails without the fix, and is as strict as it was. The package's other tests pass. A claim lapsed once its own save began to write, which is mended as [NEW-295](NEW-295.md).
+
+The code leaves two narrower gaps in a folder. A save that fits only when it is compressed has no claim that counts. And saves that begin together, before the waiting one's try, are each compared with the same spare room.

@@ -247,3 +247,4 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-302](NEW-302.md): A copy of an idle cluster starts beside the original, on the same `--store`.
 - [NEW-288](NEW-288.md): A timer's call was hung up on after 16 s, and its job was frozen half way.
 - [NEW-289](NEW-289.md): A retirement that had been cancelled still removed its server.
+- [NEW-295](NEW-295.md): A waiting save lost its claim as soon as it began to write.

@@ -66,17 +66,18 @@ func (s *save) runInTurn(fence actor.Fence) (child *storedCheckpoint, unused []a
 		s.abort(nil)
 		return nil, nil, err
 	}
-	if im.noRoom != nil {
-		// If the save fails with this much room, it needs more, whatever it seems to need. Its claim then stops nobody.
-		room, _ := exactRoom(st)
-		bytes = max(bytes, room+1)
-	}
 	if im.noRoom != nil && inRAM+spilled > pack.Size {
 		if !im.engine.retrying.tryTake() {
 			s.abort(nil)
 			return nil, nil, im.noRoom
 		}
 		defer func() { im.engine.retrying.release(im.noRoom != nil && s.out.storedAny.Load()) }()
+	}
+	if im.noRoom != nil {
+		room, _ := exactRoom(st)
+		im.engine.claims.begin(im, room)
+		// If the save fails with this much room, it needs more, whatever it seems to need. Its claim then stops nobody.
+		bytes = max(bytes, room+1)
 	}
 	child, unused, err = s.run(fence)
 	im.noRoom = nil

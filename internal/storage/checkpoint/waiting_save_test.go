@@ -66,6 +66,24 @@ func TestTheRoomThatADeletionFreesGoesToTheSaveThatHasWaited(t *testing.T) {
 	}
 }
 
+// NEW-295. The waiting save's own packs use up the room, so its claim seems not to fit while it runs.
+func TestTheRoomIsKeptUntilTheWaitingSaveHasEnded(t *testing.T) {
+	w := newWaitingSave(t, 12*mib+mib/4)
+	w.freeRoom()
+	late := w.open(actor.UID{2}, actor.Root{})
+	w.write(late.Memory, 0, noise(newRand(2), mib/3/pageSize))
+	ended := make(chan error, 1)
+	go func() { ended <- w.retry() }()
+	for len(ended) == 0 {
+		if _, err := late.Cut().Save(t.Context(), w.fence); err == nil {
+			break
+		}
+	}
+	if err := <-ended; err != nil {
+		t.Fatalf("the deletion freed just enough for a save, which lost that room while it ran: %v", err)
+	}
+}
+
 func TestASaveThatWaitsHoldsUpNoOtherInVain(t *testing.T) {
 	t.Run("both fit", func(t *testing.T) {
 		w := newWaitingSave(t, 16*mib)
