@@ -30,3 +30,12 @@ If no true copy can be reached, repair may still copy a forgery. It replaces tho
 ## Cost
 
 Each pack has 16 more bytes, and a save and the scrubber each make one more pass over it, with GCM's hash. Old and new nodes read each other's packs, so the format keeps its number.
+
+## Review
+
+The reviewer found no new bug. No object is put both with a tag and without one, so a true copy cannot be taken for a forgery, and the tag's nonce is no frame's.
+The tests of packs, copies, keys, costs and forgeries pass, and the three that changed are as strict as they were.
+
+`TestScenarios/full-cluster` failed once, when the machine's wall clock jumped 38.6 s ahead. Each complaint that it printed compared a guest's clock with the test's. It passed with no such jump.
+
+`torpor store check` counts copies that have no valid tag if it reaches none that has one, since it cannot tell them from old packs.

@@ -36,3 +36,11 @@ The same review held these items against the promises. They stay as they are, an
 | S7, keys that cannot be changed | Promise 206 says that a change of the secret ends tokens. Promise 244 is about somebody who has only the store. |
 | S8, the RAM of an import | Promise 216 bounds what a node holds for actors, and the making of a template has always been outside it. The gigabytes are in the admin's command. The node remembers at most 256 MiB of each import's folders. |
 | S10, old builds | Promises 76 and 143 demand that an actor keep its memory, and so its build, until somebody reboots it. |
+
+## Review
+
+Without the check, the test fails by all three ways to create an actor. With it, `TestSecrets` and E2B's tests of rules, forks and tokens pass.
+The changed `TestSecrets` is as strict: its token may use its own snapshot, so only the header can cause those refusals.
+The contract knows only the cluster's own token, which is never refused. No script in journal/verify or test/promises/check gives a limited token a template that has headers.
+
+A tenant that repeats the `PUT` with which an admin made its actor now gets 403, and not 200.

@@ -27,7 +27,7 @@ The marked test counts what the node loads, so that change would satisfy it. But
 To close it, no two actors may read the same stored bytes through one cache, and the caches include the node's, the host's, a store server's and a disk's own.
 That takes a stored copy of the template for each actor or tenant. But the contract says that an actor which never ran costs no storage, and that it boots on a copy-on-write clone of its template's files.
 A copy for each tenant needs actors to have owners. An operator gets the same today by giving each tenant a template of its own.
-The only other way is to make every read of a template as slow as the store's slowest, for which there is no bound.
+Another way is to make every read of a template as slow as the store's slowest, for which there is no bound.
 
 ## Test
 
@@ -36,3 +36,12 @@ The only other way is to make every read of a template as slow as the store's sl
 ## Cost
 
 None.
+
+## Review
+
+This entry shows that one attempt failed. It does not show that no fix is possible, because two ways remain untried:
+
+- A node could load all of a template before its first actor runs, keep it, and share no mount. No guest's read would then change a cache of files. That needs room for each template in use, and slows a first wake.
+- Actors could have owners, and each owner a stored copy of the template, made at its first wake. An actor that never ran would still cost no storage.
+
+Each is a large feature, and neither hides the processor's caches. The setting that was tried does stop Flush+Reload, which is the worse half of this bug.

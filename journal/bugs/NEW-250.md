@@ -19,3 +19,8 @@ The router keeps 64 characters of the error's code, and 6,000 of its message. Th
 ## Cost
 
 A longer message is cut.
+
+## Review
+
+The test fails without the fix. No character takes more than six bytes in JSON, so the frame stays under 37 KB.
+The other answers of a guest are passed on as they came, or cut to 300 characters.
