@@ -18,7 +18,7 @@ import (
 //     It puts an empty marker far above all that the store has, and only then skips the claims forward to that marker.
 //     So every number of a lost history is in an earlier era than the numbers of the history that goes on.
 //  2. A reader ignores a segment that reaches beyond the point from which a later era goes on. If the two eras have one
-//     history, the later era has those changes too.
+//     history, the later era has those changes too. A segment that is ignored does not count for that point.
 //  3. A claim raises no mark once its era is over.
 //  4. A snapshot is put only after a part with a later claim. So a registry that lacks anything of a snapshot is seen to be old.
 //
@@ -129,14 +129,17 @@ func (l *listedClaims) highestIn(generation uint64) uint64 {
 type eraStarts map[uint64]int64
 
 // findEraStarts reads the segments of every era but the earliest. They are in the order of their numbers.
+// It takes the latest first, because a segment that is itself ignored stands in for nothing, and so must hide no other.
 func (c Catalog) findEraStarts(ctx context.Context, segments []store.Object) (eraStarts, error) {
 	starts := eraStarts{}
 	later := slices.IndexFunc(segments, func(o store.Object) bool { return eraOf(o) != eraOf(segments[0]) })
 	if later < 0 {
 		return starts, nil
 	}
-	return starts, c.readEach(ctx, segments[later:], objectsAtOnce, func(o store.Object, segment contents, err error) error {
-		if isLost(err) {
+	latestFirst := slices.Clone(segments[later:])
+	slices.Reverse(latestFirst)
+	return starts, c.readEach(ctx, latestFirst, objectsAtOnce, func(o store.Object, segment contents, err error) error {
+		if isLost(err) || err == nil && starts.overrule(o, segment.To) {
 			return nil
 		}
 		if from, known := starts[eraOf(o)]; err == nil && (!known || segment.From < from) {

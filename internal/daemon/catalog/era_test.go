@@ -133,3 +133,29 @@ func TestAWriterFollowsTheClaimsIntoAnotherNodesEra(t *testing.T) {
 		t.Error("it has raised the mark")
 	}
 }
+
+// NEW-245. Two store servers are down, so three nodes in turn put interim segments, each in an era of its own.
+// Meanwhile a put of the writer's, which goes on from the mark, fails but leaves copies.
+func TestASegmentThatIsIgnoredHidesNoOther(t *testing.T) {
+	r := newRig(t)
+	r.fill(1)
+	confirm := func(key string) *Writer {
+		w, _ := r.idleWriter()
+		r.change(key)
+		Must(t, w.putInterim(r.ctx, r.state().Revision))
+		return w
+	}
+	confirm("first")
+	w := confirm("second")
+
+	r.change("third")
+	mark := r.state().Mark
+	claim, err := r.reg.Catalog().ClaimNumber(r.ctx)
+	Must(t, err)
+	changes, err := changesUpTo(r.ctx, r.reg, mark.Reached, claim)
+	Must(t, err)
+	Must(t, (&term{Writer: w, mark: mark, changes: changes, failing: true}).putSegment(r.ctx, claim))
+
+	confirm("fourth")
+	r.isCurrent()
+}
