@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // These tests stall the store's catalog, and let all else work. A checkpoint is then committed
@@ -220,4 +222,34 @@ func TestADurableRequestIsToldThatItIsTheStoreThatRefuses(t *testing.T) {
 	}
 	resume()
 	g.want(g.do(0, pause(a)), "") // the catalog stops before the node does
+}
+
+// lateMark is the registry of a node that learns of the catalog's mark only when it waits for it.
+type lateMark struct {
+	node.Registry
+	seen *atomic.Int64
+}
+
+func (l lateMark) CatalogMark() int64 { return l.seen.Load() }
+
+func (l lateMark) AwaitCatalog(ctx context.Context, revision int64, giveUp bool) error {
+	err := l.Registry.AwaitCatalog(ctx, revision, giveUp)
+	l.seen.Store(l.Registry.CatalogMark())
+	return err
+}
+
+// NEW-246. A fork's router waits for the catalog, but the actor's node does not.
+func TestNoAnswerAfterAForkNamesAnOlderCheckpoint(t *testing.T) {
+	if knownbug.Open(t, "NEW-246") {
+		return
+	}
+	g := newRig(t, 1, 1, func(cfg *node.Config) { cfg.Registry = lateMark{cfg.Registry, new(atomic.Int64)} })
+	g.etcd.StartCatalog(t)
+	a := g.create("a")
+	g.want(g.do(0, call(a, "1", "/")), "1")
+	_, err := g.fork(0, a, "f")
+	g.check(err)
+	resumed := g.do(0, resume(a, ""))
+	g.want(g.do(0, pause(a)), "") // the catalog stops before the node does
+	g.want(resumed, "", peer.HeaderCheckpoint, "1")
 }

@@ -130,6 +130,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-240](NEW-240.md): A change of the secret could not be finished once a store server had lost its folder.
 - [NEW-118](NEW-118.md): A late segment of a history that the registry has lost spoils the catalog.
 - [NEW-245](NEW-245.md): A segment that a reader ignored hid confirmed ones, so a rebuild found the catalog broken.
+- [NEW-246](NEW-246.md): An answer just after a fork can name an older checkpoint than the fork did.
 - [NEW-119](NEW-119.md): An old registry passes while two holders of the catalog are down and the third has an old disk.
 - [NEW-200](NEW-200.md): A test planted objects in an order that let the node prune one.
 - [NEW-92](NEW-92.md): A new actor of a snapshot or a warm template took a limit below what its /dev/shm held.
