@@ -9,7 +9,7 @@ Every run is here, the failures too. No run was repeated to get a pass.
     sudo test/promises/check/run.py --seed 70202
     sudo journal/verify/check.sh
 
-[A second check](#the-second-check-after-the-later-fixes) follows this one.
+[A second check](#the-second-check-after-the-later-fixes) and [a third](#the-third-check) follow this one.
 
 No run was of the last commit. The three seeds broke promises 112 and 144, and under a load of 500 promise 52.
 
@@ -156,3 +156,43 @@ Seed 80001 played the six new rounds and one old one on 1d1dda9, **before** the 
 | The mode `tight` is in `check.sh`. | Its workload and its judge are those of ecc1796. |
 
 The limit on a whole run rose from 25 to 32 minutes, for six more rounds. `deleted-is-gone` now leaves out timers' calls, on which it raised an exception.
+
+# The third check
+
+2027-01-06. Somebody who wrote none of the code or the checks ran the check once, unchanged. Other tests ran on the machine throughout.
+The run was not of the last commit: it came before that day's fixes, among them that of NEW-182.
+
+The whole machine stood still three times, for 36.6, 33.3 and 38.5 s, from 928, 1,414 and 1,540 s. The recorder of another cluster saw the same three stalls.
+
+## Seed 90101 on 80900ed0, with every default round
+
+It **failed**, at a load of 150 that passed 200 at times. It had 62,890 calls, 311 actors and 35 faults, in 1,752 s.
+Of 79 rules, 73 held and 6 were broken. The judge noticed all 49 spoilings. No rollback was hidden, and no id ran twice. One actor needed a reboot, which gives up its memory.
+
+| rule | promises | what the record shows | whose fault |
+|---|---|---|---|
+| `every-actor-wakes-from-the-store`, `guest-whose-server-died-is-not-saved` | 19, 60 | One guest was saved while it died, and crashed at every later wake. That happened at two of its checkpoints. | The system's: [NEW-182](bugs/NEW-182.md). |
+| `one-incarnation` | 28, 29 | Two of 134 branches, both of one actor, seemed to grow after they had been left. | The judge's. A checkpoint was cut in the middle of a tick, after the guest had read its clock. The next incarnation finished that tick 40 s later, and the judge orders ticks by that first reading. A copy of the judge that orders them by the second finds no fault in the record. The judge was not changed, so it can fail so again. |
+| `takeover` | 31 | No other node answered for the actor of a frozen node within the 20 s. | Most likely the load's. The actor was taken from that node after 4.7 s, and the node's own answer was fenced. Four requests then found no free worker or RAM within their 2 s. The next was delivered on another node, and its answer came after the 20 s. |
+| `refused-on-time` | 52 | 46 of 22,680 refusals were late: 39 by over 30 s, and 7 by 1.14 to 2.01 s, where 1 s is allowed. | The 39 spanned the machine's first standstill. The 7 are most likely the load's. All came within 70 s, around `freeze-node`, in which the recorder itself did not run for 18 s. That was not proved. |
+| `clocks-and-randomness` | 66 | In 19 of 17,197 links the boot clock had not moved as the wall clock had. | Most likely the machine's. They are dated within 45 s of its first standstill. The host's own boot clock was not recorded. |
+
+## Another load, with a checker of its own
+
+Five runs on dc856945 and 80900ed0 had about 52,000 calls, 574 audited actors and 361 faults, two at a time. Those were kills, freezes, stops, drains, one-way cuts, resets, lost packets, old and empty disks, and nine rebuilds.
+None lost saved work, hid a rollback, ran an id twice, broke the order, or gave a wrong fork. The scripts are not in the project.
+
+| what was seen | whose fault |
+|---|---|
+| Ten requests were seen by their guests 1.2 to 3.0 s after they were sent, with waits of a few seconds at most, and so over a second late. | It is not known. The guest's clock also counts its page faults, and the load was 150 to 600. |
+| One registry member ended with nothing in its log, just after another had been killed. | It is not known. Every failure of a member prints its cause, so a signal is likeliest. It did not happen again in 88 such restarts. |
+| A guest that exited in the middle of a durable answer's body crashed at every later wake. | It is the limit that [api.md](../docs/api.md#sleep) describes: the checkpoint for the header already held the exit. |
+
+Single scenarios found four bugs, each of which repeated and had a control.
+
+| promises | what a user sees |
+|---|---|
+| 106, 121 | A timer's call whose answer goes on for over 15 s is hung up on, and its actor sleeps in the middle of that work. Its other timers wait meanwhile. |
+| 119, 124 | While the store is away for 12 s, a guest that sets the same 20 timers in each response has the later settings refused. |
+| 11 | A guest that breaks off a few responses a second has other requests unsaved for 15 to 31 s, with `--checkpoint-every` at 10 s. |
+| 44 | A durable answer whose first checkpoint failed takes two of the 64 places for kept answers. |
