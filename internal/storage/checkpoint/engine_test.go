@@ -343,3 +343,26 @@ func TestASaveCachesOnlyTheManifestOfAWarmPack(t *testing.T) {
 		r.expect(r.open(owner, saved.Root).Memory, 0, want)
 	}
 }
+
+// A durable answer is kept again if a later checkpoint has taken the place of the one that it named.
+func TestAnAnswerThatIsKeptTwiceTakesOneSlot(t *testing.T) {
+	for _, savedBetween := range []bool{false, true} {
+		r := newRig(t, 0, 0)
+		im := r.open(alice, actor.Root{})
+		for seq := range actor.Seq(64) {
+			im.Ledger.Keep(seq, []byte("the first"))
+		}
+		if savedBetween {
+			r.save(im)
+		}
+		im.Ledger.Keep(63, []byte("again"))
+		im = r.open(alice, r.sleep(im))
+		for seq, want := range map[actor.Seq]string{0: "the first", 63: "again"} {
+			got, _, err := im.Ledger.Answer(t.Context(), seq)
+			r.must(err)
+			if string(got) != want {
+				t.Errorf("saved between: %v, and answer %d is %q, want %q", savedBetween, seq, got, want)
+			}
+		}
+	}
+}

@@ -20,9 +20,16 @@ type answer struct {
 	data []byte
 }
 
-// latest joins older and newer, and returns the last ledger.Kept answers.
+// latest joins older and newer, and returns the last ledger.Kept answers. A newer answer to one request takes the older's place.
 func latest(older []answer, newer ...answer) []answer {
-	all := slices.Concat(older, newer)
+	all := slices.Clone(older)
+	for _, a := range newer {
+		if i := slices.IndexFunc(all, func(b answer) bool { return b.seq == a.seq }); i >= 0 {
+			all[i] = a
+		} else {
+			all = append(all, a)
+		}
+	}
 	return all[max(len(all)-ledger.Kept, 0):]
 }
 

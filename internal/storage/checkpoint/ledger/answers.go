@@ -37,8 +37,13 @@ func (a Answers) Find(seq actor.Seq) (Slot, bool) {
 	return Slot{}, false
 }
 
-// Add returns a new list with one more answer, and that answer's slot.
+// Add returns a new list with one more answer, and that answer's slot. A second answer to a request takes the first's slot.
 func (a Answers) Add(seq actor.Seq, length int) (Answers, Slot) {
+	if i := slices.IndexFunc(a, func(s Slot) bool { return s.Seq == seq }); i >= 0 {
+		a = slices.Clone(a)
+		a[i].Length = length
+		return a, a[i]
+	}
 	s := Slot{Seq: seq, Length: length}
 	if len(a) > 0 {
 		s.Page = (a[len(a)-1].Page + AnswerPages) % (Kept * AnswerPages)
