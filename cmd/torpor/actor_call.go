@@ -142,14 +142,36 @@ func warnOfRollback(cmd *cobra.Command, c *client.Client, id string, answer *cli
 	}
 	ctx, cancel := context.WithTimeout(cmd.Context(), 10*time.Second)
 	defer cancel()
-	a, _ := c.Actor(ctx, id) // If this fails, the answer is printed without a warning.
-	for _, lost := range a.Lost {
-		if uint64(lost.Last)+1 == answer.Number("Torpor-Seq") {
+	t, _ := c.Timeline(ctx, id) // If this fails, the answer is printed without a warning.
+	seq := answer.Number("Torpor-Seq")
+	for _, lost := range t.Actor.Lost {
+		if uint64(lost.Last)+1 == seq {
 			fmt.Fprintf(cmd.ErrOrStderr(),
 				"torpor: before this request, %s crashed and was rolled back, which undid any of the requests %s\n",
 				id, span(lost.First, lost.Last))
+			return
 		}
 	}
+	if followsARollback(t.Stays, seq) {
+		fmt.Fprintf(cmd.ErrOrStderr(),
+			"torpor: before this request, %s crashed and was rolled back, which undid the work since its last checkpoint\n", id)
+	}
+}
+
+// followsARollback reports whether a request is the first after a rollback. One that undid only the end of a request's
+// work leaves no range of lost requests, so this looks at the timeline.
+func followsARollback(stays []client.Stay, seq uint64) bool {
+	rolledBack := false
+	for _, stay := range stays {
+		if stay.Requests != nil {
+			if uint64(stay.Requests.First) == seq {
+				return rolledBack
+			}
+			rolledBack = false
+		}
+		rolledBack = rolledBack || stay.RolledBack
+	}
+	return false
 }
 
 // printAnswer streams the guest's answer: byte for byte, unless it goes to a terminal.

@@ -1,4 +1,4 @@
-# NEW-312. The command line says nothing of a rollback that undid the end of a long command
+# NEW-312. The command line said nothing of a rollback that undid the end of a long command
 
 ## How it showed
 
@@ -6,16 +6,16 @@ The tester of the clients found it. A command of 15 s succeeded, and its node wa
 
 ## Cause
 
-`warnOfRollback` warns only if a range of `lost` ends just before the request. The command's request was in a checkpoint, so there is no such range.
+`warnOfRollback` warned only if a range of `lost` ends just before the request. The command's request was in a checkpoint, so there is no such range.
 
 ## Fix
 
-It is open, and no fix has been tried. The actor's record could keep the number of its last request at each rollback.
+The command also reads the actor's timeline, and warns if its request is the first after an entry that was rolled back.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./test/scripts -run TestTheCommandLineTellsOfALongCommandsRollback
+    go test ./test/scripts -run TestTheCommandLineTellsOfALongCommandsRollback
 
 ## Cost
 
-None so far.
+None.

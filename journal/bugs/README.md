@@ -251,3 +251,4 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-289](NEW-289.md): A retirement that had been cancelled still removed its server.
 - [NEW-295](NEW-295.md): A waiting save lost its claim as soon as it began to write.
 - [NEW-318](NEW-318.md): After a failed save, some of the last 64 answers were no longer replayed.
+- [NEW-312](NEW-312.md): The command line said nothing of a rollback that undid the end of a long command.

@@ -175,9 +175,6 @@ func TestADeletionDuringARestartFreesItsRoomAfterARebuild(t *testing.T) {
 }
 
 func TestTheCommandLineTellsOfALongCommandsRollback(t *testing.T) {
-	if knownbug.Open(t, "NEW-312") {
-		return
-	}
 	run(t, "deployed_silent_rollback.py")
 }
 
