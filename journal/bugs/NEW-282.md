@@ -21,3 +21,9 @@ As with any call, a request can pass that look just before the pause, and be del
 ## Cost
 
 One read of the registry for each MiB of a command's output. It was not measured.
+
+## Review
+
+The first case was run again. The sandbox stayed asleep in 10 of 10 pauses, and in 3 of 3 with a stalled reader on another router.
+With a stalled reader on the pause's own router it still woke, which is [NEW-290](NEW-290.md).
+By reading, the fix has one more cost: while the registry does not answer, each MiB waits for that read to time out.

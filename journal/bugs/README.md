@@ -252,3 +252,4 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-295](NEW-295.md): A waiting save lost its claim as soon as it began to write.
 - [NEW-318](NEW-318.md): After a failed save, some of the last 64 answers were no longer replayed.
 - [NEW-312](NEW-312.md): The command line said nothing of a rollback that undid the end of a long command.
+- [NEW-290](NEW-290.md): A stream whose reader was behind woke its sandbox after the pause.

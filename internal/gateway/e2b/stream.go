@@ -58,6 +58,8 @@ type stream struct {
 
 	releaseAsked bool        // The last frame has asked for a release.
 	sending      atomic.Bool // Messages are being written to the client.
+
+	pauseWaitsUntil atomic.Pointer[time.Time] // A pause on this router saves the sandbox then, or once the stream has ended.
 }
 
 // stream serves a call whose answer is a stream. first is the request that begins it.
@@ -281,17 +283,24 @@ func (s *stream) keepAlive(ctx context.Context, watch bool) {
 // release has the guest agent drop the stream. Otherwise the process would block for a while, once its output had
 // filled the stream's buffer.
 func (s *stream) release(ctx context.Context) {
-	if s.opened {
-		s.releaseName(ctx, s.name)
+	if !s.opened {
+		return
 	}
+	// A paused E2B sandbox must not be woken. But a pause on this router waits a little for the release before it saves.
+	until := s.pauseWaitsUntil.Load()
+	if until == nil || time.Until(*until) <= 0 {
+		s.releaseName(ctx, s.name)
+		return
+	}
+	ctx, cancel := context.WithDeadline(context.WithoutCancel(ctx), *until)
+	defer cancel()
+	s.tellAgent(ctx, "Release", s.name, true)
 }
 
 // releaseName has the guest agent drop what it keeps under a name, for a stream or a transfer. It does so even if ctx has ended.
 func (c *agentCall) releaseName(ctx context.Context, name string) {
-	// A paused E2B sandbox must not be woken. But a pause on this router waits for the release before it saves.
-	pauseWaits := actor.CodeOf(context.Cause(ctx)) == paused
 	// If this fails, the guest agent drops it by itself in the end.
-	c.tellAgent(context.WithoutCancel(ctx), "Release", name, pauseWaits)
+	c.tellAgent(context.WithoutCancel(ctx), "Release", name, false)
 }
 
 // tellAgent makes one try of a call about a name, whose answer does not matter.
@@ -336,17 +345,19 @@ func (s *streams) add(st *stream) (remove func()) {
 	}
 }
 
-// end ends a sandbox's streams, and waits a little for them to be released.
+// end ends a sandbox's streams for a pause, and waits a little for them to be released.
 func (s *streams) end(ctx context.Context, uid actor.UID, why error) {
+	ctx, cancel := withStepTimeout(ctx)
+	defer cancel()
+	until, _ := ctx.Deadline()
 	var ending []chan struct{}
 	s.mu.Lock()
 	for st := range s.open[uid] {
+		st.pauseWaitsUntil.Store(&until)
 		st.cancel(why)
 		ending = append(ending, st.done)
 	}
 	s.mu.Unlock()
-	ctx, cancel := withStepTimeout(ctx)
-	defer cancel()
 	for _, done := range ending {
 		select {
 		case <-done:

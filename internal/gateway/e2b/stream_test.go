@@ -121,3 +121,55 @@ func TestAStreamDoesNotWakeASandboxThatAnotherRouterHasPaused(t *testing.T) {
 		t.Errorf("the paused sandbox got %d requests, and the error is %v", node.resumes.Load(), err)
 	}
 }
+
+// lateClient calls meanwhile before it takes its first bytes.
+type lateClient struct {
+	*httptest.ResponseRecorder
+	meanwhile func()
+}
+
+func (c lateClient) Write(p []byte) (int, error) {
+	if c.Body.Len() == 0 {
+		c.meanwhile()
+	}
+	return c.ResponseRecorder.Write(p)
+}
+
+func TestAStreamIsReleasedOnlyWhileThePauseWaitsForIt(t *testing.T) {
+	for patience, want := range map[time.Duration]bool{0: false, time.Hour: true} {
+		ctx := context.WithValue(t.Context(), waitKey{}, time.Minute)
+		var released atomic.Bool
+		call := callTo(t, commandNode{last: protocol.Last{Release: true}, onCall: func(string) { released.Store(true) }})
+		var pausing sync.WaitGroup
+		pause := func() {
+			ws, err := call.change(ctx, call.ws, func(ws *registry.Workspace) error {
+				ws.Paused = true
+				return nil
+			})
+			if err != nil {
+				t.Error(err)
+			}
+			told := make(chan struct{})
+			call.streams.mu.Lock()
+			for s := range call.streams.open[ws.UID] {
+				cancel := s.cancel
+				s.cancel = func(why error) {
+					cancel(why)
+					close(told)
+				}
+			}
+			call.streams.mu.Unlock()
+			pausing.Go(func() {
+				waiting, cancel := context.WithTimeout(ctx, patience)
+				defer cancel()
+				call.streams.end(waiting, ws.UID, pausedError(ws))
+			})
+			<-told
+		}
+		_ = call.stream(ctx, &clientResponse{w: lateClient{httptest.NewRecorder(), pause}}, startRequest())
+		pausing.Wait()
+		if released.Load() != want {
+			t.Errorf("the pause would wait for %v, and the paused sandbox got a request: %v", patience, released.Load())
+		}
+	}
+}
