@@ -57,6 +57,20 @@ func (k *keptFile) wasRewritten() bool {
 	}
 }
 
+// identify describes the file that open would return, and keeps nothing.
+func (t *downloads) identify(name, path string) (fs.FileInfo, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if i := slices.IndexFunc(t.kept, func(k *keptFile) bool { return k.name == name }); i >= 0 && !t.kept[i].wasRewritten() {
+		return t.kept[i].info, nil
+	}
+	f, info, err := openFile(path, os.O_RDONLY)
+	if err == nil {
+		f.Close()
+	}
+	return info, err
+}
+
 // open returns the file of the download that is called name, or else the one at path. The caller must call done.
 // A file that was rewritten is opened afresh, so its ETag shows that the download cannot go on.
 func (t *downloads) open(name, path string) (_ *os.File, _ fs.FileInfo, done func(), _ error) {

@@ -1,11 +1,13 @@
 package agent
 
 import (
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -78,5 +80,45 @@ func TestADownloadNeverMixesTwoUploads(t *testing.T) {
 	a.ServeHTTP(second, httptest.NewRequest(http.MethodGet, target, nil))
 	if second.Body.String() != strings.Repeat("b", size) {
 		t.Errorf("the next download has %d bytes, and is not the new file", second.Body.Len())
+	}
+}
+
+// signalingReader calls signal, and has no bytes.
+type signalingReader struct{ signal func() }
+
+func (r signalingReader) Read([]byte) (int, error) {
+	r.signal()
+	return 0, io.EOF
+}
+
+func TestADownloadThatBeginsDuringAnUploadGetsAllOfIt(t *testing.T) {
+	half := strings.Repeat("a", 2*protocol.KeptAbove+64<<10)
+	a := New("", "")
+	a.uploads.folder = t.TempDir()
+	target := "/files?username=root&path=" + filepath.Join(t.TempDir(), "file")
+	users := func() (n int) {
+		a.transfers.mu.Lock()
+		defer a.transfers.mu.Unlock()
+		for _, file := range a.transfers.files {
+			n += file.users
+		}
+		return n
+	}
+	answer := httptest.NewRecorder()
+	var downloading sync.WaitGroup
+	beginDownload := func() {
+		req := httptest.NewRequest(http.MethodGet, target, nil)
+		req.Header.Set(protocol.HeaderDownload, "name")
+		downloading.Go(func() { a.ServeHTTP(answer, req) })
+		for users() < 2 {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	body := io.MultiReader(strings.NewReader(half), signalingReader{beginDownload}, strings.NewReader(half))
+	a.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, target, body))
+	downloading.Wait()
+	a.downloads.forget("name")
+	if answer.Body.Len() != 2*len(half) {
+		t.Errorf("the download has the status %d, and %d of %d bytes", answer.Code, answer.Body.Len(), 2*len(half))
 	}
 }

@@ -48,12 +48,11 @@ func (a *Agent) download(c *call) error {
 		return err
 	}
 	name := c.r.Header.Get(protocol.HeaderDownload)
-	// The first opening only finds out which file it is. The second takes its length while no upload is overwriting it.
-	_, info, done, err := a.downloads.open(name, path)
+	// The download's length is taken only by open, while no upload is overwriting the file.
+	info, err := a.downloads.identify(name, path)
 	if err != nil {
 		return err
 	}
-	defer done()
 	shared, leave := a.transfers.join(info)
 	defer leave()
 	shared.contents.RLock()

@@ -20,3 +20,8 @@ A program in the guest that writes to the file can still change what a download 
 ## Cost
 
 A download that an upload overtakes fails, and must be made again. Each download opens its file twice.
+
+## Review
+
+The first case was run again. None of 67 reads was mixed, and 16 failed. The fix missed a download that begins while an upload makes the file longer, which is [NEW-291](NEW-291.md).
+By reading, a download can still find a new file empty, in the instant between its creation and the upload's lock. 1,621 reads during such uploads did not.

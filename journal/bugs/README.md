@@ -253,3 +253,4 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-318](NEW-318.md): After a failed save, some of the last 64 answers were no longer replayed.
 - [NEW-312](NEW-312.md): The command line said nothing of a rollback that undid the end of a long command.
 - [NEW-290](NEW-290.md): A stream whose reader was behind woke its sandbox after the pause.
+- [NEW-291](NEW-291.md): A download that began during an upload could succeed with the first part of the file.
