@@ -20,3 +20,7 @@ A reboot takes `?build=`, and is refused with 409 if the actor is not on that bu
 ## Cost
 
 One more read of the registry for each of these reboots. An actor that crashes or is rebooted in the instant after that read is reported as not rebooted, and the command must be run again.
+
+## Review
+
+The first case was run again, and both actors kept their memory. By reading, nothing else answers a reboot with 409, so the command hides no failure.

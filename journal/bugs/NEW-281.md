@@ -19,3 +19,7 @@ A response that is cut no longer counts towards the limit. One that the agent it
 ## Cost
 
 An agent that accepts every resume and then hangs up is asked until the caller's context ends.
+
+## Review
+
+The first case was run again, and the quiet command outlasted 175 pauses.

@@ -19,3 +19,7 @@ The event of a rename is dropped only if the name still leads to the file that w
 ## Cost
 
 One `lstat` for each file that is found in a new folder.
+
+## Review
+
+The first case was run again, and 0 of 6 events were lost. Reading found nothing more.

@@ -19,3 +19,7 @@ The proxy resets such a guest's connection if the answer is not whole.
 ## Cost
 
 None.
+
+## Review
+
+The first case was run again, and `curl -0` failed in 3 of 3 tries, as it does with no egress header.
