@@ -93,7 +93,7 @@ These verdicts come from reading the records beside the bugs. We did not try to 
 | U11 | `thrash` fell to 22% of its goodput, on a saturated disk. | **In part, perhaps.** [STO-5](bugs/STO-5.md) confirms that reads waited for the cache's disk with no limit. Its fix acts only after 10 s. |
 | U12 | A retirement did not end in two minutes. | **No.** [STO-4](bugs/STO-4.md) needs two servers gone or a failed disk. In that run two packs had not moved. |
 | U13 | A sandbox stayed awake, and another got no wake timer. | **Probably:** see [NEW-162](bugs/NEW-162.md). |
-| U14 | Two of CPython's suites ran out of memory awake, and passed with sleeps. | **Probably:** [SBX-1](bugs/SBX-1.md). After a wake, a forked child copied 4 KiB at each write, and otherwise 2 MiB. So 100 children needed less. If so, both suites now run out of memory with sleeps too, which `make suites` would show. |
+| U14 | Two of CPython's suites ran out of memory awake, and passed with sleeps. | **Probably:** [SBX-1](bugs/SBX-1.md). After a wake, a forked child copied 4 KiB at each write, and otherwise 2 MiB. So 100 children needed less. If so, both suites now run out of memory with sleeps too, and [`make suites` has since shown that](suites.md#the-whole-run-on-patches-up-to-0202). |
 | U15 | A router refused a connection 12 ms after its restart had ended. | **No,** and none is needed. The two machines' clocks were 5 to 26 ms behind the recorder's. |
 
 ## What `make test` does not run

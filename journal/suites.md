@@ -42,7 +42,7 @@ most of their results with no sleeps from the earlier runs, and so from older bu
 
 Four jobs lost their actors with no sleeps, all by running out of memory, before guests had an OOM killer. `stress-ng --dev-shm` did so with
 sleeps too, and now passes. `test_multiprocessing_fork` and `test_multiprocessing_forkserver` now lose only their main process:
-`test_many_processes` starts 100 children, and each took about 20 MiB. Oddly, both passed with sleeps. We have not found out why.
+`test_many_processes` starts 100 children, and each took about 20 MiB. Oddly, both passed with sleeps. [They no longer do](#the-whole-run-on-patches-up-to-0202).
 
 `stress-ng --sockpair` crashed in a save in both of the earlier runs, the second with the first version of
 [the OOM killer](out-of-memory.md). `--resources` ran out of memory with no sleeps in both. None of patches 0080 to 0084 is meant to fix
@@ -129,3 +129,26 @@ Its server gave up waiting for its client to fill the connection. That limit is 
 
 With patches 0191 to 0193 as well, we ran CPython's `test_posix`, `socket` and `subprocess`, and stress-ng's `exec`, `open`, `spawn`, `tmpfs` and `vfork`.
 These 8 jobs slept 143 times, and lost no actor. All 909 tests that passed awake passed with sleeps.
+
+## The whole run on patches up to 0202
+
+2027-01-06. The whole of `make suites` ran for the first time since waiting actors came, on the sandbox build `aa3fb446e0b5`. It kept no earlier result.
+The rest of Torpor was that of commit 80900ed0. It ran with `-parallel 14`, at a load of 30 to 290 on 32 cores, and took 30 minutes.
+
+| jobs | sleeps | tests that pass awake | tests that pass awake and not with sleeps | actors lost awake | actors lost with sleeps |
+|---|---|---|---|---|---|
+| 769 | 7,342 | 40,334 | 0 | 0 | 0 |
+
+The nodes logged no error. With no sleeps, 54 jobs fail as a whole: 12 of CPython's, 36 stressors and 6 in bubblewrap. Only their passing tests are compared, and we did not look into most of them.
+One passed with sleeps: in `test_ssl` under bubblewrap, `test_preauth_data_to_tls_server` had got another error than it expects. It depends on when a reset arrives.
+
+**An earlier run that day had one difference.** It was on patches up to 0201, at a load of 150 to 570, and we ended it after 226 jobs to take in patch 0202.
+`test_epoll`'s `test_control_and_wait` failed with sleeps, because one `epoll_wait` took more than the 10 ms that it allows. We put that down to the load, and have not shown it.
+Reading that test led to a real difference, which it would meet only if a sleep came within one wait of 100 ms: [NEW-261](bugs/NEW-261.md).
+
+**The two modules that ran out of memory only when awake** (U14 in the audit's inventory) no longer differ. `test_multiprocessing_fork` and `test_multiprocessing_forkserver`
+each lost their main process to `SIGKILL` both ways, through 127 and 143 sleeps, and their actors lived. So this run shows no way past the limit after a wake.
+That is what [we had predicted](strict-again.md) if [SBX-1](bugs/SBX-1.md) was the cause: before its fix, a forked child copied 4 KiB at each write after a wake, and otherwise 2 MiB.
+
+A wake does make a guest somewhat smaller. Python with 30 forked children had 384 MiB before a save and after it, and 332 MiB after a wake, counting the pages still in the store.
+The likely reason is that a child copies up to 2 MiB at each first write, zeros and all, and pages of zeros are not stored. They count again when they are touched.
