@@ -52,12 +52,16 @@ func (d *daemon) startCatalog(ctx context.Context) error {
 	_, onBucket := d.single.(*store.S3)
 	w.StandsAlone = len(d.Registry) == 0
 	w.NeedsTenure = onBucket && w.StandsAlone
-	if err := d.beginCatalog(ctx, w); err != nil {
+	if err := d.untilChecked(ctx, w, w.Begin); err != nil {
 		return err
 	}
 	if err := d.claimStore(ctx, w.Catalog); err != nil {
 		return err
 	}
+	if err := d.checkSharedStore(ctx, w); err != nil {
+		return err
+	}
+	d.writer = w
 	d.background(func(ctx context.Context) {
 		if err := w.Run(ctx); err != nil {
 			d.registry.Disown(err)
@@ -78,11 +82,11 @@ func (d *daemon) startCatalog(ctx context.Context) error {
 	return nil
 }
 
-// beginCatalog waits for the store, since without it nobody can tell whether the registry is old.
-func (d *daemon) beginCatalog(ctx context.Context, w *catalog.Writer) error {
+// untilChecked repeats a check until it passes or fails for good. Without the store, nobody can tell whether the registry is old.
+func (d *daemon) untilChecked(ctx context.Context, w *catalog.Writer, check func(context.Context) error) error {
 	warned := time.Now()
 	for {
-		err := w.Begin(ctx)
+		err := check(ctx)
 		switch {
 		case err == nil, ctx.Err() != nil, w.IsFinal(err):
 			return err
@@ -100,7 +104,14 @@ func (d *daemon) recordStart(ctx context.Context) error {
 	err := d.registry.AwaitCatalog(ctx, 0, true)
 	if errors.Is(err, registry.ErrCatalogStuck) {
 		d.Log.Warn("this node starts, though the store's catalog is behind", "error", err)
+		if d.sharesStore() {
+			d.background(d.checkStoreLater)
+		}
 		return nil
 	}
-	return err
+	if err != nil || !d.sharesStore() {
+		return err
+	}
+	// Nodes that start together have no running node to go by, and only one of them has put this segment.
+	return d.checkStoreAgain(ctx, d.writer)
 }

@@ -26,6 +26,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/auth/vault"
+	"github.com/torpor-dev/torpor/internal/daemon/catalog"
 	"github.com/torpor-dev/torpor/internal/gateway/listener"
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/instance"
@@ -131,6 +132,10 @@ type daemon struct {
 	// machines returns the machines that store an actor's packs. It returns none for a folder or a bucket.
 	machines func(actor.UID) []string
 
+	writer *catalog.Writer
+	// inquiryWait is how long this node, as it starts, waits for another registry's writer to answer. A test raises it.
+	inquiryWait time.Duration
+
 	vault *vault.Vault
 	proxy *headerproxy.Proxy
 
@@ -162,6 +167,7 @@ func newDaemon(ctx context.Context, cfg Config) *daemon {
 	d.callGrace = callGrace
 	d.requestGrace = requestGrace
 	d.closeGrace = closeGrace
+	d.inquiryWait = catalog.InquiryWait
 	d.lifetime, d.end = context.WithCancel(context.WithoutCancel(ctx))
 	d.self = actor.Node{
 		Holder:    actor.Holder{Node: cfg.Name, Boot: rand.Uint64() | 1}, // A boot is never zero.

@@ -15,12 +15,14 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 )
 
-// checkBeforeDeleting checks the registry against the store's catalog. If the registry is old, the node stops.
+// checkBeforeDeleting checks the registry against the store's catalog. If either is old, the node stops.
 func (d *daemon) checkBeforeDeleting(ctx context.Context) error {
 	c := catalog.Catalog{Store: d.store.(store.ObjectStore), Key: d.packKey}
 	err := c.Check(store.SkipSilent(ctx), d.registry)
 	if errors.Is(err, catalog.ErrBehind) {
 		d.registry.Disown(fmt.Errorf("%w: run `torpor registry rebuild`, and start this node again", err))
+	} else if errors.Is(err, catalog.ErrStoreBehind) && d.sharesStore() {
+		d.registry.Disown(err) // This node may never be the catalog's writer, which would notice that by itself.
 	}
 	return err
 }

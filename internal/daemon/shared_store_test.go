@@ -13,6 +13,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/daemon/catalog"
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/nodetest"
+	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/registry/registrytest"
 	"github.com/torpor-dev/torpor/internal/registry/server"
 	"github.com/torpor-dev/torpor/internal/storage/datakey"
@@ -23,7 +24,7 @@ import (
 )
 
 // startJoined starts a node of a cluster on an empty folder. It runs no sandboxes, and stops when the test ends.
-func startJoined(t *testing.T, name, registry string, keys *trust.Keys, storeDir string) (*daemon, error) {
+func startJoined(t *testing.T, name, member string, keys *trust.Keys, storeDir string, adjust ...func(*daemon)) (*daemon, error) {
 	// The limit only turns a hang into a failure.
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
 	d := newDaemon(ctx, Config{
@@ -32,7 +33,7 @@ func startJoined(t *testing.T, name, registry string, keys *trust.Keys, storeDir
 		Keys:            keys,
 		Listen:          "127.0.0.1:0",
 		PeerListen:      "127.0.0.1:0",
-		Registry:        []string{registry},
+		Registry:        []string{member},
 		Store:           storeDir,
 		StandIn:         func(store.Store) node.Runtime { return new(nodetest.Runtime) },
 		Workers:         1,
@@ -41,6 +42,9 @@ func startJoined(t *testing.T, name, registry string, keys *trust.Keys, storeDir
 		Lease:           time.Minute,
 		Log:             slog.New(slog.DiscardHandler),
 	})
+	for _, change := range adjust {
+		change(d)
+	}
 	stop := sync.OnceFunc(func() {
 		cancel()
 		d.end()
@@ -54,16 +58,25 @@ func startJoined(t *testing.T, name, registry string, keys *trust.Keys, storeDir
 	return d, err
 }
 
+// copyWhileInUse copies a folder, and begins again if a file goes meanwhile.
+func copyWhileInUse(t *testing.T, dir string) string {
+	for {
+		copied := t.TempDir()
+		err := os.CopyFS(copied, os.DirFS(dir))
+		if !errors.Is(err, os.ErrNotExist) {
+			storetest.Must(t, err)
+			return copied
+		}
+	}
+}
+
 // NEW-300. The copy is level with the catalog, since the cluster is idle.
 func TestANodeRefusesACopyOfItsClustersStore(t *testing.T) {
-	if knownbug.Open(t, "NEW-300") {
-		return
-	}
 	etcd := registrytest.Start(t)
-	original, copied := t.TempDir(), t.TempDir()
+	original := t.TempDir()
 	_, err := startJoined(t, "one", etcd.Addr(), etcd.Keys, original)
 	storetest.Must(t, err)
-	storetest.Must(t, os.CopyFS(copied, os.DirFS(original)))
+	copied := copyWhileInUse(t, original)
 
 	if _, err := startJoined(t, "two", etcd.Addr(), etcd.Keys, copied); !errors.Is(err, catalog.ErrStoreBehind) {
 		t.Fatalf("the start on a copy of the store gave %v", err)
@@ -73,11 +86,22 @@ func TestANodeRefusesACopyOfItsClustersStore(t *testing.T) {
 	}
 }
 
+// NEW-300. Another node has become the writer on a copy, so the catalog goes on without this node's store.
+func TestANodeStopsWhenItsCollectorFindsTheStoreBehind(t *testing.T) {
+	etcd := registrytest.Start(t)
+	d, err := startJoined(t, "one", etcd.Addr(), etcd.Keys, t.TempDir())
+	storetest.Must(t, err)
+	elsewhere := registry.Mark{Reached: 1 << 30, Logged: 1 << 30, Claim: 1 << 20}
+	storetest.Must(t, d.registry.Catalog().RaiseMark(t.Context(), elsewhere))
+
+	_ = d.checkBeforeDeleting(t.Context())
+	if err := d.whyHalted(); !errors.Is(err, catalog.ErrStoreBehind) {
+		t.Errorf("the node has not stopped for its old store: %v", err)
+	}
+}
+
 // NEW-302. The copy of the registry is level with the catalog, since the cluster is idle.
 func TestACopyOfAClusterRefusesItsStore(t *testing.T) {
-	if knownbug.Open(t, "NEW-302") {
-		return
-	}
 	etcd := registrytest.StartApart(t)
 	shared, copied := t.TempDir(), t.TempDir()
 	original, err := startJoined(t, "one", etcd.Addr(), etcd.Keys, shared)
@@ -88,9 +112,13 @@ func TestACopyOfAClusterRefusesItsStore(t *testing.T) {
 	storetest.Must(t, err)
 	t.Cleanup(func() { _ = twin.Close() })
 
-	if _, err := startJoined(t, "one", twin.Addr(), etcd.Keys, shared); err == nil {
-		t.Error("a copy of the cluster has started beside the original")
+	patient := func(d *daemon) { d.inquiryWait = time.Hour } // The original may be slow to answer on a busy machine.
+	_, err = startJoined(t, "one", twin.Addr(), etcd.Keys, shared, patient)
+	if !errors.Is(err, catalog.ErrInUse) && !errors.Is(err, catalog.ErrBehind) {
+		t.Errorf("the start of a copy beside the original gave %v", err)
 	}
+	storetest.Must(t, original.registry.NoteStart(t.Context(), "another"))
+	storetest.Must(t, original.registry.AwaitCatalog(t.Context(), 0, false))
 }
 
 // NEW-301. The registry has been emptied, and only the new machines' store servers have enrolled in it.

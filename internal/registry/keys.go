@@ -19,7 +19,7 @@ const (
 	entryPrefix       = "e/"  // UID SEQ → a delivered request that no checkpoint holds yet
 	familyPrefix      = "f/"  // FAMILY → nothing; the family began in this registry, and since any rebuild
 	garbagePrefix     = "g/"  // UID REVISION → a note of garbage
-	joinedPrefix      = "j/"  // NAME → nothing; written when a node of that name joins or leaves
+	joinedPrefix      = "j/"  // NAME → nothing; written when a node of that name starts, joins or leaves
 	lostPrefix        = "l/"  // UID NUMBER → a page of the ranges of requests that crashes have undone
 	nodePrefix        = "n/"  // NAME 0 BOOT → a node, while it has a lease
 	floorKey          = "r"   // → the first fence since the latest rebuild

@@ -61,6 +61,12 @@ func (r *Registry) Join(ctx context.Context, n actor.Node, ttl time.Duration) (*
 	return s, nil
 }
 
+// NoteStart makes a lasting change that means nothing, so that the catalog gets a segment before the node joins.
+func (r *Registry) NoteStart(ctx context.Context, node string) error {
+	_, err := r.txn(ctx, &pb.TxnRequest{Success: do(put(joinedPrefix+node, nil))})
+	return err
+}
+
 // take takes a lease, by writing the node's key. Only the first take may displace another
 // boot, or a stalled process would push out its successor on waking.
 func (s *Session) take(ctx context.Context, displace bool) error {

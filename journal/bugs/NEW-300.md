@@ -13,12 +13,20 @@ but never looks for that segment in its own store. The collector's later checks 
 
 ## Fix
 
-It is open. A node could have a running node record its start, and look for that segment before it joins. It should also stop when a later check finds its store behind.
+Before a node of such a cluster joins, or may write the catalog, it makes a lasting change and waits for a running node to put that in the catalog.
+It then checks again, and a copy lacks that segment. If no other node has a lease, its own store becomes the cluster's, and the other is refused from then on.
+It checks once more after it has recorded its start, which settles nodes that start together. A node also stops if its collector finds the store behind.
+
+A node still starts while the store refuses puts, since it may be needed to delete actors. It is then checked as soon as the catalog moves again, while it already serves.
+By the code, a write that is confirmed during that one check could still be only in the copy. No test has tried that.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./internal/daemon -run TestANodeRefusesACopyOfItsClustersStore
+The first test failed before the fix. The tester's script now ends with the node refused.
+
+    go test ./internal/daemon -run 'TestANodeRefusesACopyOfItsClustersStore|TestANodeStopsWhenItsCollectorFindsTheStoreBehind'
 
 ## Cost
 
-None so far.
+On a folder or a bucket, each start of a cluster's node takes one more segment and two more checks. If all the other nodes are dead or frozen,
+it waits for their leases to end, and for 30 s at most. Store servers and lone nodes are not affected.

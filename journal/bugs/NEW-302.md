@@ -12,12 +12,21 @@ The two writers' segments do not collide, because the idle original has used up 
 
 ## Fix
 
-It is open. A node that finds no other node of its cluster running could make the inquiry that a rebuild makes.
+A node that finds no other node of its cluster running makes the inquiry that a rebuild makes. The original's writer answers with a segment
+that the copy's registry never claimed, and the copy is refused. The inquiry is left out after an orderly stop of every node, since an original that had started again would have put a segment.
+
+An original that is frozen cannot answer, and the copy then starts. With every process of the original frozen, on a real cluster, the original stopped
+as soon as it was thawed, because it had lost touch with its registry and checked again. Nothing was lost.
+
+A cluster takes no tenure, as a lone node on a bucket does. So by the code, an original that keeps its registry, but cannot reach the store for the 3 s of the inquiry, is still not found out in time.
+No test has tried that.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./internal/daemon -run TestACopyOfAClusterRefusesItsStore
+The test failed before the fix. The tester's script now ends with the copy refused.
+
+    go test ./internal/daemon -run TestACopyOfAClusterRefusesItsStore
 
 ## Cost
 
-None so far.
+On a folder or a bucket, the first nodes to start after a crash of the whole cluster take 3 s longer.

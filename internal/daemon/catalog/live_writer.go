@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/storage/store"
@@ -33,7 +34,7 @@ func (c Catalog) RefuseLiveWriter(ctx context.Context, state registry.CatalogSta
 	case err != nil:
 		return ctx.Err() // A node starts even if the store refuses puts. It confirms nothing until it has a tenure.
 	}
-	if err := wait.Sleep(ctx, inquiryWait); err != nil {
+	if err := wait.Sleep(ctx, InquiryWait); err != nil {
 		return err
 	}
 	if err := asking.checkUnchanged(ctx, end, ErrInUse); err != nil {
@@ -47,4 +48,32 @@ func (c Catalog) RefuseLiveWriter(ctx context.Context, state registry.CatalogSta
 		return ErrInUse
 	}
 	return store.DeleteObject(ctx, c.Store, inquiry(state.Generation))
+}
+
+// RefuseForeignWriter returns ErrInUse if the writer of another registry answers an inquiry within patience. It is for a node
+// of a cluster. Other nodes of that cluster may answer too, so it is a check that tells whose answer the store has.
+//
+// Preconditions: Begin has succeeded, and Run has not been called.
+func (w *Writer) RefuseForeignWriter(ctx context.Context, patience time.Duration) error {
+	// The inquiry is empty and replaces none, since the nodes of a cluster may all make it at once.
+	asking := inquiry(w.generation)
+	if _, err := store.ReadObject(ctx, w.Store, asking, nil); err != nil {
+		if store.PutObject(ctx, w.Store, asking, nil) != nil {
+			return ctx.Err() // A node starts even if the store refuses puts.
+		}
+	}
+	for waited := time.Duration(0); waited < patience; waited += inquiryEvery {
+		if err := wait.Sleep(ctx, inquiryEvery); err != nil {
+			return err
+		}
+		err := w.Check(ctx, w.Registry)
+		if errors.Is(err, ErrBehind) {
+			return ErrInUse
+		}
+		if err != nil {
+			return err
+		}
+	}
+	_ = store.DeleteObject(ctx, w.Store, asking) // If this fails, the next writer answers it.
+	return nil
 }

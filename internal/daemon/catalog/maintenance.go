@@ -23,9 +23,9 @@ const (
 	// maintainRetry keeps a large snapshot from being read again and again for a store that refuses it.
 	maintainRetry = 10 * time.Second
 
-	// A process that is about to rebuild waits inquiryWait for a writer's answer. The writer looks at each inquiryEvery.
+	// A process that is about to rebuild waits InquiryWait for a writer's answer. The writer looks at each inquiryEvery.
 	inquiryEvery = time.Second
-	inquiryWait  = 3 * inquiryEvery
+	InquiryWait  = 3 * inquiryEvery
 )
 
 // maintenance is what the writer knows of the catalog's size and health.

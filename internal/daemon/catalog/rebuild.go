@@ -35,7 +35,7 @@ type Rebuild struct {
 
 	// Tests lower these. Zero means the constant of the same name.
 	partBytes   int
-	inquiryWait time.Duration
+	InquiryWait time.Duration
 	serverWait  time.Duration
 }
 
@@ -137,7 +137,7 @@ func (b Rebuild) Run(ctx context.Context) (report Report, err error) {
 	if err := b.inquire(ctx, found.Generation, nil); err != nil {
 		return Report{}, err
 	}
-	wait.Sleep(ctx, cmp.Or(b.inquiryWait, inquiryWait))
+	wait.Sleep(ctx, cmp.Or(b.InquiryWait, InquiryWait))
 	if err := b.checkUnchanged(ctx, end, ErrInUse); err != nil {
 		return Report{}, err
 	}

@@ -34,7 +34,7 @@ func (r *rig) rebuilder() Rebuild {
 	reg, err := registry.ConnectToRebuild(r.ctx, []string{r.server.Addr()}, r.server.Keys)
 	Must(r, err)
 	r.Cleanup(func() { reg.Close() })
-	return Rebuild{Catalog: r.Catalog, Registry: reg, Log: quiet, partBytes: 700, inquiryWait: time.Nanosecond}
+	return Rebuild{Catalog: r.Catalog, Registry: reg, Log: quiet, partBytes: 700, InquiryWait: time.Nanosecond}
 }
 
 // actors reconnects, and returns all the records.
