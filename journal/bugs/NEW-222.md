@@ -11,7 +11,7 @@ gVisor loads a program outside of the system call's invocation, where nothing wa
 
 ## Fix
 
-With patch 0200, a read moves its bytes after each 16 requests, and after a stop it goes on from there, as a write does.
+With patch 0200, a read moves its bytes after each 16 requests, and after a stop it goes on from there. [NEW-265](NEW-265.md) changed how it does so.
 To keep all of its answers would have put them in the saved heap, where they cost five times their size.
 
 An `execve` that a stop cuts short keeps the files that it has opened, and all of its requests, and then loads again.

@@ -86,6 +86,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-260](NEW-260.md): Dozens of threads that leak at once can outrun a sentry that gets no processor.
 - [NEW-261](NEW-261.md): A wake makes an edge-triggered epoll report its ready descriptors again.
 - [NEW-262](NEW-262.md): A sandbox outlived its node if its guest opened a file just then.
+- [NEW-265](NEW-265.md): A save cut a long read on a FUSE server short, or left a gap in it.
 - [NEW-20](NEW-20.md): A guest whose server died between two requests was saved just before it exited.
 - [NEW-21](NEW-21.md): Actors under holds can fill a node with their sandboxes, and keep wakes out until the holds end.
 - [NEW-40](NEW-40.md): An idle registry passed the check after a copy of it had worked, and its actors could not be woken.
