@@ -12,7 +12,7 @@ The whole call ran under the 15 s of the claim on the actor's timers, and the cl
 ## Fix
 
 The timer is ended, and the claim given up, as soon as the answer begins. The rest of the answer may take as long as that of any request.
-If the header itself takes over 15 s, the call is still given up and made again, and a long body after such a header is still cut.
+A long body was still cut if its header took over 15 s, until [NEW-235](NEW-235.md).
 
 ## Test
 

@@ -255,3 +255,5 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-312](NEW-312.md): The command line said nothing of a rollback that undid the end of a long command.
 - [NEW-290](NEW-290.md): A stream whose reader was behind woke its sandbox after the pause.
 - [NEW-291](NEW-291.md): A download that began during an upload could succeed with the first part of the file.
+- [NEW-235](NEW-235.md): A timer's job was still cut if its answer began after 15 s.
+- [NEW-236](NEW-236.md): A guest could pile up open calls of its timers without limit.

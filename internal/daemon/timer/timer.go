@@ -28,7 +28,7 @@ const (
 	pollEvery = 250 * time.Millisecond
 	// requestWait is how long a timer's request may be held before it is delivered.
 	requestWait = 10 * time.Second
-	// claimFor is how long a firing may take. After that it is tried again, by whichever node has its share then.
+	// claimFor is how long a firing may take to get an answer. After that it is tried again, by whichever node has its share then.
 	claimFor = 15 * time.Second
 	// maxFiring is how many timers a node fires at once. It bounds the load when a million are set for midnight.
 	// A timer that waits only for its own guest does not count.
@@ -59,12 +59,15 @@ type Config struct {
 	waking chan struct{}
 	// bringingBack is the same for actors that sleep in the middle of a hold.
 	bringingBack chan struct{}
+	// open counts the calls in progress. Run makes it too.
+	open *openCalls
 }
 
 // Run works until ctx ends.
 func Run(ctx context.Context, c Config) {
 	c.waking = make(chan struct{}, maxWaking)
 	c.bringingBack = make(chan struct{}, maxWaking)
+	c.open = new(openCalls)
 	var counting sync.WaitGroup
 	counting.Go(func() { c.keepClock(ctx) })
 	defer counting.Wait()
@@ -149,23 +152,26 @@ func (c Config) fire(running context.Context, d registry.Due) error {
 		return c.wake(ctx, d, t)
 	}
 
-	// The claim's time bounds only the wait for an answer to begin. That ends the timer, and the rest of it may take as long as any.
-	calling, hangUp := context.WithCancel(running)
-	defer hangUp()
-	keepCalling := context.AfterFunc(ctx, hangUp)
+	if t.Do == actor.DoCall {
+		if !c.open.add(d.UID) {
+			return c.Registry.Timers().Postpone(ctx, d, t, time.Now().Add(crowdedDelay))
+		}
+		defer c.open.remove(d.UID)
+		// A call outlasts its claim, since the guest may take as long as over any request. A firing meanwhile only repeats its id.
+		ctx = running
+	}
 	var answered bool
 	var recordErr error
 	onAnswer := func() {
-		keepCalling()
 		answered = true
 		c.Fired(t)
 		recording, cancel := withRecordTimeout(running)
 		defer cancel()
 		recordErr = c.Registry.Timers().Fired(recording, d, t)
 	}
-	err = c.send(calling, d, t, onAnswer)
+	err = c.send(ctx, d, t, onAnswer)
 	if !answered && actor.CodeOf(err) == actor.Interrupted { // A repeat of the request finds out whether it was undone.
-		err = c.send(calling, d, t, onAnswer)
+		err = c.send(ctx, d, t, onAnswer)
 	}
 	if !answered && actor.CodeOf(err) == actor.AlreadyRan {
 		onAnswer()

@@ -1,0 +1,24 @@
+# NEW-235. A timer's job was still cut if its answer began after 15 s
+
+## How it showed
+
+The reviewer of [NEW-288](NEW-288.md) showed it on a real cluster, with no fault. A guest worked for 18 s on a timer's call, sent its header, and needed 35 s more.
+The node hung up a second after the header, removed the timer, and put the actor to sleep with its job half done. That happened 2 times of 2, and not when the header came after 5 s.
+It breaks promises 106, 107 and 122.
+
+## Cause
+
+The node that fired the timer left the call when its claim ran out, unless the answer had begun. The actor's node then read the answer only as it does for a client that has gone.
+
+## Fix
+
+A call outlasts its claim. The router already bounds the wait until a request is delivered, and the template's `--max-busy` bounds the rest.
+A firing after the claim has run out only repeats the id, as it did before. A timer's pause keeps the claim's deadline.
+
+## Test
+
+    go test ./internal/daemon/timer -run TestATimersAnswerMayBeginAfterItsClaim
+
+## Cost
+
+A slow call keeps its stream between two nodes open. The node that fires a timer is still its client, so a job is cut if that node stops or dies in the middle of the answer.
