@@ -412,3 +412,20 @@ The machine's load was between 60 and 370. Eight runs passed, and we stopped the
 
 With so few in a run, some runs will have none, and `ladder` will fail again. The scenario leaves this wake to chance, as it once did its fault.
 A replacement needs a load that brings such wakes about reliably, and a second reader. We changed neither the test nor the product.
+
+## The suite starved its own guests
+
+At 5788aed, on a machine of 32 cores that ran nothing else, the system tests kept the load near 400 for a quarter of an hour, and four of them failed.
+
+| test | what it saw |
+|---|---|
+| `TestScenarios/ladder` and `crash-in-move` | Requests had no answer after 55 s. In `crash-in-move` the first such requests came before any fault, and the routers went on refusing others on time. |
+| `TestTheWorkspaceBenchmarkRuns` | It was not done after 4 minutes. |
+| `TestASmallMachine` | It took 359 s, against 13 s alone. A guest that was meant to outgrow its machine grew so slowly that it survived. |
+
+A cluster's servers count as 100 threads, and its guests together as one ([starvation](starvation.md)). That is right for one cluster on a machine.
+But the suite ran eight packages at once, each with up to ten clusters, and every cluster's servers went ahead of every cluster's guests.
+The suite has grown in this round until the servers alone could fill the machine, and a guest then got next to no processor time.
+
+So the scenarios now run as a step of their own, eight at once as before, and the other system tests run four packages at once.
+No test's limits, timing, workload or seed has changed, and each still runs beside many other clusters.

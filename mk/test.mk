@@ -1,5 +1,5 @@
 # `make test` sets up, builds, lints and runs every test. It needs root.
-.PHONY: test test-steps test-unit test-tools test-race test-long test-system test-apart test-known-bugs test-strict iproute2
+.PHONY: test test-steps test-unit test-tools test-race test-long test-faults test-system test-apart test-known-bugs test-strict iproute2
 
 # A file in mk/ whose tests need a tool adds it with `test-tools: its-target`.
 test-tools:
@@ -13,9 +13,11 @@ iproute2:
 CORES := $(shell nproc)
 # Timeouts only catch a hang.
 TEST_TIMEOUT ?= $(shell [ $(CORES) -ge 16 ] && echo 25m || echo 90m)
-# A test with real sandboxes keeps a few cores busy.
 TEST_PACKAGES_AT_ONCE ?= $(shell echo $$(( ($(CORES) + 3) / 4 )))
-# It also takes a few GB of disk.
+# A package with real sandboxes runs several clusters at once. Every cluster's servers go ahead of every cluster's guests, so
+# guests get no processor for a minute at a time if the servers alone can fill the machine: see journal/steady-tests.md.
+SYSTEM_PACKAGES_AT_ONCE ?= $(shell echo $$(( ($(CORES) + 7) / 8 )))
+# A test with real sandboxes keeps a few cores busy, and takes a few GB of disk.
 TESTS_AT_ONCE ?= $(shell echo $$(( $(CORES) < 8 ? 2 : $(CORES) > 32 ? 10 : $(CORES) / 3 )))
 # This runs a command, and then names the tests that this machine could not run.
 REPORT_SKIPS := test/skip/report.sh
@@ -51,7 +53,7 @@ test: build rootfs test-tools
 
 test-steps:
 	@$(MAKE) --no-print-directory --keep-going --jobs=$(shell [ $(CORES) -ge 16 ] && echo 4 || echo 1) lint test-race test-long workspace-rootfs
-	@$(MAKE) --no-print-directory --keep-going --jobs=1 test-system test-apart test-known-bugs
+	@$(MAKE) --no-print-directory --keep-going --jobs=1 test-faults test-system test-apart test-known-bugs
 	@# The database changes without us, so a finding is shown here, and fails only `make vulncheck`.
 	@$(MAKE) --no-print-directory vulncheck || echo "The tests have passed, but see what vulncheck says above." >&2
 
@@ -67,23 +69,29 @@ NOT_UNIT_TESTS := $(NOT_UNIT_TESTS)|TestAGracefulCloseAnswersAllWhoGotIn|TestAnI
 test-unit:
 	@$(REPORT_SKIPS) go test -skip '$(call any,$(NOT_UNIT_TESTS) $(LONG_TESTS) $(KNOWN_BUG_TESTS))' $$(go list ./... | grep -Ev '$(NOT_UNIT_PACKAGES)')
 
+# `go test` starts packages in the order given, and runs a package that is named twice only once. In the order of their
+# names, these would wait for a dozen others, and then run on alone at the end.
+SLOWEST_RACE_PACKAGES := $(addprefix ./internal/,router registry/server storage/checkpoint daemon/catalog)
+SLOWEST_PACKAGES := ./test ./internal/sandbox/gvisor ./internal/sandbox/volume ./test/files
+
 # -p also limits the compiler, so each of these compiles first, on every core.
 test-race:
 	@export CGO_ENABLED=1; packages=$$(go list ./... | grep -Ev '$(SYSTEM_PACKAGES)') && \
 	go list -race -test -export $$packages >/dev/null && \
-	$(REPORT_SKIPS) go test -race $(TEST_FLAGS) -skip '$(LONG_TESTS)|$(call any,$(KNOWN_BUG_TESTS))' $$packages
+	$(REPORT_SKIPS) go test -race $(TEST_FLAGS) -skip '$(LONG_TESTS)|$(call any,$(KNOWN_BUG_TESTS))' $(SLOWEST_RACE_PACKAGES) $$packages
 
 test-long:
 	@go test $(TEST_FLAGS) -run '$(LONG_TESTS)' $(LONG_PACKAGES)
 
-# `go test` starts packages in the order given, and runs a package that is named twice only once. In the order of their
-# names, these would wait for a dozen others, and then run on alone at the end.
-SLOWEST_PACKAGES := ./test ./test/faults ./test/e2b ./test/files
+# The scenarios fill the machine by themselves, with a cluster of four nodes for every four cores.
+test-faults:
+	@$(REPORT_SKIPS) go test $(TEST_FLAGS) -skip '$(call any,$(KNOWN_BUG_TESTS))' ./test/faults
 
 test-system:
-	@packages=$$(go list ./... | grep -E '$(SYSTEM_PACKAGES)') && \
+	@packages=$$(go list ./... | grep -E '$(SYSTEM_PACKAGES)' | grep -v '/test/faults$$') && \
 	go list -test -export $$packages >/dev/null && \
-	$(REPORT_SKIPS) go test $(TEST_FLAGS) -skip '$(call any,$(APART_TESTS) $(KNOWN_BUG_TESTS))' $(SLOWEST_PACKAGES) $$packages
+	$(REPORT_SKIPS) go test $(TEST_FLAGS) -p=$(SYSTEM_PACKAGES_AT_ONCE) \
+		-skip '$(call any,$(APART_TESTS) $(KNOWN_BUG_TESTS))' $(SLOWEST_PACKAGES) $$packages
 
 test-apart:
 	@go test $(TEST_FLAGS) -parallel=$(shell echo $$(( ($(TESTS_AT_ONCE) + 1) / 2 ))) \
