@@ -18,6 +18,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
 	"github.com/torpor-dev/torpor/internal/registry/logmark"
 	"github.com/torpor-dev/torpor/internal/support/wait"
+	"github.com/torpor-dev/torpor/internal/telemetry/timeline"
 )
 
 // ErrWentBack means that the registry has forgotten what it once told this client.
@@ -147,7 +148,7 @@ func (r *Registry) countRollback(ctx context.Context, id actor.ID) error {
 		if err != nil {
 			return err
 		}
-		_, _, err = r.Apply(ctx, ownership.CountRollback(rec))
+		_, _, err = r.Apply(ctx, timeline.Forgotten(rec, ownership.CountRollback(rec), time.Now()))
 		if !errors.Is(err, actor.ErrFenced) {
 			return err
 		}

@@ -257,3 +257,4 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-291](NEW-291.md): A download that began during an upload could succeed with the first part of the file.
 - [NEW-235](NEW-235.md): A timer's job was still cut if its answer began after 15 s.
 - [NEW-236](NEW-236.md): A guest could pile up open calls of its timers without limit.
+- [NEW-380](NEW-380.md): A rollback for writes that the registry had forgotten was not in the timeline.

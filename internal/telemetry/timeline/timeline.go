@@ -158,6 +158,25 @@ func Rebuilt(before, after actor.Record, now time.Time) actor.Record {
 	return after
 }
 
+// Forgotten notes the rollback of an ownership.CountRollback that follows before. The latest entry takes it, though it may have ended.
+func Forgotten(before actor.Record, s ownership.Step, now time.Time) ownership.Step {
+	if before.Held() {
+		before.Unsaved = true
+		return Abandoned(before, s, unknown, "", now)
+	}
+	l := decode(before.Timeline)
+	if len(l.entries) == 0 {
+		return s
+	}
+	last := &l.entries[len(l.entries)-1]
+	last.rolledBack = true
+	if last.end == Slept {
+		last.end = unknown // The actor may have gone on from there. This also keeps the entry from being merged.
+	}
+	s.Record.Timeline = l.encode()
+	return s
+}
+
 // current returns the entry that has not ended, or nil.
 func (l *log) current() *entry {
 	if n := len(l.entries); n > 0 && l.entries[n-1].end == open {
