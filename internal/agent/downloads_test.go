@@ -91,11 +91,8 @@ func (r signalingReader) Read([]byte) (int, error) {
 	return 0, io.EOF
 }
 
-func TestADownloadThatBeginsDuringAnUploadGetsAllOfIt(t *testing.T) {
-	half := strings.Repeat("a", 2*protocol.KeptAbove+64<<10)
-	a := New("", "")
-	a.uploads.folder = t.TempDir()
-	target := "/files?username=root&path=" + filepath.Join(t.TempDir(), "file")
+// awaitTransfers returns once so many transfers are using a file, or waiting for it.
+func awaitTransfers(a *Agent, want int) {
 	users := func() (n int) {
 		a.transfers.mu.Lock()
 		defer a.transfers.mu.Unlock()
@@ -104,15 +101,23 @@ func TestADownloadThatBeginsDuringAnUploadGetsAllOfIt(t *testing.T) {
 		}
 		return n
 	}
+	for users() < want {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func TestADownloadThatBeginsDuringAnUploadGetsAllOfIt(t *testing.T) {
+	half := strings.Repeat("a", 2*protocol.KeptAbove+64<<10)
+	a := New("", "")
+	a.uploads.folder = t.TempDir()
+	target := "/files?username=root&path=" + filepath.Join(t.TempDir(), "file")
 	answer := httptest.NewRecorder()
 	var downloading sync.WaitGroup
 	beginDownload := func() {
 		req := httptest.NewRequest(http.MethodGet, target, nil)
 		req.Header.Set(protocol.HeaderDownload, "name")
 		downloading.Go(func() { a.ServeHTTP(answer, req) })
-		for users() < 2 {
-			time.Sleep(time.Millisecond)
-		}
+		awaitTransfers(a, 2)
 	}
 	body := io.MultiReader(strings.NewReader(half), signalingReader{beginDownload}, strings.NewReader(half))
 	a.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, target, body))
@@ -120,5 +125,27 @@ func TestADownloadThatBeginsDuringAnUploadGetsAllOfIt(t *testing.T) {
 	a.downloads.forget("name")
 	if answer.Body.Len() != 2*len(half) {
 		t.Errorf("the download has the status %d, and %d of %d bytes", answer.Code, answer.Body.Len(), 2*len(half))
+	}
+}
+
+// NEW-381. The second upload opens the file when the first has written half of it, and waits for the rest.
+func TestAnUploadThatWaitsForAnotherKeepsNoneOfItsBytes(t *testing.T) {
+	half := strings.Repeat("a", 64<<10)
+	want := strings.Repeat("b", len(half)+1)
+	a := New("", "")
+	a.uploads.folder = t.TempDir()
+	path := filepath.Join(t.TempDir(), "file")
+	upload := func(body io.Reader) {
+		a.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/files?username=root&path="+path, body))
+	}
+	var second sync.WaitGroup
+	beginSecond := func() {
+		second.Go(func() { upload(strings.NewReader(want)) })
+		awaitTransfers(a, 2)
+	}
+	upload(io.MultiReader(strings.NewReader(half), signalingReader{beginSecond}, strings.NewReader(half)))
+	second.Wait()
+	if got, err := os.ReadFile(path); string(got) != want {
+		t.Errorf("the file has %d bytes, and the last upload had %d (%v)", len(got), len(want), err)
 	}
 }

@@ -105,7 +105,7 @@ func (u *upload) saveWhole(path string, body io.Reader) error {
 	if head.Len() < len(chunk)-bytes.MinRead {
 		return u.replace(path, func(target *os.File, info fs.FileInfo) error {
 			return u.transfers.overwrite(info, func() error {
-				return overwrite(target, info.Size(), bytes.NewReader(head.Bytes()), int64(head.Len()))
+				return overwrite(target, bytes.NewReader(head.Bytes()), int64(head.Len()))
 			})
 		})
 	}
@@ -190,7 +190,7 @@ func (u *upload) putInPlace(path string, gathered *os.File) error {
 				return err
 			}
 		}
-		return u.transfers.overwrite(info, func() error { return overwrite(target, info.Size(), gathered, size) })
+		return u.transfers.overwrite(info, func() error { return overwrite(target, gathered, size) })
 	})
 }
 
@@ -216,9 +216,14 @@ func renameOver(f *os.File, path string, info fs.FileInfo) error {
 	return os.Rename(f.Name(), path)
 }
 
-// overwrite replaces the contents of a file of oldSize bytes. What needs new room is written first, so a full disk leaves
-// the file as it was.
-func overwrite(target *os.File, oldSize int64, content io.ReaderAt, size int64) error {
+// overwrite replaces the contents of a file. What needs new room is written first, so a full disk leaves the file as it was.
+func overwrite(target *os.File, content io.ReaderAt, size int64) error {
+	// The length is taken only now, since this upload may have waited for another.
+	info, err := target.Stat()
+	if err != nil {
+		return err
+	}
+	oldSize := info.Size()
 	if size > oldSize {
 		if err := copyAt(target, oldSize, io.NewSectionReader(content, oldSize, size-oldSize)); err != nil {
 			_ = target.Truncate(oldSize)

@@ -258,3 +258,4 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-235](NEW-235.md): A timer's job was still cut if its answer began after 15 s.
 - [NEW-236](NEW-236.md): A guest could pile up open calls of its timers without limit.
 - [NEW-380](NEW-380.md): A rollback for writes that the registry had forgotten was not in the timeline.
+- [NEW-381](NEW-381.md): An upload that waited for another could keep the end of the other's bytes.
