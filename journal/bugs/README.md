@@ -259,3 +259,4 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-236](NEW-236.md): A guest could pile up open calls of its timers without limit.
 - [NEW-380](NEW-380.md): A rollback for writes that the registry had forgotten was not in the timeline.
 - [NEW-381](NEW-381.md): An upload that waited for another could keep the end of the other's bytes.
+- [NEW-382](NEW-382.md): A stream could wake a paused sandbox after a pause whose client had hung up.

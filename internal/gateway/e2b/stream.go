@@ -59,7 +59,7 @@ type stream struct {
 	releaseAsked bool        // The last frame has asked for a release.
 	sending      atomic.Bool // Messages are being written to the client.
 
-	pauseWaitsUntil atomic.Pointer[time.Time] // A pause on this router saves the sandbox then, or once the stream has ended.
+	pausing atomic.Pointer[context.Context] // It lasts while a pause on this router waits for the stream to end.
 }
 
 // stream serves a call whose answer is a stream. first is the request that begins it.
@@ -287,13 +287,15 @@ func (s *stream) release(ctx context.Context) {
 		return
 	}
 	// A paused E2B sandbox must not be woken. But a pause on this router waits a little for the release before it saves.
-	until := s.pauseWaitsUntil.Load()
-	if until == nil || time.Until(*until) <= 0 {
+	pausing := s.pausing.Load()
+	if pausing == nil || (*pausing).Err() != nil {
 		s.releaseName(ctx, s.name)
 		return
 	}
-	ctx, cancel := context.WithDeadline(context.WithoutCancel(ctx), *until)
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
+	stop := context.AfterFunc(*pausing, cancel)
+	defer stop()
 	s.tellAgent(ctx, "Release", s.name, true)
 }
 
@@ -349,11 +351,10 @@ func (s *streams) add(st *stream) (remove func()) {
 func (s *streams) end(ctx context.Context, uid actor.UID, why error) {
 	ctx, cancel := withStepTimeout(ctx)
 	defer cancel()
-	until, _ := ctx.Deadline()
 	var ending []chan struct{}
 	s.mu.Lock()
 	for st := range s.open[uid] {
-		st.pauseWaitsUntil.Store(&until)
+		st.pausing.Store(&ctx)
 		st.cancel(why)
 		ending = append(ending, st.done)
 	}

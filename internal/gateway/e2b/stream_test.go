@@ -136,7 +136,12 @@ func (c lateClient) Write(p []byte) (int, error) {
 }
 
 func TestAStreamIsReleasedOnlyWhileThePauseWaitsForIt(t *testing.T) {
-	for patience, want := range map[time.Duration]bool{0: false, time.Hour: true} {
+	const waits, hasRunOut, hasHungUp = "waits", "has run out of time", "has lost its client"
+	for _, pauseState := range []string{waits, hasRunOut, hasHungUp} {
+		patience := time.Hour
+		if pauseState == hasRunOut {
+			patience = 0
+		}
 		ctx := context.WithValue(t.Context(), waitKey{}, time.Minute)
 		var released atomic.Bool
 		call := callTo(t, commandNode{last: protocol.Last{Release: true}, onCall: func(string) { released.Store(true) }})
@@ -159,17 +164,18 @@ func TestAStreamIsReleasedOnlyWhileThePauseWaitsForIt(t *testing.T) {
 				}
 			}
 			call.streams.mu.Unlock()
-			pausing.Go(func() {
-				waiting, cancel := context.WithTimeout(ctx, patience)
-				defer cancel()
-				call.streams.end(waiting, ws.UID, pausedError(ws))
-			})
+			waiting, hangUp := context.WithTimeout(ctx, patience)
+			t.Cleanup(hangUp)
+			pausing.Go(func() { call.streams.end(waiting, ws.UID, pausedError(ws)) })
 			<-told
+			if pauseState == hasHungUp {
+				hangUp()
+			}
 		}
 		_ = call.stream(ctx, &clientResponse{w: lateClient{httptest.NewRecorder(), pause}}, startRequest())
 		pausing.Wait()
-		if released.Load() != want {
-			t.Errorf("the pause would wait for %v, and the paused sandbox got a request: %v", patience, released.Load())
+		if released.Load() != (pauseState == waits) {
+			t.Errorf("the pause %s, and the paused sandbox got a request: %v", pauseState, released.Load())
 		}
 	}
 }
