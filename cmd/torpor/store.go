@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"os/exec"
 	"os/signal"
 	"path/filepath"
 	"syscall"
@@ -52,6 +53,11 @@ func storeCommand() *cobra.Command {
 		if *enrols {
 			if err := enroll.Store(cmd.Context(), server, role.dir, address.join, role.keys, log); err != nil {
 				return unlessStopped(cmd, err)
+			}
+			announcer := exec.Command("/proc/self/exe", "store", "announce")
+			announcer.Args[0] = "torpor"
+			if err := enroll.StartAnnouncer(announcer, server, address.join, role.keys); err != nil {
+				return fmt.Errorf("start the server's announcer: %w", err)
 			}
 		}
 		if err := role.lock.KeepAcrossExec(); err != nil {

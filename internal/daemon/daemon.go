@@ -135,6 +135,8 @@ type daemon struct {
 	writer *catalog.Writer
 	// inquiryWait is how long this node, as it starts, waits for another registry's writer to answer. A test raises it.
 	inquiryWait time.Duration
+	// announceWait is the constant of that name. A test raises it.
+	announceWait time.Duration
 
 	vault *vault.Vault
 	proxy *headerproxy.Proxy
@@ -168,6 +170,7 @@ func newDaemon(ctx context.Context, cfg Config) *daemon {
 	d.requestGrace = requestGrace
 	d.closeGrace = closeGrace
 	d.inquiryWait = catalog.InquiryWait
+	d.announceWait = announceWait
 	d.lifetime, d.end = context.WithCancel(context.WithoutCancel(ctx))
 	d.self = actor.Node{
 		Holder:    actor.Holder{Node: cfg.Name, Boot: rand.Uint64() | 1}, // A boot is never zero.

@@ -19,8 +19,8 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/datakey"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/roster"
+	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // startJoined starts a node of a cluster on an empty folder. It runs no sandboxes, and stops when the test ends.
@@ -123,9 +123,6 @@ func TestACopyOfAClusterRefusesItsStore(t *testing.T) {
 
 // NEW-301. The registry has been emptied, and only the new machines' store servers have enrolled in it.
 func TestNoClusterIsFoundedOnARegistryThatWaitsForItsRebuild(t *testing.T) {
-	if knownbug.Open(t, "NEW-301") {
-		return
-	}
 	c := storetest.NewCluster(t, 6)
 	kept, replaced := c.List()[:3], c.List()[3:]
 	st := roster.Open(c.Keys, kept, storetest.Log(t))
@@ -140,7 +137,20 @@ func TestNoClusterIsFoundedOnARegistryThatWaitsForItsRebuild(t *testing.T) {
 	for _, s := range replaced {
 		storetest.Must(t, emptied.PutStore(t.Context(), s))
 	}
-	if _, err := startJoined(t, "new", member.Addr(), c.Keys, ""); err == nil {
-		t.Error("a node has founded a second cluster under the first one's secret")
+	// `torpor store` runs these.
+	var announcers sync.WaitGroup
+	t.Cleanup(announcers.Wait)
+	for _, s := range c.Servers {
+		holdsData := func() bool { return seaweed.HoldsData(s.Config.Dir) }
+		announcers.Go(func() { _ = registry.KeepAnnouncing(t.Context(), []string{member.Addr()}, c.Keys, s.StoreServer, holdsData) })
+	}
+	patient := func(d *daemon) { d.announceWait = time.Minute } // The announcers may be slow on a busy machine.
+	if _, err := startJoined(t, "new", member.Addr(), c.Keys, "", patient); !errors.Is(err, datakey.ErrNone) {
+		t.Errorf("a node has founded a second cluster under the first one's secret, or failed otherwise: %v", err)
+	}
+	for _, s := range c.Servers[3:] {
+		if seaweed.HoldsData(s.Config.Dir) {
+			t.Errorf("the node has put something on %s", s.Name)
+		}
 	}
 }

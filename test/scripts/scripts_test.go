@@ -191,3 +191,11 @@ func TestAnswersThatAreBrokenOffDelayNoSave(t *testing.T) {
 	}
 	run(t, "deployed_broken_answers.py")
 }
+
+func TestNewMachinesFoundNoSecondCluster(t *testing.T) {
+	run(t, "deployed_second_cluster.py", "prevented")
+}
+
+func TestASecondClusterDoesNotHarmTheFirst(t *testing.T) {
+	run(t, "deployed_second_cluster.py", "founded")
+}

@@ -1,4 +1,5 @@
 // Package enroll lists a store server in the registry, when the server first starts or its address changes.
+// It also keeps a registry that has been emptied from overlooking the server.
 package enroll
 
 import (

@@ -69,6 +69,9 @@ func New(secret string) (*Keys, error) {
 	return k, nil
 }
 
+// Secret returns the join secret, for a process that must hand it to its child.
+func (k *Keys) Secret() string { return string(k.secret) }
+
 // certificateTemplate returns one that is valid at all times, so that a wrong clock cannot lock a process out.
 func certificateTemplate(name string) *x509.Certificate {
 	return &x509.Certificate{

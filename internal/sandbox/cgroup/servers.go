@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -42,7 +43,10 @@ func Prioritize(dir string) (leave func(), err error) {
 		if write(own.CPU, "cgroup.procs", os.Getpid()) != nil {
 			_ = write(filepath.Join(own.CPU, leaf), "cgroup.procs", os.Getpid())
 		}
-		_ = unix.Rmdir(servers.CPU) // It fails while other servers are in it.
+		// This fails while other servers are in it. A store server's announcer ends a moment after that server.
+		for tries := 0; unix.Rmdir(servers.CPU) == unix.EBUSY && tries < 100; tries++ {
+			time.Sleep(10 * time.Millisecond)
+		}
 	}
 	err = servers.SetWeight(serversWeight)
 	if err == nil {

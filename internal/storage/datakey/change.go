@@ -98,7 +98,7 @@ func rewrap(ctx context.Context, st Store, key *pack.Key, before, after wrapper,
 		return ErrTwoKeys
 	}
 	return st.EraseObjects(ctx, func(o store.Object) bool {
-		if o.Kind == store.KindKey && keyIDOf(o) == keyIDOf(own) {
+		if o.Kind == store.KindKey && o.DataKeyID() == own.DataKeyID() {
 			return before.generationOf(o) < generation || after.generationOf(o) < generation
 		}
 		return before.owns(o)
@@ -116,7 +116,7 @@ func checkOutcome(atStart, atEnd []store.Object, key *pack.Key, before, after wr
 	}
 	var leftOver []store.Object
 	for _, o := range atEnd {
-		if o.Kind != store.KindKey || keyIDOf(o) != keyIDOf(after.wrapping(key, 0)) || after.owns(o) {
+		if o.Kind != store.KindKey || o.DataKeyID() != after.wrapping(key, 0).DataKeyID() || after.owns(o) {
 			continue
 		}
 		if before.owns(o) || !slices.Contains(atStart, o) {

@@ -98,7 +98,7 @@ func (w wrapper) load(ctx context.Context, st store.ObjectStore) (*pack.Key, err
 	if len(ours) == 0 {
 		return nil, ErrWrongSecret
 	}
-	if slices.ContainsFunc(all, func(o store.Object) bool { return keyIDOf(o) != keyIDOf(ours[0]) }) {
+	if slices.ContainsFunc(all, func(o store.Object) bool { return o.DataKeyID() != ours[0].DataKeyID() }) {
 		return w.readKeyOfCatalog(ctx, st, objects, ours)
 	}
 	return w.readAny(ctx, st, ours)
@@ -297,7 +297,7 @@ func checkNotDisplaced(ctx context.Context, st store.ObjectStore, w wrapper, key
 	others := slices.DeleteFunc(slices.Clone(objects), func(o store.Object) bool {
 		return o.Kind != store.KindKey || slices.Contains(own, o)
 	})
-	if slices.ContainsFunc(others, func(o store.Object) bool { return keyIDOf(o) == keyIDOf(w.wrapping(key, 0)) }) {
+	if slices.ContainsFunc(others, func(o store.Object) bool { return o.DataKeyID() == w.wrapping(key, 0).DataKeyID() }) {
 		return ErrDisplaced
 	}
 	opens, err := sampleCatalog(ctx, st, objects)
@@ -330,7 +330,7 @@ func retry(ctx context.Context, log *slog.Logger, try func() error) error {
 }
 
 func isFinal(err error) bool {
-	for _, final := range []error{ErrNone, ErrWrongSecret, ErrTwoKeys, errOtherStore, actor.ErrDamaged} {
+	for _, final := range []error{ErrNone, ErrWrongSecret, ErrTwoKeys, store.ErrTwoClusters, errOtherStore, actor.ErrDamaged} {
 		if errors.Is(err, final) {
 			return true
 		}

@@ -24,7 +24,7 @@ import (
 // So one name only ever holds one key under one secret, and a listing alone says which secret opens what.
 // The wrapping's generation is added to the first 32 bits. It is 0 at first, and each change of the secret raises it.
 const (
-	keyIDBits   = store.NumberBits - 32
+	keyIDBits   = store.DataKeyIDBits
 	generations = 1 << 12
 )
 
@@ -60,8 +60,6 @@ func (w wrapper) wrapping(key *pack.Key, generation uint32) store.Object {
 
 // generationOf returns the generation of an object that this secret opens. For any other it returns generations or more.
 func (w wrapper) generationOf(o store.Object) uint32 { return uint32(o.Number>>keyIDBits) - w.secretID }
-
-func keyIDOf(o store.Object) uint64 { return o.Number & (1<<keyIDBits - 1) }
 
 // owns reports whether an object is a key, or a proposal, that this secret opens.
 func (w wrapper) owns(o store.Object) bool {

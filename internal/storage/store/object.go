@@ -55,6 +55,12 @@ type Object struct {
 
 func (o Object) String() string { return fmt.Sprintf("%d-%d", o.Kind, o.Number) }
 
+// DataKeyIDBits is how many of the low bits of a wrapped key's number tell data keys apart. Package datakey has the rest.
+const DataKeyIDBits = NumberBits - 32
+
+// DataKeyID returns those bits.
+func (o Object) DataKeyID() uint64 { return o.Number & (1<<DataKeyIDBits - 1) }
+
 // ID returns the name of the pack that holds the object.
 func (o Object) ID() actor.PackID {
 	return actor.PackID{Owner: objectOwner, Fence: actor.Fence(o.Number), N: uint32(o.Kind)}
@@ -90,6 +96,9 @@ func SkipsSilent(ctx context.Context) bool { return ctx.Value(skipSilentKey{}) !
 
 // ErrUnheard means that a listing under HearAll, HearOneOfTwo or HearMost lacks the answer of a server.
 var ErrUnheard = errors.New("a store server that may have a newer catalog does not answer")
+
+// ErrTwoClusters means that a listing has met two data keys on the store servers.
+var ErrTwoClusters = errors.New("the store servers hold the data of two clusters")
 
 type hearAllKey struct{}
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/iopriority"
+	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 	"github.com/torpor-dev/torpor/internal/support/wait"
@@ -73,6 +74,9 @@ func (r *repairer) keepReviewing(ctx context.Context) {
 // nothing because a server was down or full for a moment, which this view does not show.
 func (r *repairer) review(ctx context.Context, view *view, volume int, moves *allowance) (left int, inOrder bool) {
 	holders, complete := view.list(ctx, volume)
+	if r.isOfTwoClusters(volume, holders) {
+		return len(holders), false
+	}
 	if !complete {
 		view = view.withoutSilent()
 	}
@@ -94,6 +98,18 @@ func (r *repairer) review(ctx context.Context, view *view, volume int, moves *al
 		}
 	}
 	return left, complete && len(keys) == 0
+}
+
+// isOfTwoClusters reports whether a volume has the objects of two clusters. Repair would mix those up, so it leaves them alone.
+func (r *repairer) isOfTwoClusters(volume int, holders map[seaweed.Key]replica.Servers) bool {
+	if volume != seaweed.CatalogVolume {
+		return false
+	}
+	err := replica.CheckOneCluster(holders)
+	if err != nil {
+		r.Log.Error("the catalog is not being repaired", "error", err)
+	}
+	return err != nil
 }
 
 // keepScrubbing reads every copy of every pack in our volumes, over and over.
@@ -120,6 +136,9 @@ func (r *repairer) keepScrubbing(ctx context.Context) {
 // scrub reads every copy of every pack in one volume, and repairs what it finds wrong.
 func (r *repairer) scrub(ctx context.Context, volume int) {
 	holders, _ := r.view.Load().list(ctx, volume)
+	if r.isOfTwoClusters(volume, holders) {
+		return
+	}
 	for key := range holders {
 		r.yieldToWakes(ctx)
 		if ctx.Err() != nil {
@@ -166,6 +185,12 @@ func (r *repairer) keepRepairingReported(ctx context.Context) {
 				view := r.view.Load()
 				if !r.hasVolumes() {
 					view = survey(ctx, likely)
+				}
+				if store.IsObject(id) {
+					holders, _ := view.list(ctx, seaweed.CatalogVolume)
+					if r.isOfTwoClusters(seaweed.CatalogVolume, holders) {
+						continue
+					}
 				}
 				r.repair(ctx, r.repairing, view, id, likely)
 			}

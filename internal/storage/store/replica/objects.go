@@ -42,7 +42,8 @@ func (s *Store) Objects(ctx context.Context) ([]store.Object, error) {
 		return nil, fmt.Errorf("list the store's objects: %w: only %d are known", ErrTooFew, len(servers))
 	}
 	order := servers.Order(seaweed.CatalogGroup)
-	objects, failed := listObjects(ctx, order, 0)
+	holders := make(map[seaweed.Key]Servers)
+	failed := listObjects(ctx, order, 0, holders)
 
 	// Repair may have copied an object to a server that had already answered, and removed it from one that had not.
 	// It moves copies only towards the front of the order, so a second look there finds the object.
@@ -52,7 +53,7 @@ func (s *Store) Objects(ctx context.Context) ([]store.Object, error) {
 			front = append(front, server)
 		}
 	}
-	moved, failedAgain := listObjects(ctx, front, len(failed))
+	failedAgain := listObjects(ctx, front, len(failed), holders)
 
 	var (
 		failures, unheard []error
@@ -75,7 +76,14 @@ func (s *Store) Objects(ctx context.Context) ([]store.Object, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	objects = store.SortObjects(append(objects, moved...))
+	if err := CheckOneCluster(holders); err != nil {
+		return nil, err
+	}
+	var objects []store.Object
+	for key := range holders {
+		objects = append(objects, key.Object())
+	}
+	objects = store.SortObjects(objects)
 	// The data key is the oldest object. Without it, the others may be new machines that repair has yet to fill.
 	hasKey := slices.ContainsFunc(objects, func(o store.Object) bool { return o.Kind == store.KindKey })
 	oneMachineIsAbsent := absent.machines() == 1 && servers.machines() >= Copies && hasKey
@@ -144,12 +152,12 @@ func (all Servers) atMostPerMachine(n int) (kept Servers) {
 // errLagging is the failure of a server that a listing has left behind.
 var errLagging = errors.New("it takes far longer than the others, so its disk may be stuck")
 
-// listObjects returns the objects that the servers hold, with repeats, and the error of each server that did not say.
+// listObjects adds each server to the holders of its objects, and returns the error of each server that did not say.
 // absent counts the servers that the listing already does without.
 //
 // A server with a stuck disk answers pings, and its call would take a minute to fail. So if the listing can do without
 // the last servers, they are left behind once they lag as they would in a put. They then count as down.
-func listObjects(ctx context.Context, servers Servers, absent int) ([]store.Object, map[*Server]error) {
+func listObjects(ctx context.Context, servers Servers, absent int, holders map[seaweed.Key]Servers) map[*Server]error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	maxSilence := giveUpAfter
@@ -177,7 +185,6 @@ func listObjects(ctx context.Context, servers Servers, absent int) ([]store.Obje
 		})
 	}
 
-	var objects []store.Object
 	failed := make(map[*Server]error)
 	for awaited := slices.Clone(servers); len(awaited) > 0; {
 		var lagging <-chan time.Time
@@ -190,16 +197,16 @@ func listObjects(ctx context.Context, servers Servers, absent int) ([]store.Obje
 			for _, server := range awaited {
 				failed[server] = errLagging
 			}
-			return objects, failed
+			return failed
 		case a := <-answers:
 			awaited = slices.DeleteFunc(awaited, func(s *Server) bool { return s == a.server })
 			if a.err != nil {
 				failed[a.server] = a.err
 			}
 			for key := range a.keys {
-				objects = append(objects, key.Object())
+				holders[key] = append(holders[key], a.server)
 			}
 		}
 	}
-	return objects, failed
+	return failed
 }

@@ -66,6 +66,17 @@ func encodeRows(rows []row) (idx []byte) {
 	return idx
 }
 
+// HoldsData reports whether anything has been put on the server whose folder is dir. The server need not run.
+func HoldsData(dir string) bool {
+	for v := 1; v <= Volumes; v++ {
+		index, err := os.Stat(filepath.Join(dir, "volumes", strconv.Itoa(v)+".idx"))
+		if err == nil && index.Size() > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // prepareVolumes makes the volumes that are missing, and repairs the others.
 //
 // SeaweedFS recovers from a killed process, but not from all that a power cut or a corrupt disk can leave. It will not

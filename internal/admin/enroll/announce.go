@@ -1,0 +1,69 @@
+package enroll
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"os"
+	"os/exec"
+	"syscall"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/auth/trust"
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
+)
+
+// A store server that holds data must say so to a registry that has been emptied: see registry.KeepAnnouncing.
+// The server's own process becomes SeaweedFS, so a second process, the announcer, does that for it.
+// The announcer reads its orders from a pipe whose other end the server holds, and so ends when the server does.
+
+// orders is what an announcer is told.
+type orders struct {
+	Server actor.StoreServer
+	Join   []string
+	Secret string
+}
+
+// StartAnnouncer starts cmd, which must call RunAnnouncer with its standard input. The announcer lasts as long as this process,
+// even through an exec.
+//
+// Preconditions: this process starts no other afterwards.
+func StartAnnouncer(cmd *exec.Cmd, s actor.StoreServer, join []string, keys *trust.Keys) error {
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	defer writer.Close()
+	// It holds nothing in the server's folder, not even the log, so the disk can be unmounted as soon as the server has ended.
+	cmd.Dir = "/"
+	cmd.Stdin = reader
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	// The duplicate is not closed by exec.
+	if _, err := syscall.Dup(int(writer.Fd())); err != nil {
+		return err
+	}
+	return json.NewEncoder(writer).Encode(orders{Server: s, Join: join, Secret: keys.Secret()})
+}
+
+// RunAnnouncer is the work of the process that StartAnnouncer starts. It returns when input or ctx ends.
+func RunAnnouncer(ctx context.Context, input io.Reader) error {
+	var o orders
+	if err := json.NewDecoder(input).Decode(&o); err != nil {
+		return err
+	}
+	keys, err := trust.New(o.Secret)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		_, _ = io.Copy(io.Discard, input)
+	}()
+	return registry.KeepAnnouncing(ctx, o.Join, keys, o.Server, func() bool { return seaweed.HoldsData(o.Server.Dir) })
+}

@@ -1,0 +1,82 @@
+package registry
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/auth/trust"
+	"github.com/torpor-dev/torpor/internal/support/wait"
+)
+
+// A registry that has been emptied looks like a new cluster's, and lists only the store servers that have enrolled since.
+// So each server that holds data announces itself to any registry on which no node has started. That does not list the server,
+// which may have been retired. It only keeps nodes from founding a second cluster.
+
+const (
+	// A registry is emptied only while its members are stopped, so a server looks again as soon as its connection breaks.
+	// It also does so at each announceEvery, in case it has missed that.
+	announceEvery = 10 * time.Second
+	// announcePause is the least time between two looks.
+	announcePause = 100 * time.Millisecond
+)
+
+// KeepAnnouncing announces a store server, whenever that is due and holdsData reports true, until ctx ends.
+// Unlike a Registry, it outlives the registry's contents, and tells no member what it has seen of them.
+func KeepAnnouncing(ctx context.Context, addrs []string, keys *trust.Keys, s actor.StoreServer, holdsData func() bool) error {
+	p, err := newPool(addrs, keys, "", new(witness))
+	if err != nil {
+		return err
+	}
+	defer p.close()
+	look := get(generationKey).GetRequestRange()
+	look.Serializable = true // An old answer does no harm, since the transaction decides.
+	announcement := &pb.TxnRequest{
+		Compare: when(absent(generationKey)),
+		Success: do(put(usedStorePrefix+s.Addr, []byte(s.Name))),
+	}
+	for ; ctx.Err() == nil; wait.Sleep(ctx, announcePause) {
+		member, err := call(ctx, p, func(ctx context.Context, c *grpc.ClientConn) (*grpc.ClientConn, error) {
+			resp, err := pb.NewKVClient(c).Range(ctx, look)
+			if err == nil && resp.Count == 0 && holdsData() {
+				_, err = pb.NewKVClient(c).Txn(ctx, announcement)
+			}
+			return c, err
+		})
+		if err == nil {
+			connected, cancel := context.WithTimeout(ctx, announceEvery)
+			member.WaitForStateChange(connected, connectivity.Ready)
+			cancel()
+		}
+	}
+	return nil
+}
+
+// UnlistedStores returns the names and addresses of the servers that have announced data, and that the registry does not list.
+func (r *Registry) UnlistedStores(ctx context.Context) ([]string, error) {
+	resp, err := r.read(ctx, getSpan(prefixed(storePrefix)), getSpan(prefixed(usedStorePrefix)))
+	if err != nil {
+		return nil, err
+	}
+	servers, err := decodeAll(all(resp, 0), decodeJSON[actor.StoreServer])
+	if err != nil {
+		return nil, err
+	}
+	listed := map[string]bool{}
+	for _, s := range servers {
+		listed[s.Addr] = true
+	}
+	var unlisted []string
+	for _, kv := range all(resp, 1) {
+		addr := strings.TrimPrefix(string(kv.Key), usedStorePrefix)
+		if !listed[addr] {
+			unlisted = append(unlisted, string(kv.Value)+" at "+addr)
+		}
+	}
+	return unlisted, nil
+}
