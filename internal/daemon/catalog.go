@@ -52,6 +52,7 @@ func (d *daemon) startCatalog(ctx context.Context) error {
 	_, onBucket := d.single.(*store.S3)
 	w.StandsAlone = len(d.Registry) == 0
 	w.NeedsTenure = onBucket && w.StandsAlone
+	w.SharesStore = d.sharesStore()
 	if err := d.untilChecked(ctx, w, w.Begin); err != nil {
 		return err
 	}
@@ -61,7 +62,9 @@ func (d *daemon) startCatalog(ctx context.Context) error {
 	if err := d.checkSharedStore(ctx, w); err != nil {
 		return err
 	}
-	d.writer = w
+	if w.SharesStore {
+		d.registry.Catalog().HoldMarks()
+	}
 	d.background(func(ctx context.Context) {
 		if err := w.Run(ctx); err != nil {
 			d.registry.Disown(err)
@@ -104,14 +107,7 @@ func (d *daemon) recordStart(ctx context.Context) error {
 	err := d.registry.AwaitCatalog(ctx, 0, true)
 	if errors.Is(err, registry.ErrCatalogStuck) {
 		d.Log.Warn("this node starts, though the store's catalog is behind", "error", err)
-		if d.sharesStore() {
-			d.background(d.checkStoreLater)
-		}
 		return nil
 	}
-	if err != nil || !d.sharesStore() {
-		return err
-	}
-	// Nodes that start together have no running node to go by, and only one of them has put this segment.
-	return d.checkStoreAgain(ctx, d.writer)
+	return err
 }

@@ -132,7 +132,6 @@ type daemon struct {
 	// machines returns the machines that store an actor's packs. It returns none for a folder or a bucket.
 	machines func(actor.UID) []string
 
-	writer *catalog.Writer
 	// inquiryWait is how long this node, as it starts, waits for another registry's writer to answer. A test raises it.
 	inquiryWait time.Duration
 	// announceWait is the constant of that name. A test raises it.

@@ -15,7 +15,8 @@ import (
 // The nodes of a cluster may share a folder or a bucket as their store. A fresh copy of such a store passes the ordinary
 // check, and so does a fresh copy of the registry, because an idle cluster puts nothing in the catalog. So a node that
 // starts has a running writer put a new segment, and then checks again. A copy of the store lacks that segment, and
-// a copy of the registry has never claimed it.
+// a copy of the registry has never claimed it. That refuses the copy, and spares the original.
+// If no writer answers, the start goes on, and catalog/shared.go sees to it that only one of the two confirms anything.
 
 // peersWait is how long a node that starts leaves the catalog to the nodes that have leases. It is a judgement.
 const peersWait = 30 * time.Second
@@ -49,7 +50,7 @@ func (d *daemon) checkSharedStore(ctx context.Context, w *catalog.Writer) error 
 	}
 	switch {
 	case err == nil, errors.Is(err, registry.ErrCatalogStuck):
-		return d.checkStoreAgain(ctx, w)
+		return d.untilChecked(ctx, w, func(ctx context.Context) error { return w.Check(ctx, d.registry) })
 	case withPeers.Err() == nil:
 		return err
 	}
@@ -60,19 +61,4 @@ func (d *daemon) checkSharedStore(ctx context.Context, w *catalog.Writer) error 
 		return err
 	}
 	return d.untilChecked(ctx, w, func(ctx context.Context) error { return w.RefuseForeignWriter(ctx, d.inquiryWait) })
-}
-
-// checkStoreLater is for a node that has started while the store refused puts. It checks as soon as the catalog has that start.
-func (d *daemon) checkStoreLater(ctx context.Context) {
-	if d.registry.AwaitCatalog(ctx, 0, false) != nil {
-		return
-	}
-	if err := d.checkStoreAgain(ctx, d.writer); d.writer.IsFinal(err) {
-		d.registry.Disown(err)
-	}
-}
-
-// checkStoreAgain checks the registry against this node's own store, whose catalog should have grown since the last check.
-func (d *daemon) checkStoreAgain(ctx context.Context, w *catalog.Writer) error {
-	return d.untilChecked(ctx, w, func(ctx context.Context) error { return w.Check(ctx, d.registry) })
 }

@@ -142,7 +142,9 @@ func TestNoClusterIsFoundedOnARegistryThatWaitsForItsRebuild(t *testing.T) {
 	t.Cleanup(announcers.Wait)
 	for _, s := range c.Servers {
 		holdsData := func() bool { return seaweed.HoldsData(s.Config.Dir) }
-		announcers.Go(func() { _ = registry.KeepAnnouncing(t.Context(), []string{member.Addr()}, c.Keys, s.StoreServer, holdsData) })
+		announcers.Go(func() {
+			_ = registry.KeepAnnouncing(t.Context(), []string{member.Addr()}, c.Keys, s.StoreServer, holdsData)
+		})
 	}
 	patient := func(d *daemon) { d.announceWait = time.Minute } // The announcers may be slow on a busy machine.
 	if _, err := startJoined(t, "new", member.Addr(), c.Keys, "", patient); !errors.Is(err, datakey.ErrNone) {

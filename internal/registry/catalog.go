@@ -34,6 +34,9 @@ var ErrCompacted = errors.New("the registry has compacted its history past the c
 // ErrEraOver means that claims have been skipped since the one that InEraOf was given.
 var ErrEraOver = errors.New("the catalog has entered a new era")
 
+// ErrMarkMoved means that another writer has raised the mark first.
+var ErrMarkMoved = errors.New("another writer has raised the catalog's mark")
+
 // CatalogState is what the registry knows of the catalog, at one revision.
 type CatalogState struct {
 	Revision int64
@@ -254,6 +257,20 @@ func (c Catalog) Release(ctx context.Context, writer string) error {
 // Preconditions: the store has every lasting change up to m.Reached.
 func (c Catalog) RaiseMark(ctx context.Context, m Mark) error {
 	return c.raise(ctx, when(markBelow(m.Reached)), put(markKey, m.encode()), del(troubleKey))
+}
+
+// RaiseMarkFrom is RaiseMark for a writer that goes on from the mark last. It returns ErrMarkMoved if the registry has another.
+//
+// Preconditions: as for RaiseMark, and m is beyond last.
+func (c Catalog) RaiseMarkFrom(ctx context.Context, last, m Mark) error {
+	s, err := c.changeState(ctx, when(valueIs(markKey, string(last.encode()))), put(markKey, m.encode()), del(troubleKey))
+	switch {
+	case err != nil, s.Mark == m:
+		return err
+	case s.Mark == last:
+		return ErrEraOver
+	}
+	return ErrMarkMoved
 }
 
 // RaiseInterimMark sets the mark of the interim segments, unless it is that high already.

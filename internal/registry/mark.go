@@ -32,9 +32,11 @@ type markTracker struct {
 	mu       sync.Mutex
 	revision int64         // revision is the highest revision at which the mark was read.
 	exists   bool          // exists is set once the registry has had a mark.
-	reached  int64         // reached is the highest mark that was read.
+	reached  int64         // reached is the highest mark that was read, and is not held.
 	roseAt   time.Time     // roseAt is when reached last rose.
 	changed  chan struct{} // changed is closed and replaced when reached rises, and at each read during trouble.
+
+	held heldMarks
 
 	trouble      string // trouble is why the store refuses the catalog, or empty.
 	troubleSince time.Time
@@ -45,20 +47,22 @@ type markTracker struct {
 }
 
 func newMarkTracker() *markTracker {
-	return &markTracker{demand: make(chan struct{}, 1), changed: make(chan struct{})}
+	t := &markTracker{demand: make(chan struct{}, 1), changed: make(chan struct{})}
+	t.held.arrived = make(chan struct{}, 1)
+	return t
 }
 
 // noteKey takes in the mark's key as it was at revision. kv is nil if there was none.
 func (t *markTracker) noteKey(kv *mvccpb.KeyValue, revision int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.noteLocked(kv != nil, decodeMark(kv.GetValue()).Reached, revision)
+	t.noteLocked(kv != nil, decodeMark(kv.GetValue()), revision)
 }
 
 func (t *markTracker) noteState(s CatalogState) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.noteLocked(s.Generation != 0, s.Reached, s.Revision)
+	t.noteLocked(s.Generation != 0, s.Mark, s.Revision)
 	if s.Reached < t.reached { // A later answer has overtaken this one, so its trouble is over.
 		return
 	}
@@ -71,11 +75,11 @@ func (t *markTracker) noteState(s CatalogState) {
 	}
 }
 
-func (t *markTracker) noteLocked(exists bool, reached, revision int64) {
+func (t *markTracker) noteLocked(exists bool, m Mark, revision int64) {
 	t.revision = max(t.revision, revision)
 	t.exists = t.exists || exists
-	if reached > t.reached {
-		t.reached = reached
+	if m.Reached > t.reached && !t.held.keepsBack(m) {
+		t.reached = m.Reached
 		t.roseAt = time.Now()
 		t.trouble = ""
 		t.wakeLocked()

@@ -28,7 +28,8 @@ var errRestarted = errors.New("the registry may have restarted since this node e
 
 // eras is what one process knows of the eras.
 type eras struct {
-	doubts atomic.Uint64 // doubts counts the times that the process has lost touch, and found no member that had lasted.
+	// doubts counts the times that the process has lost touch and found no member that had lasted, or has taken a shared tenure.
+	doubts atomic.Uint64
 
 	mu      sync.Mutex
 	chosen  era  // chosen is the latest era that the process has tried to enter.

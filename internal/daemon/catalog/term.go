@@ -44,11 +44,13 @@ type term struct {
 
 	firstClaim uint64 // firstClaim is where this process's tenure begins, or zero if it needs none.
 	era        era
+	held       store.Object // held is the tenure of a node that shares its store, or else zero.
 
 	mark     registry.Mark
-	changes  changeSet // changes has those after mark.Logged, up to the latest claim.
-	unlogged bool      // unlogged is set while no segment has followed this term's snapshot.
-	failing  bool      // failing is set if the store has refused since this term last made progress.
+	raised   registry.Mark // raised is the registry's mark, unless another writer has moved it. Only a shared store needs it.
+	changes  changeSet     // changes has those after mark.Logged, up to the latest claim.
+	unlogged bool          // unlogged is set while no segment has followed this term's snapshot.
+	failing  bool          // failing is set if the store has refused since this term last made progress.
 }
 
 // run writes until another takes over, or the watch on the registry breaks. state shows this term as the writer.
@@ -59,6 +61,7 @@ func (t *term) run(ctx context.Context, state registry.CatalogState) error {
 	t.checkedTerms.Add(1)
 	defer t.checkedTerms.Add(-1)
 	t.mark = state.Mark
+	t.raised = state.Mark
 	backlog := state.Revision - t.mark.Reached
 	if t.mark.Reached != 0 && t.mark.Claim >= t.firstClaim && backlog <= cmp.Or(t.maxBacklog, maxBacklog) {
 		err := t.writeSegments(ctx, state.Revision)
@@ -101,11 +104,17 @@ func (t *term) checkAgain(ctx context.Context, revision int64) error {
 			t.firstClaim, err = t.takeTenure(ctx)
 		}
 		if err == nil {
+			t.held, err = t.takeSharedTenure(ctx)
+		}
+		if err == nil {
 			t.era, err = t.enterEra(ctx)
+		}
+		if err == nil {
+			err = t.checkSharedTenure(ctx, t.held)
 		}
 		stop()
 		cancel()
-		if err == nil || t.IsFinal(err) {
+		if err == nil || err == errTenureOver || t.IsFinal(err) {
 			t.failing = false
 			return err
 		}
@@ -213,7 +222,7 @@ func (t *term) serve(ctx context.Context, claim registry.Claim) error {
 	stop := t.showAlive(ctx, claim.Revision)
 	err := t.checkStore(ctx, putting)
 	stop()
-	if t.IsFinal(err) || errors.Is(err, ErrStoreBehind) {
+	if t.IsFinal(err) || errors.Is(err, ErrStoreBehind) || err == errTenureOver {
 		return err
 	}
 	if err != nil {
@@ -228,7 +237,7 @@ func (t *term) serve(ctx context.Context, claim registry.Claim) error {
 	}
 	t.failing = false
 	t.mark.Reached = claim.Revision
-	err = t.Registry.Catalog().InEraOf(claim).RaiseMark(ctx, t.mark)
+	err = t.raiseMark(ctx, claim)
 	if errors.Is(err, registry.ErrEraOver) { // Those who wait need a claim of the new era.
 		_, err = t.Registry.Catalog().ClaimNumber(ctx)
 	}
@@ -242,6 +251,9 @@ func (t *term) checkStore(ctx context.Context, afterSegment bool) error {
 	var ousted, gap error
 	if t.NeedsTenure {
 		looking.Go(func() { ousted = t.checkTenure(ctx) })
+	}
+	if t.SharesStore {
+		looking.Go(func() { ousted = t.checkSharedTenure(ctx, t.held) })
 	}
 	if afterSegment {
 		looking.Go(func() { gap = t.checkPrevious(ctx, t.generation, t.mark) })

@@ -47,6 +47,8 @@ type Writer struct {
 	StandsAlone bool
 	// NeedsTenure is set for a node that has a registry of its own, and a store that it cannot lock. See tenure.go.
 	NeedsTenure bool
+	// SharesStore is set for a node of a cluster whose store is a folder or a bucket. See shared.go.
+	SharesStore bool
 
 	// Tests lower these. Zero means the constant of the same name.
 	partBytes, minLogBytes int
@@ -54,12 +56,13 @@ type Writer struct {
 	// markAge, if a test sets it, stands for the time since the mark last rose.
 	markAge time.Duration
 
-	generation uint64
-	tenure     tenure
-	rises      markRises
-	eras       eras
-	mustWrite  atomic.Bool // mustWrite has the next claim get a segment, even an empty one.
-	refused    atomic.Bool // refused is set if the store has refused this node since the mark last rose.
+	generation   uint64
+	tenure       tenure
+	sharedTenure sharedTenure
+	rises        markRises
+	eras         eras
+	mustWrite    atomic.Bool // mustWrite has the next claim get a segment, even an empty one.
+	refused      atomic.Bool // refused is set if the store has refused this node since the mark last rose.
 
 	// checkedTerms counts the terms that have passed their check, and have not ended. Without one, this node puts nothing.
 	checkedTerms atomic.Int64
@@ -141,7 +144,7 @@ func (w *Writer) checkAfterLosingTouch(ctx context.Context) error {
 
 // Run works until ctx ends, and then records the last changes and hands over. It returns early only with an error that IsFinal.
 //
-// Preconditions: Begin has succeeded.
+// Preconditions: Begin has succeeded. If SharesStore is set, the registry's client holds marks.
 func (w *Writer) Run(ctx context.Context) error {
 	life, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	w.offerInterims()
@@ -149,6 +152,7 @@ func (w *Writer) Run(ctx context.Context) error {
 	work.Go(func() { w.standBy(life, &work, stop) })
 	work.Go(func() { stop(w.maintain(life)) })
 	work.Go(func() { w.answerInquiries(life) })
+	work.Go(func() { stop(w.vouchForMarks(life)) })
 	select {
 	case <-life.Done():
 		work.Wait()

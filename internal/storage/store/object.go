@@ -29,7 +29,7 @@ const (
 	KindInquiry     Kind = 6  // KindInquiry asks whether the catalog still has a writer.
 	KindInterim     Kind = 7  // KindInterim is a segment that was put while the store could not take three copies.
 	KindClosure     Kind = 8  // KindClosure says that a generation of the catalog is over.
-	KindTenure      Kind = 9  // KindTenure names the one process that may write the catalog of a lone node in a bucket.
+	KindTenure      Kind = 9  // KindTenure names the one process that may write the catalog in a folder or a bucket.
 	KindEra         Kind = 10 // KindEra says that the catalog's numbers may have been skipped forward to its own.
 )
 

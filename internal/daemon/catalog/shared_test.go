@@ -1,0 +1,120 @@
+package catalog
+
+import (
+	"os"
+	"testing"
+
+	"github.com/torpor-dev/torpor/internal/registry/registrytest"
+	"github.com/torpor-dev/torpor/internal/registry/server"
+	"github.com/torpor-dev/torpor/internal/storage/store"
+	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
+)
+
+// sharer returns a node that shares its store. It has passed its first check, and does not run yet.
+func (r *rig) sharer(name string) *node {
+	w, st := r.idleWriter()
+	w.Node = name
+	w.SharesStore = true
+	w.Registry.Catalog().HoldMarks()
+	return &node{Writer: w, store: st, done: make(chan struct{})}
+}
+
+// copyCluster returns a rig on the same store, whose registry is a copy.
+func (r *rig) copyCluster() *rig {
+	dir := r.TempDir()
+	r.server.Restart(r.T, func(from string) { Must(r, os.CopyFS(dir, os.DirFS(from))) })
+	member, err := server.Start(r.ctx, server.Config{Dir: dir, Keys: r.server.Keys})
+	Must(r, err)
+	r.Cleanup(func() { _ = member.Close() })
+	copied := &rig{T: r.T, Catalog: r.Catalog, ctx: r.ctx, server: registrytest.Server{Member: member, Keys: r.server.Keys}}
+	copied.reg = copied.server.Connect(r)
+	return copied
+}
+
+// NEW-365. The store is full, so it is copied to a larger disk, and one node starts on the copy while the other still runs.
+func TestANodeConfirmsNothingByTheSegmentsOfAnotherStore(t *testing.T) {
+	r := newRig(t)
+	r.fill(1)
+	original := r.sharer("original")
+	original.store.setFault(func(store.Object, bool) error { return errRefused })
+	elsewhere := &rig{T: t, Catalog: r.copyStore(), ctx: r.ctx, server: r.server, reg: r.reg}
+	r.run(elsewhere.sharer("moved"))
+	r.change("in the copy")
+	r.await()
+
+	r.run(original)
+	r.change("whose packs would be in the original")
+	if confirms(r.ctx, original, r.state().Revision) {
+		t.Fatal("a node has confirmed a change that its own store knows nothing of")
+	}
+	wantError(t, "the node on the original", original.stop(), ErrStoreBehind)
+}
+
+// NEW-365. Two writers, on two copies of the store, have gone on from one mark. One took over while the other was slow.
+func TestTheMarkDoesNotGoFromOneStoreToTheOther(t *testing.T) {
+	r := newRig(t)
+	r.fill(1)
+	elsewhere := &rig{T: t, Catalog: r.copyStore(), ctx: r.ctx, server: r.server, reg: r.reg}
+	mark := r.state().Mark
+	slow := &term{Writer: elsewhere.sharer("slow").Writer, mark: mark, raised: mark}
+	next := &term{Writer: r.sharer("next").Writer, mark: mark, raised: mark}
+	serve := func(writer *term) (err error) {
+		writer.held, err = writer.takeSharedTenure(r.ctx)
+		Must(t, err)
+		claim, err := r.reg.Catalog().ClaimNumber(r.ctx)
+		Must(t, err)
+		writer.unlogged = true
+		return writer.serve(r.ctx, claim)
+	}
+	var err error
+	next.held, err = next.takeSharedTenure(r.ctx)
+	Must(t, err)
+	Must(t, serve(slow))
+	wantError(t, "the second segment", serve(next), errReplacedAsWriter)
+	Must(t, elsewhere.Check(r.ctx, r.reg))
+}
+
+// NEW-366. Both writers pass their checks before either puts a segment, as when the two clusters start together.
+func TestOfAClusterAndItsCopyOnlyOneConfirmsAnything(t *testing.T) {
+	r := newRig(t)
+	r.fill(1)
+	copied := r.copyCluster()
+	first, second := r.sharer("node"), copied.sharer("node")
+	thaw := r.freezeIn(first.store, kindSegment, func() {
+		r.run(first)
+		r.change("first")
+		if confirms(r.ctx, first, r.state().Revision) {
+			t.Error("both clusters have confirmed a change")
+		}
+	})
+	r.run(second)
+	copied.change("second")
+	copied.await()
+	thaw()
+	wantError(t, "the cluster that was late", first.stop(), ErrBehind)
+	copied.change("third")
+	copied.await()
+	copied.isCurrent()
+}
+
+// Nodes of one cluster take the tenure from each other, and go on.
+func TestTheNodesOfOneClusterTakeTurnsAtTheTenure(t *testing.T) {
+	r := newRig(t)
+	r.fill(1)
+	nodes := []*node{r.sharer("one"), r.sharer("two")}
+	for _, n := range nodes {
+		r.run(n)
+	}
+	for i, key := range []string{"a", "b", "c", "d"} {
+		refused := nodes[i%2]
+		refused.store.setFault(func(store.Object, bool) error { return errRefused })
+		r.change(key)
+		for _, n := range nodes {
+			if !confirms(r.ctx, n, r.state().Revision) {
+				t.Fatalf("%s has stopped: %v", n.Node, n.stop())
+			}
+		}
+		refused.store.heal()
+		r.isCurrent()
+	}
+}
