@@ -266,7 +266,7 @@ func (r *Registry) deletionTxn(ctx context.Context, rec actor.Record, tombstoneV
 	}
 	return &pb.TxnRequest{
 		Compare: when(unchanged(key, rec.Revision), unchanged(timersKey(rec.UID), timersRevision), sameWorkspace),
-		Success: ops,
+		Success: folded(ops),
 		Failure: do(get(key), get(tombstone)),
 	}, nil
 }

@@ -150,3 +150,26 @@ func TestAClientRefusesAMarkThatHasFallen(t *testing.T) {
 	equal(t, "the error", err, ErrReplaced)
 	equal(t, "the claims", must(other.Catalog().State(ctx)).Claims, uint64(0))
 }
+
+// NEW-367. etcd refuses a whole batch if one of its transactions is too long, and the others may be commits.
+func TestTheLargestDeletionFitsInAFullBatch(t *testing.T) {
+	r, ctx := start(t)
+	w := Workspace{ID: "a-b-c-d", Ends: noon, Metadata: map[string]string{}}
+	for i := range MaxMetadata {
+		w.Metadata[fmt.Sprint(i)] = "value"
+	}
+	rec := first(r.Get(ctx, addWorkspace(ctx, r, w).ID))
+	for generation := range uint64(100) {
+		rec.Holder = ann
+		rec = ownership.Rebuild(rec, (generation+1)*GenerationSpan)
+	}
+	rec.Holder = ann
+	rec.Origin.Pin = rootAt(rec.UID, 1, 0).Pack
+	batch := do(nested(must(r.deletionTxn(ctx, rec, nil, func(timerSet) error { return nil }))))
+	for len(batch) <= maxBatch { // A batch ends with a read of the mark.
+		batch = append(batch, get(markKey))
+	}
+	if resp, err := r.run(ctx, batch...); err != nil || !innerOf(resp).Succeeded {
+		t.Errorf("the batch has failed: %v", err)
+	}
+}
