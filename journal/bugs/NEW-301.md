@@ -14,12 +14,34 @@ It finds an empty store, and makes a second data key and a second catalog. The r
 
 ## Fix
 
-It is open. To such a node, everything looks as it does on a new cluster's first day.
+A store server that holds data announces itself to any registry on which no node has started (`registry/used_stores.go`). The server's own process becomes SeaweedFS,
+so a child does that, and ends with it. A node that is about to propose a data key waits 2 s, and stops if a server that the registry omits has announced itself.
+The announcement does not list the server, so one that was retired stays retired.
+
+We weighed a required `torpor registry init`. It would also cover the remainder below, but every existing script for a first deployment would wait for ever.
+And a script that sets up machines would run it on the replacements too.
+
+### What no fix can prevent
+
+Suppose that every server with data is down or cut off. Each process that runs then has an empty folder, the secret and its flags, and hears only from others like it.
+That is exactly the state of a first deployment, which must found a cluster with no further step. So it founds one here too, and the writes that it confirms cannot be merged later.
+The same goes if those servers come up only after the node's 2 s.
+
+That cluster cannot harm the first. The first cluster's servers do not join it, and no pack is deleted because its owner is unknown.
+The two catalogs use the same names, so they must not be mixed. A listing that meets two data keys on store servers therefore fails, and names each key's servers.
+No rebuild, pruning, collection or start gets past that, even with `--force --accept-loss`, and repair leaves the catalog alone.
+[registry.md](../../docs/registry.md#a-second-cluster) has the three steps that bring the first cluster back.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./internal/daemon -run TestNoClusterIsFoundedOnARegistryThatWaitsForItsRebuild
+    go test ./internal/daemon -run TestNoClusterIsFoundedOnARegistryThatWaitsForItsRebuild
+    go test ./internal/storage/store/repair -run TestTheObjectsOfTwoClustersAreNeitherListedNorMixed
+    go test ./test/scripts -run 'TestNewMachinesFoundNoSecondCluster|TestASecondClusterDoesNotHarmTheFirst'
+
+The first is the tester's. It now runs the servers' announcers, and asks for the right error and for untouched servers.
+The last two use real processes, and end with a rebuild and a durable request to the first cluster's actor.
 
 ## Cost
 
-None so far.
+A cluster on store servers takes 2 s longer at its very first start. Each store server has a second process, which reads one key every 10 s.
+A cluster in which a server comes back with another cluster's key starts no node, changes no writer and collects nothing until that server is stopped.

@@ -260,3 +260,6 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-380](NEW-380.md): A rollback for writes that the registry had forgotten was not in the timeline.
 - [NEW-381](NEW-381.md): An upload that waited for another could keep the end of the other's bytes.
 - [NEW-382](NEW-382.md): A stream could wake a paused sandbox after a pause whose client had hung up.
+- [NEW-365](NEW-365.md): A node that started on a copy of a full store let the other nodes confirm writes that the copy never got.
+- [NEW-366](NEW-366.md): A cluster and its copy that started together both confirmed writes.
+- [NEW-367](NEW-367.md): The deletion of a sandbox that had been awake at many rebuilds could fail a whole batch of writes.
