@@ -545,7 +545,7 @@ var bugs = []bug{
 		step:   "catalog: a writer puts nothing until a check has passed",
 		test:   "TestAWriterPutsNothingUntilACheckHasPassed",
 		in:     "checkAgain",
-		sound:  `if err == nil || t.IsFinal(err) {`,
+		sound:  `if err == nil || err == errTenureOver || t.IsFinal(err) {`,
 		broken: `if !t.IsFinal(err) { return nil } else {`,
 	},
 	{
@@ -737,8 +737,8 @@ var bugs = []bug{
 		step:   "catalog: a node enters a new era after all the members have restarted",
 		test:   "TestANodeThatOutlivesALostHistoryEntersANewEra",
 		in:     "checkAfterLosingTouch",
-		sound:  `w.eras.doubts.Add(1)`,
-		broken: ``,
+		sound:  `if !w.Registry.MemberHasLasted(ctx) {`,
+		broken: `if false {`,
 	},
 	{
 		promise: 1, name: "start-trusts-one-holder",
