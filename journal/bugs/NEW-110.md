@@ -21,3 +21,7 @@ It failed before the fix.
 ## Cost
 
 Two servers that each take over 2 s longer than the others now count as down, though they would have answered. With three or four servers, a node's start then tries again until one of them keeps up.
+
+## Review
+
+It was read, and not run again. The servers that are left behind and those that have failed are never more than two, and none is one that the listing must hear.

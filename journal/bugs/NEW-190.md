@@ -24,3 +24,7 @@ It failed before the fix. The move of the real guest above now waits until its d
 ## Cost
 
 The cost of NEW-71 now applies on a crowded node too.
+
+## Review
+
+It was read, and not run again. A preempted guest is continued only while it has to leave and may have an unread answer, and that ends with the time that it has to read.

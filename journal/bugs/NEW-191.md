@@ -23,3 +23,7 @@ It failed before the fix.
 ## Cost
 
 None. Dots that a server sends for the same purpose still wait.
+
+## Review
+
+It was read, and not run again. Only spaces at the start of what is held are let through, and secrets are trimmed, so a secret with a space in it is still held from its first byte.

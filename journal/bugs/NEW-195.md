@@ -45,3 +45,7 @@ A second signal does not hurry a stop. One key press can deliver two, and that m
 
 [NEW-132](NEW-132.md) is wider: it also concerns a client that still waits. A stop loses the unsaved work of an unsaveable actor that nobody reboots, as it did before NEW-133.
 A stop still waits without limit for a full or absent store, and a node that `torpor up` does not run waits so for its registry too.
+
+## Review
+
+It was read, and not run again. A node is killed only after four hopeless looks in a row, and the links are mended before each. No fault was found.

@@ -22,3 +22,7 @@ It failed before the fix.
 ## Cost
 
 On a node that is out of RAM, a drain may park a guest that would soon have answered.
+
+## Review
+
+It was read, and not run again. A leaving guest steps aside only while its response has not begun, and never during a reboot or a fork. No fault was found.

@@ -22,3 +22,7 @@ It failed before the fix.
 ## Cost
 
 None.
+
+## Review
+
+It was read, and not run again. The rule applies only while some actor's save has failed, and only to a return that cannot fit without that actor's RAM. No fault was found.

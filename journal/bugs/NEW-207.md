@@ -21,3 +21,7 @@ It failed before the fix. It tests the decision, and has no real disk.
 ## Cost
 
 Such a guest comes back from its packs, which is slower.
+
+## Review
+
+It was read, and not run again. A parking that was cancelled does not count as a failure. No fault was found.

@@ -21,3 +21,7 @@ To sync a copy, repair puts the bytes that it read from that same server.
 ## Cost
 
 While it repairs a pack, a node holds each version of it in RAM. Nearly every pack has one.
+
+## Review
+
+It was read, and not run again. A sync puts only the bytes that were read from that server, and a spare that could not be read stays. No fault was found.

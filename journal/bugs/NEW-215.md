@@ -21,3 +21,7 @@ A node that is stopping, and finds that no other node serves, ends the hold in t
 ## Cost
 
 Such a stop makes one more read and one more write of the registry for each actor with a hold. If the registry does not answer within 30 s, the stop goes on and the hold stays.
+
+## Review
+
+It was read, and not run again. The hold is ended by a comparison of the record, and only for the same actor with the same hold, while no node holds it. No fault was found.

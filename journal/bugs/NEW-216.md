@@ -21,3 +21,7 @@ Later requests wait for at most four times as long as the router left the client
 
 After a delay of less than 250 ms, a client has less than a second to send the rest and keep its place. That is still more time than it would have had at a router that kept up.
 A client that can make its handler slow can still hold the others up for four times as long again.
+
+## Review
+
+It was read, and not run again. A reservation keeps its first place, and one that has expired is not renewed. No fault was found.

@@ -20,3 +20,7 @@ The report of a frozen guest also counts, if the guest has had a request, has no
 ## Cost
 
 It costs nothing.
+
+## Review
+
+It was read, and not run again. The report counts only for a guest that has answered and is whole in RAM. No fault was found.

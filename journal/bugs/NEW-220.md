@@ -19,3 +19,7 @@ Patch 0191 releases it.
 ## Cost
 
 None.
+
+## Review
+
+It was read, and not run again. All three kinds of root release the file system, and the release bears a missing root.

@@ -20,3 +20,8 @@ A stream sends its release to a paused sandbox only until the pause stops waitin
 ## Cost
 
 The guest agent must drop such a stream by itself, as after a pause through another router. A loud command blocks until then.
+
+## Review
+
+On two nodes, a stalled handle left its sandbox asleep if its reader went on during the pause or after it, beside a second handle, and with the pause through the other router.
+It woke the sandbox after a pause whose client had hung up, which is [NEW-382](NEW-382.md).

@@ -20,3 +20,8 @@ A download notes nothing until the upload has ended.
 ## Cost
 
 None.
+
+## Review
+
+On two nodes, two clients made 111 uploads of seven sizes to one file, with a pause every second. Of 38 downloads, 28 had exactly one upload's bytes, and 10 were broken off.
+An upload took its target's length too early in the same way, which is [NEW-381](NEW-381.md).

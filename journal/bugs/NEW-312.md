@@ -19,3 +19,9 @@ The command also reads the actor's timeline, and warns if its request is the fir
 ## Cost
 
 None.
+
+## Review
+
+On a deployed cluster, the node was killed under commands that had outlasted a checkpoint. The first `exec`, `call` or `cp` then warned, and the second did not.
+That held after further kills of the node, and after 15 wakes with no request. An actor that had lost nothing got no warning, and nor did one that had been rebooted.
+One kind of rollback was never in the timeline, which is [NEW-380](NEW-380.md).

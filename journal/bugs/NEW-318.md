@@ -19,3 +19,8 @@ A second answer to a request takes the first's slot.
 ## Cost
 
 None.
+
+## Review
+
+On a deployed cluster, 44 requests were answered, and 20 durable ones came while two store servers were dead. All 64 were then replayed, also after a sleep and a kill of the node.
+The durable ones named the checkpoint that their first answers had.
