@@ -31,3 +31,7 @@ The tests are in the table. Only the second of D6 is new.
 ## Cost
 
 None.
+
+## Review
+
+The tests that it names exist. They were not run again.

@@ -24,3 +24,8 @@ That is a bound for each thread, and not for the guest: [NEW-260](NEW-260.md) is
 A thread that only computes makes 100 trips to the sentry each second, and each new host thread makes two more system calls.
 A fixed loop took a median of 1.66 s of processor time without the patch and 1.59 s with it, in 12 runs of each at a load of over 200. So the cost is below that noise.
 We have not measured it on a quiet machine.
+
+## Review
+
+Two processes of four threads each hashed, copied, computed and made system calls for 40 s, through five pauses. Every result was right, and neither saw a signal.
+The tests of a starved sentry passed three runs.

@@ -31,3 +31,8 @@ A file whose open is failed in this way is not shared by that guest until its ne
 A mount keeps 4 KiB for each file of more than four extents whose inode it has read. It stops at 16 MiB, and a killed reader of any further such file still waits for the store.
 Blocks that the node reads ahead may not be of a kind that can be failed. But it asks for those only once it has loaded them, so they seldom wait for the store.
 A damaged tree now ends the sharing of its template when its inode's block is read, and not only when its file is.
+
+## Review
+
+By reading, the sentry takes any error of an open of the template's copy for a reason to use its own, and no file's data is in an inode, since the images lack `inline_data`.
+The tests passed five runs. It was not tried on a cluster.

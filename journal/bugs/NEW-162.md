@@ -30,3 +30,7 @@ No new one was needed.
 ## Cost
 
 None.
+
+## Review
+
+The tests that it names exist. Its experiments were not repeated.

@@ -25,3 +25,7 @@ The first is new, and fails without the check before a snapshot.
 ## Cost
 
 None.
+
+## Review
+
+It was read. The test plants the same names as before, and no assertion has changed.

@@ -19,3 +19,7 @@ With patch 0192 the call recognises the file by the answer that it has kept, and
 ## Cost
 
 Not measured. An open with `O_CREAT` of an existing FUSE file looks through its own requests.
+
+## Review
+
+It was read, and its test was run again. No fault was found.

@@ -24,3 +24,7 @@ It must keep the reads that it has finished too: gVisor reads a script's first p
 ## Cost
 
 None was measured. If the server fails a read after its first 16 requests, the read now returns the bytes that it has, as on Linux. It used to return the error.
+
+## Review
+
+Its stories were run again beside those of the review of [NEW-265](NEW-265.md). A read of 300 pages through an overlay sent 300 requests, though three saves came during it.

@@ -20,3 +20,7 @@ Patch 0193 starts the call again if a stop has interrupted it. It also drops the
 ## Cost
 
 The server saw the file opened twice, until NEW-222 was fixed.
+
+## Review
+
+It was read, and its test was run again. No fault was found.

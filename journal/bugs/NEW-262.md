@@ -23,3 +23,7 @@ It loses the race only now and then. We tried to force that with a call that the
 ## Cost
 
 None.
+
+## Review
+
+The test passed 30 runs on a busy machine. The race was not forced.

@@ -25,3 +25,8 @@ The first two of its stories failed without the patch. The third shows that `sen
 ## Cost
 
 A read sends its requests again if another task moves the offset during the stop, since it then wants other bytes.
+
+## Review
+
+Four more stories passed on a cluster: a `pread` at an odd offset through an overlay with three saves, Python's `shutil.copyfile`, a `splice` into a pipe,
+and five threads that shared an offset through two saves, and got each byte once between them.

@@ -26,4 +26,4 @@ On a store that is so nearly full, other saves also wait while the large one run
 
 On a node whose folder was full, a save of 60 MiB waited, and another actor kept saving 2 MiB. In 3 of 3 rounds, the large save ended within a second of the deletion of 68 MiB.
 An earlier reviewer had seen a panic in the package's tests, and left no more about it. The tests of this fix, of NEW-126 and of NEW-318 passed 400 runs, and 40 more with `-race`.
-We found no way for them to panic.
+The whole package passed in a random order too. We found no way for it to panic.

@@ -22,3 +22,7 @@ Its third case is new, and failed before the fix.
 ## Cost
 
 That of NEW-290 applies to such a pause too.
+
+## Review
+
+The first case was run again by the fix's author, and the sandbox stayed asleep. Nobody else has reviewed it yet.
