@@ -24,6 +24,10 @@ type Timer struct {
 	// Seq is the request in whose answer the guest asked for it. It is zero
 	// for the runtime's own timers, whose names are apart from the guest's.
 	Seq Seq `json:"seq,omitempty"`
+	// Epoch is that request's epoch. ReplacedIn is the epoch of the request that moved or cancelled the timer, or zero.
+	// So the guest remembers the timer in the checkpoints from Epoch to just before ReplacedIn, unless a crash has undone either request.
+	Epoch      Epoch `json:"epoch,omitempty"`
+	ReplacedIn Epoch `json:"replaced_in,omitempty"`
 
 	// Away is set only in the timer of an actor that sleeps in the middle of a hold.
 	Away Absence `json:"gave_way,omitzero"`
@@ -34,6 +38,17 @@ type Timer struct {
 	Failed int `json:"failed,omitempty"`
 	// Undone counts the failed calls that used up their request ids.
 	Undone int `json:"undone,omitempty"`
+}
+
+// TimerChange is what one response does to its guest's timers.
+type TimerChange struct {
+	// Set has the new timers. Names has their names, and those of the timers that are cancelled.
+	Set   []Timer
+	Names []string
+	// Epoch is the request's.
+	Epoch Epoch
+	// Checkpoints has every checkpoint before that epoch to which a crash or a rebuild can still take the guest back.
+	Checkpoints []Epoch
 }
 
 // Absence is the sleep of an actor in the middle of a hold. It began at Since, and the hold ends at Limit.

@@ -20,7 +20,7 @@ type Registry interface {
 	AwaitRecorded(ctx context.Context, revision int64) error
 	AwaitCatalog(ctx context.Context, revision int64, giveUp bool) error
 	TemplateOf(ctx context.Context, rec actor.Record) (actor.Template, error)
-	AddGuestTimers(ctx context.Context, rec actor.Record, timers []actor.Timer) error
+	AddGuestTimers(ctx context.Context, activated actor.Record, change actor.TimerChange) error
 	RetryGuestTimer(ctx context.Context, rec actor.Record, callID string) error
 	DropGuestTimers(ctx context.Context, rec actor.Record, names []string, seq actor.Seq) error
 	KeepWakeTimer(ctx context.Context, rec actor.Record) error

@@ -15,6 +15,7 @@ import (
 // back to before that request or leave it after, and either way it must get the timers that it
 // believes it has. So the new ones are added before any checkpoint can hold the request, and the old
 // ones go only after one does. A crash in between leaves both, and one fires needlessly.
+// An old one that no checkpoint remembers goes at once, so that they do not pile up while saves fail.
 
 // minTimerDelay keeps a guest from waking itself in a tight loop. It is a judgement.
 const minTimerDelay = time.Second
@@ -26,13 +27,14 @@ const maxTimerNames = 256
 // If the error is an *actor.Error, they have all been refused, and the answer still goes to the client.
 func (x *exchange) addTimers(h http.Header) (names []string, err error) {
 	names, timers, err := parseTimers(h.Values(peer.HeaderTimer), time.Now())
-	if err == nil && len(timers) > 0 {
+	if err == nil && len(names) > 0 {
 		for i := range timers {
 			timers[i].Seq = x.entry.Seq
 		}
+		change := actor.TimerChange{Set: timers, Names: names, Epoch: x.entry.Epoch, Checkpoints: x.restorable()}
 		defer x.watchRegistry(x.letClientGo)()
 		// The context is the incarnation's, because a checkpoint will hold the request even if the exchange is interrupted.
-		err = x.local.node.cfg.Registry.AddGuestTimers(x.inc.ctx, x.inc.activated, timers)
+		err = x.local.node.cfg.Registry.AddGuestTimers(x.inc.ctx, x.inc.activated, change)
 	}
 	if errors.Is(err, actor.ErrFenced) {
 		x.inc.end(err)
@@ -41,6 +43,16 @@ func (x *exchange) addTimers(h http.Header) (names []string, err error) {
 		return nil, err
 	}
 	return names, nil
+}
+
+// restorable returns the checkpoints before the request to which the guest can still be taken back. A crash goes to the head,
+// and a rebuild at worst to the one before it. Only one cut is saved at a time, so all but the latest of the later cuts have failed.
+func (x *exchange) restorable() []actor.Epoch {
+	checkpoints := []actor.Epoch{x.rec.PreviousCheckpoint, x.rec.Head.Epoch}
+	if x.entry.Epoch > x.inc.activated.Epoch {
+		checkpoints = append(checkpoints, x.entry.Epoch-1)
+	}
+	return checkpoints
 }
 
 // retryTimer follows a request that ended before its response began. If that was a timer's call, the guest has had

@@ -74,7 +74,7 @@ func TestCopiesOfTransactionsDoNoHarm(t *testing.T) {
 		check(r.Timers().Set(ctx, rec, actor.Timer{Name: "end", Do: actor.DoDelete}))
 		check(r.Timers().Cancel(ctx, rec, "end"))
 		replay()
-		check(r.AddGuestTimers(ctx, rec, []actor.Timer{{Name: "one", Seq: 1}, {Name: "two", Seq: 1}}))
+		check(r.AddGuestTimers(ctx, rec, actor.TimerChange{Set: []actor.Timer{{Name: "one", Seq: 1}, {Name: "two", Seq: 1}}}))
 		d, timer := claim(t, r, time.Now())
 		check(r.Timers().Fired(ctx, d, timer))
 		equal(t, "the timers left", len(must(r.Timers().List(ctx, rec))), 1)

@@ -13,32 +13,53 @@ import (
 const (
 	// maxTimers is how many names a guest's timers may have.
 	maxTimers = 64
-	// maxTimerVersions is larger, because when a guest moves a timer, the old version stays until a checkpoint holds the move.
-	maxTimerVersions = 3 * maxTimers
+	// maxTimerVersions is larger, because an old version of a timer stays while a checkpoint that remembers it can be restored.
+	// There are at most three of those. The rest is for the newest versions, and for those that crashes leave behind.
+	maxTimerVersions = 6 * maxTimers
 )
 
-// AddGuestTimers adds timers, and keeps any older ones of the same names. It does so only while rec's incarnation lasts.
-// The error is actor.ErrFenced, TooLarge or ctx's.
-func (r *Registry) AddGuestTimers(ctx context.Context, rec actor.Record, timers []actor.Timer) error {
-	timers = slices.Clone(timers)
+// AddGuestTimers adds timers. Of the older ones that the change names, it keeps those that one of its checkpoints remembers.
+// It does so only while the incarnation lasts that began with the record activated. The error is actor.ErrFenced, TooLarge or ctx's.
+func (r *Registry) AddGuestTimers(ctx context.Context, activated actor.Record, change actor.TimerChange) error {
+	timers := slices.Clone(change.Set)
 	for i := range timers {
+		timers[i].Epoch = change.Epoch
 		timers[i].Nonce = rand.Text()
 	}
-	return r.changeTimers(ctx, rec, sameIncarnation, func(set *timerSet) error {
+	// A crash may have undone a replacement that an earlier incarnation made.
+	replaced := func(t actor.Timer) bool { return t.ReplacedIn != 0 && t.ReplacedIn >= activated.Epoch }
+	return r.changeTimers(ctx, activated, sameIncarnation, func(set *timerSet) error {
+		for i, t := range set.Timers {
+			named := setByGuest(t) && slices.Contains(change.Names, t.Name)
+			if named && !replaced(t) && !slices.ContainsFunc(timers, sameNonce(t)) {
+				set.Timers[i].ReplacedIn = change.Epoch
+			}
+		}
+		set.remove(func(t actor.Timer) bool {
+			remembers := func(checkpoint actor.Epoch) bool { return t.Epoch <= checkpoint && checkpoint < t.ReplacedIn }
+			return replaced(t) && !slices.ContainsFunc(change.Checkpoints, remembers)
+		})
 		for _, t := range timers {
 			set.add(t)
 		}
-		return set.checkGuestLimits()
+		if len(timers) == 0 { // A guest can always cancel.
+			return nil
+		}
+		return set.checkGuestLimits(replaced)
 	})
 }
 
-func (s timerSet) checkGuestLimits() error {
+// checkGuestLimits does not count the name of a timer that has been cancelled, and only waits for a checkpoint.
+func (s timerSet) checkGuestLimits(replaced func(actor.Timer) bool) error {
 	names := map[string]bool{}
 	versions := 0
 	for _, t := range s.Timers {
-		if setByGuest(t) {
+		if !setByGuest(t) {
+			continue
+		}
+		versions++
+		if !replaced(t) {
 			names[t.Name] = true
-			versions++
 		}
 	}
 	if len(names) > maxTimers {

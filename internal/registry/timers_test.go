@@ -37,7 +37,8 @@ func TestATimerIsClaimedByOneNodeAtATime(t *testing.T) {
 	r, ctx := start(t)
 	join(t, r, ann)
 	rec := activate(t, r, "a", ann)
-	check(r.AddGuestTimers(ctx, rec, []actor.Timer{{Name: "late", At: noon.Add(time.Hour), Seq: 1}, {Name: "soon", At: noon, Seq: 1}}))
+	timers := []actor.Timer{{Name: "late", At: noon.Add(time.Hour), Seq: 1}, {Name: "soon", At: noon, Seq: 1}}
+	check(r.AddGuestTimers(ctx, rec, actor.TimerChange{Set: timers}))
 	equal(t, "due too early", len(due(t, r, noon.Add(-time.Second))), 0)
 
 	now := noon.Add(time.Second)
@@ -64,8 +65,8 @@ func TestAGuestHasOnlyItsOwnTimers(t *testing.T) {
 	join(t, r, ann)
 	rec := activate(t, r, "a", ann)
 	check(r.Timers().Set(ctx, rec, actor.Timer{Name: "end", At: noon, Do: actor.DoDelete}))
-	check(r.AddGuestTimers(ctx, rec, []actor.Timer{{Name: "end", At: noon.Add(-time.Hour), Seq: 1}}))
-	check(r.AddGuestTimers(ctx, rec, []actor.Timer{{Name: "end", At: noon.Add(-time.Minute), Seq: 3}}))
+	check(r.AddGuestTimers(ctx, rec, actor.TimerChange{Set: []actor.Timer{{Name: "end", At: noon.Add(-time.Hour), Seq: 1}}}))
+	check(r.AddGuestTimers(ctx, rec, actor.TimerChange{Set: []actor.Timer{{Name: "end", At: noon.Add(-time.Minute), Seq: 3}}}))
 	check(r.DropGuestTimers(ctx, rec, []string{"end"}, 2)) // request 3 has overtaken it
 	timers := must(r.Timers().List(ctx, rec))
 	equal(t, "what is left", []any{len(timers), timers[0].Seq}, []any{2, actor.Seq(3)})
@@ -76,9 +77,9 @@ func TestAGuestHasOnlyItsOwnTimers(t *testing.T) {
 	for i := range many {
 		many[i] = actor.Timer{Name: fmt.Sprint(i), Seq: 4}
 	}
-	equal(t, "too many", actor.CodeOf(r.AddGuestTimers(ctx, rec, many)), actor.TooLarge)
+	equal(t, "too many", actor.CodeOf(r.AddGuestTimers(ctx, rec, actor.TimerChange{Set: many})), actor.TooLarge)
 	first(r.Apply(ctx, ownership.Abandon(rec)))
-	equal(t, "a fenced guest's", r.AddGuestTimers(ctx, rec, many[:1]), actor.ErrFenced)
+	equal(t, "a fenced guest's", r.AddGuestTimers(ctx, rec, actor.TimerChange{Set: many[:1]}), actor.ErrFenced)
 	equal(t, "the timers after both", len(must(r.Timers().List(ctx, rec))), 2)
 }
 
@@ -93,9 +94,9 @@ func TestAGuestWithAllItsTimersCanMoveThem(t *testing.T) {
 		all[i] = actor.Timer{Name: fmt.Sprint(i), At: noon, Seq: 1}
 	}
 	for range maxTimerVersions / maxTimers {
-		check(r.AddGuestTimers(ctx, rec, all))
+		check(r.AddGuestTimers(ctx, rec, actor.TimerChange{Set: all}))
 	}
-	equal(t, "one more, with none dropped", actor.CodeOf(r.AddGuestTimers(ctx, rec, all[:1])), actor.TooLarge)
+	equal(t, "one more, with none dropped", actor.CodeOf(r.AddGuestTimers(ctx, rec, actor.TimerChange{Set: all[:1]})), actor.TooLarge)
 }
 
 // etcd would count all that are due, at every look, while wakes wait behind it.
@@ -148,4 +149,34 @@ func TestARebuiltTimerFiresAndDeletesNothing(t *testing.T) {
 	check(r.Timers().Set(ctx, first(r.Create(ctx, "a", "box")), actor.Timer{Name: "end", At: noon, Do: actor.DoDelete}))
 	_, timer := claim(t, rebuilt(ctx, t, r), noon.Add(time.Second))
 	equal(t, "what it does", timer.Do, actor.DoPause)
+}
+
+// Each step is a response that sets the timer "a", or cancels it. The timers that are left are named by their seqs.
+func TestAnOldTimerStaysOnlyIfACheckpointRemembersIt(t *testing.T) {
+	r, ctx := start(t)
+	join(t, r, ann)
+	rec := activate(t, r, "a", ann)
+	var seq actor.Seq
+	respond := func(sets bool, epoch actor.Epoch, checkpoints ...actor.Epoch) (left []actor.Seq) {
+		seq++
+		change := actor.TimerChange{Names: []string{"a"}, Epoch: epoch, Checkpoints: checkpoints}
+		if sets {
+			change.Set = []actor.Timer{{Name: "a", At: noon, Seq: seq}}
+		}
+		check(r.AddGuestTimers(ctx, rec, change))
+		for _, timer := range must(r.Timers().List(ctx, rec)) {
+			left = append(left, timer.Seq)
+		}
+		return left
+	}
+	equal(t, "the first", respond(true, 1, 0), []actor.Seq{1})
+	equal(t, "in the same epoch", respond(true, 1, 0), []actor.Seq{2})
+	equal(t, "after a checkpoint", respond(true, 2, 0, 1), []actor.Seq{2, 3})
+	equal(t, "while another is being saved", respond(true, 3, 0, 1, 2), []actor.Seq{2, 3, 4})
+	equal(t, "once that has failed", respond(true, 4, 0, 1, 3), []actor.Seq{2, 4, 5})
+	equal(t, "after a cancellation", respond(false, 4, 0, 1, 3), []actor.Seq{2, 4})
+
+	// A crash takes the guest back to checkpoint 1. So the later checkpoints remember the second timer too.
+	rec.Epoch = 5
+	equal(t, "after a crash", respond(true, 7, 5, 6), []actor.Seq{2, 4, 7})
 }

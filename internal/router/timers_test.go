@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -84,12 +85,12 @@ type slowTimers struct {
 	asked chan struct{}
 }
 
-func (s slowTimers) AddGuestTimers(ctx context.Context, rec actor.Record, timers []actor.Timer) error {
+func (s slowTimers) AddGuestTimers(ctx context.Context, rec actor.Record, change actor.TimerChange) error {
 	close(s.asked)
 	if err := wait.Sleep(ctx, 500*time.Millisecond); err != nil {
 		return err
 	}
-	return s.Registry.AddGuestTimers(ctx, rec, timers)
+	return s.Registry.AddGuestTimers(ctx, rec, change)
 }
 
 func TestANodeThatStopsSavesNoRequestWithoutItsTimer(t *testing.T) {
@@ -127,9 +128,9 @@ func (s silenced) AwaitRecorded(ctx context.Context, revision int64) error {
 	return cmp.Or(ctx.Err(), s.Registry.AwaitRecorded(ctx, revision))
 }
 
-func (s silenced) AddGuestTimers(ctx context.Context, rec actor.Record, timers []actor.Timer) error {
+func (s silenced) AddGuestTimers(ctx context.Context, rec actor.Record, change actor.TimerChange) error {
 	s.await(ctx)
-	return s.Registry.AddGuestTimers(ctx, rec, timers)
+	return s.Registry.AddGuestTimers(ctx, rec, change)
 }
 
 // The client is let go, and the timer is still put off, whether the registry falls silent before the checkpoint or during it.
@@ -209,4 +210,59 @@ func TestAnAnswerWaitsUntilTheCatalogLacksTheTimerThatItReplaced(t *testing.T) {
 	resume()
 	g.want(g.do(0, call(id, "2", "/")), "1 2")
 	g.want(g.do(0, pause(id)), "") // the catalog stops before the node does
+}
+
+// The guest has all the timers that it may. It moves them, or swaps them for others, in many responses while no save succeeds.
+func TestTimersThatWaitForACheckpointAreNotRefused(t *testing.T) {
+	const timers, responses = 64, 10
+	for _, trouble := range []string{"stall", "fail"} {
+		for _, path := range []string{"/move", "/swap"} {
+			t.Run(trouble+path, func(t *testing.T) {
+				t.Parallel()
+				var cuts atomic.Int64
+				g := newRig(t, 1, 1, countCuts(&cuts))
+				g.runtime.Serve = func(self *nodetest.Instance, w http.ResponseWriter, _ *http.Request) {
+					n := len(self.Append("request"))
+					for i := range timers {
+						item := fmt.Sprintf("t%d=1h", i)
+						if path == "/swap" {
+							item = fmt.Sprintf("t%d-%d=off, t%d-%d=1h", i, n-1, i, n)
+						}
+						w.Header().Add(peer.HeaderTimer, item)
+					}
+				}
+				a := g.create("a")
+				g.want(g.do(0, call(a, "first", path)), "", peer.HeaderTimerError, "")
+				saved := g.timers(a)
+
+				mend := func() { g.runtime.Full.Store(false) }
+				if trouble == "stall" {
+					mend = g.stallSaves()
+				} else {
+					g.runtime.Full.Store(true)
+				}
+				defer mend()
+				var answers []<-chan result
+				for i := range responses {
+					before := cuts.Load()
+					answers = append(answers, g.start(0, call(a, fmt.Sprint(i), path)))
+					g.await(func() bool { return g.record(a).Seq == actor.Seq(i+2) && (trouble == "stall" || cuts.Load() > before) })
+				}
+				waiting := g.timers(a)
+				for _, old := range saved {
+					if !slices.ContainsFunc(waiting, func(t actor.Timer) bool { return t.Nonce == old.Nonce }) {
+						t.Fatalf("a crash would now lose %+v", old)
+					}
+				}
+				mend()
+				for _, answer := range answers {
+					g.want(<-answer, "", peer.HeaderTimerError, "")
+				}
+				left := g.timers(a)
+				if len(left) != timers || slices.ContainsFunc(left, func(t actor.Timer) bool { return t.Seq != responses+1 }) {
+					t.Errorf("these are left: %+v", left)
+				}
+			})
+		}
+	}
 }

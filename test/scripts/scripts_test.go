@@ -179,9 +179,6 @@ func TestTheCommandLineTellsOfALongCommandsRollback(t *testing.T) {
 }
 
 func TestAnOutageOfTheStoreRefusesNoTimer(t *testing.T) {
-	if knownbug.Open(t, "NEW-313") {
-		return
-	}
 	run(t, "deployed_timers.py")
 }
 

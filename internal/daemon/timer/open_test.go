@@ -47,7 +47,8 @@ func oneActor(t *testing.T, guest func(call context.Context, begin func())) (c C
 	return c, func() registry.Due {
 		t.Helper()
 		seq++
-		storetest.Must(t, reg.AddGuestTimers(ctx, rec, []actor.Timer{{Name: "n", At: time.Now().Add(-time.Hour), Do: actor.DoCall, Seq: seq}}))
+		timers := []actor.Timer{{Name: "n", At: time.Now().Add(-time.Hour), Do: actor.DoCall, Seq: seq}}
+		storetest.Must(t, reg.AddGuestTimers(ctx, rec, actor.TimerChange{Set: timers}))
 		due, err := reg.Timers().Due(ctx, sharesOf("a", []string{"a"}), time.Now().Add(time.Hour), 1)
 		if err != nil || len(due) != 1 {
 			t.Fatalf("the timers that are due are %v (%v)", due, err)

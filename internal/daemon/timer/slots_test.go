@@ -56,7 +56,7 @@ func TestGuestsThatAreSlowToAnswerTheirTimersDelayNoOther(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		return reg.AddGuestTimers(ctx, rec, []actor.Timer{{Name: "n", At: time.Now(), Do: actor.DoCall, Seq: 1}})
+		return reg.AddGuestTimers(ctx, rec, actor.TimerChange{Set: []actor.Timer{{Name: "n", At: time.Now(), Do: actor.DoCall, Seq: 1}}})
 	}
 	var creating errgroup.Group
 	creating.SetLimit(32)
@@ -113,7 +113,7 @@ func TestATimersAnswerMayOutlastItsClaim(t *testing.T) {
 	check(err)
 	rec, _, err = reg.Apply(ctx, ownership.Activate(rec, self.Holder))
 	check(err)
-	check(reg.AddGuestTimers(ctx, rec, []actor.Timer{{Name: "n", At: time.Now(), Do: actor.DoCall, Seq: 1}}))
+	check(reg.AddGuestTimers(ctx, rec, actor.TimerChange{Set: []actor.Timer{{Name: "n", At: time.Now(), Do: actor.DoCall, Seq: 1}}}))
 
 	running, stop := context.WithCancel(ctx)
 	defer stop()
