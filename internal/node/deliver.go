@@ -169,8 +169,11 @@ func (a *localActor) resume(ctx context.Context, req *queuedRequest) {
 	}
 	a.resumed = true
 	x := a.newExchange(req)
-	req.next <- x.undelivered(func(context.Context) (peer.Event, error) {
+	req.next <- x.undelivered(func(ctx context.Context) (peer.Event, error) {
 		if err := req.CheckRollbacks(x.rec.Rollbacks); err != nil {
+			return peer.Event{}, err
+		}
+		if err := x.refreshMark(ctx); err != nil {
 			return peer.Event{}, err
 		}
 		event := peer.Resumed(x.rec, a.node.cfg.Registry.CatalogMark())

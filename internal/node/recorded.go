@@ -18,6 +18,8 @@ const (
 	probeWait = 2 * time.Second
 	// spentWait is how long the news that a request was interrupted waits for the catalog to have the request's id.
 	spentWait = 5 * time.Second
+	// markWait is how long a resume waits for the catalog to have the actor's latest commit.
+	markWait = 100 * time.Millisecond
 )
 
 const detailUnrecordable = "the request's id could not be recorded"
@@ -41,6 +43,17 @@ func (inc *incarnation) outwaitStore(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// refreshMark is for an answer that names a checkpoint, though its request has made no step in the registry. Another node may have
+// seen the catalog reach the latest commit, and told a client of it. Afterwards this node's mark is no older than that one's was.
+func (x *exchange) refreshMark(ctx context.Context) error {
+	waiting, cancel := context.WithTimeout(ctx, markWait)
+	defer cancel()
+	if x.local.node.awaitCommit(waiting, x.rec.CommitRevision) == nil {
+		return nil
+	}
+	return x.inc.confirm(ctx) // This reads the mark, however slow the registry is.
 }
 
 // checkRecordable returns why no request should be delivered now: its id could not be recorded, so it could get no answer.

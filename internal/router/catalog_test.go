@@ -11,7 +11,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/peer"
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // These tests stall the store's catalog, and let all else work. A checkpoint is then committed
@@ -238,11 +237,8 @@ func (l lateMark) AwaitCatalog(ctx context.Context, revision int64, giveUp bool)
 	return err
 }
 
-// NEW-246. A fork's router waits for the catalog, but the actor's node does not.
+// A fork's router waits for the catalog, but the actor's node does not.
 func TestNoAnswerAfterAForkNamesAnOlderCheckpoint(t *testing.T) {
-	if knownbug.Open(t, "NEW-246") {
-		return
-	}
 	g := newRig(t, 1, 1, func(cfg *node.Config) { cfg.Registry = lateMark{cfg.Registry, new(atomic.Int64)} })
 	g.etcd.StartCatalog(t)
 	a := g.create("a")
@@ -250,6 +246,42 @@ func TestNoAnswerAfterAForkNamesAnOlderCheckpoint(t *testing.T) {
 	_, err := g.fork(0, a, "f")
 	g.check(err)
 	resumed := g.do(0, resume(a, ""))
+	g.want(g.do(0, pause(a)), "") // the catalog stops before the node does
+	g.want(resumed, "", peer.HeaderCheckpoint, "1")
+}
+
+// slowMark is a lateMark whose waits for the catalog all run out. It learns of the mark only from a confirmation.
+type slowMark struct {
+	lateMark
+	slow *atomic.Bool
+}
+
+func (s slowMark) AwaitCatalog(ctx context.Context, revision int64, giveUp bool) error {
+	if !s.slow.Load() {
+		return s.lateMark.AwaitCatalog(ctx, revision, giveUp)
+	}
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func (s slowMark) Confirm(ctx context.Context, rec actor.Record) error {
+	err := s.Registry.Confirm(ctx, rec)
+	s.seen.Store(s.Registry.CatalogMark())
+	return err
+}
+
+func TestAResumeNamesNoOlderCheckpointThoughItsWaitForTheCatalogRunsOut(t *testing.T) {
+	var slow atomic.Bool
+	g := newRig(t, 2, 1, func(cfg *node.Config) { cfg.Registry = slowMark{lateMark{cfg.Registry, new(atomic.Int64)}, &slow} })
+	g.etcd.StartCatalog(t)
+	a := g.create("a")
+	g.want(g.do(0, resume(a, "node-0")), "")
+	g.want(g.do(0, call(a, "1", "/hold")), "1")
+	_, err := g.fork(1, a, "f")
+	g.check(err)
+	slow.Store(true)
+	resumed := g.do(0, resume(a, ""))
+	slow.Store(false)
 	g.want(g.do(0, pause(a)), "") // the catalog stops before the node does
 	g.want(resumed, "", peer.HeaderCheckpoint, "1")
 }

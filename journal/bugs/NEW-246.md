@@ -1,6 +1,6 @@
 # NEW-246. An answer just after a fork can name an older checkpoint than the fork did
 
-This is open. The answer understates what has been saved, and nothing is lost.
+The answer understated what had been saved, and nothing was lost.
 
 ## How it showed
 
@@ -10,17 +10,18 @@ A fork through one router named checkpoint 21. A resume through another, sent 0.
 ## Cause
 
 A checkpoint is complete once the catalog has its commit. The fork's router waits for that, but the actor's node does not.
-The node goes on naming the previous checkpoint until it next reads the mark.
+The node goes on naming the previous checkpoint until it next reads the mark. A delivery reads it, so only a resume was wrong: it makes no step, and its answer was written before its confirmation.
+A `GET` of the actor could name the newer checkpoint in the same way, so the fork is not the place for the fix.
 
 ## Fix
 
-None has been tried. The node could wait for the catalog before it answers a fork, as it does before a durable answer.
-It must then keep the router waiting meanwhile, and a store that stalls must still give `unconfirmed`.
+A resume whose node has not seen the catalog reach the latest commit gives it a moment to do so, as a `GET` does (`refreshMark` in `internal/node/recorded.go`).
+If that runs out, the node reads the mark from the registry before it writes the answer. So the answer does not depend on how quick the registry is.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./internal/router -run TestNoAnswerAfterAForkNamesAnOlderCheckpoint
+    go test ./internal/router -run 'TestNoAnswerAfterAForkNamesAnOlderCheckpoint|TestAResumeNamesNoOlderCheckpoint'
 
 ## Cost
 
-None so far.
+A resume that comes just after a commit waits for the catalog. While the catalog is stalled, it takes 100 ms and one read of the registry longer.
