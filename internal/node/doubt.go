@@ -13,6 +13,9 @@ import (
 // the server will exit too. A checkpoint of it could only crash again, and would replace a sound one. So such a guest is
 // doubted. It is kept awake, and is not saved, until its server accepts a connection or the guest has lived on for long.
 //
+// A guest that lives on may hang up so often that it is always doubted. So a checkpoint that is due is still cut. It is committed
+// once the guest has lived for a second after the cut and its port accepts, since a hang-up after that says nothing about the cut.
+//
 // So is a guest whose port is found closed at a freeze or a cut, since its server may have died between two requests.
 // That doubt is brief, because a guest may also close its port on purpose, and must then be saved.
 //
@@ -26,7 +29,7 @@ const (
 	probeEvery = 250 * time.Millisecond
 	// longestSample is the most time that one probe can vouch for, however late it comes.
 	longestSample = 2 * probeEvery
-	// firstProbeBy keeps a guest that hangs up again and again from putting its checkpoints off for good.
+	// firstProbeBy keeps a guest that hangs up again and again from being doubted for good.
 	firstProbeBy = 5 * time.Second
 	// doubtFor is how long a guest must live on without its port.
 	doubtFor = time.Minute
@@ -50,7 +53,9 @@ type doubt struct {
 	lived time.Duration
 	// trustPortAt is the value of lived from which an open port is believed. A server that is exiting may close its port last.
 	trustPortAt time.Duration
-	latest      lifeSample
+	// trustCutAt is the same for the save in progress alone. It is zero until the first probe after the cut.
+	trustCutAt time.Duration
+	latest     lifeSample
 }
 
 // lifeSample is what a probe sees of a guest.
@@ -78,6 +83,14 @@ func (x *exchange) noteHangUpLocked(now time.Time) {
 	d.epoch = min(d.epoch, x.entry.Epoch)
 	if d.lived < firstProbeBy {
 		d.trustPortAt = d.lived + exitWait
+	}
+}
+
+// noteCut has the guest looked at at once, so that nothing from before the cut counts as life after it.
+func (d *doubt) noteCut() {
+	if !d.since.IsZero() {
+		d.trustCutAt = 0
+		d.probeAt = time.Now()
 	}
 }
 
@@ -127,7 +140,7 @@ func (d doubt) mayLast(now time.Time) bool {
 // withholdsCommit reports whether the save in progress has been uploaded, and must wait for the end of a doubt.
 func (a *localActor) withholdsCommit(v view) bool {
 	s := a.inc.save
-	return v.Doubted() && closed(s.done) && s.err == nil && v.doubt.epoch <= s.checkpoint.Epoch
+	return v.Doubted() && closed(s.done) && s.err == nil && !s.sound && v.doubt.epoch <= s.checkpoint.Epoch
 }
 
 // accepts reports whether a port of the guest accepts a connection. A guest's TCP answers even while the guest has no worker.
@@ -181,6 +194,7 @@ func (d *doubt) noteSample(s lifeSample) {
 }
 
 // probe ends the doubt of a guest that has outlived it, or if the template's port accepts, or the port on which it hung up.
+// If it is too early for that, an open port may still show that the save in progress is sound.
 func (a *localActor) probe() {
 	inc := a.inc
 	sample := a.sampleLife()
@@ -189,9 +203,11 @@ func (a *localActor) probe() {
 	}
 	a.node.mu.Lock()
 	inc.doubt.noteSample(sample)
+	inc.doubt.trustCutAt = cmp.Or(inc.doubt.trustCutAt, inc.doubt.lived+exitWait)
 	d := inc.doubt
 	a.node.mu.Unlock()
-	if d.lived < d.trustPortAt {
+	judgesCut := inc.save != nil && !inc.save.sound && d.lived >= d.trustCutAt
+	if d.lived < d.trustPortAt && !judgesCut {
 		return
 	}
 
@@ -199,11 +215,14 @@ func (a *localActor) probe() {
 	// A probe never sets this. Otherwise a port that accepts with no listener, by a redirect, would be doubted again and again.
 	inc.listened = inc.listened && accepted
 	listens := accepted || d.port != inc.spec.Port && a.accepts(d.port)
+	if judgesCut && listens {
+		inc.save.sound = true
+	}
 
 	a.node.mu.Lock()
 	defer a.node.mu.Unlock()
 	switch {
-	case inc.doubt != d: // The guest has hung up again meanwhile.
+	case inc.doubt != d || d.lived < d.trustPortAt: // The guest has hung up again meanwhile, or a moment before.
 	case listens:
 		inc.doubt = doubt{}
 	case d.outlived():

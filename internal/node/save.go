@@ -26,6 +26,8 @@ type save struct {
 	span  *tracing.Span
 	// keepsWakeTimer is set if the actor must have a wake timer before the commit.
 	keepsWakeTimer bool
+	// sound is set once a doubted guest has been seen to listen well after the cut. No doubt then withholds the commit.
+	sound bool
 
 	// These are complete once done is closed.
 	checkpoint ownership.Checkpoint
@@ -40,7 +42,7 @@ func (a *localActor) cut(v view) {
 	s := &save{done: make(chan struct{})}
 	s.checkpoint.Epoch = inc.epoch
 	s.checkpoint.Seq = inc.rec.Seq
-	s.checkpoint.Busy = v.Busy()
+	s.checkpoint.Busy = v.HasWork()
 	if !s.checkpoint.Busy { // This checkpoint will clear the mark, and holds only what the guest has done before the cut.
 		inc.lossCounts.Store(false)
 	}
@@ -73,6 +75,9 @@ func (a *localActor) cut(v view) {
 	s.span.Past("cut", began, s.began)
 	n.cfg.Passed("cut")
 	a.doubtIfClosed(inc.epoch) // The commit then waits for the end of the doubt.
+	n.mu.Lock()
+	inc.doubt.noteCut()
+	n.mu.Unlock()
 
 	inc.save = s
 	inc.epoch++

@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -132,6 +133,84 @@ func TestACutIsNotCommittedOnceAStreamInItHasBroken(t *testing.T) {
 	}
 	deaf.Store(false)
 	g.want(<-durable, "", peer.HeaderRollbacks, "0")
+}
+
+// The guest lives only as much as the test allows, which is under 5 s, and it keeps hanging up. So its doubt never ends.
+// The checkpoint must come all the same, but not before the guest has lived for a second after the cut, and listens.
+func TestAGuestThatKeepsHangingUpIsSavedMeanwhile(t *testing.T) {
+	for _, listens := range []bool{true, false} {
+		t.Run(fmt.Sprint("listens=", listens), func(t *testing.T) {
+			t.Parallel()
+			var deaf atomic.Bool
+			var cuts atomic.Int64
+			used := new(atomic.Int64)
+			g := newRig(t, 1, 1, countCuts(&cuts), func(cfg *node.Config) {
+				cfg.Runtime = altered{cfg.Runtime, func(g node.Instance) (node.Instance, error) {
+					return rationed{starved{checked: checked{deafened{g, &deaf}}}, used}, nil
+				}}
+			})
+			defer used.Store(-1)
+			defer deaf.Store(false)
+			breakOne := make(chan struct{})
+			g.runtime.Serve = func(_ *nodetest.Instance, w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path == "/doomed" {
+					http.NewResponseController(w).Flush()
+					<-breakOne
+					panic(http.ErrAbortHandler)
+				}
+			}
+			const streams = 18
+			a := g.create("a")
+			ended := make(chan result, streams)
+			for i := range streams {
+				stream := g.start(0, call(a, fmt.Sprint(i), "/doomed"))
+				go func() { ended <- <-stream }()
+			}
+			g.want(g.do(0, call(a, "last", "/")), "")
+			defer close(breakOne)
+			hangUpAndLive := func(times int) {
+				for range times {
+					breakOne <- struct{}{}
+					time.Sleep(300 * time.Millisecond)
+					used.Add(int64(250 * time.Millisecond))
+				}
+			}
+			hangUpAndLive(1)
+			<-ended // The doubt has begun.
+			req := call(a, "durable", "/")
+			req.Durable = true
+			durable := g.start(0, req)
+			g.await(func() bool { return cuts.Load() > 0 })
+			deaf.Store(!listens)
+			hangUpAndLive(2)
+			g.wantHeld("the durable answer", durable)
+			if !listens {
+				hangUpAndLive(8)
+				g.wantHeld("the durable answer of a guest that does not listen", durable)
+				return
+			}
+			for range streams - 3 {
+				if g.record(a).Head.Epoch == 0 {
+					hangUpAndLive(1)
+				}
+			}
+			g.await(func() bool { return len(durable) > 0 })
+			g.want(<-durable, "", peer.HeaderRollbacks, "0")
+		})
+	}
+}
+
+// rationed is a guest that has work to do, and has had the processor time in used. If that is negative, it runs freely.
+type rationed struct {
+	starved
+	used *atomic.Int64
+}
+
+func (g rationed) CPUTime() time.Duration {
+	if used := g.used.Load(); used >= 0 {
+		return time.Duration(used)
+	}
+	return time.Since(processorEpoch)
 }
 
 func TestAGuestThatHungUpOnAnotherPortIsSavedIfThatPortListens(t *testing.T) {

@@ -183,9 +183,6 @@ func TestAnOutageOfTheStoreRefusesNoTimer(t *testing.T) {
 }
 
 func TestAnswersThatAreBrokenOffDelayNoSave(t *testing.T) {
-	if knownbug.Open(t, "NEW-314") {
-		return
-	}
 	run(t, "deployed_broken_answers.py")
 }
 

@@ -175,12 +175,15 @@ func (f *Facts) checkpointDue() bool {
 // WantsCut reports whether a cut should be the next thing that happens to the guest.
 func (f *Facts) WantsCut() bool {
 	inc := f.Inc
-	if inc == nil || !inc.Dirty || f.Doubted() || !f.ReachedOrSetAlarm(inc.RetryAt) {
+	if inc == nil || !inc.Dirty || !f.ReachedOrSetAlarm(inc.RetryAt) {
 		return false
 	}
 	readyToLeave := f.Leaving() && f.Frozen
 	clientWaits := inc.Awaited >= inc.Epoch
 	needsRetry := inc.SaveFailed && inc.Uploading.IsZero()
+	if f.Doubted() { // One doubt may follow another, so a checkpoint that has been promised cannot wait for their end.
+		return clientWaits || needsRetry || f.checkpointDue()
+	}
 	if readyToLeave || clientWaits || needsRetry || f.goesDown() || f.checkpointDue() {
 		return true
 	}

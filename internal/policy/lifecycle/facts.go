@@ -160,13 +160,16 @@ func (f *Facts) Stopped() bool { return f.Awake() && f.Turns.Stopped }
 // Leaving reports whether the actor is to be saved and released, whatever else it wants.
 func (f *Facts) Leaving() bool { return f.Pausing || f.Rebooting || f.Closing || f.GivingWay }
 
-// Doubted reports whether the guest may be dying. It must then go on running, and no checkpoint may hold it.
+// Doubted reports whether the guest may be dying. It must then go on running, and a cut is committed only once it has lived on.
 func (f *Facts) Doubted() bool { return f.Awake() && f.Inc != nil && !f.Inc.ProbeAt.IsZero() }
 
 // Busy reports whether the guest has a request or stream in progress, or a hold, or works in the background.
 // So is one that is doubted, or is owed a turn.
-func (f *Facts) Busy() bool {
-	if f.Doubted() || f.OwedTurn() {
+func (f *Facts) Busy() bool { return f.Doubted() || f.HasWork() }
+
+// HasWork is Busy, but for a doubt, which is no work that a crash could lose.
+func (f *Facts) HasWork() bool {
+	if f.OwedTurn() {
 		return true
 	}
 	return f.Inc != nil && (f.Inc.Working > 0 || !f.ReachedOrSetAlarm(f.Inc.HoldUntil) || f.calling() || f.inBackground())
