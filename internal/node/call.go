@@ -151,7 +151,11 @@ func (x *exchange) answer(resp *response) error {
 }
 
 // endWithClient arranges for the exchange to end once its client has gone.
+// A timer's call goes on, since its client is only the node that happened to fire it, and nobody would make the call again.
 func (x *exchange) endWithClient(resp *response) (stop func() bool) {
+	if x.isTimerCall() {
+		return func() bool { return false }
+	}
 	return context.AfterFunc(x.ctx, func() {
 		if !resp.stream {
 			_ = wait.Sleep(x.lifetime, clientGoneWait) // An error means that the exchange has already ended.

@@ -266,3 +266,48 @@ func TestTimersThatWaitForACheckpointAreNotRefused(t *testing.T) {
 		}
 	}
 }
+
+// The client of a timer's call is whichever node fired it. The timer has gone once the answer begins, so a job that was cut would be lost.
+func TestATimersJobOutlastsTheNodeThatFiredIt(t *testing.T) {
+	t.Parallel()
+	g := newRig(t, 2, 1)
+	hungUp := make(chan struct{})
+	g.runtime.Serve = func(self *nodetest.Instance, w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/timers/job" {
+			g.guest(self, w, r)
+			return
+		}
+		http.NewResponseController(w).Flush()
+		select {
+		case <-g.proceed:
+			self.Append("job")
+			fmt.Fprint(w, "done")
+		case <-r.Context().Done():
+			close(hungUp)
+		}
+	}
+	a := g.create("a")
+	g.want(g.do(0, resume(a, "node-0")), "")
+	timersCall := func() *Request {
+		req := call(a, "1", "/timers/job")
+		req.Header.Set(peer.HeaderTimer, "job")
+		req.Durable = true
+		req.Arrived = time.Now()
+		return req
+	}
+	firing, stopFiring := context.WithCancel(t.Context())
+	defer stopFiring()
+	_ = g.routers[1].Do(firing, timersCall(), func(peer.Event) error {
+		stopFiring()
+		return nil
+	})
+	select {
+	case <-hungUp:
+		t.Fatal("the job was cut")
+	case <-time.After(3 * time.Second): // A client that has gone is given a second.
+	}
+	close(g.proceed)
+	g.want(g.do(0, pause(a)), "")
+	g.want(g.do(0, timersCall()), "done")
+	g.want(g.do(0, call(a, "2", "/")), "job 2")
+}

@@ -21,4 +21,4 @@ A firing after the claim has run out only repeats the id, as it did before. A ti
 
 ## Cost
 
-A slow call keeps its stream between two nodes open. The node that fires a timer is still its client, so a job is cut if that node stops or dies in the middle of the answer.
+A slow call keeps its stream between two nodes open. A job was still cut if the node that had fired it stopped or died, until [NEW-375](NEW-375.md).

@@ -1,0 +1,24 @@
+# NEW-375. A timer's job was cut when the node that had fired it stopped
+
+## How it showed
+
+The reviewer of [NEW-235](NEW-235.md) followed up the cost that its entry names. A guest sent the header of its answer to a timer's call, and went on with the job.
+Another node had fired the timer. When that one stopped or died, the guest's own node hung up a second later, and put the actor to sleep with the job half done.
+The timer had gone, so nothing woke the actor again. Any rolling restart could do that. It breaks promises 106 and 122.
+
+## Cause
+
+The actor's node took the firing node for a client that had gone.
+
+## Fix
+
+The actor's node reads the answer to a timer's call to its end, whether or not anybody listens (`endWithClient` in `internal/node/call.go`).
+It is still ended as any stream is: by `--max-busy`, a pause, or a drain or a stop of the actor's own node.
+
+## Test
+
+    go test ./internal/router -run TestATimersJobOutlastsTheNodeThatFiredIt
+
+## Cost
+
+A call whose firing node has gone no longer counts towards the 64 of [NEW-236](NEW-236.md). So each restart of that node allows a guest 64 more, until its `--max-busy` ends them.
