@@ -43,7 +43,7 @@ func storeRetireCommand() *cobra.Command {
 			return err
 		}
 		defer reg.Close()
-		if err := markRetiring(ctx, reg, name, !*cancel); err != nil || *cancel {
+		if err := reg.MarkRetiring(ctx, name, !*cancel, replica.Copies); err != nil || *cancel {
 			return err
 		}
 		st := replica.New(access.keys, "", newLog())
@@ -62,31 +62,6 @@ func storeRetireCommand() *cobra.Command {
 		return err
 	}
 	return cmd
-}
-
-// markRetiring sets or clears a server's Retiring flag. It refuses to leave fewer servers than a pack has copies.
-func markRetiring(ctx context.Context, reg *registry.Registry, name string, retiring bool) error {
-	servers, err := reg.Stores(ctx)
-	if err != nil {
-		return err
-	}
-	var names []string
-	staying := 0
-	for _, s := range servers {
-		names = append(names, s.Name)
-		if s.Name != name && !s.Retiring {
-			staying++
-		}
-	}
-	i := slices.Index(names, name)
-	switch {
-	case i < 0:
-		return fmt.Errorf("there is no store server named %s, only %q", name, names)
-	case retiring && staying < replica.Copies:
-		return fmt.Errorf("that would leave %d store servers for %d copies: add one first", staying, replica.Copies)
-	}
-	servers[i].Retiring = retiring
-	return reg.PutStore(ctx, servers[i])
 }
 
 // A retirement is the wait until one server can be removed.

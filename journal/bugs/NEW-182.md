@@ -39,3 +39,17 @@ The second test was marked as a known bug. Its stand-in only exited late, and no
 
 A guest that hangs up or closes its port on purpose, and goes on computing, is saved later by as much as it is slowed down. With a tenth of a processor, a pause after its port has closed takes 50 s, and is refused if its wait is shorter.
 A doubted guest costs two calls to its sentry, and a reading of its processor time, four times a second.
+
+## Review
+
+A second engineer read the samples for time that counts though the guest cannot run, and found none that matters. The opposite error is real, and is a further cost.
+A guest whose timers are very short is seldom seen idle, and uses little processor time. Real guests hung up once, at a load of about 120, while a thread slept in a loop:
+
+| the thread's sleep | until a durable answer | until a pause |
+|---|---|---|
+| none, or 20 ms | 1.3 s | 1.1 s |
+| 4 ms | 2.8 s | 1.6 s |
+| 1 ms | 4.7 s | 3.2 s |
+| 0.2 ms | 5.3 s | 5.4 s |
+
+Every call succeeded. By the same ratio, such a guest that closes its port would be doubted for up to 25 s, and a pause with the default wait would be refused meanwhile.

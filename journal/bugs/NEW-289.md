@@ -20,3 +20,10 @@ The registry removes a server only while it is marked as retiring, in the same t
 ## Cost
 
 None.
+
+## Review
+
+A second engineer read each writer of a server's entry. The removal is sound, but the mark was written with no condition, which is [NEW-376](NEW-376.md).
+
+Two narrower faults are suspected from reading, and are neither shown nor fixed. If a retirement is cancelled and begun again during one proof, the first command removes the server on that old proof.
+Packs that it took in between then have two copies until repair makes the third. And a server that enrols at a new address writes back the mark that it read a moment before.

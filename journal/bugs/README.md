@@ -263,4 +263,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-365](NEW-365.md): A node that started on a copy of a full store let the other nodes confirm writes that the copy never got.
 - [NEW-366](NEW-366.md): A cluster and its copy that started together both confirmed writes.
 - [NEW-367](NEW-367.md): The deletion of a sandbox that had been awake at many rebuilds could fail a whole batch of writes.
+- [NEW-313](NEW-313.md): A short outage of the store made a response's timers be refused.
+- [NEW-314](NEW-314.md): A guest that often broke answers off was saved late.
+- [NEW-376](NEW-376.md): A cancellation listed a retired server again, and two retirements counted on each other.
 - [NEW-375](NEW-375.md): A timer's job was cut when the node that had fired it stopped.

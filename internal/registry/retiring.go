@@ -1,0 +1,61 @@
+package registry
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// MarkRetiring sets or clears the Retiring flag of a server that is listed. It refuses to leave fewer than copies servers that stay.
+// It is one step, so it cannot list a server again that has been removed meanwhile, and two retirements cannot count on each other.
+func (r *Registry) MarkRetiring(ctx context.Context, name string, retiring bool, copies int) error {
+	ours := rand.Text()
+	reads := do(get(storesChangedKey), getSpan(prefixed(storePrefix)))
+	resp, err := r.read(ctx, reads...)
+	for err == nil && string(one(resp, 0).GetValue()) != ours {
+		var servers []actor.StoreServer
+		if servers, err = decodeAll(all(resp, 1), decodeJSON[actor.StoreServer]); err != nil {
+			return err
+		}
+		var s actor.StoreServer
+		if s, err = marked(servers, name, retiring, copies); err != nil {
+			return err
+		}
+		resp, err = r.txn(ctx, &pb.TxnRequest{
+			Compare: when(unchanged(storesChangedKey, one(resp, 0).GetModRevision())),
+			Success: do(put(storePrefix+name, encodeJSON(s)), put(storesChangedKey, []byte(ours))),
+			Failure: reads,
+		})
+		if resp.GetSucceeded() {
+			break
+		}
+	}
+	return err
+}
+
+// marked returns the entry that MarkRetiring writes.
+func marked(servers []actor.StoreServer, name string, retiring bool, copies int) (s actor.StoreServer, err error) {
+	var names []string
+	staying := 0
+	for _, other := range servers {
+		names = append(names, other.Name)
+		if other.Name != name && !other.Retiring {
+			staying++
+		}
+	}
+	i := slices.Index(names, name)
+	switch {
+	case i < 0:
+		return s, fmt.Errorf("there is no store server named %s, only %q", name, names)
+	case retiring && staying < copies:
+		return s, fmt.Errorf("that would leave %d store servers for %d copies: add one first", staying, copies)
+	}
+	s = servers[i]
+	s.Retiring = retiring
+	return s, nil
+}

@@ -1,0 +1,47 @@
+package registry
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// Each time, another command has its turn just after this one has read the list of servers.
+func TestARetirementIsMarkedInOneStep(t *testing.T) {
+	other, ctx := start(t)
+	for _, name := range []string{"s1", "s2", "s3", "s4"} {
+		check(other.PutStore(ctx, actor.StoreServer{Name: name}))
+	}
+	overtakenBy := func(command func()) *Registry {
+		r := dial(t, other.pool.seeds...)
+		once := sync.OnceFunc(command)
+		conn := must(r.pool.dial(r.pool.seeds[0], grpc.WithUnaryInterceptor(
+			func(ctx context.Context, method string, req, reply any, c *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
+				if txn, ok := req.(*pb.TxnRequest); ok && strings.Contains(txn.String(), "request_put") {
+					once()
+				}
+				return invoke(ctx, method, req, reply, c, opts...)
+			})))
+		r.pool.close()
+		r.pool.mu.Lock()
+		defer r.pool.mu.Unlock()
+		r.pool.conns = []*grpc.ClientConn{conn}
+		return r
+	}
+
+	r := overtakenBy(func() { check(other.MarkRetiring(ctx, "s4", true, 3)) })
+	if r.MarkRetiring(ctx, "s3", true, 3) == nil {
+		t.Error("two of four servers are retiring")
+	}
+	r = overtakenBy(func() { check(other.RemoveStore(ctx, "s4")) })
+	if r.MarkRetiring(ctx, "s4", false, 3) == nil {
+		t.Error("a retirement was cancelled after its server had been removed")
+	}
+	equal(t, "the servers", must(other.Stores(ctx)), []actor.StoreServer{{Name: "s1"}, {Name: "s2"}, {Name: "s3"}})
+}
