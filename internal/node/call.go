@@ -57,7 +57,7 @@ type response struct {
 // converse hands a delivered request to the guest, and lets its answer out through the gate.
 func (x *exchange) converse(conn net.Conn) error {
 	defer x.cancel(nil)
-	defer conn.Close()
+	defer x.closeGuestConn(conn)
 	stopClosing := context.AfterFunc(x.lifetime, func() { x.closeGuestConn(conn) })
 	defer stopClosing()
 	limit := time.AfterFunc(x.inc.spec.MaxBusy, func() {
@@ -75,11 +75,7 @@ func (x *exchange) converse(conn net.Conn) error {
 		return x.interrupted(err)
 	}
 	if resp.upgraded && x.Upstream != nil {
-		x.upstreamOpen.Store(true)
-		go func() {
-			<-sent
-			x.passUpstream(conn)
-		}()
+		return x.answerUpgraded(conn, resp, sent)
 	}
 	return x.answer(resp)
 }
@@ -317,6 +313,9 @@ func (x *exchange) clear(endsDurably bool) error {
 // and ends the exchange. So the actor can be released, and give up its RAM, while the client reads on.
 func (x *exchange) seal(out *bodyBuffer) {
 	<-x.finished
+	if x.upstream != nil {
+		<-x.upstream.ctx.Done() // The client may be slow to read because it is still sending.
+	}
 	if out.err == nil && x.lifetime.Err() == nil && x.clear(x.durable) == nil {
 		x.sealed.Store(true)
 		x.cancel(nil)
@@ -401,6 +400,9 @@ func (x *exchange) finishWork() {
 		x.working = false
 		x.endEpoch = x.openEpochLocked()
 		x.inc.working--
+		if x.upstream != nil {
+			x.upstream.noteGuestClosed()
+		}
 		if x.lifetime.Err() != nil && x.asleepAt == nil {
 			x.inc.abandonedFrom = x.queued
 		}

@@ -66,6 +66,8 @@ type exchange struct {
 	// atGate is set while the response's header, or the end of a durable answer, waits for the registry or for a checkpoint.
 	atGate     bool
 	passedGate time.Time // passedGate is when that wait last ended.
+	// upstream is set if the connection has been upgraded. It is fixed before the body is read.
+	upstream *upstream
 	// endEpoch is the checkpoint that holds the guest's work up to the end of its answer. It is fixed once finished is closed.
 	endEpoch actor.Epoch
 }

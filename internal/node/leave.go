@@ -31,6 +31,7 @@ func (a *localActor) stepLeave(v view) bool {
 			deadline = p.deadline
 		}
 	}
+	a.inc.cutSilentClients(v)
 	if (v.open > 0 || v.Calls.InUse > 0) && !deadline.IsZero() && v.ReachedOrSetAlarm(deadline) {
 		if a.pause != nil {
 			a.pause.overran.Store(true)
@@ -45,7 +46,13 @@ func (inc *incarnation) interruptExchanges(v view, due func(*exchange) bool) {
 	inc.node.mu.Lock()
 	defer inc.node.mu.Unlock()
 	for x := range inc.exchanges {
-		if !x.sparedLocked(v) && due(x) {
+		if !due(x) {
+			continue
+		}
+		if x.halfClosedLocked() { // The guest's own bytes may still get out.
+			x.upstream.end()
+		}
+		if !x.sparedLocked(v) {
 			x.cancel(errPutToSleep)
 		}
 	}

@@ -182,6 +182,9 @@ func (inc *incarnation) factsLocked(f *lifecycle.Facts) *lifecycle.Incarnation {
 	}
 	for x := range inc.exchanges {
 		facts.SettingTimers = facts.SettingTimers || x.settingTimers
+		if x.halfClosedLocked() {
+			facts.Working++
+		}
 	}
 	if inc.save != nil {
 		facts.Uploading = inc.save.began

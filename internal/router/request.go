@@ -92,8 +92,8 @@ type routedRequest struct {
 }
 
 // Do routes a request, and returns when it has been answered or refused. It passes the answer to emit: one event
-// of stage Begun, and then any number of stage Flowing. An error before the first event is an *actor.Error,
-// or the context's error. An error after it means that the answer was broken off.
+// of stage Begun, and then any number of stage Flowing. On an upgraded connection, one of stage HalfClosed may come last.
+// An error before the first event is an *actor.Error, or the context's error. An error after it means that the answer was broken off.
 func (r *Router) Do(ctx context.Context, req *Request, emit func(peer.Event) error) error {
 	return r.newRoutedRequest(req, emit).do(ctx)
 }

@@ -10,13 +10,16 @@ The end of the guest's bytes ends the whole exchange, and both connections are c
 
 ## Fix
 
-It is open, and no fix has been tried. The guest's end needs an event of its own, which the router passes on as a half close.
-To reset the guest instead would be no fix: a Node.js server that calls `end()` and has no handler for errors would crash.
+The guest's end is now an event of its own, which the router passes on as a half close. The exchange goes on until the client ends too,
+and the guest counts as working meanwhile. The node cannot tell a half close from a whole one, and a client may never close.
+So it gives up on a client that has been silent for 10 s, or for 1 s if the actor is being paused or must leave. The guest then gets a reset.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./test/requestpath -run TestAGuestThatHasClosedItsSideStillGetsTheClientsBytes
+    go test ./test/requestpath -run 'TestAGuestThatHasClosedItsSide|TestAClientThatKeepsItsSideOpenHoldsNothingUp'
 
 ## Cost
 
-None so far.
+The protocol between nodes is now v5. A client that does not close after the guest's end keeps the actor `waiting` for 10 s, which is as long
+as an idle actor stays awake, and delays a pause by a second. If that guest is still reading, it then gets a reset where it used to get
+a clean end. A Node.js server needs a handler for errors to survive that, as it does for any other reset.

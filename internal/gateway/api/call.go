@@ -200,6 +200,9 @@ func (s *server) routeThrough(filter e2b.Filter, w http.ResponseWriter, r *http.
 			s.Metrics.RequestSeconds.WithLabelValues(req.Kind.String()).Observe(time.Since(req.Arrived).Seconds())
 			e.Header = filter.Apply(e.Status, e.Header)
 		}
+		if e.Stage == peer.HalfClosed {
+			return listener.ConnOf(r).CloseWrite()
+		}
 		return a.write(e)
 	})
 	s.Metrics.Requests.WithLabelValues(outcome(err, a.begun)).Inc()

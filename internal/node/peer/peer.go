@@ -132,10 +132,11 @@ type Stage uint8
 
 // The stages, in order.
 const (
-	Queued    Stage = iota + 1 // The attempt is in the actor's mailbox.
-	Delivered                  // The request id is spent. A pause or a fork repeats this stage while it makes progress.
-	Begun                      // The event has the answer's status, header and first bytes.
-	Flowing                    // The event has more of the answer's bytes.
+	Queued     Stage = iota + 1 // The attempt is in the actor's mailbox.
+	Delivered                   // The request id is spent. A pause or a fork repeats this stage while it makes progress.
+	Begun                       // The event has the answer's status, header and first bytes.
+	Flowing                     // The event has more of the answer's bytes.
+	HalfClosed                  // The guest has closed its side of an upgraded connection. The attempt goes on, for the client's bytes.
 )
 
 // Event reports progress. The receiver may keep Header and Body.

@@ -67,7 +67,7 @@ func describeProtocol() []string {
 	)
 	lines = append(lines,
 		fmt.Sprintf("constants of Kind %d", []Kind{Call, Pause, Resume, Fork, Reboot, Limit}),
-		fmt.Sprintf("constants of Stage %d", []Stage{Queued, Delivered, Begun, Flowing}),
+		fmt.Sprintf("constants of Stage %d", []Stage{Queued, Delivered, Begun, Flowing, HalfClosed}),
 		fmt.Sprintf("constants of Reason %d", []Reason{Stale, Busy, Swamped, Failed, NoBuild, Retired, Damaged}),
 	)
 	slices.Sort(lines)
