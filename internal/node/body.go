@@ -52,6 +52,10 @@ func (x *exchange) readBody(resp *response) *bodyBuffer {
 			x.awaitExit()
 			return
 		}
+		if err := x.awaitSent(); err != nil {
+			out.err = err
+			out.keep = false
+		}
 		if out.keep {
 			x.update(func() { out.endEpoch = x.openEpochLocked() })
 			x.keepAnswer(header, out)

@@ -25,6 +25,8 @@ const (
 	finishWait = 250 * time.Millisecond
 	// clientGoneWait is how long a response is still read after its client has gone, so that a repeat can find it.
 	clientGoneWait = time.Second
+	// unreadFor is how long a guest that has finished its answer may leave the rest of its request unread.
+	unreadFor = 5 * time.Second
 	// exitWait is how long after a guest hangs up it gets no request, and how long it must live before its port is believed.
 	exitWait = time.Second
 	// sealAfter is how long a client must take over one part of an answer to count as slow.
@@ -66,7 +68,7 @@ func (x *exchange) converse(conn net.Conn) error {
 	defer limit.Stop()
 
 	turn := time.Now()
-	sent := x.send(conn, turn)
+	x.send(conn, turn)
 	resp, err := x.receive(conn, turn)
 	if err != nil {
 		x.guestSpan.End(err)
@@ -75,23 +77,40 @@ func (x *exchange) converse(conn net.Conn) error {
 		return x.interrupted(err)
 	}
 	if resp.upgraded && x.Upstream != nil {
-		return x.answerUpgraded(conn, resp, sent)
+		return x.answerUpgraded(conn, resp)
 	}
 	return x.answer(resp)
 }
 
 // send writes the request in the background, since a guest may answer before it has read everything.
-// The channel that it returns is closed when the write has ended.
-func (x *exchange) send(conn net.Conn, turn time.Time) <-chan struct{} {
+func (x *exchange) send(conn net.Conn, turn time.Time) {
 	x.guestSpan = x.span.Child("guest", turn)
 	x.local.scope.Move(x.guestSpan)
-	sent := make(chan struct{})
+	x.sent = make(chan struct{})
 	go func() {
-		defer close(sent)
-		x.writeRequest(conn)
+		defer close(x.sent)
+		x.sentWhole.Store(x.writeRequest(conn) == nil)
 	}()
 	_ = x.emit(peer.Event{Stage: peer.Delivered}) // The id is spent, so the request goes on even without its client.
-	return sent
+}
+
+// awaitSent follows the end of a guest's answer. It waits until the guest has taken the whole request, has hung up, or has stopped reading.
+// If it is the node that cuts the request short, it returns an error, so that the client does not get an answer that looks whole.
+func (x *exchange) awaitSent() error {
+	for !closed(x.sent) {
+		before := x.written.Load()
+		select {
+		case <-x.sent:
+		case <-time.After(unreadFor):
+			if x.written.Load() == before {
+				return nil // The guest gets a reset when the exchange ends.
+			}
+		}
+	}
+	if x.sentWhole.Load() {
+		return nil
+	}
+	return context.Cause(x.lifetime)
 }
 
 // receive reads the header of the guest's response, and adds the timers that it sets.
@@ -142,6 +161,11 @@ func (x *exchange) answer(resp *response) error {
 	if len(resp.timers) > 0 {
 		stop := x.endWithClient(resp)
 		defer stop()
+	}
+	if resp.body == http.NoBody && !closed(x.sent) { // The header is all of the answer, so it waits as the end of a body would.
+		x.passGate()
+		out.awaitMore()
+		x.update(func() { x.atGate = true })
 	}
 	return x.relay(resp.first, out)
 }

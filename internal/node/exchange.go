@@ -46,6 +46,11 @@ type exchange struct {
 	letGo chan struct{}
 	// caughtUp is set while the router has been sent all that has come from the guest.
 	caughtUp atomic.Bool
+	// sent is closed once the writing of the request has ended, and sentWhole is set before that if it succeeded.
+	sent      chan struct{}
+	sentWhole atomic.Bool
+	// written counts the bytes of the request's body that have been written.
+	written atomic.Int64
 	// upstreamOpen is set while the client of an upgraded connection may have more bytes for the guest.
 	upstreamOpen atomic.Bool
 	// received counts the bytes of the body that have come from the guest.

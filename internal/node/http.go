@@ -8,6 +8,7 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"slices"
 
 	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/telemetry/tracing"
@@ -29,8 +30,7 @@ func countFields(h http.Header) (n int) {
 }
 
 // writeRequest sends the request to the guest as it came, on a connection of its own.
-// It ignores errors, because they show when the response is read.
-func (x *exchange) writeRequest(conn net.Conn) {
+func (x *exchange) writeRequest(conn net.Conn) error {
 	h := x.Header.Clone()
 	if h == nil {
 		h = http.Header{}
@@ -52,10 +52,13 @@ func (x *exchange) writeRequest(conn net.Conn) {
 	const roomForHeader = 4096
 	w := bufio.NewWriterSize(conn, min(len(x.Body), chunkSize)+roomForHeader)
 	fmt.Fprintf(w, "%s %s HTTP/1.1\r\n", x.Method, x.Target)
-	_ = h.Write(w)
+	_ = h.Write(w) // Flush returns any error.
 	_, _ = w.WriteString("\r\n")
-	_, _ = w.Write(x.Body)
-	_ = w.Flush()
+	for chunk := range slices.Chunk(x.Body, chunkSize) {
+		n, _ := w.Write(chunk)
+		x.written.Add(int64(n))
+	}
+	return w.Flush()
 }
 
 // readResponse reads the header of the guest's final response, and returns it with its body.

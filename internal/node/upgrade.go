@@ -59,15 +59,15 @@ func (up *upstream) silentSince() time.Time {
 	return time.Now()
 }
 
-// answerUpgraded is answer for an upgraded connection. It passes the client's bytes on once sent is closed, and lasts as long as they do.
-func (x *exchange) answerUpgraded(conn net.Conn, resp *response, sent <-chan struct{}) error {
+// answerUpgraded is answer for an upgraded connection. It passes the client's bytes on after the request, and lasts as long as they do.
+func (x *exchange) answerUpgraded(conn net.Conn, resp *response) error {
 	up := &upstream{conn: conn}
 	up.movedAt.Store(new(time.Now()))
 	up.ctx, up.end = context.WithCancel(x.lifetime)
 	x.update(func() { x.upstream = up })
 	x.upstreamOpen.Store(true)
 	go func() {
-		<-sent
+		<-x.sent
 		x.passUpstream(conn)
 	}()
 	go x.closeAfterUpstream()
@@ -141,7 +141,8 @@ func (inc *incarnation) cutSilentClients(v view) {
 
 // closeGuestConn closes the connection to the guest. If that cuts the client's bytes short, the guest gets a reset and not a clean end.
 func (x *exchange) closeGuestConn(conn net.Conn) {
-	if aborter, ok := conn.(interface{ Abort() }); ok && x.upstreamOpen.Load() {
+	cutShort := !x.sentWhole.Load() || x.upstreamOpen.Load()
+	if aborter, ok := conn.(interface{ Abort() }); ok && cutShort {
 		aborter.Abort()
 	}
 	conn.Close()

@@ -10,12 +10,16 @@ The tester of the clients found it. A guest sent a whole 202, and then read 1,57
 
 ## Fix
 
-It is open, and no fix has been tried. The node could go on writing while the guest reads, and reset the connection if it stops. The guest must count as working meanwhile.
+The end of the answer waits until the request has been written, and so does the header of an answer that has no body. So the guest counts
+as working, the body stays in its router's budget of memory, and the next request is delivered as before. The wait ends if the guest hangs up,
+or reads nothing for 5 to 10 s. Whenever a request has not been written to its end, the guest gets a reset.
+If it was the node that cut it short, as a pause does, the answer is broken off too.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./test/requestpath -run TestAGuestThatAnswersFirstStillGetsTheWholeBody
+    go test ./test/requestpath -run 'TestAGuestThatAnswers|TestARequestThatIsCutShortNeverLooksWhole'
 
 ## Cost
 
-None so far.
+This touches only bodies that do not fit in the buffers, which hold about 1.5 MB. An early answer to one ends when the guest has read it or has hung up.
+Go's server hangs up after half a second. If the guest does neither, the end is 5 to 10 s late.
