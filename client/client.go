@@ -136,6 +136,9 @@ const (
 const (
 	headerError = "Torpor-Error"
 	headerKey   = "Idempotency-Key"
+
+	headerSeries    = "Torpor-Series"
+	headerEndSeries = "Torpor-End-Series"
 )
 
 // Code returns the code of the first *Error in err's chain, or "".

@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
@@ -36,6 +37,8 @@ var errSilentRouter = errors.New("the router has stopped answering")
 type routers struct {
 	urls    []string
 	current atomic.Int64 // current only grows. Modulo len(urls), it is the index of the router in use.
+	// series is the last that a router has named, as a string.
+	series atomic.Value
 }
 
 // Retrying returns a client that tries each call until it has an answer or its context ends, so give that a deadline.
@@ -47,6 +50,7 @@ type routers struct {
 func (c *Client) Retrying(otherURLs ...string) *Client {
 	retrying := *c
 	retrying.routers = &routers{urls: []string{c.URL}}
+	retrying.routers.series.Store(actor.FirstSeries)
 	for _, url := range otherURLs {
 		retrying.routers.urls = append(retrying.routers.urls, strings.TrimRight(url, "/"))
 	}
@@ -81,6 +85,9 @@ var saysNothingOfEarlierAttempts = []string{Unauthenticated, Forbidden, NotFound
 // A call is "in doubt" once some attempt may have had its effect: the connection broke after it was made, or the router
 // answered Unconfirmed. From then on the call is repeated only if that is harmless. If it is given up, the error is
 // Unconfirmed, whatever the last attempt said, so that the caller never takes it for a call that did nothing.
+//
+// An attempt that is in doubt may also still be on its way. So that it cannot undo a later call, the next attempt ends its series.
+// The router refuses that one, and names the series in which the call goes on.
 func (c *Client) retry(ctx context.Context, method, path string, header http.Header, body io.Reader, whole bool) (*http.Response, error) {
 	header = cloneHeader(header)
 	repeatable, toGuest := classify(method, path, header)
@@ -89,6 +96,11 @@ func (c *Client) retry(ctx context.Context, method, path string, header http.Hea
 	}
 	mayChangeState := toGuest || method != http.MethodGet
 	copyBody, canResend := bodyCopier(body)
+	// A guest's request needs no series, since its id keeps a late attempt from running. A late hint does no harm.
+	hasSeries := repeatable && canResend && mayChangeState && !toGuest && !strings.HasSuffix(path, "/prefetch")
+	if hasSeries {
+		header.Set(headerSeries, c.routers.series.Load().(string))
+	}
 
 	inDoubt := false
 	giveUp := func(err error) error {
@@ -106,9 +118,21 @@ func (c *Client) retry(ctx context.Context, method, path string, header http.Hea
 
 		router := c.routers.current.Load()
 		resp, sent, err := c.sendOnce(ctx, router, method, path, header, copyBody(), whole)
+		mayBeLate := sent && (err != nil || resp.Header.Get(headerError) == Unconfirmed)
+		if hasSeries && mayBeLate {
+			header.Set(headerEndSeries, "true")
+		}
 		if err == nil {
 			code := resp.Header.Get(headerError)
+			series := resp.Header.Get(headerSeries)
 			switch {
+			case hasSeries && series != "" && series != header.Get(headerSeries):
+				_ = readRefusal(resp)
+				c.routers.series.Store(series)
+				header.Set(headerSeries, series)
+				header.Del(headerEndSeries)
+				tries-- // This was no failure.
+				continue
 			case code == NotDelivered || code == Overloaded || code == Unconfirmed:
 				inDoubt = inDoubt || code == Unconfirmed
 				if seconds, err := strconv.Atoi(resp.Header.Get("Retry-After")); err == nil {

@@ -645,6 +645,7 @@ components:
       headers:
         Torpor-Error: {required: true, schema: {$ref: "#/components/schemas/Code"}}
         Retry-After: {schema: {type: integer}, description: "Seconds, with 429, 503 and 504."}
+        Torpor-Series: {schema: {type: string}, description: "The current series, if the call named one that has ended. See api.md."}
       content:
         application/problem+json:
           schema:

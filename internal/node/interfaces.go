@@ -15,6 +15,7 @@ type Registry interface {
 	Apply(ctx context.Context, s ownership.Step) (actor.Record, []actor.Entry, error)
 	Confirm(ctx context.Context, rec actor.Record) error
 	NextRound() <-chan struct{}
+	CheckSeries(ctx context.Context, series actor.Series) error
 	CatalogMark() int64
 	CatalogTrouble() error
 	AwaitRecorded(ctx context.Context, revision int64) error

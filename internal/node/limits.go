@@ -62,6 +62,11 @@ func (a *localActor) setLimits(req *queuedRequest) error {
 			return err
 		}
 	}
+	ctx, cancel := a.inc.within(req.ctx)
+	defer cancel()
+	if err := a.node.cfg.Registry.CheckSeries(ctx, req.Limits.Series); err != nil {
+		return err
+	}
 	if !a.apply(step) {
 		return errors.New("the incarnation ended during a change of limits")
 	}

@@ -87,7 +87,7 @@ func (r *Registry) register(ctx context.Context, id actor.ID, template string, w
 		if err != nil {
 			return actor.Record{}, false, err
 		}
-		resp, err = r.write(ctx, tombstone, &pb.TxnRequest{
+		resp, err = r.writeForCall(ctx, tombstone, &pb.TxnRequest{
 			Compare: when(
 				absent(key),
 				unchanged(templateKey, storedTemplate.ModRevision),

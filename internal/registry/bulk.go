@@ -60,7 +60,7 @@ func (r *Registry) createSome(ctx context.Context, ids []actor.ID, template stri
 		txn.Success = append(txn.Success, put(recordKey(id), encodeRecord(rec, stamp{})), put(userKey(rec.UID), []byte(id)))
 	}
 	if r.CheckRoom() == nil { // Otherwise Create refuses the new ids, and accepts those that exist.
-		if resp, err = r.txn(ctx, txn); err != nil || resp.Succeeded {
+		if resp, err = r.txnForCall(ctx, txn); err != nil || resp.Succeeded {
 			return err
 		}
 	}

@@ -39,6 +39,7 @@ const (
 	retiredChangedKey = "brc" // → a nonce; written with each change to the retired builds
 	tokenTimeKey      = "tkc" // → the time by the clock of the last machine that issued a token
 	revokedChangedKey = "trc" // → nothing; written with each revocation
+	seriesPrefix      = "tg/" // a hash of a token's name → the name of the current series of such a token's calls
 )
 
 // These keep the packs that forks and snapshots share. PIN is the name of the pack that holds the pinned checkpoint's root.
@@ -171,6 +172,9 @@ func deletionKey(id actor.ID) string { return deletionPrefix + bucketOf(id) }
 
 // lastTimerKey is a tombstone of the same kind, which keeps a late copy from bringing back a timer.
 func lastTimerKey(id actor.ID) string { return lastTimerPrefix + bucketOf(id) }
+
+// callerKey has a caller's current series. Many callers share one, so that these keys never need collecting.
+func callerKey(caller string) string { return seriesPrefix + bucketOf(actor.ID(caller)) }
 
 // bucketOf hashes an id into one of 1,024 buckets.
 func bucketOf(id actor.ID) string {

@@ -87,7 +87,7 @@ func (ss Secrets) Delete(ctx context.Context, owner, name string) error {
 			TargetUnion: &pb.Compare_CreateRevision{CreateRevision: stored.CreateRevision},
 		}
 		deletion := &pb.TxnRequest{Compare: when(sameSecret), Success: do(del(key), put(secretsChangedKey(owner), nil))}
-		if _, err := ss.r.txn(ctx, deletion); err != nil {
+		if _, err := ss.r.txnForCall(ctx, deletion); err != nil {
 			return err
 		}
 	}

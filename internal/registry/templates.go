@@ -240,7 +240,7 @@ func (r *Registry) DeleteTemplate(ctx context.Context, name string) error {
 		}
 		// A failure gives the key a new revision. Otherwise a late copy could delete the template after the caller has got Conflict.
 		touchIfUnchanged := nested(&pb.TxnRequest{Compare: when(unchanged(key, revision)), Success: do(touch(key))})
-		resp, err := r.txn(ctx, &pb.TxnRequest{
+		resp, err := r.txnForCall(ctx, &pb.TxnRequest{
 			Compare: when(unchanged(key, revision), empty(usersOf(t.UID))),
 			Success: append(do(del(key), del(ownerKey(t.UID)), putGarbage(g, revision)), releasePin(t.Origin, t.UID)...),
 			Failure: do(touchIfUnchanged, get(key), get(ownerKey(t.UID))),

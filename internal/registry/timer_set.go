@@ -169,7 +169,7 @@ func (r *Registry) changeTimers(ctx context.Context, rec actor.Record, fenced fe
 			// Without the tombstone, a late copy could bring back a timer that has been cancelled.
 			txn.Compare = append(txn.Compare, unchanged(tombstone, one(resp, 2).GetModRevision()))
 		}
-		resp, err = r.write(ctx, deletionKey(rec.ID), txn)
+		resp, err = r.writeForCall(ctx, deletionKey(rec.ID), txn)
 		if err != nil || resp.Succeeded {
 			return err
 		}

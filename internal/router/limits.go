@@ -27,7 +27,13 @@ func (rr *routedRequest) limitAsleep(ctx, untilDeadline context.Context, rec act
 	if err != nil {
 		return finished, err
 	}
-	_, _, err = rr.router.cfg.Registry.Apply(untilDeadline, step)
+	err = rr.router.cfg.Registry.CheckSeries(untilDeadline, rr.Limits.Series)
+	if actor.CodeOf(err) != "" {
+		return finished, err
+	}
+	if err == nil {
+		_, _, err = rr.router.cfg.Registry.Apply(untilDeadline, step)
+	}
 	if err == nil {
 		return finished, rr.answer(ctx, peer.Event{Stage: peer.Begun})
 	}

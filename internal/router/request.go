@@ -36,6 +36,8 @@ type Request struct {
 	Wait    time.Duration
 	// ArrivalOrder may be nil, for a request that did not come from a client's connection.
 	ArrivalOrder ArrivalOrder
+	// Admit, if set, is called once the request has its place in the order. An error refuses the request.
+	Admit func(context.Context) error
 
 	// Node is where a resume wakes the actor. If it is empty, the router chooses.
 	Node string
@@ -129,6 +131,9 @@ func (rr *routedRequest) queueAndRun(ctx context.Context) error {
 		return err
 	}
 	defer rr.router.releaseQueue(rr)
+	if err := rr.admit(ctx); err != nil {
+		return err
+	}
 	err := rr.run(ctx)
 	if err != nil && rr.moving {
 		go rr.router.afterFailedMove(rr.ID)
@@ -140,6 +145,16 @@ func (rr *routedRequest) queueAndRun(ctx context.Context) error {
 			"it is not known whether the request was delivered (%v): send it again with the same id to find out", err)
 	}
 	return err
+}
+
+// admit calls Request.Admit, if there is one, within the request's deadline.
+func (rr *routedRequest) admit(ctx context.Context) error {
+	if rr.Admit == nil {
+		return nil
+	}
+	untilDeadline, cancel := context.WithDeadline(ctx, rr.deadline)
+	defer cancel()
+	return rr.Admit(untilDeadline)
 }
 
 // enqueue numbers the request, after those that arrived before it.

@@ -55,6 +55,7 @@ type Registry interface {
 	DeleteOnly(ctx context.Context, id actor.ID, uid *actor.UID) (actor.Record, error)
 	TemplateOf(ctx context.Context, rec actor.Record) (actor.Template, error)
 	AwaitRecorded(ctx context.Context, revision int64) error
+	CheckSeries(ctx context.Context, series actor.Series) error
 	CatalogMark() int64
 	AwaitCatalog(ctx context.Context, revision int64, giveUp bool) error
 }

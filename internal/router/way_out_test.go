@@ -234,3 +234,20 @@ func TestAPauseWhoseSaveIsStuckIsRefused(t *testing.T) {
 		})
 	}
 }
+
+// The request stands for one whose router has checked its series, and has then stalled.
+func TestNoLimitChangesInASeriesThatHasEnded(t *testing.T) {
+	g := newRig(t, 2, 1)
+	asleep, awake := g.create("asleep"), g.create("awake")
+	g.want(g.do(0, resume(awake, "node-1")), "")
+	ended := actor.Series{Caller: "token", Name: actor.FirstSeries}
+	g.check(g.registry.EndSeries(t.Context(), ended))
+	for _, id := range []actor.ID{asleep, awake} {
+		limit := &Request{ID: id, Kind: peer.Limit, Wait: time.Minute}
+		limit.Limits = actor.LimitChange{To: actor.Limits{Memory: 1 << 30}, Series: ended}
+		g.wantError(g.do(0, limit), actor.Unconfirmed)
+		if limits := g.record(id).Limits; !limits.IsZero() {
+			t.Errorf("the actor %s has the limits %+v", id, limits)
+		}
+	}
+}

@@ -10,13 +10,23 @@ A retrying client repeats creations, changes of limits and deletions through ano
 
 ## Fix
 
-It is open, and only the deletion of an actor has been fixed. A call could carry the registry's revision as its client last saw it,
-and be refused if its target has been created, changed or deleted since. For a creation, that needs the time of the id's last deletion to be kept.
+Each token's calls have a series in the registry, and a retrying client names it in each call that it may repeat. After an attempt whose outcome
+is unknown, the client has that series ended before it tries again. A router refuses a call of an ended series, and names the current one.
+
+A router can also stall after that check. So the writes of a creation, and of the deletion of a secret, a template or a timer, are conditional on the series.
+A change of limits checks it again after the record has been read. A pause, a resume and a reboot are checked only once, in the router that receives them.
+
+A condition on the target's revision was the other design. It needs a read before each call, a revision for limits, and a tombstone for each id.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./test/front -run TestALateCreationBringsNoActorBack
+    go test ./test/front -run 'TestALateCreationBringsNoActorBack|TestNoLateCallUndoesALaterOne'
+    go test ./internal/registry ./internal/router -run InASeriesThatHasEnded
+
+The proxy of `TestTheClientRepeatsOnlyWhatIsSafe` now passes on a refusal for a series, so that it still loses as many answers of calls that had their effect.
 
 ## Cost
 
-None so far.
+Each such call of a retrying client makes one more read of the registry, and a change of limits makes two. So the end of a drain now needs the registry too.
+An attempt in doubt costs a write, and one more round trip for each client of that token, as does a new client's first call from then on.
+Their calls that are under way at that moment may be repeated. The registry has up to 1,024 more keys, and the protocol between nodes has one more field.

@@ -246,6 +246,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-285](NEW-285.md): With an egress header, an answer that was broken off looked whole to an HTTP/1.0 guest.
 - [NEW-310](NEW-310.md): A guest that closes its side of an upgraded connection loses the client's later bytes.
 - [NEW-311](NEW-311.md): A guest that answers before it reads gets only the start of a large body.
+- [NEW-287](NEW-287.md): A call that the Go client has given up can arrive late, and undo a later one.
 - [NEW-286](NEW-286.md): A deletion that the Go client had given up arrived late, and deleted the next actor of that id.
 - [NEW-300](NEW-300.md): A node on a copy of its cluster's `--store` confirms writes that the real store never gets.
 - [NEW-301](NEW-301.md): A node founds a second cluster on a registry that was emptied for a rebuild.

@@ -20,7 +20,6 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
-	"github.com/torpor-dev/torpor/test/knownbug"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -85,11 +84,11 @@ func TestRevocationThroughFaults(t *testing.T) {
 }
 
 // lossy is a proxy to a router that passes each request on, and loses the answers to the first few.
-// It always answers the methods that are spared.
+// It always answers the methods that are spared, and an attempt that is refused for its series, since that has done nothing.
 func lossy(t *testing.T, to *client.Client, lose *atomic.Int32, spared ...string) string {
 	s := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		resp, err := to.Do(r.Context(), r.Method, r.RequestURI, r.Header, r.Body)
-		if err != nil || !slices.Contains(spared, r.Method) && lose.Add(-1) >= 0 {
+		if err != nil || !slices.Contains(spared, r.Method) && resp.Header.Get("Torpor-Series") == "" && lose.Add(-1) >= 0 {
 			panic(http.ErrAbortHandler)
 		}
 		for name, values := range resp.Header {
@@ -149,9 +148,6 @@ func TestALateDeletionSparesTheNextActorOfItsID(t *testing.T) {
 }
 
 func TestALateCreationBringsNoActorBack(t *testing.T) {
-	if knownbug.Open(t, "NEW-287") {
-		return
-	}
 	r, ctx := pair(t), rig.Context(t, patience)
 	c, deliver := delaying(t, r.admin(t), http.MethodPut)
 	id := rig.NewName("late")
@@ -160,6 +156,66 @@ func TestALateCreationBringsNoActorBack(t *testing.T) {
 	deliver()
 	if _, err := c.Actor(ctx, id); client.Code(err) != client.NotFound {
 		t.Errorf("the deleted actor gave %v", err)
+	}
+}
+
+func TestNoLateCallUndoesALaterOne(t *testing.T) {
+	t.Parallel()
+	r, ctx := pair(t), rig.Context(t, patience)
+	admin := r.admin(t)
+	// Each case has a token of its own, whose series has not ended before the first attempt.
+	late := func(method string) (*client.Client, func()) {
+		return delaying(t, r.as(t, 1, r.token(t, client.Scope{Admin: true}, 0).Token), method)
+	}
+
+	c, deliver := late(http.MethodPost)
+	id := rig.NewName("late")
+	rig.Check(t, c.CreateActors(ctx, []string{id}, "probe"))
+	rig.Check(t, admin.DeleteActor(ctx, id))
+	deliver()
+	_, err := admin.Actor(ctx, id)
+	rig.Equal(t, "the actor that was deleted after a creation of many", client.Code(err), client.NotFound)
+
+	c, deliver = late(http.MethodPatch)
+	id = r.actor(t, "late")
+	_, err = c.SetLimits(ctx, id, client.Limits{Memory: 512 << 20})
+	rig.Check(t, err)
+	_, err = admin.SetLimits(ctx, id, client.Limits{Memory: 768 << 20})
+	rig.Check(t, err)
+	deliver()
+	a, err := admin.Actor(ctx, id)
+	rig.Check(t, err)
+	rig.Equal(t, "the limit on memory", a.Memory, 768<<20)
+
+	c, deliver = late(http.MethodPost)
+	_, err = c.Pause(ctx, id, client.DropNothing)
+	rig.Check(t, err)
+	expect(t, "200", admin, "POST "+client.ActorPath(id, "x?header=Torpor-Keep-Awake:10m"), "")
+	deliver()
+	a, err = admin.Actor(ctx, id)
+	rig.Check(t, err)
+	rig.Equal(t, "whether a pause has ended a later hold", a.State == "asleep", false)
+
+	c, deliver = late(http.MethodDelete)
+	setTimer := "POST " + client.ActorPath(id, "x?header=Torpor-Timer:t%3D1h")
+	expect(t, "200", admin, setTimer, "")
+	rig.Check(t, c.CancelTimer(ctx, id, "t"))
+	expect(t, "200", admin, setTimer, "")
+	deliver()
+	timers, err := admin.Timers(ctx, id)
+	rig.Check(t, err)
+	rig.Equal(t, "timers", len(timers), 1)
+
+	for path, create := range map[string][2]string{
+		"/v1/secrets/" + id:   {"PUT /v1/secrets/" + id, `{"value": "v"}`},
+		"/v1/templates/" + id: {"POST /v1/actors/" + id + "/snapshot", `{"name": "` + id + `"}`},
+	} {
+		c, deliver = late(http.MethodDelete)
+		expect(t, "201", admin, create[0], create[1])
+		expect(t, "204", c, "DELETE "+path, "")
+		expect(t, "201", admin, create[0], create[1])
+		deliver()
+		expect(t, "204", admin, "DELETE "+path, "")
 	}
 }
 

@@ -138,7 +138,7 @@ func (s *server) handle(pattern string, allows rule, h handler) {
 			s.fail(w, r, actor.Errorf(actor.Forbidden, "this token is %v: use one that allows %s %.200s", g, r.Method, r.URL.Path))
 			return
 		}
-		s.fail(w, r, h(w, r))
+		s.fail(w, r, s.inSeries(w, r, h))
 	})
 }
 
@@ -204,8 +204,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		s.fail(w, r, noSuchCall(w, r)) // The path is not clean, so the mux would redirect, or answer in its own words.
 		return
 	}
-	ordered := r.Method == http.MethodPost && slices.Contains(orderedCalls, path.Base(r.URL.Path))
-	if !ordered {
+	if !isOrdered(r) {
 		listener.ConnOf(r).Pass()
 	}
 	s.mux.ServeHTTP(w, r)
@@ -213,6 +212,10 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // orderedCalls lists the calls that take a place in an actor's order. Any other call must not hold up those that do.
 var orderedCalls = []string{"pause", "resume", "fork", "snapshot"}
+
+func isOrdered(r *http.Request) bool {
+	return r.Method == http.MethodPost && slices.Contains(orderedCalls, path.Base(r.URL.Path))
+}
 
 // splitCall takes /v1/actors/ID/http/PATH?QUERY apart, and leaves PATH as it was sent.
 func splitCall(r *http.Request) (id, target string, ok bool) {

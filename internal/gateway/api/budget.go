@@ -73,10 +73,13 @@ type share struct {
 	ended  bool  // It is guarded by budget.mu.
 }
 
-// open returns an empty share. Tokens that were minted from an issued one count as that one. Otherwise a caller could
+// callerOf names a token's account. Tokens that were minted from an issued one count as that one. Otherwise a caller could
 // get more memory by minting tokens.
+func callerOf(g token.Grant) string { return cmp.Or(g.Payer, g.ID(), "/"+g.Name) }
+
+// open returns an empty share.
 func (b *budget) open(g token.Grant) *share {
-	s := &share{budget: b, caller: cmp.Or(g.Payer, g.ID(), "/"+g.Name), weight: 1}
+	s := &share{budget: b, caller: callerOf(g), weight: 1}
 	if g.Admin() {
 		s.weight = adminWeight
 	}

@@ -174,6 +174,9 @@ func headSize(r *http.Request) int {
 
 // route takes a request that the runtime answers, and not the guest, to its actor, and writes the answer.
 func (s *server) route(w http.ResponseWriter, r *http.Request, req *router.Request) error {
+	if r.Header.Get(headerSeries) != "" {
+		req.Admit = func(ctx context.Context) error { return s.checkSeries(ctx, w, r) }
+	}
 	return s.routeThrough(func(int, http.Header) {}, w, r, req)
 }
 

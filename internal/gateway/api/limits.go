@@ -8,6 +8,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/vault"
 	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/router"
 )
 
@@ -99,6 +100,7 @@ func (s *server) patchActor(w http.ResponseWriter, r *http.Request) error {
 		t, err := s.Registry.TemplateOf(r.Context(), rec)
 		req.UID = rec.UID
 		req.Limits = limitChange(r, t, to)
+		req.Limits.Series = registry.SeriesOf(r.Context())
 		return err
 	})(w, r)
 	if err != nil {

@@ -1,0 +1,90 @@
+package registry
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// A client's attempt at a call can be late, as a copy of a transaction can. Unlike that copy, it would read the registry afresh,
+// and so no condition on its target could stop it. Its writes are conditional on its actor.Series instead.
+
+// errSeriesEnded is Unconfirmed, since an earlier write of the same attempt may have been applied.
+var errSeriesEnded = actor.Errorf(actor.Unconfirmed, "the call's series has ended: it is safe to make the same call again")
+
+type contextSeries struct{}
+
+// InSeries returns a context in which actors are created, and secrets, templates and timers are deleted, only while series lasts.
+func InSeries(ctx context.Context, series actor.Series) context.Context {
+	return context.WithValue(ctx, contextSeries{}, series)
+}
+
+// SeriesOf returns what was given to InSeries, or the zero value.
+func SeriesOf(ctx context.Context) actor.Series {
+	series, _ := ctx.Value(contextSeries{}).(actor.Series)
+	return series
+}
+
+// CurrentSeries returns the name of a caller's current series.
+func (r *Registry) CurrentSeries(ctx context.Context, caller string) (string, error) {
+	resp, err := r.read(ctx, get(callerKey(caller)))
+	if err != nil {
+		return "", err
+	}
+	return cmp.Or(string(one(resp, 0).GetValue()), actor.FirstSeries), nil
+}
+
+// CheckSeries returns nil if series is current. If it has ended, the error is Unconfirmed.
+func (r *Registry) CheckSeries(ctx context.Context, series actor.Series) error {
+	if series == (actor.Series{}) {
+		return nil
+	}
+	current, err := r.CurrentSeries(ctx, series.Caller)
+	if err == nil && current != series.Name {
+		return errSeriesEnded
+	}
+	return err
+}
+
+// EndSeries ends series, unless it has ended already.
+func (r *Registry) EndSeries(ctx context.Context, series actor.Series) error {
+	key := callerKey(series.Caller)
+	_, err := r.write(ctx, key, &pb.TxnRequest{Compare: when(isCurrent(series)), Success: do(put(key, []byte(rand.Text())))})
+	return err
+}
+
+func isCurrent(series actor.Series) *pb.Compare {
+	if series.Name == actor.FirstSeries {
+		return absent(callerKey(series.Caller))
+	}
+	return valueIs(callerKey(series.Caller), series.Name)
+}
+
+// writeForCall is write, but it does nothing and returns an error if the series of ctx has ended.
+func (r *Registry) writeForCall(ctx context.Context, batchKey string, t *pb.TxnRequest) (*pb.TxnResponse, error) {
+	return ifCurrent(ctx, t, func(t *pb.TxnRequest) (*pb.TxnResponse, error) { return r.write(ctx, batchKey, t) })
+}
+
+// txnForCall is to txn as writeForCall is to write.
+func (r *Registry) txnForCall(ctx context.Context, t *pb.TxnRequest) (*pb.TxnResponse, error) {
+	return ifCurrent(ctx, t, func(t *pb.TxnRequest) (*pb.TxnResponse, error) { return r.txn(ctx, t) })
+}
+
+func ifCurrent(ctx context.Context, t *pb.TxnRequest, send func(*pb.TxnRequest) (*pb.TxnResponse, error)) (*pb.TxnResponse, error) {
+	series := SeriesOf(ctx)
+	if series == (actor.Series{}) {
+		return send(t)
+	}
+	resp, err := send(&pb.TxnRequest{Compare: when(isCurrent(series)), Success: do(nested(t))})
+	if err != nil {
+		return nil, err
+	}
+	if !resp.Succeeded {
+		return nil, errSeriesEnded
+	}
+	return innerOf(resp), nil
+}
