@@ -22,3 +22,8 @@ It is still ended as any stream is: by `--max-busy`, a pause, or a drain or a st
 ## Cost
 
 A call whose firing node has gone no longer counts towards the 64 of [NEW-236](NEW-236.md). So each restart of that node allows a guest 64 more, until its `--max-busy` ends them.
+
+## Review
+
+The tester of the core found the same bug separately, and made the same change. The round `timer-jobs-beside-a-stop` of the check of the promises shows it on a real cluster.
+Without the change, two rounds cut 4 of 12 jobs. With it they cut none of 12.
