@@ -34,3 +34,9 @@ A node puts one empty object before it first writes the catalog, and one more af
 A snapshot takes one more put, and a reader reads the segments of later eras twice. None of this was measured. A segment costs what it did.
 
 The format has objects of kind 10. A generation has numbers for about two million eras, and then needs `torpor registry rebuild --force`.
+
+## Review
+
+A developer who did not write the fix went through a freeze in the marker's put, in a segment and in a snapshot, and through the pruning of markers, and found no way in.
+The random run of [NEW-245](NEW-245.md#review) had late segments of earlier eras, but put no registry back. Only this entry's own tests do that.
+Two copies of a registry that run at once can choose the same era. That is a part of [NEW-366](NEW-366.md).

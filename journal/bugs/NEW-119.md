@@ -28,3 +28,8 @@ since the servers that answer then look just as they would beside a current regi
 
 This concerns clusters of five servers or more, while servers on two machines are down. If no node writes the catalog, or all the members restart, nothing is served until a server returns or an operator names it.
 A node that joins a running cluster then waits for two rises of the mark, which an idle writer makes in about 2 s. In a large cluster only the first 32 servers in the catalog's order count.
+
+## Review
+
+A developer who did not write the fix read it, and ran six store servers as processes of their own. With one killed, a node started in 4 s. With a second frozen, the running node confirmed a durable write,
+and a new node joined in 6 s. After a kill of both nodes, the first to start was still waiting after 20 s, as it should. One with `--without` started in 4 s, and the waiting one then followed. Nothing was found.

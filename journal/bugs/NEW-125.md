@@ -26,3 +26,9 @@ R10 also names two things that stay by design. A snapshot's tag, of 8 bytes, is 
 ## Cost
 
 A record has a new optional part, of about 15 bytes for each rebuild at which its actor was awake. It keeps the first 32.
+
+## Review
+
+A developer who did not write the fix killed a node under an awake actor and rebuilt the registry, twice, on a real cluster. The actor was then forked, rebooted and deleted.
+After the collector's second search, the fork woke, and `torpor store check` passed. Reading found no live pack that the new notes can name.
+It did find that they can make a deletion too long for its batch: see [NEW-367](NEW-367.md).

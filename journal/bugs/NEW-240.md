@@ -21,3 +21,8 @@ A change that has not begun still fails, since the cluster can then be started a
 ## Cost
 
 If the folder was only not mounted, its disk may keep the key under the old secret, as any older copy of the store does.
+
+## Review
+
+A developer who did not write the fix ran its test on real processes, and read what a resumed change does if one, two or three servers' disks are only not mounted.
+If no server has the key, the change fails. Otherwise a real disk gets the new wrapping, or the real disks keep the old one, whose secret is kept until the cluster has served. Nothing was found.

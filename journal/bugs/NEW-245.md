@@ -26,3 +26,8 @@ It fails without the fix.
 ## Cost
 
 None.
+
+## Review
+
+A developer who did not write the fix checked the argument by hand, and ran 900 random steps against a real registry and a folder. The steps were interim segments, segments, new eras,
+snapshots with and without pruning, and puts that landed late and out of order. After each, a reader found every confirmed change, and the check passed. Nothing was found.

@@ -30,3 +30,11 @@ The first test failed before the fix. The tester's script now ends with the node
 
 On a folder or a bucket, each start of a cluster's node takes one more segment and two more checks. If all the other nodes are dead or frozen,
 it waits for their leases to end, and for 30 s at most. Store servers and lone nodes are not affected.
+
+## Review
+
+A developer who did not write the fix ran three nodes on one folder, under durable load, and looked for an honest start that is refused or hangs. There was none, and no confirmed write was lost.
+A start took 8 to 9 s after `kill -9` of every node, and 9.5 s while both other nodes were frozen. It took 0.5 to 1.5 s in eight rounds with one node killed and another paused,
+and 0.5 s after a kill during the start. On a full disk it took 0.5 s, or 8 s if every node had been killed. A copy of that full store was refused. No bucket was tried.
+
+Reading found that a store which refuses even the catalog lets a copy in: see [NEW-365](NEW-365.md). Its fix replaces the two later checks above, and the runs were made with it.

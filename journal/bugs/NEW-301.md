@@ -38,10 +38,10 @@ No rebuild, pruning, collection or start gets past that, even with `--force --ac
     go test ./internal/storage/store/repair -run TestTheObjectsOfTwoClustersAreNeitherListedNorMixed
     go test ./test/scripts -run 'TestNewMachinesFoundNoSecondCluster|TestASecondClusterDoesNotHarmTheFirst'
 
-The first is the tester's. It now runs the servers' announcers, and asks for the right error and for untouched servers.
+The first is the tester's. It now runs the servers' announcers, and asks for the right error and for untouched servers. The first two fail without the fix.
 The last two use real processes, and end with a rebuild and a durable request to the first cluster's actor.
 
 ## Cost
 
-A cluster on store servers takes 2 s longer at its very first start. Each store server has a second process, which reads one key every 10 s.
+A cluster on store servers takes 2 s longer at its very first start. Each store server has a second process, which has about 40 MiB resident, and reads one key every 10 s.
 A cluster in which a server comes back with another cluster's key starts no node, changes no writer and collects nothing until that server is stopped.

@@ -30,3 +30,9 @@ The test failed before the fix. The tester's script now ends with the copy refus
 ## Cost
 
 On a folder or a bucket, the first nodes to start after a crash of the whole cluster take 3 s longer.
+
+## Review
+
+A developer who did not write the fix tried the honest starts that [NEW-300](NEW-300.md#review) lists, and none was refused.
+Reading found that a cluster and its copy both serve if they start together: see [NEW-366](NEW-366.md). A cluster's writer now takes a tenure, which also covers the original that cannot reach the store.
+With that fix, a stopped `torpor up --nodes 2` and its copy were started at once, four times. Each time exactly one served.

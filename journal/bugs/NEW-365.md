@@ -22,6 +22,8 @@ If no node on the original runs, a copy that was made in the 0.1 s between a com
 
     go test ./internal/daemon/catalog -run 'TestANodeConfirmsNothingByTheSegmentsOfAnotherStore|TestTheMarkDoesNotGoFromOneStoreToTheOther'
 
+Both fail without the fix.
+
 ## Cost
 
 On a folder or a bucket, an answer that waits for the catalog takes one more read of the store, unless its node is the writer. That was not measured.

@@ -22,6 +22,8 @@ until the copy's own next snapshot. No test has tried that.
 
     go test ./internal/daemon/catalog -run 'TestOfAClusterAndItsCopyOnlyOneConfirmsAnything|TestTheNodesOfOneClusterTakeTurnsAtTheTenure'
 
+The first fails without the fix.
+
 ## Cost
 
 On a folder or a bucket, each change of writer takes two puts, a listing, a deletion, a check and one of the generation's two million eras.
