@@ -22,7 +22,7 @@ func readyCommand() *cobra.Command {
 		Use:   "ready",
 		Short: "Say whether every process of the cluster serves, so that one may be restarted",
 		Long: "Say whether every registry member, store server and live node serves, so that one may be restarted.\n" +
-			"It fails if not, and while the store is full or refuses saves.\n" +
+			"It fails if not, while the store is full or refuses saves, and until a store server's empty disk has been filled.\n" +
 			"A node that is stopped is no longer listed: give --nodes to miss it.",
 		Args: takes(0),
 	}
@@ -85,7 +85,7 @@ func problems(members []client.Member) []string {
 			storeServers[m.State]++
 		}
 	}
-	serving := storeServers["serving"]
+	serving := storeServers["serving"] + storeServers["filling"]
 	full := storeServers["full"]
 	down := storeServers["down"]
 	if serving >= replica.Copies || full+down == 0 {

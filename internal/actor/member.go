@@ -8,8 +8,8 @@ type Member struct {
 	Role string `json:"role"` // "registry", "store" or "node"
 	Name string `json:"name"`
 	Addr string `json:"addr"`
-	// State is "serving", "leading", "retiring", "draining" or "drained", or else "full" or "down".
-	// Problem says why for the last two, and is also set on a node whose saves the store refuses.
+	// State is "serving", "leading", "retiring", "draining" or "drained", or else "filling", "full" or "down".
+	// Problem says why for the last three, and is also set on a node whose saves the store refuses.
 	State   string `json:"state"`
 	Problem string `json:"problem,omitempty"`
 	// Size is a registry member's quota or a store server's disk, in bytes. Free is how much of it may still be filled. Only

@@ -160,6 +160,8 @@ type StoreServer struct {
 	Addresses string `json:",omitempty"`
 	// Retiring is set while its packs move to other servers. It takes no new ones.
 	Retiring bool
+	// Filling is set from a start with an empty disk until repair has replaced the copies that were lost. Each such start draws its own.
+	Filling string `json:",omitempty"`
 }
 
 // Entry is the proof that a request id has been used. It lives in the registry

@@ -63,6 +63,18 @@ func (d *daemon) stores(ctx context.Context) ([]actor.Member, error) {
 		})
 	}
 	_ = asking.Wait()
+	if err != nil {
+		return members, err
+	}
+	// A server marks itself before it answers, so the marks are read after the answers.
+	servers, err = d.registry.Stores(ctx)
+	for _, s := range slices.DeleteFunc(servers, func(s actor.StoreServer) bool { return s.Filling == "" }) {
+		i := slices.IndexFunc(members, func(m actor.Member) bool { return m.Name == s.Name })
+		if i >= 0 && members[i].Problem == "" {
+			members[i].State = "filling"
+			members[i].Problem = "it started with an empty disk, and repair has yet to replace the copies that it had"
+		}
+	}
 	return members, err
 }
 

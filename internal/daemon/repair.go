@@ -55,6 +55,7 @@ func (d *daemon) startRepair(context.Context) error {
 		Stats: stats,
 		Log:   d.Log,
 
+		Filled:    d.registry.MarkFilled,
 		Authentic: datakey.Authenticator(d.Keys, d.packKey),
 	}
 	if d.Hurry {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
@@ -158,7 +159,11 @@ func (r *Registry) deleteAll(ctx context.Context) error {
 
 // load writes what the source's keys become.
 func (r *Registry) load(ctx context.Context, from Source) (Contents, error) {
-	rules := rebuildRules{floor: (from.Generation - 1) * GenerationSpan, now: time.Now()}
+	enrolled, err := r.Stores(ctx)
+	if err != nil {
+		return Contents{}, err
+	}
+	rules := rebuildRules{floor: (from.Generation - 1) * GenerationSpan, now: time.Now(), enrolled: enrolled}
 	writing, ctx := errgroup.WithContext(ctx)
 	writing.SetLimit(loadsAtOnce)
 	batch := do(put(floorKey, []byte(be64(rules.floor))))
@@ -172,7 +177,7 @@ func (r *Registry) load(ctx context.Context, from Source) (Contents, error) {
 		batch = nil
 		size = 0
 	}
-	err := from.Each(ctx, func(c Change) error {
+	err = from.Each(ctx, func(c Change) error {
 		op, err := rules.apply(c)
 		if err != nil || op == nil {
 			return err
@@ -195,6 +200,8 @@ type rebuildRules struct {
 	Contents
 	floor uint64 // floor is where the new generation's fences, epochs and seqs begin.
 	now   time.Time
+	// enrolled has the store servers that the registry lists already.
+	enrolled []actor.StoreServer
 }
 
 // apply returns the write for one key, or nil if the key is dropped.
@@ -233,6 +240,13 @@ func (p *rebuildRules) apply(c Change) (*pb.RequestOp, error) {
 		return put(c.Key+"r", c.Value), nil
 
 	case is(storePrefix):
+		// A known server that has enrolled again may have lost its disk. An empty registry took it for a new one, and did not mark it.
+		if i := slices.IndexFunc(p.enrolled, func(s actor.StoreServer) bool { return storePrefix+s.Name == c.Key }); i >= 0 {
+			s := p.enrolled[i]
+			asListed := valueIs(c.Key, string(encodeJSON(s)))
+			s.Filling = rand.Text()
+			return nested(&pb.TxnRequest{Compare: when(asListed), Success: do(putStore(s))}), nil
+		}
 		return nested(setIfAbsent(c.Key, string(c.Value))), nil
 	}
 	return put(c.Key, c.Value), nil

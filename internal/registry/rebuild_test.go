@@ -173,3 +173,17 @@ func TestTheLargestDeletionFitsInAFullBatch(t *testing.T) {
 		t.Errorf("the batch has failed: %v", err)
 	}
 }
+
+// NEW-315.
+func TestAServerThatLostItsDiskWithTheRegistryIsFillingAfterTheRebuild(t *testing.T) {
+	r, ctx := start(t)
+	check(r.PutStore(ctx, actor.StoreServer{Name: "s", Addr: "old"}))
+	source := sourceOf(ctx, r, 2)
+
+	empty := startMember(t, t.TempDir()).Addr()
+	check(dial(t, empty).PutStore(ctx, actor.StoreServer{Name: "s", Addr: "new"}))
+	must(dial(t, empty).Rebuild(ctx, source))
+	if s := must(dial(t, empty).Stores(ctx))[0]; s.Filling == "" || s.Addr != "new" {
+		t.Errorf("the server is listed as %+v", s)
+	}
+}

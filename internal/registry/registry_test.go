@@ -430,3 +430,20 @@ func TestCrashOutputsShareAFixedNumberOfSlots(t *testing.T) {
 	}
 	equal(t, "the words left", len(first(r.page(ctx, prefixed(crashOutputPrefix), 1))), 0)
 }
+
+// NEW-315.
+func TestAMarkOfFillingIsTakenOffOnlyByWhoeverSawIt(t *testing.T) {
+	r, ctx := start(t)
+	earlier := actor.StoreServer{Name: "s", Filling: "earlier"}
+	later := actor.StoreServer{Name: "s", Filling: "later"}
+	check(r.PutStore(ctx, earlier))
+	check(r.PutStore(ctx, later))
+	check(r.PutStore(ctx, actor.StoreServer{Name: "s", Retiring: true}))
+	check(r.MarkFilled(ctx, earlier))
+	equal(t, "the mark", must(r.Stores(ctx))[0].Filling, "later")
+	check(r.MarkFilled(ctx, later))
+	equal(t, "the servers", must(r.Stores(ctx)), []actor.StoreServer{{Name: "s", Retiring: true}})
+	check(r.RemoveStore(ctx, "s"))
+	check(r.MarkFilled(ctx, later))
+	equal(t, "the servers after a removal", len(must(r.Stores(ctx))), 0)
+}

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -49,32 +50,53 @@ func (r *Registry) Stores(ctx context.Context) ([]actor.StoreServer, error) {
 	return decodeAll(all(resp, 0), decodeJSON[actor.StoreServer])
 }
 
-// PutStore adds a store server, or replaces the one of that name.
+// PutStore adds a store server, or replaces the one of that name. If s has no mark of filling, it keeps the one that is there.
 func (r *Registry) PutStore(ctx context.Context, s actor.StoreServer) error {
-	return r.changeStore(ctx, s.Name, put(storePrefix+s.Name, encodeJSON(s)), func(*mvccpb.KeyValue) error { return nil })
+	return r.changeStore(ctx, s.Name, func(current actor.StoreServer) (*pb.RequestOp, error) {
+		next := s
+		next.Filling = cmp.Or(s.Filling, current.Filling)
+		return putStore(next), nil
+	})
+}
+
+// MarkFilled takes the mark of filling that s has off that server. A mark from a later start stays.
+func (r *Registry) MarkFilled(ctx context.Context, s actor.StoreServer) error {
+	return r.changeStore(ctx, s.Name, func(current actor.StoreServer) (*pb.RequestOp, error) {
+		if current.Filling == "" || current.Filling != s.Filling {
+			return nil, nil
+		}
+		current.Filling = ""
+		return putStore(current), nil
+	})
 }
 
 // RemoveStore forgets a store server that is retiring. It refuses any other, since its retirement may have been cancelled.
 func (r *Registry) RemoveStore(ctx context.Context, name string) error {
-	return r.changeStore(ctx, name, del(storePrefix+name), func(current *mvccpb.KeyValue) error {
-		if current == nil {
-			return nil
+	return r.changeStore(ctx, name, func(current actor.StoreServer) (*pb.RequestOp, error) {
+		if current.Name != "" && !current.Retiring {
+			return nil, actor.Errorf(actor.Conflict, "%s is no longer retiring", name)
 		}
-		s, err := decodeJSON[actor.StoreServer](current)
-		if err == nil && !s.Retiring {
-			return actor.Errorf(actor.Conflict, "%s is no longer retiring", name)
-		}
-		return err
+		return del(storePrefix + name), nil
 	})
 }
 
-// changeStore applies op unless check objects to the named server's entry. A late copy cannot undo a later change.
-func (r *Registry) changeStore(ctx context.Context, name string, op *pb.RequestOp, check func(*mvccpb.KeyValue) error) error {
+func putStore(s actor.StoreServer) *pb.RequestOp { return put(storePrefix+s.Name, encodeJSON(s)) }
+
+// changeStore applies the write, if any, that change returns for the named server's entry. That entry is zero if there is none.
+// A late copy cannot undo a later change.
+func (r *Registry) changeStore(ctx context.Context, name string, change func(actor.StoreServer) (*pb.RequestOp, error)) error {
 	ours := rand.Text()
 	resp, err := r.read(ctx, get(storesChangedKey), get(storePrefix+name))
 	for err == nil && string(one(resp, 0).GetValue()) != ours {
-		if err := check(one(resp, 1)); err != nil {
-			return err
+		var current actor.StoreServer
+		if kv := one(resp, 1); kv != nil {
+			if current, err = decodeJSON[actor.StoreServer](kv); err != nil {
+				return err
+			}
+		}
+		op, refusal := change(current)
+		if op == nil {
+			return refusal
 		}
 		resp, err = r.txn(ctx, &pb.TxnRequest{
 			Compare: when(unchanged(storesChangedKey, one(resp, 0).GetModRevision())),

@@ -11,12 +11,20 @@ With a wait for `torpor store check` too, nothing was lost. It breaks what deplo
 
 ## Fix
 
-It is open, and no fix has been tried. A server that starts with an empty disk could be marked in the registry as filling, until every node's repair has been through its share once.
+A listed server that starts with an empty disk marks itself in the registry as filling, before it serves. `/v1/members` shows the mark as a problem.
+One node then lists the store for packs with fewer than three copies, and takes the mark off once repair has copied those (`repair/filling.go`).
+It does not wait for a pack that has no good copy. Each start draws its own mark, so a second loss of the disk is not cleared with the first.
+
+A rebuild marks a known server that has enrolled in the emptied registry. `torpor store retire` treats a filling server as one that is down,
+since the mark would go with it. A server of a new cluster, a server that is added, and one that restarts on its disk get no mark.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./test/scripts -run TestReadyWaitsUntilAReplacedDiskIsFilled
+    go test ./test/scripts -run TestReadyWaitsUntilAReplacedDiskIsFilled
+    go test ./internal/storage/store/repair -run 'TestAServerIsFilled|TestAFillingServer'
+    go test ./internal/registry -run Filling
 
 ## Cost
 
-None so far.
+After a disk is replaced, `torpor ready` waits for repair, which takes up to 10 s to begin. `/v1/members` reads the registry once more.
+A server whose folder has lost only its volumes now needs the registry to start. A server's entry in the registry has one more field.

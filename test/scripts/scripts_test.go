@@ -154,9 +154,6 @@ func TestTheDashboardsTestBearsChangesOfTheMachinesAddresses(t *testing.T) {
 }
 
 func TestReadyWaitsUntilAReplacedDiskIsFilled(t *testing.T) {
-	if knownbug.Open(t, "NEW-315") {
-		return
-	}
 	run(t, "deployed_ready.py")
 }
 

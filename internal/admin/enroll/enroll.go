@@ -1,9 +1,10 @@
-// Package enroll lists a store server in the registry, when the server first starts or its address changes.
+// Package enroll lists a store server in the registry, when the server starts with an empty disk or its address changes.
 // It also keeps a registry that has been emptied from overlooking the server.
 package enroll
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -15,20 +16,22 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 )
 
 // Store lists s in the registry, unless a note in dir says that this has been done. So a server that restarts needs no quorum in
-// the registry, and one that has been retired stays retired.
+// the registry, and one that has been retired stays retired. A listed server that has lost its disk is marked as filling.
 func Store(ctx context.Context, s actor.StoreServer, dir string, join []string, keys *trust.Keys, log *slog.Logger) error {
 	path := filepath.Join(dir, "enrolled")
 	note := fmt.Sprintf("%s at %s on %s in %s\n", s.Name, s.Addr, s.Machine, s.Dir)
 	last, _ := os.ReadFile(path)
-	if string(last) == note {
+	empty := len(last) == 0 || !seaweed.HasVolumes(dir)
+	if string(last) == note && !empty {
 		return nil
 	}
 	log.Info("enrolling in the registry", "join", join)
 	lastName, _, _ := strings.Cut(string(last), " at ")
-	if err := register(ctx, s, lastName, join, keys); err != nil {
+	if err := register(ctx, s, lastName, empty, join, keys); err != nil {
 		return fmt.Errorf("enrol %s: %w", s.Name, err)
 	}
 	if err := os.WriteFile(path, []byte(note), 0o600); err != nil {
@@ -47,7 +50,7 @@ func Addr(dir string) (addr string, err error) {
 }
 
 // register puts s in the registry. lastName is the name under which its folder was enrolled, or empty if it never was.
-func register(ctx context.Context, s actor.StoreServer, lastName string, join []string, keys *trust.Keys) error {
+func register(ctx context.Context, s actor.StoreServer, lastName string, empty bool, join []string, keys *trust.Keys) error {
 	// A rebuild may have stopped for lack of store servers. It keeps those that enrol before it is run again.
 	reg, err := registry.ConnectToRebuild(ctx, join, keys)
 	if err != nil {
@@ -70,6 +73,9 @@ func register(ctx context.Context, s actor.StoreServer, lastName string, join []
 	at := slices.IndexFunc(servers, func(other actor.StoreServer) bool { return other.Name == s.Name })
 	if at >= 0 {
 		s.Retiring = servers[at].Retiring
+		if empty {
+			s.Filling = rand.Text()
+		}
 		if s == servers[at] {
 			return nil
 		}

@@ -40,9 +40,11 @@ type Config struct {
 	// so a copy counts as forged only beside one that has. If Authentic is nil, Check is taken for the proof.
 	Authentic func([]byte) bool
 	// Dead reports whether a pack will never be needed again.
-	Dead  func(context.Context, actor.PackID) (bool, error)
-	Stats *Stats // Stats may be nil.
-	Log   *slog.Logger
+	Dead func(context.Context, actor.PackID) (bool, error)
+	// Filled takes a server's mark of filling off, unless that has changed. It may be nil if no server has one.
+	Filled func(context.Context, actor.StoreServer) error
+	Stats  *Stats // Stats may be nil.
+	Log    *slog.Logger
 
 	// The other fields have defaults, which Run gives.
 
@@ -102,6 +104,7 @@ func Run(ctx context.Context, cfg Config) {
 		wg.Go(func() { r.keepScrubbing(ctx) })
 		wg.Go(func() { r.keepVacuuming(ctx) })
 		wg.Go(func() { r.keepRepairingReported(ctx) })
+		wg.Go(func() { r.keepWatchingFills(ctx) })
 		wg.Wait()
 	}
 }

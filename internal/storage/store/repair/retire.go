@@ -5,14 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 )
 
 // Remaining returns how many packs stand in the way of removing a retiring server. If the server is up, those are its
-// packs that lack three sound copies on the servers that are staying. If it is down, they are all the packs that have fewer
-// than three copies on those. It is an error if that cannot be known.
+// packs that lack three sound copies on the servers that are staying. If it is down or filling, they are all the packs that have
+// fewer than three copies on those. It is an error if that cannot be known.
 //
 // A pack that only a server which is down has cannot be seen. So unless IsEmpty, the caller must also check that all that
 // the registry names can be found without the server.
@@ -20,6 +21,9 @@ func Remaining(ctx context.Context, st *replica.Store, name string) (packs int, 
 	leaving, own, err := surveyOne(ctx, st, name)
 	if err != nil {
 		return 0, err
+	}
+	if leaving.Filling != "" { // What it holds says nothing of the copies that it has lost.
+		own.states[name] = state{downSince: time.Now()}
 	}
 	held, known := own.states[name].packs()
 	if known && held == 0 {

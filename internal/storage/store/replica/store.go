@@ -122,7 +122,7 @@ func (s *Store) Servers() Servers { return *s.servers.Load() }
 // Current reports whether servers is still the list of servers. It asks the Lister, if there is one.
 func (s *Store) Current(ctx context.Context, servers Servers) (bool, error) {
 	if s.Lister == nil {
-		return slices.EqualFunc(servers, s.Servers(), func(a, b *Server) bool { return a.StoreServer == b.StoreServer }), nil
+		return slices.EqualFunc(servers, s.Servers(), func(a, b *Server) bool { return a.isListedAs(b.StoreServer) }), nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
 	defer cancel()
@@ -137,7 +137,13 @@ func (s *Store) Current(ctx context.Context, servers Servers) (bool, error) {
 		taken[info.Addr] = true
 		return duplicate
 	})
-	return slices.EqualFunc(servers, list, func(a *Server, b actor.StoreServer) bool { return a.StoreServer == b }), nil
+	return slices.EqualFunc(servers, list, (*Server).isListedAs), nil
+}
+
+// isListedAs compares all but the marks of filling, which do not change where a pack is put or sought.
+func (s *Server) isListedAs(info actor.StoreServer) bool {
+	info.Filling = s.Filling
+	return s.StoreServer == info
 }
 
 // Machine returns where this process runs.

@@ -15,6 +15,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -108,6 +109,12 @@ func Command(cfg Config) (*exec.Cmd, error) {
 	cmd.Env = []string{"HOME=" + run, "GOGC=400", "GOMEMLIMIT=2GiB"}
 	cmd.ExtraFiles = []*os.File{lock}
 	return cmd, nil
+}
+
+// HasVolumes reports whether a server's folder has the volumes of an earlier start.
+func HasVolumes(dir string) bool {
+	found, _ := os.ReadDir(filepath.Join(dir, "volumes"))
+	return slices.ContainsFunc(found, func(file os.DirEntry) bool { return filepath.Ext(file.Name()) == ".dat" })
 }
 
 // Program finds the server's program in the folder bin.
