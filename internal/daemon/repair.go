@@ -57,6 +57,9 @@ func (d *daemon) startRepair(context.Context) error {
 
 		Filled:    d.registry.MarkFilled,
 		Authentic: datakey.Authenticator(d.Keys, d.packKey),
+		Superseded: func(ctx context.Context, o store.Object) (bool, error) {
+			return datakey.Superseded(ctx, d.store.(store.ObjectStore), d.Keys, d.packKey, o)
+		},
 	}
 	if d.Hurry {
 		collecting.Every = 20 * time.Millisecond

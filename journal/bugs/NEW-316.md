@@ -11,12 +11,18 @@ Repair never judges an object dead, and `datakey.Repair` does not erase a wrappi
 
 ## Fix
 
-It is open, and no fix has been tried. A node cannot tell such a wrapping from that of a change which is under way, since it lacks the other secret. The change could record the names that it has erased.
+A change of the secret writes the names of all the earlier secrets into the new wrapping. Before repair copies a wrapping or a proposal of another secret,
+it reads its own wrapping from the store. If that names the other's secret, and has a higher generation, repair erases the other and vacuums its volume.
+If the store cannot say, repair copies nothing. So the highest wrapping is still never erased, nor that of a change which is under way.
+
+If every copy of the present wrapping is lost, the one that a node puts back names no earlier secrets.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./test/scripts -run TestAnOldDiskDoesNotBringBackTheOldSecret
+    go test ./test/scripts -run TestAnOldDiskDoesNotBringBackTheOldSecret
+    go test ./internal/storage/datakey -run TestOnlyWhatAChangeOfSecretHasReplacedIsSuperseded
 
 ## Cost
 
-None so far.
+The format has changed: a wrapping grows by 4 bytes for each earlier secret. Older wrappings are still read, and name none.
+An older program takes a wrapping from a new change of the secret for damaged, and does not start.

@@ -271,3 +271,4 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-376](NEW-376.md): A cancellation listed a retired server again, and two retirements counted on each other.
 - [NEW-375](NEW-375.md): A timer's job was cut when the node that had fired it stopped.
 - [NEW-315](NEW-315.md): `torpor ready` passed while a replaced store disk was still empty.
+- [NEW-316](NEW-316.md): One old store disk undid a change of the secret.

@@ -158,9 +158,6 @@ func TestReadyWaitsUntilAReplacedDiskIsFilled(t *testing.T) {
 }
 
 func TestAnOldDiskDoesNotBringBackTheOldSecret(t *testing.T) {
-	if knownbug.Open(t, "NEW-316") {
-		return
-	}
 	run(t, "deployed_old_wrapping.py")
 }
 

@@ -33,6 +33,7 @@ func ChangeSecret(ctx context.Context, st Store, oldKeys, newKeys *trust.Keys, l
 	}
 	var key *pack.Key
 	var atStart, atEnd []store.Object
+	var earlier []uint32
 	err := retry(ctx, log, func() (err error) {
 		key, err = Load(ctx, st, oldKeys)
 		if errors.Is(err, ErrWrongSecret) { // An earlier call may have erased the old wrapping.
@@ -40,6 +41,9 @@ func ChangeSecret(ctx context.Context, st Store, oldKeys, newKeys *trust.Keys, l
 		}
 		if err == nil {
 			atStart, err = st.Objects(ctx)
+		}
+		if err == nil {
+			earlier, err = earlierSecrets(ctx, st, atStart, key, before, after)
 		}
 		return err
 	})
@@ -49,7 +53,7 @@ func ChangeSecret(ctx context.Context, st Store, oldKeys, newKeys *trust.Keys, l
 	}
 	if err == nil {
 		err = retry(ctx, log, func() (err error) {
-			if err := rewrap(ctx, st, key, before, after, generation); err != nil {
+			if err := rewrap(ctx, st, key, before, after, generation, earlier); err != nil {
 				return err
 			}
 			atEnd, err = st.Objects(ctx)
@@ -82,9 +86,9 @@ func nextGeneration(objects []store.Object, key *pack.Key, wrappers ...wrapper) 
 }
 
 // rewrap stores one generation of the key under the new secret, and then erases the lower generations under both secrets.
-func rewrap(ctx context.Context, st Store, key *pack.Key, before, after wrapper, generation uint32) error {
+func rewrap(ctx context.Context, st Store, key *pack.Key, before, after wrapper, generation uint32, earlier []uint32) error {
 	own := after.wrapping(key, generation)
-	if err := after.putAs(ctx, st, own, key); err != nil {
+	if err := after.putAs(ctx, st, own, key, earlier...); err != nil {
 		return err
 	}
 	if _, err := after.read(ctx, st, own); err != nil {

@@ -18,6 +18,7 @@ import (
 //
 //	12 bytes  a random nonce
 //	32 bytes  the data key, encrypted with AES-256-GCM
+//	4n bytes  the names of the earlier join secrets, big-endian, and encrypted with it
 //	16 bytes  GCM's tag, which also covers the object's name
 //
 // The object's number is 32 bits that tell join secrets apart, and then 28 bits that tell data keys apart.
@@ -95,9 +96,14 @@ func (w wrapper) put(ctx context.Context, st store.Store, kind store.Kind, key *
 	return w.putAs(ctx, st, w.object(kind, key.Name()), key)
 }
 
-// putAs stores a wrapped key. A folder or a bucket that has the name keeps what it has, unless that is damaged.
-func (w wrapper) putAs(ctx context.Context, st store.Store, o store.Object, key *pack.Key) error {
-	wrapped := w.aead.Seal(nil, nil, key[:], []byte(o.String()))
+// putAs stores a wrapped key, with the names of the earlier secrets.
+// A folder or a bucket that has the object keeps what it has, unless that is damaged.
+func (w wrapper) putAs(ctx context.Context, st store.Store, o store.Object, key *pack.Key, earlier ...uint32) error {
+	plain := slices.Clone(key[:])
+	for _, id := range earlier {
+		plain = binary.BigEndian.AppendUint32(plain, id)
+	}
+	wrapped := w.aead.Seal(nil, nil, plain, []byte(o.String()))
 	err := store.PutObject(ctx, st, o, wrapped)
 	if errors.Is(err, store.ErrTaken) {
 		err = w.keepOrMend(ctx, st, o, key, wrapped)
@@ -125,17 +131,28 @@ func (w wrapper) keepOrMend(ctx context.Context, st store.Store, o store.Object,
 
 // read fetches and unwraps a key. It skips copies that are damaged or forged.
 func (w wrapper) read(ctx context.Context, st store.Store, o store.Object) (*pack.Key, error) {
-	key := new(pack.Key)
-	_, err := store.ReadObject(ctx, st, o, func(payload []byte) error {
+	key, _, err := w.unwrap(ctx, st, o)
+	return key, err
+}
+
+// unwrap is read, but it also returns the names of the earlier secrets.
+func (w wrapper) unwrap(ctx context.Context, st store.Store, o store.Object) (key *pack.Key, earlier []uint32, err error) {
+	key = new(pack.Key)
+	var names []byte
+	_, err = store.ReadObject(ctx, st, o, func(payload []byte) error {
 		plain, err := w.aead.Open(nil, nil, payload, []byte(o.String()))
-		if err != nil || len(plain) != len(key) {
+		if err != nil || len(plain) < len(key) || len(plain)%4 != 0 {
 			return errors.New("it does not decrypt")
 		}
 		copy(key[:], plain)
+		names = plain[len(key):]
 		return nil
 	})
 	if err != nil {
-		return nil, fmt.Errorf("read the data key: %w", err)
+		return nil, nil, fmt.Errorf("read the data key: %w", err)
 	}
-	return key, nil
+	for name := range slices.Chunk(names, 4) {
+		earlier = append(earlier, binary.BigEndian.Uint32(name))
+	}
+	return key, earlier, nil
 }

@@ -74,6 +74,12 @@ func (r *repairer) repair(ctx context.Context, pace pace, view *view, id actor.P
 	if r.dead(ctx, id) {
 		return j.deleteDead(ctx, holders)
 	}
+	// Here a needless copy would do harm, so none is made while there is doubt.
+	if superseded, err := r.superseded(ctx, id); err != nil {
+		return false
+	} else if superseded {
+		return j.eraseSuperseded(ctx, holders)
+	}
 	j.findSource(ctx, holders)
 	if j.data == nil {
 		return j.noGoodCopy(holders)
@@ -372,6 +378,15 @@ func (j *job) deleteDead(ctx context.Context, holders replica.Servers) bool {
 	}
 	if found {
 		j.Stats.DeadDeleted.Add(1)
+	}
+	return found
+}
+
+// eraseSuperseded is deleteDead, but it also has the bytes removed from the servers' files.
+func (j *job) eraseSuperseded(ctx context.Context, holders replica.Servers) bool {
+	found := j.deleteDead(ctx, holders)
+	for _, server := range holders {
+		server.Do(ctx, func(ctx context.Context) error { return server.Vacuum(ctx, j.place.Volume, 0) })
 	}
 	return found
 }

@@ -41,6 +41,8 @@ type Config struct {
 	Authentic func([]byte) bool
 	// Dead reports whether a pack will never be needed again.
 	Dead func(context.Context, actor.PackID) (bool, error)
+	// Superseded reports whether an object that an old disk has brought back must be erased. It may be nil.
+	Superseded func(context.Context, store.Object) (bool, error)
 	// Filled takes a server's mark of filling off, unless that has changed. It may be nil if no server has one.
 	Filled func(context.Context, actor.StoreServer) error
 	Stats  *Stats // Stats may be nil.
@@ -146,6 +148,16 @@ func (r *repairer) dead(ctx context.Context, id actor.PackID) bool {
 		r.Log.Debug("cannot tell whether a pack is dead", "pack", id, "error", err)
 	}
 	return dead && err == nil
+}
+
+// superseded asks Config.Superseded about a pack that holds an object.
+func (r *repairer) superseded(ctx context.Context, id actor.PackID) (bool, error) {
+	if !store.IsObject(id) || r.Superseded == nil {
+		return false, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, deadTimeout)
+	defer cancel()
+	return r.Superseded(ctx, store.ObjectIn(id))
 }
 
 // sweep deletes the dead packs of a store that keeps one copy. One node does it all, because each would have to list it all.
