@@ -51,7 +51,7 @@ func (r *Registry) register(ctx context.Context, id actor.ID, template string, w
 	key := recordKey(id)
 	templateKey := templatePrefix + template
 	tombstone := deletionKey(id)
-	reads := do(get(key), get(templateKey), get(tombstone))
+	reads := do(get(key), get(templateKey), get(tombstone), get(floorKey))
 	resp, err := r.read(ctx, reads...)
 	if err != nil {
 		return actor.Record{}, false, err
@@ -82,7 +82,7 @@ func (r *Registry) register(ctx context.Context, id actor.ID, template string, w
 		if err != nil {
 			return actor.Record{}, false, err
 		}
-		rec = actor.Record{ID: id, UID: newActorUID(t.UID), Template: template}
+		rec = actor.Record{ID: id, UID: newActorUID(t.UID), Template: template, Fence: decodeFloor(one(resp, 3))}
 		ops, err := with(t, &rec)
 		if err != nil {
 			return actor.Record{}, false, err
@@ -91,7 +91,7 @@ func (r *Registry) register(ctx context.Context, id actor.ID, template string, w
 			Compare: when(
 				absent(key),
 				unchanged(templateKey, storedTemplate.ModRevision),
-				// Without the tombstone, a late copy could bring a deleted uid back at fence 0.
+				// Without the tombstone, a late copy could bring a deleted uid back at its first fence.
 				unchanged(tombstone, deletion.GetModRevision()),
 			),
 			Success: append(ops, put(key, encodeRecord(rec, stamp{})), put(userKey(rec.UID), []byte(id))),
@@ -260,6 +260,10 @@ func (r *Registry) deletionTxn(ctx context.Context, rec actor.Record, tombstoneV
 		}
 		ops = append(ops, putGarbage(g, rec.Revision))
 		ops = append(ops, releasePin(rec.Origin, rec.UID)...)
+	}
+	// Only a rebuild raises the count so high. The fences of this actor's older packs cannot show that it was deleted.
+	if rec.Rollbacks >= GenerationSpan {
+		ops = append(ops, put(goneKey(rec.UID), nil))
 	}
 	for _, first := range rec.Stranded {
 		ops = append(ops, put(strandedKey(first), encodeGarbage(actor.Garbage{Owner: rec.UID, Orphans: first})))

@@ -40,7 +40,7 @@ func (r *Registry) CreateAll(ctx context.Context, ids []actor.ID, template strin
 
 // createSome supposes that the ids are all new, and leaves any other case to Create.
 func (r *Registry) createSome(ctx context.Context, ids []actor.ID, template string) error {
-	resp, err := r.read(ctx, get(templatePrefix+template))
+	resp, err := r.read(ctx, get(templatePrefix+template), get(floorKey))
 	if err != nil {
 		return err
 	}
@@ -54,7 +54,7 @@ func (r *Registry) createSome(ctx context.Context, ids []actor.ID, template stri
 	}
 	txn := &pb.TxnRequest{Compare: when(unchanged(templatePrefix+template, stored.ModRevision))}
 	for _, id := range ids {
-		rec := actor.Record{ID: id, UID: newActorUID(t.UID), Template: template}
+		rec := actor.Record{ID: id, UID: newActorUID(t.UID), Template: template, Fence: decodeFloor(one(resp, 1))}
 		// As in Create, the condition on the tombstone keeps a late copy from undoing a deletion.
 		txn.Compare = append(txn.Compare, absent(recordKey(id)), modified(deletionKey(id), pb.Compare_LESS, resp.Header.Revision+1))
 		txn.Success = append(txn.Success, put(recordKey(id), encodeRecord(rec, stamp{})), put(userKey(rec.UID), []byte(id)))

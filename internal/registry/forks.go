@@ -67,6 +67,7 @@ func forkTxn(source actor.Record, b ownership.ForkPlan) (*pb.TxnRequest, error) 
 			ID:       id,
 			UID:      newActorUID(source.UID),
 			Template: source.Template,
+			Fence:    floorOf(source.Fence),
 			LastNode: source.LastNode,
 			Head:     actor.Head{Root: b.Root, Build: b.Build, Lasting: b.Lasting},
 			Origin:   origin,

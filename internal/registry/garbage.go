@@ -102,7 +102,7 @@ type Owner struct {
 	// Gone means that this registry made the owner, and that it has been deleted.
 	// One that is merely unknown may be another registry's, or have been lost in a rebuild.
 	Gone bool
-	// Floor is set for an actor that came through a rebuild. Packs of lower fences may belong to heads that the catalog missed.
+	// Floor is an actor's first fence since the latest rebuild. Packs of lower fences may belong to heads that the catalog missed.
 	Floor actor.Fence
 }
 
@@ -114,10 +114,10 @@ func (r *Registry) Owner(ctx context.Context, uid actor.UID) (Owner, error) {
 		templateName
 		building
 		familyKnown
-		rebuildFloor
+		gone
 		named // named is the record or the template that actorID or templateName names.
 	)
-	index := do(get(userKey(uid)), get(ownerKey(uid)), get(buildKey(uid)), get(familyKey(uid)), get(floorKey))
+	index := do(get(userKey(uid)), get(ownerKey(uid)), get(buildKey(uid)), get(familyKey(uid)), get(goneKey(uid)))
 	resp, err := r.read(ctx, index...)
 	if err != nil {
 		return Owner{}, err
@@ -140,15 +140,15 @@ func (r *Registry) Owner(ctx context.Context, uid actor.UID) (Owner, error) {
 	case !isActor && !isTemplate:
 		o.Building = one(resp, building) != nil
 		o.Gone = one(resp, familyKnown) != nil && !o.Building
+		if string(one(resp, familyKnown).GetValue()) == rebuiltFamily {
+			o.Gone = one(resp, gone) != nil && !o.Building
+		}
 	case len(resp.Responses) == len(index) || one(resp, named) == nil:
 		err = fmt.Errorf("the registry's index has %s, but not what it names", uid)
 	case isActor:
 		o.Actor = new(actor.Record)
 		*o.Actor, err = decodeRecord(one(resp, named))
-		// An actor that was created since the rebuild has a fence below the floor.
-		if floor := decodeFloor(one(resp, rebuildFloor)); o.Actor.Fence >= floor {
-			o.Floor = floor
-		}
+		o.Floor = floorOf(o.Actor.Fence)
 	default:
 		o.Template = new(actor.Template)
 		*o.Template, err = decodeTemplate(one(resp, named))
@@ -157,6 +157,18 @@ func (r *Registry) Owner(ctx context.Context, uid actor.UID) (Owner, error) {
 		}
 	}
 	return o, err
+}
+
+// GaveFence reports whether this registry, which has been rebuilt, gave out a pack's fence. If so, it has had a record of the owner.
+func (r *Registry) GaveFence(ctx context.Context, id actor.PackID) (bool, error) {
+	if floorOf(id.Fence) == 0 {
+		return false, nil
+	}
+	resp, err := r.read(ctx, get(familyKey(id.Owner)), get(floorKey))
+	if err != nil {
+		return false, err
+	}
+	return one(resp, 0) != nil && floorOf(id.Fence) == decodeFloor(one(resp, 1)), nil
 }
 
 // decodeFloor returns 0 if the registry has never been rebuilt.

@@ -17,8 +17,9 @@ const (
 	agreedPrefix      = "c/"  // KEY → the value that Agree settled on
 	deletionPrefix    = "d/"  // a hash of ID → the uid of the latest actor with such an id to be deleted, and a nonce
 	entryPrefix       = "e/"  // UID SEQ → a delivered request that no checkpoint holds yet
-	familyPrefix      = "f/"  // FAMILY → nothing; the family began in this registry, and since any rebuild
+	familyPrefix      = "f/"  // FAMILY → nothing, or rebuiltFamily; the family began in this registry
 	garbagePrefix     = "g/"  // UID REVISION → a note of garbage
+	gonePrefix        = "go/" // UID → nothing; that owner is from before a rebuild, and has been deleted if it has no record
 	joinedPrefix      = "j/"  // NAME → nothing; written when a node of that name starts, joins or leaves
 	lostPrefix        = "l/"  // UID NUMBER → a page of the ranges of requests that crashes have undone
 	nodePrefix        = "n/"  // NAME 0 BOOT → a node, while it has a lease
@@ -97,6 +98,9 @@ const rebuilding = logmark.Rebuilding
 // name says which registry it belongs to.
 type family [6]byte
 
+// rebuiltFamily marks a family that began before the latest rebuild.
+const rebuiltFamily = "rebuilt"
+
 // ownBytes is the length of the part of a uid that comes before its family.
 const ownBytes = len(actor.UID{}) - len(family{})
 
@@ -120,6 +124,7 @@ func be64(n uint64) string { return string(binary.BigEndian.AppendUint64(nil, n)
 func recordKey(id actor.ID) string   { return recordPrefix + string(id) }
 func buildKey(uid actor.UID) string  { return buildPrefix + string(uid[:]) }
 func ownerKey(uid actor.UID) string  { return ownerPrefix + string(uid[:]) }
+func goneKey(uid actor.UID) string   { return gonePrefix + string(uid[:]) }
 func timersKey(uid actor.UID) string { return timersPrefix + string(uid[:]) }
 func familyKey(uid actor.UID) string { return familyPrefix + string(uid[ownBytes:]) }
 func usersOf(uid actor.UID) span     { return prefixed(userPrefix + string(uid[ownBytes:])) }

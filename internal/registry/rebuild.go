@@ -28,6 +28,9 @@ const (
 	loadsAtOnce = 4
 )
 
+// floorOf returns the first fence of the generation that f is in.
+func floorOf(f actor.Fence) actor.Fence { return f - f%GenerationSpan }
+
 // Source is what a registry is rebuilt from.
 type Source struct {
 	// Cluster is the cluster's name, which Identity returns.
@@ -177,7 +180,12 @@ func (r *Registry) load(ctx context.Context, from Source) (Contents, error) {
 		batch = nil
 		size = 0
 	}
+	gone := map[string]bool{} // One transaction must not put a key twice.
 	err = from.Each(ctx, func(c Change) error {
+		if key := goneKeyFor(c.Key); key != "" && !gone[key] {
+			gone[key] = true
+			batch = append(batch, put(key, nil))
+		}
 		op, err := rules.apply(c)
 		if err != nil || op == nil {
 			return err
@@ -195,6 +203,17 @@ func (r *Registry) load(ctx context.Context, from Source) (Contents, error) {
 	return rules.Contents, errors.Join(writing.Wait(), err)
 }
 
+// goneKeyFor returns the goneKey that a key calls for, if any. A loan or a note may be all that is left of a deleted owner,
+// whose packs are still in the store.
+func goneKeyFor(key string) string {
+	for _, prefix := range []string{loanPrefix, garbagePrefix, gonePrefix} {
+		if rest, ok := strings.CutPrefix(key, prefix); ok && len(rest) >= len(actor.UID{}) {
+			return goneKey(actor.UID([]byte(rest)))
+		}
+	}
+	return ""
+}
+
 // rebuildRules says what each key becomes in a new generation. A key that it does not know stays as it is.
 type rebuildRules struct {
 	Contents
@@ -209,12 +228,12 @@ func (p *rebuildRules) apply(c Change) (*pb.RequestOp, error) {
 	kv := &mvccpb.KeyValue{Key: []byte(c.Key), Value: c.Value}
 	is := func(prefix string) bool { return strings.HasPrefix(c.Key, prefix) }
 	switch {
-	case c.Key == clusterKey, c.Key == floorKey:
+	case c.Key == clusterKey, c.Key == floorKey, is(gonePrefix):
 		return nil, nil // The rebuild writes these itself.
 
 	case is(familyPrefix):
 		// The catalog may have missed a family's last actors, so the lack of a record no longer proves that one was deleted.
-		return nil, nil
+		return put(c.Key, []byte(rebuiltFamily)), nil
 
 	case is(recordPrefix):
 		rec, err := decodeRecord(kv)

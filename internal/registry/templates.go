@@ -229,6 +229,7 @@ func (r *Registry) DeleteTemplate(ctx context.Context, name string) error {
 	if t.Root.Pack.Owner == t.UID {
 		g.Lent = t.Root.Pack // Snapshots may have pinned its packs, and they outlive it.
 	}
+	goneIfRebuilt := nested(&pb.TxnRequest{Compare: when(valueIs(familyKey(t.UID), rebuiltFamily)), Success: do(put(goneKey(t.UID), nil))})
 	for {
 		// The transaction checks this too, but would read every user to do so.
 		users, _, err := r.page(ctx, usersOf(t.UID), 1)
@@ -242,7 +243,7 @@ func (r *Registry) DeleteTemplate(ctx context.Context, name string) error {
 		touchIfUnchanged := nested(&pb.TxnRequest{Compare: when(unchanged(key, revision)), Success: do(touch(key))})
 		resp, err := r.txnForCall(ctx, &pb.TxnRequest{
 			Compare: when(unchanged(key, revision), empty(usersOf(t.UID))),
-			Success: append(do(del(key), del(ownerKey(t.UID)), putGarbage(g, revision)), releasePin(t.Origin, t.UID)...),
+			Success: append(do(del(key), del(ownerKey(t.UID)), putGarbage(g, revision), goneIfRebuilt), releasePin(t.Origin, t.UID)...),
 			Failure: do(touchIfUnchanged, get(key), get(ownerKey(t.UID))),
 		})
 		if err != nil {

@@ -10,12 +10,21 @@ A deletion leaves an absent server's copies to repair. A rebuild drops the keys 
 
 ## Fix
 
-It is open, and no fix has been tried. The note of garbage could stay until every server has answered its deletions.
+Repair can now tell a deleted owner from one that the catalog missed, in two ways.
+
+- A new actor's fences start at the floor of the registry's generation. Only this registry gives those out, so a pack that has one, and no owner, is dead.
+- The deletion of an actor or a template that came through a rebuild leaves a key that says so. There is at most one for each that a rebuild brought back.
+  The rebuild itself writes that key for the owners of loans and notes, which may have been deleted before it.
+
+A rebuild now keeps each family's key, and marks it, so both rules apply only to this cluster's families.
+A note that waited for every server was not chosen: it would stay while a server is gone for good, and would not cover an old disk.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./test/scripts -run TestADeletionDuringARestartFreesItsRoomAfterARebuild
+    go test ./test/scripts -run TestADeletionDuringARestartFreesItsRoomAfterARebuild
+    go test ./internal/daemon/gc -run TestWhatIsDeletedAfterARebuildIsFoundDead
 
 ## Cost
 
-None so far.
+The registry keeps one small key for good for each deleted actor or template that came through a rebuild.
+After a rebuild, a new actor's fences are above 10¹², as those of the older actors are. Its epochs, seqs and count of rollbacks start as before.

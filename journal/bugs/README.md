@@ -272,3 +272,4 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-375](NEW-375.md): A timer's job was cut when the node that had fired it stopped.
 - [NEW-315](NEW-315.md): `torpor ready` passed while a replaced store disk was still empty.
 - [NEW-316](NEW-316.md): One old store disk undid a change of the secret.
+- [NEW-317](NEW-317.md): After a rebuild, an actor that was deleted while a store server restarted was never freed.

@@ -162,9 +162,6 @@ func TestAnOldDiskDoesNotBringBackTheOldSecret(t *testing.T) {
 }
 
 func TestADeletionDuringARestartFreesItsRoomAfterARebuild(t *testing.T) {
-	if knownbug.Open(t, "NEW-317") {
-		return
-	}
 	run(t, "deployed_leak.py")
 }
 

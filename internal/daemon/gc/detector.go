@@ -74,6 +74,8 @@ func (d *Detector) dropped(ctx context.Context, id actor.PackID) (bool, error) {
 		root = o.Template.Root
 	case o.Actor != nil && id.Fence >= o.Floor && ownership.IsDead(*o.Actor, id):
 		root = o.Actor.Head.Root
+	case o.Owner == registry.Owner{}: // The owner has been deleted since a rebuild, or else the catalog missed it.
+		return d.registry.GaveFence(ctx, id)
 	default:
 		return o.Gone, nil
 	}

@@ -47,3 +47,53 @@ func TestAForkOutlivesTheStrandedPacksOfItsSource(t *testing.T) {
 	w.scrub()
 	w.settles(w.box.Root, shared)
 }
+
+// NEW-317. The notes are dropped, as they are once a deletion has missed only one server. The detector must find the rest.
+func TestWhatIsDeletedAfterARebuildIsFoundDead(t *testing.T) {
+	w := newWorld(t)
+	w.wake("old").upload(10)()
+	source := w.wake("source")
+	source.upload(10)()
+	source.apply(ownership.Fork(source.rec, ownership.ForkPlan{
+		ForkTargets: actor.ForkTargets{Forks: []actor.ID{"heir"}},
+		Root:        source.rec.Head.Root,
+		Packs:       must(checkpoint.Packs(w.ctx, w.store, testKey, source.rec.Head.Root)),
+	}))
+	must(w.reg.Delete(w.ctx, "source"))
+	w.drain()
+	dump := registrytest.DumpOf(t, w.reg)
+	missed := w.wake("missed")
+	missed.upload(10)()
+
+	w.reg = dump.Rebuild(t).Connect(t)
+	must(w.reg.Join(w.ctx, actor.Node{Holder: ann}, time.Minute))
+	in := w.wake("new")
+	in.upload(10)()
+	check(w.reg.CreateAll(w.ctx, []actor.ID{"bulk"}, "box"))
+	w.wake("bulk").upload(10)()
+	in.apply(ownership.Fork(in.rec, ownership.ForkPlan{ForkTargets: actor.ForkTargets{Forks: []actor.ID{"fork"}}}))
+	w.wake("fork").upload(10)()
+	if dead := w.dead(w.reg); len(dead) > 0 {
+		t.Fatal("it condemns", dead)
+	}
+
+	for _, id := range []actor.ID{"old", "heir", "new", "bulk", "fork"} {
+		must(w.reg.Delete(w.ctx, id))
+	}
+	check(w.reg.DeleteTemplate(w.ctx, "box"))
+	for _, note := range first(w.reg.Notes(w.ctx, 0, 1, "", 100)) {
+		if note.Unpin != (actor.PackID{}) {
+			check(w.reg.Unpin(w.ctx, note.Unpin))
+		}
+		check(w.reg.Collected(w.ctx, note))
+	}
+	w.scrub()
+	for id := range w.stored() {
+		if id.Owner != missed.rec.UID {
+			t.Error("it spares", id)
+		}
+	}
+	if !w.stored()[missed.rec.Head.Root.Pack] {
+		t.Error("it has condemned an actor that the catalog missed")
+	}
+}
