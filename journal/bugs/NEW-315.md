@@ -28,3 +28,8 @@ since the mark would go with it. A server of a new cluster, a server that is add
 
 After a disk is replaced, `torpor ready` waits for repair, which takes up to 10 s to begin. `/v1/members` reads the registry once more.
 A server whose folder has lost only its volumes now needs the registry to start. A server's entry in the registry has one more field.
+
+## Review
+
+A server that is put back on an older copy of its disk gets no mark, since it starts without the registry. So three of those in turn
+can probably still lose packs. That is known only from reading the code, and deploy.md says to wait for `torpor store check` then.
