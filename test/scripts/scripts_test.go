@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/torpor-dev/torpor/test/knownbug"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 

@@ -15,7 +15,7 @@ import (
 // a higher generation. So, as in ChangeSecret, the highest wrapping is never erased, nor that of a change which is under way.
 func Superseded(ctx context.Context, st store.ObjectStore, keys *trust.Keys, key *pack.Key, o store.Object) (bool, error) {
 	w := newWrapper(keys)
-	isWrapping := o.Kind == store.KindKey && keyIDOf(o) == keyIDOf(w.wrapping(key, 0))
+	isWrapping := o.Kind == store.KindKey && o.DataKeyID() == w.wrapping(key, 0).DataKeyID()
 	if w.owns(o) || !isWrapping && o.Kind != store.KindKeyProposal {
 		return false, nil
 	}
