@@ -9,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -34,6 +35,9 @@ type watch struct {
 	inotify *os.File
 	// folders has the watched folders, relative to Path, by their inotify descriptors.
 	folders map[int]string
+	// moving has the watched folders that have left their names, by the cookies of those events. Each stays watched until
+	// it is known whether it has left the tree. Otherwise the changes that follow a rename at once would be missed.
+	moving map[uint32]string
 
 	// A new folder may be filled before we watch it. What we then find in it is reported as created,
 	// and noted here, so that it is not reported twice.
@@ -106,6 +110,7 @@ func (a *Agent) newWatch(c *call, req protocol.Files, s *stream, wrap func(*prot
 		wrap:    wrap,
 		inotify: os.NewFile(uintptr(fd), "inotify"),
 		folders: map[int]string{},
+		moving:  map[uint32]string{},
 		found:   map[string]foundFile{},
 	}
 	go func() {
@@ -147,7 +152,7 @@ func (w *watch) add(folder string, fresh bool) error {
 	return err
 }
 
-// drop stops watching a folder that has been moved, and those below it.
+// drop stops watching a folder that has left the tree, and those below it.
 func (w *watch) drop(folder string) {
 	for wd, name := range w.folders {
 		if strings.HasPrefix(name+"/", folder+"/") {
@@ -157,6 +162,41 @@ func (w *watch) drop(folder string) {
 				_, err := unix.InotifyRmWatch(fd, uint32(wd))
 				return err
 			})
+		}
+	}
+}
+
+// followMove keeps the names in w.folders right. A move gives IN_MOVED_FROM, then IN_MOVED_TO if the folder
+// stays in the tree, and last the folder's own IN_MOVE_SELF.
+func (w *watch) followMove(wd int, mask, cookie uint32, name string) {
+	folder, known := w.folders[wd]
+	name = filepath.Join(folder, name)
+	from, isMoving := w.moving[cookie]
+	switch {
+	case !known:
+	case mask&unix.IN_MOVED_FROM != 0 && mask&unix.IN_ISDIR != 0:
+		if slices.Contains(slices.Collect(maps.Values(w.folders)), name) {
+			w.moving[cookie] = name
+		}
+	case mask&unix.IN_MOVED_TO != 0 && isMoving:
+		delete(w.moving, cookie)
+		w.endMoveFrom(name)
+		for wd, old := range w.folders {
+			if strings.HasPrefix(old+"/", from+"/") {
+				w.folders[wd] = name + old[len(from):]
+			}
+		}
+	case mask&(unix.IN_MOVE_SELF|unix.IN_CREATE|unix.IN_MOVED_TO) != 0:
+		w.endMoveFrom(name)
+	}
+}
+
+// endMoveFrom drops a folder that has left this name, if there is one, and that has got no other in the tree.
+func (w *watch) endMoveFrom(name string) {
+	for cookie, from := range w.moving {
+		if from == name {
+			delete(w.moving, cookie)
+			w.drop(name)
 		}
 	}
 }
@@ -173,7 +213,10 @@ func (w *watch) run() {
 			// Each event is a descriptor, a mask, a cookie and a length, of 4 bytes each, and then a padded name.
 			word := func(i int) uint32 { return binary.NativeEndian.Uint32(events[4*i:]) }
 			end := unix.SizeofInotifyEvent + word(3)
-			err = w.handle(int(int32(word(0))), word(1), unix.ByteSliceToString(events[unix.SizeofInotifyEvent:end]))
+			wd := int(int32(word(0)))
+			name := unix.ByteSliceToString(events[unix.SizeofInotifyEvent:end])
+			w.followMove(wd, word(1), word(2), name)
+			err = w.handle(wd, word(1), name)
 			events = events[end:]
 		}
 		if n < len(buf)-longest {
@@ -217,9 +260,6 @@ func (w *watch) handle(wd int, mask uint32, name string) error {
 	case has(unix.IN_MOVED_FROM | unix.IN_MOVE_SELF):
 		delete(w.found, name)
 		w.report(name, protocol.Renamed)
-		if has(unix.IN_ISDIR) && name != "." {
-			w.drop(name)
-		}
 	}
 	return nil
 }
