@@ -189,14 +189,15 @@ func (s *server) routeThrough(filter e2b.Filter, w http.ResponseWriter, r *http.
 		req.Upstream = a
 	}
 	req.ArrivalOrder = listener.ConnOf(r)
-	// An HTTP/1.0 client gets no chunks, and would take a clean close for the end. That is how the kernel closes, if this process dies.
+	// An HTTP/1.0 client gets no chunks, nor does an upgraded connection. Either would take a clean close for the end.
+	// That is how the kernel closes, if this process dies.
 	var endsAtClose bool
 	err := s.Router.Do(ctx, req, func(e peer.Event) error {
 		if e.Stage == peer.Begun {
 			if err := chargeHead(r, e.Header); err != nil {
 				return err
 			}
-			endsAtClose = !r.ProtoAtLeast(1, 1) && e.Header.Get("Content-Length") == ""
+			endsAtClose = e.Status == http.StatusSwitchingProtocols || !r.ProtoAtLeast(1, 1) && e.Header.Get("Content-Length") == ""
 			if endsAtClose {
 				listener.ConnOf(r).ResetOnClose(true)
 			}
