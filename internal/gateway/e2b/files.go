@@ -174,6 +174,8 @@ func (c *agentCall) list(out *clientResponse, r *http.Request, req peer.Request)
 			reserved += max(more, 0)
 			return nil
 		})
+		// AlreadyRan means here that ask has had several answers broken off, each before it had passed on a byte.
+		brokenOff := answerWasLost(ctx, err) && whole.Status != 0 || actor.CodeOf(err) == actor.AlreadyRan
 		switch {
 		case out.begun:
 			return err
@@ -181,7 +183,7 @@ func (c *agentCall) list(out *clientResponse, r *http.Request, req peer.Request)
 			return out.pass(whole)
 		case err == nil:
 			return out.passPlain(a)
-		case !answerWasLost(ctx, err) || whole.Status == 0 || tries == 2*maxAttempts:
+		case !brokenOff || tries == 2*maxAttempts:
 			return err
 		}
 		if err := c.awaitNextNode(ctx, a.Header.Get(peer.HeaderNode)); err != nil {

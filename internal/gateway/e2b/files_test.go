@@ -124,3 +124,16 @@ func TestADownloadOutlastsMovesThatKeepItsFirstByteBack(t *testing.T) {
 		t.Errorf("got %d bytes of %d, and the error %v", got.Body.Len(), len(file), err)
 	}
 }
+
+func TestASmallListIsBegunAgainSevenTimes(t *testing.T) {
+	t.Parallel()
+	listing := bytes.Repeat([]byte("x"), maxBuffered/2)
+	call := callTo(t, &cuttingNode{file: listing, cuts: make([]int, 7), spent: map[string]bool{}})
+	ctx := context.WithValue(t.Context(), waitKey{}, time.Hour)
+	r := httptest.NewRequestWithContext(ctx, http.MethodPost, "/filesystem.Filesystem/ListDir", nil)
+	got := httptest.NewRecorder()
+	err := call.list(&clientResponse{w: got}, r, peer.Request{Method: r.Method, Target: r.URL.Path, Header: http.Header{}})
+	if err != nil || !bytes.Equal(got.Body.Bytes(), listing) {
+		t.Errorf("got %d bytes of %d, and the error %v", got.Body.Len(), len(listing), err)
+	}
+}
