@@ -273,3 +273,9 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-315](NEW-315.md): `torpor ready` passed while a replaced store disk was still empty.
 - [NEW-316](NEW-316.md): One old store disk undid a change of the secret.
 - [NEW-317](NEW-317.md): After a rebuild, an actor that was deleted while a store server restarted was never freed.
+- [NEW-340](NEW-340.md): A recursive watch missed the changes in a folder that had just been renamed.
+- [NEW-341](NEW-341.md): Timers of one actor that are due together fire one at a time, and late.
+- [NEW-342](NEW-342.md): A guest's timer runs an E2B sandbox that is paused.
+- [NEW-343](NEW-343.md): A terminal that is killed leaves its foreground program running.
+- [NEW-344](NEW-344.md): When a router died, the client of an upgraded connection saw a clean end.
+- [NEW-345](NEW-345.md): Two pauses or moves failed E2B's `files.list` of a small folder.
