@@ -279,3 +279,9 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-343](NEW-343.md): A terminal that is killed leaves its foreground program running.
 - [NEW-344](NEW-344.md): When a router died, the client of an upgraded connection saw a clean end.
 - [NEW-345](NEW-345.md): Two pauses or moves failed E2B's `files.list` of a small folder.
+- [NEW-350](NEW-350.md): A rebuild on a machine that was put back from a snapshot uses its old catalog, if the store has grown since.
+- [NEW-351](NEW-351.md): A node that was frozen through a retirement commits packs that only retired servers have.
+- [NEW-352](NEW-352.md): A copy of a running cluster's folder stopped the original.
+- [NEW-353](NEW-353.md): Two retirements at once can leave too few store servers.
+- [NEW-354](NEW-354.md): A store server cannot be retired once another has its address.
+- [NEW-355](NEW-355.md): `torpor up` cannot rebuild its registry in a folder that has moved.

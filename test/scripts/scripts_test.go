@@ -61,6 +61,10 @@ func TestAClonedNodeDestroysNothing(t *testing.T) {
 	run(t, "power_cloned_node.py")
 }
 
+func TestACopyOfARunningClusterDoesNotStopTheOriginal(t *testing.T) {
+	run(t, "power_live_copy.py")
+}
+
 func TestAPowerCutAfterTheFirstStartKeepsTheSecret(t *testing.T) {
 	run(t, "power_secret_unsynced.py")
 }
@@ -87,6 +91,41 @@ func TestAFrozenNodeDoesNotUndoAChangeOfSecret(t *testing.T) {
 
 func TestAClustersNodeDoesNotServeAlone(t *testing.T) {
 	run(t, "power_no_join.py")
+}
+
+func TestARebuildFromAnOldListOfServersLosesNothing(t *testing.T) {
+	if knownbug.Open(t, "NEW-350") {
+		return
+	}
+	run(t, "deployed_old_list.py")
+}
+
+func TestAFrozenNodeCommitsNoPacksOnRetiredServers(t *testing.T) {
+	if knownbug.Open(t, "NEW-351") {
+		return
+	}
+	run(t, "deployed_frozen_retire.py")
+}
+
+func TestTwoRetirementsAtOnceLeaveThreeServers(t *testing.T) {
+	if knownbug.Open(t, "NEW-353") {
+		return
+	}
+	run(t, "deployed_two_retirements.py")
+}
+
+func TestAServerWhoseAddressWasReusedCanBeRetired(t *testing.T) {
+	if knownbug.Open(t, "NEW-354") {
+		return
+	}
+	run(t, "deployed_reused_address.py")
+}
+
+func TestUpRebuildsItsRegistryInAFolderThatHasMoved(t *testing.T) {
+	if knownbug.Open(t, "NEW-355") {
+		return
+	}
+	run(t, "power_moved_cluster.py")
 }
 
 func TestAnOldRegistryOverwritesNoPack(t *testing.T) {

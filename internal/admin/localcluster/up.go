@@ -243,10 +243,11 @@ func (r *run) reportDeath(ctx context.Context, p Process, c *child) {
 }
 
 // readPIDs takes each process's pid and argv from cluster.json, since any of them may have been restarted.
+// A copy of a running cluster's folder lists the original's processes, which are not this run's to stop.
 func (r *run) readPIDs() {
 	info, _ := Read(r.Dir) // If the file is missing, the folders' locks still give the pids.
 	for i, known := range r.processes {
-		if p, ok := info.Process(known.Name); ok {
+		if p, ok := info.Process(known.Name); ok && p.Dir == known.Dir {
 			r.processes[i].PID = p.PID
 			r.processes[i].Argv = p.Argv
 		}

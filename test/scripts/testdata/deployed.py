@@ -90,6 +90,12 @@ def create(name, mib=0):
     assert call("GET", f"{name}/http/fill/{mib}", Torpor_Durable="true", Torpor_Wait="1m")[0] == 200
 
 
+def metric(name, host="127.0.0.1"):
+    conn = http.client.HTTPConnection(host, 7420, timeout=90)
+    conn.request("GET", "/metrics", headers={"Authorization": "Bearer " + os.environ["TORPOR_TOKEN"]})
+    return next(float(line.split()[-1]) for line in conn.getresponse().read().decode().splitlines() if line.startswith(name))
+
+
 def until(condition, seconds):
     end = time.monotonic() + seconds
     while not condition():
