@@ -38,3 +38,9 @@ The second shows the part that is open.
 
 A guest that hangs in a request keeps its node from stopping until its template's `--max-busy`, which is an hour by default. It was 65 s, or 10 minutes if the client waited.
 The log says so once a minute. A reboot or a deletion of the actor ends the wait.
+
+## Review
+
+A second engineer stopped one node of three, and killed another at the same moment. Two guests on the stopping node began their responses after 85 s, and the client of one had gone.
+Both timers were set, the client that waited got its answer, and neither actor was rolled back. The systemd unit puts no limit on the stop.
+By reading, the wait ends as soon as no other node serves, even for a moment, and the open part of this bug then applies. A timer's job that the stopping node had fired was cut, which is [NEW-375](NEW-375.md).

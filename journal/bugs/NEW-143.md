@@ -33,3 +33,9 @@ It now demands that the second is refused, and covers TLS, separate writes and a
 Each request, and each write of an answer, makes one more system call. A client that pipelines must be ready to send a request again, if others use the same actor.
 The kernel does not say just when a pipelined request came, so it counts from the request or the answer before it, and may be refused needlessly.
 It may also be if it waits for over 2 s behind a request to another actor, since a router remembers an idle actor no longer.
+
+## Review
+
+A second engineer ran 50 random pipelines against a real cluster, while one node stopped and another was killed. Each had 1 to 20 requests behind a slow one, in one write or in several, with and without bodies or chunks.
+Most had a later request on another connection. None was delivered out of order, and none without such a rival got `not_delivered`.
+Seven connections were closed early, and all had pipelined chunked requests. That is what `checkFraming` intends when it cannot see a request's head.

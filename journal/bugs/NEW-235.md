@@ -22,3 +22,8 @@ A firing after the claim has run out only repeats the id, as it did before. A ti
 ## Cost
 
 A slow call keeps its stream between two nodes open. A job was still cut if the node that had fired it stopped or died, until [NEW-375](NEW-375.md).
+
+## Review
+
+A second engineer ran jobs on a real cluster of three nodes, whose headers came after 14, 18 and 50 s, and whose bodies took 20 to 35 s more. Each guest was called once and finished its job, and its timer went.
+By reading, a repeat that fails meanwhile only puts the timer off, and the first call's answer still removes it. A job was cut when its firing node went, which is [NEW-375](NEW-375.md).

@@ -20,3 +20,8 @@ A node keeps at most 64 timers' calls open to one actor, and puts a further one 
 ## Cost
 
 The timers of a guest that has 64 such answers open are late until it ends one.
+
+## Review
+
+A second engineer ran the same guest on a real cluster for 100 s. It had 64 calls open, and still answered a client.
+By reading, a guest cannot make the firing node leave a call that its own node keeps open. The bound is for each firing node, so a change of the cluster's nodes can allow more.

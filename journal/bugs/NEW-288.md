@@ -21,3 +21,7 @@ A long body was still cut if its header took over 15 s, until [NEW-235](NEW-235.
 ## Cost
 
 A guest that never ends its answer to a timer stays awake until `--max-busy`.
+
+## Review
+
+On a real cluster, a job of 45 s behind an early header ran to its end, and its guest was called once. The reviews of [NEW-235](NEW-235.md) and [NEW-236](NEW-236.md) have the rest.

@@ -19,6 +19,9 @@ It is still ended as any stream is: by `--max-busy`, a pause, or a drain or a st
 
     go test ./internal/router -run TestATimersJobOutlastsTheNodeThatFiredIt
 
+On a real cluster of three nodes, ten jobs of 30 s ran to their ends while one of the other nodes stopped and one was killed.
+In an earlier trial, one job of eight had not finished 15 s after it should have. Its timer may have been late, since a node had died, but that trial did not record when it fired.
+
 ## Cost
 
 A call whose firing node has gone no longer counts towards the 64 of [NEW-236](NEW-236.md). So each restart of that node allows a guest 64 more, until its `--max-busy` ends them.
