@@ -9,7 +9,7 @@ Every run is here, the failures too. No run was repeated to get a pass.
     sudo test/promises/check/run.py --seed 70202
     sudo journal/verify/check.sh
 
-[A second check](#the-second-check-after-the-later-fixes) and [a third](#the-third-check) follow this one.
+[A second check](#the-second-check-after-the-later-fixes), [a third](#the-third-check) and [a fourth](#the-fourth-check) follow this one.
 
 No run was of the last commit. The three seeds broke promises 112 and 144, and under a load of 500 promise 52.
 
@@ -196,3 +196,42 @@ Single scenarios found four bugs, each of which repeated and had a control.
 | 119, 124 | While the store is away for 12 s, a guest that sets the same 20 timers in each response has the later settings refused. |
 | 11 | A guest that breaks off a few responses a second has other requests unsaved for 15 to 31 s, with `--checkpoint-every` at 10 s. |
 | 44 | A durable answer whose first checkpoint failed takes two of the 64 places for kept answers. |
+
+# The fourth check
+
+2027-01-06. Somebody who wrote none of the code or the checks added six rounds, two kinds of request and two rules, and ran the whole check once.
+[The check's README](../test/promises/check/README.md) lists them. The limit on a whole run rose from 32 to 35 minutes for them. Other tests ran on the machine throughout.
+Every run is here. None was of the last commit: the product was that of 6b473952, which lacks the fixes of NEW-375, NEW-310 to NEW-317 and all later ones.
+
+## Seed 100101 on 6b473952, with every default round
+
+It **failed**, at a load of 65 that was well over 100 at times. It had 62,726 calls, 511 actors and 39 faults, in 1,341 s.
+Of 81 rules, 76 held, 3 were broken and 2 were not exercised. The judge noticed 51 of 53 spoilings, and the other two had no case.
+No saved work was lost, no rollback was hidden, no id ran twice, and every actor woke from the store at the end.
+
+| rule | promises | what the record shows | whose fault |
+|---|---|---|---|
+| `store-is-repaired` | 16, 175, 181 | Two of five checks of the store had not passed within their 90 s. One followed an emptied server, and failed 23 actors or templates after 94 s. The other followed `rebuild-without-a-store`, and failed 10 after 169 s. The next check after each passed. | **It is not known.** The recorder kept only the end of the command's output, which was its log. Most likely repair had not yet made the third copies: see seed 100103. The promise names no time, but the cluster may then have been short of a copy for minutes. |
+| `the-check-itself-ran` | | The check's own disk of 10 GiB was full when `store-is-put-back` copied the stores, which ended the run. | The check's: 9.3 GiB were in use, with its earlier copies. Whether the store also held more garbage than it should after seven rebuilds was not measured. |
+| `deleted-is-gone` | 88, 89 | The actor `beat` was "listed at the end". | The check's. That round deletes it, and ended before it made its own listing. So the last listing was older than the deletion. |
+| `old-store-confirms-nothing`, `replaced-node-answers-nothing` | 28, 29, 191 | They were not exercised. | The early end. Seed 100102 played their rounds. |
+
+The check now has a disk of 16 GiB, and records each run of `store check` with its findings. No limit of a rule was changed.
+
+## The shorter runs
+
+All but the first had the change that fixes [NEW-375](bugs/NEW-375.md). The first two count as failed, since their choice of rounds left rules not exercised.
+
+| run | result |
+|---|---|
+| Seed 100001, before the whole run, with five of the new rounds | No rule was broken in 11,330 calls. Under the load a node's stop outlasted the timers' jobs, so `timer-jobs-beside-a-stop` could show nothing, there or in the whole run. It is now played after the load. |
+| Seed 100102, with that round and the two that the whole run had missed | No rule was broken, and the rules of all three were exercised. |
+| Seed 100103, with an emptied store server and a blackout, to explain `store-is-repaired` | It passed the three rules that were judged. The first `store check` took 43 s, and failed for packs with two good copies. The second began a second later, and passed in 5 s. So one run that begins during the repair can use up most of the time. |
+| `timer-jobs-beside-a-stop` on an idle cluster | Without the change, 4 of 12 jobs were cut, which is NEW-375. With it, none of 12 was. |
+| An attack on the catalog's eras, 31 times, whose script is not in the project | The writer's link to the store was cut, it was frozen just after clients had asked it for changes, and all the members went back. The others confirmed durable writes, the link and the writer returned, and the registry was lost and rebuilt. No confirmed write or change was lost, and no unconfirmed deletion came back. How often a late segment really arrived was not measured. |
+
+## The second reading of f53f4bd1
+
+That commit had `one-incarnation` date every link by its second reading of the clock. That is right for a tick, but **it convicted less for a request.**
+A fenced incarnation could make a link between the two readings of its successor's first request, which were up to 0.8 s apart in seed 100001.
+No checkpoint is cut before a response has begun, so both readings of a request now count. The judges from before that commit and from now both notice a new spoiler, and that commit's does not.
