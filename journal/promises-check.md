@@ -212,7 +212,7 @@ No saved work was lost, no rollback was hidden, no id ran twice, and every actor
 | rule | promises | what the record shows | whose fault |
 |---|---|---|---|
 | `store-is-repaired` | 16, 175, 181 | Two of five checks of the store had not passed within their 90 s. One followed an emptied server, and failed 23 actors or templates after 94 s. The other followed `rebuild-without-a-store`, and failed 10 after 169 s. The next check after each passed. | **It is not known.** The recorder kept only the end of the command's output, which was its log. Most likely repair had not yet made the third copies: see seed 100103. The promise names no time, but the cluster may then have been short of a copy for minutes. |
-| `the-check-itself-ran` | | The check's own disk of 10 GiB was full when `store-is-put-back` copied the stores, which ended the run. | The check's: 9.3 GiB were in use, with its earlier copies. Whether the store also held more garbage than it should after seven rebuilds was not measured. |
+| `the-check-itself-ran` | | The check's own disk of 10 GiB was full when `store-is-put-back` copied the stores, which ended the run. | The check's: 9.3 GiB were in use, with its earlier copies. Whether the store also held more garbage than it should after eight rebuilds was not measured. |
 | `deleted-is-gone` | 88, 89 | The actor `beat` was "listed at the end". | The check's. That round deletes it, and ended before it made its own listing. So the last listing was older than the deletion. |
 | `old-store-confirms-nothing`, `replaced-node-answers-nothing` | 28, 29, 191 | They were not exercised. | The early end. Seed 100102 played their rounds. |
 
