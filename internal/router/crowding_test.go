@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"sync/atomic"
@@ -172,9 +173,23 @@ func TestAnActorThatGaveWayComesBackWithoutItsNode(t *testing.T) {
 
 	g.routers[0].drop(t.Context(), peer.Drop{UID: g.record(agent).UID}, "node-0")
 	broken.Store(true)
-	hasty := call(agent, "2", "/")
-	hasty.Wait = 2 * time.Second
-	g.wantError(g.do(0, hasty), actor.NotDelivered)
+	// The call's time is up after seven failed wakes. A real deadline may fall within a wake, and a slow node then leaves it in doubt.
+	var failed atomic.Int64
+	g.meddle.Store(new(func(ctx context.Context, n peer.Node, a *peer.Attempt, emit func(peer.Event) error) error {
+		if failed.Load() == 7 {
+			return actor.Errorf(actor.NotDelivered, "its time is up")
+		}
+		err := n.Serve(ctx, a, emit)
+		if back, ok := errors.AsType[*peer.TurnedBack](err); ok && back.Reason == peer.Failed {
+			failed.Add(1)
+		}
+		return err
+	}))
+	g.wantError(g.do(0, call(agent, "2", "/")), actor.NotDelivered)
+	if failed.Load() != 7 {
+		t.Fatalf("the call was refused after %d failed wakes", failed.Load())
+	}
+	g.meddle.Store(nil)
 	broken.Store(false)
 	g.await(func() bool { return !g.record(agent).Held() })
 

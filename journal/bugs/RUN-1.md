@@ -48,3 +48,12 @@ Sandboxes under real holds can still fill a node, which is [NEW-21](NEW-21.md).
 The new one peaked at 413 to 429 in three runs, and at 549 in the one run in which it set an actor aside.
 
 A longer first turn made that rarer, and `TestARequestThatIsOnlySlowIsNotSetAside` keeps it so. [NEW-100](NEW-100.md) has the causes, and their fix.
+
+## A test that was replaced
+
+`TestAnActorThatGaveWayComesBackWithoutItsNode` failed twice on a busy machine. Its call had a wait of 2 s, and got `unconfirmed` in place of `not_delivered`.
+If the wait ends within a wake, the node gives that wake 300 ms more, and the router listens for 450 ms. A node that is 150 ms late then leaves the router in doubt,
+and `unconfirmed` is the true answer, which promise 5 allows. So the test was wrong.
+
+The node's refusal now comes after seven failed wakes, which is as many as fit into 2 s. The test demands the same error, and also that those wakes were made.
+With wakes that took a second to fail, in a process that was stopped again and again, the old test failed three times in six, and the new one never.
