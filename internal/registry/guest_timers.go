@@ -29,6 +29,7 @@ func (r *Registry) AddGuestTimers(ctx context.Context, activated actor.Record, c
 	// A crash may have undone a replacement that an earlier incarnation made.
 	replaced := func(t actor.Timer) bool { return t.ReplacedIn != 0 && t.ReplacedIn >= activated.Epoch }
 	return r.changeTimers(ctx, activated, sameIncarnation, func(set *timerSet) error {
+		namesBefore, _ := set.countGuestTimers(replaced)
 		for i, t := range set.Timers {
 			named := setByGuest(t) && slices.Contains(change.Names, t.Name)
 			if named && !replaced(t) && !slices.ContainsFunc(timers, sameNonce(t)) {
@@ -45,24 +46,30 @@ func (r *Registry) AddGuestTimers(ctx context.Context, activated actor.Record, c
 		if len(timers) == 0 { // A guest can always cancel.
 			return nil
 		}
-		return set.checkGuestLimits(replaced)
+		return set.checkGuestLimits(replaced, namesBefore)
 	})
 }
 
-// checkGuestLimits does not count the name of a timer that has been cancelled, and only waits for a checkpoint.
-func (s timerSet) checkGuestLimits(replaced func(actor.Timer) bool) error {
-	names := map[string]bool{}
-	versions := 0
+// countGuestTimers does not count the name of a timer that has been cancelled, and only waits for a checkpoint.
+func (s timerSet) countGuestTimers(replaced func(actor.Timer) bool) (names, versions int) {
+	seen := map[string]bool{}
 	for _, t := range s.Timers {
 		if !setByGuest(t) {
 			continue
 		}
 		versions++
 		if !replaced(t) {
-			names[t.Name] = true
+			seen[t.Name] = true
 		}
 	}
-	if len(names) > maxTimers {
+	return len(seen), versions
+}
+
+// checkGuestLimits follows a change. A crash in a swap of names leaves both, so there may have been too many before it.
+// The guest can then still move its timers, or one that repeats would end.
+func (s timerSet) checkGuestLimits(replaced func(actor.Timer) bool, namesBefore int) error {
+	names, versions := s.countGuestTimers(replaced)
+	if names > max(maxTimers, namesBefore) {
 		return actor.Errorf(actor.TooLarge, "an actor has at most %d timers", maxTimers)
 	}
 	if versions > maxTimerVersions {

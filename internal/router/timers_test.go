@@ -16,6 +16,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/registry/registrytest"
 	"github.com/torpor-dev/torpor/internal/support/wait"
+	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // newTimerRig has a guest that puts one timer off at each request.
@@ -265,6 +266,75 @@ func TestTimersThatWaitForACheckpointAreNotRefused(t *testing.T) {
 			})
 		}
 	}
+}
+
+// crashingTimers is a rig whose guest has all the timers that it may, and answers each request with the timers that it is sent.
+type crashingTimers struct {
+	*rig
+	id    actor.ID
+	all   []string
+	calls int
+	self  atomic.Pointer[nodetest.Instance]
+}
+
+func newCrashingTimers(t *testing.T) *crashingTimers {
+	g := &crashingTimers{rig: newRig(t, 1, 1)}
+	g.runtime.Serve = func(self *nodetest.Instance, w http.ResponseWriter, r *http.Request) {
+		g.self.Store(self)
+		w.Header()[peer.HeaderTimer] = r.Header["Timers"]
+	}
+	g.id = g.create("a")
+	for i := range 64 {
+		g.all = append(g.all, fmt.Sprintf("t%d=1h", i))
+	}
+	g.want(g.do(0, g.set(g.all...)), "", peer.HeaderTimerError, "")
+	return g
+}
+
+func (g *crashingTimers) set(timers ...string) *Request {
+	g.calls++
+	req := call(g.id, fmt.Sprint(g.calls), "/")
+	req.Header["Timers"] = timers
+	req.Durable = true
+	return req
+}
+
+// setAndCrash has the guest crash once the registry has its timers, and before a checkpoint has.
+func (g *crashingTimers) setAndCrash(timers ...string) {
+	seq := g.record(g.id).Seq
+	g.runtime.Full.Store(true)
+	answer := g.start(0, g.set(timers...))
+	g.await(func() bool {
+		return slices.ContainsFunc(g.timers(g.id), func(t actor.Timer) bool { return t.Seq > seq })
+	})
+	g.self.Load().Close()
+	if res := <-answer; res.err == nil {
+		g.Fatal("an answer that was never saved has got out")
+	}
+	g.await(func() bool { return !g.record(g.id).Held() })
+	g.runtime.Full.Store(false)
+}
+
+// The crash leaves both the timer that was cancelled and the one that was to take its place, which makes 65.
+func TestACrashInASwapOfTimersLetsTheOthersBeMoved(t *testing.T) {
+	t.Parallel()
+	g := newCrashingTimers(t)
+	g.setAndCrash("t0=off", "new=1h")
+	g.want(g.do(0, g.set("t1=2h")), "", peer.HeaderTimerError, "")
+	g.want(g.do(0, g.set("t0=off", "newer=1h")), "", peer.HeaderTimerError, "")
+	g.want(g.do(0, g.set("extra=1h")), "", peer.HeaderTimerError, "an actor has at most 64 timers")
+}
+
+func TestTimersThatCrashesLeaveBehindKeepNoneFromBeingSet(t *testing.T) {
+	if knownbug.Open(t, "NEW-411") {
+		return
+	}
+	g := newCrashingTimers(t)
+	for range 5 {
+		g.setAndCrash(g.all...)
+		g.want(g.do(0, g.set()), "")
+	}
+	g.want(g.do(0, g.set("t0=2h")), "", peer.HeaderTimerError, "")
 }
 
 // The client of a timer's call is whichever node fired it. The timer has gone once the answer begins, so a job that was cut would be lost.

@@ -30,3 +30,8 @@ if it crashes about five times between setting them all and the save, with other
 ## Cost
 
 A response that only cancels timers makes one more write to the registry. A stored timer has two more numbers, which older data may lack, and an actor may keep twice as many versions.
+
+## Review
+
+A second engineer read which checkpoints can be restored, and found no way to lose a timer that the guest remembers. Guests that crashed on a real cluster showed two refusals.
+One crash in a swap of names made every later move be refused, which is [NEW-410](NEW-410.md), and is fixed. The remainder above is real, and is [NEW-411](NEW-411.md).

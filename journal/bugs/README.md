@@ -268,6 +268,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-367](NEW-367.md): The deletion of a sandbox that had been awake at many rebuilds could fail a whole batch of writes.
 - [NEW-313](NEW-313.md): A short outage of the store made a response's timers be refused.
 - [NEW-314](NEW-314.md): A guest that often broke answers off was saved late.
+- [NEW-410](NEW-410.md): After a crash in a swap of timers, a guest could move none of its 64.
+- [NEW-411](NEW-411.md): Timers that crashes leave behind count towards a guest's limits.
 - [NEW-376](NEW-376.md): A cancellation listed a retired server again, and two retirements counted on each other.
 - [NEW-375](NEW-375.md): A timer's job was cut when the node that had fired it stopped.
 - [NEW-315](NEW-315.md): `torpor ready` passed while a replaced store disk was still empty.
