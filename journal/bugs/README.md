@@ -287,3 +287,4 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-353](NEW-353.md): Two retirements at once can leave too few store servers.
 - [NEW-354](NEW-354.md): A store server cannot be retired once another has its address.
 - [NEW-355](NEW-355.md): `torpor up` cannot rebuild its registry in a folder that has moved.
+- [NEW-420](NEW-420.md): A guest that answers before each exit spends more than three ids.
