@@ -429,3 +429,20 @@ The suite has grown in this round until the servers alone could fill the machine
 
 So the scenarios now run as a step of their own, eight at once as before, and the other system tests run four packages at once.
 No test's limits, timing, workload or seed has changed, and each still runs beside many other clusters.
+
+### 3a182833: the second reading
+
+Someone who did not write it read that commit, and the log of the failed run. The records of the two scenarios were no longer there.
+
+**`make test` runs every test that it ran before, with the same limits, workload and seed.** `go list` gives the same 55 system packages
+and the same 92 race packages for the old and the new commands. No Go file has changed. `test-faults` has the old flags, and skips neither
+`TestScenarios` nor any scenario. A failure in it still fails `make test`. Only `make test-system` by itself has lost the scenarios.
+
+**The tests do have less load beside them, so the suite is a milder test of a swamped machine than it was.** That load was never set by a test.
+
+**I do not think that it hides lost data or a wrong answer. It does stop showing a weakness of the system.** The log has neither of those two.
+It has requests that hung, one that its guest began late, a fault that could not be arranged, and a bystander in a third cluster that waited 98 s.
+Hangs began before any fault, and in separate clusters at once, which fits starved guests better than a deadlock.
+But nobody measured the guests' processor time, so the cause is likely, and not proved.
+The weakness is that guests have no least share. Two clusters on a machine, or one node whose own work fills it, can keep a delivered request
+unanswered for a minute. [sandbox.md](../docs/sandbox.md) gives the weights, and no test bounds that wait.
