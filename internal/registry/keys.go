@@ -35,7 +35,7 @@ const (
 	crashOutputPrefix = "z/"  // SLOT UID → the end of the output of the actor's last guest that crashed, encrypted
 	tokenPrefix       = "tk/" // ID → a token that was issued
 	revokedPrefix     = "tr/" // ID → nothing; that token is revoked
-	usedStorePrefix   = "su/" // ADDRESS → the name of a store server that held data before any node had started on this registry
+	usedStorePrefix   = "su/" // NAME → the address of a store server that held data before any node had started on this registry
 	retiredPrefix     = "br/" // BUILD → nothing; that sandbox build is retired
 	retiredChangedKey = "brc" // → a nonce; written with each change to the retired builds
 	tokenTimeKey      = "tkc" // → the time by the clock of the last machine that issued a token

@@ -38,7 +38,7 @@ func KeepAnnouncing(ctx context.Context, addrs []string, keys *trust.Keys, s act
 	look.Serializable = true // An old answer does no harm, since the transaction decides.
 	announcement := &pb.TxnRequest{
 		Compare: when(absent(generationKey)),
-		Success: do(put(usedStorePrefix+s.Addr, []byte(s.Name))),
+		Success: do(put(usedStorePrefix+s.Name, []byte(s.Addr))), // A server that has moved replaces its old announcement.
 	}
 	for ; ctx.Err() == nil; wait.Sleep(ctx, announcePause) {
 		member, err := call(ctx, p, func(ctx context.Context, c *grpc.ClientConn) (*grpc.ClientConn, error) {
@@ -73,9 +73,10 @@ func (r *Registry) UnlistedStores(ctx context.Context) ([]string, error) {
 	}
 	var unlisted []string
 	for _, kv := range all(resp, 1) {
-		addr := strings.TrimPrefix(string(kv.Key), usedStorePrefix)
+		name := strings.TrimPrefix(string(kv.Key), usedStorePrefix)
+		addr := string(kv.Value)
 		if !listed[addr] {
-			unlisted = append(unlisted, string(kv.Value)+" at "+addr)
+			unlisted = append(unlisted, name+" at "+addr)
 		}
 	}
 	return unlisted, nil

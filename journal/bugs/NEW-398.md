@@ -1,0 +1,26 @@
+# NEW-398. A first start that was interrupted could not go on once a store server had moved
+
+## How it showed
+
+The reviewer of [NEW-301](NEW-301.md) found it with real processes. That fix had caused it. A new cluster's node was killed just after it had put its proposal for a data key,
+and the store servers were then restarted at other addresses. The node refused to start, and asked for a rebuild, although there was no catalog yet.
+With the addresses unchanged, it started. No data was at stake.
+
+## Cause
+
+A proposal counts as data, so the servers had announced themselves. An announcement was kept under its address, so the old one stayed, and looked like a server that the registry omits.
+
+## Fix
+
+An announcement is kept under the server's name, so a server that has moved replaces its own. A node still compares addresses, since an empty server may have taken a name.
+If such a server is retired in that same gap, or is emptied as well as moved, its announcement still stays. Empty the new cluster's folders, and begin again.
+
+## Test
+
+    go test ./internal/registry -run TestAServerThatHasMovedIsNotMissedAtItsOldAddress
+
+It fails without the fix. The case with real processes has not been run again.
+
+## Cost
+
+An announcement's key and value have changed places. They are read only until a registry has a data key.
