@@ -21,6 +21,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store/roster"
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
+	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // startJoined starts a node of a cluster on an empty folder. It runs no sandboxes, and stops when the test ends.
@@ -154,5 +155,31 @@ func TestNoClusterIsFoundedOnARegistryThatWaitsForItsRebuild(t *testing.T) {
 		if seaweed.HoldsData(s.Config.Dir) {
 			t.Errorf("the node has put something on %s", s.Name)
 		}
+	}
+}
+
+// NEW-395. This is NEW-301 again, but the servers that hold data are down, and so announce nothing.
+func TestNoClusterIsFoundedWhileTheServersWithDataAreDown(t *testing.T) {
+	if knownbug.Open(t, "NEW-395") {
+		return
+	}
+	c := storetest.NewCluster(t, 6)
+	st := roster.Open(c.Keys, c.List()[:3], storetest.Log(t))
+	defer st.Close()
+	_, err := datakey.LoadOrCreate(t.Context(), st, c.Keys, registrytest.Start(t).Connect(t), storetest.Log(t))
+	storetest.Must(t, err)
+	for _, s := range c.Servers[:3] {
+		s.Kill()
+	}
+
+	member, err := server.Start(t.Context(), server.Config{Dir: t.TempDir(), Keys: c.Keys})
+	storetest.Must(t, err)
+	t.Cleanup(func() { _ = member.Close() })
+	emptied := registrytest.Server{Member: member, Keys: c.Keys}.Connect(t)
+	for _, s := range c.List()[3:] {
+		storetest.Must(t, emptied.PutStore(t.Context(), s))
+	}
+	if _, err := startJoined(t, "new", member.Addr(), c.Keys, ""); !errors.Is(err, datakey.ErrNone) {
+		t.Errorf("a node has founded a second cluster under the first one's secret, or failed otherwise: %v", err)
 	}
 }

@@ -45,3 +45,13 @@ The last two use real processes, and end with a rebuild and a durable request to
 
 A cluster on store servers takes 2 s longer at its very first start. Each store server has a second process, which has about 40 MiB resident, and reads one key every 10 s.
 A cluster in which a server comes back with another cluster's key starts no node, changes no writer and collects nothing until that server is stopped.
+
+## Review
+
+Another helper tried it with real processes. The second process ended within 3 ms of its server, whether that was terminated, killed, or killed while it or the members were frozen.
+Thirty kills during a server's start left none behind. It holds no lock and no port, so a server restarts beside a frozen one. A server also runs on if it is killed, but then announces nothing.
+Beside a frozen server it misled nobody: `torpor ready` failed, and a node still refused to found a second cluster.
+Nine first starts went on after the node, the servers, the members or all of them were killed, eight of them just as the proposal landed.
+One whose servers then moved did not, which is [NEW-398](NEW-398.md). The case that no fix can prevent is now [NEW-395](NEW-395.md).
+
+The changed test asserts more than before, but it gives the announcers a minute. `TestNewMachinesFoundNoSecondCluster` covers the real 2 s, and NEW-395's test is the old one with no announcers.

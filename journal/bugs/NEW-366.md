@@ -16,7 +16,7 @@ A cluster's writer on a folder or a bucket needs a tenure, as a lone node on a b
 The nodes of one cluster take it from each other, so a node that has lost it only checks its registry again. That check stops the cluster that has fallen behind.
 
 One case is left, by the code. A writer that is frozen in the last put of a snapshot may finish it after a copy has taken over. A rebuild would then mix the two histories,
-until the copy's own next snapshot. No test has tried that.
+until the copy's own next snapshot. That is [NEW-397](NEW-397.md).
 
 ## Test
 
@@ -28,3 +28,8 @@ The first fails without the fix.
 
 On a folder or a bucket, each change of writer takes two puts, a listing, a deletion, a check and one of the generation's two million eras.
 Each rise of the mark takes one more read, at the same time as the others. None of this was measured. Store servers and lone nodes are not affected.
+
+## Review
+
+Another helper read the four steps, and found no way for two clusters to both raise their marks. In the run that [NEW-365](NEW-365.md#review) describes, real nodes took the tenure from each other and lost nothing.
+A test now shows that the case which is left can lose a confirmed change. It is open as [NEW-397](NEW-397.md). Two real clusters were not started together, and no bucket was tried.

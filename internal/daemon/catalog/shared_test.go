@@ -1,13 +1,18 @@
 package catalog
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"testing"
 
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
 	"github.com/torpor-dev/torpor/internal/registry/registrytest"
 	"github.com/torpor-dev/torpor/internal/registry/server"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
+	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // sharer returns a node that shares its store. It has passed its first check, and does not run yet.
@@ -117,4 +122,57 @@ func TestTheNodesOfOneClusterTakeTurnsAtTheTenure(t *testing.T) {
 		refused.store.heal()
 		r.isCurrent()
 	}
+}
+
+// NEW-396. The store is copied. A node then commits a checkpoint to the original, and dies before any segment has that.
+func TestANodeOnACopyConfirmsNoCheckpointThatTheCopyLacks(t *testing.T) {
+	if knownbug.Open(t, "NEW-396") {
+		return
+	}
+	r := newRig(t)
+	dying, rec := r.holdActor()
+	elsewhere := &rig{T: t, Catalog: r.copyStore(), ctx: r.ctx, server: r.server, reg: r.reg}
+	head := actor.Head{Epoch: rec.Epoch, Root: actor.Root{Pack: actor.PackID{Owner: rec.UID, Fence: rec.Fence, N: 1}}}
+	Must(t, r.Store.Put(r.ctx, head.Root.Pack, []byte("the checkpoint")))
+	rec, _, err := dying.Apply(r.ctx, ownership.CommitAndRelease(rec, ownership.Checkpoint{Head: head, Seq: rec.Seq}))
+	Must(t, err)
+
+	if errors.Is(elsewhere.Check(r.ctx, r.reg), ErrStoreBehind) {
+		return
+	}
+	moved := elsewhere.sharer("moved")
+	r.run(moved)
+	if confirms(r.ctx, moved, rec.Revision) {
+		t.Errorf("a node has confirmed a checkpoint whose pack is only in the original, of which a check now says: %v", r.Check(r.ctx, r.reg))
+	}
+}
+
+// NEW-397. The copy has just ended the first writer's tenure, and has yet to put a segment. So the check before a snapshot passes.
+func TestALateSnapshotOfAClusterHidesNothingThatItsCopyConfirmed(t *testing.T) {
+	if knownbug.Open(t, "NEW-397") {
+		return
+	}
+	r := newRig(t)
+	r.fill(1)
+	copied := r.copyCluster()
+	first, second := r.sharer("node"), copied.sharer("node")
+	for _, n := range []*node{first, second} {
+		Must(t, (&term{Writer: n.Writer}).checkAgain(r.ctx, 0))
+	}
+	for i := range 30 { // The snapshot ends at a later revision than the copy's segment, so a reader skips that segment.
+		r.change(fmt.Sprint("never confirmed ", i))
+	}
+	Must(t, first.checkSoon(r.ctx))
+	thaw := r.freezeIn(first.store, kindSnapshot, func() { _, _ = first.writeSnapshot(r.ctx) })
+
+	r.run(second)
+	copied.change("confirmed")
+	copied.await()
+	Must(t, second.stop())
+	thaw()
+	_, rebuilt := copied.stored()
+	if rebuilt["c/confirmed"] == "" {
+		t.Error("a rebuild would lose a change that was confirmed")
+	}
+	copied.isCurrent()
 }
