@@ -59,6 +59,18 @@ func (r *Registry) PutStore(ctx context.Context, s actor.StoreServer) error {
 	})
 }
 
+// MarkFilling gives the named server a new mark of filling, if it is listed.
+func (r *Registry) MarkFilling(ctx context.Context, name string) error {
+	mark := rand.Text()
+	return r.changeStore(ctx, name, func(current actor.StoreServer) (*pb.RequestOp, error) {
+		if current.Name == "" {
+			return nil, nil
+		}
+		current.Filling = mark
+		return putStore(current), nil
+	})
+}
+
 // MarkFilled takes the mark of filling that s has off that server. A mark from a later start stays.
 func (r *Registry) MarkFilled(ctx context.Context, s actor.StoreServer) error {
 	return r.changeStore(ctx, s.Name, func(current actor.StoreServer) (*pb.RequestOp, error) {

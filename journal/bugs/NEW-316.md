@@ -26,3 +26,9 @@ If every copy of the present wrapping is lost, the one that a node puts back nam
 
 The format has changed: a wrapping grows by 4 bytes for each earlier secret. Older wrappings are still read, and name none.
 An older program takes a wrapping from a new change of the secret for damaged, and does not start.
+
+## Review
+
+A second engineer found no way to make repair erase the last wrapping: it erases only after it has read a higher one from the store, under its own secret.
+On a real cluster the secret went from A to B, back to A, and to B again. Old disks from under both secrets came back, and one disk was emptied. The node started each time, and every actor woke.
+From reading, one copy of the higher wrapping is enough for the erasure. So after a change that was interrupted in its put, the key can have one copy until that same review has made the others.

@@ -28,3 +28,9 @@ A note that waited for every server was not chosen: it would stay while a server
 
 The registry keeps one small key for good for each deleted actor or template that came through a rebuild.
 After a rebuild, a new actor's fences are above 10¹², as those of the older actors are. Its epochs, seqs and count of rollbacks start as before.
+
+## Review
+
+A second engineer found no way to make repair take a live pack. Both new rules need an owner with no record, and the pins and the catalog are still asked afterwards.
+On a real cluster with `--hurry`, actors from before and after a rebuild were forked and snapshotted, and then deleted while a store server was down. A second rebuild and a deletion followed.
+Every fork, a fork of a fork, and an actor of the snapshot woke from the store, and `torpor store check` passed. A rebuild whose catalog had missed an actor was only read, and not run.

@@ -22,3 +22,7 @@ It fails without the fix.
 ## Cost
 
 None.
+
+## Review
+
+A second engineer read the fix, and found no fault. The nested transactions have no conditions, so the deletion is still one step. No cluster was taken through 17 rebuilds.

@@ -20,3 +20,8 @@ The check and the write are one transaction (`MarkRetiring` in `internal/registr
 ## Cost
 
 None.
+
+## Review
+
+A second engineer found no fault in the transaction, and it keeps a mark of filling. On a real cluster two retirements began together 30 times, and one was refused each time.
+That is the script of [NEW-353](NEW-353.md), which is the same bug.

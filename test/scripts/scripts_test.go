@@ -196,6 +196,13 @@ func TestReadyWaitsUntilAReplacedDiskIsFilled(t *testing.T) {
 	run(t, "deployed_ready.py")
 }
 
+func TestReadyWaitsUntilAnOldDiskIsFilled(t *testing.T) {
+	if knownbug.Open(t, "NEW-360") {
+		return
+	}
+	run(t, "deployed_ready_old_disks.py")
+}
+
 func TestAnOldDiskDoesNotBringBackTheOldSecret(t *testing.T) {
 	run(t, "deployed_old_wrapping.py")
 }

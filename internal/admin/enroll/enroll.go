@@ -84,6 +84,19 @@ func register(ctx context.Context, s actor.StoreServer, lastName string, empty b
 			return err
 		}
 	}
+	// An empty disk at another server's address takes the place of that one's disk.
+	// Of the servers with one address, the nodes see only the one whose name sorts first, so that one gets the mark.
+	for _, other := range servers {
+		if !empty || other.Name == s.Name || other.Addr != s.Addr {
+			continue
+		}
+		if s.Name < other.Name {
+			s.Filling = rand.Text()
+		} else if err := reg.MarkFilling(ctx, other.Name); err != nil {
+			return err
+		}
+		break
+	}
 	return reg.PutStore(ctx, s)
 }
 

@@ -1,13 +1,18 @@
-"""The disks of three store servers are replaced in turn, each as soon as `torpor ready` allows."""
+"""The disks of three store servers are replaced in turn, each as soon as `torpor ready` allows.
+
+With the argument "renamed", each comes back at its address under a new name, which sorts before or after the old one.
+"""
 from deployed import *
 
 deploy()
 create("a", 100)
 call("POST", "a/pause?drop=true")
-for server in stores[:3]:
+for server, new_name in zip(stores, ("t1", "a2", "t3")):
     ready()
     server.stop()
     server.wipe()
+    if "renamed" in sys.argv:
+        server.name = new_name
     server.start()
 ready()
 assert until(lambda: torpor("store", "check", *JOIN, check=False).returncode == 0, 30), "the store has lost packs"

@@ -1,0 +1,29 @@
+"""Three store servers are put back in turn on older copies of their disks, each as soon as `torpor ready` allows.
+
+With the argument "control", each also waits for `torpor store check`.
+"""
+from deployed import *
+
+
+def whole():
+    return torpor("store", "check", *JOIN, check=False).returncode == 0
+
+
+deploy()
+for server in stores[:3]:
+    ready()
+    server.stop()
+    subprocess.run(["cp", "-a", server.folder, server.folder + ".old"], check=True)
+    server.start()
+ready()
+create("a", 100)
+call("POST", "a/pause?drop=true")
+for server in stores[:3]:
+    ready()
+    assert "control" not in sys.argv or until(whole, 60)
+    server.stop()
+    server.wipe()
+    os.rename(server.folder + ".old", server.folder)
+    server.start()
+ready()
+assert until(whole, 20), torpor("store", "check", *JOIN, check=False).stdout
