@@ -235,3 +235,33 @@ All but the first had the change that fixes [NEW-375](bugs/NEW-375.md). The firs
 That commit had `one-incarnation` date every link by its second reading of the clock. That is right for a tick, but **it convicted less for a request.**
 A fenced incarnation could make a link between the two readings of its successor's first request, which were up to 0.8 s apart in seed 100001.
 No checkpoint is cut before a response has begun, so both readings of a request now count. The judges from before that commit and from now both notice a new spoiler, and that commit's does not.
+
+## The second reading of d6d9aff6, ac7c3bce and 34b4f48a
+
+Somebody who wrote none of those changes read them. Two allowances for pipelined requests were too wide, and have been mended. No older kind of request is judged less strictly.
+
+| change | verdict |
+|---|---|
+| A pipelined request owes no answer before the one ahead of it has ended. | That is right for a refusal. But **it also excused a late delivery,** which HTTP does not force, and promise 52 forbids. Now only `refused-on-time` allows it. A delivery that was spoiled to be 15 s late passed before, and is now noticed. Seed 100101 still passes both rules: none of its requests needed the allowance. |
+| It owes none if that one ended the connection. | **It excused too much.** If the first request had reached nobody, the second made a connection of its own, and could be dropped there unnoticed. It is now judged like any other. This mend has not been through a run. |
+| `one-incarnation` counts both readings of a request's clock. | It is stricter. |
+| The limit on a whole run is 35 minutes, and was 32. | It is as strict. The six new rounds took about 140 s of those 180. No rule's own limit changed. |
+| The disk has 16 GiB, and had 10. | It is as strict, since the rounds that fill it first shrink it to what is in use. No rule bounds the store's garbage, and the smaller disk did so only by accident. |
+| A command's log is left out of its recorded failure. | It is as strict. The exit code alone decides. |
+| There are six more rounds, and two more rules. | They only add cases. An old seed now gives another order of rounds. |
+| 34b4f48a | It changes only this file. |
+
+## Why seed 100101 broke `store-is-repaired`
+
+The findings of those two runs of `torpor store check` are lost, but the store servers logged the reads that the command gave up, with their packs.
+They show that **each run had failed a template at its start, and was then too slow for the check to start another.** Most likely the template still lacked its third copy.
+
+- The command checks the templates first, and once. If one fails, every actor's check reads all of that template again, which is about 300 MB. It does so once more each time that a failing actor's head moves, up to 20 times.
+- Through both failures the command read the templates' packs until its last seconds. In the run that passed between them, which took 47 s, no such read was logged.
+- The first runs began 15 s and 3 s after a server had come back empty, when the templates could hardly have had their third copies. A finding stands, however long ago repair has mended it.
+- The check starts no run after 90 s. These ended after 94 s and 169 s, so their verdicts were the last. Seed 100103 shows the same with its findings, but there the time was enough for a second run.
+
+Repair was at work: in those minutes the nodes logged no failure of it but during one node's cut, and the emptied server's ballast shows that it had grown large after 50 s and 20 s.
+When the last copy was made is not in the record, nor whether an earlier, shorter run came before either of these. So no broken promise is shown, and no bug is filed.
+By reading, such a run can also fail a sound, busy actor with "its head moves too fast", which would break promise 181. That has not been seen.
+The rule is unchanged, so it can fail so again. It should wait for `torpor ready`, which now waits for the filling, before its first run, and within the same 90 s.

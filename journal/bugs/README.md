@@ -294,3 +294,4 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-398](NEW-398.md): A first start that was interrupted could not go on once a store server had moved.
 - [NEW-360](NEW-360.md): `torpor ready` passes while a store server on an old disk still lacks its newer packs.
 - [NEW-390](NEW-390.md): `torpor ready` passed while an empty store server had a lost one's address under a new name.
+- [NEW-356](NEW-356.md): An old registry cannot be rebuilt once three of its store servers have been retired.

@@ -128,6 +128,13 @@ func TestUpRebuildsItsRegistryInAFolderThatHasMoved(t *testing.T) {
 	run(t, "power_moved_cluster.py")
 }
 
+func TestAnOldRegistryIsRebuiltAfterItsServersWereRetired(t *testing.T) {
+	if knownbug.Open(t, "NEW-356") {
+		return
+	}
+	run(t, "deployed_old_registry_retired.py")
+}
+
 func TestAnOldRegistryOverwritesNoPack(t *testing.T) {
 	run(t, "promises_old_registry_destroys_actor.py", "overwrite")
 }

@@ -52,7 +52,7 @@ def ready(check=True, wait="2m"):
     return torpor("ready", "--nodes", str(len(nodes)), "--wait", wait, check=check).returncode == 0
 
 
-def deploy(*node_flags):
+def deploy(*node_flags, template=True):
     """Starts three members, four store servers and one node, and makes the template t."""
     with open("secret", "w") as f:
         f.write(torpor("secret", "new").stdout)
@@ -66,6 +66,8 @@ def deploy(*node_flags):
     for p in members + stores + nodes:
         p.start()
     ready()
+    if not template:
+        return
     torpor("template", "create", "t", "--rootfs", ROOT + "/build/rootfs.tar", "--agent", "--memory", "256MiB",
            "--copy", ROOT + "/test/scripts/testdata/deployed_guest.py:/guest.py", "--", "python3", "/guest.py")
 
