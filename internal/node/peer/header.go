@@ -31,7 +31,9 @@ func Scrub(h http.Header) {
 		delete(h, name)
 	}
 	for name := range h {
-		if strings.HasPrefix(name, "Torpor-") || name == HeaderKey || name == HeaderTiming {
+		// WSGI and CGI servers cannot tell an underscore from a hyphen.
+		seenAs := http.CanonicalHeaderKey(strings.ReplaceAll(name, "_", "-"))
+		if strings.HasPrefix(seenAs, "Torpor-") || seenAs == HeaderKey || seenAs == HeaderTiming {
 			delete(h, name)
 		}
 	}
