@@ -30,3 +30,11 @@ The proxy of `TestTheClientRepeatsOnlyWhatIsSafe` now passes on a refusal for a 
 Each such call of a retrying client makes one more read of the registry, and a change of limits makes two. So the end of a drain now needs the registry too.
 An attempt in doubt costs a write, and one more round trip for each client of that token, as does a new client's first call from then on.
 Their calls that are under way at that moment may be repeated. The registry has up to 1,024 more keys, and the protocol between nodes has one more field.
+
+## Review
+
+The reviewer of the request path showed that a pause which is checked only once can still be late: [NEW-401](NEW-401.md).
+It read the conditions on the other calls, and found no fault in them.
+
+The changed proxy leaves its test as strict. A refusal for a series has had no effect, so to lose one would have used up a loss on nothing.
+The creation still loses two answers of attempts that were carried out, the deletion loses one, and no assertion has changed.

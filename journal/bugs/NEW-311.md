@@ -23,3 +23,11 @@ If it was the node that cut it short, as a pause does, the answer is broken off 
 
 This touches only bodies that do not fit in the buffers, which hold about 1.5 MB. An early answer to one ends when the guest has read it or has hung up.
 Go's server hangs up after half a second. If the guest does neither, the end is 5 to 10 s late.
+
+## Review
+
+The reviewer of the request path found that a guest which reads slowly is taken for one that has stopped: [NEW-402](NEW-402.md).
+Ordinary uploads of 8 MB arrived whole, and an early 413 with no body was not delayed.
+
+One lead is left. Python's `http.server` sent a 413 with a short body, and hung up with 8 MB unread. In 8 of 16 tries the client saw that answer
+broken off. The guest's own reset probably destroyed the body, as it can over TCP. The code before the fix has not been tried.

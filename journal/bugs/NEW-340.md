@@ -25,4 +25,5 @@ None that can be measured. Existing actors keep their guest agent, and so the bu
 
 ## Review
 
-The tester wrote the fix, and nobody else has tried to break it yet.
+The tester wrote the fix. The reviewer of the request path made 24 bursts of up to 1,000 random renames and new folders, and then a file in
+every folder. 23 were reported exactly. In the other, a folder that had left the tree was still watched: [NEW-403](NEW-403.md).

@@ -23,4 +23,5 @@ Each upgraded connection costs two more system calls.
 
 ## Review
 
-The tester wrote the fix, and nobody else has tried to break it yet.
+The tester wrote the fix. The reviewer of the request path looked for a reset where the end should be clean, and found none. That included
+300 connections that closed in either order, and a client that read the guest's last 900 KB only after 12 s.

@@ -23,4 +23,5 @@ None.
 
 ## Review
 
-The tester wrote the fix, and nobody else has tried to break it yet.
+The tester wrote the fix. The reviewer of the request path only read it, and found no fault. A list changes nothing, it is never begun again
+once the client has some of it, and the number of tries still has a bound.

@@ -295,3 +295,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-360](NEW-360.md): `torpor ready` passes while a store server on an old disk still lacks its newer packs.
 - [NEW-390](NEW-390.md): `torpor ready` passed while an empty store server had a lost one's address under a new name.
 - [NEW-356](NEW-356.md): An old registry cannot be rebuilt once three of its store servers have been retired.
+- [NEW-400](NEW-400.md): A client could forge the runtime's headers with an underscore.
+- [NEW-401](NEW-401.md): A pause that a client has given up can still end a later hold.
+- [NEW-402](NEW-402.md): A guest that answers first and reads slowly loses the rest of the body.
+- [NEW-403](NEW-403.md): After racing renames, a recursive watch can report changes outside its tree.

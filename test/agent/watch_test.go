@@ -2,9 +2,11 @@ package agent
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
+	"github.com/torpor-dev/torpor/test/knownbug"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -42,5 +44,43 @@ os.mkdir("w/end")'`)
 	}
 	if !slices.Equal(got, want) {
 		t.Errorf("the watch reported %q, want %q", got, want)
+	}
+}
+
+// The rename of big keeps the guest agent busy. So when it hears of the new folder a, it finds x under that name. Then x leaves the tree.
+func TestAWatchLetsGoOfAFolderThatLeftAmidRenames(t *testing.T) {
+	if knownbug.Open(t, "NEW-403") {
+		return
+	}
+	b := newBox(t)
+	b.sh(`mkdir -p w/big/{1..1000} w/x/{1..1000}`)
+	watch, err := b.Watch(b.ctx, "w", true)
+	rig.Check(t, err)
+	defer watch.Close()
+	b.sh(`python3 -c '
+import ctypes, os, signal, time
+signal.alarm(30)
+libc, IN_OPEN = ctypes.CDLL(None), 0x20
+opens = libc.inotify_init()
+libc.inotify_add_watch(opens, b"w/x", IN_OPEN)
+os.rename("w/big", "w/big2")
+os.mkdir("w/a")
+os.rename("w/a", "w/b")
+os.rename("w/x", "w/a")
+os.read(opens, 4096)
+os.rename("w/a", "outside")
+time.sleep(1)
+os.mkdir("outside/stranger")
+os.mkdir("w/end")'`)
+
+	for {
+		change, err := watch.Next()
+		rig.Check(t, err)
+		if change.Name == "end" {
+			return
+		}
+		if strings.HasSuffix(change.Name, "stranger") {
+			t.Errorf("a change outside the tree was reported as %s %s", change.Type, change.Name)
+		}
 	}
 }
