@@ -25,3 +25,8 @@ If that runs out, the node reads the mark from the registry before it writes the
 ## Cost
 
 A resume that comes just after a commit waits for the catalog. While the catalog is stalled, it takes 100 ms and one read of the registry longer.
+
+## Review
+
+A second engineer found no fault. On a real cluster of two nodes, 73 forks through one router were each followed by a resume through the other, and none named an older checkpoint.
+That is too few to have shown the old bug, so the evidence is the two tests and a reading. A read of the mark that runs out of time gives `not_delivered`, and never an old number.

@@ -30,3 +30,6 @@ A call whose firing node has gone no longer counts towards the 64 of [NEW-236](N
 
 The tester of the core found the same bug separately, and made the same change. The round `timer-jobs-beside-a-stop` of the check of the promises shows it on a real cluster.
 Without the change, two rounds cut 4 of 12 jobs. With it they cut none of 12.
+
+A third engineer tried jobs that write 8 MiB after the firing node may have gone, which is more than the node buffers. Some were event streams, and some set a timer.
+One of two nodes was killed, and all nine jobs that it did not itself host ran to their ends. The trial did not record which node had fired each.

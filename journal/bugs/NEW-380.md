@@ -22,3 +22,8 @@ An actor whose every wake was forgotten has no entry to mark. Only its `Torpor-R
 ## Cost
 
 None.
+
+## Review
+
+A second engineer read it and ran its test, but no cluster, and found no fault. The timeline marks a rollback in each case in which `CountRollback` counts one, but for the case above.
+A marked entry is never merged, and the latest one is not dropped.

@@ -20,3 +20,9 @@ It takes the length once it has its turn.
 ## Cost
 
 An upload makes one more system call.
+
+## Review
+
+A second engineer read it and ran its test, but no cluster. Both callers take the length under the file's lock.
+One lead remains, from reading alone: a large upload to a path that did not exist writes from the start and never cuts the file (`saveWhole`).
+If a longer upload made and filled that file just after the check, its end would stay. That too takes two uploads that overlap.

@@ -25,4 +25,5 @@ That of NEW-290 applies to such a pause too.
 
 ## Review
 
-The first case was run again by the fix's author, and the sandbox stayed asleep. Nobody else has reviewed it yet.
+The first case was run again by the fix's author, and the sandbox stayed asleep.
+A second engineer read it and ran its test, but no cluster, and found no fault. Once the wait has ended, a release is sent only if the sandbox is not paused.

@@ -19,6 +19,8 @@ The name that the crash has left still counts against a new one, which is [NEW-4
 
     go test ./internal/router -run TestACrashInASwapOfTimersLetsTheOthersBeMoved
 
+The first case was run again on a real cluster. The move was accepted, and a further name was still refused.
+
 ## Cost
 
 Crashes can leave an actor with more than 64 names, as they could before this fix. The limit on versions bounds them.
