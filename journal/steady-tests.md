@@ -446,3 +446,9 @@ Hangs began before any fault, and in separate clusters at once, which fits starv
 But nobody measured the guests' processor time, so the cause is likely, and not proved.
 The weakness is that guests have no least share. Two clusters on a machine, or one node whose own work fills it, can keep a delivered request
 unanswered for a minute. [sandbox.md](../docs/sandbox.md) gives the weights, and no test bounds that wait.
+
+## A retry that came too soon
+
+`TestASaveThatFreesRoomNeedsNone/of_two_packs` failed once under the race detector, at a load of about 200. It saves, and saves again at once if that fails.
+By our reading, a later pack of the first try can be stored before the first pack is refused. The try has then left garbage, and for 3 to 9 s the engine answers every retry with the old error, on purpose.
+The test now ends that wait before its retry. It still demands that the first real retry succeeds. We did not bring the failure about again, in 12 runs.

@@ -299,3 +299,4 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-401](NEW-401.md): A pause that a client has given up can still end a later hold.
 - [NEW-402](NEW-402.md): A guest that answers first and reads slowly loses the rest of the body.
 - [NEW-403](NEW-403.md): After racing renames, a recursive watch can report changes outside its tree.
+- [NEW-450](NEW-450.md): Repair wrote a forged copy over a rotten true one.

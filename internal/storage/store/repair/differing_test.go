@@ -3,6 +3,7 @@ package repair
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/storage/store"
@@ -129,4 +130,30 @@ func TestDamagedCopiesStayUntilAGoodOneIsStored(t *testing.T) {
 			t.Errorf("%s no longer has its damaged copy: %v", s.Name, err)
 		}
 	}
+}
+
+// NEW-450. The pack cannot be pieced together while one of the two true copies is out of reach.
+func TestAForgedCopyIsNotSpreadWhileARottenTrueOneIsAway(t *testing.T) {
+	p, _ := newOneSpare(t)
+	p.authentic = ofSize(2000)
+	p.putVersion(2001, p.staying[0])
+	for i, s := range p.staying[1:] {
+		p.putVersion(2000, s)
+		storetest.Rot(t, s.File(seaweed.PlaceOf(p.id).Volume, ".dat"), p.id, storetest.AtData+i*pieceSize*2)
+	}
+	p.staying[2].Kill()
+	p.repair(func(int) {})
+	if data, err := p.staying[1].Get(t.Context(), p.id, 0, -1); err == nil {
+		t.Fatalf("a copy of %d bytes has replaced the rotten true one", len(data))
+	}
+	p.staying[2].Start()
+	storetest.Eventually(t, func() error {
+		p.repair(func(int) {})
+		for _, s := range p.staying {
+			if data, err := s.Get(t.Context(), p.id, 0, -1); !bytes.Equal(data, storetest.Pack(p.id, 2000)) {
+				return fmt.Errorf("%s has %d bytes in place of the true copy: %v", s.Name, len(data), err)
+			}
+		}
+		return nil
+	})
 }

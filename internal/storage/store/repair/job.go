@@ -103,7 +103,7 @@ func (r *repairer) repair(ctx context.Context, pace pace, view *view, id actor.P
 		case err == nil: // The copy reads back, but the server's index on disk lacks it.
 			done = false
 		case errors.Is(err, seaweed.ErrRefused) && !state.accepts(j.place.Volume): // Its volume is out of order.
-		case !needsNewCopy(err):
+		case !needsNewCopy(err), j.mayBeTruer(err):
 			trusted++
 			done = false
 		case !state.accepts(j.place.Volume): // The server cannot take a copy, so the next one is tried.
@@ -234,6 +234,10 @@ var errForged = errors.New("it has a good checksum, but is forged")
 
 func (j *job) authentic(data []byte) bool { return j.Authentic == nil || j.Authentic(data) }
 
+// mayBeTruer reports whether a copy with this verdict must stay, because it is damaged and the job's own bytes may be forged.
+// A later job may piece the pack together from it.
+func (j *job) mayBeTruer(verdict error) bool { return !j.proved && isBadCopy(verdict) }
+
 // noteProof records that the job has met its first authentic copy. So those that it has taken for good until now are forged.
 func (j *job) noteProof() {
 	for server := range j.copies {
@@ -348,7 +352,7 @@ func (j *job) trim(ctx context.Context, view *view, holders, kept replica.Server
 		if j.disputed || slices.ContainsFunc(kept, func(s *replica.Server) bool { return j.verdicts[s.Name] != nil }) {
 			return false
 		}
-		if err != nil && !needsNewCopy(err) { // The spare could not be read this time.
+		if err != nil && !needsNewCopy(err) || j.mayBeTruer(err) { // The spare could not be read this time, or is still needed.
 			done = false
 			continue
 		}
