@@ -19,7 +19,7 @@ If such a server is retired in that same gap, or is emptied as well as moved, it
 
     go test ./internal/registry -run TestAServerThatHasMovedIsNotMissedAtItsOldAddress
 
-It fails without the fix. The case with real processes has not been run again.
+It fails without the fix. The case with real processes was run again twice, and passed.
 
 ## Cost
 
