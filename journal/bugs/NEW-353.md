@@ -11,12 +11,12 @@ A durable request then got no answer, until a retirement was cancelled. No data 
 
 ## Fix
 
-It is open. The count belongs inside the guarded write of `changeStore`.
+It has the same cause as [NEW-376](NEW-376.md), whose fix made the count and the mark one transaction.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./test/scripts -run TestTwoRetirementsAtOnceLeaveThreeServers
+    go test ./test/scripts -run TestTwoRetirementsAtOnceLeaveThreeServers
 
 ## Cost
 
-None so far.
+None.

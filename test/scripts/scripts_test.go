@@ -108,9 +108,6 @@ func TestAFrozenNodeCommitsNoPacksOnRetiredServers(t *testing.T) {
 }
 
 func TestTwoRetirementsAtOnceLeaveThreeServers(t *testing.T) {
-	if knownbug.Open(t, "NEW-353") {
-		return
-	}
 	run(t, "deployed_two_retirements.py")
 }
 
