@@ -38,6 +38,30 @@ func (r *Registry) MarkRetiring(ctx context.Context, name string, retiring bool,
 	return err
 }
 
+// StoresStay reports whether each of the servers is listed at its address as of now, and is not retiring.
+//
+// Preconditions: len(servers) > 0.
+func (r *Registry) StoresStay(ctx context.Context, servers []actor.StoreServer) (bool, error) {
+	var gets []*pb.RequestOp
+	for _, s := range servers {
+		gets = append(gets, get(storePrefix+s.Name))
+	}
+	resp, err := r.read(ctx, gets...)
+	if err != nil {
+		return false, err
+	}
+	for i, s := range servers {
+		kv := one(resp, i)
+		if kv == nil {
+			return false, nil
+		}
+		if listed, err := decodeJSON[actor.StoreServer](kv); err != nil || listed.Retiring || listed.Addr != s.Addr {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
 // marked returns the entry that MarkRetiring writes.
 func marked(servers []actor.StoreServer, name string, retiring bool, copies int) (s actor.StoreServer, err error) {
 	var names []string

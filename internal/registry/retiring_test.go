@@ -45,3 +45,18 @@ func TestARetirementIsMarkedInOneStep(t *testing.T) {
 	}
 	equal(t, "the servers", must(other.Stores(ctx)), []actor.StoreServer{{Name: "s1"}, {Name: "s2"}, {Name: "s3"}})
 }
+
+func TestOnlyAServerThatIsListedAndNotRetiringStays(t *testing.T) {
+	r, ctx := start(t)
+	kept, leaving := actor.StoreServer{Name: "s1", Addr: "a:1"}, actor.StoreServer{Name: "s2", Addr: "b:1"}
+	check(r.PutStore(ctx, kept))
+	check(r.PutStore(ctx, leaving))
+	stay := func(servers ...actor.StoreServer) bool { return must(r.StoresStay(ctx, servers)) }
+	equal(t, "both stay at first", stay(kept, leaving), true)
+	equal(t, "one stays at another address", stay(actor.StoreServer{Name: "s1", Addr: "c:1"}), false)
+	check(r.MarkRetiring(ctx, "s2", true, 1))
+	equal(t, "both stay while one retires", stay(kept, leaving), false)
+	check(r.RemoveStore(ctx, "s2"))
+	equal(t, "both stay once one is removed", stay(kept, leaving), false)
+	equal(t, "the other stays", stay(kept), true)
+}

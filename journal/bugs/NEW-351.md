@@ -12,12 +12,21 @@ That breaks promise 180, and loses a saved actor. A request for the actor during
 
 ## Fix
 
-It is open. A save could fail unless every server that took a copy is still listed afterwards, and is not retiring.
+After the copies of a pack are made, the node reads the entries of the servers that took them (`Registry.StoresStay`).
+Unless all are still listed and none is retiring, it puts the pack again, with the list that it has by then. So any retirement of
+those servers begins after the copies were made, and waits for repair to move them. No clock is involved.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./test/scripts -run TestAFrozenNodeCommitsNoPacksOnRetiredServers
+    go test ./test/scripts -run TestAFrozenNodeCommitsNoPacksOnRetiredServers
+    go test ./internal/storage/store/replica -run TestAPutCountsNoCopyOnARetiredServer
+    go test ./internal/registry -run TestOnlyAServerThatIsListedAndNotRetiringStays
 
 ## Cost
 
-None so far.
+Each pack costs one read of three keys in the registry, which joins a batch of other reads. That was not measured.
+While the registry has no quorum, a save now waits at its first packs, and not only at its commit.
+
+## Review
+
+Nobody else has tried to break this fix yet.

@@ -101,9 +101,6 @@ func TestARebuildFromAnOldListOfServersLosesNothing(t *testing.T) {
 }
 
 func TestAFrozenNodeCommitsNoPacksOnRetiredServers(t *testing.T) {
-	if knownbug.Open(t, "NEW-351") {
-		return
-	}
 	run(t, "deployed_frozen_retire.py")
 }
 

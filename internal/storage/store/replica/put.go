@@ -13,30 +13,47 @@ import (
 	"github.com/torpor-dev/torpor/internal/policy/iopriority"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 // A server that answers pings may still have a stuck disk. It counts as lagging if a put takes it three times as long as
 // the fastest server took, plus slowPut. So when all are slow under load, none lags, and no work is added.
 const slowPut = 2 * time.Second
 
+// awaitNewList is how long a put leaves for a call of SetServers, after it has used a server that is not staying. It is a judgement.
+const awaitNewList = 100 * time.Millisecond
+
 // Put implements store.Store. It keeps three writes going to servers that answer, until three have
 // succeeded. A write to a silent server is not cancelled, so a wrong suspicion costs only a spare copy.
 func (s *Store) Put(ctx context.Context, id actor.PackID, data []byte) error {
+	var takers []actor.StoreServer
 	// Clients wait for the catalog, so its small segments do not queue behind checkpoints.
 	if store.IsObject(id) && len(data) <= smallObject {
-		return s.putCopies(ctx, id, data)
+		return s.putCopies(ctx, id, data, &takers)
 	}
 	put := func(ctx context.Context) error {
-		return s.Link.Do(iopriority.With(ctx, iopriority.Upload), len(data), func() error { return s.putCopies(ctx, id, data) })
+		return s.Link.Do(iopriority.With(ctx, iopriority.Upload), len(data), func() error { return s.putCopies(ctx, id, data, &takers) })
 	}
 	if store.IsObject(id) {
 		return put(ctx)
 	}
-	return s.retryWhileFull(ctx, put)
+	// A retirement sees every copy that was made before it began. It may miss a later one, from a process whose list is old.
+	for {
+		takers = nil
+		if err := s.retryWhileFull(ctx, put); err != nil || s.Staying == nil {
+			return err
+		}
+		if stay, err := s.Staying(ctx, takers); stay || err != nil {
+			return err
+		}
+		if err := wait.Sleep(ctx, awaitNewList); err != nil {
+			return err
+		}
+	}
 }
 
-// putCopies does the work of Put, once it is the put's turn on the link.
-func (s *Store) putCopies(ctx context.Context, id actor.PackID, data []byte) error {
+// putCopies does the work of Put, once it is the put's turn on the link. It adds the servers that take a copy to takers.
+func (s *Store) putCopies(ctx context.Context, id actor.PackID, data []byte, takers *[]actor.StoreServer) error {
 	var writers sync.WaitGroup
 	defer writers.Wait() // The writers use data, which Put must not keep.
 	ctx, cancel := context.WithCancel(ctx)
@@ -143,6 +160,7 @@ func (s *Store) putCopies(ctx context.Context, id actor.PackID, data []byte) err
 			}
 			synced++
 			holders = append(holders, r.server)
+			*takers = append(*takers, r.server.StoreServer)
 			lagAfter = min(lagAfter, 3*took+slowPut)
 			if slices.Index(order, r.server) >= Copies {
 				s.detours.Add(1)

@@ -38,6 +38,9 @@ type Store struct {
 	// Lister, if set before the first use, returns the servers as of now. It is asked before
 	// a step that a stale list would make wrong: saying "not found", or removing a spare copy.
 	Lister func(context.Context) ([]actor.StoreServer, error)
+	// Staying, if set before the first use, reports whether the servers are all listed as of now, and none is retiring.
+	// It is asked after each put of a pack, which is repeated until that is true of the servers that took it.
+	Staying func(context.Context, []actor.StoreServer) (bool, error)
 	// ShortCircuit, if set before SetServers, lets Read take a range that it can check straight
 	// from the files of a server on this machine. Such a read says nothing of that server's health.
 	ShortCircuit bool
