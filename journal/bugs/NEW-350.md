@@ -16,6 +16,12 @@ A node that has the present list then finds a later generation than the real one
 It is open. Every server could keep the present list, so that the others would have told the rebuild. A node could also refuse a generation
 whose rebuild has not read the end of the one before.
 
+One smaller fix has been tried, in about 35 lines. Each server that holds data already announces itself to an emptied registry, so the rebuild
+heard those servers too, and looked for more just before it changed the registry. The test failed without that, and passed with it.
+It was left out because the tests of `internal/daemon/catalog` did not pass in the time that was left, on a machine with a load of about 600.
+Three failed, and the package then timed out. One of the three was also run without the change, and failed in the same way.
+That fix would not help while the newer servers are down, or if all members have disks as old as the list, since nothing is announced then.
+
 ## Test
 
     KNOWN_BUGS=fail go test ./test/scripts -run TestARebuildFromAnOldListOfServersLosesNothing

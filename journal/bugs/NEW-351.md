@@ -22,6 +22,8 @@ those servers begins after the copies were made, and waits for repair to move th
     go test ./internal/storage/store/replica -run TestAPutCountsNoCopyOnARetiredServer
     go test ./internal/registry -run TestOnlyAServerThatIsListedAndNotRetiringStays
 
+The first of these depends on timing, and passed in the one run that was made without the fix. The second fails without it.
+
 ## Cost
 
 Each pack costs one read of three keys in the registry, which joins a batch of other reads. That was not measured.
