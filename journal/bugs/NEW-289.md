@@ -27,3 +27,5 @@ A second engineer read each writer of a server's entry. The removal is sound, bu
 
 Two narrower faults are suspected from reading, and are neither shown nor fixed. If a retirement is cancelled and begun again during one proof, the first command removes the server on that old proof.
 Packs that it took in between then have two copies until repair makes the third. And a server that enrols at a new address writes back the mark that it read a moment before.
+
+A third engineer finds both still possible from reading. One try of the first on a real cluster, with the command frozen in its proof, did not show it, and does not rule it out. The second was not tried.

@@ -19,7 +19,7 @@ The lost server stays listed, and its retirement may still hang, which is [NEW-3
 
     go test ./internal/admin/enroll -run TestAnEmptyServerAtAListedAddressLeavesAMarkThatNodesSee
 
-It fails without the fix. `deployed_ready.py renamed`, in `test/scripts/testdata`, plays the case on a real cluster. It has not been run with the fix.
+It fails without the fix. `deployed_ready.py renamed`, in `test/scripts/testdata`, plays the case on a real cluster. It passed its one run with the fix.
 
 ## Cost
 
