@@ -265,3 +265,11 @@ Repair was at work: in those minutes the nodes logged no failure of it but durin
 When the last copy was made is not in the record, nor whether an earlier, shorter run came before either of these. So no broken promise is shown, and no bug is filed.
 By reading, such a run can also fail a sound, busy actor with "its head moves too fast", which would break promise 181. That has not been seen.
 The rule is unchanged, so it can fail so again. It should wait for `torpor ready`, which now waits for the filling, before its first run, and within the same 90 s.
+
+## The second reading of 6276090c
+
+Somebody who did not write that commit read its two mends, and ran neither. **Both are right, and neither excuses anything that was convicted before.**
+
+- `lateness` has two callers. `refused-on-time` passes the request's turn, and so judges as it did. `delivered-on-time` no longer does, so its limit can only be earlier.
+- The recorder now gives a turn, and excuses a drop, only if the first request left a spare socket. `connect` shares the connection on just that condition.
+  The spare is set before either can look at it, and is never cleared, so the two always agree.

@@ -452,3 +452,10 @@ unanswered for a minute. [sandbox.md](../docs/sandbox.md) gives the weights, and
 `TestASaveThatFreesRoomNeedsNone/of_two_packs` failed once under the race detector, at a load of about 200. It saves, and saves again at once if that fails.
 By our reading, a later pack of the first try can be stored before the first pack is refused. The try has then left garbage, and for 3 to 9 s the engine answers every retry with the old error, on purpose.
 The test now ends that wait before its retry. It still demands that the first real retry succeeds. We did not bring the failure about again, in 12 runs.
+
+### The second reading of that change
+
+Somebody who did not write it read the change in ef3fabba, without the failed run's log. **The test is as strict, but the explanation is wrong, and the change does nothing.**
+Only `retryTurn.release` sets the wait, and `runInTurn` calls it only for a save whose image had already found the store full.
+The test's first try is not such a save, so the wait is still unset when the test clears it. The retry was always a real one.
+The cause of the failure is therefore not known, and the test can fail again as it did.

@@ -20,3 +20,15 @@ Bytes that are not known to be authentic replace no damaged copy, and do not let
 ## Cost
 
 If a pack has only forged copies, and rotten ones that cannot be pieced together, repair never finishes with it. Their servers cannot be retired until its actor has been deleted.
+
+## Review
+
+Somebody who did not write the fix read it as of ef3fabba. It does keep a forgery off a rotten true copy, but **it broke the repair of true objects that have no proof.**
+`datakey.Authenticator` is false for every closure, bid, era marker, inquiry and tenure, since none is sealed, and for a key that is wrapped under another secret.
+It is true for checkpoints' packs, and for the catalog's segments, snapshots and parts.
+
+One rotten copy of such an object was then never replaced, even beside two good ones, and no copy was made elsewhere. That blocks the retirement of its other holders.
+A closure is never deleted, so for it the block is for good. `torpor ready` counts a rotten copy as held, so by reading it does not wait for one.
+
+A trial had four copies, of which one was on a retiring server and one of the others was rotten. With no proof, the copy was still rotten after three passes, and `Remaining` was 1.
+With a proof, the copy was mended and `Remaining` was 0. `TestAPackWithNoProofIsRepairedAllTheSame` misses this, because none of its copies is rotten.
