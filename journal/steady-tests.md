@@ -447,15 +447,8 @@ But nobody measured the guests' processor time, so the cause is likely, and not 
 The weakness is that guests have no least share. Two clusters on a machine, or one node whose own work fills it, can keep a delivered request
 unanswered for a minute. [sandbox.md](../docs/sandbox.md) gives the weights, and no test bounds that wait.
 
-## A retry that came too soon
+## A retry on a full folder that failed once
 
-`TestASaveThatFreesRoomNeedsNone/of_two_packs` failed once under the race detector, at a load of about 200. It saves, and saves again at once if that fails.
-By our reading, a later pack of the first try can be stored before the first pack is refused. The try has then left garbage, and for 3 to 9 s the engine answers every retry with the old error, on purpose.
-The test now ends that wait before its retry. It still demands that the first real retry succeeds. We did not bring the failure about again, in 12 runs.
-
-### The second reading of that change
-
-Somebody who did not write it read the change in ef3fabba, without the failed run's log. **The test is as strict, but the explanation is wrong, and the change does nothing.**
-Only `retryTurn.release` sets the wait, and `runInTurn` calls it only for a save whose image had already found the store full.
-The test's first try is not such a save, so the wait is still unset when the test clears it. The retry was always a real one.
-The cause of the failure is therefore not known, and the test can fail again as it did.
+**This failure is not explained.** `TestASaveThatFreesRoomNeedsNone/of_two_packs` failed once under the race detector, at a load of about 200. It saves, and saves again if that fails, and the second try found the folder full.
+It did not come again in 24 runs, half of them with random delays in each put. The first try may store 9 MiB and then deletes them, and the second needs 13 of a loan of 21.
+So the second fails if those 9 MiB are not free yet, but we found no way for that to happen. We first blamed the wait between retries, and a second reader showed that to be wrong. The test is unchanged.

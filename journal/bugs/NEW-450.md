@@ -12,14 +12,17 @@ The fix of [NEW-123](NEW-123.md) prefers a pack that is pieced together to a cop
 ## Fix
 
 Bytes that are not known to be authentic replace no damaged copy, and do not let repair remove a damaged spare. A later pass tries again.
+An empty marker, such as a closure, counts as authentic, because its name fixes every byte of it.
 
 ## Test
 
     go test ./internal/storage/store/repair -run TestAForgedCopyIsNotSpreadWhileARottenTrueOneIsAway
+    go test ./internal/storage/datakey -run TestAnEmptyMarkerIsAuthentic
 
 ## Cost
 
 If a pack has only forged copies, and rotten ones that cannot be pieced together, repair never finishes with it. Their servers cannot be retired until its actor has been deleted.
+A rotten copy is not mended either of an inquiry that holds a name, which is short-lived, or of a key under another secret, which that secret's nodes mend.
 
 ## Review
 
@@ -32,3 +35,5 @@ A closure is never deleted, so for it the block is for good. `torpor ready` coun
 
 A trial had four copies, of which one was on a retiring server and one of the others was rotten. With no proof, the copy was still rotten after three passes, and `Remaining` was 1.
 With a proof, the copy was mended and `Remaining` was 0. `TestAPackWithNoProofIsRepairedAllTheSame` misses this, because none of its copies is rotten.
+
+The author then made the change that this reviewer proposed, so that empty markers count as authentic.

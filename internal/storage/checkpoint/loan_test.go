@@ -4,7 +4,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/storage/store"
@@ -78,8 +77,6 @@ func TestASaveThatFreesRoomNeedsNone(t *testing.T) {
 			b.rewrite(0, pages)
 			// A large save borrows only when it is tried again.
 			if _, err := b.trySave(); err != nil {
-				// If the first try has left garbage, the engine would refuse the next one unseen for some seconds.
-				b.image.engine.retrying.notBefore = time.Time{}
 				b.mustSave()
 			}
 			if room := b.room(); room <= 0 {

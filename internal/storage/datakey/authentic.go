@@ -2,14 +2,18 @@ package datakey
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 )
 
+// markers are the kinds of object that say something just by being there.
+var markers = []store.Kind{store.KindClosure, store.KindEra, store.KindInquiry, store.KindTenure}
+
 // Authenticator returns the test of whether a whole pack or object was written by this cluster, for repair.Config.Authentic.
-// A key that is wrapped under another secret fails it, and so do the objects that have no contents to protect, such as closures.
+// A key that is wrapped under another secret fails it, and so does a marker that holds a name, which is not sealed.
 func Authenticator(keys *trust.Keys, key *pack.Key) func(data []byte) bool {
 	w := newWrapper(keys)
 	return func(data []byte) bool {
@@ -25,6 +29,9 @@ func Authenticator(keys *trust.Keys, key *pack.Key) func(data []byte) bool {
 		// An object's own tag covers its kind, its number and its payload. The comparison covers the rest of its header.
 		if err != nil || !bytes.Equal(data, pack.Wrap(o.ID(), payload)) {
 			return false
+		}
+		if len(payload) == 0 && slices.Contains(markers, o.Kind) {
+			return true // Its name fixes every byte of it.
 		}
 		if w.owns(o) {
 			_, err = w.aead.Open(nil, nil, payload, []byte(o.String()))

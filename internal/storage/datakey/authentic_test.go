@@ -42,3 +42,22 @@ func TestNoForgeryIsAuthentic(t *testing.T) {
 		}
 	}
 }
+
+// NEW-450. Repair mends a rotten copy only from an authentic one.
+func TestAnEmptyMarkerIsAuthentic(t *testing.T) {
+	keys, err := trust.New(trust.NewSecret())
+	storetest.Must(t, err)
+	authentic := Authenticator(keys, &pack.Key{1})
+	for kind, isMarker := range map[store.Kind]bool{
+		store.KindClosure: true, store.KindEra: true, store.KindInquiry: true, store.KindTenure: true,
+		store.KindSegment: false, store.KindSnapshot: false, store.KindKey: false,
+	} {
+		id := store.Object{Kind: kind, Number: 7}.ID()
+		if got := authentic(pack.Wrap(id, nil)); got != isMarker {
+			t.Errorf("an empty object of kind %d: authentic is %v", kind, got)
+		}
+		if authentic(pack.Wrap(id, []byte("forged"))) {
+			t.Errorf("an object of kind %d is authentic with any contents", kind)
+		}
+	}
+}
