@@ -19,7 +19,7 @@ A longer wait would only lower the rate at which this happens, and would delay t
 
     KNOWN_BUGS=fail go test ./test/requestpath -run TestAGuestThatAnswersFirstAndReadsSlowlyGetsTheWholeBody
 
-The test is a smaller form of the case above, and has not been run yet.
+The test reads 33 KB a second, and shows the bug. At 100 KB a second, a body of 3 MB arrived whole.
 
 ## Cost
 

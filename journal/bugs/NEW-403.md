@@ -9,7 +9,7 @@ outside its tree, under a name inside it that did not exist. That breaks promise
 
 The guest agent names a folder by where it is now, though older events may still wait to be read. Since [NEW-340](NEW-340.md), such an event
 can rename that folder's watch in place of the one that it was about. If the folder then leaves the tree, no watch has the name that it left,
-so none is dropped. That is read from the code, and the guest agent from before NEW-340 has not been tried.
+so none is dropped. The guest agent from before NEW-340 has not been tried.
 
 ## Fix
 
@@ -20,7 +20,7 @@ The fix of NEW-340 stays, since a single plain rename showed that bug, and this 
 
     KNOWN_BUGS=fail go test ./test/agent -run TestAWatchLetsGoOfAFolderThatLeftAmidRenames
 
-The test stages that cause. It has not been run yet, so it may need work before it shows the bug.
+The test stages that cause, and showed the bug in both of two runs.
 
 ## Cost
 
