@@ -273,3 +273,32 @@ Somebody who did not write that commit read its two mends, and ran neither. **Bo
 - `lateness` has two callers. `refused-on-time` passes the request's turn, and so judges as it did. `delivered-on-time` no longer does, so its limit can only be earlier.
 - The recorder now gives a turn, and excuses a drop, only if the first request left a spare socket. `connect` shares the connection on just that condition.
   The spare is set before either can look at it, and is never cleared, so the two always agree.
+
+# All of `check.sh`, with seed 100606 on ac7c3bce
+
+2027-01-06. Somebody who wrote none of the fixes ran it once, unchanged, in a network namespace with no route out. No part was run again.
+It was not of the last commit. Other tests ran beside it. The load on 32 cores rose from 96 to 770, and was 250 to 400 for most scenarios.
+
+It **failed, and was not finished:** 43 parts passed and 11 failed, in 22 minutes. Of 30 scenarios, 26 passed.
+For lack of time we kept it from starting its last two parts. We then ran `verify-restart` once by hand, with the same build and seed,
+and it passed. **`go-tests`, which is `make test-strict`, was not run.**
+
+No record shows lost saved work, a hidden rollback, an id that ran twice, or a wrong byte. It broke promises 20, 52 and 53.
+
+| part | what the record shows | whose fault |
+|---|---|---|
+| `probe-one` | A guest that exits at every wake spent four ids in its three exits, since it answered one request first. The other 70 claims held. | The system's, by the letter of promise 20: [NEW-420](bugs/NEW-420.md). |
+| `verify-crash-in-move` | Six requests hung before any fault, and one was begun late. | The system's, on a swamped machine: [NEW-421](bugs/NEW-421.md). |
+| `verify-kill`, `verify-rolling`, `verify-ladder` | Five, two and four requests were begun late by their guests. In `kill`, one failover also took 8.8 s, where the bar is 6.5 s (promise 262, which is not asserted). | NEW-421. The slow failover is most likely the load's. |
+| `probe-crashes` | **It did not finish.** The limit of 11 minutes ended it after 611 of 1,060 crashes, so its claims were not judged. All 1,222 calls had 200. | The load's. No call took over 5.3 s. |
+| `probe-store`, two claims | `/mapped` got `unconfirmed` during the store's outage, and later crashed its guest. | The probe's. Its `/fill` had been refused, since the guest was not listening after 10 s, and the probe went on. Without that call `/mapped` throws. So that case was not checked. |
+| `probe-store`, one claim | On a capped store, 18 of 53 answers took over 4 s besides the guest's own time, and at most 6.6 s. | Most likely the probe's. By `Server-Timing` all were delivered within 3.5 s. The claim also counts an answer's wait for the catalog, which is on that capped store. |
+| `judge-harsh`, S2 | The last name in a command's list was another command's. No name was there twice. | The judge's. The other command had been sent before the whole cluster was killed, and most likely went on from its checkpoint. |
+| `judge-harsh`, L1 and L2 | A follower saw one line twice, before and after its node was cut off. All other readers saw it once. | Most likely the judge's. The line is of the last note that the rollback kept. A checkpoint between making that note and printing it has the next incarnation print it again. |
+| `judge-harsh`, P5 | The client gave up after 44 s on a request that sets a timer. The guest had it after 0.5 s. | Most likely the load's. The registry was slow, the catalog lost its writer, and no node answered a durable request for about 20 s. An answer may wait a minute for that. |
+| `judge-harsh`, K5 | 50 calls to end the drain of node-4 got 404. | The judge's. That node had been killed, and was not yet back. |
+| `judge-cluster`, C2 | One prefetch got `unconfirmed` after 4 s, with no fault. | The load's. The registry's members logged slow reads and syncs just then. |
+| `judge-gentle`, P5 | Two refusals were late. A `GET` of an actor was also refused after 4.4 s, since the registry did not answer. | NEW-421 for the two. `Torpor-Wait` is about delivery, and a `GET` delivers nothing. |
+| `judge-gentle`, D2 | Four calls failed in a way that is not allowed. The judge printed three. Two were streams that the client gave up after 11 s, while the registry's members restarted. One was the 404 of a repeated deletion, after `unconfirmed`. | The streams are most likely the load's: their guest had them within 3 s. The 404 is right. The fourth seems to be a third such stream. |
+| `judge-gentle`, S4 | A command through E2B's SDK ended with `resource_exhausted`, since its sandbox's save was overdue while store servers restarted. | Most likely the load's. Promise 13 asks for that refusal, and no move caused it. |
+| R2, in `judge-harsh`, `judge-gentle` and `judge-waiting-harsh` | S3 had no case through the SDK, K1 had 406 of 500, W9 had 2 of 3, and P3 had 6 streams of 20. Nothing else failed in `judge-waiting-harsh`. | Most likely the load's. Those rules were too little exercised. |

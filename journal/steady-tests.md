@@ -447,6 +447,9 @@ But nobody measured the guests' processor time, so the cause is likely, and not 
 The weakness is that guests have no least share. Two clusters on a machine, or one node whose own work fills it, can keep a delivered request
 unanswered for a minute. [sandbox.md](../docs/sandbox.md) gives the weights, and no test bounds that wait.
 
+**So the failure is a bug that is still open, and this commit is no fix for it.** In the next run of `check.sh`, at a load of about 300,
+the same two scenarios failed again, and `crash-in-move` with the same hangs. That is now [NEW-421](bugs/NEW-421.md).
+
 ## A retry on a full folder that failed once
 
 **This failure is not explained.** `TestASaveThatFreesRoomNeedsNone/of_two_packs` failed once under the race detector, at a load of about 200. It saves, and saves again if that fails, and the second try found the folder full.

@@ -24,6 +24,7 @@ To watch after the first exit would spend fewer ids, but would not bound them.
     KNOWN_BUGS=fail go test ./internal/router -run TestAGuestThatAnswersBeforeEachExitSpendsAtMostThreeIDs
 
 Its guest exits half a second after each wake. In three runs it had spent 5, 15 and 17 ids by its first exit.
+On a machine so busy that few requests fit in that time, it may not show, as happened at a load of over 500.
 
 ## Cost
 
