@@ -31,4 +31,11 @@ While the registry has no quorum, a save now waits at its first packs, and not o
 
 ## Review
 
-Nobody else has tried to break this fix yet.
+Somebody who did not write the fix read it for a few minutes, ran no cluster, and found no way for `Put` to loop or block for good.
+It repeats only while the node's list differs from the registry's, and the watch that mends that list lasts through a stop's saves.
+A put leaves out servers that it knows to be retiring. The list and the check take a moved server's address from the same entry.
+Of two names at one address, only the first takes copies, and only that one is asked about. Every wait ends with the caller's context.
+
+With no quorum, a put keeps its buffer until the quorum returns or the save is given up. It does not keep its turn on the link.
+A repeated put can fail for lack of servers or room, where the first had succeeded. No scenario of `test/faults` retires a server,
+so none tests the fix. In `outage`, saves should meet the new wait.

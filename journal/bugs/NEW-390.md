@@ -27,4 +27,6 @@ After such a replacement, `torpor ready` waits for repair.
 
 ## Review
 
-Nobody but its author has tried to break this fix.
+Somebody who did not write the fix read `register` beside `SetServers`, ran nothing, and found no fault. With three names at one address,
+the mark still goes on the one that nodes see. It is made before the new server is listed, so a crash between the two does not lose it.
+Addresses are compared as text, so the fix does not cover a new server that spells the lost one's address in another way.

@@ -24,3 +24,9 @@ It fails without the fix. The case with real processes was run again twice, and 
 ## Cost
 
 An announcement's key and value have changed places. They are read only until a registry has a data key.
+
+## Review
+
+Somebody who did not write the fix read it, ran nothing, and found no fault. An empty server announces nothing, so it cannot replace
+the announcement of one whose name it has taken. Two servers that have one name and both hold data now share one announcement,
+so a node sees only the one that announced itself last.

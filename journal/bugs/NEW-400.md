@@ -25,4 +25,7 @@ Headers named `Torpor_*`, `Idempotency_Key` or `Server_Timing` no longer pass, i
 
 ## Review
 
-The reviewer wrote the fix, and nobody else has tried to break it. A name with a dot, which PHP also turns into an underscore, still passes.
+The first reviewer wrote the fix. A name with a dot, which PHP also turns into an underscore, still passes.
+
+A second reader ran nothing, and found no way past `Scrub` with underscores, in any case of letters or mixed with hyphens.
+The gateway and the node both use that one function. The name with a dot remains.

@@ -24,3 +24,8 @@ The first case was run again on a real cluster. The move was accepted, and a fur
 ## Cost
 
 Crashes can leave an actor with more than 64 names, as they could before this fix. The limit on versions bounds them.
+
+## Review
+
+Somebody who did not write the fix read it, ran no cluster, and found no fault. Both counts are made of the same set of timers, within
+one change, so a change cannot raise the number of names once that is 64 or more. The limit on versions is checked as before.

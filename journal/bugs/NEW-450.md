@@ -37,3 +37,7 @@ A trial had four copies, of which one was on a retiring server and one of the ot
 With a proof, the copy was mended and `Remaining` was 0. `TestAPackWithNoProofIsRepairedAllTheSame` misses this, because none of its copies is rotten.
 
 The author then made the change that this reviewer proposed, so that empty markers count as authentic.
+
+A second reader went through that change and every put of a marker, ran no cluster, and found no fault. Closures, bids, era markers
+and shared tenures are always empty. An empty forgery would now outrank a true inquiry or tenure that holds a name.
+But those are put only in a folder or a bucket, where repair does not run. "Authentic" here proves the bytes, and not who put the marker.

@@ -57,3 +57,9 @@ and `unconfirmed` is the true answer, which promise 5 allows. So the test was wr
 
 The node's refusal now comes after seven failed wakes, which is as many as fit into 2 s. The test demands the same error, and also that those wakes were made.
 With wakes that took a second to fail, in a process that was stopped again and again, the old test failed three times in six, and the new one never.
+
+A second reader, who did not write the change, read it and accepts it. The old test demanded one of two answers that are both allowed.
+What the test is for is checked as before: after failed wakes, the record and the timer still bring the actor back to its calls.
+The router must still try again after each failed wake, and must not be left in doubt by one, or the error would be `unconfirmed`.
+One thing is narrower. The refusal is now injected, so this test no longer sees a real deadline pass between failed wakes.
+`deadline_test.go` checks a real deadline for a wake that is stuck, but not for one that fails.
