@@ -455,3 +455,16 @@ the same two scenarios failed again, and `crash-in-move` with the same hangs. Th
 **This failure is not explained.** `TestASaveThatFreesRoomNeedsNone/of_two_packs` failed once under the race detector, at a load of about 200. It saves, and saves again if that fails, and the second try found the folder full.
 It did not come again in 24 runs, half of them with random delays in each put. The first try may store 9 MiB and then deletes them, and the second needs 13 of a loan of 21.
 So the second fails if those 9 MiB are not free yet, but we found no way for that to happen. We first blamed the wait between retries, and a second reader showed that to be wrong. The test is unchanged.
+
+## A run that shared its machine
+
+At c5c5910 the suite ran beside `journal/verify/check.sh` and several other clusters, which was a mistake. Its first step failed at a load of 100 to 280, and we stopped the scenarios at a load of 670.
+
+| test | what it saw |
+|---|---|
+| `TestAForgedCopyIsNotSpreadOverRottenTrueOnes` | This was a bug of the system, [NEW-450](bugs/NEW-450.md). The test makes one pass of repair, so it can still fail if a server is silent during that pass. |
+| `TestASaveThatFreesRoomNeedsNone` | See the section above. |
+| `TestAFullDiskOnlyPausesTheMember` | It was still making its steps, one after another, when its 5 minutes ended. |
+| `TestReplaceEveryServerUnderLoad` | Repair had four packs left after 2 minutes, in which servers fell silent 218 times. |
+
+We changed none of these tests, and none of their limits.
