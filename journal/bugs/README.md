@@ -301,3 +301,4 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-402](NEW-402.md): A guest that answers first and reads slowly loses the rest of the body.
 - [NEW-403](NEW-403.md): After racing renames, a recursive watch can report changes outside its tree.
 - [NEW-450](NEW-450.md): Repair wrote a forged copy over a rotten true one.
+- [NEW-451](NEW-451.md): A store server's announcer inherited its operator's secrets.

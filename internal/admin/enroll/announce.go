@@ -38,6 +38,7 @@ func StartAnnouncer(cmd *exec.Cmd, s actor.StoreServer, join []string, keys *tru
 	defer writer.Close()
 	// It holds nothing in the server's folder, not even the log, so the disk can be unmounted as soon as the server has ended.
 	cmd.Dir = "/"
+	cmd.Env = []string{} // The operator's environment may hold secrets, such as a bucket's password.
 	cmd.Stdin = reader
 	if err := cmd.Start(); err != nil {
 		return err
