@@ -38,6 +38,8 @@ type Timer struct {
 	Failed int `json:"failed,omitempty"`
 	// Undone counts the failed calls that used up their request ids.
 	Undone int `json:"undone,omitempty"`
+	// Suspended is set on a guest's timer that came due while its E2B sandbox was paused. It fires when that pause ends.
+	Suspended bool `json:"suspended,omitempty"`
 }
 
 // TimerChange is what one response does to its guest's timers.

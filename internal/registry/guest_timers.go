@@ -14,7 +14,7 @@ const (
 	// maxTimers is how many names a guest's timers may have.
 	maxTimers = 64
 	// maxTimerVersions is larger, because an old version of a timer stays while a checkpoint that remembers it can be restored.
-	// There are at most three of those. The rest is for the newest versions, and for those that crashes leave behind.
+	// There are at most three of those. The rest is for the newest versions, and for those of requests that were open at a cut.
 	maxTimerVersions = 6 * maxTimers
 )
 
@@ -28,7 +28,13 @@ func (r *Registry) AddGuestTimers(ctx context.Context, activated actor.Record, c
 	}
 	// A crash may have undone a replacement that an earlier incarnation made.
 	replaced := func(t actor.Timer) bool { return t.ReplacedIn != 0 && t.ReplacedIn >= activated.Epoch }
+	// No checkpoint remembers a timer whose request a crash has undone.
+	undone := func(t actor.Timer) bool {
+		has := func(lost actor.SeqRange) bool { return lost.First <= t.Seq && t.Seq <= lost.Last }
+		return setByGuest(t) && slices.ContainsFunc(activated.Lost, has)
+	}
 	return r.changeTimers(ctx, activated, sameIncarnation, func(set *timerSet) error {
+		set.remove(undone)
 		namesBefore, _ := set.countGuestTimers(replaced)
 		for i, t := range set.Timers {
 			named := setByGuest(t) && slices.Contains(change.Names, t.Name)
@@ -65,8 +71,8 @@ func (s timerSet) countGuestTimers(replaced func(actor.Timer) bool) (names, vers
 	return len(seen), versions
 }
 
-// checkGuestLimits follows a change. A crash in a swap of names leaves both, so there may have been too many before it.
-// The guest can then still move its timers, or one that repeats would end.
+// checkGuestLimits follows a change. A crash just after a swap of names was saved leaves both, so there may have been too many
+// before it. The guest can then still move its timers, or one that repeats would end.
 func (s timerSet) checkGuestLimits(replaced func(actor.Timer) bool, namesBefore int) error {
 	names, versions := s.countGuestTimers(replaced)
 	if names > max(maxTimers, namesBefore) {

@@ -34,12 +34,20 @@ func (s timerSet) dueKey(uid actor.UID) string {
 	if len(s.Timers) == 0 {
 		return ""
 	}
-	first := slices.MinFunc(s.Timers, byTime).At
+	first := dueTime(slices.MinFunc(s.Timers, func(a, b actor.Timer) int { return dueTime(a).Compare(dueTime(b)) }))
 	if s.Claimed.After(first) {
 		first = s.Claimed
 	}
 	share := int(uid[0]) % TimerShares
 	return dueAt(share, first) + string(uid[:])
+}
+
+// dueTime returns when t is to be fired. For a suspended timer, that is a time which never comes.
+func dueTime(t actor.Timer) time.Time {
+	if t.Suspended {
+		return t.At.AddDate(1000, 0, 0)
+	}
+	return t.At
 }
 
 // dueAt returns the prefix of the index's keys for one share and one millisecond.
@@ -62,7 +70,7 @@ func (s *timerSet) remove(which func(actor.Timer) bool) {
 func (s timerSet) nextToFire(now time.Time) actor.Timer {
 	var chosen actor.Timer
 	for _, t := range s.Timers {
-		if t.At.After(now) {
+		if dueTime(t).After(now) {
 			continue
 		}
 		beatsChosen := !setByGuest(t) || setByGuest(chosen) && t.At.Before(chosen.At)

@@ -106,6 +106,13 @@ func (ts Timers) Fired(ctx context.Context, d Due, t actor.Timer) error {
 	})
 }
 
+// StillDue returns d as it now stands in the index, if it has another timer that is due and unclaimed.
+func (ts Timers) StillDue(ctx context.Context, d Due, now time.Time) (Due, bool, error) {
+	set, _, err := ts.r.readTimers(ctx, d.UID)
+	d.key = set.dueKey(d.UID)
+	return d, err == nil && !set.Claimed.After(now) && set.nextToFire(now).Nonce != "", err
+}
+
 // Failed puts t off until next, and ends the claim. undone says that a crash undid the timer's call, whose id is therefore spent.
 func (ts Timers) Failed(ctx context.Context, d Due, t actor.Timer, undone bool, next time.Time) error {
 	retry := t

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -242,8 +243,48 @@ func (w Workspace) replaceTimers(timers timerSet, uid actor.UID, wake bool) []*p
 	timers.remove(runtimeTimerNamed(timeoutTimer))
 	if !w.Paused {
 		timers.add(w.timeout())
+		// This does not ask whether a timeout had paused the sandbox, since the node that suspended them may have had another clock.
+		for i := range timers.Timers {
+			timers.Timers[i].Suspended = false
+		}
 	}
 	return timers.writes(uid, oldDueKey)
+}
+
+// SuspendIfPaused reports whether d is a paused workspace. If so, it keeps t from firing until the pause ends, and ends the claim.
+func (ts Timers) SuspendIfPaused(ctx context.Context, d Due, t actor.Timer) (bool, error) {
+	reads := do(get(workspaceKey(d.ID)), get(timersKey(d.UID)))
+	resp, err := ts.r.read(ctx, reads...)
+	for err == nil {
+		stored := one(resp, 0)
+		storedTimers := one(resp, 1)
+		if stored == nil {
+			return false, nil
+		}
+		var w Workspace
+		if w, err = decodeJSON[Workspace](stored); err != nil || !w.IsPaused() {
+			return false, err
+		}
+		var timers timerSet
+		if timers, err = decodeTimers(d.ID, storedTimers); err != nil || storedTimers == nil {
+			return true, err
+		}
+		oldDueKey := timers.dueKey(d.UID)
+		if i := slices.IndexFunc(timers.Timers, sameNonce(t)); i >= 0 {
+			timers.Timers[i].Suspended = true
+		}
+		timers.Claimed = time.Time{}
+		// The end of a pause frees only the timers that it finds suspended, so the pause must last until this is stored.
+		resp, err = ts.r.writeForCall(ctx, deletionKey(d.ID), &pb.TxnRequest{
+			Compare: when(unchanged(workspaceKey(d.ID), stored.ModRevision), unchanged(timersKey(d.UID), storedTimers.ModRevision)),
+			Success: timers.writes(d.UID, oldDueKey),
+			Failure: reads,
+		})
+		if err == nil && resp.Succeeded {
+			return true, nil
+		}
+	}
+	return false, err
 }
 
 // Any reports whether there is a workspace.

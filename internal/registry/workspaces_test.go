@@ -161,3 +161,32 @@ func TestAPageThatEndsAmongOthersNamesNoneOfThem(t *testing.T) {
 		slices.Reverse(want)
 	}
 }
+
+func TestAGuestsTimerWaitsForTheEndOfItsWorkspacesPause(t *testing.T) {
+	later := time.Now().Add(time.Hour)
+	for name, paused := range map[string]Workspace{"by its user": {Paused: true, Ends: later}, "by its timeout": {AutoPause: true}} {
+		t.Run(name, func(t *testing.T) {
+			r, ctx := start(t)
+			paused.ID = "w"
+			w := addWorkspace(ctx, r, paused)
+			_, rec, err := r.Workspaces().Get(ctx, w.ID)
+			check(err)
+			check(r.Timers().Cancel(ctx, rec, timeoutTimer))
+			set := actor.Timer{Name: "job", At: time.Now().Add(-time.Hour), Do: actor.DoCall, Seq: 1}
+			check(r.AddGuestTimers(ctx, rec, actor.TimerChange{Set: []actor.Timer{set}}))
+
+			d, timer := claim(t, r, time.Now())
+			equal(t, "suspended during the pause", must(r.Timers().SuspendIfPaused(ctx, d, timer)), true)
+			equal(t, "timers that are due during the pause", len(due(t, r, later.AddDate(1, 0, 0))), 0)
+
+			must(r.Workspaces().Change(ctx, w, func(w *Workspace) error {
+				w.Paused = false
+				w.Ends = later
+				return nil
+			}))
+			d, timer = claim(t, r, time.Now())
+			equal(t, "the timer that is due afterwards", timer.Name, "job")
+			equal(t, "suspended afterwards", must(r.Timers().SuspendIfPaused(ctx, d, timer)), false)
+		})
+	}
+}

@@ -16,7 +16,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/registry/registrytest"
 	"github.com/torpor-dev/torpor/internal/support/wait"
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // newTimerRig has a guest that puts one timer off at each request.
@@ -326,9 +325,7 @@ func TestACrashInASwapOfTimersLetsTheOthersBeMoved(t *testing.T) {
 }
 
 func TestTimersThatCrashesLeaveBehindKeepNoneFromBeingSet(t *testing.T) {
-	if knownbug.Open(t, "NEW-411") {
-		return
-	}
+	t.Parallel()
 	g := newCrashingTimers(t)
 	for range 5 {
 		g.setAndCrash(g.all...)

@@ -11,13 +11,19 @@ A node looks for due actors every 250 ms, and then claims and fires one timer of
 
 ## Fix
 
-It is open, and no fix has been tried. A firing could go on to the next due timer of its actor. Each call would still wait for a
-checkpoint.
+It is partly fixed. The node that gets the answer to a timer's call now goes straight on to that actor's next due timer (`fireNext`).
+The last of 64 came 2.1 s late on a quiet machine, where it had been 16 s.
+
+The rest is open. Each call still waits for the save of the one before, since only that ends the claim. We weighed sending all of the due calls at once,
+so that they share a save. But a timer that an earlier call cancels would then still fire, which is worse than to be late.
 
 ## Test
 
+    go test ./internal/daemon/timer -run TestTimersThatAreDueTogetherNeedOnlyOneLook
     KNOWN_BUGS=fail go test ./test/scripts -run TestTimersThatAreDueTogetherFireOnTime
+
+The second allowed 5 s, and passes with that. It now allows 1 s, so that it shows what is left.
 
 ## Cost
 
-None so far.
+Each answered call makes one more read of the registry.

@@ -12,12 +12,18 @@ Only the wake timer looks at whether its sandbox is paused. A call is sent to th
 
 ## Fix
 
-It is open, and no fix has been tried. A call should be put off during a pause, and the end of the pause should make it due.
+Before a timer's call is sent, the node looks whether its actor is a paused sandbox. If so, it marks the timer as suspended, in a write that holds
+only while the workspace is unchanged. The write that ends the pause clears those marks, so the timers fire at once.
+
+A call that has already set out when the pause comes is not recalled, as [api.md](../../docs/api.md#timers) says of any call. The sandbox's wake timer then pauses it again within 30 s.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./test/scripts -run TestAGuestsTimerDoesNotRunAPausedSandbox
+    go test ./test/scripts -run TestAGuestsTimerDoesNotRunAPausedSandbox
+    go test ./internal/registry -run TestAGuestsTimerWaitsForTheEndOfItsWorkspacesPause
+
+The first now also demands that the call comes after the pause.
 
 ## Cost
 
-None so far.
+Each timer's call makes one more read of the registry. A stored timer has one more field, which older data may lack.

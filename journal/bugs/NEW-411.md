@@ -1,7 +1,5 @@
 # NEW-411. Timers that crashes leave behind count towards a guest's limits
 
-This bug is open.
-
 ## How it showed
 
 The author of [NEW-313](NEW-313.md) foresaw it, and its reviewer showed it on a real cluster. A guest set its 64 timers and exited before the save, again and again, with a checkpoint between the crashes.
@@ -14,9 +12,13 @@ A version counts as remembered by every checkpoint from its epoch on, though a c
 
 ## Fix
 
-There is none yet, for lack of time. The step that follows a crash knows which epochs it has undone, and could drop the versions that were set in them.
-Meanwhile a guest can always cancel its timers, and can then set them again. Those that were left also go when they fire.
+The record lists the requests that crashes have undone, and no checkpoint remembers a timer that one of those set.
+So each response that names a timer first removes all such timers, of any name (`AddGuestTimers`).
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./internal/router -run TestTimersThatCrashesLeaveBehindKeepNoneFromBeingSet
+    go test ./internal/router -run TestTimersThatCrashesLeaveBehindKeepNoneFromBeingSet
+
+## Cost
+
+None.

@@ -240,8 +240,5 @@ func TestTimersThatAreDueTogetherFireOnTime(t *testing.T) {
 }
 
 func TestAGuestsTimerDoesNotRunAPausedSandbox(t *testing.T) {
-	if knownbug.Open(t, "NEW-342") {
-		return
-	}
 	run(t, "clients_timers.py", "paused")
 }

@@ -3,7 +3,9 @@ package timer
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -44,6 +46,7 @@ func oneActor(t *testing.T, guest func(call context.Context, begin func())) (c C
 
 	var seq actor.Seq
 	c = Config{Registry: reg, Router: scripted{guest: guest}, Fired: func(actor.Timer) {}, open: new(openCalls)}
+	c.answered = func(registry.Due) {}
 	return c, func() registry.Due {
 		t.Helper()
 		seq++
@@ -114,5 +117,37 @@ func TestAGuestCannotPileUpOpenCallsOfItsTimers(t *testing.T) {
 	firing.Wait()
 	if !isCalled() {
 		t.Error("a guest that has ended its answers gets no more calls")
+	}
+}
+
+// The node has a share of the timers for only two looks in ten seconds, so a look for each timer would take over five minutes.
+func TestTimersThatAreDueTogetherNeedOnlyOneLook(t *testing.T) {
+	t.Parallel()
+	const timers = 64
+	c, dueTimer := oneActor(t, func(_ context.Context, begin func()) { begin() })
+	for range timers {
+		dueTimer()
+	}
+	running, stop := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer stop()
+	began := time.Now()
+	c.Nodes = func() []string {
+		if time.Since(began)%(10*time.Second) > 2*pollEvery {
+			return []string{"another"}
+		}
+		return []string{"a"}
+	}
+	var fired atomic.Int64
+	c.Fired = func(actor.Timer) {
+		if fired.Add(1) == timers {
+			stop()
+		}
+	}
+	c.Self = "a"
+	c.Serving = func() bool { return true }
+	c.Log = slog.New(slog.DiscardHandler)
+	Run(running, c)
+	if fired.Load() < timers {
+		t.Errorf("%d of %d timers have fired", fired.Load(), timers)
 	}
 }

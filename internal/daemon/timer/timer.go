@@ -61,6 +61,8 @@ type Config struct {
 	bringingBack chan struct{}
 	// open counts the calls in progress. Run makes it too.
 	open *openCalls
+	// answered is called when a timer has gone because its call was answered. Run sets it.
+	answered func(registry.Due)
 }
 
 // Run works until ctx ends.
@@ -68,13 +70,16 @@ func Run(ctx context.Context, c Config) {
 	c.waking = make(chan struct{}, maxWaking)
 	c.bringingBack = make(chan struct{}, maxWaking)
 	c.open = new(openCalls)
+	var firing sync.WaitGroup
+	defer firing.Wait()
+	c.answered = func(d registry.Due) {
+		firing.Go(func() { c.fireNext(ctx, d) })
+	}
 	var counting sync.WaitGroup
 	counting.Go(func() { c.keepClock(ctx) })
 	defer counting.Wait()
 
 	slots := make(chan struct{}, maxFiring)
-	var firing sync.WaitGroup
-	defer firing.Wait()
 	tick := time.NewTicker(pollEvery)
 	defer tick.Stop()
 	for {
@@ -100,13 +105,25 @@ func Run(ctx context.Context, c Config) {
 			})
 			firing.Go(func() {
 				defer done()
-				err := c.fire(ctx, d)
-				nothingToFire := errors.Is(err, registry.ErrNotDue) || actor.CodeOf(err) == actor.NotFound
-				if err != nil && !nothingToFire && ctx.Err() == nil {
-					c.Log.Info("a timer will be fired again", "actor", d.ID, "error", err)
-				}
+				c.fireAndLog(ctx, d)
 			})
 		}
+	}
+}
+
+func (c Config) fireAndLog(ctx context.Context, d registry.Due) {
+	err := c.fire(ctx, d)
+	nothingToFire := errors.Is(err, registry.ErrNotDue) || actor.CodeOf(err) == actor.NotFound
+	if err != nil && !nothingToFire && ctx.Err() == nil {
+		c.Log.Info("a timer will be fired again", "actor", d.ID, "error", err)
+	}
+}
+
+// fireNext follows the answer to a timer's call. It fires the actor's next timer if that is due too, so that
+// timers which are due together do not each wait for a look of their own. It needs no slot, since the actor is awake.
+func (c Config) fireNext(ctx context.Context, d registry.Due) {
+	if next, due, _ := c.Registry.Timers().StillDue(ctx, d, time.Now()); due { // After an error, the next look finds it.
+		c.fireAndLog(ctx, next)
 	}
 }
 
@@ -153,6 +170,9 @@ func (c Config) fire(running context.Context, d registry.Due) error {
 	}
 
 	if t.Do == actor.DoCall {
+		if paused, err := c.Registry.Timers().SuspendIfPaused(ctx, d, t); paused || err != nil {
+			return err
+		}
 		if !c.open.add(d.UID) {
 			return c.Registry.Timers().Postpone(ctx, d, t, time.Now().Add(crowdedDelay))
 		}
@@ -168,6 +188,9 @@ func (c Config) fire(running context.Context, d registry.Due) error {
 		recording, cancel := withRecordTimeout(running)
 		defer cancel()
 		recordErr = c.Registry.Timers().Fired(recording, d, t)
+		if recordErr == nil && t.Do == actor.DoCall {
+			c.answered(d)
+		}
 	}
 	err = c.send(ctx, d, t, onAnswer)
 	if !answered && actor.CodeOf(err) == actor.Interrupted { // A repeat of the request finds out whether it was undone.

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Shows two faults of timers.
 
-together N: fails if the last of N timers that are due at once is over 5 s late.
-paused:     fails if an E2B sandbox gets its timer's call while it is paused.
+together N: fails if the last of N timers that are due at once is over 1 s late.
+paused:     fails if an E2B sandbox gets its timer's call while it is paused, or does not get it afterwards.
 """
 import json
 import sys
@@ -44,7 +44,7 @@ def together(cluster, count):
     assert wait_until(lambda: not json.loads(cluster.call("GET", "/v1/actors/a/timers")[2])["timers"], 120)
     late = max(json.loads(cluster.call("GET", "/v1/actors/a/http/")[2])) - 2
     print(f"The last of {count} timers was {late:.1f} s late.")
-    return late > 5
+    return late > 1
 
 
 def paused(cluster):
@@ -55,6 +55,7 @@ def paused(cluster):
     assert cluster.call("POST", f"/sandboxes/{sandbox}/pause", {}, key)[0] == 204
     time.sleep(8)
     assert cluster.call("POST", f"/sandboxes/{sandbox}/connect", {"timeout": 900}, key)[0] == 201
+    assert wait_until(lambda: json.loads(cluster.call("GET", "/", headers=port)[2]), 60), "the timer was lost"
     calls = json.loads(cluster.call("GET", "/", headers=port)[2])
     print(f"The sandbox was paused for 8 s, and got calls after these seconds: {calls}")
     return any(at < 8 for at in calls)
