@@ -302,3 +302,6 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-403](NEW-403.md): After racing renames, a recursive watch can report changes outside its tree.
 - [NEW-450](NEW-450.md): Repair wrote a forged copy over a rotten true one.
 - [NEW-451](NEW-451.md): A store server's announcer inherited its operator's secrets.
+- [NEW-470](NEW-470.md): Ctrl-C did nothing once Enter had been pressed, and later hit the next program.
+- [NEW-471](NEW-471.md): A terminal lost Ctrl-D.
+- [NEW-472](NEW-472.md): A line that was cancelled with Ctrl-C or Ctrl-U was delivered all the same.

@@ -242,3 +242,7 @@ func TestTimersThatAreDueTogetherFireOnTime(t *testing.T) {
 func TestAGuestsTimerDoesNotRunAPausedSandbox(t *testing.T) {
 	run(t, "clients_timers.py", "paused")
 }
+
+func TestATerminalTakesKeysAsLinuxDoes(t *testing.T) {
+	run(t, "clients_terminal.py", "interrupt,late,end-of-input,poll,discard,erase")
+}
