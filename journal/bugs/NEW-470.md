@@ -11,7 +11,7 @@ gVisor's terminal processes no input while a whole line is unread, and looked fo
 
 ## Fix
 
-Patch 0210 looks for those keys as the input arrives, as Linux does.
+Patch 0215 looks for those keys as the input arrives, as Linux does.
 
 ## Test
 

@@ -11,7 +11,7 @@ An end of input is a buffer that is readable and empty. A read reported it only 
 
 ## Fix
 
-Patch 0210 has both report it.
+Patch 0215 has both report it.
 
 ## Test
 

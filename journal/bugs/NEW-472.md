@@ -10,7 +10,7 @@ gVisor's terminal had no Ctrl-U, and did not throw away its input at a signal.
 
 ## Fix
 
-Patch 0210 does both. With `NOFLSH` a signal keeps the input, as on Linux. Unlike Linux, it always keeps the output.
+Patch 0215 does both. With `NOFLSH` a signal keeps the input, as on Linux. Unlike Linux, it always keeps the output.
 
 ## Test
 
