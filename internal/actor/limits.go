@@ -90,8 +90,6 @@ type LimitChange struct {
 	OnlyLower bool
 	// Owner is the owner of the caller's secrets. Even with OnlyLower, the caller may send those where it likes.
 	Owner string
-	// Series must be found current after the actor's record has been read, and before the change is written.
-	Series Series
 }
 
 // Apply returns an actor's own limits after the change.

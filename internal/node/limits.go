@@ -64,7 +64,7 @@ func (a *localActor) setLimits(req *queuedRequest) error {
 	}
 	ctx, cancel := a.inc.within(req.ctx)
 	defer cancel()
-	if err := a.node.cfg.Registry.CheckSeries(ctx, req.Limits.Series); err != nil {
+	if err := a.node.cfg.Registry.CheckSeries(ctx, req.Series); err != nil {
 		return err
 	}
 	if !a.apply(step) {

@@ -27,6 +27,9 @@ const (
 
 // beginPause gives the actor's first request, which is a pause, its turn.
 func beginPause(a *localActor, req *queuedRequest) {
+	if a.refuseIfLate(req) {
+		return
+	}
 	turn := claimTurn(a, req)
 	if turn == nil {
 		return

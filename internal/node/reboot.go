@@ -33,6 +33,9 @@ type reboot struct{ *saveRequest }
 
 // serveReboot accepts a reboot and waits for its result. It runs in the request's own goroutine.
 func (n *Node) serveReboot(req *queuedRequest) error {
+	if err := n.checkSeries(req.ctx, req); err != nil {
+		return err
+	}
 	rb, err := n.acceptReboot(req)
 	if err != nil {
 		return err

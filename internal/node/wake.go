@@ -42,6 +42,9 @@ func (a *localActor) stepWake(v view) bool {
 	if a.move.starts() { // A hint has begun the restore. The wake goes on when that has ended.
 		return false
 	}
+	if v.head != nil && a.refuseIfLate(v.head) {
+		return true
+	}
 
 	report := wakeReport{unused: true, began: time.Now()}
 	if v.head != nil {

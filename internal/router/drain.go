@@ -160,7 +160,13 @@ func (rr *routedRequest) keepAsleep(untilDeadline context.Context, rec actor.Rec
 	if err := rr.CheckRollbacks(rec.Rollbacks); err != nil {
 		return finished, err
 	}
-	_, _, err := rr.router.cfg.Registry.Apply(untilDeadline, ownership.StayAsleep(rec))
+	err := rr.router.cfg.Registry.CheckSeries(untilDeadline, rr.Series)
+	if actor.CodeOf(err) != "" {
+		return finished, err
+	}
+	if err == nil {
+		_, _, err = rr.router.cfg.Registry.Apply(untilDeadline, ownership.StayAsleep(rec))
+	}
 	if err != nil && !errors.Is(err, actor.ErrFenced) {
 		rr.uncertain = true
 		rr.obstacle = "the registry did not answer"

@@ -27,7 +27,7 @@ func (rr *routedRequest) limitAsleep(ctx, untilDeadline context.Context, rec act
 	if err != nil {
 		return finished, err
 	}
-	err = rr.router.cfg.Registry.CheckSeries(untilDeadline, rr.Limits.Series)
+	err = rr.router.cfg.Registry.CheckSeries(untilDeadline, rr.Series)
 	if actor.CodeOf(err) != "" {
 		return finished, err
 	}

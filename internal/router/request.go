@@ -266,6 +266,8 @@ func (rr *routedRequest) tryWithoutNode(ctx, untilDeadline context.Context, kind
 		return rr.limitAsleep(ctx, untilDeadline, rec)
 	case kind == peer.Reboot:
 		return rr.prepareReboot(ctx, rec)
+	case kind == peer.Resume && rr.CheckRollbacks(rec.Rollbacks) != nil: // The node would refuse it only after the wake.
+		return finished, rr.CheckRollbacks(rec.Rollbacks)
 	}
 	return sendAttempt, nil
 }

@@ -244,7 +244,8 @@ func TestNoLimitChangesInASeriesThatHasEnded(t *testing.T) {
 	g.check(g.registry.EndSeries(t.Context(), ended))
 	for _, id := range []actor.ID{asleep, awake} {
 		limit := &Request{ID: id, Kind: peer.Limit, Wait: time.Minute}
-		limit.Limits = actor.LimitChange{To: actor.Limits{Memory: 1 << 30}, Series: ended}
+		limit.Limits = actor.LimitChange{To: actor.Limits{Memory: 1 << 30}}
+		limit.Series = ended
 		g.wantError(g.do(0, limit), actor.Unconfirmed)
 		if limits := g.record(id).Limits; !limits.IsZero() {
 			t.Errorf("the actor %s has the limits %+v", id, limits)

@@ -14,7 +14,7 @@ Each token's calls have a series in the registry, and a retrying client names it
 is unknown, the client has that series ended before it tries again. A router refuses a call of an ended series, and names the current one.
 
 A router can also stall after that check. So the writes of a creation, and of the deletion of a secret, a template or a timer, are conditional on the series.
-A change of limits checks it again after the record has been read. A pause, a resume and a reboot are checked only once, in the router that receives them.
+A change of limits checks it again after the record has been read. So do a pause, a resume and a reboot, since [NEW-401](NEW-401.md).
 
 A condition on the target's revision was the other design. It needs a read before each call, a revision for limits, and a tombstone for each id.
 

@@ -1,4 +1,4 @@
-# NEW-401. A pause that a client has given up can still end a later hold
+# NEW-401. A pause that a client had given up could end a later hold
 
 ## How it showed
 
@@ -8,19 +8,25 @@ to sleep. With no freeze, the hold lasted. That breaks promise 105.
 
 ## Cause
 
-A router checks the series of a pause, a resume or a reboot only when the call joins its queue. The call may then run until its `Torpor-Wait`
-is over, unless the router has seen its connection close. Only the pause has been shown. By the code, a late resume could wake or move
-an actor, and a late reboot could run again after a reboot with another id.
+A router checked the series of a pause, a resume or a reboot only when the call joined its queue. The call could then run until its `Torpor-Wait`
+was over, unless the router had seen its connection close. Tests have since shown that a late resume woke or moved an actor,
+and that a late reboot ran again after a reboot with another id.
 
 ## Fix
 
-It is open, and no fix has been tried. The attempt should carry its series, as a change of limits does, and the node should check that
-when the call's turn comes.
+Every attempt but a guest's request carries its series. The node checks that when a pause has its turn, before it wakes an actor for a resume,
+and before it accepts a reboot. The router checks it before it ends the hold of a sleeping actor. The wake that follows a reboot,
+and the pause that follows the growth of a disk, have the series of their call. The refusal is `unconfirmed`, as for a change of limits.
+
+A node can freeze just after its check. The attempt is then bound to one fence, so it does nothing once the client's retry has succeeded.
+A resume or a reboot that was never retried with success can still take effect then. Its client has been told that the outcome is unknown.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./test/requestpath -run TestAPauseOfAnEndedSeriesEndsNoLaterHold
+    go test ./test/requestpath -run TestAPauseOfAnEndedSeriesEndsNoLaterHold
+    go test ./internal/router -run 'TestALate(Pause|Resume|Reboot)'
 
 ## Cost
 
-None so far.
+Each such call of a retrying client makes one more read of the registry, and a move or a reboot makes two. A call that waits while another client
+of its token ends their series is repeated. The protocol between nodes is v6.

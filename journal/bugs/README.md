@@ -297,8 +297,9 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-390](NEW-390.md): `torpor ready` passed while an empty store server had a lost one's address under a new name.
 - [NEW-356](NEW-356.md): An old registry cannot be rebuilt once three of its store servers have been retired.
 - [NEW-400](NEW-400.md): A client could forge the runtime's headers with an underscore.
-- [NEW-401](NEW-401.md): A pause that a client has given up can still end a later hold.
+- [NEW-401](NEW-401.md): A pause that a client had given up could end a later hold.
 - [NEW-402](NEW-402.md): A guest that answers first and reads slowly loses the rest of the body.
+- [NEW-510](NEW-510.md): A resume that was refused with 412 woke its actor.
 - [NEW-403](NEW-403.md): After racing renames, a recursive watch can report changes outside its tree.
 - [NEW-450](NEW-450.md): Repair wrote a forged copy over a rotten true one.
 - [NEW-451](NEW-451.md): A store server's announcer inherited its operator's secrets.

@@ -7,15 +7,11 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/test/knownbug"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // The first attempt's connection stays open, as it does behind a proxy or a partition.
 func TestAPauseOfAnEndedSeriesEndsNoLaterHold(t *testing.T) {
-	if knownbug.Open(t, "NEW-401") {
-		return
-	}
 	c := start(t, 3, 1, "--lease=30s")
 	c.create("guest", "a")
 	rig.Check(t, c.Client(1).Resume(t.Context(), "a", "node-2"))

@@ -65,6 +65,9 @@ func keyOf(w http.ResponseWriter, r *http.Request) (string, error) {
 // parse begins a request for the router, from the headers that calls, pauses, resumes and the like share.
 func parse(r *http.Request, kind peer.Kind, id string) (req *router.Request, err error) {
 	req = &router.Request{Kind: kind, Arrived: listener.ConnOf(r).Arrived()}
+	if kind != peer.Call {
+		req.Series = seriesOf(r)
+	}
 	if req.ID, err = checkID(id); err != nil {
 		return nil, err
 	}

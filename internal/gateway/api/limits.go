@@ -8,7 +8,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/vault"
 	"github.com/torpor-dev/torpor/internal/node/peer"
-	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/router"
 )
 
@@ -100,7 +99,6 @@ func (s *server) patchActor(w http.ResponseWriter, r *http.Request) error {
 		t, err := s.Registry.TemplateOf(r.Context(), rec)
 		req.UID = rec.UID
 		req.Limits = limitChange(r, t, to)
-		req.Limits.Series = registry.SeriesOf(r.Context())
 		return err
 	})(w, r)
 	if err != nil {
@@ -117,6 +115,7 @@ func (s *server) patchActor(w http.ResponseWriter, r *http.Request) error {
 	if to.Disk > 0 && diskPending {
 		// A disk grows only at the next wake, so the actor is put to sleep.
 		pause := &router.Request{ID: req.ID, UID: req.UID, Kind: peer.Pause, Arrived: req.Arrived, Wait: req.Wait}
+		pause.Series = req.Series
 		if err := s.Router.Do(r.Context(), pause, func(peer.Event) error { return nil }); err != nil {
 			return actor.Errorf(actor.Unconfirmed, "the limits are set, but the disk grows only after a sleep (%v): pause the actor", err)
 		}

@@ -66,9 +66,12 @@ func (s *server) reboot(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if err := s.boot(r.Context(), req, port); err != nil {
+	switch err := s.boot(r.Context(), req, port); {
+	case actor.CodeOf(err) == actor.Unconfirmed && req.Series != (actor.Series{}):
+		return err // Its series may have ended. A client that still waits repeats the call, which then only wakes the actor.
+	case err != nil:
 		answer.Problem = err.Error()
-	} else {
+	default:
 		answer.Started = true
 	}
 	return httpx.Reply(w, http.StatusOK, answer)
@@ -109,6 +112,7 @@ func (s *server) boot(ctx context.Context, reboot *router.Request, port int) err
 		Arrived: time.Now(),
 		Wait:    max(0, wait.Round(time.Millisecond)),
 	}
+	req.Series = reboot.Series
 	req.Port = port
 	req.AwaitPort = true
 	return s.Router.Do(ctx, req, func(peer.Event) error { return nil })

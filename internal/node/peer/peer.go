@@ -107,6 +107,9 @@ type Request struct {
 	// If Expects is set, the actor's rollback count has to be Rollbacks.
 	Expects   bool
 	Rollbacks uint64
+	// Series must be found current when the request's turn comes, and after the record that it acts on has been read.
+	// A Call has none, since its id keeps a late attempt from running.
+	Series actor.Series
 
 	// ForkTargets, Reboot and Limits are the arguments of a Fork, a Reboot and a Limit.
 	ForkTargets actor.ForkTargets

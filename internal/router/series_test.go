@@ -1,0 +1,126 @@
+package router
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+)
+
+// late has a request's first attempt wait on its way to the node, while its series is ended and meanwhile runs.
+func (g *rig) late(req *Request, meanwhile func()) result {
+	req.Series = actor.Series{Caller: "token", Name: actor.FirstSeries}
+	var caught atomic.Bool
+	arrived, goOn := make(chan struct{}), make(chan struct{})
+	meddle := func(ctx context.Context, n peer.Node, a *peer.Attempt, emit func(peer.Event) error) error {
+		if !caught.Swap(true) {
+			close(arrived)
+			<-goOn
+		}
+		return n.Serve(ctx, a, emit)
+	}
+	g.meddle.Store(&meddle)
+	done := g.start(0, req)
+	<-arrived
+	g.check(g.registry.EndSeries(g.Context(), req.Series))
+	meanwhile()
+	close(goOn)
+	return <-done
+}
+
+// wantUnchanged checks that a late request is refused, and that the actor is neither woken, released nor rebooted for it.
+func (g *rig) wantUnchanged(req *Request, meanwhile func()) {
+	g.Helper()
+	var before actor.Record
+	res := g.late(req, func() {
+		meanwhile()
+		before = g.record(req.ID)
+	})
+	g.wantError(res, actor.Unconfirmed)
+	if after := g.record(req.ID); after.Fence != before.Fence || after.Rollbacks != before.Rollbacks {
+		g.Fatalf("the record went from %+v to %+v", before, after)
+	}
+}
+
+func TestALatePauseEndsNoHold(t *testing.T) {
+	for name, retried := range map[string]bool{"the client's retry has paused the actor": true, "the client has given up": false} {
+		t.Run(name, func(t *testing.T) {
+			g := newRig(t, 2, 1)
+			a := g.create("a")
+			g.want(g.do(1, call(a, "1", "/hold")), "1")
+			g.wantUnchanged(pause(a), func() {
+				if retried {
+					g.want(g.do(1, pause(a)), "")
+				}
+				g.want(g.do(1, call(a, "2", "/hold")), "1 2")
+			})
+		})
+	}
+}
+
+// A hold is in the record of an actor that sleeps in the middle of a move.
+func TestALatePauseEndsNoHoldOfASleepingActor(t *testing.T) {
+	g := newRig(t, 2, 1)
+	a := g.create("a")
+	g.want(g.do(1, call(a, "1", "/hold")), "1")
+	g.wantUnchanged(pause(a), func() {
+		rec := g.record(a)
+		holder := g.routers[1].cfg.Reach(g.routers[1].nodes.live(rec.Holder).Node)
+		move := &peer.Attempt{Kind: peer.Pause, Move: true, Record: rec, Wait: pause(a).Wait}
+		g.check(holder.Serve(t.Context(), move, func(peer.Event) error { return nil }))
+	})
+	if g.record(a).Hold.IsZero() {
+		t.Error("the hold has ended")
+	}
+}
+
+func TestALateResumeWakesNoActor(t *testing.T) {
+	for name, retried := range map[string]bool{"the client's retry has woken the actor": true, "the client has given up": false} {
+		t.Run(name, func(t *testing.T) {
+			g := newRig(t, 2, 1)
+			a := g.create("a")
+			g.wantUnchanged(resume(a, "node-1"), func() {
+				if retried {
+					g.want(g.do(1, resume(a, "node-1")), "")
+				}
+				g.want(g.do(1, pause(a)), "")
+			})
+		})
+	}
+}
+
+func TestALateResumeMovesNoActor(t *testing.T) {
+	g := newRig(t, 2, 1)
+	a := g.create("a")
+	g.want(g.do(1, resume(a, "node-1")), "")
+	g.want(g.do(1, call(a, "1", "/hold")), "1")
+	g.wantUnchanged(resume(a, "node-0"), func() {
+		g.want(g.do(1, resume(a, "node-0")), "")
+		g.want(g.do(1, resume(a, "node-1")), "")
+	})
+}
+
+// The record has the id of only the last reboot.
+func TestALateRebootDoesNotRunAgain(t *testing.T) {
+	g := newRig(t, 2, 1)
+	a := g.create("a")
+	g.want(g.do(1, call(a, "1", "/hold")), "1")
+	g.wantUnchanged(reboot(a, "first"), func() {
+		g.want(g.do(1, reboot(a, "first")), "")
+		g.want(g.do(1, reboot(a, "second")), "")
+		g.want(g.do(1, call(a, "2", "/hold")), "")
+	})
+}
+
+func TestAResumeThatExpectsAnotherCountWakesNoActor(t *testing.T) {
+	g := newRig(t, 1, 1)
+	a := g.create("a")
+	req := resume(a, "")
+	req.Expects, req.Rollbacks = true, 7
+	g.wantError(g.do(0, req), actor.StateLost)
+	if rec := g.record(a); rec.Fence != 0 {
+		t.Errorf("the actor was woken: %+v", rec)
+	}
+}
