@@ -155,3 +155,14 @@ func TestAFrozenRouterHangsNothing(t *testing.T) {
 	}
 	sh.failsAs(t, statusUnknown, client.Unconfirmed, "actor", "call", "a", "--wait", "1s")
 }
+
+func TestACallThatAlreadyRanIsNotReportedAsFailed(t *testing.T) {
+	t.Parallel()
+	router := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Torpor-Error", client.AlreadyRan)
+		w.WriteHeader(http.StatusConflict)
+		json.NewEncoder(w).Encode(map[string]any{"code": client.AlreadyRan, "status": http.StatusConflict, "detail": "it ran"})
+	}))
+	defer router.Close()
+	shell{"TORPOR_URL=" + router.URL, "TORPOR_TOKEN=x"}.failsAs(t, statusUnknown, client.AlreadyRan, "actor", "call", "a")
+}

@@ -85,6 +85,8 @@ func advise(cmd *cobra.Command, c *client.Client, args []string, err error) erro
 	case cmd.Name() == "call" && code == client.Interrupted:
 		return withAdvice(statusUnknown,
 			"The request began, and its id is spent. `torpor actor timeline %s` shows whether a crash undid it", args[0])
+	case code == client.AlreadyRan:
+		return withAdvice(statusUnknown, "The request has taken effect, and only its answer is missing. With another id it would run again")
 	case code == client.Unauthenticated:
 		refusal.Detail = fmt.Sprintf("%s does not take TORPOR_TOKEN: it is wrong, has ended, or is for another cluster", c.URL)
 		return withAdvice(statusFailed, findCluster)

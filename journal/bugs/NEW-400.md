@@ -28,4 +28,4 @@ Headers named `Torpor_*`, `Idempotency_Key` or `Server_Timing` no longer pass, i
 The first reviewer wrote the fix. A name with a dot, which PHP also turns into an underscore, still passes.
 
 A second reader ran nothing, and found no way past `Scrub` with underscores, in any case of letters or mixed with hyphens.
-The gateway and the node both use that one function. The name with a dot remains.
+The gateway and the node both use that one function. The name with a dot is [NEW-513](NEW-513.md).

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 )
@@ -12,6 +13,15 @@ import (
 // hopByHop lists the headers that belong to one connection.
 var hopByHop = []string{"Connection", "Keep-Alive", "Proxy-Authenticate", "Proxy-Authorization",
 	"Proxy-Connection", "Te", "Trailer", "Transfer-Encoding", "Upgrade"}
+
+// hyphenForPunctuation shows a header's name as some servers see it. WSGI cannot tell an underscore from a hyphen, nor PHP a dot,
+// and some CGI servers take all punctuation for the same.
+func hyphenForPunctuation(r rune) rune {
+	if unicode.IsLetter(r) || unicode.IsDigit(r) {
+		return r
+	}
+	return '-'
+}
 
 // Scrub removes the headers that may not pass between a client and a guest:
 // those that belong to one connection, and those that are the runtime's to set.
@@ -31,8 +41,7 @@ func Scrub(h http.Header) {
 		delete(h, name)
 	}
 	for name := range h {
-		// WSGI and CGI servers cannot tell an underscore from a hyphen.
-		seenAs := http.CanonicalHeaderKey(strings.ReplaceAll(name, "_", "-"))
+		seenAs := http.CanonicalHeaderKey(strings.Map(hyphenForPunctuation, name))
 		if strings.HasPrefix(seenAs, "Torpor-") || seenAs == HeaderKey || seenAs == HeaderTiming {
 			delete(h, name)
 		}

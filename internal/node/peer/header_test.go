@@ -15,3 +15,14 @@ func TestScrubTakesAnUnderscoreForAHyphen(t *testing.T) {
 		t.Errorf("these headers are left: %v", h)
 	}
 }
+
+func TestScrubTakesAnyPunctuationForAHyphen(t *testing.T) {
+	h := http.Header{}
+	for _, name := range []string{"Torpor.Seq", "torpor~timer", "Idempotency.Key", "Server+Timing", "Own.Header"} {
+		h.Set(name, "1")
+	}
+	Scrub(h)
+	if len(h) != 1 || h.Get("Own.Header") != "1" {
+		t.Errorf("these headers are left: %v", h)
+	}
+}
