@@ -52,7 +52,7 @@ func storeRetireCommand() *cobra.Command {
 		if err := r.await(ctx); err != nil {
 			return err
 		}
-		if err := reg.RemoveStore(ctx, name); err != nil {
+		if err := reg.RemoveStore(ctx, r.server); err != nil {
 			return err
 		}
 		if wantsJSON(cmd) {
@@ -73,6 +73,8 @@ type retirement struct {
 	acceptLoss bool
 	progress   io.Writer
 	lastNews   string
+	// server is its entry as of the first look at its present retirement. What the looks show holds only for that one.
+	server actor.StoreServer
 }
 
 // await returns once the server is not needed.
@@ -92,8 +94,12 @@ func (r *retirement) await(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if !slices.ContainsFunc(servers, func(s actor.StoreServer) bool { return s.Name == r.name && s.Retiring }) {
+		i := slices.IndexFunc(servers, func(s actor.StoreServer) bool { return s.Name == r.name && s.Retiring })
+		if i < 0 {
 			return fmt.Errorf("%s is no longer retiring", r.name)
+		}
+		if r.server.Name == "" || servers[i].Retirement != r.server.Retirement {
+			r.server, emptyLooks = servers[i], 0
 		}
 		r.st.SetServers(servers)
 		left, err := repair.Remaining(ctx, r.st, r.name)

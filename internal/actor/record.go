@@ -160,6 +160,8 @@ type StoreServer struct {
 	Addresses string `json:",omitempty"`
 	// Retiring is set while its packs move to other servers. It takes no new ones.
 	Retiring bool
+	// Retirement is drawn when Retiring is set, so that a retirement that was cancelled can be told from the next.
+	Retirement string `json:",omitempty"`
 	// Filling is set from a start with an empty disk until repair has replaced the copies that were lost. Each such start draws its own.
 	Filling string `json:",omitempty"`
 }

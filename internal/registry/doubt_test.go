@@ -109,7 +109,7 @@ func TestCopiesOfTransactionsDoNoHarm(t *testing.T) {
 		check(r.DeleteTemplate(ctx, "new"))
 		check(r.AbortTemplate(ctx, must(r.BeginTemplate(ctx, "new", ann))))
 		check(r.PutStore(ctx, actor.StoreServer{Name: "s", Retiring: true}))
-		check(r.RemoveStore(ctx, "s"))
+		check(r.RemoveStore(ctx, actor.StoreServer{Name: "s"}))
 		for _, n := range first(r.Notes(ctx, 0, 1, "", 100)) {
 			check(r.Collected(ctx, n))
 		}

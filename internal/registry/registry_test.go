@@ -346,9 +346,9 @@ func TestStoresAndAgreement(t *testing.T) {
 	check(r.WatchStores(ctx, func(s []actor.StoreServer) { stores.Store(s) }))
 	equal(t, "the stores", stores.Load(), []actor.StoreServer{{Name: "s2"}})
 	check(r.PutStore(ctx, actor.StoreServer{Name: "s1", Retiring: true}))
-	equal(t, "the removal of a server that is not retiring", actor.CodeOf(r.RemoveStore(ctx, "s2")), actor.Conflict)
+	equal(t, "the removal of a server that is not retiring", actor.CodeOf(r.RemoveStore(ctx, actor.StoreServer{Name: "s2"})), actor.Conflict)
 	check(r.PutStore(ctx, actor.StoreServer{Name: "s2", Retiring: true}))
-	check(r.RemoveStore(ctx, "s2"))
+	check(r.RemoveStore(ctx, actor.StoreServer{Name: "s2"}))
 	eventually(t, "the watch has caught up", func() bool {
 		return slices.Equal(stores.Load().([]actor.StoreServer), []actor.StoreServer{{Name: "s1", Retiring: true}})
 	})
@@ -443,7 +443,7 @@ func TestAMarkOfFillingIsTakenOffOnlyByWhoeverSawIt(t *testing.T) {
 	equal(t, "the mark", must(r.Stores(ctx))[0].Filling, "later")
 	check(r.MarkFilled(ctx, later))
 	equal(t, "the servers", must(r.Stores(ctx)), []actor.StoreServer{{Name: "s", Retiring: true}})
-	check(r.RemoveStore(ctx, "s"))
+	check(r.RemoveStore(ctx, actor.StoreServer{Name: "s"}))
 	check(r.MarkFilled(ctx, later))
 	equal(t, "the servers after a removal", len(must(r.Stores(ctx))), 0)
 }

@@ -80,6 +80,12 @@ func marked(servers []actor.StoreServer, name string, retiring bool, copies int)
 		return s, fmt.Errorf("that would leave %d store servers for %d copies: add one first", staying, copies)
 	}
 	s = servers[i]
+	switch {
+	case !retiring:
+		s.Retirement = ""
+	case !s.Retiring:
+		s.Retirement = rand.Text()
+	}
 	s.Retiring = retiring
 	return s, nil
 }

@@ -39,7 +39,7 @@ func TestARetirementIsMarkedInOneStep(t *testing.T) {
 	if r.MarkRetiring(ctx, "s3", true, 3) == nil {
 		t.Error("two of four servers are retiring")
 	}
-	r = overtakenBy(func() { check(other.RemoveStore(ctx, "s4")) })
+	r = overtakenBy(func() { check(other.RemoveStore(ctx, must(other.Stores(ctx))[3])) })
 	if r.MarkRetiring(ctx, "s4", false, 3) == nil {
 		t.Error("a retirement was cancelled after its server had been removed")
 	}
@@ -56,7 +56,24 @@ func TestOnlyAServerThatIsListedAndNotRetiringStays(t *testing.T) {
 	equal(t, "one stays at another address", stay(actor.StoreServer{Name: "s1", Addr: "c:1"}), false)
 	check(r.MarkRetiring(ctx, "s2", true, 1))
 	equal(t, "both stay while one retires", stay(kept, leaving), false)
-	check(r.RemoveStore(ctx, "s2"))
+	check(r.RemoveStore(ctx, must(r.Stores(ctx))[1]))
 	equal(t, "both stay once one is removed", stay(kept, leaving), false)
 	equal(t, "the other stays", stay(kept), true)
+}
+
+// NEW-515. The server may have taken packs between the two retirements, and the proof for the first says nothing of those.
+func TestAServerIsNotRemovedForARetirementThatWasCancelled(t *testing.T) {
+	r, ctx := start(t)
+	check(r.PutStore(ctx, actor.StoreServer{Name: "s"}))
+	check(r.MarkRetiring(ctx, "s", true, 0))
+	first := must(r.Stores(ctx))[0]
+	check(r.MarkRetiring(ctx, "s", false, 0))
+	check(r.MarkRetiring(ctx, "s", true, 0))
+	second := must(r.Stores(ctx))[0]
+	equal(t, "the removal for the first retirement", actor.CodeOf(r.RemoveStore(ctx, first)), actor.Conflict)
+
+	check(r.MarkRetiring(ctx, "s", true, 0)) // The command is run again, and goes on with the same retirement.
+	check(r.UpdateStore(ctx, actor.StoreServer{Name: "s", Addr: "new:1"}))
+	check(r.RemoveStore(ctx, second))
+	equal(t, "an update after the removal", actor.CodeOf(r.UpdateStore(ctx, second)), actor.Conflict)
 }

@@ -59,6 +59,19 @@ func (r *Registry) PutStore(ctx context.Context, s actor.StoreServer) error {
 	})
 }
 
+// UpdateStore is PutStore for a server that was listed a moment ago. It leaves a retirement as it is, even one that has just ended.
+func (r *Registry) UpdateStore(ctx context.Context, s actor.StoreServer) error {
+	return r.changeStore(ctx, s.Name, func(current actor.StoreServer) (*pb.RequestOp, error) {
+		if current.Name == "" {
+			return nil, actor.Errorf(actor.Conflict, "%s has just been retired", s.Name)
+		}
+		next := s
+		next.Filling = cmp.Or(s.Filling, current.Filling)
+		next.Retiring, next.Retirement = current.Retiring, current.Retirement
+		return putStore(next), nil
+	})
+}
+
 // MarkFilling gives the named server a new mark of filling, if it is listed.
 func (r *Registry) MarkFilling(ctx context.Context, name string) error {
 	mark := rand.Text()
@@ -82,13 +95,14 @@ func (r *Registry) MarkFilled(ctx context.Context, s actor.StoreServer) error {
 	})
 }
 
-// RemoveStore forgets a store server that is retiring. It refuses any other, since its retirement may have been cancelled.
-func (r *Registry) RemoveStore(ctx context.Context, name string) error {
-	return r.changeStore(ctx, name, func(current actor.StoreServer) (*pb.RequestOp, error) {
-		if current.Name != "" && !current.Retiring {
-			return nil, actor.Errorf(actor.Conflict, "%s is no longer retiring", name)
+// RemoveStore forgets a store server that is still in the retirement that s shows. It refuses any other,
+// since the server may have taken packs after that retirement was cancelled.
+func (r *Registry) RemoveStore(ctx context.Context, s actor.StoreServer) error {
+	return r.changeStore(ctx, s.Name, func(current actor.StoreServer) (*pb.RequestOp, error) {
+		if current.Name != "" && (!current.Retiring || current.Retirement != s.Retirement) {
+			return nil, actor.Errorf(actor.Conflict, "the retirement of %s has been cancelled", s.Name)
 		}
-		return del(storePrefix + name), nil
+		return del(storePrefix + s.Name), nil
 	})
 }
 

@@ -29,3 +29,5 @@ Two narrower faults are suspected from reading, and are neither shown nor fixed.
 Packs that it took in between then have two copies until repair makes the third. And a server that enrols at a new address writes back the mark that it read a moment before.
 
 A third engineer finds both still possible from reading. One try of the first on a real cluster, with the command frozen in its proof, did not show it, and does not rule it out. The second was not tried.
+
+Both have since been shown and fixed: [NEW-515](NEW-515.md) and [NEW-516](NEW-516.md).

@@ -72,7 +72,7 @@ func register(ctx context.Context, s actor.StoreServer, lastName string, empty b
 	servers := <-first
 	at := slices.IndexFunc(servers, func(other actor.StoreServer) bool { return other.Name == s.Name })
 	if at >= 0 {
-		s.Retiring = servers[at].Retiring
+		s.Retiring, s.Retirement = servers[at].Retiring, servers[at].Retirement
 		if empty {
 			s.Filling = rand.Text()
 		}
@@ -96,6 +96,9 @@ func register(ctx context.Context, s actor.StoreServer, lastName string, empty b
 			return err
 		}
 		break
+	}
+	if at >= 0 {
+		return reg.UpdateStore(ctx, s)
 	}
 	return reg.PutStore(ctx, s)
 }

@@ -1,9 +1,12 @@
 package enroll
 
 import (
+	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/registry/registrytest"
@@ -32,5 +35,30 @@ func TestAnEmptyServerAtAListedAddressLeavesAMarkThatNodesSee(t *testing.T) {
 	}
 	if want := []string{"a1", "b2"}; !slices.Equal(filling, want) {
 		t.Errorf("%q are filling, and not %q", filling, want)
+	}
+}
+
+// NEW-516. Each enrolment races with an operator who begins and cancels the server's retirement.
+func TestAnEnrolmentUndoesNoChangeOfARetirement(t *testing.T) {
+	member := registrytest.Start(t)
+	reg, dir := member.Connect(t), t.TempDir()
+	enrol := func(port int) error {
+		s := actor.StoreServer{Name: "s", Addr: fmt.Sprint("one:", port)}
+		return Store(t.Context(), s, dir, []string{member.Addr()}, member.Keys, slog.New(slog.DiscardHandler))
+	}
+	if err := enrol(0); err != nil {
+		t.Fatal(err)
+	}
+	retiring := false
+	for port := 1; port <= 100; port++ {
+		retiring = !retiring
+		enrolled := make(chan error)
+		go func() { enrolled <- enrol(port) }()
+		time.Sleep(time.Duration(port) * 100 * time.Microsecond)
+		err := errors.Join(reg.MarkRetiring(t.Context(), "s", retiring, 0), <-enrolled)
+		servers, listErr := reg.Stores(t.Context())
+		if err != nil || listErr != nil || servers[0].Retiring != retiring {
+			t.Fatalf("the mark was set to %v, and the servers are %+v: %v, %v", retiring, servers, err, listErr)
+		}
 	}
 }
