@@ -15,9 +15,13 @@ and said so when the promises were listed, so the system did what that document 
 
 ## Fix
 
-It is open, and no fix has been tried. At the first wake the node cannot know that the guest will exit. So to keep the promise to the
-letter, it would have to watch every woken guest for a second before its fourth request, and that would still miss a later exit.
-To watch after the first exit would spend fewer ids, but would not bound them.
+It is open, because no fix is possible for the promise as it is listed. Take a guest that answers every request, and exits some time after each wake.
+Until its first exit, nothing tells it from a sound guest. A node that delivers a fourth request before that exit has spent four ids, since an id is spent
+at its delivery. So to keep the promise, a node would have to hold the fourth request of every guest until it had exited, and a sound guest would never get it.
+
+To watch every woken guest for a second before its fourth request would pass the test, whose guest exits after half a second. It would miss a guest that
+exits after two, and would stall every wake that is followed by four requests. To watch after the first exit would spend fewer ids, but would not bound them.
+We have done neither. The bound of three does hold for a guest that exits before it answers.
 
 ## Test
 
