@@ -26,7 +26,7 @@ const (
 	// clientGoneWait is how long a response is still read after its client has gone, so that a repeat can find it.
 	clientGoneWait = time.Second
 	// unreadFor is how long a guest that has finished its answer may leave the rest of its request unread.
-	unreadFor = 5 * time.Second
+	unreadFor = 8 * time.Second
 	// exitWait is how long after a guest hangs up it gets no request, and how long it must live before its port is believed.
 	exitWait = time.Second
 	// sealAfter is how long a client must take over one part of an answer to count as slow.
@@ -34,6 +34,10 @@ const (
 	// endRecordedWait bounds how long the news of a crash is kept from the client, so that the registry hears of it first.
 	endRecordedWait = 2 * time.Second
 )
+
+// meteredBody is the size above which the node sees to it that the guest reads a request's body, and not only that it is written.
+// That takes a question to the sandbox. The size is a judgement.
+const meteredBody = 64 << 10
 
 var (
 	errClientGone = errors.New("the client has gone")
@@ -79,6 +83,9 @@ func (x *exchange) converse(conn net.Conn) error {
 	if resp.upgraded && x.Upstream != nil {
 		return x.answerUpgraded(conn, resp)
 	}
+	if len(x.Body) > meteredBody {
+		x.meter, _ = conn.(MeteredConn)
+	}
 	return x.answer(resp)
 }
 
@@ -97,20 +104,42 @@ func (x *exchange) send(conn net.Conn, turn time.Time) {
 // awaitSent follows the end of a guest's answer. It waits until the guest has taken the whole request, has hung up, or has stopped reading.
 // If it is the node that cuts the request short, it returns an error, so that the client does not get an answer that looks whole.
 func (x *exchange) awaitSent() error {
-	for !closed(x.sent) {
-		before := x.written.Load()
+	const firstPause, longestPause = time.Millisecond, 100 * time.Millisecond
+	var last int64
+	var stoppedFor time.Duration // It adds up the pauses, so that a time in which this node is frozen does not count.
+	for pause := firstPause; stoppedFor < unreadFor; pause = min(2*pause, longestPause) {
+		writing := x.sent
+		if closed(writing) {
+			writing = nil
+		}
+		read, more := x.reading()
+		switch {
+		case writing != nil:
+		case x.sentWhole.Load() && !more:
+			return nil
+		case !x.sentWhole.Load() || x.lifetime.Err() != nil:
+			return context.Cause(x.lifetime)
+		}
+		if progress := read + x.written.Load(); progress != last {
+			last, stoppedFor = progress, 0
+		}
 		select {
-		case <-x.sent:
-		case <-time.After(unreadFor):
-			if x.written.Load() == before {
-				return nil // The guest gets a reset when the exchange ends.
+		case <-writing:
+		case <-time.After(pause):
+			if !x.inc.owedTurn.Load() {
+				stoppedFor += pause
 			}
 		}
 	}
-	if x.sentWhole.Load() {
-		return nil
+	return nil // If the request has not been written to its end, the guest gets a reset when the exchange ends.
+}
+
+// reading is MeteredConn.Reading, for a request whose reading is followed.
+func (x *exchange) reading() (read int64, more bool) {
+	if x.meter == nil {
+		return 0, false
 	}
-	return context.Cause(x.lifetime)
+	return x.meter.Reading()
 }
 
 // receive reads the header of the guest's response, and adds the timers that it sets.
@@ -162,7 +191,8 @@ func (x *exchange) answer(resp *response) error {
 		stop := x.endWithClient(resp)
 		defer stop()
 	}
-	if resp.body == http.NoBody && !closed(x.sent) { // The header is all of the answer, so it waits as the end of a body would.
+	mayBeReading := !closed(x.sent) || x.meter != nil
+	if resp.body == http.NoBody && mayBeReading { // The header is all of the answer, so it waits as the end of a body would.
 		x.passGate()
 		out.awaitMore()
 		x.update(func() { x.atGate = true })

@@ -51,6 +51,8 @@ type exchange struct {
 	sentWhole atomic.Bool
 	// written counts the bytes of the request's body that have been written.
 	written atomic.Int64
+	// meter is set, before the answer's body is read, if the guest's reading of the request is followed.
+	meter MeteredConn
 	// upstreamOpen is set while the client of an upgraded connection may have more bytes for the guest.
 	upstreamOpen atomic.Bool
 	// received counts the bytes of the body that have come from the guest.

@@ -40,6 +40,8 @@ type incarnation struct {
 	// goroutine see to that: it sends a channel on markRequests, and waits until that is closed. See awaitMark.
 	lossCounts   atomic.Bool
 	markRequests chan chan struct{}
+	// owedTurn is lifecycle.Facts.OwedTurn, for other goroutines.
+	owedTurn atomic.Bool
 
 	// Node.mu guards these fields.
 	activity

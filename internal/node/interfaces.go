@@ -137,6 +137,12 @@ type CrashAwareConn interface {
 	Dropped() bool
 }
 
+// MeteredConn is a connection from Instance.Dial that can see the guest read.
+type MeteredConn interface {
+	// Reading returns how many bytes the guest has read, and whether more are waiting for it.
+	Reading() (read int64, more bool)
+}
+
 // Caller is an Instance that knows more of its guest's outbound calls than their number. network.Network describes the methods.
 // The channel of Instance.Outbound also tells of a change in HeldCalls.
 type Caller interface {

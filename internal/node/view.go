@@ -82,6 +82,7 @@ func (a *localActor) observeLocked() view {
 		v.activity = a.inc.activity
 		v.doubt = a.inc.doubt
 		v.Inc = a.inc.factsLocked(v.Facts)
+		a.inc.owedTurn.Store(v.OwedTurn())
 	}
 	return v
 }

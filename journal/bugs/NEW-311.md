@@ -30,4 +30,4 @@ The reviewer of the request path found that a guest which reads slowly is taken 
 Ordinary uploads of 8 MB arrived whole, and an early 413 with no body was not delayed.
 
 One lead is left. Python's `http.server` sent a 413 with a short body, and hung up with 8 MB unread. In 8 of 16 tries the client saw that answer
-broken off. The guest's own reset probably destroyed the body, as it can over TCP. The code before the fix has not been tried.
+broken off. The guest's own reset probably destroyed the body, as it can over TCP. That is [NEW-512](NEW-512.md).

@@ -1,4 +1,4 @@
-# NEW-402. A guest that answers first and reads slowly loses the rest of the body
+# NEW-402. A guest that answered first and read slowly lost the rest of the body
 
 ## How it showed
 
@@ -7,20 +7,23 @@ Each got a reset after 0.5 to 1.1 MB, and its client got a whole 200. At 3 MB a 
 
 ## Cause
 
-It is what remains of [NEW-311](NEW-311.md). `awaitSent` gives up on a guest if the node could write nothing for 5 s. But the buffers
-take more only in large steps, so a slow reader looks like one that has stopped.
+It is what remained of [NEW-311](NEW-311.md). `awaitSent` gave up on a guest if the node could write nothing for 5 s. But the buffers
+take more only in large steps, so a slow reader looked like one that had stopped. The wait also ended once the last byte had been written.
+The guest then counted as idle, and a sleep could take from it the 1.5 MB that were still in the buffers.
 
 ## Fix
 
-It is open, and no fix has been tried. The node needs a finer measure of what the guest has read, which only the sandbox's own socket has.
-A longer wait would only lower the rate at which this happens, and would delay the answer of every guest that never reads.
+The sentry says how many bytes the guest has read from a connection (patch 0210). For a body of over 64 KiB, the end of the answer waits until
+the guest has read it all, has hung up, or has read nothing for 8 s. Time in which the guest is kept out of RAM does not count.
+
+An actor whose memory needs an older sandbox build cannot be asked, until it is rebooted. Nor can a server in a network namespace of the guest's own.
+For those the node goes by what it could write, as before.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./test/requestpath -run TestAGuestThatAnswersFirstAndReadsSlowlyGetsTheWholeBody
-
-The test reads 33 KB a second, and shows the bug. At 100 KB a second, a body of 3 MB arrived whole.
+    go test ./test/requestpath -run 'TestAGuestThatAnswersFirstAndReadsSlowly|TestAGuestThatAnswersFirstIsNotIdle'
 
 ## Cost
 
-None so far.
+There is a new sandbox build. A request with a body of over 64 KiB makes one more call to its sentry, and up to ten a second while the guest reads on.
+If a guest answers, leaves such a body unread, and does not hang up, the end of its answer is 8 s late. That used to happen only above 1.5 MB.

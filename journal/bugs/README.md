@@ -298,8 +298,14 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-356](NEW-356.md): An old registry cannot be rebuilt once three of its store servers have been retired.
 - [NEW-400](NEW-400.md): A client could forge the runtime's headers with an underscore.
 - [NEW-401](NEW-401.md): A pause that a client had given up could end a later hold.
-- [NEW-402](NEW-402.md): A guest that answers first and reads slowly loses the rest of the body.
+- [NEW-402](NEW-402.md): A guest that answered first and read slowly lost the rest of the body.
 - [NEW-510](NEW-510.md): A resume that was refused with 412 woke its actor.
+- [NEW-513](NEW-513.md): A client could forge the runtime's headers with a dot.
+- [NEW-514](NEW-514.md): `torpor actor call` reported a request that had run as failed.
+- [NEW-515](NEW-515.md): A server could be removed on the proof for a retirement that had been cancelled.
+- [NEW-516](NEW-516.md): A store server that enrolled again could undo a change of its retirement.
+- [NEW-511](NEW-511.md): A guest was put to sleep while it slowly read a download.
+- [NEW-512](NEW-512.md): A guest's refusal was broken off if it left the request's body unread.
 - [NEW-403](NEW-403.md): After racing renames, a recursive watch can report changes outside its tree.
 - [NEW-450](NEW-450.md): Repair wrote a forged copy over a rotten true one.
 - [NEW-451](NEW-451.md): A store server's announcer inherited its operator's secrets.

@@ -107,6 +107,7 @@ func (inst *instance) Dial(ctx context.Context, port int) (net.Conn, error) {
 // guestConn is what network.Network.Dial returns.
 type guestConn interface {
 	net.Conn
+	node.MeteredConn
 	CloseWrite() error
 	Abort()
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/netip"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -164,6 +165,25 @@ func (s *Sandbox) Listening(port int) (listening bool, err error) {
 	defer s.limitSilence()()
 	_, err = s.sentry.call("Listening", port, &listening, nil, 0)
 	return listening, s.explainCallError(err)
+}
+
+// BytesRead is a network.ReadMeter. An older build cannot tell. The guest sees nothing of the question, and need not run.
+func (s *Sandbox) BytesRead(port uint16, peer netip.AddrPort) (read int64, ok bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.Err() != nil || !peer.Addr().Is4() {
+		return 0, false
+	}
+	defer s.limitSilence()()
+	connection := struct {
+		Port, PeerPort uint16
+		Peer           [4]byte
+	}{port, peer.Port(), peer.Addr().As4()}
+	_, err := s.sentry.call("BytesRead", connection, &read, nil, 0)
+	if s.explainCallError(err) != nil || read < 0 {
+		return 0, false
+	}
+	return read, true
 }
 
 // SetCPUs changes the guest's share of the processors. The number that it sees stays as it was at its boot.

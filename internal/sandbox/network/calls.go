@@ -9,7 +9,7 @@ import (
 )
 
 // This file tells which of a guest's outbound connections are in use, and can hold back its next call.
-// usage.go judges each connection.
+// usage.go and reading.go judge each connection.
 
 const (
 	// A write of requestBytes or more, after the server has spoken, begins a new call. HTTP/2's acknowledgements are smaller.
@@ -47,6 +47,8 @@ type call struct {
 	unreadAt time.Time
 	// guestEnded is set once the guest has closed its side, or reset the connection.
 	guestEnded bool
+	// readingUntil is when a guest that reads no more of a download is taken to have stopped. It is set only while followReading runs.
+	readingUntil time.Time
 }
 
 func newCalls() *calls {
@@ -94,8 +96,8 @@ func (nw *Network) LastAnswered() time.Time {
 	return nw.calls.lastAnswered
 }
 
-// LastUnread returns when the latest answer came that the guest may have yet to read, or zero. The node cannot see a guest read,
-// so that is any answer after which the guest has not closed its connection.
+// LastUnread returns when the latest answer came that the guest may have yet to read, or zero. The node follows only the reading
+// of a download, so that is any answer after which the guest has not closed its connection.
 func (nw *Network) LastUnread() time.Time {
 	c := nw.calls
 	c.mu.Lock()
@@ -165,7 +167,13 @@ func (c *call) inUseLocked(now time.Time) bool {
 	return c.ctx.Err() == nil && !c.held && now.Before(c.idleAtLocked())
 }
 
-func (c *call) idleAtLocked() time.Time { return c.usage.idleAt(c.all.released != nil) }
+func (c *call) idleAtLocked() time.Time {
+	at := c.usage.idleAt(c.all.released != nil)
+	if c.readingUntil.After(at) {
+		return c.readingUntil
+	}
+	return at
+}
 
 // awaitReleaseLocked returns once new calls may go on, or the connection has ended. It lets go of the lock meanwhile.
 func (c *call) awaitReleaseLocked() {

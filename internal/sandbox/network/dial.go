@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -90,7 +91,7 @@ func (nw *Network) connect(ctx context.Context, from, to uint16, timeout time.Du
 	}
 	switch problem.(type) {
 	case nil:
-		return newConn(&queue, ep, dialBuffer, nw.linger), nil
+		return nw.newConn(&queue, ep, dialBuffer, nw.linger), nil
 	case *tcpip.ErrPortInUse:
 		return nil, errNextPort
 	case *tcpip.ErrConnectionRefused:
@@ -107,10 +108,22 @@ type conn struct {
 	closed     atomic.Bool
 	call       *call                // call is nil unless the connection is an outbound one.
 	afterClose func(tcpip.Endpoint) // afterClose, if set, is called after the first Close.
+
+	// The guest knows the connection by guestPort and peer. written counts what it has been sent, or is being sent.
+	guestPort uint16
+	peer      netip.AddrPort
+	written   atomic.Int64
+	meter     *atomic.Pointer[ReadMeter]
 }
 
-func newConn(queue *waiter.Queue, ep tcpip.Endpoint, sendBuffer int64, after func(tcpip.Endpoint)) *conn {
-	return &conn{TCPConn: gonet.NewTCPConn(queue, ep), ep: ep, sendBuffer: sendBuffer, afterClose: after}
+func (nw *Network) newConn(queue *waiter.Queue, ep tcpip.Endpoint, sendBuffer int64, after func(tcpip.Endpoint)) *conn {
+	c := &conn{TCPConn: gonet.NewTCPConn(queue, ep), ep: ep, sendBuffer: sendBuffer, afterClose: after, meter: &nw.meter}
+	// These fail only if the connection has already ended, and then nothing is left to read.
+	ours, _ := ep.GetLocalAddress()
+	theirs, _ := ep.GetRemoteAddress()
+	addr, _ := netip.AddrFromSlice(ours.Addr.AsSlice())
+	c.guestPort, c.peer = theirs.Port, netip.AddrPortFrom(addr, ours.Port)
+	return c
 }
 
 // Read gives io.EOF only for the guest's own clean close. The stack also gives it after our
@@ -153,6 +166,7 @@ func (c *conn) Write(p []byte) (int, error) {
 	if c.call != nil {
 		c.call.got(p)
 	}
+	c.noteWrite(len(p))
 	room := c.sendBuffer
 	if len(p) > 0 && len(p) < smallWrite {
 		room = min(room, int64(len(p))*writesAhead)

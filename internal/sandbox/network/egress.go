@@ -230,7 +230,7 @@ func (nw *Network) accept(ctx context.Context, req *tcp.ForwarderRequest, sendBu
 	if err != nil {
 		return nil
 	}
-	return newConn(&queue, ep, sendBuffer, nil)
+	return nw.newConn(&queue, ep, sendBuffer, nil)
 }
 
 // receive copies to the guest. Input needs no gate.

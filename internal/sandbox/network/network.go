@@ -72,6 +72,7 @@ type Network struct {
 	link      *endpoint
 	dns       *gonet.UDPConn
 	policy    atomic.Pointer[Policy]
+	meter     atomic.Pointer[ReadMeter]
 	flowRate  *rate.Limiter // flowRate paces new connections and real lookups.
 	lastPort  atomic.Uint32 // lastPort picks the source port of the next Dial.
 	calls     *calls
