@@ -302,3 +302,22 @@ No record shows lost saved work, a hidden rollback, an id that ran twice, or a w
 | `judge-gentle`, D2 | Four calls failed in a way that is not allowed. The judge printed three. Two were streams that the client gave up after 11 s, while the registry's members restarted. One was the 404 of a repeated deletion, after `unconfirmed`. | The streams are most likely the load's: their guest had them within 3 s. The 404 is right. The fourth seems to be a third such stream. |
 | `judge-gentle`, S4 | A command through E2B's SDK ended with `resource_exhausted`, since its sandbox's save was overdue while store servers restarted. | Most likely the load's. Promise 13 asks for that refusal, and no move caused it. |
 | R2, in `judge-harsh`, `judge-gentle` and `judge-waiting-harsh` | S3 had no case through the SDK, K1 had 406 of 500, W9 had 2 of 3, and P3 had 6 streams of 20. Nothing else failed in `judge-waiting-harsh`. | Most likely the load's. Those rules were too little exercised. |
+
+# All of `check.sh`, with seed 110101 on d9b832ae
+
+2027-01-06. Somebody who wrote none of the code ran it once, unchanged and to its end, in a network namespace with no route out. No part was run again.
+It was not of the last commit. Other tests ran beside it. The load on 32 cores was 3 at the start, 273 at the median and 398 at most.
+
+It **failed, with 53 of its 56 parts passed,** in 1,518 s. Every probe, all nine judges and `make test-strict` passed, and so did 28 of the 31 scenarios.
+No record shows lost saved work, a hidden rollback, an id that ran twice, or a wrong byte. By the guests' clocks it broke promise 52.
+
+| part | what the record shows | whose fault |
+|---|---|---|
+| `verify-ladder` | A request with a wait of 10 s was begun by its guest 18.8 s after it was sent. By its `Server-Timing` it was held for 8.1 s. | The system's, on a swamped machine: [NEW-421](bugs/NEW-421.md), promise 52. |
+| `verify-crash-in-move` | Three such requests were begun after 14.6, 16.2 and 23.4 s. None was held for more than 9.3 s. | NEW-421. |
+| `verify-crash-in-move` | The node that was to die after a few fills had not finished them in 90 s, so that crash was not played. | The system's, by the scenario's own rule, at a load of about 350. It bears on promise 94. Whether the hints were passed over or the fills were slow is not in the record. |
+| `verify-rot` | Before any fault, a new actor's first request, with a wait of 173 ms, was begun after 1.74 s. It was held for 0.34 s. | NEW-421. |
+
+The judge of `crash-in-move` did not convict two other requests, whose clients gave up after 47 and 55 s. Their guests had begun them, and went on only after about 50 s.
+One was on node-2, where two more requests took over 40 s and ended within 6 s of it, while other actors there got about 60 answers.
+So the guests of that node did not all stand still, and a wait for a turn in RAM (promise 59) is not ruled out. Two tries to show that on a quieter machine showed no stall of over 3 s.
