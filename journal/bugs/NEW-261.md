@@ -1,6 +1,4 @@
-# NEW-261. A wake makes an edge-triggered epoll report its ready descriptors again
-
-This bug is open.
+# NEW-261. A wake made an edge-triggered epoll report its ready descriptors again
 
 ## How it showed
 
@@ -13,13 +11,24 @@ gVisor does not save an epoll's list of ready descriptors. A restore puts every 
 
 ## Fix
 
-None has been tried. A restore would have to keep the list, and add each descriptor that the restore itself makes ready, such as a connection that it ends.
-To miss one of those would hang a program, which is worse than an event too many.
+With patch 0205, a save notes the events that each watched descriptor has, and whether they have been reported. A restore leaves a descriptor off the list
+only if it is edge-triggered, its events had been reported, and it has no others once the network and the file systems are restored. That last check finds the connections that a restore ends.
+
+To miss an event would hang a program, so in any doubt a descriptor is still put on the list:
+
+- A save may be disturbed by a notification for a descriptor that it has noted as reported. The checkpoint then says so, and its restore lists every descriptor.
+  Tasks, timers and the network are paused in a save, and we know of nothing that does this. So that path has no test.
+- An epoll for which no process has a descriptor, such as one in flight on a socket, has all its descriptors listed.
+- A file of the host, such as pid 1's output, is a new one after a restore, and the host's epoll reports it afresh.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./test -run TestAWakeRepeatsNoEdgeOfEpoll
+    go test ./test -run 'TestAWakeRepeatsNoEdgeOfEpoll|TestAWakeKeepsTheEdgesOfEachKindOfFile'
+    go test ./test -run 'TestAConnectionThatAWakeEndsGivesAnEdge|TestAWakeLosesNoEdgeOfAnEpollInFlight'
+
+The second pair checks that no event is lost, and passes without the patch too.
 
 ## Cost
 
-None.
+Each save and each restore goes once through all descriptor tables, and asks each watched descriptor for its events. That was not timed.
+An actor keeps its old sandbox build, and so the bug, until a reboot.
