@@ -9,8 +9,6 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -33,11 +31,9 @@ type watch struct {
 	// wrap turns a change into the message that this kind of watch sends.
 	wrap    func(*protocol.Change) any
 	inotify *os.File
-	// folders has the watched folders, relative to Path, by their inotify descriptors.
-	folders map[int]string
-	// moving has the watched folders that have left their names, by the cookies of those events. Each stays watched until
-	// it is known whether it has left the tree. Otherwise the changes that follow a rename at once would be missed.
-	moving map[uint32]string
+	// folders has the watched folders by their inotify descriptors.
+	folders map[int]*folder
+	move    move
 
 	// A new folder may be filled before we watch it. What we then find in it is reported as created,
 	// and noted here, so that it is not reported twice.
@@ -109,126 +105,49 @@ func (a *Agent) newWatch(c *call, req protocol.Files, s *stream, wrap func(*prot
 		stream:  s,
 		wrap:    wrap,
 		inotify: os.NewFile(uintptr(fd), "inotify"),
-		folders: map[int]string{},
-		moving:  map[uint32]string{},
+		folders: map[int]*folder{},
 		found:   map[string]foundFile{},
 	}
 	go func() {
 		<-s.done
 		w.inotify.Close()
 	}()
-	return w, c.runMaybeSlow(func() error { return w.add(".", false) })
-}
-
-// add watches a folder, and those below it if the watch is recursive. If the folder is fresh, which means that it was
-// created during the watch, what it holds is reported as created.
-func (w *watch) add(folder string, fresh bool) error {
-	path := filepath.Join(w.Path, folder)
-	err := control(w.inotify, func(fd int) error {
-		wd, err := unix.InotifyAddWatch(fd, path, watchMask)
-		if err != nil {
-			return fmt.Errorf("watch %s: %w", path, err)
-		}
-		w.folders[wd] = folder
-		return nil
-	})
-	if err != nil || !w.Recursive {
-		return err
-	}
-	files, err := os.ReadDir(path)
-	for _, f := range files {
-		name := filepath.Join(folder, f.Name())
-		if fresh {
-			info, _ := f.Info()
-			w.found[name] = foundFile{info, w.reads}
-			w.report(name, protocol.Created)
-		}
-		if f.IsDir() {
-			if err := w.add(name, fresh); err != nil && !isNotFound(err) {
-				return err
-			}
-		}
-	}
-	return err
-}
-
-// drop stops watching a folder that has left the tree, and those below it.
-func (w *watch) drop(folder string) {
-	for wd, name := range w.folders {
-		if strings.HasPrefix(name+"/", folder+"/") {
-			delete(w.folders, wd)
-			_ = control(w.inotify, func(fd int) error {
-				// The kernel may have removed the watch already.
-				_, err := unix.InotifyRmWatch(fd, uint32(wd))
-				return err
-			})
-		}
-	}
-}
-
-// followMove keeps the names in w.folders right. A move gives IN_MOVED_FROM, then IN_MOVED_TO if the folder
-// stays in the tree, and last the folder's own IN_MOVE_SELF.
-func (w *watch) followMove(wd int, mask, cookie uint32, name string) {
-	folder, known := w.folders[wd]
-	name = filepath.Join(folder, name)
-	from, isMoving := w.moving[cookie]
-	switch {
-	case !known:
-	case mask&unix.IN_MOVED_FROM != 0 && mask&unix.IN_ISDIR != 0:
-		if slices.Contains(slices.Collect(maps.Values(w.folders)), name) {
-			w.moving[cookie] = name
-		}
-	case mask&unix.IN_MOVED_TO != 0 && isMoving:
-		delete(w.moving, cookie)
-		w.endMoveFrom(name)
-		for wd, old := range w.folders {
-			if strings.HasPrefix(old+"/", from+"/") {
-				w.folders[wd] = name + old[len(from):]
-			}
-		}
-	case mask&(unix.IN_MOVE_SELF|unix.IN_CREATE|unix.IN_MOVED_TO) != 0:
-		w.endMoveFrom(name)
-	}
-}
-
-// endMoveFrom drops a folder that has left this name, if there is one, and that has got no other in the tree.
-func (w *watch) endMoveFrom(name string) {
-	for cookie, from := range w.moving {
-		if from == name {
-			delete(w.moving, cookie)
-			w.drop(name)
-		}
-	}
+	return w, c.runMaybeSlow(func() error { return w.add(place{}, ".", false, false) })
 }
 
 func (w *watch) run() {
-	const longest = 2 * (unix.SizeofInotifyEvent + unix.NAME_MAX + 1)
 	buf := make([]byte, 8<<10)
 	var err error
 	for err == nil {
-		var n int
-		n, err = w.inotify.Read(buf)
-		w.reads++
-		for events := buf[:n]; len(events) > 0 && err == nil; {
-			// Each event is a descriptor, a mask, a cookie and a length, of 4 bytes each, and then a padded name.
-			word := func(i int) uint32 { return binary.NativeEndian.Uint32(events[4*i:]) }
-			end := unix.SizeofInotifyEvent + word(3)
-			wd := int(int32(word(0)))
-			name := unix.ByteSliceToString(events[unix.SizeofInotifyEvent:end])
-			w.followMove(wd, word(1), word(2), name)
-			err = w.handle(wd, word(1), name)
-			events = events[end:]
-		}
-		if n < len(buf)-longest {
-			// The read emptied the queue, so no event can still come for a name that was found earlier.
-			maps.DeleteFunc(w.found, func(_ string, f foundFile) bool { return f.read < w.reads })
-		}
+		err = w.readEvents(buf)
 	}
 	w.stream.finish(err)
 }
 
+// readEvents waits for events, and handles as many as fit in buf.
+func (w *watch) readEvents(buf []byte) error {
+	const longest = 2 * (unix.SizeofInotifyEvent + unix.NAME_MAX + 1)
+	n, err := w.inotify.Read(buf)
+	w.reads++
+	for events := buf[:n]; len(events) > 0 && err == nil; {
+		// Each event is a descriptor, a mask, a cookie and a length, of 4 bytes each, and then a padded name.
+		word := func(i int) uint32 { return binary.NativeEndian.Uint32(events[4*i:]) }
+		end := unix.SizeofInotifyEvent + word(3)
+		wd := int(int32(word(0)))
+		name := unix.ByteSliceToString(events[unix.SizeofInotifyEvent:end])
+		w.followMove(wd, word(1), word(2), name)
+		err = w.handle(wd, word(1), name)
+		events = events[end:]
+	}
+	if n < len(buf)-longest {
+		// The read emptied the queue, so no event can still come for a name that was found earlier.
+		maps.DeleteFunc(w.found, func(_ string, f foundFile) bool { return f.read < w.reads })
+	}
+	return err
+}
+
 func (w *watch) handle(wd int, mask uint32, name string) error {
-	folder, known := w.folders[wd]
+	f, known := w.folders[wd]
 	has := func(bits uint32) bool { return mask&bits != 0 }
 	switch {
 	case has(unix.IN_Q_OVERFLOW):
@@ -236,11 +155,12 @@ func (w *watch) handle(wd int, mask uint32, name string) error {
 	case has(unix.IN_IGNORED):
 		delete(w.folders, wd)
 		return nil
-	case !known || name == "" && folder != ".":
+	case !known || name == "" && f.place.parent != nil:
 		// A folder's event about itself is dropped, since its parent has the same event.
 		return nil
 	}
-	name = filepath.Join(folder, name)
+	at := place{f, name}
+	name = at.path()
 	switch {
 	case has(unix.IN_CREATE | unix.IN_MOVED_TO):
 		found, reported := w.found[name]
@@ -249,7 +169,7 @@ func (w *watch) handle(wd int, mask uint32, name string) error {
 		if reported && (has(unix.IN_CREATE) || w.isStill(name, found.info)) {
 			return nil
 		}
-		return w.handleNewName(name, has(unix.IN_ISDIR), has(unix.IN_CREATE))
+		return w.handleNewName(at, has(unix.IN_ISDIR), has(unix.IN_CREATE))
 	case has(unix.IN_MODIFY):
 		w.report(name, protocol.Written)
 	case has(unix.IN_ATTRIB):
@@ -272,14 +192,15 @@ func (w *watch) isStill(name string, info fs.FileInfo) bool {
 
 // handleNewName reports a name that was created or moved here. It reports a fresh folder before what that holds, and a
 // moved folder only once changes in it will be seen.
-func (w *watch) handleNewName(name string, folder, fresh bool) (err error) {
+func (w *watch) handleNewName(at place, isFolder, fresh bool) (err error) {
+	name := at.path()
 	if fresh {
 		w.report(name, protocol.Created)
 	} else {
 		defer w.report(name, protocol.Created)
 	}
-	if folder && w.Recursive {
-		if err = w.add(name, fresh); isNotFound(err) {
+	if isFolder && w.Recursive {
+		if err = w.add(at, name, fresh, false); isNotFound(err) {
 			return nil
 		}
 	}

@@ -1,27 +1,32 @@
-# NEW-403. After racing renames, a recursive watch can report changes outside its tree
+# NEW-403. After racing renames, a recursive watch could report changes outside its tree
 
 ## How it showed
 
 The reviewer of the request path found it, with no fault, in one of 24 bursts of random renames. The watch then reported a file that was made
-outside its tree, under a name inside it that did not exist. That breaks promise 155.
+outside its tree, under a name inside it that did not exist. That broke promise 155.
 
 ## Cause
 
-The guest agent names a folder by where it is now, though older events may still wait to be read. Since [NEW-340](NEW-340.md), such an event
-can rename that folder's watch in place of the one that it was about. If the folder then leaves the tree, no watch has the name that it left,
-so none is dropped. The guest agent from before NEW-340 has not been tried.
+The guest agent named a folder by where it was now, though older events might still wait to be read. Since [NEW-340](NEW-340.md), such an event
+could rename that folder's watch in place of the one that it was about. If the folder then left the tree, no watch had the name that it left,
+so none was dropped. The guest agent from before NEW-340 has not been tried.
 
 ## Fix
 
-It is open, and no fix has been tried. Once its events have caught up after a rename, the watch should check that each name leads to its folder.
-The fix of NEW-340 stays, since a single plain rename showed that bug, and this one takes several that race.
+A watched folder now has a parent and a name, which change only at its own `IN_MOVE_SELF`. That event says which folder has moved, and comes
+in order with the folder's other events. The disk is read only to find folders that are not watched yet, and each of those is checked to be
+still under its name, in the right parent, once its watch has begun. A move into a folder that was not watched yet has no `IN_MOVED_TO`, so
+the first scan of such a folder notes the watched ones that it finds there.
+
+We did not check all names once the events have caught up, since changes outside the tree would have been reported until then.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./test/agent -run TestAWatchLetsGoOfAFolderThatLeftAmidRenames
+    go test ./test/agent -run TestAWatchLetsGoOfAFolderThatLeftAmidRenames
+    go test ./internal/agent -run TestAWatchThatIsBehindKeepsTrackOfItsFolders
 
-The test stages that cause, and showed the bug in both of two runs.
+The first stages the cause. The second makes 60 random histories of renames, which the watch reads late. It has also passed with 6,000.
 
 ## Cost
 
-None so far.
+Each folder takes three calls of `inotify_add_watch` when its watch begins, where it took one. Existing actors keep their guest agent, and so the bug.

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
-	"github.com/torpor-dev/torpor/test/knownbug"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -49,9 +48,7 @@ os.mkdir("w/end")'`)
 
 // The rename of big keeps the guest agent busy. So when it hears of the new folder a, it finds x under that name. Then x leaves the tree.
 func TestAWatchLetsGoOfAFolderThatLeftAmidRenames(t *testing.T) {
-	if knownbug.Open(t, "NEW-403") {
-		return
-	}
+	t.Parallel()
 	b := newBox(t)
 	b.sh(`mkdir -p w/big/{1..1000} w/x/{1..1000}`)
 	watch, err := b.Watch(b.ctx, "w", true)
