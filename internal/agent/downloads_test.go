@@ -91,6 +91,15 @@ func (r signalingReader) Read([]byte) (int, error) {
 	return 0, io.EOF
 }
 
+// copyIntoPlace takes the last step of an upload of two halves to a new path, and calls between once the file has the first.
+func copyIntoPlace(t *testing.T, a *Agent, path, half string, between func()) {
+	file, info, err := openFile(path, os.O_WRONLY|os.O_CREATE)
+	check(t, err)
+	defer file.Close()
+	content := io.MultiReader(strings.NewReader(half), signalingReader{between}, strings.NewReader(half))
+	check(t, a.transfers.overwrite(info, func() error { return copyAt(file, 0, content) }))
+}
+
 // awaitTransfers returns once so many transfers are using a file, or waiting for it.
 func awaitTransfers(a *Agent, want int) {
 	users := func() (n int) {
@@ -110,7 +119,8 @@ func TestADownloadThatBeginsDuringAnUploadGetsAllOfIt(t *testing.T) {
 	half := strings.Repeat("a", 2*protocol.KeptAbove+64<<10)
 	a := New("", "")
 	a.uploads.folder = t.TempDir()
-	target := "/files?username=root&path=" + filepath.Join(t.TempDir(), "file")
+	path := filepath.Join(t.TempDir(), "file")
+	target := "/files?username=root&path=" + path
 	answer := httptest.NewRecorder()
 	var downloading sync.WaitGroup
 	beginDownload := func() {
@@ -119,8 +129,7 @@ func TestADownloadThatBeginsDuringAnUploadGetsAllOfIt(t *testing.T) {
 		downloading.Go(func() { a.ServeHTTP(answer, req) })
 		awaitTransfers(a, 2)
 	}
-	body := io.MultiReader(strings.NewReader(half), signalingReader{beginDownload}, strings.NewReader(half))
-	a.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, target, body))
+	copyIntoPlace(t, a, path, half, beginDownload)
 	downloading.Wait()
 	a.downloads.forget("name")
 	if answer.Body.Len() != 2*len(half) {
@@ -143,7 +152,7 @@ func TestAnUploadThatWaitsForAnotherKeepsNoneOfItsBytes(t *testing.T) {
 		second.Go(func() { upload(strings.NewReader(want)) })
 		awaitTransfers(a, 2)
 	}
-	upload(io.MultiReader(strings.NewReader(half), signalingReader{beginSecond}, strings.NewReader(half)))
+	copyIntoPlace(t, a, path, half, beginSecond)
 	second.Wait()
 	if got, err := os.ReadFile(path); string(got) != want {
 		t.Errorf("the file has %d bytes, and the last upload had %d (%v)", len(got), len(want), err)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"math"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -62,7 +63,8 @@ type uploads struct {
 	finished []string
 }
 
-// begin makes the empty file of an upload, or of a single request if name is empty. It deletes those that were abandoned.
+// begin makes the file of an upload, or of a single request if name is empty. It deletes those that were abandoned.
+// It keeps what an upload has already, since its first part may come again after later ones.
 func (t *uploads) begin(name string) (*os.File, error) {
 	if err := os.MkdirAll(t.folder, 0o700); err != nil {
 		return nil, err
@@ -76,7 +78,7 @@ func (t *uploads) begin(name string) (*os.File, error) {
 	if name == "" {
 		return os.CreateTemp(t.folder, "whole-")
 	}
-	return os.OpenFile(filepath.Join(t.folder, name), os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
+	return os.OpenFile(filepath.Join(t.folder, name), os.O_RDWR|os.O_CREATE, 0o600)
 }
 
 // discard deletes an upload's file, if it has one.
@@ -109,20 +111,13 @@ func (u *upload) saveWhole(path string, body io.Reader) error {
 			})
 		})
 	}
-	body = io.MultiReader(head, body)
-	if _, err := os.Lstat(path); isNotFound(err) {
-		// There is nothing to lose, so the file is not written twice.
-		return u.replace(path, func(target *os.File, info fs.FileInfo) error {
-			return u.transfers.overwrite(info, func() error { return copyAt(target, 0, body) })
-		})
-	}
 	gathered, err := u.uploads.begin("")
 	if err != nil {
 		return err
 	}
 	defer gathered.Close()
 	defer u.uploads.discard(filepath.Base(gathered.Name()))
-	if err := copyAt(gathered, 0, body); err != nil {
+	if err := copyAt(gathered, 0, io.MultiReader(head, body)); err != nil {
 		return err
 	}
 	return u.putInPlace(path, gathered)
@@ -148,10 +143,15 @@ func (u *upload) savePart(path string, body io.Reader) (err error) {
 	if size, _ := gathered.Seek(0, io.SeekEnd); u.part.offset > size {
 		return protocol.Errorf(protocol.FailedPrecondition, "%d bytes of %s have come, so a part cannot begin at %d", size, path, u.part.offset)
 	}
-	if err = copyAt(gathered, u.part.offset, body); err != nil || !u.part.last {
+	counted := &io.LimitedReader{R: body, N: math.MaxInt64}
+	if err = copyAt(gathered, u.part.offset, counted); err != nil || !u.part.last {
 		return err
 	}
 	defer u.uploads.discard(name)
+	// The file ends where its last part does, though an earlier try may have gone further.
+	if err = gathered.Truncate(u.part.offset + (math.MaxInt64 - counted.N)); err != nil {
+		return err
+	}
 	if err = u.putInPlace(path, gathered); err == nil {
 		u.uploads.noteFinished(name)
 	}

@@ -54,3 +54,58 @@ func TestAFileIsReplacedOnlyByAWholeOne(t *testing.T) {
 		}
 	}
 }
+
+// uploadTo sends one request of an upload, and reports whether it succeeded.
+func uploadTo(a *Agent, path, query string, body io.Reader) bool {
+	answer := httptest.NewRecorder()
+	a.ServeHTTP(answer, httptest.NewRequest(http.MethodPost, "/files?path="+path+query, body))
+	return answer.Code == http.StatusOK
+}
+
+func TestAnUploadToANewPathIsWholeOrAbsent(t *testing.T) {
+	const half = 100 << 10
+	theirs := strings.Repeat("t", 3*half)
+	for name, c := range map[string]struct {
+		rest io.Reader
+		want string
+	}{
+		"whole":  {strings.NewReader(strings.Repeat("n", half)), strings.Repeat("n", 2*half)},
+		"broken": {iotest.ErrReader(io.ErrUnexpectedEOF), theirs},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a := New("", "")
+			a.uploads.folder = t.TempDir()
+			path := filepath.Join(t.TempDir(), "file")
+			meanwhile := signalingReader{func() {
+				if info, err := os.Stat(path); err == nil {
+					t.Errorf("%d bytes of the file can be seen before the rest has come", info.Size())
+				}
+				check(t, os.WriteFile(path, []byte(theirs), 0o600))
+			}}
+			uploadTo(a, path, "", io.MultiReader(strings.NewReader(strings.Repeat("n", half)), meanwhile, c.rest))
+			if got, err := os.ReadFile(path); string(got) != c.want {
+				t.Errorf("the file has %d bytes, %d of them the upload's, want %d: %v", len(got), strings.Count(string(got), "n"), len(c.want), err)
+			}
+		})
+	}
+}
+
+func TestAnyPartOfAnUploadCanComeAgain(t *testing.T) {
+	type part struct{ query, body string }
+	for want, parts := range map[string][]part{
+		"first, again": {{"0", "fir"}, {"3", "st,"}, {"0", "fir"}, {"6&last=true", " again"}},
+		"shorter":      {{"0", "shor"}, {"4", "t and then long"}, {"4&last=true", "ter"}},
+	} {
+		a := New("", "")
+		a.uploads.folder = t.TempDir()
+		path := filepath.Join(t.TempDir(), "file")
+		for _, p := range parts {
+			if !uploadTo(a, path, "&upload=a&offset="+p.query, strings.NewReader(p.body)) {
+				t.Errorf("the part %q was refused", p.body)
+			}
+		}
+		if got, _ := os.ReadFile(path); string(got) != want {
+			t.Errorf("the file has %q, want %q", got, want)
+		}
+	}
+}
