@@ -27,7 +27,13 @@ import (
 var leakCycles = flag.Int("leak-cycles", 120, "how many times TestCyclesLeakNothing wakes an actor")
 
 // clusterInCgroup starts one node in a cgroup that has no limits, and only counts.
-func clusterInCgroup(t *testing.T, o localcluster.Options) (*testCluster, cgroup.Group) {
+func clusterInCgroup(t *testing.T, o localcluster.Options) (_ *testCluster, group cgroup.Group) {
+	o.Program, group = launcherInCgroup(t)
+	return ownCluster(t, o), group
+}
+
+// launcherInCgroup makes that cgroup, and a program that runs Torpor in it.
+func launcherInCgroup(t *testing.T) (string, cgroup.Group) {
 	own, err := cgroup.Own()
 	rig.Check(t, err)
 	rig.Check(t, own.Delegate())
@@ -42,9 +48,9 @@ func clusterInCgroup(t *testing.T, o localcluster.Options) (*testCluster, cgroup
 		rig.Check(t, group.SetWeight(100))
 	}
 
-	o.Program = filepath.Join(dir, "launcher")
-	rig.Check(t, rig.WriteCgroupLauncher(o.Program, group.JoinFiles()))
-	return ownCluster(t, o), group
+	launcher := filepath.Join(dir, "launcher")
+	rig.Check(t, rig.WriteCgroupLauncher(launcher, group.JoinFiles()))
+	return launcher, group
 }
 
 // walk visits what is under dir, and passes over what vanishes meanwhile.

@@ -15,19 +15,30 @@ It breaks promises 52 and 53. No answer was wrong.
 
 ## Cause
 
-It is not proved. Most likely the guests got next to no processor time: all of a node's guests weigh as much as one thread, and each
-cluster's servers as much as 100. Nobody has measured that. Only those two scenarios have hung, while others passed at the same load.
-So a stall in moving guests between rungs has not been ruled out.
+Guests have no least share of the processors. In the root cgroup, all of a node's guests weigh as much as one thread, and each cluster's
+servers as much as 100. We confined one node to one processor, beside a busy loop that weighs as much as another cluster's servers, and sent
+an awake guest a request that starts Python. With no busy loop it took 0.1 to 0.2 s. Each row is one run.
+
+| the guests' weight | the busy loop ran for | the sandbox ran for | its threads waited for the processor, in all | the request |
+|---|---|---|---|---|
+| 1 thread, as the node sets it | 10.03 s | 0.10 s | 32.8 s | had no answer |
+| 32 threads, set by hand | 0.64 s | 0.20 s | 1.8 s | was answered |
+
+So the weights alone can make a delivered request hang, with no fault and no move. The guests' waits were not recorded in the run that first
+showed the bug, so a second cause there, such as a stall in moving guests between rungs, has not been ruled out.
 
 ## Fix
 
-It is open, and no fix has been tried. First record each guest's wait for a processor in such a run.
+It is open. A larger weight ends this case, as the table shows, but we did not keep it. A weight counts against all that is beside it, so busy
+guests would then leave a thirty-third of a processor to an operator's shell, or to a client on the same machine. It would also bound nothing,
+since a few more neighbours bring the hang back. What is needed is a share that the servers give to their own guests, which cgroups' weights
+cannot say without raising the guests above other programs too. On a machine of its own, a node has only its own servers as such a neighbour.
 
 ## Test
 
-It has no marked test yet, since we had no time to make one that shows it without swamping the machine. This showed it under that load:
+    KNOWN_BUGS=fail go test ./test -run TestAGuestAnswersOnASwampedProcessor
 
-    torpor verify crash-in-move --seed 100606
+It is that experiment, with five starts of Python. It does not cover the two late refusals.
 
 ## Cost
 

@@ -84,7 +84,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-222](NEW-222.md): A save made an execve or a very long read send its FUSE requests again.
 - [NEW-223](NEW-223.md): A save made an execve on a FUSE server fail with EINTR.
 - [NEW-260](NEW-260.md): Dozens of threads that leak at once can outrun a sentry that gets no processor.
-- [NEW-261](NEW-261.md): A wake makes an edge-triggered epoll report its ready descriptors again.
+- [NEW-261](NEW-261.md): A wake made an edge-triggered epoll report its ready descriptors again.
 - [NEW-262](NEW-262.md): A sandbox outlived its node if its guest opened a file just then.
 - [NEW-265](NEW-265.md): A save cut a long read on a FUSE server short, or left a gap in it.
 - [NEW-20](NEW-20.md): A guest whose server died between two requests was saved just before it exited.
@@ -278,7 +278,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-340](NEW-340.md): A recursive watch missed the changes in a folder that had just been renamed.
 - [NEW-341](NEW-341.md): Timers of one actor that are due together fire one at a time, and late.
 - [NEW-342](NEW-342.md): A guest's timer runs an E2B sandbox that is paused.
-- [NEW-343](NEW-343.md): A terminal that is killed leaves its foreground program running.
+- [NEW-343](NEW-343.md): A terminal that was killed left its foreground program running.
 - [NEW-344](NEW-344.md): When a router died, the client of an upgraded connection saw a clean end.
 - [NEW-345](NEW-345.md): Two pauses or moves failed E2B's `files.list` of a small folder.
 - [NEW-350](NEW-350.md): A rebuild on a machine that was put back from a snapshot uses its old catalog, if the store has grown since.
@@ -307,6 +307,10 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-511](NEW-511.md): A guest was put to sleep while it slowly read a download.
 - [NEW-512](NEW-512.md): A guest's refusal was broken off if it left the request's body unread.
 - [NEW-403](NEW-403.md): After racing renames, a recursive watch can report changes outside its tree.
+- [NEW-401](NEW-401.md): A pause that a client has given up can still end a later hold.
+- [NEW-402](NEW-402.md): A guest that answers first and reads slowly loses the rest of the body.
+- [NEW-403](NEW-403.md): After racing renames, a recursive watch could report changes outside its tree.
+- [NEW-520](NEW-520.md): An upload could succeed and leave other bytes at the end of its file.
 - [NEW-450](NEW-450.md): Repair wrote a forged copy over a rotten true one.
 - [NEW-451](NEW-451.md): A store server's announcer inherited its operator's secrets.
 - [NEW-470](NEW-470.md): Ctrl-C did nothing once Enter had been pressed, and later hit the next program.

@@ -1,0 +1,95 @@
+package test
+
+import (
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
+	"github.com/torpor-dev/torpor/test/knownbug"
+	"github.com/torpor-dev/torpor/test/rig"
+)
+
+// A node has one processor, on which a neighbour that weighs as much as another cluster's servers spins.
+// A request that needs a fraction of a second of that processor must not hang.
+//
+// The wait is measured in the neighbour's processor time, so time that the machine gives to other tests does not count.
+func TestAGuestAnswersOnASwampedProcessor(t *testing.T) {
+	if knownbug.Open(t, "NEW-421") {
+		return
+	}
+	const command, patience = "for i in 1 2 3 4 5; do python3 -c 'import json'; done", 10 * time.Second
+	var allowed, first unix.CPUSet
+	rig.Check(t, unix.SchedGetaffinity(0, &allowed))
+	cpu := 0
+	for !allowed.IsSet(cpu) {
+		cpu++
+	}
+	first.Set(cpu)
+	launcher, machine := launcherInCgroup(t)
+	confined := launcher + "-confined"
+	syscall.ForkLock.RLock() // A child that inherited the open file would keep it from being run.
+	err := os.WriteFile(confined, fmt.Appendf(nil, "#!/bin/sh\nexec taskset -c %d '%s' \"$@\"\n", cpu, launcher), 0o700)
+	syscall.ForkLock.RUnlock()
+	rig.Check(t, err)
+	r := ownCluster(t, localcluster.Options{Program: confined, Nodes: 1, Workers: 1, Args: withMemory("1GiB")})
+	a := r.actor(t, probe)
+	a.call("/?header=Torpor-Keep-Awake:1h").ok()
+	a.shell(command)
+	started := time.Now()
+	a.shell(command)
+	t.Logf("with no neighbour, the request took %v", time.Since(started))
+
+	neighbour := startNeighbour(t, machine)
+	rig.Check(t, unix.SchedSetaffinity(neighbour.PID, &first))
+	before := processorTime(t, neighbour)
+	ranBefore, waitedBefore := guestsTimes(machine)
+	answered := make(chan error, 1)
+	go func() {
+		_, err := a.try(t.Context(), http.MethodPost, "/http/sh", []byte(command))
+		answered <- err
+	}()
+	for len(answered) == 0 && processorTime(t, neighbour)-before < patience {
+		time.Sleep(50 * time.Millisecond)
+	}
+	ran, waited := guestsTimes(machine)
+	t.Logf("the neighbour ran for %v; the sandbox's threads ran for %v, and waited %v for the processor",
+		processorTime(t, neighbour)-before, ran-ranBefore, waited-waitedBefore)
+	if len(answered) == 0 {
+		t.Fatal("the request was neither answered nor refused")
+	}
+	rig.Check(t, <-answered)
+}
+
+// guestsTimes sums the times for which the living threads of a machine's sandboxes have run, and have waited for a processor.
+func guestsTimes(machine cgroup.Group) (ran, waited time.Duration) {
+	_ = filepath.WalkDir(machine.CPU, func(path string, _ fs.DirEntry, _ error) error {
+		name := strings.TrimPrefix(path, machine.CPU+"/")
+		if filepath.Base(name) != "cgroup.procs" || strings.Count(name, "/") != 2 {
+			return nil // Only a sandbox's cgroup is two levels down.
+		}
+		pids, _ := os.ReadFile(path)
+		for field := range strings.FieldsSeq(string(pids)) {
+			pid, _ := strconv.Atoi(field)
+			threads, _ := procfs.AllThreads(pid)
+			for _, thread := range threads {
+				times, _ := thread.Schedstat()
+				ran += time.Duration(times.RunningNanoseconds)
+				waited += time.Duration(times.WaitingNanoseconds)
+			}
+		}
+		return nil
+	})
+	return ran, waited
+}
