@@ -37,7 +37,7 @@ type watch struct {
 
 	// A new folder may be filled before we watch it. What we then find in it is reported as created,
 	// and noted here, so that it is not reported twice.
-	found map[string]foundFile
+	found map[place]foundFile
 	reads int
 }
 
@@ -106,7 +106,7 @@ func (a *Agent) newWatch(c *call, req protocol.Files, s *stream, wrap func(*prot
 		wrap:    wrap,
 		inotify: os.NewFile(uintptr(fd), "inotify"),
 		folders: map[int]*folder{},
-		found:   map[string]foundFile{},
+		found:   map[place]foundFile{},
 	}
 	go func() {
 		<-s.done
@@ -135,13 +135,14 @@ func (w *watch) readEvents(buf []byte) error {
 		end := unix.SizeofInotifyEvent + word(3)
 		wd := int(int32(word(0)))
 		name := unix.ByteSliceToString(events[unix.SizeofInotifyEvent:end])
-		w.followMove(wd, word(1), word(2), name)
-		err = w.handle(wd, word(1), name)
+		if err = w.followMove(wd, word(1), word(2), name); err == nil {
+			err = w.handle(wd, word(1), name)
+		}
 		events = events[end:]
 	}
 	if n < len(buf)-longest {
 		// The read emptied the queue, so no event can still come for a name that was found earlier.
-		maps.DeleteFunc(w.found, func(_ string, f foundFile) bool { return f.read < w.reads })
+		maps.DeleteFunc(w.found, func(_ place, f foundFile) bool { return f.read < w.reads })
 	}
 	return err
 }
@@ -163,11 +164,12 @@ func (w *watch) handle(wd int, mask uint32, name string) error {
 	name = at.path()
 	switch {
 	case has(unix.IN_CREATE | unix.IN_MOVED_TO):
-		found, reported := w.found[name]
-		delete(w.found, name)
+		found, reported := w.found[at]
+		delete(w.found, at)
 		// A rename can put another file under a name, with no event for the one that it replaces.
 		if reported && (has(unix.IN_CREATE) || w.isStill(name, found.info)) {
-			return nil
+			// A folder that the scan found may have been dropped since, at an earlier event.
+			return w.addNew(at, has(unix.IN_ISDIR), false)
 		}
 		return w.handleNewName(at, has(unix.IN_ISDIR), has(unix.IN_CREATE))
 	case has(unix.IN_MODIFY):
@@ -175,10 +177,10 @@ func (w *watch) handle(wd int, mask uint32, name string) error {
 	case has(unix.IN_ATTRIB):
 		w.report(name, protocol.Chmodded)
 	case has(unix.IN_DELETE | unix.IN_DELETE_SELF):
-		delete(w.found, name)
+		delete(w.found, at)
 		w.report(name, protocol.Removed)
 	case has(unix.IN_MOVED_FROM | unix.IN_MOVE_SELF):
-		delete(w.found, name)
+		delete(w.found, at)
 		w.report(name, protocol.Renamed)
 	}
 	return nil
@@ -192,19 +194,25 @@ func (w *watch) isStill(name string, info fs.FileInfo) bool {
 
 // handleNewName reports a name that was created or moved here. It reports a fresh folder before what that holds, and a
 // moved folder only once changes in it will be seen.
-func (w *watch) handleNewName(at place, isFolder, fresh bool) (err error) {
+func (w *watch) handleNewName(at place, isFolder, fresh bool) error {
 	name := at.path()
 	if fresh {
 		w.report(name, protocol.Created)
 	} else {
 		defer w.report(name, protocol.Created)
 	}
-	if isFolder && w.Recursive {
-		if err = w.add(at, name, fresh, false); isNotFound(err) {
-			return nil
-		}
+	return w.addNew(at, isFolder, fresh)
+}
+
+// addNew watches what has come to a place, if it should be watched and is still there.
+func (w *watch) addNew(at place, isFolder, fresh bool) error {
+	if !isFolder || !w.Recursive {
+		return nil
 	}
-	return err
+	if err := w.add(at, at.path(), fresh, false); !isNotFound(err) {
+		return err
+	}
+	return nil
 }
 
 func (w *watch) report(name, kind string) {

@@ -44,7 +44,7 @@ func (p place) path() string {
 	return filepath.Join(p.parent.place.path(), p.name)
 }
 
-// isWithin reports whether f is top, or is below it.
+// isWithin reports whether f is top, or is below it. Nothing is within nil.
 func (f *folder) isWithin(top *folder) bool {
 	for f != nil && f != top {
 		f = f.place.parent
@@ -81,7 +81,7 @@ func (w *watch) add(at place, name string, fresh, firstScan bool) error {
 		inner := filepath.Join(name, file.Name())
 		if fresh {
 			info, _ := file.Info()
-			w.found[inner] = foundFile{info, w.reads}
+			w.found[place{f, file.Name()}] = foundFile{info, w.reads}
 			w.report(inner, protocol.Created)
 		}
 		if file.IsDir() {
@@ -130,7 +130,7 @@ func (w *watch) unwatch(wd int) {
 
 // followMove keeps the places of folders right. A move gives IN_MOVED_FROM, then IN_MOVED_TO if the folder's new parent
 // is watched, and last the folder's own IN_MOVE_SELF. gVisor lets no other rename come between them.
-func (w *watch) followMove(wd int, mask, cookie uint32, name string) {
+func (w *watch) followMove(wd int, mask, cookie uint32, name string) error {
 	const movedFrom, movedTo = unix.IN_MOVED_FROM | unix.IN_ISDIR, unix.IN_MOVED_TO | unix.IN_ISDIR
 	f := w.folders[wd]
 	switch {
@@ -142,14 +142,16 @@ func (w *watch) followMove(wd int, mask, cookie uint32, name string) {
 		}
 		w.move.to = place{f, name}
 	case mask&unix.IN_MOVE_SELF != 0:
-		if f != nil && f.place.parent != nil {
-			w.applyMove(f, w.move)
-		}
+		m := w.move
 		w.move = move{}
+		if f != nil && f.place.parent != nil {
+			return w.applyMove(f, m)
+		}
 	}
+	return nil
 }
 
-func (w *watch) applyMove(f *folder, m move) {
+func (w *watch) applyMove(f *folder, m move) error {
 	if m.from == f.seenAt {
 		f.seenAt = place{}
 	}
@@ -158,11 +160,10 @@ func (w *watch) applyMove(f *folder, m move) {
 		// The move is one of those that brought the folder to where it was seen.
 	case w.canHold(m.to, f):
 		f.place = m.to
-	case w.canHold(f.seenAt, f):
-		f.place = f.seenAt
 	default:
-		w.drop(f)
+		return w.drop(f)
 	}
+	return nil
 }
 
 // canHold reports whether a place is in the tree, and is not inside f.
@@ -170,11 +171,14 @@ func (w *watch) canHold(p place, f *folder) bool {
 	return p.parent != nil && w.folders[p.parent.wd] == p.parent && !p.parent.isWithin(f)
 }
 
-// drop stops watching a folder that has left the tree, and those below it that have not been seen back in the tree.
-func (w *watch) drop(gone *folder) {
-	for _, f := range w.folders {
-		if f.isWithin(gone) && w.canHold(f.seenAt, gone) {
-			f.place = f.seenAt
+// drop stops watching a folder that has left the tree, and those below it. One that has been seen in the tree since goes there instead.
+func (w *watch) drop(gone *folder) error {
+	var kept []*folder
+	for f := w.seenOutside(gone); f != nil; f = w.seenOutside(gone) {
+		f.place = f.seenAt
+		kept = append(kept, f)
+		if f == gone {
+			gone = nil
 		}
 	}
 	for wd, f := range w.folders {
@@ -182,4 +186,24 @@ func (w *watch) drop(gone *folder) {
 			w.unwatch(wd)
 		}
 	}
+	// These get no IN_MOVED_TO, so this scan stands in for that event's. It finds the folders that were missed under their old paths.
+	for _, f := range kept {
+		if err := w.addNew(f.place, true, false); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// seenOutside returns a folder within top that has been seen elsewhere in the tree, or nil. It prefers top itself.
+func (w *watch) seenOutside(top *folder) *folder {
+	if top != nil && w.canHold(top.seenAt, top) {
+		return top
+	}
+	for _, f := range w.folders {
+		if f.isWithin(top) && w.canHold(f.seenAt, top) {
+			return f
+		}
+	}
+	return nil
 }

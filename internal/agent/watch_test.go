@@ -32,7 +32,7 @@ func TestAWatchReportsAFileThatReplacesOneThatItHadFound(t *testing.T) {
 		wrap:    note,
 		inotify: os.NewFile(uintptr(fd), "inotify"),
 		folders: map[int]*folder{},
-		found:   map[string]foundFile{},
+		found:   map[place]foundFile{},
 	}
 	defer w.inotify.Close()
 	check(t, os.WriteFile(filepath.Join(dir, "kept"), nil, 0o600))
@@ -71,7 +71,7 @@ func newLateWatch(t *testing.T, top string) *lateWatch {
 		stream:  s,
 		inotify: os.NewFile(uintptr(fd), "inotify"),
 		folders: map[int]*folder{},
-		found:   map[string]foundFile{},
+		found:   map[place]foundFile{},
 		wrap: func(change *protocol.Change) any {
 			if change.Type == protocol.Created {
 				w.created = append(w.created, change.Name)
@@ -112,8 +112,12 @@ func TestAWatchThatIsBehindKeepsTrackOfItsFolders(t *testing.T) {
 	inMemory, err := os.MkdirTemp("/dev/shm", "watch-") // On a busy disk, so many renames take minutes.
 	check(t, err)
 	defer os.RemoveAll(inMemory)
-	for seed := range uint64(60) {
-		top := filepath.Join(inMemory, fmt.Sprint(seed))
+	seeds := []uint64{852, 1142, 1256, 2420, 2546, 2823, 3614, 4835, 4999, 5505, 5607} // These found faults in a first version.
+	for seed := range uint64(50) {
+		seeds = append(seeds, seed)
+	}
+	for i, seed := range seeds {
+		top := filepath.Join(inMemory, fmt.Sprint(i))
 		for _, path := range []string{"w/a/b", "w/b", "outside/a/b"} {
 			check(t, os.MkdirAll(filepath.Join(top, path), 0o700))
 		}

@@ -25,7 +25,9 @@ We did not check all names once the events have caught up, since changes outside
     go test ./test/agent -run TestAWatchLetsGoOfAFolderThatLeftAmidRenames
     go test ./internal/agent -run TestAWatchThatIsBehindKeepsTrackOfItsFolders
 
-The first stages the cause. The second makes 60 random histories of renames, which the watch reads late. It has also passed with 6,000.
+The first stages the cause. The second makes 61 random histories of renames, which the watch reads late. It has also passed with 30,000.
+In 11 of 6,000, a first version of the fix left a folder unwatched. It did not scan a folder that came back with no `IN_MOVED_TO`, and it took a
+new folder for one that an earlier scan had reported under the same path. Those 11 are among the 61.
 
 ## Cost
 
