@@ -172,6 +172,10 @@ func (c *Client) Open(ctx context.Context, method, path string, header http.Head
 	// net/http would otherwise take the length of the empty body to be unknown, and send it in chunks.
 	if req.ContentLength == 0 && (body == nil || isEmpty(body)) {
 		req.TransferEncoding = []string{"identity"}
+		if method == http.MethodPost || method == http.MethodPut || method == http.MethodPatch {
+			// Servers count on a length for these. net/http writes none for such a body, and drops the header unless it is spelt so.
+			req.Header["content-length"] = []string{"0"}
+		}
 	}
 	return c.HTTP.Do(req)
 }

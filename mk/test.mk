@@ -129,6 +129,12 @@ test-tools: python3
 python3:
 	@$(call need,python3,python3)
 
+# A script makes a certificate.
+.PHONY: openssl
+test-tools: openssl
+openssl:
+	@$(call need,openssl,openssl)
+
 # test/examples runs the example in plain curl.
 .PHONY: curl
 test-tools: curl

@@ -29,11 +29,15 @@ func (c *Client) CopyIn(ctx context.Context, src, dst string, progress io.Writer
 // CopyOut copies a file or a folder out of the actor, as CopyIn copies one in. Whatever the guest sends, nothing outside the copy
 // is written.
 func (c *Client) CopyOut(ctx context.Context, src, dst string, progress io.Writer) error {
+	name := src
+	if strings.TrimRight(src, "/") == "~" {
+		name = "home" // The guest is not asked for its real name, since it could then choose which folder is written.
+	}
 	folder, src := splitHome(src)
 	r, w := io.Pipe()
 	unpacked := make(chan error)
 	go func() {
-		err := tree.Unpack(r, src, dst)
+		err := tree.Unpack(r, name, dst)
 		if err == nil {
 			_, err = io.Copy(io.Discard, io.LimitReader(r, 1<<20)) // Read the padding at the end of the tar.
 		}

@@ -21,6 +21,7 @@ func actorCopyCommand() *cobra.Command {
 
 If the target is a folder, the copy goes into it. End the source in /. to copy only what it holds.
 A relative path in the actor starts from the template's folder, or else the user's home, which is also ~.
+In a folder, a copy of ~ is called home.
 Symlinks in a folder stay links, and nothing outside the copy is written, whatever the actor sends.
 It carries on if the actor is paused or moved.`,
 		Example: "  torpor actor cp ./project work:\n  torpor actor cp work:project/dist .",

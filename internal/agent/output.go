@@ -46,11 +46,19 @@ func (o output) copy(p *process, drained func(leftOpen bool)) {
 	}
 	drained(err == nil || err == syscall.EAGAIN)
 	if o.file != p.terminal {
-		// A terminal is closed with the input. A pipe is read to its end, or a server that the process left behind would die of
-		// SIGPIPE.
+		// A pipe is read to its end, or a server that the process left behind would die of SIGPIPE.
 		_, _ = io.Copy(io.Discard, o.file)
 		o.file.Close()
 	}
+}
+
+// discardAndClose closes the terminal of a process that has ended, once no job has it open.
+// Until then it throws their output away, or they would block when the terminal's buffer is full.
+func discardAndClose(terminal *os.File) {
+	_ = terminal.SetWriteDeadline(time.Now()) // This ends the writes of input that are still queued.
+	_ = terminal.SetReadDeadline(time.Time{})
+	_, _ = io.Copy(io.Discard, terminal)
+	terminal.Close()
 }
 
 // pass reads once, and gives the bytes to the process's streams. If wait is false, it does not wait for any.

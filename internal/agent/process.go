@@ -185,7 +185,9 @@ func (a *Agent) supervise(p *process, outputs []output, first *stream, timeout t
 	}
 	end := endOf(status)
 	end.OutputOpen = p.awaitOutput(outputs, drained)
-	if p.input != nil {
+	if p.terminal != nil {
+		go discardAndClose(p.terminal)
+	} else if p.input != nil {
 		p.input.file.Close()
 	}
 

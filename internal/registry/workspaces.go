@@ -49,6 +49,8 @@ type Workspace struct {
 
 	// Paused is set while its user has paused it, which stops its timeout.
 	Paused bool `json:",omitempty"`
+	// DropsMemory is set during such a pause if it was to keep no memory.
+	DropsMemory bool `json:",omitempty"`
 	// Pauses counts the pauses that have ended.
 	Pauses uint64 `json:",omitempty"`
 	// Told is the highest count of rollbacks that any client has been told of.

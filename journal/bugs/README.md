@@ -316,3 +316,9 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-470](NEW-470.md): Ctrl-C did nothing once Enter had been pressed, and later hit the next program.
 - [NEW-471](NEW-471.md): A terminal lost Ctrl-D.
 - [NEW-472](NEW-472.md): A line that was cancelled with Ctrl-C or Ctrl-U was delivered all the same.
+- [NEW-474](NEW-474.md): A job that a terminal left behind blocked for good on its output.
+- [NEW-475](NEW-475.md): `torpor actor cp work:~ FOLDER` replaced that folder's own files.
+- [NEW-476](NEW-476.md): With an egress header, the node changed a request's path.
+- [NEW-477](NEW-477.md): The Go client sent an empty POST or PUT with no length.
+- [NEW-478](NEW-478.md): `nohup torpor actor exec` abandoned its command.
+- [NEW-479](NEW-479.md): An E2B pause that was refused destroyed the memory that an earlier pause had saved.

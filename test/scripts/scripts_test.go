@@ -246,3 +246,15 @@ func TestAGuestsTimerDoesNotRunAPausedSandbox(t *testing.T) {
 func TestATerminalTakesKeysAsLinuxDoes(t *testing.T) {
 	run(t, "clients_terminal.py", "interrupt,late,end-of-input,poll,discard,erase")
 }
+
+func TestFourPlainUsesOfTheCommandLine(t *testing.T) {
+	run(t, "clients_plain_use.py", "left-job,home,empty-body,nohup")
+}
+
+func TestAnEgressHeaderLeavesThePathAlone(t *testing.T) {
+	run(t, "clients_egress_path.py")
+}
+
+func TestARefusedPauseKeepsTheSavedMemory(t *testing.T) {
+	run(t, "clients_second_pause.py")
+}

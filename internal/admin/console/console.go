@@ -105,6 +105,9 @@ type lineWatcher struct {
 
 func (w *lineWatcher) Read(p []byte) (int, error) {
 	n, err := w.Reader.Read(p)
+	if errors.Is(err, syscall.EBADF) {
+		err = io.EOF // In place of a terminal, nohup gives an input that is open only for writing.
+	}
 	if n > 0 {
 		w.inLine.Store(p[n-1] != '\n' && p[n-1] != '\r')
 	}

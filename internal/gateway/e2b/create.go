@@ -170,6 +170,7 @@ func startWorkspace(ws registry.Workspace, id actor.ID, g token.Grant, now regis
 	ws.Started = now.Wall
 	ws.SetTimeout(now, ws.Life)
 	ws.Paused = false
+	ws.DropsMemory = false
 	ws.Told = 0
 	ws.Clients = []registry.ClientRun{{}}
 	ws.Connects = 0

@@ -141,6 +141,7 @@ func (s *Server) access(r *http.Request, g token.Grant, ws registry.Workspace, c
 func resume(ws *registry.Workspace, now registry.Moment, life time.Duration) {
 	if ws.IsPaused() {
 		ws.Paused = false
+		ws.DropsMemory = false
 		ws.Pauses++
 		ws.SetTimeout(now, life)
 	} else {
@@ -243,6 +244,9 @@ func (s *Server) pause(w http.ResponseWriter, r *http.Request, g token.Grant) er
 	}
 	ws, err = s.change(ctx, ws, func(ws *registry.Workspace) error {
 		already = ws.IsPaused()
+		if !already {
+			ws.DropsMemory = isFalse(body.Memory)
+		}
 		ws.Paused = true
 		return nil
 	})
@@ -252,8 +256,9 @@ func (s *Server) pause(w http.ResponseWriter, r *http.Request, g token.Grant) er
 	s.streams.end(ctx, ws.UID, pausedError(ws))
 	// It is saved even if it was paused already, since that pause may not have got as far as a checkpoint.
 	// A reboot does not stand in for the save: it may be a repeat, and Torpor's own API can run the actor during a pause.
+	// A call that will get 409 only finishes the first pause, and so must not give up memory which that one kept.
 	keepsMemory := !isFalse(body.Memory)
-	if !keepsMemory {
+	if !keepsMemory && ws.DropsMemory {
 		err = s.reboot(ctx, ws)
 	}
 	if err == nil {

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httputil"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -151,6 +152,7 @@ func (s *session) rewrite(p *httputil.ProxyRequest, added http.Header) {
 	out.URL.Host = s.hostHeader()
 	out.Host = s.hostHeader()
 	out.URL.RawQuery = p.In.URL.RawQuery // ReverseProxy drops the parameters that Go cannot parse.
+	keepPath(out.URL, p.In.RequestURI)
 	out.Trailer = nil
 	out.Header.Del("Expect") // net/http answers it when the body is first read.
 	// A secret cannot be found in an answer that is compressed.
@@ -165,4 +167,18 @@ func (s *session) rewrite(p *httputil.ProxyRequest, added http.Header) {
 	// the next real request, secret and all, for a body to store or to echo. So there must be no next request.
 	// Nothing in an answer shows that the body was read.
 	out.Close = p.In.ContentLength != 0
+}
+
+// keepPath has u written with the path of target, which is the guest's own. If a path has one byte
+// that net/url would escape, that package decodes all of its escapes, and so makes a slash of %2F.
+func keepPath(u *url.URL, target string) {
+	path, _, _ := strings.Cut(target, "?")
+	switch {
+	case strings.HasPrefix(path, "//"):
+		// In Opaque, this would be taken for a host. So the bytes that need it are escaped, and the guest's own escapes stay.
+		escaped := (&url.URL{Path: path}).EscapedPath()
+		u.RawPath = strings.ReplaceAll(escaped, "%25", "%")
+	case strings.HasPrefix(path, "/"):
+		u.Opaque = path
+	}
 }
