@@ -16,7 +16,7 @@ A node that shares a folder or a bucket believes a mark only once it has found t
 A writer raises the mark only from the one that it has checked, so a slow writer and its successor cannot each confirm something in a store of their own.
 This replaces NEW-300's two later checks, and closes the window that its entry admits.
 
-If no node on the original runs, a copy that was made in the 0.1 s between a commit and its segment still passes, and may lack that commit's packs. That is [NEW-396](NEW-396.md).
+If no node on the original runs, a copy that was made in the 0.1 s between a commit and its segment still passed, and could lack that commit's packs. That was [NEW-396](NEW-396.md).
 
 ## Test
 
@@ -32,4 +32,4 @@ A node that cannot read the store confirms nothing, even if another node writes 
 ## Review
 
 Another helper read it, and ran three real nodes on one folder through 49 freezes and kills. No node stopped by mistake, and a rebuild had all 2,044 actors whose creation was confirmed.
-The case that is left is real, and its gap is longer than 0.1 s while the store refuses the catalog. It is open as [NEW-396](NEW-396.md). No bucket was tried.
+The case that is left is real, and its gap is longer than 0.1 s while the store refuses the catalog. It has been fixed as [NEW-396](NEW-396.md). No bucket was tried.

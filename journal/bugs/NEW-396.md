@@ -17,13 +17,22 @@ The gap between a commit and its segment is usually 0.1 s at most, but it lasts 
 
 ## Fix
 
-It is open, and there was no time to try one safely. A writer that takes over on a folder or a bucket could look for the root pack of each commit beyond the mark.
-The catalog does not understand the values that it copies, so that is more than a few lines.
+A writer on a folder or a bucket finds a commit's packs in its own store before it puts that commit in a segment or a snapshot (`daemon/catalog/saves.go`).
+It reads the manifest, and a byte of each other pack of that save, because a copy may have only some of them. It does the same for a new template.
+If a pack is missing and the mark has still not passed its commit, the node stops. The copy's catalog and the mark are unchanged, so the original is still accepted.
+If the original is lost for good, `torpor registry rebuild --force` goes back to the copy's checkpoints. A lone node looks only for the commits from before its start.
+
+If nodes on both stores have each committed something that no segment has, both stores are refused. Copy the missing packs across, or rebuild from either. Nothing of that was confirmed.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./internal/daemon/catalog -run TestANodeOnACopyConfirmsNoCheckpointThatTheCopyLacks
+    go test ./internal/daemon/catalog -run 'TestANodeOnACopyConfirmsNoCheckpointThatTheCopyLacks|TestOnlyTheStoreThatHasASaveGoesOn|TestALostPackOfARecordedSaveStopsNoWriter'
+    go test ./internal/storage/checkpoint -run TestFindSaveMissesEachPackOfTheSaveAndNoOther
+
+The first failed before the fix.
 
 ## Cost
 
-None so far.
+In a cluster that shares a folder or a bucket, a segment with commits waits for one more read of the store, or for two in turn if a save has several packs. That was not measured.
+A pack that is removed from such a store between its commit and its segment now stops the nodes, until it is back or the registry is rebuilt. One that is only damaged does not.
+Store servers are not affected.

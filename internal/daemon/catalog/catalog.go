@@ -2,7 +2,7 @@
 //
 // The catalog is a snapshot of the registry's lasting keys, and a log of segments. Each segment has the keys that changed
 // between two revisions. A rebuild therefore gets the registry exactly as it was at one revision, and reads only metadata.
-// The catalog copies keys and values without understanding them.
+// The catalog copies keys and values without understanding them, but for the look at new checkpoints that saves.go describes.
 //
 // A segment is written in three steps:
 //

@@ -27,6 +27,9 @@ type output struct {
 	partBytes  int
 	era        era
 
+	doubtedUpTo int64                    // doubtedUpTo is zero if findSaves has nothing to do. See saves.go.
+	saves       map[string]registry.Save // saves has, by key, what findSaves must look for.
+
 	header  header
 	changes []byte // changes has the encoded changes that no part holds yet.
 	stored  int    // stored counts the bytes that have been put in the store.
@@ -35,6 +38,7 @@ type output struct {
 // add adds a change, and puts a part if there are enough for one.
 func (o *output) add(ctx context.Context, c registry.Change) error {
 	o.header.Changed = max(o.header.Changed, c.Revision)
+	o.noteSave(c)
 	o.changes = appendChange(o.changes, c)
 	if len(o.changes) < o.partBytes {
 		return nil

@@ -126,9 +126,6 @@ func TestTheNodesOfOneClusterTakeTurnsAtTheTenure(t *testing.T) {
 
 // NEW-396. The store is copied. A node then commits a checkpoint to the original, and dies before any segment has that.
 func TestANodeOnACopyConfirmsNoCheckpointThatTheCopyLacks(t *testing.T) {
-	if knownbug.Open(t, "NEW-396") {
-		return
-	}
 	r := newRig(t)
 	dying, rec := r.holdActor()
 	elsewhere := &rig{T: t, Catalog: r.copyStore(), ctx: r.ctx, server: r.server, reg: r.reg}

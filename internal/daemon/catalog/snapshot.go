@@ -52,6 +52,9 @@ func (o *output) writeSnapshot(ctx context.Context) (snapshot, error) {
 	if err := o.addAll(ctx, changes); err != nil {
 		return snapshot{}, err
 	}
+	if err := o.findSaves(ctx); err != nil {
+		return snapshot{}, err
+	}
 	if err := o.announce(ctx); err != nil {
 		return snapshot{}, err
 	}

@@ -131,9 +131,9 @@ func (t *term) writeFirstSnapshot(ctx context.Context, revision int64) (snapshot
 		stop := t.showAlive(ctx, 0)
 		s, err := t.writeSnapshot(ctx)
 		stop()
-		if err == nil {
+		if err == nil || t.IsFinal(err) {
 			t.failing = false
-			return s, nil
+			return s, err
 		}
 		t.reportTrouble(ctx, revision, err)
 		if err := t.stillWriter(ctx); err != nil {
@@ -204,7 +204,7 @@ func (t *term) writeSegments(ctx context.Context, since int64) error {
 }
 
 // serve puts the segment of a claim, if there is anything to put, and raises the mark. If the store refuses, the changes wait
-// for the next claim, because a name is never put twice. It returns only the registry's errors, and the verdicts of checkStore.
+// for the next claim, because a name is never put twice. It returns only the registry's errors, and verdicts on the store.
 func (t *term) serve(ctx context.Context, claim registry.Claim) error {
 	if err := t.era.check(); err != nil {
 		return err
@@ -213,6 +213,9 @@ func (t *term) serve(ctx context.Context, claim registry.Claim) error {
 	putting := len(t.changes) > 0 || t.unlogged || asked
 	if putting {
 		if err := t.putSegment(ctx, claim); err != nil {
+			if t.IsFinal(err) {
+				return err
+			}
 			t.Stats.Failures.Add(1)
 			t.reportTrouble(ctx, claim.Revision, err)
 			return ctx.Err()
@@ -268,7 +271,11 @@ func (t *term) putSegment(ctx context.Context, claim registry.Claim) error {
 	defer stop()
 	out := t.newOutput()
 	out.era = t.era
-	if err := out.addAll(ctx, t.changes); err != nil {
+	err := out.addAll(ctx, t.changes)
+	if err == nil {
+		err = out.findSaves(ctx)
+	}
+	if err != nil {
 		out.discardParts(ctx)
 		return err
 	}

@@ -57,6 +57,7 @@ type Writer struct {
 	markAge time.Duration
 
 	generation   uint64
+	began        int64 // began is the registry's revision at the end of Begin.
 	tenure       tenure
 	sharedTenure sharedTenure
 	rises        markRises
@@ -96,6 +97,7 @@ func (w *Writer) Begin(ctx context.Context) error {
 	}
 	state, err := w.Registry.Catalog().Begin(ctx)
 	w.generation = state.Generation
+	w.began = state.Revision
 	return err
 }
 
@@ -275,6 +277,9 @@ func (w *Writer) newOutput() *output {
 		log:        w.Log,
 		generation: w.generation,
 		partBytes:  cmp.Or(w.partBytes, partBytes),
+
+		doubtedUpTo: w.doubtedUpTo(),
+		saves:       map[string]registry.Save{},
 	}
 }
 

@@ -2,9 +2,12 @@ package checkpoint
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/cache"
@@ -55,6 +58,38 @@ func (s *storedCheckpoint) packs() []actor.PackID {
 		ids[i] = p.ID
 	}
 	return ids
+}
+
+// findsAtOnce hides the round trips to a bucket.
+const findsAtOnce = 16
+
+// FindSave looks for every pack that was written by the save that made a checkpoint. It reads only the manifest, and a byte of
+// each other pack. The error wraps store.ErrNotFound if one is missing. A pack that is damaged counts as found.
+func FindSave(ctx context.Context, st store.Store, key *Key, root actor.Root) error {
+	s, err := openUncached(ctx, st, key, root)
+	if isPermanent(err) {
+		return findPack(ctx, st, root.Pack)
+	}
+	if err != nil {
+		return err
+	}
+	last := s.index.Packs[len(s.index.Packs)-1]
+	finding, ctx := errgroup.WithContext(ctx)
+	finding.SetLimit(findsAtOnce)
+	for _, p := range s.index.Packs {
+		if p.Salt == last.Salt && p.ID != last.ID { // Each save draws a salt of its own.
+			finding.Go(func() error { return findPack(ctx, st, p.ID) })
+		}
+	}
+	return finding.Wait()
+}
+
+func findPack(ctx context.Context, st store.Store, id actor.PackID) error {
+	_, err := st.Read(ctx, id, 0, 1, func([]byte) error { return nil })
+	if errors.Is(err, store.ErrNotFound) || err != nil && !isPermanent(err) {
+		return fmt.Errorf("look for pack %s: %w", id, err)
+	}
+	return nil
 }
 
 // Verify reads all of a checkpoint from the store. It checks every frame, and the table of live bytes.

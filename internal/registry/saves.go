@@ -1,0 +1,35 @@
+package registry
+
+import (
+	"strings"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// Save is a checkpoint that an actor or a template has written for itself, and the revision that committed it.
+type Save struct {
+	Root     actor.Root
+	Revision int64
+}
+
+// SaveAfter returns the save that a key's new value names, if that was committed after revision.
+// A fork and a snapshot name only what another has saved. A value that cannot be decoded names nothing.
+func (c Change) SaveAfter(revision int64) (s Save, found bool) {
+	if c.Deleted || c.Revision <= revision {
+		return Save{}, false
+	}
+	kv := &mvccpb.KeyValue{Key: []byte(c.Key), Value: c.Value, ModRevision: c.Revision}
+	switch {
+	case strings.HasPrefix(c.Key, recordPrefix):
+		rec, err := decodeRecord(kv)
+		s = Save{Root: rec.Head.Root, Revision: rec.CommitRevision}
+		return s, err == nil && s.Root.Pack.Owner == rec.UID && s.Revision > revision
+	case strings.HasPrefix(c.Key, templatePrefix):
+		t, err := decodeTemplate(kv)
+		renamed := strings.HasSuffix(t.Name, formerName("", familyOf(t.UID))) // ReplaceTemplate has written it again.
+		return Save{Root: t.Root, Revision: c.Revision}, err == nil && t.Root.Pack.Owner == t.UID && !renamed
+	}
+	return Save{}, false
+}
