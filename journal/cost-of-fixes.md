@@ -48,6 +48,7 @@ We have not measured a large actor, many clients at once, or a store on other ma
 - A cluster's very first start takes 2 s longer, and each store server has a second process of about 40 MiB ([NEW-301](bugs/NEW-301.md)).
 - After a store server's disk is replaced, `torpor ready` fails until repair has filled it ([NEW-315](bugs/NEW-315.md)).
 - The catalog's writer on a shared `--store` reads the manifest of each new checkpoint before it records that, and stops if a pack is missing ([NEW-396](bugs/NEW-396.md)).
+- A snapshot on a shared `--store` takes one more put and read, and a change of writer takes one more listing and read ([NEW-397](bugs/NEW-397.md)).
 - Nodes that share a `--store` read it once more for each confirmation, and one that cannot confirms nothing ([NEW-365](bugs/NEW-365.md)).
 - The protocol between nodes is v6, so this upgrade cannot roll. Checkpoints are in format 4, and there is a new sandbox build.
 

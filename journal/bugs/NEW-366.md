@@ -15,8 +15,8 @@ Nothing made a cluster's writer the only one. An inquiry finds only a writer tha
 A cluster's writer on a folder or a bucket needs a tenure, as a lone node on a bucket does (`daemon/catalog/shared.go`). To take one ends all others, and a writer looks for its own before each rise of the mark.
 The nodes of one cluster take it from each other, so a node that has lost it only checks its registry again. That check stops the cluster that has fallen behind.
 
-One case is left, by the code. A writer that is frozen in the last put of a snapshot may finish it after a copy has taken over. A rebuild would then mix the two histories,
-until the copy's own next snapshot. That is [NEW-397](NEW-397.md).
+One case was left, by the code. A writer that is frozen in the last put of a snapshot may finish it after a copy has taken over. A rebuild would then mix the two histories,
+until the copy's own next snapshot. That was [NEW-397](NEW-397.md).
 
 ## Test
 
@@ -32,4 +32,4 @@ Each rise of the mark takes one more read, at the same time as the others. None 
 ## Review
 
 Another helper read the four steps, and found no way for two clusters to both raise their marks. In the run that [NEW-365](NEW-365.md#review) describes, real nodes took the tenure from each other and lost nothing.
-A test now shows that the case which is left can lose a confirmed change. It is open as [NEW-397](NEW-397.md). Two real clusters were not started together, and no bucket was tried.
+A test now shows that the case which is left can lose a confirmed change. It has been fixed as [NEW-397](NEW-397.md). Two real clusters were not started together, and no bucket was tried.

@@ -13,13 +13,20 @@ A tenure guards only the mark. A reader ignores a late segment of an earlier era
 
 ## Fix
 
-It is open, and there was no time to try one safely. To look for the tenure before the last put is not enough, because the writer can freeze after that.
-A reader could pass over a snapshot that reaches beyond the start of a later era, but only if pruning spared the snapshot before it.
+On a shared store, a node puts a notice before its snapshot, and then looks whether its cluster still has the tenure (`daemon/catalog/notice.go`).
+If the node has lost its own, a rise of its registry's mark past a new claim will do, so a long snapshot still outlasts a change of writer.
+The node can still freeze after that look. But then the next writer finds the notice, which names the claim at which the snapshot ends.
+If its own registry has not made that claim, it begins with a snapshot of its own, in a later era. Readers are unchanged.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./internal/daemon/catalog -run TestALateSnapshotOfAClusterHidesNothingThatItsCopyConfirmed
+    go test ./internal/daemon/catalog -run 'TestALateSnapshotOfAClusterHidesNothingThatItsCopyConfirmed|TestASnapshotOutlastsATakeoverWithinItsCluster'
+
+The first test had to change. It froze the node in the snapshot's own put, which a node without the tenure no longer reaches. That case now freezes it in the put before,
+and a second case freezes a node that has the tenure in the snapshot's put. The assertions are the same. The first case fails without the look for the tenure,
+and the second fails if the next writer ignores the notice.
 
 ## Cost
 
-None so far.
+The catalog has objects of kind 11. On a shared folder or bucket, a snapshot takes one more put and one more read, and a change of writer takes one more listing and a read.
+A writer also begins with a snapshot if no segment has followed the last one, and the registry has compacted that claim away. None of this was measured.

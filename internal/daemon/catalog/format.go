@@ -34,6 +34,7 @@ const (
 	kindClosure  = store.KindClosure
 	kindTenure   = store.KindTenure
 	kindEra      = store.KindEra
+	kindNotice   = store.KindNotice
 )
 
 // An object's number is its generation, followed by claimBits of its claim. That is 400 years of 10,000 claims a second.
@@ -58,7 +59,7 @@ func hasChanges(o store.Object) bool {
 func describe(o store.Object) string {
 	kinds := map[store.Kind]string{
 		kindSegment: "segment", kindSnapshot: "snapshot", kindPart: "part", kindInquiry: "inquiry", kindInterim: "interim segment",
-		kindEra: "era",
+		kindEra: "era", kindNotice: "notice",
 	}
 	return fmt.Sprintf("%s %d of generation %d", kinds[o.Kind], claimOf(o), generationOf(o))
 }

@@ -26,6 +26,8 @@ type output struct {
 	generation uint64
 	partBytes  int
 	era        era
+	// checkTenure is set for a snapshot that needs a notice. See notice.go.
+	checkTenure func(context.Context) error
 
 	doubtedUpTo int64                    // doubtedUpTo is zero if findSaves has nothing to do. See saves.go.
 	saves       map[string]registry.Save // saves has, by key, what findSaves must look for.

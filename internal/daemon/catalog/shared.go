@@ -27,7 +27,7 @@ import (
 //
 // A writer looks for its tenure after each segment, before it raises the mark. So either step 2 sees that segment, or the earlier
 // writer sees that its tenure is over. By step 4, the later writer has the later era, so readers ignore a segment that comes late.
-// To lose a tenure is no fault, since the nodes of one cluster take it from each other too.
+// To lose a tenure is no fault, since the nodes of one cluster take it from each other too. notice.go deals with late snapshots.
 
 var errTenureOver = fmt.Errorf("%w: it has ended this node's tenure", errReplacedAsWriter)
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
@@ -12,7 +13,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/registry/server"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // sharer returns a node that shares its store. It has passed its first check, and does not run yet.
@@ -144,32 +144,71 @@ func TestANodeOnACopyConfirmsNoCheckpointThatTheCopyLacks(t *testing.T) {
 	}
 }
 
-// NEW-397. The copy has just ended the first writer's tenure, and has yet to put a segment. So the check before a snapshot passes.
+// NEW-397. The first cluster is frozen in one of a snapshot's puts, while its copy confirms a change.
 func TestALateSnapshotOfAClusterHidesNothingThatItsCopyConfirmed(t *testing.T) {
-	if knownbug.Open(t, "NEW-397") {
-		return
-	}
-	r := newRig(t)
-	r.fill(1)
-	copied := r.copyCluster()
-	first, second := r.sharer("node"), copied.sharer("node")
-	for _, n := range []*node{first, second} {
-		Must(t, (&term{Writer: n.Writer}).checkAgain(r.ctx, 0))
-	}
-	for i := range 30 { // The snapshot ends at a later revision than the copy's segment, so a reader skips that segment.
-		r.change(fmt.Sprint("never confirmed ", i))
-	}
-	Must(t, first.checkSoon(r.ctx))
-	thaw := r.freezeIn(first.store, kindSnapshot, func() { _, _ = first.writeSnapshot(r.ctx) })
+	for name, kind := range map[string]store.Kind{"begun after the tenure": kindPart, "begun within the tenure": kindSnapshot} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.fill(1)
+			copied := r.copyCluster()
+			first, second := r.sharer("node"), copied.sharer("node")
+			first.checkTimeout = time.Second // Its cluster has no writer to wait for.
+			Must(t, (&term{Writer: first.Writer}).checkAgain(r.ctx, 0))
+			if kind == kindPart {
+				// The copy has ended the first writer's tenure, and has yet to put a segment. So the check before a snapshot passes.
+				Must(t, (&term{Writer: second.Writer}).checkAgain(r.ctx, 0))
+			} else {
+				// The copy has lost a race for the tenure, but has entered a later era. So no claim of the snapshot's shows it to be old.
+				Must(t, second.checkSoon(r.ctx))
+				_, err := second.enterEra(r.ctx)
+				Must(t, err)
+			}
+			for i := range 30 { // The snapshot ends at a later revision than the copy's segment, so a reader skips that segment.
+				r.change(fmt.Sprint("never confirmed ", i))
+			}
+			Must(t, first.checkSoon(r.ctx))
+			thaw := r.freezeIn(first.store, kind, func() {
+				if s, err := first.writeSnapshot(r.ctx); err == nil {
+					_ = first.prune(r.ctx, s)
+				}
+			})
 
-	r.run(second)
-	copied.change("confirmed")
-	copied.await()
-	Must(t, second.stop())
-	thaw()
-	_, rebuilt := copied.stored()
-	if rebuilt["c/confirmed"] == "" {
-		t.Error("a rebuild would lose a change that was confirmed")
+			r.run(second)
+			copied.change("confirmed")
+			copied.await()
+			Must(t, second.stop())
+			thaw()
+			_, rebuilt := copied.stored()
+			if rebuilt["c/confirmed"] == "" {
+				t.Error("a rebuild would lose a change that was confirmed")
+			}
+			copied.isCurrent()
+		})
 	}
-	copied.isCurrent()
+}
+
+// A node finishes its snapshot though another of its cluster has taken over, and that one needs no snapshot of its own.
+func TestASnapshotOutlastsATakeoverWithinItsCluster(t *testing.T) {
+	for name, kind := range map[string]store.Kind{"before its notice": kindNotice, "after its notice": kindSnapshot} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.fill(1)
+			first, second := r.sharer("one"), r.sharer("two")
+			go func() { _ = first.vouchForMarks(r.ctx) }()
+			Must(t, (&term{Writer: first.Writer}).checkAgain(r.ctx, 0))
+			var s snapshot
+			var err error
+			thaw := r.freezeIn(first.store, kind, func() { s, err = first.writeSnapshot(r.ctx) })
+			r.run(second)
+			r.change("confirmed")
+			r.await()
+			thaw()
+			Must(t, err)
+			Must(t, first.prune(r.ctx, s))
+			r.isCurrent()
+			if put := second.Stats.Snapshots.Load(); put != 0 {
+				t.Errorf("the next writer has put %d snapshots", put)
+			}
+		})
+	}
 }

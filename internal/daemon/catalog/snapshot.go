@@ -58,6 +58,9 @@ func (o *output) writeSnapshot(ctx context.Context) (snapshot, error) {
 	if err := o.announce(ctx); err != nil {
 		return snapshot{}, err
 	}
+	if err := o.giveNotice(ctx, first, last); err != nil {
+		return snapshot{}, err
+	}
 	// It is named for its first claim, so that of two snapshots that are written at once, the
 	// one with the higher number has lost none of its parts to the other's call of prune.
 	if err := o.finish(ctx, kindSnapshot, first.Number, 0, last); err != nil {
@@ -102,7 +105,7 @@ func (o *output) discardParts(ctx context.Context) {
 //
 // Preconditions: that snapshot's put has succeeded.
 func (c Catalog) prune(ctx context.Context, by snapshot) error {
-	objects, over, err := c.surveyFor(ctx, func(o store.Object) bool { return hasChanges(o) || o.Kind == kindEra })
+	objects, over, err := c.surveyFor(ctx, func(o store.Object) bool { return hasChanges(o) || o.Kind == kindEra || o.Kind == kindNotice })
 	if err != nil {
 		return err
 	}

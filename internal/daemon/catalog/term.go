@@ -45,6 +45,7 @@ type term struct {
 	firstClaim uint64 // firstClaim is where this process's tenure begins, or zero if it needs none.
 	era        era
 	held       store.Object // held is the tenure of a node that shares its store, or else zero.
+	rival      bool         // rival is set if a snapshot of another history may be on its way. See notice.go.
 
 	mark     registry.Mark
 	raised   registry.Mark // raised is the registry's mark, unless another writer has moved it. Only a shared store needs it.
@@ -63,7 +64,7 @@ func (t *term) run(ctx context.Context, state registry.CatalogState) error {
 	t.mark = state.Mark
 	t.raised = state.Mark
 	backlog := state.Revision - t.mark.Reached
-	if t.mark.Reached != 0 && t.mark.Claim >= t.firstClaim && backlog <= cmp.Or(t.maxBacklog, maxBacklog) {
+	if !t.rival && t.mark.Reached != 0 && t.mark.Claim >= t.firstClaim && backlog <= cmp.Or(t.maxBacklog, maxBacklog) {
 		err := t.writeSegments(ctx, state.Revision)
 		if !errors.Is(err, registry.ErrCompacted) {
 			return err
@@ -107,6 +108,9 @@ func (t *term) checkAgain(ctx context.Context, revision int64) error {
 			t.held, err = t.takeSharedTenure(ctx)
 		}
 		if err == nil {
+			t.rival, err = t.findsRivalNotice(ctx)
+		}
+		if err == nil {
 			t.era, err = t.enterEra(ctx)
 		}
 		if err == nil {
@@ -129,9 +133,9 @@ func (t *term) checkAgain(ctx context.Context, revision int64) error {
 func (t *term) writeFirstSnapshot(ctx context.Context, revision int64) (snapshot, error) {
 	for {
 		stop := t.showAlive(ctx, 0)
-		s, err := t.writeSnapshot(ctx)
+		s, err := t.writeSnapshotIf(ctx, t.checkOwnTenure)
 		stop()
-		if err == nil || t.IsFinal(err) {
+		if err == nil || errors.Is(err, errTenureOver) || t.IsFinal(err) {
 			t.failing = false
 			return s, err
 		}

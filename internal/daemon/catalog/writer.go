@@ -53,6 +53,7 @@ type Writer struct {
 	// Tests lower these. Zero means the constant of the same name.
 	partBytes, minLogBytes int
 	maxBacklog             int64
+	checkTimeout           time.Duration
 	// markAge, if a test sets it, stands for the time since the mark last rose.
 	markAge time.Duration
 
@@ -283,8 +284,17 @@ func (w *Writer) newOutput() *output {
 	}
 }
 
+// writeSnapshot puts a snapshot while the mark goes on rising.
 func (w *Writer) writeSnapshot(ctx context.Context) (snapshot, error) {
+	return w.writeSnapshotIf(ctx, w.checkClustersTenure)
+}
+
+// writeSnapshotIf puts a snapshot. On a shared store, it does so only if checkTenure passes after the notice has been put.
+func (w *Writer) writeSnapshotIf(ctx context.Context, checkTenure func(context.Context) error) (snapshot, error) {
 	out := w.newOutput()
+	if w.SharesStore {
+		out.checkTenure = checkTenure
+	}
 	var s snapshot
 	var err error
 	out.era, err = w.enterEra(ctx)

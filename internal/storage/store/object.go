@@ -31,6 +31,7 @@ const (
 	KindClosure     Kind = 8  // KindClosure says that a generation of the catalog is over.
 	KindTenure      Kind = 9  // KindTenure names the one process that may write the catalog in a folder or a bucket.
 	KindEra         Kind = 10 // KindEra says that the catalog's numbers may have been skipped forward to its own.
+	KindNotice      Kind = 11 // KindNotice says that a snapshot of the same number may be on its way to a folder or a bucket.
 )
 
 // An object's kind and number together fill the 64 bits of a key in a store server's index.
