@@ -57,9 +57,21 @@ func KeepAnnouncing(ctx context.Context, addrs []string, keys *trust.Keys, s act
 	return nil
 }
 
-// UnlistedStores returns the names and addresses of the servers that have announced data, and that the registry does not list.
+func formerStoreKey(name, addr string) string { return formerStorePrefix + name + "\x00" + addr }
+
+// noteFormerStore returns the writes that go with a change to a server's entry, which is zero if there was none. The registry
+// has not overlooked a server that it has itself listed, so that one's announcement must not count once it is retired or replaced.
+// To delete the announcement would not do, since a retired server that still runs would make it again.
+func noteFormerStore(s actor.StoreServer) []*pb.RequestOp {
+	if s.Name == "" {
+		return nil
+	}
+	return do(nested(&pb.TxnRequest{Compare: when(absent(generationKey)), Success: do(put(formerStoreKey(s.Name, s.Addr), nil))}))
+}
+
+// UnlistedStores returns the names and addresses of the servers that have announced data, and that the registry has never listed.
 func (r *Registry) UnlistedStores(ctx context.Context) ([]string, error) {
-	resp, err := r.read(ctx, getSpan(prefixed(storePrefix)), getSpan(prefixed(usedStorePrefix)))
+	resp, err := r.read(ctx, getSpan(prefixed(storePrefix)), getSpan(prefixed(usedStorePrefix)), getSpan(prefixed(formerStorePrefix)))
 	if err != nil {
 		return nil, err
 	}
@@ -71,11 +83,15 @@ func (r *Registry) UnlistedStores(ctx context.Context) ([]string, error) {
 	for _, s := range servers {
 		listed[s.Addr] = true
 	}
+	former := map[string]bool{}
+	for _, kv := range all(resp, 2) {
+		former[string(kv.Key)] = true
+	}
 	var unlisted []string
 	for _, kv := range all(resp, 1) {
 		name := strings.TrimPrefix(string(kv.Key), usedStorePrefix)
 		addr := string(kv.Value)
-		if !listed[addr] {
+		if !listed[addr] && !former[formerStoreKey(name, addr)] {
 			unlisted = append(unlisted, name+" at "+addr)
 		}
 	}

@@ -13,7 +13,7 @@ A proposal counts as data, so the servers had announced themselves. An announcem
 ## Fix
 
 An announcement is kept under the server's name, so a server that has moved replaces its own. A node still compares addresses, since an empty server may have taken a name.
-If such a server is retired in that same gap, or is emptied as well as moved, its announcement still stays. Empty the new cluster's folders, and begin again.
+If such a server is retired in that same gap, or is emptied as well as moved, its announcement still stays. Since [NEW-496](NEW-496.md), that does no harm.
 
 ## Test
 
