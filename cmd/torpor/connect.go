@@ -47,6 +47,9 @@ func envCommand() *cobra.Command {
 			return fmt.Errorf("%w\nIt holds the admin's token, so run this with sudo", err)
 		case err != nil:
 			return err
+		case info.IsCopyIn(*dir):
+			return fmt.Errorf("no cluster is up in %s, which is a copy\nStart it with `torpor up --dir %s`, or give another --dir",
+				*dir, shellWord(*dir))
 		}
 		env := map[string]string{"TORPOR_URL": info.Routers[0], "TORPOR_ROUTERS": strings.Join(info.Routers, ","), "TORPOR_TOKEN": info.Token}
 		return result{env, func(w io.Writer) {

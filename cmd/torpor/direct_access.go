@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,6 +20,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/registry/server"
 	"github.com/torpor-dev/torpor/internal/storage/store"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 // directAccess says how a command finds a cluster's registry and store when it bypasses the HTTP API.
@@ -32,6 +34,7 @@ type directAccess struct {
 	// These are set by resolve.
 	keys            *trust.Keys
 	servers         []actor.StoreServer // servers are the store servers of `torpor up`, and any that --servers names.
+	memberDirs      []string            // memberDirs are the folders in dir of the members that join names.
 	soloRegistryDir string              // soloRegistryDir is set if dir holds a single node, which has its own registry.
 }
 
@@ -109,12 +112,52 @@ func (access *directAccess) connect(cmd *cobra.Command) (*registry.Registry, err
 			return nil, fmt.Errorf("%s holds no cluster: give the --dir that `torpor up` or `torpor node` was given", access.dir)
 		}
 		access.join = []string{addr}
+		access.memberDirs = []string{access.soloRegistryDir}
 	}
 	ctx, cancel := context.WithTimeout(cmd.Context(), 15*time.Second)
 	defer cancel()
+	if err := access.awaitOwnMember(ctx); err != nil {
+		return nil, err
+	}
 	reg, err := registry.Connect(ctx, access.join, access.keys, "", nil)
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = fmt.Errorf("%w\nStart the cluster first", err)
 	}
 	return reg, err
+}
+
+// memberPoll is how often awaitOwnMember looks, and how long it gives each address to answer.
+const memberPoll = 200 * time.Millisecond
+
+// awaitOwnMember returns nil once a registry member runs in --dir, or at once if none is expected. A copy of a cluster's folder
+// has the original's addresses and secret, so without this a command for the copy would act on the original.
+func (access *directAccess) awaitOwnMember(ctx context.Context) error {
+	if access.dir == "" || len(access.memberDirs) == 0 {
+		return nil
+	}
+	for {
+		// A member locks its folder before it listens, so the folders are looked at second.
+		answering := slices.IndexFunc(access.join, func(addr string) bool { return accepts(ctx, addr) })
+		for _, dir := range access.memberDirs {
+			if runs, err := server.RunsIn(dir); runs || err != nil {
+				return err
+			}
+		}
+		if answering >= 0 {
+			return fmt.Errorf("no cluster runs in %s, and another has its address %s\nIf that folder is a copy, give the original's --dir, "+
+				"or start the copy first", access.dir, access.join[answering])
+		}
+		if err := wait.Sleep(ctx, memberPoll); err != nil {
+			return fmt.Errorf("no registry member runs in %s: %w\nStart the cluster first", access.dir, err)
+		}
+	}
+}
+
+// accepts reports whether anything listens at addr.
+func accepts(ctx context.Context, addr string) bool {
+	conn, err := (&net.Dialer{Timeout: memberPoll}).DialContext(ctx, "tcp", addr)
+	if err == nil {
+		conn.Close()
+	}
+	return err == nil
 }

@@ -126,6 +126,9 @@ func showRebuilt(cmd *cobra.Command, report catalog.Report) error {
 func (access *directAccess) withRebuild(ctx context.Context, log *slog.Logger, fn func(catalog.Rebuild) error) error {
 	connecting, cancel := context.WithTimeout(ctx, quorumWait)
 	defer cancel()
+	if err := access.awaitOwnMember(connecting); err != nil {
+		return err
+	}
 	reg, err := registry.ConnectToRebuild(connecting, access.join, access.keys)
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = fmt.Errorf("%w\nStart the registry's members first. If their folders are all empty, that takes all of them", err)
@@ -179,6 +182,7 @@ func (access *directAccess) noteProcesses(processes []localcluster.Process) {
 		switch p.Role {
 		case localcluster.RoleRegistry:
 			access.join = append(access.join, p.Addr)
+			access.memberDirs = append(access.memberDirs, p.Dir)
 		case localcluster.RoleStore:
 			access.servers = append(access.servers, actor.StoreServer{Name: p.Name, Addr: p.Addr})
 		}

@@ -31,4 +31,4 @@ After each step the original was ready, and its actor had all its notes and no r
 By reading, a copy cannot remove the original's cgroups, loop devices or bridge, since each is named after its folder.
 But the fix covers only the clearing of the last run. A copy of a cluster of several nodes has the original's ports and secret.
 So while the original runs, `torpor store retire` or `torpor registry rebuild` with the copy's `--dir` acts on the original.
-And `torpor env` prints the original's address until the copy is started. Neither was tried.
+And `torpor env` prints the original's address until the copy is started. Neither was tried then. Both have been fixed as [NEW-495](NEW-495.md).

@@ -71,6 +71,19 @@ func (i Info) Role(role string) []Process {
 	return slices.DeleteFunc(slices.Clone(i.Processes), func(p Process) bool { return p.Role != role })
 }
 
+// IsCopyIn reports whether i, which was read from dir, describes the processes of another folder.
+// A folder that has been renamed under its cluster is told from a copy by its locks.
+//
+// Preconditions: this process has locked none of the folders.
+func (i Info) IsCopyIn(dir string) bool {
+	return !slices.ContainsFunc(i.Processes, func(p Process) bool {
+		own := filepath.Join(dir, p.Name)
+		here, hereErr := os.Stat(own)
+		named, err := os.Stat(p.Dir)
+		return hereErr == nil && err == nil && os.SameFile(here, named) || lockHolder(own) != 0
+	})
+}
+
 func infoPath(dir string) string { return filepath.Join(dir, "cluster.json") }
 
 // SecretPath returns the path of the join secret of the cluster in dir.

@@ -169,6 +169,23 @@ func lock(dir *os.File) error {
 	return errors.New("another process is using the folder")
 }
 
+// RunsIn reports whether a member has dir now. A copy of a running member's folder has that member's address, but not its lock.
+func RunsIn(dir string) (bool, error) {
+	folder, err := os.Open(dir)
+	if errors.Is(err, os.ErrNotExist) {
+		return false, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	defer folder.Close() // A member that starts at this moment waits for that.
+	err = unix.Flock(int(folder.Fd()), unix.LOCK_SH|unix.LOCK_NB)
+	if err == unix.EWOULDBLOCK {
+		return true, nil
+	}
+	return false, err
+}
+
 // listen opens the port for clients, sets cfg.Addr, and records that in the folder.
 func (m *Member) listen() error {
 	cfg := &m.cfg

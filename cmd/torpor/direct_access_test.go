@@ -1,0 +1,40 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/test/rig"
+)
+
+// NEW-495. The copy has the original's addresses and secret.
+func TestCommandsForACopyOfAFolderLeaveTheOriginalAlone(t *testing.T) {
+	for _, nodes := range []int{1, 2} {
+		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+			t.Parallel()
+			dir, copied := t.TempDir(), t.TempDir()
+			r := launch(t, localcluster.Options{Dir: dir, Nodes: nodes})
+			// The commands read only these files, and the others change under a copy.
+			for _, name := range []string{"secret", "layout.json", "cluster.json", "node-1/registry/addr", "registry-1/lock"} {
+				if data, err := os.ReadFile(filepath.Join(dir, name)); err == nil {
+					rig.Check(t, os.MkdirAll(filepath.Dir(filepath.Join(copied, name)), 0o700))
+					rig.Check(t, os.WriteFile(filepath.Join(copied, name), data, 0o600))
+				}
+			}
+
+			sh := clientOf(r.Info())
+			sh.fails(t, "is a copy", "env", "--dir", copied)
+			sh.fails(t, "is a copy", "store", "check", "--dir", copied)
+			sh.fails(t, "is a copy", "store", "retire", "store-1", "--dir", copied)
+			if nodes > 1 { // A lone node's rebuild starts a member of its own.
+				sh.fails(t, "is a copy", "registry", "rebuild", "--force", "--dir", copied)
+			}
+			sh.prints(t, r.Info().Routers[0], "env", "--dir", dir)
+			sh.ok(t, "store", "check", "--dir", dir)
+			sh.ok(t, "actor", "list")
+		})
+	}
+}

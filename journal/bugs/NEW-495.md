@@ -1,0 +1,27 @@
+# NEW-495. Commands that were given a copy of a cluster's folder acted on the original
+
+## How it showed
+
+The reviewer of [NEW-352](NEW-352.md) found it by reading, and the test then showed it with real processes. While the original ran, `torpor store retire` with the copy's `--dir` retired one of the original's servers.
+`torpor registry rebuild --force` rebuilt the original's registry, and stopped its nodes. `torpor store check` judged the original, and `torpor env` printed the original's address and token.
+
+## Cause
+
+These commands took the members' addresses and the secret from the folder, and a copy has the same.
+
+## Fix
+
+A command with `--dir` goes on only once a registry member holds the lock of a folder in it, which no copy inherits. If none does and something answers at a member's address, it fails at once.
+Otherwise it waits for a member for as long as it did before. `torpor env` refuses a `cluster.json` whose processes have other folders, unless they hold this one's locks, as after a rename.
+
+A lone node that starts in a copy locks its registry a moment before it records its own address. A command in that moment could still reach the original.
+
+## Test
+
+    go test ./cmd/torpor -run TestCommandsForACopyOfAFolderLeaveTheOriginalAlone
+
+It failed before the fix, with one node and with two.
+
+## Cost
+
+Each such command makes one more connection to a member.
