@@ -452,9 +452,9 @@ the same two scenarios failed again, and `crash-in-move` with the same hangs. Th
 
 ## A retry on a full folder that failed once
 
-**This failure is not explained.** `TestASaveThatFreesRoomNeedsNone/of_two_packs` failed once under the race detector, at a load of about 200. It saves, and saves again if that fails, and the second try found the folder full.
-It did not come again in 24 runs, half of them with random delays in each put. The first try may store 9 MiB and then deletes them, and the second needs 13 of a loan of 21.
-So the second fails if those 9 MiB are not free yet, but we found no way for that to happen. We first blamed the wait between retries, and a second reader showed that to be wrong. The test is unchanged.
+`TestASaveThatFreesRoomNeedsNone/of_two_packs` failed once under the race detector, at a load of about 200. It saves, and saves again if that fails, and the second try found the folder full.
+It did not come again in 24 runs, half of them with random delays in each put. We first blamed the wait between retries, and a second reader showed that to be wrong.
+One read that takes over a second gives the same failure every time. That was a bug of the system, [NEW-497](bugs/NEW-497.md). The test is unchanged.
 
 ## A run that shared its machine
 

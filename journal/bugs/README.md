@@ -322,3 +322,6 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-477](NEW-477.md): The Go client sent an empty POST or PUT with no length.
 - [NEW-478](NEW-478.md): `nohup torpor actor exec` abandoned its command.
 - [NEW-479](NEW-479.md): An E2B pause that was refused destroyed the memory that an earlier pause had saved.
+- [NEW-495](NEW-495.md): Commands that were given a copy of a cluster's folder acted on the original.
+- [NEW-496](NEW-496.md): A first start that was interrupted could not go on once a store server had been retired or replaced.
+- [NEW-497](NEW-497.md): A save on a full store failed for as long as the store was slow to read.

@@ -19,7 +19,7 @@ import (
 // Layout puts the pages that a wake reads next to each other, so that the wake takes few requests.
 // Cleaning empties packs that are mostly dead, so that they can be deleted.
 //
-// Neither touches a template's packs, and neither can fail a save: what cannot be read is left where it is.
+// Neither touches a template's packs. What cannot be read is left where it is, which fails only a save that needs a loan.
 // journal/compaction.md has the measurements behind the sizes here. The timeouts are judgements.
 const (
 	// A request that brings fewer useful bytes of pages than smallRead, or of leaves than smallLeafRead, is worth
@@ -32,6 +32,8 @@ const (
 	copyReadTimeout = time.Second
 	// compactionTimeout bounds all the reading that one save does for compaction.
 	compactionTimeout = 10 * time.Second
+	// loanReadTimeout takes the place of both for a save that fails unless it copies, because only that earns it a loan.
+	loanReadTimeout = 2 * time.Minute
 )
 
 // credit is how many bytes compaction may copy, for layout and for cleaning. The manifest carries it from save to save.
@@ -55,15 +57,23 @@ func (c *credit) earn(changed, overhead int64) {
 // A compaction is the part of a save that copies unchanged pages.
 type compaction struct {
 	*save
-	deadline time.Time // deadline is when compaction stops reading.
+	deadline    time.Time     // deadline is when compaction stops reading.
+	readTimeout time.Duration // readTimeout bounds each read.
 }
 
-// compact improves the layout and then cleans. It uses at most half of the time that the save has left.
-func (s *save) compact() error {
-	c := compaction{s, time.Now().Add(compactionTimeout)}
-	if deadline, ok := s.ctx.Deadline(); ok && time.Until(deadline)/2 < compactionTimeout {
-		c.deadline = time.Now().Add(time.Until(deadline) / 2)
+// limitReads gives each read and all of them together a time. They get at most half of the time that the save has left.
+func (c *compaction) limitReads(each, all time.Duration) {
+	if deadline, ok := c.ctx.Deadline(); ok {
+		all = min(all, time.Until(deadline)/2)
 	}
+	c.deadline = time.Now().Add(all)
+	c.readTimeout = each
+}
+
+// compact improves the layout and then cleans.
+func (s *save) compact() error {
+	c := compaction{save: s}
+	c.limitReads(copyReadTimeout, compactionTimeout)
 	if room, tight := c.tightRoom(); tight {
 		return c.cleanTightly(room)
 	}
@@ -78,7 +88,7 @@ func (s *save) compact() error {
 
 // try runs a read that the save can do without, at background priority. It only logs a failure.
 func (c *compaction) try(read func(context.Context) error) {
-	timeout := min(copyReadTimeout, time.Until(c.deadline))
+	timeout := min(c.readTimeout, time.Until(c.deadline))
 	if timeout <= 0 {
 		return
 	}

@@ -178,6 +178,10 @@ func (c *compaction) cleanTightly(room int64) error {
 		}
 	}
 	c.out.borrows = c.growth()+indexSlack <= freed
+	if c.out.borrows && c.im.noRoom != nil && room < c.out.bytes+indexSlack {
+		// To give up a slow read would fail this try too, and every later one for as long as the store is slow.
+		c.limitReads(loanReadTimeout, loanReadTimeout)
+	}
 	if !c.out.borrows {
 		// The save needs room of its own, which copies must not take from it.
 		victims, cost, _ = c.emptiest(old, added, tightDeadShare, spare)

@@ -1,9 +1,12 @@
 package checkpoint
 
 import (
+	"context"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/storage/store"
@@ -95,4 +98,27 @@ func TestASaveThatGrowsDoesNotBorrow(t *testing.T) {
 			t.Fatalf("it was saved, and the room is %d bytes", b.room())
 		}
 	}
+}
+
+// slowFolder delays its first read for longer than compaction usually waits.
+type slowFolder struct {
+	store.Bounded
+	delay func()
+}
+
+func (f slowFolder) Read(ctx context.Context, id actor.PackID, off, n int, check func([]byte) error) ([]byte, error) {
+	f.delay()
+	return f.Bounded.Read(ctx, id, off, n, check)
+}
+
+// NEW-497. The save gets its loan only if it empties some packs, so it must not give up reading them.
+func TestASaveThatFreesRoomWaitsForASlowRead(t *testing.T) {
+	t.Parallel()
+	b := newBorrower(t)
+	b.rewrite(0, 5*mib/pageSize)
+	if _, err := b.trySave(); err == nil {
+		t.Fatal("the first try has found room")
+	}
+	b.reader.Store = slowFolder{b.folder, sync.OnceFunc(func() { time.Sleep(copyReadTimeout * 3 / 2) })}
+	b.mustSave()
 }
