@@ -29,7 +29,8 @@ If nodes on both stores have each committed something that no segment has, both 
     go test ./internal/daemon/catalog -run 'TestANodeOnACopyConfirmsNoCheckpointThatTheCopyLacks|TestOnlyTheStoreThatHasASaveGoesOn|TestALostPackOfARecordedSaveStopsNoWriter'
     go test ./internal/storage/checkpoint -run TestFindSaveMissesEachPackOfTheSaveAndNoOther
 
-The first failed before the fix.
+The first failed before the fix. The case with real processes was run again, once with a joined node and once with a lone one. Each refused the copy.
+The first then served the latest checkpoint from the original, and the second served the durable one after a rebuild from the copy. No bucket was tried.
 
 ## Cost
 
