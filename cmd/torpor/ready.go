@@ -22,7 +22,7 @@ func readyCommand() *cobra.Command {
 		Use:   "ready",
 		Short: "Say whether every process of the cluster serves, so that one may be restarted",
 		Long: "Say whether every registry member, store server and live node serves, so that one may be restarted.\n" +
-			"It fails if not, while the store is full or refuses saves, and until a store server's empty disk has been filled.\n" +
+			"It fails if not, while the store is full or refuses saves, and until the copies that a store server lacked at its start are back.\n" +
 			"A node that is stopped is no longer listed: give --nodes to miss it.",
 		Args: takes(0),
 	}

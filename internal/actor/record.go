@@ -166,6 +166,9 @@ type StoreServer struct {
 	Filling string `json:",omitempty"`
 }
 
+// StoreStarts names one start of each store server, by the server's address. See seaweed.Status.Start.
+type StoreStarts map[string]string
+
 // Entry is the proof that a request id has been used. It lives in the registry
 // until a checkpoint's ledger holds it.
 type Entry struct {

@@ -129,6 +129,8 @@ type daemon struct {
 	packKey *checkpoint.Key
 	link    iopriority.Link
 	warm    pagecache.Budget // warm keeps the kernel's cache of the node's files within warmMemory.
+	// askRepair is the other end of repair.Config.Asked.
+	askRepair chan chan<- struct{}
 	// machines returns the machines that store an actor's packs. It returns none for a folder or a bucket.
 	machines func(actor.UID) []string
 

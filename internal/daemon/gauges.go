@@ -89,7 +89,7 @@ func (e *healthCollector) examine(ctx context.Context) []actor.Member {
 	ctx, cancel := context.WithTimeout(ctx, examineFor)
 	defer cancel()
 	registry, _ := e.d.registry.Members(ctx)
-	stores, _ := e.d.stores(ctx)
+	stores, _, _ := e.d.stores(ctx)
 	return slices.Concat(registry, stores)
 }
 

@@ -19,7 +19,10 @@ func (d *daemon) members(ctx context.Context) ([]actor.Member, error) {
 	if err != nil {
 		return nil, err
 	}
-	stores, err := d.stores(ctx)
+	stores, starts, err := d.stores(ctx)
+	if err == nil && len(starts) > 0 {
+		err = d.noteFilling(ctx, stores, starts)
+	}
 	var nodes []actor.Member
 	for _, load := range d.router.Loads(ctx, func(actor.Holder) bool { return true }) {
 		m := actor.Member{Role: "node", Name: load.Node.Node, Addr: load.Addr, State: load.State(), Problem: load.Problem}
@@ -32,13 +35,14 @@ func (d *daemon) members(ctx context.Context) ([]actor.Member, error) {
 	return slices.Concat(registry, stores, nodes), err
 }
 
-// stores examines each store server, or the store's folder.
-func (d *daemon) stores(ctx context.Context) ([]actor.Member, error) {
+// stores examines each store server, or the store's folder. It also returns the start of each server that answers.
+func (d *daemon) stores(ctx context.Context) (_ []actor.Member, starts []string, _ error) {
 	if folder, ok := d.store.(*store.Folder); ok {
-		return []actor.Member{d.examineFolder(folder)}, nil
+		return []actor.Member{d.examineFolder(folder)}, nil, nil
 	}
 	servers, err := d.registry.Stores(ctx)
 	members := make([]actor.Member, len(servers))
+	starts = make([]string, len(servers))
 	var asking errgroup.Group
 	asking.SetLimit(64)
 	for i, s := range servers {
@@ -47,6 +51,7 @@ func (d *daemon) stores(ctx context.Context) ([]actor.Member, error) {
 			defer cancel()
 			members[i] = actor.Member{Role: "store", Name: s.Name, Addr: s.Addr, State: "serving"}
 			status, err := seaweed.Examine(ctx, s.Addr, d.Keys)
+			starts[i] = status.Start
 			if len(status.Disks) > 0 {
 				members[i].Size = status.Disks[0].All
 				members[i].Free = max(0, status.Room())
@@ -63,19 +68,70 @@ func (d *daemon) stores(ctx context.Context) ([]actor.Member, error) {
 		})
 	}
 	_ = asking.Wait()
-	if err != nil {
-		return members, err
+	return members, starts, err
+}
+
+// noteFilling gives a problem to each server that may lack copies. members and starts are the results of stores.
+// In a small store a look at the copies takes a moment, so it has repair look before it says that the cluster must wait.
+func (d *daemon) noteFilling(ctx context.Context, members []actor.Member, starts []string) error {
+	problems, err := d.whyFilling(ctx, members, starts)
+	allAnswer := !slices.ContainsFunc(members, func(m actor.Member) bool { return m.State == "down" })
+	if len(problems) > 0 && allAnswer {
+		d.awaitLookAtFills(ctx)
+		problems, err = d.whyFilling(ctx, members, starts)
 	}
-	// A server marks itself before it answers, so the marks are read after the answers.
-	servers, err = d.registry.Stores(ctx)
-	for _, s := range slices.DeleteFunc(servers, func(s actor.StoreServer) bool { return s.Filling == "" }) {
-		i := slices.IndexFunc(members, func(m actor.Member) bool { return m.Name == s.Name })
-		if i >= 0 && members[i].Problem == "" {
-			members[i].State = "filling"
-			members[i].Problem = "it started with an empty disk, and repair has yet to replace the copies that it had"
+	for i, problem := range problems {
+		members[i].State = "filling"
+		members[i].Problem = problem
+	}
+	return err
+}
+
+// whyFilling returns the reason why each server may lack copies, by its index. It leaves out those that have another problem.
+// A server marks itself before it answers, so this must be called after the answers.
+func (d *daemon) whyFilling(ctx context.Context, members []actor.Member, starts []string) (map[int]string, error) {
+	servers, err := d.registry.Stores(ctx)
+	if err != nil {
+		return nil, err
+	}
+	filled, err := d.registry.FilledStarts(ctx)
+	if err != nil {
+		return nil, err
+	}
+	marked := map[string]bool{}
+	for _, s := range servers {
+		marked[s.Name] = s.Filling != ""
+	}
+	problems := map[int]string{}
+	for i, m := range members {
+		switch {
+		case m.Problem != "":
+		case marked[m.Name]:
+			problems[i] = "it started with an empty disk, and repair has yet to replace the copies that it had"
+		case filled[m.Addr] != starts[i]:
+			problems[i] = "repair has yet to find three copies of every pack, since a store server started or was retired"
 		}
 	}
-	return members, err
+	return problems, nil
+}
+
+// awaitLookAtFills has this node's repair look whether the servers are filled, and waits a little for that.
+func (d *daemon) awaitLookAtFills(ctx context.Context) {
+	patience := 2 * time.Second
+	if deadline, ok := ctx.Deadline(); ok {
+		patience = min(patience, time.Until(deadline)/2) // The rest is for the answer.
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	looked := make(chan struct{})
+	select {
+	case d.askRepair <- looked:
+	case <-ctx.Done():
+	}
+	select {
+	case <-looked:
+	case <-ctx.Done():
+	}
 }
 
 // examineFolder describes a store that is one folder as if it were a server.

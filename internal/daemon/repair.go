@@ -45,6 +45,7 @@ func (d *daemon) startRepair(context.Context) error {
 		Stats:    collected,
 		Log:      d.Log,
 	}
+	d.askRepair = make(chan chan<- struct{})
 	repairing := repair.Config{
 		Store: d.store,
 		Link:  &d.link,
@@ -56,6 +57,8 @@ func (d *daemon) startRepair(context.Context) error {
 		Log:   d.Log,
 
 		Filled:    d.registry.MarkFilled,
+		Starts:    d.registry,
+		Asked:     d.askRepair,
 		Authentic: datakey.Authenticator(d.Keys, d.packKey),
 		Superseded: func(ctx context.Context, o store.Object) (bool, error) {
 			return datakey.Superseded(ctx, d.store.(store.ObjectStore), d.Keys, d.packKey, o)

@@ -325,14 +325,15 @@ type Change struct {
 	Revision int64
 }
 
-// lasting reports whether the catalog keeps a key. It keeps all that outlive the processes which wrote them.
+// lasting reports whether the catalog keeps a key. It keeps all that outlive the processes which wrote them,
+// but for the filled starts, which repair finds out again.
 func lasting(key string) bool {
 	for _, prefix := range []string{heartbeat.Prefix, nodePrefix, catalogPrefix} {
 		if strings.HasPrefix(key, prefix) {
 			return false
 		}
 	}
-	return key != identityKey
+	return key != identityKey && key != filledStartsKey
 }
 
 // everyKey holds all the keys, since each begins with a letter.

@@ -26,6 +26,7 @@ const (
 	floorKey          = "r"   // → the first fence since the latest rebuild
 	storePrefix       = "s/"  // NAME → a store server
 	storesChangedKey  = "sc"  // → a nonce; written with each change to a store server
+	filledStartsKey   = "sf"  // → the starts of the store servers since which the packs were last seen to have all their copies
 	templatePrefix    = "t/"  // NAME → a template
 	userPrefix        = "u/"  // FAMILY, the rest of the UID → the ID of an actor that uses that family's template
 	ownerPrefix       = "v/"  // UID → a template's name

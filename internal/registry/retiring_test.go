@@ -77,3 +77,15 @@ func TestAServerIsNotRemovedForARetirementThatWasCancelled(t *testing.T) {
 	check(r.RemoveStore(ctx, second))
 	equal(t, "an update after the removal", actor.CodeOf(r.UpdateStore(ctx, second)), actor.Conflict)
 }
+
+// NEW-360. The server that was retired may have lost copies at a start that nobody saw.
+func TestNoStartCountsAsFilledAfterARetirement(t *testing.T) {
+	r, ctx := start(t)
+	check(r.PutStore(ctx, actor.StoreServer{Name: "s1", Addr: "a:1"}))
+	check(r.PutStore(ctx, actor.StoreServer{Name: "s2", Addr: "b:1", Retiring: true}))
+	starts := actor.StoreStarts{"a:1": "x", "b:1": "y"}
+	check(r.PutFilledStarts(ctx, starts))
+	equal(t, "the starts", must(r.FilledStarts(ctx)), starts)
+	check(r.RemoveStore(ctx, must(r.Stores(ctx))[1]))
+	equal(t, "the starts that count", len(must(r.FilledStarts(ctx))), 0)
+}

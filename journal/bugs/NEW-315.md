@@ -32,7 +32,7 @@ A server whose folder has lost only its volumes now needs the registry to start.
 ## Review
 
 A server that is put back on an older copy of its disk gets no mark, since it starts without the registry. Three of those in turn
-lose packs, which is [NEW-360](NEW-360.md). An empty server with a lost one's address and a new name got no mark either, which is [NEW-390](NEW-390.md).
+lost packs, which is [NEW-360](NEW-360.md). An empty server with a lost one's address and a new name got no mark either, which is [NEW-390](NEW-390.md).
 
 A second engineer tried to make `torpor ready` fail for good on a real cluster, and could not. One disk was emptied twice around a deletion and a node's restart,
 a filling server was retired, and two of three disks were emptied at once. Each time it passed, and `torpor store check` passed too.

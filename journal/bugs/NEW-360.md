@@ -1,10 +1,10 @@
-# NEW-360. `torpor ready` passes while a store server on an old disk still lacks its newer packs
+# NEW-360. `torpor ready` passed while a store server on an old disk still lacked its newer packs
 
 ## How it showed
 
 The author of [NEW-315](NEW-315.md)'s fix suspected it, and its reviewer showed it. Three of four store servers were put back in turn on older copies of their disks, each after `torpor ready` had passed.
 An actor that had been saved since the copies were taken was then gone for good. With a wait for `torpor store check` too, nothing was lost.
-It breaks what deploy.md says of sparing one process of each kind, though deploy.md now warns of it.
+It broke what deploy.md says of sparing one process of each kind.
 
 ## Cause
 
@@ -12,14 +12,31 @@ An old disk has its note of enrolment and its volumes, so the server takes its s
 
 ## Fix
 
-It is open, and no fix has been tried. A server cannot tell by itself that its disk is old, so every start could get a mark.
-But a restart must not need the registry, so the mark would have to follow the start, and `torpor ready` would have to know that it is still to come.
-Each restart would then also cost a listing of the whole store. That was too large a change for the time that was left.
+A server cannot tell that its disk is old, and a restart must not need the registry. So the server does nothing, and the nodes tell its starts apart.
+Each process has a TLS certificate of its own, and a hash of that is `Status.Start`. The registry has one key with the starts that have been made up for.
+`/v1/members` lists a server as `filling` while it answers with any other start. So there is no moment between a start and its mark.
+
+The node that watches the marks of [NEW-315](NEW-315.md) also compares the starts every 5 s. It lists the store, waits until the packs that are short of copies have been repaired,
+and then records the starts that it saw before the listing (`repair/filling.go`). The record counts for nothing once one of its servers has been retired,
+since that one may have come back on an old disk first. It is not in the catalog, so a rebuild forgets it.
+
+Two things keep `torpor ready` prompt. A node that would answer `filling` first looks by itself, for up to 2 s.
+And a look repairs a volume's packs at once if at most 16 are short, as after a restart under load.
+
+The marks of NEW-315 stay, because a retirement reads them.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./test/scripts -run TestReadyWaitsUntilAnOldDiskIsFilled
+    go test ./test/scripts -run TestReadyWaitsUntilAnOldDiskIsFilled
+    go test ./internal/storage/store/repair -run TestAStartIsRecordedOnceTheCopiesThatItLackedAreBack
+    go test ./internal/registry -run TestNoStartCountsAsFilledAfterARetirement
+
+The first used to show the bug only if three restarts outran repair. It keeps that assertion. Each time that `torpor ready` has passed,
+it now also freezes the only node, and requires `torpor store check` to pass.
 
 ## Cost
 
-None so far.
+Each start or retirement of a store server costs one listing of the whole store, and one more for each other node that is asked meanwhile. `torpor ready` waits for that.
+`/v1/members` takes up to 2 s longer in that time, and always reads the registry once more. One node asks every server for its status once more in each 5 s.
+
+A server whose disk is changed under its running process, as by a snapshot of a machine with its RAM, has no new start. `torpor ready` cannot see that.

@@ -198,9 +198,6 @@ func TestReadyWaitsUntilAReplacedDiskIsFilled(t *testing.T) {
 }
 
 func TestReadyWaitsUntilAnOldDiskIsFilled(t *testing.T) {
-	if knownbug.Open(t, "NEW-360") {
-		return
-	}
 	run(t, "deployed_ready_old_disks.py")
 }
 

@@ -1,5 +1,6 @@
 """Three store servers are put back in turn on older copies of their disks, each as soon as `torpor ready` allows.
 
+Repair often wins that race. So each time that `torpor ready` has passed, the store must also be whole, while repair is frozen.
 With the argument "control", each also waits for `torpor store check`.
 """
 from deployed import *
@@ -7,6 +8,14 @@ from deployed import *
 
 def whole():
     return torpor("store", "check", *JOIN, check=False).returncode == 0
+
+
+def whole_without_repair():
+    nodes[0].process.send_signal(signal.SIGSTOP)
+    try:
+        return whole()
+    finally:
+        nodes[0].process.send_signal(signal.SIGCONT)
 
 
 deploy()
@@ -25,5 +34,7 @@ for server in stores[:3]:
     server.wipe()
     os.rename(server.folder + ".old", server.folder)
     server.start()
+    ready()
+    assert "control" in sys.argv or whole_without_repair(), f"`torpor ready` passed while {server.name} lacked copies"
 ready()
 assert until(whole, 20), torpor("store", "check", *JOIN, check=False).stdout

@@ -2,12 +2,14 @@ package repair_test
 
 import (
 	"context"
+	"maps"
 	"os"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/storage/store/repair"
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
 )
@@ -62,5 +64,70 @@ func TestAFillingServerDoesNotRetireWhileItsLostCopiesAreMissing(t *testing.T) {
 	r.replaceDisk(leaving)
 	if left, err := repair.Remaining(t.Context(), r.st, leaving.Name); left == 0 && err == nil {
 		t.Error("the server may be removed, though packs are short of the copies that it lost")
+	}
+}
+
+// recordedStarts is a repair.Starts that passes each new record on.
+type recordedStarts struct {
+	last     actor.StoreStarts
+	recorded chan actor.StoreStarts
+}
+
+func (s *recordedStarts) FilledStarts(context.Context) (actor.StoreStarts, error) { return s.last, nil }
+
+func (s *recordedStarts) PutFilledStarts(ctx context.Context, starts actor.StoreStarts) error {
+	s.last = maps.Clone(starts)
+	select {
+	case s.recorded <- starts:
+	case <-ctx.Done():
+	}
+	return nil
+}
+
+// NEW-360. No review is due for an hour, and the node looks only when it is asked. So the look must also do the repairs.
+func TestAStartIsRecordedOnceTheCopiesThatItLackedAreBack(t *testing.T) {
+	r := newRig(t, 4, 20)
+	starts := &recordedStarts{recorded: make(chan actor.StoreStarts)}
+	asked := make(chan chan<- struct{})
+	cfg := r.config(r.clients[0])
+	cfg.Starts = starts
+	cfg.Asked = asked
+	cfg.Every = time.Hour
+	cfg.ScrubPause = time.Hour
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+	running.Go(func() { repair.Run(ctx, cfg) })
+	nextRecord := func() actor.StoreStarts {
+		for {
+			select {
+			case record := <-starts.recorded:
+				return record
+			case asked <- make(chan struct{}):
+			case <-ctx.Done():
+				t.Fatal("the starts are never recorded")
+			}
+		}
+	}
+	first := nextRecord()
+
+	old := r.holders(r.live[0])[0]
+	for _, id := range r.live {
+		_, err := old.Delete(ctx, id)
+		Must(t, err)
+	}
+	old.Kill()
+	keys, err := trust.New(r.Keys.Secret()) // Each process has a certificate of its own.
+	Must(t, err)
+	old.Config.Keys = keys
+	old.Start()
+	if nextRecord()[old.Addr] == first[old.Addr] {
+		t.Error("two starts of a server have one name")
+	}
+	for _, id := range r.live {
+		if n := len(r.holders(id)); n < 3 {
+			t.Errorf("the start is recorded while pack %s has %d copies", id, n)
+		}
 	}
 }

@@ -15,6 +15,13 @@ import (
 
 // repairKey finds out which pack has a key, and repairs it. It reports whether nothing is left to do.
 func (r *repairer) repairKey(ctx context.Context, pace pace, volume int, key seaweed.Key, holders replica.Servers) bool {
+	return r.repairKeyBy(ctx, pace, r.view.Load, volume, key, holders)
+}
+
+// repairKeyBy is repairKey for a caller that has a view of its own.
+func (r *repairer) repairKeyBy(
+	ctx context.Context, pace pace, view func() *view, volume int, key seaweed.Key, holders replica.Servers,
+) bool {
 	var (
 		ids     []actor.PackID  // There are two only if their hashes collide.
 		unnamed []error         // These are the errors of the servers that could not name the pack.
@@ -37,7 +44,7 @@ func (r *repairer) repairKey(ctx context.Context, pace pace, volume int, key sea
 	}
 	if len(ids) == 0 && len(unnamed) > 0 {
 		if id, data := r.salvage(ctx, pace, volume, key, damaged); data != nil {
-			return r.repair(ctx, pace, r.view.Load(), id, holders)
+			return r.repair(ctx, pace, view(), id, holders)
 		}
 		// A copy that cannot be named is not deleted, because the disk may read again tomorrow.
 		if len(damaged) == len(holders) {
@@ -50,7 +57,7 @@ func (r *repairer) repairKey(ctx context.Context, pace pace, volume int, key sea
 	}
 	done := true
 	for _, id := range ids {
-		done = r.repair(ctx, pace, r.view.Load(), id, holders) && done
+		done = r.repair(ctx, pace, view(), id, holders) && done
 	}
 	return done
 }

@@ -45,8 +45,12 @@ type Config struct {
 	Superseded func(context.Context, store.Object) (bool, error)
 	// Filled takes a server's mark of filling off, unless that has changed. It may be nil if no server has one.
 	Filled func(context.Context, actor.StoreServer) error
-	Stats  *Stats // Stats may be nil.
-	Log    *slog.Logger
+	// Starts remembers which starts of the servers have been made up for. If it is nil, only marks of filling are watched.
+	Starts Starts
+	// Asked has this node look at once whether the servers are filled. It closes each channel when it has looked. It may be nil.
+	Asked <-chan chan<- struct{}
+	Stats *Stats // Stats may be nil.
+	Log   *slog.Logger
 
 	// The other fields have defaults, which Run gives.
 

@@ -2,7 +2,9 @@ package seaweed
 
 import (
 	"context"
+	"crypto/sha256"
 	"crypto/tls"
+	"encoding/hex"
 	"encoding/json/jsontext"
 	"encoding/json/v2"
 	"errors"
@@ -216,6 +218,9 @@ type Status struct {
 	Volumes []Volume
 	// Ballast lists the volumes that only hold space.
 	Ballast []int `json:"-"`
+	// Start tells this start of the server from all others. It is a hash of the certificate, which each process makes afresh.
+	// Nothing on the disk would do, since an old copy of the disk has it too.
+	Start string `json:"-"`
 }
 
 // DiskStatus is the size of a server's file system and the space that is free on it, in bytes.
@@ -294,6 +299,8 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 		}
 	}
 	s.Volumes = volumes
+	sum := sha256.Sum256(resp.TLS.PeerCertificates[0].Raw)
+	s.Start = hex.EncodeToString(sum[:12])
 	return s, nil
 }
 
