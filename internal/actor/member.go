@@ -8,7 +8,7 @@ type Member struct {
 	Role string `json:"role"` // "registry", "store" or "node"
 	Name string `json:"name"`
 	Addr string `json:"addr"`
-	// State is "serving", "leading", "retiring", "draining" or "drained", or else "filling", "full" or "down".
+	// State is "serving", "leading", "retiring", "draining" or "drained", or else "filling", "ignored", "full" or "down".
 	// Problem says why for the last three, and is also set on a node whose saves the store refuses.
 	State   string `json:"state"`
 	Problem string `json:"problem,omitempty"`

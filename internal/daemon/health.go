@@ -10,6 +10,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/storage/store"
+	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 )
 
@@ -68,6 +69,14 @@ func (d *daemon) stores(ctx context.Context) (_ []actor.Member, starts []string,
 		})
 	}
 	_ = asking.Wait()
+	_, ignored := replica.OnePerAddress(servers)
+	for _, s := range ignored {
+		m := &members[slices.Index(servers, s)]
+		if m.State != "down" {
+			m.State = "ignored"
+			m.Problem = "another store server is listed at its address: retire the one that is gone"
+		}
+	}
 	return members, starts, err
 }
 

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -65,19 +66,19 @@ func (r *Registry) StoresStay(ctx context.Context, servers []actor.StoreServer) 
 // marked returns the entry that MarkRetiring writes.
 func marked(servers []actor.StoreServer, name string, retiring bool, copies int) (s actor.StoreServer, err error) {
 	var names []string
-	staying := 0
+	staying := map[string]bool{} // Servers with one address count as one.
 	for _, other := range servers {
 		names = append(names, other.Name)
 		if other.Name != name && !other.Retiring {
-			staying++
+			staying[cmp.Or(other.Addr, other.Name)] = true
 		}
 	}
 	i := slices.Index(names, name)
 	switch {
 	case i < 0:
 		return s, fmt.Errorf("there is no store server named %s, only %q", name, names)
-	case retiring && staying < copies:
-		return s, fmt.Errorf("that would leave %d store servers for %d copies: add one first", staying, copies)
+	case retiring && len(staying) < copies:
+		return s, fmt.Errorf("that would leave %d store servers for %d copies: add one first", len(staying), copies)
 	}
 	s = servers[i]
 	switch {

@@ -89,3 +89,15 @@ func TestNoStartCountsAsFilledAfterARetirement(t *testing.T) {
 	check(r.RemoveStore(ctx, must(r.Stores(ctx))[1]))
 	equal(t, "the starts that count", len(must(r.FilledStarts(ctx))), 0)
 }
+
+// NEW-354.
+func TestTwoNamesOfOneAddressCountAsOneServerThatStays(t *testing.T) {
+	r, ctx := start(t)
+	for name, addr := range map[string]string{"s1": "a:1", "s2": "b:1", "s3": "c:1", "t3": "c:1"} {
+		check(r.PutStore(ctx, actor.StoreServer{Name: name, Addr: addr}))
+	}
+	if r.MarkRetiring(ctx, "s1", true, 3) == nil {
+		t.Error("only two addresses stay")
+	}
+	check(r.MarkRetiring(ctx, "s3", true, 3))
+}

@@ -13,7 +13,7 @@ A server with a new name counted as one that is added, and got no mark of fillin
 
 An empty server that enrols at a listed server's address leaves a mark of filling (`register` in `internal/admin/enroll`).
 The mark goes on the one whose name sorts first, because the nodes ignore the other, and would never take its mark off.
-The lost server stays listed, and its retirement may still hang, which is [NEW-354](NEW-354.md).
+The lost server stays listed, and its retirement could hang, which is [NEW-354](NEW-354.md).
 
 ## Test
 

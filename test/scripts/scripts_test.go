@@ -109,9 +109,6 @@ func TestTwoRetirementsAtOnceLeaveThreeServers(t *testing.T) {
 }
 
 func TestAServerWhoseAddressWasReusedCanBeRetired(t *testing.T) {
-	if knownbug.Open(t, "NEW-354") {
-		return
-	}
 	run(t, "deployed_reused_address.py")
 }
 

@@ -86,6 +86,7 @@ func register(ctx context.Context, s actor.StoreServer, lastName string, empty b
 	}
 	// An empty disk at another server's address takes the place of that one's disk.
 	// Of the servers with one address, the nodes see only the one whose name sorts first, so that one gets the mark.
+	// If it is retiring they see the other, and the mark only keeps the cluster unready until the retirement is over.
 	for _, other := range servers {
 		if !empty || other.Name == s.Name || other.Addr != s.Addr {
 			continue

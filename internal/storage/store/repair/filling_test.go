@@ -131,3 +131,18 @@ func TestAStartIsRecordedOnceTheCopiesThatItLackedAreBack(t *testing.T) {
 		}
 	}
 }
+
+// NEW-354. There are only three addresses, so the packs cannot be moved off the one that has two names.
+func TestEitherNameOfOneAddressCanBeRetired(t *testing.T) {
+	r := newRig(t, 3, 5)
+	for _, name := range []string{"a-lost-server", "the-lost-server"} {
+		lost := actor.StoreServer{Name: name, Addr: r.Servers[0].Addr, Retiring: true}
+		r.st.SetServers(append(r.List(), lost))
+		if left, err := repair.Remaining(t.Context(), r.st, name); left != 0 || err != nil {
+			t.Errorf("%d packs still need %s: %v", left, name, err)
+		}
+		if repair.IsEmpty(t.Context(), r.st, name) {
+			t.Errorf("%s counts as empty, though its disk has not been seen", name)
+		}
+	}
+}

@@ -78,8 +78,11 @@ func IsEmpty(ctx context.Context, st *replica.Store, name string) bool {
 	return known && held == 0
 }
 
-// surveyOne returns the named server, and a view of it alone.
+// surveyOne returns the named server, and a view of it alone. One whose address has gone to another server counts as down.
 func surveyOne(ctx context.Context, st *replica.Store, name string) (*replica.Server, *view, error) {
+	if st.Ignores(name) {
+		return new(replica.Server), &view{states: map[string]state{name: {downSince: time.Now()}}}, nil
+	}
 	servers := st.Servers()
 	i := slices.IndexFunc(servers, func(s *replica.Server) bool { return s.Name == name })
 	if i < 0 {

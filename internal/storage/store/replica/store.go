@@ -63,6 +63,7 @@ type Store struct {
 
 	mu      sync.Mutex // mu serializes the changes of servers.
 	servers atomic.Pointer[Servers]
+	ignored []actor.StoreServer // ignored is guarded by mu.
 }
 
 // New returns a store with no servers yet. machine is where this process runs.
@@ -85,13 +86,12 @@ func (s *Store) SetServers(list []actor.StoreServer) {
 		gone[old.Addr] = old.link
 	}
 	var servers Servers
-	taken := make(map[string]bool)
-	for _, info := range byName(list) {
-		// Two names for one server would count one copy twice.
-		if taken[info.Addr] {
-			s.log.Error("ignoring a store server that has another's address", "server", info.Name, "addr", info.Addr)
-			continue
-		}
+	used, ignored := OnePerAddress(list)
+	s.ignored = ignored
+	for _, info := range ignored {
+		s.log.Error("ignoring a store server that has another's address", "server", info.Name, "addr", info.Addr)
+	}
+	for _, info := range used {
 		l := gone[info.Addr]
 		if l == nil {
 			client, err := seaweed.NewClient(info.Addr, s.keys)
@@ -101,7 +101,6 @@ func (s *Store) SetServers(list []actor.StoreServer) {
 			}
 			l = newLink(client, s.log.With("server", info.Name))
 		}
-		taken[info.Addr] = true
 		delete(gone, info.Addr)
 		server := &Server{StoreServer: info, link: l, seed: Seed(info.Name)}
 		if s.ShortCircuit && info.Machine == s.machine && info.Dir != "" {
@@ -115,8 +114,31 @@ func (s *Store) SetServers(list []actor.StoreServer) {
 	}
 }
 
-func byName(list []actor.StoreServer) []actor.StoreServer {
-	return slices.SortedFunc(slices.Values(list), func(a, b actor.StoreServer) int { return cmp.Compare(a.Name, b.Name) })
+// OnePerAddress splits a list into the servers that a Store uses, by name, and the others. Two names for one server would count
+// one copy twice. So of those with one address it uses only the first by name, and prefers one that is not retiring.
+func OnePerAddress(list []actor.StoreServer) (used, ignored []actor.StoreServer) {
+	list = slices.SortedFunc(slices.Values(list), func(a, b actor.StoreServer) int { return cmp.Compare(a.Name, b.Name) })
+	chosen := make(map[string]int)
+	for i, info := range list {
+		if first, taken := chosen[info.Addr]; !taken || list[first].Retiring && !info.Retiring {
+			chosen[info.Addr] = i
+		}
+	}
+	for i, info := range list {
+		if chosen[info.Addr] == i {
+			used = append(used, info)
+		} else {
+			ignored = append(ignored, info)
+		}
+	}
+	return used, ignored
+}
+
+// Ignores reports whether the named server is listed, and is left out of Servers because another has its address.
+func (s *Store) Ignores(name string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.ContainsFunc(s.ignored, func(info actor.StoreServer) bool { return info.Name == name })
 }
 
 // Servers returns the servers, by name. Do not change the slice.
@@ -133,13 +155,7 @@ func (s *Store) Current(ctx context.Context, servers Servers) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	// As in SetServers, only the first server with each address counts.
-	taken := make(map[string]bool)
-	list = slices.DeleteFunc(byName(list), func(info actor.StoreServer) bool {
-		duplicate := taken[info.Addr]
-		taken[info.Addr] = true
-		return duplicate
-	})
+	list, _ = OnePerAddress(list)
 	return slices.EqualFunc(servers, list, (*Server).isListedAs), nil
 }
 
