@@ -263,7 +263,7 @@ They show that **each run had failed a template at its start, and was then too s
 
 Repair was at work: in those minutes the nodes logged no failure of it but during one node's cut, and the emptied server's ballast shows that it had grown large after 50 s and 20 s.
 When the last copy was made is not in the record, nor whether an earlier, shorter run came before either of these. So no broken promise is shown, and no bug is filed.
-By reading, such a run can also fail a sound, busy actor with "its head moves too fast", which would break promise 181. That has not been seen.
+By reading, such a run can also fail a sound, busy actor with "its head moves too fast", which would break promise 181. That and the rereading have since been shown and fixed: [NEW-500](bugs/NEW-500.md).
 The rule is unchanged, so it can fail so again. It should wait for `torpor ready`, which now waits for the filling, before its first run, and within the same 90 s.
 
 ## The second reading of 6276090c

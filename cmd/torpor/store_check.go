@@ -3,16 +3,19 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/admin/storecheck"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/daemon/catalog"
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
 	"github.com/torpor-dev/torpor/internal/storage/datakey"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
@@ -110,11 +113,52 @@ func checkStore(
 	if err := cmp.Or(context.Cause(ctx), err); err != nil {
 		return checkSummary{}, err
 	}
-	if _, err := (catalog.Catalog{Store: st, Key: key}).Verify(ctx, reg); err != nil {
-		problem := "could not rebuild the registry: " + err.Error()
-		summary.Problems = append(summary.Problems, storecheck.Finding{Kind: "catalog", Name: "of the registry", Problem: problem})
+	for _, f := range checkObjects(ctx, reg, st, timed, keys, key, min(want, storeCopies)) {
+		summary.Copies = min(summary.Copies, f.Copies)
+		if f.Problem != "" {
+			summary.Problems = append(summary.Problems, f)
+		}
 	}
-	return summary, nil
+	return summary, context.Cause(ctx)
+}
+
+// checkObjects returns the findings for the catalog and the data key. It counts their copies with counter.
+func checkObjects(
+	ctx context.Context, reg *registry.Registry, st store.ObjectStore, counter store.Counter, keys *trust.Keys, key *checkpoint.Key, want int,
+) []storecheck.Finding {
+	authentic := datakey.Authenticator(keys, key)
+	count := func(ctx context.Context, o store.Object) (int, error) {
+		return counter.Copies(ctx, o.ID(), func(data []byte) error {
+			if id, _ := checkpoint.CheckPack(data); id != o.ID() || !authentic(data) {
+				return actor.ErrDamaged
+			}
+			return nil
+		})
+	}
+
+	ofCatalog := storecheck.Finding{Kind: "catalog", Name: "of the registry"}
+	least, err := catalog.Catalog{Store: st, Key: key}.VerifyCopies(ctx, reg, want, count)
+	ofCatalog.Copies = min(least, want)
+	switch {
+	case err == nil:
+		ofCatalog.Copies = least
+	case least < want:
+		ofCatalog.Problem = "can be read, but " + err.Error()
+	default:
+		ofCatalog.Problem = "could not rebuild the registry: " + err.Error()
+	}
+
+	ofKey := storecheck.Finding{Kind: "key", Name: "of the data"}
+	wrappings, err := datakey.Wrappings(ctx, st, keys, key)
+	for _, o := range wrappings {
+		n, countErr := count(ctx, o)
+		ofKey.Copies = max(ofKey.Copies, n)
+		err = cmp.Or(err, countErr)
+	}
+	if ofKey.Copies < want {
+		ofKey.Problem = errors.Join(fmt.Errorf("it has %d of %d good copies", ofKey.Copies, want), err).Error()
+	}
+	return []storecheck.Finding{ofCatalog, ofKey}
 }
 
 // watchRegistry returns an error once the registry has stopped answering. The check's own calls would wait for ever.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -28,7 +29,7 @@ const (
 
 // Finding is the state of one template or actor.
 type Finding struct {
-	Kind       string      `json:"kind"` // Kind is "template" or "actor". The command adds "catalog".
+	Kind       string      `json:"kind"` // Kind is "template" or "actor". The command adds "catalog" and "key".
 	Name       string      `json:"name"`
 	Checkpoint actor.Epoch `json:"checkpoint,omitempty"`
 	Packs      int         `json:"packs"`
@@ -42,13 +43,28 @@ type checker struct {
 	key      *checkpoint.Key
 	want     int // want is how many good copies each pack should have.
 	// templates has the finding for each template. It is only read once the checks of actors have begun, so it needs no lock.
-	templates map[actor.UID]Finding
+	templates map[actor.UID]checkedTemplate
+}
+
+type checkedTemplate struct {
+	Finding
+	progress
+}
+
+// progress is what has been learnt of the packs of one template, or of one actor's heads.
+type progress struct {
+	copies   map[actor.PackID]int  // copies has the latest count of each pack.
+	verified map[actor.PackID]bool // verified has the packs whose pages have been read through an index.
+}
+
+func newProgress() progress {
+	return progress{copies: map[actor.PackID]int{}, verified: map[actor.PackID]bool{}}
 }
 
 // Run calls report, one at a time, for each template and each actor. Fewer than
 // want copies is a problem. An actor that has no checkpoint is as good as its template.
 func Run(ctx context.Context, reg *registry.Registry, st store.Counter, key *checkpoint.Key, want int, report func(Finding)) error {
-	c := &checker{registry: reg, store: st, key: key, want: want, templates: map[actor.UID]Finding{}}
+	c := &checker{registry: reg, store: st, key: key, want: want, templates: map[actor.UID]checkedTemplate{}}
 	if err := c.checkTemplates(ctx, report); err != nil {
 		return err
 	}
@@ -61,7 +77,8 @@ func (c *checker) checkTemplates(ctx context.Context, report func(Finding)) erro
 		return err
 	}
 	for _, t := range templates {
-		f := c.check(ctx, Finding{Kind: "template", Name: t.Name}, t.Root, map[actor.PackID]int{})
+		done := newProgress()
+		f, _ := c.check(ctx, Finding{Kind: "template", Name: t.Name}, t.Root, done)
 		if f.Problem != "" {
 			now, err := c.registry.Owner(ctx, t.UID)
 			if err != nil {
@@ -71,7 +88,7 @@ func (c *checker) checkTemplates(ctx context.Context, report func(Finding)) erro
 				continue // The template was deleted during the check.
 			}
 		}
-		c.templates[t.UID] = f
+		c.templates[t.UID] = checkedTemplate{f, done}
 		report(f)
 	}
 	return nil
@@ -106,10 +123,11 @@ func (c *checker) checkActors(ctx context.Context, report func(Finding)) error {
 	return work.Wait()
 }
 
-// checkActor checks one actor's head. It believes a problem only if the head has not moved meanwhile, since the collector deletes
-// the packs that only an old head used. exists is false if the actor has been deleted.
+// checkActor checks one actor's head. The collector deletes the packs that only an old head used. So it believes a problem only
+// if the head has not moved meanwhile, or if a pack lacks copies under two heads in a row. exists is false if the actor has been deleted.
 func (c *checker) checkActor(ctx context.Context, rec actor.Record) (f Finding, exists bool, err error) {
-	counted := map[actor.PackID]int{}
+	done := newProgress()
+	var short []actor.PackID
 	for range maxHeadMoves {
 		f = Finding{Kind: "actor", Name: string(rec.ID), Checkpoint: rec.Head.Epoch}
 		root := rec.Head.Root
@@ -129,12 +147,19 @@ func (c *checker) checkActor(ctx context.Context, rec actor.Record) (f Finding, 
 			}
 			root = t.Root
 		}
-		if f = c.check(ctx, f, root, counted); f.Problem == "" {
+		shortBefore := short
+		if f, short = c.check(ctx, f, root, done); f.Problem == "" {
 			return f, true, nil
 		}
 		now, err := c.registry.Owner(ctx, rec.UID)
 		if err != nil || now.Actor == nil || now.Actor.Head.Root == rec.Head.Root {
 			return f, now.Actor != nil, err
+		}
+		if i := slices.IndexFunc(short, func(id actor.PackID) bool { return slices.Contains(shortBefore, id) }); i >= 0 {
+			// The rest of the finding may be the collector's doing. This pack was in use at its first count, since a later head has it.
+			f.Copies = done.copies[short[i]]
+			f.Problem = fmt.Sprintf("pack %s has %d of %d good copies", short[i], f.Copies, c.want)
+			return f, true, nil
 		}
 		rec = *now.Actor
 	}
@@ -142,32 +167,29 @@ func (c *checker) checkActor(ctx context.Context, rec actor.Record) (f Finding, 
 	return f, true, nil
 }
 
-// check reads the checkpoint at root, and fills in f. counted has the packs that are known to have enough copies, which are not
-// counted again. check adds to it.
-func (c *checker) check(ctx context.Context, f Finding, root actor.Root, counted map[actor.PackID]int) Finding {
+// check reads the checkpoint at root, and fills in f. It also returns the packs that it knows to lack copies.
+// It adds to done, and does not repeat the work that has passed there, nor any count that a template's own check has made.
+func (c *checker) check(ctx context.Context, f Finding, root actor.Root, done progress) (_ Finding, short []actor.PackID) {
 	packs, err := checkpoint.Packs(ctx, c.store, c.key, root)
 	if err != nil {
 		f.Problem = err.Error()
-		return f
+		return f, nil
 	}
-	verifyReadable := checkpoint.Verify
 	copies := make([]int, len(packs))
+	errs := make([]error, len(packs))
 	var work errgroup.Group
 	work.SetLimit(packsAtOnce)
 	// The newest packs are counted first, since they are the soonest to be deleted.
-	for i := len(packs) - 1; i >= 0; i-- {
-		id := packs[i]
-		if t, ok := c.templates[id.Owner]; ok && t.Problem == "" {
-			// This pack is a template's, which has passed its own check.
-			copies[i] = t.Copies
-			verifyReadable = checkpoint.VerifyOwn
+	for i, id := range slices.Backward(packs) {
+		if n, counted := c.templates[id.Owner].copies[id]; counted {
+			copies[i] = n
 			continue
 		}
-		copies[i] = counted[id]
-		if copies[i] == 0 {
-			work.Go(func() (err error) {
-				copies[i], err = c.goodCopies(ctx, id)
-				return err
+		copies[i] = done.copies[id]
+		if copies[i] < c.want {
+			work.Go(func() error {
+				copies[i], errs[i] = c.goodCopies(ctx, id)
+				return errs[i]
 			})
 		}
 	}
@@ -181,14 +203,23 @@ func (c *checker) check(ctx context.Context, f Finding, root actor.Root, counted
 			f.Copies = copies[i]
 			worst = id
 		}
-		if copies[i] >= c.want {
-			counted[id] = copies[i]
+		if errs[i] != nil {
+			continue
+		}
+		done.copies[id] = copies[i]
+		if copies[i] < c.want {
+			short = append(short, id)
 		}
 	}
 	if len(packs) == 0 {
 		f.Copies = c.want
 	}
-	switch err := verifyReadable(ctx, c.store, c.key, root); {
+	isVerified := func(id actor.PackID) bool { return done.verified[id] || c.templates[id.Owner].verified[id] }
+	sound, err := checkpoint.VerifyRest(ctx, c.store, c.key, root, isVerified)
+	for _, id := range sound {
+		done.verified[id] = true
+	}
+	switch {
 	case err != nil:
 		f.Problem = "cannot be read: " + err.Error()
 	case countErr != nil:
@@ -196,7 +227,7 @@ func (c *checker) check(ctx context.Context, f Finding, root actor.Root, counted
 	case f.Copies < c.want:
 		f.Problem = fmt.Sprintf("can be read, but pack %s has %d of %d good copies", worst, f.Copies, c.want)
 	}
-	return f
+	return f, short
 }
 
 // goodCopies counts the good copies of a pack. If any is authentic, only those count. The oldest packs have no tag to show that.

@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -122,6 +123,51 @@ func verify(ctx context.Context, st store.Store, key *Key, root actor.Root, ownO
 		}
 	}
 	return s.index.CheckLive()
+}
+
+// VerifyRest is like Verify, but skips the pages in the packs for which verified is true. It goes on past a pack that is missing
+// or damaged, and even with that error it returns the packs whose pages it has read. So the work need not be done again for a
+// later checkpoint, if the collector has deleted some packs of this one meanwhile.
+func VerifyRest(ctx context.Context, st store.Store, key *Key, root actor.Root, verified func(actor.PackID) bool) ([]actor.PackID, error) {
+	s, err := openUncached(ctx, st, key, root)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.readLeaves(ctx, slices.Concat(s.index.Branches[:]...)); err != nil {
+		return nil, fmt.Errorf("read the index: %w", err)
+	}
+	var firstLoss error
+	lost := map[actor.PackID]bool{}
+	for space := range index.Spaces {
+		packOf := func(page uint32) actor.PackID {
+			loc, _ := s.index.Get(space, page)
+			ref, _ := s.index.Ref(loc.Place) // If this fails, so does the read of the page.
+			return ref.Pack
+		}
+		read := func(pages []uint32) error {
+			return s.readPages(ctx, space, pages, forCopy, func([]page) error { return nil })
+		}
+		for branches := range slices.Chunk(s.index.Branches[space], 128) {
+			pages := slices.DeleteFunc(storedPages(branches), func(n uint32) bool { return verified(packOf(n)) || lost[packOf(n)] })
+			err := read(pages)
+			if err == nil {
+				continue
+			}
+			if !errors.Is(err, actor.ErrDamaged) {
+				return nil, err
+			}
+			firstLoss = cmp.Or(firstLoss, err)
+			byPack := map[actor.PackID][]uint32{}
+			for _, n := range pages {
+				byPack[packOf(n)] = append(byPack[packOf(n)], n)
+			}
+			for id, pages := range byPack {
+				lost[id] = read(pages) != nil
+			}
+		}
+	}
+	sound := slices.DeleteFunc(s.packs(), func(id actor.PackID) bool { return lost[id] })
+	return sound, cmp.Or(firstLoss, s.index.CheckLive())
 }
 
 // storedPages lists, in order, the pages that some branches of one space hold.

@@ -2,6 +2,7 @@ package datakey
 
 import (
 	"bytes"
+	"context"
 	"slices"
 
 	"github.com/torpor-dev/torpor/internal/auth/trust"
@@ -40,4 +41,10 @@ func Authenticator(keys *trust.Keys, key *pack.Key) func(data []byte) bool {
 		}
 		return err == nil
 	}
+}
+
+// Wrappings returns the objects that hold the data key under this secret. Any one of them is enough.
+func Wrappings(ctx context.Context, st store.ObjectStore, keys *trust.Keys, key *pack.Key) ([]store.Object, error) {
+	objects, err := st.Objects(ctx)
+	return newWrapper(keys).wrappingsOf(key, objects), err
 }

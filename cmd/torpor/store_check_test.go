@@ -1,0 +1,70 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/torpor-dev/torpor/internal/daemon/catalog"
+	"github.com/torpor-dev/torpor/internal/registry/registrytest"
+	"github.com/torpor-dev/torpor/internal/storage/datakey"
+	"github.com/torpor-dev/torpor/internal/storage/store"
+	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
+	"github.com/torpor-dev/torpor/test/rig"
+)
+
+// NEW-501. No node runs, so nothing repairs the copies.
+func TestTheCheckCountsTheCopiesOfTheCatalogAndTheKey(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	log := slog.New(slog.DiscardHandler)
+	servers := storetest.NewCluster(t, 3)
+	st := servers.Store("")
+	reg := registrytest.Start(t).Connect(t)
+	key, err := datakey.LoadOrCreate(ctx, st, servers.Keys, reg, log)
+	rig.Check(t, err)
+	writer := &catalog.Writer{Catalog: catalog.Catalog{Store: st, Key: key}, Registry: reg, Node: "node", Log: log}
+	rig.Check(t, writer.Begin(ctx))
+	writing, stop := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() { _ = writer.Run(writing) })
+	storetest.Eventually(t, func() error {
+		if state, err := reg.Catalog().State(ctx); err != nil || state.Reached == 0 {
+			return fmt.Errorf("the catalog has no snapshot: %v", err)
+		}
+		return nil
+	})
+	stop()
+	running.Wait()
+
+	expect := func(want ...string) {
+		t.Helper()
+		summary, err := checkStore(ctx, reg, st, servers.Keys, 3, 3)
+		rig.Check(t, err)
+		var failed []string
+		for _, f := range summary.Problems {
+			failed = append(failed, f.Kind)
+		}
+		if !slices.Equal(failed, want) {
+			t.Fatalf("the problems are %v, and should be of %q", summary.Problems, want)
+		}
+	}
+	loseOneCopy := func(kind store.Kind) {
+		objects, err := st.Objects(ctx)
+		rig.Check(t, err)
+		for _, o := range objects {
+			if o.Kind == kind {
+				_, err := servers.Servers[0].Delete(ctx, o.ID())
+				rig.Check(t, err)
+			}
+		}
+	}
+	expect()
+	loseOneCopy(store.KindKey)
+	expect("key")
+	loseOneCopy(store.KindSnapshot)
+	expect("catalog", "key")
+}

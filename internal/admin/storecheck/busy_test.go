@@ -1,0 +1,129 @@
+package storecheck
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"log/slog"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/registrytest"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
+	"github.com/torpor-dev/torpor/internal/storage/store"
+)
+
+// A busyStore has one template and one actor, whose head moves each time that so many bytes have been read.
+// So its clock is the work that a check does, and not the speed of the machine.
+type busyStore struct {
+	store.Counter
+	reg      *registry.Registry
+	template actor.UID
+	move     func()
+	// everyBytes is how much is read between two moves.
+	everyBytes int
+	// lacking is an owner whose packs are said to have no good copy.
+	lacking       actor.UID
+	templateBytes atomic.Int64
+
+	mu        sync.Mutex
+	sinceMove int
+}
+
+func newBusyStore(t *testing.T, everyBytes int) *busyStore {
+	ctx := t.Context()
+	s := &busyStore{Counter: must(store.Open(ctx, t.TempDir())), reg: registrytest.Start(t).Connect(t), everyBytes: everyBytes}
+	engine := must(checkpoint.NewEngine(checkpoint.Config{Store: s.Counter, Key: testKey, Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler)}))
+	t.Cleanup(func() { engine.Close() })
+	ann := actor.Holder{Node: "ann", Boot: 1}
+	must(s.reg.Join(ctx, actor.Node{Holder: ann}, 10*time.Minute))
+	save := func(owner actor.UID, from actor.Root, fence actor.Fence, off int64, size int) checkpoint.Saved {
+		im := must(engine.Open(ctx, owner, from))
+		defer im.Close()
+		// The data is spread out, so that it has many leaves in the index, and is read in several steps.
+		data := make([]byte, 64<<10)
+		for i := range size / len(data) {
+			rand.Read(data)
+			must(0, im.Disk.WriteAt(data, off+int64(i)<<24))
+		}
+		return must(im.Cut().Save(ctx, fence))
+	}
+	s.template = must(s.reg.BeginTemplate(ctx, "box", ann))
+	box := actor.Template{Name: "box", UID: s.template, Root: save(s.template, actor.Root{}, 1, 0, 16<<20).Root}
+	must(0, s.reg.CommitTemplate(ctx, box, nil))
+	write := func(off int64, size int) {
+		rec := first(s.reg.Apply(ctx, ownership.Activate(first(s.reg.Create(ctx, "busy", "box")), ann)))
+		saved := save(rec.UID, cmp.Or(rec.Head.Root, box.Root), rec.Fence, off, size)
+		head := actor.Head{Epoch: rec.Epoch, Root: saved.Root}
+		first(s.reg.Apply(ctx, ownership.CommitAndRelease(rec, ownership.Checkpoint{Head: head})))
+		for _, dropped := range saved.Dropped {
+			must(s.Delete(ctx, dropped))
+		}
+	}
+	write(8<<30, 24<<20)
+	s.move = func() { write(15<<30, 256<<10) }
+	s.move()
+	return s
+}
+
+func (s *busyStore) spend(id actor.PackID, bytes int) {
+	if id.Owner == s.template {
+		s.templateBytes.Add(int64(bytes))
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sinceMove += bytes
+	if s.sinceMove >= s.everyBytes {
+		s.sinceMove = 0
+		s.move()
+	}
+}
+
+func (s *busyStore) Read(ctx context.Context, id actor.PackID, off, n int, check func([]byte) error) ([]byte, error) {
+	data, err := s.Counter.Read(ctx, id, off, n, check)
+	s.spend(id, len(data))
+	return data, err
+}
+
+func (s *busyStore) Copies(ctx context.Context, id actor.PackID, check func([]byte) error) (int, error) {
+	data, _ := s.Read(ctx, id, 0, -1, nil)
+	if data == nil || id.Owner == s.lacking {
+		return 0, nil
+	}
+	return s.Counter.Copies(ctx, id, check)
+}
+
+func (s *busyStore) problemOfActor(t *testing.T) (problem string) {
+	must(0, Run(t.Context(), s.reg, s, testKey, 1, func(f Finding) {
+		if f.Kind == "actor" {
+			problem = f.Problem
+		}
+	}))
+	return problem
+}
+
+// NEW-500.
+func TestASoundActorPassesThoughItSavesFasterThanItCanBeRead(t *testing.T) {
+	if problem := newBusyStore(t, 8<<20).problemOfActor(t); problem != "" {
+		t.Error(problem)
+	}
+}
+
+// NEW-500.
+func TestABusyActorIsToldOfItsTemplatesProblem(t *testing.T) {
+	s := newBusyStore(t, 128<<10)
+	s.lacking = s.template
+	if problem := s.problemOfActor(t); !strings.Contains(problem, "has 0 of 1 good copies") {
+		t.Errorf("the problem is %q", problem)
+	}
+	// The template is read once to count its copies, and once through its index.
+	if read := s.templateBytes.Load(); read > 40<<20 {
+		t.Errorf("%d MiB were read of a template of 16 MiB", read>>20)
+	}
+}
