@@ -295,6 +295,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-398](NEW-398.md): A first start that was interrupted could not go on once a store server had moved.
 - [NEW-500](NEW-500.md): `torpor store check` failed a sound, busy actor, and read a failed template again for each actor.
 - [NEW-501](NEW-501.md): `torpor store check` passed while the catalog or the data key lacked copies.
+- [NEW-502](NEW-502.md): A new store server never enrolled again if the registry lost its enrolment before the catalog had it.
 - [NEW-360](NEW-360.md): `torpor ready` passed while a store server on an old disk still lacked its newer packs.
 - [NEW-390](NEW-390.md): `torpor ready` passed while an empty store server had a lost one's address under a new name.
 - [NEW-356](NEW-356.md): An old registry cannot be rebuilt once three of its store servers have been retired.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"sync"
 	"syscall"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -61,7 +62,10 @@ func RunAnnouncer(ctx context.Context, input io.Reader) error {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
+	var enrolling sync.WaitGroup
+	defer enrolling.Wait()
 	defer cancel()
+	enrolling.Go(func() { keepEnrolled(ctx, o.Server, o.Join, keys) })
 	go func() {
 		defer cancel()
 		_, _ = io.Copy(io.Discard, input)

@@ -31,8 +31,12 @@ func Store(ctx context.Context, s actor.StoreServer, dir string, join []string, 
 	}
 	log.Info("enrolling in the registry", "join", join)
 	lastName, _, _ := strings.Cut(string(last), " at ")
-	if err := register(ctx, s, lastName, empty, join, keys); err != nil {
+	instance, err := register(ctx, s, lastName, empty, join, keys)
+	if err != nil {
 		return fmt.Errorf("enrol %s: %w", s.Name, err)
+	}
+	if empty {
+		notePending(dir, instance)
 	}
 	if err := os.WriteFile(path, []byte(note), 0o600); err != nil {
 		// The disk may be full. The server starts all the same, because its packs can still be read.
@@ -49,18 +53,24 @@ func Addr(dir string) (addr string, err error) {
 	return addr, err
 }
 
-// register puts s in the registry. lastName is the name under which its folder was enrolled, or empty if it never was.
-func register(ctx context.Context, s actor.StoreServer, lastName string, empty bool, join []string, keys *trust.Keys) error {
+// register puts s in the registry, and returns that registry's Instance.
+// lastName is the name under which its folder was enrolled, or empty if it never was.
+func register(ctx context.Context, s actor.StoreServer, lastName string, empty bool, join []string, keys *trust.Keys) (string, error) {
 	// A rebuild may have stopped for lack of store servers. It keeps those that enrol before it is run again.
 	reg, err := registry.ConnectToRebuild(ctx, join, keys)
 	if err != nil {
-		return err
+		return "", err
 	}
 	defer reg.Close()
+	return reg.Instance(), putEntry(ctx, reg, s, lastName, empty)
+}
+
+// putEntry is register, once it has connected.
+func putEntry(ctx context.Context, reg *registry.Registry, s actor.StoreServer, lastName string, empty bool) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	first := make(chan []actor.StoreServer, 1)
-	err = reg.WatchStores(ctx, func(servers []actor.StoreServer) {
+	err := reg.WatchStores(ctx, func(servers []actor.StoreServer) {
 		select {
 		case first <- servers:
 		default:
