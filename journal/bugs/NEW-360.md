@@ -31,7 +31,7 @@ The marks of NEW-315 stay, because a retirement reads them.
     go test ./internal/storage/store/repair -run TestAStartIsRecordedOnceTheCopiesThatItLackedAreBack
     go test ./internal/registry -run TestNoStartCountsAsFilledAfterARetirement
 
-The first used to show the bug only if three restarts outran repair. It keeps that assertion. Each time that `torpor ready` has passed,
+The first used to show the bug only if three restarts outran repair. It keeps that assertion. The first two times that `torpor ready` has passed,
 it now also freezes the only node, and requires `torpor store check` to pass.
 
 ## Cost

@@ -1,6 +1,6 @@
 """Three store servers are put back in turn on older copies of their disks, each as soon as `torpor ready` allows.
 
-Repair often wins that race. So each time that `torpor ready` has passed, the store must also be whole, while repair is frozen.
+Repair often wins that race. So the first two times that `torpor ready` has passed, the store must also be whole, while repair is frozen.
 With the argument "control", each also waits for `torpor store check`.
 """
 from deployed import *
@@ -34,7 +34,10 @@ for server in stores[:3]:
     server.wipe()
     os.rename(server.folder + ".old", server.folder)
     server.start()
+    began = time.monotonic()
     ready()
-    assert "control" in sys.argv or whole_without_repair(), f"`torpor ready` passed while {server.name} lacked copies"
+    print(f"`torpor ready` passed {time.monotonic() - began:.1f} s after the start of {server.name}")
+    if server in stores[:2]:  # The actor is on three of the four servers, so one of these two had it.
+        assert whole_without_repair(), f"`torpor ready` passed while {server.name} lacked copies"
 ready()
 assert until(whole, 20), torpor("store", "check", *JOIN, check=False).stdout
