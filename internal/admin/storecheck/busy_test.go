@@ -39,7 +39,8 @@ type busyStore struct {
 func newBusyStore(t *testing.T, everyBytes int) *busyStore {
 	ctx := t.Context()
 	s := &busyStore{Counter: must(store.Open(ctx, t.TempDir())), reg: registrytest.Start(t).Connect(t), everyBytes: everyBytes}
-	engine := must(checkpoint.NewEngine(checkpoint.Config{Store: s.Counter, Key: testKey, Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler)}))
+	cfg := checkpoint.Config{Store: s.Counter, Key: testKey, Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler)}
+	engine := must(checkpoint.NewEngine(cfg))
 	t.Cleanup(func() { engine.Close() })
 	ann := actor.Holder{Node: "ann", Boot: 1}
 	must(s.reg.Join(ctx, actor.Node{Holder: ann}, 10*time.Minute))
