@@ -49,8 +49,8 @@ func TestOneMendTakesAPackOffEveryRetiringServer(t *testing.T) {
 	for _, s := range old {
 		r.awaitRetirement(s)
 	}
+	r.settle() // A server may retire before its last spare copy has been removed, so repair must still run.
 	halt()
-	r.settle()
 
 	// A call may fail on a busy machine, and then its pack is mended again. So we look at the pack that needed the fewest mends.
 	fewest := slices.Min(slices.Collect(maps.Values(questions)))
