@@ -368,9 +368,9 @@ var bugs = []bug{
 		promise: 1, name: "one-server-counts-as-three",
 		step:   "store: the three are different servers",
 		test:   "TestOneServerUnderThreeNamesIsOneCopy",
-		in:     "SetServers",
-		sound:  `if taken[info.Addr] {`,
-		broken: `if false {`,
+		in:     "OnePerAddress",
+		sound:  `if chosen[info.Addr] == i {`,
+		broken: `if i >= 0 {`,
 	},
 	{
 		promise: 1, name: "frame-is-not-checked",
