@@ -60,7 +60,9 @@ func TestARetirementEndsAPendingEnrolment(t *testing.T) {
 	dir := enrolAndAnnounce(t, member)
 	reg := member.Connect(t)
 	Must(t, reg.MarkRetiring(t.Context(), "s1", true, 0))
-	Must(t, reg.RemoveStore(t.Context(), "s1"))
+	listed, err := reg.Stores(t.Context())
+	Must(t, err)
+	Must(t, reg.RemoveStore(t.Context(), listed[0]))
 	awaitSettled(t, dir)
 	if servers, err := reg.Stores(t.Context()); len(servers) > 0 || err != nil {
 		t.Errorf("the servers are %v, %v", servers, err)
