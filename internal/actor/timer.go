@@ -61,8 +61,11 @@ type Absence struct {
 	Fence Fence `json:"fence,omitempty"`
 }
 
+// CallIDPrefix begins the request id of every timer's call.
+const CallIDPrefix = "timer-"
+
 // CallID returns the request id of the timer's call.
-func (t Timer) CallID() string { return fmt.Sprintf("timer-%s-%d", t.Nonce, t.Undone) }
+func (t Timer) CallID() string { return fmt.Sprintf("%s%s-%d", CallIDPrefix, t.Nonce, t.Undone) }
 
 // RetryDelay returns how long the timer waits after it has failed once more. The delay doubles
 // with each failure. It has a random part, so that timers which failed together do not come back together.

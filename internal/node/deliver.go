@@ -68,6 +68,14 @@ func (a *localActor) tryDeliver(req *queuedRequest) {
 		a.retryLater(err.Error())
 		return
 	}
+	switch gone, err := a.timerHasGone(ctx, req); {
+	case err != nil:
+		a.retryLater("the registry could not be reached")
+		return
+	case gone:
+		a.refuse(req, actor.Errorf(actor.Conflict, "the timer has been moved or cancelled"))
+		return
+	}
 
 	// The connection comes first, so that no id is spent on a guest that cannot be reached.
 	conn, err := a.dial(ctx, port)

@@ -22,6 +22,7 @@ type Registry interface {
 	AwaitCatalog(ctx context.Context, revision int64, giveUp bool) error
 	TemplateOf(ctx context.Context, rec actor.Record) (actor.Template, error)
 	AddGuestTimers(ctx context.Context, activated actor.Record, change actor.TimerChange) error
+	HasGuestTimer(ctx context.Context, rec actor.Record, callID string) (bool, error)
 	RetryGuestTimer(ctx context.Context, rec actor.Record, callID string) error
 	DropGuestTimers(ctx context.Context, rec actor.Record, names []string, seq actor.Seq) error
 	KeepWakeTimer(ctx context.Context, rec actor.Record) error

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"slices"
@@ -53,6 +54,16 @@ func (x *exchange) restorable() []actor.Epoch {
 		checkpoints = append(checkpoints, x.entry.Epoch-1)
 	}
 	return checkpoints
+}
+
+// timerHasGone reports whether req is the call of a timer that no longer exists.
+// A call can set out while the answer that moves or cancels its timer is being saved, and then waits for that very answer.
+func (a *localActor) timerHasGone(ctx context.Context, req *queuedRequest) (bool, error) {
+	if req.Header.Get(peer.HeaderTimer) == "" || !strings.HasPrefix(req.Key, actor.CallIDPrefix) {
+		return false, nil
+	}
+	has, err := a.node.cfg.Registry.HasGuestTimer(ctx, a.inc.rec, req.Key)
+	return !has, err
 }
 
 // retryTimer follows a request that ended before its response began. If that was a timer's call, the guest has had

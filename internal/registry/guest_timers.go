@@ -84,6 +84,12 @@ func (s timerSet) checkGuestLimits(replaced func(actor.Timer) bool, namesBefore 
 	return nil
 }
 
+// HasGuestTimer reports whether the actor still has the timer whose call has the request id callID.
+func (r *Registry) HasGuestTimer(ctx context.Context, rec actor.Record, callID string) (bool, error) {
+	set, _, err := r.readTimers(ctx, rec.UID)
+	return slices.ContainsFunc(set.Timers, func(t actor.Timer) bool { return t.CallID() == callID }), err
+}
+
 // RetryGuestTimer replaces the timer whose call had the request id callID with one that fires again soon, under a new id.
 // The replacement has a new nonce, so whoever fired the old timer cannot remove it. The error is actor.ErrFenced or ctx's.
 func (r *Registry) RetryGuestTimer(ctx context.Context, rec actor.Record, callID string) error {

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -16,6 +17,8 @@ import (
 const (
 	// handOverWait is how long an actor that is handed over may wait for a worker on another node.
 	handOverWait = time.Minute
+	// undoDrainWait bounds the check that follows a drain, with the order that may take the drain back.
+	undoDrainWait = 30 * time.Second
 	// endHoldWait is how long a stop waits for the registry to end a hold. The actor is saved by then.
 	endHoldWait = 30 * time.Second
 	// An actor that has gone to sleep to make room is left there for comeBackAfter.
@@ -43,17 +46,35 @@ func (r *Router) Drain(ctx context.Context, name string, d peer.Drain, force boo
 	if err != nil {
 		return err
 	}
-	isLastServing := !n.Draining && !r.Relieved(name)
-	if isLastServing && !d.Undo && !force {
-		return actor.Errorf(actor.Conflict,
-			"%s is the last node that serves, so no actor could wake: add a node first, or force the drain", name)
+	if n.Draining || d.Undo || force {
+		return r.sendDrain(ctx, n, d)
 	}
-	err = r.cfg.Reach(n).Drain(ctx, d)
+	refusal := actor.Errorf(actor.Conflict,
+		"%s is the last node that serves, so no actor could wake: add a node first, or force the drain", name)
+	if !r.Relieved(name) {
+		return refusal
+	}
+	if err := r.sendDrain(ctx, n, d); err != nil {
+		return err
+	}
+
+	// Another drain may have passed that check at the same time. Each asks the nodes after its own order, so at least one sees both.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), undoDrainWait)
+	defer cancel()
+	others := r.Loads(ctx, func(h actor.Holder) bool { return h.Node != name })
+	if slices.ContainsFunc(others, func(other NodeLoad) bool { return !other.Draining }) {
+		return nil
+	}
+	return cmp.Or(r.sendDrain(ctx, n, peer.Drain{Undo: true}), error(refusal))
+}
+
+func (r *Router) sendDrain(ctx context.Context, n actor.Node, d peer.Drain) error {
+	err := r.cfg.Reach(n).Drain(ctx, d)
 	if isVersionError(err) {
-		return actor.Errorf(actor.NotDelivered, "%s refused the call: %v", name, err)
+		return actor.Errorf(actor.NotDelivered, "%s refused the call: %v", n.Node, err)
 	}
 	if err != nil && actor.CodeOf(err) == "" {
-		return actor.Errorf(actor.Unconfirmed, "%s did not confirm it (%v): it is safe to make the same call again", name, err)
+		return actor.Errorf(actor.Unconfirmed, "%s did not confirm it (%v): it is safe to make the same call again", n.Node, err)
 	}
 	return err
 }

@@ -328,3 +328,5 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-495](NEW-495.md): Commands that were given a copy of a cluster's folder acted on the original.
 - [NEW-496](NEW-496.md): A first start that was interrupted could not go on once a store server had been retired or replaced.
 - [NEW-497](NEW-497.md): A save on a full store failed for as long as the store was slow to read.
+- [NEW-462](NEW-462.md): A timer that had been put off or cancelled fired at its old time, if that save was slow.
+- [NEW-482](NEW-482.md): Two drains at once drained the last node without `--force`.

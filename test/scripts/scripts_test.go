@@ -252,3 +252,11 @@ func TestAnEgressHeaderLeavesThePathAlone(t *testing.T) {
 func TestARefusedPauseKeepsTheSavedMemory(t *testing.T) {
 	run(t, "clients_second_pause.py")
 }
+
+func TestATimerThatWasPutOffDoesNotFireAfterASlowSave(t *testing.T) {
+	run(t, "deployed_moved_timer.py")
+}
+
+func TestTwoDrainsAtOnceLeaveANodeServing(t *testing.T) {
+	run(t, "deployed_two_drains.py")
+}

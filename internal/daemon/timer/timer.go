@@ -206,6 +206,9 @@ func (c Config) fire(running context.Context, d registry.Due) error {
 	defer cancel()
 	undone := actor.CodeOf(err) == actor.RolledBack
 	next := time.Now().Add(t.RetryDelay())
+	if actor.CodeOf(err) == actor.Conflict { // The actor's node has found the timer gone, so only the claim is left to end.
+		return c.Registry.Timers().Postpone(recording, d, t, next)
+	}
 	return errors.Join(err, c.Registry.Timers().Failed(recording, d, t, undone, next))
 }
 

@@ -1,0 +1,23 @@
+# NEW-462. A timer that had been put off or cancelled fired at its old time, if that save was slow
+
+## How it showed
+
+The third tester of the core found it. A guest put a timer off by an hour, 15 s before it was due, while two store servers were frozen.
+When they thawed, the client got its answer, and the guest then got the old timer's call. Nothing had crashed. That breaks promise 120.
+
+## Cause
+
+The old version stays until the answer is saved, in case of a crash, and so it was fired. Its call waited for that very answer, and was then delivered.
+
+## Fix
+
+Just before it delivers a timer's call, the actor's node asks the registry whether that timer still exists. If not, it refuses the call, and the firing node ends its claim.
+A repeat of a call that has run is answered from the ledger first, as before.
+
+## Test
+
+    go test ./test/scripts -run TestATimerThatWasPutOffDoesNotFireAfterASlowSave
+
+## Cost
+
+Each timer's call makes one more read of the registry.
