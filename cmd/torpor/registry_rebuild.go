@@ -70,7 +70,8 @@ down, and try again before you use --accept-loss. docs/registry.md has the detai
 		}
 		for _, addr := range *addrs {
 			// Only a put needs a server's true name, and the catalog gives that before anything is put.
-			access.servers = append(access.servers, actor.StoreServer{Name: addr, Addr: withPort(addr, storePort)})
+			addr = withPort(addr, storePort)
+			access.servers = append(access.servers, actor.StoreServer{Name: addr, Addr: addr})
 		}
 		if access.soloRegistryDir != "" {
 			m, err := server.Start(ctx, server.Config{Dir: access.soloRegistryDir, Keys: access.keys})
@@ -144,13 +145,13 @@ func (access *directAccess) withRebuild(ctx context.Context, log *slog.Logger, f
 			return err
 		}
 	} else {
-		servers, err := access.knownServers(ctx, reg)
-		if err != nil {
-			return err
-		}
-		st := roster.Open(access.keys, servers, log)
+		st := roster.Open(access.keys, nil, log)
 		defer st.Close()
 		rebuild.Store = st
+		rebuild.FindServers = access.serverFinder(reg, st)
+		if _, err := rebuild.FindServers(ctx); err != nil {
+			return err
+		}
 		rebuild.Loaded = func(ctx context.Context) error {
 			servers, err := reg.Stores(ctx)
 			st.SetServers(servers)
@@ -163,17 +164,24 @@ func (access *directAccess) withRebuild(ctx context.Context, log *slog.Logger, f
 	return fn(rebuild)
 }
 
-// knownServers returns every store server that any source knows. An old registry may know too few, and an empty one knows none.
-func (access *directAccess) knownServers(ctx context.Context, reg *registry.Registry) ([]actor.StoreServer, error) {
-	listed, err := reg.Stores(ctx)
-	if err != nil {
-		return nil, err
+// serverFinder returns a catalog.Rebuild's FindServers, which sets the servers of st. Any one source may know too few.
+func (access *directAccess) serverFinder(reg *registry.Registry, st *replica.Store) func(context.Context) (bool, error) {
+	search := &roster.Search{Keys: access.keys, Given: access.servers, Saved: roster.Newest(access.rosterDirs...)}
+	var last actor.StoreList
+	return func(ctx context.Context) (changed bool, err error) {
+		own, announced, err := reg.StoreLists(ctx)
+		if err != nil {
+			return false, err
+		}
+		servers := search.Servers(ctx, own, announced)
+		if len(servers) < replica.Copies {
+			return false, errors.New("the store cannot be found: give the nodes' --store, or else --servers-from or --servers")
+		}
+		changed = len(servers) != len(last.Servers) || slices.ContainsFunc(servers, func(s actor.StoreServer) bool { return !last.Has(s.Addr) })
+		last.Servers = servers
+		st.SetServers(servers)
+		return changed, nil
 	}
-	servers := roster.Union(access.servers, roster.Newest(access.rosterDirs...), listed)
-	if len(servers) < replica.Copies {
-		return nil, errors.New("the store cannot be found: give the nodes' --store, or else --servers-from or --servers")
-	}
-	return servers, nil
 }
 
 // noteProcesses records the addresses of the registry members and the store servers of `torpor up`.

@@ -95,6 +95,16 @@ func (w Witness) KeepRoster(ctx context.Context, reg *registry.Registry, behind 
 // An old registry may list none of the servers that hold the catalog now, and would then pass the ordinary check.
 func (w Witness) checkOmitted(ctx context.Context, reg *registry.Registry, listed []actor.StoreServer) error {
 	known, _ := roster.Load(w.Dir) // A damaged list is replaced.
+	// This process's folder may be as old as the registry.
+	own, announced, err := reg.StoreLists(ctx)
+	if err != nil {
+		return err
+	}
+	for _, list := range announced {
+		if list.Cluster == own.Cluster && own.Reached != 0 && !own.Supersedes(list) {
+			known = roster.Union(known, list.Servers)
+		}
+	}
 	omitted := slices.DeleteFunc(known, func(s actor.StoreServer) bool {
 		return s.Retiring || slices.ContainsFunc(listed, func(l actor.StoreServer) bool { return l.Name == s.Name || l.Addr == s.Addr })
 	})

@@ -38,6 +38,7 @@ const (
 	revokedPrefix     = "tr/" // ID → nothing; that token is revoked
 	usedStorePrefix   = "su/" // NAME → the address of a store server that held data before any node had started on this registry
 	formerStorePrefix = "sx/" // NAME 0 ADDR → nothing; such a store server was listed there before any node had started on this registry
+	storeListPrefix   = "sl/" // a hash → a date, and a list of store servers of which this registry omits some
 	retiredPrefix     = "br/" // BUILD → nothing; that sandbox build is retired
 	retiredChangedKey = "brc" // → a nonce; written with each change to the retired builds
 	tokenTimeKey      = "tkc" // → the time by the clock of the last machine that issued a token

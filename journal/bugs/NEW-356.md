@@ -1,4 +1,4 @@
-# NEW-356. An old registry cannot be rebuilt once three of its store servers have been retired
+# NEW-356. An old registry could not be rebuilt once three of its store servers had been retired
 
 ## How it showed
 
@@ -8,19 +8,20 @@ The members were then put back from before that. `torpor registry rebuild` faile
 
 ## Cause
 
-`knownServers` adds the old registry's list to the present one, and a listing fails if three of its servers do not answer, whether or not they were named.
+The rebuild added the old registry's list to the present one, and a listing fails if three of its servers do not answer, whether or not they were named.
 
 ## Fix
 
-It is open. The old registry's list cannot just be ignored, since the given one may be older still, as in [NEW-350](NEW-350.md).
-A server that `--without` names could be left out of the old registry's list, if the given list lacks it too.
+The old registry's list cannot just be ignored, since the given one may be older still. But the store servers now keep dated lists, for [NEW-350](NEW-350.md).
+If one of those is later than the registry's, a server that only the registry lists counts only if it answers. No `--without` is needed.
+
+The list of `--servers-from` has no date, so all its servers still count. If three of those have been retired, the rebuild refuses and names them.
+Give it a newer folder, or `--servers`.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./test/scripts -run TestAnOldRegistryIsRebuiltAfterItsServersWereRetired
-
-It took over a minute on a swamped machine. Its script passes with the argument `control`.
+    go test ./test/scripts -run TestAnOldRegistryIsRebuiltAfterItsServersWereRetired
 
 ## Cost
 
-None so far.
+None beyond that of NEW-350.

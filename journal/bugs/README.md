@@ -281,7 +281,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-343](NEW-343.md): A terminal that was killed left its foreground program running.
 - [NEW-344](NEW-344.md): When a router died, the client of an upgraded connection saw a clean end.
 - [NEW-345](NEW-345.md): Two pauses or moves failed E2B's `files.list` of a small folder.
-- [NEW-350](NEW-350.md): A rebuild on a machine that was put back from a snapshot uses its old catalog, if the store has grown since.
+- [NEW-350](NEW-350.md): A rebuild on a machine that was put back from a snapshot used its old catalog, if the store had grown since.
 - [NEW-351](NEW-351.md): A node that was frozen through a retirement commits packs that only retired servers have.
 - [NEW-352](NEW-352.md): A copy of a running cluster's folder stopped the original.
 - [NEW-353](NEW-353.md): Two retirements at once can leave too few store servers.
@@ -298,7 +298,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-502](NEW-502.md): A new store server never enrolled again if the registry lost its enrolment before the catalog had it.
 - [NEW-360](NEW-360.md): `torpor ready` passed while a store server on an old disk still lacked its newer packs.
 - [NEW-390](NEW-390.md): `torpor ready` passed while an empty store server had a lost one's address under a new name.
-- [NEW-356](NEW-356.md): An old registry cannot be rebuilt once three of its store servers have been retired.
+- [NEW-356](NEW-356.md): An old registry could not be rebuilt once three of its store servers had been retired.
+- [NEW-490](NEW-490.md): A rebuild uses an old catalog if everything that knows of the newer store servers is down.
 - [NEW-400](NEW-400.md): A client could forge the runtime's headers with an underscore.
 - [NEW-401](NEW-401.md): A pause that a client had given up could end a later hold.
 - [NEW-402](NEW-402.md): A guest that answered first and read slowly lost the rest of the body.

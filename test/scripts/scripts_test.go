@@ -94,9 +94,6 @@ func TestAClustersNodeDoesNotServeAlone(t *testing.T) {
 }
 
 func TestARebuildFromAnOldListOfServersLosesNothing(t *testing.T) {
-	if knownbug.Open(t, "NEW-350") {
-		return
-	}
 	run(t, "deployed_old_list.py")
 }
 
@@ -120,9 +117,6 @@ func TestUpRebuildsItsRegistryInAFolderThatHasMoved(t *testing.T) {
 }
 
 func TestAnOldRegistryIsRebuiltAfterItsServersWereRetired(t *testing.T) {
-	if knownbug.Open(t, "NEW-356") {
-		return
-	}
 	run(t, "deployed_old_registry_retired.py")
 }
 

@@ -9,14 +9,18 @@ import (
 	"sync"
 	"syscall"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/storage/store/roster"
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 )
 
 // A store server that holds data must say so to a registry that has been emptied: see registry.KeepAnnouncing.
-// The server's own process becomes SeaweedFS, so a second process, the announcer, does that for it.
+// Every server also keeps the list of servers: see registry.KeepStoreList.
+// The server's own process becomes SeaweedFS, so a second process, the announcer, does both for it.
 // The announcer reads its orders from a pipe whose other end the server holds, and so ends when the server does.
 
 // orders is what an announcer is told.
@@ -70,5 +74,14 @@ func RunAnnouncer(ctx context.Context, input io.Reader) error {
 		defer cancel()
 		_, _ = io.Copy(io.Discard, input)
 	}()
-	return registry.KeepAnnouncing(ctx, o.Join, keys, o.Server, func() bool { return seaweed.HoldsData(o.Server.Dir) })
+	dir := o.Server.Dir
+	working, ctx := errgroup.WithContext(ctx)
+	working.Go(func() error {
+		return registry.KeepAnnouncing(ctx, o.Join, keys, o.Server, func() bool { return seaweed.HoldsData(dir) })
+	})
+	working.Go(func() error {
+		save := func(list actor.StoreList) error { return roster.Keep(dir, list) }
+		return registry.KeepStoreList(ctx, o.Join, keys, o.Server.Addr, roster.Kept(dir), save)
+	})
+	return working.Wait()
 }

@@ -29,6 +29,8 @@ type Rebuild struct {
 	AcceptLoss bool
 	// Without has the names or addresses of the store servers that the operator knows to be absent.
 	Without []string
+	// FindServers, if set, gives the store all the servers that may have a part of the catalog, and reports whether they have changed.
+	FindServers func(context.Context) (changed bool, err error)
 	// Loaded, if set, is called once the registry has its keys, and so the whole list of store servers.
 	Loaded func(context.Context) error
 	Log    *slog.Logger
@@ -61,10 +63,23 @@ func (b Rebuild) hearingAll(ctx context.Context) context.Context {
 func (b Rebuild) awaitServers(ctx context.Context) error {
 	for began := time.Now(); ; wait.Sleep(ctx, retryEvery) {
 		_, err := b.list(ctx)
-		if !errors.Is(err, store.ErrUnheard) || time.Since(began) >= cmp.Or(b.serverWait, serverWait) {
+		// A server that has only just answered may know of others.
+		changed, findErr := b.findServers(ctx)
+		switch {
+		case findErr != nil:
+			return findErr
+		case changed:
+		case !errors.Is(err, store.ErrUnheard) || time.Since(began) >= cmp.Or(b.serverWait, serverWait):
 			return err
 		}
 	}
+}
+
+func (b Rebuild) findServers(ctx context.Context) (changed bool, err error) {
+	if b.FindServers == nil {
+		return false, nil
+	}
+	return b.FindServers(ctx)
 }
 
 // Needed returns why the registry must be rebuilt, or "" if it need not be. The error may be store.ErrUnheard.
@@ -138,6 +153,12 @@ func (b Rebuild) Run(ctx context.Context) (report Report, err error) {
 		return Report{}, err
 	}
 	wait.Sleep(ctx, cmp.Or(b.InquiryWait, InquiryWait))
+	// That wait has also given servers the time to announce themselves.
+	if changed, err := b.findServers(ctx); err != nil {
+		return Report{}, err
+	} else if changed {
+		return b.Run(ctx)
+	}
 	if err := b.checkUnchanged(ctx, end, ErrInUse); err != nil {
 		return Report{}, err
 	}

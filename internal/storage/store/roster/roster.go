@@ -1,6 +1,7 @@
 // Package roster keeps the list of store servers in a folder, so that a process can find the store with no registry to ask.
 //
 // Every node and every etcd member keeps such a list, and brings it up to date whenever the registry's list changes.
+// Every store server keeps one too, which a Search can read from another machine.
 package roster
 
 import (

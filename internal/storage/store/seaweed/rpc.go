@@ -47,19 +47,29 @@ func (c *Client) List(ctx context.Context, volume int) (map[Key]bool, error) {
 
 // index returns the rows of a volume's index.
 func (c *Client) index(ctx context.Context, volume int) ([]row, error) {
+	const volumeID = 1 // This is the number of the request's field.
+	idx, err := c.copyFile(ctx, ".idx", message{}.uint(volumeID, uint64(volume)))
+	if err != nil {
+		return nil, err
+	}
+	return decodeRows(idx), nil
+}
+
+// copyFile returns the file with an extension, of the volume that req names.
+func (c *Client) copyFile(ctx context.Context, ext string, req message) ([]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := c.volume.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, volumeService+"CopyFile")
 	if err != nil {
 		return nil, err
 	}
-	const volumeID, extension, revision, stopOffset = 1, 2, 3, 4 // These are the numbers of the request's fields.
+	const extension, revision, stopOffset = 2, 3, 4 // These are the numbers of the request's fields.
 	const anyRevision, toTheEnd = math.MaxUint32, math.MaxInt64
-	req := message{}.uint(volumeID, uint64(volume)).text(extension, ".idx").uint(revision, anyRevision).uint(stopOffset, toTheEnd)
+	req = req.text(extension, ext).uint(revision, anyRevision).uint(stopOffset, toTheEnd)
 	if err := errors.Join(stream.SendMsg(req), stream.CloseSend()); err != nil {
 		return nil, err
 	}
-	var idx []byte
+	var file []byte
 	for {
 		var part message
 		err := stream.RecvMsg(&part)
@@ -70,9 +80,9 @@ func (c *Client) index(ctx context.Context, volume int) ([]row, error) {
 			return nil, refusal(err)
 		}
 		content, _ := protowire.ConsumeBytes(part.field(1))
-		idx = append(idx, content...)
+		file = append(file, content...)
 	}
-	return decodeRows(idx), nil
+	return file, nil
 }
 
 // Salvage returns the bytes that a server has in the place of a pack, however damaged. Nothing has checked them.

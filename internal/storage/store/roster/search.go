@@ -1,0 +1,155 @@
+package roster
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/auth/trust"
+	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
+)
+
+const (
+	// askTimeout is how long a server gets to give its list. One that misses it is asked again at the next call. It is a judgement.
+	askTimeout = 5 * time.Second
+	// askers bounds how many servers are asked at once.
+	askers = 64
+)
+
+// Keep writes the list that the store server of dir gives to a Search, and returns once it is synced.
+func Keep(dir string, list actor.StoreList) error {
+	data, err := json.Marshal(list)
+	if err != nil {
+		return err
+	}
+	return replace(seaweed.NotePath(dir), data)
+}
+
+// Kept returns what Keep last wrote. That is the zero list if there is none, or if it is damaged.
+func Kept(dir string) actor.StoreList {
+	data, _ := os.ReadFile(seaweed.NotePath(dir))
+	return decodeKept(data)
+}
+
+func decodeKept(data []byte) (list actor.StoreList) {
+	if json.Unmarshal(data, &list) != nil {
+		return actor.StoreList{}
+	}
+	return list
+}
+
+// Search finds the servers that may have the end of the catalog, when any one list of them may be old.
+// It asks each server that it knows of for that server's own list, until it learns of no more.
+type Search struct {
+	Keys *trust.Keys
+	// Given has the servers whose addresses the operator has given. A server whose name is not known has its address for one.
+	Given []actor.StoreServer
+	// Saved is the list from the folder of a node or a member. It has no date, so all its servers count.
+	Saved []actor.StoreServer
+
+	answers map[string]actor.StoreList // answers has the list of each address that has answered.
+}
+
+// Servers returns the servers that must be heard. own is the registry's list, and announced has those that it was told of.
+func (s *Search) Servers(ctx context.Context, own actor.StoreList, announced []actor.StoreList) []actor.StoreServer {
+	if s.answers == nil {
+		s.answers = map[string]actor.StoreList{}
+	}
+	asked := map[string]bool{}
+	for {
+		servers, named := s.choose(own, announced)
+		var addrs []string
+		for _, server := range named {
+			if !asked[server.Addr] && !s.hasAnswered(server) {
+				asked[server.Addr] = true
+				addrs = append(addrs, server.Addr)
+			}
+		}
+		if len(addrs) == 0 {
+			return servers
+		}
+		s.ask(ctx, addrs)
+	}
+}
+
+func (s *Search) hasAnswered(server actor.StoreServer) bool {
+	_, ok := s.answers[server.Addr]
+	return ok
+}
+
+// choose returns the servers that must be heard, as far as the answers show, and all those that are worth asking.
+func (s *Search) choose(own actor.StoreList, announced []actor.StoreList) (servers, named []actor.StoreServer) {
+	lists := append([]actor.StoreList{own}, announced...)
+	for _, addr := range slices.Sorted(maps.Keys(s.answers)) {
+		lists = append(lists, s.answers[addr])
+	}
+	var latest []actor.StoreServer
+	taken := map[actor.StoreServer]bool{} // Most lists are the same.
+	for _, list := range lists {
+		if slices.ContainsFunc(lists, func(other actor.StoreList) bool { return other.Supersedes(list) }) {
+			continue
+		}
+		for _, server := range list.Servers {
+			if !taken[server] {
+				taken[server] = true
+				latest = append(latest, server)
+			}
+		}
+	}
+
+	// The name is needed to see that a list has the same server at its former address.
+	given := slices.Clone(s.Given)
+	for i, g := range given {
+		at := slices.IndexFunc(own.Servers, func(listed actor.StoreServer) bool { return listed.Addr == g.Addr })
+		if at >= 0 && g.Name == g.Addr {
+			given[i].Name = own.Servers[at].Name
+		}
+	}
+	// A server that only an old registry lists has been retired, unless it has enrolled there. It counts only if it answers.
+	// Of one server's addresses, one that answers is taken.
+	others := slices.DeleteFunc(slices.Concat(latest, s.Saved, own.Servers), func(other actor.StoreServer) bool {
+		return slices.ContainsFunc(s.Given, func(g actor.StoreServer) bool { return g.Name == other.Name })
+	})
+	answering := slices.DeleteFunc(slices.Clone(others), func(other actor.StoreServer) bool { return !s.hasAnswered(other) })
+	return Union(given, answering, latest, s.Saved), slices.Concat(given, others)
+}
+
+// ask adds the lists of the servers that answer.
+func (s *Search) ask(ctx context.Context, addrs []string) {
+	var mu sync.Mutex
+	var asking errgroup.Group
+	asking.SetLimit(askers)
+	for _, addr := range addrs {
+		asking.Go(func() error {
+			note, err := s.readNote(ctx, addr)
+			if err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				s.answers[addr] = decodeKept(note)
+			}
+			return err
+		})
+	}
+	_ = asking.Wait() // The listing of the catalog names the servers that do not answer.
+}
+
+func (s *Search) readNote(ctx context.Context, addr string) ([]byte, error) {
+	client, err := seaweed.NewClient(addr, s.Keys)
+	if err != nil {
+		return nil, err
+	}
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	if err := client.Ping(ctx); err != nil { // This fails at once if the server is down.
+		return nil, err
+	}
+	return client.Note(ctx)
+}
