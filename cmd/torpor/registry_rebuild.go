@@ -21,16 +21,12 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 	"github.com/torpor-dev/torpor/internal/storage/store/roster"
-	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 func init() { register("registry", rebuildCommand) }
 
 // quorumWait is how long a rebuild waits for the registry's members. One with two million records takes a minute to start.
 const quorumWait = 2 * time.Minute
-
-// strandedPoll is how often `torpor up` looks whether that wait is hopeless.
-const strandedPoll = time.Second
 
 func rebuildCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -204,52 +200,24 @@ func catchUp(ctx context.Context, cfg localcluster.Config, keys *trust.Keys, pro
 	}
 	access := &directAccess{keys: keys, store: cfg.Store}
 	access.noteProcesses(processes)
-	watched, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
-	go func() { stop(awaitStrandedMembers(watched, processes)) }()
-	err := access.withRebuild(watched, cfg.Log, func(rebuild catalog.Rebuild) error { return rebuild.RunIfNeeded(watched) })
-	if err != nil && errors.Is(context.Cause(watched), localcluster.ErrNoQuorum) {
-		if err := access.checkCatalog(ctx, cfg.Log); err != nil {
-			return fmt.Errorf("%v, and the store cannot rebuild the registry: %w", localcluster.ErrNoQuorum, err)
-		}
-		return localcluster.ErrNoQuorum
-	}
+	err := access.withRebuild(ctx, cfg.Log, func(rebuild catalog.Rebuild) error { return rebuild.RunIfNeeded(ctx) })
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, datakey.ErrNone) {
 		return nil // The store is new, so there is nothing to rebuild from.
 	}
 	return err
 }
 
-// awaitStrandedMembers returns localcluster.ErrNoQuorum once most members wait for a quorum of the others to readmit them.
-// That is how it ends if their folders were copied one after another. Otherwise it returns only when ctx ends.
-func awaitStrandedMembers(ctx context.Context, processes []localcluster.Process) error {
-	for wait.Sleep(ctx, strandedPoll) == nil {
-		members, stranded := 0, 0
-		for _, p := range processes {
-			if p.Role != localcluster.RoleRegistry {
-				continue
-			}
-			members++
-			if server.AwaitsReadmission(p.Dir) {
-				stranded++
-			}
-		}
-		if stranded > members/2 {
-			return localcluster.ErrNoQuorum
-		}
-	}
-	return ctx.Err()
-}
-
 // checkCatalog reads the whole catalog, from every store server that could have a part of it. It asks no registry.
-func (access *directAccess) checkCatalog(ctx context.Context, log *slog.Logger) (err error) {
+func checkCatalog(ctx context.Context, cfg localcluster.Config, keys *trust.Keys, processes []localcluster.Process) (err error) {
+	access := &directAccess{keys: keys, store: cfg.Store}
+	access.noteProcesses(processes)
 	var c catalog.Catalog
 	if access.store != "" {
 		if c.Store, err = access.openStore(ctx); err != nil {
 			return err
 		}
 	} else {
-		st := roster.Open(access.keys, access.servers, log)
+		st := roster.Open(access.keys, access.servers, cfg.Log)
 		defer st.Close()
 		c.Store = st
 	}

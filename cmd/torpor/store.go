@@ -26,7 +26,7 @@ func storeCommand() *cobra.Command {
 	}
 	role := roleFlags(cmd)
 	address := addressFlags(cmd, storePort, fmt.Sprintf("the first of its %d ports", seaweed.Ports))
-	enrols := cmd.Flags().Bool("enrol", true, "list a new server in the registry; `torpor secret change` turns this off")
+	enrols := cmd.Flags().Bool("enrol", true, "list a new server in the registry; `torpor secret change` and `torpor up` may turn this off")
 	cmd.Flags().MarkHidden("enrol")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if len(address.join) == 0 {

@@ -1,4 +1,4 @@
-# NEW-355. `torpor up` cannot rebuild its registry in a folder that has moved
+# NEW-355. `torpor up` could not rebuild its registry in a folder that had moved
 
 ## How it showed
 
@@ -7,16 +7,18 @@ The start waited for its store servers. At the old path it rebuilt the registry 
 
 ## Cause
 
-A store server whose folder has moved enrols again before it serves, which needs a quorum. `torpor up` looks for stranded members only once the store serves.
+A store server whose folder has moved enrols again before it serves, which needs a quorum. `torpor up` looked for stranded members only once the store served.
 
 ## Fix
 
-It is open. The store servers could be started without enrolling until the members have been set aside.
+It now looks while it waits for the store too. If most members are stranded, it restarts the store servers without enrolling them, and checks that the catalog is whole.
+Only then does it set the members' data aside. It starts the servers once more, so they enrol in the empty registry, and the rebuild has their new folders and addresses.
+A start that is interrupted at any of those steps leaves nothing that the next one does not mend in the same way.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./test/scripts -run TestUpRebuildsItsRegistryInAFolderThatHasMoved
+    go test ./test/scripts -run TestUpRebuildsItsRegistryInAFolderThatHasMoved
 
 ## Cost
 
-None so far.
+A start that sets its members aside also restarts its store servers twice.

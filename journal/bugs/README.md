@@ -287,6 +287,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-353](NEW-353.md): Two retirements at once can leave too few store servers.
 - [NEW-354](NEW-354.md): A store server could not be retired once another had its address.
 - [NEW-355](NEW-355.md): `torpor up` cannot rebuild its registry in a folder that has moved.
+- [NEW-354](NEW-354.md): A store server cannot be retired once another has its address.
+- [NEW-355](NEW-355.md): `torpor up` could not rebuild its registry in a folder that had moved.
 - [NEW-420](NEW-420.md): A guest that answers before each exit spends more than three ids.
 - [NEW-421](NEW-421.md): On a swamped machine, requests are delivered or refused late, and some hang.
 - [NEW-395](NEW-395.md): New machines found a second cluster if every store server with data is down.

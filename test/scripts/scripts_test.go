@@ -110,9 +110,6 @@ func TestAServerWhoseAddressWasReusedCanBeRetired(t *testing.T) {
 }
 
 func TestUpRebuildsItsRegistryInAFolderThatHasMoved(t *testing.T) {
-	if knownbug.Open(t, "NEW-355") {
-		return
-	}
 	run(t, "power_moved_cluster.py")
 }
 

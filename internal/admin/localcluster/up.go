@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/auth/trust"
@@ -35,8 +36,9 @@ type Config struct {
 	// Stranded reports whether the registry member in a folder has lost its log, and waits for the others to readmit it.
 	Stranded func(memberDir string) bool
 	// CatchUp rebuilds the registry if it is old or empty. It is called once the members and the store serve, before any node starts.
-	// Its error may be ErrNoQuorum.
 	CatchUp func(context.Context, Config, *trust.Keys, []Process) error
+	// CheckCatalog returns nil if the store could rebuild the registry. It must not need the members.
+	CheckCatalog func(context.Context, Config, *trust.Keys, []Process) error
 }
 
 // run is one run of a cluster.
@@ -152,15 +154,14 @@ func (r *run) start(ctx context.Context, token string) error {
 	}
 	starting, cancel := context.WithTimeoutCause(ctx, startTimeout, fmt.Errorf("gave up after %s", startTimeout))
 	defer cancel()
-	for _, role := range []string{RoleRegistry, RoleStore, RoleNode} {
-		if role == RoleNode && r.CatchUp != nil {
-			if err := r.catchUp(ctx); err != nil {
-				return err
-			}
-		}
-		if err := r.startRole(starting, role); err != nil {
-			return err
-		}
+	if err := r.startRole(starting, RoleRegistry); err != nil {
+		return err
+	}
+	if err := r.startStoreAndCatchUp(ctx, starting); err != nil {
+		return err
+	}
+	if err := r.startRole(starting, RoleNode); err != nil {
+		return err
 	}
 	for _, p := range info.Role(RoleNode) {
 		if err := r.await(starting, p, func() bool { return countNodes(starting, p, token) == r.Nodes }); err != nil {
@@ -186,13 +187,14 @@ func (r *run) start(ctx context.Context, token string) error {
 	return nil
 }
 
-// startRole starts every process that has a role, and waits until they all serve.
-func (r *run) startRole(ctx context.Context, role string) error {
+// startRole starts every process that has a role, with any more flags, and waits until they all serve.
+func (r *run) startRole(ctx context.Context, role string, flags ...string) error {
 	var started []Process
 	for i, p := range r.processes {
 		if p.Role != role {
 			continue
 		}
+		p.Argv = slices.Concat(p.Argv, flags)
 		c, err := p.start()
 		if err != nil {
 			return fmt.Errorf("start %s: %w", p.Name, err)
