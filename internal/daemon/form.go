@@ -1,14 +1,17 @@
 package daemon
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"github.com/torpor-dev/torpor/internal/daemon/catalog"
 )
 
-// A node's folder has an empty file that says in which of two forms it has served. They keep their data in different
+// A node's folder has a file that says in which of two forms it has served. They keep their data in different
 // places, so a node that started in the other form would serve another cluster, or an empty one, under the same token.
 const (
 	joinedFile = "joined"
@@ -37,8 +40,34 @@ func (d *daemon) recordForm(context.Context) error {
 	if len(d.Registry) > 0 {
 		name = joinedFile
 	}
-	if err := errors.Join(os.WriteFile(filepath.Join(d.Dir, name), nil, 0o600), d.dir.Sync()); err != nil {
+	// The old contents are not cut off first, so a crash leaves them.
+	f, err := os.OpenFile(filepath.Join(d.Dir, name), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err == nil {
+		_, err = f.Write(d.secretsMark())
+		err = errors.Join(err, f.Sync(), f.Close(), d.dir.Sync())
+	}
+	if err != nil {
 		d.Log.Warn("cannot note in this node's folder whether it has --join", "error", err)
 	}
 	return nil
+}
+
+// secretsMark is what that file holds. It tells secrets apart, and opens nothing.
+func (d *daemon) secretsMark() []byte { return d.Keys.Derive("mark of a node's folder") }
+
+// refuseToFoundAgain stops a node that has served under this secret, if no node has ever started on the registry.
+// The store servers that hold data may all be down, and then nothing else shows that the cluster exists.
+func (d *daemon) refuseToFoundAgain(ctx context.Context) error {
+	if d.dir == nil || d.Store != "" {
+		return nil
+	}
+	if mark, _ := os.ReadFile(filepath.Join(d.Dir, joinedFile)); !bytes.Equal(mark, d.secretsMark()) {
+		return nil
+	}
+	state, err := d.registry.Catalog().State(ctx)
+	if err != nil || state.Generation != 0 {
+		return err
+	}
+	return fmt.Errorf("%w: it is empty, and this node has served before. Run `torpor registry rebuild`, and start this node again. "+
+		"To begin a new cluster instead, give it a new secret", catalog.ErrBehind)
 }

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/daemon/catalog"
 	"github.com/torpor-dev/torpor/internal/node"
@@ -181,5 +183,34 @@ func TestNoClusterIsFoundedWhileTheServersWithDataAreDown(t *testing.T) {
 	}
 	if _, err := startJoined(t, "new", member.Addr(), c.Keys, ""); !errors.Is(err, datakey.ErrNone) {
 		t.Errorf("a node has founded a second cluster under the first one's secret, or failed otherwise: %v", err)
+	}
+}
+
+// NEW-395. It is as above, but the node still has its folder, and so knows that the cluster exists.
+func TestANodeThatHasServedFoundsNoSecondCluster(t *testing.T) {
+	c := storetest.NewCluster(t, 6)
+	startRegistry := func(servers []actor.StoreServer) string {
+		member, err := server.Start(t.Context(), server.Config{Dir: t.TempDir(), Keys: c.Keys})
+		storetest.Must(t, err)
+		t.Cleanup(func() { _ = member.Close() })
+		reg := registrytest.Server{Member: member, Keys: c.Keys}.Connect(t)
+		for _, s := range servers {
+			storetest.Must(t, reg.PutStore(t.Context(), s))
+		}
+		return member.Addr()
+	}
+	first, err := startJoined(t, "one", startRegistry(c.List()[:3]), c.Keys, "")
+	storetest.Must(t, err)
+	folder := copyWhileInUse(t, first.Dir)
+	for _, s := range c.Servers[:3] {
+		s.Kill()
+	}
+
+	_, err = startJoined(t, "one", startRegistry(c.List()[3:]), c.Keys, "", func(d *daemon) { d.Dir = folder })
+	if !errors.Is(err, catalog.ErrBehind) {
+		t.Errorf("a node has founded a second cluster under the first one's secret, or failed otherwise: %v", err)
+	}
+	if kept, _ := roster.Load(folder); !slices.Equal(kept, c.List()[:3]) {
+		t.Errorf("the list that the rebuild needs has become %v", kept)
 	}
 }

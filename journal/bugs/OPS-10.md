@@ -10,7 +10,7 @@ Only the flag decided which kind of node it was.
 
 ## Fix
 
-Before a node first serves, it makes the empty file `joined` or `alone` in its folder. A start in the other form is refused before it makes anything.
+Before a node first serves, it makes the file `joined` or `alone` in its folder. A start in the other form is refused before it makes anything.
 
 ## Test
 
