@@ -75,7 +75,7 @@ func RunAnnouncer(ctx context.Context, input io.Reader) error {
 		_, _ = io.Copy(io.Discard, input)
 	}()
 	dir := o.Server.Dir
-	working, ctx := errgroup.WithContext(ctx)
+	var working errgroup.Group
 	working.Go(func() error {
 		return registry.KeepAnnouncing(ctx, o.Join, keys, o.Server, func() bool { return seaweed.HoldsData(dir) })
 	})
