@@ -333,3 +333,4 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-497](NEW-497.md): A save on a full store failed for as long as the store was slow to read.
 - [NEW-462](NEW-462.md): A timer that had been put off or cancelled fired at its old time, if that save was slow.
 - [NEW-482](NEW-482.md): Two drains at once drained the last node without `--force`.
+- [NEW-550](NEW-550.md): A background job took what was typed for the foreground.

@@ -229,7 +229,7 @@ func TestAGuestsTimerDoesNotRunAPausedSandbox(t *testing.T) {
 }
 
 func TestATerminalTakesKeysAsLinuxDoes(t *testing.T) {
-	run(t, "clients_terminal.py", "interrupt,late,end-of-input,poll,discard,erase")
+	run(t, "clients_terminal.py", "interrupt,late,end-of-input,poll,discard,erase,background")
 }
 
 func TestFourPlainUsesOfTheCommandLine(t *testing.T) {

@@ -5,6 +5,7 @@ interrupt:    Ctrl-C ends a program, also after Enter has been pressed.
 late:         That Ctrl-C does not hit the next program instead.
 end-of-input: Ctrl-D ends one reader's input, also if more has been typed after it.
 poll:         Ctrl-D ends the input of a program that waits with poll, as Node does.
+background:   A job in the background does not get what is typed for the foreground.
 discard:      Ctrl-C throws away the line that was being typed.
 erase:        Ctrl-U does too.
 
@@ -52,6 +53,7 @@ if (process.argv[1]) { console.log("ready"); require("fs").readFileSync(0); end(
 process.stdin.on("end", end).resume()
 console.log("ready")
 '''
+TWO_JOBS = 'set -m; $0 >/dev/null & echo ready; sleep 5; read -t 10 line; kill -9 %1; echo "result: the foreground read [$line]"'
 READS_A_LINE = '''
 import signal
 signal.signal(signal.SIGINT, lambda *_: None)
@@ -63,11 +65,13 @@ print("result: it read", repr(input()))
 def case(name, control):
     """Returns a command, and the keys to type. Each group of keys is typed two seconds after the last."""
     enter = [] if control else [b"\r"]
+    pause = [b""] * 6 if control else []
     return {
         "interrupt": (["python3", "-c", ENDS_AT_CTRL_C], enter + [CTRL_C]),
         "late": (["python3", "-c", TWO_STEPS], enter + [CTRL_C]),
-        "end-of-input": (["sh", "-c", TWO_FILES], [b"one\r" + CTRL_D] + [b""] * (6 if control else 0) + [b"two\r" + CTRL_D] + [b""] * 4 + [CTRL_D]),
+        "end-of-input": (["sh", "-c", TWO_FILES], [b"one\r" + CTRL_D, *pause, b"two\r" + CTRL_D, *[b""] * 4, CTRL_D]),
         "poll": (["node", "-e", NODE] + (["blocking"] if control else []), [b"text\r", CTRL_D]),
+        "background": (["bash", "-c", TWO_JOBS, "sleep 100" if control else "cat"], [b"secret\r"]),
         "discard": (["python3", "-c", READS_A_LINE], ([] if control else [b"rm -r work; "]) + [CTRL_C, b"ls\r"]),
         "erase": (["python3", "-c", READS_A_LINE], [b"wrong" + (b"\x7f" * 5 if control else CTRL_U) + b"right\r"]),
     }[name]
@@ -107,7 +111,8 @@ def on_this_machine(command, keys):
 
 def in_an_actor(cluster, command, keys):
     env = {**os.environ, "TORPOR_URL": cluster.routers[0], "TORPOR_TOKEN": cluster.token}
-    with subprocess.Popen(["bin/torpor", "actor", "exec", "-t", "work", "--", *command], stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=env) as run:
+    argv = ["bin/torpor", "actor", "exec", "-t", "work", "--", *command]
+    with subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=env) as run:
         return converse(run.stdout.fileno(), run.stdin.fileno(), keys)
 
 
