@@ -6,6 +6,7 @@ package agent
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -107,6 +108,7 @@ func (c *Client) send(ctx context.Context, req request) (*http.Response, error) 
 	}
 	ctx = client.Resumable(ctx) // Every caller copes with an answer that is broken off, since a move does that too.
 	var b backoff
+	var doubt error // doubt is the error of the latest attempt that may have been delivered.
 	for {
 		resp, err := c.API.Open(ctx, req.method, client.ActorPath(c.Actor, req.path), h, bytes.NewReader(req.body))
 		if err == nil && resp.Header.Get("Torpor-Error") == "" {
@@ -134,7 +136,10 @@ func (c *Client) send(ctx context.Context, req request) (*http.Response, error) 
 				return nil, err
 			}
 		}
-		if err := b.sleep(ctx, err); err != nil {
+		if code := client.Code(err); code != client.NotDelivered && code != client.Overloaded {
+			doubt = err
+		}
+		if err := b.sleep(ctx, cmp.Or(doubt, err)); err != nil {
 			return nil, err
 		}
 	}
