@@ -18,7 +18,7 @@ To miss an event would hang a program, so in any doubt a descriptor is still put
 
 - A save may be disturbed by a notification for a descriptor that it has noted as reported. The checkpoint then says so, and its restore lists every descriptor.
   Tasks, timers and the network are paused in a save, and we know of nothing that does this. So that path has no test.
-- An epoll for which no process has a descriptor, such as one in flight on a socket, has all its descriptors listed.
+- An epoll for which no process has a descriptor, such as one in flight on a socket, has all its descriptors listed. That is [NEW-521](NEW-521.md).
 - A file of the host, such as pid 1's output, is a new one after a restore, and the host's epoll reports it afresh.
 
 ## Test
