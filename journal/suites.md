@@ -152,3 +152,15 @@ That is what [we had predicted](strict-again.md) if [SBX-1](bugs/SBX-1.md) was t
 
 A wake does make a guest somewhat smaller. Python with 30 forked children had 384 MiB before a save and after it, and 332 MiB after a wake, counting the pages still in the store.
 The likely reason is that a child copies up to 2 MiB at each first write, zeros and all, and pages of zeros are not stored. They count again when they are touched.
+
+## The whole run on patches up to 0215
+
+2027-01-06. The whole of `make suites` ran on the sandbox build `a43e2db4318f`, which adds patches 0203 to 0205, 0210, 0211 and 0215. The rest of Torpor was that of commit a980410d.
+It ran with `-parallel 28`, at a load of about 150 on 32 cores, and took 16 minutes. For 74 jobs it kept the results with no sleeps from runs that we had interrupted, on a build without the last three patches.
+
+| jobs | sleeps | tests that pass awake | tests that pass awake and not with sleeps | actors lost awake | actors lost with sleeps |
+|---|---|---|---|---|---|
+| 769 | 6,887 | 40,338 | 2 | 0 | 0 |
+
+The nodes logged no error. The two are `test_time`'s `test_process_time` and its job. That difference is now [NEW-522](bugs/NEW-522.md), which is open.
+Patch 0216 came later, and was not in this run.

@@ -318,6 +318,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-403](NEW-403.md): After racing renames, a recursive watch could report changes outside its tree.
 - [NEW-520](NEW-520.md): An upload could succeed and leave other bytes at the end of its file.
 - [NEW-521](NEW-521.md): A wake repeats the edges of an epoll that is in flight on a socket.
+- [NEW-522](NEW-522.md): A wake can add tens of milliseconds to an idle process's processor time.
 - [NEW-450](NEW-450.md): Repair wrote a forged copy over a rotten true one.
 - [NEW-451](NEW-451.md): A store server's announcer inherited its operator's secrets.
 - [NEW-470](NEW-470.md): Ctrl-C did nothing once Enter had been pressed, and later hit the next program.
