@@ -119,6 +119,13 @@ func (access *directAccess) connect(cmd *cobra.Command) (*registry.Registry, err
 	if err := access.awaitOwnMember(ctx); err != nil {
 		return nil, err
 	}
+	if access.soloRegistryDir != "" { // A member that was still starting may have taken another address.
+		addr, err := server.AddrIn(access.soloRegistryDir)
+		if err != nil {
+			return nil, err
+		}
+		access.join = []string{addr}
+	}
 	reg, err := registry.Connect(ctx, access.join, access.keys, "", nil)
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = fmt.Errorf("%w\nStart the cluster first", err)
@@ -129,7 +136,7 @@ func (access *directAccess) connect(cmd *cobra.Command) (*registry.Registry, err
 // memberPoll is how often awaitOwnMember looks, and how long it gives each address to answer.
 const memberPoll = 200 * time.Millisecond
 
-// awaitOwnMember returns nil once a registry member runs in --dir, or at once if none is expected. A copy of a cluster's folder
+// awaitOwnMember returns nil once a registry member listens in --dir, or at once if none is expected. A copy of a cluster's folder
 // has the original's addresses and secret, so without this a command for the copy would act on the original.
 func (access *directAccess) awaitOwnMember(ctx context.Context) error {
 	if access.dir == "" || len(access.memberDirs) == 0 {
@@ -138,12 +145,15 @@ func (access *directAccess) awaitOwnMember(ctx context.Context) error {
 	for {
 		// A member locks its folder before it listens, so the folders are looked at second.
 		answering := slices.IndexFunc(access.join, func(addr string) bool { return accepts(ctx, addr) })
+		starting := false
 		for _, dir := range access.memberDirs {
-			if runs, err := server.RunsIn(dir); runs || err != nil {
+			held, listens, err := server.LookIn(dir)
+			if listens || err != nil {
 				return err
 			}
+			starting = starting || held
 		}
-		if answering >= 0 {
+		if answering >= 0 && !starting {
 			return fmt.Errorf("no cluster runs in %s, and another has its address %s\nIf that folder is a copy, give the original's --dir, "+
 				"or start the copy first", access.dir, access.join[answering])
 		}

@@ -5,6 +5,9 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/test/rig"
@@ -32,6 +35,16 @@ func TestCommandsForACopyOfAFolderLeaveTheOriginalAlone(t *testing.T) {
 			if nodes > 1 { // A lone node's rebuild starts a member of its own.
 				sh.fails(t, "is a copy", "registry", "rebuild", "--force", "--dir", copied)
 			}
+
+			// A member that starts in the copy has its folder for a moment before it has an address of its own.
+			member := filepath.Join(copied, map[int]string{1: "node-1/registry", 2: "registry-1"}[nodes])
+			rig.Check(t, os.MkdirAll(member, 0o700))
+			folder, err := os.Open(member)
+			rig.Check(t, err)
+			rig.Check(t, unix.Flock(int(folder.Fd()), unix.LOCK_EX))
+			time.AfterFunc(time.Second, func() { folder.Close() })
+			sh.fails(t, "is a copy", "store", "check", "--dir", copied)
+
 			sh.prints(t, r.Info().Routers[0], "env", "--dir", dir)
 			sh.ok(t, "store", "check", "--dir", dir)
 			sh.ok(t, "actor", "list")

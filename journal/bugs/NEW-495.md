@@ -14,7 +14,8 @@ These commands took the members' addresses and the secret from the folder, and a
 A command with `--dir` goes on only once a registry member holds the lock of a folder in it, which no copy inherits. If none does and something answers at a member's address, it fails at once.
 Otherwise it waits for a member for as long as it did before. `torpor env` refuses a `cluster.json` whose processes have other folders, unless they hold this one's locks, as after a rename.
 
-A lone node that starts in a copy locks its registry a moment before it records its own address. A command in that moment could still reach the original.
+A member that starts in a copy locks its folder a moment before it has an address of its own, or finds the original's taken. So it takes a second lock once it listens,
+and a command waits for that one. For a lone node, it then reads the address again.
 
 ## Test
 
@@ -25,3 +26,8 @@ It failed before the fix, with one node and with two.
 ## Cost
 
 Each such command makes one more connection to a member.
+
+## Review
+
+The first fix went on as soon as a member had its folder, and so could reach the original while a member started in the copy. The reviewer added the second lock, and a step of the test
+that holds the first lock alone. That step failed before, with one node and with two: with two, `torpor store check` passed the original. Nobody else has read this part.

@@ -138,6 +138,9 @@ func (m *Member) open() (err error) {
 	if err := m.listen(); err != nil {
 		return err
 	}
+	if err := showListening(m.lock); err != nil {
+		return err
+	}
 	if len(cfg.Peers) > 0 && cfg.Peers[cfg.Name] == "" {
 		return fmt.Errorf("the list of members must include this one, %q", cfg.Name)
 	}
@@ -169,21 +172,28 @@ func lock(dir *os.File) error {
 	return errors.New("another process is using the folder")
 }
 
-// RunsIn reports whether a member has dir now. A copy of a running member's folder has that member's address, but not its lock.
-func RunsIn(dir string) (bool, error) {
+// showListening takes a second lock on the folder, of a kind that does not meet the first. LookIn looks for it.
+func showListening(dir *os.File) error {
+	return unix.FcntlFlock(dir.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK})
+}
+
+// LookIn reports whether a member has dir now, and whether it listens yet. A copy of a running member's folder has that member's
+// address, but not its locks. So AddrIn is known to be the folder's own only once its member listens.
+func LookIn(dir string) (held, listens bool, _ error) {
 	folder, err := os.Open(dir)
 	if errors.Is(err, os.ErrNotExist) {
-		return false, nil
+		return false, false, nil
 	}
 	if err != nil {
-		return false, err
+		return false, false, err
 	}
 	defer folder.Close() // A member that starts at this moment waits for that.
-	err = unix.Flock(int(folder.Fd()), unix.LOCK_SH|unix.LOCK_NB)
-	if err == unix.EWOULDBLOCK {
-		return true, nil
+	if err := unix.Flock(int(folder.Fd()), unix.LOCK_SH|unix.LOCK_NB); err != unix.EWOULDBLOCK {
+		return false, false, err
 	}
-	return false, err
+	second := unix.Flock_t{Type: unix.F_WRLCK}
+	err = unix.FcntlFlock(folder.Fd(), unix.F_OFD_GETLK, &second)
+	return true, err == nil && second.Type != unix.F_UNLCK, err
 }
 
 // listen opens the port for clients, sets cfg.Addr, and records that in the folder.
