@@ -26,3 +26,11 @@ The retirement treats that as a server that is down: it waits until every pack h
 
 `torpor ready` fails until one of the two names has been retired, as it does for any lost server.
 Nothing tells the nodes which of the two is the lost one, so `ignored` may be said of the new one.
+
+## Review
+
+`deployed_reused_address.py` only gains assertions. `deployed_ready.py renamed` has to retire the old name now, and that does the waiting which `torpor ready` used to do there.
+So the reviewer added that `torpor ready` must fail until then. Both passed with real processes.
+
+The planted bug `one-server-counts-as-three` still lets every name count, and its test still catches it. `TestOneMendTakesAPackOffEveryRetiringServer` is as strict:
+it has the same assertions, and to let repair run for longer can only raise the count that it limits.

@@ -41,3 +41,11 @@ In the test above, on a busy machine, it passed about 11 s after each start on a
 `/v1/members` takes up to 2 s longer in that time, and always reads the registry once more. One node asks every server for its status once more in each 5 s.
 
 A server whose disk is changed under its running process, as by a snapshot of a machine with its RAM, has no new start. `torpor ready` cannot see that.
+
+## Review
+
+The reviewer tried to make `torpor ready` wait for ever, with real processes. Under saves and deletions, it passed within 3.4 s of each restart of a killed server, and of two at once.
+With four full disks and a restart, it named the full store, and passed 0.4 s after there was room. It passed 0.3 s after a dead server's retirement, and 3.4 s after a restart of all servers
+with every copy of some packs damaged. `torpor store check` passed after each step but that last one. A large store was not tried. By reading, `torpor up` does not wait for the new record.
+
+The changed script is stricter: it keeps its steps and its last assertion, and adds one. It passed, in 212 s of the 300 s that it is allowed, while the load rose to 400.

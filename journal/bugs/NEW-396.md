@@ -37,3 +37,10 @@ The first then served the latest checkpoint from the original, and the second se
 In a cluster that shares a folder or a bucket, a segment with commits waits for one more read of the store, or for two in turn if a save has several packs. That was not measured.
 A pack that is removed from such a store between its commit and its segment now stops the nodes, until it is back or the registry is rebuilt. One that is only damaged does not.
 Store servers are not affected.
+
+## Review
+
+The reviewer looked for a false stop with real processes: two joined nodes on one folder, and then a lone node. Each ran for 100 s while six clients saved, paused, rebooted, forked,
+took snapshots, and deleted actors and templates at once, some in the middle of a pause. In each run a node was killed about six times, and the disk was filled twice.
+Over 560 actors, no node stopped by itself, and `torpor store check` passed. By reading, a rebuild puts the mark past every head, so a pack that was lost earlier stops nobody,
+and the collector waits for the mark. No bucket or network file system was tried. One that hides a new file from another machine for a while would stop that node.

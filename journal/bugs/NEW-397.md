@@ -30,3 +30,7 @@ and the second fails if the next writer ignores the notice.
 
 The catalog has objects of kind 11. On a shared folder or bucket, a snapshot takes one more put and one more read, and a change of writer takes one more listing and a read.
 A writer also begins with a snapshot if no segment has followed the last one, and the registry has compacted that claim away. None of this was measured.
+
+## Review
+
+The reviewer only read the fix, and found no fault. The changed test is as strict: it keeps both assertions, and adds a case and the late node's pruning. It passed 15 times of 15 at a load above 150.

@@ -24,3 +24,7 @@ It fails without the fix.
 
 The registry has keys with the prefix `sx/`, one for each such server. On an emptied registry, a server that has enrolled again and is then retired or replaced no longer stops a second cluster.
 The other servers with data still do.
+
+## Review
+
+The reviewer only read the fix, and found no fault.

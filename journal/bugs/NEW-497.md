@@ -23,3 +23,7 @@ It failed before the fix.
 ## Cost
 
 If the old packs cannot be read, such a retry can take two minutes to fail, in place of one second. A large one keeps its node's turn for retries meanwhile.
+
+## Review
+
+The reviewer only read the fix, and found no fault. A slow machine cannot fail the test, short of a read that takes two minutes.

@@ -23,3 +23,7 @@ A pack that lacks copies under two heads in a row is a problem, however the head
 ## Cost
 
 The check of a damaged checkpoint no longer stops at its first bad page. An actor that saves faster than its index and one checkpoint can be read, 20 times in a row, is still told to pause.
+
+## Review
+
+With real processes, the check passed nine times of nine, in under 3 s each, while two clients saved and deleted actors. It failed an actor and a template whose copies had all been damaged.

@@ -23,3 +23,7 @@ and is a problem only if the catalog does not reach the registry's mark without 
 ## Cost
 
 The check reads the catalog four times, where it read it once. Changes that only an interim segment has are beyond the mark, so their two copies pass.
+
+## Review
+
+With real processes, the check raised no false alarm under load, straight after restarts of one and of two killed servers, or after a full store. A dead server was still retired, in 20 s.

@@ -26,3 +26,7 @@ A new server has one more small file, and reads the registry each second, until 
 
 Two cases still need the server's folder to be emptied, and lose nothing. One is a registry that is put back to a copy from just before the enrolment, so young that no segment
 has followed it, which looks like a retirement. The other is a server that took a pack before the catalog had its enrolment.
+
+## Review
+
+The reviewer only read the fix, and found no fault. Its tests passed eight times of eight at a load above 150.

@@ -21,3 +21,8 @@ A command that sees another name begins its looks afresh.
 ## Cost
 
 A store server's entry has one more field. Four tests now give `RemoveStore` the server's entry in place of its name, and their assertions are the same.
+
+## Review
+
+The reviewer read the fix, and found no fault. The four changed tests are as strict: each passes the entry of the retirement that it means, and expects what it did before.
+With real processes, a dead server and four whose addresses had been reused were retired. No retirement was cancelled there.

@@ -18,6 +18,7 @@ for server, new_name in zip(stores, ("t1", "a2", "t3")):
     server.start()
     if "renamed" in sys.argv:
         assert until(lambda: os.path.exists(server.folder + "/enrolled"), 120)
+        assert not ready(check=False, wait="0s"), f"`torpor ready` passed while {old_name} was still listed"
         torpor("store", "retire", old_name, *JOIN)
 ready()
 assert until(lambda: torpor("store", "check", *JOIN, check=False).returncode == 0, 30), "the store has lost packs"
