@@ -74,7 +74,7 @@ func classify(method, path string, header http.Header) (repeatable, toGuest bool
 	case len(parts) <= 4:
 		return true, false // It creates actors or sets their limits.
 	}
-	return len(parts) == 5 && slices.Contains([]string{"pause", "resume", "prefetch"}, parts[4]), false
+	return len(parts) == 5 && slices.Contains([]string{"pause", "resume", "prefetch", "fork", "snapshot"}, parts[4]), false
 }
 
 // saysNothingOfEarlierAttempts lists the refusals that show only that this attempt did nothing.

@@ -67,6 +67,7 @@ func (f *fork) create() {
 		f.refuse(err)
 		return
 	}
+	step.ForkPlan.Series = f.Series
 
 	// A step that fails may have been made all the same. So from here on, the end of the incarnation must not turn the fork back.
 	a.fork = nil

@@ -49,11 +49,14 @@ func checkForkSize(source actor.Record, b ownership.ForkPlan) error {
 	return err
 }
 
-// forkTxn makes all of a step's forks and its snapshot, or none of them if a name is taken. The step that
-// holds this transaction happens either way, which makes its late copies fail. MissingForkTargets tells the outcome.
+// forkTxn makes all of a step's forks and its snapshot, or none of them if a name is taken or the call's series has ended.
+// The step that holds this transaction happens either way, which makes its late copies fail. MissingForkTargets tells the outcome.
 func forkTxn(source actor.Record, b ownership.ForkPlan) (*pb.TxnRequest, error) {
 	origin := actor.Origin{Source: source.UID, Checkpoint: source.Head.Epoch, Rollbacks: source.Rollbacks, Pin: b.Root.Pack}
 	txn := new(pb.TxnRequest)
+	if b.Series != (actor.Series{}) {
+		txn.Compare = when(isCurrent(b.Series))
+	}
 	var ops []*pb.RequestOp
 	if !b.Root.IsZero() {
 		p, err := newPin(origin.Pin, b.Packs)

@@ -80,6 +80,7 @@ func stampOf(s ownership.Step) stamp {
 	}
 	if s.ForkPlan != nil {
 		e.Bytes(encodeJSON(s.ForkPlan.ForkTargets))
+		e.Bytes(encodeJSON(s.ForkPlan.Series))
 	}
 	sum := sha256.Sum256(e.Writer)
 	return stamp(sum[:])

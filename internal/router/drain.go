@@ -177,6 +177,7 @@ func (r *Router) BringBack(ctx context.Context, rec actor.Record, away actor.Abs
 }
 
 // keepAsleep is the first step of a pause of an actor that sleeps in the middle of a hold, and so would be resumed.
+// It also serves Request.StopsWakes.
 func (rr *routedRequest) keepAsleep(untilDeadline context.Context, rec actor.Record) (nextStep, error) {
 	if err := rr.CheckRollbacks(rec.Rollbacks); err != nil {
 		return finished, err
@@ -187,6 +188,9 @@ func (rr *routedRequest) keepAsleep(untilDeadline context.Context, rec actor.Rec
 	}
 	if err == nil {
 		_, _, err = rr.router.cfg.Registry.Apply(untilDeadline, ownership.StayAsleep(rec))
+	}
+	if err == nil {
+		rr.StopsWakes = false
 	}
 	if err != nil && !errors.Is(err, actor.ErrFenced) {
 		rr.uncertain = true

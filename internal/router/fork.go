@@ -99,6 +99,7 @@ func (rr *routedRequest) forkAsleep(ctx context.Context, rec actor.Record) error
 		rr.obstacle = "the actor's checkpoint could not be read: " + err.Error()
 		return err
 	}
+	step.ForkPlan.Series = rr.Series
 	if _, _, err = rr.router.cfg.Registry.Apply(ctx, step); err != nil {
 		rr.uncertain = true
 		rr.obstacle = "the registry did not answer, or the actor kept changing"

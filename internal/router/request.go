@@ -38,6 +38,11 @@ type Request struct {
 	ArrivalOrder ArrivalOrder
 	// Admit, if set, is called once the request has its place in the order. An error refuses the request.
 	Admit func(context.Context) error
+	// BeforeWake, if set, is called before each attempt that would wake the actor, and after the record for that attempt has been read.
+	// An error refuses the request, unless it only says that the registry did not answer.
+	BeforeWake func(context.Context) error
+	// StopsWakes makes a pause rewrite the record of an actor that sleeps. An attempt that has passed BeforeWake then has to pass it again.
+	StopsWakes bool
 
 	// Node is where a resume wakes the actor. If it is empty, the router chooses.
 	Node string
@@ -78,6 +83,8 @@ type routedRequest struct {
 	withoutBuild map[actor.Holder]bool // withoutBuild holds the nodes that lack the actor's sandbox build.
 	metDamage    bool                  // metDamage is set once a wake has failed on damaged data.
 	extended     bool                  // extended is set once the deadline has been put off for a move.
+	fence        actor.Fence           // fence is that of the latest record.
+	doubtedFence actor.Fence           // doubtedFence is that of the record that the first uncertain attempt had.
 
 	// These fields say how far the request has got.
 	uncertain   bool  // uncertain is set once an attempt may or may not have taken effect.
@@ -138,13 +145,32 @@ func (rr *routedRequest) queueAndRun(ctx context.Context) error {
 	if err != nil && rr.moving {
 		go rr.router.afterFailedMove(rr.ID)
 	}
-	code := actor.CodeOf(err)
-	claimsUndelivered := code == actor.NotDelivered || code == actor.Overloaded
-	if rr.uncertain && claimsUndelivered {
-		return actor.Errorf(actor.Unconfirmed,
-			"it is not known whether the request was delivered (%v): send it again with the same id to find out", err)
+	if rr.uncertain && rr.saysNothingOfEarlierAttempts(actor.CodeOf(err)) {
+		return maybeDelivered(err)
 	}
 	return err
+}
+
+// saysNothingOfEarlierAttempts reports whether a refusal promises that the request did nothing, but shows that only of its last attempt.
+func (rr *routedRequest) saysNothingOfEarlierAttempts(code actor.Code) bool {
+	switch code {
+	case actor.NotDelivered, actor.Overloaded:
+		return true
+	case actor.NotFound:
+		// A guest may have acted on the world. What any other request did has gone with the actor, and Fork looks for its targets.
+		return rr.Kind == peer.Call
+	case actor.StateLost:
+		// A node looks a call's id up before it compares the counts. Any other attempt has done nothing
+		// if the step that ended its incarnation was itself the rollback, which is sure only while no other has followed.
+		return rr.Kind != peer.Call && rr.fence > rr.doubtedFence+1
+	}
+	return false
+}
+
+// maybeDelivered is the error in place of a refusal that follows an uncertain attempt.
+func maybeDelivered(refusal error) error {
+	return actor.Errorf(actor.Unconfirmed,
+		"it is not known whether the request was delivered (%v): send it again with the same id to find out", refusal)
 }
 
 // admit calls Request.Admit, if there is one, within the request's deadline.
@@ -238,6 +264,10 @@ func (rr *routedRequest) bindToActor(rec actor.Record) error {
 		return actor.Errorf(actor.Unconfirmed, "the request may have gone to an earlier actor of this id, which has been deleted")
 	}
 	rr.uid = rec.UID
+	rr.fence = rec.Fence
+	if !rr.uncertain {
+		rr.doubtedFence = rec.Fence
+	}
 	rr.lastNode = cmp.Or(rec.Holder.Node, rec.LastNode)
 	return nil
 }
@@ -256,7 +286,7 @@ func (rr *routedRequest) tryWithoutNode(ctx, untilDeadline context.Context, kind
 	switch {
 	case rr.ForHold && (rec.Held() || rec.Hold.IsZero()):
 		return finished, nil // The actor has been woken or paused since its release.
-	case kind == peer.Pause && !rec.Held() && !rec.Hold.IsZero():
+	case kind == peer.Pause && !rec.Held() && (!rec.Hold.IsZero() || rr.StopsWakes):
 		return rr.keepAsleep(untilDeadline, rec)
 	case kind == peer.Pause && !rec.Held():
 		return finished, rr.answerFromRecord(ctx, rec)
@@ -268,8 +298,26 @@ func (rr *routedRequest) tryWithoutNode(ctx, untilDeadline context.Context, kind
 		return rr.prepareReboot(ctx, rec)
 	case kind == peer.Resume && rr.CheckRollbacks(rec.Rollbacks) != nil: // The node would refuse it only after the wake.
 		return finished, rr.CheckRollbacks(rec.Rollbacks)
+	case rr.BeforeWake != nil && !rec.Held():
+		return rr.askBeforeWake(untilDeadline)
 	}
 	return sendAttempt, nil
+}
+
+// askBeforeWake calls Request.BeforeWake.
+func (rr *routedRequest) askBeforeWake(untilDeadline context.Context) (nextStep, error) {
+	err := rr.BeforeWake(untilDeadline)
+	switch code := actor.CodeOf(err); {
+	case err == nil:
+		return sendAttempt, nil
+	case code == "" || code == actor.NotDelivered || code == actor.Unconfirmed:
+		rr.obstacle = cmp.Or(rr.obstacle, "the registry could not be reached")
+		_ = wait.Sleep(untilDeadline, pollEvery)
+		return planAgain, nil
+	case rr.uncertain:
+		return finished, maybeDelivered(err)
+	}
+	return finished, err
 }
 
 // refusal is the error for a request whose deadline has passed.

@@ -124,3 +124,30 @@ func TestAResumeThatExpectsAnotherCountWakesNoActor(t *testing.T) {
 		t.Errorf("the actor was woken: %+v", rec)
 	}
 }
+
+func TestAForkOrSnapshotOfAnEndedSeriesMakesNothing(t *testing.T) {
+	for name, awake := range map[string]bool{"its source is awake": true, "its source sleeps": false} {
+		t.Run(name, func(t *testing.T) {
+			g := newRig(t, 1, 1)
+			a := g.create("a")
+			g.want(g.do(0, call(a, "1", "/hold")), "1")
+			if !awake {
+				g.want(g.do(0, pause(a)), "")
+			}
+			series := actor.Series{Caller: "token", Name: actor.FirstSeries}
+			inSeries := func(r *Request) { r.Series = series }
+			_, err := g.fork(0, a, "in-time", inSeries)
+			g.check(err)
+			g.check(g.registry.EndSeries(t.Context(), series))
+
+			_, err = g.fork(0, a, "late", inSeries)
+			g.wantError(result{err: err}, actor.Unconfirmed)
+			g.wantNone("late")
+			_, err = g.fork(0, a, "", inSeries, func(r *Request) { r.ForkTargets = actor.ForkTargets{Snapshot: "late"} })
+			g.wantError(result{err: err}, actor.Unconfirmed)
+			_, err = g.registry.Template(t.Context(), "late")
+			g.wantError(result{err: err}, actor.NotFound)
+			g.want(g.do(0, call(a, "2", "/")), "1 2", peer.HeaderRollbacks, "0")
+		})
+	}
+}

@@ -337,3 +337,6 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-482](NEW-482.md): Two drains at once drained the last node without `--force`.
 - [NEW-550](NEW-550.md): A background job took what was typed for the foreground.
 - [NEW-570](NEW-570.md): The guest agent's client could call a command undelivered that had run.
+- [NEW-460](NEW-460.md): A request that had run got 404, if its actor was deleted while the router tried again.
+- [NEW-461](NEW-461.md): A fork that a client had given up could bring a deleted actor back.
+- [NEW-473](NEW-473.md): A request whose body was still arriving at an E2B pause ran the paused sandbox.

@@ -1396,8 +1396,8 @@ var bugs = []bug{
 		step:   "refusal: after a lost attempt it is `unconfirmed`",
 		test:   "TestARefusalWaitsForNothing/a_silent_node",
 		in:     "queueAndRun",
-		sound:  `if rr.uncertain && claimsUndelivered {`,
-		broken: `if false && claimsUndelivered {`,
+		sound:  `if rr.uncertain && rr.saysNothingOfEarlierAttempts(actor.CodeOf(err)) {`,
+		broken: `if false && rr.saysNothingOfEarlierAttempts(actor.CodeOf(err)) {`,
 	},
 	{
 		promise: 5, name: "request-is-refused-while-it-is-delivered",

@@ -228,6 +228,18 @@ func TestAGuestsTimerDoesNotRunAPausedSandbox(t *testing.T) {
 	run(t, "clients_timers.py", "paused")
 }
 
+func TestAnUploadThatEndsAfterAPauseDoesNotRunTheSandbox(t *testing.T) {
+	run(t, "clients_late_call.py", "upload")
+}
+
+func TestARequestToAPortThatEndsAfterAPauseDoesNotRunTheSandbox(t *testing.T) {
+	run(t, "clients_late_call.py", "port")
+}
+
+func TestALateForkDoesNotBringADeletedActorBack(t *testing.T) {
+	run(t, "deployed_late_fork.py")
+}
+
 func TestATerminalTakesKeysAsLinuxDoes(t *testing.T) {
 	run(t, "clients_terminal.py", "interrupt,late,end-of-input,poll,discard,erase,background")
 }

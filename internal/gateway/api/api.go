@@ -197,7 +197,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if id, target, ok := splitCall(r); ok {
 		filter := answerFilter(r, actor.ID(id), e2b.OtherAPI)
 		r.Header.Del("Authorization") // The guest never sees the token.
-		s.fail(w, r, s.call(w, r, id, target, filter))
+		s.fail(w, r, s.call(w, r, id, target, filter, nil))
 		return
 	}
 	if at := r.URL.EscapedPath(); path.Clean("/"+at) != strings.TrimSuffix(at, "/") {

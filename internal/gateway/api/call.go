@@ -126,7 +126,9 @@ func (s *server) prefetch(w http.ResponseWriter, r *http.Request) error {
 }
 
 // call is the API's main job: it hands a request to an actor as target, and writes the actor's answer.
-func (s *server) call(w http.ResponseWriter, r *http.Request, id, target string, filter e2b.Filter) error {
+// beforeWake is as in router.Request.
+func (s *server) call(w http.ResponseWriter, r *http.Request, id, target string, filter e2b.Filter,
+	beforeWake func(context.Context) error) error {
 	if err := mayUse(r, actor.ID(id)); err != nil {
 		return err
 	}
@@ -153,6 +155,7 @@ func (s *server) call(w http.ResponseWriter, r *http.Request, id, target string,
 	if lastByte := listener.ConnOf(r).Arrived(); lastByte.Sub(req.Arrived) > req.Wait/2 {
 		req.Arrived = lastByte
 	}
+	req.BeforeWake = beforeWake
 	req.Method = r.Method
 	req.Target = target
 	req.Header = r.Header.Clone()
@@ -177,9 +180,7 @@ func headSize(r *http.Request) int {
 
 // route takes a request that the runtime answers, and not the guest, to its actor, and writes the answer.
 func (s *server) route(w http.ResponseWriter, r *http.Request, req *router.Request) error {
-	if r.Header.Get(headerSeries) != "" {
-		req.Admit = func(ctx context.Context) error { return s.checkSeries(ctx, w, r) }
-	}
+	s.admitInSeries(w, r, req)
 	return s.routeThrough(func(int, http.Header) {}, w, r, req)
 }
 

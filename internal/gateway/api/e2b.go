@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"net/http"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -26,8 +27,14 @@ func (s *server) newE2B() *e2b.Server {
 			markStreamed(r)
 			return r.Body.(*chargedBody).share.take(keeps)
 		},
-		Forward: func(w http.ResponseWriter, r *http.Request, id actor.ID, target string, filter e2b.Filter) {
-			s.fail(w, r, s.call(w, r, string(id), target, filter))
+		Forward: func(w http.ResponseWriter, r *http.Request, id actor.ID, target string, filter e2b.Filter,
+			beforeWake func(context.Context) error) error {
+			err := s.call(w, r, string(id), target, filter, beforeWake)
+			if e2b.IsPaused(err) {
+				return err
+			}
+			s.fail(w, r, err)
+			return nil
 		},
 		FilterFor: answerFilter,
 		Count:     func(err error, begun bool) { s.Metrics.Requests.WithLabelValues(outcome(err, begun)).Inc() },

@@ -71,6 +71,7 @@ func (s *server) createForks(w http.ResponseWriter, r *http.Request, want actor.
 	}
 	req.ForkTargets = want
 	req.ArrivalOrder = listener.ConnOf(r)
+	s.admitInSeries(w, r, req)
 	forked, err := s.Router.Fork(r.Context(), req)
 	s.Metrics.Requests.WithLabelValues(outcome(err, false)).Inc()
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/router"
 )
 
 const (
@@ -24,7 +25,7 @@ func seriesOf(r *http.Request) actor.Series {
 }
 
 // inSeries serves a call with h, unless it names a series that has ended.
-// An ordered call would hold up all others while it waited for the registry here, so server.route has that checked later.
+// An ordered call would hold up all others while it waited for the registry here, so admitInSeries has that checked later.
 func (s *server) inSeries(w http.ResponseWriter, r *http.Request, h handler) error {
 	series := seriesOf(r)
 	if series.Name == "" || r.Method == http.MethodGet || r.Method == http.MethodHead || isOrdered(r) {
@@ -35,6 +36,13 @@ func (s *server) inSeries(w http.ResponseWriter, r *http.Request, h handler) err
 		return err
 	}
 	return h(w, r.WithContext(registry.InSeries(r.Context(), series)))
+}
+
+// admitInSeries has the series of an ordered call checked, if it names one, once the call has its place in the order.
+func (s *server) admitInSeries(w http.ResponseWriter, r *http.Request, req *router.Request) {
+	if r.Header.Get(headerSeries) != "" {
+		req.Admit = func(ctx context.Context) error { return s.checkSeries(ctx, w, r) }
+	}
 }
 
 // checkSeries refuses a call that names a series which has ended, or which it asks to have ended.

@@ -41,6 +41,8 @@ type agentCall struct {
 	client client
 	// conn is handed to the call's first request, which takes the call's place in the order. Then it is nil.
 	conn router.ArrivalOrder
+	// evenIfPaused is set for the runtime's own errands that may have to wake a paused sandbox.
+	evenIfPaused bool
 }
 
 // serveAgent serves a call into an E2B sandbox, and reports any error in the form that the call's protocol has.
@@ -173,6 +175,10 @@ func (c *agentCall) send(ctx context.Context, req peer.Request, emit func(peer.E
 	routed := requestFor(ctx, c.ws, req)
 	begun := false
 	routed.ArrivalOrder = c.conn
+	if !c.evenIfPaused {
+		// Only a call's first request may end a pause. A pause ends every stream that began before it.
+		routed.BeforeWake = c.wakeCheck(c.ws.ID, c.conn != nil && !req.Resumable)
+	}
 	c.conn = nil
 	var emitErr error
 	err := c.Router.Do(ctx, routed, func(e peer.Event) error {

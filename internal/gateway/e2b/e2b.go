@@ -74,8 +74,10 @@ type Config struct {
 	Charge func(ctx context.Context, n int64) error
 	// Base makes the ready-made template when it is first wanted.
 	Base *base.Maker
-	// Forward hands an admitted request to a guest, as Torpor's own API does.
-	Forward func(w http.ResponseWriter, r *http.Request, id actor.ID, target string, filter Filter)
+	// Forward hands an admitted request to a guest, as Torpor's own API does. beforeWake is as in router.Request.
+	// It reports every error itself, but for one of which IsPaused is true, which it returns.
+	Forward func(w http.ResponseWriter, r *http.Request, id actor.ID, target string, filter Filter,
+		beforeWake func(context.Context) error) error
 	// FilterFor returns the filter for a guest's answer to a request, which must still have its credentials.
 	FilterFor func(r *http.Request, id actor.ID, entry Entry) Filter
 	// Count is told how each request to an actor ended, and whether its answer had begun.

@@ -27,7 +27,7 @@ func (s *Server) envCipher() cipher.AEAD {
 
 // setEnv sends the guest agent an /init with env as its body. If ws has no copy of env, it waits for a checkpoint.
 func (s *Server) setEnv(ctx context.Context, ws registry.Workspace, env []byte) error {
-	c := &agentCall{Server: s, ws: ws}
+	c := &agentCall{Server: s, ws: ws, evenIfPaused: true}
 	a, err := c.askWithRetries(ctx, peer.Request{
 		Method:  http.MethodPost,
 		Target:  "/init",

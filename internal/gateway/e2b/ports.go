@@ -121,8 +121,7 @@ func (s *Server) servePort(w http.ResponseWriter, r *http.Request, to address) e
 		target = r.URL.RequestURI()
 	}
 	return s.serveWithGrant(r, g, func(r *http.Request) error {
-		s.Forward(w, r, ws.ID, target, filter)
-		return nil
+		return s.Forward(w, r, ws.ID, target, filter, s.wakeCheck(ws.ID, true))
 	})
 }
 
@@ -167,6 +166,25 @@ func (s *Server) portGrant(r *http.Request, to address, ws registry.Workspace) (
 
 func pausedError(ws registry.Workspace) error {
 	return actor.Errorf(paused, "sandbox %s is paused: connect to it first", ws.ID)
+}
+
+// IsPaused reports whether err refuses a request because its E2B sandbox is paused.
+func IsPaused(err error) bool { return actor.CodeOf(err) == paused }
+
+// wakeCheck returns the router.Request.BeforeWake that keeps a request from waking an E2B sandbox which has been paused since the request
+// was admitted, perhaps while its body was arriving. If mayResume is set, the request may end the pause as ensureRunning does.
+func (s *Server) wakeCheck(id actor.ID, mayResume bool) func(context.Context) error {
+	return func(ctx context.Context) error {
+		ws, _, err := s.load(ctx, id)
+		if err != nil {
+			return err
+		}
+		if ws.IsPaused() && !mayResume {
+			return pausedError(ws)
+		}
+		_, err = s.ensureRunning(ctx, ws)
+		return err
+	}
 }
 
 // ensureRunning returns a workspace that is not paused. It resumes one that has AutoResume, and refuses any other that

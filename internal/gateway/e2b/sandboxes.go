@@ -280,6 +280,7 @@ func (s *Server) save(ctx context.Context, ws registry.Workspace, reportsCrash b
 	for _, timeout := range []time.Duration{pauseWait, waitFrom(ctx)} {
 		req := requestFor(ctx, ws, peer.Request{})
 		req.Kind = peer.Pause
+		req.StopsWakes = true
 		req.Expects = reportsCrash
 		req.Wait = timeout
 		err = s.Router.Do(ctx, req, func(peer.Event) error { return nil })

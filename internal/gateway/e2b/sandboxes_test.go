@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/router"
 	"github.com/torpor-dev/torpor/internal/support/wait"
@@ -18,6 +19,12 @@ type slowCatalog struct{ router.Registry }
 
 func (slowCatalog) Get(_ context.Context, id actor.ID) (actor.Record, bool, error) {
 	return actor.Record{ID: id, CommitRevision: 1}, false, nil
+}
+
+func (slowCatalog) CheckSeries(context.Context, actor.Series) error { return nil }
+
+func (slowCatalog) Apply(_ context.Context, s ownership.Step) (actor.Record, []actor.Entry, error) {
+	return s.Record, nil, nil
 }
 
 func (slowCatalog) CatalogMark() int64 { return 0 }

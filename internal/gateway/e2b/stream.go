@@ -319,6 +319,9 @@ func (c *agentCall) tellAgent(ctx context.Context, method, name string, evenIfPa
 		Header: http.Header{"Content-Type": {"application/json"}},
 		Body:   encode(protocol.Resume{Stream: name}),
 	}
+	if evenIfPaused {
+		c = &agentCall{Server: c.Server, ws: c.ws, client: c.client, evenIfPaused: true}
+	}
 	_ = c.send(ctx, req, func(peer.Event) error { return nil })
 }
 

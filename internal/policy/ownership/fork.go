@@ -13,6 +13,8 @@ type ForkPlan struct {
 	// These are as in actor.Head.
 	Build   string
 	Lasting int64
+	// Series is that of the client's call, if it has one. Once it has ended, the step makes no targets.
+	Series actor.Series
 }
 
 // Fork pins r's head for the targets of a plan. Since this is a step of r's, none of the head's packs can have been
