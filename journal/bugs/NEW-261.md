@@ -32,3 +32,9 @@ The second pair checks that no event is lost, and passes without the patch too.
 
 Each save and each restore goes once through all descriptor tables, and asks each watched descriptor for its events. That was not timed.
 An actor keeps its old sandbox build, and so the bug, until a reboot.
+
+## Review
+
+A second helper found that the fix could lose an edge of an epoll inside another. That is [NEW-551](NEW-551.md), which is fixed.
+With that fix, a Go server that kept pipes, a FIFO and TCP and Unix sockets full, a Node server and a Python asyncio server each started from a warm template.
+Each went through six pauses, a fork and a snapshot, and none stalled. The test that lost its mark asserts what it did before.

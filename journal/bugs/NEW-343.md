@@ -29,3 +29,8 @@ The last has a wake from the store before the leader's end and another after it.
 
 A program that `sh -c 'server &'` starts on a terminal now gets SIGHUP when that shell ends, as on Linux. Commands with no terminal, and the
 background jobs of an interactive shell, do not. An actor keeps its old sandbox build, and so the bug, until a reboot.
+
+## Review
+
+A second helper read the patch, and ran bash and dash with job control, nested shells, `script` and `su --pty` under `torpor actor exec -t`.
+They did what they do on the host's Linux, also across pauses. The test that lost its mark asserts what it did before. Nothing was found.

@@ -32,3 +32,9 @@ new folder for one that an earlier scan had reported under the same path. Those 
 ## Cost
 
 Each folder takes three calls of `inotify_add_watch` when its watch begins, where it took one. Existing actors keep their guest agent, and so the bug.
+
+## Review
+
+A second helper made ten bursts of 80 random steps, which made, removed and renamed folders, under one watch in a real sandbox, with three pauses.
+After each burst the watch reported a new file in every folder of its tree, under the right name, and none outside it.
+The tests that changed assert what they did before. The random one has fixed seeds and no clock.

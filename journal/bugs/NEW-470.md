@@ -22,3 +22,8 @@ Its cases `interrupt` and `late` failed without the patch. The test types the sa
 ## Cost
 
 There is a new sandbox build. An actor gets the fix at its next reboot.
+
+## Review
+
+A second helper typed the same keys at real actors and at the host's Linux: Ctrl-C and Ctrl-Z in bash, dash, `script` and the REPLs of Python and Node,
+with pauses between the keys. The outcomes were the same. The test's margins are 15 s or more, and it compares outcomes, not times. No move was tried.

@@ -22,3 +22,8 @@ Its cases `end-of-input` and `poll` failed without the patch. The test types the
 ## Cost
 
 There is a new sandbox build. An actor gets the fix at its next reboot.
+
+## Review
+
+A second helper piped input to `cat`, `sh`, `bash`, `python3` and `node` under `torpor actor exec -t`. Each ended after its whole lines.
+A Ctrl-D that is first in line when a line editor starts is still not seen, so `exec -t ID -- bash </dev/null` can wait. The host's Linux does the same to bash.

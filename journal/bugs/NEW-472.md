@@ -21,3 +21,7 @@ Its cases `discard` and `erase` failed without the patch. The test types the sam
 ## Cost
 
 There is a new sandbox build. An actor gets the fix at its next reboot.
+
+## Review
+
+A second helper tried Ctrl-U and Ctrl-C on half a line in dash, in Python's REPL and in `getpass`, in real actors. They did what they do on the host's Linux.

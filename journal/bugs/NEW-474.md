@@ -20,3 +20,8 @@ The guest agent now reads the terminal until no process has it open, as it does 
 ## Cost
 
 A terminal stays open for as long as its jobs do.
+
+## Review
+
+A second helper saw in a real actor that the terminals of ended commands are freed. A job that is left behind and reads its terminal
+waits, as on a Linux terminal that is still open. It gets no end of input.

@@ -20,3 +20,8 @@ The copy is called `home`. The guest is not asked for the real name, since it co
 ## Cost
 
 None.
+
+## Review
+
+A second helper copied `~`, `~/`, `~//`, `~/.` and `~/.x` out of a real actor, and `~` to a new name too. Each landed where the help says.
+An empty path means `.`, so `work:` still copies only what the folder holds.

@@ -19,3 +19,7 @@ It counts as the end of the input.
 ## Cost
 
 None.
+
+## Review
+
+A second helper read the fix, and found nothing.

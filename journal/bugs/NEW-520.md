@@ -30,3 +30,9 @@ that step of the upload themselves, and assert what they did before. Each still 
 
 A new file of 32 KiB to 8 MiB is now written twice, and the disk needs room for both copies for a moment. So does a larger one that is not
 on the actor's disk, as in `/dev/shm`. That was not timed. Existing actors keep their guest agent, and so the bug.
+
+## Review
+
+A second helper uploaded 33 KB, 3 MiB and 9 MiB to new paths on the disk and in `/dev/shm` of a real sandbox, and the contents were right.
+The two tests that changed keep their assertions, and still hold the file as an upload does. They no longer show that the first upload's
+handler takes that hold, but the second upload and the download go through their real handlers.

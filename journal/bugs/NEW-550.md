@@ -21,3 +21,9 @@ Its case `background` failed without the patch.
 ## Cost
 
 There is a new sandbox build.
+
+## Review
+
+A second helper compared real actors with the host's Linux: `bg` and `fg` of a reader across a pause, an orphaned reader, one that ignores SIGTTIN,
+nested shells, `timeout`, `setsid` and `su`. No foreground reader was stopped, and the background ones got the same signals and errors.
+By reading, the check is made again each time a waiting read wakes, where Linux makes it once.

@@ -336,6 +336,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-462](NEW-462.md): A timer that had been put off or cancelled fired at its old time, if that save was slow.
 - [NEW-482](NEW-482.md): Two drains at once drained the last node without `--force`.
 - [NEW-550](NEW-550.md): A background job took what was typed for the foreground.
+- [NEW-551](NEW-551.md): After a wake, an epoll inside another could lose an edge.
 - [NEW-570](NEW-570.md): The guest agent's client could call a command undelivered that had run.
 - [NEW-460](NEW-460.md): A request that had run got 404, if its actor was deleted while the router tried again.
 - [NEW-461](NEW-461.md): A fork that a client had given up could bring a deleted actor back.
