@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -120,7 +121,7 @@ func showRebuilt(cmd *cobra.Command, report catalog.Report) error {
 }
 
 // withRebuild connects to the registry and the store, and calls fn with a Rebuild that is ready to run.
-func (access *directAccess) withRebuild(ctx context.Context, log *slog.Logger, fn func(catalog.Rebuild) error) error {
+func (access *directAccess) withRebuild(ctx context.Context, log *slog.Logger, fn func(catalog.Rebuild) error) (err error) {
 	connecting, cancel := context.WithTimeout(ctx, quorumWait)
 	defer cancel()
 	if err := access.awaitOwnMember(connecting); err != nil {
@@ -144,7 +145,9 @@ func (access *directAccess) withRebuild(ctx context.Context, log *slog.Logger, f
 		st := roster.Open(access.keys, nil, log)
 		defer st.Close()
 		rebuild.Store = st
-		rebuild.FindServers = access.serverFinder(reg, st)
+		defer func() { err = explainNowhere(err, st) }()
+		search := &roster.Search{Keys: access.keys, Given: access.servers, Saved: roster.Newest(access.rosterDirs...)}
+		rebuild.FindServers, rebuild.Locate = serverFinder(search, reg, st), search.Locate
 		if _, err := rebuild.FindServers(ctx); err != nil {
 			return err
 		}
@@ -160,16 +163,34 @@ func (access *directAccess) withRebuild(ctx context.Context, log *slog.Logger, f
 	return fn(rebuild)
 }
 
+// explainNowhere adds to an error which servers of st were not asked, and why.
+func explainNowhere(err error, st *replica.Store) error {
+	var names []string
+	for _, s := range st.Servers() {
+		if roster.IsNowhere(s.StoreServer) {
+			names = append(names, s.Name)
+		}
+	}
+	if err == nil || len(names) == 0 {
+		return err
+	}
+	return fmt.Errorf("%w\nA store server is at a new address, so this may be a copy of a store that is in use. These servers were not "+
+		"given, and so were left alone: %s. Give each one's address with --servers, or its name with --without", err, strings.Join(names, ", "))
+}
+
 // serverFinder returns a catalog.Rebuild's FindServers, which sets the servers of st. Any one source may know too few.
-func (access *directAccess) serverFinder(reg *registry.Registry, st *replica.Store) func(context.Context) (bool, error) {
-	search := &roster.Search{Keys: access.keys, Given: access.servers, Saved: roster.Newest(access.rosterDirs...)}
+func serverFinder(search *roster.Search, reg *registry.Registry, st *replica.Store) func(context.Context) (bool, error) {
 	var last actor.StoreList
 	return func(ctx context.Context) (changed bool, err error) {
 		own, announced, err := reg.StoreLists(ctx)
 		if err != nil {
 			return false, err
 		}
-		servers := search.Servers(ctx, own, announced)
+		joined, err := reg.AnnouncedStores(ctx)
+		if err != nil {
+			return false, err
+		}
+		servers := search.Servers(ctx, own, announced, joined)
 		if len(servers) < replica.Copies {
 			return false, errors.New("the store cannot be found: give the nodes' --store, or else --servers-from or --servers")
 		}

@@ -39,6 +39,8 @@ type Source struct {
 	Generation uint64
 	// Each calls its function once with each lasting key that the registry had at one revision.
 	Each func(context.Context, func(Change) error) error
+	// Locate, if set, is given the source's store servers. It returns what gives a server's entry its present address.
+	Locate func(recorded []actor.StoreServer) func(actor.StoreServer) actor.StoreServer
 	// Save is called once the keys are loaded. It puts a snapshot of them in the store, and returns the snapshot's revision.
 	Save func(context.Context) (revision int64, err error)
 }
@@ -166,7 +168,7 @@ func (r *Registry) load(ctx context.Context, from Source) (Contents, error) {
 	if err != nil {
 		return Contents{}, err
 	}
-	rules := rebuildRules{floor: (from.Generation - 1) * GenerationSpan, now: time.Now(), enrolled: enrolled}
+	rules := rebuildRules{floor: (from.Generation - 1) * GenerationSpan, now: time.Now()}
 	writing, ctx := errgroup.WithContext(ctx)
 	writing.SetLimit(loadsAtOnce)
 	batch := do(put(floorKey, []byte(be64(rules.floor))))
@@ -200,7 +202,37 @@ func (r *Registry) load(ctx context.Context, from Source) (Contents, error) {
 	if err == nil && len(batch) > 0 {
 		flush()
 	}
+	if err == nil {
+		for batch = range slices.Chunk(listStores(rules.stores, enrolled, from), keysPerLoad) {
+			flush()
+		}
+	}
 	return rules.Contents, errors.Join(writing.Wait(), err)
+}
+
+// listStores returns the writes that list the source's store servers, beside those that the registry lists already.
+func listStores(recorded, enrolled []actor.StoreServer, from Source) (ops []*pb.RequestOp) {
+	locate := func(s actor.StoreServer) actor.StoreServer { return s }
+	if from.Locate != nil {
+		locate = from.Locate(recorded)
+	}
+	has := func(servers []actor.StoreServer, name string) bool {
+		return slices.ContainsFunc(servers, func(s actor.StoreServer) bool { return s.Name == name })
+	}
+	for _, s := range enrolled {
+		asListed := valueIs(storePrefix+s.Name, string(encodeJSON(s)))
+		// A known server that has enrolled again may have lost its disk. An empty registry took it for a new one, and did not mark it.
+		if has(recorded, s.Name) {
+			s.Filling = rand.Text()
+		}
+		ops = append(ops, nested(&pb.TxnRequest{Compare: when(asListed), Success: do(putStore(locate(s)))}))
+	}
+	for _, s := range recorded {
+		if !has(enrolled, s.Name) {
+			ops = append(ops, nested(setIfAbsent(storePrefix+s.Name, string(encodeJSON(locate(s))))))
+		}
+	}
+	return ops
 }
 
 // goneKeyFor returns the goneKey that a key calls for, if any. A loan or a note may be all that is left of a deleted owner,
@@ -219,8 +251,8 @@ type rebuildRules struct {
 	Contents
 	floor uint64 // floor is where the new generation's fences, epochs and seqs begin.
 	now   time.Time
-	// enrolled has the store servers that the registry lists already.
-	enrolled []actor.StoreServer
+	// stores collects the store servers, which are written last.
+	stores []actor.StoreServer
 }
 
 // apply returns the write for one key, or nil if the key is dropped.
@@ -259,14 +291,9 @@ func (p *rebuildRules) apply(c Change) (*pb.RequestOp, error) {
 		return put(c.Key+"r", c.Value), nil
 
 	case is(storePrefix):
-		// A known server that has enrolled again may have lost its disk. An empty registry took it for a new one, and did not mark it.
-		if i := slices.IndexFunc(p.enrolled, func(s actor.StoreServer) bool { return storePrefix+s.Name == c.Key }); i >= 0 {
-			s := p.enrolled[i]
-			asListed := valueIs(c.Key, string(encodeJSON(s)))
-			s.Filling = rand.Text()
-			return nested(&pb.TxnRequest{Compare: when(asListed), Success: do(putStore(s))}), nil
-		}
-		return nested(setIfAbsent(c.Key, string(c.Value))), nil
+		s, err := decodeJSON[actor.StoreServer](kv)
+		p.stores = append(p.stores, s)
+		return nil, err
 	}
 	return put(c.Key, c.Value), nil
 }

@@ -69,6 +69,18 @@ func noteFormerStore(s actor.StoreServer) []*pb.RequestOp {
 	return do(nested(&pb.TxnRequest{Compare: when(absent(generationKey)), Success: do(put(formerStoreKey(s.Name, s.Addr), nil))}))
 }
 
+// AnnouncedStores returns the name and the address of each server that has announced data.
+func (r *Registry) AnnouncedStores(ctx context.Context) (servers []actor.StoreServer, err error) {
+	resp, err := r.read(ctx, getSpan(prefixed(usedStorePrefix)))
+	if err != nil {
+		return nil, err
+	}
+	for _, kv := range all(resp, 0) {
+		servers = append(servers, actor.StoreServer{Name: strings.TrimPrefix(string(kv.Key), usedStorePrefix), Addr: string(kv.Value)})
+	}
+	return servers, nil
+}
+
 // UnlistedStores returns the names and addresses of the servers that have announced data, and that the registry has never listed.
 func (r *Registry) UnlistedStores(ctx context.Context) ([]string, error) {
 	resp, err := r.read(ctx, getSpan(prefixed(storePrefix)), getSpan(prefixed(usedStorePrefix)), getSpan(prefixed(formerStorePrefix)))

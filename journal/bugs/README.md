@@ -329,6 +329,9 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-476](NEW-476.md): With an egress header, the node changed a request's path.
 - [NEW-477](NEW-477.md): The Go client sent an empty POST or PUT with no length.
 - [NEW-478](NEW-478.md): `nohup torpor actor exec` abandoned its command.
+- [NEW-480](NEW-480.md): A restore drill that left one store server out took the real cluster over.
+- [NEW-481](NEW-481.md): An empty store server with the name of one that ran unlisted it.
+- [NEW-483](NEW-483.md): A rebuild listed a store server that had moved at its old address, and then failed.
 - [NEW-479](NEW-479.md): An E2B pause that was refused destroyed the memory that an earlier pause had saved.
 - [NEW-495](NEW-495.md): Commands that were given a copy of a cluster's folder acted on the original.
 - [NEW-496](NEW-496.md): A first start that was interrupted could not go on once a store server had been retired or replaced.

@@ -97,6 +97,14 @@ func TestARebuildFromAnOldListOfServersLosesNothing(t *testing.T) {
 	run(t, "deployed_old_list.py")
 }
 
+func TestARestoreDrillLeavesTheRealClusterAlone(t *testing.T) {
+	run(t, "deployed_drill.py")
+}
+
+func TestARebuildFindsServersThatMovedWhileNoNodeRan(t *testing.T) {
+	run(t, "deployed_moved_note.py")
+}
+
 func TestAFrozenNodeCommitsNoPacksOnRetiredServers(t *testing.T) {
 	run(t, "deployed_frozen_retire.py")
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -80,7 +81,15 @@ func RunAnnouncer(ctx context.Context, input io.Reader) error {
 		return registry.KeepAnnouncing(ctx, o.Join, keys, o.Server, func() bool { return seaweed.HoldsData(dir) })
 	})
 	working.Go(func() error {
-		save := func(list actor.StoreList) error { return roster.Keep(dir, list) }
+		save := func(list actor.StoreList) error {
+			// A rebuild did not know whether this server belongs to the registry. That it has joined shows that it does.
+			if slices.ContainsFunc(list.Servers, func(s actor.StoreServer) bool { return s.Name == o.Server.Name && roster.IsNowhere(s) }) {
+				if _, err := register(ctx, o.Server, o.Server.Name, false, o.Join, keys); err != nil {
+					return err
+				}
+			}
+			return roster.Keep(dir, list)
+		}
 		return registry.KeepStoreList(ctx, o.Join, keys, o.Server.Addr, roster.Kept(dir), save)
 	})
 	return working.Wait()

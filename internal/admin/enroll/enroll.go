@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
@@ -62,11 +63,11 @@ func register(ctx context.Context, s actor.StoreServer, lastName string, empty b
 		return "", err
 	}
 	defer reg.Close()
-	return reg.Instance(), putEntry(ctx, reg, s, lastName, empty)
+	return reg.Instance(), putEntry(ctx, reg, s, lastName, empty, keys)
 }
 
 // putEntry is register, once it has connected.
-func putEntry(ctx context.Context, reg *registry.Registry, s actor.StoreServer, lastName string, empty bool) error {
+func putEntry(ctx context.Context, reg *registry.Registry, s actor.StoreServer, lastName string, empty bool, keys *trust.Keys) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	first := make(chan []actor.StoreServer, 1)
@@ -84,6 +85,9 @@ func putEntry(ctx context.Context, reg *registry.Registry, s actor.StoreServer, 
 	if at >= 0 {
 		s.Retiring, s.Retirement = servers[at].Retiring, servers[at].Retirement
 		if empty {
+			if err := checkReplaced(ctx, servers[at], s, servers, keys); err != nil {
+				return err
+			}
 			s.Filling = rand.Text()
 		}
 		if s == servers[at] {
@@ -112,6 +116,28 @@ func putEntry(ctx context.Context, reg *registry.Registry, s actor.StoreServer, 
 		return reg.UpdateStore(ctx, s)
 	}
 	return reg.PutStore(ctx, s)
+}
+
+// answerTimeout is how long a listed server gets to show that it still runs. It is a judgement.
+const answerTimeout = 5 * time.Second
+
+// checkReplaced returns nil if the empty server s may take the entry of listed, which has its name. Nothing would find that one's packs.
+func checkReplaced(ctx context.Context, listed, s actor.StoreServer, servers []actor.StoreServer, keys *trust.Keys) error {
+	hasItsAddress := func(other actor.StoreServer) bool { return other.Name != listed.Name && other.Addr == listed.Addr }
+	if listed.Addr == s.Addr || slices.ContainsFunc(servers, hasItsAddress) {
+		return nil
+	}
+	client, err := seaweed.NewClient(listed.Addr, keys)
+	if err != nil {
+		return nil // No server can have that address.
+	}
+	defer client.Close()
+	asking, cancel := context.WithTimeout(ctx, answerTimeout)
+	defer cancel()
+	if client.Ping(asking) != nil {
+		return ctx.Err()
+	}
+	return fmt.Errorf("a server of that name is running at %s, and this folder is empty: give this one a --name of its own", listed.Addr)
 }
 
 // checkUnlisted returns nil if the registry omits a server only because it has lost its data. The rebuild needs that server.

@@ -10,6 +10,8 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/registry/registrytest"
+	"github.com/torpor-dev/torpor/internal/registry/server"
+	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
 )
 
 // NEW-390.
@@ -35,6 +37,31 @@ func TestAnEmptyServerAtAListedAddressLeavesAMarkThatNodesSee(t *testing.T) {
 	}
 	if want := []string{"a1", "b2"}; !slices.Equal(filling, want) {
 		t.Errorf("%q are filling, and not %q", filling, want)
+	}
+}
+
+// NEW-481.
+func TestAnEmptyServerTakesTheNameOfNoneThatRuns(t *testing.T) {
+	cluster := storetest.NewCluster(t, 1)
+	inner, err := server.Start(t.Context(), server.Config{Dir: t.TempDir(), Keys: cluster.Keys})
+	storetest.Must(t, err)
+	defer inner.Close()
+	reg := registrytest.Server{Member: inner, Keys: cluster.Keys}.Connect(t)
+	first := cluster.Servers[0]
+	storetest.Must(t, reg.PutStore(t.Context(), first.StoreServer))
+	second, dir := actor.StoreServer{Name: first.Name, Addr: "second:1"}, t.TempDir()
+	enrol := func() (listedAt string, refusal error) {
+		refusal = Store(t.Context(), second, dir, []string{inner.Addr()}, cluster.Keys, slog.New(slog.DiscardHandler))
+		servers, err := reg.Stores(t.Context())
+		storetest.Must(t, err)
+		return servers[0].Addr, refusal
+	}
+	if addr, err := enrol(); err == nil || addr != first.Addr {
+		t.Errorf("while the first server runs, the name is listed at %s: %v", addr, err)
+	}
+	first.Kill()
+	if addr, err := enrol(); err != nil || addr != second.Addr {
+		t.Errorf("once the first server is lost, the name is listed at %s: %v", addr, err)
 	}
 }
 

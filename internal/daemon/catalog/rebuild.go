@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/support/wait"
@@ -31,6 +32,8 @@ type Rebuild struct {
 	Without []string
 	// FindServers, if set, gives the store all the servers that may have a part of the catalog, and reports whether they have changed.
 	FindServers func(context.Context) (changed bool, err error)
+	// Locate is passed on in the registry.Source.
+	Locate func(recorded []actor.StoreServer) func(actor.StoreServer) actor.StoreServer
 	// Loaded, if set, is called once the registry has its keys, and so the whole list of store servers.
 	Loaded func(context.Context) error
 	Log    *slog.Logger
@@ -182,7 +185,7 @@ func (b Rebuild) Run(ctx context.Context) (report Report, err error) {
 		saved, err = b.save(ctx, end, found.Generation, report.Generation)
 		return saved.revision, err
 	}
-	source := registry.Source{Cluster: found.Cluster, Generation: report.Generation, Each: found.Each, Save: save}
+	source := registry.Source{Cluster: found.Cluster, Generation: report.Generation, Each: found.Each, Locate: b.Locate, Save: save}
 	if report.Contents, err = b.Registry.Rebuild(ctx, source); err != nil {
 		return Report{}, err
 	}

@@ -72,9 +72,9 @@ def deploy(*node_flags, template=True):
            "--copy", ROOT + "/test/scripts/testdata/deployed_guest.py:/guest.py", "--", "python3", "/guest.py")
 
 
-def call(method, path, body=None, **headers):
+def call(method, path, body=None, host="127.0.0.1", **headers):
     """Returns the status, the headers and the body. The status is 0 if the answer was broken off."""
-    conn = http.client.HTTPConnection("127.0.0.1:7420", timeout=90)
+    conn = http.client.HTTPConnection(host, 7420, timeout=90)
     headers = {name.replace("_", "-"): value for name, value in headers.items()}
     try:
         conn.request(method, "/v1/actors/" + path, body and json.dumps(body), {"Authorization": "Bearer " + os.environ["TORPOR_TOKEN"], **headers})

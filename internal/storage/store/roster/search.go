@@ -55,16 +55,20 @@ type Search struct {
 	Saved []actor.StoreServer
 
 	answers map[string]actor.StoreList // answers has the list of each address that has answered.
+	where   whereabouts                // where is what the last call of Servers found.
 }
 
 // Servers returns the servers that must be heard. own is the registry's list, and announced has those that it was told of.
-func (s *Search) Servers(ctx context.Context, own actor.StoreList, announced []actor.StoreList) []actor.StoreServer {
+// joined has the servers that have announced themselves to it. Some of the result may be Nowhere.
+func (s *Search) Servers(
+	ctx context.Context, own actor.StoreList, announced []actor.StoreList, joined []actor.StoreServer,
+) []actor.StoreServer {
 	if s.answers == nil {
 		s.answers = map[string]actor.StoreList{}
 	}
 	asked := map[string]bool{}
 	for {
-		servers, named := s.choose(own, announced)
+		servers, named := s.choose(own, announced, joined)
 		var addrs []string
 		for _, server := range named {
 			if !asked[server.Addr] && !s.hasAnswered(server) {
@@ -85,12 +89,52 @@ func (s *Search) hasAnswered(server actor.StoreServer) bool {
 }
 
 // choose returns the servers that must be heard, as far as the answers show, and all those that are worth asking.
-func (s *Search) choose(own actor.StoreList, announced []actor.StoreList) (servers, named []actor.StoreServer) {
+func (s *Search) choose(own actor.StoreList, announced []actor.StoreList, joined []actor.StoreServer) (servers, named []actor.StoreServer) {
+	if own.Reached == 0 { // The servers of an emptied registry have enrolled there, or a rebuild has located them.
+		joined = slices.Concat(joined, slices.DeleteFunc(slices.Clone(own.Servers), IsNowhere))
+	} else {
+		joined = nil // These announcements are as old as the registry.
+	}
+	latest := s.latest(own, announced, func(string) bool { return true })
+
+	// The name is needed to see that a list has the same server at its former address.
+	given := slices.Clone(s.Given)
+	known := slices.Concat(joined, own.Servers, latest)
+	for i, g := range given {
+		if at := indexOfAddr(known, g.Addr); at >= 0 && g.Name == g.Addr {
+			given[i].Name = known[at].Name
+		}
+	}
+	isSilent := func(other actor.StoreServer) bool { return !s.hasAnswered(other) }
+	s.where = whereabouts{ours: slices.Concat(given, joined), entries: slices.Concat(own.Servers, latest)}
+	s.where.found = Union(s.where.ours, slices.DeleteFunc(slices.Concat(own.Servers, s.Saved, latest), isSilent))
+	// A server at an address that nothing knows may be any of them.
+	s.where.moved = s.where.differsFrom(latest) || slices.ContainsFunc(given, func(g actor.StoreServer) bool { return g.Name == g.Addr })
+	if s.where.moved {
+		latest = s.latest(own, announced, func(addr string) bool { return indexOfAddr(s.where.ours, addr) >= 0 })
+	}
+
+	// A server that only an old registry lists has been retired, unless it has enrolled there. It counts only if it answers.
+	// Of one server's addresses, one that answers is taken.
+	others := slices.DeleteFunc(slices.Concat(latest, s.Saved, own.Servers), func(other actor.StoreServer) bool {
+		return slices.ContainsFunc(s.Given, func(g actor.StoreServer) bool { return g.Name == other.Name })
+	})
+	servers = slices.Concat(given, slices.DeleteFunc(slices.Clone(others), isSilent), latest, s.Saved)
+	for i := range servers {
+		servers[i] = s.where.locate(servers[i])
+	}
+	servers = Union(servers)
+	return servers, slices.DeleteFunc(slices.Concat(servers, others), IsNowhere)
+}
+
+// latest returns the servers of the lists that no other supersedes. It takes an answer only from an address that counts.
+func (s *Search) latest(own actor.StoreList, announced []actor.StoreList, counts func(addr string) bool) (latest []actor.StoreServer) {
 	lists := append([]actor.StoreList{own}, announced...)
 	for _, addr := range slices.Sorted(maps.Keys(s.answers)) {
-		lists = append(lists, s.answers[addr])
+		if counts(addr) {
+			lists = append(lists, s.answers[addr])
+		}
 	}
-	var latest []actor.StoreServer
 	taken := map[actor.StoreServer]bool{} // Most lists are the same.
 	for _, list := range lists {
 		if slices.ContainsFunc(lists, func(other actor.StoreList) bool { return other.Supersedes(list) }) {
@@ -103,22 +147,7 @@ func (s *Search) choose(own actor.StoreList, announced []actor.StoreList) (serve
 			}
 		}
 	}
-
-	// The name is needed to see that a list has the same server at its former address.
-	given := slices.Clone(s.Given)
-	for i, g := range given {
-		at := slices.IndexFunc(own.Servers, func(listed actor.StoreServer) bool { return listed.Addr == g.Addr })
-		if at >= 0 && g.Name == g.Addr {
-			given[i].Name = own.Servers[at].Name
-		}
-	}
-	// A server that only an old registry lists has been retired, unless it has enrolled there. It counts only if it answers.
-	// Of one server's addresses, one that answers is taken.
-	others := slices.DeleteFunc(slices.Concat(latest, s.Saved, own.Servers), func(other actor.StoreServer) bool {
-		return slices.ContainsFunc(s.Given, func(g actor.StoreServer) bool { return g.Name == other.Name })
-	})
-	answering := slices.DeleteFunc(slices.Clone(others), func(other actor.StoreServer) bool { return !s.hasAnswered(other) })
-	return Union(given, answering, latest, s.Saved), slices.Concat(given, others)
+	return latest
 }
 
 // ask adds the lists of the servers that answer.
