@@ -30,6 +30,9 @@ const (
 // ErrLastNode means that an actor could not be handed over, because there is nowhere for it to go.
 var ErrLastNode = errors.New("no other node serves")
 
+// drainAsks is how often a drain asks the other nodes, while none that may be serving has answered. It is a judgement.
+const drainAsks = 6
+
 // Relieved reports whether any node but the named one takes new actors.
 func (r *Router) Relieved(name string) bool {
 	r.nodes.mu.Lock()
@@ -61,11 +64,26 @@ func (r *Router) Drain(ctx context.Context, name string, d peer.Drain, force boo
 	// Another drain may have passed that check at the same time. Each asks the nodes after its own order, so at least one sees both.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), undoDrainWait)
 	defer cancel()
-	others := r.Loads(ctx, func(h actor.Holder) bool { return h.Node != name })
-	if slices.ContainsFunc(others, func(other NodeLoad) bool { return !other.Draining }) {
+	if r.anotherServes(ctx, name) {
 		return nil
 	}
 	return cmp.Or(r.sendDrain(ctx, n, peer.Drain{Undo: true}), error(refusal))
+}
+
+// anotherServes asks the nodes whether one besides the named one is not draining.
+// The registry may be behind, so its word is taken only for a node that stays silent.
+func (r *Router) anotherServes(ctx context.Context, name string) bool {
+	for range drainAsks {
+		others := r.Loads(ctx, func(h actor.Holder) bool { return h.Node != name })
+		others = slices.DeleteFunc(others, func(other NodeLoad) bool { return other.Draining })
+		if len(others) == 0 {
+			return false
+		}
+		if slices.ContainsFunc(others, func(other NodeLoad) bool { return other.Reachable }) {
+			break
+		}
+	}
+	return true
 }
 
 func (r *Router) sendDrain(ctx context.Context, n actor.Node, d peer.Drain) error {

@@ -3,6 +3,7 @@ package router
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,8 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/telemetry/metrics"
+	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // newDrainRig has two nodes, and an actor that has had the request "a" on node-0.
@@ -168,4 +171,47 @@ func TestANodeThatHasJustGoneIsNotUnknown(t *testing.T) {
 	resumed := g.start(1, &Request{ID: id, Kind: peer.Resume, Node: "node-0", Wait: time.Minute})
 	r.SetNodes(all)
 	g.want(<-resumed, "", peer.HeaderNode, "node-0")
+}
+
+// slowToAnswer is a node that misses some questions about its load.
+type slowToAnswer struct {
+	peer.Node
+	draining bool
+	misses   int
+}
+
+func (n *slowToAnswer) Drain(_ context.Context, d peer.Drain) error {
+	n.draining = !d.Undo
+	return nil
+}
+
+func (n *slowToAnswer) Load(context.Context) (peer.Load, error) {
+	if n.misses > 0 {
+		n.misses--
+		return peer.Load{}, context.DeadlineExceeded
+	}
+	return peer.Load{Draining: n.draining}, nil
+}
+
+// wantLastNodeKept drains the last node that serves, when the registry has yet to hear that the other is draining.
+func wantLastNodeKept(t *testing.T, misses int) {
+	nodes := map[string]*slowToAnswer{"last": {}, "other": {draining: true, misses: misses}}
+	reach := func(n actor.Node) peer.Node { return nodes[n.Node] }
+	r := New(Config{Metrics: metrics.New(), Log: slog.New(slog.DiscardHandler), Reach: reach})
+	r.SetNodes([]actor.Node{{Holder: actor.Holder{Node: "last"}}, {Holder: actor.Holder{Node: "other"}}})
+	err := r.Drain(t.Context(), "last", peer.Drain{}, false)
+	if actor.CodeOf(err) != actor.Conflict || nodes["last"].draining {
+		t.Errorf("the drain got %v, and the node is draining: %v", err, nodes["last"].draining)
+	}
+}
+
+func TestTheLastNodeIsNotDrainedWhileTheOtherIsSlowToAnswer(t *testing.T) {
+	wantLastNodeKept(t, 1)
+}
+
+func TestTheLastNodeIsNotDrainedWhileTheOtherIsSilent(t *testing.T) {
+	if knownbug.Open(t, "NEW-545") {
+		return
+	}
+	wantLastNodeKept(t, 1000)
 }

@@ -27,3 +27,9 @@ The second allowed 5 s, and passes with that. It now allows 1 s, so that it show
 ## Cost
 
 Each answered call makes one more read of the registry.
+
+## Review
+
+The script's limit went from 5 s to 1 s, and nothing else in that case changed, so it is stricter. Promise 121 says about 250 ms plus the wake, so 1 s asks for no more than that.
+The test is marked, and cannot fail the suite. On a real cluster of three nodes, a guest kept two repeating timers while it moved and cancelled four more
+for 70 s. None was lost, and none came early or twice.

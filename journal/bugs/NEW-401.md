@@ -30,3 +30,9 @@ A resume or a reboot that was never retried with success can still take effect t
 
 Each such call of a retrying client makes one more read of the registry, and a move or a reboot makes two. A call that waits while another client
 of its token ends their series is repeated. The protocol between nodes is v6.
+
+## Review
+
+The reviewer read the change and the Go client's retries, and found no way for the calls of one token to end each other's series for ever.
+The system test passed twice on a busy machine, and the router's tests 25 times. `TestNoLimitChangesInASeriesThatHasEnded` only sets its series in
+the field's new place. It has the same actors and assertions, and is as strict.

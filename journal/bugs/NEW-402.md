@@ -27,3 +27,10 @@ For those the node goes by what it could write, as before.
 
 There is a new sandbox build. A request with a body of over 64 KiB makes one more call to its sentry, and up to ten a second while the guest reads on.
 If a guest answers, leaves such a body unread, and does not hang up, the end of its answer is 8 s late. That used to happen only above 1.5 MB.
+
+## Review
+
+On a real cluster, guests ignored, read or half read bodies of 1,000 bytes to 6 MB. They closed, shut down or kept their connections, and read with
+`recv`, `MSG_TRUNC` and `splice`. The plainer cases also ran with servers on 127.0.0.1 and on `::`. Every answer was whole. One that leaves the body unread and closes
+is not delayed. One that closes half a second later, as Go's server does, is that much late. One that neither reads nor closes is 8.2 s late, as stated,
+even if it has shut down its sending side. An older sandbox build was not tried.

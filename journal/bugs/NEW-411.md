@@ -22,3 +22,8 @@ So each response that names a timer first removes all such timers, of any name (
 ## Cost
 
 None.
+
+## Review
+
+By reading, a seq is in `Lost` only if it was delivered after the cut of the head, also after a rebuild, so no timer that a guest remembers is removed.
+The test passed 25 times on a busy machine.

@@ -33,3 +33,8 @@ On a machine so busy that few requests fit in that time, it may not show, as hap
 ## Cost
 
 None so far.
+
+## Review
+
+A second reader agrees. Until its first exit, such a guest cannot be told from a sound one, and promise 20 counts the ids that are spent before that exit too.
+So any node that serves a sound guest a fourth request breaks the promise as it is listed.

@@ -19,3 +19,7 @@ The announcer starts with an empty environment. It reads all that it needs from 
 ## Cost
 
 None.
+
+## Review
+
+The reviewer only read it. The announcer is started by its path, reads its orders from the pipe, and its command reads no variable. Nothing was found.

@@ -21,3 +21,9 @@ A repeat of a call that has run is answered from the ledger first, as before.
 ## Cost
 
 Each timer's call makes one more read of the registry.
+
+## Review
+
+The reviewer read it, and found no other cause of a `conflict` for a timer's call. Timers still fire on a real cluster, as the review of [NEW-341](NEW-341.md) says.
+The test failed if a busy machine took 10 s over the save that first sets the timer. It now sets the timer again in that case, and demands the same as before.
+That change has had no second reader.

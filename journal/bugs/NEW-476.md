@@ -21,3 +21,7 @@ The tester also saw that `Forwarded` and its kin are dropped. They can steer a r
 ## Cost
 
 None.
+
+## Review
+
+The reviewer read it, with paths that begin with `//` and targets that name a host in mind, and ran its test. Nothing was found.

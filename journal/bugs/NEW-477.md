@@ -20,3 +20,7 @@ The client adds the header itself.
 ## Cost
 
 None.
+
+## Review
+
+On a real cluster, an empty PUT from the command line reached its guest with one `Content-Length: 0`. Nothing was found.

@@ -20,3 +20,8 @@ The workspace records whether its present pause was to drop the memory. Only the
 ## Cost
 
 A workspace has one more field, which older data may lack.
+
+## Review
+
+On a real cluster, a second pause without memory got 409, and the guest kept its memory and its timer. By reading, a repeat of a first pause without memory still reboots.
+Nothing was found.

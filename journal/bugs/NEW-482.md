@@ -20,3 +20,7 @@ Of two at once, both may be refused. A refused drain may have put some actors to
 ## Cost
 
 A drain asks every node once, and waits a moment for one that is frozen.
+
+## Review
+
+The test passed on a busy machine. But a node that is slow to answer was taken to be serving: see [NEW-545](NEW-545.md).

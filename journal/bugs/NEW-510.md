@@ -21,3 +21,7 @@ A guest's request still wakes its actor first, since a repeat must get its first
 ## Cost
 
 None.
+
+## Review
+
+The reviewer read it, and ran its test 25 times on a busy machine. Nothing was found. It was not tried on real processes.

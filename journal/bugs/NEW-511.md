@@ -23,3 +23,8 @@ A guest that has closed its own side before the server did is not followed, sinc
 
 Such a connection has one more goroutine. If it is still open when it becomes idle, it costs a call to the sentry.
 One with bytes that the guest never reads is a hold for 15 s, where it could be for 2 s. A drain, a move and a stop wait for a slow reader, up to their deadline.
+
+## Review
+
+On a real cluster, guests read all, some or none of 100,000 bytes, and kept the connection open. Each was asleep within 17 s, and after 1,000 bytes it took 15.5 s too.
+By reading, the alert with which a TLS server closes an idle connection counts as unread bytes, and so can be a hold for 15 s.

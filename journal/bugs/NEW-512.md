@@ -22,3 +22,8 @@ that way, as over any TCP connection. Its client then sees it broken off. A slee
 ## Cost
 
 There is a new sandbox build.
+
+## Review
+
+The test passed on a busy machine. On a real cluster, guests also answered in two writes and closed with up to 6 MB unread, with and without a shutdown or a length.
+All of those answers arrived whole. The reviewer read the patch, and found nothing.

@@ -20,3 +20,7 @@ It now takes all punctuation for a hyphen when it looks for the runtime's header
 ## Cost
 
 Headers such as `Torpor.Seq` no longer pass, in either direction.
+
+## Review
+
+On a real cluster, `Torpor.Seq` did not reach the guest, and `A.B` did. Nothing was found.

@@ -21,3 +21,7 @@ The status is 4, and the hint says that the request has taken effect.
 ## Cost
 
 None.
+
+## Review
+
+The reviewer only read it, and found nothing.

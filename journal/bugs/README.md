@@ -290,6 +290,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-354](NEW-354.md): A store server cannot be retired once another has its address.
 - [NEW-355](NEW-355.md): `torpor up` could not rebuild its registry in a folder that had moved.
 - [NEW-420](NEW-420.md): A guest that answers before each exit spends more than three ids.
+- [NEW-545](NEW-545.md): The last node could be drained without `--force` while another was slow to answer.
 - [NEW-421](NEW-421.md): On a swamped machine, requests are delivered or refused late, and some hang.
 - [NEW-395](NEW-395.md): New machines found a second cluster if every store server with data is down.
 - [NEW-396](NEW-396.md): A node on a copy of the store accepts a checkpoint that only the original has.

@@ -27,6 +27,7 @@ class Handler(BaseHTTPRequestHandler):
     def do_PUT(self):
         global began
         began = time.time()
+        calls.clear()
         self.answer(timers=self.rfile.read(int(self.headers["Content-Length"])).decode())
     def do_POST(self):
         calls.append(round(time.time() - began, 1))
@@ -51,14 +52,20 @@ def paused(cluster):
     sandbox, inside = cluster.make_sandbox("--", "python3", "-c", GUEST)
     port = {**inside, "E2b-Sandbox-Port": "8080"}
     key = {"X-API-Key": cluster.token}
-    assert cluster.call("PUT", "/", "t=4s", port)[0] == 200
-    assert cluster.call("POST", f"/sandboxes/{sandbox}/pause", {}, key)[0] == 204
-    time.sleep(8)
-    assert cluster.call("POST", f"/sandboxes/{sandbox}/connect", {"timeout": 900}, key)[0] == 201
-    assert wait_until(lambda: json.loads(cluster.call("GET", "/", headers=port)[2]), 60), "the timer was lost"
-    calls = json.loads(cluster.call("GET", "/", headers=port)[2])
-    print(f"The sandbox was paused for 8 s, and got calls after these seconds: {calls}")
-    return any(at < 8 for at in calls)
+    # A call that set out before the pause shows nothing, so a machine that is too slow for one delay gets the next.
+    for delay in (4, 12, 36):
+        began = time.time()
+        assert cluster.call("PUT", "/", f"t={delay}s", port)[0] == 200
+        assert cluster.call("POST", f"/sandboxes/{sandbox}/pause", {}, key)[0] == 204
+        in_time = time.time() - began < delay
+        time.sleep(delay + 4 if in_time else 0)
+        assert cluster.call("POST", f"/sandboxes/{sandbox}/connect", {"timeout": 900}, key)[0] == 201
+        assert wait_until(lambda: json.loads(cluster.call("GET", "/", headers=port)[2]), 60), "the timer was lost"
+        calls = json.loads(cluster.call("GET", "/", headers=port)[2])
+        if in_time:
+            print(f"The sandbox was paused for {delay + 4} s, and got calls after these seconds: {calls}")
+            return any(at < delay + 4 for at in calls)
+    raise AssertionError("no pause came before its timer was due")
 
 
 with Cluster(nodes=1) as running:

@@ -25,19 +25,22 @@ deploy(template=False)
 torpor("template", "create", "t", "--rootfs", ROOT + "/build/rootfs.tar", "--", "python3", "-c", GUEST)
 assert call("PUT", "a", {"template": "t"})[0] == 201
 assert call("POST", "a/http/", Torpor_Durable="true", Torpor_Wait="1m")[0] == 200
-status, _, body = call("POST", "a/http/set/15s")
-due = json.loads(body)[-1][1] + 15
+for _ in range(5):  # On a busy machine, this save may itself take so long that no time is left to move the timer.
+    before = json.loads(call("POST", "a/http/set/15s")[2])
+    due = before[-1][1] + 15
+    if due - time.time() > 12:
+        break
 frozen = [] if "control" in sys.argv else stores[:2]
 for server in frozen:
     server.process.send_signal(signal.SIGSTOP)
 moved = ThreadPoolExecutor().submit(call, "POST", "a/http/set/" + ("off" if "off" in sys.argv else "1h"))
-time.sleep(due + 2 - time.time())
+time.sleep(max(0, due + 2 - time.time()))
 for server in frozen:
     server.process.send_signal(signal.SIGCONT)
 assert moved.result()[0] == 200
 assert json.loads(moved.result()[2])[-1][1] < due - 5, "the guest moved its timer too late, so this shows nothing"
 time.sleep(5)
 _, headers, body = call("POST", "a/http/", Torpor_Wait="1m")
-events = [(path, round(at - due, 1)) for path, at in json.loads(body)]
+events = [(path, round(at - due, 1)) for path, at in json.loads(body)[len(before) - 1:]]
 print("rollbacks:", headers["Torpor-Rollbacks"], "requests, with seconds after the old time:", events)
 assert all(path != "/timers/t" for path, _ in events), "the old timer fired"
