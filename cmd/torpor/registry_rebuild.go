@@ -83,6 +83,9 @@ down, and try again before you use --accept-loss. docs/registry.md has the detai
 			rebuild.AcceptLoss = *acceptLoss
 			for _, server := range *without {
 				rebuild.Without = append(rebuild.Without, server, withPort(server, storePort))
+				if addr := withPort(server, storePort); slices.Contains(access.servers, actor.StoreServer{Name: addr, Addr: addr}) {
+					rebuild.Without = append(rebuild.Without, roster.Resolve(ctx, addr)...)
+				}
 			}
 			why, err := rebuild.Needed(ctx)
 			if err != nil {

@@ -19,6 +19,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/datakey"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 func init() { register("store", storeCheckCommand) }
@@ -71,7 +72,7 @@ func storeCheckCommand() *cobra.Command {
 			return err
 		}
 
-		summary, err := checkStore(ctx, reg, st, access.keys, storeCopies, cmp.Or(int(*want), storeCopies))
+		summary, err := checkSteadyStore(ctx, reg, st, access.keys, storeCopies, cmp.Or(int(*want), storeCopies))
 		if err := cmp.Or(context.Cause(ctx), err); err != nil {
 			return err
 		}
@@ -83,6 +84,28 @@ func storeCheckCommand() *cobra.Command {
 type checkableStore interface {
 	store.Counter
 	store.ObjectStore
+}
+
+// checkSteadyStore is checkStore, but it begins again if that fails while the list of servers changes. Such a change breaks off
+// listings and calls, so the failure may say nothing of the data.
+func checkSteadyStore(
+	ctx context.Context, reg *registry.Registry, st checkableStore, keys *trust.Keys, storeCopies, want int,
+) (checkSummary, error) {
+	const tries, pause = 8, 250 * time.Millisecond // The pause lets the news of a change arrive.
+	servers, ok := st.(*replica.Store)
+	if !ok {
+		return checkStore(ctx, reg, st, keys, storeCopies, want)
+	}
+	for try := 1; ; try++ {
+		before := servers.Servers()
+		summary, err := checkStore(ctx, reg, st, keys, storeCopies, want)
+		if err == nil && len(summary.Problems) == 0 || try == tries {
+			return summary, err
+		}
+		if same, listErr := servers.Current(ctx, before); same || listErr != nil || wait.Sleep(ctx, pause) != nil {
+			return summary, err
+		}
+	}
 }
 
 // checkStore reads the catalog, every template and every head from a store that keeps storeCopies copies. A pack with fewer

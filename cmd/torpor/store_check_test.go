@@ -8,17 +8,19 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/daemon/catalog"
+	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/registry/registrytest"
 	"github.com/torpor-dev/torpor/internal/storage/datakey"
 	"github.com/torpor-dev/torpor/internal/storage/store"
+	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
-// NEW-501. No node runs, so nothing repairs the copies.
-func TestTheCheckCountsTheCopiesOfTheCatalogAndTheKey(t *testing.T) {
-	t.Parallel()
+// storeWithACatalog starts three servers and a registry, and writes a catalog. No node runs, so nothing repairs the copies.
+func storeWithACatalog(t *testing.T) (*storetest.Cluster, *replica.Store, *registry.Registry) {
 	ctx := t.Context()
 	log := slog.New(slog.DiscardHandler)
 	servers := storetest.NewCluster(t, 3)
@@ -39,7 +41,28 @@ func TestTheCheckCountsTheCopiesOfTheCatalogAndTheKey(t *testing.T) {
 	})
 	stop()
 	running.Wait()
+	return servers, st, reg
+}
 
+// NEW-577. A retirement ends just as the check lists the store's objects.
+func TestACheckPassesThoughTheListOfServersChanges(t *testing.T) {
+	t.Parallel()
+	servers, st, reg := storeWithACatalog(t)
+	st.SetServers(append(servers.List(), actor.StoreServer{Name: "retired", Addr: "127.0.0.1:1", Retiring: true}))
+	st.Lister = func(context.Context) ([]actor.StoreServer, error) {
+		st.SetServers(servers.List())
+		return servers.List(), nil
+	}
+	if summary, err := checkSteadyStore(t.Context(), reg, st, servers.Keys, 3, 3); err != nil || len(summary.Problems) > 0 {
+		t.Errorf("the check has found %v: %v", summary.Problems, err)
+	}
+}
+
+// NEW-501.
+func TestTheCheckCountsTheCopiesOfTheCatalogAndTheKey(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	servers, st, reg := storeWithACatalog(t)
 	expect := func(want ...string) {
 		t.Helper()
 		summary, err := checkStore(ctx, reg, st, servers.Keys, 3, 3)

@@ -15,6 +15,8 @@ type StoreList struct {
 	// Reached is the catalog's mark. It is zero, and the list has no date, if the registry is empty or half rebuilt.
 	Reached int64
 	Servers []StoreServer
+	// Keeper is set in a server's own file, and is that server's name. Lists may disagree about who has an address.
+	Keeper string `json:",omitempty"`
 }
 
 // Supersedes reports whether l is known to be later than other. A server that only other has was then retired, or was never used.

@@ -40,3 +40,8 @@ The first is the tester's, with real processes. In the next three the members ar
 Each store server has a second connection to the registry, a watch, and one more small read every 10 s. It reads the whole list after a change, and then pauses for 5 ms for each server.
 A rebuild asks each server for one small file, and so does each start of `torpor up`. A frozen server delays a rebuild by up to 5 s at each look, of which there are at least four.
 A lost server can no longer be left out of `--servers` to do without it. It must be named with `--without`.
+
+## Review
+
+A second helper rebuilt old and emptied registries with real processes: with `--servers`, with `--servers-from`, without a server that was down, and with two servers' addresses swapped
+before or after the loss. That found [NEW-575](NEW-575.md). By reading, the announcer shares no variable between its goroutines, and the race detector finds nothing in the tests of `enroll` and `roster`.

@@ -25,3 +25,7 @@ Give it a newer folder, or `--servers`.
 ## Cost
 
 None beyond that of NEW-350.
+
+## Review
+
+A second helper read the fix, ran its test on a machine with a load of about 100, and found no fault.

@@ -57,3 +57,14 @@ The first shows the part that was fixed.
 ## Cost
 
 Whoever discards a cluster's members and store servers, and keeps both its secret and a node's folder, must now empty that folder too.
+
+## Review
+
+A second helper tried real processes. `torpor up` still starts with every write after it has lost all its members' folders, also just after a change of secret, and so does a lone node
+that has lost its registry. With the store's folders gone too it refuses, as the cost says.
+
+The proof is sound for the case that it states. Reading shows that a little more remains than that case:
+
+- A node that has served still joins a second cluster that another node has founded, once it has waited 30 s for its own servers.
+- A node's mark is that of the old secret until its first start under a new one.
+- A running server that holds no data may have kept the first cluster's list. A node does not take that as a sign of the first cluster.

@@ -35,3 +35,8 @@ The first is the tester's. It now also finishes the drill's rebuild, and has a n
 
 After any server has moved, a rebuild of an old registry needs every server in `--servers`. That of an emptied one does not, since the servers announce themselves.
 A server that was left out shows in `torpor ready` with an address that it never had.
+
+## Review
+
+A second helper tried the rebuilds that [the review of NEW-350](NEW-350.md#review) lists, and found [NEW-575](NEW-575.md) and [NEW-578](NEW-578.md).
+The drill's last eight wakes each had only 3 s, which a busy machine could use up. They now have a minute, and must still all answer 200.

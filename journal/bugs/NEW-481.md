@@ -23,3 +23,7 @@ A server that is down or frozen for those 5 s is still replaced, since that is j
 ## Cost
 
 An empty server that replaces a silent machine starts up to 5 s later. To move a server that runs to an empty disk under the same name, stop it first.
+
+## Review
+
+A second helper read the fix, and found no fault. The race detector finds none in its package's tests.

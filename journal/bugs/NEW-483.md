@@ -23,3 +23,7 @@ at which it was given or has announced itself. See [NEW-480](NEW-480.md), whose 
 
 If no list has the server at its new address, its entry keeps its old `--machine`, and has no folder. Nodes on its machine then read it over the network.
 To correct that, delete the file `enrolled` in its folder, and restart it.
+
+## Review
+
+It was reviewed with [NEW-480](NEW-480.md#review).

@@ -28,3 +28,7 @@ An alarm would not bring the lost work back, since the two histories cannot be m
 ## Cost
 
 None so far.
+
+## Review
+
+A second helper read the proof, and found it sound. The rebuild can reach nothing that differs between the two histories, and must succeed in one of them.

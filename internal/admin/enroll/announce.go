@@ -88,6 +88,7 @@ func RunAnnouncer(ctx context.Context, input io.Reader) error {
 					return err
 				}
 			}
+			list.Keeper = o.Server.Name
 			return roster.Keep(dir, list)
 		}
 		return registry.KeepStoreList(ctx, o.Join, keys, o.Server.Addr, roster.Kept(dir), save)

@@ -71,7 +71,7 @@ for p in drill:
     p.stop()
     p.wipe()
 print(torpor("store", "check", *JOIN, "--copies", "1", check=False).stdout[-2000:])
-answers = {name: call("GET", name + "/http/fill/0", Torpor_Wait="3s")[0] for name in later}
+answers = {name: call("GET", name + "/http/fill/0", Torpor_Wait="1m")[0] for name in later}
 print("after its end:", answers)
 assert set(answers.values()) == {200}, "the real cluster has saved its actors on the drill's servers"
 assert not stopped, "the drill has stopped the real cluster"

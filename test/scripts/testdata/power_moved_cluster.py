@@ -14,7 +14,7 @@ def scene():
     for member in ("registry-1", "registry-2"):
         shutil.rmtree(f"{a}/{member}")
     os.rename(a, b)
-    if not Server(b).up:
+    if not Server(b, wait=False).wait(180):  # This start has three rounds of store servers.
         return "the cluster does not start: " + open(b + "/store-1/log").readlines()[-1]
 
 

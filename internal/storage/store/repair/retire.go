@@ -68,10 +68,10 @@ func Remaining(ctx context.Context, st *replica.Store, name string) (packs int, 
 	return packs, nil
 }
 
-// IsEmpty reports whether a server says that it holds no pack.
+// IsEmpty reports whether a server has given all its packs away. One that is filling may only have lost them.
 func IsEmpty(ctx context.Context, st *replica.Store, name string) bool {
-	_, own, err := surveyOne(ctx, st, name)
-	if err != nil {
+	server, own, err := surveyOne(ctx, st, name)
+	if err != nil || server.Filling != "" {
 		return false
 	}
 	held, known := own.states[name].packs()

@@ -72,3 +72,40 @@ func TestARebuildOfMovedServersUsesNoAddressThatIsNotItsOwn(t *testing.T) {
 		}
 	}
 }
+
+// NEW-575. Since the registry was copied, d has moved and e has been given its address.
+func TestARebuildAsksAServerForItsName(t *testing.T) {
+	old := actor.StoreList{Cluster: "c", Generation: 1, Reached: 5, Servers: at("old", "abcd")}
+	now := slices.Concat(at("old", "abc"), []actor.StoreServer{{Name: "e", Addr: "old-d"}}, at("new", "d"))
+	var given []actor.StoreServer
+	answers := map[string]actor.StoreList{}
+	for _, s := range now {
+		given = append(given, actor.StoreServer{Name: s.Addr, Addr: s.Addr})
+		answers[s.Addr] = actor.StoreList{Cluster: "c", Generation: 1, Reached: 9, Servers: now, Keeper: s.Name}
+	}
+	for flag, search := range map[string]Search{"--servers": {Given: given}, "--servers-from": {Saved: now}} {
+		search.answers = answers
+		if heard, _ := search.choose(old, nil, nil); !slices.Equal(heard, now) {
+			t.Errorf("with %s, the catalog is read from %v", flag, heard)
+		}
+		for _, s := range now {
+			if listed := search.Locate(now)(s); listed != s {
+				t.Errorf("with %s, %v is listed as %v", flag, s, listed)
+			}
+		}
+	}
+}
+
+// NEW-578. The operator gives a host's name, and the server is listed by its IP address.
+func TestAServerThatIsGivenByItsHostsNameHasNotMoved(t *testing.T) {
+	listed := actor.StoreServer{Name: "a", Addr: "127.0.0.1:7440"}
+	old := actor.StoreList{Cluster: "c", Generation: 1, Reached: 5, Servers: []actor.StoreServer{listed}}
+	const given = "localhost:7440"
+	search := Search{
+		Given:    []actor.StoreServer{{Name: given, Addr: given}},
+		resolved: map[string][]string{given: {"[::1]:7440", listed.Addr}},
+	}
+	if heard, _ := search.choose(old, nil, nil); !slices.Equal(heard, old.Servers) {
+		t.Errorf("the catalog is read from %v", heard)
+	}
+}

@@ -1,9 +1,11 @@
 package roster
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"maps"
+	"net"
 	"os"
 	"slices"
 	"sync"
@@ -54,8 +56,9 @@ type Search struct {
 	// Saved is the list from the folder of a node or a member. It has no date, so all its servers count.
 	Saved []actor.StoreServer
 
-	answers map[string]actor.StoreList // answers has the list of each address that has answered.
-	where   whereabouts                // where is what the last call of Servers found.
+	resolved map[string][]string        // resolved has what Resolve says of each given address.
+	answers  map[string]actor.StoreList // answers has the list of each address that has answered.
+	where    whereabouts                // where is what the last call of Servers found.
 }
 
 // Servers returns the servers that must be heard. own is the registry's list, and announced has those that it was told of.
@@ -65,6 +68,10 @@ func (s *Search) Servers(
 ) []actor.StoreServer {
 	if s.answers == nil {
 		s.answers = map[string]actor.StoreList{}
+		s.resolved = map[string][]string{}
+		for _, g := range s.Given {
+			s.resolved[g.Addr] = Resolve(ctx, g.Addr)
+		}
 	}
 	asked := map[string]bool{}
 	for {
@@ -81,6 +88,16 @@ func (s *Search) Servers(
 		}
 		s.ask(ctx, addrs)
 	}
+}
+
+// Resolve returns addr with each of its host's IP addresses, or nil if those are unknown. A server is usually listed by its IP address.
+func Resolve(ctx context.Context, addr string) (addrs []string) {
+	host, port, _ := net.SplitHostPort(addr)
+	ips, _ := net.DefaultResolver.LookupHost(ctx, host) // The call to that server reports any error.
+	for _, ip := range ips {
+		addrs = append(addrs, net.JoinHostPort(ip, port))
+	}
+	return addrs
 }
 
 func (s *Search) hasAnswered(server actor.StoreServer) bool {
@@ -101,11 +118,17 @@ func (s *Search) choose(own actor.StoreList, announced []actor.StoreList, joined
 	given := slices.Clone(s.Given)
 	known := slices.Concat(joined, own.Servers, latest)
 	for i, g := range given {
-		if at := indexOfAddr(known, g.Addr); at >= 0 && g.Name == g.Addr {
-			given[i].Name = known[at].Name
+		for _, addr := range append([]string{g.Addr}, s.resolved[g.Addr]...) {
+			if at := indexOfAddr(known, addr); at >= 0 && g.Name == g.Addr {
+				given[i].Addr = addr
+				given[i].Name = cmp.Or(s.answers[addr].Keeper, known[at].Name) // An old list may have another server there.
+				break
+			}
 		}
 	}
-	isSilent := func(other actor.StoreServer) bool { return !s.hasAnswered(other) }
+	isSilent := func(other actor.StoreServer) bool {
+		return !s.hasAnswered(other) || cmp.Or(s.answers[other.Addr].Keeper, other.Name) != other.Name
+	}
 	s.where = whereabouts{ours: slices.Concat(given, joined), entries: slices.Concat(own.Servers, latest)}
 	s.where.found = Union(s.where.ours, slices.DeleteFunc(slices.Concat(own.Servers, s.Saved, latest), isSilent))
 	// A server at an address that nothing knows may be any of them.
@@ -124,7 +147,7 @@ func (s *Search) choose(own actor.StoreList, announced []actor.StoreList, joined
 		servers[i] = s.where.locate(servers[i])
 	}
 	servers = Union(servers)
-	return servers, slices.DeleteFunc(slices.Concat(servers, others), IsNowhere)
+	return servers, slices.DeleteFunc(slices.Concat(given, servers, others), IsNowhere)
 }
 
 // latest returns the servers of the lists that no other supersedes. It takes an answer only from an address that counts.
