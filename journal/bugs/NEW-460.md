@@ -26,3 +26,9 @@ if the actor has had another incarnation since, so that the attempt may have com
 ## Cost
 
 A request that was sent to a node which then died, and whose actor is deleted meanwhile, gets 504 even if it never ran. Its repeat gets 404.
+
+## Review
+
+Both tests fail with their half of the fix undone, and the rewritten planted bug `lost-attempt-is-called-undelivered` is still caught.
+The rule for `state_lost` was checked only by reading. A pause that takes effect raises the fence, so a later crash or reboot raises it further.
+A reboot is known by its key, a fork by its targets, and a change of limits ignores the count. A request with no lost attempt still gets 404.

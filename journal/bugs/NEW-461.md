@@ -24,3 +24,9 @@ A `Retrying` client now sends its series with these calls, and repeats them.
 
 A fork or a snapshot with a series makes one more read of the registry. If a `Retrying` client had to repeat one, `Created` may be false.
 E2B's API has no series, but its forks get new random ids.
+
+## Review
+
+The script, on real processes, and the router's test fail with the fix undone. The system tests of forks and snapshots pass, among them
+`TestForksWhileNodesDie`, as do those of late calls in `test/front`. The client's repeat was only read: a fork whose series another call
+has ended gets `unconfirmed`, and its repeat goes on in the current series without ending that one. Nothing was found.

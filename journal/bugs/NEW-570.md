@@ -20,3 +20,7 @@ If any attempt may have been delivered, it gives up with that attempt's error.
 ## Cost
 
 None.
+
+## Review
+
+The test fails with the fix undone, and runs on a fake clock. The rest was read, and nothing was found.

@@ -238,6 +238,7 @@ func (c Config) delete(ctx context.Context, d registry.Due, t actor.Timer) error
 // send sends the timer's call or pause. It calls onAnswer when an answer begins, which happens only once the actor is saved.
 func (c Config) send(ctx context.Context, d registry.Due, t actor.Timer, onAnswer func()) error {
 	req := &router.Request{ID: d.ID, UID: d.UID, Kind: peer.Pause, Arrived: time.Now(), Wait: requestWait}
+	req.StopsWakes = t.Do == actor.DoPause
 	if t.Do == actor.DoCall {
 		req.Kind = peer.Call
 		req.Request = peer.Request{
