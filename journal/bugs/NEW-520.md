@@ -36,3 +36,6 @@ on the actor's disk, as in `/dev/shm`. That was not timed. Existing actors keep 
 A second helper uploaded 33 KB, 3 MiB and 9 MiB to new paths on the disk and in `/dev/shm` of a real sandbox, and the contents were right.
 The two tests that changed keep their assertions, and still hold the file as an upload does. They no longer show that the first upload's
 handler takes that hold, but the second upload and the download go through their real handlers.
+
+A second reader undid the fixes of NEW-291 and NEW-381, and saw each restaged test fail. Their assertions are unchanged, and they wait for
+conditions only. Each passed 100 times on a busy machine.
