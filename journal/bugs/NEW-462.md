@@ -25,5 +25,8 @@ Each timer's call makes one more read of the registry.
 ## Review
 
 The reviewer read it, and found no other cause of a `conflict` for a timer's call. Timers still fire on a real cluster, as the review of [NEW-341](NEW-341.md) says.
-The test failed if a busy machine took 10 s over the save that first sets the timer. It now sets the timer again in that case, and demands the same as before.
-That change has had no second reader.
+The test failed if a busy machine took 10 s over the save that first sets the timer. The reviewer had it set the timer again in that case.
+
+A second reader found that this could hide the bug. To set the timer again is to put it off, and the test ignored the calls before its last try.
+Each try now has a new actor, whose timer is set once, and the test looks at all of that actor's requests. With a second try forced,
+it failed on a build without the fix, and passed with it. Nobody else has read this last change.

@@ -30,4 +30,8 @@ Each such command makes one more connection to a member.
 ## Review
 
 The first fix went on as soon as a member had its folder, and so could reach the original while a member started in the copy. The reviewer added the second lock, and a step of the test
-that holds the first lock alone. That step failed before, with one node and with two: with two, `torpor store check` passed the original. Nobody else has read this part.
+that holds the first lock alone. That step failed before, with one node and with two: with two, `torpor store check` passed the original.
+
+A third helper read the second lock, and ran `torpor store check` in a loop on a live copy while `torpor up` started there. With one node it was refused until the copy had
+an address of its own. With two it was always refused, since the copy could not start. The tests of `internal/registry/server` passed.
+By reading, one listening member is enough. So a copy's member that is started by hand, on the port of an original's member that is down, lets a command reach the original's others.

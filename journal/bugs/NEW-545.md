@@ -26,3 +26,9 @@ whose only other node speaks another version, as in an upgrade. That has not bee
 ## Cost
 
 A drain takes up to 3 s if every other node that serves is frozen. It took half a second.
+
+## Review
+
+On a real cluster of two nodes, a plain drain took 0.03 s, and one whose other node was frozen took 3 s and succeeded.
+It was refused if the other node had been drained, or had just been killed. The new tests have no clock.
+By reading, there is no pause between the asks. So a node whose connections fail at once is taken at the registry's word in much less than 3 s.

@@ -24,3 +24,8 @@ Its case `restored` failed without the fix, and its control passed.
 ## Cost
 
 There is a new sandbox build. The mark is not part of a checkpoint.
+
+## Review
+
+A second helper read the patch beside gVisor's ready list, and ran the four tests of edges in real sandboxes. Nothing was found.
+The mark can only add one notification, for a real event, and each restore sets it anew. The new test has no clock.
