@@ -28,3 +28,4 @@ A start that sets its members aside also restarts its store servers twice.
 A second helper moved the folder, removed two members, and killed `torpor up` at four points: while the servers ran without enrolling, when it said that it would set the members aside,
 once it had done so, and once a server had enrolled. Twice all its processes were killed, and twice only the parent. Each next start served, with every durable write.
 The script's wait for the start was 60 s, which a busy machine could use up. It is now 180 s. With the bug, the start never ends.
+A second reader kept that change. The test demands that the cluster starts, and no speed. It took 23 s in all.

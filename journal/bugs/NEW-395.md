@@ -68,3 +68,5 @@ The proof is sound for the case that it states. Reading shows that a little more
 - A node that has served still joins a second cluster that another node has founded, once it has waited 30 s for its own servers.
 - A node's mark is that of the old secret until its first start under a new one.
 - A running server that holds no data may have kept the first cluster's list. A node does not take that as a sign of the first cluster.
+
+The README's row covers these three as well.

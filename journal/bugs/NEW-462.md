@@ -29,4 +29,5 @@ The test failed if a busy machine took 10 s over the save that first sets the ti
 
 A second reader found that this could hide the bug. To set the timer again is to put it off, and the test ignored the calls before its last try.
 Each try now has a new actor, whose timer is set once, and the test looks at all of that actor's requests. With a second try forced,
-it failed on a build without the fix, and passed with it. Nobody else has read this last change.
+it failed on a build without the fix, and passed with it.
+A third helper read this last change, and ran it. The fault, its timing and both assertions are those of the first test, and no call is ignored.

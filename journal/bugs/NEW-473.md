@@ -39,3 +39,6 @@ With `autoResume` they succeeded, and the sandbox was `running`. Without it, aft
 `TestHardCases` passed. A request that another router had queued at the node behind the pause was checked again, with stand-in guests.
 
 The fake `slowCatalog` only gained the two calls that a pause now makes. Its test still fails if `save` gives up after an unconfirmed short try.
+
+A third helper read the change to the pause by timeout. On real processes, one sandbox timed out while awake and one while asleep.
+Each was `paused`, answered 502, and had its file after a connect. That helper did not stage the race either.

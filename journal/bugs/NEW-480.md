@@ -40,3 +40,4 @@ A server that was left out shows in `torpor ready` with an address that it never
 
 A second helper tried the rebuilds that [the review of NEW-350](NEW-350.md#review) lists, and found [NEW-575](NEW-575.md) and [NEW-578](NEW-578.md).
 The drill's last eight wakes each had only 3 s, which a busy machine could use up. They now have a minute, and must still all answer 200.
+A second reader kept that change. The test demands that the data is there, and no speed. Real actors whose packs were gone still answered 503 after that minute.

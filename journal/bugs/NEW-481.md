@@ -27,3 +27,6 @@ An empty server that replaces a silent machine starts up to 5 s later. To move a
 ## Review
 
 A second helper read the fix, and found no fault. The race detector finds none in its package's tests.
+
+A third tried real processes. An empty server with the name of one that ran was refused twice, and then joined from the same folder under a name of its own.
+An empty server at a new address still replaced one that had been killed. The store's check passed, and paused actors woke.

@@ -25,3 +25,7 @@ An entry of a list counts as having answered only if the server at its address h
 ## Cost
 
 None.
+
+## Review
+
+A second helper read the fix, and found no fault. The script passed with real processes, also with one server given by its host's name.

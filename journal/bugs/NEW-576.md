@@ -12,7 +12,7 @@ The command needs no proof for a server that says that it is empty. It did not a
 ## Fix
 
 A server that is filling never counts as empty (`repair.IsEmpty`). So the command reads every head from the others, as for a server that is down.
-In the case above it now waits, and names the template.
+In the case above it now waits, and names the template, but only until a node takes the mark off. The rest is [NEW-590](NEW-590.md).
 
 ## Test
 
@@ -21,3 +21,9 @@ In the case above it now waits, and names the template.
 ## Cost
 
 To retire a server that is filling reads the whole store once.
+
+## Review
+
+A second helper retired a real server that was filling, in a sound store. That took 20 s, and the check passed afterwards.
+By reading, a retirement now waits where it used to end only while the mark stays and the proof fails, as when another server is down and some actor is damaged.
+It then says why, and `--accept-loss` ends it. The reviewer also found [NEW-590](NEW-590.md).

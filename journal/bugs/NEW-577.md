@@ -22,3 +22,8 @@ A check that fails while the list changes begins again, up to seven times. If th
 ## Cost
 
 Such a check takes longer, since it reads everything again.
+
+## Review
+
+A second helper read the fix, and the script passed with real processes. A check of a store that really lacked packs still failed.
+Each try is a whole check, so a repeat cannot hide a loss.

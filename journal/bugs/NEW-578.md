@@ -21,3 +21,8 @@ A server that enrolled with a name in `--host` must still be given by that name.
 ## Cost
 
 One more lookup for each name.
+
+## Review
+
+A second helper read the fix, and rebuilt a real cluster's old registry with `localhost` for a server that was listed as 127.0.0.1.
+Each server was listed at its own address afterwards. A host's name in `--without` was checked only by reading.

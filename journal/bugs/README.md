@@ -346,6 +346,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-576](NEW-576.md): `torpor store retire` asked for no proof if the server had just lost its disk.
 - [NEW-577](NEW-577.md): `torpor store check` failed on a sound store if a server was added or retired meanwhile.
 - [NEW-578](NEW-578.md): A rebuild of an old registry refused the names of hosts in `--servers`.
+- [NEW-590](NEW-590.md): `torpor store retire` asks for no proof once a server that lost its disk has stopped filling.
 - [NEW-460](NEW-460.md): A request that had run got 404, if its actor was deleted while the router tried again.
 - [NEW-461](NEW-461.md): A fork that a client had given up could bring a deleted actor back.
 - [NEW-473](NEW-473.md): A request whose body was still arriving at an E2B pause ran the paused sandbox.

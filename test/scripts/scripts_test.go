@@ -113,6 +113,13 @@ func TestTwoRetirementsAtOnceLeaveThreeServers(t *testing.T) {
 	run(t, "deployed_two_retirements.py")
 }
 
+func TestAServerWhoseUnmountedDiskHasTheLastCopyIsNotRetired(t *testing.T) {
+	if knownbug.Open(t, "NEW-590") {
+		return
+	}
+	run(t, "deployed_retire_filled.py")
+}
+
 func TestAServerWhoseAddressWasReusedCanBeRetired(t *testing.T) {
 	run(t, "deployed_reused_address.py")
 }
