@@ -321,3 +321,26 @@ No record shows lost saved work, a hidden rollback, an id that ran twice, or a w
 The judge of `crash-in-move` did not convict two other requests, whose clients gave up after 47 and 55 s. Their guests had begun them, and went on only after about 50 s.
 One was on node-2, where two more requests took over 40 s and ended within 6 s of it, while other actors there got about 60 answers.
 So the guests of that node did not all stand still, and a wait for a turn in RAM (promise 59) is not ruled out. Two tries to show that on a quieter machine showed no stall of over 3 s.
+
+# The fifth check
+
+2027-01-06. Somebody who wrote none of the code or the checks added five rounds, four rules and a forged header, and ran the whole check once.
+No rule was weakened, no limit was changed, and nothing was run again. A trial of the first three rounds never began, since the machine had no room for it.
+Neither run was of the last commit: the product was that of dd33a021, which lacks the fixes of NEW-460, NEW-480, NEW-545, NEW-551 and those beside and after them.
+
+## Seed 110102 on dd33a021, with the first three new rounds and every older default one
+
+It **failed, with 82 of its 83 rules held** and all exercised. It had 71,387 calls, 561 actors and 44 faults, in 1,626 s.
+Other tests ran beside it. The load on 32 cores was 490 at the start, 134 after four minutes and 74 at the end.
+No saved work was lost, no rollback was hidden, no id ran twice, and all 133 actors woke from the store at the end. Each of six runs of `torpor store check` passed.
+The spoiling of the record had not ended after six minutes, and its result is not known.
+
+| rule | promises | what the record shows | whose fault |
+|---|---|---|---|
+| `saved-in-time` | 11, 173 | Two of 3,257 answers, both of one actor, were in no checkpoint 18.4 and 18.9 s later. That was in the second minute, with no fault under way. The actor's next request was with its guest for 19.3 s, and both were saved within 2.1 s of its answer. | Promise 11 held, since it allows for the request in progress. The rule allows only 2 s for that, and is unchanged. The slow guest is most likely [NEW-421](bugs/NEW-421.md): guests on all four nodes took 7 to 24 s over plain requests just then. Their waits for the processor were not recorded. |
+
+## Seed 110103 on d5631e9f, with `slow-readers` and `all-drained-at-once`
+
+No rule was broken in 2,164 calls, at a load of 238. Three slow readers got their whole bodies, and one of four drains was refused in each of five tries.
+It counts as failed, since its choice of rounds left 20 rules not exercised, and the judge noticed only 43 of 57 spoilings. The two for these rounds were among those.
+These two rounds and the forged `Torpor.Seq` have not been in a whole run. No new round has been tried on a build that lacks its fix.
