@@ -51,6 +51,7 @@ We have not measured a large actor, many clients at once, or a store on other ma
 - A snapshot on a shared `--store` takes one more put and read, and a change of writer takes one more listing and read ([NEW-397](bugs/NEW-397.md)).
 - Nodes that share a `--store` read it once more for each confirmation, and one that cannot confirms nothing ([NEW-365](bugs/NEW-365.md)).
 - After any store server starts or is retired, `torpor ready` fails until repair has listed the whole store once ([NEW-360](bugs/NEW-360.md)).
+- Each retirement of a store server reads the whole store, and needs `--accept-loss` while any actor is damaged ([NEW-590](bugs/NEW-590.md)).
 - A rebuild needs a lost server named with `--without`, and after a server has moved it needs every server given ([NEW-350](bugs/NEW-350.md), [NEW-480](bugs/NEW-480.md)).
 - A guest that neither reads a body of over 64 KiB nor hangs up has its answer end 8 s late ([NEW-402](bugs/NEW-402.md)).
 - A request gets 504, and not 404, if its actor is deleted after an attempt whose outcome is unknown ([NEW-460](bugs/NEW-460.md)).

@@ -32,9 +32,9 @@ func storeRetireCommand() *cobra.Command {
 	// --cancel keeps a retiring server, and spares the copying that is left. It is off because it reverses the command. Turn it on
 	// after retiring the wrong server. Its gain was not measured. See journal/repair.md.
 	cancel := cmd.Flags().Bool("cancel", false, "keep a server that has begun to retire")
-	// --accept-loss lets a dead server go without proof that its packs have other copies. It is off because it can drop a last copy.
+	// --accept-loss lets a server go without proof that its packs have other copies. It is off because it can drop a last copy.
 	// Turn it on only when that disk is gone for good. Its gain was not measured. See journal/bugs/STO-11.md.
-	acceptLoss := cmd.Flags().Bool("accept-loss", false, "remove a server that is down, though it may have the last copy of a pack")
+	acceptLoss := cmd.Flags().Bool("accept-loss", false, "remove a server with no proof, though its disk may have the last copy of a pack")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		ctx := cmd.Context()
 		name := args[0]
@@ -80,8 +80,8 @@ type retirement struct {
 // await returns once the server is not needed.
 //
 // Two looks in a row must find no pack that needs it, because the second catches puts that were under way during the first.
-// Unless the server then says that it is empty, the others must also prove that they have everything. They are asked for that
-// proof too if the count stands still, because a server whose disk has failed cannot delete its dead packs.
+// The others must then prove that they have everything. They must even if the server is empty, since its real disk may only be unmounted.
+// They are asked for that proof too if the count stands still, because a server whose disk has failed cannot delete its dead packs.
 func (r *retirement) await(ctx context.Context) error {
 	const stalled = time.Minute
 	var (
@@ -115,7 +115,7 @@ func (r *retirement) await(ctx context.Context) error {
 			r.tell("waiting: " + err.Error())
 		case emptyLooks < 2:
 			r.tell(fmt.Sprintf("%d packs still need %s", left, r.name))
-		case r.acceptLoss || repair.IsEmpty(ctx, r.st, r.name):
+		case r.acceptLoss:
 			return nil
 		}
 		if began := time.Now(); (emptyLooks >= 2 || time.Since(movedAt) > stalled) && began.After(nextProof) {
@@ -124,7 +124,7 @@ func (r *retirement) await(ctx context.Context) error {
 				return nil
 			}
 			if emptyLooks >= 2 {
-				r.tell(fmt.Sprintf("waiting: %s may have the last copy of a pack, so start it, or use --accept-loss: %v", r.name, err))
+				r.tell(fmt.Sprintf("waiting: %s may have the last copy of a pack, so start it on its own disk, or use --accept-loss: %v", r.name, err))
 			}
 			// The proof reads the whole store, so it gets a fifth of the time.
 			nextProof = time.Now().Add(4 * time.Since(began))

@@ -16,7 +16,9 @@ In the case above it now waits, and names the template, but only until a node ta
 
 ## Test
 
-    go test ./internal/storage/store/repair -run TestAServerThatIsFillingDoesNotCountAsEmpty
+[NEW-590](NEW-590.md)'s fix has replaced this one, and its test covers both:
+
+    go test ./test/scripts -run TestAServerWhoseUnmountedDiskHasTheLastCopyIsNotRetired
 
 ## Cost
 

@@ -13,11 +13,14 @@ Without the mark, a server that has given its packs away counts as empty, and ne
 
 ## Fix
 
-It is open. It was found too late to try a fix. Asking every retirement for the proof would close it. Each would then read the whole store,
-and would need `--accept-loss` while any actor is damaged.
+Every retirement now asks the other servers for the proof. Nothing counts as empty any more, so `IsEmpty` has gone, with the two assertions about it.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./test/scripts -run TestAServerWhoseUnmountedDiskHasTheLastCopyIsNotRetired
+    go test ./test/scripts -run TestAServerWhoseUnmountedDiskHasTheLastCopyIsNotRetired
 
-It failed in both of two runs. Its control, in which that server is down, waits and names the template.
+It failed in both of two runs before the fix. Its control, in which that server is down, waits and names the template.
+
+## Cost
+
+Each retirement reads the whole store once, and needs `--accept-loss` while any actor is damaged.

@@ -873,7 +873,7 @@ var bugs = []bug{
 		step:        "retire: a server that is down goes only once every head is found without it",
 		test:        "TestAServerThatIsDownWithTheLastCopyOfAHeadIsNotRetired",
 		in:          "await",
-		sound:       `case r.acceptLoss || repair.IsEmpty(ctx, r.st, r.name):`,
+		sound:       `case r.acceptLoss:`,
 		broken:      `default:`,
 		runsProgram: true,
 	},

@@ -114,9 +114,6 @@ func TestTwoRetirementsAtOnceLeaveThreeServers(t *testing.T) {
 }
 
 func TestAServerWhoseUnmountedDiskHasTheLastCopyIsNotRetired(t *testing.T) {
-	if knownbug.Open(t, "NEW-590") {
-		return
-	}
 	run(t, "deployed_retire_filled.py")
 }
 

@@ -141,21 +141,5 @@ func TestEitherNameOfOneAddressCanBeRetired(t *testing.T) {
 		if left, err := repair.Remaining(t.Context(), r.st, name); left != 0 || err != nil {
 			t.Errorf("%d packs still need %s: %v", left, name, err)
 		}
-		if repair.IsEmpty(t.Context(), r.st, name) {
-			t.Errorf("%s counts as empty, though its disk has not been seen", name)
-		}
-	}
-}
-
-// NEW-576. Its real disk may only be unmounted, and have the last copy of a pack.
-func TestAServerThatIsFillingDoesNotCountAsEmpty(t *testing.T) {
-	r := newRig(t, 3, 0)
-	for filling, want := range map[string]bool{"": true, "mark": false} {
-		list := r.List()
-		list[0].Retiring, list[0].Filling = true, filling
-		r.st.SetServers(list)
-		if got := repair.IsEmpty(t.Context(), r.st, list[0].Name); got != want {
-			t.Errorf("with the mark %q, IsEmpty reports %v", filling, got)
-		}
 	}
 }

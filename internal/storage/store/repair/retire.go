@@ -68,16 +68,6 @@ func Remaining(ctx context.Context, st *replica.Store, name string) (packs int, 
 	return packs, nil
 }
 
-// IsEmpty reports whether a server has given all its packs away. One that is filling may only have lost them.
-func IsEmpty(ctx context.Context, st *replica.Store, name string) bool {
-	server, own, err := surveyOne(ctx, st, name)
-	if err != nil || server.Filling != "" {
-		return false
-	}
-	held, known := own.states[name].packs()
-	return known && held == 0
-}
-
 // surveyOne returns the named server, and a view of it alone. One whose address has gone to another server counts as down.
 func surveyOne(ctx context.Context, st *replica.Store, name string) (*replica.Server, *view, error) {
 	if st.Ignores(name) {
