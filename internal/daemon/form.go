@@ -3,6 +3,7 @@ package daemon
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
@@ -53,7 +54,11 @@ func (d *daemon) recordForm(context.Context) error {
 }
 
 // secretsMark is what that file holds. It tells secrets apart, and opens nothing.
-func (d *daemon) secretsMark() []byte { return d.Keys.Derive("mark of a node's folder") }
+// It is a hash, since no key that comes from the secret may be written to a disk.
+func (d *daemon) secretsMark() []byte {
+	sum := sha256.Sum256(d.Keys.Derive("mark of a node's folder"))
+	return sum[:]
+}
 
 // refuseToFoundAgain stops a node that has served under this secret, if no node has ever started on the registry.
 // The store servers that hold data may all be down, and then nothing else shows that the cluster exists.

@@ -7,11 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/nodetest"
 	"github.com/torpor-dev/torpor/internal/registry/registrytest"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
-	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
 )
 
@@ -28,7 +26,7 @@ func TestANodeStaysOutOfAClusterWithALaterFormat(t *testing.T) {
 		PeerListen:      "127.0.0.1:0",
 		Registry:        []string{etcd.Addr()},
 		Store:           t.TempDir(),
-		StandIn:         func(store.Store) node.Runtime { return new(nodetest.Runtime) },
+		StandIn:         storing(new(nodetest.Runtime)),
 		Workers:         1,
 		Memory:          1 << 30,
 		CheckpointEvery: time.Hour,

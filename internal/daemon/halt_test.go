@@ -10,10 +10,8 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/nodetest"
 	"github.com/torpor-dev/torpor/internal/registry/registrytest"
-	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
 )
 
@@ -37,7 +35,7 @@ func TestANodeThatFindsItsRegistryWrongSavesAndAnswersNothingMore(t *testing.T) 
 		PeerListen:      "127.0.0.1:0",
 		Registry:        []string{etcd.Addr()},
 		Store:           t.TempDir(),
-		StandIn:         func(store.Store) node.Runtime { return rt },
+		StandIn:         storing(rt),
 		Workers:         1,
 		Memory:          1 << 30,
 		CheckpointEvery: time.Hour,

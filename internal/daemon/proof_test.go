@@ -8,7 +8,6 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/daemon/catalog"
-	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/nodetest"
 	"github.com/torpor-dev/torpor/internal/registry/registrytest"
 	"github.com/torpor-dev/torpor/internal/storage/store"
@@ -31,7 +30,7 @@ func TestANodesCollectorAsksTheStoreBeforeItDeletes(t *testing.T) {
 		PeerListen:      "127.0.0.1:0",
 		Registry:        []string{etcd.Addr()},
 		Store:           t.TempDir(),
-		StandIn:         func(store.Store) node.Runtime { return new(nodetest.Runtime) },
+		StandIn:         storing(new(nodetest.Runtime)),
 		Workers:         1,
 		Memory:          1 << 30,
 		CheckpointEvery: time.Hour,

@@ -13,13 +13,11 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/daemon/catalog"
-	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/nodetest"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/registry/registrytest"
 	"github.com/torpor-dev/torpor/internal/registry/server"
 	"github.com/torpor-dev/torpor/internal/storage/datakey"
-	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/roster"
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
@@ -38,7 +36,7 @@ func startJoined(t *testing.T, name, member string, keys *trust.Keys, storeDir s
 		PeerListen:      "127.0.0.1:0",
 		Registry:        []string{member},
 		Store:           storeDir,
-		StandIn:         func(store.Store) node.Runtime { return new(nodetest.Runtime) },
+		StandIn:         storing(new(nodetest.Runtime)),
 		Workers:         1,
 		Memory:          1 << 30,
 		CheckpointEvery: time.Hour,

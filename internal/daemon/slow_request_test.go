@@ -8,11 +8,9 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/nodetest"
 	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/registry/registrytest"
-	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
 )
 
@@ -43,7 +41,7 @@ func TestAStopLosesNoTimerWhileAnotherNodeServes(t *testing.T) {
 				PeerListen:      "127.0.0.1:0",
 				Registry:        []string{etcd.Addr()},
 				Store:           t.TempDir(),
-				StandIn:         func(store.Store) node.Runtime { return rt },
+				StandIn:         storing(rt),
 				Workers:         2,
 				Memory:          1 << 30,
 				CheckpointEvery: time.Hour,

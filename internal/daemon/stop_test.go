@@ -37,7 +37,7 @@ func TestAStopWaitsForAStoreThatIsFull(t *testing.T) {
 		PeerListen:      "127.0.0.1:0",
 		Registry:        []string{etcd.Addr()},
 		Store:           t.TempDir(),
-		StandIn:         func(store.Store) node.Runtime { return rt },
+		StandIn:         storing(rt),
 		Workers:         2,
 		Memory:          1 << 30,
 		CheckpointEvery: time.Hour,
@@ -112,4 +112,12 @@ func (w *waitCounter) Write(line []byte) (int, error) {
 		}
 	}
 	return len(line), nil
+}
+
+// storing returns a Config.StandIn that has rt put a pack for each save. A node stops if its store lacks a pack that it has committed.
+func storing(rt *nodetest.Runtime) func(store.Store) node.Runtime {
+	return func(st store.Store) node.Runtime {
+		rt.Put = st.Put
+		return rt
+	}
 }

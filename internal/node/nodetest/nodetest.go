@@ -20,6 +20,8 @@ import (
 
 // Runtime implements node.Runtime. The nodes of a cluster share one.
 type Runtime struct {
+	// Put, if set, is given a pack for each save, so that a real store has what the commit names.
+	Put func(ctx context.Context, id actor.PackID, data []byte) error
 	// Serve is the guests' program.
 	Serve func(*Instance, http.ResponseWriter, *http.Request)
 	// Full makes saves fail.
@@ -267,7 +269,7 @@ func (c cut) Committed() {}
 
 func (c cut) SetNonce(nonce actor.Nonce) { c.in.nonce.Store(uint32(nonce)) }
 
-func (c cut) Save(_ context.Context, fence actor.Fence, _ actor.PackID) (actor.Root, []actor.PackID, error) {
+func (c cut) Save(ctx context.Context, fence actor.Fence, _ actor.PackID) (actor.Root, []actor.PackID, error) {
 	c.in.rt.Stall.RLock()
 	defer c.in.rt.Stall.RUnlock()
 	if c.in.rt.Full.Load() {
@@ -275,6 +277,11 @@ func (c cut) Save(_ context.Context, fence actor.Fence, _ actor.PackID) (actor.R
 	}
 	root := actor.Root{Pack: actor.PackID{Owner: c.in.uid, Fence: fence, N: uint32(c.in.rt.stored.Add(1))}}
 	root.Pack.Nonce = actor.Nonce(c.in.nonce.Load())
+	if c.in.rt.Put != nil {
+		if err := c.in.rt.Put(ctx, root.Pack, []byte("a stand-in's pack")); err != nil {
+			return actor.Root{}, nil, err
+		}
+	}
 	c.in.rt.saved.Store(root, c.state)
 	return root, nil, nil
 }
