@@ -476,3 +476,5 @@ A run of `make test-system` on d9e9c41f found both, before anything had landed.
 - `TestSecretsStayWhereTheyBelong` found a key from the join secret in each node's folder. The mark of [NEW-395](bugs/NEW-395.md) was such a key, though it opened nothing. It is now a hash of that key. The test is unchanged.
 - `TestAStopLosesNoTimerWhileAnotherNodeServes` failed because its stand-in for a sandbox committed checkpoints that had no packs, and since [NEW-396](bugs/NEW-396.md) a node stops at that.
   In the daemon's tests the stand-in now puts a pack for each save. No assertion or limit has changed.
+
+A second reader checked both changes, and found each test as strict as before.
