@@ -24,3 +24,17 @@ It failed in both of two runs before the fix. Its control, in which that server 
 ## Cost
 
 Each retirement reads the whole store once, and needs `--accept-loss` while any actor is damaged.
+
+## Review
+
+A second reader retired live servers on real processes. Three clients made durable writes, while two more forked, took snapshots, and deleted actors and templates.
+
+- One retirement ended in 21 s, and two at once in 44 s. No proof failed, and `store check` then found three copies of everything.
+- With no load, and another server killed just before, a retirement ended in 42 s. An earlier try was stopped at 45 s, when its count had just reached 0.
+- Three more tries were stopped after 20 to 60 s, while packs were still being moved. They had not reached the proof, so they show nothing about it.
+- **One small regression.** Before any node has started, the store has no data key, so the proof fails and the command waits. The old program ended in 3 s.
+  It ends with `--accept-loss`, or once a node has started. To take a missing key for a proof would be unsafe, since servers that lost their disks have none either.
+
+Both deleted assertions said that a server must not be spared the proof: one whose address has gone to another, and one that is filling.
+Only `--accept-loss` spares it now, so the code is stricter than they were. The second also said that an empty server is spared, which was this bug.
+The check of `Remaining` beside the first is unchanged. A large store was not tried.
