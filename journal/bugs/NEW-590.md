@@ -23,7 +23,7 @@ It failed in both of two runs before the fix. Its control, in which that server 
 
 ## Cost
 
-Each retirement reads the whole store once, and needs `--accept-loss` while any actor is damaged.
+Each retirement reads the whole store once, and needs `--accept-loss` while any actor is damaged, or if no node has ever started.
 
 ## Review
 

@@ -15,7 +15,7 @@ import (
 // packs that lack three sound copies on the servers that are staying. If it is down or filling, they are all the packs that have
 // fewer than three copies on those. It is an error if that cannot be known.
 //
-// A pack that only a server which is down has cannot be seen. So unless IsEmpty, the caller must also check that all that
+// A pack that only a server which is down has cannot be seen. So the caller must also check that all that
 // the registry names can be found without the server.
 func Remaining(ctx context.Context, st *replica.Store, name string) (packs int, err error) {
 	leaving, own, err := surveyOne(ctx, st, name)
