@@ -207,7 +207,7 @@ func (d *daemon) start(ctx context.Context) error {
 		d.checkForm,
 		d.startRegistry,
 		d.keepPlace,
-		d.refuseToFoundAgain,
+		d.refuseSecondCluster,
 		d.keepRoster,
 		d.startStore,
 		d.loadDataKey,

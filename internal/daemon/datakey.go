@@ -41,21 +41,27 @@ type unlessEmptied struct {
 	patience time.Duration // patience is what is left of announceWait.
 }
 
-// Agreed fails with datakey.ErrNone, in place of the empty answer that lets a node propose a key, if an unlisted server holds data.
+// refusedByKey is where a node that has served leaves its name in an empty registry, so that no other node founds a cluster there.
+const refusedByKey = "refused-as-empty-by"
+
+// rebuildAdvice ends the error of a node that refuses an emptied registry.
+const rebuildAdvice = "Run `torpor registry rebuild`, and start this node again. " +
+	"To begin a new cluster instead, stop every member, store server and node, and empty their folders"
+
+// Agreed fails with datakey.ErrNone, in place of the empty answer that lets a node propose a key, if there has been a cluster before.
 func (r *unlessEmptied) Agreed(ctx context.Context, key string) (string, error) {
 	for {
+		// The sign is read first, so it cannot come from a cluster that another node has founded meanwhile.
+		sign, err := r.signOfEarlierCluster(ctx)
+		if err != nil {
+			return "", err
+		}
 		agreed, err := r.Registry.Agreed(ctx, key)
 		if err != nil || agreed != "" {
 			return agreed, err
 		}
-		unlisted, err := r.UnlistedStores(ctx)
-		if err != nil {
-			return "", err
-		}
-		if len(unlisted) > 0 {
-			return "", fmt.Errorf("%w, but the registry omits store servers that hold data (%s), so it has been emptied: "+
-				"run `torpor registry rebuild`, and start this node again. To begin a new cluster instead, give it a new secret",
-				datakey.ErrNone, strings.Join(unlisted, ", "))
+		if sign != "" {
+			return "", fmt.Errorf("%w, but %s, so the registry has been emptied. %s", datakey.ErrNone, sign, rebuildAdvice)
 		}
 		if r.patience <= 0 {
 			return "", nil
@@ -65,6 +71,30 @@ func (r *unlessEmptied) Agreed(ctx context.Context, key string) (string, error) 
 			return "", err
 		}
 	}
+}
+
+// signOfEarlierCluster says what other processes have told the registry of an earlier cluster. It returns "" if they have told it nothing.
+func (r *unlessEmptied) signOfEarlierCluster(ctx context.Context) (string, error) {
+	unlisted, err := r.UnlistedStores(ctx)
+	if err != nil {
+		return "", err
+	}
+	if len(unlisted) > 0 {
+		return fmt.Sprintf("the registry omits store servers that hold data (%s)", strings.Join(unlisted, ", ")), nil
+	}
+	// A server keeps a list only from a cluster that has a catalog, so a first start that was interrupted leaves none.
+	_, announced, err := r.StoreLists(ctx)
+	if err != nil {
+		return "", err
+	}
+	if len(announced) > 0 {
+		return "a store server has kept the list of servers of an earlier cluster", nil
+	}
+	node, err := r.Registry.Agreed(ctx, refusedByKey)
+	if err != nil || node == "" {
+		return "", err
+	}
+	return fmt.Sprintf("the node %s has served in an earlier cluster", node), nil
 }
 
 func (d *daemon) keepDataKey(ctx context.Context) {

@@ -1,13 +1,12 @@
 package daemon
 
 import (
-	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/torpor-dev/torpor/internal/daemon/catalog"
 )
@@ -18,6 +17,9 @@ const (
 	joinedFile = "joined"
 	aloneFile  = "alone"
 )
+
+// That file holds clusterLabel, the name of the cluster in which the node has last served, and a newline.
+const clusterLabel = "cluster "
 
 // checkForm refuses a folder that has served in the other form.
 func (d *daemon) checkForm(context.Context) error {
@@ -44,7 +46,7 @@ func (d *daemon) recordForm(context.Context) error {
 	// The old contents are not cut off first, so a crash leaves them.
 	f, err := os.OpenFile(filepath.Join(d.Dir, name), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err == nil {
-		_, err = f.Write(d.secretsMark())
+		_, err = f.WriteString(clusterLabel + d.registry.Identity() + "\n")
 		err = errors.Join(err, f.Sync(), f.Close(), d.dir.Sync())
 	}
 	if err != nil {
@@ -53,26 +55,37 @@ func (d *daemon) recordForm(context.Context) error {
 	return nil
 }
 
-// secretsMark is what that file holds. It tells secrets apart, and opens nothing.
-// It is a hash, since no key that comes from the secret may be written to a disk.
-func (d *daemon) secretsMark() []byte {
-	sum := sha256.Sum256(d.Keys.Derive("mark of a node's folder"))
-	return sum[:]
-}
-
-// refuseToFoundAgain stops a node that has served under this secret, if no node has ever started on the registry.
-// The store servers that hold data may all be down, and then nothing else shows that the cluster exists.
-func (d *daemon) refuseToFoundAgain(ctx context.Context) error {
+// refuseSecondCluster stops a node that has served, if the registry is empty or another cluster has been founded on it.
+// The store servers that hold data may all be down, and then nothing else shows that the node's own cluster exists.
+// The secret plays no part, because it may have been changed since this node last ran.
+func (d *daemon) refuseSecondCluster(ctx context.Context) error {
 	if d.dir == nil || d.Store != "" {
 		return nil
 	}
-	if mark, _ := os.ReadFile(filepath.Join(d.Dir, joinedFile)); !bytes.Equal(mark, d.secretsMark()) {
+	path := filepath.Join(d.Dir, joinedFile)
+	contents, err := os.ReadFile(path)
+	if errors.Is(err, os.ErrNotExist) {
 		return nil
 	}
+	// A file that is damaged or cannot be read names no cluster, but still shows that the node has served.
+	own, named := strings.CutPrefix(string(contents), clusterLabel)
+	own, complete := strings.CutSuffix(own, "\n")
+
 	state, err := d.registry.Catalog().State(ctx)
-	if err != nil || state.Generation != 0 {
+	if err != nil {
 		return err
 	}
-	return fmt.Errorf("%w: it is empty, and this node has served before. Run `torpor registry rebuild`, and start this node again. "+
-		"To begin a new cluster instead, give it a new secret", catalog.ErrBehind)
+	if state.Generation == 0 {
+		if _, err := d.registry.Agree(ctx, refusedByKey, d.Name); err != nil {
+			return err
+		}
+		return fmt.Errorf("%w: it is empty, and this node has served before. %s", catalog.ErrBehind, rebuildAdvice)
+	}
+	// Only a rebuild raises the generation above 1. The operator has then chosen that cluster,
+	// and a node that has served in a second one must be able to return to the first.
+	if state.Generation == 1 && named && complete && own != d.registry.Identity() {
+		return fmt.Errorf("%w than the one in which this node has served: see \"A second cluster\" in docs/registry.md. "+
+			"If this node is meant to change clusters, delete %s", catalog.ErrForeign, path)
+	}
+	return nil
 }

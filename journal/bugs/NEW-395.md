@@ -18,8 +18,27 @@ It is narrowed, and the rest is open.
 ### What was fixed
 
 The node did not need an empty folder. One that had served waited 30 s for the servers of its own list, gave them up, replaced that list, and founded the second cluster.
-Now the file `joined` in its folder holds a mark of the secret under which it has served. Such a node refuses a registry on which no node has started,
-and keeps its list for the rebuild. A new secret still begins a new cluster in the same folder.
+Now a node whose folder has the file `joined` refuses a registry on which no node has started, and keeps its list for the rebuild.
+
+The [review](#review) of that fix found three gaps. A second change closed them, and a fourth that it came upon:
+
+| gap | what happens now |
+|---|---|
+| A node that had served joined a second cluster that another node had founded, after 30 s. | `joined` holds the name of the node's cluster. The node refuses a cluster of another name, and keeps its list. |
+| `joined` held a mark of the secret, which was stale from a change of secret until the node's next start. | The secret plays no part. A node that has served refuses under any secret. |
+| A server with no data had kept the first cluster's list, and a node ignored that. | A node founds nothing if any server has announced a list. A server now announces its list to any registry of another name, even one that lists all the same addresses. |
+| A node that had served refused the empty registry, and a node on an empty folder then founded a cluster on it. | The first node leaves its name in the registry, and no node founds a cluster there. |
+
+The mark of the secret could not be kept fresh. A change of secret runs on one machine while the nodes are stopped, and touches no node's folder.
+So a node cannot tell that change from a new cluster under a new secret, and it must refuse both or neither.
+
+### What the second change leaves
+
+- **A node joins a cluster of another name if that cluster's registry has been rebuilt.** The first cluster comes back by a rebuild, and the second one's nodes must then return to it,
+  as in `TestASecondClusterDoesNotHarmTheFirst`. Nothing in a node's folder says which of two clusters came first. So an operator who rebuilds the second cluster's registry has chosen that cluster.
+- **A sign must reach the registry in time.** A server or a node that is heard only after the founder's 2 s counts as one that was down.
+- **A node that has never served is taken for one with an empty folder,** even if it has saved a list of servers. A first start that was interrupted leaves just that, and must go on.
+  The same goes for a node whose disk was always too full for `joined`. A member's list is no sign either, for the first of those reasons.
 
 ### Why no fix can close the rest while a cluster starts as deploy.md says
 
@@ -50,23 +69,31 @@ Nor is the second cluster stopped when the first one's servers return. The wrong
 ## Test
 
     go test ./internal/daemon -run TestANodeThatHasServedFoundsNoSecondCluster
+    go test ./internal/daemon -run TestANodeThatHasServedJoinsNoSecondCluster
+    go test ./internal/daemon -run TestANodeFoundsNoSecondClusterJustAfterAChangeOfSecret
+    go test ./internal/daemon -run TestNoClusterIsFoundedBesideAnEmptyServerWithTheFirstOnesList
+    go test ./internal/daemon -run TestNoClusterIsFoundedOnARegistryThatANodeHasRefused
     KNOWN_BUGS=fail go test ./internal/daemon -run TestNoClusterIsFoundedWhileTheServersWithDataAreDown
 
-The first shows the part that was fixed.
+The first shows the first fix. The next four show the table's rows, and each was seen to fail without the second change. The last shows what is open.
 
 ## Cost
 
-Whoever discards a cluster's members and store servers, and keeps both its secret and a node's folder, must now empty that folder too.
+Whoever discards a cluster must now empty the folders of all its nodes and store servers before they are used again. A new secret is no longer enough.
+If one is forgotten, the new registry keeps its sign, so the members must be emptied again too. The error says so.
+
+A node that is moved to another cluster, which has never been rebuilt, needs its file `joined` deleted. That includes a second cluster's node, if the first comes back from its members' own disks.
+A `joined` from an earlier version names no cluster until the node has started once more.
 
 ## Review
 
 A second helper tried real processes. `torpor up` still starts with every write after it has lost all its members' folders, also just after a change of secret, and so does a lone node
 that has lost its registry. With the store's folders gone too it refuses, as the cost says.
 
-The proof is sound for the case that it states. Reading shows that a little more remains than that case:
+The proof is sound for the case that it states. Reading showed that a little more remained than that case:
 
-- A node that has served still joins a second cluster that another node has founded, once it has waited 30 s for its own servers.
-- A node's mark is that of the old secret until its first start under a new one.
-- A running server that holds no data may have kept the first cluster's list. A node does not take that as a sign of the first cluster.
+- A node that had served still joined a second cluster that another node had founded, once it had waited 30 s for its own servers.
+- A node's mark was that of the old secret until its first start under a new one.
+- A running server that holds no data may have kept the first cluster's list. A node did not take that as a sign of the first cluster.
 
-The README's row covers these three as well.
+The second change [closed these three](#what-was-fixed).
