@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
 )
 
@@ -58,6 +60,21 @@ func (in *input) queueLocked(do func()) <-chan struct{} {
 	return done
 }
 
+// hasNoReader reports whether the file is a pipe whose other end is closed.
+// A write would find that out too, but only after its answer has begun as a success.
+func (in *input) hasNoReader() bool {
+	raw, err := in.file.SyscallConn()
+	if err != nil {
+		return true
+	}
+	polled := []unix.PollFd{{Events: unix.POLLOUT}}
+	err = raw.Control(func(fd uintptr) {
+		polled[0].Fd = int32(fd)
+		_, _ = unix.Poll(polled, 0) // If this fails, the write is tried.
+	})
+	return err != nil || polled[0].Revents&unix.POLLERR != 0
+}
+
 func (in *input) write(data []byte, n inputName) (<-chan struct{}, error) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
@@ -66,7 +83,7 @@ func (in *input) write(data []byte, n inputName) (<-chan struct{}, error) {
 		return in.last, nil
 	case n.again && (n.name == "" || len(in.taken) == rememberedInputs):
 		return nil, protocol.Errorf(protocol.Internal, "it is no longer known whether the process was given this input")
-	case in.closed:
+	case in.closed || in.hasNoReader():
 		return nil, protocol.Errorf(protocol.FailedPrecondition, "the process's stdin is closed")
 	case in.queued >= maxQueued:
 		return nil, protocol.Errorf(protocol.ResourceExhausted, "the process has not read the %d MiB that it was sent before", in.queued>>20)
