@@ -35,6 +35,9 @@ func forbiddenSnapshot(g token.Grant, name string) error {
 
 // createForks makes forks or a snapshot, and reports whether this call made the snapshot. They are safe to ask for twice.
 func (s *Server) createForks(ctx context.Context, ws registry.Workspace, want actor.ForkTargets) (created bool, err error) {
+	if ws, err = s.rebootIfTimedOut(ctx, ws); err != nil {
+		return false, err
+	}
 	want.Call = rand.Uint64() // All the tries have it, since an earlier one may have made the snapshot.
 	for range maxAttempts {
 		forked, failed := s.Router.Fork(ctx, requestFor(ctx, ws, peer.Request{ForkTargets: want}))

@@ -29,6 +29,20 @@ func (s *Server) needsReboot(ctx context.Context, ws registry.Workspace) (bool, 
 	return err == nil && ws.ServiceEnds <= now.Service+serviceClockLag, err
 }
 
+// rebootIfTimedOut gives up the memory that a timeout was to end, so that no copy of the sandbox has those processes.
+// It returns the workspace as it is afterwards, since a reboot raises the count of rollbacks that a request must expect.
+func (s *Server) rebootIfTimedOut(ctx context.Context, ws registry.Workspace) (registry.Workspace, error) {
+	timedOut, err := s.needsReboot(ctx, ws)
+	if err != nil || !timedOut {
+		return ws, err
+	}
+	if err := s.reboot(ctx, ws); err != nil {
+		return ws, err
+	}
+	ws, _, err = s.load(ctx, ws.ID)
+	return ws, err
+}
+
 // rebootKey names the one reboot of a sandbox's present pause. All who ask for that reboot, or ask again, use the same key.
 // The timeout stays as it is during a pause, and whatever ends the pause sets a new one, so the next pause has another key.
 func rebootKey(ws registry.Workspace) uint64 {
