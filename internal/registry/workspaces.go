@@ -215,10 +215,12 @@ func (ws Workspaces) update(ctx context.Context, initial Workspace, mayAdd bool,
 			ops = w.puts()
 		}
 		timeoutChanged := w.Paused != before.Paused || w.timeout().Nonce != before.timeout().Nonce
-		if stored == nil || timeoutChanged {
+		pausedEarly := stored != nil && w.wasPausedEarly(timers)
+		if stored == nil || timeoutChanged || pausedEarly {
 			_, hasWork := timers.wakeAt()
 			isNew := stored == nil && w.Background
-			wake := isNew || hasWork && before.IsPaused() && !w.IsPaused()
+			resumed := pausedEarly || before.IsPaused() && !w.IsPaused()
+			wake := isNew || hasWork && resumed
 			ops = append(ops, w.replaceTimers(timers, uid, wake)...)
 		}
 		resp, err = ws.r.write(ctx, deletionKey(id), &pb.TxnRequest{
@@ -234,6 +236,15 @@ func (ws Workspaces) update(ctx context.Context, initial Workspace, mayAdd bool,
 			return w, err
 		}
 	}
+}
+
+// wasPausedEarly reports whether w is running by this node's clock, though its timers show that a node has taken it for paused.
+func (w Workspace) wasPausedEarly(timers timerSet) bool {
+	if !w.AutoPause || w.IsPaused() {
+		return false
+	}
+	timeoutHasFired := !slices.ContainsFunc(timers.Timers, runtimeTimerNamed(timeoutTimer))
+	return timeoutHasFired || slices.ContainsFunc(timers.Timers, func(t actor.Timer) bool { return t.Suspended })
 }
 
 // replaceTimers returns the operations that bring the timers of actor uid into line with w. If wake is set, the actor is woken at once.

@@ -31,7 +31,7 @@ Each timer's call makes one more read of the registry. A stored timer has one mo
 ## Review
 
 On a real cluster, a repeating timer went on after each of six pauses: by the user, by the timeout, by both, by two calls, and two that were ended at once. A fork copies no timers.
-By reading, a timer that a node suspends because its clock is far ahead waits until the sandbox's timeout is next set.
+By reading, a timer that a node suspends because its clock is far ahead waits until the sandbox's timeout is next set. That is [NEW-648](NEW-648.md).
 
 The test failed if a busy machine took over 4 s to set the timer and pause, since the call had then set out. It now checks that the pause came in time, and otherwise tries a longer delay.
 It demands the same as before.
