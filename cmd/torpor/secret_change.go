@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/admin/enroll"
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/daemon"
@@ -87,7 +88,7 @@ func (access *directAccess) changeSecretOfUp(cmd *cobra.Command, processes []loc
 	if err := refuseOtherStore(access.store, processes); err != nil {
 		return err
 	}
-	cfg := localcluster.Config{Clean: daemon.Clean, Log: newLog()}
+	cfg := localcluster.Config{Clean: daemon.Clean, HasMoved: enroll.HasMoved, Log: newLog()}
 	if cfg.Dir, err = realDir(access.dir); err != nil {
 		return err
 	}

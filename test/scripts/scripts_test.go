@@ -125,6 +125,10 @@ func TestUpRebuildsItsRegistryInAFolderThatHasMoved(t *testing.T) {
 	run(t, "power_moved_cluster.py")
 }
 
+func TestTheSecretIsChangedInAFolderThatHasMoved(t *testing.T) {
+	run(t, "power_secret_change_moved.py")
+}
+
 func TestAnOldRegistryIsRebuiltAfterItsServersWereRetired(t *testing.T) {
 	run(t, "deployed_old_registry_retired.py")
 }
@@ -266,6 +270,10 @@ func TestAnEgressHeaderLeavesThePathAlone(t *testing.T) {
 
 func TestARefusedPauseKeepsTheSavedMemory(t *testing.T) {
 	run(t, "clients_second_pause.py")
+}
+
+func TestAForkHasNoProcessThatItsSourcesTimeoutHasEnded(t *testing.T) {
+	run(t, "clients_fork_after_timeout.py")
 }
 
 func TestATimerThatWasPutOffDoesNotFireAfterASlowSave(t *testing.T) {

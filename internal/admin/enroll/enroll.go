@@ -46,6 +46,12 @@ func Store(ctx context.Context, s actor.StoreServer, dir string, join []string, 
 	return nil
 }
 
+// HasMoved reports whether dir, an absolute path, has the data of a server that was enrolled under another path.
+func HasMoved(dir string) bool {
+	note, _ := os.ReadFile(filepath.Join(dir, "enrolled"))
+	return len(note) > 0 && !strings.HasSuffix(string(note), " in "+dir+"\n") && seaweed.HasVolumes(dir)
+}
+
 // Addr returns the address at which the server of dir is enrolled.
 func Addr(dir string) (addr string, err error) {
 	note, err := os.ReadFile(filepath.Join(dir, "enrolled"))

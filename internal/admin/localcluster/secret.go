@@ -44,7 +44,7 @@ func refuseUnfinishedChange(dir string) error {
 }
 
 // ChangeSecret gives the stopped cluster in cfg.Dir a new secret. It runs the cluster's store servers,
-// under the old secret, while rewrap changes the store. It uses only cfg's Program, Dir, Check, Clean and Log.
+// under the old secret, while rewrap changes the store. It uses only cfg's Program, Dir, Check, Clean, HasMoved and Log.
 //
 // The new secret is synced before rewrap is called, and takes the old one's place afterwards.
 // So if this is killed at any point, both secrets are still there, and the next call goes on with them.
@@ -125,6 +125,7 @@ func forgetOldSecrets(dir string) error {
 //
 // A server that has lost its folder would wait for the registry, to enrol. No start can mend that once a change has begun,
 // so a change that is being resumed runs it without. The next start enrols it, and repair fills it.
+// A server whose folder has moved would wait too. It has its data, and so it always runs without.
 func (r *run) startStores(ctx context.Context, claims *claims, resuming bool) error {
 	stores := Info{Processes: r.processes}.Role(RoleStore)
 	if len(stores) > 0 && r.layout.Subnet.IsValid() {
@@ -144,7 +145,7 @@ func (r *run) startStores(ctx context.Context, claims *claims, resuming bool) er
 			}
 			listener.Close()
 		}
-		if resuming {
+		if resuming || r.HasMoved(p.Dir) {
 			p.Argv = append(slices.Clone(p.Argv), "--enrol=false")
 		}
 		c, err := p.start()

@@ -35,6 +35,8 @@ type Config struct {
 	Log   *slog.Logger
 	// Stranded reports whether the registry member in a folder has lost its log, and waits for the others to readmit it.
 	Stranded func(memberDir string) bool
+	// HasMoved reports whether the store server in a folder was enrolled under another path.
+	HasMoved func(dir string) bool
 	// CatchUp rebuilds the registry if it is old or empty. It is called once the members and the store serve, before any node starts.
 	CatchUp func(context.Context, Config, *trust.Keys, []Process) error
 	// CheckCatalog returns nil if the store could rebuild the registry. It must not need the members.
