@@ -96,7 +96,8 @@ func (c *Client) retry(ctx context.Context, method, path string, header http.Hea
 	}
 	mayChangeState := toGuest || method != http.MethodGet
 	copyBody, canResend := bodyCopier(body)
-	// A guest's request needs no series, since its id keeps a late attempt from running. A late hint does no harm.
+	// A guest's request has no series. Its id keeps a late attempt from running, though not in a newer actor of that id.
+	// A late hint does no harm.
 	hasSeries := repeatable && canResend && mayChangeState && !toGuest && !strings.HasSuffix(path, "/prefetch")
 	if hasSeries {
 		header.Set(headerSeries, c.routers.series.Load().(string))

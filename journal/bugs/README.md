@@ -350,3 +350,9 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-460](NEW-460.md): A request that had run got 404, if its actor was deleted while the router tried again.
 - [NEW-461](NEW-461.md): A fork that a client had given up could bring a deleted actor back.
 - [NEW-473](NEW-473.md): A request whose body was still arriving at an E2B pause ran the paused sandbox.
+- [NEW-645](NEW-645.md): A request that the Go client has given up can run in the next actor of that id.
+- [NEW-646](NEW-646.md): Input for a command that had closed its stdin was taken, and dropped.
+- [NEW-647](NEW-647.md): A fork or a snapshot had the processes that its source's timeout was to end.
+- [NEW-648](NEW-648.md): `connect` did not end a pause that a node with a fast clock had begun.
+- [NEW-649](NEW-649.md): A sandbox that a fast clock has paused is called running.
+- [NEW-650](NEW-650.md): `torpor secret change --dir` could not finish in a folder that had moved.

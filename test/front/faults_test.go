@@ -20,6 +20,7 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/test/knownbug"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -144,6 +145,24 @@ func TestALateDeletionSparesTheNextActorOfItsID(t *testing.T) {
 		if _, err := c.Actor(ctx, id); err != nil {
 			t.Errorf("the first actor existed: %v, and the next one gave %v", existed, err)
 		}
+	}
+}
+
+func TestALateRequestSparesTheNextActorOfItsID(t *testing.T) {
+	if knownbug.Open(t, "NEW-645") {
+		return
+	}
+	r, ctx := pair(t), rig.Context(t, patience)
+	c, deliver := delaying(t, r.admin(t), http.MethodPost)
+	id := rig.NewName("late")
+	rig.Check(t, c.CreateActor(ctx, id, "probe"))
+	_, err := c.Call(ctx, id, http.MethodPost, "/once", nil, nil)
+	rig.Check(t, err)
+	rig.Check(t, c.DeleteActor(ctx, id))
+	rig.Check(t, c.CreateActor(ctx, id, "probe"))
+	deliver()
+	if notes := r.notes(t, id); len(notes) > 0 {
+		t.Errorf("the next actor got %q", notes)
 	}
 }
 
