@@ -26,7 +26,7 @@ We built only the third. It is safe because nothing is ever concluded from a mis
 wants to act on it must first commit `abandon`, which moves the fence, and every step of the old holder is
 conditional on the fence. The lease only says when other nodes may try that.
 
-To give a healthy node time to return, a router waits 250 ms after it sees that node's lease go. It waits 2 s if its own lease went too.
+To give a healthy node time to return, a router waits 250 ms after it sees that node's lease go. It waits [a whole lease](bugs/NEW-631.md) if its own lease went too.
 
 ## The cost
 

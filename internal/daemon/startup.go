@@ -295,14 +295,14 @@ func (d *daemon) startNode(ctx context.Context) error {
 func (d *daemon) startRouter(ctx context.Context) error {
 	dialer := peer.NewDialer(d.Keys.ResumingTLS(), d.Lease)
 	d.router = router.New(router.Config{
-		Self:     d.self.Holder,
-		Registry: d.registry,
-		Machines: d.machines,
-		Forks:    forks{d},
-		Lapsed:   d.session.Lapsed,
-		Lease:    d.Lease,
-		Metrics:  d.metrics,
-		Log:      d.Log,
+		Self:       d.self.Holder,
+		Registry:   d.registry,
+		Machines:   d.machines,
+		Forks:      forks{d},
+		Recovering: d.session.Recovering,
+		Lease:      d.Lease,
+		Metrics:    d.metrics,
+		Log:        d.Log,
 		Reach: func(n actor.Node) peer.Node {
 			if n.Holder == d.self.Holder {
 				return localNode{d.node, d}

@@ -108,7 +108,7 @@ func (r *Registry) register(ctx context.Context, id actor.ID, template string, w
 }
 
 // Get returns a record, and whether its holder has a lease, at one revision. If this
-// client's own session had no lease at that revision either, Lapsed says so afterwards.
+// client's own session had no lease at that revision either, Lapsed and Recovering say so afterwards.
 func (r *Registry) Get(ctx context.Context, id actor.ID) (rec actor.Record, alive bool, err error) {
 	var own, guess actor.Holder
 	s := r.session.Load()

@@ -203,7 +203,7 @@ func evenInDoubt(ctx context.Context) context.Context {
 func goesEvenInDoubt(ctx context.Context) bool { return ctx.Value(evenInDoubtKey{}) != nil }
 
 // CheckNowAndAfterLosingTouch returns the error of first. If that is nil, then whenever the client has lost touch with the
-// registry, it calls again, and all other calls but heartbeats wait for that. If again fails, or the registry has lost a
+// registry, it calls again, and all calls but those for its lease wait for that. If again fails, or the registry has lost a
 // write of this client's, the registry is disowned. Both functions may read the registry with the context that they are given.
 func (r *Registry) CheckNowAndAfterLosingTouch(ctx context.Context, first, again func(context.Context) error) error {
 	if err := r.checkInTouch(ctx, first); err != nil {

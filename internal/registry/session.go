@@ -19,6 +19,9 @@ import (
 // beatsPerLease is how many heartbeats a node sends in the time of one lease, so that several may be lost. It is a judgement.
 const beatsPerLease = 6
 
+// leastRecovery is the least time for which a session is recovering after it has had no lease. It is a judgement.
+const leastRecovery = 2 * time.Second
+
 var errDisplaced = errors.New("another process has joined under this node's name: stop one of them")
 
 // Session is a node's lease. A node has a lease while its key exists.
@@ -39,6 +42,8 @@ type Session struct {
 	since   int64     // since is a revision at which the latest lease existed, or 0 once that is known to be gone.
 	lapsed  time.Time // lapsed is the last moment at which the session may have had no lease.
 	renewed time.Time
+	// beatsToRecover is how many more heartbeats must be answered before Recovering may report false.
+	beatsToRecover int
 }
 
 // Join announces a node, displaces an earlier boot of the same name, and keeps its lease alive.
@@ -70,28 +75,13 @@ func (r *Registry) NoteStart(ctx context.Context, node string) error {
 // take takes a lease, by writing the node's key. Only the first take may displace another
 // boot, or a stalled process would push out its successor on waking.
 func (s *Session) take(ctx context.Context, displace bool) error {
-	key := nodeKey(s.node.Holder)
-	boots := bootsOf(s.node.Node)
-	joined := joinedPrefix + s.node.Node
-	reads := do(get(key), getSpan(boots), get(joined))
-	resp, err := s.r.read(ctx, reads...)
+	resp, err := s.r.read(ctx, s.takeReads()...)
 	for err == nil && one(resp, 0) == nil {
 		if !displace && len(all(resp, 1)) > 0 {
 			return errDisplaced
 		}
-		announce := &pb.TxnRequest{
-			Compare: when(unchanged(joined, one(resp, 2).GetModRevision())),
-			Success: do(
-				put(joined, nil),
-				put(key, encodeJSON(s.node)),
-				heartbeat.Beat(key, s.ttl),
-				// These delete the keys of the node's other boots.
-				delSpan(span{boots.from, key}),
-				delSpan(boots.beyond(key)),
-			),
-		}
-		if _, err = s.r.txn(ctx, announce); err == nil {
-			resp, err = s.r.read(ctx, reads...)
+		if _, err = s.r.txn(ctx, s.takeTxn(resp, displace)); err == nil {
+			resp, err = s.r.read(ctx, s.takeReads()...)
 		}
 	}
 	if err != nil {
@@ -103,13 +93,46 @@ func (s *Session) take(ctx context.Context, displace bool) error {
 	s.since = resp.Header.Revision
 	if !s.lapsed.IsZero() {
 		s.lapsed = time.Now()
+		s.beatsToRecover = beatsPerLease
 	}
 	return nil
+}
+
+// takeReads returns the reads that come before takeTxn.
+func (s *Session) takeReads() []*pb.RequestOp {
+	name := s.node.Node
+	return do(get(nodeKey(s.node.Holder)), getSpan(bootsOf(name)), get(joinedPrefix+name), get(rejoinedPrefix+name))
+}
+
+// takeTxn returns the transaction that takes a lease, unless a boot of this node has joined or left since the reads.
+// Only the first take writes a lasting key. A later one may go to an old registry, where that could hide a lost write.
+func (s *Session) takeTxn(reads *pb.TxnResponse, isFirst bool) *pb.TxnRequest {
+	key := nodeKey(s.node.Holder)
+	boots := bootsOf(s.node.Node)
+	joined := joinedPrefix + s.node.Node
+	rejoined := rejoinedPrefix + s.node.Node
+	guard := rejoined
+	if isFirst {
+		guard = joined
+	}
+	return &pb.TxnRequest{
+		Compare: when(unchanged(joined, one(reads, 2).GetModRevision()), unchanged(rejoined, one(reads, 3).GetModRevision())),
+		Success: do(
+			put(guard, nil),
+			put(key, encodeJSON(s.node)),
+			heartbeat.Beat(key, s.ttl),
+			// These delete the keys of the node's other boots.
+			delSpan(span{boots.from, key}),
+			delSpan(boots.beyond(key)),
+		),
+	}
 }
 
 // keep sends heartbeats until ctx ends, and takes a new lease whenever the last one has run out.
 func (s *Session) keep(ctx context.Context) {
 	defer close(s.done)
+	// Nothing here waits for a check, so that the lease does not depend on the store. It does no harm in an old registry.
+	ctx = evenInDoubt(ctx)
 	key := nodeKey(s.node.Holder)
 	beat := &pb.TxnRequest{Compare: when(present(key)), Success: do(heartbeat.Beat(key, s.ttl))}
 	tick := time.NewTicker(s.ttl / beatsPerLease)
@@ -122,14 +145,11 @@ func (s *Session) keep(ctx context.Context) {
 		case <-s.wake:
 		}
 		// The heartbeat is not sent in a batch, where it would queue behind the node's other work.
-		// It waits for no check, so that the lease does not depend on the store. It does no harm in an old registry.
-		resp, err := s.r.txn(evenInDoubt(ctx), beat)
+		resp, err := s.r.txn(ctx, beat)
 		if err == nil && !resp.Succeeded {
 			s.missingAt(resp.Header.Revision)
 		} else if err == nil {
-			s.mu.Lock()
-			s.renewed = time.Now()
-			s.mu.Unlock()
+			s.noteBeat()
 		}
 		if s.hasLease() && err == nil {
 			s.announce(ctx)
@@ -207,6 +227,31 @@ func (s *Session) Lapsed() time.Time {
 		return time.Now()
 	}
 	return s.lapsed
+}
+
+// Recovering reports whether the session has lately lost its lease, or has come close to that. Whatever caused that may have
+// ended the leases of other nodes too, and those get a lease's time to return. That time is counted in this session's
+// heartbeats, so it stands still while the registry or this process does.
+func (s *Session) Recovering() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.since == 0 || s.beatsToRecover > 0 || s.overdueLocked() || time.Since(s.lapsed) < leastRecovery
+}
+
+// overdueLocked reports whether the lease has gone unrenewed for so long that the same stall may have ended another node's.
+func (s *Session) overdueLocked() bool { return time.Since(s.renewed) > s.ttl*2/3 }
+
+// noteBeat notes that a heartbeat has renewed the lease. A late one does not prolong
+// a recovery, or no node would ever be given up while the registry is slow.
+func (s *Session) noteBeat() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.beatsToRecover > 0 {
+		s.beatsToRecover--
+	} else if s.overdueLocked() {
+		s.beatsToRecover = beatsPerLease
+	}
+	s.renewed = time.Now()
 }
 
 // Age returns how long ago the lease was last taken or renewed.

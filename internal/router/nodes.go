@@ -11,8 +11,8 @@ import (
 	"github.com/torpor-dev/torpor/internal/policy/placement"
 )
 
-// outageGrace is how long the router gives up on no node after its own node has lost its lease.
-// The fault is then more likely the registry's than the other nodes'. The value is a judgement.
+// outageGrace is how long the router gives up on no node after its own node has gone from the list. The fault is then more
+// likely the registry's than the other nodes'. Config.Recovering takes over once the node has noticed. The value is a judgement.
 const outageGrace = 2 * time.Second
 
 // nodeList is what a router knows of the nodes.
@@ -21,8 +21,8 @@ const outageGrace = 2 * time.Second
 // a new lease and keep its actors. After that the router gives up on it, and on every attempt that it has.
 type nodeList struct {
 	self actor.Holder
-	// lapsed is Config.Lapsed.
-	lapsed func() time.Time
+	// recovering is Config.Recovering.
+	recovering func() bool
 	// lease is Config.Lease.
 	lease time.Duration
 
@@ -106,21 +106,22 @@ func (l *nodeList) expire(n *knownNode) {
 	close(n.gone)
 }
 
-// inOutageLocked reports whether this node has lost its own lease within outageGrace.
+// inOutageLocked reports whether this node has lately lost its own lease, or nearly so.
 //
 // Preconditions: l.mu is held.
 func (l *nodeList) inOutageLocked() bool {
 	self := l.byHolder[l.self]
 	unlisted := self != nil && !self.leaseLostAt.IsZero() && time.Since(self.leaseLostAt) < outageGrace
-	return unlisted || time.Since(l.lapsed()) < outageGrace
+	return unlisted || l.recovering()
 }
 
 // mayReturn reports whether a holder that has no lease should be given a little longer.
+// The router may have given up on it just before it learned that its own lease had gone too.
 func (l *nodeList) mayReturn(h actor.Holder) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	restarted := slices.ContainsFunc(l.leased, func(n actor.Node) bool { return n.Node == h.Node && n.Boot != h.Boot })
-	return !restarted && l.byHolder[h] != nil
+	return !restarted && (l.byHolder[h] != nil || l.recovering())
 }
 
 // live returns the node of a holder. It returns nil if the router has given up on that node, or has not heard of it yet.

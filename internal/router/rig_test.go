@@ -87,7 +87,7 @@ func newRig(t *testing.T, nodes, workers int, tweaks ...func(*node.Config)) *rig
 		})
 		all = append(all, self)
 		g.routers = append(g.routers, New(Config{Self: self.Holder, Registry: reg, Forks: forks{reg},
-			Lapsed: session.Lapsed, Lease: lease, Metrics: m, Log: log,
+			Recovering: session.Recovering, Lease: lease, Metrics: m, Log: log,
 			Machines: func(actor.UID) []string { return nil },
 			Reach: func(to actor.Node) peer.Node {
 				if to == self {

@@ -69,8 +69,8 @@ type Config struct {
 	// Machines returns the machines that store an actor's packs.
 	Machines func(actor.UID) []string
 	Forks    Forks
-	// Lapsed returns when this node last found its own lease gone.
-	Lapsed func() time.Time
+	// Recovering reports whether this node has lately lost its own lease, or nearly so. The router then gives up on no node.
+	Recovering func() bool
 	// Lease is how long a node's lease lasts without a renewal.
 	Lease   time.Duration
 	Metrics *metrics.Metrics
@@ -98,11 +98,11 @@ func New(cfg Config) *Router {
 	return &Router{
 		cfg: cfg,
 		nodes: nodeList{
-			self:     cfg.Self,
-			lapsed:   cfg.Lapsed,
-			lease:    cfg.Lease,
-			byHolder: map[actor.Holder]*knownNode{},
-			leftAt:   map[string]time.Time{},
+			self:       cfg.Self,
+			recovering: cfg.Recovering,
+			lease:      cfg.Lease,
+			byHolder:   map[actor.Holder]*knownNode{},
+			leftAt:     map[string]time.Time{},
 		},
 		queues: map[actor.ID]*actorQueue{},
 	}

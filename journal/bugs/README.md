@@ -356,3 +356,5 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-648](NEW-648.md): `connect` did not end a pause that a node with a fast clock had begun.
 - [NEW-649](NEW-649.md): A sandbox that a fast clock has paused is called running.
 - [NEW-650](NEW-650.md): `torpor secret change --dir` could not finish in a folder that had moved.
+- [NEW-630](NEW-630.md): A node that thawed took its new lease only after a check against the store.
+- [NEW-631](NEW-631.md): After a stall that struck every node, routers gave up on the others too soon.

@@ -33,7 +33,7 @@ func TestAPauseByTimeoutStopsAWakeThatWaitsForAWorker(t *testing.T) {
 	rec, _, err := reg.Create(ctx, "box", "t")
 	check(err)
 
-	c := Config{Router: router.New(router.Config{Self: self.Holder, Registry: reg, Lapsed: session.Lapsed, Lease: time.Hour,
+	c := Config{Router: router.New(router.Config{Self: self.Holder, Registry: reg, Recovering: session.Recovering, Lease: time.Hour,
 		Metrics: metrics.New(), Log: slog.New(slog.DiscardHandler)})}
 	check(c.send(ctx, registry.Due{ID: rec.ID, UID: rec.UID}, actor.Timer{Do: actor.DoPause}, func() {}))
 	if _, _, err := reg.Apply(ctx, ownership.Activate(rec, self.Holder)); !errors.Is(err, actor.ErrFenced) {

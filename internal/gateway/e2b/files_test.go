@@ -66,14 +66,14 @@ func callTo(t *testing.T, node peer.Node, tweaks ...func(*router.Config)) *agent
 	check(reg.Workspaces().Create(t.Context(), &ws, func(actor.Template) (actor.Limits, error) { return actor.Limits{}, nil }))
 
 	cfg := router.Config{
-		Self:     self.Holder,
-		Registry: reg,
-		Reach:    func(actor.Node) peer.Node { return node },
-		Machines: func(actor.UID) []string { return nil },
-		Lapsed:   session.Lapsed,
-		Lease:    time.Hour,
-		Metrics:  metrics.New(),
-		Log:      slog.New(slog.DiscardHandler),
+		Self:       self.Holder,
+		Registry:   reg,
+		Reach:      func(actor.Node) peer.Node { return node },
+		Machines:   func(actor.UID) []string { return nil },
+		Recovering: session.Recovering,
+		Lease:      time.Hour,
+		Metrics:    metrics.New(),
+		Log:        slog.New(slog.DiscardHandler),
 	}
 	for _, tweak := range tweaks {
 		tweak(&cfg)

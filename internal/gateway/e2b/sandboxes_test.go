@@ -34,7 +34,7 @@ func (slowCatalog) AwaitCatalog(ctx context.Context, _ int64, _ bool) error {
 }
 
 func TestAPauseWhoseShortTryIsUnconfirmedGetsTheClientsWholeWait(t *testing.T) {
-	r := router.New(router.Config{Registry: slowCatalog{}, Lapsed: func() time.Time { return time.Time{} },
+	r := router.New(router.Config{Registry: slowCatalog{}, Recovering: func() bool { return false },
 		Metrics: metrics.New(), Log: slog.New(slog.DiscardHandler)})
 	s := &Server{Config: Config{Router: r, Count: func(error, bool) {}}}
 	ctx := context.WithValue(t.Context(), waitKey{}, time.Minute)

@@ -1,0 +1,107 @@
+package registry
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// joinInDoubt returns the session of a node that has lost touch with the registry, and whose check never ends.
+func joinInDoubt(t *testing.T, addrs []string, ttl time.Duration) *Session {
+	r := dial(t, addrs...)
+	var stuck atomic.Bool
+	slowStore := func(ctx context.Context) error {
+		if stuck.Load() {
+			<-ctx.Done()
+		}
+		return ctx.Err()
+	}
+	check(r.CheckNowAndAfterLosingTouch(t.Context(), slowStore, slowStore))
+	s := must(r.Join(t.Context(), actor.Node{Holder: ann}, ttl))
+	stuck.Store(true)
+	r.pool.contact.mu.Lock()
+	defer r.pool.contact.mu.Unlock()
+	r.pool.contact.losses++
+	r.pool.contact.wakeLocked()
+	return s
+}
+
+// NEW-630. A node that thaws has lost both its lease and its touch with the registry.
+func TestANewLeaseWaitsForNoCheckAgainstTheStore(t *testing.T) {
+	r, ctx := start(t)
+	s := joinInDoubt(t, r.pool.seeds, 5*time.Second)
+	writes := s.r.pool.unrecorded.all()
+	must(r.ExpireLeases(ctx))
+	eventually(t, "the node has a new lease", func() bool { return must(r.HasLease(ctx, ann.Node)) })
+	eventually(t, "the node knows that", s.hasLease)
+	// Such a write, in an old registry, could hide one that the registry has lost.
+	equal(t, "the node's latest lasting writes", s.r.pool.unrecorded.all(), writes)
+}
+
+// NEW-630. The heartbeats that followed the announcement waited for the check too.
+func TestAnAnnouncementWaitsForNoCheckAgainstTheStore(t *testing.T) {
+	r, ctx := start(t)
+	s := joinInDoubt(t, r.pool.seeds, time.Hour)
+	s.SetDraining(true)
+	eventually(t, "the node is listed as draining", func() bool {
+		return must(decodeJSON[actor.Node](one(must(r.read(ctx, get(nodeKey(ann)))), 0))).Draining
+	})
+}
+
+func TestALateCopyOfANewLeaseDoesNotBringItBack(t *testing.T) {
+	r, ctx := start(t)
+	s := join(t, r, ann)
+	s.stop()
+	<-s.done
+	expire(t, s)
+	for range 2 {
+		txn := s.takeTxn(must(r.read(ctx, s.takeReads()...)), false)
+		must(r.txn(ctx, txn))
+		equal(t, "a lease after the first copy", must(r.HasLease(ctx, ann.Node)), true)
+		expire(t, s)
+		must(r.txn(ctx, txn))
+		equal(t, "a lease after the late copy", must(r.HasLease(ctx, ann.Node)), false)
+	}
+}
+
+// NEW-631. The other nodes had 2 s by the clock to return, however slow the registry was.
+func TestASessionRecoversFromALapseOnlyAfterALeaseOfHeartbeats(t *testing.T) {
+	r, ctx := start(t)
+	s := must(r.Join(ctx, actor.Node{Holder: ann}, time.Hour))
+	s.stop()
+	<-s.done
+	equal(t, "recovering at first", s.Recovering(), false)
+	expire(t, s)
+	_, _, _ = r.Get(ctx, "a") // There is no such actor, but the answer shows that the lease is gone.
+	equal(t, "recovering with no lease", s.Recovering(), true)
+	check(s.take(ctx, false))
+	time.Sleep(leastRecovery)
+	for range beatsPerLease {
+		equal(t, "recovering under the new lease", s.Recovering(), true)
+		s.noteBeat()
+	}
+	equal(t, "recovering in the end", s.Recovering(), false)
+}
+
+// NEW-631. A stall of about a lease ends the leases of only some of the nodes that it strikes.
+func TestASessionThatNearlyLapsedRecoversEvenIfAllItsHeartbeatsAreLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &Session{ttl: 6 * time.Second, since: 1, renewed: time.Now()}
+		time.Sleep(3 * time.Second)
+		s.noteBeat()
+		equal(t, "recovering after an election", s.Recovering(), false)
+		time.Sleep(5 * time.Second)
+		equal(t, "recovering at a thaw", s.Recovering(), true)
+		s.noteBeat()
+		for range beatsPerLease {
+			equal(t, "recovering after the stall", s.Recovering(), true)
+			time.Sleep(5 * time.Second)
+			s.noteBeat()
+		}
+		equal(t, "recovering in the end", s.Recovering(), false)
+	})
+}
