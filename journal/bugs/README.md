@@ -358,3 +358,4 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-650](NEW-650.md): `torpor secret change --dir` could not finish in a folder that had moved.
 - [NEW-630](NEW-630.md): A node that thawed took its new lease only after a check against the store.
 - [NEW-631](NEW-631.md): After a stall that struck every node, routers gave up on the others too soon.
+- [NEW-632](NEW-632.md): The scenario `all-leases` could thaw the nodes before their leases had run out.

@@ -106,6 +106,8 @@ type round struct {
 	via string
 	// stream is set if that slow request is a stream.
 	stream bool
+	// lapse is set if the faults also last until no node has a lease.
+	lapse bool
 }
 
 // inject returns a round that injects one type of fault into the processes that the selectors pick.
@@ -126,6 +128,12 @@ func (r round) on(node string) round {
 // asOutage lets the round end on time, whether or not the canary has been served.
 func (r round) asOutage() round {
 	r.outage = true
+	return r
+}
+
+// untilNoLease makes the faults last, if need be, beyond the round's length. A slow registry takes longer to end a lease.
+func (r round) untilNoLease() round {
+	r.lapse = true
 	return r
 }
 
@@ -218,8 +226,11 @@ func (in *Injector) play(ctx context.Context, r round) (err error) {
 	if !r.outage {
 		calling.Wait()
 	}
+	if r.lapse {
+		err = in.awaitNoLease(ctx)
+	}
 	lasted := checker.Span{Start: injectedAt, End: in.Record.Now()}
-	err = in.heal(ctx, active)
+	err = errors.Join(err, in.heal(ctx, active))
 	if r.noSaves {
 		in.Record.Add(checker.Event{Fault: &checker.Fault{Span: lasted, Kind: checker.FaultNoSaves}})
 	}

@@ -98,6 +98,38 @@ var revoke = faultType{kind: "revoke", do: func(ctx context.Context, in *Injecto
 	return err
 }}
 
+// awaitNoLease returns once no node has a lease.
+func (in *Injector) awaitNoLease(ctx context.Context) error {
+	keys, err := in.keys()
+	if err != nil {
+		return err
+	}
+	var addrs []string
+	for _, p := range in.Cluster.Info().Role(localcluster.RoleRegistry) {
+		addrs = append(addrs, p.Addr)
+	}
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	r, err := registry.Connect(ctx, addrs, keys, "", nil)
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	for _, p := range in.Cluster.Info().Role(localcluster.RoleNode) {
+		for {
+			has, err := r.HasLease(ctx, p.Name)
+			if err != nil {
+				return fmt.Errorf("wait for the lease of %s to run out: %w", p.Name, err)
+			}
+			if !has {
+				break
+			}
+			wait.Sleep(ctx, 100*time.Millisecond)
+		}
+	}
+	return nil
+}
+
 // leasesRanOut checks that each node has lost its lease n times, or the faults have shown nothing.
 func leasesRanOut(n int) func(context.Context, *Injector) error {
 	return func(_ context.Context, in *Injector) error {

@@ -168,7 +168,7 @@ var Scenarios = []Scenario{
 		rounds: []round{
 			inject(brief, revoke, leader),
 			inject(brief, revoke, leader),
-			inject(long, freeze, allBut(0, localcluster.RoleNode)).asOutage(),
+			inject(long, freeze, allBut(0, localcluster.RoleNode)).asOutage().untilNoLease(),
 		},
 		after: leasesRanOut(3),
 	},
