@@ -47,8 +47,21 @@ func TestAPauseWaitsForTheCatalog(t *testing.T) {
 	g.want(<-first, "", peer.HeaderCheckpoint, "1")
 }
 
+// countedWaits is the registry of a node whose waits for a commit to reach the catalog are counted.
+type countedWaits struct {
+	node.Registry
+	waiting *atomic.Int64
+}
+
+func (c countedWaits) AwaitCatalog(ctx context.Context, revision int64, giveUp bool) error {
+	c.waiting.Add(1)
+	defer c.waiting.Add(-1)
+	return c.Registry.AwaitCatalog(ctx, revision, giveUp)
+}
+
 func TestADurableAnswerWaitsForTheCatalog(t *testing.T) {
-	g := newRig(t, 1, 1)
+	var waiting atomic.Int64
+	g := newRig(t, 1, 1, func(cfg *node.Config) { cfg.Registry = countedWaits{cfg.Registry, &waiting} })
 	g.twoServers.Store(true)
 	catalog := g.etcd.StartCatalog(t)
 	a := g.create("a")
@@ -58,6 +71,9 @@ func TestADurableAnswerWaitsForTheCatalog(t *testing.T) {
 	first := g.start(0, durable)
 	g.await(func() bool { return g.record(a).Head.Epoch == 1 })
 	repeat := g.start(0, call(a, "1", "/"))
+	// The gate holds every answer until an interim segment has its id, which would hide one that does not wait for its commit.
+	// So go on only once each of the two either waits for the commit or has its answer.
+	g.await(func() bool { return int(waiting.Load())+len(first)+len(repeat) >= 2 })
 	g.stillWaiting("a durable request", first)
 	g.stillWaiting("its repeat", repeat)
 

@@ -166,8 +166,9 @@ func TestAFailedSaveLosesNothing(t *testing.T) {
 		}
 		g.memory.intercept(nil)
 		g.do("write", 100, 1, seed)
+		g = g.cycle()
+		g.do("verify", 1) // The next round writes over most of what this one could have lost.
 	}
-	g.cycle().do("verify", 1)
 }
 
 func TestAScatteredWorkingSetIsMappedInBatches(t *testing.T) {

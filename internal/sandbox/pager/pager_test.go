@@ -11,6 +11,7 @@ import (
 	"reflect"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -131,6 +132,45 @@ func (s *sentry) read(page uint64) byte {
 	_, err := s.file.ReadAt(b[:], int64(page)*pageSize)
 	check(s.t, err)
 	return b[0]
+}
+
+// fullRAM is a ram that, while it is full, takes only the first page of a write and then fails.
+type fullRAM struct {
+	*ram
+	full atomic.Bool
+}
+
+func (m *fullRAM) WriteAt(p []byte, off int64) error {
+	if m.full.Load() {
+		return errors.Join(m.ram.WriteAt(p[:pageSize], off), unix.ENOSPC)
+	}
+	return m.ram.WriteAt(p, off)
+}
+
+// Page 0 is written by the failed save, and then changes back. Pages 1 and 2 are not written, and do not change again.
+func TestThePagesOfAFailedWriteArePartOfTheNextSave(t *testing.T) {
+	memory := &fullRAM{ram: &ram{pages: map[uint32][]byte{}}}
+	s := newSentry(t, memory, nil)
+	s.write(0, 1)
+	s.write(1, 1)
+	s.mustSave()
+
+	for page := range uint64(3) {
+		s.write(page, 2)
+	}
+	memory.full.Store(true)
+	if _, err := s.save(); !errors.Is(err, unix.ENOSPC) {
+		t.Fatalf("a save whose write failed returned %v", err)
+	}
+	memory.full.Store(false)
+	s.write(0, 1)
+	s.mustSave()
+
+	for page, want := range []byte{1, 2, 2} {
+		if got := memory.pages[uint32(page)]; !bytes.Equal(got, bytes.Repeat([]byte{want}, pageSize)) {
+			t.Errorf("page %d was saved as %v, want %d", page, got[:min(len(got), 1)], want)
+		}
+	}
 }
 
 func TestAgainstAFullCopy(t *testing.T) {
