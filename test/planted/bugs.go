@@ -11,6 +11,9 @@ type bug struct {
 	sound, broken string
 	// in names the function that has that place. It is needed only to find the code after a rename.
 	in string
+	// patch is set for a bug in SeaweedFS, and names the patch of ours that has the place.
+	// Then sound and broken are each plain text within one line that the patch adds.
+	patch string
 	// runsProgram is set if the test runs bin/torpor, which must then be built with the bug.
 	runsProgram bool
 }
@@ -65,6 +68,15 @@ var bugs = []bug{
 		in:          "rebootKey",
 		sound:       `fmt.Sprint("e2b ", ws.Ends.UnixNano(), int64(ws.ServiceEnds))`,
 		broken:      `fmt.Sprint("e2b ", ws.Told)`,
+		runsProgram: true,
+	},
+	{
+		promise: 1, name: "e2b-pause-reboots-twice",
+		step:        "E2B's pause: a repeat finds that its reboot has happened",
+		test:        "TestEachPauseRebootsOnceAndAlwaysSaves",
+		in:          "rebootKey",
+		sound:       `fmt.Sprint("e2b ", ws.Ends.UnixNano(), int64(ws.ServiceEnds))`,
+		broken:      `fmt.Sprint("e2b ", ws.Ends.UnixNano(), ws.Rebooted)`,
 		runsProgram: true,
 	},
 	{
@@ -227,6 +239,22 @@ var bugs = []bug{
 		in:     "probe",
 		sound:  `case listens:`,
 		broken: `case listens || true:`,
+	},
+	{
+		promise: 1, name: "slow-restore-is-taken-for-hung",
+		step:   "restore: one that makes progress has not hung",
+		test:   "TestARestoreHangsOnlyIfItMakesNoProgress",
+		in:     "check",
+		sound:  `grew = processes > w.processes || memory >= w.memory+minGrowth`,
+		broken: `grew = false`,
+	},
+	{
+		promise: 1, name: "upload-replaces-a-file-with-a-part",
+		step:   "upload: a file is replaced only by a whole one",
+		test:   "TestAFileIsReplacedOnlyByAWholeOne",
+		in:     "savePart",
+		sound:  `err != nil || !u.part.last {`,
+		broken: `err != nil {`,
 	},
 	{
 		promise: 1, name: "durable-replay-does-not-wait",
@@ -503,7 +531,7 @@ var bugs = []bug{
 	{
 		promise: 1, name: "failed-cut-drops-its-pages",
 		step:   "cut: a page whose copy failed is part of the next",
-		test:   "TestAFailedSaveLosesNothing",
+		test:   "TestThePagesOfAFailedWriteArePartOfTheNextSave",
 		in:     "saveBlock",
 		sound:  `sums[i] = digest{}`,
 		broken: ``,
@@ -587,6 +615,14 @@ var bugs = []bug{
 		in:     "compare",
 		sound:  `c.checkMark(ctx, objects, before); err != nil {`,
 		broken: `c.checkMark(ctx, objects, before); false {`,
+	},
+	{
+		promise: 1, name: "other-history-passes-for-newer",
+		step:   "catalog: a store that has gone on along another history is not taken for a newer one",
+		test:   "TestCheckRefusesAStoreWithAnotherHistory",
+		in:     "checkMark",
+		sound:  `found.To == state.Logged || o.Kind`,
+		broken: `found.To >= state.Logged || o.Kind`,
 	},
 	{
 		promise: 1, name: "node-out-of-touch-answers-unchecked",
@@ -693,6 +729,58 @@ var bugs = []bug{
 		broken: `err != nil || code != "" {`,
 	},
 	{
+		promise: 1, name: "e2b-change-skips-the-catalog",
+		step:        "catalog: E2B's pause and timeouts wait until they are recorded",
+		test:        "TestNeitherAChangeNorItsRepeatIsConfirmedWhileTheStoreIsAway",
+		in:          "change",
+		sound:       `now, err = s.Registry.Workspaces().Change(ctx, ws, change); return s.Registry.AwaitOutcome(ctx, err)`,
+		broken:      `now, err = s.Registry.Workspaces().Change(ctx, ws, change); return err`,
+		runsProgram: true,
+	},
+	{
+		promise: 1, name: "timer-deletion-skips-the-catalog",
+		step:        "catalog: so does the deletion of a timer",
+		test:        "TestNeitherAChangeNorItsRepeatIsConfirmedWhileTheStoreIsAway",
+		in:          "deleteTimer",
+		sound:       `httpx.NoContent(w, s.Registry.AwaitOutcome(r.Context(), err))`,
+		broken:      `httpx.NoContent(w, err)`,
+		runsProgram: true,
+	},
+	{
+		promise: 1, name: "revocation-skips-the-catalog",
+		step:        "catalog: so does the revocation of a token",
+		test:        "TestNeitherAChangeNorItsRepeatIsConfirmedWhileTheStoreIsAway",
+		in:          "Revoke",
+		sound:       `actor.Errorf(actor.NotFound, "there is no token with the id %.40q: see torpor token list", id) }; return ts.r.AwaitRecorded(ctx, resp.Header.Revision)`,
+		broken:      `actor.Errorf(actor.NotFound, "there is no such token") }; return nil`,
+		runsProgram: true,
+	},
+	{
+		promise: 1, name: "secret-skips-the-catalog",
+		step:        "catalog: so does a new value of a secret",
+		test:        "TestNeitherAChangeNorItsRepeatIsConfirmedWhileTheStoreIsAway",
+		in:          "Change",
+		sound:       `return secret, ss.r.AwaitRecorded(ctx, revision)`,
+		broken:      `return secret, nil`,
+		runsProgram: true,
+	},
+	{
+		promise: 1, name: "replaced-timer-skips-the-catalog",
+		step:   "catalog: so does an answer that replaces a timer",
+		test:   "TestAnAnswerWaitsUntilTheCatalogLacksTheTimerThatItReplaced",
+		in:     "dropOldTimers",
+		sound:  `return registry.AwaitRecorded(x.lifetime, 0)`,
+		broken: `return nil`,
+	},
+	{
+		promise: 1, name: "two-servers-confirm-nothing",
+		step:   "catalog: a deletion is confirmed while two of four servers are down",
+		test:   "TestTwoServersRecordAChangeButNoCheckpoint",
+		in:     "awaitInterim",
+		sound:  `put != nil && (*put)(ctx, revision) == nil`,
+		broken: `put != nil && false`,
+	},
+	{
 		promise: 1, name: "one-copy-confirms-a-change",
 		step:   "catalog: an interim segment needs two copies",
 		test:   "TestOneServerConfirmsNoChange",
@@ -747,6 +835,14 @@ var bugs = []bug{
 		in:     "checkAsIfPutBack",
 		sound:  `check(store.HearMost(ctx, w.Without))`,
 		broken: `check(ctx)`,
+	},
+	{
+		promise: 1, name: "listing-needs-a-lost-machine",
+		step:   "catalog: a listing, and so a start or a writer's check, bears the loss of one machine",
+		test:   "TestObjectsCanBeListedWithoutOneMachineOfThreeServers",
+		in:     "Objects",
+		sound:  `absent.machines() == 1 && servers.machines() >= Copies && hasKey`,
+		broken: `false && hasKey`,
 	},
 	{
 		promise: 1, name: "rebuild-falls-back-in-silence",
@@ -876,6 +972,30 @@ var bugs = []bug{
 		sound:       `case r.acceptLoss:`,
 		broken:      `default:`,
 		runsProgram: true,
+	},
+	{
+		promise: 1, name: "vacuum-drops-a-damaged-copy",
+		step:   "vacuum: it keeps a damaged copy, which may be the last",
+		test:   "TestAVacuumKeepsAPackWhoseNeedleHasAFlippedBit",
+		patch:  "0003-vacuum-keeps-damaged-needles.patch",
+		sound:  `return record, size, nil`,
+		broken: `return record, size, new(needle.Needle).ReadData(dat, offset, row.Size, version)`,
+	},
+	{
+		promise: 1, name: "vacuum-ignores-a-failed-write",
+		step:   "vacuum: it is not committed if one of its writes has failed",
+		test:   "TestAVacuumWithNoRoomForALatePackLeavesItsVolumeInService",
+		patch:  "0002-heed-errors-in-a-vacuum.patch",
+		sound:  `dstDatBackend.WriteAt(needleBytes, offset); err != nil {`,
+		broken: `dstDatBackend.WriteAt(needleBytes, offset); false {`,
+	},
+	{
+		promise: 1, name: "mount-ignores-a-failed-vacuum",
+		step:   "vacuum: one whose commit has failed is finished before the volume takes puts",
+		test:   "TestPutsAfterAFailedVacuumSurviveARestart",
+		patch:  "0002-heed-errors-in-a-vacuum.patch",
+		sound:  `err := pending.reconcileCompactState(); err != nil {`,
+		broken: `err := error(nil); pending == nil {`,
 	},
 	{
 		promise: 1, name: "cleaning-cannot-borrow",

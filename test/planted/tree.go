@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
 	"go/ast"
 	"go/parser"
@@ -99,6 +100,9 @@ func (t *tree) findTest(test string) (string, error) {
 // It looks for the bug's code as it is written, anywhere. If there is none, it looks in the bug's function for
 // the same code with other names. Anywhere else, that would too often be other code of the same shape.
 func (t *tree) plant(b bug) (file string, text []byte, err error) {
+	if b.patch != "" {
+		return t.plantInPatch(b)
+	}
 	sound := split(b.sound, 0)
 	for _, allowRenames := range []bool{false, true} {
 		var files []string
@@ -116,4 +120,17 @@ func (t *tree) plant(b bug) (file string, text []byte, err error) {
 		}
 	}
 	return "", nil, fmt.Errorf("the code that this bug replaces has changed, so write the bug again for the new code: %s", b.sound)
+}
+
+// plantInPatch is plant for a bug in one of our patches to SeaweedFS.
+func (t *tree) plantInPatch(b bug) (file string, text []byte, err error) {
+	file = filepath.Join("third_party/seaweedfs/patches", b.patch)
+	text, err = os.ReadFile(filepath.Join(t.root, file))
+	if err != nil {
+		return "", nil, err
+	}
+	if n := bytes.Count(text, []byte(b.sound)); n != 1 {
+		return "", nil, fmt.Errorf("%s has the code that this bug replaces %d times, so write the bug again: %s", file, n, b.sound)
+	}
+	return file, bytes.Replace(text, []byte(b.sound), []byte(b.broken), 1), nil
 }

@@ -38,9 +38,13 @@ func (t *tree) copyWithBug(dir string, b bug) error {
 	if err != nil {
 		return err
 	}
+	program := "torpor" // This is the program that has the bug.
+	if b.patch != "" {
+		program = "weed"
+	}
 	links := []string{"build"}
 	for _, entry := range built {
-		if entry.Name() != "torpor" {
+		if entry.Name() != program {
 			links = append(links, filepath.Join("bin", entry.Name()))
 		}
 	}
@@ -49,10 +53,16 @@ func (t *tree) copyWithBug(dir string, b bug) error {
 			return err
 		}
 	}
-	if !b.runsProgram {
+	var target string
+	switch {
+	case b.patch != "":
+		target = "seaweedfs"
+	case b.runsProgram:
+		target = "torpor"
+	default:
 		return nil
 	}
-	if out, err := exec.Command("make", "-C", dir, "torpor").CombinedOutput(); err != nil {
+	if out, err := exec.Command("make", "-C", dir, target).CombinedOutput(); err != nil {
 		return fmt.Errorf("the program does not build with the bug: %w\n%s", err, out)
 	}
 	return nil
