@@ -56,9 +56,40 @@ We named for each bug the existing test that seemed likeliest to catch it, or wr
 Two of our own new tests could not fail, and their bugs showed it. The FUSE watcher saw no write, because the library calls `Writev` and not
 `Write`. In the other test, the check of the router's order stopped a late attempt before the fence was ever checked.
 
+## Two that a whole run missed
+
+2027-01-06. A whole `make test-planted` on c275ebe7 caught 170 of 172 bugs. Neither miss was a bug in Torpor.
+
+**`durable-answer-skips-the-catalog` hid behind the gate.** Since [REG-10](bugs/REG-10.md), no answer leaves until the catalog has its id. While the store refuses,
+that takes 1.5 s and an interim segment. The test watched for only 0.6 s, so it saw the gate's wait, and not the wait for the commit. It now goes on only once each of its two requests
+has its answer, or waits for the commit. That depends on no clock. With the bug it failed 8 runs of 8, and without it passed 20 of 20 under the race detector.
+
+**`failed-cut-drops-its-pages` was caught only by chance,** in 3 runs of 5. Threads race for the write that fails, and `TestAFailedSaveLosesNothing` wrote over
+most of the same pages twice more before it looked. It now looks after each failure, and caught the bug in 5 runs of 5. The race remains, so the bug now names
+`TestThePagesOfAFailedWriteArePartOfTheNextSave`, which chooses the pages whose write fails.
+
+## The rules against lost data
+
+We held the list against the rules by which the audit's bugs of lost data were fixed, and added 14 bugs. A test that we already had caught each, in one run.
+The whole list of 186 has not run since.
+
+| rule | new bugs |
+|---|---|
+| A vacuum drops no last copy, and heeds its errors | `vacuum-drops-a-damaged-copy`, `vacuum-ignores-a-failed-write`, `mount-ignores-a-failed-vacuum` |
+| A start and a writer's check bear the loss of one machine | `listing-needs-a-lost-machine` |
+| E2B's pause and timeouts, timers, tokens and secrets wait for the catalog | `e2b-change-skips-the-catalog`, `timer-deletion-skips-the-catalog`, `replaced-timer-skips-the-catalog`, `revocation-skips-the-catalog`, `secret-skips-the-catalog` |
+| A deletion is confirmed with two of four servers down | `two-servers-confirm-nothing` |
+| A store with another history is refused, and not taken for a newer one | `other-history-passes-for-newer` |
+| One pause of E2B's is one reboot | `e2b-pause-reboots-twice` |
+| A restore that makes progress has not hung | `slow-restore-is-taken-for-hung` |
+| An upload replaces a file only when it is whole | `upload-replaces-a-file-with-a-part` |
+
+The three bugs of the vacuum are the first in SeaweedFS. Each changes a line of one of our patches, in the copy of the tree.
+Three rules still have no bug. [SBX-1](bugs/SBX-1.md) and [KNO-10](bugs/KNO-10.md) are in gVisor. The third is that a vacuum heeds a failed sync of the volume's old files: no test fails only that sync.
+
 ## Limits
 
 - A bug shows that one mistake in a step is caught, and not that all are.
-- Nothing is planted in gVisor, etcd or SeaweedFS. Each patch to gVisor [names its own test](../third_party/gvisor/README.md).
+- Nothing is planted in gVisor or etcd, or in SeaweedFS's own lines. Each patch to gVisor [names its own test](../third_party/gvisor/README.md).
 - A test that something does *not* happen waits half a second for it. On a very slow machine such a test can miss its bug, but it cannot
   fail wrongly.

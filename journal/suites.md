@@ -164,3 +164,26 @@ It ran with `-parallel 28`, at a load of about 150 on 32 cores, and took 16 minu
 
 The nodes logged no error. The two are `test_time`'s `test_process_time` and its job. That difference is now [NEW-522](bugs/NEW-522.md), which is open.
 Patch 0216 came later, and was not in this run.
+
+## Part of the suites on patches up to 0216
+
+2027-01-06. **The whole of `make suites` has still not run since patch 0216 and the mend of 0205.** We tried on the sandbox build `b2e2efe27ea6` and commit c275ebe7,
+on 12 of 32 cores that other tests swamped, at a load of 170 to 470. Every run is here, but for one that we ended before its first job, to raise `-parallel`.
+
+| run | jobs compared | sleeps | tests that pass awake | tests that pass awake and not with sleeps | actors lost | how it ended |
+|---|---|---|---|---|---|---|
+| Everything, with `-parallel 24` | 0 | | | | | It failed in its third minute: a call got `unconfirmed`, since the registry did not answer. The machine's disk was saturated. |
+| The same, with the cluster's folders in RAM | 28 | 579 | 1,861 | 2 | 0 | We ended it after six minutes, since it would have taken two hours. |
+| The 44 jobs nearest to those two patches, with `-parallel 14`, also in RAM | 42 | 562 | 511 | 0 | 0 | We ended it after 19 minutes, with two jobs unfinished. The nodes logged no error. |
+
+The last run had these jobs:
+
+- CPython's `test_asynchat`, `asyncore`, `builtin`, `curses`, `eintr`, `epoll`, `fcntl`, `getpass`, `ioctl`, `openpty`, `poll`, `posix`, `pty`, `readline`, `select`, `signal`, `socketserver`, `wait3` and `wait4`.
+- stress-ng's `epoll`, `eventfd`, `fifo`, `inotify`, `kill`, `pidfd`, `pipe`, `poll`, `pty`, `session`, `sigfd`, `sigio`, `sock`, `sockfd`, `timerfd`, `udp` and `wait`.
+- In bubblewrap, `test_socketserver`, and stress-ng's `epoll`, `pty`, `sock`, `sockfd` and `udp`.
+- `test_selectors`, with and without bubblewrap, which are the two unfinished jobs. The plain one took nine and a half minutes to pass with no sleeps.
+
+**The one difference is not Torpor's.** The two are `test_asyncgen`'s `test_async_gen_asyncio_gc_aclose_09` and its job. That test wants two waits of 10 ms in turn to end within 100 ms.
+With the same Python on the host's Linux, under the same load, it failed in the same way in 1 of 60 runs. It failed in 4 of 60 when SIGSTOP kept stopping it for 150 ms.
+
+`test_epoll`'s `test_control_and_wait` failed with no sleeps, and passed with them. One socket's bytes were not yet readable just after they were sent, [as before](#after-the-audits-fixes).
