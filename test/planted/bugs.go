@@ -751,8 +751,8 @@ var bugs = []bug{
 		step:        "catalog: so does the revocation of a token",
 		test:        "TestNeitherAChangeNorItsRepeatIsConfirmedWhileTheStoreIsAway",
 		in:          "Revoke",
-		sound:       `actor.Errorf(actor.NotFound, "there is no token with the id %.40q: see torpor token list", id) }; return ts.r.AwaitRecorded(ctx, resp.Header.Revision)`,
-		broken:      `actor.Errorf(actor.NotFound, "there is no such token") }; return nil`,
+		sound:       `if !resp.Succeeded && one(resp, 0) == nil {`,
+		broken:      `if resp.Succeeded { return nil }; if one(resp, 0) == nil {`,
 		runsProgram: true,
 	},
 	{
