@@ -359,3 +359,4 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-630](NEW-630.md): A node that thawed took its new lease only after a check against the store.
 - [NEW-631](NEW-631.md): After a stall that struck every node, routers gave up on the others too soon.
 - [NEW-632](NEW-632.md): The scenario `all-leases` could thaw the nodes before their leases had run out.
+- [NEW-633](NEW-633.md): Two tests of the catalog failed if their node was idle for 3 s.

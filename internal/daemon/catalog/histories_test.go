@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -107,7 +108,7 @@ func TestAStoreThatIsPutBackUnderItsWriterConfirmsNothing(t *testing.T) {
 	if confirms(r.ctx, n, revision) {
 		t.Fatal("a change is confirmed, but no rebuild would find it")
 	}
-	wantError(t, "the writer", n.stop(), ErrStoreBehind)
+	wantError(t, "the writer", whyStopped(n.Writer, n.stop()), ErrStoreBehind)
 	wantError(t, "the node's next start", r.Check(r.ctx, r.reg), ErrStoreBehind)
 }
 
@@ -129,7 +130,7 @@ func TestNoSnapshotHidesThatTheStoreWasPutBack(t *testing.T) {
 	w, _ := r.idleWriter()
 	segments := r.objects(kindSegment)
 	Must(t, store.DeleteObject(r.ctx, r.Store, segments[len(segments)-1]))
-	wantError(t, "the writer's maintenance", (&maintenance{Writer: w}).step(r.ctx), ErrStoreBehind)
+	wantError(t, "the writer's maintenance", whyStopped(w, (&maintenance{Writer: w}).step(r.ctx)), ErrStoreBehind)
 	wantError(t, "a node's start", r.Check(r.ctx, r.reg), ErrStoreBehind)
 }
 
@@ -145,7 +146,7 @@ func TestAWriterPrunesNothingBesideNumbersThatItNeverClaimed(t *testing.T) {
 		Must(t, store.PutObject(r.ctx, r.Store, store.Object{Kind: kindSegment, Number: numberOf(w.generation, claim)}, nil))
 	}
 	before := r.everything()
-	wantError(t, "the writer's maintenance", (&maintenance{Writer: w}).step(r.ctx), ErrBehind)
+	wantError(t, "the writer's maintenance", whyStopped(w, (&maintenance{Writer: w}).step(r.ctx)), ErrBehind)
 	if after := r.everything(); !slices.Equal(before, after) {
 		t.Errorf("the store had %v, and now has %v", before, after)
 	}
@@ -319,4 +320,13 @@ func TestALoneNodeThatCrashedStartsWhileItsBucketRefusesPuts(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// whyStopped returns why a node stops, given the error of its work. On a slow machine its client may lose touch
+// with the registry first. The check that follows then finds the fault, and stops the node by disowning the registry.
+func whyStopped(w *Writer, err error) error {
+	if err == nil || errors.Is(err, registry.ErrReplaced) {
+		return w.Registry.WhyReplaced()
+	}
+	return err
 }

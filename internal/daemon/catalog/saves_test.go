@@ -63,7 +63,7 @@ func TestOnlyTheStoreThatHasASaveGoesOn(t *testing.T) {
 			if confirms(r.ctx, moved, r.state().Revision) {
 				t.Fatal("the node on the copy has confirmed the save")
 			}
-			wantError(t, "the node on the copy", moved.stop(), ErrStoreBehind)
+			wantError(t, "the node on the copy", whyStopped(moved.Writer, moved.stop()), ErrStoreBehind)
 			if _, after := elsewhere.stored(); !maps.Equal(before, after) {
 				t.Error("the copy's catalog has changed")
 			}

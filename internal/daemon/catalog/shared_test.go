@@ -52,7 +52,7 @@ func TestANodeConfirmsNothingByTheSegmentsOfAnotherStore(t *testing.T) {
 	if confirms(r.ctx, original, r.state().Revision) {
 		t.Fatal("a node has confirmed a change that its own store knows nothing of")
 	}
-	wantError(t, "the node on the original", original.stop(), ErrStoreBehind)
+	wantError(t, "the node on the original", whyStopped(original.Writer, original.stop()), ErrStoreBehind)
 }
 
 // NEW-365. Two writers, on two copies of the store, have gone on from one mark. One took over while the other was slow.
@@ -96,7 +96,7 @@ func TestOfAClusterAndItsCopyOnlyOneConfirmsAnything(t *testing.T) {
 	copied.change("second")
 	copied.await()
 	thaw()
-	wantError(t, "the cluster that was late", first.stop(), ErrBehind)
+	wantError(t, "the cluster that was late", whyStopped(first.Writer, first.stop()), ErrBehind)
 	copied.change("third")
 	copied.await()
 	copied.isCurrent()
