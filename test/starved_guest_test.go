@@ -17,7 +17,6 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
-	"github.com/torpor-dev/torpor/test/knownbug"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -26,9 +25,6 @@ import (
 //
 // The wait is measured in the neighbour's processor time, so time that the machine gives to other tests does not count.
 func TestAGuestAnswersOnASwampedProcessor(t *testing.T) {
-	if knownbug.Open(t, "NEW-421") {
-		return
-	}
 	const command, patience = "for i in 1 2 3 4 5; do python3 -c 'import json'; done", 10 * time.Second
 	var allowed, first unix.CPUSet
 	rig.Check(t, unix.SchedGetaffinity(0, &allowed))

@@ -5,6 +5,7 @@
 package cgroup
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -22,23 +23,28 @@ import (
 type Group struct {
 	Memory, CPU, Pids string // These are the folders, under /sys/fs/cgroup.
 	V2                bool   // V2 is set on a host with the unified hierarchy.
+	Meter             string // Meter is the folder of v1's cpuacct, on a host that mounts it apart from cpu.
 }
 
 // dirs returns g's folders, each only once.
 func (g Group) dirs() []string {
-	dirs := []string{g.Memory, g.CPU, g.Pids}
+	dirs := []string{g.Memory, g.CPU, g.Pids, cmp.Or(g.Meter, g.CPU)}
 	slices.Sort(dirs)
 	return slices.Compact(dirs)
 }
 
 // Child names a group under g.
 func (g Group) Child(name string) Group {
-	return Group{
+	child := Group{
 		Memory: filepath.Join(g.Memory, name),
 		CPU:    filepath.Join(g.CPU, name),
 		Pids:   filepath.Join(g.Pids, name),
 		V2:     g.V2,
 	}
+	if g.Meter != "" {
+		child.Meter = filepath.Join(g.Meter, name)
+	}
+	return child
 }
 
 // Make creates g.

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 )
 
 func TestLocate(t *testing.T) {
@@ -19,14 +21,19 @@ func TestLocate(t *testing.T) {
 	}{
 		"hybrid": {
 			"4:pids:/box/a\n3:cpu,cpuacct:/\n2:cpuset:/x\n1:memory:/m\n0::/u\n", v2 + v1,
-			Group{"/cg/memory/m", "/cg/cpu,cpuacct", "/cg/pids/a", false},
+			Group{"/cg/memory/m", "/cg/cpu,cpuacct", "/cg/pids/a", false, ""},
 		},
-		"v2":              {"0::/a.slice/b\n", v2, Group{"/cg/a.slice/b", "/cg/a.slice/b", "/cg/a.slice/b", true}},
-		"v2, moved down":  {"0::/a/" + leaf + "\n", v2, Group{"/cg/a", "/cg/a", "/cg/a", true}},
-		"v2, prioritized": {"0::/a/" + serversPrefix + "1f\n", v2, Group{"/cg/a", "/cg/a", "/cg/a", true}},
+		"v2":              {"0::/a.slice/b\n", v2, Group{"/cg/a.slice/b", "/cg/a.slice/b", "/cg/a.slice/b", true, ""}},
+		"v2, moved down":  {"0::/a/" + leaf + "\n", v2, Group{"/cg/a", "/cg/a", "/cg/a", true, ""}},
+		"v2, prioritized": {"0::/a/" + serversPrefix + "1f\n", v2, Group{"/cg/a", "/cg/a", "/cg/a", true, ""}},
 		"v1, prioritized": {
 			"4:pids:/box\n3:cpu:/a/" + serversPrefix + "1f\n1:memory:/\n", v1,
-			Group{"/cg/memory", "/cg/cpu,cpuacct/a", "/cg/pids", false},
+			Group{"/cg/memory", "/cg/cpu,cpuacct/a", "/cg/pids", false, ""},
+		},
+		"v1, cpuacct apart": {
+			"5:cpuacct:/b\n4:pids:/box\n3:cpu:/\n1:memory:/\n",
+			strings.ReplaceAll(v1, ",cpuacct", "") + "7 0 0:7 / /cg/cpuacct rw - cgroup cgroup rw,cpuacct\n",
+			Group{"/cg/memory", "/cg/cpu", "/cg/pids", false, "/cg/cpuacct/b"},
 		},
 		"not mounted":  {"0::/\n", "6 0 0:6 / /sys rw - sysfs sysfs rw\n", Group{}},
 		"out of reach": {"4:pids:/other\n3:cpu:/\n1:memory:/\n", v1, Group{}},
@@ -45,6 +52,7 @@ func TestV2Files(t *testing.T) {
 		"pids.max": "7", "cgroup.subtree_control": "+memory +cpu +pids",
 	}
 	files := map[string]string{"memory.current": "8192\n", "memory.events": "oom 1\noom_kill 1\noom_group_kill 0\n"}
+	files["cpu.stat"] = "usage_usec 1500\nuser_usec 1000\nsystem_usec 500\n"
 	for name := range want {
 		files[name] = ""
 	}
@@ -53,7 +61,7 @@ func TestV2Files(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	g := Group{dir, dir, dir, true}
+	g := Group{dir, dir, dir, true, ""}
 	if err := errors.Join(g.Delegate(), g.LimitMemory(4096), g.LimitCPU(1.5), g.LimitThreads(7), g.SetWeight(8)); err != nil {
 		t.Fatal(err)
 	}
@@ -62,7 +70,31 @@ func TestV2Files(t *testing.T) {
 			t.Errorf("%s holds %q, want %q", name, got, text)
 		}
 	}
+	if used, err := g.cpuTime(); used != 1500*time.Microsecond {
+		t.Errorf("the processor time is %v: %v", used, err)
+	}
 	if g.MemoryUsed() != 8192 || !g.OOMKilled() || len(g.JoinFiles()) != 1 {
 		t.Errorf("used %d, killed %v, join by %v", g.MemoryUsed(), g.OOMKilled(), g.JoinFiles())
+	}
+}
+
+// A busy group gets its share beside heavy neighbours, and beside light ones it is no heavier than usual.
+func TestAGroupIsHeavyOnlyUntilItHasItsShare(t *testing.T) {
+	const periods, processors = 1000, 0.2
+	for _, c := range []struct{ neighbour, least, most float64 }{{serversWeight, 0.19, 0.21}, {16, 0.19, 0.21}, {1, 0.5, 0.502}} {
+		account := shareAccount{processors: processors}
+		heavy, total := account.settle(time.Hour, 0), 0.0
+		for range periods {
+			weight := 1.0
+			if heavy {
+				weight = shareWeight
+			}
+			part := weight / (weight + c.neighbour)
+			total += part
+			heavy = account.settle(sharePeriod, time.Duration(part*float64(sharePeriod)))
+		}
+		if got := total / periods; got < c.least || got > c.most {
+			t.Errorf("beside a weight of %v the group got %.3f of the processor, want %v to %v", c.neighbour, got, c.least, c.most)
+		}
 	}
 }

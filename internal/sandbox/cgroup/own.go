@@ -23,6 +23,9 @@ func Own() (Group, error) {
 	if err != nil {
 		return Group{}, err
 	}
+	if unix.Access(g.Meter, unix.W_OK) != nil {
+		g.Meter = "" // Only KeepShare needs it.
+	}
 	if g.V2 {
 		have := strings.Fields(read(g.Memory, "cgroup.controllers"))
 		for _, c := range controllers {
@@ -48,6 +51,9 @@ func locate(cgroups, mounts string) (Group, error) {
 		Pids:   cgroupFolder(cgroups, mounts, "pids"),
 	}
 	if g.Memory != "" && g.CPU != "" && g.Pids != "" {
+		if meter := cgroupFolder(cgroups, mounts, "cpuacct"); meter != g.CPU {
+			g.Meter = meter
+		}
 		return g, nil
 	}
 	dir := cgroupFolder(cgroups, mounts, "")

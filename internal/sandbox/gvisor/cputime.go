@@ -7,7 +7,7 @@ import (
 )
 
 // CPUTime returns the processor time of the sandbox's processes that still run. It asks each
-// of them, because on cgroup v1 the controller that would keep the sum may be mounted apart.
+// of them, because a host with cgroup v1 may lack the controller that would keep the sum.
 func (s *Sandbox) CPUTime() time.Duration {
 	var seconds float64
 	for _, pid := range s.group.Processes() {

@@ -147,17 +147,17 @@ func groupName(dir string) (string, error) {
 	return fmt.Sprintf("torpor-%.8x", sha256.Sum256(fmt.Append(nil, st.Dev, st.Ino))), nil
 }
 
-// makeGroup makes the cgroup that holds all of a pool's sandboxes.
-func makeGroup(dir string) (cgroup.Group, error) {
+// makeGroup makes the cgroup that holds all of a pool's sandboxes, and returns it with its usual weight.
+func makeGroup(dir string) (g cgroup.Group, weight int, err error) {
 	own, err := cgroup.Own()
 	if err != nil {
-		return cgroup.Group{}, err
+		return cgroup.Group{}, 0, err
 	}
 	name, err := groupName(dir)
 	if err != nil {
-		return cgroup.Group{}, err
+		return cgroup.Group{}, 0, err
 	}
-	g := own.Child(name)
+	g, weight = own.Child(name), weightBeside(own)
 	record, _ := json.Marshal(g) // Strings always marshal.
 	steps := []func() error{
 		own.Delegate,
@@ -165,18 +165,18 @@ func makeGroup(dir string) (cgroup.Group, error) {
 		func() error { return os.WriteFile(filepath.Join(dir, groupFile), record, 0o600) },
 		g.Make,
 		g.Delegate,
-		func() error { return g.SetWeight(weightBeside(own)) },
+		func() error { return g.SetWeight(weight) },
 	}
 	for _, step := range steps {
 		if err := step(); err != nil {
-			return cgroup.Group{}, err
+			return cgroup.Group{}, 0, err
 		}
 	}
-	return g, nil
+	return g, weight, nil
 }
 
 // weightBeside makes all the sandboxes together count for as much as one other busy program, when processors are scarce.
-// The node itself counts for far more: see cgroup.Prioritize.
+// The node itself counts for far more: see cgroup.Prioritize, and cgroup.Group.KeepShare.
 func weightBeside(own cgroup.Group) (threads int) {
 	if own.UsesAutogroup() {
 		return 1
@@ -200,7 +200,8 @@ func Clean(dir string) error {
 	// A torn record names nothing that was made, and a copied one names another pool's group.
 	var g cgroup.Group
 	whole := json.Unmarshal(record, &g) == nil
-	ours := filepath.Base(g.Memory) == name && filepath.Base(g.CPU) == name && filepath.Base(g.Pids) == name
+	ours := filepath.Base(g.Memory) == name && filepath.Base(g.CPU) == name && filepath.Base(g.Pids) == name &&
+		(g.Meter == "" || filepath.Base(g.Meter) == name)
 	if whole && ours {
 		if err := g.Remove(); err != nil {
 			return err

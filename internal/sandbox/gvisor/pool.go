@@ -115,13 +115,19 @@ func NewPool(cfg Config) (_ *Pool, err error) {
 	if p.shared.null, err = openReadOnlyNull(); err != nil {
 		return nil, errors.Join(err, p.Close())
 	}
-	if p.group, err = makeGroup(cfg.Dir); err != nil {
+	var weight int
+	if p.group, weight, err = makeGroup(cfg.Dir); err != nil {
 		return nil, errors.Join(err, p.Close())
 	}
 	p.capacity = poolCapacity(p.group.Capacity())
 	if err := p.group.SetCapacity(p.capacity); err != nil {
 		return nil, errors.Join(err, p.Close())
 	}
+	p.tasks.Go(func() {
+		if err := p.group.KeepShare(p.closing, weight); err != nil {
+			p.cfg.Log.Warn("cannot give guests a least share of the processors, so they may starve on a swamped machine", "error", err)
+		}
+	})
 	for range cfg.Spares {
 		p.tasks.Go(p.keepSpare)
 	}

@@ -1,0 +1,84 @@
+package cgroup
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"runtime"
+	"strconv"
+	"strings"
+	"time"
+)
+
+const (
+	// shareWeight is the weight of a group that is owed processor time. Beside a cluster's servers it yields a quarter.
+	shareWeight = serversWeight / 3
+	// sharePeriod is how often the account is settled. A group can outweigh ordinary programs for that long beyond its due.
+	sharePeriod = 100 * time.Millisecond
+)
+
+// KeepShare gives g a least share of the processors, until done is closed: a fifth of them, but no more than half of one.
+// While g has had less than that, it weighs enough to get it beside busy servers. Otherwise it has its usual weight,
+// so that a busy g does not starve ordinary programs, such as a client or an operator's shell.
+func (g Group) KeepShare(done <-chan struct{}, usualWeight int) error {
+	if usualWeight >= shareWeight {
+		return nil
+	}
+	used, err := g.cpuTime()
+	if err != nil {
+		return err
+	}
+	account := shareAccount{processors: min(float64(runtime.NumCPU())/5, 0.5)}
+	tick := time.NewTicker(sharePeriod)
+	defer tick.Stop()
+	for weight, at := usualWeight, time.Now(); ; {
+		select {
+		case <-done:
+			return nil
+		case <-tick.C:
+		}
+		usedBefore, atBefore, weightBefore := used, at, weight
+		at, weight = time.Now(), usualWeight
+		if used, err = g.cpuTime(); err != nil {
+			return errors.Join(err, g.SetWeight(usualWeight))
+		}
+		if account.settle(at.Sub(atBefore), used-usedBefore) {
+			weight = shareWeight
+		}
+		if weight != weightBefore {
+			if err := g.SetWeight(weight); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// shareAccount counts the processor time that a group is owed.
+type shareAccount struct {
+	processors float64
+	owed       time.Duration
+}
+
+// settle notes that the group used so much processor time while so much time passed, and reports whether it is now owed any.
+// An idle group saves up one period's share at most, and a busy one repays one second's at most.
+func (a *shareAccount) settle(passed, used time.Duration) bool {
+	share := func(of time.Duration) time.Duration { return time.Duration(a.processors * float64(of)) }
+	a.owed = max(min(a.owed+share(passed)-used, share(sharePeriod)), -share(time.Second))
+	return a.owed > 0
+}
+
+// cpuTime returns the processor time that g and the groups under it have ever used.
+func (g Group) cpuTime() (time.Duration, error) {
+	dir := cmp.Or(g.Meter, g.CPU)
+	text, unit := read(dir, "cpuacct.usage"), time.Nanosecond
+	if g.V2 {
+		_, text, _ = strings.Cut(read(dir, "cpu.stat"), "usage_usec ")
+		unit = time.Microsecond
+	}
+	text, _, _ = strings.Cut(text, "\n")
+	n, err := strconv.ParseInt(text, 10, 64)
+	if err != nil {
+		return 0, fmt.Errorf("cgroup %s does not count processor time", dir)
+	}
+	return time.Duration(n) * unit, nil
+}
