@@ -360,3 +360,5 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-631](NEW-631.md): After a stall that struck every node, routers gave up on the others too soon.
 - [NEW-632](NEW-632.md): The scenario `all-leases` could thaw the nodes before their leases had run out.
 - [NEW-633](NEW-633.md): Two tests of the catalog failed if their node was idle for 3 s.
+- [NEW-610](NEW-610.md): `torpor actor cp` wrote a folder through a symlink, and overwrote other files.
+- [NEW-611](NEW-611.md): E2B's `createSnapshot` was refused with 429, although it had made the snapshot.

@@ -176,8 +176,11 @@ func unpackFolder(in *tar.Reader, top *tar.Header, dst string) error {
 			if err = root.Mkdir(h.Name, 0o700); err == nil {
 				order = append(order, h.Name)
 				made[h.Name] = h
-			} else if info, _ := root.Stat(h.Name); info != nil && info.IsDir() {
+			} else if info, _ := root.Lstat(h.Name); info != nil && info.IsDir() {
 				err = nil
+			} else if info != nil && info.Mode().Type() == fs.ModeSymlink {
+				// To follow it would overwrite files that the copy does not name.
+				err = fmt.Errorf("%s is a symlink, and the copy has a folder of that name: remove the link", filepath.Join(dst, h.Name))
 			}
 		}
 		if err != nil {

@@ -39,6 +39,7 @@ func (s *Server) createForks(ctx context.Context, ws registry.Workspace, want ac
 		return false, err
 	}
 	want.Call = rand.Uint64() // All the tries have it, since an earlier one may have made the snapshot.
+	inDoubt := false
 	for range maxAttempts {
 		forked, failed := s.Router.Fork(ctx, requestFor(ctx, ws, peer.Request{ForkTargets: want}))
 		created = forked.Created
@@ -47,6 +48,10 @@ func (s *Server) createForks(ctx context.Context, ws registry.Workspace, want ac
 		if actor.CodeOf(err) != actor.Unconfirmed {
 			break
 		}
+		inDoubt = true
+	}
+	if inDoubt && (wasRefused(err) || actor.CodeOf(err) == actor.NotFound) {
+		err = actor.Errorf(actor.Unconfirmed, "%v", err) // It speaks only for the last try.
 	}
 	return created, s.translateError(ctx, ws, anyClient, err)
 }

@@ -75,3 +75,34 @@ func TestTheForksOfARouterThatDiesHaveATimeout(t *testing.T) {
 		}
 	}
 }
+
+// silentAfterTheFork is a registry that stops answering about a fork's targets once they exist.
+type silentAfterTheFork struct{ dyingRouter }
+
+func (s *silentAfterTheFork) MissingForkTargets(
+	ctx context.Context, source actor.UID, want actor.ForkTargets,
+) (actor.ForkTargets, actor.Origin, error) {
+	rest, from, err := s.Registry.MissingForkTargets(ctx, source, want)
+	if err == nil && rest.Empty() {
+		s.made = want.Forks
+		err = context.DeadlineExceeded
+	}
+	return rest, from, err
+}
+
+func TestAForkThatMayBeMadeIsNotRefused(t *testing.T) {
+	silent := new(silentAfterTheFork)
+	call := callTo(t, nil, func(cfg *router.Config) { cfg.Forks = silent })
+	silent.Registry = call.Registry
+	// On a slow machine, a short wait can end before anything is made.
+	for wait := time.Second; silent.made == nil && wait < time.Minute; wait *= 2 {
+		ctx := context.WithValue(t.Context(), waitKey{}, wait)
+		_, err := call.createForks(ctx, call.ws, actor.ForkTargets{Forks: []actor.ID{"copy"}})
+		if silent.made != nil && actor.CodeOf(err) != actor.Unconfirmed {
+			t.Errorf("the fork was made, and the call got %v", err)
+		}
+	}
+	if silent.made == nil {
+		t.Error("no fork was made")
+	}
+}
