@@ -38,6 +38,12 @@ func storeCommand() *cobra.Command {
 		if err := address.resolve(); err != nil {
 			return err
 		}
+		// Servers are told apart by their addresses, so one that was listed by a name could be counted twice.
+		ip, err := seaweed.Resolve(address.host)
+		if err != nil {
+			return err
+		}
+		address.host = ip.String()
 		log := role.log
 		dir, err := filepath.Abs(role.dir)
 		if err != nil {

@@ -12,7 +12,7 @@ The fix of NEW-480 took any given address that no list has for that of a server 
 ## Fix
 
 The rebuild resolves each given name. If no list has the name, and one has an IP address of that host, it uses that address. `--without` still takes the name as it was given.
-A server that enrolled with a name in `--host` must still be given by that name.
+Since [NEW-620](NEW-620.md), no server is listed by a name.
 
 ## Test
 

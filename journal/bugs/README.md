@@ -362,3 +362,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-633](NEW-633.md): Two tests of the catalog failed if their node was idle for 3 s.
 - [NEW-610](NEW-610.md): `torpor actor cp` wrote a folder through a symlink, and overwrote other files.
 - [NEW-611](NEW-611.md): E2B's `createSnapshot` was refused with 429, although it had made the snapshot.
+- [NEW-612](NEW-612.md): With an egress header, an upload was cut short while the guest saw it succeed.
+- [NEW-614](NEW-614.md): With an egress header, a guest that closes its sending side gets no answer.
+- [NEW-613](NEW-613.md): An E2B pause that was refused for a rollback paused the sandbox all the same.
+- [NEW-620](NEW-620.md): A store server that was listed by a host name could be counted twice.

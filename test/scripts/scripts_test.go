@@ -121,6 +121,10 @@ func TestAServerWhoseAddressWasReusedCanBeRetired(t *testing.T) {
 	run(t, "deployed_reused_address.py")
 }
 
+func TestAServerThatWasGivenAHostNameIsNotCountedTwice(t *testing.T) {
+	run(t, "deployed_reused_address.py", "named")
+}
+
 func TestUpRebuildsItsRegistryInAFolderThatHasMoved(t *testing.T) {
 	run(t, "power_moved_cluster.py")
 }

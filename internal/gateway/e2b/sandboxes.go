@@ -264,6 +264,11 @@ func (s *Server) pause(w http.ResponseWriter, r *http.Request, g token.Grant) er
 	if err == nil {
 		err = s.save(ctx, ws, keepsMemory)
 	}
+	if code := actor.CodeOf(err); keepsMemory && !already && (code == actor.StateLost || code == actor.RolledBack) {
+		if undoErr := s.undoPause(ctx, ws); undoErr != nil {
+			return actor.Errorf(actor.Unconfirmed, "the sandbox crashed, and may be paused but not saved (%v): pause it again", undoErr)
+		}
+	}
 	switch {
 	case wasRefused(err):
 		return actor.Errorf(actor.Unconfirmed, "the sandbox is paused, but may not be saved yet (%v): pause it again to be sure", err)
@@ -271,6 +276,18 @@ func (s *Server) pause(w http.ResponseWriter, r *http.Request, g token.Grant) er
 		return actor.Errorf(actor.Conflict, "the sandbox was paused already")
 	}
 	return httpx.NoContent(w, s.translateError(ctx, ws, anyClient, err))
+}
+
+// undoPause takes back the mark of a pause that has met a crash, since a call that reports a crash does not run.
+// It leaves the mark if a client has connected or been told of the crash since, because another pause may then have succeeded.
+func (s *Server) undoPause(ctx context.Context, marked registry.Workspace) error {
+	_, err := s.change(ctx, marked, func(ws *registry.Workspace) error {
+		if ws.Connects == marked.Connects && ws.Told == marked.Told {
+			ws.Paused = false
+		}
+		return nil
+	})
+	return err
 }
 
 // save puts an E2B sandbox's actor to sleep, with its memory. The first try has a short wait, so that calls which are

@@ -3,10 +3,14 @@ package e2b
 import (
 	"context"
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/auth/token"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/router"
@@ -40,5 +44,23 @@ func TestAPauseWhoseShortTryIsUnconfirmedGetsTheClientsWholeWait(t *testing.T) {
 	ctx := context.WithValue(t.Context(), waitKey{}, time.Minute)
 	if err := s.save(ctx, registry.Workspace{ID: "box"}, true); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAPauseThatMeetsACrashLeavesTheSandboxRunning(t *testing.T) {
+	call := callTo(t, nil)
+	ctx := context.WithValue(t.Context(), waitKey{}, time.Minute)
+	// The router refuses any count but the actor's own, so this stands for a rollback that nobody has been told of.
+	if _, err := call.change(ctx, call.ws, func(ws *registry.Workspace) error { ws.Told++; return nil }); err != nil {
+		t.Fatal(err)
+	}
+	r := httptest.NewRequestWithContext(ctx, http.MethodPost, "/", strings.NewReader("{}"))
+	r.SetPathValue("id", string(call.ws.ID))
+	admin := token.Grant{Scope: token.ScopeAdmin}
+	if err := call.pause(httptest.NewRecorder(), r, admin); actor.CodeOf(err) != actor.StateLost {
+		t.Fatalf("the pause got %v", err)
+	}
+	if ws, err := call.ownedWorkspace(r, admin); err != nil || ws.IsPaused() {
+		t.Errorf("the pause was refused, and left %+v: %v", ws, err)
 	}
 }

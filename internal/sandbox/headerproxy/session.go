@@ -41,6 +41,9 @@ type session struct {
 	// server is nil if it is not trusted, and distrust then says why. That is text, since the error holds the certificates.
 	server   *http.ClientConn
 	distrust string
+	// conn is server's connection, and ctx is the context of run.
+	conn *serverConn
+	ctx  context.Context
 
 	// ended is closed when net/http has finished with the guest's connection.
 	ended chan struct{}
@@ -53,6 +56,7 @@ type session struct {
 
 // run serves the guest's requests until either side closes.
 func (s *session) run(ctx context.Context, guest, server net.Conn) {
+	s.ctx = ctx
 	s.guest = tls.Server(guest, &tls.Config{
 		GetCertificate:         s.certificate,
 		NextProtos:             []string{"http/1.1", "http/1.0"},
@@ -103,8 +107,9 @@ func (s *session) connect(ctx context.Context, server net.Conn) (*http.ClientCon
 	if err != nil {
 		return nil, err
 	}
+	s.conn = &serverConn{Conn: secured}
 	transport := &http.Transport{
-		DialTLSContext:         func(context.Context, string, string) (net.Conn, error) { return secured, nil },
+		DialTLSContext:         func(context.Context, string, string) (net.Conn, error) { return s.conn, nil },
 		DisableCompression:     true,
 		MaxResponseHeaderBytes: maxResponseHeader,
 	}
@@ -168,11 +173,21 @@ func (s *session) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	_ = http.NewResponseController(w).EnableFullDuplex() // A server may answer while the guest is still sending.
 	w.Header()["Content-Type"] = nil                     // This keeps net/http from guessing one.
 	watch := s.watchFor(added)
+	var sending *upload
+	if r.ContentLength != 0 {
+		sending, r = s.beginUpload(r)
+	}
 	reverse := httputil.ReverseProxy{
-		Rewrite:        func(p *httputil.ProxyRequest) { s.rewrite(p, added) },
-		Transport:      s.server,
-		FlushInterval:  -1,
-		ModifyResponse: func(resp *http.Response) error { return cmp.Or(checkResponse(resp), watch.guard(resp)) },
+		Rewrite:       func(p *httputil.ProxyRequest) { s.rewrite(p, added) },
+		Transport:     s.server,
+		FlushInterval: -1,
+		ModifyResponse: func(resp *http.Response) error {
+			err := cmp.Or(checkResponse(resp), watch.guard(resp))
+			if sending != nil {
+				sending.follow(resp)
+			}
+			return err
+		},
 		// The guest sees a broken connection, as it would without the proxy. The error could quote the server, and so the secret.
 		ErrorHandler: func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) },
 		ErrorLog:     quiet,

@@ -68,7 +68,7 @@ func Command(cfg Config) (*exec.Cmd, error) {
 	if err != nil {
 		return nil, err
 	}
-	ip, err := resolve(cfg.Host)
+	ip, err := Resolve(cfg.Host)
 	if err != nil {
 		return nil, err
 	}
@@ -134,8 +134,8 @@ func RemoveSockets(addr string) {
 	}
 }
 
-// resolve returns the IP address of host, or the unspecified address if host is empty.
-func resolve(host string) (netip.Addr, error) {
+// Resolve returns the IP address of host, or the unspecified address if host is empty.
+func Resolve(host string) (netip.Addr, error) {
 	if host == "" {
 		return netip.IPv4Unspecified(), nil
 	}
