@@ -478,3 +478,19 @@ A run of `make test-system` on d9e9c41f found both, before anything had landed.
   In the daemon's tests the stand-in now puts a pack for each save. No assertion or limit has changed.
 
 A second reader checked both changes, and found each test as strict as before.
+
+## A machine that had half of its cores
+
+c275ebe7 passed `make test` in 41 minutes. An hour later, on the same virtual machine, it took 60 minutes and failed two scenarios.
+Afterwards we saw that the host kept 30 to 58% of the processors' time whenever the machine was busy, so its 32 cores did the work of about 16.
+
+| scenario | what it saw | cause |
+|---|---|---|
+| `all-leases` | Two actors were rolled back. | These were bugs of the system, [NEW-630](bugs/NEW-630.md) and [NEW-631](bugs/NEW-631.md). |
+| `ladder` | Two requests had no answer after 55 s. Their guests were at work all that time. | This was a bug of the system, [NEW-421](bugs/NEW-421.md), on a machine that was short of processors. |
+
+All three are fixed. **The test was wrong too, in how it counted cores.** It gives each cluster four, since the load is fixed and the deadlines are by the wall clock.
+But it counted the cores that the machine lists, so there each cluster had two. No system can keep a deadline without the processors for the work, and NEW-421 has a run that shows that.
+
+It now leaves out the time that the host keeps, which Linux reports as stolen ([`cores_test.go`](../test/faults/cores_test.go)). A machine that has all of its 32 cores runs eight clusters at once, as before,
+and one that has half of them runs four. No scenario's limits, timing, workload or seed has changed for this. On a machine like that one, each scenario does have less load beside it than it had.

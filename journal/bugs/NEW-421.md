@@ -15,7 +15,7 @@ It breaks promises 52 and 53. No answer was wrong.
 
 ## Cause
 
-Guests have no least share of the processors. In the root cgroup, all of a node's guests weigh as much as one thread, and each cluster's
+Guests had no least share of the processors. In the root cgroup, all of a node's guests weigh as much as one thread, and each cluster's
 servers as much as 100. We confined one node to one processor, beside a busy loop that weighs as much as another cluster's servers, and sent
 an awake guest a request that starts Python. With no busy loop it took 0.1 to 0.2 s. Each row is one run.
 
@@ -27,19 +27,27 @@ an awake guest a request that starts Python. With no busy loop it took 0.1 to 0.
 So the weights alone can make a delivered request hang, with no fault and no move. The guests' waits were not recorded in the run that first
 showed the bug, so a second cause there, such as a stall in moving guests between rungs, has not been ruled out.
 
+It then failed a run of `make test` on c275ebe7. In `ladder`, two guests took 54 and 62 s over an audit that usually takes a few.
+
 ## Fix
 
-It is open. A larger weight ends this case, as the table shows, but we did not keep it. A weight counts against all that is beside it, so busy
-guests would then leave a thirty-third of a processor to an operator's shell, or to a client on the same machine. It would also bound nothing,
-since a few more neighbours bring the hang back. What is needed is a share that the servers give to their own guests, which cgroups' weights
-cannot say without raising the guests above other programs too. On a machine of its own, a node has only its own servers as such a neighbour.
+A node's guests now have a least share: a fifth of the processors, but no more than half of one. The node reads their processor time ten times a second.
+While they have had less than that share, their cgroup weighs as much as 33 threads. Otherwise it has its old weight ([`share.go`](../../internal/sandbox/cgroup/share.go)).
+
+We did not simply raise the weight. It counts against all that is beside it, so busy guests would then starve an operator's shell, or a client on the same machine.
+
+The share is no bound on a request's time. We ran four scenarios on eight cores, half of whose time the host kept, beside a saturated disk.
+With a fixed weight of 25 the median audit of `kill` took 1.2 s in place of 8.4, but `ladder` and `crash-in-move` still had requests with no answer after 55 s.
+The machine then lacked the processors and the disk for that load. Three or more other busy clusters can also outweigh the share.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./test -run TestAGuestAnswersOnASwampedProcessor
+    go test ./test -run TestAGuestAnswersOnASwampedProcessor
+    go test ./internal/sandbox/cgroup -run TestAGroupIsHeavyOnlyUntilItHasItsShare
 
-It is that experiment, with five starts of Python. It does not cover the two late refusals.
+The first is the experiment above, with five starts of Python. It was a marked test, and has not changed. Neither covers the two late refusals.
 
 ## Cost
 
-None so far.
+On a swamped machine, each node's guests can take their share ahead of ordinary programs. Five nodes with spinning guests, on two processors, can take nearly all of both.
+An idle node wakes ten times a second to read one file. Where cgroup v1 has `cpuacct` mounted apart, each sandbox has a cgroup there too.

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -25,9 +24,6 @@ var (
 	rate   = flag.Float64("rate", 12, "visits a second")
 	seed   = flag.Uint64("seed", 1, "seed of the traffic and the faults")
 )
-
-// clusters bounds how many run at once. Each is 11 servers and 8 sandboxes, with deadlines to keep.
-var clusters = make(chan struct{}, max(1, runtime.NumCPU()/4))
 
 // stories check more of a scenario's history than the promises.
 var stories = map[string]func(*testing.T, *checker.History){
@@ -53,11 +49,11 @@ func TestScenarios(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	machine := newMachine()
 	for _, s := range faults.Scenarios {
 		t.Run(s.Name, func(t *testing.T) {
 			t.Parallel()
-			clusters <- struct{}{}
-			defer func() { <-clusters }()
+			machine.admit(t)
 			dir, err := os.MkdirTemp("", "torpor-faults-")
 			if err != nil {
 				t.Fatal(err)
