@@ -37,7 +37,7 @@ While they have had less than that share, their cgroup weighs as much as 33 thre
 We did not simply raise the weight. It counts against all that is beside it, so busy guests would then starve an operator's shell, or a client on the same machine.
 
 The share is no bound on a request's time. We ran four scenarios on eight cores, half of whose time the host kept, beside a saturated disk.
-With a fixed weight of 25 the median audit of `kill` took 1.2 s in place of 8.4, but `ladder` and `crash-in-move` still had requests with no answer after 55 s.
+In one run each, with a fixed weight of 25 the median audit of `kill` took 1.2 s in place of 8.4, but `ladder` and `crash-in-move` still had requests with no answer after 55 s.
 The machine then lacked the processors and the disk for that load. Three or more other busy clusters can also outweigh the share.
 
 ## Test

@@ -105,7 +105,7 @@ func TestCleanKillsOnlyWhatIsInItsCgroup(t *testing.T) {
 		return cmd
 	}
 	dir, twin := t.TempDir(), t.TempDir()
-	g, err := makeGroup(dir)
+	g, _, err := makeGroup(dir)
 	check(t, err)
 	stray := sleepIn(g)
 
