@@ -37,7 +37,8 @@ func (g Group) KeepShare(done <-chan struct{}, usualWeight int) error {
 			return nil
 		case <-tick.C:
 		}
-		usedBefore, atBefore, weightBefore := used, at, weight
+		usedBefore, atBefore := used, at
+		weightBefore := weight
 		at, weight = time.Now(), usualWeight
 		if used, err = g.cpuTime(); err != nil {
 			return errors.Join(err, g.SetWeight(usualWeight))
