@@ -72,7 +72,7 @@ test-unit:
 # `go test` starts packages in the order given, and runs a package that is named twice only once. In the order of their
 # names, these would wait for a dozen others, and then run on alone at the end.
 SLOWEST_RACE_PACKAGES := $(addprefix ./internal/,router registry/server storage/checkpoint daemon/catalog)
-SLOWEST_PACKAGES := ./test ./internal/sandbox/gvisor ./internal/sandbox/volume ./test/files
+SLOWEST_PACKAGES := ./test ./test/requestpath ./internal/sandbox/gvisor ./internal/sandbox/volume ./test/files
 
 # -p also limits the compiler, so each of these compiles first, on every core.
 test-race:

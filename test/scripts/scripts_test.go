@@ -287,3 +287,10 @@ func TestATimerThatWasPutOffDoesNotFireAfterASlowSave(t *testing.T) {
 func TestTwoDrainsAtOnceLeaveANodeServing(t *testing.T) {
 	run(t, "deployed_two_drains.py")
 }
+
+func TestARebuildFindsAServerThatMovedWhileNoNodeRan(t *testing.T) {
+	if knownbug.Open(t, "NEW-621") {
+		return
+	}
+	run(t, "deployed_stale_entry.py")
+}
