@@ -57,8 +57,10 @@ func (x *exchange) readBody(resp *response) *bodyBuffer {
 			out.keep = false
 		}
 		if out.keep {
+			x.inc.cutMu.Lock()
 			x.update(func() { out.endEpoch = x.openEpochLocked() })
 			x.keepAnswer(header, out)
+			x.inc.cutMu.Unlock()
 		}
 	}()
 	return out

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -42,6 +43,10 @@ type incarnation struct {
 	markRequests chan chan struct{}
 	// owedTurn is lifecycle.Facts.OwedTurn, for other goroutines.
 	owedTurn atomic.Bool
+
+	// cutMu is held during a cut, and while an answer that has ended is put in the ledger. It is taken before Node.mu.
+	// A guest goes on before its cut has fixed the ledger, so the cut could otherwise hold an answer without the work behind it.
+	cutMu sync.Mutex
 
 	// Node.mu guards these fields.
 	activity

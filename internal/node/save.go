@@ -51,6 +51,7 @@ func (a *localActor) cut(v view) {
 
 	began := time.Now()
 	s.span = a.traceSave(began)
+	inc.cutMu.Lock()
 	n.mu.Lock()
 	inc.uncutAt = time.Time{}
 	inc.cutEpoch = inc.epoch
@@ -61,6 +62,7 @@ func (a *localActor) cut(v view) {
 		return err
 	})
 	a.cutting.Store(false)
+	inc.cutMu.Unlock()
 	if err != nil {
 		s.span.End(err)
 		a.saveFailed(err)
