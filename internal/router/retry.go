@@ -48,9 +48,8 @@ func (rr *routedRequest) prepareRetry(rt *route, err error) (delay time.Duration
 
 // noteUnreachable is prepareRetry for a node that gave no verdict on the attempt.
 func (rr *routedRequest) noteUnreachable(rt *route, err error, onlyChoice bool) time.Duration {
-	// To repeat a pause or a resume is harmless. But once a node has taken a pause up, that may yet end a hold.
-	repeatable := (rr.Kind == peer.Pause || rr.Kind == peer.Resume) && !rr.saving
-	if !repeatable && !errors.Is(err, peer.ErrUnsent) {
+	// The node may carry out any attempt that has reached it, even if none of its events has come back.
+	if !errors.Is(err, peer.ErrUnsent) {
 		rr.uncertain = true
 	}
 	rr.obstacle = fmt.Sprintf("%s could not be reached: %v", rt.to.Node.Node, err)
