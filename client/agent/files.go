@@ -53,7 +53,9 @@ func (c *Client) Move(ctx context.Context, from, to string) error {
 
 // Remove deletes a file, or a folder with all that it holds, if it exists.
 func (c *Client) Remove(ctx context.Context, path string) error {
-	return c.callRepeatable(ctx, filesRequest("Remove", protocol.Files{Path: path}), nil)
+	req := filesRequest("Remove", protocol.Files{Path: path})
+	req.header.Set(protocol.HeaderRemoval, rand.Text())
+	return c.callRepeatable(ctx, req, nil)
 }
 
 // WriteFile replaces a file's contents with r's, which may be of any size, once all of them have arrived.

@@ -32,6 +32,7 @@ type Agent struct {
 	uploads      uploads
 	downloads    downloads
 	transfers    transfers
+	removals     removals
 	cpu          cpuMeter
 
 	// mu is taken before any process's mu.

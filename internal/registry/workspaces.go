@@ -238,6 +238,41 @@ func (ws Workspaces) update(ctx context.Context, initial Workspace, mayAdd bool,
 	}
 }
 
+// WakeIfRunning has a workspace's actor woken at once, if it has work left and the workspace is not paused.
+func (ws Workspaces) WakeIfRunning(ctx context.Context, of Workspace) error {
+	reads := do(get(workspaceKey(of.ID)), get(timersKey(of.UID)))
+	resp, err := ws.r.read(ctx, reads...)
+	for err == nil {
+		stored := one(resp, 0)
+		storedTimers := one(resp, 1)
+		if stored == nil || storedTimers == nil {
+			return nil
+		}
+		var w Workspace
+		if w, err = decodeJSON[Workspace](stored); err != nil || w.IsPaused() {
+			return err
+		}
+		var timers timerSet
+		if timers, err = decodeTimers(of.ID, storedTimers); err != nil {
+			return err
+		}
+		if _, hasWork := timers.wakeAt(); !hasWork {
+			return nil
+		}
+		oldDueKey := timers.dueKey(of.UID)
+		timers.setWake(time.Now())
+		resp, err = ws.r.write(ctx, deletionKey(of.ID), &pb.TxnRequest{
+			Compare: when(unchanged(workspaceKey(of.ID), stored.ModRevision), unchanged(timersKey(of.UID), storedTimers.ModRevision)),
+			Success: timers.writes(of.UID, oldDueKey),
+			Failure: reads,
+		})
+		if err == nil && resp.Succeeded {
+			return nil
+		}
+	}
+	return err
+}
+
 // wasPausedEarly reports whether w is running by this node's clock, though its timers show that a node has taken it for paused.
 func (w Workspace) wasPausedEarly(timers timerSet) bool {
 	if !w.AutoPause || w.IsPaused() {

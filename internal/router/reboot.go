@@ -10,12 +10,15 @@ import (
 
 // prepareReboot ends the request if the record shows that this very reboot has happened, or that it must not.
 // The count of rollbacks changes only with the fence, so the node need not check it again.
-func (rr *routedRequest) prepareReboot(ctx context.Context, rec actor.Record) (nextStep, error) {
+func (rr *routedRequest) prepareReboot(ctx, untilDeadline context.Context, rec actor.Record) (nextStep, error) {
 	if rec.LastReboot == rr.Reboot.Key {
 		return finished, rr.answer(ctx, peer.Checkpointed(rec))
 	}
 	if err := rr.CheckRollbacks(rec.Rollbacks); err != nil {
 		return finished, err
+	}
+	if rr.BeforeWake != nil {
+		return rr.askBeforeWake(untilDeadline)
 	}
 	return sendAttempt, nil
 }

@@ -38,7 +38,7 @@ type Request struct {
 	ArrivalOrder ArrivalOrder
 	// Admit, if set, is called once the request has its place in the order. An error refuses the request.
 	Admit func(context.Context) error
-	// BeforeWake, if set, is called before each attempt that would wake the actor, and after the record for that attempt has been read.
+	// BeforeWake, if set, is called before each attempt that would wake or reboot the actor, once its record has been read.
 	// An error refuses the request, unless it only says that the registry did not answer.
 	BeforeWake func(context.Context) error
 	// StopsWakes makes a pause rewrite the record of an actor that sleeps. An attempt that has passed BeforeWake then has to pass it again.
@@ -295,7 +295,7 @@ func (rr *routedRequest) tryWithoutNode(ctx, untilDeadline context.Context, kind
 	case kind == peer.Limit && !rec.Held():
 		return rr.limitAsleep(ctx, untilDeadline, rec)
 	case kind == peer.Reboot:
-		return rr.prepareReboot(ctx, rec)
+		return rr.prepareReboot(ctx, untilDeadline, rec)
 	case kind == peer.Resume && rr.CheckRollbacks(rec.Rollbacks) != nil: // The node would refuse it only after the wake.
 		return finished, rr.CheckRollbacks(rec.Rollbacks)
 	case rr.BeforeWake != nil && !rec.Held():

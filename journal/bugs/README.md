@@ -350,6 +350,9 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-460](NEW-460.md): A request that had run got 404, if its actor was deleted while the router tried again.
 - [NEW-461](NEW-461.md): A fork that a client had given up could bring a deleted actor back.
 - [NEW-473](NEW-473.md): A request whose body was still arriving at an E2B pause ran the paused sandbox.
+- [NEW-615](NEW-615.md): The reboot of an E2B pause could follow the `connect` that ended the pause.
+- [NEW-616](NEW-616.md): A `files.remove` that a move cut ran twice.
+- [NEW-617](NEW-617.md): A pause that a `connect` overtook stalled a running sandbox.
 - [NEW-645](NEW-645.md): A request that the Go client has given up can run in the next actor of that id.
 - [NEW-646](NEW-646.md): Input for a command that had closed its stdin was taken, and dropped.
 - [NEW-647](NEW-647.md): A fork or a snapshot had the processes that its source's timeout was to end.

@@ -34,6 +34,8 @@ const (
 	KeptAbove = 256 << 10
 	// HeaderInput names the input of a SendInput, so that ResendInput can tell whether it was taken.
 	HeaderInput = "Agent-Input"
+	// HeaderRemoval names a Remove, so that a repeat gets the first one's result and deletes nothing.
+	HeaderRemoval = "Agent-Removal"
 	// HeaderTimeout limits a stream, and a process that it starts, in milliseconds.
 	HeaderTimeout = "Connect-Timeout-Ms"
 	// ResendInput is the path of a SendInput that is made again. An agent that cannot drop a repeat does not have it.

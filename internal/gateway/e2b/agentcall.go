@@ -206,7 +206,7 @@ func wasRefused(err error) bool {
 	return code == actor.NotDelivered || code == actor.Overloaded
 }
 
-// mayRunTwice reports whether a call does no harm if it is run again.
+// mayRunTwice reports whether a call does no harm if it is sent again with a new id. For a Remove, protocol.HeaderRemoval sees to that.
 func mayRunTwice(req peer.Request) bool {
 	target, _, _ := strings.Cut(req.Target, "?")
 	repeatable := []string{"files", "init", "List", "Update", "Stat", "ListDir", "Remove"}
@@ -227,6 +227,9 @@ func (c *agentCall) askWithRetries(ctx context.Context, req peer.Request, onLarg
 	isInput := path.Base(req.Target) == "SendInput"
 	if isInput {
 		req.Header.Set(protocol.HeaderInput, rand.Text())
+	}
+	if path.Base(req.Target) == "Remove" {
+		req.Header.Set(protocol.HeaderRemoval, rand.Text())
 	}
 	streaming := false  // Part of the answer has gone to onLarge, so the request cannot be repeated.
 	mayHaveRun := false // An earlier attempt may have been delivered.

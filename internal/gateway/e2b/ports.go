@@ -196,7 +196,7 @@ func (s *Server) ensureRunning(ctx context.Context, ws registry.Workspace) (regi
 	case !ws.AutoResume:
 		return ws, pausedError(ws)
 	}
-	return s.changeTimeout(ctx, ws, func(ws *registry.Workspace, now registry.Moment) error {
+	return s.changeToRunning(ctx, ws, func(ws *registry.Workspace, now registry.Moment) error {
 		if ws.IsPaused() {
 			resume(ws, now, max(ws.Life, defaultTimeout))
 		}

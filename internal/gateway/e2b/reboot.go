@@ -2,6 +2,7 @@ package e2b
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"time"
@@ -49,7 +50,38 @@ func rebootKey(ws registry.Workspace) uint64 {
 	return actor.RebootKey(fmt.Sprint("e2b ", ws.Ends.UnixNano(), int64(ws.ServiceEnds)))
 }
 
-// reboot gives up a paused sandbox's memory, unless that has been done in this pause. Its next call boots it.
+// isInPause reports whether ws is still in the pause whose reboot has this key.
+func isInPause(ws registry.Workspace, key uint64) bool { return ws.IsPaused() && rebootKey(ws) == key }
+
+var (
+	errRebootOwed = actor.Errorf(actor.Conflict, "the sandbox is being paused again and again: try once more")
+	errPauseEnded = actor.Errorf(actor.Conflict, "the pause has ended")
+)
+
+// changeToRunning is changeTimeout, for a change that ends any pause. If that pause was to keep no memory, its reboot is
+// completed first. The call that began the pause may still be on its way to the node, and must then find nothing left to do.
+func (s *Server) changeToRunning(
+	ctx context.Context, ws registry.Workspace, change func(*registry.Workspace, registry.Moment) error,
+) (registry.Workspace, error) {
+	for range maxAttempts {
+		changed, err := s.changeTimeout(ctx, ws, func(latest *registry.Workspace, now registry.Moment) error {
+			if latest.Paused && latest.DropsMemory && latest.Rebooted != rebootKey(*latest) {
+				ws = *latest
+				return errRebootOwed
+			}
+			return change(latest, now)
+		})
+		if !errors.Is(err, errRebootOwed) {
+			return changed, err
+		}
+		if err := s.reboot(ctx, ws); err != nil {
+			return ws, err
+		}
+	}
+	return ws, errRebootOwed
+}
+
+// reboot gives up a paused sandbox's memory, unless that has been done in this pause, or the pause has ended. Its next call boots it.
 //
 // That raises its count of rollbacks, which the next call would report as a crash. So the rise is noted as told,
 // but not for a client that has yet to be told of a real crash before it.
@@ -58,11 +90,21 @@ func (s *Server) reboot(ctx context.Context, ws registry.Workspace) error {
 	req.Kind = peer.Reboot
 	req.Expects = false // An E2B sandbox that keeps crashing needs a reboot most.
 	req.Reboot.Key = rebootKey(ws)
+	req.BeforeWake = func(ctx context.Context) error {
+		latest, _, err := s.load(ctx, ws.ID)
+		if err == nil && !isInPause(latest, req.Reboot.Key) {
+			return errPauseEnded
+		}
+		return err
+	}
 	var rollbacks uint64
 	err := s.Router.Do(ctx, req, func(e peer.Event) (err error) {
 		rollbacks, err = strconv.ParseUint(e.Header.Get(peer.HeaderRollbacks), 10, 64)
 		return err
 	})
+	if errors.Is(err, errPauseEnded) {
+		return nil
+	}
 	s.Count(err, false)
 	if err != nil {
 		return err
@@ -70,6 +112,9 @@ func (s *Server) reboot(ctx context.Context, ws registry.Workspace) error {
 	_, err = s.change(ctx, ws, func(ws *registry.Workspace) error {
 		if ws.Rebooted == req.Reboot.Key {
 			return nil // A repeat is answered with the present count, which may include a crash since the reboot.
+		}
+		if !isInPause(*ws, req.Reboot.Key) {
+			return nil // The reboot may have ended the processes of a client that connected meanwhile, who must be told.
 		}
 		ws.Rebooted = req.Reboot.Key
 		if rollbacks == ws.Told+1 {

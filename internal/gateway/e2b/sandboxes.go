@@ -178,7 +178,7 @@ func (s *Server) connect(w http.ResponseWriter, r *http.Request, g token.Grant) 
 	status := http.StatusOK
 	ours := s.Tokens.Mint(accessGrant(g, ws.ID))
 	var connected client
-	ws, err = s.changeTimeout(r.Context(), ws, func(ws *registry.Workspace, now registry.Moment) error {
+	ws, err = s.changeToRunning(r.Context(), ws, func(ws *registry.Workspace, now registry.Moment) error {
 		if ws.IsPaused() {
 			status = http.StatusCreated
 		}
@@ -254,6 +254,7 @@ func (s *Server) pause(w http.ResponseWriter, r *http.Request, g token.Grant) er
 		return err
 	}
 	s.streams.end(ctx, ws.UID, pausedError(ws))
+	defer s.wakeIfResumed(ctx, ws)
 	// It is saved even if it was paused already, since that pause may not have got as far as a checkpoint.
 	// A reboot does not stand in for the save: it may be a repeat, and Torpor's own API can run the actor during a pause.
 	// A call that will get 409 only finishes the first pause, and so must not give up memory which that one kept.
@@ -288,6 +289,13 @@ func (s *Server) undoPause(ctx context.Context, marked registry.Workspace) error
 		return nil
 	})
 	return err
+}
+
+// wakeIfResumed follows the save of a pause. If a connect has overtaken that, the save has put a running sandbox to sleep.
+func (s *Server) wakeIfResumed(ctx context.Context, ws registry.Workspace) {
+	ctx, cancel := withStepTimeout(context.WithoutCancel(ctx))
+	defer cancel()
+	_ = s.Registry.Workspaces().WakeIfRunning(ctx, ws) // If this fails, the sandbox is woken as one that has given way.
 }
 
 // save puts an E2B sandbox's actor to sleep, with its memory. The first try has a short wait, so that calls which are
