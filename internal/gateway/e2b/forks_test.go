@@ -94,10 +94,11 @@ func TestAForkThatMayBeMadeIsNotRefused(t *testing.T) {
 	silent := new(silentAfterTheFork)
 	call := callTo(t, nil, func(cfg *router.Config) { cfg.Forks = silent })
 	silent.Registry = call.Registry
-	// On a slow machine, a short wait can end before anything is made.
+	// On a slow machine, a short wait can end before the fork is seen. It may exist all the same, so each call has its own name.
 	for wait := time.Second; silent.made == nil && wait < time.Minute; wait *= 2 {
 		ctx := context.WithValue(t.Context(), waitKey{}, wait)
-		_, err := call.createForks(ctx, call.ws, actor.ForkTargets{Forks: []actor.ID{"copy"}})
+		name := actor.ID("copy-" + wait.String())
+		_, err := call.createForks(ctx, call.ws, actor.ForkTargets{Forks: []actor.ID{name}})
 		if silent.made != nil && actor.CodeOf(err) != actor.Unconfirmed {
 			t.Errorf("the fork was made, and the call got %v", err)
 		}

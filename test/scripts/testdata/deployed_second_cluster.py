@@ -37,7 +37,9 @@ if founded:
 else:
     assert until(lambda: nodes[0].process.poll() is not None or call("GET", "first")[0] != 0, 120), "the node neither serves nor stops"
     assert nodes[0].process.poll() is not None, "a second cluster serves"
-    assert "torpor registry rebuild" in open(nodes[0].folder + ".log").read().rsplit("omits store servers", 1)[1]
+    # A server announces its data and its list apart, and the error names the sign that the node has met first.
+    _, advice = open(nodes[0].folder + ".log").read().rsplit("so the registry has been emptied", 1)
+    assert "torpor registry rebuild" in advice
 
 for p in added:
     assert until(lambda: os.path.exists(p.folder + "/enrolled"), 120)
