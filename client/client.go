@@ -139,6 +139,7 @@ const (
 
 	headerSeries    = "Torpor-Series"
 	headerEndSeries = "Torpor-End-Series"
+	headerAttempt   = "Torpor-Attempt"
 )
 
 // Code returns the code of the first *Error in err's chain, or "".

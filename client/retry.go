@@ -39,6 +39,9 @@ type routers struct {
 	current atomic.Int64 // current only grows. Modulo len(urls), it is the index of the router in use.
 	// series is the last that a router has named, as a string.
 	series atomic.Value
+	// client and attempts name the attempts at calls. See actor.Attempt.
+	client   uint64
+	attempts atomic.Uint64
 }
 
 // Retrying returns a client that tries each call until it has an answer or its context ends, so give that a deadline.
@@ -49,7 +52,7 @@ type routers struct {
 // twice: use a bytes.Reader or a strings.Reader. If it cannot find out whether a call had its effect, the error's code is Unconfirmed.
 func (c *Client) Retrying(otherURLs ...string) *Client {
 	retrying := *c
-	retrying.routers = &routers{urls: []string{c.URL}}
+	retrying.routers = &routers{urls: []string{c.URL}, client: mathrand.Uint64()}
 	retrying.routers.series.Store(actor.FirstSeries)
 	for _, url := range otherURLs {
 		retrying.routers.urls = append(retrying.routers.urls, strings.TrimRight(url, "/"))
@@ -96,7 +99,8 @@ func (c *Client) retry(ctx context.Context, method, path string, header http.Hea
 	}
 	mayChangeState := toGuest || method != http.MethodGet
 	copyBody, canResend := bodyCopier(body)
-	// A guest's request has no series. Its id keeps a late attempt from running, though not in a newer actor of that id.
+	// A guest's request has no series. Its id keeps a late attempt from running twice in one actor,
+	// and the attempt's number keeps it from an actor that this client has created since.
 	// A late hint does no harm.
 	hasSeries := repeatable && canResend && mayChangeState && !toGuest && !strings.HasSuffix(path, "/prefetch")
 	if hasSeries {
@@ -117,6 +121,10 @@ func (c *Client) retry(ctx context.Context, method, path string, header http.Hea
 		delay := pause/2 + mathrand.N(pause/2)
 		pause = min(2*pause, longestPause)
 
+		if hasSeries || toGuest && canResend {
+			attempt := actor.Attempt{Client: c.routers.client, Number: c.routers.attempts.Add(1)}
+			header.Set(headerAttempt, attempt.String())
+		}
 		router := c.routers.current.Load()
 		resp, sent, err := c.sendOnce(ctx, router, method, path, header, copyBody(), whole)
 		mayBeLate := sent && (err != nil || resp.Header.Get(headerError) == Unconfirmed)

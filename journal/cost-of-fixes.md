@@ -56,6 +56,6 @@ We have not measured a large actor, many clients at once, or a store on other ma
 - A guest that neither reads a body of over 64 KiB nor hangs up has its answer end 8 s late ([NEW-402](bugs/NEW-402.md)).
 - A request gets 504, and not 404, if its actor is deleted after an attempt whose outcome is unknown ([NEW-460](bugs/NEW-460.md)).
 - A timer's call makes three more reads of the registry. A pause, a resume, a reboot or a fork in a series, and the wake of an E2B sandbox, make one or two. These have not been timed.
-- The protocol between nodes is v6, so this upgrade cannot roll. Checkpoints are in format 4, and there is a new sandbox build.
+- The protocol between nodes is v7, so this upgrade cannot roll. Checkpoints are in format 4, and there is a new sandbox build.
 
 Each bug's entry has its own costs.

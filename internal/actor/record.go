@@ -43,6 +43,9 @@ type Record struct {
 	// Timeline has the actor's latest incarnations, as package timeline encodes them. No decision depends on it.
 	Timeline string
 
+	// CreatedBy is the attempt that created the actor, if its client named it. That client's earlier attempts are not meant for this actor.
+	CreatedBy Attempt
+
 	Origin Origin
 	// Lent is the newest of the actor's own packs that a fork or a snapshot has ever been allowed to pin.
 	Lent PackID

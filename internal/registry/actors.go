@@ -82,7 +82,7 @@ func (r *Registry) register(ctx context.Context, id actor.ID, template string, w
 		if err != nil {
 			return actor.Record{}, false, err
 		}
-		rec = actor.Record{ID: id, UID: newActorUID(t.UID), Template: template, Fence: decodeFloor(one(resp, 3))}
+		rec = actor.Record{ID: id, UID: newActorUID(t.UID), Template: template, Fence: decodeFloor(one(resp, 3)), CreatedBy: attemptOf(ctx)}
 		ops, err := with(t, &rec)
 		if err != nil {
 			return actor.Record{}, false, err

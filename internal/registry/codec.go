@@ -31,6 +31,7 @@ import (
 //	  11     nothing, for an actor that has given way
 //	  12     headLasting
 //	  13     holdUntil callsUntil
+//	  15     createdByClient createdByNumber
 //	texts:   count text...
 //	origin:  source[16] checkpoint rollbacks pin(pack)
 //	lost:    format ranges
@@ -58,6 +59,7 @@ const (
 	tagLasting
 	tagHold
 	tagStranded
+	tagCreatedBy
 )
 
 // These are the bits of the number that begins a pack's name.
@@ -329,6 +331,11 @@ func (e *encoder) optionalParts(r *actor.Record) {
 		e.Uint(tagStranded)
 		e.pack(r.UID, first)
 	}
+	if r.CreatedBy != (actor.Attempt{}) {
+		e.Uint(tagCreatedBy)
+		e.Uint(r.CreatedBy.Client)
+		e.Uint(r.CreatedBy.Number)
+	}
 }
 
 func decodeRecord(kv *mvccpb.KeyValue) (actor.Record, error) {
@@ -412,6 +419,9 @@ func (d *decoder) optionalPart(r *actor.Record) {
 		r.Hold.CallsUntil = int64(d.number())
 	case tagStranded:
 		r.Stranded = append(r.Stranded, d.pack(r.UID))
+	case tagCreatedBy:
+		r.CreatedBy.Client = d.number()
+		r.CreatedBy.Number = d.number()
 	case tagLasting:
 		r.Head.Lasting = int64(d.number())
 	case tagHeaders:

@@ -84,6 +84,13 @@ func TestTheStoredFormOfEgressHeaders(t *testing.T) {
 		"0101000000000000020102030000000000000000000000000403626f78000000000000000000000000"+"0600000000"+"08010168016e0176016f0165")
 }
 
+func TestTheStoredFormOfTheAttemptThatCreatedAnActor(t *testing.T) {
+	encode := func(r actor.Record) []byte { return encodeRecord(r, stamp{1, 7: 2}) }
+	rec := actor.Record{ID: "a", UID: ownUID, Template: "box", CreatedBy: actor.Attempt{Client: 7, Number: 5}}
+	checkStoredForm(t, rec, encode, decodeRecord,
+		"0101000000000000020102030000000000000000000000000403626f78000000000000000000000000"+"0f0705")
+}
+
 func TestTheStoredFormOfRequestIDsAndLostRanges(t *testing.T) {
 	entry := actor.Entry{Key: [16]byte{1, 15: 2}, Print: 1 << 63, Origin: 77, Seq: 1000, Epoch: 12, Undone: true}
 	checkStoredForm(t, entry, encodeEntry, decodeEntry,

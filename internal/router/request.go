@@ -28,6 +28,8 @@ type Request struct {
 	UID  actor.UID
 	Kind peer.Kind
 	peer.Request
+	// Attempt is optional. If it is set, an actor that the same client created later does not get the request.
+	Attempt actor.Attempt
 	// Upstream is what the client sends after a protocol upgrade.
 	Upstream io.Reader
 
@@ -262,6 +264,10 @@ func (rr *routedRequest) bindToActor(rec actor.Record) error {
 	if rr.uncertain && rec.UID != rr.uid {
 		// The answer is not "not found", because the router's record may have been older than the request.
 		return actor.Errorf(actor.Unconfirmed, "the request may have gone to an earlier actor of this id, which has been deleted")
+	}
+	if rr.Attempt.Before(rec.CreatedBy) {
+		// A client that still waits for this request sends it again, with a higher number.
+		return actor.Errorf(actor.NotDelivered, "the request was sent before its client created actor %q: send it again", rr.ID)
 	}
 	rr.uid = rec.UID
 	rr.fence = rec.Fence

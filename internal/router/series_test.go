@@ -7,6 +7,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/registry"
 )
 
 // late has a request's first attempt wait on its way to the node, while its series is ended and meanwhile runs.
@@ -149,5 +150,26 @@ func TestAForkOrSnapshotOfAnEndedSeriesMakesNothing(t *testing.T) {
 			g.wantError(result{err: err}, actor.NotFound)
 			g.want(g.do(0, call(a, "2", "/")), "1 2", peer.HeaderRollbacks, "0")
 		})
+	}
+}
+
+func TestAnActorRefusesOnlyWhatItsCreatorSentBeforeItsCreation(t *testing.T) {
+	g := newRig(t, 1, 1)
+	template := g.record(g.create("first")).Template
+	creating := registry.InAttempt(g.Context(), actor.Attempt{Client: 7, Number: 5})
+	_, _, err := g.registry.Create(creating, "a", template)
+	g.check(err)
+	send := func(attempt actor.Attempt) result {
+		req := call("a", "key "+attempt.String(), "/")
+		req.Attempt = attempt
+		return g.do(0, req)
+	}
+
+	for range 2 { // The second round has a record that a node has written.
+		g.wantError(send(actor.Attempt{Client: 7, Number: 4}), actor.NotDelivered)
+		for _, attempt := range []actor.Attempt{{}, {Client: 7, Number: 6}, {Client: 8, Number: 4}} {
+			g.check(send(attempt).err)
+		}
+		g.check(g.do(0, pause("a")).err)
 	}
 }

@@ -2,6 +2,7 @@ package front
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -148,10 +149,8 @@ func TestALateDeletionSparesTheNextActorOfItsID(t *testing.T) {
 	}
 }
 
-func TestALateRequestSparesTheNextActorOfItsID(t *testing.T) {
-	if knownbug.Open(t, "NEW-645") {
-		return
-	}
+// lateRequestAfter has a client delete an actor while an attempt at a request is on its way, and create make the next actor of that id.
+func lateRequestAfter(t *testing.T, create func(ctx context.Context, same, other *client.Client, id string) error) {
 	r, ctx := pair(t), rig.Context(t, patience)
 	c, deliver := delaying(t, r.admin(t), http.MethodPost)
 	id := rig.NewName("late")
@@ -159,11 +158,32 @@ func TestALateRequestSparesTheNextActorOfItsID(t *testing.T) {
 	_, err := c.Call(ctx, id, http.MethodPost, "/once", nil, nil)
 	rig.Check(t, err)
 	rig.Check(t, c.DeleteActor(ctx, id))
-	rig.Check(t, c.CreateActor(ctx, id, "probe"))
+	rig.Check(t, create(ctx, c, r.admin(t), id))
 	deliver()
 	if notes := r.notes(t, id); len(notes) > 0 {
 		t.Errorf("the next actor got %q", notes)
 	}
+	answer, err := c.Call(ctx, id, http.MethodPost, "/next", nil, nil)
+	rig.Check(t, err)
+	rig.Equal(t, "the error of the client's next request", answer.Header.Get("Torpor-Error"), "")
+}
+
+func TestALateRequestSparesTheNextActorOfItsID(t *testing.T) {
+	lateRequestAfter(t, func(ctx context.Context, same, _ *client.Client, id string) error {
+		return same.CreateActor(ctx, id, "probe")
+	})
+	lateRequestAfter(t, func(ctx context.Context, same, _ *client.Client, id string) error {
+		return same.CreateActors(ctx, []string{id}, "probe")
+	})
+}
+
+func TestALateRequestSparesAnActorThatAnotherClientHasMade(t *testing.T) {
+	if knownbug.Open(t, "NEW-645") {
+		return
+	}
+	lateRequestAfter(t, func(ctx context.Context, _, other *client.Client, id string) error {
+		return other.CreateActor(ctx, id, "probe")
+	})
 }
 
 func TestALateCreationBringsNoActorBack(t *testing.T) {

@@ -155,6 +155,7 @@ func (s *server) call(w http.ResponseWriter, r *http.Request, id, target string,
 	if lastByte := listener.ConnOf(r).Arrived(); lastByte.Sub(req.Arrived) > req.Wait/2 {
 		req.Arrived = lastByte
 	}
+	req.Attempt = attemptOf(r)
 	req.BeforeWake = beforeWake
 	req.Method = r.Method
 	req.Target = target

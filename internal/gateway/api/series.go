@@ -14,7 +14,11 @@ const (
 	headerSeries = "Torpor-Series"
 	// headerEndSeries has that series ended, so that the call is refused together with all the earlier attempts at it.
 	headerEndSeries = "Torpor-End-Series"
+	// headerAttempt names an actor.Attempt.
+	headerAttempt = "Torpor-Attempt"
 )
+
+func attemptOf(r *http.Request) actor.Attempt { return actor.ParseAttempt(r.Header.Get(headerAttempt)) }
 
 func seriesOf(r *http.Request) actor.Series {
 	name := r.Header.Get(headerSeries)
@@ -35,7 +39,8 @@ func (s *server) inSeries(w http.ResponseWriter, r *http.Request, h handler) err
 	if err := s.withRegistryTimeout(check)(w, r); err != nil {
 		return err
 	}
-	return h(w, r.WithContext(registry.InSeries(r.Context(), series)))
+	ctx := registry.InAttempt(r.Context(), attemptOf(r))
+	return h(w, r.WithContext(registry.InSeries(ctx, series)))
 }
 
 // admitInSeries has the series of an ordered call checked, if it names one, once the call has its place in the order.
