@@ -10,8 +10,17 @@ Each node decides by its own wall clock whether a timeout has paused a sandbox, 
 
 ## Fix
 
-It is open, and no fix has been tried. To write the pause in the workspace would let one wrong clock refuse every call until a `connect`.
-To have the pause wait for the service clock would let a sandbox run, after an outage, while `getInfo` says that it is paused.
+It is open. Two fixes were built in package `registry`, as far as the suspension of a guest's timer, and tried in its tests. Neither was kept.
+
+1. **The timer is due again at the workspace's end.** In a pause by a timeout, `SuspendIfPaused` moved the timer to `Ends`, and did not suspend it.
+   A node with the right time then found nothing due a minute before the end, so the sandbox still stood still for all the time in which it was called running.
+   And to the node that had paused it, the end had passed: it claimed and wrote the timer again at each of 20 looks, as it would for any sandbox that a timeout has paused.
+   `TestAGuestsTimerWaitsForTheEndOfItsWorkspacesPause` failed for that. To treat the wake timer likewise would pass the test below, and have both faults.
+2. **The pause is written in the workspace.** The write that suspends a timer also set a field `TimedOut`, which `IsPaused` heeded and `SetTimeout` cleared.
+   The test below then passed, once its setup kept that field. But a sandbox with an hour left was paused at every node, and a paused sandbox without `autoResume` refuses calls.
+   So one wrong clock would refuse calls that run today. A `connect` for five minutes, as the test imitated it, also cut that hour to five minutes.
+
+A third was not built. To have the pause wait for the service clock would let a sandbox run, after an outage, while `getInfo` says that it is paused.
 
 ## Test
 
