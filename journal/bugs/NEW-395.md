@@ -97,3 +97,8 @@ The proof is sound for the case that it states. Reading showed that a little mor
 - A running server that holds no data may have kept the first cluster's list. A node did not take that as a sign of the first cluster.
 
 The second change [closed these three](#what-was-fixed).
+
+A third helper tried the second change on `torpor up` with three nodes, which start at once. It started after a first start was killed at each of four stages.
+It kept its data in a copied folder, and with no members' folders: alone, with no nodes' folders, with one node and one store server wiped, and just after a change of secret.
+With the members and the store wiped it refused. It still did once the nodes were wiped too, as the cost says, and started when all were empty.
+Both scripts of a second cluster pass, but one could fail by chance: see [NEW-661](NEW-661.md). A deployment's interrupted first start was only read.

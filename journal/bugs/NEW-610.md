@@ -20,3 +20,7 @@ It no longer follows them. The copy fails and names the link, as `cp -r` does. T
 ## Cost
 
 A copy of `lib` or `bin` onto a guest's `/` is refused where those are links into `/usr`.
+
+## Review
+
+On a real cluster, a copy onto a link was refused, and the file behind the link was kept. A copy into a linked folder that the command names still works, also a second time. A copy out was only read.

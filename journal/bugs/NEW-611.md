@@ -20,3 +20,7 @@ After a try that was in doubt, a refusal or a 404 becomes `unconfirmed`. The tes
 ## Cost
 
 Such a call is no longer repeated by the SDK itself.
+
+## Review
+
+The tester's script gets 504 from a real cluster. The test could fail by chance, which is [NEW-660](NEW-660.md).

@@ -23,3 +23,10 @@ A read of a body that nobody wants any more ends after a second.
 ## Cost
 
 If an early 2xx has no length, the guest sees its end only with the end of the upload, or up to a second after that.
+
+## Review
+
+The tester's script passes on a real cluster. Against the proxy alone, none of 1,200 uploads of 1 byte to 5 MiB was cut short by an early 200 or 204, and the tests pass 30 times under the race detector.
+
+A server that stops reading a large upload, and does not close, still gets a 413 through, and a 200 that has a length. A 200 in chunks then has no end, as the cost says.
+If such a server's answer is not HTTP, the guest now waits for the server to close, as it would for one that never answers.

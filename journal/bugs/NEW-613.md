@@ -20,3 +20,8 @@ A pause that meets a crash takes its mark back before it reports the crash. If i
 ## Cost
 
 Such a pause writes to the registry once more. Another client can see the sandbox as paused until it has.
+
+## Review
+
+On a real cluster whose nodes had been killed, three pauses got 410, 204 and 409. The sandbox was running after the first, and paused after the second.
+By reading, if two pauses meet the same crash at once, both can get 410 while the mark stays.

@@ -20,3 +20,7 @@ A store server resolves its `--host`, and is listed by the IP address on which i
 ## Cost
 
 A server whose name comes to mean another address needs the registry at its next start, as one with no `--host` does.
+
+## Review
+
+The test passes on real processes. A name with several addresses, and IPv6, were only read: the server is listed at the address on which it listens.

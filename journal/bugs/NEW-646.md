@@ -20,3 +20,8 @@ Input that was queued while there was a reader is still confirmed if the command
 ## Cost
 
 Each input takes one more system call.
+
+## Review
+
+On a real cluster, input was refused for a closed stdin, and taken for a reader, also one that was only a child. The same held after a sleep in the store.
+`torpor actor exec` still ends with 0 if its command leaves megabytes unread. Terminals were only read.

@@ -19,3 +19,7 @@ They now make that reboot first, on the same condition. The copy has the files a
 ## Cost
 
 The first fork or snapshot of such a sandbox waits for the reboot.
+
+## Review
+
+On a real cluster, the test passes. Four forks and a `connect` were also sent at once, through two nodes. No copy had the process, and the source was rebooted once.

@@ -21,3 +21,7 @@ Until that change, the sandbox is called running and stands still: that is [NEW-
 ## Cost
 
 There is no further read or write. A node whose clock is still fast pauses the sandbox again.
+
+## Review
+
+The test passes. On a real cluster with right clocks, a new timeout did not wake a sleeping sandbox, paused it in time, and a `connect` ended that pause. A fast clock was not tried there.

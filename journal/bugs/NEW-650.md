@@ -20,3 +20,7 @@ A server that has its data, and was enrolled under another path, is run without 
 ## Cost
 
 The command reads one more small file for each server.
+
+## Review
+
+The test passes on real processes. So does a change of secret in a copied folder that has started once, followed by the loss of every member. The rest was only read.
