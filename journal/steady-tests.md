@@ -494,3 +494,16 @@ But it counted the cores that the machine lists, so there each cluster had two. 
 
 It now leaves out the time that the host keeps, which Linux reports as stolen ([`cores_test.go`](../test/faults/cores_test.go)). A machine that has all of its 32 cores runs eight clusters at once, as before,
 and one that has half of them runs four. No scenario's limits, timing, workload or seed has changed for this. On a machine like that one, each scenario does have less load beside it than it had.
+
+### A second reading of both changes
+
+The reader wrote neither change, read both and the failed run's output and lease logs, and ran `all-leases` once with both. It passed, in 112 s. No other scenario was run.
+
+**`all-leases` ([NEW-632](bugs/NEW-632.md)): the old test was wrong, and the new one is as strict.** It demanded three lost leases of each node, from a fault that need not end one if the registry is slow.
+The stop is now never shorter, and no check has changed. The change would not have hidden the failure above, in which every node did lose three leases.
+
+**`cores_test.go`: the old count was wrong, but the new test is as strict only in what it checks.** The old one meant to give each cluster four cores, and did not where the host keeps some.
+Every scenario keeps its checks, limits, load and seed, and where the host keeps under 6% of the time, as many run at once as before.
+Elsewhere it is an easier test, since fewer run at once: six of eight with 23% kept, and three at the least.
+The overload that it removes is what showed NEW-421, NEW-630 and NEW-631, and `ladder` has not been shown to pass under that overload since the fixes.
+Those three now rest on their own tests. The stolen time was also measured after the failed run, and not during it.

@@ -37,6 +37,8 @@ SIGINT or SIGTERM drains it, with 30 s for streams, and stops it once every acto
 	cmd.Flags().StringVar(&cfg.Listen, "listen", "127.0.0.1:7420", "`HOST:PORT` of the HTTP API")
 	cmd.Flags().StringSliceVar(&cfg.Without, "without", nil,
 		"the `NAME` of a store server that is lost for good; what only it has is lost, if the registry or another server is old")
+	cmd.Flags().IntVar(&cfg.LocalNodes, "local-nodes", 0, "how many nodes share this machine's processors")
+	cmd.Flags().MarkHidden("local-nodes")
 	nodeFlags(cmd.Flags(), &cfg)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := checkNodeFlags(&cfg); err != nil {

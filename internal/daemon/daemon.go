@@ -76,6 +76,8 @@ type Config struct {
 	EgressRoots string
 	// Without names the store servers that are lost for good, so that the node's start does not wait for them.
 	Without []string
+	// LocalNodes is how many nodes `torpor up` runs on this machine, or zero if this is the only one.
+	LocalNodes int
 	// Hurry runs collection, scrubbing, vacuum and repair with hardly a pause, so that a fault test meets their races.
 	Hurry bool
 	// StandIn makes what runs and saves guests in place of sandboxes. Only test/fleet sets it.

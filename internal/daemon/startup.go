@@ -191,6 +191,7 @@ func (d *daemon) startRuntime(ctx context.Context) error {
 		Builds:      filepath.Join(d.Bin, "sandbox"),
 		Dir:         filepath.Join(d.Dir, "sandboxes"),
 		Spares:      d.spares(),
+		LocalNodes:  d.LocalNodes,
 		CPUFeatures: features,
 		Log:         d.Log,
 	})

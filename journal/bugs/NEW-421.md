@@ -49,5 +49,13 @@ The first is the experiment above, with five starts of Python. It was a marked t
 
 ## Cost
 
-On a swamped machine, each node's guests can take their share ahead of ordinary programs. Five nodes with spinning guests, on two processors, can take nearly all of both.
+On a swamped machine, each node's guests can take their share ahead of ordinary programs. Four nodes that were started apart, on two processors, can take nearly all of both.
 An idle node wakes ten times a second to read one file. Where cgroup v1 has `cpuacct` mounted apart, each sandbox has a cgroup there too.
+
+## Review
+
+**Run:** one and four nodes with spinning guests, on one and on two processors. Beside one node, a busy loop got about half of a processor, and `torpor status` took 0.1 s.
+Four nodes starved both, which is [NEW-665](NEW-665.md), and is fixed. After a stop, no cgroup was left in `cpu`, `cpuacct` or `pids`. After a kill they stayed, until the next start and stop removed them all.
+
+**Only read:** the tests that count cgroups, descriptors and goroutines. The new goroutine lasts as long as its pool, and `TestCyclesLeakNothing` counts only the cgroups of memory.
+No test was found that bounds an idle node's processor time. A node that is frozen leaves its guests at the weight that they had. Nothing was run on cgroup v2.

@@ -29,3 +29,11 @@ The first two failed before the fix. The third guards the new key.
 
 The registry has one more key for each node that has ever lost its lease. A node that thaws and cannot read the store now has a lease,
 so its actors wait for it, as they do for any node that is in doubt.
+
+## Review
+
+No way to a wrong answer or to lost data was found. **Only read:** taking a lease and announcing a drain write no key that the catalog keeps, so they cannot replace or clear the note of a write that the registry may have lost.
+They still carry the test of the registry's identity and mark. Every confirm, commit and read for a client still waits for the check, and each of the two guard keys stops a late copy of either kind of take.
+Routers may send new wakes to a node that has a lease and is in doubt, which costs time.
+
+**Run:** the tests of `internal/registry` under the race detector, and `all-leases` once. Both passed. No old registry was put under a real cluster for this review.

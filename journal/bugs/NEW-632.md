@@ -21,3 +21,7 @@ The nodes are still stopped for 8 s, and then for as long as any of them has a l
 ## Cost
 
 None to the system. On a quick machine the stop is longer by one connection to the registry and four reads.
+
+## Review
+
+The old scenario was wrong, and the new one is as strict. [The second reader's note](../steady-tests.md#a-second-reading-of-both-changes) says what was run and what was read.

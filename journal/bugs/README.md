@@ -374,3 +374,4 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-600](NEW-600.md): A pause got `not_delivered`, though it had taken effect and ended the hold.
 - [NEW-660](NEW-660.md): The test of NEW-611 failed if the registry stalled as it made the fork.
 - [NEW-661](NEW-661.md): A test of a second cluster knew only one of two right errors.
+- [NEW-665](NEW-665.md): The busy guests of four nodes starved a client on a small machine.

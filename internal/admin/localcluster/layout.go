@@ -164,6 +164,9 @@ func (l layout) process(cfg Config, m slot) Process {
 	if l.Store != "" {
 		add("--store", l.Store)
 	}
+	if l.Nodes > 1 {
+		add("--local-nodes", strconv.Itoa(l.Nodes))
+	}
 	add(cfg.NodeArgs...)
 	p.Router = "http://" + listen
 	if p.certificate() != "" {

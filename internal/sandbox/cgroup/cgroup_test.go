@@ -98,3 +98,15 @@ func TestAGroupIsHeavyOnlyUntilItHasItsShare(t *testing.T) {
 		}
 	}
 }
+
+// NEW-665. Each node took a fifth, so the guests of four left a client almost nothing.
+func TestTheNodesOfAMachineDivideOneShare(t *testing.T) {
+	for _, c := range []struct {
+		processors, nodes int
+		want              float64
+	}{{1, 0, 0.2}, {1, 4, 0.05}, {2, 4, 0.1}, {32, 1, 0.5}, {32, 4, 0.5}} {
+		if got := LeastShare(c.processors, c.nodes); got != c.want {
+			t.Errorf("on %d processors, each of %d nodes keeps %v, want %v", c.processors, c.nodes, got, c.want)
+		}
+	}
+}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"runtime"
 	"strconv"
 	"strings"
 	"time"
@@ -17,10 +16,16 @@ const (
 	sharePeriod = 100 * time.Millisecond
 )
 
-// KeepShare gives g a least share of the processors, until done is closed: a fifth of them, but no more than half of one.
+// LeastShare returns how many processors each of so many nodes on one machine keeps for its guests.
+// The nodes divide a fifth of the machine between them, and none keeps more than half of a processor.
+func LeastShare(processors, nodes int) float64 {
+	return min(float64(processors)/5/float64(max(nodes, 1)), 0.5)
+}
+
+// KeepShare gives g a least share of so many processors, until done is closed.
 // While g has had less than that, it weighs enough to get it beside busy servers. Otherwise it has its usual weight,
 // so that a busy g does not starve ordinary programs, such as a client or an operator's shell.
-func (g Group) KeepShare(done <-chan struct{}, usualWeight int) error {
+func (g Group) KeepShare(done <-chan struct{}, processors float64, usualWeight int) error {
 	if usualWeight >= shareWeight {
 		return nil
 	}
@@ -28,7 +33,7 @@ func (g Group) KeepShare(done <-chan struct{}, usualWeight int) error {
 	if err != nil {
 		return err
 	}
-	account := shareAccount{processors: min(float64(runtime.NumCPU())/5, 0.5)}
+	account := shareAccount{processors: processors}
 	tick := time.NewTicker(sharePeriod)
 	defer tick.Stop()
 	for weight, at := usualWeight, time.Now(); ; {

@@ -21,6 +21,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -53,6 +54,8 @@ type Config struct {
 	Dir string
 	// Spares is how many sandboxes to keep pre-warmed. A node chooses it in daemon/memory.go.
 	Spares int
+	// LocalNodes is how many nodes share this machine's processors. Zero counts as one.
+	LocalNodes int
 	// CPUFeatures is what a guest that boots may use. If it is empty, PortableCPUFeatures applies.
 	CPUFeatures []string
 	Log         *slog.Logger
@@ -124,7 +127,8 @@ func NewPool(cfg Config) (_ *Pool, err error) {
 		return nil, errors.Join(err, p.Close())
 	}
 	p.tasks.Go(func() {
-		if err := p.group.KeepShare(p.closing, weight); err != nil {
+		share := cgroup.LeastShare(runtime.NumCPU(), cfg.LocalNodes)
+		if err := p.group.KeepShare(p.closing, share, weight); err != nil {
 			p.cfg.Log.Warn("cannot give guests a least share of the processors, so they may starve on a swamped machine", "error", err)
 		}
 	})
