@@ -25,3 +25,14 @@ Each failed with its part of the fix taken out.
 ## Cost
 
 A router that has just been stalled or cut off takes over a dead node's actors up to a lease (5 s) later, where it was 2 s. Other routers are as quick as before.
+
+## Review
+
+**The cost is wider than it says above.** A stall of the registry for two thirds of a lease makes every router recover, and the wait grows with `--lease`.
+It holds even for a node whose process is known to have died, whose actors [the documents](../../docs/deploy.md) said were taken over at once. They now name this wait. It costs time, and no answer.
+
+**Run,** once each, at a load of about 390: the registry was stopped, and soon afterwards the holder of an actor was killed. With a lease of 15 s the actor answered 8.1 s after the kill, and 3.7 s after it if the registry had not been stopped.
+With a lease of 5 s and a stop of 4 s it took 6.4 s.
+
+**Only read:** the tests that have long leases. None was found that revokes or stalls a router's own lease and then needs a takeover, and the checker prints the time of a failover without bounding it.
+The router's tests under the race detector ran out of their ten minutes at that load, with none running for as long as a minute. One had failed, over a wait of 500 ms in which no lease plays a part.
