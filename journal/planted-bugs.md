@@ -68,6 +68,9 @@ has its answer, or waits for the commit. That depends on no clock. With the bug 
 most of the same pages twice more before it looked. It now looks after each failure, and caught the bug in 5 runs of 5. The race remains, so the bug now names
 `TestThePagesOfAFailedWriteArePartOfTheNextSave`, which chooses the pages whose write fails.
 
+**Review.** A second reader finds both changed tests at least as strict as before. `TestADurableAnswerWaitsForTheCatalog` keeps every check, and only makes them later.
+It passed 10 times of 10 while its process was stopped again and again, for up to 4 s. `TestAFailedSaveLosesNothing` makes its one check after each failure, the last included.
+
 ## The rules against lost data
 
 We held the list against the rules by which the audit's bugs of lost data were fixed, and added 14 bugs. A test that we already had caught each, in one run.

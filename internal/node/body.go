@@ -57,6 +57,7 @@ func (x *exchange) readBody(resp *response) *bodyBuffer {
 			out.keep = false
 		}
 		if out.keep {
+			x.update(func() { x.keeping = true })
 			x.inc.cutMu.Lock()
 			x.update(func() { out.endEpoch = x.openEpochLocked() })
 			x.keepAnswer(header, out)

@@ -68,6 +68,8 @@ type exchange struct {
 	working  bool      // working is set from the delivery until finished is closed.
 	began    time.Time // began is when the response began.
 	finishBy time.Time // After finishBy, a response that has begun is taken for a stream.
+	// keeping is set once the guest has finished an answer that is kept. The exchange still works while that waits for a cut.
+	keeping bool
 	// settingTimers is set while a response that names timers has not yet passed the gate.
 	settingTimers bool
 	// atGate is set while the response's header, or the end of a durable answer, waits for the registry or for a checkpoint.

@@ -67,7 +67,7 @@ func (x *exchange) sparedLocked(v view) bool {
 		return v.closeDeadline.IsZero() || !v.ReachedOrSetAlarm(v.closeDeadline.Add(closeGateWait))
 	case x.working && x.began.IsZero() && !v.closeDeadline.IsZero():
 		return x.awaitedByShutdown(v)
-	case x.working:
+	case x.working && !x.keeping:
 		return !v.ReachedOrSetAlarm(x.finishBy)
 	}
 	saved := !v.Inc.Dirty && inc.save == nil

@@ -25,3 +25,10 @@ It fails on the code before the fix.
 
 A pause, a resume or a move whose node has died, is frozen, or is over 450 ms late with its refusal may get 504 where it got 503.
 If the actor has since been rolled back and woken again, one that expects the old count of rollbacks may get 504 where it got 412. Its repeat gets 412.
+
+## Review
+
+No fault was found. The tests of `internal/router` pass, and so do the system tests that expect `not_delivered` for a pause or a move:
+`TestPauseQueuesLikeARequest`, `TestARefusedMoveLeavesTheHoldInForce`, `TestADoomedIncarnationEnds` and `TestFullDisk`.
+The first two now need their node to refuse within 450 ms of the deadline, as the tests of a refused call always have.
+The pauses in `full_store_test.go`, the scenarios' checker and the other callers of a pause or a resume were only read.

@@ -22,3 +22,8 @@ With a sleep of 4 s added, both failed as they had under load, and both pass now
 ## Cost
 
 None.
+
+## Review
+
+A second reader finds the six tests as strict as before. Each still needs the same reason, and fails if the node has none.
+The other checks in them are unchanged. They passed 6 times of 6 while their process was stopped again and again, for up to 4 s.

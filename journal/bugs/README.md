@@ -371,6 +371,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-620](NEW-620.md): A store server that was listed by a host name could be counted twice.
 - [NEW-621](NEW-621.md): A rebuild can keep an old registry's stale entry of a store server, and then fail.
 - [NEW-601](NEW-601.md): A durable repeat got the whole answer of a request whose work a crash had undone.
+- [NEW-680](NEW-680.md): A pause cut a durable answer that the guest had finished.
 - [NEW-600](NEW-600.md): A pause got `not_delivered`, though it had taken effect and ended the hold.
 - [NEW-660](NEW-660.md): The test of NEW-611 failed if the registry stalled as it made the fork.
 - [NEW-661](NEW-661.md): A test of a second cluster knew only one of two right errors.
