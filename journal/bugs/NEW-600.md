@@ -32,3 +32,4 @@ No fault was found. The tests of `internal/router` pass, and so do the system te
 `TestPauseQueuesLikeARequest`, `TestARefusedMoveLeavesTheHoldInForce`, `TestADoomedIncarnationEnds` and `TestFullDisk`.
 The first two now need their node to refuse within 450 ms of the deadline, as the tests of a refused call always have.
 The pauses in `full_store_test.go`, the scenarios' checker and the other callers of a pause or a resume were only read.
+The tester's case was run again, and no pause got `not_delivered` in its 6 trials with a fault.

@@ -32,3 +32,4 @@ If an answer of up to 64 KiB ends during a cut, its client gets the end only aft
 The fix had one fault, [NEW-680](NEW-680.md). The rest was read, and no deadlock was found: a cut waits for no exchange, and the end of the incarnation ends the cut.
 Ids are added only by the goroutine that cuts. A cut that is dropped or fails goes into the next one. `awaitDurable` keeps only an answer that was kept before.
 The tests of `internal/router` pass. The new one passed 10 times of 10 while its process was stopped again and again, for up to 4 s.
+With the fix of NEW-680, the tester's case gave `already_ran` in 2 trials of 2.
