@@ -24,4 +24,5 @@ Such a pause writes to the registry once more. Another client can see the sandbo
 ## Review
 
 On a real cluster whose nodes had been killed, three pauses got 410, 204 and 409. The sandbox was running after the first, and paused after the second.
-By reading, if two pauses meet the same crash at once, both can get 410 while the mark stays.
+By reading, if two pauses meet the same crash at once, both could get 410 while the mark stayed.
+The one that made the mark now gets 504 in that case, as `TestAPauseThatCannotTakeItsMarkBackSaysSo` shows.

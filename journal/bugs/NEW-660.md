@@ -22,3 +22,7 @@ It passes with the same stall.
 ## Cost
 
 None.
+
+## Review
+
+A second reader read the change. The first form was wrong, and this one makes the same demand.

@@ -20,3 +20,7 @@ It looks for the words that both errors share. The node must still stop, say tha
 ## Cost
 
 None.
+
+## Review
+
+A second reader read the change. The node must still stop and advise a rebuild. Only the sign that its error names is now left open.

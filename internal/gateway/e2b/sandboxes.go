@@ -280,12 +280,13 @@ func (s *Server) pause(w http.ResponseWriter, r *http.Request, g token.Grant) er
 }
 
 // undoPause takes back the mark of a pause that has met a crash, since a call that reports a crash does not run.
-// It leaves the mark if a client has connected or been told of the crash since, because another pause may then have succeeded.
+// It fails if a client has connected or been told of the crash since, because another pause may then have succeeded.
 func (s *Server) undoPause(ctx context.Context, marked registry.Workspace) error {
 	_, err := s.change(ctx, marked, func(ws *registry.Workspace) error {
-		if ws.Connects == marked.Connects && ws.Told == marked.Told {
-			ws.Paused = false
+		if ws.Paused && (ws.Connects != marked.Connects || ws.Told != marked.Told) {
+			return actor.Errorf(actor.Conflict, "another call has changed it meanwhile")
 		}
+		ws.Paused = false
 		return nil
 	})
 	return err

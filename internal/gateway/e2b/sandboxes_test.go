@@ -64,3 +64,15 @@ func TestAPauseThatMeetsACrashLeavesTheSandboxRunning(t *testing.T) {
 		t.Errorf("the pause was refused, and left %+v: %v", ws, err)
 	}
 }
+
+func TestAPauseThatCannotTakeItsMarkBackSaysSo(t *testing.T) {
+	call := callTo(t, nil)
+	ctx := context.WithValue(t.Context(), waitKey{}, time.Minute)
+	// Another pause has met the same crash, and has reported it.
+	if _, err := call.change(ctx, call.ws, func(ws *registry.Workspace) error { ws.Paused, ws.Told = true, 1; return nil }); err != nil {
+		t.Fatal(err)
+	}
+	if call.undoPause(ctx, call.ws) == nil {
+		t.Error("the mark has stayed, and there is no error")
+	}
+}
