@@ -23,3 +23,7 @@ The reboot did not look whether its pause still lasted.
 ## Cost
 
 Each attempt at such a reboot reads the registry once more. After a pause with `keepMemory: false` that has failed, `connect` makes the reboot, and fails while that cannot be done.
+
+## Review
+
+The change was read against each call that ends a pause, and no fault was found. The tests of `internal/gateway/e2b` pass under the race detector. No real cluster was run.

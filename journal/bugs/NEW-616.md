@@ -20,3 +20,7 @@ It remembers those that still run, and the last 1,024 that have ended.
 ## Cost
 
 The guest agent keeps up to 1,024 names and results. An agent from before this fix ignores the header, and still runs the repeat.
+
+## Review
+
+The change was read, and no fault was found. The tests of `internal/gateway/e2b` and `client/agent` pass under the race detector. No real cluster was run.

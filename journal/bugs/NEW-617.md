@@ -19,3 +19,7 @@ After its save, a pause makes the wake timer due if the workspace is no longer p
 ## Cost
 
 Each pause reads the registry once more. If its router dies just after the save, the sandbox still waits for those 30 s.
+
+## Review
+
+The change was read, and no fault was found. Its test passes under the race detector. No real cluster was run.

@@ -35,3 +35,8 @@ The last shows the part that is open.
 
 There is no further read or write. The record of an actor that a retrying client has created is about 12 bytes longer, and an older Torpor refuses to read it.
 The protocol between nodes is v7. A request that is under way while its own client creates the actor may be sent twice.
+
+## Review
+
+The change was read, and no fault was found. Each attempt is sent with a copy of its header, so a late one keeps its number, and no guest sees that header.
+The tests of `client`, `internal/gateway/api` and `internal/node/peer` pass under the race detector.

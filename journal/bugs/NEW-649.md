@@ -29,3 +29,7 @@ A third was not built. To have the pause wait for the service clock would let a 
 ## Cost
 
 Nothing has changed.
+
+## Review
+
+The account of the two attempts was only read. They changed no code.
