@@ -504,6 +504,6 @@ The stop is now never shorter, and no check has changed. The change would not ha
 
 **`cores_test.go`: the old count was wrong, but the new test is as strict only in what it checks.** The old one meant to give each cluster four cores, and did not where the host keeps some.
 Every scenario keeps its checks, limits, load and seed, and where the host keeps under 6% of the time, as many run at once as before.
-Elsewhere it is an easier test, since fewer run at once: six of eight with 23% kept, and three at the least.
+Elsewhere it is an easier test, since fewer run at once: six of eight with 23% kept, and four at the least. (That was three when it was read, which could have outlasted the timeout.)
 The overload that it removes is what showed NEW-421, NEW-630 and NEW-631, and `ladder` has not been shown to pass under that overload since the fixes.
 Those three now rest on their own tests. The stolen time was also measured after the failed run, and not during it.

@@ -31,3 +31,7 @@ They check the sum and the flag, and were written with the fix. Only the runs ab
 
 With fewer than 2.5 processors for each node, the guests of each have a smaller least share. On 32 processors nothing changes up to 12 nodes.
 Nodes that are started by hand, or by separate runs of `torpor up`, do not know of each other, and each still keeps its own share.
+
+## Review
+
+A second helper read the change, and ran nothing. Nodes that are started by hand on one machine do not know of each other, so each still keeps its own share.

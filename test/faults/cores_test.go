@@ -76,8 +76,8 @@ func (m *machine) tryAdmit(t *testing.T) bool {
 	if time.Since(m.since) > 20*time.Second {
 		m.endPeriod()
 	}
-	// With fewer than a third of the cores, the scenarios would outlast the timeout of `make test`.
-	usable := max(1-m.stolen, 1.0/3)
+	// With fewer than half as many at once, the scenarios could outlast the timeout of `make test`.
+	usable := max(1-m.stolen, 0.5)
 	room := max(1, int(math.Round(usable*float64(runtime.NumCPU()/coresPerCluster))))
 	if m.running >= room {
 		return false
