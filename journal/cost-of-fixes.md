@@ -56,6 +56,12 @@ We have not measured a large actor, many clients at once, or a store on other ma
 - A guest that neither reads a body of over 64 KiB nor hangs up has its answer end 8 s late ([NEW-402](bugs/NEW-402.md)).
 - A request gets 504, and not 404, if its actor is deleted after an attempt whose outcome is unknown ([NEW-460](bugs/NEW-460.md)).
 - A timer's call makes three more reads of the registry. A pause, a resume, a reboot or a fork in a series, and the wake of an E2B sandbox, make one or two. These have not been timed.
+- After a stall of the registry, or of a router, that lasts two thirds of a lease, that router takes over a dead node's actors up to a lease later ([NEW-631](bugs/NEW-631.md)).
+- A node that thaws and cannot read the store keeps its actors waiting ([NEW-630](bugs/NEW-630.md)).
+- A pause or a resume that may have reached its node gets 504, where it got 503 ([NEW-600](bugs/NEW-600.md)).
+- A short answer that ends during a cut reaches its client only after that cut ([NEW-601](bugs/NEW-601.md)).
+- On a swamped machine, guests can take a fifth of the processors ahead of ordinary programs ([NEW-421](bugs/NEW-421.md)).
+- A node's folder cannot be used for a new cluster, even under a new secret, until its file `joined` is deleted ([NEW-395](bugs/NEW-395.md)).
 - The protocol between nodes is v7, so this upgrade cannot roll. Checkpoints are in format 4, and there is a new sandbox build.
 
 Each bug's entry has its own costs.

@@ -25,3 +25,7 @@ It fails on the code before the fix.
 ## Cost
 
 Each answer that is kept takes the node's lock once more. The time was not measured.
+
+## Review
+
+A second helper read the change, and ran nothing. An answer that is being kept is now treated as one that has ended, so the limits on those still apply to it.
