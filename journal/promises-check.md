@@ -344,3 +344,50 @@ The judge noticed all 55 spoilings.
 No rule was broken in 2,164 calls, at a load of 238. Three slow readers got their whole bodies, and one of four drains was refused in each of five tries.
 It counts as failed, since its choice of rounds left 20 rules not exercised, and the judge noticed only 43 of 57 spoilings. The two for these rounds were among those.
 These two rounds and the forged `Torpor.Seq` have not been in a whole run. No new round has been tried on a build that lacks its fix.
+
+# The sixth check
+
+2027-01-06. Somebody who wrote none of the code or the checks added five rounds and two rules, for NEW-600, NEW-601, NEW-611, NEW-613 and NEW-630.
+No rule was weakened, no limit was changed, and nothing was run again to make it pass. The two runs below shared one machine of 32 cores, with other tests beside them.
+Its load was 315 at the median and 404 at most. Its host kept about 30% of the processors' time, and at most 42%, until 14:41 UTC, and under 5% afterwards.
+Neither run was of the last commit: both lack the fixes of NEW-665 and NEW-680, and the second fix of NEW-613.
+
+**Both failed.** No record shows lost saved work, a hidden rollback, an id that ran twice, or a wrong byte. Promise 52 was broken in both.
+
+Two trials of the new rounds came first, with the seed 120100, on 45025582, which lacks the fixes of NEW-600 and NEW-601. They were judged by only a few rules.
+The round for NEW-600 showed that bug, in two pauses of three. The round for NEW-601 killed its node too early, and was corrected.
+In the second trial, which we ended before its last audit, it then killed between the two checkpoints twice, but **did not show NEW-601**. The other three rounds have not been tried on a build that lacks their fixes.
+
+## Seed 120102 on 4514051a, with 14 rounds
+
+It ran on 8 cores from 14:38 UTC, for 1,114 s. The default plan did not fit in the time, so we listed 27 rounds, and began none after 14:54.
+The five new rounds were played, and then `kill-node`, `lost-registry`, `freeze-node`, `blackout`, `stop-while-the-store-is-away`, `old-registry-under-a-frozen-node`, `cut-node`,
+`empty-node-and-store-and-kill-leader` and `rebuild-beside-old-stores`. No drain, full disk or `mayhem` was played.
+
+Of its 87 rules, **71 held, 2 were broken and 14 were not exercised.** It had 24,170 calls and 200 actors. All 1,240 durable answers lasted, and all 69 actors woke from the store at the end.
+Both new rules held. The three pauses behind a cut link got 504, the snapshot got 504 and was made, and the pause after a crash got 410 and was not made.
+The judge noticed 46 of 59 spoilings. Twelve of the others belong to rules that were not exercised. The last is of `repeats-are-told-the-truth`, and we did not find out whether it had a case to spoil.
+
+| rule | promises | what the record shows | whose fault |
+|---|---|---|---|
+| `refused-on-time` | 51, 52, 55, 57, 167 | Of 2,525 refusals, 34 came 1.0 to 5.0 s after their waits. Fifteen were within 17 s of each other, in `snapshot-in-a-slow-save`, on all four routers. | Most likely the load's. The recorder itself stood still for 238 s in all, and for up to 3.6 s at once. The routers' waits for a processor were not recorded. |
+| `store-is-repaired` | 16, 130, 175, 178, 181 | After a store server had returned with an empty disk, `torpor store check` did not end in 180 s, under the load. So that repair was not seen to end, and the next round began all the same. The last check, with no load, passed in 12 s. | Not known. It named no damage. A want of processors is likely, and the record does not rule out a hang. |
+
+## All of `check.sh`, with seed 120101 on 93dd32f0
+
+It ran on 24 cores from 14:30 UTC, unchanged and to its end, in a network namespace with no route out. That commit also lacks the partial fix of NEW-645.
+It had **47 of its 56 parts passed,** in 1,817 s. `make test-strict` passed, and so did 29 of the 31 scenarios, with `all-leases` among them.
+
+| part | what the record shows | whose fault |
+|---|---|---|
+| `verify-ladder` | A request with a wait of 10 s was begun by its guest 16.6 s after it was sent. It was held for 4.6 s. | The system's, on a swamped machine: promise 52. It is the symptom of [NEW-421](bugs/NEW-421.md), whose fix this build had. |
+| `verify-crash-in-move` | The node that was to die after a few fills still ran, so that crash was not played. The run with seed 110101 failed in the same way. | The system's, by the scenario's own rule. It bears on promise 94. We did not find the cause. |
+| `probe-one` | A refusal with a wait of 2 s took 3.5 s. The other 70 claims held. | Promise 52, most likely by the load, which was about 400. |
+| `probe-store` | With a wait of 3 s, refusals took up to 5.5 s. One answer took 4.3 s, and by its `Server-Timing` was held for 1.7 s. | Promise 52, most likely by the load. |
+| `probe-crashes` | **It did not finish** in its 11 minutes, so its claims about crashes were not judged. | Most likely the load's. |
+| `record-harsh`, `judge-harsh` | **It did not finish** in its 11 minutes. Its faults were over, but its last audits had not been made, and the judge failed on the cut record. | Most likely the load's. |
+| `judge-lone`, `judge-gentle` | Only R2 failed: M2 had 2 cases, F1 had 493, and K1 had 369 of 500. | Most likely the load's. Those rules were too little exercised. |
+
+We then judged the cut record of `harsh` by hand, without its rules for tokens. Two refusals were late.
+The failures of K1 (1), K3 (2) and K7 (21) concern actors that were never read back. The request that K1 missed was undone by a rollback which its fork's answer showed.
+Of 159 dropped calls we read two, which were sent as the cluster was being stopped. So that record convicts nobody of a loss, and clears nobody.
