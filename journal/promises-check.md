@@ -391,3 +391,9 @@ It had **47 of its 56 parts passed,** in 1,817 s. `make test-strict` passed, and
 We then judged the cut record of `harsh` by hand, without its rules for tokens. Two refusals were late.
 The failures of K1 (1), K3 (2) and K7 (21) concern actors that were never read back. The request that K1 missed was undone by a rollback which its fork's answer showed.
 Of 159 dropped calls we read two, which were sent as the cluster was being stopped. So that record convicts nobody of a loss, and clears nobody.
+
+### A tester's run on c275ebe7
+
+Earlier that day a tester ran ten rounds with seed 600601, at a load of about 200, before NEW-421 was fixed. It was stopped in its fifth round, because its guests were starved.
+Of its rules, 56 held, 19 were not exercised and 10 broke. The examples that the tester read fit the kill that the stop left unrecorded, holds that had run out, or starved guests. Not all were traced.
+One is a lead that nobody has followed: the guest `fading-1` was saved just before it died, and then crashed at each wake. Its starved server had probably not yet exited.

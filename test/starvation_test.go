@@ -36,7 +36,7 @@ func TestRefusalsAreInTimeOnASwampedProcessor(t *testing.T) {
 	for range requests {
 		waiting = append(waiting, r.actor(t, probe))
 	}
-	neighbour := startNeighbour(t, machine)
+	neighbour := startNeighbour(t, machine.Child("neighbour"))
 	confineToOneProcessor(t, r.Info().Role(localcluster.RoleNode)[0].PID, neighbour.PID)
 
 	var conns []*net.TCPConn
@@ -60,8 +60,7 @@ func TestRefusalsAreInTimeOnASwampedProcessor(t *testing.T) {
 	}
 }
 
-func startNeighbour(t *testing.T, machine cgroup.Group) procfs.Proc {
-	group := machine.Child("neighbour")
+func startNeighbour(t *testing.T, group cgroup.Group) procfs.Proc {
 	rig.Check(t, group.Make())
 	rig.Check(t, group.SetWeight(100))
 	cmd := exec.CommandContext(t.Context(), "sh", "-c", "while [ -e /proc/$PPID ]; do :; done")

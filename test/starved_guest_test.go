@@ -17,6 +17,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
+	"github.com/torpor-dev/torpor/test/knownbug"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -24,7 +25,17 @@ import (
 // A request that needs a fraction of a second of that processor must not hang.
 //
 // The wait is measured in the neighbour's processor time, so time that the machine gives to other tests does not count.
-func TestAGuestAnswersOnASwampedProcessor(t *testing.T) {
+func TestAGuestAnswersOnASwampedProcessor(t *testing.T) { answersBeside(t, 1) }
+
+// The guests' weight is fixed, so enough such neighbours outweigh their least share.
+func TestAGuestAnswersBesideManyBusyClusters(t *testing.T) {
+	if knownbug.Open(t, "NEW-690") {
+		return
+	}
+	answersBeside(t, 32)
+}
+
+func answersBeside(t *testing.T, heavyNeighbours int) {
 	const command, patience = "for i in 1 2 3 4 5; do python3 -c 'import json'; done", 10 * time.Second
 	var allowed, first unix.CPUSet
 	rig.Check(t, unix.SchedGetaffinity(0, &allowed))
@@ -47,21 +58,30 @@ func TestAGuestAnswersOnASwampedProcessor(t *testing.T) {
 	a.shell(command)
 	t.Logf("with no neighbour, the request took %v", time.Since(started))
 
-	neighbour := startNeighbour(t, machine)
-	rig.Check(t, unix.SchedSetaffinity(neighbour.PID, &first))
-	before := processorTime(t, neighbour)
+	var neighbours []procfs.Proc
+	for i := range heavyNeighbours {
+		neighbours = append(neighbours, startNeighbour(t, machine.Child(fmt.Sprint("neighbour-", i))))
+		rig.Check(t, unix.SchedSetaffinity(neighbours[i].PID, &first))
+	}
+	neighboursTime := func() (sum time.Duration) {
+		for _, neighbour := range neighbours {
+			sum += processorTime(t, neighbour)
+		}
+		return sum
+	}
+	before := neighboursTime()
 	ranBefore, waitedBefore := guestsTimes(machine)
 	answered := make(chan error, 1)
 	go func() {
 		_, err := a.try(t.Context(), http.MethodPost, "/http/sh", []byte(command))
 		answered <- err
 	}()
-	for len(answered) == 0 && processorTime(t, neighbour)-before < patience {
+	for len(answered) == 0 && neighboursTime()-before < patience {
 		time.Sleep(50 * time.Millisecond)
 	}
 	ran, waited := guestsTimes(machine)
-	t.Logf("the neighbour ran for %v; the sandbox's threads ran for %v, and waited %v for the processor",
-		processorTime(t, neighbour)-before, ran-ranBefore, waited-waitedBefore)
+	t.Logf("the neighbours ran for %v; the sandbox's threads ran for %v, and waited %v for the processor",
+		neighboursTime()-before, ran-ranBefore, waited-waitedBefore)
 	if len(answered) == 0 {
 		t.Fatal("the request was neither answered nor refused")
 	}

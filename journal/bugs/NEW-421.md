@@ -39,6 +39,7 @@ We did not simply raise the weight. It counts against all that is beside it, so 
 The share is no bound on a request's time. We ran four scenarios on eight cores, half of whose time the host kept, beside a saturated disk.
 In one run each, with a fixed weight of 25 the median audit of `kill` took 1.2 s in place of 8.4, but `ladder` and `crash-in-move` still had requests with no answer after 55 s.
 The machine then lacked the processors and the disk for that load. Three or more other busy clusters can also outweigh the share.
+What remains is open, as [NEW-690](NEW-690.md).
 
 ## Test
 

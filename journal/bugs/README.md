@@ -376,3 +376,4 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-660](NEW-660.md): The test of NEW-611 failed if the registry stalled as it made the fork.
 - [NEW-661](NEW-661.md): A test of a second cluster knew only one of two right errors.
 - [NEW-665](NEW-665.md): The busy guests of four nodes starved a client on a small machine.
+- [NEW-690](NEW-690.md): On an overloaded machine, requests can still be delivered or refused late.

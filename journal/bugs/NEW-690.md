@@ -1,0 +1,25 @@
+# NEW-690. On an overloaded machine, requests can still be delivered or refused late
+
+## How it showed
+
+It is what the fix of [NEW-421](NEW-421.md) leaves. The independent checker saw it in [the runs with seeds 120101 and 120102](../promises-check.md), at loads of 300 to 400 on 32 cores.
+In `ladder`, a request with a wait of 10 s was begun after 16.6 s. In the other run, 34 of 2,525 refusals came 1 to 5 s late. That breaks promise 52. No answer was wrong.
+
+## Cause
+
+A weight counts against all that is beside it, so the servers of enough other clusters outweigh a node's guests, and its servers too.
+Those runs had up to eight clusters on one machine. Their waits for a processor and for the disk were not recorded, so another cause is not ruled out.
+
+## Fix
+
+It is open. The fix of NEW-421 was the attempt, and it holds beside one other cluster. A greater weight would starve the machine's other programs, as [NEW-665](NEW-665.md) showed.
+
+## Test
+
+    KNOWN_BUGS=fail go test ./test -run TestAGuestAnswersBesideManyBusyClusters
+
+It does not cover the late refusals.
+
+## Cost
+
+None so far.
