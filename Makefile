@@ -5,9 +5,12 @@ export CGO_ENABLED := 0
 export GOFLAGS += -trimpath -buildvcs=false
 export PATH := $(PATH):/usr/local/go/bin:/usr/sbin:/sbin
 
-# $(call need,COMMAND,PACKAGES) installs Debian packages if COMMAND is missing.
-need = command -v $(1) >/dev/null || { apt-get update -qq && \
-	DEBIAN_FRONTEND=noninteractive apt-get -o DPkg::Lock::Timeout=600 install -y -qq --no-install-recommends $(2); }
+# $(call install,PACKAGES) installs Debian packages.
+install = { apt-get update -qq && \
+	DEBIAN_FRONTEND=noninteractive apt-get -o DPkg::Lock::Timeout=600 install -y -qq --no-install-recommends $(1); }
+# $(call need,COMMAND,PACKAGES) installs them if COMMAND is missing.
+need = command -v $(1) >/dev/null || $(call install,$(2))
+NEED_GO := command -v go >/dev/null || { echo "Install Go 1.21 or later: see https://go.dev/doc/install" >&2; exit 1; }
 
 .DEFAULT_GOAL := build
 .PHONY: build torpor check-packages clean
@@ -21,16 +24,17 @@ build: torpor
 COMMIT = $(shell test -e .git && git rev-parse HEAD 2>/dev/null)
 
 torpor:
-	@command -v go >/dev/null || { echo "Install Go 1.21 or later: see https://go.dev/doc/install" >&2; exit 1; }
+	@$(NEED_GO)
 	@$(call need,patch,patch)
 	third_party/etcd/build.sh -ldflags '-X main.commit=$(COMMIT)' -o bin/torpor ./cmd/torpor
 
-# This finds every use of `need` that `make demo` and `make test` can reach, and only reports.
+# This command finds every use of `need` that `make demo` and `make test` can reach, and prints the packages that are missing.
+MISSING_PACKAGES = sed -n 's/.*call need,\([^,]*\),\([a-z0-9 -]*\)).*/\1 \2/p' Makefile $(filter-out mk/cgroup2.mk,$(wildcard mk/*.mk)) | \
+	sort -u | while read -r command packages; do command -v $$command >/dev/null || printf ' %s' "$$packages"; done
+
 check-packages:
-	@sed -n 's/.*call need,\([^,]*\),\([a-z0-9 -]*\)).*/\1 \2/p' Makefile $(filter-out mk/cgroup2.mk,$(wildcard mk/*.mk)) | sort -u | { \
-		missing=; \
-		while read -r command packages; do command -v $$command >/dev/null || missing="$$missing $$packages"; done; \
-		[ -z "$$missing" ] && echo "No package is missing." || { echo "These packages are missing:$$missing"; exit 1; }; }
+	@missing=$$($(MISSING_PACKAGES)); \
+	[ -z "$$missing" ] && echo "No package is missing." || { echo "These packages are missing:$$missing"; exit 1; }
 
 clean:
 	rm -rf bin build

@@ -492,7 +492,7 @@ Afterwards we saw that the host kept 30 to 58% of the processors' time whenever 
 All three are fixed. **The test was wrong too, in how it counted cores.** It gives each cluster four, since the load is fixed and the deadlines are by the wall clock.
 But it counted the cores that the machine lists, so there each cluster had two. No system can keep a deadline without the processors for the work, and NEW-421 has a run that shows that.
 
-It now leaves out the time that the host keeps, which Linux reports as stolen ([`cores_test.go`](../test/faults/cores_test.go)). A machine that has all of its 32 cores runs eight clusters at once, as before,
+It now leaves out the time that the host keeps, which Linux reports as stolen (`cores_test.go`, which has since been deleted). A machine that has all of its 32 cores runs eight clusters at once, as before,
 and one that has half of them runs four. No scenario's limits, timing, workload or seed has changed for this. On a machine like that one, each scenario does have less load beside it than it had.
 
 ### A second reading of both changes

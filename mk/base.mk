@@ -1,7 +1,6 @@
 # The files of the template `base`: those of `make rootfs`, with npm, pip, sudo and an account.
 .PHONY: base
 base: bin/base.tar.zst
-test: base
 
 # They take a minute and a half, so `make build` makes them while it compiles. Torpor runs
 # without them, so a machine that cannot make them still gets a build.

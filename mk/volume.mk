@@ -3,5 +3,4 @@
 build: volume
 
 volume:
-	@test -x /sbin/mke2fs || \
-		{ apt-get update -qq && DEBIAN_FRONTEND=noninteractive apt-get -o DPkg::Lock::Timeout=600 install -y -qq e2fsprogs; }
+	@$(call need,mke2fs,e2fsprogs)

@@ -49,11 +49,9 @@ func TestScenarios(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	machine := newMachine()
 	for _, s := range faults.Scenarios {
 		t.Run(s.Name, func(t *testing.T) {
 			t.Parallel()
-			machine.admit(t)
 			dir, err := os.MkdirTemp("", "torpor-faults-")
 			if err != nil {
 				t.Fatal(err)

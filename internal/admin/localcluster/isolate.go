@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// isolatedVariable is set in the environment of a process that Isolate has moved, and so in that of its children.
-const isolatedVariable = "TORPOR_ISOLATED"
+// IsolatedVariable is set in the environment of a process that Isolate has moved, and so in that of its children.
+const IsolatedVariable = "TORPOR_ISOLATED"
 
 // Isolate moves this process to a new network namespace that has no route out. It is for a program that
 // is both the parent and the client of a cluster with Netns. Such a cluster's addresses are reached through its bridge,
@@ -20,7 +20,7 @@ const isolatedVariable = "TORPOR_ISOLATED"
 // Call it before the process has done anything that must not be repeated. Without root it does nothing,
 // since no such cluster can then be started.
 func Isolate() error {
-	if os.Getenv(isolatedVariable) != "" || os.Geteuid() != 0 {
+	if os.Getenv(IsolatedVariable) != "" || os.Geteuid() != 0 {
 		return nil
 	}
 	program, err := os.Executable()
@@ -39,7 +39,7 @@ func Isolate() error {
 	if err != nil {
 		return err
 	}
-	return syscall.Exec(program, os.Args, append(os.Environ(), isolatedVariable+"=1"))
+	return syscall.Exec(program, os.Args, append(os.Environ(), IsolatedVariable+"=1"))
 }
 
 // hideNamedNamespaces gives this thread its own names for namespaces. The names derive from

@@ -146,6 +146,14 @@ func (g Group) MemoryUsed() int64 {
 	return n
 }
 
+// MemoryHeld returns the bytes of g and the groups under it that no file backs. v1 and v2 have different names for them.
+func (g Group) MemoryHeld() int64 {
+	if g.V2 {
+		return g.sumMemoryStat("anon", "shmem")
+	}
+	return g.sumMemoryStat("total_rss", "total_shmem")
+}
+
 // FileCache returns the part of MemoryUsed that the kernel could read again from files.
 func (g Group) FileCache() int64 { return g.sumMemoryStat("active_file", "inactive_file") }
 

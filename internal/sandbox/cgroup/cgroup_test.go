@@ -70,7 +70,7 @@ func TestV2Files(t *testing.T) {
 			t.Errorf("%s holds %q, want %q", name, got, text)
 		}
 	}
-	if used, err := g.cpuTime(); used != 1500*time.Microsecond {
+	if used, err := g.CPUTime(); used != 1500*time.Microsecond {
 		t.Errorf("the processor time is %v: %v", used, err)
 	}
 	if g.MemoryUsed() != 8192 || !g.OOMKilled() || len(g.JoinFiles()) != 1 {

@@ -29,7 +29,7 @@ func (g Group) KeepShare(done <-chan struct{}, processors float64, usualWeight i
 	if usualWeight >= shareWeight {
 		return nil
 	}
-	used, err := g.cpuTime()
+	used, err := g.CPUTime()
 	if err != nil {
 		return err
 	}
@@ -45,7 +45,7 @@ func (g Group) KeepShare(done <-chan struct{}, processors float64, usualWeight i
 		usedBefore, atBefore := used, at
 		weightBefore := weight
 		at, weight = time.Now(), usualWeight
-		if used, err = g.cpuTime(); err != nil {
+		if used, err = g.CPUTime(); err != nil {
 			return errors.Join(err, g.SetWeight(usualWeight))
 		}
 		if account.settle(at.Sub(atBefore), used-usedBefore) {
@@ -73,8 +73,8 @@ func (a *shareAccount) settle(passed, used time.Duration) bool {
 	return a.owed > 0
 }
 
-// cpuTime returns the processor time that g and the groups under it have ever used.
-func (g Group) cpuTime() (time.Duration, error) {
+// CPUTime returns the processor time that g and the groups under it have ever used.
+func (g Group) CPUTime() (time.Duration, error) {
 	dir := cmp.Or(g.Meter, g.CPU)
 	text, unit := read(dir, "cpuacct.usage"), time.Nanosecond
 	if g.V2 {

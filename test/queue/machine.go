@@ -1,0 +1,159 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
+)
+
+const (
+	programsDir = workDir + "/programs"
+	// isolateCommand, as this program's first argument, has it become the program that the other arguments name.
+	isolateCommand = "isolate"
+	// leastFreeDisk is what must be free for a job to start beside others. A cluster can take several GB.
+	leastFreeDisk = 15 << 30
+)
+
+// A machine runs each job in a cgroup of its own. A cluster's servers go ahead of its guests, and in one cgroup they
+// would go ahead of every other cluster's guests too. The cgroup also measures the job, and ends what it leaves behind.
+type machine struct {
+	capacity capacity
+	group    cgroup.Group // group is the parent of the jobs' cgroups.
+	logs     string
+	started  atomic.Int64
+}
+
+// newMachine empties dir, and keeps the jobs' logs there.
+func newMachine(dir string, cores float64) (*machine, error) {
+	own, err := cgroup.Own()
+	if err != nil {
+		return nil, err
+	}
+	// The scripts that cut the power take a cgroup whose name begins with "torpor-" for their cluster's, and remove it.
+	m := &machine{group: own.Child(fmt.Sprint("test-queue-", os.Getpid())), logs: filepath.Join(dir, "logs")}
+	// The rest is for files' cache, and for jobs that take more than they did when they were measured.
+	m.capacity = capacity{cores: cores, mib: int(own.Capacity().Bytes >> 20 * 2 / 3)}
+	if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(m.logs, 0o755), own.Delegate(), m.group.Make()); err != nil {
+		return nil, err
+	}
+	// A new cgroup would weigh as much as one thread of another program.
+	return m, errors.Join(m.group.Delegate(), m.group.SetWeight(int(math.Ceil(cores))))
+}
+
+func (m *machine) close() {
+	if err := errors.Join(m.group.Remove(), os.RemoveAll(programsDir), os.RemoveAll(programsDir+raceSuffix(true))); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+	}
+}
+
+func diskIsShort() bool {
+	var fs unix.Statfs_t
+	return unix.Statfs(os.TempDir(), &fs) == nil && int64(fs.Bavail)*fs.Bsize < leastFreeDisk
+}
+
+// weight is a job's part of the processors when they are scarce. It follows the job's claim.
+// A scenario outweighs the jobs that fill the cores which it seldom uses, so it has all four when it wants them.
+func (j *job) weight() int {
+	if j.deadlines {
+		return 8 * coresPerScenario
+	}
+	return int(math.Ceil(2 * max(j.needs.cores, 1)))
+}
+
+var notInFileNames = regexp.MustCompile(`[^A-Za-z0-9]+`)
+
+func (m *machine) execute(ctx context.Context, j *job) result {
+	r := result{job: j, began: time.Now()}
+	if ctx.Err() != nil {
+		r.err = errInterrupted
+		return r
+	}
+	number := m.started.Add(1)
+	r.log = filepath.Join(m.logs, fmt.Sprintf("%04d-%.150s.log", number, notInFileNames.ReplaceAllString(j.name, "-")))
+	group := m.group.Child(fmt.Sprint(number))
+	r.err = errors.Join(group.Make(), group.SetWeight(j.weight()))
+	if r.err == nil {
+		r.used, r.err = runInGroup(ctx, j, group, r.log)
+	}
+	_ = group.Remove() // What cannot be killed yet is tried again, and reported, when the machine is closed.
+	if j.tests != nil {
+		r.readEvents()
+	}
+	return r
+}
+
+// joinScript joins a cgroup through the files before "--", and then becomes the command after it.
+const joinScript = `while [ "$1" != -- ]; do echo 0 >"$1"; shift; done; shift; exec "$@"`
+
+func runInGroup(ctx context.Context, j *job, group cgroup.Group, logPath string) (needs, error) {
+	argv, err := j.command()
+	if err != nil {
+		return needs{}, err
+	}
+	log, err := os.Create(logPath)
+	if err != nil {
+		return needs{}, err
+	}
+	defer log.Close()
+	cmd := exec.CommandContext(ctx, "sh", slices.Concat([]string{"-ec", joinScript, "sh"}, group.JoinFiles(), []string{"--"}, argv)...)
+	cmd.Dir = j.dir
+	cmd.Stdout, cmd.Stderr = log, log
+	began := time.Now()
+	if err := cmd.Start(); err != nil {
+		return needs{}, err
+	}
+	ended := make(chan error)
+	go func() { ended <- cmd.Wait() }()
+	var used needs
+	for tick := time.Tick(500 * time.Millisecond); ; {
+		select {
+		case <-tick:
+			used.mib = max(used.mib, int(group.MemoryHeld()>>20))
+		case err := <-ended:
+			busy, _ := group.CPUTime() // A host that does not count it measures no cores.
+			used.seconds = time.Since(began).Seconds()
+			used.cores = busy.Seconds() / used.seconds
+			return used, err
+		}
+	}
+}
+
+// command returns what j runs in its folder. Tests get namespaces of their own, so that two jobs of a package
+// cannot take each other's ports, and nothing that a test sends can leave the machine.
+func (j *job) command() ([]string, error) {
+	if j.tests == nil {
+		return j.argv, nil
+	}
+	self, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	program, err := filepath.Abs(j.argv[0])
+	return slices.Concat([]string{self, isolateCommand, program, j.runFlag()}, j.argv[1:]), err
+}
+
+// execIsolated returns only if it fails.
+func execIsolated(argv []string) error {
+	if err := localcluster.Isolate(); err != nil {
+		return err
+	}
+	// With this mark left, the test's own call of Isolate would do nothing, and so would not be tested.
+	if err := os.Unsetenv(localcluster.IsolatedVariable); err != nil {
+		return err
+	}
+	return syscall.Exec(argv[0], argv, os.Environ())
+}

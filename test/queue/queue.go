@@ -1,0 +1,113 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+)
+
+// capacity is what the running jobs may claim together.
+type capacity struct {
+	cores float64
+	mib   int
+}
+
+// scenarios returns how many jobs that keep deadlines may run at once.
+func (c capacity) scenarios() int { return max(1, int(c.cores/coresPerScenario)) }
+
+// A queue decides when each job starts.
+type queue struct {
+	capacity    capacity
+	diskIsShort func() bool
+	execute     func(*job) result // execute is called in a goroutine of the job's own.
+	finished    func(result)
+
+	waiting, running []*job
+	passed           map[*job]bool // passed has an entry for each job that has ended.
+}
+
+// run returns when every job has a result. The jobs are in the order in which they should start.
+func (q *queue) run(jobs []*job) {
+	q.waiting = slices.Clone(jobs)
+	q.passed = map[*job]bool{}
+	ended := make(chan result)
+	for len(q.waiting)+len(q.running) > 0 {
+		if j := q.next(); j != nil {
+			q.waiting = without(q.waiting, j)
+			q.running = append(q.running, j)
+			failed := q.failedBefore(j)
+			go func() {
+				if failed != nil {
+					ended <- result{job: j, err: fmt.Errorf("it did not run, because %q failed", failed.name)}
+					return
+				}
+				ended <- q.execute(j)
+			}()
+			continue
+		}
+		r := <-ended
+		q.running = without(q.running, r.job)
+		q.passed[r.job] = !r.failed()
+		q.finished(r)
+	}
+}
+
+func without(jobs []*job, j *job) []*job {
+	return slices.DeleteFunc(jobs, func(other *job) bool { return other == j })
+}
+
+// next returns the job that should start now, if any. When the first job that is ready does not fit, the rest
+// wait too. Otherwise small jobs would take each core that came free, and a large one would be left to the end.
+func (q *queue) next() *job {
+	for _, j := range q.waiting {
+		if !q.ready(j) {
+			continue
+		}
+		if !q.fits(j) {
+			return nil
+		}
+		return j
+	}
+	return nil
+}
+
+func (q *queue) ready(j *job) bool {
+	for _, earlier := range j.after {
+		if _, ended := q.passed[earlier]; !ended {
+			return false
+		}
+	}
+	if j.last {
+		notLast := func(other *job) bool { return !other.last }
+		return !slices.ContainsFunc(q.waiting, notLast) && !slices.ContainsFunc(q.running, notLast)
+	}
+	scenarios := 0
+	for _, other := range q.running {
+		if other.deadlines {
+			scenarios++
+		}
+	}
+	return !j.deadlines || scenarios < q.capacity.scenarios()
+}
+
+// fits lets a job that is larger than the machine run by itself.
+func (q *queue) fits(j *job) bool {
+	if len(q.running) == 0 {
+		return true
+	}
+	claimed := j.needs
+	for _, other := range q.running {
+		claimed.cores += other.needs.cores
+		claimed.mib += other.needs.mib
+	}
+	return claimed.cores <= q.capacity.cores && claimed.mib <= q.capacity.mib && !q.diskIsShort()
+}
+
+// failedBefore returns a job that j needs, and that has failed.
+func (q *queue) failedBefore(j *job) *job {
+	for _, earlier := range j.after {
+		if !q.passed[earlier] {
+			return earlier
+		}
+	}
+	return nil
+}

@@ -1,0 +1,170 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/test/rig"
+)
+
+// play runs jobs that take no time, and calls check while each has just begun. Jobs whose names begin with "bad" fail.
+func play(c capacity, jobs []*job, check func(running []*job)) (results []result) {
+	q := &queue{capacity: c, diskIsShort: func() bool { return false }}
+	q.execute = func(j *job) result {
+		if strings.HasPrefix(j.name, "bad") {
+			return result{job: j, err: errors.New("exit status 1")}
+		}
+		return result{job: j}
+	}
+	q.finished = func(r result) {
+		check(append(slices.Clone(q.running), r.job))
+		results = append(results, r)
+	}
+	q.run(jobs)
+	return results
+}
+
+func TestJobsFillTheMachineAndNoMore(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		job    job
+		atOnce int
+	}{
+		"cores":                   {job{needs: needs{cores: 3}}, 2},
+		"RAM":                     {job{needs: needs{cores: 1, mib: 300}}, 3},
+		"scenarios":               {job{needs: needs{cores: 1}, deadlines: true}, 2},
+		"larger than the machine": {job{needs: needs{cores: 20}}, 1},
+	} {
+		var jobs []*job
+		for range 10 {
+			jobs = append(jobs, new(c.job))
+		}
+		most := 0
+		results := play(capacity{cores: 8, mib: 1000}, jobs, func(running []*job) { most = max(most, len(running)) })
+		rig.Equal(t, name+": jobs at once", most, c.atOnce)
+		rig.Equal(t, name+": results", len(results), len(jobs))
+	}
+}
+
+func TestAFailureStopsOnlyTheJobsThatNeedIt(t *testing.T) {
+	t.Parallel()
+	build := &job{name: "bad build"}
+	link := &job{name: "link", after: []*job{build}}
+	jobs := []*job{{name: "wedge", last: true}, {name: "test", after: []*job{link}}, link, build, {name: "other"}}
+	results := play(capacity{cores: 8}, jobs, func(running []*job) {
+		if slices.Contains(running, jobs[0]) && len(running) > 1 {
+			t.Error("the last job ran beside others")
+		}
+	})
+	rig.Equal(t, "results", len(results), len(jobs))
+	rig.Equal(t, "the last job", results[len(results)-1].job.name, "wedge")
+	for _, r := range results {
+		rig.Equal(t, r.job.name+" failed", r.failed(), r.job.name != "other" && r.job.name != "wedge")
+	}
+}
+
+func TestEachTestIsPlannedOnceAndTheLongestFirst(t *testing.T) {
+	t.Parallel()
+	packages := []testPackage{
+		{dir: "internal/registry/server", tests: []string{"TestA", "TestManyActors", "TestB", "TestLong", "TestNew"}},
+		{dir: "test/faults", tests: []string{"TestScenarios"}},
+	}
+	known := table{
+		"internal/registry/server TestA":          {seconds: 1},
+		"internal/registry/server TestB":          {seconds: 1},
+		"internal/registry/server TestManyActors": {seconds: 3},
+		"internal/registry/server TestLong":       {seconds: 500},
+		"internal/registry/server TestGone":       {seconds: 900},
+		"test/faults TestScenarios/kill":          {seconds: 100},
+	}
+	jobs, err := planner{table: known, selected: regexp.MustCompile("")}.plan(packages)
+	rig.Check(t, err)
+	var got []string
+	for _, j := range jobs {
+		if j.tests != nil {
+			got = append(got, strings.Join(slices.Concat([]string{j.after[0].name, j.runFlag()}, j.argv[5:]), " "))
+		}
+	}
+	rig.Equal(t, "the jobs", strings.Join(got, "\n"), strings.Join([]string{
+		"link-race internal/registry/server -test.run=^(TestLong)$",
+		"link test/faults -test.run=^(TestScenarios)$/^(kill)$",
+		"link test/faults -test.run=^(TestScenarios)$ -test.skip=^(TestScenarios)$/^(kill)$",
+		"link-race internal/registry/server -test.run=^(TestB|TestNew)$",
+		"link internal/registry/server -test.run=^(TestManyActors)$",
+		"link-race internal/registry/server -test.run=^(TestA)$",
+	}, "\n"))
+}
+
+// ended returns the result of a job for TestA and TestB, whose program has printed these lines and exited with 0.
+func ended(t *testing.T, lines ...string) result {
+	r := result{job: &job{name: "the job", dir: "p", tests: []string{"TestA", "TestB"}}, used: needs{9, 2, 100}}
+	r.log = filepath.Join(t.TempDir(), "log")
+	text := regexp.MustCompile(`(?m)^(===|---|PASS)`).ReplaceAllString(strings.Join(lines, "\n")+"\nPASS\n", "\x16$1")
+	rig.Check(t, os.WriteFile(r.log, []byte(text), 0o600))
+	r.readEvents()
+	return r
+}
+
+const (
+	passOfA    = "=== RUN   TestA\n    a_test.go:1: all is well\n--- PASS: TestA (1.00s)"
+	passOfB    = "=== RUN   TestB\n=== RUN   TestB/x\n--- PASS: TestB/x (4.00s)\n--- PASS: TestB (0.00s)"
+	failureOfB = "=== RUN   TestB\n    b_test.go:1: got 1, want 2\n--- FAIL: TestB (2.00s)"
+)
+
+func TestTheRunPassesOnlyIfEachTestPassedOnce(t *testing.T) {
+	t.Parallel()
+	for want, lines := range map[string][]string{
+		"2 passed, 0 failed":               {passOfA, passOfB},
+		"TestB ran to its end 0 times":     {passOfA},
+		"TestA ran to its end 2 times":     {passOfA, passOfA, passOfB},
+		"got 1, want 2\n--- FAIL: TestB (": {passOfA, failureOfB},
+	} {
+		var out strings.Builder
+		result := ended(t, lines...)
+		r := newReport(&out, []*job{result.job}, time.Now())
+		r.add(result)
+		passed := r.conclude() == nil
+		rig.Equal(t, want+": the run passed", passed, want == "2 passed, 0 failed")
+		rig.Equal(t, want+": the package passed", strings.Contains(out.String(), "\nok  \t"+module+"/p\t"), passed)
+		if !strings.Contains(out.String(), want) || strings.Contains(out.String(), "all is well") {
+			t.Errorf("want %q, and no output of a test that passed, in:\n%s", want, &out)
+		}
+	}
+}
+
+func TestTheTableLearnsOnlyFromJobsThatPassed(t *testing.T) {
+	t.Parallel()
+	old := table{"p TestA": {50, 1, 10}, "p TestGone": {1, 1, 1}}
+	for want, measured := range map[string]table{
+		"p TestA 1 2.0 100\np TestB 4 2.0 100\n":                     old.updated([]result{ended(t, passOfA, passOfB)}, true),
+		"p TestA 1 2.0 100\np TestB 4 2.0 100\np TestGone 1 1.0 1\n": old.updated([]result{ended(t, passOfA, passOfB)}, false),
+		"p TestA 50 1.0 10\n":                                        old.updated([]result{ended(t, passOfA, failureOfB)}, true),
+	} {
+		path := filepath.Join(t.TempDir(), "needs.txt")
+		rig.Check(t, measured.write(path))
+		text, err := os.ReadFile(path)
+		rig.Check(t, err)
+		rig.Equal(t, "the file", string(text), tableHead+want)
+		read, err := readTable(path)
+		rig.Check(t, err)
+		rig.Equal(t, "what is read back", read["p TestA"], measured["p TestA"])
+	}
+}
+
+func TestTheRulesNameTestsThatExist(t *testing.T) {
+	t.Parallel()
+	packages, err := listPackages(t.Context(), []string{module + "/..."})
+	rig.Check(t, err)
+	for _, name := range slices.Concat(countingTests, splitTests, wedgingTests) {
+		dir, test, _ := strings.Cut(name, " ")
+		if !slices.ContainsFunc(packages, func(p testPackage) bool { return p.dir == dir && slices.Contains(p.tests, test) }) {
+			t.Errorf("rules.go names %s, which is no test", name)
+		}
+	}
+}

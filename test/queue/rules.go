@@ -1,0 +1,83 @@
+package main
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// This file holds what cannot be measured. A test is named by its package's folder, a space, and its name.
+
+// systemPackages run real sandboxes, mounts or clusters, where the race detector would see little and cost much.
+var systemPackages = regexp.MustCompile(
+	`^(test|cmd|internal/sandbox/(gvisor|pager|cgroup|volume)|internal/lab/(verify|bench))(/|$)|^internal/daemon$`)
+
+// countingTests count bytes over thousands of cycles, and would take ten times as long under the race detector.
+var countingTests = []string{
+	"internal/storage/checkpoint TestAnOldActorCostsWhatAYoungOneDoes",
+	"internal/storage/checkpoint TestCostFollowsUseNotSize",
+	"internal/registry/server TestManyActors",
+	"internal/registry/server TestTheRegistryDoesNotGrowWithUse",
+}
+
+// splitTests have long subtests that do not depend on one another. Each subtest that the table knows is a job of its own.
+var splitTests = []string{
+	"test/faults TestScenarios",
+}
+
+// wedgingTests can leave processes that nothing can kill, or stall the machine's disk. They run after all others.
+var wedgingTests = []string{
+	"test TestWritingFilesDoesNotDeadlockANodeUnderAHardLimit",
+}
+
+// keepsDeadlines reports whether a test holds a cluster under a fixed load to deadlines by the wall clock.
+func keepsDeadlines(dir, test string) bool {
+	return dir == "test/faults" && strings.HasPrefix(test, "TestScenarios/")
+}
+
+// coresPerScenario is what such a test is given when it wants them. Each is 11 servers and 8 sandboxes.
+const coresPerScenario = 4
+
+func usesRaceDetector(dir, test string) bool {
+	return !systemPackages.MatchString(dir) && !slices.Contains(countingTests, dir+" "+test)
+}
+
+// targetsOf returns the make targets that a test needs.
+func targetsOf(p testPackage, test string) []string {
+	var targets []string
+	switch {
+	case systemPackages.MatchString(p.dir):
+		targets = []string{"build", "base", "rootfs", "test-tools"}
+	case slices.Contains(p.deps, module+"/internal/storage/store/storetest"):
+		targets = []string{"build"} // That package starts bin/weed.
+	}
+	if p.dir == "test" && strings.Contains(test, "Workspace") {
+		targets = append(targets, "workspace-rootfs")
+	}
+	if p.dir == "test/upgrade" {
+		targets = append(targets, "old-builds")
+	}
+	return targets
+}
+
+// targetBefore names a target that must have been made before another begins, since both would write the same files.
+var targetBefore = map[string]string{"base": "build", "vulncheck": "test-tools"}
+
+// These are the needs of what the table does not know. A new system test is taken for a cluster of four nodes at work.
+var (
+	unknownSystemTest = needs{seconds: 60, cores: 2, mib: 3072}
+	unknownTest       = needs{seconds: 5, cores: 1, mib: 1024}
+	unknownTarget     = needs{seconds: 60, cores: 2, mib: 2048}
+)
+
+// A build takes far longer with empty caches than with full ones, so a measured run says little about these.
+var (
+	targetNeeds = map[string]needs{
+		"build":      {seconds: 100, cores: 8, mib: 8192},
+		"base":       {seconds: 1, cores: 1, mib: 1024},
+		"old-builds": {seconds: 100, cores: 4, mib: 8192},
+		"lint":       {seconds: 100, cores: 4, mib: 8192},
+	}
+	compileNeeds = needs{seconds: 60, cores: 6, mib: 4096}
+	linkNeeds    = needs{seconds: 3, cores: 1, mib: 1024}
+)
