@@ -35,6 +35,9 @@ SIGINT or SIGTERM drains it, with 30 s for streams, and stops it once every acto
 	role := roleFlags(cmd)
 	address := addressFlags(cmd, 7450, "port for other nodes")
 	cmd.Flags().StringVar(&cfg.Listen, "listen", "127.0.0.1:7420", "`HOST:PORT` of the HTTP API")
+	// --tls-ends-elsewhere lets the API serve plain HTTP off loopback. It is off because tokens would cross the network in the clear.
+	// Turn it on behind a proxy that ends TLS. It has no gain to measure. See journal/bugs/NEW-753.md.
+	tlsEndsElsewhere := cmd.Flags().Bool("tls-ends-elsewhere", false, "serve plain HTTP off loopback, since a proxy in front ends TLS")
 	cmd.Flags().StringSliceVar(&cfg.Without, "without", nil,
 		"the `NAME` of a store server that is lost for good; what only it has is lost, if the registry or another server is old")
 	cmd.Flags().IntVar(&cfg.LocalNodes, "local-nodes", 0, "how many nodes share this machine's processors")
@@ -42,6 +45,9 @@ SIGINT or SIGTERM drains it, with 30 s for streams, and stops it once every acto
 	nodeFlags(cmd.Flags(), &cfg)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := checkNodeFlags(&cfg); err != nil {
+			return err
+		}
+		if err := checkPlainHTTP(cfg, *tlsEndsElsewhere); err != nil {
 			return err
 		}
 		if err := role.begin(); err != nil {

@@ -161,6 +161,9 @@ func (l layout) process(cfg Config, m slot) Process {
 
 	listen := l.addr(m, l.Routers[p.Name])
 	add("--listen", listen)
+	if l.Subnet.IsValid() {
+		add("--tls-ends-elsewhere") // The namespaces' bridge does not leave this machine.
+	}
 	if l.Store != "" {
 		add("--store", l.Store)
 	}
