@@ -1,12 +1,7 @@
 package test
 
 import (
-	"fmt"
 	"net"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"strconv"
 	"testing"
 	"time"
 
@@ -14,7 +9,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
-	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -36,7 +30,7 @@ func TestRefusalsAreInTimeOnASwampedProcessor(t *testing.T) {
 	for range requests {
 		waiting = append(waiting, r.actor(t, probe))
 	}
-	neighbour := startNeighbour(t, machine.Child("neighbour"))
+	neighbour := rig.StartNeighbour(t, machine.Child("neighbour"), 1)[0]
 	confineToOneProcessor(t, r.Info().Role(localcluster.RoleNode)[0].PID, neighbour.PID)
 
 	var conns []*net.TCPConn
@@ -60,38 +54,11 @@ func TestRefusalsAreInTimeOnASwampedProcessor(t *testing.T) {
 	}
 }
 
-func startNeighbour(t *testing.T, group cgroup.Group) procfs.Proc {
-	rig.Check(t, group.Make())
-	rig.Check(t, group.SetWeight(100))
-	cmd := exec.CommandContext(t.Context(), "sh", "-c", "while [ -e /proc/$PPID ]; do :; done")
-	rig.Check(t, cmd.Start())
-	t.Cleanup(func() { _ = cmd.Wait() }) // The process is killed when the test ends.
-	rig.Check(t, os.WriteFile(filepath.Join(group.CPU, "cgroup.procs"), fmt.Append(nil, cmd.Process.Pid), 0))
-	neighbour, err := procfs.NewProc(cmd.Process.Pid)
-	rig.Check(t, err)
-	return neighbour
-}
-
 // confineToOneProcessor moves every thread of some processes to the last processor that this test may use.
 func confineToOneProcessor(t *testing.T, pids ...int) {
-	var allowed, one unix.CPUSet
-	rig.Check(t, unix.SchedGetaffinity(0, &allowed))
-	for cpu, left := 0, allowed.Count(); left > 0; cpu++ {
-		if allowed.IsSet(cpu) {
-			one.Zero()
-			one.Set(cpu)
-			left--
-		}
-	}
+	allowed := rig.AllowedProcessors(t)
 	for _, pid := range pids {
-		threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
-		rig.Check(t, err)
-		for _, thread := range threads {
-			id, _ := strconv.Atoi(thread.Name())
-			if err := unix.SchedSetaffinity(id, &one); err != unix.ESRCH { // A thread may end.
-				rig.Check(t, err)
-			}
-		}
+		rig.Confine(t, pid, allowed[len(allowed)-1:])
 	}
 }
 

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
-	"golang.org/x/sys/unix"
 
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
@@ -37,13 +36,7 @@ func TestAGuestAnswersBesideManyBusyClusters(t *testing.T) {
 
 func answersBeside(t *testing.T, heavyNeighbours int) {
 	const command, patience = "for i in 1 2 3 4 5; do python3 -c 'import json'; done", 10 * time.Second
-	var allowed, first unix.CPUSet
-	rig.Check(t, unix.SchedGetaffinity(0, &allowed))
-	cpu := 0
-	for !allowed.IsSet(cpu) {
-		cpu++
-	}
-	first.Set(cpu)
+	cpu := rig.AllowedProcessors(t)[0]
 	launcher, machine := launcherInCgroup(t)
 	confined := launcher + "-confined"
 	syscall.ForkLock.RLock() // A child that inherited the open file would keep it from being run.
@@ -60,8 +53,8 @@ func answersBeside(t *testing.T, heavyNeighbours int) {
 
 	var neighbours []procfs.Proc
 	for i := range heavyNeighbours {
-		neighbours = append(neighbours, startNeighbour(t, machine.Child(fmt.Sprint("neighbour-", i))))
-		rig.Check(t, unix.SchedSetaffinity(neighbours[i].PID, &first))
+		neighbours = append(neighbours, rig.StartNeighbour(t, machine.Child(fmt.Sprint("neighbour-", i)), 1)...)
+		rig.Confine(t, neighbours[i].PID, []int{cpu})
 	}
 	neighboursTime := func() (sum time.Duration) {
 		for _, neighbour := range neighbours {

@@ -20,7 +20,7 @@ An entry of a list counts as having answered only if the server at its address h
 
     go test ./internal/storage/store/roster -run TestARebuildAsksAServerForItsName
 
-`test/scripts/testdata/deployed_moved_reused.py` plays it with real processes. It failed before the fix, and passes with it. The suite does not run it.
+`test/scripts/testdata/deployed_moved_reused.py` plays it with real processes. It failed before the fix, and passes with it.
 
 ## Cost
 

@@ -17,7 +17,7 @@ A check that fails while the list changes begins again, up to seven times. If th
 
     go test ./cmd/torpor -run TestACheckPassesThoughTheListOfServersChanges
 
-`test/scripts/testdata/deployed_check_retire.py` plays it with real processes. It failed before the fix, and passes with it. The suite does not run it.
+`test/scripts/testdata/deployed_check_retire.py` plays it with real processes. It failed before the fix, and passes with it.
 
 ## Cost
 

@@ -28,7 +28,8 @@ The next step is a test that shows the bug in every run, such as one with a smal
 
     KNOWN_BUGS=fail go test ./test/faults -run TestScenarios/full-small-machine
 
-It fails if a request that was sent 30 s or more after the deletions is refused for a full store. That depends on timing, so it passes in some runs.
+It fails if a request that was sent 30 s or more after the deletions is refused for a full store, or if `torpor ready` does not pass under the load.
+That second check was once made only with the load suspended, and has its load back. If it fails, `torpor ready` must still pass once the load rests. All of this depends on timing, so it passes in some runs.
 
 ## Cost
 

@@ -17,8 +17,9 @@ It is open. The fix of NEW-421 was the attempt, and it holds beside one other cl
 ## Test
 
     KNOWN_BUGS=fail go test ./test -run TestAGuestAnswersBesideManyBusyClusters
+    KNOWN_BUGS=fail go test ./test/faults -run TestStarvedScenarios
 
-It does not cover the late refusals.
+The first does not cover the late refusals. The second plays [three scenarios on a starved cluster](../starved-scenarios.md), and judges every deadline.
 
 ## Cost
 

@@ -2,6 +2,7 @@
 package faults
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -45,38 +46,62 @@ func TestMain(m *testing.M) {
 }
 
 func TestScenarios(t *testing.T) {
-	bin, err := filepath.Abs("../../bin")
-	if err != nil {
-		t.Fatal(err)
-	}
 	for _, s := range faults.Scenarios {
 		t.Run(s.Name, func(t *testing.T) {
 			t.Parallel()
-			dir, err := os.MkdirTemp("", "torpor-faults-")
-			if err != nil {
-				t.Fatal(err)
-			}
-			cfg := verify.Config{Bin: bin, Dir: dir, Actors: 12, Rate: *rate, Seed: *seed, For: *length,
-				Lease: 5 * time.Second, CheckpointEvery: 2 * time.Second, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}
+			cfg := newConfig(t)
 			if s.Name == "full-small-machine" {
 				// This is the load of `torpor verify`. The lighter one does not fill that disk again.
 				cfg.Actors, cfg.Rate = 16, 20
 			}
-			if err := verify.Conclude(t.Output(), dir, verify.Play(t.Context(), cfg, s)); err != nil {
+			stayedFull, played := setApart(verify.Play(t.Context(), cfg, s), faults.ErrFullUnderLoad)
+			if s.Name == "full-small-machine" {
+				knownbug.Expect(t, "NEW-61", stayedFull)
+			}
+			if err := verify.Conclude(t.Output(), cfg.Dir, played); err != nil {
 				t.Errorf("%s:\n%v", s.About, err)
 			}
-			if h, err := verify.Load(filepath.Join(dir, verify.HistoryFile), ""); err != nil {
-				t.Error(err)
-			} else if story := stories[s.Name]; story != nil && len(h.Faults) > 0 {
+			if h, story := loadHistory(t, cfg), stories[s.Name]; story != nil && len(h.Faults) > 0 {
 				story(t, h)
-			}
-			if t.Failed() {
-				t.Log("the history and the logs are kept in", dir)
-			} else {
-				os.RemoveAll(dir)
 			}
 		})
 	}
+}
+
+// newConfig returns a scenario's settings, with a folder that is kept if the test fails.
+func newConfig(t *testing.T) verify.Config {
+	dir, err := os.MkdirTemp("", "torpor-faults-")
+	rig.Check(t, err)
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Log("the history and the logs are kept in", dir)
+		} else {
+			os.RemoveAll(dir)
+		}
+	})
+	return verify.Config{Bin: filepath.Dir(rig.Program), Dir: dir, Actors: 12, Rate: *rate, Seed: *seed, For: *length,
+		Lease: 5 * time.Second, CheckpointEvery: 2 * time.Second, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}
+}
+
+func loadHistory(t *testing.T, cfg verify.Config) *checker.History {
+	h, err := verify.Load(filepath.Join(cfg.Dir, verify.HistoryFile), "")
+	rig.Check(t, err)
+	return h
+}
+
+// setApart divides errors that have been joined into those that wrap target, and the others.
+func setApart(err, target error) (matching, others error) {
+	joined, ok := err.(interface{ Unwrap() []error })
+	if !errors.Is(err, target) {
+		return nil, err
+	} else if !ok {
+		return err, nil
+	}
+	for _, part := range joined.Unwrap() {
+		m, o := setApart(part, target)
+		matching, others = errors.Join(matching, m), errors.Join(others, o)
+	}
+	return matching, others
 }
 
 // canaryCalls returns the canary's calls, in the order of their ends.

@@ -23,6 +23,7 @@ var countingTests = []string{
 // splitTests have long subtests that do not depend on one another. Each subtest that the table knows is a job of its own.
 var splitTests = []string{
 	"test/faults TestScenarios",
+	"test/faults TestStarvedScenarios",
 }
 
 // wedgingTests can leave processes that nothing can kill, or stall the machine's disk. They run after all others.
@@ -32,7 +33,7 @@ var wedgingTests = []string{
 
 // keepsDeadlines reports whether a test holds a cluster under a fixed load to deadlines by the wall clock.
 func keepsDeadlines(dir, test string) bool {
-	return dir == "test/faults" && strings.HasPrefix(test, "TestScenarios/")
+	return dir == "test/faults" && strings.Contains(test, "Scenarios/")
 }
 
 // coresPerScenario is what such a test is given when it wants them. Each is 11 servers and 8 sandboxes.

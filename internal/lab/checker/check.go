@@ -26,6 +26,17 @@ var (
 	ErrWeak = errors.New("the run is too weak to count")
 )
 
+// These are the violations in which a right thing was done too late, or not yet.
+var (
+	errLateAnswer = fmt.Errorf("%w, and in time", ErrHeld)
+	errLateSave   = fmt.Errorf("%w, and a save in time", ErrRollback)
+)
+
+// IsLateness reports whether a violation is only that of a deadline. Every other violation is a wrong result.
+func IsLateness(violation error) bool {
+	return errors.Is(violation, errLateAnswer) || errors.Is(violation, errLateSave)
+}
+
 // The promises leave some times open. These are the checker's values for them.
 const (
 	// grace is promise 5's own second.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -371,5 +372,19 @@ func TestAWindowWithoutSavesIsNotCountedAsAFault(t *testing.T) {
 	h.Faults = append(h.Faults, Fault{Span: Span{start, end}, Kind: FaultNoSaves})
 	if got := Summarize(h); got.Faults != want.Faults || got.Struck != want.Struck {
 		t.Errorf("%d of %d faults struck, want %d of %d", got.Struck, got.Faults, want.Struck, want.Faults)
+	}
+}
+
+func TestOnlyMissedDeadlinesCountAsLateness(t *testing.T) {
+	late := []string{"in no checkpoint", "was answered after", "delivered late", "hung"}
+	for _, c := range planted {
+		s := newStory()
+		c.plant(s)
+		for _, v := range Check(s.end()) {
+			want := slices.ContainsFunc(late, func(words string) bool { return strings.Contains(v.Error(), words) })
+			if IsLateness(v) != want {
+				t.Errorf("%s: IsLateness is %v for: %v", c.name, !want, v)
+			}
+		}
 	}
 }

@@ -16,7 +16,7 @@ func (l *actorHistory) checkHeld() {
 		case op.Status == 0 && (op.Failure == Broken || op.Failure == Unreachable):
 			l.fail(ErrHeld, "%s was dropped by a router that no fault struck: %s", op, op.Detail)
 		case op.Failure == TimedOut && !l.h.faultNear(op.Ended):
-			l.fail(ErrHeld, "%s hung", op)
+			l.fail(errLateAnswer, "%s hung", op)
 		case op.Kind == Call && op.Wrote > 0:
 			l.checkDeadline(op)
 		}
@@ -45,7 +45,7 @@ func (l *actorHistory) checkDeadline(op *Op) {
 		agree := l.h.clocksAgree(op.Ended)
 		byTiming := op.Wrote+op.Held > deadline && !(agree && n.Made+skew <= deadline)
 		if byTiming || byClock && agree {
-			l.fail(ErrHeld, "%s, with a wait of %v, was delivered late: held %v, begun at %v", op, op.Wait, op.Held, began)
+			l.fail(errLateAnswer, "%s, with a wait of %v, was delivered late: held %v, begun at %v", op, op.Wait, op.Held, began)
 		}
 		return
 	}
@@ -56,7 +56,7 @@ func (l *actorHistory) checkDeadline(op *Op) {
 	// unless its id was still free afterwards.
 	free := slices.ContainsFunc(l.byKey[op.Key], func(o *Op) bool { return o.Sent > op.Answered && l.delivered[o] != nil })
 	if op.Refused() || free {
-		l.fail(ErrHeld, "%s, with a wait of %v, was answered after %v", op, op.Wait, op.Answered-op.Wrote)
+		l.fail(errLateAnswer, "%s, with a wait of %v, was answered after %v", op, op.Wait, op.Answered-op.Wrote)
 	}
 }
 

@@ -175,7 +175,7 @@ func (l *actorHistory) savesAreTimely() {
 			continue
 		}
 		if v.Rollbacks == n.op.Rollbacks && v.Checkpoint < n.Epoch || n.lostBy != nil && n.lostBy.op.Sent > due {
-			l.fail(ErrRollback, "%s was in no checkpoint by %v: see %s", n, due, v)
+			l.fail(errLateSave, "%s was in no checkpoint by %v: see %s", n, due, v)
 		}
 	}
 }

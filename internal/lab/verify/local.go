@@ -24,11 +24,17 @@ const nodes, workers = 4, 2
 func Play(ctx context.Context, cfg Config, scenario faults.Scenario) error {
 	return withCluster(ctx, cfg, scenario, func(s *Session, in *faults.Injector) error {
 		return s.Drive(ctx, func(ctx context.Context) error {
-			for until := s.Record.Now() + cfg.For; ; {
-				if err := in.Play(ctx, scenario); err != nil || s.Record.Now() > until {
-					return err
+			play := func() error {
+				for until := s.Record.Now() + cfg.For; ; {
+					if err := in.Play(ctx, scenario); err != nil || s.Record.Now() > until {
+						return err
+					}
 				}
 			}
+			if cfg.AroundFaults != nil {
+				return cfg.AroundFaults(play)
+			}
+			return play()
 		})
 	})
 }
@@ -87,7 +93,7 @@ func withCluster(ctx context.Context, cfg Config, scenario faults.Scenario, test
 	}
 	in := &faults.Injector{Cluster: running, Record: s.Record, Canary: s.Canary, Rand: rand.New(rand.NewPCG(cfg.Seed, 2)),
 		CheckpointEvery: cfg.CheckpointEvery, Log: cfg.Log}
-	err = errors.Join(test(s, in), s.Close())
+	err = errors.Join(test(s, in), s.Close(), in.StayedFull())
 	if cfg.Strict {
 		err = errors.Join(err, in.Arranged())
 	}

@@ -51,6 +51,9 @@ type Config struct {
 	// These are the cluster's settings.
 	Lease, CheckpointEvery time.Duration
 	Log                    *slog.Logger
+	// AroundFaults, unless nil, is called in place of play, which plays the scenario's faults under load.
+	// The cluster has started before it, and the last audit comes after it.
+	AroundFaults func(play func() error) error
 
 	ladder bool // see faults.Scenario
 }

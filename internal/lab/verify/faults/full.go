@@ -110,8 +110,14 @@ func takeFreedRoom(ctx context.Context, dir string, free int64) (stop func()) {
 	}
 }
 
+// ErrFullUnderLoad means that `torpor ready` failed under the load, on a disk that has room for the load's live pages.
+var ErrFullUnderLoad = fmt.Errorf("%w: the store has filled again under the load", checker.ErrRecovery)
+
+// StayedFull returns ErrFullUnderLoad if that has happened. It does not end a scenario, whose other checks are still made.
+func (in *Injector) StayedFull() error { return in.stayedFull }
+
 // recoverOnSmallDisk is recoverByDeleting on a disk of 1,050 MiB. When the load has had time to fill that with replaced
-// pages, it checks that the canary can still be saved, and that `torpor ready` passes once the load rests.
+// pages, it checks that the canary can still be saved, and that `torpor ready` still passes.
 func (in *Injector) recoverOnSmallDisk(ctx context.Context, deleteSpares func(context.Context) error) error {
 	const (
 		smallDisk = 1050 << 20
@@ -127,17 +133,21 @@ func (in *Injector) recoverOnSmallDisk(ctx context.Context, deleteSpares func(co
 		return err
 	}
 	wait.Sleep(ctx, toRefill)
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
+	loaded, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
 	began := time.Now()
 	for range 3 {
-		if err := errors.Join(in.Canary.CallUntilAnswered(ctx, nil), in.Canary.Pause(ctx)); err != nil {
+		if err := errors.Join(in.Canary.CallUntilAnswered(loaded, nil), in.Canary.Pause(loaded)); err != nil {
 			return fmt.Errorf("%w: the store has filled again: %v", checker.ErrRecovery, err)
 		}
 	}
 	in.Log.Info("saves still go on", "took", time.Since(began).Round(100*time.Millisecond))
+	if err = in.awaitReady(loaded); err == nil {
+		return nil
+	}
+	in.stayedFull = fmt.Errorf("%w: %v", ErrFullUnderLoad, err)
 
-	// Under the load, this disk can be full for minutes on end (NEW-61). But no actor may be left that can never be saved.
+	// A store that is only busy is ready once the load rests. One with an actor that can never be saved is not.
 	resume := in.Canary.SuspendLoad()
 	defer resume()
 	began = time.Now()

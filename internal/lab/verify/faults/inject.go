@@ -63,6 +63,8 @@ type Injector struct {
 	busy string
 	// arranged has an error for each fault that the load did not bring about.
 	arranged []error
+	// stayedFull is the result of StayedFull.
+	stayedFull error
 	// arrangedWakes counts, by node, the wakes of parked guests that a fault arranged. See arrangeWakes.
 	arrangedWakes map[string]float64
 
@@ -187,6 +189,11 @@ func (in *Injector) noteArranged(what string, p localcluster.Process) {
 
 // Arranged returns an error if any fault had to be arranged, with the load suspended.
 func (in *Injector) Arranged() error { return errors.Join(in.arranged...) }
+
+// IsTimeout reports whether Play has failed because it waited in vain for the cluster, or for the load to bring a fault about.
+func IsTimeout(err error) bool {
+	return errors.Is(err, checker.ErrRecovery) || errors.Is(err, errStillRuns) || errors.Is(err, context.DeadlineExceeded)
+}
 
 // play gives the canary unsaved work, injects the faults of one round, undoes them, and waits for the cluster to recover.
 func (in *Injector) play(ctx context.Context, r round) (err error) {
