@@ -1,6 +1,6 @@
 # A small Debian for the tests, the demo and a first template.
 .PHONY: rootfs
-rootfs: build/rootfs.tar
+rootfs: build/rootfs.tar build/python.tar
 
 # Debian 12 and later have all of these.
 ROOTFS_SUITE := $(shell . /etc/os-release; [ "$$ID" = debian ] && echo $$VERSION_CODENAME | grep . || echo bookworm)
@@ -22,4 +22,13 @@ build/rootfs.tar:
 	mmdebstrap --variant=apt --format=tar --include=$(ROOTFS_PACKAGES) $(ROOTFS_TRIM) \
 		--customize-hook='echo torpor >"$$1/etc/hostname"' \
 		$(ROOTFS_SUITE) $$tmp $(ROOTFS_SOURCES) </dev/null && \
+	chmod 644 $$tmp && mv $$tmp $@
+
+# Most tests need only Python, curl and a shell. Each imports its tar into a cluster of its own, so this one leaves out Node, git and Perl.
+NOT_FOR_PYTHON := ./usr/bin/git* ./usr/bin/node* ./usr/bin/perl* ./usr/lib/git-core ./usr/lib/*/libicu* ./usr/lib/*/libnode* \
+	./usr/lib/*/libperl* ./usr/lib/*/perl* ./usr/share/nodejs ./usr/share/perl* ./usr/lib/*/gconv ./usr/share/doc
+
+build/python.tar: build/rootfs.tar
+	tmp=$$(mktemp $@.XXXXXX) && trap 'rm -f $$tmp' EXIT && set -f && \
+	tar --delete --wildcards $(NOT_FOR_PYTHON) <$< >$$tmp && \
 	chmod 644 $$tmp && mv $$tmp $@

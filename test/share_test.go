@@ -17,6 +17,12 @@ import (
 // dataSize is the size of the file /data, which snapshotWithData makes.
 const dataSize = 96 << 20
 
+// probeWithNode has Node's large files to read.
+var probeWithNode = guest{name: "probe-with-node", script: func() ([]byte, error) {
+	script, err := probe.script()
+	return append([]byte(rig.NeedsWholeRootfs), script...), err
+}}
+
 // snapshotWithData returns a template that has a large random file, and the paths of the packs that hold that file.
 func snapshotWithData(t *testing.T, r *testCluster) (template string, packs []string) {
 	list := func() []string {
@@ -24,7 +30,7 @@ func snapshotWithData(t *testing.T, r *testCluster) (template string, packs []st
 		rig.Check(t, err)
 		return paths
 	}
-	source := r.actor(t, probe)
+	source := r.actor(t, probeWithNode)
 	source.shell("true")
 	source.pause(client.DropNothing)
 	before := list()
@@ -84,7 +90,7 @@ func TestATenantCannotTellWhichFilesAnotherHasRead(t *testing.T) {
 		return
 	}
 	r := ownCluster(t, localcluster.Options{Nodes: 1, Workers: 2, Args: withMemory("2GiB")})
-	template := r.template(t, probe)
+	template := r.template(t, probeWithNode)
 	const loaded = `torpor_loaded_bytes_total{for="disk"}`
 	loadedFor := func(prefix string) float64 {
 		issued, err := r.Client(0).CreateToken(t.Context(), client.Scope{Prefix: prefix}, 0, "")
@@ -139,7 +145,7 @@ func TestSharedPagesKeepToTheNodesBound(t *testing.T) {
 	t.Parallel()
 	const memory = 768 << 20
 	r, group := clusterInCgroup(t, localcluster.Options{Nodes: 1, Workers: 2, Args: withMemory(fmt.Sprint(memory))})
-	source := r.actor(t, probe)
+	source := r.actor(t, probeWithNode)
 	rig.Equal(t, "the exit status", source.shell("head -c 900M /dev/zero >/data").Exit, 0)
 	template := rig.NewName("snapshot")
 	_, err := source.router().Snapshot(t.Context(), source.id, template)

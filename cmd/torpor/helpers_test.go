@@ -81,7 +81,7 @@ func (s shell) fails(t *testing.T, want string, args ...string) {
 // newActor makes a template of testdata/shell.py, and an actor "a" of it.
 func (s shell) newActor(t *testing.T, flags ...string) {
 	t.Helper()
-	args := append([]string{"template", "create", "shell", "--rootfs", rig.Rootfs, "--copy", "testdata/shell.py:/shell.py"}, flags...)
+	args := append([]string{"template", "create", "shell", "--rootfs", rig.PythonRootfs, "--copy", "testdata/shell.py:/shell.py"}, flags...)
 	s.ok(t, append(args, "--", "python3", "/shell.py")...)
 	s.ok(t, "actor", "create", "a", "--template", "shell")
 }

@@ -87,7 +87,7 @@ func (m *machine) execute(ctx context.Context, j *job) result {
 	group := m.group.Child(fmt.Sprint(number))
 	r.err = errors.Join(group.Make(), group.SetWeight(j.weight()))
 	if r.err == nil {
-		r.used, r.err = runInGroup(ctx, j, group, r.log)
+		r.err = r.runInGroup(ctx, group)
 	}
 	_ = group.Remove() // What cannot be killed yet is tried again, and reported, when the machine is closed.
 	if j.tests != nil {
@@ -99,35 +99,36 @@ func (m *machine) execute(ctx context.Context, j *job) result {
 // joinScript joins a cgroup through the files before "--", and then becomes the command after it.
 const joinScript = `while [ "$1" != -- ]; do echo 0 >"$1"; shift; done; shift; exec "$@"`
 
-func runInGroup(ctx context.Context, j *job, group cgroup.Group, logPath string) (needs, error) {
-	argv, err := j.command()
+// runInGroup runs the job, and measures it.
+func (r *result) runInGroup(ctx context.Context, group cgroup.Group) error {
+	argv, err := r.job.command()
 	if err != nil {
-		return needs{}, err
+		return err
 	}
-	log, err := os.Create(logPath)
+	log, err := os.Create(r.log)
 	if err != nil {
-		return needs{}, err
+		return err
 	}
 	defer log.Close()
 	cmd := exec.CommandContext(ctx, "sh", slices.Concat([]string{"-ec", joinScript, "sh"}, group.JoinFiles(), []string{"--"}, argv)...)
-	cmd.Dir = j.dir
+	cmd.Dir = r.job.dir
 	cmd.Stdout, cmd.Stderr = log, log
 	began := time.Now()
 	if err := cmd.Start(); err != nil {
-		return needs{}, err
+		return err
 	}
 	ended := make(chan error)
 	go func() { ended <- cmd.Wait() }()
-	var used needs
 	for tick := time.Tick(500 * time.Millisecond); ; {
 		select {
 		case <-tick:
-			used.mib = max(used.mib, int(group.MemoryHeld()>>20))
+			r.used.mib = max(r.used.mib, int(group.MemoryHeld()>>20))
 		case err := <-ended:
 			busy, _ := group.CPUTime() // A host that does not count it measures no cores.
-			used.seconds = time.Since(began).Seconds()
-			used.cores = busy.Seconds() / used.seconds
-			return used, err
+			r.used.seconds = time.Since(began).Seconds()
+			r.used.cores = busy.Seconds() / r.used.seconds
+			r.written = 512 * cmd.ProcessState.SysUsage().(*syscall.Rusage).Oublock
+			return err
 		}
 	}
 }

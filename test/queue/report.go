@@ -70,11 +70,11 @@ func (r *report) printPackage(dir string) {
 // writeTimeline writes when each job ran, and what it used.
 func (r *report) writeTimeline(path string) error {
 	var text strings.Builder
-	text.WriteString("# start seconds cores claimed MiB passed job\n")
+	text.WriteString("# start seconds cores claimed MiB MiB-written passed job\n")
 	for _, ended := range r.results {
 		if ended.log != "" {
-			fmt.Fprintf(&text, "%4.0f %4.0f %4.1f %4.1f %5d %-5t %s\n", ended.began.Sub(r.began).Seconds(),
-				ended.used.seconds, ended.used.cores, ended.job.needs.cores, ended.used.mib, !ended.failed(), ended.job.name)
+			fmt.Fprintf(&text, "%4.0f %4.0f %4.1f %4.1f %5d %5d %-5t %s\n", ended.began.Sub(r.began).Seconds(),
+				ended.used.seconds, ended.used.cores, ended.job.needs.cores, ended.used.mib, ended.written>>20, !ended.failed(), ended.job.name)
 		}
 	}
 	return os.WriteFile(path, []byte(text.String()), 0o644)

@@ -16,12 +16,13 @@ var errInterrupted = errors.New("it did not run, because the run was interrupted
 
 // A result is what became of a job.
 type result struct {
-	job    *job
-	began  time.Time
-	used   needs
-	err    error   // err says why the job failed.
-	log    string  // log is the file with its output. It is empty if the job did not start.
-	events []event // events is that output, in a job that runs tests.
+	job     *job
+	began   time.Time
+	used    needs
+	written int64   // written counts the bytes that went to disks, from the processes that were waited for.
+	err     error   // err says why the job failed.
+	log     string  // log is the file with its output. It is empty if the job did not start.
+	events  []event // events is that output, in a job that runs tests.
 }
 
 // An event is a line of `go tool test2json`.

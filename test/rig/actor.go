@@ -18,9 +18,17 @@ import (
 	"github.com/torpor-dev/torpor/internal/lab/bench/model"
 )
 
-// CreatePythonTemplate makes a template that runs a Python script on top of Rootfs. It sets spec.Command.
+// NeedsWholeRootfs is the first line of a Python script that runs on top of Rootfs.
+const NeedsWholeRootfs = "# This guest needs the whole root file system.\n"
+
+// CreatePythonTemplate makes a template that runs a Python script on top of PythonRootfs, unless it begins with NeedsWholeRootfs.
+// It sets spec.Command.
 func CreatePythonTemplate(ctx context.Context, c *client.Client, name string, spec client.Spec, script []byte) error {
-	tree, err := os.Open(Rootfs)
+	path := PythonRootfs
+	if bytes.HasPrefix(script, []byte(NeedsWholeRootfs)) {
+		path = Rootfs
+	}
+	tree, err := os.Open(path)
 	if err != nil {
 		return err
 	}

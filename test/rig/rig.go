@@ -23,6 +23,8 @@ var (
 	Program = filepath.Join(Root, "bin", "torpor")
 	// Rootfs is the tar, with python3 and node in it, that `make rootfs` made.
 	Rootfs = filepath.Join(Root, "build", "rootfs.tar")
+	// PythonRootfs is Rootfs without Node, git and Perl. An import of it takes half the processor time and disk.
+	PythonRootfs = filepath.Join(Root, "build", "python.tar")
 )
 
 // findRoot looks upwards from the test's folder. It also accepts a folder that holds only

@@ -1,3 +1,4 @@
+# This guest needs the whole root file system.
 """A guest that holds every kind of state that is hard to save.
 
 Each class builds one kind. Its step(n) checks that the state is as step n-1
