@@ -48,6 +48,7 @@ type Sandbox struct {
 
 	state guestState
 	news  taskNews
+	tally sharedTally
 
 	lowering      sync.RWMutex // Lower holds this, and takes it before mu.
 	stopLowering  atomic.Pointer[context.CancelCauseFunc]
@@ -307,5 +308,6 @@ func (s *Sandbox) release() {
 	if s.sentry != nil {
 		s.sentry.close()
 	}
+	s.tally.close()
 	closeAll(append(s.memoryFiles, s.link, s.output, s.news.pipe)...)
 }

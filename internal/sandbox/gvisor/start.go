@@ -136,6 +136,9 @@ func (s *Sandbox) prepare(theirs []*os.File, known prepared) (result prepared, e
 	if err != nil {
 		return result, s.explainCallError(err)
 	}
+	if err := s.shareTallyLocked(); err != nil {
+		return result, err
+	}
 	return result, s.watchTasksLocked()
 }
 
