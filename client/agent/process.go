@@ -87,7 +87,9 @@ func (p *Process) Wait(stdout, stderr io.Writer) (End, error) {
 			}
 			return End{}, err
 		case m.Event.End != nil:
-			_, _ = p.stream.next() // Read the stream to its end, so that the connection can be used again.
+			if _, err := p.stream.next(); err != nil && err != io.EOF { // What the process has synced is saved only at the stream's end.
+				return End{}, err
+			}
 			if size > releaseAbove || p.stream.releaseAsked {
 				p.stream.release()
 			}

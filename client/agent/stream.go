@@ -112,7 +112,7 @@ func (s *stream) next() (m protocol.Message, err error) {
 			err = s.resume()
 			continue
 		}
-		flags, message, broken := protocol.ReadFrame(s.body, maxMessage)
+		flags, message, broken := s.readFrame()
 		switch {
 		case hasCode(broken, protocol.InvalidArgument):
 			err = broken
@@ -137,6 +137,15 @@ func (s *stream) next() (m protocol.Message, err error) {
 	}
 	s.closeBody()
 	return m, err
+}
+
+// readFrame reads the next frame. The last one counts only if its response then ends, which waits for a checkpoint if it is durable.
+func (s *stream) readFrame() (flags byte, message []byte, err error) {
+	flags, message, err = protocol.ReadFrame(s.body, maxMessage)
+	if err == nil && flags == protocol.FlagLast {
+		_, err = io.Copy(io.Discard, io.LimitReader(s.body, maxMessage))
+	}
+	return flags, message, err
 }
 
 // handleLast acts on the frame that ends a response. It returns nil if the stream goes on in another response.

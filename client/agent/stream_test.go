@@ -97,3 +97,37 @@ func TestAQuietCommandOutlastsAnyNumberOfPauses(t *testing.T) {
 		})
 	}
 }
+
+// crashingAgent sends a whole command, but its response is then broken off, as when the actor crashes before the end is saved.
+type crashingAgent struct{}
+
+func (crashingAgent) RoundTrip(r *http.Request) (*http.Response, error) {
+	answer := httptest.NewRecorder()
+	switch path.Base(r.URL.Path) {
+	case "Start":
+		body := protocol.AppendFrame(nil, 0, []byte(`{"seq":1,"event":{"start":{"pid":2}}}`))
+		body = protocol.AppendFrame(body, 0, []byte(`{"seq":2,"event":{"end":{}}}`))
+		body = protocol.AppendFrame(body, protocol.FlagLast, []byte("{}"))
+		resp := answer.Result()
+		resp.Body = io.NopCloser(io.MultiReader(bytes.NewReader(body), iotest.ErrReader(io.ErrUnexpectedEOF)))
+		return resp, nil
+	case "Resume":
+		answer.Header().Set("Torpor-Error", "state_lost")
+		answer.WriteHeader(http.StatusPreconditionFailed)
+	}
+	answer.WriteString("{}")
+	return answer.Result(), nil
+}
+
+func TestACommandHasNotEndedUntilItsResponseHas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		api := &client.Client{URL: "http://router", HTTP: &http.Client{Transport: crashingAgent{}}}
+		p, err := New(api, "a").Start(t.Context(), Command{Config: Config{Cmd: "sync"}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := p.Wait(io.Discard, io.Discard); err == nil {
+			t.Error("a command that a crash has undone ended with no error")
+		}
+	})
+}

@@ -185,6 +185,9 @@ func (s *stream) attach(ctx context.Context, req peer.Request) (answered bool, e
 				return protocol.Errorf(protocol.CodeOf(e.Status), "the guest agent answered %d: %.300s", e.Status, e.Body)
 			}
 		}
+		if s.last != nil {
+			return nil
+		}
 		pending = append(pending, e.Body...)
 		var batch []byte
 		for {
@@ -192,6 +195,9 @@ func (s *stream) attach(ctx context.Context, req peer.Request) (answered bool, e
 			pending = pending[len(frame):]
 			if frame != nil {
 				batch, err = s.take(batch, frame)
+			}
+			if err == errLast { // The stream is over only when its response has ended, which waits for a checkpoint if the guest has synced.
+				return s.sendToClient(batch)
 			}
 			if frame == nil || err != nil {
 				if len(batch) > 0 {
@@ -204,7 +210,12 @@ func (s *stream) attach(ctx context.Context, req peer.Request) (answered bool, e
 	if wasRefused(err) {
 		s.opened = opened
 	}
-	if err == nil {
+	switch {
+	case err != nil:
+		s.last = nil
+	case s.last != nil:
+		err = errLast
+	default:
 		err = errEndedEarly
 	}
 	return answered, err
