@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/lab/bench/workspace"
@@ -165,6 +166,16 @@ type ToolTimes struct {
 	Warm Millis `json:"warm_ms"`
 	// Whole has the requests' times with nothing taken off, by their Torpor-Woke-From.
 	Whole map[string]Spread `json:"whole_ms"`
+	// Answers counts the measured requests that were answered, and Durable those whose answers waited for a checkpoint.
+	Answers int `json:"answers"`
+	Durable int `json:"durable"`
+}
+
+func (times *ToolTimes) count(answered Sample) {
+	times.Answers++
+	if answered.Durable {
+		times.Durable++
+	}
 }
 
 func toolTimes(actors []*benchActor, phases []Phase) (all []ToolTimes) {
@@ -178,6 +189,7 @@ func toolTimes(actors []*benchActor, phases []Phase) (all []ToolTimes) {
 		for _, tool := range workspace.Tools(kind) {
 			var warm []Millis
 			whole := map[string][]Millis{}
+			times := ToolTimes{Kind: kind, Tool: tool, Whole: map[string]Spread{}}
 			for _, s := range actors {
 				if s.project.kind != kind {
 					continue
@@ -186,13 +198,14 @@ func toolTimes(actors []*benchActor, phases []Phase) (all []ToolTimes) {
 				for _, sample := range byActor[s.id] {
 					if sample.Group == tool && sample.Error == "" {
 						whole[sample.From] = append(whole[sample.From], sample.Latency+sample.Hold)
+						times.count(sample)
 					}
 				}
 			}
 			if len(warm) == 0 {
 				continue
 			}
-			times := ToolTimes{Kind: kind, Tool: tool, Warm: spread(warm).P50, Whole: map[string]Spread{}}
+			times.Warm = spread(warm).P50
 			for from, took := range whole {
 				times.Whole[from] = spread(took)
 			}
@@ -216,6 +229,31 @@ func (r *Report) toolTable() table {
 			row = append(row, cell)
 		}
 		t.Rows = append(t.Rows, row)
+	}
+	return t
+}
+
+// durableTable gives each kind of workspace's share of answers that a sync made durable. No request of the benchmark asks for that.
+func (r *Report) durableTable() table {
+	t := table{Title: "Answers that waited for a checkpoint, because a tool had synced a file"}
+	t.Rows = [][]string{{"kind", "answers", "durable", "share", "by tool"}}
+	for _, kind := range workspace.Kinds {
+		var answers, durable int
+		var tools []string
+		for _, times := range r.Tools {
+			if times.Kind != kind {
+				continue
+			}
+			answers += times.Answers
+			durable += times.Durable
+			if times.Durable > 0 {
+				tools = append(tools, fmt.Sprintf("%s %d of %d", times.Tool, times.Durable, times.Answers))
+			}
+		}
+		if answers > 0 {
+			share := fmt.Sprintf("%.0f%%", 100*float64(durable)/float64(answers))
+			t.Rows = append(t.Rows, []string{kind, fmt.Sprint(answers), fmt.Sprint(durable), share, cmp.Or(strings.Join(tools, ", "), "-")})
+		}
 	}
 	return t
 }

@@ -34,6 +34,8 @@ type Sample struct {
 	// Behind is the part of its time in the queue in which other requests had all its node's workers, or its own actor.
 	// It is known only in a crowd of workspaces.
 	Behind Millis `json:"behind_ms,omitempty"`
+	// Durable is set if the answer waited for a checkpoint, as it does when its guest has synced a file.
+	Durable bool `json:"durable,omitempty"`
 	// Pause is how long the pause that followed took.
 	Pause Millis `json:"pause_ms,omitempty"`
 	// Retries has the error code of each attempt that was tried again.
@@ -119,6 +121,7 @@ func (r *run) measure(ctx context.Context, s *benchActor, c call, answer any) Sa
 	lastAttempt := millis(due.Add(took).Sub(sample.sent))
 	sample.Held = max(0, lastAttempt-sample.Timing["actor"])
 	sample.Timing["actor"] -= sample.Hold
+	sample.Durable = resp.Number("Torpor-Checkpoint") >= resp.Number("Torpor-Epoch")
 	sample.seq = resp.Number("Torpor-Seq")
 	sample.rollbacks = resp.Number("Torpor-Rollbacks")
 	s.mu.Lock()

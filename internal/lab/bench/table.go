@@ -32,7 +32,7 @@ func (r *Report) title() string {
 // tables returns those of the report's tables that have more than a heading.
 func (r *Report) tables() []table {
 	all := []table{
-		r.latencyTable(), r.slowestTable(), r.toolTable(), r.costTable(),
+		r.latencyTable(), r.slowestTable(), r.toolTable(), r.durableTable(), r.costTable(),
 		r.floorTable(), r.stockTable(), r.loadTable(), r.ageingTable(),
 		r.turnTable(), r.wordTable(), r.turnCostTable(),
 	}
