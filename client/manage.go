@@ -51,7 +51,7 @@ type Actor struct {
 
 // CrashLoop describes an actor whose guest was about to exit when its checkpoint was cut.
 type CrashLoop struct {
-	Crashes  uint64    `json:"crashes"` // Crashes counts from that checkpoint.
+	Crashes  uint64    `json:"crashes"` // Crashes counts from the first such checkpoint.
 	Cause    string    `json:"cause"`
 	NextWake time.Time `json:"next_wake"` // NextWake is the earliest time at which it will be woken again.
 }

@@ -725,7 +725,7 @@ components:
         egress_headers: {$ref: "#/components/schemas/EgressHeaders"}
         crash_loop:
           type: object
-          description: Present only while the guest exits at each wake.
+          description: Present while the guest keeps exiting, and until it has outlived those exits.
           properties:
             crashes: {$ref: "#/components/schemas/Count"}
             cause: {type: string}
@@ -851,3 +851,4 @@ components:
         cpus: {type: number}
         processes: {type: integer}
         max_busy_ns: {type: integer, format: int64}
+        ignore_sync: {type: boolean, description: "An answer is not made durable by its guest's fsync."}

@@ -67,6 +67,8 @@ func templateCreateCommand() *cobra.Command {
 	flags.Float64Var(&spec.CPUs, "cpus", 0, "ceiling on an actor's processors (default: the cluster's)")
 	flags.IntVar(&spec.Processes, "processes", 0, "ceiling on an actor's processes and threads (default: the cluster's)")
 	flags.DurationVar(&spec.MaxBusy, "max-busy", 0, "how long one request, stream or hold may last (default 1h)")
+	flags.BoolVar(&spec.IgnoreSync, "ignore-sync", false,
+		"answer at once although the guest has called fsync. A crash can then undo what a database has confirmed")
 
 	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
 		name := args[0]
@@ -220,7 +222,7 @@ func templateShowCommand() *cobra.Command {
 				fmt.Fprintf(w, "Egress headers\t%v\n", (*headerList)(&t.EgressHeaders))
 			}
 			fmt.Fprintf(w, "Memory\t%s\nDisk\t%s\n", (*size)(&t.Memory), (*size)(&t.Disk))
-			fmt.Fprintf(w, "CPUs\t%g\nProcesses\t%d\nMax busy\t%v\n", t.CPUs, t.Processes, t.MaxBusy)
+			fmt.Fprintf(w, "CPUs\t%g\nProcesses\t%d\nMax busy\t%v\nIgnore sync\t%t\n", t.CPUs, t.Processes, t.MaxBusy, t.IgnoreSync)
 		}}, err
 	})
 }

@@ -63,6 +63,8 @@ func AsleepAt(err error) (Position, bool) {
 var (
 	// ErrFenced means that the actor's record has moved on, or is gone.
 	ErrFenced = errors.New("the incarnation has been fenced")
+	// ErrDeleted is ErrFenced for an actor that is known to have been deleted.
+	ErrDeleted = fmt.Errorf("%w: the actor has been deleted", ErrFenced)
 	// ErrExited means that the guest's first process ended.
 	ErrExited = errors.New("the guest exited")
 	// ErrOutOfMemory means that the guest ran out of memory, and no process but pid 1 could be killed for it.

@@ -29,7 +29,7 @@ type Record struct {
 	// PreviousCheckpoint is the number of the head before this one. The store's catalog has that one already.
 	PreviousCheckpoint Epoch
 
-	// Unsaved is set while a crash would lose a request, or work done under a hold.
+	// Unsaved is set while a crash would lose a request, work done under a hold, or what an idle guest has changed.
 	Unsaved bool
 	// Settled divides the requests: each one up to it is in Head, or is in Lost.
 	Settled   Seq
@@ -89,7 +89,7 @@ type Position struct {
 // StillAsleep reports whether r shows no request and no incarnation since. The release that follows a sleep raises the fence by one.
 func (p Position) StillAsleep(r Record) bool { return r.Seq <= p.Seq && r.Fence <= p.Fence+1 }
 
-// Exits is how the guest has ended by itself since Head was saved.
+// Exits is how the guest has ended by itself since Head was saved, or since its probation began.
 type Exits struct {
 	Count uint64
 	// Unasked counts the latest consecutive exits that came before the guest had received a request.
@@ -99,6 +99,8 @@ type Exits struct {
 	Cause string
 	// Unrestorable is set if the last exit was a restore that the sandbox refused, or that hung.
 	Unrestorable bool
+	// Probation is how much longer the guest must live, in checkpoints, before an answer of its may again be unsaved.
+	Probation time.Duration
 }
 
 // Held reports whether an incarnation exists, on a live node or a dead one.
@@ -243,4 +245,8 @@ type Spec struct {
 	Processes int     `json:"processes"` // threads count too
 	// MaxBusy limits how long one request, stream or hold may last.
 	MaxBusy time.Duration `json:"max_busy_ns"`
+	// IgnoreSync keeps a guest's fsync from making its answers durable. That spares each such answer the time of a save.
+	// It is off because a crash then undoes commits that a database has confirmed. Turn it on for a guest
+	// whose files can be made again, such as a build's. See journal/fsync.md.
+	IgnoreSync bool `json:"ignore_sync,omitempty"`
 }

@@ -53,6 +53,7 @@ func (a *localActor) readTimer() {
 		return err
 	})
 	a.turns.NoteTimer(time.Now(), next)
+	a.settling.NoteTimer(time.Now())
 }
 
 // becameRunnable reports whether a stopped guest has just got a reason to run, which the actor's goroutine had not yet heard.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
@@ -155,7 +156,7 @@ func (x *exchange) receive(conn net.Conn, turn time.Time) (*response, error) {
 	if timerErr != nil && actor.CodeOf(timerErr) == "" {
 		return nil, timerErr
 	}
-	x.durable = x.Durable || len(timers) > 0
+	x.durable = x.Durable || len(timers) > 0 || ownership.OnProbation(x.rec) || x.hasUnsavedSync()
 	x.openEnded = raw.ContentLength < 0 && raw.StatusCode != http.StatusSwitchingProtocols
 
 	resp := &response{body: body, length: raw.ContentLength, timers: timers, upgraded: raw.StatusCode == http.StatusSwitchingProtocols}
@@ -270,9 +271,9 @@ func (x *exchange) awaitDurable(h http.Header, out *bodyBuffer) error {
 }
 
 // awaitDurableEnd returns once all that the guest did up to the end of its answer is in a complete checkpoint.
-// The checkpoint that the header waited for may have been cut in the middle of the body.
+// The header may have waited for a checkpoint that was cut in the middle of the body, or for none if the guest synced only later.
 func (x *exchange) awaitDurableEnd() error {
-	if x.endEpoch == x.entry.Epoch {
+	if x.durable && x.endEpoch == x.entry.Epoch {
 		return nil
 	}
 	x.update(func() { x.atGate = true })
@@ -321,7 +322,7 @@ func (x *exchange) relay(e peer.Event, out *bodyBuffer) error {
 		if brokenOff && (len(body) == 0 || isHeader) {
 			return x.interrupted(errBrokenOff)
 		}
-		endsDurably := x.durable && !more && !brokenOff
+		endsDurably := !more && !brokenOff && x.endsDurably()
 		// The end of an answer is output too, so it is confirmed even if it has no bytes.
 		if err := x.clear(endsDurably); err != nil && !x.sealed.Load() {
 			return x.interrupted(err)
@@ -370,7 +371,7 @@ func (x *exchange) seal(out *bodyBuffer) {
 	if x.upstream != nil {
 		<-x.upstream.ctx.Done() // The client may be slow to read because it is still sending.
 	}
-	if out.err == nil && x.lifetime.Err() == nil && x.clear(x.durable) == nil {
+	if out.err == nil && x.lifetime.Err() == nil && x.clear(x.endsDurably()) == nil {
 		x.sealed.Store(true)
 		x.cancel(nil)
 	}

@@ -32,7 +32,7 @@ type exchange struct {
 	recorded bool
 	// guestSpan lasts until the guest has no more to say.
 	guestSpan *tracing.Span
-	// durable is set if the answer waits for a checkpoint, because the client asked for that or the guest set a timer.
+	// durable is set if the answer waits for a checkpoint: the client asked for that, or the guest synced, set a timer or is on probation.
 	durable bool
 	// openEnded is set if the answer's length is not known, so that the client learns of its end only from this node.
 	openEnded bool
@@ -232,7 +232,7 @@ func (x *exchange) replay(ctx context.Context, first actor.Entry, sameRequest bo
 	}
 	endEpoch := max(first.Epoch, takeEndEpoch(e.Header))
 	// The first answer of a durable request names a checkpoint that may not be complete yet.
-	if epoch := checkpointOf(e.Header); x.Durable || epoch >= first.Epoch {
+	if epoch := checkpointOf(e.Header); x.Durable || epoch >= first.Epoch || x.hasUnsavedSync() {
 		if _, err := x.awaitCheckpoint(ctx, endEpoch); err != nil {
 			return e, err
 		}

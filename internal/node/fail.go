@@ -24,7 +24,7 @@ func (a *localActor) failure(v view) error {
 	case a.inc.ctx.Err() != nil:
 		return context.Cause(a.inc.ctx)
 	case v.deleted:
-		return actor.ErrFenced
+		return actor.ErrDeleted
 	case v.head != nil && v.head.Record.Fence > a.inc.rec.Fence: // A router has seen a later fence.
 		return actor.ErrFenced
 	}
@@ -50,8 +50,13 @@ func (a *localActor) fail(cause error) {
 	if inc.save != nil {
 		<-inc.save.done // No pack may be written after the step below, or the garbage collector could miss it.
 	}
+	inc.rec = a.recordAtCrash()
 	a.discard()
-	a.log.Warn("incarnation ended", "fence", inc.activated.Fence, "unsaved", inc.rec.Unsaved, "error", cause)
+	if errors.Is(cause, actor.ErrDeleted) {
+		a.log.Debug("the actor has been deleted", "fence", inc.activated.Fence)
+	} else {
+		a.log.Warn("incarnation ended", "fence", inc.activated.Fence, "unsaved", inc.rec.Unsaved, "error", cause)
+	}
 	if !errors.Is(cause, actor.ErrFenced) {
 		inc.recordCrash(cause)
 	} else if inc.dirty || inc.save != nil {
@@ -73,8 +78,8 @@ func (inc *incarnation) recordCrash(cause error) {
 	case errors.Is(cause, actor.ErrUnrestorable):
 		step = ownership.FailRestore(inc.rec, shortCause, time.Now())
 	case errors.Is(cause, actor.ErrExited), errors.Is(cause, actor.ErrOutOfMemory):
-		hadRequest := inc.rec.Seq > inc.activated.Seq
-		step = ownership.Exit(inc.rec, hadRequest, shortCause, time.Now())
+		life := ownership.Life{Asked: inc.rec.Seq > inc.activated.Seq, PastHead: inc.awake.read() - inc.awakeAtHead}
+		step = ownership.Exit(inc.rec, life, shortCause, time.Now())
 		end = timeline.Crashed
 	case inc.instance == nil: // The guest never started, so one that had given way has yet to come back.
 		step.Record.GaveWay = inc.committed.GaveWay

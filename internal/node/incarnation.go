@@ -41,6 +41,8 @@ type incarnation struct {
 	// goroutine see to that: it sends a channel on markRequests, and waits until that is closed. See awaitMark.
 	lossCounts   atomic.Bool
 	markRequests chan chan struct{}
+	// workChecks is like markRequests, for a reader of the log. See awaitWorkMarked.
+	workChecks chan chan struct{}
 	// owedTurn is lifecycle.Facts.OwedTurn, for other goroutines.
 	owedTurn atomic.Bool
 
@@ -52,8 +54,9 @@ type incarnation struct {
 	activity
 	exchanges map[*exchange]struct{}
 	doubt     doubt
-	inCall    bool // inCall is set while the guest has an outbound connection in use.
-	unsaved   bool // unsaved is rec.Unsaved, for other goroutines.
+	tallies   tallies // Only the actor's goroutine changes tallies.
+	inCall    bool    // inCall is set while the guest has an outbound connection in use.
+	unsaved   bool    // unsaved is rec.Unsaved, for other goroutines.
 	// abandonedFrom is when a request came whose response has since been broken off from outside. followCallsLocked clears it.
 	abandonedFrom time.Time
 	committed     actor.Record  // committed is rec as of the latest commit. Until the first, it is the record before the activation.
@@ -96,6 +99,9 @@ type incarnation struct {
 	// After obstacle has kept a request from being delivered, the request is tried again at dialAt.
 	obstacle string
 	dialAt   time.Time
+	// awake runs while the guest is not frozen. awakeAtHead is its reading at the cut of the latest commit.
+	awake       stopwatch
+	awakeAtHead time.Duration
 }
 
 // activity is what an incarnation's requests are doing. Each field has the meaning that it has in lifecycle.Incarnation.
@@ -121,6 +127,7 @@ func newIncarnation(n *Node, spec actor.Spec, before, activated actor.Record) *i
 		endRecorded:  make(chan struct{}),
 		headMoved:    make(chan struct{}),
 		markRequests: make(chan chan struct{}),
+		workChecks:   make(chan chan struct{}),
 		exchanges:    map[*exchange]struct{}{},
 	}
 	inc.ctx, inc.end = context.WithCancelCause(n.ctx)

@@ -90,6 +90,8 @@ type Instance interface {
 	Continue() error
 	// RanSinceCut reports whether the guest has run since the last Cut.
 	RanSinceCut() bool
+	// Tally counts what the guest has done. It is cheap, never waits, and may be called after Close.
+	Tally() Tally
 	// Outbound returns how many outbound connections are in use, and a channel that gets a value when that may have changed.
 	Outbound() (int, <-chan struct{})
 	// SetLimits puts limits in force at once, whether or not the guest runs. It does nothing if they are the same as before.
@@ -209,6 +211,8 @@ type Cut interface {
 	Committed()
 	// Build is as in actor.Head. It is empty only if the instance was halted.
 	Build() string
+	// Tally returns Instance.Tally as of the cut.
+	Tally() Tally
 }
 
 // MeasuredCut is a Cut that knows the Lasting of its actor.Head.

@@ -82,6 +82,7 @@ type localActor struct {
 	refusedAt   time.Time
 	growth      lifecycle.Growth
 	turns       lifecycle.Turns
+	settling    lifecycle.Settling
 
 	// These are zero unless the actor is idle on a worker.
 	idleSince time.Time
@@ -148,7 +149,7 @@ func (a *localActor) run() {
 // awaitEvent returns when any of the facts may have changed.
 func (a *localActor) awaitEvent(v view, alarm <-chan time.Time) {
 	var crashed, ended, uploaded, moved, called, input <-chan struct{}
-	var markRequests <-chan chan struct{}
+	var markRequests, workChecks <-chan chan struct{}
 	if a.instance != nil {
 		crashed = a.instance.Done()
 	}
@@ -156,6 +157,7 @@ func (a *localActor) awaitEvent(v view, alarm <-chan time.Time) {
 		ended = a.inc.ctx.Done()
 		called = a.inc.outboundCalls.changed
 		markRequests = a.inc.markRequests
+		workChecks = a.inc.workChecks
 		a.inc.lossCounts.Store(a.inc.staysUnsaved())
 		if a.inc.save != nil && !a.withholdsCommit(v) {
 			uploaded = a.inc.save.done
@@ -183,6 +185,8 @@ func (a *localActor) awaitEvent(v view, alarm <-chan time.Time) {
 	case <-input:
 	case done := <-markRequests:
 		a.answerMarkRequest(done)
+	case done := <-workChecks:
+		a.answerWorkCheck(done)
 	case <-a.workingSet.done:
 	}
 }
@@ -246,6 +250,8 @@ func (a *localActor) do(action lifecycle.Action, v view) bool {
 		return false // The streams end in their own goroutines.
 	case lifecycle.Probe:
 		a.probe()
+	case lifecycle.Settle:
+		a.settling.Begin(v.Now)
 	case lifecycle.ReadTimer:
 		a.readTimer()
 	case lifecycle.Freeze:
@@ -272,6 +278,7 @@ func (a *localActor) do(action lifecycle.Action, v view) bool {
 		a.resumed = false
 		a.turnBackAll(peer.Busy, a.node.explain("no worker was free"))
 	case lifecycle.Deliver:
+		a.settling = lifecycle.Settling{}
 		a.tryDeliver(v.head)
 		if !v.Busy() {
 			a.turns.NoteBusy(time.Now())
@@ -401,6 +408,7 @@ func (a *localActor) freeze(v view) {
 	}
 	now := time.Now()
 	a.frozen = true
+	a.inc.awake.stop()
 	a.yielded = now
 	a.memory.beforeAside = 0
 	if a.turns.Stopped { // Even if the guest has not run since its last cut, the ledger may have kept an answer since.

@@ -146,7 +146,7 @@ func (n *Node) Drop(ctx context.Context, d peer.Drop) error {
 		a.drops = append(a.drops, drop{park: d.Park, done: done})
 		a.deleted = a.deleted || d.Deleted
 		if d.Deleted && a.endIncarnation != nil {
-			a.endIncarnation(actor.ErrFenced)
+			a.endIncarnation(actor.ErrDeleted)
 		}
 		a.notify()
 	} else {

@@ -29,6 +29,9 @@ func (n *Node) Output(ctx context.Context, uid actor.UID, fence actor.Fence, fro
 	if len(chunks) == 0 {
 		return nil, nil
 	}
+	if err := inc.awaitWorkMarked(ctx); err != nil {
+		return nil, err
+	}
 	if err := inc.confirm(ctx); err != nil {
 		return nil, err
 	}

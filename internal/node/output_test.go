@@ -13,6 +13,11 @@ type logSource struct{ guestlog.Buffer }
 
 func (p *logSource) Output() *guestlog.Buffer { return &p.Buffer }
 
+// idleInstance has a guest that has done nothing since its cut.
+type idleInstance struct{ Instance }
+
+func (idleInstance) Tally() Tally { return Tally{} }
+
 type gate struct {
 	Registry
 	confirm func() error
@@ -30,7 +35,7 @@ func TestLiveOutputPassesTheGate(t *testing.T) {
 		p.Write([]byte(", and too late"))
 		return refusal
 	}}}}
-	inc := &incarnation{node: n, activated: actor.Record{Fence: 1}, logSource: p, active: make(chan struct{})}
+	inc := &incarnation{node: n, activated: actor.Record{Fence: 1}, instance: idleInstance{}, logSource: p, active: make(chan struct{})}
 	inc.ctx, inc.end = context.WithCancelCause(t.Context())
 	close(inc.active)
 	n.actors = map[actor.UID]*localActor{{}: {published: inc}}

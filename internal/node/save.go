@@ -42,6 +42,7 @@ func (a *localActor) cut(v view) {
 	s := &save{done: make(chan struct{})}
 	s.checkpoint.Epoch = inc.epoch
 	s.checkpoint.Seq = inc.rec.Seq
+	s.checkpoint.Lived = inc.awake.read() - inc.awakeAtHead
 	s.checkpoint.Busy = v.HasWork()
 	if !s.checkpoint.Busy { // This checkpoint will clear the mark, and holds only what the guest has done before the cut.
 		inc.lossCounts.Store(false)
@@ -66,6 +67,10 @@ func (a *localActor) cut(v view) {
 	if err != nil {
 		s.span.End(err)
 		a.saveFailed(err)
+		return
+	}
+	if !a.markCutWork(s.cut.Tally()) {
+		s.span.End(actor.ErrFenced)
 		return
 	}
 	s.began = time.Now()
@@ -193,6 +198,7 @@ func (a *localActor) commit(v view) {
 		return
 	}
 	inc.rebooted = filesOnly
+	inc.awakeAtHead += s.checkpoint.Lived
 	inc.hasWakeTimer = inc.hasWakeTimer || s.keepsWakeTimer
 	s.span.Past("commit", began, time.Now())
 	s.span.End(nil)
@@ -207,6 +213,8 @@ func (a *localActor) commit(v view) {
 
 	n.mu.Lock()
 	inc.committed = inc.rec
+	inc.tallies.previous = inc.tallies.head
+	inc.tallies.head = s.cut.Tally()
 	inc.lastSavedFrom = inc.unsavedAt
 	inc.unsavedAt = inc.uncutAt
 	close(inc.headMoved)

@@ -39,8 +39,15 @@ func (a *localActor) observe() view {
 	if listener, ok := a.instance.(Listener); ok {
 		v.LastInput, v.input = listener.Input()
 	}
+	if a.settling.Begun() && !v.Leaving() && v.Busy() { // The guest has found work, or its pause has been given up.
+		a.settling = lifecycle.Settling{}
+	}
+	v.Settling = a.settling
 	v.failure = a.failure(v)
 	v.Broken = v.failure != nil
+	if a.inc != nil && v.Inc.Unmarked {
+		v.Inc.Changed = a.changedSinceCut()
+	}
 	if a.inc != nil && a.inc.save != nil {
 		v.Inc.UploadEnded = closed(a.inc.save.done) && !a.withholdsCommit(v)
 	}
@@ -68,6 +75,7 @@ func (a *localActor) observeLocked() view {
 		a.followCallsLocked(v.Facts)
 		v.Calls = a.inc.calls
 		v.Background = a.backgroundLocked()
+		_, v.TellsTimers = a.sleeper()
 	}
 	if v.Closing {
 		turnBack(a.mailbox.Drain(), peer.Busy, detailStopping)

@@ -103,7 +103,7 @@ func (a *localActor) cutLocally() {
 // A guest can block thousands of times a second, so its signs are heard only while they would be news.
 func (a *localActor) turnSignals(v view) (blocked, runnable <-chan struct{}) {
 	switch {
-	case a.running() && !a.turns.MayBeBlocked && v.Busy():
+	case a.running() && !a.turns.MayBeBlocked && (v.Busy() || v.IsSettling()):
 		return a.instance.Blocked(), nil
 	case a.stopped() && a.turns.RunnableAt.IsZero():
 		return nil, a.instance.Runnable()

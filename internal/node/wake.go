@@ -58,6 +58,7 @@ func (a *localActor) stepWake(v view) bool {
 	}
 	a.frozen = false
 	a.inc.noteThaw()
+	a.inc.awake.start()
 	a.keepRunning = false
 	a.dropped = false
 	a.inc.dirty = true
@@ -73,6 +74,7 @@ func (a *localActor) stepWake(v view) bool {
 // head is the first request. It may be nil only if there is an incarnation.
 func (a *localActor) wake(head *queuedRequest, report *wakeReport) error {
 	a.turns = lifecycle.Turns{MayBeBlocked: true}
+	a.settling = lifecycle.Settling{}
 	span := head.trace().Child("restore", report.began)
 	a.scope.Move(span)
 	var err error
@@ -148,6 +150,7 @@ func (a *localActor) activate(rec actor.Record, report *wakeReport, span *tracin
 	started := make(chan struct{})
 	if a.instance != nil {
 		report.from = a.noteWakeFromInstance()
+		inc.startTallies(a.instance.Tally())
 		close(started)
 	} else {
 		report.from = a.tier(rec)

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
@@ -61,6 +62,9 @@ const (
 	tagStranded
 	tagCreatedBy
 )
+
+// tagProbation is the tag of Exits.Probation.
+const tagProbation = 18
 
 // These are the bits of the number that begins a pack's name.
 const (
@@ -336,6 +340,10 @@ func (e *encoder) optionalParts(r *actor.Record) {
 		e.Uint(r.CreatedBy.Client)
 		e.Uint(r.CreatedBy.Number)
 	}
+	if r.Exits.Probation != 0 {
+		e.Uint(tagProbation)
+		e.Uint(uint64(r.Exits.Probation))
+	}
 }
 
 func decodeRecord(kv *mvccpb.KeyValue) (actor.Record, error) {
@@ -382,6 +390,8 @@ func (d *decoder) optionalPart(r *actor.Record) {
 		r.Exits.At = int64(d.number())
 		r.Exits.Cause = d.text()
 		r.Exits.Unrestorable = d.flag()
+	case tagProbation:
+		r.Exits.Probation = time.Duration(d.number())
 	case tagTimeline:
 		r.Timeline = d.text()
 	case tagOrigin:

@@ -37,7 +37,7 @@ func fullRecord() actor.Record {
 		Rollbacks:          2,
 		Lost:               []actor.SeqRange{{First: 3, Last: 4}, {First: 800, Last: 900}},
 		LostPages:          1,
-		Exits:              actor.Exits{Count: 3, Unasked: 2, At: -5, Cause: "exit 1", Unrestorable: true},
+		Exits:              actor.Exits{Count: 3, Unasked: 2, At: -5, Cause: "exit 1", Unrestorable: true, Probation: 7},
 		Timeline:           "\x00\xff",
 		Origin:             actor.Origin{Source: otherUID, Checkpoint: 7, Rollbacks: 1, Pin: lentPack},
 		Lent:               ownPack,

@@ -52,6 +52,8 @@ func (r *Registry) Apply(ctx context.Context, s ownership.Step) (actor.Record, [
 		switch {
 		case bytes.Equal(stored.GetValue(), value): // An earlier copy of the transaction succeeded.
 			return withEntries(s, storedAt(rec, stored.ModRevision), resp)
+		case stored == nil:
+			return actor.Record{}, nil, actor.ErrDeleted
 		case stored.GetModRevision() != rec.Revision:
 			return actor.Record{}, nil, actor.ErrFenced
 		case goneHasLease:
@@ -147,7 +149,7 @@ func (r *Registry) Confirm(ctx context.Context, rec actor.Record) error {
 			return err
 		}
 		if one(resp, 0) == nil {
-			return actor.ErrFenced
+			return actor.ErrDeleted
 		}
 		current, err := decodeRecord(one(resp, 0))
 		if err != nil {

@@ -2,13 +2,12 @@ package router
 
 import (
 	"fmt"
+	"strings"
 	"testing"
-	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // doomed is a guest whose end counts as its own exit.
@@ -21,24 +20,35 @@ func (g doomed) Err() error {
 	return nil
 }
 
-// The guest exits soon after each wake, whatever it is asked, but it has time to answer some requests first.
-func TestAGuestThatAnswersBeforeEachExitSpendsAtMostThreeIDs(t *testing.T) {
-	if knownbug.Open(t, "NEW-420") {
-		return
-	}
+// The guest exits after each wake, whatever it is asked, but it has time to answer some requests first.
+func TestAGuestThatAnswersBeforeEachExitUndoesNoAnswerAfterItsThird(t *testing.T) {
+	t.Parallel()
+	guests := make(chan node.Instance, 1)
 	g := newRig(t, 1, 1, func(cfg *node.Config) {
 		cfg.Runtime = altered{cfg.Runtime, func(guest node.Instance) (node.Instance, error) {
-			time.AfterFunc(ownership.ObservationPeriod/2, guest.Close)
+			guests <- guest
 			return doomed{guest}, nil
 		}}
 	})
 	a := g.create("a")
-	for i := 0; !ownership.CrashLooping(g.record(a)); i++ {
-		req := call(a, fmt.Sprint(i), "/")
-		req.Wait = 2 * time.Second
-		g.do(0, req)
-		if rec := g.record(a); rec.Seq > 3 && rec.Exits.Count > 0 {
-			t.Fatalf("it has spent %d ids in %d exits", rec.Seq, rec.Exits.Count)
+	var kept []string
+	for exits := range uint64(7) {
+		if looping := ownership.CrashLooping(g.record(a)); looping != (exits >= 3) {
+			t.Fatalf("after %d exits, the crash loop is %v", exits, looping)
 		}
+		seen := kept
+		for i := range 2 {
+			key := fmt.Sprint(exits, "-", i)
+			seen = append(seen, key)
+			g.want(g.do(0, call(a, key, "/")), strings.Join(seen, " "))
+		}
+		if exits >= 3 {
+			kept = seen
+		}
+		(<-guests).Close()
+		g.await(func() bool { return !g.record(a).Held() })
+	}
+	if rec := g.record(a); rec.Rollbacks != 3 || len(rec.Lost) != 3 {
+		t.Errorf("it has %d rollbacks, and has lost %v", rec.Rollbacks, rec.Lost)
 	}
 }

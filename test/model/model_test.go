@@ -103,6 +103,8 @@ var guards = map[string]map[string]string{
 	"waiting.pml": {
 		"NO_STOPPING_FIRST":           "oneActorOnAWorker",
 		"NO_MARKING_FIRST":            "noSilentRollback",
+		"NO_MARKING_BEFORE_THE_LOG":   "noSilentRollback",
+		"NO_MARKING_AT_THE_CUT":       "noSilentRollback",
 		"NO_KEEPING_BUSY":             "noSilentRollback",
 		"NO_AWAITING_THE_RESPONSE":    "wholeRequests",
 		"NO_DIRTYING_AT_CONTINUE":     "noSilentRollback|noCallRepeated|loweredIsSaved",

@@ -20,13 +20,16 @@ hidden byte noSilentRollback = 1, oneActorOnAWorker = 1, wholeRequests = 1, noCa
 typedef Progress {
 	byte requests, responses; /* how many it has been given, and how many responses it has begun */
 	byte calls, answers;      /* how many calls it has begun, and how many answers it has read */
+	bool worked;              /* whether it has done work that no request asked for, and written that to its log */
 }
 Progress guest, cut, head;
 Progress localCut; /* It is made while a response has not begun, and is never stored. */
 
-#define SAME(a, b) (a.requests == b.requests && a.responses == b.responses && a.calls == b.calls && a.answers == b.answers)
+#define SAME(a, b) (a.requests == b.requests && a.responses == b.responses && a.calls == b.calls && a.answers == b.answers && a.worked == b.worked)
 
-inline copy(to, from) { to.requests = from.requests; to.responses = from.responses; to.calls = from.calls; to.answers = from.answers }
+inline copy(to, from) {
+	to.requests = from.requests; to.responses = from.responses; to.calls = from.calls; to.answers = from.answers; to.worked = from.worked
+}
 
 /* A stopped guest is awake and has no worker. It keeps its node's lease, its requests and its connection. */
 mtype = { running, stopped, frozen, released };
@@ -41,6 +44,7 @@ mtype worker = thisActor;
 mtype = { noCall, heldBack, begun, atServer, answered };
 mtype call = noCall;
 byte served;          /* how many calls the server has had */
+bool shown;           /* whether a reader of the log has seen the guest's work */
 
 /* The record in the registry. A crash raises the count of rollbacks if `unsaved` is set. */
 bool unsaved;
@@ -62,6 +66,7 @@ active proctype judge() {
 end:	do
 	:: d_step {
 		assert(noSilentRollback && (unsaved || head.requests == guest.requests && head.calls >= served && head.answers == guest.answers));
+		assert(noSilentRollback && (unsaved || head.worked || !shown));
 		assert(wholeRequests && head.requests == head.responses);
 		assert(loweredIsSaved && (!lowered || SAME(head, guest) || SAME(localCut, guest)));
 		/* The next node restores the head. If the guest has not read an answer there, it will make that call again. */
@@ -80,6 +85,7 @@ end:	do
 		useWorker(); guest.calls++; call = (holdingCalls -> heldBack : begun)
 	   }
 	:: d_step { mode == running && call == answered -> useWorker(); guest.answers++; call = noCall }
+	:: d_step { mode == running && !guest.worked -> useWorker(); guest.worked = true }
 	od
 }
 
@@ -101,6 +107,11 @@ end:	do
 	:: d_step { worker == rival -> worker = nobody }
 	:: d_step { saving && !uploaded -> uploaded = true }
 	:: d_step { !leaving -> leaving = true }
+#ifdef NO_MARKING_BEFORE_THE_LOG
+	:: d_step { guest.worked && !shown -> shown = true }
+#else
+	:: d_step { guest.worked && !shown && (cut.worked || MARKED) -> shown = true }
+#endif
 	od
 }
 
@@ -121,6 +132,7 @@ end:	do
 		guest.requests++; dirty = true; unsaved = true
 	   }
 	:: d_step { !mayFreeze && AWAKE && IN_USE && !MARKED -> mark() }
+	:: d_step { !mayFreeze && mode != released && guest.worked && !cut.worked && !MARKED -> mark() }
 
 	/* Stop a busy guest, because it is blocked or its slice is over. Continue it. */
 #ifdef NO_STOPPING_FIRST
@@ -162,6 +174,9 @@ end:	do
 	:: d_step { !mayFreeze && mode != released && dirty && !saving && saves < SAVES ->
 #else
 	:: d_step { !mayFreeze && mode != released && dirty && !saving && saves < SAVES && !AWAITING_RESPONSE ->
+#endif
+#ifndef NO_MARKING_AT_THE_CUT
+		unsaved = unsaved || guest.worked != cut.worked;
 #endif
 		saves++; saving = true; copy(cut, guest);
 #ifdef NO_KEEPING_BUSY

@@ -132,7 +132,7 @@ func (c Config) fireNext(ctx context.Context, d registry.Due) {
 func (c Config) awaitGuestsTurn(ctx context.Context, d registry.Due) {
 	for wait.Sleep(ctx, pollEvery) == nil {
 		rec, alive, err := c.Registry.Get(ctx, d.ID)
-		if err == nil && (alive || ownership.CrashLooping(rec)) {
+		if err == nil && (alive || ownership.ExitsUnasked(rec)) {
 			return
 		}
 	}
@@ -248,6 +248,7 @@ func (c Config) send(ctx context.Context, d registry.Due, t actor.Timer, onAnswe
 			Durable: true,
 			Header:  http.Header{"Host": {"localhost"}, "Content-Length": {"0"}, peer.HeaderTimer: {t.Name}},
 		}
+		peer.SetNumber(req.Header, peer.HeaderTimerSeq, t.Seq)
 	}
 	once := sync.OnceFunc(onAnswer)
 	return c.Router.Do(ctx, req, func(peer.Event) error {

@@ -79,6 +79,7 @@ func (inst haltedInstance) Cut() (node.Cut, error) { return cutWithoutMemory(ins
 func (inst haltedInstance) Ledger() node.Ledger    { return inst.image.Ledger }
 func (inst haltedInstance) Resident() int64        { return inst.image.Resident() }
 func (inst haltedInstance) Close()                 { inst.image.Close() }
+func (haltedInstance) Tally() node.Tally           { return node.Tally{} }
 func (haltedInstance) SetGate(node.Gate)           {}
 func (haltedInstance) Freeze() error               { return nil }
 func (haltedInstance) Thaw() error                 { return nil }

@@ -144,6 +144,7 @@ func (inst *instance) Freeze() error {
 
 func (inst *instance) Exiting() bool       { return inst.sandbox.Exiting() }
 func (inst *instance) Ledger() node.Ledger { return inst.image.Ledger }
+func (inst *instance) Tally() node.Tally   { return node.Tally(inst.sandbox.Tally()) }
 
 // Listening implements node.PortChecker.
 func (inst *instance) Listening(port int) (bool, error) { return inst.sandbox.Listening(port) }
@@ -215,7 +216,11 @@ func (inst *instance) Cut() (node.Cut, error) {
 	lasting, _ := inst.sandbox.LastingMemory() // An older sandbox build cannot say. Save reports any other failure.
 	release := func() {}
 	defer func() { release() }()
+	var tally node.Tally
 	kernel, err := inst.sandbox.Save(func() error {
+		// Both are taken while the guest is stopped, so that the checkpoint's log shows no work that the checkpoint lacks.
+		tally = inst.Tally()
+		inst.image.AddOutput(inst.Output().Take())
 		if err := inst.volume.SyncAndTrim(); err != nil {
 			return fmt.Errorf("settle the volume: %w", err)
 		}
@@ -226,10 +231,9 @@ func (inst *instance) Cut() (node.Cut, error) {
 		return nil, err
 	}
 	inst.countFaults()
-	inst.image.AddOutput(inst.Output().Take())
 	state := joinHint(inst.share.Hint(), joinNames(inst.policy.Save(), kernel))
 	inst.image.SetKernel(state, inst.sandbox.Build())
-	return cut{inst.image.Cut(), inst.sandbox.Build(), lasting}, nil
+	return cut{inst.image.Cut(), inst.sandbox.Build(), lasting, tally}, nil
 }
 
 // cut implements node.Cut.
@@ -237,10 +241,12 @@ type cut struct {
 	*checkpoint.Cut
 	build   string
 	lasting int64
+	tally   node.Tally
 }
 
-func (c cut) Build() string  { return c.build }
-func (c cut) Lasting() int64 { return c.lasting }
+func (c cut) Build() string     { return c.build }
+func (c cut) Lasting() int64    { return c.lasting }
+func (c cut) Tally() node.Tally { return c.tally }
 
 func (c cut) Save(ctx context.Context, fence actor.Fence, lent actor.PackID) (actor.Root, []actor.PackID, error) {
 	c.Lent = lent

@@ -127,7 +127,8 @@ type Instance struct {
 	once   sync.Once
 	done   chan struct{}
 
-	mu sync.Mutex
+	mu    sync.Mutex
+	tally node.Tally
 	state
 }
 
@@ -136,7 +137,22 @@ func (in *Instance) Append(line string) []string {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.lines = append(in.lines, line)
+	in.tally.Changes++
 	return slices.Clone(in.lines)
+}
+
+// Sync is the guest's fsync.
+func (in *Instance) Sync() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.tally.Syncs++
+}
+
+// Tally implements node.Instance.
+func (in *Instance) Tally() node.Tally {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.tally
 }
 
 // Dial implements node.Instance. Every port leads to Runtime.Serve.
@@ -246,9 +262,9 @@ func (in *Instance) Cut() (node.Cut, error) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.halted.Load() {
-		return cut{in, in.clone(), ""}, nil
+		return cut{in, in.clone(), "", in.tally}, nil
 	}
-	return cut{in, in.clone(), Build}, nil
+	return cut{in, in.clone(), Build, in.tally}, nil
 }
 
 // Halt implements node.Instance. It keeps the lines, as if they were in a file.
@@ -261,9 +277,12 @@ type cut struct {
 	in *Instance
 	state
 	build string
+	tally node.Tally
 }
 
 func (c cut) Build() string { return c.build }
+
+func (c cut) Tally() node.Tally { return c.tally }
 
 func (c cut) Committed() {}
 

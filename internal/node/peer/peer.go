@@ -224,6 +224,7 @@ const (
 	HeaderExpectRollbacks = "Torpor-Expect-Rollbacks"
 	HeaderKeepAwake       = "Torpor-Keep-Awake"
 	HeaderTimer           = "Torpor-Timer"
+	HeaderTimerSeq        = "Torpor-Timer-Seq"
 	HeaderTimerError      = "Torpor-Timer-Error"
 	HeaderActor           = "Torpor-Actor"
 	HeaderEpoch           = "Torpor-Epoch"

@@ -71,6 +71,8 @@ func (f *Facts) blocked() bool { return f.Stopped() && f.Turns.RunnableAt.IsZero
 func (f *Facts) shouldReadTimer() bool {
 	t := &f.Turns
 	switch {
+	case f.IsSettling():
+		return f.shouldReadTimerToSettle()
 	case !f.blocked() || !f.unattended():
 		return false
 	case t.timerReadAt.IsZero():

@@ -106,8 +106,11 @@ func (f *Facts) Stale() bool {
 	}
 }
 
-// ShouldFreeze reports whether the guest should be put to sleep.
-func (f *Facts) ShouldFreeze() bool {
+// ShouldFreeze reports whether the guest should be put to sleep now.
+func (f *Facts) ShouldFreeze() bool { return f.dueToSleep() && !f.IsSettling() }
+
+// dueToSleep reports whether the guest should be put to sleep, once it has settled.
+func (f *Facts) dueToSleep() bool {
 	inc := f.Inc
 	switch {
 	case f.Doubted():
@@ -120,6 +123,8 @@ func (f *Facts) ShouldFreeze() bool {
 		return !f.AwaitsCall()
 	case f.Busy():
 		return false
+	case f.Settling.Begun() && f.Head == nil: // Whoever wanted its worker may want its RAM too.
+		return true
 	case f.Stopped():
 		return !f.wantsToContinue()
 	case f.Head != nil:
@@ -194,8 +199,9 @@ func (f *Facts) WantsCut() bool {
 
 // ShouldCut reports whether a checkpoint begins now.
 // A cut ends the epoch, so every request of that epoch must have begun its response.
+// A guest that settles is about to be frozen, and would then need another cut.
 func (f *Facts) ShouldCut() bool {
-	return f.WantsCut() && !f.Inc.AwaitingResponse && !f.Inc.Finishing && f.Inc.Uploading.IsZero()
+	return f.WantsCut() && !f.Inc.AwaitingResponse && !f.Inc.Finishing && f.Inc.Uploading.IsZero() && !f.IsSettling()
 }
 
 // MayRelease reports whether the last cut holds all that the guest has done, and nobody needs the incarnation.
@@ -249,4 +255,15 @@ func (f *Facts) ReadyForRequest() bool {
 	}
 	cutWaitsForUpload := !inc.Uploading.IsZero() && f.WantsCut()
 	return !cutWaitsForUpload || f.ReachedOrSetAlarm(inc.Uploading.Add(uploadWait))
+}
+
+// hasUnheldWork reports whether the guest is doing, or has done since its last cut, work that no delivery has marked as unsaved.
+func (f *Facts) hasUnheldWork() bool {
+	if f.Awake() && (f.calling() || f.inBackground()) {
+		return true
+	}
+	if f.Running() && f.Unused && f.Head != nil { // The delivery is about to mark the record, so a wake makes no step for this.
+		return false
+	}
+	return f.Inc.Changed || f.Running() && f.Now.Before(f.ComputingUntil)
 }

@@ -7,6 +7,7 @@
 // next.go gives the order of the actions. decide.go has the conditions and times for a freeze, a cut, a release and a delivery.
 // waiting.go has those for stopping a busy guest and continuing it, and calls.go those that concern its outbound calls.
 // background.go has those for an actor that goes on with its work while no request is open.
+// settle.go lets a guest's near timers run out before it is frozen.
 package lifecycle
 
 import (
@@ -64,6 +65,8 @@ type Facts struct {
 	LastInput      time.Time // LastInput is when anything last reached the guest over its network.
 	Calls          Calls
 	Background     Background
+	TellsTimers    bool // TellsTimers is set if its sandbox can say when the guest is blocked, and when its next timer expires.
+	Settling       Settling
 
 	Resumed     bool        // Resumed is set if a client has resumed the actor here, and it has had no request since.
 	KeepRunning bool        // KeepRunning is set if the actor should run although no request asks for that.
@@ -121,6 +124,8 @@ type Incarnation struct {
 
 	// Unmarked is set if a crash might not count as a rollback, or if no checkpoint is due.
 	Unmarked bool
+	// Changed is set if it is Unmarked, and the guest has changed its files or written output since the last cut.
+	Changed bool
 
 	Dirty bool      // Dirty is set if the instance differs from the last cut, or if that cut was not saved.
 	DueAt time.Time // DueAt is when the next checkpoint is due. It is zero if no promise calls for one.

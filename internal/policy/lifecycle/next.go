@@ -30,10 +30,11 @@ const (
 	HoldCalls       // HoldCalls begins or ceases to hold the guest's new outbound calls back.
 	Leave           // Leave gives up a pause that has failed, or ends the answers that outlast a pause or a shutdown.
 	ResumeHold      // ResumeHold asks for a worker for a frozen guest that has a hold, as after a drain that was undone.
-	MarkHeld        // MarkHeld has the work under an outbound call, or in the background, count as unsaved.
+	MarkHeld        // MarkHeld has work that no request began count as unsaved.
 	EndStuckStreams // EndStuckStreams ends the streams that wait for a call that is held back.
 	EndStreams      // EndStreams ends the streams that outlast a drain.
 	Probe           // Probe tries the port of a guest that may be dying.
+	Settle          // Settle has a guest that is due to sleep first wait for its near timers.
 	ReadTimer       // ReadTimer asks a stopped guest when its next timer expires.
 	Freeze          // Freeze puts the guest to sleep, and gives up its worker if it has one.
 	Stop            // Stop gives up the worker of a busy guest, if all its tasks are blocked.
@@ -104,13 +105,15 @@ func (f *Facts) callFor(action Action) bool {
 	case ResumeHold:
 		return held && f.Frozen && !f.KeepRunning && !f.Leaving() && f.Busy()
 	case MarkHeld:
-		return held && f.Inc.Unmarked && f.Awake() && (f.calling() || f.inBackground())
+		return held && f.Inc.Unmarked && f.hasUnheldWork()
 	case EndStuckStreams:
 		return held && f.stuckBetweenCalls()
 	case EndStreams:
 		return held && f.Draining && f.Inc.Open > 0
 	case Probe:
 		return f.Doubted() && f.ReachedOrSetAlarm(f.Inc.ProbeAt)
+	case Settle:
+		return f.shouldSettle()
 	case ReadTimer:
 		return f.shouldReadTimer()
 	case Freeze:

@@ -90,7 +90,13 @@ func (f *Facts) Computing() bool {
 
 // ShouldStop reports whether the guest should be stopped, if all its tasks really are blocked.
 func (f *Facts) ShouldStop() bool {
-	if !f.Running() || !f.Turns.MayBeBlocked || !f.Busy() || f.MayDeliver() {
+	if !f.Running() || !f.Turns.MayBeBlocked || f.MayDeliver() {
+		return false
+	}
+	if f.IsSettling() {
+		return true
+	}
+	if !f.Busy() {
 		return false
 	}
 	if f.Turn.Wanted {
@@ -106,6 +112,9 @@ func (f *Facts) ShouldStop() bool {
 // ShouldPreempt reports whether a busy guest's slice is over, and another actor needs its worker.
 // One that has grown while the node has no RAM for that is stopped at once.
 func (f *Facts) ShouldPreempt() bool {
+	if f.Running() && f.IsSettling() && f.shouldPreemptToSettle() {
+		return true
+	}
 	if !f.Running() || !f.Turn.Ending && !f.Turn.Withheld || !f.Busy() {
 		return false
 	}
@@ -124,7 +133,7 @@ func (f *Facts) wantsToContinue() bool {
 	if f.StaysAside() {
 		return false
 	}
-	if f.Busy() {
+	if f.Busy() || f.IsSettling() {
 		if f.isAside() && (f.LastInput.After(f.Turns.asideAt) || f.Inc.LoweringFailed) {
 			return true
 		}

@@ -18,11 +18,27 @@ const (
 	maxBackoff = 30 * time.Second
 )
 
-// Exit is Abandon for a guest that ended by itself. asked says whether the guest had been given a request.
-func Exit(r actor.Record, asked bool, cause string, now time.Time) Step {
+// Such a guest may also live long enough to answer, and each exit then undoes its answers. So after probationAfter exits
+// it is put on probation, and all its answers are durable. Those checkpoints may be doomed too, so they do not end the probation
+// until they have taken the guest well past the point at which it exited.
+const probationAfter = 3
+
+// Life describes a guest that has ended by itself.
+type Life struct {
+	// Asked is set if it had been given a request.
+	Asked bool
+	// PastHead is how long it had been awake since the cut of its head.
+	PastHead time.Duration
+}
+
+// Exit is Abandon for a guest that ended by itself.
+func Exit(r actor.Record, life Life, cause string, now time.Time) Step {
 	r.Exits.Count++
-	if !asked {
+	if !life.Asked {
 		r.Exits.Unasked++
+	}
+	if r.Exits.Count >= probationAfter { // The margin is for a guest that gets less processor time in its next life.
+		r.Exits.Probation = max(r.Exits.Probation, 2*life.PastHead+ObservationPeriod)
 	}
 	r.Exits.At = now.UnixMilli()
 	r.Exits.Cause = cause
@@ -38,12 +54,29 @@ func NeedsObservation(r actor.Record) bool {
 	return r.Exits.Unasked > 0 || n >= 3 && oneBelowPowerOfTwo
 }
 
-// CrashLooping reports whether the guest keeps exiting without having had a request.
-func CrashLooping(r actor.Record) bool { return r.Exits.Unasked >= 2 }
+// afterCommit returns what is left of a guest's exits at a new head. lived is how long the guest was awake between the two heads.
+func afterCommit(e actor.Exits, lived time.Duration) actor.Exits {
+	if e.Probation <= lived {
+		return actor.Exits{}
+	}
+	e.Probation -= lived
+	e.Unasked = 0
+	e.Unrestorable = false
+	return e
+}
+
+// OnProbation reports whether every answer of the guest must be durable.
+func OnProbation(r actor.Record) bool { return r.Exits.Probation > 0 }
+
+// ExitsUnasked reports whether the guest keeps exiting without having had a request.
+func ExitsUnasked(r actor.Record) bool { return r.Exits.Unasked >= 2 }
+
+// CrashLooping reports whether the guest keeps exiting, whether or not it answers first.
+func CrashLooping(r actor.Record) bool { return ExitsUnasked(r) || OnProbation(r) }
 
 // CrashBackoff returns how much longer the actor should be left asleep.
 func CrashBackoff(r actor.Record, now time.Time) time.Duration {
-	if !CrashLooping(r) || r.Held() {
+	if !ExitsUnasked(r) || r.Held() {
 		return 0
 	}
 	backoff := min(minBackoff<<min(r.Exits.Unasked-2, 16), maxBackoff)

@@ -9,6 +9,7 @@ package ownership
 
 import (
 	"slices"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 )
@@ -81,6 +82,7 @@ type Checkpoint struct {
 	Seq     actor.Seq      // Seq is the last request that was delivered before the cut.
 	Busy    bool           // Busy is set if a request, stream or hold was open at the cut, or has been since.
 	Hold    actor.Hold     // Hold is set only if the actor is released with this checkpoint, and is to go on with a hold.
+	Lived   time.Duration  // Lived is how long the guest was awake from the cut of the previous head to this one.
 	Dropped []actor.PackID // Dropped lists the packs that the previous head names and this one does not.
 }
 
@@ -92,7 +94,7 @@ func Commit(r actor.Record, c Checkpoint) Step {
 		r.PreviousCheckpoint = r.Head.Epoch
 		r.Head = c.Head
 		r.CommitRevision = 0
-		r.Exits = actor.Exits{}
+		r.Exits = afterCommit(r.Exits, c.Lived)
 	}
 	r.Epoch = max(r.Epoch, c.Epoch)
 	r.Settled = max(r.Settled, c.Seq)

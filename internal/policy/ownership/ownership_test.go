@@ -155,7 +155,7 @@ func TestAGuestThatKeepsExitingIsWatchedAndThenRested(t *testing.T) {
 	r := actor.Record{UID: uid}
 	var watched []uint64
 	for range 20 {
-		if r = Exit(deliver(Activate(r, ann).Record), true, "a request did it", now).Record; NeedsObservation(r) {
+		if r = Exit(deliver(Activate(r, ann).Record), Life{Asked: true}, "a request did it", now).Record; NeedsObservation(r) {
 			watched = append(watched, r.Exits.Count)
 		}
 	}
@@ -163,7 +163,7 @@ func TestAGuestThatKeepsExitingIsWatchedAndThenRested(t *testing.T) {
 		t.Errorf("crashes by requests had it watched at %v, and rested for %v", watched, CrashBackoff(r, now))
 	}
 	for _, seconds := range []time.Duration{0, 1, 2, 4, 8, 16, 30, 30} {
-		r = Exit(Activate(r, ann).Record, false, "nothing did it", now).Record
+		r = Exit(Activate(r, ann).Record, Life{}, "nothing did it", now).Record
 		if CrashBackoff(r, now) != seconds*time.Second || !NeedsObservation(r) {
 			t.Errorf("after %+v it rests for %v", r.Exits, CrashBackoff(r, now))
 		}
@@ -172,7 +172,31 @@ func TestAGuestThatKeepsExitingIsWatchedAndThenRested(t *testing.T) {
 		t.Error("its rest does not end")
 	}
 	r = deliver(Activate(r, ann).Record)
-	if saved := Commit(r, Checkpoint{Head: actor.Head{Epoch: r.Epoch}}).Record; CrashLooping(r) || saved.Exits != (actor.Exits{}) {
+	saved := Commit(r, Checkpoint{Head: actor.Head{Epoch: r.Epoch}, Lived: ObservationPeriod}).Record
+	if ExitsUnasked(r) || saved.Exits != (actor.Exits{}) {
 		t.Errorf("a request left %+v, and a checkpoint %+v", r.Exits, saved.Exits)
+	}
+}
+
+func TestProbationLastsUntilCheckpointsHaveTakenTheGuestPastItsExit(t *testing.T) {
+	r := actor.Record{UID: uid}
+	for exits := range 3 {
+		if OnProbation(r) || CrashLooping(r) {
+			t.Fatalf("it is on probation after %d exits", exits)
+		}
+		r = Exit(deliver(Activate(r, ann).Record), Life{Asked: true, PastHead: 2 * time.Second}, "its timer", time.Now()).Record
+	}
+	r = Activate(r, ann).Record
+	if rebooted := Reboot(r, Checkpoint{Head: actor.Head{Epoch: r.Epoch}}, actor.Reboot{}).Record; CrashLooping(rebooted) {
+		t.Errorf("a reboot left %+v", rebooted.Exits)
+	}
+	for seconds := range 5 {
+		if !OnProbation(r) || !CrashLooping(r) || CrashBackoff(r, time.Now()) != 0 {
+			t.Fatalf("a guest that exits after 2 s has %+v after %d s", r.Exits, seconds)
+		}
+		r = Commit(r, Checkpoint{Head: actor.Head{Epoch: r.Epoch + actor.Epoch(seconds)}, Lived: time.Second}).Record
+	}
+	if r.Exits != (actor.Exits{}) {
+		t.Errorf("a guest that has outlived its exit still has %+v", r.Exits)
 	}
 }

@@ -15,6 +15,7 @@ func Reboot(r actor.Record, c Checkpoint, by actor.Reboot) Step {
 	c.Busy = false
 	s := CommitAndRelease(r, c)
 	s.Record.Rollbacks++
+	s.Record.Exits = actor.Exits{}
 	s.Record.LastReboot = by.Key
 	s.Record.Command = by.Command
 	return s
@@ -22,7 +23,7 @@ func Reboot(r actor.Record, c Checkpoint, by actor.Reboot) Step {
 
 // FailRestore is Exit for a guest whose memory the sandbox could not restore.
 func FailRestore(r actor.Record, cause string, now time.Time) Step {
-	s := Exit(r, false, cause, now)
+	s := Exit(r, Life{}, cause, now)
 	s.Record.Exits.Unrestorable = true
 	return s
 }

@@ -246,6 +246,10 @@ type cut struct {
 
 func (c cut) Build() string { return c.build }
 
+// A stand-in never syncs, and works only for its requests.
+func (c cut) Tally() node.Tally    { return node.Tally{} }
+func (g *guest) Tally() node.Tally { return node.Tally{} }
+
 func (c cut) SetNonce(nonce actor.Nonce) { c.g.next.Nonce = nonce }
 
 func (c cut) Save(ctx context.Context, fence actor.Fence, _ actor.PackID) (actor.Root, []actor.PackID, error) {

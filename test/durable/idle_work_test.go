@@ -1,0 +1,61 @@
+package durable
+
+import (
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/torpor-dev/torpor/test/rig"
+)
+
+func TestACrashCountsWhatAnIdleGuestHasChanged(t *testing.T) {
+	t.Parallel()
+	rollbacks := map[string]uint64{"nothing": 0, "read": 0, "print": 1, "write": 1, "create": 1, "mkdir": 1,
+		"unlink": 1, "rename": 1, "chmod": 1, "truncate": 1, "fallocate": 1, "setxattr": 1}
+	for deed, want := range rollbacks {
+		t.Run(deed, func(t *testing.T) {
+			t.Parallel()
+			a := newActor(t, shared(t), "guest")
+			a.get("/last/"+deed, durably)
+			if !poll.Until(func() bool { return a.status().State == "asleep" }) {
+				t.Fatal("the guest has not exited")
+			}
+			status := a.status()
+			rig.Equal(t, "rollbacks", status.Rollbacks, want)
+			rig.Equal(t, "ranges of lost requests", len(status.Lost), 0)
+		})
+	}
+}
+
+func TestTheDeathOfANodeCountsWorkThatTheLogHasShownAndNoOther(t *testing.T) {
+	t.Parallel()
+	c := ownCluster(t, 3, guest)
+	quiet, paused, talker := newActor(t, c, "guest"), newActor(t, c, "guest"), newActor(t, c, "guest")
+	paused.get("/after/print", durably)
+	paused.pause()
+	quiet.get("/before/print", durably)
+	talker.get("/after/print", durably)
+	logged := func(a actor) (word string) {
+		poll.Until(func() bool {
+			log, err := a.api.Logs(t.Context(), a.id, 1, false)
+			rig.Check(t, err)
+			defer log.Close()
+			text, err := io.ReadAll(log)
+			rig.Check(t, err)
+			word = strings.TrimSpace(string(text))
+			return word != ""
+		})
+		return word
+	}
+	quietWord, talkerWord := logged(quiet), logged(talker)
+	crash(t, c)
+
+	resp := quiet.get("/words")
+	rig.Equal(t, "the words of the guest that has only polled", string(resp.Body), quietWord)
+	rig.Equal(t, "its rollbacks", number(t, resp, "Torpor-Rollbacks"), 0)
+	rig.Equal(t, "the rollbacks of the paused guest", number(t, paused.get("/words"), "Torpor-Rollbacks"), 0)
+	resp = talker.get("/words")
+	lost := string(resp.Body) != talkerWord
+	rig.Equal(t, "a rollback is counted for the idle guest's word", number(t, resp, "Torpor-Rollbacks") == 1, lost)
+	rig.Equal(t, "ranges of lost requests", len(talker.status().Lost), 0)
+}

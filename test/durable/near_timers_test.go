@@ -1,0 +1,35 @@
+package durable
+
+import (
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/test/rig"
+)
+
+func TestAWatcherSeesEachEditThoughItsActorSleepsBetweenThem(t *testing.T) {
+	t.Parallel()
+	const betweenEdits = 100 * time.Millisecond // The watcher would see such edits on any other machine.
+	c := ownCluster(t, 1, watcher)
+	a, neighbour := newActor(t, c, "guest"), newActor(t, c, "guest")
+	sleeps := map[string]func(){
+		"a pause":                     a.pause,
+		"a request for its neighbour": func() { neighbour.get("/") },
+	}
+	for cause, sleep := range sleeps {
+		for range 5 {
+			rig.Equal(t, "an edit after "+cause, string(a.get("/").Body), "seen")
+			sleep()
+			time.Sleep(betweenEdits)
+		}
+	}
+}
+
+func TestAGuestThatNeverSettlesStillSleeps(t *testing.T) {
+	t.Parallel()
+	for _, deed := range []string{"tick", "spin"} {
+		a := newActor(t, shared(t), "guest")
+		a.get("/before/" + deed)
+		a.pause()
+	}
+}
