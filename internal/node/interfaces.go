@@ -169,6 +169,9 @@ type Sleeper interface {
 	Connections() int
 }
 
+// RollbackCounter is an Instance that knows the count of rollbacks with which it was started.
+type RollbackCounter interface{ Rollbacks() uint64 }
+
 // Exiter is an Instance that can tell when its guest has begun to exit.
 type Exiter interface{ Exiting() bool }
 

@@ -207,6 +207,9 @@ func (a *localActor) discardIfOutdated(rec actor.Record) {
 	if a.instance != nil && a.cachedRoot != rec.Head.Root {
 		a.discard() // The actor has run elsewhere since.
 	}
+	if counter, ok := a.instance.(RollbackCounter); ok && counter.Rollbacks() != rec.Rollbacks {
+		a.discard() // Only a restore makes the guest draw other random numbers than it did in the work that was lost.
+	}
 	if a.disk != rec.Limits.Disk {
 		a.discard() // A disk can grow only while it is not mounted.
 		a.disk = rec.Limits.Disk
