@@ -134,8 +134,9 @@ func testdata(name string) func() ([]byte, error) {
 }
 
 var (
-	probe   = guest{name: "probe", script: testdata("probe.py")}
-	awkward = guest{name: "awkward", script: testdata("awkward.py")}
+	probe = guest{name: "probe", script: testdata("probe.py")}
+	// Its database syncs at each step, and its tests need steps that no checkpoint holds.
+	awkward = guest{name: "awkward", script: testdata("awkward.py"), spec: client.Spec{IgnoreSync: true}}
 	big     = guest{"big", func() ([]byte, error) { return model.Python, nil }, client.Spec{Memory: 4 << 30, Disk: 8 << 30}}
 )
 

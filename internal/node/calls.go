@@ -161,16 +161,7 @@ func (inc *incarnation) awaitMark(ctx context.Context) error {
 	if inc.lossCounts.Load() {
 		return nil
 	}
-	done := make(chan struct{})
-	select {
-	case inc.markRequests <- done:
-		<-done
-		return nil
-	case <-inc.ctx.Done():
-		return context.Cause(inc.ctx)
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return inc.ask(ctx, inc.markRequests)
 }
 
 // answerMarkRequest is the other side of awaitMark. If the mark fails, the incarnation ends, and so the traffic is not confirmed.

@@ -64,9 +64,14 @@ func (inc *incarnation) awaitWorkMarked(ctx context.Context) error {
 	if inCut || inc.lossCounts.Load() {
 		return nil
 	}
+	return inc.ask(ctx, inc.workChecks)
+}
+
+// ask sends the actor's goroutine a channel on requests, and waits until that has been closed.
+func (inc *incarnation) ask(ctx context.Context, requests chan<- chan struct{}) error {
 	done := make(chan struct{})
 	select {
-	case inc.workChecks <- done:
+	case requests <- done:
 		<-done
 		return nil
 	case <-inc.ctx.Done():

@@ -30,7 +30,9 @@ func TestACrashCountsWhatAnIdleGuestHasChanged(t *testing.T) {
 func TestTheDeathOfANodeCountsWorkThatTheLogHasShownAndNoOther(t *testing.T) {
 	t.Parallel()
 	c := ownCluster(t, 3, guest)
-	quiet, paused, talker := newActor(t, c, "guest"), newActor(t, c, "guest"), newActor(t, c, "guest")
+	quiet := newActor(t, c, "guest")
+	paused := newActor(t, c, "guest")
+	talker := newActor(t, c, "guest")
 	paused.get("/after/print", durably)
 	paused.pause()
 	quiet.get("/before/print", durably)
