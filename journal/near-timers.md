@@ -30,6 +30,7 @@ With 100 ms awake before the pause, none was missed. A freeze for a wanted worke
 - **20 ms** is how long a guest may compute on a worker that another actor wants. Before, it gave that up at once.
 
 Once a guest has begun to settle it is frozen at the end, unless it has found work. Otherwise a guest with a fast timer could keep RAM that is wanted, by beginning again and again.
+Clients see it as `asleep` while it is stopped, since `waiting` says that a request, a stream or a hold is open.
 No cut is made meanwhile, since the freeze would need another. A guest does not settle if its next request is waiting already, if it is being rebooted, or if it has been lowered.
 
 ## What is left

@@ -295,6 +295,7 @@ func (a *localActor) updateScheduler(s schedule.State) bool {
 	s.Cold = a.workingSet.cold
 	s.Fresh = a.workingSet.fresh
 	s.Awake = a.awake()
+	s.Settling = a.settling.Begun()
 	a.measure(&s)
 	a.measureFloor(&s)
 	a.watchIdle(s.Idle)

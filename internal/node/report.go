@@ -27,7 +27,7 @@ func (n *Node) Report(sample overview.Sample) overview.Report {
 			// The actor may not have its fence yet, so the highest stands in for it.
 			kept.Fence = ^actor.Fence(0)
 			kept.Place = overview.Awake
-		case s.Awake:
+		case s.Awake && !s.Settling:
 			out.Stopped++
 			kept.Place = overview.Awake
 		case s.Rung == schedule.Parked:

@@ -13,8 +13,13 @@ func TestAWatcherSeesEachEditThoughItsActorSleepsBetweenThem(t *testing.T) {
 	c := ownCluster(t, 1, watcher)
 	a, neighbour := newActor(t, c, "guest"), newActor(t, c, "guest")
 	sleeps := map[string]func(){
-		"a pause":                     a.pause,
-		"a request for its neighbour": func() { neighbour.get("/") },
+		"a pause": a.pause,
+		"a request for its neighbour": func() {
+			neighbour.get("/")
+			if state := a.status().State; state == "waiting" {
+				t.Errorf("an actor with nothing open is %s", state)
+			}
+		},
 	}
 	for cause, sleep := range sleeps {
 		for range 5 {

@@ -30,6 +30,8 @@ type State struct {
 	// Awake is set from the actor's wake until it is frozen. One that is awake without a worker has been stopped in the middle
 	// of its work. It is never closed, and keeps its claim to the RAM that it is expected to grow to.
 	Awake bool
+	// Settling is set if the actor is about to be frozen, and only waits for its near timers.
+	Settling bool
 	// QuietSince is when an awake actor last heard from outside, if it only waits and could be lowered. Otherwise it is zero.
 	QuietSince time.Time
 	// Unblocked is set if the actor was stopped because it was blocked, and now wants a worker again.

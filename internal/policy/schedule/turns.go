@@ -48,10 +48,10 @@ func (t *Table[K]) WorkerFree() bool { return t.workerFree }
 // Oversubscribed reports whether the last Plan found more actors in the middle of their work than there are workers.
 func (t *Table[K]) Oversubscribed() bool { return t.oversubscribed }
 
-// Stopped returns the actors that are awake and have no worker.
+// Stopped returns the actors that are in the middle of their work, and have no worker.
 func (t *Table[K]) Stopped() (stopped []K) {
 	for _, e := range t.entries {
-		if e.Awake && !e.hasWorker() {
+		if e.Awake && !e.Settling && !e.hasWorker() {
 			stopped = append(stopped, e.key)
 		}
 	}
