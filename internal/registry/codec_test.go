@@ -37,7 +37,7 @@ func fullRecord() actor.Record {
 		Rollbacks:          2,
 		Lost:               []actor.SeqRange{{First: 3, Last: 4}, {First: 800, Last: 900}},
 		LostPages:          1,
-		Exits:              actor.Exits{Count: 3, Unasked: 2, At: -5, Cause: "exit 1", Unrestorable: true, Probation: 7},
+		Exits:              actor.Exits{Count: 3, Unasked: 2, At: -5, Cause: "exit 1", Unrestorable: true},
 		Timeline:           "\x00\xff",
 		Origin:             actor.Origin{Source: otherUID, Checkpoint: 7, Rollbacks: 1, Pin: lentPack},
 		Lent:               ownPack,
@@ -89,6 +89,13 @@ func TestTheStoredFormOfTheAttemptThatCreatedAnActor(t *testing.T) {
 	rec := actor.Record{ID: "a", UID: ownUID, Template: "box", CreatedBy: actor.Attempt{Client: 7, Number: 5}}
 	checkStoredForm(t, rec, encode, decodeRecord,
 		"0101000000000000020102030000000000000000000000000403626f78000000000000000000000000"+"0f0705")
+}
+
+func TestTheStoredFormOfAProbation(t *testing.T) {
+	encode := func(r actor.Record) []byte { return encodeRecord(r, stamp{1, 7: 2}) }
+	rec := actor.Record{ID: "a", UID: ownUID, Template: "box", Exits: actor.Exits{Count: 3, Probation: 7}}
+	checkStoredForm(t, rec, encode, decodeRecord,
+		"0101000000000000020102030000000000000000000000000403626f78000000000000000000000000"+"01000300000000"+"1207")
 }
 
 func TestTheStoredFormOfRequestIDsAndLostRanges(t *testing.T) {

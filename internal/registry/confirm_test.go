@@ -55,7 +55,7 @@ func TestARoundSeesEachActorThatWasFencedSinceTheLast(t *testing.T) {
 	first(r.Get(ctx, "held")) // The node has just heard from the registry, which must count for nothing.
 
 	equal(t, "the verdicts", round(), map[actor.ID]error{
-		"held": nil, "deleted": actor.ErrFenced, "made-again": actor.ErrFenced, "rebooted": actor.ErrFenced, "abandoned": actor.ErrFenced,
+		"held": nil, "deleted": actor.ErrDeleted, "made-again": actor.ErrFenced, "rebooted": actor.ErrFenced, "abandoned": actor.ErrFenced,
 	})
 }
 
@@ -103,7 +103,7 @@ func TestAConfirmNeverSharesAReadThatHadBegun(t *testing.T) {
 		return len(r.reads.queue) > 0
 	})
 	close(release)
-	equal(t, "a confirm that began after the deletion", <-verdict, actor.ErrFenced)
+	equal(t, "a confirm that began after the deletion", <-verdict, actor.ErrDeleted)
 }
 
 func TestABusyMemberPutsOffRoundsButNoConfirm(t *testing.T) {

@@ -139,7 +139,7 @@ func TestAnActorsLife(t *testing.T) {
 	rec, entries, err := r.Apply(ctx, ownership.Activate(reaped, bob))
 	equal(t, "the entries", []any{entries, err}, []any{[]actor.Entry{{Key: [16]byte{2}, Seq: 2, Epoch: 1, Undone: true}}, nil})
 	equal(t, "the last record", must(r.Delete(ctx, "a")), rec)
-	equal(t, "a confirm after deletion", r.Confirm(ctx, rec), actor.ErrFenced)
+	equal(t, "a confirm after deletion", r.Confirm(ctx, rec), actor.ErrDeleted)
 	equal(t, "the garbage", garbage(t, r), []actor.Garbage{
 		{Owner: rec.UID, Packs: dropped},
 		{Owner: rec.UID, Orphans: actor.PackID{Owner: rec.UID, Fence: 1, N: 4}},

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node"
@@ -24,7 +25,7 @@ func (g doomed) Err() error {
 func TestAGuestThatAnswersBeforeEachExitUndoesNoAnswerAfterItsThird(t *testing.T) {
 	t.Parallel()
 	guests := make(chan node.Instance, 1)
-	g := newRig(t, 1, 1, func(cfg *node.Config) {
+	g := newRig(t, 1, 1, roomToStayAwake, func(cfg *node.Config) {
 		cfg.Runtime = altered{cfg.Runtime, func(guest node.Instance) (node.Instance, error) {
 			guests <- guest
 			return doomed{guest}, nil
@@ -35,6 +36,12 @@ func TestAGuestThatAnswersBeforeEachExitUndoesNoAnswerAfterItsThird(t *testing.T
 	for exits := range uint64(7) {
 		if looping := ownership.CrashLooping(g.record(a)); looping != (exits >= 3) {
 			t.Fatalf("after %d exits, the crash loop is %v", exits, looping)
+		}
+		if exits == 3 { // The guest exits when the test says so. However slow that is, it must not have outlived its probation.
+			rec := g.record(a)
+			rec.Exits.Probation = time.Hour
+			_, _, err := g.registry.Apply(t.Context(), ownership.Step{Record: rec})
+			g.check(err)
 		}
 		seen := kept
 		for i := range 2 {

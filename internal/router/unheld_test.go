@@ -21,6 +21,9 @@ func durableCall(id actor.ID, key, path string) *Request {
 	return req
 }
 
+// roomToStayAwake gives a node so much RAM that it puts no idle guest to sleep for that.
+func roomToStayAwake(cfg *node.Config) { cfg.Memory = 1 << 30 }
+
 // talking is a guest that has a log.
 type talking struct {
 	*nodetest.Instance
@@ -31,7 +34,7 @@ func (g talking) Output() *guestlog.Buffer { return g.log }
 
 // newIdleGuest returns an actor that is awake, with all its work in a checkpoint.
 func newIdleGuest(t *testing.T) (g *rig, a actor.ID, guest talking) {
-	g = newRig(t, 1, 1, func(cfg *node.Config) {
+	g = newRig(t, 1, 1, roomToStayAwake, func(cfg *node.Config) {
 		cfg.Runtime = altered{cfg.Runtime, func(in node.Instance) (node.Instance, error) {
 			guest = talking{in.(*nodetest.Instance), new(guestlog.Buffer)}
 			return guest, nil
@@ -77,7 +80,7 @@ func (uncounted) Tally() node.Tally { return node.Tally{Unknown: true} }
 
 func TestAGuestOfAnOldBuildIsTakenToSyncAndToWork(t *testing.T) {
 	t.Parallel()
-	g := newRig(t, 1, 1, func(cfg *node.Config) {
+	g := newRig(t, 1, 1, roomToStayAwake, func(cfg *node.Config) {
 		cfg.Runtime = altered{cfg.Runtime, func(in node.Instance) (node.Instance, error) { return uncounted{in}, nil }}
 	})
 	a := g.create("a")
