@@ -112,7 +112,7 @@ func (s *stream) next() (m protocol.Message, err error) {
 			err = s.resume()
 			continue
 		}
-		flags, message, broken := s.readFrame()
+		flags, message, broken := protocol.ReadFrame(s.body, maxMessage)
 		switch {
 		case hasCode(broken, protocol.InvalidArgument):
 			err = broken
@@ -124,7 +124,7 @@ func (s *stream) next() (m protocol.Message, err error) {
 			b.waited = min(b.waited, mostAfterCuts)
 			err = b.sleep(s.ctx, broken)
 		case flags == protocol.FlagLast:
-			err = s.handleLast(message)
+			err = s.handleLast(message, &b)
 		default:
 			if err = json.Unmarshal(message, &m); err == nil && m.Seq != s.after+1 {
 				err = fmt.Errorf("the agent sent message %d after %d", m.Seq, s.after)
@@ -139,26 +139,22 @@ func (s *stream) next() (m protocol.Message, err error) {
 	return m, err
 }
 
-// readFrame reads the next frame. The last one counts only if its response then ends, which waits for a checkpoint if it is durable.
-func (s *stream) readFrame() (flags byte, message []byte, err error) {
-	flags, message, err = protocol.ReadFrame(s.body, maxMessage)
-	if err == nil && flags == protocol.FlagLast {
-		_, err = io.Copy(io.Discard, io.LimitReader(s.body, maxMessage))
-	}
-	return flags, message, err
-}
-
 // handleLast acts on the frame that ends a response. It returns nil if the stream goes on in another response.
-func (s *stream) handleLast(message []byte) error {
+func (s *stream) handleLast(message []byte, b *backoff) error {
 	var frame protocol.Last
 	if err := json.Unmarshal(message, &frame); err != nil {
 		return err
 	}
 	s.releaseAsked = frame.Release
-	switch {
-	case frame.More:
+	if frame.More {
 		return s.resume()
-	case frame.Error != nil:
+	}
+	// The stream is over only when its response has ended, which waits for a checkpoint if the answer is durable.
+	if _, err := io.Copy(io.Discard, io.LimitReader(s.body, maxMessage)); err != nil {
+		s.closeBody()
+		return b.sleep(s.ctx, err)
+	}
+	if frame.Error != nil {
 		return frame.Error
 	}
 	return io.EOF
