@@ -264,7 +264,7 @@ func TestAgentsTakeTurnsInRAMAndRepeatNoCall(t *testing.T) {
 	}
 }
 
-// NEW-71. A move waits for a guest to read its answer. It must see that a guest which only waits, with its connection open, has done so.
+// A move waits for a call in progress, and not for a connection that is only open.
 func TestAnIdleGuestWithAnAnsweredConnectionPutsOffNoMove(t *testing.T) {
 	t.Parallel()
 	r := ownCluster(t, localcluster.Options{Nodes: 2, Workers: 1, Args: withMemory("1GiB")})

@@ -35,7 +35,7 @@ const (
 	endRecordedWait = 2 * time.Second
 )
 
-// meteredBody is the size above which the node sees to it that the guest reads a request's body, and not only that it is written.
+// meteredBody is the size above which the node sees to it that the guest reads a request's body, and not only that its kernel has it.
 // That takes a question to the sandbox. The size is a judgement.
 const meteredBody = 64 << 10
 
@@ -83,7 +83,7 @@ func (x *exchange) converse(conn net.Conn) error {
 	if resp.upgraded && x.Upstream != nil {
 		return x.answerUpgraded(conn, resp)
 	}
-	if len(x.Body) > meteredBody {
+	if len(x.Body) > 0 {
 		x.meter, _ = conn.(MeteredConn)
 	}
 	return x.answer(resp)
@@ -97,6 +97,9 @@ func (x *exchange) send(conn net.Conn, turn time.Time) {
 	go func() {
 		defer close(x.sent)
 		x.sentWhole.Store(x.writeRequest(conn) == nil)
+		if metered, ok := conn.(MeteredConn); ok && x.sentWhole.Load() && x.Header.Get("Upgrade") == "" {
+			metered.NoteWhole()
+		}
 	}()
 	_ = x.emit(peer.Event{Stage: peer.Delivered}) // The id is spent, so the request goes on even without its client.
 }
@@ -139,7 +142,7 @@ func (x *exchange) reading() (read int64, more bool) {
 	if x.meter == nil {
 		return 0, false
 	}
-	return x.meter.Reading()
+	return x.meter.Reading(len(x.Body) > meteredBody)
 }
 
 // receive reads the header of the guest's response, and adds the timers that it sets.

@@ -21,9 +21,7 @@ var errBetweenCalls = errors.New("the actor has left its node, between two outbo
 // outboundCalls is what the instance last said of its guest's outbound calls.
 type outboundCalls struct {
 	inUse, held int
-	open        int
 	last        time.Time
-	unread      time.Time
 	changed     <-chan struct{}
 }
 
@@ -43,13 +41,10 @@ func (a *localActor) readCalls() {
 	if caller, ok := a.instance.(Caller); ok {
 		c.held = caller.HeldCalls()
 		c.last = caller.LastAnswered()
-		c.unread = caller.LastUnread()
-	}
-	if sleeper, ok := a.instance.(Sleeper); ok {
-		c.open = sleeper.Connections()
-	}
-	if !c.unread.IsZero() {
-		a.becameRunnable() // A guest that an answer has just woken must not pass for one that has blocked.
+		// A stopped guest's kernel takes in what no task waits for. One that is to be lowered keeps its sentry, and those bytes with it.
+		if a.stopped() && !a.aside() && caller.ArrivedSinceCut() {
+			inc.dirty = true
+		}
 	}
 }
 
@@ -59,7 +54,6 @@ func (a *localActor) followCallsLocked(f *lifecycle.Facts) {
 	c := &inc.calls
 	c.InUse = inc.outboundCalls.inUse
 	c.Held = inc.outboundCalls.held
-	c.Open = inc.outboundCalls.open
 	c.MayComeBack = a.node.cfg.ComeBack != nil
 	c.Limit = cmp.Or(inc.callsUntil, inc.lastBusy.Add(inc.spec.MaxBusy))
 	if inc.working > 0 {
@@ -83,10 +77,6 @@ func (a *localActor) followCallsLocked(f *lifecycle.Facts) {
 		c.Departure.CallDeadline = a.node.callDeadline
 	}
 	c.Attended = false
-	c.Unread = !c.Departure.Deadline.IsZero() && f.MayHaveYetToRead(inc.outboundCalls.unread)
-	if c.Unread {
-		c.InUse++
-	}
 	if !c.Departure.Deadline.IsZero() {
 		for x := range inc.exchanges {
 			old := x.working && f.ReachedOrSetAlarm(x.queued.Add(shortRequest))

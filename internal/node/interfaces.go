@@ -140,8 +140,11 @@ type CrashAwareConn interface {
 
 // MeteredConn is a connection from Instance.Dial that can see the guest read.
 type MeteredConn interface {
-	// Reading returns how many bytes the guest has read, and whether more are waiting for it.
-	Reading() (read int64, more bool)
+	// Reading returns a count that rises while the guest reads, and whether bytes are still on their way to it.
+	// They have arrived once a checkpoint would hold them or, with untilRead, once the guest has read them.
+	Reading(untilRead bool) (read int64, more bool)
+	// NoteWhole says that nothing more will be written. Without it, a restore ends the connection with a reset.
+	NoteWhole()
 }
 
 // Caller is an Instance that knows more of its guest's outbound calls than their number. network.Network describes the methods.
@@ -150,7 +153,7 @@ type Caller interface {
 	LastAnswered() time.Time
 	HoldCalls(hold bool)
 	HeldCalls() int
-	LastUnread() time.Time
+	ArrivedSinceCut() bool
 }
 
 // Listener is an Instance that knows when its guest last heard from outside.

@@ -88,7 +88,7 @@ func TestActorsThatMustLeaveStillTakeTurnsInRAM(t *testing.T) {
 type beating struct{ node.Instance }
 
 func (beating) LastAnswered() time.Time { return time.Now() }
-func (beating) LastUnread() time.Time   { return time.Time{} }
+func (beating) ArrivedSinceCut() bool   { return false }
 func (beating) HoldCalls(bool)          {}
 func (beating) HeldCalls() int          { return 0 }
 

@@ -6,7 +6,7 @@ import "time"
 
 func (inst *instance) Outbound() (int, <-chan struct{}) { return inst.network.Outbound() }
 func (inst *instance) LastAnswered() time.Time          { return inst.network.LastAnswered() }
-func (inst *instance) LastUnread() time.Time            { return inst.network.LastUnread() }
+func (inst *instance) ArrivedSinceCut() bool            { return inst.network.ArrivedSinceCut() }
 func (inst *instance) HoldCalls(hold bool)              { inst.network.HoldCalls(hold) }
 func (inst *instance) HeldCalls() int                   { return inst.network.HeldCalls() }
 

@@ -212,6 +212,7 @@ func (inst *instance) Cut() (node.Cut, error) {
 	if !inst.frozen.Load() {
 		_ = inst.volume.Flush() // This leaves less to do while the guest is stopped. SyncAndTrim reports any failure.
 	}
+	inst.network.BeforeCut()
 	lasting, _ := inst.sandbox.LastingMemory() // An older sandbox build cannot say. Save reports any other failure.
 	release := func() {}
 	defer func() { release() }()

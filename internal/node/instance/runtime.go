@@ -195,7 +195,7 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 	if inst.network, err = network.New(sandbox.Link(), inst.policy); err != nil {
 		return nil, err
 	}
-	inst.network.SetReadMeter(sandbox.BytesRead)
+	inst.network.SetKernel(sandbox)
 	if rt.NextRound != nil {
 		inst.network.SetRounds(rt.NextRound)
 	}

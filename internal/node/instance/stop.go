@@ -16,7 +16,7 @@ func (inst *instance) Preempt() error { return inst.unlessHalted(inst.sandbox.Pr
 func (inst *instance) Continue() error { return inst.Thaw() }
 
 // RanSinceCut leaves out what the sentry has done for a stopped guest, such as to acknowledge bytes. A restore
-// resets the connections that those came by, so the cut is still a state that the guest can go on from.
+// resets the connections that those came by, so the cut is still a state that the guest can go on from. See also ArrivedSinceCut.
 // It is always true of a halted guest, which has lost its memory.
 func (inst *instance) RanSinceCut() bool {
 	return inst.halted.Load() || inst.sandbox.RanSinceSave()

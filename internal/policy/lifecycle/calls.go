@@ -8,14 +8,10 @@ import "time"
 // callGap is how long that gap may last while the guest does not compute. Nine in ten runs of a tool take less than 14 s.
 const callGap = 15 * time.Second
 
-// readTime is how long a guest that never blocks gets to read an answer. An idle connection under TLS is in use for as long.
-const readTime = 2 * time.Minute
-
 // Calls is what is known of a guest's outbound calls. The zero value is ready.
 type Calls struct {
 	InUse int // InUse counts the connections that are in use.
 	Held  int // Held counts the calls that wait, because Holding is set.
-	Open  int // Open counts the connections that are open, whether or not they are in use.
 	// MayComeBack is set if the node can have an actor resumed that has gone to sleep between two calls.
 	MayComeBack bool
 	// Holding is set while the guest's new calls are held back.
@@ -27,8 +23,6 @@ type Calls struct {
 	Departure Departure
 	// Attended is set if it has to, and a request or a stream has been open for some time.
 	Attended bool
-	// Unread is set if it has to, and its guest may have yet to read an answer. That answer counts in InUse.
-	Unread bool
 
 	lastUse  time.Time // lastUse is the latest time that NoteUse has been given.
 	gapUntil time.Time // gapUntil is when the gap after the last call stops being a hold.
@@ -83,34 +77,18 @@ func (f *Facts) calling() bool {
 }
 
 // maySleepBetweenCalls reports whether only the gap after a call keeps the guest awake, and a sleep would cost it nothing but time.
-// A sleep resets its connections, so it must have read all that has come on them.
 func (f *Facts) maySleepBetweenCalls() bool {
 	c := &f.Calls
 	if !c.MayComeBack || !f.mayStepAside() || f.Doubted() || f.Head != nil || f.Draining {
 		return false
 	}
-	onlyTheGap := f.Inc.Working == 0 && f.ReachedOrSetAlarm(f.Inc.HoldUntil) && f.calling() && c.InUse == 0
-	return onlyTheGap && (c.Open == 0 || f.blocked())
+	return f.Inc.Working == 0 && f.ReachedOrSetAlarm(f.Inc.HoldUntil) && f.calling() && c.InUse == 0
 }
 
 // AwaitsCall reports whether an actor that has to leave the node should first finish a call.
 func (f *Facts) AwaitsCall() bool {
 	c := &f.Calls
 	return c.InUse > 0 && !f.ReachedOrSetAlarm(c.Departure.CallsEnd()) && !f.ReachedOrSetAlarm(c.Limit)
-}
-
-// MayHaveYetToRead reports whether the guest may be about to read an answer that came at the given time.
-// Its call is then still in progress. The clock cannot tell, because a guest may get no processor for seconds.
-// But a guest that has blocked since, and has no reason to run, has read all that it was waiting for.
-// One that was preempted only seems blocked until its sentry says otherwise, so it is continued until it is seen to block.
-func (f *Facts) MayHaveYetToRead(answered time.Time) bool {
-	if !f.Awake() || !answered.After(f.WokeAt) {
-		return false
-	}
-	if f.blocked() && !f.Turns.preempted && f.Turns.stoppedAt.After(answered) {
-		return false
-	}
-	return !f.ReachedOrSetAlarm(answered.Add(readTime))
 }
 
 // ShouldHoldCalls reports whether the guest's new calls should wait, so that it can leave between two of them.

@@ -128,9 +128,6 @@ func (f *Facts) wantsToContinue() bool {
 		if f.isAside() && (f.LastInput.After(f.Turns.asideAt) || f.Inc.LoweringFailed) {
 			return true
 		}
-		if f.Calls.Unread && f.Turns.preempted { // See MayHaveYetToRead.
-			return true
-		}
 		return !f.Turns.RunnableAt.IsZero() && !f.timersWait() || f.ReadyForRequest()
 	}
 	// Its last request or its hold has ended meanwhile. Like any idle guest, it runs for as long as a worker is spare.

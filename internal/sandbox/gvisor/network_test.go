@@ -80,11 +80,11 @@ func TestARestoreEndsOutsideConnections(t *testing.T) {
 	g.do("call", outside.Addr().(*net.TCPAddr).Port)
 	g.echo()
 	g = g.cycle()
-	// A download must not seem to have ended well. But many servers would log, or die of, a client's reset.
+	// Neither a download nor a client's stream must seem to have ended well.
 	if end := g.do("call-end"); !strings.Contains(end, "connection reset") {
 		t.Errorf("the guest's read of an outbound connection ended with %q", end)
 	}
-	if end := g.do("echo-end"); end != "<nil>" {
+	if end := g.do("echo-end"); !strings.Contains(end, "connection reset") {
 		t.Errorf("the guest's read of an inbound connection ended with %q", end)
 	}
 }

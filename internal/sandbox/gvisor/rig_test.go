@@ -261,6 +261,7 @@ func (r *rig) start(from *image) (*guest, error) {
 	check(r.t, err)
 	g.network, err = network.New(g.Link(), policy)
 	check(r.t, err)
+	g.network.SetKernel(g.Sandbox)
 	g.network.OpenEgress(func(context.Context) error { return nil })
 	go func() {
 		<-g.Done()
@@ -316,6 +317,7 @@ func (r *rig) restore(from image) *guest {
 
 func (g *guest) save() image {
 	g.rig.t.Helper()
+	g.network.BeforeCut()
 	kernel, err := g.Save(nil)
 	check(g.rig.t, err)
 	return image{g.memory.clone(), kernel, g.Build()}

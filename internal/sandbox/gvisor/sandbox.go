@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/netip"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -35,6 +34,8 @@ type Sandbox struct {
 	limit    atomic.Int64 // limit is the guest's own limit on memory, which its sentry enforces.
 	ceiling  atomic.Int64 // ceiling is the higher limit that the node enforces. See memory.go.
 	spurt    atomic.Pointer[spurt]
+
+	keepsUnread atomic.Pointer[bool] // keepsUnread is nil until the sentry has been asked.
 
 	tasks    sync.WaitGroup
 	failOnce sync.Once
@@ -140,7 +141,11 @@ func (s *Sandbox) Dropped(port int) (dropped, known bool) {
 	defer s.limitSilence()()
 	var verdict struct{ Dropped, Known bool }
 	_, err := s.sentry.call("HangUp", port, &verdict, nil, 0)
-	if _, refused := err.(refusal); refused { // An older build cannot tell.
+	if _, refused := err.(refusal); refused { // An older build has this call instead, which waits until it knows.
+		verdict.Known = true
+		_, err = s.sentry.call("Dropped", port, &verdict.Dropped, nil, 0)
+	}
+	if _, refused := err.(refusal); refused { // The oldest builds cannot tell.
 		return false, true
 	}
 	if s.explainCallError(err) != nil {
@@ -165,25 +170,6 @@ func (s *Sandbox) Listening(port int) (listening bool, err error) {
 	defer s.limitSilence()()
 	_, err = s.sentry.call("Listening", port, &listening, nil, 0)
 	return listening, s.explainCallError(err)
-}
-
-// BytesRead is a network.ReadMeter. An older build cannot tell. The guest sees nothing of the question, and need not run.
-func (s *Sandbox) BytesRead(port uint16, peer netip.AddrPort) (read int64, ok bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.Err() != nil || !peer.Addr().Is4() {
-		return 0, false
-	}
-	defer s.limitSilence()()
-	connection := struct {
-		Port, PeerPort uint16
-		Peer           [4]byte
-	}{port, peer.Port(), peer.Addr().As4()}
-	_, err := s.sentry.call("BytesRead", connection, &read, nil, 0)
-	if s.explainCallError(err) != nil || read < 0 {
-		return 0, false
-	}
-	return read, true
 }
 
 // SetCPUs changes the guest's share of the processors. The number that it sees stays as it was at its boot.

@@ -2,13 +2,10 @@ package network
 
 import (
 	"net"
-	"slices"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
-	"gvisor.dev/gvisor/pkg/tcpip"
-	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
 
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
@@ -47,16 +44,10 @@ func setBuffer(fd, force, ask, size int) {
 	}
 }
 
-// hasUndeliveredData reports whether the guest has yet to take all that was sent before our close.
-func hasUndeliveredData(ep tcpip.Endpoint) bool {
-	state := tcp.EndpointState(ep.State())
-	return state == tcp.StateFinWait1 || state == tcp.StateClosing || state == tcp.StateLastAck
-}
-
 // drain waits until both sides have taken their last bytes, so that a connection counts for as long as it holds any.
 func (f *flow) drain() {
 	for pause := time.Millisecond; f.ctx.Err() == nil; pause = min(2*pause, time.Second) {
-		if !hasUndeliveredData(f.guest.ep) && unsentBytes(f.remote) <= 0 {
+		if !f.guest.endIsUndelivered() && unsentBytes(f.remote) <= 0 {
 			return
 		}
 		wait.Sleep(f.ctx, pause)
@@ -76,19 +67,4 @@ func unsentBytes(c *net.TCPConn) (n int) {
 		}
 	})
 	return n
-}
-
-// maxLingering is how many of the node's own connections may linger, after their close, with a request that the guest does not read.
-const maxLingering = 32
-
-// linger notes a connection that the node has closed. If too many still hold data, it aborts the oldest.
-func (nw *Network) linger(ep tcpip.Endpoint) {
-	nw.mu.Lock()
-	defer nw.mu.Unlock()
-	nw.lingering = slices.DeleteFunc(nw.lingering, func(old tcpip.Endpoint) bool { return !hasUndeliveredData(old) })
-	if len(nw.lingering) == maxLingering {
-		nw.lingering[0].Abort()
-		nw.lingering = slices.Delete(nw.lingering, 0, 1)
-	}
-	nw.lingering = append(nw.lingering, ep)
 }

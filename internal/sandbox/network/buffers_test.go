@@ -53,7 +53,7 @@ func TestRequestsThatAreNeverReadDoNotPileUp(t *testing.T) {
 	}
 	lingering := 0
 	for _, c := range ours {
-		if hasUndeliveredData(c.ep) {
+		if c.endIsUndelivered() {
 			lingering++
 		}
 	}

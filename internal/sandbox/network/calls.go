@@ -3,6 +3,7 @@ package network
 import (
 	"context"
 	"errors"
+	"maps"
 	"net"
 	"sync"
 	"time"
@@ -25,8 +26,7 @@ type calls struct {
 	mu           sync.Mutex
 	open         map[*call]struct{}
 	lastAnswered time.Time
-	// endedUnreadAt is the latest unreadAt of the calls that have ended. The guest's kernel may still hold their answers.
-	endedUnreadAt time.Time
+	arrived      bool // arrived is the result of ArrivedSinceCut.
 	// released is nil unless new calls are held back. It is closed when they may go on.
 	released chan struct{}
 	// expiry fires when the next connection has been silent for too long.
@@ -43,12 +43,17 @@ type call struct {
 	// answered is set if the server has spoken since the guest last began a call.
 	answered bool
 	held     bool
-	// unreadAt is when the server last spoke. It is zero if the guest has since shown that it wants no more.
-	unreadAt time.Time
-	// guestEnded is set once the guest has closed its side, or reset the connection.
-	guestEnded bool
-	// readingUntil is when a guest that reads no more of a download is taken to have stopped. It is set only while followReading runs.
+	guest    *conn // guest is nil until the connection is made.
+	// awaitsAck is set from when something of an answer is written, until it is seen to have been delivered.
+	awaitsAck bool
+
+	// These are for followReading.
+	// readingUntil is when a guest that reads no more is taken to have stopped. It is set only while followReading runs.
 	readingUntil time.Time
+	// dropsUnread is set on an older sandbox build. The call then counts until its answer is read, even once ended is set.
+	dropsUnread, ended bool
+	// guestEnded is set if the guest has closed its side, or reset the connection, since the server last spoke.
+	guestEnded bool
 }
 
 func newCalls() *calls {
@@ -65,20 +70,26 @@ func (c *calls) notify() {
 	}
 }
 
-// Outbound returns how many outbound connections are in use, and a channel that gets a value when that may have changed.
+// Outbound returns how many connections are in use, and a channel that gets a value when that may have changed.
+// Those are the guest's own, and any of Dial's that have been closed with bytes undelivered.
 func (nw *Network) Outbound() (inUse int, changed <-chan struct{}) {
+	inUse = nw.undeliveredRequests()
 	c := nw.calls
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := time.Now()
 	var nextIdle time.Time
+	if inUse > 0 {
+		nextIdle = now.Add(lookEvery)
+	}
 	for call := range c.open {
-		if !call.inUseLocked(now) {
+		until := call.inUseUntilLocked(now)
+		if !until.After(now) {
 			continue
 		}
 		inUse++
-		if idleAt := call.idleAtLocked(); nextIdle.IsZero() || idleAt.Before(nextIdle) {
-			nextIdle = idleAt
+		if nextIdle.IsZero() || until.Before(nextIdle) {
+			nextIdle = until
 		}
 	}
 	if nextIdle.IsZero() {
@@ -94,21 +105,6 @@ func (nw *Network) LastAnswered() time.Time {
 	nw.calls.mu.Lock()
 	defer nw.calls.mu.Unlock()
 	return nw.calls.lastAnswered
-}
-
-// LastUnread returns when the latest answer came that the guest may have yet to read, or zero. The node follows only the reading
-// of a download, so that is any answer after which the guest has not closed its connection.
-func (nw *Network) LastUnread() time.Time {
-	c := nw.calls
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	last := c.endedUnreadAt
-	for call := range c.open {
-		if call.unreadAt.After(last) {
-			last = call.unreadAt
-		}
-	}
-	return last
 }
 
 // HoldCalls has new calls wait before any of their bytes leave, or lets them go on. A call that waits is not in use.
@@ -153,23 +149,53 @@ func (c *calls) begin(ctx context.Context) *call {
 	return call
 }
 
+// attach notes that the connection has been made.
+func (c *call) attach(guest *conn) {
+	c.all.mu.Lock()
+	defer c.all.mu.Unlock()
+	c.guest = guest
+	guest.call = c
+}
+
 func (c *call) end() {
 	c.all.mu.Lock()
 	defer c.all.mu.Unlock()
-	delete(c.all.open, c)
-	if c.unreadAt.After(c.all.endedUnreadAt) {
-		c.all.endedUnreadAt = c.unreadAt
+	c.ended = true
+	// Even an older build keeps what has come on a connection that was reset.
+	if !c.dropsUnread || c.readingUntil.IsZero() || c.ctx.Err() != nil {
+		delete(c.all.open, c)
 	}
 	c.all.notify()
 }
 
-func (c *call) inUseLocked(now time.Time) bool {
-	return c.ctx.Err() == nil && !c.held && now.Before(c.idleAtLocked())
+// forgetEnded ends the wait for the guest to read from connections that have ended.
+func (c *calls) forgetEnded() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.open, func(call *call, _ struct{}) bool { return call.ended })
 }
 
-func (c *call) idleAtLocked() time.Time {
-	at := c.usage.idleAt(c.all.released != nil)
-	if c.readingUntil.After(at) {
+// inUseUntilLocked returns until when the connection is in use, or when to ask again if it waits only for an acknowledgement.
+func (c *call) inUseUntilLocked(now time.Time) time.Time {
+	if c.awaitsAck && !c.guest.undelivered() {
+		c.awaitsAck = false
+		c.all.noteArrivalLocked()
+	}
+	until := c.idleAtLocked()
+	if c.awaitsAck && !until.After(now) {
+		return now.Add(min(max(now.Sub(c.usage.last), time.Millisecond), lookEvery))
+	}
+	return until
+}
+
+// idleAtLocked returns when a connection whose bytes have been delivered stops being in use.
+func (c *call) idleAtLocked() (at time.Time) {
+	hurried := c.all.released != nil
+	if c.ctx.Err() == nil && !c.held && !c.ended {
+		at = c.usage.idleAt(hurried)
+	}
+	readsOnElsewhere := hurried && !c.dropsUnread
+	if c.readingUntil.After(at) && !readsOnElsewhere {
 		return c.readingUntil
 	}
 	return at
@@ -231,8 +257,14 @@ func (c *call) got(data []byte) {
 	defer c.all.mu.Unlock()
 	c.answered = true
 	c.changeLocked(func(now time.Time) { c.usage.got(data, now) })
+	c.noteAnswerLocked()
+}
+
+// noteAnswerLocked notes that the guest is being sent something that it has been waiting for.
+func (c *call) noteAnswerLocked() {
+	c.awaitsAck = true
 	c.all.lastAnswered = c.usage.last
-	c.unreadAt = c.usage.last
+	c.all.noteArrivalLocked()
 }
 
 // readEnded notes why a read from the guest has ended. If the guest ended it, then the guest has finished with what came before.
@@ -242,12 +274,7 @@ func (c *call) readEnded(err error) {
 	}
 	c.all.mu.Lock()
 	defer c.all.mu.Unlock()
-	if c.guestEnded || c.ctx.Err() != nil {
-		return
-	}
 	c.guestEnded = true
-	c.unreadAt = time.Time{}
-	c.all.notify()
 }
 
 // guestClosed notes that the guest has no more to say. It may still wait for an answer.
@@ -262,8 +289,9 @@ func (c *call) serverClosed() {
 	c.all.mu.Lock()
 	defer c.all.mu.Unlock()
 	c.changeLocked(func(now time.Time) {
-		if c.inUseLocked(now) { // The guest may be waiting for just that.
+		if now.Before(c.usage.idleAt(false)) && !c.usage.guestClosed { // The guest may be waiting for just that.
 			c.usage.last = now
+			c.noteAnswerLocked()
 		}
 		c.usage.serverClosed = true
 	})

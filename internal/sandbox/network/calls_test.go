@@ -44,12 +44,12 @@ func TestHowLongASilentConnectionIsInUse(t *testing.T) {
 		{"an answer under TLS", []string{hello, long, ">request", long}, afterAnswer, afterAnswer},
 		{"a plain request", []string{get}, forever, forever},
 		{"half a plain answer", []string{get, sized}, afterPreamble, afterPreamble},
-		{"a whole plain answer", []string{get, sized, "<cd"}, afterEnd, afterEnd},
+		{"a whole plain answer", []string{get, sized, "<cd"}, 0, 0},
 		{"a second plain request", []string{get, sized, "<cd", get}, forever, forever},
 		{"some chunks", []string{get, chunked, long}, afterPreamble, afterPreamble},
-		{"the last chunk", []string{get, chunked, "<1\r\na\r\n0\r\n\r\n"}, afterEnd, afterEnd},
+		{"the last chunk", []string{get, chunked, "<1\r\na\r\n0\r\n\r\n"}, 0, 0},
 		{"one message", []string{">message"}, afterMessage, afterMessageHurried},
-		{"two messages and no answer", []string{">message", ">message"}, afterEnd, betweenMessages},
+		{"two messages and no answer", []string{">message", ">message"}, afterLastMessage, betweenMessages},
 		{"a question to a server that has spoken", []string{"<welcome", ">question"}, forever, forever},
 	} {
 		var u usage
@@ -121,13 +121,13 @@ func TestTheEndOfAConnectionIsNoNewUseOfIt(t *testing.T) {
 		want time.Duration
 	}{
 		"the guest ends TLS": {func(c *call) { must(t, c.sent(closeNotify)) }, afterAnswer},
-		"the server closes":  {(*call).serverClosed, afterEnd},
+		"the server closes":  {(*call).serverClosed, 0},
 	} {
 		call := newCalls().begin(t.Context())
 		must(t, call.sent([]byte("\x16\x03\x01 and so on")))
 		call.got(make([]byte, answerBytes))
 		c.end(call)
-		if got := call.idleAtLocked().Sub(call.usage.last); got != c.want {
+		if got := call.usage.idleAt(false).Sub(call.usage.last); got != c.want {
 			t.Errorf("after %s, an answered connection is in use for %v, want %v", name, got, c.want)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -91,7 +92,7 @@ func (nw *Network) connect(ctx context.Context, from, to uint16, timeout time.Du
 	}
 	switch problem.(type) {
 	case nil:
-		return nw.newConn(&queue, ep, dialBuffer, nw.linger), nil
+		return nw.newConn(&queue, ep, dialBuffer), nil
 	case *tcpip.ErrPortInUse:
 		return nil, errNextPort
 	case *tcpip.ErrConnectionRefused:
@@ -103,26 +104,27 @@ func (nw *Network) connect(ctx context.Context, from, to uint16, timeout time.Du
 // conn is a connection with the guest.
 type conn struct {
 	*gonet.TCPConn
+	network    *Network
 	ep         tcpip.Endpoint
-	sendBuffer int64 // sendBuffer is the most bytes that may wait for the guest.
+	id         Connection
+	sendBuffer int64        // sendBuffer is the most bytes that may wait for the guest.
+	call       *call        // call is nil unless the connection is an outbound one.
+	written    atomic.Int64 // written counts what the guest has been sent, or is being sent.
 	closed     atomic.Bool
-	call       *call                // call is nil unless the connection is an outbound one.
-	afterClose func(tcpip.Endpoint) // afterClose, if set, is called after the first Close.
+	// closedEarly is set if the guest had yet to acknowledge some bytes at the close. Network.mu guards it.
+	closedEarly bool
 
-	// The guest knows the connection by guestPort and peer. written counts what it has been sent, or is being sent.
-	guestPort uint16
-	peer      netip.AddrPort
-	written   atomic.Int64
-	meter     *atomic.Pointer[ReadMeter]
+	mu      sync.Mutex // mu is taken after Network.mu and calls.mu.
+	writers int        // writers counts the writes in progress.
 }
 
-func (nw *Network) newConn(queue *waiter.Queue, ep tcpip.Endpoint, sendBuffer int64, after func(tcpip.Endpoint)) *conn {
-	c := &conn{TCPConn: gonet.NewTCPConn(queue, ep), ep: ep, sendBuffer: sendBuffer, afterClose: after, meter: &nw.meter}
+func (nw *Network) newConn(queue *waiter.Queue, ep tcpip.Endpoint, sendBuffer int64) *conn {
+	c := &conn{TCPConn: gonet.NewTCPConn(queue, ep), network: nw, ep: ep, sendBuffer: sendBuffer}
 	// These fail only if the connection has already ended, and then nothing is left to read.
 	ours, _ := ep.GetLocalAddress()
 	theirs, _ := ep.GetRemoteAddress()
 	addr, _ := netip.AddrFromSlice(ours.Addr.AsSlice())
-	c.guestPort, c.peer = theirs.Port, netip.AddrPortFrom(addr, ours.Port)
+	c.id = Connection{Port: theirs.Port, Peer: netip.AddrPortFrom(addr, ours.Port)}
 	return c
 }
 
@@ -163,10 +165,11 @@ const (
 )
 
 func (c *conn) Write(p []byte) (int, error) {
+	defer c.beginWrite()()
+	c.noteWrite(p)
 	if c.call != nil {
 		c.call.got(p)
 	}
-	c.noteWrite(len(p))
 	room := c.sendBuffer
 	if len(p) > 0 && len(p) < smallWrite {
 		room = min(room, int64(len(p))*writesAhead)
@@ -176,6 +179,7 @@ func (c *conn) Write(p []byte) (int, error) {
 }
 
 func (c *conn) CloseWrite() error {
+	defer c.beginWrite()()
 	if c.call != nil {
 		c.call.serverClosed()
 	}
@@ -186,8 +190,8 @@ func (c *conn) CloseWrite() error {
 func (c *conn) Abort() { c.ep.Abort() }
 
 func (c *conn) Close() error {
-	if !c.closed.Swap(true) && c.afterClose != nil {
-		defer c.afterClose(c.ep)
+	if !c.closed.Swap(true) && c.call == nil {
+		return c.network.closeDialled(c)
 	}
 	return c.TCPConn.Close()
 }

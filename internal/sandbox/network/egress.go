@@ -162,7 +162,7 @@ func (nw *Network) forward(req *tcp.ForwarderRequest) {
 		return
 	}
 	defer guest.Close()
-	guest.call = call
+	call.attach(guest)
 	guest.ep.SocketOptions().SetSendBufferSize(f.buffers.stack, true) // With true, the buffer does not grow.
 	guest.ep.SocketOptions().SetReceiveBufferSize(f.buffers.stack, true)
 	f.mu.Lock()
@@ -230,7 +230,7 @@ func (nw *Network) accept(ctx context.Context, req *tcp.ForwarderRequest, sendBu
 	if err != nil {
 		return nil
 	}
-	return nw.newConn(&queue, ep, sendBuffer, nil)
+	return nw.newConn(&queue, ep, sendBuffer)
 }
 
 // receive copies to the guest. Input needs no gate.

@@ -83,12 +83,16 @@ func (f *flow) copyThrough(relay Relay) {
 	f.drain()
 }
 
-// awaitGuestClose keeps the call in use until the guest has closed its side, or for afterEnd, as one that is only copied is.
-// Otherwise an actor that is to leave its node would go with the end of the answer unread, and make the call again.
-// What the guest sends meanwhile is dropped. To answer it with a reset would end the call at once.
+// awaitGuestClose drops what the guest still sends, until it has closed its side or for lingerFor.
+// A reset would fail an upload before the guest had looked at the answer that refuses it.
 func (f *flow) awaitGuestClose() {
-	f.guest.SetReadDeadline(time.Now().Add(afterEnd))
+	const lingerFor = 2 * time.Second // This is a judgement.
+	f.guest.SetReadDeadline(time.Now().Add(lingerFor))
 	_, err := io.Copy(io.Discard, f.guest.TCPConn)
+	if err != nil && f.guest.call.awaitsReader() { // Only the guest's close may show that it has read its answer.
+		f.guest.SetReadDeadline(time.Now().Add(afterAnswer))
+		_, err = io.Copy(io.Discard, f.guest.TCPConn)
+	}
 	f.guest.call.readEnded(err)
 	f.guest.CloseRead()
 }

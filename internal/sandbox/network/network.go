@@ -10,7 +10,7 @@
 //     and copies the data. Whatever leaves must first pass the Gate (egress.go and send.go).
 //
 // For some hosts the node also adds headers to the guest's requests (intercept.go).
-// calls.go says which outbound connections are in use.
+// calls.go says which outbound connections are in use, and delivery.go which bytes a checkpoint would hold.
 // address.go says which addresses are public, and which belong to the cluster's own machines.
 package network
 
@@ -72,7 +72,7 @@ type Network struct {
 	link      *endpoint
 	dns       *gonet.UDPConn
 	policy    atomic.Pointer[Policy]
-	meter     atomic.Pointer[ReadMeter]
+	kernel    atomic.Pointer[Kernel]
 	flowRate  *rate.Limiter // flowRate paces new connections and real lookups.
 	lastPort  atomic.Uint32 // lastPort picks the source port of the next Dial.
 	calls     *calls
@@ -89,7 +89,8 @@ type Network struct {
 	flowsOfKind [flowKinds]int         // flowsOfKind counts them by kind.
 	largeFlows  int                    // largeFlows counts those that have large buffers.
 	flowBytes   int64                  // flowBytes is the sum of their costs.
-	lingering   []tcpip.Endpoint       // These are closed connections of Dial's. See maxLingering.
+	whole       map[*conn]struct{}     // whole has the open connections of Dial's that will carry no more to the guest.
+	lingering   []*conn                // These are closed connections of Dial's. See maxLingering.
 }
 
 // New serves link, which the caller keeps. Nothing gets out until OpenEgress, or at all with a nil policy.
@@ -97,6 +98,7 @@ type Network struct {
 func New(link *os.File, policy *Policy) (_ *Network, err error) {
 	nw := &Network{flowRate: rate.NewLimiter(flowsPerSecond, maxFlows), flows: map[*flow]struct{}{}, nextRound: roundAtOnce}
 	nw.calls = newCalls()
+	nw.whole = map[*conn]struct{}{}
 	nw.policy.Store(cmp.Or(policy, new(Policy)))
 	if nw.link, err = newEndpoint(link); err != nil {
 		return nil, fmt.Errorf("take the guest's link: %w", err)
@@ -180,6 +182,7 @@ func (nw *Network) CloseEgress() {
 	for f := range nw.flows {
 		f.reset()
 	}
+	nw.calls.forgetEnded()
 	nw.HoldCalls(false)
 }
 

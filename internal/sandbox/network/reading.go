@@ -8,84 +8,129 @@ import (
 )
 
 // Over a megabyte can wait for the guest in the buffers of one connection, and TCP does not show the guest taking that.
-// So this file asks the guest's own kernel how much it has read.
+// So this file asks the guest's own kernel how much it has read, and keeps a guest awake that is working through a download.
+//
+// The sentry of an older sandbox build drops at a restore what its guest has not read. Such a guest is followed through every answer.
 
 // These values are judgements.
 const (
 	// Once a server has sent downloadBytes, its connection stays in use while the guest is still reading them.
 	downloadBytes = 16 << 10
-	// afterRead is how long the guest may then go without reading.
+	// afterRead is how long the guest may then go without reading. On an older build it may do so for afterAnswer.
 	afterRead = 15 * time.Second
 	// lookEvery is how often it is looked at. That begins only when the connection would otherwise soon be idle.
-	lookEvery = afterEnd / 2
+	lookEvery = time.Second
 )
 
-// ReadMeter returns how many bytes the guest has read from its connection between a port of its own and a peer.
-// It returns false if the guest has no such connection, or cannot be asked.
-type ReadMeter func(port uint16, peer netip.AddrPort) (read int64, ok bool)
-
-// SetReadMeter gives the Network its meter. Without one, the guest is taken to read all that is written to it at once.
-func (nw *Network) SetReadMeter(meter ReadMeter) { nw.meter.Store(&meter) }
-
-// Reading returns how many bytes the guest has read, and whether more are waiting for it.
-func (c *conn) Reading() (read int64, more bool) {
-	meter := c.meter.Load()
-	if meter == nil {
-		return 0, false
-	}
-	read, ok := (*meter)(c.guestPort, c.peer)
-	return read, ok && read < c.written.Load()
+// Connection names a TCP connection as the guest knows it.
+type Connection struct {
+	Port uint16
+	Peer netip.AddrPort
 }
 
-// noteWrite comes before n bytes are written to the guest.
-func (c *conn) noteWrite(n int) {
-	written := c.written.Add(int64(n))
-	if c.call == nil || written < downloadBytes || c.meter.Load() == nil {
+// Kernel is what a Network asks of its guest's kernel. gvisor.Sandbox describes the methods.
+type Kernel interface {
+	BytesRead(Connection) (read int64, ok bool)
+	KeepsUnread() bool
+	AllArrived([]Connection)
+}
+
+// SetKernel gives the Network its guest's kernel. Without one, the guest is taken to read at once all that it acknowledges.
+func (nw *Network) SetKernel(k Kernel) { nw.kernel.Store(&k) }
+
+// Reading returns a count that rises while the guest reads, and whether bytes are still on their way to it.
+// They have arrived once a checkpoint would hold them or, with untilRead, once the guest has read them.
+func (c *conn) Reading(untilRead bool) (read int64, more bool) {
+	more = c.undelivered()
+	kernel := c.network.kernel.Load()
+	if kernel == nil || !more && !untilRead && (*kernel).KeepsUnread() {
+		return 0, more
+	}
+	read, ok := (*kernel).BytesRead(c.id)
+	return read, more || ok && read < c.written.Load()
+}
+
+// noteWrite comes before data is written to the guest.
+func (c *conn) noteWrite(data []byte) {
+	written := c.written.Add(int64(len(data)))
+	kernel := c.network.kernel.Load()
+	if c.call == nil || kernel == nil || isTLSAlert(data) {
+		return
+	}
+	keeps := (*kernel).KeepsUnread()
+	if keeps && written < downloadBytes {
 		return
 	}
 	c.call.all.mu.Lock()
 	defer c.call.all.mu.Unlock()
 	if c.call.readingUntil.IsZero() {
-		go c.followReading()
+		go c.followReading(*kernel)
 	}
-	c.call.readingUntil = time.Now().Add(afterRead)
+	c.call.dropsUnread = !keeps
+	c.call.guestEnded = false
+	c.call.noteProgressLocked(time.Now())
 }
 
 // followReading keeps an outbound connection in use, until the guest has read all that has come or has stopped reading.
-func (c *conn) followReading() {
+func (c *conn) followReading(kernel Kernel) {
 	var last int64
-	for wait.Sleep(c.call.ctx, lookEvery) == nil {
-		if !c.call.soonIdle() {
+	for wait.Sleep(c.network.ctx, lookEvery) == nil {
+		open, soonIdle := c.call.outlook()
+		if !open {
+			return
+		}
+		if !soonIdle {
 			continue
 		}
-		read, more := c.Reading()
-		if !c.noteReading(read != last, more) {
+		read, known := kernel.BytesRead(c.id)
+		if !c.call.noteReading(known, read != last, read < c.written.Load()) {
 			return
 		}
 		last = read
 	}
 }
 
-// soonIdle reports whether the connection's bytes alone would have it idle before the look after this one.
-func (c *call) soonIdle() bool {
+// outlook reports whether the call still counts, and whether its bytes alone would have it idle before the look after this one.
+func (c *call) outlook() (open, soonIdle bool) {
 	c.all.mu.Lock()
 	defer c.all.mu.Unlock()
-	return time.Until(c.usage.idleAt(c.all.released != nil)) <= lookEvery
+	_, open = c.all.open[c]
+	return open, c.ended || time.Until(c.usage.idleAt(c.all.released != nil)) <= lookEvery
 }
 
 // noteReading takes the result of a look, and reports whether there is to be another.
-func (c *conn) noteReading(moved, more bool) (again bool) {
-	call := c.call
-	call.all.mu.Lock()
-	defer call.all.mu.Unlock()
-	call.changeLocked(func(now time.Time) {
+func (c *call) noteReading(known, moved, more bool) (again bool) {
+	c.all.mu.Lock()
+	defer c.all.mu.Unlock()
+	if !known { // The oldest builds cannot say, and only the guest's close shows that it has finished.
+		moved = false
+		more = c.dropsUnread && !c.guestEnded
+	}
+	c.changeLocked(func(now time.Time) {
 		switch {
-		case now.Sub(call.usage.last) < lookEvery: // More may have come since the look.
+		case now.Sub(c.usage.last) < lookEvery: // More may have come since the look.
 		case more && moved:
-			call.readingUntil = now.Add(afterRead)
-		case !more || now.After(call.readingUntil):
-			call.readingUntil = time.Time{}
+			c.noteProgressLocked(now)
+		case !more || now.After(c.readingUntil):
+			c.readingUntil = time.Time{}
 		}
 	})
-	return !call.readingUntil.IsZero()
+	if c.ended && c.readingUntil.IsZero() {
+		delete(c.all.open, c)
+	}
+	return !c.readingUntil.IsZero()
+}
+
+func (c *call) noteProgressLocked(now time.Time) {
+	c.readingUntil = now.Add(afterRead)
+	if c.dropsUnread {
+		c.readingUntil = now.Add(afterAnswer)
+	}
+}
+
+// awaitsReader reports whether a sleep might still lose an answer that has been delivered.
+func (c *call) awaitsReader() bool {
+	c.all.mu.Lock()
+	defer c.all.mu.Unlock()
+	return c.dropsUnread && !c.readingUntil.IsZero()
 }

@@ -1,8 +1,10 @@
 package network
 
 import (
+	"fmt"
 	"io"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -35,53 +37,117 @@ func eachKindOfCall(t *testing.T, test func(t *testing.T, nw *Network, guest *go
 	}
 }
 
-// NEW-71. An actor that leaves its node loses what its guest has not read. A guest that is short of processor time may be slow to read.
-func TestAnAnswerStaysUnreadAfterItsCallIsNoLongerInUse(t *testing.T) {
-	eachKindOfCall(t, func(t *testing.T, nw *Network, _ *gonet.TCPConn, server net.Conn) {
-		before := time.Now()
-		_, err := io.WriteString(server, answer)
-		must(t, err)
-		must(t, server.Close())
-		awaitOutbound(t, nw, 0, 0)
-		if nw.LastUnread().Before(before) {
-			t.Error("the answer counts as read, so the actor would leave without it")
-		}
-	})
-}
-
-func TestAnAnswerStaysUnreadThoughTheGuestGoesOnSending(t *testing.T) {
+// An actor that left its node would lose what only the node has.
+func TestACallIsInUseUntilItsAnswerIsAcknowledged(t *testing.T) {
+	t.Parallel()
 	eachKindOfCall(t, func(t *testing.T, nw *Network, guest *gonet.TCPConn, server net.Conn) {
-		before := time.Now()
-		_, err := io.WriteString(server, answer)
-		must(t, err)
-		must(t, server.Close())
-		_, err = io.ReadAll(guest) // The node cannot see this, and it makes sure that the server's close has come through.
-		must(t, err)
-		for err == nil {
-			_, err = io.WriteString(guest, "the rest of an upload")
+		const size = 700 << 10 // That is more than the guest's window, and less than the window and our buffer together.
+		go func() {
+			server.Write(make([]byte, size))
+			server.Close()
+		}()
+		for !serverHasClosed(nw) {
 			time.Sleep(time.Millisecond)
 		}
+		if inUse, _ := nw.Outbound(); inUse != 1 {
+			t.Error("the call is over, while the node still has bytes for the guest")
+		}
+		_, err := io.ReadFull(guest, make([]byte, size))
+		must(t, err)
 		awaitOutbound(t, nw, 0, 0)
-		if nw.LastUnread().Before(before) {
-			t.Error("the answer counts as read, so the actor would leave without it")
+	})
+}
+
+func serverHasClosed(nw *Network) bool {
+	nw.calls.mu.Lock()
+	defer nw.calls.mu.Unlock()
+	for call := range nw.calls.open {
+		return call.usage.serverClosed
+	}
+	return true
+}
+
+func TestAClosedRequestIsInUseUntilItIsAcknowledged(t *testing.T) {
+	t.Parallel()
+	g := newGuest(t)
+	l := g.listen(t, 80)
+	nw := g.connect(t)
+	ours, err := nw.Dial(patient(t), 80)
+	must(t, err)
+	_, err = ours.Write(make([]byte, dialBuffer))
+	must(t, err)
+	must(t, ours.Close())
+	if inUse, _ := nw.Outbound(); inUse != 1 {
+		t.Error("nothing is in use, while the node still has bytes for the guest")
+	}
+	for read := int64(0); read == 0; { // Dial may leave connections that carry nothing.
+		theirs, err := l.Accept()
+		must(t, err)
+		read, _ = io.Copy(io.Discard, theirs)
+	}
+	awaitOutbound(t, nw, 0, 0)
+}
+
+func TestAnAnswerThatNobodyReadsIsNewsForTheNextCut(t *testing.T) {
+	t.Parallel()
+	eachKindOfCall(t, func(t *testing.T, nw *Network, _ *gonet.TCPConn, server net.Conn) {
+		nw.BeforeCut()
+		_, err := io.WriteString(server, answer)
+		must(t, err)
+		must(t, server.Close())
+		awaitOutbound(t, nw, 0, 0)
+		if !nw.ArrivedSinceCut() {
+			t.Error("the last cut passes for one that holds the answer")
+		}
+		nw.BeforeCut()
+		nw.Outbound()
+		if nw.ArrivedSinceCut() {
+			t.Error("the answer is still news after a cut")
 		}
 	})
 }
 
-func TestAGuestThatClosesHasFinishedWithItsAnswer(t *testing.T) {
-	eachKindOfCall(t, func(t *testing.T, nw *Network, guest *gonet.TCPConn, server net.Conn) {
-		_, err := io.WriteString(server, answer)
-		must(t, err)
-		_, err = io.ReadFull(guest, make([]byte, len(answer)))
-		must(t, err)
-		must(t, guest.Close())
-		timeout := time.After(time.Minute)
-		for _, changed := nw.Outbound(); !nw.LastUnread().IsZero(); {
-			select {
-			case <-changed:
-			case <-timeout:
-				t.Fatal("the answer still counts as unread")
-			}
-		}
-	})
+// olderKernel drops at a restore what its guest has not read.
+type olderKernel struct {
+	metered bool
+	read    atomic.Int64
+	looks   chan struct{}
+}
+
+func (k *olderKernel) KeepsUnread() bool       { return false }
+func (k *olderKernel) AllArrived([]Connection) {}
+
+func (k *olderKernel) BytesRead(Connection) (int64, bool) {
+	leaveToken(k.looks)
+	return k.read.Load(), k.metered
+}
+
+func TestOnAnOlderBuildACallIsInUseUntilItsAnswerIsRead(t *testing.T) {
+	t.Parallel()
+	for _, metered := range []bool{true, false} {
+		t.Run(fmt.Sprint("metered=", metered), func(t *testing.T) {
+			t.Parallel()
+			eachKindOfCall(t, func(t *testing.T, nw *Network, guest *gonet.TCPConn, server net.Conn) {
+				kernel := &olderKernel{metered: metered, looks: make(chan struct{}, 1)}
+				nw.SetKernel(kernel)
+				nw.HoldCalls(true)
+				if metered { // The connection then ends with the server's close, and the guest has still to read it.
+					must(t, guest.CloseWrite())
+				}
+				_, err := io.WriteString(server, answer)
+				must(t, err)
+				must(t, server.Close())
+				<-kernel.looks
+				<-kernel.looks // The first look has had its effect.
+				if inUse, _ := nw.Outbound(); inUse != 1 {
+					t.Error("the answer counts as read, so the actor would leave without it")
+				}
+				kernel.read.Store(int64(len(answer)))
+				_, err = io.ReadAll(guest)
+				must(t, err)
+				must(t, guest.Close())
+				awaitOutbound(t, nw, 0, 0)
+			})
+		})
+	}
 }

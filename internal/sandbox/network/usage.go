@@ -19,15 +19,15 @@ const (
 	// Less than that may be only TLS session tickets, or the header of an answer that a model is still thinking about.
 	// The models' SDKs give up after 10 minutes.
 	afterPreamble = 10 * time.Minute
-	// afterEnd gives the guest time to read an answer that is known to have ended.
-	afterEnd = 2 * time.Second
 
 	// A connection that speaks neither HTTP nor TLS, and whose server has never said a word, may be one that only sends, as
 	// to a log. After the guest's first message it is in use for afterMessage, and a node that wants the actor gone waits less.
 	afterMessage        = time.Minute
 	afterMessageHurried = 10 * time.Second
 	// If a second message follows, the guest is not waiting for an answer. A pause of betweenMessages separates two of them.
-	betweenMessages = 50 * time.Millisecond
+	// The connection is then in use for afterLastMessage.
+	betweenMessages  = 50 * time.Millisecond
+	afterLastMessage = 2 * time.Second
 
 	// forever stands for a connection that stays in use until it is answered.
 	forever = 100 * 365 * 24 * time.Hour
@@ -80,14 +80,14 @@ func (u *usage) idleAt(hurried bool) time.Time { return u.last.Add(u.silenceAllo
 
 func (u *usage) silenceAllowed(hurried bool) time.Duration {
 	if u.serverClosed || u.answer.ended {
-		return afterEnd
+		return 0
 	}
 	if !u.expectsAnswers {
 		switch {
 		case u.oneWay && hurried:
 			return betweenMessages
 		case u.oneWay:
-			return afterEnd
+			return afterLastMessage
 		case hurried:
 			return afterMessageHurried
 		}
