@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/textproto"
 	"strconv"
+	"strings"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node/peer"
@@ -17,12 +18,18 @@ import (
 // No client sees it.
 const headerEndEpoch = "Torpor-End-Epoch"
 
+// trailerPrefix comes before the name of each field of a kept answer's trailer, which is kept in its header.
+const trailerPrefix = "Torpor-Trailer-"
+
 // keepAnswer puts an answer that has ended in the ledger, for repeats.
 func (x *exchange) keepAnswer(h http.Header, out *bodyBuffer) {
 	h = h.Clone()
 	h.Del(headerEndEpoch)
 	if out.endEpoch > x.entry.Epoch {
 		peer.SetNumber(h, headerEndEpoch, out.endEpoch)
+	}
+	for name, values := range out.trailer {
+		h[trailerPrefix+name] = values
 	}
 	x.instance.Ledger().Keep(x.entry.Seq, encodeAnswer(out.status, h, out.kept))
 }
@@ -32,6 +39,18 @@ func takeEndEpoch(h http.Header) actor.Epoch {
 	n, _ := strconv.ParseUint(h.Get(headerEndEpoch), 10, 64) // An error gives zero.
 	h.Del(headerEndEpoch)
 	return actor.Epoch(n)
+}
+
+// takeTrailer removes the fields of a trailer from a kept answer's header, and returns them, or nil if there are none.
+func takeTrailer(h http.Header) http.Header {
+	trailer := http.Header{}
+	for kept, values := range h {
+		if name, ok := strings.CutPrefix(kept, trailerPrefix); ok {
+			trailer[name] = values
+			delete(h, kept)
+		}
+	}
+	return peer.ScrubTrailer(trailer)
 }
 
 // encodeAnswer lays an answer out for the ledger:
@@ -63,8 +82,9 @@ func decodeAnswer(kept []byte) (peer.Event, bool) {
 	if err != nil {
 		return peer.Event{}, false
 	}
+	trailer := takeTrailer(http.Header(h))
 	body, err := io.ReadAll(r.R)
-	return peer.Event{Stage: peer.Begun, Status: status, Header: http.Header(h), Body: body}, err == nil
+	return peer.Event{Stage: peer.Begun, Status: status, Header: http.Header(h), Body: body, Trailer: trailer}, err == nil
 }
 
 // checkpointOf returns the checkpoint that an answer's header names, or zero if it names none.

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"net/http"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/node/peer"
 )
 
 const (
@@ -32,6 +34,8 @@ type bodyBuffer struct {
 	keep   bool   // keep is set if the answer is kept for repeats.
 	kept   []byte // kept is then the whole body.
 	err    error  // err says why the body was broken off.
+	// trailer is what may pass of the fields that followed the body.
+	trailer http.Header
 	// last has the bytes that complete a body of known length. They tell the client that the answer has ended,
 	// so they are received only together with the end.
 	last []byte
@@ -52,6 +56,7 @@ func (x *exchange) readBody(resp *response) *bodyBuffer {
 			x.awaitExit()
 			return
 		}
+		out.trailer = peer.ScrubTrailer(*resp.trailer)
 		if err := x.awaitSent(); err != nil {
 			out.err = err
 			out.keep = false

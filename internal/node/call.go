@@ -55,6 +55,8 @@ type response struct {
 	upgraded bool     // upgraded is set if the connection has switched to another protocol.
 	stream   bool     // stream is set if the header says that the body will not end soon.
 	timers   []string // timers names the timers that the response sets or cancels.
+	// trailer points to what follows the body, which is there once the body has been read to its end.
+	trailer *http.Header
 
 	// If setsHold is set, holdUntil replaces the incarnation's.
 	setsHold  bool
@@ -84,7 +86,7 @@ func (x *exchange) converse(conn net.Conn) error {
 	if resp.upgraded && x.Upstream != nil {
 		return x.answerUpgraded(conn, resp)
 	}
-	if len(x.Body) > 0 {
+	if len(x.Body) > 0 || x.Trailer != nil {
 		x.meter, _ = conn.(MeteredConn)
 	}
 	return x.answer(resp)
@@ -163,6 +165,7 @@ func (x *exchange) receive(conn net.Conn, turn time.Time) (*response, error) {
 	x.openEnded = raw.ContentLength < 0 && raw.StatusCode != http.StatusSwitchingProtocols
 
 	resp := &response{body: body, length: raw.ContentLength, timers: timers, upgraded: raw.StatusCode == http.StatusSwitchingProtocols}
+	resp.trailer = &raw.Trailer
 	resp.holdUntil, resp.setsHold = x.holdOf(raw.Header)
 	resp.first = x.describe(raw, turn)
 	if timerErr != nil {
@@ -334,7 +337,10 @@ func (x *exchange) relay(e peer.Event, out *bodyBuffer) error {
 			x.passGate()
 		}
 		e.Body = body
-		if len(body) > 0 || isHeader {
+		if !more && !brokenOff {
+			e.Trailer = out.trailer
+		}
+		if len(body) > 0 || isHeader || e.Trailer != nil {
 			slow := time.AfterFunc(sealAfter, seal)
 			err := x.emit(e)
 			slow.Stop()
@@ -492,6 +498,7 @@ func (x *exchange) holdOf(h http.Header) (until time.Time, asked bool) {
 func (x *exchange) describe(resp *http.Response, turn time.Time) peer.Event {
 	h := resp.Header
 	peer.Scrub(h)
+	peer.AnnounceTrailer(h, resp.Trailer)
 	if resp.StatusCode != http.StatusSwitchingProtocols {
 		h.Del("Connection")
 		h.Del("Upgrade")

@@ -8,6 +8,7 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"net/http/httputil"
 	"slices"
 
 	"github.com/torpor-dev/torpor/internal/node/peer"
@@ -46,7 +47,11 @@ func (x *exchange) writeRequest(conn net.Conn) error {
 	if h.Get("Upgrade") == "" {
 		h.Set("Connection", "close")
 	}
-	if len(x.Body) > 0 {
+	if x.Trailer != nil { // Only a body in chunks can have one.
+		h.Del("Content-Length")
+		h.Set("Transfer-Encoding", "chunked")
+		peer.AnnounceTrailer(h, x.Trailer)
+	} else if len(x.Body) > 0 {
 		peer.SetNumber(h, "Content-Length", len(x.Body))
 	}
 	const roomForHeader = 4096
@@ -54,11 +59,24 @@ func (x *exchange) writeRequest(conn net.Conn) error {
 	fmt.Fprintf(w, "%s %s HTTP/1.1\r\n", x.Method, x.Target)
 	_ = h.Write(w) // Flush returns any error.
 	_, _ = w.WriteString("\r\n")
+	if x.Trailer == nil {
+		x.writeBody(w)
+		return w.Flush()
+	}
+	chunks := httputil.NewChunkedWriter(w)
+	x.writeBody(chunks)
+	_ = chunks.Close()
+	_ = x.Trailer.Write(w)
+	_, _ = w.WriteString("\r\n")
+	return w.Flush()
+}
+
+// writeBody writes the request's body to a buffer that keeps any error.
+func (x *exchange) writeBody(w io.Writer) {
 	for chunk := range slices.Chunk(x.Body, chunkSize) {
 		n, _ := w.Write(chunk)
 		x.written.Add(int64(n))
 	}
-	return w.Flush()
 }
 
 // readResponse reads the header of the guest's final response, and returns it with its body.

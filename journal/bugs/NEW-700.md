@@ -16,7 +16,9 @@ If the sentry refuses `HangUp`, the node makes the older call. That also tells t
 
 ## Test
 
-The test of upgrades has this check, with an actor that sleeps on the real build of ecc1796.
+    go test ./test/upgrade -run TestWhatEachReleaseStoredOpensWhole
+
+It has an actor that sleeps on the real build of ecc1796, and fails without the fix.
 
 ## Cost
 

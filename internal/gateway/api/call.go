@@ -163,6 +163,7 @@ func (s *server) call(w http.ResponseWriter, r *http.Request, id, target string,
 	peer.Scrub(req.Header)
 	req.Header.Del("Expect")
 	req.Header.Set("Host", cmp.Or(r.Host, "localhost"))
+	req.Trailer = peer.ScrubTrailer(r.Trailer)
 	if r.ContentLength < 0 {
 		peer.SetNumber(req.Header, "Content-Length", len(req.Body))
 	}
@@ -208,6 +209,10 @@ func (s *server) routeThrough(filter e2b.Filter, w http.ResponseWriter, r *http.
 			}
 			s.Metrics.RequestSeconds.WithLabelValues(req.Kind.String()).Observe(time.Since(req.Arrived).Seconds())
 			e.Header = filter.Apply(e.Status, e.Header)
+			a.status = e.Status
+		}
+		if e.Trailer != nil {
+			e.Trailer = filterTrailer(filter, a.status, e.Trailer)
 		}
 		if e.Stage == peer.HalfClosed {
 			return listener.ConnOf(r).CloseWrite()
@@ -252,7 +257,8 @@ type answer struct {
 	// gone tells the router that the client has gone.
 	gone func()
 	// begun is set once the guest's status and headers have come.
-	begun bool
+	begun  bool
+	status int
 
 	// conn and upstream are set after an upgrade. They write to the client and read from it.
 	conn     net.Conn
@@ -275,6 +281,7 @@ func (a *answer) write(e peer.Event) error {
 			return err
 		}
 	}
+	setTrailer(a.w, e.Trailer)
 	return a.control.Flush()
 }
 
@@ -283,6 +290,7 @@ func (a *answer) begin(e peer.Event) error {
 		a.w.Header()["Content-Type"] = nil // Otherwise net/http would guess one.
 		maps.Copy(a.w.Header(), e.Header)
 		a.w.WriteHeader(e.Status)
+		forgetAnnounced(a.w)
 		return nil
 	}
 	conn, buffered, err := a.control.Hijack()

@@ -98,6 +98,8 @@ type Request struct {
 	Method, Target string
 	Header         http.Header
 	Body           []byte
+	// Trailer is nil unless the client sent one after the body.
+	Trailer http.Header
 	// Port is the guest's port. Zero means the port that the template names.
 	Port int
 	// Durable holds the answer back until a checkpoint has the request's effects.
@@ -148,6 +150,8 @@ type Event struct {
 	Status int
 	Header http.Header
 	Body   []byte
+	// Trailer is set only in the last event of an answer that has one.
+	Trailer http.Header
 	// CommitRevision is set in an answer that names a checkpoint which may not be complete yet.
 	// The router holds the answer until the store's catalog has reached that revision.
 	CommitRevision int64
