@@ -106,7 +106,8 @@ func TestASandboxThatGivesWayKeepsItsUnreadAnswer(t *testing.T) {
 	t.Parallel()
 	r := ownCluster(t, localcluster.Options{Nodes: 1, Workers: 2, Args: withMemory("768MiB")})
 	body := fmt.Sprintf(`{"templateID": %q, "timeout": 3600}`, r.template(t, unread))
-	created, err := r.Client(0).Do(t.Context(), http.MethodPost, "/sandboxes", rig.Header("X-API-Key: "+r.Info().Token), strings.NewReader(body))
+	key := rig.Header("X-API-Key: " + r.Info().Token)
+	created, err := r.Client(0).Do(t.Context(), http.MethodPost, "/sandboxes", key, strings.NewReader(body))
 	rig.Check(t, err)
 	var sandbox struct{ SandboxID string }
 	rig.Check(t, json.Unmarshal(created.Body, &sandbox))

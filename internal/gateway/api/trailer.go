@@ -23,7 +23,8 @@ func setTrailer(w http.ResponseWriter, trailer http.Header) {
 	}
 }
 
-// forgetAnnounced follows the writing of a header. net/http would send again, as a trailer, each field that the header both has and announces.
+// forgetAnnounced follows the writing of a header.
+// net/http would send again, as a trailer, each field that the header both has and announces.
 func forgetAnnounced(w http.ResponseWriter) {
 	for name := range strings.SplitSeq(w.Header().Get("Trailer"), ", ") {
 		w.Header().Del(name)
