@@ -65,7 +65,8 @@ type instance struct {
 	policy *network.Policy
 	limits actor.Limits
 
-	rungs rungs
+	lineage lineage
+	rungs   rungs
 
 	frozen   atomic.Bool
 	trimming atomic.Bool // trimming is set while a Trim runs in the background.

@@ -58,6 +58,8 @@ type startOptions struct {
 	gate   node.Gate
 	frozen bool // frozen keeps the guest from running until Thaw.
 	rescue bool // rescue makes a boot first put the guest agent among the files.
+	// lineage is zero for the guest that a template is made of.
+	lineage lineage
 }
 
 func (rt *Runtime) startActor(ctx context.Context, rec actor.Record, t actor.Template, opts startOptions) (node.Instance, error) {
@@ -77,6 +79,7 @@ func (rt *Runtime) startActor(ctx context.Context, rec actor.Record, t actor.Tem
 	}
 	output := new(guestlog.Buffer)
 	output.SetFence(rec.Fence + 1)
+	opts.lineage = lineage{rec.UID, rec.Rollbacks}
 	opts.rescue = len(rec.Command) > 0
 	opts.share = rt.Templates.Join(t)
 	inst, err := rt.start(ctx, image, rec.Spec(t), output, opts)
@@ -125,6 +128,7 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 		proxy:     rt.Proxy,
 		port:      spec.Port,
 		limits:    spec.Limits(),
+		lineage:   opts.lineage,
 		ioFailed:  make(chan struct{}),
 	}
 	inst.rungs.dir = rt.ImageDir
@@ -157,6 +161,7 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 		Spec:        spec,
 		Memory:      image.Memory,
 		Build:       image.Build(),
+		Lineage:     opts.lineage.String(),
 		Frozen:      opts.frozen,
 		Output:      output,
 		DiskStalled: func() bool { return reads.stalled() || inst.share.Reading() },

@@ -65,6 +65,18 @@ func (r *rig) startProgram(interpreter, name string, server net.Addr) *guest {
 	return g
 }
 
+// noServer is the server of a program that calls none.
+var noServer = &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 1}
+
+// wantAlive fails the test with the guest's output, if the guest has ended.
+func (g *guest) wantAlive() {
+	g.rig.t.Helper()
+	if err := g.Err(); err != nil {
+		g.Close()
+		g.rig.t.Fatalf("%v: %s", err, &g.output)
+	}
+}
+
 // stopAtRandom stops a running guest when it is blocked, or preempts it after a short slice.
 func (g *guest) stopAtRandom() (preempted bool) {
 	slice := time.After(rand.N(10 * time.Millisecond))

@@ -181,6 +181,8 @@ type rig struct {
 	pool *Pool
 	dir  string
 	spec actor.Spec
+	// lineage is that of the next start.
+	lineage string
 	// unwatched sends every fault through the sentry, as on a host with no userfaultfd.
 	unwatched bool
 }
@@ -241,7 +243,7 @@ type guest struct {
 // start boots the guest if from is nil. It runs on from.memory itself.
 func (r *rig) start(from *image) (*guest, error) {
 	g := &guest{rig: r, memory: &ram{pages: map[uint32][]byte{}}}
-	o := Options{Spec: r.spec, Files: volumeFiles(r.dir), Output: &g.output}
+	o := Options{Spec: r.spec, Files: volumeFiles(r.dir), Output: &g.output, Lineage: r.lineage}
 	if from != nil {
 		o.Frozen = r.restoreFrozen
 		g.memory = from.memory

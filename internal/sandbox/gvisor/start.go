@@ -42,6 +42,10 @@ type Options struct {
 	Kernel func() ([]byte, error)
 	// Build names the sandbox build that saved that state.
 	Build string
+	// Lineage names the guest's unbroken history. A restore with another lineage than the save's makes the guest a copy: its
+	// random generators are seeded again, and it is told (patches 0241 and 0242). An older build ignores it.
+	// It is empty for the guest that a template is made of.
+	Lineage string
 	// Frozen has the guest restored as Freeze leaves it, so that none of its code runs before Thaw. It needs a Build.
 	Frozen bool
 	// Output gets the guest's stdout and stderr. It may be nil.
@@ -146,6 +150,7 @@ func (s *Sandbox) prepare(theirs []*os.File, known prepared) (result prepared, e
 type guestArgs struct {
 	Memory       int64
 	Cores, Tasks int
+	Lineage      string
 
 	HostMemory int64 // HostMemory is what the whole sandbox may hold.
 	Restored   int64 // Restored is the bytes of memory in the checkpoint.
@@ -218,6 +223,7 @@ func (s *Sandbox) start(ctx context.Context, o Options, args guestArgs) error {
 	s.limit.Store(args.Memory)
 	s.ceiling.Store(ceilingFor(args.Memory))
 	args.HostMemory = s.hostMemoryLocked()
+	args.Lineage = o.Lineage
 
 	if o.Build == "" && o.Frozen {
 		return errors.New("a guest with no saved memory cannot be started frozen")

@@ -61,7 +61,7 @@ func UnderAgent(spec actor.Spec) actor.Spec {
 }
 
 // Spec describes the ready-made template. It may reach the public internet, since a coding agent has to clone and
-// install. It is warm, which is safe only because its one process is the guest agent, and that draws no random numbers.
+// install. It is warm: its one process is the guest agent, which holds nothing that two actors must not share.
 func Spec() actor.Spec {
 	return UnderAgent(actor.Spec{
 		Port:        protocol.Port,
