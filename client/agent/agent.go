@@ -44,8 +44,11 @@ var (
 )
 
 const (
-	// retryLimit bounds the sum of the pauses between the tries of one call.
+	// retryLimit is how long a call is tried, unless Client.Wait says otherwise.
 	retryLimit = 5 * time.Minute
+	// A router is asked to hold one try for what is left of that, within these bounds. The upper one is the API's default.
+	shortestHold = time.Second
+	longestHold  = 10 * time.Second
 	// maxAnswer bounds what a hostile guest can make us hold.
 	maxAnswer = 256 << 20
 )
@@ -57,21 +60,17 @@ type Client struct {
 	User  string         // User is the guest's user to act as. It is empty for the default.
 	// OnAnswer, if it is set, is shown the headers of each of the agent's answers. They have the actor's counters.
 	OnAnswer func(http.Header)
+	// Wait is how long each call is tried while the cluster holds it, refuses it or is out of reach. Zero means five minutes.
+	Wait time.Duration
+	// OnRetry, if it is set, is told why a call is about to be tried again.
+	OnRetry func(error)
 
-	// expectedRollbacks is the rollback count that every call expects. It is set only in a copy that untilRollback made.
+	// expectedRollbacks is the rollback count that every call expects. It is set only in a copy that Expecting made.
 	expectedRollbacks string
 }
 
 // New returns a client of the actor with this id.
 func New(api *client.Client, id string) *Client { return &Client{API: api, Actor: id} }
-
-// untilRollback returns a client whose calls fail after the next rollback.
-func (c *Client) untilRollback(ctx context.Context) (*Client, error) {
-	status, err := c.API.Actor(ctx, c.Actor)
-	bound := *c
-	bound.expectedRollbacks = strconv.FormatUint(status.Rollbacks, 10)
-	return &bound, err
-}
 
 // request is one call of the agent.
 type request struct {
@@ -107,9 +106,11 @@ func (c *Client) send(ctx context.Context, req request) (*http.Response, error) 
 		h.Set("Torpor-Expect-Rollbacks", c.expectedRollbacks)
 	}
 	ctx = client.Resumable(ctx) // Every caller copes with an answer that is broken off, since a move does that too.
+	deadline := time.Now().Add(c.waitLimit())
 	var b backoff
 	var doubt error // doubt is the error of the latest attempt that may have been delivered.
 	for {
+		h.Set("Torpor-Wait", min(max(time.Until(deadline), shortestHold), longestHold).Round(time.Millisecond).String())
 		resp, err := c.API.Open(ctx, req.method, client.ActorPath(c.Actor, req.path), h, bytes.NewReader(req.body))
 		if err == nil && resp.Header.Get("Torpor-Error") == "" {
 			if c.OnAnswer != nil {
@@ -139,11 +140,19 @@ func (c *Client) send(ctx context.Context, req request) (*http.Response, error) 
 		if code := client.Code(err); code != client.NotDelivered && code != client.Overloaded {
 			doubt = err
 		}
-		if err := b.sleep(ctx, cmp.Or(doubt, err)); err != nil {
+		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.NeedsReboot || !time.Now().Before(deadline) {
+			return nil, cmp.Or(doubt, err)
+		}
+		if c.OnRetry != nil {
+			c.OnRetry(err)
+		}
+		if err := wait.Sleep(ctx, b.next()); err != nil {
 			return nil, err
 		}
 	}
 }
+
+func (c *Client) waitLimit() time.Duration { return cmp.Or(c.Wait, retryLimit) }
 
 // backoff spaces out the tries of something that fails.
 type backoff struct{ waited time.Duration }
@@ -153,9 +162,14 @@ func (b *backoff) sleep(ctx context.Context, cause error) error {
 	if b.waited > retryLimit {
 		return cause
 	}
+	return wait.Sleep(ctx, b.next())
+}
+
+// next returns the length of the next pause.
+func (b *backoff) next() time.Duration {
 	pause := min(10*time.Millisecond+b.waited/2, 2*time.Second)
 	b.waited += pause
-	return wait.Sleep(ctx, pause)
+	return pause
 }
 
 // readRefusal reads an answer that is not a success.

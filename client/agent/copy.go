@@ -15,15 +15,22 @@ import (
 
 // CopyIn copies a file or a folder of this machine's into the actor, as `cp -r` would. Symlinks in a folder
 // stay links. Modes and times are kept, and owners are not. progress gets the bytes that pass.
-func (c *Client) CopyIn(ctx context.Context, src, dst string, progress io.Writer) error {
+// It returns once no crash can undo the copy.
+func (c *Client) CopyIn(ctx context.Context, src, dst string, progress io.Writer) (err error) {
 	if _, err := os.Stat(src); err != nil {
+		return err
+	}
+	if c, err = c.UntilRollback(ctx); err != nil {
 		return err
 	}
 	r, w := io.Pipe()
 	defer r.Close()
 	go func() { w.CloseWithError(tree.Pack(io.MultiWriter(w, progress), src)) }()
 	folder, dst := splitHome(dst)
-	return c.runAgentProgram(ctx, folder, r, io.Discard, "unpack", filepath.Base(src), dst)
+	if err := c.runAgentProgram(ctx, folder, r, io.Discard, "unpack", filepath.Base(src), dst); err != nil {
+		return err
+	}
+	return c.Save(ctx)
 }
 
 // CopyOut copies a file or a folder out of the actor, as CopyIn copies one in. Whatever the guest sends, nothing outside the copy

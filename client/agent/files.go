@@ -61,7 +61,7 @@ func (c *Client) Remove(ctx context.Context, path string) error {
 // WriteFile replaces a file's contents with r's, which may be of any size, once all of them have arrived.
 // It makes the folders that are missing.
 func (c *Client) WriteFile(ctx context.Context, path string, r io.Reader) (err error) {
-	if c, err = c.untilRollback(ctx); err != nil {
+	if c, err = c.UntilRollback(ctx); err != nil {
 		return err
 	}
 	name := rand.Text()
@@ -98,7 +98,7 @@ func (c *Client) releaseName(ctx context.Context, name string) {
 
 // ReadFile copies a file to w. It fails if it has to resume a small file, and that has changed.
 func (c *Client) ReadFile(ctx context.Context, path string, w io.Writer) (err error) {
-	if c, err = c.untilRollback(ctx); err != nil {
+	if c, err = c.UntilRollback(ctx); err != nil {
 		return err
 	}
 	d := download{request: request{method: http.MethodGet, path: "files?path=" + url.QueryEscape(path), header: http.Header{}}, to: w}

@@ -42,7 +42,7 @@ func streamRequest(path string, message any) request {
 
 // open returns a stream that lasts until ctx ends, and its first message.
 func (c *Client) open(ctx context.Context, path string, message any, timeout time.Duration) (s *stream, first protocol.Message, err error) {
-	if c, err = c.untilRollback(ctx); err != nil {
+	if c, err = c.UntilRollback(ctx); err != nil {
 		return nil, first, err
 	}
 	s = &stream{c: c, name: rand.Text()}

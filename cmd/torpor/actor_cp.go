@@ -23,7 +23,7 @@ If the target is a folder, the copy goes into it. End the source in /. to copy o
 A relative path in the actor starts from the template's folder, or else the user's home, which is also ~.
 In a folder, a copy of ~ is called home.
 Symlinks in a folder stay links, and nothing outside the copy is written, whatever the actor sends.
-It carries on if the actor is paused or moved.`,
+It carries on if the actor is paused or moved. A copy into an actor returns once no crash can undo it.`,
 		Example: "  torpor actor cp ./project work:\n  torpor actor cp work:project/dist .",
 		Args:    takes(2),
 	}
@@ -50,7 +50,8 @@ It carries on if the actor is paused or moved.`,
 			err = fmt.Errorf("%q", err)
 		}
 		size := copied.Load()
-		return says(map[string]uint64{"bytes": size}, "Copied %s to %s (%s)", args[0], args[1], humanize.IBytes(size)), explainRollback(a, err)
+		summary := map[string]uint64{"bytes": size, "rollbacks": a.ExpectedRollbacks()}
+		return says(summary, "Copied %s to %s (%s)", args[0], args[1], humanize.IBytes(size)), explainRollback(a, err)
 	})
 }
 

@@ -3,14 +3,14 @@ package main
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
-	"net/http"
+	"io"
 	"os"
+	"os/signal"
 	"strings"
-	"sync"
 	"syscall"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -39,6 +39,9 @@ The exit status is the command's; or 127 if there is no such command, and 125 if
 	}
 	tty := cmd.Flags().BoolP("tty", "t", false, "give it a terminal")
 	detach := cmd.Flags().BoolP("detach", "d", false, "leave it in the background, where it sleeps with the actor, and print its pid")
+	// --durable keeps a crash from undoing the command's work. It is off because the exit status then waits for a checkpoint.
+	// Turn it on for work that must not be lost. journal/durable-commands.md has the cost.
+	cmd.Flags().Bool("durable", false, "give its exit status only once no crash can undo its work")
 	timeout := cmd.Flags().Duration("timeout", 0, "kill it after this long")
 	return withCommand(cmd, func(a *agent.Client, run agent.Command, args []string) (result, error) {
 		run.Cmd = args[0]
@@ -48,7 +51,8 @@ The exit status is the command's; or 127 if there is no such command, and 125 if
 			return result{}, runAndPrintJSON(cmd, a, run, *tty)
 		}
 		if !*detach {
-			return result{}, runAttached(cmd, a, run, *tty)
+			end, err := runAttached(cmd, a, run, *tty, os.Stdout, os.Stderr)
+			return result{}, exitErrorFor(a, end, err)
 		}
 		if *tty {
 			run.Terminal = &console.DefaultSize
@@ -58,7 +62,8 @@ The exit status is the command's; or 127 if there is no such command, and 125 if
 			return result{}, execError(a, err)
 		}
 		p.Detach()
-		return says(map[string]int{"pid": p.PID}, "%d", p.PID), nil
+		started := map[string]any{"pid": p.PID, "rollbacks": a.ExpectedRollbacks()}
+		return says(started, "%d", p.PID), explainRollback(a, saveIfAsked(cmd, a))
 	})
 }
 
@@ -71,7 +76,8 @@ func actorShellCommand() *cobra.Command {
 	return withCommand(cmd, func(a *agent.Client, run agent.Command, _ []string) (result, error) {
 		run.Cmd = "sh"
 		run.Args = []string{"-c", "command -v bash >/dev/null && exec bash -l; exec sh -l"}
-		return result{}, runAttached(cmd, a, run, console.IsTerminal(os.Stdin))
+		end, err := runAttached(cmd, a, run, console.IsTerminal(os.Stdin), os.Stdout, os.Stderr)
+		return result{}, exitErrorFor(a, end, err)
 	})
 }
 
@@ -93,48 +99,40 @@ func withCommand(cmd *cobra.Command, run func(*agent.Client, agent.Command, []st
 		if err != nil {
 			return result{}, err
 		}
-		progress(cmd).Hide()
 		return run(a, agent.Command{Config: config}, args[1:])
 	})
 }
 
-// wakeAgent wakes an actor, and returns a client of its guest agent. The wait for a worker happens here, where it shows progress
-// and --wait bounds it. From then on the agent's client does its own retries.
-func wakeAgent(cmd *cobra.Command, c *client.Client, id, user string) (*agent.Client, error) {
-	progress(cmd).Say("Waking %s", id)
-	a, err := c.Actor(cmd.Context(), id)
-	if err == nil && a.State == "asleep" {
-		err = c.Resume(cmd.Context(), id, "")
-	}
-	api := *c
-	api.KeepTrying = oneRound(otherRouters(c.URL))
-	var first sync.Once
-	warn := func(h http.Header) { first.Do(func() { warnOfRollback(cmd, c, id, &client.Response{Header: h}) }) }
-	return &agent.Client{API: &api, Actor: id, User: user, OnAnswer: warn}, err
-}
-
-// agentFlags adds the flags of every command that uses the guest agent, and returns the value of --user.
-func agentFlags(cmd *cobra.Command) (user *string) {
-	waitFlag(cmd, 5*time.Minute)
-	return cmd.Flags().StringP("user", "u", "", "the guest's user to act as (default: user, if there is one)")
-}
-
-// runAttached runs a command with this process's input and output, and returns its exit status as an error.
-func runAttached(cmd *cobra.Command, a *agent.Client, run agent.Command, tty bool) error {
+// runAttached runs a command with this process's input, and returns how it ended.
+func runAttached(cmd *cobra.Command, a *agent.Client, run agent.Command, tty bool, stdout, stderr io.Writer) (agent.End, error) {
 	if tty {
 		run.Envs["TERM"] = cmp.Or(run.Envs["TERM"], os.Getenv("TERM"), "xterm")
 		run.Envs["LANG"] = cmp.Or(run.Envs["LANG"], "C.UTF-8") // Without this, a shell rejects typed characters that are not ASCII.
 	}
-	end, err := console.Run(cmd.Context(), a, run, tty, os.Stdout, os.Stderr)
-	return exitErrorFor(a, end, err)
+	end, err := console.Run(cmd.Context(), a, run, tty, stdout, stderr)
+	if err == nil {
+		err = saveIfAsked(cmd, a)
+	}
+	return end, err
+}
+
+// saveIfAsked does what --durable asks for.
+func saveIfAsked(cmd *cobra.Command, a *agent.Client) error {
+	if durable, _ := cmd.Flags().GetBool("durable"); !durable {
+		return nil
+	}
+	// A signal that was passed on to the command has ended this program's context. Only another one ends the wait.
+	ctx, stop := signal.NotifyContext(context.WithoutCancel(cmd.Context()), syscall.SIGINT, syscall.SIGTERM)
+	defer stop()
+	return a.Save(ctx)
 }
 
 // runAndPrintJSON is like runAttached, but keeps the output and prints it as JSON at the end.
 func runAndPrintJSON(cmd *cobra.Command, a *agent.Client, run agent.Command, tty bool) error {
 	var stdout, stderr bytes.Buffer
-	end, err := console.Run(cmd.Context(), a, run, tty, &stdout, &stderr)
+	end, err := runAttached(cmd, a, run, tty, &stdout, &stderr)
 	if err == nil {
-		out := map[string]any{"exit_code": end.ExitCode, "signal": end.Signal}
+		out := map[string]any{"exit_code": end.ExitCode, "signal": end.Signal, "rollbacks": a.ExpectedRollbacks()}
 		putBytes(out, "stdout", stdout.Bytes())
 		putBytes(out, "stderr", stderr.Bytes())
 		err = printJSON(cmd, out)

@@ -1,0 +1,57 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"github.com/torpor-dev/torpor/client"
+)
+
+// Expecting returns a client whose calls fail with ErrRolledBack unless the actor's rollback count is still rollbacks.
+func (c *Client) Expecting(rollbacks uint64) *Client {
+	bound := *c
+	bound.expectedRollbacks = strconv.FormatUint(rollbacks, 10)
+	return &bound
+}
+
+// UntilRollback returns a client that expects the actor's present rollback count. If c expects one already, that is c.
+func (c *Client) UntilRollback(ctx context.Context) (*Client, error) {
+	if c.expectedRollbacks != "" {
+		return c, nil
+	}
+	status, err := c.API.Actor(ctx, c.Actor)
+	return c.Expecting(status.Rollbacks), err
+}
+
+// ExpectedRollbacks returns the count that a client from Expecting or UntilRollback expects.
+func (c *Client) ExpectedRollbacks() uint64 {
+	rollbacks, _ := strconv.ParseUint(c.expectedRollbacks, 10, 64)
+	return rollbacks
+}
+
+// Save returns once a checkpoint holds all that the actor has done so far. The work and the Save must be done with one client
+// from Expecting or UntilRollback, since a crash between them would otherwise go unseen.
+func (c *Client) Save(ctx context.Context) error {
+	if c.expectedRollbacks == "" {
+		return errors.New("only a client from Expecting or UntilRollback can tell that its work is saved")
+	}
+	// A durable answer is held for its checkpoint whatever its Torpor-Wait, so the wait needs a bound of its own.
+	limit := c.waitLimit() + longestHold
+	ctx, cancel := context.WithTimeoutCause(ctx, limit, fmt.Errorf("no checkpoint was complete after %v", limit))
+	defer cancel()
+	err := c.callRepeatable(ctx, request{method: http.MethodGet, path: "health", header: http.Header{"Torpor-Durable": {"true"}}}, nil)
+	if err == nil || errors.Is(err, ErrRolledBack) {
+		return err
+	}
+	if ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	return &client.Error{
+		Status: http.StatusGatewayTimeout,
+		Code:   client.Unconfirmed,
+		Detail: fmt.Sprintf("the work is done, but it may not be saved: %v", err),
+	}
+}
