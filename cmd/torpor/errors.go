@@ -16,6 +16,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
 	"github.com/torpor-dev/torpor/internal/admin/console"
 )
 
@@ -75,7 +77,7 @@ func advise(cmd *cobra.Command, c *client.Client, args []string, err error) erro
 		return withAdvice(statusStopped, "What the cluster had begun may still take effect")
 	case code == client.Unconfirmed:
 		return withAdvice(statusUnknown, "%s", next)
-	case refusal != nil && refusal.NeedsReboot:
+	case refusal != nil && (refusal.NeedsReboot || code == client.NotDelivered && blamesStoredData(refusal.Detail)):
 		// The error already says what to do, and another try would not help.
 		return err
 	case code == client.NotDelivered || code == client.Overloaded:
@@ -104,6 +106,11 @@ func advise(cmd *cobra.Command, c *client.Client, args []string, err error) erro
 		return withAdvice(statusFailed, "Set TORPOR_CA to a PEM file with the certificate of the authority that signed the router's")
 	}
 	return err
+}
+
+// blamesStoredData reports whether a refusal's detail says that the actor's checkpoint cannot be read as it is.
+func blamesStoredData(detail string) bool {
+	return strings.Contains(detail, actor.ErrDamaged.Error()) || strings.Contains(detail, checkpoint.ErrVersion.Error())
 }
 
 // cannotReachRouter reports whether err is a failure to connect, and may concern the router at url.

@@ -22,7 +22,11 @@ func RebootKey(requestID string) uint64 {
 // ErrUnrestorable means that the sandbox refused a checkpoint's memory, or hung while it restored it.
 var ErrUnrestorable = errors.New("the sandbox cannot restore the actor's memory")
 
-// RebootAdvice ends the message of each error that a reboot may mend.
+// ErrMemoryDamaged comes with ErrDamaged if the store has every copy of some of an actor's memory, and each is bad.
+var ErrMemoryDamaged = errors.New("some of the actor's memory is lost")
+
+// RebootAdvice ends the message of an error that shows that the actor's memory is of no more use. A reboot destroys
+// that memory, so no other error may advise one.
 func RebootAdvice(id ID) string {
 	return fmt.Sprintf("To give up its memory and keep its files, reboot it: POST /v1/actors/%s/reboot, or torpor actor reboot %[1]s", id)
 }

@@ -31,22 +31,24 @@ func (a *localActor) checkBuild(ctx context.Context, build string) error {
 	return nil
 }
 
-// reportDamage turns back the waiting requests, if damage has ended a restore before anything was delivered.
-// A pack that is missing does not count, because its disk may only be unmounted.
+// reportDamage turns back the waiting requests, if damage to the memory has ended a restore before anything was delivered.
 func (a *localActor) reportDamage(cause error) {
 	inc := a.inc
-	damaged := errors.Is(cause, actor.ErrDamaged) && !errors.Is(cause, actor.ErrPackNotFound)
 	hasMemory := inc.rec.Head.Build != ""
 	nothingDelivered := inc.rec.Seq == inc.activated.Seq
-	if damaged && hasMemory && nothingDelivered {
+	if errors.Is(cause, actor.ErrMemoryDamaged) && hasMemory && nothingDelivered {
 		a.turnBackAll(peer.Damaged, fmt.Sprintf("checkpoint %d does not wake: %v", inc.rec.Head.Epoch, cause))
 	}
 }
 
-// withAdvice adds to an error's message that a reboot is the way out, if the error may come from the actor's memory alone.
+// withAdvice adds the way out to an error's message. That is a reboot only if the memory is known to be lost.
+// A pack that is missing may be on a disk that is only unmounted, and a reboot needs the manifest and the files.
 func (a *localActor) withAdvice(message string, err error) string {
-	if errors.Is(err, actor.ErrUnrestorable) || errors.Is(err, actor.ErrDamaged) {
+	switch {
+	case errors.Is(err, actor.ErrUnrestorable), errors.Is(err, actor.ErrMemoryDamaged):
 		return message + ". " + actor.RebootAdvice(a.id)
+	case errors.Is(err, actor.ErrDamaged) && !errors.Is(err, actor.ErrChangesDamaged):
+		return message + ". `torpor store check` shows what the store lacks: mount its disk again, or put that back from a backup"
 	}
 	return message
 }

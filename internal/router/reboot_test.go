@@ -20,6 +20,8 @@ func reboot(id actor.ID, key string) *Request {
 	return &Request{ID: id, Kind: peer.Reboot, Wait: time.Minute, Request: peer.Request{Reboot: actor.Reboot{Key: actor.RebootKey(key)}}}
 }
 
+var errLostMemory = fmt.Errorf("%w: %w", actor.ErrMemoryDamaged, actor.ErrDamaged)
+
 func (g *rig) wantNeedsReboot(res result) {
 	g.Helper()
 	e, _ := errors.AsType[*actor.Error](res.err)
@@ -61,9 +63,13 @@ func TestMemoryThatCannotBeRestoredIsRefusedEarly(t *testing.T) {
 	g.want(g.do(0, call("a", "2", "/")), "1 2")
 }
 
+func isHeldWithNoReboot(e *actor.Error) bool {
+	return e != nil && e.Code == actor.NotDelivered && !e.NeedsReboot && !strings.Contains(e.Detail, "reboot")
+}
+
 // The request would wait for an hour, so only an early refusal ends it.
 func TestARestoreThatMeetsDamageIsRefusedEarly(t *testing.T) {
-	g := asleepWithBadRestore(t, func(context.Context) error { return fmt.Errorf("restore: %w", actor.ErrDamaged) })
+	g := asleepWithBadRestore(t, func(context.Context) error { return errLostMemory })
 	req := call("a", "2", "/")
 	req.Wait = time.Hour
 	g.wantNeedsReboot(g.do(0, req))
@@ -75,7 +81,7 @@ func TestARestoreWaitsForAPackThatIsMissing(t *testing.T) {
 	g := asleepWithBadRestore(t, func(context.Context) error { return fmt.Errorf("%w: %w", actor.ErrDamaged, store.ErrNotFound) })
 	req := call("a", "2", "/")
 	req.Wait = 2 * time.Second
-	if e, _ := errors.AsType[*actor.Error](g.do(0, req).err); e == nil || e.Code != actor.NotDelivered || e.NeedsReboot {
+	if e, _ := errors.AsType[*actor.Error](g.do(0, req).err); !isHeldWithNoReboot(e) {
 		t.Errorf("got %+v, want it held to its deadline", e)
 	}
 }
@@ -87,7 +93,7 @@ type damagedLater struct {
 }
 
 func (g damagedLater) Done() <-chan struct{} { return g.dead }
-func (g damagedLater) Err() error            { return fmt.Errorf("load memory: %w", actor.ErrDamaged) }
+func (g damagedLater) Err() error            { return errLostMemory }
 
 func TestDamageIsRefusedEarlyAndOnlyUntilItIsMended(t *testing.T) {
 	var damaged atomic.Bool
@@ -265,7 +271,7 @@ func TestARequestIsRefusedOnlyIfNoNodeHasTheBuild(t *testing.T) {
 	g.routers[0].SetNodes(all[:nodes-1])
 	brief := call("a", "x", "/")
 	brief.Wait = time.Second
-	if e, _ := errors.AsType[*actor.Error](g.do(0, brief).err); e == nil || e.Code != actor.NotDelivered || e.NeedsReboot {
+	if e, _ := errors.AsType[*actor.Error](g.do(0, brief).err); !isHeldWithNoReboot(e) {
 		t.Errorf("with the build's node away: %+v", e)
 	}
 	g.routers[0].SetNodes(all)

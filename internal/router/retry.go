@@ -88,7 +88,7 @@ func (rr *routedRequest) noteTurnedBack(rt *route, back *peer.TurnedBack, onlyCh
 			return 0, actor.NeedsReboot(rr.ID, back.Detail)
 		}
 		rr.metDamage = true
-		rr.failure = back.Detail + ". " + actor.RebootAdvice(rr.ID)
+		rr.failure = back.Detail
 		return rr.search.Failed(), nil
 
 	case peer.NoBuild:
@@ -96,7 +96,7 @@ func (rr *routedRequest) noteTurnedBack(rt *route, back *peer.TurnedBack, onlyCh
 		if nobodyHasIt {
 			return 0, actor.NeedsReboot(rr.ID, back.Detail)
 		}
-		rr.failure = back.Detail + ". " + actor.RebootAdvice(rr.ID)
+		rr.failure = back.Detail
 		if firstReport {
 			return 0, nil // The next attempt leaves this node out, so it need not wait.
 		}

@@ -64,7 +64,7 @@ func (s *storedCheckpoint) packs() []actor.PackID {
 // findsAtOnce hides the round trips to a bucket.
 const findsAtOnce = 16
 
-// FindSave looks for every pack that was written by the save that made a checkpoint. It reads only the manifest, and a byte of
+// FindSave looks for every pack that was written by the save that made a checkpoint. It reads only the manifest, and the start of
 // each other pack. The error wraps store.ErrNotFound if one is missing. A pack that is damaged counts as found.
 func FindSave(ctx context.Context, st store.Store, key *Key, root actor.Root) error {
 	s, err := openUncached(ctx, st, key, root)
@@ -86,7 +86,12 @@ func FindSave(ctx context.Context, st store.Store, key *Key, root actor.Root) er
 }
 
 func findPack(ctx context.Context, st store.Store, id actor.PackID) error {
-	_, err := st.Read(ctx, id, 0, 1, func([]byte) error { return nil })
+	_, err := st.Read(ctx, id, 0, len(pack.Magic), func(start []byte) error {
+		if string(start) != pack.Magic { // A proxy's page must not pass for the pack.
+			return errors.New("it does not begin as a pack does")
+		}
+		return nil
+	})
 	if errors.Is(err, store.ErrNotFound) || err != nil && !isPermanent(err) {
 		return fmt.Errorf("look for pack %s: %w", id, err)
 	}

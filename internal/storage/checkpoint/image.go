@@ -146,7 +146,7 @@ func (im *Image) Kernel(ctx context.Context) (state []byte, build string, err er
 		return err
 	})
 	if err != nil {
-		return nil, "", err
+		return nil, "", inMemory(err)
 	}
 	return state, build, nil
 }

@@ -3,10 +3,12 @@ package checkpoint
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/index"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/overlay"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pageset"
@@ -122,7 +124,7 @@ func (s *Space) load(ctx context.Context, pages []uint32, fn func([]page) error)
 	if len(stored) == 0 {
 		return nil
 	}
-	return s.im.read(ctx, parent, func(ctx context.Context, from *storedCheckpoint) error {
+	err := s.im.read(ctx, parent, func(ctx context.Context, from *storedCheckpoint) error {
 		var mu sync.Mutex
 		var done []uint32
 		err := from.readPages(ctx, s.id, stored, forGuest, func(batch []page) error {
@@ -143,6 +145,18 @@ func (s *Space) load(ctx context.Context, pages []uint32, fn func([]page) error)
 		}
 		return err
 	})
+	if s.id == index.Memory {
+		return inMemory(err)
+	}
+	return err
+}
+
+// inMemory marks the error of a read of an actor's memory, if that shows the memory to be lost.
+func inMemory(err error) error {
+	if errors.Is(err, actor.ErrDamaged) && !errors.Is(err, actor.ErrPackNotFound) {
+		return fmt.Errorf("%w: %w", actor.ErrMemoryDamaged, err)
+	}
+	return err
 }
 
 // readLayers returns those of the pages that are unsaved, and lists those that must be read from the parent.

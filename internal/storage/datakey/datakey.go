@@ -157,6 +157,10 @@ func LoadOrCreate(ctx context.Context, st Store, keys *trust.Keys, reg Registry,
 	var key *pack.Key
 	err := retry(ctx, log, func() (err error) {
 		key, err = loadOrCreate(ctx, st, keys, reg)
+		// The check writes to the bucket, so it waits until the key has shown that the bucket is ours.
+		if bucket, ok := st.(*store.S3); ok && err == nil {
+			err = bucket.CheckPuts(ctx)
+		}
 		return err
 	})
 	return key, err
@@ -330,7 +334,8 @@ func retry(ctx context.Context, log *slog.Logger, try func() error) error {
 }
 
 func isFinal(err error) bool {
-	for _, final := range []error{ErrNone, ErrWrongSecret, ErrTwoKeys, store.ErrTwoClusters, errOtherStore, actor.ErrDamaged} {
+	finals := []error{ErrNone, ErrWrongSecret, ErrTwoKeys, store.ErrTwoClusters, store.ErrUnconditional, errOtherStore, actor.ErrDamaged}
+	for _, final := range finals {
 		if errors.Is(err, final) {
 			return true
 		}

@@ -3,6 +3,8 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 )
@@ -34,7 +36,15 @@ func (f *Folder) EraseObjects(ctx context.Context, chosen func(Object) bool) err
 
 // EraseObjects deletes the chosen objects. A bucket that keeps old versions still has those.
 func (s *S3) EraseObjects(ctx context.Context, chosen func(Object) bool) error {
-	return deleteObjects(ctx, s, chosen)
+	if err := deleteObjects(ctx, s, chosen); err != nil {
+		return err
+	}
+	// The answer to a deletion has no body, so only a listing shows that it was the service's.
+	left, err := s.Objects(ctx)
+	if slices.ContainsFunc(left, chosen) {
+		return fmt.Errorf("%w: an object is still listed after its deletion", errCannotTell)
+	}
+	return err
 }
 
 func deleteObjects(ctx context.Context, st ObjectStore, chosen func(Object) bool) error {

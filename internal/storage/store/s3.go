@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 	"os"
@@ -23,50 +22,65 @@ import (
 const callTimeout = time.Minute
 
 // S3 is a Store that keeps each pack as one object, and trusts the service with its durability.
-// It never replaces an object, provided that the service heeds If-None-Match.
+// It never replaces an object, provided that the service passes CheckPuts.
 type S3 struct {
 	rivalry
 	client         minio.Core
 	bucket, prefix string
 }
 
-// NewS3 opens s3://BUCKET[/PREFIX][?endpoint=URL][&region=NAME]. The bucket must exist.
+// NewS3 opens s3://BUCKET[/PREFIX][?endpoint=URL][&region=NAME]. The bucket must exist, and only the prefix is touched.
 // Credentials come from where the AWS tools find them: the environment, ~/.aws or the machine's role.
 func NewS3(ctx context.Context, where string) (*S3, error) {
 	u, err := url.Parse(where)
 	if err != nil || u.Scheme != "s3" || u.Host == "" {
 		return nil, fmt.Errorf("%q is no store: give a folder, or s3://BUCKET[/PREFIX][?endpoint=URL]", where)
 	}
-	endpointURL := cmp.Or(u.Query().Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com")
-	endpoint, err := url.Parse(endpointURL)
-	if err != nil || endpoint.Host == "" {
-		return nil, fmt.Errorf("the endpoint of %s must be a URL, such as https://HOST:PORT", where)
+	for name := range u.Query() {
+		if name != "endpoint" && name != "region" {
+			return nil, fmt.Errorf("%s has the parameter %q: a bucket takes only endpoint and region", where, name)
+		}
 	}
-	client, err := minio.NewCore(endpoint.Host, &minio.Options{
-		Secure: endpoint.Scheme != "http",
-		Region: cmp.Or(u.Query().Get("region"), os.Getenv("AWS_REGION")),
-		Creds: credentials.NewChainCredentials([]credentials.Provider{
-			&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}, &credentials.IAM{},
-		}),
-		MaxRetries: 3,
-	})
+	client, err := newS3Client(u.Query())
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", where, err)
-	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	exists, err := client.BucketExists(ctx, u.Host)
-	if err != nil {
-		return nil, fmt.Errorf("open %s: %w", where, err)
-	}
-	if !exists {
-		return nil, fmt.Errorf("the bucket %s does not exist: make it first", u.Host)
 	}
 	s := &S3{client: *client, bucket: u.Host, prefix: strings.Trim(u.Path, "/")}
 	if s.prefix != "" {
 		s.prefix += "/"
 	}
+	_, _, err = s.listedSize(ctx, s.prefix+probeName)
+	if minio.ToErrorResponse(errors.Unwrap(err)).Code == minio.NoSuchBucket {
+		return nil, fmt.Errorf("the bucket %s does not exist: make it first", u.Host)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", where, err)
+	}
 	return s, nil
+}
+
+func newS3Client(parameters url.Values) (*minio.Core, error) {
+	endpoint, err := url.Parse(cmp.Or(parameters.Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com"))
+	if err != nil || endpoint.Host == "" || endpoint.Scheme != "http" && endpoint.Scheme != "https" {
+		return nil, errors.New("the endpoint must be a URL, such as https://HOST:PORT")
+	}
+	if strings.Trim(endpoint.Path, "/") != "" {
+		return nil, fmt.Errorf("the endpoint has the path %s, which is not supported: give the service a host or a port of its own", endpoint.Path)
+	}
+	secure := endpoint.Scheme == "https"
+	transport, err := minio.DefaultTransport(secure)
+	if err != nil {
+		return nil, err
+	}
+	// The server that gives a role its credentials does not speak S3, so its answers are not vetted.
+	role := &credentials.IAM{Client: &http.Client{Transport: transport}}
+	return minio.NewCore(endpoint.Host, &minio.Options{
+		Secure:     secure,
+		Region:     cmp.Or(parameters.Get("region"), os.Getenv("AWS_REGION")),
+		Creds:      credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}, role}),
+		Transport:  vetting{transport},
+		MaxRetries: 3,
+	})
 }
 
 // Close implements Scanner.
@@ -84,13 +98,8 @@ func (s *S3) Put(ctx context.Context, id actor.PackID, data []byte) error {
 	if err := s.Contested(); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	data = bytes.Clone(data) // Package net/http may still read the body after Put has returned.
-	opts := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true}
-	opts.SetMatchETagExcept("*")
-	_, err := s.client.Client.PutObject(ctx, s.bucket, s.key(id), bytes.NewReader(data), int64(len(data)), opts)
-	if minio.ToErrorResponse(err).Code == minio.PreconditionFailed {
+	taken, err := s.putIfAbsent(ctx, s.key(id), data)
+	if taken {
 		err = s.compare(ctx, s, id, data)
 	}
 	if isOutOfSpace(err) {
@@ -103,49 +112,44 @@ func (s *S3) Put(ctx context.Context, id actor.PackID, data []byte) error {
 	return nil
 }
 
+// putIfAbsent puts an object, unless the service says that its key is taken.
+func (s *S3) putIfAbsent(ctx context.Context, key string, data []byte) (taken bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	data = bytes.Clone(data) // Package net/http may still read the body after Put has returned.
+	opts := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true}
+	opts.SetMatchETagExcept("*")
+	_, err = s.client.Client.PutObject(ctx, s.bucket, key, bytes.NewReader(data), int64(len(data)), opts)
+	if minio.ToErrorResponse(err).Code == minio.PreconditionFailed {
+		return true, nil
+	}
+	return false, err
+}
+
+// probeName is the key, under the prefix, that CheckPuts writes. It is no pack's name.
+const probeName = "if-none-match"
+
+// ErrUnconditional means that a service replaces an object although the put forbids that.
+var ErrUnconditional = errors.New("the bucket's service ignores If-None-Match, so it would let one writer destroy another's data: " +
+	"use a service that has conditional puts")
+
+// CheckPuts returns ErrUnconditional if the service takes two puts of one key. It leaves one small object in the bucket.
+func (s *S3) CheckPuts(ctx context.Context) error {
+	for range 2 {
+		taken, err := s.putIfAbsent(ctx, s.prefix+probeName, []byte("Torpor checks with this object that a put cannot replace it.\n"))
+		if taken || err != nil {
+			return err
+		}
+	}
+	return ErrUnconditional
+}
+
 // isOutOfSpace reports whether a service has refused a put for want of space. S3 has no error for that, so these are
 // HTTP's status, and the codes that Ceph and MinIO give for a quota.
 func isOutOfSpace(err error) bool {
 	refusal := minio.ToErrorResponse(err)
 	return refusal.StatusCode == http.StatusInsufficientStorage ||
 		refusal.Code == "QuotaExceeded" || refusal.Code == "XMinioAdminBucketQuotaExceeded"
-}
-
-// Read implements Store.
-func (s *S3) Read(ctx context.Context, id actor.PackID, off, n int, check func([]byte) error) ([]byte, error) {
-	data, err := s.get(ctx, id, off, n)
-	switch code := minio.ToErrorResponse(err).Code; {
-	case code == minio.NoSuchKey:
-		return nil, ErrNotFound
-	case code == minio.InvalidRange, errors.Is(err, ErrShort):
-		return nil, Damaged(id, ErrShort)
-	case err != nil:
-		return nil, fmt.Errorf("read pack %s: %w", id, err)
-	}
-	return checked(id, data, check)
-}
-
-func (s *S3) get(ctx context.Context, id actor.PackID, off, n int) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	var opts minio.GetObjectOptions
-	if n >= 0 {
-		opts.Set("Range", fmt.Sprintf("bytes=%d-%d", off, off+max(n, 1)-1))
-	}
-	body, info, _, err := s.client.GetObject(ctx, s.bucket, s.key(id), opts)
-	if err != nil {
-		return nil, err
-	}
-	defer body.Close()
-	if n < 0 {
-		return io.ReadAll(body)
-	}
-	if info.Size < int64(n) {
-		return nil, ErrShort
-	}
-	data := make([]byte, n)
-	_, err = io.ReadFull(body, data)
-	return data, err
 }
 
 // Delete implements Store.
@@ -156,8 +160,9 @@ func (s *S3) Delete(ctx context.Context, id actor.PackID) (found bool, err error
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	// S3 answers a deletion in the same way whether or not the object existed, so Delete asks first.
-	_, err = s.client.StatObject(ctx, s.bucket, s.key(id), minio.StatObjectOptions{})
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+	// It asks with a GET, because a 404 to a HEAD has no body, and so could be anybody's.
+	_, err = s.get(ctx, id, 0, 1)
+	if errors.Is(err, ErrNotFound) {
 		return false, nil
 	}
 	if err == nil {
@@ -176,7 +181,7 @@ func (s *S3) Copies(ctx context.Context, id actor.PackID, check func([]byte) err
 
 // Scan implements Scanner.
 func (s *S3) Scan(ctx context.Context, fn func(actor.PackID) error) error {
-	return s.list(ctx, s.prefix, func(name string) error {
+	return s.list(ctx, s.prefix, func(name string, _ int64) error {
 		if id, ok := ParseName(name); ok {
 			return fn(id)
 		}
@@ -187,7 +192,7 @@ func (s *S3) Scan(ctx context.Context, fn func(actor.PackID) error) error {
 // Objects implements ObjectStore.
 func (s *S3) Objects(ctx context.Context) ([]Object, error) {
 	var names []string
-	err := s.list(ctx, s.prefix+objectFolder+"/", func(name string) error {
+	err := s.list(ctx, s.prefix+objectFolder+"/", func(name string, _ int64) error {
 		names = append(names, name)
 		return nil
 	})
@@ -197,8 +202,20 @@ func (s *S3) Objects(ctx context.Context) ([]Object, error) {
 	return objectsNamed(names), nil
 }
 
-// list calls fn with what follows prefix in each key. A listing may be long, so callTimeout bounds only each wait for the service.
-func (s *S3) list(ctx context.Context, prefix string, fn func(name string) error) error {
+// listedSize reports whether a listing has a key, and with what size.
+func (s *S3) listedSize(ctx context.Context, key string) (size int64, listed bool, err error) {
+	err = s.list(ctx, key, func(rest string, n int64) error {
+		if rest == "" {
+			size, listed = n, true
+		}
+		return nil
+	})
+	return size, listed, err
+}
+
+// list calls fn with what follows prefix in each key, and with its object's size.
+// A listing may be long, so callTimeout bounds only each wait for the service.
+func (s *S3) list(ctx context.Context, prefix string, fn func(name string, size int64) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	stalled := time.AfterFunc(callTimeout, func() { cancel(context.DeadlineExceeded) })
@@ -208,7 +225,7 @@ func (s *S3) list(ctx context.Context, prefix string, fn func(name string) error
 			return fmt.Errorf("list the bucket: %w", cmp.Or(context.Cause(ctx), object.Err))
 		}
 		stalled.Stop()
-		if err := fn(strings.TrimPrefix(object.Key, prefix)); err != nil {
+		if err := fn(strings.TrimPrefix(object.Key, prefix), object.Size); err != nil {
 			return err
 		}
 		stalled.Reset(callTimeout)

@@ -2,7 +2,6 @@ package store_test
 
 import (
 	"net/http"
-	"net/http/httptest"
 	"sync"
 	"testing"
 
@@ -95,16 +94,11 @@ func TestFolderSyncsAPackAndThenItsName(t *testing.T) {
 
 // The bucket answers for its own syncs. All that the store can do wrong is not to hear it.
 func TestS3ReportsAPutThatFailed(t *testing.T) {
-	t.Setenv("AWS_ACCESS_KEY_ID", "torpor")
-	t.Setenv("AWS_SECRET_ACCESS_KEY", "not-a-secret")
-	bucket := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Method == http.MethodPut {
-			w.WriteHeader(http.StatusForbidden)
-		}
-	}))
-	defer bucket.Close()
+	bucket := NewBucket(t)
+	st := open(t, bucket.URL)
+	bucket.SetFront(Answers(http.StatusForbidden, ""))
 	id := NewID()
-	if open(t, "s3://packs?region=local&endpoint="+bucket.URL).Put(t.Context(), id, Pack(id, 1<<10)) == nil {
+	if st.Put(t.Context(), id, Pack(id, 1<<10)) == nil {
 		t.Error("a put that the bucket refused has succeeded")
 	}
 }

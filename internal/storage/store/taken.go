@@ -29,11 +29,16 @@ func (r *rivalry) Contested() error {
 
 // compare settles a put whose name exists. The put has succeeded if the name holds data, as it does after a repeat.
 func (r *rivalry) compare(ctx context.Context, st Store, id actor.PackID, data []byte) error {
-	stored, err := st.Read(ctx, id, 0, -1, nil)
-	if err == nil && bytes.Equal(stored, data) {
+	_, err := st.Read(ctx, id, 0, -1, func(stored []byte) error {
+		if !bytes.Equal(stored, data) {
+			return ErrTaken
+		}
+		return nil
+	})
+	if err == nil {
 		return nil
 	}
-	if err != nil && !errors.Is(err, actor.ErrDamaged) {
+	if !errors.Is(err, actor.ErrDamaged) {
 		return fmt.Errorf("its name exists, and cannot be read: %v", err)
 	}
 	if isWrappedKey(id) {

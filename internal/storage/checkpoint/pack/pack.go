@@ -35,8 +35,9 @@ const (
 	Version = 4
 	// OldestVersion is the first format that can be read. It differs from Version only in that no pack has a nonce.
 	OldestVersion = 3
+	// Magic begins every pack.
+	Magic = "TORPORPK"
 
-	magic       = "TORPORPK"
 	headerSize  = 64
 	nonceOffset = 60
 	saltOffset  = 40
@@ -87,7 +88,7 @@ type Builder struct {
 // be random.
 func NewBuilder(key *Key, id actor.PackID, salt uint64, buf []byte) *Builder {
 	name := key.Name()
-	data := append(buf[:0], magic...)
+	data := append(buf[:0], Magic...)
 	data = le.AppendUint16(data, Version)
 	data = le.AppendUint16(data, cipherGCM)
 	data = appendName(data, id, salt)
@@ -170,7 +171,7 @@ const Margin = headerSize
 // for damage. padded is the data, with Margin bytes before it and after it.
 func WrapInPlace(id actor.PackID, padded []byte) []byte {
 	clear(padded[:Margin])
-	appendName(padded[:copy(padded, magic)+4], id, 0)
+	appendName(padded[:copy(padded, Magic)+4], id, 0)
 	le.PutUint32(padded[nonceOffset:], uint32(id.Nonce))
 	return appendSum(padded[:len(padded)-trailerSize])
 }
@@ -178,7 +179,7 @@ func WrapInPlace(id actor.PackID, padded []byte) []byte {
 // Wrap returns a pack that holds payload in place of frames. Repair can check it as it checks any pack.
 func Wrap(id actor.PackID, payload []byte) []byte {
 	data := make([]byte, 0, headerSize+len(payload)+trailerSize)
-	data = append(data, magic...)
+	data = append(data, Magic...)
 	data = le.AppendUint16(data, Version)
 	data = le.AppendUint16(data, cipherNone)
 	data = appendName(data, id, 0)
@@ -202,7 +203,7 @@ func Unwrap(id actor.PackID, data []byte) ([]byte, error) {
 // Check checks a whole pack, and returns the name in its header.
 func Check(data []byte) (actor.PackID, error) {
 	end := len(data) - trailerSize
-	if end < headerSize || string(data[:len(magic)]) != magic {
+	if end < headerSize || string(data[:len(Magic)]) != Magic {
 		return actor.PackID{}, fmt.Errorf("not a pack: %w", actor.ErrDamaged)
 	}
 	if Sum(data[:end]) != [16]byte(data[end:]) {
