@@ -1,7 +1,6 @@
 package datakey
 
 import (
-	"bytes"
 	"context"
 	"slices"
 
@@ -28,7 +27,7 @@ func Authenticator(keys *trust.Keys, key *pack.Key) func(data []byte) bool {
 		payload, err := pack.Unwrap(id, data)
 		o := store.ObjectIn(id)
 		// An object's own tag covers its kind, its number and its payload. The comparison covers the rest of its header.
-		if err != nil || !bytes.Equal(data, pack.Wrap(o.ID(), payload)) {
+		if err != nil || !pack.IsWrap(data, o.ID(), payload) {
 			return false
 		}
 		if len(payload) == 0 && slices.Contains(markers, o.Kind) {

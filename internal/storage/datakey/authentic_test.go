@@ -61,3 +61,21 @@ func TestAnEmptyMarkerIsAuthentic(t *testing.T) {
 		}
 	}
 }
+
+func TestAnObjectOfEachReadableFormatIsAuthentic(t *testing.T) {
+	keys, err := trust.New(trust.NewSecret())
+	storetest.Must(t, err)
+	key := &pack.Key{1}
+	w := newWrapper(keys)
+	wrapping := w.wrapping(key, 0)
+	data := pack.Wrap(wrapping.ID(), w.aead.Seal(nil, nil, key[:], []byte(wrapping.String())))
+	for version := pack.OldestVersion - 1; version <= pack.Version+1; version++ {
+		old := bytes.Clone(data[:len(data)-16])
+		old[len(pack.Magic)] = byte(version)
+		sum := pack.Sum(old)
+		readable := pack.OldestVersion <= version && version <= pack.Version
+		if got := Authenticator(keys, key)(append(old, sum[:]...)); got != readable {
+			t.Errorf("a wrapped key of format %d: authentic is %v", version, got)
+		}
+	}
+}

@@ -177,10 +177,21 @@ func WrapInPlace(id actor.PackID, padded []byte) []byte {
 }
 
 // Wrap returns a pack that holds payload in place of frames. Repair can check it as it checks any pack.
-func Wrap(id actor.PackID, payload []byte) []byte {
+func Wrap(id actor.PackID, payload []byte) []byte { return wrap(Version, id, payload) }
+
+// IsWrap reports whether data is what Wrap returns, or what it returned in an older format that can still be read.
+func IsWrap(data []byte, id actor.PackID, payload []byte) bool {
+	if len(data) < headerSize {
+		return false
+	}
+	version := le.Uint16(data[len(Magic):])
+	return OldestVersion <= version && version <= Version && bytes.Equal(data, wrap(version, id, payload))
+}
+
+func wrap(version uint16, id actor.PackID, payload []byte) []byte {
 	data := make([]byte, 0, headerSize+len(payload)+trailerSize)
 	data = append(data, Magic...)
-	data = le.AppendUint16(data, Version)
+	data = le.AppendUint16(data, version)
 	data = le.AppendUint16(data, cipherNone)
 	data = appendName(data, id, 0)
 	data = le.AppendUint32(data[:nonceOffset], uint32(id.Nonce))

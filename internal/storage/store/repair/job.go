@@ -142,9 +142,15 @@ func (j *job) findSource(ctx context.Context, holders replica.Servers) {
 			return
 		}
 	}
+	j.witnesses = len(j.copies)
 	salvaged, data := j.salvage(ctx, j.pace, j.place.Volume, j.place.Key, damaged)
 	if data == nil || salvaged != j.id {
 		return
+	}
+	if j.data == nil || bytes.Equal(data, j.data) {
+		j.witnesses += len(damaged)
+	} else {
+		j.witnesses = 0
 	}
 	if j.authentic(data) {
 		j.noteProof()
@@ -177,6 +183,8 @@ type job struct {
 	proved bool
 	// disputed is set if two copies differ, and Config.Authentic does not tell them apart. Only a reader can tell which is forged.
 	disputed bool
+	// witnesses counts the servers whose copies held data, or gave it when they were pieced together, before this job wrote any.
+	witnesses int
 }
 
 func (r *repairer) newJob(pace pace, id actor.PackID) *job {
@@ -243,7 +251,13 @@ func (j *job) authentic(data []byte) bool { return j.Authentic == nil || j.Authe
 
 // mayBeTruer reports whether a copy with this verdict must stay, because it is damaged and the job's own bytes may be forged.
 // A later job may piece the pack together from it.
-func (j *job) mayBeTruer(verdict error) bool { return !j.proved && isBadCopy(verdict) }
+func (j *job) mayBeTruer(verdict error) bool { return !j.proved && !j.agreed() && isBadCopy(verdict) }
+
+// agreed reports whether the job's bytes have the best proof that a pack of format 3 can have: two servers vouch for them, and
+// none contradicts them. Such a pack has no tag. Its name has no nonce either, so no actor's later pack can pass for one.
+func (j *job) agreed() bool {
+	return j.id.Nonce == 0 && !store.IsObject(j.id) && j.witnesses >= 2 && !j.disputed
+}
 
 // noteProof records that the job has met its first authentic copy. So those that it has taken for good until now are forged.
 func (j *job) noteProof() {
