@@ -88,10 +88,10 @@ func (s *stored) useOldGuests() {
 		s.copyAndRun(filepath.Join(bin, "torpor"))
 	}
 
-	s.ok("POST", guest("cached", "/half"), "", nil)
-	half, err := s.Client(0).Call(s.t.Context(), "cached", "GET", "/", rig.Header("Torpor-Port: 8001", "Torpor-Wait: 2m"), nil)
-	if err == nil && half.Err() == nil {
-		s.t.Errorf("an answer whose process was killed looks whole: %q", half.Body)
+	for _, end := range []string{"killed", "exits"} {
+		s.ok("POST", guest("cached", "/half"), end, nil)
+		half, err := s.Client(0).Call(s.t.Context(), "cached", "GET", "/", rig.Header("Torpor-Port: 8001", "Torpor-Wait: 2m"), nil)
+		rig.Equal(s.t, "whether an answer with no length looks whole if its process "+end, err == nil && half.Err() == nil, end == "exits")
 	}
 
 	s.states["unborn"] = state{}
@@ -110,7 +110,9 @@ func (s *stored) copyAndRun(program string) {
 	}
 	data := make([]byte, 6<<20)
 	rand.Read(data)
-	up, down, inside := s.t.TempDir(), filepath.Join(s.t.TempDir(), "down"), "/tmp/"+rand.Text()
+	up := s.t.TempDir()
+	down := filepath.Join(s.t.TempDir(), "down")
+	inside := "/tmp/" + rand.Text()
 	rig.Check(s.t, os.WriteFile(filepath.Join(up, "file"), data, 0o600))
 	run("", "cp", up, "dropped:"+inside)
 	run("", "cp", filepath.Join(up, "file"), "dropped:"+inside+"/alone")

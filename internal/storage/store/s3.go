@@ -65,7 +65,7 @@ func newS3Client(parameters url.Values) (*minio.Core, error) {
 		return nil, errors.New("the endpoint must be a URL, such as https://HOST:PORT")
 	}
 	if strings.Trim(endpoint.Path, "/") != "" {
-		return nil, fmt.Errorf("the endpoint has the path %s, which is not supported: give the service a host or a port of its own", endpoint.Path)
+		return nil, fmt.Errorf("the endpoint has the path %s, which is not supported: give the service its own host or port", endpoint.Path)
 	}
 	secure := endpoint.Scheme == "https"
 	transport, err := minio.DefaultTransport(secure)

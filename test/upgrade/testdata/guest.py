@@ -61,14 +61,16 @@ def write(key, size):
     os.chmod(path, 0o751)
 
 
-def serve_half():
-    """Has a new process answer one request on port 8001 with no length, and die in the middle."""
+def serve_half(killed):
+    """Has a new process answer one request on port 8001 with no length, and then be killed, or exit."""
     with socket.create_server(("", 8001)) as listener:
         if os.fork() == 0:
             connection = listener.accept()[0]
             connection.recv(9999)
             connection.send(b"HTTP/1.0 200 OK\r\n\r\nhalf")
-            os.kill(os.getpid(), 9)
+            if killed:
+                os.kill(os.getpid(), 9)
+            os._exit(0)
 
 
 class Handler(BaseHTTPRequestHandler):
@@ -103,7 +105,7 @@ class Handler(BaseHTTPRequestHandler):
         elif self.path == "/fetch":
             self.answer(urllib.request.urlopen(body).read().decode())
         elif self.path == "/half":
-            serve_half()
+            serve_half(body == "killed")
             self.answer({})
         elif self.path.startswith("/timers/"):
             name = self.path.removeprefix("/timers/")
