@@ -31,6 +31,9 @@ type directAccess struct {
 	rosterDirs []string // rosterDirs are folders that may hold a list of the store servers.
 	readSecret func() (*trust.Keys, error)
 
+	named    []actor.StoreServer // named has the store servers of the join file.
+	founding bool                // founding is set if the store may be new, and so need not exist yet.
+
 	// These are set by resolve.
 	keys            *trust.Keys
 	servers         []actor.StoreServer // servers are the store servers of `torpor up`, and any that --servers names.
@@ -52,9 +55,9 @@ func (access *directAccess) storeFlag(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&access.store, "store", "", "the nodes' --store, if they have one: a `folder` or s3://BUCKET")
 }
 
-// openStore opens the folder or bucket that --store names. Unlike a node, it refuses a folder that is missing.
+// openStore opens the folder or bucket that --store names. It refuses a folder that is missing, unless it is founding.
 func (access *directAccess) openStore(ctx context.Context) (store.Scanner, error) {
-	if _, err := os.Stat(access.store); err != nil && !strings.Contains(access.store, "://") {
+	if _, err := os.Stat(access.store); err != nil && !access.founding && !strings.Contains(access.store, "://") {
 		return nil, err
 	}
 	return store.Find(ctx, access.store)

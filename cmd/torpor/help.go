@@ -18,7 +18,7 @@ var sections = []struct {
 	nouns []string
 }{
 	{"Use a cluster:", []string{"actor", "template", "status", "token", "secret", "env"}},
-	{"Run a cluster:", []string{"up", "node", "registry", "store", "build", "ready", "doctor"}},
+	{"Run a cluster:", []string{"up", "cluster", "node", "registry", "store", "build", "ready", "doctor"}},
 	{"Test and measure:", []string{"verify", "bench", "sim"}},
 	{"Other:", nil},
 }
@@ -74,7 +74,7 @@ var examples = map[string][]string{
 	"node drain":       {"node-2"},
 	"node undrain":     {"node-2"},
 	"registry":         {"--name a --dir /var/lib/torpor/registry --members a=10.0.0.1,b=10.0.0.2,c=10.0.0.3"},
-	"registry rebuild": {"--join 10.0.0.1 --secret-file /etc/torpor/secret --servers-from /var/lib/torpor/node"},
+	"registry rebuild": {"--join 10.0.0.1 --secret-file /etc/torpor/secret"},
 	"store":            {"--dir /var/lib/torpor/store --join a,b,c --secret-file /etc/torpor/secret"},
 	"store check":      {"--dir /var/lib/torpor"},
 	"store retire":     {"store-4 --dir /var/lib/torpor"},

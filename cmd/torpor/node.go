@@ -40,6 +40,7 @@ SIGINT or SIGTERM drains it, with 30 s for streams, and stops it once every acto
 	cmd.Flags().IntVar(&cfg.LocalNodes, "local-nodes", 0, "how many nodes share this machine's processors")
 	cmd.Flags().MarkHidden("local-nodes")
 	nodeFlags(cmd.Flags(), &cfg)
+	joinFile := addJoinFileFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := checkNodeFlags(&cfg); err != nil {
 			return err
@@ -59,6 +60,13 @@ SIGINT or SIGTERM drains it, with 30 s for streams, and stops it once every acto
 		}
 		if len(address.join) == 0 && cfg.Store == "" {
 			cfg.Store = filepath.Join(role.dir, "store")
+		}
+		if len(address.join) > 0 {
+			file, err := joinFile.read()
+			if err != nil {
+				return err
+			}
+			cfg.Cluster = file.Cluster
 		}
 		cfg.Name = role.name
 		cfg.Dir = role.dir

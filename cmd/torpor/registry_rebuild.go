@@ -29,6 +29,11 @@ func init() { register("registry", rebuildCommand) }
 // quorumWait is how long a rebuild waits for the registry's members. One with two million records takes a minute to start.
 const quorumWait = 2 * time.Minute
 
+// errNoList refuses a rebuild that has only the cluster's own disks to say which store servers there are.
+var errNoList = errors.New("nothing names every store server, and a list from a folder or from the registry may omit the newest. " +
+	"Give the nodes' --store if they have one, or else a --join-file that names the servers, or every address with --servers. " +
+	"--accept-loss goes on without")
+
 func rebuildCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "rebuild (--dir DIR | --join HOST[:PORT])",
@@ -39,6 +44,8 @@ The registry's members must be running, with empty folders or old ones, and so m
 Start the nodes afterwards. It needs no backup, and can be run again if it is interrupted.
 "torpor up", and a node that stands alone, do this by themselves when they start.
 
+It must hear from every store server that the join file names, or --servers. Use the copy of that
+file which is kept off the cluster: a list from the cluster's own disks may be as old as they are.
 If a store server does not answer, it changes nothing, since only that server may have the end of
 the catalog. Bring the server back, or else name it with --without.
 
@@ -48,10 +55,11 @@ down, and try again before you use --accept-loss. docs/registry.md has the detai
 	}
 	access := directAccessFlags(cmd)
 	access.storeFlag(cmd)
+	joinFile := addJoinFileFlag(cmd)
 	flags := cmd.Flags()
 	flags.StringSliceVar(&access.rosterDirs, "servers-from", nil,
-		"the `folder` of any node or member, which has a list of the store servers")
-	addrs := flags.StringSlice("servers", nil, "or else, `HOST[:PORT]` of every store server")
+		"the `folder` of any node or member, whose list of the store servers may be old; by itself it needs --accept-loss")
+	addrs := flags.StringSlice("servers", nil, "`HOST[:PORT]` of every store server, if there is no join file or any has moved")
 	// --force rebuilds a registry that seems to lack nothing. It is off because a rebuild interrupts the whole cluster. Turn it on if
 	// the registry is wrong in a way that its revision does not show. Its gain was not measured. See journal/catalog.md.
 	force := flags.Bool("force", false, "rebuild even if the registry has everything that the catalog has")
@@ -70,6 +78,14 @@ down, and try again before you use --accept-loss. docs/registry.md has the detai
 			addr = withPort(addr, storePort)
 			access.servers = append(access.servers, actor.StoreServer{Name: addr, Addr: addr})
 		}
+		file, err := joinFile.read()
+		if err != nil {
+			return err
+		}
+		access.named = file.Servers
+		if access.store == "" && len(access.named) == 0 && len(access.servers) == 0 && !*acceptLoss {
+			return errNoList
+		}
 		if access.soloRegistryDir != "" {
 			m, err := server.Start(ctx, server.Config{Dir: access.soloRegistryDir, Keys: access.keys})
 			if err != nil {
@@ -79,7 +95,10 @@ down, and try again before you use --accept-loss. docs/registry.md has the detai
 			access.join = []string{m.Addr()}
 		}
 		var report catalog.Report
-		err := access.withRebuild(ctx, newLog(), func(rebuild catalog.Rebuild) error {
+		err = access.withRebuild(ctx, newLog(), func(rebuild catalog.Rebuild) error {
+			if id := datakey.ClusterOf(rebuild.Key); file.Cluster != "" && access.soloRegistryDir == "" && file.Cluster != id {
+				return fmt.Errorf("%w: it is that of %s, and the join file names %s", catalog.ErrForeign, id, file.Cluster)
+			}
 			rebuild.AcceptLoss = *acceptLoss
 			for _, server := range *without {
 				rebuild.Without = append(rebuild.Without, server, withPort(server, storePort))
@@ -124,7 +143,17 @@ func showRebuilt(cmd *cobra.Command, report catalog.Report) error {
 }
 
 // withRebuild connects to the registry and the store, and calls fn with a Rebuild that is ready to run.
-func (access *directAccess) withRebuild(ctx context.Context, log *slog.Logger, fn func(catalog.Rebuild) error) (err error) {
+func (access *directAccess) withRebuild(ctx context.Context, log *slog.Logger, fn func(catalog.Rebuild) error) error {
+	return access.withStore(ctx, log, func(rebuild catalog.Rebuild) (err error) {
+		if rebuild.Key, err = datakey.Load(ctx, rebuild.Store, access.keys); err != nil {
+			return err
+		}
+		return fn(rebuild)
+	})
+}
+
+// withStore is withRebuild for a store that may have no data key. It leaves the Rebuild's Key unset.
+func (access *directAccess) withStore(ctx context.Context, log *slog.Logger, fn func(catalog.Rebuild) error) (err error) {
 	connecting, cancel := context.WithTimeout(ctx, quorumWait)
 	defer cancel()
 	if err := access.awaitOwnMember(connecting); err != nil {
@@ -149,8 +178,9 @@ func (access *directAccess) withRebuild(ctx context.Context, log *slog.Logger, f
 		defer st.Close()
 		rebuild.Store = st
 		defer func() { err = explainNowhere(err, st) }()
-		search := &roster.Search{Keys: access.keys, Given: access.servers, Saved: roster.Newest(access.rosterDirs...)}
+		search := &roster.Search{Keys: access.keys, Given: access.servers, Named: access.named, Saved: roster.Newest(access.rosterDirs...)}
 		rebuild.FindServers, rebuild.Locate = serverFinder(search, reg, st), search.Locate
+		rebuild.Silent, rebuild.Heard = search.Silent, search.Heard
 		if _, err := rebuild.FindServers(ctx); err != nil {
 			return err
 		}
@@ -159,9 +189,6 @@ func (access *directAccess) withRebuild(ctx context.Context, log *slog.Logger, f
 			st.SetServers(servers)
 			return err
 		}
-	}
-	if rebuild.Key, err = datakey.Load(ctx, rebuild.Store, access.keys); err != nil {
-		return err
 	}
 	return fn(rebuild)
 }
@@ -195,7 +222,7 @@ func serverFinder(search *roster.Search, reg *registry.Registry, st *replica.Sto
 		}
 		servers := search.Servers(ctx, own, announced, joined)
 		if len(servers) < replica.Copies {
-			return false, errors.New("the store cannot be found: give the nodes' --store, or else --servers-from or --servers")
+			return false, errors.New("the store cannot be found: give the nodes' --store, or else name at least three store servers in the join file")
 		}
 		changed = len(servers) != len(last.Servers) || slices.ContainsFunc(servers, func(s actor.StoreServer) bool { return !last.Has(s.Addr) })
 		last.Servers = servers
@@ -224,7 +251,12 @@ func catchUp(ctx context.Context, cfg localcluster.Config, keys *trust.Keys, pro
 	}
 	access := &directAccess{keys: keys, store: cfg.Store}
 	access.noteProcesses(processes)
-	err := access.withRebuild(ctx, cfg.Log, func(rebuild catalog.Rebuild) error { return rebuild.RunIfNeeded(ctx) })
+	file, err := roster.ReadJoinFile(localcluster.JoinPath(cfg.Dir))
+	if err != nil {
+		return err
+	}
+	access.named = file.Servers
+	err = access.withRebuild(ctx, cfg.Log, func(rebuild catalog.Rebuild) error { return rebuild.RunIfNeeded(ctx) })
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, datakey.ErrNone) {
 		return nil // The store is new, so there is nothing to rebuild from.
 	}

@@ -22,7 +22,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store/roster"
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // grownStore is a cluster that has lost its registry. Its first three store servers have an old catalog, which is whole.
@@ -135,9 +134,10 @@ func (g *grownStore) awaitAnnouncement() {
 	})
 }
 
-// rebuild is `torpor registry rebuild --force --servers-from` the old list. It calls meanwhile once it has looked for the servers.
+// rebuild is `torpor registry rebuild --force`, with the old list and a join file that is as old.
+// It calls meanwhile once it has looked for the servers.
 func (g *grownStore) rebuild(meanwhile func()) error {
-	access := &directAccess{keys: g.Keys, join: []string{g.registry.Addr()}, rosterDirs: []string{g.oldList}}
+	access := &directAccess{keys: g.Keys, join: []string{g.registry.Addr()}, rosterDirs: []string{g.oldList}, named: naming(g.older).Servers}
 	return access.withRebuild(g.t.Context(), storetest.Log(g.t), func(rebuild catalog.Rebuild) error {
 		meanwhile()
 		rebuild.InquiryWait = time.Millisecond
@@ -193,20 +193,5 @@ func TestANodeWithAnOldListRefusesAnOldRegistry(t *testing.T) {
 	storetest.Must(t, w.KeepRoster(t.Context(), g.registry.Connect(t), func(err error) { verdict = err }))
 	if !errors.Is(verdict, catalog.ErrBehind) {
 		t.Errorf("the verdict on the old registry is %v", verdict)
-	}
-}
-
-// NEW-490. Every process that runs has a disk from before the store grew.
-func TestARebuildLosesNothingWhileAllWhoKnowOfTheNewerServersAreDown(t *testing.T) {
-	if knownbug.Open(t, "NEW-490") {
-		return
-	}
-	g := growStore(t, false)
-	for _, s := range g.newer {
-		s.Kill()
-	}
-	g.startRegistry(t.TempDir())
-	if g.rebuild(func() {}) == nil {
-		g.wantNothingLost()
 	}
 }

@@ -16,13 +16,14 @@ import (
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
+	"github.com/torpor-dev/torpor/internal/storage/store/roster"
 	"github.com/torpor-dev/torpor/internal/telemetry/logging"
 )
 
 // These are the default ports of a registry member and of a store server.
 const (
 	registryPort = 7430
-	storePort    = 7440
+	storePort    = roster.DefaultPort
 )
 
 // role holds what `torpor node`, `torpor store` and `torpor registry` have in common.

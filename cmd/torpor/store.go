@@ -26,6 +26,7 @@ func storeCommand() *cobra.Command {
 	}
 	role := roleFlags(cmd)
 	address := addressFlags(cmd, storePort, fmt.Sprintf("the first of its %d ports", seaweed.Ports))
+	joinFile := addJoinFileFlag(cmd)
 	enrols := cmd.Flags().Bool("enrol", true, "list a new server in the registry; `torpor secret change` and `torpor up` may turn this off")
 	cmd.Flags().MarkHidden("enrol")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -57,7 +58,11 @@ func storeCommand() *cobra.Command {
 			Addresses: network.OwnAddresses(),
 		}
 		if *enrols {
-			if err := enroll.Store(cmd.Context(), server, role.dir, address.join, role.keys, log); err != nil {
+			file, err := joinFile.read()
+			if err != nil {
+				return err
+			}
+			if err := enroll.Store(cmd.Context(), server, role.dir, file.Names(role.name), address.join, role.keys, log); err != nil {
 				return unlessStopped(cmd, err)
 			}
 			announcer := exec.Command("/proc/self/exe", "store", "announce")

@@ -58,7 +58,7 @@ func storeRetireCommand() *cobra.Command {
 		if wantsJSON(cmd) {
 			return printJSON(cmd, map[string]string{"retired": name})
 		}
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s is retired, and may be stopped\n", name)
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s is retired, and may be stopped. Take its line out of the join file\n", name)
 		return err
 	}
 	return cmd

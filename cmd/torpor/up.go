@@ -37,6 +37,7 @@ that you leave out then keeps its last value.`,
 		Args: takes(0),
 	}
 	cfg := localcluster.Config{Clean: daemon.Clean, CatchUp: catchUp, Log: newLog(), Flags: map[string]string{}}
+	cfg.Found = foundUp
 	cfg.CheckCatalog = checkCatalog
 	cfg.Stranded = server.AwaitsReadmission
 	var node daemon.Config

@@ -64,6 +64,8 @@ type Config struct {
 
 	// Registry has the HOST:PORT of each etcd member. If it is empty, the node runs its own, under Dir.
 	Registry []string
+	// Cluster is the id in the join file, if that has one. The node then joins no other cluster.
+	Cluster string
 	// Store is a folder's path or an s3:// URL. If it is empty, the cluster's store servers are used.
 	Store string
 	// DirectReads lets the node read the files of a store server on its machine.
@@ -138,8 +140,6 @@ type daemon struct {
 
 	// inquiryWait is how long this node, as it starts, waits for another registry's writer to answer. A test raises it.
 	inquiryWait time.Duration
-	// announceWait is the constant of that name. A test raises it.
-	announceWait time.Duration
 
 	vault *vault.Vault
 	proxy *headerproxy.Proxy
@@ -173,7 +173,6 @@ func newDaemon(ctx context.Context, cfg Config) *daemon {
 	d.requestGrace = requestGrace
 	d.closeGrace = closeGrace
 	d.inquiryWait = catalog.InquiryWait
-	d.announceWait = announceWait
 	d.lifetime, d.end = context.WithCancel(context.WithoutCancel(ctx))
 	d.self = actor.Node{
 		Holder:    actor.Holder{Node: cfg.Name, Boot: rand.Uint64() | 1}, // A boot is never zero.
@@ -209,6 +208,7 @@ func (d *daemon) start(ctx context.Context) error {
 		d.checkForm,
 		d.startRegistry,
 		d.keepPlace,
+		d.requireFounded,
 		d.refuseSecondCluster,
 		d.keepRoster,
 		d.startStore,

@@ -55,9 +55,8 @@ func (d *daemon) recordForm(context.Context) error {
 	return nil
 }
 
-// refuseSecondCluster stops a node that has served, if the registry is empty or another cluster has been founded on it.
-// The store servers that hold data may all be down, and then nothing else shows that the node's own cluster exists.
-// The secret plays no part, because it may have been changed since this node last ran.
+// refuseSecondCluster stops a node that has served, if another cluster has been founded on its registry. The node's join file may be
+// missing, or may be the second cluster's. The secret plays no part, because it may have been changed since this node last ran.
 func (d *daemon) refuseSecondCluster(ctx context.Context) error {
 	if d.dir == nil || d.Store != "" {
 		return nil
@@ -75,15 +74,10 @@ func (d *daemon) refuseSecondCluster(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if state.Generation == 0 {
-		if _, err := d.registry.Agree(ctx, refusedByKey, d.Name); err != nil {
-			return err
-		}
-		return fmt.Errorf("%w: it is empty, and this node has served before. %s", catalog.ErrBehind, rebuildAdvice)
-	}
 	// Only a rebuild raises the generation above 1. The operator has then chosen that cluster,
 	// and a node that has served in a second one must be able to return to the first.
-	if state.Generation == 1 && named && complete && own != d.registry.Identity() {
+	mayBeOther := state.Generation == 0 || state.Generation == 1 && named && complete
+	if mayBeOther && own != d.registry.Identity() {
 		return fmt.Errorf("%w than the one in which this node has served: see \"A second cluster\" in docs/registry.md. "+
 			"If this node is meant to change clusters, delete %s", catalog.ErrForeign, path)
 	}

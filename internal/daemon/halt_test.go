@@ -42,6 +42,7 @@ func TestANodeThatFindsItsRegistryWrongSavesAndAnswersNothingMore(t *testing.T) 
 		Lease:           time.Minute,
 		Log:             slog.New(slog.DiscardHandler),
 	})
+	found(t, d)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	defer d.end()

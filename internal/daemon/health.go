@@ -24,6 +24,9 @@ func (d *daemon) members(ctx context.Context) ([]actor.Member, error) {
 	if err == nil && len(starts) > 0 {
 		err = d.noteFilling(ctx, stores, starts)
 	}
+	if err == nil && len(starts) > 0 {
+		stores, err = d.withStoresAhead(ctx, stores)
+	}
 	var nodes []actor.Member
 	for _, load := range d.router.Loads(ctx, func(actor.Holder) bool { return true }) {
 		m := actor.Member{Role: "node", Name: load.Node.Node, Addr: load.Addr, State: load.State(), Problem: load.Problem}

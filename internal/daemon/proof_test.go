@@ -37,6 +37,7 @@ func TestANodesCollectorAsksTheStoreBeforeItDeletes(t *testing.T) {
 		Lease:           time.Minute,
 		Log:             slog.New(slog.DiscardHandler),
 	})
+	found(t, d)
 	defer func() {
 		d.end()
 		_ = d.cleanUp() // Its parts fail in many ways once the registry is disowned.

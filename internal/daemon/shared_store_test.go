@@ -5,23 +5,17 @@ import (
 	"errors"
 	"log/slog"
 	"os"
-	"slices"
 	"sync"
 	"testing"
 	"time"
 
-	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/daemon/catalog"
 	"github.com/torpor-dev/torpor/internal/node/nodetest"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/registry/registrytest"
 	"github.com/torpor-dev/torpor/internal/registry/server"
-	"github.com/torpor-dev/torpor/internal/storage/datakey"
-	"github.com/torpor-dev/torpor/internal/storage/store/roster"
-	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // startJoined starts a node of a cluster on an empty folder. It runs no sandboxes, and stops when the test ends.
@@ -75,7 +69,7 @@ func copyWhileInUse(t *testing.T, dir string) string {
 func TestANodeRefusesACopyOfItsClustersStore(t *testing.T) {
 	etcd := registrytest.Start(t)
 	original := t.TempDir()
-	_, err := startJoined(t, "one", etcd.Addr(), etcd.Keys, original)
+	_, err := startJoined(t, "one", etcd.Addr(), etcd.Keys, original, founding(t))
 	storetest.Must(t, err)
 	copied := copyWhileInUse(t, original)
 
@@ -90,7 +84,7 @@ func TestANodeRefusesACopyOfItsClustersStore(t *testing.T) {
 // NEW-300. Another node has become the writer on a copy, so the catalog goes on without this node's store.
 func TestANodeStopsWhenItsCollectorFindsTheStoreBehind(t *testing.T) {
 	etcd := registrytest.Start(t)
-	d, err := startJoined(t, "one", etcd.Addr(), etcd.Keys, t.TempDir())
+	d, err := startJoined(t, "one", etcd.Addr(), etcd.Keys, t.TempDir(), founding(t))
 	storetest.Must(t, err)
 	elsewhere := registry.Mark{Reached: 1 << 30, Logged: 1 << 30, Claim: 1 << 20}
 	storetest.Must(t, d.registry.Catalog().RaiseMark(t.Context(), elsewhere))
@@ -105,7 +99,7 @@ func TestANodeStopsWhenItsCollectorFindsTheStoreBehind(t *testing.T) {
 func TestACopyOfAClusterRefusesItsStore(t *testing.T) {
 	etcd := registrytest.StartApart(t)
 	shared, copied := t.TempDir(), t.TempDir()
-	original, err := startJoined(t, "one", etcd.Addr(), etcd.Keys, shared)
+	original, err := startJoined(t, "one", etcd.Addr(), etcd.Keys, shared, founding(t))
 	storetest.Must(t, err)
 	etcd.Restart(t, func(dir string) { storetest.Must(t, os.CopyFS(copied, os.DirFS(dir))) })
 	storetest.Must(t, original.registry.AwaitCatalog(t.Context(), 0, false))
@@ -120,95 +114,4 @@ func TestACopyOfAClusterRefusesItsStore(t *testing.T) {
 	}
 	storetest.Must(t, original.registry.NoteStart(t.Context(), "another"))
 	storetest.Must(t, original.registry.AwaitCatalog(t.Context(), 0, false))
-}
-
-// NEW-301. The registry has been emptied, and only the new machines' store servers have enrolled in it.
-func TestNoClusterIsFoundedOnARegistryThatWaitsForItsRebuild(t *testing.T) {
-	c := storetest.NewCluster(t, 6)
-	kept, replaced := c.List()[:3], c.List()[3:]
-	st := roster.Open(c.Keys, kept, storetest.Log(t))
-	defer st.Close()
-	_, err := datakey.LoadOrCreate(t.Context(), st, c.Keys, registrytest.Start(t).Connect(t), storetest.Log(t))
-	storetest.Must(t, err)
-
-	member, err := server.Start(t.Context(), server.Config{Dir: t.TempDir(), Keys: c.Keys})
-	storetest.Must(t, err)
-	t.Cleanup(func() { _ = member.Close() })
-	emptied := registrytest.Server{Member: member, Keys: c.Keys}.Connect(t)
-	for _, s := range replaced {
-		storetest.Must(t, emptied.PutStore(t.Context(), s))
-	}
-	// `torpor store` runs these.
-	var announcers sync.WaitGroup
-	t.Cleanup(announcers.Wait)
-	for _, s := range c.Servers {
-		holdsData := func() bool { return seaweed.HoldsData(s.Config.Dir) }
-		announcers.Go(func() {
-			_ = registry.KeepAnnouncing(t.Context(), []string{member.Addr()}, c.Keys, s.StoreServer, holdsData)
-		})
-	}
-	patient := func(d *daemon) { d.announceWait = time.Minute } // The announcers may be slow on a busy machine.
-	if _, err := startJoined(t, "new", member.Addr(), c.Keys, "", patient); !errors.Is(err, datakey.ErrNone) {
-		t.Errorf("a node has founded a second cluster under the first one's secret, or failed otherwise: %v", err)
-	}
-	for _, s := range c.Servers[3:] {
-		if seaweed.HoldsData(s.Config.Dir) {
-			t.Errorf("the node has put something on %s", s.Name)
-		}
-	}
-}
-
-// NEW-395. This is NEW-301 again, but the servers that hold data are down, and so announce nothing.
-func TestNoClusterIsFoundedWhileTheServersWithDataAreDown(t *testing.T) {
-	if knownbug.Open(t, "NEW-395") {
-		return
-	}
-	c := storetest.NewCluster(t, 6)
-	st := roster.Open(c.Keys, c.List()[:3], storetest.Log(t))
-	defer st.Close()
-	_, err := datakey.LoadOrCreate(t.Context(), st, c.Keys, registrytest.Start(t).Connect(t), storetest.Log(t))
-	storetest.Must(t, err)
-	for _, s := range c.Servers[:3] {
-		s.Kill()
-	}
-
-	member, err := server.Start(t.Context(), server.Config{Dir: t.TempDir(), Keys: c.Keys})
-	storetest.Must(t, err)
-	t.Cleanup(func() { _ = member.Close() })
-	emptied := registrytest.Server{Member: member, Keys: c.Keys}.Connect(t)
-	for _, s := range c.List()[3:] {
-		storetest.Must(t, emptied.PutStore(t.Context(), s))
-	}
-	if _, err := startJoined(t, "new", member.Addr(), c.Keys, ""); !errors.Is(err, datakey.ErrNone) {
-		t.Errorf("a node has founded a second cluster under the first one's secret, or failed otherwise: %v", err)
-	}
-}
-
-// NEW-395. It is as above, but the node still has its folder, and so knows that the cluster exists.
-func TestANodeThatHasServedFoundsNoSecondCluster(t *testing.T) {
-	c := storetest.NewCluster(t, 6)
-	startRegistry := func(servers []actor.StoreServer) string {
-		member, err := server.Start(t.Context(), server.Config{Dir: t.TempDir(), Keys: c.Keys})
-		storetest.Must(t, err)
-		t.Cleanup(func() { _ = member.Close() })
-		reg := registrytest.Server{Member: member, Keys: c.Keys}.Connect(t)
-		for _, s := range servers {
-			storetest.Must(t, reg.PutStore(t.Context(), s))
-		}
-		return member.Addr()
-	}
-	first, err := startJoined(t, "one", startRegistry(c.List()[:3]), c.Keys, "")
-	storetest.Must(t, err)
-	folder := copyWhileInUse(t, first.Dir)
-	for _, s := range c.Servers[:3] {
-		s.Kill()
-	}
-
-	_, err = startJoined(t, "one", startRegistry(c.List()[3:]), c.Keys, "", func(d *daemon) { d.Dir = folder })
-	if !errors.Is(err, catalog.ErrBehind) {
-		t.Errorf("a node has founded a second cluster under the first one's secret, or failed otherwise: %v", err)
-	}
-	if kept, _ := roster.Load(folder); !slices.Equal(kept, c.List()[:3]) {
-		t.Errorf("the list that the rebuild needs has become %v", kept)
-	}
 }

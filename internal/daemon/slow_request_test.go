@@ -48,6 +48,7 @@ func TestAStopLosesNoTimerWhileAnotherNodeServes(t *testing.T) {
 				Lease:           time.Minute,
 				Log:             slog.New(slog.DiscardHandler),
 			})
+			found(t, d)
 			d.drainGrace = time.Millisecond
 			d.callGrace = time.Millisecond
 			d.requestGrace = -time.Minute // This also uses up the time for which a node that closes waits for a response.

@@ -44,6 +44,7 @@ func TestAStopWaitsForAStoreThatIsFull(t *testing.T) {
 		Lease:           time.Minute,
 		Log:             slog.New(slog.NewTextHandler(log, nil)),
 	})
+	found(t, d)
 	d.closeGrace = 120 * time.Millisecond
 	defer func() {
 		d.end()

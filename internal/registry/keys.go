@@ -38,7 +38,8 @@ const (
 	tokenPrefix       = "tk/" // ID → a token that was issued
 	revokedPrefix     = "tr/" // ID → nothing; that token is revoked
 	usedStorePrefix   = "su/" // NAME → the address of a store server that held data before any node had started on this registry
-	formerStorePrefix = "sx/" // NAME 0 ADDR → nothing; such a store server was listed there before any node had started on this registry
+	gapPrefix         = "sg/" // NUMBER → the numbers of the catalog that a rebuild has skipped, which end at that one
+	aheadPrefix       = "sa/" // NAME → the address of a store server that has an object with such a number
 	storeListPrefix   = "sl/" // a hash → a date, and a list of store servers of which this registry omits some
 	retiredPrefix     = "br/" // BUILD → nothing; that sandbox build is retired
 	retiredChangedKey = "brc" // → a nonce; written with each change to the retired builds

@@ -19,7 +19,6 @@ import (
 // The catalog moves to servers that are added, and a list from before that leads only to an old catalog. So every store server
 // keeps the latest list that it has seen, and a rebuild asks for that. A rebuild cannot ask a server that it has never heard of,
 // so a server also announces its list to any registry that omits a part of it.
-// It does so too if the registry is not its cluster's, which keeps nodes from founding a second cluster on an emptied one.
 
 // pausePerServer, times the number of servers, is added to the time between two looks, since each server reads the whole list.
 const pausePerServer = 5 * time.Millisecond
@@ -49,8 +48,7 @@ func KeepStoreList(
 			saved = kept
 		}
 		omitted := slices.ContainsFunc(kept.Servers, func(s actor.StoreServer) bool { return !look.list.Has(s.Addr) })
-		foreign := kept.Reached != 0 && kept.Cluster != look.list.Cluster
-		if omitted || foreign {
+		if omitted {
 			if announceList(ctx, p, kept) != nil {
 				continue
 			}

@@ -2,7 +2,6 @@ package registry
 
 import (
 	"context"
-	"strings"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -14,9 +13,9 @@ import (
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
-// A registry that has been emptied looks like a new cluster's, and lists only the store servers that have enrolled since.
-// So each server that holds data announces itself to any registry on which no node has started. That does not list the server,
-// which may have been retired. It only keeps nodes from founding a second cluster.
+// A registry that has been emptied lists only the store servers that have enrolled since. So each server that holds data announces
+// itself to any registry on which no node has started. That does not list the server, which may have been retired.
+// It only tells a rebuild that the server belongs to this registry, and not to another of which this one is a copy.
 
 const (
 	// A registry is emptied only while its members are stopped, so a server looks again as soon as its connection breaks.
@@ -57,55 +56,7 @@ func KeepAnnouncing(ctx context.Context, addrs []string, keys *trust.Keys, s act
 	return nil
 }
 
-func formerStoreKey(name, addr string) string { return formerStorePrefix + name + "\x00" + addr }
-
-// noteFormerStore returns the writes that go with a change to a server's entry, which is zero if there was none. The registry
-// has not overlooked a server that it has itself listed, so that one's announcement must not count once it is retired or replaced.
-// To delete the announcement would not do, since a retired server that still runs would make it again.
-func noteFormerStore(s actor.StoreServer) []*pb.RequestOp {
-	if s.Name == "" {
-		return nil
-	}
-	return do(nested(&pb.TxnRequest{Compare: when(absent(generationKey)), Success: do(put(formerStoreKey(s.Name, s.Addr), nil))}))
-}
-
 // AnnouncedStores returns the name and the address of each server that has announced data.
-func (r *Registry) AnnouncedStores(ctx context.Context) (servers []actor.StoreServer, err error) {
-	resp, err := r.read(ctx, getSpan(prefixed(usedStorePrefix)))
-	if err != nil {
-		return nil, err
-	}
-	for _, kv := range all(resp, 0) {
-		servers = append(servers, actor.StoreServer{Name: strings.TrimPrefix(string(kv.Key), usedStorePrefix), Addr: string(kv.Value)})
-	}
-	return servers, nil
-}
-
-// UnlistedStores returns the names and addresses of the servers that have announced data, and that the registry has never listed.
-func (r *Registry) UnlistedStores(ctx context.Context) ([]string, error) {
-	resp, err := r.read(ctx, getSpan(prefixed(storePrefix)), getSpan(prefixed(usedStorePrefix)), getSpan(prefixed(formerStorePrefix)))
-	if err != nil {
-		return nil, err
-	}
-	servers, err := decodeAll(all(resp, 0), decodeJSON[actor.StoreServer])
-	if err != nil {
-		return nil, err
-	}
-	listed := map[string]bool{}
-	for _, s := range servers {
-		listed[s.Addr] = true
-	}
-	former := map[string]bool{}
-	for _, kv := range all(resp, 2) {
-		former[string(kv.Key)] = true
-	}
-	var unlisted []string
-	for _, kv := range all(resp, 1) {
-		name := strings.TrimPrefix(string(kv.Key), usedStorePrefix)
-		addr := string(kv.Value)
-		if !listed[addr] && !former[formerStoreKey(name, addr)] {
-			unlisted = append(unlisted, name+" at "+addr)
-		}
-	}
-	return unlisted, nil
+func (r *Registry) AnnouncedStores(ctx context.Context) ([]actor.StoreServer, error) {
+	return r.addressesUnder(ctx, usedStorePrefix)
 }

@@ -126,7 +126,7 @@ func (r *Registry) changeStore(ctx context.Context, name string, change func(act
 		}
 		resp, err = r.txn(ctx, &pb.TxnRequest{
 			Compare: when(unchanged(storesChangedKey, one(resp, 0).GetModRevision())),
-			Success: append(noteFormerStore(current), op, put(storesChangedKey, []byte(ours))),
+			Success: do(op, put(storesChangedKey, []byte(ours))),
 			Failure: do(get(storesChangedKey), get(storePrefix+name)),
 		})
 		if resp.GetSucceeded() {

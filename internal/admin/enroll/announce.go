@@ -84,7 +84,13 @@ func RunAnnouncer(ctx context.Context, input io.Reader) error {
 		save := func(list actor.StoreList) error {
 			// A rebuild did not know whether this server belongs to the registry. That it has joined shows that it does.
 			if slices.ContainsFunc(list.Servers, func(s actor.StoreServer) bool { return s.Name == o.Server.Name && roster.IsNowhere(s) }) {
-				if _, err := register(ctx, o.Server, o.Server.Name, false, o.Join, keys); err != nil {
+				if _, err := register(ctx, o.Server, folder{lastName: o.Server.Name}, o.Join, keys); err != nil {
+					return err
+				}
+			}
+			// The list is saved afterwards, so a report that fails is made again.
+			if list.Generation != roster.Kept(dir).Generation {
+				if err := reportIfAhead(ctx, o.Server, o.Join, keys); err != nil {
 					return err
 				}
 			}

@@ -22,7 +22,8 @@ import (
 
 // Store lists s in the registry, unless a note in dir says that this has been done. So a server that restarts needs no quorum in
 // the registry, and one that has been retired stays retired. A listed server that has lost its disk is marked as filling.
-func Store(ctx context.Context, s actor.StoreServer, dir string, join []string, keys *trust.Keys, log *slog.Logger) error {
+// named says whether the join file names s. A server that is new to the cluster is refused without that.
+func Store(ctx context.Context, s actor.StoreServer, dir string, named bool, join []string, keys *trust.Keys, log *slog.Logger) error {
 	path := filepath.Join(dir, "enrolled")
 	note := fmt.Sprintf("%s at %s on %s in %s\n", s.Name, s.Addr, s.Machine, s.Dir)
 	last, _ := os.ReadFile(path)
@@ -32,7 +33,7 @@ func Store(ctx context.Context, s actor.StoreServer, dir string, join []string, 
 	}
 	log.Info("enrolling in the registry", "join", join)
 	lastName, _, _ := strings.Cut(string(last), " at ")
-	instance, err := register(ctx, s, lastName, empty, join, keys)
+	instance, err := register(ctx, s, folder{lastName: lastName, empty: empty, named: named}, join, keys)
 	if err != nil {
 		return fmt.Errorf("enrol %s: %w", s.Name, err)
 	}
@@ -60,20 +61,26 @@ func Addr(dir string) (addr string, err error) {
 	return addr, err
 }
 
+// folder is what is known of a server before it enrols.
+type folder struct {
+	lastName string // lastName is the name under which its folder was enrolled, or empty if it never was.
+	empty    bool   // empty is set if the folder has no data.
+	named    bool   // named is set if the join file names the server.
+}
+
 // register puts s in the registry, and returns that registry's Instance.
-// lastName is the name under which its folder was enrolled, or empty if it never was.
-func register(ctx context.Context, s actor.StoreServer, lastName string, empty bool, join []string, keys *trust.Keys) (string, error) {
+func register(ctx context.Context, s actor.StoreServer, f folder, join []string, keys *trust.Keys) (string, error) {
 	// A rebuild may have stopped for lack of store servers. It keeps those that enrol before it is run again.
 	reg, err := registry.ConnectToRebuild(ctx, join, keys)
 	if err != nil {
 		return "", err
 	}
 	defer reg.Close()
-	return reg.Instance(), putEntry(ctx, reg, s, lastName, empty, keys)
+	return reg.Instance(), putEntry(ctx, reg, s, f, keys)
 }
 
 // putEntry is register, once it has connected.
-func putEntry(ctx context.Context, reg *registry.Registry, s actor.StoreServer, lastName string, empty bool, keys *trust.Keys) error {
+func putEntry(ctx context.Context, reg *registry.Registry, s actor.StoreServer, f folder, keys *trust.Keys) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	first := make(chan []actor.StoreServer, 1)
@@ -90,7 +97,7 @@ func putEntry(ctx context.Context, reg *registry.Registry, s actor.StoreServer, 
 	at := slices.IndexFunc(servers, func(other actor.StoreServer) bool { return other.Name == s.Name })
 	if at >= 0 {
 		s.Retiring, s.Retirement = servers[at].Retiring, servers[at].Retirement
-		if empty {
+		if f.empty {
 			if err := checkReplaced(ctx, servers[at], s, servers, keys); err != nil {
 				return err
 			}
@@ -99,16 +106,19 @@ func putEntry(ctx context.Context, reg *registry.Registry, s actor.StoreServer, 
 		if s == servers[at] {
 			return nil
 		}
-	} else if lastName != "" {
-		if err := checkUnlisted(ctx, reg, s.Name, lastName); err != nil {
+	} else if f.lastName != "" {
+		if err := checkUnlisted(ctx, reg, s.Name, f.lastName); err != nil {
 			return err
 		}
+	} else if !f.named {
+		return fmt.Errorf(`the join file does not name this server, so a rebuild could overlook it. Add the line "store %s %s" to that file, `+
+			"and to its copy off the cluster", s.Name, s.Addr)
 	}
 	// An empty disk at another server's address takes the place of that one's disk.
 	// Of the servers with one address, the nodes see only the one whose name sorts first, so that one gets the mark.
 	// If it is retiring they see the other, and the mark only keeps the cluster unready until the retirement is over.
 	for _, other := range servers {
-		if !empty || other.Name == s.Name || other.Addr != s.Addr {
+		if !f.empty || other.Name == s.Name || other.Addr != s.Addr {
 			continue
 		}
 		if s.Name < other.Name {

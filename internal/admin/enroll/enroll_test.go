@@ -21,7 +21,7 @@ func TestAnEmptyServerAtAListedAddressLeavesAMarkThatNodesSee(t *testing.T) {
 		{Name: "b1", Addr: "one:1"}, {Name: "b2", Addr: "two:1"}, {Name: "b3", Addr: "three:1"},
 		{Name: "a1", Addr: "one:1"}, {Name: "c2", Addr: "two:1"},
 	} {
-		if err := Store(t.Context(), s, t.TempDir(), []string{member.Addr()}, member.Keys, slog.New(slog.DiscardHandler)); err != nil {
+		if err := Store(t.Context(), s, t.TempDir(), true, []string{member.Addr()}, member.Keys, slog.New(slog.DiscardHandler)); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -51,7 +51,7 @@ func TestAnEmptyServerTakesTheNameOfNoneThatRuns(t *testing.T) {
 	storetest.Must(t, reg.PutStore(t.Context(), first.StoreServer))
 	second, dir := actor.StoreServer{Name: first.Name, Addr: "second:1"}, t.TempDir()
 	enrol := func() (listedAt string, refusal error) {
-		refusal = Store(t.Context(), second, dir, []string{inner.Addr()}, cluster.Keys, slog.New(slog.DiscardHandler))
+		refusal = Store(t.Context(), second, dir, true, []string{inner.Addr()}, cluster.Keys, slog.New(slog.DiscardHandler))
 		servers, err := reg.Stores(t.Context())
 		storetest.Must(t, err)
 		return servers[0].Addr, refusal
@@ -71,7 +71,7 @@ func TestAnEnrolmentUndoesNoChangeOfARetirement(t *testing.T) {
 	reg, dir := member.Connect(t), t.TempDir()
 	enrol := func(port int) error {
 		s := actor.StoreServer{Name: "s", Addr: fmt.Sprint("one:", port)}
-		return Store(t.Context(), s, dir, []string{member.Addr()}, member.Keys, slog.New(slog.DiscardHandler))
+		return Store(t.Context(), s, dir, true, []string{member.Addr()}, member.Keys, slog.New(slog.DiscardHandler))
 	}
 	if err := enrol(0); err != nil {
 		t.Fatal(err)
@@ -88,4 +88,21 @@ func TestAnEnrolmentUndoesNoChangeOfARetirement(t *testing.T) {
 			t.Fatalf("the mark was set to %v, and the servers are %+v: %v, %v", retiring, servers, err, listErr)
 		}
 	}
+}
+
+func TestOnlyAServerThatTheJoinFileNamesIsAddedToTheCluster(t *testing.T) {
+	t.Parallel()
+	member := registrytest.Start(t)
+	reg := member.Connect(t)
+	s := actor.StoreServer{Name: "s1", Addr: "one:1"}
+	enrol := func(named bool) error {
+		return Store(t.Context(), s, t.TempDir(), named, []string{member.Addr()}, member.Keys, slog.New(slog.DiscardHandler))
+	}
+	refusal := enrol(false)
+	if listed, err := reg.Stores(t.Context()); refusal == nil || err != nil || len(listed) > 0 {
+		t.Fatalf("the enrolment gave %v, and the registry lists %v: %v", refusal, listed, err)
+	}
+	storetest.Must(t, enrol(true))
+	// A cluster from before join files can still replace a listed server's disk.
+	storetest.Must(t, enrol(false))
 }

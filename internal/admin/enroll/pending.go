@@ -43,7 +43,7 @@ func keepEnrolled(ctx context.Context, s actor.StoreServer, join []string, keys 
 			_ = os.Remove(path) // If this fails, the next start comes to the same end.
 			return
 		}
-		if instance, err := register(ctx, s, "", true, join, keys); err == nil {
+		if instance, err := register(ctx, s, folder{empty: true, named: true}, join, keys); err == nil {
 			notePending(s.Dir, instance)
 		}
 	}

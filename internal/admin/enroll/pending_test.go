@@ -20,7 +20,7 @@ import (
 func enrolAndAnnounce(t *testing.T, member registrytest.Server) (dir string) {
 	s := actor.StoreServer{Name: "s1", Addr: "one:1", Dir: t.TempDir()}
 	join := []string{member.Addr()}
-	Must(t, Store(t.Context(), s, s.Dir, join, member.Keys, slog.New(slog.DiscardHandler)))
+	Must(t, Store(t.Context(), s, s.Dir, true, join, member.Keys, slog.New(slog.DiscardHandler)))
 	input, feed := io.Pipe()
 	var running sync.WaitGroup
 	running.Go(func() { _ = RunAnnouncer(context.Background(), input) })

@@ -39,6 +39,8 @@ type Config struct {
 	HasMoved func(dir string) bool
 	// CatchUp rebuilds the registry if it is old or empty. It is called once the members and the store serve, before any node starts.
 	CatchUp func(context.Context, Config, *trust.Keys, []Process) error
+	// Found founds a cluster of several nodes. It is called after CatchUp, and only if the cluster has never served.
+	Found func(context.Context, Config, *trust.Keys, []Process) error
 	// CheckCatalog returns nil if the store could rebuild the registry. It must not need the members.
 	CheckCatalog func(context.Context, Config, *trust.Keys, []Process) error
 }
@@ -134,7 +136,10 @@ func (r *run) prepare(claims *claims) (token string, err error) {
 		return "", err
 	}
 	r.processes = r.layout.processes(r.Config)
-	return keys.Token(), r.saveLayout()
+	if err := r.saveLayout(); err != nil {
+		return "", err
+	}
+	return keys.Token(), r.nameStores()
 }
 
 // saveLayout writes layout.json, but never over that of a cluster whose disk was mounted during this start.
@@ -161,6 +166,11 @@ func (r *run) start(ctx context.Context, token string) error {
 	}
 	if err := r.startStoreAndCatchUp(ctx, starting); err != nil {
 		return err
+	}
+	if r.Nodes > 1 && !r.layout.Served {
+		if err := r.Found(starting, r.Config, r.keys, r.processes); err != nil {
+			return fmt.Errorf("found the cluster: %w", err)
+		}
 	}
 	if err := r.startRole(starting, RoleNode); err != nil {
 		return err

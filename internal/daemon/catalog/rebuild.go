@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -32,16 +33,20 @@ type Rebuild struct {
 	Without []string
 	// FindServers, if set, gives the store all the servers that may have a part of the catalog, and reports whether they have changed.
 	FindServers func(context.Context) (changed bool, err error)
+	// Silent, if set, returns the servers that the operator's configuration names, and that FindServers has not heard from.
+	// Heard, if set, names those that it has.
+	Silent func() []actor.StoreServer
+	Heard  func() []string
 	// Locate is passed on in the registry.Source.
 	Locate func(recorded []actor.StoreServer) func(actor.StoreServer) actor.StoreServer
 	// Loaded, if set, is called once the registry has its keys, and so the whole list of store servers.
 	Loaded func(context.Context) error
 	Log    *slog.Logger
 
-	// Tests lower these. Zero means the constant of the same name.
+	// Tests lower these, and a founding raises ServerWait. Zero means the constant of the same name.
 	partBytes   int
 	InquiryWait time.Duration
-	serverWait  time.Duration
+	ServerWait  time.Duration
 }
 
 // Report says what a rebuild has done.
@@ -62,20 +67,42 @@ func (b Rebuild) hearingAll(ctx context.Context) context.Context {
 	return store.HearAll(ctx, b.Without)
 }
 
-// awaitServers gives the store's servers some time to answer, since they may have been started a moment ago.
-func (b Rebuild) awaitServers(ctx context.Context) error {
+// AwaitServers gives the store's servers some time to answer, since they may have been started a moment ago. It needs no Key.
+func (b Rebuild) AwaitServers(ctx context.Context) error {
+	ctx = b.hearingAll(ctx)
 	for began := time.Now(); ; wait.Sleep(ctx, retryEvery) {
 		_, err := b.list(ctx)
 		// A server that has only just answered may know of others.
 		changed, findErr := b.findServers(ctx)
+		if !errors.Is(err, store.ErrUnheard) {
+			err = errors.Join(err, b.checkNamed(ctx))
+		}
 		switch {
 		case findErr != nil:
 			return findErr
 		case changed:
-		case !errors.Is(err, store.ErrUnheard) || time.Since(began) >= cmp.Or(b.serverWait, serverWait):
+		case !errors.Is(err, store.ErrUnheard) || time.Since(began) >= cmp.Or(b.ServerWait, serverWait):
 			return err
 		}
 	}
+}
+
+// checkNamed returns store.ErrUnheard if a server that the operator has named is silent, and has not been excused.
+// A listing does without servers that are far down its order, but a list that is too long could push the holders down there.
+func (b Rebuild) checkNamed(ctx context.Context) error {
+	if b.Silent == nil {
+		return nil
+	}
+	var names []string
+	for _, s := range b.Silent() {
+		if store.MustHear(ctx, s) {
+			names = append(names, s.Name+" at "+s.Addr)
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: the join file names %s", store.ErrUnheard, strings.Join(names, ", "))
 }
 
 func (b Rebuild) findServers(ctx context.Context) (changed bool, err error) {
@@ -88,7 +115,7 @@ func (b Rebuild) findServers(ctx context.Context) (changed bool, err error) {
 // Needed returns why the registry must be rebuilt, or "" if it need not be. The error may be store.ErrUnheard.
 func (b Rebuild) Needed(ctx context.Context) (why string, err error) {
 	ctx = b.hearingAll(ctx)
-	if err := b.awaitServers(ctx); err != nil {
+	if err := b.AwaitServers(ctx); err != nil {
 		return "", err
 	}
 	return b.needed(ctx)
@@ -108,7 +135,7 @@ func (b Rebuild) needed(ctx context.Context) (why string, err error) {
 // CheckSource returns nil if Run could read the whole catalog. It needs no Registry.
 func (b Rebuild) CheckSource(ctx context.Context) error {
 	ctx = b.hearingAll(ctx)
-	if err := b.awaitServers(ctx); err != nil {
+	if err := b.AwaitServers(ctx); err != nil {
 		return err
 	}
 	_, err := b.readAll(ctx, false)
@@ -139,7 +166,7 @@ func (b Rebuild) RunIfNeeded(ctx context.Context) error {
 // The error may be ErrNone, ErrForeign, ErrBroken, ErrInUse or store.ErrUnheard.
 func (b Rebuild) Run(ctx context.Context) (report Report, err error) {
 	ctx = b.hearingAll(ctx)
-	if err := b.awaitServers(ctx); err != nil {
+	if err := b.AwaitServers(ctx); err != nil {
 		return Report{}, err
 	}
 	end, err := FindEnd(ctx, b.Store, b.Key)
@@ -248,6 +275,24 @@ func (b Rebuild) highestTaken(ctx context.Context, own store.Object) (generation
 	return generation, err
 }
 
+// recordGap lets a store server that this rebuild has not heard from find out whether it has more of the catalog.
+func (b Rebuild) recordGap(ctx context.Context, read, generation uint64) error {
+	if b.Heard == nil {
+		return nil // The store is a folder or a bucket.
+	}
+	objects, err := b.list(ctx)
+	if err != nil {
+		return err
+	}
+	gap := registry.Gap{Before: numberOf(generation, 0), Heard: b.Heard()}
+	for _, o := range objects {
+		if generationOf(o) == read {
+			gap.After = max(gap.After, o.Number)
+		}
+	}
+	return b.Registry.RecordGap(ctx, gap)
+}
+
 // save ends the generation that was read, and puts the first snapshot of a new one. From then on, the store is that generation's.
 func (b Rebuild) save(ctx context.Context, end End, read, generation uint64) (snapshot, error) {
 	if b.Loaded != nil {
@@ -267,6 +312,9 @@ func (b Rebuild) save(ctx context.Context, end End, read, generation uint64) (sn
 	}
 	moved := errors.New("the store has more of the catalog than was read: stop any node that still runs, and run the rebuild again")
 	if err := b.checkUnchanged(ctx, end, moved); err != nil {
+		return snapshot{}, err
+	}
+	if err := b.recordGap(ctx, read, generation); err != nil {
 		return snapshot{}, err
 	}
 	out := &output{

@@ -107,7 +107,7 @@ func TestARebuildNeedsEveryServerThatIsNotNamed(t *testing.T) {
 	r = emptyRig(t, Catalog{Store: c.Store(""), Key: r.Key})
 
 	b := r.rebuilder()
-	b.serverWait = time.Millisecond
+	b.ServerWait = time.Millisecond
 	for _, b.Without = range [][]string{nil, {c.Servers[0].Name}} {
 		if _, err := b.Run(r.ctx); !errors.Is(err, store.ErrUnheard) {
 			t.Fatalf("with two servers down, of which the operator has named %v, the rebuild gave %v", b.Without, err)

@@ -44,6 +44,14 @@ class Process:
         shutil.rmtree(self.folder, ignore_errors=True)
 
 
+def add_store(name, machine, host):
+    """Names a store server in the join file, and returns it. The caller starts it."""
+    with open("join", "a") as f:
+        f.write(f"store {name} {host}\n")
+    stores.append(Process(name, "store", "--machine", machine, "--host", host, *JOIN))
+    return stores[-1]
+
+
 def use_secret():
     os.environ.update(TORPOR_URL="http://127.0.0.1:7420", TORPOR_TOKEN=torpor("secret", "token", *SECRET).stdout.strip())
 
@@ -60,11 +68,13 @@ def deploy(*node_flags, template=True):
     for i in (1, 2, 3):
         members.append(Process(f"r{i}", "registry", "--members", "r1=127.0.0.1,r2=127.0.0.2,r3=127.0.0.3", *SECRET))
     for i in (1, 2, 3, 4):
-        stores.append(Process(f"s{i}", "store", "--machine", f"m{i}", "--host", f"127.0.0.{i}", *JOIN))
+        add_store(f"s{i}", f"m{i}", f"127.0.0.{i}")
     nodes.append(Process("n1", "node", "--machine", "m1", "--host", "127.0.0.1", "--listen", "127.0.0.1:7420", *JOIN, "--workers", "2",
                          "--node-memory", "2GiB", "--node-cache", "200MiB", "--deny-egress", "0.0.0.0/0,::/0", *node_flags))
-    for p in members + stores + nodes:
+    for p in members + stores:
         p.start()
+    torpor("cluster", "init", *JOIN)
+    nodes[0].start()
     ready()
     if not template:
         return

@@ -22,7 +22,7 @@ for i in range(5, 9):
     if "control" in sys.argv:
         time.sleep(4)
         continue
-    stores.append(Process(f"s{i}", "store", "--machine", f"m{i}", "--host", f"127.0.0.{i}", *JOIN))
+    add_store(f"s{i}", f"m{i}", f"127.0.0.{i}")
     stores[-1].start()
     assert until(lambda: os.path.exists(stores[-1].folder + "/enrolled"), 60)
     torpor("store", "retire", f"s{i}", *JOIN)

@@ -26,7 +26,7 @@ frozen.process.send_signal(signal.SIGSTOP)
 
 old = [] if "control" in sys.argv else stores[:]
 for i in (5, 6, 7):
-    stores.append(Process(f"s{i}", "store", "--machine", f"m{i}", "--host", f"127.0.0.{i}", *JOIN))
+    add_store(f"s{i}", f"m{i}", f"127.0.0.{i}")
     stores[-1].start()
 assert until(lambda: all(os.path.exists(s.folder + "/enrolled") for s in stores), 120)
 list(ThreadPoolExecutor().map(lambda s: torpor("store", "retire", s.name, *JOIN), old))

@@ -18,7 +18,7 @@ stores[3].args = ("store", "--machine", "m4", "--host", "127.0.1.4", *JOIN)
 stores[3].start()
 assert until(lambda: "127.0.1.4" in open(stores[3].folder + "/enrolled").read(), 60)
 want = {"s1": "127.0.0.1", "s2": "127.0.0.2", "s3": "127.0.0.3", "s4": "127.0.1.4", "s5": "127.0.0.5" if "control" in sys.argv else "127.0.0.4"}
-stores.append(Process("s5", "store", "--machine", "m5", "--host", want["s5"], *JOIN))
+add_store("s5", "m5", want["s5"])
 stores[4].start()
 note = stores[4].folder + "/volumes/0.servers"
 assert until(lambda: os.path.exists(note) and '"s5"' in open(note).read(), 60)

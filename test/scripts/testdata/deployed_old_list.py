@@ -14,7 +14,7 @@ for p in (node, server):
 
 # The catalog prefers these three names to all the first four.
 for i in (8, 20, 22):
-    stores.append(Process(f"s{i}", "store", "--machine", f"m{i}", "--host", f"127.0.0.{i}", *JOIN))
+    add_store(f"s{i}", f"m{i}", f"127.0.0.{i}")
 for p in [server, node] + stores[4:]:
     p.start()
 assert until(lambda: "s8" in (listed := torpor("ready", check=False).stdout) and "s20" in listed and "s22" in listed, 120)

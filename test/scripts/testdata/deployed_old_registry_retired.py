@@ -13,13 +13,16 @@ for p in [node] + members:
 for p in members:
     subprocess.run(["cp", "-a", p.folder, p.folder + ".snapshot"], check=True)
 for i in (5, 6, 7):
-    stores.append(Process(f"s{i}", "store", "--machine", f"m{i}", "--host", f"127.0.0.{i}", *JOIN))
+    add_store(f"s{i}", f"m{i}", f"127.0.0.{i}")
 for p in members + stores[4:] + [node]:
     p.start()
 assert until(lambda: all(os.path.exists(s.folder + "/enrolled") for s in stores), 120)
 list(ThreadPoolExecutor().map(lambda s: torpor("store", "retire", s.name, *JOIN), old))
 for s in old:
     s.stop(signal.SIGKILL)
+lines = [line for line in open("join") if line.split()[1] not in {s.name for s in old}]
+with open("join", "w") as f:
+    f.writelines(lines)
 ready()
 
 for p in [node] + members:

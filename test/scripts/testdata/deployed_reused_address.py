@@ -15,7 +15,7 @@ if "named" in sys.argv:
     torpor("store", "await", "--dir", lost.folder, *SECRET)
     ready()
 lost.stop(signal.SIGKILL)
-stores.append(Process("new", "store", "--machine", "m5", "--host", address, *JOIN))
+add_store("new", "m5", address)
 stores[-1].start()
 assert until(lambda: os.path.exists(stores[-1].folder + "/enrolled"), 120)
 assert not ready(check=False, wait="0s"), "the lost server counts as serving"

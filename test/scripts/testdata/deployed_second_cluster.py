@@ -1,28 +1,38 @@
 """The registry is emptied for a rebuild, and a node and three store servers start on empty folders before anybody has run that.
 
-With "prevented", the first cluster's store servers run all along. With "founded" they are down, so nothing shows that they exist.
+With "prevented", the first cluster's store servers run all along. With "founded" they are down, so nothing shows that they exist,
+and the operator then founds a second cluster with a new join file.
 """
 from deployed import *
 
 deploy()
 create("first", 1)
 nodes[0].stop()
-shutil.copytree(nodes[0].folder, "roster", ignore=lambda _, names: set(names) - {"store-servers.json"})
 founded = sys.argv[1] == "founded"
 first = list(stores)
 for p in members + (first if founded else []):
     p.stop(signal.SIGKILL)
 for p in members + nodes:
     p.wipe()
-added = [Process(f"s{i}", "store", "--machine", f"m{i}", "--host", f"127.0.0.{i}", *JOIN) for i in (5, 6, 7)]
-stores.extend(added)
+added = [add_store(f"s{i}", f"m{i}", f"127.0.0.{i}") for i in (5, 6, 7)]
 for p in members + added + nodes:
     p.start()
-REBUILD = ["registry", "rebuild", *JOIN, "--servers-from", "roster"]
+REBUILD = ["registry", "rebuild", *JOIN]
+
+assert until(lambda: nodes[0].process.poll() is not None or call("GET", "first")[0] != 0, 120), "the node neither serves nor stops"
+assert nodes[0].process.poll() is not None, "a second cluster serves"
+assert "torpor registry rebuild" in open(nodes[0].folder + ".log").readlines()[-1]
+assert "torpor registry rebuild" in torpor("cluster", "init", *JOIN, check=False).stderr, "a script that is run again founds a cluster"
 
 if founded:
+    os.rename("join", "join.first")
+    with open("join", "w") as f:
+        f.writelines(f"store s{i} 127.0.0.{i}\n" for i in (5, 6, 7))
+    torpor("cluster", "init", *JOIN)
+    nodes[0].start()
     assert until(lambda: call("GET", "first")[0] == 404, 120), "no second cluster was founded"
     nodes[0].stop()
+    os.rename("join.first", "join")
     for p in first:
         p.start()
     for p in first:
@@ -34,12 +44,6 @@ if founded:
         p.wipe()
     for p in members + added:
         p.start()
-else:
-    assert until(lambda: nodes[0].process.poll() is not None or call("GET", "first")[0] != 0, 120), "the node neither serves nor stops"
-    assert nodes[0].process.poll() is not None, "a second cluster serves"
-    # A server announces its data and its list apart, and the error names the sign that the node has met first.
-    _, advice = open(nodes[0].folder + ".log").read().rsplit("so the registry has been emptied", 1)
-    assert "torpor registry rebuild" in advice
 
 for p in added:
     assert until(lambda: os.path.exists(p.folder + "/enrolled"), 120)

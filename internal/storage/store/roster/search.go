@@ -55,9 +55,13 @@ type Search struct {
 	Given []actor.StoreServer
 	// Saved is the list from the folder of a node or a member. It has no date, so all its servers count.
 	Saved []actor.StoreServer
+	// Named has the servers of the join file. They all count, and must all answer: see Silent. Their addresses are no more than hints,
+	// because a copy of a cluster may have the original's file.
+	Named []actor.StoreServer
 
 	resolved map[string][]string        // resolved has what Resolve says of each given address.
 	answers  map[string]actor.StoreList // answers has the list of each address that has answered.
+	chosen   []actor.StoreServer        // chosen is the last result of Servers.
 	where    whereabouts                // where is what the last call of Servers found.
 }
 
@@ -72,6 +76,8 @@ func (s *Search) Servers(
 		for _, g := range s.Given {
 			s.resolved[g.Addr] = Resolve(ctx, g.Addr)
 		}
+		s.Named = byIP(s.Named)
+		s.Saved = slices.Concat(s.Saved, s.Named)
 	}
 	asked := map[string]bool{}
 	for {
@@ -84,10 +90,39 @@ func (s *Search) Servers(
 			}
 		}
 		if len(addrs) == 0 {
+			s.chosen = servers
 			return servers
 		}
 		s.ask(ctx, addrs)
 	}
+}
+
+// byIP returns the servers at the addresses under which they would enrol. The call to a server reports a name that does not resolve.
+func byIP(servers []actor.StoreServer) []actor.StoreServer {
+	servers = slices.Clone(servers)
+	for i, s := range servers {
+		host, port, _ := net.SplitHostPort(s.Addr)
+		if ip, err := seaweed.Resolve(host); err == nil {
+			servers[i].Addr = net.JoinHostPort(ip.String(), port)
+		}
+	}
+	return servers
+}
+
+// Heard returns the names of the servers that had answered by the last call of Servers.
+func (s *Search) Heard() (names []string) {
+	for _, server := range s.chosen {
+		if s.hasAnswered(server) {
+			names = append(names, cmp.Or(s.answers[server.Addr].Keeper, server.Name))
+		}
+	}
+	return names
+}
+
+// Silent returns those of Named that had not.
+func (s *Search) Silent() []actor.StoreServer {
+	heard := s.Heard()
+	return slices.DeleteFunc(slices.Clone(s.Named), func(named actor.StoreServer) bool { return slices.Contains(heard, named.Name) })
 }
 
 // Resolve returns addr with each of its host's IP addresses, or nil if those are unknown. A server is usually listed by its IP address.
@@ -116,7 +151,7 @@ func (s *Search) choose(own actor.StoreList, announced []actor.StoreList, joined
 
 	// The name is needed to see that a list has the same server at its former address.
 	given := slices.Clone(s.Given)
-	known := slices.Concat(joined, own.Servers, latest)
+	known := slices.Concat(joined, own.Servers, latest, s.Named)
 	for i, g := range given {
 		for _, addr := range append([]string{g.Addr}, s.resolved[g.Addr]...) {
 			if at := indexOfAddr(known, addr); at >= 0 && g.Name == g.Addr {

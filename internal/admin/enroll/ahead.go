@@ -1,0 +1,40 @@
+package enroll
+
+import (
+	"context"
+	"slices"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/auth/trust"
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/storage/store"
+	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
+)
+
+// changeKinds are the kinds of object that may hold a confirmed change.
+var changeKinds = []store.Kind{store.KindSegment, store.KindInterim, store.KindSnapshot}
+
+// reportIfAhead tells the registry whether s has a part of the catalog that a rebuild went without. See registry.Gap.
+func reportIfAhead(ctx context.Context, s actor.StoreServer, join []string, keys *trust.Keys) error {
+	objects, err := seaweed.ObjectsOnDisk(s.Dir)
+	if err != nil {
+		return err
+	}
+	reg, err := registry.Connect(ctx, join, keys, "", nil)
+	if err != nil {
+		return err
+	}
+	defer reg.Close()
+	gaps, err := reg.Gaps(ctx)
+	if err != nil || len(gaps) == 0 {
+		return err
+	}
+	gaps = slices.DeleteFunc(gaps, func(gap registry.Gap) bool { return slices.Contains(gap.Heard, s.Name) })
+	for o := range objects {
+		skipped := slices.ContainsFunc(gaps, func(gap registry.Gap) bool { return gap.After < o.Number && o.Number < gap.Before })
+		if skipped && slices.Contains(changeKinds, o.Kind) {
+			return reg.SetAhead(ctx, s, true)
+		}
+	}
+	return reg.SetAhead(ctx, s, false)
+}

@@ -1,0 +1,118 @@
+package roster
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// DefaultPort is the first port of a store server whose address has none.
+const DefaultPort = 7440
+
+// JoinFile is the operator's word on which cluster a machine belongs to, and which store servers that cluster has.
+// Every other list of servers is on a disk of the cluster, and so may be put back with it. The file is text:
+//
+//	# A comment.
+//	cluster ID
+//	store NAME HOST[:PORT]
+type JoinFile struct {
+	// Cluster is the id that the cluster got when it was founded. It is empty until then.
+	Cluster string
+	// Servers have only a name and an address.
+	Servers []actor.StoreServer
+}
+
+// Names reports whether the file has a store server of that name.
+func (f JoinFile) Names(name string) bool { return hasName(f.Servers, name) }
+
+func hasName(servers []actor.StoreServer, name string) bool {
+	return slices.ContainsFunc(servers, func(s actor.StoreServer) bool { return s.Name == name })
+}
+
+// ReadJoinFile reads the file at path. The error may be fs.ErrNotExist.
+func ReadJoinFile(path string) (JoinFile, error) {
+	lines, err := readLines(path)
+	if err != nil {
+		return JoinFile{}, err
+	}
+	var f JoinFile
+	for i, line := range lines {
+		if err := f.add(line); err != nil {
+			return JoinFile{}, fmt.Errorf("the join file %s, line %d: %w", path, i+1, err)
+		}
+	}
+	return f, nil
+}
+
+func readLines(path string) ([]string, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read the join file: %w", err)
+	}
+	if !utf8.Valid(data) {
+		return nil, fmt.Errorf("the join file %s is not UTF-8: save it in that encoding", path)
+	}
+	return slices.Collect(strings.Lines(strings.TrimPrefix(string(data), "\ufeff"))), nil
+}
+
+// add takes in one line. Its errors do not quote the line, because a secret's file may have been given by mistake.
+func (f *JoinFile) add(line string) error {
+	line, _, _ = strings.Cut(line, "#")
+	words := strings.Fields(line)
+	switch {
+	case len(words) == 0:
+	case len(words) == 2 && words[0] == "cluster":
+		if f.Cluster != "" {
+			return errors.New("it names a second cluster")
+		}
+		f.Cluster = words[1]
+	case len(words) == 3 && words[0] == "store":
+		if f.Names(words[1]) {
+			return fmt.Errorf("it names the store server %s a second time", words[1])
+		}
+		addr := words[2]
+		if _, _, err := net.SplitHostPort(addr); err != nil {
+			addr = net.JoinHostPort(strings.Trim(addr, "[]"), strconv.Itoa(DefaultPort))
+		}
+		f.Servers = append(f.Servers, actor.StoreServer{Name: words[1], Addr: addr})
+	default:
+		return errors.New(`write "store NAME HOST[:PORT]" or "cluster ID"`)
+	}
+	return nil
+}
+
+// AmendJoinFile puts the id and the servers of change in the file at path, which it makes if need be, and returns once that is synced.
+// It replaces the lines of those servers, and keeps all the others.
+func AmendJoinFile(path string, change JoinFile) error {
+	lines, err := readLines(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	var text []byte
+	for _, line := range lines {
+		var has JoinFile
+		_ = has.add(line) // A line that makes no sense is kept, for ReadJoinFile to report.
+		replaced := has.Cluster != "" && change.Cluster != "" || len(has.Servers) > 0 && change.Names(has.Servers[0].Name)
+		if !replaced {
+			text = fmt.Appendln(text, strings.TrimRight(line, "\r\n"))
+		}
+	}
+	for _, s := range change.Servers {
+		text = fmt.Appendln(text, "store", s.Name, s.Addr)
+	}
+	if change.Cluster != "" {
+		text = fmt.Appendln(text, "cluster", change.Cluster)
+	}
+	if err := replace(path, text); err != nil {
+		return fmt.Errorf("write the join file: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,5 @@
+package scripts
+
+import "testing"
+
+func TestAServerThatIsAheadOfARebuildFailsReady(t *testing.T) { run(t, "deployed_ahead.py") }
