@@ -276,8 +276,9 @@ func TestAClusterIsRebuiltByOneCommand(t *testing.T) {
 			members := r.Info().Role(localcluster.RoleRegistry)
 			nodes := r.Info().Role(localcluster.RoleNode)
 			rebuild := []string{"registry", "rebuild", "--join", members[0].Addr,
-				"--secret-file", localcluster.SecretPath(r.Dir()), "--servers-from", nodes[0].Dir}
-			if name == "emptied" { // This is as if no folder with a list of the servers were left.
+				"--secret-file", localcluster.SecretPath(r.Dir()), "--join-file", localcluster.JoinPath(r.Dir())}
+			if name == "emptied" { // This is as for a cluster that has no join file.
+				rig.Check(t, os.Remove(localcluster.JoinPath(r.Dir())))
 				rebuild = rebuild[:len(rebuild)-2]
 				for _, p := range r.Info().Role(localcluster.RoleStore) {
 					rebuild = append(rebuild, "--servers", p.Addr)

@@ -104,12 +104,15 @@ func TestARebuildLosesNothingWhileAllWhoKnowOfTheNewerServersAreDown(t *testing.
 		s.Kill()
 	}
 	g.startRegistry(t.TempDir())
-	rebuild := func(file roster.JoinFile) error {
-		_, err := g.run(t.Context(), file, "registry", "rebuild", "--servers-from", g.oldList)
-		return err
+	// The join file beside the secret is as old as the folder.
+	if _, err := g.run(t.Context(), naming(g.older), "registry", "rebuild", "--servers-from", g.oldList); !errors.Is(err, errNoList) {
+		t.Fatalf("a rebuild with only this machine's lists gave %v", err)
 	}
-	if err := rebuild(roster.JoinFile{}); !errors.Is(err, errNoList) {
-		t.Fatalf("a rebuild with only a folder's list gave %v", err)
+	rebuild := func(file roster.JoinFile) error {
+		kept := filepath.Join(t.TempDir(), "kept")
+		storetest.Must(t, roster.AmendJoinFile(kept, file))
+		_, err := g.run(t.Context(), naming(g.older), "registry", "rebuild", "--servers-from", g.oldList, "--join-file", kept)
+		return err
 	}
 	if err := rebuild(naming(g.Servers)); err == nil || !strings.Contains(err.Error(), g.newer[0].Name) {
 		t.Fatalf("a rebuild without the newer servers gave %v", err)

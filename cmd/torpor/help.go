@@ -74,7 +74,7 @@ var examples = map[string][]string{
 	"node drain":       {"node-2"},
 	"node undrain":     {"node-2"},
 	"registry":         {"--name a --dir /var/lib/torpor/registry --members a=10.0.0.1,b=10.0.0.2,c=10.0.0.3"},
-	"registry rebuild": {"--join 10.0.0.1 --secret-file /etc/torpor/secret"},
+	"registry rebuild": {"--join 10.0.0.1 --secret-file /etc/torpor/secret --join-file ~/cluster/join"},
 	"store":            {"--dir /var/lib/torpor/store --join a,b,c --secret-file /etc/torpor/secret"},
 	"store check":      {"--dir /var/lib/torpor"},
 	"store retire":     {"store-4 --dir /var/lib/torpor"},

@@ -22,9 +22,12 @@ func addJoinFileFlag(cmd *cobra.Command) joinFileFlag {
 	return joinFileFlag{given: flags.Lookup("join-file"), secretFile: flags.Lookup("secret-file")}
 }
 
+// isGiven reports whether the operator has chosen the file.
+func (f joinFileFlag) isGiven() bool { return f.given.Value.String() != "" }
+
 // path returns "" if neither flag is given.
 func (f joinFileFlag) path() string {
-	if f.given.Value.String() != "" || f.secretFile.Value.String() == "" {
+	if f.isGiven() || f.secretFile.Value.String() == "" {
 		return f.given.Value.String()
 	}
 	return localcluster.JoinPath(filepath.Dir(f.secretFile.Value.String()))
@@ -33,7 +36,7 @@ func (f joinFileFlag) path() string {
 // read returns an empty file if there is none in the default place. A cluster from before join files has none.
 func (f joinFileFlag) read() (roster.JoinFile, error) {
 	file, err := roster.ReadJoinFile(f.path())
-	if errors.Is(err, fs.ErrNotExist) && f.given.Value.String() == "" {
+	if errors.Is(err, fs.ErrNotExist) && !f.isGiven() {
 		return file, nil
 	}
 	return file, err

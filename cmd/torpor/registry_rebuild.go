@@ -30,9 +30,9 @@ func init() { register("registry", rebuildCommand) }
 const quorumWait = 2 * time.Minute
 
 // errNoList refuses a rebuild that has only the cluster's own disks to say which store servers there are.
-var errNoList = errors.New("nothing names every store server, and a list from a folder or from the registry may omit the newest. " +
-	"Give the nodes' --store if they have one, or else a --join-file that names the servers, or every address with --servers. " +
-	"--accept-loss goes on without")
+var errNoList = errors.New("a list of store servers from the cluster's own disks may omit the newest. " +
+	"Give --join-file, with the copy that is kept off the cluster, or every server's address with --servers, " +
+	"or the nodes' --store if they have one. --accept-loss goes on without")
 
 func rebuildCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -44,7 +44,7 @@ The registry's members must be running, with empty folders or old ones, and so m
 Start the nodes afterwards. It needs no backup, and can be run again if it is interrupted.
 "torpor up", and a node that stands alone, do this by themselves when they start.
 
-It must hear from every store server that the join file names, or --servers. Use the copy of that
+It must hear from every store server that --join-file or --servers names. Use the copy of that
 file which is kept off the cluster: a list from the cluster's own disks may be as old as they are.
 If a store server does not answer, it changes nothing, since only that server may have the end of
 the catalog. Bring the server back, or else name it with --without.
@@ -83,7 +83,9 @@ down, and try again before you use --accept-loss. docs/registry.md has the detai
 			return err
 		}
 		access.named = file.Servers
-		if access.store == "" && len(access.named) == 0 && len(access.servers) == 0 && !*acceptLoss {
+		// The join file in the default place may have been put back with this machine, so it only adds to the servers that must answer.
+		hasList := joinFile.isGiven() && len(access.named) > 0 || len(access.servers) > 0
+		if access.store == "" && !hasList && !*acceptLoss {
 			return errNoList
 		}
 		if access.soloRegistryDir != "" {

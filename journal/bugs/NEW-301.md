@@ -34,7 +34,7 @@ No rebuild, pruning, collection or start gets past that, even with `--force --ac
 
 ## Test
 
-    go test ./internal/daemon -run TestNoClusterIsFoundedOnARegistryThatWaitsForItsRebuild
+    go test ./cmd/torpor -run TestNoClusterIsFoundedOnARegistryThatWaitsForItsRebuild
     go test ./internal/storage/store/repair -run TestTheObjectsOfTwoClustersAreNeitherListedNorMixed
     go test ./test/scripts -run 'TestNewMachinesFoundNoSecondCluster|TestASecondClusterDoesNotHarmTheFirst'
 

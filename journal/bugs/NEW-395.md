@@ -13,7 +13,8 @@ Every process that runs has just what it would have in a first deployment, which
 
 ## Fix
 
-It is narrowed, and the rest is open.
+Founding is now a step of its own, `torpor cluster init`, and a node with `--join` never founds a cluster: see [founding](../founding.md).
+The rest of this section tells of two earlier changes, which only narrowed the bug. Their guesses have been deleted.
 
 ### What was fixed
 
@@ -68,16 +69,13 @@ Nor is the second cluster stopped when the first one's servers return. The wrong
 
 ## Test
 
-    go test ./internal/daemon -run TestANodeThatHasServedFoundsNoSecondCluster
-    go test ./internal/daemon -run TestANodeThatHasServedJoinsNoSecondCluster
-    go test ./internal/daemon -run TestANodeFoundsNoSecondClusterJustAfterAChangeOfSecret
-    go test ./internal/daemon -run TestNoClusterIsFoundedBesideAnEmptyServerWithTheFirstOnesList
-    go test ./internal/daemon -run TestNoClusterIsFoundedOnARegistryThatANodeHasRefused
-    KNOWN_BUGS=fail go test ./internal/daemon -run TestNoClusterIsFoundedWhileTheServersWithDataAreDown
-
-The first shows the first fix. The next four show the table's rows, and each was seen to fail without the second change. The last shows what is open.
+    go test ./internal/daemon -run 'TestNoClusterIsFounded|TestANodeJoinsNoSecondCluster'
+    go test ./cmd/torpor -run 'TestAJoinFileFoundsOnlyOneCluster|TestNoClusterIsFounded'
+    go test ./test/scripts -run SecondCluster
 
 ## Cost
+
+[Founding](../founding.md#costs) has the cost of the fix. The earlier changes cost the following.
 
 Whoever discards a cluster must now empty the folders of all its nodes and store servers before they are used again. A new secret is no longer enough.
 If one is forgotten, the new registry keeps its sign, so the members must be emptied again too. The error says so.

@@ -17,7 +17,9 @@ If such a server is retired in that same gap, or is emptied as well as moved, it
 
 ## Test
 
-    go test ./internal/registry -run TestAServerThatHasMovedIsNotMissedAtItsOldAddress
+    go test ./internal/registry -run TestAServerThatHasMovedReplacesItsAnnouncement
+
+Since [founding](../founding.md) became a step of its own, an announcement stops no node.
 
 It fails without the fix. The case with real processes was run again twice, and passed.
 

@@ -14,20 +14,24 @@ No process that runs, and no folder that the rebuild is given, has any trace of 
 
 ## Fix
 
-It is open, and no fix can prevent it. Take a second history, in which the cluster stopped for good when those copies were made, and no server was ever added.
+The operator's join file now names every store server, and a rebuild must hear from all that it names: see [founding](../founding.md).
+A list from the cluster's own disks needs `--accept-loss`, and a server that returns with more of the catalog fails `torpor ready`.
+
+We had thought that no fix was possible, and that is so without a new input. Take a second history, in which the cluster stopped for good when those copies were made, and no server was ever added.
 Every process that the rebuild can reach has the same disk and the same flags in both. Promise 188 says that the rebuild must succeed in the second, so it succeeds in the first.
 To wait longer does not help, since the newer servers may stay down for longer still.
 
-Nothing raises an alarm when the newer servers come back. They take the new generation for a later one that has retired them. Their packs and their catalog stay on their disks.
-An alarm would not bring the lost work back, since the two histories cannot be merged once both have confirmed writes.
+Nothing raised an alarm when the newer servers came back. They took the new generation for a later one that had retired them.
+The alarm does not bring the lost work back, since the two histories cannot be merged once both have confirmed writes.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./cmd/torpor -run TestARebuildLosesNothingWhileAllWhoKnowOfTheNewerServersAreDown
+    go test ./cmd/torpor -run TestARebuildLosesNothingWhileAllWhoKnowOfTheNewerServersAreDown
+    go test ./test/scripts -run TestAServerThatIsAheadOfARebuildFailsReady
 
 ## Cost
 
-None so far.
+The operator keeps one more file off the cluster, and adds a line for each new store server.
 
 ## Review
 

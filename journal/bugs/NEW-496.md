@@ -16,7 +16,9 @@ To delete the announcement would not do, since a retired server that still runs 
 
 ## Test
 
-    go test ./internal/registry -run TestAServerThatTheRegistryHasLetGoIsNotMissed
+Since [founding](../founding.md) became a step of its own, an announcement stops no node. So this fix and its test have been deleted. The nearest test is:
+
+    go test ./internal/registry -run TestAServerThatHasMovedReplacesItsAnnouncement
 
 It fails without the fix.
 

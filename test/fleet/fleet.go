@@ -21,8 +21,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/registry"
-	"github.com/torpor-dev/torpor/internal/storage/datakey"
-	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
@@ -80,12 +78,15 @@ func startFleet(ctx context.Context, o options) (f *fleet, err error) {
 			return f, err
 		}
 	}
+	if err := f.found(ctx); err != nil {
+		return f, err
+	}
 	for i, m := range f.members {
 		if err := m.await(ctx, "http://"+addr(metricsPorts, i)+"/metrics"); err != nil {
 			return f, err
 		}
 	}
-	return f, f.found(ctx)
+	return f, f.createTemplate(ctx)
 }
 
 // raiseLoopback brings up the loopback interface, which is down in a new network namespace.
@@ -103,8 +104,8 @@ func raiseLoopback() error {
 	return unix.IoctlIfreq(fd, unix.SIOCSIFFLAGS, lo)
 }
 
-// found founds the cluster, and makes the template, which has no files.
-func (f *fleet) found(ctx context.Context) error {
+// createTemplate makes the template, which has no files.
+func (f *fleet) createTemplate(ctx context.Context) error {
 	keys, err := trust.New(secret)
 	if err != nil {
 		return err
@@ -115,14 +116,6 @@ func (f *fleet) found(ctx context.Context) error {
 		return err
 	}
 	defer r.Close()
-	st, err := store.Find(ctx, f.store)
-	if err != nil {
-		return err
-	}
-	defer st.Close()
-	if _, err := datakey.LoadOrCreate(ctx, st.(datakey.Store), keys, r, newLog("fleet")); err != nil {
-		return err
-	}
 	uid, err := r.BeginTemplate(ctx, template, actor.Holder{})
 	if err != nil {
 		return err

@@ -222,7 +222,7 @@ def lose_members(load, lose):
         argv = cluster.process("node-1")["argv"]
         join = re.search(r"--join[= ](\S+)", " ".join(argv))[1]
         node_folder = cluster.process("node-1")["dir"]
-        flags = ["--join", join, "--secret-file", cluster.dir + "/secret", "--servers-from", node_folder]
+        flags = ["--join", join, "--secret-file", cluster.dir + "/secret", "--join-file", cluster.dir + "/join", "--servers-from", node_folder]
         result = sh(c.torpor, "registry", "rebuild", *flags)
         c.log("claim", what="one command rebuilds the registry", ok=result.returncode == 0, seen=result.stdout + result.stderr)
         start(named("node"))

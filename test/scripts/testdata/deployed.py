@@ -17,6 +17,7 @@ FOLDER = tempfile.mkdtemp(prefix="torpor-deployed-")
 os.chdir(FOLDER)
 SECRET = ["--secret-file", FOLDER + "/secret"]
 JOIN = ["--join", "127.0.0.1,127.0.0.2,127.0.0.3", *SECRET]
+REBUILD = ["registry", "rebuild", *JOIN, "--join-file", FOLDER + "/join"]
 members, stores, nodes = [], [], []
 
 

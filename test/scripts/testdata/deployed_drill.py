@@ -56,7 +56,7 @@ if stopped:
     node.start()
     until(lambda: node.process.poll() is not None, 15)
     print("the real node says:", open(node.folder + ".log").readlines()[-1])
-    done = torpor("registry", "rebuild", *JOIN, "--servers-from", node.folder, check=False)
+    done = torpor(*REBUILD, "--servers-from", node.folder, check=False)
     print("the real cluster's rebuild:", done.stdout, done.stderr)
     node.start()
 print(torpor("ready", "--wait", "30s", check=False).stdout)

@@ -8,7 +8,7 @@ def mib_stored():
 
 deploy("--hurry")
 nodes[0].stop()
-torpor("registry", "rebuild", *JOIN, "--servers-from", nodes[0].folder, "--force")
+torpor(*REBUILD, "--servers-from", nodes[0].folder, "--force")
 nodes[0].start()
 ready()
 before = mib_stored()

@@ -50,7 +50,7 @@ for p in members + stores[:3]:
 for s in stores[:3]:
     assert until(lambda: "127.0.0." in open(s.folder + "/enrolled").read(), 60)
     torpor("store", "await", "--dir", s.folder, *SECRET)
-torpor("registry", "rebuild", *JOIN, "--servers-from", nodes[0].folder, "--without", "s4")
+torpor(*REBUILD, "--servers-from", nodes[0].folder, "--without", "s4")
 stores[3].start()
 nodes[0].start()
 ready()

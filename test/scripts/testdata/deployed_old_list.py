@@ -5,6 +5,7 @@ With the argument "control", the rebuild is given the present list of store serv
 from deployed import *
 
 deploy()
+shutil.copy("join", "join.snapshot")
 create("a")
 call("POST", "a/pause?drop=true")
 node, server = nodes[0], stores[2]  # Of the first four servers, s3 is the first to hold the catalog.
@@ -33,7 +34,9 @@ for p in [server] + members:
     p.start()
 torpor("store", "await", "--dir", server.folder, *SECRET)
 # The list in the node's present folder stands for that of a node on any other machine.
-rebuild = lambda folder: torpor("registry", "rebuild", *JOIN, "--servers-from", folder, check=False).returncode == 0
+# The join file is the old one too, so only the servers can tell of the newer ones.
+os.rename("join.snapshot", "join")
+rebuild = lambda folder: torpor(*REBUILD, "--servers-from", folder, check=False).returncode == 0
 if "control" in sys.argv or not rebuild(node.folder + ".snapshot"):
     assert rebuild(node.folder)
 node.start()

@@ -32,7 +32,7 @@ for p in members:
     if "control" not in sys.argv:
         os.rename(p.folder + ".snapshot", p.folder)
     p.start()
-rebuild = lambda *flags: torpor("registry", "rebuild", *JOIN, "--servers-from", node.folder, *flags, check=False)
+rebuild = lambda *flags: torpor(*REBUILD, "--servers-from", node.folder, *flags, check=False)
 if rebuild().returncode != 0:  # It would be fair to ask for the names of the servers that are gone.
     done = rebuild("--without", ",".join(s.name for s in old))
     assert done.returncode == 0, "the registry cannot be rebuilt: " + done.stderr

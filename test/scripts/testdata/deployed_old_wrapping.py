@@ -30,5 +30,5 @@ for p in members + [server]:
     p.wipe()
 for p in members + stores:
     p.start()
-rebuild = torpor("registry", "rebuild", *JOIN, "--servers-from", nodes[0].folder, check=False)
+rebuild = torpor(*REBUILD, "--servers-from", nodes[0].folder, check=False)
 assert rebuild.returncode != 0, "the old secret opens the store"

@@ -17,7 +17,6 @@ for p in members + nodes:
 added = [add_store(f"s{i}", f"m{i}", f"127.0.0.{i}") for i in (5, 6, 7)]
 for p in members + added + nodes:
     p.start()
-REBUILD = ["registry", "rebuild", *JOIN]
 
 assert until(lambda: nodes[0].process.poll() is not None or call("GET", "first")[0] != 0, 120), "the node neither serves nor stops"
 assert nodes[0].process.poll() is not None, "a second cluster serves"

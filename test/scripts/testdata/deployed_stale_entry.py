@@ -37,6 +37,6 @@ for p in members:
     p.wipe()
     os.rename(p.folder + ".snapshot", p.folder)
     p.start()
-torpor("registry", "rebuild", *JOIN, "--servers-from", node.folder)
+torpor(*REBUILD, "--servers-from", node.folder)
 node.start()
 ready()
