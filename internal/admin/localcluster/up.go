@@ -192,9 +192,12 @@ func (r *run) start(ctx context.Context, token string) error {
 	if err := withInfoLock(r.Dir, func() error { return writeJSON(infoPath(r.Dir), info) }); err != nil {
 		return err
 	}
+	var logs []string
 	for _, p := range r.processes {
 		go r.reportDeath(ctx, p, r.children[p.Name])
+		logs = append(logs, p.Log())
 	}
+	go r.keepRotating(ctx, logs)
 	r.Ready(info)
 	return nil
 }
