@@ -224,7 +224,7 @@ func serverFinder(search *roster.Search, reg *registry.Registry, st *replica.Sto
 		}
 		servers := search.Servers(ctx, own, announced, joined)
 		if len(servers) < replica.Copies {
-			return false, errors.New("the store cannot be found: give the nodes' --store, or else name at least three store servers in the join file")
+			return false, errors.New("the store cannot be found: give the nodes' --store, or name three servers or more in the join file")
 		}
 		changed = len(servers) != len(last.Servers) || slices.ContainsFunc(servers, func(s actor.StoreServer) bool { return !last.Has(s.Addr) })
 		last.Servers = servers
