@@ -112,7 +112,7 @@ func nodeFlags(flags *pflag.FlagSet, cfg *daemon.Config) {
 	// --deny-egress keeps guests from addresses of the cluster that are on no interface. It is empty because a node cannot find those
 	// itself. Set it on a machine behind NAT. It has no gain to measure. See journal/egress.md.
 	flags.StringSliceVar(&cfg.DenyEgress, "deny-egress", nil,
-		"an `ADDRESS[/BITS]` that no wildcard, range or DNS answer may lead guests to, such as one that NAT gives this machine")
+		"an `ADDRESS[/BITS]` that guests reach only if their template names that very host, such as one that NAT gives this machine")
 	// --egress-roots lets secrets go to servers that have private certificates. It is empty because each authority in it could pose as
 	// any such server. Set it for a company's own hosts. It has no gain to measure. See journal/secrets.md.
 	flags.StringVar(&cfg.EgressRoots, "egress-roots", "",
