@@ -138,7 +138,7 @@ func newNetns() (netns *os.File, err error) {
 // groupFile, in a pool's folder, names its cgroup. The next run may begin in another one.
 const groupFile = "cgroup.json"
 
-// groupName is the same for all paths to dir, and differs for a copy of it.
+// groupName begins the name of a pool's cgroup. It is the same for all paths to dir, and differs for a copy of it.
 func groupName(dir string) (string, error) {
 	var st unix.Stat_t
 	if err := unix.Stat(dir, &st); err != nil {
@@ -157,7 +157,7 @@ func makeGroup(dir string) (g cgroup.Group, weight int, err error) {
 	if err != nil {
 		return cgroup.Group{}, 0, err
 	}
-	g, weight = own.Child(name), weightBeside(own)
+	g, weight = own.Child(name+pathSuffix(dir)), weightBeside(own)
 	record, _ := json.Marshal(g) // Strings always marshal.
 	steps := []func() error{
 		own.Delegate,
@@ -186,6 +186,9 @@ func weightBeside(own cgroup.Group) (threads int) {
 
 // Clean removes the processes and cgroups that a killed pool left for dir. A pool makes no mounts.
 func Clean(dir string) error {
+	if err := removeAbandoned(dir); err != nil {
+		return err
+	}
 	path := filepath.Join(dir, groupFile)
 	record, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -200,8 +203,8 @@ func Clean(dir string) error {
 	// A torn record names nothing that was made, and a copied one names another pool's group.
 	var g cgroup.Group
 	whole := json.Unmarshal(record, &g) == nil
-	ours := filepath.Base(g.Memory) == name && filepath.Base(g.CPU) == name && filepath.Base(g.Pids) == name &&
-		(g.Meter == "" || filepath.Base(g.Meter) == name)
+	isOurs := func(folder string) bool { return strings.HasPrefix(filepath.Base(folder), name) }
+	ours := isOurs(g.Memory) && isOurs(g.CPU) && isOurs(g.Pids) && (g.Meter == "" || isOurs(g.Meter))
 	if whole && ours {
 		if err := g.Remove(); err != nil {
 			return err
