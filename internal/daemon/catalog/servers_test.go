@@ -14,6 +14,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
+	"github.com/torpor-dev/torpor/internal/storage/store/roster"
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
 )
 
@@ -345,4 +346,31 @@ func TestAClusterThatHasLostTwoServersStartsOnceTheyAreNamed(t *testing.T) {
 	running.Go(func() { _ = named.Run(ctx) })
 	starts(waiting) // The other nodes need no flag.
 	r.create("a")
+}
+
+// The listing does not miss that server, as when it is far down the order of a large cluster.
+func TestARebuildNeedsEveryServerOfTheJoinFile(t *testing.T) {
+	r, c, kill := onServers(t, 3)
+	r.create("a")
+	kill()
+	r = emptyRig(t, Catalog{Store: c.Store(""), Key: r.Key})
+
+	search := &roster.Search{Keys: c.Keys, Named: append(c.List(), actor.StoreServer{Name: "far", Addr: "127.0.0.1:1"})}
+	Eventually(t, func() error {
+		search.Servers(r.ctx, actor.StoreList{}, nil, nil)
+		if silent := search.Silent(); len(silent) != 1 || silent[0].Name != "far" {
+			return fmt.Errorf("the silent servers are %v", silent)
+		}
+		return nil
+	})
+	b := r.rebuilder()
+	b.ServerWait = time.Millisecond
+	b.Silent = search.Silent
+	if _, err := b.Run(r.ctx); !errors.Is(err, store.ErrUnheard) {
+		t.Fatalf("the rebuild gave %v", err)
+	}
+	b.Without = []string{"far"}
+	if report, err := b.Run(r.ctx); err != nil || report.Actors != 1 {
+		t.Fatalf("without that server, the rebuild gave %+v, %v", report, err)
+	}
 }
