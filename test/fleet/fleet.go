@@ -78,6 +78,9 @@ func startFleet(ctx context.Context, o options) (f *fleet, err error) {
 			return f, err
 		}
 	}
+	if err := f.found(ctx); err != nil {
+		return f, err
+	}
 	for i, m := range f.members {
 		if err := m.await(ctx, "http://"+addr(metricsPorts, i)+"/metrics"); err != nil {
 			return f, err
