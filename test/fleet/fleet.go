@@ -45,6 +45,9 @@ type fleet struct {
 	bare    []bareNode       // bare is nil until the step "bare".
 	actors  int              // actors counts the registered actors.
 
+	registry *registry.Registry // registry is the driver's own client. It is nil until the members have started.
+	writer   writerWatch
+
 	streams      *streams // streams is nil until the step "streams".
 	streamActors int      // streamActors counts the actors that have been made for streams.
 }
@@ -83,6 +86,15 @@ func startFleet(ctx context.Context, o options) (f *fleet, err error) {
 			return f, err
 		}
 	}
+	keys, err := trust.New(secret)
+	if err != nil {
+		return f, err
+	}
+	f.token = keys.Token()
+	if f.registry, err = registry.Connect(ctx, memberAddrs(), keys, "", nil); err != nil {
+		return f, err
+	}
+	go f.writer.run(ctx, f.registry)
 	return f, f.createTemplate(ctx)
 }
 
@@ -103,21 +115,11 @@ func raiseLoopback() error {
 
 // createTemplate makes the template, which has no files.
 func (f *fleet) createTemplate(ctx context.Context) error {
-	keys, err := trust.New(secret)
+	uid, err := f.registry.BeginTemplate(ctx, template, actor.Holder{})
 	if err != nil {
 		return err
 	}
-	f.token = keys.Token()
-	r, err := registry.Connect(ctx, memberAddrs(), keys, "", nil)
-	if err != nil {
-		return err
-	}
-	defer r.Close()
-	uid, err := r.BeginTemplate(ctx, template, actor.Holder{})
-	if err != nil {
-		return err
-	}
-	return r.CommitTemplate(ctx, actor.Template{Name: template, UID: uid, Spec: actor.Spec{MaxBusy: time.Hour}}, nil)
+	return f.registry.CommitTemplate(ctx, actor.Template{Name: template, UID: uid, Spec: actor.Spec{MaxBusy: time.Hour}}, nil)
 }
 
 func (f *fleet) startMember(i int) error {
@@ -184,6 +186,9 @@ func killAll(processes []*process) {
 }
 
 func (f *fleet) stop() {
+	if f.registry != nil {
+		f.registry.Close()
+	}
 	killAll(slices.Concat(f.nodes, f.members))
 	os.RemoveAll(f.dir)
 	os.RemoveAll(f.store)

@@ -24,6 +24,7 @@ type reading struct {
 	members  map[int]usage              // members is keyed by pid.
 	etcd     map[int]map[string]float64 // etcd has each member's metrics, by pid.
 	loopback procfs.NetDevLine
+	machine  procfs.CPUStat     // machine is the time of all the processors.
 	logged   int64              // logged is the length of the fleet's log.
 	catalog  map[string]float64 // catalog has the nodes' metrics, summed. See scrapeNodes.
 }
@@ -44,6 +45,9 @@ func (f *fleet) measure() reading {
 	own, _ := procfs.Self()
 	devices, _ := own.NetDev()
 	r.loopback = devices["lo"]
+	kernel, _ := procfs.NewDefaultFS()
+	stat, _ := kernel.Stat()
+	r.machine = stat.CPUTotal
 	r.logged, _ = f.log.Seek(0, io.SeekEnd)
 	return r
 }
@@ -113,7 +117,7 @@ var logMessage = regexp.MustCompile(`msg="([^"]{0,50})`)
 // since describes the rates since an earlier reading, and the levels as they are now.
 func (r reading) since(before reading) string {
 	p := period{before: before, after: r, seconds: r.at.Sub(before.at).Seconds()}
-	return p.describeNodes() + p.describeRegistry() + p.describeCatalog() + p.describeEvents()
+	return p.describeNodes() + p.describeRegistry() + p.describeCatalog() + r.f.writer.report() + p.describeMachine() + p.describeEvents()
 }
 
 // A period is the time between two readings.
@@ -167,6 +171,13 @@ func (p period) describeRegistry() string {
 	}
 	return fmt.Sprintf("  registry: %.0f calls/s, %.0f writes/s, %.2f cores (most %.2f), %.0f MiB, file %.0f MiB, sync %.1f ms\n",
 		calls/p.seconds, writes/p.seconds, all.cpu, busiest.cpu, busiest.memory, fileBytes/(1<<20), 1e3*syncSeconds/math.Max(syncs, 1))
+}
+
+// describeMachine tells whether the fleet has run out of processors, as a real one would not.
+func (p period) describeMachine() string {
+	idle := p.after.machine.Idle + p.after.machine.Iowait - p.before.machine.Idle - p.before.machine.Iowait
+	stolen := p.after.machine.Steal - p.before.machine.Steal
+	return fmt.Sprintf("  machine: %.1f cores idle, %.1f taken by its host\n", idle/p.seconds, stolen/p.seconds)
 }
 
 // describeCatalog returns nothing if the nodes were not scraped, or if their number has changed.
