@@ -10,7 +10,6 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -127,27 +126,18 @@ func (c *Client) Actor(ctx context.Context, id string) (a Actor, err error) {
 
 // Actors returns up to limit actors whose ids follow after. next is empty on the last page.
 func (c *Client) Actors(ctx context.Context, after string, limit int) (actors []Actor, next string, err error) {
-	var page struct {
-		Actors []Actor
-		Next   string
-	}
-	query := url.Values{"after": {after}, "limit": {strconv.Itoa(limit)}}
-	_, err = c.callAPI(ctx, http.MethodGet, "/v1/actors?"+query.Encode(), nil, &page)
-	return page.Actors, page.Next, err
+	return c.ActorsWithPrefix(ctx, "", after, limit)
 }
 
 // ActorsWithPrefix is Actors for the ids that begin with prefix. It costs the same however many others there are.
 func (c *Client) ActorsWithPrefix(ctx context.Context, prefix, after string, limit int) (actors []Actor, next string, err error) {
-	if n := len(prefix); n > 0 {
-		// Begin just before the prefix: for "bob", after "boa~". Every character of an id sorts before ~, so no id lies between them.
-		justBefore := prefix[:n-1] + string(rune(prefix[n-1]-1)) + "~"
-		after = max(after, justBefore)
+	var page struct {
+		Actors []Actor
+		Next   string
 	}
-	actors, next, err = c.Actors(ctx, after, limit)
-	if !strings.HasPrefix(next, prefix) {
-		next = ""
-	}
-	return slices.DeleteFunc(actors, func(a Actor) bool { return !strings.HasPrefix(a.ID, prefix) }), next, err
+	query := url.Values{"prefix": {prefix}, "after": {after}, "limit": {strconv.Itoa(limit)}}
+	_, err = c.callAPI(ctx, http.MethodGet, "/v1/actors?"+query.Encode(), nil, &page)
+	return page.Actors, page.Next, err
 }
 
 // DeleteActor ends an actor and frees its storage.

@@ -47,7 +47,7 @@ type routers struct {
 // Retrying returns a client that tries each call until it has an answer or its context ends, so give that a deadline.
 // It goes round c.URL and the other routers, and heeds Retry-After.
 //
-// A request to an actor gets an id, unless it has an Idempotency-Key, and so runs at most once. Other calls are
+// A request to an actor, a fork or a snapshot gets an id, unless it has an Idempotency-Key, and so runs at most once. Other calls are
 // repeated only if that is harmless, or the last attempt surely did nothing. Nothing is repeated whose body cannot be read
 // twice: use a bytes.Reader or a strings.Reader. If it cannot find out whether a call had its effect, the error's code is Unconfirmed.
 func (c *Client) Retrying(otherURLs ...string) *Client {
@@ -94,7 +94,8 @@ var saysNothingOfEarlierAttempts = []string{Unauthenticated, Forbidden, NotFound
 func (c *Client) retry(ctx context.Context, method, path string, header http.Header, body io.Reader, whole bool) (*http.Response, error) {
 	header = cloneHeader(header)
 	repeatable, toGuest := classify(method, path, header)
-	if toGuest && header.Get(headerKey) == "" {
+	makesCopies := strings.HasSuffix(path, "/fork") || strings.HasSuffix(path, "/snapshot")
+	if (toGuest || makesCopies) && header.Get(headerKey) == "" {
 		header.Set(headerKey, rand.Text())
 	}
 	mayChangeState := toGuest || method != http.MethodGet

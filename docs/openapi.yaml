@@ -2,7 +2,7 @@ openapi: 3.0.3
 info:
   title: Torpor
   version: "1"
-  description: The calls of the HTTP API. api.md says what each promises.
+  description: The calls of the HTTP API. api.md says what each promises. A field or a query parameter that is not here gets 400.
   license: {name: Apache-2.0}
 servers:
   - url: http://127.0.0.1:7420
@@ -16,6 +16,7 @@ paths:
       parameters:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 100}, description: At most 1000 are returned.}
         - {name: after, in: query, schema: {type: string}, description: The last page's `next`.}
+        - {name: prefix, in: query, schema: {type: string}, description: Keep only the actors whose ids begin so.}
         - name: build
           in: query
           schema: {type: string}
@@ -199,6 +200,7 @@ paths:
     post:
       summary: Make new actors with this one's memory, processes and files
       parameters:
+        - {name: Idempotency-Key, in: header, schema: {type: string, maxLength: 128}, description: Only a repeat with the same key may find its name taken.}
         - $ref: "#/components/parameters/ID"
         - $ref: "#/components/parameters/Wait"
         - $ref: "#/components/parameters/ExpectRollbacks"
@@ -208,10 +210,15 @@ paths:
           application/json:
             schema:
               type: object
-              description: Give one of the two.
+              description: Give id or ids. A limit that is left out is the source's, and only an admin may raise one.
               properties:
                 id: {$ref: "#/components/schemas/Name"}
                 ids: {type: array, minItems: 1, maxItems: 100, items: {$ref: "#/components/schemas/Name"}}
+                memory: {$ref: "#/components/schemas/Bytes"}
+                disk: {$ref: "#/components/schemas/Bytes"}
+                cpus: {type: number}
+                allow_egress: {$ref: "#/components/schemas/Egress"}
+                egress_headers: {$ref: "#/components/schemas/EgressHeaders"}
       responses:
         "200": {$ref: "#/components/responses/Forked"}
         "201": {$ref: "#/components/responses/Forked"}
@@ -221,6 +228,7 @@ paths:
     post:
       summary: Make a warm template of an actor
       parameters:
+        - {name: Idempotency-Key, in: header, schema: {type: string, maxLength: 128}, description: Only a repeat with the same key may find its name taken.}
         - $ref: "#/components/parameters/ID"
         - $ref: "#/components/parameters/Wait"
         - $ref: "#/components/parameters/ExpectRollbacks"
@@ -312,7 +320,7 @@ paths:
       summary: Make a template, and boot it once
       requestBody:
         required: true
-        description: A Template as one line of JSON, and then its files as a tar stream.
+        description: A Template as one line of JSON, without `build` and `snapshot`, and then its files as a tar stream.
         content:
           application/octet-stream: {schema: {type: string, format: binary}}
       responses:

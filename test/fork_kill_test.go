@@ -88,7 +88,7 @@ func (f *family) work(m *member) {
 func (f *family) bear(source *member, call, field string) *member {
 	f.t.Helper()
 	m := &member{name: rig.NewName(call), notes: slices.Clone(source.notes)}
-	r, repeated := f.insist(http.MethodPost, "/v1/actors/"+source.name+"/"+call, map[string]string{field: m.name})
+	r, repeated := f.insist(http.MethodPost, "/v1/actors/"+source.name+"/"+call, map[string]string{field: m.name}, "Idempotency-Key: "+m.name)
 	if r.ok().rollbacks() == source.rollbacks {
 		source.safe = source.sure
 	}

@@ -133,7 +133,7 @@ func TestForksOfASleeperAndTheirRefusals(t *testing.T) {
 			ids[i] = forks[i].id
 		}
 		var made client.Forked
-		a.do(http.MethodPost, "/fork", marshal(map[string]any{"ids": ids})).ok().decode(&made)
+		a.do(http.MethodPost, "/fork", marshal(map[string]any{"ids": ids}), "Idempotency-Key: all").ok().decode(&made)
 		rig.Equal(t, "the checkpoint", made.Checkpoint, saved)
 		if after := a.status(); after.Epoch != before.Epoch || after.State != "asleep" {
 			t.Errorf("the source was woken: %+v", after)
@@ -142,7 +142,8 @@ func TestForksOfASleeperAndTheirRefusals(t *testing.T) {
 		rig.Equal(t, "where a fork wakes", strings.Join(forks[0].status().Group, " "), strings.Join(before.Group, " "))
 
 		a.call("/two").ok()
-		repeat := a.forkInto(forks[99]).ok()
+		a.forkInto(forks[99]).refused(http.StatusConflict, "conflict")
+		repeat := a.do(http.MethodPost, "/fork", marshal(map[string]any{"ids": ids}), "Idempotency-Key: all").ok()
 		repeat.decode(&made)
 		rig.Equal(t, "a repeat's status and checkpoint", [2]uint64{uint64(repeat.Status), made.Checkpoint}, [2]uint64{http.StatusOK, saved})
 		forks[99].noted("one")
@@ -162,7 +163,9 @@ func TestASnapshotOutlivesItsSourceAndItsTemplate(t *testing.T) {
 		a := r.actor(t, probe)
 		boot := a.call("/one", "Idempotency-Key: k").seen().Boot
 		older := snapshot(a)
-		rig.Equal(t, "a repeat's status", a.do(http.MethodPost, "/snapshot", marshal(map[string]string{"name": older})).Status, http.StatusOK)
+		if _, err := r.torpor(t, "actor", "snapshot", a.id, older); err == nil {
+			t.Error("a second snapshot under one name has succeeded")
+		}
 		a.do(http.MethodPost, "/snapshot", marshal(map[string]string{"name": probe.name})).refused(http.StatusConflict, "conflict")
 		a.delete()
 

@@ -21,12 +21,11 @@ func actorForkCommand() *cobra.Command {
 		Long:  "Make new actors with this one's memory, processes and files. It runs on, or sleeps on.\n\n" + generatorsRepeat,
 		Args:  func(cmd *cobra.Command, args []string) error { return takes(2)(cmd, args[:min(len(args), 2)]) },
 	}
+	readLimits := limitFlags(cmd)
 	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
 		progress(cmd).Say("Saving %s, to fork it", args[0])
-		f, err := c.Fork(cmd.Context(), args[0], args[1:]...)
-		if !f.Created {
-			return says(f, "Nothing changed: %s had been forked from %s before", strings.Join(args[1:], ", "), args[0]), err
-		}
+		limits, _ := readLimits()
+		f, err := c.ForkWithLimits(cmd.Context(), args[0], limits, args[1:]...)
 		return says(f, "Forked %s at checkpoint %d into %s", args[0], f.Checkpoint, strings.Join(args[1:], ", ")), err
 	})
 }
@@ -41,9 +40,6 @@ func actorSnapshotCommand() *cobra.Command {
 	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
 		progress(cmd).Say("Saving %s, to make a template of it", args[0])
 		f, err := c.Snapshot(cmd.Context(), args[0], args[1])
-		if !f.Created {
-			return says(f, "Nothing changed: template %s had been made of %s before, at checkpoint %d", args[1], args[0], f.Checkpoint), err
-		}
 		return says(f, "Made template %s of %s at checkpoint %d", args[1], args[0], f.Checkpoint), err
 	})
 }

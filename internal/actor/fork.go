@@ -13,8 +13,10 @@ const MaxForks = 100
 type ForkTargets struct {
 	Forks    []ID
 	Snapshot string // a template's name
-	// Call is a random number that the snapshot will have in its Origin, so that a caller can tell its own from another's.
+	// Call stands for the call, and each target has it in its Origin. So a repeat can tell its own targets from another call's.
 	Call uint64 `json:",omitempty"`
+	// Limits changes the limits that each fork takes over from its source. Its Template is filled in when the forks are planned.
+	Limits LimitChange `json:",omitzero"`
 	// Expiry, if it is set, gives each fork a timeout that deletes it. It is for a caller that has more to do to them, and may die first.
 	Expiry Expiry `json:",omitzero"`
 }
@@ -37,7 +39,7 @@ type Origin struct {
 	// Pin names the pin that keeps the source's packs from being deleted, by the pack of the checkpoint's manifest. It is zero
 	// if no pin is needed.
 	Pin PackID
-	// Call is the ForkTargets.Call that made a snapshot. It is zero for a fork.
+	// Call is the ForkTargets.Call that made the copy.
 	Call uint64 `json:",omitempty"`
 }
 

@@ -32,6 +32,7 @@ import (
 //	  12     headLasting
 //	  13     holdUntil callsUntil
 //	  15     createdByClient createdByNumber
+//	  16     originCall
 //	texts:   count text...
 //	origin:  source[16] checkpoint rollbacks pin(pack)
 //	lost:    format ranges
@@ -60,6 +61,7 @@ const (
 	tagHold
 	tagStranded
 	tagCreatedBy
+	tagOriginCall
 )
 
 // These are the bits of the number that begins a pack's name.
@@ -280,6 +282,10 @@ func (e *encoder) optionalParts(r *actor.Record) {
 			e.pack(r.UID, r.Lent)
 		}
 	}
+	if r.Origin.Call != 0 {
+		e.Uint(tagOriginCall)
+		e.Uint(r.Origin.Call)
+	}
 	if r.CommitRevision != 0 || r.PreviousCheckpoint != 0 {
 		e.Uint(tagCommit)
 		e.Uint(uint64(r.CommitRevision))
@@ -392,6 +398,8 @@ func (d *decoder) optionalPart(r *actor.Record) {
 		if d.flag() {
 			r.Lent = d.pack(r.UID)
 		}
+	case tagOriginCall:
+		r.Origin.Call = d.number()
 	case tagCommit:
 		r.CommitRevision = int64(d.number())
 		r.PreviousCheckpoint = actor.Epoch(d.number())

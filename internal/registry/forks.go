@@ -19,6 +19,9 @@ func (r *Registry) PlanFork(ctx context.Context, rec actor.Record, want actor.Fo
 	if actor.CodeOf(err) == actor.NotFound {
 		return ownership.Step{}, actor.ErrFenced
 	}
+	if err == nil {
+		err = checkForkLimits(rec, t, want.Limits)
+	}
 	b := ownership.ForkPlan{ForkTargets: want, Spec: rec.SnapshotSpec(t), Root: rec.Head.Root, Build: rec.Head.Build}
 	b.Lasting = rec.Head.Lasting
 	if b.Root.IsZero() && want.Snapshot != "" {
@@ -37,6 +40,18 @@ func (r *Registry) PlanFork(ctx context.Context, rec actor.Record, want actor.Fo
 	return ownership.Fork(rec, b), err
 }
 
+// checkForkLimits refuses for a fork whatever change of limits would be refused for its source, if that were asleep.
+func checkForkLimits(source actor.Record, t actor.Template, change actor.LimitChange) error {
+	change.Template = t.Limits()
+	if _, err := change.Apply(source.Limits); err != nil {
+		return err
+	}
+	if source.Head.Root.IsZero() {
+		return change.CheckLasting(source.Limits, t.Lasting)
+	}
+	return change.CheckLasting(source.Limits, source.Head.Lasting)
+}
+
 // maxForkBytes leaves room for the source's own record within the 8 MiB that a member takes in one transaction.
 const maxForkBytes = 6 << 20
 
@@ -52,7 +67,7 @@ func checkForkSize(source actor.Record, b ownership.ForkPlan) error {
 // forkTxn makes all of a step's forks and its snapshot, or none of them if a name is taken or the call's series has ended.
 // The step that holds this transaction happens either way, which makes its late copies fail. MissingForkTargets tells the outcome.
 func forkTxn(source actor.Record, b ownership.ForkPlan) (*pb.TxnRequest, error) {
-	origin := actor.Origin{Source: source.UID, Checkpoint: source.Head.Epoch, Rollbacks: source.Rollbacks, Pin: b.Root.Pack}
+	origin := actor.Origin{Source: source.UID, Checkpoint: source.Head.Epoch, Rollbacks: source.Rollbacks, Pin: b.Root.Pack, Call: b.Call}
 	txn := new(pb.TxnRequest)
 	if b.Series != (actor.Series{}) {
 		txn.Compare = when(isCurrent(b.Series))
@@ -74,7 +89,7 @@ func forkTxn(source actor.Record, b ownership.ForkPlan) (*pb.TxnRequest, error) 
 			LastNode: source.LastNode,
 			Head:     actor.Head{Root: b.Root, Build: b.Build, Lasting: b.Lasting},
 			Origin:   origin,
-			Limits:   source.Limits,
+			Limits:   source.Limits.With(b.Limits.To),
 			Command:  source.Command,
 		}
 		txn.Compare = append(txn.Compare, absent(recordKey(id)))
@@ -95,7 +110,6 @@ func forkTxn(source actor.Record, b ownership.ForkPlan) (*pb.TxnRequest, error) 
 			Of:      source.ID,
 			Origin:  origin,
 		}
-		t.Origin.Call = b.Call
 		t.Warm = t.Warm || !source.Head.Root.IsZero()
 		txn.Compare = append(txn.Compare, absent(templatePrefix+t.Name), absent(familyKey(t.UID)))
 		ops = append(ops, put(familyKey(t.UID), nil))
@@ -118,12 +132,13 @@ func putTemplate(t actor.Template) []*pb.RequestOp {
 }
 
 // MissingForkTargets returns, as rest, the forks and the snapshot in want that do not exist. from has the oldest checkpoint and the
-// highest count of rollbacks among those that do. The error is Conflict if a name belongs to something that did not come from source.
+// highest count of rollbacks among those that do. The error is Conflict if a name belongs to something that this call has not made.
 // It says that all of them exist only once the store's catalog has them, because a fork is a checkpoint too.
 func (r *Registry) MissingForkTargets(ctx context.Context, source actor.UID,
 	want actor.ForkTargets) (rest actor.ForkTargets, from actor.Origin, err error) {
 	rest.Call = want.Call
 	rest.Expiry = want.Expiry
+	rest.Limits = want.Limits
 	var gets []*pb.RequestOp
 	for _, id := range want.Forks {
 		gets = append(gets, get(recordKey(id)))
@@ -133,6 +148,7 @@ func (r *Registry) MissingForkTargets(ctx context.Context, source actor.UID,
 	if err != nil {
 		return rest, from, err
 	}
+	madeByThisCall := func(o actor.Origin) bool { return o.Source == source && o.Call == want.Call }
 	include := func(o actor.Origin) {
 		if from.Source != source {
 			from = o
@@ -151,9 +167,8 @@ func (r *Registry) MissingForkTargets(ctx context.Context, source actor.UID,
 			return rest, from, err
 		}
 		include(rec.Origin)
-		if rec.Origin.Source != source {
-			return rest, from, actor.Errorf(actor.Conflict,
-				"actor %q exists, and is no fork of this actor: delete it first, or use another id", id)
+		if !madeByThisCall(rec.Origin) {
+			return rest, from, actor.Errorf(actor.Conflict, "actor %q exists: delete it first, or use another id", id)
 		}
 	}
 	if kv := one(resp, len(gets)); kv == nil {
@@ -164,7 +179,7 @@ func (r *Registry) MissingForkTargets(ctx context.Context, source actor.UID,
 			return rest, from, err
 		}
 		include(t.Origin)
-		if t.Origin.Source != source {
+		if !madeByThisCall(t.Origin) {
 			return rest, from, nameTaken(t.Name)
 		}
 	}

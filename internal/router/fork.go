@@ -20,19 +20,17 @@ type Forks interface {
 
 // Forked is the outcome of a fork or a snapshot.
 type Forked struct {
-	Created    bool        // Created is false if other calls have made every target.
+	Created    bool        // Created is false if earlier tries of the same call have made every target.
 	Checkpoint actor.Epoch // Checkpoint is the source's checkpoint that the targets start from.
 	Rollbacks  uint64      // Rollbacks is the source's count of rollbacks at that time.
 }
 
-// Fork makes req.ForkTargets of an actor, when its turn comes. It leaves alone those that an earlier call has made.
-// The error is as for Do.
+// Fork makes req.ForkTargets of an actor, when its turn comes. It leaves alone those that an earlier try with the same
+// ForkTargets.Call has made. The error is Conflict if anything else has one of the names, and otherwise as for Do.
 //
 // Preconditions: the names are valid and distinct, and are at most actor.MaxForks.
 func (r *Router) Fork(ctx context.Context, req *Request) (Forked, error) {
-	if req.ForkTargets.Snapshot != "" {
-		req.ForkTargets.Call = cmp.Or(req.ForkTargets.Call, rand.Uint64())
-	}
+	req.ForkTargets.Call = cmp.Or(req.ForkTargets.Call, rand.Uint64())
 	want := req.ForkTargets
 	req.Kind = peer.Fork
 	rr := r.newRoutedRequest(req, func(peer.Event) error { return nil })
@@ -50,11 +48,7 @@ func (r *Router) Fork(ctx context.Context, req *Request) (Forked, error) {
 	missing, from, checkErr := r.cfg.Forks.MissingForkTargets(asking, rr.uid, want)
 	switch {
 	case checkErr == nil && missing.Empty():
-		created := rr.forkPending
-		if want.Snapshot != "" {
-			created = from.Call == want.Call // Another call may have taken the name since this one found it free.
-		}
-		return Forked{Created: created, Checkpoint: from.Checkpoint, Rollbacks: from.Rollbacks}, nil
+		return Forked{Created: rr.forkPending, Checkpoint: from.Checkpoint, Rollbacks: from.Rollbacks}, nil
 	case actor.CodeOf(checkErr) != "":
 		return Forked{}, checkErr
 	case err != nil && checkErr == nil:

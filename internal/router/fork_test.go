@@ -122,8 +122,9 @@ func TestAForkWhoseAnswerIsLost(t *testing.T) {
 		return n.Serve(ctx, at, emit)
 	}))
 	expect := func(r *Request) { r.Expects = true }
+	sameCall := func(r *Request) { r.ForkTargets.Call = 7 }
 	for _, created := range []bool{true, false} {
-		if f, err := g.fork(0, a, "f", expect); err != nil || f != (Forked{Created: created, Checkpoint: 1}) {
+		if f, err := g.fork(0, a, "f", expect, sameCall); err != nil || f != (Forked{Created: created, Checkpoint: 1}) {
 			t.Fatalf("got %+v, %v", f, err)
 		}
 	}

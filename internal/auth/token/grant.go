@@ -75,16 +75,6 @@ func (g Grant) Until(t time.Time) Grant {
 	return g
 }
 
-// ListStart returns the id after which a list of actors begins, so that its first item is the first that g can see. The
-// ids that g sees are all in one range.
-func (g Grant) ListStart() actor.ID {
-	if g.Name == "" {
-		return ""
-	}
-	last := len(g.Name) - 1
-	return actor.ID(g.Name[:last] + string([]byte{g.Name[last] - 1, 0xff}))
-}
-
 // String finishes the sentence "this token is ...".
 func (g Grant) String() string {
 	switch g.Scope {

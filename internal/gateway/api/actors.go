@@ -3,10 +3,10 @@ package api
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -128,16 +128,16 @@ func (s *server) createActor(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	text, tooLarge, err := httpx.ReadJSON(r)
-	if tooLarge {
-		return actor.Errorf(actor.TooLarge, `the body is too large: send {"template": "NAME"}`)
-	}
+	const shape = `{"template": "NAME"}, and perhaps ` + limitsShape
 	var body struct {
-		Template string
+		Template string `json:"template"`
 		limitsJSON
 	}
-	if err != nil || json.Unmarshal(text, &body) != nil || body.Template == "" {
-		return actor.Errorf(actor.BadRequest, `the body must be JSON that names a template, with any sizes in bytes: {"template": "NAME"}`)
+	if err := decodeJSON(r, &body, shape); err != nil {
+		return err
+	}
+	if body.Template == "" {
+		return actor.Errorf(actor.BadRequest, "the body must name a template: send %s", shape)
 	}
 	if err := actor.CheckName("template name", body.Template); err != nil {
 		return err
@@ -174,21 +174,18 @@ func (s *server) createActor(w http.ResponseWriter, r *http.Request) error {
 // createActors registers many actors of one template.
 func (s *server) createActors(w http.ResponseWriter, r *http.Request) error {
 	const shape = `{"template": "NAME", "ids": ["ID", ...]}`
-	text, tooLarge, err := httpx.ReadJSON(r)
 	var body struct {
-		Template string
-		IDs      []actor.ID
-		limitsJSON
+		Template string     `json:"template"`
+		IDs      []actor.ID `json:"ids"`
 	}
-	broken := err != nil || json.Unmarshal(text, &body) != nil
-	if tooLarge || len(body.IDs) > maxPage {
+	if err := decodeJSON(r, &body, shape); err != nil {
+		return err
+	}
+	if len(body.IDs) > maxPage {
 		return actor.Errorf(actor.TooLarge, "send at most %d ids at a time", maxPage)
 	}
-	if broken || body.Template == "" || len(body.IDs) == 0 {
-		return actor.Errorf(actor.BadRequest, "the body must be JSON that names a template and some actors: %s", shape)
-	}
-	if body.limitsJSON != (limitsJSON{}) {
-		return actor.Errorf(actor.BadRequest, "this call takes no limits: give them to the template, or to each actor with PUT")
+	if body.Template == "" || len(body.IDs) == 0 {
+		return actor.Errorf(actor.BadRequest, "the body must name a template and some actors: send %s", shape)
 	}
 	if err := actor.CheckName("template name", body.Template); err != nil {
 		return err
@@ -236,6 +233,16 @@ func pageSizeOf(r *http.Request) (int, error) {
 	return min(n, maxPage), nil
 }
 
+// justBefore returns a text that sorts after every id before those that begin with prefix, and before all of those.
+func justBefore(prefix string) actor.ID {
+	if prefix == "" {
+		return ""
+	}
+	last := len(prefix) - 1
+	return actor.ID(prefix[:last] + string([]byte{prefix[last] - 1, 0xff}))
+}
+
+// listActors reads one range of ids, since those that a token sees and those that have a prefix are each one range.
 func (s *server) listActors(w http.ResponseWriter, r *http.Request) error {
 	limit, err := pageSizeOf(r)
 	if err != nil {
@@ -244,7 +251,8 @@ func (s *server) listActors(w http.ResponseWriter, r *http.Request) error {
 	// One more record is read than is shown. The registry's own word on whether there are more would reveal actors that
 	// this token may not see.
 	g := grantOf(r)
-	after := max(actor.ID(r.URL.Query().Get("after")), g.ListStart())
+	prefix := r.URL.Query().Get("prefix")
+	after := max(actor.ID(r.URL.Query().Get("after")), justBefore(g.Name), justBefore(prefix))
 	page, more, err := s.Registry.List(r.Context(), after, limit+1)
 	if err != nil {
 		return err
@@ -252,7 +260,7 @@ func (s *server) listActors(w http.ResponseWriter, r *http.Request) error {
 	if more {
 		limit = len(page) - 1 // Large records make a short page.
 	}
-	page = slices.DeleteFunc(page, func(rec actor.Record) bool { return !g.Sees(rec.ID) })
+	page = slices.DeleteFunc(page, func(rec actor.Record) bool { return !g.Sees(rec.ID) || !strings.HasPrefix(string(rec.ID), prefix) })
 	var next actor.ID
 	if len(page) > limit {
 		page = page[:limit]

@@ -68,36 +68,36 @@ type Config struct {
 type server struct {
 	Config
 	mux *http.ServeMux
-	// patterns lists the calls in mux, so that tests can compare them with docs/openapi.yaml.
-	patterns []string
-	budget   *budget
-	e2b      *e2b.Server
+	// inputs has those of each pattern in mux, so that tests can compare them with docs/openapi.yaml.
+	inputs map[string][]input
+	budget *budget
+	e2b    *e2b.Server
 }
 
 // New returns the API's handler. Its server must serve a listener.Listener.
 func New(cfg Config) http.Handler {
-	s := &server{Config: cfg, mux: http.NewServeMux(), budget: newBudget(cfg.Memory)}
+	s := &server{Config: cfg, mux: http.NewServeMux(), inputs: map[string][]input{}, budget: newBudget(cfg.Memory)}
 	s.budget.strained = cfg.Strained
 	cfg.Metrics.Gauge("torpor_request_bytes", "Memory that is held for the requests in progress.", s.budget.used)
 	s.e2b = s.newE2B()
-	s.handle("PUT /v1/actors/{id}", owners, s.withRegistryTimeout(s.createActor))
+	s.handle("PUT /v1/actors/{id}", owners, s.withRegistryTimeout(s.createActor), aBody)
 	s.handle("GET /v1/actors/{id}", viewers, s.withRegistryTimeout(s.getActor))
-	s.handle("PATCH /v1/actors/{id}", owners, s.patchActor)
-	s.handle("DELETE /v1/actors/{id}", owners, s.withRegistryTimeout(s.deleteActor))
-	s.handle("POST /v1/actors", anyToken, s.withRegistryTimeout(s.createActors))
-	s.handle("GET /v1/actors", anyToken, asList(s.withRegistryTimeout(s.listActors)))
+	s.handle("PATCH /v1/actors/{id}", owners, s.patchActor, aBody)
+	s.handle("DELETE /v1/actors/{id}", owners, s.withRegistryTimeout(s.deleteActor), "uid")
+	s.handle("POST /v1/actors", anyToken, s.withRegistryTimeout(s.createActors), aBody)
+	s.handle("GET /v1/actors", anyToken, asList(s.withRegistryTimeout(s.listActors)), "limit", "after", "prefix", "build")
 	s.handle("GET /v1/actors/{id}/timeline", viewers, s.withRegistryTimeout(s.getTimeline))
-	s.handle("GET /v1/actors/{id}/logs", owners, s.getLogs)
-	s.handle("POST /v1/actors/{id}/pause", owners, s.pause)
-	s.handle("POST /v1/actors/{id}/resume", owners, s.resume)
+	s.handle("GET /v1/actors/{id}/logs", owners, s.getLogs, "tail", "follow")
+	s.handle("POST /v1/actors/{id}/pause", owners, s.pause, "drop")
+	s.handle("POST /v1/actors/{id}/resume", owners, s.resume, "node")
 	s.handle("POST /v1/actors/{id}/prefetch", owners, s.withRegistryTimeout(s.prefetch))
-	s.handle("POST /v1/actors/{id}/reboot", owners, s.reboot)
-	s.handle("POST /v1/actors/{id}/fork", owners, s.fork)
-	s.handle("POST /v1/actors/{id}/snapshot", owners, s.snapshot)
+	s.handle("POST /v1/actors/{id}/reboot", owners, s.reboot, "rescue", "build")
+	s.handle("POST /v1/actors/{id}/fork", owners, s.fork, aBody)
+	s.handle("POST /v1/actors/{id}/snapshot", owners, s.snapshot, aBody)
 	s.handle("GET /v1/actors/{id}/timers", owners, s.withRegistryTimeout(s.listTimers))
 	s.handle("DELETE /v1/actors/{id}/timers/{name}", owners, s.withRegistryTimeout(s.deleteTimer))
 
-	s.handle("PUT /v1/templates/{name}", admins, s.createTemplate)
+	s.handle("PUT /v1/templates/{name}", admins, s.createTemplate, aBody)
 	s.handle("GET /v1/templates", observers, asList(s.withRegistryTimeout(s.listTemplates)))
 	s.handle("DELETE /v1/templates/{name}", anyToken, s.withRegistryTimeout(s.deleteTemplate))
 
@@ -105,37 +105,41 @@ func New(cfg Config) http.Handler {
 	s.handle("POST /v1/builds/{build}/retire", admins, s.withRegistryTimeout(s.retireBuild))
 	s.handle("DELETE /v1/builds/{build}/retire", admins, s.withRegistryTimeout(s.retireBuild))
 
-	s.handle("POST /v1/tokens", admins, s.withRegistryTimeout(s.createToken))
-	s.handle("GET /v1/tokens", admins, s.withRegistryTimeout(s.listTokens))
+	s.handle("POST /v1/tokens", admins, s.withRegistryTimeout(s.createToken), aBody)
+	s.handle("GET /v1/tokens", admins, s.withRegistryTimeout(s.listTokens), "limit", "after")
 	s.handle("DELETE /v1/tokens/{token}", admins, s.withRegistryTimeout(s.revokeToken))
 
-	s.handle("PUT /v1/secrets/{name}", anyToken, s.withRegistryTimeout(s.setSecret))
-	s.handle("GET /v1/secrets", anyToken, s.withRegistryTimeout(s.listSecrets))
-	s.handle("DELETE /v1/secrets/{name}", anyToken, s.withRegistryTimeout(s.deleteSecret))
+	s.handle("PUT /v1/secrets/{name}", anyToken, s.withRegistryTimeout(s.setSecret), aBody, "owner")
+	s.handle("GET /v1/secrets", anyToken, s.withRegistryTimeout(s.listSecrets), "limit", "after", "owner")
+	s.handle("DELETE /v1/secrets/{name}", anyToken, s.withRegistryTimeout(s.deleteSecret), "owner")
 
 	s.handle("GET /v1/nodes", observers, s.listNodes)
 	s.handle("GET /v1/nodes/{name}", observers, s.getNode)
-	s.handle("POST /v1/nodes/{name}/drain", admins, s.drainNode)
+	s.handle("POST /v1/nodes/{name}/drain", admins, s.drainNode, "streams", "force")
 	s.handle("DELETE /v1/nodes/{name}/drain", admins, s.drainNode)
 	s.handle("GET /v1/members", observers, s.withRegistryTimeout(s.listMembers))
 	s.handle("GET /v1/overview", observers, s.getOverview)
 	s.handle("GET /metrics", observers, infallible(cfg.Metrics.Handler().ServeHTTP))
-	s.handle("GET /debug/pprof/", admins, infallible(pprof.Index))
-	s.handle("GET /debug/pprof/profile", admins, infallible(pprof.Profile))
-	s.handle("GET /debug/pprof/trace", admins, infallible(pprof.Trace))
-	s.handle("/", anyToken, noSuchCall)
+	s.handle("GET /debug/pprof/", admins, infallible(pprof.Index), "debug", "gc", "seconds")
+	s.handle("GET /debug/pprof/profile", admins, infallible(pprof.Profile), "seconds")
+	s.handle("GET /debug/pprof/trace", admins, infallible(pprof.Trace), "seconds")
+	s.mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { s.fail(w, r, noSuchCall(r)) })
 	return s
 }
 
 // handler serves one call. It returns an error only if it has written nothing.
 type handler = func(http.ResponseWriter, *http.Request) error
 
-// handle adds a call, and the rule that says which tokens may make it. docs/openapi.yaml must have the call too.
-func (s *server) handle(pattern string, allows rule, h handler) {
-	s.patterns = append(s.patterns, pattern)
+// handle adds a call, the rule that says which tokens may make it, and all that it takes. docs/openapi.yaml must say the same.
+func (s *server) handle(pattern string, allows rule, h handler, inputs ...input) {
+	s.inputs[pattern] = inputs
 	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		if g := grantOf(r); !allows(g, r) {
 			s.fail(w, r, actor.Errorf(actor.Forbidden, "this token is %v: use one that allows %s %.200s", g, r.Method, r.URL.Path))
+			return
+		}
+		if err := checkInputs(r, inputs); err != nil {
+			s.fail(w, r, err)
 			return
 		}
 		s.fail(w, r, s.inSeries(w, r, h))
@@ -170,15 +174,10 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		s.e2b.ServeHTTP(w, r)
 		return
 	}
-	// The next three need no token, so nothing that their clients do may hold up the others.
-	if r.URL.Path == "/healthz" {
+	// The probes and the dashboard need no token, so nothing that their clients do may hold up the others.
+	if r.URL.Path == "/healthz" || r.URL.Path == "/readyz" {
 		listener.ConnOf(r).Pass()
-		_, _ = io.WriteString(w, "ok\n")
-		return
-	}
-	if r.URL.Path == "/readyz" {
-		listener.ConnOf(r).Pass()
-		s.report(w, s.ready(w))
+		s.report(w, s.probe(w, r))
 		return
 	}
 	if dashboard.Handles(r) {
@@ -201,7 +200,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if at := r.URL.EscapedPath(); path.Clean("/"+at) != strings.TrimSuffix(at, "/") {
-		s.fail(w, r, noSuchCall(w, r)) // The path is not clean, so the mux would redirect, or answer in its own words.
+		s.fail(w, r, noSuchCall(r)) // The path is not clean, so the mux would redirect, or answer in its own words.
 		return
 	}
 	if !isOrdered(r) {
@@ -237,7 +236,7 @@ func splitCall(r *http.Request) (id, target string, ok bool) {
 	return id, target, target[0] == '/'
 }
 
-func noSuchCall(_ http.ResponseWriter, r *http.Request) error {
+func noSuchCall(r *http.Request) error {
 	return actor.Errorf(actor.NotFound, "there is no call %s %.200s: to reach an actor, use /v1/actors/ID/http/PATH", r.Method, r.URL.Path)
 }
 

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"encoding/json"
 	"net/http"
 	"slices"
@@ -15,16 +17,17 @@ import (
 
 // fork makes new actors that begin as copies of this one.
 func (s *server) fork(w http.ResponseWriter, r *http.Request) error {
-	const shape = `{"id": "NEW"} or {"ids": ["NEW", ...]}`
+	const shape = `{"id": "NEW"} or {"ids": ["NEW", ...]}, and perhaps ` + limitsShape
 	var body struct {
-		ID  actor.ID
-		IDs []actor.ID
+		ID  actor.ID   `json:"id"`
+		IDs []actor.ID `json:"ids"`
+		limitsJSON
 	}
 	if err := decodeJSON(r, &body, shape); err != nil {
 		return err
 	}
 	if (body.ID == "") == (len(body.IDs) == 0) {
-		return actor.Errorf(actor.BadRequest, "the body must be JSON: %s", shape)
+		return actor.Errorf(actor.BadRequest, "the body must name the forks in one way: send %s", shape)
 	}
 	if body.ID != "" {
 		body.IDs = []actor.ID{body.ID}
@@ -40,13 +43,20 @@ func (s *server) fork(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 	}
+	limits, err := s.requestedLimits(r, body.limitsJSON)
+	if err != nil {
+		return err
+	}
 	ids := slices.Compact(slices.Sorted(slices.Values(body.IDs)))
-	return s.createForks(w, r, actor.ForkTargets{Forks: ids}, map[string]any{"ids": ids})
+	change := limitChange(r, actor.Template{}, limits) // Whoever makes the forks knows their template.
+	return s.createForks(w, r, actor.ForkTargets{Forks: ids, Limits: change}, map[string]any{"ids": ids})
 }
 
 // snapshot makes a template whose actors begin as copies of this one.
 func (s *server) snapshot(w http.ResponseWriter, r *http.Request) error {
-	var body struct{ Name string }
+	var body struct {
+		Name string `json:"name"`
+	}
 	if err := decodeJSON(r, &body, `{"name": "TEMPLATE"}`); err != nil {
 		return err
 	}
@@ -69,6 +79,11 @@ func (s *server) createForks(w http.ResponseWriter, r *http.Request, want actor.
 	if err != nil {
 		return err
 	}
+	key, err := keyOf(w, r)
+	if err != nil {
+		return err
+	}
+	want.Call = callNumber(key, want)
 	req.ForkTargets = want
 	req.ArrivalOrder = listener.ConnOf(r)
 	s.admitInSeries(w, r, req)
@@ -85,16 +100,11 @@ func (s *server) createForks(w http.ResponseWriter, r *http.Request, want actor.
 	return httpx.Reply(w, http.StatusOK, answer)
 }
 
-// decodeJSON reads a request's body into a value. shape shows the client what to send, in any error.
-func decodeJSON(r *http.Request, into any, shape string) error {
-	text, tooLarge, err := httpx.ReadJSON(r)
-	if tooLarge {
-		return actor.Errorf(actor.TooLarge, "the body is too large: send %s", shape)
-	}
-	if err != nil || json.Unmarshal(text, into) != nil {
-		return actor.Errorf(actor.BadRequest, "the body must be JSON: %s", shape)
-	}
-	return nil
+// callNumber returns the ForkTargets.Call of a call with a request id. Only a repeat that asks for the same gets the same number.
+func callNumber(key string, want actor.ForkTargets) uint64 {
+	asked, _ := json.Marshal([]any{want.Forks, want.Snapshot, want.Limits.To}) // These were decoded from JSON.
+	sum := sha256.Sum256(append(asked, key...))
+	return binary.LittleEndian.Uint64(sum[:]) | 1
 }
 
 // mayUseSnapshot treats a snapshot's name as an actor's id, since it holds all that an actor knew.

@@ -1,8 +1,6 @@
 package api
 
 import (
-	"bytes"
-	"encoding/json"
 	"net/http"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -20,6 +18,10 @@ type limitsJSON struct {
 
 	EgressHeaders *[]actor.EgressHeader `json:"egress_headers,omitempty"`
 }
+
+// limitsShape shows a client the fields of limitsJSON.
+const limitsShape = `some of {"memory": BYTES, "cpus": N, "disk": BYTES, "allow_egress": ["HOST", ...], ` +
+	`"egress_headers": [{"host": "HOST", "name": "NAME", "value": "${secrets.NAME}"}, ...]}`
 
 func describeLimits(l actor.Limits) limitsJSON {
 	return limitsJSON{
@@ -71,21 +73,16 @@ func limitChange(r *http.Request, t actor.Template, to actor.Limits) actor.Limit
 
 // patchActor changes an actor's own limits.
 func (s *server) patchActor(w http.ResponseWriter, r *http.Request) error {
-	const shape = `{"memory": BYTES, "cpus": N, "disk": BYTES, "allow_egress": ["HOST", ...], ` +
-		`"egress_headers": [{"host": "HOST", "name": "NAME", "value": "${secrets.NAME}"}, ...]}, or some of those`
 	req, err := parse(r, peer.Limit, r.PathValue("id"))
 	if err != nil {
 		return err
 	}
-	var text json.RawMessage
-	if err := decodeJSON(r, &text, shape); err != nil {
+	var body limitsJSON
+	if err := decodeJSON(r, &body, limitsShape); err != nil {
 		return err
 	}
-	var body limitsJSON
-	strict := json.NewDecoder(bytes.NewReader(text))
-	strict.DisallowUnknownFields() // A limit that is misspelt must not seem to have been set.
-	if err := strict.Decode(&body); err != nil || body == (limitsJSON{}) {
-		return actor.Errorf(actor.BadRequest, "the body must be JSON: %s", shape)
+	if body == (limitsJSON{}) {
+		return actor.Errorf(actor.BadRequest, "the body sets no limit: send %s", limitsShape)
 	}
 	to, err := s.requestedLimits(r, body)
 	if err != nil {

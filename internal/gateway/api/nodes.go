@@ -79,9 +79,12 @@ func (s *server) listMembers(w http.ResponseWriter, r *http.Request) error {
 	return httpx.Reply(w, http.StatusOK, map[string]any{"ready": !unsettled, "members": members})
 }
 
-// ready tells a load balancer whether to send requests here.
-func (s *server) ready(w io.Writer) error {
-	if s.Draining() {
+// probe serves /healthz, which says that this router is alive, and /readyz, which tells a load balancer whether to send requests here.
+func (s *server) probe(w io.Writer, r *http.Request) error {
+	if err := checkQuery(r, nil); err != nil {
+		return err
+	}
+	if r.URL.Path == "/readyz" && s.Draining() {
 		return actor.Errorf(actor.NotDelivered, "this node is draining: use another")
 	}
 	_, _ = io.WriteString(w, "ok\n")

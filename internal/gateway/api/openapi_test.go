@@ -2,6 +2,7 @@ package api
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -21,7 +22,9 @@ func TestTheSpecHasEveryCallAndNoOther(t *testing.T) {
 	// These calls bypass the mux.
 	served := map[string]bool{"GET /healthz": true, "GET /readyz": true, "POST /v1/actors/{}/http/{}": true}
 	s, _ := newServer(t)
-	for _, pattern := range s.patterns {
+	takes := map[string][]input{}
+	for pattern, inputs := range s.inputs {
+		takes[wildcard.ReplaceAllString(pattern, "{}")] = inputs
 		// What lies elsewhere is not our own API, but Go's profiles, pages, or the protocols of others.
 		if strings.Contains(pattern, " /v1/") || pattern == "GET /metrics" {
 			served[wildcard.ReplaceAllString(pattern, "{}")] = true
@@ -34,6 +37,10 @@ func TestTheSpecHasEveryCallAndNoOther(t *testing.T) {
 				t.Errorf("docs/openapi.yaml has %s %s, which the server does not", method, path)
 			}
 			delete(served, call)
+			documented, taken := inputsOf(item, op), slices.Sorted(slices.Values(takes[call]))
+			if !strings.Contains(path, "/http/") && !slices.Equal(documented, taken) {
+				t.Errorf("%s takes %q, but docs/openapi.yaml says %q", call, taken, documented)
+			}
 			if op.Responses.Default() == nil && op.Security == nil {
 				t.Errorf(`%s %s needs the response default: {$ref: "#/components/responses/Problem"}`, method, path)
 			}
@@ -42,4 +49,18 @@ func TestTheSpecHasEveryCallAndNoOther(t *testing.T) {
 	for call := range served {
 		t.Errorf("the server has %s: add it to docs/openapi.yaml", call)
 	}
+}
+
+// inputsOf returns the inputs that the spec gives a call, sorted.
+func inputsOf(item *openapi3.PathItem, op *openapi3.Operation) (inputs []input) {
+	if op.RequestBody != nil {
+		inputs = append(inputs, aBody)
+	}
+	for _, parameter := range slices.Concat(item.Parameters, op.Parameters) {
+		if parameter.Value.In == openapi3.ParameterInQuery {
+			inputs = append(inputs, input(parameter.Value.Name))
+		}
+	}
+	slices.Sort(inputs)
+	return inputs
 }

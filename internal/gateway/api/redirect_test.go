@@ -54,7 +54,7 @@ func TestWhichRedirectsLeadToTheAPI(t *testing.T) {
 		}
 	}
 	s, _ := newServer(t)
-	for _, pattern := range s.patterns {
+	for pattern := range s.inputs {
 		if _, at, _ := strings.Cut(pattern, " "); at != "" && !c.leadsToAPI(at) {
 			t.Errorf("a guest can send its caller to %s", pattern)
 		}

@@ -18,7 +18,9 @@ func (s *server) setSecret(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	var body struct{ Value string }
+	var body struct {
+		Value string `json:"value"`
+	}
 	if err := decodeJSON(r, &body, `{"value": "TEXT"}`); err != nil {
 		return err
 	}

@@ -22,13 +22,9 @@ func (s *server) createTemplate(w http.ResponseWriter, r *http.Request) error {
 	markStreamed(r)
 	listener.ConnOf(r).AllowSlowBody() // The client may be fetching an image as it sends.
 	body := bufio.NewReaderSize(r.Body, httpx.MaxJSON)
-	var spec actor.Spec
-	line, err := body.ReadSlice('\n')
-	if err == nil {
-		err = json.Unmarshal(line, &spec)
-	}
+	spec, err := readSpec(body, name)
 	if err != nil {
-		return actor.Errorf(actor.BadRequest, "the body must be one line of JSON and then a tar stream (%v): use torpor template create", err)
+		return err
 	}
 	if spec.EgressHeaders, err = vault.Accept(grantOf(r), spec.EgressHeaders); err != nil {
 		return err
@@ -41,6 +37,26 @@ func (s *server) createTemplate(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	return httpx.Reply(w, http.StatusCreated, t)
+}
+
+// readSpec reads the first line of a template's body.
+func readSpec(body *bufio.Reader, name string) (actor.Spec, error) {
+	const shape = "one line of JSON and then a tar stream, as torpor template create does"
+	line, err := body.ReadSlice('\n')
+	if err != nil {
+		return actor.Spec{}, actor.Errorf(actor.BadRequest, "the body has no first line (%v): send %s", err, shape)
+	}
+	var asked struct {
+		Name string `json:"name"`
+		actor.Spec
+	}
+	if err := decodeStrictly(line, &asked, shape); err != nil {
+		return actor.Spec{}, err
+	}
+	if asked.Name != "" && asked.Name != name {
+		return actor.Spec{}, actor.Errorf(actor.BadRequest, "the path names template %q, and the body %.80q", name, asked.Name)
+	}
+	return asked.Spec, nil
 }
 
 // listTemplates also names, as offered, the ready-made template if it can be made and does not exist yet.

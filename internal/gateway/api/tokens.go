@@ -1,8 +1,6 @@
 package api
 
 import (
-	"bytes"
-	"encoding/json"
 	"net/http"
 	"time"
 
@@ -78,16 +76,12 @@ func (s *server) createToken(w http.ResponseWriter, r *http.Request) error {
 	const shape = `{"actor": "ID"}, {"prefix": "TEXT"}, {"read": true} or {"admin": true}, and perhaps "ttl": "24h" and a "note"`
 	var body struct {
 		scopeJSON
-		TTL, Note string
+		TTL  string `json:"ttl"`
+		Note string `json:"note"`
 	}
-	text, tooLarge, err := httpx.ReadJSON(r)
-	if tooLarge {
-		return actor.Errorf(actor.TooLarge, "the body is too large: send %s", shape)
-	}
-	strict := json.NewDecoder(bytes.NewReader(text))
-	strict.DisallowUnknownFields() // Otherwise a misspelt limit would make a token without that limit.
-	if err != nil || !json.Valid(text) || strict.Decode(&body) != nil {
-		return actor.Errorf(actor.BadRequest, "the body must be %s", shape)
+	err := decodeJSON(r, &body, shape)
+	if err != nil {
+		return err
 	}
 	scope, name := body.parse()
 	if scope == "" {

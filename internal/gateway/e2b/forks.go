@@ -33,17 +33,15 @@ func forbiddenSnapshot(g token.Grant, name string) error {
 	return actor.Errorf(actor.Forbidden, "this token is %v: a snapshot needs one that would allow an actor called %.80q", g, name)
 }
 
-// createForks makes forks or a snapshot, and reports whether this call made the snapshot. They are safe to ask for twice.
-func (s *Server) createForks(ctx context.Context, ws registry.Workspace, want actor.ForkTargets) (created bool, err error) {
+// createForks makes forks or a snapshot. A name that is taken is a conflict, although E2B would replace a snapshot.
+func (s *Server) createForks(ctx context.Context, ws registry.Workspace, want actor.ForkTargets) (err error) {
 	if ws, err = s.rebootIfTimedOut(ctx, ws); err != nil {
-		return false, err
+		return err
 	}
-	want.Call = rand.Uint64() // All the tries have it, since an earlier one may have made the snapshot.
+	want.Call = rand.Uint64() // All the tries have it, since an earlier one may have made the targets.
 	inDoubt := false
 	for range maxAttempts {
-		forked, failed := s.Router.Fork(ctx, requestFor(ctx, ws, peer.Request{ForkTargets: want}))
-		created = forked.Created
-		err = failed
+		_, err = s.Router.Fork(ctx, requestFor(ctx, ws, peer.Request{ForkTargets: want}))
 		s.Count(err, false)
 		if actor.CodeOf(err) != actor.Unconfirmed {
 			break
@@ -53,7 +51,7 @@ func (s *Server) createForks(ctx context.Context, ws registry.Workspace, want ac
 	if inDoubt && (wasRefused(err) || actor.CodeOf(err) == actor.NotFound) {
 		err = actor.Errorf(actor.Unconfirmed, "%v", err) // It speaks only for the last try.
 	}
-	return created, s.translateError(ctx, ws, anyClient, err)
+	return s.translateError(ctx, ws, anyClient, err)
 }
 
 func (s *Server) fork(w http.ResponseWriter, r *http.Request, g token.Grant) error {
@@ -91,7 +89,7 @@ func (s *Server) fork(w http.ResponseWriter, r *http.Request, g token.Grant) err
 	ctx := context.WithoutCancel(r.Context())
 	life := maxAttempts*stepTimeout(ctx) + unfinishedForkLife
 	expiry := actor.Expiry{At: began.Wall.Add(life), NotBefore: began.Service + life}
-	_, forkErr := s.createForks(ctx, source, actor.ForkTargets{Forks: ids, Expiry: expiry})
+	forkErr := s.createForks(ctx, source, actor.ForkTargets{Forks: ids, Expiry: expiry})
 	now, clockErr := s.now(ctx)
 	results := make([]map[string]any, len(ids))
 	var each errgroup.Group
@@ -146,13 +144,8 @@ func (s *Server) snapshot(w http.ResponseWriter, r *http.Request, g token.Grant)
 	if err = cmp.Or(err, base.CheckSnapshotName(g, name)); err != nil {
 		return err
 	}
-	created, err := s.createForks(r.Context(), ws, actor.ForkTargets{Snapshot: name})
-	if err != nil {
+	if err := s.createForks(r.Context(), ws, actor.ForkTargets{Snapshot: name}); err != nil {
 		return err
-	}
-	if !created {
-		// E2B would replace the snapshot, so the caller must not take the old one for the new.
-		return actor.Errorf(actor.Conflict, "snapshot %q exists, and cannot be replaced: delete it first, or use another name", name)
 	}
 	return httpx.Reply(w, http.StatusCreated, describeSnapshot(name))
 }

@@ -98,7 +98,7 @@ func TestAForkThatMayBeMadeIsNotRefused(t *testing.T) {
 	for wait := time.Second; silent.made == nil && wait < time.Minute; wait *= 2 {
 		ctx := context.WithValue(t.Context(), waitKey{}, wait)
 		name := actor.ID("copy-" + wait.String())
-		_, err := call.createForks(ctx, call.ws, actor.ForkTargets{Forks: []actor.ID{name}})
+		err := call.createForks(ctx, call.ws, actor.ForkTargets{Forks: []actor.ID{name}})
 		if silent.made != nil && actor.CodeOf(err) != actor.Unconfirmed {
 			t.Errorf("the fork was made, and the call got %v", err)
 		}

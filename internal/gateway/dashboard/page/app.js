@@ -98,9 +98,6 @@ const watchCluster = repeat(async (current) => {
   return pace;
 });
 
-// The list is in order of id, so those with a prefix come just after this.
-const justBefore = (prefix) => prefix && prefix.slice(0, -1) + String.fromCharCode(prefix.charCodeAt(prefix.length - 1) - 1) + "~";
-
 const typed = () => $("#prefix").value.trim().toLowerCase();
 const chosen = () => location.hash.match(/^#\/actors\/([a-z0-9-]+)$/)?.[1];
 
@@ -112,9 +109,8 @@ const watchActor = repeat(async (current) => {
       const timeline = await get(`actors/${id}/timeline`);
       if (current()) showActor(timeline);
     } else {
-      const page = await get(`actors?limit=${listed}&after=${encodeURIComponent(justBefore(prefix))}`);
-      const actors = page.actors.filter((a) => a.id.startsWith(prefix));
-      if (current()) showFound(prefix, actors, page.next !== "" && actors.length === page.actors.length);
+      const page = await get(`actors?limit=${listed}&prefix=${encodeURIComponent(prefix)}`);
+      if (current()) showFound(prefix, page.actors, page.next !== "");
     }
     if (limited) noteAnswer();
   } catch (err) {
