@@ -81,6 +81,7 @@ func (r *Response) asError() *Error {
 	var body struct {
 		Detail      string
 		NeedsReboot bool `json:"needs_reboot"`
+		PutBack     bool `json:"put_back"`
 	}
 	if json.Unmarshal(r.Body, &body) != nil || body.Detail == "" {
 		body.Detail = fmt.Sprintf("%.200s", bytes.TrimSpace(r.Body))
@@ -92,6 +93,7 @@ func (r *Response) asError() *Error {
 		Key:         r.Header.Get(headerKey),
 		Header:      r.Header,
 		NeedsReboot: body.NeedsReboot,
+		PutBack:     body.PutBack,
 	}
 }
 
@@ -104,6 +106,8 @@ type Error struct {
 	Header http.Header
 	// NeedsReboot is set if the actor's memory cannot be restored. A client that retries gives up at once.
 	NeedsReboot bool
+	// PutBack is set if the whole cluster has gone back to a time before the client's last answer. See Client.AcceptPutBack.
+	PutBack bool
 
 	cause error
 }
@@ -139,7 +143,6 @@ const (
 
 	headerSeries    = "Torpor-Series"
 	headerEndSeries = "Torpor-End-Series"
-	headerAttempt   = "Torpor-Attempt"
 )
 
 // Code returns the code of the first *Error in err's chain, or "".

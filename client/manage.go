@@ -148,7 +148,7 @@ func (c *Client) DeleteActor(ctx context.Context, id string) error {
 		uid := noUID // The call is made even so, since its "not found" confirms an earlier deletion.
 		resp, err := c.callAPI(ctx, http.MethodGet, path, nil, nil)
 		if err == nil {
-			uid = resp.Header.Get("Torpor-Uid")
+			uid = resp.Header.Get(headerUID)
 		} else if Code(err) != NotFound {
 			return err
 		}

@@ -39,9 +39,7 @@ type routers struct {
 	current atomic.Int64 // current only grows. Modulo len(urls), it is the index of the router in use.
 	// series is the last that a router has named, as a string.
 	series atomic.Value
-	// client and attempts name the attempts at calls. See actor.Attempt.
-	client   uint64
-	attempts atomic.Uint64
+	seen   *seen
 }
 
 // Retrying returns a client that tries each call until it has an answer or its context ends, so give that a deadline.
@@ -50,9 +48,12 @@ type routers struct {
 // A request to an actor, a fork or a snapshot gets an id, unless it has an Idempotency-Key, and so runs at most once. Other calls are
 // repeated only if that is harmless, or the last attempt surely did nothing. Nothing is repeated whose body cannot be read
 // twice: use a bytes.Reader or a strings.Reader. If it cannot find out whether a call had its effect, the error's code is Unconfirmed.
+//
+// The client remembers the count of rollbacks of each actor that it calls. Once that has changed, its next request, pause,
+// fork or snapshot is refused as StateLost, and those after it go through. A Session stays stopped, and says what was lost.
 func (c *Client) Retrying(otherURLs ...string) *Client {
 	retrying := *c
-	retrying.routers = &routers{urls: []string{c.URL}, client: mathrand.Uint64()}
+	retrying.routers = &routers{urls: []string{c.URL}, seen: newSeen()}
 	retrying.routers.series.Store(actor.FirstSeries)
 	for _, url := range otherURLs {
 		retrying.routers.urls = append(retrying.routers.urls, strings.TrimRight(url, "/"))
@@ -101,11 +102,18 @@ func (c *Client) retry(ctx context.Context, method, path string, header http.Hea
 	mayChangeState := toGuest || method != http.MethodGet
 	copyBody, canResend := bodyCopier(body)
 	// A guest's request has no series. Its id keeps a late attempt from running twice in one actor,
-	// and the attempt's number keeps it from an actor that this client has created since.
+	// and its revision keeps it from an actor that has been created since.
 	// A late hint does no harm.
 	hasSeries := repeatable && canResend && mayChangeState && !toGuest && !strings.HasSuffix(path, "/prefetch")
 	if hasSeries {
 		header.Set(headerSeries, c.routers.series.Load().(string))
+	}
+
+	seen := c.routers.seen
+	expected := seen.expectRollbacks(path, header)
+	if toGuest && (!canResend || seen.hasNoRevision() && isLarge(body)) {
+		// The request would be refused if its revision were older than its actor.
+		_, _ = c.Do(ctx, http.MethodGet, "/v1/revision", nil, nil) // If this fails, the request itself shows why.
 	}
 
 	inDoubt := false
@@ -122,10 +130,11 @@ func (c *Client) retry(ctx context.Context, method, path string, header http.Hea
 		delay := pause/2 + mathrand.N(pause/2)
 		pause = min(2*pause, longestPause)
 
-		if hasSeries || toGuest && canResend {
-			attempt := actor.Attempt{Client: c.routers.client, Number: c.routers.attempts.Add(1)}
-			header.Set(headerAttempt, attempt.String())
+		revision, err := seen.nextRevision()
+		if err != nil {
+			return nil, giveUp(err)
 		}
+		header.Set(headerRevision, revision)
 		router := c.routers.current.Load()
 		resp, sent, err := c.sendOnce(ctx, router, method, path, header, copyBody(), whole)
 		mayBeLate := sent && (err != nil || resp.Header.Get(headerError) == Unconfirmed)
@@ -133,6 +142,9 @@ func (c *Client) retry(ctx context.Context, method, path string, header http.Hea
 			header.Set(headerEndSeries, "true")
 		}
 		if err == nil {
+			if putBack := seen.noteRevision(resp); putBack != nil {
+				return nil, giveUp(putBack)
+			}
 			code := resp.Header.Get(headerError)
 			series := resp.Header.Get(headerSeries)
 			switch {
@@ -143,6 +155,10 @@ func (c *Client) retry(ctx context.Context, method, path string, header http.Hea
 				header.Del(headerEndSeries)
 				tries-- // This was no failure.
 				continue
+			case code == NotDelivered && resp.Header.Get("Retry-After") == "0" && canResend && isNewRevision(resp, revision):
+				_ = readRefusal(resp)
+				tries-- // The actor is newer than the revision, and that was no failure.
+				continue
 			case code == NotDelivered || code == Overloaded || code == Unconfirmed:
 				inDoubt = inDoubt || code == Unconfirmed
 				if seconds, err := strconv.Atoi(resp.Header.Get("Retry-After")); err == nil {
@@ -151,10 +167,13 @@ func (c *Client) retry(ctx context.Context, method, path string, header http.Hea
 			case inDoubt && code == NotFound && method == http.MethodDelete && !toGuest:
 				// An earlier attempt has deleted it, so the call has succeeded.
 				resp.Body.Close()
-				return &http.Response{StatusCode: http.StatusNoContent, Status: "204 No Content", Header: http.Header{}, Body: http.NoBody}, nil
+				resp = &http.Response{StatusCode: http.StatusNoContent, Status: "204 No Content", Header: http.Header{}, Body: http.NoBody}
+				seen.noteRollbacks(method, path, header, expected, resp)
+				return resp, nil
 			case inDoubt && mayChangeState && slices.Contains(saysNothingOfEarlierAttempts, code):
 				return nil, giveUp(readRefusal(resp))
 			default:
+				seen.noteRollbacks(method, path, header, expected, resp)
 				return resp, nil
 			}
 			refused := readRefusal(resp)
@@ -223,6 +242,14 @@ func bodyCopier(body io.Reader) (_ func() io.Reader, ok bool) {
 func readRefusal(resp *http.Response) *Error {
 	defer resp.Body.Close()
 	body, _ := io.ReadAll(resp.Body)
+	return (&Response{Status: resp.StatusCode, Header: resp.Header, Body: body}).asError()
+}
+
+// peekRefusal reads the error in an answer, and leaves the answer's body to be read again.
+func peekRefusal(resp *http.Response) *Error {
+	body, _ := io.ReadAll(resp.Body) // A failed read does no harm, because the header has the error's code.
+	resp.Body.Close()
+	resp.Body = io.NopCloser(bytes.NewReader(body))
 	return (&Response{Status: resp.StatusCode, Header: resp.Header, Body: body}).asError()
 }
 

@@ -13,12 +13,14 @@ import (
 
 // Session is a series of calls to one actor that cannot overlook a crash. Once a crash has undone some of the actor's work, each
 // call fails with a *RollbackError, and is not delivered, until Accept is called. It is safe for concurrent use.
+// A session keeps to its actor: once that has been deleted, its calls are NotFound, even if another actor has the same id.
 type Session struct {
 	client *Client
 	id     string
 
 	mu          sync.Mutex
 	begun       bool   // begun is set once the first call has read the actor's rollback count.
+	uid         string // uid is the actor's. It does not change once begun is set.
 	rollbacks   uint64 // rollbacks is the count that each call expects the actor to have.
 	acceptedSeq uint64 // acceptedSeq is the last lost request that the session has accepted, or that it began after.
 }
@@ -96,8 +98,9 @@ func (s *Session) expectedRollbacks(ctx context.Context) (rollbacks, acceptedSeq
 	begun := s.begun
 	s.mu.Unlock()
 	var a Actor
+	var resp *Response
 	if !begun {
-		if a, err = s.client.Actor(ctx, s.id); err != nil {
+		if resp, err = s.client.callAPI(ctx, http.MethodGet, actorPath(s.id), nil, &a); err != nil {
 			return 0, 0, err
 		}
 	}
@@ -105,6 +108,7 @@ func (s *Session) expectedRollbacks(ctx context.Context) (rollbacks, acceptedSeq
 	defer s.mu.Unlock()
 	if !s.begun {
 		s.begun = true
+		s.uid = resp.Header.Get(headerUID)
 		s.rollbacks = a.Rollbacks
 		s.acceptedSeq = lastLostSeq(a.Lost)
 	}
@@ -119,7 +123,8 @@ func (s *Session) do(ctx context.Context, header http.Header, call func(http.Hea
 		return nil, err
 	}
 	header = cloneHeader(header)
-	header.Set("Torpor-Expect-Rollbacks", strconv.FormatUint(rollbacks, 10))
+	header.Set(headerExpectRollbacks, strconv.FormatUint(rollbacks, 10))
+	header.Set(headerUID, s.uid)
 	resp, err := call(header)
 	if err == nil {
 		err = resp.Err()
@@ -129,6 +134,9 @@ func (s *Session) do(ctx context.Context, header http.Header, call func(http.Hea
 	}
 	mayBeRollback := slices.Contains([]string{StateLost, Interrupted, RolledBack, Unconfirmed}, Code(err))
 	if !mayBeRollback || ctx.Err() != nil {
+		return nil, err
+	}
+	if e, ok := errors.AsType[*Error](err); ok && e.PutBack {
 		return nil, err
 	}
 	a, statusErr := s.client.Actor(ctx, s.id)

@@ -114,6 +114,8 @@ paths:
       - {name: Idempotency-Key, in: header, schema: {type: string, maxLength: 128}, description: The request id. It is made up if absent.}
       - {name: Torpor-Port, in: header, schema: {type: integer, minimum: 1, maximum: 65535}, description: "A port of the guest, in place of the template's."}
       - {name: Torpor-Durable, in: header, schema: {type: boolean}, description: Answer only once a complete checkpoint holds the request.}
+      - {name: Torpor-Uid, in: header, schema: {type: string}, description: Deliver it only to the actor whose GET had this in the same header.}
+      - $ref: "#/components/parameters/Revision"
       - $ref: "#/components/parameters/Wait"
       - $ref: "#/components/parameters/ExpectRollbacks"
     post:
@@ -493,6 +495,23 @@ paths:
                   stays: {type: array, items: {$ref: "#/components/schemas/Stay"}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/revision:
+    get:
+      summary: Get a revision that covers every actor which exists
+      parameters:
+        - $ref: "#/components/parameters/Revision"
+      responses:
+        "200":
+          description: A value for the header Torpor-Revision.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [revision]
+                properties:
+                  revision: {type: string}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/overview:
     get:
       summary: Read the whole cluster's tiers, wakes, queues and workers
@@ -609,6 +628,11 @@ components:
     token: {type: http, scheme: bearer}
 
   parameters:
+    Revision:
+      name: Torpor-Revision
+      in: header
+      schema: {type: string}
+      description: Any call may have it. It is `0` at first, and then that of the last answer.
     Owner:
       name: owner
       in: query
@@ -666,6 +690,7 @@ components:
               code: {$ref: "#/components/schemas/Code"}
               detail: {type: string}
               needs_reboot: {type: boolean, description: "The actor's memory cannot be restored, so a retry is of no use."}
+              put_back: {type: boolean, description: "The cluster has gone back to a time before the call's Torpor-Revision."}
 
   schemas:
     Node:

@@ -134,10 +134,11 @@ func readBody(ctx context.Context, data string) ([]byte, error) {
 	}
 }
 
-// warnOfRollback prints a warning if this request is the first after some were lost. A command remembers nothing of the last one
-// that ran, so it cannot compare rollback counts.
+// warnOfRollback prints a warning if this request is the first after some were lost, or its caller's first since then.
 func warnOfRollback(cmd *cobra.Command, c *client.Client, id string, answer *client.Response) {
-	if answer.Number("Torpor-Rollbacks") == 0 {
+	rollbacks := answer.Number("Torpor-Rollbacks")
+	last, known := swapSeenRollbacks(c.URL, id, rollbacks)
+	if rollbacks == 0 {
 		return
 	}
 	ctx, cancel := context.WithTimeout(cmd.Context(), 10*time.Second)
@@ -155,6 +156,9 @@ func warnOfRollback(cmd *cobra.Command, c *client.Client, id string, answer *cli
 	if followsARollback(t.Stays, seq) {
 		fmt.Fprintf(cmd.ErrOrStderr(),
 			"torpor: before this request, %s crashed and was rolled back, which undid the work since its last checkpoint\n", id)
+	} else if known && rollbacks > last {
+		fmt.Fprintf(cmd.ErrOrStderr(),
+			"torpor: since your last request, %s has been rolled back or rebooted: see `torpor actor timeline %[1]s`\n", id)
 	}
 }
 

@@ -59,7 +59,8 @@ func TestCallsSurviveAndSayWhatWasLost(t *testing.T) {
 	t.Log("An answer that is lost is fetched again, and the request runs once")
 	var cut atomic.Bool
 	sh.via(t, router, func(w http.ResponseWriter, r *http.Request, pass http.Handler) {
-		if r.URL.Path != "/healthz" && !cut.Swap(true) {
+		// The first attempt has no revision, and so does not run.
+		if r.URL.Path != "/healthz" && r.Header.Get("Torpor-Revision") != "0" && !cut.Swap(true) {
 			pass.ServeHTTP(httptest.NewRecorder(), r)
 			panic(http.ErrAbortHandler)
 		}

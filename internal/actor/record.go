@@ -9,6 +9,8 @@ type Record struct {
 	Template string
 	// Revision is the registry's version of this record. Each step is conditional on it.
 	Revision int64
+	// Created is the revision at which the actor was created, or at which a rebuild brought it back.
+	Created int64
 
 	Fence Fence
 	// Nonce is that of the latest incarnation, which draws it before its activation.
@@ -42,9 +44,6 @@ type Record struct {
 	Exits Exits
 	// Timeline has the actor's latest incarnations, as package timeline encodes them. No decision depends on it.
 	Timeline string
-
-	// CreatedBy is the attempt that created the actor, if its client named it. That client's earlier attempts are not meant for this actor.
-	CreatedBy Attempt
 
 	Origin Origin
 	// Lent is the newest of the actor's own packs that a fork or a snapshot has ever been allowed to pin.

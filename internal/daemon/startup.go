@@ -332,6 +332,13 @@ func (d *daemon) startRouter(ctx context.Context) error {
 
 // startAPI begins to serve clients. It is the last step, so a client never meets a node that has only half started.
 func (d *daemon) startAPI(ctx context.Context) error {
+	if err := d.registry.Tokens().NoteOlderTokens(ctx); err != nil {
+		return fmt.Errorf("read the tokens: %w", err)
+	}
+	revisions, err := d.registry.BeginRevisions(ctx, d.Name)
+	if err != nil {
+		return fmt.Errorf("record this start: %w", err)
+	}
 	tokens := token.New(d.Keys, d.registry.Tokens())
 	d.background(tokens.Run)
 	s := &http.Server{
@@ -344,6 +351,7 @@ func (d *daemon) startAPI(ctx context.Context) error {
 			Strained:      d.isStrained,
 			Registry:      d.registry,
 			Router:        d.router,
+			Revisions:     revisions,
 			CheckLimits:   instance.CheckLimits,
 			Overview:      d.board.Load().Get,
 			Logs:          d.logs,

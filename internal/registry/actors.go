@@ -82,7 +82,7 @@ func (r *Registry) register(ctx context.Context, id actor.ID, template string, w
 		if err != nil {
 			return actor.Record{}, false, err
 		}
-		rec = actor.Record{ID: id, UID: newActorUID(t.UID), Template: template, Fence: decodeFloor(one(resp, 3)), CreatedBy: attemptOf(ctx)}
+		rec = actor.Record{ID: id, UID: newActorUID(t.UID), Template: template, Fence: decodeFloor(one(resp, 3))}
 		ops, err := with(t, &rec)
 		if err != nil {
 			return actor.Record{}, false, err
@@ -102,6 +102,7 @@ func (r *Registry) register(ctx context.Context, id actor.ID, template string, w
 		}
 		if resp.Succeeded {
 			rec.Revision = resp.Header.Revision
+			rec.Created = rec.Revision
 			return rec, true, nil
 		}
 	}
@@ -249,6 +250,7 @@ func (r *Registry) deletionTxn(ctx context.Context, rec actor.Record, tombstoneV
 		put(tombstone, tombstoneValue),
 	)
 	ops = append(ops, workspaceOps...)
+	ops = append(ops, endLife(rec.ID)...)
 	if timersRevision != 0 {
 		ops = append(ops, del(timersKey(rec.UID)), del(timers.dueKey(rec.UID)))
 	}

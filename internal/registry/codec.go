@@ -31,7 +31,7 @@ import (
 //	  11     nothing, for an actor that has given way
 //	  12     headLasting
 //	  13     holdUntil callsUntil
-//	  15     createdByClient createdByNumber
+//	  15     two numbers, which are no longer written, and are skipped
 //	  16     originCall
 //	texts:   count text...
 //	origin:  source[16] checkpoint rollbacks pin(pack)
@@ -337,15 +337,10 @@ func (e *encoder) optionalParts(r *actor.Record) {
 		e.Uint(tagStranded)
 		e.pack(r.UID, first)
 	}
-	if r.CreatedBy != (actor.Attempt{}) {
-		e.Uint(tagCreatedBy)
-		e.Uint(r.CreatedBy.Client)
-		e.Uint(r.CreatedBy.Number)
-	}
 }
 
 func decodeRecord(kv *mvccpb.KeyValue) (actor.Record, error) {
-	r := actor.Record{ID: actor.ID(kv.Key[len(recordPrefix):])}
+	r := actor.Record{ID: actor.ID(kv.Key[len(recordPrefix):]), Created: kv.CreateRevision}
 	d := newDecoder(kv)
 	d.Bytes(len(stamp{})) // Only Apply needs the stamp, and it compares whole values.
 	d.fill(r.UID[:])
@@ -428,8 +423,8 @@ func (d *decoder) optionalPart(r *actor.Record) {
 	case tagStranded:
 		r.Stranded = append(r.Stranded, d.pack(r.UID))
 	case tagCreatedBy:
-		r.CreatedBy.Client = d.number()
-		r.CreatedBy.Number = d.number()
+		d.number()
+		d.number()
 	case tagLasting:
 		r.Head.Lasting = int64(d.number())
 	case tagHeaders:

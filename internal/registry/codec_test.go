@@ -84,11 +84,18 @@ func TestTheStoredFormOfEgressHeaders(t *testing.T) {
 		"0101000000000000020102030000000000000000000000000403626f78000000000000000000000000"+"0600000000"+"08010168016e0176016f0165")
 }
 
-func TestTheStoredFormOfTheAttemptThatCreatedAnActor(t *testing.T) {
+func TestARecordThatNamesTheAttemptWhichCreatedItIsStillRead(t *testing.T) {
+	stored := must(hex.DecodeString("0101000000000000020102030000000000000000000000000403626f78000000000000000000000000" + "0f0705"))
+	rec := must(decodeRecord(&mvccpb.KeyValue{Key: []byte(recordKey("a")), Value: stored}))
+	equal(t, "the record", rec, actor.Record{ID: "a", UID: ownUID, Template: "box"})
+}
+
+func TestTheStoredFormOfTheCallThatMadeAFork(t *testing.T) {
 	encode := func(r actor.Record) []byte { return encodeRecord(r, stamp{1, 7: 2}) }
-	rec := actor.Record{ID: "a", UID: ownUID, Template: "box", CreatedBy: actor.Attempt{Client: 7, Number: 5}}
+	rec := actor.Record{ID: "a", UID: ownUID, Template: "box", Origin: actor.Origin{Call: 7}}
 	checkStoredForm(t, rec, encode, decodeRecord,
-		"0101000000000000020102030000000000000000000000000403626f78000000000000000000000000"+"0f0705")
+		"0101000000000000020102030000000000000000000000000403626f78000000000000000000000000"+
+			"0300000000000000000000000000000000000000000000"+"1007")
 }
 
 func TestTheStoredFormOfRequestIDsAndLostRanges(t *testing.T) {

@@ -47,6 +47,18 @@ const (
 	seriesPrefix      = "tg/" // a hash of a token's name → the name of the current series of such a token's calls
 )
 
+// These are for what must not outlast an actor's life, or a history of the cluster. See lives.go and revisions.go.
+const (
+	lifePrefix      = "ta/" // ID → the life of the tokens for that actor
+	olderLifePrefix = "to/" // ID → nothing; the tokens for that actor that have no life still hold
+	startPrefix     = "ns/" // START → whether that start of a node has ended
+	lastStartPrefix = "nl/" // NAME → the key of that node's latest start
+)
+
+func lifeKey(id actor.ID) string      { return lifePrefix + string(id) }
+func olderLifeKey(id actor.ID) string { return olderLifePrefix + string(id) }
+func startKey(start uint64) string    { return startPrefix + be64(start) }
+
 // These keep the packs that forks and snapshots share. PIN is the name of the pack that holds the pinned checkpoint's root.
 // A loan is the part of a pin that belongs to one owner.
 const (

@@ -33,6 +33,7 @@ type markTracker struct {
 	revision int64         // revision is the highest revision at which the mark was read.
 	exists   bool          // exists is set once the registry has had a mark.
 	reached  int64         // reached is the highest mark that was read, and is not held.
+	logged   int64         // logged is the Logged of that mark.
 	roseAt   time.Time     // roseAt is when reached last rose.
 	changed  chan struct{} // changed is closed and replaced when reached rises, and at each read during trouble.
 
@@ -80,6 +81,7 @@ func (t *markTracker) noteLocked(exists bool, m Mark, revision int64) {
 	t.exists = t.exists || exists
 	if m.Reached > t.reached && !t.held.keepsBack(m) {
 		t.reached = m.Reached
+		t.logged = m.Logged
 		t.roseAt = time.Now()
 		t.trouble = ""
 		t.wakeLocked()

@@ -57,6 +57,8 @@ type Registry struct {
 	replaced context.Context // replaced ends at the first ErrReplaced, or at Disown.
 	replace  context.CancelCauseFunc
 
+	highestRevision atomic.Int64 // highestRevision is the highest that any answer has had.
+
 	interimWriter atomic.Pointer[InterimWriter]
 
 	life context.Context // life ends at Close.
@@ -191,6 +193,7 @@ func (r *Registry) run(ctx context.Context, ops ...*pb.RequestOp) (*pb.TxnRespon
 	}
 	if !goesEvenInDoubt(ctx) {
 		r.pool.unrecorded.forgetUpTo(reached)
+		r.noteRevision(resp.Header.Revision)
 	}
 	return resp, nil
 }

@@ -29,18 +29,6 @@ func SeriesOf(ctx context.Context) actor.Series {
 	return series
 }
 
-type contextAttempt struct{}
-
-// InAttempt returns a context in which new actors are recorded as created by attempt.
-func InAttempt(ctx context.Context, attempt actor.Attempt) context.Context {
-	return context.WithValue(ctx, contextAttempt{}, attempt)
-}
-
-func attemptOf(ctx context.Context) actor.Attempt {
-	attempt, _ := ctx.Value(contextAttempt{}).(actor.Attempt)
-	return attempt
-}
-
 // CurrentSeries returns the name of a caller's current series.
 func (r *Registry) CurrentSeries(ctx context.Context, caller string) (string, error) {
 	resp, err := r.read(ctx, get(callerKey(caller)))

@@ -33,6 +33,8 @@ type Session struct {
 	node actor.Node // node is what was last announced. Once Join has returned, only keep changes it.
 	ttl  time.Duration
 
+	lastBeatAt atomic.Int64 // lastBeatAt is a revision at which the session had its lease.
+
 	draining atomic.Bool
 	wake     chan struct{} // wake tells keep to take a new lease, or to announce a change, now.
 	stop     context.CancelFunc
@@ -91,6 +93,7 @@ func (s *Session) take(ctx context.Context, displace bool) error {
 	defer s.mu.Unlock()
 	s.renewed = time.Now()
 	s.since = resp.Header.Revision
+	s.lastBeatAt.Store(s.since)
 	if !s.lapsed.IsZero() {
 		s.lapsed = time.Now()
 		s.beatsToRecover = beatsPerLease
@@ -150,6 +153,7 @@ func (s *Session) keep(ctx context.Context) {
 			s.missingAt(resp.Header.Revision)
 		} else if err == nil {
 			s.noteBeat()
+			s.lastBeatAt.Store(resp.Header.Revision)
 		}
 		if s.hasLease() && err == nil {
 			s.announce(ctx)

@@ -37,8 +37,14 @@ func (rr *routedRequest) plan(ctx context.Context) (peer.Kind, *route, error) {
 			rr.obstacle = cmp.Or(rr.obstacle, rr.router.whyQueued(rr.queue))
 			return 0, nil, err
 		}
-		if follow != nil {
+		if follow != nil && rr.isFor(follow.rec) {
 			return rr.Kind, follow, nil
+		}
+		if follow != nil {
+			// The request before this one is for another actor of the same id, so this one waits until it is first.
+			if _, err := rr.router.awaitTurn(ctx, rr, false); err != nil {
+				return 0, nil, err
+			}
 		}
 	}
 	rec, err := rr.readRecord(ctx)
@@ -51,6 +57,11 @@ func (rr *routedRequest) plan(ctx context.Context) (peer.Kind, *route, error) {
 	return rr.chooseRoute(rec)
 }
 
+// isFor reports whether the request may be for the actor of a record. A record that is another's may merely be old.
+func (rr *routedRequest) isFor(rec actor.Record) bool {
+	return rr.UID == actor.UID{} || rr.UID == rec.UID
+}
+
 // skipsQueue reports whether the request is a reboot or a change of limits, for want of which the earlier requests may be stuck.
 func (rr *routedRequest) skipsQueue() bool { return rr.Kind == peer.Reboot || rr.Kind == peer.Limit }
 
@@ -58,7 +69,7 @@ func (rr *routedRequest) skipsQueue() bool { return rr.Kind == peer.Reboot || rr
 func (rr *routedRequest) readRecord(ctx context.Context) (actor.Record, error) {
 	r := rr.router
 	rec, usable := r.cachedRecord(rr.queue)
-	if usable && rr.Kind == peer.Call && r.Alive(rec.Holder) {
+	if usable && rr.Kind == peer.Call && r.Alive(rec.Holder) && rr.isFor(rec) {
 		return rec, nil
 	}
 	rec, err := r.Lookup(ctx, rr.ID)

@@ -21,6 +21,11 @@ const (
 	pollEvery = placement.PollEvery
 )
 
+// ErrCreatedSince refuses a request whose actor is newer than Request.CreatedUpTo. It may have been meant for an earlier actor of that id.
+// A client that still waits for the request sends it again, and one that has given it up does not.
+var ErrCreatedSince = actor.Errorf(actor.NotDelivered,
+	"the actor is newer than the request's Torpor-Revision: send it again at once, with the revision of this answer")
+
 // Request is a client's call, pause, resume, fork, reboot or change of limits.
 type Request struct {
 	ID actor.ID
@@ -28,8 +33,8 @@ type Request struct {
 	UID  actor.UID
 	Kind peer.Kind
 	peer.Request
-	// Attempt is optional. If it is set, an actor that the same client created later does not get the request.
-	Attempt actor.Attempt
+	// CreatedUpTo is optional. If it is set, an actor that was created after that revision does not get the request.
+	CreatedUpTo int64
 	// Upstream is what the client sends after a protocol upgrade.
 	Upstream io.Reader
 
@@ -257,7 +262,7 @@ func (rr *routedRequest) run(ctx context.Context) error {
 
 // bindToActor notes which actor the next attempt is for. It fails if the request was meant for an earlier actor of that id.
 func (rr *routedRequest) bindToActor(rec actor.Record) error {
-	if rr.UID != (actor.UID{}) && rec.UID != rr.UID {
+	if !rr.isFor(rec) {
 		rr.router.markRecordStale(rr.queue)
 		return actor.Errorf(actor.NotFound, "actor %q has been deleted", rr.ID)
 	}
@@ -265,9 +270,8 @@ func (rr *routedRequest) bindToActor(rec actor.Record) error {
 		// The answer is not "not found", because the router's record may have been older than the request.
 		return actor.Errorf(actor.Unconfirmed, "the request may have gone to an earlier actor of this id, which has been deleted")
 	}
-	if rr.Attempt.Before(rec.CreatedBy) {
-		// A client that still waits for this request sends it again, with a higher number.
-		return actor.Errorf(actor.NotDelivered, "the request was sent before its client created actor %q: send it again", rr.ID)
+	if rr.CreatedUpTo != 0 && rec.Created > rr.CreatedUpTo {
+		return ErrCreatedSince
 	}
 	rr.uid = rec.UID
 	rr.fence = rec.Fence

@@ -2,12 +2,12 @@ package router
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node/peer"
-	"github.com/torpor-dev/torpor/internal/registry"
 )
 
 // late has a request's first attempt wait on its way to the node, while its series is ended and meanwhile runs.
@@ -153,23 +153,34 @@ func TestAForkOrSnapshotOfAnEndedSeriesMakesNothing(t *testing.T) {
 	}
 }
 
-func TestAnActorRefusesOnlyWhatItsCreatorSentBeforeItsCreation(t *testing.T) {
+func TestAnActorRefusesOnlyWhatWasSentBeforeItsCreation(t *testing.T) {
 	g := newRig(t, 1, 1)
-	template := g.record(g.create("first")).Template
-	creating := registry.InAttempt(g.Context(), actor.Attempt{Client: 7, Number: 5})
-	_, _, err := g.registry.Create(creating, "a", template)
-	g.check(err)
-	send := func(attempt actor.Attempt) result {
-		req := call("a", "key "+attempt.String(), "/")
-		req.Attempt = attempt
+	created := g.record(g.create("a")).Revision
+	keys := 0
+	send := func(createdUpTo int64) result {
+		keys++
+		req := call("a", fmt.Sprint(keys), "/")
+		req.CreatedUpTo = createdUpTo
 		return g.do(0, req)
 	}
 
 	for range 2 { // The second round has a record that a node has written.
-		g.wantError(send(actor.Attempt{Client: 7, Number: 4}), actor.NotDelivered)
-		for _, attempt := range []actor.Attempt{{}, {Client: 7, Number: 6}, {Client: 8, Number: 4}} {
-			g.check(send(attempt).err)
+		g.wantError(send(created-1), actor.NotDelivered)
+		for _, createdUpTo := range []int64{0, created, created + 1} {
+			g.check(send(createdUpTo).err)
 		}
 		g.check(g.do(0, pause("a")).err)
 	}
+}
+
+func TestARequestFindsItsActorThoughItsRouterRemembersAnEarlierOne(t *testing.T) {
+	g := newRig(t, 2, 1)
+	a := g.create("a")
+	for _, key := range []string{"1", "2"} { // The second request leaves the router with a record that names a holder.
+		g.check(g.do(0, call(a, key, "/hold")).err)
+	}
+	g.check(g.routers[1].Delete(g.Context(), a))
+	req := call(g.create("a"), "3", "/")
+	req.UID = g.record(a).UID
+	g.want(g.do(0, req), "3")
 }

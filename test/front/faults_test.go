@@ -21,7 +21,6 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
-	"github.com/torpor-dev/torpor/test/knownbug"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -178,11 +177,12 @@ func TestALateRequestSparesTheNextActorOfItsID(t *testing.T) {
 }
 
 func TestALateRequestSparesAnActorThatAnotherClientHasMade(t *testing.T) {
-	if knownbug.Open(t, "NEW-645") {
-		return
-	}
 	lateRequestAfter(t, func(ctx context.Context, _, other *client.Client, id string) error {
 		return other.CreateActor(ctx, id, "probe")
+	})
+	lateRequestAfter(t, func(ctx context.Context, _, other *client.Client, id string) error {
+		_, err := other.Fork(ctx, pair(t).actor(t, "source"), id)
+		return err
 	})
 }
 
@@ -278,7 +278,8 @@ func TestTheClientRepeatsOnlyWhatIsSafe(t *testing.T) {
 		t.Errorf("a guest's own 503 is %v", err)
 	}
 	lose.Store(1)
-	_, err = c.Do(ctx, http.MethodPost, client.ActorPath(id, "stream"), nil, io.LimitReader(new(zeros), 10))
+	streaming := client.New(lossy(t, r.admin(t), &lose, http.MethodGet), "").Retrying()
+	_, err = streaming.Do(ctx, http.MethodPost, client.ActorPath(id, "stream"), nil, io.LimitReader(new(zeros), 10))
 	if e, ok := errors.AsType[*client.Error](err); !ok || e.Code != client.Unconfirmed || e.Key == "" {
 		t.Errorf("a body that cannot be sent again: %v", err)
 	}

@@ -40,7 +40,11 @@ func TestALimitedTokenHasItsActors(t *testing.T) {
 	for id, scope := range map[string]client.Scope{team + "a": {Prefix: team}, lone: {Actor: lone}} {
 		c := r.as(t, 1, r.token(t, scope, 0).Token)
 		at := "/v1/actors/" + id
-		for range 2 { // A token names ids, so it outlives a deletion.
+		for life := range 2 {
+			if life > 0 && scope.Actor != "" { // Only a token for a prefix outlives a deletion.
+				expect(t, unauthenticated, c, "PUT "+at, `{"template": "probe"}`)
+				break
+			}
 			expect(t, "201", c, "PUT "+at, `{"template": "probe"}`)
 			expect(t, "204", c, "POST /v1/actors", `{"template": "probe", "ids": ["`+id+`"]}`)
 			if seen := expect(t, "200", c, "GET "+at+"/http/x", "").Body; strings.Contains(string(seen), c.Token) {
@@ -63,14 +67,20 @@ func TestALimitedTokenHasNothingElse(t *testing.T) {
 	victim := mine + "x" // A careless match would take this id for mine.
 	rig.Check(t, r.admin(t).CreateActor(t.Context(), victim, "probe"))
 	defer r.admin(t).DeleteActor(t.Context(), victim)
-	body := fmt.Sprintf(`{"template": "probe", "ids": [%q, %q], "id": %[2]q, "admin": true}`, mine, victim)
+	// Each body is one that its call takes, so that only the token stands in its way.
+	bodies := map[string]string{
+		"POST /v1/actors":        fmt.Sprintf(`{"template": "probe", "ids": [%q, %q]}`, mine, victim),
+		"PUT /v1/actors/{id}":    `{"template": "probe"}`,
+		"PUT /v1/secrets/{name}": `{"value": "v"}`,
+		"POST /v1/tokens":        `{"admin": true}`,
+	}
 
 	for _, scope := range []client.Scope{{Actor: mine}, {Prefix: mine + "-"}, {Read: true}} {
 		c := r.as(t, 1, r.token(t, scope, 0).Token)
 		for path, item := range spec().Paths.Map() {
 			for method := range item.Operations() {
 				status := !strings.Contains(path, "{id}/") || path == "/v1/actors/{id}/timeline"
-				public := path == "/healthz" || path == "/readyz"
+				public := path == "/healthz" || path == "/readyz" || path == "/v1/revision"
 				if public || method == http.MethodGet && (path == "/v1/actors" || scope.Read && status) {
 					continue
 				}
@@ -84,7 +94,7 @@ func TestALimitedTokenHasNothingElse(t *testing.T) {
 				if strings.HasPrefix(path, "/v1/secrets") {
 					target += "?owner=actor:" + victim // Without an owner, these calls are about the token's own secrets.
 				}
-				expect(t, forbidden, c, method+" "+target, body)
+				expect(t, forbidden, c, method+" "+target, bodies[method+" "+path])
 			}
 		}
 		for _, path := range []string{"/debug/pprof/", "/debug/pprof/heap", "/debug/pprof/profile", "/v1/tokens", client.ActorPath(victim, "x")} {

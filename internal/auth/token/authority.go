@@ -2,6 +2,7 @@
 //
 // A token is its grant and a signature, so a router checks it alone. All that a router needs from
 // the registry is the ids that have been revoked. It keeps a copy, and trusts it only while it is fresh.
+// A token for one actor also ends with that actor, which only the registry can tell: see Grant.ForOneLife.
 package token
 
 import (
@@ -76,6 +77,7 @@ func (a *Authority) Check(ctx context.Context, text string) (Grant, error) {
 			`send the header "Authorization: Bearer TOKEN", with the token from cluster.json, or one that `+
 				`torpor token create has made for this cluster`)
 	}
+	g.ForOneLife = g.Scope == ScopeActor
 	if err := a.revoked.checkGrant(g, time.Now()); err != nil {
 		return Grant{}, err
 	}

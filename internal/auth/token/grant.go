@@ -18,7 +18,7 @@ const (
 	ScopeAdmin  Scope = "admin"  // ScopeAdmin allows everything.
 	ScopeRead   Scope = "read"   // ScopeRead allows the status of every actor, node and template, but nothing inside an actor.
 	ScopePrefix Scope = "prefix" // ScopePrefix allows anything on the actors whose ids begin with Grant.Name.
-	ScopeActor  Scope = "actor"  // ScopeActor allows anything on the actor whose id is Grant.Name.
+	ScopeActor  Scope = "actor"  // ScopeActor allows anything on the actor whose id is Grant.Name, until it is deleted.
 	// ScopeInside is for the access token of the E2B sandbox Grant.Name. Only E2B's calls into that E2B sandbox accept it.
 	ScopeInside Scope = "inside"
 )
@@ -27,6 +27,11 @@ const (
 type Grant struct {
 	Scope Scope  `json:"s"`
 	Name  string `json:"n,omitempty"`
+	// Life tells the tokens for one actor from those for the earlier and later actors of its id. Tokens of older versions have none.
+	Life string `json:"f,omitempty"`
+	// ForOneLife is set by Authority.Check in the grant of a token for one actor. Its caller must ask the registry whether
+	// that actor has been deleted. It is never part of a token.
+	ForOneLife bool `json:"-"`
 	// Expires is zero for a grant that never does.
 	Expires time.Time `json:"e,omitzero"`
 	// Lineage has the ids of the issued tokens that this one descends from, and then its own if it was issued. To revoke

@@ -205,7 +205,11 @@ func (s *server) record(r *http.Request) (actor.Record, error) {
 	if err != nil {
 		return actor.Record{}, err
 	}
-	return s.Router.Lookup(r.Context(), id)
+	rec, err := s.Router.Lookup(r.Context(), id)
+	if err != nil {
+		return actor.Record{}, err
+	}
+	return rec, s.checkLife(r.Context(), r)
 }
 
 func (s *server) getActor(w http.ResponseWriter, r *http.Request) error {
@@ -287,6 +291,9 @@ func (s *server) listActors(w http.ResponseWriter, r *http.Request) error {
 		}
 		recs = append(recs, rec)
 	}
+	if err := s.checkLife(r.Context(), r); err != nil {
+		return err
+	}
 	return httpx.Reply(w, http.StatusOK, map[string]any{"actors": s.describe(r.Context(), recs...), "next": next})
 }
 
@@ -296,11 +303,30 @@ func (s *server) deleteActor(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	var uid *actor.UID
-	if r.URL.Query().Has("uid") {
-		uid = new(actor.UID)
-		if uid.UnmarshalText([]byte(r.URL.Query().Get("uid"))) != nil {
-			return actor.Errorf(actor.BadRequest, "uid must be as in the header %s of the actor's description", headerUID)
+	if r.URL.Query().Has("uid") || r.Header.Get(headerUID) != "" {
+		named, err := parseUID("uid", cmp.Or(r.URL.Query().Get("uid"), r.Header.Get(headerUID)))
+		if err != nil {
+			return err
 		}
+		uid = &named
+	}
+	if g := grantOf(r); g.ForOneLife {
+		own, _, err := s.Registry.Tokens().ActorOf(r.Context(), g)
+		if err != nil {
+			return err
+		}
+		if uid != nil && *uid != own {
+			own = actor.UID{} // No actor has this uid.
+		}
+		uid = &own
 	}
 	return httpx.NoContent(w, s.Router.DeleteOnly(r.Context(), id, uid))
+}
+
+// parseUID reads a uid. name says where the request has it.
+func parseUID(name, text string) (uid actor.UID, _ error) {
+	if uid.UnmarshalText([]byte(text)) != nil {
+		return uid, actor.Errorf(actor.BadRequest, "%s must be as in the header %s of the actor's description", name, headerUID)
+	}
+	return uid, nil
 }

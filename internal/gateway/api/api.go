@@ -20,6 +20,8 @@ import (
 	"strconv"
 	"strings"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/token"
 	"github.com/torpor-dev/torpor/internal/auth/vault"
@@ -41,6 +43,8 @@ type Config struct {
 	Vault    *vault.Vault
 	Registry *registry.Registry
 	Router   *router.Router
+	// Revisions is for the clients that send a revision.
+	Revisions *registry.Revisions
 	// E2BBackground is e2b.Config.Background.
 	E2BBackground bool
 	// EnvKey encrypts the environment variables of E2B sandboxes. All routers have the same key.
@@ -72,12 +76,15 @@ type server struct {
 	inputs map[string][]input
 	budget *budget
 	e2b    *e2b.Server
+	// actorOfToken has the actors of tokens for one actor, by the id of the token.
+	actorOfToken *lru.Cache[string, actor.UID]
 }
 
 // New returns the API's handler. Its server must serve a listener.Listener.
 func New(cfg Config) http.Handler {
 	s := &server{Config: cfg, mux: http.NewServeMux(), inputs: map[string][]input{}, budget: newBudget(cfg.Memory)}
 	s.budget.strained = cfg.Strained
+	s.actorOfToken, _ = lru.New[string, actor.UID](boundTokens) // New fails only for a size below 1.
 	cfg.Metrics.Gauge("torpor_request_bytes", "Memory that is held for the requests in progress.", s.budget.used)
 	s.e2b = s.newE2B()
 	s.handle("PUT /v1/actors/{id}", owners, s.withRegistryTimeout(s.createActor), aBody)
@@ -118,6 +125,7 @@ func New(cfg Config) http.Handler {
 	s.handle("POST /v1/nodes/{name}/drain", admins, s.drainNode, "streams", "force")
 	s.handle("DELETE /v1/nodes/{name}/drain", admins, s.drainNode)
 	s.handle("GET /v1/members", observers, s.withRegistryTimeout(s.listMembers))
+	s.handle("GET /v1/revision", anyToken, s.withRegistryTimeout(s.getRevision))
 	s.handle("GET /v1/overview", observers, s.getOverview)
 	s.handle("GET /metrics", observers, infallible(cfg.Metrics.Handler().ServeHTTP))
 	s.handle("GET /debug/pprof/", admins, infallible(pprof.Index), "debug", "gc", "seconds")
@@ -142,7 +150,7 @@ func (s *server) handle(pattern string, allows rule, h handler, inputs ...input)
 			s.fail(w, r, err)
 			return
 		}
-		s.fail(w, r, s.inSeries(w, r, h))
+		s.fail(w, r, s.serveAdmitted(w, r, h))
 	})
 }
 
@@ -192,6 +200,10 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	defer stop()
 	r = admitted
+	if w, err = s.withRevision(w, r); err != nil {
+		s.fail(w, r, err)
+		return
+	}
 	// A request for an actor bypasses the mux, which would clean the guest's path.
 	if id, target, ok := splitCall(r); ok {
 		filter := answerFilter(r, actor.ID(id), e2b.OtherAPI)
@@ -294,6 +306,9 @@ func (s *server) report(w http.ResponseWriter, err error) {
 		// The delay is random, so that clients who were refused together do not all come back together.
 		w.Header().Set("Retry-After", strconv.Itoa(1+rand.IntN(2)))
 	}
+	if errors.Is(err, router.ErrCreatedSince) {
+		w.Header().Set("Retry-After", "0")
+	}
 	if code == actor.Unauthenticated {
 		w.Header().Set("WWW-Authenticate", "Bearer")
 	}
@@ -310,6 +325,9 @@ func (s *server) report(w http.ResponseWriter, err error) {
 	}
 	if e, ok := errors.AsType[*actor.Error](err); ok && e.NeedsReboot {
 		problem["needs_reboot"] = true
+	}
+	if errors.Is(err, registry.ErrPutBack) {
+		problem["put_back"] = true
 	}
 	_ = json.NewEncoder(w).Encode(problem)
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -73,6 +74,11 @@ func parse(r *http.Request, kind peer.Kind, id string) (req *router.Request, err
 	}
 	if req.Wait, err = waitOf(r); err != nil {
 		return nil, err
+	}
+	if text := r.Header.Get(headerUID); text != "" {
+		if req.UID, err = parseUID(headerUID, text); err != nil {
+			return nil, err
+		}
 	}
 	if text := r.Header.Get(peer.HeaderDurable); text != "" {
 		if req.Durable, err = strconv.ParseBool(text); err != nil {
@@ -155,7 +161,9 @@ func (s *server) call(w http.ResponseWriter, r *http.Request, id, target string,
 	if lastByte := listener.ConnOf(r).Arrived(); lastByte.Sub(req.Arrived) > req.Wait/2 {
 		req.Arrived = lastByte
 	}
-	req.Attempt = attemptOf(r)
+	if answer, hasRevision := w.(*revisionWriter); hasRevision {
+		req.CreatedUpTo = s.Revisions.CreatedUpTo(answer.seen)
+	}
 	req.BeforeWake = beforeWake
 	req.Method = r.Method
 	req.Target = target
@@ -181,7 +189,6 @@ func headSize(r *http.Request) int {
 
 // route takes a request that the runtime answers, and not the guest, to its actor, and writes the answer.
 func (s *server) route(w http.ResponseWriter, r *http.Request, req *router.Request) error {
-	s.admitInSeries(w, r, req)
 	return s.routeThrough(func(int, http.Header) {}, w, r, req)
 }
 
@@ -194,6 +201,7 @@ func (s *server) routeThrough(filter e2b.Filter, w http.ResponseWriter, r *http.
 		req.Upstream = a
 	}
 	req.ArrivalOrder = listener.ConnOf(r)
+	s.admitInOrder(w, r, req)
 	// An HTTP/1.0 client gets no chunks, nor does an upgraded connection. Either would take a clean close for the end.
 	// That is how the kernel closes, if this process dies.
 	var endsAtClose bool
@@ -214,7 +222,9 @@ func (s *server) routeThrough(filter e2b.Filter, w http.ResponseWriter, r *http.
 		}
 		return a.write(e)
 	})
-	s.Metrics.Requests.WithLabelValues(outcome(err, a.begun)).Inc()
+	if !errors.Is(err, router.ErrCreatedSince) { // That is the first half of a request, and no failure.
+		s.Metrics.Requests.WithLabelValues(outcome(err, a.begun)).Inc()
+	}
 	if endsAtClose && err == nil {
 		listener.ConnOf(r).ResetOnClose(false)
 	}
@@ -231,7 +241,7 @@ func (s *server) routeThrough(filter e2b.Filter, w http.ResponseWriter, r *http.
 		}
 		panic(http.ErrAbortHandler) // The connection is aborted, so that the client cannot take part of an answer for the whole.
 	}
-	return err
+	return s.explainNotFound(r, err)
 }
 
 // outcome returns the label under which the metrics count a request.

@@ -86,11 +86,11 @@ func (s *server) createForks(w http.ResponseWriter, r *http.Request, want actor.
 	want.Call = callNumber(key, want)
 	req.ForkTargets = want
 	req.ArrivalOrder = listener.ConnOf(r)
-	s.admitInSeries(w, r, req)
+	s.admitInOrder(w, r, req)
 	forked, err := s.Router.Fork(r.Context(), req)
 	s.Metrics.Requests.WithLabelValues(outcome(err, false)).Inc()
 	if err != nil {
-		return err
+		return s.explainNotFound(r, err)
 	}
 	peer.SetNumber(w.Header(), peer.HeaderRollbacks, forked.Rollbacks)
 	answer["checkpoint"] = forked.Checkpoint

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"net/http"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -94,7 +95,7 @@ func (s *server) patchActor(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 		t, err := s.Registry.TemplateOf(r.Context(), rec)
-		req.UID = rec.UID
+		req.UID = cmp.Or(req.UID, rec.UID)
 		req.Limits = limitChange(r, t, to)
 		return err
 	})(w, r)

@@ -50,6 +50,9 @@ func (s *server) getLogs(w http.ResponseWriter, r *http.Request) error {
 	first, cancel := context.WithTimeout(r.Context(), max(timeout, minRegistryWait))
 	defer cancel()
 	text, err := reader.Next(first)
+	if err == nil {
+		err = s.checkLife(first, r)
+	}
 	if err != nil {
 		return err
 	}

@@ -34,6 +34,7 @@ func (s *server) reboot(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	req.Reboot.Key = actor.RebootKey(key)
+	req.Admit = allOf(s.bindStep(r, req))
 	rescue, err := strconv.ParseBool(cmp.Or(r.URL.Query().Get("rescue"), "false"))
 	if err != nil {
 		return actor.Errorf(actor.BadRequest, "rescue must be true or false")
@@ -84,7 +85,7 @@ func (s *server) bindToBuild(r *http.Request, req *router.Request, build string)
 	if err != nil {
 		return err
 	}
-	req.UID = rec.UID
+	req.UID = cmp.Or(req.UID, rec.UID)
 	if rec.LastReboot == req.Reboot.Key { // It is a repeat, and the router answers those from the record.
 		return nil
 	}
@@ -112,6 +113,7 @@ func (s *server) boot(ctx context.Context, reboot *router.Request, port int) err
 		Arrived: time.Now(),
 		Wait:    max(0, wait.Round(time.Millisecond)),
 	}
+	req.UID = reboot.UID
 	req.Series = reboot.Series
 	req.Port = port
 	req.AwaitPort = true

@@ -5,8 +5,6 @@ import (
 	"net/http"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/registry"
-	"github.com/torpor-dev/torpor/internal/router"
 )
 
 const (
@@ -14,11 +12,7 @@ const (
 	headerSeries = "Torpor-Series"
 	// headerEndSeries has that series ended, so that the call is refused together with all the earlier attempts at it.
 	headerEndSeries = "Torpor-End-Series"
-	// headerAttempt names an actor.Attempt.
-	headerAttempt = "Torpor-Attempt"
 )
-
-func attemptOf(r *http.Request) actor.Attempt { return actor.ParseAttempt(r.Header.Get(headerAttempt)) }
 
 func seriesOf(r *http.Request) actor.Series {
 	name := r.Header.Get(headerSeries)
@@ -28,26 +22,12 @@ func seriesOf(r *http.Request) actor.Series {
 	return actor.Series{Caller: callerOf(grantOf(r)), Name: name}
 }
 
-// inSeries serves a call with h, unless it names a series that has ended.
-// An ordered call would hold up all others while it waited for the registry here, so admitInSeries has that checked later.
-func (s *server) inSeries(w http.ResponseWriter, r *http.Request, h handler) error {
-	series := seriesOf(r)
-	if series.Name == "" || r.Method == http.MethodGet || r.Method == http.MethodHead || isOrdered(r) {
-		return h(w, r)
+// seriesStep returns the step that checks a call's series, if it names one and may change something.
+func (s *server) seriesStep(w http.ResponseWriter, r *http.Request) admissionStep {
+	if r.Header.Get(headerSeries) == "" || r.Method == http.MethodGet || r.Method == http.MethodHead {
+		return nil
 	}
-	check := func(w http.ResponseWriter, r *http.Request) error { return s.checkSeries(r.Context(), w, r) }
-	if err := s.withRegistryTimeout(check)(w, r); err != nil {
-		return err
-	}
-	ctx := registry.InAttempt(r.Context(), attemptOf(r))
-	return h(w, r.WithContext(registry.InSeries(ctx, series)))
-}
-
-// admitInSeries has the series of an ordered call checked, if it names one, once the call has its place in the order.
-func (s *server) admitInSeries(w http.ResponseWriter, r *http.Request, req *router.Request) {
-	if r.Header.Get(headerSeries) != "" {
-		req.Admit = func(ctx context.Context) error { return s.checkSeries(ctx, w, r) }
-	}
+	return func(ctx context.Context) error { return s.checkSeries(ctx, w, r) }
 }
 
 // checkSeries refuses a call that names a series which has ended, or which it asks to have ended.

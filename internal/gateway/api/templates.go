@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"strings"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/vault"
@@ -66,6 +67,9 @@ func (s *server) listTemplates(w http.ResponseWriter, r *http.Request) error {
 	err := s.eachTemplate(r.Context(), func(t actor.Template) error {
 		hasBase = hasBase || t.Name == base.Name
 		t.EgressHeaders = actor.Redacted(t.EgressHeaders)
+		if !grantOf(r).Admin() {
+			t.Env = namesOf(t.Env)
+		}
 		text, err := json.Marshal(t)
 		if err != nil {
 			return err
@@ -81,6 +85,15 @@ func (s *server) listTemplates(w http.ResponseWriter, r *http.Request) error {
 		offered = append(offered, base.Name)
 	}
 	return httpx.Reply(w, http.StatusOK, map[string]any{"templates": all, "offered": offered})
+}
+
+// namesOf returns variables without their values, which are often keys.
+func namesOf(env []string) (names []string) {
+	for _, variable := range env {
+		name, _, _ := strings.Cut(variable, "=")
+		names = append(names, name)
+	}
+	return names
 }
 
 // eachTemplate visits the templates in the order of their names. It holds only a page of them at a time, since any

@@ -102,6 +102,11 @@ func (s *server) createToken(w http.ResponseWriter, r *http.Request) error {
 	if t.Grant, err = grantOf(r).Child(scope, name, expires); err != nil {
 		return err
 	}
+	if scope == token.ScopeActor {
+		if t.Grant.Life, err = s.Registry.Tokens().LifeOf(r.Context(), actor.ID(name)); err != nil {
+			return err
+		}
+	}
 	if err := s.Registry.Tokens().Put(r.Context(), t); err != nil {
 		return err
 	}
@@ -112,7 +117,7 @@ func (s *server) createToken(w http.ResponseWriter, r *http.Request) error {
 	return httpx.Reply(w, http.StatusCreated, shown)
 }
 
-// listTokens leaves out the tokens that have expired or been revoked.
+// listTokens leaves out the tokens that have ended.
 func (s *server) listTokens(w http.ResponseWriter, r *http.Request) error {
 	limit, err := pageSizeOf(r)
 	if err != nil {
@@ -124,7 +129,11 @@ func (s *server) listTokens(w http.ResponseWriter, r *http.Request) error {
 	}
 	live, next := []tokenJSON{}, ""
 	for _, t := range page {
-		if _, err := s.Tokens.Check(r.Context(), s.Tokens.Mint(t.Grant)); err == nil {
+		g, err := s.Tokens.Check(r.Context(), s.Tokens.Mint(t.Grant))
+		if g.ForOneLife {
+			_, _, err = s.Registry.Tokens().ActorOf(r.Context(), g)
+		}
+		if err == nil {
 			live = append(live, describeToken(t))
 		} else if actor.CodeOf(err) != actor.Unauthenticated {
 			return err

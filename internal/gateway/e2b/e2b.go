@@ -201,14 +201,24 @@ func (s *Server) serveWithGrant(r *http.Request, g token.Grant, serve func(*http
 
 // check returns a token's grant. If the token is no good, the error ends in advice.
 func (s *Server) check(ctx context.Context, text, advice string) (token.Grant, error) {
-	ctx, cancel := withStepTimeout(ctx)
+	checking, cancel := withStepTimeout(ctx)
 	defer cancel()
 	text, _, _ = strings.Cut(text, clientMark)
-	g, err := s.Tokens.Check(ctx, text)
+	g, err := s.Tokens.Check(checking, text)
+	if g.ForOneLife {
+		g.ForOneLife = false // This check is enough, since no other sandbox ever has the same id.
+		err = callRegistry(ctx, actor.NotDelivered, func(ctx context.Context) error {
+			_, _, err := s.Registry.Tokens().ActorOf(ctx, g)
+			return err
+		})
+	}
 	if actor.CodeOf(err) == actor.Unauthenticated {
 		err = actor.Errorf(actor.Unauthenticated, "the token is missing, wrong, expired or revoked: %s", advice)
 	}
-	return g, err
+	if err != nil {
+		return token.Grant{}, err
+	}
+	return g, nil
 }
 
 // callRegistry runs a step that only needs the registry. If the registry does not answer in time, the error has the given code.

@@ -1,0 +1,144 @@
+package client
+
+import (
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+const (
+	headerRevision        = "Torpor-Revision"
+	headerUID             = "Torpor-Uid"
+	headerRollbacks       = "Torpor-Rollbacks"
+	headerExpectRollbacks = "Torpor-Expect-Rollbacks"
+)
+
+// seen is what a retrying client remembers of its answers, so that it builds on nothing which has been undone since.
+type seen struct {
+	mu sync.Mutex
+	// revision is that of the latest answer. While putBack is set, it is that of the refusal.
+	revision string
+	// putBack is the refusal that said that the cluster has been put back, until that is accepted.
+	putBack *Error
+	// rollbacks has the count that each actor is expected to have, by its id as a path has it.
+	rollbacks map[string]uint64
+}
+
+func newSeen() *seen { return &seen{revision: actor.NoRevision, rollbacks: map[string]uint64{}} }
+
+// AcceptPutBack lets a retrying client go on after an Error with PutBack. Until then, each of its calls fails with that error.
+func (c *Client) AcceptPutBack() {
+	if c.routers == nil {
+		return
+	}
+	s := c.routers.seen
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.putBack != nil {
+		s.putBack = nil
+		clear(s.rollbacks)
+	}
+}
+
+// nextRevision returns the revision for an attempt, or the error that stops the client.
+func (s *seen) nextRevision() (string, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.putBack != nil {
+		return "", s.putBack
+	}
+	return s.revision, nil
+}
+
+// noteRevision takes in an answer's revision. It returns an error if the answer says that the cluster has been put back.
+func (s *seen) noteRevision(resp *http.Response) error {
+	var refusal *Error
+	if resp.Header.Get(headerError) == StateLost {
+		refusal = peekRefusal(resp)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if revision := resp.Header.Get(headerRevision); revision != "" && (refusal == nil || refusal.PutBack) {
+		s.revision = revision // The body of any other such refusal may have been cut short, and so may not have said all.
+	}
+	if refusal != nil && refusal.PutBack {
+		s.putBack = refusal
+		return refusal
+	}
+	return nil
+}
+
+// splitActorPath returns the id in the path of a call about one actor, and the word after it, if there is one.
+func splitActorPath(path string) (id, verb string) {
+	path, _, _ = strings.Cut(path, "?")
+	rest, ok := strings.CutPrefix(path, "/v1/actors/")
+	if !ok {
+		return "", ""
+	}
+	id, rest, _ = strings.Cut(rest, "/")
+	verb, _, _ = strings.Cut(rest, "/")
+	return id, verb
+}
+
+// buildingVerbs lists the calls whose results build on an actor's earlier work.
+var buildingVerbs = []string{"http", "pause", "fork", "snapshot"}
+
+// expectRollbacks has a call expect the count that the client last saw, unless the caller has named a count. It reports whether it did.
+func (s *seen) expectRollbacks(path string, header http.Header) bool {
+	id, verb := splitActorPath(path)
+	if !slices.Contains(buildingVerbs, verb) || header.Get(headerExpectRollbacks) != "" {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	count, known := s.rollbacks[id]
+	if known {
+		header.Set(headerExpectRollbacks, strconv.FormatUint(count, 10))
+	}
+	return known
+}
+
+// noteRollbacks takes in the answer that a caller gets. sent is the call's header, and expected is the result of expectRollbacks.
+func (s *seen) noteRollbacks(method, path string, sent http.Header, expected bool, resp *http.Response) {
+	id, verb := splitActorPath(path)
+	code := resp.Header.Get(headerError)
+	count, err := strconv.ParseUint(resp.Header.Get(headerRollbacks), 10, 64)
+	hasCount := err == nil && code == ""
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	last, known := s.rollbacks[id]
+	switch {
+	case code == StateLost && expected:
+		delete(s.rollbacks, id) // The caller has now been told.
+	case code == NotFound && verb == "http", verb == "" && (resp.StatusCode == http.StatusCreated || method == http.MethodDelete && code == ""):
+		delete(s.rollbacks, id) // The actor that had this count is gone.
+	case hasCount && verb == "reboot" && known && count == last+1:
+		s.rollbacks[id] = count // The caller has asked for this rise.
+	case hasCount && slices.Contains(buildingVerbs, verb) && (!known || sent.Get(headerExpectRollbacks) != ""):
+		s.rollbacks[id] = count
+	}
+}
+
+// hasNoRevision reports whether no answer has had a revision yet.
+func (s *seen) hasNoRevision() bool {
+	revision, _ := s.nextRevision()
+	return revision == actor.NoRevision
+}
+
+// isNewRevision reports whether an answer has another revision than its request had.
+func isNewRevision(resp *http.Response, sent string) bool {
+	revision := resp.Header.Get(headerRevision)
+	return revision != "" && revision != sent
+}
+
+// isLarge reports whether to send a body twice would cost more than a call that asks for a revision first.
+func isLarge(body io.Reader) bool {
+	sized, ok := body.(interface{ Len() int })
+	return ok && sized.Len() > 64<<10
+}

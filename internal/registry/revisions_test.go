@@ -1,0 +1,51 @@
+package registry
+
+import (
+	"testing"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+func TestARevisionBeyondTheEndOfItsStartIsOfALostHistory(t *testing.T) {
+	r, ctx := start(t)
+	must(r.Catalog().Begin(ctx))
+	join(t, r, ann)
+	earlier := must(r.BeginRevisions(ctx, ann.Node))
+	equal(t, "the start, while the catalog lacks it", earlier.Present().Start, uint64(0))
+	recordAll := func() {
+		now := must(r.Catalog().State(ctx)).Revision
+		check(r.Catalog().RaiseMark(ctx, Mark{Reached: now, Logged: now}))
+	}
+	recordAll()
+	seen := earlier.Present()
+	equal(t, "the start, once the catalog has it", seen.Start, earlier.start)
+
+	restarted := dial(t, r.pool.seeds...)
+	nextBoot := ann
+	nextBoot.Boot++
+	join(t, restarted, nextBoot)
+	later := must(restarted.BeginRevisions(ctx, ann.Node))
+	for range 10 {
+		recordAll()
+	}
+	check(later.Check(ctx, seen))
+	check(later.Check(ctx, earlier.Present())) // The earlier process is still a router.
+
+	// In the history that was lost, the earlier start went on. The registry's revision has passed that number since.
+	beyond := seen
+	beyond.Stored = later.startedAt + 5
+	unknown := seen
+	unknown.Start++
+	rebuilt := seen
+	rebuilt.Generation++
+	ahead := later.Present()
+	ahead.Stored += 1000
+	for what, lost := range map[string]actor.Revision{"beyond": beyond, "unknown": unknown, "rebuilt": rebuilt, "ahead": ahead} {
+		equal(t, "the check of "+what, later.Check(ctx, lost), error(ErrPutBack))
+	}
+
+	older := beyond
+	older.Generation--
+	check(later.Check(ctx, older))
+	equal(t, "the newest actor that an older generation's revision covers", later.CreatedUpTo(older), int64(BeforeEveryActor))
+}
