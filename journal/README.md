@@ -39,6 +39,9 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [reboot-review](reboot-review.md): what a reviewer found in reboots, the handling of a full store, and the killing of processes.
 - [intact](intact.md): running real programs through hundreds of sleeps.
 - [suites](suites.md): running CPython's tests and stress-ng through thousands of sleeps.
+- [near-timers](near-timers.md): letting near timers run out before a freeze.
+- [random-generators](random-generators.md): random generators in copies of a guest.
+- [unread-bytes](unread-bytes.md): bytes that a guest has not read.
 
 ## Running commands in an actor
 
@@ -49,6 +52,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [e2b-running](e2b-running.md): how a running E2B sandbox makes progress, and what that costs while it only waits.
 - [e2b-speed](e2b-speed.md): the time to create twenty E2B sandboxes at once.
 - [service-clock](service-clock.md): why neither a wrong clock nor an outage deletes an E2B sandbox.
+- [durable-commands](durable-commands.md): durable commands and copies.
 
 ## Checkpoints and the store
 
@@ -76,6 +80,9 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [catalog-review](catalog-review.md): what a reviewer found in the catalog.
 - [crashing-guests](crashing-guests.md): a guest that dies in the middle of an answer, or at every wake.
 - [timers](timers.md): keeping timers in step with a guest that may be rolled back.
+- [fsync](fsync.md): what a guest's fsync means.
+- [revisions](revisions.md): what a client has seen: revisions, and counts of rollbacks.
+- [unheld-work](unheld-work.md): counting the loss of work that no hold covers.
 
 ## Checking the promises
 
@@ -88,6 +95,8 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [memory-review](memory-review.md): trying to make a guest see a wrong byte, and the two other bugs that this found.
 - [one-machine-cluster](one-machine-cluster.md): how `torpor up` keeps track of its processes and ports.
 - [cgroup2](cgroup2.md): testing on cgroup v2, in an emulated machine.
+- [starved-scenarios](starved-scenarios.md): scenarios on a starved cluster.
+- [test-queue](test-queue.md): one queue for all tests.
 
 ## Security
 
@@ -100,6 +109,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [tokens](tokens.md): signed tokens, and how soon a revocation holds.
 - [front-door](front-door.md): TLS, limits on hostile clients, and a client that retries.
 - [security-review](security-review.md): what a tenant, a guest and a stranger could still do.
+- [gvisor-filters](gvisor-filters.md): narrower filters in place of a newer gVisor.
 
 ## Operating a cluster
 
@@ -111,6 +121,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [guest-output](guest-output.md): keeping a guest's stdout and stderr through sleeps and crashes.
 - [dashboard](dashboard.md): where an actor's timeline is kept, and counting 2,000,000 actors without stopping the registry.
 - [command-line](command-line.md): how long commands retry, how they report a rollback, and completing one of 2,000,000 ids.
+- [founding](founding.md): founding a cluster is a step of its own.
 
 ## The speed of a wake
 

@@ -377,3 +377,21 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-661](NEW-661.md): A test of a second cluster knew only one of two right errors.
 - [NEW-665](NEW-665.md): The busy guests of four nodes starved a client on a small machine.
 - [NEW-690](NEW-690.md): On an overloaded machine, requests can still be delivered or refused late.
+- [NEW-700](NEW-700.md): On the sandbox build of format 3, an answer that was cut short looked whole.
+- [NEW-701](NEW-701.md): Trailers were dropped, so a failure that a guest reported in one was lost.
+- [NEW-710](NEW-710.md): A guest cannot tell a timer's call that it does not want.
+- [NEW-711](NEW-711.md): Deleting an actor that a node holds logs a warning.
+- [NEW-720](NEW-720.md): A killed node that gets a new disk never finds its old cgroups.
+- [NEW-721](NEW-721.md): `torpor up` never rotates its logs.
+- [NEW-730](NEW-730.md): Any answer on the way to a bucket was taken for a fact about its data.
+- [NEW-731](NEW-731.md): After an upgrade from format 3, the data key counted as lost, and rot in old packs stayed.
+- [NEW-740](NEW-740.md): A terminal accepted modes that it ignored.
+- [NEW-741](NEW-741.md): A hardware watchpoint was accepted, and never fired.
+- [NEW-742](NEW-742.md): A new actor had an uptime of minutes.
+- [NEW-743](NEW-743.md): A write to a private mapping detached its neighbours from the file.
+- [NEW-750](NEW-750.md): Calls dropped the fields and parameters that they did not know, and reported success.
+- [NEW-751](NEW-751.md): A second snapshot or fork under one name kept the old state, and reported success.
+- [NEW-752](NEW-752.md): A deleted actor's token opened the next actor of that id.
+- [NEW-753](NEW-753.md): A node served plain HTTP on any address, unless it was told not to.
+- [NEW-754](NEW-754.md): A token for reading showed the values of templates' variables.
+- [NEW-770](NEW-770.md): `--wait` did not bound a command whose actor was awake.
