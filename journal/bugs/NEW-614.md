@@ -11,13 +11,15 @@ Go's HTTP server takes the end of a guest's bytes for a hang-up, and cancels the
 
 ## Fix
 
-It is open, and no fix was tried. A hang-up looks the same to the proxy. To ignore both would keep a call to a model running, and billed, after its guest had given it up.
-A fix must pass the close on to the server, and let the server decide.
+A hang-up looks the same to the proxy. To ignore both would keep a call to a model running, and billed, after its guest had given it up.
+So the proxy passes the close on, in TLS and in TCP, and the server decides, as it does with no proxy. A reset from the guest still ends the call at once.
+
+Go's client reports a request as written before it has flushed the last bytes, and reports nothing afterwards. So the close follows that report by a second at least.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./internal/sandbox/headerproxy -run TestAGuestThatClosesItsSideGetsItsAnswer
+    go test ./internal/sandbox/headerproxy -run 'TestAGuestThatClosesItsSideGetsItsAnswer|TestTheServerLearnsThatAGuestHasHungUp'
 
 ## Cost
 
-None so far.
+A server learns up to a second late of a guest that hangs up in the first second of a call.

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"sync"
+	"sync/atomic"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 )
@@ -37,7 +38,8 @@ type session struct {
 	// reading is the interceptor's.
 	reading chan struct{}
 
-	guest *tls.Conn
+	guest              *tls.Conn
+	guestClosedItsSide atomic.Bool
 	// server is nil if it is not trusted, and distrust then says why. That is text, since the error holds the certificates.
 	server   *http.ClientConn
 	distrust string
@@ -89,7 +91,8 @@ func (s *session) run(ctx context.Context, guest, server net.Conn) {
 		DisableGeneralOptionsHandler: true,
 		ErrorLog:                     quiet,
 	}
-	_ = front.Serve(&singleListener{conn: plainConn{s.guest}}) // It returns once it has handed the connection to a goroutine.
+	conn := plainConn{s.guest, &s.guestClosedItsSide}
+	_ = front.Serve(&singleListener{conn: conn}) // It returns once it has handed the connection to a goroutine.
 	<-s.ended
 }
 
@@ -173,6 +176,8 @@ func (s *session) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	_ = http.NewResponseController(w).EnableFullDuplex() // A server may answer while the guest is still sending.
 	w.Header()["Content-Type"] = nil                     // This keeps net/http from guessing one.
 	watch := s.watchFor(added)
+	r, end := s.outlastHalfClose(r)
+	defer end()
 	var sending *upload
 	if r.ContentLength != 0 {
 		sending, r = s.beginUpload(r)
@@ -221,9 +226,6 @@ func checkResponse(resp *http.Response) error {
 	}
 	return nil
 }
-
-// plainConn hides from net/http that a connection is TLS, whose handshake is over and whose protocol is HTTP/1.
-type plainConn struct{ net.Conn }
 
 // singleListener accepts one connection, and then fails.
 type singleListener struct {

@@ -7,8 +7,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 func TestAnUploadOutlastsAnEarlyAnswer(t *testing.T) {
@@ -52,14 +50,49 @@ func TestAServerThatAnswersEarlyAndClosesEndsTheUpload(t *testing.T) {
 	}
 }
 
+// The server learns of the close, and answers all the same.
 func TestAGuestThatClosesItsSideGetsItsAnswer(t *testing.T) {
-	if knownbug.Open(t, "NEW-614") {
-		return
+	t.Parallel()
+	for name, request := range map[string]string{
+		"with no body": "GET / HTTP/1.1\r\nHost: example.com\r\n\r\n",
+		"with a body":  "PUT / HTTP/1.1\r\nHost: example.com\r\nContent-Length: 4\r\n\r\nbody",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newRig(t, func(w http.ResponseWriter, r *http.Request) {
+				body, _ := io.ReadAll(r.Body)
+				<-r.Context().Done()
+				fmt.Fprintf(w, "got %d of %d", len(body), r.ContentLength)
+			}).connect(site)
+			_, err := io.WriteString(c, request)
+			must(t, err)
+			must(t, c.CloseWrite())
+			resp, err := http.ReadResponse(c.in, nil)
+			must(t, err)
+			text, err := io.ReadAll(resp.Body)
+			if got := string(text); err != nil || got != "got 0 of 0" && got != "got 4 of 4" {
+				t.Errorf("the guest got %q and %v", text, err)
+			}
+		})
 	}
-	c := newRig(t, func(http.ResponseWriter, *http.Request) { time.Sleep(time.Second) }).connect(site)
+}
+
+// A model would go on with the call, and bill it.
+func TestTheServerLearnsThatAGuestHasHungUp(t *testing.T) {
+	t.Parallel()
+	began, ended := make(chan struct{}), make(chan struct{})
+	c := newRig(t, func(_ http.ResponseWriter, r *http.Request) {
+		close(began)
+		<-r.Context().Done()
+		close(ended)
+	}).connect(site)
 	_, err := io.WriteString(c, "GET / HTTP/1.1\r\nHost: example.com\r\n\r\n")
 	must(t, err)
-	must(t, c.CloseWrite())
-	_, err = http.ReadResponse(c.in, nil)
-	must(t, err)
+	<-began
+	must(t, c.Close())
+	select {
+	case <-ended:
+	case <-time.After(time.Minute):
+		t.Error("the server still works on the call")
+	}
 }

@@ -153,6 +153,8 @@ type pipeConn struct {
 func (c *pipeConn) Read(p []byte) (int, error)  { return c.in.Read(p) }
 func (c *pipeConn) Write(p []byte) (int, error) { return c.out.Write(p) }
 
+func (c *pipeConn) CloseWrite() error { return c.out.Close() }
+
 func (c *pipeConn) Close() error {
 	c.in.Close()
 	return c.out.Close()
