@@ -18,9 +18,17 @@ const shortRequest = time.Second
 
 var errBetweenCalls = errors.New("the actor has left its node, between two outbound calls")
 
+// TurnWatcher is an Instance that can tell when a silent guest may be in the middle of a turn.
+// network.Network and gvisor.Sandbox describe the methods. The channel of Instance.Outbound also tells when Unfinished falls.
+type TurnWatcher interface {
+	Unfinished() int
+	StartedWithin(period, longest time.Duration) (process bool, wait time.Duration)
+}
+
 // outboundCalls is what the instance last said of its guest's outbound calls.
 type outboundCalls struct {
 	inUse, held int
+	unfinished  int
 	last        time.Time
 	changed     <-chan struct{}
 }
@@ -46,6 +54,25 @@ func (a *localActor) readCalls() {
 			inc.dirty = true
 		}
 	}
+	if watcher, ok := a.instance.(TurnWatcher); ok {
+		c.unfinished = watcher.Unfinished()
+		a.askForWork(watcher)
+	}
+}
+
+// askForWork keeps a gap between two calls from ending while a tool, or a pause before the next call, goes on.
+func (a *localActor) askForWork(watcher TurnWatcher) {
+	period, ask := a.inc.calls.ShouldAskForWork(time.Now())
+	if !ask {
+		return
+	}
+	var process bool
+	var wait time.Duration
+	_ = a.interruptibly(func() error { // If the incarnation has ended, the next view says so.
+		process, wait = watcher.StartedWithin(period, lifecycle.LongestPause)
+		return nil
+	})
+	a.inc.calls.NoteWork(process, wait, time.Now())
 }
 
 // followCallsLocked brings the facts about the incarnation's calls up to date.
@@ -64,9 +91,10 @@ func (a *localActor) followCallsLocked(f *lifecycle.Facts) {
 	unattended := inc.working == 0 && last.After(inc.lastBusy)
 	c.NoteUse(last, unattended)
 	if !inc.abandonedFrom.IsZero() && last.After(inc.abandonedFrom) && !inc.halted {
-		c.BeginGap(f.Now)
+		c.BeginStep(last, f.Now)
 	}
 	inc.abandonedFrom = time.Time{}
+	c.NoteUnfinished(inc.outboundCalls.unfinished, f.Now)
 	if f.Computing() || f.OwedTurn() || f.GivingWay {
 		c.ExtendGap(f.Now)
 	}

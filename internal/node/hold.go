@@ -102,8 +102,9 @@ func takeHold(a *localActor) {
 		return now.Add(min(time.UnixMilli(unixMilli).Sub(now), inc.spec.MaxBusy))
 	}
 	if hold.CallsUntil != 0 {
-		inc.calls.BeginGap(now)
 		inc.callsUntil = onThisClock(hold.CallsUntil)
+		lastRequest := inc.callsUntil.Add(-inc.spec.MaxBusy) // The record does not say when the last answer came.
+		inc.calls.BeginStep(lastRequest, now)
 	}
 	a.node.mu.Lock()
 	inc.holdUntil = onThisClock(hold.Until)

@@ -10,6 +10,13 @@ func (inst *instance) ArrivedSinceCut() bool            { return inst.network.Ar
 func (inst *instance) HoldCalls(hold bool)              { inst.network.HoldCalls(hold) }
 func (inst *instance) HeldCalls() int                   { return inst.network.HeldCalls() }
 
+// Unfinished and StartedWithin implement node.TurnWatcher.
+func (inst *instance) Unfinished() int { return inst.network.Unfinished() }
+
+func (inst *instance) StartedWithin(period, longest time.Duration) (bool, time.Duration) {
+	return inst.sandbox.StartedWithin(period, longest)
+}
+
 // Input implements node.Listener.
 func (inst *instance) Input() (time.Time, <-chan struct{}) { return inst.network.Input() }
 

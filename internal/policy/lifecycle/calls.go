@@ -26,6 +26,13 @@ type Calls struct {
 
 	lastUse  time.Time // lastUse is the latest time that NoteUse has been given.
 	gapUntil time.Time // gapUntil is when the gap after the last call stops being a hold.
+
+	// These are for turn.go.
+	awaitsRest bool      // awaitsRest is set while a gap lasts for an answer that may be unfinished.
+	stepBegan  time.Time // stepBegan is when the last answer came, or the guest's client left.
+	askedFor   time.Time // askedFor is the gapUntil about which the guest's kernel was last asked.
+	hadTool    bool      // hadTool is set if its last answer was that a process is still there.
+	paused     bool      // paused is set once the gap has been extended for a wait.
 }
 
 // Departure is the time that a drain, a move or a shutdown gives an actor. Began is zero if new calls should be held back at once.
@@ -45,8 +52,8 @@ func (c *Calls) NoteUse(at time.Time, unattended bool) {
 		return
 	}
 	c.lastUse = at
-	if unattended || at.Before(c.gapUntil) {
-		c.BeginGap(at)
+	if unattended || at.Before(c.gapUntil) || c.awaitsRest {
+		c.BeginStep(at, at)
 	}
 }
 
@@ -62,7 +69,7 @@ func (c *Calls) ExtendGap(now time.Time) {
 
 // InProgress reports whether the guest is in a call or between two, and so has a hold.
 func (c *Calls) InProgress(now time.Time) bool {
-	return now.Before(c.Limit) && (c.InUse > 0 || c.Held > 0 || now.Before(c.gapUntil))
+	return now.Before(c.Limit) && (c.InUse > 0 || c.Held > 0 || c.awaitsRest || now.Before(c.gapUntil))
 }
 
 // calling is Calls.InProgress. It sets the alarm for when the result will change.
@@ -72,6 +79,7 @@ func (f *Facts) calling() bool {
 		return false
 	}
 	f.ReachedOrSetAlarm(c.Limit)
+	f.ReachedOrSetAlarm(c.gapUntil.Add(-askAhead))
 	f.ReachedOrSetAlarm(c.gapUntil)
 	return true
 }

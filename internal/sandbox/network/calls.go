@@ -100,6 +100,18 @@ func (nw *Network) Outbound() (inUse int, changed <-chan struct{}) {
 	return inUse, c.changed
 }
 
+// Unfinished returns how many connections may be in the middle of an answer, whether or not they have been silent for too long.
+func (nw *Network) Unfinished() (count int) {
+	nw.calls.mu.Lock()
+	defer nw.calls.mu.Unlock()
+	for call := range nw.calls.open {
+		if call.ctx.Err() == nil && !call.ended && call.usage.mayBeUnfinished() {
+			count++
+		}
+	}
+	return count
+}
+
 // LastAnswered returns when a server last sent anything on an outbound connection, or zero.
 func (nw *Network) LastAnswered() time.Time {
 	nw.calls.mu.Lock()
@@ -281,7 +293,8 @@ func (c *call) readEnded(err error) {
 func (c *call) guestClosed() {
 	c.all.mu.Lock()
 	defer c.all.mu.Unlock()
-	c.changeLocked(func(time.Time) { c.usage.guestClosed = true })
+	c.usage.guestClosed = true
+	c.all.notify()
 }
 
 // serverClosed notes that the server has no more to say.

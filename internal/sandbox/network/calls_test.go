@@ -132,3 +132,19 @@ func TestTheEndOfAConnectionIsNoNewUseOfIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAnswerUnderTLSMayBeUnfinishedUntilASideCloses(t *testing.T) {
+	t.Parallel()
+	for name, end := range map[string]func(*call){"the guest": (*call).guestClosed, "the server": (*call).serverClosed} {
+		nw := &Network{calls: newCalls()}
+		call := nw.calls.begin(t.Context())
+		must(t, call.sent([]byte("\x16\x03\x01 and so on")))
+		call.got(make([]byte, answerBytes))
+		call.usage.last = call.usage.last.Add(-time.Hour)
+		before := nw.Unfinished()
+		end(call)
+		if after := nw.Unfinished(); before != 1 || after != 0 {
+			t.Errorf("%d answers may be unfinished after an hour's silence, and %d once %s has closed", before, after, name)
+		}
+	}
+}

@@ -102,6 +102,11 @@ func (u *usage) silenceAllowed(hurried bool) time.Duration {
 	return forever
 }
 
+// mayBeUnfinished reports whether the server has begun an answer, and nothing has shown that it has ended.
+func (u *usage) mayBeUnfinished() bool {
+	return u.received > 0 && !u.answer.ended && !u.serverClosed && !u.guestClosed
+}
+
 // These are types of TLS record. TLS 1.3 sends its alerts as application data.
 const (
 	tlsAlert       = 21
