@@ -70,6 +70,15 @@ func TestABodyThatIsReadAfterADurableAnswerIsWhole(t *testing.T) {
 	}
 }
 
+// The guest's window is far smaller than the body, so most of that reaches its kernel only once it reads.
+func TestADurableAnswerEndsOnlyOnceTheBodyHasArrived(t *testing.T) {
+	t.Parallel()
+	a := one.get(t).actor(t, unread)
+	a.do(http.MethodPost, "/http/soon", make([]byte, 60_000), "Torpor-Durable: true", "Torpor-Port: 8081").ok()
+	a.pause(client.DropAll)
+	a.readAtLast("60000 bytes")
+}
+
 // A fork has the bytes that had come, and no client that could send the rest.
 func TestAClientsStreamThatIsCutShortEndsWithAReset(t *testing.T) {
 	t.Parallel()

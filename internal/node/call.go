@@ -336,11 +336,11 @@ func (x *exchange) relay(e peer.Event, out *bodyBuffer) error {
 		if isHeader || endsDurably {
 			x.passGate()
 		}
-		e.Body = body
 		if !more && !brokenOff {
 			e.Trailer = out.trailer
 		}
-		if len(body) > 0 || isHeader || e.Trailer != nil {
+		e.Body = body
+		if e.Trailer != nil || len(body) > 0 || isHeader {
 			slow := time.AfterFunc(sealAfter, seal)
 			err := x.emit(e)
 			slow.Stop()

@@ -28,3 +28,7 @@ The cost of NEW-71 now applies on a crowded node too.
 ## Review
 
 It was read, and not run again. A preempted guest is continued only while it has to leave and may have an unread answer, and that ends with the time that it has to read.
+
+## Since then
+
+A checkpoint now [keeps unread bytes](../unread-bytes.md). That has replaced this guess at when a guest has read its answer, and the tests of that guess.

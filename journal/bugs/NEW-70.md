@@ -37,3 +37,7 @@ Both end at once if the guest closes, if it has half closed, or if the network i
 One difference is left. A guest that sends more bytes after the relay has closed, as in an upload that was answered early, is reset, and its call ends at once. A copied one stayed in use for 2 s.
 A move just then could still cut that answer. To wait after a reset too would hold up every client that says goodbye in TLS, so this was not changed.
 The fix of [NEW-71](NEW-71.md) has since closed that hole.
+
+## Since then
+
+A checkpoint now [keeps unread bytes](../unread-bytes.md). That has replaced this guess at when a guest has read its answer, and the tests of that guess.

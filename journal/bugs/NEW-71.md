@@ -46,3 +46,7 @@ Three more limits were found by reading, and not shown:
 - A guest that is stopped while its answer is still on the link passes for one that has read it, if its sentry then gets no processor for 2 s.
 - So does a stopped guest that is continued for a request after the answer came, since that counts as a wake. It has at least run for long enough to begin a response.
 - A stopped guest that is sent bytes for which no task waits puts off a move, as one that computes does.
+
+## Since then
+
+A checkpoint now [keeps unread bytes](../unread-bytes.md). That has replaced this guess at when a guest has read its answer, and the tests of that guess.

@@ -1285,8 +1285,8 @@ var bugs = []bug{
 		step:   "confirm: a stream's bytes are taken first",
 		test:   "TestAChunkThatIsMadeDuringAConfirmWaitsForTheNext",
 		in:     "relay",
-		sound:  `e.Body = body; if len(body) > 0 || isHeader {`,
-		broken: `e.Body = body; if !isHeader { since, _ := out.take(); e.Body = append(body, since...) }; if len(body) > 0 || isHeader {`,
+		sound:  `e.Body = body; if e.Trailer != nil ||`,
+		broken: `e.Body = body; if !isHeader { since, _ := out.take(); e.Body = append(body, since...) }; if e.Trailer != nil ||`,
 	},
 	{
 		promise: 3, name: "outbound-confirm-comes-too-early",

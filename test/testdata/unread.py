@@ -26,6 +26,10 @@ class Handler(http.server.BaseHTTPRequestHandler):
         if what == "accept":
             self.answer()
             read_later(lambda: self.rfile.read(int(self.headers["Content-Length"])))
+        elif what == "soon":
+            self.answer()
+            threading.Timer(1, may_read.set).start()
+            read_later(lambda: self.rfile.read(int(self.headers["Content-Length"])))
         elif what == "upgrade":
             self.wfile.write(b"HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: count\r\n\r\n")
             read_later(self.rfile.read)
@@ -43,4 +47,9 @@ class Handler(http.server.BaseHTTPRequestHandler):
         pass
 
 
+narrow = http.server.ThreadingHTTPServer(("", 8081), Handler, bind_and_activate=False)
+narrow.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+narrow.server_bind()
+narrow.server_activate()
+threading.Thread(target=narrow.serve_forever, daemon=True).start()
 http.server.ThreadingHTTPServer(("", 8080), Handler).serve_forever()
