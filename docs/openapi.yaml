@@ -2,7 +2,7 @@ openapi: 3.0.3
 info:
   title: Torpor
   version: "1"
-  description: The calls of the HTTP API. api.md says what each promises.
+  description: The calls of the HTTP API. api.md says what each promises. A field or a query parameter that is not here gets 400.
   license: {name: Apache-2.0}
 servers:
   - url: http://127.0.0.1:7420
@@ -16,6 +16,7 @@ paths:
       parameters:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 100}, description: At most 1000 are returned.}
         - {name: after, in: query, schema: {type: string}, description: The last page's `next`.}
+        - {name: prefix, in: query, schema: {type: string}, description: Keep only the actors whose ids begin so.}
         - name: build
           in: query
           schema: {type: string}
@@ -113,6 +114,8 @@ paths:
       - {name: Idempotency-Key, in: header, schema: {type: string, maxLength: 128}, description: The request id. It is made up if absent.}
       - {name: Torpor-Port, in: header, schema: {type: integer, minimum: 1, maximum: 65535}, description: "A port of the guest, in place of the template's."}
       - {name: Torpor-Durable, in: header, schema: {type: boolean}, description: Answer only once a complete checkpoint holds the request.}
+      - {name: Torpor-Uid, in: header, schema: {type: string}, description: Deliver it only to the actor whose GET had this in the same header.}
+      - $ref: "#/components/parameters/Revision"
       - $ref: "#/components/parameters/Wait"
       - $ref: "#/components/parameters/ExpectRollbacks"
     post:
@@ -199,6 +202,7 @@ paths:
     post:
       summary: Make new actors with this one's memory, processes and files
       parameters:
+        - {name: Idempotency-Key, in: header, schema: {type: string, maxLength: 128}, description: Only a repeat with the same key may find its name taken.}
         - $ref: "#/components/parameters/ID"
         - $ref: "#/components/parameters/Wait"
         - $ref: "#/components/parameters/ExpectRollbacks"
@@ -208,10 +212,15 @@ paths:
           application/json:
             schema:
               type: object
-              description: Give one of the two.
+              description: Give id or ids. A limit that is left out is the source's, and only an admin may raise one.
               properties:
                 id: {$ref: "#/components/schemas/Name"}
                 ids: {type: array, minItems: 1, maxItems: 100, items: {$ref: "#/components/schemas/Name"}}
+                memory: {$ref: "#/components/schemas/Bytes"}
+                disk: {$ref: "#/components/schemas/Bytes"}
+                cpus: {type: number}
+                allow_egress: {$ref: "#/components/schemas/Egress"}
+                egress_headers: {$ref: "#/components/schemas/EgressHeaders"}
       responses:
         "200": {$ref: "#/components/responses/Forked"}
         "201": {$ref: "#/components/responses/Forked"}
@@ -221,6 +230,7 @@ paths:
     post:
       summary: Make a warm template of an actor
       parameters:
+        - {name: Idempotency-Key, in: header, schema: {type: string, maxLength: 128}, description: Only a repeat with the same key may find its name taken.}
         - $ref: "#/components/parameters/ID"
         - $ref: "#/components/parameters/Wait"
         - $ref: "#/components/parameters/ExpectRollbacks"
@@ -312,7 +322,7 @@ paths:
       summary: Make a template, and boot it once
       requestBody:
         required: true
-        description: A Template as one line of JSON, and then its files as a tar stream.
+        description: A Template as one line of JSON, without `build` and `snapshot`, and then its files as a tar stream.
         content:
           application/octet-stream: {schema: {type: string, format: binary}}
       responses:
@@ -485,6 +495,23 @@ paths:
                   stays: {type: array, items: {$ref: "#/components/schemas/Stay"}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/revision:
+    get:
+      summary: Get a revision that covers every actor which exists
+      parameters:
+        - $ref: "#/components/parameters/Revision"
+      responses:
+        "200":
+          description: A value for the header Torpor-Revision.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [revision]
+                properties:
+                  revision: {type: string}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/overview:
     get:
       summary: Read the whole cluster's tiers, wakes, queues and workers
@@ -601,6 +628,11 @@ components:
     token: {type: http, scheme: bearer}
 
   parameters:
+    Revision:
+      name: Torpor-Revision
+      in: header
+      schema: {type: string}
+      description: Any call may have it. It is `0` at first, and then that of the last answer.
     Owner:
       name: owner
       in: query
@@ -658,6 +690,7 @@ components:
               code: {$ref: "#/components/schemas/Code"}
               detail: {type: string}
               needs_reboot: {type: boolean, description: "The actor's memory cannot be restored, so a retry is of no use."}
+              put_back: {type: boolean, description: "The cluster has gone back to a time before the call's Torpor-Revision."}
 
   schemas:
     Node:
@@ -725,7 +758,7 @@ components:
         egress_headers: {$ref: "#/components/schemas/EgressHeaders"}
         crash_loop:
           type: object
-          description: Present only while the guest exits at each wake.
+          description: Present while the guest keeps exiting, and until it has outlived those exits.
           properties:
             crashes: {$ref: "#/components/schemas/Count"}
             cause: {type: string}
@@ -851,3 +884,4 @@ components:
         cpus: {type: number}
         processes: {type: integer}
         max_busy_ns: {type: integer, format: int64}
+        ignore_sync: {type: boolean, description: "An answer is not made durable by its guest's fsync."}

@@ -42,7 +42,7 @@ func streamRequest(path string, message any) request {
 
 // open returns a stream that lasts until ctx ends, and its first message.
 func (c *Client) open(ctx context.Context, path string, message any, timeout time.Duration) (s *stream, first protocol.Message, err error) {
-	if c, err = c.untilRollback(ctx); err != nil {
+	if c, err = c.UntilRollback(ctx); err != nil {
 		return nil, first, err
 	}
 	s = &stream{c: c, name: rand.Text()}
@@ -124,7 +124,7 @@ func (s *stream) next() (m protocol.Message, err error) {
 			b.waited = min(b.waited, mostAfterCuts)
 			err = b.sleep(s.ctx, broken)
 		case flags == protocol.FlagLast:
-			err = s.handleLast(message)
+			err = s.handleLast(message, &b)
 		default:
 			if err = json.Unmarshal(message, &m); err == nil && m.Seq != s.after+1 {
 				err = fmt.Errorf("the agent sent message %d after %d", m.Seq, s.after)
@@ -140,16 +140,21 @@ func (s *stream) next() (m protocol.Message, err error) {
 }
 
 // handleLast acts on the frame that ends a response. It returns nil if the stream goes on in another response.
-func (s *stream) handleLast(message []byte) error {
+func (s *stream) handleLast(message []byte, b *backoff) error {
 	var frame protocol.Last
 	if err := json.Unmarshal(message, &frame); err != nil {
 		return err
 	}
 	s.releaseAsked = frame.Release
-	switch {
-	case frame.More:
+	if frame.More {
 		return s.resume()
-	case frame.Error != nil:
+	}
+	// The stream is over only when its response has ended, which waits for a checkpoint if the answer is durable.
+	if _, err := io.Copy(io.Discard, io.LimitReader(s.body, maxMessage)); err != nil {
+		s.closeBody()
+		return b.sleep(s.ctx, err)
+	}
+	if frame.Error != nil {
 		return frame.Error
 	}
 	return io.EOF

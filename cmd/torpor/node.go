@@ -43,6 +43,7 @@ SIGINT or SIGTERM drains it, with 30 s for streams, and stops it once every acto
 	cmd.Flags().IntVar(&cfg.LocalNodes, "local-nodes", 0, "how many nodes share this machine's processors")
 	cmd.Flags().MarkHidden("local-nodes")
 	nodeFlags(cmd.Flags(), &cfg)
+	joinFile := addJoinFileFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := checkNodeFlags(&cfg); err != nil {
 			return err
@@ -65,6 +66,13 @@ SIGINT or SIGTERM drains it, with 30 s for streams, and stops it once every acto
 		}
 		if len(address.join) == 0 && cfg.Store == "" {
 			cfg.Store = filepath.Join(role.dir, "store")
+		}
+		if len(address.join) > 0 {
+			file, err := joinFile.read()
+			if err != nil {
+				return err
+			}
+			cfg.Cluster = file.Cluster
 		}
 		cfg.Name = role.name
 		cfg.Dir = role.dir
@@ -104,7 +112,7 @@ func nodeFlags(flags *pflag.FlagSet, cfg *daemon.Config) {
 	// --deny-egress keeps guests from addresses of the cluster that are on no interface. It is empty because a node cannot find those
 	// itself. Set it on a machine behind NAT. It has no gain to measure. See journal/egress.md.
 	flags.StringSliceVar(&cfg.DenyEgress, "deny-egress", nil,
-		"an `ADDRESS[/BITS]` that no wildcard, range or DNS answer may lead guests to, such as one that NAT gives this machine")
+		"an `ADDRESS[/BITS]` that guests reach only if their template names that very host, such as one that NAT gives this machine")
 	// --egress-roots lets secrets go to servers that have private certificates. It is empty because each authority in it could pose as
 	// any such server. Set it for a company's own hosts. It has no gain to measure. See journal/secrets.md.
 	flags.StringVar(&cfg.EgressRoots, "egress-roots", "",

@@ -18,12 +18,18 @@ const shortRequest = time.Second
 
 var errBetweenCalls = errors.New("the actor has left its node, between two outbound calls")
 
+// TurnWatcher is an Instance that can tell when a silent guest may be in the middle of a turn.
+// network.Network and gvisor.Sandbox describe the methods. The channel of Instance.Outbound also tells when Unfinished falls.
+type TurnWatcher interface {
+	Unfinished() int
+	StartedWithin(period, longest time.Duration) (process bool, wait time.Duration)
+}
+
 // outboundCalls is what the instance last said of its guest's outbound calls.
 type outboundCalls struct {
 	inUse, held int
-	open        int
+	unfinished  int
 	last        time.Time
-	unread      time.Time
 	changed     <-chan struct{}
 }
 
@@ -43,14 +49,30 @@ func (a *localActor) readCalls() {
 	if caller, ok := a.instance.(Caller); ok {
 		c.held = caller.HeldCalls()
 		c.last = caller.LastAnswered()
-		c.unread = caller.LastUnread()
+		// A stopped guest's kernel takes in what no task waits for. One that is to be lowered keeps its sentry, and those bytes with it.
+		if a.stopped() && !a.aside() && caller.ArrivedSinceCut() {
+			inc.dirty = true
+		}
 	}
-	if sleeper, ok := a.instance.(Sleeper); ok {
-		c.open = sleeper.Connections()
+	if watcher, ok := a.instance.(TurnWatcher); ok {
+		c.unfinished = watcher.Unfinished()
+		a.askForWork(watcher)
 	}
-	if !c.unread.IsZero() {
-		a.becameRunnable() // A guest that an answer has just woken must not pass for one that has blocked.
+}
+
+// askForWork keeps a gap between two calls from ending while a tool, or a pause before the next call, goes on.
+func (a *localActor) askForWork(watcher TurnWatcher) {
+	period, ask := a.inc.calls.ShouldAskForWork(time.Now())
+	if !ask {
+		return
 	}
+	var process bool
+	var wait time.Duration
+	_ = a.interruptibly(func() error { // If the incarnation has ended, the next view says so.
+		process, wait = watcher.StartedWithin(period, lifecycle.LongestPause)
+		return nil
+	})
+	a.inc.calls.NoteWork(process, wait, time.Now())
 }
 
 // followCallsLocked brings the facts about the incarnation's calls up to date.
@@ -59,7 +81,6 @@ func (a *localActor) followCallsLocked(f *lifecycle.Facts) {
 	c := &inc.calls
 	c.InUse = inc.outboundCalls.inUse
 	c.Held = inc.outboundCalls.held
-	c.Open = inc.outboundCalls.open
 	c.MayComeBack = a.node.cfg.ComeBack != nil
 	c.Limit = cmp.Or(inc.callsUntil, inc.lastBusy.Add(inc.spec.MaxBusy))
 	if inc.working > 0 {
@@ -70,9 +91,10 @@ func (a *localActor) followCallsLocked(f *lifecycle.Facts) {
 	unattended := inc.working == 0 && last.After(inc.lastBusy)
 	c.NoteUse(last, unattended)
 	if !inc.abandonedFrom.IsZero() && last.After(inc.abandonedFrom) && !inc.halted {
-		c.BeginGap(f.Now)
+		c.BeginStep(last, f.Now)
 	}
 	inc.abandonedFrom = time.Time{}
+	c.NoteUnfinished(inc.outboundCalls.unfinished, f.Now)
 	if f.Computing() || f.OwedTurn() || f.GivingWay {
 		c.ExtendGap(f.Now)
 	}
@@ -83,10 +105,6 @@ func (a *localActor) followCallsLocked(f *lifecycle.Facts) {
 		c.Departure.CallDeadline = a.node.callDeadline
 	}
 	c.Attended = false
-	c.Unread = !c.Departure.Deadline.IsZero() && f.MayHaveYetToRead(inc.outboundCalls.unread)
-	if c.Unread {
-		c.InUse++
-	}
 	if !c.Departure.Deadline.IsZero() {
 		for x := range inc.exchanges {
 			old := x.working && f.ReachedOrSetAlarm(x.queued.Add(shortRequest))
@@ -161,16 +179,7 @@ func (inc *incarnation) awaitMark(ctx context.Context) error {
 	if inc.lossCounts.Load() {
 		return nil
 	}
-	done := make(chan struct{})
-	select {
-	case inc.markRequests <- done:
-		<-done
-		return nil
-	case <-inc.ctx.Done():
-		return context.Cause(inc.ctx)
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return inc.ask(ctx, inc.markRequests)
 }
 
 // answerMarkRequest is the other side of awaitMark. If the mark fails, the incarnation ends, and so the traffic is not confirmed.

@@ -90,6 +90,8 @@ type Instance interface {
 	Continue() error
 	// RanSinceCut reports whether the guest has run since the last Cut.
 	RanSinceCut() bool
+	// Tally counts what the guest has done. It is cheap, never waits, and may be called after Close.
+	Tally() Tally
 	// Outbound returns how many outbound connections are in use, and a channel that gets a value when that may have changed.
 	Outbound() (int, <-chan struct{})
 	// SetLimits puts limits in force at once, whether or not the guest runs. It does nothing if they are the same as before.
@@ -140,8 +142,11 @@ type CrashAwareConn interface {
 
 // MeteredConn is a connection from Instance.Dial that can see the guest read.
 type MeteredConn interface {
-	// Reading returns how many bytes the guest has read, and whether more are waiting for it.
-	Reading() (read int64, more bool)
+	// Reading returns a count that rises while the guest reads, and whether bytes are still on their way to it.
+	// They have arrived once a checkpoint would hold them or, with untilRead, once the guest has read them.
+	Reading(untilRead bool) (read int64, more bool)
+	// NoteWhole says that nothing more will be written. Without it, a restore ends the connection with a reset.
+	NoteWhole()
 }
 
 // Caller is an Instance that knows more of its guest's outbound calls than their number. network.Network describes the methods.
@@ -150,7 +155,7 @@ type Caller interface {
 	LastAnswered() time.Time
 	HoldCalls(hold bool)
 	HeldCalls() int
-	LastUnread() time.Time
+	ArrivedSinceCut() bool
 }
 
 // Listener is an Instance that knows when its guest last heard from outside.
@@ -166,6 +171,9 @@ type Sleeper interface {
 	CountSleep() error
 	Connections() int
 }
+
+// RollbackCounter is an Instance that knows the count of rollbacks with which it was started.
+type RollbackCounter interface{ Rollbacks() uint64 }
 
 // Exiter is an Instance that can tell when its guest has begun to exit.
 type Exiter interface{ Exiting() bool }
@@ -209,6 +217,8 @@ type Cut interface {
 	Committed()
 	// Build is as in actor.Head. It is empty only if the instance was halted.
 	Build() string
+	// Tally returns Instance.Tally as of the cut.
+	Tally() Tally
 }
 
 // MeasuredCut is a Cut that knows the Lasting of its actor.Head.

@@ -58,6 +58,7 @@ func (a *localActor) stepWake(v view) bool {
 	}
 	a.frozen = false
 	a.inc.noteThaw()
+	a.inc.awake.start()
 	a.keepRunning = false
 	a.dropped = false
 	a.inc.dirty = true
@@ -73,6 +74,7 @@ func (a *localActor) stepWake(v view) bool {
 // head is the first request. It may be nil only if there is an incarnation.
 func (a *localActor) wake(head *queuedRequest, report *wakeReport) error {
 	a.turns = lifecycle.Turns{MayBeBlocked: true}
+	a.settling = lifecycle.Settling{}
 	span := head.trace().Child("restore", report.began)
 	a.scope.Move(span)
 	var err error
@@ -148,6 +150,7 @@ func (a *localActor) activate(rec actor.Record, report *wakeReport, span *tracin
 	started := make(chan struct{})
 	if a.instance != nil {
 		report.from = a.noteWakeFromInstance()
+		inc.startTallies(a.instance.Tally())
 		close(started)
 	} else {
 		report.from = a.tier(rec)
@@ -203,6 +206,9 @@ func (a *localActor) activate(rec actor.Record, report *wakeReport, span *tracin
 func (a *localActor) discardIfOutdated(rec actor.Record) {
 	if a.instance != nil && a.cachedRoot != rec.Head.Root {
 		a.discard() // The actor has run elsewhere since.
+	}
+	if counter, ok := a.instance.(RollbackCounter); ok && counter.Rollbacks() != rec.Rollbacks {
+		a.discard() // Only a restore makes the guest draw other random numbers than it did in the work that was lost.
 	}
 	if a.disk != rec.Limits.Disk {
 		a.discard() // A disk can grow only while it is not mounted.

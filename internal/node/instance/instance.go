@@ -65,7 +65,8 @@ type instance struct {
 	policy *network.Policy
 	limits actor.Limits
 
-	rungs rungs
+	lineage lineage
+	rungs   rungs
 
 	frozen   atomic.Bool
 	trimming atomic.Bool // trimming is set while a Trim runs in the background.
@@ -144,6 +145,7 @@ func (inst *instance) Freeze() error {
 
 func (inst *instance) Exiting() bool       { return inst.sandbox.Exiting() }
 func (inst *instance) Ledger() node.Ledger { return inst.image.Ledger }
+func (inst *instance) Tally() node.Tally   { return node.Tally(inst.sandbox.Tally()) }
 
 // Listening implements node.PortChecker.
 func (inst *instance) Listening(port int) (bool, error) { return inst.sandbox.Listening(port) }
@@ -212,10 +214,15 @@ func (inst *instance) Cut() (node.Cut, error) {
 	if !inst.frozen.Load() {
 		_ = inst.volume.Flush() // This leaves less to do while the guest is stopped. SyncAndTrim reports any failure.
 	}
+	inst.network.BeforeCut()
 	lasting, _ := inst.sandbox.LastingMemory() // An older sandbox build cannot say. Save reports any other failure.
 	release := func() {}
 	defer func() { release() }()
+	var tally node.Tally
 	kernel, err := inst.sandbox.Save(func() error {
+		// Both are taken while the guest is stopped, so that the checkpoint's log shows no work that the checkpoint lacks.
+		tally = inst.Tally()
+		inst.image.AddOutput(inst.Output().Take())
 		if err := inst.volume.SyncAndTrim(); err != nil {
 			return fmt.Errorf("settle the volume: %w", err)
 		}
@@ -226,10 +233,9 @@ func (inst *instance) Cut() (node.Cut, error) {
 		return nil, err
 	}
 	inst.countFaults()
-	inst.image.AddOutput(inst.Output().Take())
 	state := joinHint(inst.share.Hint(), joinNames(inst.policy.Save(), kernel))
 	inst.image.SetKernel(state, inst.sandbox.Build())
-	return cut{inst.image.Cut(), inst.sandbox.Build(), lasting}, nil
+	return cut{inst.image.Cut(), inst.sandbox.Build(), lasting, tally}, nil
 }
 
 // cut implements node.Cut.
@@ -237,10 +243,12 @@ type cut struct {
 	*checkpoint.Cut
 	build   string
 	lasting int64
+	tally   node.Tally
 }
 
-func (c cut) Build() string  { return c.build }
-func (c cut) Lasting() int64 { return c.lasting }
+func (c cut) Build() string     { return c.build }
+func (c cut) Lasting() int64    { return c.lasting }
+func (c cut) Tally() node.Tally { return c.tally }
 
 func (c cut) Save(ctx context.Context, fence actor.Fence, lent actor.PackID) (actor.Root, []actor.PackID, error) {
 	c.Lent = lent

@@ -5,6 +5,7 @@ With the argument "control", the rebuild is given the present list of store serv
 from deployed import *
 
 deploy()
+shutil.copy("join", "join.snapshot")
 create("a")
 call("POST", "a/pause?drop=true")
 node, server = nodes[0], stores[2]  # Of the first four servers, s3 is the first to hold the catalog.
@@ -14,7 +15,7 @@ for p in (node, server):
 
 # The catalog prefers these three names to all the first four.
 for i in (8, 20, 22):
-    stores.append(Process(f"s{i}", "store", "--machine", f"m{i}", "--host", f"127.0.0.{i}", *JOIN))
+    add_store(f"s{i}", f"m{i}", f"127.0.0.{i}")
 for p in [server, node] + stores[4:]:
     p.start()
 assert until(lambda: "s8" in (listed := torpor("ready", check=False).stdout) and "s20" in listed and "s22" in listed, 120)
@@ -33,7 +34,9 @@ for p in [server] + members:
     p.start()
 torpor("store", "await", "--dir", server.folder, *SECRET)
 # The list in the node's present folder stands for that of a node on any other machine.
-rebuild = lambda folder: torpor("registry", "rebuild", *JOIN, "--servers-from", folder, check=False).returncode == 0
+# The join file is the old one too, so only the servers can tell of the newer ones.
+os.rename("join.snapshot", "join")
+rebuild = lambda folder: torpor(*REBUILD, "--servers-from", folder, check=False).returncode == 0
 if "control" in sys.argv or not rebuild(node.folder + ".snapshot"):
     assert rebuild(node.folder)
 node.start()
