@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -72,7 +71,7 @@ func confineSelf(t *testing.T) int {
 	// Other tests confine themselves to the first processor and to the last, so this begins with the second set.
 	for try := 1; ; try++ {
 		set := allowed[try%sets*size:][:size]
-		lock, err := os.Create(filepath.Join(os.TempDir(), fmt.Sprintf("torpor-starved-%d.lock", set[0])))
+		lock, err := os.Create(fmt.Sprintf("/run/torpor-starved-%d.lock", set[0])) // Each job of `make test` has its own TMPDIR.
 		rig.Check(t, err)
 		if unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB) != nil {
 			lock.Close()

@@ -10,11 +10,12 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"github.com/prometheus/procfs"
 
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
@@ -24,8 +25,6 @@ const (
 	programsDir = workDir + "/programs"
 	// isolateCommand, as this program's first argument, has it become the program that the other arguments name.
 	isolateCommand = "isolate"
-	// leastFreeDisk is what must be free for a job to start beside others. A cluster can take several GB.
-	leastFreeDisk = 15 << 30
 )
 
 // A machine runs each job in a cgroup of its own. A cluster's servers go ahead of its guests, and in one cgroup they
@@ -45,8 +44,8 @@ func newMachine(dir string, cores float64) (*machine, error) {
 	}
 	// The scripts that cut the power take a cgroup whose name begins with "torpor-" for their cluster's, and remove it.
 	m := &machine{group: own.Child(fmt.Sprint("test-queue-", os.Getpid())), logs: filepath.Join(dir, "logs")}
-	// The rest is for files' cache, and for jobs that take more than they did when they were measured.
-	m.capacity = capacity{cores: cores, mib: int(own.Capacity().Bytes >> 20 * 2 / 3)}
+	// Each job claims its peak, and few are at their peaks together. That leaves room for files' cache.
+	m.capacity = capacity{cores: cores, mib: int(own.Capacity().Bytes >> 20)}
 	if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(m.logs, 0o755), own.Delegate(), m.group.Make()); err != nil {
 		return nil, err
 	}
@@ -60,9 +59,11 @@ func (m *machine) close() {
 	}
 }
 
-func diskIsShort() bool {
-	var fs unix.Statfs_t
-	return unix.Statfs(os.TempDir(), &fs) == nil && int64(fs.Bavail)*fs.Bsize < leastFreeDisk
+// ramIsShort reports whether the jobs take more than the table says, or other programs take much.
+func ramIsShort() bool {
+	fs, _ := procfs.NewDefaultFS() // If this fails, so does Meminfo.
+	memory, err := fs.Meminfo()
+	return err == nil && *memory.MemAvailable < *memory.MemTotal/4
 }
 
 // weight is a job's part of the processors when they are scarce. It follows the job's claim.
@@ -101,7 +102,7 @@ const joinScript = `while [ "$1" != -- ]; do echo 0 >"$1"; shift; done; shift; e
 
 // runInGroup runs the job, and measures it.
 func (r *result) runInGroup(ctx context.Context, group cgroup.Group) error {
-	argv, err := r.job.command()
+	argv, err := r.command()
 	if err != nil {
 		return err
 	}
@@ -113,6 +114,15 @@ func (r *result) runInGroup(ctx context.Context, group cgroup.Group) error {
 	cmd := exec.CommandContext(ctx, "sh", slices.Concat([]string{"-ec", joinScript, "sh"}, group.JoinFiles(), []string{"--"}, argv)...)
 	cmd.Dir = r.job.dir
 	cmd.Stdout, cmd.Stderr = log, log
+	disk, err := newScratch()
+	if err != nil {
+		return err
+	}
+	defer disk.Close()
+	if r.job.tests != nil {
+		cmd.ExtraFiles = []*os.File{disk}
+		cmd.Env = append(cmd.Environ(), "TMPDIR="+scratchDir)
+	}
 	began := time.Now()
 	if err := cmd.Start(); err != nil {
 		return err
@@ -122,7 +132,7 @@ func (r *result) runInGroup(ctx context.Context, group cgroup.Group) error {
 	for tick := time.Tick(500 * time.Millisecond); ; {
 		select {
 		case <-tick:
-			r.used.mib = max(r.used.mib, int(group.MemoryHeld()>>20))
+			r.used.mib = max(r.used.mib, int((group.MemoryHeld()+scratchBytes(disk))>>20))
 		case err := <-ended:
 			busy, _ := group.CPUTime() // A host that does not count it measures no cores.
 			r.used.seconds = time.Since(began).Seconds()
@@ -133,9 +143,10 @@ func (r *result) runInGroup(ctx context.Context, group cgroup.Group) error {
 	}
 }
 
-// command returns what j runs in its folder. Tests get namespaces of their own, so that two jobs of a package
+// command returns what the job runs in its folder. Tests get namespaces of their own, so that two jobs of a package
 // cannot take each other's ports, and nothing that a test sends can leave the machine.
-func (j *job) command() ([]string, error) {
+func (r *result) command() ([]string, error) {
+	j := r.job
 	if j.tests == nil {
 		return j.argv, nil
 	}
@@ -143,8 +154,9 @@ func (j *job) command() ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	program, err := filepath.Abs(j.argv[0])
-	return slices.Concat([]string{self, isolateCommand, program, j.runFlag()}, j.argv[1:]), err
+	root, err := os.Getwd()
+	program, kept := filepath.Join(root, j.argv[0]), filepath.Join(root, strings.TrimSuffix(r.log, ".log"))
+	return slices.Concat([]string{self, isolateCommand, "/bin/sh", "-ec", scratchScript, "sh", kept, program, j.runFlag()}, j.argv[1:]), err
 }
 
 // execIsolated returns only if it fails.

@@ -16,10 +16,10 @@ func (c capacity) scenarios() int { return max(1, int(c.cores/coresPerScenario))
 
 // A queue decides when each job starts.
 type queue struct {
-	capacity    capacity
-	diskIsShort func() bool
-	execute     func(*job) result // execute is called in a goroutine of the job's own.
-	finished    func(result)
+	capacity   capacity
+	ramIsShort func() bool
+	execute    func(*job) result // execute is called in a goroutine of the job's own.
+	finished   func(result)
 
 	waiting, running []*job
 	passed           map[*job]bool // passed has an entry for each job that has ended.
@@ -99,7 +99,7 @@ func (q *queue) fits(j *job) bool {
 		claimed.cores += other.needs.cores
 		claimed.mib += other.needs.mib
 	}
-	return claimed.cores <= q.capacity.cores && claimed.mib <= q.capacity.mib && !q.diskIsShort()
+	return claimed.cores <= q.capacity.cores && claimed.mib <= q.capacity.mib && !q.ramIsShort()
 }
 
 // failedBefore returns a job that j needs, and that has failed.

@@ -15,7 +15,7 @@ import (
 
 // play runs jobs that take no time, and calls check while each has just begun. Jobs whose names begin with "bad" fail.
 func play(c capacity, jobs []*job, check func(running []*job)) (results []result) {
-	q := &queue{capacity: c, diskIsShort: func() bool { return false }}
+	q := &queue{capacity: c, ramIsShort: func() bool { return false }}
 	q.execute = func(j *job) result {
 		if strings.HasPrefix(j.name, "bad") {
 			return result{job: j, err: errors.New("exit status 1")}

@@ -66,7 +66,7 @@ var targetBefore = map[string]string{"base": "build", "vulncheck": "test-tools"}
 
 // These are the needs of what the table does not know. A new system test is taken for a cluster of four nodes at work.
 var (
-	unknownSystemTest = needs{seconds: 60, cores: 2, mib: 3072}
+	unknownSystemTest = needs{seconds: 60, cores: 2, mib: 4096}
 	unknownTest       = needs{seconds: 5, cores: 1, mib: 1024}
 	unknownTarget     = needs{seconds: 60, cores: 2, mib: 2048}
 )

@@ -12,7 +12,7 @@ import (
 type needs struct {
 	seconds float64
 	cores   float64 // cores is the processor time divided by the time that passed.
-	mib     int     // mib is the most RAM, without files' cache.
+	mib     int     // mib is the most RAM, with the job's disk and without files' cache.
 }
 
 // A table has the needs of each test, under its package's folder, a space, and its name.
