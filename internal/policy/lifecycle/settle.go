@@ -46,6 +46,10 @@ func (f *Facts) shouldSettle() bool {
 	if !f.TellsTimers || f.Settling.Begun() || f.Rebooting || f.isAside() || !f.dueToSleep() {
 		return false
 	}
+	// To read its timers again would make that news too fresh for awaitsOnlyTimer to believe.
+	if f.hasNoTimerUntil(f.Now.Add(settleHorizon)) {
+		return false
+	}
 	// A guest that sleeps unattended has its clock count the sleep. One that only shares its worker has its next request already.
 	return f.Leaving() || f.Head == nil && !f.HasWork()
 }
@@ -56,11 +60,13 @@ func (f *Facts) IsSettling() bool {
 	if !s.Begun() || !f.Awake() || f.ReachedOrSetAlarm(s.began.Add(longestSettle)) {
 		return false
 	}
+	return s.horizon.IsZero() || !f.hasNoTimerUntil(s.horizon)
+}
+
+// hasNoTimerUntil reports whether the guest is known to stay blocked until after a time, unless something comes for it.
+func (f *Facts) hasNoTimerUntil(at time.Time) bool {
 	t := &f.Turns
-	if !f.blocked() || s.horizon.IsZero() || t.timerReadAt.IsZero() {
-		return true
-	}
-	return !t.timerAt.IsZero() && !t.timerAt.After(s.horizon)
+	return f.blocked() && !t.timerReadAt.IsZero() && (t.timerAt.IsZero() || t.timerAt.After(at))
 }
 
 // shouldReadTimerToSettle is shouldReadTimer for a guest that settles.

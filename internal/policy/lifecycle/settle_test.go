@@ -69,3 +69,14 @@ func TestAGuestIsFrozenOnceItsNearTimersHaveRunOut(t *testing.T) {
 		}
 	}
 }
+
+func TestABackgroundActorThatLeavesKeepsItsFarTimer(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	f := Facts{Now: now, HasInstance: true, TellsTimers: true, Closing: true, Background: Background{On: true}, Inc: &Incarnation{}}
+	f.Turns.NoteStop(now.Add(-5*time.Second), false)
+	f.Turns.NoteTimer(now.Add(-4*time.Second), time.Hour)
+	f.Skip(Leave)
+	if action := Next(&f); action != Freeze || f.WakeAt().Before(now.Add(time.Minute)) {
+		t.Errorf("the action is %d, and it would be woken after %v", action, f.WakeAt().Sub(now))
+	}
+}
