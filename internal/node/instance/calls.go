@@ -6,9 +6,16 @@ import "time"
 
 func (inst *instance) Outbound() (int, <-chan struct{}) { return inst.network.Outbound() }
 func (inst *instance) LastAnswered() time.Time          { return inst.network.LastAnswered() }
-func (inst *instance) LastUnread() time.Time            { return inst.network.LastUnread() }
+func (inst *instance) ArrivedSinceCut() bool            { return inst.network.ArrivedSinceCut() }
 func (inst *instance) HoldCalls(hold bool)              { inst.network.HoldCalls(hold) }
 func (inst *instance) HeldCalls() int                   { return inst.network.HeldCalls() }
+
+// Unfinished and StartedWithin implement node.TurnWatcher.
+func (inst *instance) Unfinished() int { return inst.network.Unfinished() }
+
+func (inst *instance) StartedWithin(period, longest time.Duration) (bool, time.Duration) {
+	return inst.sandbox.StartedWithin(period, longest)
+}
 
 // Input implements node.Listener.
 func (inst *instance) Input() (time.Time, <-chan struct{}) { return inst.network.Input() }
