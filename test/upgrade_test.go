@@ -63,7 +63,6 @@ func TestAnUpgradeStrandsNoActor(t *testing.T) {
 	t.Parallel()
 	u := newUpgradable(t)
 	r := u.testCluster
-	builds := u.builds
 	install := u.install
 	upgrade := u.upgrade
 
@@ -79,7 +78,7 @@ func TestAnUpgradeStrandsNoActor(t *testing.T) {
 	young.pause(client.DropAll)
 	saved := old.pause(client.DropAll)
 
-	rig.Check(t, os.Remove(filepath.Join(builds, "older")))
+	u.lose("older")
 	refusal := old.call("/lost", "Torpor-Wait: 5s").refused(http.StatusServiceUnavailable, "not_delivered")
 	mentions(t, refusal.Err(), "not installed", `"older"`)
 	rig.Equal(t, "the checkpoint", old.status().Checkpoint, saved)
@@ -141,7 +140,7 @@ func TestAnOldBuildIsFoundAndRetired(t *testing.T) {
 	command("build", "unretire", "older")
 	first.noted("one") // No memory was given up unasked.
 
-	rig.Check(t, os.Remove(filepath.Join(u.builds, "older")))
+	u.lose("older")
 	mentions(t, second.call("/refused").refused(http.StatusServiceUnavailable, "not_delivered").Err(), "not installed", "reboot")
 	rig.Equal(t, "the outcome", command("build", "retire", "older", "--reboot"), "Retired build older, and rebooted 3 actors")
 	for _, a := range []*actor{first, second, clone} {

@@ -130,7 +130,14 @@ func (access *directAccess) connect(cmd *cobra.Command) (*registry.Registry, err
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = fmt.Errorf("%w\nStart the cluster first", err)
 	}
-	return reg, err
+	if err != nil {
+		return nil, err
+	}
+	if err := reg.CheckFormat(ctx); err != nil {
+		reg.Close()
+		return nil, err
+	}
+	return reg, nil
 }
 
 // memberPoll is how often awaitOwnMember looks, and how long it gives each address to answer.

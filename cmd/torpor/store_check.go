@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/daemon/catalog"
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/storage/builds"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
 	"github.com/torpor-dev/torpor/internal/storage/datakey"
 	"github.com/torpor-dev/torpor/internal/storage/store"
@@ -39,7 +41,7 @@ type checkSummary struct {
 func storeCheckCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "check (--dir DIR | --join HOST[:PORT])",
-		Short: "Read the catalog, every template and every actor's newest checkpoint, and count good copies",
+		Short: "Read the catalog, every template, every actor's newest checkpoint and sandbox build, and count good copies",
 		Args:  takes(0),
 	}
 	access := directAccessFlags(cmd)
@@ -122,7 +124,9 @@ func checkStore(
 
 	summary := checkSummary{Copies: storeCopies, Problems: []storecheck.Finding{}}
 	timed := storecheck.Timed{Counter: st, Limit: readLimit, GiveUp: giveUp}
+	needed := map[string]bool{}
 	err = storecheck.Run(ctx, reg, timed, key, want, func(f storecheck.Finding) {
+		needed[f.Build] = true
 		summary.Copies = min(summary.Copies, f.Copies)
 		if f.Kind == "actor" {
 			summary.Actors++
@@ -136,7 +140,11 @@ func checkStore(
 	if err := cmp.Or(context.Cause(ctx), err); err != nil {
 		return checkSummary{}, err
 	}
-	for _, f := range checkObjects(ctx, reg, st, timed, keys, key, min(want, storeCopies)) {
+	delete(needed, "")
+	count := countAuthentic(timed, keys, key)
+	want = min(want, storeCopies)
+	ofBuilds := storecheck.Builds(ctx, builds.Shelf{Store: st, Key: key}, slices.Collect(maps.Keys(needed)), want, count)
+	for _, f := range append(ofBuilds, checkObjects(ctx, reg, st, count, keys, key, want)...) {
 		summary.Copies = min(summary.Copies, f.Copies)
 		if f.Problem != "" {
 			summary.Problems = append(summary.Problems, f)
@@ -145,12 +153,10 @@ func checkStore(
 	return summary, context.Cause(ctx)
 }
 
-// checkObjects returns the findings for the catalog and the data key. It counts their copies with counter.
-func checkObjects(
-	ctx context.Context, reg *registry.Registry, st store.ObjectStore, counter store.Counter, keys *trust.Keys, key *checkpoint.Key, want int,
-) []storecheck.Finding {
+// countAuthentic returns a function that counts those copies of an object that this cluster has written.
+func countAuthentic(counter store.Counter, keys *trust.Keys, key *checkpoint.Key) storecheck.CountObject {
 	authentic := datakey.Authenticator(keys, key)
-	count := func(ctx context.Context, o store.Object) (int, error) {
+	return func(ctx context.Context, o store.Object) (int, error) {
 		return counter.Copies(ctx, o.ID(), func(data []byte) error {
 			if id, _ := checkpoint.CheckPack(data); id != o.ID() || !authentic(data) {
 				return actor.ErrDamaged
@@ -158,7 +164,13 @@ func checkObjects(
 			return nil
 		})
 	}
+}
 
+// checkObjects returns the findings for the catalog and the data key.
+func checkObjects(
+	ctx context.Context, reg *registry.Registry, st store.ObjectStore, count storecheck.CountObject,
+	keys *trust.Keys, key *checkpoint.Key, want int,
+) []storecheck.Finding {
 	ofCatalog := storecheck.Finding{Kind: "catalog", Name: "of the registry"}
 	least, err := catalog.Catalog{Store: st, Key: key}.VerifyCopies(ctx, reg, want, count)
 	ofCatalog.Copies = min(least, want)

@@ -8,9 +8,13 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
+
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
 )
 
 // release names this version of Torpor. The suffix says that it has not been released yet.
@@ -27,12 +31,15 @@ type version struct {
 	Commit       string `json:"commit"`
 	Go           string `json:"go"`
 	SandboxBuild string `json:"sandbox_build"`
+	Format       string `json:"format"`
+	OldestFormat string `json:"oldest_format"`
+	Protocol     string `json:"protocol"`
 }
 
 func versionCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "version",
-		Short: "Print this program's release, commit, Go version and sandbox build",
+		Short: "Print this program's release, commit, Go version, sandbox build, format and protocol",
 		Args:  takes(0),
 	}
 	jsonFlag(cmd)
@@ -42,6 +49,9 @@ func versionCommand() *cobra.Command {
 			Commit:       cmp.Or(commit, commitStampedByGo()),
 			Go:           runtime.Version(),
 			SandboxBuild: currentSandboxBuild(),
+			Format:       strconv.Itoa(pack.Version),
+			OldestFormat: strconv.Itoa(pack.OldestVersion),
+			Protocol:     peer.Version,
 		}
 		return result{v, v.write}.print(cmd)
 	}
@@ -53,6 +63,8 @@ func (v version) write(w io.Writer) {
 	fmt.Fprintf(w, "Commit\t%s\n", cmp.Or(v.Commit, "unknown"))
 	fmt.Fprintf(w, "Go\t%s\n", v.Go)
 	fmt.Fprintf(w, "Sandbox build\t%s\n", cmp.Or(v.SandboxBuild, "none beside this program"))
+	fmt.Fprintf(w, "Format\t%s (reads %s to %[1]s)\n", v.Format, v.OldestFormat)
+	fmt.Fprintf(w, "Protocol\t%s\n", v.Protocol)
 }
 
 // commitStampedByGo returns the commit that a plain `go build` records. The Makefile turns that off, with -buildvcs=false.

@@ -3,12 +3,15 @@ package main
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
 	"strings"
 	"testing"
 
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -38,7 +41,8 @@ func TestVersionSaysWhatItDoesNotKnow(t *testing.T) {
 	root.SetOut(&out)
 	root.SetArgs([]string{"version"})
 	rig.Check(t, root.Execute())
-	for _, want := range []string{release, "unknown", runtime.Version(), "none beside this program"} {
+	formats := fmt.Sprintf("%d (reads 3 to %[1]d)", pack.Version)
+	for _, want := range []string{release, "unknown", runtime.Version(), "none beside this program", peer.Version, formats} {
 		if !strings.Contains(out.String(), want) {
 			t.Errorf("the output lacks %q:\n%s", want, &out)
 		}

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"log/slog"
+	"os"
 	"strconv"
 	"strings"
 	"testing"
@@ -18,6 +19,7 @@ func TestANodeStaysOutOfAClusterWithALaterFormat(t *testing.T) {
 	etcd := registrytest.Start(t)
 	_, err := etcd.Connect(t).Agree(t.Context(), "checkpoint-format", strconv.Itoa(pack.Version+1))
 	storetest.Must(t, err)
+	storeDir := t.TempDir()
 	d := newDaemon(t.Context(), Config{
 		Name:            "node",
 		Dir:             t.TempDir(),
@@ -25,7 +27,7 @@ func TestANodeStaysOutOfAClusterWithALaterFormat(t *testing.T) {
 		Listen:          "127.0.0.1:0",
 		PeerListen:      "127.0.0.1:0",
 		Registry:        []string{etcd.Addr()},
-		Store:           t.TempDir(),
+		Store:           storeDir,
 		StandIn:         storing(new(nodetest.Runtime)),
 		Workers:         1,
 		Memory:          1 << 30,
@@ -39,5 +41,11 @@ func TestANodeStaysOutOfAClusterWithALaterFormat(t *testing.T) {
 	}()
 	if err := d.start(t.Context()); err == nil || !strings.Contains(err.Error(), "start the newer Torpor") {
 		t.Errorf("the node's start gave %v", err)
+	}
+	if made, err := os.ReadDir(storeDir); len(made) > 0 || err != nil {
+		t.Errorf("the node has made %v in the store: %v", made, err)
+	}
+	if key, err := etcd.Connect(t).Agreed(t.Context(), "pack-key"); key != "" || err != nil {
+		t.Errorf("the node has given the registry the key %q: %v", key, err)
 	}
 }

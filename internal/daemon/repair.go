@@ -74,6 +74,9 @@ func (d *daemon) startRepair(context.Context) error {
 	}
 	d.background(func(ctx context.Context) { gc.Run(ctx, collecting) })
 	d.background(func(ctx context.Context) { repair.Run(ctx, repairing) })
+	if d.runtime != nil {
+		d.background(d.sweepCache)
+	}
 
 	m := d.metrics
 	m.Counter("torpor_collected_packs_total", "Dead packs that the collector deleted.", collected.Packs.Load)

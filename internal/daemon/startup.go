@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -26,7 +25,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/sandbox/volume"
 	"github.com/torpor-dev/torpor/internal/sandbox/volume/templatemount"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
-	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 )
 
@@ -54,7 +52,7 @@ func (d *daemon) startRegistry(ctx context.Context) (err error) {
 	d.atExit(d.registry.Close)
 	go d.haltWhenReplaced()
 	d.background(func(ctx context.Context) { d.addresses.follow(ctx, d.registry.Addrs) })
-	return nil
+	return d.registry.CheckFormat(ctx)
 }
 
 // startOwnRegistry runs an etcd server in this process, and returns its address.
@@ -126,19 +124,6 @@ func (d *daemon) local() func(actor.PackID) bool {
 	return nil
 }
 
-// agreeOnFormat keeps this node out of a cluster that saves checkpoints in a later format, since it could wake none of those.
-func (d *daemon) agreeOnFormat(ctx context.Context) error {
-	agreed, err := d.registry.Agree(ctx, "checkpoint-format", strconv.Itoa(pack.Version))
-	if err != nil {
-		return err
-	}
-	if version, err := strconv.Atoi(agreed); err != nil || version > pack.Version {
-		return fmt.Errorf("this cluster saves checkpoints in format %s, and this Torpor reads only up to format %d: start the newer Torpor",
-			agreed, pack.Version)
-	}
-	return nil
-}
-
 // startRuntime makes what runs and saves instances: the checkpoint engine, the volumes and the sandboxes.
 func (d *daemon) startRuntime(ctx context.Context) error {
 	if d.StandIn != nil {
@@ -157,12 +142,14 @@ func (d *daemon) startRuntime(ctx context.Context) error {
 		Log:       d.Log,
 		NextRound: d.registry.NextRound,
 	}
+	keeper := d.newBuildKeeper()
 	rt.Engine, err = checkpoint.NewEngine(checkpoint.Config{
 		Store:       d.store,
 		Key:         d.packKey,
 		Local:       d.local(),
 		LocalIsWarm: d.Store == "",
 		LinkHasRoom: d.linkHasRoom,
+		KeepBuild:   keeper.Keep,
 		Dir:         filepath.Join(d.Dir, "cache"),
 		CacheBytes:  d.Cache - d.Cache/cacheSlack,
 		MemoryBytes: d.engineMemory(),
@@ -188,19 +175,21 @@ func (d *daemon) startRuntime(ctx context.Context) error {
 		return err
 	}
 	rt.Sandboxes, err = gvisor.NewPool(gvisor.Config{
-		Builds:      filepath.Join(d.Bin, "sandbox"),
-		Dir:         filepath.Join(d.Dir, "sandboxes"),
-		Spares:      d.spares(),
-		LocalNodes:  d.LocalNodes,
-		CPUFeatures: features,
-		Log:         d.Log,
+		Builds:        keeper.Installed,
+		FetchedBuilds: keeper.Fetched,
+		Dir:           filepath.Join(d.Dir, "sandboxes"),
+		Spares:        d.spares(),
+		LocalNodes:    d.LocalNodes,
+		CPUFeatures:   features,
+		Log:           d.Log,
 	})
 	if err != nil {
 		return err
 	}
 	d.atExit(rt.Sandboxes.Close)
 	d.runtime = rt
-	d.nodeRuntime = rt
+	d.nodeRuntime = fetchingRuntime{rt, keeper}
+	d.background(func(ctx context.Context) { d.keepBuilds(ctx, keeper) })
 	d.exportRuntimeMetrics()
 	return nil
 }

@@ -49,6 +49,9 @@ func (d *daemon) build(ctx context.Context, t actor.Template, tar io.Reader,
 		t.Build = d.runtime.NewestBuild()
 	}
 	saved, err := d.runtime.BuildTemplate(ctx, t.UID, &t.Spec, tar)
+	if err == nil {
+		err = d.keepNewestBuild(ctx)
+	}
 	t.Root = saved.Root
 	t.Lasting = saved.Lasting
 	if err == nil {

@@ -9,8 +9,14 @@ import (
 	"github.com/torpor-dev/torpor/internal/node/peer"
 )
 
+// BuildFetcher is a Runtime that can get a sandbox build from the store.
+type BuildFetcher interface {
+	// FetchBuild puts a build on this node. It reports false, with no error, only if the store is known to lack it.
+	FetchBuild(ctx context.Context, build string) (found bool, err error)
+}
+
 // checkBuild comes before an activation. It returns a *peer.TurnedBack if the sandbox
-// build that the actor's memory needs is retired, or is not on this node.
+// build that the actor's memory needs is retired, or is neither on this node nor in the store.
 func (a *localActor) checkBuild(ctx context.Context, build string) error {
 	cfg := a.node.cfg
 	if build == "" || build == cfg.Runtime.NewestBuild() { // A node's newest build cannot be retired.
@@ -24,11 +30,16 @@ func (a *localActor) checkBuild(ctx context.Context, build string) error {
 	case retired:
 		a.discard()
 		return &peer.TurnedBack{Reason: peer.Retired, Detail: needs + ", which is retired"}
-	case a.instance == nil && !cfg.Runtime.HasBuild(build):
-		detail := needs + ", which is not installed: copy that folder into a node's bin/sandbox"
-		return &peer.TurnedBack{Reason: peer.NoBuild, Detail: detail}
+	case a.instance != nil || cfg.Runtime.HasBuild(build):
+		return nil
 	}
-	return nil
+	if fetcher, ok := cfg.Runtime.(BuildFetcher); ok {
+		if found, err := fetcher.FetchBuild(ctx, build); found || err != nil {
+			return err
+		}
+	}
+	detail := needs + ", which is not installed, and is not in the store: copy that folder into a node's bin/sandbox"
+	return &peer.TurnedBack{Reason: peer.NoBuild, Detail: detail}
 }
 
 // reportDamage turns back the waiting requests, if damage to the memory has ended a restore before anything was delivered.

@@ -218,25 +218,27 @@ func (r *Router) DeleteOnly(ctx context.Context, id actor.ID, uid *actor.UID) er
 	return cmp.Or(r.cfg.Registry.AwaitRecorded(ctx, 0), err)
 }
 
-// Forget tells the node that last ran an actor that the actor has been deleted, and has the others free its RAM.
-// A node that misses this finds out when it next checks its ownership in the registry.
+// Forget tells the nodes that an actor has been deleted, so that they end it and drop what they cache of it.
+// A node that misses this finds out when it next checks its ownership in the registry, or sweeps its cache.
 func (r *Router) Forget(ctx context.Context, rec actor.Record) {
 	r.mu.Lock()
 	if q := r.queues[rec.ID]; q != nil {
 		q.MarkStale()
 	}
 	r.mu.Unlock()
-	r.drop(ctx, peer.Drop{UID: rec.UID, Disk: true, Deleted: true}, rec.LastNode)
-	if !rec.Head.Root.IsZero() { // Any node may have its memory, from a hint or from an earlier incarnation.
-		go r.drop(context.WithoutCancel(ctx), peer.Drop{UID: rec.UID}, "")
+	deleted := peer.Drop{UID: rec.UID, Disk: true, Deleted: true}
+	if !rec.Head.Root.IsZero() { // Any node may have its packs or its memory, from a hint or from an earlier incarnation.
+		r.drop(ctx, deleted, "")
+	} else if rec.LastNode != "" {
+		r.drop(ctx, deleted, rec.LastNode)
 	}
 }
 
-// drop sends d to the named node. With no name it sends d to every node, unless d is for a deleted actor, which then never ran.
+// drop sends d to the named node. With no name it sends d to every node.
 func (r *Router) drop(ctx context.Context, d peer.Drop, node string) {
 	var nodes []actor.Node
 	for _, n := range r.nodes.all() {
-		if n.Node == node || node == "" && !d.Deleted {
+		if n.Node == node || node == "" {
 			nodes = append(nodes, n)
 		}
 	}

@@ -33,15 +33,39 @@ func TestWhatEachReleaseStoredOpensWhole(t *testing.T) {
 			for _, member := range s.Info().Role(localcluster.RoleRegistry) {
 				rig.Check(t, os.RemoveAll(member.Dir))
 			}
+			s.uninstallOldSandbox()
 			s.startNew()
-			s.check("after new saves, and a rebuild of the registry from the store", true)
+			s.check("after new saves, with the registry and the old sandbox build taken from the store", true)
 			s.awaitSoundStore()
 
 			for _, id := range []string{"dropped", "orphan", "of-snapshot"} {
 				s.torpor("actor", "reboot", id)
 				rig.Equal(t, id+"'s files after a reboot", s.stateOf(id).Files, s.states[id].Files)
 			}
+
+			// Format 3 knew of no later one, and so cannot refuse it.
+			if 3 < from.format && from.format < pack.Version {
+				s.goBack()
+			}
 		})
+	}
+}
+
+// uninstallOldSandbox leaves the old sandbox build only in the store, unless it is still today's.
+func (s *stored) uninstallOldSandbox() {
+	if old := sandboxBuild(s.t, s.old); old != sandboxBuild(s.t, s.new) {
+		rig.Check(s.t, os.Remove(filepath.Join(s.new, "sandbox", old)))
+	}
+}
+
+// goBack checks that the old program refuses the upgraded cluster, and harms nothing.
+func (s *stored) goBack() {
+	rig.Check(s.t, s.Stop())
+	s.Options.Program = filepath.Join(s.old, "torpor")
+	s.mentions(fmt.Sprint(s.Launch()), "start the newer Torpor")
+	if s.Running == nil {
+		s.startNew()
+		rig.Equal(s.t, "a state after that", s.stateOf("twin"), s.states["twin"])
 	}
 }
 

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/internal/actor"
 )
 
 // A folder's lock is a POSIX record lock, not a flock: children do not inherit
@@ -20,7 +22,7 @@ const lockTimeout = 3 * time.Second
 // Lock is a claim on a folder. It lasts until the process ends.
 type Lock struct{ fd int }
 
-// LockDir makes dir if need be, and claims it for this process.
+// LockDir makes dir if need be, and claims it for this process. It refuses a folder that a later format has written to.
 func LockDir(dir string) (Lock, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return Lock{}, err
@@ -33,7 +35,7 @@ func LockDir(dir string) (Lock, error) {
 	for {
 		err := unix.FcntlFlock(uintptr(fd), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})
 		if err == nil {
-			return Lock{fd}, nil
+			return Lock{fd}, claimFormat(fd, dir)
 		}
 		busy := errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EACCES)
 		if busy && time.Now().Before(deadline) {
@@ -46,6 +48,26 @@ func LockDir(dir string) (Lock, error) {
 		}
 		return Lock{}, fmt.Errorf("lock %s: %w", dir, err)
 	}
+}
+
+// formatLine is what a folder's lock file holds: the latest format of any program that has used the folder.
+const formatLine = "format %d\n"
+
+// claimFormat checks the format in a lock file, and raises it to this program's.
+func claimFormat(fd int, dir string) error {
+	line := make([]byte, 32)
+	n, err := unix.Pread(fd, line, 0)
+	if err != nil {
+		return fmt.Errorf("read the lock of %s: %w", dir, err)
+	}
+	var format uint64
+	fmt.Sscanf(string(line[:n]), formatLine, &format) // The file is empty if it is new, or from before format 5.
+	if format >= actor.Format {
+		return actor.CheckFormat("the folder "+dir, format)
+	}
+	// A full disk must not keep a process from starting, since it may be needed to make room. The registry and the store say so too.
+	_, _ = unix.Pwrite(fd, fmt.Appendf(nil, formatLine, actor.Format), 0)
+	return nil
 }
 
 // KeepAcrossExec hands the lock to the program that this process becomes.

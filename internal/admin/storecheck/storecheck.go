@@ -29,12 +29,13 @@ const (
 
 // Finding is the state of one template or actor.
 type Finding struct {
-	Kind       string      `json:"kind"` // Kind is "template" or "actor". The command adds "catalog" and "key".
+	Kind       string      `json:"kind"` // Kind is "template" or "actor". The command adds "catalog", "key" and "build".
 	Name       string      `json:"name"`
 	Checkpoint actor.Epoch `json:"checkpoint,omitempty"`
 	Packs      int         `json:"packs"`
 	Copies     int         `json:"copies"`            // Copies counts the good copies of the pack that has fewest.
 	Problem    string      `json:"problem,omitempty"` // Problem is empty if all is well.
+	Build      string      `json:"-"`                 // Build is the sandbox build without which its memory is lost, if there is one.
 }
 
 type checker struct {
@@ -88,6 +89,9 @@ func (c *checker) checkTemplates(ctx context.Context, report func(Finding)) erro
 				continue // The template was deleted during the check.
 			}
 		}
+		if t.HoldsAnActor() {
+			f.Build = t.Build
+		}
 		c.templates[t.UID] = checkedTemplate{f, done}
 		report(f)
 	}
@@ -129,7 +133,7 @@ func (c *checker) checkActor(ctx context.Context, rec actor.Record) (f Finding, 
 	done := newProgress()
 	var short []actor.PackID
 	for range maxHeadMoves {
-		f = Finding{Kind: "actor", Name: string(rec.ID), Checkpoint: rec.Head.Epoch}
+		f = Finding{Kind: "actor", Name: string(rec.ID), Checkpoint: rec.Head.Epoch, Build: rec.Head.Build}
 		root := rec.Head.Root
 		if root.IsZero() {
 			t, err := c.registry.TemplateOf(ctx, rec)

@@ -82,6 +82,7 @@ type collector struct {
 	waiting map[string]*progress
 	// stranded has the builds whose builders have no lease, and since when.
 	stranded map[actor.UID]time.Time
+	retired  retiredBuilds
 }
 
 // progress is how far this node has come with one note.
@@ -96,7 +97,7 @@ func Run(ctx context.Context, cfg Config) {
 	cfg.Every = cmp.Or(cfg.Every, time.Second)
 	cfg.Linger = cmp.Or(cfg.Linger, 30*time.Second)
 	cfg.Stats = cmp.Or(cfg.Stats, new(Stats))
-	c := &collector{Config: cfg}
+	c := &collector{Config: cfg, retired: retiredBuilds{usedAfter: map[string]actor.ID{}}}
 	for {
 		pause := c.Every * time.Duration(max(len(c.Nodes()), maxScans)) / maxScans
 		if wait.Sleep(ctx, pause) != nil {
@@ -109,7 +110,7 @@ func Run(ctx context.Context, cfg Config) {
 		}
 		err := c.scan(ctx, share, len(nodes))
 		if share == 0 && err == nil {
-			err = c.reapBuilds(ctx)
+			err = errors.Join(c.reapBuilds(ctx), c.freeRetiredBuilds(ctx))
 		}
 		if err != nil && ctx.Err() == nil {
 			c.Log.Warn("cannot look for garbage", "error", err)

@@ -50,6 +50,8 @@ var (
 type Config struct {
 	// Builds is bin/sandbox. It has a folder for each build, and a file "current" that names the one that boots new actors.
 	Builds string
+	// FetchedBuilds, if set, is a second folder of builds: those that the node has fetched from the store.
+	FetchedBuilds string
 	// Dir is a folder of this node's own. Its path may be long.
 	Dir string
 	// Spares is how many sandboxes to keep pre-warmed. A node chooses it in daemon/memory.go.
@@ -224,9 +226,20 @@ func (p *Pool) take(ctx context.Context, build string) (*Sandbox, error) {
 	return p.create(ctx, build)
 }
 
+// launcher returns the program that starts a sandbox of a build. An installed build comes before a fetched one.
+func (p *Pool) launcher(build string) (string, error) {
+	program, err := launcher(p.cfg.Builds, build)
+	if err != nil && p.cfg.FetchedBuilds != "" {
+		if fetched, err := launcher(p.cfg.FetchedBuilds, build); err == nil {
+			return fetched, nil
+		}
+	}
+	return program, err
+}
+
 // create starts a sandbox of a build, and prepares it as far as is possible without a guest.
 func (p *Pool) create(ctx context.Context, build string) (*Sandbox, error) {
-	program, err := launcher(p.cfg.Builds, build)
+	program, err := p.launcher(build)
 	if err != nil {
 		return nil, err
 	}

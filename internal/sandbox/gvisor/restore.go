@@ -158,6 +158,6 @@ func (p *Pool) NewestBuild() string { return p.current }
 
 // HasBuild reports whether a build is installed now.
 func (p *Pool) HasBuild(build string) bool {
-	_, err := launcher(p.cfg.Builds, build)
+	_, err := p.launcher(build)
 	return err == nil
 }

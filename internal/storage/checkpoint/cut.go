@@ -82,7 +82,11 @@ func (c *Cut) Save(ctx context.Context, fence actor.Fence) (Saved, error) {
 	}
 	s := newSave(ctx, c, parent)
 	wasFull := im.noRoom != nil
-	child, unused, err := s.runInTurn(fence)
+	var child *storedCheckpoint
+	var unused []actor.PackID
+	if err = c.keepBuild(ctx); err == nil {
+		child, unused, err = s.runInTurn(fence)
+	}
 	switch {
 	case err == nil:
 		im.engine.copied.Add(s.copied)
@@ -181,4 +185,13 @@ func (c *Cut) Committed() {
 		}
 		im.engine.reader.Drop(dropped[0].Owner, true, func(id actor.PackID) bool { return gone[id] })
 	}
+}
+
+// keepBuild sees to it that the store has the sandbox build that the cut's memory needs.
+func (c *Cut) keepBuild(ctx context.Context) error {
+	keep := c.im.engine.keepBuild
+	if keep == nil || c.kernel == nil || c.kernel.build == "" {
+		return nil
+	}
+	return keep(ctx, c.kernel.build)
 }

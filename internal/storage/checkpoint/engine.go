@@ -67,6 +67,8 @@ type Config struct {
 	// LinkHasRoom, if set, reports whether the link to the store can carry bytes that may never be used.
 	// While it can, a fault that goes to another machine also reads the frames around its own.
 	LinkHasRoom func() bool
+	// KeepBuild, if set, returns once the store has a sandbox build. No checkpoint of that build is saved before.
+	KeepBuild func(ctx context.Context, build string) error
 }
 
 // PackMemory returns the part of Config.MemoryBytes that is for the packs that are being saved.
@@ -86,6 +88,7 @@ type Engine struct {
 	claims   claims
 	// largePacks has a value for each pack that holds one of packBuffers. All saves share its capacity.
 	largePacks chan struct{}
+	keepBuild  func(ctx context.Context, build string) error // keepBuild is Config.KeepBuild.
 
 	life context.Context // life ends when the engine is closed.
 	end  context.CancelCauseFunc
@@ -114,6 +117,7 @@ func NewEngine(cfg Config) (*Engine, error) {
 		log:      log,
 
 		largePacks: make(chan struct{}, max(PackMemory(memory)/pack.Size, minLargePacks)),
+		keepBuild:  cfg.KeepBuild,
 	}
 	e.reader.Local = cfg.Local
 	e.reader.LinkHasRoom = cfg.LinkHasRoom
@@ -160,6 +164,18 @@ func (e *Engine) CachedOwners(pick func(actor.UID) bool) map[actor.UID]actor.Fen
 // Drop forgets what the node caches of owner's own packs, in RAM, and on disk too if disk is set.
 func (e *Engine) Drop(owner actor.UID, disk bool) {
 	e.reader.Drop(owner, disk, func(actor.PackID) bool { return true })
+}
+
+// CachedPacks lists those of owner's own packs of which the disk cache has a part.
+func (e *Engine) CachedPacks(owner actor.UID) []actor.PackID { return e.reader.Disk.Packs(owner) }
+
+// DropPacks forgets what the node caches of some of owner's packs, in RAM and on disk.
+func (e *Engine) DropPacks(owner actor.UID, packs []actor.PackID) {
+	gone := map[actor.PackID]bool{}
+	for _, id := range packs {
+		gone[id] = true
+	}
+	e.reader.Drop(owner, true, func(id actor.PackID) bool { return gone[id] })
 }
 
 // KeepRoom shrinks the disk cache whenever something else fills its file system. It runs until ctx ends.

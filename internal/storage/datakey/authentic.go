@@ -10,7 +10,7 @@ import (
 )
 
 // markers are the kinds of object that say something just by being there.
-var markers = []store.Kind{store.KindClosure, store.KindEra, store.KindInquiry, store.KindTenure}
+var markers = []store.Kind{store.KindClosure, store.KindEra, store.KindFormat, store.KindInquiry, store.KindTenure}
 
 // Authenticator returns the test of whether a whole pack or object was written by this cluster, for repair.Config.Authentic.
 // A key that is wrapped under another secret fails it, and so does a marker that holds a name, which is not sealed.

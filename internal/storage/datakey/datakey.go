@@ -71,8 +71,8 @@ type Registry interface {
 	Agreed(ctx context.Context, key string) (string, error)
 }
 
-// Load returns the store's data key. It needs no registry. ErrNone, ErrWrongSecret, ErrTwoKeys and actor.ErrDamaged are
-// final. Any other error may be temporary.
+// Load returns the store's data key. It needs no registry. ErrNone, ErrWrongSecret, ErrTwoKeys, actor.ErrDamaged and
+// actor.ErrTooNew are final. Any other error may be temporary.
 func Load(ctx context.Context, st store.ObjectStore, keys *trust.Keys) (*pack.Key, error) {
 	return newWrapper(keys).load(ctx, st)
 }
@@ -80,6 +80,9 @@ func Load(ctx context.Context, st store.ObjectStore, keys *trust.Keys) (*pack.Ke
 func (w wrapper) load(ctx context.Context, st store.ObjectStore) (*pack.Key, error) {
 	objects, err := st.Objects(ctx)
 	if err != nil {
+		return nil, err
+	}
+	if err := store.CheckFormat(objects); err != nil {
 		return nil, err
 	}
 	var all, ours []store.Object
@@ -334,7 +337,9 @@ func retry(ctx context.Context, log *slog.Logger, try func() error) error {
 }
 
 func isFinal(err error) bool {
-	finals := []error{ErrNone, ErrWrongSecret, ErrTwoKeys, store.ErrTwoClusters, store.ErrUnconditional, errOtherStore, actor.ErrDamaged}
+	finals := []error{
+		ErrNone, ErrWrongSecret, ErrTwoKeys, errOtherStore, store.ErrTwoClusters, store.ErrUnconditional, actor.ErrDamaged, actor.ErrTooNew,
+	}
 	for _, final := range finals {
 		if errors.Is(err, final) {
 			return true

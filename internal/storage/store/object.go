@@ -11,7 +11,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
 )
 
-// Besides checkpoints, the store keeps the objects that describe it: the catalog and the wrapped data key.
+// Besides checkpoints, the store keeps the objects that describe it: the catalog, the wrapped data key and the sandbox builds.
 //
 // An object is stored as a pack of a reserved owner, so it is put, read, repaired and scrubbed as any pack is.
 // It differs in two ways. All the objects can be listed from metadata alone, and only DeleteObject removes one.
@@ -32,6 +32,8 @@ const (
 	KindTenure      Kind = 9  // KindTenure names the one process that may write the catalog in a folder or a bucket.
 	KindEra         Kind = 10 // KindEra says that the catalog's numbers may have been skipped forward to its own.
 	KindNotice      Kind = 11 // KindNotice says that a snapshot of the same number may be on its way to a folder or a bucket.
+	KindBuild       Kind = 12 // KindBuild is a part of a sandbox build.
+	KindFormat      Kind = 13 // KindFormat says that the store may hold data of the format that is its number.
 )
 
 // An object's kind and number together fill the 64 bits of a key in a store server's index.

@@ -41,7 +41,7 @@ func (r *rivalry) compare(ctx context.Context, st Store, id actor.PackID, data [
 	if !errors.Is(err, actor.ErrDamaged) {
 		return fmt.Errorf("its name exists, and cannot be read: %v", err)
 	}
-	if isWrappedKey(id) {
+	if hasManyWriters(id) {
 		return ErrTaken
 	}
 	found := fmt.Errorf("%w (%s), so another cluster, or a copy of this one, writes to it: stop that one", ErrTaken, Name(id))
@@ -49,9 +49,9 @@ func (r *rivalry) compare(ctx context.Context, st Store, id actor.PackID, data [
 	return found
 }
 
-// isWrappedKey reports whether a pack holds a wrapped key. Every node of a cluster may put the one key under the one name,
-// each with a nonce of its own, so other bytes there show no rival.
-func isWrappedKey(id actor.PackID) bool {
+// hasManyWriters reports whether a pack holds a wrapped key or a part of a sandbox build. Every node of a cluster may put
+// one of those under the one name, each with a nonce of its own, so other bytes there show no rival.
+func hasManyWriters(id actor.PackID) bool {
 	kind := ObjectIn(id).Kind
-	return IsObject(id) && (kind == KindKey || kind == KindKeyProposal)
+	return IsObject(id) && (kind == KindKey || kind == KindKeyProposal || kind == KindBuild)
 }

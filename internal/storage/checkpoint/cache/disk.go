@@ -3,6 +3,7 @@ package cache
 import (
 	"io/fs"
 	"log/slog"
+	"maps"
 	"math/big"
 	"os"
 	"path/filepath"
@@ -281,6 +282,13 @@ func (f *File) remove() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.files.Remove(f.id)
+}
+
+// Packs lists the packs of one owner that have a file.
+func (d *Disk) Packs(owner actor.UID) []actor.PackID {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.Collect(maps.Keys(d.owners[owner]))
 }
 
 // Drop removes those of owner's packs that pass a test.

@@ -2,7 +2,7 @@
 //
 //	offset  size  field (numbers are little-endian)
 //	     0     8  "TORPORPK"
-//	     8     2  format version: 4
+//	     8     2  format version: 5
 //	    10     2  cipher: 1, AES-256-GCM
 //	    12     4  the pack's number
 //	    16    16  its owner
@@ -32,8 +32,8 @@ const (
 	// Size is the most bytes that a pack is filled to. Only a manifest can make a pack larger.
 	Size = 4 << 20
 	// Version is the format of packs and of all that is in them.
-	Version = 4
-	// OldestVersion is the first format that can be read. It differs from Version only in that no pack has a nonce.
+	Version = actor.Format
+	// OldestVersion is the first format that can be read. Its packs have no nonce and no tag.
 	OldestVersion = 3
 	// Magic begins every pack.
 	Magic = "TORPORPK"

@@ -1,0 +1,49 @@
+package registry
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// formatKey holds the latest format of any node that has joined the cluster. A node of format 4 heeds it too.
+const formatKey = agreedPrefix + "checkpoint-format"
+
+// CheckFormat returns an error that wraps actor.ErrTooNew if a node of a later format has joined the cluster. It writes nothing.
+func (r *Registry) CheckFormat(ctx context.Context) error {
+	_, _, err := r.readFormat(ctx)
+	return err
+}
+
+// RaiseFormat is CheckFormat, and also keeps nodes of earlier formats from starting any more.
+func (r *Registry) RaiseFormat(ctx context.Context) error {
+	for {
+		format, revision, err := r.readFormat(ctx)
+		if err != nil || format == actor.Format {
+			return err
+		}
+		raise := &pb.TxnRequest{Compare: when(unchanged(formatKey, revision)), Success: do(put(formatKey, []byte(strconv.Itoa(actor.Format))))}
+		if _, err := r.txn(ctx, raise); err != nil {
+			return fmt.Errorf("record the cluster's format: %w", err)
+		}
+	}
+}
+
+func (r *Registry) readFormat(ctx context.Context) (format uint64, revision int64, err error) {
+	resp, err := r.read(ctx, get(formatKey))
+	if err != nil {
+		return 0, 0, fmt.Errorf("read the cluster's format: %w", err)
+	}
+	kv := one(resp, 0)
+	if kv == nil {
+		return 0, 0, nil
+	}
+	if format, err = strconv.ParseUint(string(kv.Value), 10, 64); err != nil {
+		return 0, 0, fmt.Errorf("the registry has the unknown format %.20q: %w", kv.Value, actor.ErrTooNew)
+	}
+	return format, kv.ModRevision, actor.CheckFormat("the registry", format)
+}
