@@ -13,6 +13,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
@@ -35,7 +36,7 @@ const (
 	endRecordedWait = 2 * time.Second
 )
 
-// meteredBody is the size above which the node sees to it that the guest reads a request's body, and not only that it is written.
+// meteredBody is the size above which the node sees to it that the guest reads a request's body, and not only that its kernel has it.
 // That takes a question to the sandbox. The size is a judgement.
 const meteredBody = 64 << 10
 
@@ -54,6 +55,8 @@ type response struct {
 	upgraded bool     // upgraded is set if the connection has switched to another protocol.
 	stream   bool     // stream is set if the header says that the body will not end soon.
 	timers   []string // timers names the timers that the response sets or cancels.
+	// trailer points to what follows the body, which is there once the body has been read to its end.
+	trailer *http.Header
 
 	// If setsHold is set, holdUntil replaces the incarnation's.
 	setsHold  bool
@@ -83,7 +86,7 @@ func (x *exchange) converse(conn net.Conn) error {
 	if resp.upgraded && x.Upstream != nil {
 		return x.answerUpgraded(conn, resp)
 	}
-	if len(x.Body) > meteredBody {
+	if len(x.Body) > 0 || x.Trailer != nil {
 		x.meter, _ = conn.(MeteredConn)
 	}
 	return x.answer(resp)
@@ -97,6 +100,9 @@ func (x *exchange) send(conn net.Conn, turn time.Time) {
 	go func() {
 		defer close(x.sent)
 		x.sentWhole.Store(x.writeRequest(conn) == nil)
+		if metered, ok := conn.(MeteredConn); ok && x.sentWhole.Load() && x.Header.Get("Upgrade") == "" {
+			metered.NoteWhole()
+		}
 	}()
 	_ = x.emit(peer.Event{Stage: peer.Delivered}) // The id is spent, so the request goes on even without its client.
 }
@@ -139,7 +145,7 @@ func (x *exchange) reading() (read int64, more bool) {
 	if x.meter == nil {
 		return 0, false
 	}
-	return x.meter.Reading()
+	return x.meter.Reading(len(x.Body) > meteredBody)
 }
 
 // receive reads the header of the guest's response, and adds the timers that it sets.
@@ -155,10 +161,11 @@ func (x *exchange) receive(conn net.Conn, turn time.Time) (*response, error) {
 	if timerErr != nil && actor.CodeOf(timerErr) == "" {
 		return nil, timerErr
 	}
-	x.durable = x.Durable || len(timers) > 0
+	x.durable = x.Durable || len(timers) > 0 || ownership.OnProbation(x.rec) || x.hasUnsavedSync()
 	x.openEnded = raw.ContentLength < 0 && raw.StatusCode != http.StatusSwitchingProtocols
 
 	resp := &response{body: body, length: raw.ContentLength, timers: timers, upgraded: raw.StatusCode == http.StatusSwitchingProtocols}
+	resp.trailer = &raw.Trailer
 	resp.holdUntil, resp.setsHold = x.holdOf(raw.Header)
 	resp.first = x.describe(raw, turn)
 	if timerErr != nil {
@@ -270,9 +277,9 @@ func (x *exchange) awaitDurable(h http.Header, out *bodyBuffer) error {
 }
 
 // awaitDurableEnd returns once all that the guest did up to the end of its answer is in a complete checkpoint.
-// The checkpoint that the header waited for may have been cut in the middle of the body.
+// The header may have waited for a checkpoint that was cut in the middle of the body, or for none if the guest synced only later.
 func (x *exchange) awaitDurableEnd() error {
-	if x.endEpoch == x.entry.Epoch {
+	if x.durable && x.endEpoch == x.entry.Epoch {
 		return nil
 	}
 	x.update(func() { x.atGate = true })
@@ -321,7 +328,7 @@ func (x *exchange) relay(e peer.Event, out *bodyBuffer) error {
 		if brokenOff && (len(body) == 0 || isHeader) {
 			return x.interrupted(errBrokenOff)
 		}
-		endsDurably := x.durable && !more && !brokenOff
+		endsDurably := !more && !brokenOff && x.endsDurably()
 		// The end of an answer is output too, so it is confirmed even if it has no bytes.
 		if err := x.clear(endsDurably); err != nil && !x.sealed.Load() {
 			return x.interrupted(err)
@@ -330,7 +337,10 @@ func (x *exchange) relay(e peer.Event, out *bodyBuffer) error {
 			x.passGate()
 		}
 		e.Body = body
-		if len(body) > 0 || isHeader {
+		if !more && !brokenOff {
+			e.Trailer = out.trailer
+		}
+		if len(body) > 0 || isHeader || e.Trailer != nil {
 			slow := time.AfterFunc(sealAfter, seal)
 			err := x.emit(e)
 			slow.Stop()
@@ -370,7 +380,7 @@ func (x *exchange) seal(out *bodyBuffer) {
 	if x.upstream != nil {
 		<-x.upstream.ctx.Done() // The client may be slow to read because it is still sending.
 	}
-	if out.err == nil && x.lifetime.Err() == nil && x.clear(x.durable) == nil {
+	if out.err == nil && x.lifetime.Err() == nil && x.clear(x.endsDurably()) == nil {
 		x.sealed.Store(true)
 		x.cancel(nil)
 	}
@@ -488,6 +498,7 @@ func (x *exchange) holdOf(h http.Header) (until time.Time, asked bool) {
 func (x *exchange) describe(resp *http.Response, turn time.Time) peer.Event {
 	h := resp.Header
 	peer.Scrub(h)
+	peer.AnnounceTrailer(h, resp.Trailer)
 	if resp.StatusCode != http.StatusSwitchingProtocols {
 		h.Del("Connection")
 		h.Del("Upgrade")
