@@ -3,7 +3,7 @@
 2027-01-08. Status: in use.
 
 Only the build that saved an actor's memory can restore it, and builds were only in `bin/`. So the store and the secret, which we called enough, woke no actor of an older build.
-A node now puts each build in the store as sealed objects, and fetches one that it lacks. BUILDCOST
+A node now puts each build in the store as sealed objects, and fetches one that it lacks. A build of 38 MB takes 13.4 MB a copy. With a folder, on a busy machine, a put took 0.27 to 0.29 s and a fetch 0.19 to 0.24 s, nearly all of it processor time.
 
     go test ./internal/storage/builds && go test ./test -run 'SecretAreEnough|RetiredBuild' && make old-builds && go test ./test/upgrade
 

@@ -3,7 +3,7 @@
 ## How it showed
 
 Five seconds of a proxy's plain 404 crashed an actor with "pack not found", and rolled back acknowledged work. A 206 in chunks made sound data "damaged", with advice to reboot.
-A table of 38 fronts against 9 calls then showed worse: a page of HTML with 200 passed for a stored pack, and for an empty listing.
+A table of 38 fronts against 9 calls then misled the old code in 80 cases, and showed worse: a page of HTML with 200 passed for a stored pack, and for an empty listing.
 
 ## Cause
 
