@@ -32,6 +32,9 @@ var poll = rig.Poller{Every: 200 * time.Millisecond, Limit: rig.Patience}
 
 func TestMain(m *testing.M) { rig.Main(m, serveDigests) }
 
+// args are the flags of every start. The lease outlasts a stall of the machine, which would roll actors back.
+var args = []string{"--node-memory", "1GiB", "--node-cache", "256MiB", "--lease", "1m"}
+
 // A release is a line of releases.txt.
 type release struct {
 	commit string
@@ -90,9 +93,8 @@ func newCluster(t *testing.T, from release, nodes int) *cluster {
 		Program: filepath.Join(c.old, "torpor"),
 		Nodes:   nodes,
 		Workers: 3,
-		// The lease outlasts a stall of the machine, which would roll actors back.
-		Args: []string{"--hurry", "--node-memory", "1GiB", "--node-cache", "256MiB", "--lease", "1m"},
-		Env:  []string{"SSL_CERT_FILE=" + certificatePath()},
+		Args:    args,
+		Env:     []string{"SSL_CERT_FILE=" + certificatePath()},
 	}
 	c.Start(t)
 	return c
@@ -105,8 +107,9 @@ func sandboxBuild(t *testing.T, bin string) string {
 }
 
 // startNew starts the stopped cluster with today's program.
-func (c *cluster) startNew() {
+func (c *cluster) startNew(flags ...string) {
 	c.t.Helper()
+	c.Options.Args = append(flags, args...)
 	c.Options.Program = filepath.Join(c.new, "torpor")
 	rig.Check(c.t, c.Launch())
 }

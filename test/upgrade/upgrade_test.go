@@ -23,7 +23,7 @@ func TestWhatEachReleaseStoredOpensWhole(t *testing.T) {
 			s := populate(newCluster(t, from, 3))
 			rig.Check(t, s.Stop())
 			s.rotTemplate(from.format)
-			s.startNew()
+			s.startNew("--hurry") // The scrubber must come to the rot.
 			s.check("after the upgrade", false)
 			s.awaitSoundStore()
 			s.torpor("store", "retire", s.Info().Role(localcluster.RoleStore)[3].Name, "--dir", s.Dir())
