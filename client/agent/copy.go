@@ -1,10 +1,12 @@
 package agent
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"errors"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,9 +15,9 @@ import (
 	"github.com/torpor-dev/torpor/internal/agent/tree"
 )
 
-// CopyIn copies a file or a folder of this machine's into the actor, as `cp -r` would. Symlinks in a folder
-// stay links. Modes and times are kept, and owners are not. progress gets the bytes that pass.
-// It returns once no crash can undo the copy.
+// CopyIn copies a file or a folder of this machine's into the actor, as `cp -r` would. Symlinks, hard links and FIFOs in a folder
+// stay what they are. Modes and times are kept, and owners are not. progress gets the bytes that pass.
+// It returns once no crash can undo the copy. If some files cannot be copied, the rest are, and the error names them.
 func (c *Client) CopyIn(ctx context.Context, src, dst string, progress io.Writer) (err error) {
 	if _, err := os.Stat(src); err != nil {
 		return err
@@ -23,24 +25,48 @@ func (c *Client) CopyIn(ctx context.Context, src, dst string, progress io.Writer
 	if c, err = c.UntilRollback(ctx); err != nil {
 		return err
 	}
+	format := tree.Whole
+	if current, err := c.hasCurrentAgent(ctx); err != nil {
+		return err
+	} else if !current {
+		format = tree.ForOldAgent
+	}
 	r, w := io.Pipe()
 	defer r.Close()
-	go func() { w.CloseWithError(tree.Pack(io.MultiWriter(w, progress), src)) }()
+	packed := make(chan error, 1)
+	go func() {
+		// Without a buffer, each header and each small file would be a request.
+		out := bufio.NewWriterSize(io.MultiWriter(w, progress), feedPart)
+		err := tree.Pack(out, src, format)
+		packed <- err
+		if _, isWhole := errors.AsType[*tree.Omissions](err); isWhole || err == nil {
+			err = out.Flush()
+		}
+		w.CloseWithError(err)
+	}()
 	folder, dst := splitHome(dst)
 	if err := c.runAgentProgram(ctx, folder, r, io.Discard, "unpack", filepath.Base(src), dst); err != nil {
 		return err
 	}
-	return c.Save(ctx)
+	r.Close() // A hostile guest may succeed without reading.
+	return cmp.Or(c.Save(ctx), <-packed)
 }
 
 // CopyOut copies a file or a folder out of the actor, as CopyIn copies one in. Whatever the guest sends, nothing outside the copy
 // is written.
-func (c *Client) CopyOut(ctx context.Context, src, dst string, progress io.Writer) error {
+func (c *Client) CopyOut(ctx context.Context, src, dst string, progress io.Writer) (err error) {
+	if c, err = c.UntilRollback(ctx); err != nil {
+		return err
+	}
+	current, err := c.hasCurrentAgent(ctx)
+	if err != nil {
+		return err
+	}
 	name := src
 	if strings.TrimRight(src, "/") == "~" {
 		name = "home" // The guest is not asked for its real name, since it could then choose which folder is written.
 	}
-	folder, src := splitHome(src)
+	folder, rest := splitHome(src)
 	r, w := io.Pipe()
 	unpacked := make(chan error)
 	go func() {
@@ -51,9 +77,27 @@ func (c *Client) CopyOut(ctx context.Context, src, dst string, progress io.Write
 		r.CloseWithError(err)
 		unpacked <- err
 	}()
-	err := c.runAgentProgram(ctx, folder, nil, io.MultiWriter(w, progress), "pack", src)
+	err = c.runAgentProgram(ctx, folder, nil, io.MultiWriter(w, progress), "pack", rest)
 	w.CloseWithError(err)
-	return cmp.Or(err, <-unpacked)
+	if err = cmp.Or(err, <-unpacked); err != nil || current {
+		return err
+	}
+	return c.nameSpecialFiles(ctx, src)
+}
+
+// nameSpecialFiles returns an error that names what an old agent has left out of a copy in silence.
+func (c *Client) nameSpecialFiles(ctx context.Context, src string) error {
+	entries, err := c.List(ctx, src, math.MaxInt32)
+	if hasCode(err, protocol.InvalidArgument) {
+		return nil // It is no folder.
+	}
+	var omitted tree.Omissions
+	for _, e := range entries {
+		if e.Type == "" {
+			omitted.Add(e.Path, "the actor's guest agent is too old to copy a FIFO, and no copy has sockets or devices")
+		}
+	}
+	return cmp.Or(err, omitted.Err())
 }
 
 // splitHome returns the folder that a path in the actor starts from, which is "~" or empty, and the rest of the path.
@@ -74,10 +118,10 @@ func (c *Client) runAgentProgram(ctx context.Context, folder string, stdin io.Re
 	return errors.New("in the actor: " + cmp.Or(strings.TrimSpace(string(stderr)), end.Status))
 }
 
-// firstBytes is a writer that keeps the first 2,000 bytes, and drops the rest.
+// firstBytes is a writer that keeps the first 16 KiB, and drops the rest.
 type firstBytes []byte
 
 func (b *firstBytes) Write(p []byte) (int, error) {
-	*b = append(*b, p[:min(len(p), 2000-len(*b))]...)
+	*b = append(*b, p[:min(len(p), 16<<10-len(*b))]...)
 	return len(p), nil
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	guest "github.com/torpor-dev/torpor/internal/agent"
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
 	"github.com/torpor-dev/torpor/test/skip"
 )
 
@@ -24,7 +25,7 @@ func TestInputThatWasRefusedIsNotTakenForSentWhenTheAnswerIsLost(t *testing.T) {
 		switch {
 		case r.URL.Path == "/v1/actors/a":
 			io.WriteString(w, "{}")
-		case !strings.HasSuffix(r.URL.Path, "/SendInput") || lostOne:
+		case !strings.HasSuffix(r.URL.Path, protocol.WriteInput) || r.URL.Query().Has("again") || lostOne:
 			real.ServeHTTP(w, r)
 		default:
 			// A move cuts each call once its answer has begun, and a repeat finds that the call has run.
@@ -53,8 +54,8 @@ func TestInputThatWasRefusedIsNotTakenForSentWhenTheAnswerIsLost(t *testing.T) {
 	var out bytes.Buffer
 	script := `for n in $(seq 100); do [ -e "$0" ] && break; sleep .1; done; wc -c`
 	end, err := c.Run(t.Context(), Config{Cmd: "sh", Args: []string{"-c", script, gate}}, bytes.NewReader(make([]byte, 16<<20)), &out, &out)
-	if got := strings.TrimSpace(out.String()); err == nil && end.ExitCode == 0 && got != "16777216" {
-		t.Errorf("Run succeeded, and the command got %s of 16777216 bytes", got)
+	if got := strings.TrimSpace(out.String()); err != nil || end.ExitCode != 0 || got != "16777216" {
+		t.Errorf("the command got %s of 16777216 bytes: %v", got, err)
 	}
 }
 

@@ -5,7 +5,9 @@ import (
 	"crypto/rand"
 	"errors"
 	"io"
+	"math"
 	"slices"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -19,15 +21,23 @@ type Command struct {
 	Terminal *Size         // Terminal gives the command a terminal of this size. If it is nil, the command gets pipes.
 	Tag      string        // Tag is a name by which Connect can find the process.
 	Timeout  time.Duration // Timeout, unless it is zero, is how long the command may run before it is killed.
+	// WaitOutput has Wait go on until the jobs that the command leaves have closed its output. A server never does.
+	WaitOutput bool
+	// KeepAwake holds the actor awake for this long, so that the command runs on after Detach. The template's MaxBusy limits it.
+	KeepAwake time.Duration
 }
 
 // Process is a command that runs. It holds the actor awake until Wait returns or it is detached.
 // Its methods may be called during Wait, and they all end with the context that it was started with.
 type Process struct {
 	PID int
+	// Dropped counts the bytes that Connect or Output should begin with, and that the agent has not kept.
+	Dropped int64
 
 	ctx    context.Context
 	stream *stream
+	// mayRunOn is set if the stream may end before the process does.
+	mayRunOn bool
 }
 
 // Start runs a command. Then call Wait or Detach.
@@ -40,13 +50,33 @@ func (c *Client) Start(ctx context.Context, cmd Command) (*Process, error) {
 		return nil, err
 	}
 	req := protocol.Start{Process: cmd.Config, Tag: cmd.Tag, Stdin: &cmd.Stdin}
+	if cmd.WaitOutput || cmd.KeepAwake > 0 {
+		if err := c.requireCurrent(ctx, "wait for a job's output, or keep its actor awake"); err != nil {
+			return nil, err
+		}
+		req.WaitOutput = cmd.WaitOutput
+		req.KeepAwakeMs = uint32(min(max(cmd.KeepAwake.Milliseconds(), 0), math.MaxUint32))
+	}
 	if cmd.Terminal != nil {
 		req.PTY = &protocol.PTY{Size: *cmd.Terminal}
 	}
 	return c.follow(ctx, "process.Process/Start", req, cmd.Timeout)
 }
 
-// Connect follows a process that runs, from now on.
+// Output returns a process whose Wait gives all that the agent keeps of its output: what it printed while nobody followed it, and what
+// its jobs printed after its end. With follow, Wait goes on until the output is closed. Without, the End is zero if the process runs.
+func (c *Client) Output(ctx context.Context, which Selector, follow bool) (*Process, error) {
+	if err := c.requireCurrent(ctx, "keep output that nobody reads"); err != nil {
+		return nil, err
+	}
+	p, err := c.follow(ctx, "agent.Output/Read", protocol.ReadOutput{Process: which, Follow: follow}, 0)
+	if err == nil {
+		p.mayRunOn = !follow
+	}
+	return p, err
+}
+
+// Connect follows a process, beginning with the output that no client has been sent. If the process has ended, it follows its jobs.
 func (c *Client) Connect(ctx context.Context, which Selector) (*Process, error) {
 	return c.follow(ctx, "process.Process/Connect", protocol.Control{Process: which}, 0)
 }
@@ -60,7 +90,7 @@ func (c *Client) follow(ctx context.Context, path string, req any, timeout time.
 		s.stop()
 		return nil, errors.New("the agent did not say which process it is")
 	}
-	return &Process{PID: first.Event.Start.PID, ctx: ctx, stream: s}, nil
+	return &Process{PID: first.Event.Start.PID, Dropped: first.Event.Start.Dropped, ctx: ctx, stream: s}, nil
 }
 
 // Processes lists the processes that the agent has started, and that are still running.
@@ -79,6 +109,9 @@ func (p *Process) Wait(stdout, stderr io.Writer) (End, error) {
 		m, err := p.stream.next()
 		data := m.Event.Data
 		switch {
+		case err == io.EOF && p.mayRunOn:
+			p.stream.release()
+			return End{}, nil
 		case err == io.EOF:
 			return End{}, errors.New("the agent did not say how the process ended")
 		case err != nil:
@@ -110,8 +143,11 @@ func (p *Process) Wait(stdout, stderr io.Writer) (End, error) {
 	}
 }
 
-// Detach leaves the process to run in the background, and to sleep with its actor. Its output is thrown away.
+// Detach leaves the process to run in the background, and to sleep with its actor. Output gives what it prints.
 func (p *Process) Detach() { p.stream.release() }
+
+// KeepsOutput reports whether the actor's agent keeps the output that nobody reads. That of an old actor throws it away.
+func (p *Process) KeepsOutput() bool { return p.stream.current.Load() }
 
 // control sends the process one call. A lost answer counts as a success, since the agent has had the call,
 // and has no passing reason to refuse it.
@@ -141,8 +177,7 @@ func (p *Process) Write(data []byte) (n int, err error) {
 // sendInput sends one part of the input, and tries again for as long as the agent has no room for it.
 // An answer that is lost may have been a refusal, so the part is then sent again, and the agent drops it if it has it.
 func (p *Process) sendInput(part []byte) error {
-	message := protocol.Control{Process: Selector{PID: p.PID}, Input: protocol.Data{Stdin: part}}
-	req := jsonRequest("process.Process/SendInput", message)
+	req, pathOfRepeat := p.inputRequest(part)
 	req.header.Set(protocol.HeaderInput, rand.Text())
 	var b backoff
 	for {
@@ -151,7 +186,7 @@ func (p *Process) sendInput(part []byte) error {
 		case errors.Is(err, errBodyLost): // The answer begins only once the input is queued.
 			return p.ctx.Err()
 		case errors.Is(err, errAnswerLost):
-			req.path = protocol.ResendInput[1:]
+			req.path = pathOfRepeat
 		case !hasCode(err, protocol.ResourceExhausted):
 			return err
 		}
@@ -159,6 +194,16 @@ func (p *Process) sendInput(part []byte) error {
 			return err
 		}
 	}
+}
+
+// inputRequest carries input as it is, unless the agent is too old for that.
+func (p *Process) inputRequest(part []byte) (_ request, pathOfRepeat string) {
+	if !p.stream.current.Load() {
+		message := protocol.Control{Process: Selector{PID: p.PID}, Input: protocol.Data{Stdin: part}}
+		return jsonRequest("process.Process/SendInput", message), protocol.ResendInput
+	}
+	path := protocol.WriteInput + "?pid=" + strconv.Itoa(p.PID)
+	return post(path, "application/octet-stream", part), path + "&again=true"
 }
 
 // CloseStdin ends the input of a process that has no terminal. It does nothing if the process has ended.
@@ -169,7 +214,7 @@ func (p *Process) CloseStdin() error {
 	return nil
 }
 
-// Signal sends a signal to the process's group.
+// Signal sends a signal to the process's group. SIGKILL also goes to the rest of its session, and to all their descendants.
 func (p *Process) Signal(sig syscall.Signal) error {
 	return p.control("SendSignal", protocol.Control{Signal: int(sig)})
 }
@@ -179,17 +224,20 @@ func (p *Process) Resize(size Size) error {
 	return p.control("Update", protocol.Control{PTY: &protocol.PTY{Size: size}})
 }
 
+// feedPart is how much Feed reads at a time.
+const feedPart = 64 << 10
+
 // Feed writes all of r to the process, or as much as the process takes. Each request carries whatever was read from r while the
 // last one was under way. So a keystroke is sent at once, and a file is sent in large parts.
 func (p *Process) Feed(r io.Reader) error {
-	const partSize, partsAhead = 64 << 10, 16
+	const partsAhead = 16
 	parts := make(chan []byte, partsAhead)
 	stop := make(chan struct{})
 	defer close(stop)
 	var readErr error
 	go func() {
 		defer close(parts)
-		buf := make([]byte, partSize)
+		buf := make([]byte, feedPart)
 		for readErr == nil {
 			var n int
 			n, readErr = r.Read(buf)

@@ -29,15 +29,18 @@ type stream struct {
 	ctx   context.Context
 	stop  context.CancelFunc
 	name  string
-	after uint64        // after is the number of the last message that has been read.
+	after atomic.Uint64 // after is the number of the last message that has been read.
 	body  io.ReadCloser // body is the current response. It is nil if the stream has to be resumed.
 
+	current      atomic.Bool // current is set once an answer has shown that the agent is of this client's version, or later.
 	releaseAsked bool        // releaseAsked is set if the last frame has asked for a release.
 	callerAway   atomic.Bool // callerAway is set between a message and the next call of next.
 }
 
 func streamRequest(path string, message any) request {
-	return post(path, protocol.StreamType, protocol.AppendFrame(nil, 0, encode(message)))
+	req := post(path, protocol.StreamType, protocol.AppendFrame(nil, 0, encode(message)))
+	req.header.Set(protocol.HeaderRaw, "true")
+	return req
 }
 
 // open returns a stream that lasts until ctx ends, and its first message.
@@ -89,6 +92,7 @@ func (s *stream) sendAndSwitch(req request) error {
 		return readRefusal(resp)
 	}
 	s.body = resp.Body
+	s.current.Store(isCurrent(resp.Header))
 	return nil
 }
 
@@ -100,7 +104,7 @@ func (s *stream) closeBody() {
 }
 
 func (s *stream) resume() error {
-	return s.sendAndSwitch(streamRequest("agent.Stream/Resume", protocol.Resume{Stream: s.name, After: s.after}))
+	return s.sendAndSwitch(streamRequest("agent.Stream/Resume", protocol.Resume{Stream: s.name, After: s.after.Load()}))
 }
 
 // next returns the next message, and resumes the stream if need be. It returns io.EOF at the stream's clean end.
@@ -126,10 +130,10 @@ func (s *stream) next() (m protocol.Message, err error) {
 		case flags == protocol.FlagLast:
 			err = s.handleLast(message)
 		default:
-			if err = json.Unmarshal(message, &m); err == nil && m.Seq != s.after+1 {
-				err = fmt.Errorf("the agent sent message %d after %d", m.Seq, s.after)
+			if m, err = parse(flags, message); err == nil && m.Seq != s.after.Load()+1 {
+				err = fmt.Errorf("the agent sent message %d after %d", m.Seq, s.after.Load())
 			} else if err == nil {
-				s.after++
+				s.after.Add(1)
 				s.callerAway.Store(true)
 				return m, nil
 			}
@@ -146,6 +150,14 @@ func (s *stream) readFrame() (flags byte, message []byte, err error) {
 		_, err = io.Copy(io.Discard, io.LimitReader(s.body, maxMessage))
 	}
 	return flags, message, err
+}
+
+func parse(flags byte, message []byte) (m protocol.Message, err error) {
+	if flags == protocol.FlagRaw {
+		return protocol.ParseRaw(message)
+	}
+	err = json.Unmarshal(message, &m)
+	return m, err
 }
 
 // handleLast acts on the frame that ends a response. It returns nil if the stream goes on in another response.
@@ -169,5 +181,5 @@ func (s *stream) release() {
 	s.stop()
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(s.ctx), 5*time.Second)
 	defer cancel()
-	_ = s.c.callOnce(ctx, jsonRequest("agent.Stream/Release", protocol.Resume{Stream: s.name}), nil)
+	_ = s.c.callOnce(ctx, jsonRequest("agent.Stream/Release", protocol.Resume{Stream: s.name, After: s.after.Load()}), nil)
 }

@@ -32,7 +32,7 @@ func main() {
 		err = serve(args[1], args[2:])
 	case len(args) == 2 && args[0] == "pack":
 		out := bufio.NewWriterSize(os.Stdout, 64<<10)
-		err = cmp.Or(tree.Pack(out, args[1]), out.Flush())
+		err = cmp.Or(tree.Pack(out, args[1], tree.Whole), out.Flush())
 	case len(args) == 3 && args[0] == "unpack":
 		if err = tree.Unpack(bufio.NewReaderSize(os.Stdin, 64<<10), args[1], args[2]); err == nil {
 			_, err = io.Copy(io.Discard, os.Stdin)
@@ -73,6 +73,7 @@ func serve(user string, command []string) error {
 	}
 	server := agent.New(user, workdir)
 	server.KeepDefaults(protocol.Program + ".json")
+	server.KeepOutput(protocol.Program + "-output")
 	go func() { failed <- http.Serve(fromNode{listener}, server) }()
 	return <-failed
 }

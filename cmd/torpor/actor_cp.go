@@ -22,7 +22,8 @@ func actorCopyCommand() *cobra.Command {
 If the target is a folder, the copy goes into it. End the source in /. to copy only what it holds.
 A relative path in the actor starts from the template's folder, or else the user's home, which is also ~.
 In a folder, a copy of ~ is called home.
-Symlinks in a folder stay links, and nothing outside the copy is written, whatever the actor sends.
+Symlinks, hard links and FIFOs in a folder stay what they are. Nothing outside the copy is written, whatever the actor sends.
+If sockets, devices or unreadable files are left out, the command copies the rest, names them, and fails.
 It carries on if the actor is paused or moved. A copy into an actor returns once no crash can undo it.`,
 		Example: "  torpor actor cp ./project work:\n  torpor actor cp work:project/dist .",
 		Args:    takes(2),
@@ -46,7 +47,7 @@ It carries on if the actor is paused or moved. A copy into an actor returns once
 			err = a.CopyOut(cmd.Context(), src, dst, copied)
 		}
 		// The error may quote the guest, whose control characters must not reach the terminal.
-		if err != nil && strings.ContainsFunc(err.Error(), unicode.IsControl) {
+		if err != nil && strings.ContainsFunc(err.Error(), func(r rune) bool { return r != '\n' && unicode.IsControl(r) }) {
 			err = fmt.Errorf("%q", err)
 		}
 		size := copied.Load()

@@ -28,6 +28,7 @@ func actorExecCommand() *cobra.Command {
 		Long: `Run a command in an actor that has the agent, with this terminal's input and output.
 
 It carries on if the actor is paused or moved. Ctrl-C is passed on, and a second one kills the command.
+What a detached command prints is kept for "torpor actor output". So is what a job prints after its command has ended.
 The exit status is the command's; or 127 if there is no such command, and 125 if Torpor failed or the actor was rolled back.`,
 		Example: "  torpor actor exec work -- git status\n  torpor actor exec work --detach -- python3 -m http.server 3000",
 		Args: func(cmd *cobra.Command, args []string) error {
@@ -42,11 +43,17 @@ The exit status is the command's; or 127 if there is no such command, and 125 if
 	// --durable keeps a crash from undoing the command's work. It is off because the exit status then waits for a checkpoint.
 	// Turn it on for work that must not be lost. journal/durable-commands.md has the cost.
 	cmd.Flags().Bool("durable", false, "give its exit status only once no crash can undo its work")
+	// --wait-output gives the output of the jobs that a command leaves. It is off because `server &` would then never return.
+	// Turn it on if those jobs end. It has no gain to measure. See journal/late-output.md.
+	waitOutput := cmd.Flags().Bool("wait-output", false, "also wait for the jobs that it leaves, until they have closed its output")
+	keepAwake := cmd.Flags().Duration("keep-awake", 0, "keep the actor awake for this long, so that a detached command or a job runs on")
 	timeout := cmd.Flags().Duration("timeout", 0, "kill it after this long")
 	return withCommand(cmd, func(a *agent.Client, run agent.Command, args []string) (result, error) {
 		run.Cmd = args[0]
 		run.Args = args[1:]
 		run.Timeout = *timeout
+		run.WaitOutput = *waitOutput
+		run.KeepAwake = *keepAwake
 		if !*detach && wantsJSON(cmd) {
 			return result{}, runAndPrintJSON(cmd, a, run, *tty)
 		}
@@ -62,6 +69,9 @@ The exit status is the command's; or 127 if there is no such command, and 125 if
 			return result{}, execError(a, err)
 		}
 		p.Detach()
+		if !p.KeepsOutput() {
+			fmt.Fprintln(cmd.ErrOrStderr(), "torpor: the command is detached.", whereOutputGoes(a, p))
+		}
 		started := map[string]any{"pid": p.PID, "rollbacks": a.ExpectedRollbacks()}
 		return says(started, "%d", p.PID), explainRollback(a, saveIfAsked(cmd, a))
 	})
@@ -104,7 +114,7 @@ func withCommand(cmd *cobra.Command, run func(*agent.Client, agent.Command, []st
 }
 
 // runAttached runs a command with this process's input, and returns how it ended.
-func runAttached(cmd *cobra.Command, a *agent.Client, run agent.Command, tty bool, stdout, stderr io.Writer) (agent.End, error) {
+func runAttached(cmd *cobra.Command, a *agent.Client, run agent.Command, tty bool, stdout, stderr io.Writer) (console.Outcome, error) {
 	if tty {
 		run.Envs["TERM"] = cmp.Or(run.Envs["TERM"], os.Getenv("TERM"), "xterm")
 		run.Envs["LANG"] = cmp.Or(run.Envs["LANG"], "C.UTF-8") // Without this, a shell rejects typed characters that are not ASCII.
@@ -112,6 +122,9 @@ func runAttached(cmd *cobra.Command, a *agent.Client, run agent.Command, tty boo
 	end, err := console.Run(cmd.Context(), a, run, tty, stdout, stderr)
 	if err == nil {
 		err = saveIfAsked(cmd, a)
+	}
+	if err == nil && end.OutputOpen {
+		fmt.Fprintln(cmd.ErrOrStderr(), "torpor: the command has ended, but a job of its may still print.", whereOutputGoes(a, end.Process))
 	}
 	return end, err
 }
@@ -133,6 +146,8 @@ func runAndPrintJSON(cmd *cobra.Command, a *agent.Client, run agent.Command, tty
 	end, err := runAttached(cmd, a, run, tty, &stdout, &stderr)
 	if err == nil {
 		out := map[string]any{"exit_code": end.ExitCode, "signal": end.Signal, "rollbacks": a.ExpectedRollbacks()}
+		out["pid"] = end.Process.PID
+		out["output_open"] = end.OutputOpen
 		putBytes(out, "stdout", stdout.Bytes())
 		putBytes(out, "stderr", stderr.Bytes())
 		err = printJSON(cmd, out)
@@ -141,7 +156,7 @@ func runAndPrintJSON(cmd *cobra.Command, a *agent.Client, run agent.Command, tty
 }
 
 // exitErrorFor turns the end of a command into this program's exit status. As in a shell, a signal gives 128 plus its number.
-func exitErrorFor(a *agent.Client, end agent.End, err error) error {
+func exitErrorFor(a *agent.Client, end console.Outcome, err error) error {
 	switch {
 	case errors.Is(err, syscall.EPIPE):
 		return exitError{status: 128 + int(syscall.SIGPIPE)}

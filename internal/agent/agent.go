@@ -29,19 +29,21 @@ type Agent struct {
 	// defaultsFile is where /init's defaults are kept, or empty. See KeepDefaults.
 	defaultsFile string
 	streams      streams
+	transcripts  transcripts
 	uploads      uploads
 	downloads    downloads
 	transfers    transfers
 	removals     removals
 	cpu          cpuMeter
 
-	// mu is taken before any process's mu.
 	mu       sync.Mutex
 	defaults protocol.Init
 	// processes lists the running processes, oldest first.
 	processes []*process
 	// watchers counts the watchers that were ever made, to number them.
 	watchers int
+	// awakeUntil is the end of the longest hold that the agent has asked for.
+	awakeUntil time.Time
 }
 
 // New returns an Agent. user, as UID:GID, and workdir are the template's, and may be empty.
@@ -74,6 +76,8 @@ func New(user, workdir string) *Agent {
 		"POST /agent.Stream/Keep":      plain(a.keep),
 		"POST /agent.Stream/Release":   plain(a.release),
 		"POST " + protocol.ResendInput: plain(a.sendInput),
+		"POST " + protocol.WriteInput:  a.writeInput,
+		"POST /agent.Output/Read":      streaming(a.readOutput),
 
 		"GET /files":   restCall(a.download),
 		"POST /files":  restCall(a.upload),
@@ -91,6 +95,7 @@ func (a *Agent) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	a.streams.noteActor(r.Header.Get("Torpor-Actor"))
 	a.streams.notePauses(r.Header.Get(protocol.HeaderPauses))
 	a.downloads.forget("") // The agent has no timer for this.
+	w.Header().Set(protocol.HeaderVersion, protocol.Version)
 	a.mux.ServeHTTP(w, r)
 }
 

@@ -102,14 +102,19 @@ func plain[Request any](fn func(*call, Request) (any, error)) http.HandlerFunc {
 		if err == nil {
 			answer, err = fn(c, req)
 		}
-		switch e := protocolError(err); {
-		case e != nil && c.begun:
-			panic(http.ErrAbortHandler) // The status 200 has been sent, so only an abort keeps this from being taken for a success.
-		case e != nil:
-			c.reply(e.Code.Status(), e)
-		case answer != nil:
-			c.reply(http.StatusOK, answer)
-		}
+		c.conclude(answer, err)
+	}
+}
+
+// conclude ends a plain call.
+func (c *call) conclude(answer any, err error) {
+	switch e := protocolError(err); {
+	case e != nil && c.begun:
+		panic(http.ErrAbortHandler) // The status 200 has been sent, so only an abort keeps this from being taken for a success.
+	case e != nil:
+		c.reply(e.Code.Status(), e)
+	case answer != nil:
+		c.reply(http.StatusOK, answer)
 	}
 }
 

@@ -58,11 +58,19 @@ func (c interruptedClient) Write(p []byte) (int, error) {
 	return c.ResponseRecorder.Write(p)
 }
 
+// linkedFile makes an empty file that has a hard link, so that an upload overwrites it.
+func linkedFile(t *testing.T) string {
+	path := filepath.Join(t.TempDir(), "file")
+	check(t, os.WriteFile(path, nil, 0o600))
+	check(t, os.Link(path, path+"-link"))
+	return path
+}
+
 func TestADownloadNeverMixesTwoUploads(t *testing.T) {
 	const size = 1 << 20
 	a := New("", "")
 	a.uploads.folder = t.TempDir()
-	target := "/files?username=root&path=" + filepath.Join(t.TempDir(), "file")
+	target := "/files?username=root&path=" + linkedFile(t)
 	upload := func(letter string) {
 		answer := httptest.NewRecorder()
 		a.ServeHTTP(answer, httptest.NewRequest(http.MethodPost, target, strings.NewReader(strings.Repeat(letter, size))))
@@ -143,7 +151,7 @@ func TestAnUploadThatWaitsForAnotherKeepsNoneOfItsBytes(t *testing.T) {
 	want := strings.Repeat("b", len(half)+1)
 	a := New("", "")
 	a.uploads.folder = t.TempDir()
-	path := filepath.Join(t.TempDir(), "file")
+	path := linkedFile(t)
 	upload := func(body io.Reader) {
 		a.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/files?username=root&path="+path, body))
 	}

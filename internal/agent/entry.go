@@ -49,6 +49,7 @@ func (d entryMaker) describe(path string) (*protocol.Entry, error) {
 		e.Type = protocol.TypeFolder
 	case fs.ModeSymlink:
 		e.Type = protocol.TypeSymlink
+		e.IsSymlink = true
 		e.SymlinkTarget, err = os.Readlink(path)
 		if !filepath.IsAbs(e.SymlinkTarget) {
 			e.SymlinkTarget = targetOf(path, e.SymlinkTarget)
@@ -60,6 +61,7 @@ func (d entryMaker) describe(path string) (*protocol.Entry, error) {
 			if target.IsDir() {
 				e.Type = protocol.TypeFolder
 			}
+			e.SymlinkTargetType = e.Type
 		}
 	}
 	return e, err

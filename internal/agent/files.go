@@ -64,7 +64,9 @@ func (a *Agent) download(c *call) error {
 	}
 	defer done()
 	h := c.w.Header()
-	h.Set("Content-Type", "application/octet-stream")
+	// A browser must still only save the file, since it is the guest's, and may come from the API's own origin.
+	h.Set("Content-Type", cmp.Or(mime.TypeByExtension(filepath.Ext(path)), "application/octet-stream"))
+	h.Set("X-Content-Type-Options", "nosniff")
 	h.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": info.Name()}))
 	switch ranged := c.r.Header.Get("Range") != ""; {
 	case info.Size() == 0 && !ranged:
@@ -182,17 +184,4 @@ func (u *upload) save(name string, body io.Reader) error {
 		u.written = append(u.written, written{filepath.Base(path), "file", path, metadataOf(path)})
 	}
 	return err
-}
-
-func (u *upload) create(path string) (*os.File, fs.FileInfo, error) {
-	if err := u.makeFolders(filepath.Dir(path)); err != nil {
-		return nil, nil, err
-	}
-	f, info, err := openFile(path, os.O_WRONLY|os.O_CREATE)
-	if err == nil {
-		if err = f.Chown(u.uid, u.gid); err != nil {
-			f.Close()
-		}
-	}
-	return f, info, err
 }

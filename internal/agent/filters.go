@@ -40,7 +40,8 @@ func pipeUsers() (users []pipeUser) {
 			}
 		}
 		if u.stdin != "" || len(u.writes) > 0 {
-			u.isJob = u.isJob || ignoresKeyboard(folder+"/status")
+			// A shell with no terminal has a command that ends in & ignore these two.
+			u.isJob = u.isJob || ignores(folder+"/status", syscall.SIGINT, syscall.SIGQUIT)
 			users = append(users, u)
 		}
 	}
@@ -62,11 +63,10 @@ func listeningSockets() map[string]bool {
 	return names
 }
 
-// ignoresKeyboard reads /proc/PID/status. A shell with no terminal has a command that ends in & ignore SIGINT and SIGQUIT.
-func ignoresKeyboard(status string) bool {
-	const both = 1<<(syscall.SIGINT-1) | 1<<(syscall.SIGQUIT-1)
+// ignores reads /proc/PID/status, and reports whether the process ignores all of the signals.
+func ignores(status string, signals ...syscall.Signal) bool {
 	ignored, _ := strconv.ParseUint(fieldOf(status, "SigIgn:"), 16, 64)
-	return ignored&both == both
+	return !slices.ContainsFunc(signals, func(sig syscall.Signal) bool { return ignored&(1<<(sig-1)) == 0 })
 }
 
 // fieldOf returns what follows a label, on its line of a file of /proc.

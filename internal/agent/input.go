@@ -1,12 +1,15 @@
 package agent
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/json"
 	"hash/fnv"
 	"io"
 	"net/http"
 	"os"
 	"slices"
+	"strconv"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -109,7 +112,7 @@ func (in *input) close() {
 	in.queueLocked(func() { in.file.Close() })
 }
 
-func (a *Agent) write(sel protocol.Selector, data protocol.Data, n inputName) (written <-chan struct{}, err error) {
+func (a *Agent) write(sel protocol.Selector, data []byte, n inputName) (written <-chan struct{}, err error) {
 	p, err := a.find(sel)
 	if err != nil {
 		return nil, err
@@ -117,13 +120,33 @@ func (a *Agent) write(sel protocol.Selector, data protocol.Data, n inputName) (w
 	if p.input == nil {
 		return nil, protocol.Errorf(protocol.FailedPrecondition, "process %d was started without stdin", p.PID)
 	}
-	return p.input.write(append(data.Stdin, data.PTY...), n)
+	return p.input.write(data, n)
 }
 
 // sendInput serves SendInput, and ResendInput, which drops an input that has been taken.
 func (a *Agent) sendInput(c *call, req protocol.Control) (any, error) {
 	n := inputName{name: c.r.Header.Get(protocol.HeaderInput), again: c.r.URL.Path == protocol.ResendInput}
-	written, err := a.write(req.Process, req.Input, n)
+	return a.writeAndWait(c, req.Process, append(req.Input.Stdin, req.Input.PTY...), n)
+}
+
+// writeInput serves WriteInput.
+func (a *Agent) writeInput(w http.ResponseWriter, r *http.Request) {
+	c := &call{w: w, r: r}
+	query := r.URL.Query()
+	pid, badPID := strconv.Atoi(query.Get("pid"))
+	data := bytes.NewBuffer(make([]byte, 0, min(max(r.ContentLength, 0), maxMessage)+bytes.MinRead))
+	_, err := data.ReadFrom(http.MaxBytesReader(w, r.Body, maxMessage))
+	if err = cmp.Or(badPID, err); err != nil {
+		c.conclude(nil, malformed(err))
+		return
+	}
+	n := inputName{name: r.Header.Get(protocol.HeaderInput), again: query.Get("again") == "true"}
+	c.conclude(a.writeAndWait(c, protocol.Selector{PID: pid}, data.Bytes(), n))
+}
+
+// writeAndWait begins the answer once the input is queued, and returns once it is written.
+func (a *Agent) writeAndWait(c *call, sel protocol.Selector, data []byte, n inputName) (any, error) {
+	written, err := a.write(sel, data, n)
 	if err != nil {
 		return nil, err
 	}
@@ -177,7 +200,7 @@ func (a *Agent) queueFrames(r io.Reader) error {
 			run.Input.Stdin = append(append(run.Input.Stdin, m.Data.Input.Stdin...), m.Data.Input.PTY...)
 		}
 		if (err == io.EOF || m.Start != nil) && len(run.Input.Stdin) > 0 {
-			if _, err := a.write(run.Process, run.Input, inputName{}); err != nil {
+			if _, err := a.write(run.Process, run.Input.Stdin, inputName{}); err != nil {
 				return err
 			}
 		}

@@ -28,11 +28,8 @@ type process struct {
 	// input is nil if the process takes none.
 	input *input
 	// pipes has the names of its stdin, stdout and stderr, for those that are pipes.
-	pipes [3]string
-
-	mu sync.Mutex
-	// streams get the process's output. The slice is replaced and never written, so it can be read without mu.
-	streams []*stream
+	pipes      [3]string
+	transcript *transcript
 }
 
 func (a *Agent) start(c *call, req protocol.Start) error {
@@ -46,13 +43,26 @@ func (a *Agent) start(c *call, req protocol.Start) error {
 		if err != nil {
 			return err
 		}
+		p.transcript = a.transcripts.begin(p.Process, s)
 		a.mu.Lock()
 		a.processes = append(a.processes, p)
 		a.mu.Unlock()
-		p.attach(s)
-		go a.supervise(p, outputs, s, c.duration(protocol.HeaderTimeout, time.Millisecond))
+		a.keepAwake(c, time.Duration(req.KeepAwakeMs)*time.Millisecond)
+		go a.supervise(p, outputs, s, c.duration(protocol.HeaderTimeout, time.Millisecond), req.WaitOutput)
 		return nil
 	})
+}
+
+// keepAwake has a call's answer ask for a hold. An actor has one hold, so that must not end before one that is in force.
+func (a *Agent) keepAwake(c *call, hold time.Duration) {
+	if hold == 0 {
+		return
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	hold = max(hold, time.Until(a.awakeUntil))
+	a.awakeUntil = time.Now().Add(hold)
+	c.w.Header().Set("Torpor-Keep-Awake", hold.String())
 }
 
 // stdio is the files of a process that is about to start.
@@ -126,7 +136,7 @@ func (p *process) useTerminal(files *stdio, size protocol.Size) error {
 	p.input = &input{file: ours}
 	files.ours = []*os.File{ours}
 	files.theirs = []*os.File{theirs, theirs, theirs}
-	files.outputs = []output{{ours, func(b []byte) *protocol.Data { return &protocol.Data{PTY: b} }}}
+	files.outputs = []output{{ours, protocol.Terminal}}
 	return nil
 }
 
@@ -153,10 +163,7 @@ func (p *process) usePipes(files *stdio, withStdin bool) (err error) {
 			return err
 		}
 	}
-	files.outputs = []output{
-		{files.ours[1], func(b []byte) *protocol.Data { return &protocol.Data{Stdout: b} }},
-		{files.ours[2], func(b []byte) *protocol.Data { return &protocol.Data{Stderr: b} }},
-	}
+	files.outputs = []output{{files.ours[1], protocol.Stdout}, {files.ours[2], protocol.Stderr}}
 	return nil
 }
 
@@ -167,10 +174,10 @@ func closeAll(files []*os.File) {
 }
 
 // supervise copies a process's output until it ends, and then tells its streams. first is the stream that started it.
-func (a *Agent) supervise(p *process, outputs []output, first *stream, timeout time.Duration) {
+func (a *Agent) supervise(p *process, outputs []output, first *stream, timeout time.Duration, waitOutput bool) {
 	drained := make(chan bool, len(outputs))
 	for _, o := range outputs {
-		go o.copy(p, func(leftOpen bool) { drained <- leftOpen })
+		go func() { drained <- o.copy(p.transcript) }()
 	}
 	stop := func() bool { return false }
 	if timeout > 0 {
@@ -179,14 +186,25 @@ func (a *Agent) supervise(p *process, outputs []output, first *stream, timeout t
 			_ = p.child.signal(syscall.SIGKILL) // The process may just have ended.
 		}).Stop
 	}
+	open := len(outputs)
+	// The child is reaped only after this, so that its pid still names its jobs to a signal.
+	for waitOutput && open > 0 {
+		select {
+		case <-drained:
+			open--
+		case <-p.child.killed:
+			waitOutput = false
+		}
+	}
 	status := p.child.wait()
+	p.child.passOnFatalSignal(status)
 	if stop() {
 		forgetStoppedTimers()
 	}
 	end := endOf(status)
-	end.OutputOpen = p.awaitOutput(outputs, drained)
+	end.OutputOpen = p.awaitOutput(outputs, open, drained)
 	if p.terminal != nil {
-		go discardAndClose(p.terminal)
+		_ = p.terminal.SetWriteDeadline(time.Now()) // This ends the writes of input that are still queued.
 	} else if p.input != nil {
 		p.input.file.Close()
 	}
@@ -194,18 +212,23 @@ func (a *Agent) supervise(p *process, outputs []output, first *stream, timeout t
 	a.mu.Lock()
 	a.processes = slices.DeleteFunc(a.processes, func(other *process) bool { return other == p })
 	a.mu.Unlock()
-	for _, s := range p.readers() {
-		s.add(protocol.Message{Event: protocol.Event{End: end}})
-		s.finish(nil)
+	p.transcript.noteEnd(end)
+
+	// The output is read to its end, or a server that the process has left behind would block, or die of SIGPIPE.
+	var late sync.WaitGroup
+	for _, o := range outputs {
+		late.Go(func() { o.copyLate(p.transcript) })
 	}
+	late.Wait()
+	p.transcript.noteClosed()
 }
 
-// awaitOutput follows the process's end, and returns when its output has been passed on. drained gets a value for each output.
-// It reports whether a child still has one open.
-func (p *process) awaitOutput(outputs []output, drained <-chan bool) (leftOpen bool) {
+// awaitOutput follows the process's end, and returns when its output has been passed on. drained gets a value for each of the
+// outputs that are still being copied, which open counts. It reports whether a child still has one open.
+func (p *process) awaitOutput(outputs []output, open int, drained <-chan bool) (leftOpen bool) {
 	grace := time.NewTimer(outputGrace)
 	defer grace.Stop()
-	for open, waited := len(outputs), outputGrace; open > 0; {
+	for waited := outputGrace; open > 0; {
 		select {
 		case stillOpen := <-drained:
 			leftOpen = leftOpen || stillOpen
@@ -236,53 +259,23 @@ func endOf(status syscall.WaitStatus) *protocol.End {
 	return end
 }
 
-func (p *process) attach(s *stream) {
-	s.add(protocol.Message{Event: protocol.Event{Start: &protocol.Selector{PID: p.PID}}})
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.streams = append(slices.DeleteFunc(slices.Clone(p.streams), (*stream).finished), s)
-}
-
-// readers returns the process's streams that have not finished.
-func (p *process) readers() []*stream {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if slices.ContainsFunc(p.streams, (*stream).finished) {
-		p.streams = slices.DeleteFunc(slices.Clone(p.streams), (*stream).finished)
-	}
-	return p.streams
-}
-
+// find returns the newest running process that matches.
 func (a *Agent) find(sel protocol.Selector) (*process, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.findLocked(sel)
-}
-
-// findLocked returns the newest process that matches.
-func (a *Agent) findLocked(sel protocol.Selector) (*process, error) {
 	for _, p := range slices.Backward(a.processes) {
-		if p.PID == sel.PID || sel.Tag != "" && p.Tag == sel.Tag {
+		if sel.Matches(p.PID, p.Tag) {
 			return p, nil
 		}
 	}
-	if sel.Tag != "" {
-		return nil, protocol.Errorf(protocol.NotFound, "no process has the tag %.200q", sel.Tag)
-	}
-	return nil, protocol.Errorf(protocol.NotFound, "process %d has ended, or was not started by the agent", sel.PID)
+	return nil, errEnded(sel)
 }
 
-func (a *Agent) connect(c *call, req protocol.Control) error {
-	return a.streams.answer(c, processKeepalive, func(s *stream) error {
-		a.mu.Lock() // The lock is held, so that the stream cannot miss the process's end.
-		defer a.mu.Unlock()
-		p, err := a.findLocked(req.Process)
-		if err == nil {
-			p.attach(s)
-			s.limit(c)
-		}
-		return err
-	})
+func errEnded(sel protocol.Selector) error {
+	if sel.Tag != "" {
+		return protocol.Errorf(protocol.NotFound, "no process has the tag %.200q", sel.Tag)
+	}
+	return protocol.Errorf(protocol.NotFound, "process %d has ended, or was not started by the agent", sel.PID)
 }
 
 func (a *Agent) list(*call, struct{}) (any, error) {

@@ -21,11 +21,18 @@ const defaultPath = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bi
 
 // child is a process of ours that leads a session. The agent does not wait for orphans, since gVisor reaps them.
 type child struct {
-	pid int
+	pid      int
+	terminal bool
+	// killed is closed when a client or a timeout has killed the child.
+	killed chan struct{}
 
 	mu sync.Mutex
 	// reaped is set once the process has been waited for. Its pid may then be another's.
 	reaped bool
+	// sent is the last signal that the child was sent. It stays SIGKILL once it has been that.
+	sent syscall.Signal
+	// signaled is the child's family as it was before that signal, which may have ended the parents that link it.
+	signaled []relative
 }
 
 // spawn starts a program on three files. If terminal is set, they are its controlling terminal.
@@ -53,7 +60,7 @@ func spawn(acc account, argv []string, env map[string]string, dir string, files 
 	if err != nil {
 		return nil, fmt.Errorf("start %s in %s as %s: %w", argv[0], dir, acc.user.Username, err)
 	}
-	return &child{pid: pid}, nil
+	return &child{pid: pid, terminal: terminal, killed: make(chan struct{})}, nil
 }
 
 // lookPath is exec.LookPath with the child's PATH and folder in place of ours.
@@ -92,12 +99,23 @@ func (c *child) wait() (status syscall.WaitStatus) {
 }
 
 // signal signals the whole process group, as a terminal does, so that a shell's children get the signal too.
+// SIGKILL goes to its whole family: see kill.go.
 func (c *child) signal(sig syscall.Signal) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.reaped {
 		return protocol.Errorf(protocol.NotFound, "process %d has ended", c.pid)
 	}
+	if c.sent != syscall.SIGKILL {
+		c.sent = sig
+		if sig == syscall.SIGKILL {
+			close(c.killed)
+		}
+	}
+	if sig == syscall.SIGKILL {
+		return c.killFamily()
+	}
+	c.signaled = c.family().findMore()
 	return syscall.Kill(-c.pid, sig)
 }
 

@@ -2,8 +2,8 @@ package agent
 
 import (
 	"fmt"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
@@ -28,16 +28,18 @@ const (
 
 // stream is the messages on their way to one client.
 type stream struct {
-	table   *streams      // It is the table that made the stream.
-	named   bool          // The stream has a name, and so can be resumed.
-	done    chan struct{} // It is closed once no message will be added.
-	pushing sync.Mutex    // It keeps waiting messages in order, and is taken before mu.
+	table *streams      // It is the table that made the stream.
+	named bool          // The stream has a name, and so can be resumed.
+	done  chan struct{} // It is closed once no message will be added.
+	// source is the output that the stream follows. It is nil for a watch.
+	source atomic.Pointer[transcript]
 
 	mu sync.Mutex
 	// changed is closed and replaced at each change.
 	changed chan struct{}
 	// messages holds those that are not yet forgotten. Their bytes are never written, since other streams share them.
-	messages [][]byte
+	// A message that is not a process's output has no channel, and its bytes are JSON.
+	messages []chunk
 	// forgotten counts the messages before messages[0].
 	forgotten uint64
 	// size is the memory that messages holds, in bytes.
@@ -55,6 +57,10 @@ type stream struct {
 	// sentWhole is set once a response has been given the stream's end, which is then taken to arrive.
 	// It stays unset if the client has been asked to release the stream, since only that release shows that the end has arrived.
 	sentWhole bool
+	// endGiven is set once a response has been given the stream's end, whether or not it has arrived.
+	endGiven bool
+	// outputGiven and outputForgotten are the ends of the last output that a response was given, and of the last that was forgotten.
+	outputGiven, outputForgotten int64
 }
 
 func (s *stream) changeLocked() {
@@ -69,13 +75,17 @@ func (s *stream) awaitsClientLocked(now time.Time) bool {
 
 // push adds a message once there is room. It reports whether the stream goes on.
 func (s *stream) push(message []byte) bool {
-	s.pushing.Lock()
-	defer s.pushing.Unlock()
+	s.awaitRoom()
+	return s.addOutput(chunk{bytes: message})
+}
+
+// awaitRoom returns once the stream has room, or has ended. It ends a stream that nobody comes back for.
+func (s *stream) awaitRoom() {
 	for steps := 0; ; {
 		s.mu.Lock()
 		if s.last != nil || s.size < capacity {
-			defer s.mu.Unlock()
-			return s.addLocked(message)
+			s.mu.Unlock()
+			return
 		}
 		if s.reader == nil && steps >= fullTimeoutSteps && !s.awaitsClientLocked(time.Now()) {
 			s.mu.Unlock()
@@ -95,23 +105,22 @@ func (s *stream) push(message []byte) bool {
 			steps++
 		}
 	}
-	s.finish(protocol.Errorf(protocol.DataLoss, "nobody read the full stream for %v or more, so the rest was not kept", fullTimeout))
-	return false
+	s.finish(protocol.Errorf(protocol.DataLoss, "nobody read the full stream for %v or more, so it was given up", fullTimeout))
+	s.settle(0)
 }
 
 // add is push for the first and the last message, which do not wait for room.
-func (s *stream) add(m protocol.Message) {
+func (s *stream) add(m protocol.Message) { s.addOutput(chunk{bytes: encode(m)}) }
+
+// addOutput adds a message at once. It reports whether the stream goes on.
+func (s *stream) addOutput(message chunk) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.addLocked(encode(m))
-}
-
-func (s *stream) addLocked(message []byte) bool {
 	if s.last != nil {
 		return false
 	}
 	s.messages = append(s.messages, message)
-	s.size += len(message) + overhead
+	s.size += len(message.bytes) + overhead
 	s.changeLocked()
 	return true
 }
@@ -127,9 +136,50 @@ func (s *stream) finish(err error) {
 	}
 }
 
-// discard ends the stream and its response, and frees its messages, though a process may still point at it.
-func (s *stream) discard() {
+// remainder is what a stream's client may lack of a process's output.
+type remainder struct {
+	chunks []chunk
+	// received is the offset up to which the client is taken to have the output. Unless it has said so, chunks may begin before that.
+	received int64
+	// sawEnd is set if the client is taken to have the whole stream. Otherwise cut says that it has no response open.
+	sawEnd, cut bool
+}
+
+// remainder takes the number of the last message that the client has read, or zero if it has not said.
+// It is then taken to have all that a response was given.
+func (s *stream) remainder(after uint64) remainder {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r := remainder{received: s.outputForgotten, sawEnd: s.endGiven}
+	if after == 0 {
+		r.received = s.outputGiven
+	}
+	for i, m := range s.messages {
+		if s.forgotten+uint64(i) < after || after == 0 && s.endGiven {
+			r.received = max(r.received, m.end)
+			continue
+		}
+		r.sawEnd = false
+		if m.channel != 0 {
+			r.chunks = append(r.chunks, m)
+		}
+	}
+	r.cut = !r.sawEnd && s.reader == nil
+	return r
+}
+
+// settle follows the end of a stream whose client will not come back for the rest. after is as for remainder.
+func (s *stream) settle(after uint64) {
+	if t := s.source.Swap(nil); t != nil {
+		t.settle(s, after)
+		t.table.review()
+	}
+}
+
+// discard ends the stream and its response, and frees its messages. after is as for remainder.
+func (s *stream) discard(after uint64) {
 	s.finish(protocol.Errorf(protocol.NotFound, "the stream has been forgotten"))
+	s.settle(after)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.reader = nil
@@ -169,7 +219,8 @@ func timedOut(d time.Duration) error {
 
 func (s *stream) forgetLocked(count int) {
 	for _, m := range s.messages[:count] {
-		s.size -= len(m) + overhead
+		s.size -= len(m.bytes) + overhead
+		s.outputForgotten = max(s.outputForgotten, m.end)
 	}
 	clear(s.messages[:count])
 	s.messages = s.messages[count:]
@@ -205,7 +256,7 @@ func (s *stream) detach(c *call) {
 // goes, or another call takes over.
 func (s *stream) serve(c *call, after uint64, keepalive string) error {
 	if !s.named {
-		defer s.finish(nil)
+		defer s.discard(0)
 	}
 	if err := s.attach(c, after); err != nil {
 		return err
@@ -217,7 +268,7 @@ func (s *stream) serve(c *call, after uint64, keepalive string) error {
 		defer ticker.Stop()
 		ping = ticker.C
 	}
-	r := response{after: after}
+	r := response{after: after, raw: c.r.Header.Get(protocol.HeaderRaw) == "true"}
 	for {
 		s.mu.Lock()
 		if s.reader != c {
@@ -258,6 +309,27 @@ type response struct {
 	size  int
 	// stopped is set once the response has had its window.
 	stopped bool
+	// raw is set if the call has asked for output as it is.
+	raw bool
+}
+
+// add puts the next message in a frame.
+func (r *response) add(m chunk, numbered bool) {
+	r.after++
+	r.size += len(m.bytes) + overhead
+	if m.channel != 0 && r.raw {
+		r.frames = protocol.AppendRaw(r.frames, r.after, m.channel, m.bytes)
+		return
+	}
+	text := m.bytes
+	if m.channel != 0 {
+		text = encode(protocol.Message{Event: protocol.Event{Data: m.channel.Data(m.bytes)}})
+	}
+	if numbered {
+		r.frames = protocol.AppendFrame(r.frames, 0, fmt.Appendf(nil, `{"seq":%d,`, r.after), text[1:])
+	} else {
+		r.frames = protocol.AppendFrame(r.frames, 0, text)
+	}
 }
 
 // fillLocked adds the next frames, and reports whether they end the stream.
@@ -269,19 +341,15 @@ func (r *response) fillLocked(s *stream) (ended bool) {
 	}
 	unsent := s.messages[r.after-s.forgotten:]
 	for ; len(unsent) > 0 && len(r.frames) < batch; unsent = unsent[1:] {
-		r.after++
-		r.size += len(unsent[0]) + overhead
-		if s.named {
-			r.frames = protocol.AppendFrame(r.frames, 0, fmt.Appendf(nil, `{"seq":%d,`, r.after), unsent[0][1:])
-		} else {
-			r.frames = protocol.AppendFrame(r.frames, 0, unsent[0])
-		}
+		r.add(unsent[0], s.named)
+		s.outputGiven = max(s.outputGiven, unsent[0].end)
 	}
 	switch {
 	case len(unsent) == 0 && s.last != nil:
 		last := *s.last
 		last.Release = s.releases && !s.sentWhole && !s.table.keepUnreleased(s.size)
 		s.sentWhole = !last.Release
+		s.endGiven = true
 		r.frames = appendLast(r.frames, last)
 		return true
 	case s.named && r.size >= window:
@@ -300,12 +368,12 @@ func (s *stream) take(size int) (messages [][]byte, err error) {
 	defer s.mu.Unlock()
 	count := 0
 	for ; count < len(s.messages) && size > 0; count++ {
-		size -= len(s.messages[count])
+		size -= len(s.messages[count].bytes)
+		messages = append(messages, s.messages[count].bytes)
 	}
 	if count == 0 && s.last != nil && s.last.Error != nil {
 		return nil, s.last.Error
 	}
-	messages = slices.Clone(s.messages[:count])
 	s.lastReadAt = time.Now()
 	s.forgetLocked(count)
 	return messages, nil

@@ -96,11 +96,12 @@ func (t *streams) find(name string) (namedStream, error) {
 	return namedStream{}, protocol.Errorf(protocol.NotFound, "there is no stream or watcher %.128q", name)
 }
 
-func (t *streams) forget(name string) {
+// forget drops a stream. after is as for stream.remainder.
+func (t *streams) forget(name string, after uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if i := t.indexLocked(name); i >= 0 {
-		t.named[i].discard()
+		t.named[i].discard(after)
 		t.named = slices.Delete(t.named, i, i+1)
 	}
 }
@@ -118,7 +119,7 @@ func (t *streams) noteActor(actor string) {
 	t.named = slices.DeleteFunc(t.named, func(s namedStream) bool {
 		polled := s.keepalive == ""
 		if !polled {
-			s.discard()
+			s.discard(0)
 		}
 		return !polled
 	})
@@ -188,7 +189,7 @@ func (t *streams) trimLocked(now time.Time, count, bytes int, picked func(*strea
 		count--
 		bytes -= size
 		if (count < 0 || bytes < 0) && !spared {
-			s.discard()
+			s.discard(0)
 			t.named[i].stream = nil
 		} else {
 			kept += size
@@ -231,7 +232,7 @@ func (a *Agent) keep(_ *call, req protocol.Resume) (any, error) {
 }
 
 func (a *Agent) release(_ *call, req protocol.Resume) (any, error) {
-	a.streams.forget(req.Stream)
+	a.streams.forget(req.Stream, req.After)
 	a.downloads.forget(req.Stream)
 	if uploadName.MatchString(req.Stream) {
 		a.uploads.discard(req.Stream)

@@ -137,7 +137,7 @@ func TestAClientIsAskedToReleaseSmallStreamsOnlyWhileManyAreKept(t *testing.T) {
 			feed(s, 1, protocol.KeptAbove/2)
 			asked := serveCut(t, s).Release
 			if asked {
-				table.forget(name)
+				table.forget(name, 0)
 			}
 			return asked
 		}

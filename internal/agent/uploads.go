@@ -1,11 +1,8 @@
 package agent
 
 import (
-	"bytes"
 	"cmp"
-	"errors"
 	"io"
-	"io/fs"
 	"math"
 	"net/url"
 	"os"
@@ -15,19 +12,13 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
 )
 
 // An upload is gathered apart from its target, which it replaces only when it is whole. The figures are judgements.
 const (
-	// maxCopied is the size of the largest file that is copied into its target, which so stays the same file to those who
-	// watch it or have it open. A larger one is renamed over it, since a copy would hold up the mailbox.
-	maxCopied = 8 << 20
 	// abandonedAfter is how long the parts of an upload are kept with no new one.
 	abandonedAfter = time.Hour
 	// rememberedUploads is how many finished uploads are remembered, so that their last parts can be sent again.
@@ -98,26 +89,13 @@ func (t *uploads) noteFinished(name string) {
 
 // saveWhole takes a file that is all in one request.
 func (u *upload) saveWhole(path string, body io.Reader) error {
-	chunk := bufferPool.Get().(*[32 << 10]byte)
-	defer bufferPool.Put(chunk)
-	head := bytes.NewBuffer(chunk[:0])
-	if _, err := head.ReadFrom(io.LimitReader(body, int64(len(chunk)-bytes.MinRead))); err != nil {
-		return err
-	}
-	if head.Len() < len(chunk)-bytes.MinRead {
-		return u.replace(path, func(target *os.File, info fs.FileInfo) error {
-			return u.transfers.overwrite(info, func() error {
-				return overwrite(target, bytes.NewReader(head.Bytes()), int64(head.Len()))
-			})
-		})
-	}
 	gathered, err := u.uploads.begin("")
 	if err != nil {
 		return err
 	}
 	defer gathered.Close()
 	defer u.uploads.discard(filepath.Base(gathered.Name()))
-	if err := copyAt(gathered, 0, io.MultiReader(head, body)); err != nil {
+	if err := copyAt(gathered, 0, body); err != nil {
 		return err
 	}
 	return u.putInPlace(path, gathered)
@@ -156,84 +134,6 @@ func (u *upload) savePart(path string, body io.Reader) (err error) {
 		u.uploads.noteFinished(name)
 	}
 	return err
-}
-
-// replace opens or makes the file at path, has fill write it, and gives it the upload's metadata.
-func (u *upload) replace(path string, fill func(target *os.File, info fs.FileInfo) error) error {
-	target, info, err := openFile(path, os.O_WRONLY)
-	isNew := isNotFound(err)
-	if isNew {
-		target, info, err = u.create(path)
-	}
-	if err != nil {
-		return err
-	}
-	if err = cmp.Or(fill(target, info), target.Close()); err == nil {
-		return setMetadata(path, u.metadata)
-	}
-	if made, missing := filepath.EvalSymlinks(path); isNew && missing == nil {
-		_ = os.Remove(made)
-	}
-	return err
-}
-
-// putInPlace gives the file at path the contents of gathered. It keeps its owner, its mode, its attributes and its links.
-func (u *upload) putInPlace(path string, gathered *os.File) error {
-	size, err := gathered.Seek(0, io.SeekEnd)
-	if err != nil {
-		return err
-	}
-	return u.replace(path, func(target *os.File, info fs.FileInfo) error {
-		if size > maxCopied && info.Sys().(*syscall.Stat_t).Nlink == 1 {
-			err := renameOver(gathered, path, info)
-			if !errors.Is(err, syscall.EXDEV) && !errors.Is(err, syscall.EBUSY) {
-				return err
-			}
-		}
-		return u.transfers.overwrite(info, func() error { return overwrite(target, gathered, size) })
-	})
-}
-
-// renameOver puts a file in the place of the one that path leads to, and that info describes.
-func renameOver(f *os.File, path string, info fs.FileInfo) error {
-	path, err := filepath.EvalSymlinks(path)
-	if err != nil {
-		return err
-	}
-	owner := info.Sys().(*syscall.Stat_t)
-	if err := cmp.Or(f.Chown(int(owner.Uid), int(owner.Gid)), f.Chmod(info.Mode())); err != nil {
-		return err
-	}
-	buffer := make([]byte, 64<<10) // No attribute is larger, and no list of them.
-	size, _ := unix.Listxattr(path, buffer)
-	for name := range strings.SplitSeq(string(buffer[:max(size, 0)]), "\x00") {
-		if size, err := unix.Getxattr(path, name, buffer); err == nil {
-			if err := unix.Setxattr(f.Name(), name, buffer[:size], 0); err != nil {
-				return &fs.PathError{Op: "keep the attributes of", Path: path, Err: err}
-			}
-		}
-	}
-	return os.Rename(f.Name(), path)
-}
-
-// overwrite replaces the contents of a file. What needs new room is written first, so a full disk leaves the file as it was.
-func overwrite(target *os.File, content io.ReaderAt, size int64) error {
-	// The length is taken only now, since this upload may have waited for another.
-	info, err := target.Stat()
-	if err != nil {
-		return err
-	}
-	oldSize := info.Size()
-	if size > oldSize {
-		if err := copyAt(target, oldSize, io.NewSectionReader(content, oldSize, size-oldSize)); err != nil {
-			_ = target.Truncate(oldSize)
-			return err
-		}
-	}
-	if err := copyAt(target, 0, io.NewSectionReader(content, 0, min(size, oldSize))); err != nil || size >= oldSize {
-		return err
-	}
-	return target.Truncate(size)
 }
 
 func copyAt(f *os.File, offset int64, r io.Reader) error {

@@ -20,7 +20,7 @@ func check(t *testing.T, err error) {
 }
 
 func TestAFileIsReplacedOnlyByAWholeOne(t *testing.T) {
-	for _, size := range []int{10, 100 << 10, maxCopied} {
+	for _, size := range []int{10, 100 << 10, 8 << 20} {
 		for _, link := range []func(string, string) error{os.Symlink, os.Link} {
 			dir := t.TempDir()
 			a := New("", "")

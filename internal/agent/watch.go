@@ -70,7 +70,7 @@ func (a *Agent) createWatcher(c *call, req protocol.Files) (any, error) {
 	}
 	w, err := a.newWatch(c, req, s, func(change *protocol.Change) any { return change })
 	if err != nil {
-		a.streams.forget(id)
+		a.streams.forget(id, 0)
 		return nil, err
 	}
 	go w.run()
@@ -88,7 +88,7 @@ func (a *Agent) watcherEvents(_ *call, req protocol.Files) (any, error) {
 
 func (a *Agent) removeWatcher(_ *call, req protocol.Files) (any, error) {
 	_, err := a.streams.find(req.WatcherID)
-	a.streams.forget(req.WatcherID)
+	a.streams.forget(req.WatcherID, 0)
 	return emptyAnswer, err
 }
 

@@ -20,9 +20,16 @@ import (
 // DefaultSize is the size of the command's terminal if this process has no terminal.
 var DefaultSize = agent.Size{Cols: 80, Rows: 24}
 
+// Outcome is how a command ended.
+type Outcome struct {
+	agent.End
+	// Process is the command, for its pid and for what its agent can do.
+	Process *agent.Process
+}
+
 // Run runs a command in an actor with this process's input, and returns how it ended. ctx covers only its start: from then on,
 // signals go to the command. If nobody reads the output any more, the error is syscall.EPIPE.
-func Run(ctx context.Context, a *agent.Client, cmd agent.Command, tty bool, stdout, stderr io.Writer) (agent.End, error) {
+func Run(ctx context.Context, a *agent.Client, cmd agent.Command, tty bool, stdout, stderr io.Writer) (Outcome, error) {
 	signals := make(chan os.Signal, 8)
 	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM, syscall.SIGQUIT, syscall.SIGPIPE, syscall.SIGWINCH)
 	if !signal.Ignored(syscall.SIGHUP) { // Under nohup, SIGHUP must stay ignored.
@@ -40,12 +47,12 @@ func Run(ctx context.Context, a *agent.Client, cmd agent.Command, tty bool, stdo
 	p, err := a.Start(running, cmd)
 	stopWatchingStart()
 	if err != nil {
-		return agent.End{}, causeIfEnded(running, err)
+		return Outcome{}, causeIfEnded(running, err)
 	}
 	if fd := int(os.Stdin.Fd()); tty && term.IsTerminal(fd) {
 		before, err := term.MakeRaw(fd)
 		if err != nil {
-			return agent.End{}, err
+			return Outcome{}, err
 		}
 		defer term.Restore(fd, before)
 	}
@@ -60,7 +67,7 @@ func Run(ctx context.Context, a *agent.Client, cmd agent.Command, tty bool, stdo
 	if errors.Is(err, syscall.EPIPE) {
 		_ = p.Signal(syscall.SIGPIPE) // This fails if the command has already ended.
 	}
-	return status, causeIfEnded(running, err)
+	return Outcome{status, p}, causeIfEnded(running, err)
 }
 
 // causeIfEnded replaces an error with the reason why the context ended, if it has.

@@ -28,12 +28,35 @@ type Start struct {
 	Tag     string `json:"tag,omitempty"`
 	// Stdin says whether the process takes input. It does if the field is absent.
 	Stdin *bool `json:"stdin,omitempty"`
+	// WaitOutput puts the process's end off until the jobs that it leaves have closed its output.
+	WaitOutput bool `json:"waitOutput,omitempty"`
+	// KeepAwakeMs has the actor held awake for this long, whether or not anybody follows the process.
+	KeepAwakeMs uint32 `json:"keepAwakeMs,omitempty"`
 }
 
 // Selector picks a process by either field.
 type Selector struct {
 	PID int    `json:"pid,omitempty"`
 	Tag string `json:"tag,omitempty"`
+}
+
+// Matches reports whether the selector picks a process.
+func (s Selector) Matches(pid int, tag string) bool {
+	return pid == s.PID || s.Tag != "" && tag == s.Tag
+}
+
+// ReadOutput asks for the output that is kept of a process.
+type ReadOutput struct {
+	Process Selector `json:"process"`
+	// Follow also asks for all that is yet to come.
+	Follow bool `json:"follow,omitempty"`
+}
+
+// Started begins the stream of a process.
+type Started struct {
+	PID int `json:"pid"`
+	// Dropped counts the bytes of earlier output that the stream should begin with, and that were not kept.
+	Dropped int64 `json:"dropped,omitempty"`
 }
 
 // Control is any request about a process that runs.
@@ -68,15 +91,15 @@ type End struct {
 	Signal   int    `json:"signal,omitempty"`
 	Status   string `json:"status"`
 	Error    string `json:"error,omitempty"`
-	// OutputOpen says that a child of the process still has its output open. What that writes from now on is thrown away.
+	// OutputOpen says that a child of the process still has its output open. What that writes from now on is kept for a later client.
 	OutputOpen bool `json:"outputOpen,omitempty"`
 }
 
 // Event is a step in a process's life. One field is set, or none in a keepalive.
 type Event struct {
-	Start *Selector `json:"start,omitempty"`
-	Data  *Data     `json:"data,omitempty"`
-	End   *End      `json:"end,omitempty"`
+	Start *Started `json:"start,omitempty"`
+	Data  *Data    `json:"data,omitempty"`
+	End   *End     `json:"end,omitempty"`
 }
 
 // Message is one message of a stream. Seq numbers it, from 1, if the stream has a name.
@@ -88,7 +111,7 @@ type Message struct {
 	Filesystem *Change   `json:"filesystem,omitempty"`
 }
 
-// Resume asks for a named stream's messages from After + 1 on.
+// Resume asks for a named stream's messages from After + 1 on. In a Release, After says which ones the client has read.
 type Resume struct {
 	Stream string `json:"stream"`
 	After  uint64 `json:"after"`
@@ -125,6 +148,10 @@ type Entry struct {
 	Modified      time.Time         `json:"modifiedTime,omitzero"`
 	SymlinkTarget string            `json:"symlinkTarget,omitempty"`
 	Metadata      map[string]string `json:"metadata,omitempty"`
+
+	IsSymlink bool `json:"isSymlink,omitempty"`
+	// SymlinkTargetType is set if the symlink leads to a file or a folder.
+	SymlinkTargetType string `json:"symlinkTargetType,omitempty"`
 }
 
 // The types of change. A rename is Renamed for the old name, and Created for the new.

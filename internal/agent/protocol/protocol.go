@@ -15,6 +15,13 @@ const (
 	// Program is where a template has the agent.
 	Program = "/.torpor/agent"
 
+	// HeaderVersion is in every answer, and has Version. An actor keeps the agent that it was made with, and the first ones send none.
+	HeaderVersion = "Agent-Version"
+	// Version 2 added kept output, Start's WaitOutput and KeepAwakeMs, raw bytes, and hard links and FIFOs in copies.
+	Version = "2"
+
+	// HeaderRaw asks for a process's output in frames with FlagRaw. An older agent ignores it.
+	HeaderRaw = "Agent-Raw"
 	// HeaderUser names the user that a call is for.
 	HeaderUser = "Agent-User"
 	// HeaderStream names a stream, so that it can be resumed.
@@ -40,6 +47,8 @@ const (
 	HeaderTimeout = "Connect-Timeout-Ms"
 	// ResendInput is the path of a SendInput that is made again. An agent that cannot drop a repeat does not have it.
 	ResendInput = "/agent.Input/Resend"
+	// WriteInput is the path of a SendInput whose body is the input itself. Its query has pid, and again=true for a ResendInput.
+	WriteInput = "/agent.Input/Write"
 	// StreamType is the content type of a run of frames.
 	StreamType = "application/connect+json"
 )

@@ -3,7 +3,6 @@ package tree
 
 import (
 	"archive/tar"
-	"bytes"
 	"cmp"
 	"crypto/rand"
 	"errors"
@@ -13,89 +12,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
-	"time"
+
+	"golang.org/x/sys/unix"
 )
-
-// maxUnsized bounds a file that does not know its size, and so is read into memory.
-const maxUnsized = 64 << 20
-
-// Pack writes src as an entry called ".", and then what it holds. It follows src itself if that is a
-// symlink, and no other. Devices, FIFOs and sockets are left out.
-func Pack(w io.Writer, src string) error {
-	info, err := os.Stat(src)
-	if err != nil {
-		return err
-	}
-	if !info.IsDir() && !info.Mode().IsRegular() {
-		return fmt.Errorf("%s is neither a file nor a folder", src)
-	}
-	out := tar.NewWriter(w)
-	if err := pack(out, src, ".", info); err != nil {
-		return err
-	}
-	return out.Close()
-}
-
-// pack writes the file at path as the entry name, and then anything that it holds.
-func pack(out *tar.Writer, path, name string, info fs.FileInfo) (err error) {
-	h := &tar.Header{Name: name, Mode: int64(info.Mode().Perm()), ModTime: info.ModTime().Truncate(time.Second)}
-	switch info.Mode().Type() {
-	case 0: // A regular file has no type bits.
-		f, err := os.Open(path)
-		if err != nil {
-			return err
-		}
-		defer f.Close()
-		h.Typeflag = tar.TypeReg
-		h.Size = info.Size()
-		var content io.Reader = f
-		if h.Size == 0 {
-			// The files of /proc claim to be empty.
-			text, err := io.ReadAll(io.LimitReader(f, maxUnsized+1))
-			if err != nil {
-				return err
-			}
-			if len(text) > maxUnsized {
-				return fmt.Errorf("%s claims to be empty, and has over %d MiB", path, maxUnsized>>20)
-			}
-			h.Size = int64(len(text))
-			content = bytes.NewReader(text)
-		}
-		if err := out.WriteHeader(h); err != nil {
-			return err
-		}
-		if _, err = io.CopyN(out, content, h.Size); err == io.EOF {
-			err = fmt.Errorf("%s shrank while it was being copied", path)
-		}
-		return err
-	case fs.ModeSymlink:
-		h.Typeflag = tar.TypeSymlink
-		if h.Linkname, err = os.Readlink(path); err != nil {
-			return err
-		}
-		return out.WriteHeader(h)
-	case fs.ModeDir:
-		h.Typeflag = tar.TypeDir
-		files, err := os.ReadDir(path)
-		if err != nil {
-			return err
-		}
-		if err := out.WriteHeader(h); err != nil {
-			return err
-		}
-		for _, file := range files {
-			info, err := file.Info()
-			if err != nil {
-				return err
-			}
-			if err := pack(out, path+"/"+info.Name(), filepath.Join(name, info.Name()), info); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
 
 // Unpack makes what Pack wrote into dst, as cp would: if dst is a folder, the copy goes into it,
 // under the last part of src. Nothing outside the copy is written, whatever r holds.
@@ -161,6 +82,7 @@ func unpackFolder(in *tar.Reader, top *tar.Header, dst string) error {
 	}
 	defer root.Close()
 	order := []string{"."}
+	copied := map[string]bool{} // It has the names that a hard link may lead to.
 	for {
 		h, err := in.Next()
 		switch {
@@ -170,8 +92,11 @@ func unpackFolder(in *tar.Reader, top *tar.Header, dst string) error {
 			return fmt.Errorf("read the copy: %w", err)
 		case !filepath.IsLocal(h.Name) || filepath.Clean(h.Name) != h.Name:
 			return fmt.Errorf("the copy has the name %q, which leads out of it", h.Name)
+		case h.Typeflag == tar.TypeLink && !copied[h.Linkname]:
+			return fmt.Errorf("the copy has a hard link to %q, which is not in it", h.Linkname)
 		case h.Typeflag != tar.TypeDir:
 			err = unpack(root, h.Name, h, in)
+			copied[strings.Clone(h.Name)] = true
 		default:
 			if err = root.Mkdir(h.Name, 0o700); err == nil {
 				order = append(order, h.Name)
@@ -205,29 +130,21 @@ func finishFolders(root *os.Root, order []string, made map[string]*tar.Header) e
 // modeOf returns an entry's mode, without the bit that would let every user of this machine write.
 func modeOf(h *tar.Header) fs.FileMode { return fs.FileMode(h.Mode) & 0o775 }
 
-// unpack replaces a file only once the new one is whole, and never writes through a link.
+// unpack makes an entry under a name of its own, and renames it once it is whole. So it never writes through a link.
 // A file that replaces another gets its mode, and its owner if this user may give that.
 func unpack(root *os.Root, name string, h *tar.Header, data io.Reader) error {
-	err := create(root, name, h, data)
-	if !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	old, err := root.Lstat(name)
-	if err != nil {
-		return err
-	}
-	if !old.Mode().IsRegular() && old.Mode().Type() != fs.ModeSymlink {
+	old, _ := root.Lstat(name)
+	replacesFIFO := old != nil && old.Mode().Type() == fs.ModeNamedPipe && (h.Typeflag == tar.TypeFifo || h.Typeflag == tar.TypeLink)
+	if old != nil && !old.Mode().IsRegular() && old.Mode().Type() != fs.ModeSymlink && !replacesFIFO {
 		return fmt.Errorf("%q is in the way, and is neither a file nor a symlink", name)
 	}
-	inherits := old.Mode().IsRegular() && h.Typeflag == tar.TypeReg
+	inherits := old != nil && old.Mode().IsRegular() && h.Typeflag == tar.TypeReg
 	if inherits {
 		h.Mode = 0o600 // Nobody else may open it while it is written.
 	}
 	temp := filepath.Join(filepath.Dir(name), ".copy-"+rand.Text())
-	if err := create(root, temp, h, data); err != nil {
-		return err
-	}
-	if inherits {
+	err := create(root, temp, h, data)
+	if err == nil && inherits {
 		owner := old.Sys().(*syscall.Stat_t)
 		_ = root.Lchown(temp, int(owner.Uid), int(owner.Gid))
 		err = root.Chmod(temp, old.Mode().Perm())
@@ -235,27 +152,51 @@ func unpack(root *os.Root, name string, h *tar.Header, data io.Reader) error {
 	if err == nil {
 		err = root.Rename(temp, name)
 	}
-	if err != nil {
+	if err != nil || h.Typeflag == tar.TypeLink { // A rename leaves both names if they were of one file.
 		_ = root.Remove(temp)
 	}
-	return err
+	if err != nil {
+		return fmt.Errorf("write %q: %w", name, err)
+	}
+	return nil
 }
 
-func create(root *os.Root, name string, h *tar.Header, data io.Reader) error {
-	if h.Typeflag == tar.TypeSymlink {
-		return root.Symlink(h.Linkname, name)
+func create(root *os.Root, name string, h *tar.Header, data io.Reader) (err error) {
+	switch h.Typeflag {
+	case tar.TypeLink:
+		return root.Link(h.Linkname, name)
+	case tar.TypeSymlink:
+		err = root.Symlink(h.Linkname, name)
+	case tar.TypeFifo:
+		err = inFolder(root, name, func(folder int, name string) error { return makeFIFO(folder, name, modeOf(h)) })
+	case tar.TypeReg:
+		var f *os.File
+		if f, err = root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, modeOf(h)); err == nil {
+			_, err = io.Copy(f, data)
+			err = cmp.Or(err, f.Close())
+		}
+	default:
+		err = errors.New("it is not a file, a folder, a link or a FIFO")
 	}
-	if h.Typeflag != tar.TypeReg {
-		return fmt.Errorf("the copy has %q, which is not a file, a folder or a symlink", h.Name)
-	}
-	f, err := root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, modeOf(h))
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(f, data)
-	if err = cmp.Or(err, f.Close()); err != nil {
-		_ = root.Remove(name)
-		return fmt.Errorf("write %q: %w", name, err)
+	// Root.Chtimes would follow a symlink.
+	return inFolder(root, name, func(folder int, name string) error {
+		modified, err := unix.TimeToTimespec(h.ModTime)
+		if err != nil {
+			return err
+		}
+		return unix.UtimesNanoAt(folder, name, []unix.Timespec{modified, modified}, unix.AT_SYMLINK_NOFOLLOW)
+	})
+}
+
+// inFolder is for the calls that Root lacks. It gives use the descriptor of a name's folder, and the name's last part.
+func inFolder(root *os.Root, name string, use func(folder int, name string) error) error {
+	folder, err := root.OpenFile(filepath.Dir(name), os.O_RDONLY|syscall.O_DIRECTORY, 0)
+	if err != nil {
+		return err
 	}
-	return root.Chtimes(name, h.ModTime, h.ModTime)
+	defer folder.Close()
+	return use(int(folder.Fd()), filepath.Base(name))
 }

@@ -13,7 +13,7 @@ func TestAFolderIsNotCopiedThroughALink(t *testing.T) {
 	if err := errors.Join(
 		os.MkdirAll("from/p/util", 0o700), os.WriteFile("from/p/util/index.js", []byte("theirs"), 0o600),
 		os.MkdirAll("to/p/lib", 0o700), os.WriteFile("to/p/lib/index.js", []byte("mine"), 0o600),
-		os.Symlink("lib", "to/p/util"), Pack(&stream, "from/p"),
+		os.Symlink("lib", "to/p/util"), Pack(&stream, "from/p", Whole),
 	); err != nil {
 		t.Fatal(err)
 	}

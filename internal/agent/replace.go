@@ -1,0 +1,159 @@
+package agent
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// An upload takes its target's place by a rename, so that no program reads a part of it. Only where a rename cannot do is the
+// target overwritten: if it has hard links, is a mount point, or is a setting in /proc or /sys.
+//
+// Nothing here calls fsync, which would have every upload's answer wait for a checkpoint.
+
+// putInPlace gives the file at path the contents of gathered. It keeps its owner, its mode, its attributes and its links.
+func (u *upload) putInPlace(path string, gathered *os.File) error {
+	old, err := os.Stat(path)
+	switch {
+	case isNotFound(err):
+		err = u.makeFolders(filepath.Dir(path))
+	case err == nil && !old.Mode().IsRegular():
+		err = notAFile(path)
+	case err == nil && old.Sys().(*syscall.Stat_t).Nlink > 1:
+		return u.overwriteWith(path, gathered)
+	}
+	if err != nil {
+		return err
+	}
+	path = endOfLinks(path)
+	err = u.renameOver(gathered, path, old)
+	if errors.Is(err, syscall.EXDEV) {
+		var beside *os.File
+		if beside, err = os.CreateTemp(filepath.Dir(path), ".upload-"); err != nil && old != nil && !errors.Is(err, syscall.ENOSPC) {
+			return u.overwriteWith(path, gathered)
+		}
+		if err == nil {
+			err = u.copyAndRename(gathered, beside, path, old)
+		}
+	}
+	if errors.Is(err, syscall.EBUSY) {
+		return u.overwriteWith(path, gathered)
+	}
+	return err
+}
+
+// endOfLinks returns the name that path leads to, which need not exist.
+func endOfLinks(path string) string {
+	const maxLinks = 40
+	for range maxLinks {
+		target, err := os.Readlink(path)
+		if err != nil {
+			break
+		}
+		if !filepath.IsAbs(target) {
+			folder, _ := filepath.Split(path) // Dir and Join would drop a "..", which may follow a symlink.
+			target = folder + target
+		}
+		path = target
+	}
+	return path
+}
+
+// copyAndRename is renameOver for a target on another file system, where beside is.
+func (u *upload) copyAndRename(gathered, beside *os.File, path string, old fs.FileInfo) error {
+	defer beside.Close()
+	_, err := gathered.Seek(0, io.SeekStart)
+	if err == nil {
+		err = copyAt(beside, 0, gathered)
+	}
+	if err == nil {
+		err = u.renameOver(beside, path, old)
+	}
+	if err != nil {
+		_ = os.Remove(beside.Name())
+	}
+	return err
+}
+
+// renameOver puts a file at path, which is no symlink. old describes the file that is there, or is nil.
+func (u *upload) renameOver(f *os.File, path string, old fs.FileInfo) error {
+	var err error
+	if old == nil {
+		err = cmp.Or(f.Chown(u.uid, u.gid), f.Chmod(0o644))
+	} else {
+		owner := old.Sys().(*syscall.Stat_t)
+		err = cmp.Or(f.Chown(int(owner.Uid), int(owner.Gid)), f.Chmod(old.Mode()), copyAttributes(path, f.Name()))
+	}
+	if err == nil {
+		err = setMetadata(f.Name(), u.metadata)
+	}
+	if err == nil {
+		err = os.Rename(f.Name(), path)
+	}
+	if err == nil {
+		// To those who watch the folder, a rename is only a creation. Setting this time alone reports a write, which they wait for.
+		_ = os.Chtimes(path, time.Time{}, time.Now()) // The file may be gone again.
+	}
+	return err
+}
+
+func copyAttributes(from, to string) error {
+	if size, _ := unix.Listxattr(from, nil); size <= 0 {
+		return nil
+	}
+	buffer := make([]byte, 64<<10) // No attribute is larger, and no list of them.
+	size, _ := unix.Listxattr(from, buffer)
+	for name := range strings.SplitSeq(string(buffer[:max(size, 0)]), "\x00") {
+		if size, err := unix.Getxattr(from, name, buffer); err == nil {
+			if err := unix.Setxattr(to, name, buffer[:size], 0); err != nil {
+				return &fs.PathError{Op: "keep the attributes of", Path: from, Err: err}
+			}
+		}
+	}
+	return nil
+}
+
+// overwriteWith copies gathered into the file at path.
+func (u *upload) overwriteWith(path string, gathered *os.File) error {
+	size, err := gathered.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
+	target, info, err := openFile(path, os.O_WRONLY)
+	if err != nil {
+		return err
+	}
+	err = u.transfers.overwrite(info, func() error { return overwrite(target, gathered, size) })
+	if err = cmp.Or(err, target.Close()); err != nil {
+		return err
+	}
+	return setMetadata(path, u.metadata)
+}
+
+// overwrite replaces the contents of a file. What needs new room is written first, so a full disk leaves the file as it was.
+func overwrite(target *os.File, content io.ReaderAt, size int64) error {
+	// The length is taken only now, since this upload may have waited for another.
+	info, err := target.Stat()
+	if err != nil {
+		return err
+	}
+	oldSize := info.Size()
+	if size > oldSize {
+		if err := copyAt(target, oldSize, io.NewSectionReader(content, oldSize, size-oldSize)); err != nil {
+			_ = target.Truncate(oldSize)
+			return err
+		}
+	}
+	if err := copyAt(target, 0, io.NewSectionReader(content, 0, min(size, oldSize))); err != nil || size >= oldSize {
+		return err
+	}
+	return target.Truncate(size)
+}

@@ -1,0 +1,203 @@
+package tree
+
+import (
+	"archive/tar"
+	"bytes"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+)
+
+const (
+	// maxUnsized bounds a file that does not know its size, and so is read into memory.
+	maxUnsized = 64 << 20
+	// mostNamed is how many omissions an error names.
+	mostNamed = 20
+)
+
+// Format says which kinds of entry a stream may have.
+type Format int
+
+const (
+	// Whole has files, folders, symlinks, hard links and FIFOs.
+	Whole Format = iota
+	// ForOldAgent has no hard links or FIFOs, which the guest agent of an old actor refuses.
+	ForOldAgent
+)
+
+// Omissions is the error of a copy that is whole but for the files that it names.
+type Omissions struct {
+	lines []string
+	count int
+}
+
+// Add notes a file.
+func (o *Omissions) Add(path, why string) {
+	o.count++
+	if o.count <= mostNamed {
+		o.lines = append(o.lines, fmt.Sprintf("%.200q: %s", path, why))
+	}
+}
+
+// Err returns nil if no file was noted.
+func (o *Omissions) Err() error {
+	if o.count == 0 {
+		return nil
+	}
+	return o
+}
+
+func (o *Omissions) Error() string {
+	text := "all was copied but for this:\n" + strings.Join(o.lines, "\n")
+	if o.count > mostNamed {
+		text += fmt.Sprintf("\nand %d more", o.count-mostNamed)
+	}
+	return text
+}
+
+type inode struct{ device, number uint64 }
+
+// packer writes one stream.
+type packer struct {
+	out    *tar.Writer
+	format Format
+	// firstNames has the entry that holds the contents of each file with several names.
+	firstNames map[inode]string
+	omitted    Omissions
+}
+
+// Pack writes src as an entry called ".", and then what it holds. It follows src itself if that is a symlink, and no other.
+// It leaves out sockets, devices and what it cannot open. The stream is then still whole, and the error is *Omissions.
+func Pack(w io.Writer, src string, format Format) error {
+	info, err := os.Stat(src)
+	if err != nil {
+		return err
+	}
+	if !info.IsDir() && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is neither a file nor a folder", src)
+	}
+	p := packer{out: tar.NewWriter(w), format: format, firstNames: map[inode]string{}}
+	if err := p.pack(src, ".", info); err != nil {
+		return err
+	}
+	if err := p.out.Close(); err != nil {
+		return err
+	}
+	return p.omitted.Err()
+}
+
+// pack writes the file at path as the entry name, and then anything that it holds.
+func (p *packer) pack(path, name string, info fs.FileInfo) (err error) {
+	// Only PAX holds the fractions of a second.
+	h := &tar.Header{Format: tar.FormatPAX, Name: name, Mode: int64(info.Mode().Perm()), ModTime: info.ModTime()}
+	if first, linked := p.firstNames[inodeOf(info)]; linked && p.format == Whole {
+		h.Typeflag = tar.TypeLink
+		h.Linkname = first
+		return p.out.WriteHeader(h)
+	} else if linked {
+		p.omitted.Add(path, "it is a separate file in the copy, since the actor's guest agent is too old to make a hard link")
+	}
+	switch kind := info.Mode().Type(); {
+	case kind == 0: // A regular file has no type bits.
+		return p.packFile(path, h, info)
+	case kind == fs.ModeDir:
+		return p.packFolder(path, h)
+	case kind == fs.ModeSymlink:
+		h.Typeflag = tar.TypeSymlink
+		if h.Linkname, err = os.Readlink(path); err != nil {
+			return p.omit(path, name, err)
+		}
+	case kind == fs.ModeNamedPipe && p.format == Whole:
+		h.Typeflag = tar.TypeFifo
+	case kind == fs.ModeNamedPipe:
+		p.omitted.Add(path, "the actor's guest agent is too old to make a FIFO")
+		return nil
+	default:
+		p.omitted.Add(path, "it is a socket or a device")
+		return nil
+	}
+	return p.writeFirst(h, info)
+}
+
+func inodeOf(info fs.FileInfo) inode {
+	stat := info.Sys().(*syscall.Stat_t)
+	return inode{uint64(stat.Dev), stat.Ino}
+}
+
+// writeFirst writes the header of an entry to which later ones may be hard links.
+func (p *packer) writeFirst(h *tar.Header, info fs.FileInfo) error {
+	if info.Sys().(*syscall.Stat_t).Nlink > 1 {
+		p.firstNames[inodeOf(info)] = h.Name
+	}
+	return p.out.WriteHeader(h)
+}
+
+// omit goes on without a file that cannot be read, unless that is the whole copy.
+func (p *packer) omit(path, name string, err error) error {
+	if name == "." {
+		return err
+	}
+	if failed, ok := err.(*fs.PathError); ok {
+		err = failed.Err
+	}
+	p.omitted.Add(path, err.Error())
+	return nil
+}
+
+func (p *packer) packFile(path string, h *tar.Header, info fs.FileInfo) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return p.omit(path, h.Name, err)
+	}
+	defer f.Close()
+	h.Typeflag = tar.TypeReg
+	h.Size = info.Size()
+	var content io.Reader = f
+	if h.Size == 0 {
+		// The files of /proc claim to be empty.
+		text, err := io.ReadAll(io.LimitReader(f, maxUnsized+1))
+		if err != nil {
+			return p.omit(path, h.Name, err)
+		}
+		if len(text) > maxUnsized {
+			return fmt.Errorf("%s claims to be empty, and has over %d MiB", path, maxUnsized>>20)
+		}
+		h.Size = int64(len(text))
+		content = bytes.NewReader(text)
+	}
+	if err := p.writeFirst(h, info); err != nil {
+		return err
+	}
+	if _, err = io.CopyN(p.out, content, h.Size); err == io.EOF {
+		err = fmt.Errorf("%s shrank while it was being copied", path)
+	}
+	return err
+}
+
+func (p *packer) packFolder(path string, h *tar.Header) error {
+	files, err := os.ReadDir(path)
+	if err != nil {
+		return p.omit(path, h.Name, err)
+	}
+	h.Typeflag = tar.TypeDir
+	if err := p.out.WriteHeader(h); err != nil {
+		return err
+	}
+	for _, file := range files {
+		path, name := path+"/"+file.Name(), filepath.Join(h.Name, file.Name())
+		info, err := file.Info()
+		if err == nil {
+			err = p.pack(path, name, info)
+		} else {
+			err = p.omit(path, name, err)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
