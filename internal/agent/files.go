@@ -65,7 +65,10 @@ func (a *Agent) download(c *call) error {
 	defer done()
 	h := c.w.Header()
 	// A browser must still only save the file, since it is the guest's, and may come from the API's own origin.
-	h.Set("Content-Type", cmp.Or(mime.TypeByExtension(filepath.Ext(path)), "application/octet-stream"))
+	h.Set("Content-Type", "application/octet-stream")
+	if kind := mime.TypeByExtension(filepath.Ext(path)); kind != "" {
+		h.Set("Content-Type", kind)
+	}
 	h.Set("X-Content-Type-Options", "nosniff")
 	h.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": info.Name()}))
 	switch ranged := c.r.Header.Get("Range") != ""; {
