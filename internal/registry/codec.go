@@ -32,7 +32,9 @@ import (
 //	  11     nothing, for an actor that has given way
 //	  12     headLasting
 //	  13     holdUntil callsUntil
-//	  15     createdByClient createdByNumber
+//	  15     two numbers, which are no longer written, and are skipped
+//	  16     originCall
+//	  17     probation, in nanoseconds
 //	texts:   count text...
 //	origin:  source[16] checkpoint rollbacks pin(pack)
 //	lost:    format ranges
@@ -61,10 +63,9 @@ const (
 	tagHold
 	tagStranded
 	tagCreatedBy
+	tagOriginCall
+	tagProbation
 )
-
-// tagProbation is the tag of Exits.Probation.
-const tagProbation = 18
 
 // These are the bits of the number that begins a pack's name.
 const (
@@ -284,6 +285,10 @@ func (e *encoder) optionalParts(r *actor.Record) {
 			e.pack(r.UID, r.Lent)
 		}
 	}
+	if r.Origin.Call != 0 {
+		e.Uint(tagOriginCall)
+		e.Uint(r.Origin.Call)
+	}
 	if r.CommitRevision != 0 || r.PreviousCheckpoint != 0 {
 		e.Uint(tagCommit)
 		e.Uint(uint64(r.CommitRevision))
@@ -335,11 +340,6 @@ func (e *encoder) optionalParts(r *actor.Record) {
 		e.Uint(tagStranded)
 		e.pack(r.UID, first)
 	}
-	if r.CreatedBy != (actor.Attempt{}) {
-		e.Uint(tagCreatedBy)
-		e.Uint(r.CreatedBy.Client)
-		e.Uint(r.CreatedBy.Number)
-	}
 	if r.Exits.Probation != 0 {
 		e.Uint(tagProbation)
 		e.Uint(uint64(r.Exits.Probation))
@@ -347,7 +347,7 @@ func (e *encoder) optionalParts(r *actor.Record) {
 }
 
 func decodeRecord(kv *mvccpb.KeyValue) (actor.Record, error) {
-	r := actor.Record{ID: actor.ID(kv.Key[len(recordPrefix):])}
+	r := actor.Record{ID: actor.ID(kv.Key[len(recordPrefix):]), Created: kv.CreateRevision}
 	d := newDecoder(kv)
 	d.Bytes(len(stamp{})) // Only Apply needs the stamp, and it compares whole values.
 	d.fill(r.UID[:])
@@ -402,6 +402,8 @@ func (d *decoder) optionalPart(r *actor.Record) {
 		if d.flag() {
 			r.Lent = d.pack(r.UID)
 		}
+	case tagOriginCall:
+		r.Origin.Call = d.number()
 	case tagCommit:
 		r.CommitRevision = int64(d.number())
 		r.PreviousCheckpoint = actor.Epoch(d.number())
@@ -430,8 +432,8 @@ func (d *decoder) optionalPart(r *actor.Record) {
 	case tagStranded:
 		r.Stranded = append(r.Stranded, d.pack(r.UID))
 	case tagCreatedBy:
-		r.CreatedBy.Client = d.number()
-		r.CreatedBy.Number = d.number()
+		d.number()
+		d.number()
 	case tagLasting:
 		r.Head.Lasting = int64(d.number())
 	case tagHeaders:
