@@ -6,7 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"os"
+
+	"github.com/torpor-dev/torpor/internal/support/textfile"
 )
 
 // TrustFile has the client trust the authorities in a PEM file, in place of the system's. Call it before the first request.
@@ -15,7 +16,7 @@ func (c *Client) TrustFile(path string) error {
 	if !ok {
 		return errors.New("the client has a transport of your own: set its TLSClientConfig")
 	}
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return fmt.Errorf("read the authorities to trust: %w", err)
 	}

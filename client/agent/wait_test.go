@@ -25,7 +25,8 @@ func (holdingRouter) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	time.Sleep(hold)
 	body := io.NopCloser(strings.NewReader(`{"detail": "its checkpoint is overdue"}`))
-	return &http.Response{StatusCode: http.StatusServiceUnavailable, Header: http.Header{"Torpor-Error": {client.NotDelivered}}, Body: body}, nil
+	header := http.Header{"Torpor-Error": {client.NotDelivered}}
+	return &http.Response{StatusCode: http.StatusServiceUnavailable, Header: header, Body: body}, nil
 }
 
 func heldClient(limit time.Duration) *Client {

@@ -17,6 +17,7 @@ import (
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/client/agent"
 	"github.com/torpor-dev/torpor/internal/admin/console"
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
 )
 
 func init() { register("actor", actorExecCommand, actorShellCommand) }
@@ -77,6 +78,11 @@ The exit status is the command's; or 127 if there is no such command, and 125 if
 	})
 }
 
+// loginShell starts bash, or else sh. If the template has a PATH of its own, a login shell would lose it to /etc/profile.
+// So that one only reads the profiles, puts the PATH back, and becomes a plain shell.
+const loginShell = `shell=$(command -v bash || echo sh); [ "$PATH" = ` + protocol.DefaultPath + ` ] && exec "$shell" -l
+TORPOR_PATH=$PATH exec "$shell" -l -c '` + protocol.RestorePath + `; exec "$0"' "$shell"`
+
 func actorShellCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "shell ID",
@@ -85,7 +91,7 @@ func actorShellCommand() *cobra.Command {
 	}
 	return withCommand(cmd, func(a *agent.Client, run agent.Command, _ []string) (result, error) {
 		run.Cmd = "sh"
-		run.Args = []string{"-c", "command -v bash >/dev/null && exec bash -l; exec sh -l"}
+		run.Args = []string{"-c", loginShell}
 		end, err := runAttached(cmd, a, run, console.IsTerminal(os.Stdin), os.Stdout, os.Stderr)
 		return result{}, exitErrorFor(a, end, err)
 	})

@@ -21,6 +21,7 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/internal/support/textfile"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
@@ -71,7 +72,11 @@ func shellWord(text string) string {
 
 // newClient returns a client, which never retries, of the router that TORPOR_URL, TORPOR_TOKEN and TORPOR_CA describe.
 func newClient() (*client.Client, error) {
-	c := client.New(cmp.Or(os.Getenv("TORPOR_URL"), "http://127.0.0.1:7420"), strings.TrimSpace(os.Getenv("TORPOR_TOKEN")))
+	token, err := textfile.Decode([]byte(os.Getenv("TORPOR_TOKEN"))) // It is often set from a file.
+	if err != nil {
+		return nil, fmt.Errorf("TORPOR_TOKEN: %w", err)
+	}
+	c := client.New(cmp.Or(os.Getenv("TORPOR_URL"), "http://127.0.0.1:7420"), strings.TrimSpace(string(token)))
 	if c.Token == "" {
 		return nil, errors.New("TORPOR_TOKEN is not set\n" + findCluster +
 			".\nFor another, set TORPOR_URL, and TORPOR_TOKEN from `torpor token create` or `torpor secret token`")

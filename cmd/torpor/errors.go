@@ -17,8 +17,8 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
 	"github.com/torpor-dev/torpor/internal/admin/console"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
 )
 
 // These are the exit statuses. docs/cli.md says what each means.

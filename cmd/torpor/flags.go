@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/torpor-dev/torpor/internal/auth/trust"
+	"github.com/torpor-dev/torpor/internal/support/textfile"
 	"github.com/torpor-dev/torpor/internal/telemetry/logging"
 )
 
@@ -46,7 +47,7 @@ func secretFlag(cmd *cobra.Command) func() (*trust.Keys, error) {
 	return func() (*trust.Keys, error) {
 		secret := os.Getenv("TORPOR_SECRET")
 		if *file != "" {
-			data, err := os.ReadFile(*file)
+			data, err := textfile.Read(*file)
 			if err != nil {
 				return nil, fmt.Errorf("read --secret-file: %w", err)
 			}

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/url"
@@ -16,6 +15,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/daemon"
 	"github.com/torpor-dev/torpor/internal/sandbox/headerproxy"
 	"github.com/torpor-dev/torpor/internal/sandbox/network"
+	"github.com/torpor-dev/torpor/internal/support/textfile"
 	"github.com/torpor-dev/torpor/internal/telemetry/tracing"
 )
 
@@ -175,7 +175,7 @@ func checkTLSFlags(cfg *daemon.Config) (err error) {
 	if cfg.TLSCert == "" {
 		return nil
 	}
-	if _, err := tls.LoadX509KeyPair(cfg.TLSCert, cfg.TLSKey); err != nil {
+	if _, err := textfile.KeyPair(cfg.TLSCert, cfg.TLSKey); err != nil {
 		return fmt.Errorf("--tls-cert and --tls-key must be a certificate and its key, in PEM: %w", err)
 	}
 	if cfg.TLSCert, err = filepath.Abs(cfg.TLSCert); err == nil {

@@ -22,6 +22,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/registry/server"
 	"github.com/torpor-dev/torpor/internal/storage/datakey"
 	"github.com/torpor-dev/torpor/internal/storage/store/roster"
+	"github.com/torpor-dev/torpor/internal/support/textfile"
 )
 
 func init() { register("secret", secretChangeCommand) }
@@ -207,7 +208,7 @@ func (access *directAccess) refuseOldStore(ctx context.Context, reg *registry.Re
 // readNewSecret returns the keys of the secret in a file. It syncs the file, which will soon be the only thing that opens the
 // store.
 func readNewSecret(path string) (*trust.Keys, error) {
-	secret, err := os.ReadFile(path)
+	secret, err := textfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("read --new-secret-file: %w", err)
 	}

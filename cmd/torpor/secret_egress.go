@@ -10,6 +10,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/support/textfile"
 )
 
 func init() { register("secret", secretSetCommand, secretListCommand, secretDeleteCommand) }
@@ -45,6 +46,9 @@ func readSecretValue(cmd *cobra.Command) (string, error) {
 		return string(value), err
 	}
 	value, err := io.ReadAll(io.LimitReader(cmd.InOrStdin(), 1<<20))
+	if err == nil {
+		value, err = textfile.Decode(value)
+	}
 	return strings.TrimSpace(string(value)), err
 }
 

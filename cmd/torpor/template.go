@@ -42,7 +42,7 @@ func templateCreateCommand() *cobra.Command {
 	var src rootfs.Source
 	spec := actor.Spec{Memory: 1 << 30, Disk: 4 << 30}
 	flags := cmd.Flags()
-	flags.StringVar(&src.Path, "rootfs", "", "a folder or a tar that holds the root file system")
+	flags.StringVar(&src.Path, "rootfs", "", "a folder or a tar that holds the root file system, or an image that was saved")
 	flags.StringVar(&src.Image, "image", "", "an OCI image that holds it")
 	// --base spares making a root file system. It is off because --rootfs and --image are the other sources of the files. Turn it on
 	// when the tools of the template base are enough. Its gain was not measured. See journal/base.md.
@@ -51,7 +51,7 @@ func templateCreateCommand() *cobra.Command {
 	// Turn it on for workspaces. It has no gain to measure. See journal/agent.md.
 	withAgent := flags.Bool("agent", false, "add the guest agent, for exec, shell, cp and E2B's SDK. COMMAND may then be left out")
 	flags.StringArrayVar(&src.Copies, "copy", nil, "add a file or folder, as `SRC:DST`; may be repeated")
-	flags.IntVar(&spec.Port, "port", 8080, "where the guest serves HTTP")
+	flags.IntVar(&spec.Port, "port", 8080, "where the guest serves HTTP. An image's own command gets the port that the image exposes")
 	flags.StringArrayVar(&spec.Env, "env", nil, "set a variable, as `KEY=VALUE`; may be repeated")
 	flags.StringVar(&spec.Workdir, "workdir", "", "`folder` in which COMMAND starts (default: the image's, or /)")
 	flags.StringArrayVar(&spec.AllowEgress, "allow-egress", nil,
@@ -61,9 +61,9 @@ func templateCreateCommand() *cobra.Command {
 	// the median fell from 802 ms to 620, and from 669 to 547 in a second pass. It is off because the clones repeat each other's
 	// random numbers. Turn it on for a guest that boots slowly and seeds no generator as it does. See journal/base.md.
 	flags.BoolVar(&spec.Warm, "warm", false,
-		"start actors as clones of the booted memory. They then share the state of the guest's own random generators")
-	flags.Var((*size)(&spec.Memory), "memory", "ceiling on an actor's memory")
-	flags.Var((*size)(&spec.Disk), "disk", "ceiling on an actor's files")
+		"start actors as clones of the booted memory. They then share any keys that the program made as it started")
+	flags.Var((*size)(&spec.Memory), "memory", "ceiling on an actor's memory; 2GiB with --base")
+	flags.Var((*size)(&spec.Disk), "disk", "ceiling on an actor's files; 16GiB with --base")
 	flags.Float64Var(&spec.CPUs, "cpus", 0, "ceiling on an actor's processors (default: the cluster's)")
 	flags.IntVar(&spec.Processes, "processes", 0, "ceiling on an actor's processes and threads (default: the cluster's)")
 	flags.DurationVar(&spec.MaxBusy, "max-busy", 0, "how long one request, stream or hold may last (default 1h)")
@@ -73,6 +73,12 @@ func templateCreateCommand() *cobra.Command {
 	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
 		name := args[0]
 		*withAgent = *withAgent || *fromBase
+		if *fromBase && !flags.Changed("memory") {
+			spec.Memory = base.Spec().Memory
+		}
+		if *fromBase && !flags.Changed("disk") {
+			spec.Disk = base.Spec().Disk
+		}
 		if *withAgent {
 			if err := addAgent(&src, *fromBase); err != nil {
 				return result{}, err
@@ -92,6 +98,12 @@ func templateCreateCommand() *cobra.Command {
 		// With the agent, the image's own command is not used. It is often a shell, which would end at once and take the agent with it.
 		if len(spec.Command) == 0 && !*withAgent {
 			spec.Command = image.Command
+			if !flags.Changed("port") {
+				spec.Port, err = exposedPort(image, spec)
+			}
+			if err != nil {
+				return result{}, err
+			}
 		} else if len(spec.Command) == 0 && !flags.Changed("port") {
 			spec.Port = protocol.Port
 		}
@@ -110,8 +122,26 @@ func templateCreateCommand() *cobra.Command {
 			return result{}, err
 		}
 		t, err := upload(cmd, c, name, spec, files, from)
+		if err != nil && !flags.Changed("port") && strings.Contains(err.Error(), fmt.Sprint("port ", spec.Port)) && len(image.Ports) > 0 {
+			err = fmt.Errorf("%w\nThe image exposes the ports %v: choose one with --port", err, image.Ports)
+		}
 		return says(t, "Created template %s", name), err
 	})
+}
+
+// exposedPort returns where an image's own command serves HTTP. spec has the default port, and the variables of --env.
+func exposedPort(image rootfs.Image, spec actor.Spec) (int, error) {
+	// Many servers take their port from a variable, which the user may have set to the default.
+	setsDefault := func(pair string) bool { return strings.HasSuffix(pair, fmt.Sprint("PORT=", spec.Port)) }
+	switch ports := image.Ports; {
+	case len(ports) == 0 || slices.Contains(ports, spec.Port) || slices.ContainsFunc(spec.Env, setsDefault):
+		return spec.Port, nil
+	case len(ports) == 1:
+		return ports[0], nil
+	case slices.Contains(ports, 80):
+		return 80, nil
+	}
+	return 0, fmt.Errorf("the image exposes the ports %v: say with --port which of them serves HTTP", image.Ports)
 }
 
 // upload sends a template's files, and shows its progress. If the files cannot be read, it returns that error, and not the broken

@@ -98,32 +98,18 @@ func (p *process) spawn(acc account, req protocol.Start, defaults map[string]str
 		}
 	}
 
-	env := environment()
-	env["HOME"] = acc.user.HomeDir
+	env := environmentOf(acc)
 	env["USER"] = acc.user.Username
 	env["LOGNAME"] = acc.user.Username
 	maps.Copy(env, defaults)
 	maps.Copy(env, p.Config.Envs)
 	argv := append([]string{p.Config.Cmd}, p.Config.Args...)
-	// A login shell reads /etc/profile first, which sets a PATH of its own in most images.
-	switch path := cmp.Or(p.Config.Envs["PATH"], defaults["PATH"]); {
-	case path == "":
-	case isLoginCommand(argv):
-		argv[3] = "PATH='" + strings.ReplaceAll(path, "'", `'\''`) + "'; " + argv[3]
-	case slices.Equal(argv, []string{"/bin/bash", "-i", "-l"}): // This is the SDK's terminal.
-		env["TORPOR_PATH"] = path
-		env["PROMPT_COMMAND"] = strings.TrimSpace(env["PROMPT_COMMAND"] + "\nPATH=${TORPOR_PATH-$PATH}; unset TORPOR_PATH")
-	}
+	keepPath(argv, env, cmp.Or(p.Config.Envs["PATH"], defaults["PATH"]) != "")
 	if p.child, err = spawn(acc, argv, env, acc.resolve(p.Config.Cwd), files.theirs, req.PTY != nil); err != nil {
 		return nil, err
 	}
 	p.PID = p.child.pid
 	return files.outputs, nil
-}
-
-// isLoginCommand reports whether argv runs a command as E2B's SDK does.
-func isLoginCommand(argv []string) bool {
-	return len(argv) == 4 && slices.Equal(argv[:3], []string{"/bin/bash", "-l", "-c"})
 }
 
 // useTerminal fills files with the two ends of a new terminal.

@@ -17,8 +17,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
 )
 
-const defaultPath = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
-
 // child is a process of ours that leads a session. The agent does not wait for orphans, since gVisor reaps them.
 type child struct {
 	pid      int
@@ -40,7 +38,7 @@ func spawn(acc account, argv []string, env map[string]string, dir string, files 
 	if info, err := os.Stat(dir); err != nil || !info.IsDir() {
 		return nil, protocol.Errorf(protocol.InvalidArgument, "cwd %q does not exist, or is not a folder", dir)
 	}
-	program, err := lookPath(argv[0], cmp.Or(env["PATH"], defaultPath), dir)
+	program, err := lookPath(argv[0], cmp.Or(env["PATH"], protocol.DefaultPath), dir)
 	if err != nil {
 		return nil, err
 	}
@@ -119,24 +117,15 @@ func (c *child) signal(sig syscall.Signal) error {
 	return syscall.Kill(-c.pid, sig)
 }
 
-func environment() map[string]string {
-	env := map[string]string{}
-	for _, pair := range os.Environ() {
-		key, value, _ := strings.Cut(pair, "=")
-		env[key] = value
-	}
-	return env
-}
-
 // RunCommand runs a template's own command as user, which is UID:GID or empty, and returns a status to exit with.
 func RunCommand(user string, argv []string) (int, error) {
 	acc := newAccount(userOf(cmp.Or(user, "0:0")))
-	env := environment()
-	if env["HOME"] == userOf("0:0").HomeDir {
-		// The runtime set HOME for the agent, which runs as root.
-		env["HOME"] = acc.user.HomeDir
+	acc.isTemplates = true
+	files := []*os.File{os.Stdin, os.Stdout, os.Stderr}
+	for _, f := range files[1:] {
+		_ = f.Chown(acc.uid, acc.gid) // This only lets the command open /dev/stdout and /dev/stderr.
 	}
-	c, err := spawn(acc, argv, env, ".", []*os.File{os.Stdin, os.Stdout, os.Stderr}, false)
+	c, err := spawn(acc, argv, environmentOf(acc), ".", files, false)
 	if err != nil {
 		return 0, err
 	}

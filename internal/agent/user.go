@@ -20,6 +20,8 @@ type account struct {
 	uid, gid int
 	// workdir is where relative paths start.
 	workdir string
+	// isTemplates is set for the user whom the template's own command runs as.
+	isTemplates bool
 }
 
 // accountOf returns the user that a call is for. If neither the call nor /init names one, that is the template's user,
@@ -38,6 +40,7 @@ func (a *Agent) accountOf(c *call) (account, error) {
 		return account{}, protocol.Errorf(protocol.Unauthenticated, "the guest has no user %.60q", name)
 	}
 	acc := newAccount(u)
+	acc.isTemplates = strings.HasPrefix(cmp.Or(a.templateUser, "0:0"), u.Uid+":")
 	if defaults.Workdir != "" {
 		acc.workdir = acc.resolve(defaults.Workdir)
 	}

@@ -44,12 +44,14 @@ var groups = []group{
 	{"node/instance", []string{"node", "policy", "telemetry", "storage", "sandbox", "support", "agent/protocol"}},
 	{"node", []string{"policy", "telemetry", "support/wait"}},
 	{"router", []string{"policy", "telemetry", "support/wait", "node/peer"}},
-	{"gateway", []string{"router", "node/peer", "registry", "template", "auth", "policy", "telemetry", "support/wait", "agent/protocol"}},
+	{"gateway", []string{
+		"router", "node/peer", "registry", "template", "auth", "policy", "telemetry", "support/wait", "support/textfile", "agent/protocol",
+	}},
 	{"daemon", []string{
 		"gateway", "router", "node", "sandbox", "storage", "registry", "template", "telemetry", "policy", "auth", "support", "agent/protocol",
 	}},
-	{"client", []string{"agent/protocol", "agent/tree", "support/wait"}},
-	{"admin", []string{"client", "registry", "storage", "sandbox", "template", "auth", "policy", "support/wait"}},
+	{"client", []string{"agent/protocol", "agent/tree", "support/wait", "support/textfile"}},
+	{"admin", []string{"client", "registry", "storage", "sandbox", "template", "auth", "policy", "support/wait", "support/textfile"}},
 }
 
 // unrestricted lists the folders whose packages may import anything. No group may import them.

@@ -6,10 +6,10 @@ import (
 	"encoding/pem"
 	"fmt"
 	"net/http"
-	"os"
 	"slices"
 
 	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/support/textfile"
 )
 
 // certificate returns the file of a node's certificate, or "" if it speaks no TLS.
@@ -29,7 +29,7 @@ func (p Process) Client(token string) *client.Client {
 		return c
 	}
 	matchesFile := func(s tls.ConnectionState) error {
-		text, err := os.ReadFile(file)
+		text, err := textfile.Read(file)
 		for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
 			if bytes.Equal(block.Bytes, s.PeerCertificates[0].Raw) {
 				return nil

@@ -10,6 +10,8 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/internal/support/textfile"
 )
 
 // tlsConn is a Conn that net/http knows to speak TLS.
@@ -83,7 +85,7 @@ func (c *certificate) versions() [2]version {
 
 func (c *certificate) loadLocked() error {
 	c.tried = c.versions()
-	pair, err := tls.LoadX509KeyPair(c.cert, c.key)
+	pair, err := textfile.KeyPair(c.cert, c.key)
 	if errors.Is(err, unix.EMFILE) {
 		// The files are not at fault, so the next handshake tries again.
 		c.tried = [2]version{}

@@ -18,7 +18,7 @@ func TestACopyLosesNothing(t *testing.T) {
 		}
 	}
 	var out bytes.Buffer
-	if err := write(&out, folder(root), "", []copyRule{{src: file, dst: "/tmp"}}); err != nil {
+	if err := write(&out, folder(root), nil, []copyRule{{src: file, dst: "/tmp"}}); err != nil {
 		t.Fatal(err)
 	}
 	var last string

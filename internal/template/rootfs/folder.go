@@ -19,6 +19,20 @@ import (
 // folder is a tree on this machine.
 type folder string
 
+// openFolder returns a folder's own files, or those of the image that it holds.
+func openFolder(name string) (sourceTree, Image, error) {
+	root, err := os.OpenRoot(name)
+	if err != nil {
+		return nil, Image{}, actor.Errorf(actor.BadRequest, "--rootfs needs a folder or a tar: %v", err)
+	}
+	defer root.Close()
+	top, _ := fs.Glob(root.FS(), "*") // If the folder cannot be read, writeTo says so.
+	if !isSavedImage(top) {
+		return folder(name), Image{}, nil
+	}
+	return openSaved(name, func(file string) (blob, error) { return root.Open(file) })
+}
+
 func (f folder) Close() error { return nil }
 
 func (f folder) writeTo(out *output) error {

@@ -1,103 +1,74 @@
 package rootfs
 
 import (
-	"context"
-	"fmt"
-	"io"
-	"os"
-	"runtime"
+	"maps"
 	"slices"
+	"strconv"
+	"strings"
 
-	"github.com/google/go-containerregistry/pkg/authn"
-	"github.com/google/go-containerregistry/pkg/name"
 	v1 "github.com/google/go-containerregistry/pkg/v1"
-	"github.com/google/go-containerregistry/pkg/v1/remote"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
-// openImage downloads an image, with the credentials that `docker login` stored.
-func openImage(ctx context.Context, reference string) (*layers, actor.Spec, error) {
-	ref, err := name.ParseReference(reference)
-	if err != nil {
-		return nil, actor.Spec{}, actor.Errorf(actor.BadRequest,
-			"--image %q is no image reference: give one such as python:3.13-slim or HOST/NAME:TAG", reference)
-	}
+// Image is what an image asks for. It is zero for a plain folder or tar.
+type Image struct {
+	// Spec has its default command, environment, working folder and user.
+	actor.Spec
+	// Ports are the TCP ports that it exposes, the lowest first.
+	Ports []int
+	// folders must exist, though no layer may have them.
+	folders []string
+}
+
+// assemble has fill push an image's layers, and return its configuration.
+func assemble(fill func(*layers) (*v1.ConfigFile, error)) (*layers, Image, error) {
 	files := newLayers()
-	config, err := pull(ctx, ref, files)
+	config, err := fill(files)
+	var image Image
+	if err == nil {
+		image, err = imageOf(config, files)
+	}
 	if err != nil {
 		files.Close()
-		return nil, actor.Spec{}, actor.Errorf(actor.BadRequest,
-			"cannot pull %s (%v): check the name and tag, and run `docker login` if it is private", ref, err)
+		return nil, Image{}, err
 	}
-	spec, err := specOf(config, files)
-	if err != nil {
-		files.Close()
-		return nil, actor.Spec{}, err
-	}
-	return files, spec, nil
+	return files, image, nil
 }
 
-func pull(ctx context.Context, ref name.Reference, into *layers) (*v1.ConfigFile, error) {
-	image, err := remote.Image(ref, remote.WithContext(ctx), remote.WithAuthFromKeychain(authn.DefaultKeychain),
-		remote.WithPlatform(v1.Platform{OS: "linux", Architecture: runtime.GOARCH}))
-	if err != nil {
-		return nil, err
-	}
-	list, err := image.Layers()
-	if err != nil {
-		return nil, err
-	}
-	for i, layer := range list {
-		f, err := download(layer)
-		if err == nil {
-			err = into.push(f)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("layer %d: %w", i+1, err)
-		}
-	}
-	return image.ConfigFile()
+func platformOfConfig(file *v1.ConfigFile) *v1.Platform {
+	return &v1.Platform{OS: file.OS, Architecture: file.Architecture, Variant: file.Variant}
 }
 
-// download checks a layer against its digest, and keeps it in a file that has no name.
-func download(layer v1.Layer) (*os.File, error) {
-	blob, err := layer.Compressed()
-	if err != nil {
-		return nil, err
-	}
-	defer blob.Close()
-	f, err := os.CreateTemp("", "torpor-layer-")
-	if err != nil {
-		return nil, err
-	}
-	os.Remove(f.Name())
-	if _, err := io.Copy(f, blob); err != nil {
-		f.Close()
-		return nil, err
-	}
-	return f, nil
-}
-
-// specOf returns the command, environment, working folder and user that an image asks for.
-func specOf(file *v1.ConfigFile, files *layers) (actor.Spec, error) {
-	if file.Architecture != "" && file.Architecture != runtime.GOARCH {
-		return actor.Spec{}, actor.Errorf(actor.BadRequest, "the image is for %s: use one built for linux/%s", file.Architecture, runtime.GOARCH)
+func imageOf(file *v1.ConfigFile, files *layers) (Image, error) {
+	if platform := platformOfConfig(file); rankOf(platform) < 0 {
+		return Image{}, wrongPlatform(strings.Trim(platform.OS+"/"+platform.Architecture+"/"+platform.Variant, "/"))
 	}
 	c := file.Config
-	spec := actor.Spec{Command: slices.Concat(c.Entrypoint, c.Cmd), Env: c.Env, Workdir: c.WorkingDir}
+	image := Image{Spec: actor.Spec{Command: slices.Concat(c.Entrypoint, c.Cmd), Env: c.Env, Workdir: c.WorkingDir}}
+	image.folders = slices.Sorted(maps.Keys(c.Volumes))
+	if c.WorkingDir != "" {
+		image.folders = append(image.folders, c.WorkingDir)
+	}
+	for exposed := range c.ExposedPorts {
+		if port, err := strconv.ParseUint(strings.TrimSuffix(exposed, "/tcp"), 10, 16); err == nil && port > 0 {
+			image.Ports = append(image.Ports, int(port))
+		}
+	}
+	slices.Sort(image.Ports)
+	image.Ports = slices.Compact(image.Ports)
 	if c.User == "" {
-		return spec, nil
+		return image, nil
 	}
 	passwd, err := files.readFile("/etc/passwd")
 	if err != nil {
-		return spec, err
+		return image, err
 	}
 	group, err := files.readFile("/etc/group")
 	if err != nil {
-		return spec, err
+		return image, err
 	}
-	spec.User, err = numericUser(c.User, string(passwd), string(group))
-	spec.Groups = otherGroups(c.User, string(passwd), string(group))
-	return spec, err
+	image.User, err = numericUser(c.User, string(passwd), string(group))
+	image.Groups = otherGroups(c.User, string(passwd), string(group))
+	return image, err
 }

@@ -6,7 +6,6 @@ import (
 	"io"
 	"maps"
 	"math"
-	"os"
 	"path"
 	"slices"
 	"strings"
@@ -25,9 +24,15 @@ const (
 // One pass from the top layer down is not enough: a hard link may point at a
 // file of a lower layer, which a higher one then deletes or replaces.
 type layers struct {
-	blobs  []*os.File
+	blobs  []blob
 	root   *node
 	memory tarstream.Budget
+}
+
+// blob is the file of one layer.
+type blob interface {
+	io.ReaderAt
+	io.Closer
 }
 
 // position names one entry of one layer. Both count from zero.
@@ -55,8 +60,8 @@ func (l *layers) Close() error {
 }
 
 // push adds a layer on top, and takes over its file.
-func (l *layers) push(blob *os.File) error {
-	l.blobs = append(l.blobs, blob)
+func (l *layers) push(layer blob) error {
+	l.blobs = append(l.blobs, layer)
 	return l.scan(len(l.blobs)-1, func(at position, h *tar.Header, _ io.Reader) error { return l.apply(at, h) })
 }
 

@@ -5,6 +5,7 @@ package rootfs
 import (
 	"archive/tar"
 	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -26,6 +27,7 @@ const (
 // Source says where a template's files come from. It has a Path or an Image.
 type Source struct {
 	// Path is a folder, or a tar that is plain or compressed with gzip, zstd, bzip2 or xz.
+	// It holds a root file system, or an image in the format of `docker save` or in OCI's layout.
 	Path string
 	// Image is an OCI reference.
 	Image string
@@ -36,34 +38,33 @@ type Source struct {
 }
 
 // Open returns the files as one tar, in which later entries replace earlier
-// ones. For an image, the Spec has its environment, working folder, user and
-// default command. An error that is found only on the way comes from Read.
-func Open(ctx context.Context, src Source) (io.ReadCloser, actor.Spec, error) {
+// ones. An error that is found only on the way comes from Read.
+func Open(ctx context.Context, src Source) (io.ReadCloser, Image, error) {
 	copies, err := parseCopies(src.Copies)
 	if err != nil {
-		return nil, actor.Spec{}, err
+		return nil, Image{}, err
 	}
 	var files sourceTree
-	var spec actor.Spec
+	var image Image
 	switch {
 	case (src.Path == "") == (src.Image == ""):
 		err = actor.Errorf(actor.BadRequest, "give either --rootfs or --image")
 	case src.Image != "":
-		files, spec, err = openImage(ctx, src.Image)
+		files, image, err = openImage(ctx, src.Image)
 	default:
-		files, err = openPath(src.Path)
+		files, image, err = openPath(src.Path)
 	}
 	if err != nil {
-		return nil, actor.Spec{}, err
+		return nil, Image{}, err
 	}
 
 	r, w := io.Pipe()
 	go func() {
 		defer files.Close()
 		defer context.AfterFunc(ctx, func() { w.CloseWithError(ctx.Err()) })()
-		w.CloseWithError(write(w, files, spec.Workdir, copies))
+		w.CloseWithError(write(w, files, image.folders, copies))
 	}()
-	return r, spec, nil
+	return r, image, nil
 }
 
 // sourceTree is a folder, an archive or an image: the files that the copies are added to.
@@ -72,19 +73,19 @@ type sourceTree interface {
 	io.Closer
 }
 
-func openPath(name string) (sourceTree, error) {
+func openPath(name string) (sourceTree, Image, error) {
 	info, err := os.Stat(name)
 	if err != nil {
-		return nil, actor.Errorf(actor.BadRequest, "--rootfs needs a folder or a tar: %v", err)
+		return nil, Image{}, actor.Errorf(actor.BadRequest, "--rootfs needs a folder or a tar: %v", err)
 	}
 	if info.IsDir() {
-		return folder(name), nil
+		return openFolder(name)
 	}
 	return openArchive(name)
 }
 
-// write writes the whole tar: the files, then the working folder, and then the copies.
-func write(w io.Writer, files sourceTree, workdir string, copies []copyRule) error {
+// write writes the whole tar: the files, then the folders that must exist, and then the copies.
+func write(w io.Writer, files sourceTree, folders []string, copies []copyRule) error {
 	buf := bufio.NewWriterSize(w, 256<<10)
 	out := &output{
 		tar:      tar.NewWriter(buf),
@@ -95,8 +96,8 @@ func write(w io.Writer, files sourceTree, workdir string, copies []copyRule) err
 	if err := files.writeTo(out); err != nil {
 		return err
 	}
-	if workdir != "" {
-		if err := out.add(&tar.Header{Typeflag: tar.TypeDir, Name: tarstream.IfMissing(workdir), Mode: 0o755}, nil); err != nil {
+	for _, name := range folders {
+		if err := out.add(&tar.Header{Typeflag: tar.TypeDir, Name: tarstream.IfMissing(name), Mode: 0o755}, nil); err != nil {
 			return err
 		}
 	}
@@ -132,7 +133,7 @@ func (o *output) add(h *tar.Header, data io.Reader) error {
 	if err := checkEntry(h, &o.memory); err != nil {
 		return err
 	}
-	if err := o.remember(h); err != nil {
+	if err := cmp.Or(tarstream.CheckACLs(h), o.remember(h)); err != nil {
 		return err
 	}
 	name := tarstream.Clean(h.Name)

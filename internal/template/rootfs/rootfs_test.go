@@ -60,15 +60,16 @@ type listing struct {
 	entries []string
 	headers map[string]*tar.Header
 	spec    actor.Spec
+	ports   []int
 }
 
 func list(t *testing.T, src Source) (listing, error) {
-	stream, spec, err := Open(t.Context(), src)
+	stream, image, err := Open(t.Context(), src)
 	if err != nil {
 		return listing{}, err
 	}
 	defer stream.Close()
-	l := listing{headers: map[string]*tar.Header{}, spec: spec}
+	l := listing{headers: map[string]*tar.Header{}, spec: image.Spec, ports: image.Ports}
 	for r := tar.NewReader(stream); ; {
 		h, err := r.Next()
 		if err == io.EOF {

@@ -105,6 +105,9 @@ func (u *unpacker) add(h *tar.Header, data io.Reader) error {
 	if err := u.ctx.Err(); err != nil {
 		return err
 	}
+	if err := tarstream.CheckACLs(h); err != nil {
+		return err
+	}
 	return explain(h.Name, u.create(h, data))
 }
 

@@ -1,0 +1,150 @@
+package rootfs
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/google/go-containerregistry/pkg/authn"
+	"github.com/google/go-containerregistry/pkg/name"
+	v1 "github.com/google/go-containerregistry/pkg/v1"
+	"github.com/google/go-containerregistry/pkg/v1/remote"
+	"github.com/google/go-containerregistry/pkg/v1/remote/transport"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/support/wait"
+)
+
+const (
+	// A part of an image is asked for this often, with a pause that begins at firstPause and doubles. Both are judgements.
+	mostTries  = 5
+	firstPause = 100 * time.Millisecond
+	// deepestIndex bounds the indexes that lead to other indexes.
+	deepestIndex = 4
+)
+
+// errCut marks a layer whose answer began, and then failed.
+var errCut = errors.New("the download was cut or damaged")
+
+// openImage downloads an image, with the credentials that `docker login` stored.
+func openImage(ctx context.Context, reference string) (*layers, Image, error) {
+	ref, err := name.ParseReference(reference)
+	if err != nil {
+		return nil, Image{}, actor.Errorf(actor.BadRequest,
+			"--image %q is no image reference: give one such as python:3.13-slim or HOST/NAME:TAG", reference)
+	}
+	return assemble(func(into *layers) (*v1.ConfigFile, error) {
+		config, err := pull(ctx, ref, into)
+		if _, explained := err.(*actor.Error); err != nil && !explained {
+			err = actor.Errorf(actor.BadRequest, "cannot pull %s (%v): %s", ref, err, adviceFor(err))
+		}
+		return config, err
+	})
+}
+
+func adviceFor(err error) string {
+	refusal, refused := errors.AsType[*transport.Error](err)
+	_, local := errors.AsType[*fs.PathError](err)
+	switch {
+	case refused && refusal.StatusCode < 500 && refusal.StatusCode != http.StatusTooManyRequests:
+		return "check the name and tag, and run `docker login` if it is private"
+	case local:
+		return "its layers need room in " + os.TempDir()
+	}
+	return "check the registry's name and the way to it, and try again"
+}
+
+func pull(ctx context.Context, ref name.Reference, into *layers) (*v1.ConfigFile, error) {
+	image, err := retryIfCut(ctx, func() (v1.Image, error) { return findImage(ctx, ref) })
+	if err != nil {
+		return nil, err
+	}
+	config, err := retryIfCut(ctx, image.ConfigFile)
+	if err != nil {
+		return nil, err
+	}
+	list, err := image.Layers()
+	if err != nil {
+		return nil, err
+	}
+	for i, layer := range list {
+		f, err := retryIfCut(ctx, func() (*os.File, error) { return download(layer) })
+		if err == nil {
+			err = into.push(f)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("layer %d: %w", i+1, err)
+		}
+	}
+	return config, nil
+}
+
+// findImage follows indexes to the image for a guest. The library's own choice is the first of the architecture, whatever its variant.
+func findImage(ctx context.Context, ref name.Reference) (v1.Image, error) {
+	for range deepestIndex {
+		found, err := remote.Get(ref, remote.WithContext(ctx), remote.WithAuthFromKeychain(authn.DefaultKeychain))
+		if err != nil {
+			return nil, err
+		}
+		if !found.MediaType.IsIndex() {
+			return found.Image()
+		}
+		index, err := v1.ParseIndexManifest(bytes.NewReader(found.Manifest))
+		if err != nil {
+			return nil, err
+		}
+		best, err := bestSuited(index.Manifests, platformOfEntry)
+		if err != nil {
+			return nil, err
+		}
+		ref = ref.Context().Digest(best[0].Digest.String())
+	}
+	return nil, errors.New("its indexes lead to no image")
+}
+
+// retryIfCut tries again if an answer ends early. The library does so only for one that has not begun.
+func retryIfCut[Part any](ctx context.Context, get func() (Part, error)) (Part, error) {
+	for tries := 1; ; tries++ {
+		part, err := get()
+		cut := errors.Is(err, errCut) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET)
+		if !cut || tries == mostTries || wait.Sleep(ctx, firstPause<<(tries-1)) != nil {
+			return part, err
+		}
+	}
+}
+
+// download checks a layer against its digest, and keeps it in a file that has no name.
+func download(layer v1.Layer) (*os.File, error) {
+	blob, err := layer.Compressed()
+	if err != nil {
+		return nil, err
+	}
+	defer blob.Close()
+	f, err := spool(blob)
+	if _, local := errors.AsType[*fs.PathError](err); err != nil && !local {
+		err = fmt.Errorf("%w: %w", errCut, err)
+	}
+	return f, err
+}
+
+// spool copies r to a file that has no name.
+func spool(r io.Reader) (*os.File, error) {
+	f, err := os.CreateTemp("", "torpor-image-")
+	if err != nil {
+		return nil, err
+	}
+	os.Remove(f.Name())
+	// Behind a plain writer, the file does not put its own name on an error of r's.
+	if _, err := io.Copy(struct{ io.Writer }{f}, r); err != nil {
+		f.Close()
+		return nil, err
+	}
+	return f, nil
+}
