@@ -28,7 +28,7 @@ A few jobs pass for filters, and delay their command's end by 30 s: see [NEW-10]
 The fix took `echo text | server &` for a filter, which is [NEW-10](NEW-10.md), and is mended. The output of `(sleep 2; echo late) &` is still lost.
 To wait for it would hold up every `server &`. `TestTheOutputOfABackgroundJobArrives` is marked as expected to fail.
 
-## Why the rest stays open
+## Why no wait can mend the rest
 
 Two things are wanted of a command that has exited. `server &` must return, and the result must have all that its jobs print. No rule gives both.
 Suppose that a server which sleeps for a second at a time, for ever, returns after some time T. Take a job that does so N times, with N above T, and then prints.
@@ -43,3 +43,9 @@ These were weighed, and not made:
 - A warning in `stderr` would change the output of every command that starts a server.
 
 Only the user knows which is meant, and can say so: a command that ends with `wait` gets all of its jobs' output.
+
+## The rest, fixed
+
+The output need not be lost just because the command has returned. It is now kept, and `exec` says where: see [late-output](../late-output.md).
+`TestTheOutputOfABackgroundJobArrives` has lost its mark. It demanded the output in the command's own result, which no system can give.
+It now demands that `exec` says so, and that both `Connect` and `torpor actor output` give the output, after a move.

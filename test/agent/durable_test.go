@@ -22,6 +22,11 @@ var fragileTemplate = rig.Once(func() (string, error) {
 // crash rolls an actor of fragileTemplate back to its last checkpoint.
 func (b *box) crash() {
 	b.t.Helper()
+	b.t.Cleanup(func() {
+		if b.t.Failed() {
+			b.t.Log(succeeds(b.t, "actor", "timeline", b.Actor))
+		}
+	})
 	_, err := b.Run(b.ctx, bash(`until pkill -f '^sleep infinity'; do :; done; sleep 1000`), nil, io.Discard, io.Discard)
 	rig.Equal(b.t, "the error of a crash", err, agent.ErrRolledBack)
 }

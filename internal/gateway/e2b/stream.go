@@ -233,7 +233,7 @@ func (s *stream) keepWhileBehind(ctx context.Context) {
 	own := &agentCall{Server: s.Server, ws: s.ws, client: s.client} // It takes no place in the client's order.
 	for wait.Sleep(ctx, s.keepEvery) == nil {
 		if s.sending.Load() {
-			own.tellAgent(ctx, "Keep", s.name, false)
+			own.tellAgent(ctx, "Keep", protocol.Resume{Stream: s.name}, false)
 		}
 	}
 }
@@ -297,27 +297,28 @@ func (s *stream) release(ctx context.Context) {
 	if !s.opened {
 		return
 	}
+	passedOn := protocol.Resume{Stream: s.name, After: s.seq} // The guest agent keeps the output after that for the next client.
 	// A paused E2B sandbox must not be woken. But a pause on this router waits a little for the release before it saves.
 	pausing := s.pausing.Load()
 	if pausing == nil || (*pausing).Err() != nil {
-		s.releaseName(ctx, s.name)
+		s.tellAgent(context.WithoutCancel(ctx), "Release", passedOn, false)
 		return
 	}
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	stop := context.AfterFunc(*pausing, cancel)
 	defer stop()
-	s.tellAgent(ctx, "Release", s.name, true)
+	s.tellAgent(ctx, "Release", passedOn, true)
 }
 
-// releaseName has the guest agent drop what it keeps under a name, for a stream or a transfer. It does so even if ctx has ended.
+// releaseName has the guest agent drop what it keeps for a transfer. It does so even if ctx has ended.
 func (c *agentCall) releaseName(ctx context.Context, name string) {
 	// If this fails, the guest agent drops it by itself in the end.
-	c.tellAgent(context.WithoutCancel(ctx), "Release", name, false)
+	c.tellAgent(context.WithoutCancel(ctx), "Release", protocol.Resume{Stream: name}, false)
 }
 
 // tellAgent makes one try of a call about a name, whose answer does not matter.
-func (c *agentCall) tellAgent(ctx context.Context, method, name string, evenIfPaused bool) {
+func (c *agentCall) tellAgent(ctx context.Context, method string, about protocol.Resume, evenIfPaused bool) {
 	ctx, cancel := withStepTimeout(ctx)
 	defer cancel()
 	if ws, _, err := c.load(ctx, c.ws.ID); err != nil || ws.IsPaused() && !evenIfPaused {
@@ -328,7 +329,7 @@ func (c *agentCall) tellAgent(ctx context.Context, method, name string, evenIfPa
 		Method: http.MethodPost,
 		Target: "/agent.Stream/" + method,
 		Header: http.Header{"Content-Type": {"application/json"}},
-		Body:   encode(protocol.Resume{Stream: name}),
+		Body:   encode(about),
 	}
 	if evenIfPaused {
 		c = &agentCall{Server: c.Server, ws: c.ws, client: c.client, evenIfPaused: true}

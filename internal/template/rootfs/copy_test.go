@@ -32,7 +32,7 @@ func TestACopyLosesNothing(t *testing.T) {
 	if last != "tmp/data" {
 		t.Errorf("a file that was copied to /tmp became %q", last)
 	}
-	err := write(&out, folder(root), "", []copyRule{{src: src, dst: "/link", isFolder: true}})
+	err := write(&out, folder(root), nil, []copyRule{{src: src, dst: "/link", isFolder: true}})
 	if err == nil || !strings.Contains(err.Error(), "would replace the folder") {
 		t.Errorf("a copy of a file over a folder gave %v", err)
 	}

@@ -94,7 +94,7 @@ func FuzzLayers(f *testing.F) {
 		}
 		files.readFile("/etc/passwd")
 		var flat bytes.Buffer
-		write(&flat, files, "", nil)
+		write(&flat, files, nil, nil)
 		for r := tar.NewReader(&flat); ; {
 			h, err := r.Next()
 			if err != nil {

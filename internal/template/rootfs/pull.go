@@ -62,11 +62,15 @@ func adviceFor(err error) string {
 }
 
 func pull(ctx context.Context, ref name.Reference, into *layers) (*v1.ConfigFile, error) {
-	image, err := retryIfCut(ctx, func() (v1.Image, error) { return findImage(ctx, ref) })
-	if err != nil {
-		return nil, err
-	}
-	config, err := retryIfCut(ctx, image.ConfigFile)
+	var config *v1.ConfigFile
+	// Each try begins afresh, since an image remembers the part that it got of its configuration.
+	image, err := retryIfCut(ctx, func() (v1.Image, error) {
+		image, err := findImage(ctx, ref)
+		if err == nil {
+			config, err = image.ConfigFile()
+		}
+		return image, err
+	})
 	if err != nil {
 		return nil, err
 	}
