@@ -6,7 +6,7 @@
 Now `cp` into an actor always waits for a checkpoint, `exec --durable` does so on request, and `--expect-rollbacks` lets a script notice any other loss.
 It costs one save for each such command, and needs nothing new of the guest agent.
 
-    go test ./test/agent -run 'TestACrashUndoesNoCopyAndNoDurableCommand|TestACommandThatExpectsOtherRollbacks'
+    go test ./test/agent -run TestACrashUndoesNoCopyAndNoDurableCommand
 
 ## The problem
 

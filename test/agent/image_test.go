@@ -49,7 +49,10 @@ func TestAnImageKeepsItsSettings(t *testing.T) {
 		Cmd:          []string{"sh", "-ec", serve},
 	})
 	plain, withAgent := rig.NewName("image"), rig.NewName("image")
-	rig.Equal(t, "its own command's port", strings.Contains(succeeds(t, "template", "create", plain, "--rootfs", saved, "--json"), "3000,"), true)
+	succeeds(t, "template", "create", plain, "--rootfs", saved)
+	made, err := running.Client(0).Template(t.Context(), plain)
+	rig.Check(t, err)
+	rig.Equal(t, "its own command's port", made.Port, 3000)
 	succeeds(t, "template", "create", withAgent, "--rootfs", saved, "--agent", "--port", "3000", "--", "sh", "-ec", serve)
 	b := boxOf(t, withAgent)
 	rig.Equal(t, "the user, the home and the volume", b.sh(`echo $(id -u) $HOME $(ls -d /data)`), "1001 /srv /data")
@@ -57,7 +60,7 @@ func TestAnImageKeepsItsSettings(t *testing.T) {
 	const probe = `echo "<$(python3 -V) ${PATH%%:*} ${TORPOR_PATH-}>"`
 	const want = "<venv /added >"
 	var out bytes.Buffer
-	_, err := b.Run(b.ctx, agent.Config{Cmd: "/bin/bash", Args: []string{"-l", "-c", probe}}, nil, &out, &out)
+	_, err = b.Run(b.ctx, agent.Config{Cmd: "/bin/bash", Args: []string{"-l", "-c", probe}}, nil, &out, &out)
 	rig.Check(t, err)
 	rig.Equal(t, "a command of E2B's SDK", out.String(), want+"\n")
 

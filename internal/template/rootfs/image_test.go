@@ -193,7 +193,8 @@ func TestAnACLThatDeniesMoreThanTheModeIsRefused(t *testing.T) {
 		w := tar.NewWriter(&files)
 		must(t, w.WriteHeader(&tar.Header{Name: "file", Mode: c.mode, PAXRecords: map[string]string{c.key: c.acl}}))
 		must(t, w.Close())
-		if src := (Source{Path: writeFile(t, "root.tar", files.Bytes())}); c.refused {
+		src := Source{Path: writeFile(t, "root.tar", files.Bytes())}
+		if c.refused {
 			wantRefusal(t, src, "setfacl")
 		} else {
 			want(t, src, "file=")

@@ -48,7 +48,8 @@ func isSavedImage(entries []string) bool {
 		})
 	}
 	hasBlobs := has("oci-layout") || has("blobs") || has("blobs/*/*") || has("*"+strings.Repeat("[0-9a-f]", 64)+"*")
-	return hasBlobs && (has(dockerManifest) || has(ociIndex)) && !slices.ContainsFunc(entries, func(e string) bool { return !mayBeOfSavedImage(e) })
+	hasOthers := slices.ContainsFunc(entries, func(entry string) bool { return !mayBeOfSavedImage(entry) })
+	return hasBlobs && (has(dockerManifest) || has(ociIndex)) && !hasOthers
 }
 
 // savedFiles opens the files of an image that was saved.
