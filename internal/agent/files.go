@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"cmp"
 	"compress/gzip"
 	"errors"
 	"fmt"
@@ -151,7 +150,7 @@ func (u *upload) saveParts(path string, parts *multipart.Reader) error {
 		if err != nil {
 			return malformed(err)
 		}
-		name, isFile, err := protocol.FileOf(part.Header.Get("Content-Disposition"))
+		name, isFile, err := protocol.FileOf(part.Header.Get("Content-Disposition"), path)
 		switch {
 		case err != nil:
 			return malformed(err)
@@ -159,7 +158,7 @@ func (u *upload) saveParts(path string, parts *multipart.Reader) error {
 		case path != "" && len(u.written) > 0:
 			return protocol.Errorf(protocol.InvalidArgument, "several files cannot share one path")
 		default:
-			if err := u.save(cmp.Or(path, name), part); err != nil {
+			if err := u.save(name, part); err != nil {
 				return err
 			}
 		}

@@ -42,7 +42,7 @@ func (a *Agent) start(c *call, req protocol.Start) error {
 			return err
 		}
 		p := &process{Process: protocol.Process{Tag: req.Tag, Config: req.Process}}
-		outputs, err := p.spawn(acc, req, a.currentDefaults().Envs)
+		outputs, err := p.spawn(acc, req, a.defaultEnv(c))
 		if err != nil {
 			return err
 		}

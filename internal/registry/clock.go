@@ -10,13 +10,16 @@ import (
 )
 
 // Clock is the cluster's service clock. It counts only time in which the cluster served, and no
-// machine's wall clock has a part in it. Package timer advances it.
+// machine's wall clock has a part in that count. Package timer advances it.
 type Clock struct {
 	// Now never falls.
 	Now time.Duration
 	// Proposed is the count of the node that wrote last. Now follows it only as far as another node has counted too.
 	Proposed   time.Duration
 	ProposedBy string
+	// Wall is a time that the wall clocks of the last two writers had both reached, and ProposedWall is the last writer's.
+	Wall         time.Time `json:",omitzero"`
+	ProposedWall time.Time `json:",omitzero"`
 }
 
 // ServiceClock has the calls that read and advance the cluster's Clock.
@@ -34,12 +37,16 @@ func decodeClock(kv *mvccpb.KeyValue) (Clock, error) {
 
 // Now reads the service clock.
 func (c ServiceClock) Now(ctx context.Context) (time.Duration, error) {
+	clock, err := c.read(ctx)
+	return clock.Now, err
+}
+
+func (c ServiceClock) read(ctx context.Context) (Clock, error) {
 	resp, err := c.r.read(ctx, get(clockKey))
 	if err != nil {
-		return 0, err
+		return Clock{}, err
 	}
-	clock, err := decodeClock(one(resp, 0))
-	return clock.Now, err
+	return decodeClock(one(resp, 0))
 }
 
 // Advance stores what advance makes of the service clock. advance may be called several times, and may be given its own result.

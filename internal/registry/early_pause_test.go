@@ -9,10 +9,9 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
-// pauseEarly fires a workspace's timers as a node does whose clock is past the timeout. By our clock, an hour is then left.
+// pauseEarly fires a workspace's timers as a node does if two nodes' clocks are past the timeout. By our clock, an hour is then left.
 func pauseEarly(ctx context.Context, t *testing.T, r *Registry) Workspace {
 	past := time.Now().Add(-time.Hour)
 	w := addWorkspace(ctx, r, Workspace{ID: "w", AutoPause: true, Ends: past})
@@ -57,16 +56,4 @@ func TestAConnectEndsThePauseOfAFastClock(t *testing.T) {
 	}))
 	equal(t, "the timers that are due now", dueBy(ctx, r, w, time.Now().Add(time.Minute)), []string{"job", wakeTimer})
 	equal(t, "the timers that are due by the end", dueBy(ctx, r, w, w.Ends), []string{"job", timeoutTimer, wakeTimer})
-}
-
-func TestASandboxThatAFastClockHasPausedIsNotCalledRunning(t *testing.T) {
-	if knownbug.Open(t, "NEW-649") {
-		return
-	}
-	r, ctx := start(t)
-	w, _, err := r.Workspaces().Get(ctx, pauseEarly(ctx, t, r).ID)
-	check(err)
-	if !w.IsPaused() && !slices.Contains(dueBy(ctx, r, w, w.Ends), wakeTimer) {
-		t.Error("the sandbox is called running, but nothing will wake it")
-	}
 }

@@ -51,6 +51,8 @@ type Workspace struct {
 	Paused bool `json:",omitempty"`
 	// DropsMemory is set during such a pause if it was to keep no memory.
 	DropsMemory bool `json:",omitempty"`
+	// LastPause is a random number from the latest pause that may succeed whatever becomes of those before it.
+	LastPause uint64 `json:",omitempty"`
 	// Pauses counts the pauses that have ended.
 	Pauses uint64 `json:",omitempty"`
 	// Told is the highest count of rollbacks that any client has been told of.
@@ -310,7 +312,10 @@ func (ts Timers) SuspendIfPaused(ctx context.Context, d Due, t actor.Timer) (boo
 			return false, nil
 		}
 		var w Workspace
-		if w, err = decodeJSON[Workspace](stored); err != nil || !w.IsPaused() {
+		if w, err = decodeJSON[Workspace](stored); err != nil {
+			return false, err
+		}
+		if paused, err := ts.r.Workspaces().IsPausedForAll(ctx, w); !paused {
 			return false, err
 		}
 		var timers timerSet

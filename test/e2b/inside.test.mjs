@@ -71,7 +71,7 @@ describe('inside a sandbox', { concurrency: 3 }, () => {
 
   it('writes many files in few requests, in order, and each under its own name', async (t) => {
     const box = await create(t)
-    const odd = ['a"b', 'a\\"b', 'a\\;b', 'new\nline', 'ends\\', 'ü %20+#?']
+    const odd = ['a\\;b', 'ends\\', 'ü %20+#?']
     const large = 'x'.repeat(1 << 20)
     const files = [
       ...odd.flatMap((name) => [{ path: `small/${name}`, data: name }, { path: `large/${name}`, data: large }]),
@@ -86,6 +86,27 @@ describe('inside a sandbox', { concurrency: 3 }, () => {
     for (const name of odd) {
       await box.files.write(`alone/${name}`, name)
       assert.deepEqual([await box.files.read(`small/${name}`), await box.files.read(`alone/${name}`)], [name, name])
+    }
+  })
+
+  it('writes a name that a form cannot carry only where it is not in a form', async (t) => {
+    const box = await create(t)
+    for (const name of ['a"b', 'a%22b', 'a\\"b', 'new\nline', 'new%0Aline', 'a\\\\b']) {
+      const pair = (folder) => [{ path: `${folder}/${name}`, data: name }, { path: `${folder}/plain`, data: '' }]
+      await assert.rejects(box.files.write(pair('form')), /write that file alone/)
+      await box.files.write(pair('apart'), { useOctetStream: true })
+      await box.files.write(`alone/${name}`, name)
+      assert.deepEqual([await box.files.read(`apart/${name}`), await box.files.read(`alone/${name}`)], [name, name])
+    }
+    assert.equal(await box.files.exists('form'), false)
+  })
+
+  it('tells a command which sandbox it is in, also in a fork', async (t) => {
+    const box = await create(t)
+    const [fork] = await box.fork({ requestTimeoutMs: patience })
+    t.after(() => fork.kill())
+    for (const each of [box, fork]) {
+      assert.equal(await run(each, 'echo $E2B_SANDBOX $E2B_SANDBOX_ID'), `true ${each.sandboxId}`)
     }
   })
 

@@ -28,6 +28,8 @@ const (
 	KeepEvery = time.Minute
 	// HeaderPauses counts the E2B sandbox's pauses. A pause ends its handles, whose router cannot then release their streams.
 	HeaderPauses = "Agent-Pauses"
+	// HeaderSandbox has the id of the E2B sandbox, in each call that comes through E2B's API.
+	HeaderSandbox = "Agent-Sandbox"
 	// HeaderDownload names a download, so that the agent keeps a large file open, and the rest of it can be asked for.
 	HeaderDownload = "Agent-Download"
 	// KeptAbove is the size above which the agent keeps a file or a stream until it is released.

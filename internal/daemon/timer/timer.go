@@ -168,6 +168,11 @@ func (c Config) fire(running context.Context, d registry.Due) error {
 	if t.Do == actor.DoWake {
 		return c.wake(ctx, d, t)
 	}
+	if t.Do == actor.DoPause {
+		if early, err := c.putOffIfEarly(ctx, d, t); early || err != nil {
+			return err
+		}
+	}
 
 	if t.Do == actor.DoCall {
 		if paused, err := c.Registry.Timers().SuspendIfPaused(ctx, d, t); paused || err != nil {

@@ -42,7 +42,11 @@ func (c Config) keepAwake(ctx context.Context, d registry.Due) (time.Duration, e
 	if err != nil {
 		return 0, err
 	}
-	if ws.IsPaused() {
+	paused, err := c.Registry.Workspaces().IsPausedForAll(ctx, ws)
+	if err != nil {
+		return 0, err
+	}
+	if paused {
 		if rec.Held() || !rec.Hold.IsZero() {
 			err = c.ask(ctx, d, peer.Pause)
 		}
@@ -63,10 +67,29 @@ func (c Config) keepAwake(ctx context.Context, d registry.Due) (time.Duration, e
 	}
 	// A pause that came meanwhile may have found the actor still asleep.
 	ws, _, err = c.Registry.Workspaces().Get(ctx, d.ID)
-	if err == nil && ws.IsPaused() {
+	if err == nil {
+		paused, err = c.Registry.Workspaces().IsPausedForAll(ctx, ws)
+	}
+	if paused {
 		return untilResumed, c.ask(ctx, d, peer.Pause)
 	}
 	return actor.WakeCheck, err
+}
+
+// putOffIfEarly postpones the timer of a pause, and reports true, if only this node's clock says that its timeout has run out.
+func (c Config) putOffIfEarly(ctx context.Context, d registry.Due, t actor.Timer) (bool, error) {
+	ws, _, err := c.Registry.Workspaces().Get(ctx, d.ID)
+	if actor.CodeOf(err) == actor.NotFound {
+		return false, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	left, err := c.Registry.Workspaces().TimeLeft(ctx, ws)
+	if left == 0 {
+		return false, err
+	}
+	return true, c.Registry.Timers().Postpone(ctx, d, t, time.Now().Add(left))
 }
 
 // comeBack fires the timer of an actor that was released in the middle of a hold. It has most likely been resumed already.

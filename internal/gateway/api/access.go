@@ -3,10 +3,10 @@ package api
 import (
 	"context"
 	"net/http"
-	"strings"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/token"
+	"github.com/torpor-dev/torpor/internal/gateway/httpx"
 	"github.com/torpor-dev/torpor/internal/gateway/listener"
 	"github.com/torpor-dev/torpor/internal/telemetry/tracing"
 )
@@ -43,10 +43,7 @@ func mayUse(r *http.Request, id actor.ID) error {
 
 // authenticate checks a request's token, and returns the request as admit does.
 func (s *server) authenticate(r *http.Request) (_ *http.Request, stop func(), err error) {
-	scheme, text, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") {
-		text = ""
-	}
+	text := httpx.BearerOf(r)
 	g, err := s.Tokens.Check(cancelledContext, text)
 	if actor.CodeOf(err) == actor.NotDelivered {
 		// This router's list of revoked tokens is stale. The request is held for a fresh one, up to its Torpor-Wait.

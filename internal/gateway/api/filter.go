@@ -14,7 +14,7 @@ import (
 //
 // Preconditions: r still has its credentials.
 func answerFilter(r *http.Request, id actor.ID, entry e2b.Entry) e2b.Filter {
-	redirects := redirectFilter{from: r.URL, id: string(id), e2bToken: e2b.HasToken(r), host: r.Host}
+	redirects := redirectFilter{from: r.URL, id: string(id), e2bToken: e2b.HasToken(r), bearer: entry == e2b.OtherAPI, host: r.Host}
 	if entry == e2b.OwnHost && !redirects.e2bToken && r.Header["Authorization"] == nil {
 		redirects.ownHost = r.Host
 	}

@@ -23,6 +23,8 @@ type redirectFilter struct {
 	// e2bToken is set if the request had a token in one of E2B's headers. Only then are E2B's paths of use to the guest,
 	// and they are too common to be refused always. Clients also take those headers to any other host, unlike Authorization.
 	e2bToken bool
+	// bearer is set if the request came through Torpor's own API. Its token is then good for E2B's calls that take an API key.
+	bearer bool
 	// host is the one that the request came to.
 	host string
 	// ownHost is the E2B sandbox's own host name, if the request came to that with no token. Every path there is the guest's.
@@ -89,7 +91,7 @@ func (c redirectFilter) leadsToAPI(location string) bool {
 		}
 		ownPath := strings.HasPrefix(to.EscapedPath(), "/v1/actors/"+c.id+"/http/")
 		at := path.Clean(to.Path)
-		if !ownPath && (apiPath.MatchString(at) || c.e2bToken && e2bPath.MatchString(at)) {
+		if !ownPath && (apiPath.MatchString(at) || c.e2bToken && e2bPath.MatchString(at) || c.bearer && e2b.TakesAPIKey(at)) {
 			return true
 		}
 	}

@@ -8,7 +8,7 @@ import (
 
 func TestWhichRedirectsLeadToTheAPI(t *testing.T) {
 	from, _ := url.Parse("/v1/actors/me/http/a/b?q")
-	c := redirectFilter{from: from, id: "me"}
+	c := redirectFilter{from: from, id: "me", bearer: true}
 	for want, locations := range map[bool][]string{
 		true: {
 			"/v1/actors/you",
@@ -33,6 +33,9 @@ func TestWhichRedirectsLeadToTheAPI(t *testing.T) {
 			"/v1/actors/you/http/%zz",
 			"/v1/tokens#%zz",
 			"/metrics",
+			"/sandboxes/you",
+			"//host/v2/sandboxes",
+			"/secrets/key",
 		},
 		false: {
 			"",
@@ -42,6 +45,7 @@ func TestWhichRedirectsLeadToTheAPI(t *testing.T) {
 			"../c",
 			"?page=2",
 			"/v1/chat",
+			"/docs/templates/a",
 			"/v1/actors/me/http/v1/tokens",
 			"https://example.com/a%2fb#%",
 			"app:done",

@@ -56,6 +56,9 @@ func (s *Server) serveAgent(w http.ResponseWriter, r *http.Request, id actor.ID)
 		// Either the router is stopping, or the client has gone and will not see this.
 		err = actor.Errorf(actor.Unconfirmed, "the router is stopping. The call may have run, and its process may still be there")
 	}
+	if actor.CodeOf(err) == actor.NotFound {
+		err = actor.Errorf(actor.NotFound, "the sandbox %s: %v", wasNotFound, err)
+	}
 	switch {
 	case isStream(r):
 		if err != nil {
@@ -170,6 +173,7 @@ func (c *agentCall) send(ctx context.Context, req peer.Request, emit func(peer.E
 	h := http.Header{"Host": {"localhost"}}
 	maps.Copy(h, req.Header)
 	h.Set(protocol.HeaderPauses, strconv.FormatUint(c.ws.Pauses, 10))
+	h.Set(protocol.HeaderSandbox, string(c.ws.ID))
 	req.Header = h
 	req.Port = protocol.Port
 	routed := requestFor(ctx, c.ws, req)

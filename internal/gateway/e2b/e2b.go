@@ -17,6 +17,7 @@ import (
 	"log/slog"
 	"net/http"
 	"path"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -40,6 +41,9 @@ const (
 	headerTraffic = "E2b-Traffic-Access-Token"
 	headerID      = "E2b-Sandbox-Id"
 	headerPort    = "E2b-Sandbox-Port"
+
+	// keyPrefix may stand before any token, since some packages refuse an API key that does not begin with it.
+	keyPrefix = "e2b_"
 
 	// minStepTimeout is the least time that the registry gets, whatever Torpor-Wait says.
 	minStepTimeout = 10 * time.Second
@@ -139,8 +143,18 @@ func Handles(r *http.Request) bool {
 	if strings.HasPrefix(path, "/v1/") {
 		return false
 	}
-	aboutSandboxes := strings.HasPrefix(strings.TrimPrefix(path, "/v2"), "/sandboxes")
-	return r.Header[headerAPIKey] != nil || path == filesPath || aboutSandboxes
+	return r.Header[headerAPIKey] != nil || path == filesPath || TakesAPIKey(path)
+}
+
+// keyedPath matches the paths of the calls that take an API key.
+var keyedPath = regexp.MustCompile(`^/(v2/)?(sandboxes|snapshots|templates|secrets)(/|$)`)
+
+// TakesAPIKey reports whether a path is that of a call which takes an API key. The key may be in Authorization.
+func TakesAPIKey(path string) bool { return keyedPath.MatchString(path) }
+
+// apiKeyOf returns the API key of such a call.
+func apiKeyOf(r *http.Request) string {
+	return cmp.Or(r.Header.Get(headerAPIKey), httpx.BearerOf(r))
 }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -174,7 +188,7 @@ func stepTimeout(ctx context.Context) time.Duration { return max(waitFrom(ctx), 
 // handle adds a call that takes an API key. h returns an error only if it has written nothing.
 func (s *Server) handle(pattern string, h func(http.ResponseWriter, *http.Request, token.Grant) error) {
 	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-		g, err := s.check(r.Context(), r.Header.Get(headerAPIKey),
+		g, err := s.check(r.Context(), apiKeyOf(r),
 			"set E2B_API_KEY to the token from cluster.json, or to one from torpor token create")
 		if err == nil && makesSomething(r) && r.Header.Get(peer.HeaderKey) != "" {
 			err = actor.Errorf(unsupported, "Torpor does not support idempotencyKey: see docs/e2b.md")
@@ -203,7 +217,7 @@ func (s *Server) serveWithGrant(r *http.Request, g token.Grant, serve func(*http
 func (s *Server) check(ctx context.Context, text, advice string) (token.Grant, error) {
 	checking, cancel := withStepTimeout(ctx)
 	defer cancel()
-	text, _, _ = strings.Cut(text, clientMark)
+	text, _, _ = strings.Cut(strings.TrimPrefix(text, keyPrefix), clientMark)
 	g, err := s.Tokens.Check(checking, text)
 	if g.ForOneLife {
 		g.ForOneLife = false // This check is enough, since no other sandbox ever has the same id.

@@ -127,9 +127,15 @@ func describeSnapshot(name string) any {
 }
 
 func (s *Server) snapshot(w http.ResponseWriter, r *http.Request, g token.Grant) error {
-	var body struct{ Name string }
+	var body struct {
+		Name   string
+		Memory *bool
+	}
 	if err := decode(r, &body); err != nil {
 		return err
+	}
+	if isFalse(body.Memory) {
+		return actor.Errorf(unsupported, "Torpor does not support a snapshot of files alone: pause with keepMemory: false, and then make one")
 	}
 	ws, err := s.ownedWorkspace(r, g)
 	if err != nil {

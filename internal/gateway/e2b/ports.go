@@ -164,8 +164,11 @@ func (s *Server) portGrant(r *http.Request, to address, ws registry.Workspace) (
 	return token.Grant{}, refusal
 }
 
+// wasNotFound has the words by which the SDK tells a sandbox that is not running from one that it cannot reach.
+const wasNotFound = "was not found"
+
 func pausedError(ws registry.Workspace) error {
-	return actor.Errorf(paused, "sandbox %s is paused: connect to it first", ws.ID)
+	return actor.Errorf(paused, "sandbox %s is paused, so it %s among those that run: connect to it first", ws.ID, wasNotFound)
 }
 
 // IsPaused reports whether err refuses a request because its E2B sandbox is paused.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"math"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"slices"
@@ -242,10 +243,14 @@ func (s *Server) pause(w http.ResponseWriter, r *http.Request, g token.Grant) er
 			return err
 		}
 	}
+	keepsMemory := !isFalse(body.Memory)
 	ws, err = s.change(ctx, ws, func(ws *registry.Workspace) error {
 		already = ws.IsPaused()
 		if !already {
-			ws.DropsMemory = isFalse(body.Memory)
+			ws.DropsMemory = !keepsMemory
+		}
+		if !already || !keepsMemory { // A pause that keeps no memory reports no crash, so it does not fail with the one that it has joined.
+			ws.LastPause = rand.Uint64()
 		}
 		ws.Paused = true
 		return nil
@@ -258,7 +263,6 @@ func (s *Server) pause(w http.ResponseWriter, r *http.Request, g token.Grant) er
 	// It is saved even if it was paused already, since that pause may not have got as far as a checkpoint.
 	// A reboot does not stand in for the save: it may be a repeat, and Torpor's own API can run the actor during a pause.
 	// A call that will get 409 only finishes the first pause, and so must not give up memory which that one kept.
-	keepsMemory := !isFalse(body.Memory)
 	if !keepsMemory && ws.DropsMemory {
 		err = s.reboot(ctx, ws)
 	}
@@ -280,10 +284,10 @@ func (s *Server) pause(w http.ResponseWriter, r *http.Request, g token.Grant) er
 }
 
 // undoPause takes back the mark of a pause that has met a crash, since a call that reports a crash does not run.
-// It fails if a client has connected or been told of the crash since, because another pause may then have succeeded.
+// It fails if another pause may have succeeded since: one that relies on the mark, or one after a client was told of the crash.
 func (s *Server) undoPause(ctx context.Context, marked registry.Workspace) error {
 	_, err := s.change(ctx, marked, func(ws *registry.Workspace) error {
-		if ws.Paused && (ws.Connects != marked.Connects || ws.Told != marked.Told) {
+		if ws.Paused && (ws.LastPause != marked.LastPause || ws.Told != marked.Told) {
 			return actor.Errorf(actor.Conflict, "another call has changed it meanwhile")
 		}
 		ws.Paused = false

@@ -93,7 +93,7 @@ func (u *upload) form(ctx context.Context, form *multipart.Reader) error {
 			return unreadable(err)
 		}
 		disposition := part.Header.Get("Content-Disposition")
-		path, isFile, err := protocol.FileOf(disposition)
+		path, isFile, err := protocol.FileOf(disposition, u.params.Get("path"))
 		if err != nil {
 			return unreadable(err)
 		}
@@ -107,7 +107,7 @@ func (u *upload) form(ctx context.Context, form *multipart.Reader) error {
 		if len(head) < smallFile {
 			err = u.add(ctx, disposition, head)
 		} else if err = u.flush(ctx); err == nil {
-			err = u.file(ctx, cmp.Or(u.params.Get("path"), path), io.MultiReader(bytes.NewReader(head), part))
+			err = u.file(ctx, path, io.MultiReader(bytes.NewReader(head), part))
 		}
 		if err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -68,6 +69,15 @@ func ReadBody(r *http.Request, limit int64, advice string) (body []byte, err err
 		return nil, actor.Errorf(actor.TooLarge, "the body is larger than %d MiB: %s", limit>>20, advice)
 	}
 	return body, err
+}
+
+// BearerOf returns the bearer token in a request's Authorization, or "".
+func BearerOf(r *http.Request) string {
+	scheme, text, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return ""
+	}
+	return text
 }
 
 // Reply answers with body as JSON. It always returns nil, so that a handler can end with it.

@@ -1,0 +1,94 @@
+package timer
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/registrytest"
+	"github.com/torpor-dev/torpor/internal/router"
+	"github.com/torpor-dev/torpor/internal/support/wait"
+)
+
+// kindsRouter answers every request, and notes its kind.
+type kindsRouter struct {
+	Router
+	kinds *[]peer.Kind
+}
+
+func (r kindsRouter) Do(_ context.Context, req *router.Request, emit func(peer.Event) error) error {
+	*r.kinds = append(*r.kinds, req.Kind)
+	return emit(peer.Event{})
+}
+
+// A test cannot set this node's clock forward, so it sets the other node's back. By this node's, the timeout was an hour ago.
+func TestOneFastClockStopsNoSandboxsWork(t *testing.T) {
+	for name, c := range map[string]struct {
+		otherIsBehind time.Duration
+		want          []peer.Kind
+	}{
+		"the other node finds an hour left":   {2 * time.Hour, []peer.Kind{peer.Call, peer.Resume}},
+		"both agree, as they do in an outage": {0, []peer.Kind{peer.Pause}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			check := func(err error) {
+				t.Helper()
+				if err != nil {
+					t.Fatal(err)
+				}
+			}
+			ctx := t.Context()
+			reg := registrytest.Start(t).Connect(t)
+			self := actor.Node{Holder: actor.Holder{Node: "a", Boot: 1}}
+			_, err := reg.Join(ctx, self, time.Hour)
+			check(err)
+			uid, err := reg.BeginTemplate(ctx, "box", self.Holder)
+			check(err)
+			check(reg.CommitTemplate(ctx, actor.Template{Name: "box", UID: uid}, nil))
+			past := time.Now().Add(-time.Hour)
+			w := registry.Workspace{ID: "w", Template: "box", AutoPause: true, Ends: past, ServiceEnds: time.Hour}
+			check(reg.Workspaces().Create(ctx, &w, func(actor.Template) (actor.Limits, error) { return actor.Limits{}, nil }))
+			_, rec, err := reg.Workspaces().Get(ctx, w.ID)
+			check(err)
+			check(reg.SetWakeTimer(ctx, rec, past))
+			job := actor.Timer{Name: "job", At: past, Do: actor.DoCall, Seq: 1}
+			check(reg.AddGuestTimers(ctx, rec, actor.TimerChange{Set: []actor.Timer{job}}))
+
+			go func() {
+				counters := []*counter{{self: "a"}, {self: "b"}}
+				for i := 0; wait.Sleep(ctx, 10*time.Millisecond) == nil; i = 1 - i {
+					counters[i].count += maxStep
+					_ = reg.ServiceClock().Advance(ctx, func(clock registry.Clock) registry.Clock {
+						return counters[i].advance(clock, false, time.Now().Add(-time.Duration(i)*c.otherIsBehind))
+					})
+				}
+			}()
+
+			var kinds []peer.Kind
+			node := Config{Registry: reg, Router: kindsRouter{kinds: &kinds}, Fired: func(actor.Timer) {}}
+			node.waking = make(chan struct{}, 1)
+			node.open = new(openCalls)
+			node.answered = func(registry.Due) {}
+			for range 3 {
+				due, err := reg.Timers().Due(ctx, sharesOf("a", []string{"a"}), time.Now(), 1)
+				check(err)
+				check(node.fire(ctx, due[0]))
+			}
+			slices.Sort(kinds)
+			if !slices.Equal(kinds, c.want) {
+				t.Errorf("the sandbox got %v, want %v", kinds, c.want)
+			}
+			timers, err := reg.Timers().List(ctx, rec)
+			check(err)
+			stillEnds := slices.ContainsFunc(timers, func(t actor.Timer) bool { return t.Do == actor.DoPause })
+			if stillEnds != (c.otherIsBehind > 0) {
+				t.Errorf("its timers are %+v", timers)
+			}
+		})
+	}
+}
