@@ -109,6 +109,7 @@ func (s *seen) noteRollbacks(method, path string, sent http.Header, expected boo
 	code := resp.Header.Get(headerError)
 	count, err := strconv.ParseUint(resp.Header.Get(headerRollbacks), 10, 64)
 	hasCount := err == nil && code == ""
+	madeOrDeleted := verb == "" && code == "" && (resp.StatusCode == http.StatusCreated || method == http.MethodDelete)
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -116,7 +117,7 @@ func (s *seen) noteRollbacks(method, path string, sent http.Header, expected boo
 	switch {
 	case code == StateLost && expected:
 		delete(s.rollbacks, id) // The caller has now been told.
-	case code == NotFound && verb == "http", verb == "" && (resp.StatusCode == http.StatusCreated || method == http.MethodDelete && code == ""):
+	case code == NotFound && verb == "http", madeOrDeleted:
 		delete(s.rollbacks, id) // The actor that had this count is gone.
 	case hasCount && verb == "reboot" && known && count == last+1:
 		s.rollbacks[id] = count // The caller has asked for this rise.

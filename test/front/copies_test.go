@@ -12,7 +12,8 @@ import (
 func TestOnlyARepeatOfTheSameCallMayFindItsNameTaken(t *testing.T) {
 	t.Parallel()
 	r := pair(t)
-	first, second, id := r.admin(t), r.as(t, 1, r.Info().Token), r.actor(t, "twice")
+	first, second := r.admin(t), r.as(t, 1, r.Info().Token)
+	id := r.actor(t, "twice")
 	for verb, field := range map[string]string{"fork": "id", "snapshot": "name"} {
 		call, body := "POST /v1/actors/"+id+"/"+verb, `{"`+field+`": "`+id+`-copy"}`
 		made := expect(t, "201", first, call, body)

@@ -2,7 +2,6 @@ package front
 
 import (
 	"encoding/json"
-	"net/http"
 	"strings"
 	"testing"
 
@@ -138,5 +137,5 @@ func TestAForkTakesLimitsAsItsSourceWould(t *testing.T) {
 	source, err := admin.Actor(t.Context(), id)
 	rig.Check(t, err)
 	rig.Equal(t, "the source's memory", source.Memory, 512<<20)
-	expect(t, "204", admin, http.MethodDelete+" /v1/actors/"+id, "")
+	expect(t, "204", admin, "DELETE /v1/actors/"+id, "")
 }

@@ -36,7 +36,8 @@ func TestAPauseThatMeetsACrashDoesNotUndoAnotherThatHasSucceeded(t *testing.T) {
 			// The second pause runs once the first one's save has met the crash.
 			b.Count = func(error, bool) {
 				b.Count = func(error, bool) {}
-				if ws, _ := b.state(); c.resumesFirst {
+				if c.resumesFirst {
+					ws, _ := b.state()
 					ws.AutoResume = true
 					_, err := b.ensureRunning(b.ctx(), ws)
 					must(t, err)
