@@ -180,7 +180,8 @@ func (r *Registry) MissingForkTargets(ctx context.Context, source actor.UID,
 		}
 		include(t.Origin)
 		if !madeByThisCall(t.Origin) {
-			return rest, from, nameTaken(t.Name)
+			return rest, from, actor.Errorf(actor.Conflict,
+				"template %q exists, and cannot be replaced: delete it first, or use another name", t.Name)
 		}
 	}
 	if !rest.Empty() {

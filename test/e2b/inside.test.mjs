@@ -4,7 +4,7 @@ import { once } from 'node:events'
 import http from 'node:http'
 import { describe, it } from 'node:test'
 import { Sandbox } from 'e2b'
-import { create, eventually, request, routers, run, sha256, terminal, unhurried, via } from './rig.mjs'
+import { create, eventually, patience, request, routers, run, sha256, terminal, unhurried, via } from './rig.mjs'
 
 describe('inside a sandbox', { concurrency: 3 }, () => {
   it('runs commands', async (t) => {
