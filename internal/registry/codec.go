@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
@@ -33,6 +34,7 @@ import (
 //	  13     holdUntil callsUntil
 //	  15     two numbers, which are no longer written, and are skipped
 //	  16     originCall
+//	  17     probation, in nanoseconds
 //	texts:   count text...
 //	origin:  source[16] checkpoint rollbacks pin(pack)
 //	lost:    format ranges
@@ -62,6 +64,7 @@ const (
 	tagStranded
 	tagCreatedBy
 	tagOriginCall
+	tagProbation
 )
 
 // These are the bits of the number that begins a pack's name.
@@ -337,6 +340,10 @@ func (e *encoder) optionalParts(r *actor.Record) {
 		e.Uint(tagStranded)
 		e.pack(r.UID, first)
 	}
+	if r.Exits.Probation != 0 {
+		e.Uint(tagProbation)
+		e.Uint(uint64(r.Exits.Probation))
+	}
 }
 
 func decodeRecord(kv *mvccpb.KeyValue) (actor.Record, error) {
@@ -383,6 +390,8 @@ func (d *decoder) optionalPart(r *actor.Record) {
 		r.Exits.At = int64(d.number())
 		r.Exits.Cause = d.text()
 		r.Exits.Unrestorable = d.flag()
+	case tagProbation:
+		r.Exits.Probation = time.Duration(d.number())
 	case tagTimeline:
 		r.Timeline = d.text()
 	case tagOrigin:

@@ -98,6 +98,13 @@ func TestTheStoredFormOfTheCallThatMadeAFork(t *testing.T) {
 			"0300000000000000000000000000000000000000000000"+"1007")
 }
 
+func TestTheStoredFormOfAProbation(t *testing.T) {
+	encode := func(r actor.Record) []byte { return encodeRecord(r, stamp{1, 7: 2}) }
+	rec := actor.Record{ID: "a", UID: ownUID, Template: "box", Exits: actor.Exits{Count: 3, Probation: 7}}
+	checkStoredForm(t, rec, encode, decodeRecord,
+		"0101000000000000020102030000000000000000000000000403626f78000000000000000000000000"+"01000300000000"+"1207")
+}
+
 func TestTheStoredFormOfRequestIDsAndLostRanges(t *testing.T) {
 	entry := actor.Entry{Key: [16]byte{1, 15: 2}, Print: 1 << 63, Origin: 77, Seq: 1000, Epoch: 12, Undone: true}
 	checkStoredForm(t, entry, encodeEntry, decodeEntry,

@@ -181,6 +181,8 @@ type rig struct {
 	pool *Pool
 	dir  string
 	spec actor.Spec
+	// lineage is that of the next start.
+	lineage string
 	// unwatched sends every fault through the sentry, as on a host with no userfaultfd.
 	unwatched bool
 }
@@ -241,7 +243,7 @@ type guest struct {
 // start boots the guest if from is nil. It runs on from.memory itself.
 func (r *rig) start(from *image) (*guest, error) {
 	g := &guest{rig: r, memory: &ram{pages: map[uint32][]byte{}}}
-	o := Options{Spec: r.spec, Files: volumeFiles(r.dir), Output: &g.output}
+	o := Options{Spec: r.spec, Files: volumeFiles(r.dir), Output: &g.output, Lineage: r.lineage}
 	if from != nil {
 		o.Frozen = r.restoreFrozen
 		g.memory = from.memory
@@ -261,6 +263,7 @@ func (r *rig) start(from *image) (*guest, error) {
 	check(r.t, err)
 	g.network, err = network.New(g.Link(), policy)
 	check(r.t, err)
+	g.network.SetKernel(g.Sandbox)
 	g.network.OpenEgress(func(context.Context) error { return nil })
 	go func() {
 		<-g.Done()
@@ -316,6 +319,7 @@ func (r *rig) restore(from image) *guest {
 
 func (g *guest) save() image {
 	g.rig.t.Helper()
+	g.network.BeforeCut()
 	kernel, err := g.Save(nil)
 	check(g.rig.t, err)
 	return image{g.memory.clone(), kernel, g.Build()}
