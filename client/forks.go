@@ -18,7 +18,7 @@ type Forked struct {
 // Fork makes up to 100 new actors, each with the memory, processes and files that id has once its earlier
 // requests have run. The source runs on. If one of the ids is taken, none is made, and the code is Conflict.
 //
-// Each fork also has the state of the source's own random number generators, and should seed them again.
+// Each fork knows the keys that its source has made. docs/sandbox.md says which random generators are seeded again in it.
 func (c *Client) Fork(ctx context.Context, id string, forks ...string) (Forked, error) {
 	return c.ForkWithLimits(ctx, id, Limits{}, forks...)
 }

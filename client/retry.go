@@ -49,7 +49,7 @@ type routers struct {
 // repeated only if that is harmless, or the last attempt surely did nothing. Nothing is repeated whose body cannot be read
 // twice: use a bytes.Reader or a strings.Reader. If it cannot find out whether a call had its effect, the error's code is Unconfirmed.
 //
-// The client remembers the count of rollbacks of each actor that it calls. Once that has changed, its next request, pause,
+// The client remembers the count of rollbacks of the last 100,000 actors that it has called. Once one has changed, its next request, pause,
 // fork or snapshot is refused as StateLost, and those after it go through. A Session stays stopped, and says what was lost.
 func (c *Client) Retrying(otherURLs ...string) *Client {
 	retrying := *c

@@ -61,4 +61,5 @@ The SDK itself never shares one. Each `Sandbox.connect` gets its own, and each i
 
 ## Cost
 
-Each start of a node leaves a key of about 20 bytes for good. A retrying client keeps about 50 bytes for each actor that it has called. Neither was timed.
+Each start of a node leaves a key of about 20 bytes for good. A retrying client keeps the counts of 100,000 actors, in an estimated 15 MB, and is not stopped by the rollback of one that it has forgotten.
+A Go program of an older version sends `Torpor-Attempt`, which no longer protects its late requests. Nothing here was timed.

@@ -140,7 +140,7 @@ func (c *Client) send(ctx context.Context, req request) (*http.Response, error) 
 		if code := client.Code(err); code != client.NotDelivered && code != client.Overloaded {
 			doubt = err
 		}
-		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.NeedsReboot || !time.Now().Before(deadline) {
+		if refusal, ok := errors.AsType[*client.Error](err); ok && (refusal.NeedsReboot || refusal.PutBack) || !time.Now().Before(deadline) {
 			return nil, cmp.Or(doubt, err)
 		}
 		if c.OnRetry != nil {

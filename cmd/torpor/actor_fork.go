@@ -10,15 +10,15 @@ import (
 
 func init() { register("actor", actorForkCommand, actorSnapshotCommand) }
 
-// generatorsRepeat is the warning in the help of both fork and snapshot.
-const generatorsRepeat = `Each copy also gets the state of the guest's own random number generators (OpenSSL's,
-Node's, Python's), so it should seed them again. The kernel's source never repeats.`
+// sharedSecrets is the warning in the help of both fork and snapshot.
+const sharedSecrets = `Each copy knows the keys that this one has made. The secure random generators of OpenSSL,
+Node and Python are seeded again in it, and other generators repeat.`
 
 func actorForkCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "fork ID NEW...",
 		Short: "Make new actors with this one's memory, processes and files",
-		Long:  "Make new actors with this one's memory, processes and files. It runs on, or sleeps on.\n\n" + generatorsRepeat,
+		Long:  "Make new actors with this one's memory, processes and files. It runs on, or sleeps on.\n\n" + sharedSecrets,
 		Args:  func(cmd *cobra.Command, args []string) error { return takes(2)(cmd, args[:min(len(args), 2)]) },
 	}
 	readLimits := limitFlags(cmd)
@@ -34,7 +34,7 @@ func actorSnapshotCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "snapshot ID TEMPLATE",
 		Short: "Make a warm template of an actor as it is now",
-		Long:  "Make a warm template of an actor as it is now. It runs on, or sleeps on.\n\n" + generatorsRepeat,
+		Long:  "Make a warm template of an actor as it is now. It runs on, or sleeps on.\n\n" + sharedSecrets,
 		Args:  takes(2),
 	}
 	return withClient(cmd, func(c *client.Client, args []string) (result, error) {

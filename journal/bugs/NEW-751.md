@@ -14,6 +14,9 @@ The call takes an `Idempotency-Key`, which is made up and returned if it is abse
 A name that is taken is a `conflict`, unless its copy has the same hash. So a key that is used again for other names or limits is no repeat either.
 A retrying client draws one key for all its attempts. E2B's `createSnapshot` had a rule of its own for this, which is deleted.
 
+The Go client of older versions repeats these calls with no key. The random number that it sends in `Torpor-Attempt` stands for one, so its retries still succeed.
+A second call of that same client is still taken for a repeat, as its documents said. Each run of its command line is another client.
+
 To replace the old copy was the other choice. A fork is an actor with work of its own, and a snapshot may have actors, so that would lose data.
 
 ## Test

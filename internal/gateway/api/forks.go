@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/vault"
@@ -14,6 +15,9 @@ import (
 	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/template/base"
 )
+
+// headerAttempt is CLIENT-NUMBER. Go clients of older versions send it, and repeat a fork with no key, so CLIENT stands for the key.
+const headerAttempt = "Torpor-Attempt"
 
 // fork makes new actors that begin as copies of this one.
 func (s *server) fork(w http.ResponseWriter, r *http.Request) error {
@@ -78,6 +82,9 @@ func (s *server) createForks(w http.ResponseWriter, r *http.Request, want actor.
 	req, err := parse(r, peer.Fork, r.PathValue("id"))
 	if err != nil {
 		return err
+	}
+	if olderClient, _, ok := strings.Cut(r.Header.Get(headerAttempt), "-"); ok && r.Header.Get(peer.HeaderKey) == "" {
+		r.Header.Set(peer.HeaderKey, olderClient)
 	}
 	key, err := keyOf(w, r)
 	if err != nil {
