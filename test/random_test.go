@@ -33,19 +33,21 @@ func TestOnlyCopiesAndRollbacksSeedTheGeneratorsAgain(t *testing.T) {
 			seen[value] = true
 		}
 		var state struct {
-			Marks   string
-			Changed bool
+			Marks     string
+			Changed   bool
+			BootMoved float64
 		}
 		a.call("/state").decode(&state)
 		rig.Equal(t, "a new generation after "+event, state.Changed, isCopy)
+		rig.Equal(t, "the boot clock keeps up with the wall clock after "+event, state.BootMoved < 0.5, true)
 		rig.Equal(t, "the pages after "+event, state.Marks, map[bool]string{true: "a-c", false: "abc"}[isCopy])
 	}
 
 	a := r.actor(t, drawer)
 	check(a, "a warm start", true)
-	check(r.actor(t, drawer), "another warm start", true)
 	a.move()
 	check(a, "a move", false)
+	check(r.actor(t, drawer), "a later warm start", true)
 
 	fork := a.fork()
 	snapshot := rig.NewName("snapshot")

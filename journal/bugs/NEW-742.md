@@ -10,12 +10,15 @@ There were two. A spare sandbox's clocks began when it was started. And an actor
 
 ## Fix
 
-Patch 0247 starts the clocks at the boot, and leaves out the time for which a template was stored. A fork, or an actor of a snapshot, still goes on with its source's uptime.
+Patch 0247 starts the clocks at the boot, and leaves out the time for which a template such as `base` was stored.
+We first did that for every warm template. But a user's program may have read the boot clock there, and that clock is promised to move on with the wall clock.
+So it is done only for a template that runs nothing but the guest agent.
 
 ## Test
 
     go test ./internal/sandbox/gvisor -run TestUptimeCountsFromANewActorsStart
+    go test ./test/agent -run TestAnActorOfBaseHasJustBooted
 
 ## Cost
 
-The boot clock of a warm template's program no longer shows how long the template was stored. The wall clock does.
+None.

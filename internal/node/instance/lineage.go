@@ -14,9 +14,10 @@ type lineage struct {
 	rollbacks uint64
 }
 
-// String returns the value of gvisor.Options.Lineage. Checkpoints hold it, so its form must not change.
-func (l lineage) String() string {
-	if l == (lineage{}) {
+// name returns the value of gvisor.Options.Lineage. Checkpoints hold it, so its form must not change.
+func (l lineage) name(spec actor.Spec) string {
+	// A user's program may have read the boot clock in its template, so for that program the clock must go on.
+	if l == (lineage{}) && onlyAgent(spec) {
 		return ""
 	}
 	return fmt.Sprintf("%x/%d", l.uid[:], l.rollbacks)

@@ -161,7 +161,7 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 		Spec:        spec,
 		Memory:      image.Memory,
 		Build:       image.Build(),
-		Lineage:     opts.lineage.String(),
+		Lineage:     opts.lineage.name(spec),
 		Frozen:      opts.frozen,
 		Output:      output,
 		DiskStalled: func() bool { return reads.stalled() || inst.share.Reading() },

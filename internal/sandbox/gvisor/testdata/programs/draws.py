@@ -4,7 +4,7 @@
 /draw gives one draw of each, by name. /state gives what must or must not change in a copy. /exit crashes the guest.
 It also draws from each /extra/*/bin/node and /extra/*/lib/libcrypto.so.
 """
-import ctypes, glob, http.server, json, mmap, os, random, re, secrets, select, ssl, subprocess, threading, uuid
+import ctypes, glob, http.server, json, mmap, os, random, re, secrets, select, ssl, subprocess, threading, time, uuid
 
 NODE = r"""
 const { Worker, isMainThread, parentPort } = require('worker_threads');
@@ -79,6 +79,8 @@ for path in glob.glob("/extra/*/bin/node"):
 nodes = {name: subprocess.Popen(command + ["/tmp/draws.js"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
          for name, command in commands.items()}
 seeded = random.Random(7)
+boot_time = lambda: time.time() - time.clock_gettime(time.CLOCK_BOOTTIME)
+booted = boot_time()
 
 # The middle page is to be wiped. The last was, until that advice was taken back.
 pages = mmap.mmap(-1, 3 * mmap.PAGESIZE, flags=mmap.MAP_PRIVATE)
@@ -150,7 +152,7 @@ def state():
     found = {"marks": marks(), "changed": changed, "generation": int(os.pread(generation.fileno(), 30, 0)),
              "kept": json.dumps([os.getpid(), seeded.random(), {name: ask(node, "state") for name, node in nodes.items()}])}
     pages[::mmap.PAGESIZE] = b"abc"
-    return {**found, "childMarks": marks_in_a_child()}
+    return {**found, "childMarks": marks_in_a_child(), "bootMoved": min(abs(boot_time() - booted) for _ in range(5))}
 
 
 class Handler(http.server.BaseHTTPRequestHandler):
