@@ -3,7 +3,7 @@
 2027-01-08. Status: in use.
 
 Release 20261207.3 of gVisor has security fixes that our pin lacks, and neither it nor Go 1.27.4 could be had.
-So patch 0244 narrows the seccomp filters, and 0245 closes the one hole that we could find from its description.
+So patch 0244 narrows the seccomp filters, and 0245 and 0250 mend the two faults that we could find from their descriptions.
 [SECURITY.md](../SECURITY.md#what-our-gvisor-lacks) lists what is left. Move the pin as soon as that can be done.
 
     go test ./internal/sandbox/gvisor -run 'TestTheFiltersAllowOnlyWhatIsUsed|TestSettingsDoWhatTheyDoOnLinux'
@@ -30,3 +30,8 @@ The stubs' filter is compiled ahead of time into gVisor's source. Seven instruct
 
 gVisor applied a guest's seccomp filter before the tracer's stop, and not after it. So a process that could trace its own child could turn an allowed call into a refused one.
 That never led out of the sandbox, but it defeated a sandbox inside it. The test shows both kinds of stop.
+
+## The trampolines
+
+The last of a table's 256 places ends exactly at the end of a page. gVisor took that for a crossing, and used the next place, which is past the table.
+A program with that many busy system calls, and a page mapped there, died of `SIGSEGV`. We cannot tell whether this is the fault that the release means.

@@ -193,7 +193,28 @@ def private_mapping():
             note("pages of a private mapping:", private[::mmap.PAGESIZE])
 
 
-for story in typing, waiting, job_control, watchpoint, seccomp_and_ptrace, private_mapping:
+def many_call_sites():
+    """The sandbox writes a trampoline for each busy system call instruction into a table, and must stop at its end."""
+    GETPPID = b"\xb8\x6e\0\0\0\x0f\x05"
+    MAP_FIXED_NOREPLACE = 0x100000
+    code = mmap.mmap(-1, mmap.PAGESIZE, mmap.MAP_PRIVATE, mmap.PROT_READ | mmap.PROT_WRITE | mmap.PROT_EXEC)
+    code.write(GETPPID * 300 + b"\xc3")
+    for _ in range(500):
+        os.getppid()
+    tables = [line.split()[0].split("-") for line in open("/proc/self/maps") if "[usertrap]" in line]
+    start, end = (int(address, 16) for address in tables[0]) if tables else (None, 0x70000)
+    libc.mmap.argtypes, libc.mmap.restype = [ctypes.c_long] * 6, ctypes.c_long
+    flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | MAP_FIXED_NOREPLACE
+    page = libc.mmap(end, mmap.PAGESIZE, mmap.PROT_READ, flags, -1, 0)
+    assert page > 0
+    calls = ctypes.CFUNCTYPE(ctypes.c_int)(ctypes.addressof(ctypes.c_char.from_buffer(code)))
+    while start and ctypes.c_uint32.from_address(start).value < 256:
+        calls()
+    calls()
+    note("bytes that have changed in a page after the table:", mmap.PAGESIZE - ctypes.string_at(page, mmap.PAGESIZE).count(0))
+
+
+for story in typing, waiting, job_control, watchpoint, seccomp_and_ptrace, private_mapping, many_call_sites:
     story()
 result = os.environ.get("RESULT", "/result")
 with open(result + ".new", "w") as file:
