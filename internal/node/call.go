@@ -36,7 +36,7 @@ const (
 	endRecordedWait = 2 * time.Second
 )
 
-// meteredBody is the size above which the node sees to it that the guest reads a request's body, and not only that it is written.
+// meteredBody is the size above which the node sees to it that the guest reads a request's body, and not only that its kernel has it.
 // That takes a question to the sandbox. The size is a judgement.
 const meteredBody = 64 << 10
 
@@ -55,6 +55,8 @@ type response struct {
 	upgraded bool     // upgraded is set if the connection has switched to another protocol.
 	stream   bool     // stream is set if the header says that the body will not end soon.
 	timers   []string // timers names the timers that the response sets or cancels.
+	// trailer points to what follows the body, which is there once the body has been read to its end.
+	trailer *http.Header
 
 	// If setsHold is set, holdUntil replaces the incarnation's.
 	setsHold  bool
@@ -84,7 +86,7 @@ func (x *exchange) converse(conn net.Conn) error {
 	if resp.upgraded && x.Upstream != nil {
 		return x.answerUpgraded(conn, resp)
 	}
-	if len(x.Body) > meteredBody {
+	if len(x.Body) > 0 || x.Trailer != nil {
 		x.meter, _ = conn.(MeteredConn)
 	}
 	return x.answer(resp)
@@ -98,6 +100,9 @@ func (x *exchange) send(conn net.Conn, turn time.Time) {
 	go func() {
 		defer close(x.sent)
 		x.sentWhole.Store(x.writeRequest(conn) == nil)
+		if metered, ok := conn.(MeteredConn); ok && x.sentWhole.Load() && x.Header.Get("Upgrade") == "" {
+			metered.NoteWhole()
+		}
 	}()
 	_ = x.emit(peer.Event{Stage: peer.Delivered}) // The id is spent, so the request goes on even without its client.
 }
@@ -140,7 +145,7 @@ func (x *exchange) reading() (read int64, more bool) {
 	if x.meter == nil {
 		return 0, false
 	}
-	return x.meter.Reading()
+	return x.meter.Reading(len(x.Body) > meteredBody)
 }
 
 // receive reads the header of the guest's response, and adds the timers that it sets.
@@ -160,6 +165,7 @@ func (x *exchange) receive(conn net.Conn, turn time.Time) (*response, error) {
 	x.openEnded = raw.ContentLength < 0 && raw.StatusCode != http.StatusSwitchingProtocols
 
 	resp := &response{body: body, length: raw.ContentLength, timers: timers, upgraded: raw.StatusCode == http.StatusSwitchingProtocols}
+	resp.trailer = &raw.Trailer
 	resp.holdUntil, resp.setsHold = x.holdOf(raw.Header)
 	resp.first = x.describe(raw, turn)
 	if timerErr != nil {
@@ -330,8 +336,11 @@ func (x *exchange) relay(e peer.Event, out *bodyBuffer) error {
 		if isHeader || endsDurably {
 			x.passGate()
 		}
+		if !more && !brokenOff {
+			e.Trailer = out.trailer
+		}
 		e.Body = body
-		if len(body) > 0 || isHeader {
+		if e.Trailer != nil || len(body) > 0 || isHeader {
 			slow := time.AfterFunc(sealAfter, seal)
 			err := x.emit(e)
 			slow.Stop()
@@ -489,6 +498,7 @@ func (x *exchange) holdOf(h http.Header) (until time.Time, asked bool) {
 func (x *exchange) describe(resp *http.Response, turn time.Time) peer.Event {
 	h := resp.Header
 	peer.Scrub(h)
+	peer.AnnounceTrailer(h, resp.Trailer)
 	if resp.StatusCode != http.StatusSwitchingProtocols {
 		h.Del("Connection")
 		h.Del("Upgrade")

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"strings"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/vault"
@@ -22,13 +23,9 @@ func (s *server) createTemplate(w http.ResponseWriter, r *http.Request) error {
 	markStreamed(r)
 	listener.ConnOf(r).AllowSlowBody() // The client may be fetching an image as it sends.
 	body := bufio.NewReaderSize(r.Body, httpx.MaxJSON)
-	var spec actor.Spec
-	line, err := body.ReadSlice('\n')
-	if err == nil {
-		err = json.Unmarshal(line, &spec)
-	}
+	spec, err := readSpec(body, name)
 	if err != nil {
-		return actor.Errorf(actor.BadRequest, "the body must be one line of JSON and then a tar stream (%v): use torpor template create", err)
+		return err
 	}
 	if spec.EgressHeaders, err = vault.Accept(grantOf(r), spec.EgressHeaders); err != nil {
 		return err
@@ -43,6 +40,26 @@ func (s *server) createTemplate(w http.ResponseWriter, r *http.Request) error {
 	return httpx.Reply(w, http.StatusCreated, t)
 }
 
+// readSpec reads the first line of a template's body.
+func readSpec(body *bufio.Reader, name string) (actor.Spec, error) {
+	const shape = "one line of JSON and then a tar stream, as torpor template create does"
+	line, err := body.ReadSlice('\n')
+	if err != nil {
+		return actor.Spec{}, actor.Errorf(actor.BadRequest, "the body has no first line (%v): send %s", err, shape)
+	}
+	var asked struct {
+		Name string `json:"name"`
+		actor.Spec
+	}
+	if err := decodeStrictly(line, &asked, shape); err != nil {
+		return actor.Spec{}, err
+	}
+	if asked.Name != "" && asked.Name != name {
+		return actor.Spec{}, actor.Errorf(actor.BadRequest, "the path names template %q, and the body %.80q", name, asked.Name)
+	}
+	return asked.Spec, nil
+}
+
 // listTemplates also names, as offered, the ready-made template if it can be made and does not exist yet.
 func (s *server) listTemplates(w http.ResponseWriter, r *http.Request) error {
 	all := []json.RawMessage{}
@@ -50,6 +67,9 @@ func (s *server) listTemplates(w http.ResponseWriter, r *http.Request) error {
 	err := s.eachTemplate(r.Context(), func(t actor.Template) error {
 		hasBase = hasBase || t.Name == base.Name
 		t.EgressHeaders = actor.Redacted(t.EgressHeaders)
+		if !grantOf(r).Admin() {
+			t.Env = namesOf(t.Env)
+		}
 		text, err := json.Marshal(t)
 		if err != nil {
 			return err
@@ -65,6 +85,15 @@ func (s *server) listTemplates(w http.ResponseWriter, r *http.Request) error {
 		offered = append(offered, base.Name)
 	}
 	return httpx.Reply(w, http.StatusOK, map[string]any{"templates": all, "offered": offered})
+}
+
+// namesOf returns variables without their values, which are often keys.
+func namesOf(env []string) (names []string) {
+	for _, variable := range env {
+		name, _, _ := strings.Cut(variable, "=")
+		names = append(names, name)
+	}
+	return names
 }
 
 // eachTemplate visits the templates in the order of their names. It holds only a page of them at a time, since any
