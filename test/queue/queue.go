@@ -22,22 +22,22 @@ type queue struct {
 	finished   func(result)
 
 	waiting, running []*job
-	passed           map[*job]bool // passed has an entry for each job that has ended.
+	errs             map[*job]error // errs has an entry for each job that has ended.
 }
 
 // run returns when every job has a result. The jobs are in the order in which they should start.
 func (q *queue) run(jobs []*job) {
 	q.waiting = slices.Clone(jobs)
-	q.passed = map[*job]bool{}
+	q.errs = map[*job]error{}
 	ended := make(chan result)
 	for len(q.waiting)+len(q.running) > 0 {
 		if j := q.next(); j != nil {
 			q.waiting = without(q.waiting, j)
 			q.running = append(q.running, j)
-			failed := q.failedBefore(j)
+			err := q.failureBefore(j)
 			go func() {
-				if failed != nil {
-					ended <- result{job: j, err: fmt.Errorf("it did not run, because %q failed", failed.name)}
+				if err != nil {
+					ended <- result{job: j, err: err}
 					return
 				}
 				ended <- q.execute(j)
@@ -46,7 +46,7 @@ func (q *queue) run(jobs []*job) {
 		}
 		r := <-ended
 		q.running = without(q.running, r.job)
-		q.passed[r.job] = !r.failed()
+		q.errs[r.job] = r.err
 		q.finished(r)
 	}
 }
@@ -72,7 +72,7 @@ func (q *queue) next() *job {
 
 func (q *queue) ready(j *job) bool {
 	for _, earlier := range j.after {
-		if _, ended := q.passed[earlier]; !ended {
+		if _, ended := q.errs[earlier]; !ended {
 			return false
 		}
 	}
@@ -102,11 +102,11 @@ func (q *queue) fits(j *job) bool {
 	return claimed.cores <= q.capacity.cores && claimed.mib <= q.capacity.mib && !q.ramIsShort()
 }
 
-// failedBefore returns a job that j needs, and that has failed.
-func (q *queue) failedBefore(j *job) *job {
+// failureBefore returns an error if a job that j needs has failed.
+func (q *queue) failureBefore(j *job) error {
 	for _, earlier := range j.after {
-		if !q.passed[earlier] {
-			return earlier
+		if err := q.errs[earlier]; err != nil {
+			return fmt.Errorf("it needs %q, which failed: %w", earlier.name, err)
 		}
 	}
 	return nil

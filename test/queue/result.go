@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-var errInterrupted = errors.New("it did not run, because the run was interrupted")
+var errInterrupted = errors.New("the run was interrupted")
 
 // A result is what became of a job.
 type result struct {
