@@ -17,6 +17,8 @@ const (
 	batchSeconds = 60.0
 	// leastCores is the claim of a job that mostly waits. Even that needs a processor on time when it wakes.
 	leastCores = 0.5
+	// scenariosFirst is added to a scenario's rank. Only a few may run at once, so together they are the longest job of all.
+	scenariosFirst = 3600
 )
 
 // A job is one process, with all that it starts.
@@ -58,12 +60,15 @@ func (p planner) plan(packages []testPackage) ([]*job, error) {
 		return nil, errors.New("no test matches")
 	}
 	if p.checks {
-		// Their packages are then in the go command's cache.
-		p.target("lint").after = []*job{p.compilation(false)}
+		p.target("lint")
 		p.target("vulncheck").advisory = true // Its database changes without us.
 	}
 	for _, j := range p.jobs {
-		raiseRank(j, j.needs.seconds)
+		if j.deadlines {
+			raiseRank(j, j.needs.seconds+scenariosFirst)
+		} else {
+			raiseRank(j, j.needs.seconds)
+		}
 	}
 	slices.SortStableFunc(p.jobs, func(a, b *job) int { return cmp.Compare(b.rank, a.rank) })
 	return p.jobs, nil
@@ -181,9 +186,12 @@ func (p *planner) once(name string, n needs, argv ...string) (j *job, isNew bool
 }
 
 func (p *planner) target(name string) *job {
-	j, _ := p.once("make "+name, cmp.Or(targetNeeds[name], unknownTarget), "make", "--no-print-directory", "--jobs=8", name)
-	if earlier := targetBefore[name]; earlier != "" {
-		j.after = []*job{p.target(earlier)}
+	j, isNew := p.once("make "+name, cmp.Or(targetNeeds[name], unknownTarget), "make", "--no-print-directory", "--jobs=8", name)
+	if !isNew {
+		return j
+	}
+	for _, earlier := range targetsBefore[name] {
+		j.after = append(j.after, p.target(earlier))
 	}
 	return j
 }

@@ -61,8 +61,12 @@ func targetsOf(p testPackage, test string) []string {
 	return targets
 }
 
-// targetBefore names a target that must have been made before another begins, since both would write the same files.
-var targetBefore = map[string]string{"base": "build", "vulncheck": "test-tools"}
+// targetsBefore lists the targets that must have been made before another begins, since they write files that it uses.
+var targetsBefore = map[string][]string{
+	"base":      {"build"},
+	"lint":      {"build", "test-tools"}, // It walks through their folders.
+	"vulncheck": {"build", "test-tools"},
+}
 
 // These are the needs of what the table does not know. A new system test is taken for a cluster of four nodes at work.
 var (
