@@ -118,6 +118,7 @@ func (p *planner) addSplit(pkg testPackage, test string) {
 	if p.selected.MatchString(test) {
 		rest := p.testJob(pkg, test)
 		rest.split = true
+		rest.needs = unknownSystemTest // It ends at once unless there is a new subtest.
 		rest.argv = append(rest.argv, "-test.skip="+exactly(test)+"/"+exactly(known...))
 		p.jobs = append(p.jobs, rest)
 	}

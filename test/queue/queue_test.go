@@ -93,8 +93,8 @@ func TestEachTestIsPlannedOnceAndTheLongestFirst(t *testing.T) {
 	}
 	rig.Equal(t, "the jobs", strings.Join(got, "\n"), strings.Join([]string{
 		"link test/faults -test.run=^(TestScenarios)$/^(kill)$",
-		"link-race internal/registry/server -test.run=^(TestLong)$",
 		"link test/faults -test.run=^(TestScenarios)$ -test.skip=^(TestScenarios)$/^(kill)$",
+		"link-race internal/registry/server -test.run=^(TestLong)$",
 		"link-race internal/registry/server -test.run=^(TestB|TestNew)$",
 		"link internal/registry/server -test.run=^(TestManyActors)$",
 		"link-race internal/registry/server -test.run=^(TestA)$",

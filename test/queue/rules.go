@@ -33,7 +33,7 @@ var wedgingTests = []string{
 
 // keepsDeadlines reports whether a test holds a cluster under a fixed load to deadlines by the wall clock.
 func keepsDeadlines(dir, test string) bool {
-	return dir == "test/faults" && strings.Contains(test, "Scenarios/")
+	return dir == "test/faults" && strings.Contains(test, "Scenarios")
 }
 
 // coresPerScenario is what such a test is given when it wants them. Each is 11 servers and 8 sandboxes.
