@@ -54,7 +54,8 @@ func (a *localActor) readCalls() {
 			inc.dirty = true
 		}
 	}
-	if watcher, ok := a.instance.(TurnWatcher); ok {
+	// A background actor needs no longer gap: it stays awake for its connections, and is woken for its timers.
+	if watcher, ok := a.instance.(TurnWatcher); ok && !inc.rec.Background {
 		c.unfinished = watcher.Unfinished()
 		a.askForWork(watcher)
 	}
