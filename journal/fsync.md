@@ -37,6 +37,17 @@ We chose to be slow: **every answer of such an actor is durable,** until a reboo
 We expected that to hold back the end of the response would be enough for a command. But a command's exit status and the stream's last frame are in the body, and may pass the gate before its end.
 The Go client and E2B's gateway both took that frame for the end. Both now wait for the response to end, and resume the stream if it breaks, which reports the crash.
 
+Our first version of that waited for the end of every response. But the guest agent keeps one that asks to be resumed open until the next has begun, so any large output hung.
+
 ## What it costs
 
 The benchmark's report gives the share of answers that are durable, for each kind of workspace.
+
+One node ran a Python guest that writes 8 bytes for each request, on a busy machine. Each cell has the medians of two runs, in ms.
+
+| request | before | after |
+|---|---|---|
+| with `fsync`, 40 times | 11.7, 19.2 | 40.3, 58.5 |
+| without, 300 times | 11.7, 17.2 | 14.1, 22.6 |
+
+The second row moved more between runs than between builds, and two small reads cannot take milliseconds. But it was higher both times, and was not measured on a quiet machine.

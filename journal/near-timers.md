@@ -33,6 +33,18 @@ Once a guest has begun to settle it is frozen at the end, unless it has found wo
 Clients see it as `asleep` while it is stopped, since `waiting` says that a request, a stream or a hold is open.
 No cut is made meanwhile, since the freeze would need another. A guest does not settle if its next request is waiting already, if it is being rebooted, or if it has been lowered.
 
+## What it costs
+
+One node with one worker ran Python guests, on a busy machine. Each cell has the medians of two runs, in ms.
+
+| guest | a pause, before | after | a request to two actors in turn, before | after |
+|---|---|---|---|---|
+| It blocks with no timer. | 24, 27 | 27, 32 | 13, 18 | 14, 17 |
+| It polls every 500 ms. | 25, 41 | 30, 54 | 15, 26 | 15, 24 |
+| It has a timer every 10 ms. | 32, 35 | 126, 134 | 20, 21 | 13, 16 |
+
+We expected the last guest to slow its neighbour. It did not, probably because its next request finds it stopped and not frozen.
+
 ## What is left
 
 A throttle that only compares the clock, with no timer, is not seen. Nor is one that is longer than 100 ms.

@@ -26,6 +26,7 @@ So the record keeps how much longer the guest must live: twice the time for whic
 A guest that only some requests crash has lived for a moment, so its probation is short. A reboot ends it.
 
 A doomed guest's checkpoints now move up to its exit, with every answer in them. It then exits before it gets a request, and is left asleep as before.
+In the same stress test, 14 requests now got 200, and the rest were refused with the cause. The actor had 3 rollbacks, and showed `crash_loop`.
 
 ## Test
 
