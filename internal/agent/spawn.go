@@ -17,15 +17,20 @@ import (
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
 )
 
-const defaultPath = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
-
 // child is a process of ours that leads a session. The agent does not wait for orphans, since gVisor reaps them.
 type child struct {
-	pid int
+	pid      int
+	terminal bool
+	// killed is closed when a client or a timeout has killed the child.
+	killed chan struct{}
 
 	mu sync.Mutex
 	// reaped is set once the process has been waited for. Its pid may then be another's.
 	reaped bool
+	// sent is the last signal that the child was sent. It stays SIGKILL once it has been that.
+	sent syscall.Signal
+	// signaled is the child's family as it was before that signal, which may have ended the parents that link it.
+	signaled []relative
 }
 
 // spawn starts a program on three files. If terminal is set, they are its controlling terminal.
@@ -33,7 +38,7 @@ func spawn(acc account, argv []string, env map[string]string, dir string, files 
 	if info, err := os.Stat(dir); err != nil || !info.IsDir() {
 		return nil, protocol.Errorf(protocol.InvalidArgument, "cwd %q does not exist, or is not a folder", dir)
 	}
-	program, err := lookPath(argv[0], cmp.Or(env["PATH"], defaultPath), dir)
+	program, err := lookPath(argv[0], cmp.Or(env["PATH"], protocol.DefaultPath), dir)
 	if err != nil {
 		return nil, err
 	}
@@ -53,7 +58,7 @@ func spawn(acc account, argv []string, env map[string]string, dir string, files 
 	if err != nil {
 		return nil, fmt.Errorf("start %s in %s as %s: %w", argv[0], dir, acc.user.Username, err)
 	}
-	return &child{pid: pid}, nil
+	return &child{pid: pid, terminal: terminal, killed: make(chan struct{})}, nil
 }
 
 // lookPath is exec.LookPath with the child's PATH and folder in place of ours.
@@ -92,33 +97,35 @@ func (c *child) wait() (status syscall.WaitStatus) {
 }
 
 // signal signals the whole process group, as a terminal does, so that a shell's children get the signal too.
+// SIGKILL goes to its whole family: see kill.go.
 func (c *child) signal(sig syscall.Signal) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.reaped {
 		return protocol.Errorf(protocol.NotFound, "process %d has ended", c.pid)
 	}
-	return syscall.Kill(-c.pid, sig)
-}
-
-func environment() map[string]string {
-	env := map[string]string{}
-	for _, pair := range os.Environ() {
-		key, value, _ := strings.Cut(pair, "=")
-		env[key] = value
+	if c.sent != syscall.SIGKILL {
+		c.sent = sig
+		if sig == syscall.SIGKILL {
+			close(c.killed)
+		}
 	}
-	return env
+	if sig == syscall.SIGKILL {
+		return c.killFamily()
+	}
+	c.signaled = c.family().findMore()
+	return syscall.Kill(-c.pid, sig)
 }
 
 // RunCommand runs a template's own command as user, which is UID:GID or empty, and returns a status to exit with.
 func RunCommand(user string, argv []string) (int, error) {
 	acc := newAccount(userOf(cmp.Or(user, "0:0")))
-	env := environment()
-	if env["HOME"] == userOf("0:0").HomeDir {
-		// The runtime set HOME for the agent, which runs as root.
-		env["HOME"] = acc.user.HomeDir
+	acc.isTemplates = true
+	files := []*os.File{os.Stdin, os.Stdout, os.Stderr}
+	for _, f := range files[1:] {
+		_ = f.Chown(acc.uid, acc.gid) // This only lets the command open /dev/stdout and /dev/stderr.
 	}
-	c, err := spawn(acc, argv, env, ".", []*os.File{os.Stdin, os.Stdout, os.Stderr}, false)
+	c, err := spawn(acc, argv, environmentOf(acc), ".", files, false)
 	if err != nil {
 		return 0, err
 	}

@@ -15,6 +15,13 @@ const (
 	// Program is where a template has the agent.
 	Program = "/.torpor/agent"
 
+	// HeaderVersion is in every answer, and has Version. An actor keeps the agent that it was made with, and the first ones send none.
+	HeaderVersion = "Agent-Version"
+	// Version 2 added kept output, Start's WaitOutput and KeepAwakeMs, raw bytes, and hard links and FIFOs in copies.
+	Version = "2"
+
+	// HeaderRaw asks for a process's output in frames with FlagRaw. An older agent ignores it.
+	HeaderRaw = "Agent-Raw"
 	// HeaderUser names the user that a call is for.
 	HeaderUser = "Agent-User"
 	// HeaderStream names a stream, so that it can be resumed.
@@ -28,6 +35,8 @@ const (
 	KeepEvery = time.Minute
 	// HeaderPauses counts the E2B sandbox's pauses. A pause ends its handles, whose router cannot then release their streams.
 	HeaderPauses = "Agent-Pauses"
+	// HeaderSandbox has the id of the E2B sandbox, in each call that comes through E2B's API.
+	HeaderSandbox = "Agent-Sandbox"
 	// HeaderDownload names a download, so that the agent keeps a large file open, and the rest of it can be asked for.
 	HeaderDownload = "Agent-Download"
 	// KeptAbove is the size above which the agent keeps a file or a stream until it is released.
@@ -40,6 +49,8 @@ const (
 	HeaderTimeout = "Connect-Timeout-Ms"
 	// ResendInput is the path of a SendInput that is made again. An agent that cannot drop a repeat does not have it.
 	ResendInput = "/agent.Input/Resend"
+	// WriteInput is the path of a SendInput whose body is the input itself. Its query has pid, and again=true for a ResendInput.
+	WriteInput = "/agent.Input/Write"
 	// StreamType is the content type of a run of frames.
 	StreamType = "application/connect+json"
 )
