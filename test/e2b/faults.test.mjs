@@ -38,6 +38,19 @@ describe('faults', () => {
     await eventually('the timeout', async () => (await actorOf(doomed)).status === 404)
   })
 
+  it('gives a new handle what a command printed after its router had died', async (t) => {
+    const box = await create(t)
+    await eventually('node-1', async () => (await torpor('POST', `actors/${box.sandboxId}/resume?node=node-1`)).status === 200)
+    const through = await Sandbox.connect(box.sandboxId, { ...via(routers[1]), requestTimeoutMs: unhurried.requestTimeoutMs })
+    const lost = await through.commands.run('echo before; until [ -e go ]; do sleep .1; done; echo meanwhile', { background: true, ...unhurried })
+    await eventually('its start', () => lost.stdout)
+    assert.equal((await fetch(`${process.env.RESTART}/node-2`, { method: 'POST' })).status, 200)
+    await assert.rejects(lost.wait())
+    await run(box, `touch go; while kill -0 ${lost.pid}; do sleep .1; done`)
+    const again = await box.commands.connect(lost.pid, unhurried)
+    assert.equal((await again.wait()).stdout, 'meanwhile\n')
+  })
+
   it('keeps its variables through a crash that comes at once', async (t) => {
     for (const KEPT of ['few', 'many'.repeat(5000)]) {
       const box = await create(t, { envs: { KEPT } })
