@@ -106,7 +106,7 @@ func refuseUsedStore(ctx context.Context, b catalog.Rebuild, keys *trust.Keys) (
 	}
 	b.Key, err = datakey.Load(store.HearAll(ctx, nil), b.Store, keys)
 	if errors.Is(err, datakey.ErrNone) && !b.Registry.HalfRebuilt() {
-		return nil
+		return keys.CheckUnmarked() // The cluster is new, so its secret can still be mended.
 	} else if err != nil {
 		return err
 	}

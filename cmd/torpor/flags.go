@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/torpor-dev/torpor/internal/auth/trust"
-	"github.com/torpor-dev/torpor/internal/support/textfile"
 	"github.com/torpor-dev/torpor/internal/telemetry/logging"
 )
 
@@ -47,7 +46,7 @@ func secretFlag(cmd *cobra.Command) func() (*trust.Keys, error) {
 	return func() (*trust.Keys, error) {
 		secret := os.Getenv("TORPOR_SECRET")
 		if *file != "" {
-			data, err := textfile.Read(*file)
+			data, err := os.ReadFile(*file)
 			if err != nil {
 				return nil, fmt.Errorf("read --secret-file: %w", err)
 			}
@@ -59,7 +58,14 @@ func secretFlag(cmd *cobra.Command) func() (*trust.Keys, error) {
 		} else if secret == "" {
 			return nil, errors.New("no secret: give --secret-file or set TORPOR_SECRET (`torpor secret new` makes one for a new cluster)")
 		}
-		return trust.New(strings.TrimSpace(secret))
+		keys, err := trust.New(strings.TrimSpace(secret))
+		if err != nil {
+			return nil, err
+		}
+		if mark := keys.CheckUnmarked(); mark != nil {
+			newLog().Warn("the cluster may refuse this secret", "cause", mark)
+		}
+		return keys, nil
 	}
 }
 

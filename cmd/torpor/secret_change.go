@@ -22,7 +22,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/registry/server"
 	"github.com/torpor-dev/torpor/internal/storage/datakey"
 	"github.com/torpor-dev/torpor/internal/storage/store/roster"
-	"github.com/torpor-dev/torpor/internal/support/textfile"
 )
 
 func init() { register("secret", secretChangeCommand) }
@@ -208,7 +207,7 @@ func (access *directAccess) refuseOldStore(ctx context.Context, reg *registry.Re
 // readNewSecret returns the keys of the secret in a file. It syncs the file, which will soon be the only thing that opens the
 // store.
 func readNewSecret(path string) (*trust.Keys, error) {
-	secret, err := textfile.Read(path)
+	secret, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read --new-secret-file: %w", err)
 	}
@@ -221,7 +220,11 @@ func readNewSecret(path string) (*trust.Keys, error) {
 			return nil, fmt.Errorf("--new-secret-file must be a file on a disk: %w", err)
 		}
 	}
-	return trust.New(strings.TrimSpace(string(secret)))
+	keys, err := trust.New(strings.TrimSpace(string(secret)))
+	if err != nil {
+		return nil, err
+	}
+	return keys, keys.CheckUnmarked()
 }
 
 // refuseLiveNodes returns an error if the registry lists any node as running.

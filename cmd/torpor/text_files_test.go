@@ -33,21 +33,31 @@ func fileWith(t *testing.T, text string) string {
 
 func TestASecretIsTheSameHoweverItWasSaved(t *testing.T) {
 	t.Parallel()
-	const secret = "sixteen-characters-and-more"
-	want, err := trust.New(secret)
-	rig.Check(t, err)
-	for _, text := range savedOnWindows(t, secret+"\n") {
+	for _, text := range savedOnWindows(t, "key-654321\n") {
 		cmd := new(cobra.Command)
 		cmd.SetIn(strings.NewReader(text))
 		value, err := readSecretValue(cmd)
 		rig.Check(t, err)
-		rig.Equal(t, "the value for `secret set`", value, secret)
+		rig.Equal(t, "the value", value, "key-654321")
+	}
+}
 
+// A cluster that was founded with a mark must still open its store.
+func TestAJoinSecretKeepsItsMarkAndANewOneMayHaveNone(t *testing.T) {
+	t.Parallel()
+	for _, text := range savedOnWindows(t, "sixteen-characters-and-more\n")[1:] {
+		cmd := new(cobra.Command)
 		keysOfFlag := secretFlag(cmd)
-		rig.Check(t, cmd.Flags().Set("secret-file", fileWith(t, text)))
+		path := fileWith(t, text)
+		rig.Check(t, cmd.Flags().Set("secret-file", path))
 		keys, err := keysOfFlag()
 		rig.Check(t, err)
+		want, err := trust.New(strings.TrimSpace(text))
+		rig.Check(t, err)
 		rig.Equal(t, "a key of --secret-file", string(keys.Derive("test")), string(want.Derive("test")))
+		if _, err := readNewSecret(path); err == nil || !strings.Contains(err.Error(), "byte order mark") {
+			t.Errorf("as a new secret, %q gave %v", text, err)
+		}
 	}
 }
 

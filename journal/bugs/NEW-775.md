@@ -11,7 +11,9 @@ Each input was taken for the simplest thing that it could be.
 
 ## Fix
 
-- Secrets, tokens, certificates and keys are read through `support/textfile`.
+- The values of secrets, tokens, certificates and their keys are read through `support/textfile`.
+- We first did that for the join secret too, which would have locked a cluster that was founded with a mark out of its store.
+  Its bytes stay as they are. Each reader warns of a mark, and a new cluster's secret or a changed one may have none.
 - A folder or a tar whose names are all those of a saved image is imported as one. Such a tar is first copied to a temporary file, since its manifest may come last and it may be a pipe.
 - The lowest variant is taken, and v4 never.
 - A cut answer is asked for five times. Our first version failed its test: the library remembers the half of a configuration that it got, so each try now begins with the manifest.
@@ -20,8 +22,8 @@ Each input was taken for the simplest thing that it could be.
 ## Test
 
     go test ./internal/template/rootfs
-    go test ./cmd/torpor -run HoweverItWasSaved
+    go test ./cmd/torpor -run 'HoweverItWasSaved|TestAJoinSecretKeepsItsMark'
 
 ## Cost
 
-A cut layer is downloaded again from its start. A cluster whose secret file has always had a byte order mark derived its keys with it, and must change its secret before this upgrade.
+A cut layer is downloaded again from its start.

@@ -13,7 +13,6 @@ import (
 	"strings"
 
 	"github.com/torpor-dev/torpor/internal/auth/trust"
-	"github.com/torpor-dev/torpor/internal/support/textfile"
 )
 
 // newSecretPath returns the file that holds the next secret while a change is under way.
@@ -21,7 +20,7 @@ func newSecretPath(dir string) string { return SecretPath(dir) + ".new" }
 
 // readOrMakeSecret returns the keys of the secret at path. If there is none, it first makes one and syncs it.
 func readOrMakeSecret(path string) (*trust.Keys, error) {
-	secret, err := textfile.Read(path)
+	secret, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		secret = []byte(trust.NewSecret() + "\n")
 		err = writeFile(path, secret)
@@ -93,7 +92,7 @@ const oldSecretPrefix = "secret.old-"
 // keepOldSecret copies the secret that is about to be replaced. The store that was changed may have been only a copy,
 // as when the real one's disk is not mounted, and then the old secret is the only one that opens the real store.
 func keepOldSecret(dir string) error {
-	secret, err := textfile.Read(SecretPath(dir))
+	secret, err := os.ReadFile(SecretPath(dir))
 	if err != nil {
 		return err
 	}

@@ -123,6 +123,9 @@ func (r *run) prepare(claims *claims) (token string, err error) {
 	if err != nil {
 		return "", err
 	}
+	if mark := keys.CheckUnmarked(); mark != nil {
+		r.Log.Warn("the store may refuse this secret", "file", SecretPath(r.Dir), "cause", mark)
+	}
 	r.keys = keys
 	if err := r.layout.reshape(r.Config); err != nil {
 		return "", err
