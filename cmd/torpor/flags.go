@@ -63,7 +63,7 @@ func secretFlag(cmd *cobra.Command) func() (*trust.Keys, error) {
 			return nil, err
 		}
 		if mark := keys.CheckUnmarked(); mark != nil {
-			newLog().Warn("the cluster may refuse this secret", "cause", mark)
+			newLog().Warn("the cluster may refuse this secret", "error", mark)
 		}
 		return keys, nil
 	}

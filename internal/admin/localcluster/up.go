@@ -124,7 +124,7 @@ func (r *run) prepare(claims *claims) (token string, err error) {
 		return "", err
 	}
 	if mark := keys.CheckUnmarked(); mark != nil {
-		r.Log.Warn("the store may refuse this secret", "file", SecretPath(r.Dir), "cause", mark)
+		r.Log.Warn("the store may refuse this secret", "file", SecretPath(r.Dir), "error", mark)
 	}
 	r.keys = keys
 	if err := r.layout.reshape(r.Config); err != nil {
