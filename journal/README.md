@@ -42,6 +42,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [near-timers](near-timers.md): letting near timers run out before a freeze.
 - [random-generators](random-generators.md): random generators in copies of a guest.
 - [unread-bytes](unread-bytes.md): bytes that a guest has not read.
+- [quiet-turns](quiet-turns.md): a turn that goes quiet.
 
 ## Running commands in an actor
 
@@ -53,6 +54,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [e2b-speed](e2b-speed.md): the time to create twenty E2B sandboxes at once.
 - [service-clock](service-clock.md): why neither a wrong clock nor an outage deletes an E2B sandbox.
 - [durable-commands](durable-commands.md): durable commands and copies.
+- [late-output](late-output.md): output that nobody reads.
 
 ## Checkpoints and the store
 

@@ -395,3 +395,13 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-753](NEW-753.md): A node served plain HTTP on any address, unless it was told not to.
 - [NEW-754](NEW-754.md): A token for reading showed the values of templates' variables.
 - [NEW-770](NEW-770.md): `--wait` did not bound a command whose actor was awake.
+- [NEW-702](NEW-702.md): deploy.md said that `--deny-egress` denies more than it does.
+- [NEW-732](NEW-732.md): A deleted actor's packs stayed in nodes' disk caches.
+- [NEW-755](NEW-755.md): A pause that met a crash undid another pause, which had succeeded.
+- [NEW-756](NEW-756.md): A write of several files put a file under another name.
+- [NEW-757](NEW-757.md): Newer clients of E2B's API were refused, or misled.
+- [NEW-771](NEW-771.md): A program in the guest could read half of an upload.
+- [NEW-772](NEW-772.md): `cp` dropped FIFOs and split hard links.
+- [NEW-773](NEW-773.md): A command that was killed left children in other process groups.
+- [NEW-774](NEW-774.md): An image's settings were lost.
+- [NEW-775](NEW-775.md): Ordinary files were misread.
