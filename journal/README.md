@@ -67,6 +67,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [repair](repair.md): replacing lost and damaged copies, with no coordinator.
 - [store-at-size](store-at-size.md): the store's costs with up to a thousand servers.
 - [full-store](full-store.md): holding requests when saves are overdue, and recovering when the store's disks are full.
+- [builds-in-store](builds-in-store.md): sandbox builds in the store.
 
 ## Keeping the promises
 
