@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"cmp"
 	"compress/gzip"
 	"errors"
 	"fmt"
@@ -64,7 +63,12 @@ func (a *Agent) download(c *call) error {
 	}
 	defer done()
 	h := c.w.Header()
+	// A browser must still only save the file, since it is the guest's, and may come from the API's own origin.
 	h.Set("Content-Type", "application/octet-stream")
+	if kind := mime.TypeByExtension(filepath.Ext(path)); kind != "" {
+		h.Set("Content-Type", kind)
+	}
+	h.Set("X-Content-Type-Options", "nosniff")
 	h.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": info.Name()}))
 	switch ranged := c.r.Header.Get("Range") != ""; {
 	case info.Size() == 0 && !ranged:
@@ -151,7 +155,7 @@ func (u *upload) saveParts(path string, parts *multipart.Reader) error {
 		if err != nil {
 			return malformed(err)
 		}
-		name, isFile, err := protocol.FileOf(part.Header.Get("Content-Disposition"))
+		name, isFile, err := protocol.FileOf(part.Header.Get("Content-Disposition"), path)
 		switch {
 		case err != nil:
 			return malformed(err)
@@ -159,7 +163,7 @@ func (u *upload) saveParts(path string, parts *multipart.Reader) error {
 		case path != "" && len(u.written) > 0:
 			return protocol.Errorf(protocol.InvalidArgument, "several files cannot share one path")
 		default:
-			if err := u.save(cmp.Or(path, name), part); err != nil {
+			if err := u.save(name, part); err != nil {
 				return err
 			}
 		}
@@ -182,17 +186,4 @@ func (u *upload) save(name string, body io.Reader) error {
 		u.written = append(u.written, written{filepath.Base(path), "file", path, metadataOf(path)})
 	}
 	return err
-}
-
-func (u *upload) create(path string) (*os.File, fs.FileInfo, error) {
-	if err := u.makeFolders(filepath.Dir(path)); err != nil {
-		return nil, nil, err
-	}
-	f, info, err := openFile(path, os.O_WRONLY|os.O_CREATE)
-	if err == nil {
-		if err = f.Chown(u.uid, u.gid); err != nil {
-			f.Close()
-		}
-	}
-	return f, info, err
 }

@@ -12,7 +12,8 @@ import (
 func TestOnlyARepeatOfTheSameCallMayFindItsNameTaken(t *testing.T) {
 	t.Parallel()
 	r := pair(t)
-	first, second, id := r.admin(t), r.as(t, 1, r.Info().Token), r.actor(t, "twice")
+	first, second := r.admin(t), r.as(t, 1, r.Info().Token)
+	id := r.actor(t, "twice")
 	for verb, field := range map[string]string{"fork": "id", "snapshot": "name"} {
 		call, body := "POST /v1/actors/"+id+"/"+verb, `{"`+field+`": "`+id+`-copy"}`
 		made := expect(t, "201", first, call, body)
@@ -45,4 +46,15 @@ func TestTheClientRepeatsAForkWhoseAnswerWasLost(t *testing.T) {
 		_, err = makeCopy()
 		rig.Equal(t, "the error of a second call", client.Code(err), client.Conflict)
 	}
+}
+
+func TestAnOlderGoClientMayRepeatItsOwnFork(t *testing.T) {
+	t.Parallel()
+	r := pair(t)
+	c, id := r.admin(t), r.actor(t, "older")
+	call, body := "POST /v1/actors/"+id+"/fork", `{"ids": ["`+id+`-copy"]}`
+	expect(t, "201", c, call, body, "Torpor-Attempt: 7-1")
+	expect(t, "200", c, call, body, "Torpor-Attempt: 7-3")
+	expect(t, "409 conflict", c, call, body, "Torpor-Attempt: 8-1")
+	expect(t, "200", c, "POST "+client.ActorPath(id, "x"), "", "Torpor-Attempt: 7-4")
 }
