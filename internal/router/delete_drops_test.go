@@ -1,34 +1,41 @@
 package router
 
 import (
-	"sync/atomic"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node"
 )
 
-// countsDrops is a runtime that counts the drops of its disk cache.
-type countsDrops struct {
+// tellsOfDrops is a runtime that calls a function at each drop of its disk cache.
+type tellsOfDrops struct {
 	node.Runtime
-	drops *atomic.Int64
+	dropped func()
 }
 
-func (rt countsDrops) Drop(_ actor.UID, disk bool) {
+func (rt tellsOfDrops) Drop(_ actor.UID, disk bool) {
 	if disk {
-		rt.drops.Add(1)
+		rt.dropped()
 	}
 }
 
-func TestADeleteHasEveryNodeDropItsDiskCacheBeforeItAnswers(t *testing.T) {
+func TestADeleteHasEveryNodeDropItsDiskCache(t *testing.T) {
 	const nodes = 3
-	var drops atomic.Int64
-	g := newRig(t, nodes, 1, func(cfg *node.Config) { cfg.Runtime = countsDrops{cfg.Runtime, &drops} })
+	dropped := make(chan struct{}, nodes)
+	g := newRig(t, nodes, 1, func(cfg *node.Config) {
+		cfg.Runtime = tellsOfDrops{cfg.Runtime, sync.OnceFunc(func() { dropped <- struct{}{} })}
+	})
 	a := g.create("a")
 	g.want(g.do(0, call(a, "1", "/")), "1")
 	g.want(g.do(0, pause(a)), "")
 	g.check(g.routers[0].DeleteOnly(t.Context(), a, nil))
-	if drops.Load() != nodes {
-		t.Errorf("%d of %d nodes have dropped it", drops.Load(), nodes)
+	for i := range nodes {
+		select {
+		case <-dropped:
+		case <-time.After(time.Minute):
+			t.Fatalf("%d of %d nodes have dropped it", i, nodes)
+		}
 	}
 }

@@ -227,10 +227,13 @@ func (r *Router) Forget(ctx context.Context, rec actor.Record) {
 	}
 	r.mu.Unlock()
 	deleted := peer.Drop{UID: rec.UID, Disk: true, Deleted: true}
-	if !rec.Head.Root.IsZero() { // Any node may have its packs or its memory, from a hint or from an earlier incarnation.
-		r.drop(ctx, deleted, "")
-	} else if rec.LastNode != "" {
+	if rec.LastNode != "" {
 		r.drop(ctx, deleted, rec.LastNode)
+	}
+	// Any node may have its packs or its memory, from a hint or from an earlier incarnation.
+	// The deletion does not wait for those, since in a large cluster some node is always slow.
+	if !rec.Head.Root.IsZero() {
+		go r.drop(context.WithoutCancel(ctx), deleted, "")
 	}
 }
 

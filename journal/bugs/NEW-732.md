@@ -10,12 +10,13 @@ A DELETE told only the last node to drop its disk cache, and the others only the
 
 ## Fix
 
-A DELETE tells every node, and waits for them as `pause?drop=true` does. Each asks the registry which of the packs that it has are pinned, and drops the rest.
+A DELETE tells every node, and waits only for the last one that ran the actor. Each asks the registry which of the packs that it has are pinned, and drops the rest.
 A sweep finds what that leaves. It asks about every owner in the cache after a start, and then goes round slowly.
 
 | also weighed | why not |
 |---|---|
 | Every node watches all deletions | It still needs the sweep, for the time that it was down, and a thousand watches carry every record's changes |
+| Wait for every node, as `pause?drop=true` does | Built first. Each DELETE would take 2 s while any node is frozen, which in a large cluster is always |
 | Sweep only | A full cache has tens of thousands of owners, so a quick sweep on every node would swamp the registry |
 
 ## Test
@@ -24,5 +25,5 @@ A sweep finds what that leaves. It asks about every owner in the cache after a s
 
 ## Cost
 
-A DELETE waits up to 2 s for a node that is frozen or cut off and still has its lease. A node that has some of the actor's packs makes one or two reads of the registry.
+The other nodes drop their packs just after the answer. A node that has some of the actor's packs makes one or two reads of the registry.
 The sweeps of a whole cluster ask about 100 owners a second at most, or one a second for each node if that is more. So a node that was only cut off may keep a deleted actor's packs for one round, which is half an hour for 50,000 owners in a small cluster.
