@@ -68,11 +68,12 @@ func ramIsShort() bool {
 
 // weight is a job's part of the processors when they are scarce. It follows the job's claim.
 // A scenario outweighs the jobs that fill the cores which it seldom uses, so it has all four when it wants them.
+// At 16 times the weight of a small job, and not 4, scenarios starved such jobs until those timed out.
 func (j *job) weight() int {
 	if j.deadlines {
-		return 8 * coresPerScenario
+		return 4 * coresPerScenario
 	}
-	return int(math.Ceil(2 * max(j.needs.cores, 1)))
+	return int(math.Ceil(2 * max(j.needs.cores, 2)))
 }
 
 var notInFileNames = regexp.MustCompile(`[^A-Za-z0-9]+`)
