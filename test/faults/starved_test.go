@@ -48,7 +48,8 @@ func TestStarvedScenarios(t *testing.T) {
 			t.Log(checker.Summarize(h))
 			var late, wrong []error
 			for _, violation := range checker.Check(h) {
-				if checker.IsLateness(violation) {
+				// A run has too few faults or answers if lateness has cut it short.
+				if checker.IsLateness(violation) || timedOut != nil && errors.Is(violation, checker.ErrWeak) {
 					late = append(late, violation)
 				} else {
 					wrong = append(wrong, violation)

@@ -15,8 +15,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
 )
@@ -57,13 +55,6 @@ func (m *machine) close() {
 	if err := errors.Join(m.group.Remove(), os.RemoveAll(programsDir), os.RemoveAll(programsDir+raceSuffix(true))); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 	}
-}
-
-// ramIsShort reports whether the jobs take more than the table says, or other programs take much.
-func ramIsShort() bool {
-	fs, _ := procfs.NewDefaultFS() // If this fails, so does Meminfo.
-	memory, err := fs.Meminfo()
-	return err == nil && *memory.MemAvailable < *memory.MemTotal/4
 }
 
 // weight is a job's part of the processors when they are scarce. It follows the job's claim.

@@ -84,7 +84,7 @@ func runSuite(ctx context.Context, patterns []string) error {
 	defer m.close()
 
 	r := newReport(os.Stdout, jobs, began)
-	q := queue{capacity: m.capacity, ramIsShort: ramIsShort, finished: r.add}
+	q := queue{capacity: m.capacity, shortages: new(loadMeter).shortages, finished: r.add}
 	q.execute = func(j *job) result { return m.execute(ctx, j) }
 	q.run(jobs)
 

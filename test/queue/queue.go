@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"slices"
+	"time"
 )
 
 // capacity is what the running jobs may claim together.
@@ -16,10 +17,10 @@ func (c capacity) scenarios() int { return max(1, int(c.cores/coresPerScenario))
 
 // A queue decides when each job starts.
 type queue struct {
-	capacity   capacity
-	ramIsShort func() bool
-	execute    func(*job) result // execute is called in a goroutine of the job's own.
-	finished   func(result)
+	capacity  capacity
+	shortages func(cores float64) load
+	execute   func(*job) result // execute is called in a goroutine of the job's own.
+	finished  func(result)
 
 	waiting, running []*job
 	errs             map[*job]error // errs has an entry for each job that has ended.
@@ -44,10 +45,13 @@ func (q *queue) run(jobs []*job) {
 			}()
 			continue
 		}
-		r := <-ended
-		q.running = without(q.running, r.job)
-		q.errs[r.job] = r.err
-		q.finished(r)
+		select {
+		case r := <-ended:
+			q.running = without(q.running, r.job)
+			q.errs[r.job] = r.err
+			q.finished(r)
+		case <-time.After(loadPeriod): // A shortage may have ended.
+		}
 	}
 }
 
@@ -99,7 +103,13 @@ func (q *queue) fits(j *job) bool {
 		claimed.cores += other.needs.cores
 		claimed.mib += other.needs.mib
 	}
-	return claimed.cores <= q.capacity.cores && claimed.mib <= q.capacity.mib && !q.ramIsShort()
+	if claimed.cores > q.capacity.cores || claimed.mib > q.capacity.mib {
+		return false
+	}
+	// As many scenarios run at once on a busy machine as on an idle one. Nor do builds wait, since the tests wait for them.
+	mustFindCores := j.tests != nil && !j.deadlines
+	short := q.shortages(j.needs.cores)
+	return !short.ram && !(short.cores && mustFindCores)
 }
 
 // failureBefore returns an error if a job that j needs has failed.

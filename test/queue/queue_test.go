@@ -14,8 +14,8 @@ import (
 )
 
 // play runs jobs that take no time, and calls check while each has just begun. Jobs whose names begin with "bad" fail.
-func play(c capacity, jobs []*job, check func(running []*job)) (results []result) {
-	q := &queue{capacity: c, ramIsShort: func() bool { return false }}
+func play(c capacity, short load, jobs []*job, check func(running []*job)) (results []result) {
+	q := &queue{capacity: c, shortages: func(float64) load { return short }}
 	q.execute = func(j *job) result {
 		if strings.HasPrefix(j.name, "bad") {
 			return result{job: j, err: errors.New("exit status 1")}
@@ -34,19 +34,23 @@ func TestJobsFillTheMachineAndNoMore(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		job    job
+		short  load
 		atOnce int
 	}{
-		"cores":                   {job{needs: needs{cores: 3}}, 2},
-		"RAM":                     {job{needs: needs{cores: 1, mib: 300}}, 3},
-		"scenarios":               {job{needs: needs{cores: 1}, deadlines: true}, 2},
-		"larger than the machine": {job{needs: needs{cores: 20}}, 1},
+		"cores":                       {job{needs: needs{cores: 3}}, load{}, 2},
+		"RAM":                         {job{needs: needs{cores: 1, mib: 300}}, load{}, 3},
+		"scenarios":                   {job{needs: needs{cores: 1}, deadlines: true}, load{}, 2},
+		"tests on a busy machine":     {job{tests: []string{"T"}}, load{cores: true}, 1},
+		"scenarios on a busy machine": {job{tests: []string{"T"}, deadlines: true}, load{cores: true}, 2},
+		"little RAM available":        {job{}, load{ram: true}, 1},
+		"larger than the machine":     {job{needs: needs{cores: 20}}, load{}, 1},
 	} {
 		var jobs []*job
 		for range 10 {
 			jobs = append(jobs, new(c.job))
 		}
 		most := 0
-		results := play(capacity{cores: 8, mib: 1000}, jobs, func(running []*job) { most = max(most, len(running)) })
+		results := play(capacity{cores: 8, mib: 1000}, c.short, jobs, func(running []*job) { most = max(most, len(running)) })
 		rig.Equal(t, name+": jobs at once", most, c.atOnce)
 		rig.Equal(t, name+": results", len(results), len(jobs))
 	}
@@ -57,7 +61,7 @@ func TestAFailureStopsOnlyTheJobsThatNeedIt(t *testing.T) {
 	build := &job{name: "bad build"}
 	link := &job{name: "link", after: []*job{build}}
 	jobs := []*job{{name: "wedge", last: true}, {name: "test", after: []*job{link}}, link, build, {name: "other"}}
-	results := play(capacity{cores: 8}, jobs, func(running []*job) {
+	results := play(capacity{cores: 8}, load{}, jobs, func(running []*job) {
 		if slices.Contains(running, jobs[0]) && len(running) > 1 {
 			t.Error("the last job ran beside others")
 		}

@@ -1,0 +1,56 @@
+package main
+
+import (
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+const (
+	// leastIdle is the part of the processors' time that must be idle for another job to start. With 4% idle, the
+	// heaviest scenarios missed their deadlines, whatever their weight: see journal/test-queue.md.
+	leastIdle = 0.2
+	// leastAvailable is the part of the RAM that must be available.
+	leastAvailable = 0.25
+	// loadPeriod is the time over which the processors are watched.
+	loadPeriod = time.Second
+)
+
+// load says what the machine is short of. Jobs can take more than the table says, and other programs and the host take some too.
+type load struct{ cores, ram bool }
+
+// A loadMeter watches the machine. What it cannot read, it takes to be plentiful.
+type loadMeter struct {
+	at    time.Time
+	times procfs.CPUStat
+	// spareCores is what was idle beyond leastIdle in the last period, less the claims that have been granted since.
+	spareCores float64
+	shortOfRAM bool
+}
+
+// shortages is asked about a job that is about to start. If there are cores for it, they count as taken.
+func (m *loadMeter) shortages(cores float64) load {
+	if time.Since(m.at) >= loadPeriod {
+		m.measure()
+	}
+	if m.spareCores < 0 {
+		return load{cores: true, ram: m.shortOfRAM}
+	}
+	m.spareCores -= cores
+	return load{ram: m.shortOfRAM}
+}
+
+func (m *loadMeter) measure() {
+	fs, _ := procfs.NewDefaultFS()
+	stat, _ := fs.Stat()
+	idle := func(c procfs.CPUStat) float64 { return c.Idle + c.Iowait }
+	all := func(c procfs.CPUStat) float64 {
+		return idle(c) + c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ + c.Steal
+	}
+	spareSeconds := idle(stat.CPUTotal) - idle(m.times) - leastIdle*(all(stat.CPUTotal)-all(m.times))
+	m.spareCores = spareSeconds / time.Since(m.at).Seconds()
+	m.at, m.times = time.Now(), stat.CPUTotal
+
+	memory, err := fs.Meminfo()
+	m.shortOfRAM = err == nil && float64(*memory.MemAvailable) < leastAvailable*float64(*memory.MemTotal)
+}
