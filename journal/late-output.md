@@ -29,6 +29,8 @@ Our first plan kept the file in order, which fails when a job prints before the 
 
 A `Release` says which message its client has read, and `Connect` goes on exactly there. A client that died has said nothing.
 Bytes that were written to its response may or may not have arrived, so `Connect` does not repeat them, and `torpor actor output` has them.
+We took that for a window of milliseconds. A test that killed a real router lost a whole line: a node read on for a second after its client had gone,
+so that a repeat could find the answer. It no longer does for an E2B stream, which is resumed and never repeated. For other clients the second remains.
 
 ## The cost
 

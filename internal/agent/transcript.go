@@ -149,7 +149,10 @@ func (t *transcript) read(s *stream, follow bool) {
 	defer t.mu.Unlock()
 	kept := t.backlog.read()
 	for _, f := range t.followers {
-		if rest := f.remainder(0); rest.cut {
+		// A stream that was sent to its end may have gone to a client that had just died. All but its first message is offered.
+		if t.closed && !t.end.OutputOpen {
+			kept = append(kept, f.remainder(1).chunks...)
+		} else if rest := f.remainder(0); rest.cut {
 			kept = append(kept, rest.chunks...)
 		}
 	}

@@ -115,6 +115,9 @@ func TestACommandThatWasReadToItsEndLeavesNothing(t *testing.T) {
 		p.noteEnd(&protocol.End{})
 		p.noteClosed()
 		synctest.Wait()
+		if got, _, err := p.hear(readAll); got != "all" {
+			t.Errorf("while the stream is kept, in case its client has died, it gives %q: %v", got, err)
+		}
 		p.agent.streams.forget("first", 0)
 		if _, err := os.Stat(p.agent.transcripts.folder); err == nil || len(p.agent.transcripts.all) > 0 {
 			t.Errorf("%d transcripts are left, and their folder gives %v", len(p.agent.transcripts.all), err)

@@ -214,7 +214,8 @@ func (x *exchange) endWithClient(resp *response) (stop func() bool) {
 		return func() bool { return false }
 	}
 	return context.AfterFunc(x.ctx, func() {
-		if !resp.stream {
+		// No repeat needs a stream that can be resumed, and its guest would take what it wrote meanwhile for sent.
+		if !resp.stream && !x.Resumable {
 			_ = wait.Sleep(x.lifetime, clientGoneWait) // An error means that the exchange has already ended.
 		}
 		x.cancel(errClientGone)
