@@ -24,3 +24,7 @@ None but the last was built.
   that the command began with, so a crash between the two is an error. That is `Client.Save`.
 
 A durable answer is held for its checkpoint whatever its `Torpor-Wait`, so `Save` has a bound of its own: 10 s more than `--wait`.
+
+## The cost
+
+On one node, at a load of about 400, the median of 15 runs of `exec -- touch FILE` was 119 ms, and 169 ms with `--durable`. A second pass gave 130 and 217.

@@ -19,6 +19,8 @@ import (
 	"runtime/debug"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/torpor-dev/torpor/internal/agent"
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
 	"github.com/torpor-dev/torpor/internal/agent/tree"
@@ -31,10 +33,12 @@ func main() {
 	case len(args) >= 2 && args[0] == "serve":
 		err = serve(args[1], args[2:])
 	case len(args) == 2 && args[0] == "pack":
-		out := bufio.NewWriterSize(os.Stdout, 64<<10)
+		widen(os.Stdout)
+		out := bufio.NewWriterSize(os.Stdout, copyBuffer)
 		err = cmp.Or(tree.Pack(out, args[1], tree.Whole), out.Flush())
 	case len(args) == 3 && args[0] == "unpack":
-		if err = tree.Unpack(bufio.NewReaderSize(os.Stdin, 64<<10), args[1], args[2]); err == nil {
+		widen(os.Stdin)
+		if err = tree.Unpack(bufio.NewReaderSize(os.Stdin, copyBuffer), args[1], args[2]); err == nil {
 			_, err = io.Copy(io.Discard, os.Stdin)
 		}
 	}
@@ -42,6 +46,14 @@ func main() {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
+}
+
+// copyBuffer is how much of a copy is read or written at a time. A system call is dear in a sandbox.
+const copyBuffer = 256 << 10
+
+// widen has a pipe hold all of one request of a copy, so that its two ends need not take turns.
+func widen(pipe *os.File) {
+	_, _ = unix.FcntlInt(pipe.Fd(), unix.F_SETPIPE_SZ, 1<<20) // A narrow pipe is only slower.
 }
 
 func serve(user string, command []string) error {

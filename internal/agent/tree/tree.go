@@ -4,7 +4,6 @@ package tree
 import (
 	"archive/tar"
 	"cmp"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -14,8 +13,6 @@ import (
 	"slices"
 	"strings"
 	"syscall"
-
-	"golang.org/x/sys/unix"
 )
 
 // Unpack makes what Pack wrote into dst, as cp would: if dst is a folder, the copy goes into it,
@@ -55,7 +52,9 @@ func Unpack(r io.Reader, src, dst string) error {
 		return err
 	}
 	defer root.Close()
-	return unpack(root, name, top, in)
+	w := newWriter(root)
+	defer w.close()
+	return w.write(name, top, in)
 }
 
 // writeInto writes to a device or a FIFO.
@@ -81,6 +80,8 @@ func unpackFolder(in *tar.Reader, top *tar.Header, dst string) error {
 		return err
 	}
 	defer root.Close()
+	w := newWriter(root)
+	defer w.close()
 	order := []string{"."}
 	copied := map[string]bool{} // It has the names that a hard link may lead to.
 	for {
@@ -95,7 +96,7 @@ func unpackFolder(in *tar.Reader, top *tar.Header, dst string) error {
 		case h.Typeflag == tar.TypeLink && !copied[h.Linkname]:
 			return fmt.Errorf("the copy has a hard link to %q, which is not in it", h.Linkname)
 		case h.Typeflag != tar.TypeDir:
-			err = unpack(root, h.Name, h, in)
+			err = w.write(h.Name, h, in)
 			copied[strings.Clone(h.Name)] = true
 		default:
 			if err = root.Mkdir(h.Name, 0o700); err == nil {
@@ -129,74 +130,3 @@ func finishFolders(root *os.Root, order []string, made map[string]*tar.Header) e
 
 // modeOf returns an entry's mode, without the bit that would let every user of this machine write.
 func modeOf(h *tar.Header) fs.FileMode { return fs.FileMode(h.Mode) & 0o775 }
-
-// unpack makes an entry under a name of its own, and renames it once it is whole. So it never writes through a link.
-// A file that replaces another gets its mode, and its owner if this user may give that.
-func unpack(root *os.Root, name string, h *tar.Header, data io.Reader) error {
-	old, _ := root.Lstat(name)
-	replacesFIFO := old != nil && old.Mode().Type() == fs.ModeNamedPipe && (h.Typeflag == tar.TypeFifo || h.Typeflag == tar.TypeLink)
-	if old != nil && !old.Mode().IsRegular() && old.Mode().Type() != fs.ModeSymlink && !replacesFIFO {
-		return fmt.Errorf("%q is in the way, and is neither a file nor a symlink", name)
-	}
-	inherits := old != nil && old.Mode().IsRegular() && h.Typeflag == tar.TypeReg
-	if inherits {
-		h.Mode = 0o600 // Nobody else may open it while it is written.
-	}
-	temp := filepath.Join(filepath.Dir(name), ".copy-"+rand.Text())
-	err := create(root, temp, h, data)
-	if err == nil && inherits {
-		owner := old.Sys().(*syscall.Stat_t)
-		_ = root.Lchown(temp, int(owner.Uid), int(owner.Gid))
-		err = root.Chmod(temp, old.Mode().Perm())
-	}
-	if err == nil {
-		err = root.Rename(temp, name)
-	}
-	if err != nil || h.Typeflag == tar.TypeLink { // A rename leaves both names if they were of one file.
-		_ = root.Remove(temp)
-	}
-	if err != nil {
-		return fmt.Errorf("write %q: %w", name, err)
-	}
-	return nil
-}
-
-func create(root *os.Root, name string, h *tar.Header, data io.Reader) (err error) {
-	switch h.Typeflag {
-	case tar.TypeLink:
-		return root.Link(h.Linkname, name)
-	case tar.TypeSymlink:
-		err = root.Symlink(h.Linkname, name)
-	case tar.TypeFifo:
-		err = inFolder(root, name, func(folder int, name string) error { return makeFIFO(folder, name, modeOf(h)) })
-	case tar.TypeReg:
-		var f *os.File
-		if f, err = root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, modeOf(h)); err == nil {
-			_, err = io.Copy(f, data)
-			err = cmp.Or(err, f.Close())
-		}
-	default:
-		err = errors.New("it is not a file, a folder, a link or a FIFO")
-	}
-	if err != nil {
-		return err
-	}
-	// Root.Chtimes would follow a symlink.
-	return inFolder(root, name, func(folder int, name string) error {
-		modified, err := unix.TimeToTimespec(h.ModTime)
-		if err != nil {
-			return err
-		}
-		return unix.UtimesNanoAt(folder, name, []unix.Timespec{modified, modified}, unix.AT_SYMLINK_NOFOLLOW)
-	})
-}
-
-// inFolder is for the calls that Root lacks. It gives use the descriptor of a name's folder, and the name's last part.
-func inFolder(root *os.Root, name string, use func(folder int, name string) error) error {
-	folder, err := root.OpenFile(filepath.Dir(name), os.O_RDONLY|syscall.O_DIRECTORY, 0)
-	if err != nil {
-		return err
-	}
-	defer folder.Close()
-	return use(int(folder.Fd()), filepath.Base(name))
-}
