@@ -35,7 +35,7 @@ func TestAnAnswerThatWaitsForACutIsNotTakenForAStream(t *testing.T) {
 	a.notified = make(chan struct{}, 1)
 
 	inc.cutMu.Lock()
-	x.readBody(&response{first: peer.Event{Header: http.Header{}}, body: strings.NewReader("saved"), length: 5})
+	x.readBody(&response{first: peer.Event{Header: http.Header{}}, body: strings.NewReader("saved"), length: 5, trailer: new(http.Header)})
 	select {
 	case <-a.notified:
 	case <-time.After(time.Minute):
