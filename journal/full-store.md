@@ -172,7 +172,7 @@ Even then, the load's live bytes keep growing, so the smallest of these disks wo
 
 ## Room on the wrong server
 
-The outside check's mode `tight` (`journal/verify/recovery/run.py FOLDER tight`) leaves two actors with 130 to 180 MiB of new files each, and then frees little more than they need.
+The outside check's mode `tight` (`test/verify/recovery/run.py FOLDER tight`) leaves two actors with 130 to 180 MiB of new files each, and then frees little more than they need.
 In one run of four, the first was saved in 8 s, and the reboot of the second never ended. After the first save, the four servers had 266, 76, 92 and 92 MiB of room.
 That is 526 MiB, and the reboot needed 432. But each copy needs a server of its own, so only 130 MiB of its 144 could be stored. The rest of the load then used that up.
 At the end, the three full servers held 582 to 604 MiB of packs and at most 5 MiB of garbage, so the vacuum was not at fault.

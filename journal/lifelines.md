@@ -68,7 +68,7 @@ All 28 scenarios of `test/faults` passed, in one run at a load of up to 280.
 
 ## What we got wrong
 
-The [outside check](verify/README.md)'s mode `harsh` then failed its rule K5 twice. It kills a node in the middle of a drain, starts it again 3 s later, and undrains it.
+The [outside check](../test/verify/README.md)'s mode `harsh` then failed its rule K5 twice. It kills a node in the middle of a drain, starts it again 3 s later, and undrains it.
 The node's lease used to outlast such a restart. Now it did not, and so the undrain was told that there is no such node, which no client retries.
 We changed the router, and not the rule. For a lease's time after a node has gone, a drain or an undrain of it gets `not_delivered`, and a resume on it is held.
 

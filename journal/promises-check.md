@@ -7,7 +7,7 @@ Somebody who wrote none of the code or the fixes ran it again with new seeds, ad
 Every run is here, the failures too. No run was repeated to get a pass.
 
     sudo test/promises/check/run.py --seed 70202
-    sudo journal/verify/check.sh
+    sudo test/verify/check.sh
 
 [A second check](#the-second-check-after-the-later-fixes), [a third](#the-third-check) and [a fourth](#the-fourth-check) follow this one.
 

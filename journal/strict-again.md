@@ -6,7 +6,7 @@ The audit of ecc1796 listed 15 failures that nobody had explained, 14 documents 
 This entry gives the state of each. A demand that a right system can miss by chance went into `torpor verify`, `make test-strict` and `check.sh`, and not into `make test`.
 Some checks are still weaker than they were, and most of the failures are still unexplained.
 
-    sudo journal/verify/check.sh
+    sudo test/verify/check.sh
     sudo make test-race-cluster
 
 ## Checks that were changed after they failed

@@ -7,7 +7,7 @@ A runtime that loses work can also report wrongly about it, so its promises cann
 People who did not write the system have repeated the check after each round of fixes. Every violation, miss and changed test is listed here.
 
     sudo bin/torpor verify           # every scenario
-    sudo journal/verify/check.sh     # those, the probe, and the checks of features and of recovery
+    sudo test/verify/check.sh     # those, the probe, and the checks of features and of recovery
 
 `torpor verify` and its checker were written by someone who wrote none of the system, from a statement of the promises and the API, and not from the code.
 Those are now in [docs/architecture.md](../docs/architecture.md#what-is-promised) and [docs/api.md](../docs/api.md).
@@ -124,7 +124,7 @@ A node that died alone was failed over in 5.14, 5.24 and 6.12 s. With other faul
 2,516 vacuums, 808 copies made by repair, 552 spare copies removed, and 6.6 GB scrubbed. Compaction had no metric then. The nodes'
 allocation profiles show it copying pages, but not how many.
 
-**[The probe](verify/probe.py)** is a Python client with a Node guest, for what the checker leaves out: a copy of `bin/`, restarts
+**[The probe](../test/verify/probe.py)** is a Python client with a Node guest, for what the checker leaves out: a copy of `bin/`, restarts
 by `argv` with no environment, links taken down, WebSockets and SSE across a kill, egress, outages, Ctrl-C, leftovers and the README.
 It checks 180 claims, and all hold. In one of them, 97 `--warm` clones took 5,560 requests while one process of each kind was killed or cut off,
 and held just what their answers said. On earlier commits it found two things, both since fixed:
@@ -317,7 +317,7 @@ Another outsider read two later changes.
 
 ## An eighth check: tokens, timers, forks, streams and drains
 
-An outsider listed [what the documents now promise](verify/README.md), and wrote clients and a judge for it without reading the code.
+An outsider listed [what the documents now promise](../test/verify/README.md), and wrote clients and a judge for it without reading the code.
 `harsh` kills, stalls and cuts off nodes. `gentle` drains and restarts them. `outside` drives real machines.
 `journal/verify/check.sh` runs those, all 22 scenarios and the probe, which needed no change. **No record broke a promise as the documents state it.**
 
@@ -349,7 +349,7 @@ These were the check's own mistakes, and what was changed for them:
 | mistake | change |
 |---|---|
 | The guest exited just *after* answering a timer. That answer is durable, so the checkpoint held the decision, and it was the documented crash loop | It exits before the answer, and a client crashes it at about the time of others. That run was abandoned |
-| At a load of 380, one `gentle` run judged 489 writes under [rule K1](verify/README.md), and a run needs at least 500 (its floor) | The floor is the same. The load now goes on until it has made 60 forks |
+| At a load of 380, one `gentle` run judged 489 writes under [rule K1](../test/verify/README.md), and a run needs at least 500 (its floor) | The floor is the same. The load now goes on until it has made 60 forks |
 | Two planted faults chose a request that the rule does not apply to, so they failed two runs | They choose one that it does. No rule changed |
 | The audit waits 150 s for timers, but repeated crashes may put one off for longer | No run failed. A timer's call now crashes the guest only in its first 20 s |
 
@@ -389,7 +389,7 @@ With a limit of 16 connections, 40 authenticated ones and 40 such anonymous ones
 
 ## A tenth check: reboots, limits, rebuilds and a full store
 
-An outsider listed [the new promises](verify/README.md#the-check-of-recovery), and wrote clients and a judge for them without reading the code.
+An outsider listed [the new promises](../test/verify/README.md#the-check-of-recovery), and wrote clients and a judge for them without reading the code.
 **No record broke one of the five promises, or a new one. The probe found one broken promise of `--netns`, which is fixed.**
 Commit 85cdb48 has no `prefetch`. Commits 4e0c257 and 947d099 have it, and the compressed and parked tiers. The machines had 8 cores each, unless it says otherwise.
 
@@ -606,7 +606,7 @@ In both runs of `ladder` here, the load itself met both kinds of damaged image, 
 
 ### What is promised, and what these records are not judged against
 
-The five promises are applied to the calls of the scenarios, and of the checks of features and of recovery. [promises.md](../docs/promises.md) and [the check's README](verify/README.md) list the rules. This table has the rest.
+The five promises are applied to the calls of the scenarios, and of the checks of features and of recovery. [promises.md](../docs/promises.md) and [the check's README](../test/verify/README.md) list the rules. This table has the rest.
 Many of these have tests of their own, but not under these faults.
 
 | source | judged | not judged |
@@ -676,7 +676,7 @@ so a node that finishes no fill under load fails it.
 
 ## A thirteenth check: waiting actors, outbound calls and secrets
 
-Someone who wrote none of that code listed [its promises](verify/README.md#the-check-of-waiting), and wrote a check of them, two scenarios for `torpor verify`, and [a model](model.md#waiting-actors).
+Someone who wrote none of that code listed [its promises](../test/verify/README.md#the-check-of-waiting), and wrote a check of them, two scenarios for `torpor verify`, and [a model](model.md#waiting-actors).
 The rest of `check.sh` was not run. **One bug was found, by reading, and is fixed:** a call could reach its server before its loss would have counted as a rollback.
 
 The last runs were of 64a8877, at a load of 20 to 70. They broke no rule, and the judge found every fault that was planted in their records.

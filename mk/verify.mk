@@ -11,8 +11,8 @@ test-tools: nftables
 nftables:
 	@$(call need,nft,nftables)
 
-# An outsider's check of test/promises/promises.md, on a cluster under load and faults. It needs root, and takes about ten minutes.
-# It is no part of `make test`, because open bugs still break some of its rules. For its options: make check-promises CHECK=--help
+# A check of test/promises/promises.md, on four clusters under load and faults. It needs root, and about 12 minutes of 32 cores.
+# It is no part of `make test`, because it needs a quiet machine. For its options: make check-promises CHECK=--help
 .PHONY: check-promises
 check-promises: build rootfs python3
 	test/promises/check/run.py $(CHECK)

@@ -19,7 +19,7 @@ So if the deletions free barely enough, new actors can still take the room first
 ## Test
 
     go test ./internal/storage/store/repair -run TestANearlyFullStoreUsesTheRoomOfEveryServer
-    journal/verify/recovery/run.py FOLDER tight
+    test/verify/recovery/run.py FOLDER tight
 
 `check.sh` runs `tight` again. It passed both of the first two runs with this fix.
 [An earlier run](../full-store.md#room-on-the-wrong-server) showed that its load can ask for more room than its deletions free, and then no placement passes it.

@@ -21,7 +21,7 @@ That was rare until 3083361, which rightly ends the connection after every reque
 ## Test
 
     go test ./internal/sandbox/network -run TestACallThatARelayEndsStaysInUse
-    sudo journal/verify/waiting/run.py FOLDER waiting-gentle && journal/verify/waiting/judge.py FOLDER
+    sudo test/verify/waiting/run.py FOLDER waiting-gentle && test/verify/waiting/judge.py FOLDER
 
 Before the fix, the first found the call in use for 4 ms after its answer.
 

@@ -9,7 +9,7 @@ TORPOR names another program to measure.
 import glob, os, signal, subprocess, sys, time
 
 REPO = os.path.abspath(__file__ + "/../../..")
-sys.path.insert(0, REPO + "/journal/verify/features")
+sys.path.insert(0, REPO + "/test/verify/features")
 from rig import Client, Cluster, leave_the_network, until
 
 folder, mode = os.path.abspath(sys.argv[1]), sys.argv[2]

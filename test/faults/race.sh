@@ -13,7 +13,7 @@ export TORPOR GORACE="log_path=$out/race exitcode=0"
 failed=
 for part in "$@"; do
 	if [ "$part" = harsh ]; then
-		journal/verify/features/run.py "$out/harsh" harsh && journal/verify/features/judge.py "$out/harsh"
+		test/verify/features/run.py "$out/harsh" harsh && test/verify/features/judge.py "$out/harsh"
 	else
 		"$TORPOR" verify "$part" --dir "$out"
 	fi >"$out/$part.log" 2>&1 || failed="$failed $part"

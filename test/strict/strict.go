@@ -1,5 +1,5 @@
 // Package strict selects the harder form of a few tests. A right system can fail that form on a swamped machine,
-// so `make test` leaves it out. `make test-strict` runs it, and so does journal/verify/check.sh.
+// so `make test` leaves it out. `make test-strict` runs it, and so does test/verify/check.sh.
 package strict
 
 import "os"

@@ -126,7 +126,8 @@ def play(recorder, cluster, witness, seed, make_template):
                 load.request(subject, {"pages": 256}, seconds=0, durable=True, wait=2, node=first)
         writers = [recorder.spawn(write, subject) for subject in subjects * 2]
         time.sleep(2)
-        began, link.is_cut = time.time(), True
+        fault = recorder.begin("fault", name=NAME, level="harmful", taken_over=True)
+        began, link.is_cut = fault["began"], True
         shutil.copy(os.path.join(first.dir, "secret"), second.dir)
         second.start(port)
         recorder.write("rebuild", began=began, ended=time.time(), old=False, store_away=False)
@@ -135,14 +136,15 @@ def play(recorder, cluster, witness, seed, make_template):
         load.cluster = second
         # The other actors keep the heads that the first node's next commits would drop.
         load.request(subjects[0], durable=True)
-        healed, link.is_cut = time.time(), False
+        replaced = recorder.begin("down", how="replaced", process=first.name)
+        link.is_cut = False
         time.sleep(5)
         over.set()
         first.close()
         for writer in writers:
             writer.join()
-        recorder.write("down", how="replaced", process=first.name, began=healed, ended=time.time())
-        recorder.write("fault", name=NAME, level="harmful", began=began, healed=healed, ended=time.time(), taken_over=True)
+        recorder.end(replaced)
+        recorder.end(fault)
         recorder.write("check", name="store-is-whole", at=time.time(), problem=second.command("store", "check", "--dir", second.dir))
         load.each(load.audit_from_the_store, subjects)
         load.each(load.delete, subjects)

@@ -1,4 +1,11 @@
-# Results, at commit ecc1796
+# The first check of the promises
+
+2027-01-04. Status: a record of commit ecc1796.
+
+A model that wrote none of the code listed the promises, wrote a check of them, and ran it. These are the verdicts of its first runs.
+[promises-check](promises-check.md) has the later ones. The check has changed since, so this command is only the nearest.
+
+    sudo test/promises/check/run.py --seed 6
 
 Every run is here, in order, with its verdict as it was printed. The check was corrected and extended between runs, as each heading says. No run was repeated.
 The numbers of findings are those of the audit, where they are CHK-1 to CHK-8. Long lines are cut short.

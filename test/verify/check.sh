@@ -1,11 +1,11 @@
 #!/bin/bash
 # Repeats the whole check on this machine, and prints a verdict. Run it as root:
 #
-#     journal/verify/check.sh [FOLDER [SEED]]
+#     test/verify/check.sh [FOLDER [SEED]]
 #
 # Up to seven clusters run at once, so it wants 32 cores and 15 GB of disk. Records and logs stay in FOLDER.
 set -u
-here=$(cd "$(dirname "$0")" && pwd) && repo=${here%/journal/verify}
+here=$(cd "$(dirname "$0")" && pwd) && repo=${here%/test/verify}
 out=$(realpath "${1:-$(mktemp -u /tmp/torpor-check-XXXX)}") seed=${2:-900}
 mkdir -m 700 "$out" || exit
 make -C "$repo" build rootfs e2b-sdk >"$out/build.log" 2>&1 || { cat "$out/build.log"; exit 1; }

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Uses Torpor as an outsider would, from the contract alone. Run as root, after `make build rootfs`:
+"""Uses Torpor as a client would, from the contract alone. Run as root, after `make build rootfs`:
 
     probe.py FOLDER [one] [three] [four] [crashes] [disks] [store]
 
