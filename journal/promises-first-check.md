@@ -1,6 +1,6 @@
 # The first check of the promises
 
-2027-01-04. Status: a record of commit ecc1796.
+2027-01-05. Status: a record of commit ecc1796.
 
 A model that wrote none of the code listed the promises, wrote a check of them, and ran it. These are the verdicts of its first runs.
 [promises-check](promises-check.md) has the later ones. The check has changed since, so this command is only the nearest.
