@@ -9,12 +9,13 @@ Every run is here, the failures too. No run was repeated to get a pass.
     sudo test/promises/check/run.py --seed 70202
     sudo test/verify/check.sh
 
-[A second check](#the-second-check-after-the-later-fixes), [a third](#the-third-check) and [a fourth](#the-fourth-check) follow this one.
+[A second check](#the-second-check-after-the-later-fixes), [a third](#the-third-check) and [a fourth](#the-fourth-check) follow this one. [The seventh](#the-seventh-check-in-four-parts) is the latest, and [the very first runs](promises-first-check.md) have an entry of their own.
+Models wrote every one of these checks, and read every record.
 
 No run was of the last commit. The three seeds broke promises 112 and 144, and under a load of 500 promise 52.
 
 Every node, member and store server was its own process. The machine had 32 cores, and other tests ran on it throughout.
-[The check's README](../test/promises/check/README.md) says what was added, and what is still not covered.
+[A table below](#rounds-that-were-added-for-fixed-bugs) says what was added, and [the check's README](../test/promises/check/README.md) what is still not covered.
 
 **The first two runs, and the trials, had the store server's program of ecc1796 by mistake.** So they lacked this round's patches to SeaweedFS.
 The patched program was put in place near the end of the second run, before its last round of faults. The third run had it throughout.
@@ -397,3 +398,114 @@ Of 159 dropped calls we read two, which were sent as the cluster was being stopp
 Earlier that day a tester ran ten rounds with seed 600601, at a load of about 200, before NEW-421 was fixed. It was stopped in its fifth round, because its guests were starved.
 Of its rules, 56 held, 19 were not exercised and 10 broke. The examples that the tester read fit the kill that the stop left unrecorded, holds that had run out, or starved guests. Not all were traced.
 One is a lead that nobody has followed: the guest `fading-1` was saved just before it died, and then crashed at each wake. Its starved server had probably not yet exited.
+
+# Rounds that were added for fixed bugs
+
+The first six checks added these. The older rules judge these rounds and clients too.
+
+| bug | round or client | its own rule |
+|---|---|---|
+| REG-1 | `replaced-node-returns`: a lone node is cut off from its bucket under durable writes, another takes the bucket over, and the link returns. | `replaced-node-answers-nothing` |
+| REG-2 | `old-registry-and-a-late-store`: a frozen node is thawed on old members, 15 s before the store servers come up. | `old-registry-is-refused` |
+| REG-3 | `rebuild-beside-old-stores`: two holders of the catalog have old disks at a rebuild, and the third is down. | none |
+| REQ-1 | Two actors give durable answers whose work follows the header, in chunks or with a length, and then crash. | `durable-to-its-end` |
+| RUN-1 | `heartbeats`: ten guests with heartbeats fill a node, and three other actors are asked for there. | `heartbeats-keep-nobody-out` |
+| RUN-2 | Two guests exit 2 s after their servers, and are paused meanwhile. | `dying-guest-is-not-saved` |
+| CLI-15 | A file of 10 MiB is written over by an upload that fails, or by two at once, while its sandbox moves. | `uploads-are-whole` |
+| STO-1 | `vacuum-on-full-disks`: the store servers' disks fill for moments during vacuums. Only chance makes that strike a vacuum's last step. | none |
+| NEW-20 | A guest's server exits half a second after it has answered, and the guest is paused before it follows. | `guest-whose-server-died-is-not-saved` |
+| NEW-130 | `stop-while-the-store-is-away`: a node with answers that it cannot save gets SIGTERM, and the store returns after 12 s. In `long-stop-while-the-store-is-away` that takes 170 s. | `stop-keeps-unsaved-work` |
+| REQ-2, REQ-13, KNO-8 | `holds-on-the-move`: actors under holds are moved, refused a move, drained and paused. `crash-in-a-drain` kills a node as soon as it has released one. | `hold-goes-on`, `pause-ends-a-hold` |
+| NEW-41 | `store-is-put-back`: all the store servers get old disks under running nodes, and later their real ones. | `old-store-confirms-nothing` |
+| REQ-3 | Two actors talk over WebSockets, which pauses, moves and faults cut. | `websockets-are-whole-or-reset` |
+| REG-3 | `rebuild-without-a-store`: a store server is lost with the registry, and is named with `--without`. | none |
+| NEW-142, NEW-143 | A client writes a request behind a slow one on the same connection. Two more follow on their own, one with `Expect: 100-continue`. | none |
+| NEW-286 | The deletion of an actor's last life, by its uid, arrives during the next life. | `late-deletion-spares-the-next-actor` |
+| NEW-288, NEW-235, NEW-375 | `long-timer-jobs`: guests answer timers for 20 s and more. In `timer-jobs-beside-a-stop` other nodes are restarted meanwhile. | `timer-job-runs-to-its-end` |
+| NEW-131 | `stop-in-a-long-call`: a node gets SIGTERM during an outbound call of 36 s. | none |
+| NEW-318 | `repeats-after-failed-saves`: 20 durable answers wait for the store, and the 38 answers before them are asked for again. | none |
+| NEW-245 | `lost-registry-beside-two-dead-stores`: each node confirms a creation on two store servers, and then the registry is lost. | none |
+| NEW-112, NEW-118 | `registry-loses-its-last-moment`: all the members go back by half a second while the store is frozen. A rebuild follows. | none |
+| NEW-360 | `old-stores-in-turn`: three store servers come back on old disks, each as soon as `torpor ready` has passed. | none |
+| NEW-462 | `timers-withdrawn-in-a-slow-save`: timers are put off or cancelled while two store servers are frozen, and their old times pass. | `withdrawn-timer-does-not-fire` |
+| NEW-401 | `late-pause-from-a-thawed-router`: a router thaws with a pause of an ended series in its queue, after a hold has begun. | `late-pause-ends-no-hold` |
+| NEW-402 | `slow-readers`: guests answer first, read up to 2.5 MB at 100 KB a second, and are paused when their answers end. | `slow-reader-gets-its-body` |
+| NEW-482 | `all-drained-at-once`: every node is asked to drain at the same moment. | `last-node-is-not-drained` |
+| NEW-513 | Every request forges `Torpor.Seq`. | none |
+| NEW-630, NEW-631 | `all-frozen-beside-a-slow-store`: every node is frozen past its lease, and they thaw while the store servers stutter. No actor may be rolled back. | none |
+| NEW-600 | `pause-behind-a-cut-link`: the link from a router to a node is cut while pauses wait in that node's mailboxes. | `refused-pause-ends-no-hold` |
+| NEW-601 | `crash-between-two-cuts`: a durable answer's work ends just after a cut, its node is killed, and its id is repeated. Only chance makes the kill precede the next checkpoint. | none |
+| NEW-611, NEW-613 | `snapshot-in-a-slow-save` and `pause-after-a-crash`: E2B's calls meet two frozen store servers, and a rollback. | `refused-e2b-call-did-nothing` |
+
+`timer-jobs-beside-a-stop`, `long-stop-while-the-store-is-away` and `store-is-put-back` are played after the load has ended.
+
+# A stress test of 2e0e3233
+
+Two runs were made on 8 cores that other work shared.
+
+- **Seed 810842, with the default plan, failed.** It had 42,213 calls and 523 actors. Of 87 rules, 75 held, 5 were broken and 7 were not exercised. The check's own limit of 35 minutes ended it in the 38th of 48 rounds.
+  That broke `the-check-itself-ran`, and also `gentle-faults-fail-no-request` and `move`, because a fault was recorded only at its end.
+  In `no-byte-is-lost-or-repeated`, 2 of 598 commands exited with 1. That fits the loss of unread bytes, but stderr was not recorded.
+  In `refused-on-time`, 51 of 6,119 refusals were 1.01 to 4.62 s late. The recorder stood still for 692 of 2,104 s. The load was not proved to be the cause.
+- **Seed 810843** played seven of the rounds that were left, and broke no rule. It counts as failed, since 15 rules were not exercised.
+
+# The seventh check, in four parts
+
+2027-01-08. A model that wrote none of the product's changes mended the check, brought the list up to date, and made the runs below. It is no outsider's review.
+Until then no whole run had passed, and the plan of 50 rounds did not fit the check's own limit on busy cores.
+
+## What changed in the check
+
+| change | why | what it costs |
+|---|---|---|
+| A run has four parts, each with its own cluster, namespace and whole load. The seed deals the rounds out, and the rules' cases are added up. | The rounds take about 25 minutes in a row. | A cluster now lives through a quarter of the faults, and its old disks are younger. Each part has a last audit, so there are four of those. |
+| A fault, a cut and a dead process are recorded as they begin. | The judge convicted the effects of a fault that the limit had cut short. | |
+| No round begins after 22 minutes. A round that is left out breaks `every-round-was-played`. | The limit used to take the last audit. | |
+| A command's stderr is recorded. | The cause of a failed command could only be inferred. | |
+| `rebuild-keeps-what-was-answered` counts only confirmed changes, which `lost-registry` now makes. Those that are asked for with no store go to `no-store-confirms-nothing`. | The rule could hold with no confirmed change checked. | |
+| A spoiling counts as noticed if it is noticed in any part. | Most rounds are in one part only. | A spoiler has up to 24 tries, and had 6. |
+
+The number of parts is fixed, so that a seed means one plan on any machine. A small machine plays them in turn. No round lost a fault, a load or a limit, and no rule's limit changed.
+
+**The store's garbage.** A part weighs the servers' volumes when it has made its templates, and when each lasting actor has been saved. At its end it deletes all other actors, and then those too.
+Within 120 s of each step the store must be within a bound. With no actors, that is the templates' size, plus the fortieth that a vacuum leaves, plus 16 MiB, plus 48 MiB for each rebuild.
+With the lasting actors, it is more by three times their first size, since their packs may hold 1.9 times their live bytes and their heaps grow. The bounds were set before the first trial.
+That second bound is loose: it would miss a leak of less than about a third of the actors' size. Nothing bounds garbage while the load runs, but the tmpfs of 16 GiB.
+
+## Trials of the new rules
+
+Each played some rounds in one part, on a machine with a load of 250 to 420 on 32 cores. So each counts as failed, with rules that were not exercised.
+
+| seed | product | rounds | calls | result |
+|---|---|---|---|---|
+| 130101 | 29a77685 | 5 | 6,406 | No rule was broken, and 82 held. `work-in-the-log-is-counted` had no case: the idle guests were frozen and saved before their node was killed. So that round now takes two store servers down first. |
+| 130102 | e95977f5 | 11 | 28,346 | No rule was broken, and 85 held. The log's rule had 3 cases. The lasting actors had 2.7 times their first size, and the empty store was within its bound after 31 s. |
+| 130103 | 2e0e3233, which lacks the fixes | 1 | 4,432 | 11 rules were broken, as the next table shows. |
+
+| rule | violations on 2e0e3233 |
+|---|---|
+| `synced-is-durable` | 9 of 13 answers |
+| `unread-body-is-whole` | 9 of 9 bodies. The three that we read had about 7,800 bytes, and a clean end. |
+| `unread-answer-moves-with-its-actor` | 2 of 7 answers |
+| `generators-differ-in-forks`, `generators-differ-after-rollbacks` | 16 of 16 draws, and 12 of 12 |
+| `taken-name-conflicts` | 4 of 4 calls |
+| `token-ends-with-its-actor` | 165 of 165 calls |
+| `misspelt-call-is-refused` | 36 of 46 calls. They broke `errors` too. One was a DELETE, which broke `actors-exist-until-deleted` and `every-actor-wakes-from-the-store`. |
+
+`work-in-the-log-is-counted` had no case on 2e0e3233, where the guests were frozen before their first tick, which took 50 ms. They now tick every 10 ms.
+So only a spoiled record has shown that this rule can fail. The same goes for `garbage-is-collected` and `no-store-confirms-nothing`, which follow no fix.
+
+## Promises that were changed
+
+The list had 263 promises, and has 309. The new ones are those that the documents had gained since ecc1796, and those of this round's fixes.
+
+| promises | change |
+|---|---|
+| 81, 112 | The documents had weakened them, and the fix for unread bytes puts both back. A guest that reads nothing of a large body for 8 s is still reset. |
+| 6, 12, 62, 191 | The documents no longer weaken them. |
+| 2, 3, 29, 36, 61, 240, 244 | The documents weaken them less than they did. |
+| 9, 20, 68, 105, 110, 111, 122, 143, 152, 153, 236 | They say more. Promise 20 is as it was for a guest that takes no request. For one that answers before each exit, it gives up the bound of three ids, which never held, for durable answers. |
+| 128 | **It is narrower.** A fork is safe to repeat only with its `Idempotency-Key`. Any other call gets a conflict, where it used to be told of a copy that might be old. |
+| 142 | **It is narrower.** The error no longer advises a reboot for a pack that may only be away. |
+| 188 | **It asks for more:** the join file, or every store server's address. It also promises more, since the store has the sandbox builds. |
+| 8, 14, 24, 26, 32, 52, 53, 117, 119, 121, 155, 185, 186, 226, 230 | The documents are weaker than the list, and no fix allows more. Each row keeps the stronger wording, and names the weakening. |

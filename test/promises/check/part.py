@@ -46,7 +46,8 @@ def play(recorder, cluster, seed, rounds, calm):
     make_templates(cluster, load, TEMPLATES)
     of_templates = garbage.weigh(cluster)
     load.prepare()
-    lasting, of_actors = sorted(load.live), garbage.weigh(cluster) - of_templates
+    # The actor "beat" is saved every few seconds, and a store's last vacuum waits for deletions to pause.
+    lasting, of_actors = sorted(load.live - {"beat"}), garbage.weigh(cluster) - of_templates
     load.start()
     sandboxes.start(load)
     Safeguards(load).start()
