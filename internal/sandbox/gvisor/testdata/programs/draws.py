@@ -76,7 +76,15 @@ for path in glob.glob("/extra/*/bin/node"):
             file.write("NODE_OPTIONS=--title=from-a-file")
         commands[path + " with a file of options"] = [path, "--env-file=/tmp/env"]
         assert subprocess.check_output([path, "--env-file=/tmp/env", "-p", "process.title"]) == b"from-a-file\n"
-nodes = {name: subprocess.Popen(command + ["/tmp/draws.js"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+# A report of coverage must not count the sandbox's file.
+with open("/tmp/covered.js", "w") as file:
+    file.write("const { Worker } = require('worker_threads'); require('assert')(Worker.prototype.constructor === Worker)")
+for command in commands.values():
+    report = subprocess.check_output(command + ["--experimental-test-coverage", "--test", "/tmp/covered.js"], text=True)
+    assert "covered.js" in report and "torpor" not in report, report
+# The script's own option begins like one of Node's.
+script = ["/tmp/draws.js", "--permission-mode=plan"]
+nodes = {name: subprocess.Popen(command + script, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
          for name, command in commands.items()}
 seeded = random.Random(7)
 boot_time = lambda: time.time() - time.clock_gettime(time.CLOCK_BOOTTIME)

@@ -193,6 +193,20 @@ def private_mapping():
             note("pages of a private mapping:", private[::mmap.PAGESIZE])
 
 
+def asynchronous_append():
+    IO_SETUP, IO_GETEVENTS, IO_SUBMIT, PWRITE = 206, 208, 209, 1
+    context, one, text = ctypes.c_long(), ctypes.c_long(1), ctypes.create_string_buffer(b"b")
+    assert libc.syscall(IO_SETUP, one, ctypes.byref(context)) == 0
+    with tempfile.TemporaryFile(buffering=0) as file:
+        file.write(b"a")
+        fields = struct.pack("8x4xIH2xIQQ24x", os.RWF_APPEND, PWRITE, file.fileno(), ctypes.addressof(text), 1)
+        request = ctypes.create_string_buffer(fields)
+        accepted = libc.syscall(IO_SUBMIT, context, one, ctypes.byref(ctypes.pointer(request))) == 1
+        while accepted and libc.syscall(IO_GETEVENTS, context, one, one, ctypes.create_string_buffer(32), None) != 1:
+            pass
+        note("a write's flag is honoured if it is accepted:", os.pread(file.fileno(), 9, 0) == (b"ab" if accepted else b"a"))
+
+
 def many_call_sites():
     """The sandbox writes a trampoline for each busy system call instruction into a table, and must stop at its end."""
     GETPPID = b"\xb8\x6e\0\0\0\x0f\x05"
@@ -214,7 +228,7 @@ def many_call_sites():
     note("bytes that have changed in a page after the table:", mmap.PAGESIZE - ctypes.string_at(page, mmap.PAGESIZE).count(0))
 
 
-for story in typing, waiting, job_control, watchpoint, seccomp_and_ptrace, private_mapping, many_call_sites:
+for story in typing, waiting, job_control, watchpoint, seccomp_and_ptrace, private_mapping, asynchronous_append, many_call_sites:
     story()
 result = os.environ.get("RESULT", "/result")
 with open(result + ".new", "w") as file:
