@@ -67,10 +67,15 @@ func linkedFile(t *testing.T) string {
 }
 
 func TestADownloadNeverMixesTwoUploads(t *testing.T) {
+	t.Run("of a file that is replaced", func(t *testing.T) { downloadDuringUpload(t, filepath.Join(t.TempDir(), "file")) })
+	t.Run("of a file that is overwritten", func(t *testing.T) { downloadDuringUpload(t, linkedFile(t)) })
+}
+
+func downloadDuringUpload(t *testing.T, path string) {
 	const size = 1 << 20
 	a := New("", "")
 	a.uploads.folder = t.TempDir()
-	target := "/files?username=root&path=" + linkedFile(t)
+	target := "/files?username=root&path=" + path
 	upload := func(letter string) {
 		answer := httptest.NewRecorder()
 		a.ServeHTTP(answer, httptest.NewRequest(http.MethodPost, target, strings.NewReader(strings.Repeat(letter, size))))
