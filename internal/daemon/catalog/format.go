@@ -55,6 +55,11 @@ func hasChanges(o store.Object) bool {
 	return isSegment(o) || o.Kind == kindSnapshot || o.Kind == kindPart
 }
 
+// hasClaim reports whether an object's number holds a claim. That of a bid or a wrapped key is random, and that of a build is a hash.
+func hasClaim(o store.Object) bool {
+	return hasChanges(o) || slices.Contains([]store.Kind{kindInquiry, kindTenure, kindEra, kindNotice}, o.Kind)
+}
+
 // describe names an object in a message.
 func describe(o store.Object) string {
 	kinds := map[store.Kind]string{

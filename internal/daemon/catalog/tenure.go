@@ -91,7 +91,7 @@ func (w *Writer) nextTenure(ctx context.Context) (store.Object, error) {
 	}
 	highest := state.Claims
 	for _, o := range objects {
-		if generationOf(o) == w.generation && o.Kind != kindClosure { // The claim of a bid is random.
+		if generationOf(o) == w.generation && hasClaim(o) {
 			highest = max(highest, claimOf(o))
 		}
 	}
