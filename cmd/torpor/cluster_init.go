@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/daemon/catalog"
+	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/storage/datakey"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/roster"
@@ -80,7 +82,7 @@ func (access *directAccess) found(ctx context.Context, path string, log *slog.Lo
 	access.named = file.Servers
 	access.founding = true
 	err = access.withStore(ctx, log, func(b catalog.Rebuild) error {
-		if err := refuseUsedStore(ctx, b, access.keys); err != nil {
+		if err := refuseUsedStore(ctx, b, access.keys, file); err != nil {
 			return err
 		}
 		key, err := datakey.LoadOrCreate(ctx, b.Store.(datakey.Store), access.keys, b.Registry, log)
@@ -99,14 +101,15 @@ func (access *directAccess) found(ctx context.Context, path string, log *slog.Lo
 }
 
 // refuseUsedStore waits for every store server, and returns an error if the store has a cluster whose registry is old or empty.
-func refuseUsedStore(ctx context.Context, b catalog.Rebuild, keys *trust.Keys) (err error) {
+func refuseUsedStore(ctx context.Context, b catalog.Rebuild, keys *trust.Keys, file roster.JoinFile) (err error) {
 	b.ServerWait = quorumWait
 	if err := b.AwaitServers(ctx); err != nil {
 		return err
 	}
 	b.Key, err = datakey.Load(store.HearAll(ctx, nil), b.Store, keys)
 	if errors.Is(err, datakey.ErrNone) && !b.Registry.HalfRebuilt() {
-		return keys.CheckUnmarked() // The cluster is new, so its secret can still be mended.
+		// If the cluster is new, its secret can still be mended.
+		return cmp.Or(refuseUnheardData(ctx, b.Registry, file), keys.CheckUnmarked())
 	} else if err != nil {
 		return err
 	}
@@ -115,6 +118,26 @@ func refuseUsedStore(ctx context.Context, b catalog.Rebuild, keys *trust.Keys) (
 		return fmt.Errorf("the store has a cluster already, and %s. Run `torpor registry rebuild`", why)
 	}
 	return err
+}
+
+// refuseUnheardData returns an error if a server has announced data, and neither the registry nor the join file has it.
+func refuseUnheardData(ctx context.Context, reg *registry.Registry, file roster.JoinFile) error {
+	announced, err := reg.AnnouncedStores(ctx)
+	if err != nil {
+		return err
+	}
+	listed, err := reg.Stores(ctx)
+	if err != nil {
+		return err
+	}
+	known := roster.JoinFile{Servers: slices.Concat(file.Servers, listed)}
+	for _, s := range announced {
+		if !known.Names(s.Name) {
+			return fmt.Errorf("the store server %s at %s holds data, and the join file does not name it. "+
+				"Name it there. If the cluster has existed before, then run `torpor registry rebuild`", s.Name, s.Addr)
+		}
+	}
+	return nil
 }
 
 // foundUp founds the cluster of `torpor up`, whose members and store are running.

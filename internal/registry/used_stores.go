@@ -15,7 +15,8 @@ import (
 
 // A registry that has been emptied lists only the store servers that have enrolled since. So each server that holds data announces
 // itself to any registry on which no node has started. That does not list the server, which may have been retired.
-// It only tells a rebuild that the server belongs to this registry, and not to another of which this one is a copy.
+// It tells a rebuild that the server belongs to this registry, and not to another of which this one is a copy.
+// It also stops a founding that has overlooked the server.
 
 const (
 	// A registry is emptied only while its members are stopped, so a server looks again as soon as its connection breaks.
