@@ -55,6 +55,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [service-clock](service-clock.md): why neither a wrong clock nor an outage deletes an E2B sandbox.
 - [durable-commands](durable-commands.md): durable commands and copies.
 - [late-output](late-output.md): output that nobody reads.
+- [raw-copies](raw-copies.md): raw bytes for commands and copies.
 
 ## Checkpoints and the store
 
@@ -100,6 +101,8 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [cgroup2](cgroup2.md): testing on cgroup v2, in an emulated machine.
 - [starved-scenarios](starved-scenarios.md): scenarios on a starved cluster.
 - [test-queue](test-queue.md): one queue for all tests.
+- [changed-tests](changed-tests.md): a second reading of the tests that changed after 2e0e3233.
+- [promises-first-check](promises-first-check.md): the first check of the promises.
 
 ## Security
 

@@ -405,3 +405,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-773](NEW-773.md): A command that was killed left children in other process groups.
 - [NEW-774](NEW-774.md): An image's settings were lost.
 - [NEW-775](NEW-775.md): Ordinary files were misread.
+- [NEW-800](NEW-800.md): The file that Node loads first spoilt reports of coverage, and a script's own option turned it off.
+- [NEW-801](NEW-801.md): An asynchronous write ignored `RWF_DSYNC` and `RWF_APPEND`.
+- [NEW-802](NEW-802.md): `torpor cluster init` founded a second cluster while the first one's servers announced their data.
+- [NEW-803](NEW-803.md): A tenure took the random number of a wrapped key for a claim.
