@@ -109,6 +109,7 @@ func (r *testCluster) footprint(t *testing.T) footprint {
 			}
 		}
 	}
+	delete(f.loops, loopBehind(os.TempDir())) // The test's own disk may be one.
 	return f
 }
 

@@ -102,7 +102,7 @@ func TestTheStoredFormOfAProbation(t *testing.T) {
 	encode := func(r actor.Record) []byte { return encodeRecord(r, stamp{1, 7: 2}) }
 	rec := actor.Record{ID: "a", UID: ownUID, Template: "box", Exits: actor.Exits{Count: 3, Probation: 7}}
 	checkStoredForm(t, rec, encode, decodeRecord,
-		"0101000000000000020102030000000000000000000000000403626f78000000000000000000000000"+"01000300000000"+"1207")
+		"0101000000000000020102030000000000000000000000000403626f78000000000000000000000000"+"01000300000000"+"1107")
 }
 
 func TestTheStoredFormOfRequestIDsAndLostRanges(t *testing.T) {

@@ -56,6 +56,7 @@ func TestTheDeathOfANodeCountsWorkThatTheLogHasShownAndNoOther(t *testing.T) {
 	rig.Equal(t, "the words of the guest that has only polled", string(resp.Body), quietWord)
 	rig.Equal(t, "its rollbacks", number(t, resp, "Torpor-Rollbacks"), 0)
 	rig.Equal(t, "the rollbacks of the paused guest", number(t, paused.get("/words"), "Torpor-Rollbacks"), 0)
+	talker.api = c.Client(0).Retrying() // The old one would be refused, for the count that it has seen.
 	resp = talker.get("/words")
 	lost := string(resp.Body) != talkerWord
 	rig.Equal(t, "a rollback is counted for the idle guest's word", number(t, resp, "Torpor-Rollbacks") == 1, lost)
