@@ -93,7 +93,6 @@ func (r *testCluster) footprint(t *testing.T) footprint {
 		}
 	}
 	ownGroups := cgroupsOf(os.Getpid())
-	disk := loopBehind(r.Dir()) // Under `make test`, the disk that the cluster was given is a loop device too.
 	for _, p := range all {
 		if !ours[p.pid] {
 			continue
@@ -102,7 +101,7 @@ func (r *testCluster) footprint(t *testing.T) footprint {
 		f.cgroups = append(f.cgroups, slices.DeleteFunc(cgroupsOf(p.pid), func(g string) bool { return slices.Contains(ownGroups, g) })...)
 		fds, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", p.pid))
 		for _, fd := range fds {
-			if dir := loopBehind(fd); dir != "" && dir != disk {
+			if dir := loopBehind(fd); dir != "" {
 				// The second look shows that the device did not pass to another cluster meanwhile.
 				if use := loopUse(dir); use != "" && loopBehind(fd) == dir {
 					f.loops[dir] = use
