@@ -120,7 +120,7 @@ func (r *result) runInGroup(ctx context.Context, group cgroup.Group) error {
 		return err
 	}
 	defer disk.Close()
-	if r.job.tests != nil {
+	if r.job.hasScratch() {
 		cmd.ExtraFiles = []*os.File{disk}
 		cmd.Env = append(cmd.Environ(), "TMPDIR="+scratchDir)
 	}
@@ -157,7 +157,11 @@ func (r *result) command() ([]string, error) {
 	}
 	root, err := os.Getwd()
 	program, kept := filepath.Join(root, j.argv[0]), filepath.Join(root, strings.TrimSuffix(r.log, ".log"))
-	return slices.Concat([]string{self, isolateCommand, "/bin/sh", "-ec", scratchScript, "sh", kept, program, j.runFlag()}, j.argv[1:]), err
+	argv := []string{self, isolateCommand}
+	if j.hasScratch() {
+		argv = append(argv, "/bin/sh", "-ec", scratchScript, "sh", kept)
+	}
+	return slices.Concat(argv, []string{program, j.runFlag()}, j.argv[1:]), err
 }
 
 // execIsolated returns only if it fails.

@@ -36,6 +36,10 @@ rmdir "$TMPDIR/lost+found"
 	exit $status
 }`
 
+// hasScratch reports whether a job gets such a disk. The fault scenarios and the wedging tests keep the real one,
+// since its slow syncs and its slow writeback are part of their load.
+func (j *job) hasScratch() bool { return j.tests != nil && !j.deadlines && !j.last }
+
 // newScratch returns an empty disk.
 func newScratch() (*os.File, error) {
 	fd, err := unix.MemfdCreate("test-scratch", unix.MFD_CLOEXEC)
