@@ -3,8 +3,8 @@
 2027-01-08. Status: in use.
 
 `make test` took 34 minutes, in five steps that each waited for their slowest package.
-It is now one queue of jobs that knows the cores and RAM that each test needs. Each job has its own cgroup, and its own disk in RAM.
-The price is a table of measurements that slowly goes out of date, and that few tests now meet a slow disk.
+It is now one queue of jobs that knows the cores and RAM that each test needs. Each job has its own cgroup, and most have their own disk in RAM.
+The price is a table of measurements that slowly goes out of date, and that only the fault scenarios still meet a slow disk.
 
     make test
     sort -k2 -n -r build/test/jobs.txt | head
@@ -47,6 +47,13 @@ With its disk in RAM it took 66 s. Tmpfs would be cheaper still, but its pages c
 **We gave a scenario 16 times the weight of a small job.** In the second run, other programs took 12 of the 32 cores.
 Small jobs then got a third of a core, and two of them ran into their own time limits. It is now 4 times.
 
+**We took the sum of the claims for enough.** In the third run the jobs claimed 32 cores, and kept the machine 96 to 99% busy. Three scenarios and two other tests then ran out of time.
+A test that is measured on a full machine looks smaller than it is, and the kernel's own work for loop devices and networks is in no job's cgroup.
+So a test now also waits until 30% of the processors' time is idle. That figure is a cautious guess, and no other was tried.
+The run used 17,900 s of processor time in its first 13 minutes, and had begun 314 of its jobs, the longest. So processors now set the suite's time, and 15 minutes on 32 cores has not been shown.
+
+**The disk in RAM is a loop device,** and the tests that look for what a cluster leaves behind took it for a leak. They now leave it out.
+
 **Longest first is not enough.** Only one scenario runs for every four cores, so the scenarios together are longer than any test. They now go before all else.
 
 **`GOMAXPROCS=4` saves nothing.** We hoped that idle threads were much of the cost. Starting four nodes and importing Python took 16.8 and 17.2 s of processor time with it, and 14.4 and 16.8 s without.
@@ -60,5 +67,5 @@ In nearly all, the time is the fault, or the test shows that something does not 
 
 ## What it costs
 
-Syncs are now fast in nearly every test, so the suite no longer meets a slow disk by accident. A plain `go test` still uses the real one.
-A job's disk takes RAM, so a machine with little of it runs fewer jobs at once. The queue has been run only on cgroup v1.
+Syncs are now fast in most tests. The fault scenarios and the tests that can wedge the machine keep the real disk, since it is part of their load. A plain `go test` uses it too.
+A job's disk takes RAM, so a machine with little of it runs fewer jobs at once. The queue has been run only on cgroup v1, and no whole run has been made on 8 cores.

@@ -8,8 +8,8 @@ import (
 
 const (
 	// leastIdle is the part of the processors' time that must be idle for another job to start. With 4% idle, the
-	// heaviest scenarios missed their deadlines, whatever their weight: see journal/test-queue.md.
-	leastIdle = 0.2
+	// heaviest scenarios missed their deadlines, whatever their weight. This much is a cautious guess: see journal/test-queue.md.
+	leastIdle = 0.3
 	// leastAvailable is the part of the RAM that must be available.
 	leastAvailable = 0.25
 	// loadPeriod is the time over which the processors are watched.

@@ -7,7 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Each job of tests keeps its temporary files on a disk of its own, which is in RAM. A few dozen clusters would
+// Nearly every job of tests keeps its temporary files on a disk of its own, which is in RAM. A few dozen clusters would
 // swamp one real disk and its one journal, and each sync would then take seconds.
 //
 // The disk holds ext4, and not tmpfs, because tests count the RAM of a node and of its files' cache, which tmpfs would
