@@ -49,3 +49,6 @@ The store's is an object's name, so that it can be read even if a later format w
 - A store that has no room for a new build takes no checkpoint of that build.
 - A node runs, as root, a program that it has read from the store. That is as safe as the data key, which already opens every guest's memory.
 - A fetched build needs a `--dir` from which programs may run.
+- A node puts every build in `bin/sandbox` that is not retired, whether or not an actor needs it, since to know that takes a pass over all records.
+  On store servers each takes 40 MB. `full-small-machine` has about 710 MiB for packs: it did not recover in a run with two builds, nor in one with three, and did in three runs of three with one.
+  So run it with no stale builds in `bin/sandbox`.
