@@ -35,7 +35,6 @@ func TestANodeStaysOutOfAClusterWithALaterFormat(t *testing.T) {
 		Lease:           time.Minute,
 		Log:             slog.New(slog.DiscardHandler),
 	})
-	found(t, d)
 	defer func() {
 		d.end()
 		_ = d.cleanUp()
