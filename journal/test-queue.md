@@ -47,10 +47,11 @@ With its disk in RAM it took 66 s. Tmpfs would be cheaper still, but its pages c
 **We gave a scenario 16 times the weight of a small job.** In the second run, other programs took 12 of the 32 cores.
 Small jobs then got a third of a core, and two of them ran into their own time limits. It is now 4 times.
 
-**We took the sum of the claims for enough.** In the third run the jobs claimed 32 cores, and kept the machine 96 to 99% busy. Three scenarios and two other tests then ran out of time.
+**We took the sum of the claims for enough.** In the third run the jobs claimed 32 cores, and kept the machine 96 to 99% busy. Three scenarios and several other tests then ran out of time.
 A test that is measured on a full machine looks smaller than it is, and the kernel's own work for loop devices and networks is in no job's cgroup.
 So a test now also waits until 30% of the processors' time is idle. That figure is a cautious guess, and no other was tried.
-The run used 17,900 s of processor time in its first 13 minutes, and had begun 314 of its jobs, the longest. So processors now set the suite's time, and 15 minutes on 32 cores has not been shown.
+We stopped that run after 19 minutes. Its 434 longest jobs had used 24,700 s of processor time, which is 13 minutes of 32 cores, and 1,230 of 1,969 tests had passed.
+So processors now set the suite's time, and 15 minutes on 32 cores has not been shown.
 
 **The disk in RAM is a loop device,** and the tests that look for what a cluster leaves behind took it for a leak. They now leave it out.
 

@@ -106,6 +106,9 @@ func (r *result) runInGroup(ctx context.Context, group cgroup.Group) error {
 	cmd := exec.CommandContext(ctx, "sh", slices.Concat([]string{"-ec", joinScript, "sh"}, group.JoinFiles(), []string{"--"}, argv)...)
 	cmd.Dir = r.job.dir
 	cmd.Stdout, cmd.Stderr = log, log
+	// A test may be the child of a shell. If an interrupt spared it, it would go on starting what the cgroup's removal kills.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
 	disk, err := newScratch()
 	if err != nil {
 		return err
