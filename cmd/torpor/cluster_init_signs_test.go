@@ -7,7 +7,9 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/storage/store/roster"
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
 )
@@ -17,14 +19,17 @@ func TestNoClusterIsFoundedWhileAnythingTellsOfTheFirst(t *testing.T) {
 	t.Parallel()
 	for name, tell := range map[string]func(*grownStore){
 		"its servers announce their data": (*grownStore).announceOlder,
+		"an empty server has its list": func(g *grownStore) {
+			list := actor.StoreList{Cluster: "first", Generation: 1, Reached: 7, Servers: g.List()}
+			storetest.Must(g.t, roster.Keep(g.newer[0].Dir, list))
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			g := &grownStore{Cluster: storetest.NewCluster(t, 6), t: t}
 			g.older, g.newer = g.Servers[:3], g.Servers[3:]
-			g.startEnrolled(g.older)
-			_, err := g.run(t.Context(), naming(g.older), "cluster", "init")
-			storetest.Must(t, err)
+			g.startRegistry(t.TempDir())
+			g.record("earlier", g.older)
 
 			g.startEnrolled(g.newer)
 			tell(g)
