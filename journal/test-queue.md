@@ -70,3 +70,20 @@ In nearly all, the time is the fault, or the test shows that something does not 
 
 Syncs are now fast in most tests. The fault scenarios and the tests that can wedge the machine keep the real disk, since it is part of their load. A plain `go test` uses it too.
 A job's disk takes RAM, so a machine with little of it runs fewer jobs at once. The queue has been run only on cgroup v1, and no whole run has been made on 8 cores.
+
+## The power cuts of four nodes need a scenario's processors
+
+In the third whole run, at a load of 800, two scripts failed. In one, two starts after a cut did not serve in 15 s. In the other, a rebooted actor twice got 504 after 10 s, and a new one's first request failed.
+We suspected a stuck actor, and the store's message "volume growth frozen". Neither was the cause. We ran the scripts under a quota of processor time, with longer waits after their limits:
+
+| quota | what | time | limit |
+|---|---|---|---|
+| none | a start after a cut, 5 times | 1.8 to 2.2 s | 15 s |
+| 0.8 cores | a start after a cut, 3 times | 18.9 to 21.6 s, and each served | 15 s |
+| 0.8 cores | a first start with no cut, twice | 20.5 and 20.7 s. On 2e0e3233 it took 15.3 and 16.3 s, on a quieter machine | |
+| none | the wake of the rebooted actor, which must boot | 0.8 to 1.0 s, where the other wakes took 0.1 to 0.3 s | 10 s |
+| 0.7 cores | the same | refused after 10 s, and answered after 13.5 s with every note | 10 s |
+
+The rebooted actor boots again after each cut, since the script only reads it. So the three failures of that script were its three boots.
+The failed jobs' own processor time was not kept, so this shows that a want of processors is enough, and not that nothing else happened.
+The scripts keep their limits, and the queue now gives them the weight of a scenario. We did not find out why a start costs more than it did.

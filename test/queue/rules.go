@@ -32,8 +32,10 @@ var wedgingTests = []string{
 }
 
 // keepsDeadlines reports whether a test holds a cluster under a fixed load to deadlines by the wall clock.
+// The scripts that cut the power of four nodes give each start 15 s, and a start takes that long on one core.
 func keepsDeadlines(dir, test string) bool {
-	return dir == "test/faults" && strings.Contains(test, "Scenarios")
+	isScenario := dir == "test/faults" && strings.Contains(test, "Scenarios")
+	return isScenario || dir == "test/scripts" && strings.HasPrefix(test, "TestFourNodes")
 }
 
 // coresPerScenario is what such a test is given when it wants them. Each is 11 servers and 8 sandboxes.
