@@ -8,8 +8,6 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
@@ -28,16 +26,10 @@ type seen struct {
 	// putBack is the refusal that said that the cluster has been put back, until that is accepted.
 	putBack *Error
 	// rollbacks has the count that each actor is expected to have, by its id as a path has it.
-	rollbacks *simplelru.LRU[string, uint64]
+	rollbacks *counts
 }
 
-// rememberedActors bounds a client's counts of rollbacks, to about 15 MB. It forgets those that it has used least recently.
-const rememberedActors = 100_000
-
-func newSeen() *seen {
-	rollbacks, _ := simplelru.NewLRU[string, uint64](rememberedActors, nil) // This fails only for a size below 1.
-	return &seen{revision: actor.NoRevision, rollbacks: rollbacks}
-}
+func newSeen() *seen { return &seen{revision: actor.NoRevision, rollbacks: new(counts)} }
 
 // AcceptPutBack lets a retrying client go on after an Error with PutBack. Until then, each of its calls fails with that error.
 func (c *Client) AcceptPutBack() {
@@ -49,7 +41,7 @@ func (c *Client) AcceptPutBack() {
 	defer s.mu.Unlock()
 	if s.putBack != nil {
 		s.putBack = nil
-		s.rollbacks.Purge()
+		s.rollbacks = new(counts)
 	}
 }
 
@@ -104,7 +96,7 @@ func (s *seen) expectRollbacks(path string, header http.Header) bool {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	count, known := s.rollbacks.Get(id)
+	count, known := s.rollbacks.get(id)
 	if known {
 		header.Set(headerExpectRollbacks, strconv.FormatUint(count, 10))
 	}
@@ -121,16 +113,16 @@ func (s *seen) noteRollbacks(method, path string, sent http.Header, expected boo
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	last, known := s.rollbacks.Get(id)
+	last, known := s.rollbacks.get(id)
 	switch {
 	case code == StateLost && expected:
-		s.rollbacks.Remove(id) // The caller has now been told.
+		s.rollbacks.remove(id) // The caller has now been told.
 	case code == NotFound && verb == "http", madeOrDeleted:
-		s.rollbacks.Remove(id) // The actor that had this count is gone.
+		s.rollbacks.remove(id) // The actor that had this count is gone.
 	case hasCount && verb == "reboot" && known && count == last+1:
-		s.rollbacks.Add(id, count) // The caller has asked for this rise.
+		s.rollbacks.set(id, count) // The caller has asked for this rise.
 	case hasCount && slices.Contains(buildingVerbs, verb) && (!known || sent.Get(headerExpectRollbacks) != ""):
-		s.rollbacks.Add(id, count)
+		s.rollbacks.set(id, count)
 	}
 }
 

@@ -1,18 +1,34 @@
 // Package textfile reads text that a person has saved. Editors on Windows begin it with a byte order mark, and may use UTF-16.
+// It uses only the standard library, as package client promises.
 package textfile
 
 import (
+	"bytes"
 	"crypto/tls"
+	"encoding/binary"
+	"errors"
 	"os"
-
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"unicode/utf16"
 )
 
 // Decode returns text as UTF-8 with no byte order mark. Text that has none is returned as it is.
 func Decode(text []byte) ([]byte, error) {
-	decoded, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), text)
-	return decoded, err
+	if rest, ok := bytes.CutPrefix(text, []byte{0xff, 0xfe}); ok {
+		return fromUTF16(rest, binary.LittleEndian)
+	}
+	if rest, ok := bytes.CutPrefix(text, []byte{0xfe, 0xff}); ok {
+		return fromUTF16(rest, binary.BigEndian)
+	}
+	return bytes.TrimPrefix(text, []byte("\uFEFF")), nil
+}
+
+func fromUTF16(text []byte, order binary.ByteOrder) ([]byte, error) {
+	if len(text)%2 != 0 {
+		return nil, errors.New("the text is UTF-16, and ends in the middle of a character")
+	}
+	units := make([]uint16, len(text)/2)
+	_, err := binary.Decode(text, order, units)
+	return []byte(string(utf16.Decode(units))), err
 }
 
 // Read is os.ReadFile, and then Decode.
