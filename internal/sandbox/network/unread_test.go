@@ -41,18 +41,23 @@ func eachKindOfCall(t *testing.T, test func(t *testing.T, nw *Network, guest *go
 func TestACallIsInUseUntilItsAnswerIsAcknowledged(t *testing.T) {
 	t.Parallel()
 	eachKindOfCall(t, func(t *testing.T, nw *Network, guest *gonet.TCPConn, server net.Conn) {
-		const size = 700 << 10 // That is more than the guest's window, and less than the window and our buffer together.
+		const size = 700 << 10 // That is more than the guest's window, and about as much as the window and our buffer together.
 		go func() {
 			server.Write(make([]byte, size))
 			server.Close()
 		}()
-		for !serverHasClosed(nw) {
-			time.Sleep(time.Millisecond)
+		// How much a window holds depends on the sizes of its segments. If it is too little, the guest makes just enough room.
+		const sip = 8 << 10
+		left := size
+		for ; !serverHasClosed(nw); left -= sip {
+			time.Sleep(50 * time.Millisecond)
+			_, err := io.ReadFull(guest, make([]byte, sip))
+			must(t, err)
 		}
 		if inUse, _ := nw.Outbound(); inUse != 1 {
 			t.Error("the call is over, while the node still has bytes for the guest")
 		}
-		_, err := io.ReadFull(guest, make([]byte, size))
+		_, err := io.ReadFull(guest, make([]byte, left))
 		must(t, err)
 		awaitOutbound(t, nw, 0, 0)
 	})
