@@ -40,6 +40,9 @@ func newMachine(dir string, cores float64) (*machine, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := lockUntilExit(dir); err != nil {
+		return nil, err
+	}
 	// The scripts that cut the power take a cgroup whose name begins with "torpor-" for their cluster's, and remove it.
 	m := &machine{group: own.Child(fmt.Sprint("test-queue-", os.Getpid())), logs: filepath.Join(dir, "logs")}
 	// Each job claims its peak, and few are at their peaks together. That leaves room for files' cache.
@@ -49,6 +52,18 @@ func newMachine(dir string, cores float64) (*machine, error) {
 	}
 	// A new cgroup would weigh as much as one thread of another program.
 	return m, errors.Join(m.group.Delegate(), m.group.SetWeight(int(math.Ceil(cores))))
+}
+
+// lockUntilExit keeps a second run from emptying dir under the first.
+func lockUntilExit(dir string) error {
+	fd, err := syscall.Open(dir+".lock", syscall.O_CREAT|syscall.O_RDWR|syscall.O_CLOEXEC, 0o644)
+	if err == nil {
+		err = syscall.Flock(fd, syscall.LOCK_EX|syscall.LOCK_NB)
+	}
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		return fmt.Errorf("another run of the tests is using %s: wait for it, or use another checkout", dir)
+	}
+	return err
 }
 
 func (m *machine) close() {

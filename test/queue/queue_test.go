@@ -172,3 +172,12 @@ func TestTheRulesNameTestsThatExist(t *testing.T) {
 		}
 	}
 }
+
+func TestASecondRunInOneFolderIsRefused(t *testing.T) {
+	t.Parallel()
+	dir := filepath.Join(t.TempDir(), "test")
+	rig.Check(t, lockUntilExit(dir))
+	if err := lockUntilExit(dir); err == nil || !strings.Contains(err.Error(), "another run") {
+		t.Errorf("got %v, want a refusal that names the other run", err)
+	}
+}
