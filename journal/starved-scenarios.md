@@ -28,8 +28,8 @@ The neighbour spins only while the faults are played. The last audit of every ac
 Otherwise an actor that is lost for good would pass for a late one. The clients get a weight of their own, so they keep up their load.
 
 These count as lateness: a request that hangs, or is delivered or refused late, a save that is late, and a wait for a fault or for recovery that runs out.
-Everything else fails the test, such as a rollback in `ladder` or `all-leases`, a broken order, or a run with too few answers or faults although no wait ran out.
-At first every such run failed. On a full machine the canary of `crash-in-move` then had no answer for 90 s, so no fault was played, and the test failed for lateness alone.
+Everything else fails the test, such as a rollback in `ladder` or `all-leases`, a broken order, or a run with too few answers or faults.
+If a wait runs out before the first fault, the neighbour leaves, and the faults are then played with no excuse. [That has happened](steady-tests.md#a-starved-run-with-no-fault).
 
 ## Is it as hard?
 

@@ -507,3 +507,52 @@ Every scenario keeps its checks, limits, load and seed, and where the host keeps
 Elsewhere it is an easier test, since fewer run at once: six of eight with 23% kept, and four at the least. (That was three when it was read, which could have outlasted the timeout.)
 The overload that it removes is what showed NEW-421, NEW-630 and NEW-631, and `ladder` has not been shown to pass under that overload since the fixes.
 Those three now rest on their own tests. The stolen time was also measured after the failed run, and not during it.
+
+## A crash at a fill, and arranged moves that had no room
+
+2027-01-08. On saturated processors, at a load of about 600, `crash-in-move` failed in two runs of the suite, and passed in one between them.
+One failure was "crash-at-prefetch node-3: it still runs, though its moves were arranged". The other was "crash-at-fill node-2: it still runs".
+No promise was broken. **The test was wrong in two ways.** The product is unchanged.
+
+**The nodes fill as many guests as before.** We first suspected that day's changes to sleep, and then the memory of a slow link.
+We played the scenario's load with no fault, and timed what held the fills back. It was mostly a lack of room, and never a slow link.
+
+| build | machine's load | seconds | fills that each node finished |
+|---|---|---|---|
+| 2e0e3233 | 490 | 70 | 16, 17, 18, 22 |
+| 92bf4a25 | 850 | 70 | 14, 15, 21, 22 |
+| 92bf4a25 | 700 to 850 | the first 90 of 180 | 11, 16, 24, 25 |
+| the same run, with one node restarted | 700 | the last 90 | 18 on that node, and 27, 30, 39 |
+
+**The crash at a fill was left to chance.** The node had to finish four fills in 90 s. Most hints follow a pause, and their clients wait for it.
+In the failed run those 90 s had 110 pauses that parked or dropped an actor. Our last run had about three times as many, so the same share
+gives a restarted node about six fills, and fewer than four in one run of seven. That run kept no counters, so this is an estimate.
+Its node was healthy, and gave 161 answers.
+
+**The arranged moves could not work for long.** They kept the canary busy on the node, and sent hints for another actor.
+A guest with ballast holds about 280 MiB once it has touched its memory, and a hint gets room only up to 437 MiB. A busy guest is never closed for a hint.
+So the moves worked only while one of the two was partly loaded. After that each hint waited for room until it expired, as
+[documented](../docs/architecture.md#moving-up). That fits the waits of 30 s [above](#a-crash-that-the-load-did-not-bring-about), which we had blamed on the link.
+We have no history of the failed run, but the stall came in our first try. Here no crash was set, so that the moves could be counted.
+
+| the busy guest | machine's load | seconds | fills | what the hints waited for |
+|---|---|---|---|---|
+| the canary | 300 | 60 | 2 | room, for 30 s |
+| a new guest with ballast, and one request a second | 230 | 60 | 1 | room, for 42 s |
+| the same | 190 | 40 | 0 | room: it held 281 MiB, and the hint needed 280 |
+| a guest with no ballast | 120 | 60 | 82 | |
+
+We had guessed that a new guest is half the size. It is not, since it leaves as much garbage as it makes ballast.
+
+**The replacement** has the same load, seed, crash points, 90 s and checker. These things differ:
+
+- While moves are arranged, the busy guest is a second canary with no ballast. The last audit covers it. `ladder` gets its template too, and does not use it.
+- The crash at a fill may be arranged, as the other two may. That once left a [gap](#the-second-readers-verdict-on-crash-in-move): nodes that never fill under load would pass.
+  So it is arranged only if, in those same 90 s of load, the nodes together have finished four fills. Otherwise the scenario fails as before.
+  The demand on one chosen node is now a demand on the cluster. `torpor verify` still makes the old one, since it fails if any fault is arranged.
+
+### A starved run with no fault
+
+In the same run of the suite, the starved `crash-in-move` failed with "none of 0 faults struck live work". Its canary had no answer for 90 s, so no fault was played.
+That is the lateness of [NEW-690](bugs/NEW-690.md), which the test means to allow, and the last audit passed. Our first cure excused a weak run if a wait had run out.
+But then a run could pass with no fault at all. Now no weak run is excused. If a wait runs out before the first fault, the neighbour leaves, and the faults are played with no excuse.

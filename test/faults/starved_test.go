@@ -36,10 +36,15 @@ func TestStarvedScenarios(t *testing.T) {
 			cfg := newConfig(t)
 			cfg.AroundFaults = func(play func() error) error {
 				err := besideNeighbour(t, processors, play)
-				if faults.IsTimeout(err) {
-					timedOut, err = err, nil
+				if !faults.IsTimeout(err) {
+					return err
 				}
-				return err
+				timedOut = err
+				if errors.Is(err, faults.ErrNotBegun) {
+					// A run without a fault does not count. So the faults strike what the neighbour has left, and have no excuse.
+					return play()
+				}
+				return nil
 			}
 			if err := verify.Play(t.Context(), cfg, s); err != nil {
 				t.Error(err)
@@ -48,8 +53,7 @@ func TestStarvedScenarios(t *testing.T) {
 			t.Log(checker.Summarize(h))
 			var late, wrong []error
 			for _, violation := range checker.Check(h) {
-				// A run has too few faults or answers if lateness has cut it short.
-				if checker.IsLateness(violation) || timedOut != nil && errors.Is(violation, checker.ErrWeak) {
+				if checker.IsLateness(violation) {
 					late = append(late, violation)
 				} else {
 					wrong = append(wrong, violation)

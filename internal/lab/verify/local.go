@@ -93,6 +93,7 @@ func withCluster(ctx context.Context, cfg Config, scenario faults.Scenario, test
 	}
 	in := &faults.Injector{Cluster: running, Record: s.Record, Canary: s.Canary, Rand: rand.New(rand.NewPCG(cfg.Seed, 2)),
 		CheckpointEvery: cfg.CheckpointEvery, Log: cfg.Log}
+	in.NewLightCanary = func(ctx context.Context) (faults.Canary, error) { return s.Canary.NewLight(ctx) }
 	err = errors.Join(test(s, in), s.Close(), in.StayedFull())
 	if cfg.Strict {
 		err = errors.Join(err, in.Arranged())

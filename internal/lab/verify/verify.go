@@ -158,6 +158,9 @@ func install(ctx context.Context, cfg Config, c *clients.Client, witness string,
 	spec := client.Spec{Command: []string{"/guest", witness, fmt.Sprint(start.UnixNano())}, Env: []string{"GOMAXPROCS=2"},
 		Port: 8080, AllowEgress: []string{witness}, Memory: 256 << 20, Disk: 256 << 20}
 	if cfg.ladder {
+		if _, err := api.CreateTemplate(ctx, c.LightTemplate(), spec, bytes.NewReader(rootfs.Bytes())); err != nil {
+			return nil, fmt.Errorf("create the light guest's template: %w", err)
+		}
 		spec.Env = append(spec.Env, fmt.Sprint(chain.BallastVariable, "=", ballast))
 		spec.Memory *= 2
 	}

@@ -35,9 +35,10 @@ func (c *Client) retryUntilOK(ctx context.Context, op checker.Op, routers []stri
 // Audit has every actor check all of its state, once as it is and once as the
 // store has it, and asks for its first request again. Every router must serve.
 func (l *Load) Audit(ctx context.Context) error {
-	errs := make([]error, len(l.actors))
+	actors := slices.Concat(l.actors, l.light)
+	errs := make([]error, len(actors))
 	var all sync.WaitGroup
-	for i, s := range l.actors {
+	for i, s := range actors {
 		all.Go(func() { errs[i] = l.audit(ctx, s, l.Routers[i%len(l.Routers)]) })
 	}
 	all.Wait()

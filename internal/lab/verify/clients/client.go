@@ -157,7 +157,7 @@ func (c *Client) request(ctx context.Context, op *checker.Op) (*http.Request, er
 func (c *Client) target(op *checker.Op) (method, path string, body []byte) {
 	switch op.Kind {
 	case checker.Create:
-		return http.MethodPut, "", encode(map[string]string{"template": c.Template})
+		return http.MethodPut, "", encode(map[string]string{"template": c.templateOf(op.Actor)})
 	case checker.Get:
 		return http.MethodGet, "", nil
 	case checker.Delete:

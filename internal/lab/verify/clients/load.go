@@ -20,6 +20,8 @@ type Load struct {
 	// reserved counts the actors at the end of the list that get no random sessions: the canary, and those with regular work.
 	reserved int
 	slow     []checker.Actor
+	// light has the actors that Canary.NewLight has made while the load ran. They get no sessions.
+	light []*testActor
 	// regulars are the clients of the agents and the builders. See AddWaiting.
 	regulars []func(context.Context, *rand.Rand)
 	// suspended keeps new sessions from starting. See Canary.SuspendLoad.

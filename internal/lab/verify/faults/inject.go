@@ -56,11 +56,15 @@ type Injector struct {
 	Canary  Canary
 	Rand    *rand.Rand
 	Log     *slog.Logger
+	// NewLightCanary makes another canary, which has no ballast. It works only in a scenario of the ladder.
+	NewLightCanary func(context.Context) (Canary, error)
 	// CheckpointEvery is the cluster's setting.
 	CheckpointEvery time.Duration
 
 	// busy is the name of the canary's node.
 	busy string
+	// begun is set once a fault has been injected.
+	begun bool
 	// arranged has an error for each fault that the load did not bring about.
 	arranged []error
 	// stayedFull is the result of StayedFull.
@@ -159,6 +163,9 @@ type activeFault struct {
 	checker.Fault
 }
 
+// ErrNotBegun is wrapped by an error of Play that came before the first fault.
+var ErrNotBegun = errors.New("no fault was injected")
+
 // Play plays each round of s, and leaves the cluster whole.
 func (in *Injector) Play(ctx context.Context, s Scenario) error {
 	rounds := slices.Clone(s.rounds)
@@ -171,7 +178,9 @@ func (in *Injector) Play(ctx context.Context, s Scenario) error {
 		} else if err := in.awaitReady(ctx); err != nil {
 			return fmt.Errorf("%w: %v", checker.ErrRecovery, err)
 		}
-		if err := in.play(ctx, r); err != nil {
+		if err := in.play(ctx, r); err != nil && !in.begun {
+			return fmt.Errorf("%w: %w", ErrNotBegun, err)
+		} else if err != nil {
 			return err
 		}
 	}
@@ -221,6 +230,7 @@ func (in *Injector) play(ctx context.Context, r round) (err error) {
 	for i, w := range active {
 		in.Log.Info("fault", "kind", w.kind, "target", w.Target, "at", in.Record.Now().Round(time.Millisecond))
 		w.Start = in.Record.Now()
+		in.begun = true
 		if err := w.do(ctx, in, w.process); err != nil {
 			return errors.Join(fmt.Errorf("%s %s: %w", w.kind, w.Target, err), in.heal(ctx, active[:i+1]))
 		}

@@ -27,13 +27,28 @@ const (
 // The load may not bring a node to that step often enough. Few of its hints are for an actor that has just been closed on
 // that very node, and a node holds those back while a wake waits for RAM. If the node outlives the load, the moves are arranged.
 // A strict run then fails as too weak.
+//
+// Chance decides which node gets a hint, but it does not excuse nodes that finish no fills under load.
+// So a crash at a fill is arranged only if the nodes together have finished as many as that crash can need.
 func crashInMove(step string) faultType {
 	fault := crashAt(step)
 	crashUnderLoad := fault.do
 	fault.do = func(ctx context.Context, in *Injector, p localcluster.Process) error {
-		err := crashUnderLoad(ctx, in, p)
-		if !errors.Is(err, errStillRuns) {
+		before, err := in.countFills(ctx, p.Name) // That node is about to restart, and to count from zero.
+		if err != nil {
 			return err
+		}
+		if err := crashUnderLoad(ctx, in, p); !errors.Is(err, errStillRuns) {
+			return err
+		}
+		after, err := in.countFills(ctx, "")
+		if !p.Alive() { // It has crashed just now.
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if fills := after - before; step == "fill" && fills < mostPasses {
+			return fmt.Errorf("%w, and all the nodes together have finished %v fills under load", errStillRuns, fills)
 		}
 		in.noteArranged("a crash at the step "+step, p)
 		return in.arrangeMovesUntilCrash(ctx, p)
@@ -41,13 +56,34 @@ func crashInMove(step string) faultType {
 	return fault
 }
 
+// countFills adds up the fills that the nodes have finished, but for the one that is named.
+func (in *Injector) countFills(ctx context.Context, except string) (sum float64, err error) {
+	for _, node := range in.Cluster.Info().Role(localcluster.RoleNode) {
+		if node.Name == except {
+			continue
+		}
+		fills, err := in.metric(ctx, node, finishedFills)
+		if err != nil {
+			return 0, err
+		}
+		sum += fills
+	}
+	return sum, nil
+}
+
 // arrangeMovesUntilCrash has a node lower, start and fill a guest, again and again, until the node dies.
 //
-// The usual load is suspended, so that no wake waits for RAM. In its place the canary is put on the node,
+// The usual load is suspended, so that no wake waits for RAM. In its place a canary is put on the node,
 // and clients call it without a break. So the node dies with unsaved work, and with requests in progress.
+//
+// That canary has no ballast. A node has no room for two guests that have filled theirs, and a hint waits for a busy guest's RAM in vain.
 func (in *Injector) arrangeMovesUntilCrash(ctx context.Context, p localcluster.Process) error {
 	resume := in.Canary.SuspendLoad()
 	defer resume()
+	canary, err := in.NewLightCanary(ctx)
+	if err != nil {
+		return err
+	}
 
 	// These calls are not cancelled when the node dies, so the history shows what became of each.
 	alive, stop := context.WithCancel(ctx)
@@ -56,14 +92,14 @@ func (in *Injector) arrangeMovesUntilCrash(ctx context.Context, p localcluster.P
 	for i := range canaryClients {
 		all.Go(func() {
 			for alive.Err() == nil && errs[i] == nil {
-				errs[i] = in.Canary.CallUntilAnswered(ctx, nil)
+				errs[i] = canary.CallUntilAnswered(ctx, nil)
 			}
 		})
 	}
 	var moveErr error
-	all.Go(func() { moveErr = in.arrangeMoves(alive, p) })
+	all.Go(func() { moveErr = in.arrangeMoves(alive, p, canary) })
 
-	err := awaitEnd(ctx, p)
+	err = awaitEnd(ctx, p)
 	stop()
 	all.Wait()
 	if err != nil {
@@ -72,10 +108,10 @@ func (in *Injector) arrangeMovesUntilCrash(ctx context.Context, p localcluster.P
 	return errors.Join(err, errors.Join(errs...))
 }
 
-// arrangeMoves has a node lower, start and fill guests, while the canary is called there. It returns only with an error.
-func (in *Injector) arrangeMoves(ctx context.Context, p localcluster.Process) error {
+// arrangeMoves has a node lower, start and fill guests, while a canary is called there. It returns only with an error.
+func (in *Injector) arrangeMoves(ctx context.Context, p localcluster.Process, canary Canary) error {
 	for actor := 0; ; {
-		if _, err := in.Canary.Work(ctx, p.Name); err != nil {
+		if _, err := canary.Work(ctx, p.Name); err != nil {
 			return err
 		}
 		taken, err := in.moveOnce(ctx, p, actor)

@@ -51,10 +51,13 @@ func restart(_ context.Context, in *Injector, p localcluster.Process) error {
 	return in.Cluster.Restart(p.Name)
 }
 
+// mostPasses is how often a node may have to pass a step before it crashes there.
+const mostPasses = 4
+
 // crashAt has a node kill itself at a step of a save, or of a move between rungs.
 func crashAt(step string) faultType {
 	return faultType{kind: "crash-at-" + step, stopsRouter: true, do: func(ctx context.Context, in *Injector, p localcluster.Process) error {
-		if err := in.Cluster.Restart(p.Name, fmt.Sprintf("TORPOR_CRASH_AT=%s:%d", step, 2+in.Rand.IntN(3))); err != nil {
+		if err := in.Cluster.Restart(p.Name, fmt.Sprintf("TORPOR_CRASH_AT=%s:%d", step, 2+in.Rand.IntN(mostPasses-1))); err != nil {
 			return err
 		}
 		return awaitEnd(ctx, p)

@@ -118,8 +118,7 @@ var Scenarios = []Scenario{
 		rounds: []round{
 			inject(0, crashInMove("lower"), busyNode),
 			inject(0, crashInMove("prefetch"), busyNode),
-			// This one is never arranged, so that a node that finishes no fill under load fails the scenario.
-			inject(0, crashAt("fill"), busyNode),
+			inject(0, crashInMove("fill"), busyNode),
 		},
 	},
 	{
