@@ -4,7 +4,7 @@
 
 About 110 existing files of tests, checkers, scripts and planted bugs were changed or deleted, while the known ways to lose data were being fixed.
 A model that wrote none of those changes read every difference. Most are as strict as before, or as strict about a promise that was changed on purpose.
-Three had lost coverage, and one of those hid a bug. The disks in RAM also made the fault scenarios easier.
+Three had lost coverage, and one of those hid a bug. The disks in RAM also made the fault scenarios easier, so those are back on the real disk.
 
     git diff --diff-filter=MD 2e0e3233 HEAD -- '*_test.go' test internal/lab mk/test.mk
 
@@ -27,10 +27,10 @@ This is a reading. The planted bugs were not played again, and only the tests th
 | `full-small-machine` | Its check under load is back, as an expected failure. The check at rest still follows it. |
 | Power cuts, and full disks | As strict. They mount images of their own, and so do not depend on the disk below. |
 | Bounds on memory | As strict: the disk holds ext4, so files' pages are still cache. On cgroup v2 a loop device may charge its pages to the writer, which would be harder. That was not run. |
-| **The fault scenarios, and the test of a deadlock under a hard limit** | **Easier in RAM.** A sync costs nothing, so saves and the registry's writes are shorter, and every deadline is easier to keep. Eight scenarios used to share one real disk. `go test ./test/faults` still uses that. |
+| **The fault scenarios, and the test of a deadlock under a hard limit** | **Easier in RAM.** A sync costs nothing, so saves and the registry's writes are shorter, and every deadline is easier to keep. Eight scenarios used to share one real disk. Both now keep that disk. Other tests with faults and deadlines, such as those of `test/scripts`, stay in RAM, and are easier in that way. |
 | `-parallel` of 4, and a process for each long test | Fewer tests share one cluster at a time, so that cluster has less load by accident. No test asked for it. |
 | `build/python.tar` | As strict. We looked for each use of Node, git and `/usr`, and those guests ask for the whole tree. |
-| The starved scenarios, which are new | A wrong result fails them. A round's error is excused as a whole if any part of it is a timeout, but the history is still judged. |
+| The starved scenarios, which are new | A wrong result fails them. A round's error is excused as a whole if any part of it is a timeout, but the history is still judged. After a timeout, a run with too few faults is excused too, so such a run may pass and prove little. |
 
 ## Promises that changed
 
@@ -55,5 +55,7 @@ This is a reading. The planted bugs were not played again, and only the tests th
 - **The checker** only sorts lateness from wrong results. Both still fail every scenario but the starved ones.
 - **Planted bugs:** three were fitted to changed lines, with the same faults, and three are new.
 - **`make check-promises`** has the same rounds and more rules. Its rounds are dealt to four clusters, so no cluster lives through all of them, but a round that is left out now fails the run.
+- **`requestpath/truncation_test.go`** now waits for its guest to have read, where it gave it 1.5 s. It wants the same bytes and the same end, and no longer bounds that time.
+- **`footprint_test.go`** leaves out only the loop device that is the job's own disk.
 - **`layering_test.go`** lets three groups import `support/textfile`.
 - The others follow a new name, argument or helper.
