@@ -50,5 +50,19 @@ The store's is an object's name, so that it can be read even if a later format w
 - A node runs, as root, a program that it has read from the store. That is as safe as the data key, which already opens every guest's memory.
 - A fetched build needs a `--dir` from which programs may run.
 - A node puts every build in `bin/sandbox` that is not retired, whether or not an actor needs it, since to know that takes a pass over all records.
-  On store servers each takes 40 MB. `full-small-machine` has about 710 MiB for packs: it did not recover in a run with two builds, nor in one with three, and did in three runs of three with one.
-  So run it with no stale builds in `bin/sandbox`.
+  On store servers each takes 40 MB, so run `full-small-machine` with no stale builds in `bin/sandbox`.
+
+## Room on a small disk
+
+`full-small-machine` puts a whole cluster on 1,050 MiB, of which about 710 were for packs. The build took 40 MB of those, and the scenario began to fail: `torpor ready` did not pass after the deletions.
+We first blamed stale builds alone, but a clean clone failed too. The scenario is unchanged. The room came from the registry, whose three members each allocated three segments of 16 MiB ahead.
+
+| builds | a segment of the registry's log | runs that recovered, at loads of 350 to 850 |
+|---|---|---|
+| 3 | 16 MiB | 0 of 1 |
+| 2 | 16 MiB | 0 of 1 |
+| 1 | 16 MiB | 3 of 4, in 6 to 22 s |
+| 1 | **8 MiB** | 3 of 3, in 8 to 10 s |
+
+That frees 72 MiB. It halves what a member can write on a full disk, from 14,800 steps of 2 KiB to 7,400 (`TestAFullDiskOnlyPausesTheMember`), and doubles how often etcd starts a segment, which we have not timed.
+[NEW-61](bugs/NEW-61.md) did not show in those three runs. It is not fixed: the store is only less full.

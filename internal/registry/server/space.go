@@ -22,7 +22,7 @@ import (
 // of its log, then stops cleanly, and starts again when there is room.
 const (
 	// segmentBytes is the size of one file of etcd's log.
-	segmentBytes = 16 << 20
+	segmentBytes = 8 << 20
 	// overrun is allocated past the end of a segment, because etcd starts a new one only after it has written past that end.
 	overrun = 2 << 20
 	// headroom is allocated past the end of the database. The server stops if not even minHeadroom can be.
