@@ -45,7 +45,7 @@ About 200 threads were waiting for the disk, which wrote 450 MB/s. One scenario 
 With its disk in RAM it took 66 s. Tmpfs would be cheaper still, but its pages count as the node's memory, which many tests bound.
 
 **We gave a scenario 16 times the weight of a small job.** In the second run, other programs took 12 of the 32 cores.
-Small jobs then got a third of a core, and two of them ran into their own time limits. It is now 4 times.
+Small jobs then got a third of a core, and two of them ran into their own time limits.
 
 **We took the sum of the claims for enough.** In the third run the jobs claimed 32 cores, and kept the machine 96 to 99% busy. Three scenarios and several other tests then ran out of time.
 A test that is measured on a full machine looks smaller than it is, and the kernel's own work for loop devices and networks is in no job's cgroup.
@@ -55,7 +55,9 @@ So processors now set the suite's time, and 15 minutes on 32 cores has not been 
 
 **The disk in RAM is a loop device,** and the tests that look for what a cluster leaves behind took it for a leak. They now leave it out.
 
-**Longest first is not enough.** Only one scenario runs for every four cores, so the scenarios together are longer than any test. They now go before all else.
+**Longest first is not enough.** Only one scenario runs for every four cores, so the scenarios together are longer than any test. We put them before all else, with other tests filling the cores that they left.
+That failed in the fourth run too, which also had other work beside it. Guests of `crash-in-move` had no processor for 55 s, and a write of the power cuts failed on the disk that the scenarios swamp.
+Scenarios do not wait for idle cores, and the long tests that began beside them do not end. So they now run by themselves, eight at once on 32 cores, as they did before the queue. `TestStarvedScenarios` has the overload.
 
 **`GOMAXPROCS=4` saves nothing.** We hoped that idle threads were much of the cost. Starting four nodes and importing Python took 16.8 and 17.2 s of processor time with it, and 14.4 and 16.8 s without.
 
@@ -86,4 +88,4 @@ We suspected a stuck actor, and the store's message "volume growth frozen". Neit
 
 The rebooted actor boots again after each cut, since the script only reads it. So the three failures of that script were its three boots.
 The failed jobs' own processor time was not kept, so this shows that a want of processors is enough, and not that nothing else happened.
-The scripts keep their limits, and the queue now gives them the weight of a scenario. We did not find out why a start costs more than it did.
+The scripts keep their limits, and each now claims four cores. We did not find out why a start costs more than it did.

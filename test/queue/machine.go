@@ -73,11 +73,10 @@ func (m *machine) close() {
 }
 
 // weight is a job's part of the processors when they are scarce. It follows the job's claim.
-// A scenario outweighs the jobs that fill the cores which it seldom uses, so it has all four when it wants them.
-// At 16 times the weight of a small job, and not 4, scenarios starved such jobs until those timed out.
+// The scenarios all weigh the same.
 func (j *job) weight() int {
 	if j.deadlines {
-		return 4 * coresPerScenario
+		return 2 * coresPerScenario
 	}
 	return int(math.Ceil(2 * max(j.needs.cores, 2)))
 }

@@ -17,8 +17,6 @@ const (
 	batchSeconds = 60.0
 	// leastCores is the claim of a job that mostly waits. Even that needs a processor on time when it wakes.
 	leastCores = 0.5
-	// scenariosFirst is added to a scenario's rank. Only a few may run at once, so together they are the longest job of all.
-	scenariosFirst = 3600
 )
 
 // A job is one process, with all that it starts.
@@ -37,6 +35,18 @@ type job struct {
 	dir   string
 	tests []string // tests lists what must run, each exactly once. It may name a subtest.
 	split bool     // split is set if the job runs a part of one of splitTests.
+}
+
+// phase says when a job may start: only once every job of an earlier phase has ended.
+// The scenarios fill the machine by themselves. Beside other tests they miss deadlines, and make those miss theirs.
+func (j *job) phase() int {
+	switch {
+	case j.last:
+		return 2
+	case j.deadlines:
+		return 1
+	}
+	return 0
 }
 
 // A planner turns tests into jobs.
@@ -64,11 +74,7 @@ func (p planner) plan(packages []testPackage) ([]*job, error) {
 		p.target("vulncheck").advisory = true // Its database changes without us.
 	}
 	for _, j := range p.jobs {
-		if j.deadlines {
-			raiseRank(j, j.needs.seconds+scenariosFirst)
-		} else {
-			raiseRank(j, j.needs.seconds)
-		}
+		raiseRank(j, j.needs.seconds)
 	}
 	slices.SortStableFunc(p.jobs, func(a, b *job) int { return cmp.Compare(b.rank, a.rank) })
 	return p.jobs, nil
@@ -135,6 +141,9 @@ func (p *planner) testJob(pkg testPackage, test string) *job {
 		n = unknownTest
 	}
 	n.cores = max(n.cores, leastCores)
+	if startsInTime(pkg.dir, test) {
+		n.cores = coresPerScenario
+	}
 	j := &job{name: pkg.dir + " " + test, dir: pkg.dir, tests: []string{test}, needs: n}
 	j.last = slices.Contains(wedgingTests, pkg.dir+" "+parent)
 	j.deadlines = keepsDeadlines(pkg.dir, test)

@@ -80,9 +80,9 @@ func (q *queue) ready(j *job) bool {
 			return false
 		}
 	}
-	if j.last {
-		notLast := func(other *job) bool { return !other.last }
-		return !slices.ContainsFunc(q.waiting, notLast) && !slices.ContainsFunc(q.running, notLast)
+	earlierPhase := func(other *job) bool { return other.phase() < j.phase() }
+	if slices.ContainsFunc(q.running, earlierPhase) || slices.ContainsFunc(q.waiting, earlierPhase) {
+		return false
 	}
 	scenarios := 0
 	for _, other := range q.running {

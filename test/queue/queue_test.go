@@ -73,6 +73,21 @@ func TestAFailureStopsOnlyTheJobsThatNeedIt(t *testing.T) {
 	}
 }
 
+func TestScenariosRunBesideEachOtherAndNothingElse(t *testing.T) {
+	t.Parallel()
+	link := &job{name: "link"}
+	jobs := []*job{{name: "scenario", deadlines: true}, {name: "scenario", deadlines: true}, {name: "test", after: []*job{link}}, link}
+	var together []string
+	play(capacity{cores: 8}, load{}, jobs, func(running []*job) {
+		var names []string
+		for _, j := range running {
+			names = append(names, j.name)
+		}
+		together = append(together, strings.Join(names, "+"))
+	})
+	rig.Equal(t, "what ran", strings.Join(together, ", "), "link, test, scenario+scenario, scenario")
+}
+
 func TestEachTestIsPlannedOnceAndTheLongestFirst(t *testing.T) {
 	t.Parallel()
 	packages := []testPackage{
@@ -96,9 +111,9 @@ func TestEachTestIsPlannedOnceAndTheLongestFirst(t *testing.T) {
 		}
 	}
 	rig.Equal(t, "the jobs", strings.Join(got, "\n"), strings.Join([]string{
+		"link-race internal/registry/server -test.run=^(TestLong)$",
 		"link test/faults -test.run=^(TestScenarios)$/^(kill)$",
 		"link test/faults -test.run=^(TestScenarios)$ -test.skip=^(TestScenarios)$/^(kill)$",
-		"link-race internal/registry/server -test.run=^(TestLong)$",
 		"link-race internal/registry/server -test.run=^(TestB|TestNew)$",
 		"link internal/registry/server -test.run=^(TestManyActors)$",
 		"link-race internal/registry/server -test.run=^(TestA)$",

@@ -32,10 +32,13 @@ var wedgingTests = []string{
 }
 
 // keepsDeadlines reports whether a test holds a cluster under a fixed load to deadlines by the wall clock.
-// The scripts that cut the power of four nodes give each start 15 s, and a start takes that long on one core.
 func keepsDeadlines(dir, test string) bool {
-	isScenario := dir == "test/faults" && strings.Contains(test, "Scenarios")
-	return isScenario || dir == "test/scripts" && strings.HasPrefix(test, "TestFourNodes")
+	return dir == "test/faults" && strings.Contains(test, "Scenarios")
+}
+
+// startsInTime reports whether a test gives a start of four nodes 15 s. A start takes that long on one core, so it claims as many as a scenario.
+func startsInTime(dir, test string) bool {
+	return dir == "test/scripts" && strings.HasPrefix(test, "TestFourNodes")
 }
 
 // coresPerScenario is what such a test is given when it wants them. Each is 11 servers and 8 sandboxes.
