@@ -36,7 +36,8 @@ func keepsDeadlines(dir, test string) bool {
 	return dir == "test/faults" && strings.Contains(test, "Scenarios")
 }
 
-// startsInTime reports whether a test gives a start of four nodes 15 s. A start takes that long on one core, so it claims as many as a scenario.
+// startsInTime reports whether a test gives a start of four nodes 15 s.
+// A start takes that long on one core, so it claims as many as a scenario.
 func startsInTime(dir, test string) bool {
 	return dir == "test/scripts" && strings.HasPrefix(test, "TestFourNodes")
 }
