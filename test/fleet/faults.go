@@ -3,6 +3,9 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -22,7 +25,9 @@ const faultFor = 20 * time.Second
 var faults = map[string]fault{
 	"":         func(*fleet) undoFunc { return func(context.Context) error { return nil } },
 	"stall":    stallNodes,
-	"kill":     killNodes,
+	"kill":     func(f *fleet) undoFunc { return killNodes(f, 0, len(f.victims())) },
+	"writer":   killWriter,
+	"store":    refusePuts,
 	"leader":   func(f *fleet) undoFunc { return killMember(f, true) },
 	"follower": func(f *fleet) undoFunc { return killMember(f, false) },
 }
@@ -45,21 +50,40 @@ func stallNodes(f *fleet) undoFunc {
 	}
 }
 
-func killNodes(f *fleet) undoFunc {
-	for _, p := range f.victims() {
+// killNodes kills count nodes, from the one numbered first.
+func killNodes(f *fleet, first, count int) undoFunc {
+	victims := f.nodes[first : first+count]
+	for _, p := range victims {
 		p.down.Store(true)
 	}
-	killAll(f.victims())
+	killAll(victims)
 	return func(ctx context.Context) error {
 		var starting errgroup.Group
-		for i, p := range f.victims() {
+		for i, p := range victims {
 			starting.Go(func() error {
 				defer p.down.Store(false)
-				return f.startNode(ctx, i)
+				return f.startNode(ctx, first+i)
 			})
 		}
 		return starting.Wait()
 	}
+}
+
+// killWriter kills the node that writes the catalog.
+func killWriter(f *fleet) undoFunc {
+	var i int
+	if _, err := fmt.Sscanf(f.writer.name(), "node-%d", &i); err != nil || i >= len(f.nodes) {
+		return func(context.Context) error { return errors.New("no node of the fleet was the catalog's writer") }
+	}
+	return killNodes(f, i, 1)
+}
+
+// refusePuts makes every put fail, by moving the folder in which the store begins its files.
+func refusePuts(f *fleet) undoFunc {
+	tmp := filepath.Join(f.store, "tmp")
+	// A node makes that folder before its first put, so a file takes its place.
+	err := errors.Join(os.Rename(tmp, tmp+".moved"), os.WriteFile(tmp, nil, 0o600))
+	return func(context.Context) error { return errors.Join(err, os.Remove(tmp), os.MkdirAll(tmp, 0o700)) }
 }
 
 // killMember kills the registry's leader, or else a follower. Its undo returns once the member has caught up.

@@ -16,13 +16,13 @@ const writerPoll = 100 * time.Millisecond
 // writerWatch follows the catalog's writer. Every answer waits for that node, so its troubles explain those of a load.
 type writerWatch struct {
 	mu        sync.Mutex
+	writer    string // writer is the name that was last read.
 	takeovers int
 	behind    time.Duration // behind is the longest that the mark has taken to reach a revision which the driver had seen.
 }
 
 // run reads the registry until ctx ends.
 func (w *writerWatch) run(ctx context.Context, r *registry.Registry) {
-	var writer string
 	var awaited int64
 	var since time.Time
 	for wait.Sleep(ctx, writerPoll) == nil {
@@ -31,7 +31,8 @@ func (w *writerWatch) run(ctx context.Context, r *registry.Registry) {
 			continue
 		}
 		w.mu.Lock()
-		if state.Writer != writer {
+		if state.Writer != w.writer {
+			w.writer = state.Writer
 			w.takeovers++
 		}
 		if state.Reached >= awaited {
@@ -40,8 +41,14 @@ func (w *writerWatch) run(ctx context.Context, r *registry.Registry) {
 		}
 		w.behind = max(w.behind, time.Since(since))
 		w.mu.Unlock()
-		writer = state.Writer
 	}
+}
+
+// name returns the writer's name, which begins with its node's.
+func (w *writerWatch) name() string {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.writer
 }
 
 // report describes the time since its last call.
