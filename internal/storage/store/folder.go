@@ -166,16 +166,12 @@ func (f *Folder) Put(ctx context.Context, id actor.PackID, data []byte) error {
 // publish writes and syncs a temporary file, renames it to path, and syncs the new name.
 // The error is fs.ErrExist if there is a file at path.
 func (f *Folder) publish(path string, data []byte) error {
-	name := filepath.Join("tmp", rand.Text())
-	tmp, err := f.root.open(name, os.O_RDWR|os.O_CREATE|os.O_EXCL)
+	tmp, name, err := f.createLocked()
 	if err != nil {
 		return err
 	}
 	defer tmp.Close()
-	err = tryLock(tmp)
-	if err == nil {
-		_, err = tmp.Write(data)
-	}
+	_, err = tmp.Write(data)
 	if err == nil {
 		err = tmp.Sync()
 	}
@@ -188,6 +184,28 @@ func (f *Folder) publish(path string, data []byte) error {
 		return err
 	}
 	return f.root.syncDir(filepath.Dir(path))
+}
+
+// createLocked makes a temporary file, and locks it. Between the two, another process's removeAbandoned
+// may take the file for a dead writer's. It then makes another.
+func (f *Folder) createLocked() (tmp *os.File, name string, err error) {
+	for {
+		name = filepath.Join("tmp", rand.Text())
+		if tmp, err = f.root.open(name, os.O_RDWR|os.O_CREATE|os.O_EXCL); err != nil {
+			return nil, "", err
+		}
+		if err = tryLock(tmp); err == nil {
+			err = f.root.find(name)
+		}
+		if err == nil {
+			return tmp, name, nil
+		}
+		tmp.Close()
+		f.root.remove(name)
+		if !errors.Is(err, syscall.EWOULDBLOCK) && !errors.Is(err, fs.ErrNotExist) {
+			return nil, "", err
+		}
+	}
 }
 
 // Read implements Store.

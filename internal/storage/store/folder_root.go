@@ -107,6 +107,11 @@ func (r *root) mkdir(name string) error {
 	return err
 }
 
+// find returns fs.ErrNotExist if nothing has the name.
+func (r *root) find(name string) error {
+	return r.call("stat", name, func(dir int) error { return unix.Fstatat(dir, name, new(unix.Stat_t), 0) })
+}
+
 func (r *root) remove(name string) error {
 	return r.call("remove", name, func(dir int) error { return unix.Unlinkat(dir, name, 0) })
 }
