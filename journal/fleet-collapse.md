@@ -103,7 +103,7 @@ Both sides had [timeline.patch](fleet-collapse/timeline.patch), which applies to
 
 - Its eight standbys replace a writer that is only short of a core, every 3 s or so. Each takeover stops the mark for 0.2 to 1.6 s, and the new writer then reads the whole catalog for 4 s on its one thread, which invites the next.
   The runs with no takeover had a p99 of 90 to 807. Try next: more patience with a writer whose node is alive, and no such reading just after a takeover.
-- Calls still rise while the mark stands still: from 4,000 a second to 12,200 in the store's outage, and to 21,400 in the overload. By the code, the waiters for the mark can make only about 2,000 of those. We did not count who makes the rest.
+- Calls still rise while the mark stands still: from 4,000 a second to 12,200 in the store's outage, and to 21,400 in the overload. By the code, the waiters for the mark can make only about 2,000 of those. The rest are probably those of `awaitInterim`, where each caller reads the state every 100 ms once a writer has reported trouble. We did not count them.
 
 ## What is the rig's
 
