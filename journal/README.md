@@ -172,3 +172,4 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [fleet](fleet.md): 1,000 nodes and 2,000,000 actors on one machine, with a stand-in for the sandboxes.
 - [simulator](simulator.md): the target size on virtual time, and how near the simulator is to a real run.
 - [ten-times](ten-times.md): what would break at ten times the target size.
+- [fleet-collapse](fleet-collapse.md): why a fleet of 1,000 nodes collapses.
