@@ -50,4 +50,5 @@ We ran the reproductions that had shown them at 2e0e3233.
   and break each fork whose headers name that owner. The sound fix gives them the life of the tokens, which changes how secrets are stored. It was not built.
 - An upgraded `torpor up` folder gets a join file with its servers, and with no cluster's id.
 - By reading: a cluster that is put back has its old counts of rollbacks, so its guests are not seeded again.
+- The last runs were of commit 235e219d, so they did not have the registry's smaller segments.
 - Not tried: corepack, which `base` lacks, a real bucket, and the Go client itself under these faults.

@@ -4,7 +4,7 @@
 
 About 110 existing files of tests, checkers, scripts and planted bugs were changed or deleted, while the known ways to lose data were being fixed.
 A model that wrote none of those changes read every difference. Most are as strict as before, or as strict about a promise that was changed on purpose.
-Three had lost coverage, and one of those hid a bug. The disks in RAM also made the fault scenarios easier, so those are back on the real disk.
+Three had lost coverage, and one of those hid a bug. The disks in RAM also made the fault scenarios easier, so those are back on the real disk. `crash-in-move` now demands fewer fills than it did.
 
     git diff --diff-filter=MD 2e0e3233 HEAD -- '*_test.go' test internal/lab mk/test.mk
 
@@ -30,7 +30,7 @@ This is a reading. The planted bugs were not played again, and only the tests th
 | **The fault scenarios, and the test of a deadlock under a hard limit** | **Easier in RAM.** A sync costs nothing, so saves and the registry's writes are shorter, and every deadline is easier to keep. Eight scenarios used to share one real disk. Both now keep that disk. Other tests with faults and deadlines, such as those of `test/scripts`, stay in RAM, and are easier in that way. |
 | `-parallel` of 4, and a process for each long test | Fewer tests share one cluster at a time, so that cluster has less load by accident. No test asked for it. |
 | `build/python.tar` | As strict. We looked for each use of Node, git and `/usr`, and those guests ask for the whole tree. |
-| The starved scenarios, which are new | A wrong result fails them. A round's error is excused as a whole if any part of it is a timeout, but the history is still judged. After a timeout, a run with too few faults is excused too, so such a run may pass and prove little. |
+| The starved scenarios, which are new | A wrong result fails them. A round's error is excused as a whole if any part of it is a timeout, but the history is still judged. A run with too few faults was excused for a while, and no longer is. |
 
 ## Promises that changed
 
@@ -48,6 +48,21 @@ This is a reading. The planted bugs were not played again, and only the tests th
 | One fast clock stops no sandbox | `early_pause_test.go` | An expected failure went, and `fast_clock_test.go` came. With two fast clocks the old case is still reached, and no test now says that it is wrong. |
 | A late request spares a newer actor | `series_test.go`, `front/faults_test.go`, `codec_test.go` | Stricter: it now holds for any client, and for forks. |
 | A build can be fetched from the store | `upgrade_test.go` | A lost build is now taken from the store too, so the refusal is still reached. |
+
+## Changes that followed failures of the whole suite
+
+We read these up to commit acab2ad2, and ran none of them.
+
+| change | verdict |
+|---|---|
+| **`crash-in-move` may arrange its crash at a fill** (366ece60) | As strict about wrong results: the crash points, the seed and the checker are the same, and the audit covers the new canary. **Less strict about fills.** Four in the whole cluster now do, where the restarted node had to finish two to four itself. So a node that fills nothing under load after a restart would pass, and that crash may come with the load suspended. Four for each node would be the same demand, without the chance. `torpor verify` still makes the old one. |
+| The busy guest of arranged moves has no ballast | It makes a stalled set-up work. The node then dies with less unsaved memory, and still with requests in progress. |
+| A starved run whose first fault never came plays it without the neighbour | Stricter than the excuse that it replaces. Those faults are then not starved. |
+| The scenarios run by themselves, on the real disk | That is how they ran at 2e0e3233, so it is as strict. |
+| Other tests start only while 30% of the processors is idle | It takes away load that no test asked for. Such load has found bugs, and only the starved scenarios now stand for it. |
+| The power cuts of four nodes claim four cores | Their limits and cuts are the same. A start on 0.8 cores took 20 s, and 16 s at 2e0e3233 on a quieter machine. That is not explained. |
+| The registry's segments are 8 MiB, and not 16 (dcd66a3d) | It changes the product, and leaves `full-small-machine` as it was. That scenario's store gains 72 MiB and had lost 40 MB, so NEW-61 may show less often without being fixed. A member lasts half as long on a full disk. By reading, an older member's larger segments are still accepted. |
+| `TestACallIsInUseUntilItsAnswerIsAcknowledged` reads a little while it waits | It is a new test, and its check is the same. |
 
 ## The rest
 
