@@ -551,6 +551,19 @@ We had guessed that a new guest is half the size. It is not, since it leaves as 
   So it is arranged only if, in those same 90 s of load, the nodes together have finished four fills. Otherwise the scenario fails as before.
   The demand on one chosen node is now a demand on the cluster. `torpor verify` still makes the old one, since it fails if any fault is arranged.
 
+We ran each of these once after the change. The replacement has not been run at a load of 600.
+
+| run | machine's load | result |
+|---|---|---|
+| `crash-in-move`, forced to arrange all three crashes after a first wait that ran out | 50 to 110 | passed |
+| `crash-in-move` | 55 | passed, with nothing arranged |
+| `crash-in-move`, starved | up to 390 | passed. The crash at a prefetch was arranged. The nodes then finished only two fills, which counted as lateness |
+| `ladder` | 260 | **failed**: no guest woke from the compressed rung. No promise was broken |
+
+**That failure of `ladder` is open.** About 120 wakes of its pairs were from the disk, so the nodes parked those guests and did not compress them.
+`PlayPairs` takes a new guest to be half the size of an old one, which the 281 MiB above contradicts. That is a lead, and not a proven cause.
+A starved run had failed so before this change. The unused template starts no guest, so we do not think that it is to blame, but we did not test that.
+
 ### A starved run with no fault
 
 In the same run of the suite, the starved `crash-in-move` failed with "none of 0 faults struck live work". Its canary had no answer for 90 s, so no fault was played.
