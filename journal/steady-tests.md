@@ -548,7 +548,9 @@ We had guessed that a new guest is half the size. It is not, since it leaves as 
 
 - While moves are arranged, the busy guest is a second canary with no ballast. The last audit covers it. `ladder` gets its template too, and does not use it.
 - The crash at a fill may be arranged, as the other two may. That once left a [gap](#the-second-readers-verdict-on-crash-in-move): nodes that never fill under load would pass.
-  So it is arranged only if, in those same 90 s of load, the nodes together have finished four fills. Otherwise the scenario fails as before.
+  So it is arranged only if, in those same 90 s of load, the nodes have finished four fills each on average. Otherwise the scenario fails as before.
+  We first asked for four in all, and a second reader found that four times less strict. The runs below came before that correction.
+  One case still passes that used to fail: the restarted node fills only when it is quiet, while the others fill under load.
   The demand on one chosen node is now a demand on the cluster. `torpor verify` still makes the old one, since it fails if any fault is arranged.
 
 We ran each of these once after the change. The replacement has not been run at a load of 600.

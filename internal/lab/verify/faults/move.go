@@ -29,7 +29,7 @@ const (
 // A strict run then fails as too weak.
 //
 // Chance decides which node gets a hint, but it does not excuse nodes that finish no fills under load.
-// So a crash at a fill is arranged only if the nodes together have finished as many as that crash can need.
+// So a crash at a fill is arranged only if the nodes have on average finished as many as that crash can need.
 func crashInMove(step string) faultType {
 	fault := crashAt(step)
 	crashUnderLoad := fault.do
@@ -47,7 +47,8 @@ func crashInMove(step string) faultType {
 		} else if err != nil {
 			return err
 		}
-		if fills := after - before; step == "fill" && fills < mostPasses {
+		nodes := len(in.Cluster.Info().Role(localcluster.RoleNode))
+		if fills := after - before; step == "fill" && int(fills) < mostPasses*nodes {
 			return fmt.Errorf("%w, and all the nodes together have finished %v fills under load", errStillRuns, fills)
 		}
 		in.noteArranged("a crash at the step "+step, p)
