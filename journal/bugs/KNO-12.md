@@ -32,3 +32,11 @@ None to the product.
 A second engineer compared the scenario with the old one, and ran it once on a busy machine, where it passed. The faults, the seed, the 90 s and the four demands are the same,
 and the pairs are audited and recorded like any other actor. One thing is less strict: the wake from the compressed rung need no longer come from the usual load, and may come after the faults have ended.
 The old scenario accepted a late one too, and its load was not sure to bring one about, so the change is accepted. The figures above suggest that few faults meet a compressed guest, before the change or after it.
+
+## The pairs were not small
+
+2027-01-08. `ladder` failed so again, in 3 of 9 runs at loads of 200 to 600. A new guest is as large as an old one, 280 to 330 MiB, since to fill its ballast leaves as much garbage.
+The nodes' metrics showed each guest that had been compressed being parked as soon as the other woke, and a guest that has been parked is no longer whole. So the wake still came by chance.
+
+The pairs now have a template of their own, with 80 MiB of ballast in place of 128. Nothing else has changed. Six runs of six then passed, at once on one machine, each with several such wakes.
+We did not measure the guests at 2e0e3233. Their program is the same.

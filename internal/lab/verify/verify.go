@@ -13,6 +13,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -30,6 +31,9 @@ const HistoryFile = "history.jsonl"
 
 // ballast is the MiB that guests have in a scenario of the ladder. A node of a local cluster then has RAM for about two awake.
 const ballast = 128
+
+// pairBallast is the MiB that the guests of PlayPairs have. Each then holds about 185 MiB, of the 474 that a node has for guests.
+const pairBallast = 80
 
 // Config describes a run.
 type Config struct {
@@ -158,11 +162,12 @@ func install(ctx context.Context, cfg Config, c *clients.Client, witness string,
 	spec := client.Spec{Command: []string{"/guest", witness, fmt.Sprint(start.UnixNano())}, Env: []string{"GOMAXPROCS=2"},
 		Port: 8080, AllowEgress: []string{witness}, Memory: 256 << 20, Disk: 256 << 20}
 	if cfg.ladder {
-		if _, err := api.CreateTemplate(ctx, c.LightTemplate(), spec, bytes.NewReader(rootfs.Bytes())); err != nil {
-			return nil, fmt.Errorf("create the light guest's template: %w", err)
+		for name, mib := range map[string]int{c.LightTemplate(): 0, c.PairTemplate(): pairBallast} {
+			if _, err := api.CreateTemplate(ctx, name, withBallast(spec, mib), bytes.NewReader(rootfs.Bytes())); err != nil {
+				return nil, fmt.Errorf("create the template %s: %w", name, err)
+			}
 		}
-		spec.Env = append(spec.Env, fmt.Sprint(chain.BallastVariable, "=", ballast))
-		spec.Memory *= 2
+		spec = withBallast(spec, ballast)
 	}
 	if _, err := api.CreateTemplate(ctx, c.Template, spec, &rootfs); err != nil {
 		return nil, fmt.Errorf("create the guest's template: %w", err)
@@ -200,4 +205,10 @@ func (s *Session) Close() error {
 	s.stop()
 	s.listeners.Wait()
 	return errors.Join(s.Record.Err(), s.file.Close())
+}
+
+func withBallast(spec client.Spec, mib int) client.Spec {
+	spec.Env = append(slices.Clip(spec.Env), fmt.Sprint(chain.BallastVariable, "=", mib))
+	spec.Memory *= 2
+	return spec
 }

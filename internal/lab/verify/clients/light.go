@@ -13,8 +13,10 @@ func (c *Client) LightTemplate() string { return c.Template + "-light" }
 
 // templateOf returns the template that an actor is made from.
 func (c *Client) templateOf(actor checker.Actor) string {
-	if strings.HasPrefix(actor.ID, c.LightTemplate()) {
-		return c.LightTemplate()
+	for _, template := range []string{c.LightTemplate(), c.PairTemplate()} {
+		if strings.HasPrefix(actor.ID, template) {
+			return template
+		}
 	}
 	return c.Template
 }

@@ -17,11 +17,14 @@ const (
 	pairTurns = 8
 )
 
+// PairTemplate returns the name of the pairs' template. Their ids begin with it.
+func (c *Client) PairTemplate() string { return c.Template + "-pair" }
+
 // PlayPairs replaces the load with one of two new actors on each node, which get requests in turn, until ctx ends.
 //
 // A node compresses a guest only if the guest's memory is whole, and its image fits in RAM beside it. The usual load's guests
-// are often dropped, and their heaps grow to twice their ballast, which is two thirds of a node's room. New guests are
-// whole and half that size. Two of them are too many to stay frozen, and leave room for an image.
+// are often dropped, and their heaps grow to twice their ballast, which is two thirds of a node's room. The pairs' guests are
+// whole, and have less ballast. Two of them are too many to stay frozen, and leave room for an image.
 func (c *Canary) PlayPairs(ctx context.Context) error {
 	resume := c.SuspendLoad()
 	defer resume()
