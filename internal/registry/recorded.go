@@ -58,11 +58,10 @@ func (r *Registry) awaitInterim(ctx context.Context, revision int64, trouble err
 			return nil
 		}
 		// Nobody else may be reading the mark, so it is read here.
-		s, err := r.Catalog().State(ctx)
-		if errors.Is(err, ErrReplaced) {
+		if _, err := r.Catalog().State(ctx); errors.Is(err, ErrReplaced) {
 			return err
 		}
-		if err == nil && s.Reached >= revision {
+		if r.CatalogMark() >= revision { // That leaves out a mark which waits for Vouch.
 			return nil
 		}
 	}
