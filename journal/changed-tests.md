@@ -4,7 +4,7 @@
 
 About 110 existing files of tests, checkers, scripts and planted bugs were changed or deleted, while the known ways to lose data were being fixed.
 A model that wrote none of those changes read every difference. Most are as strict as before, or as strict about a promise that was changed on purpose.
-Three had lost coverage, and one of those hid a bug. The disks in RAM also made the fault scenarios easier, so those are back on the real disk. `crash-in-move` now demands fewer fills than it did.
+Three had lost coverage, and one of those hid a bug. The disks in RAM also made the fault scenarios easier, so those are back on the real disk.
 
     git diff --diff-filter=MD 2e0e3233 HEAD -- '*_test.go' test internal/lab mk/test.mk
 
@@ -55,7 +55,7 @@ We read these up to commit acab2ad2, and ran none of them.
 
 | change | verdict |
 |---|---|
-| **`crash-in-move` may arrange its crash at a fill** (366ece60) | As strict about wrong results: the crash points, the seed and the checker are the same, and the audit covers the new canary. **Less strict about fills.** Four in the whole cluster now do, where the restarted node had to finish two to four itself. So a node that fills nothing under load after a restart would pass, and that crash may come with the load suspended. Four for each node would be the same demand, without the chance. `torpor verify` still makes the old one. |
+| **`crash-in-move` may arrange its crash at a fill** (366ece60) | As strict about wrong results: the crash points, the seed and the checker are the same, and the audit covers the new canary. **Less strict about fills.** Four in the whole cluster now do, where the restarted node had to finish two to four itself. So a node that fills nothing under load after a restart would pass, and that crash may come with the load suspended. Four for each node would be the same demand, without the chance, and it now asks for that. `torpor verify` still makes the old one. |
 | The busy guest of arranged moves has no ballast | It makes a stalled set-up work. The node then dies with less unsaved memory, and still with requests in progress. |
 | A starved run whose first fault never came plays it without the neighbour | Stricter than the excuse that it replaces. Those faults are then not starved. |
 | The scenarios run by themselves, on the real disk | That is how they ran at 2e0e3233, so it is as strict. |

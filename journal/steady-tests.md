@@ -562,7 +562,7 @@ We ran each of these once after the change. The replacement has not been run at 
 | `crash-in-move`, starved | up to 390 | passed. The crash at a prefetch was arranged. The nodes then finished only two fills, which counted as lateness |
 | `ladder` | 260 | **failed**: no guest woke from the compressed rung. No promise was broken |
 
-**That failure of `ladder` is open.** About 120 wakes of its pairs were from the disk, so the nodes parked those guests and did not compress them.
+**That failure of `ladder` [has since been mended](bugs/KNO-12.md#the-pairs-were-not-small).** About 120 wakes of its pairs were from the disk, so the nodes parked those guests and did not compress them.
 `PlayPairs` takes a new guest to be half the size of an old one, which the 281 MiB above contradicts. That is a lead, and not a proven cause.
 A starved run had failed so before this change. The unused template starts no guest, so we do not think that it is to blame, but we did not test that.
 

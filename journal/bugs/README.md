@@ -410,3 +410,4 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-802](NEW-802.md): `torpor cluster init` founded a second cluster while the first one's servers announced their data.
 - [NEW-803](NEW-803.md): A tenure took the random number of a wrapped key for a claim.
 - [NEW-880](NEW-880.md): A put to a shared folder fails while another node clears up.
+- [NEW-881](NEW-881.md): A change was confirmed by a mark of another copy of the store.
