@@ -22,7 +22,8 @@ func TestAChangeIsNotConfirmedByAMarkThatIsKeptBack(t *testing.T) {
 	defer end()
 	tries := 0
 	r.Catalog().SetInterimWriter(func(context.Context, int64) error {
-		if tries++; tries == 2 {
+		tries++
+		if tries == 2 {
 			end()
 		}
 		return refusal
