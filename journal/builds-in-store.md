@@ -66,3 +66,6 @@ We first blamed stale builds alone, but a clean clone failed too. The scenario i
 
 That frees 72 MiB. It halves what a member can write on a full disk, from 14,800 steps of 2 KiB to 7,400 (`TestAFullDiskOnlyPausesTheMember`), and doubles how often etcd starts a segment, which we have not timed.
 [NEW-61](bugs/NEW-61.md) did not show in those three runs. It is not fixed: the store is only less full.
+
+`TestTheRegistryDoesNotGrowWithUse` then failed in the suite. Its limit was written as five segments and 48 MiB, so it had fallen from 128 MiB to 88, which a member reaches only after a compaction that may be 74 s away.
+It now says 128 MiB, as it was.

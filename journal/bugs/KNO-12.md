@@ -38,5 +38,5 @@ The old scenario accepted a late one too, and its load was not sure to bring one
 2027-01-08. `ladder` failed so again, in 3 of 9 runs at loads of 200 to 600. A new guest is as large as an old one, 280 to 330 MiB, since to fill its ballast leaves as much garbage.
 The nodes' metrics showed each guest that had been compressed being parked as soon as the other woke, and a guest that has been parked is no longer whole. So the wake still came by chance.
 
-The pairs now have a template of their own, with 80 MiB of ballast in place of 128. Nothing else has changed. Six runs of six then passed, at once on one machine. Five had several such wakes within a minute.
+The pairs now have a template of their own, with 80 MiB of ballast in place of 128. The template with no ballast now has their limit on memory too. Six runs of six then passed, at once on one machine. Five had several such wakes within a minute.
 We did not measure the guests at 2e0e3233. Their program is the same.
