@@ -63,6 +63,8 @@ We read these up to commit acab2ad2, and ran none of them.
 | The power cuts of four nodes claim four cores | Their limits and cuts are the same. A start on 0.8 cores took 20 s, and 16 s at 2e0e3233 on a quieter machine. That is not explained. |
 | The registry's segments are 8 MiB, and not 16 (dcd66a3d) | It changes the product, and leaves `full-small-machine` as it was. That scenario's store gains 72 MiB and had lost 40 MB, so NEW-61 may show less often without being fixed. A member lasts half as long on a full disk. By reading, an older member's larger segments are still accepted. |
 | `TestACallIsInUseUntilItsAnswerIsAcknowledged` reads a little while it waits | It is a new test, and its check is the same. |
+| **`ladder`'s pairs have 80 MiB of ballast, and had 128** (e97b5a44). Another model read this and the next, and ran neither. | As strict about wrong results: the faults, their load, the seed, the 90 s and the four demands are the same, and the pairs are still audited. **It changes a workload after a failure,** but only that which comes after the faults, to reach the compressed rung. Nothing now demands that a guest of 128 MiB of ballast ever wakes from there. The guests were not measured at 2e0e3233, so a growth of the product's own memory is not ruled out as the cause. The light guests' limit on memory also went from 256 to 512 MiB, which `KNO-12.md` does not say. Those have no ballast, so it should change nothing. |
+| A change waits for the mark that its node believes (c539b98e, [NEW-881](bugs/NEW-881.md)) | It adds a test, and changes none. By reading, the old code fails that test, and the new code confirms only less. `putInterim` also believes a mark as it reads it, but a node on a folder or a bucket has no interim writer. |
 
 ## The rest
 
