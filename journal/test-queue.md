@@ -89,3 +89,17 @@ We suspected a stuck actor, and the store's message "volume growth frozen". Neit
 The rebooted actor boots again after each cut, since the script only reads it. So the three failures of that script were its three boots.
 The failed jobs' own processor time was not kept, so this shows that a want of processors is enough, and not that nothing else happened.
 The scripts keep their limits, and each now claims four cores. We did not find out why a start costs more than it did.
+
+## Every run, and the miss
+
+All were on 32 cores. **The aim of 15 minutes is missed.** The first whole run that reached its end took 23, and used 447 minutes of processor time, which is 14 minutes of all the cores.
+Of that time 43% is the kernel's. The scenarios take the last 8 minutes by themselves, and `TestHardCases` alone takes 8.5.
+
+| run | what | result |
+|---|---|---|
+| 1 | whole, on the real disk, beside other work | Stopped. The disk was the limit, and at least five tests had failed. |
+| 2 | whole, with other programs on 12 cores | Stopped. Two tests had run out of time. |
+| 3 | whole, with no gate | Stopped after 19 minutes. About twenty jobs had failed: for want of processors, for the loop device, for stale builds, and three tests that two changes had broken only together. |
+| 3b | the tests that had not passed in 3, with the gate | 655 passed. The Go client had gained two dependencies, `vulncheck` met an older Go, and a new test hung by chance. A second run in the same folder spoiled two more. |
+| 4 | a clean clone, beside other work | Stopped after 10 minutes. `full-small-machine`, `crash-in-move` and the power cuts of four nodes had failed. |
+| 5 | a clean clone, alone, with the scenarios by themselves | 22 min 49 s. 1,917 passed, and [one limit had shrunk by mistake](builds-in-store.md#room-on-a-small-disk). |
