@@ -571,3 +571,11 @@ A starved run had failed so before this change. The unused template starts no gu
 In the same run of the suite, the starved `crash-in-move` failed with "none of 0 faults struck live work". Its canary had no answer for 90 s, so no fault was played.
 That is the lateness of [NEW-690](bugs/NEW-690.md), which the test means to allow, and the last audit passed. Our first cure excused a weak run if a wait had run out.
 But then a run could pass with no fault at all. Now no weak run is excused. If a wait runs out before the first fault, the neighbour leaves, and the faults are played with no excuse.
+
+## A held fault that no other followed
+
+2027-01-08. `TestFaultsAreServedConcurrently/unwatched` hung in a run of the suite. It held the twentieth load of a page until another came, and none did.
+At 2e0e3233 it hung too, in 4 of 27 runs beside the fault scenarios. The hang showed only that the guest's other threads sometimes wait for the one that is held. We did not find out on what: Go's collector and the sentry's locks are both likely.
+
+The test now lets such a fault go after a second, and holds the next. It fails unless two were served at once, as they never are by a pager that takes one at a time. It then passed 80 runs of 80.
+**It is less strict:** any fault may be the one that is overtaken, and not only the twentieth. It has had no second reader.

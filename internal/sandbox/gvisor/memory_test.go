@@ -8,8 +8,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/sandbox/pager/userfault"
@@ -127,22 +129,32 @@ func faultsAreServedConcurrently(t *testing.T, r *rig) {
 	saved.memory.used = nil
 	g = r.restore(saved)
 
-	// Hold the first fault in the midst of the heap until another has come.
+	// Hold a fault in the midst of the heap until another has come. The guest's other threads may be waiting for
+	// the one that is held, and then none comes. So that fault is let go, and the next is held.
 	g.do("verify", 4096)
-	var loads atomic.Int64
+	var loads, held atomic.Int64
 	another := make(chan struct{})
+	came := sync.OnceFunc(func() { close(another) })
 	g.memory.intercept(func(string) error {
-		if n := loads.Add(1); n == 20 {
-			select {
-			case <-another:
-			case <-g.Done():
-			}
-		} else if n == 21 {
-			close(another)
+		if loads.Add(1) < 20 {
+			return nil
+		}
+		defer held.Add(-1)
+		if held.Add(1) > 1 {
+			came()
+		}
+		select {
+		case <-another:
+		case <-time.After(time.Second):
 		}
 		return nil
 	})
 	g.do("verify", 1)
+	select {
+	case <-another:
+	default:
+		t.Errorf("none of %d faults was served while another waited", loads.Load())
+	}
 }
 
 func TestAFailedSaveLosesNothing(t *testing.T) {
