@@ -472,6 +472,10 @@ Within 120 s of each step the store must be within a bound. With no actors, that
 With the lasting actors, it is more by three times their first size, since their packs may hold 1.9 times their live bytes and their heaps grow. The bounds were set before the first trial.
 That second bound is loose: it would miss a leak of less than about a third of the actors' size. Nothing bounds garbage while the load runs, but the tmpfs of 16 GiB.
 
+**No whole run has been made in this form,** since the machine was never free for one. Parts have not run side by side, and only 15 of the 51 rounds have been played since the change.
+The 12 minutes are an estimate from the rounds' lengths. No trial had the last two edits: faster ticks in `kill-node-under-idle-work`, and the deletion of `beat` before the store is weighed.
+`test/verify/check.sh` has not been run since it moved.
+
 ## Trials of the new rules
 
 Each played some rounds in one part, on a machine with a load of 250 to 420 on 32 cores. So each counts as failed, with rules that were not exercised.
