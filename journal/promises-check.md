@@ -452,7 +452,7 @@ Two runs were made on 8 cores that other work shared.
 # The seventh check, in four parts
 
 2027-01-08. A model that wrote none of the product's changes mended the check, brought the list up to date, and made the runs below. It is no outsider's review.
-Until then no whole run had passed, and the plan of 50 rounds did not fit the check's own limit on busy cores.
+Until then no whole run had passed, and the plan did not fit the check's own limit on busy cores.
 
 ## What changed in the check
 
@@ -472,7 +472,7 @@ Within 120 s of each step the store must be within a bound. With no actors, that
 With the lasting actors, it is more by three times their first size, since their packs may hold 1.9 times their live bytes and their heaps grow. The bounds were set before the first trial.
 That second bound is loose: it would miss a leak of less than about a third of the actors' size. Nothing bounds garbage while the load runs, but the tmpfs of 16 GiB.
 
-**No whole run has been made in this form,** since the machine was never free for one. Parts have not run side by side, and only 15 of the 51 rounds have been played since the change.
+**No whole run has been made in this form,** since the machine was never free for one. Parts have not run side by side, and only 15 of the 50 rounds have been played since the change.
 The 12 minutes are an estimate from the rounds' lengths. No trial had the last two edits: faster ticks in `kill-node-under-idle-work`, and the deletion of `beat` before the store is weighed.
 `test/verify/check.sh` has not been run since it moved.
 
