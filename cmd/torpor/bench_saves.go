@@ -1,0 +1,52 @@
+package main
+
+import (
+	"cmp"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/torpor-dev/torpor/internal/lab/bench"
+	"github.com/torpor-dev/torpor/internal/lab/bench/workspace"
+)
+
+func init() { register("bench", benchSavesCommand, benchEditsCommand) }
+
+const programUsage = "the `path` of another build's torpor, whose cluster is measured"
+
+func benchSavesCommand() *cobra.Command {
+	var w bench.Saves
+	var program string
+	const short = "The CPU time of a small save, and of a small cycle from each tier"
+	cmd := benchCommand("saves", short, 4, 4, func(_ *cobra.Command, cfg *bench.Config) bench.Workload {
+		cfg.Program = cmp.Or(program, cfg.Program)
+		return w
+	})
+	f := cmd.Flags()
+	f.StringSliceVar(&w.Tiers, "tiers", bench.SaveTiers, "where actors wait between requests")
+	f.Float64Var(&w.Rate, "rate", 0.5, "requests a second for each worker")
+	f.DurationVar(&w.Length, "duration", 20*time.Second, "how long each tier's load lasts")
+	f.StringVar(&program, "program", "", programUsage)
+	return cmd
+}
+
+func benchEditsCommand() *cobra.Command {
+	var w bench.Edits
+	var program string
+	const short = "The bytes that one edit of a workspace writes to the store's disks"
+	cmd := benchCommand("edits", short, 3, 4, func(cmd *cobra.Command, cfg *bench.Config) bench.Workload {
+		if !cmd.Flags().Changed("rootfs") {
+			cfg.Rootfs = filepath.Join(filepath.Dir(cfg.Rootfs), "workspace.tar")
+		}
+		cfg.Program = cmp.Or(program, cfg.Program)
+		return w
+	})
+	f := cmd.Flags()
+	f.Lookup("rootfs").Usage = "a `tar` with the projects and their tools (default: the one from make workspace-rootfs)"
+	f.StringVar(&w.Kind, "kind", workspace.Kinds[0], "the project: one of "+strings.Join(workspace.Kinds, ", "))
+	f.IntVar(&w.Count, "edits", 100, "how many edits")
+	f.StringVar(&program, "program", "", programUsage)
+	return cmd
+}
