@@ -7,7 +7,7 @@ import (
 
 // Format is the version of all that Torpor stores: packs, objects, the registry's keys and the processes' folders.
 // Raise it whenever the last released commit would misread, or fail to heed, something that this one stores.
-const Format = 5
+const Format = 6
 
 // ErrTooNew means that a later Torpor has written to a store, a registry or a folder.
 var ErrTooNew = errors.New("start the newer Torpor")

@@ -17,7 +17,7 @@ import (
 //
 // The version is the first part of each call's path, as in /v1/serve. With a header instead, a node
 // that has no version would ignore it and accept the call. With a path, that node answers 404.
-const Version = "v8"
+const Version = "v9"
 
 const (
 	// headerVersion carries the version of a node that refuses a call.
