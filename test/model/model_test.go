@@ -36,8 +36,8 @@ func search(t *testing.T, model, optimize string, defines ...string) string {
 		spin = append(spin, "-D"+d)
 	}
 	run(append(spin, "-a", model)...)
-	run("gcc", optimize, "-w", "-DSAFETY", "-DCOLLAPSE", "-o", "pan", "pan.c")
-	return run("./pan", "-E", "-n", "-w22") // -E: a process may wait for ever once the bounds are used up
+	run("gcc", optimize, "-pipe", "-w", "-DSAFETY", "-DNOFAIR", "-DCOLLAPSE", "-o", "pan", "pan.c")
+	return run("./pan", "-E", "-n", "-w18") // -E: a process may wait for ever once the bounds are used up
 }
 
 func read(t *testing.T, model string) []byte {
@@ -46,6 +46,30 @@ func read(t *testing.T, model string) []byte {
 		t.Fatal(err)
 	}
 	return text
+}
+
+// mustHold requires that a whole search finds no broken promise.
+func mustHold(t *testing.T, model, optimize string, defines ...string) {
+	out := search(t, model, optimize, defines...)
+	if !strings.Contains(out, "errors: 0") || strings.Contains(out, "not completed") || strings.Contains(out, "too small") {
+		t.Fatal(out)
+	}
+	t.Log(regexp.MustCompile(`\d\S* states, stored`).FindString(out))
+}
+
+// mustBreak requires that the first promise to break is one of those that the pattern names.
+func mustBreak(t *testing.T, model, promises string, defines ...string) {
+	out := search(t, model, "-O0", defines...)
+	broken := regexp.MustCompile(fmt.Sprintf(`assertion violated \(+(%s)`, promises)).FindStringSubmatch(out)
+	if broken == nil {
+		t.Fatalf("want a violation of %s:\n%s", promises, out)
+	}
+	t.Log("breaks", broken[1])
+}
+
+// guardsIn returns the names that take a guard out of a model.
+func guardsIn(t *testing.T, model string) []string {
+	return regexp.MustCompile(`NO_[A-Z_]+`).FindAllString(string(read(t, model)), -1)
 }
 
 func TestThePromisesHold(t *testing.T) {
@@ -62,11 +86,7 @@ func TestThePromisesHold(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			out := search(t, c.model, "-O1", strings.Fields(c.defines)...)
-			if !strings.Contains(out, "errors: 0") || strings.Contains(out, "not completed") || strings.Contains(out, "too small") {
-				t.Fatal(out)
-			}
-			t.Log(regexp.MustCompile(`\d\S* states, stored`).FindString(out))
+			mustHold(t, c.model, "-O1", strings.Fields(c.defines)...)
 		})
 	}
 }
@@ -126,12 +146,14 @@ var guards = map[string]map[string]string{
 		"NO_NAMED_FENCE": "inOrder",
 		"NO_COUNTER":     "inOrder",
 		"NO_AFTER":       "inOrder",
+		// This guard is of a design that is not built yet: journal/node-log.md.
+		"NO_KEEPING_COUNTERS_ASLEEP": "inOrder",
 	},
 }
 
 func TestEachGuardIsNeeded(t *testing.T) {
 	for model, promises := range guards {
-		for _, guard := range regexp.MustCompile(`NO_[A-Z_]+`).FindAllString(string(read(t, model)), -1) {
+		for _, guard := range guardsIn(t, model) {
 			if promises[guard] == "" && guard != "NO_LEASES" {
 				t.Errorf("%s has %s, which is not tried", model, guard)
 			}
@@ -139,12 +161,7 @@ func TestEachGuardIsNeeded(t *testing.T) {
 		for _, guard := range slices.Sorted(maps.Keys(promises)) {
 			t.Run(guard, func(t *testing.T) {
 				t.Parallel()
-				out := search(t, model, "-O0", guard, "LIVES=2")
-				broken := regexp.MustCompile(fmt.Sprintf(`assertion violated \(+(%s)`, promises[guard])).FindStringSubmatch(out)
-				if broken == nil {
-					t.Fatalf("want a violation of %s:\n%s", promises[guard], out)
-				}
-				t.Log("breaks", broken[1])
+				mustBreak(t, model, promises[guard], guard, "LIVES=2")
 			})
 		}
 	}

@@ -67,6 +67,10 @@ active proctype holder() {
 end:	do
 	/* An incarnation begins or ends. */
 	:: d_step { fence < 2 * LIVES - 1 -> fence++; taken = 0 }
+#ifdef NO_KEEPING_COUNTERS_ASLEEP
+	/* An actor that sleeps and stays held, as in journal/node-log.md, wakes under the same fence. */
+	:: d_step { fence % 2 -> taken = 0 }
+#endif
 	:: atomic { fence % 2 ->
 		select (n : 1 .. REQUESTS);
 		if

@@ -1,0 +1,105 @@
+package model
+
+import "testing"
+
+// These are the models of journal/node-log.md.
+
+func TestASealFindsTheWholeLogOrWaits(t *testing.T) {
+	settings{
+		holds: []string{
+			"OLD=4",
+			"MEMORY=1",
+			"STALE ENTRIES=2",
+			"COLD OLD=2",
+			"KEEPERS=3 ANCHORS MEMORY=3",
+			"RECOVERY",
+			"KEEPERS=3 ANCHORS RECOVERY",
+		},
+		large: []string{
+			"STALE OLD=4 ENTRIES=2",
+			"STALE MEMORY=1 ENTRIES=2",
+			"COLD STALE OLD=2 ENTRIES=2",
+			"COLD RECOVERY ENTRIES=3",
+			"ANCHORS OLD=4 MEMORY=4",
+			"ANCHORS RECOVERY",
+			"KEEPERS=3 ANCHORS OLD=3 MEMORY=3",
+			"KEEPERS=3 COLD OLD=2 ENTRIES=2",
+		},
+		guards: map[string]string{
+			"NO_PROOF OLD=4":                                     "atMostOnce",
+			"NO_THIRD_COPY OLD=4":                                "atMostOnce|oneIncarnation",
+			"NO_SEALING OLD=4":                                   "atMostOnce|oneIncarnation",
+			"NO_SEALING_AT_RESTART OLD=4":                        "atMostOnce|oneIncarnation",
+			"NO_DOUBTING_THE_EMPTY OLD=4":                        "atMostOnce",
+			"NO_NAMING_THE_PROCESS OLD=4":                        "atMostOnce|oneIncarnation",
+			"NO_QUORUM_FOR_DELETE OLD=4":                         "oneIncarnation",
+			"NO_THIRD_WITNESS MEMORY=1":                          "atMostOnce|oneIncarnation",
+			"NO_LENGTHS_IN_THE_HEARTBEAT STALE ENTRIES=2":        "atMostOnce",
+			"NO_LENGTH_FOR_EACH_KEEPER STALE ENTRIES=2":          "atMostOnce",
+			"NO_EMPTY_ENTRY STALE ENTRIES=2":                     "atMostOnce|oneIncarnation",
+			"NO_DOUBTING_A_SHORTER_COPY STALE ENTRIES=2":         "atMostOnce|oneIncarnation",
+			"NO_SECOND_ANCHOR KEEPERS=3 ANCHORS MEMORY=3":        "atMostOnce|oneIncarnation",
+			"NO_ANCHORS_IN_THE_CHECK KEEPERS=3 ANCHORS MEMORY=3": "oneIncarnation",
+			"NO_HEARING_ALL COLD OLD=2":                          "atMostOnce",
+			"NO_COLD_SEAL KEEPERS=3 ANCHORS RECOVERY":            "sealEnds",
+		},
+		limits: map[string]string{
+			"COLD OLD=3":                         "atMostOnce",
+			"MEMORY=1 OLD=1":                     "atMostOnce",
+			"KEEPERS=3 ANCHORS BOTH_KINDS OLD=2": "atMostOnce",
+		},
+	}.check(t, "log_seal.pml")
+}
+
+func TestAChangeOfLogsLosesNothing(t *testing.T) {
+	settings{
+		holds: []string{"PLACES=2"},
+		large: []string{"PLACES=4", "IDS=2"},
+		guards: map[string]string{
+			"NO_APPENDING_FIRST PLACES=2":             "atMostOnce",
+			"NO_SETTLING PLACES=2":                    "refusedIsRefused",
+			"NO_CHECK PLACES=2":                       "oneIncarnation",
+			"NO_CATALOG_BEFORE_OUTPUT PLACES=2":       "atMostOnce",
+			"NO_CATALOG_IN_THE_FALLBACK PLACES=2":     "atMostOnce",
+			"NO_CATALOG_BEFORE_FORGETTING PLACES=2":   "atMostOnce",
+			"NO_CLOSING_THE_GATE_FIRST PLACES=2":      "oneIncarnation|atMostOnce",
+			"NO_IDS_IN_ITS_OWN_END PLACES=2":          "atMostOnce",
+			"NO_WRITING_TO_THE_OLD PLACES=2":          "atMostOnce",
+			"NO_WRITING_TO_THE_NEW PLACES=2":          "atMostOnce",
+			"NO_CHECKING_BOTH PLACES=2":               "oneIncarnation|atMostOnce",
+			"NO_CARRYING_OVER PLACES=2":               "atMostOnce",
+			"NO_CATALOG_BEFORE_THE_SWITCH PLACES=2":   "atMostOnce|oneIncarnation",
+			"NO_READING_AGAIN PLACES=2":               "atMostOnce|oneIncarnation",
+			"NO_CATALOG_BEFORE_THE_FALLBACK PLACES=2": "atMostOnce",
+			"NO_CATALOG_BEFORE_FREEING PLACES=2":      "namedLogExists",
+			"NO_COMPARING_LOGS PLACES=2":              "atMostOnce|oneIncarnation",
+			"NO_COMPARING_WITH_NO_LOG PLACES=2":       "atMostOnce|oneIncarnation",
+			"NO_SEAL_IN_A_REAP PLACES=2":              "atMostOnce|oneIncarnation",
+			"NO_SEAL_IN_A_DELETE PLACES=2":            "oneIncarnation",
+			"NO_SEAL_IN_A_REBUILD PLACES=2":           "atMostOnce|oneIncarnation",
+		},
+	}.check(t, "log_change.pml")
+}
+
+func TestAReapWritesTheRightRecord(t *testing.T) {
+	settings{
+		holds: []string{"CUTS=1"},
+		large: []string{"LIVES=2 ENTRIES=4 CUTS=2"},
+		guards: map[string]string{
+			"NO_IDS_IN_THE_REAP CUTS=1":           "atMostOnce",
+			"NO_KEEPING_THE_REGISTRYS_IDS CUTS=1": "atMostOnce",
+			"NO_SEQ_IN_THE_REAP CUTS=1":           "seqsOnlyRise",
+			"NO_EPOCH_IN_THE_REAP CUTS=1":         "epochsOnlyRise",
+			"NO_DELIVERING_IN_LOG_ORDER CUTS=1":   "inOrder",
+			"NO_CUTTING_AT_THE_DELIVERED CUTS=1":  "noSilentRollback",
+			"NO_SEQ_IN_THE_VERDICT CUTS=1":        "noSilentRollback",
+			"NO_EPOCH_IN_THE_VERDICT CUTS=1":      "noSilentRollback",
+			"NO_MARK_BEFORE_OUTPUT CUTS=1":        "noSilentRollback|epochsOnlyRise",
+			"NO_MARK_FOR_EACH_EPOCH CUTS=1":       "noSilentRollback|epochsOnlyRise",
+			"NO_MARK_BEFORE_THE_COMMIT CUTS=1":    "noSilentRollback",
+			"NO_SPARING_THE_SLEEPER CUTS=1":       "noFalseRollback",
+			"NO_FENCE_IN_ENTRIES CUTS=1":          "noFalseRollback",
+			"NO_ASKING_THE_HOLDER CUTS=1":         "pauseHoldsAll",
+		},
+	}.check(t, "log_record.pml")
+}
