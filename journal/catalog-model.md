@@ -1,6 +1,6 @@
 # Models of the catalog, and a catalog with terms
 
-2027-01-08. Status: the first part models the catalog that is in use. The second is a design that is modelled, and not yet built.
+2027-01-08. Status: the first part models the catalog that is in use. The second is a design that is modelled, and not yet built. Its search with five servers has not been finished.
 
 [The catalog](catalog.md) has seven mechanisms that each ask whether a writer may go on, and had no model. The models show that each of the seven is needed today.
 If the store refuses a stale writer itself, a takeover, a restart and a rebuild are each a new term, and all seven can go, but for the migration.
@@ -23,7 +23,7 @@ The names are the planted bugs, each without its `NO_`.
 | mechanism | where it is needed | without it | invariant | planted bug |
 |---|---|---|---|---|
 | 1. Eras | A cluster's registry is put back, or copied. | A frozen writer's segment of the lost history arrives late, and hides a confirmed one. | 1, 2 | `ERAS`, `MARKER`, `IGNORING_EARLIER_ERAS` |
-| 2. A lone node's tenure | A lone node on a bucket is copied. | Both pass the check, and both confirm. | 1, 2 | `LONE_TENURE`, `CHECK_AFTER_THE_TENURE` |
+| 2. A lone node's tenure | A lone node on a bucket is copied. | Both pass the check, and both confirm. | 1, 2 | `LONE_TENURE`, `CHECK_AFTER_THE_TENURE`, `SNAPSHOT_WITH_THE_TENURE` |
 | 3. A cluster's tenure | A cluster on a folder or a bucket is copied. | Both pass the check, and both confirm. | 1, 2 | `SHARED_TENURE` |
 | 4. Notices | A cluster on a folder or a bucket is copied. | A frozen writer's snapshot arrives late, and hides what the copy has confirmed. | 1, 2 | `NOTICE` |
 | 5. Closures | A rebuild, while the old registry runs. | The old writer confirms what the rebuild has not read. | 1 | `CLOSURE`, `LAST_LOOK` |
@@ -63,7 +63,8 @@ A **set** is the servers that hold the log: five, on five machines and at most t
 
 | step | planted bug |
 |---|---|
-| 1. **Seal.** The writer takes a term above any that it has seen. Each server grants it only if it is above its own, syncs that, and returns its log's end. | `OVERLAP`, `DOUBTING_THE_RESTARTED`, `HEARING_ALL_IN_A_REBUILD` |
+| 1. **Seal.** The writer takes a term above any that it has seen. Each server grants it only if it is above its own, and syncs that. The writer waits a moment for slow ones, since a server that is left out needs a new term. | |
+| Only after its last grant does the writer read each server's end. A server answers only within this term's session. Those answers are what the table above counts. | `READING_AFTER_THE_LAST_SEAL`, `OVERLAP`, `DOUBTING_THE_RESTARTED`, `HEARING_ALL_IN_A_REBUILD` |
 | A server that does not know the set grants nothing, ever. The call that opens a set names the server's process, as for [a keeper](node-log.md#the-keeper). | `DOUBTING_THE_EMPTY` |
 | 2. **Choose the log.** It is the copy whose last entry has the highest term, and among those the longest. | `ORDERING_BY_TERM` |
 | 3. **Compare.** If the log lacks the registry's mark, the store is old, and the writer waits. | `CHECKING_THE_MARK` |
@@ -142,12 +143,29 @@ There is no way back after step 2.
 
 ## The models
 
-RESULTS
+| model | setting | states | result |
+|---|---|---|---|
+| [`catalog_today.pml`](../test/model/catalog_today.pml) | Two writers and three changes, in each of five settings. | 2,950 to 55,696 | It holds, in the suite. |
+| [`catalog_copies.pml`](../test/model/catalog_copies.pml) | Four servers, in each of three settings. | 4,729 to 5,708 | It holds, in the suite. |
+| [`catalog_terms.pml`](../test/model/catalog_terms.pml) | Three servers, two writers, and a registry that is copied and put back. | 262,854 | It holds, in the suite. |
+| `catalog_terms.pml` | Three servers, one registry, and any number of old disks. | 29,544 | It holds, in the suite. |
+| `catalog_terms.pml` | Three servers, one old disk, and rebuilds. | 305,450 | It holds. |
+| `catalog_terms.pml` | Five servers, one old disk, and two registries. | Over 6,177,175 | **Unfinished.** It had found nothing when we stopped it. |
+| [`catalog_moves.pml`](../test/model/catalog_moves.pml) | Three writers and three sets. | 53,261 | It holds, in the suite. |
+| [`catalog_bucket.pml`](../test/model/catalog_bucket.pml) | Three writers, which prune. | 55,820 | It holds, in the suite. |
+
+**Finish `make test-models` before building on this.** No search with four or five servers has ended since the seal got its second round, so what this entry says of such sets is reasoned, and not shown.
+The suite catches every planted bug but seven, which need the larger settings. Of those, `HEARING_ALL_IN_A_REBUILD` has been caught. `OVERLAP`, `DOUBTING_THE_EMPTY`, `ORDERING_BY_TERM`,
+`DOUBTING_THE_RESTARTED`, `SESSIONS` and `READING_AFTER_THE_LAST_SEAL` have not been tried in the present model. Today's catalog has not been searched with three writers.
 
 A log is a set of changes in these models, so hashes are taken to be sound, and an append is whole or absent. Each takes the others' results as given. None checks progress.
 
 ## What we got wrong
 
+The model found the first of these. The others came up while we wrote it.
+
+- **A seal in one round is wrong.** With five servers and one old disk, two registries both confirmed, after 851,818 states. We read the end state thus: a writer gets one grant and freezes, and a later term confirms on three servers.
+  One of those forgets that term, and grants the earlier one. The first grant is out of date, but still counts towards the proof. Hence the second round.
 - **Putting only where the name is free does not fence a writer once entries are pruned.** We first kept the opening entries, and thought that enough. A writer that freezes before its own opening entry
   then finds a pruned index free, and the next ones too. Hence the listing after it.
 - **A term on each server's disk is not enough.** An old disk forgets it, and the stale writer gets its quorum back. Hence sessions.

@@ -77,7 +77,7 @@ A node changes logs every minute, and when a keeper fails or the log is sealed.
 |---|---|
 | 1. Open a new log, on all its keepers. From now on each append and each check needs a quorum of **both** logs. | `WRITING_TO_THE_OLD`, `WRITING_TO_THE_NEW`, `CHECKING_BOTH` |
 | 2. Append the live entries to the new log. | `CARRYING_OVER` |
-| 3. Put the new log in the log key. | |
+| 3. Put the new log in the log key, if that still has the old one. | |
 | 4. Wait until the catalog has that. | `CATALOG_BEFORE_THE_SWITCH` |
 | 5. Read the records of all held actors again, and close the gate of each whose incarnation has ended. Then stop using the old log. | `READING_AGAIN` |
 | 6. Free the old log. A dead node's log is freed once the catalog has the end of each of its incarnations. | `CATALOG_BEFORE_FREEING` |
@@ -85,7 +85,7 @@ A node changes logs every minute, and when a keeper fails or the log is sealed.
 If the old log has lost its quorum, requests wait until step 5. If it has not, nothing waits.
 
 **The fallback is the same change,** with the registry in the place of a log. An append there is today's deliver or hold, and a check is today's confirm, with its wait for the catalog (`CATALOG_IN_THE_FALLBACK`).
-Step 3 writes "no log". The way back is the same again. Ids that are in the registry stay there until a commit drops them.
+Step 3 writes "no log", and only once the catalog has the ids of step 2 (`CATALOG_BEFORE_THE_FALLBACK`). The way back is the same again. Ids that are in the registry stay there until a commit drops them.
 
 ### Ending another node's incarnation
 
@@ -176,7 +176,24 @@ A cluster that restores machines in that way must keep anchors whatever its zone
 
 ## The models
 
-RESULTS
+[`log_seal.pml`](../test/model/log_seal.pml) has the keepers and the proof, [`log_change.pml`](../test/model/log_change.pml) the change of logs, the fallback, DELETE and the rebuild,
+and [`log_record.pml`](../test/model/log_record.pml) the order, the verdict and the sleeper. `order.pml` has the routers' counters. Each planted bug above breaks a promise in the suite.
+
+| model | setting | states | where it holds |
+|---|---|---|---|
+| `log_seal.pml` | Four keepers, and any number of old disks. | 758 | The suite. |
+| `log_seal.pml` | One keeper is put back with its memory. | 1,557 | The suite. |
+| `log_seal.pml` | Any number are put back with their memory, to before a heartbeat. | 48,132 | The suite. |
+| `log_seal.pml` | Those, and any number of old disks too. | 77,784 | `make test-models` |
+| `log_seal.pml` | A rebuild's seal, and two old or empty disks. | 632 | The suite. |
+| `log_seal.pml` | Three keepers with anchors, and any number put back with their memory. | 71,171 | The suite. |
+| `log_seal.pml` | Four keepers with anchors, and any number put back in either way. | 156,797 | `make test-models` |
+| `log_change.pml` | One id, and one change. | 69,532 | The suite. |
+| `log_change.pml` | Two ids, and two changes. | 2,864,373 | `make test-models` |
+| `log_record.pml` | Two incarnations, three entries and one cut. | 96,464 | The suite. |
+| `log_record.pml` | Two incarnations, four entries and two cuts. | 2,186,440 | `make test-models` |
+
+The rows for `make test-models` were searched one by one. Its other settings have not been run in their present form.
 
 They leave out deadlines, and so promise 5, which rests on the router's and the mailbox's timers as it does today. They have one actor, and no nonce.
 Each takes the others' results as given, and the catalog to be right. Nothing checks that they fit together, but the fault tests will.
@@ -184,6 +201,9 @@ Their only check of progress is that a seal which hears enough sound keepers end
 
 ## What we got wrong
 
+The model found the first of these. The others came up while we wrote it.
+
+- **The fallback must wait for the catalog twice.** A registry that was put back lost the ids of step 2. The node then wrote "no log", and the only other copy was freed.
 - **One length in the heartbeat is not enough.** A slow keeper can have that length while two that were put back make up the three. Each keeper is held to its own.
 - **A hold covers one epoch.** Today the commit decides whether the record's mark stays. A log cannot take an entry back, so a commit cancels all that is in its epoch or before.
 - **An entry's epoch is not always its work's.** A request can be appended before a cut, and reach the guest after it. So the verdict needs the seq as well as the epoch.

@@ -6,7 +6,7 @@
  * A writer may freeze between any two steps, and each of its calls reaches each server at any time, or never.
  * Any number of servers may restart, and OLD=n of them may do so on an old disk. With EMPTY, any number may lose their disks.
  * With TWO_REGISTRIES, the registry is copied at some time. Writers may use either, and may rebuild it first.
- * With PUT_BACK too, the first registry may be put back to the copy. With ONLY_REBUILDS, each writer but one must rebuild.
+ * With PUT_BACK too, the first registry may be put back to the copy. With ONLY_REBUILDS, each writer after an old disk rebuilds.
  *
  * A history is a set of changes, and stands for a log and for its hash. Each writer makes one change.
  * Each NO_ name takes one guard out. Each assertion begins with the name of what it promises.
@@ -36,7 +36,7 @@ typedef Server {
 	bool session;          /* The process that runs now is the one that granted promised. */
 	byte promised;         /* the highest term that has sealed it */
 	byte term, history;    /* its log, and the term that last appended to that */
-	byte heardBy;          /* the set of writers that count it in a seal that is under way */
+	byte heardBy;          /* the set of writers that have read it, and have not yet begun to append */
 }
 Server server[SERVERS];
 
@@ -73,6 +73,11 @@ inline sort() {
 #define it server[k]
 #define mine registry[r]
 
+#ifdef NO_READING_AFTER_THE_LAST_SEAL
+#define MAY_SEAL true
+#else
+#define MAY_SEAL (heard == 0)
+#endif
 #ifdef NO_DOUBTING_THE_EMPTY
 #define GRANTS (term > it.promised)
 #else
@@ -126,14 +131,22 @@ active [WRITERS] proctype writer() {
 	byte term = _pid + 1;
 	byte k, r, life, heard, trusted, newest, log, base, acks;
 
-	/* Seal. */
 	do
+	/* Seal. */
+	:: atomic { MAY_SEAL -> select (k : 0 .. SERVERS - 1);
+		d_step {
+			if
+			:: GRANTS -> it.wiped = false; it.promised = term; it.session = true; sort()
+			:: else -> k = 0
+			fi
+		}
+	   }
+	/* Read. Only a server that is still in this term's session answers. */
 	:: atomic { select (k : 0 .. SERVERS - 1);
 		d_step {
 			if
-			:: GRANTS && !(it.heardBy & BIT(_pid)) ->
-				it.wiped = false; it.promised = term; it.session = true; it.heardBy = it.heardBy | BIT(_pid);
-				heard++; trusted = trusted + !it.doubted;
+			:: it.promised == term && it.session && !(it.heardBy & BIT(_pid)) ->
+				it.heardBy = it.heardBy | BIT(_pid); heard++; trusted = trusted + !it.doubted;
 				if :: NEWER -> newest = it.term; log = it.history :: else fi;
 				sort()
 			:: else -> k = 0
@@ -144,7 +157,7 @@ active [WRITERS] proctype writer() {
 		if :: r = 0 :: copied -> r = 1 fi;
 		if
 #ifdef ONLY_REBUILDS
-		:: term == 1 && MAY_TAKE_OVER && REGISTRY_IS_CURRENT && STORE_IS_CURRENT
+		:: !old && MAY_TAKE_OVER && REGISTRY_IS_CURRENT && STORE_IS_CURRENT
 #else
 		:: MAY_TAKE_OVER && REGISTRY_IS_CURRENT && STORE_IS_CURRENT
 #endif

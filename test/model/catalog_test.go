@@ -68,6 +68,7 @@ func TestServersRefuseAStaleWriter(t *testing.T) {
 			"NO_DOUBTING_THE_EMPTY " + three + " EMPTY":                                anyLoss,
 			"NO_CHECKING_THE_REGISTRY " + three:                                        anyLoss,
 			"NO_NEW_TERM_AFTER_LOSING_TOUCH " + three:                                  anyLoss,
+			"NO_READING_AFTER_THE_LAST_SEAL " + five:                                   anyLoss,
 			"NO_SESSIONS " + five:                                                      anyLoss,
 			"NO_DOUBTING_THE_RESTARTED " + five:                                        anyLoss,
 			"NO_CHECKING_THE_MARK SERVERS=3 OLD=3":                                     anyLoss,
