@@ -87,6 +87,8 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [fsync](fsync.md): what a guest's fsync means.
 - [revisions](revisions.md): what a client has seen: revisions, and counts of rollbacks.
 - [unheld-work](unheld-work.md): counting the loss of work that no hold covers.
+- [catalog-model](catalog-model.md): models of the catalog, and a catalog with terms.
+- [node-log](node-log.md): a fenced log for each node.
 
 ## Checking the promises
 
