@@ -26,6 +26,7 @@ func benchSavesCommand() *cobra.Command {
 	})
 	f := cmd.Flags()
 	f.StringSliceVar(&w.Tiers, "tiers", bench.SaveTiers, "where actors wait between requests")
+	f.IntVar(&w.PerWorker, "per-worker", 5, "actors for each worker")
 	f.Float64Var(&w.Rate, "rate", 0.5, "requests a second for each worker")
 	f.DurationVar(&w.Length, "duration", 20*time.Second, "how long each tier's load lasts")
 	f.StringVar(&program, "program", "", programUsage)

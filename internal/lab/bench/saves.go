@@ -17,9 +17,8 @@ import (
 var SaveTiers = []string{"unsaved", "memory", "disk", "store"}
 
 const (
-	// Saves has so few actors, over a template so small, that RAM holds them all.
-	savesPerWorker = 5
-	savesScale     = 0.05
+	// savesScale makes the template so small that RAM holds all the actors.
+	savesScale = 0.05
 	// settleTime lets the cluster finish with the garbage of one phase before the next is measured.
 	settleTime = 6 * time.Second
 )
@@ -27,13 +26,14 @@ const (
 // Saves finds what a small save costs. It plays the traffic of `packed` once for each tier, and puts each actor back
 // there after each request. Saves happen only at those pauses.
 type Saves struct {
-	Tiers  []string
-	Rate   float64 // Rate is the requests a second for each worker.
-	Length time.Duration
+	Tiers     []string
+	PerWorker int     // PerWorker is the number of actors for each worker.
+	Rate      float64 // Rate is the requests a second for each worker.
+	Length    time.Duration
 }
 
 func (s Saves) needs(cfg Config) (int64, []string) {
-	actors := int64(savesPerWorker * cfg.Nodes * cfg.Workers)
+	actors := int64(s.PerWorker * cfg.Nodes * cfg.Workers)
 	return actors*model.Small.Size() + model.Full.Scaled(savesScale).Size(), []string{"--node-memory=6GiB", "--checkpoint-every=10m"}
 }
 
@@ -46,8 +46,8 @@ func (s Saves) check(cfg Config) error {
 	switch {
 	case len(cfg.Routers) > 0:
 		return errors.New("this benchmark needs a cluster that it starts: give --nodes")
-	case s.Rate <= 0 || s.Length <= 0:
-		return errors.New("--rate and --duration must be above zero")
+	case s.PerWorker < 1 || s.Rate <= 0 || s.Length <= 0:
+		return errors.New("--per-worker, --rate and --duration must be above zero")
 	}
 	return nil
 }
@@ -59,7 +59,7 @@ func (s Saves) run(ctx context.Context, r *run) error {
 	if err := r.createTemplate(ctx, base, &model.New(base, r.rand).Layout); err != nil {
 		return err
 	}
-	if err := r.createActors(ctx, savesPerWorker*r.workers, model.Small); err != nil {
+	if err := r.createActors(ctx, s.PerWorker*r.workers, model.Small); err != nil {
 		return err
 	}
 	idle, err := s.idleProcessors(ctx, r)
