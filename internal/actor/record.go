@@ -44,6 +44,9 @@ type Record struct {
 	Exits Exits
 	// Timeline has the actor's latest incarnations, as package timeline encodes them. No decision depends on it.
 	Timeline string
+	// Born is when the actor was created, in Unix seconds. It is zero if a release that kept no dates made the actor.
+	Born  int64
+	Usage Usage
 
 	Origin Origin
 	// Lent is the newest of the actor's own packs that a fork or a snapshot has ever been allowed to pin.
@@ -214,6 +217,8 @@ type Template struct {
 	Build string `json:"build,omitempty"`
 	// Lasting is as in Head, for the template's memory.
 	Lasting int64 `json:"-"`
+	// Stored is about how many bytes of the store the template keeps. It is zero if a release that did not count them made it.
+	Stored int64 `json:"-"`
 	// Ready is set on a ready-made template, which Torpor made by itself and so may make again.
 	Ready bool `json:"-"`
 

@@ -255,6 +255,7 @@ func encodeRecord(r actor.Record, s stamp) []byte {
 	e.Uint(r.Rollbacks)
 	e.ranges(r.Lost)
 	e.optionalParts(&r)
+	e.usageParts(&r)
 	return e.Writer
 }
 
@@ -392,6 +393,10 @@ func (d *decoder) optionalPart(r *actor.Record) {
 		r.Exits.Unrestorable = d.flag()
 	case tagProbation:
 		r.Exits.Probation = time.Duration(d.number())
+	case tagBorn:
+		r.Born = int64(d.number())
+	case tagUsage:
+		r.Usage = d.usage()
 	case tagTimeline:
 		r.Timeline = d.text()
 	case tagOrigin:

@@ -23,6 +23,7 @@ type storedTemplate struct {
 
 	Build   string       `json:",omitzero"`
 	Lasting int64        `json:",omitzero"`
+	Stored  int64        `json:",omitzero"`
 	Ready   bool         `json:",omitzero"`
 	Origin  actor.Origin `json:",omitzero"`
 	Of      actor.ID     `json:",omitzero"`
@@ -36,6 +37,7 @@ func encodeTemplate(t actor.Template) []byte {
 		Root:    t.Root,
 		Build:   t.Build,
 		Lasting: t.Lasting,
+		Stored:  t.Stored,
 		Ready:   t.Ready,
 		Origin:  t.Origin,
 		Of:      t.Of,
@@ -51,6 +53,7 @@ func decodeTemplate(kv *mvccpb.KeyValue) (actor.Template, error) {
 		Root:     t.Root,
 		Build:    t.Build,
 		Lasting:  t.Lasting,
+		Stored:   t.Stored,
 		Ready:    t.Ready,
 		Snapshot: t.Origin != actor.Origin{},
 		Of:       t.Of,
