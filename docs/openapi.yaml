@@ -637,7 +637,7 @@ components:
       name: owner
       in: query
       schema: {type: string}
-      description: "Whose secrets: admin, prefix:TEXT or actor:ID. It defaults to the token's own scope, and only an admin may name another."
+      description: "Whose secrets: admin, prefix:TEXT, actor:ID or actor:ID/LIFE. It defaults to the token's own scope, and only an admin may name another. A list also takes deleted, for those of all deleted actors."
     ID: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     Wait: {name: Torpor-Wait, in: header, schema: {type: string, default: 10s}, description: "How long to hold it before delivery, up to 5m."}
     ExpectRollbacks:
@@ -717,11 +717,13 @@ components:
           name: {type: string}
           value: {type: string, description: "Text that names a secret as ${secrets.NAME}. It is empty in an answer if E2B's API set it."}
           owner: {type: string, description: "Whose secrets the value names. It defaults to the caller's own."}
+          life: {type: string, description: "Which actor of the id an owner actor:ID is. It defaults to the present one, or else the next."}
     Secret:
       type: object
       required: [owner, name, version, created, updated]
       properties:
         owner: {type: string}
+        life: {type: string, description: "Which actor of the id an owner actor:ID is."}
         name: {type: string}
         version: {type: integer, format: int64, description: How many values it has had.}
         metadata: {type: object, additionalProperties: {type: string}, description: Only E2B's API sets it.}

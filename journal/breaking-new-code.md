@@ -47,7 +47,7 @@ We ran the reproductions that had shown them at 2e0e3233.
 ## What is left
 
 - **The secrets of `actor:ID`, and a snapshot called ID, pass to that id's next owner,** as [tokens.md](../docs/tokens.md) says. To delete them with the actor would destroy a snapshot just when it is needed,
-  and break each fork whose headers name that owner. The sound fix gives them the life of the tokens, which changes how secrets are stored. It was not built.
+  and break each fork whose headers name that owner. The sound fix gives them the life of the tokens, which changes how secrets are stored. [NEW-970](bugs/NEW-970.md) has since built it.
 - An upgraded `torpor up` folder gets a join file with its servers, and with no cluster's id.
 - By reading: a cluster that is put back has its old counts of rollbacks, so its guests are not seeded again.
 - The last runs were of commit 235e219d, so they did not have the registry's smaller segments.

@@ -16,7 +16,8 @@ import (
 func init() { register("secret", secretSetCommand, secretListCommand, secretDeleteCommand) }
 
 func ownerFlag(cmd *cobra.Command) *string {
-	return cmd.Flags().String("owner", "", "for an admin: the secrets of the tokens for `prefix:TEXT` or actor:ID, and not the admins' own")
+	return cmd.Flags().String("owner", "", "for an admin: the secrets of the tokens for `prefix:TEXT` or actor:ID, and not the admins' own; "+
+		"deleted lists those of deleted actors")
 }
 
 func secretSetCommand() *cobra.Command {
@@ -58,8 +59,15 @@ func secretListCommand() *cobra.Command {
 	return withClient(cmd, func(c *client.Client, _ []string) (result, error) {
 		secrets, err := c.SecretsOf(*owner).List(cmd.Context())
 		return result{map[string]any{"secrets": secrets}, func(w io.Writer) {
+			showsOwners := *owner == "deleted"
+			if showsOwners {
+				fmt.Fprint(w, "OWNER\t")
+			}
 			fmt.Fprintln(w, "NAME\tVERSION\tUPDATED")
 			for _, s := range secrets {
+				if showsOwners {
+					fmt.Fprintf(w, "%s/%s\t", s.Owner, s.Life)
+				}
 				fmt.Fprintf(w, "%s\t%d\t%s\n", s.Name, s.Version, localTime(s.Updated))
 			}
 		}}, err

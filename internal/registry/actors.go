@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/rand"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -79,10 +80,13 @@ func (r *Registry) register(ctx context.Context, id actor.ID, template string, w
 			return actor.Record{}, false, err
 		}
 		t, err := decodeTemplate(storedTemplate)
+		if err == nil {
+			err = r.checkSnapshot(ctx, t)
+		}
 		if err != nil {
 			return actor.Record{}, false, err
 		}
-		rec = actor.Record{ID: id, UID: newActorUID(t.UID), Template: template, Fence: decodeFloor(one(resp, 3))}
+		rec = newRecord(id, t, decodeFloor(one(resp, 3)))
 		ops, err := with(t, &rec)
 		if err != nil {
 			return actor.Record{}, false, err
@@ -106,6 +110,11 @@ func (r *Registry) register(ctx context.Context, id actor.ID, template string, w
 			return rec, true, nil
 		}
 	}
+}
+
+// newRecord returns the record of a new actor of t.
+func newRecord(id actor.ID, t actor.Template, floor actor.Fence) actor.Record {
+	return actor.Record{ID: id, UID: newActorUID(t.UID), Template: t.Name, Fence: floor, Born: time.Now().Unix()}
 }
 
 // Get returns a record, and whether its holder has a lease, at one revision. If this

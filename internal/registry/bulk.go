@@ -49,12 +49,15 @@ func (r *Registry) createSome(ctx context.Context, ids []actor.ID, template stri
 		return noTemplate(template)
 	}
 	t, err := decodeTemplate(stored)
+	if err == nil {
+		err = r.checkSnapshot(ctx, t)
+	}
 	if err != nil {
 		return err
 	}
 	txn := &pb.TxnRequest{Compare: when(unchanged(templatePrefix+template, stored.ModRevision))}
 	for _, id := range ids {
-		rec := actor.Record{ID: id, UID: newActorUID(t.UID), Template: template, Fence: decodeFloor(one(resp, 1))}
+		rec := newRecord(id, t, decodeFloor(one(resp, 1)))
 		// As in Create, the condition on the tombstone keeps a late copy from undoing a deletion.
 		txn.Compare = append(txn.Compare, absent(recordKey(id)), modified(deletionKey(id), pb.Compare_LESS, resp.Header.Revision+1))
 		txn.Success = append(txn.Success, put(recordKey(id), encodeRecord(rec, stamp{})), put(userKey(rec.UID), []byte(id)))

@@ -3,6 +3,7 @@ package registry
 import (
 	"cmp"
 	"context"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
@@ -91,6 +92,7 @@ func forkTxn(source actor.Record, b ownership.ForkPlan) (*pb.TxnRequest, error) 
 			Origin:   origin,
 			Limits:   source.Limits.With(b.Limits.To),
 			Command:  source.Command,
+			Born:     time.Now().Unix(),
 		}
 		txn.Compare = append(txn.Compare, absent(recordKey(id)))
 		ops = append(ops, putActor(rec)...)
@@ -112,7 +114,7 @@ func forkTxn(source actor.Record, b ownership.ForkPlan) (*pb.TxnRequest, error) 
 		}
 		t.Warm = t.Warm || !source.Head.Root.IsZero()
 		txn.Compare = append(txn.Compare, absent(templatePrefix+t.Name), absent(familyKey(t.UID)))
-		ops = append(ops, put(familyKey(t.UID), nil))
+		ops = append(ops, put(familyKey(t.UID), nil), del(outlivedKey(t.Name)))
 		ops = append(ops, putTemplate(t)...)
 	}
 	txn.Success = folded(ops)

@@ -52,12 +52,14 @@ const (
 const (
 	lifePrefix      = "ta/" // ID → the life of the tokens for that actor
 	olderLifePrefix = "to/" // ID → nothing; the tokens for that actor that have no life still hold
+	outlivedPrefix  = "tx/" // NAME → nothing; the template of that name has outlived an actor that had the name as its id
 	startPrefix     = "ns/" // START → whether that start of a node has ended
 	lastStartPrefix = "nl/" // NAME → the key of that node's latest start
 )
 
 func lifeKey(id actor.ID) string      { return lifePrefix + string(id) }
 func olderLifeKey(id actor.ID) string { return olderLifePrefix + string(id) }
+func outlivedKey(name string) string  { return outlivedPrefix + name }
 func startKey(start uint64) string    { return startPrefix + be64(start) }
 
 // These keep the packs that forks and snapshots share. PIN is the name of the pack that holds the pinned checkpoint's root.

@@ -2,7 +2,6 @@ package registry
 
 import (
 	"context"
-	"crypto/rand"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -17,37 +16,69 @@ import (
 // olderTokensNoted is the value that Agree has once NoteOlderTokens has finished.
 const olderTokensNoted = "older-tokens-noted"
 
-// LifeOf returns the life for a new token of an id: that of its actor, or of the next that it will have.
+// LifeOf returns the life of the actor that has an id now, or else of the next. It begins that life if need be.
 func (ts Tokens) LifeOf(ctx context.Context, id actor.ID) (string, error) {
-	key := lifeKey(id)
-	tombstone := deletionKey(id)
 	for {
-		resp, err := ts.r.read(ctx, get(key), get(tombstone))
-		if err != nil {
-			return "", err
-		}
-		if life := one(resp, 0); life != nil {
-			return string(life.Value), nil
+		life, begin, err := ts.findLife(ctx, id)
+		if err != nil || begin == nil {
+			return life, err
 		}
 		if err := ts.r.CheckRoom(); err != nil {
 			return "", err
 		}
-		// Without the tombstone, a late copy could bring back a life that has ended.
-		unborn := when(absent(key), unchanged(tombstone, one(resp, 1).GetModRevision()))
-		if _, err := ts.r.write(ctx, tombstone, &pb.TxnRequest{Compare: unborn, Success: do(put(key, []byte(rand.Text())))}); err != nil {
+		if _, err := ts.r.write(ctx, deletionKey(id), begin); err != nil {
 			return "", err
 		}
 	}
 }
 
+// LifeIfBegun is LifeOf, but writes nothing. If the life has not begun, it returns one that no later call may return.
+func (ts Tokens) LifeIfBegun(ctx context.Context, id actor.ID) (string, error) {
+	life, _, err := ts.findLife(ctx, id)
+	return life, err
+}
+
+// findLife returns an id's life. If it has none, it returns a new one, and the transaction that begins that.
+func (ts Tokens) findLife(ctx context.Context, id actor.ID) (life string, begin *pb.TxnRequest, _ error) {
+	key := lifeKey(id)
+	tombstone := deletionKey(id)
+	resp, err := ts.r.read(ctx, get(key), get(tombstone), get(olderLifeKey(id)), get(recordKey(id)))
+	if err != nil {
+		return "", nil, err
+	}
+	if begun := one(resp, 0); begun != nil {
+		return string(begun.Value), nil, nil
+	}
+	// A token or an actor from an older release may name its secrets with no life.
+	isOlder := one(resp, 2) != nil
+	if kv := one(resp, 3); kv != nil {
+		rec, err := decodeRecord(kv)
+		if err != nil {
+			return "", nil, err
+		}
+		isOlder = isOlder || rec.Born == 0
+	}
+	life = token.NewLife()
+	if isOlder {
+		life = token.NewFirstLife()
+	}
+	// Without the tombstone, a late copy could bring back a life that has ended.
+	unborn := when(absent(key), unchanged(tombstone, one(resp, 1).GetModRevision()))
+	return life, &pb.TxnRequest{Compare: unborn, Success: do(put(key, []byte(life)))}, nil
+}
+
+// lifeKeyOf returns the key that has g.Life as its value for as long as g holds.
+func lifeKeyOf(g token.Grant) string {
+	if g.Life == "" {
+		return olderLifeKey(actor.ID(g.Name))
+	}
+	return lifeKey(actor.ID(g.Name))
+}
+
 // ActorOf returns the actor that a token for one actor is for, if that exists yet. The error is Unauthenticated once it has been deleted.
 func (ts Tokens) ActorOf(ctx context.Context, g token.Grant) (_ actor.UID, exists bool, _ error) {
 	id := actor.ID(g.Name)
-	key := lifeKey(id)
-	if g.Life == "" {
-		key = olderLifeKey(id)
-	}
-	resp, err := ts.r.read(ctx, get(key), get(recordKey(id)))
+	resp, err := ts.r.read(ctx, get(lifeKeyOf(g)), get(recordKey(id)))
 	if err != nil {
 		return actor.UID{}, false, err
 	}
@@ -61,12 +92,56 @@ func (ts Tokens) ActorOf(ctx context.Context, g token.Grant) (_ actor.UID, exist
 	return rec.UID, true, err
 }
 
-// endLife returns the writes that end the tokens for one actor.
-func endLife(id actor.ID) []*pb.RequestOp { return do(del(lifeKey(id)), del(olderLifeKey(id))) }
+// endLife returns the writes that end the tokens for one actor, and keep a snapshot of its name from the tokens of the next.
+func endLife(id actor.ID) []*pb.RequestOp {
+	outlive := &pb.TxnRequest{Compare: when(present(templatePrefix + string(id))), Success: do(put(outlivedKey(string(id)), nil))}
+	return do(del(lifeKey(id)), del(olderLifeKey(id)), nested(outlive))
+}
 
-// NoteOlderTokens gives a life to the tokens that were issued before tokens had one. It does that once for the cluster,
+type contextToken struct{}
+
+// ForToken returns the context for a call that has g. If g is for one actor, the call creates actors and deletes templates only
+// while that actor's life lasts, and cannot use or delete the snapshot of an earlier one.
+func ForToken(ctx context.Context, g token.Grant) context.Context {
+	if !g.ForOneLife && g.Life == "" {
+		return ctx
+	}
+	return context.WithValue(ctx, contextToken{}, g)
+}
+
+// tokenOfOneActor returns what was given to ForToken, if that was for one actor.
+func tokenOfOneActor(ctx context.Context) (token.Grant, bool) {
+	g, ok := ctx.Value(contextToken{}).(token.Grant)
+	return g, ok
+}
+
+// checkSnapshot refuses a token for one actor the snapshot of its name, if that was made of or for an earlier actor of the id.
+func (r *Registry) checkSnapshot(ctx context.Context, t actor.Template) error {
+	g, ok := tokenOfOneActor(ctx)
+	if !ok || !t.Snapshot {
+		return nil
+	}
+	uid, _, err := r.Tokens().ActorOf(ctx, g)
+	if err != nil {
+		return err
+	}
+	resp, err := r.read(ctx, get(outlivedKey(t.Name)))
+	if err != nil {
+		return err
+	}
+	ofAnEarlierActor := string(t.Of) == g.Name && t.Origin.Source != uid // An older release left no mark at a deletion.
+	if one(resp, 0) != nil || ofAnEarlierActor {
+		return actor.Errorf(actor.Forbidden, "snapshot %q belongs to an earlier actor of that id: use an admin's token, or a prefix's", t.Name)
+	}
+	return nil
+}
+
+// NoteOlderTokens gives a life to the tokens and secrets that are from before they had one. It does that once for the cluster,
 // and must have returned before this node serves a client.
 func (ts Tokens) NoteOlderTokens(ctx context.Context) error {
+	if err := ts.r.Secrets().noteOlder(ctx); err != nil {
+		return err
+	}
 	if done, err := ts.r.Agreed(ctx, olderTokensNoted); err != nil || done != "" {
 		return err
 	}

@@ -18,6 +18,7 @@ type Secrets struct{ r *Registry }
 func (r *Registry) Secrets() Secrets { return Secrets{r} }
 
 func noSecret(owner, name string) error {
+	owner, _ = actor.SplitOwner(owner)
 	return actor.Errorf(actor.NotFound, "there is no secret %q of the owner %q: make it with torpor secret set", name, owner)
 }
 

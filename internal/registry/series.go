@@ -14,7 +14,7 @@ import (
 // and so no condition on its target could stop it. Its writes are conditional on its actor.Series instead.
 
 // errSeriesEnded is Unconfirmed, since an earlier write of the same attempt may have been applied.
-var errSeriesEnded = actor.Errorf(actor.Unconfirmed, "the call's series has ended: it is safe to make the same call again")
+var errSeriesEnded = actor.Errorf(actor.Unconfirmed, "the call's series has ended, or its token: it is safe to make the same call again")
 
 type contextSeries struct{}
 
@@ -64,7 +64,7 @@ func isCurrent(series actor.Series) *pb.Compare {
 	return valueIs(callerKey(series.Caller), series.Name)
 }
 
-// writeForCall is write, but it does nothing and returns an error if the series of ctx has ended.
+// writeForCall is write, but it does nothing and returns an error if the series of ctx has ended, or the life of its token.
 func (r *Registry) writeForCall(ctx context.Context, batchKey string, t *pb.TxnRequest) (*pb.TxnResponse, error) {
 	return ifCurrent(ctx, t, func(t *pb.TxnRequest) (*pb.TxnResponse, error) { return r.write(ctx, batchKey, t) })
 }
@@ -75,11 +75,17 @@ func (r *Registry) txnForCall(ctx context.Context, t *pb.TxnRequest) (*pb.TxnRes
 }
 
 func ifCurrent(ctx context.Context, t *pb.TxnRequest, send func(*pb.TxnRequest) (*pb.TxnResponse, error)) (*pb.TxnResponse, error) {
-	series := SeriesOf(ctx)
-	if series == (actor.Series{}) {
+	var conditions []*pb.Compare
+	if series := SeriesOf(ctx); series != (actor.Series{}) {
+		conditions = append(conditions, isCurrent(series))
+	}
+	if g, ok := tokenOfOneActor(ctx); ok {
+		conditions = append(conditions, valueIs(lifeKeyOf(g), g.Life))
+	}
+	if len(conditions) == 0 {
 		return send(t)
 	}
-	resp, err := send(&pb.TxnRequest{Compare: when(isCurrent(series)), Success: do(nested(t))})
+	resp, err := send(&pb.TxnRequest{Compare: conditions, Success: do(nested(t))})
 	if err != nil {
 		return nil, err
 	}

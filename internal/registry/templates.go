@@ -227,6 +227,9 @@ func (r *Registry) DeleteTemplate(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
+	if err := r.checkSnapshot(ctx, t); err != nil {
+		return err
+	}
 	key := templatePrefix + name
 	g := actor.Garbage{Owner: t.UID, Deleted: t.Root, Unpin: t.Origin.Pin}
 	if t.Root.Pack.Owner == t.UID {

@@ -32,4 +32,4 @@ A router's cached record may be of the earlier actor. A request that named the n
 ## Cost
 
 A token can no longer delete its actor and make it again: use a prefix for that. Its calls other than requests, pauses, resumes and forks take one or two more reads.
-The secrets of the owner `actor:ID`, and a snapshot called ID, still belong to the id.
+The secrets of the owner `actor:ID`, and a snapshot called ID, still belonged to the id, until [NEW-970](NEW-970.md).

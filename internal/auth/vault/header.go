@@ -1,7 +1,6 @@
 package vault
 
 import (
-	"cmp"
 	"context"
 	"encoding/base64"
 	"net/http"
@@ -39,7 +38,7 @@ var (
 
 // Accept checks the headers that a client has sent to Torpor's own API, and returns them as they are to be stored.
 // A header with no owner becomes g's. actor.LimitChange decides whether g may have one of another owner's.
-func Accept(g token.Grant, headers []actor.EgressHeader) ([]actor.EgressHeader, error) {
+func Accept(g token.Grant, headers []actor.EgressHeader, lifeOf Lives) ([]actor.EgressHeader, error) {
 	accepted := make([]actor.EgressHeader, len(headers))
 	for i, h := range headers {
 		h, err := normalize(h)
@@ -50,8 +49,11 @@ func Accept(g token.Grant, headers []actor.EgressHeader) ([]actor.EgressHeader, 
 			return nil, actor.Errorf(actor.BadRequest, "the value of an egress header is stored in the clear, so it must name a secret, "+
 				"as in Bearer ${secrets.NAME}: store the key itself with torpor secret set")
 		}
-		h.Owner = cmp.Or(h.Owner, OwnerOf(g))
-		if err := checkOwner(h.Owner); err != nil {
+		if h.Life != "" {
+			h.Owner += "/" + h.Life
+			h.Life = ""
+		}
+		if h.Owner, err = Resolve(g, h.Owner, lifeOf); err != nil {
 			return nil, err
 		}
 		accepted[i] = h

@@ -30,7 +30,7 @@ const (
 
 var (
 	namePattern  = regexp.MustCompile(`^[a-z0-9][a-z0-9_.-]{0,127}$`)
-	ownerPattern = regexp.MustCompile(`^(admin|(prefix|actor):[a-z0-9][a-z0-9-]{0,62})$`)
+	ownerPattern = regexp.MustCompile(`^(admin|prefix:[a-z0-9][a-z0-9-]{0,62}|actor:[a-z0-9][a-z0-9-]{0,62}(/[a-z0-9]{1,32})?)$`)
 )
 
 // Registry is the part of the registry that stores secrets. A secret that does not exist is actor.NotFound.
@@ -63,13 +63,19 @@ func OwnerOf(g token.Grant) string {
 	switch g.Scope {
 	case token.ScopeAdmin:
 		return actor.AdminOwner
-	case token.ScopePrefix, token.ScopeActor:
-		return string(g.Scope) + ":" + g.Name
+	case token.ScopePrefix:
+		return "prefix:" + g.Name
+	case token.ScopeActor:
+		if token.HasOwnSecrets(g.Life) {
+			return actor.ActorOwnerPrefix + g.Name + g.Life
+		}
+		return actor.ActorOwnerPrefix + g.Name
 	}
 	return ""
 }
 
 // ChooseOwner returns whose secrets a call is about. That is g's own, unless an admin asks for another's.
+// asked is a result of Resolve, or is empty.
 func ChooseOwner(g token.Grant, asked string) (string, error) {
 	own := OwnerOf(g)
 	switch {
@@ -78,14 +84,35 @@ func ChooseOwner(g token.Grant, asked string) (string, error) {
 	case asked == "" || asked == own:
 		return own, nil
 	case !g.Admin():
-		return "", actor.Errorf(actor.Forbidden, "this token is %v, and has only the secrets of the owner %q", g, own)
+		shown, _ := actor.SplitOwner(own)
+		return "", actor.Errorf(actor.Forbidden, "this token is %v, and has only the secrets of the owner %q", g, shown)
 	}
-	return asked, checkOwner(asked)
+	return asked, nil
+}
+
+// Lives returns the life of the actor that has an id now, or else of the next.
+type Lives func(actor.ID) (string, error)
+
+// Resolve returns the stored form of an owner that a client has named. If it has named none, that is g's own.
+func Resolve(g token.Grant, named string, lifeOf Lives) (string, error) {
+	own := OwnerOf(g)
+	if shown, _ := actor.SplitOwner(own); named == "" || named == shown {
+		return own, nil
+	}
+	if err := checkOwner(named); err != nil {
+		return "", err
+	}
+	id, isActor := strings.CutPrefix(named, actor.ActorOwnerPrefix)
+	if !isActor || strings.Contains(id, "/") {
+		return strings.TrimSuffix(named, "/"+actor.FirstLife), nil
+	}
+	life, err := lifeOf(actor.ID(id))
+	return OwnerOf(token.Grant{Scope: token.ScopeActor, Name: id, Life: life}), err
 }
 
 func checkOwner(owner string) error {
 	if !ownerPattern.MatchString(owner) {
-		return actor.Errorf(actor.BadRequest, "an owner is admin, prefix:TEXT or actor:ID")
+		return actor.Errorf(actor.BadRequest, "an owner is admin, prefix:TEXT, actor:ID or actor:ID/LIFE")
 	}
 	return nil
 }
@@ -155,7 +182,7 @@ func (v *Vault) Set(ctx context.Context, w Write) (actor.Secret, error) {
 		s.Encrypted = v.aead.Seal(nil, nil, []byte(w.Value), label("secret", w.Owner, w.Name))
 		return nil
 	})
-	return stored.Secret, err
+	return stored.Shown(), err
 }
 
 // Describe returns all that is known of a secret, except its value.
@@ -164,7 +191,7 @@ func (v *Vault) Describe(ctx context.Context, owner, name string) (actor.Secret,
 		return actor.Secret{}, err
 	}
 	stored, err := v.registry.Get(ctx, owner, name)
-	return stored.Secret, err
+	return stored.Shown(), err
 }
 
 // Delete removes a secret. Each request that needs it afterwards is refused.
@@ -180,7 +207,7 @@ func (v *Vault) List(ctx context.Context, owner, after string, limit int) (secre
 	page, more, err := v.registry.List(ctx, owner, after, limit)
 	secrets = []actor.Secret{}
 	for _, stored := range page {
-		secrets = append(secrets, stored.Secret)
+		secrets = append(secrets, stored.Shown())
 		if more {
 			next = stored.Name
 		}

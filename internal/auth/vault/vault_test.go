@@ -64,7 +64,7 @@ func TestACiphertextOpensOnlyAsWhatItWasMadeFor(t *testing.T) {
 }
 
 func TestAccept(t *testing.T) {
-	got, err := Accept(admin, []actor.EgressHeader{{Host: "API.a.test.:0443", Name: "x-key", Value: "${secrets.a}"}})
+	got, err := Accept(admin, []actor.EgressHeader{{Host: "API.a.test.:0443", Name: "x-key", Value: "${secrets.a}"}}, nil)
 	if want := (actor.EgressHeader{Host: "api.a.test", Name: "X-Key", Value: "${secrets.a}", Owner: "admin"}); err != nil || got[0] != want {
 		t.Errorf("got %+v and %v", got, err)
 	}
@@ -83,7 +83,7 @@ func TestAccept(t *testing.T) {
 		{Host: "a.test", Name: "A", Value: "${secrets.a}", Owner: "nobody"},
 		{Host: "a.test", Name: "A", Value: "${secrets.a}" + strings.Repeat("a", maxHeaderBytes)},
 	} {
-		if _, err := Accept(admin, []actor.EgressHeader{bad}); actor.CodeOf(err) != actor.BadRequest || strings.Contains(err.Error(), "canary") {
+		if _, err := Accept(admin, []actor.EgressHeader{bad}, nil); actor.CodeOf(err) != actor.BadRequest || strings.Contains(err.Error(), "canary") {
 			t.Errorf("%.200v gave %v", bad, err)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/auth/token"
 	"github.com/torpor-dev/torpor/internal/gateway/httpx"
 	"github.com/torpor-dev/torpor/internal/gateway/listener"
+	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/telemetry/tracing"
 )
 
@@ -71,6 +72,7 @@ func (s *server) admit(r *http.Request, g token.Grant) (_ *http.Request, stop fu
 	listener.ConnOf(r).MarkAuthenticated()
 	listener.ConnOf(r).SetWriteCharge(s.budget.backlogCharge(g))
 	ctx, end := s.Tokens.While(tracing.WithParent(r.Context(), r.Header), g)
+	ctx = registry.ForToken(ctx, g)
 	r = r.WithContext(context.WithValue(context.WithValue(ctx, grantKey{}, g), shareKey{}, share))
 	if r.ContentLength != 0 {
 		r.Body = &chargedBody{ReadCloser: r.Body, share: share, chargeable: maxBody}

@@ -53,7 +53,7 @@ func (s *server) requestedLimits(r *http.Request, j limitsJSON) (l actor.Limits,
 		l.SetsEgress = true
 	}
 	if j.EgressHeaders != nil {
-		if l.EgressHeaders, err = vault.Accept(grantOf(r), *j.EgressHeaders); err != nil {
+		if l.EgressHeaders, err = vault.Accept(grantOf(r), *j.EgressHeaders, s.lives(r)); err != nil {
 			return l, err
 		}
 		l.SetsHeaders = true

@@ -3,18 +3,50 @@ package api
 import (
 	"net/http"
 
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/vault"
 	"github.com/torpor-dev/torpor/internal/gateway/httpx"
 )
 
 // secretsOwner returns whose secrets a call is about: its token's, or for an admin those that the parameter owner names.
-func secretsOwner(r *http.Request) (string, error) {
-	return vault.ChooseOwner(grantOf(r), r.URL.Query().Get("owner"))
+func (s *server) secretsOwner(r *http.Request) (string, error) {
+	asked, err := vault.Resolve(grantOf(r), r.URL.Query().Get("owner"), s.lives(r))
+	if err != nil {
+		return "", err
+	}
+	return vault.ChooseOwner(grantOf(r), asked)
+}
+
+// deletedOwners is the value of the parameter owner that lists the secrets of all the actors that have been deleted.
+const deletedOwners = "deleted"
+
+// lives finds the lives of the actors that a call names as owners. Only an admin can give something to an actor that is not
+// its own, so only an admin's write begins a life.
+func (s *server) lives(r *http.Request) vault.Lives {
+	lifeOf := s.Registry.Tokens().LifeIfBegun
+	if grantOf(r).Admin() && r.Method != http.MethodGet && r.Method != http.MethodDelete {
+		lifeOf = s.Registry.Tokens().LifeOf
+	}
+	return func(id actor.ID) (life string, err error) {
+		err = s.withRegistryTimeout(func(_ http.ResponseWriter, r *http.Request) (err error) {
+			life, err = lifeOf(r.Context(), id)
+			return err
+		})(nil, r)
+		return life, err
+	}
+}
+
+func (s *server) listSecretsOfDeleted(w http.ResponseWriter, r *http.Request, limit int) error {
+	secrets, next, err := s.Registry.Secrets().OfDeletedActors(r.Context(), r.URL.Query().Get("after"), limit)
+	if err != nil {
+		return err
+	}
+	return httpx.Reply(w, http.StatusOK, map[string]any{"secrets": secrets, "next": next})
 }
 
 // setSecret makes a secret, or replaces its value.
 func (s *server) setSecret(w http.ResponseWriter, r *http.Request) error {
-	owner, err := secretsOwner(r)
+	owner, err := s.secretsOwner(r)
 	if err != nil {
 		return err
 	}
@@ -36,11 +68,14 @@ func (s *server) setSecret(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *server) listSecrets(w http.ResponseWriter, r *http.Request) error {
-	owner, err := secretsOwner(r)
+	limit, err := pageSizeOf(r)
 	if err != nil {
 		return err
 	}
-	limit, err := pageSizeOf(r)
+	if r.URL.Query().Get("owner") == deletedOwners && grantOf(r).Admin() {
+		return s.listSecretsOfDeleted(w, r, limit)
+	}
+	owner, err := s.secretsOwner(r)
 	if err != nil {
 		return err
 	}
@@ -52,7 +87,7 @@ func (s *server) listSecrets(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *server) deleteSecret(w http.ResponseWriter, r *http.Request) error {
-	owner, err := secretsOwner(r)
+	owner, err := s.secretsOwner(r)
 	if err != nil {
 		return err
 	}

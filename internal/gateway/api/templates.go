@@ -27,7 +27,7 @@ func (s *server) createTemplate(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if spec.EgressHeaders, err = vault.Accept(grantOf(r), spec.EgressHeaders); err != nil {
+	if spec.EgressHeaders, err = vault.Accept(grantOf(r), spec.EgressHeaders, s.lives(r)); err != nil {
 		return err
 	}
 	t, err := s.Build(r.Context(), name, spec, body)
