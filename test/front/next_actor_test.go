@@ -12,7 +12,8 @@ import (
 func TestTheSecretsOfAnActorAreApartFromThoseOfTheNext(t *testing.T) {
 	t.Parallel()
 	r := pair(t)
-	admin, id, ctx := r.admin(t), rig.NewName("heir"), t.Context()
+	admin, id := r.admin(t), rig.NewName("heir")
+	ctx := t.Context()
 	early, err := admin.SecretsOf("actor:"+id).Set(ctx, "key", "set before the actor")
 	rig.Check(t, err)
 	first := r.as(t, 1, r.token(t, client.Scope{Actor: id}, 0).Token)

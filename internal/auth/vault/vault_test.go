@@ -83,7 +83,8 @@ func TestAccept(t *testing.T) {
 		{Host: "a.test", Name: "A", Value: "${secrets.a}", Owner: "nobody"},
 		{Host: "a.test", Name: "A", Value: "${secrets.a}" + strings.Repeat("a", maxHeaderBytes)},
 	} {
-		if _, err := Accept(admin, []actor.EgressHeader{bad}, nil); actor.CodeOf(err) != actor.BadRequest || strings.Contains(err.Error(), "canary") {
+		_, err := Accept(admin, []actor.EgressHeader{bad}, nil)
+		if actor.CodeOf(err) != actor.BadRequest || strings.Contains(err.Error(), "canary") {
 			t.Errorf("%.200v gave %v", bad, err)
 		}
 	}
