@@ -30,6 +30,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/gateway/listener"
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/instance"
+	"github.com/torpor-dev/torpor/internal/nodelog"
 	"github.com/torpor-dev/torpor/internal/policy/iopriority"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/router"
@@ -84,6 +85,8 @@ type Config struct {
 	Hurry bool
 	// StandIn makes what runs and saves guests in place of sandboxes. Only test/fleet sets it.
 	StandIn func(store.Store) node.Runtime
+	// Keepers are keepers for a store that has none. Only test/fleet sets it.
+	Keepers []nodelog.Place
 
 	Workers         int
 	Memory, Cache   int64 // These bound the node's RAM and its disk cache, in bytes.
@@ -140,6 +143,9 @@ type daemon struct {
 
 	// inquiryWait is how long this node, as it starts, waits for another registry's writer to answer. A test raises it.
 	inquiryWait time.Duration
+
+	// keepers has the keepers that this node's logs may use.
+	keepers atomic.Pointer[[]nodelog.Place]
 
 	vault *vault.Vault
 	proxy *headerproxy.Proxy
@@ -215,6 +221,7 @@ func (d *daemon) start(ctx context.Context) error {
 		d.loadDataKey,
 		d.startCatalog,
 		d.agreeOnFormat,
+		d.findKeepers,
 		d.startSecrets,
 		d.startRuntime,
 		d.startNode,

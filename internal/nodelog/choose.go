@@ -25,7 +25,7 @@ func (c *Client) choose(cluster Cluster, usable func(site) bool) Log {
 // rank returns the usable places in an order that is this node's own, so that the cluster's logs are spread evenly.
 func (c *Client) rank(places []Place, anchor bool, usable func(site) bool) []Place {
 	ranked := slices.DeleteFunc(slices.Clone(places), func(p Place) bool {
-		return !usable(site{Place: Place{Name: p.Name, Addr: p.Addr}, anchor: anchor})
+		return p.Retiring || !usable(site{Place: Place{Name: p.Name, Addr: p.Addr}, anchor: anchor})
 	})
 	score := func(p Place) uint64 { return xxhash.Sum64String(c.cfg.Node + "\x00" + p.Name) }
 	slices.SortFunc(ranked, func(a, b Place) int { return cmp.Compare(score(a), score(b)) })

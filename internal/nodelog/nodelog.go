@@ -18,6 +18,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/nodelog/wire"
 )
 
@@ -39,9 +40,27 @@ type Length uint64
 type Place struct {
 	Name string `json:"name"` // Name is that of its store server or member.
 	Addr string `json:"addr"`
-	// Machine and Zone only guide the choice of keepers, so a Log does not have them.
-	Machine string `json:"-"`
-	Zone    string `json:"-"`
+	// These only guide the choice of keepers, so a Log does not have them.
+	Machine  string `json:"-"`
+	Zone     string `json:"-"`
+	Retiring bool   `json:"-"` // A keeper that is retiring gets no new logs.
+}
+
+// KeepersOf returns the places of store servers' keepers.
+func KeepersOf(servers []actor.StoreServer) []Place {
+	places := make([]Place, len(servers))
+	for i, s := range servers {
+		places[i] = Place{Name: s.Name, Addr: s.Addr, Machine: s.Machine, Retiring: s.Retiring}
+	}
+	return places
+}
+
+// AnchorName returns the name of a member's anchor, in a registry of so many members. The only member may change its own name.
+func AnchorName(member string, members int) string {
+	if members <= 1 {
+		return "registry"
+	}
+	return member
 }
 
 // Cluster lists the places that a log can have.

@@ -141,11 +141,11 @@ func (o *opening) closeUnused() {
 	}
 }
 
-// canImprove reports whether a log has a keeper that has left the cluster, or lacks a copy that a new log would have.
+// canImprove reports whether a log has a keeper that is leaving the cluster, or lacks a copy that a new log would have.
 func (c *Client) canImprove(ctx context.Context, log Log) bool {
 	cluster := c.cfg.Cluster()
 	for _, keeper := range log.Keepers {
-		if !slices.ContainsFunc(cluster.Keepers, func(p Place) bool { return p.Name == keeper.Name }) {
+		if !slices.ContainsFunc(cluster.Keepers, func(p Place) bool { return p.Name == keeper.Name && !p.Retiring }) {
 			return true
 		}
 	}

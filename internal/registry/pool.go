@@ -61,6 +61,8 @@ type pool struct {
 	unrecorded unrecorded
 	full       atomic.Bool // full is set if the latest answer said that the registry is full.
 
+	listed atomic.Pointer[pb.MemberListResponse] // listed is the latest list of members.
+
 	mu sync.Mutex
 	// conns is replaced, never changed in place. It begins with the member that gave the latest answer. It is empty after close.
 	conns []*grpc.ClientConn
@@ -163,6 +165,7 @@ func (p *pool) discover(ctx context.Context) bool {
 	if err != nil {
 		return false
 	}
+	p.listed.Store(resp)
 	var addrs []string
 	for _, m := range resp.Members {
 		for _, url := range m.ClientURLs {

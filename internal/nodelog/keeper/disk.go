@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -32,21 +31,23 @@ type disk struct {
 	dir        string
 	files      [2]*os.File
 	size       int64 // size is how much both files have room for.
+	unread     bool  // unread is set if the files must be emptied before they are used.
 	current    int
 	generation uint64
 	// The next block goes at offset, and must end by limit. After a start or a failed write, limit is 0.
 	offset, limit int64
 }
 
-// openDisk returns the logs that the files have.
-func openDisk(dir string, log *slog.Logger) (_ *disk, logs map[wire.Name][]byte, err error) {
-	d := &disk{dir: dir}
+// load returns the logs that the files have.
+func (d *disk) load() (map[wire.Name][]byte, error) {
 	var found [2]contents
 	var sizes [2]int64
 	for i := range found {
 		data, err := readSynced(d.path(i))
 		if err != nil {
-			return nil, nil, err
+			// If the file could be read at a later start, its generations would be mixed up with those to come.
+			d.unread = true
+			return nil, err
 		}
 		found[i] = scan(data)
 		sizes[i] = int64(len(data))
@@ -58,19 +59,16 @@ func openDisk(dir string, log *slog.Logger) (_ *disk, logs map[wire.Name][]byte,
 	stray := max(found[0].stray, found[1].stray)
 	d.size = min(sizes[0], sizes[1])
 	d.generation = max(newest.generation, stray)
-
-	logs = map[wire.Name][]byte{}
+	if d.generation > 0 && (stray >= newest.generation || d.size < minFileSize) {
+		return nil, errors.New("their files are damaged")
+	}
+	logs := map[wire.Name][]byte{}
 	for _, b := range newest.chain {
-		err = errors.Join(err, b.apply(logs))
+		if err := b.apply(logs); err != nil {
+			return nil, err
+		}
 	}
-	if err != nil || d.generation > 0 && (stray >= newest.generation || d.size < minFileSize) {
-		log.Error("the files of the nodes' logs are damaged, so this keeper has forgotten those logs", "dir", dir)
-		clear(logs)
-	}
-	if err := d.grow(minFileSize); err != nil {
-		log.Warn("cannot set room aside for the nodes' logs", "error", err)
-	}
-	return d, logs, nil
+	return logs, nil
 }
 
 // readSynced reads a file, which may not exist. It syncs it too, since the last process may have died in the middle of a write.
@@ -101,9 +99,13 @@ func (d *disk) create() error {
 	if err := os.Mkdir(d.dir, 0o700); err != nil && !errors.Is(err, os.ErrExist) {
 		return err
 	}
+	flags := os.O_WRONLY | os.O_CREATE | syscall.O_DSYNC
+	if d.unread {
+		flags |= os.O_TRUNC
+	}
 	var errs [2]error
 	for i := range d.files {
-		d.files[i], errs[i] = os.OpenFile(d.path(i), os.O_WRONLY|os.O_CREATE|syscall.O_DSYNC, 0o600)
+		d.files[i], errs[i] = os.OpenFile(d.path(i), flags, 0o600)
 	}
 	if err := errors.Join(errs[0], errs[1], syncPath(d.dir), syncPath(filepath.Dir(d.dir))); err != nil {
 		d.close()

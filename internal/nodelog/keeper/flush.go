@@ -1,7 +1,6 @@
 package keeper
 
 import (
-	"crypto/tls"
 	"slices"
 
 	"github.com/torpor-dev/torpor/internal/nodelog/wire"
@@ -17,7 +16,7 @@ type batch struct {
 // An acknowledgement is due to a writer once its batch is synced.
 type acknowledgement struct {
 	copy   *logCopy
-	writer *tls.Conn
+	writer Conn
 	length int
 }
 
@@ -27,11 +26,7 @@ func (k *Keeper) flush() {
 	if len(b.owed) == 0 {
 		return
 	}
-	write := k.disk.append
-	if b.snapshot {
-		write = k.disk.replace
-	}
-	if err := write(b.records); err != nil {
+	if err := k.write(b); err != nil {
 		k.cfg.Log.Warn("cannot write nodes' logs, so their nodes will take other keepers", "error", err)
 		k.abandon(b, err)
 		return
@@ -51,6 +46,23 @@ func (k *Keeper) flush() {
 			_ = wire.WriteStatus(ack.writer, wire.Status{Kind: wire.Synced, Value: uint64(ack.length)})
 		}
 	}
+}
+
+func (k *Keeper) write(b batch) error {
+	if !k.claim.holds() {
+		return errTakenOver
+	}
+	write := k.disk.append
+	if b.snapshot {
+		write = k.disk.replace
+	}
+	if err := write(b.records); err != nil {
+		return err
+	}
+	if !k.claim.holds() { // The next keeper may have read the files before this write.
+		return errTakenOver
+	}
+	return nil
 }
 
 func (k *Keeper) nextBatch() (b batch) {

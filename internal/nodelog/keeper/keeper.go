@@ -8,9 +8,7 @@
 package keeper
 
 import (
-	"crypto/tls"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -38,9 +36,10 @@ var (
 type Config struct {
 	Name   string // Name is that of its store server or member.
 	Anchor bool
-	// Dir is a folder of its own. Its host must keep a second process out of that.
-	Dir string
-	Log *slog.Logger
+	Dir    string // Dir is a folder of its own.
+	// Shared is set if the host cannot keep a second keeper out of Dir. One that starts then seals all logs of the one before.
+	Shared bool
+	Log    *slog.Logger
 	// IdleAfter is how long a log must have had no writer to be listed for a sweep. It is a minute by default.
 	IdleAfter time.Duration
 }
@@ -49,6 +48,7 @@ type Config struct {
 type Keeper struct {
 	cfg     Config
 	disk    *disk // Only flush uses disk.
+	claim   claim
 	changed chan struct{}
 	tasks   sync.WaitGroup
 
@@ -70,25 +70,29 @@ type logCopy struct {
 	dirty  bool
 	opened chan error // opened gets the result of the first sync.
 	// writer is the connection that opened the log. It is nil once the log is sealed.
-	writer    *tls.Conn
+	writer    Conn
 	idleSince time.Time
 }
 
-// Start reads what is in cfg.Dir, all of which is sealed. A full disk does not keep it from starting.
-func Start(cfg Config) (*Keeper, error) {
+// Start reads what is in cfg.Dir, all of which is sealed. A disk that is full or broken does not keep its host from starting:
+// the keeper then opens no log until it can write, and knows none that it cannot read.
+func Start(cfg Config) *Keeper {
 	if cfg.IdleAfter == 0 {
 		cfg.IdleAfter = defaultIdleAfter
 	}
-	disk, stored, err := openDisk(cfg.Dir, cfg.Log)
-	if err != nil {
-		return nil, fmt.Errorf("read the nodes' logs in %s: %w", cfg.Dir, err)
-	}
 	k := &Keeper{
 		cfg:     cfg,
-		disk:    disk,
+		disk:    &disk{dir: cfg.Dir},
 		changed: make(chan struct{}, 1),
 		logs:    map[wire.Name]*logCopy{},
 		closers: map[io.Closer]struct{}{},
+	}
+	stored, err := k.load()
+	if err != nil {
+		cfg.Log.Error("this keeper has forgotten the nodes' logs that it had", "dir", cfg.Dir, "error", err)
+	}
+	if err := k.disk.grow(minFileSize); err != nil {
+		cfg.Log.Warn("cannot set room aside for the nodes' logs", "error", err)
 	}
 	for name, data := range stored {
 		k.logs[name] = &logCopy{name: name, data: data, synced: len(data), idleSince: time.Now()}
@@ -99,7 +103,16 @@ func Start(cfg Config) (*Keeper, error) {
 			k.flush()
 		}
 	})
-	return k, nil
+	return k
+}
+
+func (k *Keeper) load() (stored map[wire.Name][]byte, err error) {
+	if k.cfg.Shared {
+		if k.claim, err = takeOver(k.cfg.Dir); err != nil {
+			return nil, err
+		}
+	}
+	return k.disk.load()
 }
 
 // Close ends all connections and listeners. It writes nothing, so to the disk it is the same as a crash.
@@ -125,7 +138,7 @@ func (k *Keeper) Logs() int {
 }
 
 // open makes an empty log, and waits until the disk has it.
-func (k *Keeper) open(name wire.Name, writer *tls.Conn) (*logCopy, error) {
+func (k *Keeper) open(name wire.Name, writer Conn) (*logCopy, error) {
 	c := &logCopy{name: name, synced: -1, opened: make(chan error, 1), writer: writer}
 	if err := k.add(c); err != nil {
 		return nil, err
@@ -199,7 +212,7 @@ func (k *Keeper) seal(name wire.Name) (data []byte, known bool) {
 }
 
 // sealLocked returns the connection that was writing the log, if there was one.
-func (c *logCopy) sealLocked() *tls.Conn {
+func (c *logCopy) sealLocked() Conn {
 	writer := c.writer
 	if writer != nil {
 		c.writer = nil

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"time"
 
@@ -13,8 +14,17 @@ import (
 // callTimeout bounds a connection, unless it opens a log.
 const callTimeout = time.Minute
 
+// never is a deadline that does not come. If a connection has none, a store server ends it once it has been idle for a while.
+const never = 100 * 365 * 24 * time.Hour
+
+// Conn is a TLS connection.
+type Conn interface {
+	net.Conn
+	NetConn() net.Conn // NetConn returns the socket, which can be closed without a write.
+}
+
 // Serve answers a connection that has negotiated wire.Protocol, and closes it. The host has checked the caller's certificate.
-func (k *Keeper) Serve(conn *tls.Conn) {
+func (k *Keeper) Serve(conn Conn) {
 	socket := conn.NetConn()
 	defer socket.Close()
 	if !k.track(socket) {
@@ -27,12 +37,12 @@ func (k *Keeper) Serve(conn *tls.Conn) {
 }
 
 // Attach has an HTTP server that has yet to serve hand its keeper's connections to k. s.TLSConfig must demand a certificate.
+// The server then speaks no HTTP/2.
 func (k *Keeper) Attach(s *http.Server) {
 	s.TLSConfig.NextProtos = append(s.TLSConfig.NextProtos, wire.Protocol)
-	if s.TLSNextProto == nil {
-		s.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){}
+	s.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
+		wire.Protocol: func(_ *http.Server, conn *tls.Conn, _ http.Handler) { k.Serve(conn) },
 	}
-	s.TLSNextProto[wire.Protocol] = func(_ *http.Server, conn *tls.Conn, _ http.Handler) { k.Serve(conn) }
 }
 
 // track has Close close c and wait for untrack. It reports false if the keeper is closed already.
@@ -54,7 +64,7 @@ func (k *Keeper) untrack(c io.Closer) {
 	k.tasks.Done()
 }
 
-func (k *Keeper) serve(conn *tls.Conn) error {
+func (k *Keeper) serve(conn Conn) error {
 	if err := conn.SetDeadline(time.Now().Add(callTimeout)); err != nil {
 		return err
 	}
@@ -85,12 +95,12 @@ func (k *Keeper) serve(conn *tls.Conn) error {
 	return wire.WriteFrame(conn, data)
 }
 
-func refuse(conn *tls.Conn, reason error) error {
+func refuse(conn Conn, reason error) error {
 	return wire.WriteJSON(conn, wire.Reply{Error: reason.Error()})
 }
 
 // serveWriter opens a log, and takes its appends and checks. The log is sealed when this returns.
-func (k *Keeper) serveWriter(conn *tls.Conn, name wire.Name) error {
+func (k *Keeper) serveWriter(conn Conn, name wire.Name) error {
 	c, err := k.open(name, conn)
 	if err != nil {
 		return refuse(conn, err)
@@ -103,7 +113,7 @@ func (k *Keeper) serveWriter(conn *tls.Conn, name wire.Name) error {
 	if err := wire.WriteJSON(conn, wire.Reply{}); err != nil {
 		return err
 	}
-	if err := conn.SetDeadline(time.Time{}); err != nil {
+	if err := conn.SetDeadline(time.Now().Add(never)); err != nil {
 		return err
 	}
 	for {
@@ -112,7 +122,7 @@ func (k *Keeper) serveWriter(conn *tls.Conn, name wire.Name) error {
 			return err
 		}
 		err = k.update(c, update.Data)
-		if err == errSealed {
+		if err == errSealed || !k.claim.holds() {
 			return wire.WriteStatus(conn, wire.Status{Kind: wire.Sealed})
 		}
 		if err != nil {

@@ -121,15 +121,13 @@ func (k *Keeper) Kill() {
 func (k *Keeper) Restart() {
 	k.t.Helper()
 	k.Kill()
-	var err error
-	k.keeper, err = keeper.Start(keeper.Config{
+	k.keeper = keeper.Start(keeper.Config{
 		Name:      k.Name,
 		Anchor:    k.anchor,
 		Dir:       k.Dir,
 		Log:       slog.New(slog.DiscardHandler),
 		IdleAfter: time.Nanosecond,
 	})
-	k.must(err)
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	k.must(err)
 	k.stop = nodelog.Host(k.keeper, freezingListener{Listener: l, keeper: k}, k.keys.TLS())

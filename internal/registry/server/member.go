@@ -22,6 +22,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/torpor-dev/torpor/internal/auth/trust"
+	"github.com/torpor-dev/torpor/internal/nodelog"
+	"github.com/torpor-dev/torpor/internal/nodelog/keeper"
 	"github.com/torpor-dev/torpor/internal/registry/logmark"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
@@ -71,8 +73,9 @@ type Member struct {
 	files   trust.Files
 	lock    *os.File // lock is the folder, which is locked against other processes.
 	clients *net.TCPListener
-	group   *group // group is nil in a registry of one.
-	dbSize  int64  // dbSize is the size of the database when it was last checked.
+	anchor  *keeper.Keeper // anchor keeps nodes' logs, and shares the clients' port.
+	group   *group         // group is nil in a registry of one.
+	dbSize  int64          // dbSize is the size of the database when it was last checked.
 
 	maintenance atomic.Pointer[maintenance] // maintenance is that of the latest server.
 	full        atomic.Bool                 // full is set while the database has no room for more.
@@ -135,6 +138,12 @@ func (m *Member) open() (err error) {
 	if err := m.checkFormat(); err != nil {
 		return err
 	}
+	m.anchor = keeper.Start(keeper.Config{
+		Name:   nodelog.AnchorName(cfg.Name, len(cfg.Peers)),
+		Anchor: true,
+		Dir:    filepath.Join(m.heldDir, "anchor"),
+		Log:    cfg.Log,
+	})
 	if err := m.listen(); err != nil {
 		return err
 	}
@@ -240,6 +249,9 @@ func (m *Member) release() {
 	}
 	if m.clients != nil {
 		m.clients.Close()
+	}
+	if m.anchor != nil {
+		m.anchor.Close()
 	}
 	m.lock.Close()
 }

@@ -22,9 +22,9 @@ import (
 	"go.etcd.io/etcd/server/v3/features"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
 
 	"github.com/torpor-dev/torpor/internal/auth/trust"
+	"github.com/torpor-dev/torpor/internal/nodelog"
 	"github.com/torpor-dev/torpor/internal/registry/heartbeat"
 	"github.com/torpor-dev/torpor/internal/registry/rounds"
 	"github.com/torpor-dev/torpor/internal/support/handshakes"
@@ -208,7 +208,7 @@ func (m *Member) serveClients(ctx context.Context, s *etcdserver.EtcdServer) err
 		return err
 	}
 	server := v3rpc.Server(s, nil, failAtElections(ctx, s),
-		grpc.Creds(handshakes.Bounded(credentials.NewTLS(m.cfg.Keys.TLS()))),
+		grpc.Creds(handshakes.Bounded(nodelog.HostCredentials(m.anchor, m.cfg.Keys.TLS()))),
 		grpc.WaitForHandlers(true),
 		grpc.ConnectionTimeout(5*time.Second),
 		// gRPC runs these two before any chain, and so before etcd's own.

@@ -107,6 +107,7 @@ func Command(cfg Config) (*exec.Cmd, error) {
 	// Nothing is inherited, because SeaweedFS takes settings, and an address for crash reports, from the environment.
 	// Its heap is little but buffers for uploads, and collecting those less often saves a third of a put's CPU time.
 	cmd.Env = []string{"HOME=" + run, "GOGC=400", "GOMEMLIMIT=2GiB"}
+	cmd.Env = append(cmd.Env, "TORPOR_KEEPER_NAME="+cfg.Name, "TORPOR_KEEPER_DIR="+filepath.Join(dir, "keeper"))
 	cmd.ExtraFiles = []*os.File{lock}
 	return cmd, nil
 }
