@@ -101,6 +101,9 @@ down, and try again before you use --accept-loss. docs/registry.md has the detai
 			if id := datakey.ClusterOf(rebuild.Key); file.Cluster != "" && access.soloRegistryDir == "" && file.Cluster != id {
 				return fmt.Errorf("%w: it is that of %s, and the join file names %s", catalog.ErrForeign, id, file.Cluster)
 			}
+			if _, onFolder := rebuild.Store.(*store.Folder); onFolder {
+				rebuild.Registry.HostKeeperIn(access.store)
+			}
 			rebuild.AcceptLoss = *acceptLoss
 			for _, server := range *without {
 				rebuild.Without = append(rebuild.Without, server, withPort(server, storePort))

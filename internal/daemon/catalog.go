@@ -36,6 +36,9 @@ func (d *daemon) rebuildIfOld(ctx context.Context, addrs []string) error {
 		return err
 	}
 	defer reg.Close()
+	if d.hasOwnKeeper() {
+		reg.HostKeeperIn(d.Store)
+	}
 	return catalog.Rebuild{Catalog: catalog.Catalog{Store: st, Key: key}, Registry: reg, Log: d.Log}.RunIfNeeded(ctx)
 }
 

@@ -144,8 +144,8 @@ type daemon struct {
 	// inquiryWait is how long this node, as it starts, waits for another registry's writer to answer. A test raises it.
 	inquiryWait time.Duration
 
-	// keepers has the keepers that this node's logs may use.
-	keepers atomic.Pointer[[]nodelog.Place]
+	// logClient opens this node's logs. It is nil if the store has no keepers.
+	logClient *nodelog.Client
 
 	vault *vault.Vault
 	proxy *headerproxy.Proxy

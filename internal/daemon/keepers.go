@@ -2,43 +2,40 @@ package daemon
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/nodelog"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 )
 
-// findKeepers follows the store servers, each of which has a keeper. A node that stands alone on a folder runs its own.
+// findKeepers makes the client of the keepers. Each store server has a keeper, and a node that stands alone on a folder runs its own.
 // A bucket and a shared folder have none.
 //
 // It comes after startCatalog, since only the node that has claimed a folder may take over its keeper.
 func (d *daemon) findKeepers(ctx context.Context) error {
-	d.keepers.Store(&d.Keepers)
+	var servers atomic.Pointer[[]actor.StoreServer]
+	servers.Store(new([]actor.StoreServer))
 	switch {
 	case d.Store == "":
 		watch, started := d.watching(ctx)
 		defer started()
-		return d.registry.WatchStores(watch, func(servers []actor.StoreServer) { d.keepers.Store(new(nodelog.KeepersOf(servers))) })
-	case d.hasOwnKeeper():
-		place, stop, err := nodelog.HostInFolder(d.Store, d.Keys.TLS(), d.Log)
-		if err != nil {
+		if err := d.registry.WatchStores(watch, func(listed []actor.StoreServer) { servers.Store(&listed) }); err != nil {
 			return err
 		}
-		d.atExit(func() error {
-			stop()
-			return nil
-		})
-		d.keepers.Store(&[]nodelog.Place{place})
+	case d.hasOwnKeeper():
+		d.registry.HostKeeperIn(d.Store)
+	case len(d.Keepers) > 0:
+		d.registry.SetKeepers(d.Keepers)
+	default:
+		return nil
 	}
+	d.logClient = nodelog.NewClient(nodelog.Config{
+		Node:    d.Name,
+		Machine: d.Machine,
+		TLS:     d.Keys.TLS(),
+		Cluster: func() nodelog.Cluster { return d.registry.LogPlaces(*servers.Load()) },
+		Logger:  d.Log,
+	})
 	return nil
-}
-
-func (d *daemon) hasOwnKeeper() bool {
-	_, onFolder := d.single.(*store.Folder)
-	return onFolder && len(d.Registry) == 0
-}
-
-// logPlaces is nodelog.Config.Cluster.
-func (d *daemon) logPlaces() nodelog.Cluster {
-	return nodelog.Cluster{Keepers: *d.keepers.Load(), Anchors: d.registry.Anchors(), Lone: d.hasOwnKeeper()}
 }

@@ -38,7 +38,8 @@ var groups = []group{
 	{"policy", nil},
 	{"telemetry", []string{"policy", "support/wait"}},
 	{"template", []string{"support", "auth", "agent/protocol"}},
-	{"registry", []string{"support", "auth", "policy", "telemetry"}},
+	{"nodelog", []string{"support"}},
+	{"registry", []string{"support", "auth", "policy", "telemetry", "nodelog"}},
 	{"storage", []string{"support", "auth", "policy", "telemetry"}},
 	{"sandbox", []string{"support", "auth", "policy", "telemetry"}},
 	{"node/instance", []string{"node", "policy", "telemetry", "storage", "sandbox", "support", "agent/protocol"}},
@@ -48,6 +49,7 @@ var groups = []group{
 		"router", "node/peer", "registry", "template", "auth", "policy", "telemetry", "support/wait", "support/textfile", "agent/protocol",
 	}},
 	{"daemon", []string{
+		"nodelog",
 		"gateway", "router", "node", "sandbox", "storage", "registry", "template", "telemetry", "policy", "auth", "support", "agent/protocol",
 	}},
 	{"client", []string{"agent/protocol", "agent/tree", "support/wait", "support/textfile"}},
@@ -109,6 +111,11 @@ func TestFinerLayering(t *testing.T) {
 			why:  "the guest agent is in every checkpoint, so it stays small",
 			from: []string{"agent", "cmd/torpor-agent"},
 			only: []string{"agent"},
+		},
+		{
+			why:  "the keeper is copied into the store server's source",
+			from: []string{"nodelog/keeper", "nodelog/wire"},
+			only: []string{"nodelog/wire"},
 		},
 		{
 			why:  "the checker must not share the mistakes of what it checks",

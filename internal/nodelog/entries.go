@@ -3,8 +3,7 @@ package nodelog
 import (
 	"crypto/aes"
 	"crypto/cipher"
-	"crypto/hkdf"
-	"crypto/sha256"
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
 )
@@ -18,11 +17,13 @@ import (
 // but cannot read, change, add, move or leave out an entry.
 type codec struct{ aead cipher.AEAD }
 
-func newCodec(secret []byte, log Log) (codec, error) {
-	key, err := hkdf.Key(sha256.New, secret, nil, "node log "+log.ID, 32)
-	if err != nil {
-		return codec{}, err
-	}
+func newKey() Key {
+	key := make(Key, 32)
+	rand.Read(key)
+	return key
+}
+
+func newCodec(key Key) (codec, error) {
 	block, err := aes.NewCipher(key)
 	if err != nil {
 		return codec{}, err

@@ -7,8 +7,8 @@ import (
 
 func TestAKeeperCannotForgeEntries(t *testing.T) {
 	t.Parallel()
-	c, _ := newCodec([]byte("key"), Log{ID: "one"})
-	other, _ := newCodec([]byte("key"), Log{ID: "another"})
+	c, _ := newCodec(newKey())
+	other, _ := newCodec(newKey())
 	log := c.append(c.append(nil, []byte("first")), []byte("later"))
 	if entries, err := c.entries(log); len(entries) != 2 || string(entries[1]) != "later" {
 		t.Fatalf("the true log has %q: %v", entries, err)

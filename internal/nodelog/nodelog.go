@@ -75,9 +75,16 @@ type Cluster struct {
 type Log struct {
 	Node    string  `json:"node"`
 	ID      string  `json:"id"` // ID is random.
+	Key     Key     `json:"key"`
 	Keepers []Place `json:"keepers"`
 	Anchors []Place `json:"anchors"`
 }
+
+// Key encrypts the entries of one log. It is random, and is never sent to a keeper.
+type Key []byte
+
+// String hides the key, in case a Log is printed.
+func (Key) String() string { return "(hidden)" }
 
 // A site is a place, as a keeper or as an anchor. A store server and a member may have the same name.
 type site struct {
@@ -103,8 +110,6 @@ type Config struct {
 	Node, Machine, Zone string
 	// TLS has the cluster's credentials.
 	TLS *tls.Config
-	// Key encrypts the entries. It must outlast a change of the join secret, as the data key does.
-	Key []byte
 	// Cluster returns the places as they are now, and must not block. A log's keeper is called at the address that this gives for
 	// its name, or else at the one in the Log.
 	Cluster func() Cluster

@@ -21,7 +21,8 @@ const patience = 250 * time.Millisecond
 // The writer outlives ctx.
 func (c *Client) Open(ctx context.Context) (*Writer, error) {
 	id := rand.Text()
-	codec, err := newCodec(c.cfg.Key, Log{ID: id})
+	key := newKey()
+	codec, err := newCodec(key)
 	if err != nil {
 		return nil, err
 	}
@@ -41,6 +42,7 @@ func (c *Client) Open(ctx context.Context) (*Writer, error) {
 		return nil, err
 	}
 	log.ID = id
+	log.Key = key
 	var copies []*remoteCopy
 	for _, at := range log.sites() {
 		copies = append(copies, &remoteCopy{site: at, conn: o.conns[at]})

@@ -29,7 +29,7 @@ type Proof struct {
 //   - The witnesses have two keepers and one anchor in common with every quorum.
 //   - Everybody has answered, so waiting would show no more, and the witnesses have one copy in common with every quorum.
 func (c *Client) Seal(ctx context.Context, log Log, proof Proof) ([][]byte, error) {
-	codec, err := newCodec(c.cfg.Key, log)
+	codec, err := newCodec(log.Key)
 	if err != nil {
 		return nil, err
 	}

@@ -64,6 +64,8 @@ type Registry struct {
 	life context.Context // life ends at Close.
 	stop context.CancelFunc
 	wg   sync.WaitGroup
+
+	otherKeepers otherKeepers
 }
 
 // Connect needs one member's HOST:PORT, and learns the others, remembering them in dir if that is not empty.

@@ -28,11 +28,11 @@ func start(t *testing.T, dir string) (*nodelog.Client, *storetest.Server) {
 	reg, err := registry.Connect(t.Context(), []string{member.Addr()}, stores.Keys, "", nil)
 	must(t, err)
 	defer reg.Close()
-	cluster := nodelog.Cluster{Keepers: nodelog.KeepersOf(stores.List()), Anchors: reg.Anchors(), Lone: true}
+	cluster := reg.LogPlaces(stores.List())
+	cluster.Lone = true
 	return nodelog.NewClient(nodelog.Config{
 		Node:    "node",
 		TLS:     stores.Keys.TLS(),
-		Key:     []byte("key"),
 		Cluster: func() nodelog.Cluster { return cluster },
 		Logger:  storetest.Log(t),
 	}), store

@@ -68,7 +68,6 @@ func (s *Set) Config(node string) nodelog.Config {
 		Node:    node,
 		Machine: node,
 		TLS:     s.Keys.TLS(),
-		Key:     s.Keys.Derive("a test's data key"),
 		Cluster: s.Cluster,
 		Logger:  slog.New(slog.DiscardHandler),
 	}

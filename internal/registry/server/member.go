@@ -22,7 +22,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/torpor-dev/torpor/internal/auth/trust"
-	"github.com/torpor-dev/torpor/internal/nodelog"
 	"github.com/torpor-dev/torpor/internal/nodelog/keeper"
 	"github.com/torpor-dev/torpor/internal/registry/logmark"
 	"github.com/torpor-dev/torpor/internal/support/wait"
@@ -138,12 +137,7 @@ func (m *Member) open() (err error) {
 	if err := m.checkFormat(); err != nil {
 		return err
 	}
-	m.anchor = keeper.Start(keeper.Config{
-		Name:   nodelog.AnchorName(cfg.Name, len(cfg.Peers)),
-		Anchor: true,
-		Dir:    filepath.Join(m.heldDir, "anchor"),
-		Log:    cfg.Log,
-	})
+	m.startAnchor()
 	if err := m.listen(); err != nil {
 		return err
 	}

@@ -75,7 +75,7 @@ func (m *Member) rejoin(ctx context.Context, cfg *config.ServerConfig, witnessed
 		return err
 	}
 	// A quorum of the others has just agreed to that, so this copy is not the last.
-	if err := os.RemoveAll(m.dataDir()); err != nil {
+	if err := errors.Join(os.RemoveAll(m.dataDir()), m.emptyAnchor()); err != nil {
 		return err
 	}
 	if err := m.lock.Sync(); err != nil { // This syncs the folder, and so the deletion.

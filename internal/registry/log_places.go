@@ -1,0 +1,67 @@
+package registry
+
+import (
+	"cmp"
+	"strings"
+	"sync"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/nodelog"
+)
+
+// otherKeepers are the keepers of a store that has no servers.
+type otherKeepers struct {
+	mu     sync.Mutex
+	folder string // folder is the store, if this client runs its keeper.
+	places []nodelog.Place
+}
+
+// HostKeeperIn has this client run the keeper of a store that is a folder, until Close.
+// The keeper starts only when it is first needed, since that seals the logs of any other process which runs it.
+func (r *Registry) HostKeeperIn(folder string) {
+	r.otherKeepers.mu.Lock()
+	defer r.otherKeepers.mu.Unlock()
+	r.otherKeepers.folder = folder
+}
+
+// SetKeepers names keepers that are no part of any store server.
+func (r *Registry) SetKeepers(places []nodelog.Place) {
+	r.otherKeepers.mu.Lock()
+	defer r.otherKeepers.mu.Unlock()
+	r.otherKeepers.places = places
+}
+
+// LogPlaces lists the keepers of some store servers, and the anchors of the members as this client last heard of them.
+// A member that has yet to serve has no address.
+func (r *Registry) LogPlaces(stores []actor.StoreServer) nodelog.Cluster {
+	others, lone := r.findOtherKeepers()
+	cluster := nodelog.Cluster{Keepers: append(nodelog.KeepersOf(stores), others...), Lone: lone}
+	members := r.pool.listed.Load().GetMembers()
+	for _, m := range members {
+		cluster.Anchors = append(cluster.Anchors, nodelog.Place{
+			Name: nodelog.AnchorName(m.Name, len(members)),
+			Addr: strings.TrimPrefix(cmp.Or(m.ClientURLs...), "https://"),
+		})
+	}
+	return cluster
+}
+
+func (r *Registry) findOtherKeepers() (_ []nodelog.Place, lone bool) {
+	k := &r.otherKeepers
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.folder == "" || k.places != nil || r.life.Err() != nil {
+		return k.places, k.folder != ""
+	}
+	place, stop, err := nodelog.HostInFolder(k.folder, r.pool.keys.TLS(), r.log)
+	if err != nil {
+		r.log.Warn("cannot start the keeper of the node's logs", "error", err)
+		return nil, true
+	}
+	r.wg.Go(func() {
+		<-r.life.Done()
+		stop()
+	})
+	k.places = []nodelog.Place{place}
+	return k.places, true
+}
