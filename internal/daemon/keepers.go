@@ -39,3 +39,8 @@ func (d *daemon) findKeepers(ctx context.Context) error {
 	})
 	return nil
 }
+
+func (d *daemon) hasOwnKeeper() bool {
+	_, onFolder := d.single.(*store.Folder)
+	return onFolder && len(d.Registry) == 0
+}
