@@ -1,59 +1,44 @@
 /*
- * What a seal of a node's log proves: one log, its keepers, its node, and whoever ends one of the node's incarnations.
- * journal/node-log.md states the protocol, which is not built yet.
+ * What a seal of a node's log proves: one log, its keepers and anchors, its node, and whoever ends one of the node's incarnations.
+ * journal/node-log.md states the protocol, and internal/nodelog/seal.go has these proofs.
  *
- * An append reaches each keeper at any time, or never. A seal hears any of the keepers. Any number of keepers may
- * restart or lose their disks, at any time. These names add faults, or change the log:
+ * An append reaches each copy at any time, or never. A seal hears any of the copies. Any number of them may restart or lose their
+ * disks, at any time. A copy may also forget: it is put back to any age, with or without its memory, so that it may be open again.
+ * Either all keepers may forget, or else all anchors and one keeper. These names change the faults, the log or the seal:
  *
- *   OLD=n      n keepers restart on a disk of any age.
- *   MEMORY=n   n keepers are put back together with their memory, to any age, so that they seem to have lasted.
- *   STALE      Any number are put back with their memory, to before a heartbeat that they had kept up with.
- *   ANCHORS    The log also has a keeper on each of the registry's three disks. OLD and MEMORY then count the store's
- *              keepers. The anchors may all be put back too, unless two of the store's keepers are.
- *   BOTH_KINDS lifts that last bound.
- *   COLD       The seal is a rebuild's, or has an operator's word. It hears every keeper, and needs none to have lasted.
- *              A lost disk then counts among OLD.
- *   RECOVERY   Checks that a seal does not wait for nothing. No disk is lost, and only a log that has a cold seal sees restarts.
+ *   KEEPERS=n, ANCHORS=n  The log has so many of each.
+ *   BOTH_KINDS  Any copies may forget.
+ *   STALE       Any copies may also restart on old disks, once a heartbeat has had all that was acknowledged.
+ *   ALL_HEARD   The seal may use its second proof, for which everybody must answer. A lost disk then counts as forgetting.
+ *   REBUILD=n   The seal is a rebuild's, which trusts no anchor. n keepers may have old or empty disks.
+ *   RECOVERY    Checks that a seal does not wait for nothing. There are only restarts.
  *
- * A seal is one step. A keeper's copy does not grow once it is sealed, so a slow seal finds what one of these does.
+ * A seal is one step. A copy does not grow once it is sealed, so a slow seal finds what one of these does.
  * Each NO_ name takes one guard out. Each assertion begins with the name of what it promises.
  */
 
 #ifndef ENTRIES
 #define ENTRIES 1
 #endif
-#ifndef OLD
-#define OLD 0
-#endif
-#ifndef MEMORY
-#define MEMORY 0
-#endif
 #ifndef KEEPERS
-#define KEEPERS 4 /* or 3, in a cluster of three machines */
+#define KEEPERS 4
 #endif
-#ifdef ANCHORS
-#define COPIES (KEEPERS + 3)
-#else
-#define COPIES KEEPERS
+#ifndef ANCHORS
+#define ANCHORS 3
 #endif
+#define COPIES (KEEPERS + ANCHORS)
 
 hidden byte atMostOnce = 1, oneIncarnation = 1, sealEnds = 1;
 
-#define UNKNOWN 0   /* The keeper does not know the log. */
-#define RESTARTED 1 /* It has found the log on its disk, and so takes it to be sealed. */
-#if defined(ANCHORS) && !defined(NO_COLD_SEAL)
-#define SEALED RESTARTED /* A seal with anchors does not tell the two apart. */
-#else
-#define SEALED 2
-#endif
-#define OPEN 3
+#define UNKNOWN 0 /* The keeper does not know the log. */
+#define SEALED 1  /* It was asked to seal the log, or has found it on its disk. */
+#define OPEN 2
 
 typedef Copy {
 	byte state = OPEN;
 	byte length;    /* A copy is a prefix of the log. */
 	byte acked;     /* the length that the node has heard from this keeper */
 	byte beat;      /* acked, as the last heartbeat has it */
-	bool keptUp;    /* for STALE only: the keeper had all of the log at that heartbeat */
 }
 Copy copy[COPIES];  /* The anchors come last. */
 
@@ -61,46 +46,44 @@ byte sent;          /* the length of the log, in the node's memory */
 bool beaten;
 bool ended;
 byte found;         /* the length that the incarnation was ended with */
-byte old, memory;   /* They are not counted if every keeper may be struck. */
-byte forgotten;     /* with ANCHORS: how many times the store's keepers have been put back, up to 2 */
+byte forgotten;     /* how many times keepers have forgotten, for as long as that matters */
 bool anchorsOld;
 
-#define AMONG_KEEPERS(is) (is(0) + is(1) + is(2) + (KEEPERS == 4 && is(KEEPERS - 1)))
-#define AMONG_ANCHORS(is) (is(KEEPERS) + is(KEEPERS + 1) + is(KEEPERS + 2))
+#define AMONG_KEEPERS(is) (is(0) + (KEEPERS > 1 && is(1 % KEEPERS)) + (KEEPERS > 2 && is(2 % KEEPERS)) + (KEEPERS > 3 && is(3 % KEEPERS)))
+#define AMONG_ANCHORS(is) (is(KEEPERS) + (ANCHORS > 1 && is(COPIES - 1)) + (ANCHORS > 2 && is(COPIES - 2)))
+#define MIN(a, b) ((a) < (b) -> (a) : (b))
 
-#ifdef NO_THIRD_COPY
-#define ENOUGH_KEEPERS 2
+#define KEEPERS_QUORUM MIN(3, KEEPERS)
+#define ANCHORS_QUORUM MIN(2, ANCHORS)
+#if defined(NO_THIRD_COPY)
+#define QUORUM(is) (AMONG_KEEPERS(is) >= 2 && AMONG_ANCHORS(is) >= ANCHORS_QUORUM)
+#elif defined(NO_SECOND_ANCHOR)
+#define QUORUM(is) (AMONG_KEEPERS(is) >= KEEPERS_QUORUM && AMONG_ANCHORS(is) >= 1)
 #else
-#define ENOUGH_KEEPERS 3
+#define QUORUM(is) (AMONG_KEEPERS(is) >= KEEPERS_QUORUM && AMONG_ANCHORS(is) >= ANCHORS_QUORUM)
 #endif
-#ifdef NO_SECOND_ANCHOR
-#define ENOUGH_ANCHORS 1
+/* So many copies have one in common with every quorum. */
+#define KEEPERS_OVERLAP (KEEPERS - KEEPERS_QUORUM + 1)
+#define ANCHORS_OVERLAP (ANCHORS - ANCHORS_QUORUM + 1)
+#ifdef NO_THIRD_WITNESS
+#define SEAL_QUORUM(is) (AMONG_KEEPERS(is) >= KEEPERS_OVERLAP && AMONG_ANCHORS(is) >= ANCHORS_OVERLAP)
 #else
-#define ENOUGH_ANCHORS 2
-#endif
-#ifdef ANCHORS
-#define QUORUM(is) (AMONG_KEEPERS(is) >= ENOUGH_KEEPERS && AMONG_ANCHORS(is) >= ENOUGH_ANCHORS)
-#else
-#define QUORUM(is) (AMONG_KEEPERS(is) >= ENOUGH_KEEPERS)
+#define SEAL_QUORUM(is) (AMONG_KEEPERS(is) >= MIN(KEEPERS_OVERLAP + 1, KEEPERS) && AMONG_ANCHORS(is) >= ANCHORS_OVERLAP)
 #endif
 
-/* The node gives up on a keeper that has less than it once acknowledged. */
-#ifdef NO_DOUBTING_A_SHORTER_COPY
-#define ANSWERS(k) (copy[k].state == OPEN)
-#else
+/* A keeper that has less than it once acknowledged is out of step with its connection, which then fails. */
 #define ANSWERS(k) (copy[k].state == OPEN && copy[k].length >= copy[k].acked)
-#endif
 #define ACKED_MORE(k) (copy[k].acked > found)
-#define ACKED_ALL(k) (copy[k].acked == sent)
-#if defined(NO_ANCHORS_IN_THE_CHECK)
-#define CHECK_PASSES (AMONG_KEEPERS(ANSWERS) >= ENOUGH_KEEPERS)
+#define ACKED_ALL(k) (copy[k].acked == ENTRIES)
+#ifdef NO_ANCHORS_IN_THE_CHECK
+#define CHECK_PASSES (AMONG_KEEPERS(ANSWERS) >= KEEPERS_QUORUM)
 #else
 #define CHECK_PASSES QUORUM(ANSWERS)
 #endif
 
-/* What a seal makes of the keepers that it has heard. */
+/* What a seal makes of the copies that it has heard. */
 #define HEARD(k) (heard >> (k) & 1)
-#if defined(NO_LENGTHS_IN_THE_HEARTBEAT) || defined(NO_LENGTH_FOR_EACH_KEEPER)
+#ifdef NO_LENGTHS_IN_THE_HEARTBEAT
 #define HAS_THE_BEAT(k) true
 #else
 #define HAS_THE_BEAT(k) (copy[k].length >= copy[k].beat)
@@ -110,57 +93,42 @@ bool anchorsOld;
 #else
 #define WITNESS(k) (HEARD(k) && copy[k].state != UNKNOWN && HAS_THE_BEAT(k))
 #endif
-#define LASTED(k) (WITNESS(k) && copy[k].state != RESTARTED)
 
-#ifdef NO_THIRD_WITNESS
-#define WITNESSES (KEEPERS - 2)
+#ifdef NO_HEARING_ALL
+#define NOBODY_IS_SILENT true
+#elif defined(REBUILD)
+#define NOBODY_IS_SILENT (AMONG_KEEPERS(HEARD) == KEEPERS)
 #else
-#define WITNESSES (KEEPERS - 1)
+#define NOBODY_IS_SILENT (heard == (1 << COPIES) - 1)
 #endif
-#if defined(NO_PROOF)
-#define PROOF true /* This was the prototype's rule. */
-#elif defined(NO_COLD_SEAL)
-#define PROOF (AMONG_KEEPERS(LASTED) >= 2)
-#elif defined(ANCHORS)
-#define PROOF (AMONG_ANCHORS(WITNESS) >= 2)
-#elif defined(COLD) && defined(NO_HEARING_ALL)
-#define PROOF true
-#elif defined(COLD)
-#define PROOF (AMONG_KEEPERS(HEARD) == KEEPERS)
+#if defined(REBUILD)
+#define WHOLE (NOBODY_IS_SILENT && AMONG_KEEPERS(WITNESS) >= KEEPERS_OVERLAP)
+#elif defined(ALL_HEARD)
+#define WHOLE (SEAL_QUORUM(WITNESS) || \
+	NOBODY_IS_SILENT && (AMONG_KEEPERS(WITNESS) >= KEEPERS_OVERLAP || AMONG_ANCHORS(WITNESS) >= ANCHORS_OVERLAP))
+#elif defined(NO_PROOF)
+#define WHOLE (AMONG_KEEPERS(WITNESS) > KEEPERS_OVERLAP) /* This was the prototype's rule. */
 #else
-#define PROOF (AMONG_KEEPERS(LASTED) >= 2)
-#endif
-#ifdef NO_LENGTH_FOR_EACH_KEEPER
-#define BEAT_IS_FOUND(k) (longest >= copy[k].beat)
-#define WHOLE (AMONG_KEEPERS(WITNESS) >= WITNESSES && PROOF && AMONG_KEEPERS(BEAT_IS_FOUND) == KEEPERS)
-#else
-#define WHOLE (AMONG_KEEPERS(WITNESS) >= WITNESSES && PROOF)
+#define WHOLE SEAL_QUORUM(WITNESS)
 #endif
 /* A DELETE needs none of the log's entries, but only that no check passes again. */
-#ifdef ANCHORS
-#define HEARD_ENOUGH (AMONG_KEEPERS(HEARD) >= KEEPERS - 1 && AMONG_ANCHORS(HEARD) >= 2)
-#elif defined(COLD)
-#define HEARD_ENOUGH (AMONG_KEEPERS(HEARD) == KEEPERS)
-#else
-#define HEARD_ENOUGH (AMONG_KEEPERS(HEARD) >= KEEPERS - 1)
-#endif
 #ifdef NO_QUORUM_FOR_DELETE
 #define FENCED (AMONG_KEEPERS(HEARD) >= 1)
 #else
-#define FENCED HEARD_ENOUGH
+#define FENCED SEAL_QUORUM(HEARD)
 #endif
 
 hidden byte i, j, longest;
 hidden Copy spare;
 
 inline assign(to, from) {
-	to.state = from.state; to.length = from.length; to.acked = from.acked; to.beat = from.beat; to.keptUp = from.keptUp
+	to.state = from.state; to.length = from.length; to.acked = from.acked; to.beat = from.beat
 }
 
 /* Keepers of one kind are alike, so each step ends by sorting them. That only spares the search their permutations. */
-#define RANK(c) (c.state << 7 | c.length << 5 | c.acked << 3 | c.beat << 1 | c.keptUp)
+#define RANK(c) (c.state << 7 | c.length << 5 | c.acked << 3 | c.beat << 1)
 inline endStep() {
-	for (i : 1 .. KEEPERS - 1) {
+	for (i : 1 .. 3) {
 		for (j : 1 .. COPIES - 1) {
 			if
 			:: j != KEEPERS && RANK(copy[j - 1]) > RANK(copy[j]) ->
@@ -184,75 +152,67 @@ inline sealHeard() {
 }
 
 inline putBack(to) {
-	copy[k].state = (copy[k].state == UNKNOWN && to == RESTARTED -> UNKNOWN : to);
+	copy[k].state = (copy[k].state == UNKNOWN && to == SEALED -> UNKNOWN : to);
 	copy[k].length = length
-}
-
-inline strike(count, bound, to) {
-	select (length : 0 .. copy[k].length);
-	count = count + (bound < KEEPERS);
-	forgotten = forgotten + (COPIES > KEEPERS && forgotten < 2);
-	putBack(to)
 }
 
 #ifdef NO_SEALING_AT_RESTART
 #define AFTER_RESTART OPEN
 #else
-#define AFTER_RESTART RESTARTED
+#define AFTER_RESTART SEALED
 #endif
-#ifdef BOTH_KINDS
-#define KEEPER_MAY_FORGET true
-#define ANCHOR_MAY_FORGET true
+
+/* A lone node's one keeper is its whole store. */
+#define TOO_MANY MIN(2, KEEPERS)
+#if defined(REBUILD)
+#define MAY_FORGET (k < KEEPERS && forgotten < REBUILD)
+#define COUNTED REBUILD
+#elif defined(BOTH_KINDS)
+#define MAY_FORGET true
+#define COUNTED 0
 #else
-#define KEEPER_MAY_FORGET (!anchorsOld || forgotten == 0)
-#define ANCHOR_MAY_FORGET (forgotten < 2)
+#define MAY_FORGET (k < KEEPERS -> !anchorsOld || forgotten + 1 < TOO_MANY : forgotten < TOO_MANY)
+#define COUNTED TOO_MANY
 #endif
+
+inline forget(to) {
+	forgotten = forgotten + (k < KEEPERS && forgotten < COUNTED);
+	anchorsOld = anchorsOld || k >= KEEPERS;
+	putBack(to)
+}
 
 active proctype steps() {
 	byte k, heard, length;
 end:	do
 	:: d_step { sent < ENTRIES -> sent++ }
 #ifdef STALE
-	/* The first entry is the empty one that comes before a heartbeat. */
-#ifdef NO_EMPTY_ENTRY
-	:: d_step { !beaten ->
-#else
-	:: d_step { !beaten && sent > 0 && QUORUM(ACKED_ALL) ->
-#endif
+	:: d_step { !beaten && QUORUM(ACKED_ALL) ->
 		beaten = true;
-		for (i : 0 .. COPIES - 1) { copy[i].beat = copy[i].acked; copy[i].keptUp = ACKED_ALL(i) }
+		for (i : 0 .. COPIES - 1) { copy[i].beat = copy[i].acked }
 		endStep()
 	   }
 #endif
 
-	/* A step of one keeper. */
+	/* A step of one copy. */
 	:: atomic { select (k : 0 .. COPIES - 1);
 		if
-		:: ANSWERS(k) && copy[k].length < sent ->
-			copy[k].length++;
-			if
-			:: copy[k].acked = copy[k].length
-#ifdef STALE
-			:: true /* The answer is lost. That can only matter to a heartbeat. */
-#endif
-			fi
-#if !defined(RECOVERY) || defined(ANCHORS) || defined(COLD)
-		:: copy[k].state > RESTARTED -> copy[k].state = RESTARTED
-#endif
+		:: ANSWERS(k) && copy[k].length < sent -> copy[k].length++; copy[k].acked = copy[k].length
+		:: copy[k].state != UNKNOWN -> copy[k].state = AFTER_RESTART
 #ifndef RECOVERY
-#ifdef COLD
-		:: old < OLD -> old++; putBack(UNKNOWN)
+#if defined(REBUILD) || defined(ALL_HEARD)
+		:: MAY_FORGET -> forget(UNKNOWN)
 #else
-		:: copy[k].state != UNKNOWN -> putBack(UNKNOWN)
+		:: putBack(UNKNOWN)
 #endif
 #ifdef NO_NAMING_THE_PROCESS
 		/* The call that opened the log arrives again, at a keeper that has lost its disk. */
 		:: copy[k].state == UNKNOWN -> putBack(OPEN)
 #endif
-		:: k < KEEPERS && old < OLD && KEEPER_MAY_FORGET -> strike(old, OLD, AFTER_RESTART)
-		:: k < KEEPERS && memory < MEMORY && KEEPER_MAY_FORGET -> strike(memory, MEMORY, OPEN)
-		:: k >= KEEPERS && ANCHOR_MAY_FORGET -> select (length : 0 .. copy[k].length); anchorsOld = true; putBack(OPEN)
-		:: copy[k].keptUp -> putBack(OPEN)
+		:: MAY_FORGET -> select (length : 0 .. copy[k].length); forget(SEALED)
+#ifndef REBUILD
+		:: MAY_FORGET -> select (length : 0 .. copy[k].length); forget(OPEN)
+#endif
+		:: beaten -> select (length : 0 .. copy[k].length); putBack(SEALED)
 #endif
 		:: else
 		fi;
@@ -261,18 +221,20 @@ end:	do
 
 	/* A reap or a rebuild, or else a DELETE. */
 	:: atomic { !ended ->
-#ifdef ANCHORS
+#if defined(NO_PROOF) || defined(NO_HEARING_ALL) || defined(NO_QUORUM_FOR_DELETE) || defined(NO_THIRD_WITNESS)
+		select (heard : 0 .. (1 << COPIES) - 1);
+#elif defined(REBUILD)
+		heard = (1 << KEEPERS) - 1;
+#else
 		/* A seal that misses two keepers, or two anchors, ends nothing. */
 		select (k : 0 .. KEEPERS); heard = ((1 << KEEPERS) - 1) & ~(1 << k);
-		select (k : 0 .. 3); heard = heard | (7 & ~(1 << k)) << KEEPERS;
-#else
-		select (heard : 0 .. (1 << KEEPERS) - 1);
+		select (k : 0 .. ANCHORS); heard = heard | (((1 << ANCHORS) - 1) & ~(1 << k)) << KEEPERS;
 #endif
 		d_step {
 			longest = 0;
 			for (i : 0 .. COPIES - 1) { longest = (HEARD(i) && copy[i].length > longest -> copy[i].length : longest) }
 #ifdef RECOVERY
-			assert(sealEnds && (WHOLE || !HEARD_ENOUGH));
+			assert(sealEnds && (WHOLE || !SEAL_QUORUM(HEARD)));
 #endif
 			if
 			:: WHOLE -> sealHeard(); ended = true; found = longest; endStep()
