@@ -85,8 +85,6 @@ type Config struct {
 	Hurry bool
 	// StandIn makes what runs and saves guests in place of sandboxes. Only test/fleet sets it.
 	StandIn func(store.Store) node.Runtime
-	// Keepers are keepers for a store that has none. Only test/fleet sets it.
-	Keepers []nodelog.Place
 
 	Workers         int
 	Memory, Cache   int64 // These bound the node's RAM and its disk cache, in bytes.

@@ -25,8 +25,6 @@ func (d *daemon) findKeepers(ctx context.Context) error {
 		}
 	case d.hasOwnKeeper():
 		d.registry.HostKeeperIn(d.Store)
-	case len(d.Keepers) > 0:
-		d.registry.SetKeepers(d.Keepers)
 	default:
 		return nil
 	}

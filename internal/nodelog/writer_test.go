@@ -152,10 +152,10 @@ func TestFrozenKeepersHoldNothingUpAndAreLeftOutUntilTheyThaw(t *testing.T) {
 	w := openOnAll(t, set)
 	set.Keepers[0].Freeze()
 	set.Anchors[0].Freeze()
-	write(t, w, string(make([]byte, 8<<20))) // This is more than a socket holds.
 	for range 50 {
 		must(t, nodelog.Wait(t.Context(), w.Append([]byte("entry")), w.Check()))
 	}
+	write(t, w, string(make([]byte, 8<<20))) // This is more than a socket holds.
 	<-w.Worn()
 	write(t, w, "a worn log still works")
 

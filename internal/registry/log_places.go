@@ -9,33 +9,26 @@ import (
 	"github.com/torpor-dev/torpor/internal/nodelog"
 )
 
-// otherKeepers are the keepers of a store that has no servers.
-type otherKeepers struct {
+// folderKeeper is the keeper of a store that is a folder.
+type folderKeeper struct {
 	mu     sync.Mutex
 	folder string // folder is the store, if this client runs its keeper.
-	places []nodelog.Place
+	places []nodelog.Place // places has the keeper once it has started.
 }
 
 // HostKeeperIn has this client run the keeper of a store that is a folder, until Close.
 // The keeper starts only when it is first needed, since that seals the logs of any other process which runs it.
 func (r *Registry) HostKeeperIn(folder string) {
-	r.otherKeepers.mu.Lock()
-	defer r.otherKeepers.mu.Unlock()
-	r.otherKeepers.folder = folder
-}
-
-// SetKeepers names keepers that are no part of any store server.
-func (r *Registry) SetKeepers(places []nodelog.Place) {
-	r.otherKeepers.mu.Lock()
-	defer r.otherKeepers.mu.Unlock()
-	r.otherKeepers.places = places
+	r.folderKeeper.mu.Lock()
+	defer r.folderKeeper.mu.Unlock()
+	r.folderKeeper.folder = folder
 }
 
 // LogPlaces lists the keepers of some store servers, and the anchors of the members as this client last heard of them.
 // A member that has yet to serve has no address.
 func (r *Registry) LogPlaces(stores []actor.StoreServer) nodelog.Cluster {
-	others, lone := r.findOtherKeepers()
-	cluster := nodelog.Cluster{Keepers: append(nodelog.KeepersOf(stores), others...), Lone: lone}
+	own, lone := r.startFolderKeeper()
+	cluster := nodelog.Cluster{Keepers: append(nodelog.KeepersOf(stores), own...), Lone: lone}
 	members := r.pool.listed.Load().GetMembers()
 	for _, m := range members {
 		cluster.Anchors = append(cluster.Anchors, nodelog.Place{
@@ -46,8 +39,8 @@ func (r *Registry) LogPlaces(stores []actor.StoreServer) nodelog.Cluster {
 	return cluster
 }
 
-func (r *Registry) findOtherKeepers() (_ []nodelog.Place, lone bool) {
-	k := &r.otherKeepers
+func (r *Registry) startFolderKeeper() (_ []nodelog.Place, lone bool) {
+	k := &r.folderKeeper
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.folder == "" || k.places != nil || r.life.Err() != nil {

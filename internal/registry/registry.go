@@ -65,7 +65,7 @@ type Registry struct {
 	stop context.CancelFunc
 	wg   sync.WaitGroup
 
-	otherKeepers otherKeepers
+	folderKeeper folderKeeper
 }
 
 // Connect needs one member's HOST:PORT, and learns the others, remembering them in dir if that is not empty.
