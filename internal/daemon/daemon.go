@@ -30,6 +30,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/gateway/listener"
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/instance"
+	"github.com/torpor-dev/torpor/internal/nodelog"
 	"github.com/torpor-dev/torpor/internal/policy/iopriority"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/router"
@@ -141,6 +142,9 @@ type daemon struct {
 	// inquiryWait is how long this node, as it starts, waits for another registry's writer to answer. A test raises it.
 	inquiryWait time.Duration
 
+	// logClient opens this node's logs. It is nil if the store has no keepers.
+	logClient *nodelog.Client
+
 	vault *vault.Vault
 	proxy *headerproxy.Proxy
 
@@ -215,6 +219,7 @@ func (d *daemon) start(ctx context.Context) error {
 		d.loadDataKey,
 		d.startCatalog,
 		d.agreeOnFormat,
+		d.findKeepers,
 		d.startSecrets,
 		d.startRuntime,
 		d.startNode,
