@@ -46,6 +46,7 @@ func (d *daemon) startCatalog(ctx context.Context) error {
 		Catalog:  catalog.Catalog{Store: d.store.(store.ObjectStore), Key: d.packKey},
 		Registry: d.registry,
 		Node:     d.Name,
+		Nodes:    d.liveNames,
 		Log:      d.Log,
 		Without:  d.Without,
 	}
@@ -82,6 +83,14 @@ func (d *daemon) startCatalog(ctx context.Context) error {
 	m.Counter("torpor_catalog_stored_bytes_total", "Bytes of both, for one copy.", stats.Bytes.Load)
 	m.Counter("torpor_catalog_failures_total", "Segments and snapshots that this node failed to put.", stats.Failures.Load)
 	m.Counter("torpor_catalog_takeovers_total", "Times that this node became the catalog's writer.", stats.Takeovers.Load)
+	return nil
+}
+
+// liveNames returns the sorted names of the live nodes, or nil until the router has started.
+func (d *daemon) liveNames() []string {
+	if names := d.nodeNames.Load(); names != nil {
+		return *names
+	}
 	return nil
 }
 

@@ -43,7 +43,9 @@ type CatalogState struct {
 	// Generation is zero until BeginCatalog, and rises at each rebuild.
 	Generation uint64
 	// Claims counts the claims of this generation, with those that were skipped.
-	Claims    uint64
+	Claims uint64
+	// ClaimedAt is the revision of the latest claim. While it is beyond the mark, somebody waits for the writer.
+	ClaimedAt int64
 	skipped   uint64
 	skippedAt int64 // skippedAt is the revision of the latest skip.
 	Mark
@@ -94,6 +96,7 @@ func (c Catalog) stateIn(ctx context.Context, resp *pb.TxnResponse) CatalogState
 			s.Generation = binary.BigEndian.Uint64(kv.Value)
 		case claimKey:
 			s.Claims += uint64(kv.Version)
+			s.ClaimedAt = kv.ModRevision
 		case skippedKey:
 			s.skipped = binary.BigEndian.Uint64(kv.Value)
 			s.skippedAt = kv.ModRevision
@@ -378,6 +381,8 @@ type Follower interface {
 	Claimed(Claim)
 	// WriterIs is called when a writer takes over, shows that it is alive, or leaves. The name is empty in the last case.
 	WriterIs(writer string, revision int64)
+	// Passed is called from time to time, with the latest revision that has been told of.
+	Passed(revision int64)
 }
 
 // FollowChanges tells f of everything after a revision, until ctx ends, the history is gone (ErrCompacted)
@@ -427,6 +432,9 @@ func (c Catalog) FollowChanges(ctx context.Context, after int64, f Follower) err
 				}
 				f.Changed(Change{Key: key, Value: e.Kv.Value, Deleted: e.Type == mvccpb.Event_DELETE, Revision: e.Kv.ModRevision})
 			}
+		}
+		if len(events) > 0 {
+			f.Passed(events[len(events)-1].Kv.ModRevision)
 		}
 	})
 	return fmt.Errorf("follow the registry's changes: %w", err)

@@ -8,26 +8,20 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
-
-	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 // ErrCatalogStuck means that the store has been refusing the catalog's writes.
 var ErrCatalogStuck = errors.New("the store is not accepting the catalog")
 
 const (
-	// A client that waits for the mark reads it again after a quarter of the time for which it has stood still,
-	// within these bounds. The lower is about one write to the registry. A watch would send every mark to every node.
-	leastMarkPoll = 2 * time.Millisecond
-	mostMarkPoll  = 100 * time.Millisecond
 	// stuckAfter is how long trouble must last to count. That gives a node that can reach the store the time to take over.
 	stuckAfter = 1500 * time.Millisecond
 )
 
 // markTracker is what one client has seen of the catalog's mark, and who waits for it.
 type markTracker struct {
-	// demand has a token when a waiter has come that pollMark may not have seen.
-	demand chan struct{}
+	// toClaim and toRead have a token when a waiter has come that claimForWaiters or readForWaiters may not have seen.
+	toClaim, toRead chan struct{}
 
 	mu       sync.Mutex
 	revision int64         // revision is the highest revision at which the mark was read.
@@ -42,13 +36,17 @@ type markTracker struct {
 	trouble      string // trouble is why the store refuses the catalog, or empty.
 	troubleSince time.Time
 
-	waiters      int
-	waitingSince time.Time // waitingSince is when waiters last rose from zero.
-	wanted       int64     // wanted is the highest revision that anyone has waited for.
+	waiters      map[int64]int // waiters counts the callers that wait for each revision.
+	waitingSince time.Time     // waitingSince is when the first of them came, after a time with none.
 }
 
 func newMarkTracker() *markTracker {
-	t := &markTracker{demand: make(chan struct{}, 1), changed: make(chan struct{})}
+	t := &markTracker{
+		toClaim: make(chan struct{}, 1),
+		toRead:  make(chan struct{}, 1),
+		changed: make(chan struct{}),
+		waiters: map[int64]int{},
+	}
 	t.held.arrived = make(chan struct{}, 1)
 	return t
 }
@@ -151,7 +149,7 @@ func (c Catalog) AwaitedFor() time.Duration {
 	t := c.r.mark
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.waiters == 0 {
+	if len(t.waiters) == 0 {
 		return 0
 	}
 	return time.Since(t.waitingSince)
@@ -200,62 +198,4 @@ func (t *markTracker) nextChange() <-chan struct{} {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.changed
-}
-
-// addWaiter has pollMark work towards revision until remove is called.
-func (t *markTracker) addWaiter(revision int64) (remove func()) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.waiters == 0 {
-		t.waitingSince = time.Now()
-	}
-	t.waiters++
-	t.wanted = max(t.wanted, revision)
-	select {
-	case t.demand <- struct{}{}:
-	default:
-	}
-	return func() {
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		t.waiters--
-	}
-}
-
-// unmet returns the revision that the waiters need, or 0 if they need none, and when the mark should be read next.
-func (t *markTracker) unmet() (revision int64, poll time.Duration) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.waiters == 0 || t.reached >= t.wanted {
-		return 0, 0
-	}
-	still := min(time.Since(t.waitingSince), time.Since(t.roseAt))
-	return t.wanted, min(max(still/4, leastMarkPoll), mostMarkPoll)
-}
-
-// pollMark makes the calls of all who are in AwaitCatalog. A claim has the writer put a segment
-// at once, and the reads that follow find out when it has. A call that fails is made again.
-func (r *Registry) pollMark(ctx context.Context) {
-	var claimed int64 // claimed is the revision of this client's latest claim.
-	for ctx.Err() == nil {
-		wanted, poll := r.mark.unmet()
-		if wanted > claimed {
-			claim, err := r.Catalog().ClaimNumber(ctx)
-			if err != nil {
-				wait.Sleep(ctx, retryAfter)
-			}
-			claimed = max(claimed, claim.Revision)
-			continue
-		}
-		var due <-chan time.Time
-		if wanted != 0 {
-			due = time.After(poll)
-		}
-		select {
-		case <-ctx.Done():
-		case <-r.mark.demand:
-		case <-due:
-			_, _ = r.Catalog().State(ctx) // The read itself updates the tracker.
-		}
-	}
 }

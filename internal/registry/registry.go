@@ -42,6 +42,8 @@ var (
 // Registry is a client. Reads are linearizable unless they say otherwise. Each call avoids dead and
 // frozen members, and keeps trying until ctx ends. Errors that a user should see are *actor.Error.
 type Registry struct {
+	nodeCount atomic.Int64 // nodeCount is how many nodes WatchNodes has last shown.
+
 	pool   *pool
 	reads  *batcher
 	writes *batcher
@@ -106,7 +108,8 @@ func connect(ctx context.Context, addrs []string, keys *trust.Keys, dir string, 
 		r.Close()
 		return nil, fmt.Errorf("connect to the registry at %s: %w", strings.Join(addrs, ", "), err)
 	}
-	r.wg.Go(func() { r.pollMark(r.life) })
+	r.wg.Go(func() { r.claimForWaiters(r.life) })
+	r.wg.Go(func() { r.readForWaiters(r.life) })
 	complete := p.discover(ctx)
 	r.wg.Go(func() { p.keepDiscovering(r.life, complete) })
 	return r, nil

@@ -33,7 +33,10 @@ const (
 // WatchNodes calls fn with all live nodes, sorted by name: once before it returns, and then
 // after changes until ctx ends. It does not go quiet behind a frozen member.
 func (r *Registry) WatchNodes(ctx context.Context, fn func([]actor.Node)) error {
-	return watch(ctx, r, prefixed(nodePrefix), fn)
+	return watch(ctx, r, prefixed(nodePrefix), func(nodes []actor.Node) {
+		r.nodeCount.Store(int64(len(nodes)))
+		fn(nodes)
+	})
 }
 
 // WatchStores is WatchNodes for the store's servers, which stay listed while they are down.

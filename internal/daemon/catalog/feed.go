@@ -32,6 +32,7 @@ type feed struct {
 	claim     registry.Claim // claim is the latest, or zero if take has returned it.
 	claimed   changeSet      // claimed has the changes before claim.
 	unclaimed changeSet      // unclaimed has the changes after it.
+	passed    int64          // passed is the latest revision that the feed has been told of.
 	err       error          // err is why the feed has ended.
 }
 
@@ -97,6 +98,20 @@ func (f *feed) WriterIs(writer string, revision int64) {
 	if f.writer != "" && writer != f.writer && revision > f.since {
 		f.endLocked(errReplacedAsWriter)
 	}
+}
+
+// Passed implements registry.Follower.
+func (f *feed) Passed(revision int64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.passed = revision
+}
+
+// position returns the latest revision that the feed has been told of, or zero.
+func (f *feed) position() int64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.passed
 }
 
 // take moves the changes before the latest claim to into, and returns that claim. If there has been

@@ -130,3 +130,6 @@ func (s *stretch) Claimed(c registry.Claim) {
 
 // WriterIs implements registry.Follower.
 func (*stretch) WriterIs(string, int64) {}
+
+// Passed implements registry.Follower.
+func (*stretch) Passed(int64) {}

@@ -32,11 +32,6 @@ const (
 	checkTimeout = 20 * time.Second
 )
 
-// maxBacklog is the most revisions that a new writer catches up on. Beyond that it puts a snapshot. For each thousand
-// revisions that etcd sends a watch that is behind, it reads all the rest of its history, and takes no write meanwhile.
-// So the cost grows with the square of the backlog. journal/catalog-review.md has the times.
-const maxBacklog = 20_000
-
 // term is one stretch of time for which a node is the writer.
 type term struct {
 	*Writer
@@ -63,8 +58,7 @@ func (t *term) run(ctx context.Context, state registry.CatalogState) error {
 	defer t.checkedTerms.Add(-1)
 	t.mark = state.Mark
 	t.raised = state.Mark
-	backlog := state.Revision - t.mark.Reached
-	if !t.rival && t.mark.Reached != 0 && t.mark.Claim >= t.firstClaim && backlog <= cmp.Or(t.maxBacklog, maxBacklog) {
+	if !t.rival && t.mark.Reached != 0 && t.mark.Claim >= t.firstClaim && t.prefersCatchingUp(ctx, state.Revision-t.mark.Reached) {
 		err := t.writeSegments(ctx, state.Revision)
 		if !errors.Is(err, registry.ErrCompacted) {
 			return err
@@ -160,6 +154,7 @@ func (t *term) writeSegments(ctx context.Context, since int64) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	feed := follow(ctx, t.Registry, t.mark.Reached, t.name, since)
+	go t.showAliveWhileCatchingUp(ctx, feed)
 	var lastClaim, lastBusy time.Time // lastBusy is when a segment was last claimed or written.
 	watching := false
 	for {

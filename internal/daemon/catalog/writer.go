@@ -25,7 +25,7 @@ const (
 	idleTakeover = 3 * time.Second
 	// Both grow, up to maxTakeover, while the mark stands still.
 	maxTakeover = 30 * time.Second
-	// Every node considers that at each standbyTick, and reads the registry for it at least every standbyRead.
+	// Every node reads the registry for that at each standbyRead, and some at each standbyTick. See standbys.go.
 	standbyTick = 50 * time.Millisecond
 	standbyRead = time.Second
 	// A node that the store has refused waits refusedDelay longer than an idle one, which may be two reads late.
@@ -39,8 +39,10 @@ type Writer struct {
 	Catalog
 	Registry *registry.Registry
 	Node     string
-	Log      *slog.Logger
-	Stats    Stats
+	// Nodes, if set, returns the sorted names of the live nodes, or nil while they are not known.
+	Nodes func() []string
+	Log   *slog.Logger
+	Stats Stats
 	// Without has the names of the store servers that the operator knows to be lost. See checkAsIfPutBack.
 	Without []string
 	// StandsAlone is set for a node that has a registry of its own, and so needs no eras. See era.go.
@@ -200,10 +202,11 @@ func (w *Writer) standBy(ctx context.Context, terms *sync.WaitGroup, fail func(e
 		last       registry.CatalogState
 		lastRead   time.Time
 		progressAt time.Time // progressAt is when last.Progress was first seen.
+		claimedAt  time.Time // claimedAt is when a claim was first seen to wait since then, or zero.
 	)
 	for ; ctx.Err() == nil; wait.Sleep(ctx, standbyTick) {
-		awaited := w.Registry.Catalog().AwaitedFor()
-		if awaited < standbyTick && time.Since(lastRead) < standbyRead {
+		awaited, closely := w.vigil(claimedAt)
+		if !closely && time.Since(lastRead) < standbyRead {
 			continue
 		}
 		lastRead = time.Now()
@@ -213,6 +216,10 @@ func (w *Writer) standBy(ctx context.Context, terms *sync.WaitGroup, fail func(e
 		}
 		if state.Progress != last.Progress {
 			progressAt = time.Now()
+			claimedAt = time.Time{}
+		}
+		if claimedAt.IsZero() && state.ClaimedAt > state.Reached {
+			claimedAt = time.Now()
 		}
 		if state.Reached != last.Reached {
 			w.refused.Store(false)

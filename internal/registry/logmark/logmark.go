@@ -30,6 +30,9 @@ const (
 // ProcessKey is in the trailer of each answer. Its value is random, and is new whenever the member starts.
 const ProcessKey = "torpor-process"
 
+// HoldKey is in the metadata of a read that asks only to be held until the mark has reached its value, a revision.
+const HoldKey = "torpor-hold-for-mark"
+
 // FullKey is in the trailer of each answer of a member that has Room bytes in use, or more.
 const FullKey = "torpor-full"
 
