@@ -214,7 +214,7 @@ func (m *Member) serveClients(ctx context.Context, s *etcdserver.EtcdServer) err
 		// gRPC runs these two before any chain, and so before etcd's own.
 		grpc.UnaryInterceptor(surviveRemovalInCall),
 		grpc.StreamInterceptor(surviveRemovalInStream),
-		grpc.ChainUnaryInterceptor(watchMark(ctx, s).hold, m.addLogPoint(s), new(rounds.Schedule).Intercept),
+		grpc.ChainUnaryInterceptor(m.addLogPoint(s), watchMark(ctx, s).hold, new(rounds.Schedule).Intercept),
 		// A worker's stack has grown already, whereas a new goroutine's would have to grow for each call.
 		grpc.NumStreamWorkers(256),
 		// With windows that adapt, gRPC follows nearly every message with a ping.
