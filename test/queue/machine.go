@@ -15,8 +15,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
 )
@@ -42,6 +40,9 @@ func newMachine(dir string, cores float64) (*machine, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := lockUntilExit(dir); err != nil {
+		return nil, err
+	}
 	// The scripts that cut the power take a cgroup whose name begins with "torpor-" for their cluster's, and remove it.
 	m := &machine{group: own.Child(fmt.Sprint("test-queue-", os.Getpid())), logs: filepath.Join(dir, "logs")}
 	// Each job claims its peak, and few are at their peaks together. That leaves room for files' cache.
@@ -53,17 +54,22 @@ func newMachine(dir string, cores float64) (*machine, error) {
 	return m, errors.Join(m.group.Delegate(), m.group.SetWeight(int(math.Ceil(cores))))
 }
 
+// lockUntilExit keeps a second run from emptying dir under the first.
+func lockUntilExit(dir string) error {
+	fd, err := syscall.Open(dir+".lock", syscall.O_CREAT|syscall.O_RDWR|syscall.O_CLOEXEC, 0o644)
+	if err == nil {
+		err = syscall.Flock(fd, syscall.LOCK_EX|syscall.LOCK_NB)
+	}
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		return fmt.Errorf("another run of the tests is using %s: wait for it, or use another checkout", dir)
+	}
+	return err
+}
+
 func (m *machine) close() {
 	if err := errors.Join(m.group.Remove(), os.RemoveAll(programsDir), os.RemoveAll(programsDir+raceSuffix(true))); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 	}
-}
-
-// ramIsShort reports whether the jobs take more than the table says, or other programs take much.
-func ramIsShort() bool {
-	fs, _ := procfs.NewDefaultFS() // If this fails, so does Meminfo.
-	memory, err := fs.Meminfo()
-	return err == nil && *memory.MemAvailable < *memory.MemTotal/4
 }
 
 // weight is a job's part of the processors when they are scarce. It follows the job's claim.
@@ -115,12 +121,15 @@ func (r *result) runInGroup(ctx context.Context, group cgroup.Group) error {
 	cmd := exec.CommandContext(ctx, "sh", slices.Concat([]string{"-ec", joinScript, "sh"}, group.JoinFiles(), []string{"--"}, argv)...)
 	cmd.Dir = r.job.dir
 	cmd.Stdout, cmd.Stderr = log, log
+	// A test may be the child of a shell. If an interrupt spared it, it would go on starting what the cgroup's removal kills.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
 	disk, err := newScratch()
 	if err != nil {
 		return err
 	}
 	defer disk.Close()
-	if r.job.tests != nil {
+	if r.job.hasScratch() {
 		cmd.ExtraFiles = []*os.File{disk}
 		cmd.Env = append(cmd.Environ(), "TMPDIR="+scratchDir)
 	}
@@ -157,7 +166,11 @@ func (r *result) command() ([]string, error) {
 	}
 	root, err := os.Getwd()
 	program, kept := filepath.Join(root, j.argv[0]), filepath.Join(root, strings.TrimSuffix(r.log, ".log"))
-	return slices.Concat([]string{self, isolateCommand, "/bin/sh", "-ec", scratchScript, "sh", kept, program, j.runFlag()}, j.argv[1:]), err
+	argv := []string{self, isolateCommand}
+	if j.hasScratch() {
+		argv = append(argv, "/bin/sh", "-ec", scratchScript, "sh", kept)
+	}
+	return slices.Concat(argv, []string{program, j.runFlag()}, j.argv[1:]), err
 }
 
 // execIsolated returns only if it fails.
