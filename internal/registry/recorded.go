@@ -8,16 +8,10 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
-// These are judgements.
-const (
-	// recordPatience is how long a change waits for a store that refuses the catalog. It outlasts a change of writer.
-	recordPatience = 10 * time.Second
-	// recordRetry is the pause between its tries.
-	recordRetry = 100 * time.Millisecond
-)
+// recordPatience is how long a change waits for a store that refuses the catalog. It outlasts a change of writer.
+const recordPatience = 10 * time.Second
 
 // InterimWriter returns nil once the catalog has every change up to a revision, though perhaps in fewer copies than the mark needs.
 type InterimWriter func(ctx context.Context, revision int64) error
@@ -53,18 +47,19 @@ func (r *Registry) AwaitRecorded(ctx context.Context, revision int64) error {
 func (r *Registry) awaitInterim(ctx context.Context, revision int64, trouble error) error {
 	ctx, cancel := context.WithTimeout(ctx, recordPatience)
 	defer cancel()
-	for ; ctx.Err() == nil; wait.Sleep(ctx, recordRetry) {
+	for ctx.Err() == nil {
 		if put := r.interimWriter.Load(); put != nil && (*put)(ctx, revision) == nil {
 			return nil
 		}
-		// Nobody else may be reading the mark, so it is read here.
-		s, err := r.Catalog().State(ctx)
-		if errors.Is(err, ErrReplaced) {
+		// The pause between tries is a wait for the mark, so that all the callers share its calls.
+		pause, cancel := context.WithTimeout(ctx, r.holdLimit())
+		err := r.AwaitCatalog(pause, revision, false)
+		if err == nil || errors.Is(err, ErrReplaced) {
+			cancel()
 			return err
 		}
-		if err == nil && s.Reached >= revision {
-			return nil
-		}
+		<-pause.Done()
+		cancel()
 	}
 	return actor.Errorf(actor.Unconfirmed,
 		"the store has not recorded the change, so a loss of the registry would undo it (%v): make the same call again to find out", trouble)

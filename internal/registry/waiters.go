@@ -25,6 +25,11 @@ const (
 	holdPerNode = time.Millisecond
 )
 
+// holdLimit returns the longest that one hold may last.
+func (r *Registry) holdLimit() time.Duration {
+	return max(leastHold, holdPerNode*time.Duration(r.nodeCount.Load()))
+}
+
 // addWaiter has the client work towards revision until remove is called.
 func (t *markTracker) addWaiter(revision int64) (remove func()) {
 	t.mu.Lock()
@@ -90,7 +95,7 @@ func (r *Registry) readForWaiters(ctx context.Context) {
 			continue
 		}
 		began := time.Now()
-		limit := max(leastHold, holdPerNode*time.Duration(r.nodeCount.Load()))
+		limit := r.holdLimit()
 		held := r.pool.holdForMark(ctx, lowest, limit)
 		if !held {
 			limit = retryAfter // The read goes on to the next member, and the next hold follows it there.
