@@ -22,7 +22,7 @@ func TestEachWaiterIsWokenByItsOwnMarkWithoutPolling(t *testing.T) {
 	var revisions []int64
 	done := make(chan error, 2)
 	for range 2 {
-		revision := state.Revision
+		revision := must(writer.ClaimNumber(ctx)).Revision // This is beyond the claim of the waiter before.
 		revisions = append(revisions, revision)
 		go func() { done <- r.AwaitCatalog(ctx, revision, false) }()
 		for state.ClaimedAt <= revision && err == nil {
