@@ -27,6 +27,7 @@ func storeCommand() *cobra.Command {
 	role := roleFlags(cmd)
 	address := addressFlags(cmd, storePort, fmt.Sprintf("the first of its %d ports", seaweed.Ports))
 	joinFile := addJoinFileFlag(cmd)
+	zone := cmd.Flags().String("zone", "", "`name` of this machine's rack or zone; the store then survives the loss of any one")
 	enrols := cmd.Flags().Bool("enrol", true, "list a new server in the registry; `torpor secret change` and `torpor up` may turn this off")
 	cmd.Flags().MarkHidden("enrol")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -54,6 +55,7 @@ func storeCommand() *cobra.Command {
 			Name:      role.name,
 			Addr:      address.addr(),
 			Machine:   address.machine,
+			Zone:      *zone,
 			Dir:       dir,
 			Addresses: network.OwnAddresses(),
 		}

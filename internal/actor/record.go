@@ -158,6 +158,8 @@ type StoreServer struct {
 	Name    string
 	Addr    string
 	Machine string
+	// Zone names the machines that may all fail together, such as a rack. A machine with none is a zone by itself.
+	Zone string `json:",omitempty"`
 	// Dir is the server's folder. Nodes on the same machine read it directly.
 	Dir string
 	// Addresses has the machine's addresses, like Node.Addresses.

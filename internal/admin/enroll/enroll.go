@@ -25,7 +25,11 @@ import (
 // named says whether the join file names s. A server that is new to the cluster is refused without that.
 func Store(ctx context.Context, s actor.StoreServer, dir string, named bool, join []string, keys *trust.Keys, log *slog.Logger) error {
 	path := filepath.Join(dir, "enrolled")
-	note := fmt.Sprintf("%s at %s on %s in %s\n", s.Name, s.Addr, s.Machine, s.Dir)
+	place := s.Machine
+	if s.Zone != "" {
+		place += " of zone " + s.Zone
+	}
+	note := fmt.Sprintf("%s at %s on %s in %s\n", s.Name, s.Addr, place, s.Dir)
 	last, _ := os.ReadFile(path)
 	empty := len(last) == 0 || !seaweed.HasVolumes(dir)
 	if string(last) == note && !empty {

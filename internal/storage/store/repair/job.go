@@ -120,7 +120,8 @@ func (r *repairer) repair(ctx context.Context, pace pace, view *view, id actor.P
 			done = false
 		}
 	}
-	if len(kept) == replica.Copies {
+	spareIsElsewhere := kept.InOneZone() && !holders.InOneZone()
+	if len(kept) == replica.Copies && !spareIsElsewhere {
 		done = j.trim(ctx, view, holders, kept) && done
 	}
 	// The collector may have deleted the pack while this job was putting it.

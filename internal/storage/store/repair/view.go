@@ -131,7 +131,7 @@ func (v *view) withoutSilent() *view {
 func (v *view) candidates(group seaweed.Group) replica.Servers {
 	return slices.DeleteFunc(v.servers.Order(group), func(s *replica.Server) bool {
 		return s.Retiring || v.states[s.Name].lost
-	})
+	}).AcrossZones()
 }
 
 // settled reports whether there is nothing to do for a key, if the holders' copies are sound.

@@ -22,18 +22,29 @@ type Server struct {
 type Servers []*Server
 
 // Order returns the servers as a group prefers them: by rendezvous hashing, but with one server
-// of each machine before any machine's second, and with those that are retiring last.
+// of each machine before any machine's second, and with those that are retiring last. Within that, the zones take turns.
 // Changing this function moves every pack.
 func (all Servers) Order(g seaweed.Group) Servers {
 	order := slices.Clone(all)
 	slices.SortFunc(order, func(a, b *Server) int { return cmp.Compare(Score(b.seed, uint64(g)), Score(a.seed, uint64(g))) })
 	seen := make(map[string]int, len(order))
+	type zoneRound struct {
+		zone  string
+		round int
+	}
+	turns := map[zoneRound]int{}
 	return order.by(func(s *Server) int {
 		if s.Retiring {
-			return len(all)
+			return len(all) * len(all)
 		}
+		round := seen[s.Machine]
 		seen[s.Machine]++
-		return seen[s.Machine] - 1
+		turn := 0
+		if s.Zone != "" {
+			turn = turns[zoneRound{s.Zone, round}]
+			turns[zoneRound{s.Zone, round}]++
+		}
+		return round*len(all) + turn
 	})
 }
 
@@ -43,14 +54,17 @@ func (all Servers) First(g seaweed.Group) Servers {
 	for len(first) < Copies {
 		var best *Server
 		var high uint64
+		fewest := Copies // fewest is how many of first are in the zone of best.
 		for _, s := range all {
 			score := Score(s.seed, uint64(g))
-			if score < high || s.Retiring {
+			near := first.inZone(s.Zone)
+			if near > fewest || near == fewest && score < high || s.Retiring {
 				continue
 			}
 			if !slices.ContainsFunc(first, func(f *Server) bool { return f.Machine == s.Machine }) {
 				best = s
 				high = score
+				fewest = near
 			}
 		}
 		if best == nil { // There are fewer machines than copies.

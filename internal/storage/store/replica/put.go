@@ -158,9 +158,15 @@ func (s *Store) putCopies(ctx context.Context, id actor.PackID, data []byte, tak
 				failures[r.server.Name] = r.err
 				continue
 			}
+			*takers = append(*takers, r.server.StoreServer)
+			if order.hasEnoughIn(r.server.Zone, holders) {
+				continue
+			}
 			synced++
 			holders = append(holders, r.server)
-			*takers = append(*takers, r.server.StoreServer)
+			if order.hasEnoughIn(r.server.Zone, holders) {
+				untried = slices.DeleteFunc(untried, func(s *Server) bool { return s.Zone == r.server.Zone })
+			}
 			lagAfter = min(lagAfter, 3*took+slowPut)
 			if slices.Index(order, r.server) >= Copies {
 				s.detours.Add(1)
@@ -226,6 +232,9 @@ func putError(servers Servers, failures map[string]error) error {
 		}
 	}
 	facts := []string{fmt.Sprintf("a checkpoint needs %d of the %d", Copies, active)}
+	if slices.ContainsFunc(servers, func(s *Server) bool { return s.Zone != servers[0].Zone }) {
+		facts[0] += ", in two zones"
+	}
 	facts = appendNames(facts, "the disk is full on", full)
 	facts = appendNames(facts, "there is no answer from", down)
 	facts = appendNames(facts, "there is an error on", other)

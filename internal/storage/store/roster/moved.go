@@ -62,6 +62,7 @@ func (w whereabouts) locate(s actor.StoreServer) actor.StoreServer {
 	s.Addr, s.Dir = w.ours[at].Addr, "" // A node must not read the original's folder.
 	if i := slices.IndexFunc(w.entries, func(e actor.StoreServer) bool { return e.Name == s.Name && e.Addr == s.Addr }); i >= 0 {
 		s.Machine = w.entries[i].Machine
+		s.Zone = w.entries[i].Zone
 		s.Dir = w.entries[i].Dir
 		s.Addresses = w.entries[i].Addresses
 	}

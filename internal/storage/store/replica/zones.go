@@ -1,0 +1,39 @@
+package replica
+
+import "slices"
+
+// A zone is a group of machines that may all fail together. A pack prefers three zones. Wherever its copies end up,
+// they are never all in one zone while the cluster has another. A server that names no zone shares one with nobody.
+
+// inZone counts the servers in a zone.
+func (all Servers) inZone(zone string) (n int) {
+	if zone == "" {
+		return 0
+	}
+	for _, s := range all {
+		if s.Zone == zone {
+			n++
+		}
+	}
+	return n
+}
+
+// InOneZone reports whether the loss of one zone would take all the servers.
+func (all Servers) InOneZone() bool { return len(all) > 0 && all.inZone(all[0].Zone) == len(all) }
+
+// hasEnoughIn reports whether a pack's holders need their last copy to be outside a zone.
+func (all Servers) hasEnoughIn(zone string, holders Servers) bool {
+	return holders.inZone(zone) >= Copies-1 && slices.ContainsFunc(all, func(s *Server) bool { return s.Zone != zone && !s.Retiring })
+}
+
+// AcrossZones returns an order from which servers have been left out, with no zone's third server before another zone's first two.
+func (all Servers) AcrossZones() Servers {
+	seen := map[string]int{}
+	return all.by(func(s *Server) int {
+		seen[s.Zone]++
+		if s.Zone != "" && seen[s.Zone] >= Copies {
+			return 1
+		}
+		return 0
+	})
+}
