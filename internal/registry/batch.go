@@ -2,6 +2,7 @@ package registry
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"slices"
 	"sync"
@@ -192,11 +193,18 @@ func (b *batcher) send(jobs []*job) {
 		})
 		defer stop()
 	}
+	claims := b.r.mark.hasCatalog() && slices.ContainsFunc(jobs, func(j *job) bool { return j.key != "" && wantsClaim(j.ctx) })
+	if claims {
+		batch = append(batch, putClaim(rand.Text())) // It comes last, so the writer's watch meets it after the changes.
+	}
 	finished := b.inFlight()
 	resp, err := b.r.run(b.markIfRound(ctx), append(batch, get(markKey))...)
 	finished()
 	if err == nil {
 		b.r.mark.noteKey(one(resp, len(batch)), resp.Header.Revision)
+	}
+	if err == nil && claims {
+		b.r.mark.noteClaim(resp.Header.Revision)
 	}
 	if err != nil && ctx.Err() != nil {
 		return // Each caller returns its own context's error.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -57,6 +58,8 @@ type CatalogState struct {
 	Trouble string
 	// Progress is the revision at which the mark last rose, or a writer last showed that it is alive.
 	Progress int64
+	// SlowPace is the time for a segment at which a writer gave up, unless one has been quick since.
+	SlowPace time.Duration
 }
 
 // Mark says how far the catalog has come. It is zero until the first snapshot is in the store.
@@ -109,6 +112,8 @@ func (c Catalog) stateIn(ctx context.Context, resp *pb.TxnResponse) CatalogState
 		case writerKey:
 			s.Writer = string(kv.Value)
 			s.Progress = max(s.Progress, kv.ModRevision)
+		case slowPaceKey:
+			s.SlowPace = time.Duration(binary.BigEndian.Uint64(kv.Value))
 		case troubleKey:
 			s.Trouble = string(kv.Value)
 		}
@@ -168,9 +173,11 @@ type Claim struct {
 // conflict. A late copy of the transaction only makes one more claim.
 func (c Catalog) ClaimNumber(ctx context.Context) (Claim, error) {
 	id := rand.Text()
-	s, err := c.changeState(ctx, nil, put(claimKey, []byte(id)))
+	s, err := c.changeState(ctx, nil, putClaim(id))
 	return Claim{Number: s.Claims, Revision: s.Revision, ID: id, skipped: s.skipped}, err
 }
+
+func putClaim(id string) *pb.RequestOp { return put(claimKey, []byte(id)) }
 
 // SkipClaims gives every later claim a number above least.
 func (c Catalog) SkipClaims(ctx context.Context, least uint64) error {
@@ -252,6 +259,21 @@ func (c Catalog) KeepAlive(ctx context.Context, writer string) error {
 // Release lets another node take over from writer without waiting.
 func (c Catalog) Release(ctx context.Context, writer string) error {
 	_, err := c.changeState(ctx, when(valueIs(writerKey, writer)), put(writerKey, nil))
+	return err
+}
+
+// slowPaceKey holds CatalogState.SlowPace.
+const slowPaceKey = catalogPrefix + "slow-pace"
+
+// GiveUp is Release for a writer whose segments each take too long.
+func (c Catalog) GiveUp(ctx context.Context, writer string, pace time.Duration) error {
+	_, err := c.changeState(ctx, when(valueIs(writerKey, writer)), put(writerKey, nil), put(slowPaceKey, []byte(be64(uint64(pace)))))
+	return err
+}
+
+// ForgetSlowPace is for a writer that has done better than the one which gave up.
+func (c Catalog) ForgetSlowPace(ctx context.Context) error {
+	_, err := c.changeState(ctx, nil, del(slowPaceKey))
 	return err
 }
 

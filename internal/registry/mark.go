@@ -38,6 +38,7 @@ type markTracker struct {
 
 	waiters      map[int64]int // waiters counts the callers that wait for each revision.
 	waitingSince time.Time     // waitingSince is when the first of them came, after a time with none.
+	claimed      int64         // claimed is the revision of the latest claim that was made for them.
 }
 
 func newMarkTracker() *markTracker {

@@ -30,6 +30,9 @@ func (r *Registry) Apply(ctx context.Context, s ownership.Step) (actor.Record, [
 	value := encodeRecord(rec, stampOf(s))
 	txn := stepTxn(s, value)
 	send := func() (*pb.TxnResponse, error) { return r.write(ctx, deletionKey(rec.ID), txn) }
+	if s.Alive != (actor.Holder{}) {
+		ctx = withClaim(ctx) // A holder shows none of its steps until the catalog has it.
+	}
 	if s.ForkPlan != nil {
 		fork, err := forkTxn(rec, *s.ForkPlan)
 		if err != nil {

@@ -64,11 +64,38 @@ func (t *markTracker) unmet() (lowest, highest int64) {
 	return slices.Min(needed), slices.Max(needed)
 }
 
+type withClaimKey struct{}
+
+// withClaim returns a context whose batched writes make a claim in their own transaction. It is for a write that will be
+// waited for. That saves a round of the registry's log, and the segment is put while the caller does its other work.
+func withClaim(ctx context.Context) context.Context {
+	return context.WithValue(ctx, withClaimKey{}, true)
+}
+
+func wantsClaim(ctx context.Context) bool { return ctx.Value(withClaimKey{}) != nil }
+
+func (t *markTracker) hasCatalog() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.exists
+}
+
+func (t *markTracker) noteClaim(revision int64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.claimed = max(t.claimed, revision)
+}
+
+func (t *markTracker) latestClaim() int64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.claimed
+}
+
 // claimForWaiters has the writer put a segment at once for all who are in AwaitCatalog. A claim that fails is made again.
 func (r *Registry) claimForWaiters(ctx context.Context) {
-	var claimed int64 // claimed is the revision of this client's latest claim.
 	for ctx.Err() == nil {
-		if _, highest := r.mark.unmet(); highest <= claimed {
+		if _, highest := r.mark.unmet(); highest <= r.mark.latestClaim() {
 			select {
 			case <-ctx.Done():
 			case <-r.mark.toClaim:
@@ -79,7 +106,7 @@ func (r *Registry) claimForWaiters(ctx context.Context) {
 		if err != nil {
 			wait.Sleep(ctx, retryAfter)
 		}
-		claimed = max(claimed, claim.Revision)
+		r.mark.noteClaim(claim.Revision)
 	}
 }
 

@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/storage/store"
@@ -15,17 +16,31 @@ import (
 // the writer. An interim segment goes on from the mark or from the last one, and a reader takes it for any other segment.
 // The writer ignores them, so its next segment has the same changes again, in three copies.
 
+// interimRetryPerNode keeps all the nodes together to 100 tries a second while the store refuses.
+const interimRetryPerNode = 10 * time.Millisecond
+
 // offerInterims lets the registry's client call putInterim, if the store keeps several copies.
 func (w *Writer) offerInterims() {
 	if _, single := w.Store.(store.Scanner); single {
 		return
 	}
 	turn := make(chan struct{}, 1) // Callers take turns, so most find that another's segment has their change.
+	var (
+		failure error // They share a failure too, until retryAt. Both are guarded by turn.
+		retryAt time.Time
+	)
 	w.Registry.Catalog().SetInterimWriter(func(ctx context.Context, revision int64) error {
 		select {
 		case turn <- struct{}{}:
 			defer func() { <-turn }()
-			return w.putInterim(store.SettleForTwo(store.SkipSilent(ctx)), revision)
+			if time.Now().Before(retryAt) {
+				return failure
+			}
+			failure = w.putInterim(store.SettleForTwo(store.SkipSilent(ctx)), revision)
+			if failure != nil && ctx.Err() == nil {
+				retryAt = time.Now().Add(w.perNode(interimRetryPerNode))
+			}
+			return failure
 		case <-ctx.Done():
 			return ctx.Err()
 		}

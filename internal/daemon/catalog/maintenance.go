@@ -18,7 +18,7 @@ const (
 	minLogBytes = 1 << 20
 
 	maintainEvery = time.Second
-	// The writer reads the whole catalog when it takes over, and again at each verifyEvery.
+	// The writer begins to read the whole catalog, slowly, when it takes over, and again at each verifyEvery.
 	verifyEvery = 10 * time.Minute
 	// maintainRetry keeps a large snapshot from being read again and again for a store that refuses it.
 	maintainRetry = 10 * time.Second
@@ -57,7 +57,7 @@ func (w *Writer) maintain(ctx context.Context) error {
 		if u.IsFinal(err) {
 			return err
 		}
-		if err != nil && ctx.Err() == nil {
+		if err != nil && ctx.Err() == nil && !errors.Is(err, errNotWriter) {
 			w.Log.Warn("cannot look after the store's catalog", "error", err)
 			wait.Sleep(ctx, maintainRetry)
 		}
@@ -104,7 +104,7 @@ func (u *maintenance) step(ctx context.Context) error {
 // verify reads the whole catalog, and notes whether it needs a snapshot.
 func (u *maintenance) verify(ctx context.Context) error {
 	before := u.written()
-	found, err := u.Verify(ctx, u.Registry)
+	found, err := u.paced().Verify(ctx, u.Registry)
 	if errors.Is(err, ErrBroken) {
 		u.Log.Error("the store's catalog could not rebuild the registry, so it gets a new snapshot", "error", err)
 		u.Stats.Broken.Store(true)

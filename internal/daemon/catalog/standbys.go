@@ -15,10 +15,7 @@ const closeStandbys = 8
 // In a small cluster each node watches for its own callers. In a large one a few watch for everybody's. The others take
 // over only from a writer that has been silent for idleTakeover, in case those few are dead or cannot reach the store.
 func (w *Writer) vigil(claimedAt time.Time) (awaited time.Duration, closely bool) {
-	var nodes []string
-	if w.Nodes != nil {
-		nodes = w.Nodes()
-	}
+	nodes := w.nodes()
 	if len(nodes) <= closeStandbys {
 		awaited = w.Registry.Catalog().AwaitedFor()
 		return awaited, awaited >= standbyTick
@@ -36,4 +33,17 @@ func (w *Writer) vigil(claimedAt time.Time) (awaited time.Duration, closely bool
 func isCloseStandby(nodes []string, node string) bool {
 	i, listed := slices.BinarySearch(nodes, node)
 	return listed && i*closeStandbys%len(nodes) < closeStandbys
+}
+
+// nodes returns the sorted names of the live nodes, or nil if they are not known.
+func (w *Writer) nodes() []string {
+	if w.Nodes == nil {
+		return nil
+	}
+	return w.Nodes()
+}
+
+// perNode returns so much time for each live node.
+func (w *Writer) perNode(each time.Duration) time.Duration {
+	return each * time.Duration(len(w.nodes()))
 }

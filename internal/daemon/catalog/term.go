@@ -47,6 +47,9 @@ type term struct {
 	changes  changeSet     // changes has those after mark.Logged, up to the latest claim.
 	unlogged bool          // unlogged is set while no segment has followed this term's snapshot.
 	failing  bool          // failing is set if the store has refused since this term last made progress.
+
+	pace         paceMeter
+	lastGaveUpAt time.Duration // lastGaveUpAt is the pace at which an earlier writer handed over, or zero. See pace.go.
 }
 
 // run writes until another takes over, or the watch on the registry breaks. state shows this term as the writer.
@@ -177,6 +180,9 @@ func (t *term) writeSegments(ctx context.Context, since int64) error {
 			if err := t.serve(ctx, claim); err != nil {
 				return err
 			}
+			if rest := time.Until(lastClaim.Add(t.perNode(gapPerNode))); rest >= time.Millisecond {
+				wait.Sleep(ctx, rest)
+			}
 			continue
 		}
 
@@ -208,6 +214,7 @@ func (t *term) serve(ctx context.Context, claim registry.Claim) error {
 	if err := t.era.check(); err != nil {
 		return err
 	}
+	began := time.Now()
 	asked := t.mustWrite.Swap(false)
 	putting := len(t.changes) > 0 || t.unlogged || asked
 	if putting {
@@ -243,7 +250,10 @@ func (t *term) serve(ctx context.Context, claim registry.Claim) error {
 	if errors.Is(err, registry.ErrEraOver) { // Those who wait need a claim of the new era.
 		_, err = t.Registry.Catalog().ClaimNumber(ctx)
 	}
-	return err
+	if err != nil || !putting {
+		return err
+	}
+	return t.judgePace(ctx, began)
 }
 
 // checkStore returns nil if the mark may rise: nobody has replaced this writer's registry or ended its tenure,

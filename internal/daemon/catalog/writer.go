@@ -23,7 +23,9 @@ const (
 	// or for idleTakeover while none does. A writer at work shows that it is alive several times in busyTakeover.
 	busyTakeover = 300 * time.Millisecond
 	idleTakeover = 3 * time.Second
-	// Both grow, up to maxTakeover, while the mark stands still.
+	// In a large cluster, a writer whose node has a lease gets patiencePerNode for each node. That is about what a takeover costs there.
+	patiencePerNode = time.Millisecond
+	// All these grow, up to maxTakeover, while the mark stands still.
 	maxTakeover = 30 * time.Second
 	// Every node reads the registry for that at each standbyRead, and some at each standbyTick. See standbys.go.
 	standbyTick = 50 * time.Millisecond
@@ -67,6 +69,7 @@ type Writer struct {
 	eras         eras
 	mustWrite    atomic.Bool // mustWrite has the next claim get a segment, even an empty one.
 	refused      atomic.Bool // refused is set if the store has refused this node since the mark last rose.
+	abstainUntil atomic.Pointer[time.Time]
 
 	// checkedTerms counts the terms that have passed their check, and have not ended. Without one, this node puts nothing.
 	checkedTerms atomic.Int64
@@ -206,7 +209,7 @@ func (w *Writer) standBy(ctx context.Context, terms *sync.WaitGroup, fail func(e
 	)
 	for ; ctx.Err() == nil; wait.Sleep(ctx, standbyTick) {
 		awaited, closely := w.vigil(claimedAt)
-		if !closely && time.Since(lastRead) < standbyRead {
+		if w.abstains() || !closely && time.Since(lastRead) < standbyRead {
 			continue
 		}
 		lastRead = time.Now()
@@ -243,6 +246,10 @@ func (w *Writer) writerIsOverdue(ctx context.Context, writer string, stalled, aw
 	if idleTakeover <= stalled && stalled < busyLimit && w.hasLeft(ctx, writer) {
 		busyLimit = idleTakeover // A writer that has died is not waiting for the store.
 	}
+	patience := w.perNode(patiencePerNode)
+	if waited := min(stalled, awaited); busyLimit <= waited && waited < patience && !w.hasLeft(ctx, writer) {
+		busyLimit = patience
+	}
 	idleLimit := max(busyLimit, idleTakeover)
 	if w.refused.Load() {
 		return stalled >= idleLimit+refusedDelay
@@ -268,7 +275,7 @@ func (w *Writer) takeOver(ctx context.Context, last registry.CatalogState, terms
 	w.Stats.Writing.Add(1)
 	terms.Go(func() {
 		defer w.Stats.Writing.Add(-1)
-		t := &term{Writer: w, name: name, changes: changeSet{}}
+		t := &term{Writer: w, name: name, changes: changeSet{}, lastGaveUpAt: state.SlowPace}
 		err := t.run(ctx, state)
 		if w.IsFinal(err) {
 			fail(err)

@@ -32,8 +32,9 @@ import (
 )
 
 const (
-	// The nodes of a large cluster scan the notes less often, so that together they make at most maxScans in Config.Every.
-	maxScans = 100
+	// At most maxCollectors nodes collect, because each scan that finds garbage lists the catalog. It is a judgement.
+	// At 600 wakes a second, each has about 40 notes a second.
+	maxCollectors = 16
 
 	// A scan reads notesPerPage notes in one call, and removes about notesPerWrite in one. It works on
 	// notesAtOnce notes at a time, and deletes packsAtOnce packs of each at a time. These are judgements.
@@ -98,12 +99,8 @@ func Run(ctx context.Context, cfg Config) {
 	cfg.Linger = cmp.Or(cfg.Linger, 30*time.Second)
 	cfg.Stats = cmp.Or(cfg.Stats, new(Stats))
 	c := &collector{Config: cfg, retired: retiredBuilds{usedAfter: map[string]actor.ID{}}}
-	for {
-		pause := c.Every * time.Duration(max(len(c.Nodes()), maxScans)) / maxScans
-		if wait.Sleep(ctx, pause) != nil {
-			return
-		}
-		nodes := c.Nodes()
+	for wait.Sleep(ctx, c.Every) == nil {
+		nodes := collectorsAmong(c.Nodes())
 		share := slices.Index(nodes, c.Self)
 		if share < 0 {
 			continue
@@ -116,6 +113,15 @@ func Run(ctx context.Context, cfg Config) {
 			c.Log.Warn("cannot look for garbage", "error", err)
 		}
 	}
+}
+
+// collectorsAmong picks nodes from all over the sorted list, since neighbours there may share a machine or a rack.
+func collectorsAmong(nodes []string) []string {
+	collectors := make([]string, min(len(nodes), maxCollectors))
+	for i := range collectors {
+		collectors[i] = nodes[(2*i+1)*len(nodes)/(2*len(collectors))]
+	}
+	return collectors
 }
 
 // scan goes once through one share of the notes.
