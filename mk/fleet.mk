@@ -4,7 +4,7 @@ FLEET ?= nodes=10 actors=2000000 nodes=1000 rest=30s ask load=600,10m \
 	load=600,80s,leader load=600,80s,stall load=600,80s,kill ramp=900,20s nodes=4 bare ramp=1500,15s
 
 .PHONY: fleet
-fleet:
+fleet: bin/weed
 	@$(call need,patch,patch)
 	third_party/etcd/build.sh -o build/fleet ./test/fleet
 	build/fleet $(FLEET)

@@ -44,6 +44,7 @@ that you leave out then keeps its last value.`,
 	flags := cmd.Flags()
 	flags.StringVar(&cfg.Dir, "dir", "", "`folder` for all of the cluster's data")
 	flags.IntVar(&cfg.Nodes, "nodes", 1, "number of nodes")
+	flags.IntVar(&cfg.Zones, "zones", 0, "number of zones to deal the store servers out among, as their --zone would")
 	flags.IntVar(&cfg.Port, "port", 7420, "port of the first router, which the others follow; 0 picks free ones")
 	// --netns lets a test cut one process off from the others. It is off because it adds a bridge and namespaces to the machine, which
 	// nothing else needs. Turn it on to try faults of the network. It gains no speed. See journal/one-machine-cluster.md.

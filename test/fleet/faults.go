@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 // A fault begins a quarter of the way through its load, and is undone after faultFor, or a quarter of the load.
@@ -24,9 +26,11 @@ const faultFor = 20 * time.Second
 // faults are the faults that a load can name. The empty name does nothing.
 var faults = map[string]fault{
 	"":         func(*fleet) undoFunc { return func(context.Context) error { return nil } },
-	"stall":    stallNodes,
+	"stall":    func(f *fleet) undoFunc { return stall(f.victims()) },
 	"kill":     func(f *fleet) undoFunc { return killNodes(f, 0, len(f.victims())) },
-	"writer":   killWriter,
+	"writer":   onWriter(func(f *fleet, i int) undoFunc { return killNodes(f, i, 1) }),
+	"slow":     onWriter(slowNode),
+	"zone":     killZone,
 	"store":    refusePuts,
 	"leader":   func(f *fleet) undoFunc { return killMember(f, true) },
 	"follower": func(f *fleet) undoFunc { return killMember(f, false) },
@@ -35,14 +39,14 @@ var faults = map[string]fault{
 // victims returns the nodes that a fault strikes, which are a twentieth of all.
 func (f *fleet) victims() []*process { return f.nodes[:max(1, len(f.nodes)/20)] }
 
-func stallNodes(f *fleet) undoFunc {
+func stall(victims []*process) undoFunc {
 	var err error
-	for _, p := range f.victims() {
+	for _, p := range victims {
 		p.down.Store(true)
 		err = errors.Join(err, p.Process.Signal(syscall.SIGSTOP))
 	}
 	return func(context.Context) error {
-		for _, p := range f.victims() {
+		for _, p := range victims {
 			err = errors.Join(err, p.Process.Signal(syscall.SIGCONT))
 			p.down.Store(false)
 		}
@@ -69,17 +73,40 @@ func killNodes(f *fleet, first, count int) undoFunc {
 	}
 }
 
-// killWriter kills the node that writes the catalog.
-func killWriter(f *fleet) undoFunc {
-	var i int
-	if _, err := fmt.Sscanf(f.writer.name(), "node-%d", &i); err != nil || i >= len(f.nodes) {
-		return func(context.Context) error { return errors.New("no node of the fleet was the catalog's writer") }
+// onWriter returns a fault that strikes the node that writes the catalog.
+func onWriter(strike func(f *fleet, node int) undoFunc) fault {
+	return func(f *fleet) undoFunc {
+		var i int
+		if _, err := fmt.Sscanf(f.writer.name(), "node-%d", &i); err != nil || i >= len(f.nodes) {
+			return func(context.Context) error { return errors.New("no node of the fleet was the catalog's writer") }
+		}
+		return strike(f, i)
 	}
-	return killNodes(f, i, 1)
 }
 
-// refusePuts makes every put fail, by moving the folder in which the store begins its files.
+// slowNode lets a node run only for moments, which come too often for it to seem frozen.
+func slowNode(f *fleet, i int) undoFunc {
+	slowing, stop := context.WithCancel(context.Background())
+	var work errgroup.Group
+	work.Go(func() (err error) {
+		for err == nil && wait.Sleep(slowing, 2*time.Millisecond) == nil {
+			undo := stall(f.nodes[i : i+1])
+			_ = wait.Sleep(slowing, 100*time.Millisecond) // The loop's condition checks that.
+			err = undo(slowing)
+		}
+		return err
+	})
+	return func(context.Context) error {
+		stop()
+		return work.Wait()
+	}
+}
+
+// refusePuts makes every put fail, by freezing the store servers, or by moving the folder in which the store begins its files.
 func refusePuts(f *fleet) undoFunc {
+	if len(f.servers) > 0 {
+		return stall(f.servers)
+	}
 	tmp := filepath.Join(f.store, "tmp")
 	// A node makes that folder before its first put, so a file takes its place.
 	err := errors.Join(os.Rename(tmp, tmp+".moved"), os.WriteFile(tmp, nil, 0o600))

@@ -30,16 +30,20 @@ const template = "stand-in"
 // startingAtOnce is how many nodes start together. It is a judgement.
 const startingAtOnce = 32
 
-// fleet is the processes under test: the registry's members, and the nodes.
+// fleet is the processes under test: the registry's members, the store servers and the nodes.
 type fleet struct {
 	dir        string   // dir holds the members' folders and the log.
-	store      string   // store is the folder that all nodes save to.
+	store      string   // store is the folder that all nodes save to, or that holds the store servers' folders.
+	bin        string   // bin is the folder that has the store servers' program.
+	keep       string   // keep is the folder of kept.go, or empty.
+	restored   bool     // restored is set if the fleet began from that folder.
 	log        *os.File // log is the standard error of every process.
 	token      string
 	nice       int // nice is the nodes' niceness.
 	streamRoom int // streamRoom is how many streams each node has room for.
 
 	members []*process
+	servers []*process
 	nodes   []*process
 	routers []*client.Client // routers has a client for each node.
 	bare    []bareNode       // bare is nil until the step "bare".
@@ -62,7 +66,7 @@ type process struct {
 
 // startFleet starts the registry. The caller must stop the fleet, even after an error.
 func startFleet(ctx context.Context, o options) (f *fleet, err error) {
-	f = &fleet{nice: o.nice, streamRoom: o.streams}
+	f = &fleet{nice: o.nice, streamRoom: o.streams, bin: o.bin, keep: o.keep}
 	if err := raiseLoopback(); err != nil {
 		return f, err
 	}
@@ -72,12 +76,21 @@ func startFleet(ctx context.Context, o options) (f *fleet, err error) {
 	if f.store, err = os.MkdirTemp(o.storeDir, "fleet"); err != nil {
 		return f, err
 	}
+	if f.restored, err = f.restoreKept(); err != nil {
+		return f, err
+	}
 	if f.log, err = os.OpenFile(filepath.Join(f.dir, "log"), os.O_CREATE|os.O_RDWR|os.O_APPEND, 0o600); err != nil {
 		return f, err
 	}
 	for i := range members {
 		f.members = append(f.members, new(process))
 		if err := f.startMember(i); err != nil {
+			return f, err
+		}
+	}
+	for i := range o.servers {
+		f.servers = append(f.servers, new(process))
+		if err := f.startServer(i); err != nil {
 			return f, err
 		}
 	}
@@ -98,6 +111,9 @@ func startFleet(ctx context.Context, o options) (f *fleet, err error) {
 		return f, err
 	}
 	go f.writer.run(ctx, f.registry)
+	if f.restored {
+		return f, nil
+	}
 	return f, f.createTemplate(ctx)
 }
 
@@ -167,9 +183,11 @@ func (p *process) ended() bool {
 	}
 }
 
+func (f *fleet) processes() []*process { return slices.Concat(f.nodes, f.members, f.servers) }
+
 // checkAlive returns an error if a process has ended by itself.
 func (f *fleet) checkAlive() error {
-	for _, p := range slices.Concat(f.members, f.nodes) {
+	for _, p := range f.processes() {
 		if p.ended() {
 			log, _ := os.ReadFile(f.log.Name())
 			return fmt.Errorf("%v ended with %v, and the log ends:\n%s", p.Args[1:], p.ProcessState, log[max(0, len(log)-3000):])
@@ -192,13 +210,21 @@ func (f *fleet) stop() {
 	if f.registry != nil {
 		f.registry.Close()
 	}
-	killAll(slices.Concat(f.nodes, f.members))
+	killAll(f.processes())
 	os.RemoveAll(f.dir)
 	os.RemoveAll(f.store)
 }
 
 func (f *fleet) startNode(ctx context.Context, i int) error {
-	cmd := self(context.Background(), "node", strconv.Itoa(i), f.store, strconv.Itoa(f.streamRoom))
+	dir := filepath.Join(f.dir, fmt.Sprint("node-", i))
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	folder := f.store
+	if len(f.servers) > 0 {
+		folder = ""
+	}
+	cmd := self(context.Background(), "node", strconv.Itoa(i), folder, strconv.Itoa(f.streamRoom), dir)
 	// Without a limit, a thousand nodes would have more threads than the machine has pids.
 	cmd.Env = append(cmd.Env, "GOMAXPROCS=1")
 	if err := f.start(f.nodes[i], cmd); err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
 	"github.com/torpor-dev/torpor/test/fleet/standin"
 )
 
@@ -23,7 +24,7 @@ func TestMain(m *testing.M) {
 // The fleet fails on a wrong answer or a request that is never served, however slow the machine is.
 func TestASmallFleetAnswersRightly(t *testing.T) {
 	out, err := self(t.Context(), "", "-dir", t.TempDir(), "-store-dir", t.TempDir(), "-seed", "1", "-nice", "0", "-active", "100",
-		"nodes=2", "actors=2000", "nodes=6", "load=50,2s", "load=50,2s,kill").CombinedOutput()
+		"-bin", storetest.Bin(t), "-servers", "6", "nodes=2", "actors=2000", "nodes=6", "load=50,2s", "load=50,2s,kill").CombinedOutput()
 	t.Logf("\n%s", out)
 	if err != nil || strings.Count(string(out), "; 0 wrong or unserved") != 2 {
 		t.Fatal("the run failed:", err)

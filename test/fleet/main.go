@@ -1,4 +1,4 @@
-// Fleet runs up to a thousand real nodes and a real registry of three on this machine, with a
+// Fleet runs up to a thousand real nodes, real store servers and a real registry of three on this machine, with a
 // stand-in for the sandboxes. It checks every answer, and says what each step cost. It needs root.
 //
 //	fleet [flags] STEP...
@@ -39,6 +39,9 @@ const roleVariable = "TORPOR_FLEET_ROLE"
 type options struct {
 	dir      string
 	storeDir string
+	bin      string
+	keep     string
+	servers  int
 	active   int
 	nice     int
 	streams  int
@@ -85,6 +88,9 @@ func drive(ctx context.Context, args []string) error {
 	flags := flag.NewFlagSet("fleet", flag.ExitOnError)
 	flags.StringVar(&o.dir, "dir", os.TempDir(), "where the registry's members keep their files")
 	flags.StringVar(&o.storeDir, "store-dir", "/dev/shm", "where the store's folder goes. One disk cannot sync for a thousand nodes")
+	flags.IntVar(&o.servers, "servers", 9, "how many store servers there are, in three zones. With 0 the store is one folder")
+	flags.StringVar(&o.bin, "bin", "bin", "the folder that has the store servers' program")
+	flags.StringVar(&o.keep, "keep", "", "a folder in which the first run leaves its actors, and from which later runs begin")
 	flags.IntVar(&o.active, "active", 40000, "how many actors are in use at a time")
 	flags.IntVar(&o.nice, "nice", 19, "the nodes' niceness. They give way to the registry, which would have machines of its own")
 	flags.IntVar(&o.streams, "streams", 0, "how many streams each node has room for. Each adds a worker, and RAM for a guest")
@@ -111,6 +117,9 @@ func drive(ctx context.Context, args []string) error {
 		if n, _ := fmt.Sscanf(step, "ramp=%d,%s", &rate, &length); n == 2 && t.metTarget() {
 			steps = slices.Insert(steps, 1, fmt.Sprintf("ramp=%d,%s", nextRate(rate), length))
 		}
+	}
+	if f.keep != "" && !f.restored {
+		return f.saveKept()
 	}
 	return nil
 }

@@ -22,6 +22,7 @@ type reading struct {
 	at       time.Time
 	nodes    map[int]usage              // nodes is keyed by pid.
 	members  map[int]usage              // members is keyed by pid.
+	servers  map[int]usage              // servers is keyed by pid.
 	etcd     map[int]map[string]float64 // etcd has each member's metrics, by pid.
 	loopback procfs.NetDevLine
 	machine  procfs.CPUStat     // machine is the time of all the processors.
@@ -41,6 +42,7 @@ func (f *fleet) measure() reading {
 	for i, m := range f.members {
 		r.etcd[m.Process.Pid] = scrape(i)
 	}
+	r.servers = usages(f.servers)
 	r.catalog = f.scrapeNodes()
 	own, _ := procfs.Self()
 	devices, _ := own.NetDev()
@@ -177,7 +179,8 @@ func (p period) describeRegistry() string {
 func (p period) describeMachine() string {
 	idle := p.after.machine.Idle + p.after.machine.Iowait - p.before.machine.Idle - p.before.machine.Iowait
 	stolen := p.after.machine.Steal - p.before.machine.Steal
-	return fmt.Sprintf("  machine: %.1f cores idle, %.1f taken by its host\n", idle/p.seconds, stolen/p.seconds)
+	servers, _ := p.total(p.before.servers, p.after.servers)
+	return fmt.Sprintf("  machine: %.1f cores idle, %.1f taken by its host, %.1f by the store\n", idle/p.seconds, stolen/p.seconds, servers.cpu)
 }
 
 // describeCatalog returns nothing if the nodes were not scraped, or if their number has changed.

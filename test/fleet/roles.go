@@ -27,6 +27,7 @@ const (
 	memberPorts     = 7000
 	memberPeerPorts = 7100
 	metricsPorts    = 7200
+	storePorts      = 7300
 	apiPorts        = 10000
 	nodePeerPorts   = 20000
 
@@ -54,7 +55,7 @@ func newLog(name string) *slog.Logger {
 }
 
 // runNode is `torpor node` with its default lease and checkpoints.
-// args are its number, the store's folder, and how many streams it has room for.
+// args are its number, the store's folder if there is one, how many streams it has room for, and its own folder.
 func runNode(ctx context.Context, args []string) error {
 	i, _ := strconv.Atoi(args[0])
 	streams, _ := strconv.Atoi(args[2])
@@ -69,6 +70,7 @@ func runNode(ctx context.Context, args []string) error {
 		Keys:            keys,
 		Log:             newLog(name),
 		Registry:        memberAddrs(),
+		Dir:             args[3],
 		Store:           args[1],
 		Listen:          addr(apiPorts, i),
 		PeerListen:      addr(nodePeerPorts, i),

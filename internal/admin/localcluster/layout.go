@@ -156,6 +156,9 @@ func (l layout) process(cfg Config, m slot) Process {
 		add("--join", joinFlag)
 	}
 	if m.role == RoleStore {
+		if cfg.Zones > 0 {
+			add("--zone", fmt.Sprint("zone-", 1+(m.n-1)%cfg.Zones))
+		}
 		return p
 	}
 

@@ -24,6 +24,7 @@ type Config struct {
 	Port     int               // Port is the first router's, and the others follow it. With 0, free ports are picked.
 	Netns    bool              // Netns gives each process a network namespace of its own.
 	Store    string            // Store is a folder or a bucket to use instead of store servers.
+	Zones    int               // Zones is how many zones the store servers are dealt out among, or 0 for none.
 	NodeArgs []string          // NodeArgs are more flags for `torpor node`.
 	Flags    map[string]string // Flags are saved, for LastFlags to return.
 	// Disposable is set for the cluster of a test or a benchmark. A node that is slow to stop is then killed.
