@@ -57,7 +57,7 @@ func (w *Writer) maintain(ctx context.Context) error {
 		if u.IsFinal(err) {
 			return err
 		}
-		if err != nil && ctx.Err() == nil && !errors.Is(err, errNotWriter) {
+		if err != nil && ctx.Err() == nil {
 			w.Log.Warn("cannot look after the store's catalog", "error", err)
 			wait.Sleep(ctx, maintainRetry)
 		}

@@ -32,10 +32,7 @@ const (
 	verifyRate = 2 << 20
 )
 
-var (
-	errTooSlow   = errors.New("it is slow, so another node gets a try")
-	errNotWriter = errors.New("this node is no longer the writer")
-)
+var errTooSlow = errors.New("it is slow, so another node gets a try")
 
 // paceMeter has the times of a term's latest segments.
 type paceMeter struct {
@@ -88,21 +85,17 @@ func (w *Writer) abstains() bool {
 // writer late with its segments, so that it was replaced by one that began the same reading.
 type pacedStore struct {
 	store.ObjectStore
-	writer  *Writer
 	limiter *rate.Limiter
 }
 
-// paced returns the catalog, to be read at verifyRate, and only while this node is the writer.
+// paced returns the catalog, to be read at verifyRate.
 func (w *Writer) paced() Catalog {
 	c := w.Catalog
-	c.Store = pacedStore{w.Store, w, rate.NewLimiter(verifyRate, verifyRate)}
+	c.Store = pacedStore{w.Store, rate.NewLimiter(verifyRate, verifyRate)}
 	return c
 }
 
 func (p pacedStore) Read(ctx context.Context, id actor.PackID, off, n int, check func([]byte) error) ([]byte, error) {
-	if p.writer.checkedTerms.Load() == 0 {
-		return nil, errNotWriter
-	}
 	data, err := p.ObjectStore.Read(ctx, id, off, n, check)
 	if err != nil {
 		return nil, err
