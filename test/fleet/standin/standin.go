@@ -22,6 +22,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/policy/schedule"
+	packformat "github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 )
 
@@ -78,12 +79,12 @@ func (rt *runtime) Start(ctx context.Context, rec actor.Record, _ actor.Template
 	}
 	pack := rt.cachedPack(root)
 	if pack == nil {
-		var err error
-		pack, err = rt.store.Read(ctx, root.Pack, 0, int(root.Length), func(pack []byte) error {
-			if rootOf(root.Pack, pack) != root {
+		_, err := rt.store.Read(ctx, root.Pack, 0, -1, func(data []byte) (err error) {
+			pack, err = packformat.Unwrap(root.Pack, data)
+			if err == nil && rootOf(root.Pack, pack) != root {
 				return errors.New("wrong checksum")
 			}
-			return nil
+			return err
 		})
 		if err != nil {
 			return nil, err
@@ -261,7 +262,7 @@ func (c cut) Save(ctx context.Context, fence actor.Fence, _ actor.PackID) (actor
 	dropped := g.packs
 	g.packs = append(g.packs, g.next)
 	g.next.N++
-	if err := g.rt.store.Put(ctx, root.Pack, c.pack); err != nil {
+	if err := g.rt.store.Put(ctx, root.Pack, packformat.Wrap(root.Pack, c.pack)); err != nil {
 		return actor.Root{}, nil, err
 	}
 	g.rt.stored.Add(1)
