@@ -47,7 +47,8 @@ func (t *markTracker) addWaiter(revision int64) (remove func()) {
 	return func() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		if t.waiters[revision]--; t.waiters[revision] == 0 {
+		t.waiters[revision]--
+		if t.waiters[revision] == 0 {
 			delete(t.waiters, revision)
 		}
 	}

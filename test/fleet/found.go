@@ -21,12 +21,7 @@ func (f *fleet) found(ctx context.Context) error {
 	}
 	defer reg.Close()
 	if len(f.servers) > 0 {
-		servers, err := f.enrolServers(ctx, reg, keys)
-		defer servers.Close()
-		if err == nil {
-			_, err = datakey.LoadOrCreate(ctx, servers, keys, reg, newLog("fleet"))
-		}
-		return err
+		return f.foundOnServers(ctx, reg, keys)
 	}
 	folder, err := store.NewFolder(f.store)
 	if err != nil {

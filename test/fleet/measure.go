@@ -180,7 +180,8 @@ func (p period) describeMachine() string {
 	idle := p.after.machine.Idle + p.after.machine.Iowait - p.before.machine.Idle - p.before.machine.Iowait
 	stolen := p.after.machine.Steal - p.before.machine.Steal
 	servers, _ := p.total(p.before.servers, p.after.servers)
-	return fmt.Sprintf("  machine: %.1f cores idle, %.1f taken by its host, %.1f by the store\n", idle/p.seconds, stolen/p.seconds, servers.cpu)
+	return fmt.Sprintf("  machine: %.1f cores idle, %.1f taken by its host, %.1f by the store\n",
+		idle/p.seconds, stolen/p.seconds, servers.cpu)
 }
 
 // describeCatalog returns nothing if the nodes were not scraped, or if their number has changed.

@@ -11,7 +11,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/registry"
-	"github.com/torpor-dev/torpor/internal/storage/store/replica"
+	"github.com/torpor-dev/torpor/internal/storage/datakey"
 	"github.com/torpor-dev/torpor/internal/storage/store/roster"
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 	"github.com/torpor-dev/torpor/internal/support/wait"
@@ -51,24 +51,26 @@ func (f *fleet) startServer(i int) error {
 	return f.start(f.servers[i], cmd)
 }
 
-// enrolServers lists the servers in the registry, and returns a client once they all answer. The caller closes it, even after an error.
-func (f *fleet) enrolServers(ctx context.Context, reg *registry.Registry, keys *trust.Keys) (*replica.Store, error) {
+// foundOnServers lists the servers in the registry once they answer, and gives them a data key.
+func (f *fleet) foundOnServers(ctx context.Context, reg *registry.Registry, keys *trust.Keys) error {
 	var list []actor.StoreServer
 	for i := range f.servers {
 		list = append(list, serverEntry(i))
 	}
 	st := roster.Open(keys, list, newLog("fleet"))
+	defer st.Close()
 	for _, server := range st.Servers() {
 		for server.Ping(ctx) != nil {
 			if err := errors.Join(f.checkAlive(), wait.Sleep(ctx, 50*time.Millisecond)); err != nil {
-				return st, err
+				return err
 			}
 		}
 		if err := reg.PutStore(ctx, server.StoreServer); err != nil {
-			return st, err
+			return err
 		}
 	}
-	return st, nil
+	_, err := datakey.LoadOrCreate(ctx, st, keys, reg, newLog("fleet"))
+	return err
 }
 
 // killZone kills the store servers of the first zone.
