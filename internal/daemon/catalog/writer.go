@@ -23,9 +23,11 @@ const (
 	// or for idleTakeover while none does. A writer at work shows that it is alive several times in busyTakeover.
 	busyTakeover = 300 * time.Millisecond
 	idleTakeover = 3 * time.Second
-	// Both grow, up to maxTakeover, while the mark stands still.
+	// In a large cluster, a writer whose node has a lease gets patiencePerNode for each node. That is about what a takeover costs there.
+	patiencePerNode = time.Millisecond
+	// All these grow, up to maxTakeover, while the mark stands still.
 	maxTakeover = 30 * time.Second
-	// Every node considers that at each standbyTick, and reads the registry for it at least every standbyRead.
+	// Every node reads the registry for that at each standbyRead, and some at each standbyTick. See standbys.go.
 	standbyTick = 50 * time.Millisecond
 	standbyRead = time.Second
 	// A node that the store has refused waits refusedDelay longer than an idle one, which may be two reads late.
@@ -39,8 +41,10 @@ type Writer struct {
 	Catalog
 	Registry *registry.Registry
 	Node     string
-	Log      *slog.Logger
-	Stats    Stats
+	// Nodes, if set, returns the sorted names of the live nodes, or nil while they are not known.
+	Nodes func() []string
+	Log   *slog.Logger
+	Stats Stats
 	// Without has the names of the store servers that the operator knows to be lost. See checkAsIfPutBack.
 	Without []string
 	// StandsAlone is set for a node that has a registry of its own, and so needs no eras. See era.go.
@@ -65,6 +69,7 @@ type Writer struct {
 	eras         eras
 	mustWrite    atomic.Bool // mustWrite has the next claim get a segment, even an empty one.
 	refused      atomic.Bool // refused is set if the store has refused this node since the mark last rose.
+	abstainUntil atomic.Pointer[time.Time]
 
 	// checkedTerms counts the terms that have passed their check, and have not ended. Without one, this node puts nothing.
 	checkedTerms atomic.Int64
@@ -200,10 +205,11 @@ func (w *Writer) standBy(ctx context.Context, terms *sync.WaitGroup, fail func(e
 		last       registry.CatalogState
 		lastRead   time.Time
 		progressAt time.Time // progressAt is when last.Progress was first seen.
+		claimedAt  time.Time // claimedAt is when a claim was first seen to wait since then, or zero.
 	)
 	for ; ctx.Err() == nil; wait.Sleep(ctx, standbyTick) {
-		awaited := w.Registry.Catalog().AwaitedFor()
-		if awaited < standbyTick && time.Since(lastRead) < standbyRead {
+		awaited, closely := w.vigil(claimedAt)
+		if w.abstains() || !closely && time.Since(lastRead) < standbyRead {
 			continue
 		}
 		lastRead = time.Now()
@@ -213,6 +219,10 @@ func (w *Writer) standBy(ctx context.Context, terms *sync.WaitGroup, fail func(e
 		}
 		if state.Progress != last.Progress {
 			progressAt = time.Now()
+			claimedAt = time.Time{}
+		}
+		if claimedAt.IsZero() && state.ClaimedAt > state.Reached {
+			claimedAt = time.Now()
 		}
 		if state.Reached != last.Reached {
 			w.refused.Store(false)
@@ -235,6 +245,10 @@ func (w *Writer) writerIsOverdue(ctx context.Context, writer string, stalled, aw
 	busyLimit := min(max(busyTakeover, cmp.Or(w.markAge, w.Registry.Catalog().MarkAge())/8), maxTakeover)
 	if idleTakeover <= stalled && stalled < busyLimit && w.hasLeft(ctx, writer) {
 		busyLimit = idleTakeover // A writer that has died is not waiting for the store.
+	}
+	patience := w.perNode(patiencePerNode)
+	if waited := min(stalled, awaited); busyLimit <= waited && waited < patience && !w.hasLeft(ctx, writer) {
+		busyLimit = patience
 	}
 	idleLimit := max(busyLimit, idleTakeover)
 	if w.refused.Load() {
@@ -261,7 +275,7 @@ func (w *Writer) takeOver(ctx context.Context, last registry.CatalogState, terms
 	w.Stats.Writing.Add(1)
 	terms.Go(func() {
 		defer w.Stats.Writing.Add(-1)
-		t := &term{Writer: w, name: name, changes: changeSet{}}
+		t := &term{Writer: w, name: name, changes: changeSet{}, lastGaveUpAt: state.SlowPace}
 		err := t.run(ctx, state)
 		if w.IsFinal(err) {
 			fail(err)
