@@ -124,11 +124,7 @@ type workloadFunc func(*cobra.Command, *bench.Config) bench.Workload
 
 // benchCommand returns a command with the flags that all workloads share. nodes and workers are its defaults.
 func benchCommand(name, short string, nodes, workers int, workload workloadFunc) *cobra.Command {
-	var (
-		cfg    bench.Config
-		asJSON bool
-		html   string
-	)
+	var cfg bench.Config
 	cmd := &cobra.Command{
 		Use:   name + " [flags] [-- FLAGS OF torpor up]",
 		Short: short,
@@ -140,10 +136,7 @@ func benchCommand(name, short string, nodes, workers int, workload workloadFunc)
 	f.IntVar(&cfg.Workers, "workers", workers, "workers on each node that it starts")
 	f.StringVar(&cfg.Dir, "dir", "", "`folder` for the cluster that it starts, kept with its logs (default: a temporary one)")
 	f.StringVar(&cfg.Rootfs, "rootfs", "", "a `tar` with python3 and node (default: the one from make rootfs)")
-	// --json gives every request's times to a script. It is off because people read the tables. It has no gain to measure. See
-	// journal/measuring.md.
-	f.BoolVar(&asJSON, "json", false, "print JSON, with every request in it")
-	f.StringVar(&html, "html", "", "also write a report with charts to this `file`")
+	printReport := reportFlags(cmd)
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		cfg.UpArgs = args
@@ -179,13 +172,29 @@ func benchCommand(name, short string, nodes, workers int, workload workloadFunc)
 		if report == nil {
 			return err
 		}
+		return errors.Join(err, printReport(report))
+	}
+	return cmd
+}
+
+// reportFlags adds --json and --html, and returns a function that prints a report as they ask.
+func reportFlags(cmd *cobra.Command) func(*bench.Report) error {
+	var (
+		asJSON bool
+		html   string
+	)
+	f := cmd.Flags()
+	// --json gives every request's times to a script. It is off because people read the tables. It has no gain to measure. See
+	// journal/measuring.md.
+	f.BoolVar(&asJSON, "json", false, "print JSON, with every request in it")
+	f.StringVar(&html, "html", "", "also write a report with charts to this `file`")
+	return func(report *bench.Report) (err error) {
 		if html != "" {
-			err = errors.Join(err, report.WriteHTML(html))
+			err = report.WriteHTML(html)
 		}
 		if asJSON {
 			return errors.Join(err, printJSON(cmd, report))
 		}
 		return errors.Join(err, report.WriteText(cmd.OutOrStdout()))
 	}
-	return cmd
 }

@@ -97,17 +97,22 @@ func (r *run) createActors(ctx context.Context, n int, shapes ...model.Shape) er
 	r.report.Actors = n
 	return each(ctx, r.actors, r.parallelism(), func(ctx context.Context, s *benchActor) error {
 		defer r.progress.step()
-		if err := r.routerOf(s, 0).CreateActor(ctx, s.id, r.name); err != nil {
-			return fmt.Errorf("create %s: %w", s.id, err)
-		}
-		if err := r.callGuest(ctx, s, "/fill", s.model.Layout, new(any)); err != nil {
-			return err
-		}
-		if err := r.warm(ctx, s); err != nil {
-			return err
-		}
-		return r.pause(ctx, s, client.DropNothing)
+		return r.fill(ctx, s)
 	})
+}
+
+// fill makes one of those actors.
+func (r *run) fill(ctx context.Context, s *benchActor) error {
+	if err := r.routerOf(s, 0).CreateActor(ctx, s.id, r.name); err != nil {
+		return fmt.Errorf("create %s: %w", s.id, err)
+	}
+	if err := r.callGuest(ctx, s, "/fill", s.model.Layout, new(any)); err != nil {
+		return err
+	}
+	if err := r.warm(ctx, s); err != nil {
+		return err
+	}
+	return r.pause(ctx, s, client.DropNothing)
 }
 
 // warm sends a request that is checked, but not measured.
@@ -187,17 +192,22 @@ func (r *run) checkAnswers(ctx context.Context) error {
 	r.progress.begin("checking answers", len(r.actors))
 	return each(ctx, r.actors, runtime.NumCPU(), func(_ context.Context, s *benchActor) error {
 		defer r.progress.step()
-		slices.SortFunc(s.unchecked, func(a, b answer) int { return cmp.Compare(a.seq, b.seq) })
-		for _, a := range s.unchecked {
-			if a.rollbacks > s.rollbacks {
-				s.rollbacks = a.rollbacks
-				s.model.Rewind(a.Place)
-			}
-			r.report.noteCheck(s.id, s.model.Check(a.id, a.Answer))
-		}
-		s.unchecked = nil
+		r.checkAnswersOf(s)
 		return nil
 	})
+}
+
+// checkAnswersOf is checkAnswers for one actor.
+func (r *run) checkAnswersOf(s *benchActor) {
+	slices.SortFunc(s.unchecked, func(a, b answer) int { return cmp.Compare(a.seq, b.seq) })
+	for _, a := range s.unchecked {
+		if a.rollbacks > s.rollbacks {
+			s.rollbacks = a.rollbacks
+			s.model.Rewind(a.Place)
+		}
+		r.report.noteCheck(s.id, s.model.Check(a.id, a.Answer))
+	}
+	s.unchecked = nil
 }
 
 func (Full) audit(ctx context.Context, r *run) error  { return r.compareEveryByte(ctx) }

@@ -85,36 +85,36 @@ func (r *Report) compareWithOwnWorker() {
 	}
 }
 
-func (r *Report) turnTable() table {
-	t := table{Title: "A turn: its time, the part beyond its script, and what sharing workers added to it (s)"}
-	t.add("phase", "turns", "p50", "p90", "beyond p50", "p90", "max", "added p50", "p90", "max")
+func (r *Report) turnTable() Table {
+	t := Table{Title: "A turn: its time, the part beyond its script, and what sharing workers added to it (s)"}
+	t.Add("phase", "turns", "p50", "p90", "beyond p50", "p90", "max", "added p50", "p90", "max")
 	for _, p := range r.TurnPhases {
 		cells := []any{p.Name, len(p.Turns), inSeconds(p.Time.P50), inSeconds(p.Time.P90),
 			inSeconds(p.OverScript.P50), inSeconds(p.OverScript.P90), inSeconds(p.OverScript.Max)}
 		if p.Added == nil {
-			t.add(append(cells, "-", "-", "-")...)
+			t.Add(append(cells, "-", "-", "-")...)
 		} else {
-			t.add(append(cells, inSeconds(p.Added.P50), inSeconds(p.Added.P90), inSeconds(p.Added.Max))...)
+			t.Add(append(cells, inSeconds(p.Added.P50), inSeconds(p.Added.P90), inSeconds(p.Added.Max))...)
 		}
 	}
 	return t
 }
 
-func (r *Report) wordTable() table {
-	t := table{Title: "A word's lag from the model to the client (ms), and what went wrong"}
-	t.add("phase", "p50", "p90", "p99", "max", "turns disturbed", "turns stalled", "calls repeated")
+func (r *Report) wordTable() Table {
+	t := Table{Title: "A word's lag from the model to the client (ms), and what went wrong"}
+	t.Add("phase", "p50", "p90", "p99", "max", "turns disturbed", "turns stalled", "calls repeated")
 	for _, p := range r.TurnPhases {
-		t.add(p.Name, p.Lag.P50, p.Lag.P90, p.Lag.P99, p.Lag.Max, p.Disturbed, p.Stalled, p.Repeats)
+		t.Add(p.Name, p.Lag.P50, p.Lag.P90, p.Lag.P99, p.Lag.Max, p.Disturbed, p.Stalled, p.Repeats)
 	}
 	return t
 }
 
-func (r *Report) turnCostTable() table {
-	t := table{Title: "Cost of a turn"}
-	t.add("phase", "CPU s", "in the node", "stored", "saves", "processors", "RAM for an agent")
+func (r *Report) turnCostTable() Table {
+	t := Table{Title: "Cost of a turn"}
+	t.Add("phase", "CPU s", "in the node", "stored", "saves", "processors", "RAM for an agent")
 	for _, p := range r.TurnPhases {
 		if p.Cost.CPU > 0 {
-			t.add(p.Name, inSeconds(p.Cost.CPU), inSeconds(p.NodeCPU), mib(p.Cost.Stored), fmt.Sprintf("%.1f", p.Saves),
+			t.Add(p.Name, inSeconds(p.Cost.CPU), inSeconds(p.NodeCPU), mib(p.Cost.Stored), fmt.Sprintf("%.1f", p.Saves),
 				processorsCell(p.Processors), mib(p.Memory))
 		}
 	}

@@ -73,9 +73,9 @@ func behindRows(samples []Sample) []Row {
 }
 
 // slowestTable shows where the time of a workspace's slowest requests went.
-func (r *Report) slowestTable() table {
-	t := table{Title: "The requests with the most added time (ms)"}
-	t.add("phase, tool", "woke from", "warm", "added", "behind others", "queue", "lease", "restore", "actor")
+func (r *Report) slowestTable() Table {
+	t := Table{Title: "The requests with the most added time (ms)"}
+	t.Add("phase, tool", "woke from", "warm", "added", "behind others", "queue", "lease", "restore", "actor")
 	if len(r.Tools) == 0 {
 		return t
 	}
@@ -83,7 +83,7 @@ func (r *Report) slowestTable() table {
 		slowest := slices.SortedFunc(slices.Values(p.Samples), func(a, b Sample) int { return cmp.Compare(b.Latency, a.Latency) })
 		for _, s := range slowest[:min(slowestShown, len(slowest))] {
 			parts := s.Timing
-			t.add(p.Name+", "+s.Group, s.From, s.Hold, s.Latency, s.Behind, parts["queue"], parts["lease"], parts["restore"], parts["actor"])
+			t.Add(p.Name+", "+s.Group, s.From, s.Hold, s.Latency, s.Behind, parts["queue"], parts["lease"], parts["restore"], parts["actor"])
 		}
 	}
 	return t

@@ -75,7 +75,7 @@ func Run(ctx context.Context, cfg Config, w Workload) (_ *Report, err error) {
 	r := &run{
 		name:     "bench-" + strings.ToLower(rand.Text()[:8]),
 		rootfs:   cfg.Rootfs,
-		rand:     mathrand.New(mathrand.NewPCG(mathrand.Uint64(), mathrand.Uint64())),
+		rand:     newRand(),
 		progress: newProgress(cfg.Progress),
 		report:   &Report{Started: time.Now().UTC().Truncate(time.Second), Cores: runtime.NumCPU()},
 	}
@@ -121,15 +121,16 @@ func (r *run) cleanUp() error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Minute)
 	defer cancel()
-	ignoreNotFound := func(err error) error {
-		if e, ok := errors.AsType[*client.Error](err); ok && e.Code == "not_found" {
-			return nil
-		}
-		return err
-	}
 	err := each(ctx, r.actors, max(16, r.parallelism()), func(ctx context.Context, s *benchActor) error {
 		return ignoreNotFound(r.routers[0].DeleteActor(ctx, s.id))
 	})
 	templateErr := ignoreNotFound(r.routers[0].DeleteTemplate(ctx, r.name))
 	return errors.Join(err, templateErr, r.close())
+}
+
+func ignoreNotFound(err error) error {
+	if client.Code(err) == client.NotFound {
+		return nil
+	}
+	return err
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/torpor-dev/torpor/internal/lab/workload"
 )
 
-// targetP99 is the p99 that Torpor aims to keep.
-const targetP99 Millis = 500
+// TargetP99 is the p99 that Torpor aims to keep.
+const TargetP99 Millis = 500
 
 // leadIn is the load before each step that is checked, but not timed. A step's traffic is a new draw, so it
 // begins with none of its busy actors in RAM, and without this a short step would seem worse than a long one.
@@ -43,10 +43,10 @@ func (c Crowd) climb(ctx context.Context, r *run, active int) error {
 	return nil
 }
 
-func (p Phase) metTarget() bool { return p.Rows[0].Latency.P99 < targetP99 }
+func (p Phase) metTarget() bool { return p.Rows[0].Latency.P99 < TargetP99 }
 
-// wakes returns how many requests a second were answered by an actor that was not running.
-func (p Phase) wakes() (perSecond float64) {
+// Wakes returns how many requests a second were answered by an actor that was not running.
+func (p Phase) Wakes() (perSecond float64) {
 	for _, row := range p.Rows {
 		if slices.Contains(wokeFrom[1:], row.Name) {
 			perSecond += float64(row.Requests) / p.Seconds
@@ -60,8 +60,8 @@ func describeHighestStep(steps []Phase) string {
 	for _, p := range slices.Backward(steps) {
 		if p.metTarget() {
 			return fmt.Sprintf("The highest step with a p99 under %v ms had %.1f requests a second, of which %.1f were wakes.",
-				targetP99, p.Offered, p.wakes())
+				TargetP99, p.Offered, p.Wakes())
 		}
 	}
-	return fmt.Sprintf("No step had a p99 under %v ms.", targetP99)
+	return fmt.Sprintf("No step had a p99 under %v ms.", TargetP99)
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/torpor-dev/torpor/client"
@@ -52,11 +51,14 @@ func (c Crowd) actors(workers int) (active, cold int) {
 	return c.PerWorker * workers, cold
 }
 
-// needs gives each node RAM for the own data of a fifth of its actors. Sandboxes and the template come out of that too.
+// NodeMemory gives each node RAM for the own data of a fifth of its actors. Sandboxes and the template come out of that too.
+func NodeMemory(active int, shape model.Shape, nodes int) int64 {
+	return int64(active) * shape.Size() / 5 / int64(nodes)
+}
+
 func (c Crowd) needs(cfg Config) (int64, []string) {
 	active, cold := c.actors(cfg.Nodes * cfg.Workers)
-	memory := int64(active) * c.shape().Size() / 5 / int64(cfg.Nodes)
-	args := []string{"--node-memory", fmt.Sprint(memory)}
+	args := []string{"--node-memory", fmt.Sprint(NodeMemory(active, c.shape(), cfg.Nodes))}
 	if c.StoreRate > 0 {
 		args = append(args, "--netns", "--direct-reads=false") // Direct reads would bypass the cap.
 	}
@@ -81,9 +83,8 @@ func (c Crowd) check(cfg Config) error {
 }
 
 func (c Crowd) run(ctx context.Context, r *run) error {
-	r.report.describe(c.Kind, c.shape())
 	base := model.Full.Scaled(c.Scale)
-	r.report.Shape += fmt.Sprintf(" Under each is a warm template of %d MiB.", base.Size()>>20)
+	r.report.describeCrowd(c.Kind, c.shape(), base)
 	r.report.LiveBytes = base.Size()
 	if r.local == nil {
 		r.report.note("The cluster was already running, so its RAM may hold more than a fifth of the actors.")
@@ -100,12 +101,10 @@ func (c Crowd) run(ctx context.Context, r *run) error {
 		return err
 	}
 	err := each(ctx, r.actors[active:], r.parallelism(), func(ctx context.Context, s *benchActor) error {
-		if !c.FirstWakes { // The awake period that filled the actor says nothing of what a request touches.
-			if err := errors.Join(r.pause(ctx, s, client.DropMemory), r.warm(ctx, s)); err != nil {
-				return err
-			}
+		if c.FirstWakes {
+			return r.pause(ctx, s, client.DropAll)
 		}
-		return r.pause(ctx, s, client.DropAll)
+		return r.makeCold(ctx, s)
 	})
 	if err != nil {
 		return err
@@ -121,6 +120,15 @@ func (c Crowd) run(ctx context.Context, r *run) error {
 		return err
 	}
 	return r.checkAnswers(ctx)
+}
+
+// makeCold gives an actor one ordinary awake period, since the one that filled it says nothing of what a request touches.
+// Then it drops the actor from every cache.
+func (r *run) makeCold(ctx context.Context, s *benchActor) error {
+	if err := errors.Join(r.pause(ctx, s, client.DropMemory), r.warm(ctx, s)); err != nil {
+		return err
+	}
+	return r.pause(ctx, s, client.DropAll)
 }
 
 // packed plays the traffic of coding agents. If there are cold actors, it adds a storm of them in the middle half of the run.
@@ -198,86 +206,4 @@ func (c Crowd) thrash(ctx context.Context, r *run) (err error) {
 	}
 	r.report.note("Goodput at twice the capacity was %.0f%% of its peak.", 100*last/peak)
 	return nil
-}
-
-// play sends each request when it is due, whatever became of those before it.
-// It returns a phase for each name, one step long. Requests that are due before 0 are in none.
-func (r *run) play(ctx context.Context, arrivals []workload.Arrival, step time.Duration, names []string, f *fault) ([]Phase, error) {
-	send := func(ctx context.Context, s *benchActor, due time.Time, a workload.Arrival) Sample {
-		s.mu.Lock()
-		lastNode := s.node
-		s.mu.Unlock()
-		sample := r.work(ctx, s, due, a.Hold)
-		sample.Group = a.Group
-		if f != nil {
-			sample.Group = f.group(due, lastNode)
-		}
-		return sample
-	}
-	return r.playWith(ctx, send, arrivals, step, names)
-}
-
-// sender makes the request of one arrival, which is due now.
-type sender func(ctx context.Context, s *benchActor, due time.Time, a workload.Arrival) Sample
-
-// playWith is play for any kind of request.
-func (r *run) playWith(ctx context.Context, send sender, arrivals []workload.Arrival, step time.Duration, names []string) ([]Phase, error) {
-	what := r.report.Workload
-	if len(names) == 1 {
-		what = names[0]
-	}
-	r.progress.begin(what, len(arrivals))
-	samples := make([]Sample, len(arrivals))
-	marks := []usage{r.usage(ctx)} // This gets the usage at the start and at the end of each phase.
-	start := time.Now()
-	var wg sync.WaitGroup
-	early := len(arrivals) > 0 && arrivals[0].At < 0
-	if early {
-		start = start.Add(-arrivals[0].At)
-	}
-	wg.Go(func() {
-		if early {
-			sleepUntil(ctx, start)
-			marks[0] = r.usage(ctx)
-		}
-		for i := range names {
-			sleepUntil(ctx, start.Add(time.Duration(i+1)*step))
-			marks = append(marks, r.usage(ctx))
-		}
-	})
-	for i, a := range arrivals {
-		due := start.Add(a.At)
-		s := r.actors[a.Actor]
-		if sleepUntil(ctx, due) != nil {
-			break
-		}
-		wg.Go(func() {
-			samples[i] = send(ctx, s, due, a)
-			r.progress.addSample(samples[i])
-		})
-	}
-	wg.Wait()
-	if ctx.Err() != nil {
-		return nil, ctx.Err()
-	}
-
-	all := slices.Clone(samples)
-	for i := range all {
-		all[i].At = arrivals[i].At.Seconds()
-	}
-	var phases []Phase
-	for i, name := range names {
-		from := time.Duration(i) * step
-		to := time.Duration(i+1) * step
-		index := func(t time.Duration) int {
-			at, _ := slices.BinarySearchFunc(arrivals, t, func(a workload.Arrival, t time.Duration) int { return int(a.At - t) })
-			return at
-		}
-		p := r.newPhase(name, start.Add(from), step, samples[index(from):index(to)], marks[i], marks[i+1])
-		// Under overload, much of what is answered in a phase was due in an earlier one.
-		p.Goodput, p.Serving = throughput(all, from.Seconds(), to.Seconds(), r.workers)
-		p.Cost = newCost(int(p.Goodput*p.Seconds+0.5), marks[i], marks[i+1])
-		phases = append(phases, p)
-	}
-	return phases, nil
 }

@@ -15,16 +15,17 @@ const outage = 20 * time.Second
 
 // fault takes one node away for a while.
 type fault struct {
-	node  string
-	start time.Time
-	done  chan error
+	node   string
+	start  time.Time
+	length time.Duration
+	done   chan error
 }
 
 // planFault kills or stalls the last node after a delay. Clients stop using its
 // router from now on, as they would behind a load balancer.
 func (r *run) planFault(ctx context.Context, kind string, delay time.Duration) *fault {
 	nodes := r.local.Info().Role(localcluster.RoleNode)
-	f := &fault{node: nodes[len(nodes)-1].Name, start: time.Now().Add(delay), done: make(chan error, 1)}
+	f := &fault{node: nodes[len(nodes)-1].Name, start: time.Now().Add(delay), length: outage, done: make(chan error, 1)}
 	r.usableRouters = len(nodes) - 1
 	r.report.Notes = append(r.report.Notes, fmt.Sprintf("Fault: %s %s at %.0f s, for %v. \"Its actors\" are those that it ran last; "+
 		"it was also the home router of some of the others.", kind, f.node, delay.Seconds(), outage))
@@ -52,7 +53,7 @@ func (f *fault) wait() error { return <-f.done }
 // group names the row of the report for a request, from when it was due and which node last ran its actor.
 func (f *fault) group(due time.Time, lastNode string) string {
 	switch {
-	case due.Before(f.start) || due.After(f.start.Add(outage)):
+	case due.Before(f.start) || due.After(f.start.Add(f.length)):
 		return "outside the fault"
 	case lastNode == f.node:
 		return "fault, its actors"

@@ -147,15 +147,15 @@ func (r *run) owner(near bool) (uid actor.UID, ok bool) {
 	return uid, false
 }
 
-func (r *Report) floorTable() table {
-	t := table{Title: fmt.Sprintf("Against the floor: %s over the link, and the guest's warm time (ms)", mib(r.Touched))}
-	t.add("phase", "link MB/s", "warm", "floor", "p50 / floor", "p99 / floor")
+func (r *Report) floorTable() Table {
+	t := Table{Title: fmt.Sprintf("Against the floor: %s over the link, and the guest's warm time (ms)", mib(r.Touched))}
+	t.Add("phase", "link MB/s", "warm", "floor", "p50 / floor", "p99 / floor")
 	for _, f := range r.Floors {
 		link := "-"
 		if f.Rate > 0 {
 			link = fmt.Sprintf("%.0f", f.Rate/1e6)
 		}
-		t.add(f.Phase, link, f.Warm, f.Floor, times(float64(f.P50)), times(float64(f.P99)))
+		t.Add(f.Phase, link, f.Warm, f.Floor, times(float64(f.P50)), times(float64(f.P99)))
 	}
 	return t
 }

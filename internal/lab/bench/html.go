@@ -62,7 +62,7 @@ func (a latencyAxis) y(m Millis) float64 {
 }
 
 func (a latencyAxis) chart(title, xLabel string) chart {
-	c := chart{Title: title, XLabel: xLabel, Goal: a.y(targetP99)}
+	c := chart{Title: title, XLabel: xLabel, Goal: a.y(TargetP99)}
 	for power := a.low; power <= a.high; power++ {
 		for _, digit := range []float64{1, 2, 5} {
 			if digit == 1 || power < a.high {

@@ -215,9 +215,9 @@ func toolTimes(actors []*benchActor, phases []Phase) (all []ToolTimes) {
 	return all
 }
 
-func (r *Report) toolTable() table {
+func (r *Report) toolTable() Table {
 	tiers := []string{"running", "memory", "disk", "remote"}
-	t := table{Title: "Each tool's whole time, by where the actor woke from: the median, and the worst in brackets (ms)"}
+	t := Table{Title: "Each tool's whole time, by where the actor woke from: the median, and the worst in brackets (ms)"}
 	t.Rows = [][]string{append([]string{"tool", "warm"}, tiers...)}
 	for _, times := range r.Tools {
 		row := []string{times.Kind + ", " + times.Tool, times.Warm.String()}
@@ -234,8 +234,8 @@ func (r *Report) toolTable() table {
 }
 
 // durableTable gives each kind of workspace's share of answers that a sync made durable. No request of the benchmark asks for that.
-func (r *Report) durableTable() table {
-	t := table{Title: "Answers that waited for a checkpoint, because a tool had synced a file"}
+func (r *Report) durableTable() Table {
+	t := Table{Title: "Answers that waited for a checkpoint, because a tool had synced a file"}
 	t.Rows = [][]string{{"kind", "answers", "durable", "share", "by tool"}}
 	for _, kind := range workspace.Kinds {
 		var answers, durable int

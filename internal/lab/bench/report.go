@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"encoding/json"
 	"fmt"
 	"math"
 	"slices"
@@ -36,6 +37,8 @@ type Report struct {
 	Tools      []ToolTimes `json:"tools,omitempty"`
 	Notes      []string    `json:"notes,omitempty"`
 	Rollbacks  uint64      `json:"rollbacks"`
+	// Tables are shown after the report's own.
+	Tables []Table `json:"tables,omitempty"`
 
 	mu      sync.Mutex
 	Checked int      `json:"checked"` // Checked counts the answers that were compared with the model. It is guarded by mu.
@@ -134,6 +137,12 @@ func (m Millis) MarshalJSON() ([]byte, error) {
 	return strconv.AppendFloat(nil, float64(m), 'f', 2, 64), nil
 }
 
+// UnmarshalJSON implements json.Unmarshaler. Without it, a request that was never served would be read as one that took no time.
+func (m *Millis) UnmarshalJSON(text []byte) error {
+	*m = never
+	return json.Unmarshal(text, (*float64)(m)) // null changes nothing.
+}
+
 func mib(n int64) string {
 	if n >= 10<<30 {
 		return fmt.Sprintf("%.1f GiB", float64(n)/(1<<30))
@@ -158,6 +167,12 @@ func (r *Report) describe(workload string, s model.Shape) {
 	r.Shape = fmt.Sprintf("Each is %s with %d MiB of memory and %d MiB in %d files. "+
 		"A request reads %s and rewrites %s in runs of %d KiB, reads %d files and edits %d.",
 		guest, s.Memory>>20, (s.Size()-s.Memory)>>20, s.Files, mib(s.Read), mib(s.Rewrite), s.Run>>10, s.ReadFiles, s.EditFiles)
+}
+
+// describeCrowd is describe for actors that have a warm template under them.
+func (r *Report) describeCrowd(workload string, own, template model.Shape) {
+	r.describe(workload, own)
+	r.Shape += fmt.Sprintf(" Under each is a warm template of %d MiB.", template.Size()>>20)
 }
 
 // phase returns the first phase of a name, or nil.

@@ -122,22 +122,22 @@ func (r *run) stockCycle(ctx context.Context, a *stock.Actor, m *model.Model) (S
 		Timing: map[string]Millis{"fetch": millis(fetch), "restore": millis(restore), "actor": millis(took - restore)}}, nil
 }
 
-func (r *Report) stockTable() table {
-	t := table{Title: "Against stock gVisor with whole images, from the store (ms)"}
-	t.add("", "wakes", "p50", "max", "restore", "actor", "pause p50", "fetched", "stored")
+func (r *Report) stockTable() Table {
+	t := Table{Title: "Against stock gVisor with whole images, from the store (ms)"}
+	t.Add("", "wakes", "p50", "max", "restore", "actor", "pause p50", "fetched", "stored")
 	if r.Stock == nil {
 		return t
 	}
 	add := func(name string, row Row, pause Spread, c Cost) {
-		t.add(name, row.Requests, row.Latency.P50, row.Latency.Max,
+		t.Add(name, row.Requests, row.Latency.P50, row.Latency.Max,
 			row.Timing["restore"], row.Timing["actor"], pause.P50, mib(c.Fetched), mib(c.Stored))
 	}
 	ours := r.phase("store")
 	ratios := r.Stock.Ratios
 	add("Torpor", ours.Rows[0], *ours.Pause, ours.Cost)
 	add("peer", r.Stock.Wake, r.Stock.Pause, r.Stock.Cost)
-	t.add("peer / Torpor", "", times(ratios.Wake), "", "", "", times(ratios.Pause), times(ratios.Fetched), times(ratios.Stored))
-	t.add("the aim", "", times(5), "", "", "", "", "", times(50))
+	t.Add("peer / Torpor", "", times(ratios.Wake), "", "", "", times(ratios.Pause), times(ratios.Fetched), times(ratios.Stored))
+	t.Add("the aim", "", times(5), "", "", "", "", "", times(50))
 	return t
 }
 

@@ -10,13 +10,14 @@ import (
 	"github.com/dustin/go-humanize/english"
 )
 
-// table is shown both as text and in HTML. Its first row is the heading, and its first column the labels.
-type table struct {
-	Title string
-	Rows  [][]string
+// Table is shown both as text and in HTML. Its first row is the heading, and its first column the labels.
+type Table struct {
+	Title string     `json:"title"`
+	Rows  [][]string `json:"rows"`
 }
 
-func (t *table) add(cells ...any) {
+// Add appends a row.
+func (t *Table) Add(cells ...any) {
 	var row []string
 	for _, c := range cells {
 		row = append(row, fmt.Sprint(c))
@@ -30,25 +31,26 @@ func (r *Report) title() string {
 }
 
 // tables returns those of the report's tables that have more than a heading.
-func (r *Report) tables() []table {
-	all := []table{
+func (r *Report) tables() []Table {
+	all := []Table{
 		r.latencyTable(), r.slowestTable(), r.toolTable(), r.durableTable(), r.costTable(),
 		r.floorTable(), r.stockTable(), r.loadTable(), r.ageingTable(),
 		r.turnTable(), r.wordTable(), r.turnCostTable(),
 	}
-	return slices.DeleteFunc(all, func(t table) bool { return len(t.Rows) == 1 })
+	all = append(all, r.Tables...)
+	return slices.DeleteFunc(all, func(t Table) bool { return len(t.Rows) == 1 })
 }
 
-func (r *Report) latencyTable() table {
-	t := table{Title: "Wake to answer, and the mean of each part (ms)"}
+func (r *Report) latencyTable() Table {
+	t := Table{Title: "Wake to answer, and the mean of each part (ms)"}
 	if len(r.Tools) > 0 {
 		t.Title = "Time added to the tool's warm time, and the mean of each part (ms)"
 	}
-	t.add("phase / woke from", "requests", "p50", "p90", "p99", "max", "queue", "lease", "restore", "actor", "other")
+	t.Add("phase / woke from", "requests", "p50", "p90", "p99", "max", "queue", "lease", "restore", "actor", "other")
 	addRow := func(label string, row Row) {
 		latency := row.Latency
 		parts := row.Timing
-		t.add(label, row.Requests, latency.P50, latency.P90, latency.P99, latency.Max,
+		t.Add(label, row.Requests, latency.P50, latency.P90, latency.P99, latency.Max,
 			parts["queue"], parts["lease"], parts["restore"], parts["actor"], parts["other"])
 	}
 	for _, p := range r.Phases {
@@ -65,44 +67,44 @@ func (r *Report) latencyTable() table {
 	return t
 }
 
-func (r *Report) costTable() table {
-	t := table{Title: fmt.Sprintf("Cost of a request, which touches %s and changes %s", mib(r.Touched), mib(r.Changed))}
+func (r *Report) costTable() Table {
+	t := Table{Title: fmt.Sprintf("Cost of a request, which touches %s and changes %s", mib(r.Touched), mib(r.Changed))}
 	if len(r.Tools) > 0 {
 		t.Title = "Cost of a request"
 	}
-	t.add("phase", "fetched", "reads", "from cache", "stored", "CPU ms", "pause p50", "pause p99")
+	t.Add("phase", "fetched", "reads", "from cache", "stored", "CPU ms", "pause p50", "pause p99")
 	for _, p := range r.Phases {
 		c := p.Cost
 		p50, p99 := pauseCells(p.Pause)
-		t.add(p.Name, mib(c.Fetched), fmt.Sprintf("%.0f", c.Reads), mib(c.CacheRead), mib(c.Stored), orDash(c.CPU), p50, p99)
+		t.Add(p.Name, mib(c.Fetched), fmt.Sprintf("%.0f", c.Reads), mib(c.CacheRead), mib(c.Stored), orDash(c.CPU), p50, p99)
 		for _, row := range p.Rows {
 			if strings.HasPrefix(row.Name, scaleGroup) {
 				p50, p99 := pauseCells(row.Pause)
-				t.add("  "+row.Name, "", "", "", "", "", p50, p99)
+				t.Add("  "+row.Name, "", "", "", "", "", p50, p99)
 			}
 		}
 	}
 	return t
 }
 
-func (r *Report) loadTable() table {
-	t := table{Title: "Load"}
-	t.add("phase", "seconds", "offered/s", "answered/s", "workers serving", "saving", "processors", "unserved", "retried")
+func (r *Report) loadTable() Table {
+	t := Table{Title: "Load"}
+	t.Add("phase", "seconds", "offered/s", "answered/s", "workers serving", "saving", "processors", "unserved", "retried")
 	for _, p := range r.Phases {
-		t.add(p.Name, fmt.Sprintf("%.0f", p.Seconds), fmt.Sprintf("%.1f", p.Offered), fmt.Sprintf("%.1f", p.Goodput),
+		t.Add(p.Name, fmt.Sprintf("%.0f", p.Seconds), fmt.Sprintf("%.1f", p.Offered), fmt.Sprintf("%.1f", p.Goodput),
 			fmt.Sprintf("%.0f%%", 100*p.Serving), fmt.Sprintf("%.1f%%", 100*p.Saving), processorsCell(p.Processors),
 			p.Rows[0].Unserved, counts(p.Retries))
 	}
 	return t
 }
 
-func (r *Report) ageingTable() table {
-	t := table{Title: "Ageing (ms)"}
-	t.add("phase", "p50", "p99", "pause p50", "reads", "fetched", "stored")
+func (r *Report) ageingTable() Table {
+	t := Table{Title: "Ageing (ms)"}
+	t.Add("phase", "p50", "p99", "pause p50", "reads", "fetched", "stored")
 	for _, p := range r.Phases {
 		for _, tenth := range p.Tenths {
 			pause, _ := pauseCells(tenth.Pause)
-			t.add(p.Name+", "+tenth.Name, tenth.Latency.P50, tenth.Latency.P99, pause,
+			t.Add(p.Name+", "+tenth.Name, tenth.Latency.P50, tenth.Latency.P99, pause,
 				fmt.Sprintf("%.0f", tenth.Cost.Reads), mib(tenth.Cost.Fetched), mib(tenth.Cost.Stored))
 		}
 	}

@@ -29,6 +29,8 @@ type target struct {
 	nodes         []string
 	workers       int // workers is the sum over all nodes.
 	usableRouters int // usableRouters is how many of the routers, from the first on, get requests.
+	// unmetered is set if another client reads the routers' counters.
+	unmetered bool
 
 	local *localcluster.Running // local is nil unless the benchmark started the cluster.
 	temp  string                // temp is a folder that is removed at the end.
@@ -156,6 +158,9 @@ type usage struct {
 
 // usage reads the cluster's counters and CPU time.
 func (t *target) usage(ctx context.Context) usage {
+	if t.unmetered {
+		return usage{}
+	}
 	u := usage{cpu: t.cpu(), nodeCPU: t.nodeCPU(), at: time.Now(), counters: make([]map[string]float64, len(t.routers))}
 	var wg sync.WaitGroup
 	for i, c := range t.routers {

@@ -66,6 +66,8 @@ type Target struct {
 	Witness string
 	// Skew bounds how far the nodes' clocks are from this machine's.
 	Skew time.Duration
+	// MoveTo, unless empty, names the only nodes to which the load moves actors. In a large cluster, few would otherwise meet a fault.
+	MoveTo []string
 }
 
 // Session is a cluster that has been made ready for a test, and the history being written of it.
@@ -120,6 +122,9 @@ func Open(ctx context.Context, cfg Config, t Target, run checker.Run) (_ *Sessio
 	nodes, err := install(ctx, cfg, c, l.Addr().String(), run.Start)
 	if err != nil {
 		return nil, err
+	}
+	if len(t.MoveTo) > 0 {
+		nodes = t.MoveTo
 	}
 	if s.Load, err = clients.NewLoad(ctx, c, cfg.Actors, nodes); err != nil {
 		return nil, err

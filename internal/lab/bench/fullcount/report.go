@@ -1,0 +1,289 @@
+package fullcount
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/lab/bench"
+	"github.com/torpor-dev/torpor/internal/lab/checker"
+	"github.com/torpor-dev/torpor/internal/lab/verify"
+)
+
+// Result is what the records of one run come to.
+type Result struct {
+	Report *bench.Report
+	// Err has each wrong answer, broken promise and missing record. A target for speed that was missed is not among them.
+	Err error
+
+	plan    Plan
+	records []*record
+	// best is the steady phase with the most wakes that met the target for the p99, or nil.
+	best *bench.Phase
+}
+
+// Merge makes one report of the records under some folders.
+func Merge(dirs ...string) (*Result, error) {
+	records, err := readRecords(dirs)
+	if err != nil {
+		return nil, err
+	}
+	return merge(records), nil
+}
+
+// merge takes the records of one plan, oldest first.
+func merge(records []*record) *Result {
+	plan := records[0].Plan
+	res := &Result{Report: plan.NewReport("full-count"), plan: plan, records: records}
+	res.Report.Started = records[0].Began.UTC().Truncate(time.Second)
+	res.Report.Nodes = plan.Servers
+	res.Report.Cores = res.serverCores()
+	if plan.isFull() {
+		res.note("This is the full count: %s", plan.counts())
+	} else {
+		res.note("This is a rehearsal, and not the full count: %s", plan.counts())
+	}
+	use := bench.Table{Title: "The machines' processors"}
+	use.Add("phase, role", "machines", "mean busy", "most busy", "its place", "most stolen")
+	for i, load := range res.loads() {
+		res.addLoad(i+1, load, &use)
+	}
+	res.Report.Tables = []bench.Table{use}
+	res.addTallies()
+	res.checkMachines()
+	return res
+}
+
+func (res *Result) note(format string, args ...any) {
+	res.Report.Notes = append(res.Report.Notes, fmt.Sprintf(format, args...))
+}
+
+func (res *Result) fail(format string, args ...any) {
+	res.Err = errors.Join(res.Err, fmt.Errorf(format, args...))
+}
+
+// where returns the records that match, oldest first.
+func (res *Result) where(match func(*record) bool) []*record {
+	return slices.DeleteFunc(slices.Clone(res.records), func(r *record) bool { return !match(r) })
+}
+
+// serverCores returns the cores of all servers. One of which there is no record is taken to be as planned.
+func (res *Result) serverCores() (sum int) {
+	for place := res.plan.firstServer(); place < res.plan.Machines(); place++ {
+		cores := res.plan.Cores
+		if own := res.where(func(r *record) bool { return r.Place == place }); len(own) > 0 {
+			cores = own[0].Cores
+		}
+		sum += cores
+	}
+	return sum
+}
+
+// loads returns the records of each load. Machines that were given different loads for one time are kept apart.
+func (res *Result) loads() (loads [][]*record) {
+	index := map[string]int{}
+	for _, r := range res.where(func(r *record) bool { return r.Load != nil }) {
+		key := fmt.Sprint(*r.Load)
+		if _, ok := index[key]; !ok {
+			index[key] = len(loads)
+			loads = append(loads, nil)
+		}
+		loads[index[key]] = append(loads[index[key]], r)
+	}
+	return loads
+}
+
+// addLoad adds the nth load's phases and its verdicts. A load that lacks a client was lighter than it says, and gets no figures.
+func (res *Result) addLoad(n int, records []*record, use *bench.Table) {
+	load := *records[0].Load
+	byClient := map[int]*bench.Played{}
+	for _, r := range records {
+		if r.Played != nil {
+			byClient[r.Place] = r.Played
+		}
+	}
+	var played []*bench.Played
+	for place := res.plan.firstClient(); place < res.plan.firstServer(); place++ {
+		if byClient[place] == nil {
+			res.fail("load %d, of %s, is left out: the client at place %d did not play all of it", n, load.Start.Format(time.TimeOnly), place)
+			return
+		}
+		played = append(played, byClient[place])
+	}
+	for i, phase := range res.plan.Merge(load, played) {
+		phase.Name = fmt.Sprint(n, " ", phase.Name)
+		res.Report.Phases = append(res.Report.Phases, phase)
+		res.addUse(use, phase.Name, i, records)
+		if load.Parts[i].Name == phaseSteady {
+			res.judgeSpeed(phase)
+		}
+	}
+	res.judgeHistory(n, load, records)
+}
+
+// judgeSpeed holds a steady phase to the target. It is not met unless some actor woke from the store.
+func (res *Result) judgeSpeed(phase bench.Phase) {
+	p99 := phase.Rows[0].Latency.P99
+	remote := "no wake was remote"
+	quick := false
+	if i := slices.IndexFunc(phase.Rows, func(row bench.Row) bool { return row.Name == "remote" }); i >= 0 {
+		remoteP99 := phase.Rows[i].Latency.P99
+		remote = fmt.Sprintf("%v ms for remote alone", remoteP99)
+		quick = max(p99, remoteP99) < bench.TargetP99
+	}
+	if quick && (res.best == nil || phase.Wakes() > res.best.Wakes()) {
+		res.best = &phase
+	}
+	verdict := "MET"
+	switch {
+	case !quick:
+		verdict = "MISSED"
+	case phase.Wakes() < res.plan.Wakes:
+		verdict = "NOT SHOWN, for too few wakes"
+	case phase.Seconds < fullLengths[phaseSteady].Seconds():
+		verdict = "NOT SHOWN, for too short a time"
+	}
+	res.note("Phase %s had %.1f wakes a second for %.0f s, or %.3f for each core. The p99 was %v ms, and %s. The target is %s.",
+		phase.Name, phase.Wakes(), phase.Seconds, phase.Wakes()/float64(res.Report.Cores), p99, remote, verdict)
+}
+
+// judgeHistory adds to a load's history the faults that the servers have recorded, and has the checker judge it.
+func (res *Result) judgeHistory(n int, load bench.Load, records []*record) {
+	var history *checker.History
+	var faults []checker.Fault
+	for _, r := range records {
+		history = cmp.Or(r.History, history)
+		faults = append(faults, r.Faults...)
+	}
+	for _, part := range load.Parts {
+		if part.Node != "" && !slices.ContainsFunc(faults, func(f checker.Fault) bool { return f.Target == part.Node }) {
+			res.fail("load %d is not judged: no record of %s says that its %s happened", n, part.Node, part.Name)
+			return
+		}
+	}
+	if history == nil {
+		res.fail("load %d is not judged: the first client recorded no history", n)
+		return
+	}
+	offset := load.Start.Sub(history.Run.Start)
+	for _, f := range faults {
+		f.Span = checker.Span{Start: f.Start + offset, End: f.End + offset}
+		history.Faults = append(history.Faults, f)
+	}
+	var summary strings.Builder
+	verdict := "Every promise was kept."
+	if err := verify.Judge(&summary, history); err != nil {
+		verdict = "The checker OBJECTS."
+		res.fail("the history of load %d: %w", n, err)
+	}
+	res.note("Load %d: %s %s", n, verdict, strings.TrimSpace(summary.String()))
+}
+
+// addUse adds a row for each role, on the use of its machines in the ith part of a load.
+func (res *Result) addUse(t *bench.Table, phase string, i int, records []*record) {
+	for _, role := range []string{roleServer, roleRegistry, roleClient} {
+		var busiest *record
+		var machines int
+		var busy, stolen float64
+		for _, r := range records {
+			if res.plan.roleOf(r.Place) != role || i >= len(r.Use) {
+				continue
+			}
+			machines++
+			busy += r.Use[i].Busy
+			stolen = max(stolen, r.Use[i].Stolen)
+			if busiest == nil || r.Use[i].Busy > busiest.Use[i].Busy {
+				busiest = r
+			}
+		}
+		if busiest != nil {
+			t.Add(phase+", "+role, machines, percent(busy/float64(machines)), percent(busiest.Use[i].Busy), busiest.Place, percent(stolen))
+		}
+	}
+}
+
+// addTallies counts the checks of every step that the clients ran, and requires each to have registered and audited its share.
+func (res *Result) addTallies() {
+	for place := res.plan.firstClient(); place < res.plan.firstServer(); place++ {
+		registered := false
+		var last bench.Tally
+		for _, r := range res.where(func(r *record) bool { return r.Place == place }) {
+			registered = registered || r.Step == "register" && r.Error == ""
+			if r.Tally != nil {
+				last = *r.Tally
+				res.Report.Checked += last.Checked
+				res.Report.Wrong = append(res.Report.Wrong, last.Wrong...)
+			}
+		}
+		res.Report.Rollbacks += last.Rollbacks
+		if !registered {
+			res.fail("the client at place %d has not registered its share of the idle actors", place)
+		}
+		if last.Actors == 0 || last.Audited < last.Actors {
+			res.fail("the client at place %d has audited only %d of its actors since their last requests", place, last.Audited)
+		}
+	}
+	if wrong := res.Report.Wrong; len(wrong) > 0 {
+		res.fail("%d answers were wrong; the first: %s", len(wrong), wrong[0])
+	}
+}
+
+// checkMachines tells of the steps that failed, of the processes that died by themselves, and of the fullest disk.
+func (res *Result) checkMachines() {
+	if failed := res.where(func(r *record) bool { return r.Error != "" }); len(failed) > 0 {
+		res.note("%d steps failed. The first was %s at place %d: %s", len(failed), failed[0].Step, failed[0].Place, failed[0].Error)
+	}
+	killed := false
+	died := map[int]bool{}
+	for _, r := range res.records {
+		killed = killed || slices.ContainsFunc(r.Faults, func(f checker.Fault) bool { return f.Kind == checker.FaultKill })
+		expected := r.Step == "setup" || killed && r.Place == res.plan.lost() // A setup that fails has not started them all.
+		if len(r.Dead) > 0 && !expected && !died[r.Place] {
+			died[r.Place] = true
+			res.fail("at place %d, no fault explains that these had ended by the step %s: %s", r.Place, r.Step, strings.Join(r.Dead, ", "))
+		}
+	}
+	if servers := res.where(func(r *record) bool { return res.plan.roleOf(r.Place) == roleServer }); len(servers) > 0 {
+		fullest := slices.MaxFunc(servers, func(a, b *record) int { return cmp.Compare(a.DiskUsed, b.DiskUsed) })
+		res.note("The fullest server was at place %d, with %s of %s in use.", fullest.Place, bytesText(fullest.DiskUsed), bytesText(fullest.DiskSize))
+	}
+}
+
+// Costs returns what the run shows of the costs. It takes the fullest disk for that of every server.
+func (res *Result) Costs() (Costs, error) {
+	if res.best == nil {
+		return Costs{}, fmt.Errorf("no steady phase had a p99 under %v ms, both overall and for remote alone: play a lower rate", bench.TargetP99)
+	}
+	servers := res.where(func(r *record) bool { return res.plan.roleOf(r.Place) == roleServer })
+	if len(servers) == 0 || servers[0].Step != "setup" {
+		return Costs{}, errors.New("the servers' records, from their setup on, are needed to size the disks")
+	}
+	base := servers[0].DiskUsed
+	fullest := base
+	for _, r := range servers {
+		fullest = max(fullest, r.DiskUsed)
+	}
+	perActor := (fullest - base) * int64(res.plan.Servers) / int64(res.plan.Active+res.plan.Cold)
+	return Costs{
+		WakesPerCore: res.best.Wakes() / float64(res.Report.Cores),
+		WakeShare:    res.best.Wakes() / res.best.Offered,
+		BaseDisk:     base,
+		ActorDisk:    max(0, perActor-copies*res.plan.Shape().Size()),
+	}, nil
+}
+
+// CompareWith adds to the report how the wakes for each core have grown since a smaller run.
+func (res *Result) CompareWith(smaller *Result) {
+	if res.best == nil || smaller.best == nil {
+		res.note("Growth is unknown, because one of the two runs had no steady phase with a p99 under %v ms.", bench.TargetP99)
+		return
+	}
+	now := res.best.Wakes() / float64(res.Report.Cores)
+	then := smaller.best.Wakes() / float64(smaller.Report.Cores)
+	res.note("From %d cores to %d, the most wakes a second for each core with a p99 under %v ms went from %.3f to %.3f. "+
+		"So growth was %s of linear, among the rates that were tried. The target is %s.",
+		smaller.Report.Cores, res.Report.Cores, bench.TargetP99, then, now, percent(now/then), percent(growth))
+}

@@ -1,0 +1,176 @@
+// Package fullcount rehearses `torpor bench full-count` at a small size, with each machine in a network namespace.
+package fullcount
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/lab/bench"
+	"github.com/torpor-dev/torpor/internal/lab/bench/fullcount"
+	"github.com/torpor-dev/torpor/test/rig"
+)
+
+func TestMain(m *testing.M) { rig.Main(m, nil) }
+
+// machines are network namespaces on one bridge, which leads nowhere else. They end with the namespace of the tests.
+type machines struct {
+	t     *testing.T
+	dir   string
+	hosts []string
+}
+
+func newMachines(t *testing.T, dir string, count int) *machines {
+	m := &machines{t: t, dir: dir}
+	m.ip("link add name machines up type bridge")
+	for place := range count {
+		m.hosts = append(m.hosts, fmt.Sprint("10.1.0.", place+1))
+		m.ip("netns add machine-%d", place)
+		m.ip("link add name link-%d up master machines type veth peer name eth0 netns machine-%[1]d", place)
+		m.ip("-netns machine-%d address add %s/24 dev eth0", place, m.hosts[place])
+		m.ip("-netns machine-%d link set dev eth0 up", place)
+		m.ip("-netns machine-%d link set dev lo up", place)
+	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			logs, _ := filepath.Glob(filepath.Join(dir, "*", "*", "node", "log"))
+			for _, path := range logs {
+				log, _ := os.ReadFile(path)
+				t.Logf("the end of %s:\n%s", path, log[max(0, len(log)-4000):])
+			}
+		}
+		m.mustRun("stop")
+	})
+	return m
+}
+
+func (m *machines) ip(format string, args ...any) {
+	if out, err := exec.Command("ip", strings.Fields(fmt.Sprintf(format, args...))...).CombinedOutput(); err != nil {
+		m.t.Fatalf("%v: %s", err, out)
+	}
+}
+
+// run runs a step on all machines at once, and returns what they printed.
+func (m *machines) run(step string, args ...string) (string, error) {
+	outs := make([]string, len(m.hosts))
+	errs := make([]error, len(m.hosts))
+	var all sync.WaitGroup
+	for place := range m.hosts {
+		all.Go(func() {
+			own := fmt.Sprint(place)
+			argv := slices.Concat([]string{"--net=/run/netns/machine-" + own, rig.Program, "bench", "full-count", step,
+				"--plan", filepath.Join(m.dir, "plan"), "--machines", strings.Join(m.hosts, ","), "--place", own,
+				"--dir", filepath.Join(m.dir, own), "--out", filepath.Join(m.dir, "out", own), "--limit", rig.Patience.String()}, args)
+			out, err := exec.Command("nsenter", argv...).CombinedOutput()
+			outs[place] = string(out)
+			errs[place] = err
+		})
+	}
+	all.Wait()
+	return strings.Join(outs, ""), errors.Join(errs...)
+}
+
+func (m *machines) mustRun(step string, args ...string) string {
+	m.t.Helper()
+	out, err := m.run(step, args...)
+	m.t.Log("\n" + out)
+	rig.Check(m.t, err)
+	return out
+}
+
+// soon returns a value for --at that leaves a busy machine time to start eight commands.
+func soon() string { return fmt.Sprint("--at=", time.Now().Add(8*time.Second).Unix()) }
+
+// tinyPlan has the command write a plan, and shrinks that.
+func tinyPlan(t *testing.T, dir string) fullcount.Plan {
+	out, err := exec.Command(rig.Program, "bench", "full-count", "size", "--plan", dir, "--servers=3", "--registered=3500").CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	plan, err := fullcount.ReadPlan(dir)
+	rig.Check(t, err)
+	plan.Active = 11
+	plan.Cold = 5
+	plan.Workers = 6
+	plan.Rate = 1
+	plan.TemplateScale = 0.01
+	plan.NodeCache = 256 << 20
+	plan.JudgedActors = 4
+	plan.JudgedRate = 2
+	rig.Check(t, plan.Write(dir))
+	return plan
+}
+
+func TestEveryStepOfTheFullCountRunsOnSmallMachines(t *testing.T) {
+	t.Parallel()
+	dir := rig.TempDir(t)
+	plan := tinyPlan(t, filepath.Join(dir, "plan"))
+	m := newMachines(t, dir, plan.Machines())
+
+	m.mustRun("setup")
+	m.mustRun("setup")
+	if out, err := m.run("fill", "--limit=300ms"); err == nil || !strings.Contains(out, "300ms are up") {
+		t.Errorf("a fill with too little time ended with %v: %s", err, out)
+	}
+	m.mustRun("register")
+	m.mustRun("fill")
+	if out := m.mustRun("fill"); strings.Count(out, " 0 answers checked") != plan.Clients {
+		t.Error("actors that were ready have been filled again")
+	}
+	m.mustRun("load", soon(), "steady=3s", "storm=3s", "stall=21s", "loss=21s")
+	if out, err := report(dir); err == nil || !strings.Contains(err.Error(), "has audited only 0") {
+		t.Errorf("before the audit, the report ends with %v: %.1000s", err, out)
+	}
+	m.mustRun("audit")
+
+	text, err := report(dir)
+	t.Log("\n" + text)
+	rig.Check(t, err)
+	for _, want := range []string{"not the full count", "Every promise was kept", "2 of 2 faults struck live work"} {
+		if !strings.Contains(text, want) {
+			t.Errorf("the report lacks %q", want)
+		}
+	}
+	text, err = report(dir, "--json")
+	rig.Check(t, err)
+	merged := new(bench.Report)
+	rig.Check(t, json.Unmarshal([]byte(text), merged))
+	checkMerged(t, plan, merged)
+}
+
+func report(dir string, args ...string) (string, error) {
+	out, err := exec.Command(rig.Program, append([]string{"bench", "full-count", "report", filepath.Join(dir, "out")}, args...)...).Output()
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
+		err = fmt.Errorf("%w: %s", err, exit.Stderr)
+	}
+	return string(out), err
+}
+
+func checkMerged(t *testing.T, plan fullcount.Plan, merged *bench.Report) {
+	rig.Equal(t, "phases", len(merged.Phases), 4)
+	served := 0
+	stormed := map[string]bool{}
+	for _, phase := range merged.Phases {
+		for _, s := range phase.Samples {
+			if s.Error == "" {
+				served++
+			}
+			if s.Group == "storm" && s.From == "remote" {
+				stormed[s.Actor] = true
+			}
+		}
+	}
+	rig.Equal(t, "cold actors that woke from the store, of both clients", len(stormed), plan.Cold)
+	// Each actor also answers once when it is filled, and once in the audit.
+	if want := served + 2*merged.Actors; merged.Checked < want || served < 30 {
+		t.Errorf("%d requests were served, and %d answers were checked, of at least %d", served, merged.Checked, want)
+	}
+}
