@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/torpor-dev/torpor/internal/lab/bench/fullcount"
@@ -44,7 +43,7 @@ func fullCountSizeCommand() *cobra.Command {
 	order := fullcount.Order{Disk: 32 << 30}
 	f := cmd.Flags()
 	dir := f.String("plan", "", "`folder` for the plan and the cluster's secret")
-	rehearsal := f.String("rehearsal", "", "`folder` with the records of a rehearsal (default: the costs of earlier runs, and guesses)")
+	rehearsal := f.StringSlice("rehearsal", nil, "`folders` with the records of a rehearsal (default: the costs of earlier runs, and guesses)")
 	f.IntVar(&order.Servers, "servers", 0, "plan a rehearsal on this many servers, each as busy as at the full count")
 	f.IntVar(&order.Cores, "cores", 8, "cores of each machine")
 	f.Var((*size)(&order.Disk), "disk", "disk of each machine")
@@ -52,13 +51,13 @@ func fullCountSizeCommand() *cobra.Command {
 	cmd.MarkFlagRequired("plan")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		costs := fullcount.Unrehearsed
-		if *rehearsal != "" {
-			result, err := fullcount.Merge(*rehearsal)
+		if len(*rehearsal) > 0 {
+			result, err := fullcount.Merge(*rehearsal...)
 			if err != nil {
 				return err
 			}
 			if costs, err = result.Costs(); err != nil {
-				return fmt.Errorf("size from %s: %w", *rehearsal, err)
+				return fmt.Errorf("size from the rehearsal: %w", err)
 			}
 		}
 		plan, err := fullcount.Size(order, costs)
@@ -68,8 +67,7 @@ func fullCountSizeCommand() *cobra.Command {
 		if err := plan.Write(*dir); err != nil {
 			return err
 		}
-		fmt.Fprintf(cmd.OutOrStdout(), "A core serves %.3f wakes a second. A server's disk has %s in use, and an actor adds %s beyond its copies.\n",
-			costs.WakesPerCore, humanize.IBytes(uint64(costs.BaseDisk)), humanize.IBytes(uint64(costs.ActorDisk)))
+		fmt.Fprintln(cmd.OutOrStdout(), costs)
 		return plan.Describe(cmd.OutOrStdout())
 	}
 	return cmd
@@ -137,15 +135,15 @@ func fullCountReportCommand() *cobra.Command {
 		Short: "Merge the machines' records into one report, and judge the histories",
 		Args:  cobra.MinimumNArgs(1),
 	}
-	rehearsal := cmd.Flags().String("rehearsal", "", "`folder` with the records of a smaller run, from which to give the growth")
+	rehearsal := cmd.Flags().StringSlice("rehearsal", nil, "`folders` with the records of a smaller run, from which to give the growth")
 	printReport := reportFlags(cmd)
 	cmd.RunE = func(_ *cobra.Command, dirs []string) error {
 		result, err := fullcount.Merge(dirs...)
 		if err != nil {
 			return err
 		}
-		if *rehearsal != "" {
-			smaller, err := fullcount.Merge(*rehearsal)
+		if len(*rehearsal) > 0 {
+			smaller, err := fullcount.Merge(*rehearsal...)
 			if err != nil {
 				return err
 			}

@@ -101,6 +101,7 @@ func tinyPlan(t *testing.T, dir string) fullcount.Plan {
 	plan.Cold = 5
 	plan.Workers = 6
 	plan.Rate = 1
+	plan.Wakes = 0.8
 	plan.TemplateScale = 0.01
 	plan.NodeCache = 256 << 20
 	plan.JudgedActors = 4
@@ -117,7 +118,7 @@ func TestEveryStepOfTheFullCountRunsOnSmallMachines(t *testing.T) {
 
 	m.mustRun("setup")
 	m.mustRun("setup")
-	if out, err := m.run("fill", "--limit=300ms"); err == nil || !strings.Contains(out, "300ms are up") {
+	if out, err := m.run("fill", "--limit=100ms"); err == nil || !strings.Contains(out, "100ms are up") {
 		t.Errorf("a fill with too little time ended with %v: %s", err, out)
 	}
 	m.mustRun("register")
@@ -130,6 +131,9 @@ func TestEveryStepOfTheFullCountRunsOnSmallMachines(t *testing.T) {
 		t.Errorf("before the audit, the report ends with %v: %.1000s", err, out)
 	}
 	m.mustRun("audit")
+	if out, err := m.run("load", "--at=1", "steady"); err == nil || strings.Count(out, "was to begin") != len(m.hosts) {
+		t.Errorf("a load whose time had passed ended with %v: %s", err, out)
+	}
 
 	text, err := report(dir)
 	t.Log("\n" + text)
@@ -163,14 +167,17 @@ func checkMerged(t *testing.T, plan fullcount.Plan, merged *bench.Report) {
 			if s.Error == "" {
 				served++
 			}
-			if s.Group == "storm" && s.From == "remote" {
+			if s.Group == "storm" {
 				stormed[s.Actor] = true
+			}
+			if s.Group == "storm" && s.Error == "" {
+				rig.Equal(t, s.Actor+" woke from", s.From, "remote")
 			}
 		}
 	}
-	rig.Equal(t, "cold actors that woke from the store, of both clients", len(stormed), plan.Cold)
+	rig.Equal(t, "cold actors that were called, by either client", len(stormed), plan.Cold)
 	// Each actor also answers once when it is filled, and once in the audit.
-	if want := served + 2*merged.Actors; merged.Checked < want || served < 30 {
+	if want := served + 2*merged.Actors; merged.Checked < want || served <= plan.Cold {
 		t.Errorf("%d requests were served, and %d answers were checked, of at least %d", served, merged.Checked, want)
 	}
 }

@@ -14,8 +14,9 @@ import (
 	"github.com/torpor-dev/torpor/internal/lab/verify"
 )
 
-// judgedServers is how many of the last servers the judged actors are moved to, and called through.
-// Among all the servers of a large cluster, hardly one of those actors would be where a fault strikes.
+// judgedServers is how many of the last servers the judged actors are moved to and called through, in a load that has a fault.
+// Among all the servers of a large cluster, hardly one of those actors would be where it strikes. In other loads
+// they are spread out, since a few servers that were busier than the rest would set the p99.
 const judgedServers = 4
 
 // recordHistory runs the clients, the guests and the witness of `torpor verify` for as long as a load lasts.
@@ -27,13 +28,17 @@ func (m *Machine) recordHistory(ctx context.Context, load bench.Load) (*checker.
 		Lease: lease, CheckpointEvery: checkpointEvery, Log: slog.New(slog.DiscardHandler),
 	}
 	target := verify.Target{Token: m.token, Witness: m.addr(m.cfg.Place, witnessPort), Skew: skew}
-	for place := max(m.plan.firstServer(), m.plan.Machines()-judgedServers); place < m.plan.Machines(); place++ {
+	hasFault := slices.ContainsFunc(load.Parts, func(p bench.Part) bool { return p.Node != "" })
+	first := m.plan.firstServer()
+	if hasFault {
+		first = max(first, m.plan.Machines()-judgedServers)
+	}
+	for place := first; place < m.plan.Machines(); place++ {
 		target.MoveTo = append(target.MoveTo, nameOf(place))
 		if place != m.plan.lost() { // In the end, each router that these clients use must serve.
 			target.Routers = append(target.Routers, m.routerURL(place))
 		}
 	}
-	hasFault := slices.ContainsFunc(load.Parts, func(p bench.Part) bool { return p.Node != "" })
 	session, err := verify.Open(ctx, cfg, target, checker.Run{Name: "The judged actors", Calm: !hasFault})
 	if err != nil {
 		return nil, fmt.Errorf("make the judged actors: %w", err)

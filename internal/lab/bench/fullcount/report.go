@@ -128,20 +128,22 @@ func (res *Result) addLoad(n int, records []*record, use *bench.Table) {
 func (res *Result) judgeSpeed(phase bench.Phase) {
 	p99 := phase.Rows[0].Latency.P99
 	remote := "no wake was remote"
-	quick := false
+	missed := p99 >= bench.TargetP99
+	hasRemote := false
 	if i := slices.IndexFunc(phase.Rows, func(row bench.Row) bool { return row.Name == "remote" }); i >= 0 {
 		remoteP99 := phase.Rows[i].Latency.P99
 		remote = fmt.Sprintf("%v ms for remote alone", remoteP99)
-		quick = max(p99, remoteP99) < bench.TargetP99
+		missed = missed || remoteP99 >= bench.TargetP99
+		hasRemote = true
 	}
-	if quick && (res.best == nil || phase.Wakes() > res.best.Wakes()) {
+	if hasRemote && !missed && (res.best == nil || phase.Wakes() > res.best.Wakes()) {
 		res.best = &phase
 	}
 	verdict := "MET"
 	switch {
-	case !quick:
+	case missed:
 		verdict = "MISSED"
-	case phase.Wakes() < res.plan.Wakes:
+	case !hasRemote || phase.Wakes() < res.plan.Wakes:
 		verdict = "NOT SHOWN, for too few wakes"
 	case phase.Seconds < fullLengths[phaseSteady].Seconds():
 		verdict = "NOT SHOWN, for too short a time"
@@ -234,7 +236,8 @@ func (res *Result) addTallies() {
 // checkMachines tells of the steps that failed, of the processes that died by themselves, and of the fullest disk.
 func (res *Result) checkMachines() {
 	if failed := res.where(func(r *record) bool { return r.Error != "" }); len(failed) > 0 {
-		res.note("%d steps failed. The first was %s at place %d: %s", len(failed), failed[0].Step, failed[0].Place, failed[0].Error)
+		first := failed[0]
+		res.note("Steps that failed on some machine: %d. The first was %s at place %d: %s", len(failed), first.Step, first.Place, first.Error)
 	}
 	killed := false
 	died := map[int]bool{}
@@ -248,7 +251,8 @@ func (res *Result) checkMachines() {
 	}
 	if servers := res.where(func(r *record) bool { return res.plan.roleOf(r.Place) == roleServer }); len(servers) > 0 {
 		fullest := slices.MaxFunc(servers, func(a, b *record) int { return cmp.Compare(a.DiskUsed, b.DiskUsed) })
-		res.note("The fullest server was at place %d, with %s of %s in use.", fullest.Place, bytesText(fullest.DiskUsed), bytesText(fullest.DiskSize))
+		res.note("The fullest server was at place %d, with %s of %s in use.",
+			fullest.Place, bytesText(fullest.DiskUsed), bytesText(fullest.DiskSize))
 	}
 }
 

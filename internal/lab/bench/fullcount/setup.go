@@ -16,17 +16,20 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store/roster"
 )
 
-// Setup starts those of this machine's processes that do not run, and returns once every node serves. The first server
-// founds the cluster, and the other nodes start once its node serves. The first client makes the template.
+// Setup starts those of this machine's processes that do not run. The first server founds the cluster, and the other
+// nodes start once its node serves. The clients wait for every node, and the first of them makes the template.
 func (m *Machine) Setup(ctx context.Context) error {
 	return m.step(ctx, "setup", func(ctx context.Context, r *record) (string, error) {
 		if err := m.startProcesses(ctx); err != nil {
 			return "", err
 		}
-		if err := m.keepTrying(ctx, "the nodes", func() error { return m.countNodes(ctx) }); err != nil {
+		if err := m.keepTrying(ctx, "the first server", func() error { return m.askFirstServer(ctx) }); err != nil {
 			return "", err
 		}
-		if err := m.checkClock(ctx); err != nil {
+		if err := m.checkClock(ctx); err != nil || m.role != roleClient {
+			return "", err
+		}
+		if err := m.keepTrying(ctx, "the nodes", func() error { return m.countNodes(ctx) }); err != nil {
 			return "", err
 		}
 		if m.cfg.Place == m.plan.firstClient() {
@@ -65,9 +68,7 @@ func (m *Machine) startProcesses(ctx context.Context) error {
 // found returns nil if the cluster has been founded. On the first server, it founds the cluster if need be.
 func (m *Machine) found(ctx context.Context) error {
 	if m.cfg.Place != m.plan.firstServer() {
-		router := m.router(0)
-		defer router.HTTP.CloseIdleConnections()
-		return router.Healthy(ctx)
+		return m.askFirstServer(ctx)
 	}
 	if file, err := roster.ReadJoinFile(m.joinFile()); err != nil || file.Cluster != "" {
 		return err
@@ -78,6 +79,13 @@ func (m *Machine) found(ctx context.Context) error {
 		return fmt.Errorf("%w: %s", err, bytes.TrimSpace(out))
 	}
 	return nil
+}
+
+// askFirstServer returns nil if the first server's node serves.
+func (m *Machine) askFirstServer(ctx context.Context) error {
+	router := m.router(0)
+	defer router.HTTP.CloseIdleConnections()
+	return router.Healthy(ctx)
 }
 
 // countNodes returns an error that names a server whose node is not live, if there is one.

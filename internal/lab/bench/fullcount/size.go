@@ -33,8 +33,8 @@ const (
 	serversPerClient = 48
 	// nodeCache is that of the runs in journal/machines.md. It holds the template, with a little room for actors.
 	nodeCache = 2 << 30
-	// judgedShare is the visits to the judged actors for each request of the load. It gives the full count about the rate of `torpor verify`.
-	judgedShare  = 1.0 / 40
+	// judgedShare is the visits to the judged actors for each request of the load. It is small, so that they do not change the load much.
+	judgedShare  = 0.01
 	judgedActors = 16
 )
 
@@ -49,6 +49,12 @@ type Costs struct {
 	// ActorDisk is the bytes that an actor adds to all disks, beyond three copies of its own data: its
 	// sandbox's pages, its garbage, and its part of the caches and of the template.
 	ActorDisk int64
+}
+
+func (c Costs) String() string {
+	return fmt.Sprintf("A core serves %.3f wakes a second, and %s of requests are wakes. "+
+		"A server's disk begins with %s in use, and an actor adds %s beyond its copies.",
+		c.WakesPerCore, percent(c.WakeShare), bytesText(c.BaseDisk), bytesText(c.ActorDisk))
 }
 
 // Unrehearsed has the costs to assume before any rehearsal. The rates are those of the 50 machines in journal/machines.md,
