@@ -1,0 +1,85 @@
+# The steps of the run at the full count
+
+2027-01-08. Status: in use. It has been rehearsed on one machine only, and the run itself has not been made.
+
+The run with 2,000,000 actors and 600 wakes a second needs about 200 machines, and we expect one attempt. [The run on 50](machines.md) was set up by hand,
+had one client, and judged no history. `torpor bench full-count` is now the whole run, as steps that every machine does for itself from one command line.
+The price is that the machines agree only by a shared plan and their clocks, so the operator picks each load's time and fetches the records.
+
+    sudo make test TESTS=./test/fullcount
+
+[docs/benchmarks.md](../docs/benchmarks.md#full-count-real-counts-on-many-machines) has the commands. The options below were judged by reasoning, and only the chosen ones were built.
+
+## What the machines allow
+
+We assume little: an operator can copy files to all machines, run one short command on all of them for ten minutes, and fetch some tens of MiB.
+No machine can run a command on another. Each has at most 8 cores and a disk of 32 GiB.
+
+| how the steps are driven | verdict |
+|---|---|
+| a driver that logs in to the machines, or an agent on each | It needs a channel that we may not have, and one more program that can fail |
+| a shell script around `torpor bench storm` on each client | Each client would have its own template and its own busiest actors. They would start apart, and percentiles of percentiles are wrong |
+| **steps in Go, each machine finding its role from its place in a list** | It calls the benchmark's and the checker's own code |
+
+Founding needs an order, though all machines get the command at once. The first server runs `torpor cluster init`, and the other nodes start when its node
+answers. So only that server's join file has the cluster's id. A real deployment must copy that file round; a cluster that lasts half an hour can do without.
+
+## Several clients
+
+**Each actor belongs to one client,** by the remainder of its number. That client alone has its model, so no state is shared. Every client draws the traffic
+of the whole crowd, from the load's time as the seed, and keeps its own part. So there is one law of popularity, and the load is what one client would send.
+
+**Records hold every request,** and the report takes its percentiles from all of them. Histograms would be smaller, but would not be exact, and could not
+be split afterwards by node or by second. Reading the records back showed a trap: a request that was never served is `null` in JSON, which Go reads as 0 ms.
+
+**The models outlast a step** in a file on the client. A step removes that file before its first request, and writes it after its last, also when it runs out of time.
+We first thought that a killed step could be made good from the guest's answers. But a guest names only its last 16 requests, and a busy one has had more.
+So after a kill there is no file, and `fill` makes that client's actors anew. The other choice was to report wrong answers that are not wrong.
+
+**600 wakes are more than 600 requests.** On 50 machines, 18% of requests found their actor running. So the plan sends the wakes divided by the share
+that the rehearsal found, and 3% more. The report counts the wakes that really happened, and does not say "met" with fewer.
+
+## The judged history
+
+The checker needs a guest that chains a hash and reports its clock and its headers, and the crowd's guest does none of that.
+
+| option | verdict |
+|---|---|
+| make up a history from the crowd's answers | The links would be built from the very headers that they are meant to check |
+| give the crowd the checker's guest | The actors would not be `packed`'s, and the history would be too large to fetch |
+| **run `torpor verify`'s actors beside the crowd** | Both are used unchanged |
+
+So there are two claims. For all 55,000 actors, the model shows that no request ran twice, that none was lost unless the count of rollbacks rose, and that every byte is right.
+The rest of the promises, such as that a rollback never loses what was reported safe, are judged for 16 actors, a canary and some that are made and deleted. Among 192 servers those would
+hardly ever meet a fault. So in a load with faults they are moved among the last four servers, and the canary is given unsaved work on each one that is about to fail.
+The checker fails a history in which no fault struck live work. Those four servers are then busier than the rest, which is why `steady` should be a load of its own.
+
+## The faults
+
+The server does a fault to its own processes, by the clock, and records when it really began and ended. A load whose fault has no record is not judged, and fails the report.
+
+A kill is the easy case, because other nodes see a dead process at once, while a lost machine only falls silent. So the loss stops the node and the store server
+for eight leases, and only then kills them. It still differs from a real loss: the kernel goes on accepting connections, and the sandboxes run on.
+
+As in the run on 50 machines, the crowd's clients do not use the routers of the servers that fail. The judged actors' clients do use the stalled one.
+
+## Sizing
+
+`size` takes the most wakes for each of the servers' cores at which a steady phase met the p99, overall and for `remote`. It allows for growth of 85%.
+So a full run that meets its target has also shown that growth. A rehearsal's servers have the actors, workers and load that they would have at the full count.
+
+An actor costs three copies of its own data, and a fixed amount for its sandbox's pages, its garbage and the caches. The rehearsal gives that amount from its fullest disk.
+The actors are as large as leaves the disks half empty. They cannot be smaller than the 3.8 MiB that a request touches, and if those do not fit, the disks decide the number of servers.
+
+| the rehearsal's wakes a second for each core | servers of 8 cores | all machines | an actor | core-hours for half an hour |
+|---|---|---|---|---|
+SIZES
+
+The disk's figures in that table are guesses: 4 GiB in use at the start, and 16 MiB for each actor. With them, **faster code stops saving machines at 0.72 wakes a core.**
+
+Smaller actors flatter a run in two ways. More of the store fits in the page caches. And a node's RAM is not scaled, since a request touches as much as before
+and a sandbox is no smaller: it is a fifth of 32 MiB for each active actor, and so may hold more than a fifth of these. The p99 for `remote` alone is the guard against the second.
+
+## The rehearsal on one machine
+
+REHEARSAL
