@@ -15,8 +15,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
 )
@@ -59,20 +57,14 @@ func (m *machine) close() {
 	}
 }
 
-// ramIsShort reports whether the jobs take more than the table says, or other programs take much.
-func ramIsShort() bool {
-	fs, _ := procfs.NewDefaultFS() // If this fails, so does Meminfo.
-	memory, err := fs.Meminfo()
-	return err == nil && *memory.MemAvailable < *memory.MemTotal/4
-}
-
 // weight is a job's part of the processors when they are scarce. It follows the job's claim.
 // A scenario outweighs the jobs that fill the cores which it seldom uses, so it has all four when it wants them.
+// At 16 times the weight of a small job, and not 4, scenarios starved such jobs until those timed out.
 func (j *job) weight() int {
 	if j.deadlines {
-		return 8 * coresPerScenario
+		return 4 * coresPerScenario
 	}
-	return int(math.Ceil(2 * max(j.needs.cores, 1)))
+	return int(math.Ceil(2 * max(j.needs.cores, 2)))
 }
 
 var notInFileNames = regexp.MustCompile(`[^A-Za-z0-9]+`)
@@ -114,12 +106,15 @@ func (r *result) runInGroup(ctx context.Context, group cgroup.Group) error {
 	cmd := exec.CommandContext(ctx, "sh", slices.Concat([]string{"-ec", joinScript, "sh"}, group.JoinFiles(), []string{"--"}, argv)...)
 	cmd.Dir = r.job.dir
 	cmd.Stdout, cmd.Stderr = log, log
+	// A test may be the child of a shell. If an interrupt spared it, it would go on starting what the cgroup's removal kills.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
 	disk, err := newScratch()
 	if err != nil {
 		return err
 	}
 	defer disk.Close()
-	if r.job.tests != nil {
+	if r.job.hasScratch() {
 		cmd.ExtraFiles = []*os.File{disk}
 		cmd.Env = append(cmd.Environ(), "TMPDIR="+scratchDir)
 	}
@@ -156,7 +151,11 @@ func (r *result) command() ([]string, error) {
 	}
 	root, err := os.Getwd()
 	program, kept := filepath.Join(root, j.argv[0]), filepath.Join(root, strings.TrimSuffix(r.log, ".log"))
-	return slices.Concat([]string{self, isolateCommand, "/bin/sh", "-ec", scratchScript, "sh", kept, program, j.runFlag()}, j.argv[1:]), err
+	argv := []string{self, isolateCommand}
+	if j.hasScratch() {
+		argv = append(argv, "/bin/sh", "-ec", scratchScript, "sh", kept)
+	}
+	return slices.Concat(argv, []string{program, j.runFlag()}, j.argv[1:]), err
 }
 
 // execIsolated returns only if it fails.

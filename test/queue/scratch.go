@@ -7,7 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Each job of tests keeps its temporary files on a disk of its own, which is in RAM. A few dozen clusters would
+// Nearly every job of tests keeps its temporary files on a disk of its own, which is in RAM. A few dozen clusters would
 // swamp one real disk and its one journal, and each sync would then take seconds.
 //
 // The disk holds ext4, and not tmpfs, because tests count the RAM of a node and of its files' cache, which tmpfs would
@@ -35,6 +35,10 @@ rmdir "$TMPDIR/lost+found"
 	find . -xdev -type f \( -name '*log' -o -name '*.jsonl' \) -exec install -D -m 600 {} "$kept/{}" \;
 	exit $status
 }`
+
+// hasScratch reports whether a job gets such a disk. The fault scenarios and the wedging tests keep the real one,
+// since its slow syncs and its slow writeback are part of their load.
+func (j *job) hasScratch() bool { return j.tests != nil && !j.deadlines && !j.last }
 
 // newScratch returns an empty disk.
 func newScratch() (*os.File, error) {
