@@ -78,7 +78,7 @@ func (l Load) stretches() (all []Stretch) {
 // draw returns the arrivals of the whole crowd. They follow from the load's start, so all clients draw the same ones.
 func (l Load) draw(c SharedCrowd) []workload.Arrival {
 	r := rand.New(rand.NewPCG(uint64(l.Start.UnixNano()), 0))
-	arrivals := workload.Agents(r, c.Active, l.Rate, l.LeadIn+l.End().Sub(l.Start))
+	arrivals := workload.AgentsAtOnce(r, c.Active, l.Rate, l.LeadIn+l.End().Sub(l.Start))
 	for i := range arrivals {
 		a := &arrivals[i]
 		a.At -= l.LeadIn

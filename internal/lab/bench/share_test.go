@@ -33,7 +33,8 @@ func TestTheClientsSharesMakeUpTheWholeLoad(t *testing.T) {
 			all = append(all, a)
 		}
 	}
-	if want := stormyLoad.draw(threeClients); len(want) < 900 || !slices.Equal(workload.Sort(all), want) {
+	// The load has 95 s of steady traffic, and the storm.
+	if want := stormyLoad.draw(threeClients); len(want) != 95*10+50 || !slices.Equal(workload.Sort(all), want) {
 		t.Errorf("the shares have %d arrivals, which are not the %d of the whole", len(all), len(want))
 	}
 }

@@ -58,6 +58,21 @@ func Agents(r *rand.Rand, actors int, rate float64, length time.Duration) []Arri
 	return Sort(best)
 }
 
+// AgentsAtOnce is Agents for a large crowd, whose many draws would take too long. It makes one draw,
+// of twice the length, and stretches or squeezes its start to give the rate. In a large crowd that changes the times by a few percent.
+func AgentsAtOnce(r *rand.Rand, actors int, rate float64, length time.Duration) []Arrival {
+	drawn := 2 * length
+	arrivals := Sort(drawPrompts(r, actors, rate, drawn))
+	if want := int(math.Round(rate * length.Seconds())); want < len(arrivals) {
+		drawn = arrivals[want].At
+		arrivals = arrivals[:want]
+	}
+	for i := range arrivals {
+		arrivals[i].At = time.Duration(float64(arrivals[i].At) / float64(drawn) * float64(length))
+	}
+	return arrivals
+}
+
 func drawPrompts(r *rand.Rand, actors int, rate float64, length time.Duration) (arrivals []Arrival) {
 	const (
 		meanBurst = 11.5

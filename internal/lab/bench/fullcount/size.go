@@ -26,7 +26,7 @@ const (
 const (
 	// growth is the share of a rehearsal's wakes for each core that a larger cluster should keep.
 	growth = 0.85
-	// rateMargin covers chance. A draw of the traffic is within 1% of its rate as a whole, and further off in one phase.
+	// rateMargin covers chance. A load has its rate as a whole, but one phase may have less, or fewer wakes.
 	rateMargin = 1.03
 	copies     = 3
 	// serversPerClient gives a client of 8 cores one for every six nodes, as docs/benchmarks.md advises.
