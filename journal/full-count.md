@@ -8,7 +8,7 @@ The price is that the machines agree only by a shared plan and their clocks, so 
 
     sudo make test TESTS=./test/fullcount
 
-[docs/benchmarks.md](../docs/benchmarks.md#full-count-real-counts-on-many-machines) has the commands. The options below were judged by reasoning, and only the chosen ones were built.
+[docs/benchmarks.md](../docs/benchmarks.md#full-count-real-counts-on-many-machines) has the commands. Options that have no figures below were judged by reasoning, and not built.
 
 ## What the machines allow
 
@@ -29,8 +29,13 @@ answers. So only that server's join file has the cluster's id. A real deployment
 **Each actor belongs to one client,** by the remainder of its number. That client alone has its model, so no state is shared. Every client draws the traffic
 of the whole crowd, from the load's time as the seed, and keeps its own part. So there is one law of popularity, and the load is what one client would send.
 
+**The traffic is one draw, stretched to its rate.** We first used `packed`'s way, which takes the nearest of up to 50 draws. At the full count that took 8 to 39 s
+on busy cores, so clients would have missed the load's start, and it gave 746 to 751 requests a second for 754. One draw takes 0.9 to 1.3 s, and gives 754 or 755.
+No small rehearsal would have shown this. In five minutes, that traffic reaches 19,000 of the 40,000 active actors.
+
 **Records hold every request,** and the report takes its percentiles from all of them. Histograms would be smaller, but would not be exact, and could not
 be split afterwards by node or by second. Reading the records back showed a trap: a request that was never served is `null` in JSON, which Go reads as 0 ms.
+Made-up records of five minutes at the full count took 10 MB for all clients together, and 0.7 to 2.5 s to merge.
 
 **The models outlast a step** in a file on the client. A step removes that file before its first request, and writes it after its last, also when it runs out of time.
 We first thought that a killed step could be made good from the guest's answers. But a guest names only its last 16 requests, and a busy one has had more.
@@ -73,7 +78,9 @@ The actors are as large as leaves the disks half empty. They cannot be smaller t
 
 | the rehearsal's wakes a second for each core | servers of 8 cores | all machines | an actor | core-hours for half an hour |
 |---|---|---|---|---|
-SIZES
+| 0.46, as on 50 machines | 192 | 199 | 8.9 MiB | 796 |
+| 0.6 | 148 | 155 | 5.7 MiB | 620 |
+| 0.72 or more | 124 | 130 | 3.9 MiB | 520 |
 
 The disk's figures in that table are guesses: 4 GiB in use at the start, and 16 MiB for each actor. With them, **faster code stops saving machines at 0.72 wakes a core.**
 
@@ -82,4 +89,11 @@ and a sandbox is no smaller: it is a fifth of 32 MiB for each active actor, and 
 
 ## The rehearsal on one machine
 
-REHEARSAL
+The test gives each of eight machines a network namespace: three for the registry, two clients and three servers, with 16 actors. It runs every step, and takes 76 to 86 s.
+In two runs on four cores of a busy machine, no answer was wrong, both faults struck live work, and the checker had no objection. The lost server's canary answered after 5.4 s.
+Both runs came before the change to one draw.
+
+A larger try by hand, at a load of 240 to 440, registered 200,000 actors in 101 s and filled 110 in 73 s. We killed its first load. The audit then refused to go on, and `fill` made
+the actors anew. Its steady phase was ended after 110 s, with 201 answers checked and none wrong. Its p99 was 17 s, on cores that other work had swamped. None of these times says anything of real machines.
+
+Not yet tried: the phases at their full lengths, sizing from real records, and anything on more than one machine. Namespaces share a disk and `/proc/stat`, so the figures for disks and processors there are the host's.
