@@ -26,11 +26,7 @@ const (
 	// The pause between two attempts begins at firstPause, and doubles up to longestPause. These values are judgements.
 	firstPause   = 50 * time.Millisecond
 	longestPause = 2 * time.Second
-	// probeEvery is how often a router gets a health check while an answer is awaited. It is also the timeout of that check.
-	probeEvery = 2 * time.Second
 )
-
-var errSilentRouter = errors.New("the router has stopped answering")
 
 // routers is the list that a retrying client goes round. The client keeps to one router
 // until that fails, because requests stay in order only if they go through the same router.
@@ -297,30 +293,6 @@ func (c *Client) sendOnce(
 func (c *Client) plainClient(router int64) *Client {
 	urls := c.routers.urls
 	return &Client{URL: urls[int(router)%len(urls)], Token: c.Token, HTTP: c.HTTP}
-}
-
-// watchRouter calls giveUp if a router is frozen or out of reach. A late answer does not show that, since a guest may take an hour.
-// So it sends health checks, and gives up only if this router is silent while another is not. It tries the others in turn.
-func (c *Client) watchRouter(ctx context.Context, router int64, giveUp context.CancelCauseFunc) {
-	others := int64(len(c.routers.urls) - 1)
-	if others == 0 {
-		return
-	}
-	for round := int64(0); wait.Sleep(ctx, probeEvery) == nil; round++ {
-		other := router + 1 + round%others
-		if c.plainClient(router).isSilent(ctx) && !c.plainClient(other).isSilent(ctx) && ctx.Err() == nil {
-			c.routers.current.CompareAndSwap(router, router+1)
-			giveUp(errSilentRouter)
-		}
-	}
-}
-
-// isSilent reports whether a health check times out. A router that refuses connections
-// is not silent: it may be stopping, and still answer the requests that it has.
-func (c *Client) isSilent(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, probeEvery)
-	defer cancel()
-	return c.Healthy(ctx) != nil && ctx.Err() != nil
 }
 
 // bufferBody reads all of an answer's body, and replaces it with a copy in RAM.

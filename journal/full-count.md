@@ -67,6 +67,9 @@ A kill is the easy case, because other nodes see a dead process at once, while a
 for eight leases, and only then kills them. It still differs from a real loss: the kernel goes on accepting connections, and the sandboxes run on.
 
 As in the run on 50 machines, the crowd's clients do not use the routers of the servers that fail. The judged actors' clients do use the stalled one.
+A machine may also go away unplanned. It closes no connection, so a request to its router used to wait out its whole minute, and count as unserved.
+The load now asks the client's `AwaitSilence`, tries the next router after about 4 s, and avoids the silent one for two minutes. Those seconds count in the latency.
+We did not give the load a `Retrying` client, which would hide the refusals and retries that the report counts.
 
 ## Sizing
 
@@ -97,3 +100,9 @@ A larger try by hand, at a load of 240 to 440, registered 200,000 actors in 101 
 the actors anew. Its steady phase was ended after 110 s, with 201 answers checked and none wrong. Its p99 was 17 s, on cores that other work had swamped. None of these times says anything of real machines.
 
 Not yet tried: the phases at their full lengths, sizing from real records, and anything on more than one machine. Namespaces share a disk and `/proc/stat`, so the figures for disks and processors there are the host's.
+
+## The first rehearsal on real machines
+
+**The question,** written before the run. Namespaces share their processors, their disk and their page cache, and have no network between them. So one machine cannot say
+whether each step works between real machines, nor where a wake's time and a machine's processor time go there. The smallest cluster that can say has
+three members, one client and five servers. With fewer servers, an actor's group of three would be nearly the whole cluster.

@@ -126,6 +126,9 @@ func TestEveryStepOfTheFullCountRunsOnSmallMachines(t *testing.T) {
 	if out := m.mustRun("fill"); strings.Count(out, " 0 answers checked") != plan.Clients {
 		t.Error("actors that were ready have been filled again")
 	}
+	models := filepath.Join(dir, "3", plan.Name, "actors") // Place 3 is the first client.
+	beforeLoad, err := os.ReadFile(models)
+	rig.Check(t, err)
 	m.mustRun("load", soon(), "steady=3s", "storm=3s", "stall=21s", "loss=21s")
 	if out, err := report(dir); err == nil || !strings.Contains(err.Error(), "has audited only 0") {
 		t.Errorf("before the audit, the report ends with %v: %.1000s", err, out)
@@ -148,6 +151,15 @@ func TestEveryStepOfTheFullCountRunsOnSmallMachines(t *testing.T) {
 	merged := new(bench.Report)
 	rig.Check(t, json.Unmarshal([]byte(text), merged))
 	checkMerged(t, plan, merged)
+
+	// To a client that knows nothing of the load, the bytes of the real guests are now wrong.
+	rig.Check(t, os.WriteFile(models, beforeLoad, 0o600))
+	if out, err := m.run("audit"); err == nil || !strings.Contains(out, "an answer was wrong") {
+		t.Errorf("an audit of wrong bytes ended with %v: %s", err, out)
+	}
+	if _, err := report(dir); err == nil || !strings.Contains(err.Error(), "answers were wrong") {
+		t.Errorf("after wrong answers, the report ends with %v", err)
+	}
 }
 
 func report(dir string, args ...string) (string, error) {

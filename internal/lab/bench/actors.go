@@ -131,11 +131,6 @@ func (r *run) parallelism() int {
 	return min(r.workers, runtime.NumCPU())
 }
 
-// routerOf returns the router for one attempt at an actor's request. Each retry goes to the next router.
-func (r *run) routerOf(s *benchActor, attempt int) *client.Client {
-	return r.routers[(s.router+attempt)%r.usableRouters]
-}
-
 // longWaitHeader is the header of calls that are not part of the load.
 var longWaitHeader = http.Header{"Torpor-Wait": {"5m"}}
 

@@ -269,7 +269,7 @@ func (r *run) wake(ctx context.Context, s *benchActor, due time.Time, phase, tie
 	next := destination(r.nodes, s, phase)
 	move := Sample{Actor: s.id, Latency: never, due: due}
 	start := time.Now()
-	resp, err := r.callWithRetries(ctx, s, &move, func(c *client.Client) (*client.Response, error) {
+	resp, err := r.callWithRetries(ctx, s, &move, func(ctx context.Context, c *client.Client) (*client.Response, error) {
 		return c.Do(ctx, http.MethodPost, "/v1/actors/"+s.id+"/resume?node="+next, nil, nil)
 	})
 	if err == nil {

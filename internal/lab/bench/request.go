@@ -99,7 +99,7 @@ func (r *run) measure(ctx context.Context, s *benchActor, c call, answer any) Sa
 	ctx, cancel := context.WithDeadline(ctx, due.Add(hold+retryTimeout))
 	defer cancel()
 	header := http.Header{"Idempotency-Key": {c.key}}
-	resp, err := r.callWithRetries(ctx, s, &sample, func(router *client.Client) (*client.Response, error) {
+	resp, err := r.callWithRetries(ctx, s, &sample, func(ctx context.Context, router *client.Client) (*client.Response, error) {
 		return router.Call(ctx, s.id, http.MethodPost, c.path, header, c.body)
 	})
 	took := time.Since(due)
@@ -131,14 +131,17 @@ func (r *run) measure(ctx context.Context, s *benchActor, c call, answer any) Sa
 }
 
 // attemptFunc makes one attempt at a request, through the given router.
-type attemptFunc func(router *client.Client) (*client.Response, error)
+type attemptFunc func(ctx context.Context, router *client.Client) (*client.Response, error)
 
 // callWithRetries repeats a call, through one router after another, for as long as the API says to retry.
 // It notes each refusal and retry in sample.
 func (r *run) callWithRetries(ctx context.Context, s *benchActor, sample *Sample, call attemptFunc) (*client.Response, error) {
 	for attempt := 0; ; attempt++ {
 		sample.sent = time.Now()
-		resp, err := call(r.routerOf(s, attempt))
+		router := r.routerOf(s, attempt)
+		heard, cancel := r.untilSilent(ctx, router)
+		resp, err := call(heard, router)
+		cancel()
 		code := "no_answer"
 		delay := 100 * time.Millisecond
 		if err == nil {

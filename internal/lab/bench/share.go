@@ -240,7 +240,7 @@ func (sh *Share) Audit(ctx context.Context) error {
 const (
 	// tries is how many routers tryEach goes through before it gives an actor up.
 	tries = 3
-	// tryTimeout keeps a router whose machine has gone from taking up a whole step.
+	// tryTimeout keeps an actor that is stuck from taking up a whole step.
 	tryTimeout = 2 * time.Minute
 )
 
@@ -253,7 +253,9 @@ func (sh *Share) tryEach(ctx context.Context, what string, actors []*benchActor,
 		var err error
 		for range tries {
 			limited, cancel := context.WithTimeout(ctx, tryTimeout)
-			err = do(limited, s)
+			heard, stop := sh.untilSilent(limited, sh.routerOf(s, 0))
+			err = do(heard, s)
+			stop()
 			cancel()
 			if err == nil {
 				sh.progress.step()

@@ -31,6 +31,8 @@ type target struct {
 	usableRouters int // usableRouters is how many of the routers, from the first on, get requests.
 	// unmetered is set if another client reads the routers' counters.
 	unmetered bool
+	// silentAt maps a router's client to the time at which it was last found silent.
+	silentAt sync.Map
 
 	local *localcluster.Running // local is nil unless the benchmark started the cluster.
 	temp  string                // temp is a folder that is removed at the end.
