@@ -20,6 +20,9 @@ func (f *fleet) found(ctx context.Context) error {
 		return err
 	}
 	defer reg.Close()
+	if len(f.servers) > 0 {
+		return f.foundOnServers(ctx, reg, keys)
+	}
 	folder, err := store.NewFolder(f.store)
 	if err != nil {
 		return err
