@@ -48,6 +48,7 @@ func benchEditsCommand() *cobra.Command {
 	f.Lookup("rootfs").Usage = "a `tar` with the projects and their tools (default: the one from make workspace-rootfs)"
 	f.StringVar(&w.Kind, "kind", workspace.Kinds[0], "the project: one of "+strings.Join(workspace.Kinds, ", "))
 	f.IntVar(&w.Count, "edits", 100, "how many edits")
+	f.IntVar(&w.DropEvery, "drop-every", 25, "one edit in this many wakes the workspace from the store")
 	f.StringVar(&program, "program", "", programUsage)
 	return cmd
 }

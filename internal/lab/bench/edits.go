@@ -16,9 +16,8 @@ import (
 )
 
 const (
-	// One edit in gitEvery is followed by git, and after one in dropEvery the workspace is dropped from its node.
-	gitEvery  = 5
-	dropEvery = 25
+	// One edit in gitEvery is followed by git.
+	gitEvery = 5
 	// vacuumTime is how long the store must have written nothing before its vacuums count as over.
 	vacuumTime = 20 * time.Second
 	// idleWrites is more than a store with no work writes in a second.
@@ -30,6 +29,8 @@ const (
 type Edits struct {
 	Kind  string
 	Count int
+	// After one edit in DropEvery, the workspace is dropped from its node.
+	DropEvery int
 }
 
 func (Edits) needs(Config) (int64, []string) { return templateBytes + workspaceBytes, nil }
@@ -40,8 +41,8 @@ func (e Edits) check(cfg Config) error {
 		return fmt.Errorf("%q is not a kind of workspace: choose from %s", e.Kind, strings.Join(workspace.Kinds, ", "))
 	case len(cfg.Routers) > 0 || cfg.Nodes < 3:
 		return errors.New("this benchmark needs store servers that it starts: give --nodes 3")
-	case e.Count < 1:
-		return errors.New("--edits must be above zero")
+	case e.Count < 1 || e.DropEvery < 1:
+		return errors.New("--edits and --drop-every must be above zero")
 	}
 	return nil
 }
@@ -69,10 +70,12 @@ func (e Edits) run(ctx context.Context, r *run) error {
 	r.report.Phases = append(r.report.Phases, phase)
 	r.report.Tools = toolTimes(r.actors, r.report.Phases)
 
+	perEdit := func(written int64) float64 { return float64(written-writtenBefore) / 1e6 / float64(e.Count) }
+	r.report.note("An edit stored %.2f MB. While the edits went on, each wrote %.1f MB to the store's disks.",
+		float64(phase.Cost.Stored)/1e6, perEdit(r.storeWrites()))
 	written, err := r.awaitVacuums(ctx)
 	r.report.note("Frozen, the workspace holds %s.", mib(r.heldMemory(ctx)))
-	r.report.note("An edit stored %.2f MB, and wrote %.1f MB to the store's disks.",
-		float64(phase.Cost.Stored)/1e6, float64(written-writtenBefore)/1e6/float64(e.Count))
+	r.report.note("With the vacuums of the store's rest afterwards, an edit wrote %.1f MB.", perEdit(written))
 	return err
 }
 
@@ -95,7 +98,7 @@ func (e Edits) cycle(ctx context.Context, r *run, n int) (Sample, error) {
 		samples = append(samples, sample)
 	}
 	drop := client.DropNothing
-	if n%dropEvery == dropEvery/2 {
+	if n%e.DropEvery == e.DropEvery/2 {
 		drop = client.DropAll
 	}
 	began := time.Now()
