@@ -81,7 +81,8 @@ func (r *repairer) maintain(ctx context.Context, name string) {
 		}
 		status := state.Status
 		rest = r.Every
-		if status.Room() < status.Disk().Reserve() {
+		shortOfRoom := status.Room() < status.Disk().Reserve()
+		if shortOfRoom {
 			rest = r.Every / shortOfRoomSpeedup
 		}
 		// A server with nothing to vacuum may stay full for days.
@@ -104,6 +105,13 @@ func (r *repairer) maintain(ctx context.Context, name string) {
 			}
 		}
 		last = status.Volumes
+		if !shortOfRoom { // Otherwise a vacuum is better, since it frees the ends of each pack too.
+			status.Volumes = r.punch(ctx, server, status.Volumes)
+		}
+		// A server at rest loses its holes too, because a copy of its folder may not keep them.
+		if quiet < quietChecks || shortOfRoom {
+			status = withoutHoles(status)
+		}
 		for _, volume := range dirty(status, quiet >= quietChecks) {
 			began := time.Now()
 			if r.vacuum(ctx, server, volume) && !urgent {
@@ -144,7 +152,7 @@ func dirty(status seaweed.Status, quiet bool) (volumes []seaweed.Volume) {
 	dirtiestFirst := func(a, b seaweed.Volume) int { return cmp.Compare(share(b), share(a)) }
 	for _, v := range slices.SortedFunc(slices.Values(status.Volumes), dirtiestFirst) {
 		due := v.Garbage > v.Bytes/busyShare || garbage > bytes/serverShare
-		whileBusy := due && v.Garbage > minBusyGarbage
+		whileBusy := due && v.Garbage > minBusyGarbage || !quiet && tooSparse(v)
 		toTidy := tidy && v.Garbage > v.Bytes/tidyShare
 		whileFull := full && v.Garbage > v.Bytes/fullShare
 		if whileBusy || toTidy || whileFull {
@@ -162,7 +170,7 @@ func (r *repairer) vacuum(ctx context.Context, server *replica.Server, v seaweed
 	ctx, cancel := context.WithTimeout(ctx, vacuumTimeout)
 	defer cancel()
 	// The server skips a volume with less than half the share of garbage that was seen, because another vacuum has come between.
-	threshold := float32(v.Garbage) / float32(v.Bytes) / 2
+	threshold := float32(v.Garbage+v.Holes) / float32(v.Bytes+v.Holes) / 2
 	if err := server.Vacuum(ctx, v.ID, threshold); err != nil {
 		r.Log.Debug("cannot vacuum", "server", server.Name, "volume", v.ID, "error", err)
 		return false

@@ -239,6 +239,9 @@ type Volume struct {
 	Vacuums  int   `json:"CompactRevision"`
 	Modified int64 `json:"ModifiedAtSecond"`
 	ReadOnly bool
+	// Holes is the part of Garbage that takes no space, and Punchable is what Punch would add to that.
+	Holes     int64 `json:"HoleByteCount"`
+	Punchable int64 `json:"PunchableByteCount"`
 }
 
 // Open reports whether the volume is in service. It is false for the zero Volume, and for one that a failed vacuum has
@@ -266,7 +269,7 @@ func (s Status) Loan() int64 {
 // held returns the bytes of all the volumes.
 func (s Status) held() (bytes int64) {
 	for _, v := range s.Volumes {
-		bytes += v.Bytes
+		bytes += v.WithoutHoles().Bytes
 	}
 	return bytes
 }
