@@ -20,12 +20,19 @@ import (
 // Cleaning empties packs that are mostly dead, so that they can be deleted.
 //
 // Neither touches a template's packs. What cannot be read is left where it is, which fails only a save that needs a loan.
-// journal/compaction.md has the measurements behind the sizes here. The timeouts are judgements.
+// journal/compaction.md and journal/edit-bytes.md have the measurements behind the sizes here. The timeouts are judgements.
 const (
 	// A request that brings fewer useful bytes of pages than smallRead, or of leaves than smallLeafRead, is worth
 	// avoiding.
 	smallRead     = 512 << 10
 	smallLeafRead = 32 << 10
+	// A wake may make spareReads such requests for the pages of each space. They run at once, and cost less than copying does.
+	spareReads = 12
+	// Layout helps only a wake from packs. So an image that stays open attends to it at its first save, and then at one in layoutEvery.
+	layoutEvery = 8
+	// The packs of the last recentSaves saves are not merged, and sparePacks more are allowed than the live bytes need.
+	recentSaves = 4
+	sparePacks  = 6
 	// maxCredit bounds the credit that can be saved up for each purpose.
 	maxCredit = 3 * pack.Size
 	// copyReadTimeout bounds the wait for one batch of pages to copy.
@@ -78,9 +85,13 @@ func (s *save) compact() error {
 		return c.cleanTightly(room)
 	}
 	c.gatherLeaves()
-	for _, space := range []index.Space{index.Disk, index.Memory} {
-		if err := c.gather(space); err != nil {
-			return err
+	layoutIsDue := s.im.compactions%layoutEvery == 0
+	s.im.compactions++
+	if layoutIsDue {
+		for _, space := range pagedSpaces {
+			if err := c.gather(space); err != nil {
+				return err
+			}
 		}
 	}
 	return c.clean()
@@ -129,7 +140,7 @@ func (c *compaction) gatherLeaves() {
 // gather plans the next wake's reads of a space, and copies the pages of the reads that would bring the fewest useful
 // bytes.
 func (c *compaction) gather(space index.Space) error {
-	pages := slices.DeleteFunc(c.child.used[space].Stable(), func(n uint32) bool { return c.edit.Changed(space, n) })
+	pages := slices.DeleteFunc(c.child.used[usedWith(space)].Stable(), func(n uint32) bool { return c.edit.Changed(space, n) })
 	wants, frames, err := c.parent.locate(space, pages)
 	if err != nil {
 		return nil // Layout is optional, so a damaged index does not fail the save here.
@@ -154,7 +165,7 @@ func (c *compaction) gather(space index.Space) error {
 			poor = append(poor, r)
 		}
 	}
-	if len(poor) < 2 {
+	if len(poor) <= spareReads {
 		return nil
 	}
 	slices.SortStableFunc(poor, func(a, b read) int { return cmp.Compare(a.useful, b.useful) })
@@ -184,7 +195,7 @@ func (c *compaction) clean() error {
 		victims, cost = c.toFreeRoom(own, added)
 	}
 	if len(victims) == 0 {
-		victims, cost = toMerge(old, added, c.child.credit.clean)
+		victims, cost = toMerge(old, c.child.credit.clean)
 	}
 	if len(victims) == 0 {
 		return nil
@@ -273,11 +284,12 @@ func overLimit(old, added []index.Pack) (victims map[uint32]bool, cost int64) {
 // toMerge picks the smallest packs, as far as credit allows, to keep the number of packs near what the live bytes need.
 // Its results are like overLimit's. A pack is merged only with packs that together are about its size, so that the same
 // bytes are not copied over and over.
-func toMerge(old, added []index.Pack, credit int64) (victims map[uint32]bool, cost int64) {
+func toMerge(old []index.Pack, credit int64) (victims map[uint32]bool, cost int64) {
 	victims = map[uint32]bool{}
-	_, live := totals(old, added)
+	old = settled(old)
+	_, live := totals(old, nil)
 	needed := int(live/pack.Size) + 1
-	if len(old)+len(added) <= needed+max(needed/5, 3) {
+	if len(old) <= needed+max(needed/5, sparePacks) {
 		return nil, 0
 	}
 	const batch = 2*pack.Size - pack.Size/8 // This leaves room for the index in the last pack.
@@ -294,6 +306,18 @@ func toMerge(old, added []index.Pack, credit int64) (victims map[uint32]bool, co
 		return nil, 0
 	}
 	return victims, cost
+}
+
+// settled returns the packs but for those of the latest recentSaves saves, whose pages are still dying.
+func settled(packs []index.Pack) []index.Pack {
+	for range recentSaves {
+		end := len(packs)
+		for end > 0 && packs[end-1].Salt == packs[len(packs)-1].Salt { // Each save draws a salt of its own.
+			end--
+		}
+		packs = packs[:end]
+	}
+	return packs
 }
 
 // emptiestFirst orders packs by the share of their bytes that is live.

@@ -30,9 +30,10 @@ func (im *Image) ForgetMemory() error {
 func (s *storedCheckpoint) withoutMemory(ctx context.Context) (*storedCheckpoint, error) {
 	kernel := s.index.Branches[index.Kernel]
 	output := s.index.From(index.Kernel, outputGroup)
-	dropped := slices.Concat(s.index.Branches[index.Memory], kernel[:len(kernel)-len(output)])
+	dropped := slices.Concat(s.index.Branches[index.Memory], s.index.Branches[index.Patches], kernel[:len(kernel)-len(output)])
 	kept := s.index.Branches
 	kept[index.Memory] = nil
+	kept[index.Patches] = nil
 	kept[index.Kernel] = output
 
 	// The table of packs says how many live bytes each pack has, and the dropped leaves say how many to subtract. If one

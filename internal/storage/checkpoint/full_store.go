@@ -187,7 +187,7 @@ func (c *compaction) cleanTightly(room int64) error {
 		victims, cost, _ = c.emptiest(old, added, tightDeadShare, spare)
 	}
 	if len(victims) == 0 && c.im.noRoom == nil {
-		victims, cost = toMerge(old, added, min(c.child.credit.clean, spare))
+		victims, cost = toMerge(old, min(c.child.credit.clean, spare))
 	}
 	if len(victims) == 0 {
 		return nil

@@ -12,10 +12,12 @@ import (
 // FuzzManifest puts a sound checksum on any manifest, over real packs, and uses the result.
 // It covers the decoders of the index, the working sets and the list of answers.
 func FuzzManifest(f *testing.F) {
-	seed, rng := newRig(f, 0, 0), newRand(1)
+	seed, rng := newRig(f, mib, 0), newRand(1)
 	im := seed.open(alice, actor.Root{})
+	base := prose(rng, 3)
 	for i := range uint32(3) {
 		seed.write(im.Memory, 500*i, prose(rng, 20))
+		seed.write(im.Memory, 2000, nudged(rng, base))
 		seed.write(im.Disk, 3*i, noise(rng, 2))
 		im.Memory.MarkUsed([]uint32{i, 500})
 		im.SetKernel([]byte("kernel"), "build")

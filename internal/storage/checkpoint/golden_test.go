@@ -9,9 +9,11 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/index"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
 )
 
@@ -37,11 +39,13 @@ func testVersion(t *testing.T, version int) {
 	random := make([]byte, pageSize)
 	rand.NewChaCha8([32]byte{}).Read(random)
 	entry := actor.Entry{Key: [16]byte{7}, Print: 8, Origin: 9, Seq: 10, Epoch: 11, Undone: true}
-	r := newRig(t, 0, 0)
+	r := newRig(t, mib, 0)
 
 	if *writeGolden && version == pack.Version {
 		im := r.open(alice, actor.Root{})
-		r.must(im.Memory.WriteAt(text, 5*pageSize))
+		r.must(im.Memory.WriteAt(slices.Concat([]byte("T"), text[1:]), 5*pageSize))
+		r.save(im)
+		r.must(im.Memory.WriteAt(text[:pageSize], 5*pageSize)) // This page becomes a patch.
 		r.must(im.Disk.WriteAt(random, 5<<30))
 		im.Memory.MarkUsed([]uint32{5})
 		im.SetKernel([]byte("kernel"), "build")
@@ -60,6 +64,9 @@ func testVersion(t *testing.T, version int) {
 	g := readGolden(r, version)
 	r.st.packs = g.Packs
 	im := r.open(alice, g.Root)
+	if version >= patchesSince && !im.parent.index.Has(index.Patches, 5) {
+		t.Error("the checkpoint has no patch")
+	}
 	memory := make([]byte, len(text))
 	disk := make([]byte, len(random))
 	r.must(im.Memory.ReadAt(memory, 5*pageSize))

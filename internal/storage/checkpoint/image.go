@@ -25,11 +25,12 @@ type Image struct {
 	indexed    chan struct{} // indexed is closed when the prefetch has read its leaves, or has taken too long over them.
 	prefetched chan struct{} // prefetched is closed when the prefetch has ended.
 
-	// saving is held for the whole of a Save, and is taken before mu. It guards the three fields below.
-	saving    sync.Mutex
-	noRoom    error          // noRoom is the error of the last save, if that found the store full.
-	leftovers []actor.PackID // leftovers are the packs of such saves that may still exist.
-	next      actor.PackID   // next is the first name for a pack that has not been used.
+	// saving is held for the whole of a Save, and is taken before mu. It guards the four fields below.
+	saving      sync.Mutex
+	noRoom      error          // noRoom is the error of the last save, if that found the store full.
+	leftovers   []actor.PackID // leftovers are the packs of such saves that may still exist.
+	next        actor.PackID   // next is the first name for a pack that has not been used.
+	compactions int            // compactions counts the saves that have had room to compact.
 
 	// mu guards the fields below, and is never held while the store is read. Whoever reads a page of
 	// top or of cut holds it, so that the page is not released meanwhile. Only Save reads the cut without it.

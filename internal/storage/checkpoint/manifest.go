@@ -13,8 +13,9 @@ var ErrVersion = pack.ErrVersion
 
 const (
 	// guestSpaces counts the spaces that the guest itself reads and writes: index.Memory and index.Disk.
-	guestSpaces = 2
-	maxKernel   = 1 << 30 // maxKernel bounds the kernel's state, in bytes.
+	guestSpaces  = 2
+	maxKernel    = 1 << 30 // maxKernel bounds the kernel's state, in bytes.
+	patchesSince = 6       // patchesSince is the first format that has index.Patches.
 )
 
 // A manifest is the root of a checkpoint. Its fields are stored in this order, after the format's version.
@@ -59,7 +60,11 @@ func decodeManifest(data []byte) (m manifest, err error) {
 	for s := range m.used {
 		m.used[s] = workset.Decode(in)
 	}
-	m.index = index.Decode(in)
+	spaces := index.Spaces
+	if version < patchesSince {
+		spaces = index.Patches
+	}
+	m.index = index.Decode(in, spaces)
 	in.Require(len(m.index.Packs) > 0)
 	return m, in.End("manifest")
 }

@@ -25,11 +25,22 @@ const (
 	maxIndexWait = 50 * time.Millisecond
 )
 
+// pagedSpaces are those that a wake reads as far as a working set says.
+var pagedSpaces = []index.Space{index.Patches, index.Disk, index.Memory}
+
+// usedWith returns the guest's space whose working set goes for one of pagedSpaces.
+func usedWith(space index.Space) index.Space {
+	if space == index.Patches {
+		return index.Memory
+	}
+	return space
+}
+
 // hotLeaves returns the branches whose leaves a wake should read, given the working sets of the guest's spaces.
 func (s *storedCheckpoint) hotLeaves(pages [guestSpaces][]uint32) (hot [index.Spaces][]*index.Branch) {
 	taken := map[*index.Branch]bool{}
-	for space := range index.Space(guestSpaces) {
-		hot[space] = s.index.Covering(space, pages[space])
+	for _, space := range pagedSpaces {
+		hot[space] = s.index.Covering(space, pages[usedWith(space)])
 		for _, b := range hot[space] {
 			taken[b] = true
 		}
@@ -51,7 +62,7 @@ func (s *storedCheckpoint) hotLeaves(pages [guestSpaces][]uint32) (hot [index.Sp
 		}
 	}
 	take(maxLedgerLeaves, index.Ledger)
-	take(maxSpareLeaves, index.Answers, index.Memory, index.Disk)
+	take(maxSpareLeaves, index.Answers, index.Patches, index.Memory, index.Disk)
 	return hot
 }
 

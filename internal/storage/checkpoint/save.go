@@ -160,12 +160,14 @@ func (s *save) writeChanges() error {
 		}
 		leaves = append(leaves, s.branchesOf(space, slices.Concat(written[space], zeroed[space]))...)
 	}
+	leaves = append(leaves, s.branchesOf(index.Patches, slices.Concat(written[index.Memory], zeroed[index.Memory]))...)
 	if err := s.parent.readLeaves(s.ctx, leaves); err != nil {
 		return fmt.Errorf("read the index: %w", err)
 	}
 
 	// A large save uploads packs before it knows what it frees.
 	s.out.borrows = s.im.noRoom != nil && s.mostlyRewrites(written)
+	s.out.clear(index.Patches, zeroed[index.Memory])
 	for _, space := range []*Space{s.im.Memory, s.im.Disk} {
 		s.out.clear(space.id, zeroed[space.id])
 		if err := s.writeGuest(space, written[space.id]); err != nil {
@@ -225,7 +227,7 @@ func (s *save) branchesOf(space index.Space, pages []uint32) (branches []*index.
 
 // writeGuest learns a space's working set, and writes its changed pages. The pages that nearly every wake uses go first,
 // so that they can be read together.
-func (s *save) writeGuest(space *Space, pages []uint32) error {
+func (s *save) writeGuest(space *Space, pages []uint32) (err error) {
 	id := space.id
 	stored := s.parent.index.Count(id)
 	for _, n := range pages {
@@ -246,6 +248,8 @@ func (s *save) writeGuest(space *Space, pages []uint32) error {
 	}
 	if id == index.Disk {
 		pages = slices.DeleteFunc(pages, func(n uint32) bool { return s.unchanged(id, n, get) })
+	} else if pages, err = s.writePatches(pages, get); err != nil {
+		return err
 	}
 	cold := without(pages, s.child.used[id].Stable())
 	for _, run := range [][]uint32{without(pages, cold), cold} {

@@ -127,7 +127,7 @@ func (s *Space) load(ctx context.Context, pages []uint32, fn func([]page) error)
 	err := s.im.read(ctx, parent, func(ctx context.Context, from *storedCheckpoint) error {
 		var mu sync.Mutex
 		var done []uint32
-		err := from.readPages(ctx, s.id, stored, forGuest, func(batch []page) error {
+		err := from.readForGuest(ctx, s.id, stored, func(batch []page) error {
 			if err := fn(batch); err != nil {
 				return callerError{err}
 			}

@@ -140,18 +140,20 @@ func (s *storedCheckpoint) locate(space index.Space, pages []uint32) (wants []fe
 
 // A use says why pages are read. That decides whether their frames are cached in RAM, and whether they may share a
 // fetch.
-type use bool
+type use int
 
 const (
-	forGuest use = true  // A guest waits for the pages, or soon will.
-	forCopy  use = false // A save or a check reads the pages once.
+	forGuest use = iota // A guest waits for the pages, or soon will.
+	forCopy             // A save or a check reads the pages once.
+	forPatch            // A save looks at the pages once, and keeps none.
 )
 
 // largeRead is more pages than any fault loads.
 const largeRead = 512
 
 // readPages reads those of the sorted pages that are not zeros, and calls fn, concurrently, with sorted batches of them.
-// After a failure it still reads as many as it can. The pages of a guest's memory are valid only during the call of fn.
+// After a failure it still reads as many as it can. The pages of memory and their patches are valid only during the call of
+// fn, unless they are for a copy. It applies no patches: readForGuest does.
 func (s *storedCheckpoint) readPages(ctx context.Context, space index.Space, pages []uint32, why use, fn func([]page) error) error {
 	leafErr := s.readLeaves(ctx, s.index.Covering(space, pages))
 	wants, frames, err := s.locate(space, pages)
@@ -164,11 +166,11 @@ func (s *storedCheckpoint) readPages(ctx context.Context, space index.Space, pag
 		// If a large read takes most of a frame, its other pages have usually been rewritten since.
 		all := len(f.pages) == int(f.loc.Pages)
 		most := len(pages) >= largeRead && 2*len(f.pages) >= int(f.loc.Pages)
-		readOnce := space == index.Memory && wants[i].Pack.Owner == s.owner && (all || most)
+		readOnce := (space == index.Memory || space == index.Patches) && wants[i].Pack.Owner == s.owner && (all || most)
 		wants[i].Keep = why == forGuest && !readOnce
-		wants[i].Borrow = why == forGuest && readOnce
-		wants[i].Alone = why == forCopy
-		if why == forGuest && space < guestSpaces {
+		wants[i].Borrow = why == forGuest && readOnce || why == forPatch
+		wants[i].Alone = why != forGuest
+		if why == forGuest && (space < guestSpaces || space == index.Patches) {
 			wants[i].PackSize = s.index.PackSize(f.loc.Place)
 		}
 	}

@@ -74,16 +74,18 @@ func (h *history) step() {
 	switch op := h.rng.IntN(20); {
 	case op < 8:
 		data := h.expected(i, first, count)
-		kind := h.rng.IntN(5)
+		kind := h.rng.IntN(7)
 		for n := range count {
 			p := data[n*pageSize:][:pageSize]
-			switch cmp := []int{0, 1, 2, 3, h.rng.IntN(4)}[kind]; cmp {
+			switch cmp := []int{0, 1, 2, 3, 4, 4, h.rng.IntN(5)}[kind]; cmp {
 			case 0:
 				copy(p, noise(h.rng, 1))
 			case 1:
 				copy(p, prose(h.rng, 1))
 			case 2:
 				clear(p)
+			case 4: // There are so few choices that a page often returns to its base.
+				p[h.rng.IntN(3)*2047] ^= 1
 			}
 			h.now.pages[i][first+uint32(n)] = p
 			if isZero(p) {

@@ -199,6 +199,10 @@ type piece struct {
 // write compresses pages and stores them, in the order given. It calls get concurrently for their bytes. Pages of zeros
 // are taken out of the index instead. The error is that of get, or of an upload that has already failed.
 func (w *writer) write(space index.Space, pages []uint32, get func(n uint32) ([]byte, error)) error {
+	encode := encodePages
+	if space == index.Patches {
+		encode = encodePatches
+	}
 	for part := range slices.Chunk(pages, window) {
 		if err := context.Cause(w.ctx); err != nil {
 			return err
@@ -213,7 +217,7 @@ func (w *writer) write(space index.Space, pages []uint32, get func(n uint32) ([]
 				buf, free := buffer.Get(pack.FrameSize)
 				defer free()
 				for i := first; i < len(groups) && err == nil; i += workers {
-					pieces[i], zeros[i], err = encodePages(groups[i], get, buf[:0])
+					pieces[i], zeros[i], err = encode(groups[i], get, buf[:0])
 				}
 				return err
 			})

@@ -147,6 +147,11 @@ func (r *Reader) inRAM(w Want) []byte {
 	return r.RAM.Get(w.Ref)
 }
 
+// IsNear reports whether a frame is likely to be on this machine. It does no I/O.
+func (r *Reader) IsNear(ref pack.Ref) bool {
+	return r.RAM.Get(ref) != nil || !r.Disk.Lacks(ref.Pack, int(ref.Offset), int(ref.Length)) || r.local(ref.Pack)
+}
+
 func (r *Reader) local(id actor.PackID) bool { return r.Local != nil && r.Local(id) }
 
 func (r *Reader) rangesPerRequest() int {

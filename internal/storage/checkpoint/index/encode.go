@@ -82,8 +82,8 @@ func encodeBranches(w *varint.Writer, branches []*Branch) {
 	}
 }
 
-// Decode reads what Encode wrote. If in has failed afterwards, the result is of no use.
-func Decode(in *varint.Reader) *Index {
+// Decode reads what Encode wrote in a format of so many spaces. If in has failed afterwards, the result is of no use.
+func Decode(in *varint.Reader, spaces Space) *Index {
 	x := &Index{nextSerial: in.Uint32()}
 	var p Pack
 	for i := range in.Len() {
@@ -110,7 +110,7 @@ func Decode(in *varint.Reader) *Index {
 		p.Live = int64(in.Uint32())
 		x.Packs = append(x.Packs, p)
 	}
-	for s := range x.Branches {
+	for s := range spaces {
 		x.Branches[s] = decodeBranches(in)
 	}
 	return x

@@ -28,11 +28,12 @@ const (
 	Kernel
 	Ledger
 	Answers
-	Spaces // Spaces is how many spaces there are.
+	Patches // Patches has what is to be XORed onto the same page of Memory. Formats before 6 lack it.
+	Spaces  // Spaces is how many spaces there are.
 )
 
 func (s Space) String() string {
-	return [...]string{"memory", "disk", "kernel state", "ledger", "answers"}[s]
+	return [...]string{"memory", "disk", "kernel state", "ledger", "answers", "patches of memory"}[s]
 }
 
 // maxFrame bounds the stored length of a frame that the index refers to.

@@ -14,7 +14,7 @@ import (
 // A frame is the unit of reading:
 //
 //	size  field
-//	   1  codec: 0 raw, 1 zstd
+//	   1  codec: 0 raw, 1 zstd, 2 sparse
 //	   n  payload, in AES-256-GCM
 //	  16  tag, which covers the codec and the payload
 //
@@ -23,6 +23,7 @@ import (
 const (
 	codecRaw = iota
 	codecZstd
+	codecSparse
 
 	tagSize       = 16
 	frameOverhead = 1 + tagSize
@@ -107,6 +108,10 @@ func DecodeInto(into, frame []byte, limit int) ([]byte, error) {
 	case codecRaw:
 		if len(payload) <= limit {
 			return payload, nil
+		}
+	case codecSparse:
+		if data := decodeSparse(into, payload, limit); data != nil {
+			return data, nil
 		}
 	case codecZstd:
 		var h zstd.Header
