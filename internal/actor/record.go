@@ -244,6 +244,8 @@ type Spec struct {
 	Processes int     `json:"processes"` // threads count too
 	// MaxBusy limits how long one request, stream or hold may last.
 	MaxBusy time.Duration `json:"max_busy_ns"`
+	// CheckpointEvery, unless it is zero, takes the place of the nodes' --checkpoint-every.
+	CheckpointEvery time.Duration `json:"checkpoint_every_ns,omitempty"`
 	// IgnoreSync keeps a guest's fsync from making its answers durable. That spares each such answer the time of a save.
 	// It is off because a crash then undoes commits that a database has confirmed. Turn it on for a guest
 	// whose files can be made again, such as a build's. See journal/fsync.md.

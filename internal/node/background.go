@@ -16,17 +16,13 @@ import (
 
 var errFellAsleep = errors.New("the actor has gone to sleep, and the stream can be resumed when it wakes")
 
-// sleeper returns the instance, if it can sleep in the middle of its work.
-func (a *localActor) sleeper() (Sleeper, bool) {
-	s, ok := a.instance.(Sleeper)
-	return s, ok && s.CanStop() && !a.inc.halted
-}
+// tellsTimers is lifecycle.Facts.TellsTimers. Only such a guest can sleep in the middle of its work.
+func (a *localActor) tellsTimers() bool { return a.instance.CanStop() && !a.inc.halted }
 
 // backgroundLocked returns the facts of the incarnation's work in the background.
 func (a *localActor) backgroundLocked() lifecycle.Background {
 	inc := a.inc
-	s, ok := a.sleeper()
-	if !ok {
+	if !a.tellsTimers() {
 		return lifecycle.Background{}
 	}
 	b := lifecycle.Background{On: inc.rec.Background}
@@ -37,7 +33,7 @@ func (a *localActor) backgroundLocked() lifecycle.Background {
 		}
 	}
 	if b.On || b.Streams > 0 {
-		b.Connections = s.Connections()
+		b.Connections = a.instance.Connections()
 	}
 	return b
 }
@@ -49,7 +45,7 @@ func (x *exchange) resumableLocked() bool { return x.Resumable && x.working && !
 func (a *localActor) readTimer() {
 	var next time.Duration
 	_ = a.interruptibly(func() (err error) { // If the instance has crashed, the next view says so.
-		next, err = a.instance.(Sleeper).NextTimer()
+		next, err = a.instance.NextTimer()
 		return err
 	})
 	a.turns.NoteTimer(time.Now(), next)
@@ -75,7 +71,7 @@ func (a *localActor) leaveWork(v view) bool {
 	}
 	pausedByClient := a.pause != nil && !a.pause.Move
 	if v.Background.On && !pausedByClient {
-		if err := a.interruptibly(a.instance.(Sleeper).CountSleep); err != nil {
+		if err := a.interruptibly(a.instance.CountSleep); err != nil {
 			a.fail(err)
 			return false
 		}

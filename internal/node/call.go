@@ -254,11 +254,11 @@ func (x *exchange) markBegun(finishBy time.Time) {
 		x.finishBy = finishBy
 		x.atGate = true
 		if !x.openEnded {
-			inc.noteAnswerLocked(x.entry.Epoch, x.began)
+			inc.progress.NoteAnswer(x.entry.Epoch, x.began)
 		}
 		inc.awaitingResponse = false
 		if x.durable {
-			inc.awaited = max(inc.awaited, x.entry.Epoch)
+			inc.progress.Await(x.entry.Epoch)
 		}
 	})
 }
@@ -449,8 +449,7 @@ func (x *exchange) awaitExit() {
 		case <-x.lifetime.Done():
 			return
 		case <-timeout:
-			exiter, ok := x.instance.(Exiter)
-			if !ok || !exiter.Exiting() {
+			if !x.instance.Exiting() {
 				return
 			}
 			timeout = nil // The guest is exiting, so the wait has no limit.
@@ -472,14 +471,14 @@ func (x *exchange) finishWork() {
 			x.inc.abandonedFrom = x.queued
 		}
 		if x.openEnded {
-			x.inc.noteAnswerLocked(x.entry.Epoch, time.Now())
+			x.inc.progress.NoteAnswer(x.entry.Epoch, time.Now())
 		}
 	})
 	close(x.finished)
 }
 
 // openEpochLocked returns the first checkpoint that is sure to hold all that the guest has done for the request so far.
-func (x *exchange) openEpochLocked() actor.Epoch { return max(x.entry.Epoch, x.inc.cutEpoch+1) }
+func (x *exchange) openEpochLocked() actor.Epoch { return max(x.entry.Epoch, x.inc.progress.Uncut()) }
 
 // holdOf returns until when the guest asks to stay awake. A hold is never shortened by another, but one of zero ends it.
 func (x *exchange) holdOf(h http.Header) (until time.Time, asked bool) {

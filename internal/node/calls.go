@@ -18,13 +18,6 @@ const shortRequest = time.Second
 
 var errBetweenCalls = errors.New("the actor has left its node, between two outbound calls")
 
-// TurnWatcher is an Instance that can tell when a silent guest may be in the middle of a turn.
-// network.Network and gvisor.Sandbox describe the methods. The channel of Instance.Outbound also tells when Unfinished falls.
-type TurnWatcher interface {
-	Unfinished() int
-	StartedWithin(period, longest time.Duration) (process bool, wait time.Duration)
-}
-
 // outboundCalls is what the instance last said of its guest's outbound calls.
 type outboundCalls struct {
 	inUse, held int
@@ -46,23 +39,21 @@ func (a *localActor) readCalls() {
 	}
 	c := &inc.outboundCalls
 	c.inUse, c.changed = a.instance.Outbound()
-	if caller, ok := a.instance.(Caller); ok {
-		c.held = caller.HeldCalls()
-		c.last = caller.LastAnswered()
-		// A stopped guest's kernel takes in what no task waits for. One that is to be lowered keeps its sentry, and those bytes with it.
-		if a.stopped() && !a.aside() && caller.ArrivedSinceCut() {
-			inc.dirty = true
-		}
+	c.held = a.instance.HeldCalls()
+	c.last = a.instance.LastAnswered()
+	// A stopped guest's kernel takes in what no task waits for. One that is to be lowered keeps its sentry, and those bytes with it.
+	if a.stopped() && !a.aside() && a.instance.ArrivedSinceCut() {
+		inc.progress.Dirty = true
 	}
 	// A background actor needs no longer gap: it stays awake for its connections, and is woken for its timers.
-	if watcher, ok := a.instance.(TurnWatcher); ok && !inc.rec.Background {
-		c.unfinished = watcher.Unfinished()
-		a.askForWork(watcher)
+	if !inc.rec.Background {
+		c.unfinished = a.instance.Unfinished()
+		a.askForWork()
 	}
 }
 
 // askForWork keeps a gap between two calls from ending while a tool, or a pause before the next call, goes on.
-func (a *localActor) askForWork(watcher TurnWatcher) {
+func (a *localActor) askForWork() {
 	period, ask := a.inc.calls.ShouldAskForWork(time.Now())
 	if !ask {
 		return
@@ -70,7 +61,7 @@ func (a *localActor) askForWork(watcher TurnWatcher) {
 	var process bool
 	var wait time.Duration
 	_ = a.interruptibly(func() error { // If the incarnation has ended, the next view says so.
-		process, wait = watcher.StartedWithin(period, lifecycle.LongestPause)
+		process, wait = a.instance.StartedWithin(period, lifecycle.LongestPause)
 		return nil
 	})
 	a.inc.calls.NoteWork(process, wait, time.Now())
@@ -136,9 +127,7 @@ func (a *localActor) departureLocked() (first lifecycle.Departure) {
 // holdCalls has the guest's new calls wait, or lets them go on.
 func (a *localActor) holdCalls(hold bool) {
 	a.inc.calls.Holding = hold
-	if caller, ok := a.instance.(Caller); ok {
-		caller.HoldCalls(hold)
-	}
+	a.instance.HoldCalls(hold)
 }
 
 // endStreamsBetweenCalls ends the streams that could go on only after a call that is held back.
@@ -159,19 +148,16 @@ func (a *localActor) markHeld() bool {
 	if !inc.rec.Unsaved && !a.apply(ownership.Hold(inc.rec)) {
 		return false
 	}
-	inc.latestStep.Store(inc.rec.Revision)
 	if inc.save != nil {
 		inc.save.checkpoint.Busy = true
 	}
-	if inc.dueAt.IsZero() {
-		inc.dueAt = time.Now().Add(a.node.cfg.CheckpointEvery)
-	}
+	inc.progress.DueBy(time.Now().Add(inc.checkpointEvery()))
 	return true
 }
 
 // marked reports whether markHeld would change nothing.
 func (inc *incarnation) marked() bool {
-	return inc.rec.Unsaved && (inc.save == nil || inc.save.checkpoint.Busy) && !inc.dueAt.IsZero()
+	return inc.rec.Unsaved && (inc.save == nil || inc.save.checkpoint.Busy) && !inc.progress.DueAt.IsZero()
 }
 
 // awaitMark returns nil once the guest's work so far is saved, or its loss would be counted as a rollback.
@@ -186,7 +172,7 @@ func (inc *incarnation) awaitMark(ctx context.Context) error {
 // answerMarkRequest is the other side of awaitMark. If the mark fails, the incarnation ends, and so the traffic is not confirmed.
 func (a *localActor) answerMarkRequest(done chan struct{}) {
 	defer close(done)
-	allSaved := !a.inc.dirty && a.inc.save == nil
+	allSaved := !a.inc.progress.Dirty && a.inc.save == nil
 	if !allSaved && !a.inc.staysUnsaved() {
 		a.markHeld()
 	}

@@ -132,26 +132,24 @@ func (a *localActor) deliver(req *queuedRequest, entry actor.Entry, conn net.Con
 		return false
 	}
 	entry.Seq = inc.rec.Seq + 1
-	entry.Epoch = inc.epoch
+	entry.Epoch = inc.progress.Epoch
 	began := time.Now()
 	if !a.apply(ownership.Deliver(inc.rec, entry)) {
 		// The id may have been spent before the fence moved. Another attempt will find out.
 		req.finish(errors.New("the incarnation ended during a delivery"))
 		return false
 	}
-	inc.latestStep.Store(inc.rec.Revision)
 	a.instance.Ledger().Add(entry)
 	inc.callsUntil = time.Time{}
 	a.resumed = false
 	a.movable = req.WorkerWait > 0
-	if inc.dueAt.IsZero() {
-		inc.dueAt = began.Add(a.node.cfg.CheckpointEvery)
-	}
+	inc.progress.DueBy(began.Add(inc.checkpointEvery()))
 	if req.Durable && req.span != nil {
 		inc.durable = req.span
 	}
 	x := a.exchangeAt(req, began)
 	x.entry = entry
+	x.step = inc.latestStep.Load()
 	req.span.Past("deliver", began, time.Now())
 	x.lastWake.activation += time.Since(began)
 	a.node.mu.Lock()

@@ -98,13 +98,12 @@ func (d *doubt) noteCut() {
 // epoch is the first whose cut may hold the death.
 func (a *localActor) doubtIfClosed(epoch actor.Epoch) bool {
 	inc := a.inc
-	checker, ok := a.instance.(PortChecker)
-	if !ok || !a.awake() {
+	if !a.awake() {
 		return false
 	}
 	var listens bool
 	err := a.interruptibly(func() (err error) {
-		listens, err = checker.Listening(inc.spec.Port)
+		listens, err = a.instance.Listening(inc.spec.Port)
 		return err
 	})
 	if err != nil { // An older sandbox build cannot say. A crash is noticed elsewhere.
@@ -156,15 +155,10 @@ func (a *localActor) accepts(port int) bool {
 
 // sampleLife looks at what a doubted guest is doing. It stops one that is blocked, which may end the incarnation.
 func (a *localActor) sampleLife() lifeSample {
-	sleeper, canStop := a.sleeper()
-	meter, hasMeter := a.instance.(Meter)
-	if !canStop || !hasMeter { // An older sandbox build cannot tell. Its guest lives unless it waits for a worker or for RAM.
+	if !a.tellsTimers() { // An older sandbox build cannot tell. Its guest lives unless it waits for a worker or for RAM.
 		return lifeSample{at: time.Now(), idle: !a.stopped() || a.turns.RunnableAt.IsZero()}
 	}
-	s := lifeSample{at: time.Now(), used: meter.CPUTime()}
-	if waiter, ok := a.instance.(StoreWaiter); ok {
-		s.awaitsStore = waiter.AwaitsStore()
-	}
+	s := lifeSample{at: time.Now(), used: a.instance.CPUTime(), awaitsStore: a.instance.AwaitsStore()}
 	if a.running() {
 		a.stopIfBlocked()
 	}
@@ -172,7 +166,7 @@ func (a *localActor) sampleLife() lifeSample {
 		// A starved sandbox is late with its timers and its news, so silence proves nothing. It must say that no timer is due.
 		var next time.Duration
 		err := a.interruptibly(func() (err error) {
-			next, err = sleeper.NextTimer()
+			next, err = a.instance.NextTimer()
 			return err
 		})
 		s.idle = err == nil && next > 0

@@ -28,6 +28,7 @@ type exchange struct {
 	rec      actor.Record // rec is the actor's record as of the request's turn.
 	lastWake wakeReport   // lastWake describes the wake that the request waited for, if there was one.
 	entry    actor.Entry  // entry is set if the request was delivered.
+	step     int64        // step is incarnation.latestStep as of the delivery.
 	// recorded is set once the catalog is known to have the delivery. It belongs to the goroutine that sends the answer.
 	recorded bool
 	// guestSpan lasts until the guest has no more to say.
@@ -134,7 +135,7 @@ func (x *exchange) awaitCheckpoint(ctx context.Context, epoch actor.Epoch) (acto
 		x.update(func() {
 			committed = x.inc.committed
 			moved = x.inc.headMoved
-			x.inc.awaited = max(x.inc.awaited, epoch)
+			x.inc.progress.Await(epoch)
 		})
 		if committed.PreviousCheckpoint >= epoch {
 			return committed.Complete(x.local.node.cfg.Registry.CatalogMark()), nil

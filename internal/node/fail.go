@@ -59,7 +59,7 @@ func (a *localActor) fail(cause error) {
 	}
 	if !errors.Is(cause, actor.ErrFenced) {
 		inc.recordCrash(cause)
-	} else if inc.dirty || inc.save != nil {
+	} else if inc.progress.Dirty || inc.save != nil {
 		a.node.cfg.Metrics.Fenced.WithLabelValues("checkpoint").Inc()
 	}
 	a.turnBackPauseAndFork("the actor crashed")
@@ -104,22 +104,5 @@ func (a *localActor) turnBackPauseAndFork(detail string) {
 	}
 	if a.fork != nil {
 		a.fork.refuse(back)
-	}
-}
-
-// afterEnd forgets an incarnation that has ended in the registry, by a failure or by a release.
-func (a *localActor) afterEnd() {
-	inc := a.inc
-	close(inc.endRecorded)
-	a.fence = inc.activated.Fence + 1
-	a.inc = nil
-	a.keepRunning = false
-	a.noteSave(nil)
-	a.node.mu.Lock()
-	a.published = nil
-	a.mailbox.Reset()
-	a.node.mu.Unlock()
-	if rb := a.rebootFor(inc.activated.Fence); rb != nil {
-		rb.incarnationEnded(inc)
 	}
 }

@@ -24,14 +24,14 @@ func beginFork(a *localActor, req *queuedRequest) {
 		return
 	}
 	inc := a.inc
-	f := &fork{saveRequest: turn, needs: inc.epoch}
-	if !inc.dirty { // The last cut will do. If its upload fails, so will the save that follows.
+	f := &fork{saveRequest: turn, needs: inc.progress.Epoch}
+	if !inc.progress.Dirty { // The last cut will do. If its upload fails, so will the save that follows.
 		f.needs--
 	}
 	a.fork = f
-	inc.allowSaveNow()
+	inc.progress.AllowSaveNow()
 	a.node.mu.Lock()
-	inc.awaited = max(inc.awaited, f.needs)
+	inc.progress.Await(f.needs)
 	a.node.mu.Unlock()
 	req.next <- func() error { return f.await(nil) }
 }
@@ -44,8 +44,8 @@ func (f *fork) step(v view) bool {
 		f.refuse(f.ctx.Err())
 	case inc.rec.Head.Epoch >= f.needs:
 		f.create()
-	case inc.lastSaveErr != nil && v.ReachedOrSetAlarm(f.deadline):
-		f.refuse(actor.Errorf(actor.NotDelivered, "the actor could not be saved: %v", inc.lastSaveErr))
+	case inc.progress.Err != nil && v.ReachedOrSetAlarm(f.deadline):
+		f.refuse(actor.Errorf(actor.NotDelivered, "the actor could not be saved: %v", inc.progress.Err))
 	default:
 		return false
 	}

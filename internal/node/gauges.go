@@ -24,8 +24,8 @@ func (n *Node) totals() (sum totals) {
 			sum.requests += a.mailbox.Len()
 			sum.oldestRequest = max(sum.oldestRequest, now.Sub(head.Arrived))
 		}
-		if inc := a.published; inc != nil && !inc.unsavedAt.IsZero() {
-			sum.oldestUnsaved = max(sum.oldestUnsaved, now.Sub(inc.unsavedAt))
+		if inc := a.published; inc != nil && !inc.progress.UncommittedSince().IsZero() {
+			sum.oldestUnsaved = max(sum.oldestUnsaved, now.Sub(inc.progress.UncommittedSince()))
 		}
 		if a.saveOverdueLocked(now) {
 			sum.overdue++

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -25,10 +26,11 @@ type incarnation struct {
 	activated actor.Record // activated is the record that began the incarnation. It never changes.
 	// latestStep is the revision of the activation, or of the latest delivery or hold. Output waits for the catalog to have it.
 	latestStep atomic.Int64
+	// recordedStep is a value of latestStep that the catalog is known to have.
+	recordedStep atomic.Int64
 
-	// These are fixed before the incarnation is published. logSource is the instance, if that is a LogSource.
-	instance  Instance
-	logSource LogSource
+	// instance is fixed before the incarnation is published.
+	instance Instance
 
 	// ctx ends, with the reason, as soon as anyone knows that the incarnation is over.
 	ctx context.Context
@@ -50,6 +52,9 @@ type incarnation struct {
 	// A guest goes on before its cut has fixed the ledger, so the cut could otherwise hold an answer without the work behind it.
 	cutMu sync.Mutex
 
+	// The exported fields of progress belong to the actor's goroutine, and Node.mu guards the others.
+	progress lifecycle.Progress
+
 	// Node.mu guards these fields.
 	activity
 	exchanges map[*exchange]struct{}
@@ -61,21 +66,10 @@ type incarnation struct {
 	abandonedFrom time.Time
 	committed     actor.Record  // committed is rec as of the latest commit. Until the first, it is the record before the activation.
 	headMoved     chan struct{} // headMoved is closed and replaced at each commit.
-	unsavedAt     time.Time     // unsavedAt is when the first answer was given that is in no complete checkpoint.
-	uncutAt       time.Time     // uncutAt is when the first answer was given that is in no cut.
-	cutEpoch      actor.Epoch   // cutEpoch is the last epoch that a cut has ended.
-	// lastSavedFrom is when the first answer was given that the latest commit saved. See oldestUnsavedLocked.
-	lastSavedFrom time.Time
 
 	// The remaining fields belong to the actor's goroutine.
 	rec              actor.Record  // rec is the record as of this node's latest step.
-	epoch            actor.Epoch   // epoch is that of the next request. The registry hears of it with that request.
-	dueAt            time.Time     // dueAt is when the next checkpoint is due. It is zero if no promise calls for one.
-	dirty            bool          // dirty is set if the instance differs from the last cut, or if that cut was not saved.
 	save             *save         // save is the one in progress, or nil.
-	savedAt          time.Time     // savedAt is the time of the latest commit.
-	lastSaveErr      error         // lastSaveErr is set if the last save failed.
-	retryAt          time.Time     // retryAt is when a failed save may be tried again.
 	warnedAt         time.Time     // warnedAt is when a failed save was last logged.
 	durable          *tracing.Span // durable is the span of a request that waits for the next cut.
 	halted           bool          // halted is set once a reboot has halted the instance.
@@ -111,7 +105,6 @@ type activity struct {
 	open             int
 	holdUntil        time.Time
 	lastBusy         time.Time
-	awaited          actor.Epoch
 }
 
 // newIncarnation returns the incarnation that takes an actor from the record before to the record activated.
@@ -121,7 +114,7 @@ func newIncarnation(n *Node, spec actor.Spec, before, activated actor.Record) *i
 		node:         n,
 		spec:         spec,
 		activated:    activated,
-		epoch:        activated.Epoch,
+		progress:     lifecycle.NewProgress(activated),
 		committed:    before,
 		active:       make(chan struct{}),
 		endRecorded:  make(chan struct{}),
@@ -134,10 +127,9 @@ func newIncarnation(n *Node, spec actor.Spec, before, activated actor.Record) *i
 	return inc
 }
 
-// allowSaveNow forgets a failed save, so that a pause, a fork or a reboot gets a try of its own at once.
-func (inc *incarnation) allowSaveNow() {
-	inc.lastSaveErr = nil
-	inc.retryAt = time.Time{}
+// checkpointEvery returns the interval of promise 1 for this actor.
+func (inc *incarnation) checkpointEvery() time.Duration {
+	return cmp.Or(inc.spec.CheckpointEvery, inc.node.cfg.CheckpointEvery)
 }
 
 // finishByLocked returns until when it is worth waiting for the guest to finish every response.
@@ -211,6 +203,12 @@ func (a *localActor) apply(s ownership.Step) bool {
 	if err != nil {
 		a.fail(err)
 		return false
+	}
+	before := a.inc.rec
+	namesEpoch := rec.Epoch > before.Epoch && rec.Head == before.Head
+	willShow := rec.Seq > before.Seq || rec.Unsaved && !before.Unsaved || namesEpoch
+	if willShow && rec.Revision != before.Revision { // A step that has gone to the node's log leaves the revision as it was.
+		a.inc.latestStep.Store(rec.Revision)
 	}
 	a.inc.rec = rec
 	a.fence = rec.Fence

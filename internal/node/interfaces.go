@@ -8,6 +8,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
 	"github.com/torpor-dev/torpor/internal/policy/schedule"
+	"github.com/torpor-dev/torpor/internal/telemetry/guestlog"
 )
 
 // Registry is the part of *registry.Registry that a node needs. Its methods are described there.
@@ -68,12 +69,17 @@ type Gate = func(context.Context) error
 
 // Instance is one running, stopped or frozen actor: its processes, its files, its network and its ledger.
 type Instance interface {
+	Traffic
+	Inspector
+
 	// Dial connects to a port of the guest. If nothing listens there, the error wraps syscall.ECONNREFUSED.
 	Dial(ctx context.Context, port int) (net.Conn, error)
 	// SetGate resets the outbound connections, and sends new ones through gate. A nil gate refuses them.
 	SetGate(gate Gate)
 	// Freeze puts a running or a stopped guest to sleep. Its processes stay in RAM, and its monotonic clock stands still.
 	Freeze() error
+	// CountSleep has the monotonic clock of a frozen guest go on during this sleep.
+	CountSleep() error
 	// Thaw lets a frozen guest run. It works from any rung. Pages that the instance's image has lost come from its packs.
 	Thaw() error
 	// Blocked returns a channel that gets a value when every task of a running guest has become blocked. It is only a hint.
@@ -92,8 +98,10 @@ type Instance interface {
 	RanSinceCut() bool
 	// Tally counts what the guest has done. It is cheap, never waits, and may be called after Close.
 	Tally() Tally
-	// Outbound returns how many outbound connections are in use, and a channel that gets a value when that may have changed.
-	Outbound() (int, <-chan struct{})
+	// Rollbacks returns the count of rollbacks with which the instance was started.
+	Rollbacks() uint64
+	// CheckMemory refuses, with actor.Conflict, a limit on memory that the guest could not meet by losing processes.
+	CheckMemory(limit int64) error
 	// SetLimits puts limits in force at once, whether or not the guest runs. It does nothing if they are the same as before.
 	// A larger disk takes a new Start.
 	SetLimits(actor.Limits) error
@@ -149,61 +157,48 @@ type MeteredConn interface {
 	NoteWhole()
 }
 
-// Caller is an Instance that knows more of its guest's outbound calls than their number. network.Network describes the methods.
-// The channel of Instance.Outbound also tells of a change in HeldCalls.
-type Caller interface {
+// Traffic is the part of an Instance that follows its guest's network. network.Network says more of the methods.
+type Traffic interface {
+	// Outbound returns how many outbound connections are in use.
+	// The channel gets a value when that, HeldCalls or Unfinished may have changed.
+	Outbound() (int, <-chan struct{})
+	// Connections counts the outbound connections that are open.
+	Connections() int
+	// Unfinished counts those that may be in the middle of an answer.
+	Unfinished() int
+	// LastAnswered returns when a server last answered a call.
 	LastAnswered() time.Time
+	// HoldCalls has new calls wait, or lets them go on. HeldCalls counts those that wait.
 	HoldCalls(hold bool)
 	HeldCalls() int
+	// ArrivedSinceCut reports whether a server's bytes have reached the guest's kernel since the last Cut.
 	ArrivedSinceCut() bool
-}
-
-// Listener is an Instance that knows when its guest last heard from outside.
-type Listener interface {
-	// Input returns when the guest's network last carried anything to it, and a channel that gets a value when it next does.
+	// Input returns when the network last carried anything to the guest, and a channel that gets a value when it next does.
 	Input() (time.Time, <-chan struct{})
-}
-
-// Sleeper is an Instance that can sleep in the middle of its work. gvisor.Sandbox and network.Network describe the methods.
-type Sleeper interface {
-	CanStop() bool
-	NextTimer() (time.Duration, error)
-	CountSleep() error
-	Connections() int
-}
-
-// RollbackCounter is an Instance that knows the count of rollbacks with which it was started.
-type RollbackCounter interface{ Rollbacks() uint64 }
-
-// Exiter is an Instance that can tell when its guest has begun to exit.
-type Exiter interface{ Exiting() bool }
-
-// StoreWaiter is an Instance that can tell when its guest may be waiting for the store or the disk.
-type StoreWaiter interface{ AwaitsStore() bool }
-
-// PortChecker is an Instance that can tell whether its guest listens on a port, with no connection that the guest would see.
-type PortChecker interface {
-	Listening(port int) (bool, error)
-}
-
-// MemoryChecker is an Instance that can tell a limit on memory which its guest could not meet by losing processes.
-type MemoryChecker interface {
-	// CheckMemory refuses such a limit with actor.Conflict.
-	CheckMemory(limit int64) error
-}
-
-// Trickler is an Instance that can tell a trickle, which is a server's answer in many small parts, such as a model's words.
-type Trickler interface {
-	// BatchTrickles says whether the parts are gathered for a moment, so that the guest runs less often.
+	// BatchTrickles says whether an answer in many small parts, such as a model's words, is gathered, so that the guest runs less often.
 	BatchTrickles(on bool)
 }
 
-// Meter is an Instance that can tell where its guest's time goes.
-type Meter interface {
+// Inspector is the part of an Instance that tells what its guest is doing. gvisor.Sandbox says more of the methods.
+type Inspector interface {
+	// CanStop reports whether the sandbox build can say when the guest is blocked, and has NextTimer and CountSleep.
+	CanStop() bool
+	// NextTimer returns how long it is until a stopped guest's next timer expires.
+	NextTimer() (time.Duration, error)
+	// StartedWithin reports whether a process that began within period is still there, and what is left of a wait that began within it.
+	StartedWithin(period, longest time.Duration) (process bool, wait time.Duration)
+	// Listening reports whether the guest listens on a port, with no connection that it would see. An older sandbox build cannot say.
+	Listening(port int) (bool, error)
+	// Exiting reports whether the guest has begun to exit.
+	Exiting() bool
+	// AwaitsStore reports whether the guest may be waiting for the store or the disk.
+	AwaitsStore() bool
 	// Stalled returns how long the guest has waited for pages of its memory since the instance started.
 	Stalled() time.Duration
 	// CPUTime returns the processor time that the guest's processes have used.
 	CPUTime() time.Duration
+	// Output has all that the guest wrote to stdout and stderr before the call, as far as there is room. It may be called after Close.
+	Output() *guestlog.Buffer
 }
 
 // Cut is a checkpoint on its way to the store.
@@ -217,12 +212,11 @@ type Cut interface {
 	Committed()
 	// Build is as in actor.Head. It is empty only if the instance was halted.
 	Build() string
+	// Lasting is as in actor.Head.
+	Lasting() int64
 	// Tally returns Instance.Tally as of the cut.
 	Tally() Tally
 }
-
-// MeasuredCut is a Cut that knows the Lasting of its actor.Head.
-type MeasuredCut interface{ Lasting() int64 }
 
 // Ledger holds an actor's spent request ids, and its latest answers.
 type Ledger interface {

@@ -32,8 +32,10 @@ type move struct {
 	done      chan struct{}
 
 	// These are set only if the move starts an instance.
-	record  actor.Record
-	from    string // from is the value that Torpor-Woke-From will have.// These are complete once done is closed.
+	record actor.Record
+	from   string // from is the value that Torpor-Woke-From will have.
+
+	// These are complete once done is closed.
 	started Instance
 	err     error
 }
@@ -67,7 +69,7 @@ type memoryState struct {
 	// These describe the instance's latest wake.
 	wokeFrom     schedule.Rung
 	restore      time.Duration
-	stalledUntil time.Duration // stalledUntil is what Meter.Stalled returned at the wake.
+	stalledUntil time.Duration // stalledUntil is what Instance.Stalled returned at the wake.
 	useObserved  bool          // useObserved is set once the node's Costs know what the guest has used since.
 }
 
@@ -225,12 +227,7 @@ func (a *localActor) endStart(m *move) {
 		a.forgetHint()
 		return
 	}
-	a.instance = m.started
-	a.frozen = true
-	a.booting = false
-	a.cachedRoot = m.record.Head.Root
-	a.disk = m.record.Limits.Disk
-	a.memory = memoryState{partial: true, comingFrom: m.from}
+	a.adoptCache(m.started, m.record, m.from)
 	a.node.cfg.Passed("prefetch")
 }
 
@@ -314,9 +311,7 @@ func (a *localActor) stepDrop(v view) bool {
 		if evict {
 			a.node.cfg.Metrics.Evictions.Inc()
 		}
-		a.stopMove()
-		a.instance.Close()
-		a.instance = nil
+		a.detachInstance().Close()
 	}
 	a.node.mu.Lock()
 	defer a.node.mu.Unlock()
@@ -363,7 +358,7 @@ func (a *localActor) noteWakeFromInstance() string {
 		a.move.stop()
 	}
 	s.wokeFrom = a.instance.Rung()
-	s.stalledUntil = stalled(a.instance)
+	s.stalledUntil = a.instance.Stalled()
 	s.useObserved = false
 	a.node.cfg.Metrics.RungWakes.WithLabelValues(s.wokeFrom.String()).Inc()
 	from := cmp.Or(s.comingFrom, "memory")
@@ -382,7 +377,7 @@ func (a *localActor) recordWakeCost() {
 	// What a partial instance waits for after a wake from an image is mostly its packs, and says nothing of the image.
 	fromWholeImage := s.wokeFrom != schedule.Frozen && !s.partial
 	if s.wokeFrom == schedule.Closed || fromWholeImage {
-		cost := s.restore + stalled(a.instance) - s.stalledUntil
+		cost := s.restore + a.instance.Stalled() - s.stalledUntil
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		n.costs.ObserveWake(a.uid, a.template, s.wokeFrom, cost)
@@ -398,7 +393,7 @@ func (a *localActor) decideFill() {
 	if s.filled || !s.partial && s.awake == 0 { // Nothing is missing.
 		return
 	}
-	own := schedule.Use{Stalled: stalled(a.instance), Holds: a.instance.Resident()}
+	own := schedule.Use{Stalled: a.instance.Stalled(), Holds: a.instance.Resident()}
 	if !s.partial {
 		own.Stalled -= s.stalledUntil
 	}
@@ -413,14 +408,6 @@ func (a *localActor) decideFill() {
 	regular := lifecycle.Regular(uint64(a.inc.rec.Seq), wokeHereBefore)
 	fits := own.Holds+lacks <= n.table.Memory()/2
 	s.costly = regular && fits && lifecycle.WorthFilling(own, n.costs.Heaviest(a.template), lacks)
-}
-
-// stalled returns how long an instance's guest has waited for pages, or zero if the instance cannot tell.
-func stalled(instance Instance) time.Duration {
-	if meter, ok := instance.(Meter); ok {
-		return meter.Stalled()
-	}
-	return 0
 }
 
 // measureRungs adds the instance's rung and sizes to a report for the scheduler. It asks the kernel, so it is called without the lock.

@@ -71,7 +71,7 @@ func (x *exchange) sparedLocked(v view) bool {
 		return !v.ReachedOrSetAlarm(x.finishBy)
 	}
 	saved := !v.Inc.Dirty && inc.save == nil
-	return !saved || !v.ReachedOrSetAlarm(later(inc.savedAt, x.passedGate).Add(flushFor))
+	return !saved || !v.ReachedOrSetAlarm(later(inc.progress.SavedAt, x.passedGate).Add(flushFor))
 }
 
 // awaitedByShutdown reports whether a shutdown still waits for a request that has not begun its response.

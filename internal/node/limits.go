@@ -56,11 +56,9 @@ func (a *localActor) setLimits(req *queuedRequest) error {
 	if err != nil {
 		return err
 	}
-	if checker, ok := a.instance.(MemoryChecker); ok {
-		limit := a.inc.spec.Limits().With(step.Record.Limits).Memory
-		if err := a.interruptibly(func() error { return checker.CheckMemory(limit) }); err != nil {
-			return err
-		}
+	limit := a.inc.spec.Limits().With(step.Record.Limits).Memory
+	if err := a.interruptibly(func() error { return a.instance.CheckMemory(limit) }); err != nil {
+		return err
 	}
 	ctx, cancel := a.inc.within(req.ctx)
 	defer cancel()

@@ -19,14 +19,7 @@ import (
 // measureEvery is how often the RAM of a running instance is measured. It is a judgement.
 const measureEvery = 200 * time.Millisecond
 
-// localActor is an actor that has requests, an incarnation or an instance on this node. It is in one of five states:
-//
-//	instance  inc  the actor is
-//	nil       nil  asleep, on disk or in the store
-//	frozen    nil  asleep on some rung, and the instance is a cache of the checkpoint at cachedRoot
-//	frozen    set  off its worker, but not yet saved and released
-//	stopped   set  in the middle of its work, without a worker: clients see it as "waiting"
-//	running   set  on a worker
+// localActor is an actor that has requests, an incarnation or an instance on this node. state.go names its states.
 type localActor struct {
 	// probing is set while the first request waits to learn whether its id could be recorded.
 	probing atomic.Bool
@@ -53,7 +46,7 @@ type localActor struct {
 	waitingFor string // waitingFor is the reason that a request is given if it expires.
 	waking     bool   // waking is set if the actor has been given a worker, and has not yet used it.
 	starting   starting
-	// saveErr is the error of the latest save that has ended. Unlike incarnation.lastSaveErr, it outlasts the start of a pause.
+	// saveErr is the error of the latest save that has ended. Unlike lifecycle.Progress.Err, it outlasts the start of a pause.
 	saveErr        error
 	published      *incarnation            // published is inc for other goroutines, once inc has an instance.
 	endIncarnation context.CancelCauseFunc // endIncarnation ends the latest incarnation. It is nil if there has been none.
@@ -62,8 +55,8 @@ type localActor struct {
 	unsaveableSince time.Time
 
 	// The remaining fields belong to the goroutine of run.
+	state      state
 	instance   Instance
-	frozen     bool
 	cachedRoot actor.Root // cachedRoot is the checkpoint that the instance equals, while there is no incarnation.
 	disk       int64      // disk is the actor's own limit on its disk when the instance started.
 	inc        *incarnation
@@ -116,11 +109,6 @@ func (a *localActor) notify() {
 	default:
 	}
 }
-
-// These have the meanings that they have in lifecycle.Facts.
-func (a *localActor) awake() bool   { return a.instance != nil && !a.frozen }
-func (a *localActor) running() bool { return a.awake() && !a.turns.Stopped }
-func (a *localActor) stopped() bool { return a.awake() && a.turns.Stopped }
 
 // run is the actor's goroutine. It does one action at a time, and returns when the actor holds and needs nothing.
 func (a *localActor) run() {
@@ -352,8 +340,7 @@ func (a *localActor) noteWaitingForLocked(s schedule.State) {
 
 // watchIdle samples the processor time of an instance that is idle on a worker, and decides whether it should be filled meanwhile.
 func (a *localActor) watchIdle(idle bool) {
-	meter, ok := a.instance.(Meter)
-	if !ok || !idle {
+	if !idle {
 		a.idleSince = time.Time{}
 		a.computing = lifecycle.Computing{}
 		return
@@ -362,7 +349,7 @@ func (a *localActor) watchIdle(idle bool) {
 	a.idleSince = cmp.Or(a.idleSince, now)
 	// Requests that follow one another closely do not wait for a sample.
 	if now.Sub(a.idleSince) >= lifecycle.SampleEvery && a.computing.Due(now) {
-		a.computing.Sample(meter.CPUTime(), now)
+		a.computing.Sample(a.instance.CPUTime(), now)
 		if a.move == nil && a.inc != nil {
 			a.decideFill()
 		}
@@ -400,7 +387,7 @@ func (a *localActor) freeze(v view) {
 		return
 	}
 	a.awaitLowering()
-	if a.doubtIfClosed(a.inc.epoch) {
+	if a.doubtIfClosed(a.inc.progress.Epoch) {
 		return
 	}
 	if err := a.interruptibly(a.instance.Freeze); err != nil {
@@ -408,19 +395,13 @@ func (a *localActor) freeze(v view) {
 		return
 	}
 	now := time.Now()
-	a.frozen = true
-	a.inc.awake.stop()
-	a.yielded = now
-	a.memory.beforeAside = 0
-	if a.turns.Stopped { // Even if the guest has not run since its last cut, the ledger may have kept an answer since.
-		a.inc.dirty = true
-	}
+	a.noteFrozen(now)
 	if !a.leaveWork(v) {
 		return
 	}
 	a.node.mu.Lock()
 	nextRequest := now.Add(a.node.predictor.Next(a.uid, now))
-	a.inc.dueAt = v.SaveAt(nextRequest)
+	a.inc.progress.DueAt = v.SaveAt(nextRequest)
 	a.node.mu.Unlock()
 	a.recordWakeCost() // The scheduler needs this before it can choose to lower the instance.
 	a.updateScheduler(schedule.State{})
@@ -429,9 +410,7 @@ func (a *localActor) freeze(v view) {
 // discard closes the instance without waiting for that.
 func (a *localActor) discard() {
 	if a.instance != nil {
-		a.stopMove()
-		a.node.closeLater(a.instance)
-		a.instance = nil
+		a.node.closeLater(a.detachInstance())
 	}
 }
 

@@ -93,7 +93,7 @@ func (a *localActor) measureFloor(s *schedule.State) {
 func (a *localActor) expectLocked(s *schedule.State) {
 	n := a.node
 	// A guest may be put to sleep before any report has shown it running after its first request. Its size then replaces the guess.
-	firstSight := a.frozen && a.inc != nil && !a.inc.halted && s.Rung == schedule.Frozen && !n.sizes.Knows(a.uid)
+	firstSight := a.state == frozen && !a.inc.halted && s.Rung == schedule.Frozen && !n.sizes.Knows(a.uid)
 	if (a.running() || firstSight) && !a.lastWake.unused && !a.inc.awaitingResponse {
 		n.sizes.Observe(a.uid, a.template, max(s.Bytes, a.memory.beforeAside))
 	}

@@ -23,12 +23,12 @@ func (sized) Lower(context.Context, schedule.Rung) error { return nil }
 // Its pages come back only as it touches them, and it ends its request without that.
 func TestAnActorThatSteppedAsideIsNotTakenForASmallOne(t *testing.T) {
 	const whole, touched = 120 << 20, 25 << 20
-	a := &localActor{node: &Node{ctx: t.Context()}, instance: sized{bytes: whole}, inc: &incarnation{}}
+	a := &localActor{node: &Node{ctx: t.Context()}, state: stopped, instance: sized{bytes: whole}, inc: &incarnation{}}
 	a.turns.NoteStop(time.Now(), true)
 	a.turns.StepAside(schedule.Park, time.Now())
 	a.lower(schedule.Park, 0)
 	<-a.move.done
-	a.turns.NoteContinue(time.Now())
+	a.noteContinued()
 	a.expectLocked(&schedule.State{Bytes: touched})
 	if got := a.node.sizes.Expect(a.uid, a.template); got != whole {
 		t.Errorf("its next wake is expected to take %d MiB, want %d", got>>20, whole>>20)
@@ -37,7 +37,7 @@ func TestAnActorThatSteppedAsideIsNotTakenForASmallOne(t *testing.T) {
 
 func TestAnActorThatStallsInARequestKeepsItsClaim(t *testing.T) {
 	const whole, touched = 120 << 20, 25 << 20
-	a := &localActor{node: &Node{}, instance: sized{}, inc: &incarnation{}}
+	a := &localActor{node: &Node{}, state: running, instance: sized{}, inc: &incarnation{}}
 	a.inc.awaitingResponse = true
 	a.node.sizes.Observe(a.uid, a.template, whole)
 	s := schedule.State{Bytes: touched}
@@ -50,7 +50,7 @@ func TestAnActorThatStallsInARequestKeepsItsClaim(t *testing.T) {
 
 // A disk can be full or broken although the images are within their part of it. Others may be waiting for this guest's RAM.
 func TestAGuestThatCannotBeParkedIsUnloaded(t *testing.T) {
-	a := &localActor{instance: sized{}, inc: &incarnation{}, log: slog.New(slog.DiscardHandler)}
+	a := &localActor{state: stopped, instance: sized{}, inc: &incarnation{}, log: slog.New(slog.DiscardHandler)}
 	a.turns.NoteStop(time.Now(), true)
 	a.turns.StepAside(schedule.Park, time.Now())
 	a.endLowering(&move{kind: schedule.Park, err: syscall.ENOSPC})

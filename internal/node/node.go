@@ -5,6 +5,8 @@
 // and does it (localactor.go). It never waits for a client. Requests, uploads and moves run in goroutines of their own.
 // They report back under Node.mu, which is the package's only lock. A method whose name ends in Locked needs it held.
 //
+// state.go names the states of an actor, and has each change of state. lifecycle.Progress says how far its work is saved.
+//
 // A request goes through these files:
 //
 //	serve.go    puts it in its actor's mailbox, and keeps its deadline
@@ -46,6 +48,9 @@ type Config struct {
 	Registry Registry
 	Runtime  Runtime
 	Link     Link // Link is nil if the way to the store is never slow.
+
+	// HasLog, if set, reports whether Registry now keeps deliveries and holds in the node's log, so that they need no catalog.
+	HasLog func() bool
 
 	// PlanFork returns the step that makes new actors, or a snapshot, from a record's head.
 	PlanFork func(context.Context, actor.Record, actor.ForkTargets) (ownership.Step, error)

@@ -7,12 +7,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/telemetry/guestlog"
 )
 
-// LogSource is an Instance that keeps its guest's stdout and stderr.
-type LogSource interface {
-	// Output has all that the guest wrote before the call, as far as there is room. It may be called after Close.
-	Output() *guestlog.Buffer
-}
-
 // Output returns what an incarnation's guest has written from a position on, once that has passed the gate. It wakes nothing.
 // It returns nothing if the incarnation does not yet have an instance, or if the registry knows of its end.
 func (n *Node) Output(ctx context.Context, uid actor.UID, fence actor.Fence, from guestlog.Position) ([]guestlog.Chunk, error) {
@@ -22,10 +16,10 @@ func (n *Node) Output(ctx context.Context, uid actor.UID, fence actor.Fence, fro
 		inc = a.published
 	}
 	n.mu.Unlock()
-	if inc == nil || inc.activated.Fence != fence || inc.logSource == nil {
+	if inc == nil || inc.activated.Fence != fence {
 		return nil, nil
 	}
-	chunks := inc.logSource.Output().Since(from)
+	chunks := inc.instance.Output().Since(from)
 	if len(chunks) == 0 {
 		return nil, nil
 	}
@@ -40,10 +34,7 @@ func (n *Node) Output(ctx context.Context, uid actor.UID, fence actor.Fence, fro
 
 // publish lets other goroutines see the incarnation, which has just got its instance.
 func (a *localActor) publish() {
-	a.inc.logSource, _ = a.instance.(LogSource)
-	if a.inc.logSource != nil {
-		a.inc.logSource.Output().SetFence(a.inc.activated.Fence)
-	}
+	a.instance.Output().SetFence(a.inc.activated.Fence)
 	a.node.mu.Lock()
 	defer a.node.mu.Unlock()
 	a.inc.instance = a.instance
@@ -53,9 +44,9 @@ func (a *localActor) publish() {
 // crashOutput returns the end of the guest's output, encrypted. It needs no confirmation,
 // because it goes to the registry in the step that ends the incarnation, which fails if that is fenced.
 func (inc *incarnation) crashOutput() []byte {
-	if inc.logSource == nil {
+	if inc.instance == nil {
 		return nil
 	}
-	chunks := inc.logSource.Output().Since(guestlog.Position{Fence: inc.activated.Fence})
+	chunks := inc.instance.Output().Since(guestlog.Position{Fence: inc.activated.Fence})
 	return inc.node.cfg.OutputKey.Seal(inc.activated.UID, chunks)
 }

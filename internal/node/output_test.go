@@ -9,12 +9,13 @@ import (
 	"github.com/torpor-dev/torpor/internal/telemetry/guestlog"
 )
 
-type logSource struct{ guestlog.Buffer }
-
-func (p *logSource) Output() *guestlog.Buffer { return &p.Buffer }
-
 // idleInstance has a guest that has done nothing since its cut.
-type idleInstance struct{ Instance }
+type idleInstance struct {
+	Instance
+	log *guestlog.Buffer
+}
+
+func (g idleInstance) Output() *guestlog.Buffer { return g.log }
 
 func (idleInstance) Tally() Tally { return Tally{} }
 
@@ -28,14 +29,14 @@ func (gate) AwaitRecorded(context.Context, int64) error { return nil }
 func (g gate) Confirm(context.Context, actor.Record) error { return g.confirm() }
 
 func TestLiveOutputPassesTheGate(t *testing.T) {
-	p := new(logSource)
+	p := new(guestlog.Buffer)
 	p.SetFence(1)
 	var refusal error
 	n := &Node{cfg: Config{Registry: gate{confirm: func() error {
 		p.Write([]byte(", and too late"))
 		return refusal
 	}}}}
-	inc := &incarnation{node: n, activated: actor.Record{Fence: 1}, instance: idleInstance{}, logSource: p, active: make(chan struct{})}
+	inc := &incarnation{node: n, activated: actor.Record{Fence: 1}, instance: idleInstance{log: p}, active: make(chan struct{})}
 	inc.ctx, inc.end = context.WithCancelCause(t.Context())
 	close(inc.active)
 	n.actors = map[actor.UID]*localActor{{}: {published: inc}}

@@ -38,7 +38,7 @@ func beginPause(a *localActor, req *queuedRequest) {
 	p.refuseStalled = p.refuse
 	a.pause = p
 	a.keepRunning = false
-	a.inc.allowSaveNow()
+	a.inc.progress.AllowSaveNow()
 	req.next <- func() error { return p.await(nil) }
 }
 
@@ -46,7 +46,7 @@ func beginPause(a *localActor, req *queuedRequest) {
 // It reports whether it did.
 func (p *pause) giveUpIfHopeless(v view) bool {
 	a := p.local
-	saveErr := a.inc.lastSaveErr
+	saveErr := a.inc.progress.Err
 	if v.Doubted() {
 		p.overran.Store(true)
 		if v.doubt.mayLast(v.Now) {
@@ -58,7 +58,7 @@ func (p *pause) giveUpIfHopeless(v view) bool {
 		return false
 	}
 	p.end(notPaused(saveErr))
-	a.keepRunning = a.frozen && (saveErr != nil || v.Busy())
+	a.keepRunning = a.state == frozen && (saveErr != nil || v.Busy())
 	return true
 }
 

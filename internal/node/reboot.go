@@ -148,16 +148,11 @@ func (rb *reboot) halt() {
 	}
 	a.node.mu.Unlock()
 	a.instance.Halt()
-	a.frozen = true
-	a.keepRunning = false
-	inc.halted = true
-	inc.dirty = true
-	inc.allowSaveNow()
+	a.noteHalted()
 }
 
 // incarnationEnded answers the reboot, once the incarnation that it was meant for has ended.
 func (rb *reboot) incarnationEnded(inc *incarnation) {
-	rb.local.discard() // The instance may have been halted, so it is no cache of the head.
 	cause := context.Cause(inc.ctx)
 	switch {
 	case inc.rebooted:

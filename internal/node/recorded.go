@@ -29,7 +29,15 @@ const detailUnrecordable = "the request's id could not be recorded"
 //
 // Preconditions: inc.active is closed.
 func (inc *incarnation) awaitRecorded(ctx context.Context) error {
-	return inc.node.cfg.Registry.AwaitRecorded(ctx, inc.latestStep.Load())
+	step := inc.latestStep.Load()
+	if step <= inc.recordedStep.Load() {
+		return nil
+	}
+	err := inc.node.cfg.Registry.AwaitRecorded(ctx, step)
+	if err == nil {
+		inc.recordedStep.Store(step)
+	}
+	return err
 }
 
 // outwaitStore is awaitRecorded for output that can wait for as long as the store refuses.
@@ -61,7 +69,8 @@ func (x *exchange) refreshMark(ctx context.Context) error {
 func (a *localActor) checkRecordable(ctx context.Context) error {
 	n := a.node
 	trouble := n.cfg.Registry.CatalogTrouble()
-	if trouble == nil {
+	needsNoCatalog := n.cfg.HasLog != nil && n.cfg.HasLog() && a.inc.latestStep.Load() <= a.inc.recordedStep.Load()
+	if trouble == nil || needsNoCatalog {
 		return nil
 	}
 	a.probing.Store(true)
@@ -83,7 +92,7 @@ func (x *exchange) checkSpent(cause error) error {
 	if actor.CodeOf(cause) != actor.Unconfirmed { // Otherwise it has waited for the catalog already.
 		ctx, cancel := context.WithTimeout(x.ctx, spentWait)
 		defer cancel()
-		err = x.local.node.cfg.Registry.AwaitRecorded(ctx, x.rec.Revision)
+		err = x.local.node.cfg.Registry.AwaitRecorded(ctx, x.step)
 	}
 	if err == nil {
 		return nil

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/policy/lifecycle"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
 	"github.com/torpor-dev/torpor/internal/policy/schedule"
 	"github.com/torpor-dev/torpor/internal/support/wait"
@@ -40,7 +39,7 @@ func (a *localActor) cut(v view) {
 	n := a.node
 	a.awaitLowering()
 	s := &save{done: make(chan struct{})}
-	s.checkpoint.Epoch = inc.epoch
+	s.checkpoint.Epoch = inc.progress.Epoch
 	s.checkpoint.Seq = inc.rec.Seq
 	s.checkpoint.Lived = inc.awake.read() - inc.awakeAtHead
 	s.checkpoint.Busy = v.HasWork()
@@ -54,8 +53,7 @@ func (a *localActor) cut(v view) {
 	s.span = a.traceSave(began)
 	inc.cutMu.Lock()
 	n.mu.Lock()
-	inc.uncutAt = time.Time{}
-	inc.cutEpoch = inc.epoch
+	inc.progress.BeginCut()
 	n.mu.Unlock()
 	a.cutting.Store(true)
 	err := a.interruptibly(func() (err error) {
@@ -75,23 +73,19 @@ func (a *localActor) cut(v view) {
 	}
 	s.began = time.Now()
 	s.checkpoint.Build = s.cut.Build()
-	if measured, ok := s.cut.(MeasuredCut); ok {
-		s.checkpoint.Lasting = measured.Lasting()
-	}
+	s.checkpoint.Lasting = s.cut.Lasting()
 	n.cfg.Metrics.SaveSeconds.WithLabelValues("cut").Observe(s.began.Sub(began).Seconds())
 	s.span.Past("cut", began, s.began)
 	n.cfg.Passed("cut")
-	a.doubtIfClosed(inc.epoch) // The commit then waits for the end of the doubt.
+	a.doubtIfClosed(inc.progress.Epoch) // The commit then waits for the end of the doubt.
 	n.mu.Lock()
 	inc.doubt.noteCut()
 	n.mu.Unlock()
 
 	inc.save = s
-	inc.epoch++
-	inc.dirty = a.running() || a.stopped() && a.instance.RanSinceCut()
-	inc.dueAt = time.Time{}
+	inc.progress.EndCut(a.running() || a.stopped() && a.instance.RanSinceCut())
 	if s.checkpoint.Busy { // The guest's work goes on, so it will need another checkpoint.
-		inc.dueAt = began.Add(n.cfg.CheckpointEvery)
+		inc.progress.DueBy(began.Add(inc.checkpointEvery()))
 	}
 	go s.upload(inc, &a.uploaded, inc.rec.Lent, inc.rec.CommitRevision)
 }
@@ -142,7 +136,7 @@ func (a *localActor) traceSave(began time.Time) *tracing.Span {
 		span = tracing.Begin(tracing.Parent{}, "save")
 	}
 	span.Set("actor", string(a.id))
-	span.SetNumber("epoch", int64(a.inc.epoch))
+	span.SetNumber("epoch", int64(a.inc.progress.Epoch))
 	return span
 }
 
@@ -150,10 +144,8 @@ func (a *localActor) traceSave(began time.Time) *tracing.Span {
 // Damage ends the incarnation only if the changes themselves are lost, or if there is no work to lose.
 func (a *localActor) saveFailed(err error) {
 	inc := a.inc
-	inc.dirty = true
-	inc.lastSaveErr = err
+	inc.progress.NoteFailure(err, time.Now())
 	inc.gaveWay = false // The guest cannot leave, so it goes on.
-	inc.retryAt = time.Now().Add(lifecycle.SaveRetry)
 	a.node.cfg.Metrics.SaveFailures.Inc()
 	if errors.Is(err, actor.ErrChangesDamaged) || errors.Is(err, actor.ErrDamaged) && !inc.rec.Unsaved {
 		inc.end(err)
@@ -207,16 +199,13 @@ func (a *localActor) commit(v view) {
 	n.cfg.Passed("commit")
 	s.cut.Committed()
 	inc.save = nil
-	inc.lastSaveErr = nil
-	inc.savedAt = time.Now()
 	a.noteSave(nil)
 
 	n.mu.Lock()
 	inc.committed = inc.rec
 	inc.tallies.previous = inc.tallies.head
 	inc.tallies.head = s.cut.Tally()
-	inc.lastSavedFrom = inc.unsavedAt
-	inc.unsavedAt = inc.uncutAt
+	inc.progress.NoteCommit(inc.rec, time.Now())
 	close(inc.headMoved)
 	inc.headMoved = make(chan struct{})
 	n.mu.Unlock()

@@ -54,25 +54,6 @@ func (n *Node) explain(reason string) string {
 	return n.explainLocked(reason)
 }
 
-// noteAnswerLocked starts the clock of promise 1 for an answer of an epoch, unless a checkpoint holds that epoch already.
-func (inc *incarnation) noteAnswerLocked(epoch actor.Epoch, at time.Time) {
-	if epoch > inc.committed.Head.Epoch {
-		inc.unsavedAt = cmp.Or(inc.unsavedAt, at)
-	}
-	if epoch > inc.cutEpoch {
-		inc.uncutAt = cmp.Or(inc.uncutAt, at)
-	}
-}
-
-// oldestUnsavedLocked returns when the oldest answer was given that a client cannot yet know to be saved, or zero.
-// A client hears of a checkpoint only once the store's catalog has its commit.
-func (inc *incarnation) oldestUnsavedLocked() time.Time {
-	if !inc.lastSavedFrom.IsZero() && inc.committed.CommitRevision > inc.node.cfg.Registry.CatalogMark() {
-		return inc.lastSavedFrom
-	}
-	return inc.unsavedAt
-}
-
 // watchCatalog notifies the actor when the catalog gets its last commit, if that may be all that an overdue save lacks.
 func (a *localActor) watchCatalog(v view) {
 	inc := a.inc
@@ -92,8 +73,8 @@ func (a *localActor) saveOverdueLocked(now time.Time) bool {
 	if a.published == nil {
 		return false
 	}
-	unsavedAt := a.published.oldestUnsavedLocked()
-	return !unsavedAt.IsZero() && !now.Before(lifecycle.SaveDeadline(unsavedAt, a.node.cfg.CheckpointEvery))
+	unsavedAt := a.published.progress.UnsavedSince(a.node.cfg.Registry.CatalogMark())
+	return !unsavedAt.IsZero() && !now.Before(lifecycle.SaveDeadline(unsavedAt, a.published.checkpointEvery()))
 }
 
 // whyHeldLocked says why a request was not delivered in time.

@@ -24,7 +24,7 @@ type view struct {
 	oversubscribed bool // oversubscribed is set if the node has more busy actors than workers.
 	drain          drain
 	doubt          doubt
-	input          <-chan struct{} // input is the channel of Listener.Input.
+	input          <-chan struct{} // input is the channel of Instance.Input.
 	failure        error           // failure says why Facts.Broken is set.
 }
 
@@ -36,8 +36,8 @@ func (a *localActor) observe() view {
 	a.node.mu.Unlock()
 
 	// The instance has locks of its own, so it is asked without the node's.
-	if listener, ok := a.instance.(Listener); ok {
-		v.LastInput, v.input = listener.Input()
+	if a.instance != nil {
+		v.LastInput, v.input = a.instance.Input()
 	}
 	if a.settling.Begun() && !v.Leaving() && v.Busy() { // The guest has found work, or its pause has been given up.
 		a.settling = lifecycle.Settling{}
@@ -71,11 +71,12 @@ func (a *localActor) observeLocked() view {
 		v.limits = a.limits[0]
 	}
 	if a.inc != nil {
+		v.CheckpointEvery = a.inc.checkpointEvery()
 		a.inc.unsaved = a.inc.rec.Unsaved
 		a.followCallsLocked(v.Facts)
 		v.Calls = a.inc.calls
 		v.Background = a.backgroundLocked()
-		_, v.TellsTimers = a.sleeper()
+		v.TellsTimers = a.tellsTimers()
 	}
 	if v.Closing {
 		turnBack(a.mailbox.Drain(), peer.Busy, detailStopping)
@@ -102,10 +103,9 @@ func (a *localActor) factsLocked(now time.Time) *lifecycle.Facts {
 	f := &lifecycle.Facts{
 		Now: now,
 
-		Workers:         n.cfg.Workers,
-		CheckpointEvery: n.cfg.CheckpointEvery,
-		Closing:         n.closingLocked(),
-		Draining:        n.drain.active(),
+		Workers:  n.cfg.Workers,
+		Closing:  n.closingLocked(),
+		Draining: n.drain.active(),
 
 		Order:           n.table.Order(a.uid),
 		Move:            n.table.Move(a.uid),
@@ -124,7 +124,7 @@ func (a *localActor) factsLocked(now time.Time) *lifecycle.Facts {
 		Arriving:      set.done != nil || set.cold || set.fresh,
 
 		HasInstance:    a.instance != nil,
-		Frozen:         a.frozen,
+		Frozen:         a.instance != nil && !a.awake(),
 		Unused:         a.lastWake.unused,
 		WokeAt:         a.lastWake.at,
 		Booting:        a.booting,
@@ -171,7 +171,6 @@ func (req *queuedRequest) facts() *lifecycle.Request {
 func (inc *incarnation) factsLocked(f *lifecycle.Facts) *lifecycle.Incarnation {
 	facts := &lifecycle.Incarnation{
 		Fence:            inc.rec.Fence,
-		Epoch:            inc.epoch,
 		AwaitingResponse: inc.awaitingResponse,
 		Working:          inc.working,
 		Finishing:        inc.working > 0 && !f.ReachedOrSetAlarm(inc.finishByLocked(f.Now)),
@@ -181,14 +180,9 @@ func (inc *incarnation) factsLocked(f *lifecycle.Facts) *lifecycle.Incarnation {
 		DialAt:           inc.dialAt,
 		ProbeAt:          inc.doubt.probeAt,
 		Unmarked:         !inc.marked(),
-		Dirty:            inc.dirty || inc.awaited >= inc.epoch, // An answer may have ended since a cut of a stopped guest.
-		DueAt:            inc.dueAt,
-		UnsavedAt:        inc.oldestUnsavedLocked(),
-		Awaited:          inc.awaited,
-		SaveFailed:       inc.lastSaveErr != nil,
 		LoweringFailed:   !f.ReachedOrSetAlarm(inc.loweringFailedAt.Add(lifecycle.LoweringRetry)),
-		RetryAt:          inc.retryAt,
 	}
+	inc.progress.Describe(facts, inc.node.cfg.Registry.CatalogMark())
 	for x := range inc.exchanges {
 		facts.SettingTimers = facts.SettingTimers || x.settingTimers
 		if x.halfClosedLocked() {

@@ -24,8 +24,7 @@ func (a *localActor) stopIfBlocked() {
 	}
 	if stopped {
 		a.node.cfg.Metrics.Stops.WithLabelValues("blocked").Inc()
-		a.turns.NoteStop(time.Now(), false)
-		a.updateScheduler(schedule.State{})
+		a.noteStopped(false)
 	}
 }
 
@@ -37,15 +36,12 @@ func (a *localActor) preempt() {
 		return
 	}
 	a.node.cfg.Metrics.Stops.WithLabelValues("preempted").Inc()
-	a.turns.NoteStop(time.Now(), true)
-	a.updateScheduler(schedule.State{})
+	a.noteStopped(true)
 }
 
 // continueGuest lets a stopped guest run on the worker that it has been given. If a request is about to be delivered, that is a wake.
 func (a *localActor) continueGuest(v view) {
-	if trickler, ok := a.instance.(Trickler); ok {
-		trickler.BatchTrickles(v.oversubscribed)
-	}
+	a.instance.BatchTrickles(v.oversubscribed)
 	report := wakeReport{unused: true, from: "memory", began: time.Now()}
 	if a.aside() {
 		report.from = a.noteWakeFromInstance()
@@ -57,8 +53,7 @@ func (a *localActor) continueGuest(v view) {
 	if since := a.turns.RunnableAt; !since.IsZero() {
 		a.node.cfg.Metrics.QueueSeconds.WithLabelValues("turn").Observe(report.began.Sub(since).Seconds())
 	}
-	a.turns.NoteContinue(time.Now())
-	a.inc.dirty = true
+	a.noteContinued()
 	if v.ReadyForRequest() {
 		a.recordWake(report)
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/policy/lifecycle"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
-	"github.com/torpor-dev/torpor/internal/policy/schedule"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 	"github.com/torpor-dev/torpor/internal/telemetry/timeline"
 	"github.com/torpor-dev/torpor/internal/telemetry/tracing"
@@ -56,12 +55,7 @@ func (a *localActor) stepWake(v view) bool {
 		a.wakeFailed(v.head, err)
 		return true
 	}
-	a.frozen = false
-	a.inc.noteThaw()
-	a.inc.awake.start()
-	a.keepRunning = false
-	a.dropped = false
-	a.inc.dirty = true
+	a.noteWoken()
 	a.recordWake(report)
 	a.memory.restore = a.lastWake.restore
 	if activates {
@@ -84,7 +78,7 @@ func (a *localActor) wake(head *queuedRequest, report *wakeReport) error {
 		report.from = a.noteWakeFromInstance()
 		a.inc.rec = timeline.Thawed(a.inc.rec)
 	}
-	if err == nil && a.frozen {
+	if err == nil && !a.running() {
 		err = a.interruptibly(a.instance.Thaw)
 	}
 	span.Set("from", report.from)
@@ -207,7 +201,7 @@ func (a *localActor) discardIfOutdated(rec actor.Record) {
 	if a.instance != nil && a.cachedRoot != rec.Head.Root {
 		a.discard() // The actor has run elsewhere since.
 	}
-	if counter, ok := a.instance.(RollbackCounter); ok && counter.Rollbacks() != rec.Rollbacks {
+	if a.instance != nil && a.instance.Rollbacks() != rec.Rollbacks {
 		a.discard() // Only a restore makes the guest draw other random numbers than it did in the work that was lost.
 	}
 	if a.disk != rec.Limits.Disk {
@@ -229,30 +223,6 @@ func (a *localActor) templateForWake(ctx context.Context, rec actor.Record) (act
 		return template, nil
 	}
 	return template, a.checkBuild(ctx, rec.Build(template))
-}
-
-// adoptIncarnation opens the gate of an incarnation that the registry has just accepted, and makes it the actor's.
-func (a *localActor) adoptIncarnation(inc *incarnation) {
-	inc.latestStep.Store(inc.rec.Revision)
-	close(inc.active)
-	a.inc = inc
-	a.fence = inc.rec.Fence
-	a.node.mu.Lock()
-	defer a.node.mu.Unlock()
-	a.endIncarnation = inc.end
-	a.lastFence = inc.rec.Fence
-}
-
-// adoptInstance makes an instance that has just started from rec the actor's.
-func (a *localActor) adoptInstance(instance Instance, rec actor.Record, template actor.Template) {
-	a.instance = instance
-	a.frozen = false
-	a.booting = rec.Head.Build == ""
-	a.memory = memoryState{}
-	fromWarmTemplate := rec.Head.Root.IsZero() && template.Build != ""
-	if restored := rec.Head.Build != "" || fromWarmTemplate; restored {
-		a.memory = memoryState{partial: true, wokeFrom: schedule.Closed}
-	}
 }
 
 // starting is the latest start of an instance, which a reboot of the same fence may cancel.

@@ -37,7 +37,7 @@ func (a *localActor) changedSinceCut() bool {
 	}
 	now := inc.instance.Tally()
 	if now.Unknown {
-		return inc.dirty
+		return inc.progress.Dirty
 	}
 	return now.Changes != inc.tallies.cut.Changes
 }

@@ -2,7 +2,7 @@ package instance
 
 import "time"
 
-// These methods implement node.Sleeper.
+// These methods implement node.Instance.
 
 func (inst *instance) CanStop() bool     { return inst.sandbox.CanStop() }
 func (inst *instance) Connections() int  { return inst.network.Connections() }

@@ -2,7 +2,7 @@ package instance
 
 import "time"
 
-// These methods tell of the guest's outbound calls. They are described in node.Instance and node.Caller.
+// These methods tell of the guest's outbound calls. They are described in node.Instance.
 
 func (inst *instance) Outbound() (int, <-chan struct{}) { return inst.network.Outbound() }
 func (inst *instance) LastAnswered() time.Time          { return inst.network.LastAnswered() }
@@ -10,14 +10,12 @@ func (inst *instance) ArrivedSinceCut() bool            { return inst.network.Ar
 func (inst *instance) HoldCalls(hold bool)              { inst.network.HoldCalls(hold) }
 func (inst *instance) HeldCalls() int                   { return inst.network.HeldCalls() }
 
-// Unfinished and StartedWithin implement node.TurnWatcher.
+// Unfinished and StartedWithin implement node.Instance.
 func (inst *instance) Unfinished() int { return inst.network.Unfinished() }
 
 func (inst *instance) StartedWithin(period, longest time.Duration) (bool, time.Duration) {
 	return inst.sandbox.StartedWithin(period, longest)
 }
 
-// Input implements node.Listener.
+// Input implements node.Instance.
 func (inst *instance) Input() (time.Time, <-chan struct{}) { return inst.network.Input() }
-
-func (haltedInstance) Outbound() (int, <-chan struct{}) { return 0, nil }

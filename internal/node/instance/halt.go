@@ -54,11 +54,14 @@ func (rt *Runtime) StartHalted(ctx context.Context, rec actor.Record, t actor.Te
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", what, err)
 	}
-	return haltedInstance{image}, nil
+	return haltedInstance{image: image}, nil
 }
 
 // haltedInstance is an instance whose guest was never started. It has no sandbox, and its files are not mounted.
-type haltedInstance struct{ image *checkpoint.Image }
+type haltedInstance struct {
+	node.Inert
+	image *checkpoint.Image
+}
 
 func (haltedInstance) Dial(context.Context, int) (net.Conn, error) {
 	return nil, errors.New("the guest is halted")

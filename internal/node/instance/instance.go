@@ -147,7 +147,7 @@ func (inst *instance) Exiting() bool       { return inst.sandbox.Exiting() }
 func (inst *instance) Ledger() node.Ledger { return inst.image.Ledger }
 func (inst *instance) Tally() node.Tally   { return node.Tally(inst.sandbox.Tally()) }
 
-// Listening implements node.PortChecker.
+// Listening implements node.Instance.
 func (inst *instance) Listening(port int) (bool, error) { return inst.sandbox.Listening(port) }
 
 func (inst *instance) Done() <-chan struct{} {
@@ -161,7 +161,7 @@ func (inst *instance) Resident() int64 {
 	return inst.ownResident() + inst.image.Resident() + inst.files.resident() + inst.output.Size()
 }
 
-// Output implements node.LogSource.
+// Output implements node.Instance.
 func (inst *instance) Output() *guestlog.Buffer {
 	inst.sandbox.FlushOutput()
 	return inst.output

@@ -28,7 +28,7 @@ func CheckLimits(l actor.Limits) error {
 	return network.CheckAllow(l.AllowEgress)
 }
 
-// CheckMemory implements node.MemoryChecker.
+// CheckMemory implements node.Instance.
 func (inst *instance) CheckMemory(limit int64) error {
 	lowered := limit != 0 && (inst.limits.Memory == 0 || limit < inst.limits.Memory)
 	if !lowered {

@@ -23,5 +23,5 @@ func (l lineage) name(spec actor.Spec) string {
 	return fmt.Sprintf("%x/%d", l.uid[:], l.rollbacks)
 }
 
-// Rollbacks implements node.RollbackCounter.
+// Rollbacks implements node.Instance.
 func (inst *instance) Rollbacks() uint64 { return inst.lineage.rollbacks }

@@ -2,11 +2,11 @@ package instance
 
 import "time"
 
-// Stalled implements node.Meter.
+// Stalled implements node.Instance.
 func (inst *instance) Stalled() time.Duration { return inst.sandbox.Stats().FaultTime }
 
-// CPUTime implements node.Meter.
+// CPUTime implements node.Instance.
 func (inst *instance) CPUTime() time.Duration { return inst.sandbox.CPUTime() }
 
-// AwaitsStore implements node.StoreWaiter.
+// AwaitsStore implements node.Instance.
 func (inst *instance) AwaitsStore() bool { return inst.sandbox.AwaitsStore() }

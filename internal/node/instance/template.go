@@ -142,9 +142,7 @@ func saveTemplate(ctx context.Context, c node.Cut) (saved SavedTemplate, err err
 		return saved, fmt.Errorf("store the template: %w", err)
 	}
 	c.Committed()
-	if measured, ok := c.(node.MeasuredCut); ok {
-		saved.Lasting = measured.Lasting()
-	}
+	saved.Lasting = c.Lasting()
 	return saved, nil
 }
 

@@ -1,4 +1,4 @@
 package instance
 
-// BatchTrickles implements node.Trickler.
+// BatchTrickles implements node.Instance.
 func (inst *instance) BatchTrickles(on bool) { inst.network.BatchTrickles(on) }

@@ -63,6 +63,7 @@ func (rt *Runtime) Start(_ context.Context, rec actor.Record, _ actor.Template, 
 		return nil, err
 	}
 	in := &Instance{rt: rt, uid: rec.UID, addr: l.Addr().String(), state: s.clone(), done: make(chan struct{}), turns: newTurns()}
+	in.rollbacks = rec.Rollbacks
 	in.ran.Store(true)
 	in.SetGate(gate)
 	in.server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -113,6 +114,9 @@ func (rt *Runtime) Stored() int64 { return rt.stored.Load() }
 
 // Instance implements node.Instance and node.Ledger. Its whole state is a list of lines.
 type Instance struct {
+	node.Inert
+	rollbacks uint64
+
 	rt     *Runtime
 	uid    actor.UID
 	addr   string
@@ -154,6 +158,9 @@ func (in *Instance) Tally() node.Tally {
 	defer in.mu.Unlock()
 	return in.tally
 }
+
+// Rollbacks implements node.Instance.
+func (in *Instance) Rollbacks() uint64 { return in.rollbacks }
 
 // Dial implements node.Instance. Every port leads to Runtime.Serve.
 func (in *Instance) Dial(ctx context.Context, _ int) (net.Conn, error) {
@@ -283,6 +290,8 @@ type cut struct {
 func (c cut) Build() string { return c.build }
 
 func (c cut) Tally() node.Tally { return c.tally }
+
+func (c cut) Lasting() int64 { return 0 }
 
 func (c cut) Committed() {}
 
