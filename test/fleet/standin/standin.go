@@ -153,6 +153,7 @@ func (rt *runtime) Drop(uid actor.UID, disk bool) {
 
 // guest stands in for one running actor.
 type guest struct {
+	node.Inert
 	rt     *runtime
 	uid    actor.UID
 	frozen atomic.Bool
@@ -294,3 +295,5 @@ func (g *guest) Unload(context.Context) error               { return errors.ErrU
 func (g *guest) Fill(context.Context) error                 { return nil }
 func (g *guest) Footprint(schedule.Rung) int64              { return g.Resident() }
 func (g *guest) DiskBytes() int64                           { return 0 }
+
+func (cut) Lasting() int64 { return 0 }
