@@ -101,8 +101,8 @@ var bugs = []bug{
 		step:   "cut: a request is saved within `--checkpoint-every`",
 		test:   "TestACheckpointThatIsDueComesBeforeTheNextRequest",
 		in:     "deliver",
-		sound:  `inc.progress.DueBy(began.Add(inc.checkpointEvery()))`,
-		broken: ``,
+		sound:  `a.movable = req.WorkerWait > 0; inc.progress.DueBy(began.Add(inc.checkpointEvery()))`,
+		broken: `a.movable = req.WorkerWait > 0`,
 	},
 	{
 		promise: 1, name: "cut-does-not-wait-for-a-request",
