@@ -135,7 +135,7 @@ func TestTheStoredFormOfNonces(t *testing.T) {
 
 func TestTheStampOfAStep(t *testing.T) {
 	step := ownership.Step{Record: fullRecord(), Clear: 5, Alive: ann, Gone: bob}
-	step.Add = &actor.Entry{Seq: 9}
+	step.Add = []actor.Entry{{Seq: 9}}
 	step.Garbage = &actor.Garbage{Owner: ownUID}
 	got := stampOf(step)
 	equal(t, "the stamp", hex.EncodeToString(got[:]), "72d0b20755e92943")

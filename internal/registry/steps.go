@@ -72,9 +72,9 @@ func stampOf(s ownership.Step) stamp {
 	e.Uint(uint64(s.Clear))
 	e.text(nodeKey(s.Alive))
 	e.text(nodeKey(s.Gone))
-	e.flag(s.Add != nil)
-	if s.Add != nil {
-		e.Bytes(encodeEntry(*s.Add))
+	e.Len(len(s.Add))
+	for _, entry := range s.Add {
+		e.Bytes(encodeEntry(entry))
 	}
 	e.flag(s.Garbage != nil)
 	if s.Garbage != nil {
@@ -104,9 +104,7 @@ func stepTxn(s ownership.Step, value []byte) *pb.TxnRequest {
 	if s.Gone != (actor.Holder{}) {
 		txn.Compare = append(txn.Compare, absent(nodeKey(s.Gone)))
 	}
-	if s.Add != nil {
-		txn.Success = append(txn.Success, put(entryKey(uid, s.Add.Seq), encodeEntry(*s.Add)))
-	}
+	txn.Success = append(txn.Success, putEntries(uid, s.Add)...)
 	if s.Clear > 0 {
 		txn.Success = append(txn.Success, delSpan(span{entryKey(uid, 0), entryKey(uid, s.Clear+1)}))
 	}
@@ -126,6 +124,15 @@ func stepTxn(s ownership.Step, value []byte) *pb.TxnRequest {
 		txn.Failure = append(txn.Failure, getSpan(entriesOf(uid)))
 	}
 	return txn
+}
+
+// putEntries returns the writes that keep some request ids.
+func putEntries(uid actor.UID, entries []actor.Entry) []*pb.RequestOp {
+	puts := make([]*pb.RequestOp, len(entries))
+	for i, e := range entries {
+		puts[i] = put(entryKey(uid, e.Seq), encodeEntry(e))
+	}
+	return folded(puts)
 }
 
 // withEntries returns Apply's results, from the answer to stepTxn.

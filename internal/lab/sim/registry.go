@@ -151,9 +151,7 @@ func (n *node) apply(t *task, deadline time.Duration, s *simActor, step ownershi
 		s.rec = step.Record
 		s.rec.Revision = r.revision
 		s.entries = slices.DeleteFunc(s.entries, func(e actor.Entry) bool { return e.Seq <= step.Clear })
-		if step.Add != nil {
-			s.entries = append(s.entries, *step.Add)
-		}
+		s.entries = append(s.entries, step.Add...)
 		rec = s.rec
 		if step.WantEntries {
 			entries = slices.Clone(s.entries)

@@ -29,8 +29,10 @@ type Step struct {
 	// Alive and Gone are the conditions on leases. A zero holder means no condition.
 	Alive, Gone actor.Holder
 
-	// Add, if set, is a request id that the registry must keep.
-	Add *actor.Entry
+	// Work is set in a deliver and in a hold. A node that has a log appends such a step to that, and spares the registry.
+	Work bool
+	// Add has request ids that the registry must keep, in order of seq.
+	Add []actor.Entry
 	// Clear makes the registry forget the ids up to this one, because the checkpoint's ledger has them.
 	Clear actor.Seq
 	// Garbage, if set, tells the collector of packs that it may delete.
@@ -58,22 +60,23 @@ func Activate(r actor.Record, by actor.Holder) Step {
 	return Step{Record: r, Alive: by, WantEntries: true}
 }
 
-// Deliver spends a request id. It comes before the guest sees the request.
+// Deliver spends one or more request ids. It comes before the guest sees the requests.
 //
-// Preconditions: e.Seq == r.Seq+1; e.Epoch >= r.Epoch; e.Key is not in the ledger.
-func Deliver(r actor.Record, e actor.Entry) Step {
-	r.Seq = e.Seq
-	r.Epoch = e.Epoch
+// Preconditions: the seqs follow r.Seq with no gap; no epoch is below r.Epoch; no key is in the ledger.
+func Deliver(r actor.Record, entries ...actor.Entry) Step {
+	last := entries[len(entries)-1]
+	r.Seq = last.Seq
+	r.Epoch = last.Epoch
 	r.Unsaved = true
 	r.Exits.Unasked = 0
-	return Step{Record: r, Alive: r.Holder, Add: &e}
+	return Step{Record: r, Alive: r.Holder, Work: true, Add: entries}
 }
 
 // Hold marks the actor as unsaved, so that a crash during a hold counts as a rollback.
 // It is needed only if no request has already set that mark.
 func Hold(r actor.Record) Step {
 	r.Unsaved = true
-	return Step{Record: r, Alive: r.Holder}
+	return Step{Record: r, Alive: r.Holder, Work: true}
 }
 
 // Checkpoint is a cut whose packs the store has synced.
