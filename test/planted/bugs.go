@@ -41,8 +41,8 @@ var bugs = []bug{
 		step:   "deliver: the record says that there is unsaved work",
 		test:   "TestACrashIsCounted",
 		in:     "Deliver",
-		sound:  `r.Epoch = e.Epoch; r.Unsaved = true`,
-		broken: `r.Epoch = e.Epoch`,
+		sound:  `r.Epoch = last.Epoch; r.Unsaved = true`,
+		broken: `r.Epoch = last.Epoch`,
 	},
 	{
 		promise: 1, name: "deliver-ignores-expected-rollbacks",
@@ -1360,8 +1360,8 @@ var bugs = []bug{
 		step:   "deliver: the registry keeps the id until a checkpoint does",
 		test:   "TestACrashIsCounted",
 		in:     "Deliver",
-		sound:  `Step{Record: r, Alive: r.Holder, Add: &e}`,
-		broken: `Step{Record: r, Alive: r.Holder}`,
+		sound:  `Step{Record: r, Alive: r.Holder, Work: true, Add: entries}`,
+		broken: `Step{Record: r, Alive: r.Holder, Work: true}`,
 	},
 	{
 		promise: 4, name: "deliver-goes-on-after-a-failed-step",
