@@ -205,8 +205,7 @@ func (a *localActor) apply(s ownership.Step) bool {
 		return false
 	}
 	before := a.inc.rec
-	namesEpoch := rec.Epoch > before.Epoch && rec.Head == before.Head
-	willShow := rec.Seq > before.Seq || rec.Unsaved && !before.Unsaved || namesEpoch
+	willShow := s.Work || rec.Unsaved && !before.Unsaved
 	if willShow && rec.Revision != before.Revision { // A step that has gone to the node's log leaves the revision as it was.
 		a.inc.latestStep.Store(rec.Revision)
 	}

@@ -1352,8 +1352,8 @@ var bugs = []bug{
 		step:   "deliver: no answer leaves until the catalog has the id",
 		test:   "TestNoAnswerLeavesBeforeTheCatalogHasItsID",
 		in:     "apply",
-		sound:  `rec.Seq > before.Seq || rec.Unsaved && !before.Unsaved || namesEpoch`,
-		broken: `namesEpoch && false`,
+		sound:  `willShow := s.Work || rec.Unsaved && !before.Unsaved`,
+		broken: `willShow := false`,
 	},
 	{
 		promise: 4, name: "deliver-spends-no-id",
