@@ -50,7 +50,7 @@ type Place struct {
 func KeepersOf(servers []actor.StoreServer) []Place {
 	places := make([]Place, len(servers))
 	for i, s := range servers {
-		places[i] = Place{Name: s.Name, Addr: s.Addr, Machine: s.Machine, Retiring: s.Retiring}
+		places[i] = Place{Name: s.Name, Addr: s.Addr, Machine: s.Machine, Zone: s.Zone, Retiring: s.Retiring}
 	}
 	return places
 }

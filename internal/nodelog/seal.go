@@ -24,9 +24,10 @@ type Proof struct {
 // Seal seals a log, and returns its entries in order. They include all whose appends have succeeded or ever will, and may include
 // others. It fails with ErrUnproven if it cannot prove that, and may have sealed the log even so.
 //
-// A witness is a copy that its keeper knows, and that is as long as that keeper once acknowledged. Either of these is a proof:
+// A witness is a copy that its keeper knows, and that is as long as that keeper once acknowledged. Each of these is a proof:
 //
 //   - The witnesses have two keepers and one anchor in common with every quorum.
+//   - They have one keeper in common with every quorum, and one anchor that has never restarted, and so has no old disk.
 //   - Everybody has answered, so waiting would show no more, and the witnesses have one copy in common with every quorum.
 func (c *Client) Seal(ctx context.Context, log Log, proof Proof) ([][]byte, error) {
 	codec, err := newCodec(log.Key)
@@ -55,7 +56,7 @@ func (c *Client) Seal(ctx context.Context, log Log, proof Proof) ([][]byte, erro
 func (c *Client) Fence(ctx context.Context, log Log) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var heard tally
+	var heard, lasted tally
 	var problems []string
 	answers := c.askAll(ctx, log, wire.Fence)
 	for range log.sites() {
@@ -65,7 +66,10 @@ func (c *Client) Fence(ctx context.Context, log Log) error {
 			continue
 		}
 		heard.add(a.site)
-		if heard.reaches(log.sealQuorum()) {
+		if a.Lasted {
+			lasted.add(a.site)
+		}
+		if log.isSealedBy(heard, lasted) {
 			return nil
 		}
 	}
@@ -77,11 +81,14 @@ func unproven(log Log, problems []string) error {
 	return fmt.Errorf("seal the log of %s: %w (%s)", log.Node, ErrUnproven, strings.Join(problems, "; "))
 }
 
-// sealQuorum has one keeper more than the overlap, so that one may have been put back together with all the anchors.
-func (l Log) sealQuorum() tally {
+// isSealedBy reports whether some copies, of which so many have lasted, are enough while the others are silent.
+// If the anchors may have old disks, that takes one keeper more, since a keeper may have been put back together with them.
+func (l Log) isSealedBy(copies, lasted tally) bool {
 	need := l.overlap()
-	need.keepers = min(need.keepers+1, len(l.Keepers))
-	return need
+	if lasted.anchors < need.anchors {
+		need.keepers = min(need.keepers+1, len(l.Keepers))
+	}
+	return copies.reaches(need)
 }
 
 func (p Proof) excuses(at site) bool {
@@ -99,6 +106,7 @@ type hearing struct {
 
 	awaited   []site // awaited have neither answered nor been excused.
 	witnesses tally
+	lasted    tally // lasted counts the witnesses whose processes opened the log.
 	longest   [][]byte
 }
 
@@ -122,14 +130,18 @@ func (h *hearing) hear(a answer) error {
 	if i < len(h.proof.Acknowledged) && Length(len(a.data)) < h.proof.Acknowledged[i] {
 		return fmt.Errorf("its disk is old: it has %d bytes of the log, and once had %d", len(a.data), h.proof.Acknowledged[i])
 	}
-	if !a.site.anchor || !h.proof.Rebuild {
-		h.witnesses.add(a.site)
+	if a.site.anchor && h.proof.Rebuild {
+		return nil
+	}
+	h.witnesses.add(a.site)
+	if a.Lasted {
+		h.lasted.add(a.site)
 	}
 	return nil
 }
 
 func (h *hearing) proven() bool {
-	if h.witnesses.reaches(h.log.sealQuorum()) {
+	if h.log.isSealedBy(h.witnesses, h.lasted) {
 		return true
 	}
 	overlap := h.log.overlap()

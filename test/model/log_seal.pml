@@ -9,7 +9,9 @@
  *   KEEPERS=n, ANCHORS=n  The log has so many of each.
  *   BOTH_KINDS  Any copies may forget.
  *   STALE       Any copies may also restart on old disks, once a heartbeat has had all that was acknowledged.
- *   ALL_HEARD   The seal may use its second proof, for which everybody must answer. A lost disk then counts as forgetting.
+ *   ALL_HEARD   The seal may use the proof for which everybody must answer. A lost disk then counts as forgetting.
+ *   LASTED      The seal may do with a keeper fewer if the anchors have never restarted. A member's memory is then put back only if
+ *               no keeper forgets: a node's check of a registry whose members have lasted does not wait for silent servers either.
  *   REBUILD=n   The seal is a rebuild's, which trusts no anchor. n keepers may have old or empty disks.
  *   RECOVERY    Checks that a seal does not wait for nothing. There are only restarts.
  *
@@ -47,7 +49,7 @@ bool beaten;
 bool ended;
 byte found;         /* the length that the incarnation was ended with */
 byte forgotten;     /* how many times keepers have forgotten, for as long as that matters */
-bool anchorsOld;
+bool anchorsOld, anchorsSeemToLast;
 
 #define AMONG_KEEPERS(is) (is(0) + (KEEPERS > 1 && is(1 % KEEPERS)) + (KEEPERS > 2 && is(2 % KEEPERS)) + (KEEPERS > 3 && is(3 % KEEPERS)))
 #define AMONG_ANCHORS(is) (is(KEEPERS) + (ANCHORS > 1 && is(COPIES - 1)) + (ANCHORS > 2 && is(COPIES - 2)))
@@ -65,8 +67,12 @@ bool anchorsOld;
 /* So many copies have one in common with every quorum. */
 #define KEEPERS_OVERLAP (KEEPERS - KEEPERS_QUORUM + 1)
 #define ANCHORS_OVERLAP (ANCHORS - ANCHORS_QUORUM + 1)
-#ifdef NO_THIRD_WITNESS
+#if defined(NO_THIRD_WITNESS) || defined(NO_LASTING)
 #define SEAL_QUORUM(is) (AMONG_KEEPERS(is) >= KEEPERS_OVERLAP && AMONG_ANCHORS(is) >= ANCHORS_OVERLAP)
+#elif defined(LASTED)
+#define HAS_LASTED(k) (HEARD(k) && copy[k].state == OPEN)
+#define SEAL_QUORUM(is) (AMONG_ANCHORS(is) >= ANCHORS_OVERLAP && \
+	AMONG_KEEPERS(is) >= MIN(KEEPERS_OVERLAP + (AMONG_ANCHORS(HAS_LASTED) < ANCHORS_OVERLAP), KEEPERS))
 #else
 #define SEAL_QUORUM(is) (AMONG_KEEPERS(is) >= MIN(KEEPERS_OVERLAP + 1, KEEPERS) && AMONG_ANCHORS(is) >= ANCHORS_OVERLAP)
 #endif
@@ -171,7 +177,7 @@ inline putBack(to) {
 #define MAY_FORGET true
 #define COUNTED 0
 #else
-#define MAY_FORGET (k < KEEPERS -> !anchorsOld || forgotten + 1 < TOO_MANY : forgotten < TOO_MANY)
+#define MAY_FORGET (k < KEEPERS -> !anchorsOld || !anchorsSeemToLast && forgotten + 1 < TOO_MANY : forgotten < TOO_MANY)
 #define COUNTED TOO_MANY
 #endif
 
@@ -209,7 +215,10 @@ end:	do
 		:: copy[k].state == UNKNOWN -> putBack(OPEN)
 #endif
 		:: MAY_FORGET -> select (length : 0 .. copy[k].length); forget(SEALED)
-#ifndef REBUILD
+#ifdef LASTED
+		:: k < KEEPERS && MAY_FORGET -> select (length : 0 .. copy[k].length); forget(OPEN)
+		:: k >= KEEPERS && forgotten == 0 -> select (length : 0 .. copy[k].length); anchorsSeemToLast = true; forget(OPEN)
+#elif !defined(REBUILD)
 		:: MAY_FORGET -> select (length : 0 .. copy[k].length); forget(OPEN)
 #endif
 		:: beaten -> select (length : 0 .. copy[k].length); putBack(SEALED)
@@ -221,7 +230,7 @@ end:	do
 
 	/* A reap or a rebuild, or else a DELETE. */
 	:: atomic { !ended ->
-#if defined(NO_PROOF) || defined(NO_HEARING_ALL) || defined(NO_QUORUM_FOR_DELETE) || defined(NO_THIRD_WITNESS)
+#if defined(NO_PROOF) || defined(NO_HEARING_ALL) || defined(NO_QUORUM_FOR_DELETE) || defined(NO_THIRD_WITNESS) || defined(LASTED)
 		select (heard : 0 .. (1 << COPIES) - 1);
 #elif defined(REBUILD)
 		heard = (1 << KEEPERS) - 1;

@@ -13,10 +13,14 @@ func TestASealFindsTheWholeLogOrWaits(t *testing.T) {
 			"KEEPERS=3 ANCHORS=2 ALL_HEARD",
 			"KEEPERS=1 ANCHORS=1 ALL_HEARD ENTRIES=2",
 			"ANCHORS=1 REBUILD=2",
+			"KEEPERS=3 ANCHORS=2 LASTED",
 			"RECOVERY",
 		},
-		large: []string{"KEEPERS=4", "ALL_HEARD", "STALE", "ANCHORS=2", "ANCHORS=2 ALL_HEARD", "KEEPERS=3 ALL_HEARD", "KEEPERS=3 REBUILD=2"},
+		large: []string{
+			"KEEPERS=4", "LASTED", "ALL_HEARD", "STALE", "ANCHORS=2", "ANCHORS=2 ALL_HEARD", "KEEPERS=3 ALL_HEARD", "KEEPERS=3 REBUILD=2",
+		},
 		guards: map[string]string{
+			"NO_LASTING KEEPERS=3 ANCHORS=2 LASTED":                 "atMostOnce",
 			"NO_PROOF KEEPERS=3":                                    "atMostOnce|oneIncarnation",
 			"NO_THIRD_COPY KEEPERS=3":                               "atMostOnce|oneIncarnation",
 			"NO_SECOND_ANCHOR KEEPERS=3":                            "atMostOnce|oneIncarnation",

@@ -68,7 +68,7 @@ type logCopy struct {
 	// synced is how much of data is on the disk, or -1 if not even the log's name is.
 	synced int
 	dirty  bool
-	opened chan error // opened gets the result of the first sync.
+	opened chan error // opened gets the result of the first sync. It is nil if the log was read from the disk.
 	// writer is the connection that opened the log. It is nil once the log is sealed.
 	writer    Conn
 	idleSince time.Time
@@ -195,12 +195,12 @@ func (k *Keeper) markLocked(c *logCopy) {
 }
 
 // seal seals a log, and returns its bytes. They include those that are being synced, which may yet be acknowledged.
-func (k *Keeper) seal(name wire.Name) (data []byte, known bool) {
+func (k *Keeper) seal(name wire.Name) (data []byte, _ wire.Reply) {
 	k.mu.Lock()
 	c := k.logs[name]
 	if c == nil {
 		k.mu.Unlock()
-		return nil, false
+		return nil, wire.Reply{}
 	}
 	data = c.data
 	writer := c.sealLocked()
@@ -208,7 +208,7 @@ func (k *Keeper) seal(name wire.Name) (data []byte, known bool) {
 	if writer != nil {
 		_ = wire.WriteStatus(writer, wire.Status{Kind: wire.Sealed}) // A writer that misses this fails at its next update.
 	}
-	return data, true
+	return data, wire.Reply{Known: true, Lasted: c.opened != nil}
 }
 
 // sealLocked returns the connection that was writing the log, if there was one.

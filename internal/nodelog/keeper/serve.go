@@ -81,7 +81,7 @@ func (k *Keeper) serve(conn Conn) error {
 	case wire.Open:
 		return k.serveWriter(conn, request.Log)
 	case wire.Fence, wire.Seal:
-		data, reply.Known = k.seal(request.Log)
+		data, reply = k.seal(request.Log)
 	case wire.Free:
 		k.free(request.Log)
 	case wire.ListIdle:

@@ -52,8 +52,10 @@ type Request struct {
 // Reply answers a Request.
 type Reply struct {
 	Error string `json:"error,omitzero"`
-	Known bool   `json:"known,omitzero"` // Known says that the keeper has the log that it was asked to seal.
-	Idle  []Name `json:"idle,omitzero"`
+	// Known says that the keeper has the log that it was asked to seal, and Lasted that this very process opened it.
+	Known  bool   `json:"known,omitzero"`
+	Lasted bool   `json:"lasted,omitzero"`
+	Idle   []Name `json:"idle,omitzero"`
 }
 
 // WriteFrame writes the length of data in 4 bytes, and then data.
