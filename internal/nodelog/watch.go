@@ -4,53 +4,76 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
-// A writer counts its own ticks and not the time, so that it blames no keeper for a stall of its own process.
+// A writer counts its own ticks and not the time, so that it blames no keeper for a stall of its own process. These are judgements.
 const (
-	tick = time.Second
-	// silentTicks is how long a check may go unanswered. After a longer cut, TCP would be slower to resume than a new log is to open.
-	silentTicks = 3
+	tick = 200 * time.Millisecond
+	// idleTick is the tick while nothing has been sent. It is also how often better places are looked for.
+	idleTick = time.Second
+	// wornTicks is how long a check may go unanswered before the node looks for other keepers. The copy still counts meanwhile.
+	wornTicks = 4
+	// silentTicks is how long it may before the copy is given up. After a longer cut, TCP is slower to resume than a log is to open.
+	silentTicks = 15
 	// laggingTicks is how long a keeper may take over an append that a quorum has synced.
-	laggingTicks = 10
+	laggingTicks = 50
 )
 
 // A stall counts the ticks for which one copy has owed the same answers.
 type stall struct {
 	acknowledged    progress
 	silent, lagging int
+	idle            bool // idle is set if the copy has neither owed nor given an answer since the last tick.
 }
 
 // watch fails the copies that have stopped answering, and looks out for better places, until ctx ends.
 func (w *Writer) watch(ctx context.Context) {
-	ticker := time.NewTicker(tick)
-	defer ticker.Stop()
 	stalls := make([]stall, len(w.copies))
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	looked := time.Now()
+	for pause := tick; wait.Sleep(ctx, pause) == nil; {
+		pause = idleTick
 		for i, c := range w.copies {
-			if err := w.examine(c, &stalls[i]); err != nil {
-				w.fail(c, err)
+			s := &stalls[i]
+			w.examine(c, s)
+			switch {
+			case s.silent >= silentTicks:
+				w.fail(c, errors.New("it does not answer"))
+			case s.lagging >= laggingTicks:
+				w.fail(c, errors.New("its disk does not keep up"))
+			case s.silent >= wornTicks:
+				w.wear()
+			}
+			if !s.idle {
+				pause = tick
 			}
 		}
 		w.sendAll()
-		select {
-		case <-w.worn:
-		default:
-			if w.client.canImprove(ctx, w.log) {
-				w.wear()
-			}
+		if time.Since(looked) >= idleTick {
+			w.lookForBetter(ctx)
+			looked = time.Now()
 		}
 	}
 }
 
-func (w *Writer) examine(c *remoteCopy, s *stall) error {
+func (w *Writer) lookForBetter(ctx context.Context) {
+	select {
+	case <-w.worn:
+	default:
+		if w.client.canImprove(ctx, w.log) {
+			w.wear()
+		}
+	}
+}
+
+func (w *Writer) examine(c *remoteCopy, s *stall) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if c.failed {
+		*s = stall{idle: true}
+		return
+	}
 	s.silent++
 	if c.sent.check == c.acknowledged.check || c.acknowledged != s.acknowledged {
 		s.silent = 0
@@ -63,12 +86,6 @@ func (w *Writer) examine(c *remoteCopy, s *stall) error {
 	if !stuck || !w.reachedLocked(progress{length: c.sent.length}) {
 		s.lagging = 0
 	}
+	s.idle = c.sent == s.acknowledged
 	s.acknowledged = c.acknowledged
-	switch {
-	case s.silent > silentTicks:
-		return errors.New("it does not answer")
-	case s.lagging > laggingTicks:
-		return errors.New("its disk does not keep up")
-	}
-	return nil
 }
