@@ -43,20 +43,25 @@ func testVersion(t *testing.T, version int) {
 
 	if *writeGolden && version == pack.Version {
 		im := r.open(alice, actor.Root{})
+		save := func() actor.Root {
+			cut := im.Cut()
+			cut.SetNonce(0x89abcdef)
+			saved, err := cut.Save(t.Context(), 1)
+			r.must(err)
+			cut.Committed()
+			return saved.Root
+		}
 		r.must(im.Memory.WriteAt(slices.Concat([]byte("T"), text[1:]), 5*pageSize))
-		r.save(im)
+		save()
 		r.must(im.Memory.WriteAt(text[:pageSize], 5*pageSize)) // This page becomes a patch.
 		r.must(im.Disk.WriteAt(random, 5<<30))
 		im.Memory.MarkUsed([]uint32{5})
 		im.SetKernel([]byte("kernel"), "build")
 		im.Ledger.Add(entry)
 		im.Ledger.Keep(entry.Seq, []byte("answer"))
-		cut := im.Cut()
-		cut.SetNonce(0x89abcdef)
-		saved, err := cut.Save(t.Context(), 1)
-		r.must(err)
+		root := save()
 		var file bytes.Buffer
-		r.must(gob.NewEncoder(&file).Encode(golden{saved.Root, r.st.packs}))
+		r.must(gob.NewEncoder(&file).Encode(golden{root, r.st.packs}))
 		r.must(os.WriteFile(goldenPath(version), file.Bytes(), 0o644))
 		return
 	}

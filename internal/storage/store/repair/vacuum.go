@@ -114,7 +114,7 @@ func (r *repairer) maintain(ctx context.Context, name string) {
 		}
 		for _, volume := range dirty(status, quiet >= quietChecks) {
 			began := time.Now()
-			if r.vacuum(ctx, server, volume) && !urgent {
+			if r.vacuum(ctx, server, last[volume.ID-1]) && !urgent { // The server counts its holes as garbage.
 				// The disk is left alone for as long again. The bound is for a server that was frozen during the call.
 				_ = wait.Sleep(ctx, min(time.Since(began), r.Every))
 			}
@@ -170,7 +170,7 @@ func (r *repairer) vacuum(ctx context.Context, server *replica.Server, v seaweed
 	ctx, cancel := context.WithTimeout(ctx, vacuumTimeout)
 	defer cancel()
 	// The server skips a volume with less than half the share of garbage that was seen, because another vacuum has come between.
-	threshold := float32(v.Garbage+v.Holes) / float32(v.Bytes+v.Holes) / 2
+	threshold := float32(v.Garbage) / float32(v.Bytes) / 2
 	if err := server.Vacuum(ctx, v.ID, threshold); err != nil {
 		r.Log.Debug("cannot vacuum", "server", server.Name, "volume", v.ID, "error", err)
 		return false
