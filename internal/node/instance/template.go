@@ -58,6 +58,8 @@ func CompleteSpec(s actor.Spec) (actor.Spec, error) {
 		problem = "--disk must be from 16MiB to 1TiB"
 	case s.CPUs < minCPUs || s.Processes < 1 || s.MaxBusy < 0:
 		problem = "--cpus, --processes and --max-busy must be above zero"
+	case s.CheckpointEvery != 0 && (s.CheckpointEvery < time.Second || s.CheckpointEvery > time.Hour):
+		problem = "--checkpoint-every must be from 1s to 1h"
 	case !userPattern.MatchString(s.User):
 		problem = "the user must be UID:GID, in numbers"
 	case len(s.Groups) > maxGroups:
