@@ -63,7 +63,9 @@ type Sandbox struct {
 	cpus         float64       // cpus is how many processors' worth of time it may use, or zero for any.
 	tick         time.Duration // tick is silenceTick, except in tests.
 	diskStalled  func() bool
-	usesTemplate bool // usesTemplate is set if the sentry has accepted the template's shared mount.
+	usesTemplate bool  // usesTemplate is set if the sentry has accepted the template's shared mount.
+	justShrunk   bool  // justShrunk is set if the last save of the frozen guest had its sentry give back its garbage.
+	leanHeap     int64 // leanHeap is the sentry's own RAM before the save that followed such a one.
 }
 
 // Link returns the node's end of the guest's only network link, for network.New. The sandbox closes it.
@@ -101,6 +103,7 @@ func (s *Sandbox) Save(alongside func() error) (kernel []byte, err error) {
 			}
 		}()
 	}
+	defer s.shrinkAfterSaveLocked()()
 	s.sentry.reserveDescriptors(false)
 	defer s.sentry.reserveDescriptors(true)
 	var refused error
