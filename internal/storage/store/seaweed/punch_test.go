@@ -18,7 +18,8 @@ func TestAPunchFreesOnlyDeletedPacksAndForGood(t *testing.T) {
 	disk := NewDisk(t)
 	s := NewCluster(t, 0).Add(filepath.Join(disk.Dir, "store"))
 	s.Start()
-	before, doomed, putAgain, after := idIn(1), idIn(1), idIn(1), idIn(1)
+	before, after := idIn(1), idIn(1)
+	doomed, putAgain := idIn(1), idIn(1)
 	for _, id := range []actor.PackID{before, doomed, putAgain, after} {
 		Must(t, s.Put(t.Context(), id, Pack(id, size)))
 	}
