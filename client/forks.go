@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"strconv"
 )
 
 // Forked is the outcome of a fork or a snapshot.
@@ -25,7 +26,7 @@ func (c *Client) Fork(ctx context.Context, id string, forks ...string) (Forked, 
 
 // ForkWithLimits is Fork for forks that have other limits than their source. Only an admin may raise one.
 func (c *Client) ForkWithLimits(ctx context.Context, id string, limits Limits, forks ...string) (Forked, error) {
-	return c.fork(ctx, actorPath(id)+"/fork", struct {
+	return c.fork(ctx, actorPath(id)+"/fork", nil, struct {
 		IDs []string `json:"ids"`
 		Limits
 	}{forks, limits})
@@ -33,15 +34,21 @@ func (c *Client) ForkWithLimits(ctx context.Context, id string, limits Limits, f
 
 // Snapshot is like Fork, but makes a warm template, which any number of actors can start from.
 func (c *Client) Snapshot(ctx context.Context, id, template string) (Forked, error) {
-	return c.fork(ctx, actorPath(id)+"/snapshot", map[string]any{"name": template})
+	return c.fork(ctx, actorPath(id)+"/snapshot", nil, map[string]any{"name": template})
 }
 
-func (c *Client) fork(ctx context.Context, path string, want any) (f Forked, err error) {
+// SnapshotExpecting is Snapshot, but makes none, and has the code StateLost, unless the actor's rollback count is still rollbacks.
+func (c *Client) SnapshotExpecting(ctx context.Context, id, template string, rollbacks uint64) (Forked, error) {
+	expect := http.Header{"Torpor-Expect-Rollbacks": {strconv.FormatUint(rollbacks, 10)}}
+	return c.fork(ctx, actorPath(id)+"/snapshot", expect, map[string]any{"name": template})
+}
+
+func (c *Client) fork(ctx context.Context, path string, header http.Header, want any) (f Forked, err error) {
 	body, err := json.Marshal(want)
 	if err != nil {
 		return Forked{}, err
 	}
-	resp, err := c.callAPI(ctx, http.MethodPost, path, bytes.NewReader(body), &f)
+	resp, err := c.callAPIWith(ctx, http.MethodPost, path, header, bytes.NewReader(body), &f)
 	if err != nil {
 		return Forked{}, err
 	}

@@ -20,6 +20,8 @@ type (
 	Spec = actor.Spec
 	// Template is a named Spec.
 	Template = actor.Template
+	// TemplateRequest is a Spec, and how to make a template of it.
+	TemplateRequest = actor.TemplateRequest
 	// SeqRange is a run of requests, both ends included.
 	SeqRange = actor.SeqRange
 )
@@ -85,7 +87,12 @@ func templatePath(name string) string { return "/v1/templates/" + url.PathEscape
 
 // callAPI makes a call whose failure is an *Error, and decodes its answer into out, if that is not nil.
 func (c *Client) callAPI(ctx context.Context, method, path string, body io.Reader, out any) (*Response, error) {
-	resp, err := c.Do(ctx, method, path, nil, body)
+	return c.callAPIWith(ctx, method, path, nil, body, out)
+}
+
+// callAPIWith is callAPI with headers.
+func (c *Client) callAPIWith(ctx context.Context, method, path string, header http.Header, body io.Reader, out any) (*Response, error) {
+	resp, err := c.Do(ctx, method, path, header, body)
 	if err != nil {
 		return nil, err
 	}
@@ -193,8 +200,14 @@ func optionalQuery(key, value string) string {
 }
 
 // CreateTemplate uploads a root file system as one flat tar stream, and returns once its command has booted.
-func (c *Client) CreateTemplate(ctx context.Context, name string, spec Spec, tar io.Reader) (t Template, err error) {
-	line, err := json.Marshal(spec)
+func (c *Client) CreateTemplate(ctx context.Context, name string, spec Spec, tar io.Reader) (Template, error) {
+	return c.PutTemplate(ctx, name, TemplateRequest{Spec: spec}, tar)
+}
+
+// PutTemplate is CreateTemplate for a template that may replace another, or start with another's files.
+// With those, tar may be http.NoBody.
+func (c *Client) PutTemplate(ctx context.Context, name string, req TemplateRequest, tar io.Reader) (t Template, err error) {
+	line, err := json.Marshal(req)
 	if err != nil {
 		return t, err
 	}

@@ -69,7 +69,7 @@ func classify(method, path string, header http.Header) (repeatable, toGuest bool
 		return true, true
 	}
 	switch {
-	case method == http.MethodGet || method == http.MethodDelete:
+	case method == http.MethodGet || method == http.MethodDelete || path == buildCachePath:
 		return true, false
 	case strings.HasSuffix(path, "/reboot") && header.Get(headerKey) != "":
 		return true, false // Its id keeps a reboot from happening twice.
@@ -103,8 +103,8 @@ func (c *Client) retry(ctx context.Context, method, path string, header http.Hea
 	copyBody, canResend := bodyCopier(body)
 	// A guest's request has no series. Its id keeps a late attempt from running twice in one actor,
 	// and its revision keeps it from an actor that has been created since.
-	// A late hint does no harm.
-	hasSeries := repeatable && canResend && mayChangeState && !toGuest && !strings.HasSuffix(path, "/prefetch")
+	// A late hint does no harm, and nor does a late report to the build cache.
+	hasSeries := repeatable && canResend && mayChangeState && !toGuest && !strings.HasSuffix(path, "/prefetch") && path != buildCachePath
 	if hasSeries {
 		header.Set(headerSeries, c.routers.series.Load().(string))
 	}

@@ -3,6 +3,8 @@
 //	torpor-agent serve USER [COMMAND...]   serves, and runs COMMAND as USER, which is UID:GID or empty
 //	torpor-agent pack SRC                  writes a file or a folder to stdout, for `torpor actor cp`
 //	torpor-agent unpack SRC DST            reads one from stdin
+//	torpor-agent step                      carries out a step of `torpor template build`
+//	torpor-agent start                     runs the start command of a template that E2B's SDK has built
 package main
 
 import (
@@ -23,6 +25,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/agent"
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
+	"github.com/torpor-dev/torpor/internal/agent/step"
 	"github.com/torpor-dev/torpor/internal/agent/tree"
 )
 
@@ -36,6 +39,13 @@ func main() {
 		widen(os.Stdout)
 		out := bufio.NewWriterSize(os.Stdout, copyBuffer)
 		err = cmp.Or(tree.Pack(out, args[1], tree.Whole), out.Flush())
+	case len(args) == 1 && args[0] == "start":
+		err = step.ServeStart()
+	case len(args) == 1 && args[0] == "step":
+		widen(os.Stdin)
+		widen(os.Stdout)
+		out := bufio.NewWriterSize(os.Stdout, copyBuffer)
+		err = cmp.Or(step.Serve(os.Stdin, out), out.Flush())
 	case len(args) == 3 && args[0] == "unpack":
 		widen(os.Stdin)
 		if err = tree.Unpack(bufio.NewReaderSize(os.Stdin, copyBuffer), args[1], args[2]); err == nil {

@@ -12,10 +12,12 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
+	"github.com/torpor-dev/torpor/internal/builder"
 	"github.com/torpor-dev/torpor/internal/sandbox/network"
 	"github.com/torpor-dev/torpor/internal/template/base"
 	"github.com/torpor-dev/torpor/internal/template/rootfs"
@@ -40,7 +42,7 @@ func templateCreateCommand() *cobra.Command {
 		},
 	}
 	var src rootfs.Source
-	spec := actor.Spec{Memory: 1 << 30, Disk: 4 << 30}
+	spec := actor.Spec{Port: actor.DefaultPort, Memory: actor.DefaultMemory, Disk: actor.DefaultDisk}
 	flags := cmd.Flags()
 	flags.StringVar(&src.Path, "rootfs", "", "a folder or a tar that holds the root file system, or an image that was saved")
 	flags.StringVar(&src.Image, "image", "", "an OCI image that holds it")
@@ -51,7 +53,76 @@ func templateCreateCommand() *cobra.Command {
 	// Turn it on for workspaces. It has no gain to measure. See journal/agent.md.
 	withAgent := flags.Bool("agent", false, "add the guest agent, for exec, shell, cp and E2B's SDK. COMMAND may then be left out")
 	flags.StringArrayVar(&src.Copies, "copy", nil, "add a file or folder, as `SRC:DST`; may be repeated")
-	flags.IntVar(&spec.Port, "port", 8080, "where the guest serves HTTP. An image's own command gets the port that the image exposes")
+	// --replace updates a template that is in use. It is off so that a mistyped name cannot change what another's actors start from.
+	// Turn it on to ship a new version. It has no gain to measure. See journal/template-names.md.
+	replace := flags.Bool("replace", false, "take the name from the template that has it. That one's actors keep it")
+	specFlags(flags, &spec)
+
+	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
+		name := args[0]
+		*withAgent = *withAgent || *fromBase
+		if *fromBase && !flags.Changed("memory") {
+			spec.Memory = base.Spec().Memory
+		}
+		if *fromBase && !flags.Changed("disk") {
+			spec.Disk = base.Spec().Disk
+		}
+		if *withAgent {
+			if err := addAgent(&src, *fromBase); err != nil {
+				return result{}, err
+			}
+		}
+		if (src.Path == "") == (src.Image == "") {
+			return result{}, errors.New("give either --rootfs or --image")
+		}
+		if err := checkSpecFlags(spec, flags); err != nil {
+			return result{}, err
+		}
+		from := cmp.Or(src.Path, src.Image)
+		progress(cmd).Say("Opening %s", from)
+		files, image, err := rootfs.Open(cmd.Context(), src)
+		if err != nil {
+			return result{}, err
+		}
+		defer files.Close()
+		spec.Command = args[1:]
+		// With the agent, the image's own command is not used. It is often a shell, which would end at once and take the agent with it.
+		if len(spec.Command) == 0 && !*withAgent {
+			spec.Command = image.Command
+			if !flags.Changed("port") {
+				spec.Port, err = exposedPort(image.Ports, spec)
+			}
+			if err != nil {
+				return result{}, err
+			}
+		} else if len(spec.Command) == 0 && !flags.Changed("port") {
+			spec.Port = protocol.Port
+		}
+		if len(spec.Command) == 0 && !*withAgent {
+			return result{}, errors.New("give the guest's command after --, such as: -- python3 -m http.server 8080")
+		}
+		spec.Env = builder.MergeEnv(image.Env, spec.Env)
+		spec.Workdir = cmp.Or(spec.Workdir, image.Workdir)
+		spec.User = image.User
+		spec.Groups = image.Groups
+		if *withAgent {
+			spec = base.UnderAgent(spec)
+		}
+		// An upload cannot be sent twice, so find a router that serves first.
+		if _, err := c.Templates(cmd.Context()); err != nil {
+			return result{}, err
+		}
+		t, err := upload(cmd, c, name, client.TemplateRequest{Spec: spec, Provenance: provenanceOf(from, image.Digest), Replace: *replace}, files)
+		if err != nil && !flags.Changed("port") && strings.Contains(err.Error(), fmt.Sprint("port ", spec.Port)) && len(image.Ports) > 0 {
+			err = fmt.Errorf("%w\nThe image exposes the ports %v: choose one with --port", err, image.Ports)
+		}
+		return says(t, "Created template %s", name), err
+	})
+}
+
+// specFlags adds the flags that set a template's limits and environment. Their defaults are what spec has.
+func specFlags(flags *pflag.FlagSet, spec *actor.Spec) {
+	flags.IntVar(&spec.Port, "port", spec.Port, "where the guest serves HTTP. An image's own command gets the port that the image exposes")
 	flags.StringArrayVar(&spec.Env, "env", nil, "set a variable, as `KEY=VALUE`; may be repeated")
 	flags.StringVar(&spec.Workdir, "workdir", "", "`folder` in which COMMAND starts (default: the image's, or /)")
 	flags.StringArrayVar(&spec.AllowEgress, "allow-egress", nil,
@@ -69,71 +140,18 @@ func templateCreateCommand() *cobra.Command {
 	flags.DurationVar(&spec.MaxBusy, "max-busy", 0, "how long one request, stream or hold may last (default 1h)")
 	flags.BoolVar(&spec.IgnoreSync, "ignore-sync", false,
 		"answer at once although the guest has called fsync. A crash can then undo what a database has confirmed")
+}
 
-	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
-		name := args[0]
-		*withAgent = *withAgent || *fromBase
-		if *fromBase && !flags.Changed("memory") {
-			spec.Memory = base.Spec().Memory
-		}
-		if *fromBase && !flags.Changed("disk") {
-			spec.Disk = base.Spec().Disk
-		}
-		if *withAgent {
-			if err := addAgent(&src, *fromBase); err != nil {
-				return result{}, err
-			}
-		}
-		if err := checkTemplateFlags(src, spec); err != nil {
-			return result{}, err
-		}
-		from := cmp.Or(src.Path, src.Image)
-		progress(cmd).Say("Opening %s", from)
-		files, image, err := rootfs.Open(cmd.Context(), src)
-		if err != nil {
-			return result{}, err
-		}
-		defer files.Close()
-		spec.Command = args[1:]
-		// With the agent, the image's own command is not used. It is often a shell, which would end at once and take the agent with it.
-		if len(spec.Command) == 0 && !*withAgent {
-			spec.Command = image.Command
-			if !flags.Changed("port") {
-				spec.Port, err = exposedPort(image, spec)
-			}
-			if err != nil {
-				return result{}, err
-			}
-		} else if len(spec.Command) == 0 && !flags.Changed("port") {
-			spec.Port = protocol.Port
-		}
-		if len(spec.Command) == 0 && !*withAgent {
-			return result{}, errors.New("give the guest's command after --, such as: -- python3 -m http.server 8080")
-		}
-		spec.Env = mergeEnv(image.Env, spec.Env)
-		spec.Workdir = cmp.Or(spec.Workdir, image.Workdir)
-		spec.User = image.User
-		spec.Groups = image.Groups
-		if *withAgent {
-			spec = base.UnderAgent(spec)
-		}
-		// An upload cannot be sent twice, so find a router that serves first.
-		if _, err := c.Templates(cmd.Context()); err != nil {
-			return result{}, err
-		}
-		t, err := upload(cmd, c, name, spec, files, from)
-		if err != nil && !flags.Changed("port") && strings.Contains(err.Error(), fmt.Sprint("port ", spec.Port)) && len(image.Ports) > 0 {
-			err = fmt.Errorf("%w\nThe image exposes the ports %v: choose one with --port", err, image.Ports)
-		}
-		return says(t, "Created template %s", name), err
-	})
+// provenanceOf keeps the end of a source that is too long to store.
+func provenanceOf(source, digest string) actor.Provenance {
+	return actor.Provenance{Source: strings.ToValidUTF8(source[max(0, len(source)-256):], ""), Digest: digest}
 }
 
 // exposedPort returns where an image's own command serves HTTP. spec has the default port, and the variables of --env.
-func exposedPort(image rootfs.Image, spec actor.Spec) (int, error) {
+func exposedPort(ports []int, spec actor.Spec) (int, error) {
 	// Many servers take their port from a variable, which the user may have set to the default.
 	setsDefault := func(pair string) bool { return strings.HasSuffix(pair, fmt.Sprint("PORT=", spec.Port)) }
-	switch ports := image.Ports; {
+	switch {
 	case len(ports) == 0 || slices.Contains(ports, spec.Port) || slices.ContainsFunc(spec.Env, setsDefault):
 		return spec.Port, nil
 	case len(ports) == 1:
@@ -141,15 +159,15 @@ func exposedPort(image rootfs.Image, spec actor.Spec) (int, error) {
 	case slices.Contains(ports, 80):
 		return 80, nil
 	}
-	return 0, fmt.Errorf("the image exposes the ports %v: say with --port which of them serves HTTP", image.Ports)
+	return 0, fmt.Errorf("the image exposes the ports %v: say with --port which of them serves HTTP", ports)
 }
 
 // upload sends a template's files, and shows its progress. If the files cannot be read, it returns that error, and not the broken
 // connection that follows from it.
-func upload(cmd *cobra.Command, c *client.Client, name string, spec actor.Spec, files io.Reader, from string) (client.Template, error) {
+func upload(cmd *cobra.Command, c *client.Client, name string, req client.TemplateRequest, files io.Reader) (client.Template, error) {
 	sent := newMeter()
 	readFailed := make(chan error, 1)
-	progress(cmd).Say("Importing %v from %s", sent, from)
+	progress(cmd).Say("Importing %v from %s", sent, req.Source)
 	r, w := io.Pipe()
 	defer r.Close()
 	go func() {
@@ -161,37 +179,40 @@ func upload(cmd *cobra.Command, c *client.Client, name string, spec actor.Spec, 
 		}
 		w.CloseWithError(err)
 	}()
-	t, err := c.CreateTemplate(cmd.Context(), name, spec, r)
+	t, err := c.PutTemplate(cmd.Context(), name, req, r)
 	if err != nil && len(readFailed) > 0 {
 		err = <-readFailed
 	}
 	return t, err
 }
 
-// addAgent takes the agent, and the ready template's files if they are asked for, from beside this program.
-func addAgent(src *rootfs.Source, fromBase bool) error {
+// agentProgram returns the path of the guest agent, which is beside this program.
+func agentProgram() (string, error) {
 	program, err := os.Executable()
 	if err != nil {
-		return err
+		return "", err
 	}
-	agent, err := base.Agent(filepath.Dir(program))
-	src.Copies = append(src.Copies, agent)
+	return base.AgentProgram(filepath.Dir(program))
+}
+
+// addAgent takes the agent, and the ready template's files if they are asked for, from beside this program.
+func addAgent(src *rootfs.Source, fromBase bool) error {
+	agent, err := agentProgram()
+	src.Copies = append(src.Copies, agent+":"+protocol.Program)
 	if err != nil || !fromBase {
 		return err
 	}
 	if src.Path != "" || src.Image != "" {
 		return errors.New("give only one of --rootfs, --image and --base")
 	}
-	src.Path, err = base.Files(filepath.Dir(program))
+	src.Path, err = base.Files(filepath.Dir(agent))
 	return err
 }
 
-// checkTemplateFlags finds the mistakes that can be found before a long upload.
-func checkTemplateFlags(src rootfs.Source, spec actor.Spec) error {
+// checkSpecFlags finds the mistakes that can be found before a long upload or build.
+func checkSpecFlags(spec actor.Spec, flags *pflag.FlagSet) error {
 	switch {
-	case (src.Path == "") == (src.Image == ""):
-		return errors.New("give either --rootfs or --image")
-	case spec.Port < 1 || spec.Port > 65535:
+	case flags.Changed("port") && (spec.Port < 1 || spec.Port > 65535):
 		return errors.New("--port must be from 1 to 65535")
 	case spec.CPUs < 0 || spec.Processes < 0 || spec.MaxBusy < 0:
 		return errors.New("--cpus, --processes and --max-busy must be above zero")
@@ -204,16 +225,6 @@ func checkTemplateFlags(src rootfs.Source, spec actor.Spec) error {
 		}
 	}
 	return network.CheckAllow(spec.AllowEgress)
-}
-
-// mergeEnv joins lists of KEY=VALUE, and keeps only the last value of each key.
-func mergeEnv(lists ...[]string) (env []string) {
-	for _, pair := range slices.Concat(lists...) {
-		key, _, _ := strings.Cut(pair, "=")
-		env = slices.DeleteFunc(env, func(old string) bool { return strings.HasPrefix(old, key+"=") })
-		env = append(env, pair)
-	}
-	return env
 }
 
 func templateListCommand() *cobra.Command {
@@ -236,7 +247,7 @@ func templateListCommand() *cobra.Command {
 func templateShowCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "show NAME",
-		Short: "Show a template's command, limits and network",
+		Short: "Show a template's source, date, command, limits and network",
 		Args:  takes(1),
 	}
 	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
@@ -245,7 +256,18 @@ func templateShowCommand() *cobra.Command {
 			err = exitError{statusFailed, fmt.Errorf("%w\nIt is made for its first actor: `torpor actor create ID`", err)}
 		}
 		return result{t, func(w io.Writer) {
-			fmt.Fprintf(w, "Name\t%s\nCommand\t%q\nPort\t%d\n", t.Name, t.Command, t.Port)
+			created := "unknown"
+			if !t.Created.IsZero() {
+				created = localTime(t.Created)
+			}
+			fmt.Fprintf(w, "Name\t%s\nCreated\t%s\n", t.Name, created)
+			if t.Digest != "" {
+				fmt.Fprintf(w, "Source\t%s\nDigest\t%s\n", cmp.Or(t.Source, "a tar"), t.Digest)
+			}
+			if t.Replaced {
+				fmt.Fprintln(w, "Replaced\tit is deleted with its last actor")
+			}
+			fmt.Fprintf(w, "Command\t%q\nPort\t%d\n", t.Command, t.Port)
 			fmt.Fprintf(w, "Workdir\t%q\nUser\t%s\nEnv\t%q\n", cmp.Or(t.Workdir, "/"), cmp.Or(t.User, "root"), t.Env)
 			fmt.Fprintf(w, "Warm\t%t\nSnapshot\t%t\nEgress\t%s\n", t.Warm, t.Snapshot, cmp.Or(strings.Join(t.AllowEgress, ", "), "none"))
 			if len(t.EgressHeaders) > 0 {

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/template/rootfs"
 )
 
 func TestAnImagesOwnCommandGetsItsExposedPort(t *testing.T) {
@@ -21,7 +20,7 @@ func TestAnImagesOwnCommandGetsItsExposedPort(t *testing.T) {
 		{[]int{80, 8080}, nil, 8080},
 		{[]int{3000, 9229}, nil, 0},
 	} {
-		got, err := exposedPort(rootfs.Image{Ports: c.exposed}, actor.Spec{Port: 8080, Env: c.env})
+		got, err := exposedPort(c.exposed, actor.Spec{Port: 8080, Env: c.env})
 		if got != c.want || (err != nil) != (c.want == 0) {
 			t.Errorf("with the ports %v and %q, got %d and %v, want %d", c.exposed, c.env, got, err, c.want)
 		}

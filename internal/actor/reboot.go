@@ -47,6 +47,8 @@ func (r Record) Build(t Template) string {
 	return ""
 }
 
-// HoldsAnActor reports whether the template is a snapshot of an actor that had run. The memory of any
-// other template is only that of a boot, so nothing is lost if an actor boots the template's files instead.
-func (t Template) HoldsAnActor() bool { return t.Root.Pack.Fence != TemplateFence }
+// HoldsAnActor reports whether the template is a snapshot of an actor that had run. The memory of any other template is only
+// that of a boot, or of an idle guest agent between two steps of a build. So nothing is lost if an actor boots its files instead.
+func (t Template) HoldsAnActor() bool {
+	return t.Root.Pack.Fence != TemplateFence && !IsBuilders(t.Name)
+}

@@ -208,7 +208,12 @@ type Garbage struct {
 type Template struct {
 	Name string `json:"name"`
 	Spec
-	UID  UID  `json:"-"`
+	Provenance
+	Created time.Time `json:"created,omitzero"` // Created is zero if a release that kept no dates made the template.
+	// Replaced is set once another template has taken this one's name. It then has another, and goes with its last actor.
+	Replaced bool `json:"replaced,omitempty"`
+
+	UID  UID  `json:"id,omitzero"`
 	Root Root `json:"-"` // the files, and with Warm the booted memory too
 	// Build names the sandbox build that saved the template's memory, like Head.Build.
 	Build string `json:"build,omitempty"`
@@ -218,9 +223,10 @@ type Template struct {
 	Ready bool `json:"-"`
 
 	// Snapshot is set if the template was made from an actor, and Of names that actor.
-	Snapshot bool   `json:"snapshot,omitempty"`
-	Of       ID     `json:"-"` // that actor
-	Origin   Origin `json:"-"`
+	Snapshot bool `json:"snapshot,omitempty"`
+	Of       ID   `json:"-"` // that actor
+	// Origin is all set for a snapshot. For a template that was made from another's files, it has only the pin that keeps those.
+	Origin Origin `json:"-"`
 }
 
 // Spec is the part of a template that its author chooses.

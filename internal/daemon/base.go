@@ -19,7 +19,11 @@ const (
 
 // buildBase makes the ready template.
 func (d *daemon) buildBase(ctx context.Context, name string, spec actor.Spec, tar io.Reader) (actor.Template, error) {
-	return d.build(ctx, actor.Template{Name: name, Spec: spec, Ready: true}, tar, d.registry.CommitTemplate)
+	return d.build(ctx, readyMade(name, spec), tar)
+}
+
+func readyMade(name string, spec actor.Spec) templateBuild {
+	return templateBuild{Template: actor.Template{Name: name, Spec: spec, Ready: true, Provenance: actor.Provenance{Source: base.FilesName}}}
 }
 
 // renewBase gives the ready template its warm start back, once every node has the same newest sandbox build.
@@ -64,11 +68,13 @@ func (d *daemon) renewBaseOnce(ctx context.Context) error {
 	}
 	defer files.Close()
 	d.Log.Info("making a template again, on the newest sandbox build", "template", base.Name)
-	replace := func(ctx context.Context, t actor.Template, dropped []actor.PackID) error {
-		return d.registry.ReplaceTemplate(ctx, old, t, dropped)
+	fresh := readyMade(base.Name, base.Spec())
+	fresh.mayReplace = func(current actor.Template) error {
+		if current.UID != old.UID {
+			return actor.Errorf(actor.Conflict, "template %q changed while it was being made again", base.Name)
+		}
+		return nil
 	}
-	// The name only has to be free while it is built.
-	fresh := actor.Template{Name: base.Name + "-being-renewed", Spec: base.Spec(), Ready: true}
-	_, err = d.build(ctx, fresh, files, replace)
+	_, err = d.build(ctx, fresh, files)
 	return err
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/token"
 	"github.com/torpor-dev/torpor/internal/gateway/api"
+	"github.com/torpor-dev/torpor/internal/gateway/e2b"
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/instance"
 	"github.com/torpor-dev/torpor/internal/node/peer"
@@ -333,6 +334,7 @@ func (d *daemon) startAPI(ctx context.Context) error {
 	s := &http.Server{
 		Handler: api.New(api.Config{
 			E2BBackground: d.E2BBackground,
+			E2BBuilds:     &e2b.Builds{Builder: d.newBuilder, Lifetime: d.lifetime, Self: d.self.Holder},
 			EnvKey:        d.packKey.Derive("environment variables"),
 			Tokens:        tokens,
 			Vault:         d.vault,

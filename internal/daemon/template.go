@@ -1,12 +1,16 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
+	"fmt"
 	"io"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node/instance"
+	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/template/base"
 )
 
@@ -23,23 +27,56 @@ func (d *daemon) startBaseTemplate(context.Context) error {
 	return nil
 }
 
-func (d *daemon) buildTemplate(ctx context.Context, name string, spec actor.Spec, tar io.Reader) (actor.Template, error) {
-	return d.build(ctx, actor.Template{Name: name, Spec: spec}, tar, d.registry.CommitTemplate)
+// buildTemplate makes the template that a client asks for.
+func (d *daemon) buildTemplate(ctx context.Context, name string, req actor.TemplateRequest, tar io.Reader) (actor.Template, error) {
+	b := templateBuild{Template: actor.Template{Name: name, Spec: req.Spec, Provenance: req.Provenance}}
+	if req.Replace {
+		b.mayReplace = func(actor.Template) error { return nil }
+	}
+	if req.From != "" {
+		err := d.withRegistryTimeout(func(ctx context.Context) (err error) {
+			b.parent, err = d.registry.Template(ctx, req.From)
+			return err
+		})
+		if err != nil {
+			return actor.Template{}, err
+		}
+		if req.FromID != (actor.UID{}) && req.FromID != b.parent.UID {
+			return actor.Template{}, actor.Errorf(actor.NotFound, "template %q has been replaced meanwhile: try again", req.From)
+		}
+		b.Disk = cmp.Or(b.Disk, b.parent.Disk)
+		if b.Disk < b.parent.Disk {
+			return actor.Template{}, actor.Errorf(actor.BadRequest,
+				"template %q has a disk of %d MiB, and a disk can only grow: give a larger --disk", req.From, b.parent.Disk>>20)
+		}
+	}
+	return d.build(ctx, b, tar)
 }
 
-// build stores the files of t, fills in the rest of it, and calls commit to publish it.
-func (d *daemon) build(ctx context.Context, t actor.Template, tar io.Reader,
-	commit func(ctx context.Context, t actor.Template, dropped []actor.PackID) error) (_ actor.Template, err error) {
+// templateBuild is a template that is to be made.
+type templateBuild struct {
+	actor.Template
+	// parent is the template whose files it starts with, or the zero one.
+	parent actor.Template
+	// mayReplace is as in registry.Publication.
+	mayReplace func(old actor.Template) error
+}
+
+// withRegistryTimeout runs a step that must not end with the client's request.
+func (d *daemon) withRegistryTimeout(do func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(d.lifetime, registryTimeout)
+	defer cancel()
+	return do(ctx)
+}
+
+// build stores the files of a template, fills in the rest of it, and publishes it.
+func (d *daemon) build(ctx context.Context, b templateBuild, tar io.Reader) (t actor.Template, err error) {
+	t = b.Template
 	if t.Spec, err = instance.CompleteSpec(t.Spec); err != nil {
 		return t, err
 	}
-	withTimeout := func(do func(context.Context) error) error {
-		ctx, cancel := context.WithTimeout(d.lifetime, registryTimeout)
-		defer cancel()
-		return do(ctx)
-	}
-	err = withTimeout(func(ctx context.Context) (err error) {
-		t.UID, err = d.registry.BeginTemplate(ctx, t.Name, d.self.Holder)
+	err = d.withRegistryTimeout(func(ctx context.Context) (err error) {
+		t.UID, err = d.registry.BeginReplacement(ctx, t.Name, d.self.Holder, b.mayReplace)
 		return err
 	})
 	if err != nil {
@@ -48,19 +85,29 @@ func (d *daemon) build(ctx context.Context, t actor.Template, tar io.Reader,
 	if t.Warm {
 		t.Build = d.runtime.NewestBuild()
 	}
-	saved, err := d.runtime.BuildTemplate(ctx, t.UID, &t.Spec, tar)
+	sum := sha256.New()
+	if t.Digest == "" {
+		tar = io.TeeReader(tar, sum)
+	}
+	saved, err := d.runtime.BuildTemplate(ctx, t.UID, b.parent.Root, &t.Spec, tar)
 	if err == nil {
 		err = d.keepNewestBuild(ctx)
 	}
 	t.Root = saved.Root
 	t.Lasting = saved.Lasting
+	t.Digest = cmp.Or(t.Digest, fmt.Sprintf("sha256:%x", sum.Sum(nil)))
+	t.Created = time.Now().UTC()
+	p := registry.Publication{Dropped: saved.Dropped, Parent: b.parent.UID, MayReplace: b.mayReplace}
+	if err == nil && b.parent.Name != "" {
+		p.Packs, err = d.runtime.Engine.Packs(ctx, t.Root)
+	}
 	if err == nil {
-		err = withTimeout(func(ctx context.Context) error { return commit(ctx, t, saved.Dropped) })
+		err = d.withRegistryTimeout(func(ctx context.Context) error { return d.registry.Publish(ctx, t, p) })
 	}
 	if err != nil {
 		// This does nothing to a template that was published after all. If it
 		// fails, the collector takes the packs once this node has stopped.
-		_ = withTimeout(func(ctx context.Context) error { return d.registry.AbortTemplate(ctx, t.UID) })
+		_ = d.withRegistryTimeout(func(ctx context.Context) error { return d.registry.AbortTemplate(ctx, t.UID) })
 		d.runtime.Drop(t.UID, true)
 	}
 	return t, err

@@ -46,11 +46,14 @@ var groups = []group{
 	{"router", []string{"policy", "telemetry", "support/wait", "node/peer"}},
 	{"gateway", []string{
 		"router", "node/peer", "registry", "template", "auth", "policy", "telemetry", "support/wait", "support/textfile", "agent/protocol",
+		"builder", "client",
 	}},
 	{"daemon", []string{
 		"gateway", "router", "node", "sandbox", "storage", "registry", "template", "telemetry", "policy", "auth", "support", "agent/protocol",
+		"builder", "client",
 	}},
 	{"client", []string{"agent/protocol", "agent/tree", "support/wait", "support/textfile"}},
+	{"builder", []string{"client", "template", "support", "agent/protocol", "agent/step"}},
 	{"admin", []string{"client", "registry", "storage", "sandbox", "template", "auth", "policy", "support/wait", "support/textfile"}},
 }
 

@@ -3,6 +3,7 @@ package registry
 import (
 	"cmp"
 	"context"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
@@ -109,6 +110,7 @@ func forkTxn(source actor.Record, b ownership.ForkPlan) (*pb.TxnRequest, error) 
 			Lasting: b.Lasting,
 			Of:      source.ID,
 			Origin:  origin,
+			Created: time.Now().UTC(),
 		}
 		t.Warm = t.Warm || !source.Head.Root.IsZero()
 		txn.Compare = append(txn.Compare, absent(templatePrefix+t.Name), absent(familyKey(t.UID)))

@@ -48,6 +48,15 @@ const (
 	seriesPrefix      = "tg/" // a hash of a token's name → the name of the current series of such a token's calls
 )
 
+// These are for templates that are built again and again.
+const (
+	replacedPrefix = "tf/" // UID → the former name of a template whose own name has moved to another
+	stepUsePrefix  = "tu/" // NAME → the last use of that template of the build cache
+	buildLogPrefix = "tl/" // ID 0 NUMBER → an entry of the log of a build that E2B's SDK asked for, encrypted
+)
+
+func replacedKey(uid actor.UID) string { return replacedPrefix + string(uid[:]) }
+
 // These are for what must not outlast an actor's life, or a history of the cluster. See lives.go and revisions.go.
 const (
 	lifePrefix      = "ta/" // ID → the life of the tokens for that actor

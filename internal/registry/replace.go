@@ -3,6 +3,7 @@ package registry
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -11,27 +12,39 @@ import (
 
 // formerName is what a template is called after another has taken its name. The records of its actors keep
 // the old name, and TemplateOf works this one out from that and from their uids.
-func formerName(name string, f family) string { return fmt.Sprintf("%s-%x", name, f[:]) }
+func formerName(name string, f family) string {
+	const room = 63 - 1 - 2*len(family{}) // The result must be a valid name too.
+	return fmt.Sprintf("%.*s-%x", room, name, f[:])
+}
 
-// ReplaceTemplate is CommitTemplate for a template that takes the name of old, in the same step.
-// The actors of old keep it, under its former name. It is Conflict if old has gone meanwhile.
-//
-// Preconditions: old is not a snapshot.
-func (r *Registry) ReplaceTemplate(ctx context.Context, old, t actor.Template, dropped []actor.PackID) error {
-	t.Name = old.Name
+func isFormerName(name string, uid actor.UID) bool {
+	return strings.HasSuffix(name, formerName("", familyOf(uid)))
+}
+
+// giveUpName returns the conditions and the operations with which old takes its former name.
+func giveUpName(old actor.Template) ([]*pb.Compare, []*pb.RequestOp) {
+	stillHasName := valueIs(ownerKey(old.UID), old.Name)
 	old.Name = formerName(old.Name, familyOf(old.UID))
-	ops := append(putTemplate(old), putTemplate(t)...)
-	ops = append(ops, del(buildKey(t.UID)))
-	if len(dropped) > 0 {
-		ops = append(ops, putGarbage(actor.Garbage{Owner: t.UID, Packs: dropped}, 0))
+	return when(stillHasName, absent(templatePrefix+old.Name)), append(putTemplate(old), put(replacedKey(old.UID), []byte(old.Name)))
+}
+
+// DeleteUnusedReplaced deletes each template that has lost its name, and has no actor left.
+func (r *Registry) DeleteUnusedReplaced(ctx context.Context) error {
+	const perPage = 1000
+	rest := prefixed(replacedPrefix)
+	for more := true; more; {
+		page, hasMore, err := r.page(ctx, rest, perPage)
+		if err != nil {
+			return err
+		}
+		for _, kv := range page {
+			err := r.DeleteTemplate(ctx, string(kv.Value))
+			if code := actor.CodeOf(err); err != nil && code != actor.Conflict && code != actor.NotFound {
+				return err
+			}
+			rest = rest.beyond(string(kv.Key))
+		}
+		more = hasMore
 	}
-	resp, err := r.txn(ctx, &pb.TxnRequest{
-		Compare: when(present(buildKey(t.UID)), valueIs(ownerKey(old.UID), t.Name), absent(templatePrefix+old.Name)),
-		Success: ops,
-		Failure: do(get(ownerKey(t.UID))),
-	})
-	if err != nil || resp.Succeeded || one(resp, 0) != nil {
-		return err
-	}
-	return actor.Errorf(actor.Conflict, "template %q changed while it was being made again", t.Name)
+	return nil
 }

@@ -28,8 +28,8 @@ func (c Change) SaveAfter(revision int64) (s Save, found bool) {
 		return s, err == nil && s.Root.Pack.Owner == rec.UID && s.Revision > revision
 	case strings.HasPrefix(c.Key, templatePrefix):
 		t, err := decodeTemplate(kv)
-		renamed := strings.HasSuffix(t.Name, formerName("", familyOf(t.UID))) // ReplaceTemplate has written it again.
-		return Save{Root: t.Root, Revision: c.Revision}, err == nil && t.Root.Pack.Owner == t.UID && !renamed
+		// A template that was replaced has only been written again, under another name.
+		return Save{Root: t.Root, Revision: c.Revision}, err == nil && t.Root.Pack.Owner == t.UID && !t.Replaced
 	}
 	return Save{}, false
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -26,6 +27,9 @@ type storedTemplate struct {
 	Ready   bool         `json:",omitzero"`
 	Origin  actor.Origin `json:",omitzero"`
 	Of      actor.ID     `json:",omitzero"`
+
+	Provenance actor.Provenance `json:",omitzero"`
+	Created    time.Time        `json:",omitzero"`
 }
 
 func encodeTemplate(t actor.Template) []byte {
@@ -39,6 +43,9 @@ func encodeTemplate(t actor.Template) []byte {
 		Ready:   t.Ready,
 		Origin:  t.Origin,
 		Of:      t.Of,
+
+		Provenance: t.Provenance,
+		Created:    t.Created,
 	})
 }
 
@@ -52,9 +59,13 @@ func decodeTemplate(kv *mvccpb.KeyValue) (actor.Template, error) {
 		Build:    t.Build,
 		Lasting:  t.Lasting,
 		Ready:    t.Ready,
-		Snapshot: t.Origin != actor.Origin{},
+		Snapshot: t.Origin.Source != actor.UID{},
 		Of:       t.Of,
 		Origin:   t.Origin,
+
+		Provenance: t.Provenance,
+		Created:    t.Created,
+		Replaced:   isFormerName(t.Name, t.UID),
 	}, err
 }
 
@@ -69,63 +80,146 @@ func noTemplate(name string) error {
 }
 
 func nameTaken(name string) error {
-	return actor.Errorf(actor.Conflict, "template %q exists: delete it first, or use another name", name)
+	return actor.Errorf(actor.Conflict, "template %q exists: replace it with --replace, delete it first, or use another name", name)
 }
 
 // BeginTemplate returns the uid of a template that by is about to build. Its packs are safe from the
-// collector until CommitTemplate, AbortTemplate or the end of by's lease. A name in use is Conflict.
+// collector until Publish, AbortTemplate or the end of by's lease. A name in use is Conflict.
 func (r *Registry) BeginTemplate(ctx context.Context, name string, by actor.Holder) (actor.UID, error) {
+	return r.BeginReplacement(ctx, name, by, nil)
+}
+
+// BeginReplacement is BeginTemplate for a template that will be published with mayReplace as its Publication.MayReplace.
+func (r *Registry) BeginReplacement(ctx context.Context, name string, by actor.Holder,
+	mayReplace func(actor.Template) error) (actor.UID, error) {
 	if err := actor.CheckName("template name", name); err != nil {
 		return actor.UID{}, err
 	}
 	if err := r.CheckRoom(); err != nil {
 		return actor.UID{}, err
 	}
+	if _, refusal, err := r.holderOfName(ctx, name, mayReplace); err != nil {
+		return actor.UID{}, err
+	} else if refusal != nil {
+		return actor.UID{}, r.AwaitOutcome(ctx, refusal)
+	}
 	for {
 		uid := newTemplateUID()
 		resp, err := r.txn(ctx, &pb.TxnRequest{
-			Compare: when(absent(templatePrefix+name), absent(familyKey(uid))),
+			Compare: when(absent(familyKey(uid))),
 			Success: do(put(familyKey(uid), nil), put(buildKey(uid), encodeJSON(build{uid, by}))),
-			Failure: do(get(buildKey(uid)), get(templatePrefix+name)),
+			Failure: do(get(buildKey(uid))),
 		})
-		switch {
-		case err != nil:
+		if err != nil {
 			return actor.UID{}, err
-		case resp.Succeeded || one(resp, 0) != nil: // This copy of the transaction succeeded, or an earlier one did.
+		}
+		if resp.Succeeded || one(resp, 0) != nil { // This copy of the transaction succeeded, or an earlier one did.
 			return uid, nil
-		case one(resp, 1) != nil:
-			return actor.UID{}, r.AwaitOutcome(ctx, nameTaken(name))
 		}
 	}
 }
 
-// CommitTemplate publishes a template that has been built, and leaves the dropped packs for the collector.
-// It is Conflict if the name has been taken, or the build has been given up.
-func (r *Registry) CommitTemplate(ctx context.Context, t actor.Template, dropped []actor.PackID) error {
-	key := templatePrefix + t.Name
-	ops := append(putTemplate(t), del(buildKey(t.UID)))
-	if len(dropped) > 0 {
-		ops = append(ops, putGarbage(actor.Garbage{Owner: t.UID, Packs: dropped}, 0))
-	}
-	resp, err := r.txn(ctx, &pb.TxnRequest{
-		Compare: when(present(buildKey(t.UID)), absent(key)),
-		Success: ops,
-		Failure: do(get(ownerKey(t.UID)), get(buildKey(t.UID))),
-	})
+// holderOfName returns the template that has a name, or the zero one, and why a new one may not take the name.
+func (r *Registry) holderOfName(ctx context.Context, name string,
+	mayReplace func(actor.Template) error) (old actor.Template, refusal, err error) {
+	old, err = r.Template(ctx, name)
 	switch {
-	case err != nil:
+	case err != nil && actor.CodeOf(err) != actor.NotFound:
+		return old, nil, err
+	case mayReplace != nil:
+		return old, cmp.Or(old.CheckReplaceable(), mayReplace(old)), nil
+	case err == nil:
+		return old, nameTaken(name), nil
+	}
+	return old, nil, nil
+}
+
+// Publication says how a template that has been built is published.
+type Publication struct {
+	// Dropped are packs that the build has left for the collector.
+	Dropped []actor.PackID
+	// Parent is the template whose files the new one began with, if any. Packs then lists all that the new one's checkpoint names.
+	Parent actor.UID
+	Packs  []actor.PackID
+	// MayReplace, if it is set, decides whether the name moves from the template that has it, which is the zero one if none does.
+	// The actors of that one keep it, under its former name.
+	MayReplace func(old actor.Template) error
+}
+
+// CommitTemplate is Publish for a template that has its own files and a new name.
+func (r *Registry) CommitTemplate(ctx context.Context, t actor.Template, dropped []actor.PackID) error {
+	return r.Publish(ctx, t, Publication{Dropped: dropped})
+}
+
+// Publish gives a template that has been built its name, in one step.
+// It is Conflict if the name has been taken, the parent has been deleted, or the build has been given up.
+func (r *Registry) Publish(ctx context.Context, t actor.Template, p Publication) error {
+	conditions := when(present(buildKey(t.UID)))
+	ops := do(del(buildKey(t.UID)))
+	hasParent := p.Parent != actor.UID{}
+	if hasParent {
+		// While the parent exists, so do its packs. From this step on, the pin keeps those that are shared.
+		shared, err := newPin(t.Root.Pack, p.Packs)
+		if err != nil {
+			return err
+		}
+		t.Origin = actor.Origin{Pin: shared.id}
+		conditions = append(conditions, present(ownerKey(p.Parent)))
+		ops = append(ops, folded(shared.puts())...)
+	}
+	ops = append(ops, putTemplate(t)...)
+	if len(p.Dropped) > 0 {
+		ops = append(ops, putGarbage(actor.Garbage{Owner: t.UID, Packs: p.Dropped}, 0))
+	}
+	var tried actor.UID // tried is the template that the last attempt was to replace.
+	for {
+		old, refusal, err := r.holderOfName(ctx, t.Name, p.MayReplace)
+		if err != nil {
+			return err
+		}
+		nameIsFree, freeName := when(absent(templatePrefix+t.Name)), do()
+		if old.Name != "" {
+			nameIsFree, freeName = giveUpName(old)
+		}
+		if old.Name != "" && old.UID == tried { // It still has its name, so the attempt failed for its former name.
+			refusal = nameTaken(formerName(old.Name, familyOf(old.UID)))
+		}
+		if refusal != nil || old.UID == t.UID {
+			return r.refusePublication(ctx, t.UID, refusal)
+		}
+		resp, err := r.txn(ctx, &pb.TxnRequest{
+			Compare: slices.Concat(conditions, nameIsFree),
+			Success: slices.Concat(ops, freeName),
+			Failure: do(get(ownerKey(t.UID)), get(buildKey(t.UID)), get(ownerKey(p.Parent))),
+		})
+		switch {
+		case err != nil:
+			return err
+		case resp.Succeeded || one(resp, 0) != nil: // This copy of the transaction succeeded, or an earlier one did.
+			return r.AwaitRecorded(ctx, resp.Header.Revision)
+		case one(resp, 1) == nil:
+			return actor.Errorf(actor.Conflict,
+				"the build of template %q was given up, because its node lost touch with the registry: try again", t.Name)
+		case hasParent && one(resp, 2) == nil:
+			return r.refusePublication(ctx, t.UID, actor.Errorf(actor.Conflict, "the template that %q is made from has been deleted", t.Name))
+		}
+		tried = old.UID
+	}
+}
+
+// refusePublication aborts a build, or else a late copy of its commit could succeed once the name is free.
+// It returns nil if such a copy has succeeded already.
+func (r *Registry) refusePublication(ctx context.Context, uid actor.UID, refusal error) error {
+	txn := abortTxn(uid)
+	txn.Failure = do(get(ownerKey(uid)))
+	resp, err := r.txn(ctx, txn)
+	if err != nil {
 		return err
-	case resp.Succeeded || one(resp, 0) != nil: // This copy of the transaction succeeded, or an earlier one did.
+	}
+	if !resp.Succeeded && one(resp, 0) != nil {
 		return r.AwaitRecorded(ctx, resp.Header.Revision)
-	case one(resp, 1) == nil:
-		return actor.Errorf(actor.Conflict,
-			"the build of template %q was given up, because its node lost touch with the registry: try again", t.Name)
 	}
-	// The name is taken. The build is aborted, or else a late copy of the commit could succeed once the name is free.
-	if err := r.AbortTemplate(ctx, t.UID); err != nil {
-		return err
-	}
-	return r.AwaitOutcome(ctx, nameTaken(t.Name))
+	return r.AwaitOutcome(ctx, refusal)
 }
 
 // AbortTemplate leaves Garbage for all the packs of an unpublished template, which are of fence 1.
@@ -229,6 +323,7 @@ func (r *Registry) DeleteTemplate(ctx context.Context, name string) error {
 	if t.Root.Pack.Owner == t.UID {
 		g.Lent = t.Root.Pack // Snapshots may have pinned its packs, and they outlive it.
 	}
+	deletions := do(del(key), del(ownerKey(t.UID)), del(replacedKey(t.UID)), del(stepUsePrefix+name))
 	goneIfRebuilt := nested(&pb.TxnRequest{Compare: when(valueIs(familyKey(t.UID), rebuiltFamily)), Success: do(put(goneKey(t.UID), nil))})
 	for {
 		// The transaction checks this too, but would read every user to do so.
@@ -243,7 +338,7 @@ func (r *Registry) DeleteTemplate(ctx context.Context, name string) error {
 		touchIfUnchanged := nested(&pb.TxnRequest{Compare: when(unchanged(key, revision)), Success: do(touch(key))})
 		resp, err := r.txnForCall(ctx, &pb.TxnRequest{
 			Compare: when(unchanged(key, revision), empty(usersOf(t.UID))),
-			Success: append(do(del(key), del(ownerKey(t.UID)), putGarbage(g, revision), goneIfRebuilt), releasePin(t.Origin, t.UID)...),
+			Success: slices.Concat(deletions, do(putGarbage(g, revision), goneIfRebuilt), releasePin(t.Origin, t.UID)),
 			Failure: do(touchIfUnchanged, get(key), get(ownerKey(t.UID))),
 		})
 		if err != nil {

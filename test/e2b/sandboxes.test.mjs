@@ -148,7 +148,7 @@ describe('sandboxes', { concurrency: 3 }, () => {
     t.after(() => box.kill())
     for (const call of [
       () => box.updateNetwork({ allowInternetAccess: true }),
-      () => box.getMetrics(), () => Volume.list(), () => Template.exists('base'),
+      () => box.getMetrics(), () => Volume.list(), () => Template.build(Template().fromGCPRegistry('a', { serviceAccountJSON: {} }), 'a'),
     ]) await assert.rejects(call, /501/, String(call))
   })
 })

@@ -54,7 +54,7 @@ func (g Grant) Allows(id actor.ID) bool {
 	case ScopeActor:
 		return string(id) == g.Name
 	case ScopePrefix:
-		return strings.HasPrefix(string(id), g.Name)
+		return strings.HasPrefix(string(id), g.Name) && !actor.IsBuilders(string(id))
 	}
 	return g.Admin()
 }

@@ -83,6 +83,8 @@ type collector struct {
 	// stranded has the builds whose builders have no lease, and since when.
 	stranded map[actor.UID]time.Time
 	retired  retiredBuilds
+	// replacedDue is when to look again for replaced templates that have no actor left.
+	replacedDue time.Time
 }
 
 // progress is how far this node has come with one note.
@@ -110,7 +112,7 @@ func Run(ctx context.Context, cfg Config) {
 		}
 		err := c.scan(ctx, share, len(nodes))
 		if share == 0 && err == nil {
-			err = errors.Join(c.reapBuilds(ctx), c.freeRetiredBuilds(ctx))
+			err = errors.Join(c.reapBuilds(ctx), c.freeRetiredBuilds(ctx), c.deleteReplacedTemplates(ctx))
 		}
 		if err != nil && ctx.Err() == nil {
 			c.Log.Warn("cannot look for garbage", "error", err)
@@ -290,4 +292,13 @@ func (c *collector) reapBuilds(ctx context.Context) error {
 	}
 	c.stranded = stranded
 	return err
+}
+
+// deleteReplacedTemplates deletes, once in scansPerLook scans, the templates that have lost their names and their last actors.
+func (c *collector) deleteReplacedTemplates(ctx context.Context) error {
+	if time.Now().Before(c.replacedDue) {
+		return nil
+	}
+	c.replacedDue = time.Now().Add(scansPerLook * c.Every)
+	return c.Registry.DeleteUnusedReplaced(ctx)
 }

@@ -47,6 +47,8 @@ type Config struct {
 	Revisions *registry.Revisions
 	// E2BBackground is e2b.Config.Background.
 	E2BBackground bool
+	// E2BBuilds is e2b.Config.Builds.
+	E2BBuilds *e2b.Builds
 	// EnvKey encrypts the environment variables of E2B sandboxes. All routers have the same key.
 	EnvKey   [32]byte
 	Overview func() actor.Overview
@@ -56,7 +58,7 @@ type Config struct {
 	// Strained, if set, reports whether the node is short of memory. Tokens that have many requests then get no more.
 	Strained func() bool
 	// Build makes and publishes a template from a tar stream.
-	Build func(ctx context.Context, name string, spec actor.Spec, tar io.Reader) (actor.Template, error)
+	Build func(ctx context.Context, name string, req actor.TemplateRequest, tar io.Reader) (actor.Template, error)
 	// Base makes the ready-made template. It may be nil.
 	Base *base.Maker
 	// CheckLimits refuses limits that no sandbox can have.
@@ -107,6 +109,8 @@ func New(cfg Config) http.Handler {
 	s.handle("PUT /v1/templates/{name}", admins, s.createTemplate, aBody)
 	s.handle("GET /v1/templates", observers, asList(s.withRegistryTimeout(s.listTemplates)))
 	s.handle("DELETE /v1/templates/{name}", anyToken, s.withRegistryTimeout(s.deleteTemplate))
+	s.handle("GET /v1/build-cache", admins, asList(s.withRegistryTimeout(s.listCachedSteps)))
+	s.handle("POST /v1/build-cache", admins, s.withRegistryTimeout(s.useCachedSteps), aBody)
 
 	s.handle("GET /v1/builds", observers, asList(s.withRegistryTimeout(s.listBuilds)))
 	s.handle("POST /v1/builds/{build}/retire", admins, s.withRegistryTimeout(s.retireBuild))

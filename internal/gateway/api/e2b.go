@@ -16,6 +16,7 @@ func (s *server) newE2B() *e2b.Server {
 		Registry:   s.Registry,
 		Router:     s.Router,
 		Base:       s.Base,
+		Builds:     s.E2BBuilds,
 		EnvKey:     s.EnvKey,
 		Background: s.E2BBackground,
 		Log:        s.Log,

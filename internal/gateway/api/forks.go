@@ -131,7 +131,7 @@ func (s *server) mayClone(r *http.Request, name string) error {
 	if err != nil {
 		return err
 	}
-	if t.Snapshot {
+	if t.IsPrivate() {
 		return mayUseSnapshot(r, name)
 	}
 	return vault.CheckTemplate(grantOf(r), t)

@@ -23,14 +23,14 @@ func (s *server) createTemplate(w http.ResponseWriter, r *http.Request) error {
 	markStreamed(r)
 	listener.ConnOf(r).AllowSlowBody() // The client may be fetching an image as it sends.
 	body := bufio.NewReaderSize(r.Body, httpx.MaxJSON)
-	spec, err := readSpec(body, name)
+	req, err := readTemplateRequest(body, name)
 	if err != nil {
 		return err
 	}
-	if spec.EgressHeaders, err = vault.Accept(grantOf(r), spec.EgressHeaders); err != nil {
+	if req.EgressHeaders, err = vault.Accept(grantOf(r), req.EgressHeaders); err != nil {
 		return err
 	}
-	t, err := s.Build(r.Context(), name, spec, body)
+	t, err := s.Build(r.Context(), name, req, body)
 	if err != nil && actor.CodeOf(err) == "" {
 		return actor.Errorf(actor.Unconfirmed, "the template could not be built: %v", err)
 	}
@@ -40,24 +40,24 @@ func (s *server) createTemplate(w http.ResponseWriter, r *http.Request) error {
 	return httpx.Reply(w, http.StatusCreated, t)
 }
 
-// readSpec reads the first line of a template's body.
-func readSpec(body *bufio.Reader, name string) (actor.Spec, error) {
+// readTemplateRequest reads the first line of a template's body.
+func readTemplateRequest(body *bufio.Reader, name string) (actor.TemplateRequest, error) {
 	const shape = "one line of JSON and then a tar stream, as torpor template create does"
 	line, err := body.ReadSlice('\n')
 	if err != nil {
-		return actor.Spec{}, actor.Errorf(actor.BadRequest, "the body has no first line (%v): send %s", err, shape)
+		return actor.TemplateRequest{}, actor.Errorf(actor.BadRequest, "the body has no first line (%v): send %s", err, shape)
 	}
 	var asked struct {
 		Name string `json:"name"`
-		actor.Spec
+		actor.TemplateRequest
 	}
 	if err := decodeStrictly(line, &asked, shape); err != nil {
-		return actor.Spec{}, err
+		return actor.TemplateRequest{}, err
 	}
 	if asked.Name != "" && asked.Name != name {
-		return actor.Spec{}, actor.Errorf(actor.BadRequest, "the path names template %q, and the body %.80q", name, asked.Name)
+		return actor.TemplateRequest{}, actor.Errorf(actor.BadRequest, "the path names template %q, and the body %.80q", name, asked.Name)
 	}
-	return asked.Spec, nil
+	return asked.TemplateRequest, asked.Provenance.Check()
 }
 
 // listTemplates also names, as offered, the ready-made template if it can be made and does not exist yet.
@@ -65,6 +65,9 @@ func (s *server) listTemplates(w http.ResponseWriter, r *http.Request) error {
 	all := []json.RawMessage{}
 	hasBase := false
 	err := s.eachTemplate(r.Context(), func(t actor.Template) error {
+		if actor.IsBuilders(t.Name) {
+			return nil // The build cache has its own list.
+		}
 		hasBase = hasBase || t.Name == base.Name
 		t.EgressHeaders = actor.Redacted(t.EgressHeaders)
 		if !grantOf(r).Admin() {

@@ -113,7 +113,7 @@ func (s *Server) create(w http.ResponseWriter, r *http.Request, g token.Grant) e
 	}
 	ctx := r.Context()
 	ws := registry.Workspace{
-		Template:   templateName(body.TemplateID),
+		Template:   taggedName(body.TemplateID),
 		Metadata:   body.Metadata,
 		Life:       life,
 		Background: s.Background,
@@ -133,7 +133,7 @@ func (s *Server) create(w http.ResponseWriter, r *http.Request, g token.Grant) e
 		}
 		ws = startWorkspace(ws, actor.ID(id), g, now)
 		return s.Registry.Workspaces().Create(ctx, &ws, func(t actor.Template) (own actor.Limits, _ error) {
-			if t.Snapshot && !g.Allows(actor.ID(t.Name)) {
+			if t.IsPrivate() && !g.Allows(actor.ID(t.Name)) {
 				return own, forbiddenSnapshot(g, t.Name)
 			}
 			if err := vault.CheckTemplate(g, t); err != nil {

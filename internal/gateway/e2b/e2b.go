@@ -78,6 +78,8 @@ type Config struct {
 	Charge func(ctx context.Context, n int64) error
 	// Base makes the ready-made template when it is first wanted.
 	Base *base.Maker
+	// Builds is nil on a node that cannot build templates.
+	Builds *Builds
 	// Forward hands an admitted request to a guest, as Torpor's own API does. beforeWake is as in router.Request.
 	// It reports every error itself, but for one of which IsPaused is true, which it returns.
 	Forward func(w http.ResponseWriter, r *http.Request, id actor.ID, target string, filter Filter,
@@ -96,6 +98,8 @@ type Server struct {
 	signers  signers
 	streams  streams
 	tellings tellings
+	// building has a value for each build that runs.
+	building chan struct{}
 	// keepEvery is protocol.KeepEvery, but in tests.
 	keepEvery time.Duration
 }
@@ -103,6 +107,7 @@ type Server struct {
 // New returns a Server.
 func New(cfg Config) *Server {
 	s := &Server{Config: cfg, mux: http.NewServeMux(), keepEvery: protocol.KeepEvery}
+	s.building = make(chan struct{}, buildsAtOnce)
 	s.signers.turn = make(chan struct{}, 1)
 	s.signers.oldTurn = make(chan struct{}, 1)
 	s.signers.waiting = map[string]*line{}
@@ -121,17 +126,29 @@ func New(cfg Config) *Server {
 	s.handle("POST /sandboxes/{id}/snapshots", s.snapshot)
 	s.handle("PUT /sandboxes/{id}/network", s.updateNetwork)
 	s.handle("GET /snapshots", s.listSnapshots)
-	s.handle("DELETE /templates/{name}", s.deleteSnapshot)
+	s.handle("DELETE /templates/{name}", s.deleteTemplate)
+	s.handle("GET /templates", s.listTemplates)
+	s.handle("GET /v2/templates", s.listTemplates)
+	s.handle("GET /v2/templates/{name}", s.templateInfo)
+	s.handle("GET /templates/{first}/{second}", s.aboutTemplate)
+	s.handleBuilds("POST /templates/tags", s.assignTags)
+	s.handleBuilds("POST /v3/templates", s.requestBuild)
+	s.handleBuilds("GET /templates/{name}/files/{hash}", s.linkForUpload)
+	s.mux.HandleFunc("PUT "+uploadsPath+"{link}", s.receiveUpload)
+	s.handleBuilds("POST /v2/templates/{name}/builds/{build}", s.startBuild)
+	s.handleBuilds("GET /templates/{name}/builds/{build}/status", s.buildStatus)
 	s.handleSecrets("POST /secrets", s.createSecret)
 	s.handleSecrets("GET /secrets", s.listSecrets)
 	s.handleSecrets("GET /secrets/{secret}", s.getSecret)
 	s.handleSecrets("POST /secrets/{secret}", s.updateSecret)
 	s.handleSecrets("DELETE /secrets/{secret}", s.deleteSecret)
-	s.handle("/", func(_ http.ResponseWriter, r *http.Request, _ token.Grant) error {
-		// This is not a 404, which the SDK would take for a thing that does not exist.
-		return actor.Errorf(unsupported, "Torpor does not support %s %.200s: see docs/e2b.md", r.Method, r.URL.Path)
-	})
+	s.handle("/", unsupportedCall)
 	return s
+}
+
+// unsupportedCall does not answer 404, which the SDK would take for a thing that does not exist.
+func unsupportedCall(_ http.ResponseWriter, r *http.Request, _ token.Grant) error {
+	return actor.Errorf(unsupported, "Torpor does not support %s %.200s: see docs/e2b.md", r.Method, r.URL.Path)
 }
 
 // Handles reports whether a request is for this server, and not for Torpor's own API.
@@ -147,7 +164,7 @@ func Handles(r *http.Request) bool {
 }
 
 // keyedPath matches the paths of the calls that take an API key.
-var keyedPath = regexp.MustCompile(`^/(v2/)?(sandboxes|snapshots|templates|secrets)(/|$)`)
+var keyedPath = regexp.MustCompile(`^/(v[23]/)?(sandboxes|snapshots|templates|secrets)(/|$)`)
 
 // TakesAPIKey reports whether a path is that of a call which takes an API key. The key may be in Authorization.
 func TakesAPIKey(path string) bool { return keyedPath.MatchString(path) }
@@ -187,7 +204,11 @@ func stepTimeout(ctx context.Context) time.Duration { return max(waitFrom(ctx), 
 
 // handle adds a call that takes an API key. h returns an error only if it has written nothing.
 func (s *Server) handle(pattern string, h func(http.ResponseWriter, *http.Request, token.Grant) error) {
-	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+	s.mux.HandleFunc(pattern, s.keyed(h))
+}
+
+func (s *Server) keyed(h func(http.ResponseWriter, *http.Request, token.Grant) error) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
 		g, err := s.check(r.Context(), apiKeyOf(r),
 			"set E2B_API_KEY to the token from cluster.json, or to one from torpor token create")
 		if err == nil && makesSomething(r) && r.Header.Get(peer.HeaderKey) != "" {
@@ -197,7 +218,7 @@ func (s *Server) handle(pattern string, h func(http.ResponseWriter, *http.Reques
 			err = s.serveWithGrant(r, g, func(r *http.Request) error { return h(w, r, g) })
 		}
 		s.report(w, r, err)
-	})
+	}
 }
 
 // serveWithGrant admits a request under a grant, and then calls serve.

@@ -167,32 +167,26 @@ func (s *Server) listSnapshots(w http.ResponseWriter, r *http.Request, g token.G
 	}
 	name := templateName(q.Get("name"))
 	source := actor.ID(q.Get("sandboxID"))
-	after := q.Get("nextToken")
 	page := []any{}
-	var last string
-	for more := true; more; {
-		var some []actor.Template
-		if err := callRegistry(r.Context(), actor.NotDelivered, func(ctx context.Context) (err error) {
-			some, more, err = s.Registry.TemplatesAfter(ctx, g.Name, after)
-			return err
-		}); err != nil {
-			return err
+	var last, next string
+	err = s.eachTemplate(r.Context(), g.Name, q.Get("nextToken"), func(t actor.Template) bool {
+		visible := t.Snapshot && g.Sees(actor.ID(t.Name))
+		wanted := (name == "" || t.Name == name) && (source == "" || t.Of == source)
+		if !visible || !wanted {
+			return true
 		}
-		for _, t := range some {
-			after = t.Name
-			visible := t.Snapshot && g.Sees(actor.ID(t.Name))
-			wanted := (name == "" || t.Name == name) && (source == "" || t.Of == source)
-			if !visible || !wanted {
-				continue
-			}
-			if len(page) == limit {
-				return replyPage(w, page, last)
-			}
-			page = append(page, describeSnapshot(t.Name))
-			last = t.Name
+		if len(page) == limit {
+			next = last
+			return false
 		}
+		page = append(page, describeSnapshot(t.Name))
+		last = t.Name
+		return true
+	})
+	if err != nil {
+		return err
 	}
-	return replyPage(w, page, "")
+	return replyPage(w, page, next)
 }
 
 func (s *Server) deleteSnapshot(w http.ResponseWriter, r *http.Request, g token.Grant) error {

@@ -432,7 +432,7 @@ func queryOf(params url.Values, g token.Grant) (q registry.WorkspaceQuery, err e
 		return q, actor.Errorf(actor.BadRequest, "metadata must be escaped pairs, such as user=ann&app=shop")
 	}
 	states := strings.Join(params["state"], ",")
-	template := templateName(params.Get("template"))
+	template := taggedName(params.Get("template"))
 	q.Keep = func(ws registry.Workspace) bool {
 		stateMatches := states == "" || strings.Contains(states, stateOf(ws))
 		templateMatches := template == "" || template == ws.Template

@@ -40,10 +40,10 @@ var userPattern = regexp.MustCompile(`^(\d{1,9}:\d{1,9})?$`)
 
 // CompleteSpec fills in the defaults, and refuses a spec that cannot work.
 func CompleteSpec(s actor.Spec) (actor.Spec, error) {
-	s.Port = cmp.Or(s.Port, 8080)
-	s.Memory = cmp.Or(s.Memory, 1<<30)
-	s.Disk = cmp.Or(s.Disk, 4<<30) &^ (actor.PageSize - 1)
-	s.CPUs = cmp.Or(s.CPUs, 4)
+	s.Port = cmp.Or(s.Port, actor.DefaultPort)
+	s.Memory = cmp.Or(s.Memory, actor.DefaultMemory)
+	s.Disk = cmp.Or(s.Disk, actor.DefaultDisk) &^ (actor.PageSize - 1)
+	s.CPUs = cmp.Or(s.CPUs, actor.DefaultCPUs)
 	s.Processes = cmp.Or(s.Processes, 1024)
 	s.MaxBusy = cmp.Or(s.MaxBusy, time.Hour)
 	var problem string
@@ -85,15 +85,23 @@ type SavedTemplate struct {
 //
 // The files are made to trust the egress authority, and the variables for that are added to spec. That is
 // done for every template, because an actor can be given egress headers after its programs have started.
-func (rt *Runtime) BuildTemplate(ctx context.Context, uid actor.UID, spec *actor.Spec, tar io.Reader) (saved SavedTemplate, err error) {
-	image, err := rt.Engine.Open(ctx, uid, actor.Root{})
+//
+// Unless parent is zero, the tar is unpacked over the files of that checkpoint, whose packs the template then shares.
+func (rt *Runtime) BuildTemplate(ctx context.Context, uid actor.UID, parent actor.Root, spec *actor.Spec,
+	tar io.Reader) (saved SavedTemplate, err error) {
+	image, err := rt.Engine.Open(ctx, uid, parent)
 	if err != nil {
 		return saved, err
 	}
-	err = rt.Volumes.Build(ctx, image.Disk, spec.Disk, tar, func(root *os.File) (err error) {
+	trust := func(root *os.File) (err error) {
 		spec.Env, err = unpack.Authority(ctx, root, rt.Proxy.Authority.PEM(), spec.Env)
 		return err
-	})
+	}
+	if parent.IsZero() {
+		err = rt.Volumes.Build(ctx, image.Disk, spec.Disk, tar, trust)
+	} else if err = image.ForgetMemory(); err == nil {
+		err = rt.Volumes.Extend(ctx, image.Disk, spec.Disk, tar, trust)
+	}
 	if err == nil && !spec.Warm {
 		saved, err = saveTemplate(ctx, cut{Cut: image.Cut()})
 	}

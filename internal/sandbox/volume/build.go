@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 
 	"golang.org/x/sys/unix"
@@ -33,7 +35,34 @@ func (h *Host) Build(ctx context.Context, dev Device, size int64, tar io.Reader,
 	}
 	v := h.newVolume(dev, size)
 	defer v.Close()
-	err := v.rootCause(v.fill(ctx, tar, edits))
+	return v.explainFill(ctx, size, v.fill(ctx, tar, edits))
+}
+
+// Extend is Build for a device that has a file system already, which it first grows to size. The tar may have no bytes at all.
+func (h *Host) Extend(ctx context.Context, dev Device, size int64, tar io.Reader, edits ...func(root *os.File) error) error {
+	buffered := bufio.NewReader(tar)
+	if _, err := buffered.Peek(1); err == nil {
+		edits = slices.Insert(edits, 0, unpacking(ctx, buffered))
+	} else if err != io.EOF {
+		return err
+	}
+	if err := h.Grow(ctx, dev, size); err != nil {
+		return err
+	}
+	v, err := h.Attach(dev, size)
+	if err != nil {
+		return err
+	}
+	defer v.Close()
+	if err = v.ClearUnlinked(); err == nil {
+		err = v.edit(edits)
+	}
+	return v.explainFill(ctx, size, err)
+}
+
+// explainFill turns the outcome of unpacking a tar into the error for whoever sent it.
+func (v *Volume) explainFill(ctx context.Context, size int64, err error) error {
+	err = v.rootCause(err)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
@@ -57,12 +86,18 @@ func (v *Volume) fill(ctx context.Context, tar io.Reader, edits []func(root *os.
 	if err == nil {
 		err = v.openFolders()
 	}
-	if err == nil {
-		err = unpack.Tar(ctx, v.Root, tar)
-	}
 	if err != nil {
 		return err
 	}
+	return v.edit(slices.Insert(edits, 0, unpacking(ctx, tar)))
+}
+
+func unpacking(ctx context.Context, tar io.Reader) func(root *os.File) error {
+	return func(root *os.File) error { return unpack.Tar(ctx, root, tar) }
+}
+
+// edit makes the edits under the guest's root, and writes all to the device.
+func (v *Volume) edit(edits []func(root *os.File) error) error {
 	for _, edit := range edits {
 		if err := edit(v.Root); err != nil {
 			return err

@@ -23,6 +23,9 @@ import (
 // Name is the name of the ready-made template.
 const Name = "base"
 
+// FilesName is the name of the archive, beside the torpor program, that has its files.
+const FilesName = "base.tar.zst"
+
 // CheckSnapshotName lets only an admin give a snapshot the ready-made template's name, since that snapshot would be
 // everybody's default.
 func CheckSnapshotName(g token.Grant, name string) error {
@@ -34,7 +37,7 @@ func CheckSnapshotName(g token.Grant, name string) error {
 
 // Files returns the path of the ready-made template's files. bin is the folder of the torpor program.
 func Files(bin string) (string, error) {
-	path := filepath.Join(bin, "base.tar.zst")
+	path := filepath.Join(bin, FilesName)
 	if _, err := os.Stat(path); err != nil {
 		return "", actor.Errorf(actor.NotFound,
 			"this install has no files for the template %s: run `make base` as root, and copy bin/base.tar.zst to it", Name)
@@ -42,13 +45,27 @@ func Files(bin string) (string, error) {
 	return path, nil
 }
 
-// Agent returns the entry of rootfs.Source.Copies that adds the guest agent. bin is the folder of the torpor program.
-func Agent(bin string) (string, error) {
+// AgentProgram returns the path of the guest agent's program. bin is the folder of the torpor program.
+func AgentProgram(bin string) (string, error) {
 	path := filepath.Join(bin, "torpor-agent")
 	if _, err := os.Stat(path); err != nil {
 		return "", fmt.Errorf("%w: it belongs beside the torpor program, where `make build` puts it", err)
 	}
-	return path + ":" + protocol.Program, nil
+	return path, nil
+}
+
+// Agent returns the entry of rootfs.Source.Copies that adds the guest agent.
+func Agent(bin string) (string, error) {
+	path, err := AgentProgram(bin)
+	return path + ":" + protocol.Program, err
+}
+
+// UserOf returns the user of a template's own command, which UnderAgent may have moved.
+func UserOf(spec actor.Spec) string {
+	if len(spec.Command) >= 3 && spec.Command[0] == protocol.Program {
+		return spec.Command[2]
+	}
+	return spec.User
 }
 
 // UnderAgent makes the guest agent the first process. The agent runs as root, and starts spec's own command, if there

@@ -33,7 +33,7 @@ func openArchive(name string) (_ sourceTree, _ Image, err error) {
 	if err != nil {
 		return nil, Image{}, actor.Errorf(actor.BadRequest, "--rootfs needs a folder or a tar: %v", err)
 	}
-	plain, err := decompress(f)
+	plain, err := Decompress(f)
 	if err != nil {
 		f.Close()
 		return nil, Image{}, actor.Errorf(actor.BadRequest, "%s cannot be decompressed (%v): make or download it again", name, err)
@@ -91,8 +91,8 @@ func (a *archive) writeTo(out *output) error {
 	}
 }
 
-// decompress recognises a compression by its first bytes. It passes anything else on as it is.
-func decompress(r io.Reader) (io.Reader, error) {
+// Decompress recognises a compression by its first bytes. It passes anything else on as it is.
+func Decompress(r io.Reader) (io.Reader, error) {
 	buf := bufio.NewReaderSize(r, 256<<10)
 	head, _ := buf.Peek(10) // The next read repeats any error.
 	switch {

@@ -17,6 +17,8 @@ type Image struct {
 	actor.Spec
 	// Ports are the TCP ports that it exposes, the lowest first.
 	Ports []int
+	// Digest is that of its manifest, if it came from a registry.
+	Digest string
 	// folders must exist, though no layer may have them.
 	folders []string
 }
@@ -40,9 +42,16 @@ func platformOfConfig(file *v1.ConfigFile) *v1.Platform {
 	return &v1.Platform{OS: file.OS, Architecture: file.Architecture, Variant: file.Variant}
 }
 
-func imageOf(file *v1.ConfigFile, files *layers) (Image, error) {
+func checkPlatform(file *v1.ConfigFile) error {
 	if platform := platformOfConfig(file); rankOf(platform) < 0 {
-		return Image{}, wrongPlatform(strings.Trim(platform.OS+"/"+platform.Architecture+"/"+platform.Variant, "/"))
+		return wrongPlatform(strings.Trim(platform.OS+"/"+platform.Architecture+"/"+platform.Variant, "/"))
+	}
+	return nil
+}
+
+func imageOf(file *v1.ConfigFile, files *layers) (Image, error) {
+	if err := checkPlatform(file); err != nil {
+		return Image{}, err
 	}
 	c := file.Config
 	image := Image{Spec: actor.Spec{Command: slices.Concat(c.Entrypoint, c.Cmd), Env: c.Env, Workdir: c.WorkingDir}}

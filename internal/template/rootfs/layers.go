@@ -67,7 +67,7 @@ func (l *layers) push(layer blob) error {
 
 // scan calls fn for each entry of a layer.
 func (l *layers) scan(layer int, fn func(position, *tar.Header, io.Reader) error) error {
-	plain, err := decompress(io.NewSectionReader(l.blobs[layer], 0, math.MaxInt64))
+	plain, err := Decompress(io.NewSectionReader(l.blobs[layer], 0, math.MaxInt64))
 	if err != nil {
 		return err
 	}

@@ -33,20 +33,47 @@ const (
 // errCut marks a layer whose answer began, and then failed.
 var errCut = errors.New("the download was cut or damaged")
 
-// openImage downloads an image, with the credentials that `docker login` stored.
-func openImage(ctx context.Context, reference string) (*layers, Image, error) {
-	ref, err := name.ParseReference(reference)
+// remoteImage is an image in a registry, and the way to log in to that.
+type remoteImage struct {
+	ref  name.Reference
+	auth remote.Option
+}
+
+func parseImage(src Source) (remoteImage, error) {
+	ref, err := name.ParseReference(src.Image)
 	if err != nil {
-		return nil, Image{}, actor.Errorf(actor.BadRequest,
-			"--image %q is no image reference: give one such as python:3.13-slim or HOST/NAME:TAG", reference)
+		return remoteImage{}, actor.Errorf(actor.BadRequest,
+			"%q is no image reference: give one such as python:3.13-slim or HOST/NAME:TAG", src.Image)
 	}
-	return assemble(func(into *layers) (*v1.ConfigFile, error) {
-		config, err := pull(ctx, ref, into)
-		if _, explained := err.(*actor.Error); err != nil && !explained {
-			err = actor.Errorf(actor.BadRequest, "cannot pull %s (%v): %s", ref, err, adviceFor(err))
+	if src.Login != nil {
+		return remoteImage{ref, remote.WithAuth(src.Login)}, nil
+	}
+	return remoteImage{ref, remote.WithAuthFromKeychain(authn.DefaultKeychain)}, nil
+}
+
+// openImage downloads an image.
+func openImage(ctx context.Context, src Source) (*layers, Image, error) {
+	from, err := parseImage(src)
+	if err != nil {
+		return nil, Image{}, err
+	}
+	var digest string
+	files, image, err := assemble(func(into *layers) (config *v1.ConfigFile, err error) {
+		var image v1.Image
+		if image, config, digest, err = from.find(ctx); err == nil {
+			err = pullLayers(ctx, image, into)
 		}
-		return config, err
+		return config, from.explain(err)
 	})
+	image.Digest = digest
+	return files, image, err
+}
+
+func (from remoteImage) explain(err error) error {
+	if _, explained := err.(*actor.Error); err != nil && !explained {
+		return actor.Errorf(actor.BadRequest, "cannot pull %s (%v): %s", from.ref, err, adviceFor(err))
+	}
+	return err
 }
 
 func adviceFor(err error) string {
@@ -61,22 +88,27 @@ func adviceFor(err error) string {
 	return "check the registry's name and the way to it, and try again"
 }
 
-func pull(ctx context.Context, ref name.Reference, into *layers) (*v1.ConfigFile, error) {
-	var config *v1.ConfigFile
+// find returns the image with its configuration and its digest.
+func (from remoteImage) find(ctx context.Context) (image v1.Image, config *v1.ConfigFile, digest string, err error) {
 	// Each try begins afresh, since an image remembers the part that it got of its configuration.
-	image, err := retryIfCut(ctx, func() (v1.Image, error) {
-		image, err := findImage(ctx, ref)
+	image, err = retryIfCut(ctx, func() (v1.Image, error) {
+		image, err := findImage(ctx, from.ref, from.auth)
 		if err == nil {
 			config, err = image.ConfigFile()
 		}
 		return image, err
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, "", err
 	}
+	hash, err := image.Digest()
+	return image, config, hash.String(), err
+}
+
+func pullLayers(ctx context.Context, image v1.Image, into *layers) error {
 	list, err := image.Layers()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for i, layer := range list {
 		f, err := retryIfCut(ctx, func() (*os.File, error) { return download(layer) })
@@ -84,16 +116,16 @@ func pull(ctx context.Context, ref name.Reference, into *layers) (*v1.ConfigFile
 			err = into.push(f)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("layer %d: %w", i+1, err)
+			return fmt.Errorf("layer %d: %w", i+1, err)
 		}
 	}
-	return config, nil
+	return nil
 }
 
 // findImage follows indexes to the image for a guest. The library's own choice is the first of the architecture, whatever its variant.
-func findImage(ctx context.Context, ref name.Reference) (v1.Image, error) {
+func findImage(ctx context.Context, ref name.Reference, auth remote.Option) (v1.Image, error) {
 	for range deepestIndex {
-		found, err := remote.Get(ref, remote.WithContext(ctx), remote.WithAuthFromKeychain(authn.DefaultKeychain))
+		found, err := remote.Get(ref, remote.WithContext(ctx), auth)
 		if err != nil {
 			return nil, err
 		}

@@ -13,6 +13,8 @@ import (
 	"path"
 	"strings"
 
+	"github.com/google/go-containerregistry/pkg/authn"
+
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/support/tarstream"
 )
@@ -31,6 +33,8 @@ type Source struct {
 	Path string
 	// Image is an OCI reference.
 	Image string
+	// Login is for the registry of Image. If it is nil, the credentials that `docker login` stored are used.
+	Login authn.Authenticator
 	// Copies are SRC:DST pairs, added in order and owned by root. A folder's
 	// contents are merged into DST. A file becomes DST, or goes into it if DST
 	// is a folder or ends in a slash.
@@ -50,7 +54,7 @@ func Open(ctx context.Context, src Source) (io.ReadCloser, Image, error) {
 	case (src.Path == "") == (src.Image == ""):
 		err = actor.Errorf(actor.BadRequest, "give either --rootfs or --image")
 	case src.Image != "":
-		files, image, err = openImage(ctx, src.Image)
+		files, image, err = openImage(ctx, src)
 	default:
 		files, image, err = openPath(src.Path)
 	}

@@ -1,0 +1,118 @@
+// Package step carries out one step of a template's build, inside the build's sandbox.
+//
+// The builder runs `torpor-agent step` as root, and sends it an Op as one line of JSON. The files of a copy follow that line.
+// The answer on stdout is a Result, or the files that were asked for. What a command prints goes to stderr.
+package step
+
+import (
+	"archive/tar"
+	"bufio"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
+)
+
+// Op is what a step does. At most one of its actions is set. With none, it only looks User up.
+// Its JSON is part of the step's key in the build cache.
+type Op struct {
+	// User is NAME or NAME:GROUP, in names or numbers. It runs the command, or owns the files and folders that are made.
+	// If it is empty, a command runs as root, and a copy keeps the owners that it came with.
+	User string `json:",omitzero"`
+
+	Run     *Run     `json:",omitzero"`
+	Copy    *Copy    `json:",omitzero"`
+	Folders []string `json:",omitzero"` // Folders are made, with their parents, unless they exist.
+	Account string   `json:",omitzero"` // Account is the name of a user who is added, unless there is one.
+	Pack    []string `json:",omitzero"` // Pack asks for the files that these paths or patterns name, in the form that Copy takes.
+}
+
+// Result is the outcome of a step.
+type Result struct {
+	// Failure says why the step failed. It is empty after a success.
+	Failure string
+	// Bytes is how much more of the disk is in use than before.
+	Bytes int64
+	// User is Op.User as UID:GID.
+	User string
+	// Home is the home of Op.User.
+	Home string
+}
+
+// Serve carries out the Op that begins in, and writes the answer to out.
+func Serve(in io.Reader, out io.Writer) error {
+	if os.Args[0] != protocol.Program || os.Getppid() != 1 {
+		return errors.New("only the guest agent may start a step, since a step ends all other processes")
+	}
+	files := bufio.NewReaderSize(in, 256<<10)
+	line, err := files.ReadBytes('\n')
+	if err != nil {
+		return err
+	}
+	var op Op
+	if err := json.Unmarshal(line, &op); err != nil {
+		return err
+	}
+	if op.Pack != nil {
+		return pack(out, op.Pack)
+	}
+	before := diskInUse()
+	var result Result
+	who, err := lookUp(op.User)
+	if err == nil {
+		result.User, result.Home = who.String(), who.home
+		err = op.do(who, files)
+	}
+	if err != nil {
+		result.Failure = err.Error()
+	}
+	result.Bytes = max(0, diskInUse()-before)
+	return json.NewEncoder(out).Encode(result)
+}
+
+func (op Op) do(who identity, files io.Reader) error {
+	if op.Copy != nil {
+		op.Copy.Dest = who.expandHome(op.Copy.Dest)
+	}
+	switch {
+	case op.Account != "":
+		return addAccount(op.Account)
+	case op.Run != nil:
+		return op.Run.do(who)
+	case op.Copy != nil && op.User == "":
+		return op.Copy.Unpack(files, nil)
+	case op.Copy != nil:
+		return op.Copy.Unpack(files, &who.owner)
+	}
+	for _, folder := range op.Folders {
+		if err := makeFolders(who.expandHome(folder), &who.owner); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// notOfTheImage are the folders whose contents the sandbox provides.
+var notOfTheImage = []string{"proc", "sys", "dev", ".torpor"}
+
+func pack(out io.Writer, sources []string) error {
+	w := tar.NewWriter(out)
+	tree := Tree{Root: "/", Whole: true, Omit: func(name string, _ bool) (omit, lookInside bool, _ error) {
+		top, _, _ := strings.Cut(name, "/")
+		return slices.Contains(notOfTheImage, top), false, nil
+	}}
+	return cmp.Or(tree.Walk(sources, Into(w)), w.Close())
+}
+
+// diskInUse returns 0 if the kernel does not tell. Only the cache's bound depends on it.
+func diskInUse() int64 {
+	var fs syscall.Statfs_t
+	_ = syscall.Statfs("/", &fs)
+	return int64(fs.Blocks-fs.Bfree) * int64(fs.Bsize)
+}

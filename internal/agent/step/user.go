@@ -1,0 +1,91 @@
+package step
+
+import (
+	"cmp"
+	"fmt"
+	"os/user"
+	"strconv"
+	"strings"
+)
+
+// Owner is a user and a group, in numbers.
+type Owner struct{ UID, GID int }
+
+// identity is an Op's user, as the files so far define it.
+type identity struct {
+	// owner is for files. It differs from runner for a number that has no account: its files get the group of the same
+	// number, and its commands get root's group.
+	owner, runner Owner
+	groups        []uint32
+	home          string
+}
+
+func (who identity) String() string { return fmt.Sprintf("%d:%d", who.runner.UID, who.runner.GID) }
+
+// Home may begin a folder or a destination in an Op, and stands for the home of its user.
+const Home = "~"
+
+// ExpandHome returns a path that may begin with Home as an absolute one.
+func ExpandHome(name, home string) string {
+	if rest, ok := strings.CutPrefix(name, Home); ok {
+		return home + rest
+	}
+	return name
+}
+
+func (who identity) expandHome(name string) string { return ExpandHome(name, who.home) }
+
+func lookUp(nameAndGroup string) (who identity, _ error) {
+	name, group, _ := strings.Cut(nameAndGroup, ":")
+	if name == "" || name == "root" {
+		name = "0" // An image need not have /etc/passwd.
+	}
+	find := user.Lookup
+	uid, isNumber := number(name)
+	if isNumber {
+		find = user.LookupId
+	}
+	account, err := find(name)
+	switch {
+	case err == nil:
+		who.runner.UID, _ = number(account.Uid)
+		who.runner.GID, _ = number(account.Gid)
+		who.owner = who.runner
+		who.home = account.HomeDir
+		who.groups = groupsOf(account)
+	case isNumber:
+		who.owner, who.runner = Owner{uid, uid}, Owner{uid, 0}
+	default:
+		return who, fmt.Errorf("/etc/passwd has no user %q", name)
+	}
+	who.home = cmp.Or(who.home, "/")
+	if group == "" {
+		return who, nil
+	}
+	gid, isNumber := number(group)
+	if !isNumber && group != "root" {
+		found, err := user.LookupGroup(group)
+		if err != nil {
+			return who, fmt.Errorf("/etc/group has no group %q", group)
+		}
+		gid, _ = number(found.Gid)
+	}
+	who.owner.GID, who.runner.GID = gid, gid
+	who.groups = nil // As the OCI specification says, a user that names a group gets no others.
+	return who, nil
+}
+
+func groupsOf(account *user.User) (gids []uint32) {
+	groups, _ := account.GroupIds() // Without /etc/group there are none.
+	for _, group := range groups {
+		if gid, ok := number(group); ok {
+			gids = append(gids, uint32(gid))
+		}
+	}
+	return gids
+}
+
+func number(text string) (int, bool) {
+	n, err := strconv.ParseUint(text, 10, 32)
+	return int(n), err == nil
+}

@@ -1,0 +1,232 @@
+package builder
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
+	"github.com/torpor-dev/torpor/internal/agent/step"
+	"github.com/torpor-dev/torpor/internal/template/base"
+)
+
+// Builder builds templates in one cluster.
+type Builder struct {
+	// API must retry, and have an admin's token.
+	API *client.Client
+	// Agent is the path of the guest agent's program.
+	Agent string
+	// Egress lists what the steps may reach besides the template's own hosts.
+	Egress []string
+	// NoCache runs every step again. It is off because a cached step costs milliseconds. Turn it on to have newer packages
+	// than a cached step has fetched. See journal/template-builds.md.
+	NoCache bool
+	// CacheSize bounds the build cache, in bytes. Zero means DefaultCacheSize.
+	CacheSize int64
+	// Log gets a line for each step, and all that the steps print.
+	Log io.Writer
+}
+
+// build is one run of Build.
+type build struct {
+	*Builder
+	// spec has the limits of the template, which are also those of the steps.
+	spec  client.Spec
+	agent []byte
+	built map[*Stage]client.CachedStep
+	// worker is the one actor that the build has, or nil. With only one at a time, a build fits in a cluster of one worker.
+	worker *worker
+
+	mu sync.Mutex
+	// used lists the cached steps that the build has found or made.
+	used []client.CachedStep
+}
+
+// Build makes a template of a stage's files, and moves the name to it.
+//
+// The template has the guest agent. req.Command, if there is one, runs beside that, and req.Env and req.Workdir override the stage's.
+// If the stage begins with a template, a memory or a disk that is zero is that template's.
+func (builder *Builder) Build(ctx context.Context, name string, stage *Stage, req client.TemplateRequest) (t client.Template, err error) {
+	if err := CheckName(name); err != nil {
+		return t, err
+	}
+	if from := stage.first().Template; from != nil {
+		req.Memory = cmp.Or(req.Memory, from.Memory)
+		req.Disk = cmp.Or(req.Disk, from.Disk)
+		if req.Disk < from.Disk {
+			return t, fmt.Errorf("the template %s has a disk of %d MiB, and a disk can only grow: give a larger --disk", from.Name, from.Disk>>20)
+		}
+	}
+	req.Memory = cmp.Or(req.Memory, actor.DefaultMemory)
+	req.Disk = cmp.Or(req.Disk, actor.DefaultDisk)
+	b := &build{Builder: builder, spec: req.Spec, built: map[*Stage]client.CachedStep{}}
+	if b.agent, err = os.ReadFile(b.Agent); err != nil {
+		return t, err
+	}
+	stopKeeping := b.keepUsed(ctx)
+	t, err = b.publish(ctx, name, stage, req)
+	stopKeeping()
+	b.tidy(ctx)
+	return t, err
+}
+
+// CheckName refuses a name that a build cannot have.
+func CheckName(name string) error {
+	if actor.IsBuilders(name) {
+		return actor.Errorf(actor.BadRequest, "names that begin with %s are the build cache's: use another", actor.BuilderPrefix)
+	}
+	return actor.CheckName("template name", name)
+}
+
+func (b *build) publish(ctx context.Context, name string, stage *Stage, req client.TemplateRequest) (client.Template, error) {
+	last, err := b.stage(ctx, stage)
+	if err != nil {
+		return client.Template{}, err
+	}
+	workdir := stage.Config.Workdir
+	if user := stage.Config.User; user != "" {
+		result, err := b.run(ctx, last, step.Op{User: user}, nil)
+		if err != nil {
+			return client.Template{}, fmt.Errorf("USER %s: %w", user, err)
+		}
+		req.User = result.User
+		workdir = step.ExpandHome(workdir, result.Home)
+	}
+	req.Env = MergeEnv(stage.Config.Env, req.Env)
+	req.Workdir = cmp.Or(req.Workdir, workdir)
+	if len(req.Command) == 0 {
+		req.Port = cmp.Or(req.Port, protocol.Port)
+	}
+	req.Spec = base.UnderAgent(req.Spec)
+	req.Digest = fmt.Sprintf("sha256:%x", hashOf(last.ID, req.Spec))
+	req.From = last.Name
+	req.Replace = true
+	fmt.Fprintf(b.Log, "==> Saving the template %s, and booting it once\n", name)
+	return b.API.PutTemplate(ctx, name, req, http.NoBody)
+}
+
+// stage returns the cached step that has a stage's files, and first runs whatever is not cached.
+func (b *build) stage(ctx context.Context, s *Stage) (at client.CachedStep, err error) {
+	if at, done := b.built[s]; done {
+		return at, nil
+	}
+	for _, st := range s.Steps {
+		if st.From != nil {
+			if _, err := b.stage(ctx, st.From); err != nil {
+				return at, err
+			}
+		}
+	}
+	if s.Parent != nil {
+		at, err = b.stage(ctx, s.Parent)
+	} else if at, err = b.importFiles(ctx, s); err != nil {
+		err = fmt.Errorf("%s: %w", s.Label, err)
+	}
+	if err != nil {
+		return at, err
+	}
+	for _, st := range s.Steps {
+		if at, err = b.step(ctx, at, st); err != nil {
+			return at, &StepError{st, err}
+		}
+	}
+	b.built[s] = at
+	return at, nil
+}
+
+// mostTries bounds the runs of one step that crashes cut short. It is a judgement.
+const mostTries = 3
+
+// step returns the cached step that follows from running st on the files of at.
+func (b *build) step(ctx context.Context, at client.CachedStep, st *Step) (client.CachedStep, error) {
+	var digest string
+	if st.Files != nil {
+		digest = st.Files.Digest
+	}
+	name := cacheName(at.ID, st.Op, digest, b.built[st.From].ID, st.Sources)
+	if (b.NoCache || st.Force) && !b.hasUsed(name) {
+		switch err := b.API.DeleteTemplate(ctx, name); client.Code(err) {
+		case client.Conflict: // Another build is at this step, so this one's result gets a name that nobody looks for.
+			name = cacheName(rand.Text())
+		case client.NotFound:
+		default:
+			if err != nil {
+				return at, err
+			}
+		}
+	}
+	return b.cached(ctx, name, st.Label, func() (int64, error) {
+		for tries := 1; ; tries++ {
+			bytes, err := b.runAndSave(ctx, at, st, name)
+			if !wasUndone(err) || tries == mostTries {
+				return bytes, err
+			}
+			fmt.Fprintln(b.Log, "==> The step's sandbox was lost, so the step begins again")
+		}
+	})
+}
+
+// cached returns the cached step of a name. If there is none, it calls create, which returns the size of what it has made.
+func (b *build) cached(ctx context.Context, name, label string, create func() (bytes int64, _ error)) (client.CachedStep, error) {
+	found, err := b.API.UseCachedSteps(ctx, client.CachedStep{Name: name})
+	if err != nil {
+		return client.CachedStep{}, err
+	}
+	if len(found) > 0 {
+		fmt.Fprintf(b.Log, "==> %s (cached)\n", label)
+	} else {
+		fmt.Fprintf(b.Log, "==> %s\n", label)
+		began := time.Now()
+		bytes, err := create()
+		anotherBuildWasFirst := client.Code(err) == client.Conflict
+		if err != nil && !anotherBuildWasFirst {
+			return client.CachedStep{}, err
+		}
+		found, err = b.API.UseCachedSteps(ctx, client.CachedStep{Name: name, Step: fmt.Sprintf("%.120s", label), Bytes: bytes})
+		if err == nil && len(found) == 0 {
+			err = errors.New("the step was deleted from the build cache as soon as it was made: build again")
+		}
+		if err != nil {
+			return client.CachedStep{}, err
+		}
+		fmt.Fprintf(b.Log, "==> done in %v\n", time.Since(began).Round(10*time.Millisecond))
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.used = append(b.used, found[0])
+	return found[0], nil
+}
+
+func (b *build) usedSteps() []client.CachedStep {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.Clone(b.used)
+}
+
+func (b *build) hasUsed(name string) bool { return hasStep(b.usedSteps(), name) }
+
+func hasStep(steps []client.CachedStep, name string) bool {
+	return slices.ContainsFunc(steps, func(s client.CachedStep) bool { return s.Name == name })
+}
+
+func hashOf(parts ...any) [sha256.Size]byte {
+	text, _ := json.Marshal(parts) // The parts are plain data.
+	return sha256.Sum256(text)
+}
+
+func cacheName(parts ...any) string {
+	sum := hashOf(parts...)
+	return fmt.Sprintf("%s%x", actor.BuilderPrefix, sum[:20])
+}

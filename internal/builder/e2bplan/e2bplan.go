@@ -1,0 +1,265 @@
+// Package e2bplan turns the template that E2B's SDK sends into the stages that package builder builds.
+package e2bplan
+
+import (
+	"archive/tar"
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"path"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/google/go-containerregistry/pkg/authn"
+
+	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
+	"github.com/torpor-dev/torpor/internal/agent/step"
+	"github.com/torpor-dev/torpor/internal/builder"
+	"github.com/torpor-dev/torpor/internal/template/base"
+	"github.com/torpor-dev/torpor/internal/template/rootfs"
+)
+
+// Template is the body of the call that starts a build.
+type Template struct {
+	FromImage, FromTemplate string
+	FromImageRegistry       map[string]string
+	Steps                   []Step
+	StartCmd, ReadyCmd      string
+	// Force runs every step again.
+	Force bool
+}
+
+// Step is one instruction.
+type Step struct {
+	Type  string
+	Args  []string
+	Force bool
+	// FilesHash is the key of a COPY's upload.
+	FilesHash string
+	// These tell the SDK itself how to upload.
+	ForceUpload, ResolveSymlinks, Gzip bool
+}
+
+// defaultUser is who runs the steps, until one names another.
+const defaultUser = "user"
+
+var accountName = regexp.MustCompile(`^[a-zA-Z_][a-zA-Z0-9_-]{0,31}$`)
+
+// Plan is a Template that is ready to be built.
+type Plan struct {
+	Stage *builder.Stage
+	// Spec has the network, and the command that runs the start command.
+	Spec client.Spec
+	// positions has the name by which the SDK knows each step.
+	positions map[*builder.Step]string
+	// env has the variables of the steps. Unlike a Dockerfile's, they do not last beyond the build.
+	env []string
+}
+
+// ErrUnsupported is in the errors of Check that are not the caller's mistake.
+var ErrUnsupported = errors.New("is not supported")
+
+// Check refuses what cannot be built. It calls nothing.
+func (t Template) Check() error {
+	if kind := t.FromImageRegistry["type"]; kind != "" && kind != "registry" {
+		return fmt.Errorf("a registry of the type %.20q %w: give fromImage a username and a password", kind, ErrUnsupported)
+	}
+	if (t.FromImage == "") == (t.FromTemplate == "") {
+		return errors.New("give either fromImage or fromTemplate")
+	}
+	return (&Plan{Stage: builder.Scratch(), positions: map[*builder.Step]string{}}).addAll(t)
+}
+
+// Plan finds the image or the template that t begins with, and plans its steps.
+//
+// Preconditions: Check has passed. FromTemplate is a name of Torpor's.
+func (t Template) Plan(ctx context.Context, api *client.Client) (*Plan, error) {
+	from, err := t.open(ctx, api)
+	if err != nil {
+		return nil, err
+	}
+	p := &Plan{Stage: from.Child(from.Label), positions: map[*builder.Step]string{}, env: from.Config.Env}
+	p.Spec = client.Spec{Warm: true, AllowEgress: base.Spec().AllowEgress}
+	if from.Template != nil {
+		p.Spec.AllowEgress = from.Template.AllowEgress
+	}
+	if from.Template == nil || from.Config.User == "" {
+		p.setUser("base", defaultUser, t.Force)
+	}
+	return p, p.addAll(t)
+}
+
+func (t Template) open(ctx context.Context, api *client.Client) (*builder.Stage, error) {
+	switch {
+	case t.FromTemplate != "":
+		return builder.FromTemplate(ctx, api, t.FromTemplate)
+	case strings.TrimSuffix(t.FromImage, ":latest") == "e2bdev/base": // The SDK names this image unless it is told another.
+		return builder.FromTemplate(ctx, api, base.Name)
+	}
+	login := authn.Anonymous // The node's own logins are not the caller's to use.
+	if given := t.FromImageRegistry; given != nil {
+		login = &authn.Basic{Username: given["username"], Password: given["password"]}
+	}
+	return builder.FromImage(ctx, rootfs.Source{Image: t.FromImage, Login: login})
+}
+
+// PositionOf returns the name by which the SDK knows the step that a build failed at.
+func (p *Plan) PositionOf(err error) string {
+	if failed, ok := errors.AsType[*builder.StepError](err); ok {
+		return p.positions[failed.Step]
+	}
+	return "finalize"
+}
+
+func (p *Plan) addStep(position, label string, op step.Op, force bool) *builder.Step {
+	label = fmt.Sprintf("Step %s: %.100s", position, strings.Join(strings.Fields(label), " "))
+	st := &builder.Step{Label: label, Op: op, Force: force}
+	p.Stage.Steps = append(p.Stage.Steps, st)
+	p.positions[st] = position
+	return st
+}
+
+func (p *Plan) addAll(t Template) error {
+	for i, s := range t.Steps {
+		s.Force = s.Force || t.Force
+		if err := p.add(strconv.Itoa(i+1), s); err != nil {
+			return fmt.Errorf("step %d, %.20s: %w", i+1, s.Type, err)
+		}
+	}
+	if t.StartCmd == "" && t.ReadyCmd == "" {
+		return nil
+	}
+	return p.addStart(t)
+}
+
+func (p *Plan) add(position string, s Step) error {
+	arg := func(i int) string {
+		if i < len(s.Args) {
+			return s.Args[i]
+		}
+		return ""
+	}
+	if arg(0) == "" {
+		return errors.New("it has no argument")
+	}
+	config := &p.Stage.Config
+	switch s.Type {
+	case "RUN":
+		run := &step.Run{Args: inLoginShell(arg(0)), Env: p.shellEnv(), Dir: cmp.Or(config.Workdir, step.Home)}
+		p.addStep(position, "RUN "+arg(0), step.Op{User: cmp.Or(arg(1), config.User), Run: run}, s.Force)
+	case "ENV":
+		for i := 0; i < len(s.Args); i += 2 {
+			p.env = builder.MergeEnv(p.env, []string{arg(i) + "=" + p.expand(arg(i+1))})
+		}
+	case "USER":
+		p.setUser(position, arg(0), s.Force)
+	case "WORKDIR":
+		config.Workdir = p.absolute(arg(0))
+		p.addStep(position, "WORKDIR "+arg(0), step.Op{User: config.User, Folders: []string{config.Workdir}}, s.Force)
+	case "COPY":
+		if arg(1) == "" || s.FilesHash == "" {
+			return errors.New("it needs a destination and a filesHash")
+		}
+		c, err := builder.NewCopy(arg(1), p.absolute, arg(3))
+		if err != nil {
+			return err
+		}
+		st := p.addStep(position, "COPY "+arg(0)+" "+arg(1), step.Op{User: cmp.Or(arg(2), config.User), Copy: c}, s.Force)
+		st.From = builder.Uploaded(s.FilesHash, "The files of step "+position)
+		st.Sources = []string{path.Join(builder.UploadFolder, beforeWildcards(arg(0)))}
+	default:
+		return fmt.Errorf("this kind of step %w", ErrUnsupported)
+	}
+	return nil
+}
+
+// beforeWildcards returns the folder that a pattern searches, or all of a plain path. The SDK has uploaded only the files that match.
+func beforeWildcards(pattern string) string {
+	if at := strings.IndexAny(pattern, "*?[{"); at >= 0 {
+		pattern = path.Dir(pattern[:at] + "x")
+	}
+	return path.Clean("/" + pattern)
+}
+
+// setUser makes a user's account if it has none.
+func (p *Plan) setUser(position, user string, force bool) {
+	p.Stage.Config.User = user
+	if accountName.MatchString(user) {
+		p.addStep(position, "USER "+user, step.Op{Account: user}, force)
+	}
+}
+
+// absolute starts a relative path from the working folder, which is at first the user's home.
+func (p *Plan) absolute(name string) string {
+	config := p.Stage.Config
+	switch {
+	case path.IsAbs(name):
+		return path.Clean(name)
+	case name == step.Home || strings.HasPrefix(name, step.Home+"/"):
+		return step.Home + path.Clean("/"+name[1:])
+	case config.Workdir == "":
+		return step.Home + path.Clean("/"+name)
+	}
+	return path.Join(config.Workdir, name)
+}
+
+var variable = regexp.MustCompile(`\$(\w+|\{\w+\})`)
+
+// expand puts in the variables that are set, and leaves any other dollar sign as it is.
+func (p *Plan) expand(value string) string {
+	return variable.ReplaceAllStringFunc(value, func(name string) string {
+		if value, isSet := p.lookUp(strings.Trim(name, "${}")); isSet {
+			return value
+		}
+		return name
+	})
+}
+
+func (p *Plan) lookUp(name string) (value string, isSet bool) {
+	for _, pair := range p.env {
+		if value, ok := strings.CutPrefix(pair, name+"="); ok {
+			return value, true
+		}
+	}
+	return "", false
+}
+
+// inLoginShell runs a line as the SDK's commands run. It needs shellEnv.
+func inLoginShell(line string) []string {
+	if line == "" {
+		return nil
+	}
+	return []string{"/bin/bash", "-l", "-c", protocol.RestorePath + "; " + line}
+}
+
+func (p *Plan) shellEnv() []string {
+	folders, _ := p.lookUp("PATH")
+	return append(slices.Clip(p.env), "TORPOR_PATH="+folders)
+}
+
+// addStart puts the start command in a file, since its variables may be secrets, and every observer can list a template's command.
+func (p *Plan) addStart(t Template) error {
+	config := p.Stage.Config
+	start := step.Start{Command: inLoginShell(t.StartCmd), Ready: inLoginShell(t.ReadyCmd), Env: p.shellEnv()}
+	start.Dir = cmp.Or(config.Workdir, step.Home)
+	text, err := json.Marshal(start)
+	if err != nil {
+		return err
+	}
+	st := p.addStep("finalize", "the start command", step.Op{User: config.User, Copy: &step.Copy{Dest: step.StartFile}}, false)
+	st.Files, err = builder.NewFiles(func(visit step.Visitor) error {
+		h := &tar.Header{Typeflag: tar.TypeReg, Name: path.Base(step.StartFile), Mode: 0o400, Size: int64(len(text)), ModTime: time.Now()}
+		step.MarkAsSource(h)
+		return visit(h, bytes.NewReader(text))
+	})
+	p.Spec.Command = []string{protocol.Program, "start"}
+	p.Spec.Port = step.ReadyPort
+	return err
+}

@@ -1,0 +1,144 @@
+// Package builder makes a template step by step, as docs/templates.md describes it. It is a client of Torpor's own API.
+//
+// A front end, such as package dockerfile, first turns its input into a Stage. That finds every mistake that can be found
+// without running anything. Builder.Build then runs each step in an actor, and keeps a snapshot after each one: the build cache.
+//
+// A cached step is named by a hash of what it does, and of the id of the snapshot that it began with. So whenever a step runs
+// again, all that follow it do. The template is made from the last snapshot, and shares its packs, as each snapshot shares those
+// of the one before. No step copies or stores again what it has not changed.
+package builder
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
+	"github.com/torpor-dev/torpor/internal/agent/step"
+	"github.com/torpor-dev/torpor/internal/template/base"
+	"github.com/torpor-dev/torpor/internal/template/rootfs"
+)
+
+// Stage is a set of files, and the way to make it. It begins with Parent, Image or Template, or else with no files.
+type Stage struct {
+	// Label says where the stage begins, for people.
+	Label    string
+	Parent   *Stage
+	Image    *rootfs.Source // Its Image has a digest.
+	Template *client.Template
+	upload   string // upload is the key that Uploaded was given.
+
+	Steps []*Step
+	// Config is as the last step leaves it.
+	Config Config
+}
+
+// Config is what a stage says of the processes that run on its files.
+type Config struct {
+	Env     []string // Env has KEY=VALUE pairs, with no key twice.
+	User    string   // User is as in step.Op.
+	Workdir string
+	// Shell, Entrypoint and Cmd are an image's, and mean what they do in a Dockerfile.
+	Shell, Entrypoint, Cmd []string
+}
+
+// Step is one change to a stage's files.
+type Step struct {
+	// Label says which instruction it is, and where, for people.
+	Label string
+	Op    step.Op
+	// A copy takes either Files, or Sources from the stage From.
+	Files   *Files
+	From    *Stage
+	Sources []string
+	// Force runs the step although it is cached.
+	Force bool
+}
+
+// NewCopy returns the copy to dest, which is a folder if it ends in a slash or a dot. absolute resolves it. mode is octal, or empty.
+func NewCopy(dest string, absolute func(string) string, mode string) (*step.Copy, error) {
+	c := &step.Copy{Dest: absolute(dest)}
+	if strings.HasSuffix(dest, "/") || path.Base(dest) == "." {
+		c.Dest += "/"
+	}
+	if mode != "" {
+		bits, err := strconv.ParseUint(mode, 8, 12)
+		if err != nil {
+			return nil, fmt.Errorf("the mode %.20s is not supported: write an octal one, such as 755", mode)
+		}
+		c.Mode = new(int64(bits))
+	}
+	return c, nil
+}
+
+// Child returns a stage that begins where s ends.
+func (s *Stage) Child(label string) *Stage { return &Stage{Label: label, Parent: s, Config: s.Config} }
+
+// first returns the stage whose files s began with.
+func (s *Stage) first() *Stage {
+	for s.Parent != nil {
+		s = s.Parent
+	}
+	return s
+}
+
+// MergeEnv joins lists of KEY=VALUE, and keeps only the last value of each key.
+func MergeEnv(lists ...[]string) (env []string) {
+	for _, pair := range slices.Concat(lists...) {
+		key, _, _ := strings.Cut(pair, "=")
+		env = slices.DeleteFunc(env, func(old string) bool { return strings.HasPrefix(old, key+"=") })
+		env = append(env, pair)
+	}
+	return env
+}
+
+var defaultEnv = []string{"PATH=" + protocol.DefaultPath}
+
+// Scratch returns a stage that has no files.
+func Scratch() *Stage { return &Stage{Label: "FROM scratch", Config: Config{Env: defaultEnv}} }
+
+// FromImage returns a stage that has the files of src.Image, as its registry has it now.
+func FromImage(ctx context.Context, src rootfs.Source) (*Stage, error) {
+	image, err := rootfs.Resolve(ctx, src)
+	if err != nil {
+		return nil, err
+	}
+	c := image.Config
+	if len(c.OnBuild) > 0 {
+		return nil, fmt.Errorf("the image %s has ONBUILD instructions, which are not supported", src.Image)
+	}
+	config := Config{Env: MergeEnv(defaultEnv, c.Env), User: c.User, Workdir: c.WorkingDir, Shell: c.Shell, Entrypoint: c.Entrypoint, Cmd: c.Cmd}
+	label := "FROM " + src.Image
+	src.Image = image.Reference
+	return &Stage{Label: label, Image: &src, Config: config}, nil
+}
+
+// FromTemplate returns a stage that has the files of a template, with none of its processes. The ready template is made if need be.
+func FromTemplate(ctx context.Context, api *client.Client, name string) (*Stage, error) {
+	t, err := api.Template(ctx, name)
+	if client.Code(err) == client.NotFound && name == base.Name {
+		id := newActorID()
+		if err = errors.Join(api.CreateActor(ctx, id, name), deleteActor(ctx, api, id)); err == nil {
+			t, err = api.Template(ctx, name)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	config := Config{Env: MergeEnv(defaultEnv, t.Env), User: base.UserOf(t.Spec), Workdir: t.Workdir}
+	return &Stage{Label: "FROM template " + name, Template: &t, Config: config}, nil
+}
+
+// StepError is the failure of one step.
+type StepError struct {
+	Step *Step
+	Err  error
+}
+
+func (e *StepError) Error() string { return fmt.Sprintf("%s: %v", e.Step.Label, e.Err) }
+func (e *StepError) Unwrap() error { return e.Err }

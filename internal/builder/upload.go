@@ -1,0 +1,87 @@
+package builder
+
+import (
+	"archive/tar"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"io"
+	"os"
+	"path"
+
+	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/agent/step"
+)
+
+// An upload is a tar that a client sends ahead of its build. It is kept as a cached step, so that the build can run on any node.
+const (
+	// UploadFolder is where an upload's stage has its files.
+	UploadFolder = "/upload"
+	// uploadDisk bounds an upload.
+	uploadDisk = 16 << 30
+)
+
+// Uploaded returns the stage that has the files of the upload of a key.
+func Uploaded(key, label string) *Stage { return &Stage{Label: label, upload: key} }
+
+func uploadName(key string, agent []byte) string {
+	return cacheName("upload", key, sha256.Sum256(agent))
+}
+
+var errUploadGone = errors.New("they were not uploaded, or have left the build cache since: build again")
+
+// HasUpload reports whether the upload of a key is cached.
+func (b *Builder) HasUpload(ctx context.Context, key string) (bool, error) {
+	agent, err := os.ReadFile(b.Agent)
+	if err != nil {
+		return false, err
+	}
+	found, err := b.API.UseCachedSteps(ctx, client.CachedStep{Name: uploadName(key, agent)})
+	return len(found) > 0, err
+}
+
+// Upload caches the files of a tar, which may be compressed, in place of any that had the key.
+func (b *Builder) Upload(ctx context.Context, key string, archive io.Reader) error {
+	agent, err := os.ReadFile(b.Agent)
+	if err != nil {
+		return err
+	}
+	r, w := io.Pipe()
+	written := make(chan struct{})
+	go func() {
+		defer close(written)
+		w.CloseWithError(writeUpload(w, archive, agent))
+	}()
+	sent := &countingReader{Reader: r}
+	name := uploadName(key, agent)
+	_, err = b.API.PutTemplate(ctx, name, client.TemplateRequest{Spec: specOfSteps(uploadDisk, 0), Replace: true}, sent)
+	r.Close()
+	<-written
+	if err := cmp.Or(sent.failure(), err); err != nil {
+		return err
+	}
+	_, err = b.API.UseCachedSteps(ctx, client.CachedStep{Name: name, Step: "Uploaded files", Bytes: sent.bytes.Load()})
+	return err
+}
+
+func writeUpload(w io.Writer, archive io.Reader, agent []byte) error {
+	out := tar.NewWriter(w)
+	write := step.Into(out)
+	inFolder := func(name string) string { return path.Join(UploadFolder, path.Clean("/"+name)) }
+	err := write(&tar.Header{Typeflag: tar.TypeDir, Name: UploadFolder, Mode: 0o755}, nil)
+	if err != nil {
+		return err
+	}
+	_, err = WalkTar(archive, func(h *tar.Header, data io.Reader) error {
+		h.Name = inFolder(h.Name)
+		if h.Typeflag == tar.TypeLink {
+			h.Linkname = inFolder(h.Linkname)
+		}
+		return write(h, data)
+	})
+	if err != nil {
+		return err
+	}
+	return endWithAgent(out, agent)
+}

@@ -1,0 +1,104 @@
+package registry
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// stepUse is what the builder last reported of a cached step. It has its own key, since a change to a template's
+// would fail the creations of its actors that are under way.
+type stepUse struct {
+	Step  string
+	Bytes int64
+	Used  time.Time
+}
+
+// CachedSteps lists the build cache, by name.
+func (r *Registry) CachedSteps(ctx context.Context) (steps []actor.CachedStep, _ error) {
+	for after, more := "", true; more; {
+		some, hasMore, err := r.TemplatesAfter(ctx, actor.BuilderPrefix, after)
+		if err != nil {
+			return nil, err
+		}
+		var names []string
+		for _, t := range some {
+			names = append(names, t.Name)
+			after = t.Name
+		}
+		found, err := r.readSteps(ctx, names)
+		if err != nil {
+			return nil, err
+		}
+		steps = append(steps, found...)
+		more = hasMore
+	}
+	return steps, nil
+}
+
+// readSteps returns those of the named steps that exist.
+func (r *Registry) readSteps(ctx context.Context, names []string) (steps []actor.CachedStep, _ error) {
+	for some := range slices.Chunk(names, maxBatch/2) {
+		var gets []*pb.RequestOp
+		for _, name := range some {
+			gets = append(gets, get(templatePrefix+name), get(stepUsePrefix+name))
+		}
+		resp, err := r.run(ctx, gets...)
+		if err != nil {
+			return nil, err
+		}
+		for i := range some {
+			stored, reported := one(resp, 2*i), one(resp, 2*i+1)
+			if stored == nil {
+				continue
+			}
+			t, err := decodeTemplate(stored)
+			use := stepUse{Used: t.Created}
+			if err == nil && reported != nil {
+				use, err = decodeJSON[stepUse](reported)
+			}
+			if err != nil {
+				return nil, err
+			}
+			steps = append(steps, actor.CachedStep{Name: t.Name, ID: t.UID, Step: use.Step, Bytes: use.Bytes, Created: t.Created, Used: use.Used})
+		}
+	}
+	return steps, nil
+}
+
+// UseSteps notes that cached steps are in use at now, and returns those that exist.
+// A report that has an instruction also sets the step's instruction and size.
+func (r *Registry) UseSteps(ctx context.Context, reports []actor.CachedStep, now time.Time) ([]actor.CachedStep, error) {
+	var names []string
+	byName := map[string]actor.CachedStep{}
+	for _, report := range reports {
+		if _, seen := byName[report.Name]; !seen {
+			names = append(names, report.Name)
+		}
+		byName[report.Name] = report
+	}
+	steps, err := r.readSteps(ctx, names)
+	if err != nil || len(steps) == 0 {
+		return nil, err
+	}
+	var ops []*pb.RequestOp
+	for i := range steps {
+		s := &steps[i]
+		s.Used = now
+		if report := byName[s.Name]; report.Step != "" {
+			s.Step, s.Bytes = report.Step, report.Bytes
+		}
+		note := put(stepUsePrefix+s.Name, encodeJSON(stepUse{s.Step, s.Bytes, now}))
+		ops = append(ops, nested(&pb.TxnRequest{Compare: when(valueIs(ownerKey(s.ID), s.Name)), Success: do(note)}))
+	}
+	for some := range slices.Chunk(ops, maxBatch/2) {
+		if _, err := r.txn(ctx, &pb.TxnRequest{Success: some}); err != nil {
+			return nil, err
+		}
+	}
+	return steps, nil
+}

@@ -1,0 +1,67 @@
+package registry
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// A build that runs on a node has a log in the registry, so that any router can tell how it goes. The log is a list of entries that
+// only their writer understands. Each is written once, so a late copy of a write does no harm. The catalog does not keep logs.
+
+// buildLogLife is how long a log is kept, from its start. It is longer than any step may take.
+const buildLogLife = 24 * time.Hour
+
+// buildLogID begins with the time, so that the old logs are one range of keys.
+func buildLogID(began time.Time, nonce []byte) string {
+	return fmt.Sprintf("%010x%x", began.Unix(), nonce)
+}
+
+func buildLogOf(id string) span { return prefixed(buildLogPrefix + id + "\x00") }
+
+// BeginBuildLog returns the id of a new log, and deletes the old ones.
+func (r *Registry) BeginBuildLog(ctx context.Context, first []byte, now time.Time) (id string, _ error) {
+	if err := r.CheckRoom(); err != nil {
+		return "", err
+	}
+	var nonce [11]byte
+	rand.Read(nonce[:])
+	id = buildLogID(now, nonce[:])
+	old := span{buildLogPrefix, buildLogPrefix + buildLogID(now.Add(-buildLogLife), nil)}
+	_, err := r.txn(ctx, &pb.TxnRequest{Success: do(delSpan(old), put(buildLogOf(id).from+be64(0), first))})
+	return id, err
+}
+
+// AddToBuildLog writes entry number n. It is Conflict if the log has another of that number.
+func (r *Registry) AddToBuildLog(ctx context.Context, id string, n int, entry []byte) error {
+	resp, err := r.txn(ctx, setIfAbsent(buildLogOf(id).from+be64(uint64(n)), string(entry)))
+	if err == nil && !resp.Succeeded && !bytes.Equal(one(resp, 0).GetValue(), entry) {
+		return actor.Errorf(actor.Conflict, "the build has been started already")
+	}
+	return err
+}
+
+// BuildLog returns a log's entries.
+func (r *Registry) BuildLog(ctx context.Context, id string) ([][]byte, error) {
+	resp, err := r.read(ctx, getSpan(buildLogOf(id)))
+	if err != nil {
+		return nil, err
+	}
+	if len(all(resp, 0)) == 0 {
+		return nil, actor.Errorf(actor.NotFound, "there is no build %.80q: a build is remembered for a day", id)
+	}
+	return decodeAll(all(resp, 0), func(kv *mvccpb.KeyValue) ([]byte, error) { return kv.Value, nil })
+}
+
+// IsAlive reports whether one start of a node has its lease.
+func (r *Registry) IsAlive(ctx context.Context, h actor.Holder) (bool, error) {
+	resp, err := r.read(ctx, get(nodeKey(h)))
+	return err == nil && one(resp, 0) != nil, err
+}

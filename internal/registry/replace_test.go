@@ -1,0 +1,109 @@
+package registry
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+func anyTemplate(actor.Template) error { return nil }
+
+// rebuild moves a name to a new template.
+func rebuild(ctx context.Context, r *Registry, name string) actor.Template {
+	uid := must(r.BeginReplacement(ctx, name, ann, anyTemplate))
+	t := actor.Template{Name: name, UID: uid, Root: rootAt(uid, 0, 0)}
+	check(r.Publish(ctx, t, Publication{MayReplace: anyTemplate}))
+	return t
+}
+
+func templateNames(ctx context.Context, r *Registry) (names []string) {
+	for _, t := range must(r.Templates(ctx)) {
+		names = append(names, t.Name)
+	}
+	return names
+}
+
+func TestAReplacedTemplateStaysUntilItsLastActorGoes(t *testing.T) {
+	r, ctx := start(t)
+	name := strings.Repeat("n", 63)
+	old := rebuild(ctx, r, name)
+	sleeper := first(r.Create(ctx, "sleeper", name))
+	unused := rebuild(ctx, r, name)
+	newest := rebuild(ctx, r, name)
+
+	check(r.DeleteUnusedReplaced(ctx))
+	equal(t, "the build that nobody used is gone", must(r.Owner(ctx, unused.UID)).Gone, true)
+	kept := must(r.TemplateOf(ctx, sleeper))
+	equal(t, "the sleeper's template", []any{kept.UID, kept.Replaced}, []any{old.UID, true})
+	check(actor.CheckName("former name", kept.Name))
+	equal(t, "a new actor's template", must(r.TemplateOf(ctx, first(r.Create(ctx, "new", name)))), newest)
+	_, err := r.BeginReplacement(ctx, kept.Name, ann, anyTemplate)
+	equal(t, "moving a former name", actor.CodeOf(err), actor.Conflict)
+
+	must(r.Delete(ctx, "sleeper"))
+	check(r.DeleteUnusedReplaced(ctx))
+	equal(t, "the templates", templateNames(ctx, r), []string{"box", name})
+	equal(t, "the index of replaced templates", len(first(r.page(ctx, prefixed(replacedPrefix), 10))), 0)
+}
+
+func TestBuildsThatRaceForANameAllSucceed(t *testing.T) {
+	r, ctx := start(t)
+	var builds sync.WaitGroup
+	for range 8 {
+		builds.Go(func() { rebuild(ctx, r, "app") })
+	}
+	builds.Wait()
+	equal(t, "the number of templates", len(templateNames(ctx, r)), 1+8)
+	check(r.DeleteUnusedReplaced(ctx))
+	equal(t, "the templates", templateNames(ctx, r), []string{"app", "box"})
+}
+
+func TestARepeatedPublicationDoesNotTakeTheNameBack(t *testing.T) {
+	r, ctx := start(t)
+	earlier := rebuild(ctx, r, "app")
+	check(r.Publish(ctx, earlier, Publication{MayReplace: anyTemplate}))
+	later := rebuild(ctx, r, "app")
+	check(r.Publish(ctx, earlier, Publication{MayReplace: anyTemplate}))
+	equal(t, "the name's template", must(r.Template(ctx, "app")), later)
+}
+
+func TestATemplateKeepsThePacksThatItSharesWithItsParent(t *testing.T) {
+	r, ctx := start(t)
+	parent := rebuild(ctx, r, "parent")
+	derive := func(name string) error {
+		uid := must(r.BeginTemplate(ctx, name, ann))
+		child := actor.Template{Name: name, UID: uid, Root: rootAt(uid, 0, 0)}
+		return r.Publish(ctx, child, Publication{Parent: parent.UID, Packs: []actor.PackID{parent.Root.Pack, child.Root.Pack}})
+	}
+	free := func() int { return len(must(r.Unpinned(ctx, parent.UID, []actor.PackID{parent.Root.Pack}))) }
+	check(derive("child"))
+	child := must(r.Template(ctx, "child"))
+	equal(t, "it is a snapshot", child.Snapshot, false)
+	check(r.DeleteTemplate(ctx, "parent"))
+	equal(t, "a child of a deleted parent", actor.CodeOf(derive("orphan")), actor.Conflict)
+
+	rebuild(ctx, r, "child")
+	check(r.Unpin(ctx, child.Origin.Pin))
+	equal(t, "the parent's free packs", free(), 0)
+	check(r.DeleteUnusedReplaced(ctx))
+	check(r.Unpin(ctx, child.Origin.Pin))
+	equal(t, "the parent's free packs once the child has gone", free(), 1)
+}
+
+func TestTheUseOfACachedStepIsKeptUntilItIsDeleted(t *testing.T) {
+	r, ctx := start(t)
+	const name = actor.BuilderPrefix + "step"
+	step := rebuild(ctx, r, name)
+	made, again := time.Unix(1000, 0).UTC(), time.Unix(2000, 0).UTC()
+	must(r.UseSteps(ctx, []actor.CachedStep{{Name: name, Step: "RUN make", Bytes: 7}}, made))
+	found := must(r.UseSteps(ctx, []actor.CachedStep{{Name: name}, {Name: name + "-missing"}, {Name: name}}, again))
+	want := []actor.CachedStep{{Name: name, ID: step.UID, Step: "RUN make", Bytes: 7, Used: again}}
+	equal(t, "the steps found", found, want)
+	equal(t, "the cache", must(r.CachedSteps(ctx)), want)
+	check(r.DeleteTemplate(ctx, name))
+	equal(t, "the notes of use", len(first(r.page(ctx, prefixed(stepUsePrefix), 10))), 0)
+}
