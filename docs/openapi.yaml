@@ -322,7 +322,10 @@ paths:
       summary: Make a template, and boot it once
       requestBody:
         required: true
-        description: A Template as one line of JSON, without `build` and `snapshot`, and then its files as a tar stream.
+        description: >-
+          A Template as one line of JSON, without `id`, `created`, `replaced`, `build` and `snapshot`, and then its files as a tar stream.
+          With `"replace": true` the name moves from the template that has it. With `"from": NAME` the files are unpacked over
+          that template's, and may be left out. `from_id` is the `id` which that template must still have.
         content:
           application/octet-stream: {schema: {type: string, format: binary}}
       responses:
@@ -335,6 +338,37 @@ paths:
       summary: Delete a template that no actor uses
       responses:
         "204": {description: It is gone.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/build-cache:
+    get:
+      summary: List the steps that builds of templates have cached. Each is deleted as a template is
+      responses:
+        "200": {$ref: "#/components/responses/BuildCache"}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      summary: Note that a build uses some cached steps now, and return those that exist
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                steps:
+                  type: array
+                  maxItems: 1000
+                  items:
+                    type: object
+                    required: [name]
+                    additionalProperties: false
+                    properties:
+                      name: {$ref: "#/components/schemas/Name"}
+                      step: {type: string, description: "If it is given, it and `bytes` are stored."}
+                      bytes: {type: integer, format: int64}
+      responses:
+        "200": {$ref: "#/components/responses/BuildCache"}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/builds:
@@ -644,6 +678,27 @@ components:
       {name: Torpor-Expect-Rollbacks, in: header, schema: {$ref: "#/components/schemas/Count"}, description: Refuse it unless the count of rollbacks is still this.}
 
   responses:
+    BuildCache:
+      description: Cached steps, and the router's time.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [steps, now]
+            properties:
+              now: {type: string, format: date-time}
+              steps:
+                type: array
+                items:
+                  type: object
+                  required: [name, id]
+                  properties:
+                    name: {$ref: "#/components/schemas/Name"}
+                    id: {type: string}
+                    step: {type: string, description: The instruction.}
+                    bytes: {type: integer, format: int64, description: About how much it added to the files.}
+                    created: {type: string, format: date-time}
+                    used: {type: string, format: date-time}
     Actor:
       description: The actor.
       content:
@@ -877,6 +932,13 @@ components:
         warm: {type: boolean}
         build: {type: string, description: "The sandbox build that saved its memory, if it has any."}
         snapshot: {type: boolean, description: It was made of an actor.}
+        id: {type: string, description: "No other template has it, whatever its name."}
+        created: {type: string, format: date-time}
+        replaced: {type: boolean, description: "Its name has moved to a newer template, and it is deleted with its last actor."}
+        source: {type: string, description: "The image, folder, tar or Dockerfile that it was made from."}
+        digest: {type: string, description: "That of the image, or of a build's steps, or else of the tar that was sent."}
+        tag: {type: string, description: "Its tag, if E2B's SDK made it."}
+        e2b_build: {type: string, description: "The id of the build, if E2B's SDK made it."}
         allow_egress: {type: array, items: {type: string}, description: "HOST or HOST:PORT, where HOST is a name, *.DOMAIN, an IPv4 address or range, or * for the public internet"}
         egress_headers: {$ref: "#/components/schemas/EgressHeaders"}
         memory: {type: integer, format: int64, description: Bytes.}

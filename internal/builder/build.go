@@ -97,7 +97,11 @@ func (b *build) publish(ctx context.Context, name string, stage *Stage, req clie
 	}
 	workdir := stage.Config.Workdir
 	if user := stage.Config.User; user != "" {
-		result, err := b.run(ctx, last, step.Op{User: user}, nil)
+		var result step.Result
+		err := b.untilDone(func() (err error) {
+			result, err = b.run(ctx, last, step.Op{User: user}, nil)
+			return err
+		})
 		if err != nil {
 			return client.Template{}, fmt.Errorf("USER %s: %w", user, err)
 		}
@@ -167,15 +171,23 @@ func (b *build) step(ctx context.Context, at client.CachedStep, st *Step) (clien
 			}
 		}
 	}
-	return b.cached(ctx, name, st.Label, func() (int64, error) {
-		for tries := 1; ; tries++ {
-			bytes, err := b.runAndSave(ctx, at, st, name)
-			if !wasUndone(err) || tries == mostTries {
-				return bytes, err
-			}
-			fmt.Fprintln(b.Log, "==> The step's sandbox was lost, so the step begins again")
-		}
+	return b.cached(ctx, name, st.Label, func() (bytes int64, _ error) {
+		err := b.untilDone(func() (err error) {
+			bytes, err = b.runAndSave(ctx, at, st, name)
+			return err
+		})
+		return bytes, err
 	})
+}
+
+// untilDone does work again if a crash has undone it.
+func (b *build) untilDone(work func() error) error {
+	for tries := 1; ; tries++ {
+		if err := work(); !wasUndone(err) || tries == mostTries {
+			return err
+		}
+		fmt.Fprintln(b.Log, "==> The step's sandbox was lost, so the step begins again")
+	}
 }
 
 // cached returns the cached step of a name. If there is none, it calls create, which returns the size of what it has made.
@@ -189,14 +201,13 @@ func (b *build) cached(ctx context.Context, name, label string, create func() (b
 	} else {
 		fmt.Fprintf(b.Log, "==> %s\n", label)
 		began := time.Now()
-		bytes, err := create()
-		anotherBuildWasFirst := client.Code(err) == client.Conflict
-		if err != nil && !anotherBuildWasFirst {
-			return client.CachedStep{}, err
+		bytes, failure := create()
+		if failure != nil && client.Code(failure) != client.Conflict { // A conflict may mean that another build was first.
+			return client.CachedStep{}, failure
 		}
 		found, err = b.API.UseCachedSteps(ctx, client.CachedStep{Name: name, Step: fmt.Sprintf("%.120s", label), Bytes: bytes})
 		if err == nil && len(found) == 0 {
-			err = errors.New("the step was deleted from the build cache as soon as it was made: build again")
+			err = cmp.Or(failure, errors.New("the step was deleted from the build cache as soon as it was made: build again"))
 		}
 		if err != nil {
 			return client.CachedStep{}, err

@@ -165,6 +165,7 @@ func TestAnswersAreAsTheSpecSays(t *testing.T) {
 		{"204", "DELETE " + at + "-fork", ""},
 		{"201", "POST " + at + "/snapshot", `{"name": "` + id + `"}`},
 		{"200", "GET /v1/templates", ""},
+		{"200", "POST /v1/build-cache", `{"steps": [{"name": "torpor-build-none"}]}`},
 		{"204", "DELETE /v1/templates/" + id, ""},
 		{"409 conflict", "DELETE /v1/templates/probe", ""},
 		{"400 bad_request", "PUT /v1/templates/other", "nonsense"},

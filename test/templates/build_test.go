@@ -129,7 +129,9 @@ func heldServer(t *testing.T) (address string, release chan struct{}) {
 	return strings.Replace(s.Listener.Addr().String(), "127.0.0.1", "localhost", 1), release
 }
 
+// fetch returns a command that prints the answer of a heldServer. A guest finds its node's localhost at its gateway.
 func fetch(address string) string {
+	address = strings.Replace(address, "localhost", "169.254.7.1", 1)
 	return fmt.Sprintf(`python3 -c "import urllib.request as r; print(r.urlopen('http://%s').read().decode())"`, address)
 }
 

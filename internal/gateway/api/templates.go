@@ -65,9 +65,6 @@ func (s *server) listTemplates(w http.ResponseWriter, r *http.Request) error {
 	all := []json.RawMessage{}
 	hasBase := false
 	err := s.eachTemplate(r.Context(), func(t actor.Template) error {
-		if actor.IsBuilders(t.Name) {
-			return nil // The build cache has its own list.
-		}
 		hasBase = hasBase || t.Name == base.Name
 		t.EgressHeaders = actor.Redacted(t.EgressHeaders)
 		if !grantOf(r).Admin() {
@@ -108,10 +105,13 @@ func (s *server) eachTemplate(ctx context.Context, visit func(actor.Template) er
 			return err
 		}
 		for _, t := range some {
+			after = t.Name
+			if actor.IsBuilders(t.Name) {
+				continue // The build cache has its own list.
+			}
 			if err := visit(t); err != nil {
 				return err
 			}
-			after = t.Name
 		}
 		if !more {
 			return nil

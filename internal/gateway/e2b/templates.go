@@ -126,7 +126,7 @@ func (s *Server) tagsOf(r *http.Request, g token.Grant, name string) (tags []act
 		if of, _ := e2bName(t); of == name && (!t.IsPrivate() || g.Sees(actor.ID(t.Name))) {
 			tags = append(tags, t)
 		}
-		return t.Name == name || strings.HasPrefix(t.Name, name+tagSeparator) // A hyphen sorts before all else that a name can have.
+		return t.Name < name+tagSeparator || strings.HasPrefix(t.Name, name+tagSeparator)
 	})
 	if err == nil && len(tags) == 0 {
 		err = notFound
@@ -215,10 +215,9 @@ func (s *Server) listTemplates(w http.ResponseWriter, r *http.Request, g token.G
 		return err
 	}
 	var groups [][]actor.Template
-	var last, next string
+	var last, lastName, next string
 	err = s.eachTemplate(r.Context(), "", r.URL.Query().Get("nextToken"), func(t actor.Template) bool {
 		name, _ := e2bName(t)
-		lastName, _, _ := strings.Cut(last, tagSeparator)
 		switch {
 		case t.Snapshot:
 			return true
@@ -230,7 +229,7 @@ func (s *Server) listTemplates(w http.ResponseWriter, r *http.Request, g token.G
 		default:
 			groups = append(groups, []actor.Template{t})
 		}
-		last = t.Name
+		last, lastName = t.Name, name
 		return true
 	})
 	if err != nil {
@@ -290,7 +289,10 @@ func (s *Server) removeTags(w http.ResponseWriter, r *http.Request) error {
 	if err == nil && len(doomed) == 0 {
 		err = actor.Errorf(actor.NotFound, "template %q has none of those tags", body.Name)
 	}
-	return httpx.NoContent(w, cmp.Or(err, s.deleteBuilt(r.Context(), doomed)))
+	if err != nil {
+		return err
+	}
+	return httpx.NoContent(w, s.deleteBuilt(r.Context(), doomed))
 }
 
 // deleteBuilt deletes templates that the SDK has made, and refuses any others.
