@@ -166,7 +166,8 @@ func templateCacheCommand() *cobra.Command {
 	return withClient(cmd, func(c *client.Client, _ []string) (result, error) {
 		if *clearIt {
 			deleted, left, err := builder.ClearCache(cmd.Context(), c)
-			return says(map[string]int{"deleted": deleted, "in_use": left}, "Deleted %d cached steps, and left %d that are in use", deleted, left), err
+			counts := map[string]int{"deleted": deleted, "in_use": left}
+			return says(counts, "Deleted %d cached steps, and left %d that are in use", deleted, left), err
 		}
 		cache, err := c.BuildCache(cmd.Context())
 		builder.SortByUse(cache.Steps)

@@ -88,7 +88,8 @@ func SortByUse(steps []client.CachedStep) {
 func beyondBounds(steps []client.CachedStep, size int64) []client.CachedStep {
 	SortByUse(steps)
 	for i, s := range steps {
-		if size -= s.Bytes; size < 0 || i == mostSteps {
+		size -= s.Bytes
+		if size < 0 || i == mostSteps {
 			return steps[i:]
 		}
 	}

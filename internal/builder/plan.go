@@ -112,7 +112,14 @@ func FromImage(ctx context.Context, src rootfs.Source) (*Stage, error) {
 	if len(c.OnBuild) > 0 {
 		return nil, fmt.Errorf("the image %s has ONBUILD instructions, which are not supported", src.Image)
 	}
-	config := Config{Env: MergeEnv(defaultEnv, c.Env), User: c.User, Workdir: c.WorkingDir, Shell: c.Shell, Entrypoint: c.Entrypoint, Cmd: c.Cmd}
+	config := Config{
+		Env:        MergeEnv(defaultEnv, c.Env),
+		User:       c.User,
+		Workdir:    c.WorkingDir,
+		Shell:      c.Shell,
+		Entrypoint: c.Entrypoint,
+		Cmd:        c.Cmd,
+	}
 	label := "FROM " + src.Image
 	src.Image = image.Reference
 	return &Stage{Label: label, Image: &src, Config: config}, nil

@@ -144,7 +144,8 @@ func (p *project) startBuild(flags ...string) (interrupt func(), finish func() (
 	lines := bufio.NewReader(pipe)
 	for seen := ""; !strings.HasSuffix(seen, "\nbegun\n"); {
 		line, err := lines.ReadString('\n')
-		if seen += line; err != nil {
+		seen += line
+		if err != nil {
 			p.t.Fatalf("the step never began:\n%s", seen)
 		}
 	}
@@ -218,4 +219,33 @@ func TestATenantCannotUseTheBuildCache(t *testing.T) {
 	rig.Equal(t, "a snapshot into the cache", client.Code(err), client.Forbidden)
 	_, err = tenant.BuildCache(t.Context())
 	rig.Equal(t, "a list of the cache", client.Code(err), client.Forbidden)
+}
+
+func TestAWholeRootCanBeCopiedToScratch(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, "Dockerfile", `FROM IMAGE
+RUN python3 -c "import os; open('/marked', 'w'); os.setxattr('/marked', 'user.mark', b'kept')"
+FROM scratch
+COPY --from=0 / /
+`)
+	p.build()
+	const script = `python3 -c "import os; print(os.getxattr('/marked', 'user.mark').decode())"; stat -c %a /tmp; echo ${FROM_IMAGE-unset}`
+	rig.Equal(t, "an attribute, a mode and a variable", p.newBox().sh(script), "kept\n1777\nunset")
+}
+
+func TestBuildsThatRaceShareTheirSteps(t *testing.T) {
+	t.Parallel()
+	address, release := heldServer(t)
+	dockerfile := "FROM IMAGE\nRUN echo begun; " + fetch(address) + "; cat /proc/sys/kernel/random/uuid >/drawn\nRUN cp /drawn /copy"
+	one, other := newProject(t, "Dockerfile", dockerfile), newProject(t, "Dockerfile", dockerfile)
+	_, finishOne := one.startBuild("--build-egress", address)
+	_, finishOther := other.startBuild("--build-egress", address)
+	close(release)
+	for _, finish := range []func() (string, error){finishOne, finishOther} {
+		if out, err := finish(); err != nil {
+			t.Fatal(err, out)
+		}
+	}
+	const script = "[ $(cat /drawn) = $(cat /copy) ]; cat /copy"
+	rig.Equal(t, "the other build's file", other.newBox().sh(script), one.newBox().sh(script))
 }

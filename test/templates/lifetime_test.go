@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/client/agent"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -76,8 +77,14 @@ func TestAnEarlierBuildLastsAsLongAsItsActors(t *testing.T) {
 	const check = "md5sum --quiet -c /sum; python3 -c pass; cat /version"
 	rig.Equal(t, "a sleeper's files", sleeper.sh(check+" /own"), "1\nmine")
 	rig.Equal(t, "the files of an actor that had never run", unwoken.sh(check), "1")
+	fork := box{agent.New(sleeper.API, rig.NewName("fork")), t}
+	_, err := fork.API.Retrying().Fork(t.Context(), sleeper.Actor, fork.Actor)
+	rig.Check(t, err)
+	_, err = fork.API.Retrying().Reboot(t.Context(), fork.Actor)
+	rig.Check(t, err)
+	rig.Equal(t, "the files of its fork, after a reboot", fork.sh(check+" /own"), "1\nmine")
 
-	for _, b := range []box{sleeper, unwoken} {
+	for _, b := range []box{sleeper, unwoken, fork} {
 		rig.Check(t, b.API.DeleteActor(t.Context(), b.Actor))
 	}
 	poll.Eventually(t, func() error {
