@@ -236,6 +236,11 @@ func TestBaseIsWarmAgainAfterAnUpgrade(t *testing.T) {
 	former := templates[1].Name
 	mentions(t, u.Client(0).DeleteTemplate(t.Context(), former), "in use", old.id)
 	old.delete()
-	rig.Check(t, u.Client(0).DeleteTemplate(t.Context(), former))
+	poll.Eventually(t, func() error {
+		if _, err := u.Client(0).Template(t.Context(), former); client.Code(err) != client.NotFound {
+			return fmt.Errorf("the earlier base has outlived its last actor: %v", err)
+		}
+		return nil
+	})
 	run(u.actorOf(t, "base"), "true")
 }
