@@ -111,6 +111,7 @@ func forkTxn(source actor.Record, b ownership.ForkPlan) (*pb.TxnRequest, error) 
 			Lasting: b.Lasting,
 			Of:      source.ID,
 			Origin:  origin,
+			Created: time.Now().UTC(),
 		}
 		t.Warm = t.Warm || !source.Head.Root.IsZero()
 		txn.Compare = append(txn.Compare, absent(templatePrefix+t.Name), absent(familyKey(t.UID)))
