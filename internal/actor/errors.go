@@ -24,6 +24,7 @@ const (
 	NotFound        Code = "not_found"
 	TooLarge        Code = "too_large"
 	Conflict        Code = "conflict"
+	OverQuota       Code = "over_quota"
 	PortClosed      Code = "port_closed"
 )
 

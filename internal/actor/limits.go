@@ -88,6 +88,8 @@ type LimitChange struct {
 	Template Limits
 	// OnlyLower refuses whatever would give the actor more than it has now. It is set for all but an admin.
 	OnlyLower bool
+	// Ceiling is how far a tenant may raise a limit in spite of OnlyLower.
+	Ceiling Ceiling `json:",omitzero"`
 	// Owner is the owner of the caller's secrets. Even with OnlyLower, the caller may send those where it likes.
 	Owner string
 }
@@ -96,7 +98,7 @@ type LimitChange struct {
 func (c LimitChange) Apply(own Limits) (Limits, error) {
 	now := c.Template.With(own)
 	if c.OnlyLower {
-		if err := c.refuseRaise(now); err != nil {
+		if err := c.refuseRaise(c.Ceiling.Over(now)); err != nil {
 			return own, err
 		}
 	}

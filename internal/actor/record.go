@@ -215,6 +215,11 @@ type Template struct {
 	Created time.Time `json:"created,omitzero"` // Created is zero if a release that kept no dates made the template.
 	// Replaced is set once another template has taken this one's name. It then has another, and goes with its last actor.
 	Replaced bool `json:"replaced,omitempty"`
+	// Tenant and Sharing are set only in the API's answers. Both go by the template's name.
+	Tenant string `json:"tenant,omitempty"`
+	Sharing
+	// Copy is set on one owner's stored copy of another's template.
+	Copy bool `json:"-"`
 
 	UID  UID  `json:"id,omitzero"`
 	Root Root `json:"-"` // the files, and with Warm the booted memory too

@@ -37,11 +37,11 @@ type TemplateRequest struct {
 }
 
 // BuilderPrefix begins the names of the actors that run a build's steps, and of the templates that are the build cache.
-// They hold whatever a build was given, so only an admin may use such a name.
+// They hold whatever a build was given, so only an admin may use such a name. Those of a tenant's builds have its prefix first.
 const BuilderPrefix = "torpor-build-"
 
 // IsBuilders reports whether the name of an actor or a template is reserved for builds.
-func IsBuilders(name string) bool { return strings.HasPrefix(name, BuilderPrefix) }
+func IsBuilders(name string) bool { return strings.Contains("-"+name, "-"+BuilderPrefix) }
 
 // IsPrivate reports whether the template is only for the tokens that would allow an actor of its name.
 func (t Template) IsPrivate() bool { return t.Snapshot || IsBuilders(t.Name) }

@@ -1,5 +1,7 @@
 package actor
 
+import "time"
+
 // Usage is what an actor has used. Its holder adds to it with each commit, so a crash forgets what was used since the last.
 type Usage struct {
 	// CPU is the processor time of its sandboxes, in milliseconds.
@@ -13,4 +15,48 @@ type Usage struct {
 	Inherited int64
 	// LastUse is when the actor last had work, in Unix seconds.
 	LastUse int64
+}
+
+// Plus returns the usage of two actors together.
+func (u Usage) Plus(v Usage) Usage {
+	u.CPU += v.CPU
+	u.Wakes += v.Wakes
+	u.Received += v.Received
+	u.Sent += v.Sent
+	u.Stored += v.Stored
+	u.Inherited += v.Inherited
+	u.LastUse = max(u.LastUse, v.LastUse)
+	return u
+}
+
+// UsageReport is a Usage as the API shows it.
+type UsageReport struct {
+	CPU      int64     `json:"cpu_ms"`
+	Wakes    int64     `json:"wakes"`
+	Received int64     `json:"received_bytes"`
+	Sent     int64     `json:"sent_bytes"`
+	Stored   int64     `json:"stored_bytes"`
+	LastUse  time.Time `json:"last_use,omitzero"`
+}
+
+// Report returns u as the API shows it.
+func (u Usage) Report() UsageReport {
+	return UsageReport{CPU: u.CPU, Wakes: u.Wakes, Received: u.Received, Sent: u.Sent, Stored: u.Stored + u.Inherited, LastUse: DateOf(u.LastUse)}
+}
+
+// DateOf returns the time of some Unix seconds, or the zero time for 0.
+func DateOf(seconds int64) time.Time {
+	if seconds == 0 {
+		return time.Time{}
+	}
+	return time.Unix(seconds, 0).UTC()
+}
+
+// TenantUsage is what a tenant has now, and what all its actors have ever used, the deleted ones too.
+type TenantUsage struct {
+	// At is when it was added up.
+	At        time.Time `json:"at"`
+	Actors    int64     `json:"actors"`
+	Templates int64     `json:"templates"`
+	UsageReport
 }

@@ -26,7 +26,13 @@ func (r *Registry) Create(ctx context.Context, id actor.ID, template string) (re
 // CreateWithLimits is Create for an actor that has limits of its own. It leaves those of an actor that exists as they are.
 func (r *Registry) CreateWithLimits(ctx context.Context, id actor.ID, template string,
 	limits func(actor.Template) (actor.Limits, error)) (rec actor.Record, created bool, err error) {
-	return r.create(ctx, id, template, func(t actor.Template, rec *actor.Record) (_ []*pb.RequestOp, err error) {
+	return r.CreateLabelled(ctx, id, template, actor.Labelling{}, limits)
+}
+
+// CreateLabelled is CreateWithLimits for an actor that may have labels and an expiry too.
+func (r *Registry) CreateLabelled(ctx context.Context, id actor.ID, template string, l actor.Labelling,
+	limits func(actor.Template) (actor.Limits, error)) (rec actor.Record, created bool, err error) {
+	return r.create(ctx, id, template, l, func(t actor.Template, rec *actor.Record) (_ []*pb.RequestOp, err error) {
 		rec.Limits, err = limits(t)
 		return nil, err
 	})
@@ -36,8 +42,9 @@ func (r *Registry) CreateWithLimits(ctx context.Context, id actor.ID, template s
 type addition func(actor.Template, *actor.Record) ([]*pb.RequestOp, error)
 
 // create is Create, but it also writes, in the same step, what with returns for the new actor.
-func (r *Registry) create(ctx context.Context, id actor.ID, template string, with addition) (rec actor.Record, created bool, err error) {
-	rec, created, err = r.register(ctx, id, template, with)
+func (r *Registry) create(ctx context.Context, id actor.ID, template string, l actor.Labelling,
+	with addition) (rec actor.Record, created bool, err error) {
+	rec, created, err = r.register(ctx, id, template, l, with)
 	if err != nil {
 		return actor.Record{}, false, err
 	}
@@ -45,7 +52,8 @@ func (r *Registry) create(ctx context.Context, id actor.ID, template string, wit
 }
 
 // register is create, without the wait for the store's catalog.
-func (r *Registry) register(ctx context.Context, id actor.ID, template string, with addition) (rec actor.Record, created bool, err error) {
+func (r *Registry) register(ctx context.Context, id actor.ID, template string, l actor.Labelling,
+	with addition) (rec actor.Record, created bool, err error) {
 	if err := actor.CheckName("actor id", string(id)); err != nil {
 		return actor.Record{}, false, err
 	}
@@ -79,10 +87,11 @@ func (r *Registry) register(ctx context.Context, id actor.ID, template string, w
 		if err := r.CheckRoom(); err != nil {
 			return actor.Record{}, false, err
 		}
-		t, err := decodeTemplate(storedTemplate)
-		if err == nil {
-			err = r.checkSnapshot(ctx, t)
+		accounts, err := r.Tenants().Owning(ctx, id, templateAsID(template))
+		if err != nil {
+			return actor.Record{}, false, err
 		}
+		t, stillThere, err := r.startingPoint(ctx, accounts, accounts.Of(id).Tenant, storedTemplate)
 		if err != nil {
 			return actor.Record{}, false, err
 		}
@@ -91,14 +100,10 @@ func (r *Registry) register(ctx context.Context, id actor.ID, template string, w
 		if err != nil {
 			return actor.Record{}, false, err
 		}
-		resp, err = r.writeForCall(ctx, tombstone, &pb.TxnRequest{
-			Compare: when(
-				absent(key),
-				unchanged(templateKey, storedTemplate.ModRevision),
-				// Without the tombstone, a late copy could bring a deleted uid back at its first fence.
-				unchanged(tombstone, deletion.GetModRevision()),
-			),
-			Success: append(ops, put(key, encodeRecord(rec, stamp{})), put(userKey(rec.UID), []byte(id))),
+		resp, err = r.writeCreation(ctx, accounts, rec, l, &pb.TxnRequest{
+			// Without the tombstone, a late copy could bring a deleted uid back at its first fence.
+			Compare: when(absent(key), stillThere, unchanged(tombstone, deletion.GetModRevision())),
+			Success: append(ops, putActor(rec)...),
 			Failure: reads,
 		})
 		if err != nil {
@@ -110,6 +115,21 @@ func (r *Registry) register(ctx context.Context, id actor.ID, template string, w
 			return rec, true, nil
 		}
 	}
+}
+
+// writeCreation sends the transaction that creates rec, with its labels, its tenant's terms and its event.
+func (r *Registry) writeCreation(ctx context.Context, accounts Accounts, rec actor.Record, l actor.Labelling,
+	txn *pb.TxnRequest) (*pb.TxnResponse, error) {
+	admission, err := r.Tenants().admit(ctx, accounts.Of(rec.ID).Tenant, 1)
+	if err != nil {
+		return nil, err
+	}
+	labels, err := r.Labels().firstLabels(ctx, rec, l)
+	if err != nil {
+		return nil, err
+	}
+	txn.Success = slices.Concat(txn.Success, labels, accounts.announce(actor.EventCreated, rec, l))
+	return ifCurrent(ctx, withAdmission(txn, admission), r.sender(ctx, accounts, rec.ID))
 }
 
 // newRecord returns the record of a new actor of t.
@@ -182,11 +202,12 @@ func (r *Registry) Delete(ctx context.Context, id actor.ID) (actor.Record, error
 
 // DeleteOnly is Delete, except that an actor with another uid counts as not found. A nil uid matches any.
 func (r *Registry) DeleteOnly(ctx context.Context, id actor.ID, uid *actor.UID) (actor.Record, error) {
-	return r.deleteIf(ctx, id, uid, func(timerSet) error { return nil })
+	return r.deleteIf(ctx, id, uid, actor.EventDeleted, func(timerSet) error { return nil })
 }
 
 // deleteIf is DeleteOnly, but deletes nothing if check objects to the actor's timers.
-func (r *Registry) deleteIf(ctx context.Context, id actor.ID, uid *actor.UID, check func(timerSet) error) (actor.Record, error) {
+func (r *Registry) deleteIf(ctx context.Context, id actor.ID, uid *actor.UID, why actor.EventType,
+	check func(timerSet) error) (actor.Record, error) {
 	resp, err := r.read(ctx, get(recordKey(id)))
 	if err != nil {
 		return actor.Record{}, err
@@ -201,14 +222,21 @@ func (r *Registry) deleteIf(ctx context.Context, id actor.ID, uid *actor.UID, ch
 	if uid != nil && *uid != rec.UID {
 		return actor.Record{}, noActor(id)
 	}
+	accounts, err := r.Tenants().Owning(ctx, id)
+	if err != nil {
+		return actor.Record{}, err
+	}
 	// The tombstone's value says which uid was deleted, and by which call.
 	ours := append(bytes.Clone(rec.UID[:]), rand.Text()...)
 	for {
 		txn, err := r.deletionTxn(ctx, rec, ours, check)
+		if err == nil {
+			err = r.withFarewell(ctx, txn, accounts, rec, why)
+		}
 		if err != nil {
 			return actor.Record{}, err
 		}
-		resp, err := r.write(ctx, deletionKey(id), txn)
+		resp, err := r.sender(ctx, accounts, id)(txn)
 		if err != nil || resp.Succeeded {
 			return rec, err
 		}

@@ -18,10 +18,10 @@ type stepUse struct {
 	Used  time.Time
 }
 
-// CachedSteps lists the build cache, by name.
-func (r *Registry) CachedSteps(ctx context.Context) (steps []actor.CachedStep, _ error) {
+// CachedSteps lists the build cache whose names begin with prefix.
+func (r *Registry) CachedSteps(ctx context.Context, prefix string) (steps []actor.CachedStep, _ error) {
 	for after, more := "", true; more; {
-		some, hasMore, err := r.TemplatesAfter(ctx, actor.BuilderPrefix, after)
+		some, hasMore, err := r.TemplatesAfter(ctx, prefix, after)
 		if err != nil {
 			return nil, err
 		}

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -11,7 +12,7 @@ import (
 )
 
 const (
-	// Each actor takes two of the 128 operations that etcd allows a transaction.
+	// Each actor takes two operations, and a transaction may have 256 with its events.
 	createsPerTxn = 60
 	// createsAtOnce is how many of those transactions are in flight. It is a judgement.
 	createsAtOnce = 8
@@ -48,22 +49,31 @@ func (r *Registry) createSome(ctx context.Context, ids []actor.ID, template stri
 	if stored == nil {
 		return noTemplate(template)
 	}
-	t, err := decodeTemplate(stored)
-	if err == nil {
-		err = r.checkSnapshot(ctx, t)
-	}
+	accounts, err := r.Tenants().Owning(ctx, append(slices.Clip(ids), templateAsID(template))...)
 	if err != nil {
 		return err
 	}
-	txn := &pb.TxnRequest{Compare: when(unchanged(templatePrefix+template, stored.ModRevision))}
+	owner := accounts.Of(ids[0]).Tenant
+	if i := slices.IndexFunc(ids, func(id actor.ID) bool { return accounts.Of(id).ID != owner.ID }); i >= 0 {
+		return cmp.Or(r.createSome(ctx, ids[:i], template), r.createSome(ctx, ids[i:], template))
+	}
+	t, stillThere, err := r.startingPoint(ctx, accounts, owner, stored)
+	if err != nil {
+		return err
+	}
+	txn := &pb.TxnRequest{Compare: when(stillThere)}
+	var events []*pb.RequestOp
 	for _, id := range ids {
 		rec := newRecord(id, t, decodeFloor(one(resp, 1)))
 		// As in Create, the condition on the tombstone keeps a late copy from undoing a deletion.
 		txn.Compare = append(txn.Compare, absent(recordKey(id)), modified(deletionKey(id), pb.Compare_LESS, resp.Header.Revision+1))
 		txn.Success = append(txn.Success, put(recordKey(id), encodeRecord(rec, stamp{})), put(userKey(rec.UID), []byte(id)))
+		events = append(events, accounts.announce(actor.EventCreated, rec, actor.Labelling{})...)
 	}
-	if r.CheckRoom() == nil { // Otherwise Create refuses the new ids, and accepts those that exist.
-		if resp, err = r.txnForCall(ctx, txn); err != nil || resp.Succeeded {
+	txn.Success = append(txn.Success, folded(events)...)
+	admission, err := r.Tenants().admit(ctx, owner, len(ids))
+	if err == nil && r.CheckRoom() == nil { // Otherwise Create refuses the new ids, and accepts those that exist.
+		if resp, err = r.txnForCall(ctx, withAdmission(txn, admission)); err != nil || resp.Succeeded {
 			return err
 		}
 	}

@@ -25,6 +25,10 @@ func (r *Registry) PlanFork(ctx context.Context, rec actor.Record, want actor.Fo
 	}
 	b := ownership.ForkPlan{ForkTargets: want, Spec: rec.SnapshotSpec(t), Root: rec.Head.Root, Build: rec.Head.Build}
 	b.Lasting = rec.Head.Lasting
+	b.Stored = rec.Usage.Report().Stored
+	if !actor.IsBuilders(t.Name) && !t.Ready { // A snapshot keeps its template's packs, also once that is deleted.
+		b.Stored += t.Stored
+	}
 	if b.Root.IsZero() && want.Snapshot != "" {
 		// The actor has never been saved, so its snapshot is that of its template.
 		b.Root = t.Root
@@ -37,6 +41,9 @@ func (r *Registry) PlanFork(ctx context.Context, rec actor.Record, want actor.Fo
 	// Whatever would refuse the step is found out now, because a holder cannot survive the failure of a step.
 	if err == nil {
 		err = cmp.Or(checkForkSize(rec, b), r.CheckRoom())
+	}
+	if err == nil {
+		b.Admission, err = r.Tenants().admitTargets(ctx, want)
 	}
 	return ownership.Fork(rec, b), err
 }
@@ -57,7 +64,7 @@ func checkForkLimits(source actor.Record, t actor.Template, change actor.LimitCh
 const maxForkBytes = 6 << 20
 
 func checkForkSize(source actor.Record, b ownership.ForkPlan) error {
-	txn, err := forkTxn(source, b)
+	txn, err := forkTxn(source, b, nil)
 	if size := proto.Size(txn); err == nil && size > maxForkBytes {
 		return actor.Errorf(actor.TooLarge, "these forks would take %d KiB of the registry, since each repeats the actor's own limits, "+
 			"and one call may take %d: ask for fewer at a time", size>>10, maxForkBytes>>10)
@@ -67,7 +74,7 @@ func checkForkSize(source actor.Record, b ownership.ForkPlan) error {
 
 // forkTxn makes all of a step's forks and its snapshot, or none of them if a name is taken or the call's series has ended.
 // The step that holds this transaction happens either way, which makes its late copies fail. MissingForkTargets tells the outcome.
-func forkTxn(source actor.Record, b ownership.ForkPlan) (*pb.TxnRequest, error) {
+func forkTxn(source actor.Record, b ownership.ForkPlan, accounts Accounts) (*pb.TxnRequest, error) {
 	origin := actor.Origin{Source: source.UID, Checkpoint: source.Head.Epoch, Rollbacks: source.Rollbacks, Pin: b.Root.Pack, Call: b.Call}
 	txn := new(pb.TxnRequest)
 	if b.Series != (actor.Series{}) {
@@ -92,10 +99,12 @@ func forkTxn(source actor.Record, b ownership.ForkPlan) (*pb.TxnRequest, error) 
 			Origin:   origin,
 			Limits:   source.Limits.With(b.Limits.To),
 			Command:  source.Command,
+			Usage:    actor.Usage{Inherited: source.Usage.Report().Stored},
 			Born:     time.Now().Unix(),
 		}
 		txn.Compare = append(txn.Compare, absent(recordKey(id)))
 		ops = append(ops, putActor(rec)...)
+		ops = append(ops, accounts.announce(actor.EventCreated, rec, actor.Labelling{})...)
 		if !b.Expiry.At.IsZero() {
 			timeout := Workspace{Ends: b.Expiry.At, ServiceEnds: b.Expiry.NotBefore}.timeout() // Workspaces.Add replaces it.
 			ops = append(ops, timerSet{ID: id, Timers: []actor.Timer{timeout}}.writes(rec.UID, "")...)
@@ -109,17 +118,18 @@ func forkTxn(source actor.Record, b ownership.ForkPlan) (*pb.TxnRequest, error) 
 			Root:    b.Root,
 			Build:   b.Build,
 			Lasting: b.Lasting,
+			Stored:  b.Stored,
 			Of:      source.ID,
 			Origin:  origin,
 			Created: time.Now().UTC(),
 		}
 		t.Warm = t.Warm || !source.Head.Root.IsZero()
 		txn.Compare = append(txn.Compare, absent(templatePrefix+t.Name), absent(familyKey(t.UID)))
-		ops = append(ops, put(familyKey(t.UID), nil), del(outlivedKey(t.Name)))
+		ops = append(ops, put(familyKey(t.UID), nil))
 		ops = append(ops, putTemplate(t)...)
 	}
 	txn.Success = folded(ops)
-	return txn, nil
+	return withAdmission(txn, b.Admission), nil
 }
 
 // putActor returns the operations that write a new record, and the keys that follow from it.

@@ -101,18 +101,21 @@ func endLife(id actor.ID) []*pb.RequestOp {
 type contextToken struct{}
 
 // ForToken returns the context for a call that has g. If g is for one actor, the call creates actors and deletes templates only
-// while that actor's life lasts, and cannot use or delete the snapshot of an earlier one.
+// while that actor's life lasts, and cannot use or delete the snapshot of an earlier one. Only an admin can use another owner's private template.
 func ForToken(ctx context.Context, g token.Grant) context.Context {
-	if !g.ForOneLife && g.Life == "" {
-		return ctx
-	}
 	return context.WithValue(ctx, contextToken{}, g)
 }
 
 // tokenOfOneActor returns what was given to ForToken, if that was for one actor.
 func tokenOfOneActor(ctx context.Context) (token.Grant, bool) {
 	g, ok := ctx.Value(contextToken{}).(token.Grant)
-	return g, ok
+	return g, ok && (g.ForOneLife || g.Life != "")
+}
+
+// isAdmins reports whether a call is an admin's, or Torpor's own.
+func isAdmins(ctx context.Context) bool {
+	g, ok := ctx.Value(contextToken{}).(token.Grant)
+	return !ok || g.Admin()
 }
 
 // checkSnapshot refuses a token for one actor the snapshot of its name, if that was made of or for an earlier actor of the id.

@@ -152,8 +152,13 @@ func (r *Registry) peek(ctx context.Context, s span, limit int) (kvs []*mvccpb.K
 }
 
 func (r *Registry) peekWithin(ctx context.Context, s span, limit, maxBytes int) (kvs []*mvccpb.KeyValue, more bool, err error) {
+	return r.peekAt(ctx, s, 0, limit, maxBytes)
+}
+
+// peekAt is peekWithin for the keys as they were at a revision. Zero stands for now.
+func (r *Registry) peekAt(ctx context.Context, s span, revision int64, limit, maxBytes int) (kvs []*mvccpb.KeyValue, more bool, err error) {
 	kvs, err = call(ctx, r.pool, func(ctx context.Context, c *grpc.ClientConn) ([]*mvccpb.KeyValue, error) {
-		stream, err := pb.NewKVClient(c).RangeStream(ctx, &pb.RangeRequest{Key: []byte(s.from), RangeEnd: []byte(s.to)})
+		stream, err := pb.NewKVClient(c).RangeStream(ctx, &pb.RangeRequest{Key: []byte(s.from), RangeEnd: []byte(s.to), Revision: revision})
 		var kvs []*mvccpb.KeyValue
 		for err == nil && len(kvs) <= fitting(kvs, limit, maxBytes) {
 			var chunk *pb.RangeStreamResponse

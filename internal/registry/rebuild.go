@@ -286,6 +286,12 @@ func (p *rebuildRules) apply(c Change) (*pb.RequestOp, error) {
 		}
 		return put(c.Key, encodeJSON(set)), err
 
+	case is(labellingPrefix):
+		// The expiry's timer no longer deletes the actor, as above.
+		l, err := decodeLabelling(kv)
+		l.Expires = time.Time{}
+		return put(c.Key, encodeJSON(l)), err
+
 	case is(garbagePrefix) && !strings.HasSuffix(c.Key, deletedSuffix):
 		// A note's key has a revision in it. Revisions may start again, and a new note must not take an old one's key.
 		return put(c.Key+"r", c.Value), nil

@@ -53,6 +53,7 @@ type Registry struct {
 
 	session   atomic.Pointer[Session] // session is the result of the latest Join, or nil.
 	templates *lru.Cache[family, actor.Template]
+	accounts  atomic.Pointer[Accounts] // accounts is the result of Tenants.Known, or nil.
 
 	replaced context.Context // replaced ends at the first ErrReplaced, or at Disown.
 	replace  context.CancelCauseFunc

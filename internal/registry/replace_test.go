@@ -103,7 +103,7 @@ func TestTheUseOfACachedStepIsKeptUntilItIsDeleted(t *testing.T) {
 	found := must(r.UseSteps(ctx, []actor.CachedStep{{Name: name}, {Name: name + "-missing"}, {Name: name}}, again))
 	want := []actor.CachedStep{{Name: name, ID: step.UID, Step: "RUN make", Bytes: 7, Used: again}}
 	equal(t, "the steps found", found, want)
-	equal(t, "the cache", must(r.CachedSteps(ctx)), want)
+	equal(t, "the cache", must(r.CachedSteps(ctx, actor.BuilderPrefix)), want)
 	check(r.DeleteTemplate(ctx, name))
 	equal(t, "the notes of use", len(first(r.page(ctx, prefixed(stepUsePrefix), 10))), 0)
 }

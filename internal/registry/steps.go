@@ -29,9 +29,10 @@ func (r *Registry) Apply(ctx context.Context, s ownership.Step) (actor.Record, [
 	}
 	value := encodeRecord(rec, stampOf(s))
 	txn := stepTxn(s, value)
+	txn.Success = append(r.Tenants().Known().announce(s.Event, rec, actor.Labelling{}), txn.Success...)
 	send := func() (*pb.TxnResponse, error) { return r.write(ctx, deletionKey(rec.ID), txn) }
 	if s.ForkPlan != nil {
-		fork, err := forkTxn(rec, *s.ForkPlan)
+		fork, err := forkTxn(rec, *s.ForkPlan, r.Tenants().Known())
 		if err != nil {
 			return actor.Record{}, nil, err
 		}

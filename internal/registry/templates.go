@@ -25,6 +25,7 @@ type storedTemplate struct {
 	Build   string       `json:",omitzero"`
 	Lasting int64        `json:",omitzero"`
 	Stored  int64        `json:",omitzero"`
+	Copy    bool         `json:",omitzero"`
 	Ready   bool         `json:",omitzero"`
 	Origin  actor.Origin `json:",omitzero"`
 	Of      actor.ID     `json:",omitzero"`
@@ -42,6 +43,7 @@ func encodeTemplate(t actor.Template) []byte {
 		Build:   t.Build,
 		Lasting: t.Lasting,
 		Stored:  t.Stored,
+		Copy:    t.Copy,
 		Ready:   t.Ready,
 		Origin:  t.Origin,
 		Of:      t.Of,
@@ -61,6 +63,7 @@ func decodeTemplate(kv *mvccpb.KeyValue) (actor.Template, error) {
 		Build:    t.Build,
 		Lasting:  t.Lasting,
 		Stored:   t.Stored,
+		Copy:     t.Copy,
 		Ready:    t.Ready,
 		Snapshot: t.Origin.Source != actor.UID{},
 		Of:       t.Of,
@@ -329,7 +332,8 @@ func (r *Registry) DeleteTemplate(ctx context.Context, name string) error {
 	if t.Root.Pack.Owner == t.UID {
 		g.Lent = t.Root.Pack // Snapshots may have pinned its packs, and they outlive it.
 	}
-	deletions := do(del(key), del(ownerKey(t.UID)), del(replacedKey(t.UID)), del(stepUsePrefix+name))
+	deletions := do(del(key), del(ownerKey(t.UID)), del(replacedKey(t.UID)))
+	deletions = append(deletions, del(stepUsePrefix+name), del(sharingPrefix+name), del(outlivedKey(name)))
 	goneIfRebuilt := nested(&pb.TxnRequest{Compare: when(valueIs(familyKey(t.UID), rebuiltFamily)), Success: do(put(goneKey(t.UID), nil))})
 	for {
 		// The transaction checks this too, but would read every user to do so.

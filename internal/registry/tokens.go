@@ -3,6 +3,7 @@ package registry
 import (
 	"context"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -83,9 +84,13 @@ func (ts Tokens) Put(ctx context.Context, t Token) error {
 	if err != nil {
 		return err
 	}
+	index, err := ts.indexForTenant(ctx, t.Grant)
+	if err != nil {
+		return err
+	}
 	resp, err := ts.r.txn(ctx, &pb.TxnRequest{
 		Compare: when(absent(tokenPrefix+id), absent(revokedPrefix+id)),
-		Success: append(forget, put(tokenPrefix+id, encodeJSON(t))),
+		Success: slices.Concat(forget, index, do(put(tokenPrefix+id, encodeJSON(t)))),
 	})
 	if err != nil {
 		return err

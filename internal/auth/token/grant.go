@@ -32,6 +32,11 @@ type Grant struct {
 	// ForOneLife is set by Authority.Check in the grant of a token for one actor. Its caller must ask the registry whether
 	// that actor has been deleted. It is never part of a token.
 	ForOneLife bool `json:"-"`
+	// Tenant and TenantID are those of the tenant that owned Name when the token was made, if any. The token ends with that tenant.
+	Tenant   string `json:"t,omitempty"`
+	TenantID string `json:"i,omitempty"`
+	// Whole is set in the token of a whole tenant. See IsTenants.
+	Whole bool `json:"w,omitempty"`
 	// Expires is zero for a grant that never does.
 	Expires time.Time `json:"e,omitzero"`
 	// Lineage has the ids of the issued tokens that this one descends from, and then its own if it was issued. To revoke
@@ -54,7 +59,7 @@ func (g Grant) Allows(id actor.ID) bool {
 	case ScopeActor:
 		return string(id) == g.Name
 	case ScopePrefix:
-		return strings.HasPrefix(string(id), g.Name) && !actor.IsBuilders(string(id))
+		return strings.HasPrefix(string(id), g.Name) && (g.Whole || !actor.IsBuilders(string(id)))
 	}
 	return g.Admin()
 }
@@ -88,6 +93,9 @@ func (g Grant) String() string {
 	case ScopeRead:
 		return "only for reading the cluster's status"
 	case ScopePrefix:
+		if g.Whole {
+			return fmt.Sprintf("only for tenant %s, whose names begin with %q", g.Tenant, g.Name)
+		}
 		return fmt.Sprintf("only for the actors whose ids begin with %q", g.Name)
 	case ScopeActor:
 		return fmt.Sprintf("only for actor %q", g.Name)
@@ -102,7 +110,7 @@ const maxLineage = 8
 
 // Child returns a grant with an id of its own, which ends no later than g, and is revoked with it.
 //
-// Preconditions: g.Admin().
+// The caller must check the result with CheckNarrower.
 func (g Grant) Child(scope Scope, name string, expires time.Time) (Grant, error) {
 	switch {
 	case len(g.Lineage) >= maxLineage:

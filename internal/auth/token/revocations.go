@@ -68,6 +68,8 @@ func (r *revocations) checkGrantLocked(g Grant, now time.Time) error {
 	switch {
 	case !g.Expires.IsZero() && !now.Before(g.Expires):
 		return actor.Errorf(actor.Unauthenticated, "this token expired at %s: get a new one", g.Expires.Format(time.RFC3339))
+	case r.ids[g.TenantID]:
+		return actor.Errorf(actor.Unauthenticated, "this token has ended, since tenant %q has been deleted", g.Tenant)
 	case slices.ContainsFunc(g.Lineage, func(id string) bool { return r.ids[id] }):
 		return actor.Errorf(actor.Unauthenticated, "this token has been revoked: get a new one")
 	}

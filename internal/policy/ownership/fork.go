@@ -15,6 +15,17 @@ type ForkPlan struct {
 	Lasting int64
 	// Series is that of the client's call, if it has one. Once it has ended, the step makes no targets.
 	Series actor.Series
+	// Stored is how many bytes a snapshot counts for.
+	Stored    int64
+	Admission Admission
+}
+
+// Admission is the terms on which a tenant may have more actors. It is zero for actors that have no tenant.
+type Admission struct {
+	Tenant, TenantID string
+	Actors           int
+	// Most has the highest value that each of the tenant's counters of creations may have. It is empty if there is no quota.
+	Most []int64
 }
 
 // Fork pins r's head for the targets of a plan. Since this is a step of r's, none of the head's packs can have been

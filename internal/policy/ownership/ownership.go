@@ -39,6 +39,8 @@ type Step struct {
 	LostPage []actor.SeqRange
 	// CrashOutput, if set, is the end of a crashed guest's output, encrypted. It replaces that of any earlier crash.
 	CrashOutput []byte
+	// Event, if set, goes to the webhooks of the actor's owners.
+	Event actor.EventType
 	// WantEntries asks for the ids that the registry keeps for this actor.
 	WantEntries bool
 	// ForkPlan, if set, makes forks or a snapshot in the same transaction.
@@ -133,6 +135,7 @@ func StayAsleep(r actor.Record) Step {
 func Abandon(r actor.Record) Step {
 	s := Step{Garbage: &actor.Garbage{Owner: r.UID, Orphans: FirstOrphan(r)}}
 	if r.Unsaved {
+		s.Event = actor.EventCrashed
 		r.Rollbacks++
 	}
 	if r.Seq > r.Settled {

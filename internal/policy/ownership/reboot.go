@@ -14,6 +14,7 @@ import (
 func Reboot(r actor.Record, c Checkpoint, by actor.Reboot) Step {
 	c.Busy = false
 	s := CommitAndRelease(r, c)
+	s.Event = actor.EventRebooted
 	s.Record.Rollbacks++
 	s.Record.Exits = actor.Exits{}
 	s.Record.LastReboot = by.Key

@@ -54,7 +54,7 @@ func (m *Member) etcdConfig() config.ServerConfig {
 		MaxSnapFiles:         2,
 		QuotaBackendBytes:    -1, // At its quota etcd would refuse deletions too. See logmark.Room.
 		BackendFreelistType:  bolt.FreelistMapType,
-		MaxTxnOps:            128,
+		MaxTxnOps:            256,
 		MaxRequestBytes:      8 << 20,
 		MaxConcurrentStreams: math.MaxUint32,
 

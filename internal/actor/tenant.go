@@ -1,0 +1,119 @@
+package actor
+
+import (
+	"regexp"
+	"slices"
+	"time"
+)
+
+// Tenant is a customer of the cluster. It owns every actor and template whose name begins with its Prefix,
+// so no record has to name its owner, and all that it owns is one range of the registry.
+type Tenant struct {
+	Name string `json:"name"`
+	// ID tells the tenant from earlier and later ones of its name.
+	ID      string    `json:"id"`
+	Created time.Time `json:"created"`
+	Quotas  Quotas    `json:"quotas"`
+	Ceiling Ceiling   `json:"limits"`
+	// Full is set while the tenant was last found to store more than its quota.
+	Full bool `json:"full"`
+}
+
+// Prefix returns what the names of the tenant's actors and templates begin with.
+func (t Tenant) Prefix() string { return t.Name + "-" }
+
+// Quotas bound all that a tenant has at one time. Zero stands for no bound.
+type Quotas struct {
+	Actors  int64 `json:"actors"`
+	Stored  int64 `json:"stored_bytes"`
+	Workers int   `json:"workers"`
+}
+
+// Ceiling is the most that a tenant may give one of its actors or templates.
+type Ceiling struct {
+	Memory      int64    `json:"memory"`
+	Disk        int64    `json:"disk"`
+	CPUs        float64  `json:"cpus"`
+	AllowEgress []string `json:"allow_egress"`
+}
+
+// DefaultCeiling returns that of a new tenant. It is a judgement, and leaves room for the uploads of E2B's builds.
+func DefaultCeiling() Ceiling {
+	return Ceiling{Memory: 8 << 30, Disk: 32 << 30, CPUs: 8, AllowEgress: []string{"*"}}
+}
+
+// Over returns l, with each limit raised to the ceiling.
+func (c Ceiling) Over(l Limits) Limits {
+	l.Memory = max(l.Memory, c.Memory)
+	l.Disk = max(l.Disk, c.Disk)
+	l.CPUs = max(l.CPUs, c.CPUs)
+	l.AllowEgress = slices.Concat(l.AllowEgress, c.AllowEgress)
+	return l
+}
+
+// These bound the other limits of a tenant's templates. They are judgements.
+const (
+	mostProcesses = 4096
+	longestBusy   = 24 * time.Hour
+)
+
+// CheckSpec refuses a template that has more than the ceiling, or the secrets of another than owner.
+func (c Ceiling) CheckSpec(s Spec, owner string) error {
+	if s.Processes > mostProcesses || s.MaxBusy > longestBusy {
+		return Errorf(Forbidden, "only an admin may give a template more than %d processes, or a --max-busy over %v", mostProcesses, longestBusy)
+	}
+	return LimitChange{To: s.Limits(), Owner: owner}.refuseRaise(c.Over(Limits{}))
+}
+
+// CheckStored refuses whatever could make a full tenant store more.
+func (t Tenant) CheckStored() error {
+	if !t.Full {
+		return nil
+	}
+	return Errorf(OverQuota, "tenant %q stores more than its quota of %d bytes: delete some actors or templates, or have the quota raised",
+		t.Name, t.Quotas.Stored)
+}
+
+// A tenant's name has few hyphens, so that a name can be of only few tenants. It is short, to leave room for the ids that Torpor draws.
+const (
+	maxTenantWords = 3
+	maxTenantName  = 24
+)
+
+var (
+	tenantPattern = regexp.MustCompile(`^[a-z0-9]+(-[a-z0-9]+){0,2}$`)
+	// reservedTenants would own the ready-made templates, or the admins' build cache.
+	reservedTenants = []string{"base", "code", "code-interpreter", "code-interpreter-v1", "torpor", "torpor-build"}
+)
+
+// CheckTenantName refuses a name that no tenant can have.
+func CheckTenantName(name string) error {
+	if len(name) > maxTenantName || !tenantPattern.MatchString(name) {
+		return Errorf(BadRequest, "%.80q is not a valid tenant's name: use up to %d lower-case letters and digits, "+
+			"with at most two hyphens among them", name, maxTenantName)
+	}
+	if slices.Contains(reservedTenants, name) {
+		return Errorf(BadRequest, "the name %q is kept for Torpor's own templates: give the tenant another", name)
+	}
+	return nil
+}
+
+// PossibleTenants returns the names of the tenants that would own an actor. At most one of them exists.
+func PossibleTenants(id ID) (names []string) {
+	for i := 1; i < min(len(id), maxTenantName+1) && len(names) < maxTenantWords; i++ {
+		if id[i] == '-' {
+			names = append(names, string(id[:i]))
+		}
+	}
+	return names
+}
+
+// Sharing says what others than its owner may do with a template.
+type Sharing struct {
+	// Shared lets them make actors and templates of it. Each owner then gets a stored copy of its own.
+	Shared bool `json:"shared,omitempty"`
+	// SharePages has them all use the same stored pages, which saves each tenant's copy in the store, the caches and RAM. It is off
+	// because a guest can then tell by timing which files another tenant has read. Turn it on for tenants who trust each other,
+	// or who are very many. See journal/tenants.md.
+	SharePages bool `json:"share_pages,omitempty"`
+}

@@ -1,0 +1,224 @@
+package registry
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"maps"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// expiryTimer names the runtime's timer that deletes an actor at its expiry.
+const expiryTimer = "expiry"
+
+// Labels has the calls for the labels and the expiry of actors.
+type Labels struct{ r *Registry }
+
+// Labels returns the calls for labels.
+func (r *Registry) Labels() Labels { return Labels{r} }
+
+func labellingKey(id actor.ID) string { return labellingPrefix + string(id) }
+
+// labelledWith returns the prefix of the index's keys for one label.
+func labelledWith(key, value string) string {
+	sum := sha256.Sum256([]byte(key + "=" + value))
+	return labelledPrefix + string(sum[:12])
+}
+
+func decodeLabelling(kv *mvccpb.KeyValue) (actor.Labelling, error) {
+	if kv == nil {
+		return actor.Labelling{}, nil
+	}
+	return decodeJSON[actor.Labelling](kv)
+}
+
+// relabel returns the writes that take an actor's labelling, and the index, from old to next.
+func relabel(id actor.ID, old, next actor.Labelling) (ops []*pb.RequestOp) {
+	for key, value := range old.Labels {
+		if kept, ok := next.Labels[key]; !ok || kept != value {
+			ops = append(ops, del(labelledWith(key, value)+string(id)))
+		}
+	}
+	for key, value := range next.Labels {
+		ops = append(ops, put(labelledWith(key, value)+string(id), nil))
+	}
+	return ops
+}
+
+// expireAt gives a set the timer for an expiry, or takes it out if at is zero.
+func (ls Labels) expireAt(ctx context.Context, set *timerSet, at time.Time) error {
+	set.remove(runtimeTimerNamed(expiryTimer))
+	if at.IsZero() {
+		return nil
+	}
+	// The service clock keeps a node whose own clock is fast from deleting the actor early.
+	served, err := ls.r.ServiceClock().Now(ctx)
+	set.add(actor.Timer{Name: expiryTimer, At: at, Do: actor.DoDelete, NotBefore: served + time.Until(at), Nonce: rand.Text()})
+	return err
+}
+
+// firstLabels returns the writes that give a new actor its labelling.
+func (ls Labels) firstLabels(ctx context.Context, rec actor.Record, l actor.Labelling) ([]*pb.RequestOp, error) {
+	if l.IsZero() {
+		return nil, nil
+	}
+	ops := append(relabel(rec.ID, actor.Labelling{}, l), put(labellingKey(rec.ID), encodeJSON(l)))
+	if l.Expires.IsZero() {
+		return ops, nil
+	}
+	timers := timerSet{ID: rec.ID}
+	err := ls.expireAt(ctx, &timers, l.Expires)
+	return append(ops, timers.writes(rec.UID, "")...), err
+}
+
+// Change stores what change makes of an actor's labelling. It neither wakes the actor nor changes its record.
+// change may be called several times, and may be given its own result. Once Change has returned, an earlier expiry deletes nothing.
+func (ls Labels) Change(ctx context.Context, rec actor.Record, change func(*actor.Labelling)) error {
+	accounts, err := ls.r.Tenants().Owning(ctx, rec.ID)
+	if err != nil {
+		return err
+	}
+	key := labellingKey(rec.ID)
+	reads := do(get(userKey(rec.UID)), get(key), get(timersKey(rec.UID)))
+	for {
+		resp, err := ls.r.read(ctx, reads...)
+		if err != nil {
+			return err
+		}
+		if one(resp, 0) == nil {
+			return noActor(rec.ID)
+		}
+		next, ops, err := ls.planChange(ctx, rec, one(resp, 1), one(resp, 2), change)
+		if err != nil || len(ops) == 0 {
+			return cmp.Or(err, ls.r.AwaitRecorded(ctx, 0))
+		}
+		// The key stays even when it is empty, so that no late copy can find it absent again.
+		resp, err = ls.r.writeForCall(ctx, deletionKey(rec.ID), &pb.TxnRequest{
+			Compare: when(
+				present(userKey(rec.UID)),
+				unchanged(key, one(resp, 1).GetModRevision()),
+				unchanged(timersKey(rec.UID), one(resp, 2).GetModRevision()),
+			),
+			Success: append(ops, accounts.announce(actor.EventUpdated, rec, next)...),
+		})
+		if err != nil {
+			return err
+		}
+		if resp.Succeeded {
+			return ls.r.AwaitRecorded(ctx, resp.Header.Revision)
+		}
+	}
+}
+
+// planChange returns the labelling after a change, and the writes for it, given the stored labelling and timers.
+func (ls Labels) planChange(ctx context.Context, rec actor.Record, stored, storedTimers *mvccpb.KeyValue,
+	change func(*actor.Labelling)) (next actor.Labelling, ops []*pb.RequestOp, _ error) {
+	old, err := decodeLabelling(stored)
+	if err != nil {
+		return next, nil, err
+	}
+	next = actor.Labelling{Labels: map[string]string{}, Expires: old.Expires}
+	maps.Copy(next.Labels, old.Labels)
+	change(&next)
+	if err := actor.CheckLabels(next.Labels); err != nil || bytes.Equal(encodeJSON(next), encodeJSON(old)) {
+		return next, nil, err
+	}
+	if err := ls.r.CheckRoom(); err != nil && !old.Has(next.Labels) { // An expiry can be put off even in a full registry.
+		return next, nil, err
+	}
+	ops = append(relabel(rec.ID, old, next), put(labellingKey(rec.ID), encodeJSON(next)))
+	if next.Expires.Equal(old.Expires) {
+		return next, ops, nil
+	}
+	timers, err := decodeTimers(rec.ID, storedTimers)
+	if err != nil {
+		return next, nil, err
+	}
+	oldDueKey := timers.dueKey(rec.UID)
+	err = ls.expireAt(ctx, &timers, next.Expires)
+	return next, append(ops, timers.writes(rec.UID, oldDueKey)...), err
+}
+
+// Of returns the labelling of those of some actors that have one.
+func (ls Labels) Of(ctx context.Context, recs ...actor.Record) (map[actor.ID]actor.Labelling, error) {
+	var keys []string
+	for _, rec := range recs {
+		keys = append(keys, labellingKey(rec.ID))
+	}
+	kvs, err := ls.r.readKeys(ctx, keys)
+	if err != nil {
+		return nil, err
+	}
+	found := map[actor.ID]actor.Labelling{}
+	for _, kv := range kvs {
+		if found[actor.ID(kv.Key[len(labellingPrefix):])], err = decodeLabelling(kv); err != nil {
+			return nil, err
+		}
+	}
+	return found, nil
+}
+
+// List is Registry.List for the actors that have a label, and whose ids have a prefix. It costs the same however many others there are.
+// next is where to go on, or is empty at the end.
+func (ls Labels) List(ctx context.Context, key, value, prefix string, after actor.ID,
+	limit int) (recs []actor.Record, next actor.ID, err error) {
+	index := labelledWith(key, value)
+	rest := prefixed(index + prefix)
+	rest.from = max(rest.from, rest.beyond(index+string(after)).from)
+	if rest.from >= rest.to {
+		return nil, "", nil
+	}
+	entries, more, err := ls.r.page(ctx, rest, limit)
+	if err != nil {
+		return nil, "", err
+	}
+	size := 0
+	for some := range slices.Chunk(entries, maxBatch) {
+		if size > pageBytes { // Large records make a short page.
+			return recs, next, nil
+		}
+		var keys []string
+		for _, entry := range some {
+			next = actor.ID(entry.Key[len(index):])
+			keys = append(keys, recordKey(next))
+		}
+		kvs, err := ls.r.readKeys(ctx, keys)
+		if err != nil {
+			return nil, "", err
+		}
+		for _, kv := range kvs {
+			rec, err := decodeRecord(kv)
+			if err != nil {
+				return nil, "", err
+			}
+			recs = append(recs, rec)
+			size += len(kv.Value)
+		}
+	}
+	if !more {
+		next = ""
+	}
+	return recs, next, nil
+}
+
+// withFarewell adds to the transaction that deletes an actor: its labels go, its tenant loses it, and its webhooks are told why.
+func (r *Registry) withFarewell(ctx context.Context, txn *pb.TxnRequest, accounts Accounts, rec actor.Record, why actor.EventType) error {
+	key := labellingKey(rec.ID)
+	resp, err := r.read(ctx, get(key))
+	if err != nil {
+		return err
+	}
+	l, err := decodeLabelling(one(resp, 0))
+	ops := slices.Concat(do(del(key)), relabel(rec.ID, l, actor.Labelling{}), accounts.Of(rec.ID).departure(rec), accounts.announce(why, rec, l))
+	txn.Compare = append(txn.Compare, unchanged(key, one(resp, 0).GetModRevision()))
+	txn.Success = append(txn.Success, folded(ops)...)
+	return err
+}

@@ -1,0 +1,122 @@
+package registry
+
+import (
+	"context"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// sharingOf returns how t is shared, given its key of sharingPrefix, which may be nil. The ready-made templates are for everybody at first.
+func sharingOf(t actor.Template, kv *mvccpb.KeyValue) (actor.Sharing, error) {
+	if kv == nil {
+		return actor.Sharing{Shared: t.Ready && !t.Replaced}, nil
+	}
+	return decodeJSON[actor.Sharing](kv)
+}
+
+// Share sets how a template is shared. That stays with the name when it moves to a newer build.
+func (r *Registry) Share(ctx context.Context, name string, s actor.Sharing) (actor.Template, error) {
+	key := sharingPrefix + name
+	for {
+		t, revision, err := r.template(ctx, name)
+		if err != nil {
+			return t, err
+		}
+		if t.IsPrivate() || t.Replaced {
+			return t, actor.Errorf(actor.Conflict, "%q is a snapshot or an earlier build, which cannot be shared: make a template of it", name)
+		}
+		resp, err := r.read(ctx, get(key))
+		if err != nil {
+			return t, err
+		}
+		resp, err = r.txnForCall(ctx, &pb.TxnRequest{
+			Compare: when(unchanged(templatePrefix+name, revision), unchanged(key, one(resp, 0).GetModRevision())),
+			Success: do(put(key, encodeJSON(s))),
+		})
+		if err != nil {
+			return t, err
+		}
+		if resp.Succeeded {
+			t.Sharing = s
+			return t, r.AwaitRecorded(ctx, resp.Header.Revision)
+		}
+	}
+}
+
+// Sharings has what Share has stored, by the name of the template.
+type Sharings map[string]*mvccpb.KeyValue
+
+// Of returns how a template is shared.
+func (s Sharings) Of(t actor.Template) (actor.Sharing, error) { return sharingOf(t, s[t.Name]) }
+
+// Sharings reads them all. Only an admin adds to them, so they are few.
+func (r *Registry) Sharings(ctx context.Context) (Sharings, error) {
+	s := Sharings{}
+	return s, r.eachAt(ctx, prefixed(sharingPrefix), 0, func(kv *mvccpb.KeyValue) error {
+		s[string(kv.Key[len(sharingPrefix):])] = kv
+		return nil
+	})
+}
+
+// startingPoint returns what a new actor of owner's begins from, given the stored template that it names: that template, or the owner's
+// copy of it. stillThere is the condition for the write. accounts must have the template's owner. The error may be a *CopyNeeded.
+func (r *Registry) startingPoint(ctx context.Context, accounts Accounts, owner actor.Tenant,
+	named *mvccpb.KeyValue) (t actor.Template, stillThere *pb.Compare, err error) {
+	stillThere = unchanged(string(named.Key), named.ModRevision)
+	if t, err = decodeTemplate(named); err != nil {
+		return t, nil, err
+	}
+	if t.Copy {
+		return t, nil, noTemplate(t.Name)
+	}
+	if accounts.OfTemplate(t.Name).ID == owner.ID {
+		return t, stillThere, r.checkSnapshot(ctx, t)
+	}
+	resp, err := r.read(ctx, get(sharingPrefix+t.Name))
+	if err != nil {
+		return t, nil, err
+	}
+	sharing, err := sharingOf(t, one(resp, 0))
+	switch {
+	case err != nil:
+		return t, nil, err
+	case !sharing.Shared && !isAdmins(ctx):
+		return t, nil, actor.Errorf(actor.Forbidden, "template %q is private to its owner: have an admin share it", t.Name)
+	case sharing.SharePages || t.Snapshot: // An admin who gives a snapshot to another owner gives its pages, as with a fork.
+		return t, stillThere, nil
+	}
+	needed := CopyNeeded{Source: t, Owner: owner}
+	state, err := r.readCopy(ctx, needed)
+	if err != nil {
+		return t, nil, err
+	}
+	if state.template == nil {
+		return t, nil, &needed
+	}
+	t, err = decodeTemplate(state.template)
+	t.Name = needed.Source.Name // TemplateOf finds the copy from this name, as it finds an earlier build.
+	return t, unchanged(string(state.template.Key), state.template.ModRevision), err
+}
+
+// ParentFor returns the template whose files a new one, called name, begins with if it asks for those of from.
+// Unless id is zero, from must still be the template of that id. The error may be a *CopyNeeded.
+func (r *Registry) ParentFor(ctx context.Context, name, from string, id actor.UID) (actor.Template, error) {
+	accounts, err := r.Tenants().Owning(ctx, templateAsID(name), templateAsID(from))
+	if err != nil {
+		return actor.Template{}, err
+	}
+	resp, err := r.read(ctx, get(templatePrefix+from), get(ownerKey(id)))
+	switch {
+	case err != nil:
+		return actor.Template{}, err
+	case one(resp, 0) == nil:
+		return actor.Template{}, noTemplate(from)
+	case id != actor.UID{} && string(one(resp, 1).GetValue()) != from:
+		return actor.Template{}, actor.Errorf(actor.NotFound, "template %q has been replaced meanwhile: try again", from)
+	}
+	t, _, err := r.startingPoint(ctx, accounts, accounts.OfTemplate(name).Tenant, one(resp, 0))
+	return t, err
+}

@@ -1,0 +1,140 @@
+package registry
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// A tenant's usage is the sum of its records' and of what its deleted actors have spent. A deletion leaves a note of that,
+// under a key of its own so that no two deletions conflict. FoldSpent later adds the notes to one total.
+
+func encodeUsage(u actor.Usage) []byte {
+	e := newEncoder()
+	e.usage(u)
+	return e.Writer
+}
+
+// sumOfUsage adds up some values of encodeUsage.
+func sumOfUsage(kvs []*mvccpb.KeyValue) (sum actor.Usage, _ error) {
+	for _, kv := range kvs {
+		d := newDecoder(kv)
+		sum = sum.Plus(d.usage())
+		if err := d.finish(kv); err != nil {
+			return sum, err
+		}
+	}
+	return sum, nil
+}
+
+// departure returns the writes with which a tenant loses an actor.
+func (a Account) departure(rec actor.Record) []*pb.RequestOp {
+	if a.Name == "" {
+		return nil
+	}
+	ops := do(put(counterKey(a.ID, deletionCounter), nil))
+	spent := rec.Usage
+	spent.Stored, spent.Inherited = 0, 0
+	if spent != (actor.Usage{}) {
+		ops = append(ops, put(spentPrefix+a.ID+string(rec.UID[:]), encodeUsage(spent)))
+	}
+	return ops
+}
+
+// Usage adds up a tenant's usage at one revision. It reads all of the tenant's records.
+func (ts Tenants) Usage(ctx context.Context, t actor.Tenant) (actor.TenantUsage, error) {
+	report := actor.TenantUsage{At: time.Now().UTC().Truncate(time.Millisecond)}
+	resp, err := ts.r.read(ctx, get(spentTotalPrefix+t.ID), getSpan(prefixed(counterPrefix+t.ID)))
+	if err != nil {
+		return report, err
+	}
+	sum, err := sumOfUsage(all(resp, 0))
+	if err != nil {
+		return report, err
+	}
+	add := func(kv *mvccpb.KeyValue) error {
+		switch key := string(kv.Key); {
+		case strings.HasPrefix(key, recordPrefix):
+			rec, err := decodeRecord(kv)
+			report.Actors++
+			sum = sum.Plus(rec.Usage)
+			return err
+		case strings.HasPrefix(key, templatePrefix):
+			template, err := decodeTemplate(kv)
+			if !template.Replaced && !actor.IsBuilders(template.Name) {
+				report.Templates++
+			}
+			sum.Stored += template.Stored
+			return err
+		}
+		spent, err := sumOfUsage([]*mvccpb.KeyValue{kv})
+		sum = sum.Plus(spent)
+		return err
+	}
+	for _, s := range append(ownedBy(t), prefixed(spentPrefix+t.ID)) {
+		if err := ts.r.eachAt(ctx, s, resp.Header.Revision, add); err != nil {
+			return report, err
+		}
+	}
+	report.UsageReport = sum.Report()
+	// An actor that was being created at the same moment as its tenant is in no counter.
+	_, err = ts.correctCount(ctx, t, all(resp, 1), report.Actors)
+	return report, err
+}
+
+// eachAt visits the keys that a span had at a revision. If that is 0, each page is read as it is then.
+func (r *Registry) eachAt(ctx context.Context, s span, revision int64, visit func(*mvccpb.KeyValue) error) error {
+	for {
+		kvs, more, err := r.peekAt(ctx, s, revision, keysPerPage, 4*pageBytes)
+		if err != nil {
+			return err
+		}
+		for _, kv := range kvs {
+			if err := visit(kv); err != nil {
+				return err
+			}
+		}
+		if !more {
+			return nil
+		}
+		s = s.beyond(string(kvs[len(kvs)-1].Key))
+	}
+}
+
+// FoldSpent adds the notes of deleted actors to their tenants' totals.
+func (ts Tenants) FoldSpent(ctx context.Context) error {
+	for {
+		notes, _, err := ts.r.peek(ctx, prefixed(spentPrefix), maxBatch)
+		if err != nil || len(notes) == 0 {
+			return err
+		}
+		tenantOf := func(kv *mvccpb.KeyValue) string {
+			return string(kv.Key[len(spentPrefix) : len(kv.Key)-len(actor.UID{})])
+		}
+		tenant := tenantOf(notes[0])
+		notes = slices.DeleteFunc(notes, func(kv *mvccpb.KeyValue) bool { return tenantOf(kv) != tenant })
+		key := spentTotalPrefix + tenant
+		resp, err := ts.r.read(ctx, get(key))
+		if err != nil {
+			return err
+		}
+		sum, err := sumOfUsage(slices.Concat(notes, all(resp, 0)))
+		if err != nil {
+			return err
+		}
+		txn := &pb.TxnRequest{Compare: when(unchanged(key, one(resp, 0).GetModRevision())), Success: do(put(key, encodeUsage(sum)))}
+		for _, note := range notes {
+			txn.Compare = append(txn.Compare, present(string(note.Key)))
+			txn.Success = append(txn.Success, del(string(note.Key)))
+		}
+		if _, err := ts.r.txn(ctx, txn); err != nil {
+			return err
+		}
+	}
+}

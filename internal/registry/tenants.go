@@ -1,0 +1,309 @@
+package registry
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// Account is a tenant with its webhook. The admins have one too, for their webhook, and its Tenant is zero.
+type Account struct {
+	actor.Tenant
+	Hook *Hook `json:"hook,omitempty"`
+}
+
+// Accounts has some accounts, by name.
+type Accounts map[string]Account
+
+// Of returns the account of the tenant that owns an actor. It is zero if there is none.
+func (as Accounts) Of(id actor.ID) Account {
+	if len(as) == 0 {
+		return Account{}
+	}
+	for _, name := range actor.PossibleTenants(id) {
+		if a, ok := as[name]; ok {
+			return a
+		}
+	}
+	return Account{}
+}
+
+// OfTemplate is Of for a template.
+func (as Accounts) OfTemplate(name string) Account { return as.Of(templateAsID(name)) }
+
+// templateAsID gives a tenant the template that has its very name too, since the names of that one's tags and earlier builds are the tenant's.
+func templateAsID(name string) actor.ID { return actor.ID(name + "-") }
+
+// Tenants has the calls for tenants, their quotas and their usage.
+type Tenants struct{ r *Registry }
+
+// Tenants returns the calls for tenants.
+func (r *Registry) Tenants() Tenants { return Tenants{r} }
+
+func noTenant(name string) error {
+	return actor.Errorf(actor.NotFound, "there is no tenant %.80q: make it with torpor tenant create", name)
+}
+
+// Watch keeps Known up to date until ctx ends.
+func (ts Tenants) Watch(ctx context.Context) error {
+	return watch(ctx, ts.r, prefixed(tenantPrefix), func(list []Account) {
+		known := make(Accounts, len(list))
+		for _, a := range list {
+			known[a.Name] = a
+		}
+		ts.r.accounts.Store(&known)
+	})
+}
+
+// Known returns this client's copy of all the accounts, which may be a moment old. It makes no call. Do not change it.
+func (ts Tenants) Known() Accounts {
+	if known := ts.r.accounts.Load(); known != nil {
+		return *known
+	}
+	return nil
+}
+
+// Owning reads the accounts of the tenants that own some actors, and that of the admins.
+func (ts Tenants) Owning(ctx context.Context, ids ...actor.ID) (Accounts, error) {
+	names := []string{""}
+	for _, id := range ids {
+		names = append(names, actor.PossibleTenants(id)...)
+	}
+	slices.Sort(names)
+	var keys []string
+	for _, name := range slices.Compact(names) {
+		keys = append(keys, tenantPrefix+name)
+	}
+	kvs, err := ts.r.readKeys(ctx, keys)
+	if err != nil {
+		return nil, err
+	}
+	list, err := decodeAll(kvs, decodeJSON[Account])
+	accounts := Accounts{}
+	for _, a := range list {
+		accounts[a.Name] = a
+	}
+	return accounts, err
+}
+
+// readKeys returns those of some keys that exist, in the same order.
+func (r *Registry) readKeys(ctx context.Context, keys []string) (kvs []*mvccpb.KeyValue, _ error) {
+	for some := range slices.Chunk(keys, maxBatch) {
+		var gets []*pb.RequestOp
+		for _, key := range some {
+			gets = append(gets, get(key))
+		}
+		resp, err := r.read(ctx, gets...)
+		if err != nil {
+			return nil, err
+		}
+		for i := range some {
+			kvs = append(kvs, all(resp, i)...)
+		}
+	}
+	return kvs, nil
+}
+
+// Get returns a tenant's account, or the admins' if name is empty.
+func (ts Tenants) Get(ctx context.Context, name string) (Account, error) {
+	resp, err := ts.r.read(ctx, get(tenantPrefix+name))
+	switch {
+	case err != nil:
+		return Account{}, err
+	case one(resp, 0) != nil:
+		return decodeJSON[Account](one(resp, 0))
+	case name != "":
+		return Account{}, noTenant(name)
+	}
+	return Account{}, nil
+}
+
+// List returns up to limit tenants whose names follow after.
+func (ts Tenants) List(ctx context.Context, after string, limit int) (tenants []actor.Tenant, more bool, err error) {
+	kvs, more, err := ts.r.pageWithin(ctx, prefixed(tenantPrefix).beyond(tenantPrefix+after), limit, pageBytes)
+	if err != nil {
+		return nil, false, err
+	}
+	tenants, err = decodeAll(kvs, decodeJSON[actor.Tenant])
+	return tenants, more, err
+}
+
+// change applies the writes that plan returns for an account, which is zero if it does not exist. plan may be called several times.
+// Changes to accounts are rare, so they go one at a time, and plan may rely on whatever it reads of the others.
+func (ts Tenants) change(ctx context.Context, name string, plan func(Account) ([]*pb.RequestOp, error)) error {
+	for {
+		resp, err := ts.r.read(ctx, get(tenantsChangedKey))
+		if err != nil {
+			return err
+		}
+		a, err := ts.Get(ctx, name)
+		if err != nil && actor.CodeOf(err) != actor.NotFound {
+			return err
+		}
+		ops, err := plan(a)
+		if err != nil {
+			return ts.r.AwaitOutcome(ctx, err)
+		}
+		write := &pb.TxnRequest{Success: ops}
+		if series := SeriesOf(ctx); series != (actor.Series{}) {
+			write.Compare = when(isCurrent(series))
+		}
+		revision, err := ts.r.writeGuarded(ctx, tenantsChangedKey, one(resp, 0).GetModRevision(), nested(write))
+		if err != nil {
+			return err
+		}
+		if revision != 0 {
+			return cmp.Or(ts.r.CheckSeries(ctx, SeriesOf(ctx)), ts.r.AwaitRecorded(ctx, revision))
+		}
+	}
+}
+
+func putAccount(a Account) *pb.RequestOp { return put(tenantPrefix+a.Name, encodeJSON(a)) }
+
+// Create makes a tenant, with what set makes of the defaults. If it exists just so, created is false.
+// Unless adopt is set, it is Conflict if an actor or a template has a name that would be the tenant's.
+func (ts Tenants) Create(ctx context.Context, name string, adopt bool, set func(*actor.Tenant)) (t actor.Tenant, created bool, err error) {
+	if err := actor.CheckTenantName(name); err != nil {
+		return t, false, err
+	}
+	id := strings.ToLower(rand.Text())
+	err = ts.change(ctx, name, func(a Account) ([]*pb.RequestOp, error) {
+		t = actor.Tenant{Name: name, ID: id, Created: time.Now().UTC().Truncate(time.Second), Ceiling: actor.DefaultCeiling()}
+		set(&t)
+		if a.Name == "" {
+			return do(putAccount(Account{Tenant: t})), cmp.Or(ts.r.CheckRoom(), ts.checkNamesAreFree(ctx, t, adopt))
+		}
+		if a.Quotas != t.Quotas || !reflect.DeepEqual(a.Ceiling, t.Ceiling) {
+			return nil, actor.Errorf(actor.Conflict, "tenant %q exists, with other quotas or limits: change them with torpor tenant set", name)
+		}
+		t = a.Tenant
+		return nil, nil
+	})
+	return t, t.ID == id, err
+}
+
+func (ts Tenants) checkNamesAreFree(ctx context.Context, t actor.Tenant, adopt bool) error {
+	overlapping := []span{prefixed(tenantPrefix + t.Prefix())}
+	for _, name := range actor.PossibleTenants(actor.ID(t.Name)) {
+		overlapping = append(overlapping, only(tenantPrefix+name))
+	}
+	if other, err := ts.r.anyName(ctx, overlapping...); err != nil || other != "" {
+		return cmp.Or[error](err, actor.Errorf(actor.Conflict, "tenant %q would own some of the same names: use another", other))
+	}
+	if adopt {
+		return nil
+	}
+	if taken, err := ts.r.anyName(ctx, append(ownedBy(t), only(templatePrefix+t.Name))...); err != nil || taken != "" {
+		return cmp.Or[error](err, actor.Errorf(actor.Conflict, "%q exists, and would be the tenant's: to give it all such, use --adopt", taken))
+	}
+	return nil
+}
+
+func only(key string) span { return span{key, key + "\x00"} }
+
+// ownedBy returns the spans of a tenant's records and of its templates.
+func ownedBy(t actor.Tenant) []span {
+	return []span{prefixed(recordPrefix + t.Prefix()), prefixed(templatePrefix + t.Prefix())}
+}
+
+// anyName returns what follows the prefix in the first key of some spans, or "" if they are empty.
+func (r *Registry) anyName(ctx context.Context, spans ...span) (string, error) {
+	for _, s := range spans {
+		kvs, _, err := r.page(ctx, s, 1)
+		if err != nil {
+			return "", err
+		}
+		if len(kvs) > 0 {
+			_, name, _ := strings.Cut(string(kvs[0].Key), "/")
+			return name, nil
+		}
+	}
+	return "", nil
+}
+
+// Update stores what set makes of a tenant. set may be called several times.
+func (ts Tenants) Update(ctx context.Context, name string, set func(*actor.Tenant)) (t actor.Tenant, err error) {
+	err = ts.change(ctx, name, func(a Account) ([]*pb.RequestOp, error) {
+		if a.Name == "" {
+			return nil, noTenant(name)
+		}
+		set(&a.Tenant)
+		t = a.Tenant
+		return do(putAccount(a)), nil
+	})
+	return t, err
+}
+
+// Delete removes a tenant that has no actors or templates. Its tokens, secrets, build cache, usage and webhook go with it.
+func (ts Tenants) Delete(ctx context.Context, name string) error {
+	var deleted actor.Tenant
+	notEmpty := func(example string) error {
+		return actor.Errorf(actor.Conflict, "tenant %q is not empty: first delete its actors and templates%s", name, example)
+	}
+	err := ts.change(ctx, name, func(a Account) ([]*pb.RequestOp, error) {
+		if a.Name == "" {
+			return nil, noTenant(name)
+		}
+		deleted = a.Tenant
+		if left, err := ts.emptyOut(ctx, a.Tenant); err != nil || left != "" {
+			return nil, cmp.Or(err, notEmpty(fmt.Sprintf(", such as %q", left)))
+		}
+		owned := ownedBy(a.Tenant)
+		return do(nested(&pb.TxnRequest{Compare: when(empty(owned[0]), empty(owned[1])), Success: a.removal()})), nil
+	})
+	if err != nil {
+		return err
+	}
+	now, err := ts.Get(ctx, name)
+	if now.ID == deleted.ID { // It was given something just before the write.
+		return notEmpty("")
+	}
+	if err != nil && actor.CodeOf(err) != actor.NotFound {
+		return err
+	}
+	return ts.r.RetireCopies(ctx)
+}
+
+// emptyOut returns the name of an actor or a template that a tenant has. If it has none, it deletes what its builds have left behind.
+func (ts Tenants) emptyOut(ctx context.Context, tenant actor.Tenant) (left string, _ error) {
+	owned := ownedBy(tenant)
+	if left, err := ts.r.anyName(ctx, owned[0]); err != nil || left != "" {
+		return left, err
+	}
+	for {
+		some, _, err := ts.r.TemplatesAfter(ctx, tenant.Prefix(), "")
+		if err != nil || len(some) == 0 {
+			return "", err
+		}
+		if i := slices.IndexFunc(some, func(t actor.Template) bool { return !t.Replaced && !actor.IsBuilders(t.Name) }); i >= 0 {
+			return some[i].Name, nil
+		}
+		for _, t := range some {
+			if err := ts.r.DeleteTemplate(ctx, t.Name); err != nil && actor.CodeOf(err) != actor.NotFound {
+				return "", err
+			}
+		}
+	}
+}
+
+// removal returns the writes that leave nothing of an account to a later one of its name.
+func (a Account) removal() []*pb.RequestOp {
+	ops := do(del(tenantPrefix+a.Name), put(revokedPrefix+a.ID, nil), put(revokedChangedKey, nil))
+	for _, prefix := range []string{counterPrefix, spentPrefix, spentTotalPrefix, tenantTokenPrefix} {
+		ops = append(ops, delSpan(prefixed(prefix+a.ID)))
+	}
+	for _, prefix := range []string{secretPrefix + "prefix:", secretPrefix + actor.ActorOwnerPrefix, lifePrefix, olderLifePrefix} {
+		ops = append(ops, delSpan(prefixed(prefix+a.Prefix())))
+	}
+	return append(ops, a.Hook.removal()...)
+}
