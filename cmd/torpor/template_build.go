@@ -3,10 +3,12 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -45,6 +47,7 @@ func templateBuildCommand() *cobra.Command {
 	flags.StringVarP(&options.File, "file", "f", "", "the `DOCKERFILE` (default: CONTEXT/Dockerfile)")
 	flags.StringVar(&options.Target, "target", "", "the `stage` to build (default: the last)")
 	buildArgs := flags.StringArray("build-arg", nil, "set an ARG, as `KEY=VALUE`, or as KEY for its value here; may be repeated")
+	secrets := flags.StringArray("secret", nil, "give RUN --mount=type=secret a value, as `id=ID,src=FILE` or id=ID,env=KEY; may be repeated")
 	flags.StringSliceVar(&b.Egress, "build-egress", []string{"*"}, "the `hosts` that steps may reach, besides those of --allow-egress")
 	// --no-cache has a build fetch newer packages. It is off because a cached step costs milliseconds. Turn it on for a
 	// regular refresh. See journal/template-builds.md.
@@ -64,6 +67,9 @@ func templateBuildCommand() *cobra.Command {
 		}
 		if err == nil {
 			options.Args, err = parseBuildArgs(*buildArgs)
+		}
+		if err == nil {
+			options.Secrets, err = readBuildSecrets(*secrets)
 		}
 		if err != nil {
 			return result{}, err
@@ -106,6 +112,36 @@ func parseBuildArgs(pairs []string) (map[string]string, error) {
 		}
 	}
 	return args, nil
+}
+
+// readBuildSecrets takes the forms of `docker build`. An id by itself names a variable.
+func readBuildSecrets(flags []string) (map[string][]byte, error) {
+	secrets := map[string][]byte{}
+	for _, flag := range flags {
+		fields := map[string]string{}
+		for field := range strings.SplitSeq(flag, ",") {
+			key, value, _ := strings.Cut(field, "=")
+			if !slices.Contains([]string{"id", "src", "source", "env", "type"}, key) {
+				return nil, fmt.Errorf("--secret has no field %.20q: write id=ID,src=FILE or id=ID,env=KEY", key)
+			}
+			fields[key] = value
+		}
+		id, source := fields["id"], cmp.Or(fields["src"], fields["source"])
+		var err error
+		if id == "" {
+			err = errors.New("it needs an id")
+		} else if source != "" && fields["type"] != "env" {
+			secrets[id], err = os.ReadFile(source)
+		} else if value, isSet := os.LookupEnv(cmp.Or(fields["env"], source, id)); isSet {
+			secrets[id] = []byte(value)
+		} else {
+			err = errors.New("its variable is not set")
+		}
+		if err != nil {
+			return nil, fmt.Errorf("--secret %s: %w", flag, err)
+		}
+	}
+	return secrets, nil
 }
 
 // openStage returns the files that a Dockerfile names, for a build of the template building.

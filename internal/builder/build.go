@@ -46,6 +46,8 @@ type build struct {
 	spec  client.Spec
 	agent []byte
 	built map[*Stage]client.CachedStep
+	// filledCaches has the names of the cache mounts that this build has left files in.
+	filledCaches map[string]bool
 	// worker is the one actor that the build has, or nil. With only one at a time, a build fits in a cluster of one worker.
 	worker *worker
 
@@ -71,7 +73,7 @@ func (builder *Builder) Build(ctx context.Context, name string, stage *Stage, re
 	}
 	req.Memory = cmp.Or(req.Memory, actor.DefaultMemory)
 	req.Disk = cmp.Or(req.Disk, actor.DefaultDisk)
-	b := &build{Builder: builder, spec: req.Spec, built: map[*Stage]client.CachedStep{}}
+	b := &build{Builder: builder, spec: req.Spec, built: map[*Stage]client.CachedStep{}, filledCaches: map[string]bool{}}
 	if b.agent, err = os.ReadFile(b.Agent); err != nil {
 		return t, err
 	}
@@ -99,7 +101,9 @@ func (b *build) publish(ctx context.Context, name string, stage *Stage, req clie
 	if user := stage.Config.User; user != "" {
 		var result step.Result
 		err := b.untilDone(func() (err error) {
-			result, err = b.run(ctx, last, step.Op{User: user}, nil)
+			if err = b.moveWorker(ctx, last, false); err == nil {
+				result, err = b.run(ctx, step.Op{User: user}, nil)
+			}
 			return err
 		})
 		if err != nil {
@@ -127,8 +131,11 @@ func (b *build) stage(ctx context.Context, s *Stage) (at client.CachedStep, err 
 		return at, nil
 	}
 	for _, st := range s.Steps {
-		if st.From != nil {
-			if _, err := b.stage(ctx, st.From); err != nil {
+		for _, input := range st.inputs() {
+			if input.From == nil {
+				continue
+			}
+			if _, err := b.stage(ctx, input.From); err != nil {
 				return at, err
 			}
 		}
@@ -155,11 +162,11 @@ const mostTries = 3
 
 // step returns the cached step that follows from running st on the files of at.
 func (b *build) step(ctx context.Context, at client.CachedStep, st *Step) (client.CachedStep, error) {
-	var digest string
-	if st.Files != nil {
-		digest = st.Files.Digest
+	key := []any{at.ID, st.Op, st.Offline}
+	for _, input := range st.inputs() {
+		key = append(key, input.Files, b.built[input.From].ID, input.Selection)
 	}
-	name := cacheName(at.ID, st.Op, digest, b.built[st.From].ID, st.Sources)
+	name := cacheName(key...)
 	if (b.NoCache || st.Force) && !b.hasUsed(name) {
 		switch err := b.API.DeleteTemplate(ctx, name); client.Code(err) {
 		case client.Conflict: // Another build is at this step, so this one's result gets a name that nobody looks for.
@@ -192,7 +199,7 @@ func (b *build) untilDone(work func() error) error {
 
 // cached returns the cached step of a name. If there is none, it calls create, which returns the size of what it has made.
 func (b *build) cached(ctx context.Context, name, label string, create func() (bytes int64, _ error)) (client.CachedStep, error) {
-	found, err := b.API.UseCachedSteps(ctx, client.CachedStep{Name: name})
+	found, err := b.findStep(ctx, name)
 	if err != nil {
 		return client.CachedStep{}, err
 	}
@@ -218,6 +225,11 @@ func (b *build) cached(ctx context.Context, name, label string, create func() (b
 	defer b.mu.Unlock()
 	b.used = append(b.used, found[0])
 	return found[0], nil
+}
+
+// findStep returns the cached step of a name, if there is one, and notes its use.
+func (builder *Builder) findStep(ctx context.Context, name string) ([]client.CachedStep, error) {
+	return builder.API.UseCachedSteps(ctx, client.CachedStep{Name: name})
 }
 
 func (b *build) usedSteps() []client.CachedStep {

@@ -2,11 +2,13 @@ package builder
 
 import (
 	"archive/tar"
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"hash"
 	"io"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/agent/step"
 	"github.com/torpor-dev/torpor/internal/support/tarstream"
@@ -25,6 +27,20 @@ func NewFiles(walk func(step.Visitor) error) (f *Files, err error) {
 	f = &Files{walk: walk}
 	f.Digest, err = f.send(io.Discard)
 	return f, err
+}
+
+// OneFile returns the Files of a source that has these contents, and the name, mode and owner of h.
+func OneFile(h tar.Header, contents []byte) (*Files, error) {
+	return NewFiles(func(visit step.Visitor) error { return VisitFile(h, contents, visit) })
+}
+
+// VisitFile shows visit such a source.
+func VisitFile(h tar.Header, contents []byte, visit step.Visitor) error {
+	h.Typeflag = tar.TypeReg
+	h.Size = int64(len(contents))
+	h.ModTime = time.Now()
+	step.MarkAsSource(&h)
+	return visit(&h, bytes.NewReader(contents))
 }
 
 // writeTo writes the files as a tar. It fails before the tar's end if they have changed, so that they are not cached as the old ones.

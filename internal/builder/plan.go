@@ -14,7 +14,6 @@ import (
 	"fmt"
 	"path"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/torpor-dev/torpor/client"
@@ -24,12 +23,12 @@ import (
 	"github.com/torpor-dev/torpor/internal/template/rootfs"
 )
 
-// Stage is a set of files, and the way to make it. It begins with Parent, Image or Template, or else with no files.
+// Stage is a set of files, and the way to make it. It begins with Parent, Layers or Template, or else with no files.
 type Stage struct {
 	// Label says where the stage begins, for people.
 	Label    string
 	Parent   *Stage
-	Image    *rootfs.Source // Its Image has a digest.
+	Layers   []rootfs.Layer
 	Template *client.Template
 	upload   string // upload is the key that Uploaded was given.
 
@@ -52,28 +51,42 @@ type Step struct {
 	// Label says which instruction it is, and where, for people.
 	Label string
 	Op    step.Op
-	// A copy takes either Files, or Sources from the stage From.
-	Files   *Files
-	From    *Stage
-	Sources []string
+	// Input is what a copy takes.
+	Input
+	// Mounts are those of Op.Run, in their order.
+	Mounts []Mount
+	// Offline leaves the step with no network.
+	Offline bool
 	// Force runs the step although it is cached.
 	Force bool
 }
 
-// NewCopy returns the copy to dest, which is a folder if it ends in a slash or a dot. absolute resolves it. mode is octal, or empty.
+// Input is files that a step is given: either Files, or the Selection of the stage From.
+type Input struct {
+	Files *Files
+	From  *Stage
+	step.Selection
+}
+
+// inputs returns all that the step's result depends on, besides its Op and the files that it begins with.
+func (st *Step) inputs() []Input {
+	inputs := []Input{st.Input}
+	for _, m := range st.Mounts {
+		if !m.IsSecret {
+			inputs = append(inputs, m.Input)
+		}
+	}
+	return inputs
+}
+
+// NewCopy returns the copy to dest, which is a folder if it ends in a slash or a dot. absolute resolves it. mode may be empty.
 func NewCopy(dest string, absolute func(string) string, mode string) (*step.Copy, error) {
-	c := &step.Copy{Dest: absolute(dest)}
+	c := &step.Copy{Dest: absolute(dest), Mode: mode}
 	if strings.HasSuffix(dest, "/") || path.Base(dest) == "." {
 		c.Dest += "/"
 	}
-	if mode != "" {
-		bits, err := strconv.ParseUint(mode, 8, 12)
-		if err != nil {
-			return nil, fmt.Errorf("the mode %.20s is not supported: write an octal one, such as 755", mode)
-		}
-		c.Mode = new(int64(bits))
-	}
-	return c, nil
+	_, err := step.ParseMode(mode)
+	return c, err
 }
 
 // Child returns a stage that begins where s ends.
@@ -120,9 +133,11 @@ func FromImage(ctx context.Context, src rootfs.Source) (*Stage, error) {
 		Entrypoint: c.Entrypoint,
 		Cmd:        c.Cmd,
 	}
-	label := "FROM " + src.Image
-	src.Image = image.Reference
-	return &Stage{Label: label, Image: &src, Config: config}, nil
+	s := &Stage{Label: "FROM " + src.Image, Layers: image.Layers, Config: config}
+	if folders := rootfs.FoldersOf(c); len(folders) > 0 {
+		s.Steps = []*Step{{Label: s.Label + ": its folders", Op: step.Op{Folders: folders}}}
+	}
+	return s, nil
 }
 
 // FromTemplate returns a stage that has the files of a template, with none of its processes. The ready template is made if need be.

@@ -2,10 +2,10 @@ package builder
 
 import (
 	"archive/tar"
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path"
@@ -37,36 +37,30 @@ func (b *Builder) HasUpload(ctx context.Context, key string) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	found, err := b.API.UseCachedSteps(ctx, client.CachedStep{Name: uploadName(key, agent)})
+	found, err := b.findStep(ctx, uploadName(key, agent))
 	return len(found) > 0, err
 }
 
 // Upload caches the files of a tar, which may be compressed, in place of any that had the key.
 func (b *Builder) Upload(ctx context.Context, key string, archive io.Reader) error {
+	return b.upload(ctx, key, "Uploaded files", archive)
+}
+
+func (b *Builder) upload(ctx context.Context, key, label string, archive io.Reader) error {
 	agent, err := os.ReadFile(b.Agent)
 	if err != nil {
 		return err
 	}
-	r, w := io.Pipe()
-	written := make(chan struct{})
-	go func() {
-		defer close(written)
-		w.CloseWithError(writeUpload(w, archive, agent))
-	}()
-	sent := &countingReader{Reader: r}
 	name := uploadName(key, agent)
-	_, err = b.API.PutTemplate(ctx, name, client.TemplateRequest{Spec: specOfSteps(uploadDisk, 0), Replace: true}, sent)
-	r.Close()
-	<-written
-	if err := cmp.Or(sent.failure(), err); err != nil {
-		return err
+	req := client.TemplateRequest{Spec: specOfSteps(uploadDisk, 0), Replace: true}
+	sent, err := b.putFiles(ctx, name, req, func(out *tar.Writer) error { return writeUpload(out, archive, agent) })
+	if err == nil {
+		_, err = b.API.UseCachedSteps(ctx, client.CachedStep{Name: name, Step: fmt.Sprintf("%.120s", label), Bytes: sent})
 	}
-	_, err = b.API.UseCachedSteps(ctx, client.CachedStep{Name: name, Step: "Uploaded files", Bytes: sent.bytes.Load()})
 	return err
 }
 
-func writeUpload(w io.Writer, archive io.Reader, agent []byte) error {
-	out := tar.NewWriter(w)
+func writeUpload(out *tar.Writer, archive io.Reader, agent []byte) error {
 	write := step.Into(out)
 	inFolder := func(name string) string { return path.Join(UploadFolder, path.Clean("/"+name)) }
 	err := write(&tar.Header{Typeflag: tar.TypeDir, Name: UploadFolder, Mode: 0o755}, nil)
@@ -83,5 +77,5 @@ func writeUpload(w io.Writer, archive io.Reader, agent []byte) error {
 	if err != nil {
 		return err
 	}
-	return endWithAgent(out, agent)
+	return addAgent(out, agent)
 }

@@ -27,7 +27,8 @@ type worker struct {
 	// Client expects no rollback, so a crash can never pass for a step that was done.
 	*agent.Client
 	// at names the cached step whose files the actor has. It is empty once they may have changed.
-	at string
+	at      string
+	offline bool
 }
 
 func newActorID() string { return actor.BuilderPrefix + strings.ToLower(rand.Text()) }
@@ -53,16 +54,19 @@ func (b *build) dropWorker(ctx context.Context) error {
 	return deleteActor(ctx, b.API, id)
 }
 
-// moveWorker sees to it that the build's actor has the files of at.
-func (b *build) moveWorker(ctx context.Context, at client.CachedStep) error {
-	if b.worker != nil && b.worker.at == at.Name {
+// moveWorker sees to it that the build's actor has the files of at, and no network if offline is set.
+func (b *build) moveWorker(ctx context.Context, at client.CachedStep, offline bool) error {
+	if b.worker != nil && b.worker.at == at.Name && b.worker.offline == offline {
 		return nil
 	}
 	if err := b.dropWorker(ctx); err != nil {
 		return err
 	}
-	b.worker = &worker{Client: (&agent.Client{API: b.API, Actor: newActorID(), User: "root"}).Expecting(0)}
-	egress := append([]string{}, slices.Concat(b.Egress, b.spec.AllowEgress)...) // It is never nil, which would keep an earlier build's.
+	b.worker = &worker{Client: (&agent.Client{API: b.API, Actor: newActorID(), User: "root"}).Expecting(0), offline: offline}
+	egress := []string{} // It is never nil, which would keep an earlier build's.
+	if !offline {
+		egress = append(egress, slices.Concat(b.Egress, b.spec.AllowEgress)...)
+	}
 	limits := client.Limits{Memory: b.spec.Memory, CPUs: cmp.Or(b.spec.CPUs, actor.DefaultCPUs), AllowEgress: egress}
 	return b.API.CreateActorWithLimits(ctx, b.worker.Actor, at.Name, limits)
 }
@@ -74,45 +78,93 @@ func wasUndone(err error) bool {
 
 // runAndSave runs a step on the files of at, and caches the result under name. It returns how much the step has added.
 func (b *build) runAndSave(ctx context.Context, at client.CachedStep, st *Step, name string) (int64, error) {
-	var files func(io.Writer) error
-	if st.Files != nil {
-		files = st.Files.writeTo
+	type action struct {
+		op    step.Op
+		files func(io.Writer) error
 	}
-	if st.From != nil {
-		packed, err := b.pack(ctx, b.built[st.From], st.Sources)
+	// All inputs are fetched first, since each may move the build's actor.
+	var actions []action
+	for i, m := range st.Mounts {
+		input, err := b.inputOf(ctx, m)
 		if err != nil {
 			return 0, err
 		}
-		defer packed.Close()
-		files = func(w io.Writer) error {
-			_, err := io.Copy(w, packed)
-			return err
+		files, release, err := b.fetch(ctx, input)
+		if err != nil {
+			return 0, err
+		}
+		defer release()
+		if files != nil {
+			actions = append(actions, action{step.Op{Copy: &step.Copy{Dest: step.MountFolder(i)}}, files})
 		}
 	}
-	result, err := b.run(ctx, at, st.Op, files)
-	if err == nil {
-		_, err = b.API.SnapshotExpecting(ctx, b.worker.Actor, name, 0)
+	files, release, err := b.fetch(ctx, st.Input)
+	if err != nil {
+		return 0, err
 	}
-	if err == nil {
-		b.worker.at = name
+	defer release()
+	if err := b.moveWorker(ctx, at, st.Offline); err != nil {
+		return 0, err
 	}
-	return result.Bytes, err
+	var added int64
+	for _, a := range append(actions, action{st.Op, files}) {
+		result, err := b.run(ctx, a.op, a.files)
+		if err != nil {
+			return 0, err
+		}
+		added += result.Bytes
+	}
+	if len(st.Mounts) > 0 {
+		result, err := b.endMounts(ctx, st.Mounts)
+		if err != nil {
+			return 0, err
+		}
+		added += result.Bytes
+	}
+	if _, err := b.API.SnapshotExpecting(ctx, b.worker.Actor, name, 0); err != nil {
+		return 0, err
+	}
+	b.worker.at = name
+	return max(0, added), nil
 }
 
-// pack returns some of the files of at, in a file that has no name. They wait there while the build's one actor moves.
-func (b *build) pack(ctx context.Context, at client.CachedStep, sources []string) (*os.File, error) {
+// fetch returns the function that writes an input as a tar, or nil for one that is zero. The caller must call release.
+func (b *build) fetch(ctx context.Context, input Input) (files func(io.Writer) error, release func(), _ error) {
+	if input.From == nil {
+		if input.Files != nil {
+			files = input.Files.writeTo
+		}
+		return files, func() {}, nil
+	}
+	from := b.built[input.From]
+	if err := b.moveWorker(ctx, from, false); err != nil {
+		return nil, nil, err
+	}
+	packed, err := b.pack(ctx, input.Selection)
+	if err != nil {
+		return nil, nil, err
+	}
+	b.worker.at = from.Name
+	files = func(w io.Writer) error {
+		_, err := io.Copy(w, packed)
+		return err
+	}
+	return files, func() { packed.Close() }, nil
+}
+
+// pack returns some of the files of the build's actor, in a file that has no name. They can wait there while that one actor moves.
+func (b *build) pack(ctx context.Context, selected step.Selection) (*os.File, error) {
 	f, err := os.CreateTemp("", "torpor-copy-")
 	if err != nil {
 		return nil, err
 	}
 	os.Remove(f.Name())
 	var complaint strings.Builder
-	end, err := b.exchange(ctx, at, step.Op{Pack: sources}, nil, f, &complaint)
+	end, err := b.exchange(ctx, step.Op{Pack: &selected}, nil, f, &complaint)
 	if err == nil && end.ExitCode != 0 {
 		err = errors.New(cmp.Or(strings.TrimSpace(complaint.String()), end.Status))
 	}
 	if err == nil {
-		b.worker.at = at.Name
 		_, err = f.Seek(0, io.SeekStart)
 	}
 	if err != nil {
@@ -122,11 +174,11 @@ func (b *build) pack(ctx context.Context, at client.CachedStep, sources []string
 	return f, nil
 }
 
-// run carries op out on the files of at. files, if it is not nil, writes those of a copy.
-func (b *build) run(ctx context.Context, at client.CachedStep, op step.Op, files func(io.Writer) error) (result step.Result, _ error) {
+// run carries op out in the build's actor. files, if it is not nil, writes those of a copy.
+func (b *build) run(ctx context.Context, op step.Op, files func(io.Writer) error) (result step.Result, _ error) {
 	var answer bytes.Buffer
 	output := &lineEnder{w: b.Log}
-	end, err := b.exchange(ctx, at, op, files, &answer, output)
+	end, err := b.exchange(ctx, op, files, &answer, output)
 	output.end()
 	switch {
 	case err != nil:
@@ -140,11 +192,7 @@ func (b *build) run(ctx context.Context, at client.CachedStep, op step.Op, files
 }
 
 // exchange has the guest agent's program carry out op, and gives it the files.
-func (b *build) exchange(ctx context.Context, at client.CachedStep, op step.Op, files func(io.Writer) error,
-	stdout, stderr io.Writer) (agent.End, error) {
-	if err := b.moveWorker(ctx, at); err != nil {
-		return agent.End{}, err
-	}
+func (b *build) exchange(ctx context.Context, op step.Op, files func(io.Writer) error, stdout, stderr io.Writer) (agent.End, error) {
 	b.worker.at = ""
 	r, w := io.Pipe()
 	written := make(chan error, 1)

@@ -11,15 +11,16 @@ import (
 func TestE2BsSDKBuildsTemplates(t *testing.T) {
 	t.Parallel()
 	for _, sdk := range []string{"e2b", "e2b-newest"} {
-		t.Run(sdk, func(t *testing.T) {
-			p := newProject(t)
-			cmd := p.command(filepath.Join(rig.Root, "build", "node"), filepath.Join(rig.Root, "test", "e2b", "templates.test.mjs"))
-			info := shared.Info()
-			cmd.Env = append(cmd.Env, "E2B_API_URL="+info.Routers[0], "E2B_SANDBOX_URL="+info.Routers[0], "E2B_API_KEY=e2b_"+info.Token,
-				"SDK="+sdk, "IMAGE="+image, "NAME="+p.name, "TENANT_KEY="+p.output("token", "create", "--prefix", "tenant-"))
-			if out, err := cmd.CombinedOutput(); err != nil {
-				t.Errorf("%v\n%s", err, out)
-			}
-		})
+		t.Run(sdk, func(t *testing.T) { newProject(t).runSDK(sdk, shared.Info().Routers[0]) })
+	}
+}
+
+func (p *project) runSDK(sdk, url string, nodeFlags ...string) {
+	tests := filepath.Join(rig.Root, "test", "e2b", "templates.test.mjs")
+	cmd := p.command(filepath.Join(rig.Root, "build", "node"), append(nodeFlags, tests)...)
+	cmd.Env = append(cmd.Env, "E2B_API_URL="+url, "E2B_SANDBOX_URL="+url, "E2B_API_KEY=e2b_"+p.cluster.Info().Token,
+		"SDK="+sdk, "IMAGE="+image, "NAME="+p.name, "TENANT_KEY="+p.output("token", "create", "--prefix", "tenant-"))
+	if out, err := cmd.CombinedOutput(); err != nil {
+		p.t.Errorf("%v\n%s", err, out)
 	}
 }

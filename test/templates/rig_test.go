@@ -53,14 +53,17 @@ func TestMain(m *testing.M) {
 	})
 }
 
-func push(reference string, config v1.Config) error {
+// push makes an image of a small Debian, and of more layers above that.
+func push(reference string, config v1.Config, more ...[]byte) error {
 	files, err := os.ReadFile(rig.PythonRootfs)
 	if err != nil {
 		return err
 	}
 	made, err := mutate.ConfigFile(empty.Image, &v1.ConfigFile{OS: "linux", Architecture: "amd64", Config: config})
-	if err == nil {
-		made, err = mutate.AppendLayers(made, static.NewLayer(files, types.DockerUncompressedLayer))
+	for _, layer := range slices.Insert(more, 0, files) {
+		if err == nil {
+			made, err = mutate.AppendLayers(made, static.NewLayer(layer, types.DockerUncompressedLayer))
+		}
 	}
 	if err != nil {
 		return err

@@ -19,15 +19,20 @@ import (
 type Copy struct {
 	// Dest is absolute, or begins with Home. It is a folder if it ends in a slash, or is one already.
 	Dest string
-	// Mode, if it is set, replaces that of every file and folder.
-	Mode *int64 `json:",omitzero"`
+	// Mode is for ParseMode, and changes that of every file and folder.
+	Mode string `json:",omitzero"`
 }
 
 // Unpack reads the files of a copy, and merges them into Dest. If owner is not nil, it owns them, and any folders that are made for them.
 //
 // It trusts the files, and follows the symlinks that it meets: it runs in the sandbox that they are for.
 func (c *Copy) Unpack(files io.Reader, owner *Owner) error {
-	u := unpacker{Copy: c, owner: owner, buf: make([]byte, 256<<10), isFolder: strings.HasSuffix(c.Dest, "/") || isFolder(c.Dest)}
+	modeOf, err := ParseMode(c.Mode)
+	if err != nil {
+		return err
+	}
+	u := unpacker{Copy: c, owner: owner, modeOf: modeOf, buf: make([]byte, 256<<10)}
+	u.isFolder = strings.HasSuffix(c.Dest, "/") || isFolder(c.Dest)
 	for entries := tar.NewReader(files); ; {
 		h, err := entries.Next()
 		if err == io.EOF {
@@ -51,8 +56,9 @@ func (c *Copy) Unpack(files io.Reader, owner *Owner) error {
 
 type unpacker struct {
 	*Copy
-	owner *Owner
-	buf   []byte
+	owner  *Owner
+	modeOf ModeChange
+	buf    []byte
 	// isFolder says whether Dest is a folder, and isFile whether a source has become Dest.
 	isFolder, isFile bool
 	// lastParent is a folder that is known to exist. A system call is dear in a sandbox.
@@ -139,7 +145,7 @@ func (u *unpacker) describe(h *tar.Header) error {
 	owner := cmp.Or(u.owner, &Owner{h.Uid, h.Gid})
 	err := unix.Lchown(h.Name, owner.UID, owner.GID)
 	if err == nil && h.Typeflag != tar.TypeSymlink {
-		err = unix.Chmod(h.Name, uint32(*cmp.Or(u.Mode, &h.Mode)&0o7777))
+		err = os.Chmod(h.Name, u.modeOf(h))
 	}
 	for key, value := range h.PAXRecords {
 		if name, ok := strings.CutPrefix(key, xattrPrefix); ok && err == nil {

@@ -22,12 +22,28 @@ type Run struct {
 	// Env has all of its variables, as KEY=VALUE, but for HOME, which is the user's unless it is given.
 	Env []string
 	Dir string
+	// Mounts has one that is inside another after that.
+	Mounts []Mount `json:",omitzero"`
 }
 
 // scriptFile is where a Script is while it runs.
 const scriptFile = protocol.Program + "-script"
 
 func (r *Run) do(who identity) error {
+	var mounts mounting
+	for i, mount := range r.Mounts {
+		if err := mounts.add(mount, MountFolder(i)); err != nil {
+			return fmt.Errorf("mount %s: %w", mount.Target, err)
+		}
+	}
+	r.Env = append(r.Env, mounts.env...)
+	if err := r.execute(who); err != nil {
+		return err // The files of a step that has failed are not used.
+	}
+	return mounts.end()
+}
+
+func (r *Run) execute(who identity) error {
 	dir := who.expandHome(cmp.Or(r.Dir, "/"))
 	if err := makeFolders(dir, nil); err != nil {
 		return err

@@ -26,11 +26,13 @@ type Op struct {
 	// If it is empty, a command runs as root, and a copy keeps the owners that it came with.
 	User string `json:",omitzero"`
 
-	Run     *Run     `json:",omitzero"`
-	Copy    *Copy    `json:",omitzero"`
-	Folders []string `json:",omitzero"` // Folders are made, with their parents, unless they exist.
-	Account string   `json:",omitzero"` // Account is the name of a user who is added, unless there is one.
-	Pack    []string `json:",omitzero"` // Pack asks for the files that these paths or patterns name, in the form that Copy takes.
+	Run     *Run       `json:",omitzero"`
+	Copy    *Copy      `json:",omitzero"`
+	Folders []string   `json:",omitzero"` // Folders are made, with their parents, unless they exist.
+	Account string     `json:",omitzero"` // Account is the name of a user who is added, unless there is one.
+	Pack    *Selection `json:",omitzero"` // Pack asks for files, in the form that Copy takes.
+	// DropMounts deletes every MountFolder.
+	DropMounts bool `json:",omitzero"`
 }
 
 // Result is the outcome of a step.
@@ -60,7 +62,7 @@ func Serve(in io.Reader, out io.Writer) error {
 		return err
 	}
 	if op.Pack != nil {
-		return pack(out, op.Pack)
+		return pack(out, *op.Pack)
 	}
 	before := diskInUse()
 	var result Result
@@ -72,7 +74,7 @@ func Serve(in io.Reader, out io.Writer) error {
 	if err != nil {
 		result.Failure = err.Error()
 	}
-	result.Bytes = max(0, diskInUse()-before)
+	result.Bytes = diskInUse() - before
 	return json.NewEncoder(out).Encode(result)
 }
 
@@ -83,6 +85,8 @@ func (op Op) do(who identity, files io.Reader) error {
 	switch {
 	case op.Account != "":
 		return addAccount(op.Account)
+	case op.DropMounts:
+		return os.RemoveAll(mountsFolder)
 	case op.Run != nil:
 		return op.Run.do(who)
 	case op.Copy != nil && op.User == "":
@@ -101,13 +105,13 @@ func (op Op) do(who identity, files io.Reader) error {
 // notOfTheImage are the folders whose contents the sandbox provides.
 var notOfTheImage = []string{"proc", "sys", "dev", ".torpor"}
 
-func pack(out io.Writer, sources []string) error {
+func pack(out io.Writer, selected Selection) error {
 	w := tar.NewWriter(out)
 	tree := Tree{Root: "/", Whole: true, Omit: func(name string, _ bool) (omit, lookInside bool, _ error) {
 		top, _, _ := strings.Cut(name, "/")
 		return slices.Contains(notOfTheImage, top), false, nil
 	}}
-	return cmp.Or(tree.Walk(sources, Into(w)), w.Close())
+	return cmp.Or(tree.Walk(selected, Into(w)), w.Close())
 }
 
 // diskInUse returns 0 if the kernel does not tell. Only the cache's bound depends on it.

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/moby/patternmatcher"
 	"golang.org/x/sys/unix"
 )
 
@@ -61,9 +62,13 @@ type Tree struct {
 	Omit func(name string, isFolder bool) (omit, lookInside bool, _ error)
 }
 
-// Walk shows visit the files that sources name. Each is a path from Root, and may have the wildcards of path.Match.
+// Walk shows visit the selected files.
 // A source's own symlinks are followed, but never out of Root. Sockets and devices are left out.
-func (t Tree) Walk(sources []string, visit Visitor) error {
+func (t Tree) Walk(selected Selection, visit Visitor) error {
+	excluded, err := patternmatcher.New(selected.Exclude)
+	if err != nil {
+		return fmt.Errorf("--exclude: %w", err)
+	}
 	top, err := filepath.Abs(t.Root)
 	if err == nil {
 		top, err = filepath.EvalSymlinks(top)
@@ -76,9 +81,15 @@ func (t Tree) Walk(sources []string, visit Visitor) error {
 		return err
 	}
 	defer root.Close()
-	for _, source := range sources {
-		pattern := path.Join(".", path.Clean("/"+source))
-		isPattern := strings.ContainsAny(pattern, "*?[")
+	for _, source := range selected.Sources {
+		if selected.Parents {
+			if err := t.walkWithParents(source, selected.Exclude, visit); err != nil {
+				return err
+			}
+			continue
+		}
+		pattern := fromRoot(source)
+		isPattern := strings.ContainsAny(pattern, wildcards)
 		matches := []string{pattern}
 		if isPattern {
 			if matches, err = fs.Glob(os.DirFS(top), pattern); err != nil {
@@ -86,12 +97,12 @@ func (t Tree) Walk(sources []string, visit Visitor) error {
 			}
 		}
 		for _, match := range matches {
-			w := walker{Tree: t, root: root, top: top, visit: visit, firstName: map[[2]uint64]string{}}
+			w := walker{Tree: t, root: root, top: top, excluded: excluded, visit: visit, firstName: map[[2]uint64]string{}}
 			if err := w.source(match); err != nil {
 				return err
 			}
 			if !w.found && !isPattern {
-				return fmt.Errorf("%q is not among the files to copy from: it is missing, or .dockerignore leaves it out", source)
+				return missing(source)
 			}
 		}
 	}
@@ -101,10 +112,11 @@ func (t Tree) Walk(sources []string, visit Visitor) error {
 // walker walks one source.
 type walker struct {
 	Tree
-	root  *os.Root
-	top   string // top is Root, with no symlinks in it.
-	visit Visitor
-	found bool
+	root     *os.Root
+	top      string // top is Root, with no symlinks in it.
+	excluded *patternmatcher.PatternMatcher
+	visit    Visitor
+	found    bool
 	// firstName has the first entry of each file that has several names, by its device and inode.
 	firstName map[[2]uint64]string
 }
@@ -147,6 +159,9 @@ func (w *walker) source(name string) error {
 			inCopy = path.Base(name)
 		}
 		w.found = true
+		if isExcluded, err := w.excluded.MatchesOrParentMatches(inCopy); err != nil || isExcluded && inCopy != "." {
+			return err
+		}
 		return w.entry(inTree, inCopy, isSource)
 	})
 }

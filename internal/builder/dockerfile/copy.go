@@ -2,13 +2,12 @@ package dockerfile
 
 import (
 	"archive/tar"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"path"
-	"slices"
 	"strings"
-	"time"
 
 	"github.com/moby/buildkit/frontend/dockerfile/instructions"
 	"github.com/moby/buildkit/frontend/dockerfile/shell"
@@ -20,10 +19,6 @@ import (
 // copy plans a COPY. Its --link changes only how BuildKit caches, so it is taken and ignored.
 func (s *stage) copy(c *instructions.CopyCommand, label string) (err error) {
 	switch {
-	case c.Parents:
-		return unsupported("COPY --parents")
-	case len(c.ExcludePatterns) > 0:
-		return unsupported("COPY --exclude")
 	case c.From != "" && len(c.SourceContents) > 0:
 		return unsupported("a heredoc in COPY --from")
 	case strings.Contains(c.From, "$"):
@@ -34,33 +29,64 @@ func (s *stage) copy(c *instructions.CopyCommand, label string) (err error) {
 		return err
 	}
 	st := s.addStep(label, op)
-	if c.From == "" {
-		st.Files, err = s.localFiles(c.SourcesAndDest, false)
-		return err
+	selected := step.Selection{Sources: c.SourcePaths, Exclude: c.ExcludePatterns, Parents: c.Parents}
+	if len(c.SourceContents) > 0 {
+		st.Files, err = s.withHeredocs(c.SourcesAndDest, func(visit step.Visitor) error { return s.context.Walk(selected, visit) })
+	} else {
+		st.Input, err = s.input(c.From, selected)
 	}
-	st.Sources = c.SourcePaths
-	st.From, err = s.copiedFrom(c.From)
 	return err
 }
 
-// addFiles plans an ADD, which is a COPY that unpacks the tars that it names.
-func (s *stage) addFiles(c *instructions.AddCommand, label string) error {
-	isRemote := func(source string) bool { return strings.Contains(source, "://") || strings.HasPrefix(source, "git@") }
-	switch {
-	case slices.ContainsFunc(c.SourcePaths, isRemote):
-		return errors.New("ADD of a URL or a git repository is not supported: fetch it with RUN")
-	case c.Checksum != "":
-		return unsupported("ADD --checksum")
-	case c.KeepGitDir != nil:
-		return unsupported("ADD --keep-git-dir")
-	case len(c.ExcludePatterns) > 0:
-		return unsupported("ADD --exclude")
+// input returns some files of the stage, image or template from, or of the context if that is empty.
+func (s *stage) input(from string, selected step.Selection) (input builder.Input, err error) {
+	if from == "" {
+		input.Files, err = builder.NewFiles(func(visit step.Visitor) error { return s.context.Walk(selected, visit) })
+		return input, err
 	}
+	input.Selection = selected
+	input.From, err = s.copiedFrom(from)
+	return input, err
+}
+
+// addFiles plans an ADD, which is a COPY that also takes URLs, and unpacks the context's tars.
+func (s *stage) addFiles(c *instructions.AddCommand, label string) error {
 	op, err := s.copyOp(c.DestPath, c.Chown, c.Chmod)
 	if err != nil {
 		return err
 	}
-	s.addStep(label, op).Files, err = s.localFiles(c.SourcesAndDest, c.Unpack == nil || *c.Unpack)
+	local := step.Selection{Exclude: c.ExcludePatterns}
+	var downloads []download
+	for _, source := range c.SourcePaths {
+		switch {
+		case isGit(source):
+			return errors.New("ADD of a git repository is not supported: clone it with RUN")
+		case isURL(source):
+			d, err := fetch(s.ctx, source, c.Checksum)
+			if err != nil {
+				return err
+			}
+			downloads = append(downloads, d)
+		case c.Checksum != "":
+			return errors.New("--checksum is only for a URL")
+		default:
+			local.Sources = append(local.Sources, source)
+		}
+	}
+	s.addStep(label, op).Files, err = s.withHeredocs(c.SourcesAndDest, func(visit step.Visitor) error {
+		visitor := func(unpacksByDefault bool) step.Visitor {
+			if *cmp.Or(c.Unpack, &unpacksByDefault) {
+				return unpacking(visit)
+			}
+			return visit
+		}
+		for _, d := range downloads {
+			if err := d.walk(visitor(false)); err != nil {
+				return err
+			}
+		}
+		return s.context.Walk(local, visitor(true))
+	})
 	return err
 }
 
@@ -69,25 +95,19 @@ func (s *stage) copyOp(dest, chown, chmod string) (step.Op, error) {
 	return step.Op{User: chown, Copy: c}, err
 }
 
-// localFiles returns the files of the context and the heredocs that an instruction names.
-func (s *stage) localFiles(c instructions.SourcesAndDest, unpack bool) (*builder.Files, error) {
+// withHeredocs returns the files that walk shows, and then an instruction's heredocs.
+func (s *stage) withHeredocs(c instructions.SourcesAndDest, walk func(step.Visitor) error) (*builder.Files, error) {
 	lex := shell.NewLex(s.escape)
 	lex.SkipProcessQuotes = true
 	if err := c.ExpandRaw(expanderOf(lex, s.variables())); err != nil {
 		return nil, err
 	}
 	return builder.NewFiles(func(visit step.Visitor) error {
-		visitSource := visit
-		if unpack {
-			visitSource = unpacking(visit)
-		}
-		if err := s.context.Walk(c.SourcePaths, visitSource); err != nil {
+		if err := walk(visit); err != nil {
 			return err
 		}
 		for _, doc := range c.SourceContents {
-			h := &tar.Header{Typeflag: tar.TypeReg, Name: path.Base(doc.Path), Mode: 0o644, Size: int64(len(doc.Data)), ModTime: time.Now()}
-			step.MarkAsSource(h)
-			if err := visit(h, strings.NewReader(doc.Data)); err != nil {
+			if err := builder.VisitFile(tar.Header{Name: path.Base(doc.Path), Mode: 0o644}, []byte(doc.Data), visit); err != nil {
 				return err
 			}
 		}

@@ -32,6 +32,8 @@ type Options struct {
 	File, Context string
 	// Args has the values of --build-arg.
 	Args map[string]string
+	// Secrets has the values of --secret, by their ids.
+	Secrets map[string][]byte
 	// Target names the stage to build. If it is empty, that is the last.
 	Target string
 	// Open returns the stage of an image or a template that the Dockerfile names.

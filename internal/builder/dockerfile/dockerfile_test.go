@@ -108,7 +108,7 @@ func TestInstructionsBecomeSteps(t *testing.T) {
 		`{"User":"app","Run":{"Args":["exec","$V"],` + env,
 		`{"User":"app","Run":{"Script":"#!/bin/python\n",` + env,
 		`{"User":"app","Run":{"Args":["bash","-ec","cat \u003c\u003cEOF \u003ef\ntext\nEOF"],` + env,
-		`{"User":"env:7","Copy":{"Dest":"/srv/given-w/","Mode":2536}} [/bin/env] of tools:2`,
+		`{"User":"env:7","Copy":{"Dest":"/srv/given-w/","Mode":"4750"}} [/bin/env] of tools:2`,
 	}
 	if got := describe(plan.Stage); !slices.Equal(got, want) {
 		t.Errorf("the steps are\n%s\nwant\n%s", strings.Join(got, "\n"), strings.Join(want, "\n"))
@@ -122,24 +122,25 @@ func TestInstructionsBecomeSteps(t *testing.T) {
 func TestWhatCannotBeBuiltIsRefusedByNameAndLine(t *testing.T) {
 	t.Parallel()
 	for line, want := range map[string]string{
-		"RUN --mount=type=cache,target=/c true": "RUN --mount is not supported",
-		"RUN --network=none true":               "RUN --network is not supported",
-		"RUN --security=insecure true":          "RUN --security is not supported",
-		"ONBUILD RUN true":                      "ONBUILD is not supported",
-		"ADD https://example.invalid/a /a":      "ADD of a URL",
-		"COPY --parents a /":                    "COPY --parents is not supported",
-		"COPY --exclude=b a /":                  "COPY --exclude is not supported",
-		"COPY --chmod=u+x a /":                  "the mode u+x is not supported",
-		"COPY missing /":                        `"missing" is not among the files`,
-		"COPY secret /":                         ".dockerignore leaves it out",
-		"COPY to-secret /":                      ".dockerignore leaves it out",
-		"COPY outside /":                        "leads out of the folder",
-		"COPY --from=0 a /":                     "needs its own files",
-		"COPY --from=7 a /":                     "there is no stage 7",
-		"FROM --platform=linux/arm64 other":     "--platform=linux/arm64 is not supported",
-		"FROM $UNSET":                           "names no image",
-		"EXPOSE http":                           "not a port",
-		"RUNN true":                             "unknown instruction: RUNN",
+		"RUN --mount=type=cache true":                  "needs a target",
+		"RUN --mount=source=missing,target=/m true":    `"missing" is not among the files`,
+		"RUN --mount=type=secret,id=key,required true": "--secret id=key",
+		"RUN --mount=type=ssh,required true":           "cannot reach an ssh agent",
+		"RUN --security=insecure true":                 "RUN --security is not supported",
+		"ONBUILD RUN true":                             "ONBUILD is not supported",
+		"ADD https://example.invalid/a.git /a":         "ADD of a git repository",
+		"COPY --parents a/missing /":                   `"a/missing" is not among the files`,
+		"COPY --chmod=u+q a /":                         `"u+q" is no mode`,
+		"COPY missing /":                               `"missing" is not among the files`,
+		"COPY secret /":                                ".dockerignore leaves it out",
+		"COPY to-secret /":                             ".dockerignore leaves it out",
+		"COPY outside /":                               "leads out of the folder",
+		"COPY --from=0 a /":                            "needs its own files",
+		"COPY --from=7 a /":                            "there is no stage 7",
+		"FROM --platform=linux/arm64 other":            "--platform=linux/arm64 is not supported",
+		"FROM $UNSET":                                  "names no image",
+		"EXPOSE http":                                  "not a port",
+		"RUNN true":                                    "unknown instruction: RUNN",
 	} {
 		dir := folderOf(t, "Dockerfile", "FROM image\n"+line, "a", "", "secret", "", ".dockerignore", "secret")
 		check(t, os.Symlink("secret", filepath.Join(dir, "to-secret")))

@@ -123,7 +123,7 @@ func isProxyArg(name string) bool {
 
 func (s *stage) run(c *instructions.RunCommand, label string) error {
 	for _, flag := range slices.Sorted(slices.Values(c.FlagsUsed)) {
-		if flag != "network" || instructions.GetNetwork(c) != instructions.NetworkDefault {
+		if flag != "network" && flag != "mount" {
 			return unsupported("RUN --" + flag)
 		}
 	}
@@ -158,8 +158,17 @@ func (s *stage) run(c *instructions.RunCommand, label string) error {
 			run.Args = s.inShell(script)
 		}
 	}
-	s.addStep(label, step.Op{User: s.Config.User, Run: run})
-	return nil
+	mounts, err := s.mounts(c)
+	for _, m := range mounts {
+		run.Mounts = append(run.Mounts, m.Mount)
+	}
+	st := s.addStep(label, step.Op{User: s.Config.User, Run: run})
+	st.Mounts = mounts
+	st.Offline = instructions.GetNetwork(c) == instructions.NetworkNone
+	if instructions.GetNetwork(c) == instructions.NetworkHost {
+		s.notes = append(s.notes, label+": this has the network of every other step")
+	}
+	return err
 }
 
 // expose notes the TCP ports. Of a range it notes both ends, which is enough to show that there are several.

@@ -3,7 +3,6 @@ package e2bplan
 
 import (
 	"archive/tar"
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -14,7 +13,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/google/go-containerregistry/pkg/authn"
 
@@ -34,6 +32,8 @@ type Template struct {
 	StartCmd, ReadyCmd      string
 	// Force runs every step again.
 	Force bool
+	// Dial is as in rootfs.Source. The server sets it.
+	Dial rootfs.Dialer `json:"-"`
 }
 
 // Step is one instruction.
@@ -107,7 +107,7 @@ func (t Template) open(ctx context.Context, api *client.Client) (*builder.Stage,
 	if given := t.FromImageRegistry; given != nil {
 		login = &authn.Basic{Username: given["username"], Password: given["password"]}
 	}
-	return builder.FromImage(ctx, rootfs.Source{Image: t.FromImage, Login: login})
+	return builder.FromImage(ctx, rootfs.Source{Image: t.FromImage, Login: login, Dial: t.Dial})
 }
 
 // PositionOf returns the name by which the SDK knows the step that a build failed at.
@@ -173,19 +173,12 @@ func (p *Plan) add(position string, s Step) error {
 		}
 		st := p.addStep(position, "COPY "+arg(0)+" "+arg(1), step.Op{User: cmp.Or(arg(2), config.User), Copy: c}, s.Force)
 		st.From = builder.Uploaded(s.FilesHash, "The files of step "+position)
-		st.Sources = []string{path.Join(builder.UploadFolder, beforeWildcards(arg(0)))}
+		// The SDK has uploaded only the files that match.
+		st.Sources = []string{path.Join(builder.UploadFolder, step.BeforeWildcards(arg(0)))}
 	default:
 		return fmt.Errorf("this kind of step %w", ErrUnsupported)
 	}
 	return nil
-}
-
-// beforeWildcards returns the folder that a pattern searches, or all of a plain path. The SDK has uploaded only the files that match.
-func beforeWildcards(pattern string) string {
-	if at := strings.IndexAny(pattern, "*?[{"); at >= 0 {
-		pattern = path.Dir(pattern[:at] + "x")
-	}
-	return path.Clean("/" + pattern)
 }
 
 // setUser makes a user's account if it has none.
@@ -254,11 +247,7 @@ func (p *Plan) addStart(t Template) error {
 		return err
 	}
 	st := p.addStep("finalize", "the start command", step.Op{User: config.User, Copy: &step.Copy{Dest: step.StartFile}}, false)
-	st.Files, err = builder.NewFiles(func(visit step.Visitor) error {
-		h := &tar.Header{Typeflag: tar.TypeReg, Name: path.Base(step.StartFile), Mode: 0o400, Size: int64(len(text)), ModTime: time.Now()}
-		step.MarkAsSource(h)
-		return visit(h, bytes.NewReader(text))
-	})
+	st.Files, err = builder.OneFile(tar.Header{Name: path.Base(step.StartFile), Mode: 0o400}, text)
 	p.Spec.Command = []string{protocol.Program, "start"}
 	p.Spec.Port = step.ReadyPort
 	return err

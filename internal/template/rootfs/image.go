@@ -49,16 +49,22 @@ func checkPlatform(file *v1.ConfigFile) error {
 	return nil
 }
 
+// FoldersOf returns the folders that an image's processes need, though no layer may have them.
+func FoldersOf(c v1.Config) []string {
+	folders := slices.Sorted(maps.Keys(c.Volumes))
+	if c.WorkingDir != "" {
+		folders = append(folders, c.WorkingDir)
+	}
+	return folders
+}
+
 func imageOf(file *v1.ConfigFile, files *layers) (Image, error) {
 	if err := checkPlatform(file); err != nil {
 		return Image{}, err
 	}
 	c := file.Config
 	image := Image{Spec: actor.Spec{Command: slices.Concat(c.Entrypoint, c.Cmd), Env: c.Env, Workdir: c.WorkingDir}}
-	image.folders = slices.Sorted(maps.Keys(c.Volumes))
-	if c.WorkingDir != "" {
-		image.folders = append(image.folders, c.WorkingDir)
-	}
+	image.folders = FoldersOf(c)
 	for exposed := range c.ExposedPorts {
 		if port, err := strconv.ParseUint(strings.TrimSuffix(exposed, "/tcp"), 10, 16); err == nil && port > 0 {
 			image.Ports = append(image.Ports, int(port))

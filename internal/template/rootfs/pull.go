@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"net/http"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 
@@ -33,10 +34,10 @@ const (
 // errCut marks a layer whose answer began, and then failed.
 var errCut = errors.New("the download was cut or damaged")
 
-// remoteImage is an image in a registry, and the way to log in to that.
+// remoteImage is an image in a registry, and the way to reach that and log in.
 type remoteImage struct {
 	ref  name.Reference
-	auth remote.Option
+	options []remote.Option
 }
 
 func parseImage(src Source) (remoteImage, error) {
@@ -45,10 +46,18 @@ func parseImage(src Source) (remoteImage, error) {
 		return remoteImage{}, actor.Errorf(actor.BadRequest,
 			"%q is no image reference: give one such as python:3.13-slim or HOST/NAME:TAG", src.Image)
 	}
+	login := remote.WithAuthFromKeychain(authn.DefaultKeychain)
 	if src.Login != nil {
-		return remoteImage{ref, remote.WithAuth(src.Login)}, nil
+		login = remote.WithAuth(src.Login)
 	}
-	return remoteImage{ref, remote.WithAuthFromKeychain(authn.DefaultKeychain)}, nil
+	options := []remote.Option{login}
+	if src.Dial != nil {
+		direct := remote.DefaultTransport.(*http.Transport).Clone()
+		direct.DialContext = src.Dial
+		direct.Proxy = nil
+		options = append(options, remote.WithTransport(direct))
+	}
+	return remoteImage{ref, options}, nil
 }
 
 // openImage downloads an image.
@@ -92,7 +101,7 @@ func adviceFor(err error) string {
 func (from remoteImage) find(ctx context.Context) (image v1.Image, config *v1.ConfigFile, digest string, err error) {
 	// Each try begins afresh, since an image remembers the part that it got of its configuration.
 	image, err = retryIfCut(ctx, func() (v1.Image, error) {
-		image, err := findImage(ctx, from.ref, from.auth)
+		image, err := findImage(ctx, from.ref, from.options)
 		if err == nil {
 			config, err = image.ConfigFile()
 		}
@@ -123,9 +132,9 @@ func pullLayers(ctx context.Context, image v1.Image, into *layers) error {
 }
 
 // findImage follows indexes to the image for a guest. The library's own choice is the first of the architecture, whatever its variant.
-func findImage(ctx context.Context, ref name.Reference, auth remote.Option) (v1.Image, error) {
+func findImage(ctx context.Context, ref name.Reference, options []remote.Option) (v1.Image, error) {
 	for range deepestIndex {
-		found, err := remote.Get(ref, remote.WithContext(ctx), auth)
+		found, err := remote.Get(ref, append(slices.Clip(options), remote.WithContext(ctx))...)
 		if err != nil {
 			return nil, err
 		}

@@ -8,9 +8,9 @@ import (
 
 // Resolved is an image as its registry has it now.
 type Resolved struct {
-	// Reference names the image by its digest, so it always leads to the same files.
-	Reference string
-	Config    v1.Config
+	// Layers has the lowest first.
+	Layers []Layer
+	Config v1.Config
 }
 
 // Resolve reads the manifest and the configuration of src.Image, and none of its layers.
@@ -19,12 +19,24 @@ func Resolve(ctx context.Context, src Source) (Resolved, error) {
 	if err != nil {
 		return Resolved{}, err
 	}
-	_, config, digest, err := from.find(ctx)
+	image, config, _, err := from.find(ctx)
 	if err == nil {
 		err = checkPlatform(config)
+	}
+	var layers []v1.Layer
+	if err == nil {
+		layers, err = image.Layers()
 	}
 	if err != nil {
 		return Resolved{}, from.explain(err)
 	}
-	return Resolved{Reference: from.ref.Context().Digest(digest).String(), Config: config.Config}, nil
+	resolved := Resolved{Config: config.Config}
+	for _, layer := range layers {
+		digest, err := layer.Digest()
+		if err != nil {
+			return Resolved{}, from.explain(err)
+		}
+		resolved.Layers = append(resolved.Layers, Layer{digest.String(), from, layer})
+	}
+	return resolved, nil
 }

@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"path"
 	"strings"
@@ -35,11 +36,16 @@ type Source struct {
 	Image string
 	// Login is for the registry of Image. If it is nil, the credentials that `docker login` stored are used.
 	Login authn.Authenticator
+	// Dial, if it is not nil, makes every connection of the pull, with no proxy.
+	Dial Dialer
 	// Copies are SRC:DST pairs, added in order and owned by root. A folder's
 	// contents are merged into DST. A file becomes DST, or goes into it if DST
 	// is a folder or ends in a slash.
 	Copies []string
 }
+
+// Dialer is as in http.Transport.
+type Dialer = func(ctx context.Context, network, address string) (net.Conn, error)
 
 // Open returns the files as one tar, in which later entries replace earlier
 // ones. An error that is found only on the way comes from Read.

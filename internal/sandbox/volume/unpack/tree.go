@@ -16,7 +16,11 @@ import (
 type tree struct{ root int }
 
 func (t tree) open(name string, flags int) (int, error) {
-	how := &unix.OpenHow{Flags: uint64(flags | unix.O_CLOEXEC), Resolve: unix.RESOLVE_IN_ROOT | unix.RESOLVE_NO_MAGICLINKS}
+	return t.openResolving(name, flags, unix.RESOLVE_NO_MAGICLINKS)
+}
+
+func (t tree) openResolving(name string, flags int, resolve uint64) (int, error) {
+	how := &unix.OpenHow{Flags: uint64(flags | unix.O_CLOEXEC), Resolve: unix.RESOLVE_IN_ROOT | resolve}
 	for {
 		// Any rename or mount on the machine makes a lookup with ".." ask to be repeated.
 		if fd, err := unix.Openat2(t.root, name, how); err != unix.EAGAIN && err != unix.EINTR {

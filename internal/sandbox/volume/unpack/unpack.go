@@ -127,6 +127,9 @@ func explain(name string, err error) error {
 // create makes one entry, in place of whatever has its name. A folder that exists is kept.
 func (u *unpacker) create(h *tar.Header, data io.Reader) error {
 	name := tarstream.Clean(h.Name)
+	if removal := tarstream.RemovalOf(h); removal != "" {
+		return u.remove(name, removal)
+	}
 	if name == "/" && h.Typeflag != tar.TypeDir {
 		return unix.EISDIR
 	}
