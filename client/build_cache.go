@@ -42,3 +42,10 @@ func (c *Client) UseCachedSteps(ctx context.Context, steps ...CachedStep) ([]Cac
 	_, err = c.callAPI(ctx, http.MethodPost, buildCachePath, bytes.NewReader(body), &cache)
 	return cache.Steps, err
 }
+
+// BuildCachePrefix returns what the names in the build cache begin with. Each tenant has a cache of its own.
+func (c *Client) BuildCachePrefix(ctx context.Context) (string, error) {
+	var cache struct{ Prefix string }
+	_, err := c.callAPI(ctx, http.MethodPost, buildCachePath, bytes.NewReader([]byte("{}")), &cache)
+	return cache.Prefix, err
+}

@@ -3,6 +3,7 @@ package actor
 import (
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -82,8 +83,8 @@ const (
 
 var (
 	tenantPattern = regexp.MustCompile(`^[a-z0-9]+(-[a-z0-9]+){0,2}$`)
-	// reservedTenants would own the ready-made templates, or the admins' build cache.
-	reservedTenants = []string{"base", "code", "code-interpreter", "code-interpreter-v1", "torpor", "torpor-build"}
+	// ReadyNames are those of the templates that Torpor makes by itself.
+	ReadyNames = []string{"base", "code-interpreter-v1"}
 )
 
 // CheckTenantName refuses a name that no tenant can have.
@@ -92,7 +93,8 @@ func CheckTenantName(name string) error {
 		return Errorf(BadRequest, "%.80q is not a valid tenant's name: use up to %d lower-case letters and digits, "+
 			"with at most two hyphens among them", name, maxTenantName)
 	}
-	if slices.Contains(reservedTenants, name) {
+	wouldOwn := func(template string) bool { return strings.HasPrefix(template+"-", name+"-") }
+	if slices.ContainsFunc(ReadyNames, wouldOwn) || wouldOwn(BuilderPrefix) || IsBuilders(name+"-") {
 		return Errorf(BadRequest, "the name %q is kept for Torpor's own templates: give the tenant another", name)
 	}
 	return nil

@@ -24,7 +24,7 @@ import (
 
 // Builder builds templates in one cluster.
 type Builder struct {
-	// API must retry, and have an admin's token.
+	// API must retry, and have an admin's token or a tenant's.
 	API *client.Client
 	// Agent is the path of the guest agent's program.
 	Agent string
@@ -37,6 +37,9 @@ type Builder struct {
 	CacheSize int64
 	// Log gets a line for each step, and all that the steps print.
 	Log io.Writer
+
+	// prefix begins the names in the build cache of the API's token. prepare sets it.
+	prefix string
 }
 
 // build is one run of Build.
@@ -73,8 +76,8 @@ func (builder *Builder) Build(ctx context.Context, name string, stage *Stage, re
 	}
 	req.Memory = cmp.Or(req.Memory, actor.DefaultMemory)
 	req.Disk = cmp.Or(req.Disk, actor.DefaultDisk)
-	b := &build{Builder: builder, spec: req.Spec, built: map[*Stage]client.CachedStep{}, filledCaches: map[string]bool{}}
-	if b.agent, err = os.ReadFile(b.Agent); err != nil {
+	b := &build{Builder: new(*builder), spec: req.Spec, built: map[*Stage]client.CachedStep{}, filledCaches: map[string]bool{}}
+	if b.agent, err = b.prepare(ctx); err != nil {
 		return t, err
 	}
 	stopKeeping := b.keepUsed(ctx)
@@ -166,11 +169,11 @@ func (b *build) step(ctx context.Context, at client.CachedStep, st *Step) (clien
 	for _, input := range st.inputs() {
 		key = append(key, input.Files, b.built[input.From].ID, input.Selection)
 	}
-	name := cacheName(key...)
+	name := b.cacheName(key...)
 	if (b.NoCache || st.Force) && !b.hasUsed(name) {
 		switch err := b.API.DeleteTemplate(ctx, name); client.Code(err) {
 		case client.Conflict: // Another build is at this step, so this one's result gets a name that nobody looks for.
-			name = cacheName(rand.Text())
+			name = b.cacheName(rand.Text())
 		case client.NotFound:
 		default:
 			if err != nil {
@@ -249,7 +252,18 @@ func hashOf(parts ...any) [sha256.Size]byte {
 	return sha256.Sum256(text)
 }
 
-func cacheName(parts ...any) string {
+func (b *Builder) cacheName(parts ...any) string {
 	sum := hashOf(parts...)
-	return fmt.Sprintf("%s%x", actor.BuilderPrefix, sum[:20])
+	return withPrefix(b.prefix, fmt.Sprintf("%x", sum[:20]))
+}
+
+// withPrefix returns a name in a build cache. A tenant's prefix may leave room for only a part of the rest.
+func withPrefix(prefix, rest string) string { return fmt.Sprintf("%.63s", prefix+rest) }
+
+// prepare learns where the build cache is, and returns the guest agent's program.
+func (b *Builder) prepare(ctx context.Context) (agent []byte, err error) {
+	if b.prefix, err = b.API.BuildCachePrefix(ctx); err != nil {
+		return nil, err
+	}
+	return os.ReadFile(b.Agent)
 }

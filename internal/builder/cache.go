@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
@@ -98,8 +97,12 @@ func beyondBounds(steps []client.CachedStep, size int64) []client.CachedStep {
 
 // deleteAbandonedActors deletes the actors of builds that were killed, and returns the cache.
 func deleteAbandonedActors(ctx context.Context, api *client.Client) (client.BuildCache, error) {
+	prefix, err := api.BuildCachePrefix(ctx)
+	if err != nil {
+		return client.BuildCache{}, err
+	}
 	// The actors are read first: a build reports a step before it makes an actor of it.
-	workers, _, err := api.ActorsWithPrefix(ctx, actor.BuilderPrefix, "", 1000)
+	workers, _, err := api.ActorsWithPrefix(ctx, prefix, "", 1000)
 	if err != nil {
 		return client.BuildCache{}, err
 	}

@@ -32,7 +32,7 @@ func specOfSteps(disk int64, processes int) client.Spec {
 // importFiles returns the cached step that has the files which a stage begins with, and the guest agent.
 func (b *build) importFiles(ctx context.Context, s *Stage) (client.CachedStep, error) {
 	if s.upload != "" {
-		return b.cached(ctx, uploadName(s.upload, b.agent), s.Label, func() (int64, error) { return 0, errUploadGone })
+		return b.cached(ctx, b.uploadName(s.upload, b.agent), s.Label, func() (int64, error) { return 0, errUploadGone })
 	}
 	req := client.TemplateRequest{Spec: specOfSteps(b.spec.Disk, b.spec.Processes)}
 	if len(s.Layers) > 0 {
@@ -76,7 +76,7 @@ func mayReplaceAgent(h *tar.Header) bool {
 // importOver returns the cached step that has what write gives, over the files of req.From. digest tells those entries from others.
 func (b *build) importOver(ctx context.Context, req client.TemplateRequest, digest, label string,
 	write func(*tar.Writer) error) (client.CachedStep, error) {
-	name := cacheName(req.Spec, req.FromID, digest, sha256.Sum256(b.agent))
+	name := b.cacheName(req.Spec, req.FromID, digest, sha256.Sum256(b.agent))
 	return b.cached(ctx, name, label, func() (int64, error) { return b.putFiles(ctx, name, req, write) })
 }
 

@@ -28,7 +28,7 @@ func (b *build) inputOf(ctx context.Context, m Mount) (Input, error) {
 	if m.Cache == "" || b.NoCache && !b.filledCaches[m.Cache] {
 		return m.Input, nil
 	}
-	found, err := b.findStep(ctx, uploadName(m.cacheKey(), b.agent))
+	found, err := b.findStep(ctx, b.uploadName(m.cacheKey(), b.agent))
 	if err != nil || len(found) == 0 {
 		return m.Input, err
 	}

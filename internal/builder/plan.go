@@ -144,7 +144,11 @@ func FromImage(ctx context.Context, src rootfs.Source) (*Stage, error) {
 func FromTemplate(ctx context.Context, api *client.Client, name string) (*Stage, error) {
 	t, err := api.Template(ctx, name)
 	if client.Code(err) == client.NotFound && name == base.Name {
-		id := newActorID()
+		var prefix string
+		if prefix, err = api.BuildCachePrefix(ctx); err != nil {
+			return nil, err
+		}
+		id := newActorID(prefix)
 		if err = errors.Join(api.CreateActor(ctx, id, name), deleteActor(ctx, api, id)); err == nil {
 			t, err = api.Template(ctx, name)
 		}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path"
 
 	"github.com/torpor-dev/torpor/client"
@@ -25,19 +24,19 @@ const (
 // Uploaded returns the stage that has the files of the upload of a key.
 func Uploaded(key, label string) *Stage { return &Stage{Label: label, upload: key} }
 
-func uploadName(key string, agent []byte) string {
-	return cacheName("upload", key, sha256.Sum256(agent))
+func (b *Builder) uploadName(key string, agent []byte) string {
+	return b.cacheName("upload", key, sha256.Sum256(agent))
 }
 
 var errUploadGone = errors.New("they were not uploaded, or have left the build cache since: build again")
 
 // HasUpload reports whether the upload of a key is cached.
 func (b *Builder) HasUpload(ctx context.Context, key string) (bool, error) {
-	agent, err := os.ReadFile(b.Agent)
+	agent, err := b.prepare(ctx)
 	if err != nil {
 		return false, err
 	}
-	found, err := b.findStep(ctx, uploadName(key, agent))
+	found, err := b.findStep(ctx, b.uploadName(key, agent))
 	return len(found) > 0, err
 }
 
@@ -47,11 +46,11 @@ func (b *Builder) Upload(ctx context.Context, key string, archive io.Reader) err
 }
 
 func (b *Builder) upload(ctx context.Context, key, label string, archive io.Reader) error {
-	agent, err := os.ReadFile(b.Agent)
+	agent, err := b.prepare(ctx)
 	if err != nil {
 		return err
 	}
-	name := uploadName(key, agent)
+	name := b.uploadName(key, agent)
 	req := client.TemplateRequest{Spec: specOfSteps(uploadDisk, 0), Replace: true}
 	sent, err := b.putFiles(ctx, name, req, func(out *tar.Writer) error { return writeUpload(out, archive, agent) })
 	if err == nil {

@@ -31,7 +31,7 @@ type worker struct {
 	offline bool
 }
 
-func newActorID() string { return actor.BuilderPrefix + strings.ToLower(rand.Text()) }
+func newActorID(prefix string) string { return withPrefix(prefix, strings.ToLower(rand.Text())) }
 
 // cleanUpTimeout bounds what a build still does after it has been interrupted.
 const cleanUpTimeout = 20 * time.Second
@@ -62,7 +62,7 @@ func (b *build) moveWorker(ctx context.Context, at client.CachedStep, offline bo
 	if err := b.dropWorker(ctx); err != nil {
 		return err
 	}
-	b.worker = &worker{Client: (&agent.Client{API: b.API, Actor: newActorID(), User: "root"}).Expecting(0), offline: offline}
+	b.worker = &worker{Client: (&agent.Client{API: b.API, Actor: newActorID(b.prefix), User: "root"}).Expecting(0), offline: offline}
 	egress := []string{} // It is never nil, which would keep an earlier build's.
 	if !offline {
 		egress = append(egress, slices.Concat(b.Egress, b.spec.AllowEgress)...)

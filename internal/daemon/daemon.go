@@ -217,6 +217,7 @@ func (d *daemon) start(ctx context.Context) error {
 		d.agreeOnFormat,
 		d.startSecrets,
 		d.startRuntime,
+		d.startTenants,
 		d.startNode,
 		d.startRouter,
 		d.startRepair,

@@ -23,6 +23,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/registry/server"
 	"github.com/torpor-dev/torpor/internal/router"
 	"github.com/torpor-dev/torpor/internal/sandbox/gvisor"
+	"github.com/torpor-dev/torpor/internal/sandbox/network"
 	"github.com/torpor-dev/torpor/internal/sandbox/volume"
 	"github.com/torpor-dev/torpor/internal/sandbox/volume/templatemount"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
@@ -349,6 +350,10 @@ func (d *daemon) startAPI(ctx context.Context) error {
 			Build:         d.buildTemplate,
 			Base:          d.base,
 			Members:       d.members,
+			Copy:          d.copier.copy,
+			DialFor:       d.dialFor,
+			CheckEgress:   network.CheckFor,
+			WebhookSecret: d.webhookKey().Secret,
 			Draining:      d.draining.Load,
 			Metrics:       d.metrics,
 			Log:           d.Log,

@@ -34,15 +34,9 @@ func (d *daemon) buildTemplate(ctx context.Context, name string, req actor.Templ
 		b.mayReplace = func(actor.Template) error { return nil }
 	}
 	if req.From != "" {
-		err := d.withRegistryTimeout(func(ctx context.Context) (err error) {
-			b.parent, err = d.registry.Template(ctx, req.From)
-			return err
-		})
-		if err != nil {
+		var err error
+		if b.parent, err = d.copier.parentFor(ctx, name, req); err != nil {
 			return actor.Template{}, err
-		}
-		if req.FromID != (actor.UID{}) && req.FromID != b.parent.UID {
-			return actor.Template{}, actor.Errorf(actor.NotFound, "template %q has been replaced meanwhile: try again", req.From)
 		}
 		b.Disk = cmp.Or(b.Disk, b.parent.Disk)
 		if b.Disk < b.parent.Disk {
@@ -95,6 +89,10 @@ func (d *daemon) build(ctx context.Context, b templateBuild, tar io.Reader) (t a
 	}
 	t.Root = saved.Root
 	t.Lasting = saved.Lasting
+	t.Stored = saved.All
+	if actor.IsBuilders(t.Name) { // The steps before it are in the cache too.
+		t.Stored = saved.Own
+	}
 	t.Digest = cmp.Or(t.Digest, fmt.Sprintf("sha256:%x", sum.Sum(nil)))
 	t.Created = time.Now().UTC()
 	p := registry.Publication{Dropped: saved.Dropped, Parent: b.parent.UID, MayReplace: b.mayReplace}

@@ -19,6 +19,20 @@ type rule func(token.Grant, *http.Request) bool
 func admins(g token.Grant, _ *http.Request) bool    { return g.Admin() }
 func observers(g token.Grant, _ *http.Request) bool { return g.Observer() }
 
+// managers may make templates and tokens: admins, and the tokens of whole tenants.
+func managers(g token.Grant, _ *http.Request) bool            { return g.Manages() }
+func observersAndTenants(g token.Grant, _ *http.Request) bool { return g.Observer() || g.Manages() }
+
+// templateOwners may make the template that the path's {name} names.
+func templateOwners(g token.Grant, r *http.Request) bool {
+	return g.Manages() && g.Allows(actor.ID(r.PathValue("name")))
+}
+
+// tenantViewers may see the quotas and the usage of the path's {tenant}.
+func tenantViewers(g token.Grant, r *http.Request) bool {
+	return g.Observer() || g.IsTenants() && g.Tenant == r.PathValue("tenant")
+}
+
 // owners may do anything to the actor that the path's {id} names, and viewers may see its status.
 func owners(g token.Grant, r *http.Request) bool  { return g.Allows(actor.ID(r.PathValue("id"))) }
 func viewers(g token.Grant, r *http.Request) bool { return g.Sees(actor.ID(r.PathValue("id"))) }

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -28,17 +27,21 @@ const headerUID = "Torpor-Uid"
 
 // actorJSON is an actor's status, as GET /v1/actors/ID shows it.
 type actorJSON struct {
-	ID         actor.ID         `json:"id"`
-	Template   string           `json:"template"`
-	State      string           `json:"state"`
-	Node       string           `json:"node"`
-	Epoch      actor.Epoch      `json:"epoch"`
-	Checkpoint actor.Epoch      `json:"checkpoint"`
-	Rollbacks  uint64           `json:"rollbacks"`
-	Lost       []actor.SeqRange `json:"lost"`
-	Group      []string         `json:"group"`
-	CrashLoop  *crashLoopJSON   `json:"crash_loop,omitempty"`
-	Build      string           `json:"build,omitempty"`
+	ID         actor.ID          `json:"id"`
+	Template   string            `json:"template"`
+	State      string            `json:"state"`
+	Node       string            `json:"node"`
+	Epoch      actor.Epoch       `json:"epoch"`
+	Checkpoint actor.Epoch       `json:"checkpoint"`
+	Rollbacks  uint64            `json:"rollbacks"`
+	Lost       []actor.SeqRange  `json:"lost"`
+	Group      []string          `json:"group"`
+	CrashLoop  *crashLoopJSON    `json:"crash_loop,omitempty"`
+	Build      string            `json:"build,omitempty"`
+	Tenant     string            `json:"tenant,omitempty"`
+	Created    time.Time         `json:"created,omitzero"`
+	Usage      actor.UsageReport `json:"usage"`
+	actor.Labelling
 	limitsJSON
 }
 
@@ -76,6 +79,9 @@ func (s *server) describe(ctx context.Context, recs ...actor.Record) []actorJSON
 			Checkpoint: rec.Complete(mark),
 			Rollbacks:  rec.Rollbacks,
 			Lost:       append([]actor.SeqRange{}, rec.Lost...),
+			Tenant:     s.Registry.Tenants().Known().Of(rec.ID).Name,
+			Created:    actor.DateOf(rec.Born),
+			Usage:      rec.Usage.Report(),
 			Group:      s.Router.Group(rec.Home()),
 		}
 		// The template is nearly always cached. If it cannot be read, the rest is still worth showing.
@@ -128,10 +134,11 @@ func (s *server) createActor(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	const shape = `{"template": "NAME"}, and perhaps ` + limitsShape
+	const shape = `{"template": "NAME"}, and perhaps ` + limitsShape + ", " + labellingShape
 	var body struct {
 		Template string `json:"template"`
 		limitsJSON
+		labellingJSON
 	}
 	if err := decodeJSON(r, &body, shape); err != nil {
 		return err
@@ -142,13 +149,17 @@ func (s *server) createActor(w http.ResponseWriter, r *http.Request) error {
 	if err := actor.CheckName("template name", body.Template); err != nil {
 		return err
 	}
-	limits, err := s.requestedLimits(r, body.limitsJSON)
+	labelling, err := body.ofNewActor()
+	if err != nil {
+		return err
+	}
+	change, err := s.limitChange(r, body.limitsJSON)
 	if err != nil {
 		return err
 	}
 	return s.withTemplate(r, body.Template, func(r *http.Request) error {
-		rec, created, err := s.Registry.CreateWithLimits(r.Context(), id, body.Template, func(t actor.Template) (actor.Limits, error) {
-			change := limitChange(r, t, limits)
+		rec, created, err := s.Registry.CreateLabelled(r.Context(), id, body.Template, labelling, func(t actor.Template) (actor.Limits, error) {
+			change.Template = t.Limits()
 			if err := change.CheckLasting(actor.Limits{}, t.Lasting); err != nil {
 				return actor.Limits{}, err
 			}
@@ -164,8 +175,11 @@ func (s *server) createActor(w http.ResponseWriter, r *http.Request) error {
 		if err != nil {
 			return err
 		}
-		if !rec.Spec(t).Limits().Has(limits) {
+		if !rec.Spec(t).Limits().Has(change.To) {
 			return actor.Errorf(actor.Conflict, "actor %q exists, with other limits: change them with PATCH /v1/actors/%[1]s", id)
+		}
+		if err := s.checkHasLabelling(r.Context(), rec, body.labellingJSON, labelling); err != nil {
+			return err
 		}
 		return s.getActor(w, r)
 	})
@@ -173,10 +187,11 @@ func (s *server) createActor(w http.ResponseWriter, r *http.Request) error {
 
 // createActors registers many actors of one template.
 func (s *server) createActors(w http.ResponseWriter, r *http.Request) error {
-	const shape = `{"template": "NAME", "ids": ["ID", ...]}`
+	const shape = `{"template": "NAME", "ids": ["ID", ...]}, and perhaps ` + labellingShape
 	var body struct {
 		Template string     `json:"template"`
 		IDs      []actor.ID `json:"ids"`
+		labellingJSON
 	}
 	if err := decodeJSON(r, &body, shape); err != nil {
 		return err
@@ -191,11 +206,16 @@ func (s *server) createActors(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	for _, id := range body.IDs {
-		if err := mayUse(r, id); err != nil {
+		if err := cmp.Or(mayUse(r, id), actor.CheckName("actor id", string(id))); err != nil {
 			return err
 		}
 	}
 	create := func(r *http.Request) error { return s.Registry.CreateAll(r.Context(), body.IDs, body.Template) }
+	if !body.isZero() {
+		create = func(r *http.Request) error {
+			return s.createLabelled(r.Context(), body.IDs, body.Template, body.labellingJSON)
+		}
+	}
 	return httpx.NoContent(w, s.withTemplate(r, body.Template, create))
 }
 
@@ -220,8 +240,12 @@ func (s *server) getActor(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	shown, err := s.describeLabelled(r, rec)
+	if err != nil {
+		return err
+	}
 	w.Header().Set(headerUID, rec.UID.String())
-	return httpx.Reply(w, http.StatusOK, s.describe(r.Context(), rec)[0])
+	return httpx.Reply(w, http.StatusOK, shown[0])
 }
 
 // pageSizeOf returns how many items a list may have, from the parameter limit.
@@ -246,29 +270,19 @@ func justBefore(prefix string) actor.ID {
 	return actor.ID(prefix[:last] + string([]byte{prefix[last] - 1, 0xff}))
 }
 
-// listActors reads one range of ids, since those that a token sees and those that have a prefix are each one range.
+// listActors looks at no more than a page of actors, so its answer may be short, or empty, and not the last.
 func (s *server) listActors(w http.ResponseWriter, r *http.Request) error {
 	limit, err := pageSizeOf(r)
 	if err != nil {
 		return err
 	}
-	// One more record is read than is shown. The registry's own word on whether there are more would reveal actors that
-	// this token may not see.
-	g := grantOf(r)
-	prefix := r.URL.Query().Get("prefix")
-	after := max(actor.ID(r.URL.Query().Get("after")), justBefore(g.Name), justBefore(prefix))
-	page, more, err := s.Registry.List(r.Context(), after, limit+1)
+	sel, err := selectionOf(r)
 	if err != nil {
 		return err
 	}
-	if more {
-		limit = len(page) - 1 // Large records make a short page.
-	}
-	page = slices.DeleteFunc(page, func(rec actor.Record) bool { return !g.Sees(rec.ID) || !strings.HasPrefix(string(rec.ID), prefix) })
-	var next actor.ID
-	if len(page) > limit {
-		page = page[:limit]
-		next = page[limit-1].ID
+	page, next, err := s.candidates(r, sel, limit)
+	if err != nil {
+		return err
 	}
 	if page, err = s.filterByBuild(r.Context(), page, r.URL.Query().Get("build")); err != nil {
 		return err
@@ -291,10 +305,11 @@ func (s *server) listActors(w http.ResponseWriter, r *http.Request) error {
 		}
 		recs = append(recs, rec)
 	}
-	if err := s.checkLife(r.Context(), r); err != nil {
+	shown, err := s.describeLabelled(r, recs...)
+	if err != nil {
 		return err
 	}
-	return httpx.Reply(w, http.StatusOK, map[string]any{"actors": s.describe(r.Context(), recs...), "next": next})
+	return httpx.Reply(w, http.StatusOK, map[string]any{"actors": slices.DeleteFunc(shown, sel.leavesOut), "next": next})
 }
 
 func (s *server) deleteActor(w http.ResponseWriter, r *http.Request) error {

@@ -13,6 +13,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/http/pprof"
 	"path"
@@ -61,6 +62,13 @@ type Config struct {
 	Build func(ctx context.Context, name string, req actor.TemplateRequest, tar io.Reader) (actor.Template, error)
 	// Base makes the ready-made template. It may be nil.
 	Base *base.Maker
+	// Copy returns once an owner has its copy of a template.
+	Copy func(context.Context, registry.CopyNeeded) error
+	// DialFor is e2b.Config.DialFor. CheckEgress refuses a HOST:PORT that some --allow-egress entries can never allow.
+	DialFor     func(ctx context.Context, t actor.Tenant, address string) (net.Conn, error)
+	CheckEgress func(allow []string, address string) error
+	// WebhookSecret returns the secret that signs a webhook's requests.
+	WebhookSecret func(registry.Hook) string
 	// CheckLimits refuses limits that no sandbox can have.
 	CheckLimits func(actor.Limits) error
 	// Members examines every process of the cluster.
@@ -80,6 +88,7 @@ type server struct {
 	e2b    *e2b.Server
 	// actorOfToken has the actors of tokens for one actor, by the id of the token.
 	actorOfToken *lru.Cache[string, actor.UID]
+	tenants      *lru.Cache[string, *tenantState]
 }
 
 // New returns the API's handler. Its server must serve a listener.Listener.
@@ -87,6 +96,7 @@ func New(cfg Config) http.Handler {
 	s := &server{Config: cfg, mux: http.NewServeMux(), inputs: map[string][]input{}, budget: newBudget(cfg.Memory)}
 	s.budget.strained = cfg.Strained
 	s.actorOfToken, _ = lru.New[string, actor.UID](boundTokens) // New fails only for a size below 1.
+	s.tenants, _ = lru.New[string, *tenantState](tenantsKept)
 	cfg.Metrics.Gauge("torpor_request_bytes", "Memory that is held for the requests in progress.", s.budget.used)
 	s.e2b = s.newE2B()
 	s.handle("PUT /v1/actors/{id}", owners, s.withRegistryTimeout(s.createActor), aBody)
@@ -94,7 +104,8 @@ func New(cfg Config) http.Handler {
 	s.handle("PATCH /v1/actors/{id}", owners, s.patchActor, aBody)
 	s.handle("DELETE /v1/actors/{id}", owners, s.withRegistryTimeout(s.deleteActor), "uid")
 	s.handle("POST /v1/actors", anyToken, s.withRegistryTimeout(s.createActors), aBody)
-	s.handle("GET /v1/actors", anyToken, asList(s.withRegistryTimeout(s.listActors)), "limit", "after", "prefix", "build")
+	s.handle("GET /v1/actors", anyToken, asList(s.withRegistryTimeout(s.listActors)),
+		"limit", "after", "prefix", "build", "labels", "template", "state", "unused_for")
 	s.handle("GET /v1/actors/{id}/timeline", viewers, s.withRegistryTimeout(s.getTimeline))
 	s.handle("GET /v1/actors/{id}/logs", owners, s.getLogs, "tail", "follow")
 	s.handle("POST /v1/actors/{id}/pause", owners, s.pause, "drop")
@@ -106,19 +117,31 @@ func New(cfg Config) http.Handler {
 	s.handle("GET /v1/actors/{id}/timers", owners, s.withRegistryTimeout(s.listTimers))
 	s.handle("DELETE /v1/actors/{id}/timers/{name}", owners, s.withRegistryTimeout(s.deleteTimer))
 
-	s.handle("PUT /v1/templates/{name}", admins, s.createTemplate, aBody)
-	s.handle("GET /v1/templates", observers, asList(s.withRegistryTimeout(s.listTemplates)))
+	s.handle("PUT /v1/templates/{name}", templateOwners, s.createTemplate, aBody)
+	s.handle("PATCH /v1/templates/{name}", admins, s.withRegistryTimeout(s.shareTemplate), aBody)
+	s.handle("GET /v1/templates", observersAndTenants, asList(s.withRegistryTimeout(s.listTemplates)))
 	s.handle("DELETE /v1/templates/{name}", anyToken, s.withRegistryTimeout(s.deleteTemplate))
-	s.handle("GET /v1/build-cache", admins, asList(s.withRegistryTimeout(s.listCachedSteps)))
-	s.handle("POST /v1/build-cache", admins, s.withRegistryTimeout(s.useCachedSteps), aBody)
+	s.handle("GET /v1/build-cache", managers, asList(s.withRegistryTimeout(s.listCachedSteps)))
+	s.handle("POST /v1/build-cache", managers, s.withRegistryTimeout(s.useCachedSteps), aBody)
 
 	s.handle("GET /v1/builds", observers, asList(s.withRegistryTimeout(s.listBuilds)))
 	s.handle("POST /v1/builds/{build}/retire", admins, s.withRegistryTimeout(s.retireBuild))
 	s.handle("DELETE /v1/builds/{build}/retire", admins, s.withRegistryTimeout(s.retireBuild))
 
-	s.handle("POST /v1/tokens", admins, s.withRegistryTimeout(s.createToken), aBody)
-	s.handle("GET /v1/tokens", admins, s.withRegistryTimeout(s.listTokens), "limit", "after")
-	s.handle("DELETE /v1/tokens/{token}", admins, s.withRegistryTimeout(s.revokeToken))
+	s.handle("POST /v1/tokens", managers, s.withRegistryTimeout(s.createToken), aBody)
+	s.handle("GET /v1/tokens", managers, s.withRegistryTimeout(s.listTokens), "limit", "after")
+	s.handle("DELETE /v1/tokens/{token}", managers, s.withRegistryTimeout(s.revokeToken))
+
+	s.handle("PUT /v1/tenants/{tenant}", admins, s.withRegistryTimeout(s.createTenant), aBody)
+	s.handle("PATCH /v1/tenants/{tenant}", admins, s.withRegistryTimeout(s.patchTenant), aBody)
+	s.handle("DELETE /v1/tenants/{tenant}", admins, s.withRegistryTimeout(s.deleteTenant))
+	s.handle("GET /v1/tenants", observers, asList(s.withRegistryTimeout(s.listTenants)), "limit", "after")
+	s.handle("GET /v1/tenants/{tenant}", tenantViewers, s.withRegistryTimeout(s.getTenant))
+	s.handle("GET /v1/tenants/{tenant}/usage", tenantViewers, asList(s.withRegistryTimeout(s.getTenantUsage)))
+
+	s.handle("PUT /v1/webhook", managers, s.withRegistryTimeout(s.setWebhook), aBody, "tenant")
+	s.handle("GET /v1/webhook", managers, s.withRegistryTimeout(s.getWebhook), "tenant")
+	s.handle("DELETE /v1/webhook", managers, s.withRegistryTimeout(s.deleteWebhook), "tenant")
 
 	s.handle("PUT /v1/secrets/{name}", anyToken, s.withRegistryTimeout(s.setSecret), aBody, "owner")
 	s.handle("GET /v1/secrets", anyToken, s.withRegistryTimeout(s.listSecrets), "limit", "after", "owner")
@@ -287,6 +310,7 @@ var statuses = map[actor.Code]int{
 	actor.BadRequest:      http.StatusBadRequest,
 	actor.Unauthenticated: http.StatusUnauthorized,
 	actor.Forbidden:       http.StatusForbidden,
+	actor.OverQuota:       http.StatusForbidden,
 	actor.NotFound:        http.StatusNotFound,
 	actor.TooLarge:        http.StatusRequestEntityTooLarge,
 	actor.Conflict:        http.StatusConflict,

@@ -2,10 +2,12 @@ package api
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/registry"
 )
 
 // baseWait is how long the first actor of the ready-made template waits for it to be made, unless the client has sent a
@@ -13,7 +15,7 @@ import (
 const baseWait = 3 * time.Minute
 
 // withTemplate runs create if the caller may use the template. If that is the ready-made template, and does not exist
-// yet, withTemplate has it made and tries again.
+// yet, or if the owner lacks its copy, withTemplate has that made and tries again.
 func (s *server) withTemplate(r *http.Request, template string, create func(*http.Request) error) error {
 	try := func() error {
 		if err := s.mayClone(r, template); err != nil {
@@ -22,7 +24,7 @@ func (s *server) withTemplate(r *http.Request, template string, create func(*htt
 		return create(r)
 	}
 	err := try()
-	if !s.Base.IsMissing(template, err) {
+	if s.remedyFor(template, err) == nil {
 		return err
 	}
 	if r.Header.Get(peer.HeaderWait) == "" {
@@ -30,11 +32,22 @@ func (s *server) withTemplate(r *http.Request, template string, create func(*htt
 		defer cancel()
 		r = r.WithContext(ctx)
 	}
-	for s.Base.IsMissing(template, err) {
-		if err := s.Base.Make(r.Context()); err != nil {
+	for remedy := s.remedyFor(template, err); remedy != nil; remedy = s.remedyFor(template, err) {
+		if err := remedy(r.Context()); err != nil {
 			return err
 		}
 		err = try()
 	}
 	return err
+}
+
+// remedyFor returns what makes the template, or the copy of it, for lack of which a call has failed. It is nil for any other outcome.
+func (s *server) remedyFor(template string, err error) func(context.Context) error {
+	if needed, ok := errors.AsType[*registry.CopyNeeded](err); ok {
+		return func(ctx context.Context) error { return s.Copy(ctx, *needed) }
+	}
+	if s.Base.IsMissing(template, err) {
+		return s.Base.Make
+	}
+	return nil
 }

@@ -65,7 +65,7 @@ func (b *budget) used() int64 {
 // share is one request's part of the budget.
 type share struct {
 	budget *budget
-	// caller names the account that pays. All the requests of one token use the same.
+	// caller names the account that pays. All the requests of one token use the same, and so do those of one tenant's tokens.
 	caller string
 	// weight is how many times the free memory the caller may hold.
 	weight int64
@@ -79,7 +79,7 @@ func callerOf(g token.Grant) string { return cmp.Or(g.Payer, g.ID(), "/"+g.Name)
 
 // open returns an empty share.
 func (b *budget) open(g token.Grant) *share {
-	s := &share{budget: b, caller: callerOf(g), weight: 1}
+	s := &share{budget: b, caller: cmp.Or(g.TenantID, callerOf(g)), weight: 1}
 	if g.Admin() {
 		s.weight = adminWeight
 	}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"net/http"
 	"time"
 
@@ -12,11 +13,11 @@ import (
 const maxStepsUsed = 1000
 
 func (s *server) listCachedSteps(w http.ResponseWriter, r *http.Request) error {
-	steps, err := s.Registry.CachedSteps(r.Context())
+	steps, err := s.Registry.CachedSteps(r.Context(), cachePrefix(r))
 	if err != nil {
 		return err
 	}
-	return replySteps(w, steps)
+	return replySteps(w, r, steps)
 }
 
 // useCachedSteps looks steps up, and notes that a build uses them now.
@@ -37,7 +38,7 @@ func (s *server) useCachedSteps(w http.ResponseWriter, r *http.Request) error {
 	var reports []actor.CachedStep
 	for _, given := range body.Steps {
 		report := actor.CachedStep{Name: given.Name, Step: given.Step, Bytes: given.Bytes}
-		if err := report.Check(); err != nil {
+		if err := cmp.Or(report.Check(), mayUseSnapshot(r, report.Name)); err != nil {
 			return err
 		}
 		reports = append(reports, report)
@@ -46,10 +47,14 @@ func (s *server) useCachedSteps(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return replySteps(w, steps)
+	return replySteps(w, r, steps)
 }
 
 // replySteps adds this router's time, so that a client's own clock has no say in how long a step has been idle.
-func replySteps(w http.ResponseWriter, steps []actor.CachedStep) error {
-	return httpx.Reply(w, http.StatusOK, map[string]any{"steps": append([]actor.CachedStep{}, steps...), "now": time.Now().UTC()})
+func replySteps(w http.ResponseWriter, r *http.Request, steps []actor.CachedStep) error {
+	steps = append([]actor.CachedStep{}, steps...)
+	return httpx.Reply(w, http.StatusOK, map[string]any{"steps": steps, "now": time.Now().UTC(), "prefix": cachePrefix(r)})
 }
+
+// cachePrefix returns what the names in the caller's build cache begin with. Each tenant has its own.
+func cachePrefix(r *http.Request) string { return grantOf(r).Name + actor.BuilderPrefix }

@@ -52,7 +52,7 @@ func (s *server) listBuilds(w http.ResponseWriter, r *http.Request) error {
 	for _, id := range retired {
 		entry(id).Retired = true
 	}
-	if err := s.eachTemplate(r.Context(), func(t actor.Template) error {
+	if err := s.eachTemplate(r.Context(), "", func(t actor.Template) error {
 		b := entry(t.Build)
 		b.Templates = append(b.Templates, t.Name)
 		return charge(r.Context(), 32+3*int64(len(t.Name)))

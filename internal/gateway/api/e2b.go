@@ -17,6 +17,8 @@ func (s *server) newE2B() *e2b.Server {
 		Router:     s.Router,
 		Base:       s.Base,
 		Builds:     s.E2BBuilds,
+		Copy:       s.Copy,
+		DialFor:    s.DialFor,
 		EnvKey:     s.EnvKey,
 		Background: s.E2BBackground,
 		Log:        s.Log,

@@ -47,12 +47,11 @@ func (s *server) fork(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 	}
-	limits, err := s.requestedLimits(r, body.limitsJSON)
+	change, err := s.limitChange(r, body.limitsJSON) // Whoever makes the forks knows their template.
 	if err != nil {
 		return err
 	}
 	ids := slices.Compact(slices.Sorted(slices.Values(body.IDs)))
-	change := limitChange(r, actor.Template{}, limits) // Whoever makes the forks knows their template.
 	return s.createForks(w, r, actor.ForkTargets{Forks: ids, Limits: change}, map[string]any{"ids": ids})
 }
 
@@ -137,9 +136,9 @@ func (s *server) mayClone(r *http.Request, name string) error {
 	return vault.CheckTemplate(grantOf(r), t)
 }
 
-// mayDeleteTemplate lets an admin delete any template, and other tokens only the snapshots that they allow.
+// mayDeleteTemplate lets an admin delete any template, a tenant its own, and other tokens only the snapshots that they allow.
 func (s *server) mayDeleteTemplate(r *http.Request, name string) error {
-	if grantOf(r).Admin() {
+	if templateOwners(grantOf(r), r) {
 		return nil
 	}
 	if err := mayUseSnapshot(r, name); err != nil {

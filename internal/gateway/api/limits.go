@@ -66,51 +66,85 @@ func (s *server) requestedLimits(r *http.Request, j limitsJSON) (l actor.Limits,
 	return l, err
 }
 
-// limitChange describes a change to an actor of t. Only an admin's token may raise a limit.
-func limitChange(r *http.Request, t actor.Template, to actor.Limits) actor.LimitChange {
+// limitChange returns the change that a request asks for, without its Template.
+// An admin's token may raise a limit, and a tenant's up to its ceiling.
+func (s *server) limitChange(r *http.Request, j limitsJSON) (c actor.LimitChange, err error) {
 	g := grantOf(r)
-	return actor.LimitChange{To: to, Template: t.Limits(), OnlyLower: !g.Admin(), Owner: vault.OwnerOf(g)}
+	c = actor.LimitChange{OnlyLower: !g.Admin(), Owner: vault.OwnerOf(g)}
+	if c.To, err = s.requestedLimits(r, j); err != nil || c.To.IsZero() || !g.IsTenants() {
+		return c, err
+	}
+	t, err := s.ownTenant(r)
+	c.Ceiling = t.Ceiling
+	return c, err
 }
 
-// patchActor changes an actor's own limits.
+// patchActor changes an actor's own limits, its labels and its expiry.
 func (s *server) patchActor(w http.ResponseWriter, r *http.Request) error {
 	req, err := parse(r, peer.Limit, r.PathValue("id"))
 	if err != nil {
 		return err
 	}
-	var body limitsJSON
-	if err := decodeJSON(r, &body, limitsShape); err != nil {
+	const shape = limitsShape + ", or " + labellingShape
+	var body struct {
+		limitsJSON
+		labellingJSON
+	}
+	if err := decodeJSON(r, &body, shape); err != nil {
 		return err
 	}
-	if body == (limitsJSON{}) {
-		return actor.Errorf(actor.BadRequest, "the body sets no limit: send %s", limitsShape)
+	setsLimits := body.limitsJSON != limitsJSON{}
+	if !setsLimits && body.isZero() {
+		return actor.Errorf(actor.BadRequest, "the body sets nothing: send %s", shape)
 	}
-	to, err := s.requestedLimits(r, body)
-	if err != nil {
+	relabel, _ := body.change()
+	if _, err := body.ofNewActor(); err != nil { // Labels that no actor can have are refused before any limit changes.
 		return err
 	}
+	if req.Limits, err = s.limitChange(r, body.limitsJSON); err != nil {
+		return err
+	}
+	var rec actor.Record
 	err = s.withRegistryTimeout(func(_ http.ResponseWriter, r *http.Request) error {
-		rec, err := s.record(r)
-		if err != nil {
+		if rec, err = s.record(r); err != nil {
 			return err
 		}
 		t, err := s.Registry.TemplateOf(r.Context(), rec)
 		req.UID = cmp.Or(req.UID, rec.UID)
-		req.Limits = limitChange(r, t, to)
+		rec.UID = req.UID
+		req.Limits.Template = t.Limits()
 		return err
 	})(w, r)
+	if err == nil && setsLimits {
+		err = s.setLimits(r, req)
+	}
 	if err != nil {
 		return err
 	}
+	return s.withRegistryTimeout(func(w http.ResponseWriter, r *http.Request) error {
+		if !body.isZero() {
+			if err := s.Registry.Labels().Change(r.Context(), rec, relabel); err != nil {
+				return err
+			}
+		}
+		if err := s.Registry.AwaitRecorded(r.Context(), 0); err != nil {
+			return err
+		}
+		return s.getActor(w, r)
+	})(w, r)
+}
+
+// setLimits has the actor's holder change its limits, or the router if it has none.
+func (s *server) setLimits(r *http.Request, req *router.Request) error {
 	var diskPending bool
-	err = s.Router.Do(r.Context(), req, func(e peer.Event) error {
+	err := s.Router.Do(r.Context(), req, func(e peer.Event) error {
 		diskPending = e.Header.Get(peer.HeaderDiskPending) != ""
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	if to.Disk > 0 && diskPending {
+	if req.Limits.To.Disk > 0 && diskPending {
 		// A disk grows only at the next wake, so the actor is put to sleep.
 		pause := &router.Request{ID: req.ID, UID: req.UID, Kind: peer.Pause, Arrived: req.Arrived, Wait: req.Wait}
 		pause.Series = req.Series
@@ -118,10 +152,5 @@ func (s *server) patchActor(w http.ResponseWriter, r *http.Request) error {
 			return actor.Errorf(actor.Unconfirmed, "the limits are set, but the disk grows only after a sleep (%v): pause the actor", err)
 		}
 	}
-	return s.withRegistryTimeout(func(w http.ResponseWriter, r *http.Request) error {
-		if err := s.Registry.AwaitRecorded(r.Context(), 0); err != nil {
-			return err
-		}
-		return s.getActor(w, r)
-	})(w, r)
+	return nil
 }

@@ -30,6 +30,11 @@ func (s *server) createTemplate(w http.ResponseWriter, r *http.Request) error {
 	if req.EgressHeaders, err = vault.Accept(grantOf(r), req.EgressHeaders, s.lives(r)); err != nil {
 		return err
 	}
+	done, err := s.admitTemplate(r, &req)
+	if err != nil {
+		return err
+	}
+	defer done()
 	t, err := s.Build(r.Context(), name, req, body)
 	if err != nil && actor.CodeOf(err) == "" {
 		return actor.Errorf(actor.Unconfirmed, "the template could not be built: %v", err)
@@ -37,7 +42,7 @@ func (s *server) createTemplate(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return httpx.Reply(w, http.StatusCreated, t)
+	return httpx.Reply(w, http.StatusCreated, s.describeTemplate(r, t))
 }
 
 // readTemplateRequest reads the first line of a template's body.
@@ -64,12 +69,8 @@ func readTemplateRequest(body *bufio.Reader, name string) (actor.TemplateRequest
 func (s *server) listTemplates(w http.ResponseWriter, r *http.Request) error {
 	all := []json.RawMessage{}
 	hasBase := false
-	err := s.eachTemplate(r.Context(), func(t actor.Template) error {
+	err := s.eachVisibleTemplate(r, func(t actor.Template) error {
 		hasBase = hasBase || t.Name == base.Name
-		t.EgressHeaders = actor.Redacted(t.EgressHeaders)
-		if !grantOf(r).Admin() {
-			t.Env = namesOf(t.Env)
-		}
 		text, err := json.Marshal(t)
 		if err != nil {
 			return err
@@ -96,18 +97,18 @@ func namesOf(env []string) (names []string) {
 	return names
 }
 
-// eachTemplate visits the templates in the order of their names. It holds only a page of them at a time, since any
+// eachTemplate visits the templates whose names have a prefix, in order. It holds only a page of them at a time, since any
 // token can make many large snapshots.
-func (s *server) eachTemplate(ctx context.Context, visit func(actor.Template) error) error {
+func (s *server) eachTemplate(ctx context.Context, prefix string, visit func(actor.Template) error) error {
 	for after := ""; ; {
-		some, more, err := s.Registry.TemplatesAfter(ctx, "", after)
+		some, more, err := s.Registry.TemplatesAfter(ctx, prefix, after)
 		if err != nil {
 			return err
 		}
 		for _, t := range some {
 			after = t.Name
-			if actor.IsBuilders(t.Name) {
-				continue // The build cache has its own list.
+			if actor.IsBuilders(t.Name) || t.Copy {
+				continue // The build cache has its own list, and a copy goes by the name of its source.
 			}
 			if err := visit(t); err != nil {
 				return err

@@ -2,6 +2,8 @@ package api
 
 import (
 	"net/http"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -17,6 +19,7 @@ const maxNote = 200
 type scopeJSON struct {
 	Actor  string `json:"actor,omitempty"`
 	Prefix string `json:"prefix,omitempty"`
+	Tenant string `json:"tenant,omitempty"`
 	Read   bool   `json:"read,omitempty"`
 	Admin  bool   `json:"admin,omitempty"`
 }
@@ -48,6 +51,9 @@ func describeScope(scope token.Scope, name string) scopeJSON {
 
 // parse returns the scope that j asks for. That is empty unless j asks for exactly one.
 func (j scopeJSON) parse() (_ token.Scope, name string) {
+	if j.Tenant != "" && j == (scopeJSON{Tenant: j.Tenant}) {
+		return token.ScopePrefix, actor.Tenant{Name: j.Tenant}.Prefix()
+	}
 	name = j.Actor + j.Prefix
 	for _, scope := range []token.Scope{token.ScopeActor, token.ScopePrefix, token.ScopeRead, token.ScopeAdmin} {
 		if j != (scopeJSON{}) && j == describeScope(scope, name) {
@@ -66,6 +72,9 @@ func describeToken(t registry.Token) tokenJSON {
 		Created:   t.Created,
 		Expires:   g.Expires,
 	}
+	if g.IsTenants() {
+		j.scopeJSON = scopeJSON{Tenant: g.Tenant}
+	}
 	if len(g.Lineage) > 1 {
 		j.Parent = g.Lineage[len(g.Lineage)-2]
 	}
@@ -73,7 +82,8 @@ func describeToken(t registry.Token) tokenJSON {
 }
 
 func (s *server) createToken(w http.ResponseWriter, r *http.Request) error {
-	const shape = `{"actor": "ID"}, {"prefix": "TEXT"}, {"read": true} or {"admin": true}, and perhaps "ttl": "24h" and a "note"`
+	const shape = `{"actor": "ID"}, {"prefix": "TEXT"}, {"tenant": "NAME"}, {"read": true} or {"admin": true}, ` +
+		`and perhaps "ttl": "24h" and a "note"`
 	var body struct {
 		scopeJSON
 		TTL  string `json:"ttl"`
@@ -102,6 +112,10 @@ func (s *server) createToken(w http.ResponseWriter, r *http.Request) error {
 	if t.Grant, err = grantOf(r).Child(scope, name, expires); err != nil {
 		return err
 	}
+	t.Grant.Whole = body.Tenant != ""
+	if err := s.joinTenant(r, &t.Grant); err != nil {
+		return err
+	}
 	if scope == token.ScopeActor {
 		if t.Grant.Life, err = s.Registry.Tokens().LifeOf(r.Context(), actor.ID(name)); err != nil {
 			return err
@@ -117,17 +131,49 @@ func (s *server) createToken(w http.ResponseWriter, r *http.Request) error {
 	return httpx.Reply(w, http.StatusCreated, shown)
 }
 
+// joinTenant checks that the caller may make a grant, and gives it the tenant that owns its names, if there is one.
+func (s *server) joinTenant(r *http.Request, child *token.Grant) error {
+	g := grantOf(r)
+	if err := g.CheckNarrower(*child); err != nil || child.Name == "" {
+		return err
+	}
+	accounts, err := s.Registry.Tenants().Owning(r.Context(), actor.ID(child.Name))
+	if err != nil {
+		return err
+	}
+	owner := accounts.Of(actor.ID(child.Name))
+	if child.Whole && owner.Prefix() != child.Name || !g.Admin() && owner.ID != g.TenantID {
+		return actor.Errorf(actor.NotFound, "there is no tenant %q: make it with torpor tenant create", strings.TrimSuffix(child.Name, "-"))
+	}
+	child.Tenant, child.TenantID = owner.Name, owner.ID
+	return nil
+}
+
+// tokensOf reads a page of the tokens that the caller may see: all for an admin, and otherwise its own and those made from it.
+func (s *server) tokensOf(r *http.Request, limit int) (page []registry.Token, next string, err error) {
+	g, after := grantOf(r), r.URL.Query().Get("after")
+	if !g.Admin() {
+		page, next, err = s.Registry.Tokens().ListOfTenant(r.Context(), g.TenantID, after, limit)
+		return slices.DeleteFunc(page, func(t registry.Token) bool { return !t.Grant.DescendsFrom(g) }), next, err
+	}
+	page, more, err := s.Registry.Tokens().List(r.Context(), after, limit)
+	if more {
+		next = page[len(page)-1].Grant.ID()
+	}
+	return page, next, err
+}
+
 // listTokens leaves out the tokens that have ended.
 func (s *server) listTokens(w http.ResponseWriter, r *http.Request) error {
 	limit, err := pageSizeOf(r)
 	if err != nil {
 		return err
 	}
-	page, more, err := s.Registry.Tokens().List(r.Context(), r.URL.Query().Get("after"), limit)
+	page, next, err := s.tokensOf(r, limit)
 	if err != nil {
 		return err
 	}
-	live, next := []tokenJSON{}, ""
+	live := []tokenJSON{}
 	for _, t := range page {
 		g, err := s.Tokens.Check(r.Context(), s.Tokens.Mint(t.Grant))
 		if g.ForOneLife {
@@ -138,9 +184,6 @@ func (s *server) listTokens(w http.ResponseWriter, r *http.Request) error {
 		} else if actor.CodeOf(err) != actor.Unauthenticated {
 			return err
 		}
-		if more {
-			next = t.Grant.ID()
-		}
 	}
 	return httpx.Reply(w, http.StatusOK, map[string]any{"tokens": live, "next": next})
 }
@@ -149,6 +192,11 @@ func (s *server) revokeToken(w http.ResponseWriter, r *http.Request) error {
 	id := r.PathValue("token")
 	if len(id) > 64 {
 		return actor.Errorf(actor.BadRequest, "that is too long for a token's id: see torpor token list")
+	}
+	if g := grantOf(r); !g.Admin() {
+		if err := s.Registry.Tokens().CheckMadeFrom(r.Context(), g, id); err != nil {
+			return err
+		}
 	}
 	if err := s.Registry.Tokens().Revoke(r.Context(), id); err != nil {
 		return err

@@ -19,6 +19,7 @@ import (
 // and the last the Outcome.
 type buildEvent struct {
 	Request   *buildRequest `json:",omitzero"`
+	TenantID  string        `json:",omitzero"` // TenantID comes with Request, and is empty for an admin.
 	StartedOn *actor.Holder `json:",omitzero"`
 	At        time.Time     `json:",omitzero"`
 	Lines     []string      `json:",omitzero"`
@@ -145,6 +146,9 @@ func (s *Server) readBuildLog(ctx context.Context, id string) (events []buildEve
 		}
 		return err
 	})
+	if g := grantOfBuilder(ctx); err == nil && !g.Admin() && events[0].TenantID != g.TenantID {
+		return nil, actor.Errorf(actor.NotFound, "tenant %q has no build %.80q", g.Tenant, id)
+	}
 	if err == nil && events[0].Request == nil { // The build has outlasted the start of its log.
 		err = actor.Errorf(actor.NotFound, "the build %.80q began over a day ago, and is no longer remembered", id)
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"errors"
+	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/gateway/httpx"
 	"github.com/torpor-dev/torpor/internal/gateway/listener"
 	"github.com/torpor-dev/torpor/internal/template/base"
+	"github.com/torpor-dev/torpor/internal/template/rootfs"
 )
 
 // The SDK asks for a build, uploads the files of each COPY, starts the build, and then asks how it goes. Each of those calls may reach
@@ -34,7 +36,7 @@ type Builds struct {
 }
 
 const (
-	// buildsAtOnce is how many builds a node runs. Others wait. It is a judgement.
+	// buildsAtOnce is how many builds of one owner's a node runs. Others wait. It is a judgement.
 	buildsAtOnce = 4
 	// uploadLinkLife is how long the SDK may take to begin an upload.
 	uploadLinkLife = time.Hour
@@ -43,21 +45,50 @@ const (
 	uploadsPath  = "/templates/uploads/"
 )
 
-// handleBuilds adds a call that only an admin may make, as for every other way to make a template.
+// handleBuilds adds a call that only an admin or a tenant may make, as for every other way to make a template.
 func (s *Server) handleBuilds(pattern string, h func(http.ResponseWriter, *http.Request) error) {
 	s.handle(pattern, s.forBuilds(h))
 }
 
 func (s *Server) forBuilds(h func(http.ResponseWriter, *http.Request) error) func(http.ResponseWriter, *http.Request, token.Grant) error {
 	return func(w http.ResponseWriter, r *http.Request, g token.Grant) error {
-		if !g.Admin() {
-			return actor.Errorf(actor.Forbidden, "this token is %v: only an admin may build or change templates", g)
+		if !g.Manages() {
+			return actor.Errorf(actor.Forbidden, "this token is %v: only an admin or a tenant may build or change templates", g)
 		}
 		if s.Builds == nil {
 			return actor.Errorf(unsupported, "this node cannot build templates")
 		}
-		return fromOwnAPI(h(w, r))
+		return fromOwnAPI(h(w, r.WithContext(context.WithValue(r.Context(), builderKey{}, g))))
 	}
+}
+
+type builderKey struct{}
+
+// grantOfBuilder returns the grant of a call that forBuilds has let in.
+func grantOfBuilder(ctx context.Context) token.Grant { return ctx.Value(builderKey{}).(token.Grant) }
+
+// mayBuild refuses the name of a template that is not the caller's to make or change.
+func mayBuild(ctx context.Context, name string) error {
+	if g := grantOfBuilder(ctx); !g.Allows(actor.ID(name)) {
+		return actor.Errorf(actor.Forbidden, "this token is %v: so must the name of its template", g)
+	}
+	return nil
+}
+
+// dialerForPull returns how the caller's images are pulled. The node does that, so a tenant's may come only from where its guests may go.
+func (s *Server) dialerForPull(ctx context.Context) (dial rootfs.Dialer, err error) {
+	g := grantOfBuilder(ctx)
+	if g.Admin() {
+		return nil, nil
+	}
+	err = callRegistry(ctx, actor.NotDelivered, func(ctx context.Context) error {
+		a, err := s.Registry.Tenants().Get(ctx, g.Tenant)
+		dial = func(ctx context.Context, _, address string) (net.Conn, error) {
+			return s.DialFor(ctx, a.Tenant, address)
+		}
+		return err
+	})
+	return dial, err
 }
 
 // fromOwnAPI gives a refusal by Torpor's own API the code that it had there.
@@ -92,12 +123,12 @@ func (s *Server) requestBuild(w http.ResponseWriter, r *http.Request) error {
 	if len(req.Tags) == 0 {
 		req.Tags = []string{defaultTag}
 	}
-	if err := checkTags(req.Name, req.Tags); err != nil {
+	if err := cmp.Or(checkTags(req.Name, req.Tags), mayBuild(r.Context(), req.Name)); err != nil {
 		return err
 	}
 	var id string
 	if err := callRegistry(r.Context(), actor.NotDelivered, func(ctx context.Context) (err error) {
-		id, err = s.Registry.BeginBuildLog(ctx, s.seal(buildEvent{Request: &req}, forLog), time.Now())
+		id, err = s.Registry.BeginBuildLog(ctx, s.seal(buildEvent{Request: &req, TenantID: grantOfBuilder(ctx).TenantID}, forLog), time.Now())
 		return err
 	}); err != nil {
 		return err
@@ -180,22 +211,27 @@ func (s *Server) startBuild(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if t.Dial, err = s.dialerForPull(r.Context()); err != nil {
+		return err
+	}
 	if err := callRegistry(r.Context(), actor.Unconfirmed, func(ctx context.Context) error {
 		return s.Registry.AddToBuildLog(ctx, id, 1, s.seal(buildEvent{StartedOn: &s.Builds.Self}, forLog))
 	}); err != nil {
 		return err
 	}
-	go s.runBuild(id, *events[0].Request, t, s.builderFor(r))
+	go s.runBuild(id, events[0].TenantID, *events[0].Request, t, s.builderFor(r))
 	return httpx.Reply(w, http.StatusAccepted, struct{}{})
 }
 
-func (s *Server) runBuild(id string, req buildRequest, t e2bplan.Template, b *builder.Builder) {
+func (s *Server) runBuild(id, tenantID string, req buildRequest, t e2bplan.Template, b *builder.Builder) {
 	defer b.API.HTTP.CloseIdleConnections()
 	ctx := s.Builds.Lifetime
 	log := s.newBuildLog(ctx, id)
+	kept, _ := s.building.LoadOrStore(tenantID, make(chan struct{}, buildsAtOnce))
+	turns := kept.(chan struct{})
 	select {
-	case s.building <- struct{}{}:
-		defer func() { <-s.building }()
+	case turns <- struct{}{}:
+		defer func() { <-turns }()
 	case <-ctx.Done():
 		return
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"math"
 	"net/http"
 	"strings"
@@ -151,6 +152,11 @@ func (s *Server) create(w http.ResponseWriter, r *http.Request, g token.Grant) e
 			return err
 		}
 		err = callRegistry(ctx, actor.Unconfirmed, register)
+	}
+	for needed := new(registry.CopyNeeded); errors.As(err, &needed); {
+		if err = s.Copy(ctx, *needed); err == nil {
+			err = callRegistry(ctx, actor.Unconfirmed, register)
+		}
 	}
 	if err != nil {
 		return err

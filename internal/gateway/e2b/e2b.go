@@ -15,12 +15,14 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"path"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -80,6 +82,10 @@ type Config struct {
 	Base *base.Maker
 	// Builds is nil on a node that cannot build templates.
 	Builds *Builds
+	// Copy returns once an owner has its copy of a template.
+	Copy func(context.Context, registry.CopyNeeded) error
+	// DialFor connects to a HOST:PORT, if a tenant's guests could reach it.
+	DialFor func(ctx context.Context, t actor.Tenant, address string) (net.Conn, error)
 	// Forward hands an admitted request to a guest, as Torpor's own API does. beforeWake is as in router.Request.
 	// It reports every error itself, but for one of which IsPaused is true, which it returns.
 	Forward func(w http.ResponseWriter, r *http.Request, id actor.ID, target string, filter Filter,
@@ -98,8 +104,8 @@ type Server struct {
 	signers  signers
 	streams  streams
 	tellings tellings
-	// building has a value for each build that runs.
-	building chan struct{}
+	// building has a channel for each tenant's id, and that has a value for each of its builds that runs.
+	building sync.Map
 	// keepEvery is protocol.KeepEvery, but in tests.
 	keepEvery time.Duration
 }
@@ -107,7 +113,6 @@ type Server struct {
 // New returns a Server.
 func New(cfg Config) *Server {
 	s := &Server{Config: cfg, mux: http.NewServeMux(), keepEvery: protocol.KeepEvery}
-	s.building = make(chan struct{}, buildsAtOnce)
 	s.signers.turn = make(chan struct{}, 1)
 	s.signers.oldTurn = make(chan struct{}, 1)
 	s.signers.waiting = map[string]*line{}
@@ -271,6 +276,7 @@ var statuses = map[actor.Code]int{
 	actor.BadRequest:      http.StatusBadRequest,
 	actor.Unauthenticated: http.StatusUnauthorized,
 	actor.Forbidden:       http.StatusForbidden,
+	actor.OverQuota:       http.StatusForbidden,
 	actor.NotFound:        http.StatusNotFound,
 	actor.Conflict:        http.StatusConflict,
 	actor.StateLost:       http.StatusGone,

@@ -17,6 +17,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/auth/token"
 	"github.com/torpor-dev/torpor/internal/builder"
 	"github.com/torpor-dev/torpor/internal/gateway/httpx"
+	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/template/base"
 )
 
@@ -113,6 +114,23 @@ func (s *Server) eachTemplate(ctx context.Context, prefix, after string, visit f
 	return nil
 }
 
+// visibleTo returns the test of whether g may know of a tag of a name.
+func (s *Server) visibleTo(ctx context.Context, g token.Grant, name string) (sees func(actor.Template) bool, err error) {
+	var accounts registry.Accounts
+	var sharings registry.Sharings
+	err = callRegistry(ctx, actor.NotDelivered, func(ctx context.Context) (err error) {
+		if accounts, err = s.Registry.Tenants().Owning(ctx, actor.ID(name+tagSeparator), actor.ID(g.Name)); err == nil {
+			sharings, err = s.Registry.Sharings(ctx)
+		}
+		return err
+	})
+	return func(t actor.Template) bool {
+		sharing, _ := sharings.Of(t) // A template whose sharing is damaged is private.
+		sameOwner := accounts.OfTemplate(t.Name).ID == accounts.Of(actor.ID(g.Name)).ID
+		return g.Sees(actor.ID(t.Name)) || !t.IsPrivate() && (sameOwner || sharing.Shared)
+	}, err
+}
+
 // tagsOf returns the templates of a name's tags that g may use, the default first. It is NotFound if there are none.
 func (s *Server) tagsOf(r *http.Request, g token.Grant, name string) (tags []actor.Template, _ error) {
 	if err := s.ChargeList(r); err != nil {
@@ -122,8 +140,12 @@ func (s *Server) tagsOf(r *http.Request, g token.Grant, name string) (tags []act
 	if actor.CheckName("", name) != nil {
 		return nil, notFound
 	}
-	err := s.eachTemplate(r.Context(), name, "", func(t actor.Template) bool {
-		if of, _ := e2bName(t); of == name && (!t.IsPrivate() || g.Sees(actor.ID(t.Name))) {
+	sees, err := s.visibleTo(r.Context(), g, name)
+	if err != nil {
+		return nil, err
+	}
+	err = s.eachTemplate(r.Context(), name, "", func(t actor.Template) bool {
+		if of, _ := e2bName(t); of == name && sees(t) {
 			tags = append(tags, t)
 		}
 		return t.Name < name+tagSeparator || strings.HasPrefix(t.Name, name+tagSeparator)
@@ -204,8 +226,8 @@ func (s *Server) templateInfo(w http.ResponseWriter, r *http.Request, g token.Gr
 
 // listTemplates gives one entry for all the tags of a name, and none for a snapshot.
 func (s *Server) listTemplates(w http.ResponseWriter, r *http.Request, g token.Grant) error {
-	if !g.Observer() {
-		return actor.Errorf(actor.Forbidden, "this token is %v: to list templates, use an admin's or a reading one", g)
+	if !g.Observer() && !g.Manages() {
+		return actor.Errorf(actor.Forbidden, "this token is %v: to list templates, use an admin's, a tenant's or a reading one", g)
 	}
 	limit, err := pageSizeOf(r.URL.Query())
 	if err == nil {
@@ -216,7 +238,7 @@ func (s *Server) listTemplates(w http.ResponseWriter, r *http.Request, g token.G
 	}
 	var groups [][]actor.Template
 	var last, lastName, next string
-	err = s.eachTemplate(r.Context(), "", r.URL.Query().Get("nextToken"), func(t actor.Template) bool {
+	err = s.eachTemplate(r.Context(), g.Name, r.URL.Query().Get("nextToken"), func(t actor.Template) bool {
 		name, _ := e2bName(t)
 		switch {
 		case t.Snapshot:
@@ -276,7 +298,7 @@ func (s *Server) removeTags(w http.ResponseWriter, r *http.Request) error {
 	if err := decode(r, &body); err != nil {
 		return err
 	}
-	if err := checkTags(body.Name, body.Tags); err != nil {
+	if err := cmp.Or(checkTags(body.Name, body.Tags), mayBuild(r.Context(), body.Name)); err != nil {
 		return err
 	}
 	var doomed []actor.Template
@@ -317,7 +339,7 @@ func (s *Server) deleteTemplate(w http.ResponseWriter, r *http.Request, g token.
 	if name == "tags" && r.ContentLength != 0 {
 		return s.forBuilds(s.removeTags)(w, r, g)
 	}
-	if !g.Admin() {
+	if !g.Manages() || !g.Allows(actor.ID(name)) {
 		return s.deleteSnapshot(w, r, g)
 	}
 	tags, err := s.tagsOf(r, g, name)
