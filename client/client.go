@@ -130,6 +130,7 @@ const (
 	StateLost       = "state_lost"
 	KeyReused       = "key_reused"
 	Conflict        = "conflict"
+	OverQuota       = "over_quota"
 	BadRequest      = "bad_request"
 	Unauthenticated = "unauthenticated"
 	Forbidden       = "forbidden"

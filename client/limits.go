@@ -20,15 +20,7 @@ type Limits struct {
 
 // CreateActorWithLimits is CreateActor for an actor that has limits of its own. Only an admin may give it more than its template does.
 func (c *Client) CreateActorWithLimits(ctx context.Context, id, template string, limits Limits) error {
-	body, err := json.Marshal(struct {
-		Template string `json:"template"`
-		Limits
-	}{template, limits})
-	if err != nil {
-		return err
-	}
-	_, err = c.callAPI(ctx, http.MethodPut, actorPath(id), bytes.NewReader(body), nil)
-	return err
+	return c.CreateActorWith(ctx, id, template, ActorOptions{Limits: limits})
 }
 
 // SetLimits changes an actor's limits, with no reboot. Only an admin may raise one.

@@ -45,7 +45,13 @@ type Actor struct {
 	// CrashLoop is nil unless the actor crashes at each wake.
 	CrashLoop *CrashLoop `json:"crash_loop,omitempty"`
 	// Build is the sandbox build that the actor's memory needs. It is empty if no memory is saved.
-	Build string `json:"build,omitempty"`
+	Build  string `json:"build,omitempty"`
+	Tenant string `json:"tenant,omitempty"`
+	// Created is zero if a release that kept no dates made the actor.
+	Created time.Time `json:"created,omitzero"`
+	// Usage is as of its newest checkpoint.
+	Usage Usage `json:"usage"`
+	Labelling
 	// Limits are those in force: the actor's own, or else its template's.
 	Limits
 }
@@ -116,13 +122,7 @@ func (c *Client) CreateActor(ctx context.Context, id, template string) error {
 
 // CreateActors registers any number of actors, much faster than CreateActor. After an error, some may have been.
 func (c *Client) CreateActors(ctx context.Context, ids []string, template string) error {
-	for batch := range slices.Chunk(ids, 1000) {
-		body, _ := json.Marshal(map[string]any{"template": template, "ids": batch})
-		if _, err := c.callAPI(ctx, http.MethodPost, "/v1/actors", bytes.NewReader(body), nil); err != nil {
-			return err
-		}
-	}
-	return nil
+	return c.CreateActorsWith(ctx, ids, template, ActorOptions{})
 }
 
 // Actor returns an actor's status, without waking it.

@@ -82,7 +82,7 @@ func classify(method, path string, header http.Header) (repeatable, toGuest bool
 }
 
 // saysNothingOfEarlierAttempts lists the refusals that show only that this attempt did nothing.
-var saysNothingOfEarlierAttempts = []string{Unauthenticated, Forbidden, NotFound, StateLost}
+var saysNothingOfEarlierAttempts = []string{Unauthenticated, Forbidden, NotFound, StateLost, OverQuota}
 
 // retry is Open for a client that retries. If whole is set, an answer only counts once all of it has been read.
 //

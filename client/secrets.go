@@ -48,20 +48,5 @@ func (s Secrets) Delete(ctx context.Context, name string) error {
 
 // List describes all the secrets.
 func (s Secrets) List(ctx context.Context) ([]Secret, error) {
-	all := []Secret{}
-	query := url.Values{"owner": {s.owner}}
-	for {
-		var page struct {
-			Secrets []Secret
-			Next    string
-		}
-		if _, err := s.client.callAPI(ctx, http.MethodGet, "/v1/secrets?"+query.Encode(), nil, &page); err != nil {
-			return nil, err
-		}
-		all = append(all, page.Secrets...)
-		if page.Next == "" {
-			return all, nil
-		}
-		query.Set("after", page.Next)
-	}
+	return allPages[Secret](ctx, s.client, "secrets", url.Values{"owner": {s.owner}})
 }

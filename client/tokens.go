@@ -13,6 +13,7 @@ import (
 type Scope struct {
 	Actor  string `json:"actor,omitempty"`  // Actor allows anything to the actor with this id.
 	Prefix string `json:"prefix,omitempty"` // Prefix allows anything to the actors whose ids begin with it.
+	Tenant string `json:"tenant,omitempty"` // Tenant allows anything to that tenant's actors and templates, and to make narrower tokens.
 	Read   bool   `json:"read,omitempty"`   // Read allows the cluster's status and metrics, but nothing inside an actor.
 	Admin  bool   `json:"admin,omitempty"`  // Admin allows everything.
 }
@@ -45,22 +46,7 @@ func (c *Client) CreateToken(ctx context.Context, scope Scope, ttl time.Duration
 
 // Tokens lists the tokens that have neither expired nor been revoked.
 func (c *Client) Tokens(ctx context.Context) ([]Token, error) {
-	all := []Token{}
-	after := ""
-	for {
-		var page struct {
-			Tokens []Token
-			Next   string
-		}
-		if _, err := c.callAPI(ctx, http.MethodGet, "/v1/tokens"+optionalQuery("after", after), nil, &page); err != nil {
-			return nil, err
-		}
-		all = append(all, page.Tokens...)
-		after = page.Next
-		if after == "" {
-			return all, nil
-		}
-	}
+	return allPages[Token](ctx, c, "tokens", url.Values{"limit": {"1000"}})
 }
 
 // RevokeToken ends a token, and all that were made from it. Within 5 s no router takes them.

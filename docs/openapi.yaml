@@ -17,13 +17,17 @@ paths:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 100}, description: At most 1000 are returned.}
         - {name: after, in: query, schema: {type: string}, description: The last page's `next`.}
         - {name: prefix, in: query, schema: {type: string}, description: Keep only the actors whose ids begin so.}
+        - {name: labels, in: query, schema: {type: string}, description: "Keep only those that have each of KEY=VALUE,KEY=VALUE. The first is looked up in an index."}
+        - {name: template, in: query, schema: {type: string}, description: Keep only those of this template.}
+        - {name: state, in: query, schema: {type: string, enum: [running, waiting, asleep]}}
+        - {name: unused_for, in: query, schema: {type: string}, description: "Keep only those that have had no work for so long, such as 720h."}
         - name: build
           in: query
           schema: {type: string}
           description: Keep only the actors whose memory needs this sandbox build, or with `old` any old one. A page may then be empty, and not the last.
       responses:
         "200":
-          description: A page. `next` is empty on the last.
+          description: A page, which a filter may leave short or empty. `next` is empty on the last.
           content:
             application/json:
               schema:
@@ -45,6 +49,9 @@ paths:
               properties:
                 template: {$ref: "#/components/schemas/Name"}
                 ids: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Name"}}
+                labels: {$ref: "#/components/schemas/LabelChanges"}
+                ttl: {$ref: "#/components/schemas/TTL"}
+                expires: {$ref: "#/components/schemas/Time"}
       responses:
         "204": {description: They all exist.}
         default: {$ref: "#/components/responses/Problem"}
@@ -68,12 +75,15 @@ paths:
                 cpus: {type: number}
                 allow_egress: {$ref: "#/components/schemas/Egress"}
                 egress_headers: {$ref: "#/components/schemas/EgressHeaders"}
+                labels: {$ref: "#/components/schemas/LabelChanges"}
+                ttl: {$ref: "#/components/schemas/TTL"}
+                expires: {$ref: "#/components/schemas/Time"}
       responses:
         "200": {$ref: "#/components/responses/Actor"}
         "201": {$ref: "#/components/responses/Actor"}
         default: {$ref: "#/components/responses/Problem"}
     patch:
-      summary: Give an actor limits of its own, with no reboot
+      summary: Change an actor's own limits, its labels or its expiry, with no reboot
       parameters:
         - $ref: "#/components/parameters/Wait"
       requestBody:
@@ -82,7 +92,7 @@ paths:
           application/json:
             schema:
               type: object
-              description: A limit that is left out stays as it is. Only an admin may raise one.
+              description: A limit that is left out stays as it is. Only an admin may raise one, or a tenant up to its own limits.
               minProperties: 1
               additionalProperties: false
               properties:
@@ -91,6 +101,9 @@ paths:
                 cpus: {type: number}
                 allow_egress: {$ref: "#/components/schemas/Egress"}
                 egress_headers: {$ref: "#/components/schemas/EgressHeaders"}
+                labels: {$ref: "#/components/schemas/LabelChanges"}
+                ttl: {$ref: "#/components/schemas/TTL"}
+                expires: {$ref: "#/components/schemas/Time"}
       responses:
         "200": {$ref: "#/components/responses/Actor"}
         default: {$ref: "#/components/responses/Problem"}
@@ -334,6 +347,24 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/Template"}}
         default: {$ref: "#/components/responses/Problem"}
+    patch:
+      summary: Share a template with every tenant, or make it private
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [shared]
+              properties:
+                shared: {type: boolean}
+                share_pages: {type: boolean, description: "Store it once for all, and not once for each tenant."}
+      responses:
+        "200":
+          description: The template.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Template"}}
+        default: {$ref: "#/components/responses/Problem"}
     delete:
       summary: Delete a template that no actor uses
       responses:
@@ -418,11 +449,12 @@ paths:
           application/json:
             schema:
               type: object
-              description: Give exactly one of actor, prefix, read and admin.
+              description: Give exactly one of actor, prefix, tenant, read and admin.
               additionalProperties: false
               properties:
                 actor: {$ref: "#/components/schemas/Name"}
                 prefix: {$ref: "#/components/schemas/Name"}
+                tenant: {$ref: "#/components/schemas/Name"}
                 read: {type: boolean}
                 admin: {type: boolean}
                 ttl: {type: string, description: "How long it lasts, such as 24h. Without it, until it is revoked."}
@@ -458,6 +490,118 @@ paths:
         - {name: token, in: path, required: true, schema: {type: string}, description: Its id.}
       responses:
         "204": {description: Within 5 s no router takes it.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/tenants:
+    get:
+      summary: List the tenants by name
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 100}, description: At most 1000 are returned.}
+        - {name: after, in: query, schema: {type: string}, description: The last page's `next`.}
+      responses:
+        "200":
+          description: A page. `next` is empty on the last.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tenants, next]
+                properties:
+                  tenants: {type: array, items: {$ref: "#/components/schemas/Tenant"}}
+                  next: {type: string}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/tenants/{tenant}:
+    parameters:
+      - $ref: "#/components/parameters/Tenant"
+    put:
+      summary: Make a tenant
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/TenantSettings"}}
+      responses:
+        "200":
+          description: It exists as asked.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Tenant"}}
+        "201":
+          description: It has been made.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Tenant"}}
+        default: {$ref: "#/components/responses/Problem"}
+    patch:
+      summary: Change a tenant's quotas and limits
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/TenantSettings"}}
+      responses:
+        "200":
+          description: The tenant.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Tenant"}}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      summary: Describe a tenant
+      responses:
+        "200":
+          description: The tenant.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Tenant"}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      summary: Delete a tenant that has no actors or templates, with its tokens, secrets, usage and webhook
+      responses:
+        "204": {description: It is gone.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/tenants/{tenant}/usage:
+    get:
+      summary: Add up what a tenant has, and what its actors have ever used
+      parameters:
+        - $ref: "#/components/parameters/Tenant"
+      responses:
+        "200":
+          description: The sum.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/TenantUsage"}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/webhook:
+    parameters:
+      - {name: tenant, in: query, schema: {type: string}, description: "Whose webhook. It defaults to the token's own, and only an admin may name another."}
+    put:
+      summary: Set the webhook, which is sent an Event in each request
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [url]
+              properties:
+                url: {type: string, maxLength: 1024}
+                events: {type: array, minItems: 1, items: {$ref: "#/components/schemas/EventType"}, description: It defaults to all.}
+                new_secret: {type: boolean}
+      responses:
+        "200":
+          description: It is set. Only this answer has `secret`.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Webhook"}}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      summary: Describe the webhook, and how its deliveries go
+      responses:
+        "200":
+          description: The webhook.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Webhook"}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      summary: Delete the webhook, and the events that wait for it
+      responses:
+        "204": {description: It is gone.}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/secrets:
@@ -672,6 +816,7 @@ components:
       in: query
       schema: {type: string}
       description: "Whose secrets: admin, prefix:TEXT, actor:ID or actor:ID/LIFE. It defaults to the token's own scope, and only an admin may name another. A list also takes deleted, for those of all deleted actors."
+    Tenant: {name: tenant, in: path, required: true, schema: {type: string, maxLength: 24, pattern: "^[a-z0-9]+(-[a-z0-9]+){0,2}$"}}
     ID: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     Wait: {name: Torpor-Wait, in: header, schema: {type: string, default: 10s}, description: "How long to hold it before delivery, up to 5m."}
     ExpectRollbacks:
@@ -687,6 +832,7 @@ components:
             required: [steps, now]
             properties:
               now: {type: string, format: date-time}
+              prefix: {type: string, description: "What the names in the caller's cache begin with."}
               steps:
                 type: array
                 items:
@@ -773,6 +919,92 @@ components:
           value: {type: string, description: "Text that names a secret as ${secrets.NAME}. It is empty in an answer if E2B's API set it."}
           owner: {type: string, description: "Whose secrets the value names. It defaults to the caller's own."}
           life: {type: string, description: "Which actor of the id an owner actor:ID is. It defaults to the present one, or else the next."}
+    Time: {type: string, format: date-time}
+    TTL: {type: string, description: "How long from now until the actor is deleted, such as 24h, or else never."}
+    Labels: {type: object, maxProperties: 16, additionalProperties: {type: string, maxLength: 256}}
+    LabelChanges: {type: object, additionalProperties: {type: string, nullable: true}, description: "A label that is null is taken off, and one that is left out stays."}
+    Usage:
+      type: object
+      description: As of the actor's newest checkpoint.
+      properties:
+        cpu_ms: {$ref: "#/components/schemas/Count"}
+        wakes: {$ref: "#/components/schemas/Count"}
+        received_bytes: {$ref: "#/components/schemas/Bytes"}
+        sent_bytes: {$ref: "#/components/schemas/Bytes"}
+        stored_bytes: {$ref: "#/components/schemas/Bytes"}
+        last_use: {$ref: "#/components/schemas/Time"}
+    TenantUsage:
+      type: object
+      properties:
+        at: {$ref: "#/components/schemas/Time"}
+        actors: {$ref: "#/components/schemas/Count"}
+        templates: {$ref: "#/components/schemas/Count"}
+        cpu_ms: {$ref: "#/components/schemas/Count"}
+        wakes: {$ref: "#/components/schemas/Count"}
+        received_bytes: {$ref: "#/components/schemas/Bytes"}
+        sent_bytes: {$ref: "#/components/schemas/Bytes"}
+        stored_bytes: {$ref: "#/components/schemas/Bytes"}
+        last_use: {$ref: "#/components/schemas/Time"}
+    Quotas:
+      type: object
+      description: 0 stands for no bound.
+      properties:
+        actors: {$ref: "#/components/schemas/Count"}
+        stored_bytes: {$ref: "#/components/schemas/Bytes"}
+        workers: {$ref: "#/components/schemas/Count"}
+    TenantLimits:
+      type: object
+      description: The most that the tenant may give an actor or a template.
+      properties:
+        memory: {$ref: "#/components/schemas/Bytes"}
+        disk: {$ref: "#/components/schemas/Bytes"}
+        cpus: {type: number}
+        allow_egress: {$ref: "#/components/schemas/Egress"}
+    TenantSettings:
+      type: object
+      properties:
+        quotas: {$ref: "#/components/schemas/Quotas"}
+        limits: {$ref: "#/components/schemas/TenantLimits"}
+        adopt: {type: boolean, description: "Only in a PUT: give it the actors and templates that have its names already."}
+    Tenant:
+      type: object
+      required: [name, id, created, quotas, limits, full]
+      properties:
+        name: {$ref: "#/components/schemas/Name"}
+        id: {type: string}
+        created: {$ref: "#/components/schemas/Time"}
+        quotas: {$ref: "#/components/schemas/Quotas"}
+        limits: {$ref: "#/components/schemas/TenantLimits"}
+        full: {type: boolean, description: It stores more than its quota.}
+    EventType: {type: string, enum: [actor.created, actor.updated, actor.crashed, actor.rebooted, actor.expired, actor.deleted]}
+    Event:
+      type: object
+      required: [id, type, timestamp, data]
+      properties:
+        id: {type: string}
+        type: {$ref: "#/components/schemas/EventType"}
+        timestamp: {$ref: "#/components/schemas/Time"}
+        data:
+          type: object
+          properties:
+            id: {$ref: "#/components/schemas/Name"}
+            uid: {type: string}
+            tenant: {$ref: "#/components/schemas/Name"}
+            template: {$ref: "#/components/schemas/Name"}
+            rollbacks: {$ref: "#/components/schemas/Count"}
+            usage: {$ref: "#/components/schemas/Usage"}
+            labels: {$ref: "#/components/schemas/Labels"}
+            expires: {$ref: "#/components/schemas/Time"}
+    Webhook:
+      type: object
+      required: [url, events, pending, dropped]
+      properties:
+        url: {type: string}
+        events: {type: array, items: {$ref: "#/components/schemas/EventType"}}
+        secret: {type: string}
+        pending: {$ref: "#/components/schemas/Count"}
+        dropped: {$ref: "#/components/schemas/Count"}
+        failure: {type: string, description: Why the latest delivery failed.}
     Secret:
       type: object
       required: [owner, name, version, created, updated]
@@ -787,7 +1019,7 @@ components:
     Code:
       type: string
       enum: [not_delivered, overloaded, unconfirmed, interrupted, rolled_back, already_ran, state_lost, key_reused,
-             conflict, bad_request, unauthenticated, forbidden, not_found, too_large, port_closed]
+             conflict, bad_request, unauthenticated, forbidden, not_found, too_large, port_closed, over_quota]
     Actor:
       type: object
       required: [id, template, state, node, epoch, checkpoint, rollbacks, lost]
@@ -813,6 +1045,11 @@ components:
         cpus: {type: number}
         allow_egress: {$ref: "#/components/schemas/Egress"}
         egress_headers: {$ref: "#/components/schemas/EgressHeaders"}
+        tenant: {$ref: "#/components/schemas/Name"}
+        created: {$ref: "#/components/schemas/Time"}
+        expires: {$ref: "#/components/schemas/Time"}
+        labels: {$ref: "#/components/schemas/Labels"}
+        usage: {$ref: "#/components/schemas/Usage"}
         crash_loop:
           type: object
           description: Present while the guest keeps exiting, and until it has outlived those exits.
@@ -914,6 +1151,7 @@ components:
         token: {type: string, description: The secret.}
         actor: {$ref: "#/components/schemas/Name"}
         prefix: {$ref: "#/components/schemas/Name"}
+        tenant: {$ref: "#/components/schemas/Name"}
         read: {type: boolean}
         admin: {type: boolean}
         note: {type: string}
@@ -934,6 +1172,9 @@ components:
         warm: {type: boolean}
         build: {type: string, description: "The sandbox build that saved its memory, if it has any."}
         snapshot: {type: boolean, description: It was made of an actor.}
+        tenant: {$ref: "#/components/schemas/Name"}
+        shared: {type: boolean}
+        share_pages: {type: boolean}
         id: {type: string, description: "No other template has it, whatever its name."}
         created: {type: string, format: date-time}
         replaced: {type: boolean, description: "Its name has moved to a newer template, and it is deleted with its last actor."}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
-	"github.com/torpor-dev/torpor/test/knownbug"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -86,24 +85,26 @@ func TestActorsShareTheirTemplatesPages(t *testing.T) {
 
 // A guest can time its reads, and so tell whether the node had to load a file. The metric shows the same without a clock.
 func TestATenantCannotTellWhichFilesAnotherHasRead(t *testing.T) {
-	if knownbug.Open(t, "NEW-193") {
-		return
-	}
+	t.Parallel()
 	r := ownCluster(t, localcluster.Options{Nodes: 1, Workers: 2, Args: withMemory("2GiB")})
 	template := r.template(t, probeWithNode)
 	const loaded = `torpor_loaded_bytes_total{for="disk"}`
-	loadedFor := func(prefix string) float64 {
-		issued, err := r.Client(0).CreateToken(t.Context(), client.Scope{Prefix: prefix}, 0, "")
+	_, err := r.Client(0).ShareTemplate(t.Context(), template, client.Sharing{Shared: true})
+	rig.Check(t, err)
+	loadedFor := func(tenant string) float64 {
+		_, err := r.Client(0).CreateTenant(t.Context(), tenant, client.TenantSettings{})
 		rig.Check(t, err)
-		a := r.handle(t, prefix+"reader")
+		issued, err := r.Client(0).CreateToken(t.Context(), client.Scope{Tenant: tenant}, 0, "")
+		rig.Check(t, err)
+		a := r.handle(t, tenant+"-reader")
 		rig.Check(t, client.New(r.Info().Routers[0], issued.Token).CreateActor(t.Context(), a.id, template))
 		a.shell("true")
 		before := r.sumOfMetric(t, loaded)
 		rig.Equal(t, "the exit status", a.shell("cat /usr/lib/*/libnode.so.* >/dev/null").Exit, 0)
 		return r.sumOfMetric(t, loaded) - before
 	}
-	first := loadedFor("ann-")
-	if second := loadedFor("bob-"); second < first/2 {
+	first := loadedFor("ann")
+	if second := loadedFor("bob"); second < first/2 {
 		t.Errorf("the node loaded %.0f bytes for the first tenant to read a file, and only %.0f for the second", first, second)
 	}
 }

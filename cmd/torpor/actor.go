@@ -26,25 +26,35 @@ func actorCreateCommand() *cobra.Command {
 	template := cmd.Flags().String("template", base.Name, "the template that it starts from")
 	count := cmd.Flags().Uint("count", 0, "register `N` actors, called ID-0, ID-1 and so on")
 	readLimits := limitFlags(cmd)
+	labels := cmd.Flags().StringArray("label", nil, "give it the label `KEY=VALUE`; may be repeated")
+	ttl := cmd.Flags().Duration("ttl", 0, "delete it after so long (default: never)")
 	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
 		limits, limited := readLimits()
 		if limited && cmd.Flags().Changed("count") {
 			return result{}, usageError("--count takes no limits: give them to the template")
 		}
+		if cmd.Flags().Changed("ttl") && *ttl <= 0 {
+			return result{}, usageError("--ttl must be above zero")
+		}
+		options := client.ActorOptions{Limits: limits, TTL: *ttl}
+		var err error
+		if options.Labels, err = parseLabels(*labels); err != nil {
+			return result{}, err
+		}
 		if *template == base.Name {
 			progress(cmd).Say("Creating %s. A cluster's first actor of %s waits while that template is made", args[0], base.Name)
 		}
 		if cmd.Flags().Changed("count") {
-			return createActors(cmd, c, args[0], int(*count), *template)
+			return createActors(cmd, c, args[0], int(*count), *template, options)
 		}
-		err := c.CreateActorWithLimits(cmd.Context(), args[0], *template, limits)
+		err = c.CreateActorWith(cmd.Context(), args[0], *template, options)
 		return says(map[string]string{"id": args[0], "template": *template}, "Created actor %s from %s", args[0], *template), err
 	})
 }
 
 // createActors registers count actors, called prefix-0, prefix-1 and so on. It sends a batch at a time, so that it can show
 // progress.
-func createActors(cmd *cobra.Command, c *client.Client, prefix string, count int, template string) (result, error) {
+func createActors(cmd *cobra.Command, c *client.Client, prefix string, count int, template string, o client.ActorOptions) (result, error) {
 	if count < 1 {
 		return result{}, usageError("--count must be 1 or more")
 	}
@@ -54,7 +64,7 @@ func createActors(cmd *cobra.Command, c *client.Client, prefix string, count int
 		for i := range ids {
 			ids[i] = fmt.Sprintf("%s-%d", prefix, done+i)
 		}
-		if err := c.CreateActors(cmd.Context(), ids, template); err != nil {
+		if err := c.CreateActorsWith(cmd.Context(), ids, template, o); err != nil {
 			if done > 0 && !wantsJSON(cmd) {
 				fmt.Fprintf(cmd.ErrOrStderr(), "At least %d were created. The same command makes the rest.\n", done)
 			}
@@ -71,9 +81,13 @@ func actorListCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "list", Short: "List actors, a page at a time", Args: takes(0)}
 	limit := cmd.Flags().Int("limit", 100, "the most to list, up to 1000")
 	after := cmd.Flags().String("after", "", "begin after this `ID`")
-	prefix := cmd.Flags().String("prefix", "", "only those whose ids begin with this `text`")
+	readFilter := filterFlags(cmd)
 	return withClient(cmd, func(c *client.Client, _ []string) (result, error) {
-		actors, next, err := c.ActorsWithPrefix(cmd.Context(), *prefix, *after, *limit)
+		filter, err := readFilter()
+		if err != nil {
+			return result{}, err
+		}
+		actors, next, err := c.FindActors(cmd.Context(), filter, *after, min(*limit, 1000))
 		return result{map[string]any{"actors": actors, "next": next}, func(w io.Writer) {
 			writeActors(w, actors...)
 			if next != "" {
@@ -90,6 +104,8 @@ func actorShowCommand() *cobra.Command {
 		return result{a, func(w io.Writer) {
 			writeActors(w, a)
 			writeLimits(w, a)
+			writeLabelling(w, a.Labelling)
+			writeUsage(w, a.Usage)
 			for _, lost := range a.Lost {
 				fmt.Fprintf(w, "A crash lost requests %d to %d\n", lost.First, lost.Last)
 			}

@@ -16,25 +16,26 @@ func init() {
 
 func tokenCreateCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "create (--actor ID | --prefix TEXT | --read | --admin) [--ttl 24h]",
+		Use:   "create (--actor ID | --prefix TEXT | --tenant NAME | --read | --admin) [--ttl 24h]",
 		Short: "Make a token, and print it. It cannot be shown again",
 		Args:  takes(0),
 	}
 	var scope client.Scope
 	cmd.Flags().StringVar(&scope.Actor, "actor", "", "allow anything to the actor of this `id`")
 	cmd.Flags().StringVar(&scope.Prefix, "prefix", "", "allow anything to the actors whose ids begin with this `text`, such as team-a-")
+	cmd.Flags().StringVar(&scope.Tenant, "tenant", "", "allow anything to the actors and templates of this `tenant`, and to make its tokens")
 	// --read lets a token see the whole cluster's status and metrics. It is off because they tell of all the tenants. Turn it on for
 	// Prometheus or the dashboard. It has no gain to measure. See journal/tokens.md.
 	cmd.Flags().BoolVar(&scope.Read, "read", false, "allow the status and metrics, as for Prometheus or the dashboard")
 	// --admin lets a token do everything. It is off so that no token gets that by omission. Turn it on for an operator. It has no gain
 	// to measure. See journal/tokens.md.
 	cmd.Flags().BoolVar(&scope.Admin, "admin", false, "allow everything")
-	cmd.MarkFlagsMutuallyExclusive("actor", "prefix", "read", "admin")
+	cmd.MarkFlagsMutuallyExclusive("actor", "prefix", "tenant", "read", "admin")
 	ttl := cmd.Flags().Duration("ttl", 0, "how long it lasts (default: until it is revoked)")
 	note := cmd.Flags().String("note", "", "whose it is, or what for")
 	return withClient(cmd, func(c *client.Client, _ []string) (result, error) {
 		if scope == (client.Scope{}) {
-			return result{}, usageError("say what the token is for: --actor ID, --prefix TEXT, --read or --admin")
+			return result{}, usageError("say what the token is for: --actor ID, --prefix TEXT, --tenant NAME, --read or --admin")
 		}
 		t, err := c.CreateToken(cmd.Context(), scope, *ttl, *note)
 		return result{t, func(w io.Writer) {
@@ -67,6 +68,8 @@ func describeScope(s client.Scope) string {
 		return "everything"
 	case s.Read:
 		return "reading"
+	case s.Tenant != "":
+		return "tenant " + s.Tenant
 	case s.Prefix != "":
 		return "actors " + s.Prefix + "*"
 	}

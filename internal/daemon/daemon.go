@@ -152,6 +152,9 @@ type daemon struct {
 	drain
 
 	router *router.Router
+	copier *copier
+	quotas *workerQuotas
+
 	// nodeNames has the names of the live nodes.
 	nodeNames atomic.Pointer[[]string]
 	// board gathers the cluster's overview. It is nil until there is a router.

@@ -249,6 +249,7 @@ func (d *daemon) startNode(ctx context.Context) error {
 		Memory:          d.Memory,
 		CheckpointEvery: d.CheckpointEvery,
 		Link:            link{d},
+		Tenants:         d.quotas,
 		Stray:           d.awayFromPacks,
 		HandOver:        d.handOver,
 		ComeBack:        d.comeBack,
@@ -266,6 +267,7 @@ func (d *daemon) startNode(ctx context.Context) error {
 	}
 	d.restoreDrain()
 	peerServer := peer.NewServer(localNode{d.node, d}, d.Keys.ResumingTLS(), d.Lease, d.Log)
+	peer.PermitsQuestion.Handle(peerServer, d.quotas.grant)
 	d.answerOverviewQuestions(peerServer)
 	peer.OutputQuestion.Handle(peerServer, d.liveOutput)
 	if err := d.serve(peerServer, d.PeerListen); err != nil {
@@ -304,6 +306,7 @@ func (d *daemon) startRouter(ctx context.Context) error {
 	})
 	d.startOverview(dialer)
 	d.logs = d.logSources(dialer)
+	d.background(func(ctx context.Context) { d.quotas.keepClaiming(ctx, dialer) })
 	d.metrics.Gauge("torpor_lifelines", "Nodes whose death this one would see at once.", dialer.Lifelines.Load)
 	lifelines := &lifelines{daemon: d, dialer: dialer, watched: map[actor.Holder]context.CancelFunc{}}
 	watch, started := d.watching(ctx)

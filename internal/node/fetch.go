@@ -42,7 +42,7 @@ func (n *Node) locateWorkingSet(rec actor.Record) workingSet {
 func (n *Node) swamped(req *queuedRequest) bool {
 	n.mu.Lock()
 	newHere := !req.Record.Held() && n.actors[req.Record.UID] == nil
-	swamped := newHere && n.table.Swamped(req.slot.Arrived, req.deadline, req.queued)
+	swamped := newHere && n.table.Swamped(n.tenantOf(req.Record.ID).Name, req.slot.Arrived, req.deadline, req.queued)
 	n.mu.Unlock()
 	return swamped && n.locateWorkingSet(req.Record).cold
 }

@@ -316,6 +316,7 @@ func (a *localActor) updateScheduler(s schedule.State) bool {
 	}
 	a.expectLocked(&s)
 	a.addRungCostsLocked(&s)
+	a.noteTenantLocked(&s)
 	n.table.Update(a.uid, s)
 	if a.awake() && n.table.Pressed() {
 		a.instance.Trim()

@@ -56,6 +56,9 @@ type Config struct {
 	// RegistryWait is how long an answer waits for a registry that is silent. Zero stands for a minute.
 	RegistryWait time.Duration
 
+	// Tenants is nil if no actor has one.
+	Tenants Tenants
+
 	// Stray, if set, reports whether an actor's packs belong only on other machines. It is for the metrics.
 	Stray func(actor.UID) bool
 

@@ -191,6 +191,7 @@ func (a *localActor) commit(v view) {
 		}
 		s.checkpoint.Hold = hold
 	}
+	a.addUsage(v, s.cut)
 	n.cfg.Passed("packs")
 	began := time.Now()
 	if !a.apply(a.commitStep(v, s.checkpoint, began)) {

@@ -108,6 +108,9 @@ func (n *Node) serve(ctx context.Context, attempt *peer.Attempt, span *tracing.S
 		Bytes:   len(attempt.Body),
 		Value:   req,
 	}
+	if err := n.checkStoredQuota(req); err != nil {
+		return err
+	}
 	if n.swamped(req) {
 		return &peer.TurnedBack{Reason: peer.Swamped, Detail: "more actors wait for the store than it can serve in time"}
 	}
@@ -178,7 +181,7 @@ func (n *Node) enqueue(req *queuedRequest, onlyIfHere bool) (*localActor, error)
 			return nil, &peer.TurnedBack{Reason: peer.Busy, Detail: detailDraining}
 		case onlyIfHere:
 			return nil, &peer.TurnedBack{Reason: peer.Busy, Detail: detailNotCached}
-		case !req.Record.Held() && n.table.Hopeless(req.slot.Arrived, req.deadline, req.queued):
+		case !req.Record.Held() && n.table.Hopeless(n.tenantOf(req.Record.ID).Name, req.slot.Arrived, req.deadline, req.queued):
 			detail := n.explainLocked("more actors wait for a worker than can get one in time")
 			return nil, &peer.TurnedBack{Reason: peer.Swamped, Detail: detail}
 		}

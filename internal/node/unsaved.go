@@ -114,7 +114,7 @@ func (a *localActor) whyHeldLocked(now time.Time) string {
 		}
 	}
 	if a.waitingFor == detailNoWorker {
-		return a.node.explainLocked(detailNoWorker)
+		return a.whyNoWorkerLocked()
 	}
 	return a.withSaveErrLocked(a.waitingFor)
 }

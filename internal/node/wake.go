@@ -101,6 +101,7 @@ func (a *localActor) recordWake(report wakeReport) {
 	report.restore = took - report.activation
 	a.lastWake = report
 
+	a.inc.rec.Usage.Wakes++
 	n.cfg.Metrics.Wakes.WithLabelValues(report.from).Inc()
 	if n.cfg.Stray != nil && n.cfg.Stray(a.inc.rec.Home()) {
 		n.cfg.Metrics.StrayWakes.WithLabelValues(report.from).Inc()

@@ -161,7 +161,7 @@ func (rr *routedRequest) queueAndRun(ctx context.Context) error {
 // saysNothingOfEarlierAttempts reports whether a refusal promises that the request did nothing, but shows that only of its last attempt.
 func (rr *routedRequest) saysNothingOfEarlierAttempts(code actor.Code) bool {
 	switch code {
-	case actor.NotDelivered, actor.Overloaded:
+	case actor.NotDelivered, actor.Overloaded, actor.OverQuota:
 		return true
 	case actor.NotFound:
 		// A guest may have acted on the world. What any other request did has gone with the actor, and Fork looks for its targets.

@@ -188,7 +188,10 @@ func TestEveryGetAnswersAsTheSpecSays(t *testing.T) {
 	r := pair(t)
 	c, id := r.admin(t), r.actor(t, "read")
 	expect(t, "200", c, "POST "+client.ActorPath(id, "x"), "")
-	fill := strings.NewReplacer("{id}", id, "nodes/{name}", "nodes/node-1", "templates/{name}", "templates/probe")
+	idle := r.tenant(t, client.TenantSettings{}) // It has no actor, so its webhook is never called.
+	expect(t, "200", idle.Client, "PUT /v1/webhook", `{"url": "https://hooks.test/"}`)
+	fill := strings.NewReplacer("{id}", id, "nodes/{name}", "nodes/node-1", "templates/{name}", "templates/probe",
+		"{tenant}", idle.name, "webhook", "webhook?tenant="+idle.name)
 	for path, item := range spec().Paths.Map() {
 		if path = fill.Replace(path); item.Get != nil && !strings.Contains(path, "{") {
 			expect(t, "200", c, "GET "+path, "")

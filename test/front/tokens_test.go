@@ -75,10 +75,18 @@ func TestALimitedTokenHasNothingElse(t *testing.T) {
 		"POST /v1/tokens":        `{"admin": true}`,
 	}
 
-	for _, scope := range []client.Scope{{Actor: mine}, {Prefix: mine + "-"}, {Read: true}} {
+	// A tenant may make these calls, for what is its own. tenants_test.go and webhooks_test.go show that they give it no more.
+	ofTenants := []string{"GET /v1/templates", "GET /v1/tokens", "DELETE /v1/tokens/{token}", "GET /v1/build-cache"}
+	bodies["POST /v1/build-cache"] = `{"steps": [{"name": "torpor-build-1"}]}`
+	tenant := r.tenant(t, client.TenantSettings{}).name
+
+	for _, scope := range []client.Scope{{Actor: mine}, {Prefix: mine + "-"}, {Read: true}, {Tenant: tenant}} {
 		c := r.as(t, 1, r.token(t, scope, 0).Token)
 		for path, item := range spec().Paths.Map() {
 			for method := range item.Operations() {
+				if scope.Tenant != "" && slices.Contains(ofTenants, method+" "+path) {
+					continue
+				}
 				status := !strings.Contains(path, "{id}/") || path == "/v1/actors/{id}/timeline"
 				public := path == "/healthz" || path == "/readyz" || path == "/v1/revision"
 				if public || method == http.MethodGet && (path == "/v1/actors" || scope.Read && status) {
@@ -93,6 +101,9 @@ func TestALimitedTokenHasNothingElse(t *testing.T) {
 				target := strings.Join(parts, "/")
 				if strings.HasPrefix(path, "/v1/secrets") {
 					target += "?owner=actor:" + victim // Without an owner, these calls are about the token's own secrets.
+				}
+				if path == "/v1/webhook" {
+					target += "?tenant=" + victim
 				}
 				expect(t, forbidden, c, method+" "+target, bodies[method+" "+path])
 			}

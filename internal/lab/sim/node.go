@@ -134,13 +134,13 @@ func (n *node) serve(a *attempt) {
 	l.slot = mailbox.QueuedRequest[*queuedRequest]{Router: a.Router, Counter: a.Counter, After: a.After, Arrived: l.Arrived, Value: l}
 	if l.r == nil {
 		switch {
-		case !l.Held && n.table.Swamped(l.Arrived, l.Deadline, now) && n.arrivalOf(s, a.Record.Head.Root).cold:
+		case !l.Held && n.table.Swamped("", l.Arrived, l.Deadline, now) && n.arrivalOf(s, a.Record.Head.Root).cold:
 			a.turnBack(peer.Swamped)
 			return
 		case a.IfWarm && !n.cache.has(s, a.Record.Head.Root):
 			a.turnBack(peer.Busy)
 			return
-		case !l.Held && !n.cfg.naive && n.table.Hopeless(l.Arrived, l.Deadline, now):
+		case !l.Held && !n.cfg.naive && n.table.Hopeless("", l.Arrived, l.Deadline, now):
 			a.turnBack(peer.Swamped)
 			return
 		}

@@ -43,6 +43,9 @@ const smallCache = 32 << 20
 
 // instance implements node.Instance. The methods that have no comment here are described there.
 type instance struct {
+	// used is what Used has reported so far.
+	used actor.Usage
+
 	log     *slog.Logger
 	metrics *metrics.Metrics
 

@@ -61,6 +61,7 @@ func describeProtocol() []string {
 		shapeOf("drop", reflect.TypeFor[Drop]()),
 		shapeOf("prefetch", reflect.TypeFor[Prefetch]()),
 		shapeOf("drain", reflect.TypeFor[Drain]()),
+		PermitsQuestion.shape(),
 		OutputQuestion.shape(),
 		ReportQuestion.shape(),
 		OverviewQuestion.shape(),

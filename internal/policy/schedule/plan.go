@@ -71,8 +71,12 @@ func (t *Table[K]) Plan(now time.Time) (changed []K) {
 	c := t.count(now)
 	t.largest = c.largest
 	t.findGrown(&c, now)
+	t.countTenants(&c)
+	t.interleaveTenants(&c)
 	t.admitBytes(&c, now)
 	t.mergeLines(&c, now)
+	t.interleaveTenants(&c)
+	t.holdBackUnpermitted(&c)
 	t.chooseClaimant(&c, now)
 	unserved, wanted := t.admit(&c, now)
 
@@ -97,6 +101,7 @@ func (t *Table[K]) Plan(now time.Time) (changed []K) {
 			}
 		}
 	}
+	t.keepQuotas(&c)
 	excess = t.askToGiveWay(&c, excess)
 	t.stopGrown(&c, now)
 	t.makeWay(&c, now)

@@ -73,6 +73,7 @@ type State struct {
 	// Guessed is set if Expect comes from other actors, because this one has not run here.
 	Guessed bool
 
+	Owner
 	Ladder
 }
 
@@ -104,6 +105,10 @@ type Table[K comparable] struct {
 	// entries is a slice, so that the same events give the same plan. byKey has the same entries.
 	entries []*entry[K]
 	byKey   map[K]*entry[K]
+
+	// permits has what SetPermits was given. tenants is from the last Plan, and is nil if no tenant wanted a worker.
+	permits map[string]int
+	tenants map[string]*tenantTally
 
 	// Plan sets the fields below.
 	workerFree     bool        // workerFree is the result of WorkerFree.
@@ -142,6 +147,10 @@ type entry[K comparable] struct {
 	admitted    int64     // admitted is the RAM that it was expected to hold at roseAt.
 	withinBound int64     // withinBound is the RAM that it held when the node was last within its bound.
 	stoppedAt   time.Time // stoppedAt is when it was stopped for having grown past both, if the node has been over its bound since.
+
+	// Plan sets these if there are tenants. nth is how many workers the tenant will have before this actor gets one.
+	owner *tenantTally
+	nth   int
 
 	// These fields have meaning only during one Plan.
 	place time.Time // place is the key by which mergeLines sorts.
@@ -268,7 +277,7 @@ func (t *Table[K]) Unstarted(actors int) int {
 // Overdue reports whether an actor should give up its worker between two requests, to be fair to others.
 func (t *Table[K]) Overdue(k K, now time.Time) bool {
 	e := t.byKey[k]
-	return t.starved && e != nil && e.hasWorker() && now.Sub(e.granted) > quantum
+	return e != nil && (t.starved || t.LacksPermits(e.Tenant)) && e.hasWorker() && now.Sub(e.granted) > quantum
 }
 
 // Crowded returns until when the queue for workers counts as long and moving. It is zero if the queue was lately empty.
@@ -281,32 +290,24 @@ func (t *Table[K]) Crowded() time.Time {
 
 // Hopeless reports whether a request that has waited since then stands no chance of a worker
 // by its deadline. It says so only on good evidence: a long queue, whose pace has been measured.
-func (t *Table[K]) Hopeless(since, deadline, now time.Time) bool {
+func (t *Table[K]) Hopeless(tenant string, since, deadline, now time.Time) bool {
 	if len(t.grants) < paceSample {
 		return false
 	}
-	ahead := 0
-	for _, e := range t.entries {
+	ahead := t.aheadOf(tenant, func(e *entry[K]) bool {
 		waitsForLink := t.lacksBytes(e) || e.Fresh && t.delay > slowLink
-		if e.Wants && !e.Awake && !e.hasWorker() && !waitsForLink && !e.Since.After(since) {
-			ahead++
-		}
-	}
+		return e.Wants && !e.Awake && !e.hasWorker() && !waitsForLink && !e.Since.After(since)
+	})
 	pace := now.Sub(t.grants[0]) / paceSample
 	return ahead >= 2*t.workers && time.Duration(ahead)*pace > 2*deadline.Sub(now)
 }
 
 // Swamped is Hopeless for the link: it reports whether a cold wake stands no chance of its bytes in time.
-func (t *Table[K]) Swamped(since, deadline, now time.Time) bool {
+func (t *Table[K]) Swamped(tenant string, since, deadline, now time.Time) bool {
 	if t.delay <= slowLink {
 		return false
 	}
-	ahead := 0
-	for _, e := range t.entries {
-		if e.Wants && t.lacksBytes(e) && e.order == None && !e.Since.After(since) {
-			ahead++
-		}
-	}
+	ahead := t.aheadOf(tenant, func(e *entry[K]) bool { return e.Wants && t.lacksBytes(e) && e.order == None && !e.Since.After(since) })
 	return ahead >= t.fetchers() && time.Duration(ahead/t.fetchers())*t.delay > deadline.Sub(now)
 }
 

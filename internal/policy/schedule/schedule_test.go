@@ -85,7 +85,7 @@ func TestRefusesEarlyOnlyOnEvidence(t *testing.T) {
 		table.Update(fmt.Sprint(i), State{Wants: true, Since: start.Add(time.Duration(i))})
 	}
 	for i := range paceSample {
-		if table.Hopeless(now, now.Add(time.Second), now) {
+		if table.Hopeless("", now, now.Add(time.Second), now) {
 			t.Fatalf("hopeless after only %d grants", i)
 		}
 		table.Plan(now)
@@ -93,10 +93,10 @@ func TestRefusesEarlyOnlyOnEvidence(t *testing.T) {
 		now = now.Add(100 * time.Millisecond)
 	}
 	// The 84 that are left will take 8.4 s.
-	if !table.Hopeless(now, now.Add(time.Second), now) || table.Hopeless(now, now.Add(9*time.Second), now) {
+	if !table.Hopeless("", now, now.Add(time.Second), now) || table.Hopeless("", now, now.Add(9*time.Second), now) {
 		t.Error("misjudged the queue")
 	}
-	if table.Hopeless(start.Add(-time.Second), now.Add(time.Second), now) {
+	if table.Hopeless("", start.Add(-time.Second), now.Add(time.Second), now) {
 		t.Error("hopeless at the head of the queue")
 	}
 }
@@ -175,7 +175,7 @@ func TestOnASlowLinkAColdWakeGetsItsBytesBeforeItsWorker(t *testing.T) {
 	if table.Overdue("warm", start.Add(time.Hour)) {
 		t.Error("an actor must make way for those that could not use its worker")
 	}
-	if late := start.Add(10); !table.Swamped(late, start.Add(time.Second), start) || table.Swamped(late, start.Add(10*time.Second), start) {
+	if late := start.Add(10); !table.Swamped("", late, start.Add(time.Second), start) || table.Swamped("", late, start.Add(10*time.Second), start) {
 		t.Error("misjudged the queue for the link")
 	}
 
