@@ -36,6 +36,9 @@ func (d *daemon) rebuildIfOld(ctx context.Context, addrs []string) error {
 		return err
 	}
 	defer reg.Close()
+	if d.hasOwnKeeper() {
+		reg.HostKeeperIn(d.Store)
+	}
 	return catalog.Rebuild{Catalog: catalog.Catalog{Store: st, Key: key}, Registry: reg, Log: d.Log}.RunIfNeeded(ctx)
 }
 
@@ -46,6 +49,7 @@ func (d *daemon) startCatalog(ctx context.Context) error {
 		Catalog:  catalog.Catalog{Store: d.store.(store.ObjectStore), Key: d.packKey},
 		Registry: d.registry,
 		Node:     d.Name,
+		Nodes:    d.liveNames,
 		Log:      d.Log,
 		Without:  d.Without,
 	}
@@ -82,6 +86,14 @@ func (d *daemon) startCatalog(ctx context.Context) error {
 	m.Counter("torpor_catalog_stored_bytes_total", "Bytes of both, for one copy.", stats.Bytes.Load)
 	m.Counter("torpor_catalog_failures_total", "Segments and snapshots that this node failed to put.", stats.Failures.Load)
 	m.Counter("torpor_catalog_takeovers_total", "Times that this node became the catalog's writer.", stats.Takeovers.Load)
+	return nil
+}
+
+// liveNames returns the sorted names of the live nodes, or nil until the router has started.
+func (d *daemon) liveNames() []string {
+	if names := d.nodeNames.Load(); names != nil {
+		return *names
+	}
 	return nil
 }
 

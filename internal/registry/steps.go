@@ -31,6 +31,9 @@ func (r *Registry) Apply(ctx context.Context, s ownership.Step) (actor.Record, [
 	txn := stepTxn(s, value)
 	txn.Success = append(r.Tenants().Known().announce(s.Event, rec, actor.Labelling{}), txn.Success...)
 	send := func() (*pb.TxnResponse, error) { return r.write(ctx, deletionKey(rec.ID), txn) }
+	if s.Alive != (actor.Holder{}) {
+		ctx = withClaim(ctx) // A holder shows none of its steps until the catalog has it.
+	}
 	if s.ForkPlan != nil {
 		fork, err := forkTxn(rec, *s.ForkPlan, r.Tenants().Known())
 		if err != nil {

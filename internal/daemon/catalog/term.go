@@ -32,11 +32,6 @@ const (
 	checkTimeout = 20 * time.Second
 )
 
-// maxBacklog is the most revisions that a new writer catches up on. Beyond that it puts a snapshot. For each thousand
-// revisions that etcd sends a watch that is behind, it reads all the rest of its history, and takes no write meanwhile.
-// So the cost grows with the square of the backlog. journal/catalog-review.md has the times.
-const maxBacklog = 20_000
-
 // term is one stretch of time for which a node is the writer.
 type term struct {
 	*Writer
@@ -52,6 +47,9 @@ type term struct {
 	changes  changeSet     // changes has those after mark.Logged, up to the latest claim.
 	unlogged bool          // unlogged is set while no segment has followed this term's snapshot.
 	failing  bool          // failing is set if the store has refused since this term last made progress.
+
+	pace         paceMeter
+	lastGaveUpAt time.Duration // lastGaveUpAt is the pace at which an earlier writer handed over, or zero. See pace.go.
 }
 
 // run writes until another takes over, or the watch on the registry breaks. state shows this term as the writer.
@@ -63,8 +61,7 @@ func (t *term) run(ctx context.Context, state registry.CatalogState) error {
 	defer t.checkedTerms.Add(-1)
 	t.mark = state.Mark
 	t.raised = state.Mark
-	backlog := state.Revision - t.mark.Reached
-	if !t.rival && t.mark.Reached != 0 && t.mark.Claim >= t.firstClaim && backlog <= cmp.Or(t.maxBacklog, maxBacklog) {
+	if !t.rival && t.mark.Reached != 0 && t.mark.Claim >= t.firstClaim && t.prefersCatchingUp(ctx, state.Revision-t.mark.Reached) {
 		err := t.writeSegments(ctx, state.Revision)
 		if !errors.Is(err, registry.ErrCompacted) {
 			return err
@@ -160,6 +157,7 @@ func (t *term) writeSegments(ctx context.Context, since int64) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	feed := follow(ctx, t.Registry, t.mark.Reached, t.name, since)
+	go t.showAliveWhileCatchingUp(ctx, feed)
 	var lastClaim, lastBusy time.Time // lastBusy is when a segment was last claimed or written.
 	watching := false
 	for {
@@ -181,6 +179,9 @@ func (t *term) writeSegments(ctx context.Context, since int64) error {
 			}
 			if err := t.serve(ctx, claim); err != nil {
 				return err
+			}
+			if rest := time.Until(lastClaim.Add(t.perNode(gapPerNode))); rest >= time.Millisecond {
+				wait.Sleep(ctx, rest)
 			}
 			continue
 		}
@@ -213,6 +214,7 @@ func (t *term) serve(ctx context.Context, claim registry.Claim) error {
 	if err := t.era.check(); err != nil {
 		return err
 	}
+	began := time.Now()
 	asked := t.mustWrite.Swap(false)
 	putting := len(t.changes) > 0 || t.unlogged || asked
 	if putting {
@@ -248,7 +250,10 @@ func (t *term) serve(ctx context.Context, claim registry.Claim) error {
 	if errors.Is(err, registry.ErrEraOver) { // Those who wait need a claim of the new era.
 		_, err = t.Registry.Catalog().ClaimNumber(ctx)
 	}
-	return err
+	if err != nil || !putting {
+		return err
+	}
+	return t.judgePace(ctx, began)
 }
 
 // checkStore returns nil if the mark may rise: nobody has replaced this writer's registry or ended its tenure,
