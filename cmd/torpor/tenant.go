@@ -105,7 +105,8 @@ func writeTenants(w io.Writer, tenants ...client.Tenant) {
 	fmt.Fprintln(w, "NAME\tACTORS\tSTORED\tWORKERS\tMEMORY\tDISK\tCPUS\tEGRESS")
 	for _, t := range tenants {
 		q, c := t.Quotas, t.Ceiling
-		fmt.Fprintf(w, "%s\t%v\t%v\t%v\t", t.Name, orAny(q.Actors, q.Actors), orAny(q.Stored, (*size)(&q.Stored)), orAny(int64(q.Workers), q.Workers))
+		stored := orAny(q.Stored, (*size)(&q.Stored))
+		fmt.Fprintf(w, "%s\t%v\t%v\t%v\t", t.Name, orAny(q.Actors, q.Actors), stored, orAny(int64(q.Workers), q.Workers))
 		fmt.Fprintf(w, "%v\t%v\t%v\t%s\n", (*size)(&c.Memory), (*size)(&c.Disk), c.CPUs, cmp.Or(strings.Join(c.AllowEgress, ","), "-"))
 	}
 }

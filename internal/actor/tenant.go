@@ -119,3 +119,12 @@ type Sharing struct {
 	// or who are very many. See journal/tenants.md.
 	SharePages bool `json:"share_pages,omitempty"`
 }
+
+// WorkerClaim is what one node wants of a tenant's quota of workers. See package permits.
+type WorkerClaim struct {
+	Tenant string
+	Quota  int
+	// Wants counts the tenant's actors that have work to do, and InUse those that have a worker.
+	// Holds counts the node's permits, or is InUse if that is more.
+	Wants, InUse, Holds int
+}

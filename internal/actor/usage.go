@@ -41,7 +41,8 @@ type UsageReport struct {
 
 // Report returns u as the API shows it.
 func (u Usage) Report() UsageReport {
-	return UsageReport{CPU: u.CPU, Wakes: u.Wakes, Received: u.Received, Sent: u.Sent, Stored: u.Stored + u.Inherited, LastUse: DateOf(u.LastUse)}
+	stored := u.Stored + u.Inherited
+	return UsageReport{CPU: u.CPU, Wakes: u.Wakes, Received: u.Received, Sent: u.Sent, Stored: stored, LastUse: DateOf(u.LastUse)}
 }
 
 // DateOf returns the time of some Unix seconds, or the zero time for 0.

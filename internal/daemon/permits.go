@@ -11,7 +11,7 @@ import (
 )
 
 // claimTimeout is how long a node waits for the steward before it goes by its own part of each quota. It is a judgement.
-const claimTimeout = time.Second
+const claimTimeout = 3 * time.Second
 
 // workerQuotas gets this node its permits, and gives out those of all nodes while it is the steward. It implements node.Tenants.
 type workerQuotas struct {
@@ -44,7 +44,7 @@ func (q *workerQuotas) grant(from peer.Claims) (map[string]int, error) {
 // keepClaiming renews the node's claims until ctx ends. It sends nothing while no tenant with a quota has work here.
 func (q *workerQuotas) keepClaiming(ctx context.Context, dialer *peer.Dialer) {
 	var renew <-chan time.Time
-	var last []permits.Claim
+	var last []actor.WorkerClaim
 	var refused map[string]bool // refused has the tenants that last got less than they wanted. To ask sooner would not help them.
 	for {
 		isDue := false
@@ -56,7 +56,7 @@ func (q *workerQuotas) keepClaiming(ctx context.Context, dialer *peer.Dialer) {
 			isDue, renew = true, nil
 		}
 		claims := withReleases(q.d.node.Claims(), last)
-		isUrgent := func(c permits.Claim) bool { return c.Wants > c.Holds && !refused[c.Tenant] }
+		isUrgent := func(c actor.WorkerClaim) bool { return c.Wants > c.Holds && !refused[c.Tenant] }
 		if len(claims) == 0 || !isDue && renew != nil && !slices.ContainsFunc(claims, isUrgent) {
 			continue
 		}
@@ -72,10 +72,10 @@ func (q *workerQuotas) keepClaiming(ctx context.Context, dialer *peer.Dialer) {
 }
 
 // withReleases adds an empty claim for each tenant of which the node held permits at its last claim, and now wants none.
-func withReleases(claims, last []permits.Claim) []permits.Claim {
+func withReleases(claims, last []actor.WorkerClaim) []actor.WorkerClaim {
 	for _, old := range last {
-		if old.Holds+old.Wants > 0 && !slices.ContainsFunc(claims, func(c permits.Claim) bool { return c.Tenant == old.Tenant }) {
-			claims = append(claims, permits.Claim{Tenant: old.Tenant})
+		if old.Holds+old.Wants > 0 && !slices.ContainsFunc(claims, func(c actor.WorkerClaim) bool { return c.Tenant == old.Tenant }) {
+			claims = append(claims, actor.WorkerClaim{Tenant: old.Tenant})
 		}
 	}
 	return claims
@@ -83,7 +83,7 @@ func withReleases(claims, last []permits.Claim) []permits.Claim {
 
 // ask returns what the steward grants. If that does not answer, each node takes an equal part of each quota, and at least one permit.
 // A tenant may then have too many workers for a while, which is better than none.
-func (q *workerQuotas) ask(ctx context.Context, dialer *peer.Dialer, claims []permits.Claim) map[string]int {
+func (q *workerQuotas) ask(ctx context.Context, dialer *peer.Dialer, claims []actor.WorkerClaim) map[string]int {
 	question := peer.Claims{Node: q.d.Name, Claims: claims}
 	nodes := q.d.router.Nodes()
 	steward := q.d.stewardName()

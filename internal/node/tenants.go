@@ -5,7 +5,6 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node/peer"
-	"github.com/torpor-dev/torpor/internal/policy/permits"
 	"github.com/torpor-dev/torpor/internal/policy/schedule"
 )
 
@@ -50,7 +49,7 @@ func (a *localActor) whyNoWorkerLocked() string {
 }
 
 // Claims returns the node's claims to the workers of tenants that have quotas.
-func (n *Node) Claims() []permits.Claim {
+func (n *Node) Claims() []actor.WorkerClaim {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return n.table.Claims()

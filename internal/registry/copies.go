@@ -15,10 +15,12 @@ import (
 )
 
 // Every cache between a stored page and a guest shows, by its timing, who else has read that page. So an owner that uses another's template
-// gets a stored copy of it. A copy is a template that has only a former name, and that goes with its last actor once RetireCopies has seen it.
+// gets a stored copy of it.
+// A copy is a template that has only a former name, and that goes with its last actor once RetireCopies has seen it.
 
 const (
-	// copyPatience is how long other nodes leave a copy to the live node that has begun it. copyPoll is how often they look. Both are judgements.
+	// copyPatience is how long other nodes leave a copy to the live node that has begun it.
+	// copyPoll is how often they look. Both are judgements.
 	copyPatience = 5 * time.Minute
 	copyPoll     = 100 * time.Millisecond
 )
@@ -119,7 +121,8 @@ func (r *Registry) tryCopy(ctx context.Context, c CopyNeeded, seen int64, by act
 	if len(dropped) > 0 {
 		ops = append(ops, putGarbage(actor.Garbage{Owner: uid, Packs: dropped}, 0))
 	}
-	_, err = r.txn(ctx, &pb.TxnRequest{Compare: when(present(buildKey(uid)), valueIs(key, string(note)), absent(templatePrefix+name)), Success: ops})
+	stillOurs := when(present(buildKey(uid)), valueIs(key, string(note)), absent(templatePrefix+name))
+	_, err = r.txn(ctx, &pb.TxnRequest{Compare: stillOurs, Success: ops})
 	return err
 }
 

@@ -14,8 +14,8 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
-// An event is written in the same transaction as what it tells of, and stays until a webhook has taken it. So it is delivered at least once,
-// and never for something that did not happen. An actor whose owners have no webhook writes none.
+// An event is written in the same transaction as what it tells of, and stays until a webhook has taken it.
+// So it is delivered at least once, and never for something that did not happen. An actor whose owners have no webhook writes none.
 
 // Hook is a webhook as it is stored.
 type Hook struct {

@@ -40,7 +40,7 @@ func decodeLabelling(kv *mvccpb.KeyValue) (actor.Labelling, error) {
 	return decodeJSON[actor.Labelling](kv)
 }
 
-// relabel returns the writes that take an actor's labelling, and the index, from old to next.
+// relabel returns the writes that take an actor's labelling, and the indexes, from old to next.
 func relabel(id actor.ID, old, next actor.Labelling) (ops []*pb.RequestOp) {
 	for key, value := range old.Labels {
 		if kept, ok := next.Labels[key]; !ok || kept != value {
@@ -50,7 +50,18 @@ func relabel(id actor.ID, old, next actor.Labelling) (ops []*pb.RequestOp) {
 	for key, value := range next.Labels {
 		ops = append(ops, put(labelledWith(key, value)+string(id), nil))
 	}
+	if !next.Expires.IsZero() {
+		ops = append(ops, put(expiringPrefix+string(id), nil))
+	} else if !old.Expires.IsZero() {
+		ops = append(ops, del(expiringPrefix+string(id)))
+	}
 	return ops
+}
+
+// AnyExpiry reports whether any actor has an expiry, and so needs the service clock.
+func (ls Labels) AnyExpiry(ctx context.Context) (bool, error) {
+	kvs, _, err := ls.r.peek(ctx, prefixed(expiringPrefix), 1)
+	return len(kvs) > 0, err
 }
 
 // expireAt gives a set the timer for an expiry, or takes it out if at is zero.
@@ -217,7 +228,8 @@ func (r *Registry) withFarewell(ctx context.Context, txn *pb.TxnRequest, account
 		return err
 	}
 	l, err := decodeLabelling(one(resp, 0))
-	ops := slices.Concat(do(del(key)), relabel(rec.ID, l, actor.Labelling{}), accounts.Of(rec.ID).departure(rec), accounts.announce(why, rec, l))
+	ops := append(relabel(rec.ID, l, actor.Labelling{}), del(key))
+	ops = slices.Concat(ops, accounts.Of(rec.ID).departure(rec), accounts.announce(why, rec, l))
 	txn.Compare = append(txn.Compare, unchanged(key, one(resp, 0).GetModRevision()))
 	txn.Success = append(txn.Success, folded(ops)...)
 	return err

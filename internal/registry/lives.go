@@ -101,7 +101,8 @@ func endLife(id actor.ID) []*pb.RequestOp {
 type contextToken struct{}
 
 // ForToken returns the context for a call that has g. If g is for one actor, the call creates actors and deletes templates only
-// while that actor's life lasts, and cannot use or delete the snapshot of an earlier one. Only an admin can use another owner's private template.
+// while that actor's life lasts, and cannot use or delete the snapshot of an earlier one.
+// Only an admin can use another owner's private template.
 func ForToken(ctx context.Context, g token.Grant) context.Context {
 	return context.WithValue(ctx, contextToken{}, g)
 }

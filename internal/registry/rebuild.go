@@ -286,6 +286,9 @@ func (p *rebuildRules) apply(c Change) (*pb.RequestOp, error) {
 		}
 		return put(c.Key, encodeJSON(set)), err
 
+	case is(expiringPrefix):
+		return nil, nil
+
 	case is(labellingPrefix):
 		// The expiry's timer no longer deletes the actor, as above.
 		l, err := decodeLabelling(kv)

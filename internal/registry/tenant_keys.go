@@ -12,6 +12,7 @@ const (
 	copyPrefix        = "tc/" // UID TENANT → that tenant's copy of that template. TENANT is empty for the actors of none
 	labellingPrefix   = "al/" // ID → an actor's labels and expiry
 	labelledPrefix    = "ai/" // a hash of a label, ID → nothing
+	expiringPrefix    = "ax/" // ID → nothing; that actor has an expiry
 	eventPrefix       = "ev/" // HOOK TIME EVENT → an event that has not been delivered
 	hookTroublePrefix = "et/" // HOOK → what has gone wrong with its deliveries
 )

@@ -30,7 +30,8 @@ func (ts Tokens) indexForTenant(ctx context.Context, g token.Grant) ([]*pb.Reque
 			return nil, err
 		}
 		if counted(resp, 0) >= maxTenantTokens {
-			return nil, actor.Errorf(actor.OverQuota, "tenant %q has made %d tokens that have not expired: give tokens a ttl", g.Tenant, maxTenantTokens)
+			return nil, actor.Errorf(actor.OverQuota,
+				"tenant %q has made %d tokens that have not expired: give tokens a ttl", g.Tenant, maxTenantTokens)
 		}
 	}
 	index := tenantTokenPrefix + g.TenantID

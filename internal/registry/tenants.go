@@ -41,7 +41,8 @@ func (as Accounts) Of(id actor.ID) Account {
 // OfTemplate is Of for a template.
 func (as Accounts) OfTemplate(name string) Account { return as.Of(templateAsID(name)) }
 
-// templateAsID gives a tenant the template that has its very name too, since the names of that one's tags and earlier builds are the tenant's.
+// templateAsID gives a tenant the template that has its very name too,
+// since the names of that one's tags and earlier builds are the tenant's.
 func templateAsID(name string) actor.ID { return actor.ID(name + "-") }
 
 // Tenants has the calls for tenants, their quotas and their usage.

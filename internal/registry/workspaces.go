@@ -132,7 +132,7 @@ func (ws Workspaces) Get(ctx context.Context, id actor.ID) (w Workspace, rec act
 // Create makes an actor, its workspace and its timer in one step, unless accept objects to the template.
 // accept returns the actor's own limits. Create sets w.UID.
 func (ws Workspaces) Create(ctx context.Context, w *Workspace, accept func(actor.Template) (actor.Limits, error)) error {
-	_, created, err := ws.r.create(ctx, w.ID, w.Template, actor.Labelling{}, func(t actor.Template, rec *actor.Record) ([]*pb.RequestOp, error) {
+	with := func(t actor.Template, rec *actor.Record) ([]*pb.RequestOp, error) {
 		w.UID = rec.UID
 		timers := timerSet{ID: w.ID, Timers: []actor.Timer{w.timeout()}}
 		rec.Background = w.Background
@@ -143,7 +143,8 @@ func (ws Workspaces) Create(ctx context.Context, w *Workspace, accept func(actor
 		limits, err := accept(t)
 		rec.Limits = limits
 		return ops, err
-	})
+	}
+	_, created, err := ws.r.create(ctx, w.ID, w.Template, actor.Labelling{}, with)
 	if err == nil && !created {
 		return actor.Errorf(actor.Conflict, "actor %q exists", w.ID)
 	}

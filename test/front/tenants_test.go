@@ -64,7 +64,7 @@ func TestATemplateIsPrivateUntilItIsShared(t *testing.T) {
 		return r.e2b(t, 0, "POST /sandboxes", `{"templateID": "`+app+`"}`, "X-Api-Key: "+bolt.Token).Status
 	}
 	rig.Equal(t, "a sandbox of it", sandbox(), http.StatusForbidden)
-	rig.Equal(t, "E2B's description", r.e2b(t, 0, "GET /templates/"+app, "", "X-Api-Key: "+bolt.Token).Status, http.StatusNotFound)
+	rig.Equal(t, "E2B's description", r.e2b(t, 0, "GET /v2/templates/"+app, "", "X-Api-Key: "+bolt.Token).Status, http.StatusNotFound)
 	rig.Equal(t, "only its owner lists it", listed(acme) && !listed(bolt), true)
 	expect(t, forbidden, acme.Client, "PATCH /v1/templates/"+app, `{"shared": true}`)
 

@@ -89,7 +89,7 @@ func TestALimitedTokenHasNothingElse(t *testing.T) {
 				}
 				status := !strings.Contains(path, "{id}/") || path == "/v1/actors/{id}/timeline"
 				public := path == "/healthz" || path == "/readyz" || path == "/v1/revision"
-				if public || method == http.MethodGet && (path == "/v1/actors" || scope.Read && status) {
+				if public || method == http.MethodGet && (path == "/v1/actors" || scope.Read && status && path != "/v1/tokens") {
 					continue
 				}
 				parts := strings.Split(path, "/")
@@ -108,7 +108,7 @@ func TestALimitedTokenHasNothingElse(t *testing.T) {
 				expect(t, forbidden, c, method+" "+target, bodies[method+" "+path])
 			}
 		}
-		for _, path := range []string{"/debug/pprof/", "/debug/pprof/heap", "/debug/pprof/profile", "/v1/tokens", client.ActorPath(victim, "x")} {
+		for _, path := range []string{"/debug/pprof/", "/debug/pprof/heap", "/debug/pprof/profile", client.ActorPath(victim, "x")} {
 			expect(t, forbidden, c, "GET "+path, "")
 		}
 	}

@@ -69,6 +69,9 @@ func (c Config) keepClock(ctx context.Context) {
 			continue
 		}
 		needed, err := c.Registry.Workspaces().Any(ctx)
+		if err == nil && !needed {
+			needed, err = c.Registry.Labels().AnyExpiry(ctx)
+		}
 		if err == nil && needed {
 			own.count += step
 			err = c.Registry.ServiceClock().Advance(ctx, func(clock registry.Clock) registry.Clock {

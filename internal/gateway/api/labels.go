@@ -84,7 +84,8 @@ func (s *server) checkHasLabelling(ctx context.Context, rec actor.Record, j labe
 	has := all[rec.ID]
 	sameExpiry := has.Expires.Equal(want.Expires) || j.Expires == nil && (j.TTL == nil || has.Expires.IsZero() == want.Expires.IsZero())
 	if err == nil && !(has.Has(want.Labels) && sameExpiry) {
-		return actor.Errorf(actor.Conflict, "actor %q exists, with other labels or another expiry: change them with PATCH /v1/actors/%[1]s", rec.ID)
+		return actor.Errorf(actor.Conflict,
+			"actor %q exists, with other labels or another expiry: change them with PATCH /v1/actors/%[1]s", rec.ID)
 	}
 	return err
 }

@@ -65,7 +65,8 @@ func (s *server) setWebhook(w http.ResponseWriter, r *http.Request) error {
 func (s *server) checkWebhookURL(t actor.Tenant, text string) error {
 	u, err := url.Parse(text)
 	if err != nil || len(text) > maxURL || u.Scheme != "http" && u.Scheme != "https" || u.Hostname() == "" || u.User != nil {
-		return actor.Errorf(actor.BadRequest, "url must begin with https:// or http:// and a host, and have no password and at most %d bytes", maxURL)
+		return actor.Errorf(actor.BadRequest,
+			"url must begin with https:// or http:// and a host, and have no password and at most %d bytes", maxURL)
 	}
 	if t.Name == "" {
 		return nil

@@ -1,33 +1,26 @@
 // Package permits shares each tenant's quota of workers among the nodes.
 //
 // A node lets only as many of a tenant's actors run as it has permits for. It claims them from one node's Ledger, and renews its claim
-// while it has any. The ledger counts a permit as taken until the node says that it has given it up, so it never gives out more than the quota.
-// It stores nothing: a new ledger learns what each node holds from that node's next claim.
+// while it has any. The ledger counts a permit as taken until the node says that it has given it up,
+// so it never gives out more than the quota. It stores nothing: a new ledger learns what each node holds from its next claim.
 package permits
 
 import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
 )
 
 // These are judgements.
 const (
 	// RenewEvery is how often a node renews its claims. One that is silent for claimLife has lost its permits.
 	RenewEvery = 100 * time.Millisecond
-	claimLife  = 3 * time.Second
+	claimLife  = 5 * time.Second
 	// turn is how long a node keeps its place if there are fewer permits than nodes that want one.
 	turn = time.Second
 )
-
-// Claim is what one node wants for one tenant.
-type Claim struct {
-	Tenant string
-	Quota  int
-	// Wants counts the tenant's actors that have work to do, and InUse those that have a worker.
-	// Holds counts the node's permits, or is InUse if that is more.
-	Wants, InUse, Holds int
-}
 
 // Ledger knows which nodes have permits. The zero value is ready, and it is safe for concurrent use.
 type Ledger struct {
@@ -45,7 +38,7 @@ type holder struct {
 }
 
 // Grant returns how many permits a node has from now on.
-func (l *Ledger) Grant(node string, c Claim, now time.Time) int {
+func (l *Ledger) Grant(node string, c actor.WorkerClaim, now time.Time) int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.lines == nil {
@@ -87,7 +80,8 @@ func (l *Ledger) Grant(node string, c Claim, now time.Time) int {
 	return granted
 }
 
-// shareOf deals a quota out to a line, a permit at a time, until each has what it wants. It returns what one of them gets, and what is left.
+// shareOf deals a quota out to a line, a permit at a time, until each has what it wants.
+// It returns what one of them gets, and what is left.
 func shareOf(own *holder, line []*holder, quota int) (share, left int) {
 	left = quota
 	wanting := slices.Clone(line)

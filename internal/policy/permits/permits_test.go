@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
 )
 
 // cluster has each node's permits, as the node itself knows them.
@@ -17,7 +19,7 @@ type cluster struct {
 func (c *cluster) claim(node string, quota, wants int) int {
 	c.now = c.now.Add(RenewEvery / 10)
 	held := c.holds[node]
-	c.holds[node] = c.Grant(node, Claim{Tenant: "acme", Quota: quota, Wants: wants, InUse: min(held, wants), Holds: held}, c.now)
+	c.holds[node] = c.Grant(node, actor.WorkerClaim{Quota: quota, Wants: wants, InUse: min(held, wants), Holds: held}, c.now)
 	return c.holds[node]
 }
 

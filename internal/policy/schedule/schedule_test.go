@@ -175,7 +175,8 @@ func TestOnASlowLinkAColdWakeGetsItsBytesBeforeItsWorker(t *testing.T) {
 	if table.Overdue("warm", start.Add(time.Hour)) {
 		t.Error("an actor must make way for those that could not use its worker")
 	}
-	if late := start.Add(10); !table.Swamped("", late, start.Add(time.Second), start) || table.Swamped("", late, start.Add(10*time.Second), start) {
+	late := start.Add(10)
+	if !table.Swamped("", late, start.Add(time.Second), start) || table.Swamped("", late, start.Add(10*time.Second), start) {
 		t.Error("misjudged the queue for the link")
 	}
 

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/torpor-dev/torpor/internal/policy/permits"
+	"github.com/torpor-dev/torpor/internal/actor"
 )
 
 // This file shares the workers among tenants. The actors of no tenant count as one more.
@@ -42,10 +42,10 @@ func (t *Table[K]) SetPermits(tenant string, n int) {
 }
 
 // Claims returns one for each tenant that wants or has permits here, by name.
-func (t *Table[K]) Claims() []permits.Claim {
-	claims := map[string]permits.Claim{}
+func (t *Table[K]) Claims() []actor.WorkerClaim {
+	claims := map[string]actor.WorkerClaim{}
 	for tenant, n := range t.permits {
-		claims[tenant] = permits.Claim{Tenant: tenant, Holds: n}
+		claims[tenant] = actor.WorkerClaim{Tenant: tenant, Holds: n}
 	}
 	for _, e := range t.entries {
 		if e.Quota == 0 || !e.Wants {
@@ -62,7 +62,7 @@ func (t *Table[K]) Claims() []permits.Claim {
 		c.Holds = max(c.Holds, c.InUse)
 		claims[e.Tenant] = c
 	}
-	return slices.SortedFunc(maps.Values(claims), func(a, b permits.Claim) int { return cmp.Compare(a.Tenant, b.Tenant) })
+	return slices.SortedFunc(maps.Values(claims), func(a, b actor.WorkerClaim) int { return cmp.Compare(a.Tenant, b.Tenant) })
 }
 
 // LacksPermits reports whether the last Plan held back some of a tenant's actors for its quota.
@@ -80,7 +80,8 @@ func (t *Table[K]) countTenants(c *tally[K]) {
 	}
 	t.tenants = map[string]*tenantTally{}
 	for _, e := range t.entries {
-		if e.owner = t.tenants[e.Tenant]; e.owner == nil {
+		e.owner = t.tenants[e.Tenant]
+		if e.owner == nil {
 			e.owner = new(tenantTally)
 			t.tenants[e.Tenant] = e.owner
 		}

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/torpor-dev/torpor/internal/policy/permits"
+	"github.com/torpor-dev/torpor/internal/actor"
 )
 
 func TestATenantsStormDoesNotStarveAnother(t *testing.T) {
@@ -42,7 +42,7 @@ func TestATenantWithAQuotaRunsOnlyOnPermits(t *testing.T) {
 
 	table.SetPermits("acme", 2)
 	wantOrders(t, table, map[string]Order{"a": Run, "b": Run, "c": None, "other": Run})
-	if got := table.Claims(); len(got) != 1 || got[0] != (permits.Claim{Tenant: "acme", Quota: 5, Wants: 3, InUse: 2, Holds: 2}) {
+	if got := table.Claims(); len(got) != 1 || got[0] != (actor.WorkerClaim{Tenant: "acme", Quota: 5, Wants: 3, InUse: 2, Holds: 2}) {
 		t.Errorf("the claims are %+v", got)
 	}
 	if !table.Turn("a").Ending || table.Turn("b").Ending || !table.LacksPermits("acme") {
