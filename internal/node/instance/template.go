@@ -153,9 +153,7 @@ func saveTemplate(ctx context.Context, c node.Cut) (saved SavedTemplate, err err
 	}
 	saved.Own, saved.All = c.(node.SizedCut).Size()
 	c.Committed()
-	if measured, ok := c.(node.MeasuredCut); ok {
-		saved.Lasting = measured.Lasting()
-	}
+	saved.Lasting = c.Lasting()
 	return saved, nil
 }
 
