@@ -66,6 +66,19 @@ func (c Ceiling) CheckSpec(s Spec, owner string) error {
 	return LimitChange{To: s.Limits(), Owner: owner}.refuseRaise(c.Over(Limits{}))
 }
 
+// CheckShared refuses an actor whose limits come from another's template, if they pass the ceiling. An admin has
+// shared that template, so a tenant that may reach the whole internet may also reach the hosts that the template names.
+func (c Ceiling) CheckShared(l Limits, template string) error {
+	l.EgressHeaders = nil
+	if slices.Contains(c.AllowEgress, "*") {
+		l.AllowEgress = nil
+	}
+	if err := (LimitChange{To: l}).refuseRaise(c.Over(Limits{})); err != nil {
+		return Errorf(Forbidden, "template %q gives more than the tenant may have (%v): give the actor lower limits", template, err)
+	}
+	return nil
+}
+
 // CheckStored refuses whatever could make a full tenant store more.
 func (t Tenant) CheckStored() error {
 	if !t.Full {

@@ -97,6 +97,9 @@ func (r *Registry) register(ctx context.Context, id actor.ID, template string, l
 		}
 		rec = newRecord(id, t, decodeFloor(one(resp, 3)))
 		ops, err := with(t, &rec)
+		if err == nil {
+			err = accounts.checkCeiling(ctx, rec, t)
+		}
 		if err != nil {
 			return actor.Record{}, false, err
 		}

@@ -58,6 +58,9 @@ func (r *Registry) createSome(ctx context.Context, ids []actor.ID, template stri
 		return cmp.Or(r.createSome(ctx, ids[:i], template), r.createSome(ctx, ids[i:], template))
 	}
 	t, stillThere, err := r.startingPoint(ctx, accounts, owner, stored)
+	if err == nil {
+		err = accounts.checkCeiling(ctx, actor.Record{ID: ids[0]}, t)
+	}
 	if err != nil {
 		return err
 	}

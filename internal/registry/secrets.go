@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"context"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -54,7 +55,7 @@ func (ss Secrets) Change(ctx context.Context, owner, name string, change func(*a
 		} else if resp.Responses[2].GetResponseRange().Count >= maxSecrets {
 			err = actor.Errorf(actor.Conflict, "the owner %q has %d secrets, which is the limit: delete one first", owner, maxSecrets)
 		} else {
-			err = ss.r.CheckRoom()
+			err = cmp.Or(ss.r.CheckRoom(), ss.checkTenantHasRoom(ctx))
 		}
 		if err != nil {
 			return secret, err

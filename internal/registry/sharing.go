@@ -120,3 +120,12 @@ func (r *Registry) ParentFor(ctx context.Context, name, from string, id actor.UI
 	t, _, err := r.startingPoint(ctx, accounts, accounts.OfTemplate(name).Tenant, one(resp, 0))
 	return t, err
 }
+
+// checkCeiling refuses a tenant's new actor of t, if t is another's and would give it more than the tenant may have.
+func (as Accounts) checkCeiling(ctx context.Context, rec actor.Record, t actor.Template) error {
+	owner := as.Of(rec.ID)
+	if owner.Name == "" || isAdmins(ctx) || as.OfTemplate(t.Name).ID == owner.ID {
+		return nil
+	}
+	return owner.Ceiling.CheckShared(rec.Spec(t).Limits(), t.Name)
+}

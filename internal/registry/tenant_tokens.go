@@ -82,3 +82,22 @@ func (ts Tokens) CheckMadeFrom(ctx context.Context, g token.Grant, id string) er
 	}
 	return nil
 }
+
+// maxTenantSecrets bounds the secrets of all of a tenant's tokens together, since it can make tokens itself. It is a judgement.
+const maxTenantSecrets = 10_000
+
+// checkTenantHasRoom refuses a new secret to a token whose tenant has too many.
+func (ss Secrets) checkTenantHasRoom(ctx context.Context) error {
+	g, _ := ctx.Value(contextToken{}).(token.Grant)
+	if g.Tenant == "" {
+		return nil
+	}
+	ofOwners := func(kind string) *pb.RequestOp {
+		return countOf(prefixed(secretPrefix + kind + actor.Tenant{Name: g.Tenant}.Prefix()))
+	}
+	resp, err := ss.r.run(ctx, ofOwners("prefix:"), ofOwners(actor.ActorOwnerPrefix))
+	if err == nil && counted(resp, 0)+counted(resp, 1) >= maxTenantSecrets {
+		return actor.Errorf(actor.OverQuota, "tenant %q has %d secrets, which is the limit: delete one first", g.Tenant, maxTenantSecrets)
+	}
+	return err
+}

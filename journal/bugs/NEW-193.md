@@ -1,6 +1,7 @@
 # NEW-193. A guest can tell by timing which of a template's files another tenant has read
 
-This bug is open. The audit's inventory called it S4.
+The audit's inventory called it S4. It was open until [tenants](../tenants.md) got stored copies of their own, which is the second way under "Review".
+The rest of this entry is from before that. The test now makes two tenants, where it made two tokens for a prefix: those still share pages, as SECURITY.md says.
 
 ## How it showed
 
@@ -31,7 +32,7 @@ Another way is to make every read of a template as slow as the store's slowest, 
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./test -run TestATenantCannotTellWhichFilesAnotherHasRead
+    go test ./test -run TestATenantCannotTellWhichFilesAnotherHasRead
 
 ## Cost
 

@@ -92,6 +92,13 @@ func TestATenantStaysWithinItsLimits(t *testing.T) {
 	} {
 		rig.Equal(t, what, client.Code(acme.derive(t, acme.name+"-app", "probe", spec)), client.Forbidden)
 	}
+	admin, open := tenant{Client: r.admin(t)}, rig.NewName("open")
+	rig.Check(t, admin.derive(t, open, "probe", client.Spec{AllowEgress: []string{"other.test"}}))
+	expect(t, "200", admin.Client, "PATCH /v1/templates/"+open, `{"shared": true, "share_pages": true}`)
+	expect(t, forbidden, acme.Client, "PUT /v1/actors/"+acme.name+"-b", `{"template": "`+open+`"}`)
+	rig.Equal(t, "many at once", client.Code(acme.CreateActors(t.Context(), []string{acme.name + "-b"}, open)), client.Forbidden)
+	expect(t, "201", acme.Client, "PUT /v1/actors/"+acme.name+"-b", `{"template": "`+open+`", "allow_egress": []}`)
+
 	id := acme.actor(t, "a")
 	narrower, err := acme.CreateToken(t.Context(), client.Scope{Actor: id}, 0, "")
 	rig.Check(t, err)

@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/gateway/httpx"
 	"github.com/torpor-dev/torpor/internal/registry"
@@ -156,6 +158,8 @@ const (
 type tenantState struct {
 	// importing has a value for each of its templates that this node is making.
 	importing chan struct{}
+	// changes paces the changes to its webhook, of which every node is told.
+	changes *rate.Limiter
 	// summing has a value while its usage is being read. It guards usage.
 	summing chan struct{}
 	usage   actor.TenantUsage
@@ -163,12 +167,15 @@ type tenantState struct {
 
 // These are judgements.
 const (
-	tenantsKept   = 16 << 10
-	importsAtOnce = 2
+	tenantsKept      = 16 << 10
+	importsAtOnce    = 2
+	changesPerSecond = 1
+	changesAtOnce    = 10
 )
 
 func (s *server) stateOf(t actor.Tenant) *tenantState {
 	fresh := &tenantState{importing: make(chan struct{}, importsAtOnce), summing: make(chan struct{}, 1)}
+	fresh.changes = rate.NewLimiter(changesPerSecond, changesAtOnce)
 	kept, _, _ := s.tenants.PeekOrAdd(t.ID, fresh)
 	return cmp.Or(kept, fresh)
 }

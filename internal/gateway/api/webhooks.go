@@ -48,6 +48,9 @@ func (s *server) setWebhook(w http.ResponseWriter, r *http.Request) error {
 	if err := s.checkWebhookURL(a.Tenant, body.URL); err != nil {
 		return err
 	}
+	if !grantOf(r).Admin() && !s.stateOf(a.Tenant).changes.Allow() {
+		return actor.Errorf(actor.Overloaded, "a tenant may set its webhook about once a second: try again")
+	}
 	h, err := s.Registry.Events().SetHook(r.Context(), a.Name, body.Webhook, body.NewSecret)
 	if err != nil {
 		return err
