@@ -287,10 +287,14 @@ func (s *server) listActors(w http.ResponseWriter, r *http.Request) error {
 	if page, err = s.filterByBuild(r.Context(), page, r.URL.Query().Get("build")); err != nil {
 		return err
 	}
+	live := map[actor.Holder]bool{}
+	for _, n := range s.Router.Nodes() {
+		live[n.Holder] = true
+	}
 	var recs []actor.Record
 	for _, rec := range page {
 		var err error
-		if rec.Held() {
+		if rec.Held() && !live[rec.Holder] {
 			// Its holder may be dead, which Lookup finds out.
 			rec, err = s.Router.Lookup(r.Context(), rec.ID)
 		}
