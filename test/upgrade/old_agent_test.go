@@ -14,6 +14,9 @@ import (
 func TestWhatAnOldGuestAgentCannotDoIsNeverSilent(t *testing.T) {
 	t.Parallel()
 	for _, from := range releases(t) {
+		if from.format > 4 {
+			continue // Its agent can do all of this.
+		}
 		t.Run(from.commit[:8], func(t *testing.T) {
 			t.Parallel()
 			c := newCluster(t, from, 1)
