@@ -156,6 +156,9 @@ type daemon struct {
 	drain
 
 	router *router.Router
+	copier *copier
+	quotas *workerQuotas
+
 	// nodeNames has the names of the live nodes.
 	nodeNames atomic.Pointer[[]string]
 	// board gathers the cluster's overview. It is nil until there is a router.
@@ -222,6 +225,7 @@ func (d *daemon) start(ctx context.Context) error {
 		d.findKeepers,
 		d.startSecrets,
 		d.startRuntime,
+		d.startTenants,
 		d.startNode,
 		d.startRouter,
 		d.startRepair,
