@@ -32,7 +32,7 @@ const (
 	layoutEvery = 8
 	// The packs of the last recentSaves saves are not merged, and sparePacks more are allowed than the live bytes need.
 	recentSaves = 4
-	sparePacks  = 6
+	sparePacks  = 4
 	// maxCredit bounds the credit that can be saved up for each purpose.
 	maxCredit = 3 * pack.Size
 	// copyReadTimeout bounds the wait for one batch of pages to copy.

@@ -318,7 +318,7 @@ func TestVacuumGivesSpaceBack(t *testing.T) {
 	Eventually(t, func() error {
 		var total int64
 		for _, s := range r.Servers {
-			files, _ := filepath.Glob(filepath.Join(s.Config.Dir, "*", "*"))
+			files, _ := filepath.Glob(filepath.Join(s.Config.Dir, "volumes", "*"))
 			for _, file := range files {
 				if info, err := os.Stat(file); err == nil {
 					total += info.Size()
