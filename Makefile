@@ -26,7 +26,7 @@ COMMIT = $(shell test -e .git && git rev-parse HEAD 2>/dev/null)
 torpor:
 	@$(NEED_GO)
 	@$(call need,patch,patch)
-	third_party/etcd/build.sh -ldflags '-X main.commit=$(COMMIT)' -o bin/torpor ./cmd/torpor
+	third_party/go/patched.sh third_party/etcd/build.sh -ldflags '-X main.commit=$(COMMIT)' -o bin/torpor ./cmd/torpor
 
 # This command finds every use of `need` that `make demo` and `make test` can reach, and prints the packages that are missing.
 MISSING_PACKAGES = sed -n 's/.*call need,\([^,]*\),\([a-z0-9 -]*\)).*/\1 \2/p' Makefile $(filter-out mk/cgroup2.mk,$(wildcard mk/*.mk)) | \
