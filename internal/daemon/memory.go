@@ -35,13 +35,20 @@ const (
 	minSlack = 64 << 20
 )
 
+// share returns one part in so many of the bound's first GiB, and half as much of the rest, up to 1 GiB in all.
+// A large node's caches need not grow as fast as its guests' RAM.
+func (d *daemon) share(parts int64) int64 {
+	first := min(d.Memory, 1<<30)
+	return min((first+(d.Memory-first)/2)/parts, 1<<30)
+}
+
 // engineMemory is for cached frames, unsaved pages, and the packs that are being saved. It is part of the heap.
-func (d *daemon) engineMemory() int64 { return min(d.Memory/8, 1<<30) }
+func (d *daemon) engineMemory() int64 { return d.share(8) }
 
 // heapMemory is what the Go heap may fill with garbage before it is collected. It is enough for an engine that is full,
 // because saves begin after the guests have been let in, and a heap that grew only then would pass the bound.
 func (d *daemon) heapMemory() int64 {
-	return max(heapFor(d.engineMemory()+otherHeap), d.engineMemory()+min(d.Memory/16, 1<<30))
+	return max(heapFor(d.engineMemory()+otherHeap), d.engineMemory()+d.share(16))
 }
 
 // heapFor returns the least room for a heap in which so many bytes are live. With less, the garbage collector would run without end.
@@ -54,7 +61,7 @@ func (d *daemon) margin() int64 {
 }
 
 // warmMemory is for the kernel's cache of the disk cache, of spilled pages, and of what the node reads from a store server's files.
-func (d *daemon) warmMemory() int64 { return min(d.Memory/16, 1<<30) }
+func (d *daemon) warmMemory() int64 { return d.share(16) }
 
 // requestMemory is the most for the requests in progress, and idleConnMemory for the other connections.
 // Neither is set aside: they are part of the heap, which is measured, and taken from the guests' part.

@@ -14,3 +14,13 @@ func TestOnlyALargeRegistryIsBlamedForALargeHeap(t *testing.T) {
 		t.Error("with a large heap, only a large registry must be full")
 	}
 }
+
+func TestALargeNodeSetsAsideUnderAQuarterOfItsBound(t *testing.T) {
+	t.Parallel()
+	var d daemon
+	for d.Memory = 6 << 30; d.Memory <= 1<<40; d.Memory += 1 << 30 {
+		if aside := d.heapMemory() + volumeServerMemory + d.warmMemory() + d.margin(); aside > d.Memory/4 {
+			t.Fatalf("a node of %d GiB sets aside %d MiB", d.Memory>>30, aside>>20)
+		}
+	}
+}
