@@ -138,6 +138,7 @@ func specFlags(flags *pflag.FlagSet, spec *actor.Spec) {
 	flags.Float64Var(&spec.CPUs, "cpus", 0, "ceiling on an actor's processors (default: the cluster's)")
 	flags.IntVar(&spec.Processes, "processes", 0, "ceiling on an actor's processes and threads (default: the cluster's)")
 	flags.DurationVar(&spec.MaxBusy, "max-busy", 0, "how long one request, stream or hold may last (default 1h)")
+	flags.DurationVar(&spec.CheckpointEvery, "checkpoint-every", 0, "how long acknowledged work may go unsaved (default: the cluster's)")
 	flags.BoolVar(&spec.IgnoreSync, "ignore-sync", false,
 		"answer at once although the guest has called fsync. A crash can then undo what a database has confirmed")
 }
