@@ -19,7 +19,7 @@ const (
 	// maxSenders is how many batches may be in flight. It is a judgement.
 	maxSenders = 4
 	// A batch takes no more jobs once it has maxBatch operations, or maxBatchBytes. That
-	// leaves room for its last job, since etcd allows 128 along any path of a transaction.
+	// leaves room for its last job, since a member allows 256 along any path of a transaction.
 	maxBatch      = 64
 	maxBatchBytes = 256 << 10
 

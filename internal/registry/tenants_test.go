@@ -159,3 +159,16 @@ func TestAnExpiryThatWasPutOffDeletesNothing(t *testing.T) {
 	must(r.Delete(ctx, "a"))
 	equal(t, "a key that is left", must(r.anyName(ctx, prefixed(labellingPrefix), prefixed(labelledPrefix), prefixed(duePrefix))), "")
 }
+
+func TestARebuildKeepsAQuotaAndLabelsButNoExpiry(t *testing.T) {
+	r, ctx := start(t)
+	newTenant(ctx, r, "acme", 3)
+	l := actor.Labelling{Labels: map[string]string{"k": "v"}, Expires: time.Now().Add(time.Minute)}
+	for _, id := range numberedIDs("acme-", 3) {
+		first(r.CreateLabelled(ctx, id, "box", l, func(actor.Template) (actor.Limits, error) { return actor.Limits{}, nil }))
+	}
+	r = rebuilt(ctx, t, r)
+	_, _, err := r.Create(ctx, "acme-more", "box")
+	equal(t, "the error of one more", actor.CodeOf(err), actor.OverQuota)
+	equal(t, "the labelling", must(r.Labels().Of(ctx, actor.Record{ID: "acme-0"}))["acme-0"], actor.Labelling{Labels: l.Labels})
+}

@@ -138,8 +138,8 @@ func StayAsleep(r actor.Record) Step {
 func Abandon(r actor.Record) Step {
 	s := Step{Garbage: &actor.Garbage{Owner: r.UID, Orphans: FirstOrphan(r)}}
 	if r.Unsaved {
-		s.Event = actor.EventCrashed
 		r.Rollbacks++
+		s.Event = actor.EventCrashed
 	}
 	if r.Seq > r.Settled {
 		if len(r.Lost) >= maxLost {
