@@ -31,7 +31,7 @@ type Outcome struct {
 // signals go to the command. If nobody reads the output any more, the error is syscall.EPIPE.
 func Run(ctx context.Context, a *agent.Client, cmd agent.Command, tty bool, stdout, stderr io.Writer) (Outcome, error) {
 	signals := make(chan os.Signal, 8)
-	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM, syscall.SIGQUIT, syscall.SIGPIPE, syscall.SIGWINCH)
+	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM, syscall.SIGQUIT, syscall.SIGPIPE)
 	if !signal.Ignored(syscall.SIGHUP) { // Under nohup, SIGHUP must stay ignored.
 		signal.Notify(signals, syscall.SIGHUP)
 	}
@@ -40,7 +40,9 @@ func Run(ctx context.Context, a *agent.Client, cmd agent.Command, tty bool, stdo
 	defer giveUp(nil)
 
 	cmd.Stdin = true
+	var resized <-chan os.Signal
 	if tty {
+		resized = watchSize(running)
 		cmd.Terminal = new(terminalSize())
 	}
 	stopWatchingStart := context.AfterFunc(ctx, func() { giveUp(errors.New("interrupted before the command was seen to start")) })
@@ -61,6 +63,7 @@ func Run(ctx context.Context, a *agent.Client, cmd agent.Command, tty bool, stdo
 			giveUp(fmt.Errorf("send the input: %w", err))
 		}
 	}()
+	go forwardSize(running, resized, p)
 	go forwardSignals(running, signals, p, tty, giveUp)
 
 	status, err := p.Wait(stdout, stderr)
@@ -121,16 +124,20 @@ func (w *lineWatcher) Read(p []byte) (int, error) {
 	return n, err
 }
 
+func forwardSize(running context.Context, resized <-chan os.Signal, p *agent.Process) {
+	for {
+		select {
+		case <-resized:
+			_ = p.Resize(terminalSize())
+		case <-running.Done():
+			return
+		}
+	}
+}
+
 // forwardSignals passes the first signal on. A second kills the command, and a third gives up on it.
 // Errors are left to Wait, which meets the same ones.
 func forwardSignals(running context.Context, signals <-chan os.Signal, p *agent.Process, tty bool, giveUp func(error)) {
-	resized := make(chan struct{}, 1)
-	defer close(resized)
-	go func() {
-		for range resized {
-			_ = p.Resize(terminalSize())
-		}
-	}()
 	count := 0
 	for {
 		var sig os.Signal
@@ -140,10 +147,7 @@ func forwardSignals(running context.Context, signals <-chan os.Signal, p *agent.
 			return
 		}
 		switch {
-		case sig == syscall.SIGWINCH && tty && len(resized) == 0:
-			resized <- struct{}{}
-			continue
-		case sig == syscall.SIGWINCH || sig == syscall.SIGPIPE:
+		case sig == syscall.SIGPIPE:
 			continue
 		case count > 1:
 			giveUp(fmt.Errorf("gave up on process %d, which may still run", p.PID))

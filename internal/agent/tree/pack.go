@@ -9,7 +9,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"syscall"
+
+	"github.com/torpor-dev/torpor/internal/support/inode"
 )
 
 const (
@@ -59,14 +60,12 @@ func (o *Omissions) Error() string {
 	return text
 }
 
-type inode struct{ device, number uint64 }
-
 // packer writes one stream.
 type packer struct {
 	out    *tar.Writer
 	format Format
 	// firstNames has the entry that holds the contents of each file with several names.
-	firstNames map[inode]string
+	firstNames map[inode.ID]string
 	omitted    Omissions
 }
 
@@ -80,7 +79,7 @@ func Pack(w io.Writer, src string, format Format) error {
 	if !info.IsDir() && !info.Mode().IsRegular() {
 		return fmt.Errorf("%s is neither a file nor a folder", src)
 	}
-	p := packer{out: tar.NewWriter(w), format: format, firstNames: map[inode]string{}}
+	p := packer{out: tar.NewWriter(w), format: format, firstNames: map[inode.ID]string{}}
 	if err := p.pack(src, ".", info); err != nil {
 		return err
 	}
@@ -94,7 +93,8 @@ func Pack(w io.Writer, src string, format Format) error {
 func (p *packer) pack(path, name string, info fs.FileInfo) (err error) {
 	// Only PAX holds the fractions of a second.
 	h := &tar.Header{Format: tar.FormatPAX, Name: name, Mode: int64(info.Mode().Perm()), ModTime: info.ModTime()}
-	if first, linked := p.firstNames[inodeOf(info)]; linked && p.format == Whole {
+	id, _ := inode.Of(info)
+	if first, linked := p.firstNames[id]; linked && p.format == Whole {
 		h.Typeflag = tar.TypeLink
 		h.Linkname = first
 		return p.out.WriteHeader(h)
@@ -111,6 +111,7 @@ func (p *packer) pack(path, name string, info fs.FileInfo) (err error) {
 		if h.Linkname, err = os.Readlink(path); err != nil {
 			return p.omit(path, name, err)
 		}
+		h.Linkname = filepath.ToSlash(h.Linkname)
 	case kind == fs.ModeNamedPipe && p.format == Whole:
 		h.Typeflag = tar.TypeFifo
 	case kind == fs.ModeNamedPipe:
@@ -123,15 +124,10 @@ func (p *packer) pack(path, name string, info fs.FileInfo) (err error) {
 	return p.writeFirst(h, info)
 }
 
-func inodeOf(info fs.FileInfo) inode {
-	stat := info.Sys().(*syscall.Stat_t)
-	return inode{uint64(stat.Dev), stat.Ino}
-}
-
 // writeFirst writes the header of an entry to which later ones may be hard links.
 func (p *packer) writeFirst(h *tar.Header, info fs.FileInfo) error {
-	if info.Sys().(*syscall.Stat_t).Nlink > 1 {
-		p.firstNames[inodeOf(info)] = h.Name
+	if id, linked := inode.Of(info); linked {
+		p.firstNames[id] = h.Name
 	}
 	return p.out.WriteHeader(h)
 }
@@ -188,7 +184,7 @@ func (p *packer) packFolder(path string, h *tar.Header) error {
 		return err
 	}
 	for _, file := range files {
-		path, name := path+"/"+file.Name(), filepath.Join(h.Name, file.Name())
+		path, name := path+"/"+file.Name(), filepath.ToSlash(filepath.Join(h.Name, file.Name()))
 		info, err := file.Info()
 		if err == nil {
 			err = p.pack(path, name, info)

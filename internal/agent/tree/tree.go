@@ -12,7 +12,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 )
 
 // Unpack makes what Pack wrote into dst, as cp would: if dst is a folder, the copy goes into it,
@@ -59,7 +58,7 @@ func Unpack(r io.Reader, src, dst string) error {
 
 // writeInto writes to a device or a FIFO.
 func writeInto(path string, data io.Reader) error {
-	f, err := os.OpenFile(path, os.O_WRONLY|syscall.O_NOFOLLOW|syscall.O_NOCTTY, 0)
+	f, err := os.OpenFile(path, deviceFlags, 0)
 	if err != nil {
 		return err
 	}
@@ -91,7 +90,7 @@ func unpackFolder(in *tar.Reader, top *tar.Header, dst string) error {
 			return finishFolders(root, order, made)
 		case err != nil:
 			return fmt.Errorf("read the copy: %w", err)
-		case !filepath.IsLocal(h.Name) || filepath.Clean(h.Name) != h.Name:
+		case !filepath.IsLocal(h.Name) || filepath.ToSlash(filepath.Clean(h.Name)) != h.Name:
 			return fmt.Errorf("the copy has the name %q, which leads out of it", h.Name)
 		case h.Typeflag == tar.TypeLink && !copied[h.Linkname]:
 			return fmt.Errorf("the copy has a hard link to %q, which is not in it", h.Linkname)

@@ -1,3 +1,5 @@
+//go:build unix
+
 package tree
 
 import (
@@ -13,6 +15,9 @@ import (
 
 	"golang.org/x/sys/unix"
 )
+
+// deviceFlags open a device or a FIFO.
+const deviceFlags = os.O_WRONLY | syscall.O_NOFOLLOW | syscall.O_NOCTTY
 
 // writer makes the entries of a copy that are not folders.
 //

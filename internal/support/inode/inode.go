@@ -1,0 +1,5 @@
+// Package inode finds the names that are hard links to one file.
+package inode
+
+// ID is the same for all the names of one file.
+type ID struct{ device, number uint64 }
