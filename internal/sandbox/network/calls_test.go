@@ -45,6 +45,7 @@ func TestHowLongASilentConnectionIsInUse(t *testing.T) {
 		{"a plain request", []string{get}, forever, forever},
 		{"half a plain answer", []string{get, sized}, afterPreamble, afterPreamble},
 		{"a whole plain answer", []string{get, sized, "<cd"}, 0, 0},
+		{"an answer that announces a close", []string{get, "<HTTP/1.1 204 OK\r\nConnection: close\r\n\r\n"}, beforeClose, beforeClose},
 		{"a second plain request", []string{get, sized, "<cd", get}, forever, forever},
 		{"some chunks", []string{get, chunked, long}, afterPreamble, afterPreamble},
 		{"the last chunk", []string{get, chunked, "<1\r\na\r\n0\r\n\r\n"}, 0, 0},

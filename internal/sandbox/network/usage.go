@@ -19,6 +19,8 @@ const (
 	// Less than that may be only TLS session tickets, or the header of an answer that a model is still thinking about.
 	// The models' SDKs give up after 10 minutes.
 	afterPreamble = 10 * time.Minute
+	// A guest may read up to a close that the answer has announced, and would take a reset in its place for a failed call.
+	beforeClose = 10 * time.Second
 
 	// A connection that speaks neither HTTP nor TLS, and whose server has never said a word, may be one that only sends, as
 	// to a log. After the guest's first message it is in use for afterMessage, and a node that wants the actor gone waits less.
@@ -79,6 +81,9 @@ func (u *usage) got(data []byte, now time.Time) {
 func (u *usage) idleAt(hurried bool) time.Time { return u.last.Add(u.silenceAllowed(hurried)) }
 
 func (u *usage) silenceAllowed(hurried bool) time.Duration {
+	if u.answer.ended && u.answer.closes && !u.serverClosed && !u.guestClosed {
+		return beforeClose
+	}
 	if u.serverClosed || u.answer.ended {
 		return 0
 	}
@@ -132,6 +137,8 @@ type httpAnswer struct {
 	known bool  // known is set if the header has said how the answer will end.
 	left  int64 // left counts the bytes of the body that are still to come. It is negative if the body comes in chunks.
 	ended bool
+	// closes is set if the header has said that the server will close the connection afterwards.
+	closes bool
 }
 
 func (a *httpAnswer) begin(data []byte) {
@@ -145,6 +152,7 @@ func (a *httpAnswer) begin(data []byte) {
 	}
 	a.known = resp.ContentLength >= 0 || len(resp.TransferEncoding) > 0
 	a.left = resp.ContentLength
+	a.closes = resp.Close
 	a.add(body)
 }
 
