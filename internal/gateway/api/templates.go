@@ -23,53 +23,54 @@ func (s *server) createTemplate(w http.ResponseWriter, r *http.Request) error {
 	markStreamed(r)
 	listener.ConnOf(r).AllowSlowBody() // The client may be fetching an image as it sends.
 	body := bufio.NewReaderSize(r.Body, httpx.MaxJSON)
-	spec, err := readSpec(body, name)
+	req, err := readTemplateRequest(body, name)
 	if err != nil {
 		return err
 	}
-	if spec.EgressHeaders, err = vault.Accept(grantOf(r), spec.EgressHeaders, s.lives(r)); err != nil {
+	if req.EgressHeaders, err = vault.Accept(grantOf(r), req.EgressHeaders, s.lives(r)); err != nil {
 		return err
 	}
-	t, err := s.Build(r.Context(), name, spec, body)
+	done, err := s.admitTemplate(r, &req)
+	if err != nil {
+		return err
+	}
+	defer done()
+	t, err := s.Build(r.Context(), name, req, body)
 	if err != nil && actor.CodeOf(err) == "" {
 		return actor.Errorf(actor.Unconfirmed, "the template could not be built: %v", err)
 	}
 	if err != nil {
 		return err
 	}
-	return httpx.Reply(w, http.StatusCreated, t)
+	return httpx.Reply(w, http.StatusCreated, s.describeTemplate(r, t))
 }
 
-// readSpec reads the first line of a template's body.
-func readSpec(body *bufio.Reader, name string) (actor.Spec, error) {
+// readTemplateRequest reads the first line of a template's body.
+func readTemplateRequest(body *bufio.Reader, name string) (actor.TemplateRequest, error) {
 	const shape = "one line of JSON and then a tar stream, as torpor template create does"
 	line, err := body.ReadSlice('\n')
 	if err != nil {
-		return actor.Spec{}, actor.Errorf(actor.BadRequest, "the body has no first line (%v): send %s", err, shape)
+		return actor.TemplateRequest{}, actor.Errorf(actor.BadRequest, "the body has no first line (%v): send %s", err, shape)
 	}
 	var asked struct {
 		Name string `json:"name"`
-		actor.Spec
+		actor.TemplateRequest
 	}
 	if err := decodeStrictly(line, &asked, shape); err != nil {
-		return actor.Spec{}, err
+		return actor.TemplateRequest{}, err
 	}
 	if asked.Name != "" && asked.Name != name {
-		return actor.Spec{}, actor.Errorf(actor.BadRequest, "the path names template %q, and the body %.80q", name, asked.Name)
+		return actor.TemplateRequest{}, actor.Errorf(actor.BadRequest, "the path names template %q, and the body %.80q", name, asked.Name)
 	}
-	return asked.Spec, nil
+	return asked.TemplateRequest, asked.Provenance.Check()
 }
 
 // listTemplates also names, as offered, the ready-made template if it can be made and does not exist yet.
 func (s *server) listTemplates(w http.ResponseWriter, r *http.Request) error {
 	all := []json.RawMessage{}
 	hasBase := false
-	err := s.eachTemplate(r.Context(), func(t actor.Template) error {
+	err := s.eachVisibleTemplate(r, func(t actor.Template) error {
 		hasBase = hasBase || t.Name == base.Name
-		t.EgressHeaders = actor.Redacted(t.EgressHeaders)
-		if !grantOf(r).Admin() {
-			t.Env = namesOf(t.Env)
-		}
 		text, err := json.Marshal(t)
 		if err != nil {
 			return err
@@ -96,19 +97,22 @@ func namesOf(env []string) (names []string) {
 	return names
 }
 
-// eachTemplate visits the templates in the order of their names. It holds only a page of them at a time, since any
+// eachTemplate visits the templates whose names have a prefix, in order. It holds only a page of them at a time, since any
 // token can make many large snapshots.
-func (s *server) eachTemplate(ctx context.Context, visit func(actor.Template) error) error {
+func (s *server) eachTemplate(ctx context.Context, prefix string, visit func(actor.Template) error) error {
 	for after := ""; ; {
-		some, more, err := s.Registry.TemplatesAfter(ctx, "", after)
+		some, more, err := s.Registry.TemplatesAfter(ctx, prefix, after)
 		if err != nil {
 			return err
 		}
 		for _, t := range some {
+			after = t.Name
+			if actor.IsBuilders(t.Name) || t.Copy {
+				continue // The build cache has its own list, and a copy goes by the name of its source.
+			}
 			if err := visit(t); err != nil {
 				return err
 			}
-			after = t.Name
 		}
 		if !more {
 			return nil
