@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/internal/template/base"
 )
 
@@ -51,7 +50,7 @@ func addCompletion(cmd *cobra.Command) {
 		"node":     completeFromCluster(nodeNames),
 		"drop":     oneOf("all", "memory"),
 		"method":   oneOf("GET", "POST", "PUT", "PATCH", "DELETE", "HEAD"),
-		"role":     oneOf(localcluster.RoleNode, localcluster.RoleStore, localcluster.RoleRegistry),
+		"role":     oneOf("node", "store", "registry"),
 		"dir":      cobra.FixedCompletions(nil, cobra.ShellCompDirectiveFilterDirs),
 	}
 	cmd.Flags().VisitAll(func(f *pflag.Flag) {

@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"net"
 	"net/http"
 	"net/url"
@@ -20,47 +18,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/internal/support/textfile"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
-func init() { register("", envCommand) }
-
 // findCluster is the advice for a user whose shell does not point at a cluster.
 const findCluster = `For a cluster on this machine: eval "$(torpor env --dir DIR)", with the --dir of ` + "`torpor up`"
-
-func envCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "env --dir DIR",
-		Short: "Print the variables that point a shell at a cluster on this machine",
-		Args:  takes(0),
-	}
-	cmd.Example = `  eval "$(sudo torpor env --dir /var/lib/torpor)"`
-	dir := cmd.Flags().String("dir", "/var/lib/torpor", "the `folder` that torpor up was given")
-	jsonFlag(cmd)
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		info, err := localcluster.Read(*dir)
-		switch {
-		case errors.Is(err, fs.ErrNotExist):
-			return fmt.Errorf("no cluster is up in %s\nStart one with `torpor up --dir %s`, or give another --dir", *dir, shellWord(*dir))
-		case errors.Is(err, fs.ErrPermission):
-			return fmt.Errorf("%w\nIt holds the admin's token, so run this with sudo", err)
-		case err != nil:
-			return err
-		case info.IsCopyIn(*dir):
-			return fmt.Errorf("no cluster is up in %s, which is a copy\nStart it with `torpor up --dir %s`, or give another --dir",
-				*dir, shellWord(*dir))
-		}
-		env := map[string]string{"TORPOR_URL": info.Routers[0], "TORPOR_ROUTERS": strings.Join(info.Routers, ","), "TORPOR_TOKEN": info.Token}
-		return result{env, func(w io.Writer) {
-			for _, name := range []string{"TORPOR_URL", "TORPOR_ROUTERS", "TORPOR_TOKEN"} {
-				fmt.Fprintf(w, "export %s=%s\n", name, shellWord(env[name]))
-			}
-		}}.print(cmd)
-	}
-	return cmd
-}
 
 // shellWord quotes text, if need be, so that a shell reads it as one word.
 func shellWord(text string) string {

@@ -18,7 +18,7 @@ import (
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/admin/console"
-	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
 )
 
 // These are the exit statuses. docs/cli.md says what each means.
@@ -110,7 +110,7 @@ func advise(cmd *cobra.Command, c *client.Client, args []string, err error) erro
 
 // blamesStoredData reports whether a refusal's detail says that the actor's checkpoint cannot be read as it is.
 func blamesStoredData(detail string) bool {
-	return strings.Contains(detail, actor.ErrDamaged.Error()) || strings.Contains(detail, checkpoint.ErrVersion.Error())
+	return strings.Contains(detail, actor.ErrDamaged.Error()) || strings.Contains(detail, pack.ErrVersion.Error())
 }
 
 // cannotReachRouter reports whether err is a failure to connect, and may concern the router at url.

@@ -1,6 +1,6 @@
 // Torpor runs stateful, sandboxed actors on a small pool of workers.
 //
-// This package holds flags and wiring only, in one file for each noun.
+// This package holds flags and wiring only, in one file for each noun. The commands that run a cluster are built only for Linux.
 package main
 
 import (
@@ -8,13 +8,10 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
-
-	"github.com/torpor-dev/torpor/internal/sandbox/volume"
 )
 
 func main() {
-	// If this process was started as a volume server, Main runs that server and exits.
-	volume.Main()
+	serveVolumesIfAsked()
 
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	cmd, err := newRoot().ExecuteContextC(ctx)

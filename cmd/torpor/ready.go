@@ -11,7 +11,6 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
@@ -88,14 +87,14 @@ func problems(members []client.Member) []string {
 	serving := storeServers["serving"] + storeServers["filling"]
 	full := storeServers["full"]
 	down := storeServers["down"]
-	if serving >= replica.Copies || full+down == 0 {
+	if serving >= actor.Copies || full+down == 0 {
 		return found
 	}
 	cause := "too few store servers serve"
-	if serving+full >= replica.Copies {
+	if serving+full >= actor.Copies {
 		cause = "the store is full"
 	}
 	summary := fmt.Sprintf("%s, so no actor can be saved: a checkpoint needs %d servers, and %d serve, %d are full and %d are down",
-		cause, replica.Copies, serving, full, down)
+		cause, actor.Copies, serving, full, down)
 	return append([]string{summary}, found...)
 }

@@ -7,8 +7,6 @@ import (
 	"path/filepath"
 	"strconv"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // Each command is a new process, so what its caller has seen of an actor is kept in a file. A caller is a session of
@@ -24,9 +22,8 @@ func swapSeenRollbacks(cluster, id string, count uint64) (last uint64, known boo
 	if err != nil {
 		return 0, false
 	}
-	session, _ := unix.Getsid(0) // This cannot fail for the calling process.
 	callers := filepath.Join(cache, "torpor", "rollbacks")
-	caller := filepath.Join(callers, strconv.Itoa(session))
+	caller := filepath.Join(callers, strconv.Itoa(callerID()))
 	name := sha256.Sum256([]byte(cluster + " " + id))
 	file := filepath.Join(caller, hex.EncodeToString(name[:16]))
 

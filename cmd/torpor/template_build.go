@@ -1,3 +1,5 @@
+//go:build unix
+
 package main
 
 import (
@@ -19,7 +21,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/admin/console"
 	"github.com/torpor-dev/torpor/internal/builder"
 	"github.com/torpor-dev/torpor/internal/builder/dockerfile"
-	"github.com/torpor-dev/torpor/internal/sandbox/network"
 	"github.com/torpor-dev/torpor/internal/template/base"
 	"github.com/torpor-dev/torpor/internal/template/rootfs"
 )
@@ -61,7 +62,7 @@ func templateBuildCommand() *cobra.Command {
 
 	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
 		name := args[0]
-		err := cmp.Or(checkSpecFlags(spec, flags), network.CheckAllow(b.Egress))
+		err := cmp.Or(checkSpecFlags(spec, flags), checkAllowEgress(b.Egress))
 		if err == nil {
 			b.Agent, err = agentProgram()
 		}

@@ -8,11 +8,9 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
-	"syscall"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/support/inode"
 	"github.com/torpor-dev/torpor/internal/support/tarstream"
 )
 
@@ -96,8 +94,7 @@ func addTree(out *output, src, dst string, edit func(*tar.Header) error) error {
 		defer root.Close()
 		open = root.Open
 	}
-	type inode struct{ dev, ino uint64 }
-	firstName := map[inode]string{}
+	firstName := map[inode.ID]string{}
 	return filepath.Walk(src, func(file string, info fs.FileInfo, err error) error {
 		if err != nil || info.Mode()&fs.ModeSocket != 0 {
 			// A socket is left out, since a tar cannot hold one.
@@ -112,12 +109,12 @@ func addTree(out *output, src, dst string, edit func(*tar.Header) error) error {
 			return fmt.Errorf("read %s: %w", file, err)
 		}
 		h.Name = path.Join(".", tarstream.Clean(dst), rel)
-		if st := info.Sys().(*syscall.Stat_t); st.Nlink > 1 && !info.IsDir() {
-			if first, ok := firstName[inode{st.Dev, st.Ino}]; ok {
+		if id, linked := inode.Of(info); linked {
+			if first, ok := firstName[id]; ok {
 				h.Typeflag = tar.TypeLink
 				h.Linkname = first
 			} else {
-				firstName[inode{st.Dev, st.Ino}] = h.Name
+				firstName[id] = h.Name
 			}
 		}
 		if err := edit(h); err != nil {
@@ -150,29 +147,4 @@ func header(file string, info fs.FileInfo) (h *tar.Header, err error) {
 	h.Gname = ""
 	h.PAXRecords, err = xattrs(file)
 	return h, err
-}
-
-// xattrs returns a file's extended attributes as PAX records.
-func xattrs(file string) (map[string]string, error) {
-	size, err := unix.Llistxattr(file, nil)
-	if err == unix.ENOTSUP || err == nil && size == 0 {
-		return nil, nil
-	}
-	buf := make([]byte, 64<<10) // This is the kernel's limit, for the list and for a value.
-	if size, err = unix.Llistxattr(file, buf); err != nil {
-		return nil, err
-	}
-	records := map[string]string{}
-	for name := range strings.SplitSeq(string(buf[:size]), "\x00") {
-		if name == "" || name == "security.selinux" {
-			// An SELinux label means something only on this machine.
-			continue
-		}
-		n, err := unix.Lgetxattr(file, name, buf)
-		if err != nil {
-			return nil, err
-		}
-		records[tarstream.XattrKey(name)] = string(buf[:n])
-	}
-	return records, nil
 }

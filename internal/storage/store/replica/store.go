@@ -23,7 +23,7 @@ import (
 )
 
 // Copies is how many copies make a pack safe.
-const Copies = 3
+const Copies = actor.Copies
 
 // likely is how far down a pack's order its copies are looked for first. They get further only when several servers fail
 // at once.

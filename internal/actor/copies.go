@@ -1,0 +1,4 @@
+package actor
+
+// Copies is how many store servers keep each pack.
+const Copies = 3
