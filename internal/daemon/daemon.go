@@ -30,8 +30,10 @@ import (
 	"github.com/torpor-dev/torpor/internal/gateway/listener"
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/instance"
+	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/policy/iopriority"
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/logged"
 	"github.com/torpor-dev/torpor/internal/router"
 	"github.com/torpor-dev/torpor/internal/sandbox/gvisor"
 	"github.com/torpor-dev/torpor/internal/sandbox/headerproxy"
@@ -126,6 +128,8 @@ type daemon struct {
 	single store.Scanner
 
 	registry *registry.Registry
+	// logged is the registry as the node uses it. It is nil in a cluster that has no keepers.
+	logged *logged.Registry
 	// addresses has those of the cluster's machines, which guests may not reach.
 	addresses clusterAddresses
 
@@ -152,6 +156,7 @@ type daemon struct {
 	drain
 
 	router *router.Router
+	dialer *peer.Dialer
 	// nodeNames has the names of the live nodes.
 	nodeNames atomic.Pointer[[]string]
 	// board gathers the cluster's overview. It is nil until there is a router.
@@ -219,6 +224,7 @@ func (d *daemon) start(ctx context.Context) error {
 		d.startRuntime,
 		d.startNode,
 		d.startRouter,
+		d.startLog,
 		d.startRepair,
 		d.exportGauges,
 		d.startBaseTemplate,

@@ -2,8 +2,6 @@ package daemon
 
 import (
 	"context"
-	"errors"
-	"slices"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node/peer"
@@ -34,12 +32,11 @@ func (d *daemon) logSources(dialer *peer.Dialer) gather.Sources {
 			if rec.Holder == d.self.Holder {
 				return d.node.Output(ctx, rec.UID, rec.Fence, from)
 			}
-			nodes := d.router.Nodes()
-			i := slices.IndexFunc(nodes, func(n actor.Node) bool { return n.Holder == rec.Holder })
-			if i < 0 {
-				return nil, errors.New("it has no lease")
+			addr, err := d.addrOf(rec.Holder)
+			if err != nil {
+				return nil, err
 			}
-			return peer.OutputQuestion.Ask(ctx, dialer, nodes[i].Addr, peer.OutputRange{UID: rec.UID, Fence: rec.Fence, From: from})
+			return peer.OutputQuestion.Ask(ctx, dialer, addr, peer.OutputRange{UID: rec.UID, Fence: rec.Fence, From: from})
 		},
 		Saved: func(ctx context.Context, rec actor.Record) ([]guestlog.Chunk, error) {
 			return checkpoint.Output(ctx, d.store, d.packKey, rec.UID, rec.Head.Root)

@@ -140,7 +140,7 @@ func (d *daemon) startRuntime(ctx context.Context) error {
 		Agent:     filepath.Join(d.Bin, "torpor-agent"),
 		Metrics:   d.metrics,
 		Log:       d.Log,
-		NextRound: d.registry.NextRound,
+		NextRound: d.nextRound,
 	}
 	keeper := d.newBuildKeeper()
 	rt.Engine, err = checkpoint.NewEngine(checkpoint.Config{
@@ -258,6 +258,7 @@ func (d *daemon) startNode(ctx context.Context) error {
 	if d.StandIn != nil {
 		cfg.Link = nil
 	}
+	d.useLog(&cfg)
 	d.node = node.New(cfg)
 	if d.StandIn == nil {
 		d.startMemoryBound()
@@ -266,6 +267,7 @@ func (d *daemon) startNode(ctx context.Context) error {
 	peerServer := peer.NewServer(localNode{d.node, d}, d.Keys.ResumingTLS(), d.Lease, d.Log)
 	d.answerOverviewQuestions(peerServer)
 	peer.OutputQuestion.Handle(peerServer, d.liveOutput)
+	peer.HeldQuestion.Handle(peerServer, d.answerHeld)
 	if err := d.serve(peerServer, d.PeerListen); err != nil {
 		return err
 	}
@@ -300,6 +302,7 @@ func (d *daemon) startRouter(ctx context.Context) error {
 			return dialer.Node(n.Addr)
 		},
 	})
+	d.dialer = dialer
 	d.startOverview(dialer)
 	d.logs = d.logSources(dialer)
 	d.metrics.Gauge("torpor_lifelines", "Nodes whose death this one would see at once.", dialer.Lifelines.Load)
@@ -346,6 +349,7 @@ func (d *daemon) startAPI(ctx context.Context) error {
 			Logs:          d.logs,
 			Build:         d.buildTemplate,
 			Base:          d.base,
+			CatchUp:       d.catchUp,
 			Members:       d.members,
 			Draining:      d.draining.Load,
 			Metrics:       d.metrics,

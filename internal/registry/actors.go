@@ -199,6 +199,11 @@ func (r *Registry) deleteIf(ctx context.Context, id actor.ID, uid *actor.UID, ch
 		if err != nil {
 			return actor.Record{}, err
 		}
+		silent, err := r.NodeLogs().silence(ctx, rec)
+		if err != nil {
+			return actor.Record{}, err
+		}
+		txn.Compare = append(txn.Compare, silent...)
 		resp, err := r.write(ctx, deletionKey(id), txn)
 		if err != nil || resp.Succeeded {
 			return rec, err

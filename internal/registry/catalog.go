@@ -328,7 +328,7 @@ type Change struct {
 // lasting reports whether the catalog keeps a key. It keeps all that outlive the processes which wrote them,
 // but for the filled starts, which repair finds out again.
 func lasting(key string) bool {
-	for _, prefix := range []string{heartbeat.Prefix, nodePrefix, rejoinedPrefix, catalogPrefix, storeListPrefix} {
+	for _, prefix := range []string{heartbeat.Prefix, nodePrefix, rejoinedPrefix, catalogPrefix, storeListPrefix, logLengthsPrefix} {
 		if strings.HasPrefix(key, prefix) {
 			return false
 		}

@@ -458,25 +458,33 @@ func decodeLost(kv *mvccpb.KeyValue) ([]actor.SeqRange, error) {
 
 func encodeEntry(entry actor.Entry) []byte {
 	e := newEncoder()
+	e.entry(entry)
+	return e.Writer
+}
+
+func (e *encoder) entry(entry actor.Entry) {
 	e.Bytes(entry.Key[:])
 	e.Uint(entry.Print)
 	e.Uint(entry.Origin)
 	e.Uint(uint64(entry.Seq))
 	e.Uint(uint64(entry.Epoch))
 	e.flag(entry.Undone)
-	return e.Writer
 }
 
 func decodeEntry(kv *mvccpb.KeyValue) (actor.Entry, error) {
-	var entry actor.Entry
 	d := newDecoder(kv)
+	entry := d.entry()
+	return entry, d.finish(kv)
+}
+
+func (d *decoder) entry() (entry actor.Entry) {
 	d.fill(entry.Key[:])
 	entry.Print = d.number()
 	entry.Origin = d.number()
 	entry.Seq = actor.Seq(d.number())
 	entry.Epoch = actor.Epoch(d.number())
 	entry.Undone = d.flag()
-	return entry, d.finish(kv)
+	return entry
 }
 
 func encodeGarbage(g actor.Garbage) []byte {

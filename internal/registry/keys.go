@@ -48,6 +48,15 @@ const (
 	seriesPrefix      = "tg/" // a hash of a token's name → the name of the current series of such a token's calls
 )
 
+// These are for nodes' logs, and outlive their leases. NODE is the node's key.
+const (
+	logPrefix        = "lg/" // NODE → the node's log, or nothing
+	logLengthsPrefix = "ll/" // NODE → what that log's keepers had synced at the node's last heartbeat
+)
+
+func logKey(h actor.Holder) string        { return logPrefix + nodeKey(h) }
+func logLengthsKey(h actor.Holder) string { return logLengthsPrefix + nodeKey(h) }
+
 // These are for what must not outlast an actor's life, or a history of the cluster. See lives.go and revisions.go.
 const (
 	lifePrefix      = "ta/" // ID → the life of the tokens for that actor

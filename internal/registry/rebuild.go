@@ -41,7 +41,13 @@ type Source struct {
 	Each func(context.Context, func(Change) error) error
 	// Locate, if set, is given the source's store servers. It returns what gives a server's entry its present address.
 	Locate func(recorded []actor.StoreServer) func(actor.StoreServer) actor.StoreServer
-	// Save is called once the keys are loaded. It puts a snapshot of them in the store, and returns the snapshot's revision.
+	// Without has the names or addresses of store servers that are lost for good, with their keepers.
+	Without []string
+	// AcceptLoss goes on without a node's log that cannot be read, and so forgets the request ids in it.
+	AcceptLoss bool
+	// Close, if set, is called once the keys are loaded. It ends the old generation, so that no old node can take a new log.
+	Close func(context.Context) error
+	// Save is called last. It puts a snapshot of the keys in the store, and returns the snapshot's revision.
 	Save func(context.Context) (revision int64, err error)
 }
 
@@ -84,8 +90,15 @@ func (r *Registry) Rebuild(ctx context.Context, from Source) (Contents, error) {
 		return Contents{}, err
 	}
 	r.cluster = from.Cluster
-	contents, err := r.load(ctx, from)
+	logs := oldLogs{keys: map[string]*mvccpb.KeyValue{}, held: map[actor.Holder][]actor.Record{}}
+	contents, err := r.load(ctx, from, logs)
+	if err == nil && from.Close != nil {
+		err = from.Close(ctx)
+	}
 	if err != nil {
+		return Contents{}, err
+	}
+	if err := r.NodeLogs().sealOld(ctx, logs, from); err != nil {
 		return Contents{}, err
 	}
 
@@ -162,13 +175,13 @@ func (r *Registry) deleteAll(ctx context.Context) error {
 	return nil
 }
 
-// load writes what the source's keys become.
-func (r *Registry) load(ctx context.Context, from Source) (Contents, error) {
+// load writes what the source's keys become, and fills in logs.
+func (r *Registry) load(ctx context.Context, from Source, logs oldLogs) (Contents, error) {
 	enrolled, err := r.Stores(ctx)
 	if err != nil {
 		return Contents{}, err
 	}
-	rules := rebuildRules{floor: (from.Generation - 1) * GenerationSpan, now: time.Now()}
+	rules := rebuildRules{floor: (from.Generation - 1) * GenerationSpan, now: time.Now(), logs: logs}
 	writing, ctx := errgroup.WithContext(ctx)
 	writing.SetLimit(loadsAtOnce)
 	batch := do(put(floorKey, []byte(be64(rules.floor))))
@@ -253,6 +266,7 @@ type rebuildRules struct {
 	now   time.Time
 	// stores collects the store servers, which are written last.
 	stores []actor.StoreServer
+	logs   oldLogs
 }
 
 // apply returns the write for one key, or nil if the key is dropped.
@@ -270,8 +284,15 @@ func (p *rebuildRules) apply(c Change) (*pb.RequestOp, error) {
 	case is(recordPrefix):
 		rec, err := decodeRecord(kv)
 		p.Actors++
+		if rec.Held() {
+			p.logs.held[rec.Holder] = append(p.logs.held[rec.Holder], rec)
+		}
 		rebuilt := timeline.Rebuilt(rec, ownership.Rebuild(rec, p.floor), p.now)
 		return put(c.Key, encodeRecord(rebuilt, stamp{})), err
+
+	case is(logPrefix):
+		p.logs.keys[c.Key] = kv
+		return nil, nil
 
 	case is(templatePrefix):
 		p.Templates++

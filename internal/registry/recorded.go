@@ -77,3 +77,12 @@ func (r *Registry) AwaitOutcome(ctx context.Context, err error) error {
 	}
 	return cmp.Or(r.AwaitRecorded(ctx, 0), err)
 }
+
+// SeenRevision returns the highest revision that any answer has had. It makes no call.
+func (r *Registry) SeenRevision() int64 { return r.highestRevision.Load() }
+
+// RefreshMark returns nil once CatalogMark is as high as any other client had seen it before the call.
+func (r *Registry) RefreshMark(ctx context.Context) error {
+	_, err := r.Catalog().State(ctx)
+	return err
+}

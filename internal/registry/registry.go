@@ -6,7 +6,7 @@
 // returned. The comments call that a late copy. So each transaction is conditional on something that its own success
 // destroys for good, and each caller can tell its own write from another's.
 //
-// Registry has the calls for actors, templates, nodes and garbage. Timers, Tokens, Workspaces, ServiceClock and Catalog
+// Registry has the calls for actors, templates, nodes and garbage. Timers, Tokens, Workspaces, ServiceClock, NodeLogs and Catalog
 // each have the calls for one further subject, and share the Registry's connections.
 //
 // It and the packages below it may import support, auth, policy and telemetry.
@@ -60,6 +60,8 @@ type Registry struct {
 	highestRevision atomic.Int64 // highestRevision is the highest that any answer has had.
 
 	interimWriter atomic.Pointer[InterimWriter]
+
+	logs logState
 
 	life context.Context // life ends at Close.
 	stop context.CancelFunc

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -137,7 +138,7 @@ func (s *Session) keep(ctx context.Context) {
 	// Nothing here waits for a check, so that the lease does not depend on the store. It does no harm in an old registry.
 	ctx = evenInDoubt(ctx)
 	key := nodeKey(s.node.Holder)
-	beat := &pb.TxnRequest{Compare: when(present(key)), Success: do(heartbeat.Beat(key, s.ttl))}
+	var toldLengths []byte
 	tick := time.NewTicker(s.ttl / beatsPerLease)
 	defer tick.Stop()
 	for {
@@ -147,11 +148,17 @@ func (s *Session) keep(ctx context.Context) {
 		case <-tick.C:
 		case <-s.wake:
 		}
+		beat := &pb.TxnRequest{Compare: when(present(key)), Success: do(heartbeat.Beat(key, s.ttl))}
+		lengths := s.r.NodeLogs().ownLengths()
+		if lengths != nil && !bytes.Equal(lengths, toldLengths) {
+			beat.Success = append(beat.Success, put(logLengthsKey(s.node.Holder), lengths))
+		}
 		// The heartbeat is not sent in a batch, where it would queue behind the node's other work.
 		resp, err := s.r.txn(ctx, beat)
 		if err == nil && !resp.Succeeded {
 			s.missingAt(resp.Header.Revision)
 		} else if err == nil {
+			toldLengths = lengths
 			s.noteBeat()
 			s.lastBeatAt.Store(resp.Header.Revision)
 		}

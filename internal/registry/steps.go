@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -16,6 +17,12 @@ import (
 // leasePoll is how often a step or a confirm looks for a lease that it waits for. It is a judgement.
 const leasePoll = 50 * time.Millisecond
 
+// A step in a batch adds at most entriesPerBatch ids, and one that is sent alone adds at most entriesPerTxn. See folded.
+const (
+	entriesPerBatch = 100
+	entriesPerTxn   = 1000
+)
+
 // Apply settles a step: it repeats it until it is known to have happened or never to happen, and waits
 // while s.Alive has no lease. It returns the record with its new revision. The error is actor.ErrFenced if the
 // record has moved on (perhaps after the step happened), ErrAlive, or ctx's, which leaves the step in doubt.
@@ -23,12 +30,21 @@ const leasePoll = 50 * time.Millisecond
 // Equal steps are one step: to settle one that is in doubt, apply it again. Entries
 // come in order of seq, and are marked Undone if the record has settled them.
 func (r *Registry) Apply(ctx context.Context, s ownership.Step) (actor.Record, []actor.Entry, error) {
+	return r.apply(ctx, s, LogKey{Holder: s.Gone}) // Only Reap can end an incarnation of a node that has a log.
+}
+
+// apply is Apply, on the further condition that a log key is unchanged, unless that is zero. The error may be ErrLogChanged.
+func (r *Registry) apply(ctx context.Context, s ownership.Step, sealed LogKey) (actor.Record, []actor.Entry, error) {
 	rec := s.Record
 	if rec.Revision <= 0 { // The condition would match a record that is absent.
 		return actor.Record{}, nil, actor.ErrFenced
 	}
 	value := encodeRecord(rec, stampOf(s))
-	txn := stepTxn(s, value)
+	var ahead []actor.Entry
+	if len(s.Add) > entriesPerBatch {
+		ahead, s.Add = s.Add, nil
+	}
+	txn := stepTxn(s, value, sealed)
 	send := func() (*pb.TxnResponse, error) { return r.write(ctx, deletionKey(rec.ID), txn) }
 	if s.ForkPlan != nil {
 		fork, err := forkTxn(rec, *s.ForkPlan)
@@ -40,7 +56,7 @@ func (r *Registry) Apply(ctx context.Context, s ownership.Step) (actor.Record, [
 		send = func() (*pb.TxnResponse, error) { return r.txn(ctx, txn) }
 	}
 	for {
-		resp, err := send()
+		resp, err := r.sendAfter(ctx, rec.UID, ahead, txn, send)
 		if err != nil {
 			return actor.Record{}, nil, err
 		}
@@ -58,11 +74,26 @@ func (r *Registry) Apply(ctx context.Context, s ownership.Step) (actor.Record, [
 			return actor.Record{}, nil, actor.ErrFenced
 		case goneHasLease:
 			return actor.Record{}, nil, ErrAlive
+		case one(resp, 2).GetModRevision() != sealed.revision:
+			return actor.Record{}, nil, ErrLogChanged
 		}
 		if err := r.awaitLease(ctx, s.Alive, resp.Header.Revision); err != nil {
 			return actor.Record{}, nil, err
 		}
 	}
+}
+
+// sendAfter calls send once it has written ids that are too many for the step's own transaction. Each page has the step's conditions,
+// and if those fail, so has the step. Until the step has happened nobody reads these ids, since the actor is held.
+func (r *Registry) sendAfter(ctx context.Context, uid actor.UID, ids []actor.Entry, step *pb.TxnRequest,
+	send func() (*pb.TxnResponse, error)) (*pb.TxnResponse, error) {
+	for page := range slices.Chunk(ids, entriesPerTxn) {
+		resp, err := r.txn(ctx, &pb.TxnRequest{Compare: step.Compare, Success: putEntries(uid, page), Failure: step.Failure})
+		if !resp.GetSucceeded() {
+			return resp, err
+		}
+	}
+	return send()
 }
 
 // stampOf hashes all of a step, since two steps that spend different request ids can write equal records.
@@ -89,20 +120,25 @@ func stampOf(s ownership.Step) stamp {
 }
 
 // stepTxn returns the transaction for a step, whose record is encoded as value. If the transaction fails, it reads
-// the record and the key of the Gone holder. Both branches end by reading the entries, if the step wants them.
-func stepTxn(s ownership.Step, value []byte) *pb.TxnRequest {
+// the record, the key of the Gone holder and the log key. Both branches end by reading the entries, if the step wants them.
+func stepTxn(s ownership.Step, value []byte, sealed LogKey) *pb.TxnRequest {
 	key := recordKey(s.Record.ID)
 	uid := s.Record.UID
 	txn := &pb.TxnRequest{
 		Compare: when(unchanged(key, s.Record.Revision)),
 		Success: do(put(key, value)),
-		Failure: do(get(key), get(nodeKey(s.Gone))),
+		Failure: do(get(key), get(nodeKey(s.Gone)), get(logKey(sealed.Holder))),
 	}
 	if s.Alive != (actor.Holder{}) {
 		txn.Compare = append(txn.Compare, present(nodeKey(s.Alive)))
 	}
 	if s.Gone != (actor.Holder{}) {
 		txn.Compare = append(txn.Compare, absent(nodeKey(s.Gone)))
+	}
+	if sealed != (LogKey{}) {
+		txn.Compare = append(txn.Compare, sealed.unchanged())
+		// Another seal may have found an entry that no quorum had, and its step may have stopped after some pages.
+		txn.Success = append(txn.Success, delSpan(entriesOf(uid).beyond(entryKey(uid, s.Record.Seq))))
 	}
 	txn.Success = append(txn.Success, putEntries(uid, s.Add)...)
 	if s.Clear > 0 {

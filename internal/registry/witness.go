@@ -139,6 +139,9 @@ func (r *Registry) ReportLost(ctx context.Context, keys [][]byte) ([]actor.ID, e
 }
 
 func (r *Registry) countRollback(ctx context.Context, id actor.ID) error {
+	count := func(rec actor.Record) ownership.Step {
+		return timeline.Forgotten(rec, ownership.CountRollback(rec), time.Now())
+	}
 	for {
 		resp, err := r.read(ctx, get(recordKey(id)))
 		if err != nil || one(resp, 0) == nil {
@@ -148,8 +151,12 @@ func (r *Registry) countRollback(ctx context.Context, id actor.ID) error {
 		if err != nil {
 			return err
 		}
-		_, _, err = r.Apply(ctx, timeline.Forgotten(rec, ownership.CountRollback(rec), time.Now()))
-		if !errors.Is(err, actor.ErrFenced) {
+		if rec.Held() {
+			_, err = r.NodeLogs().end(ctx, rec, count)
+		} else {
+			_, _, err = r.Apply(ctx, count(rec))
+		}
+		if !errors.Is(err, actor.ErrFenced) && !errors.Is(err, ErrLogChanged) {
 			return err
 		}
 	}

@@ -73,6 +73,9 @@ func (rr *routedRequest) readRecord(ctx context.Context) (actor.Record, error) {
 		return rec, nil
 	}
 	rec, err := r.Lookup(ctx, rr.ID)
+	if why, ok := errors.AsType[unreaped](err); ok {
+		rr.obstacle = why.Error()
+	}
 	if err != nil {
 		rr.obstacle = cmp.Or(rr.obstacle, "the registry could not be reached")
 		return rec, err

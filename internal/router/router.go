@@ -35,7 +35,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/policy/placement"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 	"github.com/torpor-dev/torpor/internal/telemetry/metrics"
-	"github.com/torpor-dev/torpor/internal/telemetry/timeline"
 )
 
 // These values are judgements.
@@ -52,6 +51,7 @@ const (
 type Registry interface {
 	Get(ctx context.Context, id actor.ID) (rec actor.Record, alive bool, err error)
 	Apply(ctx context.Context, s ownership.Step) (actor.Record, []actor.Entry, error)
+	Reap(ctx context.Context, rec actor.Record) (actor.Record, error)
 	DeleteOnly(ctx context.Context, id actor.ID, uid *actor.UID) (actor.Record, error)
 	TemplateOf(ctx context.Context, rec actor.Record) (actor.Template, error)
 	AwaitRecorded(ctx context.Context, revision int64) error
@@ -126,6 +126,16 @@ func (r *Router) Group(uid actor.UID) []string {
 	return names
 }
 
+// unreaped says why the incarnation of a holder that has no lease could not be ended.
+type unreaped struct {
+	holder actor.Holder
+	cause  error
+}
+
+func (u unreaped) Error() string {
+	return fmt.Sprintf("%s has no lease, but the actor could not be taken from it: %v", u.holder.Node, u.cause)
+}
+
 // Lookup returns an actor's record. If its holder is dead, that incarnation is
 // first abandoned, so that nobody is told of work that is already lost.
 func (r *Router) Lookup(ctx context.Context, id actor.ID) (actor.Record, error) {
@@ -140,15 +150,15 @@ func (r *Router) Lookup(ctx context.Context, id actor.ID) (actor.Record, error) 
 			}
 			continue
 		}
-		reaped, _, err := r.cfg.Registry.Apply(ctx, timeline.Abandoned(rec, ownership.Reap(rec), timeline.NodeLost, "", time.Now()))
+		reaped, _, err := r.cfg.Registry.Reap(ctx, rec)
 		if err == nil {
-			r.cfg.Log.Warn("gave up on a dead node's actor", "actor", id, "node", rec.Holder.Node, "unsaved", rec.Unsaved)
+			r.cfg.Log.Warn("gave up on a dead node's actor", "actor", id, "node", rec.Holder.Node, "unsaved", reaped.Rollbacks > rec.Rollbacks)
 			r.cfg.Metrics.Rollbacks.Add(float64(reaped.Rollbacks - rec.Rollbacks))
 			return reaped, nil
 		}
-		if !errors.Is(err, actor.ErrFenced) { // The holder is back, or ctx has ended.
-			if err := wait.Sleep(ctx, pollEvery); err != nil {
-				return rec, err
+		if !errors.Is(err, actor.ErrFenced) { // The holder is back, its log cannot be read yet, or ctx has ended.
+			if wait.Sleep(ctx, pollEvery) != nil {
+				return rec, fmt.Errorf("%w: %w", ctx.Err(), unreaped{rec.Holder, err})
 			}
 		}
 	}

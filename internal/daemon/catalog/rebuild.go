@@ -209,10 +209,19 @@ func (b Rebuild) Run(ctx context.Context) (report Report, err error) {
 
 	var saved snapshot
 	save := func(ctx context.Context) (revision int64, err error) {
-		saved, err = b.save(ctx, end, found.Generation, report.Generation)
+		saved, err = b.save(ctx, found.Generation, report.Generation)
 		return saved.revision, err
 	}
-	source := registry.Source{Cluster: found.Cluster, Generation: report.Generation, Each: found.Each, Locate: b.Locate, Save: save}
+	source := registry.Source{
+		Cluster:    found.Cluster,
+		Generation: report.Generation,
+		Each:       found.Each,
+		Locate:     b.Locate,
+		Without:    b.Without,
+		AcceptLoss: b.AcceptLoss,
+		Close:      func(ctx context.Context) error { return b.close(ctx, end, found.Generation, report.Generation) },
+		Save:       save,
+	}
 	if report.Contents, err = b.Registry.Rebuild(ctx, source); err != nil {
 		return Report{}, err
 	}
@@ -293,27 +302,29 @@ func (b Rebuild) recordGap(ctx context.Context, read, generation uint64) error {
 	return b.Registry.RecordGap(ctx, gap)
 }
 
-// save ends the generation that was read, and puts the first snapshot of a new one. From then on, the store is that generation's.
-func (b Rebuild) save(ctx context.Context, end End, read, generation uint64) (snapshot, error) {
+// close ends the generation that was read.
+func (b Rebuild) close(ctx context.Context, end End, read, generation uint64) error {
 	if b.Loaded != nil {
 		if err := b.Loaded(ctx); err != nil {
-			return snapshot{}, err
+			return err
 		}
 	}
 	// A writer that still runs raises its mark no more once its closure is in the store. So the look that follows misses nothing.
 	// The generations after the one that was read are those of other rebuilds, which may yet finish.
 	for earlier := read; earlier < generation; earlier++ {
 		if err := store.PutObject(ctx, b.Store, closure(earlier), nil); err != nil {
-			return snapshot{}, fmt.Errorf("end generation %d: %w", earlier, err)
+			return fmt.Errorf("end generation %d: %w", earlier, err)
 		}
 	}
 	if err := b.bid(ctx, generation); err != nil {
-		return snapshot{}, err
+		return err
 	}
 	moved := errors.New("the store has more of the catalog than was read: stop any node that still runs, and run the rebuild again")
-	if err := b.checkUnchanged(ctx, end, moved); err != nil {
-		return snapshot{}, err
-	}
+	return b.checkUnchanged(ctx, end, moved)
+}
+
+// save puts the first snapshot of a new generation. From then on, the store is that generation's.
+func (b Rebuild) save(ctx context.Context, read, generation uint64) (snapshot, error) {
 	if err := b.recordGap(ctx, read, generation); err != nil {
 		return snapshot{}, err
 	}

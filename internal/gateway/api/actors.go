@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -50,7 +51,7 @@ type crashLoopJSON struct {
 }
 
 // describe returns the status of each record's actor. It asks the nodes that hold them which ones have a worker,
-// because the registry is not told of each freeze.
+// because the registry is not told of each freeze. It also brings recs up to date.
 func (s *server) describe(ctx context.Context, recs ...actor.Record) []actorJSON {
 	states := map[actor.UID]string{}
 	holders := map[actor.Holder][]actor.UID{}
@@ -59,11 +60,16 @@ func (s *server) describe(ctx context.Context, recs ...actor.Record) []actorJSON
 			holders[rec.Holder] = append(holders[rec.Holder], rec.UID)
 		}
 	}
+	var catchingUp sync.WaitGroup
+	if s.CatchUp != nil {
+		catchingUp.Go(func() { s.CatchUp(ctx, recs) })
+	}
 	for _, load := range s.Router.Loads(ctx, func(h actor.Holder) bool { return holders[h] != nil }) {
 		for _, uid := range holders[load.Holder] {
 			states[uid] = stateOn(load, uid)
 		}
 	}
+	catchingUp.Wait()
 	mark := s.catalogMarkFor(ctx, recs)
 	out := make([]actorJSON, len(recs))
 	for i, rec := range recs {

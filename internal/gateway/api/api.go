@@ -61,6 +61,8 @@ type Config struct {
 	Base *base.Maker
 	// CheckLimits refuses limits that no sandbox can have.
 	CheckLimits func(actor.Limits) error
+	// CatchUp, if set, brings the epochs and the seqs of held records up to date. They lag while their holders have logs.
+	CatchUp func(context.Context, []actor.Record)
 	// Members examines every process of the cluster.
 	Members func(ctx context.Context) ([]actor.Member, error)
 	// Draining reports whether this node is on its way out.

@@ -20,8 +20,10 @@ func (s *server) getTimeline(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	recs := []actor.Record{rec}
+	status := s.describe(r.Context(), recs...)[0]
 	return httpx.Reply(w, http.StatusOK, struct {
 		Actor actorJSON             `json:"actor"`
 		Stays []actor.TimelineEntry `json:"stays"`
-	}{s.describe(r.Context(), rec)[0], timeline.Entries(rec)})
+	}{status, timeline.Entries(recs[0])})
 }

@@ -62,6 +62,7 @@ func describeProtocol() []string {
 		shapeOf("prefetch", reflect.TypeFor[Prefetch]()),
 		shapeOf("drain", reflect.TypeFor[Drain]()),
 		OutputQuestion.shape(),
+		HeldQuestion.shape(),
 		ReportQuestion.shape(),
 		OverviewQuestion.shape(),
 	)
