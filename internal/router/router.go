@@ -150,7 +150,7 @@ func (r *Router) Lookup(ctx context.Context, id actor.ID) (actor.Record, error) 
 			}
 			continue
 		}
-		reaped, _, err := r.cfg.Registry.Reap(ctx, rec)
+		reaped, err := r.cfg.Registry.Reap(ctx, rec)
 		if err == nil {
 			r.cfg.Log.Warn("gave up on a dead node's actor", "actor", id, "node", rec.Holder.Node, "unsaved", reaped.Rollbacks > rec.Rollbacks)
 			r.cfg.Metrics.Rollbacks.Add(float64(reaped.Rollbacks - rec.Rollbacks))

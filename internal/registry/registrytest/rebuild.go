@@ -41,12 +41,17 @@ func (d Dump) each(_ context.Context, fn func(registry.Change) error) error {
 	return nil
 }
 
+// Source returns the dump as the source of a rebuild.
+func (d Dump) Source() registry.Source {
+	save := func(context.Context) (int64, error) { return 1, nil }
+	return registry.Source{Cluster: d.cluster, Generation: d.generation + 1, Each: d.each, Save: save}
+}
+
 // Rebuild starts a new registry, rebuilds it from the dump, and starts its catalog.
 func (d Dump) Rebuild(t testing.TB) Server {
 	t.Helper()
 	s := Start(t)
-	save := func(context.Context) (int64, error) { return 1, nil }
-	_, err := s.Connect(t).Rebuild(t.Context(), registry.Source{Cluster: d.cluster, Generation: d.generation + 1, Each: d.each, Save: save})
+	_, err := s.Connect(t).Rebuild(t.Context(), d.Source())
 	if err != nil {
 		t.Fatal(err)
 	}

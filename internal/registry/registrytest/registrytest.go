@@ -38,6 +38,12 @@ func startAt(t testing.TB, addr string) Server {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return StartWith(t, keys, addr)
+}
+
+// StartWith starts an empty registry of the cluster that has these keys. An empty addr stands for any port.
+func StartWith(t testing.TB, keys *trust.Keys, addr string) Server {
+	t.Helper()
 	s := Server{Keys: keys, dir: t.TempDir()}
 	s.start(t, addr)
 	return s

@@ -114,11 +114,17 @@ type round struct {
 	stream bool
 	// lapse is set if the faults also last until no node has a lease.
 	lapse bool
+	// needsLogs is set if the round begins only once every node has a log.
+	needsLogs bool
 }
 
 // inject returns a round that injects one type of fault into the processes that the selectors pick.
 func inject(length time.Duration, h faultType, selectors ...selector) round {
-	r := round{length: length}
+	return round{length: length}.and(h, selectors...)
+}
+
+// and adds faults to the round, after those that it has.
+func (r round) and(h faultType, selectors ...selector) round {
 	for _, a := range selectors {
 		r.faults = append(r.faults, targetedFault{h, a})
 	}
@@ -128,6 +134,12 @@ func inject(length time.Duration, h faultType, selectors ...selector) round {
 // on makes the canary work on the given node.
 func (r round) on(node string) round {
 	r.node = node
+	return r
+}
+
+// withLogs makes sure that the round's faults strike logs.
+func (r round) withLogs() round {
+	r.needsLogs = true
 	return r
 }
 
@@ -206,6 +218,11 @@ func IsTimeout(err error) bool {
 
 // play gives the canary unsaved work, injects the faults of one round, undoes them, and waits for the cluster to recover.
 func (in *Injector) play(ctx context.Context, r round) (err error) {
+	if r.needsLogs {
+		if err := awaitLogs(ctx, in); err != nil {
+			return err
+		}
+	}
 	if in.busy, err = in.Canary.Work(ctx, r.node); err != nil {
 		return err
 	}

@@ -14,17 +14,22 @@ import (
 // These isolate a process from the cluster's other processes. Clients and the witness can
 // still reach it, which is the harder case: it could do harm, and must not.
 var (
-	isolate         = partition("cut", "input", "output")
-	isolateInbound  = partition("cut-in", "input")
-	isolateOutbound = partition("cut-out", "output")
+	isolate         = partition("cut", alone, "input", "output")
+	isolateInbound  = partition("cut-in", alone, "input")
+	isolateOutbound = partition("cut-out", alone, "output")
+	// isolateMachine leaves a process in touch with the others of its machine.
+	isolateMachine = partition("cut-machine", machineOf, "input", "output")
 )
 
-// partition drops the packets to or from the other processes, at the given nftables hooks.
-func partition(kind string, hooks ...string) faultType {
+// alone puts each process on a side of its own.
+func alone(name string) string { return name }
+
+// partition drops the packets to or from the processes on other sides, at the given nftables hooks.
+func partition(kind string, sideOf func(name string) string, hooks ...string) faultType {
 	do := func(ctx context.Context, in *Injector, p localcluster.Process) error {
 		var others []string
 		for _, other := range in.Cluster.Info().Processes {
-			if host, _, err := net.SplitHostPort(other.Addr); err == nil && other.Name != p.Name {
+			if host, _, err := net.SplitHostPort(other.Addr); err == nil && sideOf(other.Name) != sideOf(p.Name) {
 				others = append(others, host)
 			}
 		}

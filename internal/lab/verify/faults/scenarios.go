@@ -45,6 +45,7 @@ const (
 
 var (
 	node1, store1, registry1 = named("node-1"), named("store-1"), named("registry-1")
+	store2, store3           = named("store-2"), named("store-3")
 	oneOfEach                = []selector{busyNode, leader, busyStore}
 )
 
@@ -96,6 +97,35 @@ var Scenarios = []Scenario{
 		Name:   "cut-each",
 		About:  "the same for one of each at once",
 		rounds: partitions(oneOfEach...),
+	},
+	{
+		Name:       "keepers",
+		About:      "cut a node off with its machine's keeper and anchor; then kill it while others are frozen, and while one is full",
+		smallDisks: []string{"store-2"},
+		rounds: []round{
+			inject(long, isolateMachine, machine("1")).on("node-1").withLogs(),
+			inject(brief, freeze, store2, named("registry-2")).and(kill, node1).on("node-1").withLogs(),
+			inject(brief, keepFull, store2).and(kill, node1).on("node-1").withLogs(),
+		},
+	},
+	{
+		Name:     "no-log",
+		About:    "two keepers of every log are frozen, and then cut off, so that the nodes fall back to the registry and return",
+		Harmless: true,
+		rounds: []round{
+			inject(long, freeze, store2, store3).withoutSaves().withLogs(),
+			inject(long, isolate, store1, store2).withoutSaves().withLogs(),
+		},
+		after: awaitLogs,
+	},
+	{
+		Name:  "old-keepers",
+		About: "a node stalls, and before it is reaped a keeper and an anchor return with old disks; then with empty ones",
+		rounds: []round{
+			inject(0, snapshot, store2, registry1).and(freeze, node1).and(briefly(oldDisk), store2, registry1).on("node-1").withLogs(),
+			inject(0, freeze, node1).and(briefly(wipe), store2, leader).on("node-1").withLogs(),
+		},
+		after: awaitRepair,
 	},
 	{
 		Name:  "mix",

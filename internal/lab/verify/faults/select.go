@@ -3,6 +3,7 @@ package faults
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
@@ -27,6 +28,20 @@ func busyNode(ctx context.Context, in *Injector) ([]localcluster.Process, error)
 // busyStore selects the store server beside the canary's node.
 func busyStore(ctx context.Context, in *Injector) ([]localcluster.Process, error) {
 	return named(strings.Replace(in.busy, localcluster.RoleNode, localcluster.RoleStore, 1))(ctx, in)
+}
+
+// machineOf returns the number in a process's name. The processes of one number stand for one machine.
+func machineOf(name string) string {
+	_, number, _ := strings.Cut(name, "-")
+	return number
+}
+
+// machine selects the processes of one machine.
+func machine(number string) selector {
+	return func(_ context.Context, in *Injector) ([]localcluster.Process, error) {
+		elsewhere := func(p localcluster.Process) bool { return machineOf(p.Name) != number }
+		return slices.DeleteFunc(slices.Clone(in.Cluster.Info().Processes), elsewhere), nil
+	}
 }
 
 // allBut picks all but n processes of a role.
