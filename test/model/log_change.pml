@@ -1,6 +1,6 @@
 /*
  * One incarnation, while its node changes logs, falls back to the registry, and comes back from it.
- * journal/node-log.md states the protocol, which is not built yet.
+ * docs/node-log.md states the protocol.
  *
  * A place is where the node spends request ids: a log, or the registry. A log is one fenced set here, as log_seal.pml allows.
  * An append that fails may still be found by a seal. No lease is ever checked, so the actor may be reaped or deleted at any time.
@@ -20,8 +20,9 @@
 hidden byte atMostOnce = 1, oneIncarnation = 1, noSilentRollback = 1, refusedIsRefused = 1, namedLogExists = 1;
 
 mtype = { open, sealed, freed, inRegistry };
-mtype state[PLACES];       /* 0 until the node first uses it */
-byte kept[PLACES];         /* Sets of ids are bit masks. */
+#define DISSOLVED PLACES   /* the registry, when another node has put it in the key */
+mtype state[PLACES + 1];   /* 0 until the node first uses it */
+byte kept[PLACES + 1];     /* Sets of ids are bit masks. */
 
 typedef Registry {
 	bool activated, ended, deleted, rollback;
@@ -44,6 +45,8 @@ byte pending;              /* an id whose append has no answer yet */
 byte output;               /* the id whose answer is at the gate */
 bool madeLate;             /* for the checks only: that answer was made after the incarnation had ended */
 bool gateClosed;
+bool warned;               /* A DELETE may come with no seal, so each confirm reads the registry too. */
+byte named;                /* the last place that it has put in the key */
 bool cutOff;               /* The registry has lost one of its writes, so its steps on the record fail. */
 
 inline assign(to, from) {
@@ -58,7 +61,7 @@ inline promises() {
 	assert(atMostOnce && (!OVER || registry.deleted || !((lostWrites -> answered : delivered) & ~KNOWN)));
 	assert(noSilentRollback && (!OVER || registry.deleted || !(answered & ~registry.head) || registry.rollback));
 	assert(refusedIsRefused && !(refused & KNOWN));
-	assert(namedLogExists && (state[catalog.place] != freed || catalog.ended))
+	assert(namedLogExists && state[catalog.place] != freed)
 }
 
 #define HOLDS (!cutOff && !registry.ended)
@@ -89,10 +92,12 @@ inline write(p, ids) {
 #define FIRST current
 #define SECOND next
 #endif
-#ifdef NO_CHECKING_BOTH
-#define CHECK_PASSES (PASSES(current) || PASSES(next))
-#else
+#if defined(NO_HEEDING_THE_WARNING)
 #define CHECK_PASSES (PASSES(current) && PASSES(next))
+#elif defined(NO_CHECKING_BOTH)
+#define CHECK_PASSES ((PASSES(current) || PASSES(next)) && (!warned || HOLDS))
+#else
+#define CHECK_PASSES (PASSES(current) && PASSES(next) && (!warned || HOLDS))
 #endif
 
 proctype requests() {
@@ -138,7 +143,11 @@ end:	do
 	   }
 	:: d_step { live & catalog.head -> live = live & ~catalog.head }
 
-	/* The node ends its own incarnation, for a crash of the guest, a release or a DELETE. That needs no seal. */
+	:: d_step { !warned && !gateClosed && !registry.ended && registry.activated && !rebuilt ->
+		warned = true; registry.ended = true; registry.deleted = true
+	   }
+
+	/* The node ends its own incarnation, for a crash of the guest or a release. That needs no seal. */
 	:: d_step { !gateClosed -> gateClosed = true }
 #ifdef NO_CLOSING_THE_GATE_FIRST
 	:: d_step { HOLDS ->
@@ -168,14 +177,14 @@ end:	do
 #ifndef NO_CATALOG_BEFORE_THE_FALLBACK
 		!(carried & ~(catalog.head | catalog.spent));
 #endif
-		d_step { !rebuilt && registry.place == current -> registry.place = next; carried = 0 };
+		d_step { !rebuilt -> registry.place = next; named = next; carried = 0 };
 #ifndef NO_CATALOG_BEFORE_THE_SWITCH
 		catalog.place == next;
 #endif
-		/* It reads its records again. After a rebuild, its old registry may still answer that nothing has changed. */
+		/* It reads the record again, unless the old log is still open. After a rebuild, its old registry may still answer that nothing has changed. */
 		d_step {
 #ifndef NO_READING_AGAIN
-			gateClosed = gateClosed || (rebuilt -> endedBefore : registry.ended);
+			gateClosed = gateClosed || state[current] != open && (rebuilt -> endedBefore : registry.ended);
 #endif
 			current = next
 		}
@@ -223,10 +232,25 @@ end:	do
 	od
 }
 
+/* Another node moves a log's ids into the registry, and writes "no log". That ends no incarnation. */
+proctype dissolver() {
+	byte p, found;
+end:	d_step { state[registry.place] == open || state[registry.place] == sealed ->
+		p = registry.place; seal(p);
+#ifndef NO_IDS_IN_DISSOLVING
+		found = (OVER -> 0 : kept[p] & ~registry.head); registry.spent = registry.spent | found
+#endif
+	};
+#ifndef NO_CATALOG_IN_DISSOLVING
+end1:	!(found & ~(catalog.head | catalog.spent));
+#endif
+end2:	d_step { registry.place == p && !rebuilt -> registry.place = DISSOLVED; p = 0; found = 0 }
+}
+
 #ifdef NO_CATALOG_BEFORE_FREEING
-#define UNNEEDED(p) (registry.place > p || registry.ended)
+#define UNNEEDED(p) (p <= named && registry.place != p)
 #else
-#define UNNEEDED(p) (catalog.place > p || catalog.ended)
+#define UNNEEDED(p) (p <= named && registry.place != p && catalog.place != p)
 #endif
 
 proctype world() {
@@ -261,8 +285,8 @@ end:	do
 
 init {
 	atomic {
-		registry.activated = true;
+		registry.activated = true; state[DISSOLVED] = inRegistry;
 		if :: state[0] = open :: state[0] = inRegistry fi;
-		run requests(); run changes(); run ender(); run world()
+		run requests(); run changes(); run ender(); run dissolver(); run world()
 	}
 }

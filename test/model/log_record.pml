@@ -1,6 +1,6 @@
 /*
- * What a node's log must say, so that a reap can write the record that today's deliver and hold would have left:
- * the ids, the seq, the epoch and the rollback. journal/node-log.md states the protocol, which is not built yet.
+ * What a node's log must say, so that a reap can write the record that a deliver and a hold in the registry would have left:
+ * the ids, the seq, the epoch and the rollback. docs/node-log.md states the protocol.
  *
  * One actor stays held while it sleeps. Requests overlap, and their appends do too. The guest may work with no request.
  * The guest or the node may crash at any time, and a later incarnation may use the same log. A reap may find entries that
@@ -25,8 +25,8 @@
 hidden byte atMostOnce = 1, inOrder = 1, seqsOnlyRise = 1, epochsOnlyRise = 1, noSilentRollback = 1, noFalseRollback = 1,
 	pauseHoldsAll = 1;
 
-/* A deliver has an id and a seq. A mark has neither. */
-typedef Entry { byte fence, epoch, seq, id }
+/* A deliver has an id and a seq. A hold has neither. Both name the head that the record had. */
+typedef Entry { byte fence, head, epoch, seq, id }
 Entry log[ENTRIES];
 byte length, acked;        /* Entries are acknowledged in order. */
 byte appends, cuts;
@@ -34,6 +34,7 @@ byte appends, cuts;
 /* The record. Sets of ids are bit masks. */
 byte fence;                /* It is odd while the actor is held. */
 byte epoch, seq, spent;
+bool mark;                 /* the mark of unsaved work, as the last commit left it */
 byte headEpoch, headSeq, headLedger;
 
 /* The holder's memory. */
@@ -42,7 +43,7 @@ byte taken;                /* the ids that it takes to be spent */
 byte handed, handedSeq, handedIds; /* the entries that it has acted on, as a set; the last seq and the ids that the guest has seen */
 bool asleep, busy;         /* busy: the guest has a hold, or an open request */
 bool worked;               /* The guest has worked since the last cut. */
-bool cut;
+bool cut, cutBusy;         /* cutBusy: the commit of that cut must leave the mark */
 byte cutEpoch, cutSeq, cutLedger;
 
 /* For the checks only. */
@@ -55,19 +56,17 @@ hidden byte i, rollback;
 
 inline append(withSeq, withId) {
 	log[length].fence = fence; log[length].epoch = ownEpoch; log[length].seq = withSeq; log[length].id = withId;
-	length++; appends++; workEpoch = ownEpoch
+	log[length].head = headEpoch; length++; appends++; workEpoch = ownEpoch
 }
 
-/* An acknowledged entry of this incarnation has the current epoch. */
-#ifdef NO_MARK_FOR_EACH_EPOCH
-#define MARKS(n) (n < acked && log[n].fence == fence)
+/* The last acknowledged entry, if it is of this incarnation, has such a field. */
+#define LAST_HAS(field, value) (acked > 0 && log[acked - 1].fence == fence && log[acked - 1].field == value)
+/* The holder's own copy of the record has the mark, and will still have it after the save in progress. */
+#define MARKED ((mark || LAST_HAS(head, headEpoch)) && (!cut || cutBusy || ownSeq > cutSeq))
+#ifdef NO_HOLD_FOR_A_NEW_EPOCH
+#define EPOCH_IS_KNOWN true
 #else
-#define MARKS(n) (n < acked && log[n].fence == fence && log[n].epoch == ownEpoch)
-#endif
-#if ENTRIES > 3
-#define MARKED (MARKS(0) || MARKS(1) || MARKS(2) || MARKS(3))
-#else
-#define MARKED (MARKS(0) || MARKS(1) || MARKS(2))
+#define EPOCH_IS_KNOWN LAST_HAS(epoch, ownEpoch)
 #endif
 
 #ifdef NO_FENCE_IN_ENTRIES
@@ -75,19 +74,17 @@ inline append(withSeq, withId) {
 #else
 #define OWN(entry) (entry.fence == fence)
 #endif
-#if defined(NO_SEQ_IN_THE_VERDICT)
-#define UNSAVED(entry) (entry.epoch > headEpoch)
-#elif defined(NO_EPOCH_IN_THE_VERDICT)
+#if defined(NO_HOLDS_IN_THE_VERDICT)
 #define UNSAVED(entry) (entry.seq > headSeq)
 #elif defined(NO_SPARING_THE_SLEEPER)
 #define UNSAVED(entry) true
 #else
-#define UNSAVED(entry) (entry.seq > headSeq || entry.epoch > headEpoch)
+#define UNSAVED(entry) (entry.head >= headEpoch)
 #endif
 
 /* The incarnation ends, with the first n entries of the log. */
 inline endWith(n) {
-	rollback = false;
+	rollback = mark; mark = false;
 #ifdef NO_KEEPING_THE_REGISTRYS_IDS
 	spent = 0;
 #endif
@@ -116,7 +113,7 @@ inline endWith(n) {
 	dropCut()
 }
 
-inline dropCut() { cut = false; cutEpoch = 0; cutSeq = 0; cutLedger = 0 }
+inline dropCut() { cut = false; cutBusy = false; cutEpoch = 0; cutSeq = 0; cutLedger = 0 }
 
 inline work() { worked = true; workEpoch = ownEpoch }
 
@@ -141,7 +138,8 @@ end:	do
 	:: d_step { HELD && appends < ENTRIES && taken != BIT(IDS) - 1 ->
 		n = (taken & 1 -> 2 : 1); taken = taken | n; ownSeq++; append(ownSeq, n); n = 0
 	   }
-	:: d_step { HELD && appends < ENTRIES && !asleep && !MARKED -> append(0, 0) }
+	:: d_step { HELD && appends < ENTRIES && !asleep && !(MARKED && EPOCH_IS_KNOWN) -> append(0, 0); cutBusy = cut }
+	:: d_step { cut && !cutBusy && !asleep -> cutBusy = true; workEpoch = ownEpoch }
 	:: d_step { HELD && acked < length -> acked++ }
 	:: atomic { HELD && handed != BIT(acked) - 1 -> select (n : 0 .. ENTRIES - 1);
 		if
@@ -173,24 +171,29 @@ end:	do
 #else
 	:: d_step { worked && MARKED ->
 #endif
-		assert(epochsOnlyRise && ownEpoch > floorEpoch);
-		seenEpoch = ownEpoch; owedEpoch = ownEpoch
+		owedEpoch = ownEpoch
 	   }
+	/* An answer shows its epoch too. */
+	:: d_step { worked && MARKED && EPOCH_IS_KNOWN -> assert(epochsOnlyRise && ownEpoch > floorEpoch); seenEpoch = ownEpoch }
 
 	/* Cut and commit. A request that has been appended, and has not reached the guest, is not in the cut. */
 	:: d_step { HELD && !cut && cuts < CUTS ->
 		cut = true; cuts++; cutEpoch = ownEpoch; ownEpoch++; worked = false; cutLedger = handedIds;
+		cutBusy = busy; workEpoch = (busy -> ownEpoch : workEpoch);
 #ifdef NO_CUTTING_AT_THE_DELIVERED
 		cutSeq = ownSeq
 #else
 		cutSeq = handedSeq
 #endif
 	   }
-	/* Work that is owed a rollback may rest on the mark of the cut's epoch, which the commit is about to cancel. */
-#ifdef NO_MARK_BEFORE_THE_COMMIT
-	:: d_step { cut ->
+	/* A commit cancels every entry before it, so it must itself say whether there is unsaved work. An actor's steps take turns. */
+	:: d_step { cut && acked == length ->
+#if defined(NO_BUSY_IN_THE_COMMIT)
+		mark = ownSeq > cutSeq;
+#elif defined(NO_SEQ_IN_THE_COMMIT)
+		mark = cutBusy;
 #else
-	:: d_step { cut && (MARKED || !busy && (owedEpoch <= cutEpoch || handedSeq > cutSeq)) ->
+		mark = cutBusy || ownSeq > cutSeq;
 #endif
 		headEpoch = cutEpoch; headSeq = cutSeq; headLedger = cutLedger; spent = spent & ~headLedger;
 		epoch = MAX(epoch, headEpoch); seq = MAX(seq, headSeq);
@@ -211,7 +214,7 @@ end:	do
 	:: atomic { HELD -> select (n : acked .. length);
 		d_step {
 			endWith(n);
-			for (i : 0 .. ENTRIES - 1) { log[i].fence = 0; log[i].epoch = 0; log[i].seq = 0; log[i].id = 0 }
+			for (i : 0 .. ENTRIES - 1) { log[i].fence = 0; log[i].head = 0; log[i].epoch = 0; log[i].seq = 0; log[i].id = 0 }
 			length = 0; acked = 0; handed = 0; n = 0
 		}
 	   }

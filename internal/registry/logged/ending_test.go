@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -107,7 +108,8 @@ func TestAReapWaitsForKeepersThatAreDownUntilTheyAreRetired(t *testing.T) {
 		t.Fatalf("a deletion: %v", err)
 	}
 	for _, k := range lost {
-		g.check(g.other.RemoveStore(g.ctx, k.Name))
+		retiring := actor.StoreServer{Name: k.Name, Retiring: true}
+		g.check(errors.Join(g.other.PutStore(g.ctx, retiring), g.other.RemoveStore(g.ctx, retiring)))
 	}
 	g.await(func() bool {
 		_, err = g.other.Reap(g.ctx, a.stored())
@@ -125,10 +127,9 @@ func TestTheHeartbeatExposesAKeeperWhoseDiskIsOld(t *testing.T) {
 	g.await(func() bool { return slices.Min(w.Acknowledged()) == w.Length() })
 	g.node.NodeLogs().SetHooks(registry.LogHooks{Acknowledged: g.node.Acknowledged})
 	g.session.SetDraining(true) // That is announced just after a heartbeat.
-	g.await(func() bool {
-		nodes, err := g.other.Nodes(g.ctx)
-		return err == nil && nodes[0].Draining
-	})
+	var announced atomic.Bool
+	g.check(g.other.WatchNodes(g.ctx, func(nodes []actor.Node) { announced.Store(len(nodes) == 1 && nodes[0].Draining) }))
+	g.await(announced.Load)
 	g.check(g.session.Leave(g.ctx))
 
 	putBack()
