@@ -26,11 +26,10 @@ const (
 
 // useLog has the node's steps go through a log, unless the cluster has no keepers.
 func (d *daemon) useLog(cfg *node.Config) {
-	keepers := d.logClient()
-	if keepers == nil {
+	if d.logClient == nil {
 		return
 	}
-	d.logged = logged.New(logged.Config{Self: d.self.Holder, Registry: d.registry, Keepers: keepers, Lease: d.Lease, Log: d.Log})
+	d.logged = logged.New(logged.Config{Self: d.self.Holder, Registry: d.registry, Keepers: d.logClient, Lease: d.Lease, Log: d.Log})
 	cfg.Registry = d.logged
 	cfg.HasLog = d.logged.HasLog
 }

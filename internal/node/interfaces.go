@@ -18,6 +18,7 @@ type Registry interface {
 	NextRound() <-chan struct{}
 	CheckSeries(ctx context.Context, series actor.Series) error
 	CatalogMark() int64
+	RefreshMark(ctx context.Context) error
 	CatalogTrouble() error
 	AwaitRecorded(ctx context.Context, revision int64) error
 	AwaitCatalog(ctx context.Context, revision int64, giveUp bool) error

@@ -61,7 +61,7 @@ func (x *exchange) refreshMark(ctx context.Context) error {
 	if x.local.node.awaitCommit(waiting, x.rec.CommitRevision) == nil {
 		return nil
 	}
-	return x.inc.confirm(ctx) // This reads the mark, however slow the registry is.
+	return x.local.node.cfg.Registry.RefreshMark(ctx)
 }
 
 // checkRecordable returns why no request should be delivered now: its id could not be recorded, so it could get no answer.

@@ -42,8 +42,9 @@ type Config struct {
 	replay  *Bench // replay has the requests of the scenario "replay".
 
 	// Tests plant bugs with these. tamper alters each step before the registry applies it, and noGate skips the check of the fence.
-	tamper func(stored actor.Record, step *ownership.Step)
-	noGate bool
+	// noSeal has a reap read a log and leave it open.
+	tamper         func(stored actor.Record, step *ownership.Step)
+	noGate, noSeal bool
 }
 
 // Shape is an actor's sizes, in bytes.
@@ -69,6 +70,7 @@ type Costs struct {
 	Spread float64
 
 	DiskRead, ServerRead, Sync  time.Duration
+	LogAppend                   time.Duration
 	RegistryRead, RegistryWrite time.Duration
 	Reads, Writes               float64 // These are how many the registry serves in a second.
 }
@@ -107,6 +109,7 @@ func Target(scenario string) Config {
 			DiskRead:      200 * time.Microsecond,
 			ServerRead:    320 * time.Microsecond,
 			Sync:          10 * time.Millisecond,
+			LogAppend:     700 * time.Microsecond,
 			RegistryRead:  time.Millisecond,
 			RegistryWrite: 2 * time.Millisecond,
 			Reads:         54_000,

@@ -74,6 +74,7 @@ func (w *world) boot(m *machine, workers int) {
 	n.table = schedule.New(workers, w.cfg.NodeMemory, n.predictor)
 	m.node = n
 	w.boots[holder] = n
+	w.registry.logs[holder] = new(nodeLog)
 	n.setLease(true)
 	w.after(scale(w.cfg.Lease/6, w.rand.Float64()), func() { n.heartbeat(0) })
 }

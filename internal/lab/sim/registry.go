@@ -31,6 +31,10 @@ type simActor struct {
 	rec     actor.Record
 	entries []actor.Entry
 	saved   []saved
+	// logged has the entries of its latest incarnation, as the holder's log does.
+	logged []ownership.LogEntry
+	// seenHeld has the fence under which each log's node takes itself to hold the actor.
+	seenHeld map[*nodeLog]actor.Fence
 
 	// The clients and the meter keep these.
 	lastNode *node
@@ -78,24 +82,33 @@ type registry struct {
 	reads, writes pipe
 	revision      int64
 	leased        map[actor.Holder]*node
+	logs          map[actor.Holder]*nodeLog
 	nodes         []actor.Node // nodes lists those with a lease. The slice is replaced, and never changed in place.
 }
 
 // ask runs a transaction. It may still take effect after the deadline.
 func (n *node) ask(t *task, deadline time.Duration, write bool, txn func() error) error {
 	w := n.world
-	answered := false
 	queue := &w.registry.reads
 	cost := w.cfg.Costs.RegistryRead
 	if write {
 		queue = &w.registry.writes
 		cost = w.cfg.Costs.RegistryWrite
 	}
+	return n.askMembers(t, deadline, func() time.Duration {
+		w.meter.transactions++
+		return queue.carry(w.now, 1) - w.now + scale(cost, w.slowdown())
+	}, txn)
+}
+
+// askMembers runs txn in the members' processes. When the call arrives there, takes says how long that will be.
+func (n *node) askMembers(t *task, deadline time.Duration, takes func() time.Duration, txn func() error) error {
+	w := n.world
+	answered := false
 	var err error
 	w.send(n.machine, nil, func() {
 		w.registry.do(func() {
-			w.meter.transactions++
-			w.at(queue.carry(w.now, 1)+scale(cost, w.slowdown()), func() {
+			w.after(takes(), func() {
 				err = txn()
 				w.send(nil, n.machine, func() {
 					answered = true
@@ -130,8 +143,9 @@ func (n *node) get(t *task, deadline time.Duration, s *simActor) (rec actor.Reco
 	return rec, alive, err
 }
 
-// apply makes a step, on the conditions that ownership.Step gives.
-func (n *node) apply(t *task, deadline time.Duration, s *simActor, step ownership.Step) (actor.Record, []actor.Entry, error) {
+// write makes a step, on the conditions that ownership.Step gives. sealed, unless it is nil, must still be the log of step.Gone.
+func (n *node) write(t *task, deadline time.Duration, s *simActor, step ownership.Step,
+	sealed *nodeLog) (actor.Record, []actor.Entry, error) {
 	var rec actor.Record
 	var entries []actor.Entry
 	r := &n.registry
@@ -142,7 +156,7 @@ func (n *node) apply(t *task, deadline time.Duration, s *simActor, step ownershi
 		switch none := (actor.Holder{}); {
 		case s.rec.Revision != step.Record.Revision:
 			return actor.ErrFenced
-		case step.Gone != none && r.leased[step.Gone] != nil:
+		case step.Gone != none && (r.leased[step.Gone] != nil || r.logs[step.Gone] != sealed):
 			return errAlive
 		case step.Alive != none && r.leased[step.Alive] == nil:
 			return errNoLease
@@ -155,26 +169,12 @@ func (n *node) apply(t *task, deadline time.Duration, s *simActor, step ownershi
 		rec = s.rec
 		if step.WantEntries {
 			entries = slices.Clone(s.entries)
+			s.logged = nil
+			s.noteHeld(r.logs[n.self.Holder])
 		}
 		return nil
 	})
 	return rec, entries, err
-}
-
-// confirm reads the registry for the gate. It fails unless the node still holds the actor under that fence.
-func (n *node) confirm(t *task, deadline time.Duration, s *simActor, fence actor.Fence) error {
-	if n.cfg.noGate {
-		return nil
-	}
-	return n.askWithLease(t, deadline, false, func() error {
-		switch {
-		case s.rec.Fence != fence || s.rec.Holder != n.self.Holder:
-			return actor.ErrFenced
-		case n.registry.leased[n.self.Holder] == nil:
-			return errNoLease
-		}
-		return nil
-	})
 }
 
 // heartbeat keeps a node's lease, or ends it once the node has been silent for too long.

@@ -9,7 +9,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/lab/checker"
 	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/policy/mailbox"
-	"github.com/torpor-dev/torpor/internal/policy/ownership"
 	"github.com/torpor-dev/torpor/internal/policy/placement"
 )
 
@@ -213,7 +212,7 @@ func (t *routedRequest) lookup(deadline time.Duration) (actor.Record, bool) {
 			if holder := n.boots[rec.Holder]; !holder.givenUp && holder.machine.node == holder {
 				continue // The holder may yet take a new lease.
 			}
-			rec, _, err = n.apply(t.task, deadline, t.simActor, ownership.Reap(rec))
+			rec, err = n.reap(t.task, deadline, t.simActor, rec)
 		}
 		if err == nil {
 			return t.queue.CacheRecord(rec), true

@@ -86,6 +86,7 @@ func newWorld(cfg Config) *world {
 	w.later = map[int64][]event{}
 	w.clients.clock = &w.clock
 	w.registry = registry{
+		logs:     map[actor.Holder]*nodeLog{},
 		process:  process{clock: &w.clock},
 		reads:    pipe{rate: cfg.Costs.Reads},
 		writes:   pipe{rate: cfg.Costs.Writes},

@@ -105,9 +105,9 @@ func TestScenarios(t *testing.T) {
 
 func TestPlantedFaultsAreCaught(t *testing.T) {
 	for name, plant := range map[string]struct {
-		breaks error
-		tamper func(actor.Record, *ownership.Step)
-		noGate bool
+		breaks         error
+		tamper         func(actor.Record, *ownership.Step)
+		noGate, noSeal bool
 	}{
 		"a step is not conditional on the record": {breaks: checker.ErrOrder, tamper: func(stored actor.Record, s *ownership.Step) {
 			s.Record.Revision = stored.Revision
@@ -117,7 +117,8 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 		"a release forgets its head": {breaks: checker.ErrPause, tamper: func(stored actor.Record, s *ownership.Step) {
 			s.Record.Head.Root = stored.Head.Root
 		}},
-		"there is no gate": {breaks: checker.ErrIncarnation, noGate: true},
+		"there is no gate":    {breaks: checker.ErrIncarnation, noGate: true},
+		"a reap seals no log": {breaks: checker.ErrIncarnation, noSeal: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -125,6 +126,7 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 				c := Faults(seed)
 				c.tamper = plant.tamper
 				c.noGate = plant.noGate
+				c.noSeal = plant.noSeal
 				if slices.ContainsFunc(checker.Check(&play(t, c).history), func(err error) bool { return errors.Is(err, plant.breaks) }) {
 					t.Log("caught by seed", seed)
 					return
