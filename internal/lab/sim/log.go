@@ -76,7 +76,7 @@ func (n *node) apply(t *task, deadline time.Duration, s *simActor, step ownershi
 		saved := func(e actor.Entry) bool { return e.Seq <= step.Clear }
 		step.Add = slices.DeleteFunc(ownership.CatchUp(s.rec, s.logged).Add, saved)
 	}
-	return n.write(t, deadline, s, step, nil)
+	return n.transact(t, deadline, s, step, nil)
 }
 
 // reap seals the log of the holder of rec, and ends the incarnation with what that log has.
@@ -94,6 +94,6 @@ func (n *node) reap(t *task, deadline time.Duration, s *simActor, rec actor.Reco
 	}
 	step := ownership.Reap(caughtUp.Record)
 	step.Add = caughtUp.Add
-	reaped, _, err := n.write(t, deadline, s, step, sealed)
+	reaped, _, err := n.transact(t, deadline, s, step, sealed)
 	return reaped, err
 }

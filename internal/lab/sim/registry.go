@@ -143,8 +143,8 @@ func (n *node) get(t *task, deadline time.Duration, s *simActor) (rec actor.Reco
 	return rec, alive, err
 }
 
-// write makes a step, on the conditions that ownership.Step gives. sealed, unless it is nil, must still be the log of step.Gone.
-func (n *node) write(t *task, deadline time.Duration, s *simActor, step ownership.Step,
+// transact makes a step, on the conditions that ownership.Step gives. sealed, unless it is nil, must still be the log of step.Gone.
+func (n *node) transact(t *task, deadline time.Duration, s *simActor, step ownership.Step,
 	sealed *nodeLog) (actor.Record, []actor.Entry, error) {
 	var rec actor.Record
 	var entries []actor.Entry
