@@ -1,5 +1,7 @@
 package main
 
+import "slices"
+
 // bug is one mistake in one step that a promise rests on.
 type bug struct {
 	promise int // promise is the number of the promise, from 1 to 5.
@@ -18,7 +20,9 @@ type bug struct {
 	runsProgram bool
 }
 
-var bugs = []bug{
+var bugs = slices.Concat(stepBugs, logBugs)
+
+var stepBugs = []bug{
 	// Promise 1: no silent rollback.
 	{
 		promise: 1, name: "activate-reuses-the-epoch",
