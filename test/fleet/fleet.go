@@ -40,6 +40,7 @@ type fleet struct {
 	streamRoom int // streamRoom is how many streams each node has room for.
 
 	members []*process
+	keepers []*process
 	nodes   []*process
 	routers []*client.Client // routers has a client for each node.
 	bare    []bareNode       // bare is nil until the step "bare".
@@ -82,6 +83,9 @@ func startFleet(ctx context.Context, o options) (f *fleet, err error) {
 		}
 	}
 	if err := f.found(ctx); err != nil {
+		return f, err
+	}
+	if err := f.startKeepers(); err != nil {
 		return f, err
 	}
 	for i, m := range f.members {
@@ -169,7 +173,7 @@ func (p *process) ended() bool {
 
 // checkAlive returns an error if a process has ended by itself.
 func (f *fleet) checkAlive() error {
-	for _, p := range slices.Concat(f.members, f.nodes) {
+	for _, p := range slices.Concat(f.members, f.keepers, f.nodes) {
 		if p.ended() {
 			log, _ := os.ReadFile(f.log.Name())
 			return fmt.Errorf("%v ended with %v, and the log ends:\n%s", p.Args[1:], p.ProcessState, log[max(0, len(log)-3000):])
@@ -192,7 +196,7 @@ func (f *fleet) stop() {
 	if f.registry != nil {
 		f.registry.Close()
 	}
-	killAll(slices.Concat(f.nodes, f.members))
+	killAll(slices.Concat(f.nodes, f.keepers, f.members))
 	os.RemoveAll(f.dir)
 	os.RemoveAll(f.store)
 }

@@ -53,6 +53,7 @@ func main() {
 		"driver": drive,
 		"node":   runNode,
 		"member": runMember,
+		"keeper": runKeeper,
 	}
 	run := roles[os.Getenv(roleVariable)]
 	if err := run(ctx, os.Args[1:]); err != nil {

@@ -22,6 +22,7 @@ type reading struct {
 	at       time.Time
 	nodes    map[int]usage              // nodes is keyed by pid.
 	members  map[int]usage              // members is keyed by pid.
+	keepers  map[int]usage              // keepers is keyed by pid.
 	etcd     map[int]map[string]float64 // etcd has each member's metrics, by pid.
 	loopback procfs.NetDevLine
 	machine  procfs.CPUStat     // machine is the time of all the processors.
@@ -41,6 +42,7 @@ func (f *fleet) measure() reading {
 	for i, m := range f.members {
 		r.etcd[m.Process.Pid] = scrape(i)
 	}
+	r.keepers = usages(f.keepers)
 	r.catalog = f.scrapeNodes()
 	own, _ := procfs.Self()
 	devices, _ := own.NetDev()
@@ -117,7 +119,8 @@ var logMessage = regexp.MustCompile(`msg="([^"]{0,50})`)
 // since describes the rates since an earlier reading, and the levels as they are now.
 func (r reading) since(before reading) string {
 	p := period{before: before, after: r, seconds: r.at.Sub(before.at).Seconds()}
-	return p.describeNodes() + p.describeRegistry() + p.describeCatalog() + r.f.writer.report() + p.describeMachine() + p.describeEvents()
+	return p.describeNodes() + p.describeRegistry() + p.describeKeepers() +
+		p.describeCatalog() + r.f.writer.report() + p.describeMachine() + p.describeEvents()
 }
 
 // A period is the time between two readings.

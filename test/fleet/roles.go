@@ -78,6 +78,7 @@ func runNode(ctx context.Context, args []string) error {
 		CheckpointEvery: 10 * time.Second,
 		Lease:           leaseTime,
 		StandIn:         standin.New,
+		Keepers:         keeperPlaces(),
 	})
 }
 
