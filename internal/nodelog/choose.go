@@ -34,18 +34,21 @@ func (c *Client) rank(places []Place, anchor bool, usable func(site) bool) []Pla
 
 // spread picks keepers from ranked, which is a part of all.
 //
-// A domain is a zone, or a machine if the cluster has only one zone. At most one keeper is in the node's own domain, since the
-// others must be enough for a seal when that is lost. No two share a machine, and they are in as many domains as can be had.
-// A cluster of one machine has nothing to spread over.
+// A domain is a zone, or a machine if it has no zone or the cluster has only one. The node's own is that of the store server on its
+// machine. At most one keeper is there, since the others must be enough for a seal when it is lost. No two share a machine, and they
+// are in as many domains as can be had. A cluster of one machine has nothing to spread over.
 func (c *Client) spread(all, ranked []Place) []Place {
-	domain := func(p Place) string { return p.Zone }
+	domain := func(p Place) string { return cmp.Or(p.Zone, p.Machine) }
 	if !differ(all, domain) {
 		domain = func(p Place) string { return p.Machine }
 	}
 	if !differ(all, domain) {
 		return ranked[:min(wantedKeepers, len(ranked))]
 	}
-	own := domain(Place{Machine: c.cfg.Machine, Zone: c.cfg.Zone})
+	own := c.cfg.Machine
+	if i := slices.IndexFunc(all, func(p Place) bool { return p.Machine == own }); i >= 0 {
+		own = domain(all[i])
+	}
 	// A keeper adds 2 to its domain's cost. So the node's own comes after the other empty ones, and before any second keeper.
 	cost := map[string]int{own: 1}
 	var chosen []Place

@@ -16,7 +16,7 @@ func chooseFor(node, machines string) (chosen []string) {
 		machineOf[name] = machine
 		cluster.Keepers = append(cluster.Keepers, Place{Name: name, Machine: machine, Zone: machine[:1], Retiring: machine == "a-retiring"})
 	}
-	c := Client{cfg: Config{Node: node, Machine: "a1", Zone: "a"}}
+	c := Client{cfg: Config{Node: node, Machine: "a1"}}
 	for _, p := range c.choose(cluster, func(site) bool { return true }).Keepers {
 		chosen = append(chosen, machineOf[p.Name])
 	}

@@ -106,8 +106,8 @@ func (l Log) name() wire.Name { return wire.Name{Node: l.Node, ID: l.ID} }
 
 // Config describes a Client.
 type Config struct {
-	// Node, Machine and Zone say whose logs Open makes, and where that node is.
-	Node, Machine, Zone string
+	// Node and Machine say whose logs Open makes, and where that node is.
+	Node, Machine string
 	// TLS has the cluster's credentials.
 	TLS *tls.Config
 	// Cluster returns the places as they are now, and must not block. A log's keeper is called at the address that this gives for
