@@ -135,6 +135,7 @@ func (l NodeLogs) Leaseless(ctx context.Context) ([]actor.Holder, error) {
 
 // InUse reports whether the registry names a log. If it does not, InUse waits until the catalog does not either.
 func (l NodeLogs) InUse(ctx context.Context, node, id string) (bool, error) {
+	stayedInTouch := l.r.watchTouch()
 	resp, err := l.r.read(ctx, getSpan(prefixed(logPrefix+bootsOf(node).from)))
 	if err != nil {
 		return true, err
@@ -142,8 +143,23 @@ func (l NodeLogs) InUse(ctx context.Context, node, id string) (bool, error) {
 	if slices.ContainsFunc(all(resp, 0), func(kv *mvccpb.KeyValue) bool { return bytes.Contains(kv.Value, []byte(id)) }) {
 		return true, nil
 	}
-	err = l.r.AwaitCatalog(ctx, resp.Header.Revision, false)
+	if err := l.r.AwaitCatalog(ctx, resp.Header.Revision, false); err != nil {
+		return true, err
+	}
+	err = stayedInTouch()
 	return err != nil, err
+}
+
+// watchTouch returns a function that fails if the client has lost touch with the registry since the call.
+// The registry may then have been put back, so a mark that has passed a revision need not cover what was read at it.
+func (r *Registry) watchTouch() (stayedInTouch func() error) {
+	before, _, _ := r.pool.contact.state()
+	return func() error {
+		if losses, _, _ := r.pool.contact.state(); losses != before {
+			return errors.New("the registry has been out of touch")
+		}
+		return nil
+	}
 }
 
 // logLengths is what a heartbeat says of a node's log. It outlives the lease, so that a seal can tell a keeper whose disk is old.

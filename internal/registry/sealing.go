@@ -199,6 +199,7 @@ func (l NodeLogs) CatchUp(ctx context.Context, entries []ownership.LogEntry) err
 
 // catchUp is CatchUp for any log. sealed is zero for the node's own.
 func (l NodeLogs) catchUp(ctx context.Context, entries map[actor.UID][]ownership.LogEntry, sealed LogKey) error {
+	stayedInTouch := l.r.watchTouch()
 	work, working := errgroup.WithContext(ctx)
 	work.SetLimit(catchUpsAtOnce)
 	for uid, own := range entries {
@@ -208,7 +209,10 @@ func (l NodeLogs) catchUp(ctx context.Context, entries map[actor.UID][]ownership
 		return err
 	}
 	// The log key is deleted next. A registry that was put back meanwhile could otherwise have that change without these.
-	return l.r.AwaitRecorded(ctx, 0)
+	if err := l.r.AwaitRecorded(ctx, 0); err != nil {
+		return err
+	}
+	return stayedInTouch()
 }
 
 func (l NodeLogs) catchUpOne(ctx context.Context, uid actor.UID, entries []ownership.LogEntry, sealed LogKey) error {

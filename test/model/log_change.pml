@@ -34,6 +34,7 @@ Registry registry, catalog;
 bool rebuilt;              /* The node's registry is no longer the one that counts, and its mark stands still. */
 bool endedBefore;          /* The incarnation had ended in that old registry. */
 bool lostWrites;           /* The registry has been put back or rebuilt. */
+bool awaiting;             /* The dissolver waits for the catalog to have what it has read and written. */
 
 /* What the guest and the clients have seen. */
 byte delivered, answered, refused;
@@ -234,17 +235,20 @@ end:	do
 
 /* Another node moves a log's ids into the registry, and writes "no log". That ends no incarnation. */
 proctype dissolver() {
-	byte p, found;
+	byte p;
+	bool lostBefore;
 end:	d_step { state[registry.place] == open || state[registry.place] == sealed ->
-		p = registry.place; seal(p);
+		p = registry.place; seal(p); awaiting = true; lostBefore = lostWrites;
 #ifndef NO_IDS_IN_DISSOLVING
-		found = (OVER -> 0 : kept[p] & ~registry.head); registry.spent = registry.spent | found
+		registry.spent = registry.spent | (OVER -> 0 : kept[p] & ~registry.head)
 #endif
 	};
-#ifndef NO_CATALOG_IN_DISSOLVING
-end1:	!(found & ~(catalog.head | catalog.spent));
+#if defined(NO_TOUCH_IN_DISSOLVING)
+end1:	!awaiting;
+#elif !defined(NO_CATALOG_IN_DISSOLVING)
+end1:	!awaiting && lostWrites == lostBefore; /* It gives up if it has lost touch with the registry. */
 #endif
-end2:	d_step { registry.place == p && !rebuilt -> registry.place = DISSOLVED; p = 0; found = 0 }
+end2:	d_step { registry.place == p && !rebuilt -> registry.place = DISSOLVED; p = 0; lostBefore = false }
 }
 
 #ifdef NO_CATALOG_BEFORE_FREEING
@@ -256,7 +260,7 @@ end2:	d_step { registry.place == p && !rebuilt -> registry.place = DISSOLVED; p 
 proctype world() {
 	byte p;
 end:	do
-	:: d_step { assign(catalog, registry) }
+	:: d_step { assign(catalog, registry); awaiting = false }
 	/* The registry is put back or rebuilt. Nothing tells the node to stop using its log. */
 	:: atomic { !lostWrites ->
 		cutOff = !catalog.activated ||

@@ -76,6 +76,7 @@ func TestAChangeOfLogsLosesNothing(t *testing.T) {
 			"NO_COMPARING_WITH_NO_LOG PLACES=2":       "atMostOnce|oneIncarnation",
 			"NO_IDS_IN_DISSOLVING PLACES=2":           "atMostOnce",
 			"NO_CATALOG_IN_DISSOLVING PLACES=2":       "atMostOnce",
+			"NO_TOUCH_IN_DISSOLVING PLACES=2":         "atMostOnce",
 			"NO_HEEDING_THE_WARNING PLACES=2":         "oneIncarnation",
 			"NO_SEAL_IN_A_REAP PLACES=2":              "atMostOnce|oneIncarnation",
 			"NO_SEAL_IN_A_DELETE PLACES=2":            "oneIncarnation",

@@ -130,6 +130,19 @@ func TestTheFallbackKeepsTheLogUntilTheCatalogHasItsIDs(t *testing.T) {
 	}
 }
 
+func TestNoLogIsGivenUpOnWhatWasReadBeforeTheRegistryRestarted(t *testing.T) {
+	g := newRig(t)
+	resume := g.catalog.Stall()
+	caughtUp := make(chan error)
+	go func() { caughtUp <- g.node.NodeLogs().CatchUp(g.ctx, nil) }()
+	g.await(func() bool { return g.node.Catalog().AwaitedFor() > 0 })
+	g.server.Restart(t, func(string) {})
+	resume()
+	if <-caughtUp == nil {
+		t.Error("the records count as caught up")
+	}
+}
+
 func TestAnActorThatWasReapedDuringTheFallbackStaysFenced(t *testing.T) {
 	g := newRig(t)
 	during := g.activate("during")

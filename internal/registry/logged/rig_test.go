@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"log/slog"
 	"slices"
 	"sync"
 	"testing"
@@ -25,6 +24,7 @@ type rig struct {
 	*testing.T
 	ctx     context.Context
 	keepers *nodelogtest.Set
+	server  registrytest.Server
 	catalog *registrytest.Catalog
 	node    *Registry
 	session *registry.Session
@@ -35,15 +35,15 @@ type rig struct {
 func newRig(t *testing.T) *rig {
 	t.Parallel()
 	g := &rig{T: t, ctx: t.Context(), keepers: nodelogtest.Start(t, 4, 0)}
-	server := registrytest.StartWith(t, g.keepers.Keys, "")
-	g.catalog = server.StartCatalog(t)
-	g.other = server.Connect(t)
+	g.server = registrytest.StartWith(t, g.keepers.Keys, registrytest.AddressApart())
+	g.catalog = g.server.StartCatalog(t)
+	g.other = g.server.Connect(t)
 	g.listKeepers()
 
-	own := server.Connect(t)
+	own := g.server.Connect(t)
 	cfg := g.keepers.Config(self.Node)
 	cfg.Cluster = func() nodelog.Cluster { return own.LogPlaces(g.stores()) }
-	g.node = New(Config{Self: self, Registry: own, Keepers: nodelog.NewClient(cfg), Lease: time.Millisecond, Log: slog.New(slog.DiscardHandler)})
+	g.node = New(Config{Self: self, Registry: own, Keepers: nodelog.NewClient(cfg), Lease: time.Millisecond, Log: cfg.Logger})
 	g.join()
 	uid, err := own.BeginTemplate(g.ctx, "t", self)
 	g.check(err)
@@ -114,7 +114,9 @@ func (g *rig) join() {
 // takeLog moves the node to a log on all four keepers. On a busy machine, one try may leave a slow one out.
 func (g *rig) takeLog() {
 	g.Helper()
-	g.await(func() bool { return g.node.takeLog(g.ctx) == nil && len(g.node.currentRoute().oldest().Log().Keepers) == 4 })
+	g.await(func() bool {
+		return g.node.takeLog(g.ctx) == nil && len(g.node.currentRoute().oldest().Log().Keepers) == 4
+	})
 }
 
 // whileStalled calls others while the node has no lease.

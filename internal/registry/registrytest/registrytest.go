@@ -29,8 +29,11 @@ func Start(t testing.TB) Server {
 // StartApart is Start for a registry that will be restarted. It has a loopback address of its own, so nothing takes its port meanwhile.
 func StartApart(t testing.TB) Server {
 	t.Helper()
-	return startAt(t, fmt.Sprintf("127.77.%d.%d:0", rand.N(256), 1+rand.N(254)))
+	return startAt(t, AddressApart())
 }
+
+// AddressApart returns such an address.
+func AddressApart() string { return fmt.Sprintf("127.77.%d.%d:0", rand.N(256), 1+rand.N(254)) }
 
 func startAt(t testing.TB, addr string) Server {
 	t.Helper()
