@@ -44,7 +44,7 @@ func (l NodeLogs) sealOld(ctx context.Context, old oldLogs, from Source) error {
 			}
 			entries, err := l.read(ctx, key, proof, stores)
 			if err != nil && !from.AcceptLoss {
-				return fmt.Errorf("%w\nStart those store servers. If they have lost it, --accept-loss goes on, and forgets the ids of unsaved requests", err)
+				return fmt.Errorf("%w\nStart those store servers. If they have lost it, --accept-loss forgets the ids of unsaved requests", err)
 			}
 			return l.keepIDs(ctx, held, entries)
 		})

@@ -95,7 +95,8 @@ func (l NodeLogs) keyOf(ctx context.Context, h actor.Holder) (key LogKey, proof 
 func (l NodeLogs) run(s *seal, key LogKey, proof nodelog.Proof) {
 	defer close(s.done)
 	var stores []actor.StoreServer
-	if stores, s.err = l.r.Stores(l.r.life); s.err == nil {
+	stores, s.err = l.r.Stores(l.r.life)
+	if s.err == nil {
 		s.entries, s.err = l.read(l.r.life, key, proof, stores)
 	}
 	keep := keepSealFor

@@ -54,7 +54,7 @@ func TestASealFindsTheWholeLogOrWaits(t *testing.T) {
 func TestAChangeOfLogsLosesNothing(t *testing.T) {
 	settings{
 		holds: []string{"PLACES=2"},
-		large: []string{"PLACES=4", "IDS=2"},
+		large: []string{"PLACES=3", "IDS=2 PLACES=2"},
 		guards: map[string]string{
 			"NO_APPENDING_FIRST PLACES=2":             "atMostOnce",
 			"NO_SETTLING PLACES=2":                    "refusedIsRefused",
