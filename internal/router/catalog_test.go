@@ -266,7 +266,7 @@ func TestNoAnswerAfterAForkNamesAnOlderCheckpoint(t *testing.T) {
 	g.want(resumed, "", peer.HeaderCheckpoint, "1")
 }
 
-// slowMark is a lateMark whose waits for the catalog all run out. It learns of the mark only from a confirmation.
+// slowMark is a lateMark whose waits for the catalog all run out. It learns of the mark only when it reads that.
 type slowMark struct {
 	lateMark
 	slow *atomic.Bool
@@ -280,8 +280,8 @@ func (s slowMark) AwaitCatalog(ctx context.Context, revision int64, giveUp bool)
 	return ctx.Err()
 }
 
-func (s slowMark) Confirm(ctx context.Context, rec actor.Record) error {
-	err := s.Registry.Confirm(ctx, rec)
+func (s slowMark) RefreshMark(ctx context.Context) error {
+	err := s.Registry.RefreshMark(ctx)
 	s.seen.Store(s.Registry.CatalogMark())
 	return err
 }

@@ -26,9 +26,9 @@ func (l *lapsedHolder) Get(context.Context, actor.ID) (actor.Record, bool, error
 	return actor.Record{ID: "a", Holder: l.holder, Unsaved: true}, false, nil
 }
 
-func (l *lapsedHolder) Apply(_ context.Context, s ownership.Step) (actor.Record, []actor.Entry, error) {
+func (l *lapsedHolder) Reap(_ context.Context, rec actor.Record) (actor.Record, error) {
 	l.abandoned.Store(true)
-	return s.Record, nil, nil
+	return ownership.Reap(rec).Record, nil
 }
 
 func (l *lapsedHolder) recovering() bool { return l.noticed.Load() && !l.recovered.Load() }
