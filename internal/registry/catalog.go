@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -43,7 +44,9 @@ type CatalogState struct {
 	// Generation is zero until BeginCatalog, and rises at each rebuild.
 	Generation uint64
 	// Claims counts the claims of this generation, with those that were skipped.
-	Claims    uint64
+	Claims uint64
+	// ClaimedAt is the revision of the latest claim. While it is beyond the mark, somebody waits for the writer.
+	ClaimedAt int64
 	skipped   uint64
 	skippedAt int64 // skippedAt is the revision of the latest skip.
 	Mark
@@ -55,6 +58,8 @@ type CatalogState struct {
 	Trouble string
 	// Progress is the revision at which the mark last rose, or a writer last showed that it is alive.
 	Progress int64
+	// SlowPace is the time for a segment at which a writer gave up, unless one has been quick since.
+	SlowPace time.Duration
 }
 
 // Mark says how far the catalog has come. It is zero until the first snapshot is in the store.
@@ -94,6 +99,7 @@ func (c Catalog) stateIn(ctx context.Context, resp *pb.TxnResponse) CatalogState
 			s.Generation = binary.BigEndian.Uint64(kv.Value)
 		case claimKey:
 			s.Claims += uint64(kv.Version)
+			s.ClaimedAt = kv.ModRevision
 		case skippedKey:
 			s.skipped = binary.BigEndian.Uint64(kv.Value)
 			s.skippedAt = kv.ModRevision
@@ -106,6 +112,8 @@ func (c Catalog) stateIn(ctx context.Context, resp *pb.TxnResponse) CatalogState
 		case writerKey:
 			s.Writer = string(kv.Value)
 			s.Progress = max(s.Progress, kv.ModRevision)
+		case slowPaceKey:
+			s.SlowPace = time.Duration(binary.BigEndian.Uint64(kv.Value))
 		case troubleKey:
 			s.Trouble = string(kv.Value)
 		}
@@ -165,9 +173,11 @@ type Claim struct {
 // conflict. A late copy of the transaction only makes one more claim.
 func (c Catalog) ClaimNumber(ctx context.Context) (Claim, error) {
 	id := rand.Text()
-	s, err := c.changeState(ctx, nil, put(claimKey, []byte(id)))
+	s, err := c.changeState(ctx, nil, putClaim(id))
 	return Claim{Number: s.Claims, Revision: s.Revision, ID: id, skipped: s.skipped}, err
 }
+
+func putClaim(id string) *pb.RequestOp { return put(claimKey, []byte(id)) }
 
 // SkipClaims gives every later claim a number above least.
 func (c Catalog) SkipClaims(ctx context.Context, least uint64) error {
@@ -249,6 +259,21 @@ func (c Catalog) KeepAlive(ctx context.Context, writer string) error {
 // Release lets another node take over from writer without waiting.
 func (c Catalog) Release(ctx context.Context, writer string) error {
 	_, err := c.changeState(ctx, when(valueIs(writerKey, writer)), put(writerKey, nil))
+	return err
+}
+
+// slowPaceKey holds CatalogState.SlowPace.
+const slowPaceKey = catalogPrefix + "slow-pace"
+
+// GiveUp is Release for a writer whose segments each take too long.
+func (c Catalog) GiveUp(ctx context.Context, writer string, pace time.Duration) error {
+	_, err := c.changeState(ctx, when(valueIs(writerKey, writer)), put(writerKey, nil), put(slowPaceKey, []byte(be64(uint64(pace)))))
+	return err
+}
+
+// ForgetSlowPace is for a writer that has done better than the one which gave up.
+func (c Catalog) ForgetSlowPace(ctx context.Context) error {
+	_, err := c.changeState(ctx, nil, del(slowPaceKey))
 	return err
 }
 
@@ -378,6 +403,8 @@ type Follower interface {
 	Claimed(Claim)
 	// WriterIs is called when a writer takes over, shows that it is alive, or leaves. The name is empty in the last case.
 	WriterIs(writer string, revision int64)
+	// Passed is called from time to time, with the latest revision that has been told of.
+	Passed(revision int64)
 }
 
 // FollowChanges tells f of everything after a revision, until ctx ends, the history is gone (ErrCompacted)
@@ -427,6 +454,9 @@ func (c Catalog) FollowChanges(ctx context.Context, after int64, f Follower) err
 				}
 				f.Changed(Change{Key: key, Value: e.Kv.Value, Deleted: e.Type == mvccpb.Event_DELETE, Revision: e.Kv.ModRevision})
 			}
+		}
+		if len(events) > 0 {
+			f.Passed(events[len(events)-1].Kv.ModRevision)
 		}
 	})
 	return fmt.Errorf("follow the registry's changes: %w", err)

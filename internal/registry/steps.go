@@ -46,6 +46,9 @@ func (r *Registry) apply(ctx context.Context, s ownership.Step, sealed LogKey) (
 	}
 	txn := stepTxn(s, value, sealed)
 	send := func() (*pb.TxnResponse, error) { return r.write(ctx, deletionKey(rec.ID), txn) }
+	if s.Alive != (actor.Holder{}) {
+		ctx = withClaim(ctx) // A holder shows none of its steps until the catalog has it.
+	}
 	if s.ForkPlan != nil {
 		fork, err := forkTxn(rec, *s.ForkPlan)
 		if err != nil {
