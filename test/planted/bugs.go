@@ -105,8 +105,8 @@ var stepBugs = []bug{
 		step:   "cut: a request is saved within `--checkpoint-every`",
 		test:   "TestACheckpointThatIsDueComesBeforeTheNextRequest",
 		in:     "deliver",
-		sound:  `inc.progress.DueBy(began.Add(inc.checkpointEvery()))`,
-		broken: ``,
+		sound:  `a.movable = req.WorkerWait > 0; inc.progress.DueBy(began.Add(inc.checkpointEvery()))`,
+		broken: `a.movable = req.WorkerWait > 0`,
 	},
 	{
 		promise: 1, name: "cut-does-not-wait-for-a-request",
@@ -1356,8 +1356,8 @@ var stepBugs = []bug{
 		step:   "deliver: no answer leaves until the catalog has the id",
 		test:   "TestNoAnswerLeavesBeforeTheCatalogHasItsID",
 		in:     "apply",
-		sound:  `rec.Seq > before.Seq || rec.Unsaved && !before.Unsaved || namesEpoch`,
-		broken: `namesEpoch && false`,
+		sound:  `willShow := s.Work || rec.Unsaved && !before.Unsaved`,
+		broken: `willShow := false`,
 	},
 	{
 		promise: 4, name: "deliver-spends-no-id",
