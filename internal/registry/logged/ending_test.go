@@ -133,9 +133,10 @@ func TestTheHeartbeatExposesAKeeperWhoseDiskIsOld(t *testing.T) {
 	g.check(g.session.Leave(g.ctx))
 
 	putBack()
-	g.listKeepers()
 	g.keepers.Keepers[1].Kill()
-	g.keepers.Keepers[2].Kill()
+	g.keepers.Keepers[2].Restart()
+	g.keepers.Keepers[3].Restart()
+	g.listKeepers()
 	_, err := g.other.Reap(g.ctx, a.stored())
 	g.wantError("the reap", err, nodelog.ErrUnproven)
 }
