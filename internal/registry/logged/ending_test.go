@@ -134,8 +134,7 @@ func TestTheHeartbeatExposesAKeeperWhoseDiskIsOld(t *testing.T) {
 
 	putBack()
 	g.keepers.Keepers[1].Kill()
-	g.keepers.Keepers[2].Restart()
-	g.keepers.Keepers[3].Restart()
+	g.keepers.Keepers[2].Kill()
 	g.listKeepers()
 	_, err := g.other.Reap(g.ctx, a.stored())
 	g.wantError("the reap", err, nodelog.ErrUnproven)
