@@ -21,7 +21,7 @@ var self = actor.Holder{Node: "node", Boot: 1}
 
 // rig is a real registry with its anchor, four real keepers, one node, and another client that ends that node's incarnations.
 type rig struct {
-	*testing.T
+	testing.TB
 	ctx     context.Context
 	keepers *nodelogtest.Set
 	server  registrytest.Server
@@ -34,7 +34,11 @@ type rig struct {
 // newRig returns a rig whose node has a log, and changes it only when the test says so.
 func newRig(t *testing.T) *rig {
 	t.Parallel()
-	g := &rig{T: t, ctx: t.Context(), keepers: nodelogtest.Start(t, 4, 0)}
+	return startRig(t)
+}
+
+func startRig(t testing.TB) *rig {
+	g := &rig{TB: t, ctx: t.Context(), keepers: nodelogtest.Start(t, 4, 0)}
 	g.server = registrytest.StartWith(t, g.keepers.Keys, registrytest.AddressApart())
 	g.catalog = g.server.StartCatalog(t)
 	g.other = g.server.Connect(t)
