@@ -34,6 +34,7 @@ func Host(k *keeper.Keeper, l net.Listener, cfg *tls.Config) (stop func()) {
 		ReadHeaderTimeout: callTimeout,
 		ErrorLog:          slog.NewLogLogger(slog.DiscardHandler, slog.LevelDebug),
 	}
+	server.TLSConfig.NextProtos = []string{"http/1.1"}
 	k.Attach(server)
 	handshakes.Bound(server)
 	served := make(chan error, 1)
