@@ -20,6 +20,8 @@ type (
 	Spec = actor.Spec
 	// Template is a named Spec.
 	Template = actor.Template
+	// TemplateRequest is a Spec, and how to make a template of it.
+	TemplateRequest = actor.TemplateRequest
 	// SeqRange is a run of requests, both ends included.
 	SeqRange = actor.SeqRange
 )
@@ -43,7 +45,13 @@ type Actor struct {
 	// CrashLoop is nil unless the actor crashes at each wake.
 	CrashLoop *CrashLoop `json:"crash_loop,omitempty"`
 	// Build is the sandbox build that the actor's memory needs. It is empty if no memory is saved.
-	Build string `json:"build,omitempty"`
+	Build  string `json:"build,omitempty"`
+	Tenant string `json:"tenant,omitempty"`
+	// Created is zero if a release that kept no dates made the actor.
+	Created time.Time `json:"created,omitzero"`
+	// Usage is as of its newest checkpoint.
+	Usage Usage `json:"usage"`
+	Labelling
 	// Limits are those in force: the actor's own, or else its template's.
 	Limits
 }
@@ -85,7 +93,12 @@ func templatePath(name string) string { return "/v1/templates/" + url.PathEscape
 
 // callAPI makes a call whose failure is an *Error, and decodes its answer into out, if that is not nil.
 func (c *Client) callAPI(ctx context.Context, method, path string, body io.Reader, out any) (*Response, error) {
-	resp, err := c.Do(ctx, method, path, nil, body)
+	return c.callAPIWith(ctx, method, path, nil, body, out)
+}
+
+// callAPIWith is callAPI with headers.
+func (c *Client) callAPIWith(ctx context.Context, method, path string, header http.Header, body io.Reader, out any) (*Response, error) {
+	resp, err := c.Do(ctx, method, path, header, body)
 	if err != nil {
 		return nil, err
 	}
@@ -109,13 +122,7 @@ func (c *Client) CreateActor(ctx context.Context, id, template string) error {
 
 // CreateActors registers any number of actors, much faster than CreateActor. After an error, some may have been.
 func (c *Client) CreateActors(ctx context.Context, ids []string, template string) error {
-	for batch := range slices.Chunk(ids, 1000) {
-		body, _ := json.Marshal(map[string]any{"template": template, "ids": batch})
-		if _, err := c.callAPI(ctx, http.MethodPost, "/v1/actors", bytes.NewReader(body), nil); err != nil {
-			return err
-		}
-	}
-	return nil
+	return c.CreateActorsWith(ctx, ids, template, ActorOptions{})
 }
 
 // Actor returns an actor's status, without waking it.
@@ -193,8 +200,14 @@ func optionalQuery(key, value string) string {
 }
 
 // CreateTemplate uploads a root file system as one flat tar stream, and returns once its command has booted.
-func (c *Client) CreateTemplate(ctx context.Context, name string, spec Spec, tar io.Reader) (t Template, err error) {
-	line, err := json.Marshal(spec)
+func (c *Client) CreateTemplate(ctx context.Context, name string, spec Spec, tar io.Reader) (Template, error) {
+	return c.PutTemplate(ctx, name, TemplateRequest{Spec: spec}, tar)
+}
+
+// PutTemplate is CreateTemplate for a template that may replace another, or start with another's files.
+// With those, tar may be http.NoBody.
+func (c *Client) PutTemplate(ctx context.Context, name string, req TemplateRequest, tar io.Reader) (t Template, err error) {
+	line, err := json.Marshal(req)
 	if err != nil {
 		return t, err
 	}

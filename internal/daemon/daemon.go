@@ -161,6 +161,9 @@ type daemon struct {
 
 	router *router.Router
 	dialer *peer.Dialer
+	copier *copier
+	quotas *workerQuotas
+
 	// nodeNames has the names of the live nodes.
 	nodeNames atomic.Pointer[[]string]
 	// board gathers the cluster's overview. It is nil until there is a router.
@@ -227,6 +230,7 @@ func (d *daemon) start(ctx context.Context) error {
 		d.findKeepers,
 		d.startSecrets,
 		d.startRuntime,
+		d.startTenants,
 		d.startNode,
 		d.startRouter,
 		d.startLog,

@@ -353,7 +353,8 @@ type Change struct {
 // lasting reports whether the catalog keeps a key. It keeps all that outlive the processes which wrote them,
 // but for the filled starts, which repair finds out again.
 func lasting(key string) bool {
-	for _, prefix := range []string{heartbeat.Prefix, nodePrefix, rejoinedPrefix, catalogPrefix, storeListPrefix, logLengthsPrefix} {
+	fleeting := []string{heartbeat.Prefix, nodePrefix, rejoinedPrefix, catalogPrefix, storeListPrefix, buildLogPrefix, logLengthsPrefix}
+	for _, prefix := range fleeting {
 		if strings.HasPrefix(key, prefix) {
 			return false
 		}

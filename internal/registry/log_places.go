@@ -12,7 +12,7 @@ import (
 // folderKeeper is the keeper of a store that is a folder.
 type folderKeeper struct {
 	mu     sync.Mutex
-	folder string // folder is the store, if this client runs its keeper.
+	folder string          // folder is the store, if this client runs its keeper.
 	places []nodelog.Place // places has the keeper once it has started.
 }
 
