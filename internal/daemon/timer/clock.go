@@ -51,6 +51,7 @@ func (c *counter) advance(clock registry.Clock, alone bool, wall time.Time) regi
 // keepClock counts until ctx ends, whenever it is this node's turn and a timeout may need the clock.
 func (c Config) keepClock(ctx context.Context) {
 	own := counter{self: c.Self}
+	var lull registry.Lull
 	tick := time.NewTicker(countEvery)
 	defer tick.Stop()
 	last := time.Now()
@@ -65,7 +66,7 @@ func (c Config) keepClock(ctx context.Context) {
 
 		nodes := c.Nodes()
 		counting := nodes[:min(counters, len(nodes))]
-		if !c.Serving() || !slices.Contains(counting, c.Self) {
+		if !c.Serving() || !slices.Contains(counting, c.Self) || lull.NothingNeedsTheClock(ctx, c.Registry) {
 			continue
 		}
 		needed, err := c.Registry.Workspaces().Any(ctx)

@@ -80,6 +80,7 @@ func Run(ctx context.Context, c Config) {
 	defer counting.Wait()
 
 	slots := make(chan struct{}, maxFiring)
+	var lull registry.Lull
 	tick := time.NewTicker(pollEvery)
 	defer tick.Stop()
 	for {
@@ -89,7 +90,7 @@ func Run(ctx context.Context, c Config) {
 		case <-tick.C:
 		}
 		shares := sharesOf(c.Self, c.Nodes())
-		if len(shares) == 0 {
+		if len(shares) == 0 || lull.NoTimerIsDue(ctx, c.Registry, shares) {
 			continue
 		}
 		due, err := c.Registry.Timers().Due(ctx, shares, time.Now(), maxFiring/len(shares))
