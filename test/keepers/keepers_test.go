@@ -147,14 +147,14 @@ func TestAKeeperWorksOnAFullDisk(t *testing.T) {
 	for range 20 { // This goes through both files several times.
 		must(t, kept.write(1, 100))
 		log := open(t, client)
-		must(t, log.write(5, 100_000))
+		must(t, log.write(5, 25_000))
 		client.Free(t.Context(), log.Log())
 	}
 	tooLong := open(t, client)
 	tooLong.checkBroken(tooLong.write(100, 100_000))
 	tooLong.checkKept()
 	client.Free(t.Context(), tooLong.Log())
-	must(t, kept.write(5, 100_000))
+	must(t, kept.write(5, 25_000))
 
 	makeRoom()
 	must(t, kept.write(25, 100_000))

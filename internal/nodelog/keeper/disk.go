@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// minFileSize holds about 10,000 appends, which is what a keeper can count on when its disk is full.
-	minFileSize = 2 << 20
+	// minFileSize holds about 3,000 entries, which is what a keeper can count on when its disk is full.
+	minFileSize = 512 << 10
 	// slack is how many times larger than its snapshot a file is made, so that snapshots are a small part of what is written.
 	slack = 4
 )
