@@ -32,7 +32,7 @@ func (l *Lull) NoTimerIsDue(ctx context.Context, r *Registry, shares []int) bool
 
 // NothingNeedsTheClock reports whether the registry is known to have nothing that ends by the service clock.
 func (l *Lull) NothingNeedsTheClock(ctx context.Context, r *Registry) bool {
-	spans := []span{prefixed(workspacePrefix)}
+	spans := []span{prefixed(workspacePrefix), prefixed(expiringPrefix)}
 	return l.lasts(ctx, r, spans, func() []span { return spans })
 }
 
