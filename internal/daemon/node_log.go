@@ -66,7 +66,7 @@ func (d *daemon) startLog(ctx context.Context) error {
 
 // dissolvesLogs reports whether it is this node's turn to clear away the logs of dead nodes.
 func (d *daemon) dissolvesLogs() bool {
-	return slices.Index(*d.nodeNames.Load(), d.Name) == 0 && !d.session.Recovering()
+	return d.isSteward() && !d.session.Recovering()
 }
 
 // answerHeld answers peer.HeldQuestion.

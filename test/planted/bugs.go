@@ -201,8 +201,8 @@ var stepBugs = []bug{
 		step:   "abandon: unsaved work raises `Torpor-Rollbacks`",
 		test:   "TestACrashIsCounted",
 		in:     "Abandon",
-		sound:  `if r.Unsaved { r.Rollbacks++ }`,
-		broken: ``,
+		sound:  `s.Event = actor.EventCrashed; r.Rollbacks++`,
+		broken: `s.Event = actor.EventCrashed`,
 	},
 	{
 		promise: 1, name: "abandon-lists-nothing-as-lost",
@@ -505,8 +505,8 @@ var stepBugs = []bug{
 		step:   "repair: a spare goes only once three copies are good",
 		test:   "TestRepairTrimsNothingUntilThreeCopiesAreGood",
 		in:     "mend",
-		sound:  `if len(kept) == replica.Copies {`,
-		broken: `if len(kept) > 0 {`,
+		sound:  `if len(kept) == replica.Copies && !spareIsElsewhere {`,
+		broken: `if len(kept) > 0 && !spareIsElsewhere {`,
 	},
 	{
 		promise: 1, name: "repair-trims-by-an-old-sync",
