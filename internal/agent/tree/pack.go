@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/torpor-dev/torpor/internal/support/inode"
+	"github.com/torpor-dev/torpor/internal/agent/inode"
 )
 
 const (

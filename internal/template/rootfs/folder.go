@@ -10,7 +10,7 @@ import (
 	"strings"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/support/inode"
+	"github.com/torpor-dev/torpor/internal/agent/inode"
 	"github.com/torpor-dev/torpor/internal/support/tarstream"
 )
 

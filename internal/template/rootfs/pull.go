@@ -36,7 +36,7 @@ var errCut = errors.New("the download was cut or damaged")
 
 // remoteImage is an image in a registry, and the way to reach that and log in.
 type remoteImage struct {
-	ref  name.Reference
+	ref     name.Reference
 	options []remote.Option
 }
 
