@@ -114,6 +114,7 @@ func benchCrowdCommand(kind, short string, perWorker int) func() *cobra.Command 
 		}
 		if kind == "packed" {
 			f.StringVar(&w.Fault, "fault", "", "kill or stall one node for 20 s, a third of the way in")
+			f.IntVar(&w.Slow, "slow", 0, "play the load on even nodes, and again with this many at half speed")
 		}
 		return cmd
 	}

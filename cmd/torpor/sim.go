@@ -51,6 +51,7 @@ func simCommand(scenario, short string) func() *cobra.Command {
 		}
 
 		f.IntVar(&c.Cores, "cores", c.Cores, "of each machine")
+		f.IntVar(&c.Slow, "slow", 0, "machines that compute at half speed")
 		f.Var((*size)(&c.NodeMemory), "node-memory", "each node's RAM for guests; unless it is given, they hold a fifth of the active actors")
 		f.Var((*size)(&c.NodeCache), "node-cache", "each node's disk cache")
 		link := f.Float64("link", c.Link*8/1e9, "each machine's link, in `Gbit/s`")

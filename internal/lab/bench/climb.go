@@ -24,15 +24,11 @@ func (c Crowd) climb(ctx context.Context, r *run, active int) error {
 	}
 	var steps []Phase
 	for _, rate := range slices.Sorted(slices.Values(c.Climb)) {
-		arrivals := c.withHolds(workload.Agents(r.rand, active, rate*float64(r.workers), leadIn+c.Step))
-		for i := range arrivals {
-			arrivals[i].At -= leadIn
-		}
-		phases, err := r.play(ctx, arrivals, c.Step, []string{fmt.Sprint("rate ", rate)}, nil)
+		phase, err := c.playStep(ctx, r, fmt.Sprint("rate ", rate), active, rate, c.Step)
 		if err != nil {
 			return err
 		}
-		steps = append(steps, phases...)
+		steps = append(steps, phase)
 		n := len(steps)
 		if n >= 2 && !steps[n-1].metTarget() && !steps[n-2].metTarget() {
 			break
@@ -41,6 +37,19 @@ func (c Crowd) climb(ctx context.Context, r *run, active int) error {
 	r.report.Phases = append(r.report.Phases, steps...)
 	r.report.Notes = append(r.report.Notes, describeHighestStep(steps))
 	return nil
+}
+
+// playStep plays a lead-in, and then one phase at a rate for each worker.
+func (c Crowd) playStep(ctx context.Context, r *run, name string, active int, rate float64, length time.Duration) (Phase, error) {
+	arrivals := c.withHolds(workload.Agents(r.rand, active, rate*float64(r.workers), leadIn+length))
+	for i := range arrivals {
+		arrivals[i].At -= leadIn
+	}
+	phases, err := r.play(ctx, arrivals, length, []string{name}, nil)
+	if err != nil {
+		return Phase{}, err
+	}
+	return phases[0], nil
 }
 
 func (p Phase) metTarget() bool { return p.Rows[0].Latency.P99 < TargetP99 }

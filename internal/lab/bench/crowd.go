@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"time"
 
@@ -26,6 +27,8 @@ type Crowd struct {
 	// Climb has more rates, each of which is played for Step before the run proper.
 	Climb []float64
 	Step  time.Duration
+	// Slow, if not zero, has the load played twice: on even nodes, and then with so many of them at half speed.
+	Slow int
 	// StoreRate, if not zero, caps the MB a second that the store sends during a storm.
 	StoreRate float64
 	// FirstWakes makes a storm of actors that have not woken since they were filled.
@@ -76,6 +79,8 @@ func (c Crowd) check(cfg Config) error {
 		return fmt.Errorf("%q is not a fault: choose kill or stall", c.Fault)
 	case c.Fault != "" && !hasOwnServers:
 		return errors.New("--fault needs a cluster that the benchmark starts: give --nodes 4")
+	case c.Slow != 0 && (c.Slow < 0 || c.Slow >= cfg.Nodes || !hasOwnServers || c.Fault != "" || runtime.NumCPU() <= cfg.Nodes):
+		return errors.New("--slow needs more --nodes than that, and at least 3, a core for each and one to spare, and no --fault")
 	case c.StoreRate < 0 || c.StoreRate > 0 && !hasOwnServers:
 		return errors.New("--store-rate must be above zero, and needs a cluster that the benchmark starts: give --nodes 4")
 	}
@@ -135,6 +140,9 @@ func (r *run) makeCold(ctx context.Context, s *benchActor) error {
 func (c Crowd) packed(ctx context.Context, r *run, active, cold int) (err error) {
 	if err := c.climb(ctx, r, active); err != nil {
 		return err
+	}
+	if c.Slow > 0 {
+		return c.compareSpeeds(ctx, r, active)
 	}
 	arrivals := workload.Agents(r.rand, active, c.Rate*float64(r.workers), c.Length)
 	if cold > 0 {

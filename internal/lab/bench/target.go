@@ -245,6 +245,21 @@ func (t *target) cpu() time.Duration {
 	if t.local == nil {
 		return 0
 	}
+	info := t.local.Info()
+	roots := []int{info.PID}
+	for _, p := range info.Processes {
+		roots = append(roots, p.PID)
+	}
+	var ticks int
+	for _, s := range processTrees(roots...) {
+		ticks += int(s.UTime+s.STime) + s.CUTime + s.CSTime
+	}
+	const tick = 10 * time.Millisecond // Linux reports times in hundredths of a second.
+	return time.Duration(ticks) * tick
+}
+
+// processTrees returns some processes and all their descendants, each once.
+func processTrees(pids ...int) (found []procfs.ProcStat) {
 	all, _ := procfs.AllProcs()
 	stats := map[int]procfs.ProcStat{}
 	children := map[int][]int{}
@@ -254,21 +269,14 @@ func (t *target) cpu() time.Duration {
 			children[stat.PPID] = append(children[stat.PPID], p.PID)
 		}
 	}
-	info := t.local.Info()
-	todo := []int{info.PID}
-	for _, p := range info.Processes {
-		todo = append(todo, p.PID)
-	}
-	var ticks int
-	for ; len(todo) > 0; todo = todo[1:] {
+	for todo := slices.Clone(pids); len(todo) > 0; todo = todo[1:] {
 		if s, ok := stats[todo[0]]; ok {
 			delete(stats, s.PID)
-			ticks += int(s.UTime+s.STime) + s.CUTime + s.CSTime
+			found = append(found, s)
 			todo = append(todo, children[s.PID]...)
 		}
 	}
-	const tick = 10 * time.Millisecond // Linux reports times in hundredths of a second.
-	return time.Duration(ticks) * tick
+	return found
 }
 
 // nodeCPU returns the CPU time of the node processes, without their children.

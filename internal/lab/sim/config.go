@@ -24,6 +24,7 @@ type Config struct {
 
 	Nodes, Workers int // Workers is the sum over all nodes.
 	Cores          int // Cores is the count on each node.
+	Slow           int // Slow is how many of the machines compute at half speed.
 	// NodeMemory is the RAM for a node's guests. At zero, all nodes together hold a fifth of the active actors.
 	NodeMemory, NodeCache int64
 	Link, Disk            float64 // These are each machine's, in bytes a second.
@@ -158,6 +159,8 @@ func (c *Config) complete() error {
 	switch {
 	case c.Nodes < 1 || c.Workers < c.Nodes:
 		return fmt.Errorf("%d workers cannot be on %d nodes: give at least one node, and a worker for each", c.Workers, c.Nodes)
+	case c.Slow < 0 || c.Slow > c.Nodes:
+		return errors.New("--slow must be from 0 to --nodes")
 	case c.Active < 1 || c.Active > c.Registered:
 		return errors.New("--active must be from 1 to --registered")
 	case c.Scenario == "storm" && (c.Storm < 1 || c.Storm > c.Registered-c.Active):

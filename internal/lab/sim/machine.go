@@ -32,6 +32,7 @@ type machine struct {
 type hardware struct {
 	disk          pipe
 	cores, demand float64 // demand is how many cores the work in progress could use.
+	slow          bool    // slow is set if the cores work at half speed.
 }
 
 // serves reports whether its store server answers.
@@ -60,6 +61,9 @@ func (w *world) compute(t *task, m *machine, d time.Duration, cores float64) {
 
 // startWork is compute without the wait. It calls done at the end.
 func (w *world) startWork(m *machine, left time.Duration, cores float64, done func()) {
+	if m.slow {
+		left *= 2
+	}
 	m.demand += cores
 	w.meter.coreSeconds += left.Seconds() * cores
 	var next func()

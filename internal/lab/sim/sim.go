@@ -103,7 +103,7 @@ func newWorld(cfg Config) *world {
 	for i := range cfg.Nodes {
 		m := &machine{
 			name:     fmt.Sprint("node-", i+1),
-			hardware: &hardware{disk: pipe{rate: cfg.Disk}, cores: float64(cfg.Cores)},
+			hardware: &hardware{disk: pipe{rate: cfg.Disk}, cores: float64(cfg.Cores), slow: i < cfg.Slow},
 			in:       pipe{rate: cfg.Link},
 			out:      pipe{rate: cfg.Link},
 			cache:    cache{room: cfg.NodeCache, byActor: map[*simActor]*list.Element{}},
