@@ -26,6 +26,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"runtime"
 	"sync"
 	"time"
 
@@ -34,6 +35,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/policy/placement"
 	"github.com/torpor-dev/torpor/internal/policy/schedule"
 	"github.com/torpor-dev/torpor/internal/telemetry/guestlog"
 	"github.com/torpor-dev/torpor/internal/telemetry/metrics"
@@ -86,6 +88,7 @@ type Node struct {
 	// It outlasts a localActor, since the request may have to be sent again first.
 	fetched *lru.Cache[actor.Root, struct{}]
 	wakes   overview.Window
+	pace    *placement.Pace
 
 	// mu guards the fields below, and those of other types that say so.
 	mu           sync.Mutex
@@ -113,6 +116,7 @@ type Node struct {
 func New(cfg Config) *Node {
 	n := &Node{cfg: cfg, actors: map[actor.UID]*localActor{}, refused: map[actor.UID]*actor.StoreError{}}
 	n.fetched, _ = lru.New[actor.Root, struct{}](maxFetched) // Only a size below 1 is an error.
+	n.pace = placement.NewPace(runtime.NumCPU())
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.table = schedule.New(cfg.Workers, cfg.Memory, &n.predictor)
 	n.exportSchedulerGauges()

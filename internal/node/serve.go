@@ -111,12 +111,12 @@ func (n *Node) serve(ctx context.Context, attempt *peer.Attempt, span *tracing.S
 	if n.swamped(req) {
 		return &peer.TurnedBack{Reason: peer.Swamped, Detail: "more actors wait for the store than it can serve in time"}
 	}
-	onlyIfHere := attempt.IfWarm && !n.cfg.Runtime.Cached(attempt.Record.Head.Root)
-	a, err := n.enqueue(req, onlyIfHere)
+	mayDecline := attempt.IfWarm || attempt.PaceLimit > 0
+	a, err := n.enqueue(req, mayDecline && n.cfg.Runtime.Cached(attempt.Record.Head.Root))
 	if err != nil {
 		return err
 	}
-	_ = emit(peer.Event{Stage: peer.Queued}) // If this fails, ctx ends.
+	_ = emit(peer.Event{Stage: peer.Queued, Pace: n.pace.Time()}) // If this fails, ctx ends.
 	answer := req.awaitTurn(a)
 	return answer()
 }
@@ -160,8 +160,8 @@ func (a *localActor) expire(req *queuedRequest, hadGrace bool) bool {
 	return true
 }
 
-// enqueue puts a request in its actor's mailbox. With onlyIfHere, it does so only if the node already has the actor.
-func (n *Node) enqueue(req *queuedRequest, onlyIfHere bool) (*localActor, error) {
+// enqueue puts a request in its actor's mailbox. cached says whether the disk cache has its checkpoint, if the attempt depends on that.
+func (n *Node) enqueue(req *queuedRequest, cached bool) (*localActor, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.closingLocked() {
@@ -176,8 +176,11 @@ func (n *Node) enqueue(req *queuedRequest, onlyIfHere bool) (*localActor, error)
 		switch {
 		case n.drain.active():
 			return nil, &peer.TurnedBack{Reason: peer.Busy, Detail: detailDraining}
-		case onlyIfHere:
+		case req.IfWarm && !cached:
 			return nil, &peer.TurnedBack{Reason: peer.Busy, Detail: detailNotCached}
+		case n.pace.Declines(req.PaceLimit, cached, req.queued):
+			n.cfg.Metrics.DeclinedWakes.Inc()
+			return nil, &peer.TurnedBack{Reason: peer.Busy, Detail: "the node was slower than others", Pace: n.pace.Time()}
 		case !req.Record.Held() && n.table.Hopeless(req.slot.Arrived, req.deadline, req.queued):
 			detail := n.explainLocked("more actors wait for a worker than can get one in time")
 			return nil, &peer.TurnedBack{Reason: peer.Swamped, Detail: detail}

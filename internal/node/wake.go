@@ -271,7 +271,7 @@ func (a *localActor) startInstance(ctx context.Context, rec actor.Record, templa
 	a.starting = starting{fence, cancel}
 	a.node.mu.Unlock()
 	if a.rebootFor(fence) == nil {
-		instance, err := a.node.cfg.Runtime.Start(restoring, rec, template, gate)
+		instance, err := a.node.startTimed(restoring, rec, template, gate)
 		interruptedByReboot := err != nil && a.rebootFor(fence) != nil
 		if !interruptedByReboot {
 			return instance, err

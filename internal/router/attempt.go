@@ -92,6 +92,7 @@ func (rr *routedRequest) newMessage(kind peer.Kind, rt *route) *peer.Attempt {
 		Wait:       time.Until(rr.deadline),
 		WorkerWait: rt.workerWait,
 		IfWarm:     rt.ifWarm,
+		PaceLimit:  rt.paceLimit,
 		Move:       kind != rr.Kind,
 		Request:    rr.Request.Request,
 	}
@@ -178,6 +179,9 @@ func (a *activeAttempt) handle(ctx context.Context, e peer.Event) error {
 	switch {
 	case e.Stage == peer.Queued:
 		a.giveUp.Reset(rr.timeLeft())
+		if !a.route.rec.Held() { // Otherwise the node of one busy actor would soon be all that the router had heard of.
+			rr.router.paces.Heard(e.Pace)
+		}
 		if a.kind == peer.Call {
 			rr.router.setQueued(rr, a.route)
 		}

@@ -24,6 +24,7 @@ type route struct {
 	// These become the fields of the same names in peer.Attempt.
 	workerWait time.Duration
 	ifWarm     bool
+	paceLimit  time.Duration
 	after      uint64
 }
 
@@ -135,6 +136,7 @@ func (rr *routedRequest) chooseRoute(rec actor.Record) (peer.Kind, *route, error
 		target = choice.Node.Holder
 		rt.workerWait = choice.WorkerWait
 		rt.ifWarm = choice.IfWarm
+		rt.paceLimit = r.paces.Limit(choice)
 	}
 	rt.to = r.nodes.live(target)
 	if rt.to == nil {

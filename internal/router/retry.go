@@ -75,6 +75,7 @@ func (rr *routedRequest) noteTurnedBack(rt *route, back *peer.TurnedBack, onlyCh
 		return delay, nil
 
 	case peer.Busy:
+		rr.router.paces.Heard(back.Pace)
 		rr.obstacle = back.Detail
 		rr.router.setObstacle(rr.queue, back.Detail)
 		return rr.search.Busy(onlyChoice), nil

@@ -82,6 +82,7 @@ type Router struct {
 	cfg   Config
 	nodes nodeList
 	acks  placement.Acks
+	paces placement.Paces
 
 	// mu guards the fields below, and every actorQueue.
 	mu     sync.Mutex

@@ -66,12 +66,15 @@ func (n *node) start(s *simActor, root actor.Root) *guest {
 		g.state = s.saved[i].state
 	}
 	n.spawn(func(t *task) {
+		began := n.now
+		n.pace.Begin()
 		cached := n.cache.has(s, root)
 		if !cached {
 			n.fetchIndex(t, s)
 		}
 		g.arrived = n.prefetch(s, cached, shape.WorkingSet)
 		n.compute(t, n.machine, scale(costs.Restore, g.slowdown), costs.Cores)
+		n.pace.End(n.now-began, n.time())
 		g.started.close()
 	})
 	return g

@@ -31,6 +31,7 @@ type node struct {
 	counter  uint64
 	budget   placement.Budget
 	acks     placement.Acks
+	paces    placement.Paces
 	suspects map[actor.Holder]time.Duration // suspects says until when each node that failed to answer is avoided.
 	calls    []*call                        // calls are the clients' tries in progress.
 
@@ -41,6 +42,7 @@ type node struct {
 		schedule.Policy[actor.UID]
 		Observe(actor.UID, time.Time)
 	}
+	pace     *placement.Pace
 	sizes    schedule.Sizes[actor.UID]
 	planned  time.Duration // planned is when the scheduler last ran.
 	planning bool          // planning is set while its next run has been put off.
@@ -62,6 +64,7 @@ func (w *world) boot(m *machine, workers int) {
 		process:   process{clock: &w.clock},
 		predictor: new(schedule.Predictor[actor.UID]),
 		self:      actor.Node{Holder: holder, Machine: m.name, Workers: workers},
+		pace:      placement.NewPace(w.cfg.Cores),
 		queues:    map[*simActor]*actorQueue{},
 		suspects:  map[actor.Holder]time.Duration{},
 		actors:    map[actor.UID]*localActor{},
@@ -132,12 +135,16 @@ func (n *node) serve(a *attempt) {
 		Deadline:   now.Add(a.Wait),
 	}
 	l.slot = mailbox.QueuedRequest[*queuedRequest]{Router: a.Router, Counter: a.Counter, After: a.After, Arrived: l.Arrived, Value: l}
+	a.pace = n.pace.Time()
 	if l.r == nil {
 		switch {
 		case !l.Held && n.table.Swamped(l.Arrived, l.Deadline, now) && n.arrivalOf(s, a.Record.Head.Root).cold:
 			a.turnBack(peer.Swamped)
 			return
 		case a.IfWarm && !n.cache.has(s, a.Record.Head.Root):
+			a.turnBack(peer.Busy)
+			return
+		case n.pace.Declines(a.PaceLimit, n.cache.has(s, a.Record.Head.Root), now):
 			a.turnBack(peer.Busy)
 			return
 		case !l.Held && !n.cfg.naive && n.table.Hopeless(l.Arrived, l.Deadline, now):

@@ -55,6 +55,7 @@ type attempt struct {
 	canceled      bool           // canceled is set once the node has heard that the router gave up.
 
 	// These are what the router has heard so far.
+	pace   time.Duration
 	stage  peer.Stage
 	answer *checker.Answer
 	err    error
@@ -114,6 +115,9 @@ func (t *routedRequest) run() (*checker.Answer, error) {
 		}
 		a, err := t.attempt(rt)
 		t.queue.SetQueued(&t.place, nil)
+		if !rt.rec.Held() {
+			n.paces.Heard(a.pace)
+		}
 		back, _ := err.(*peer.TurnedBack)
 		var wait time.Duration
 		only := rt.rec.Held() || rt.choice.WorkerWait == 0 // No other node would do.
@@ -239,6 +243,7 @@ func (t *routedRequest) attempt(rt *route) (*attempt, error) {
 			Wait:       t.deadline - n.now,
 			WorkerWait: rt.choice.WorkerWait,
 			IfWarm:     rt.choice.IfWarm,
+			PaceLimit:  n.paces.Limit(rt.choice),
 		},
 	}
 	n.meter.attempts++

@@ -103,6 +103,29 @@ func TestScenarios(t *testing.T) {
 	}
 }
 
+func TestASlowMachineIsLeftFewWakesFromPacks(t *testing.T) {
+	t.Parallel()
+	c := Target("steady")
+	c.Nodes = 5
+	c.Slow = 1
+	c.Workers = 40
+	c.Active = 1000
+	c.Rate = 15
+	c.Length = time.Minute
+	var all, slow int
+	for _, op := range play(t, c).history.Ops {
+		if fromPacks := op.WokeFrom == "disk" || op.WokeFrom == "remote"; fromPacks && op.Sent > warmUp && !op.Work.Audit {
+			all++
+			if op.Node == "node-1" {
+				slow++
+			}
+		}
+	}
+	if all < 200 || slow > all/20 {
+		t.Errorf("the slow machine of five had %d of the %d wakes from packs", slow, all)
+	}
+}
+
 func TestPlantedFaultsAreCaught(t *testing.T) {
 	for name, plant := range map[string]struct {
 		breaks error

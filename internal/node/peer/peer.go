@@ -70,6 +70,8 @@ type Attempt struct {
 	WorkerWait time.Duration
 	// IfWarm makes the node turn the attempt back unless it has the actor in RAM or in its cache.
 	IfWarm bool
+	// PaceLimit, unless it is zero, makes a node that is slower than that turn back a wake from packs. See placement.Pace.
+	PaceLimit time.Duration
 	// Move is set on a Pause that the router makes in order to wake the actor on another node. It waits for an outbound call to end.
 	Move bool
 	// Trace is the router's span, if the node should add its own.
@@ -155,6 +157,8 @@ type Event struct {
 	// CommitRevision is set in an answer that names a checkpoint which may not be complete yet.
 	// The router holds the answer until the store's catalog has reached that revision.
 	CommitRevision int64
+	// Pace is the node's placement.Pace.Time. It is set at the stage Queued.
+	Pace time.Duration
 }
 
 // Reason is why an attempt was turned back.
@@ -179,6 +183,8 @@ func (r Reason) String() string {
 type TurnedBack struct {
 	Reason Reason
 	Detail string
+	// Pace is as in Event. It is set if that was over Attempt.PaceLimit.
+	Pace time.Duration
 }
 
 func (t *TurnedBack) Error() string { return t.Detail }

@@ -45,6 +45,8 @@ type Choice struct {
 	// IfWarm is set for a last node that is not beside the actor's packs. Once
 	// it has lost its copy of the actor, any node that is beside them is better.
 	IfWarm bool
+	// IfQuick is set in the first round, in which a node may decline because it is slow. See Pace.
+	IfQuick bool
 }
 
 // Choose returns where to make try number n, counted from 0, for an actor that
@@ -71,9 +73,9 @@ func Choose(rec actor.Record, nodes []actor.Node, machines []string, n int) Choi
 	switch {
 	case i >= preferred:
 		at := preferred + (round*outsidersPerRound+i-preferred)%outsiders
-		return Choice{Node: rank(rec, nodes, machines, at+1)[at], WorkerWait: ShortWorkerWait}
+		return Choice{Node: rank(rec, nodes, machines, at+1)[at], WorkerWait: ShortWorkerWait, IfQuick: round == 0}
 	case i > 0:
-		return Choice{Node: ranked[i], WorkerWait: ShortWorkerWait}
+		return Choice{Node: ranked[i], WorkerWait: ShortWorkerWait, IfQuick: round == 0}
 	case round > 0:
 		return Choice{Node: ranked[0], WorkerWait: RoundWorkerWait << min(round-1, maxDoublings)}
 	case ranked[0].Node == rec.LastNode:
@@ -81,9 +83,10 @@ func Choose(rec actor.Record, nodes []actor.Node, machines []string, n int) Choi
 			Node:       ranked[0],
 			WorkerWait: limitWorkerWait(ranked[0], len(nodes), lastNodeWorkerWait),
 			IfWarm:     !hasPacks(ranked[0]) && hasPacks(ranked[1]),
+			IfQuick:    hasPacks(ranked[1]), // Otherwise this node's cache is the only copy that is near any node.
 		}
 	}
-	return Choice{Node: ranked[0], WorkerWait: ShortWorkerWait}
+	return Choice{Node: ranked[0], WorkerWait: ShortWorkerWait, IfQuick: true}
 }
 
 // limitWorkerWait shortens the wait at a node that has few workers, if the cluster is large.

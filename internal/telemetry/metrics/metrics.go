@@ -15,6 +15,7 @@ import (
 type Metrics struct {
 	Wakes          *prometheus.CounterVec
 	StrayWakes     *prometheus.CounterVec
+	DeclinedWakes  prometheus.Counter
 	WakeSeconds    *prometheus.HistogramVec
 	Faults         *prometheus.CounterVec
 	FaultSeconds   *prometheus.CounterVec
@@ -73,6 +74,7 @@ func New() *Metrics {
 	m.Wakes = counters("torpor_wakes_total", "Actors woken, by where they were.", "from", tiers...)
 	m.StrayWakes = counters("torpor_stray_wakes_total", "Those of the wakes whose packs are all on other machines.",
 		"from", tiers...)
+	m.DeclinedWakes = counter("torpor_declined_wakes_total", "Wakes left to other nodes, because this one was slower than they.")
 	m.WakeSeconds = seconds("torpor_wake_seconds", "Time from getting a worker to a running guest.", "from", tiers...)
 	m.Faults = counters("torpor_faults_total",
 		"Reads of memory that a guest waited for, and of its disk, which include those made ahead.", "of", "memory", "disk")

@@ -1,0 +1,21 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// startTimed is Runtime.Start, and counts a restore towards the node's pace. The time of a boot is the guest's own.
+func (n *Node) startTimed(ctx context.Context, rec actor.Record, template actor.Template, gate Gate) (Instance, error) {
+	began := time.Now()
+	n.pace.Begin()
+	instance, err := n.cfg.Runtime.Start(ctx, rec, template, gate)
+	if err != nil || rec.Head.Build == "" {
+		n.pace.Abandon()
+	} else {
+		n.pace.End(time.Since(began), time.Now())
+	}
+	return instance, err
+}
