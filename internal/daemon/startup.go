@@ -264,6 +264,8 @@ func (d *daemon) startNode(ctx context.Context) error {
 	}
 	d.restoreDrain()
 	peerServer := peer.NewServer(localNode{d.node, d}, d.Keys.ResumingTLS(), d.Lease, d.Log)
+	d.dialer = peer.NewDialer(d.Keys.ResumingTLS(), d.Lease)
+	d.holdings = router.ShareHoldings(peerServer, d.dialer)
 	d.answerOverviewQuestions(peerServer)
 	peer.OutputQuestion.Handle(peerServer, d.liveOutput)
 	if err := d.serve(peerServer, d.PeerListen); err != nil {
@@ -283,12 +285,13 @@ func (d *daemon) startNode(ctx context.Context) error {
 
 // startRouter makes the router, and keeps it told of the live nodes.
 func (d *daemon) startRouter(ctx context.Context) error {
-	dialer := peer.NewDialer(d.Keys.ResumingTLS(), d.Lease)
+	dialer := d.dialer
 	d.router = router.New(router.Config{
 		Self:       d.self.Holder,
 		Registry:   d.registry,
 		Machines:   d.machines,
 		Forks:      forks{d},
+		Holdings:   d.holdings,
 		Recovering: d.session.Recovering,
 		Lease:      d.Lease,
 		Metrics:    d.metrics,
@@ -313,7 +316,7 @@ func (d *daemon) startRouter(ctx context.Context) error {
 			d.addresses.note(d.lifetime, n.Addr, n.Addresses)
 		}
 		d.nodeNames.Store(&names)
-		dialer.SetCount(len(nodes))
+		dialer.SetNodes(nodes)
 		d.router.SetNodes(nodes)
 		lifelines.setNodes(watch, nodes)
 	})

@@ -106,7 +106,7 @@ func (a *localActor) shouldStop(m *move, v view) bool {
 	case m.kind.Lowers():
 		return v.head != nil || v.Stopped() && v.WantsWorker() || v.reboot != nil || v.ReasonToFill() == schedule.Hinted
 	case m.starts():
-		outdated := v.head != nil && v.head.Record.Head.Root != m.record.Head.Root
+		outdated := v.head != nil && !v.head.Remembered && v.head.Record.Head.Root != m.record.Head.Root
 		evicted := v.Order == schedule.Displace || v.Order == schedule.Evict && v.head == nil
 		return outdated || evicted || v.reboot != nil
 	}

@@ -172,6 +172,10 @@ func (n *Node) enqueue(req *queuedRequest, cached bool) (*localActor, error) {
 	}
 	uid := req.Record.UID
 	a := n.actors[uid]
+	if req.Remembered && (a == nil || a.lastFence != req.Fence()) {
+		// This is usual for an actor that has left RAM, so the actor's goroutine is not started just to say so.
+		return nil, &peer.TurnedBack{Reason: peer.Stale, Detail: detailMoved}
+	}
 	if a == nil {
 		switch {
 		case n.drain.active():

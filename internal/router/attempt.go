@@ -45,6 +45,8 @@ type activeAttempt struct {
 	rr    *routedRequest
 	kind  peer.Kind
 	route *route
+	// holding is what the attempt shows, if it reaches the actor.
+	holding peer.Holding
 
 	// events carries the node's events, and done then carries its result.
 	events chan peer.Event
@@ -56,6 +58,9 @@ type activeAttempt struct {
 	sentAt time.Time
 	// awaitingAck is set while giveUp holds the ack timeout.
 	awaitingAck bool
+	// left and stopCheck come from checkHolding. They are set until the first event of a remembered route.
+	left      <-chan struct{}
+	stopCheck func() bool
 }
 
 // attempt sends the request along a route, and passes on the answer if there is one. The error is that of peer.Node.Serve,
@@ -65,6 +70,7 @@ func (rr *routedRequest) attempt(ctx context.Context, kind peer.Kind, rt *route)
 	rr.moving = rr.moving || kind != rr.Kind
 	message := rr.newMessage(kind, rt)
 	a := &activeAttempt{rr: rr, kind: kind, route: rt, events: make(chan peer.Event), done: make(chan error, 1)}
+	a.holding = message.HoldingAt(rt.to.Holder)
 
 	serving, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -77,6 +83,10 @@ func (rr *routedRequest) attempt(ctx context.Context, kind peer.Kind, rt *route)
 
 	a.startTimer()
 	defer a.giveUp.Stop()
+	if rt.remembered {
+		a.left, a.stopCheck = rr.router.checkHolding(serving, rt.rec, a.ackTimeout())
+		defer a.stopCheck()
+	}
 	return a.await(ctx)
 }
 
@@ -85,6 +95,7 @@ func (rr *routedRequest) newMessage(kind peer.Kind, rt *route) *peer.Attempt {
 	message := &peer.Attempt{
 		Kind:       kind,
 		Record:     rt.rec,
+		Remembered: rt.remembered,
 		Router:     rr.router.cfg.Self.Boot,
 		Counter:    rr.place.Counter,
 		After:      rt.after,
@@ -120,17 +131,20 @@ func (a *activeAttempt) serve(ctx context.Context, message *peer.Attempt) {
 
 // startTimer sets the time by which the node must send its first event.
 func (a *activeAttempt) startTimer() {
-	r := a.rr.router
 	limit := a.rr.timeLeft()
 	a.sentAt = time.Now()
 	a.awaitingAck = !a.route.rec.Held() && a.route.workerWait > 0 && a.route.after == 0
 	if a.awaitingAck {
-		// An operator who sets a long lease expects long silences.
-		ackTimeout := max(r.acks.Timeout(), r.cfg.Lease/16)
-		transfer := time.Duration(len(a.rr.Body)/bytesPerMicrosecond) * time.Microsecond
-		limit = min(ackTimeout+transfer, limit)
+		limit = min(a.ackTimeout(), limit)
 	}
 	a.giveUp = time.NewTimer(limit)
+}
+
+// ackTimeout returns how long the first event may take, if another node might serve the request instead.
+func (a *activeAttempt) ackTimeout() time.Duration {
+	r := a.rr.router
+	transfer := time.Duration(len(a.rr.Body)/bytesPerMicrosecond) * time.Microsecond
+	return max(r.acks.Timeout(), r.cfg.Lease/16) + transfer // An operator who sets a long lease expects long silences.
 }
 
 // recordAckTime tells the router how long the first event took, or was waited for in vain.
@@ -153,6 +167,10 @@ func (a *activeAttempt) await(ctx context.Context) error {
 		select {
 		case e := <-a.events:
 			a.recordAckTime()
+			if a.left != nil {
+				a.stopCheck()
+				a.left = nil
+			}
 			if err := a.handle(ctx, e); err != nil {
 				return err
 			}
@@ -160,6 +178,8 @@ func (a *activeAttempt) await(ctx context.Context) error {
 			return err
 		case <-a.giveUp.C:
 			a.recordAckTime()
+			return errNodeSilent
+		case <-a.left:
 			return errNodeSilent
 		case <-gone:
 			if !a.rr.answering || !node.draining.Load() {
@@ -210,6 +230,7 @@ func (a *activeAttempt) handle(ctx context.Context, e peer.Event) error {
 func (a *activeAttempt) noteDelivery() {
 	r := a.rr.router
 	a.rr.delivered = true
+	r.remember(a.holding)
 	r.dequeue(a.rr)
 	r.setObstacle(a.rr.queue, "")
 	r.creditDelivery()
@@ -222,6 +243,7 @@ func (a *activeAttempt) forwardAnswer(ctx context.Context, e peer.Event) error {
 	if e.Stage == peer.Begun && a.kind == peer.Resume {
 		// The node has shown that it works. If it stayed suspect, the request that the resume was for could be sent elsewhere.
 		a.rr.router.nodes.clearSuspect(a.route.to)
+		a.rr.router.remember(a.holding)
 		a.dropOldCopy()
 	}
 	if err := a.rr.answer(ctx, e); err != nil {

@@ -30,6 +30,8 @@ type nodeList struct {
 	// leased holds the nodes that have a lease, and serving holds those of them that are not draining.
 	// Each slice is replaced and never changed, so it may be read after mu is released.
 	leased, serving []actor.Node
+	// directories holds those of the serving nodes that placement.Directories chooses.
+	directories []actor.Node
 	// byHolder has the leased nodes, and those that are within their grace.
 	byHolder map[actor.Holder]*knownNode
 	// leftAt says when each name was last seen to lose its lease. An entry that is older than a lease may have been deleted.
@@ -59,6 +61,7 @@ func (l *nodeList) set(nodes []actor.Node) {
 	defer l.mu.Unlock()
 	l.leased = nodes
 	l.serving = slices.DeleteFunc(slices.Clone(nodes), func(n actor.Node) bool { return n.Draining })
+	l.directories = placement.Directories(l.serving)
 	present := make(map[actor.Holder]bool, len(nodes))
 	for _, n := range nodes {
 		present[n.Holder] = true
@@ -152,6 +155,17 @@ func (l *nodeList) candidates() []actor.Node {
 		return rest
 	}
 	return l.serving
+}
+
+// directoryOf returns an actor's directory, unless there is none or it is suspect.
+func (l *nodeList) directoryOf(id actor.ID) (_ actor.Node, ok bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.directories) == 0 {
+		return actor.Node{}, false
+	}
+	n := placement.DirectoryOf(id, l.directories)
+	return n, !l.byHolder[n.Holder].suspectUntil.After(time.Now())
 }
 
 // markSuspect leaves a node out of the candidates for a while, because it has failed to take an attempt.

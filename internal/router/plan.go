@@ -22,6 +22,7 @@ type route struct {
 	to *knownNode
 
 	// These become the fields of the same names in peer.Attempt.
+	remembered bool
 	workerWait time.Duration
 	ifWarm     bool
 	paceLimit  time.Duration
@@ -48,6 +49,9 @@ func (rr *routedRequest) plan(ctx context.Context) (peer.Kind, *route, error) {
 			}
 		}
 	}
+	if rec, ok := rr.rememberedRecord(ctx); ok {
+		return rr.chooseRoute(&route{rec: rec, remembered: true})
+	}
 	rec, err := rr.readRecord(ctx)
 	if err != nil {
 		return 0, nil, err
@@ -55,7 +59,7 @@ func (rr *routedRequest) plan(ctx context.Context) (peer.Kind, *route, error) {
 	if err := rr.checkCrashLoop(ctx, rec); err != nil {
 		return 0, nil, err
 	}
-	return rr.chooseRoute(rec)
+	return rr.chooseRoute(&route{rec: rec})
 }
 
 // isFor reports whether the request may be for the actor of a record. A record that is another's may merely be old.
@@ -66,13 +70,9 @@ func (rr *routedRequest) isFor(rec actor.Record) bool {
 // skipsQueue reports whether the request is a reboot or a change of limits, for want of which the earlier requests may be stuck.
 func (rr *routedRequest) skipsQueue() bool { return rr.Kind == peer.Reboot || rr.Kind == peer.Limit }
 
-// readRecord returns the actor's record. A call may use the cached one, because the node turns it back if that is stale.
+// readRecord reads the actor's record from the registry.
 func (rr *routedRequest) readRecord(ctx context.Context) (actor.Record, error) {
 	r := rr.router
-	rec, usable := r.cachedRecord(rr.queue)
-	if usable && rr.Kind == peer.Call && r.Alive(rec.Holder) && rr.isFor(rec) {
-		return rec, nil
-	}
 	rec, err := r.Lookup(ctx, rr.ID)
 	if err != nil {
 		rr.obstacle = cmp.Or(rr.obstacle, "the registry could not be reached")
@@ -98,11 +98,11 @@ func (rr *routedRequest) checkCrashLoop(ctx context.Context, rec actor.Record) e
 	return errCrashBackoff
 }
 
-// chooseRoute picks the node for the next attempt. Its results are those of plan.
-func (rr *routedRequest) chooseRoute(rec actor.Record) (peer.Kind, *route, error) {
+// chooseRoute completes a route that has only its record. Its results are those of plan.
+func (rr *routedRequest) chooseRoute(rt *route) (peer.Kind, *route, error) {
 	r := rr.router
 	kind := rr.Kind
-	rt := &route{rec: rec}
+	rec := rt.rec
 	target := rec.Holder
 	candidates := r.nodes.candidates()
 	switch {
@@ -124,7 +124,9 @@ func (rr *routedRequest) chooseRoute(rec actor.Record) (peer.Kind, *route, error
 			kind = peer.Pause // The holder has to release the actor first.
 		}
 	case rec.Held():
-		r.chargeAttempt(rr, len(candidates))
+		if !rt.remembered { // The budget is for the registry's sake.
+			r.chargeAttempt(rr, len(candidates))
+		}
 		if holder := r.nodes.live(rec.Holder); holder != nil {
 			rt.workerWait = rr.search.Held(holder.Node, len(candidates))
 		}

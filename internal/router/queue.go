@@ -141,7 +141,7 @@ func (r *Router) Held() (n int) {
 
 // The methods below call those of mailbox.RouterQueue with the lock held.
 
-func (r *Router) cachedRecord(q *actorQueue) (rec actor.Record, usable bool) {
+func (r *Router) cachedRecord(q *actorQueue) actor.Record {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return q.CachedRecord()
@@ -151,12 +151,6 @@ func (r *Router) cacheRecord(q *actorQueue, rec actor.Record) (newest actor.Reco
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return q.CacheRecord(rec)
-}
-
-func (r *Router) markRecordStale(q *actorQueue) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	q.MarkStale()
 }
 
 func (r *Router) rolledBackSince(q *actorQueue, rec actor.Record) bool {

@@ -84,6 +84,7 @@ type routedRequest struct {
 
 	// These fields hold what the attempts so far have shown.
 	search       placement.Search
+	recall       recall
 	attempts     int64
 	uid          actor.UID             // uid identifies the actor that the latest attempt was meant for.
 	lastNode     string                // lastNode has that actor, or was the last to have it.
@@ -254,7 +255,6 @@ func (rr *routedRequest) run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		rr.router.markRecordStale(rr.queue)
 		_ = wait.Sleep(untilDeadline, delay)
 	}
 	return cmp.Or(ctx.Err(), rr.refusal())
@@ -263,14 +263,13 @@ func (rr *routedRequest) run(ctx context.Context) error {
 // bindToActor notes which actor the next attempt is for. It fails if the request was meant for an earlier actor of that id.
 func (rr *routedRequest) bindToActor(rec actor.Record) error {
 	if !rr.isFor(rec) {
-		rr.router.markRecordStale(rr.queue)
 		return actor.Errorf(actor.NotFound, "actor %q has been deleted", rr.ID)
 	}
 	if rr.uncertain && rec.UID != rr.uid {
 		// The answer is not "not found", because the router's record may have been older than the request.
 		return actor.Errorf(actor.Unconfirmed, "the request may have gone to an earlier actor of this id, which has been deleted")
 	}
-	if rr.CreatedUpTo != 0 && rec.Created > rr.CreatedUpTo {
+	if rr.predates(rec.Created) {
 		return ErrCreatedSince
 	}
 	rr.uid = rec.UID
@@ -280,6 +279,11 @@ func (rr *routedRequest) bindToActor(rec actor.Record) error {
 	}
 	rr.lastNode = cmp.Or(rec.Holder.Node, rec.LastNode)
 	return nil
+}
+
+// predates reports whether the request may be older than an actor that was created at a revision.
+func (rr *routedRequest) predates(created int64) bool {
+	return rr.CreatedUpTo != 0 && created > rr.CreatedUpTo
 }
 
 // nextStep says what run does after tryWithoutNode.

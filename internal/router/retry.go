@@ -36,7 +36,7 @@ func (rr *routedRequest) resultOf(ctx context.Context, rt *route, err error) (se
 // prepareRetry notes why an attempt failed, and returns how long to wait before the next.
 // If another attempt would be of no use, it returns the client's error instead.
 func (rr *routedRequest) prepareRetry(rt *route, err error) (delay time.Duration, refusal error) {
-	onlyChoice := rt.rec.Held() || rt.workerWait == 0
+	onlyChoice := !rt.remembered && (rt.rec.Held() || rt.workerWait == 0)
 	if back, ok := errors.AsType[*peer.TurnedBack](err); ok {
 		return rr.noteTurnedBack(rt, back, onlyChoice)
 	}
@@ -64,6 +64,9 @@ func (rr *routedRequest) noteUnreachable(rt *route, err error, onlyChoice bool) 
 func (rr *routedRequest) noteTurnedBack(rt *route, back *peer.TurnedBack, onlyChoice bool) (delay time.Duration, refusal error) {
 	switch back.Reason {
 	case peer.Stale:
+		if rt.remembered && rt.after == 0 {
+			return 0, nil // That is usual, and a request tries at most two holdings.
+		}
 		return rr.search.Stale(), nil
 
 	case peer.Swamped:

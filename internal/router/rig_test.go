@@ -76,8 +76,9 @@ func newRig(t *testing.T, nodes, workers int, tweaks ...func(*node.Config)) *rig
 		n := node.New(cfg)
 		g.nodes = append(g.nodes, n)
 		server := peer.NewServer(n, etcd.Keys.TLS(), lease, log)
-		go server.ServeTLS(l, "", "")
 		dialer := peer.NewDialer(etcd.Keys.TLS(), lease)
+		holdings := ShareHoldings(server, dialer)
+		go server.ServeTLS(l, "", "")
 		t.Cleanup(func() {
 			ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 			defer cancel()
@@ -86,7 +87,7 @@ func newRig(t *testing.T, nodes, workers int, tweaks ...func(*node.Config)) *rig
 			}
 		})
 		all = append(all, self)
-		g.routers = append(g.routers, New(Config{Self: self.Holder, Registry: reg, Forks: forks{reg},
+		g.routers = append(g.routers, New(Config{Self: self.Holder, Registry: reg, Forks: forks{reg}, Holdings: holdings,
 			Recovering: session.Recovering, Lease: lease, Metrics: m, Log: log,
 			Machines: func(actor.UID) []string { return nil },
 			Reach: func(to actor.Node) peer.Node {

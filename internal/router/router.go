@@ -10,6 +10,7 @@
 //	request.go   has the loop: plan, attempt, and retry until the deadline
 //	queue.go     holds the request behind this router's earlier requests for the actor
 //	plan.go      reads the record and chooses a node, from those in nodes.go
+//	holdings.go  spares a call to a held actor that read
 //	attempt.go   calls that node, and decides when to give up on it
 //	answer.go    passes the answer to the client
 //	retry.go     decides, after a failed attempt, between an error and another attempt
@@ -69,6 +70,8 @@ type Config struct {
 	// Machines returns the machines that store an actor's packs.
 	Machines func(actor.UID) []string
 	Forks    Forks
+	// Holdings comes from ShareHoldings. If it is nil, the router remembers only what it has seen itself.
+	Holdings *Holdings
 	// Recovering reports whether this node has lately lost its own lease, or nearly so. The router then gives up on no node.
 	Recovering func() bool
 	// Lease is how long a node's lease lasts without a renewal.
@@ -96,6 +99,9 @@ type Router struct {
 
 // New returns a router that knows of no nodes until SetNodes.
 func New(cfg Config) *Router {
+	if cfg.Holdings == nil {
+		cfg.Holdings = newHoldings()
+	}
 	return &Router{
 		cfg: cfg,
 		nodes: nodeList{
@@ -222,11 +228,7 @@ func (r *Router) DeleteOnly(ctx context.Context, id actor.ID, uid *actor.UID) er
 // Forget tells the nodes that an actor has been deleted, so that they end it and drop what they cache of it.
 // A node that misses this finds out when it next checks its ownership in the registry, or sweeps its cache.
 func (r *Router) Forget(ctx context.Context, rec actor.Record) {
-	r.mu.Lock()
-	if q := r.queues[rec.ID]; q != nil {
-		q.MarkStale()
-	}
-	r.mu.Unlock()
+	r.cfg.Holdings.known.Remove(rec.ID)
 	deleted := peer.Drop{UID: rec.UID, Disk: true, Deleted: true}
 	if rec.LastNode != "" {
 		r.drop(ctx, deleted, rec.LastNode)

@@ -135,6 +135,10 @@ func (n *node) serve(a *attempt) {
 		Deadline:   now.Add(a.Wait),
 	}
 	l.slot = mailbox.QueuedRequest[*queuedRequest]{Router: a.Router, Counter: a.Counter, After: a.After, Arrived: l.Arrived, Value: l}
+	if a.Remembered && (l.r == nil || l.r.inc == nil || l.r.inc.Fence != l.Fence) {
+		a.turnBack(peer.Stale)
+		return
+	}
 	a.pace = n.pace.Time()
 	if l.r == nil {
 		switch {

@@ -27,10 +27,11 @@ type actorQueue struct {
 
 // route is where an attempt goes.
 type route struct {
-	rec    actor.Record
-	to     *node
-	choice placement.Choice
-	after  uint64 // after is the counter of the request that this one must follow, or zero.
+	rec        actor.Record
+	remembered bool
+	to         *node
+	choice     placement.Choice
+	after      uint64 // after is the counter of the request that this one must follow, or zero.
 }
 
 // routedRequest is a request at its router. It acts on the same decisions as internal/router's.
@@ -43,6 +44,7 @@ type routedRequest struct {
 	place             mailbox.Place[route]
 	search            placement.Search
 	uncertain         bool // uncertain is set once an attempt may have been delivered without the router's hearing of it.
+	recalled          bool // recalled is set once the directory has been asked.
 	tries             int  // Only the naive policy counts tries.
 }
 
@@ -120,7 +122,7 @@ func (t *routedRequest) run() (*checker.Answer, error) {
 		}
 		back, _ := err.(*peer.TurnedBack)
 		var wait time.Duration
-		only := rt.rec.Held() || rt.choice.WorkerWait == 0 // No other node would do.
+		only := !rt.remembered && (rt.rec.Held() || rt.choice.WorkerWait == 0) // No other node would do.
 		switch {
 		case err == nil || actor.CodeOf(err) != "":
 			return a.answer, err
@@ -130,6 +132,7 @@ func (t *routedRequest) run() (*checker.Answer, error) {
 			t.uncertain = t.uncertain || t.op.Kind == checker.Call && err != peer.ErrUnsent
 			n.suspects[rt.to.self.Holder] = n.now + placement.SuspectFor
 			wait = t.search.Unreachable(only)
+		case back.Reason == peer.Stale && rt.remembered && rt.after == 0:
 		case back.Reason == peer.Stale:
 			wait = t.search.Stale()
 		case back.Reason == peer.Swamped:
@@ -140,7 +143,6 @@ func (t *routedRequest) run() (*checker.Answer, error) {
 		default:
 			wait = t.search.Busy(only)
 		}
-		t.queue.MarkStale()
 		t.pause(wait)
 	}
 	return nil, refusal(actor.NotDelivered)
@@ -163,14 +165,15 @@ func (t *routedRequest) plan() *route {
 		follow.after = after
 		return follow
 	}
-	rec, ok := t.queue.CachedRecord()
-	if !ok || !isCall || n.boots[rec.Holder].givenUp {
+	rec, remembered := t.remembered()
+	if !remembered {
+		var ok bool
 		if rec, ok = t.lookup(t.deadline); !ok {
 			return nil
 		}
 	}
-	rt, nodes := &route{rec: rec}, n.trusted()
-	if isCall && !n.cfg.naive {
+	rt, nodes := &route{rec: rec, remembered: remembered}, n.trusted()
+	if isCall && !n.cfg.naive && !remembered {
 		t.search.Pay(&n.budget, n.time(), len(nodes))
 	}
 	switch {
@@ -191,6 +194,18 @@ func (t *routedRequest) plan() *route {
 		return nil
 	}
 	return rt
+}
+
+// remembered returns, once for each call, where its actor was last held. The model has only the directories, which never fail.
+func (t *routedRequest) remembered() (actor.Record, bool) {
+	n := t.router
+	if t.op.Kind != checker.Call || t.recalled {
+		return actor.Record{}, false
+	}
+	t.recalled = true
+	h, ok := n.holdings[t.simActor]
+	t.task.sleep(n.cfg.RoundTrip)
+	return h.Record(), ok && !t.uncertain && h.Fence >= t.queue.CachedRecord().Fence && !n.boots[h.Holder].givenUp
 }
 
 // trusted returns the nodes that have not lately failed to answer this one, or all if there are none.
@@ -236,6 +251,7 @@ func (t *routedRequest) attempt(rt *route) (*attempt, error) {
 		in:            stream{from: to, to: n},
 		Attempt: peer.Attempt{
 			Record:     rt.rec,
+			Remembered: rt.remembered,
 			Router:     n.self.Boot,
 			Counter:    t.place.Counter,
 			After:      rt.after,
@@ -280,6 +296,7 @@ func (t *routedRequest) attempt(rt *route) (*attempt, error) {
 			giveUp = forever
 			t.queue.Leave(&t.place)
 			n.budget.Delivered()
+			n.holdings[t.simActor] = a.HoldingAt(to.self.Holder)
 			t.noteWake(rt)
 		case a.answer != nil && a.stage == peer.Delivered && t.queue.RolledBackSince(rt.rec):
 			a.answer = nil

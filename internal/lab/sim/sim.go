@@ -18,6 +18,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/lab/checker"
+	"github.com/torpor-dev/torpor/internal/node/peer"
 )
 
 // world is the whole state of one run: the clock, the cluster and its clients.
@@ -33,6 +34,7 @@ type world struct {
 	byName    map[string]*machine
 	boots     map[actor.Holder]*node // boots has every node that has ever started, dead ones too.
 	registry  registry
+	holdings  map[*simActor]peer.Holding
 	simActors map[int]*simActor // subjects has the actors that have been used, by their number.
 	touched   []*simActor       // touched has those actors in the order of their first use.
 
@@ -81,6 +83,7 @@ func newWorld(cfg Config) *world {
 		load:      source(3),
 		byName:    map[string]*machine{},
 		boots:     map[actor.Holder]*node{},
+		holdings:  map[*simActor]peer.Holding{},
 		simActors: map[int]*simActor{},
 	}
 	w.later = map[int64][]event{}

@@ -11,7 +11,6 @@ import (
 	"io"
 	"log"
 	"log/slog"
-	"net"
 	"net/http"
 	"net/http/httptrace"
 	"sync/atomic"
@@ -37,12 +36,10 @@ type frame struct {
 	Failure    string
 }
 
-// http2Config returns settings that give up on a silent peer by the time that its lease has run out.
+// http2Config returns the settings of both ends. They send no pings: see watchedConn.
 func http2Config(lease time.Duration) *http.HTTP2Config {
 	return &http.HTTP2Config{
 		MaxConcurrentStreams: 1 << 16,
-		SendPingTimeout:      lease / 5,
-		PingTimeout:          lease * 4 / 5,
 		WriteByteTimeout:     lease,
 		// Bytes that a slow client or guest has not taken count against the whole connection's
 		// window. It takes thousands of them to fill this one, and so hold up the rest.
@@ -81,6 +78,7 @@ func NewServer(n Node, cfg *tls.Config, lease time.Duration, logger *slog.Logger
 		}
 		return send(frame{Load: load})
 	})
+	mux.HandleFunc("POST "+pathOf("ping"), func(http.ResponseWriter, *http.Request) {})
 	s := &http.Server{
 		Handler:           mux,
 		TLSConfig:         cfg,
@@ -90,12 +88,17 @@ func NewServer(n Node, cfg *tls.Config, lease time.Duration, logger *slog.Logger
 		ErrorLog:          log.New(io.Discard, "", 0),
 	}
 	acceptLifelines(s)
+	watchCallers(s, lease)
 	return s
 }
 
 // handle registers one method. fn gets the decoded argument, the rest of the body, and a function that sends a frame.
 func handle[Arg any](mux *http.ServeMux, method string, fn func(context.Context, *Arg, io.Reader, func(frame) error) error) {
 	mux.HandleFunc("POST "+pathOf(method), func(w http.ResponseWriter, r *http.Request) {
+		if conn, ok := r.Context().Value(watchedConnKey{}).(*watchedConn); ok {
+			conn.beginCall()
+			defer conn.endCall()
+		}
 		body := bufio.NewReader(r.Body) // With a buffered reader, gob reads no further than its message.
 		var arg Arg
 		if err := gob.NewDecoder(body).Decode(&arg); err != nil {
@@ -118,63 +121,13 @@ func handle[Arg any](mux *http.ServeMux, method string, fn func(context.Context,
 	})
 }
 
-// fewNodes is the largest cluster in which idle connections are kept for a minute. In a larger one, a router seldom
-// calls the same node twice in that time. To keep each connection would cost memory and a ping a second, and save nothing.
-const fewNodes = 64
-
-// Dialer reaches other nodes. It connects on first use, and hangs up when idle.
-type Dialer struct {
-	// The two transports differ only in how long they keep an idle connection.
-	longLived, shortLived *http.Transport
-	many                  atomic.Bool // many is set while the cluster has more than fewNodes nodes.
-
-	lifelineDialer *tls.Dialer
-	// Lifelines counts the lifelines that are open.
-	Lifelines atomic.Int64
-}
-
-// NewDialer returns a Dialer for a cluster whose leases last this long.
-func NewDialer(cfg *tls.Config, lease time.Duration) *Dialer {
-	transport := func(idle time.Duration) *http.Transport {
-		return &http.Transport{
-			TLSClientConfig:     cfg.Clone(),
-			Protocols:           onlyHTTP2(),
-			HTTP2:               http2Config(lease),
-			DisableCompression:  true,
-			DialContext:         (&net.Dialer{Timeout: lease / 2}).DialContext,
-			TLSHandshakeTimeout: lease / 2,
-			IdleConnTimeout:     idle,
-			MaxConnsPerHost:     1, // Otherwise a burst of first calls would dial once each.
-		}
-	}
-	lifelines := &tls.Dialer{Config: cfg.Clone()}
-	lifelines.Config.NextProtos = []string{lifelineProtocol}
-	// A short-lived connection is closed before it would send its first ping.
-	return &Dialer{longLived: transport(time.Minute), shortLived: transport(lease / 6), lifelineDialer: lifelines}
-}
-
-// SetCount says how many nodes the cluster has.
-func (d *Dialer) SetCount(nodes int) { d.many.Store(nodes > fewNodes) }
-
-// Node returns the node at addr.
-func (d *Dialer) Node(addr string) Node {
-	if d.many.Load() {
-		return remote{d.shortLived, addr}
-	}
-	return remote{d.longLived, addr}
-}
-
-// Close closes the idle connections.
-func (d *Dialer) Close() {
-	d.longLived.CloseIdleConnections()
-	d.shortLived.CloseIdleConnections()
-}
-
 // remote implements Node for a node in another process.
 type remote struct {
 	transport *http.Transport
 	addr      string
 }
+
+func (r remote) urlOf(method string) string { return "https://" + r.addr + pathOf(method) }
 
 func (r remote) Serve(ctx context.Context, a *Attempt, emit func(Event) error) error {
 	plain := *a
@@ -220,8 +173,15 @@ func (r remote) call(ctx context.Context, method string, arg any, rest io.Reader
 	}
 	// Until there is a connection, a failure cannot have delivered anything.
 	var connected atomic.Bool
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+r.addr+pathOf(method), body)
+	lasting, end := context.WithCancel(context.Background())
+	defer end()
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+		connected.Store(true)
+		conn := got.Conn.(*tls.Conn).NetConn().(*watchedConn)
+		conn.beginCall()
+		context.AfterFunc(lasting, conn.endCall)
+	}})
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, r.urlOf(method), body)
 	if err != nil {
 		return fmt.Errorf("%w: %v", ErrUnsent, err)
 	}

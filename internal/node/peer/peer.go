@@ -54,6 +54,8 @@ type Attempt struct {
 	Kind Kind
 	// Record is the newest record of the actor that the router has seen. It decides Fence.
 	Record actor.Record
+	// Remembered is set if Record was made from a Holding. Unless the node holds the actor under that fence, it turns the attempt back.
+	Remembered bool
 
 	// Router identifies the router that received the request, by its actor.Holder.Boot.
 	Router uint64

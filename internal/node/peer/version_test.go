@@ -62,6 +62,8 @@ func describeProtocol() []string {
 		shapeOf("prefetch", reflect.TypeFor[Prefetch]()),
 		shapeOf("drain", reflect.TypeFor[Drain]()),
 		OutputQuestion.shape(),
+		HoldingQuestion.shape(),
+		HoldingNotice.shape(),
 		ReportQuestion.shape(),
 		OverviewQuestion.shape(),
 	)

@@ -17,9 +17,8 @@ type RouterQueue[R any] struct {
 	// waiting holds the requests that have been neither delivered nor refused, oldest first.
 	waiting []*Place[R]
 
-	// rec is the newest record that the queue has seen, and fresh is set until something shows it to be out of date.
-	rec   actor.Record
-	fresh bool
+	// rec is the newest record that the queue has seen.
+	rec actor.Record
 }
 
 // Place is a request's place in a RouterQueue.
@@ -85,20 +84,16 @@ func (q *RouterQueue[R]) Turn(p *Place[R], mayFollow bool) (follow *R, after uin
 	return nil, 0, false
 }
 
-// CachedRecord returns the queue's record, and reports whether that is fresh and names a holder.
-func (q *RouterQueue[R]) CachedRecord() (actor.Record, bool) { return q.rec, q.fresh && q.rec.Held() }
+// CachedRecord returns the newest record that the queue has seen.
+func (q *RouterQueue[R]) CachedRecord() actor.Record { return q.rec }
 
 // CacheRecord keeps and returns the newer of rec and the cached record, so that the fences of a router's attempts never fall.
 func (q *RouterQueue[R]) CacheRecord(rec actor.Record) actor.Record {
 	if rec.Revision >= q.rec.Revision {
 		q.rec = rec
-		q.fresh = true
 	}
 	return q.rec
 }
-
-// MarkStale makes the router read the record again before it next uses it.
-func (q *RouterQueue[R]) MarkStale() { q.fresh = false }
 
 // RolledBackSince reports whether the queue has seen a rollback since rec.
 func (q *RouterQueue[R]) RolledBackSince(rec actor.Record) bool {
