@@ -116,7 +116,7 @@ func (rr *routedRequest) rememberedRecord(ctx context.Context) (_ actor.Record, 
 // It is false for one that would make the router refuse the request, since only the registry's word is good for that.
 func (rr *routedRequest) isWorthTrying(h peer.Holding) bool {
 	seen := rr.router.cachedRecord(rr.queue)
-	outdated := h.UID == seen.UID && h.Fence < seen.Fence
+	outdated := h.Created < seen.Created || h.UID == seen.UID && h.Fence < seen.Fence
 	tried := h.UID == rr.uid && h.Fence <= rr.fence
 	return !outdated && !tried && rr.router.Alive(h.Holder) && rr.isFor(h.Record()) && !rr.predates(h.Created)
 }

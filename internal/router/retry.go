@@ -56,6 +56,9 @@ func (rr *routedRequest) noteUnreachable(rt *route, err error, onlyChoice bool) 
 	if rr.Kind == peer.Reboot && rr.saving {
 		rr.obstacle = "the reboot has begun, and its save has not ended: " + err.Error()
 	}
+	if rt.remembered { // Otherwise each repeat of the request would be left in doubt by a node that the actor may have left.
+		rr.router.remember(peer.Holding{ID: rr.ID})
+	}
 	rr.router.nodes.markSuspect(rt.to)
 	return rr.search.Unreachable(onlyChoice)
 }
