@@ -161,6 +161,8 @@ type StoreServer struct {
 	Name    string
 	Addr    string
 	Machine string
+	// Zone names the machines that may all fail together, such as a rack. A machine with none is a zone by itself.
+	Zone string `json:",omitempty"`
 	// Dir is the server's folder. Nodes on the same machine read it directly.
 	Dir string
 	// Addresses has the machine's addresses, like Node.Addresses.
@@ -249,6 +251,8 @@ type Spec struct {
 	Processes int     `json:"processes"` // threads count too
 	// MaxBusy limits how long one request, stream or hold may last.
 	MaxBusy time.Duration `json:"max_busy_ns"`
+	// CheckpointEvery, unless it is zero, takes the place of the nodes' --checkpoint-every.
+	CheckpointEvery time.Duration `json:"checkpoint_every_ns,omitempty"`
 	// IgnoreSync keeps a guest's fsync from making its answers durable. That spares each such answer the time of a save.
 	// It is off because a crash then undoes commits that a database has confirmed. Turn it on for a guest
 	// whose files can be made again, such as a build's. See journal/fsync.md.

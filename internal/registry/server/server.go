@@ -22,9 +22,9 @@ import (
 	"go.etcd.io/etcd/server/v3/features"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
 
 	"github.com/torpor-dev/torpor/internal/auth/trust"
+	"github.com/torpor-dev/torpor/internal/nodelog"
 	"github.com/torpor-dev/torpor/internal/registry/heartbeat"
 	"github.com/torpor-dev/torpor/internal/registry/rounds"
 	"github.com/torpor-dev/torpor/internal/support/handshakes"
@@ -208,13 +208,13 @@ func (m *Member) serveClients(ctx context.Context, s *etcdserver.EtcdServer) err
 		return err
 	}
 	server := v3rpc.Server(s, nil, failAtElections(ctx, s),
-		grpc.Creds(handshakes.Bounded(credentials.NewTLS(m.cfg.Keys.TLS()))),
+		grpc.Creds(handshakes.Bounded(nodelog.HostCredentials(m.anchor, m.cfg.Keys.TLS()))),
 		grpc.WaitForHandlers(true),
 		grpc.ConnectionTimeout(5*time.Second),
 		// gRPC runs these two before any chain, and so before etcd's own.
 		grpc.UnaryInterceptor(surviveRemovalInCall),
 		grpc.StreamInterceptor(surviveRemovalInStream),
-		grpc.ChainUnaryInterceptor(m.addLogPoint(s), new(rounds.Schedule).Intercept),
+		grpc.ChainUnaryInterceptor(m.addLogPoint(s), watchMark(ctx, s).hold, new(rounds.Schedule).Intercept),
 		// A worker's stack has grown already, whereas a new goroutine's would have to grow for each call.
 		grpc.NumStreamWorkers(256),
 		// With windows that adapt, gRPC follows nearly every message with a ping.
