@@ -231,6 +231,7 @@ func (a *activeAttempt) noteDelivery() {
 	r := a.rr.router
 	a.rr.delivered = true
 	r.remember(a.holding)
+	a.rr.queue.hasDelivered.Store(true)
 	r.dequeue(a.rr)
 	r.setObstacle(a.rr.queue, "")
 	r.creditDelivery()

@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"net/http"
+	"sync"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -77,39 +78,51 @@ func (r *Router) remember(holding peer.Holding) {
 }
 
 // recall is how far a request has got through what is remembered of its actor.
-type recall uint8
-
-const (
-	recallOwn     recall = iota // The router's own memory comes next.
-	recallShared                // The actor's directory comes next.
-	recallNothing               // Only the registry is left.
-)
+type recall struct {
+	// shared returns the directory's holding. It is nil until the router's own memory has been looked at.
+	shared func() peer.Holding
+	// over is set once only the registry is left.
+	over bool
+}
 
 // rememberedRecord returns a record for a call to try without reading the registry, if there is one that it has not tried.
+// That is first the router's own holding, and then the directory's.
 func (rr *routedRequest) rememberedRecord(ctx context.Context) (_ actor.Record, ok bool) {
-	h := rr.router.cfg.Holdings
-	if rr.Kind != peer.Call || rr.uncertain || rr.recall == recallNothing {
+	r := rr.router
+	if rr.Kind != peer.Call || rr.uncertain || rr.recall.over {
 		return actor.Record{}, false
 	}
-	if rr.recall == recallOwn {
-		rr.recall = recallShared
-		if own, _ := h.known.Get(rr.ID); rr.isWorthTrying(own) {
+	if rr.recall.shared == nil {
+		rr.recall.shared = sync.OnceValue(func() peer.Holding { return r.askDirectory(ctx, rr.ID) })
+		if own, _ := r.cfg.Holdings.known.Get(rr.ID); rr.isWorthTrying(own) {
+			if !rr.queue.hasDelivered.Load() {
+				go rr.recall.shared() // The actor may well have left RAM, and its wake should not wait for two round trips in turn.
+			}
 			return own.Record(), true
 		}
 	}
-	rr.recall = recallNothing
-	addr, ok := rr.router.otherDirectoryOf(rr.ID)
-	if !ok {
+	rr.recall.over = true
+	shared := rr.recall.shared()
+	if !rr.isWorthTrying(shared) {
 		return actor.Record{}, false
 	}
-	ctx, cancel := context.WithTimeout(ctx, h.timeout)
-	defer cancel()
-	shared, err := peer.HoldingQuestion.Ask(ctx, h.dialer, addr, rr.ID)
-	if err != nil || !rr.isWorthTrying(shared) {
-		return actor.Record{}, false
-	}
-	h.known.Add(rr.ID, shared)
+	r.cfg.Holdings.known.Add(rr.ID, shared)
 	return shared.Record(), true
+}
+
+// askDirectory returns what an actor's directory remembers. That is zero if it gave no answer in time.
+func (r *Router) askDirectory(ctx context.Context, id actor.ID) peer.Holding {
+	addr, ok := r.otherDirectoryOf(id)
+	if !ok {
+		return peer.Holding{}
+	}
+	ctx, cancel := context.WithTimeout(ctx, r.cfg.Holdings.timeout)
+	defer cancel()
+	holding, err := peer.HoldingQuestion.Ask(ctx, r.cfg.Holdings.dialer, addr, id)
+	if err != nil {
+		return peer.Holding{}
+	}
+	return holding
 }
 
 // isWorthTrying reports whether a holding may still be true, as far as the router knows.

@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -19,6 +20,8 @@ type actorQueue struct {
 	expiry *time.Timer
 	// obstacle is why a node last turned one of the requests back as busy. A delivery clears it.
 	obstacle string
+	// hasDelivered is set by the first delivery. A queue soon expires, so it shows that the actor is in use.
+	hasDelivered atomic.Bool
 }
 
 // enqueue gives a request its number, and the last place in its actor's queue. Unless it fails, releaseQueue must follow.
