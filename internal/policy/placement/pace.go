@@ -17,7 +17,7 @@ import (
 // to which all routers would then flock. journal/placement-by-speed.md has the runs that chose these values, and the designs that lost.
 const (
 	// slowerBy is how many times the median pace a node may take.
-	slowerBy = 1.4
+	slowerBy = 1.25
 	// leastSlower keeps a node from declining to save less than another try costs. It is a judgement.
 	leastSlower = 5 * time.Millisecond
 	// paceRestores is how many restores a pace is the mean of. A node has none until it has made so many.
@@ -26,7 +26,7 @@ const (
 	longRest = 15 * time.Second
 	// A node that declines learns nothing new. So the pace that it goes by halves in each paceHalfLife, until it takes a wake.
 	// A node at half speed thus takes one a minute.
-	paceHalfLife = 2 * time.Minute
+	paceHalfLife = 90 * time.Second
 	// restoreCores is how many cores a restore keeps busy, as measured in journal/simulator.md.
 	restoreCores = 3
 	// A router goes by its latest mostPaces reports, and sets no limit until it has had fewestPaces.

@@ -7,7 +7,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
-const usual, limit = 50 * time.Millisecond, 70 * time.Millisecond
+const usual, limit = 48 * time.Millisecond, 60 * time.Millisecond
 
 var noon = time.Unix(1e9, 0)
 
@@ -24,7 +24,7 @@ func TestOnlyANodeThatIsKnownToBeSlowDeclines(t *testing.T) {
 	t.Parallel()
 	oneLarge := paceOf(usual, paceRestores)
 	oneLarge.Begin()
-	oneLarge.End(40*usual, noon)
+	oneLarge.End(20*usual, noon)
 	for name, c := range map[string]struct {
 		pace  *Pace
 		limit time.Duration
