@@ -159,6 +159,9 @@ type daemon struct {
 	router   *router.Router
 	dialer   *peer.Dialer
 	holdings *router.Holdings
+	copier   *copier
+	quotas   *workerQuotas
+
 	// nodeNames has the names of the live nodes.
 	nodeNames atomic.Pointer[[]string]
 	// board gathers the cluster's overview. It is nil until there is a router.
@@ -225,6 +228,7 @@ func (d *daemon) start(ctx context.Context) error {
 		d.findKeepers,
 		d.startSecrets,
 		d.startRuntime,
+		d.startTenants,
 		d.startNode,
 		d.startRouter,
 		d.startRepair,

@@ -14,6 +14,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/token"
 	"github.com/torpor-dev/torpor/internal/gateway/api"
+	"github.com/torpor-dev/torpor/internal/gateway/e2b"
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/instance"
 	"github.com/torpor-dev/torpor/internal/node/peer"
@@ -22,6 +23,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/registry/server"
 	"github.com/torpor-dev/torpor/internal/router"
 	"github.com/torpor-dev/torpor/internal/sandbox/gvisor"
+	"github.com/torpor-dev/torpor/internal/sandbox/network"
 	"github.com/torpor-dev/torpor/internal/sandbox/volume"
 	"github.com/torpor-dev/torpor/internal/sandbox/volume/templatemount"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
@@ -247,6 +249,7 @@ func (d *daemon) startNode(ctx context.Context) error {
 		Memory:          d.Memory,
 		CheckpointEvery: d.CheckpointEvery,
 		Link:            link{d},
+		Tenants:         d.quotas,
 		Stray:           d.awayFromPacks,
 		HandOver:        d.handOver,
 		ComeBack:        d.comeBack,
@@ -266,6 +269,7 @@ func (d *daemon) startNode(ctx context.Context) error {
 	peerServer := peer.NewServer(localNode{d.node, d}, d.Keys.ResumingTLS(), d.Lease, d.Log)
 	d.dialer = peer.NewDialer(d.Keys.ResumingTLS(), d.Lease)
 	d.holdings = router.ShareHoldings(peerServer, d.dialer)
+	peer.PermitsQuestion.Handle(peerServer, d.quotas.grant)
 	d.answerOverviewQuestions(peerServer)
 	peer.OutputQuestion.Handle(peerServer, d.liveOutput)
 	if err := d.serve(peerServer, d.PeerListen); err != nil {
@@ -305,6 +309,7 @@ func (d *daemon) startRouter(ctx context.Context) error {
 	})
 	d.startOverview(dialer)
 	d.logs = d.logSources(dialer)
+	d.background(func(ctx context.Context) { d.quotas.keepClaiming(ctx, dialer) })
 	d.metrics.Gauge("torpor_lifelines", "Nodes whose death this one would see at once.", dialer.Lifelines.Load)
 	lifelines := &lifelines{daemon: d, dialer: dialer, watched: map[actor.Holder]context.CancelFunc{}}
 	watch, started := d.watching(ctx)
@@ -336,6 +341,7 @@ func (d *daemon) startAPI(ctx context.Context) error {
 	s := &http.Server{
 		Handler: api.New(api.Config{
 			E2BBackground: d.E2BBackground,
+			E2BBuilds:     &e2b.Builds{Builder: d.newBuilder, Lifetime: d.lifetime, Self: d.self.Holder},
 			EnvKey:        d.packKey.Derive("environment variables"),
 			Tokens:        tokens,
 			Vault:         d.vault,
@@ -350,6 +356,10 @@ func (d *daemon) startAPI(ctx context.Context) error {
 			Build:         d.buildTemplate,
 			Base:          d.base,
 			Members:       d.members,
+			Copy:          d.copier.copy,
+			DialFor:       d.dialFor,
+			CheckEgress:   network.CheckFor,
+			WebhookSecret: d.webhookKey().Secret,
 			Draining:      d.draining.Load,
 			Metrics:       d.metrics,
 			Log:           d.Log,

@@ -108,6 +108,9 @@ func (n *Node) serve(ctx context.Context, attempt *peer.Attempt, span *tracing.S
 		Bytes:   len(attempt.Body),
 		Value:   req,
 	}
+	if err := n.checkStoredQuota(req); err != nil {
+		return err
+	}
 	if n.swamped(req) {
 		return &peer.TurnedBack{Reason: peer.Swamped, Detail: "more actors wait for the store than it can serve in time"}
 	}
@@ -185,7 +188,7 @@ func (n *Node) enqueue(req *queuedRequest, cached bool) (*localActor, error) {
 		case n.pace.Declines(req.PaceLimit, cached, req.queued):
 			n.cfg.Metrics.DeclinedWakes.Inc()
 			return nil, &peer.TurnedBack{Reason: peer.Busy, Detail: "the node was slower than others", Pace: n.pace.Time()}
-		case !req.Record.Held() && n.table.Hopeless(req.slot.Arrived, req.deadline, req.queued):
+		case !req.Record.Held() && n.table.Hopeless(n.tenantOf(req.Record.ID).Name, req.slot.Arrived, req.deadline, req.queued):
 			detail := n.explainLocked("more actors wait for a worker than can get one in time")
 			return nil, &peer.TurnedBack{Reason: peer.Swamped, Detail: detail}
 		}

@@ -142,7 +142,7 @@ func (n *node) serve(a *attempt) {
 	a.pace = n.pace.Time()
 	if l.r == nil {
 		switch {
-		case !l.Held && n.table.Swamped(l.Arrived, l.Deadline, now) && n.arrivalOf(s, a.Record.Head.Root).cold:
+		case !l.Held && n.table.Swamped("", l.Arrived, l.Deadline, now) && n.arrivalOf(s, a.Record.Head.Root).cold:
 			a.turnBack(peer.Swamped)
 			return
 		case a.IfWarm && !n.cache.has(s, a.Record.Head.Root):
@@ -151,7 +151,7 @@ func (n *node) serve(a *attempt) {
 		case n.pace.Declines(a.PaceLimit, n.cache.has(s, a.Record.Head.Root), now):
 			a.turnBack(peer.Busy)
 			return
-		case !l.Held && !n.cfg.naive && n.table.Hopeless(l.Arrived, l.Deadline, now):
+		case !l.Held && !n.cfg.naive && n.table.Hopeless("", l.Arrived, l.Deadline, now):
 			a.turnBack(peer.Swamped)
 			return
 		}
