@@ -37,7 +37,11 @@ func (n *Node) checkStoredQuota(req *queuedRequest) error {
 	if req.Kind != peer.Call && req.Kind != peer.Resume {
 		return nil
 	}
-	return n.tenantOf(req.Record.ID).CheckStored()
+	err := n.tenantOf(req.Record.ID).CheckStored()
+	if err != nil && req.Remembered { // The actor may have been deleted since, which the router then finds out.
+		return &peer.TurnedBack{Reason: peer.Stale, Detail: err.Error()}
+	}
+	return err
 }
 
 // whyNoWorkerLocked says why the actor has not been given a worker.

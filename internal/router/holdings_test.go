@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/peer"
 )
 
@@ -76,6 +77,23 @@ func TestWhatARouterRemembersNeverShowsInAnError(t *testing.T) {
 	forSecond := call(id, "second", "/")
 	forSecond.UID = g.record(id).UID
 	g.want(g.do(1, forSecond), "second")
+}
+
+type oneTenant struct{ full atomic.Bool }
+
+func (o *oneTenant) Of(actor.ID) actor.Tenant { return actor.Tenant{Name: "t", Full: o.full.Load()} }
+func (o *oneTenant) WantPermits()             {}
+
+func TestADeletedActorIsNotFoundThoughItsTenantIsFull(t *testing.T) {
+	t.Parallel()
+	tenant := new(oneTenant)
+	g := newRig(t, 2, 1, func(c *node.Config) { c.Tenants = tenant })
+	id := g.create("t-a")
+	g.want(g.do(1, call(id, "1", "/")), "1")
+	tenant.full.Store(true)
+	g.wantError(g.do(1, call(id, "2", "/")), actor.OverQuota)
+	g.check(g.routers[0].Delete(t.Context(), id))
+	g.wantError(g.do(1, call(id, "3", "/")), actor.NotFound)
 }
 
 func TestACallDoesNotWaitForASilentNodeThatItsActorHasLeft(t *testing.T) {
