@@ -26,10 +26,11 @@ type actorQueue struct {
 
 // route is where an attempt goes.
 type route struct {
-	rec    actor.Record
-	to     *node
-	choice placement.Choice
-	after  uint64 // after is the counter of the request that this one must follow, or zero.
+	rec        actor.Record
+	remembered bool
+	to         *node
+	choice     placement.Choice
+	after      uint64 // after is the counter of the request that this one must follow, or zero.
 }
 
 // routedRequest is a request at its router. It acts on the same decisions as internal/router's.
@@ -42,6 +43,7 @@ type routedRequest struct {
 	place             mailbox.Place[route]
 	search            placement.Search
 	uncertain         bool // uncertain is set once an attempt may have been delivered without the router's hearing of it.
+	recalled          bool // recalled is set once the directory has been asked.
 	tries             int  // Only the naive policy counts tries.
 }
 
@@ -54,6 +56,7 @@ type attempt struct {
 	canceled      bool           // canceled is set once the node has heard that the router gave up.
 
 	// These are what the router has heard so far.
+	pace   time.Duration
 	stage  peer.Stage
 	answer *checker.Answer
 	err    error
@@ -113,9 +116,12 @@ func (t *routedRequest) run() (*checker.Answer, error) {
 		}
 		a, err := t.attempt(rt)
 		t.queue.SetQueued(&t.place, nil)
+		if !rt.rec.Held() {
+			n.paces.Heard(a.pace)
+		}
 		back, _ := err.(*peer.TurnedBack)
 		var wait time.Duration
-		only := rt.rec.Held() || rt.choice.WorkerWait == 0 // No other node would do.
+		only := !rt.remembered && (rt.rec.Held() || rt.choice.WorkerWait == 0) // No other node would do.
 		switch {
 		case err == nil || actor.CodeOf(err) != "":
 			return a.answer, err
@@ -125,6 +131,7 @@ func (t *routedRequest) run() (*checker.Answer, error) {
 			t.uncertain = t.uncertain || t.op.Kind == checker.Call && err != peer.ErrUnsent
 			n.suspects[rt.to.self.Holder] = n.now + placement.SuspectFor
 			wait = t.search.Unreachable(only)
+		case back.Reason == peer.Stale && rt.remembered && rt.after == 0:
 		case back.Reason == peer.Stale:
 			wait = t.search.Stale()
 		case back.Reason == peer.Swamped:
@@ -135,7 +142,6 @@ func (t *routedRequest) run() (*checker.Answer, error) {
 		default:
 			wait = t.search.Busy(only)
 		}
-		t.queue.MarkStale()
 		t.pause(wait)
 	}
 	return nil, refusal(actor.NotDelivered)
@@ -158,14 +164,15 @@ func (t *routedRequest) plan() *route {
 		follow.after = after
 		return follow
 	}
-	rec, ok := t.queue.CachedRecord()
-	if !ok || !isCall || n.boots[rec.Holder].givenUp {
+	rec, remembered := t.remembered()
+	if !remembered {
+		var ok bool
 		if rec, ok = t.lookup(t.deadline); !ok {
 			return nil
 		}
 	}
-	rt, nodes := &route{rec: rec}, n.trusted()
-	if isCall && !n.cfg.naive {
+	rt, nodes := &route{rec: rec, remembered: remembered}, n.trusted()
+	if isCall && !n.cfg.naive && !remembered {
 		t.search.Pay(&n.budget, n.time(), len(nodes))
 	}
 	switch {
@@ -186,6 +193,18 @@ func (t *routedRequest) plan() *route {
 		return nil
 	}
 	return rt
+}
+
+// remembered returns, once for each call, where its actor was last held. The model has only the directories, which never fail.
+func (t *routedRequest) remembered() (actor.Record, bool) {
+	n := t.router
+	if t.op.Kind != checker.Call || t.recalled {
+		return actor.Record{}, false
+	}
+	t.recalled = true
+	h, ok := n.holdings[t.simActor]
+	t.task.sleep(n.cfg.RoundTrip)
+	return h.Record(), ok && !t.uncertain && h.Fence >= t.queue.CachedRecord().Fence && !n.boots[h.Holder].givenUp
 }
 
 // trusted returns the nodes that have not lately failed to answer this one, or all if there are none.
@@ -231,6 +250,7 @@ func (t *routedRequest) attempt(rt *route) (*attempt, error) {
 		in:            stream{from: to, to: n},
 		Attempt: peer.Attempt{
 			Record:     rt.rec,
+			Remembered: rt.remembered,
 			Router:     n.self.Boot,
 			Counter:    t.place.Counter,
 			After:      rt.after,
@@ -238,6 +258,7 @@ func (t *routedRequest) attempt(rt *route) (*attempt, error) {
 			Wait:       t.deadline - n.now,
 			WorkerWait: rt.choice.WorkerWait,
 			IfWarm:     rt.choice.IfWarm,
+			PaceLimit:  n.paces.Limit(rt.choice),
 		},
 	}
 	n.meter.attempts++
@@ -274,6 +295,7 @@ func (t *routedRequest) attempt(rt *route) (*attempt, error) {
 			giveUp = forever
 			t.queue.Leave(&t.place)
 			n.budget.Delivered()
+			n.holdings[t.simActor] = a.HoldingAt(to.self.Holder)
 			t.noteWake(rt)
 		case a.answer != nil && a.stage == peer.Delivered && t.queue.RolledBackSince(rt.rec):
 			a.answer = nil
