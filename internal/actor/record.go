@@ -33,8 +33,10 @@ type Record struct {
 
 	// Unsaved is set while a crash would lose a request, work done under a hold, or what an idle guest has changed.
 	Unsaved bool
-	// Settled divides the requests: each one up to it is in Head, or is in Lost.
-	Settled   Seq
+	// Settled divides the requests: each one up to it is in Head, in Lost or in Open.
+	Settled Seq
+	// Open has the concurrent requests that had not begun their responses at Head's cut. Head holds only a part of their work.
+	Open      []SeqRange
 	Rollbacks uint64
 	// Lost has the latest ranges of requests that rollbacks undid, oldest first.
 	Lost []SeqRange
@@ -244,6 +246,10 @@ type Spec struct {
 	Processes int     `json:"processes"` // threads count too
 	// MaxBusy limits how long one request, stream or hold may last.
 	MaxBusy time.Duration `json:"max_busy_ns"`
+	// Concurrent has the template's own port served like any other: a request does not wait for the last to begin its response.
+	// 200 requests of 1 s then take 1 s, and not 200. It is off because the guest must then guard its own state, and a checkpoint
+	// may hold half of a request. Turn it on for a web app, or for any server with long polls. See journal/concurrent-requests.md.
+	Concurrent bool `json:"concurrent,omitempty"`
 	// CheckpointEvery, unless it is zero, takes the place of the nodes' --checkpoint-every.
 	CheckpointEvery time.Duration `json:"checkpoint_every_ns,omitempty"`
 	// IgnoreSync keeps a guest's fsync from making its answers durable. That spares each such answer the time of a save.

@@ -25,7 +25,7 @@ const trailerPrefix = "Torpor-Trailer-"
 func (x *exchange) keepAnswer(h http.Header, out *bodyBuffer) {
 	h = h.Clone()
 	h.Del(headerEndEpoch)
-	if out.endEpoch > x.entry.Epoch {
+	if out.endEpoch > x.epoch {
 		peer.SetNumber(h, headerEndEpoch, out.endEpoch)
 	}
 	for name, values := range out.trailer {

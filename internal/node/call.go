@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -63,25 +64,33 @@ type response struct {
 	holdUntil time.Time
 }
 
-// converse hands a delivered request to the guest, and lets its answer out through the gate.
+// converse hands a delivered request to the guest, and lets its answer out through the gate. If conn is nil, it connects first.
 func (x *exchange) converse(conn net.Conn) error {
 	defer x.cancel(nil)
-	defer x.closeGuestConn(conn)
-	stopClosing := context.AfterFunc(x.lifetime, func() { x.closeGuestConn(conn) })
-	defer stopClosing()
 	limit := time.AfterFunc(x.inc.spec.MaxBusy, func() {
 		x.cancel(fmt.Errorf("it lasted longer than the template's limit of %v", x.inc.spec.MaxBusy))
 	})
 	defer limit.Stop()
+	// The id is spent, so the request goes on even without its client.
+	tellRouter := sync.OnceFunc(func() { _ = x.emit(peer.Event{Stage: peer.Delivered}) })
+	if conn == nil {
+		tellRouter()
+		var err error
+		if conn, err = x.connect(); err != nil {
+			close(x.sent)
+			return x.endUnanswered(x.noResponse())
+		}
+	}
+	defer x.closeGuestConn(conn)
+	stopClosing := context.AfterFunc(x.lifetime, func() { x.closeGuestConn(conn) })
+	defer stopClosing()
 
 	turn := time.Now()
 	x.send(conn, turn)
+	tellRouter()
 	resp, err := x.receive(conn, turn)
 	if err != nil {
-		x.guestSpan.End(err)
-		x.update(func() { x.inc.awaitingResponse = false })
-		x.finishWork()
-		return x.interrupted(err)
+		return x.endUnanswered(err)
 	}
 	if resp.upgraded && x.Upstream != nil {
 		return x.answerUpgraded(conn, resp)
@@ -92,19 +101,41 @@ func (x *exchange) converse(conn net.Conn) error {
 	return x.answer(resp)
 }
 
+// endUnanswered ends an exchange whose response has not begun.
+func (x *exchange) endUnanswered(err error) error {
+	x.guestSpan.End(err)
+	x.update(x.letNextGoLocked)
+	x.finishWork()
+	return x.interrupted(err)
+}
+
+// letNextGoLocked allows the request or the cut that waits for this one's response.
+func (x *exchange) letNextGoLocked() {
+	if !x.concurrent {
+		x.inc.awaitingResponse = false
+	}
+}
+
+// noResponse follows a connection that ended before its response began, and returns the error for that.
+func (x *exchange) noResponse() error {
+	x.awaitExit()
+	x.retryTimer()
+	_ = x.fixEpoch(false) // If the incarnation has ended, the client is told of that.
+	return errNoResponse
+}
+
 // send writes the request in the background, since a guest may answer before it has read everything.
 func (x *exchange) send(conn net.Conn, turn time.Time) {
 	x.guestSpan = x.span.Child("guest", turn)
 	x.local.scope.Move(x.guestSpan)
-	x.sent = make(chan struct{})
 	go func() {
 		defer close(x.sent)
+		x.awaitTurnToSend()
 		x.sentWhole.Store(x.writeRequest(conn) == nil)
 		if metered, ok := conn.(MeteredConn); ok && x.sentWhole.Load() && x.Header.Get("Upgrade") == "" {
 			metered.NoteWhole()
 		}
 	}()
-	_ = x.emit(peer.Event{Stage: peer.Delivered}) // The id is spent, so the request goes on even without its client.
 }
 
 // awaitSent follows the end of a guest's answer. It waits until the guest has taken the whole request, has hung up, or has stopped reading.
@@ -152,11 +183,17 @@ func (x *exchange) reading() (read int64, more bool) {
 func (x *exchange) receive(conn net.Conn, turn time.Time) (*response, error) {
 	raw, body, err := x.readResponse(conn)
 	if err != nil {
-		x.awaitExit()
-		x.retryTimer()
-		return nil, errNoResponse
+		return nil, x.noResponse()
 	}
 	x.guestSpan.SetNumber("status", int64(raw.StatusCode))
+	namesTimers := raw.Header[peer.HeaderTimer] != nil
+	if namesTimers {
+		x.update(func() { x.inc.addingTimers++ })
+		defer x.update(func() { x.inc.addingTimers-- })
+	}
+	if err := x.fixEpoch(namesTimers); err != nil {
+		return nil, err
+	}
 	timers, timerErr := x.addTimers(raw.Header)
 	if timerErr != nil && actor.CodeOf(timerErr) == "" {
 		return nil, timerErr
@@ -254,19 +291,19 @@ func (x *exchange) markBegun(finishBy time.Time) {
 		x.finishBy = finishBy
 		x.atGate = true
 		if !x.openEnded {
-			inc.progress.NoteAnswer(x.entry.Epoch, x.began)
+			inc.progress.NoteAnswer(x.epoch, x.began)
 		}
-		inc.awaitingResponse = false
+		x.letNextGoLocked()
 		if x.durable {
-			inc.progress.Await(x.entry.Epoch)
+			inc.progress.Await(x.epoch)
 		}
 	})
 }
 
 // awaitDurable returns once the request's effects are in a complete checkpoint.
 func (x *exchange) awaitDurable(h http.Header, out *bodyBuffer) error {
-	head, err := x.awaitCheckpoint(x.lifetime, x.entry.Epoch)
-	if err != nil || head == x.entry.Epoch {
+	head, err := x.awaitCheckpoint(x.lifetime, x.epoch)
+	if err != nil || head == x.epoch {
 		return err
 	}
 	// The checkpoint that the header named has failed, and a later one has taken its place.
@@ -280,7 +317,7 @@ func (x *exchange) awaitDurable(h http.Header, out *bodyBuffer) error {
 // awaitDurableEnd returns once all that the guest did up to the end of its answer is in a complete checkpoint.
 // The header may have waited for a checkpoint that was cut in the middle of the body, or for none if the guest synced only later.
 func (x *exchange) awaitDurableEnd() error {
-	if x.durable && x.endEpoch == x.entry.Epoch {
+	if x.durable && x.endEpoch == x.epoch {
 		return nil
 	}
 	x.update(func() { x.atGate = true })
@@ -471,14 +508,14 @@ func (x *exchange) finishWork() {
 			x.inc.abandonedFrom = x.queued
 		}
 		if x.openEnded {
-			x.inc.progress.NoteAnswer(x.entry.Epoch, time.Now())
+			x.inc.progress.NoteAnswer(x.epoch, time.Now())
 		}
 	})
 	close(x.finished)
 }
 
 // openEpochLocked returns the first checkpoint that is sure to hold all that the guest has done for the request so far.
-func (x *exchange) openEpochLocked() actor.Epoch { return max(x.entry.Epoch, x.inc.progress.Uncut()) }
+func (x *exchange) openEpochLocked() actor.Epoch { return max(x.epoch, x.inc.progress.Uncut()) }
 
 // holdOf returns until when the guest asks to stay awake. A hold is never shortened by another, but one of zero ends it.
 func (x *exchange) holdOf(h http.Header) (until time.Time, asked bool) {
@@ -506,13 +543,13 @@ func (x *exchange) describe(resp *http.Response, turn time.Time) peer.Event {
 	if h.Get("Date") == "" { // The date is fixed here, or a repeat would get a new one.
 		h.Set("Date", time.Now().UTC().Format(http.TimeFormat))
 	}
-	head := x.entry.Epoch // That checkpoint will be complete by the time that a durable answer gets out.
+	head := x.epoch // That checkpoint will be complete by the time that a durable answer gets out.
 	if !x.durable {
 		mark := x.local.node.cfg.Registry.CatalogMark()
 		x.update(func() { head = x.inc.committed.Complete(mark) })
 	}
 	h.Set(peer.HeaderKey, x.Key)
-	peer.SetNumber(h, peer.HeaderEpoch, x.entry.Epoch)
+	peer.SetNumber(h, peer.HeaderEpoch, x.epoch)
 	peer.SetNumber(h, peer.HeaderSeq, x.entry.Seq)
 	peer.SetNumber(h, peer.HeaderCheckpoint, head)
 	peer.SetNumber(h, peer.HeaderRollbacks, x.rec.Rollbacks)

@@ -135,7 +135,7 @@ func (inc *incarnation) endStreamsBetweenCalls(v view) {
 	inc.node.mu.Lock()
 	defer inc.node.mu.Unlock()
 	for x := range inc.exchanges {
-		if x.working && !x.keeping && !x.began.IsZero() && v.ReachedOrSetAlarm(x.began.Add(minResponseTime)) {
+		if x.working && !x.keeping && x.hasHadItsTimeLocked(v) {
 			x.cancel(errBetweenCalls)
 		}
 	}

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -41,9 +40,8 @@ func (a *localActor) tryDeliver(req *queuedRequest) {
 		a.resume(ctx, req)
 		return
 	}
-	port := cmp.Or(req.Port, inc.spec.Port)
-	otherPort := port != inc.spec.Port
-	entry := entryOf(req.Attempt, otherPort)
+	port := inc.portOf(req)
+	entry := entryOf(req.Attempt, port != inc.spec.Port)
 	earlier, repeat, err := a.instance.Ledger().Lookup(ctx, entry.Key)
 	if errors.Is(err, actor.ErrDamaged) {
 		a.withdraw(req, peer.Failed, fmt.Sprintf("the actor's ledger of request ids could not be read: %v", err))
@@ -54,9 +52,7 @@ func (a *localActor) tryDeliver(req *queuedRequest) {
 		return
 	}
 	if repeat {
-		if ok, _ := a.take(req); ok {
-			req.next <- a.newExchange(req).repeat(earlier, entry)
-		}
+		a.answerRepeat(req, earlier, entry)
 		return
 	}
 	if refusal := req.CheckRollbacks(inc.rec.Rollbacks); refusal != nil {
@@ -77,20 +73,57 @@ func (a *localActor) tryDeliver(req *queuedRequest) {
 		return
 	}
 
-	// The connection comes first, so that no id is spent on a guest that cannot be reached.
+	a.connectAndDeliver(ctx, delivery{req, entry}, port)
+}
+
+// connectAndDeliver makes sure that the port listens before it delivers, so that no id is spent on a guest that cannot be reached.
+func (a *localActor) connectAndDeliver(ctx context.Context, first delivery, port int) {
+	inc := a.inc
+	burst := []delivery{first}
+	if inc.isConcurrent(first.req) {
+		a.node.mu.Lock()
+		room, inUse := inc.unanswered.room(port), inc.unanswered.onPort[port] > 0
+		a.node.mu.Unlock()
+		if room == 0 {
+			a.refuse(first.req, actor.Errorf(actor.Overloaded, "too many requests have not begun their responses: send fewer at once"))
+			return
+		}
+		burst = a.gatherBurst(ctx, first, room)
+		if inUse { // The port's backlog may be full.
+			if listens, _ := a.listening(port); listens {
+				a.deliver(burst, nil)
+				return
+			}
+		}
+	}
 	conn, err := a.dial(ctx, port)
-	if errors.Is(err, syscall.ECONNREFUSED) && otherPort {
+	if errors.Is(err, syscall.ECONNREFUSED) && port != inc.spec.Port {
 		conn, err = a.dialOnceBooted(ctx, port)
 	}
 	if actor.CodeOf(err) == actor.PortClosed {
-		a.refuse(req, err)
+		a.refuse(first.req, err)
 		return
 	}
 	if err != nil {
 		return
 	}
-	if delivered := a.deliver(req, entry, conn); !delivered {
+	if delivered := a.deliver(burst, conn); !delivered {
 		conn.Close()
+	}
+}
+
+// answerRepeat answers a request whose id is spent. first is the ledger's entry, and again is the request's.
+func (a *localActor) answerRepeat(req *queuedRequest, first, again actor.Entry) {
+	if ok, _ := a.take(req); !ok {
+		return
+	}
+	a.node.mu.Lock()
+	open := a.inc.unanswered.bySeq[first.Seq]
+	a.node.mu.Unlock()
+	if open != nil {
+		req.next <- a.newExchange(req).repeatOpen(open, again)
+	} else {
+		req.next <- a.newExchange(req).repeat(first, again)
 	}
 }
 
@@ -119,52 +152,79 @@ func (a *localActor) dialOnceBooted(ctx context.Context, port int) (net.Conn, er
 	return conn, err
 }
 
-// deliver spends a request's id in the registry and in the ledger, and then has the request's goroutine send it on conn.
-// That order keeps promise 4: no guest sees a request whose id a crash could forget. It returns false if conn will not be used.
-func (a *localActor) deliver(req *queuedRequest, entry actor.Entry, conn net.Conn) bool {
+// deliver spends the ids of a burst in the registry and in the ledger, and then has each request's goroutine send it.
+// That order keeps promise 4: no guest sees a request whose id a crash could forget.
+// conn, which may be nil, is for the first request. deliver returns false if that will not be used.
+func (a *localActor) deliver(burst []delivery, conn net.Conn) bool {
 	inc := a.inc
-	ok, late := a.take(req)
-	if !ok {
+	var taken []*queuedRequest
+	var entries []actor.Entry
+	for _, d := range burst {
+		req := d.req
+		ok, late := a.take(req)
+		if late {
+			req.finish(actor.Errorf(actor.NotDelivered, "a later request from the same router had been delivered"))
+		} else if ok {
+			taken = append(taken, req)
+			d.entry.Seq = inc.rec.Seq + actor.Seq(len(taken))
+			d.entry.Epoch = inc.progress.Epoch
+			entries = append(entries, d.entry)
+		}
+	}
+	if len(taken) == 0 {
 		return false
 	}
-	if late {
-		req.finish(actor.Errorf(actor.NotDelivered, "a later request from the same router had been delivered"))
-		return false
-	}
-	entry.Seq = inc.rec.Seq + 1
-	entry.Epoch = inc.progress.Epoch
 	began := time.Now()
-	if !a.apply(ownership.Deliver(inc.rec, entry)) {
-		// The id may have been spent before the fence moved. Another attempt will find out.
-		req.finish(errors.New("the incarnation ended during a delivery"))
+	if !a.apply(ownership.Deliver(inc.rec, entries...)) {
+		for _, req := range taken { // The ids may have been spent before the fence moved. Another attempt will find out.
+			req.finish(errors.New("the incarnation ended during a delivery"))
+		}
 		return false
 	}
-	a.instance.Ledger().Add(entry)
 	inc.callsUntil = time.Time{}
+	inc.obstacle = ""
 	a.resumed = false
-	a.movable = req.WorkerWait > 0
 	inc.progress.DueBy(began.Add(inc.checkpointEvery()))
+	for i, entry := range entries {
+		a.instance.Ledger().Add(entry)
+		a.beginCall(taken[i], entry, conn, began)
+		conn = nil
+	}
+	return true
+}
+
+// beginCall has the goroutine of a request whose id has been spent send it on conn. began is when the request had its turn.
+func (a *localActor) beginCall(req *queuedRequest, entry actor.Entry, conn net.Conn, began time.Time) {
+	inc := a.inc
+	a.movable = req.WorkerWait > 0
 	if req.Durable && req.span != nil {
 		inc.durable = req.span
 	}
 	x := a.exchangeAt(req, began)
 	x.entry = entry
+	x.epoch = entry.Epoch
+	x.restorable = inc.restorable()
 	x.step = inc.latestStep.Load()
+	x.concurrent = inc.isConcurrent(req)
+	inc.line.join(x, conn == nil)
 	req.span.Past("deliver", began, time.Now())
 	x.lastWake.activation += time.Since(began)
 	a.node.mu.Lock()
 	x.working = true
-	inc.awaitingResponse = true
+	if x.concurrent {
+		inc.unanswered.add(x)
+	} else {
+		inc.awaitingResponse = true
+	}
 	inc.working++
 	a.node.mu.Unlock()
 	req.next <- func() error { return x.call(conn) }
-	return true
 }
 
 // resume answers a request to resume the actor, once the actor could take an ordinary request.
 func (a *localActor) resume(ctx context.Context, req *queuedRequest) {
 	if a.lastWake.unused && a.booting || req.AwaitPort {
-		conn, err := a.dial(ctx, cmp.Or(req.Port, a.inc.spec.Port))
+		conn, err := a.dial(ctx, a.inc.portOf(req))
 		if err != nil {
 			return
 		}

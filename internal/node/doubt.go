@@ -72,7 +72,7 @@ type lifeSample struct {
 // noteHangUpLocked makes the node doubt the exchange's guest.
 func (x *exchange) noteHangUpLocked(now time.Time) {
 	d := &x.inc.doubt
-	port := cmp.Or(x.Port, x.inc.spec.Port)
+	port := x.port
 	if d.since.IsZero() {
 		*d = doubt{since: now, probeAt: now.Add(probeEvery), port: port, epoch: x.entry.Epoch}
 	}
@@ -101,11 +101,7 @@ func (a *localActor) doubtIfClosed(epoch actor.Epoch) bool {
 	if !a.awake() {
 		return false
 	}
-	var listens bool
-	err := a.interruptibly(func() (err error) {
-		listens, err = a.instance.Listening(inc.spec.Port)
-		return err
-	})
+	listens, err := a.listening(inc.spec.Port)
 	if err != nil { // An older sandbox build cannot say. A crash is noticed elsewhere.
 		return false
 	}

@@ -11,11 +11,14 @@ import (
 // minResponseTime is the least time that a drain gives any response, from when the response begins. It is a judgement.
 const minResponseTime = 5 * time.Second
 
+// longPollAfter is how long a concurrent request must have been open before a drain lets others in for its sake. It is a judgement.
+const longPollAfter = 2 * time.Second
+
 // drain is the node's order to give up its actors. The zero value means that there is none.
 //
 // A node that drains takes no new actors, and each of its own goes as soon as nothing is lost by that:
 //
-//   - A request that has not begun its response is waited for, up to the template's limit.
+//   - A request that has not begun its response is waited for, up to the template's limit. A concurrent one is like a stream.
 //   - A stream is waited for until the drain's deadline, and is then ended. It may be able to end only by another
 //     request, such as the input of a command, so its actor takes requests until minResponseTime before then.
 //   - An outbound call is waited for until the deadline, and the next one is held back, so that the actor leaves between two.
@@ -46,7 +49,7 @@ func (n *Node) Drain(_ context.Context, order peer.Drain) error {
 // dismissLocked decides whether it is time for an actor to go.
 // If it is, it sets v.Closing, and sends the actor's requests back to their routers.
 func (d drain) dismissLocked(a *localActor, v view) {
-	streaming := a.inc != nil && a.inc.streamingLocked(v.Now)
+	streaming := a.inc != nil && a.inc.streamingLocked(v)
 	if (streaming || v.AwaitsCall()) && !v.ReachedOrSetAlarm(d.deadline.Add(-minResponseTime)) {
 		return
 	}
@@ -63,15 +66,26 @@ func (d drain) dismissLocked(a *localActor, v view) {
 // endStreams ends the streams of an incarnation whose time is up.
 func (d drain) endStreams(inc *incarnation, v view) {
 	inc.interruptExchanges(v, func(x *exchange) bool {
-		return !x.began.IsZero() && v.ReachedOrSetAlarm(later(d.deadline, x.began.Add(minResponseTime)))
+		return x.hasHadItsTimeLocked(v) && v.ReachedOrSetAlarm(d.deadline)
 	})
+}
+
+// hasHadItsTimeLocked reports whether a response, or a concurrent request that has none yet, has lasted for minResponseTime.
+func (x *exchange) hasHadItsTimeLocked(v view) bool {
+	since := x.began
+	if since.IsZero() && x.concurrent {
+		since = x.turn
+	}
+	return !since.IsZero() && v.ReachedOrSetAlarm(since.Add(minResponseTime))
 }
 
 // streamingLocked reports whether a response has been going on for so long that it counts as a stream.
 // One that its router can resume does not count, since nothing is lost if it ends.
-func (inc *incarnation) streamingLocked(now time.Time) bool {
+func (inc *incarnation) streamingLocked(v view) bool {
 	for x := range inc.exchanges {
-		if x.working && !x.began.IsZero() && !x.finishBy.After(now) && !x.Resumable {
+		stream := !x.began.IsZero() && !x.finishBy.After(v.Now) && !x.Resumable
+		longPoll := x.began.IsZero() && x.concurrent && v.ReachedOrSetAlarm(x.turn.Add(longPollAfter))
+		if x.working && (stream || longPoll) {
 			return true
 		}
 	}

@@ -29,6 +29,15 @@ type exchange struct {
 	lastWake wakeReport   // lastWake describes the wake that the request waited for, if there was one.
 	entry    actor.Entry  // entry is set if the request was delivered.
 	step     int64        // step is incarnation.latestStep as of the delivery.
+	port     int          // port is the guest's port that the request is for.
+	turn     time.Time    // turn is when the request had its turn.
+	// concurrent is set for a delivered request that holds up no other.
+	concurrent bool
+	// epoch is that of the answer, and restorable is incarnation.restorable in that epoch.
+	// Those of a concurrent request may change until epochFixed is closed.
+	epoch      actor.Epoch
+	restorable []actor.Epoch
+	epochFixed chan struct{}
 	// recorded is set once the catalog is known to have the delivery. It belongs to the goroutine that sends the answer.
 	recorded bool
 	// guestSpan lasts until the guest has no more to say.
@@ -50,6 +59,10 @@ type exchange struct {
 	// sent is closed once the writing of the request has ended, and sentWhole is set before that if it succeeded.
 	sent      chan struct{}
 	sentWhole atomic.Bool
+	// connected is closed once a request that makes its own connection has done so, or has failed to.
+	connected chan struct{}
+	// These are the channels sent and connected of the requests ahead in the line. Either may be nil.
+	sendAfter, connectAfter <-chan struct{}
 	// written counts the bytes of the request's body that have been written.
 	written atomic.Int64
 	// meter is set, before the answer's body is read, if the guest's reading of the request is followed.
@@ -69,6 +82,7 @@ type exchange struct {
 	working  bool      // working is set from the delivery until finished is closed.
 	began    time.Time // began is when the response began.
 	finishBy time.Time // After finishBy, a response that has begun is taken for a stream.
+	split    bool      // split is set once a cut has come while the request was open.
 	// keeping is set once the guest has finished an answer that is kept. The exchange still works while that waits for a cut.
 	keeping bool
 	// settingTimers is set while a response that names timers has not yet passed the gate.
@@ -91,6 +105,8 @@ func (a *localActor) newExchange(req *queuedRequest) *exchange {
 func (a *localActor) exchangeAt(req *queuedRequest, turn time.Time) *exchange {
 	inc := a.inc
 	x := &exchange{queuedRequest: req, local: a, inc: inc, instance: a.instance, rec: inc.rec, finished: make(chan struct{})}
+	x.port = inc.portOf(req)
+	x.turn = turn
 	x.letGo = make(chan struct{})
 	x.lifetime, x.cancel = context.WithCancelCause(inc.ctx)
 	x.lastWake.from = "running"

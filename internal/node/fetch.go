@@ -60,7 +60,7 @@ func (a *localActor) stepFetch(v view) bool {
 		}
 		a.endFetch(v.head)
 	case a.instance != nil:
-		beforeFirstAnswer := a.awake() && (a.lastWake.unused || v.awaitingResponse)
+		beforeFirstAnswer := a.awake() && (a.lastWake.unused || v.owesResponse)
 		set.cold = set.cold && beforeFirstAnswer
 		set.fresh = set.fresh && beforeFirstAnswer
 		return false

@@ -58,10 +58,13 @@ type incarnation struct {
 	// Node.mu guards these fields.
 	activity
 	exchanges map[*exchange]struct{}
-	doubt     doubt
-	tallies   tallies // Only the actor's goroutine changes tallies.
-	inCall    bool    // inCall is set while the guest has an outbound connection in use.
-	unsaved   bool    // unsaved is rec.Unsaved, for other goroutines.
+	// unanswered has the open requests. Those in awaitingEpoch wait for the actor's goroutine. See concurrent.go.
+	unanswered    openRequests
+	awaitingEpoch []*exchange
+	doubt         doubt
+	tallies       tallies // Only the actor's goroutine changes tallies.
+	inCall        bool    // inCall is set while the guest has an outbound connection in use.
+	unsaved       bool    // unsaved is rec.Unsaved, for other goroutines.
 	// abandonedFrom is when a request came whose response has since been broken off from outside. followCallsLocked clears it.
 	abandonedFrom time.Time
 	committed     actor.Record  // committed is rec as of the latest commit. Until the first, it is the record before the activation.
@@ -75,6 +78,7 @@ type incarnation struct {
 	halted           bool          // halted is set once a reboot has halted the instance.
 	rebooted         bool          // rebooted is set once that reboot has been committed.
 	listened         bool          // listened is set if the template's port was open when the node last looked.
+	line             line
 	outboundCalls    outboundCalls
 	loweringFailedAt time.Time // loweringFailedAt is when the guest last could not be lowered while it waited.
 	calls            lifecycle.Calls
@@ -101,6 +105,7 @@ type incarnation struct {
 // activity is what an incarnation's requests are doing. Each field has the meaning that it has in lifecycle.Incarnation.
 type activity struct {
 	awaitingResponse bool
+	addingTimers     int
 	working          int
 	open             int
 	holdUntil        time.Time
@@ -130,6 +135,11 @@ func newIncarnation(n *Node, spec actor.Spec, before, activated actor.Record) *i
 // checkpointEvery returns the interval of promise 1 for this actor.
 func (inc *incarnation) checkpointEvery() time.Duration {
 	return cmp.Or(inc.spec.CheckpointEvery, inc.node.cfg.CheckpointEvery)
+}
+
+// owesResponseLocked reports whether any request, concurrent or not, has yet to begin its response.
+func (inc *incarnation) owesResponseLocked() bool {
+	return inc.awaitingResponse || len(inc.unanswered.bySeq) > 0
 }
 
 // finishByLocked returns until when it is worth waiting for the guest to finish every response.

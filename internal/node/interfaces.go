@@ -25,7 +25,7 @@ type Registry interface {
 	AddGuestTimers(ctx context.Context, activated actor.Record, change actor.TimerChange) error
 	HasGuestTimer(ctx context.Context, rec actor.Record, callID string) (bool, error)
 	RetryGuestTimer(ctx context.Context, rec actor.Record, callID string) error
-	DropGuestTimers(ctx context.Context, rec actor.Record, names []string, seq actor.Seq) error
+	DropReplacedTimers(ctx context.Context, rec actor.Record, names []string, saved actor.Epoch) error
 	KeepWakeTimer(ctx context.Context, rec actor.Record) error
 	SetWakeTimer(ctx context.Context, rec actor.Record, at time.Time) error
 	SetComeBackTimer(ctx context.Context, rec actor.Record, at time.Time, hold actor.Hold) error
@@ -222,7 +222,7 @@ type Cut interface {
 type Ledger interface {
 	// Lookup returns the entry of a request id, given its hash, and whether the id is spent.
 	Lookup(ctx context.Context, key [16]byte) (actor.Entry, bool, error)
-	// Add records that a request id is spent.
+	// Add records that a request id is spent. It replaces any entry of that id.
 	Add(e actor.Entry)
 	// Keep stores the answer to a request, for repeats.
 	Keep(seq actor.Seq, answer []byte)

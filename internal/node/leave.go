@@ -81,4 +81,4 @@ func (x *exchange) awaitedByShutdown(v view) bool {
 }
 
 // isTimerCall reports whether the request is a timer's call. A shutdown need not wait for one, since it is made again.
-func (x *exchange) isTimerCall() bool { return x.Header.Get(peer.HeaderTimer) != "" }
+func (req *queuedRequest) isTimerCall() bool { return req.Header.Get(peer.HeaderTimer) != "" }

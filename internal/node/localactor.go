@@ -198,6 +198,8 @@ func (a *localActor) do(action lifecycle.Action, v view) bool {
 		a.fail(v.failure)
 	case lifecycle.Commit:
 		a.commit(v)
+	case lifecycle.FixEpochs:
+		a.fixEpochs()
 	case lifecycle.Reboot:
 		return v.reboot.step(v)
 	case lifecycle.SetLimits:

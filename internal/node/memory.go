@@ -95,11 +95,15 @@ func (a *localActor) expectLocked(s *schedule.State) {
 	// A guest may be put to sleep before any report has shown it running after its first request. Its size then replaces the guess.
 	firstSight := a.state == frozen && !a.inc.halted && s.Rung == schedule.Frozen && !n.sizes.Knows(a.uid)
 	if (a.running() || firstSight) && !a.lastWake.unused && !a.inc.awaitingResponse {
-		n.sizes.Observe(a.uid, a.template, max(s.Bytes, a.memory.beforeAside))
+		// A guest may always have some concurrent request open. Its size is then news only if it is larger than expected.
+		size := max(s.Bytes, a.memory.beforeAside)
+		if !a.inc.owesResponseLocked() || size > n.sizes.Expect(a.uid, a.template) {
+			n.sizes.Observe(a.uid, a.template, size)
+		}
 	}
 	mayGrow := a.growth.MayGrow(*s, a.awake() && s.Rung == schedule.Frozen, time.Now())
-	mayGrow = mayGrow || a.awake() && a.inc != nil && a.inc.awaitingResponse // However long it stalls, it has yet to do its work.
-	if mayGrow && s.QuietSince.IsZero() {                                    // A quiet guest runs only for its timers.
+	mayGrow = mayGrow || a.awake() && a.inc.owesResponseLocked() // However long it stalls, it has yet to do its work.
+	if mayGrow && s.QuietSince.IsZero() {                        // A quiet guest runs only for its timers.
 		s.Expect = n.sizes.Expect(a.uid, a.template)
 		s.Guessed = !n.sizes.Knows(a.uid)
 	}

@@ -12,6 +12,7 @@
 //	serve.go    puts it in its actor's mailbox, and keeps its deadline
 //	wake.go     takes the actor in the registry, and starts or thaws its instance
 //	deliver.go  looks its id up in the ledger, and records the delivery in the registry
+//	burst.go    does so for many concurrent requests at once, and concurrent.go says which epoch each belongs to
 //	call.go     sends it to the guest, and passes the answer through the gate
 //	waiting.go  takes the guest off its worker while it is blocked or its turn is over, and puts it back
 //	calls.go    keeps the actor awake for its outbound calls

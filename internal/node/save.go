@@ -51,6 +51,7 @@ func (a *localActor) cut(v view) {
 
 	began := time.Now()
 	s.span = a.traceSave(began)
+	s.checkpoint.Open = a.splitOpenRequests()
 	inc.cutMu.Lock()
 	n.mu.Lock()
 	inc.progress.BeginCut()

@@ -75,7 +75,7 @@ func (n *Node) Held() (count int, why string) {
 		}
 		count++
 		switch {
-		case inc.awaitingResponse:
+		case inc.owesResponseLocked():
 			why = fmt.Sprintf("%s has a request that has not begun its response", a.id)
 		case !a.unsaveableSince.IsZero():
 			why = fmt.Sprintf("%s will soon be rolled back: %v. %s", a.id, a.saveErr, actor.RebootAdvice(a.id))

@@ -32,7 +32,7 @@ func (x *exchange) addTimers(h http.Header) (names []string, err error) {
 		for i := range timers {
 			timers[i].Seq = x.entry.Seq
 		}
-		change := actor.TimerChange{Set: timers, Names: names, Epoch: x.entry.Epoch, Checkpoints: x.restorable()}
+		change := actor.TimerChange{Set: timers, Names: names, Epoch: x.epoch, Checkpoints: x.restorable}
 		defer x.watchRegistry(x.letClientGo)()
 		// The context is the incarnation's, because a checkpoint will hold the request even if the exchange is interrupted.
 		err = x.local.node.cfg.Registry.AddGuestTimers(x.inc.ctx, x.inc.activated, change)
@@ -46,12 +46,12 @@ func (x *exchange) addTimers(h http.Header) (names []string, err error) {
 	return names, nil
 }
 
-// restorable returns the checkpoints before the request to which the guest can still be taken back. A crash goes to the head,
+// restorable returns the checkpoints before this epoch to which the guest can still be taken back. A crash goes to the head,
 // and a rebuild at worst to the one before it. Only one cut is saved at a time, so all but the latest of the later cuts have failed.
-func (x *exchange) restorable() []actor.Epoch {
-	checkpoints := []actor.Epoch{x.rec.PreviousCheckpoint, x.rec.Head.Epoch}
-	if x.entry.Epoch > x.inc.activated.Epoch {
-		checkpoints = append(checkpoints, x.entry.Epoch-1)
+func (inc *incarnation) restorable() []actor.Epoch {
+	checkpoints := []actor.Epoch{inc.rec.PreviousCheckpoint, inc.rec.Head.Epoch}
+	if inc.progress.Epoch > inc.activated.Epoch {
+		checkpoints = append(checkpoints, inc.progress.Epoch-1)
 	}
 	return checkpoints
 }
@@ -59,7 +59,7 @@ func (x *exchange) restorable() []actor.Epoch {
 // timerHasGone reports whether req is the call of a timer that no longer exists.
 // A call can set out while the answer that moves or cancels its timer is being saved, and then waits for that very answer.
 func (a *localActor) timerHasGone(ctx context.Context, req *queuedRequest) (bool, error) {
-	if req.Header.Get(peer.HeaderTimer) == "" || !strings.HasPrefix(req.Key, actor.CallIDPrefix) {
+	if !req.isTimerCall() || !strings.HasPrefix(req.Key, actor.CallIDPrefix) {
 		return false, nil
 	}
 	has, err := a.node.cfg.Registry.HasGuestTimer(ctx, a.inc.rec, req.Key)
@@ -70,7 +70,7 @@ func (a *localActor) timerHasGone(ctx context.Context, req *queuedRequest) (bool
 // no chance to set the timer again, so the call is made again. No checkpoint can hold the request before this returns.
 // So if the registry cannot be told, the request is rolled back, and that too makes the timer fire again.
 func (x *exchange) retryTimer() {
-	if x.Header.Get(peer.HeaderTimer) == "" {
+	if !x.isTimerCall() {
 		return
 	}
 	if err := x.local.node.cfg.Registry.RetryGuestTimer(x.inc.ctx, x.inc.activated, x.Key); err != nil {
@@ -82,7 +82,7 @@ func (x *exchange) retryTimer() {
 // It waits for the catalog, or a rebuild could bring them back after the answer.
 func (x *exchange) dropOldTimers(names []string) error {
 	registry := x.local.node.cfg.Registry
-	if err := registry.DropGuestTimers(x.lifetime, x.inc.activated, names, x.entry.Seq); err != nil {
+	if err := registry.DropReplacedTimers(x.lifetime, x.inc.activated, names, x.epoch); err != nil {
 		return err
 	}
 	return registry.AwaitRecorded(x.lifetime, 0)

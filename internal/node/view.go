@@ -22,6 +22,7 @@ type view struct {
 	hinted         actor.Record // hinted is the record that came with the prefetch hint.
 	closeDeadline  time.Time
 	oversubscribed bool // oversubscribed is set if the node has more busy actors than workers.
+	owesResponse   bool // owesResponse is set if any request has yet to begin its response.
 	drain          drain
 	doubt          doubt
 	input          <-chan struct{} // input is the channel of Instance.Input.
@@ -86,10 +87,12 @@ func (a *localActor) observeLocked() view {
 	if slot := a.mailbox.Head(); slot != nil {
 		v.head = slot.Value
 		v.Head = v.head.facts()
+		v.Head.Concurrent = a.inc != nil && a.inc.isConcurrent(v.head)
 	}
 	if a.inc != nil {
 		v.activity = a.inc.activity
 		v.doubt = a.inc.doubt
+		v.owesResponse = a.inc.owesResponseLocked()
 		v.Inc = a.inc.factsLocked(v.Facts)
 		a.inc.owedTurn.Store(v.OwedTurn())
 	}
@@ -156,7 +159,7 @@ func (req *queuedRequest) facts() *lifecycle.Request {
 	return &lifecycle.Request{
 		Pause:      req.Kind == peer.Pause,
 		Fork:       req.Kind == peer.Fork,
-		Timer:      req.Header.Get(peer.HeaderTimer) != "",
+		Timer:      req.isTimerCall(),
 		Return:     req.ForHold && req.Record.GaveWay,
 		Held:       req.Record.Held(),
 		Fence:      req.Fence(),
@@ -172,6 +175,8 @@ func (inc *incarnation) factsLocked(f *lifecycle.Facts) *lifecycle.Incarnation {
 	facts := &lifecycle.Incarnation{
 		Fence:            inc.rec.Fence,
 		AwaitingResponse: inc.awaitingResponse,
+		AddingTimers:     inc.addingTimers > 0,
+		EpochWanted:      len(inc.awaitingEpoch) > 0,
 		Working:          inc.working,
 		Finishing:        inc.working > 0 && !f.ReachedOrSetAlarm(inc.finishByLocked(f.Now)),
 		Open:             inc.open,

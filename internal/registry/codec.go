@@ -35,6 +35,7 @@ import (
 //	  15     two numbers, which are no longer written, and are skipped
 //	  16     originCall
 //	  17     probation, in nanoseconds
+//	  20     ranges, of the requests that were open at the head's cut
 //	texts:   count text...
 //	origin:  source[16] checkpoint rollbacks pin(pack)
 //	lost:    format ranges
@@ -66,6 +67,8 @@ const (
 	tagOriginCall
 	tagProbation
 )
+
+const tagOpen = 20
 
 // These are the bits of the number that begins a pack's name.
 const (
@@ -336,6 +339,10 @@ func (e *encoder) optionalParts(r *actor.Record) {
 		e.Uint(uint64(r.Hold.Until))
 		e.Uint(uint64(r.Hold.CallsUntil))
 	}
+	if len(r.Open) > 0 {
+		e.Uint(tagOpen)
+		e.ranges(r.Open)
+	}
 	for _, first := range r.Stranded {
 		e.Uint(tagStranded)
 		e.pack(r.UID, first)
@@ -429,6 +436,8 @@ func (d *decoder) optionalPart(r *actor.Record) {
 	case tagHold:
 		r.Hold.Until = int64(d.number())
 		r.Hold.CallsUntil = int64(d.number())
+	case tagOpen:
+		r.Open = d.ranges()
 	case tagStranded:
 		r.Stranded = append(r.Stranded, d.pack(r.UID))
 	case tagCreatedBy:

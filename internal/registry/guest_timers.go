@@ -109,9 +109,17 @@ func (r *Registry) RetryGuestTimer(ctx context.Context, rec actor.Record, callID
 	})
 }
 
-// DropGuestTimers removes the guest's timers of these names that it asked for before request seq.
-func (r *Registry) DropGuestTimers(ctx context.Context, rec actor.Record, names []string, seq actor.Seq) error {
+// DropGuestTimers removes the guest's timers of these names.
+func (r *Registry) DropGuestTimers(ctx context.Context, rec actor.Record, names []string) error {
 	return r.removeTimers(ctx, rec, func(t actor.Timer) bool {
-		return setByGuest(t) && t.Seq < seq && slices.Contains(names, t.Name)
+		return setByGuest(t) && slices.Contains(names, t.Name)
+	})
+}
+
+// DropReplacedTimers removes the guest's timers of those names that it had moved or cancelled by the end of an epoch.
+// It goes by epoch and not by seq, because concurrent requests are answered in any order.
+func (r *Registry) DropReplacedTimers(ctx context.Context, rec actor.Record, names []string, saved actor.Epoch) error {
+	return r.removeTimers(ctx, rec, func(t actor.Timer) bool {
+		return setByGuest(t) && t.ReplacedIn != 0 && t.ReplacedIn <= saved && slices.Contains(names, t.Name)
 	})
 }

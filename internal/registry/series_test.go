@@ -2,7 +2,6 @@ package registry
 
 import (
 	"fmt"
-	"math"
 	"testing"
 	"time"
 
@@ -28,7 +27,7 @@ func TestNothingIsWrittenInASeriesThatHasEnded(t *testing.T) {
 			err,
 			r.CreateAll(ctx, many, rec.Template),
 			r.DeleteTemplate(ctx, "unused"),
-			r.DropGuestTimers(ctx, rec, []string{"t"}, math.MaxUint64),
+			r.DropGuestTimers(ctx, rec, []string{"t"}),
 			r.Secrets().Delete(ctx, "admin", "s"),
 			r.CheckSeries(ctx, series),
 		}

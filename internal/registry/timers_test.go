@@ -65,9 +65,14 @@ func TestAGuestHasOnlyItsOwnTimers(t *testing.T) {
 	join(t, r, ann)
 	rec := activate(t, r, "a", ann)
 	check(r.Timers().Set(ctx, rec, actor.Timer{Name: "end", At: noon, Do: actor.DoDelete}))
-	check(r.AddGuestTimers(ctx, rec, actor.TimerChange{Set: []actor.Timer{{Name: "end", At: noon.Add(-time.Hour), Seq: 1}}}))
-	check(r.AddGuestTimers(ctx, rec, actor.TimerChange{Set: []actor.Timer{{Name: "end", At: noon.Add(-time.Minute), Seq: 3}}}))
-	check(r.DropGuestTimers(ctx, rec, []string{"end"}, 2)) // request 3 has overtaken it
+	names := []string{"end"}
+	earlier := []actor.Timer{{Name: "end", At: noon.Add(-time.Hour), Seq: 4}} // Request 4 is answered before request 3.
+	second := []actor.Timer{{Name: "end", At: noon.Add(-time.Minute), Seq: 3}}
+	check(r.AddGuestTimers(ctx, rec, actor.TimerChange{Set: earlier, Names: names, Epoch: 1}))
+	check(r.AddGuestTimers(ctx, rec, actor.TimerChange{Set: second, Names: names, Epoch: 2, Checkpoints: []actor.Epoch{1}}))
+	check(r.DropReplacedTimers(ctx, rec, names, 1))
+	equal(t, "timers while the second is unsaved", len(must(r.Timers().List(ctx, rec))), 3)
+	check(r.DropReplacedTimers(ctx, rec, names, 2))
 	timers := must(r.Timers().List(ctx, rec))
 	equal(t, "what is left", []any{len(timers), timers[0].Seq}, []any{2, actor.Seq(3)})
 	_, timer := claim(t, r, noon.Add(time.Second))

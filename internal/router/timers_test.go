@@ -183,9 +183,9 @@ type stallsAtDrop struct {
 	stall func()
 }
 
-func (s stallsAtDrop) DropGuestTimers(ctx context.Context, rec actor.Record, names []string, seq actor.Seq) error {
+func (s stallsAtDrop) DropReplacedTimers(ctx context.Context, rec actor.Record, names []string, saved actor.Epoch) error {
 	s.stall()
-	return s.Registry.DropGuestTimers(ctx, rec, names, seq)
+	return s.Registry.DropReplacedTimers(ctx, rec, names, saved)
 }
 
 // The old timer goes after the checkpoint, so the catalog can have that and still have the timer.

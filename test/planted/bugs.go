@@ -101,8 +101,8 @@ var bugs = []bug{
 		step:   "cut: a request is saved within `--checkpoint-every`",
 		test:   "TestACheckpointThatIsDueComesBeforeTheNextRequest",
 		in:     "deliver",
-		sound:  `a.movable = req.WorkerWait > 0; inc.progress.DueBy(began.Add(inc.checkpointEvery()))`,
-		broken: `a.movable = req.WorkerWait > 0`,
+		sound:  `a.resumed = false; inc.progress.DueBy(began.Add(inc.checkpointEvery()))`,
+		broken: `a.resumed = false`,
 	},
 	{
 		promise: 1, name: "cut-does-not-wait-for-a-request",
@@ -205,7 +205,7 @@ var bugs = []bug{
 		step:   "abandon: `lost` names the requests",
 		test:   "TestACrashIsCounted",
 		in:     "Abandon",
-		sound:  `if r.Seq > r.Settled {`,
+		sound:  `if r.Seq > r.Settled || len(r.Open) > 0 {`,
 		broken: `if false {`,
 	},
 	{
@@ -221,15 +221,15 @@ var bugs = []bug{
 		step:   "a durable answer waits for its checkpoint",
 		test:   "TestADurableAnswerWaitsForItsCheckpoint",
 		in:     "awaitDurable",
-		sound:  `head, err := x.awaitCheckpoint(x.lifetime, x.entry.Epoch)`,
-		broken: `head, err := x.entry.Epoch, error(nil)`,
+		sound:  `head, err := x.awaitCheckpoint(x.lifetime, x.epoch)`,
+		broken: `head, err := x.epoch, error(nil)`,
 	},
 	{
 		promise: 1, name: "durable-end-does-not-wait",
 		step:   "the end of a durable answer waits for a checkpoint of all its work",
 		test:   "TestTheEndOfADurableAnswerWaitsForItsCheckpoint",
 		in:     "awaitDurableEnd",
-		sound:  `if x.durable && x.endEpoch == x.entry.Epoch {`,
+		sound:  `if x.durable && x.endEpoch == x.epoch {`,
 		broken: `if true {`,
 	},
 	{
@@ -1368,8 +1368,8 @@ var bugs = []bug{
 		step:  "deliver: the guest sees a request only after the step",
 		test:  "TestNothingOfAFencedIncarnationGetsOut/delivery",
 		in:    "deliver",
-		sound: `if !a.apply(ownership.Deliver(inc.rec, entry)) {`,
-		broken: `if rec, _, err := a.node.cfg.Registry.Apply(a.node.ctx, ownership.Deliver(inc.rec, entry)); err == nil {
+		sound: `if !a.apply(ownership.Deliver(inc.rec, entries...)) {`,
+		broken: `if rec, _, err := a.node.cfg.Registry.Apply(a.node.ctx, ownership.Deliver(inc.rec, entries...)); err == nil {
 			inc.rec = rec
 		} else if false {`,
 	},
@@ -1378,8 +1378,8 @@ var bugs = []bug{
 		step:   "ledger: each delivered id is added",
 		test:   "TestSleepsMovesAndReplays",
 		in:     "deliver",
-		sound:  `a.instance.Ledger().Add(entry)`,
-		broken: ``,
+		sound:  `a.instance.Ledger().Add(entry); a.beginCall(`,
+		broken: `a.beginCall(`,
 	},
 	{
 		promise: 4, name: "activate-forgets-undone-ids",
@@ -1473,8 +1473,8 @@ var bugs = []bug{
 		promise: 4, name: "two-requests-at-once",
 		step:   "order: the next request waits for the last to begin its response",
 		test:   "TestRequestsAreDeliveredOneAtATime",
-		in:     "MayDeliver",
-		sound:  `!f.Awake() || inc.AwaitingResponse ||`,
+		in:     "ReadyForRequest",
+		sound:  `!f.Awake() || inc.AwaitingResponse && !f.Head.Concurrent ||`,
 		broken: `!f.Awake() ||`,
 	},
 	{

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"math"
 	"net/http"
 	"slices"
 	"time"
@@ -39,6 +38,6 @@ func (s *server) deleteTimer(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	names := []string{r.PathValue("name")}
-	err = s.Registry.DropGuestTimers(r.Context(), rec, names, math.MaxUint64)
+	err = s.Registry.DropGuestTimers(r.Context(), rec, names)
 	return httpx.NoContent(w, s.Registry.AwaitOutcome(r.Context(), err))
 }

@@ -198,10 +198,10 @@ func (f *Facts) WantsCut() bool {
 }
 
 // ShouldCut reports whether a checkpoint begins now.
-// A cut ends the epoch, so every request of that epoch must have begun its response.
+// A cut ends the epoch, so every request of that epoch must have begun its response, unless it is concurrent.
 // A guest that settles is about to be frozen, and would then need another cut.
 func (f *Facts) ShouldCut() bool {
-	return f.WantsCut() && !f.Inc.AwaitingResponse && !f.Inc.Finishing && f.Inc.Uploading.IsZero() && !f.IsSettling()
+	return f.WantsCut() && !f.Inc.AwaitingResponse && !f.Inc.AddingTimers && !f.Inc.Finishing && f.Inc.Uploading.IsZero() && !f.IsSettling()
 }
 
 // MayRelease reports whether the last cut holds all that the guest has done, and nobody needs the incarnation.
@@ -236,7 +236,7 @@ func (f *Facts) ReadyForRequest() bool {
 		return false
 	}
 	inc := f.Inc
-	if !f.Awake() || inc.AwaitingResponse || f.Leaving() || f.Forking {
+	if !f.Awake() || inc.AwaitingResponse && !f.Head.Concurrent || f.Leaving() || f.Forking {
 		return false
 	}
 	// A slow save must not let a timer's call overtake the answer that set it. A crash in that call would undo the setting too.
@@ -250,11 +250,10 @@ func (f *Facts) ReadyForRequest() bool {
 		return false
 	}
 	// Responses could overlap for ever, and leave no moment for a freeze or a cut.
-	if inc.Finishing && (f.MustShareWorker || f.WantsCut()) {
+	if (inc.Finishing || inc.AddingTimers) && (f.MustShareWorker || f.WantsCut()) {
 		return false
 	}
-	cutWaitsForUpload := !inc.Uploading.IsZero() && f.WantsCut()
-	return !cutWaitsForUpload || f.ReachedOrSetAlarm(inc.Uploading.Add(uploadWait))
+	return !f.requestWaitsForUpload() || f.ReachedOrSetAlarm(inc.Uploading.Add(uploadWait))
 }
 
 // hasUnheldWork reports whether the guest is doing, or has done since its last cut, work that no delivery has marked as unsaved.

@@ -90,6 +90,8 @@ type Request struct {
 	Pause bool // Pause is set if the request is a pause.
 	Fork  bool // Fork is set if it is a fork or a snapshot.
 	Timer bool // Timer is set if it is a timer's call.
+	// Concurrent is set if it waits for no earlier response. No later request and no cut then waits for its own.
+	Concurrent bool
 	// Return is set if it resumes an actor that has given way, and no client waits for it.
 	Return bool
 
@@ -111,7 +113,9 @@ type Incarnation struct {
 	Fence actor.Fence
 	Epoch actor.Epoch // Epoch is that of the next request.
 
-	AwaitingResponse bool      // AwaitingResponse is set if a delivered request has not begun its response.
+	AwaitingResponse bool      // AwaitingResponse is set if a request that is not concurrent has yet to begin its response.
+	EpochWanted      bool      // EpochWanted is set if a concurrent response waits to be told its epoch.
+	AddingTimers     bool      // AddingTimers is set while a response's timers are on their way to the registry.
 	SettingTimers    bool      // SettingTimers is set if a response that names timers has not yet passed the gate.
 	Working          int       // Working counts the requests and streams that the guest has not finished.
 	Finishing        bool      // Finishing is set if there are some, and all are likely to end at once.

@@ -15,6 +15,7 @@ const (
 
 	Fail            // Fail throws away an instance that has crashed, or whose incarnation is over.
 	Commit          // Commit records a checkpoint whose upload has ended, or notes that the upload failed.
+	FixEpochs       // FixEpochs gives concurrent requests the epoch in which their responses have begun.
 	Reboot          // Reboot carries a reboot forward, as far as halting the instance.
 	SetLimits       // SetLimits makes the first change of limits that waits.
 	Fetch           // Fetch finds out where the working set is, and fetches it if the scheduler says so.
@@ -74,6 +75,8 @@ func (f *Facts) callFor(action Action) bool {
 		return f.Broken
 	case Commit:
 		return held && f.Inc.UploadEnded
+	case FixEpochs:
+		return held && f.Inc.EpochWanted
 	case Reboot:
 		return f.Rebooting
 	case SetLimits:

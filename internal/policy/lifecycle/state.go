@@ -51,7 +51,7 @@ func (f *Facts) State() schedule.State {
 
 // requestWaitsForUpload reports whether the first request is held up by an upload, because a cut should come first.
 func (f *Facts) requestWaitsForUpload() bool {
-	return f.Head != nil && !f.Inc.AwaitingResponse && !f.Inc.Uploading.IsZero() && f.WantsCut()
+	return f.Head != nil && !f.Head.Concurrent && !f.Inc.AwaitingResponse && !f.Inc.Uploading.IsZero() && f.WantsCut()
 }
 
 // Growth follows a guest's RAM. The zero value is ready.

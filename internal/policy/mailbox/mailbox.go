@@ -87,6 +87,11 @@ func (b *Box[T]) Head() *QueuedRequest[T] {
 	return b.requests[0]
 }
 
+// First returns the first n requests, or all if there are fewer.
+func (b *Box[T]) First(n int) []*QueuedRequest[T] {
+	return slices.Clone(b.requests[:min(n, len(b.requests))])
+}
+
 // Take removes req, to deal with it for good. ok is false if it is no longer
 // there. late is true if a later request of its router has been taken, in which
 // case req must not be delivered.

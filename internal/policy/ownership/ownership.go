@@ -82,11 +82,12 @@ func Hold(r actor.Record) Step {
 // Checkpoint is a cut whose packs the store has synced.
 type Checkpoint struct {
 	actor.Head
-	Seq     actor.Seq      // Seq is the last request that was delivered before the cut.
-	Busy    bool           // Busy is set if a request, stream or hold was open at the cut, or has been since.
-	Hold    actor.Hold     // Hold is set only if the actor is released with this checkpoint, and is to go on with a hold.
-	Lived   time.Duration  // Lived is how long the guest was awake from the cut of the previous head to this one.
-	Dropped []actor.PackID // Dropped lists the packs that the previous head names and this one does not.
+	Seq     actor.Seq        // Seq is the last request that was delivered before the cut.
+	Open    []actor.SeqRange // Open has those up to Seq that had not begun their responses.
+	Busy    bool             // Busy is set if a request, stream or hold was open at the cut, or has been since.
+	Hold    actor.Hold       // Hold is set only if the actor is released with this checkpoint, and is to go on with a hold.
+	Lived   time.Duration    // Lived is how long the guest was awake from the cut of the previous head to this one.
+	Dropped []actor.PackID   // Dropped lists the packs that the previous head names and this one does not.
 }
 
 // Commit makes a checkpoint the head.
@@ -101,6 +102,7 @@ func Commit(r actor.Record, c Checkpoint) Step {
 	}
 	r.Epoch = max(r.Epoch, c.Epoch)
 	r.Settled = max(r.Settled, c.Seq)
+	r.Open = c.Open
 	r.Unsaved = c.Busy || r.Seq > c.Seq
 	r.Hold = c.Hold
 	s := Step{Record: r, Alive: r.Holder, Clear: c.Seq}
@@ -138,13 +140,14 @@ func Abandon(r actor.Record) Step {
 	if r.Unsaved {
 		r.Rollbacks++
 	}
-	if r.Seq > r.Settled {
+	if r.Seq > r.Settled || len(r.Open) > 0 {
 		if len(r.Lost) >= maxLost {
 			s.LostPage = r.Lost
 			r.Lost = nil
 			r.LostPages++
 		}
-		r.Lost = append(slices.Clone(r.Lost), actor.SeqRange{First: r.Settled + 1, Last: r.Seq})
+		r.Lost = slices.Concat(r.Lost, unsaved(r, r.Seq))
+		r.Open = nil
 	}
 	r.Fence++
 	r.Holder = actor.Holder{}
@@ -186,7 +189,8 @@ func Rebuild(r actor.Record, floor uint64) actor.Record {
 	if r.Held() && len(r.Stranded) < maxStranded {
 		r.Stranded = append(slices.Clone(r.Stranded), FirstOrphan(r))
 	}
-	r.Lost = append(slices.Clone(r.Lost), actor.SeqRange{First: r.Settled + 1, Last: actor.Seq(floor)})
+	r.Lost = slices.Concat(r.Lost, unsaved(r, actor.Seq(floor)))
+	r.Open = nil
 	r.Holder = actor.Holder{}
 	r.Unsaved = false
 	r.Hold = actor.Hold{} // A pause may have ended it since.

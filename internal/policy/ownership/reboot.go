@@ -12,6 +12,7 @@ import (
 //
 // Preconditions: c.Build == ""; c.Seq == r.Seq.
 func Reboot(r actor.Record, c Checkpoint, by actor.Reboot) Step {
+	c.Open = nil
 	c.Busy = false
 	s := CommitAndRelease(r, c)
 	s.Record.Rollbacks++

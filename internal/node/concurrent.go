@@ -1,0 +1,158 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
+)
+
+// A concurrent request waits for no earlier response, and no later request waits for its own. Nor does a cut, since such requests
+// may overlap for ever. So a checkpoint can hold half of one. Until its response begins, the request is called open, and two rules
+// keep its answer from being called safe while a crash could undo a part of its work:
+//
+//  1. Its epoch is the one in which its response begins. That checkpoint is the first to hold all of its work.
+//  2. A checkpoint that is cut while it is open counts it as lost. The ledger has its id as undone, and the record lists it in
+//     Open, which a crash adds to Lost. The next checkpoint after its response takes both back.
+//
+// burst.go delivers such requests. journal/concurrent-requests.md compares the other designs.
+
+// agentPort is the guest agent's. A template that has no command of its own names it as its port.
+const agentPort = 49983
+
+// These bound the open requests of one actor, and so its record. One port cannot use up the room of the others. Both are judgements.
+const (
+	maxOpen        = 4096
+	maxOpenPerPort = 2048
+)
+
+// portOf returns the guest's port that a request is for.
+func (inc *incarnation) portOf(req *queuedRequest) int { return cmp.Or(req.Port, inc.spec.Port) }
+
+// isConcurrent reports whether a request is concurrent.
+func (inc *incarnation) isConcurrent(req *queuedRequest) bool {
+	port := inc.portOf(req)
+	return req.Kind == peer.Call && (inc.spec.Concurrent || port != inc.spec.Port || port == agentPort)
+}
+
+// openRequests is an incarnation's open requests. The zero value is empty.
+type openRequests struct {
+	bySeq  map[actor.Seq]*exchange
+	onPort map[int]int
+}
+
+func (o *openRequests) add(x *exchange) {
+	if o.bySeq == nil {
+		o.bySeq = map[actor.Seq]*exchange{}
+		o.onPort = map[int]int{}
+	}
+	x.epochFixed = make(chan struct{})
+	o.bySeq[x.entry.Seq] = x
+	o.onPort[x.port]++
+}
+
+func (o *openRequests) remove(x *exchange) {
+	close(x.epochFixed)
+	delete(o.bySeq, x.entry.Seq)
+	o.onPort[x.port]--
+	if o.onPort[x.port] == 0 {
+		delete(o.onPort, x.port)
+	}
+}
+
+// room returns how many more requests may be open on a port.
+func (o *openRequests) room(port int) int {
+	return min(maxOpen-len(o.bySeq), maxOpenPerPort-o.onPort[port])
+}
+
+// splitOpenRequests comes just before a cut, and applies rule 2. It returns the value for ownership.Checkpoint.Open.
+func (a *localActor) splitOpenRequests() []actor.SeqRange {
+	a.node.mu.Lock()
+	split := maps.Clone(a.inc.unanswered.bySeq)
+	for _, x := range split {
+		x.split = true
+	}
+	a.node.mu.Unlock()
+	for _, x := range split {
+		entry := x.entry
+		entry.Undone = !a.inc.halted // A reboot loses no request, since the files hold what each wrote.
+		a.instance.Ledger().Add(entry)
+	}
+	return ownership.Ranges(slices.Sorted(maps.Keys(split)))
+}
+
+// fixEpoch applies rule 1, once the guest has begun its response or never will. If the response names timers, it also waits
+// for any cut that has been decided on, since that must not hold the request without them. An error means that the incarnation has ended.
+func (x *exchange) fixEpoch(namesTimers bool) error {
+	if !x.concurrent {
+		return nil
+	}
+	x.update(func() {
+		if !x.split && !namesTimers { // No cut has come since the delivery, and one may come at any time.
+			x.inc.unanswered.remove(x)
+		}
+	})
+	if closed(x.epochFixed) {
+		return nil
+	}
+	defer x.watchRegistry(x.letClientGo)()
+	x.update(func() { x.inc.awaitingEpoch = append(x.inc.awaitingEpoch, x) })
+	select {
+	case <-x.epochFixed:
+		return nil
+	case <-x.inc.ctx.Done():
+		return context.Cause(x.inc.ctx)
+	}
+}
+
+// fixEpochs is the other side of fixEpoch. It runs in the actor's goroutine, and so between two cuts.
+func (a *localActor) fixEpochs() {
+	inc := a.inc
+	epoch := inc.progress.Epoch
+	if inc.rec.Epoch < epoch { // Otherwise a crash could begin this epoch again, after a client has seen it.
+		rec := inc.rec
+		rec.Epoch = epoch
+		if !a.apply(ownership.Hold(rec)) {
+			return
+		}
+	}
+	inc.progress.Dirty = true // The ledger changes, even if the guest has not run since the cut.
+	inc.progress.DueBy(time.Now().Add(inc.checkpointEvery()))
+
+	a.node.mu.Lock()
+	waiting := inc.awaitingEpoch
+	inc.awaitingEpoch = nil
+	a.node.mu.Unlock()
+	for _, x := range waiting {
+		x.epoch = epoch
+		x.restorable = inc.restorable()
+		whole := x.entry
+		whole.Epoch = epoch
+		a.instance.Ledger().Add(whole)
+		x.update(func() { inc.unanswered.remove(x) })
+	}
+}
+
+// repeatOpen is repeat for an id whose first request is still open. It waits for that one's response, up to its own deadline.
+func (x *exchange) repeatOpen(first *exchange, again actor.Entry) func() error {
+	if first.entry.Print != again.Print {
+		return x.repeat(first.entry, again)
+	}
+	return func() error {
+		select {
+		case <-first.epochFixed:
+			entry := first.entry
+			entry.Epoch = first.epoch
+			return x.repeat(entry, again)()
+		case <-time.After(time.Until(x.deadline)):
+		case <-x.ctx.Done():
+		case <-x.lifetime.Done():
+		}
+		return x.refuse(actor.Errorf(actor.NotDelivered, "request %d has the same id, and had not begun its response", first.entry.Seq))()
+	}
+}
