@@ -884,4 +884,5 @@ components:
         cpus: {type: number}
         processes: {type: integer}
         max_busy_ns: {type: integer, format: int64}
+        concurrent: {type: boolean, description: "A request to the template's own port does not wait for the last to begin its response."}
         ignore_sync: {type: boolean, description: "An answer is not made durable by its guest's fsync."}
