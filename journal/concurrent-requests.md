@@ -41,5 +41,7 @@ Now it asks the sandbox whether the port listens, and each request dials for its
 ## What we got wrong
 
 - **That the epoch of a response needs no step.** Only a delivery or a commit told the registry of an epoch. A late response could show epoch 2, and a crash would then begin epoch 2 again. It now makes a hold first.
+- **That a call of the guest agent is like any other.** A pause cut calls with input before they had begun their responses, and the agent could not say afterwards whether it had them.
+  `TestHardCases/stdin-and-a-pause` found that. The order of such calls had also rested on the mailbox. [`agentcalls.go`](../internal/node/agentcalls.go) keeps both rules, for old agents too.
 - **That lost SYNs were what made Python slow.** Trying again after 3 ms, in place of 20, gained nothing: the last of 200 answers came after 2.05 to 2.45 s, against 1.70 to 2.15 s, at a load of 35 to 70.
   With a backlog of 1,024 the requests waited under 20 ms in the node, and took as long in all. The guest's time goes on starting a thread for each.

@@ -32,6 +32,7 @@ type delivery struct {
 // line keeps the requests that have been delivered in order, on their way to the guest. The zero value is empty.
 type line struct {
 	lastSent      <-chan struct{}         // lastSent is exchange.sent of the latest request.
+	lastInput     <-chan struct{}         // lastInput is exchange.epochFixed of the latest that carries input.
 	lastConnected map[int]<-chan struct{} // lastConnected is exchange.connected of the latest that had to connect, for each port.
 }
 
@@ -39,6 +40,9 @@ type line struct {
 func (l *line) join(x *exchange, connects bool) {
 	x.sent = make(chan struct{})
 	x.sendAfter, l.lastSent = l.lastSent, x.sent
+	if x.carriesInput() {
+		x.inputAfter, l.lastInput = l.lastInput, x.epochFixed
+	}
 	if !connects {
 		return
 	}
@@ -99,6 +103,12 @@ func (x *exchange) connect() (net.Conn, error) {
 
 // awaitTurnToSend waits until the request before this one has been written, or is slow.
 func (x *exchange) awaitTurnToSend() {
+	if x.inputAfter != nil {
+		select {
+		case <-x.inputAfter:
+		case <-x.lifetime.Done():
+		}
+	}
 	if x.sendAfter == nil || closed(x.sendAfter) {
 		return
 	}

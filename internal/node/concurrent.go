@@ -22,9 +22,6 @@ import (
 //
 // burst.go delivers such requests. journal/concurrent-requests.md compares the other designs.
 
-// agentPort is the guest agent's. A template that has no command of its own names it as its port.
-const agentPort = 49983
-
 // These bound the open requests of one actor, and so its record. One port cannot use up the room of the others. Both are judgements.
 const (
 	maxOpen        = 4096

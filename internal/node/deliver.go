@@ -206,7 +206,6 @@ func (a *localActor) beginCall(req *queuedRequest, entry actor.Entry, conn net.C
 	x.restorable = inc.restorable()
 	x.step = inc.latestStep.Load()
 	x.concurrent = inc.isConcurrent(req)
-	inc.line.join(x, conn == nil)
 	req.span.Past("deliver", began, time.Now())
 	x.lastWake.activation += time.Since(began)
 	a.node.mu.Lock()
@@ -218,6 +217,7 @@ func (a *localActor) beginCall(req *queuedRequest, entry actor.Entry, conn net.C
 	}
 	inc.working++
 	a.node.mu.Unlock()
+	inc.line.join(x, conn == nil)
 	req.next <- func() error { return x.call(conn) }
 }
 

@@ -73,7 +73,7 @@ func (d drain) endStreams(inc *incarnation, v view) {
 // hasHadItsTimeLocked reports whether a response, or a concurrent request that has none yet, has lasted for minResponseTime.
 func (x *exchange) hasHadItsTimeLocked(v view) bool {
 	since := x.began
-	if since.IsZero() && x.concurrent {
+	if x.mayBeLongPollLocked() {
 		since = x.turn
 	}
 	return !since.IsZero() && v.ReachedOrSetAlarm(since.Add(minResponseTime))
@@ -84,7 +84,7 @@ func (x *exchange) hasHadItsTimeLocked(v view) bool {
 func (inc *incarnation) streamingLocked(v view) bool {
 	for x := range inc.exchanges {
 		stream := !x.began.IsZero() && !x.finishBy.After(v.Now) && !x.Resumable
-		longPoll := x.began.IsZero() && x.concurrent && v.ReachedOrSetAlarm(x.turn.Add(longPollAfter))
+		longPoll := x.mayBeLongPollLocked() && v.ReachedOrSetAlarm(x.turn.Add(longPollAfter))
 		if x.working && (stream || longPoll) {
 			return true
 		}

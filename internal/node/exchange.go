@@ -61,8 +61,8 @@ type exchange struct {
 	sentWhole atomic.Bool
 	// connected is closed once a request that makes its own connection has done so, or has failed to.
 	connected chan struct{}
-	// These are the channels sent and connected of the requests ahead in the line. Either may be nil.
-	sendAfter, connectAfter <-chan struct{}
+	// These are the channels sent, connected and epochFixed of the requests ahead in the line. Each may be nil.
+	sendAfter, connectAfter, inputAfter <-chan struct{}
 	// written counts the bytes of the request's body that have been written.
 	written atomic.Int64
 	// meter is set, before the answer's body is read, if the guest's reading of the request is followed.

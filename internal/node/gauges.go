@@ -12,6 +12,7 @@ type totals struct {
 	requests      int           // requests counts those that wait in mailboxes.
 	oldestRequest time.Duration // oldestRequest is the age of the oldest of them.
 	oldestUnsaved time.Duration // oldestUnsaved is the age of the oldest answer that is in no complete checkpoint.
+	longestEvery  time.Duration // longestEvery is the longest interval between checkpoints that a held actor has.
 	overdue       int           // overdue counts the actors whose save is overdue.
 }
 
@@ -26,6 +27,9 @@ func (n *Node) totals() (sum totals) {
 		}
 		if inc := a.published; inc != nil && !inc.progress.UncommittedSince().IsZero() {
 			sum.oldestUnsaved = max(sum.oldestUnsaved, now.Sub(inc.progress.UncommittedSince()))
+		}
+		if inc := a.published; inc != nil {
+			sum.longestEvery = max(sum.longestEvery, inc.checkpointEvery())
 		}
 		if a.saveOverdueLocked(now) {
 			sum.overdue++
@@ -99,5 +103,6 @@ func (n *Node) exportGauges() {
 		m.LabelledGauge("torpor_actors_save_refused", "Actors whose latest save the store did not take.", "cause", string(cause),
 			func() int64 { return n.countRefused(cause) })
 	}
-	m.Seconds("torpor_checkpoint_every_seconds", "This node's --checkpoint-every.", func() time.Duration { return n.cfg.CheckpointEvery })
+	m.Seconds("torpor_checkpoint_every_seconds", "This node's --checkpoint-every, or the longest that the template of a held actor has.",
+		func() time.Duration { return max(n.cfg.CheckpointEvery, n.totals().longestEvery) })
 }

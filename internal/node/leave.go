@@ -67,6 +67,8 @@ func (x *exchange) sparedLocked(v view) bool {
 		return v.closeDeadline.IsZero() || !v.ReachedOrSetAlarm(v.closeDeadline.Add(closeGateWait))
 	case x.working && x.began.IsZero() && !v.closeDeadline.IsZero():
 		return x.awaitedByShutdown(v)
+	case x.working && x.mayBeLongPollLocked():
+		return !v.ReachedOrSetAlarm(x.turn.Add(finishWait))
 	case x.working && !x.keeping:
 		return !v.ReachedOrSetAlarm(x.finishBy)
 	}

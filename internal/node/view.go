@@ -176,6 +176,7 @@ func (inc *incarnation) factsLocked(f *lifecycle.Facts) *lifecycle.Incarnation {
 		Fence:            inc.rec.Fence,
 		AwaitingResponse: inc.awaitingResponse,
 		AddingTimers:     inc.addingTimers > 0,
+		AwaitingAgent:    inc.unanswered.onPort[agentPort] > 0,
 		EpochWanted:      len(inc.awaitingEpoch) > 0,
 		Working:          inc.working,
 		Finishing:        inc.working > 0 && !f.ReachedOrSetAlarm(inc.finishByLocked(f.Now)),

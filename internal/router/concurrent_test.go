@@ -2,12 +2,15 @@ package router
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
 	"github.com/torpor-dev/torpor/internal/node"
+	"github.com/torpor-dev/torpor/internal/node/nodetest"
 	"github.com/torpor-dev/torpor/internal/node/peer"
 )
 
@@ -162,4 +165,30 @@ func TestTheLastAnswerSetsATimerWhateverItsSeq(t *testing.T) {
 	if timers := g.timers(id); len(timers) != 1 || timers[0].Seq != 1 {
 		t.Errorf("the timers are %+v", timers)
 	}
+}
+
+func TestInputKeepsItsOrderAndAPauseWaitsForIt(t *testing.T) {
+	t.Parallel()
+	g := newRig(t, 1, 1)
+	g.runtime.Serve = func(self *nodetest.Instance, w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get(peer.HeaderKey) == "first" {
+			<-g.proceed
+		}
+		g.guest(self, w, r)
+	}
+	id := g.create("a")
+	toAgent := func(key, path string) *Request {
+		req := call(id, key, path)
+		req.Port = protocol.Port
+		return req
+	}
+	first := g.start(0, toAgent("first", "/process.Process/SendInput"))
+	second := g.start(0, toAgent("second", protocol.ResendInput))
+	g.want(g.do(0, toAgent("other", "/files")), "other")
+	hasty := pause(id)
+	hasty.Wait = time.Second
+	g.wantError(g.do(0, hasty), actor.NotDelivered)
+	close(g.proceed)
+	g.want(<-first, "other first")
+	g.want(<-second, "other first second")
 }

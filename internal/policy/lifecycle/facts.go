@@ -114,6 +114,7 @@ type Incarnation struct {
 	Epoch actor.Epoch // Epoch is that of the next request.
 
 	AwaitingResponse bool      // AwaitingResponse is set if a request that is not concurrent has yet to begin its response.
+	AwaitingAgent    bool      // AwaitingAgent is set if a call of the guest agent has yet to begin its response.
 	EpochWanted      bool      // EpochWanted is set if a concurrent response waits to be told its epoch.
 	AddingTimers     bool      // AddingTimers is set while a response's timers are on their way to the registry.
 	SettingTimers    bool      // SettingTimers is set if a response that names timers has not yet passed the gate.

@@ -144,10 +144,10 @@ func (f *Facts) callFor(action Action) bool {
 }
 
 // mayBeginPauseOrFork reports whether the first request may have its turn, if it is a pause or a fork.
-// Each earlier request must have begun its response, and no other pause or fork may be in progress.
+// Each earlier request must have begun its response, unless it may be a long poll, and no other pause or fork may be in progress.
 func (f *Facts) mayBeginPauseOrFork() bool {
 	if f.Inc == nil || f.Head == nil {
 		return false
 	}
-	return !f.Inc.AwaitingResponse && !f.Pausing && !f.Forking
+	return !f.Inc.AwaitingResponse && !f.Inc.AwaitingAgent && !f.Pausing && !f.Forking
 }
