@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"math"
 	"net/http"
 	"strings"
@@ -113,7 +114,7 @@ func (s *Server) create(w http.ResponseWriter, r *http.Request, g token.Grant) e
 	}
 	ctx := r.Context()
 	ws := registry.Workspace{
-		Template:   templateName(body.TemplateID),
+		Template:   taggedName(body.TemplateID),
 		Metadata:   body.Metadata,
 		Life:       life,
 		Background: s.Background,
@@ -133,7 +134,7 @@ func (s *Server) create(w http.ResponseWriter, r *http.Request, g token.Grant) e
 		}
 		ws = startWorkspace(ws, actor.ID(id), g, now)
 		return s.Registry.Workspaces().Create(ctx, &ws, func(t actor.Template) (own actor.Limits, _ error) {
-			if t.Snapshot && !g.Allows(actor.ID(t.Name)) {
+			if t.IsPrivate() && !g.Allows(actor.ID(t.Name)) {
 				return own, forbiddenSnapshot(g, t.Name)
 			}
 			if err := vault.CheckTemplate(g, t); err != nil {
@@ -151,6 +152,11 @@ func (s *Server) create(w http.ResponseWriter, r *http.Request, g token.Grant) e
 			return err
 		}
 		err = callRegistry(ctx, actor.Unconfirmed, register)
+	}
+	for needed := new(registry.CopyNeeded); errors.As(err, &needed); {
+		if err = s.Copy(ctx, *needed); err == nil {
+			err = callRegistry(ctx, actor.Unconfirmed, register)
+		}
 	}
 	if err != nil {
 		return err
