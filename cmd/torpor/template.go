@@ -123,6 +123,9 @@ func templateCreateCommand() *cobra.Command {
 // specFlags adds the flags that set a template's limits and environment. Their defaults are what spec has.
 func specFlags(flags *pflag.FlagSet, spec *actor.Spec) {
 	flags.IntVar(&spec.Port, "port", spec.Port, "where the guest serves HTTP. An image's own command gets the port that the image exposes")
+	// --concurrent lets slow requests overlap. It is off because the guest must then guard its own state.
+	// Turn it on for a web app, or a server with long polls. See journal/concurrent-requests.md.
+	flags.BoolVar(&spec.Concurrent, "concurrent", false, "deliver requests to the template's own port at once, and not one at a time")
 	flags.StringArrayVar(&spec.Env, "env", nil, "set a variable, as `KEY=VALUE`; may be repeated")
 	flags.StringVar(&spec.Workdir, "workdir", "", "`folder` in which COMMAND starts (default: the image's, or /)")
 	flags.StringArrayVar(&spec.AllowEgress, "allow-egress", nil,
@@ -273,6 +276,7 @@ func templateShowCommand() *cobra.Command {
 			if len(t.EgressHeaders) > 0 {
 				fmt.Fprintf(w, "Egress headers\t%v\n", (*headerList)(&t.EgressHeaders))
 			}
+			fmt.Fprintf(w, "Concurrent\t%t\n", t.Concurrent)
 			fmt.Fprintf(w, "Memory\t%s\nDisk\t%s\n", (*size)(&t.Memory), (*size)(&t.Disk))
 			fmt.Fprintf(w, "CPUs\t%g\nProcesses\t%d\nMax busy\t%v\nIgnore sync\t%t\n", t.CPUs, t.Processes, t.MaxBusy, t.IgnoreSync)
 		}}, err

@@ -4,7 +4,7 @@
 // It is in every checkpoint of its actor, so it keeps its heap small and has no timer while idle. It draws no random
 // numbers, so clones of it are safe.
 //
-// An actor gets its next request only once the last has begun its response. So a call that may take long begins its
+// A pause, and the next call with input, wait until a call has begun its response. So a call that may take long begins its
 // response early (call.begin), and "holding up the mailbox" in these comments means failing to do that.
 //
 // It imports no other group of ours.
