@@ -43,6 +43,8 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [random-generators](random-generators.md): random generators in copies of a guest.
 - [unread-bytes](unread-bytes.md): bytes that a guest has not read.
 - [quiet-turns](quiet-turns.md): a turn that goes quiet.
+- [template-builds](template-builds.md): template builds.
+- [template-names](template-names.md): template names.
 
 ## Running commands in an actor
 
@@ -89,6 +91,8 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [unheld-work](unheld-work.md): counting the loss of work that no hold covers.
 - [catalog-model](catalog-model.md): models of the catalog, and a catalog with terms.
 - [node-log](node-log.md): a fenced log for each node.
+- [concurrent-requests](concurrent-requests.md): concurrent requests.
+- [keepers](keepers.md): keepers: the log's disk, its wire and its hosts.
 
 ## Checking the promises
 
@@ -119,6 +123,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [front-door](front-door.md): TLS, limits on hostile clients, and a client that retries.
 - [security-review](security-review.md): what a tenant, a guest and a stranger could still do.
 - [gvisor-filters](gvisor-filters.md): narrower filters in place of a newer gVisor.
+- [tenants](tenants.md): tenants, quotas and usage.
 
 ## Operating a cluster
 
@@ -131,6 +136,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [dashboard](dashboard.md): where an actor's timeline is kept, and counting 2,000,000 actors without stopping the registry.
 - [command-line](command-line.md): how long commands retry, how they report a rollback, and completing one of 2,000,000 ids.
 - [founding](founding.md): founding a cluster is a step of its own.
+- [events](events.md): labels, expiry and events.
 
 ## The speed of a wake
 
@@ -148,6 +154,8 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [locality](locality.md): waking an actor on a machine that holds its packs, and reading them without a server.
 - [one-wake](one-wake.md): a timeline of one wake from the store, and the changes that halved it.
 - [small-wakes](small-wakes.md): where the CPU time of one small wake goes.
+- [placement-by-speed](placement-by-speed.md): a slow or busy node leaves wakes to others.
+- [router-cache](router-cache.md): routers remember where actors are held, and keep their connections.
 
 ## Sharing RAM and the network
 
@@ -166,6 +174,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 ## Reading the code
 
 - [readability](readability.md): why the packages were regrouped, and how often a newcomer found the file that decides a behaviour.
+- [actor-states](actor-states.md): named states for a node's actor.
 
 ## Measuring, and scale
 
@@ -176,3 +185,4 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [simulator](simulator.md): the target size on virtual time, and how near the simulator is to a real run.
 - [ten-times](ten-times.md): what would break at ten times the target size.
 - [fleet-collapse](fleet-collapse.md): why a fleet of 1,000 nodes collapses.
+- [full-count](full-count.md): the steps of the run at the full count.

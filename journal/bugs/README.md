@@ -411,3 +411,6 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-803](NEW-803.md): A tenure took the random number of a wrapped key for a claim.
 - [NEW-880](NEW-880.md): A put to a shared folder fails while another node clears up.
 - [NEW-881](NEW-881.md): A change was confirmed by a mark of another copy of the store.
+- [NEW-970](NEW-970.md): The secrets and the snapshot of a deleted actor passed to the next actor of that id.
+- [NEW-980](NEW-980.md): A thawed member took a minute to catch up.
+- [NEW-981](NEW-981.md): A move reset a call whose server had yet to close.
