@@ -30,9 +30,11 @@ import (
 	"github.com/torpor-dev/torpor/internal/gateway/listener"
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/instance"
+	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/nodelog"
 	"github.com/torpor-dev/torpor/internal/policy/iopriority"
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/logged"
 	"github.com/torpor-dev/torpor/internal/router"
 	"github.com/torpor-dev/torpor/internal/sandbox/gvisor"
 	"github.com/torpor-dev/torpor/internal/sandbox/headerproxy"
@@ -127,6 +129,8 @@ type daemon struct {
 	single store.Scanner
 
 	registry *registry.Registry
+	// logged is the registry as the node uses it. It is nil in a cluster that has no keepers.
+	logged *logged.Registry
 	// addresses has those of the cluster's machines, which guests may not reach.
 	addresses clusterAddresses
 
@@ -155,9 +159,11 @@ type daemon struct {
 	session     *registry.Session
 	drain
 
-	router *router.Router
-	copier *copier
-	quotas *workerQuotas
+	router   *router.Router
+	dialer   *peer.Dialer
+	holdings *router.Holdings
+	copier   *copier
+	quotas   *workerQuotas
 
 	// nodeNames has the names of the live nodes.
 	nodeNames atomic.Pointer[[]string]
@@ -228,6 +234,7 @@ func (d *daemon) start(ctx context.Context) error {
 		d.startTenants,
 		d.startNode,
 		d.startRouter,
+		d.startLog,
 		d.startRepair,
 		d.exportGauges,
 		d.startBaseTemplate,

@@ -1,5 +1,7 @@
 package main
 
+import "slices"
+
 // bug is one mistake in one step that a promise rests on.
 type bug struct {
 	promise int // promise is the number of the promise, from 1 to 5.
@@ -18,7 +20,9 @@ type bug struct {
 	runsProgram bool
 }
 
-var bugs = []bug{
+var bugs = slices.Concat(stepBugs, logBugs)
+
+var stepBugs = []bug{
 	// Promise 1: no silent rollback.
 	{
 		promise: 1, name: "activate-reuses-the-epoch",
@@ -101,8 +105,8 @@ var bugs = []bug{
 		step:   "cut: a request is saved within `--checkpoint-every`",
 		test:   "TestACheckpointThatIsDueComesBeforeTheNextRequest",
 		in:     "deliver",
-		sound:  `a.movable = req.WorkerWait > 0; inc.progress.DueBy(began.Add(inc.checkpointEvery()))`,
-		broken: `a.movable = req.WorkerWait > 0`,
+		sound:  `a.resumed = false; inc.progress.DueBy(began.Add(inc.checkpointEvery()))`,
+		broken: `a.resumed = false`,
 	},
 	{
 		promise: 1, name: "cut-does-not-wait-for-a-request",
@@ -111,6 +115,38 @@ var bugs = []bug{
 		in:     "ShouldCut",
 		sound:  `f.WantsCut() && !f.Inc.AwaitingResponse &&`,
 		broken: `f.WantsCut() &&`,
+	},
+	{
+		promise: 1, name: "split-request-keeps-its-epoch",
+		step:   "cut: an open request moves to the epoch of its response",
+		test:   "TestARequestThatIsOpenAcrossACutIsLostUntilTheNext",
+		in:     "fixEpochs",
+		sound:  `x.epoch = epoch`,
+		broken: ``,
+	},
+	{
+		promise: 1, name: "split-request-is-not-lost",
+		step:   "cut: `lost` will name the open requests",
+		test:   "TestARequestThatIsOpenAcrossACutIsLostUntilTheNext",
+		in:     "cut",
+		sound:  `s.checkpoint.Open = a.splitOpenRequests()`,
+		broken: `a.splitOpenRequests()`,
+	},
+	{
+		promise: 1, name: "split-request-counts-as-run",
+		step:   "cut: the ledger has an open request as undone",
+		test:   "TestARequestThatIsOpenAcrossACutIsLostUntilTheNext",
+		in:     "splitOpenRequests",
+		sound:  `entry.Undone = !a.inc.halted`,
+		broken: ``,
+	},
+	{
+		promise: 1, name: "late-response-shows-an-unrecorded-epoch",
+		step:   "cut: a new epoch is recorded before a response shows it",
+		test:   "TestTheEpochOfALateResponseIsNotUsedAgain",
+		in:     "fixEpochs",
+		sound:  `if inc.rec.Epoch < epoch {`,
+		broken: `if false {`,
 	},
 	{
 		promise: 1, name: "cut-leaves-files-in-the-page-cache",
@@ -197,15 +233,15 @@ var bugs = []bug{
 		step:   "abandon: unsaved work raises `Torpor-Rollbacks`",
 		test:   "TestACrashIsCounted",
 		in:     "Abandon",
-		sound:  `if r.Unsaved { r.Rollbacks++ }`,
-		broken: ``,
+		sound:  `s.Event = actor.EventCrashed; r.Rollbacks++`,
+		broken: `s.Event = actor.EventCrashed`,
 	},
 	{
 		promise: 1, name: "abandon-lists-nothing-as-lost",
 		step:   "abandon: `lost` names the requests",
 		test:   "TestACrashIsCounted",
 		in:     "Abandon",
-		sound:  `if r.Seq > r.Settled {`,
+		sound:  `if r.Seq > r.Settled || len(r.Open) > 0 {`,
 		broken: `if false {`,
 	},
 	{
@@ -221,15 +257,15 @@ var bugs = []bug{
 		step:   "a durable answer waits for its checkpoint",
 		test:   "TestADurableAnswerWaitsForItsCheckpoint",
 		in:     "awaitDurable",
-		sound:  `head, err := x.awaitCheckpoint(x.lifetime, x.entry.Epoch)`,
-		broken: `head, err := x.entry.Epoch, error(nil)`,
+		sound:  `head, err := x.awaitCheckpoint(x.lifetime, x.epoch)`,
+		broken: `head, err := x.epoch, error(nil)`,
 	},
 	{
 		promise: 1, name: "durable-end-does-not-wait",
 		step:   "the end of a durable answer waits for a checkpoint of all its work",
 		test:   "TestTheEndOfADurableAnswerWaitsForItsCheckpoint",
 		in:     "awaitDurableEnd",
-		sound:  `if x.durable && x.endEpoch == x.entry.Epoch {`,
+		sound:  `if x.durable && x.endEpoch == x.epoch {`,
 		broken: `if true {`,
 	},
 	{
@@ -501,8 +537,8 @@ var bugs = []bug{
 		step:   "repair: a spare goes only once three copies are good",
 		test:   "TestRepairTrimsNothingUntilThreeCopiesAreGood",
 		in:     "mend",
-		sound:  `if len(kept) == replica.Copies {`,
-		broken: `if len(kept) > 0 {`,
+		sound:  `if len(kept) == replica.Copies && !spareIsElsewhere {`,
+		broken: `if len(kept) > 0 && !spareIsElsewhere {`,
 	},
 	{
 		promise: 1, name: "repair-trims-by-an-old-sync",
@@ -1368,8 +1404,8 @@ var bugs = []bug{
 		step:  "deliver: the guest sees a request only after the step",
 		test:  "TestNothingOfAFencedIncarnationGetsOut/delivery",
 		in:    "deliver",
-		sound: `if !a.apply(ownership.Deliver(inc.rec, entry)) {`,
-		broken: `if rec, _, err := a.node.cfg.Registry.Apply(a.node.ctx, ownership.Deliver(inc.rec, entry)); err == nil {
+		sound: `if !a.apply(ownership.Deliver(inc.rec, entries...)) {`,
+		broken: `if rec, _, err := a.node.cfg.Registry.Apply(a.node.ctx, ownership.Deliver(inc.rec, entries...)); err == nil {
 			inc.rec = rec
 		} else if false {`,
 	},
@@ -1378,8 +1414,8 @@ var bugs = []bug{
 		step:   "ledger: each delivered id is added",
 		test:   "TestSleepsMovesAndReplays",
 		in:     "deliver",
-		sound:  `a.instance.Ledger().Add(entry)`,
-		broken: ``,
+		sound:  `a.instance.Ledger().Add(entry); a.beginCall(`,
+		broken: `a.beginCall(`,
 	},
 	{
 		promise: 4, name: "activate-forgets-undone-ids",
@@ -1473,8 +1509,8 @@ var bugs = []bug{
 		promise: 4, name: "two-requests-at-once",
 		step:   "order: the next request waits for the last to begin its response",
 		test:   "TestRequestsAreDeliveredOneAtATime",
-		in:     "MayDeliver",
-		sound:  `!f.Awake() || inc.AwaitingResponse ||`,
+		in:     "ReadyForRequest",
+		sound:  `!f.Awake() || inc.AwaitingResponse && !f.Head.Concurrent ||`,
 		broken: `!f.Awake() ||`,
 	},
 	{

@@ -63,6 +63,9 @@ func describeProtocol() []string {
 		shapeOf("drain", reflect.TypeFor[Drain]()),
 		PermitsQuestion.shape(),
 		OutputQuestion.shape(),
+		HeldQuestion.shape(),
+		HoldingQuestion.shape(),
+		HoldingNotice.shape(),
 		ReportQuestion.shape(),
 		OverviewQuestion.shape(),
 	)
