@@ -56,6 +56,32 @@ If the steward is silent, nodes go over the quota sooner than stop the tenant.
 Fairness needs no steward. Each node sorts its line by how many workers each waiter's tenant would have before it. With one worker every tenant has none, and the storm's requests are always older,
 so the tie goes to the tenant that was served longest ago. The early refusal of a hopeless request had to change too: it counted the storm's line against everybody.
 
+## Figures
+
+These are from one run of the benchmark, on two nodes of 8 workers, on a machine with a load of about 30. They show orders of size, and no more. Times are medians.
+
+| one actor's request, beside 96 others that each compute for 20 ms | median | longest of 21 | the storm's requests a second |
+|---|---|---|---|
+| no tenants | 241 ms | 273 ms | 465 |
+| two tenants | 44 ms | 74 ms | 387 |
+| two tenants, each with a quota of 4 workers | 36 ms | 55 ms | 90 |
+
+We did not find out whether the fall from 465 to 387 is the cost of fairness or the machine's noise.
+
+| call | tenant of 100 actors | 100,000 actors of no tenant | tenant of 100,000 actors |
+|---|---|---|---|
+| create them all | 28 ms | 7.5 s | 9.9 s |
+| `PUT` | 20 ms | 17 ms | 22 ms |
+| `DELETE` | 26 ms | 26 ms | 32 ms |
+| 2,000 `PUT`s, 200 at once | 569 ms | 528 ms | 574 ms |
+| change a label | 28 ms | 28 ms | 34 ms |
+| list by a label, by HTTP and by the command | 7 and 44 ms | 7 and 49 ms | 8 and 38 ms |
+| list by a template that none has | 8 ms | 4.4 s | 4.0 s |
+| the tenant's usage | 7 ms | | 229 ms, and then 2 ms |
+
+A tenant's first actor of `base` took 2.0 s, for its copy, and its second 59 ms. The first command took 133 ms on the copy and 127 ms on the source.
+One event arrived 145 ms after its creation was asked for, and 5,000 within 0.94 s.
+
 ## Not done
 
 There is no quota of RAM or of calls. Nothing here has run on more than two nodes. With 1,000 nodes that all run tenants with quotas of workers, the steward would get 10,000 small calls a second.

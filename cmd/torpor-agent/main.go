@@ -3,6 +3,7 @@
 //	torpor-agent serve USER [COMMAND...]   serves, and runs COMMAND as USER, which is UID:GID or empty
 //	torpor-agent pack SRC                  writes a file or a folder to stdout, for `torpor actor cp`
 //	torpor-agent unpack SRC DST            reads one from stdin
+//	torpor-agent connect HOST:PORT         joins stdin and stdout to a connection, for `torpor actor forward`
 //	torpor-agent step                      carries out a step of `torpor template build`
 //	torpor-agent start                     runs the start command of a template that E2B's SDK has built
 package main
@@ -39,6 +40,10 @@ func main() {
 		widen(os.Stdout)
 		out := bufio.NewWriterSize(os.Stdout, copyBuffer)
 		err = cmp.Or(tree.Pack(out, args[1], tree.Whole), out.Flush())
+	case len(args) == 2 && args[0] == "connect":
+		widen(os.Stdin)
+		widen(os.Stdout)
+		err = connect(args[1])
 	case len(args) == 1 && args[0] == "start":
 		err = step.ServeStart()
 	case len(args) == 1 && args[0] == "step":

@@ -140,8 +140,8 @@ func StayAsleep(r actor.Record) Step {
 func Abandon(r actor.Record) Step {
 	s := Step{Garbage: &actor.Garbage{Owner: r.UID, Orphans: FirstOrphan(r)}}
 	if r.Unsaved {
-		r.Rollbacks++
 		s.Event = actor.EventCrashed
+		r.Rollbacks++
 	}
 	if r.Seq > r.Settled || len(r.Open) > 0 {
 		if len(r.Lost) >= maxLost {

@@ -1,0 +1,91 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/test/rig"
+	"github.com/torpor-dev/torpor/test/skip"
+)
+
+// serveEcho starts a server on port 7000 of the guest's loopback. It sends back what it gets, and then a last word.
+func (b *box) serveEcho() {
+	b.sh(`python3 -c '
+import os, socket
+s = socket.create_server(("127.0.0.1", 7000))
+if os.fork(): os._exit(0)
+while True:
+    c, _ = s.accept()
+    while data := c.recv(65536): c.sendall(data)
+    c.sendall(b"bye"); c.close()' >/dev/null 2>&1`)
+}
+
+func TestSSHNeedsNoServerInTheActor(t *testing.T) {
+	t.Parallel()
+	if _, err := exec.LookPath("ssh"); err != nil {
+		skip.Loudly(t, "this machine has no ssh")
+	}
+	b := newBox(t)
+	b.serveEcho()
+	config := filepath.Join(t.TempDir(), "config")
+	rig.Check(t, os.WriteFile(config, []byte(succeeds(t, "actor", "ssh-config")), 0o600))
+	prints := func(want string, status int, input string, args ...string) {
+		t.Helper()
+		cmd := exec.CommandContext(b.ctx, args[0], args[1:]...)
+		cmd.Env = torpor(t).Env
+		cmd.Stdin = strings.NewReader(input)
+		if out, got := outcome(t, cmd); !strings.Contains(out, want) || got != status {
+			t.Errorf("%q printed %q with the status %d, want %q and %d", args, out, got, want, status)
+		}
+	}
+	host := b.Actor + ".torpor"
+	prints("user\n3000000", 7, strings.Repeat("x", 3e6), rig.Program, "actor", "ssh", b.Actor, "--", "id -un; wc -c; exit 7")
+	prints("root", 0, "", "ssh", "-F", config, "root@"+host, "id -un")
+	prints("/dev/pts/", 3, "tty; exit 3\n", "ssh", "-F", config, "-tt", host)
+	prints("hello bye", 0, "hello ", "ssh", "-F", config, "-W", "localhost:7000", host)
+}
+
+func TestAForwardedConnectionOutlastsAMove(t *testing.T) {
+	t.Parallel()
+	b := newBox(t)
+	cmd := torpor(t, "actor", "forward", b.Actor, "0:7000")
+	said, err := cmd.StderrPipe()
+	rig.Check(t, err)
+	rig.Check(t, cmd.Start())
+	defer cmd.Wait()
+	defer cmd.Process.Signal(os.Interrupt)
+	var address string
+	_, err = fmt.Fscanf(said, "Forwarding %s", &address)
+	rig.Check(t, err)
+	dial := func() *net.TCPConn {
+		conn, err := net.Dial("tcp", address)
+		rig.Check(t, err)
+		t.Cleanup(func() { conn.Close() })
+		rig.Check(t, conn.SetDeadline(time.Now().Add(patience)))
+		return conn.(*net.TCPConn)
+	}
+	if _, err := io.ReadAll(dial()); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("a connection to a closed port ended with %v, want a reset", err)
+	}
+
+	b.serveEcho()
+	conn := dial()
+	fmt.Fprint(conn, "before")
+	_, err = io.ReadFull(conn, make([]byte, len("before")))
+	rig.Check(t, err)
+	b.move()
+	fmt.Fprint(conn, "after ")
+	rig.Check(t, conn.CloseWrite())
+	rest, err := io.ReadAll(conn)
+	rig.Check(t, err)
+	rig.Equal(t, "the rest", string(rest), "after bye")
+}
