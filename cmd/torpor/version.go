@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
 )
 
@@ -51,7 +51,7 @@ func versionCommand() *cobra.Command {
 			SandboxBuild: currentSandboxBuild(),
 			Format:       strconv.Itoa(pack.Version),
 			OldestFormat: strconv.Itoa(pack.OldestVersion),
-			Protocol:     peer.Version,
+			Protocol:     actor.Protocol,
 		}
 		return result{v, v.write}.print(cmd)
 	}

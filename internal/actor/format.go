@@ -9,6 +9,9 @@ import (
 // Raise it whenever the last released commit would misread, or fail to heed, something that this one stores.
 const Format = 6
 
+// Protocol is the version of the protocol between nodes. peer.Version says when to raise it.
+const Protocol = "v9"
+
 // ErrTooNew means that a later Torpor has written to a store, a registry or a folder.
 var ErrTooNew = errors.New("start the newer Torpor")
 

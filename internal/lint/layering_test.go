@@ -37,7 +37,7 @@ var groups = []group{
 	{"auth", nil},
 	{"policy", nil},
 	{"telemetry", []string{"policy", "support/wait"}},
-	{"template", []string{"support", "auth", "agent/protocol"}},
+	{"template", []string{"support", "auth", "agent/protocol", "agent/inode"}},
 	{"nodelog", []string{"support"}},
 	{"registry", []string{"support", "auth", "policy", "telemetry", "nodelog"}},
 	{"storage", []string{"support", "auth", "policy", "telemetry"}},

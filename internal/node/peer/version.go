@@ -7,6 +7,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
 )
 
 // Version names the protocol between nodes. Two nodes exchange calls only if their versions are equal.
@@ -17,7 +19,7 @@ import (
 //
 // The version is the first part of each call's path, as in /v1/serve. With a header instead, a node
 // that has no version would ignore it and accept the call. With a path, that node answers 404.
-const Version = "v9"
+const Version = actor.Protocol
 
 const (
 	// headerVersion carries the version of a node that refuses a call.
