@@ -91,6 +91,7 @@ func (a *localActor) leaveWork(v view) bool {
 		}
 		x.asleepAt = &actor.Position{Fence: inc.rec.Fence, Seq: inc.rec.Seq}
 		x.thawed = inc.thawed
+		inc.streamsAsleep = true
 		x.cancel(errFellAsleep)
 	}
 	a.node.mu.Unlock()
@@ -105,6 +106,7 @@ func (inc *incarnation) noteThaw() {
 	if inc.thawed != nil {
 		close(inc.thawed)
 		inc.thawed = nil
+		inc.streamsAsleep = false
 	}
 }
 

@@ -25,7 +25,7 @@ func (a *localActor) failure(v view) error {
 		return context.Cause(a.inc.ctx)
 	case v.deleted:
 		return actor.ErrDeleted
-	case v.head != nil && v.head.Record.Fence > a.inc.rec.Fence: // A router has seen a later fence.
+	case v.head != nil && v.head.Record.Fence > a.inc.rec.Fence, v.hinted.Fence > a.inc.rec.Fence: // A router has seen a later fence.
 		return actor.ErrFenced
 	}
 	return nil
@@ -35,14 +35,19 @@ func (a *localActor) failure(v view) error {
 // It asks for the error too, since a Halt may come between the call of Done and the look at its channel.
 func (a *localActor) crashed() bool { return closed(a.instance.Done()) && a.instance.Err() != nil }
 
-// fail throws the instance away. If there is an incarnation, it ends that, and has the registry count what is lost.
-func (a *localActor) fail(cause error) {
-	inc := a.inc
-	if inc == nil {
+// throwAway acts on the result of failure.
+func (a *localActor) throwAway(cause error) {
+	if a.state == cached || a.state == resting && a.inc.ctx.Err() == nil && a.crashed() {
 		a.forgetHint() // The hint would start the instance again and again.
-		a.discard()
+		a.discardSleeper()
 		return
 	}
+	a.fail(cause)
+}
+
+// fail throws the instance away, ends the incarnation, and has the registry count what is lost.
+func (a *localActor) fail(cause error) {
+	inc := a.inc
 	if a.instance != nil && a.crashed() && !errors.Is(cause, actor.ErrFenced) {
 		cause = a.instance.Err() // The crash says more than the call that it broke.
 	}

@@ -92,6 +92,8 @@ type incarnation struct {
 	hasWakeTimer bool
 	// thawed is made at a freeze, and closed at the thaw that follows it. Otherwise it is nil.
 	thawed chan struct{}
+	// streamsAsleep is set if the routers of some streams wait for that thaw.
+	streamsAsleep bool
 	// watchedCommit is the revision of the last commit that watchCatalog has waited for.
 	watchedCommit int64
 	// After obstacle has kept a request from being delivered, the request is tried again at dialAt.

@@ -249,9 +249,9 @@ func (a *localActor) endFill(m *move) {
 }
 
 func (a *localActor) endLowering(m *move) {
-	if m.err != nil && !m.cancelled && a.inc == nil {
+	if m.err != nil && !m.cancelled && (a.state == cached || a.state == resting) {
 		a.log.Warn("could not lower the guest, so it will wake from its packs", "error", m.err)
-		a.discard()
+		a.discardSleeper()
 		return
 	}
 	if m.err != nil && !m.cancelled && a.aside() && m.kind == schedule.Park {

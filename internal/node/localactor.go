@@ -64,6 +64,7 @@ type localActor struct {
 	pause      *pause      // pause is the one in progress, or nil.
 	fork       *fork       // fork is the one in progress, or nil.
 	lastWake   wakeReport
+	waited     workerWait // waited is the request for whose sake the actor last stopped resting.
 	workingSet workingSet
 
 	// These have the meanings that they have in lifecycle.Facts.
@@ -195,7 +196,7 @@ func (a *localActor) step(v view) bool {
 func (a *localActor) do(action lifecycle.Action, v view) bool {
 	switch action {
 	case lifecycle.Fail:
-		a.fail(v.failure)
+		a.throwAway(v.failure)
 	case lifecycle.Commit:
 		a.commit(v)
 	case lifecycle.FixEpochs:
@@ -252,6 +253,8 @@ func (a *localActor) do(action lifecycle.Action, v view) bool {
 		a.preempt()
 	case lifecycle.Release:
 		a.release(v)
+	case lifecycle.Rest:
+		a.rest()
 	case lifecycle.Cut:
 		if v.oversubscribed && v.Running() && v.Busy() { // A cut can take many slices, and needs no worker.
 			a.preempt()

@@ -200,6 +200,7 @@ func (a *localActor) commit(v view) {
 	n.cfg.Passed("commit")
 	s.cut.Committed()
 	inc.save = nil
+	inc.lossCounts.Store(inc.staysUnsaved())
 	a.noteSave(nil)
 
 	n.mu.Lock()
@@ -218,11 +219,13 @@ func (a *localActor) commit(v view) {
 // commitStep returns the step that makes a checkpoint complete.
 func (a *localActor) commitStep(v view, c ownership.Checkpoint, now time.Time) ownership.Step {
 	rec := a.inc.rec
+	if v.MayRelease() || v.Saved() && !v.HasWork() { // No work is done until the next wake.
+		c.Busy = false
+	}
 	switch {
 	case c.Build == "": // Only a reboot halts an instance, and the actor keeps that reboot until the incarnation ends.
 		return timeline.Rebooted(rec, ownership.Reboot(rec, c, v.reboot.Reboot), now)
 	case v.MayRelease():
-		c.Busy = false // No work is done under a hold until the next wake.
 		rec.GaveWay = a.willComeBack()
 		return timeline.Committed(rec, ownership.CommitAndRelease(rec, c), now)
 	}
@@ -231,10 +234,14 @@ func (a *localActor) commitStep(v view, c ownership.Checkpoint, now time.Time) o
 
 // release ends an incarnation that could not end with its last commit.
 func (a *localActor) release(v view) {
-	hold, ok := a.prepareRelease(v)
-	if !ok {
-		return
+	if hold, ok := a.prepareRelease(v); ok {
+		a.noteWorkerWait(v.head)
+		a.releaseWith(hold)
 	}
+}
+
+// releaseWith makes the step of a release. hold is what the record must keep.
+func (a *localActor) releaseWith(hold actor.Hold) {
 	rec := a.inc.rec
 	rec.GaveWay = a.willComeBack()
 	step := ownership.CommitAndRelease(rec, ownership.Checkpoint{Head: rec.Head, Seq: rec.Seq, Hold: hold})

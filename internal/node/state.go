@@ -16,13 +16,14 @@ const (
 	absent  state = iota // The actor is asleep on disk or in the store. The node has no instance and no incarnation.
 	cached               // The node has a frozen instance on some rung, which equals the checkpoint at cachedRoot, and no incarnation.
 	bare                 // The node has an incarnation, whose instance is being started or has just been thrown away.
-	frozen               // The node has an incarnation, whose guest is asleep.
+	frozen               // The node has an incarnation, whose guest is asleep, and has yet to be saved or released.
+	resting              // The node has an incarnation, whose guest is asleep on some rung, and equals the head.
 	stopped              // The guest is in the middle of its work, without a worker. Clients see it as "waiting".
 	running              // The guest is on a worker.
 )
 
 func (s state) String() string {
-	return [...]string{"absent", "cached", "bare", "frozen", "stopped", "running"}[s]
+	return [...]string{"absent", "cached", "bare", "frozen", "resting", "stopped", "running"}[s]
 }
 
 // enter changes the state, which must be one of from.
@@ -112,9 +113,22 @@ func (a *localActor) noteFrozen(now time.Time) {
 	a.memory.beforeAside = 0
 }
 
+// rest follows the commit of a sleeping guest's last work. It resets the guest's outbound connections, as a release would.
+func (a *localActor) rest() {
+	a.enter(resting, frozen)
+	a.instance.SetGate(nil)
+	a.inc.progress.DueAt = time.Time{}
+}
+
+// endRest comes before the thaw of a resting guest.
+func (a *localActor) endRest() {
+	a.enter(frozen, resting)
+	a.instance.SetGate(a.inc.outbound)
+}
+
 // noteHalted follows the end of the guest's processes in a reboot.
 func (a *localActor) noteHalted() {
-	a.enter(frozen, running, stopped, frozen)
+	a.enter(frozen, running, stopped, frozen, resting)
 	a.keepRunning = false
 	inc := a.inc
 	inc.halted = true
@@ -127,7 +141,7 @@ func (a *localActor) detachInstance() Instance {
 	if a.inc == nil {
 		a.enter(absent, cached)
 	} else {
-		a.enter(bare, frozen, stopped, running)
+		a.enter(bare, frozen, resting, stopped, running)
 	}
 	a.stopMove()
 	instance := a.instance
@@ -149,7 +163,7 @@ func (a *localActor) afterEnd() {
 	if a.instance == nil {
 		a.enter(absent, bare)
 	} else {
-		a.enter(cached, frozen)
+		a.enter(cached, frozen, resting)
 	}
 	close(inc.endRecorded)
 	a.fence = inc.activated.Fence + 1

@@ -87,6 +87,7 @@ func (a *localActor) observeLocked() view {
 	if slot := a.mailbox.Head(); slot != nil {
 		v.head = slot.Value
 		v.Head = v.head.facts()
+		a.limitWorkerWait(v)
 		v.Head.Concurrent = a.inc != nil && a.inc.isConcurrent(v.head)
 	}
 	if a.inc != nil {
@@ -94,6 +95,8 @@ func (a *localActor) observeLocked() view {
 		v.doubt = a.inc.doubt
 		v.owesResponse = a.inc.owesResponseLocked()
 		v.Inc = a.inc.factsLocked(v.Facts)
+		v.Inc.MayRest = a.mayRest()
+		v.Inc.Resting = a.state == resting
 		a.inc.owedTurn.Store(v.OwedTurn())
 	}
 	return v

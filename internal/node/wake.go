@@ -76,7 +76,10 @@ func (a *localActor) wake(head *queuedRequest, report *wakeReport) error {
 		err = a.activate(head.Record, report, span)
 	} else {
 		report.from = a.noteWakeFromInstance()
-		a.inc.rec = timeline.Thawed(a.inc.rec)
+		a.inc.rec = timeline.Thawed(a.inc.rec, report.from)
+	}
+	if a.state == resting {
+		a.endRest()
 	}
 	if err == nil && !a.running() {
 		err = a.interruptibly(a.instance.Thaw)

@@ -188,7 +188,7 @@ var bugs = []bug{
 		promise: 1, name: "release-with-unsaved-work",
 		step:   "release: only if the actor has not run since its cut",
 		test:   "TestSleepsMovesAndReplays",
-		in:     "MayRelease",
+		in:     "Saved",
 		sound:  `f.Frozen && !f.Inc.Dirty && f.Inc.Open == 0`,
 		broken: `f.Frozen && f.Inc.Open == 0`,
 	},

@@ -211,12 +211,10 @@ func (f *Facts) MayRelease() bool {
 	if f.SaveOverdue() && !f.Closing { // The next incarnation would deliver before clients could hear of the checkpoint.
 		return false
 	}
-	finished := f.Frozen && !f.Inc.Dirty && f.Inc.Open == 0
-	if !finished || f.Forking {
+	if !f.Saved() || f.Forking {
 		return false
 	}
-	unwanted := f.Head == nil && !f.KeepRunning
-	return f.Leaving() || unwanted || f.Order == schedule.Displace || f.ShouldTryElsewhere()
+	return f.Leaving() || f.unwanted() && !f.mayKeep() || f.Order == schedule.Displace || f.ShouldTryElsewhere()
 }
 
 // ShouldEvict reports whether an instance that is only a cache should be closed.

@@ -7,7 +7,7 @@
 // next.go gives the order of the actions. decide.go has the conditions and times for a freeze, a cut, a release and a delivery.
 // waiting.go has those for stopping a busy guest and continuing it, and calls.go those that concern its outbound calls.
 // background.go has those for an actor that goes on with its work while no request is open.
-// settle.go lets a guest's near timers run out before it is frozen.
+// rest.go keeps the incarnation of a saved sleeper. settle.go lets a guest's near timers run out before it is frozen.
 package lifecycle
 
 import (
@@ -125,6 +125,9 @@ type Incarnation struct {
 	DialAt           time.Time // No request is delivered before DialAt.
 	// ProbeAt is when the guest's port is next tried, if the guest may be dying. Otherwise it is zero.
 	ProbeAt time.Time
+
+	// MayRest is set if the node may keep the incarnation once the guest is asleep and saved. Resting is set while it does.
+	MayRest, Resting bool
 
 	// Unmarked is set if a crash might not count as a rollback, or if no checkpoint is due.
 	Unmarked bool

@@ -102,5 +102,8 @@ func (f *Facts) MayLower() bool {
 	if f.isAside() {
 		return f.goesDown() && f.readyToLower() && !f.WantsWorker()
 	}
+	if f.resting() {
+		return f.unwanted() && !f.Leaving()
+	}
 	return f.HasInstance && f.Inc == nil && f.Head == nil && !f.Closing
 }

@@ -41,6 +41,7 @@ const (
 	Stop            // Stop gives up the worker of a busy guest, if all its tasks are blocked.
 	Preempt         // Preempt gives up the worker of a busy guest whose time slice is over.
 	Release         // Release ends an incarnation that has nothing left to save.
+	Rest            // Rest keeps such an incarnation, for the next wake.
 	Cut             // Cut begins a checkpoint.
 	CutLocally      // CutLocally makes a cut that is never stored, so that a guest can be lowered before its response has begun.
 	Wake            // Wake runs the actor on the worker that it has been given.
@@ -80,11 +81,11 @@ func (f *Facts) callFor(action Action) bool {
 	case Reboot:
 		return f.Rebooting
 	case SetLimits:
-		return f.LimitsWaiting
+		return f.LimitsWaiting && !f.restEnds()
 	case Fetch:
 		return f.Arriving || !f.HasInstance && f.Head != nil
 	case Drop:
-		return f.DropAsked || f.ShouldEvict()
+		return f.DropAsked && !f.restEnds() || f.ShouldEvict()
 	case CheckHint:
 		return !held && f.Hinted()
 	case GiveWay:
@@ -127,6 +128,8 @@ func (f *Facts) callFor(action Action) bool {
 		return f.ShouldPreempt()
 	case Release:
 		return held && f.Inc.Uploading.IsZero() && f.MayRelease()
+	case Rest:
+		return f.shouldRest()
 	case Cut:
 		return f.ShouldCut()
 	case CutLocally:

@@ -28,7 +28,7 @@ func (f *Facts) State() schedule.State {
 	if inc := f.Inc; inc != nil {
 		s.Answering = inc.AwaitingResponse || inc.Working > 0
 		s.Pinned = inc.SaveFailed
-		s.Saving = f.Frozen || f.Stopped() && f.Settling.Begun() || f.requestWaitsForUpload()
+		s.Saving = f.Frozen && !inc.Resting || f.Stopped() && f.Settling.Begun() || f.requestWaitsForUpload()
 	}
 	if f.Head != nil {
 		s.Since = later(s.Since, f.Head.Arrived)

@@ -84,10 +84,10 @@ func Activated(s ownership.Step, tier string, now time.Time) ownership.Step {
 }
 
 // Thawed notes a wake within an incarnation. The registry hears of it with the next step.
-func Thawed(r actor.Record) actor.Record {
+func Thawed(r actor.Record, tier string) actor.Record {
 	l := decode(r.Timeline)
 	if last := l.current(); last != nil {
-		last.countWake("memory")
+		last.countWake(tier)
 		r.Timeline = l.encode()
 	}
 	return r

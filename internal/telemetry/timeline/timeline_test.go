@@ -53,7 +53,7 @@ func TestAMoveAndARollback(t *testing.T) {
 	l.wake("bob", "remote")
 	l.call()
 	l.save(ownership.Commit)
-	l.Record = Thawed(l.Record)
+	l.Record = Thawed(l.Record, "memory")
 	l.call()
 	l.call()
 	l.crash(Crashed, "the guest exited")
