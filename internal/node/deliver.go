@@ -183,7 +183,7 @@ func (a *localActor) deliver(burst []delivery, conn net.Conn) bool {
 	}
 	inc.callsUntil = time.Time{}
 	inc.obstacle = ""
-	a.resumed = false
+	a.resumedAt = time.Time{}
 	inc.progress.DueBy(began.Add(inc.checkpointEvery()))
 	for i, entry := range entries {
 		a.instance.Ledger().Add(entry)
@@ -233,7 +233,7 @@ func (a *localActor) resume(ctx context.Context, req *queuedRequest) {
 	if ok, _ := a.take(req); !ok {
 		return
 	}
-	a.resumed = true
+	a.resumedAt = time.Now()
 	x := a.newExchange(req)
 	req.next <- x.undelivered(func(ctx context.Context) (peer.Event, error) {
 		if err := req.CheckRollbacks(x.rec.Rollbacks); err != nil {

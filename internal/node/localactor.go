@@ -64,12 +64,12 @@ type localActor struct {
 	pause      *pause      // pause is the one in progress, or nil.
 	fork       *fork       // fork is the one in progress, or nil.
 	lastWake   wakeReport
+	resumedAt  time.Time  // resumedAt is when a client resumed the actor here. Its next request or pause clears it.
 	waited     workerWait // waited is the request for whose sake the actor last stopped resting.
 	workingSet workingSet
 
 	// These have the meanings that they have in lifecycle.Facts.
 	yielded     time.Time
-	resumed     bool
 	movable     bool
 	keepRunning bool
 	booting     bool
@@ -127,6 +127,7 @@ func (a *localActor) run() {
 		if a.running() || a.move != nil || v.OwedTurn() { // A guest that is owed a turn has its gap between two calls renewed.
 			v.ReachedOrSetAlarm(time.Now().Add(measureEvery))
 		}
+		v.ReachedOrSetAlarm(a.resumedAt.Add(lifecycle.HintFor))
 		timer.Stop()
 		if !v.Alarm.IsZero() {
 			timer.Reset(time.Until(v.Alarm))
@@ -268,7 +269,7 @@ func (a *localActor) do(action lifecycle.Action, v view) bool {
 	case lifecycle.Continue:
 		a.continueGuest(v)
 	case lifecycle.TryElsewhere:
-		a.resumed = false
+		a.resumedAt = time.Time{}
 		a.turnBackAll(peer.Busy, a.node.explain("no worker was free"))
 	case lifecycle.Deliver:
 		a.settling = lifecycle.Settling{}
@@ -321,7 +322,14 @@ func (a *localActor) updateScheduler(s schedule.State) bool {
 // askedForLocked reports whether anything from outside waits for the actor's goroutine.
 func (a *localActor) askedForLocked() bool {
 	hinted := time.Now().Before(a.hint.until)
-	return a.mailbox.Len() > 0 || len(a.drops) > 0 || a.reboot != nil || len(a.limits) > 0 || hinted
+	return a.mailbox.Len() > 0 || len(a.drops) > 0 || a.reboot != nil || len(a.limits) > 0 || hinted || a.awaitsRequestLocked()
+}
+
+// awaitsRequestLocked reports whether the node should remember a resume, even if it has had to close the instance since.
+// The request that the resume was for then waits for a worker here.
+func (a *localActor) awaitsRequestLocked() bool {
+	leaving := a.deleted || a.node.closingLocked() || a.node.drain.active()
+	return !leaving && time.Since(a.resumedAt) < lifecycle.HintFor
 }
 
 // noteWaitingForLocked records why the actor's requests wait. If no reason is known, the last one stands.

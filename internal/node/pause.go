@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 )
@@ -38,6 +39,7 @@ func beginPause(a *localActor, req *queuedRequest) {
 	p.refuseStalled = p.refuse
 	a.pause = p
 	a.keepRunning = false
+	a.resumedAt = time.Time{}
 	a.inc.progress.AllowSaveNow()
 	req.next <- func() error { return p.await(nil) }
 }

@@ -140,7 +140,7 @@ func (a *localActor) factsLocked(now time.Time) *lifecycle.Facts {
 		ComputingUntil: a.computing.Until(),
 		Turns:          a.turns,
 		Movable:        a.movable,
-		Resumed:        a.resumed,
+		Resumed:        !a.resumedAt.IsZero(),
 		KeepRunning:    a.keepRunning,
 		Fence:          a.fence,
 

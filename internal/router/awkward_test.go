@@ -81,7 +81,7 @@ func TestTheRequestAfterAResumeWaitsForThatNode(t *testing.T) {
 	g.want(g.do(0, resume(a, "node-0")), "")
 	g.want(g.do(0, resume(b, "node-0")), "")
 	g.want(g.do(0, call(b, "1", "/hold")), "1", peer.HeaderNode, "node-0")
-	g.await(func() bool { return !g.record(a).Held() })
+	g.awaitSaved(a)
 	next := g.start(0, call(a, "1", "/"))
 	time.Sleep(time.Second) // longer than any other request would wait
 	g.check(g.do(0, pause(b)).err)
@@ -103,9 +103,13 @@ func TestTheRequestAfterAResumeGoesToANodeThatWasSuspect(t *testing.T) {
 	nodes.mu.Unlock()
 
 	g.want(g.do(0, resume(a, "node-0")), "")
-	// Another router has b take the only worker, so a is saved and released before its request comes.
+	// Another router has b take the only worker, and a is saved and released before its request comes.
 	g.want(g.do(1, resume(b, "node-0")), "")
-	g.await(func() bool { return !g.record(a).Held() })
+	g.await(func() bool {
+		rec := g.record(a)
+		g.check(g.nodes[0].Drop(g.Context(), peer.Drop{UID: rec.UID, Park: true}))
+		return !rec.Held()
+	})
 	g.want(g.do(0, call(a, "1", "/")), "1", peer.HeaderNode, "node-0")
 }
 

@@ -101,8 +101,8 @@ var bugs = []bug{
 		step:   "cut: a request is saved within `--checkpoint-every`",
 		test:   "TestACheckpointThatIsDueComesBeforeTheNextRequest",
 		in:     "deliver",
-		sound:  `a.resumed = false; inc.progress.DueBy(began.Add(inc.checkpointEvery()))`,
-		broken: `a.resumed = false`,
+		sound:  `a.resumedAt = time.Time{}; inc.progress.DueBy(began.Add(inc.checkpointEvery()))`,
+		broken: `a.resumedAt = time.Time{}`,
 	},
 	{
 		promise: 1, name: "cut-does-not-wait-for-a-request",
