@@ -145,6 +145,14 @@ var bugs = []bug{
 		broken: `if false {`,
 	},
 	{
+		promise: 1, name: "saved-sleeper-stays-marked",
+		step:   "commit: a saved sleeper counts no rollback",
+		test:   "TestASavedSleeperLosesNothingWithItsNode",
+		in:     "commitStep",
+		sound:  `return timeline.Committed(rec, ownership.Commit(rec, c), now)`,
+		broken: `c.Busy = true; return timeline.Committed(rec, ownership.Commit(rec, c), now)`,
+	},
+	{
 		promise: 1, name: "cut-leaves-files-in-the-page-cache",
 		step:   "cut: the files are written out first",
 		test:   "TestFilesSurviveACut",
