@@ -1,0 +1,40 @@
+package test
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/test/rig"
+)
+
+func TestASleeperOutlivesItsNode(t *testing.T) {
+	t.Parallel()
+	r := ownCluster(t, localcluster.Options{Nodes: 4, Workers: 2, Args: []string{"--node-memory", "2GiB", "--checkpoint-every", "3s"}})
+	a := r.actor(t, probe)
+	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} {
+		key := "Idempotency-Key: " + signal.String()
+		first := a.call("/before", key).ok()
+		a.await("a saved sleep", func(s client.Actor) bool { return s.State == "asleep" && s.Checkpoint >= first.epoch() })
+		holder := first.Header.Get("Torpor-Node")
+		rig.Equal(t, "the sleeper's holder", a.status().Node, holder)
+
+		other := 0
+		if holder == r.node().Name {
+			other = 1
+		}
+		a.routers = []*client.Client{r.Client(other)}
+		rig.Check(t, r.Signal(holder, signal))
+		struck := time.Now()
+		next := a.call("/after").ok()
+		t.Logf("the sleeper answered %v after its node was %v", time.Since(struck), signal)
+		rig.Equal(t, "rollbacks", next.rollbacks(), 0)
+		rig.Equal(t, "lost ranges", len(a.status().Lost), 0)
+		rig.Equal(t, "the first request's repeat", a.call("/before", key).ok().seq(), first.seq())
+		if signal == syscall.SIGSTOP {
+			rig.Check(t, r.Signal(holder, syscall.SIGCONT))
+		}
+	}
+}
