@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -19,6 +20,8 @@ type actorQueue struct {
 	expiry *time.Timer
 	// obstacle is why a node last turned one of the requests back as busy. A delivery clears it.
 	obstacle string
+	// hasDelivered is set by the first delivery. A queue soon expires, so it shows that the actor is in use.
+	hasDelivered atomic.Bool
 }
 
 // enqueue gives a request its number, and the last place in its actor's queue. Unless it fails, releaseQueue must follow.
@@ -141,7 +144,7 @@ func (r *Router) Held() (n int) {
 
 // The methods below call those of mailbox.RouterQueue with the lock held.
 
-func (r *Router) cachedRecord(q *actorQueue) (rec actor.Record, usable bool) {
+func (r *Router) cachedRecord(q *actorQueue) actor.Record {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return q.CachedRecord()
@@ -151,12 +154,6 @@ func (r *Router) cacheRecord(q *actorQueue, rec actor.Record) (newest actor.Reco
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return q.CacheRecord(rec)
-}
-
-func (r *Router) markRecordStale(q *actorQueue) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	q.MarkStale()
 }
 
 func (r *Router) rolledBackSince(q *actorQueue, rec actor.Record) bool {

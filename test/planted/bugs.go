@@ -1,5 +1,7 @@
 package main
 
+import "slices"
+
 // bug is one mistake in one step that a promise rests on.
 type bug struct {
 	promise int // promise is the number of the promise, from 1 to 5.
@@ -18,7 +20,9 @@ type bug struct {
 	runsProgram bool
 }
 
-var bugs = []bug{
+var bugs = slices.Concat(stepBugs, logBugs)
+
+var stepBugs = []bug{
 	// Promise 1: no silent rollback.
 	{
 		promise: 1, name: "activate-reuses-the-epoch",
@@ -237,8 +241,8 @@ var bugs = []bug{
 		step:   "abandon: unsaved work raises `Torpor-Rollbacks`",
 		test:   "TestACrashIsCounted",
 		in:     "Abandon",
-		sound:  `if r.Unsaved { r.Rollbacks++ }`,
-		broken: ``,
+		sound:  `s.Event = actor.EventCrashed; r.Rollbacks++`,
+		broken: `s.Event = actor.EventCrashed`,
 	},
 	{
 		promise: 1, name: "abandon-lists-nothing-as-lost",
@@ -541,8 +545,8 @@ var bugs = []bug{
 		step:   "repair: a spare goes only once three copies are good",
 		test:   "TestRepairTrimsNothingUntilThreeCopiesAreGood",
 		in:     "mend",
-		sound:  `if len(kept) == replica.Copies {`,
-		broken: `if len(kept) > 0 {`,
+		sound:  `if len(kept) == replica.Copies && !spareIsElsewhere {`,
+		broken: `if len(kept) > 0 && !spareIsElsewhere {`,
 	},
 	{
 		promise: 1, name: "repair-trims-by-an-old-sync",
