@@ -96,6 +96,8 @@ The models leave out deadlines, and so promise 5. They have one actor, and no no
 
 - **A dissolution must not outlast its registry.** It read that an actor had been deleted, and so moved none of its ids. The registry was then put back, and the log was freed.
   The model found that in the code as we first built it. A client now gives up if it has lost touch meanwhile.
+- **Keepers take room.** `full-small-machine` failed in its first run with the log, at a load of 300: the store stayed full after the deletions. Seven keepers had 28 MiB of that disk, which has about 70 to spare.
+  With 7 MiB it passed, in one run at a load of 50. So we have not told the room from the load.
 
 The model found the next one too, before anything was built. The others came up while we wrote it.
 
