@@ -159,10 +159,11 @@ type daemon struct {
 	session     *registry.Session
 	drain
 
-	router *router.Router
-	dialer *peer.Dialer
-	copier *copier
-	quotas *workerQuotas
+	router   *router.Router
+	dialer   *peer.Dialer
+	holdings *router.Holdings
+	copier   *copier
+	quotas   *workerQuotas
 
 	// nodeNames has the names of the live nodes.
 	nodeNames atomic.Pointer[[]string]

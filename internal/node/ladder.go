@@ -108,7 +108,7 @@ func (a *localActor) shouldStop(m *move, v view) bool {
 	case m.kind.Lowers():
 		return v.head != nil || v.Stopped() && v.WantsWorker() || v.reboot != nil || v.ReasonToFill() == schedule.Hinted
 	case m.starts():
-		outdated := v.head != nil && v.head.Record.Head.Root != m.record.Head.Root
+		outdated := v.head != nil && !v.head.Remembered && v.head.Record.Head.Root != m.record.Head.Root
 		evicted := v.Order == schedule.Displace || v.Order == schedule.Evict && v.head == nil
 		return outdated || evicted || v.reboot != nil
 	}
@@ -249,9 +249,9 @@ func (a *localActor) endFill(m *move) {
 }
 
 func (a *localActor) endLowering(m *move) {
-	if m.err != nil && !m.cancelled && a.inc == nil {
+	if m.err != nil && !m.cancelled && (a.state == cached || a.state == resting) {
 		a.log.Warn("could not lower the guest, so it will wake from its packs", "error", m.err)
-		a.discard()
+		a.discardSleeper()
 		return
 	}
 	if m.err != nil && !m.cancelled && a.aside() && m.kind == schedule.Park {

@@ -67,6 +67,8 @@ func (x *exchange) sparedLocked(v view) bool {
 		return v.closeDeadline.IsZero() || !v.ReachedOrSetAlarm(v.closeDeadline.Add(closeGateWait))
 	case x.working && x.began.IsZero() && !v.closeDeadline.IsZero():
 		return x.awaitedByShutdown(v)
+	case x.working && x.mayBeLongPollLocked():
+		return !v.ReachedOrSetAlarm(x.turn.Add(finishWait))
 	case x.working && !x.keeping:
 		return !v.ReachedOrSetAlarm(x.finishBy)
 	}
@@ -81,4 +83,4 @@ func (x *exchange) awaitedByShutdown(v view) bool {
 }
 
 // isTimerCall reports whether the request is a timer's call. A shutdown need not wait for one, since it is made again.
-func (x *exchange) isTimerCall() bool { return x.Header.Get(peer.HeaderTimer) != "" }
+func (req *queuedRequest) isTimerCall() bool { return req.Header.Get(peer.HeaderTimer) != "" }

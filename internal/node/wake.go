@@ -76,7 +76,10 @@ func (a *localActor) wake(head *queuedRequest, report *wakeReport) error {
 		err = a.activate(head.Record, report, span)
 	} else {
 		report.from = a.noteWakeFromInstance()
-		a.inc.rec = timeline.Thawed(a.inc.rec)
+		a.inc.rec = timeline.Thawed(a.inc.rec, report.from)
+	}
+	if a.state == resting {
+		a.endRest()
 	}
 	if err == nil && !a.running() {
 		err = a.interruptibly(a.instance.Thaw)
@@ -242,7 +245,7 @@ func (a *localActor) startInstance(ctx context.Context, rec actor.Record, templa
 	a.starting = starting{fence, cancel}
 	a.node.mu.Unlock()
 	if a.rebootFor(fence) == nil {
-		instance, err := a.node.cfg.Runtime.Start(restoring, rec, template, gate)
+		instance, err := a.node.startTimed(restoring, rec, template, gate)
 		interruptedByReboot := err != nil && a.rebootFor(fence) != nil
 		if !interruptedByReboot {
 			return instance, err

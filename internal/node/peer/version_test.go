@@ -64,6 +64,8 @@ func describeProtocol() []string {
 		PermitsQuestion.shape(),
 		OutputQuestion.shape(),
 		HeldQuestion.shape(),
+		HoldingQuestion.shape(),
+		HoldingNotice.shape(),
 		ReportQuestion.shape(),
 		OverviewQuestion.shape(),
 	)

@@ -7,7 +7,7 @@
 // next.go gives the order of the actions. decide.go has the conditions and times for a freeze, a cut, a release and a delivery.
 // waiting.go has those for stopping a busy guest and continuing it, and calls.go those that concern its outbound calls.
 // background.go has those for an actor that goes on with its work while no request is open.
-// settle.go lets a guest's near timers run out before it is frozen.
+// rest.go keeps the incarnation of a saved sleeper. settle.go lets a guest's near timers run out before it is frozen.
 package lifecycle
 
 import (
@@ -90,6 +90,8 @@ type Request struct {
 	Pause bool // Pause is set if the request is a pause.
 	Fork  bool // Fork is set if it is a fork or a snapshot.
 	Timer bool // Timer is set if it is a timer's call.
+	// Concurrent is set if it waits for no earlier response. No later request and no cut then waits for its own.
+	Concurrent bool
 	// Return is set if it resumes an actor that has given way, and no client waits for it.
 	Return bool
 
@@ -111,7 +113,10 @@ type Incarnation struct {
 	Fence actor.Fence
 	Epoch actor.Epoch // Epoch is that of the next request.
 
-	AwaitingResponse bool      // AwaitingResponse is set if a delivered request has not begun its response.
+	AwaitingResponse bool      // AwaitingResponse is set if a request that is not concurrent has yet to begin its response.
+	AwaitingAgent    bool      // AwaitingAgent is set if a call of the guest agent has yet to begin its response.
+	EpochWanted      bool      // EpochWanted is set if a concurrent response waits to be told its epoch.
+	AddingTimers     bool      // AddingTimers is set while a response's timers are on their way to the registry.
 	SettingTimers    bool      // SettingTimers is set if a response that names timers has not yet passed the gate.
 	Working          int       // Working counts the requests and streams that the guest has not finished.
 	Finishing        bool      // Finishing is set if there are some, and all are likely to end at once.
@@ -121,6 +126,9 @@ type Incarnation struct {
 	DialAt           time.Time // No request is delivered before DialAt.
 	// ProbeAt is when the guest's port is next tried, if the guest may be dying. Otherwise it is zero.
 	ProbeAt time.Time
+
+	// MayRest is set if the node may keep the incarnation once the guest is asleep and saved. Resting is set while it does.
+	MayRest, Resting bool
 
 	// Unmarked is set if a crash might not count as a rollback, or if no checkpoint is due.
 	Unmarked bool

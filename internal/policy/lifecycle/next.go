@@ -15,6 +15,7 @@ const (
 
 	Fail            // Fail throws away an instance that has crashed, or whose incarnation is over.
 	Commit          // Commit records a checkpoint whose upload has ended, or notes that the upload failed.
+	FixEpochs       // FixEpochs gives concurrent requests the epoch in which their responses have begun.
 	Reboot          // Reboot carries a reboot forward, as far as halting the instance.
 	SetLimits       // SetLimits makes the first change of limits that waits.
 	Fetch           // Fetch finds out where the working set is, and fetches it if the scheduler says so.
@@ -40,6 +41,7 @@ const (
 	Stop            // Stop gives up the worker of a busy guest, if all its tasks are blocked.
 	Preempt         // Preempt gives up the worker of a busy guest whose time slice is over.
 	Release         // Release ends an incarnation that has nothing left to save.
+	Rest            // Rest keeps such an incarnation, for the next wake.
 	Cut             // Cut begins a checkpoint.
 	CutLocally      // CutLocally makes a cut that is never stored, so that a guest can be lowered before its response has begun.
 	Wake            // Wake runs the actor on the worker that it has been given.
@@ -74,14 +76,16 @@ func (f *Facts) callFor(action Action) bool {
 		return f.Broken
 	case Commit:
 		return held && f.Inc.UploadEnded
+	case FixEpochs:
+		return held && f.Inc.EpochWanted
 	case Reboot:
 		return f.Rebooting
 	case SetLimits:
-		return f.LimitsWaiting
+		return f.LimitsWaiting && !f.restEnds()
 	case Fetch:
 		return f.Arriving || !f.HasInstance && f.Head != nil
 	case Drop:
-		return f.DropAsked || f.ShouldEvict()
+		return f.DropAsked && !f.restEnds() || f.ShouldEvict()
 	case CheckHint:
 		return !held && f.Hinted()
 	case GiveWay:
@@ -124,6 +128,8 @@ func (f *Facts) callFor(action Action) bool {
 		return f.ShouldPreempt()
 	case Release:
 		return held && f.Inc.Uploading.IsZero() && f.MayRelease()
+	case Rest:
+		return f.shouldRest()
 	case Cut:
 		return f.ShouldCut()
 	case CutLocally:
@@ -141,10 +147,10 @@ func (f *Facts) callFor(action Action) bool {
 }
 
 // mayBeginPauseOrFork reports whether the first request may have its turn, if it is a pause or a fork.
-// Each earlier request must have begun its response, and no other pause or fork may be in progress.
+// Each earlier request must have begun its response, unless it may be a long poll, and no other pause or fork may be in progress.
 func (f *Facts) mayBeginPauseOrFork() bool {
 	if f.Inc == nil || f.Head == nil {
 		return false
 	}
-	return !f.Inc.AwaitingResponse && !f.Pausing && !f.Forking
+	return !f.Inc.AwaitingResponse && !f.Inc.AwaitingAgent && !f.Pausing && !f.Forking
 }
