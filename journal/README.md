@@ -58,6 +58,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [durable-commands](durable-commands.md): durable commands and copies.
 - [late-output](late-output.md): output that nobody reads.
 - [raw-copies](raw-copies.md): raw bytes for commands and copies.
+- [ssh](ssh.md): ssh and forwarded ports.
 
 ## Checkpoints and the store
 
@@ -156,6 +157,8 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [small-wakes](small-wakes.md): where the CPU time of one small wake goes.
 - [placement-by-speed](placement-by-speed.md): a slow or busy node leaves wakes to others.
 - [router-cache](router-cache.md): routers remember where actors are held, and keep their connections.
+- [held-sleepers](held-sleepers.md): a node keeps its sleepers.
+- [small-requests](small-requests.md): small requests, and the idle cluster.
 
 ## Sharing RAM and the network
 
