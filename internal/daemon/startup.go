@@ -142,7 +142,7 @@ func (d *daemon) startRuntime(ctx context.Context) error {
 		Agent:     filepath.Join(d.Bin, "torpor-agent"),
 		Metrics:   d.metrics,
 		Log:       d.Log,
-		NextRound: d.registry.NextRound,
+		NextRound: d.nextRound,
 	}
 	keeper := d.newBuildKeeper()
 	rt.Engine, err = checkpoint.NewEngine(checkpoint.Config{
@@ -261,15 +261,19 @@ func (d *daemon) startNode(ctx context.Context) error {
 	if d.StandIn != nil {
 		cfg.Link = nil
 	}
+	d.useLog(&cfg)
 	d.node = node.New(cfg)
 	if d.StandIn == nil {
 		d.startMemoryBound()
 	}
 	d.restoreDrain()
 	peerServer := peer.NewServer(localNode{d.node, d}, d.Keys.ResumingTLS(), d.Lease, d.Log)
+	d.dialer = peer.NewDialer(d.Keys.ResumingTLS(), d.Lease)
+	d.holdings = router.ShareHoldings(peerServer, d.dialer)
 	peer.PermitsQuestion.Handle(peerServer, d.quotas.grant)
 	d.answerOverviewQuestions(peerServer)
 	peer.OutputQuestion.Handle(peerServer, d.liveOutput)
+	peer.HeldQuestion.Handle(peerServer, d.answerHeld)
 	if err := d.serve(peerServer, d.PeerListen); err != nil {
 		return err
 	}
@@ -287,12 +291,13 @@ func (d *daemon) startNode(ctx context.Context) error {
 
 // startRouter makes the router, and keeps it told of the live nodes.
 func (d *daemon) startRouter(ctx context.Context) error {
-	dialer := peer.NewDialer(d.Keys.ResumingTLS(), d.Lease)
+	dialer := d.dialer
 	d.router = router.New(router.Config{
 		Self:       d.self.Holder,
 		Registry:   d.registry,
 		Machines:   d.machines,
 		Forks:      forks{d},
+		Holdings:   d.holdings,
 		Recovering: d.session.Recovering,
 		Lease:      d.Lease,
 		Metrics:    d.metrics,
@@ -318,7 +323,7 @@ func (d *daemon) startRouter(ctx context.Context) error {
 			d.addresses.note(d.lifetime, n.Addr, n.Addresses)
 		}
 		d.nodeNames.Store(&names)
-		dialer.SetCount(len(nodes))
+		dialer.SetNodes(nodes)
 		d.router.SetNodes(nodes)
 		lifelines.setNodes(watch, nodes)
 	})
@@ -352,6 +357,7 @@ func (d *daemon) startAPI(ctx context.Context) error {
 			Logs:          d.logs,
 			Build:         d.buildTemplate,
 			Base:          d.base,
+			CatchUp:       d.catchUp,
 			Members:       d.members,
 			Copy:          d.copier.copy,
 			DialFor:       d.dialFor,

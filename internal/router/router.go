@@ -10,6 +10,7 @@
 //	request.go   has the loop: plan, attempt, and retry until the deadline
 //	queue.go     holds the request behind this router's earlier requests for the actor
 //	plan.go      reads the record and chooses a node, from those in nodes.go
+//	holdings.go  spares a call to a held actor that read
 //	attempt.go   calls that node, and decides when to give up on it
 //	answer.go    passes the answer to the client
 //	retry.go     decides, after a failed attempt, between an error and another attempt
@@ -35,7 +36,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/policy/placement"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 	"github.com/torpor-dev/torpor/internal/telemetry/metrics"
-	"github.com/torpor-dev/torpor/internal/telemetry/timeline"
 )
 
 // These values are judgements.
@@ -52,6 +52,7 @@ const (
 type Registry interface {
 	Get(ctx context.Context, id actor.ID) (rec actor.Record, alive bool, err error)
 	Apply(ctx context.Context, s ownership.Step) (actor.Record, []actor.Entry, error)
+	Reap(ctx context.Context, rec actor.Record) (actor.Record, error)
 	DeleteOnly(ctx context.Context, id actor.ID, uid *actor.UID) (actor.Record, error)
 	TemplateOf(ctx context.Context, rec actor.Record) (actor.Template, error)
 	AwaitRecorded(ctx context.Context, revision int64) error
@@ -69,6 +70,8 @@ type Config struct {
 	// Machines returns the machines that store an actor's packs.
 	Machines func(actor.UID) []string
 	Forks    Forks
+	// Holdings comes from ShareHoldings. If it is nil, the router remembers only what it has seen itself.
+	Holdings *Holdings
 	// Recovering reports whether this node has lately lost its own lease, or nearly so. The router then gives up on no node.
 	Recovering func() bool
 	// Lease is how long a node's lease lasts without a renewal.
@@ -82,6 +85,7 @@ type Router struct {
 	cfg   Config
 	nodes nodeList
 	acks  placement.Acks
+	paces placement.Paces
 
 	// mu guards the fields below, and every actorQueue.
 	mu     sync.Mutex
@@ -95,6 +99,9 @@ type Router struct {
 
 // New returns a router that knows of no nodes until SetNodes.
 func New(cfg Config) *Router {
+	if cfg.Holdings == nil {
+		cfg.Holdings = newHoldings()
+	}
 	return &Router{
 		cfg: cfg,
 		nodes: nodeList{
@@ -126,6 +133,16 @@ func (r *Router) Group(uid actor.UID) []string {
 	return names
 }
 
+// unreaped says why the incarnation of a holder that has no lease could not be ended.
+type unreaped struct {
+	holder actor.Holder
+	cause  error
+}
+
+func (u unreaped) Error() string {
+	return fmt.Sprintf("%s has no lease, but the actor could not be taken from it: %v", u.holder.Node, u.cause)
+}
+
 // Lookup returns an actor's record. If its holder is dead, that incarnation is
 // first abandoned, so that nobody is told of work that is already lost.
 func (r *Router) Lookup(ctx context.Context, id actor.ID) (actor.Record, error) {
@@ -140,15 +157,15 @@ func (r *Router) Lookup(ctx context.Context, id actor.ID) (actor.Record, error) 
 			}
 			continue
 		}
-		reaped, _, err := r.cfg.Registry.Apply(ctx, timeline.Abandoned(rec, ownership.Reap(rec), timeline.NodeLost, "", time.Now()))
+		reaped, err := r.cfg.Registry.Reap(ctx, rec)
 		if err == nil {
-			r.cfg.Log.Warn("gave up on a dead node's actor", "actor", id, "node", rec.Holder.Node, "unsaved", rec.Unsaved)
+			r.cfg.Log.Warn("gave up on a dead node's actor", "actor", id, "node", rec.Holder.Node, "unsaved", reaped.Rollbacks > rec.Rollbacks)
 			r.cfg.Metrics.Rollbacks.Add(float64(reaped.Rollbacks - rec.Rollbacks))
 			return reaped, nil
 		}
-		if !errors.Is(err, actor.ErrFenced) { // The holder is back, or ctx has ended.
-			if err := wait.Sleep(ctx, pollEvery); err != nil {
-				return rec, err
+		if !errors.Is(err, actor.ErrFenced) { // The holder is back, its log cannot be read yet, or ctx has ended.
+			if wait.Sleep(ctx, pollEvery) != nil {
+				return rec, fmt.Errorf("%w: %w", ctx.Err(), unreaped{rec.Holder, err})
 			}
 		}
 	}
@@ -221,11 +238,7 @@ func (r *Router) DeleteOnly(ctx context.Context, id actor.ID, uid *actor.UID) er
 // Forget tells the nodes that an actor has been deleted, so that they end it and drop what they cache of it.
 // A node that misses this finds out when it next checks its ownership in the registry, or sweeps its cache.
 func (r *Router) Forget(ctx context.Context, rec actor.Record) {
-	r.mu.Lock()
-	if q := r.queues[rec.ID]; q != nil {
-		q.MarkStale()
-	}
-	r.mu.Unlock()
+	r.cfg.Holdings.known.Remove(rec.ID)
 	deleted := peer.Drop{UID: rec.UID, Disk: true, Deleted: true}
 	if rec.LastNode != "" {
 		r.drop(ctx, deleted, rec.LastNode)

@@ -24,6 +24,7 @@ type Config struct {
 
 	Nodes, Workers int // Workers is the sum over all nodes.
 	Cores          int // Cores is the count on each node.
+	Slow           int // Slow is how many of the machines compute at half speed.
 	// NodeMemory is the RAM for a node's guests. At zero, all nodes together hold a fifth of the active actors.
 	NodeMemory, NodeCache int64
 	Link, Disk            float64 // These are each machine's, in bytes a second.
@@ -42,8 +43,9 @@ type Config struct {
 	replay  *Bench // replay has the requests of the scenario "replay".
 
 	// Tests plant bugs with these. tamper alters each step before the registry applies it, and noGate skips the check of the fence.
-	tamper func(stored actor.Record, step *ownership.Step)
-	noGate bool
+	// noSeal has a reap read a log and leave it open.
+	tamper         func(stored actor.Record, step *ownership.Step)
+	noGate, noSeal bool
 }
 
 // Shape is an actor's sizes, in bytes.
@@ -69,6 +71,7 @@ type Costs struct {
 	Spread float64
 
 	DiskRead, ServerRead, Sync  time.Duration
+	LogAppend                   time.Duration
 	RegistryRead, RegistryWrite time.Duration
 	Reads, Writes               float64 // These are how many the registry serves in a second.
 }
@@ -107,6 +110,7 @@ func Target(scenario string) Config {
 			DiskRead:      200 * time.Microsecond,
 			ServerRead:    320 * time.Microsecond,
 			Sync:          10 * time.Millisecond,
+			LogAppend:     700 * time.Microsecond,
 			RegistryRead:  time.Millisecond,
 			RegistryWrite: 2 * time.Millisecond,
 			Reads:         54_000,
@@ -158,6 +162,8 @@ func (c *Config) complete() error {
 	switch {
 	case c.Nodes < 1 || c.Workers < c.Nodes:
 		return fmt.Errorf("%d workers cannot be on %d nodes: give at least one node, and a worker for each", c.Workers, c.Nodes)
+	case c.Slow < 0 || c.Slow > c.Nodes:
+		return errors.New("--slow must be from 0 to --nodes")
 	case c.Active < 1 || c.Active > c.Registered:
 		return errors.New("--active must be from 1 to --registered")
 	case c.Scenario == "storm" && (c.Storm < 1 || c.Storm > c.Registered-c.Active):
