@@ -72,6 +72,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [store-at-size](store-at-size.md): the store's costs with up to a thousand servers.
 - [full-store](full-store.md): holding requests when saves are overdue, and recovering when the store's disks are full.
 - [builds-in-store](builds-in-store.md): sandbox builds in the store.
+- [edit-bytes](edit-bytes.md): the bytes that one edit writes.
 
 ## Keeping the promises
 
@@ -159,6 +160,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [router-cache](router-cache.md): routers remember where actors are held, and keep their connections.
 - [held-sleepers](held-sleepers.md): a node keeps its sleepers.
 - [small-requests](small-requests.md): small requests, and the idle cluster.
+- [small-saves](small-saves.md): the CPU time of a small save.
 
 ## Sharing RAM and the network
 
