@@ -20,6 +20,9 @@ The other option was one connection for each pair of processes, with log ids in 
 A copy has one append and one check in flight, and what comes meanwhile goes in its next message. That is the group commit, and it is also all the flow control.
 A frozen keeper is sent nothing more, and a small message always fits its socket, so the caller writes it with no goroutine between. The writer keeps the whole log, which has 64 MiB at most.
 
+The node takes a new log when a copy leaves a check unanswered for 0.8 s, or for 2 s an append that another copy has synced. At first we compared that append with the quorum.
+A hung disk that the quorum needed was then never noticed, since its keeper still answered checks. If all disks are slow together, a new log would not help, and none is taken.
+
 ## The disk
 
 A keeper has its logs in RAM, up to 256 MiB, so a check and a seal touch no disk. One file begins with a snapshot of all logs, and gets a block for each batch. When it is nearly full, the next snapshot goes to the other.

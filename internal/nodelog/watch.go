@@ -3,6 +3,7 @@ package nodelog
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/support/wait"
@@ -17,7 +18,8 @@ const (
 	wornTicks = 4
 	// silentTicks is how long it may before the copy is given up. After a longer cut, TCP is slower to resume than a log is to open.
 	silentTicks = 15
-	// laggingTicks is how long a keeper may take over an append that a quorum has synced.
+	// slowTicks and laggingTicks are the same two limits for an append that another copy has synced.
+	slowTicks    = 10
 	laggingTicks = 50
 )
 
@@ -42,7 +44,7 @@ func (w *Writer) watch(ctx context.Context) {
 				w.fail(c, errors.New("it does not answer"))
 			case s.lagging >= laggingTicks:
 				w.fail(c, errors.New("its disk does not keep up"))
-			case s.silent >= wornTicks:
+			case s.silent >= wornTicks || s.lagging >= slowTicks:
 				w.wear()
 			}
 			if !s.idle {
@@ -83,7 +85,8 @@ func (w *Writer) examine(c *remoteCopy, s *stall) {
 		w.checks++ // A check tells a slow disk from a lost connection.
 	}
 	s.lagging++
-	if !stuck || !w.reachedLocked(progress{length: c.sent.length}) {
+	isAhead := func(other *remoteCopy) bool { return other.acknowledged.length >= c.sent.length }
+	if !stuck || !slices.ContainsFunc(w.copies, isAhead) {
 		s.lagging = 0
 	}
 	s.idle = c.sent == s.acknowledged

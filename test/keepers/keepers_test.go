@@ -178,3 +178,21 @@ func TestAKeeperAcknowledgesNoFailedSync(t *testing.T) {
 	store.Start()
 	log.checkKept()
 }
+
+func TestALogIsWornWhenADiskThatItNeedsHangs(t *testing.T) {
+	t.Parallel()
+	disk := storetest.NewDisk(t)
+	client, _ := start(t, disk.Dir)
+	log := open(t, client)
+	disk.Stall()
+	log.Append([]byte("entry"))
+	must(t, nodelog.Wait(t.Context(), log.Check())) // This sends the entry too, and waits for no disk.
+	storetest.Eventually(t, func() error {
+		select {
+		case <-log.Worn():
+			return nil
+		default:
+			return errors.New("the node has not been told to take other keepers")
+		}
+	})
+}
