@@ -2,7 +2,7 @@ package model
 
 import "testing"
 
-// These are the models of journal/catalog-model.md. The first two are of the catalog as it is built.
+// These are the models of journal/catalog-model.md. The first three are of the catalog as it is built.
 
 const anyLoss = "keepsConfirmed|oneHistory"
 
@@ -44,6 +44,14 @@ func TestTodaysCatalogHearsEnoughCopies(t *testing.T) {
 			"INTERIM OLD=1": "keepsConfirmed",
 		},
 	}.check(t, "catalog_copies.pml")
+}
+
+func TestAListingFindsEveryObjectWhileTheSetMoves(t *testing.T) {
+	guards := map[string]string{}
+	for _, guard := range guardsIn(t, "catalog_sets.pml") {
+		guards[guard+" TWO_MOVES"] = "keepsConfirmed"
+	}
+	settings{holds: []string{"TWO_MOVES"}, guards: guards}.check(t, "catalog_sets.pml")
 }
 
 func TestServersRefuseAStaleWriter(t *testing.T) {

@@ -159,6 +159,7 @@ func (w *Writer) Run(ctx context.Context) error {
 	var work sync.WaitGroup
 	work.Go(func() { w.standBy(life, &work, stop) })
 	work.Go(func() { stop(w.maintain(life)) })
+	work.Go(func() { w.tendServers(life) })
 	work.Go(func() { w.answerInquiries(life) })
 	work.Go(func() { stop(w.vouchForMarks(life)) })
 	select {

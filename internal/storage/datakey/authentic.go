@@ -33,6 +33,10 @@ func Authenticator(keys *trust.Keys, key *pack.Key) func(data []byte) bool {
 		if len(payload) == 0 && slices.Contains(markers, o.Kind) {
 			return true // Its name fixes every byte of it.
 		}
+		if o.Kind == store.KindServerSet { // Its name has a hash of it.
+			_, ok := store.DecodeServerSet(o, payload)
+			return ok
+		}
 		if w.owns(o) {
 			_, err = w.aead.Open(nil, nil, payload, []byte(o.String()))
 		} else {

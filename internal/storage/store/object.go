@@ -34,6 +34,7 @@ const (
 	KindNotice      Kind = 11 // KindNotice says that a snapshot of the same number may be on its way to a folder or a bucket.
 	KindBuild       Kind = 12 // KindBuild is a part of a sandbox build.
 	KindFormat      Kind = 13 // KindFormat says that the store may hold data of the format that is its number.
+	KindServerSet   Kind = 14 // KindServerSet names the store servers that keep the objects.
 )
 
 // An object's kind and number together fill the 64 bits of a key in a store server's index.
@@ -126,6 +127,11 @@ func SettleForTwo(ctx context.Context) context.Context {
 	return context.WithValue(ctx, settleForTwoKey{}, true)
 }
 
+// InsistOnThree undoes SettleForTwo.
+func InsistOnThree(ctx context.Context) context.Context {
+	return context.WithValue(ctx, settleForTwoKey{}, nil)
+}
+
 // SettlesForTwo reports whether ctx comes from SettleForTwo.
 func SettlesForTwo(ctx context.Context) bool { return ctx.Value(settleForTwoKey{}) != nil }
 
@@ -151,6 +157,11 @@ func HearMost(ctx context.Context, except []string) context.Context {
 func CountsAsAbsent(ctx context.Context, server actor.StoreServer) bool {
 	except, ok := ctx.Value(hearMostKey{}).([]string)
 	return ok && !slices.Contains(except, server.Name)
+}
+
+// DoubtsDisks reports whether ctx comes from HearAll or HearMost.
+func DoubtsDisks(ctx context.Context) bool {
+	return ctx.Value(hearAllKey{}) != nil || ctx.Value(hearMostKey{}) != nil
 }
 
 // SortObjects puts objects in the order that ObjectStore promises, and drops repeats.

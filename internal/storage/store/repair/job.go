@@ -95,8 +95,14 @@ func (r *repairer) repair(ctx context.Context, pace pace, view *view, id actor.P
 	var kept replica.Servers // These servers have a good copy.
 	trusted := 0             // This counts the servers that cannot be asked now, and are trusted to have a copy.
 	done := true
-	for _, server := range view.candidates(seaweed.GroupOfPack(id)) {
-		if len(kept)+trusted == replica.Copies {
+	candidates := view.candidates(seaweed.GroupOfPack(id))
+	wanted := replica.Copies
+	if j.named != nil {
+		candidates = among(candidates, j.named)
+		wanted = len(candidates)
+	}
+	for _, server := range candidates {
+		if len(kept)+trusted == wanted {
 			break
 		}
 		state := view.states[server.Name]
@@ -121,7 +127,7 @@ func (r *repairer) repair(ctx context.Context, pace pace, view *view, id actor.P
 		}
 	}
 	spareIsElsewhere := kept.InOneZone() && !holders.InOneZone()
-	if len(kept) == replica.Copies && !spareIsElsewhere {
+	if len(kept) >= replica.Copies && !spareIsElsewhere {
 		done = j.trim(ctx, view, holders, kept) && done
 	}
 	// The collector may have deleted the pack while this job was putting it.
@@ -173,6 +179,7 @@ type job struct {
 	pace     pace
 	id       actor.PackID
 	place    seaweed.Place
+	named    []string          // named has the servers that should each have an object, or is nil if the pack belongs on its first three.
 	data     []byte            // data is the bytes of a good copy.
 	verdicts map[string]error  // verdicts has the result of inspect for each server, by name.
 	copies   map[string][]byte // copies has the bytes of each good copy that inspect has read, by its server's name.
@@ -194,6 +201,7 @@ func (r *repairer) newJob(pace pace, id actor.PackID) *job {
 		pace:     pace,
 		id:       id,
 		place:    seaweed.PlaceOf(id),
+		named:    r.store.NamedFor(id),
 		verdicts: make(map[string]error),
 		copies:   make(map[string][]byte),
 		synced:   make(map[string]bool),
@@ -362,6 +370,9 @@ func (j *job) trim(ctx context.Context, view *view, holders, kept replica.Server
 	done := true
 	for i, server := range order {
 		spare := holds(holders, server) && (i > last || isBadCopy(j.verdicts[server.Name]))
+		if j.named != nil {
+			spare = holds(holders, server) && isStray(store.ObjectIn(j.id), server, j.named)
+		}
 		if !spare {
 			continue
 		}
@@ -384,6 +395,9 @@ func (j *job) trim(ctx context.Context, view *view, holders, kept replica.Server
 			}
 		}
 		if current, _ := j.store.Current(ctx, view.servers); !current {
+			return false
+		}
+		if store.IsObject(j.id) && !j.store.CatalogRestsOn(ctx, j.named) {
 			return false
 		}
 		if j.remove(ctx, server) {

@@ -81,8 +81,15 @@ func (r *repairer) review(ctx context.Context, view *view, volume int, moves *al
 		view = view.withoutSilent()
 	}
 	var keys []seaweed.Key
+	inPlace := func(key seaweed.Key) bool {
+		return view.settled(volume, key, holders[key]) || view.spread(volume, key, holders[key])
+	}
+	if named := r.store.CatalogServers(); volume == seaweed.CatalogVolume && named != nil {
+		set := among(view.candidates(seaweed.CatalogGroup), named)
+		inPlace = func(key seaweed.Key) bool { return view.settledIn(set, named, key.Object(), holders[key]) }
+	}
 	for key := range holders {
-		if !view.settled(volume, key, holders[key]) && !view.spread(volume, key, holders[key]) {
+		if !inPlace(key) {
 			keys = append(keys, key)
 		}
 	}
@@ -180,7 +187,7 @@ func (r *repairer) keepRepairingReported(ctx context.Context) {
 		case id := <-r.store.NeedsRepair():
 			if !recent[id] {
 				recent[id] = true
-				order := r.store.Servers().Order(seaweed.GroupOfPack(id))
+				order := r.store.Servers().Order(seaweed.GroupOfPack(id)).NamedFirst(r.store.NamedFor(id))
 				likely := order[:min(len(order), 2*replica.Copies)]
 				view := r.view.Load()
 				if !r.hasVolumes() {

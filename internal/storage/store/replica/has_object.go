@@ -4,34 +4,53 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/storage/store"
+	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 )
 
 // HasObject implements store.ObjectFinder. The catalog's writer calls it for each segment, so it asks only
 // the servers that a put may use, and does not wait for the last two of them. It lists the objects if too few answer.
 func (s *Store) HasObject(ctx context.Context, o store.Object) (bool, error) {
-	order := s.order(o.ID())
-	if len(order) >= Copies {
-		found, unheard := lookFor(ctx, order[:min(objectPutSpan, len(order))], o)
-		if found || unheard < Copies {
-			return found, nil
+	if l := s.knownLayout(ctx); len(l.proposed) == 0 {
+		var looking sync.WaitGroup
+		var unflagged bool
+		looking.Go(func() { unflagged = s.lacksFlag(ctx, l.established) })
+		found, sure := s.Servers().lookIn(ctx, l.established, o)
+		if found {
+			return true, nil
+		}
+		looking.Wait()
+		if sure && unflagged {
+			return false, nil
 		}
 	}
 	objects, err := s.Objects(store.SkipSilent(ctx))
 	return slices.Contains(objects, o), err
 }
 
-// lookFor reports whether any of the servers has an object. If none has, it counts those that did not say.
-func lookFor(ctx context.Context, servers Servers, o store.Object) (found bool, unheard int) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	asked := slices.DeleteFunc(slices.Clone(servers), func(s *Server) bool { return s.Silent() })
+// lookIn reports whether any server of a set has an object. It is sure unless as many as hold one have not said.
+func (all Servers) lookIn(ctx context.Context, set store.ServerSet, o store.Object) (found, sure bool) {
+	servers, unknown := all.named(set.Names)
+	spared := 1 // The others include two holders, so one old disk hides nothing.
+	if set.ID == 0 {
+		servers = all.Order(seaweed.CatalogGroup)[:min(objectPutSpan, len(all))]
+		spared = 0
+	}
+	unheard := len(servers) + len(unknown)
+	if unheard < Copies {
+		return false, false
+	}
+	// To cancel a call closes its connection, and the next look would pay for a handshake. So the last ones get time to end.
+	asking, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer time.AfterFunc(silentAfter, cancel)
+	asked := slices.DeleteFunc(servers, (*Server).Silent)
 	answers := make(chan error, len(asked))
 	for _, server := range asked {
 		go func() {
-			answers <- server.callUnlessSilent(ctx, silentAfter, func(ctx context.Context) error {
+			answers <- server.callUnlessSilent(asking, silentAfter, func(ctx context.Context) error {
 				_, err := server.Get(ctx, o.ID(), 0, -1)
 				return err
 			})
@@ -40,21 +59,22 @@ func lookFor(ctx context.Context, servers Servers, o store.Object) (found bool, 
 
 	// The holder that answers first may have lost its disk, so the last servers still get a moment.
 	var late <-chan time.Time
-	unheard = len(servers)
-	for range asked {
+	for left := len(asked); left > 0 && unheard > spared; left-- {
 		select {
+		case <-ctx.Done():
+			return false, false
 		case <-late:
-			return false, unheard
+			return false, true
 		case err := <-answers:
 			if errors.Is(err, store.ErrNotFound) {
 				unheard--
 			} else if err == nil || isVerdict(err) {
-				return true, 0
+				return true, true
 			}
 		}
 		if unheard < Copies && late == nil {
 			late = time.After(tick)
 		}
 	}
-	return false, unheard
+	return false, unheard < Copies
 }

@@ -39,6 +39,8 @@ type link struct {
 	room *room
 	// failedObject is set if the last put of an object failed.
 	failedObject atomic.Bool
+	// trailing counts the writes that go on after their puts have returned.
+	trailing atomic.Int32
 
 	// mu guards the fields below.
 	mu        sync.Mutex

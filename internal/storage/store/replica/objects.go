@@ -5,18 +5,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 )
 
-// All the objects (see store.Object) are in one group, so they prefer the same three servers.
+// Until a store has a named set of servers for its objects (see sets.go), they are in one group, and so prefer the same three.
 //
-// A listing asks every server, because servers that were added since a put may have pushed its holders
+// A listing then asks every server, because servers that were added since a put may have pushed its holders
 // far down the order. It fails if three of the servers that could have been given an object do not answer.
 // In a cluster of a thousand, some three servers are often down, so puts keep to the front of the order,
 // and only silence near the front counts. Both bounds are chosen, not measured.
@@ -35,81 +37,192 @@ const (
 	listers = 64
 )
 
+// A listing says which servers have each object.
+type listing map[seaweed.Key]Servers
+
+func (l listing) objects() (objects []store.Object) {
+	for key := range l {
+		objects = append(objects, key.Object())
+	}
+	return store.SortObjects(objects)
+}
+
+func (l listing) holdersOf(o store.Object) Servers { return l[seaweed.PlaceOf(o.ID()).Key] }
+
+// ofKind returns the objects of one kind, in order.
+func (l listing) ofKind(kind store.Kind) (objects []store.Object) {
+	for key := range l {
+		if o := key.Object(); o.Kind == kind {
+			objects = append(objects, o)
+		}
+	}
+	return store.SortObjects(objects)
+}
+
 // Objects implements store.ObjectStore.
 func (s *Store) Objects(ctx context.Context) ([]store.Object, error) {
 	servers := s.Servers()
-	if len(servers) < Copies {
-		return nil, fmt.Errorf("list the store's objects: %w: only %d are known", ErrTooFew, len(servers))
-	}
-	order := servers.Order(seaweed.CatalogGroup)
-	holders := make(map[seaweed.Key]Servers)
-	failed := listObjects(ctx, order, 0, holders)
-
-	// Repair may have copied an object to a server that had already answered, and removed it from one that had not.
-	// It moves copies only towards the front of the order, so a second look there finds the object.
-	var front Servers
-	for _, server := range order[:min(objectPutSpan, len(order))] {
-		if failed[server] == nil {
-			front = append(front, server)
-		}
-	}
-	failedAgain := listObjects(ctx, front, len(failed), holders)
-
-	var (
-		failures, unheard []error
-		absent            Servers
-	)
-	for i, server := range order {
-		err := failed[server]
-		if err == nil {
-			err = failedAgain[server]
-		}
-		// A retiring server is last in the order, wherever it was when it took its copies.
-		if err != nil && (i < objectListSpan || server.Retiring) {
-			failures = append(failures, fmt.Errorf("%s: %w", server.Name, err))
-			absent = append(absent, server)
-			if store.MustHear(ctx, server.StoreServer) {
-				unheard = append(unheard, failures[len(failures)-1])
-			}
-		}
-	}
-	if err := ctx.Err(); err != nil {
+	found, err := s.list(ctx)
+	if err != nil {
 		return nil, err
-	}
-	if err := CheckOneCluster(holders); err != nil {
-		return nil, err
-	}
-	var objects []store.Object
-	for key := range holders {
-		objects = append(objects, key.Object())
-	}
-	objects = store.SortObjects(objects)
-	// The data key is the oldest object. Without it, the others may be new machines that repair has yet to fill.
-	hasKey := slices.ContainsFunc(objects, func(o store.Object) bool { return o.Kind == store.KindKey })
-	oneMachineIsAbsent := absent.machines() == 1 && servers.machines() >= Copies && hasKey
-	if len(failures) >= Copies && !oneMachineIsAbsent {
-		return nil, fmt.Errorf("list the store's objects: %w: %v", ErrTooFew, failures)
-	}
-	if store.HearsOneOfTwo(ctx) && servers.mayHideTwoCopies(absent) {
-		unheard = failures
-	}
-	unnamed := slices.DeleteFunc(slices.Clone(absent), func(s *Server) bool { return !store.CountsAsAbsent(ctx, s.StoreServer) })
-	if servers.isMoreThanOneLoss(unnamed) {
-		unheard = failures
-	}
-	if len(unheard) > 0 {
-		return nil, fmt.Errorf("list the store's objects: %w: %v", store.ErrUnheard, unheard)
 	}
 	current, err := s.Current(ctx, servers)
 	if !current {
 		return nil, fmt.Errorf("list the store's objects: the list of store servers may be out of date (%v)", err)
 	}
-	return objects, nil
+	return found.objects(), nil
 }
 
-// isMoreThanOneLoss reports whether more is absent than one server, or one machine among several.
+// list lists every set that is in use, until it learns of no other. It asks the rest of the servers too if the sets that it
+// knows have failed, or may have old disks. The catalog may have left those, and any server may know where it has gone.
+func (s *Store) list(ctx context.Context) (listing, error) {
+	servers := s.Servers()
+	if len(servers) < Copies {
+		return nil, fmt.Errorf("list the store's objects: %w: only %d are known", ErrTooFew, len(servers))
+	}
+	defer s.hasListed.Store(true)
+	r := &lister{order: servers.Order(seaweed.CatalogGroup), found: listing{}}
+	for {
+		l := s.layout.Load()
+		var failure error
+		for _, set := range l.sets() {
+			failure = cmp.Or(failure, r.listSet(ctx, set))
+		}
+		if failure != nil || store.DoubtsDisks(ctx) {
+			failure = cmp.Or(failure, r.listRest(ctx, l.names()))
+		}
+		if err := cmp.Or(ctx.Err(), CheckOneCluster(r.found)); err != nil {
+			return nil, err
+		}
+		failure = cmp.Or(failure, s.learn(ctx, r.found))
+		switch {
+		case s.layout.Load() != l:
+		case failure != nil:
+			return nil, fmt.Errorf("list the store's objects: %w", failure)
+		default:
+			return r.found, nil
+		}
+	}
+}
+
+// A lister is one listing in progress.
+type lister struct {
+	order Servers
+	found listing
+	// failed has the errors of the servers that did not answer when all were asked. It is nil until then.
+	failed map[*Server]error
+}
+
+// absence has the servers that a listing has not heard from, and that count against it.
+type absence struct {
+	servers  Servers
+	failures []error
+}
+
+func (a *absence) add(server *Server, err error) {
+	if err != nil {
+		a.servers = append(a.servers, server)
+		a.failures = append(a.failures, fmt.Errorf("%s: %w", server.Name, err))
+	}
+}
+
+// checkExcused returns store.ErrUnheard if ctx demands the answer of one of the servers.
+func (a absence) checkExcused(ctx context.Context) error {
+	var unheard []error
+	for i, server := range a.servers {
+		if store.MustHear(ctx, server.StoreServer) {
+			unheard = append(unheard, a.failures[i])
+		}
+	}
+	if len(unheard) > 0 {
+		return fmt.Errorf("%w: %v", store.ErrUnheard, unheard)
+	}
+	return nil
+}
+
+// checkHeard returns store.ErrUnheard if ctx demands more answers from a set.
+func (a absence) checkHeard(ctx context.Context, set Servers) error {
+	unnamed := slices.DeleteFunc(slices.Clone(a.servers), func(s *Server) bool { return !store.CountsAsAbsent(ctx, s.StoreServer) })
+	if store.HearsOneOfTwo(ctx) && set.mayHideTwoCopies(a.servers) || set.isMoreThanOneLoss(unnamed) {
+		return fmt.Errorf("%w: %v", store.ErrUnheard, a.failures)
+	}
+	return a.checkExcused(ctx)
+}
+
+var errUnlisted = errors.New("it is one of the catalog's servers, and is not in the list of store servers")
+
+// listSet returns an error if it may have missed one of a set's objects.
+func (r *lister) listSet(ctx context.Context, set store.ServerSet) error {
+	members, unknown := r.order.named(set.Names)
+	// A rebuild may know a server only by its address, and that may be any of the set's.
+	nameless := slices.ContainsFunc(r.order, func(s *Server) bool { return s.Name == s.Addr })
+	if set.ID == 0 || len(unknown) > 0 && nameless {
+		return r.listFront(ctx)
+	}
+	failed := listObjects(ctx, members, len(unknown), !store.DoubtsDisks(ctx), r.found)
+	var absent absence
+	for _, server := range members {
+		absent.add(server, failed[server])
+	}
+	for _, name := range unknown {
+		standIn := &Server{StoreServer: actor.StoreServer{Name: name, Addr: name}}
+		members = append(members, standIn)
+		absent.add(standIn, errUnlisted)
+	}
+	if len(absent.servers) >= Copies {
+		return fmt.Errorf("%w: %v", ErrTooFew, absent.failures)
+	}
+	return absent.checkHeard(ctx, members)
+}
+
+// listRest asks the servers that have none of these names. Only a rebuild needs their answers.
+func (r *lister) listRest(ctx context.Context, names []string) error {
+	if r.failed == nil {
+		rest := slices.DeleteFunc(slices.Clone(r.order), func(s *Server) bool { return slices.Contains(names, s.Name) })
+		asking := ctx
+		if !slices.ContainsFunc(rest, func(s *Server) bool { return store.MustHear(ctx, s.StoreServer) }) {
+			var cancel func()
+			asking, cancel = context.WithTimeout(store.SkipSilent(ctx), slowPut)
+			defer cancel()
+		}
+		r.failed = listObjects(asking, rest, 0, false, r.found)
+	}
+	return r.absentNearFront(r.failed).checkExcused(ctx)
+}
+
+func (r *lister) absentNearFront(failed map[*Server]error) (absent absence) {
+	for i, server := range r.order {
+		// A retiring server is last in the order, wherever it was when it took its copies.
+		if i < objectListSpan || server.Retiring {
+			absent.add(server, failed[server])
+		}
+	}
+	return absent
+}
+
+// listFront is listSet for a store that has no named set.
+func (r *lister) listFront(ctx context.Context) error {
+	r.failed = listObjects(ctx, r.order, 0, false, r.found)
+
+	// Repair may have copied an object to a server that had already answered, and removed it from one that had not.
+	// It moves copies only towards the front of the order, so a second look there finds the object.
+	front := slices.DeleteFunc(slices.Clone(r.order[:min(objectPutSpan, len(r.order))]), func(s *Server) bool { return r.failed[s] != nil })
+	maps.Copy(r.failed, listObjects(ctx, front, len(r.failed), false, r.found))
+
+	absent := r.absentNearFront(r.failed)
+	// The data key is the oldest object. Without it, the others may be new machines that repair has yet to fill.
+	oneMachineIsAbsent := absent.servers.machines() == 1 && r.order.machines() >= Copies && len(r.found.ofKind(store.KindKey)) > 0
+	if len(absent.servers) >= Copies && !oneMachineIsAbsent {
+		return fmt.Errorf("%w: %v", ErrTooFew, absent.failures)
+	}
+	return absent.checkHeard(ctx, r.order)
+}
+
+// isMoreThanOneLoss reports whether more is absent than one server, or one machine or zone among several.
 func (all Servers) isMoreThanOneLoss(absent Servers) bool {
-	return len(absent) > 1 && (absent.machines() > 1 || all.machines() == 1)
+	oneMachine := absent.machines() == 1 && all.machines() > 1
+	oneZone := absent.InOneZone() && !all.InOneZone()
+	return len(absent) > 1 && !oneMachine && !oneZone
 }
 
 // mayHideTwoCopies reports whether the absent servers may be the only ones that have an object with two copies.
@@ -127,11 +240,14 @@ func (all Servers) mayHideTwoCopies(absent Servers) bool {
 	return len(present) < Copies
 }
 
-// machines counts the machines of the servers. A server whose machine is not known counts for one.
+// machine names the server's machine. One whose machine is not known has its own.
+func (s *Server) machine() string { return cmp.Or(s.Machine, s.Addr) }
+
+// machines counts the machines of the servers.
 func (all Servers) machines() int {
 	seen := make(map[string]bool)
 	for _, s := range all {
-		seen[cmp.Or(s.Machine, s.Addr)] = true
+		seen[s.machine()] = true
 	}
 	return len(seen)
 }
@@ -140,7 +256,7 @@ func (all Servers) machines() int {
 func (all Servers) atMostPerMachine(n int) (kept Servers) {
 	seen := make(map[string]int)
 	for _, s := range all {
-		machine := cmp.Or(s.Machine, s.Addr)
+		machine := s.machine()
 		seen[machine]++
 		if seen[machine] <= n {
 			kept = append(kept, s)
@@ -157,7 +273,8 @@ var errLagging = errors.New("it takes far longer than the others, so its disk ma
 //
 // A server with a stuck disk answers pings, and its call would take a minute to fail. So if the listing can do without
 // the last servers, they are left behind once they lag as they would in a put. They then count as down.
-func listObjects(ctx context.Context, servers Servers, absent int, holders map[seaweed.Key]Servers) map[*Server]error {
+// A brisk listing gives them only a moment, if it skips silent servers or they are silent already.
+func listObjects(ctx context.Context, servers Servers, absent int, brisk bool, holders listing) map[*Server]error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	maxSilence := giveUpAfter
@@ -190,7 +307,11 @@ func listObjects(ctx context.Context, servers Servers, absent int, holders map[s
 		var lagging <-chan time.Time
 		mustHear := slices.ContainsFunc(awaited, func(s *Server) bool { return store.MustHear(ctx, s.StoreServer) })
 		if absent+len(failed)+len(awaited) < Copies && !mustHear {
-			lagging = time.After(2*time.Since(began) + slowPut)
+			patience := slowPut
+			if brisk && (store.SkipsSilent(ctx) || !slices.ContainsFunc(awaited, func(s *Server) bool { return !s.Silent() })) {
+				patience = tick
+			}
+			lagging = time.After(2*time.Since(began) + patience)
 		}
 		select {
 		case <-lagging:
@@ -204,7 +325,9 @@ func listObjects(ctx context.Context, servers Servers, absent int, holders map[s
 				failed[a.server] = a.err
 			}
 			for key := range a.keys {
-				holders[key] = append(holders[key], a.server)
+				if !slices.Contains(holders[key], a.server) {
+					holders[key] = append(holders[key], a.server)
+				}
 			}
 		}
 	}

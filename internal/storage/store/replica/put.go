@@ -26,16 +26,19 @@ const awaitNewList = 100 * time.Millisecond
 // Put implements store.Store. It keeps three writes going to servers that answer, until three have
 // succeeded. A write to a silent server is not cancelled, so a wrong suspicion costs only a spare copy.
 func (s *Store) Put(ctx context.Context, id actor.PackID, data []byte) error {
-	var takers []actor.StoreServer
+	inTurn := func(ctx context.Context, put func() error) error {
+		return s.Link.Do(iopriority.With(ctx, iopriority.Upload), len(data), put)
+	}
 	// Clients wait for the catalog, so its small segments do not queue behind checkpoints.
 	if store.IsObject(id) && len(data) <= smallObject {
-		return s.putCopies(ctx, id, data, &takers)
-	}
-	put := func(ctx context.Context) error {
-		return s.Link.Do(iopriority.With(ctx, iopriority.Upload), len(data), func() error { return s.putCopies(ctx, id, data, &takers) })
+		return s.putObject(ctx, id, data)
 	}
 	if store.IsObject(id) {
-		return put(ctx)
+		return inTurn(ctx, func() error { return s.putObject(ctx, id, data) })
+	}
+	var takers []actor.StoreServer
+	put := func(ctx context.Context) error {
+		return inTurn(ctx, func() error { return s.putCopies(ctx, s.order(id), id, data, &takers) })
 	}
 	// A retirement sees every copy that was made before it began. It may miss a later one, from a process whose list is old.
 	for {
@@ -53,13 +56,12 @@ func (s *Store) Put(ctx context.Context, id actor.PackID, data []byte) error {
 }
 
 // putCopies does the work of Put, once it is the put's turn on the link. It adds the servers that take a copy to takers.
-func (s *Store) putCopies(ctx context.Context, id actor.PackID, data []byte, takers *[]actor.StoreServer) error {
+func (s *Store) putCopies(ctx context.Context, order Servers, id actor.PackID, data []byte, takers *[]actor.StoreServer) error {
 	var writers sync.WaitGroup
 	defer writers.Wait() // The writers use data, which Put must not keep.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 
-	order := s.order(id)
 	untried := slices.DeleteFunc(slices.Clone(order), func(s *Server) bool { return s.Retiring })
 	if store.IsObject(id) {
 		untried = untried[:min(objectPutSpan, len(untried))]
@@ -261,7 +263,8 @@ func appendNames(facts []string, fact string, names []string) []string {
 }
 
 // Delete implements store.Store. It does not wait for up to two servers that are down. The pack had three copies, so
-// found is still right, and repair deletes what those servers hold when they return.
+// found is still right, and repair deletes what those servers hold when they return. With more down, it needs most of twice
+// as many servers. It may then miss a pack altogether, which the scrubber deletes.
 //
 // Delete asks the servers beyond the likely ones only if the likely ones had some of the copies, and not all. The
 // collector tries many names that never existed, and each would cost a call to every server. Repair finds what is
@@ -293,6 +296,10 @@ func (s *Store) Delete(ctx context.Context, id actor.PackID) (found bool, err er
 	enough := len(failures) < min(Copies, len(order))
 	if deleted > 0 && deleted+len(failures) < Copies {
 		order[split:].Each(deleteOn)
+	} else if !enough { // Puts and repair have gone round those servers.
+		further := min(2*likely, len(order))
+		order[split:further].Each(deleteOn)
+		enough = 2*len(failures) < further
 	}
 	if err := ctx.Err(); err != nil {
 		return deleted > 0, err

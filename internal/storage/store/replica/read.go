@@ -62,6 +62,7 @@ func idlestFirst(copies Servers) {
 // current list of servers.
 func (s *Store) readFromServers(ctx context.Context, id actor.PackID, ranges []store.Range, check func([]byte) error) ([]byte, error) {
 	servers := s.Servers()
+	l := s.layout.Load()
 	quick := ctx
 	if check != nil {
 		quick = seaweed.CallerChecks(ctx)
@@ -75,6 +76,15 @@ func (s *Store) readFromServers(ctx context.Context, id actor.PackID, ranges []s
 	data, err = s.search(ctx, servers, id, ranges, check)
 	if !isVerdict(err) {
 		return data, err
+	}
+	if store.IsObject(id) && l.established.ID != 0 { // Only that set's servers had to answer.
+		stands, err := s.stands(ctx, l)
+		if err != nil {
+			return nil, err
+		}
+		if !stands {
+			return s.readFromServers(ctx, id, ranges, check)
+		}
 	}
 	if current, listErr := s.Current(ctx, servers); !current {
 		return nil, fmt.Errorf("read pack %s: the list of store servers may be out of date (%v)", id, listErr)

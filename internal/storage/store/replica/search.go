@@ -27,8 +27,9 @@ type copySearch struct {
 	store     *Store
 	id        actor.PackID
 	ranges    []store.Range
-	queue     Servers // queue has all the servers, in the order in which they are asked.
-	preferred Servers // preferred has the servers that should hold the pack.
+	queue     Servers  // queue has all the servers, in the order in which they are asked.
+	preferred Servers  // preferred has the servers that should hold the pack.
+	named     []string // named has the only servers whose word is needed, or is nil if all are.
 	answers   chan answer
 
 	asked      int         // asked counts the servers of queue that have been asked.
@@ -60,6 +61,9 @@ func (s *Store) search(
 		hedgeTimer: time.NewTimer(callTimeout),
 	}
 	defer q.hedgeTimer.Stop()
+	if l := s.layout.Load(); store.IsObject(id) && l.established.ID != 0 {
+		q.named = l.names()
+	}
 
 	q.askNext(ctx)
 	for answered := 0; answered < len(queue); {
@@ -84,7 +88,7 @@ func (s *Store) search(
 
 // readOrder returns all the servers in the order in which a read should ask them, and the ones that should hold the pack.
 func (s *Store) readOrder(ctx context.Context, servers Servers, id actor.PackID) (queue, preferred Servers) {
-	order := servers.Order(seaweed.GroupOfPack(id))
+	order := s.orderAmong(servers, id)
 	preferred = order[:min(Copies, len(order))]
 	// Every machine wants the same few packs of a template, so each machine starts at a different copy.
 	if id.Fence == actor.TemplateFence {
@@ -187,6 +191,7 @@ func (q *copySearch) accept(a answer, check func([]byte) error) bool {
 		q.needsRepair = true
 	case errors.Is(a.err, store.ErrNotFound):
 		q.needsRepair = q.needsRepair || slices.Contains(q.preferred, a.server)
+	case q.named != nil && !slices.Contains(q.named, a.server.Name):
 	default:
 		q.needsRepair = q.needsRepair || errors.Is(a.err, seaweed.ErrUnreadable)
 		q.failures = append(q.failures, fmt.Errorf("%s: %w", a.server.Name, a.err))

@@ -18,6 +18,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/policy/iopriority"
+	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 	"github.com/torpor-dev/torpor/internal/support/pagecache"
 )
@@ -59,10 +60,13 @@ type Store struct {
 	// fullSince is when a put first found the store full. It is nil if a pack has been stored since.
 	fullSince atomic.Pointer[time.Time]
 
+	hasListed atomic.Bool // hasListed is set once a listing of the objects has asked the servers.
+
 	hedges, detours, badCopies, direct atomic.Int64 // These count for Stats.
 
-	mu      sync.Mutex // mu serializes the changes of servers.
+	mu      sync.Mutex // mu serializes the changes of servers and of layout.
 	servers atomic.Pointer[Servers]
+	layout  atomic.Pointer[layout]
 	ignored []actor.StoreServer // ignored is guarded by mu.
 }
 
@@ -70,6 +74,7 @@ type Store struct {
 func New(keys *trust.Keys, machine string, log *slog.Logger) *Store {
 	s := &Store{Warm: new(pagecache.Budget), keys: keys, machine: machine, log: log, needsRepair: make(chan actor.PackID, 256)}
 	s.servers.Store(new(Servers))
+	s.layout.Store(new(layout))
 	return s
 }
 
@@ -185,7 +190,24 @@ func (s *Store) Local(id actor.PackID) bool {
 	return slices.ContainsFunc(order[:min(Copies, len(order))], func(server *Server) bool { return server.files != nil })
 }
 
-func (s *Store) order(id actor.PackID) Servers { return s.Servers().Order(seaweed.GroupOfPack(id)) }
+// order returns the servers, with the likeliest to have a pack first.
+func (s *Store) order(id actor.PackID) Servers { return s.orderAmong(s.Servers(), id) }
+
+func (s *Store) orderAmong(servers Servers, id actor.PackID) Servers {
+	order := servers.Order(seaweed.GroupOfPack(id))
+	if names := s.NamedFor(id); names != nil {
+		return order.NamedFirst(names)
+	}
+	return order
+}
+
+// NamedFor returns CatalogServers for an object, and nil for any other pack.
+func (s *Store) NamedFor(id actor.PackID) []string {
+	if !store.IsObject(id) {
+		return nil
+	}
+	return s.CatalogServers()
+}
 
 // NeedsRepair yields packs of which a read found one copy good, and another damaged or missing. It drops them if nobody listens.
 func (s *Store) NeedsRepair() <-chan actor.PackID { return s.needsRepair }

@@ -51,3 +51,26 @@ func TestNothingMovesUntilMachinesShareAZone(t *testing.T) {
 		}
 	}
 }
+
+func TestNoZoneHasThreeOfTheCatalogsServers(t *testing.T) {
+	t.Parallel()
+	for zones, size := range map[int]int{1: 5, 2: 4, 3: 5, 7: 5} {
+		all := zoned(14, zones)
+		members, _ := all.named(all.chooseSet(nil, func(*Server) bool { return false }))
+		if len(members) != size || members.machines() != size {
+			t.Fatalf("with %d zones, the set has %d servers on %d machines", zones, len(members), members.machines())
+		}
+		for _, lost := range members {
+			hasFailed := func(s *Server) bool { return s.Zone == lost.Zone }
+			next, _ := all.named(all.chooseSet(members, hasFailed))
+			for _, s := range slices.Concat(members, next) {
+				if zones > 1 && max(members.inZone(s.Zone), next.inZone(s.Zone)) >= Copies {
+					t.Errorf("with %d zones, %s has three of the set", zones, s.Zone)
+				}
+				if !hasFailed(s) && !slices.Contains(next, s) {
+					t.Errorf("with %d zones, %s has been replaced though it works", zones, s.Name)
+				}
+			}
+		}
+	}
+}
