@@ -33,8 +33,10 @@ type Record struct {
 
 	// Unsaved is set while a crash would lose a request, work done under a hold, or what an idle guest has changed.
 	Unsaved bool
-	// Settled divides the requests: each one up to it is in Head, or is in Lost.
-	Settled   Seq
+	// Settled divides the requests: each one up to it is in Head, in Lost or in Open.
+	Settled Seq
+	// Open has the concurrent requests that had not begun their responses at Head's cut. Head holds only a part of their work.
+	Open      []SeqRange
 	Rollbacks uint64
 	// Lost has the latest ranges of requests that rollbacks undid, oldest first.
 	Lost []SeqRange
@@ -213,7 +215,17 @@ type Garbage struct {
 type Template struct {
 	Name string `json:"name"`
 	Spec
-	UID  UID  `json:"-"`
+	Provenance
+	Created time.Time `json:"created,omitzero"` // Created is zero if a release that kept no dates made the template.
+	// Replaced is set once another template has taken this one's name. It then has another, and goes with its last actor.
+	Replaced bool `json:"replaced,omitempty"`
+	// Tenant and Sharing are set only in the API's answers. Both go by the template's name.
+	Tenant string `json:"tenant,omitempty"`
+	Sharing
+	// Copy is set on one owner's stored copy of another's template.
+	Copy bool `json:"-"`
+
+	UID  UID  `json:"id,omitzero"`
 	Root Root `json:"-"` // the files, and with Warm the booted memory too
 	// Build names the sandbox build that saved the template's memory, like Head.Build.
 	Build string `json:"build,omitempty"`
@@ -225,9 +237,10 @@ type Template struct {
 	Ready bool `json:"-"`
 
 	// Snapshot is set if the template was made from an actor, and Of names that actor.
-	Snapshot bool   `json:"snapshot,omitempty"`
-	Of       ID     `json:"-"` // that actor
-	Origin   Origin `json:"-"`
+	Snapshot bool `json:"snapshot,omitempty"`
+	Of       ID   `json:"-"` // that actor
+	// Origin is all set for a snapshot. For a template that was made from another's files, it has only the pin that keeps those.
+	Origin Origin `json:"-"`
 }
 
 // Spec is the part of a template that its author chooses.
@@ -251,6 +264,12 @@ type Spec struct {
 	Processes int     `json:"processes"` // threads count too
 	// MaxBusy limits how long one request, stream or hold may last.
 	MaxBusy time.Duration `json:"max_busy_ns"`
+	// Concurrent has the template's own port served like any other: a request does not wait for the last to begin its response.
+	// 200 requests of 1 s then take 1 s, and not 200. It is off because the guest must then guard its own state, and a checkpoint
+	// may hold half of a request. Turn it on for a web app, or for any server with long polls. See journal/concurrent-requests.md.
+	Concurrent bool `json:"concurrent,omitempty"`
+	// CheckpointEvery, unless it is zero, takes the place of the nodes' --checkpoint-every.
+	CheckpointEvery time.Duration `json:"checkpoint_every_ns,omitempty"`
 	// IgnoreSync keeps a guest's fsync from making its answers durable. That spares each such answer the time of a save.
 	// It is off because a crash then undoes commits that a database has confirmed. Turn it on for a guest
 	// whose files can be made again, such as a build's. See journal/fsync.md.

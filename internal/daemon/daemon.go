@@ -30,8 +30,11 @@ import (
 	"github.com/torpor-dev/torpor/internal/gateway/listener"
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/instance"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/nodelog"
 	"github.com/torpor-dev/torpor/internal/policy/iopriority"
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/logged"
 	"github.com/torpor-dev/torpor/internal/router"
 	"github.com/torpor-dev/torpor/internal/sandbox/gvisor"
 	"github.com/torpor-dev/torpor/internal/sandbox/headerproxy"
@@ -126,6 +129,8 @@ type daemon struct {
 	single store.Scanner
 
 	registry *registry.Registry
+	// logged is the registry as the node uses it. It is nil in a cluster that has no keepers.
+	logged *logged.Registry
 	// addresses has those of the cluster's machines, which guests may not reach.
 	addresses clusterAddresses
 
@@ -141,6 +146,9 @@ type daemon struct {
 	// inquiryWait is how long this node, as it starts, waits for another registry's writer to answer. A test raises it.
 	inquiryWait time.Duration
 
+	// logClient opens this node's logs. It is nil if the store has no keepers.
+	logClient *nodelog.Client
+
 	vault *vault.Vault
 	proxy *headerproxy.Proxy
 
@@ -151,7 +159,12 @@ type daemon struct {
 	session     *registry.Session
 	drain
 
-	router *router.Router
+	router   *router.Router
+	dialer   *peer.Dialer
+	holdings *router.Holdings
+	copier   *copier
+	quotas   *workerQuotas
+
 	// nodeNames has the names of the live nodes.
 	nodeNames atomic.Pointer[[]string]
 	// board gathers the cluster's overview. It is nil until there is a router.
@@ -215,10 +228,13 @@ func (d *daemon) start(ctx context.Context) error {
 		d.loadDataKey,
 		d.startCatalog,
 		d.agreeOnFormat,
+		d.findKeepers,
 		d.startSecrets,
 		d.startRuntime,
+		d.startTenants,
 		d.startNode,
 		d.startRouter,
+		d.startLog,
 		d.startRepair,
 		d.exportGauges,
 		d.startBaseTemplate,

@@ -14,6 +14,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/token"
 	"github.com/torpor-dev/torpor/internal/gateway/api"
+	"github.com/torpor-dev/torpor/internal/gateway/e2b"
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/instance"
 	"github.com/torpor-dev/torpor/internal/node/peer"
@@ -22,6 +23,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/registry/server"
 	"github.com/torpor-dev/torpor/internal/router"
 	"github.com/torpor-dev/torpor/internal/sandbox/gvisor"
+	"github.com/torpor-dev/torpor/internal/sandbox/network"
 	"github.com/torpor-dev/torpor/internal/sandbox/volume"
 	"github.com/torpor-dev/torpor/internal/sandbox/volume/templatemount"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
@@ -140,7 +142,7 @@ func (d *daemon) startRuntime(ctx context.Context) error {
 		Agent:     filepath.Join(d.Bin, "torpor-agent"),
 		Metrics:   d.metrics,
 		Log:       d.Log,
-		NextRound: d.registry.NextRound,
+		NextRound: d.nextRound,
 	}
 	keeper := d.newBuildKeeper()
 	rt.Engine, err = checkpoint.NewEngine(checkpoint.Config{
@@ -247,6 +249,7 @@ func (d *daemon) startNode(ctx context.Context) error {
 		Memory:          d.Memory,
 		CheckpointEvery: d.CheckpointEvery,
 		Link:            link{d},
+		Tenants:         d.quotas,
 		Stray:           d.awayFromPacks,
 		HandOver:        d.handOver,
 		ComeBack:        d.comeBack,
@@ -258,14 +261,19 @@ func (d *daemon) startNode(ctx context.Context) error {
 	if d.StandIn != nil {
 		cfg.Link = nil
 	}
+	d.useLog(&cfg)
 	d.node = node.New(cfg)
 	if d.StandIn == nil {
 		d.startMemoryBound()
 	}
 	d.restoreDrain()
 	peerServer := peer.NewServer(localNode{d.node, d}, d.Keys.ResumingTLS(), d.Lease, d.Log)
+	d.dialer = peer.NewDialer(d.Keys.ResumingTLS(), d.Lease)
+	d.holdings = router.ShareHoldings(peerServer, d.dialer)
+	peer.PermitsQuestion.Handle(peerServer, d.quotas.grant)
 	d.answerOverviewQuestions(peerServer)
 	peer.OutputQuestion.Handle(peerServer, d.liveOutput)
+	peer.HeldQuestion.Handle(peerServer, d.answerHeld)
 	if err := d.serve(peerServer, d.PeerListen); err != nil {
 		return err
 	}
@@ -283,12 +291,13 @@ func (d *daemon) startNode(ctx context.Context) error {
 
 // startRouter makes the router, and keeps it told of the live nodes.
 func (d *daemon) startRouter(ctx context.Context) error {
-	dialer := peer.NewDialer(d.Keys.ResumingTLS(), d.Lease)
+	dialer := d.dialer
 	d.router = router.New(router.Config{
 		Self:       d.self.Holder,
 		Registry:   d.registry,
 		Machines:   d.machines,
 		Forks:      forks{d},
+		Holdings:   d.holdings,
 		Recovering: d.session.Recovering,
 		Lease:      d.Lease,
 		Metrics:    d.metrics,
@@ -302,6 +311,7 @@ func (d *daemon) startRouter(ctx context.Context) error {
 	})
 	d.startOverview(dialer)
 	d.logs = d.logSources(dialer)
+	d.background(func(ctx context.Context) { d.quotas.keepClaiming(ctx, dialer) })
 	d.metrics.Gauge("torpor_lifelines", "Nodes whose death this one would see at once.", dialer.Lifelines.Load)
 	lifelines := &lifelines{daemon: d, dialer: dialer, watched: map[actor.Holder]context.CancelFunc{}}
 	watch, started := d.watching(ctx)
@@ -313,7 +323,7 @@ func (d *daemon) startRouter(ctx context.Context) error {
 			d.addresses.note(d.lifetime, n.Addr, n.Addresses)
 		}
 		d.nodeNames.Store(&names)
-		dialer.SetCount(len(nodes))
+		dialer.SetNodes(nodes)
 		d.router.SetNodes(nodes)
 		lifelines.setNodes(watch, nodes)
 	})
@@ -333,6 +343,7 @@ func (d *daemon) startAPI(ctx context.Context) error {
 	s := &http.Server{
 		Handler: api.New(api.Config{
 			E2BBackground: d.E2BBackground,
+			E2BBuilds:     &e2b.Builds{Builder: d.newBuilder, Lifetime: d.lifetime, Self: d.self.Holder},
 			EnvKey:        d.packKey.Derive("environment variables"),
 			Tokens:        tokens,
 			Vault:         d.vault,
@@ -346,7 +357,12 @@ func (d *daemon) startAPI(ctx context.Context) error {
 			Logs:          d.logs,
 			Build:         d.buildTemplate,
 			Base:          d.base,
+			CatchUp:       d.catchUp,
 			Members:       d.members,
+			Copy:          d.copier.copy,
+			DialFor:       d.dialFor,
+			CheckEgress:   network.CheckFor,
+			WebhookSecret: d.webhookKey().Secret,
 			Draining:      d.draining.Load,
 			Metrics:       d.metrics,
 			Log:           d.Log,

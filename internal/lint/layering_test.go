@@ -37,8 +37,9 @@ var groups = []group{
 	{"auth", nil},
 	{"policy", nil},
 	{"telemetry", []string{"policy", "support/wait"}},
-	{"template", []string{"support", "auth", "agent/protocol"}},
-	{"registry", []string{"support", "auth", "policy", "telemetry"}},
+	{"template", []string{"support", "auth", "agent/protocol", "agent/inode"}},
+	{"nodelog", []string{"support"}},
+	{"registry", []string{"support", "auth", "policy", "telemetry", "nodelog"}},
 	{"storage", []string{"support", "auth", "policy", "telemetry"}},
 	{"sandbox", []string{"support", "auth", "policy", "telemetry"}},
 	{"node/instance", []string{"node", "policy", "telemetry", "storage", "sandbox", "support", "agent/protocol"}},
@@ -46,11 +47,15 @@ var groups = []group{
 	{"router", []string{"policy", "telemetry", "support/wait", "node/peer"}},
 	{"gateway", []string{
 		"router", "node/peer", "registry", "template", "auth", "policy", "telemetry", "support/wait", "support/textfile", "agent/protocol",
+		"builder", "client",
 	}},
 	{"daemon", []string{
+		"nodelog",
 		"gateway", "router", "node", "sandbox", "storage", "registry", "template", "telemetry", "policy", "auth", "support", "agent/protocol",
+		"builder", "client",
 	}},
 	{"client", []string{"agent/protocol", "agent/tree", "support/wait", "support/textfile"}},
+	{"builder", []string{"client", "template", "support", "agent/protocol", "agent/step"}},
 	{"admin", []string{"client", "registry", "storage", "sandbox", "template", "auth", "policy", "support/wait", "support/textfile"}},
 }
 
@@ -109,6 +114,11 @@ func TestFinerLayering(t *testing.T) {
 			why:  "the guest agent is in every checkpoint, so it stays small",
 			from: []string{"agent", "cmd/torpor-agent"},
 			only: []string{"agent"},
+		},
+		{
+			why:  "the keeper is copied into the store server's source",
+			from: []string{"nodelog/keeper", "nodelog/wire"},
+			only: []string{"nodelog/wire"},
 		},
 		{
 			why:  "the checker must not share the mistakes of what it checks",

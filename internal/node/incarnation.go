@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -25,10 +26,11 @@ type incarnation struct {
 	activated actor.Record // activated is the record that began the incarnation. It never changes.
 	// latestStep is the revision of the activation, or of the latest delivery or hold. Output waits for the catalog to have it.
 	latestStep atomic.Int64
+	// recordedStep is a value of latestStep that the catalog is known to have.
+	recordedStep atomic.Int64
 
-	// These are fixed before the incarnation is published. logSource is the instance, if that is a LogSource.
-	instance  Instance
-	logSource LogSource
+	// instance is fixed before the incarnation is published.
+	instance Instance
 
 	// ctx ends, with the reason, as soon as anyone knows that the incarnation is over.
 	ctx context.Context
@@ -50,37 +52,33 @@ type incarnation struct {
 	// A guest goes on before its cut has fixed the ledger, so the cut could otherwise hold an answer without the work behind it.
 	cutMu sync.Mutex
 
+	// The exported fields of progress belong to the actor's goroutine, and Node.mu guards the others.
+	progress lifecycle.Progress
+
 	// Node.mu guards these fields.
 	activity
 	exchanges map[*exchange]struct{}
-	doubt     doubt
-	tallies   tallies // Only the actor's goroutine changes tallies.
-	inCall    bool    // inCall is set while the guest has an outbound connection in use.
-	unsaved   bool    // unsaved is rec.Unsaved, for other goroutines.
+	// unanswered has the open requests. Those in awaitingEpoch wait for the actor's goroutine. See concurrent.go.
+	unanswered    openRequests
+	awaitingEpoch []*exchange
+	doubt         doubt
+	tallies       tallies // Only the actor's goroutine changes tallies.
+	inCall        bool    // inCall is set while the guest has an outbound connection in use.
+	unsaved       bool    // unsaved is rec.Unsaved, for other goroutines.
 	// abandonedFrom is when a request came whose response has since been broken off from outside. followCallsLocked clears it.
 	abandonedFrom time.Time
 	committed     actor.Record  // committed is rec as of the latest commit. Until the first, it is the record before the activation.
 	headMoved     chan struct{} // headMoved is closed and replaced at each commit.
-	unsavedAt     time.Time     // unsavedAt is when the first answer was given that is in no complete checkpoint.
-	uncutAt       time.Time     // uncutAt is when the first answer was given that is in no cut.
-	cutEpoch      actor.Epoch   // cutEpoch is the last epoch that a cut has ended.
-	// lastSavedFrom is when the first answer was given that the latest commit saved. See oldestUnsavedLocked.
-	lastSavedFrom time.Time
 
 	// The remaining fields belong to the actor's goroutine.
 	rec              actor.Record  // rec is the record as of this node's latest step.
-	epoch            actor.Epoch   // epoch is that of the next request. The registry hears of it with that request.
-	dueAt            time.Time     // dueAt is when the next checkpoint is due. It is zero if no promise calls for one.
-	dirty            bool          // dirty is set if the instance differs from the last cut, or if that cut was not saved.
 	save             *save         // save is the one in progress, or nil.
-	savedAt          time.Time     // savedAt is the time of the latest commit.
-	lastSaveErr      error         // lastSaveErr is set if the last save failed.
-	retryAt          time.Time     // retryAt is when a failed save may be tried again.
 	warnedAt         time.Time     // warnedAt is when a failed save was last logged.
 	durable          *tracing.Span // durable is the span of a request that waits for the next cut.
 	halted           bool          // halted is set once a reboot has halted the instance.
 	rebooted         bool          // rebooted is set once that reboot has been committed.
 	listened         bool          // listened is set if the template's port was open when the node last looked.
+	line             line
 	outboundCalls    outboundCalls
 	loweringFailedAt time.Time // loweringFailedAt is when the guest last could not be lowered while it waited.
 	calls            lifecycle.Calls
@@ -94,6 +92,8 @@ type incarnation struct {
 	hasWakeTimer bool
 	// thawed is made at a freeze, and closed at the thaw that follows it. Otherwise it is nil.
 	thawed chan struct{}
+	// streamsAsleep is set if the routers of some streams wait for that thaw.
+	streamsAsleep bool
 	// watchedCommit is the revision of the last commit that watchCatalog has waited for.
 	watchedCommit int64
 	// After obstacle has kept a request from being delivered, the request is tried again at dialAt.
@@ -107,11 +107,11 @@ type incarnation struct {
 // activity is what an incarnation's requests are doing. Each field has the meaning that it has in lifecycle.Incarnation.
 type activity struct {
 	awaitingResponse bool
+	addingTimers     int
 	working          int
 	open             int
 	holdUntil        time.Time
 	lastBusy         time.Time
-	awaited          actor.Epoch
 }
 
 // newIncarnation returns the incarnation that takes an actor from the record before to the record activated.
@@ -121,7 +121,7 @@ func newIncarnation(n *Node, spec actor.Spec, before, activated actor.Record) *i
 		node:         n,
 		spec:         spec,
 		activated:    activated,
-		epoch:        activated.Epoch,
+		progress:     lifecycle.NewProgress(activated),
 		committed:    before,
 		active:       make(chan struct{}),
 		endRecorded:  make(chan struct{}),
@@ -134,10 +134,14 @@ func newIncarnation(n *Node, spec actor.Spec, before, activated actor.Record) *i
 	return inc
 }
 
-// allowSaveNow forgets a failed save, so that a pause, a fork or a reboot gets a try of its own at once.
-func (inc *incarnation) allowSaveNow() {
-	inc.lastSaveErr = nil
-	inc.retryAt = time.Time{}
+// checkpointEvery returns the interval of promise 1 for this actor.
+func (inc *incarnation) checkpointEvery() time.Duration {
+	return cmp.Or(inc.spec.CheckpointEvery, inc.node.cfg.CheckpointEvery)
+}
+
+// owesResponseLocked reports whether any request, concurrent or not, has yet to begin its response.
+func (inc *incarnation) owesResponseLocked() bool {
+	return inc.awaitingResponse || len(inc.unanswered.bySeq) > 0
 }
 
 // finishByLocked returns until when it is worth waiting for the guest to finish every response.
@@ -211,6 +215,11 @@ func (a *localActor) apply(s ownership.Step) bool {
 	if err != nil {
 		a.fail(err)
 		return false
+	}
+	before := a.inc.rec
+	willShow := s.Work || rec.Unsaved && !before.Unsaved
+	if willShow && rec.Revision != before.Revision { // A step that has gone to the node's log leaves the revision as it was.
+		a.inc.latestStep.Store(rec.Revision)
 	}
 	a.inc.rec = rec
 	a.fence = rec.Fence

@@ -6,7 +6,7 @@
 // returned. The comments call that a late copy. So each transaction is conditional on something that its own success
 // destroys for good, and each caller can tell its own write from another's.
 //
-// Registry has the calls for actors, templates, nodes and garbage. Timers, Tokens, Workspaces, ServiceClock and Catalog
+// Registry has the calls for actors, templates, nodes and garbage. Timers, Tokens, Workspaces, ServiceClock, NodeLogs and Catalog
 // each have the calls for one further subject, and share the Registry's connections.
 //
 // It and the packages below it may import support, auth, policy and telemetry.
@@ -55,6 +55,7 @@ type Registry struct {
 
 	session   atomic.Pointer[Session] // session is the result of the latest Join, or nil.
 	templates *lru.Cache[family, actor.Template]
+	accounts  atomic.Pointer[Accounts] // accounts is the result of Tenants.Known, or nil.
 
 	replaced context.Context // replaced ends at the first ErrReplaced, or at Disown.
 	replace  context.CancelCauseFunc
@@ -63,9 +64,13 @@ type Registry struct {
 
 	interimWriter atomic.Pointer[InterimWriter]
 
+	logs logState
+
 	life context.Context // life ends at Close.
 	stop context.CancelFunc
 	wg   sync.WaitGroup
+
+	folderKeeper folderKeeper
 }
 
 // Connect needs one member's HOST:PORT, and learns the others, remembering them in dir if that is not empty.

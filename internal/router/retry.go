@@ -36,7 +36,7 @@ func (rr *routedRequest) resultOf(ctx context.Context, rt *route, err error) (se
 // prepareRetry notes why an attempt failed, and returns how long to wait before the next.
 // If another attempt would be of no use, it returns the client's error instead.
 func (rr *routedRequest) prepareRetry(rt *route, err error) (delay time.Duration, refusal error) {
-	onlyChoice := rt.rec.Held() || rt.workerWait == 0
+	onlyChoice := !rt.remembered && (rt.rec.Held() || rt.workerWait == 0)
 	if back, ok := errors.AsType[*peer.TurnedBack](err); ok {
 		return rr.noteTurnedBack(rt, back, onlyChoice)
 	}
@@ -56,6 +56,9 @@ func (rr *routedRequest) noteUnreachable(rt *route, err error, onlyChoice bool) 
 	if rr.Kind == peer.Reboot && rr.saving {
 		rr.obstacle = "the reboot has begun, and its save has not ended: " + err.Error()
 	}
+	if rt.remembered { // Otherwise each repeat of the request would be left in doubt by a node that the actor may have left.
+		rr.router.remember(peer.Holding{ID: rr.ID})
+	}
 	rr.router.nodes.markSuspect(rt.to)
 	return rr.search.Unreachable(onlyChoice)
 }
@@ -64,6 +67,9 @@ func (rr *routedRequest) noteUnreachable(rt *route, err error, onlyChoice bool) 
 func (rr *routedRequest) noteTurnedBack(rt *route, back *peer.TurnedBack, onlyChoice bool) (delay time.Duration, refusal error) {
 	switch back.Reason {
 	case peer.Stale:
+		if rt.remembered && rt.after == 0 {
+			return 0, nil // That is usual, and a request tries at most two holdings.
+		}
 		return rr.search.Stale(), nil
 
 	case peer.Swamped:
@@ -75,6 +81,7 @@ func (rr *routedRequest) noteTurnedBack(rt *route, back *peer.TurnedBack, onlyCh
 		return delay, nil
 
 	case peer.Busy:
+		rr.router.paces.Heard(back.Pace)
 		rr.obstacle = back.Detail
 		rr.router.setObstacle(rr.queue, back.Detail)
 		return rr.search.Busy(onlyChoice), nil

@@ -9,8 +9,8 @@ import (
 	"github.com/torpor-dev/torpor/internal/lab/workload"
 )
 
-// targetP99 is the p99 that Torpor aims to keep.
-const targetP99 Millis = 500
+// TargetP99 is the p99 that Torpor aims to keep.
+const TargetP99 Millis = 500
 
 // leadIn is the load before each step that is checked, but not timed. A step's traffic is a new draw, so it
 // begins with none of its busy actors in RAM, and without this a short step would seem worse than a long one.
@@ -24,15 +24,11 @@ func (c Crowd) climb(ctx context.Context, r *run, active int) error {
 	}
 	var steps []Phase
 	for _, rate := range slices.Sorted(slices.Values(c.Climb)) {
-		arrivals := c.withHolds(workload.Agents(r.rand, active, rate*float64(r.workers), leadIn+c.Step))
-		for i := range arrivals {
-			arrivals[i].At -= leadIn
-		}
-		phases, err := r.play(ctx, arrivals, c.Step, []string{fmt.Sprint("rate ", rate)}, nil)
+		phase, err := c.playStep(ctx, r, fmt.Sprint("rate ", rate), active, rate, c.Step)
 		if err != nil {
 			return err
 		}
-		steps = append(steps, phases...)
+		steps = append(steps, phase)
 		n := len(steps)
 		if n >= 2 && !steps[n-1].metTarget() && !steps[n-2].metTarget() {
 			break
@@ -43,10 +39,23 @@ func (c Crowd) climb(ctx context.Context, r *run, active int) error {
 	return nil
 }
 
-func (p Phase) metTarget() bool { return p.Rows[0].Latency.P99 < targetP99 }
+// playStep plays a lead-in, and then one phase at a rate for each worker.
+func (c Crowd) playStep(ctx context.Context, r *run, name string, active int, rate float64, length time.Duration) (Phase, error) {
+	arrivals := c.withHolds(workload.Agents(r.rand, active, rate*float64(r.workers), leadIn+length))
+	for i := range arrivals {
+		arrivals[i].At -= leadIn
+	}
+	phases, err := r.play(ctx, arrivals, length, []string{name}, nil)
+	if err != nil {
+		return Phase{}, err
+	}
+	return phases[0], nil
+}
 
-// wakes returns how many requests a second were answered by an actor that was not running.
-func (p Phase) wakes() (perSecond float64) {
+func (p Phase) metTarget() bool { return p.Rows[0].Latency.P99 < TargetP99 }
+
+// Wakes returns how many requests a second were answered by an actor that was not running.
+func (p Phase) Wakes() (perSecond float64) {
 	for _, row := range p.Rows {
 		if slices.Contains(wokeFrom[1:], row.Name) {
 			perSecond += float64(row.Requests) / p.Seconds
@@ -60,8 +69,8 @@ func describeHighestStep(steps []Phase) string {
 	for _, p := range slices.Backward(steps) {
 		if p.metTarget() {
 			return fmt.Sprintf("The highest step with a p99 under %v ms had %.1f requests a second, of which %.1f were wakes.",
-				targetP99, p.Offered, p.wakes())
+				TargetP99, p.Offered, p.Wakes())
 		}
 	}
-	return fmt.Sprintf("No step had a p99 under %v ms.", targetP99)
+	return fmt.Sprintf("No step had a p99 under %v ms.", TargetP99)
 }

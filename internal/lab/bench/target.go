@@ -29,6 +29,10 @@ type target struct {
 	nodes         []string
 	workers       int // workers is the sum over all nodes.
 	usableRouters int // usableRouters is how many of the routers, from the first on, get requests.
+	// unmetered is set if another client reads the routers' counters.
+	unmetered bool
+	// silentAt maps a router's client to the time at which it was last found silent.
+	silentAt sync.Map
 
 	local *localcluster.Running // local is nil unless the benchmark started the cluster.
 	temp  string                // temp is a folder that is removed at the end.
@@ -156,6 +160,9 @@ type usage struct {
 
 // usage reads the cluster's counters and CPU time.
 func (t *target) usage(ctx context.Context) usage {
+	if t.unmetered {
+		return usage{}
+	}
 	u := usage{cpu: t.cpu(), nodeCPU: t.nodeCPU(), at: time.Now(), counters: make([]map[string]float64, len(t.routers))}
 	var wg sync.WaitGroup
 	for i, c := range t.routers {
@@ -238,6 +245,21 @@ func (t *target) cpu() time.Duration {
 	if t.local == nil {
 		return 0
 	}
+	info := t.local.Info()
+	roots := []int{info.PID}
+	for _, p := range info.Processes {
+		roots = append(roots, p.PID)
+	}
+	var ticks int
+	for _, s := range processTrees(roots...) {
+		ticks += int(s.UTime+s.STime) + s.CUTime + s.CSTime
+	}
+	const tick = 10 * time.Millisecond // Linux reports times in hundredths of a second.
+	return time.Duration(ticks) * tick
+}
+
+// processTrees returns some processes and all their descendants, each once.
+func processTrees(pids ...int) (found []procfs.ProcStat) {
 	all, _ := procfs.AllProcs()
 	stats := map[int]procfs.ProcStat{}
 	children := map[int][]int{}
@@ -247,21 +269,14 @@ func (t *target) cpu() time.Duration {
 			children[stat.PPID] = append(children[stat.PPID], p.PID)
 		}
 	}
-	info := t.local.Info()
-	todo := []int{info.PID}
-	for _, p := range info.Processes {
-		todo = append(todo, p.PID)
-	}
-	var ticks int
-	for ; len(todo) > 0; todo = todo[1:] {
+	for todo := slices.Clone(pids); len(todo) > 0; todo = todo[1:] {
 		if s, ok := stats[todo[0]]; ok {
 			delete(stats, s.PID)
-			ticks += int(s.UTime+s.STime) + s.CUTime + s.CSTime
+			found = append(found, s)
 			todo = append(todo, children[s.PID]...)
 		}
 	}
-	const tick = 10 * time.Millisecond // Linux reports times in hundredths of a second.
-	return time.Duration(ticks) * tick
+	return found
 }
 
 // nodeCPU returns the CPU time of the node processes, without their children.

@@ -18,6 +18,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/lab/checker"
+	"github.com/torpor-dev/torpor/internal/node/peer"
 )
 
 // world is the whole state of one run: the clock, the cluster and its clients.
@@ -33,6 +34,7 @@ type world struct {
 	byName    map[string]*machine
 	boots     map[actor.Holder]*node // boots has every node that has ever started, dead ones too.
 	registry  registry
+	holdings  map[*simActor]peer.Holding
 	simActors map[int]*simActor // subjects has the actors that have been used, by their number.
 	touched   []*simActor       // touched has those actors in the order of their first use.
 
@@ -81,11 +83,13 @@ func newWorld(cfg Config) *world {
 		load:      source(3),
 		byName:    map[string]*machine{},
 		boots:     map[actor.Holder]*node{},
+		holdings:  map[*simActor]peer.Holding{},
 		simActors: map[int]*simActor{},
 	}
 	w.later = map[int64][]event{}
 	w.clients.clock = &w.clock
 	w.registry = registry{
+		logs:     map[actor.Holder]*nodeLog{},
 		process:  process{clock: &w.clock},
 		reads:    pipe{rate: cfg.Costs.Reads},
 		writes:   pipe{rate: cfg.Costs.Writes},
@@ -103,7 +107,7 @@ func newWorld(cfg Config) *world {
 	for i := range cfg.Nodes {
 		m := &machine{
 			name:     fmt.Sprint("node-", i+1),
-			hardware: &hardware{disk: pipe{rate: cfg.Disk}, cores: float64(cfg.Cores)},
+			hardware: &hardware{disk: pipe{rate: cfg.Disk}, cores: float64(cfg.Cores), slow: i < cfg.Slow},
 			in:       pipe{rate: cfg.Link},
 			out:      pipe{rate: cfg.Link},
 			cache:    cache{room: cfg.NodeCache, byActor: map[*simActor]*list.Element{}},

@@ -103,11 +103,34 @@ func TestScenarios(t *testing.T) {
 	}
 }
 
+func TestASlowMachineIsLeftFewWakesFromPacks(t *testing.T) {
+	t.Parallel()
+	c := Target("steady")
+	c.Nodes = 5
+	c.Slow = 1
+	c.Workers = 40
+	c.Active = 1000
+	c.Rate = 15
+	c.Length = time.Minute
+	var all, slow int
+	for _, op := range play(t, c).history.Ops {
+		if fromPacks := op.WokeFrom == "disk" || op.WokeFrom == "remote"; fromPacks && op.Sent > warmUp && !op.Work.Audit {
+			all++
+			if op.Node == "node-1" {
+				slow++
+			}
+		}
+	}
+	if all < 200 || slow > all/20 {
+		t.Errorf("the slow machine of five had %d of the %d wakes from packs", slow, all)
+	}
+}
+
 func TestPlantedFaultsAreCaught(t *testing.T) {
 	for name, plant := range map[string]struct {
-		breaks error
-		tamper func(actor.Record, *ownership.Step)
-		noGate bool
+		breaks         error
+		tamper         func(actor.Record, *ownership.Step)
+		noGate, noSeal bool
 	}{
 		"a step is not conditional on the record": {breaks: checker.ErrOrder, tamper: func(stored actor.Record, s *ownership.Step) {
 			s.Record.Revision = stored.Revision
@@ -117,7 +140,8 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 		"a release forgets its head": {breaks: checker.ErrPause, tamper: func(stored actor.Record, s *ownership.Step) {
 			s.Record.Head.Root = stored.Head.Root
 		}},
-		"there is no gate": {breaks: checker.ErrIncarnation, noGate: true},
+		"there is no gate":    {breaks: checker.ErrIncarnation, noGate: true},
+		"a reap seals no log": {breaks: checker.ErrIncarnation, noSeal: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -125,6 +149,7 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 				c := Faults(seed)
 				c.tamper = plant.tamper
 				c.noGate = plant.noGate
+				c.noSeal = plant.noSeal
 				if slices.ContainsFunc(checker.Check(&play(t, c).history), func(err error) bool { return errors.Is(err, plant.breaks) }) {
 					t.Log("caught by seed", seed)
 					return

@@ -61,7 +61,11 @@ func describeProtocol() []string {
 		shapeOf("drop", reflect.TypeFor[Drop]()),
 		shapeOf("prefetch", reflect.TypeFor[Prefetch]()),
 		shapeOf("drain", reflect.TypeFor[Drain]()),
+		PermitsQuestion.shape(),
 		OutputQuestion.shape(),
+		HeldQuestion.shape(),
+		HoldingQuestion.shape(),
+		HoldingNotice.shape(),
 		ReportQuestion.shape(),
 		OverviewQuestion.shape(),
 	)

@@ -29,8 +29,10 @@ type Step struct {
 	// Alive and Gone are the conditions on leases. A zero holder means no condition.
 	Alive, Gone actor.Holder
 
-	// Add, if set, is a request id that the registry must keep.
-	Add *actor.Entry
+	// Work is set in a deliver and in a hold. A node that has a log appends such a step to that, and spares the registry.
+	Work bool
+	// Add has request ids that the registry must keep, in order of seq.
+	Add []actor.Entry
 	// Clear makes the registry forget the ids up to this one, because the checkpoint's ledger has them.
 	Clear actor.Seq
 	// Garbage, if set, tells the collector of packs that it may delete.
@@ -39,6 +41,8 @@ type Step struct {
 	LostPage []actor.SeqRange
 	// CrashOutput, if set, is the end of a crashed guest's output, encrypted. It replaces that of any earlier crash.
 	CrashOutput []byte
+	// Event, if set, goes to the webhooks of the actor's owners.
+	Event actor.EventType
 	// WantEntries asks for the ids that the registry keeps for this actor.
 	WantEntries bool
 	// ForkPlan, if set, makes forks or a snapshot in the same transaction.
@@ -58,32 +62,34 @@ func Activate(r actor.Record, by actor.Holder) Step {
 	return Step{Record: r, Alive: by, WantEntries: true}
 }
 
-// Deliver spends a request id. It comes before the guest sees the request.
+// Deliver spends one or more request ids. It comes before the guest sees the requests.
 //
-// Preconditions: e.Seq == r.Seq+1; e.Epoch >= r.Epoch; e.Key is not in the ledger.
-func Deliver(r actor.Record, e actor.Entry) Step {
-	r.Seq = e.Seq
-	r.Epoch = e.Epoch
+// Preconditions: the seqs follow r.Seq with no gap; no epoch is below r.Epoch; no key is in the ledger.
+func Deliver(r actor.Record, entries ...actor.Entry) Step {
+	last := entries[len(entries)-1]
+	r.Seq = last.Seq
+	r.Epoch = last.Epoch
 	r.Unsaved = true
 	r.Exits.Unasked = 0
-	return Step{Record: r, Alive: r.Holder, Add: &e}
+	return Step{Record: r, Alive: r.Holder, Work: true, Add: entries}
 }
 
 // Hold marks the actor as unsaved, so that a crash during a hold counts as a rollback.
 // It is needed only if no request has already set that mark.
 func Hold(r actor.Record) Step {
 	r.Unsaved = true
-	return Step{Record: r, Alive: r.Holder}
+	return Step{Record: r, Alive: r.Holder, Work: true}
 }
 
 // Checkpoint is a cut whose packs the store has synced.
 type Checkpoint struct {
 	actor.Head
-	Seq     actor.Seq      // Seq is the last request that was delivered before the cut.
-	Busy    bool           // Busy is set if a request, stream or hold was open at the cut, or has been since.
-	Hold    actor.Hold     // Hold is set only if the actor is released with this checkpoint, and is to go on with a hold.
-	Lived   time.Duration  // Lived is how long the guest was awake from the cut of the previous head to this one.
-	Dropped []actor.PackID // Dropped lists the packs that the previous head names and this one does not.
+	Seq     actor.Seq        // Seq is the last request that was delivered before the cut.
+	Open    []actor.SeqRange // Open has those up to Seq that had not begun their responses.
+	Busy    bool             // Busy is set if a request, stream or hold was open at the cut, or has been since.
+	Hold    actor.Hold       // Hold is set only if the actor is released with this checkpoint, and is to go on with a hold.
+	Lived   time.Duration    // Lived is how long the guest was awake from the cut of the previous head to this one.
+	Dropped []actor.PackID   // Dropped lists the packs that the previous head names and this one does not.
 }
 
 // Commit makes a checkpoint the head.
@@ -98,6 +104,7 @@ func Commit(r actor.Record, c Checkpoint) Step {
 	}
 	r.Epoch = max(r.Epoch, c.Epoch)
 	r.Settled = max(r.Settled, c.Seq)
+	r.Open = c.Open
 	r.Unsaved = c.Busy || r.Seq > c.Seq
 	r.Hold = c.Hold
 	s := Step{Record: r, Alive: r.Holder, Clear: c.Seq}
@@ -133,15 +140,17 @@ func StayAsleep(r actor.Record) Step {
 func Abandon(r actor.Record) Step {
 	s := Step{Garbage: &actor.Garbage{Owner: r.UID, Orphans: FirstOrphan(r)}}
 	if r.Unsaved {
+		s.Event = actor.EventCrashed
 		r.Rollbacks++
 	}
-	if r.Seq > r.Settled {
+	if r.Seq > r.Settled || len(r.Open) > 0 {
 		if len(r.Lost) >= maxLost {
 			s.LostPage = r.Lost
 			r.Lost = nil
 			r.LostPages++
 		}
-		r.Lost = append(slices.Clone(r.Lost), actor.SeqRange{First: r.Settled + 1, Last: r.Seq})
+		r.Lost = slices.Concat(r.Lost, unsaved(r, r.Seq))
+		r.Open = nil
 	}
 	r.Fence++
 	r.Holder = actor.Holder{}
@@ -183,7 +192,8 @@ func Rebuild(r actor.Record, floor uint64) actor.Record {
 	if r.Held() && len(r.Stranded) < maxStranded {
 		r.Stranded = append(slices.Clone(r.Stranded), FirstOrphan(r))
 	}
-	r.Lost = append(slices.Clone(r.Lost), actor.SeqRange{First: r.Settled + 1, Last: actor.Seq(floor)})
+	r.Lost = slices.Concat(r.Lost, unsaved(r, actor.Seq(floor)))
+	r.Open = nil
 	r.Holder = actor.Holder{}
 	r.Unsaved = false
 	r.Hold = actor.Hold{} // A pause may have ended it since.

@@ -12,8 +12,10 @@ import (
 //
 // Preconditions: c.Build == ""; c.Seq == r.Seq.
 func Reboot(r actor.Record, c Checkpoint, by actor.Reboot) Step {
+	c.Open = nil
 	c.Busy = false
 	s := CommitAndRelease(r, c)
+	s.Event = actor.EventRebooted
 	s.Record.Rollbacks++
 	s.Record.Exits = actor.Exits{}
 	s.Record.LastReboot = by.Key

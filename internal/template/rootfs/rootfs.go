@@ -9,9 +9,12 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"path"
 	"strings"
+
+	"github.com/google/go-containerregistry/pkg/authn"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/support/tarstream"
@@ -31,11 +34,18 @@ type Source struct {
 	Path string
 	// Image is an OCI reference.
 	Image string
+	// Login is for the registry of Image. If it is nil, the credentials that `docker login` stored are used.
+	Login authn.Authenticator
+	// Dial, if it is not nil, makes every connection of the pull, with no proxy.
+	Dial Dialer
 	// Copies are SRC:DST pairs, added in order and owned by root. A folder's
 	// contents are merged into DST. A file becomes DST, or goes into it if DST
 	// is a folder or ends in a slash.
 	Copies []string
 }
+
+// Dialer is as in http.Transport.
+type Dialer = func(ctx context.Context, network, address string) (net.Conn, error)
 
 // Open returns the files as one tar, in which later entries replace earlier
 // ones. An error that is found only on the way comes from Read.
@@ -50,7 +60,7 @@ func Open(ctx context.Context, src Source) (io.ReadCloser, Image, error) {
 	case (src.Path == "") == (src.Image == ""):
 		err = actor.Errorf(actor.BadRequest, "give either --rootfs or --image")
 	case src.Image != "":
-		files, image, err = openImage(ctx, src.Image)
+		files, image, err = openImage(ctx, src)
 	default:
 		files, image, err = openPath(src.Path)
 	}

@@ -81,7 +81,8 @@ func (r *repairer) maintain(ctx context.Context, name string) {
 		}
 		status := state.Status
 		rest = r.Every
-		if status.Room() < status.Disk().Reserve() {
+		shortOfRoom := status.Room() < status.Disk().Reserve()
+		if shortOfRoom {
 			rest = r.Every / shortOfRoomSpeedup
 		}
 		// A server with nothing to vacuum may stay full for days.
@@ -104,9 +105,16 @@ func (r *repairer) maintain(ctx context.Context, name string) {
 			}
 		}
 		last = status.Volumes
+		if !shortOfRoom { // Otherwise a vacuum is better, since it frees the ends of each pack too.
+			status.Volumes = r.punch(ctx, server, status.Volumes)
+		}
+		// A server at rest loses its holes too, because a copy of its folder may not keep them.
+		if quiet < quietChecks || shortOfRoom {
+			status = withoutHoles(status)
+		}
 		for _, volume := range dirty(status, quiet >= quietChecks) {
 			began := time.Now()
-			if r.vacuum(ctx, server, volume) && !urgent {
+			if r.vacuum(ctx, server, last[volume.ID-1]) && !urgent { // The server counts its holes as garbage.
 				// The disk is left alone for as long again. The bound is for a server that was frozen during the call.
 				_ = wait.Sleep(ctx, min(time.Since(began), r.Every))
 			}
@@ -144,7 +152,7 @@ func dirty(status seaweed.Status, quiet bool) (volumes []seaweed.Volume) {
 	dirtiestFirst := func(a, b seaweed.Volume) int { return cmp.Compare(share(b), share(a)) }
 	for _, v := range slices.SortedFunc(slices.Values(status.Volumes), dirtiestFirst) {
 		due := v.Garbage > v.Bytes/busyShare || garbage > bytes/serverShare
-		whileBusy := due && v.Garbage > minBusyGarbage
+		whileBusy := due && v.Garbage > minBusyGarbage || !quiet && tooSparse(v)
 		toTidy := tidy && v.Garbage > v.Bytes/tidyShare
 		whileFull := full && v.Garbage > v.Bytes/fullShare
 		if whileBusy || toTidy || whileFull {
