@@ -1,8 +1,8 @@
 # Why a fleet of 1,000 nodes collapses
 
-2027-01-08. Status: a record. The cause is known, and a first mend has been timed, but is not in use.
+2027-01-08. Status: in use. [The mend](#the-mend-that-is-in-use) ends the collapse. The target for the p99 is missed.
 
-At 600 wakes a second, 1,000 nodes with 2,000,000 actors often stop answering, and stay so after the load has gone. One takeover of the catalog begins it.
+At 600 wakes a second, 1,000 nodes with 2,000,000 actors often stopped answering, and stayed so after the load had gone. One takeover of the catalog begins it.
 A new writer shows no sign of life while it catches up, so it is replaced, and the next has more to read. After 20,000 revisions one must put a whole snapshot, which the waiters' calls starve.
 The rig supplies the first stall. The rest is Torpor's, and a store that refuses for 20 s brings it on at a tenth of the load. No run gave a wrong answer.
 
@@ -104,6 +104,37 @@ Both sides had [timeline.patch](fleet-collapse/timeline.patch), which applies to
 - Its eight standbys replace a writer that is only short of a core, every 3 s or so. Each takeover stops the mark for 0.2 to 1.6 s, and the new writer then reads the whole catalog for 4 s on its one thread, which invites the next.
   The runs with no takeover had a p99 of 90 to 807. Try next: more patience with a writer whose node is alive, and no such reading just after a takeover.
 - Calls still rise while the mark stands still: from 4,000 a second to 12,200 in the store's outage, and to 21,400 in the overload. By the code, the waiters for the mark can make only about 2,000 of those. The rest are probably those of `awaitInterim`, where each caller reads the state every 100 ms once a writer has reported trouble. We did not count them.
+
+## The mend that is in use
+
+It is the first mend, and six more parts. They were timed only together, so the last column is by the code.
+
+| part | why | what it changes |
+|---|---|---|
+| A writer whose node has a lease gets 1 ms of patience for each node. | It is best to wait about as long as a takeover costs. | 1 s in place of 0.3 s, with 1,000 nodes. A frozen writer costs that much more there. |
+| A writer whose median segment takes over 100 ms hands over, and leaves that pace in the registry. The next does so only at twice that. | A slow writer showed progress, and so was never replaced. Standbys cannot tell it from a slow store. | One needless handover if all are slow, and one more for each doubling. |
+| The writer reads its catalog at 2 MiB/s. | To put the reading off would only have moved the stall. | The 4 s of work are spread over up to a minute, and damage is found that much later. |
+| The callers on a node share a failed interim segment, for 10 ms for each node. | Each made its own check and listing. | At most 100 tries a second in the cluster. |
+| A holder's step makes its claim in the same transaction. Segments begin 20 µs apart for each node. | The claim came only when an answer was ready, or after up to 100 ms. | Two writes to the registry in a row in place of three, and the put overlaps the wake. |
+| Sixteen nodes collect garbage. | Each scan lists the catalog. | 16 listings a second in place of 100. |
+
+The fleet now has nine real store servers in place of its folder. They and their TLS take about four more cores of the same 32, so these rows cannot be compared with those above.
+Each is one run of `-seed 1 -keep DIR nodes=10 nodes=1000 rest=3s load=200,5s`, and then the loads in turn. The host took at most 0.2 cores. Neither commit has the node's log.
+
+| commit | load | p50, p99 | takeovers | most behind, s | calls/s | what else |
+|---|---|---|---|---|---|---|
+| 4a969e33, the mend | `200,5s` | 35, 108 | 0 | 0.9 | 4,749 | |
+| 4a969e33 | `600,25s` | 1,671, 4,774 | 1 | 2.7 | 7,110 | Gave way at 8 s. |
+| 4a969e33 | `1200,12s` | 4,913, 14,468 | 3 | 4.7 | 7,306 | Gave way at 4 s. 337 were refused as `unconfirmed`. |
+| 9acfd827, with [named servers](catalog-servers.md) | `200,5s` | 27, 59 | 0 | 0.9 | 3,816 | |
+| 9acfd827 | `600,25s` | 1,398, 5,675 | 3 | 3.2 | 7,203 | Gave way at 13 s. |
+| 9acfd827 | `1200,12s` | 4,467, 8,667 | 2 | 4.0 | 8,605 | Gave way at 5 s. |
+| 9acfd827, a second run | `600,24s,writer` | 1,180, 11,612 | 4 | 1.7 | 7,504 | Gave way at 23 s. 24 starved nodes lost their leases. |
+| 9acfd827, that run | `600,32s,slow` | 488, 3,043 | 5 | 2.9 | 8,744 | |
+
+**Every request was served in the end, and no answer was wrong.** The calls stay under 9,000 a second in an overload, where they reached 21,400.
+**The target is missed, because the machine is full at 600 a second.** The nodes take 16 cores, of which 6.4 go on doing nothing, the registry 7, and the store 3.
+A wake costs about 16 ms of the nodes' time, so 1,200 a second would need over 40 cores.
 
 ## What is the rig's
 

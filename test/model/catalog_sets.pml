@@ -16,6 +16,7 @@
 /* These are the objects, as bits. */
 #define PROPOSED(n) BIT((n) - 1)
 #define ESTABLISHED(n) BIT((n) + 1)
+#define NAMES 15 /* These are both steps of both sets. */
 #define FLAG(n) BIT((n) + 4)
 #define SEGMENT BIT(7)
 
@@ -28,17 +29,21 @@ byte stored[SETS]; /* stored has those with three copies. */
 #define LOWEST(l) ((l) & 1 -> 0 : ((l) & 2 -> 1 : 2))
 #define IS_MOVING(l) ((l) != BIT(LOWEST(l)))
 
+/* Repair may remove the object from a set as soon as it can have seen a later one established. */
+#define LATER(n) ((n) == 0 -> ESTABLISHED(1) | ESTABLISHED(2) : ((n) == 1 -> ESTABLISHED(2) : 0))
+#define TRIMMED(n) ((begun[0] | begun[1] | begun[2]) & LATER(n))
+
+#ifdef NO_LISTING_THE_OLDEST_FIRST
+#define NEXT(l) ((l) & 4 -> 2 : ((l) & 2 -> 1 : 0))
+#else
+#define NEXT(l) LOWEST(l)
+#endif
+
 inline maybe(object) {
 	if
-	:: begun[s] & ~stored[s] & (object) -> found = found | (object)
+	:: begun[s] & ~found & (object) -> found = found | (object)
 	:: skip
 	fi
-}
-
-inline readSet() {
-	found = found | stored[s];
-	maybe(PROPOSED(1)); maybe(PROPOSED(2)); maybe(ESTABLISHED(1)); maybe(ESTABLISHED(2));
-	found = found & ~(FLAG(0) | FLAG(1))
 }
 
 inline learn() {
@@ -48,77 +53,58 @@ inline learn() {
 	found = found & SEGMENT
 }
 
-#define EACH_SET(step) do :: atomic { todo -> s = LOWEST(todo); todo = todo & ~BIT(s); step; s = 0 } :: else -> break od
-
-inline list() {
+/* wanted is SEGMENT, or 0 if the caller only wants to learn of the sets. */
+inline list(wanted) {
 	do
-	:: atomic { asked = known; todo = known }
-		EACH_SET(readSet());
-		atomic { learn();
+	:: atomic {
+			if :: !todo -> asked = known; todo = known :: else fi;
+			s = NEXT(todo);
+			todo = todo & ~BIT(s);
+			found = found | stored[s] & (NAMES | (TRIMMED(s) -> 0 : wanted));
+			maybe(PROPOSED(1)); maybe(PROPOSED(2)); maybe(ESTABLISHED(1)); maybe(ESTABLISHED(2));
+			s = 0;
 			if
+			:: todo
+			:: else ->
+				learn();
+				if
 #ifndef NO_LISTING_THE_NEXT_SET
-			:: known != asked
+				:: known != asked -> asked = 0
 #endif
-			:: else -> asked = 0; break
+				:: else -> asked = 0; break
+				fi
 			fi
 		}
 	od
 }
 
-inline write(object) { stored[s] = stored[s] | (object) }
-
-#ifdef NO_PUTTING_IN_BOTH_SETS
-#define TARGETS BIT(LOWEST(known))
-#else
-#define TARGETS known
-#endif
-
-inline put(object) {
-	do
-	:: d_step {
-			used = known; todo = TARGETS;
-			for (s : 0 .. SETS - 1) { begun[s] = begun[s] | (todo & BIT(s) -> (object) : 0) }
-			s = 0
-		}
-		EACH_SET(write(object));
-		if
-#ifndef NO_LOOKING_FOR_THE_FLAG
-		:: stored[LOWEST(known)] & FLAG(LOWEST(known)) && !IS_MOVING(known)
-#endif
-#ifndef NO_LISTING_DURING_A_MOVE
-		:: IS_MOVING(known)
-#endif
-		:: else -> used = 0; break
-		fi;
-		list();
-		if
-		:: known != used
-		:: else -> used = 0; break
-		fi
-	od
-}
+#define addTo(n, copies, sets, object) copies[n] = copies[n] | ((sets) & BIT(n) -> (object) : 0)
+#define add(c, sets, object) atomic { addTo(0, c, sets, object); addTo(1, c, sets, object); addTo(2, c, sets, object) }
 
 #define ME (_pid + 1)
 
+/* A mover's own puts also look for a flag. That is left out, since all that it can do is to make the move start again sooner. */
 active [2] proctype mover() {
-	byte known = 1, before, used, asked, todo, found, s;
+	byte known = 1, before, asked, todo, found, s;
 
-	list();
-	known = known | (known < BIT(ME + 1) || known & 1 -> BIT(ME) : 0);
+	list(0);
+	atomic { known < BIT(ME) -> known = known | BIT(ME) }
 	do
-	:: before = known;
+	:: atomic {
 #ifndef NO_GIVING_WAY
-		known < BIT(ME + 1);
+			known < BIT(ME + 1) ->
 #endif
-		put(PROPOSED(ME));
-		if :: before & 1 -> put(FLAG(0)) :: else fi;
-#ifndef NO_FLAGGING_PROPOSED_SETS
-		if :: ME == 2 && before & 2 -> put(FLAG(1)) :: else fi;
+			before = known;
+			found = 0;
+			add(begun, known, PROPOSED(ME))
+		}
+		add(stored, known, PROPOSED(ME));
+#ifdef NO_FLAGGING_PROPOSED_SETS
+		add(stored, known, FLAG(LOWEST(known)));
 #else
-		if :: ME == 2 && before == 6 -> put(FLAG(1)) :: else fi;
+		add(stored, known, (known & (BIT(ME) - 1)) * FLAG(0));
 #endif
-		found = 0;
-		list();
+		list(SEGMENT);
 		if
 #ifndef NO_STARTING_AGAIN
 		:: known != before
@@ -126,20 +112,14 @@ active [2] proctype mover() {
 		:: else -> break
 		fi
 	od;
+	atomic {
+		before = 0;
 #ifndef NO_COPYING
-	stored[ME] = stored[ME] | found;
+		stored[ME] = stored[ME] | found;
 #endif
-	put(ESTABLISHED(ME))
-}
-
-/* Repair may have removed the object from a set once a later one is established, so only the sets from that one on count. */
-#define TRIMMED(n) ((n) < 2 && (begun[0] | begun[1] | begun[2]) & (ESTABLISHED(2) | ((n) == 0 -> ESTABLISHED(1) : 0)))
-
-active proctype trimmer() {
-	do
-	:: d_step { TRIMMED(0) && stored[0] & SEGMENT -> stored[0] = stored[0] & ~SEGMENT }
-	:: d_step { TRIMMED(1) && stored[1] & SEGMENT -> stored[1] = stored[1] & ~SEGMENT }
-	od
+		found = 0;
+		add(begun, known, ESTABLISHED(ME))
+	}
 }
 
 inline startAnywhere() {
@@ -154,9 +134,32 @@ active proctype writerAndThenReader() {
 	byte known, used, asked, todo, found, s;
 
 	atomic { startAnywhere() }
-	list();
-	put(SEGMENT);
-	atomic { startAnywhere(); found = 0 }
-	list();
+	list(0);
+	do
+	:: atomic {
+			used = known;
+#ifdef NO_PUTTING_IN_BOTH_SETS
+			add(stored, BIT(LOWEST(known)), SEGMENT)
+#else
+			add(stored, known, SEGMENT)
+#endif
+		}
+		if
+#ifndef NO_LOOKING_FOR_THE_FLAG
+		:: stored[LOWEST(known)] & FLAG(LOWEST(known)) && !IS_MOVING(known)
+#endif
+#ifndef NO_LISTING_DURING_A_MOVE
+		:: IS_MOVING(known)
+#endif
+		:: else -> break
+		fi;
+		list(0);
+		if
+		:: known != used
+		:: else -> break
+		fi
+	od;
+	atomic { used = 0; startAnywhere() }
+	list(SEGMENT);
 	assert(keepsConfirmed && found == SEGMENT)
 }

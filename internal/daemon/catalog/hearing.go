@@ -12,7 +12,7 @@ import (
 // checkAsIfPutBack makes a check of a registry whose members may have been given old disks.
 //
 // If two holders of the catalog's end are down and the third has an old disk, the servers that answer look as they would
-// beside a current registry. So the check does without no more than one machine, besides the servers that the operator has named.
+// beside a current registry. So the check does without no more than one machine or zone, besides the servers in Without.
 // It needs fewer once the mark is seen to rise, because the writer that raises it has passed this check.
 //
 // Preconditions: no other call is in progress.

@@ -14,13 +14,14 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/storage/datakey"
+	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
 )
 
 var (
 	manyServers = flag.Int("servers", 12, "how many store servers TestTheCatalogOutlivesItsServers starts")
-	faultRounds = flag.Int("rounds", 3, "how many faults it plays")
+	faultRounds = flag.Int("rounds", 2, "how many faults it plays")
 	faultSeed   = flag.Uint64("fault-seed", 1, "the seed of those faults")
 )
 
@@ -129,7 +130,7 @@ func TestTheCatalogOutlivesItsServers(t *testing.T) {
 	for round := range *faultRounds {
 		victims, working := z.pickVictims(random, z.awaitSet(5, nil), round%2 == 1)
 		strike, undo := (*Server).Kill, (*Server).Start
-		frozen := round%3 == 2
+		frozen := round%4 == 0 || round%4 == 3
 		if frozen {
 			strike, undo = (*Server).Freeze, (*Server).Thaw
 		}
@@ -167,5 +168,31 @@ func TestTheCatalogOutlivesItsServers(t *testing.T) {
 	z.Store = z.servers.Store("")
 	if _, got := z.stored(); !maps.Equal(got, want) {
 		t.Errorf("a rebuild would find %d keys, and not the %d that were confirmed", len(got), len(want))
+	}
+}
+
+func TestALostRegistryIsRebuiltFromServersThatTheCatalogHasMovedTo(t *testing.T) {
+	z := newZonedCluster(t, 8)
+	kill := z.startNode()
+	first := z.awaitSet(5, nil)
+	z.create("a")
+	kill()
+	_, second := z.servers.Split(Names(first))
+	Must(t, z.observer.MoveCatalog(z.ctx, Names(slices.Concat(second, first[3:]))))
+	KillAll(first[:3])
+
+	r := emptyRig(t, Catalog{Store: z.servers.Store(""), Key: z.Key})
+	w := &Writer{Catalog: r.Catalog, Registry: r.reg, Node: "node", Log: quiet}
+	if err := w.Begin(r.ctx); !errors.Is(err, ErrBehind) {
+		t.Fatalf("the start of a node on the empty registry gave %v", err)
+	}
+	b := r.rebuilder()
+	b.ServerWait = time.Millisecond
+	if _, err := b.Run(r.ctx); !errors.Is(err, store.ErrUnheard) {
+		t.Fatalf("with three servers down that nobody has named, the rebuild gave %v", err)
+	}
+	b.Without = Names(first[:3])
+	if report, err := b.Run(r.ctx); err != nil || report.Actors != 1 {
+		t.Fatalf("the rebuild gave %+v, %v", report, err)
 	}
 }

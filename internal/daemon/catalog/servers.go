@@ -13,13 +13,13 @@ func (w *Writer) tendServers(ctx context.Context) {
 	if !ok {
 		return
 	}
-	steward := replica.Steward{Store: servers}
+	mover := replica.Mover{Store: servers}
 	for failing := false; wait.Sleep(ctx, maintainEvery) == nil; {
 		if w.checkedTerms.Load() == 0 {
-			steward = replica.Steward{Store: servers} // What it knew of the servers is old by the next term.
+			mover = replica.Mover{Store: servers} // What it knew of the servers is old by the next term.
 			continue
 		}
-		moved, err := steward.Tend(ctx)
+		moved, err := mover.Tend(ctx)
 		if moved { // A copy of the store from before the move then lacks the mark's segment, and is seen to be old.
 			w.mustWrite.Store(true)
 		}

@@ -147,8 +147,8 @@ func HearsOneOfTwo(ctx context.Context) bool { return ctx.Value(hearOneOfTwoKey{
 
 type hearMostKey struct{}
 
-// HearMost returns a context in which a listing does without one server, or one machine among several, and otherwise fails
-// with ErrUnheard. So it does not rest on one holder, whose disk may be old. The servers with these names need not answer.
+// HearMost returns a context in which a listing does without one server, or one machine or zone among several, and otherwise
+// fails with ErrUnheard. So it does not rest on one holder, whose disk may be old. The named servers need not answer.
 func HearMost(ctx context.Context, except []string) context.Context {
 	return context.WithValue(ctx, hearMostKey{}, except)
 }

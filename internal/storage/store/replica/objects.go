@@ -85,7 +85,7 @@ func (s *Store) list(ctx context.Context) (listing, error) {
 	for {
 		l := s.layout.Load()
 		var failure error
-		for _, set := range l.sets() {
+		for _, set := range l.sets() { // The oldest must come first, or an object could move past the listing.
 			failure = cmp.Or(failure, r.listSet(ctx, set))
 		}
 		if failure != nil || store.DoubtsDisks(ctx) {

@@ -104,15 +104,15 @@ func TestNoPutIsLostAmongMovesThatRace(t *testing.T) {
 	mustFind(t, c.Store(""), all...)
 }
 
-func TestAStewardReplacesEveryServerOfTheSetAsTheyDie(t *testing.T) {
+func TestAMoverReplacesEveryServerOfTheSetAsTheyDie(t *testing.T) {
 	t.Parallel()
 	c := NewCluster(t, 9)
 	st := c.Store("")
 	first := putSegment(t, st, 1)
-	steward := replica.Steward{Store: st, ReplaceAfter: time.Millisecond}
+	mover := replica.Mover{Store: st, ReplaceAfter: time.Millisecond}
 	var dead []string
 	tend := func() error {
-		_, err := steward.Tend(t.Context())
+		_, err := mover.Tend(t.Context())
 		alive := slices.DeleteFunc(st.CatalogServers(), func(name string) bool { return slices.Contains(dead, name) })
 		if len(alive) != min(5, len(c.Servers)-len(dead)) {
 			return fmt.Errorf("the set is %v, and %v are dead (%v)", st.CatalogServers(), dead, err)

@@ -20,8 +20,8 @@ const (
 	replaceAfter = 5 * time.Second
 )
 
-// A Steward keeps the objects on a set of servers that work. The catalog's writer has one. Two at once do no harm.
-type Steward struct {
+// A Mover keeps the objects on a set of servers that work. The catalog's writer has one. Two at once do no harm.
+type Mover struct {
 	Store *Store
 	// ReplaceAfter stands for the constant, if a test sets it.
 	ReplaceAfter time.Duration
@@ -31,7 +31,7 @@ type Steward struct {
 }
 
 // Tend probes the set's servers, and moves the objects if there is a better set. It reports whether it did. Call it about once a second.
-func (w *Steward) Tend(ctx context.Context) (moved bool, err error) {
+func (w *Mover) Tend(ctx context.Context) (moved bool, err error) {
 	s := w.Store
 	if !s.mayHaveSets() {
 		return false, nil
@@ -71,7 +71,7 @@ func (w *Steward) Tend(ctx context.Context) (moved bool, err error) {
 }
 
 // probe notes which of the servers fail. One that has failed a put must take one, since its disk may be to blame.
-func (w *Steward) probe(ctx context.Context, servers Servers, set store.ServerSet) {
+func (w *Mover) probe(ctx context.Context, servers Servers, set store.ServerSet) {
 	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
 	defer cancel()
 	if w.failingSince == nil {
