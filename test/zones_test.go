@@ -42,5 +42,6 @@ func TestAClusterServesAndIsRebuiltWithoutOneZone(t *testing.T) {
 	_, err := torpor(t, nil, rebuild...)
 	rig.Check(t, err)
 	r.startAll(t, nodes...)
-	mustRemember(t, "after the rebuild", a, "one two")
+	a.connect()
+	a.noted("one two")
 }
