@@ -73,6 +73,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [full-store](full-store.md): holding requests when saves are overdue, and recovering when the store's disks are full.
 - [builds-in-store](builds-in-store.md): sandbox builds in the store.
 - [edit-bytes](edit-bytes.md): the bytes that one edit writes.
+- [catalog-servers](catalog-servers.md): the catalog has five named servers.
 
 ## Keeping the promises
 
