@@ -20,7 +20,7 @@ type bug struct {
 	runsProgram bool
 }
 
-var bugs = slices.Concat(stepBugs, logBugs)
+var bugs = slices.Concat(stepBugs, logBugs, keeperBugs)
 
 var stepBugs = []bug{
 	// Promise 1: no silent rollback.
