@@ -4,7 +4,7 @@
 
 One edit of a TypeScript workspace stored 17.5 MB, and wrote 80 MB to the store's disks. The target is a quarter of that.
 Servers now punch holes in place of most vacuums, a page that changed little is stored as a patch, and compaction waits longer.
-An edit now writes 35 MB, **which is 0.43 and a miss.** Two thirds of what is left is V8's young garbage, which is new at every edit.
+An edit now writes 35 to 42 MB, **which is about half, and a miss.** Two thirds of what is left is V8's young garbage, which is new at every edit.
 
     sudo bin/torpor bench edits --edits 40 --drop-every 5    # add --program OLD/bin/torpor for another build
 
@@ -36,6 +36,7 @@ Three copies of that are 50 MB. Vacuums wrote the rest.
 | all three | 11.5 MB stored and 34.7 written, against 17.5 and 80.2 | The pause's p50 was 636 ms, against 571. |
 
 [The replay](edit-bytes/replay_test.go.txt) and those runs allowed six spare packs. We then chose four, since a long line of forks kept 13 packs with six.
+With four, and with the nodes' logs on the same servers, a run on a swamped machine stored 12.3 MB and wrote 41.8.
 
 ### Holes
 

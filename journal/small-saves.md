@@ -59,7 +59,7 @@ CPU time is without the idle cluster's. The newer commit has other work of that 
 
 ## More RAM for guests
 
-- **A frozen sentry gives back its garbage** after a save, once it has grown by 32 MiB. It costs two collections in the background, and a small guest never pays that.
+- **A frozen sentry gives back its garbage** after a save, once it has grown by 32 MiB. A frozen workspace then held 828 MiB, against 886 and 894 in two earlier runs, and its sentry 17. It costs two collections in the background, and a small guest never pays that.
 - **The node's caches grow half as fast beyond the first GiB** of `--node-memory`. A node of 8 GiB sets aside 1,686 MiB, and not 2,470. Its margin is as before.
   It then holds 224 MiB of unsaved pages before they spill to the disk, and as much of cached frames, and not 448. We have not measured a crowd both ways.
 - **Parking** is unchanged. The ladder already parks a guest only if that frees a quarter of its RAM and saves more time than it takes.
