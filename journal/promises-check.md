@@ -9,7 +9,7 @@ Every run is here, the failures too. No run was repeated to get a pass.
     sudo test/promises/check/run.py --seed 70202
     sudo test/verify/check.sh
 
-[A second check](#the-second-check-after-the-later-fixes), [a third](#the-third-check) and [a fourth](#the-fourth-check) follow this one. [The seventh](#the-seventh-check-in-four-parts) is the latest, and [the very first runs](promises-first-check.md) have an entry of their own.
+[A second check](#the-second-check-after-the-later-fixes), [a third](#the-third-check) and [a fourth](#the-fourth-check) follow this one. [The eighth](#the-eighth-check-with-nodes-logs-and-concurrent-requests) is the latest, and [the very first runs](promises-first-check.md) have an entry of their own.
 Models wrote every one of these checks, and read every record.
 
 No run was of the last commit. The three seeds broke promises 112 and 144, and under a load of 500 promise 52.
@@ -472,7 +472,7 @@ Within 120 s of each step the store must be within a bound. With no actors, that
 With the lasting actors, it is more by three times their first size, since their packs may hold 1.9 times their live bytes and their heaps grow. The bounds were set before the first trial.
 That second bound is loose: it would miss a leak of less than about a third of the actors' size. Nothing bounds garbage while the load runs, but the tmpfs of 16 GiB.
 
-**No whole run has been made in this form,** since the machine was never free for one. Parts have not run side by side, and only 15 of the 50 rounds have been played since the change.
+**No whole run had then been made in this form,** since the machine was never free for one. [One follows](#the-first-whole-run-seed-1-on-444f6270). Parts had not run side by side, and only 15 of the 50 rounds had been played since the change.
 The 12 minutes are an estimate from the rounds' lengths. No trial had the last two edits: faster ticks in `kill-node-under-idle-work`, and the deletion of `beat` before the store is weighed.
 `test/verify/check.sh` has not been run since it moved.
 
@@ -513,3 +513,80 @@ The list had 263 promises, and has 309. The new ones are those that the document
 | 142 | **It is narrower.** The error no longer advises a reboot for a pack that may only be away. |
 | 188 | **It asks for more:** the join file, or every store server's address. It also promises more, since the store has the sandbox builds. |
 | 8, 14, 24, 26, 32, 52, 53, 117, 119, 121, 155, 185, 186, 226, 230 | The documents are weaker than the list, and no fix allows more. Each row keeps the stronger wording, and names the weakening. |
+
+## The first whole run: seed 1 on 444f6270
+
+It **failed**, in 13.4 minutes, at loads of 148 to 203 on 32 cores. Others were compiling beside it. It had 80,697 calls, 1,167 actors and all 50 rounds.
+93 rules held, 5 were broken and 1 was not exercised. The judge noticed 70 of 71 spoilings, and the other had no case. No saved work was lost, and no id ran twice.
+The first four below were traced by a model that works on the product, and the last two by the writer of the next check.
+
+| rule | promises | what the record shows | whose fault |
+|---|---|---|---|
+| `turns-go-on-and-repeat-no-call` | 112 | In 1 of 113 turns, a move made a guest repeat a call. | The system's: [NEW-981](bugs/NEW-981.md). |
+| `service-returns` | 163 | A leader that had been frozen for 20 s was still down 60 s after its thaw. | The system's: [NEW-980](bugs/NEW-980.md). |
+| `move` | 92 | After 1 of 108 moves, the next request ran on another node. | The system's. A full node closed the resumed actor at once, and forgot the resume. It now remembers it. |
+| `state` | 87, 106 | 8 GETs said `asleep` of an actor with a hold, while its node was stopping with no store. | The system's. The drain had frozen the guest, and its save failed. |
+| `refused-on-time` | 52 | 12 of 11,980 refusals were read 1.00 to 1.87 s after their wait, where 1 s is allowed. | Most likely the recorder's for eight, as below. Not known for four. |
+| `work-in-the-log-is-counted` | 265 | It had no case. | The check's. It killed the node once the logs had any new line. Those lines were of ticks that had been made before the checkpoint, and only printed after it. |
+
+**The late refusals.** The recorder stood still for a sixth of the time, but one thread measured that, and another could be starved while that one ran.
+Three refusals from three routers, whose waits ended at different times, were read within 2 ms of each other. At that moment another thread ended a send that had taken it 1.3 s, though a send needs only the kernel.
+Eight of the twelve came within 0.1 s of the end of such a send, of over 0.7 s, and for seven it was the same recorder's. That is no proof, since the record does not say when the bytes arrived. Later records do.
+
+# The eighth check, with nodes' logs and concurrent requests
+
+2027-01-08. A model that wrote none of the product's code brought the list up to date, and extended the check. It is no outsider's review.
+
+## What was added
+
+| round or client | its own rules |
+|---|---|
+| Two actors have a long poll and a slow request open on a second port while a checkpoint is cut. Once the poll has been answered they crash, move or pause, and every id is repeated. In `kill-node-under-open-requests` the node is killed. | `concurrent-answer-is-safe-only-whole`, `open-request-is-listed-as-lost`, `concurrent-repeats-are-told-the-truth`, `concurrent-requests-run-once-and-in-order`, `open-request-holds-up-no-other` |
+| `kill-node-of-sleepers` and `freeze-node-of-sleepers`: saved sleepers lose their holder, work elsewhere, and are asked for through it as it returns. | `saved-sleeper-outlives-its-node`, and for all pauses `paused-actor-has-no-holder` |
+| `kill-node-keeper-and-anchor`, `freeze-node-keeper-and-anchor` and `cut-off-node-keeper-and-anchor`: a machine is lost under a stream of ids, and stays so until its actors are served. | `id-outlives-its-keepers`, `log-is-sealed-without-some-copies` |
+| `kill-node-beside-old-keepers` and `kill-node-beside-empty-keepers`: two keepers and an anchor die with the node, and lose the end of its log. | the same two |
+| `freeze-leader-under-held-actors`: no request may fail, and some must be answered before an election can have begun. | `held-actors-need-no-leader` |
+
+Each new rule has a spoiling. The last rule shows that a request needs no leader, and does not bound its p99.
+Only the logs' folders are made old in these rounds. A whole disk takes seconds to copy, by when every node has a new log, so the copy would be as good as empty. Older rounds replace whole disks.
+
+| other change | why |
+|---|---|
+| A refusal's time is the one at which the client's kernel got it. | A starved thread of the recorder could convict a router. The limit is still 1 s. |
+| The recorder's threads have the highest priority. No process inherits that. | Its stalls excuse the cluster. |
+| `kill-node-under-idle-work` waits for a tick that was made in the round. | Its rule had no case. |
+| The store's first weights leave holes out, and its last ones count them. | Holes would have raised the bound. |
+| Each record names all the parts of its run. | `--judge` passed over a part that was missing. |
+
+## Promises that the log and tenants changed
+
+| promises | change |
+|---|---|
+| 17, 40 | **They are narrower,** by decision: they hold for a template's own port. Promises 310 to 315 are for concurrent requests. |
+| 22 | **It is replaced,** by decision. A saved sleeper may have a holder, and wait for its lease. That its count stays is now checked, which it was not. |
+| 1, 10, 11, 30, 84, 188, 293 | They also say how they hold for concurrent requests, a template's own time, an expiry or a log. |
+| 226 | The documents weaken it less. |
+| 31, 87, 99, 203, 301, 309 | The documents have become weaker than the list. Each row keeps the stronger wording, and names the weakening. |
+
+## A second reading of the tests that changed since 444f6270
+
+| test | change | as strict? |
+|---|---|---|
+| `TestAGuestHasOnlyItsOwnTimers` | It drops replaced timers by epoch, and also counts them between two saves. | **Not in one respect.** `DropGuestTimers` still serves a client's DELETE, and this test no longer shows that it spares the runtime's timer of that name. |
+| `TestASmallFleetAnswersRightly` | It has six store servers in place of a folder. | Yes, for the default path. **It no longer kills a node of a fleet that has no logs.** |
+| `TestTheRequestAfterAResumeWaitsForThatNode` | Its actor is saved, and no longer released. | Yes, with `TestAResumeIsRememberedAfterItsSandboxWasClosed`, which has the released case. |
+| `TestTheRequestAfterAResumeGoesToANodeThatWasSuspect` | It forces the release. | Yes. |
+| `TestATenantCannotTellWhichFilesAnotherHasRead` | It has tenants in place of prefixes, and is no longer skipped. | Yes for tenants. **Two prefixes can still tell,** as SECURITY.md says. |
+| `TestALimitedTokenHasNothingElse` | It also tries a tenant's token. | Yes. It does not try a reader's GET of the webhook or the build cache, which are new. |
+| `TestBaseIsWarmAgainAfterAnUpgrade` | The earlier `base` must go by itself. | Stricter. |
+| `TestWhatAnOldGuestAgentCannotDoIsNeverSilent` | It passes over the newly listed release. | Yes. Both older ones are still tried. |
+| `TestVacuumGivesSpaceBack` | It weighs only the volumes, and so not the keeper's files. | Yes. |
+| The checkpoint's twin, fuzz and golden tests | They also make patches. | Yes. The twin's seeds now give other histories, with two sevenths fewer of the old kinds of write. |
+| `test/model` | It has a smaller hash table, and no code for fairness. | Yes. Each search is still whole, and is for safety. |
+| `test/planted` | Sixteen bugs follow their code. | Yes: each still takes out the same step. We did not run them. |
+| `torpor verify`, the simulator and the fleet | They have more scenarios and faults. No old round, limit or seed changed, nor did the checker. | Yes. |
+| The SDK's calls that get 501 | One that now works gave way to one that does not. | Yes. |
+| The rules of layering | They admit the new packages. The gateway and the daemon may now import the client. | Looser, by design. |
+| The others, in `cmd/torpor`, `vault`, `node`, `peer`, `schedule`, `registry`, `router`, `network`, `timeline` and `test/front` | They follow new names and signatures, or have more cases. | Yes. |
+
+The rig of `internal/router` gives its nodes no log. So its fault tests, though unchanged, now test the fallback, and not what a cluster does by default.

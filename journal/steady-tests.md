@@ -578,4 +578,4 @@ But then a run could pass with no fault at all. Now no weak run is excused. If a
 At 2e0e3233 it hung too, in 4 of 27 runs beside the fault scenarios. The hang showed only that the guest's other threads sometimes wait for the one that is held. We did not find out on what: Go's collector and the sentry's locks are both likely.
 
 The test now lets such a fault go after a second, and holds the next. It fails unless two were served at once, as they never are by a pager that takes one at a time. It then passed 80 runs of 80.
-**It is less strict:** any fault may be the one that is overtaken, and not only the twentieth. It has had no second reader.
+**It is less strict:** any fault may be the one that is overtaken, and not only the twentieth. A second reader, a model, has since read it, and found it slightly looser.

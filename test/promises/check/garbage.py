@@ -18,12 +18,13 @@ GROWTH = 3
 ORPHANS = 3 * 16 << 20
 
 
-def weigh(cluster: Cluster) -> int:
-    """Returns the size of all the servers' volumes of packs."""
+def weigh(cluster: Cluster, holes: bool = True) -> int:
+    """Returns the size of all the servers' volumes of packs. Holes are garbage once deletions have paused, and are never part of what is needed."""
     size = 0
     for path in (path for store in cluster.stores for path in glob.glob(f"{store.dir}/volumes/*.dat")):
         if os.path.basename(path) != f"{CATALOG_VOLUME}.dat":
-            size += os.path.getsize(path)
+            stat = os.stat(path)
+            size += stat.st_size if holes else min(stat.st_size, stat.st_blocks * 512)
     return size
 
 

@@ -8,6 +8,7 @@ import traceback
 
 import faults
 import garbage
+import overlaps
 import plan
 import sandboxes
 import successor
@@ -44,13 +45,14 @@ def play(recorder, cluster, seed, rounds, calm):
     cluster.start()
     load = Load(recorder, cluster, Witness(recorder, (cluster.host, PORT + 99)), seed)
     make_templates(cluster, load, TEMPLATES)
-    of_templates = garbage.weigh(cluster)
+    of_templates = garbage.weigh(cluster, holes=False)
     load.prepare()
     # The actor "beat" is saved every few seconds, and a store's last vacuum waits for deletions to pause.
-    lasting, of_actors = sorted(load.live - {"beat"}), garbage.weigh(cluster) - of_templates
+    lasting, of_actors = sorted(load.live - {"beat"}), garbage.weigh(cluster, holes=False) - of_templates
     load.start()
     sandboxes.start(load)
     Safeguards(load).start()
+    overlaps.start(load)
     striker = faults.Faults(recorder, cluster, load, random.Random(seed))
     print("The load has begun.", flush=True)
     time.sleep(calm)
@@ -93,7 +95,7 @@ def leave_the_network():
     run("ip", "link", "set", "lo", "up")
 
 
-def record(out: str, seed: str, rounds: list[str], calm: float) -> None:
+def record(out: str, seed: str, rounds: list[str], calm: float, parts: list[int]) -> None:
     """It needs a process of its own, which it ends, since clients may still be waiting."""
     endings = (signal.SIGINT, signal.SIGTERM, signal.SIGALRM)
 
@@ -107,7 +109,7 @@ def record(out: str, seed: str, rounds: list[str], calm: float) -> None:
 
     leave_the_network()
     recorder = Recorder(os.path.join(out, "record.jsonl"))
-    recorder.write("run", at=time.time(), seed=seed, rounds=rounds, every=CHECKPOINT_EVERY, load_average=os.getloadavg()[0])
+    recorder.write("run", at=time.time(), seed=seed, rounds=rounds, parts=parts, every=CHECKPOINT_EVERY, load_average=os.getloadavg()[0])
     cluster = Cluster(recorder, out, PORT)
     try:
         for number in endings:

@@ -1,6 +1,7 @@
 """Deals the rounds out to the parts of a run. Each part has a cluster of its own, and the whole load."""
 import random
 
+import holders  # It adds its rounds to ROUNDS.
 import successor
 from faults import ROUNDS
 
@@ -16,13 +17,15 @@ FIRST = ["all-frozen-beside-a-slow-store", "pause-behind-a-cut-link", "snapshot-
 REBUILDS = ["lost-registry", "lost-registry-while-the-store-is-away", "old-registry-under-a-frozen-node", "old-registry-and-a-late-store",
             "rebuild-beside-old-stores", "rebuild-without-a-store", "lost-registry-beside-two-dead-stores", "registry-loses-its-last-moment"]
 
-# Most rounds take about USUAL seconds, and the others are listed. These figures only even out the parts.
+# Most rounds take about USUAL seconds, and the others are listed. These figures only even out the parts, and count any wait for repair.
 USUAL = 20
 SECONDS = {"long-stop-while-the-store-is-away": 190, "full-disk": 60, "stop-in-a-long-call": 45, "holds-on-the-move": 40, "slow-readers": 40,
            "crash-in-a-drain": 35, "long-timer-jobs": 30, "timer-jobs-beside-a-stop": 30, "timers-withdrawn-in-a-slow-save": 35,
-           "snapshot-in-a-slow-save": 30, "old-stores-in-turn": 50, "late-pause-from-a-thawed-router": 35, "mayhem": 35,
-           "old-registry-and-a-late-store": 40, "rebuild-beside-old-stores": 50, "registry-loses-its-last-moment": 30,
-           "lost-registry-while-the-store-is-away": 45, "store-is-put-back": 40, successor.NAME: 45}
+           "snapshot-in-a-slow-save": 30, "old-stores-in-turn": 100, "late-pause-from-a-thawed-router": 35, "mayhem": 35,
+           "old-registry-and-a-late-store": 40, "rebuild-beside-old-stores": 80, "registry-loses-its-last-moment": 30,
+           "lost-registry-while-the-store-is-away": 45, "store-is-put-back": 40, "cut-off-node-keeper-and-anchor": 35,
+           "freeze-node-keeper-and-anchor": 30, "freeze-node-of-sleepers": 30, "empty-member-and-old-store": 50, "rebuild-without-a-store": 60,
+           "empty-node-and-store-and-kill-leader": 50, successor.NAME: 45}
 
 
 def in_order(names: list[str], dice: random.Random) -> list[str]:

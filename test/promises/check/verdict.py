@@ -7,6 +7,7 @@ import os
 import re
 
 import judge
+import plan
 import spoil
 from history import History
 
@@ -47,10 +48,19 @@ def is_noticed(folders: list[str], number: int) -> bool:
     return any(spoil.is_noticed(*read(folder), *spoil.SPOILERS[number]) for folder in folders)
 
 
+def missing_parts(folders: list[str]) -> list[int]:
+    """Each record names its own part in its seed, and all the parts of its run."""
+    runs = [read(folder)[1].of["run"][0] for folder in folders]
+    planned = {number for run in runs or [{}] for number in run.get("parts", range(1, plan.PARTS + 1))}
+    return sorted(planned - {int(run["seed"].split("/")[1]) for run in runs})
+
+
 def verdict(folders: list[str], only: list[str] | None) -> tuple[list[str], bool]:
-    """Returns the verdict's lines, and whether every rule was exercised and held, and every spoiling was noticed."""
+    """Returns the verdict's lines, and whether every part is there, every rule was exercised and held, and every spoiling was noticed."""
     lines = [summary(folder) for folder in folders]  # This reads the records, before the pool's processes are forked.
-    names, numbers, passed = only or list(judge.RULES), promise_numbers(), True
+    missing = missing_parts(folders)
+    lines += [f"MISSING       part-{number} has no record" for number in missing]
+    names, numbers, passed = only or list(judge.RULES), promise_numbers(), not missing
     with concurrent.futures.ProcessPoolExecutor(min(8, len(os.sched_getaffinity(0)))) as pool:
         results = list(pool.map(functools.partial(apply_rules, names), folders))
         noticed = [] if only else list(pool.map(functools.partial(is_noticed, folders), range(len(spoil.SPOILERS))))
