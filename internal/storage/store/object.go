@@ -34,6 +34,7 @@ const (
 	KindNotice      Kind = 11 // KindNotice says that a snapshot of the same number may be on its way to a folder or a bucket.
 	KindBuild       Kind = 12 // KindBuild is a part of a sandbox build.
 	KindFormat      Kind = 13 // KindFormat says that the store may hold data of the format that is its number.
+	KindServerSet   Kind = 14 // KindServerSet names the store servers that keep the objects.
 )
 
 // An object's kind and number together fill the 64 bits of a key in a store server's index.
@@ -126,6 +127,11 @@ func SettleForTwo(ctx context.Context) context.Context {
 	return context.WithValue(ctx, settleForTwoKey{}, true)
 }
 
+// InsistOnThree undoes SettleForTwo.
+func InsistOnThree(ctx context.Context) context.Context {
+	return context.WithValue(ctx, settleForTwoKey{}, nil)
+}
+
 // SettlesForTwo reports whether ctx comes from SettleForTwo.
 func SettlesForTwo(ctx context.Context) bool { return ctx.Value(settleForTwoKey{}) != nil }
 
@@ -141,8 +147,8 @@ func HearsOneOfTwo(ctx context.Context) bool { return ctx.Value(hearOneOfTwoKey{
 
 type hearMostKey struct{}
 
-// HearMost returns a context in which a listing does without one server, or one machine among several, and otherwise fails
-// with ErrUnheard. So it does not rest on one holder, whose disk may be old. The servers with these names need not answer.
+// HearMost returns a context in which a listing does without one server, or one machine or zone among several, and otherwise
+// fails with ErrUnheard. So it does not rest on one holder, whose disk may be old. The named servers need not answer.
 func HearMost(ctx context.Context, except []string) context.Context {
 	return context.WithValue(ctx, hearMostKey{}, except)
 }
@@ -151,6 +157,11 @@ func HearMost(ctx context.Context, except []string) context.Context {
 func CountsAsAbsent(ctx context.Context, server actor.StoreServer) bool {
 	except, ok := ctx.Value(hearMostKey{}).([]string)
 	return ok && !slices.Contains(except, server.Name)
+}
+
+// DoubtsDisks reports whether ctx comes from HearAll or HearMost.
+func DoubtsDisks(ctx context.Context) bool {
+	return ctx.Value(hearAllKey{}) != nil || ctx.Value(hearMostKey{}) != nil
 }
 
 // SortObjects puts objects in the order that ObjectStore promises, and drops repeats.
