@@ -27,6 +27,9 @@ const (
 	leaveTemplateTimeout = 10 * time.Second
 	// chargeMaxAge is how long an estimate of sharedCharge is used. The kernel adds up its statistics for each.
 	chargeMaxAge = 100 * time.Millisecond
+	// steadyChargeMaxAge takes its place while the sandbox's size stays within chargeSlack.
+	steadyChargeMaxAge = 10 * time.Second
+	chargeSlack        = 1 << 20
 )
 
 // OpenTemplate opens a template's disk, for the mount that its actors share. See templatemount.Config.
@@ -115,9 +118,10 @@ func (inst *instance) ownFileCache() int64 {
 
 // charge is a recent result of sharedCharge.
 type charge struct {
-	mu    sync.Mutex
-	bytes int64
-	at    time.Time
+	mu       sync.Mutex
+	bytes    int64
+	at       time.Time
+	resident int64 // resident is what the sandbox held then.
 }
 
 // sharedCharge returns the bytes of the template's pages that the kernel charges to this sandbox, because it was the first to
@@ -130,7 +134,10 @@ func (inst *instance) sharedCharge() int64 {
 	c := &inst.charge
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if time.Since(c.at) > chargeMaxAge {
+	resident := inst.sandbox.Resident()
+	changed := max(resident-c.resident, c.resident-resident) > chargeSlack
+	if age := time.Since(c.at); age > chargeMaxAge && changed || age > steadyChargeMaxAge {
+		c.resident = resident
 		c.bytes = max(inst.sandbox.FileCache()-inst.sandbox.UnwrittenFiles()-inst.volume.Cached(), 0)
 		c.at = time.Now()
 	}

@@ -24,6 +24,8 @@ type Group struct {
 	Memory, CPU, Pids string // These are the folders, under /sys/fs/cgroup.
 	V2                bool   // V2 is set on a host with the unified hierarchy.
 	Meter             string // Meter is the folder of v1's cpuacct, on a host that mounts it apart from cpu.
+
+	counters *counters // counters is set by Watched.
 }
 
 // dirs returns g's folders, each only once.
@@ -142,7 +144,7 @@ func (g Group) MemoryUsed() int64 {
 	if g.V2 {
 		name = "memory.current"
 	}
-	n, _ := strconv.ParseInt(strings.TrimSpace(read(g.Memory, name)), 10, 64)
+	n, _ := strconv.ParseInt(strings.TrimSpace(g.counters.read(g.Memory, name)), 10, 64)
 	return n
 }
 
@@ -187,7 +189,7 @@ func (g Group) OOMKilled() bool {
 	if g.V2 {
 		name = "memory.events"
 	}
-	for line := range strings.Lines(read(g.Memory, name)) {
+	for line := range strings.Lines(g.counters.read(g.Memory, name)) {
 		if count, ok := strings.CutPrefix(line, "oom_kill "); ok {
 			return strings.TrimSpace(count) != "0"
 		}
@@ -200,6 +202,7 @@ func (g Group) Processes() []int { return processes(g.Memory) }
 
 // Remove kills the processes of g and of the groups under it, and removes them all.
 func (g Group) Remove() error {
+	g.counters.close()
 	var errs []error
 	for _, dir := range g.dirs() {
 		errs = append(errs, remove(dir, time.Now().Add(30*time.Second)))

@@ -29,6 +29,8 @@ func (g Group) KeepShare(done <-chan struct{}, processors float64, usualWeight i
 	if usualWeight >= shareWeight {
 		return nil
 	}
+	g = g.Watched()
+	defer g.counters.close()
 	used, err := g.CPUTime()
 	if err != nil {
 		return err
@@ -76,9 +78,9 @@ func (a *shareAccount) settle(passed, used time.Duration) bool {
 // CPUTime returns the processor time that g and the groups under it have ever used.
 func (g Group) CPUTime() (time.Duration, error) {
 	dir := cmp.Or(g.Meter, g.CPU)
-	text, unit := read(dir, "cpuacct.usage"), time.Nanosecond
+	text, unit := g.counters.read(dir, "cpuacct.usage"), time.Nanosecond
 	if g.V2 {
-		_, text, _ = strings.Cut(read(dir, "cpu.stat"), "usage_usec ")
+		_, text, _ = strings.Cut(g.counters.read(dir, "cpu.stat"), "usage_usec ")
 		unit = time.Microsecond
 	}
 	text, _, _ = strings.Cut(text, "\n")

@@ -6,9 +6,12 @@ import (
 	"github.com/prometheus/procfs"
 )
 
-// CPUTime returns the processor time of the sandbox's processes that still run. It asks each
-// of them, because a host with cgroup v1 may lack the controller that would keep the sum.
+// CPUTime returns the processor time of the sandbox's processes.
+// A host with cgroup v1 may lack the controller that keeps the sum. There it asks each process that still runs.
 func (s *Sandbox) CPUTime() time.Duration {
+	if used, err := s.group.CPUTime(); err == nil {
+		return used
+	}
 	var seconds float64
 	for _, pid := range s.group.Processes() {
 		p, _ := procfs.NewProc(pid)

@@ -249,7 +249,7 @@ func (p *Pool) create(ctx context.Context, build string) (*Sandbox, error) {
 		return nil, errPoolClosed
 	}
 	p.made++
-	group := p.group.Child(strconv.Itoa(p.made))
+	group := p.group.Child(strconv.Itoa(p.made)).Watched()
 	known := p.prepared[build]
 	p.tasks.Add(1)
 	p.mu.Unlock()
