@@ -301,7 +301,7 @@ func (a *localActor) updateScheduler(s schedule.State) bool {
 	if holdsNothing && n.table.Order(a.uid) == schedule.None {
 		defer n.planForWaiterLocked()
 	} else {
-		defer n.planLocked()
+		defer n.planUnlessSettledLocked()
 	}
 	if holdsNothing && !s.Wants && !a.askedForLocked() {
 		n.table.Remove(a.uid)

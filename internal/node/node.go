@@ -214,6 +214,13 @@ func (n *Node) planLocked() {
 	}
 }
 
+// planUnlessSettledLocked is planLocked after a change that may be of no concern to other actors.
+func (n *Node) planUnlessSettledLocked() {
+	if !n.table.Settled() || time.Since(n.planned) > measureEvery {
+		n.planLocked()
+	}
+}
+
 // These values are judgements.
 const (
 	// manyWaiters is how long the line for workers must be before those in it share their plans.

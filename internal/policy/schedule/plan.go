@@ -112,6 +112,7 @@ func (t *Table[K]) Plan(now time.Time) (changed []K) {
 	t.pressed = excess > spared
 	t.saving = c.saving
 	t.diskUsed = c.disk
+	t.settle(&c)
 
 	for _, e := range t.entries {
 		if e.order != e.reportedOrder || e.move != e.reportedMove || e.turn != e.reportedTurn {

@@ -121,6 +121,7 @@ type Table[K comparable] struct {
 	saving         int         // saving is the result of Saving.
 	grants         []time.Time // grants has the latest times at which a wake got a worker, since the queue was last empty.
 	largest        int64       // largest is the RAM that the largest actor holds when it is awake.
+	slack          int64       // slack is how much RAM the running actors may take before another plan is needed.
 	awaitsRAM      bool        // awaitsRAM is the result of AwaitsRAM.
 	overSince      time.Time   // overSince is since when the actors have held more than the bound. It is zero while they do not.
 	claims         claims
@@ -177,7 +178,10 @@ func New[K comparable](workers int, memory int64, policy Policy[K]) *Table[K] {
 func (t *Table[K]) Memory() int64 { return t.memory }
 
 // SetMemory changes the RAM that the actors share.
-func (t *Table[K]) SetMemory(bytes int64) { t.memory = bytes }
+func (t *Table[K]) SetMemory(bytes int64) {
+	t.memory = bytes
+	t.slack = 0
+}
 
 // LimitLowered bounds the bytes that images hold on the node's disk, and the number of guests below the top rung.
 // Such guests hold little RAM, but as many threads and descriptors as any other.
@@ -227,6 +231,7 @@ func (t *Table[K]) Update(k K, s State) {
 		t.byKey[k] = e
 		t.entries = append(t.entries, e)
 	}
+	t.unsettle(e, &s)
 	e.State = s
 	if !s.Wants && e.hasWorker() {
 		e.order = None
@@ -241,6 +246,7 @@ func (t *Table[K]) Update(k K, s State) {
 
 // Remove forgets an actor that holds nothing.
 func (t *Table[K]) Remove(k K) {
+	t.slack = 0
 	delete(t.byKey, k)
 	t.entries = slices.DeleteFunc(t.entries, func(e *entry[K]) bool { return e.key == k })
 }
