@@ -62,9 +62,9 @@ func (x *exchange) readBody(resp *response) *bodyBuffer {
 			out.keep = false
 		}
 		if out.keep {
-			x.update(func() { x.keeping = true })
+			x.updateQuietly(func() { x.keeping = true })
 			x.inc.cutMu.Lock()
-			x.update(func() { out.endEpoch = x.openEpochLocked() })
+			x.updateQuietly(func() { out.endEpoch = x.openEpochLocked() })
 			x.keepAnswer(header, out)
 			x.inc.cutMu.Unlock()
 		}

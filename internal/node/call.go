@@ -285,7 +285,7 @@ func (x *exchange) begin(resp *response) *bodyBuffer {
 
 // markBegun notes that the response has begun, and starts the clock of promise 1 if its length is known. finishBy is zero for a stream.
 func (x *exchange) markBegun(finishBy time.Time) {
-	x.update(func() {
+	x.updateQuietly(func() {
 		inc := x.inc
 		x.began = time.Now()
 		x.finishBy = finishBy
@@ -296,6 +296,7 @@ func (x *exchange) markBegun(finishBy time.Time) {
 		x.letNextGoLocked()
 		if x.durable {
 			inc.progress.Await(x.epoch)
+			x.local.notify()
 		}
 	})
 }
@@ -327,7 +328,7 @@ func (x *exchange) awaitDurableEnd() error {
 
 // passGate notes that the exchange no longer waits for the node, but at most for its guest or its client.
 func (x *exchange) passGate() {
-	x.update(func() {
+	x.updateQuietly(func() {
 		x.atGate = false
 		x.passedGate = time.Now()
 		x.settingTimers = false
@@ -527,7 +528,7 @@ func (x *exchange) holdOf(h http.Header) (until time.Time, asked bool) {
 		return time.Time{}, true
 	}
 	length = min(length, x.inc.spec.MaxBusy)
-	x.update(func() { until = later(x.inc.holdUntil, time.Now().Add(length)) })
+	x.updateQuietly(func() { until = later(x.inc.holdUntil, time.Now().Add(length)) })
 	return until, true
 }
 
@@ -546,7 +547,7 @@ func (x *exchange) describe(resp *http.Response, turn time.Time) peer.Event {
 	head := x.epoch // That checkpoint will be complete by the time that a durable answer gets out.
 	if !x.durable {
 		mark := x.local.node.cfg.Registry.CatalogMark()
-		x.update(func() { head = x.inc.committed.Complete(mark) })
+		x.updateQuietly(func() { head = x.inc.committed.Complete(mark) })
 	}
 	h.Set(peer.HeaderKey, x.Key)
 	peer.SetNumber(h, peer.HeaderEpoch, x.epoch)

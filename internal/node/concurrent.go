@@ -89,7 +89,7 @@ func (x *exchange) fixEpoch(namesTimers bool) error {
 	if !x.concurrent {
 		return nil
 	}
-	x.update(func() {
+	x.updateQuietly(func() {
 		if !x.split && !namesTimers { // No cut has come since the delivery, and one may come at any time.
 			x.inc.unanswered.remove(x)
 		}

@@ -117,14 +117,14 @@ func (a *localActor) exchangeAt(req *queuedRequest, turn time.Time) *exchange {
 	waited := later(req.queued, cmp.Or(x.lastWake.began, turn)) // The time of a wake does not count as time in the queue.
 	a.node.cfg.Metrics.QueueSeconds.WithLabelValues("mailbox").Observe(waited.Sub(req.queued).Seconds())
 	req.span.Past("queue", req.queued, waited)
-	x.update(func() {
+	x.updateQuietly(func() {
 		inc.exchanges[x] = struct{}{}
 		inc.open++
 	})
 	// Once the exchange has been interrupted, nothing more of it passes the gate. So a release
 	// need not wait for it, though it may be stuck behind a slow client.
 	context.AfterFunc(x.lifetime, func() {
-		x.update(func() {
+		x.updateQuietly(func() {
 			delete(inc.exchanges, x)
 			inc.open--
 		})
@@ -140,6 +140,18 @@ func (x *exchange) update(change func()) {
 	change()
 	x.inc.lastBusy = time.Now()
 	x.local.notify()
+}
+
+// updateQuietly is update for a change that matters only if something waits for the exchange. It spares the actor a round otherwise.
+func (x *exchange) updateQuietly(change func()) {
+	n := x.local.node
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	change()
+	x.inc.lastBusy = time.Now()
+	if !x.inc.undisturbed {
+		x.local.notify()
+	}
 }
 
 // awaitCheckpoint returns the number of a complete checkpoint that has reached epoch, once there is one.

@@ -65,6 +65,8 @@ type incarnation struct {
 	tallies       tallies // Only the actor's goroutine changes tallies.
 	inCall        bool    // inCall is set while the guest has an outbound connection in use.
 	unsaved       bool    // unsaved is rec.Unsaved, for other goroutines.
+	// undisturbed is set while the guest runs, and no request, cut or departure waits for its exchanges.
+	undisturbed bool
 	// abandonedFrom is when a request came whose response has since been broken off from outside. followCallsLocked clears it.
 	abandonedFrom time.Time
 	committed     actor.Record  // committed is rec as of the latest commit. Until the first, it is the record before the activation.

@@ -116,6 +116,7 @@ func (a *localActor) run() {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
+		closed(a.notified) // This takes any notice, since the view will have its news.
 		v := a.observe()
 		if a.step(v) {
 			continue

@@ -97,6 +97,7 @@ func (a *localActor) observeLocked() view {
 		v.Inc = a.inc.factsLocked(v.Facts)
 		v.Inc.MayRest = a.mayRest()
 		v.Inc.Resting = a.state == resting
+		a.inc.undisturbed = v.Running() && v.head == nil && !v.Leaving() && !v.Draining && !v.WantsCut()
 		a.inc.owedTurn.Store(v.OwedTurn())
 	}
 	return v
