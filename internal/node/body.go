@@ -47,7 +47,7 @@ type bodyBuffer struct {
 func (x *exchange) readBody(resp *response) *bodyBuffer {
 	out := &bodyBuffer{chunks: make(chan []byte, chunksAhead), status: resp.first.Status, keep: !resp.upgraded}
 	header := resp.first.Header.Clone()
-	go func() {
+	read := func() {
 		defer close(out.chunks)
 		defer x.finishWork()
 		if err := x.copyBody(out, resp); err != io.EOF {
@@ -68,13 +68,22 @@ func (x *exchange) readBody(resp *response) *bodyBuffer {
 			x.keepAnswer(header, out)
 			x.inc.cutMu.Unlock()
 		}
-	}()
+	}
+	if resp.arrived && x.meter == nil && closed(x.sent) { // Another goroutine would cost more than all of this.
+		read()
+	} else {
+		go read()
+	}
 	return out
 }
 
 // copyBody fills out from a response's body. It returns io.EOF if it has reached the end.
 func (x *exchange) copyBody(out *bodyBuffer, resp *response) error {
-	buf := make([]byte, chunkSize)
+	size := int64(chunkSize)
+	if resp.length > 0 {
+		size = min(size, resp.length)
+	}
+	buf := make([]byte, size)
 	for {
 		n, err := resp.body.Read(buf)
 		copied := x.received.Add(int64(n))

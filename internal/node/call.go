@@ -55,6 +55,7 @@ type response struct {
 	length   int64    // length is that of the body, or negative if it is not known.
 	upgraded bool     // upgraded is set if the connection has switched to another protocol.
 	stream   bool     // stream is set if the header says that the body will not end soon.
+	arrived  bool     // arrived is set if the whole body has come with the header.
 	timers   []string // timers names the timers that the response sets or cancels.
 	// trailer points to what follows the body, which is there once the body has been read to its end.
 	trailer *http.Header
@@ -125,17 +126,23 @@ func (x *exchange) noResponse() error {
 }
 
 // send writes the request in the background, since a guest may answer before it has read everything.
+// A small one that need not wait for its turn fits in the connection, and is written at once.
 func (x *exchange) send(conn net.Conn, turn time.Time) {
 	x.guestSpan = x.span.Child("guest", turn)
 	x.local.scope.Move(x.guestSpan)
-	go func() {
+	write := func() {
 		defer close(x.sent)
 		x.awaitTurnToSend()
 		x.sentWhole.Store(x.writeRequest(conn) == nil)
 		if metered, ok := conn.(MeteredConn); ok && x.sentWhole.Load() && x.Header.Get("Upgrade") == "" {
 			metered.NoteWhole()
 		}
-	}()
+	}
+	if len(x.Body) <= chunkSize && x.inputAfter == nil && (x.sendAfter == nil || closed(x.sendAfter)) {
+		write()
+	} else {
+		go write()
+	}
 }
 
 // awaitSent follows the end of a guest's answer. It waits until the guest has taken the whole request, has hung up, or has stopped reading.
@@ -203,6 +210,7 @@ func (x *exchange) receive(conn net.Conn, turn time.Time) (*response, error) {
 
 	resp := &response{body: body, length: raw.ContentLength, timers: timers, upgraded: raw.StatusCode == http.StatusSwitchingProtocols}
 	resp.trailer = &raw.Trailer
+	_, resp.arrived = body.(arrivedBody)
 	resp.holdUntil, resp.setsHold = x.holdOf(raw.Header)
 	resp.first = x.describe(raw, turn)
 	if timerErr != nil {

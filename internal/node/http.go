@@ -100,10 +100,16 @@ func (x *exchange) readResponse(conn net.Conn) (*http.Response, io.Reader, error
 			if aware, ok := conn.(CrashAwareConn); ok && endsAtHangUp {
 				return resp, untilClosed{resp.Body, aware}, nil
 			}
+			if resp.Body != http.NoBody && resp.ContentLength > 0 && resp.ContentLength <= int64(reader.Buffered()) {
+				return resp, arrivedBody{resp.Body}, nil
+			}
 			return resp, resp.Body, nil
 		}
 	}
 }
+
+// arrivedBody is a body that can be read to its end with no wait.
+type arrivedBody struct{ io.Reader }
 
 // untilClosed is a body that has neither a length nor chunks, and so ends when the guest hangs up.
 // A crash closes the connection too, and must not pass for the end of the body.
