@@ -14,6 +14,8 @@ const (
 	shareWeight = serversWeight / 3
 	// sharePeriod is how often the account is settled. A group can outweigh ordinary programs for that long beyond its due.
 	sharePeriod = 100 * time.Millisecond
+	// idlePeriod takes its place while the group uses under a hundredth of a processor.
+	idlePeriod = time.Second
 )
 
 // LeastShare returns how many processors each of so many nodes on one machine keeps for its guests.
@@ -53,6 +55,11 @@ func (g Group) KeepShare(done <-chan struct{}, processors float64, usualWeight i
 		if account.settle(at.Sub(atBefore), used-usedBefore) {
 			weight = shareWeight
 		}
+		period := sharePeriod
+		if used-usedBefore < at.Sub(atBefore)/100 {
+			period = idlePeriod
+		}
+		tick.Reset(period)
 		if weight != weightBefore {
 			if err := g.SetWeight(weight); err != nil {
 				return err
