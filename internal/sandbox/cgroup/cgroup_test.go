@@ -21,19 +21,19 @@ func TestLocate(t *testing.T) {
 	}{
 		"hybrid": {
 			"4:pids:/box/a\n3:cpu,cpuacct:/\n2:cpuset:/x\n1:memory:/m\n0::/u\n", v2 + v1,
-			Group{"/cg/memory/m", "/cg/cpu,cpuacct", "/cg/pids/a", false, ""},
+			Group{"/cg/memory/m", "/cg/cpu,cpuacct", "/cg/pids/a", false, "", nil},
 		},
-		"v2":              {"0::/a.slice/b\n", v2, Group{"/cg/a.slice/b", "/cg/a.slice/b", "/cg/a.slice/b", true, ""}},
-		"v2, moved down":  {"0::/a/" + leaf + "\n", v2, Group{"/cg/a", "/cg/a", "/cg/a", true, ""}},
-		"v2, prioritized": {"0::/a/" + serversPrefix + "1f\n", v2, Group{"/cg/a", "/cg/a", "/cg/a", true, ""}},
+		"v2":              {"0::/a.slice/b\n", v2, Group{"/cg/a.slice/b", "/cg/a.slice/b", "/cg/a.slice/b", true, "", nil}},
+		"v2, moved down":  {"0::/a/" + leaf + "\n", v2, Group{"/cg/a", "/cg/a", "/cg/a", true, "", nil}},
+		"v2, prioritized": {"0::/a/" + serversPrefix + "1f\n", v2, Group{"/cg/a", "/cg/a", "/cg/a", true, "", nil}},
 		"v1, prioritized": {
 			"4:pids:/box\n3:cpu:/a/" + serversPrefix + "1f\n1:memory:/\n", v1,
-			Group{"/cg/memory", "/cg/cpu,cpuacct/a", "/cg/pids", false, ""},
+			Group{"/cg/memory", "/cg/cpu,cpuacct/a", "/cg/pids", false, "", nil},
 		},
 		"v1, cpuacct apart": {
 			"5:cpuacct:/b\n4:pids:/box\n3:cpu:/\n1:memory:/\n",
 			strings.ReplaceAll(v1, ",cpuacct", "") + "7 0 0:7 / /cg/cpuacct rw - cgroup cgroup rw,cpuacct\n",
-			Group{"/cg/memory", "/cg/cpu", "/cg/pids", false, "/cg/cpuacct/b"},
+			Group{"/cg/memory", "/cg/cpu", "/cg/pids", false, "/cg/cpuacct/b", nil},
 		},
 		"not mounted":  {"0::/\n", "6 0 0:6 / /sys rw - sysfs sysfs rw\n", Group{}},
 		"out of reach": {"4:pids:/other\n3:cpu:/\n1:memory:/\n", v1, Group{}},
@@ -61,7 +61,7 @@ func TestV2Files(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	g := Group{dir, dir, dir, true, ""}
+	g := Group{dir, dir, dir, true, "", nil}
 	if err := errors.Join(g.Delegate(), g.LimitMemory(4096), g.LimitCPU(1.5), g.LimitThreads(7), g.SetWeight(8)); err != nil {
 		t.Fatal(err)
 	}
