@@ -47,7 +47,7 @@ type bodyBuffer struct {
 func (x *exchange) readBody(resp *response) *bodyBuffer {
 	out := &bodyBuffer{chunks: make(chan []byte, chunksAhead), status: resp.first.Status, keep: !resp.upgraded}
 	header := resp.first.Header.Clone()
-	go func() {
+	read := func() {
 		defer close(out.chunks)
 		defer x.finishWork()
 		if err := x.copyBody(out, resp); err != io.EOF {
@@ -62,19 +62,28 @@ func (x *exchange) readBody(resp *response) *bodyBuffer {
 			out.keep = false
 		}
 		if out.keep {
-			x.update(func() { x.keeping = true })
+			x.updateQuietly(func() { x.keeping = true })
 			x.inc.cutMu.Lock()
-			x.update(func() { out.endEpoch = x.openEpochLocked() })
+			x.updateQuietly(func() { out.endEpoch = x.openEpochLocked() })
 			x.keepAnswer(header, out)
 			x.inc.cutMu.Unlock()
 		}
-	}()
+	}
+	if resp.arrived && x.meter == nil && closed(x.sent) { // Another goroutine would cost more than all of this.
+		read()
+	} else {
+		go read()
+	}
 	return out
 }
 
 // copyBody fills out from a response's body. It returns io.EOF if it has reached the end.
 func (x *exchange) copyBody(out *bodyBuffer, resp *response) error {
-	buf := make([]byte, chunkSize)
+	size := int64(chunkSize)
+	if resp.length > 0 {
+		size = min(size, resp.length)
+	}
+	buf := make([]byte, size)
 	for {
 		n, err := resp.body.Read(buf)
 		copied := x.received.Add(int64(n))

@@ -55,6 +55,7 @@ type response struct {
 	length   int64    // length is that of the body, or negative if it is not known.
 	upgraded bool     // upgraded is set if the connection has switched to another protocol.
 	stream   bool     // stream is set if the header says that the body will not end soon.
+	arrived  bool     // arrived is set if the whole body has come with the header.
 	timers   []string // timers names the timers that the response sets or cancels.
 	// trailer points to what follows the body, which is there once the body has been read to its end.
 	trailer *http.Header
@@ -125,17 +126,23 @@ func (x *exchange) noResponse() error {
 }
 
 // send writes the request in the background, since a guest may answer before it has read everything.
+// A small one that need not wait for its turn fits in the connection, and is written at once.
 func (x *exchange) send(conn net.Conn, turn time.Time) {
 	x.guestSpan = x.span.Child("guest", turn)
 	x.local.scope.Move(x.guestSpan)
-	go func() {
+	write := func() {
 		defer close(x.sent)
 		x.awaitTurnToSend()
 		x.sentWhole.Store(x.writeRequest(conn) == nil)
 		if metered, ok := conn.(MeteredConn); ok && x.sentWhole.Load() && x.Header.Get("Upgrade") == "" {
 			metered.NoteWhole()
 		}
-	}()
+	}
+	if len(x.Body) <= chunkSize && x.inputAfter == nil && (x.sendAfter == nil || closed(x.sendAfter)) {
+		write()
+	} else {
+		go write()
+	}
 }
 
 // awaitSent follows the end of a guest's answer. It waits until the guest has taken the whole request, has hung up, or has stopped reading.
@@ -203,6 +210,7 @@ func (x *exchange) receive(conn net.Conn, turn time.Time) (*response, error) {
 
 	resp := &response{body: body, length: raw.ContentLength, timers: timers, upgraded: raw.StatusCode == http.StatusSwitchingProtocols}
 	resp.trailer = &raw.Trailer
+	_, resp.arrived = body.(arrivedBody)
 	resp.holdUntil, resp.setsHold = x.holdOf(raw.Header)
 	resp.first = x.describe(raw, turn)
 	if timerErr != nil {
@@ -285,7 +293,7 @@ func (x *exchange) begin(resp *response) *bodyBuffer {
 
 // markBegun notes that the response has begun, and starts the clock of promise 1 if its length is known. finishBy is zero for a stream.
 func (x *exchange) markBegun(finishBy time.Time) {
-	x.update(func() {
+	x.updateQuietly(func() {
 		inc := x.inc
 		x.began = time.Now()
 		x.finishBy = finishBy
@@ -296,6 +304,7 @@ func (x *exchange) markBegun(finishBy time.Time) {
 		x.letNextGoLocked()
 		if x.durable {
 			inc.progress.Await(x.epoch)
+			x.local.notify()
 		}
 	})
 }
@@ -327,7 +336,7 @@ func (x *exchange) awaitDurableEnd() error {
 
 // passGate notes that the exchange no longer waits for the node, but at most for its guest or its client.
 func (x *exchange) passGate() {
-	x.update(func() {
+	x.updateQuietly(func() {
 		x.atGate = false
 		x.passedGate = time.Now()
 		x.settingTimers = false
@@ -527,7 +536,7 @@ func (x *exchange) holdOf(h http.Header) (until time.Time, asked bool) {
 		return time.Time{}, true
 	}
 	length = min(length, x.inc.spec.MaxBusy)
-	x.update(func() { until = later(x.inc.holdUntil, time.Now().Add(length)) })
+	x.updateQuietly(func() { until = later(x.inc.holdUntil, time.Now().Add(length)) })
 	return until, true
 }
 
@@ -546,7 +555,7 @@ func (x *exchange) describe(resp *http.Response, turn time.Time) peer.Event {
 	head := x.epoch // That checkpoint will be complete by the time that a durable answer gets out.
 	if !x.durable {
 		mark := x.local.node.cfg.Registry.CatalogMark()
-		x.update(func() { head = x.inc.committed.Complete(mark) })
+		x.updateQuietly(func() { head = x.inc.committed.Complete(mark) })
 	}
 	h.Set(peer.HeaderKey, x.Key)
 	peer.SetNumber(h, peer.HeaderEpoch, x.epoch)

@@ -14,6 +14,8 @@ const (
 	shareWeight = serversWeight / 3
 	// sharePeriod is how often the account is settled. A group can outweigh ordinary programs for that long beyond its due.
 	sharePeriod = 100 * time.Millisecond
+	// idlePeriod takes its place while the group uses under a hundredth of a processor.
+	idlePeriod = time.Second
 )
 
 // LeastShare returns how many processors each of so many nodes on one machine keeps for its guests.
@@ -29,6 +31,8 @@ func (g Group) KeepShare(done <-chan struct{}, processors float64, usualWeight i
 	if usualWeight >= shareWeight {
 		return nil
 	}
+	g = g.Watched()
+	defer g.counters.close()
 	used, err := g.CPUTime()
 	if err != nil {
 		return err
@@ -51,6 +55,11 @@ func (g Group) KeepShare(done <-chan struct{}, processors float64, usualWeight i
 		if account.settle(at.Sub(atBefore), used-usedBefore) {
 			weight = shareWeight
 		}
+		period := sharePeriod
+		if used-usedBefore < at.Sub(atBefore)/100 {
+			period = idlePeriod
+		}
+		tick.Reset(period)
 		if weight != weightBefore {
 			if err := g.SetWeight(weight); err != nil {
 				return err
@@ -76,9 +85,9 @@ func (a *shareAccount) settle(passed, used time.Duration) bool {
 // CPUTime returns the processor time that g and the groups under it have ever used.
 func (g Group) CPUTime() (time.Duration, error) {
 	dir := cmp.Or(g.Meter, g.CPU)
-	text, unit := read(dir, "cpuacct.usage"), time.Nanosecond
+	text, unit := g.counters.read(dir, "cpuacct.usage"), time.Nanosecond
 	if g.V2 {
-		_, text, _ = strings.Cut(read(dir, "cpu.stat"), "usage_usec ")
+		_, text, _ = strings.Cut(g.counters.read(dir, "cpu.stat"), "usage_usec ")
 		unit = time.Microsecond
 	}
 	text, _, _ = strings.Cut(text, "\n")
