@@ -56,7 +56,9 @@ func (d drain) dismissLocked(a *localActor, v view) {
 	if v.AwaitsCall() && !v.ReachedOrSetAlarm(v.Calls.Departure.CallDeadline.Add(-minResponseTime)) {
 		return
 	}
-	v.Closing = true
+	// A guest that cannot be saved cannot go. It goes on with its hold here, until a save has worked.
+	stuckWithHold := a.inc != nil && a.inc.progress.Err != nil && (!v.ReachedOrSetAlarm(a.inc.holdUntil) || v.Calls.InProgress(v.Now))
+	v.Closing = !stuckWithHold
 	if head := a.mailbox.Head(); head != nil && head.Value.Kind == peer.Pause {
 		return // A pause ends a hold, so it keeps its turn. Otherwise the hold would move to another node.
 	}

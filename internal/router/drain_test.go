@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,13 +17,13 @@ import (
 )
 
 // newDrainRig has two nodes, and an actor that has had the request "a" on node-0.
-func newDrainRig(t *testing.T, path string) (g *rig, id actor.ID) {
+func newDrainRig(t *testing.T, path string, tweaks ...func(*node.Config)) (g *rig, id actor.ID) {
 	t.Parallel()
-	g = newRig(t, 2, 2, func(cfg *node.Config) {
+	g = newRig(t, 2, 2, append(tweaks, func(cfg *node.Config) {
 		cfg.HandOver = func(ctx context.Context, rec actor.Record) error {
 			return g.routers[0].HandOver(ctx, rec)
 		}
-	})
+	})...)
 	t.Cleanup(func() { g.routers[0].SetNodes(nil) }) // or a hold would look for a node that has closed
 	id = g.create("x")
 	g.want(g.do(1, &Request{ID: id, Kind: peer.Resume, Node: "node-0", Wait: time.Minute}), "")
@@ -97,8 +98,22 @@ func TestAHoldSurvivesAMoveThatAClientAsksFor(t *testing.T) {
 	g.await(func() bool { return g.record(id).Holder.Node == "node-0" })
 }
 
+// thawing tells of each thaw.
+type thawing struct {
+	node.Instance
+	thaws *atomic.Int64
+}
+
+func (g thawing) Thaw() error {
+	g.thaws.Add(1)
+	return g.Instance.Thaw()
+}
+
 func TestAHoldGoesOnAfterADrainThatCouldNotSave(t *testing.T) {
-	g, id := newDrainRig(t, "/hold")
+	var thaws atomic.Int64
+	g, id := newDrainRig(t, "/hold", func(cfg *node.Config) {
+		cfg.Runtime = altered{cfg.Runtime, func(in node.Instance) (node.Instance, error) { return thawing{in, &thaws}, nil }}
+	})
 	running := func() bool {
 		load, err := g.routers[1].Load(g.Context(), "node-0")
 		g.check(err)
@@ -107,9 +122,13 @@ func TestAHoldGoesOnAfterADrainThatCouldNotSave(t *testing.T) {
 	g.runtime.Full.Store(true)
 	defer g.runtime.Full.Store(false)
 	g.drain(0)
-	g.await(func() bool { return !running() && g.state() == "draining" })
+	g.await(func() bool { return thaws.Load() > 0 && running() && g.state() == "draining" })
 	g.check(g.routers[1].Drain(g.Context(), "node-0", peer.Drain{Undo: true}, false))
 	g.await(running)
+
+	g.drain(0)
+	g.runtime.Full.Store(false)
+	g.await(func() bool { return g.record(id).Holder.Node == "node-1" })
 }
 
 func TestTheLastNodeIsDrainedOnlyByForce(t *testing.T) {
