@@ -77,6 +77,10 @@ func TestAGuestHasOnlyItsOwnTimers(t *testing.T) {
 	equal(t, "what is left", []any{len(timers), timers[0].Seq}, []any{2, actor.Seq(3)})
 	_, timer := claim(t, r, noon.Add(time.Second))
 	equal(t, "what goes first", timer.Do, actor.DoDelete)
+	check(r.DropGuestTimers(ctx, rec, names))
+	timers = must(r.Timers().List(ctx, rec))
+	equal(t, "what a client's cancellation leaves", []any{len(timers), timers[0].Do}, []any{1, actor.DoDelete})
+	check(r.AddGuestTimers(ctx, rec, actor.TimerChange{Set: second, Names: names, Epoch: 3}))
 
 	many := make([]actor.Timer, maxTimers)
 	for i := range many {
