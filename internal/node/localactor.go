@@ -116,6 +116,7 @@ func (a *localActor) run() {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
+		closed(a.notified) // This takes any notice, since the view will have its news.
 		v := a.observe()
 		if a.step(v) {
 			continue
@@ -301,7 +302,7 @@ func (a *localActor) updateScheduler(s schedule.State) bool {
 	if holdsNothing && n.table.Order(a.uid) == schedule.None {
 		defer n.planForWaiterLocked()
 	} else {
-		defer n.planLocked()
+		defer n.planUnlessSettledLocked()
 	}
 	if holdsNothing && !s.Wants && !a.askedForLocked() {
 		n.table.Remove(a.uid)
