@@ -23,11 +23,17 @@ func TestMain(m *testing.M) {
 
 // The fleet fails on a wrong answer or a request that is never served, however slow the machine is.
 func TestASmallFleetAnswersRightly(t *testing.T) {
-	out, err := self(t.Context(), "", "-dir", t.TempDir(), "-store-dir", t.TempDir(), "-seed", "1", "-nice", "0", "-active", "100",
-		"-bin", storetest.Bin(t), "-servers", "6", "nodes=2", "actors=2000", "nodes=6", "load=50,2s", "load=50,2s,kill").CombinedOutput()
-	t.Logf("\n%s", out)
-	if err != nil || strings.Count(string(out), "; 0 wrong or unserved") != 2 {
-		t.Fatal("the run failed:", err)
+	for store, servers := range map[string]string{"a folder": "0", "store servers": "6"} {
+		t.Run(store, func(t *testing.T) {
+			t.Parallel()
+			out, err := self(t.Context(), "", "-dir", t.TempDir(), "-store-dir", t.TempDir(), "-seed", "1", "-nice", "0", "-active", "100",
+				"-bin", storetest.Bin(t), "-servers", servers,
+				"nodes=2", "actors=2000", "nodes=6", "load=50,2s", "load=50,2s,kill").CombinedOutput()
+			t.Logf("\n%s", out)
+			if err != nil || strings.Count(string(out), "; 0 wrong or unserved") != 2 {
+				t.Fatal("the run failed:", err)
+			}
+		})
 	}
 }
 
