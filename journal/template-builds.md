@@ -56,7 +56,15 @@ The SDK makes four kinds of call for one build, and a load balancer may send eac
 - A plain name in `FROM` was to mean any template of that name. But a tenant with the prefix `no` can make a snapshot called `node`, and an admin's build would have begun with it.
 - The newest BuildKit, 0.35.2, would have upgraded gRPC and Prometheus for the whole program. 0.32.2 changes three small indirect modules.
 
+## Layers and mounts
+
+Each layer of an image is a cached step, unpacked over the one below. Its whiteouts are sent first, since they spare what their own layer adds.
+That costs a boot for each layer, and the store keeps files that a higher layer deletes. The times above are from before this change, and were not measured again.
+
+A guest cannot mount in its first namespace, so `RUN --mount` renames files into place and back. A read-only mount is therefore writable, and its changes are dropped.
+A cache mount is copied out after its step, as an upload. To leave it among the step's files would have stored it in the template, and lost it when an earlier step changed.
+At first no cache was ever kept: the packer leaves out the guest agent's folder, where mounts wait, and the build only logged the failure.
+
 ## Not done
 
-Images that share some layers are stored apart. A chain of cached steps, one for each layer, would share them, but the unpacker would have to apply whiteouts to files that exist.
-`RUN --mount=type=cache` and `type=secret` are common in new Dockerfiles, and are refused.
+`template create --image` still flattens its image, and shares no layers. Layers are shared only among builds that have the same `--disk` and `--processes`.

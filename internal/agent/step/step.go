@@ -109,7 +109,7 @@ func pack(out io.Writer, selected Selection) error {
 	w := tar.NewWriter(out)
 	tree := Tree{Root: "/", Whole: true, Omit: func(name string, _ bool) (omit, lookInside bool, _ error) {
 		top, _, _ := strings.Cut(name, "/")
-		return slices.Contains(notOfTheImage, top), false, nil
+		return slices.Contains(notOfTheImage, top) && !isWithin("/"+name, mountsFolder), false, nil
 	}}
 	return cmp.Or(tree.Walk(selected, Into(w)), w.Close())
 }
