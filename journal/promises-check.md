@@ -555,8 +555,23 @@ Only the logs' folders are made old in these rounds. A whole disk takes seconds 
 | A refusal's time is the one at which the client's kernel got it. | A starved thread of the recorder could convict a router. The limit is still 1 s. |
 | The recorder's threads have the highest priority. No process inherits that. | Its stalls excuse the cluster. |
 | `kill-node-under-idle-work` waits for a tick that was made in the round. | Its rule had no case. |
-| The store's first weights leave holes out, and its last ones count them. | Holes would have raised the bound. |
+| The store is weighed by the space that it takes. Once it has no actors, its holes count too. | A file's length no longer says that. The bounds are as they were. |
 | Each record names all the parts of its run. | `--judge` passed over a part that was missing. |
+
+## Trials of these rounds
+
+Each played one part, at a load of about 100. So each counts as failed, with rules that were not exercised. The recorder stood still for at most 1 s in each.
+
+| seed | product | rounds | calls | result |
+|---|---|---|---|---|
+| 140101 | b33a9cfb | 7 | 5,719 | No rule was broken. Each new rule had cases, and each new spoiling was noticed. `work-in-the-log-is-counted` had 5 cases. |
+| 140102 | 523bffb8 | 10 | 18,703 | No rule was broken. Four of its rounds were rebuilds. |
+
+Three things were mended after them.
+
+- Only one sleeper of four still had its holder at the fault. A node of 1 GiB under this load released the others within about a second of their saves. The round now strikes as soon as one is saved.
+- These two trials counted holes at the step with the lasting actors, which then took 40 and 99 s. Both held, but that asked for more than the check used to, and would not fit its time.
+- The spoiler of `tokens` spent its tries on calls that another rule judges.
 
 ## Promises that the log and tenants changed
 

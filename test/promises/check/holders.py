@@ -124,18 +124,15 @@ def lose_node_of_sleepers(f, noted, way):
     """Some actors go to sleep by themselves, and their node is then lost. They work elsewhere, and are asked for through it as it returns."""
     load, (node, other), subjects, seen = f.load, f.dice.sample(f.cluster.nodes, 2), names("resting-" + f.load.new_id(), 4), {}
 
-    def is_saved(subject):
-        seen[subject] = load.get(subject, node=other)
-        return answered(seen[subject]) and (now := seen[subject]["json"])["state"] == "asleep" and now["checkpoint"] >= now["epoch"]
-
-    def tire(subject):
-        load.insist(lambda: load.act("resume", subject, "?node=" + node.name))
-        load.request(subject, node=node)
-        wait_until(lambda: is_saved(subject), 15, 0.2)
+    def one_rests():
+        """A node that is short of RAM soon closes a saved sleeper's sandbox, so the round waits for no second one."""
+        load.each(lambda subject: seen.update({subject: load.get(subject, node=other)}), subjects)
+        states = [call["json"] for call in seen.values() if answered(call)]
+        return any(now["state"] == "asleep" and now["checkpoint"] >= now["epoch"] and now.get("node") == node.name for now in states)
 
     load.each(lambda subject: (load.create(subject), load.request(subject, durable=True)), subjects)
-    load.each(tire, subjects)
-    load.each(is_saved, subjects)
+    load.each(lambda subject: (load.act("resume", subject, "?node=" + node.name), load.request(subject, node=node)), subjects)
+    wait_until(one_rests, 15, 0.05)
     with noted():
         with way(node):
             load.each(lambda subject: load.request(subject, node=other, seconds=TAKEOVER, wait=3, rested=seen[subject]["n"], without=node.name), subjects)

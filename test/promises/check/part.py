@@ -45,10 +45,10 @@ def play(recorder, cluster, seed, rounds, calm):
     cluster.start()
     load = Load(recorder, cluster, Witness(recorder, (cluster.host, PORT + 99)), seed)
     make_templates(cluster, load, TEMPLATES)
-    of_templates = garbage.weigh(cluster, holes=False)
+    of_templates = garbage.weigh(cluster)
     load.prepare()
     # The actor "beat" is saved every few seconds, and a store's last vacuum waits for deletions to pause.
-    lasting, of_actors = sorted(load.live - {"beat"}), garbage.weigh(cluster, holes=False) - of_templates
+    lasting, of_actors = sorted(load.live - {"beat"}), garbage.weigh(cluster) - of_templates
     load.start()
     sandboxes.start(load)
     Safeguards(load).start()
