@@ -566,11 +566,12 @@ Each played one part, at a load of about 100. So each counts as failed, with rul
 |---|---|---|---|---|
 | 140101 | b33a9cfb | 7 | 5,719 | No rule was broken. Each new rule had cases, and each new spoiling was noticed. `work-in-the-log-is-counted` had 5 cases. |
 | 140102 | 523bffb8 | 10 | 18,703 | No rule was broken. Four of its rounds were rebuilds. |
+| 140103 | 9a70571e | 10 | 10,198 | No rule was broken. Five held sleepers lost their nodes. |
 
-Three things were mended after them.
+Three things were mended after the first two.
 
 - Only one sleeper of four still had its holder at the fault. A node of 1 GiB under this load released the others within about a second of their saves. The round now strikes as soon as one is saved.
-- These two trials counted holes at the step with the lasting actors, which then took 40 and 99 s. Both held, but that asked for more than the check used to, and would not fit its time.
+- Those two trials counted holes at the step with the lasting actors, which then took 40 and 99 s. Both held, but that asked for more than the check used to, and would not fit its time.
 - The spoiler of `tokens` spent its tries on calls that another rule judges.
 
 ## Promises that the log and tenants changed
@@ -587,8 +588,8 @@ Three things were mended after them.
 
 | test | change | as strict? |
 |---|---|---|
-| `TestAGuestHasOnlyItsOwnTimers` | It drops replaced timers by epoch, and also counts them between two saves. | **Not in one respect.** `DropGuestTimers` still serves a client's DELETE, and this test no longer shows that it spares the runtime's timer of that name. |
-| `TestASmallFleetAnswersRightly` | It has six store servers in place of a folder. | Yes, for the default path. **It no longer kills a node of a fleet that has no logs.** |
+| `TestAGuestHasOnlyItsOwnTimers` | It drops replaced timers by epoch, and also counts them between two saves. | **Not in one respect.** `DropGuestTimers` still serves a client's DELETE, and this test no longer shows that it spares the runtime's timer of that name. That was then put back. |
+| `TestASmallFleetAnswersRightly` | It has six store servers in place of a folder. | Yes, for the default path. **It no longer kills a node of a fleet that has no logs.** It was then made to run both. |
 | `TestTheRequestAfterAResumeWaitsForThatNode` | Its actor is saved, and no longer released. | Yes, with `TestAResumeIsRememberedAfterItsSandboxWasClosed`, which has the released case. |
 | `TestTheRequestAfterAResumeGoesToANodeThatWasSuspect` | It forces the release. | Yes. |
 | `TestATenantCannotTellWhichFilesAnotherHasRead` | It has tenants in place of prefixes, and is no longer skipped. | Yes for tenants. **Two prefixes can still tell,** as SECURITY.md says. |
@@ -598,10 +599,11 @@ Three things were mended after them.
 | `TestVacuumGivesSpaceBack` | It weighs only the volumes, and so not the keeper's files. | Yes. |
 | The checkpoint's twin, fuzz and golden tests | They also make patches. | Yes. The twin's seeds now give other histories, with two sevenths fewer of the old kinds of write. |
 | `test/model` | It has a smaller hash table, and no code for fairness. | Yes. Each search is still whole, and is for safety. |
-| `test/planted` | Sixteen bugs follow their code. | Yes: each still takes out the same step. We did not run them. |
+| `TestAHoldGoesOnAfterADrainThatCouldNotSave` | The guest must run again while the drain lasts, and then move. | Stricter. |
+| `test/planted` | Eighteen bugs follow their code. | Yes: each still takes out the same step. We did not run them. |
 | `torpor verify`, the simulator and the fleet | They have more scenarios and faults. No old round, limit or seed changed, nor did the checker. | Yes. |
 | The SDK's calls that get 501 | One that now works gave way to one that does not. | Yes. |
 | The rules of layering | They admit the new packages. The gateway and the daemon may now import the client. | Looser, by design. |
-| The others, in `cmd/torpor`, `vault`, `node`, `peer`, `schedule`, `registry`, `router`, `network`, `timeline` and `test/front` | They follow new names and signatures, or have more cases. | Yes. |
+| The others, in `cmd/torpor`, `vault`, `node`, `peer`, `schedule`, `registry`, `router`, `network`, `cgroup`, `timeline` and `test/front` | They follow new names and signatures, or have more cases. | Yes. |
 
 The rig of `internal/router` gives its nodes no log. So its fault tests, though unchanged, now test the fallback, and not what a cluster does by default.
