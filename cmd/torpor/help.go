@@ -64,6 +64,7 @@ var examples = map[string][]string{
 	"actor logs":       {"ada --follow"},
 	"actor delete":     {"work"},
 	"template create":  {"online --base --allow-egress pypi.org:443", "files --image python:3-slim -- python3 -m http.server 8080"},
+	"template cache":   {""},
 	"template list":    {""},
 	"template show":    {"base"},
 	"template delete":  {"notebook"},

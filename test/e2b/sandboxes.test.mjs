@@ -103,7 +103,7 @@ describe('sandboxes', { concurrency: 3 }, () => {
     await assert.rejects(Sandbox.deleteSnapshot(snapshotId), /in use/)
     await Promise.all([...forks, clone].map((b) => b.kill()))
     assert.deepEqual([await Sandbox.deleteSnapshot(snapshotId), await Sandbox.deleteSnapshot(snapshotId)], [true, false])
-    await assert.rejects(Sandbox.deleteSnapshot(template), /no snapshot/)
+    await assert.rejects(Sandbox.deleteSnapshot(template), /not built by the SDK/)
   })
 
   it('keeps a token to its prefix, and an access token to its sandbox and its key', async (t) => {

@@ -31,7 +31,7 @@ func TestBuildsInAClusterOfSeveralNodes(t *testing.T) {
 	p.cluster = rig.Start(t, options)
 	info := p.cluster.Info()
 	balancer := roundRobin(t, info.Routers)
-	p.build("--url", balancer)
+	p.succeeds("env", append([]string{"TORPOR_URL=" + balancer, rig.Program}, p.buildArgs()...)...)
 	for _, node := range info.Role(localcluster.RoleNode) {
 		b := p.newBox()
 		p.torpor("actor", "resume", b.Actor, "--node", node.Name, "--wait", "4m")

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"path"
 	"slices"
 	"strings"
 	"syscall"
@@ -107,9 +108,10 @@ var notOfTheImage = []string{"proc", "sys", "dev", ".torpor"}
 
 func pack(out io.Writer, selected Selection) error {
 	w := tar.NewWriter(out)
+	isMount := len(selected.Sources) == 1 && path.Dir(path.Clean(selected.Sources[0])) == mountsFolder
 	tree := Tree{Root: "/", Whole: true, Omit: func(name string, _ bool) (omit, lookInside bool, _ error) {
 		top, _, _ := strings.Cut(name, "/")
-		return slices.Contains(notOfTheImage, top), false, nil
+		return !isMount && slices.Contains(notOfTheImage, top), false, nil
 	}}
 	return cmp.Or(tree.Walk(selected, Into(w)), w.Close())
 }
