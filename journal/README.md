@@ -162,6 +162,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [held-sleepers](held-sleepers.md): a node keeps its sleepers.
 - [small-requests](small-requests.md): small requests, and the idle cluster.
 - [small-saves](small-saves.md): the CPU time of a small save.
+- [request-cost](request-cost.md): what a request costs its node.
 
 ## Sharing RAM and the network
 

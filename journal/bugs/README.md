@@ -414,3 +414,5 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-970](NEW-970.md): The secrets and the snapshot of a deleted actor passed to the next actor of that id.
 - [NEW-980](NEW-980.md): A thawed member took a minute to catch up.
 - [NEW-981](NEW-981.md): A move reset a call whose server had yet to close.
+- [NEW-920](NEW-920.md): A hold stood still while a drain could not save its guest.
+- [NEW-921](NEW-921.md): A full node forgot a resume.
