@@ -321,7 +321,7 @@ func (s *Server) removeTags(w http.ResponseWriter, r *http.Request) error {
 func (s *Server) deleteBuilt(ctx context.Context, templates []actor.Template) error {
 	for _, t := range templates {
 		if t.E2BBuild == "" {
-			return actor.Errorf(actor.Forbidden, "template %q is no snapshot, and the SDK did not build it: use torpor template delete", t.Name)
+			return actor.Errorf(actor.Forbidden, "template %q was not built by the SDK: use torpor template delete", t.Name)
 		}
 	}
 	for _, t := range templates {
