@@ -32,6 +32,16 @@ One step in the registry for each request, in turn, takes about 3 ms, so 200 wou
 Python's `http.server` has a backlog of 5, and a full backlog drops a SYN in silence. The actor's goroutine used to dial before it spent an id, and would have waited there, with every other port behind it.
 Now it asks the sandbox whether the port listens, and each request dials for itself, after the one before it. The price: if the server exits meanwhile, those requests get 502 `interrupted`, as they would in its backlog.
 
+200 requests of 1 s went at once to another port of one actor, through four routers on 32 cores. Each row has six runs.
+
+| server | the last answer came after |
+|---|---|
+| Node | 1.32 to 1.51 s |
+| Python, with a thread for each request and a backlog of 1,024 | 1.36 to 1.47 s |
+| Python, with a thread for each request and its usual backlog of 5 | 1.70 to 1.92 s |
+
+On a machine with a load of 150, Node took up to 1.9 s and Python up to 3.9 s.
+
 ## What else changed
 
 - A pause, a move and a drain treat an open concurrent request as a stream. To wait for it without end would let one long poll lock its actor for an hour.
@@ -43,5 +53,5 @@ Now it asks the sandbox whether the port listens, and each request dials for its
 - **That the epoch of a response needs no step.** Only a delivery or a commit told the registry of an epoch. A late response could show epoch 2, and a crash would then begin epoch 2 again. It now makes a hold first.
 - **That a call of the guest agent is like any other.** A pause cut calls with input before they had begun their responses, and the agent could not say afterwards whether it had them.
   `TestHardCases/stdin-and-a-pause` found that. The order of such calls had also rested on the mailbox. [`agentcalls.go`](../internal/node/agentcalls.go) keeps both rules, for old agents too.
-- **That lost SYNs were what made Python slow.** Trying again after 3 ms, in place of 20, gained nothing: the last of 200 answers came after 2.05 to 2.45 s, against 1.70 to 2.15 s, at a load of 35 to 70.
-  With a backlog of 1,024 the requests waited under 20 ms in the node, and took as long in all. The guest's time goes on starting a thread for each.
+- **That a quicker SYN would help Python.** Trying again after 3 ms, in place of 20, gained nothing: the last of 200 answers came after 2.05 to 2.45 s, against 1.70 to 2.15 s, at a load of 35 to 70.
+  With a backlog of 1,024 the requests waited under 20 ms in the node, and took as long in all at that load. On a quiet machine the small backlog does cost 0.3 s, and we did not try the quicker SYN there.

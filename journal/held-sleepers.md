@@ -8,6 +8,18 @@ A saved sleeper still counts no rollback when its node dies, but it waits for th
 
     go test ./internal/router -run Sleeper && sudo bin/torpor bench requests
 
+## Gain and cost
+
+Four nodes with logs ran on 32 cores. 256 counters had gone to sleep by themselves, and about 150 were woken at 50 a second. Each cell has three runs.
+
+| a saved sleeper is | p50 of a wake from RAM, ms | p99, ms | the cluster's cores meanwhile |
+|---|---|---|---|
+| released | 23.0, 22.5, 18.5 | 31, 32, 24 | 3.7, 3.5, 3.4 |
+| held | 8.5, 7.1, 7.6 | 12, 10, 10 | 2.1, 1.7, 1.8 |
+
+`TestASleeperOutlivesItsNode` sends a request just after it strikes the node. In one run on a busy machine, the answer came after 0.35 s if the node was killed, and after 5.1 s if it was frozen.
+A released sleeper waited in the second case only until its router gave up on the silent node. That is a sixteenth of the lease or more, about 0.3 s, which we did not measure.
+
 ## What still releases
 
 | event | why |
