@@ -106,3 +106,25 @@ Not yet tried: the phases at their full lengths, sizing from real records, and a
 **The question,** written before the run. Namespaces share their processors, their disk and their page cache, and have no network between them. So one machine cannot say
 whether each step works between real machines, nor where a wake's time and a machine's processor time go there. The smallest cluster that can say has
 three members, one client and five servers. With fewer servers, an actor's group of three would be nearly the whole cluster.
+
+It ran main at 20d0e3a3, before the node's log, with servers of 8 cores, members of 2 and a client of 4. The hosts are shared, traffic goes through tunnels, and a round trip takes 2 ms or more.
+It had 2,000,000 actors registered, and 1,042 active and 391 cold ones of 8.9 MiB. It cost 13.3 core-hours. **Every step worked, and none of 10,289 answers was wrong.**
+Set-up took 34 s, registering 127, filling 65 and the audit 42. The checker had no objection to the steady load or to the faults. It did object to a third load,
+which tried another build: we stopped all nodes to change builds before its judged clients had finished, and they were refused.
+
+At 0.59 wakes a second for each core, the p99 was 409 ms, over 1,783 requests. For `remote` it was 412, over only 24. In the storm it was 439 for bystanders and 665 for the cold actors.
+The stalled and the lost server's actors waited up to 4.9 s, and nine requests were `interrupted`.
+
+| mean ms | queue | lease | restore | in the guest | the gate, and the hops |
+|---|---|---|---|---|---|
+| a running actor | 15 | 9 | | 51 | 20 |
+| a wake from `disk`, as 71% were | 14 | 20 | 41 | 91 | 21 |
+| the slowest 2% | 24 | 30 | 96 | 252 | 25 |
+
+The servers were half busy, and the hosts stole up to a tenth of one's time. By `perf`, a request cost 504 ms of processor time in sandboxes, most of which is its hold,
+144 in the node, 71 in the store server and 23 in the tunnel. Each member used 0.55 cores, at only 25 requests a second.
+
+Two things were not as we had guessed.
+
+- **Garbage takes most of the disk.** A save stored 2 MiB, and the fullest server gained 18 GiB, for 2.5 GiB of its own actors' data before copies.
+- **A machine's image counted as its disk in use,** so `size` would have found no room at all. `--disk` is now the space that the run may use. The table above is for `--disk 24GiB`.

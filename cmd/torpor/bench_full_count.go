@@ -48,7 +48,7 @@ func fullCountSizeCommand() *cobra.Command {
 	rehearsal := f.StringSlice("rehearsal", nil, "`folders` with the records of a rehearsal (default: the costs of earlier runs, and guesses)")
 	f.IntVar(&order.Servers, "servers", 0, "plan a rehearsal on this many servers, each as busy as at the full count")
 	f.IntVar(&order.Cores, "cores", 8, "cores of each machine")
-	f.Var((*size)(&order.Disk), "disk", "disk of each machine")
+	f.Var((*size)(&order.Disk), "disk", "disk space that the run may use on each machine")
 	f.IntVar(&order.Registered, "registered", fullcount.FullRegistered, "how many actors to register")
 	cmd.MarkFlagRequired("plan")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

@@ -140,8 +140,8 @@ func (m *Machine) step(ctx context.Context, name string, do stepFunc) error {
 		verdict = "FAILED"
 		err = errors.Join(err, unwritten)
 	}
-	fmt.Fprintf(m.cfg.Verdict, "%s %s, %s %d, %.0f s, disk %d%%. %s\n",
-		name, verdict, m.role, r.Place, time.Since(r.Began).Seconds(), 100*r.DiskUsed/max(1, r.DiskSize), summary)
+	fmt.Fprintf(m.cfg.Verdict, "%s %s, %s %d, %.0f s, %s of disk in use. %s\n",
+		name, verdict, m.role, r.Place, time.Since(r.Began).Seconds(), bytesText(r.DiskUsed), summary)
 	return err
 }
 

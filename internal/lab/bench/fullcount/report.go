@@ -274,7 +274,6 @@ func (res *Result) Costs() (Costs, error) {
 	return Costs{
 		WakesPerCore: res.best.Wakes() / float64(res.Report.Cores),
 		WakeShare:    res.best.Wakes() / res.best.Offered,
-		BaseDisk:     base,
 		ActorDisk:    max(0, perActor-copies*res.plan.Shape().Size()),
 	}, nil
 }

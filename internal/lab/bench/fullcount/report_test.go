@@ -151,7 +151,7 @@ func TestARehearsalGivesTheCostsAndTheGrowth(t *testing.T) {
 	s := newStory(t, "steady")
 	rehearsal := s.merge(t)
 	actorDisk := 3*12<<30/int64(s.plan.Active+s.plan.Cold) - 3*s.plan.Shape().Size()
-	want := Costs{WakesPerCore: 0.5, WakeShare: 1, BaseDisk: 3 << 30, ActorDisk: actorDisk}
+	want := Costs{WakesPerCore: 0.5, WakeShare: 1, ActorDisk: actorDisk}
 	if got, err := rehearsal.Costs(); err != nil || got.String() != want.String() {
 		t.Errorf("got %v, %v; want %v", got, err, want)
 	}

@@ -44,26 +44,23 @@ type Costs struct {
 	WakesPerCore float64
 	// WakeShare is the share of requests that do not find their actor running.
 	WakeShare float64
-	// BaseDisk is the bytes in use on a server before it has any actor.
-	BaseDisk int64
 	// ActorDisk is the bytes that an actor adds to all disks, beyond three copies of its own data: its
 	// sandbox's pages, its garbage, and its part of the caches and of the template.
 	ActorDisk int64
 }
 
 func (c Costs) String() string {
-	return fmt.Sprintf("A core serves %.3f wakes a second, and %s of requests are wakes. "+
-		"A server's disk begins with %s in use, and an actor adds %s beyond its copies.",
-		c.WakesPerCore, percent(c.WakeShare), bytesText(c.BaseDisk), bytesText(c.ActorDisk))
+	return fmt.Sprintf("A core serves %.3f wakes a second, and %s of requests are wakes. An actor takes %s of disk beyond its copies.",
+		c.WakesPerCore, percent(c.WakeShare), bytesText(c.ActorDisk))
 }
 
 // Unrehearsed has the costs to assume before any rehearsal. The rates are those of the 50 machines in journal/machines.md,
 // and the sizes are guesses.
-var Unrehearsed = Costs{WakesPerCore: 0.46, WakeShare: 0.82, BaseDisk: 4 << 30, ActorDisk: 16 << 20}
+var Unrehearsed = Costs{WakesPerCore: 0.46, WakeShare: 0.82, ActorDisk: 16 << 20}
 
 // Order is what the operator asks of Size.
 type Order struct {
-	// Cores and Disk are those of each machine.
+	// Cores are those of each machine, and Disk is the space that the run may use there.
 	Cores int
 	Disk  int64
 	// Servers, unless zero, asks for a rehearsal on so many. Each then has the load and the actors that it would have at the full count.
@@ -74,12 +71,9 @@ type Order struct {
 // Size returns a plan with a new name. It has the fewest servers whose cores can serve the full count, and whose disks stay half empty.
 // The actors are as large as that leaves room for, up to those of "packed".
 func Size(o Order, c Costs) (Plan, error) {
-	room := float64(o.Disk/2 - c.BaseDisk)
-	if o.Cores < 1 || o.Servers < 0 {
-		return Plan{}, errors.New("the cores and the servers must be above zero")
-	}
-	if room <= 0 {
-		return Plan{}, fmt.Errorf("half of a disk of %s is taken before there is any actor", bytesText(o.Disk))
+	room := float64(o.Disk / 2)
+	if o.Cores < 1 || o.Servers < 0 || room <= 0 {
+		return Plan{}, errors.New("the cores, the disk and the servers must be above zero")
 	}
 	const actors = fullActive + fullCold
 	smallest := model.Small.Scaled(0).Size()
@@ -118,7 +112,7 @@ func bytesText(n int64) string { return humanize.IBytes(uint64(max(0, n))) }
 func (p Plan) Describe(w io.Writer) error {
 	cores := p.Machines() * p.Cores
 	_, err := fmt.Fprintf(w, "%s: %s\n"+
-		"It needs %d machines, each with %d cores and a disk of %s. That is %d cores, or %d core-hours for each half hour.\n"+
+		"It needs %d machines, each with %d cores and %s of free disk. That is %d cores, or %d core-hours for each half hour.\n"+
 		"Places 0 to %d are the registry, %d to %d the clients, and %d to %d the servers.\n"+
 		"Each server has %d workers, --node-memory %s and --node-cache %s. Place %d is stalled, and place %d is lost.\n",
 		p.Name, p.counts(), p.Machines(), p.Cores, bytesText(p.Disk), cores, cores/2,

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-var eightCores = Order{Cores: 8, Disk: 32 << 30, Registered: FullRegistered}
+var eightCores = Order{Cores: 8, Disk: 24 << 30, Registered: FullRegistered}
 
 func mustSize(t *testing.T, o Order, c Costs) Plan {
 	t.Helper()
@@ -31,8 +31,8 @@ func TestAPlanHasCoresForItsWakesAndLeavesTheDisksHalfEmpty(t *testing.T) {
 		costs := Unrehearsed
 		costs.WakesPerCore = c.wakesPerCore
 		p := mustSize(t, eightCores, costs)
-		used := costs.BaseDisk + int64(p.Active+p.Cold)*(copies*p.Shape().Size()+costs.ActorDisk)/int64(p.Servers)
-		if p.Servers != c.servers || !p.isFull() || used > 16<<30 || used < 15<<30 {
+		used := int64(p.Active+p.Cold)*(copies*p.Shape().Size()+costs.ActorDisk)/int64(p.Servers)
+		if p.Servers != c.servers || !p.isFull() || used > 12<<30 || used < 11<<30 {
 			t.Errorf("at %v wakes a core, %d servers have %s each, for %s", c.wakesPerCore, p.Servers, bytesText(used), p.counts())
 		}
 	}
