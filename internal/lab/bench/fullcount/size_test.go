@@ -31,7 +31,7 @@ func TestAPlanHasCoresForItsWakesAndLeavesTheDisksHalfEmpty(t *testing.T) {
 		costs := Unrehearsed
 		costs.WakesPerCore = c.wakesPerCore
 		p := mustSize(t, eightCores, costs)
-		used := int64(p.Active+p.Cold)*(copies*p.Shape().Size()+costs.ActorDisk)/int64(p.Servers)
+		used := int64(p.Active+p.Cold) * (copies*p.Shape().Size() + costs.ActorDisk) / int64(p.Servers)
 		if p.Servers != c.servers || !p.isFull() || used > 12<<30 || used < 11<<30 {
 			t.Errorf("at %v wakes a core, %d servers have %s each, for %s", c.wakesPerCore, p.Servers, bytesText(used), p.counts())
 		}
