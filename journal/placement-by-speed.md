@@ -9,6 +9,22 @@ The target is that one node in five at half speed raises the p99 by at most 1.2 
     torpor bench packed --nodes 5 --slow 1
     torpor sim steady --slow 40
 
+## Real nodes
+
+These ran on a quiet machine of 32 cores, three times each in turn, on commit 167f1fa0. *Off* is that commit with `slowerBy` at 1,000. Each node and its store server had five cores.
+A real-time thread took half of each millisecond from each of the slow node's. Each phase had about 420 requests, and no answer was wrong.
+
+    torpor bench packed --nodes 5 --workers 8 --per-worker 5 --scale 0.05 --rate 0.8 --no-hold --duration 20s --slow 1 -- --node-memory 900MiB
+
+| placement by speed | p99 in ms, even nodes | pooled | p99 with one at half speed | pooled | the ratio in each run | the slow node's share of requests |
+|---|---|---|---|---|---|---|
+| off | 536, 679, 522 | 570 | 633, 539, 1,194 | 982 | 1.18, 0.79, 2.29 | 16% |
+| on | 434, 458, 1,072 | 889 | 389, 556, 523 | 517 | 0.90, 1.21, 0.49 | 2.6% |
+
+**Two runs met the target, and one missed it by a hundredth.** But these ratios are weak evidence. Each p99 rests on four requests, and the even phase, which comes first, had the higher p50 in five runs of six.
+The firmer result is where the tail was. Of each run's twelve slowest requests, the slow node had 34 of 36 without this change, and 1 of 36 with it.
+The rest of the tail was mostly time in the queue, on nodes that were short of RAM. We do not know why one even phase had a p99 of 1,072 ms.
+
 ## The designs
 
 These figures are **simulated,** for two minutes and one seed: machines of 8 cores, 3 wakes a second for each, and a spread of 0.3. Each cell is the wakes' p50 / p99 in ms.
