@@ -128,3 +128,8 @@ Two things were not as we had guessed.
 
 - **Garbage takes most of the disk.** A save stored 2 MiB, and the fullest server gained 18 GiB, for 2.5 GiB of its own actors' data before copies.
 - **A machine's image counted as its disk in use,** so `size` would have found no room at all. `--disk` is now the space that the run may use. The table above is for `--disk 24GiB`.
+
+## The rehearsal on 16 machines
+
+**The question,** written before the run. How many wakes a second does a core serve at a p99 under 500 ms, overall and for `remote`, with the node's log and cheaper saves?
+And how long does each step take, and how fast do the disks fill? Those size the full count. Five servers cannot say, since an actor's group is most of them.
