@@ -113,6 +113,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [changed-tests](changed-tests.md): a second reading of the tests that changed after 2e0e3233.
 - [promises-first-check](promises-first-check.md): the first check of the promises.
 - [breaking-new-code](breaking-new-code.md): trying to break what was new after 2e0e3233.
+- [breaking-the-log](breaking-the-log.md): an attempt to break the log and held sleepers.
 
 ## Security
 
