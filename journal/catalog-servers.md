@@ -6,7 +6,7 @@ Three dead store servers could stop every answer, every start of a node and ever
 Now a named set of five keeps the store's objects, a put waits for the quickest three, and the writer replaces those that fail.
 The set's name is in the store, and not in the registry. Each put costs one more round trip, and five copies in place of three.
 
-    go test ./internal/daemon/catalog -run OutlivesItsServers -v -servers 100 -rounds 8
+    go test ./internal/daemon/catalog -run OutlivesItsServers -v -servers 100 -rounds 6
     go test ./test/model -run WhileTheSetMoves
 
 ## The problem
@@ -40,6 +40,21 @@ We first thought of all such machines as one zone. The first server to be given 
 
 The first node to start does without one zone, as it did without one machine. That is weaker against old disks: an old registry passes if two holders of the catalog's end are in the absent zone,
 the third has an old disk, and the other two servers never got that put.
+
+## With 100 servers
+
+This is one run of the first command above, on 3f659845 and a quiet machine of 32 cores. It has 100 real store servers in three zones, a registry and the catalog's writers, but no sandboxes.
+Each round strikes servers at random, starts a new node, and kills the writer. It then puts and deletes a pack.
+
+| servers struck | a node had started after, s | the set was whole, under a new writer, after, s |
+|---|---|---|
+| Two of the set and four others, frozen, in two rounds | 7.4 and 7.7 | 16.8 and 17.0 |
+| Two of the set and four others, killed | 5.6 | 8.7 |
+| A zone of 33 or 34, killed, in two rounds | 4.1 and 4.1 | 13.9 and 14.0 |
+| A zone of 34, frozen | 3.7 | 13.5 |
+
+All 2,320 creations meanwhile were confirmed, and were in the catalog at the end. They took 11 ms at the median and 65 at the p99.
+The longest took 3.2 s, which is a takeover that no node's own caller hurries. A new writer begins its 5 s of patience with a failed server afresh.
 
 ## The model
 

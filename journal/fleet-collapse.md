@@ -1,6 +1,6 @@
 # Why a fleet of 1,000 nodes collapses
 
-2027-01-08. Status: in use. [The mend](#the-mend-that-is-in-use) ends the collapse. The target for the p99 is missed.
+2027-01-08. Status: in use. [The mend](#the-mend-that-is-in-use) ends the collapse after an overload or a dead writer, but [not after every store server has frozen](#with-the-nodes-log). The target for the p99 is missed.
 
 At 600 wakes a second, 1,000 nodes with 2,000,000 actors often stopped answering, and stayed so after the load had gone. One takeover of the catalog begins it.
 A new writer shows no sign of life while it catches up, so it is replaced, and the next has more to read. After 20,000 revisions one must put a whole snapshot, which the waiters' calls starve.
@@ -135,6 +135,28 @@ Each is one run of `-seed 1 -keep DIR nodes=10 nodes=1000 rest=3s load=200,5s`, 
 **Every request was served in the end, and no answer was wrong.** The calls stay under 9,000 a second in an overload, where they reached 21,400.
 **The target is missed, because the machine is full at 600 a second.** The nodes take 16 cores, of which 6.4 go on doing nothing, the registry 7, and the store 3.
 A wake costs about 16 ms of the nodes' time, so 1,200 a second would need over 40 cores.
+
+### With the node's log
+
+These are three runs of 3f659845, begun in the same way. The host took 0.4 to 1.7 cores, and 3 to 6 were idle, so the machine was full even at 300 a second. No answer was reported wrong.
+
+| run | load | p50, p99 | takeovers | most behind, s | calls/s | what else |
+|---|---|---|---|---|---|---|
+| 1, store servers | `200,5s` | 67, 524 | | | | Run 2 had 29, 77, and run 3 had 28, 53. |
+| 1 | `300,12s` | 84, 1,145 | 0 | 0.9 | 5,458 | |
+| 1 | `600,25s` | 1,256, 7,053 | 1 | 3.2 | 7,682 | Gave way at 9 s, and served all. |
+| 1 | `1200,10s` | 7,161, 13,328 | 2 | 8.2 | 8,309 | Gave way at 4 s, and served all. |
+| 2, store servers | `300,16s,writer` | 104, 2,254 | 1 | 2.4 | 4,321 | |
+| 2 | `300,32s,zone` | 587, 11,856 | 3 | 8.2 | 7,311 | Gave way at 16 s, and served all. |
+| 2 | `60,80s,store` | 28, 9,262 | 6 | 64.9 | 7,728 | **1,984 were still open when our time limit ended the run,** and the rig counts those with the wrong ones. |
+| 3, a folder | `600,25s` | 838, 3,123 | 3 | 2.5 | 7,531 | |
+| 3 | `600,16s,writer` | 3,113, 6,966 | 3 | 5.3 | 7,248 | Gave way at 9 s, and served all. |
+
+**After all nine servers had been frozen for 20 s, the mark stood still for at least 45 s more.** The registry's calls did not run away, but the nodes took 17 cores at 60 wakes a second.
+We suspect handshakes: each node pings each silent server four times a second, and each ping of a frozen server opens a connection. That is not shown.
+
+The folder's row at 600 is no better than the first mend's. So the six parts have shown no gain in the p99 on a full machine. Two writers stopped by themselves in that load,
+probably for being slow, and a handover does not help when every node is short of a core.
 
 ## What is the rig's
 
