@@ -113,7 +113,6 @@ func (r *localActor) observe(f *lifecycle.Facts) {
 	}
 	if inc := r.inc; inc != nil {
 		inc.UploadEnded = inc.save != nil && inc.save.done
-		inc.MayRest = !n.cfg.naive && (!inc.rec.Unsaved || inc.save != nil)
 		f.Inc = &inc.Incarnation
 	}
 }
@@ -200,8 +199,6 @@ func (r *localActor) do(action lifecycle.Action, f *lifecycle.Facts) bool {
 	case lifecycle.Release:
 		rec := r.inc.rec
 		r.apply(ownership.CommitAndRelease(rec, ownership.Checkpoint{Head: rec.Head, Seq: rec.Seq}))
-	case lifecycle.Rest:
-		r.inc.Resting = true
 	case lifecycle.Cut:
 		r.cut(f)
 	case lifecycle.Wake:
@@ -313,7 +310,6 @@ func (r *localActor) wake(l *queuedRequest) {
 	}
 	now := r.node.time()
 	r.frozen = false
-	r.inc.Resting = false
 	r.turns = lifecycle.Turns{}
 	r.inc.Dirty = true
 	r.inc.LastBusy = now
