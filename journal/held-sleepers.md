@@ -49,3 +49,8 @@ A resting guest's outbound connections are reset, as a release did.
   After the release it asks the same node again, as the last one, for 60 ms more. The node now gives a resting actor's request those 60 ms once, over both attempts.
 - **That a commit of a sleeping guest clears the mark of unsaved work.** Only the release did, if a last packet had left during the upload. Such a sleeper would have counted a rollback.
 - **That a resume was remembered.** A full node closed the resumed actor and forgot it, and its request then moved after 60 ms. The node now remembers it for 30 s, as it does a hint.
+
+## In the simulator
+
+The simulator still releases a saved sleeper. Commit b9d99789 had it keep them, and was taken back: the real run that judges the simulator is older than held sleepers.
+On that run's traffic it then gave a p50 of 81 ms and a p99 of 557, where the real run had 90 and 275. So holding may lengthen the tail when workers are scarce. We have not checked that on real nodes.
