@@ -5,6 +5,8 @@
 It read where the log, held sleepers, concurrent requests, holdings, patches and usage meet, and made one run of [these probes](breaking-new-code/break_test.go.txt) on real processes at b33a9cfb.
 It found no lost data and no panic. [NEW-990](bugs/NEW-990.md) was known before.
 
+    cp journal/breaking-new-code/break_test.go.txt test/break_test.go && sudo go test ./test -run TestZ
+
 ## What held
 
 | what was done | what came of it |
