@@ -57,6 +57,8 @@ CPU time is without the idle cluster's. The newer commit has other work of that 
 | a pause that leaves the actor frozen, p50 in ms | 62, 57, 60 | 44, 48, 44 |
 | a wake from the store, p50 in ms | 138, 154, 138 | 125, 145, 127 |
 
+We did not run `packed`. Most of its wakes are cycles from the store, so these changes cannot give it the four times as many that are its target.
+
 ## More RAM for guests
 
 - **A frozen sentry gives back its garbage** after a save, once it has grown by 32 MiB. A frozen workspace then held 828 MiB, against 886 and 894 in two earlier runs, and its sentry 17. It costs two collections in the background, and a small guest never pays that.
