@@ -1,8 +1,8 @@
 # The steps of the run at the full count
 
-2027-01-08. Status: in use. It has been rehearsed on one machine only, and the run itself has not been made.
+2027-01-08. Status: in use. It has been [rehearsed on 16 machines](#the-rehearsal-on-16-machines), and the run itself has not been made.
 
-The run with 2,000,000 actors and 600 wakes a second needs about 200 machines, and we expect one attempt. [The run on 50](machines.md) was set up by hand,
+The run with 2,000,000 actors and 600 wakes a second needs about 160 machines, and we expect one attempt. [The run on 50](machines.md) was set up by hand,
 had one client, and judged no history. `torpor bench full-count` is now the whole run, as steps that every machine does for itself from one command line.
 The price is that the machines agree only by a shared plan and their clocks, so the operator picks each load's time and fetches the records.
 
@@ -99,7 +99,7 @@ Both runs came before the change to one draw.
 A larger try by hand, at a load of 240 to 440, registered 200,000 actors in 101 s and filled 110 in 73 s. We killed its first load. The audit then refused to go on, and `fill` made
 the actors anew. Its steady phase was ended after 110 s, with 201 answers checked and none wrong. Its p99 was 17 s, on cores that other work had swamped. None of these times says anything of real machines.
 
-Not yet tried: the phases at their full lengths, sizing from real records, and anything on more than one machine. Namespaces share a disk and `/proc/stat`, so the figures for disks and processors there are the host's.
+Namespaces share a disk and `/proc/stat`, so the figures for disks and processors there are the host's.
 
 ## The first rehearsal on real machines
 
@@ -133,3 +133,67 @@ Two things were not as we had guessed.
 
 **The question,** written before the run. How many wakes a second does a core serve at a p99 under 500 ms, overall and for `remote`, with the node's log and cheaper saves?
 And how long does each step take, and how fast do the disks fill? Those size the full count. Five servers cannot say, since an actor's group is most of them.
+
+It ran commit 4c14a6f9 once, on eleven servers and three members of 8 cores, and two clients of 4. It cost 47.8 core-hours. Hosts stole up to a third of a server's time, and speeds differed nearly twofold.
+Each server had the share that it would have among 128: 12 workers, and 2 GiB for its node. There were 2,000,000 actors registered, and 3,438 active and 1,290 cold ones of 7.4 MiB.
+
+**None of 69,098 answers was wrong, every byte was right, and the checker had no objection to any load.** Both faults struck live work.
+
+| steady for | wakes a second | for each core | servers busy | requests | p50 / p99, ms | `remote` wakes | their p99 |
+|---|---|---|---|---|---|---|---|
+| 2 minutes | 39 | 0.45 | 47% | 5,810 | 102 / 365 | 102 | 454 |
+| 1 minute | 57 | 0.65 | 55% | 3,867 | 121 / 346 | 128 | 481 |
+| **5 minutes** | 56 | 0.64 | 55% | 19,409 | 121 / 384 | 583 | **524** |
+| 1 minute | 81 | 0.92 | 68% | 5,251 | 160 / 453 | 211 | 616 |
+
+**Overall, a core serves at least 0.92 wakes a second at a p99 under 500 ms,** twice the figure of [the run on 50 machines](machines.md), whose actors were four times as large. We tried no higher rate.
+**For `remote` alone, the five minutes missed.** A line from the first row to the third crosses 500 ms at 0.57 wakes a core, but its lower end rests on one or two requests.
+
+| at 0.64 wakes a core | p99, ms | what else |
+|---|---|---|
+| the storm | 531 for bystanders, which misses; 683 for the cold actors | All were served. Half of the slowest requests came within five seconds, near its start |
+| the stall | 480 for other servers' actors | Its own waited up to 5.3 s, and four requests were `interrupted` |
+| the loss | 444 for other servers' actors; 527 in the rest of that phase | Its own waited up to 5.5 s, and one request was `interrupted` |
+
+### Where the time goes
+
+| mean ms, in the five minutes | share | queue | lease | restore | in the guest | the gate, and the hops |
+|---|---|---|---|---|---|---|
+| `running` | 13% | 4 | 7 | | 51 | 16 |
+| `memory` | 41% | 5 | 7 | 1 | 58 | 15 |
+| `disk` | 42% | 27 | 20 | 47 | 86 | 15 |
+| `remote` | 3% | 57 | 21 | 52 | 95 | 16 |
+| the slowest 2% | | 50 | 27 | 99 | 222 | 23 |
+
+- **A held actor's queue fell from 15 ms to 4 or 5, and that of a wake from `disk` rose from 14 to 27.** Both probably come from [the routers' holdings](router-cache.md), which try the old holder first.
+- **`remote` is slower than `disk` mostly by its queue.** Under steady load such a wake is one that its last node has turned down, and each further try reads the record again.
+  To read it once, and beside the stale try, is the first thing to mend: the miss is 24 ms.
+- **Placement by speed works on real machines.** The slowest server had 60 wakes from packs, and the quickest two about 1,480 each. 2.9 wakes a second were declined. No run here had it off.
+- A request cost 538 ms of processor time in sandboxes, most of which is its hold, 125 in the node, 29 in the store server and 20 in the tunnel. Of the node's, reading pages was 22%, and Go's collector 15%.
+- Workers served for 21 to 39% of their time, so this says nothing of a cluster that is short of them.
+
+### The size of the full count
+
+`size --rehearsal` takes the best phase that met the target, which is the lucky minute, and asks for 136 servers. We would go by 0.57 wakes a core, and 85% growth:
+**155 servers of 8 cores, with actors of about 8 MiB.** With three members of 8 cores and four clients of 4, that is 1,280 cores, and **about 530 core-hours** for 25 minutes.
+The curves are shallow, so more machines buy little: `remote` may miss at any size that we can afford, until its queue is mended.
+
+| step | here | at the full count (worked out, and not run) |
+|---|---|---|
+| set-up | 20 s | About the same, after two or three minutes to get the machines |
+| register | 122 s | The same, since the count is the same. The servers idle meanwhile, for 40 core-hours |
+| fill | 59 s | 80 actors a second would become 930, at three wakes or more for each cold one. The registry will probably set the pace: allow 4 minutes |
+| steady | 354 s | The same, and within a step's 9 minutes |
+| storm, stall and loss | 323 s | The same |
+| audit | 40 s | 1,400 wakes a second if it kept up, which is near [the registry's limit](fleet.md). Allow 2 minutes |
+
+What may break at that size:
+
+- **Too few wakes.** 87% of requests were wakes in the five minutes, and 81% at the lower rate, but the plan assumes 89%. Play it with `--times 1.06`, or the report may say that the target is not shown.
+- **More wakes far from their packs.** Here an outsider's reads are short and few: 0.2 wakes a second from the store were on a machine with no copy. And 3 servers in 11 hold any pack of the template,
+  against 3 in 155. So `fill` will begin with every node reading the template from a few servers, and `remote` may be slower than here.
+- **The collector.** At most 16 nodes delete packs. They deleted 45 a second here, and must delete over 500. With a server down they logged that they could not delete some.
+  The fullest disk gained 17 GiB, of which 12 came with the fill. If nothing were deleted, ten minutes of load would add about 10.
+- **The registry and the catalog's one writer** get eleven times the activations and commits. A member used one core at every rate here, so this run does not show their limit.
+- **`fill` sends each cold actor's two drops to every node,** which is 4,600,000 calls, and each waits 2 s for a node that is silent.
+- **A machine that fails by itself** fails the report, and may make the checker object, since no recorded fault explains it. The figures are still printed.
