@@ -3,10 +3,41 @@
 2027-01-08. Status: a record.
 
 [The node's log](node-log.md) was to cut a small request's time to a fifth, serve five times as many, and hide the faults of the processes that all actors share.
-It hides those faults, and a request takes well under a third of its time. The targets for time, for rate and for an idle cluster were missed.
+A request takes a quarter of its time, a wake from RAM just over a third, and the rate is one and a half times as high. An idle cluster costs half.
+So those four targets were missed. Eight of nine faults are hidden, and the ninth was in two runs of three.
 
-    sudo bin/torpor bench requests --step 4s                            # this build
-    sudo bin/torpor bench requests --step 4s --program OLD/bin/torpor   # another
+    sudo bin/torpor bench requests --step 2s --rate 300                            # this build
+    sudo bin/torpor bench requests --step 2s --rate 300 --program OLD/bin/torpor   # another
+
+## The figures
+
+These are three runs of each commit in turn, with four nodes on a quiet virtual machine of 32 cores. All 167,509 answers were right, and nothing was rolled back.
+The later commit has more than the log: held sleepers, the routers' holdings, and cheaper steps in the node.
+
+| | 2e0e3233 | 31a7d376 | the medians' ratio | target |
+|---|---|---|---|---|
+| A request to a running actor: p50, ms | 16.5; 19.1; 21.5 | 4.1; 4.8; 4.6 | 0.24 | 0.20, missed |
+| A wake from RAM: p50, ms | 25.7; 27.2; 29.8 | 8.3; 9.4; 9.4 | 0.35 | 0.33, just missed |
+| Requests a second to 256 actors, at a p99 under 100 ms | 1,427; 1,200; 1,427 | 2,018; 2,201; 2,201 | 1.5 | 5, missed |
+| Processors that the idle cluster keeps busy | 0.42; 0.50; 0.54 | 0.24; 0.29; 0.26 | 0.51 | 0.20, missed |
+
+| the p99 at 300 requests a second, in ms | 2e0e3233 | 31a7d376 |
+|---|---|---|
+| No fault | 84; 65; 56 | 9.6; 11.4; 10.8 |
+| The leader is slow | 1,190; 1,062; 1,138 | 9.6; 11.6; 12.5 |
+| The leader is frozen | 1,408; 765; 897 | 11.5; 12.1; 10.6 |
+| The leader is killed | 1,085; 1,063; 953 | 13.2; 14.3; **777** |
+| The catalog's writer is slow | 246; 367; 255 | 10.5; 10.1; 11.0 |
+| The catalog's writer is frozen | 492; 453; 503 | 9.2; 10.1; 9.5 |
+| The catalog's writer is killed | 507; 431; 461 | 11.1; 12.1; 12.0 |
+| A store server is slow | 316; 371; 372 | 12.7; 12.6; 12.6 |
+| A store server is frozen | 415; 337; 346 | 10.6; 11.9; 10.4 |
+| A store server is killed | 56; 72; 52 | 10.2; 10.4; 10.2 |
+
+The target was twice the p99 with no fault. It was missed once, when the leader was killed, and in the first run a few requests took up to 841 ms then. **We did not find the cause.**
+That kill comes about a second after another member's thaw. Our guess is that a node still had a log of two anchors, lost one, and needed the election to take a new log.
+
+A phase lasts only 2 s, so each of these p99s rests on about six requests, and a step of the climb can fall between the actors' saves. Longer steps may well give a lower rate.
 
 ## Why the rate is not higher
 
