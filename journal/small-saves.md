@@ -57,7 +57,7 @@ CPU time is without the idle cluster's. The newer commit has other work of that 
 | a pause that leaves the actor frozen, p50 in ms | 62, 57, 60 | 44, 48, 44 |
 | a wake from the store, p50 in ms | 138, 154, 138 | 125, 145, 127 |
 
-We did not run `packed`. Most of its wakes are cycles from the store, so these changes cannot give it the four times as many that are its target.
+Most of the wakes of `packed` are cycles from the store, so these changes cannot give it the four times as many that are its target.
 
 ## More RAM for guests
 
@@ -81,3 +81,20 @@ To start and end a sandbox is 35 of that, to mount and unmount the volume 5, and
 ## Wrong guesses
 
 - We expected half the bytes to save a third of the time. The cost follows the messages between processes, and hardly their size.
+
+## A crowd, with all of that day's changes
+
+    torpor bench packed --no-hold --nodes 4 --workers 4 --per-worker 12 --scale 0.05 --rate 2 --duration 40s
+
+These are three alternating runs on the quiet machine, each of about 790 requests at 20 a second. Nine in ten woke from packs. No answer was wrong. We did not look for the highest rate.
+
+| | 2e0e3233 | 31a7d376 |
+|---|---|---|
+| p50, ms | 189, 171, 167 | 171, 163, 171 |
+| p99, ms | 318, 401, 301 | 280, 300, 282 |
+| CPU ms for a request | 450, 413, 405 | 405, 373, 396 |
+| MiB stored for a request | 1.9 | 0.9 |
+| `remote` wakes | 96, 111, 95 | 49, 50, 38 |
+
+So the log and the cheaper saves hardly touch a wake from packs. Two thirds of its time is in the guest, and an actor that is already running spends 80 ms there.
+A `remote` wake queues for 75 ms, against 16 from `disk`, even with no network between the nodes.

@@ -103,3 +103,13 @@ Of that time 43% is the kernel's. The scenarios take the last 8 minutes by thems
 | 3b | the tests that had not passed in 3, with the gate | 655 passed. The Go client had gained two dependencies, `vulncheck` met an older Go, and a new test hung by chance. A second run in the same folder spoiled two more. |
 | 4 | a clean clone, beside other work | Stopped after 10 minutes. `full-small-machine`, `crash-in-move` and the power cuts of four nodes had failed. |
 | 5 | a clean clone, alone, with the scenarios by themselves | 22 min 49 s. 1,917 passed, and [one limit had shrunk by mistake](builds-in-store.md#room-on-a-small-disk). |
+
+## With the node's log
+
+| commit | conditions | minutes | result |
+|---|---|---|---|
+| 444f6270 | CI, before the log | 22 | It passed. |
+| 455823fb | Other clusters ran beside it. | 34 | 2,113 passed. A cache mount was never kept, two tests were out of date, a command had no example, and the journal's index lacked an entry. |
+| 31a7d376 | A clean clone, with a few single tests beside it | 34 | 2,138 passed. One script relied on a slow retirement, and [the simulator](held-sleepers.md#in-the-simulator) no longer matched its real run. |
+
+The last run's processor time was half as much again as at 444f6270, with 220 more tests and a second build of all that `torpor` and `weed` import. We have not looked for the rest.
