@@ -602,8 +602,32 @@ Three things were mended after the first two.
 | `TestAHoldGoesOnAfterADrainThatCouldNotSave` | The guest must run again while the drain lasts, and then move. | Stricter. |
 | `test/planted` | Eighteen bugs follow their code. | Yes: each still takes out the same step. We did not run them. |
 | `torpor verify`, the simulator and the fleet | They have more scenarios and faults. No old round, limit or seed changed, nor did the checker. | Yes. |
+| `lost-large-machine.sh` | A retirement now takes 3 s, so the script waits for the late node, for up to 30 s. | **Not at first:** a node that could start only after that retirement would have passed. The wait was then put before the retirement, which is stricter. |
+| The SDK's deletion of a template as a snapshot | The refusal has other words. | Yes. |
 | The SDK's calls that get 501 | One that now works gave way to one that does not. | Yes. |
 | The rules of layering | They admit the new packages. The gateway and the daemon may now import the client. | Looser, by design. |
 | The others, in `cmd/torpor`, `vault`, `node`, `peer`, `schedule`, `registry`, `router`, `network`, `cgroup`, `timeline` and `test/front` | They follow new names and signatures, or have more cases. | Yes. |
 
 The rig of `internal/router` gives its nodes no log. So its fault tests, though unchanged, now test the fallback, and not what a cluster does by default.
+
+## The whole run: seed 140201 on b90a0da6
+
+It **failed**, and one actor's memory was lost. It had 120,848 calls, 1,350 actors and all 59 rounds. 104 rules held, 4 were broken and 1 was not exercised.
+No id ran twice, no rollback was silent, and no other actor lost saved work. The judge noticed 82 of 83 spoilings, and the other had no case.
+That commit also had two mends which were then left out for now: a rebuild's check of the logs before it writes, and a hint that reaps. So this was not a run of the final code.
+
+| rule | promises | what the record shows | whose fault |
+|---|---|---|---|
+| `guest-whose-server-died-is-not-saved`, `every-actor-wakes-from-the-store` | 19, 60, 76 | The server of `fading-1` was to exit 0.5 s after an answer of epoch 140. Checkpoint 140 was committed before its guest ended, 4 s later. Twice a wake from it hung up on a request, and exited. A checkpoint 144 of the same doomed guest followed, and it crashed at each wake to the end. Only a reboot would help. That was 1 of 28 cases. | The system's, and open. The cut most likely fell after the server had chosen to exit, and before its port had closed. api.md admits that case. The record does not have the cut's time, and we did not find out why 144 was committed. |
+| `log-is-sealed-without-some-copies` | 31, 163, 319 | In `kill-node-beside-empty-keepers`, the three actors first answered 6, 20 and 23 s after the kill. The round waits 20 s. | The log was sealed, since one actor answered, and the later refusals all name a want of workers or RAM. So the three other nodes were overloaded. The rule does not tell that from a seal that waits. |
+| `turns-go-on-and-repeat-no-call` | 111 | 2 of 144 turns did not end in 20 s. Neither repeated a call. One was `waiting` for 11 s between two calls, was then moved by a stop, and ended 2 s late. | Most likely a wait for a worker. That is not proved. |
+| | | The other guest answered its request 5 s after it began, just as it made the link before its first call. It was moved and slept, and went on at its next request. | Most likely the check's. The guest waits only 2 s for that call to begin, and with no call it has no hold. |
+| `work-in-the-log-is-counted` | 265 | It again had no case. The node was full of actors that it could not save, and refused all twelve resumes. | The check's. Only the first trial has exercised this rule on this code. The round could be played after the load has ended. |
+
+The other nine new rules held, with 729 answers that were open across a cut, 138 requests that a crash undid in part, 28 unsaved ids of lost nodes and 6 held sleepers.
+Four of the five rules that broke on 444f6270 held, and no call was repeated. None of 30,845 refusals was late, now that the kernel times them.
+
+**It took 17.4 minutes, where 13 were wanted.** The four parts alone filled the 32 cores, at a load of about 250. In one sample, `torpor` took 18 cores, the sentries 5 and the store servers 2.4.
+More requests were refused than answered, whereas on 444f6270 about half as many were. The load has two more clients, but we did not find out whether the product has also become dearer under it.
+The recorder still stood still for an eighth of the time, so its priority helps only on a machine with room.
+The last weighing took 67 to 115 s of its 120, since it waits for vacuums to remove the holes. It took 5 to 53 s before there were any.
