@@ -631,3 +631,16 @@ Four of the five rules that broke on 444f6270 held, and no call was repeated. No
 More requests were refused than answered, whereas on 444f6270 about half as many were. The load has two more clients, but we did not find out whether the product has also become dearer under it.
 The recorder still stood still for an eighth of the time, so its priority helps only on a machine with room.
 The last weighing took 67 to 115 s of its 120, since it waits for vacuums to remove the holes. It took 5 to 53 s before there were any.
+
+## The second reading of the check's own changes, and of the log's models
+
+A model that wrote none of them read the changes from 444f6270 to 846fd1d4. To time refusals by the kernel is as strict. These are looser, and have not been restored.
+
+| what | how it is looser |
+|---|---|
+| The store's weight while actors live | Holes no longer count, so a volume that is punched and never vacuumed passes. The last weighing still goes by length. |
+| `log_change.pml` | The large searches have 3 places and not 4, and with two ids 2 and not 3. |
+| `log_seal.pml` | It has no search with three entries, and two only with one keeper and one anchor. Three planted bugs may now break either of two promises. |
+| Its planted bugs | Four are gone. Two went with their rules. `NO_LENGTH_FOR_EACH_KEEPER` and `NO_DOUBTING_A_SHORTER_COPY` did not. Nothing shows that `sealEnds` can fail. |
+
+It did not compare the five renamed guards of the reap with the old ones, nor read `holders.py` and `overlaps.py`.
