@@ -3,7 +3,7 @@
 2027-01-08. Status: a short check, by a model that wrote none of that code.
 
 It read where the log, held sleepers, concurrent requests, holdings, patches and usage meet, and made one run of [these probes](breaking-new-code/break_test.go.txt) on real processes at b33a9cfb.
-It found no lost data and no panic.
+It found no lost data and no panic. [NEW-990](bugs/NEW-990.md) was known before.
 
     cp journal/breaking-new-code/break_test.go.txt test/break_test.go && sudo go test ./test -run TestZ
 
@@ -18,8 +18,7 @@ It found no lost data and no panic.
 
 ## What reading found, and nobody has reproduced or fixed
 
-- A prefetch of a sleeper whose holder is dead gets 202 and does nothing, until another call reaps the actor.
-- A rebuild from a copy of the store that lacks a named log finds that out only after it has emptied the registry.
+- A prefetch of a sleeper whose holder was dead got 202 and did nothing. It now reaps the actor first (`TestAHintTakesASleeperFromItsDeadNode`).
 - `GET` shows a saved sleeper as `running` while its node is silent and still has its lease.
 
 ## What was not tried

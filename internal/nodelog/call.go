@@ -67,7 +67,7 @@ func (a *answer) exchange(conn net.Conn, request wire.Request) (err error) {
 	if a.Error != "" {
 		return errors.New(a.Error)
 	}
-	if request.Op == wire.Seal {
+	if request.Op.Reads() {
 		a.data, err = wire.ReadFrame(conn)
 	}
 	return err

@@ -30,6 +30,17 @@ type Proof struct {
 //   - They have one keeper in common with every quorum, and one anchor that has never restarted, and so has no old disk.
 //   - Everybody has answered, so waiting would show no more, and the witnesses have one copy in common with every quorum.
 func (c *Client) Seal(ctx context.Context, log Log, proof Proof) ([][]byte, error) {
+	return c.read(ctx, log, proof, wire.Seal)
+}
+
+// CheckSeal returns the error that Seal would return now. It seals nothing.
+func (c *Client) CheckSeal(ctx context.Context, log Log, proof Proof) error {
+	_, err := c.read(ctx, log, proof, wire.Peek)
+	return err
+}
+
+// read asks for a log's copies with op, until they prove that the longest is whole.
+func (c *Client) read(ctx context.Context, log Log, proof Proof, op wire.Op) ([][]byte, error) {
 	codec, err := newCodec(log.Key)
 	if err != nil {
 		return nil, err
@@ -39,7 +50,7 @@ func (c *Client) Seal(ctx context.Context, log Log, proof Proof) ([][]byte, erro
 	h := hearing{log: log, proof: proof, codec: codec}
 	h.awaited = slices.DeleteFunc(log.sites(), proof.excuses)
 	var problems []string
-	answers := c.askAll(ctx, log, wire.Seal)
+	answers := c.askAll(ctx, log, op)
 	for range log.sites() {
 		a := <-answers
 		if err := h.hear(a); err != nil {

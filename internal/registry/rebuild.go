@@ -71,11 +71,18 @@ func (r *Registry) HalfRebuilt() bool { return strings.HasPrefix(r.identity, reb
 //
 // Preconditions: no other call of this client's is in progress. Afterwards, the client must be closed.
 func (r *Registry) Rebuild(ctx context.Context, from Source) (Contents, error) {
-	forget, err := r.forgetOldStores(ctx, from.Cluster)
+	oldStores, err := r.oldStores(ctx, from.Cluster)
 	if err != nil {
 		return Contents{}, err
 	}
-	if err := r.become(ctx, rebuilding+rand.Text(), forget...); err != nil {
+	if err := r.NodeLogs().checkOld(ctx, from, oldStores); err != nil {
+		return Contents{}, err
+	}
+	var forget []*pb.RequestOp
+	for _, name := range oldStores {
+		forget = append(forget, del(storePrefix+name))
+	}
+	if err := r.become(ctx, rebuilding+rand.Text(), folded(forget)...); err != nil {
 		return Contents{}, err
 	}
 	if err := r.deleteAll(ctx); err != nil {
@@ -90,7 +97,7 @@ func (r *Registry) Rebuild(ctx context.Context, from Source) (Contents, error) {
 		return Contents{}, err
 	}
 	r.cluster = from.Cluster
-	logs := oldLogs{keys: map[string]*mvccpb.KeyValue{}, held: map[actor.Holder][]actor.Record{}}
+	logs := newOldLogs()
 	contents, err := r.load(ctx, from, logs)
 	if err == nil && from.Close != nil {
 		err = from.Close(ctx)
@@ -110,9 +117,9 @@ func (r *Registry) Rebuild(ctx context.Context, from Source) (Contents, error) {
 	return contents, r.become(ctx, rand.Text(), put(markKey, mark.encode()))
 }
 
-// forgetOldStores returns the writes that remove an old registry's list of store servers. Those that have enrolled
+// oldStores names the store servers of an old registry's list, which a rebuild removes. Those that have enrolled
 // since the registry was emptied or put back stay, because the source may not know them, or may have their former addresses.
-func (r *Registry) forgetOldStores(ctx context.Context, cluster string) ([]*pb.RequestOp, error) {
+func (r *Registry) oldStores(ctx context.Context, cluster string) (names []string, _ error) {
 	if r.cluster != cluster || r.HalfRebuilt() {
 		return nil, nil
 	}
@@ -122,13 +129,12 @@ func (r *Registry) forgetOldStores(ctx context.Context, cluster string) ([]*pb.R
 	}
 	// No node makes a claim in an old registry, so its last claim is from before it was put back.
 	lastClaim := one(resp, 1)
-	var forget []*pb.RequestOp
 	for _, kv := range all(resp, 0) {
 		if lastClaim == nil || kv.ModRevision < lastClaim.ModRevision {
-			forget = append(forget, del(string(kv.Key)))
+			names = append(names, strings.TrimPrefix(string(kv.Key), storePrefix))
 		}
 	}
-	return folded(forget), nil
+	return names, nil
 }
 
 // become changes the registry's identity and applies ops. Every transaction that was made for the last identity then fails.
@@ -225,27 +231,33 @@ func (r *Registry) load(ctx context.Context, from Source, logs oldLogs) (Content
 
 // listStores returns the writes that list the source's store servers, beside those that the registry lists already.
 func listStores(recorded, enrolled []actor.StoreServer, from Source) (ops []*pb.RequestOp) {
-	locate := func(s actor.StoreServer) actor.StoreServer { return s }
-	if from.Locate != nil {
-		locate = from.Locate(recorded)
-	}
-	has := func(servers []actor.StoreServer, name string) bool {
-		return slices.ContainsFunc(servers, func(s actor.StoreServer) bool { return s.Name == name })
-	}
+	locate := from.locator(recorded)
 	for _, s := range enrolled {
 		asListed := valueIs(storePrefix+s.Name, string(encodeJSON(s)))
 		// A known server that has enrolled again may have lost its disk. An empty registry took it for a new one, and did not mark it.
-		if has(recorded, s.Name) {
+		if hasServer(recorded, s.Name) {
 			s.Filling = rand.Text()
 		}
 		ops = append(ops, nested(&pb.TxnRequest{Compare: when(asListed), Success: do(putStore(locate(s)))}))
 	}
 	for _, s := range recorded {
-		if !has(enrolled, s.Name) {
+		if !hasServer(enrolled, s.Name) {
 			ops = append(ops, nested(setIfAbsent(storePrefix+s.Name, string(encodeJSON(locate(s))))))
 		}
 	}
 	return ops
+}
+
+// locator returns what gives a server's entry its present address.
+func (from Source) locator(recorded []actor.StoreServer) func(actor.StoreServer) actor.StoreServer {
+	if from.Locate == nil {
+		return func(s actor.StoreServer) actor.StoreServer { return s }
+	}
+	return from.Locate(recorded)
+}
+
+func hasServer(servers []actor.StoreServer, name string) bool {
+	return slices.ContainsFunc(servers, func(s actor.StoreServer) bool { return s.Name == name })
 }
 
 // goneKeyFor returns the goneKey that a key calls for, if any. A loan or a note may be all that is left of a deleted owner,

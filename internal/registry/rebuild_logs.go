@@ -22,18 +22,81 @@ type oldLogs struct {
 	held map[actor.Holder][]actor.Record
 }
 
+func newOldLogs() oldLogs {
+	return oldLogs{keys: map[string]*mvccpb.KeyValue{}, held: map[actor.Holder][]actor.Record{}}
+}
+
+// checkOld returns the error that sealOld would return if the source were loaded now. It changes nothing.
+// forgotten names the store servers that the rebuild will take off the registry's list first.
+func (l NodeLogs) checkOld(ctx context.Context, from Source, forgotten []string) error {
+	if from.AcceptLoss {
+		return nil
+	}
+	rules := rebuildRules{logs: newOldLogs()}
+	err := from.Each(ctx, func(c Change) error {
+		_, err := rules.apply(c)
+		return err
+	})
+	if err != nil || len(rules.logs.keys) == 0 {
+		return err
+	}
+	stores, err := l.r.Stores(ctx)
+	if err != nil {
+		return err
+	}
+	stores = slices.DeleteFunc(stores, func(s actor.StoreServer) bool { return slices.Contains(forgotten, s.Name) })
+	for _, s := range rules.stores {
+		if !hasServer(stores, s.Name) {
+			stores = append(stores, s)
+		}
+	}
+	locate := from.locator(rules.stores)
+	for i, s := range stores {
+		stores[i] = locate(s)
+	}
+	return rules.logs.each(ctx, func(ctx context.Context, key LogKey, _ []actor.Record) error {
+		client, places := l.client(stores)
+		return adviseOnLog(client.CheckSeal(ctx, *key.Log, excusingRetired(from.proof(stores), *key.Log, places)))
+	})
+}
+
 // sealOld seals the log of each node that held an actor, so that it confirms nothing more, and keeps the ids that are in it.
 func (l NodeLogs) sealOld(ctx context.Context, old oldLogs, from Source) error {
 	stores, err := l.r.Stores(ctx)
 	if err != nil {
 		return err
 	}
+	return old.each(ctx, func(ctx context.Context, key LogKey, held []actor.Record) error {
+		entries, err := l.read(ctx, key, from.proof(stores), stores)
+		if err != nil && !from.AcceptLoss {
+			return adviseOnLog(err)
+		}
+		return l.keepIDs(ctx, held, entries)
+	})
+}
+
+// adviseOnLog adds the ways out to the error of a seal, if there is one.
+func adviseOnLog(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w\nStart those store servers. If they have lost it, `torpor registry rebuild --accept-loss` "+
+		"forgets the ids of unsaved requests", err)
+}
+
+// proof returns what a rebuild's seals may take for granted.
+func (from Source) proof(stores []actor.StoreServer) nodelog.Proof {
 	proof := nodelog.Proof{Rebuild: true}
 	for _, s := range stores {
 		if from.AcceptLoss || slices.Contains(from.Without, s.Name) || slices.Contains(from.Without, s.Addr) {
 			proof.Without = append(proof.Without, s.Name)
 		}
 	}
+	return proof
+}
+
+// each calls fn, concurrently, for each log whose node held an actor.
+func (old oldLogs) each(ctx context.Context, fn func(context.Context, LogKey, []actor.Record) error) error {
 	work, ctx := errgroup.WithContext(ctx)
 	work.SetLimit(sealsAtOnce)
 	for holder, held := range old.held {
@@ -42,11 +105,7 @@ func (l NodeLogs) sealOld(ctx context.Context, old oldLogs, from Source) error {
 			if err != nil || key.Log == nil {
 				return err
 			}
-			entries, err := l.read(ctx, key, proof, stores)
-			if err != nil && !from.AcceptLoss {
-				return fmt.Errorf("%w\nStart those store servers. If they have lost it, --accept-loss forgets the ids of unsaved requests", err)
-			}
-			return l.keepIDs(ctx, held, entries)
+			return fn(ctx, key, held)
 		})
 	}
 	return work.Wait()

@@ -110,12 +110,7 @@ func (l NodeLogs) run(s *seal, key LogKey, proof nodelog.Proof) {
 func (l NodeLogs) read(ctx context.Context, key LogKey, proof nodelog.Proof,
 	stores []actor.StoreServer) (map[actor.UID][]ownership.LogEntry, error) {
 	client, places := l.client(stores)
-	for _, keeper := range key.Log.Keepers {
-		if !slices.ContainsFunc(places.Keepers, func(p nodelog.Place) bool { return p.Name == keeper.Name }) {
-			proof.Without = append(slices.Clip(proof.Without), keeper.Name)
-		}
-	}
-	encoded, err := client.Seal(ctx, *key.Log, proof)
+	encoded, err := client.Seal(ctx, *key.Log, excusingRetired(proof, *key.Log, places))
 	if err != nil {
 		return nil, err
 	}
@@ -128,6 +123,16 @@ func (l NodeLogs) read(ctx context.Context, key LogKey, proof nodelog.Proof,
 		entries[entry.UID] = append(entries[entry.UID], entry)
 	}
 	return entries, nil
+}
+
+// excusingRetired returns a proof that also does without those of a log's keepers that are no longer among the places.
+func excusingRetired(proof nodelog.Proof, log nodelog.Log, places nodelog.Cluster) nodelog.Proof {
+	for _, keeper := range log.Keepers {
+		if !slices.ContainsFunc(places.Keepers, func(p nodelog.Place) bool { return p.Name == keeper.Name }) {
+			proof.Without = append(slices.Clip(proof.Without), keeper.Name)
+		}
+	}
+	return proof
 }
 
 // client returns a client for other nodes' logs, and the places that it knows.

@@ -15,9 +15,16 @@ import (
 // makes the same first choices, so that request finds the node from any of them. Prefetch returns once
 // the node has the hint, and does not wait for the actor. A hint that is lost is not an error.
 func (r *Router) Prefetch(ctx context.Context, id actor.ID) error {
-	rec, _, err := r.cfg.Registry.Get(ctx, id)
+	rec, alive, err := r.cfg.Registry.Get(ctx, id)
 	if err != nil {
 		return err
+	}
+	if rec.Held() && !alive {
+		reaping, cancel := context.WithTimeout(ctx, askTimeout)
+		defer cancel()
+		if rec, err = r.Lookup(reaping, id); err != nil {
+			return nil
+		}
 	}
 	if rec.Held() {
 		if holder := r.nodes.live(rec.Holder); holder != nil {

@@ -416,3 +416,4 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The REA
 - [NEW-981](NEW-981.md): A move reset a call whose server had yet to close.
 - [NEW-920](NEW-920.md): A hold stood still while a drain could not save its guest.
 - [NEW-921](NEW-921.md): A full node forgot a resume.
+- [NEW-990](NEW-990.md): A rebuild emptied the registry before it found that a node's log was missing.

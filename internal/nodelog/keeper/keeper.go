@@ -211,6 +211,17 @@ func (k *Keeper) seal(name wire.Name) (data []byte, _ wire.Reply) {
 	return data, wire.Reply{Known: true, Lasted: c.opened != nil}
 }
 
+// peek returns what seal would, and changes nothing.
+func (k *Keeper) peek(name wire.Name) (data []byte, _ wire.Reply) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	c := k.logs[name]
+	if c == nil {
+		return nil, wire.Reply{}
+	}
+	return c.data, wire.Reply{Known: true, Lasted: c.opened != nil}
+}
+
 // sealLocked returns the connection that was writing the log, if there was one.
 func (c *logCopy) sealLocked() Conn {
 	writer := c.writer

@@ -82,6 +82,8 @@ func (k *Keeper) serve(conn Conn) error {
 		return k.serveWriter(conn, request.Log)
 	case wire.Fence, wire.Seal:
 		data, reply = k.seal(request.Log)
+	case wire.Peek:
+		data, reply = k.peek(request.Log)
 	case wire.Free:
 		k.free(request.Log)
 	case wire.ListIdle:
@@ -89,7 +91,7 @@ func (k *Keeper) serve(conn Conn) error {
 	default:
 		return refuse(conn, fmt.Errorf("it does not know the request %q", request.Op))
 	}
-	if err := wire.WriteJSON(conn, reply); err != nil || request.Op != wire.Seal {
+	if err := wire.WriteJSON(conn, reply); err != nil || !request.Op.Reads() {
 		return err
 	}
 	return wire.WriteFrame(conn, data)

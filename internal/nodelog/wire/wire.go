@@ -28,11 +28,16 @@ const (
 	Fence Op = "fence"
 	// Seal seals a log and reads it. A frame with its bytes follows the reply.
 	Seal Op = "seal"
+	// Peek is answered like Seal, but leaves the log open.
+	Peek Op = "peek"
 	// Free forgets a log.
 	Free Op = "free"
 	// ListIdle lists logs that have long had no writer.
 	ListIdle Op = "list-idle"
 )
+
+// Reads reports whether a frame with the log's bytes follows the reply.
+func (op Op) Reads() bool { return op == Seal || op == Peek }
 
 // Name identifies a log.
 type Name struct {

@@ -208,3 +208,18 @@ func TestANodeWhoseLogWasDissolvedGoesOnWithItsActors(t *testing.T) {
 	a.reap()
 	a.wantUndone(2, 3)
 }
+
+func TestARebuildThatCannotReadALogChangesNothing(t *testing.T) {
+	g := newRig(t)
+	a := g.activate("a")
+	a.deliver(1)
+	source := registrytest.DumpOf(t, g.other).Source()
+	for _, k := range g.keepers.Keepers {
+		k.Wipe()
+	}
+	_, err := g.other.Rebuild(g.ctx, source)
+	g.wantError("the rebuild", err, nodelog.ErrUnproven)
+	if g.other.HalfRebuilt() || a.stored().Fence != a.rec.Fence {
+		t.Errorf("the rebuild was refused, but has replaced the registry's contents: the record is %+v", a.stored())
+	}
+}
