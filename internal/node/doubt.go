@@ -16,7 +16,8 @@ import (
 // A guest that lives on may hang up so often that it is always doubted. So a checkpoint that is due is still cut. It is committed
 // once the guest has lived for a second after the cut and its port accepts, since a hang-up after that says nothing about the cut.
 //
-// So is a guest whose port is found closed at a freeze or a cut, since its server may have died between two requests.
+// So is a guest whose port is found closed at a freeze, a cut or a commit, since its server may have died between two requests.
+// A port counts as closed from the moment that its server begins to exit, though it accepts until the last thread has gone.
 // That doubt is brief, because a guest may also close its port on purpose, and must then be saved.
 //
 // A doubt is not measured by the clock, since a guest that cannot run cannot exit either. It may lack a worker, RAM, the host's
@@ -95,8 +96,8 @@ func (d *doubt) noteCut() {
 }
 
 // doubtIfClosed makes the node doubt a guest whose port has closed since it was last seen open, and reports whether it did.
-// epoch is the first whose cut may hold the death.
-func (a *localActor) doubtIfClosed(epoch actor.Epoch) bool {
+// The save in progress is doubted too, since the server may have chosen to exit before its cut.
+func (a *localActor) doubtIfClosed() bool {
 	inc := a.inc
 	if !a.awake() {
 		return false
@@ -107,8 +108,16 @@ func (a *localActor) doubtIfClosed(epoch actor.Epoch) bool {
 	}
 	listened := inc.listened
 	inc.listened = listens
-	if listens || !listened {
+	if listens {
 		return false
+	}
+	// Only the sandbox knows of a server that the node has not seen since the wake.
+	if lost, _ := a.serverLoss(inc.spec.Port); !lost && !listened {
+		return false
+	}
+	epoch := inc.progress.Epoch
+	if inc.save != nil {
+		epoch = inc.save.checkpoint.Epoch
 	}
 	a.node.mu.Lock()
 	defer a.node.mu.Unlock()
@@ -117,6 +126,33 @@ func (a *localActor) doubtIfClosed(epoch actor.Epoch) bool {
 		inc.doubt = doubt{since: now, brief: true, probeAt: now.Add(probeEvery), refused: true, port: inc.spec.Port, epoch: epoch}
 	}
 	return true
+}
+
+// serverLoss is Instance.ServerLoss, until the incarnation ends.
+func (a *localActor) serverLoss(port int) (recent, stillAccepts bool) {
+	_ = a.interruptibly(func() error { // The end of the incarnation is noticed elsewhere.
+		recent, stillAccepts = a.instance.ServerLoss(port)
+		return nil
+	})
+	return recent, stillAccepts
+}
+
+// freezeUnlessClosed freezes the guest, unless that finds its port closed. A server can die until the freeze is complete.
+func (a *localActor) freezeUnlessClosed() (frozen bool, err error) {
+	if a.stopped() && a.doubtIfClosed() { // This spares a stopped guest the thaw below, which runs it without a worker.
+		return false, nil
+	}
+	if err := a.interruptibly(a.instance.Freeze); err != nil {
+		return false, err
+	}
+	if !a.doubtIfClosed() {
+		return true, nil
+	}
+	if err := a.interruptibly(a.instance.Thaw); err != nil || !a.stopped() {
+		return false, err
+	}
+	a.turns.RunnableAt = time.Now()
+	return false, a.interruptibly(a.instance.Preempt)
 }
 
 // outlived reports whether the guest has lived on for so long that it is believed without its port.
@@ -138,8 +174,12 @@ func (a *localActor) withholdsCommit(v view) bool {
 	return v.Doubted() && closed(s.done) && s.err == nil && !s.sound && v.doubt.epoch <= s.checkpoint.Epoch
 }
 
-// accepts reports whether a port of the guest accepts a connection. A guest's TCP answers even while the guest has no worker.
+// accepts reports whether a port of the guest accepts a connection, for a server that is not exiting.
+// A guest's TCP answers even while the guest has no worker.
 func (a *localActor) accepts(port int) bool {
+	if _, exiting := a.serverLoss(port); exiting {
+		return false
+	}
 	ctx, cancel := context.WithTimeout(a.inc.ctx, dialTimeout)
 	defer cancel()
 	conn, err := a.instance.Dial(ctx, port)

@@ -24,6 +24,7 @@ func (Inert) CanStop() bool                                          { return fa
 func (Inert) NextTimer() (time.Duration, error)                      { return 0, errors.ErrUnsupported }
 func (Inert) StartedWithin(_, _ time.Duration) (bool, time.Duration) { return false, 0 }
 func (Inert) Listening(int) (bool, error)                            { return false, errors.ErrUnsupported }
+func (Inert) ServerLoss(int) (bool, bool)                            { return false, false }
 func (Inert) Exiting() bool                                          { return false }
 func (Inert) AwaitsStore() bool                                      { return false }
 func (Inert) Stalled() time.Duration                                 { return 0 }

@@ -190,6 +190,8 @@ type Inspector interface {
 	StartedWithin(period, longest time.Duration) (process bool, wait time.Duration)
 	// Listening reports whether the guest listens on a port, with no connection that it would see. An older sandbox build cannot say.
 	Listening(port int) (bool, error)
+	// ServerLoss reports whether a port has lost its server since the last such call, and whether it still accepts for one that is exiting.
+	ServerLoss(port int) (recent, stillAccepts bool)
 	// Exiting reports whether the guest has begun to exit.
 	Exiting() bool
 	// AwaitsStore reports whether the guest may be waiting for the store or the disk.

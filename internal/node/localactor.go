@@ -402,11 +402,11 @@ func (a *localActor) freeze(v view) {
 		return
 	}
 	a.awaitLowering()
-	if a.doubtIfClosed(a.inc.progress.Epoch) {
-		return
-	}
-	if err := a.interruptibly(a.instance.Freeze); err != nil {
+	frozen, err := a.freezeUnlessClosed()
+	if err != nil {
 		a.fail(err)
+	}
+	if !frozen {
 		return
 	}
 	now := time.Now()

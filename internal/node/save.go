@@ -78,7 +78,7 @@ func (a *localActor) cut(v view) {
 	n.cfg.Metrics.SaveSeconds.WithLabelValues("cut").Observe(s.began.Sub(began).Seconds())
 	s.span.Past("cut", began, s.began)
 	n.cfg.Passed("cut")
-	a.doubtIfClosed(inc.progress.Epoch) // The commit then waits for the end of the doubt.
+	a.doubtIfClosed() // The commit then waits for the end of the doubt.
 	n.mu.Lock()
 	inc.doubt.noteCut()
 	n.mu.Unlock()
@@ -148,7 +148,7 @@ func (a *localActor) saveFailed(err error) {
 	inc.progress.NoteFailure(err, time.Now())
 	inc.gaveWay = false // The guest cannot leave, so it goes on.
 	a.node.cfg.Metrics.SaveFailures.Inc()
-	if errors.Is(err, actor.ErrChangesDamaged) || errors.Is(err, actor.ErrDamaged) && !inc.rec.Unsaved {
+	if errors.Is(err, actor.ErrChangesDamaged) || errors.Is(err, actor.ErrDamaged) && !inc.rec.Unsaved || a.crashed() {
 		inc.end(err)
 	}
 	if cause := context.Cause(inc.ctx); cause != nil {
@@ -176,6 +176,9 @@ func (a *localActor) commit(v view) {
 			a.saveFailed(s.err)
 		}
 		return
+	}
+	if inc.progress.Dirty && !s.sound && a.doubtIfClosed() {
+		return // The commit waits for the end of the doubt.
 	}
 	if v.MayRelease() {
 		hold, ok := a.prepareRelease(v)

@@ -153,6 +153,11 @@ func (inst *instance) Tally() node.Tally   { return node.Tally(inst.sandbox.Tall
 // Listening implements node.Instance.
 func (inst *instance) Listening(port int) (bool, error) { return inst.sandbox.Listening(port) }
 
+// ServerLoss implements node.Instance.
+func (inst *instance) ServerLoss(port int) (recent, stillAccepts bool) {
+	return inst.sandbox.ServerLoss(port)
+}
+
 func (inst *instance) Done() <-chan struct{} {
 	if inst.halted.Load() {
 		return inst.ioFailed

@@ -80,6 +80,7 @@ func (s *Sandbox) Stats() pager.Stats { return s.pager.Stats() }
 // Save stops the guest, writes the pages that changed to its Memory, and returns the kernel's
 // state. alongside runs while the guest is stopped and its file caches are written back. The guest
 // is then running, stopped or frozen as before, with its connections unharmed, also after an error.
+// A guest that is certain to exit is not saved, but ended.
 func (s *Sandbox) Save(alongside func() error) (kernel []byte, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -117,6 +118,10 @@ func (s *Sandbox) Save(alongside func() error) (kernel []byte, err error) {
 	}
 	if err != nil && refused != nil {
 		err = fmt.Errorf("%w: %w", actor.ErrSaveRefused, err)
+	}
+	// An older build only refuses, and its guest cannot get to its end while it is frozen.
+	if refused == refusal("the guest is exiting") && s.state.now == frozen {
+		s.fail(ErrExited)
 	}
 	// The kernel may have killed one process and left the rest. That is a crash, and no state to keep.
 	if errors.Is(err, pager.ErrOverLimit) || s.group.OOMKilled() {
@@ -164,7 +169,8 @@ func (s *Sandbox) Exiting() bool {
 	return exiting
 }
 
-// Listening reports whether the guest listens on a TCP port. The guest sees nothing of the question, and need not run.
+// Listening reports whether the guest listens on a TCP port, in a process that is not exiting.
+// The guest sees nothing of the question, and need not run.
 func (s *Sandbox) Listening(port int) (listening bool, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -174,6 +180,21 @@ func (s *Sandbox) Listening(port int) (listening bool, err error) {
 	defer s.limitSilence()()
 	_, err = s.sentry.call("Listening", port, &listening, nil, 0)
 	return listening, s.explainCallError(err)
+}
+
+// ServerLoss reports whether a TCP port has lost its server since the last such call, or since the boot or the restore.
+// A server is lost once it has begun to exit. stillAccepts is set until its socket closes. An older build reports neither.
+func (s *Sandbox) ServerLoss(port int) (recent, stillAccepts bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.Err() != nil {
+		return false, false
+	}
+	defer s.limitSilence()()
+	var loss struct{ Recent, StillAccepts bool }
+	_, err := s.sentry.call("ServerLoss", port, &loss, nil, 0)
+	_ = s.explainCallError(err) // A failure that matters ends the sandbox.
+	return loss.Recent, loss.StillAccepts
 }
 
 // SetCPUs changes the guest's share of the processors. The number that it sees stays as it was at its boot.
