@@ -62,10 +62,15 @@ func (r hogCluster) usage() (u usage) {
 	fs, _ := procfs.NewFS(fmt.Sprint("/proc/", r.node.PID))
 	//lint:ignore SA1019 it is quick enough for a few hundred
 	sockets, _ := fs.NetTCP()
+	// The kernel lists some sockets many times if others are opened while the list is read.
+	queued := map[uint64]int64{}
 	for _, s := range sockets {
 		if s.RemPort == floodPort && slices.Contains(descriptors, fmt.Sprintf("socket:[%d]", s.Inode)) {
-			u.sockets += int64(s.TxQueue + s.RxQueue)
+			queued[s.Inode] = max(queued[s.Inode], int64(s.TxQueue+s.RxQueue))
 		}
+	}
+	for _, bytes := range queued {
+		u.sockets += bytes
 	}
 	return u
 }
