@@ -37,26 +37,24 @@ func markedBugs(t *testing.T) map[string]bool {
 }
 
 func TestTheKnownIssuesAreTheMarkedBugs(t *testing.T) {
-	readme, err := os.ReadFile("../../README.md")
+	page, err := os.ReadFile("../../docs/known-issues.md")
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
 	unlisted := markedBugs(t)
-	for line := range strings.Lines(section) {
+	for line := range strings.Lines(string(page)) {
 		firstCell, _, isRow := strings.Cut(line, " | ")
 		if !isRow {
 			continue
 		}
 		for _, id := range bugID.FindAllString(firstCell, -1) {
 			if !unlisted[id] {
-				t.Errorf("README.md lists %s as a known issue, but no test is marked with it, or it is listed twice", id)
+				t.Errorf("docs/known-issues.md lists %s, but no test is marked with it, or it is listed twice", id)
 			}
 			delete(unlisted, id)
 		}
 	}
 	for id := range unlisted {
-		t.Errorf("a test is marked with %s, but README.md does not list that under \"Known issues\"", id)
+		t.Errorf("a test is marked with %s, but docs/known-issues.md does not list that", id)
 	}
 }

@@ -1,7 +1,7 @@
 # Bugs
 
 Each entry says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
-An audit of commit ecc1796 found most of them, and gave them their ids. [The README](../../README.md#known-issues) lists those that are still open.
+An audit of commit ecc1796 found most of them, and gave them their ids. [The known issues](../../docs/known-issues.md) list those that are still open.
 
 - [CHK-1](CHK-1.md): A node on a registry that was put back overwrote the packs of newer checkpoints.
 - [CHK-2](CHK-2.md): Nodes that had refused an old registry still collected its notes, and deleted the packs of live heads.
