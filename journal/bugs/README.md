@@ -417,3 +417,4 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [NEW-920](NEW-920.md): A hold stood still while a drain could not save its guest.
 - [NEW-921](NEW-921.md): A full node forgot a resume.
 - [NEW-990](NEW-990.md): A rebuild emptied the registry before it found that a node's log was missing.
+- [NEW-991](NEW-991.md): The test of network floods counted some sockets many times.
