@@ -54,7 +54,7 @@ func TestAGuestThatHasBegunToDieIsNotSaved(t *testing.T) {
 					a := newActor(t, shared(t), template)
 					a.get("/count")
 					a.drop()
-					a.get("/" + death + "?" + c.seconds)
+					a.doom("/" + death + "?" + c.seconds)
 					a.wantRollback()
 				})
 			}
@@ -78,9 +78,13 @@ time.sleep(1)`
 		return resp.Err()
 	})
 	a.drop()
-	_, err := a.api.Call(t.Context(), a.id, http.MethodGet, "/kill?"+server, rig.Header(otherPort, "Torpor-Wait: 2m"), nil)
-	rig.Check(t, err) // On a busy machine the guest may exit before it has answered.
+	a.doom("/kill?"+server, otherPort)
 	a.wantRollback()
+}
+
+// doom makes a request that the guest dies of. On a busy machine it may do so before the answer has got out.
+func (a actor) doom(path string, headers ...string) {
+	_, _ = a.api.Call(a.t.Context(), a.id, http.MethodGet, path, rig.Header(append(headers, "Torpor-Wait: 2m")...), nil)
 }
 
 // drop pauses an actor, so that its next wake is from packs.
