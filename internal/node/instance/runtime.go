@@ -204,6 +204,7 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 	if rt.NextRound != nil {
 		inst.network.SetRounds(rt.NextRound)
 	}
+	inst.files.watchOwn()
 	inst.frozen.Store(opts.frozen)
 	inst.SetGate(opts.gate)
 	return inst, nil
@@ -212,10 +213,7 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 // mountVolume sets inst.volume. It first grows the file system to size, if that is smaller.
 func (rt *Runtime) mountVolume(ctx context.Context, inst *instance, size int64, reads *progress) (err error) {
 	disk := timedDisk{Device: predictedDisk{inst.image.Disk, inst.files}, metrics: rt.Metrics, reads: reads}
-	if err := rt.growDisk(ctx, disk, size, inst.output); err != nil {
-		return err
-	}
-	inst.volume, err = rt.Volumes.Attach(disk, size)
+	inst.volume, err = rt.Volumes.AttachAfter(disk, size, func() error { return rt.growDisk(ctx, disk, size, inst.output) })
 	if err != nil {
 		return err
 	}

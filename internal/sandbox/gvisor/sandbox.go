@@ -66,6 +66,8 @@ type Sandbox struct {
 	usesTemplate bool  // usesTemplate is set if the sentry has accepted the template's shared mount.
 	justShrunk   bool  // justShrunk is set if the last save of the frozen guest had its sentry give back its garbage.
 	leanHeap     int64 // leanHeap is the sentry's own RAM before the save that followed such a one.
+
+	takesLateVolume bool // takesLateVolume is the build's prepared.LateVolume.
 }
 
 // Link returns the node's end of the guest's only network link, for network.New. The sandbox closes it.

@@ -143,10 +143,15 @@ func (r refusal) Error() string { return string(r) }
 // of any length.
 //
 // Preconditions: no other call is in progress.
-func (s *sentry) call(method string, arg, result any, files []*os.File, wantFiles int) (got []*os.File, err error) {
+func (s *sentry) call(method string, arg, result any, files []*os.File, wantFiles int) ([]*os.File, error) {
 	if err := s.sendRequest(method, arg, files); err != nil {
 		return nil, err
 	}
+	return s.receiveReply(result, wantFiles)
+}
+
+// receiveReply is the second half of call.
+func (s *sentry) receiveReply(result any, wantFiles int) (got []*os.File, err error) {
 	var start []byte
 	if wantFiles > 0 {
 		if start, got, err = s.receiveFiles(wantFiles); err != nil {
@@ -180,20 +185,24 @@ func (s *sentry) sendRequest(method string, arg any, files []*os.File) error {
 	if err != nil {
 		return err
 	}
-	fds := make([]int, len(files))
-	for i, f := range files {
-		fds[i] = int(f.Fd())
-	}
-	var rights []byte
-	if len(fds) > 0 {
-		rights = unix.UnixRights(fds...)
-	}
-	n, _, err := s.control.WriteMsgUnix(request, rights, nil)
+	n, _, err := s.control.WriteMsgUnix(request, rightsOf(files), nil)
 	runtime.KeepAlive(files)
 	if err == nil && n < len(request) {
 		_, err = s.control.Write(request[n:])
 	}
 	return err
+}
+
+// rightsOf returns the control message that passes some files, which the caller must keep alive until it is sent.
+func rightsOf(files []*os.File) []byte {
+	if len(files) == 0 {
+		return nil
+	}
+	fds := make([]int, len(files))
+	for i, f := range files {
+		fds[i] = int(f.Fd())
+	}
+	return unix.UnixRights(fds...)
 }
 
 // receiveFiles reads the first byte of a reply, and the files that come with it.

@@ -117,6 +117,8 @@ func newSandbox(
 type prepared struct {
 	Filter json.RawMessage // Filter is the sentry's compiled seccomp filter.
 	Types  uint64          // Types is a hash of all the types that the sentry can save.
+
+	LateVolume bool // LateVolume is set if the build can begin a restore before it has its volume.
 }
 
 // prepare gives the sentry its network link and the pager's files, and gets its two memory files in return.
@@ -140,6 +142,7 @@ func (s *Sandbox) prepare(theirs []*os.File, known prepared) (result prepared, e
 	if err != nil {
 		return result, s.explainCallError(err)
 	}
+	s.takesLateVolume = result.LateVolume
 	if err := s.shareTallyLocked(); err != nil {
 		return result, err
 	}
@@ -155,6 +158,7 @@ type guestArgs struct {
 	HostMemory int64 // HostMemory is what the whole sandbox may hold.
 	Restored   int64 // Restored is the bytes of memory in the checkpoint.
 	Frozen     bool  // Frozen makes a restore leave the guest frozen.
+	LateVolume bool  // LateVolume says that the volume's folders will follow. See restoreBesideMountLocked.
 
 	Command, Env []string
 	Workdir      string
@@ -289,6 +293,9 @@ func (s *Sandbox) restoreLocked(ctx context.Context, o Options, args guestArgs) 
 		return err
 	}
 	defer state.Close()
+	if s.takesLateVolume {
+		return s.restoreBesideMountLocked(ctx, o, args, state)
+	}
 	files, err := s.readyLocked(o, args)
 	if err != nil {
 		return fmt.Errorf("restore the sandbox: %w", err)
@@ -301,22 +308,35 @@ func (s *Sandbox) restoreLocked(ctx context.Context, o Options, args guestArgs) 
 	return nil
 }
 
-// readyLocked sets the host's limits, and waits for the volume. It returns the files that Boot and Restore begin with.
+// readyLocked sets the host's limits, and waits for the volume. It returns the files that Boot, and an older build's Restore, begin with.
 func (s *Sandbox) readyLocked(o Options, args guestArgs) ([]*os.File, error) {
-	// The host's limits only back up the guest's, so they leave room for the sandbox's own needs.
-	if err := s.limitCgroupLocked(); err != nil {
-		return nil, err
-	}
-	if err := s.group.LimitThreads(min(1024+args.Tasks*(args.Cores+4), s.maxThreads)); err != nil {
+	if err := s.limitHostLocked(args); err != nil {
 		return nil, err
 	}
 	root, unlinked, err := o.Files()
-	if err == nil && o.Template != nil {
-		if template := o.Template(); template != nil {
-			err = s.useTemplateLocked(template)
-		}
+	if err != nil {
+		return nil, err
+	}
+	if template := o.template(); template != nil {
+		err = s.useTemplateLocked(template)
 	}
 	return []*os.File{root, unlinked}, err
+}
+
+// limitHostLocked sets the host's limits. They only back up the guest's, so they leave room for the sandbox's own needs.
+func (s *Sandbox) limitHostLocked(args guestArgs) error {
+	if err := s.limitCgroupLocked(); err != nil {
+		return err
+	}
+	return s.group.LimitThreads(min(1024+args.Tasks*(args.Cores+4), s.maxThreads))
+}
+
+// template calls o.Template, if that is set.
+func (o Options) template() *os.File {
+	if o.Template == nil {
+		return nil
+	}
+	return o.Template()
 }
 
 // copyOutput reads at most 8 MiB a second, which bounds what a flood costs the node.

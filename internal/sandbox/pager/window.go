@@ -40,8 +40,8 @@ func (g *accessPattern) window(t table, page uint32, within span) span {
 	if t.has(page+1, probed) {
 		g.downs++
 	}
-	// One neighbour may be chance: among scattered pages it follows a few probes in a hundred.
-	enough := max(4, g.probes/6)
+	// One neighbour may be chance: among scattered pages it follows a few probes in a hundred. Half of the first few is not.
+	enough := min(1+g.probes/2, max(4, g.probes/6))
 	rises := g.ups >= enough
 	falls := g.downs >= enough
 

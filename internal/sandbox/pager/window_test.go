@@ -13,6 +13,7 @@ func TestTheWindowFollowsTheWalk(t *testing.T) {
 	}{
 		"scattered":  {1200, 1, 1, 1200, 1300},
 		"runs":       {80, 16, 1, 110, 1400},
+		"a few runs": {6, 16, 1, 8, 100},
 		"backwards":  {200, 8, -1, 260, 3300},
 		"a full one": {1, 20_000, 1, 100, 20_300},
 	} {

@@ -74,7 +74,7 @@ func (v *Volume) explainFill(ctx context.Context, size int64, err error) error {
 
 // fill mounts a new file system, makes its two top folders, and unpacks the tar into the guest's root.
 func (v *Volume) fill(ctx context.Context, tar io.Reader, edits []func(root *os.File) error) error {
-	if err := v.mountImage(); err != nil {
+	if err := v.mountImage(isReady); err != nil {
 		return err
 	}
 	mount := int(v.mount.Fd())

@@ -42,18 +42,26 @@ type Volume struct {
 
 // Attach mounts dev, which Build filled for the same size. If dev fails, the error wraps dev's.
 func (h *Host) Attach(dev Device, size int64) (*Volume, error) {
-	return h.newVolume(dev, size).attach()
+	return h.AttachAfter(dev, size, isReady)
 }
+
+// AttachAfter is Attach for a device that may not be used before ready has returned. It sets up the loop device first,
+// so that this takes no time of its own if ready has to wait for blocks that are on their way.
+func (h *Host) AttachAfter(dev Device, size int64, ready func() error) (*Volume, error) {
+	return h.newVolume(dev, size).attach(ready)
+}
+
+func isReady() error { return nil }
 
 // AttachReadOnly is Attach for a volume that nobody can change through its mount. The kernel may still write to dev as it mounts.
 func (h *Host) AttachReadOnly(dev Device, size int64) (*Volume, error) {
 	v := h.newVolume(dev, size)
 	v.readOnly = true
-	return v.attach()
+	return v.attach(isReady)
 }
 
-func (v *Volume) attach() (*Volume, error) {
-	err := v.mountImage()
+func (v *Volume) attach(ready func() error) (*Volume, error) {
+	err := v.mountImage(ready)
 	if err == nil {
 		err = v.openFolders()
 	}
@@ -71,14 +79,25 @@ func (h *Host) newVolume(dev Device, size int64) *Volume {
 }
 
 // bind shows dev as a loop device. dev is v.guard, or a layer on top of it.
-func (v *Volume) bind(dev Device) (err error) {
+func (v *Volume) bind(dev Device) error {
+	err := v.openLoop()
+	if err == nil {
+		go v.serve(dev)
+	}
+	return err
+}
+
+// serve passes the loop device's I/O to dev, until the volume is closed.
+func (v *Volume) serve(dev Device) {
+	v.file.Serve(dev)
+	v.guard.fail(fusefile.ErrServerDied) // This does nothing after Close.
+}
+
+// openLoop makes the volume's loop device, whose I/O waits for serve.
+func (v *Volume) openLoop() (err error) {
 	if v.file, err = v.host.addFile(v.guard.size); err != nil {
 		return err
 	}
-	go func() {
-		v.file.Serve(dev)
-		v.guard.fail(fusefile.ErrServerDied) // This does nothing after Close.
-	}()
 	fd, err := v.file.Open()
 	if err != nil {
 		return fmt.Errorf("open the image: %w", err)
@@ -88,7 +107,13 @@ func (v *Volume) bind(dev Device) (err error) {
 	return err
 }
 
-func (v *Volume) mountImage() (err error) {
+func (v *Volume) mountImage(ready func() error) (err error) {
+	if err := v.openLoop(); err != nil {
+		return err
+	}
+	if err := ready(); err != nil {
+		return err
+	}
 	if v.trimmer, err = newTrimmer(v.guard, v.guard.size); err != nil {
 		return err
 	}
@@ -97,9 +122,7 @@ func (v *Volume) mountImage() (err error) {
 		v.lookups = newLookups(v.trimmer, v.trimmer.head)
 		top = v.lookups
 	}
-	if err := v.bind(top); err != nil {
-		return err
-	}
+	go v.serve(top)
 	if v.mount, err = mountExt4(v.loop.Name(), v.readOnly); err != nil {
 		return fmt.Errorf("mount %s: %w", v.loop.Name(), err)
 	}

@@ -137,10 +137,27 @@ func (c *compaction) gatherLeaves() {
 	}
 }
 
+// hotPages returns, sorted, the pages of a space that nearly every wake reads. A page of memory that has been patched
+// again is one of them: a guest that stays in RAM has no working set to say so, and its base would never move.
+func (c *compaction) hotPages(space index.Space) []uint32 {
+	pages := c.child.used[usedWith(space)].Stable()
+	if space != index.Memory {
+		return pages
+	}
+	written, _ := c.changes.pages[space].Changes()
+	for _, n := range written {
+		if c.parent.index.Has(index.Patches, n) {
+			pages = append(pages, n)
+		}
+	}
+	slices.Sort(pages)
+	return slices.Compact(pages)
+}
+
 // gather plans the next wake's reads of a space, and copies the pages of the reads that would bring the fewest useful
 // bytes.
 func (c *compaction) gather(space index.Space) error {
-	pages := slices.DeleteFunc(c.child.used[usedWith(space)].Stable(), func(n uint32) bool { return c.edit.Changed(space, n) })
+	pages := slices.DeleteFunc(c.hotPages(space), func(n uint32) bool { return c.edit.Changed(space, n) })
 	wants, frames, err := c.parent.locate(space, pages)
 	if err != nil {
 		return nil // Layout is optional, so a damaged index does not fail the save here.

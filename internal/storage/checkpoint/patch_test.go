@@ -107,3 +107,38 @@ func TestAPageWhoseBaseCannotBeReadIsStoredWhole(t *testing.T) {
 	a.wakeFromStore()
 	a.expect(a.im.Memory, 0, a.memory)
 }
+
+// The guest never wakes from packs, so no working set says which pages belong together.
+func TestTheBasesOfPagesThatKeepChangingAreGathered(t *testing.T) {
+	t.Parallel()
+	const pages, stride = 16384, 128
+	rng := newRand(1)
+	a := &patchedActor{rig: newRig(t, 256*mib, 0), memory: prose(rng, pages)}
+	a.reader.Local = func(actor.PackID) bool { return true }
+	a.im = a.open(alice, actor.Root{})
+	a.write(a.im.Memory, 0, a.memory)
+	a.save(a.im)
+	var hot []uint32
+	for n := uint32(0); n < pages; n += stride {
+		hot = append(hot, n)
+	}
+	for range 2 * layoutEvery {
+		for _, n := range hot {
+			page := a.memory[n*pageSize:][:pageSize]
+			copy(page, nudged(rng, page))
+			a.must(a.im.Memory.WriteAt(page, int64(n)*pageSize))
+		}
+		a.head = a.save(a.im)
+	}
+
+	a.wakeFromStore()
+	before := a.reader.Requests.Load()
+	a.must(a.im.Memory.Load(t.Context(), hot, func(uint32, []byte) error { return nil }))
+	if reads := a.reader.Requests.Load() - before; reads > 4 {
+		t.Errorf("the %d pages that keep changing took %d reads", len(hot), reads)
+	}
+	if patched := a.im.parent.index.Count(index.Patches); patched != len(hot) {
+		t.Errorf("%d pages have patches, want %d", patched, len(hot))
+	}
+	a.expect(a.im.Memory, 0, a.memory)
+}
