@@ -17,6 +17,8 @@ type Member = actor.Member
 type Members struct {
 	Ready   bool     `json:"ready"`
 	Members []Member `json:"members"`
+	// Obstacles is set only by MayStop, and says why the machine or zone is not Ready to stop.
+	Obstacles []string `json:"obstacles,omitempty"`
 }
 
 func nodePath(name string) string { return "/v1/nodes/" + url.PathEscape(name) }
@@ -44,5 +46,11 @@ func (c *Client) Undrain(ctx context.Context, name string) (n Node, err error) {
 // Members examines every registry member, store server and live node.
 func (c *Client) Members(ctx context.Context) (m Members, err error) {
 	_, err = c.callAPI(ctx, http.MethodGet, "/v1/members", nil, &m)
+	return m, err
+}
+
+// MayStop is like Members, but Ready says whether every process of one machine, or else of one zone, may stop. Others may be down.
+func (c *Client) MayStop(ctx context.Context, machine, zone string) (m Members, err error) {
+	_, err = c.callAPI(ctx, http.MethodGet, "/v1/members?"+url.Values{"machine": {machine}, "zone": {zone}}.Encode(), nil, &m)
 	return m, err
 }

@@ -758,6 +758,9 @@ paths:
   /v1/members:
     get:
       summary: Examine every process of the cluster
+      parameters:
+        - {name: machine, in: query, description: Ask only whether this machine may stop., schema: {type: string}}
+        - {name: zone, in: query, description: Ask only whether this zone may stop., schema: {type: string}}
       responses:
         "200":
           description: If it is ready, any one of them may be restarted.
@@ -767,6 +770,7 @@ paths:
                 type: object
                 properties:
                   ready: {type: boolean}
+                  obstacles: {type: array, items: {type: string}, description: Why the machine or zone may not stop.}
                   members:
                     type: array
                     items:
@@ -775,7 +779,7 @@ paths:
                         role: {type: string, enum: [registry, store, node]}
                         name: {type: string}
                         addr: {type: string}
-                        state: {type: string, enum: [serving, leading, retiring, draining, drained, full, down]}
+                        state: {type: string, enum: [serving, leading, retiring, draining, drained, filling, ignored, full, down]}
                         problem: {type: string}
         default: {$ref: "#/components/responses/Problem"}
 

@@ -22,19 +22,31 @@ func readyCommand() *cobra.Command {
 		Short: "Say whether every process of the cluster serves, so that one may be restarted",
 		Long: "Say whether every registry member, store server and live node serves, so that one may be restarted.\n" +
 			"It fails if not, while the store is full or refuses saves, and until the copies that a store server lacked at its start are back.\n" +
-			"A node that is stopped is no longer listed: give --nodes to miss it.",
+			"A node that is stopped is no longer listed: give --nodes to miss it.\n" +
+			"With --machine or --zone, it says only whether all the processes there may stop, and others may be down.",
 		Args: takes(0),
 	}
 	timeout := cmd.Flags().Duration("wait", 0, "keep looking for this long")
 	nodes := cmd.Flags().Uint("nodes", 1, "fail unless this `number` of nodes take actors")
+	machine := cmd.Flags().String("machine", "", "say whether the machine of this `name` may stop")
+	zone := cmd.Flags().String("zone", "", "say whether the zone of this `name` may stop")
+	cmd.MarkFlagsMutuallyExclusive("machine", "zone")
 	var verdict error
 	withClient(cmd, func(c *client.Client, _ []string) (result, error) {
 		c.KeepTrying = oneRound(otherRouters(c.URL)) // The loop below does the waiting.
 		ctx := cmd.Context()
 		deadline := time.Now().Add(*timeout)
-		for {
+		look := func() (client.Members, []string, error) {
+			if cmd.Flags().Changed("machine") || cmd.Flags().Changed("zone") {
+				found, err := c.MayStop(ctx, *machine, *zone)
+				return found, found.Obstacles, err
+			}
 			found, err := c.Members(ctx)
-			verdict = cmp.Or(err, whyNotReady(found.Members, int(*nodes)))
+			return found, problems(found.Members), err
+		}
+		for {
+			found, obstacles, err := look()
+			verdict = cmp.Or(err, whyNotReady(found.Members, obstacles, int(*nodes)))
 			code := client.Code(err)
 			refused := code != "" && code != client.NotDelivered && code != client.Unconfirmed
 			if verdict == nil || time.Now().After(deadline) || ctx.Err() != nil || refused {
@@ -55,10 +67,10 @@ func readyCommand() *cobra.Command {
 	return cmd
 }
 
-// whyNotReady returns nil if no process has a problem, and at least the given number of nodes serve.
-func whyNotReady(members []client.Member, nodes int) (err error) {
-	for _, problem := range problems(members) {
-		err = errors.Join(err, errors.New(problem))
+// whyNotReady returns nil if there is no obstacle, and at least the given number of nodes serve.
+func whyNotReady(members []client.Member, obstacles []string, nodes int) (err error) {
+	for _, obstacle := range obstacles {
+		err = errors.Join(err, errors.New(obstacle))
 	}
 	serving := 0
 	for _, m := range members {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/daemon/catalog"
+	"github.com/torpor-dev/torpor/internal/daemon/upkeep"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/registry/registrytest"
 	"github.com/torpor-dev/torpor/internal/storage/datakey"
@@ -53,7 +54,8 @@ func TestACheckPassesThoughTheListOfServersChanges(t *testing.T) {
 		st.SetServers(servers.List())
 		return servers.List(), nil
 	}
-	if summary, err := checkSteadyStore(t.Context(), reg, st, servers.Keys, 3, 3); err != nil || len(summary.Problems) > 0 {
+	summary, err := checkSteadyStore(t.Context(), upkeep.Cluster{Registry: reg, Keys: servers.Keys}, st, 3, registry.SharedCheck{Want: 3})
+	if err != nil || len(summary.Problems) > 0 {
 		t.Errorf("the check has found %v: %v", summary.Problems, err)
 	}
 }
@@ -65,7 +67,7 @@ func TestTheCheckCountsTheCopiesOfTheCatalogAndTheKey(t *testing.T) {
 	servers, st, reg := storeWithACatalog(t)
 	expect := func(want ...string) {
 		t.Helper()
-		summary, err := checkStore(ctx, reg, st, servers.Keys, 3, 3)
+		summary, err := upkeep.Cluster{Registry: reg, Keys: servers.Keys}.Check(ctx, st, 3, registry.SharedCheck{Want: 3})
 		rig.Check(t, err)
 		var failed []string
 		for _, f := range summary.Problems {

@@ -4,20 +4,21 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/auth/trust"
-	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/daemon/upkeep"
+	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/storage/store/repair"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
-	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
-	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 func init() { register("store", storeRetireCommand) }
@@ -48,13 +49,8 @@ func storeRetireCommand() *cobra.Command {
 		if err := reg.MarkRetiring(ctx, name, !*cancel, replica.Copies); err != nil || *cancel {
 			return err
 		}
-		st := replica.New(access.keys, "", newLog())
-		defer st.Close()
-		r := retirement{reg: reg, st: st, keys: access.keys, name: name, acceptLoss: *acceptLoss, progress: cmd.ErrOrStderr()}
-		if err := r.await(ctx); err != nil {
-			return err
-		}
-		if err := reg.RemoveStore(ctx, r.server); err != nil {
+		cluster := upkeep.Cluster{Registry: reg, Keys: access.keys, Tell: newsTo(cmd.ErrOrStderr())}
+		if err := finishRetirement(ctx, cluster, name, *acceptLoss); err != nil {
 			return err
 		}
 		if wantsJSON(cmd) {
@@ -66,96 +62,58 @@ func storeRetireCommand() *cobra.Command {
 	return cmd
 }
 
-// A retirement is the wait until one server can be removed.
-type retirement struct {
-	reg        *registry.Registry
-	st         *replica.Store
-	keys       *trust.Keys
-	name       string
-	acceptLoss bool
-	progress   io.Writer
-	lastNews   string
-	// server is its entry as of the first look at its present retirement. What the looks show holds only for that one.
-	server actor.StoreServer
+// finishRetirement removes a retiring server, once it is not needed.
+func finishRetirement(ctx context.Context, c upkeep.Cluster, name string, acceptLoss bool) error {
+	servers, err := c.Registry.Stores(ctx)
+	if err != nil {
+		return err
+	}
+	servers = slices.DeleteFunc(servers, func(s actor.StoreServer) bool { return s.Name != name })
+	if len(servers) == 0 {
+		return fmt.Errorf("%s is no longer retiring", name)
+	}
+	st := replica.New(c.Keys, "", newLog())
+	defer st.Close()
+	dialer := peer.NewDialer(c.Keys.TLS(), nodePatience)
+	defer dialer.Close()
+	watching, stop := context.WithCancel(ctx)
+	defer stop()
+	var addrs atomic.Pointer[map[string]string]
+	noteNodes := func(nodes []actor.Node) {
+		byName := map[string]string{}
+		for _, n := range nodes {
+			byName[n.Node] = n.Addr
+		}
+		addrs.Store(&byName)
+	}
+	if err := errors.Join(c.Registry.WatchStores(watching, st.SetServers), c.Registry.WatchNodes(watching, noteNodes)); err != nil {
+		return err
+	}
+	census := &repair.Census{Store: st, Nodes: func() []string { return slices.Collect(maps.Keys(*addrs.Load())) }}
+	census.Ask = func(ctx context.Context, node string, q actor.ShortageQuery) (actor.Shortage, error) {
+		answer, err := peer.ShortageQuestion.Ask(ctx, dialer, (*addrs.Load())[node], q)
+		if errors.Is(err, peer.ErrUnsent) { // The nodes' port need not be open to this machine.
+			return census.Answer(ctx, q)
+		}
+		return answer, err
+	}
+	retirement := upkeep.Retirement{Cluster: c, Census: census, Servers: servers, AcceptLoss: acceptLoss}
+	if err := retirement.Await(ctx); err != nil {
+		return err
+	}
+	return c.Registry.RemoveStore(ctx, servers[0])
 }
 
-// await returns once the server is not needed.
-//
-// Two looks in a row must find no pack that needs it, because the second catches puts that were under way during the first.
-// The others must then prove that they have everything. They must even if the server is empty, since its real disk may only be unmounted.
-// They are asked for that proof too if the count stands still, because a server whose disk has failed cannot delete its dead packs.
-func (r *retirement) await(ctx context.Context) error {
-	const stalled = time.Minute
-	var (
-		emptyLooks, lastLeft int
-		movedAt              = time.Now()
-		nextProof            time.Time
-	)
-	for wait.Sleep(ctx, time.Second) == nil {
-		servers, err := r.reg.Stores(ctx)
-		if err != nil {
-			return err
-		}
-		i := slices.IndexFunc(servers, func(s actor.StoreServer) bool { return s.Name == r.name && s.Retiring })
-		if i < 0 {
-			return fmt.Errorf("%s is no longer retiring", r.name)
-		}
-		if r.server.Name == "" || servers[i].Retirement != r.server.Retirement {
-			r.server, emptyLooks = servers[i], 0
-		}
-		r.st.SetServers(servers)
-		left, err := repair.Remaining(ctx, r.st, r.name)
-		emptyLooks++
-		if left > 0 || err != nil {
-			emptyLooks = 0
-		}
-		if left != lastLeft {
-			lastLeft, movedAt = left, time.Now()
-		}
-		switch {
-		case err != nil:
-			r.tell("waiting: " + err.Error())
-		case emptyLooks < 2:
-			r.tell(fmt.Sprintf("%d packs still need %s", left, r.name))
-		case r.acceptLoss:
-			return nil
-		}
-		if began := time.Now(); (emptyLooks >= 2 || time.Since(movedAt) > stalled) && began.After(nextProof) {
-			err := r.proveOthersHaveAll(ctx, servers)
-			if err == nil {
-				return nil
-			}
-			if emptyLooks >= 2 {
-				r.tell(fmt.Sprintf("waiting: %s may have the last copy of a pack, so start it on its own disk, or use --accept-loss: %v", r.name, err))
-			}
-			// The proof reads the whole store, so it gets a fifth of the time.
-			nextProof = time.Now().Add(4 * time.Since(began))
-		}
-	}
-	return fmt.Errorf("%s is still retiring: run this again to finish, or with --cancel", r.name)
-}
+// nodePatience is how long a node may be silent before the command gives its question up. It is the usual lease.
+const nodePatience = 5 * time.Second
 
-// tell prints news, unless it was the last to be printed.
-func (r *retirement) tell(news string) {
-	if news != r.lastNews {
-		r.lastNews = news
-		fmt.Fprintln(r.progress, news)
+// newsTo returns a function that prints news, unless it was the last to be printed.
+func newsTo(w io.Writer) func(string) {
+	last := ""
+	return func(news string) {
+		if news != last {
+			last = news
+			fmt.Fprintln(w, news)
+		}
 	}
-}
-
-// proveOthersHaveAll does `torpor store check` on the servers that are up and staying.
-func (r *retirement) proveOthersHaveAll(ctx context.Context, servers []actor.StoreServer) error {
-	others := replica.New(r.keys, "", newLog())
-	defer others.Close()
-	others.SetServers(slices.DeleteFunc(servers, func(s actor.StoreServer) bool {
-		asking, cancel := context.WithTimeout(ctx, 10*time.Second)
-		defer cancel()
-		return s.Retiring || seaweed.Serves(asking, s.Addr, r.keys) != nil
-	}))
-	summary, err := checkStore(ctx, r.reg, others, r.keys, replica.Copies, replica.Copies)
-	if err == nil && len(summary.Problems) > 0 {
-		f := summary.Problems[0]
-		err = fmt.Errorf("%s %s: %s", f.Kind, f.Name, f.Problem)
-	}
-	return err
 }

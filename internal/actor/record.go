@@ -173,8 +173,26 @@ type StoreServer struct {
 	Retiring bool
 	// Retirement is drawn when Retiring is set, so that a retirement that was cancelled can be told from the next.
 	Retirement string `json:",omitempty"`
+	// Abandoned is the Unix time at which the cluster began the retirement by itself, because the server had long been down.
+	// Such a retirement ends if the server answers again. It is zero in one that an operator has asked for.
+	Abandoned int64 `json:",omitempty"`
+	// Relieved is set once it is proved, in this retirement, that no pack needs the server. A read then does without its word.
+	Relieved bool `json:",omitempty"`
 	// Filling is set from a start with an empty disk until repair has replaced the copies that were lost. Each such start draws its own.
 	Filling string `json:",omitempty"`
+}
+
+// WithRetirementOf returns s with all that other says of a retirement.
+func (s StoreServer) WithRetirementOf(other StoreServer) StoreServer {
+	s.Retiring, s.Retirement = other.Retiring, other.Retirement
+	s.Abandoned, s.Relieved = other.Abandoned, other.Relieved
+	return s
+}
+
+// ScrubPlace is the last copy that a store server's scrubber has read. It is zero between two passes.
+type ScrubPlace struct {
+	Volume int
+	Key    uint64
 }
 
 // StoreStarts names one start of each store server, by the server's address. See seaweed.Status.Start.

@@ -42,6 +42,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/sandbox/volume"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
 	"github.com/torpor-dev/torpor/internal/storage/store"
+	"github.com/torpor-dev/torpor/internal/storage/store/repair"
 	"github.com/torpor-dev/torpor/internal/support/handshakes"
 	"github.com/torpor-dev/torpor/internal/support/pagecache"
 	"github.com/torpor-dev/torpor/internal/support/systemd"
@@ -140,6 +141,8 @@ type daemon struct {
 	warm    pagecache.Budget // warm keeps the kernel's cache of the node's files within warmMemory.
 	// askRepair is the other end of repair.Config.Asked.
 	askRepair chan chan<- struct{}
+	// census finds the packs that lack copies. It is nil until repair has started, and if there are no store servers.
+	census atomic.Pointer[repair.Census]
 	// machines returns the machines that store an actor's packs. It returns none for a folder or a bucket.
 	machines func(actor.UID) []string
 

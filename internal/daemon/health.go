@@ -15,14 +15,17 @@ import (
 )
 
 // members examines every process of the cluster, so that an operator knows when the next may be restarted.
-func (d *daemon) members(ctx context.Context) ([]actor.Member, error) {
+func (d *daemon) members(ctx context.Context) ([]actor.Member, error) { return d.examineAll(ctx, true) }
+
+// examineAll is members. Unless it is patient, it does not wait for repair to look whether a server is still filling.
+func (d *daemon) examineAll(ctx context.Context, patient bool) ([]actor.Member, error) {
 	registry, err := d.registry.Members(ctx)
 	if err != nil {
 		return nil, err
 	}
 	stores, starts, err := d.stores(ctx)
 	if err == nil && len(starts) > 0 {
-		err = d.noteFilling(ctx, stores, starts)
+		err = d.noteFilling(ctx, stores, starts, patient)
 	}
 	if err == nil && len(starts) > 0 {
 		stores, err = d.withStoresAhead(ctx, stores)
@@ -48,7 +51,7 @@ func (d *daemon) stores(ctx context.Context) (_ []actor.Member, starts []string,
 	members := make([]actor.Member, len(servers))
 	starts = make([]string, len(servers))
 	var asking errgroup.Group
-	asking.SetLimit(64)
+	asking.SetLimit(512) // Each server of a zone that is cut off takes its full two seconds.
 	for i, s := range servers {
 		asking.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
@@ -85,10 +88,10 @@ func (d *daemon) stores(ctx context.Context) (_ []actor.Member, starts []string,
 
 // noteFilling gives a problem to each server that may lack copies. members and starts are the results of stores.
 // In a small store a look at the copies takes a moment, so it has repair look before it says that the cluster must wait.
-func (d *daemon) noteFilling(ctx context.Context, members []actor.Member, starts []string) error {
+func (d *daemon) noteFilling(ctx context.Context, members []actor.Member, starts []string, patient bool) error {
 	problems, err := d.whyFilling(ctx, members, starts)
 	allAnswer := !slices.ContainsFunc(members, func(m actor.Member) bool { return m.State == "down" })
-	if len(problems) > 0 && allAnswer {
+	if len(problems) > 0 && allAnswer && patient {
 		d.awaitLookAtFills(ctx)
 		problems, err = d.whyFilling(ctx, members, starts)
 	}

@@ -12,9 +12,10 @@ import (
 
 var errStarting = errors.New("the node is starting")
 
-// answerOverviewQuestions makes s answer the questions of the nodes that gather the cluster's overview.
+// answerOverviewQuestions makes s answer the questions of the nodes that gather the cluster's overview, or count the store's copies.
 func (d *daemon) answerOverviewQuestions(s *http.Server) {
 	peer.ReportQuestion.Handle(s, d.report)
+	peer.ShortageQuestion.HandleLong(s, d.answerShortage)
 	peer.OverviewQuestion.Handle(s, func(bool) (actor.Overview, error) {
 		if board := d.board.Load(); board != nil {
 			return board.Gather(), nil

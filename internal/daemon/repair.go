@@ -59,6 +59,9 @@ func (d *daemon) startRepair(context.Context) error {
 		Filled:    d.registry.MarkFilled,
 		Starts:    d.registry,
 		Asked:     d.askRepair,
+		Census:    d.startUpkeep(nodes),
+		NodesOn:   d.nodesByMachine(),
+		Bookmarks: d.registry,
 		Authentic: datakey.Authenticator(d.Keys, d.packKey),
 		Superseded: func(ctx context.Context, o store.Object) (bool, error) {
 			return datakey.Superseded(ctx, d.store.(store.ObjectStore), d.Keys, d.packKey, o)
@@ -91,6 +94,7 @@ func (d *daemon) startRepair(context.Context) error {
 	m.Counter("torpor_repair_hopeless_total", "Times that a pack had no good copy to mend from.", stats.Unrepairable.Load)
 	m.Counter("torpor_repair_trimmed_total", "Spare copies removed.", stats.Trimmed.Load)
 	m.Counter("torpor_repair_scrubbed_bytes_total", "Bytes that the scrubber has verified.", stats.ScrubbedBytes.Load)
+	m.Counter("torpor_repair_reviewed_rows_total", "Rows of the servers' indexes that reviews have read.", stats.ReviewedRows.Load)
 	m.Counter("torpor_repair_vacuums_total", "Volumes rewritten without their garbage.", stats.Vacuums.Load)
 	m.Gauge("torpor_repair_unsettled_packs", "Packs that the last review could not put in order.", stats.Unsettled.Load)
 	m.Counter("torpor_store_direct_reads_total", "Reads served from the files of a store server on this machine.",

@@ -359,6 +359,7 @@ func (d *daemon) startAPI(ctx context.Context) error {
 			Base:          d.base,
 			CatchUp:       d.catchUp,
 			Members:       d.members,
+			MayStop:       d.mayStop,
 			Copy:          d.copier.copy,
 			DialFor:       d.dialFor,
 			CheckEgress:   network.CheckFor,

@@ -50,7 +50,7 @@ var groups = []group{
 		"builder", "client",
 	}},
 	{"daemon", []string{
-		"nodelog",
+		"nodelog", "admin/storecheck",
 		"gateway", "router", "node", "sandbox", "storage", "registry", "template", "telemetry", "policy", "auth", "support", "agent/protocol",
 		"builder", "client",
 	}},

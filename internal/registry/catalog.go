@@ -359,7 +359,7 @@ func lasting(key string) bool {
 			return false
 		}
 	}
-	return key != identityKey && key != filledStartsKey
+	return key != identityKey && key != filledStartsKey && !strings.HasPrefix(key, upkeepPrefix)
 }
 
 // everyKey holds all the keys, since each begins with a letter.

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -15,6 +16,26 @@ import (
 // MarkRetiring sets or clears the Retiring flag of a server that is listed. It refuses to leave fewer than copies servers that stay.
 // It is one step, so it cannot list a server again that has been removed meanwhile, and two retirements cannot count on each other.
 func (r *Registry) MarkRetiring(ctx context.Context, name string, retiring bool, copies int) error {
+	return r.markStore(ctx, name, func(servers []actor.StoreServer) (actor.StoreServer, error) {
+		s, err := marked(servers, name, retiring, copies)
+		s.Abandoned = 0
+		return s, err
+	})
+}
+
+// Abandon is MarkRetiring for a retirement that the cluster begins by itself. It leaves one that has begun as it is.
+func (r *Registry) Abandon(ctx context.Context, name string, now time.Time, copies int) error {
+	return r.markStore(ctx, name, func(servers []actor.StoreServer) (actor.StoreServer, error) {
+		s, err := marked(servers, name, true, copies)
+		if !slices.Contains(servers, s) {
+			s.Abandoned = now.Unix()
+		}
+		return s, err
+	})
+}
+
+// markStore writes the entry that change returns for the named server, provided that no server's has changed meanwhile.
+func (r *Registry) markStore(ctx context.Context, name string, change func([]actor.StoreServer) (actor.StoreServer, error)) error {
 	ours := rand.Text()
 	reads := do(get(storesChangedKey), getSpan(prefixed(storePrefix)))
 	resp, err := r.read(ctx, reads...)
@@ -24,7 +45,7 @@ func (r *Registry) MarkRetiring(ctx context.Context, name string, retiring bool,
 			return err
 		}
 		var s actor.StoreServer
-		if s, err = marked(servers, name, retiring, copies); err != nil {
+		if s, err = change(servers); err != nil {
 			return err
 		}
 		resp, err = r.txn(ctx, &pb.TxnRequest{
@@ -83,7 +104,7 @@ func marked(servers []actor.StoreServer, name string, retiring bool, copies int)
 	s = servers[i]
 	switch {
 	case !retiring:
-		s.Retirement = ""
+		s = s.WithRetirementOf(actor.StoreServer{})
 	case !s.Retiring:
 		s.Retirement = rand.Text()
 	}

@@ -68,9 +68,8 @@ func (r *Registry) UpdateStore(ctx context.Context, s actor.StoreServer) error {
 		if current.Name == "" {
 			return nil, actor.Errorf(actor.Conflict, "%s has just been retired", s.Name)
 		}
-		next := s
+		next := s.WithRetirementOf(current)
 		next.Filling = cmp.Or(s.Filling, current.Filling)
-		next.Retiring, next.Retirement = current.Retiring, current.Retirement
 		return putStore(next), nil
 	})
 }
@@ -105,7 +104,7 @@ func (r *Registry) RemoveStore(ctx context.Context, s actor.StoreServer) error {
 		if current.Name != "" && (!current.Retiring || current.Retirement != s.Retirement) {
 			return nil, actor.Errorf(actor.Conflict, "the retirement of %s has been cancelled", s.Name)
 		}
-		return del(storePrefix + s.Name), nil
+		return nested(&pb.TxnRequest{Success: do(del(storePrefix+s.Name), del(scrubPrefix+s.Name))}), nil
 	})
 }
 

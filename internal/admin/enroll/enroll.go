@@ -100,7 +100,7 @@ func putEntry(ctx context.Context, reg *registry.Registry, s actor.StoreServer, 
 	servers := <-first
 	at := slices.IndexFunc(servers, func(other actor.StoreServer) bool { return other.Name == s.Name })
 	if at >= 0 {
-		s.Retiring, s.Retirement = servers[at].Retiring, servers[at].Retirement
+		s = s.WithRetirementOf(servers[at])
 		if f.empty {
 			if err := checkReplaced(ctx, servers[at], s, servers, keys); err != nil {
 				return err

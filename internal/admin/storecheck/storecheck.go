@@ -45,6 +45,12 @@ type checker struct {
 	want     int // want is how many good copies each pack should have.
 	// templates has the finding for each template. It is only read once the checks of actors have begun, so it needs no lock.
 	templates map[actor.UID]checkedTemplate
+	// inNode is set in a node, which has little RAM to spare. It checks one actor at a time, and adds to templates as it goes.
+	inNode bool
+}
+
+func newChecker(reg *registry.Registry, st store.Counter, key *checkpoint.Key, want int) *checker {
+	return &checker{registry: reg, store: st, key: key, want: want, templates: map[actor.UID]checkedTemplate{}}
 }
 
 type checkedTemplate struct {
@@ -62,14 +68,13 @@ func newProgress() progress {
 	return progress{copies: map[actor.PackID]int{}, verified: map[actor.PackID]bool{}}
 }
 
-// Run calls report, one at a time, for each template and each actor. Fewer than
-// want copies is a problem. An actor that has no checkpoint is as good as its template.
-func Run(ctx context.Context, reg *registry.Registry, st store.Counter, key *checkpoint.Key, want int, report func(Finding)) error {
-	c := &checker{registry: reg, store: st, key: key, want: want, templates: map[actor.UID]checkedTemplate{}}
+// checkAll calls report, one at a time, for each template and each actor. Fewer than
+// c.want copies is a problem. An actor that has no checkpoint is as good as its template.
+func (c *checker) checkAll(ctx context.Context, report func(Finding)) error {
 	if err := c.checkTemplates(ctx, report); err != nil {
 		return err
 	}
-	return c.checkActors(ctx, report)
+	return c.checkActors(ctx, "", "", report)
 }
 
 func (c *checker) checkTemplates(ctx context.Context, report func(Finding)) error {
@@ -98,33 +103,50 @@ func (c *checker) checkTemplates(ctx context.Context, report func(Finding)) erro
 	return nil
 }
 
-func (c *checker) checkActors(ctx context.Context, report func(Finding)) error {
+// checkActors checks the actors that eachActor finds.
+func (c *checker) checkActors(ctx context.Context, after, last actor.ID, report func(Finding)) error {
 	var mu sync.Mutex // mu is held while report runs.
 	work, ctx := errgroup.WithContext(ctx)
-	work.SetLimit(actorsAtOnce + 1) // One more goroutine lists the actors.
-	work.Go(func() (err error) {
-		var after actor.ID
-		for more := true; more; {
-			var recs []actor.Record
-			if recs, more, err = c.registry.List(ctx, after, 1000); err != nil {
+	atOnce := actorsAtOnce
+	if c.inNode {
+		atOnce = 1
+	}
+	work.SetLimit(atOnce + 1) // One more goroutine lists the actors.
+	checkOne := func(rec actor.Record) error {
+		if c.inNode {
+			if err := c.learnTemplateOf(ctx, rec); err != nil {
 				return err
 			}
-			for _, rec := range recs {
-				after = rec.ID
-				work.Go(func() error {
-					f, exists, err := c.checkActor(ctx, rec)
-					if exists && err == nil {
-						mu.Lock()
-						defer mu.Unlock()
-						report(f)
-					}
-					return err
-				})
-			}
 		}
-		return nil
+		f, exists, err := c.checkActor(ctx, rec)
+		if exists && err == nil {
+			mu.Lock()
+			defer mu.Unlock()
+			report(f)
+		}
+		return err
+	}
+	work.Go(func() error {
+		return eachActor(ctx, c.registry, after, last, func(rec actor.Record) { work.Go(func() error { return checkOne(rec) }) })
 	})
 	return work.Wait()
+}
+
+// eachActor calls fn for each actor whose id follows after, up to last. If last is empty, it goes on to the end.
+func eachActor(ctx context.Context, reg *registry.Registry, after, last actor.ID, fn func(actor.Record)) error {
+	for {
+		recs, more, err := reg.List(ctx, after, 1000)
+		for _, rec := range recs {
+			if last != "" && rec.ID > last {
+				return nil
+			}
+			after = rec.ID
+			fn(rec)
+		}
+		if err != nil || !more {
+			return err
+		}
+	}
 }
 
 // checkActor checks one actor's head. The collector deletes the packs that only an old head used. So it believes a problem only
@@ -218,7 +240,9 @@ func (c *checker) check(ctx context.Context, f Finding, root actor.Root, done pr
 	if len(packs) == 0 {
 		f.Copies = c.want
 	}
-	isVerified := func(id actor.PackID) bool { return done.verified[id] || c.templates[id.Owner].verified[id] }
+	isVerified := func(id actor.PackID) bool {
+		return done.verified[id] || c.templates[id.Owner].verified[id] || c.leavesOut(id)
+	}
 	sound, err := checkpoint.VerifyRest(ctx, c.store, c.key, root, isVerified)
 	for _, id := range sound {
 		done.verified[id] = true

@@ -9,6 +9,10 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store"
 )
 
+// ReadLimit is how long one read may take before the whole check is given up. It is less than the minute after which the store's
+// client drops a call and goes on to wait for the next server.
+const ReadLimit = 50 * time.Second
+
 // Timed is a store that gives the whole check up when one call takes longer than Limit. The store's client avoids a server that is
 // frozen. But a server whose disk hangs still answers pings, and a folder can hang for ever.
 type Timed struct {

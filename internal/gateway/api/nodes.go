@@ -71,12 +71,29 @@ func (s *server) drainNode(w http.ResponseWriter, r *http.Request) error {
 
 // listMembers lists every process of the cluster: nodes, registry members and store servers.
 func (s *server) listMembers(w http.ResponseWriter, r *http.Request) error {
+	if len(r.URL.Query()) > 0 {
+		return s.askMayStop(w, r)
+	}
 	members, err := s.Members(r.Context())
 	if err != nil {
 		return err
 	}
 	unsettled := slices.ContainsFunc(members, func(m actor.Member) bool { return m.Problem != "" })
 	return httpx.Reply(w, http.StatusOK, map[string]any{"ready": !unsettled, "members": members})
+}
+
+// askMayStop is listMembers for a caller who means to stop one machine or zone.
+func (s *server) askMayStop(w http.ResponseWriter, r *http.Request) error {
+	machine, zone := r.URL.Query().Get("machine"), r.URL.Query().Get("zone")
+	if (machine == "") == (zone == "") {
+		return actor.Errorf(actor.BadRequest, "give the name of either a machine or a zone")
+	}
+	members, obstacles, err := s.MayStop(r.Context(), machine, zone)
+	if err != nil {
+		return err
+	}
+	obstacles = append([]string{}, obstacles...)
+	return httpx.Reply(w, http.StatusOK, map[string]any{"ready": len(obstacles) == 0, "members": members, "obstacles": obstacles})
 }
 
 // probe serves /healthz, which says that this router is alive, and /readyz, which tells a load balancer whether to send requests here.

@@ -24,6 +24,8 @@ var (
 	ReportQuestion = Question[overview.Sample, overview.Report]{"report"}
 	// OverviewQuestion asks a node to gather the whole overview. The argument is ignored.
 	OverviewQuestion = Question[bool, actor.Overview]{"overview"}
+	// ShortageQuestion asks a node which packs lack copies, in the volumes that it reviews.
+	ShortageQuestion = Question[actor.ShortageQuery, actor.Shortage]{"shortage"}
 )
 
 // OutputRange selects the output of one incarnation, from a position onwards.
@@ -35,8 +37,13 @@ type OutputRange struct {
 
 // Handle makes a server from NewServer answer the question by calling answer. Call it before s serves.
 func (q Question[Q, A]) Handle(s *http.Server, answer func(Q) (A, error)) {
-	handle(s.Handler.(*http.ServeMux), q.name, func(_ context.Context, arg *Q, _ io.Reader, send func(frame) error) error {
-		a, err := answer(*arg)
+	q.HandleLong(s, func(_ context.Context, arg Q) (A, error) { return answer(arg) })
+}
+
+// HandleLong is Handle for an answer that takes time. Its context ends if the asker gives up.
+func (q Question[Q, A]) HandleLong(s *http.Server, answer func(context.Context, Q) (A, error)) {
+	handle(s.Handler.(*http.ServeMux), q.name, func(ctx context.Context, arg *Q, _ io.Reader, send func(frame) error) error {
+		a, err := answer(ctx, *arg)
 		if err != nil {
 			return err
 		}

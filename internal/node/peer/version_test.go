@@ -68,6 +68,7 @@ func describeProtocol() []string {
 		HoldingNotice.shape(),
 		ReportQuestion.shape(),
 		OverviewQuestion.shape(),
+		ShortageQuestion.shape(),
 	)
 	lines = append(lines,
 		fmt.Sprintf("constants of Kind %d", []Kind{Call, Pause, Resume, Fork, Reboot, Limit}),

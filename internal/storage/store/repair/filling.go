@@ -8,32 +8,23 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
-	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 )
 
 // A server that starts may lack copies that it once had, and the cluster is not ready until those have been replaced.
 // One with an empty disk knows that, and marks itself as filling. One with an old copy of its disk cannot know, and it starts
 // without the registry. So every start counts as a loss until the registry names it among the starts that have been made up for.
 //
-// One node lists the whole store for the packs that are short of copies, waits until those have been repaired, and then takes the
-// marks off and records the starts. It adds no pack to its list later, because in a busy store some put is always half done.
+// One node asks the reviewers for the packs that are short of copies, waits until those have been repaired, and then takes the
+// marks off and records the starts. It does so while other servers are down, unless those may have a pack's last copy.
 
-const (
-	// looksPerSurvey is how many times in Config.Every that node looks while a server is filling, if looking takes no time.
-	looksPerSurvey = 10
-	// fewPacks is the most packs of one volume that a look repairs by itself. A restart leaves a few that were put or deleted
-	// meanwhile, and the cluster should not have to wait for the next review of those.
-	fewPacks = 16
-)
+// looksPerSurvey is how many times in Config.Every that node looks while a server is filling, if looking takes no time.
+const looksPerSurvey = 10
 
 // Starts is the part of *registry.Registry that remembers which starts of the servers have been made up for.
 type Starts interface {
 	FilledStarts(context.Context) (actor.StoreStarts, error)
 	PutFilledStarts(context.Context, actor.StoreStarts) error
 }
-
-// A shortfall has, for each volume that has been listed, the keys that have been short of copies at every look.
-type shortfall map[int]map[seaweed.Key]replica.Servers
 
 // A fillWatch is what one look hands on to the next.
 type fillWatch struct {
@@ -72,24 +63,34 @@ func (r *repairer) keepWatchingFills(ctx context.Context) {
 // It reports whether it is waiting for repair.
 func (r *repairer) lookAtFills(ctx context.Context, watch *fillWatch) (waiting bool) {
 	servers := r.store.Servers()
-	filling := slices.DeleteFunc(slices.Clone(servers), func(s *replica.Server) bool { return s.Filling == "" })
-	view := survey(ctx, servers)
-	starts := actor.StoreStarts{}
-	for _, server := range servers {
-		if !view.states[server.Name].up() {
+	starts := startsOf(ctx, servers)
+	filled := starts
+	if r.Starts != nil {
+		var err error
+		if filled, err = r.Starts.FilledStarts(ctx); err != nil {
 			return false
 		}
-		starts[server.Addr] = view.states[server.Name].Start
 	}
-	restarted := r.areNew(ctx, starts)
-	if len(filling) == 0 && !restarted {
+	var filling replica.Servers
+	restarted := false
+	for _, s := range servers {
+		if s.Filling != "" && starts[s.Addr] != "" {
+			filling = append(filling, s)
+		}
+		// The record drops a server that is relieved, since its removal would otherwise void the whole record.
+		restarted = restarted || filled[s.Addr] != starts[s.Addr] && (starts[s.Addr] != "" || s.Relieved)
+	}
+	isDown := func(s *replica.Server) bool { return starts[s.Addr] == "" && !s.Relieved }
+	if len(filling) == 0 && !restarted || slices.ContainsFunc(servers, isDown) && inDoubt(servers, starts, filled) >= replica.Copies {
 		return false
 	}
 	sameServers := slices.EqualFunc(watch.servers, servers, func(a, b *replica.Server) bool { return a.StoreServer == b.StoreServer })
 	if !sameServers || !maps.Equal(watch.starts, starts) {
-		*watch = fillWatch{servers: servers, starts: starts, short: shortfall{}}
+		*watch = fillWatch{servers: servers, starts: starts}
 	}
-	if !r.isMadeUp(ctx, view, watch.short) {
+	short, err := r.Census.take(ctx, servers, actor.ShortageQuery{Need: replica.Copies, Mend: watch.short.keys == nil})
+	missed := slices.ContainsFunc(among(servers, short.Unheard), func(s *replica.Server) bool { return starts[s.Addr] != "" })
+	if err != nil || missed || watch.short.narrow(short) > 0 {
 		return true
 	}
 	*watch = fillWatch{}
@@ -106,85 +107,26 @@ func (r *repairer) lookAtFills(ctx context.Context, watch *fillWatch) (waiting b
 	return false
 }
 
-// areNew reports whether the registry says that other starts than these were the last to be made up for.
-func (r *repairer) areNew(ctx context.Context, starts actor.StoreStarts) bool {
-	if r.Starts == nil {
-		return false
+// startsOf returns the start of each server that answers, and has all its volumes open.
+func startsOf(ctx context.Context, servers replica.Servers) actor.StoreStarts {
+	view := survey(ctx, servers)
+	starts := actor.StoreStarts{}
+	for _, server := range servers {
+		if _, known := view.states[server.Name].packs(); known {
+			starts[server.Addr] = view.states[server.Name].Start
+		}
 	}
-	filled, err := r.Starts.FilledStarts(ctx)
-	return err == nil && !maps.Equal(filled, starts)
+	return starts
 }
 
-// isMadeUp brings short up to date, and reports whether it has no pack left that repair could copy.
-func (r *repairer) isMadeUp(ctx context.Context, view *view, short shortfall) bool {
-	madeUp := true
-	for volume := 1; volume <= seaweed.Volumes; volume++ {
-		before, listed := short[volume]
-		if listed && (len(before) == 0 || !madeUp) {
-			continue
-		}
-		// A pack that is only on servers which cannot be listed would not be seen at all.
-		if slices.ContainsFunc(view.volumeStates(volume), func(s volumeState) bool { return !s.volume.Open() }) {
-			return false
-		}
-		if !slices.ContainsFunc(view.volumeStates(volume), func(s volumeState) bool { return s.volume.Puts > 0 }) {
-			short[volume] = nil
-			continue
-		}
-		holders, complete := view.list(ctx, volume)
-		if complete && !listed {
-			before = shortOf(holders)
-			if r.repairFew(ctx, view, volume, before, holders) {
-				holders, complete = view.list(ctx, volume)
-			}
-		}
-		if !complete {
-			return false
-		}
-		maps.DeleteFunc(holders, func(key seaweed.Key, _ replica.Servers) bool { return before[key] == nil })
-		short[volume] = shortOf(holders)
-		for key, servers := range short[volume] {
-			if !madeUp {
-				break
-			}
-			madeUp = r.isBeyondRepair(ctx, volume, key, servers)
+// inDoubt counts the servers that may have been given a copy which cannot be seen now, and has not been replaced.
+// Those are the ones that have no start, or whose start has not been made up for. If they are fewer than a pack's copies,
+// every pack can be seen.
+func inDoubt(servers replica.Servers, starts, filled actor.StoreStarts) (n int) {
+	for _, s := range servers {
+		if start := starts[s.Addr]; !s.Relieved && (start == "" || start != filled[s.Addr] || s.Filling != "") {
+			n++
 		}
 	}
-	return madeUp
-}
-
-// shortOf returns the part of a listing that lacks copies.
-func shortOf(holders map[seaweed.Key]replica.Servers) map[seaweed.Key]replica.Servers {
-	short := map[seaweed.Key]replica.Servers{}
-	for key, servers := range holders {
-		if len(servers) < replica.Copies {
-			short[key] = servers
-		}
-	}
-	return short
-}
-
-// repairFew repairs the packs of a volume that are short of copies, unless they are many. It reports whether it tried any.
-func (r *repairer) repairFew(ctx context.Context, v *view, volume int, short, all map[seaweed.Key]replica.Servers) bool {
-	if len(short) == 0 || len(short) > fewPacks || r.isOfTwoClusters(volume, all) {
-		return false
-	}
-	for key, holders := range short {
-		r.repairKeyBy(ctx, r.repairing, func() *view { return v }, volume, key, holders)
-	}
-	return true
-}
-
-// isBeyondRepair reports whether all the holders find their copies of a pack damaged or gone. No waiting would help it.
-func (r *repairer) isBeyondRepair(ctx context.Context, volume int, key seaweed.Key, holders replica.Servers) bool {
-	for _, server := range holders {
-		id, err := identify(ctx, server, volume, key)
-		if err == nil {
-			err = r.newJob(r.repairing, id).inspect(ctx, server)
-		}
-		if !needsNewCopy(err) {
-			return false
-		}
-	}
-	return true
+	return n
 }

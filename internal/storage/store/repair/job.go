@@ -224,22 +224,12 @@ func (j *job) inspect(ctx context.Context, server *replica.Server) error {
 	if err, ok := j.verdicts[server.Name]; ok {
 		return err
 	}
-	var data []byte
-	err := j.transfer(ctx, server, func(ctx context.Context) (err error) {
-		data, err = server.Get(ctx, j.id, 0, -1)
-		return err
-	})
+	data, err := j.fetch(ctx, server, j.id)
 	if err == nil {
-		if id, checkErr := j.Check(data); checkErr != nil {
-			err = store.Damaged(j.id, checkErr)
-		} else if id != j.id {
-			err = store.Damaged(j.id, fmt.Errorf("the copy is of pack %s", id))
-		} else {
-			err = j.judge(server, data)
-		}
+		err = j.judge(server, data)
 	}
 	j.setVerdict(server.Name, err)
-	if j.pace == j.scrubbing {
+	if j.pace == j.scrubbing && store.IsObject(j.id) { // scrubCopy counts the others.
 		j.Stats.ScrubbedBytes.Add(int64(len(data)))
 	}
 	j.pace.spend(ctx, len(data))
@@ -255,8 +245,6 @@ func (j *job) setVerdict(server string, err error) {
 }
 
 var errForged = errors.New("it has a good checksum, but is forged")
-
-func (j *job) authentic(data []byte) bool { return j.Authentic == nil || j.Authentic(data) }
 
 // mayBeTruer reports whether a copy with this verdict must stay, because it is damaged and the job's own bytes may be forged.
 // A later job may piece the pack together from it.

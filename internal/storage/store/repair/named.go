@@ -22,6 +22,17 @@ func isStray(o store.Object, server *replica.Server, named []string) bool {
 	return !slices.Contains(named, server.Name) && (o.Kind != store.KindServerSet || server.Retiring)
 }
 
+// objectIsInPlace returns a function that reports whether there is nothing to do for an object. named may be nil.
+func (v *view) objectIsInPlace(named []string) func(seaweed.Key, replica.Servers) bool {
+	set := among(v.candidates(seaweed.CatalogGroup), named)
+	return func(key seaweed.Key, holders replica.Servers) bool {
+		if named != nil {
+			return v.settledIn(set, named, key.Object(), holders)
+		}
+		return v.settled(seaweed.CatalogVolume, key, holders) || v.spread(seaweed.CatalogVolume, key, holders)
+	}
+}
+
 // settledIn is settled for an object of a named set. set has those of its servers that may keep packs.
 func (v *view) settledIn(set replica.Servers, named []string, o store.Object, holders replica.Servers) bool {
 	lacks := func(s *replica.Server) bool {

@@ -1,18 +1,21 @@
 // Package repair replaces the store's lost and damaged copies, and frees its space, with no operator.
 //
 // Every node runs it, and takes a share of the volumes. A node surveys the servers every few seconds (view.go). It reviews
-// each of its volumes by comparing the servers' indexes (review.go), and repairs any pack that is not on exactly the
-// three servers that the pack prefers (job.go). A scrubber does the same for every pack, slowly, to find corrupt copies
-// and dead packs. Vacuums give back the space of deleted packs (vacuum.go).
+// each of its volumes by comparing the servers' indexes (review.go, mirror.go), and repairs any pack that is not on exactly the
+// three servers that the pack prefers (job.go). Scrubbers read every copy, slowly, to find corrupt copies and dead
+// packs (scrub.go). Vacuums give back the space of deleted packs (vacuum.go). The reviewers also say which packs lack
+// copies (census.go), and so whether a server is filled, may stop, or may be removed.
 //
-// Repair keeps no state and takes no locks. Two nodes may repair one pack at once, because a good copy is removed
+// Repair needs no lasting state and takes no locks. Two nodes may repair one pack at once, because a good copy is removed
 // only when the pack is dead, or when three copies ahead of it in its order have just been verified and synced.
 package repair
 
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,8 +52,13 @@ type Config struct {
 	Starts Starts
 	// Asked has this node look at once whether the servers are filled. It closes each channel when it has looked. It may be nil.
 	Asked <-chan chan<- struct{}
-	Stats *Stats // Stats may be nil.
-	Log   *slog.Logger
+	// NodesOn returns the live nodes of a machine, and Bookmarks keeps the scrubbers' places. Each may be nil.
+	NodesOn   func(machine string) []string
+	Bookmarks Bookmarks
+	// Census is given this node's mirrors. If it is nil, this node asks no other.
+	Census *Census
+	Stats  *Stats // Stats may be nil.
+	Log    *slog.Logger
 
 	// The other fields have defaults, which Run gives.
 
@@ -58,7 +66,7 @@ type Config struct {
 	Every      time.Duration    // Every is the time between surveys of the servers.
 	Grace      time.Duration    // Grace is how long a server may be down before its copies are made elsewhere.
 	Rate       int              // Rate is how many bytes a second repairs may read and write.
-	ScrubRate  int              // ScrubRate is how many bytes a second the scrubber may read and write.
+	ScrubRate  int              // ScrubRate is how many bytes a second a scrubber may read and write. Those of other machines' servers share it.
 	ScrubPause time.Duration    // ScrubPause is the shortest time between one scrub of everything and the next.
 }
 
@@ -70,6 +78,7 @@ type Stats struct {
 	Trimmed       atomic.Int64 // Trimmed counts the spare copies that were removed.
 	DeadDeleted   atomic.Int64 // DeadDeleted counts the dead packs that were deleted.
 	ScrubbedBytes atomic.Int64 // ScrubbedBytes counts the bytes that the scrubber has read.
+	ReviewedRows  atomic.Int64 // ReviewedRows counts the rows of indexes that reviews have read.
 	Vacuums       atomic.Int64 // Vacuums counts the times that a volume was seen to have been rewritten.
 	Unsettled     atomic.Int64 // Unsettled is how many packs the last round of reviews left unrepaired. It can fall.
 }
@@ -77,7 +86,7 @@ type Stats struct {
 const (
 	// minCost is how many bytes a pack counts for against a rate, however small it is.
 	minCost = 128 << 10
-	// The scrubber asks the registry about each pack. A pack also counts for registryCost for each node that
+	// A scrubber asks the registry about each pack. Against ScrubRate, a question counts for registryCost for each node that
 	// scrubs, so that at the usual rate all of them together ask about 256 a second at most.
 	registryCost = 16 << 10
 	// deadTimeout bounds one call of Config.Dead.
@@ -93,7 +102,7 @@ func Run(ctx context.Context, cfg Config) {
 	cfg.ScrubPause = cmp.Or(cfg.ScrubPause, 30*time.Second)
 	cfg.Link = cmp.Or(cfg.Link, new(iopriority.Link))
 	cfg.Stats = cmp.Or(cfg.Stats, new(Stats))
-	r := &repairer{Config: cfg, repairing: newPace(cfg.Rate), scrubbing: newPace(cfg.ScrubRate)}
+	r := &repairer{Config: cfg, repairing: newPace(cfg.Rate), scrubbing: newPace(cfg.ScrubRate), asking: newPace(cfg.ScrubRate)}
 
 	switch st := cfg.Store.(type) {
 	case store.Scanner:
@@ -103,11 +112,14 @@ func Run(ctx context.Context, cfg Config) {
 	case *replica.Store:
 		r.store = st
 		r.view.Store(new(view))
+		r.Census = cmp.Or(r.Census, &Census{Store: st})
+		r.Census.repairer.Store(r)
 		r.refreshView(ctx)
 		var wg sync.WaitGroup
 		wg.Go(func() { r.keepSurveying(ctx) })
 		wg.Go(func() { r.keepReviewing(ctx) })
 		wg.Go(func() { r.keepScrubbing(ctx) })
+		wg.Go(func() { r.keepScrubbingObjects(ctx) })
 		wg.Go(func() { r.keepVacuuming(ctx) })
 		wg.Go(func() { r.keepRepairingReported(ctx) })
 		wg.Go(func() { r.keepWatchingFills(ctx) })
@@ -121,6 +133,8 @@ type repairer struct {
 	store                *replica.Store
 	view                 atomic.Pointer[view] // view is the result of the latest survey.
 	repairing, scrubbing pace                 // These limit the rates of repairs and of the scrubber.
+	asking               pace                 // asking limits the scrubbers' questions to the registry.
+	mirrors              mirrors
 }
 
 // transfer calls a server to move a pack, when the link has room.
@@ -128,15 +142,75 @@ func (r *repairer) transfer(ctx context.Context, server *replica.Server, fn func
 	return r.Link.Do(iopriority.With(ctx, iopriority.Background), store.UsualPack, func() error { return server.Do(ctx, fn) })
 }
 
-// mine reports whether an item of work falls to this node, by rendezvous hashing.
+// fetch reads a server's whole copy of a pack, and checks it. It returns the bytes even if they fail.
+func (r *repairer) fetch(ctx context.Context, server *replica.Server, id actor.PackID) (data []byte, _ error) {
+	err := r.transfer(ctx, server, func(ctx context.Context) (err error) {
+		data, err = server.Get(ctx, id, 0, -1)
+		return err
+	})
+	if err != nil {
+		return data, err
+	}
+	found, err := r.Check(data)
+	if err != nil {
+		return data, store.Damaged(id, err)
+	}
+	if found != id {
+		return data, store.Damaged(id, fmt.Errorf("the copy is of pack %s", found))
+	}
+	return data, nil
+}
+
+func (r *repairer) authentic(data []byte) bool { return r.Authentic == nil || r.Authentic(data) }
+
+// mine reports whether an item of work falls to this node, as ownerOf would say. It stops at the first node that comes before this one.
 func (r *repairer) mine(item uint64) bool {
 	own := replica.Score(replica.Seed(r.Self), item)
-	for _, node := range r.Nodes() {
-		if replica.Score(replica.Seed(node), item) > own {
-			return false
+	return !slices.ContainsFunc(r.Nodes(), func(node string) bool { return replica.Score(replica.Seed(node), item) > own })
+}
+
+// ownerOf returns the node to which an item of work falls, by rendezvous hashing. self counts among the nodes, unless it is empty.
+func ownerOf(item uint64, self string, nodes []string) string {
+	owner := self
+	var highest uint64
+	if self != "" {
+		highest = replica.Score(replica.Seed(self), item)
+	}
+	for _, node := range nodes {
+		if score := replica.Score(replica.Seed(node), item); score > highest {
+			owner, highest = node, score
 		}
 	}
-	return true
+	return owner
+}
+
+// keepTending calls tend for each server that falls to this node, in a goroutine of its own, and again after that has returned.
+func (r *repairer) keepTending(ctx context.Context, isMine func(*replica.Server) bool, tend func(ctx context.Context, server string)) {
+	var (
+		wg     sync.WaitGroup
+		tended sync.Map
+	)
+	defer wg.Wait()
+	for wait.Sleep(ctx, r.Every) == nil {
+		for _, server := range r.store.Servers() {
+			if _, busy := tended.Load(server.Name); !busy && isMine(server) {
+				tended.Store(server.Name, true)
+				wg.Go(func() {
+					defer tended.Delete(server.Name)
+					tend(ctx, server.Name)
+				})
+			}
+		}
+	}
+}
+
+// serverNamed returns nil if the server is no longer listed.
+func (r *repairer) serverNamed(name string) *replica.Server {
+	servers := r.store.Servers()
+	if i := slices.IndexFunc(servers, func(s *replica.Server) bool { return s.Name == name }); i >= 0 {
+		return servers[i]
+	}
+	return nil
 }
 
 // dead reports whether a pack will never be needed again. It is false when in doubt, because a needless copy does no

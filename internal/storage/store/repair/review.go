@@ -2,7 +2,7 @@ package repair
 
 import (
 	"context"
-	"math/rand/v2"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -10,8 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/policy/iopriority"
-	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 	"github.com/torpor-dev/torpor/internal/support/wait"
@@ -49,6 +47,8 @@ func (r *repairer) keepReviewing(ctx context.Context) {
 		group.SetLimit(parallelVolumes)
 		for volume := 1; volume <= seaweed.Volumes; volume++ {
 			if !r.mine(uint64(volume)) {
+				r.mirrors.drop(volume)
+				settledAt[volume] = nil
 				continue
 			}
 			group.Go(func() error {
@@ -73,26 +73,22 @@ func (r *repairer) keepReviewing(ctx context.Context) {
 // The volume is in order only if there was nothing to repair. A repair goes by the newest view, so it may have done
 // nothing because a server was down or full for a moment, which this view does not show.
 func (r *repairer) review(ctx context.Context, view *view, volume int, moves *allowance) (left int, inOrder bool) {
-	holders, complete := view.list(ctx, volume)
-	if r.isOfTwoClusters(volume, holders) {
-		return len(holders), false
-	}
+	m := r.mirrors.lock(volume, view.servers)
+	rows, failed := m.refresh(ctx, view, false)
+	r.Stats.ReviewedRows.Add(int64(rows))
+	complete := len(failed) == 0
 	if !complete {
-		view = view.withoutSilent()
+		view = view.without((*replica.Server).Silent)
 	}
-	var keys []seaweed.Key
-	inPlace := func(key seaweed.Key) bool {
-		return view.settled(volume, key, holders[key]) || view.spread(volume, key, holders[key])
-	}
-	if named := r.store.CatalogServers(); volume == seaweed.CatalogVolume && named != nil {
-		set := among(view.candidates(seaweed.CatalogGroup), named)
-		inPlace = func(key seaweed.Key) bool { return view.settledIn(set, named, key.Object(), holders[key]) }
-	}
-	for key := range holders {
-		if !inPlace(key) {
-			keys = append(keys, key)
+	holders := m.misplaced(view)
+	m.Unlock()
+	if volume == seaweed.CatalogVolume {
+		if r.isOfTwoClusters(holders) {
+			return len(holders), false
 		}
+		maps.DeleteFunc(holders, view.objectIsInPlace(r.store.CatalogServers()))
 	}
+	keys := slices.Collect(maps.Keys(holders))
 	// Those with the fewest copies are in most danger.
 	slices.SortFunc(keys, func(a, b seaweed.Key) int { return len(holders[a]) - len(holders[b]) })
 	for _, key := range keys {
@@ -107,70 +103,22 @@ func (r *repairer) review(ctx context.Context, view *view, volume int, moves *al
 	return left, complete && len(keys) == 0
 }
 
-// isOfTwoClusters reports whether a volume has the objects of two clusters. Repair would mix those up, so it leaves them alone.
-func (r *repairer) isOfTwoClusters(volume int, holders map[seaweed.Key]replica.Servers) bool {
-	if volume != seaweed.CatalogVolume {
-		return false
-	}
-	err := replica.CheckOneCluster(holders)
+// isOfTwoClusters reports whether a listing has the objects of two clusters. Repair would mix those up, so it leaves them alone.
+func (r *repairer) isOfTwoClusters(objects map[seaweed.Key]replica.Servers) bool {
+	err := replica.CheckOneCluster(objects)
 	if err != nil {
 		r.Log.Error("the catalog is not being repaired", "error", err)
 	}
 	return err != nil
 }
 
-// keepScrubbing reads every copy of every pack in our volumes, over and over.
-func (r *repairer) keepScrubbing(ctx context.Context) {
-	pause := r.ScrubPause
-	for wait.Sleep(ctx, pause) == nil {
-		start := time.Now()
-		// The order is random, because otherwise a node that often restarts would never reach the last volume.
-		for _, i := range rand.Perm(seaweed.Volumes) {
-			volume := i + 1
-			if r.mine(uint64(volume)) && r.view.Load().holdsAny(volume) {
-				r.scrub(ctx, volume)
-			}
-			if ctx.Err() != nil {
-				return
-			}
-		}
-		r.Log.Debug("scrubbed our share of the store", "took", time.Since(start))
-		// A small store is left alone for most of the time.
-		pause = max(r.ScrubPause, min(2*time.Since(start), time.Hour))
+// hasTwoClusters is isOfTwoClusters for a caller that has no listing.
+func (r *repairer) hasTwoClusters(ctx context.Context, view *view, volume int) bool {
+	if volume != seaweed.CatalogVolume {
+		return false
 	}
-}
-
-// scrub reads every copy of every pack in one volume, and repairs what it finds wrong.
-func (r *repairer) scrub(ctx context.Context, volume int) {
-	holders, _ := r.view.Load().list(ctx, volume)
-	if r.isOfTwoClusters(volume, holders) {
-		return
-	}
-	for key := range holders {
-		r.yieldToWakes(ctx)
-		if ctx.Err() != nil {
-			return
-		}
-		r.repairKey(ctx, r.scrubbing, volume, key, holders[key])
-		if cost := min(len(r.Nodes()), seaweed.Volumes) * registryCost; cost > minCost {
-			r.scrubbing.spend(ctx, cost)
-		}
-	}
-}
-
-// yieldToWakes holds the scrubber to a pack a minute while wakes queue for the link. Even one
-// pack in flight fills a slow link's buffers, and then faults lose packets.
-func (r *repairer) yieldToWakes(ctx context.Context) {
-	for range 60 {
-		if r.Link.Delay() <= iopriority.Slow || wait.Sleep(ctx, time.Second) != nil {
-			return
-		}
-	}
-}
-
-// holdsAny reports whether any server has a pack in a volume.
-func (v *view) holdsAny(volume int) bool {
-	return slices.ContainsFunc(v.volumeStates(volume), func(m volumeState) bool { return m.volume.Puts > m.volume.Deletes })
+	objects, _ := view.list(ctx, volume)
+	return r.isOfTwoClusters(objects)
 }
 
 // keepRepairingReported repairs at once each pack of which this node's reads have found a copy to be damaged or missing.
@@ -188,18 +136,10 @@ func (r *repairer) keepRepairingReported(ctx context.Context) {
 			if !recent[id] {
 				recent[id] = true
 				order := r.store.Servers().Order(seaweed.GroupOfPack(id)).NamedFirst(r.store.NamedFor(id))
-				likely := order[:min(len(order), 2*replica.Copies)]
-				view := r.view.Load()
-				if !r.hasVolumes() {
-					view = survey(ctx, likely)
+				likely := order.Likely()
+				if view := r.viewOf(ctx, likely); !r.hasTwoClusters(ctx, view, seaweed.PlaceOf(id).Volume) {
+					r.repair(ctx, r.repairing, view, id, likely)
 				}
-				if store.IsObject(id) {
-					holders, _ := view.list(ctx, seaweed.CatalogVolume)
-					if r.isOfTwoClusters(seaweed.CatalogVolume, holders) {
-						continue
-					}
-				}
-				r.repair(ctx, r.repairing, view, id, likely)
 			}
 		}
 	}

@@ -28,7 +28,7 @@ func TestTheObjectsOfTwoClustersAreNeitherListedNorMixed(t *testing.T) {
 	r.Nodes = func() []string { return nil }
 	r.scrubbing = newPace(1 << 30)
 	r.review(ctx, r.view.Load(), seaweed.CatalogVolume, &allowance{applies: func() bool { return false }})
-	r.scrub(ctx, seaweed.CatalogVolume)
+	r.scrubObjects(ctx)
 	if !stranger.Has(theirs) {
 		t.Error("repair has removed the other cluster's key")
 	}

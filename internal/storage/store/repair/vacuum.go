@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/storage/store"
@@ -41,22 +40,7 @@ const (
 
 // keepVacuuming runs maintain for each server that falls to this node, in a goroutine of its own.
 func (r *repairer) keepVacuuming(ctx context.Context) {
-	var (
-		wg         sync.WaitGroup
-		maintained sync.Map
-	)
-	defer wg.Wait()
-	for wait.Sleep(ctx, r.Every) == nil {
-		for _, server := range r.store.Servers() {
-			if _, busy := maintained.Load(server.Name); !busy && r.mine(replica.Seed(server.Name)) {
-				maintained.Store(server.Name, true)
-				wg.Go(func() {
-					defer maintained.Delete(server.Name)
-					r.maintain(ctx, server.Name)
-				})
-			}
-		}
-	}
+	r.keepTending(ctx, func(s *replica.Server) bool { return r.mine(replica.Seed(s.Name)) }, r.maintain)
 }
 
 // maintain vacuums one server's volumes, reopens those that are out of order, and adjusts its ballast. It returns when the
@@ -69,13 +53,11 @@ func (r *repairer) maintain(ctx context.Context, name string) {
 		rest       time.Duration
 	)
 	for ok := true; ok && r.mine(replica.Seed(name)); ok = wait.Sleep(ctx, rest) == nil {
-		servers := r.store.Servers()
-		i := slices.IndexFunc(servers, func(s *replica.Server) bool { return s.Name == name })
-		if i < 0 {
+		server := r.serverNamed(name)
+		if server == nil {
 			return
 		}
-		server := servers[i]
-		state := survey(ctx, servers[i:i+1]).states[name]
+		state := survey(ctx, replica.Servers{server}).states[name]
 		if !state.up() {
 			return
 		}

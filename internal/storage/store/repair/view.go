@@ -66,6 +66,14 @@ func (r *repairer) refreshView(ctx context.Context) {
 	}
 }
 
+// viewOf returns a view that has these servers. A node that has no volumes keeps none, and so asks them.
+func (r *repairer) viewOf(ctx context.Context, servers replica.Servers) *view {
+	if r.hasVolumes() {
+		return r.view.Load()
+	}
+	return survey(ctx, servers)
+}
+
 // hasVolumes reports whether any volume falls to this node.
 func (r *repairer) hasVolumes() bool {
 	for volume := range uint64(seaweed.Volumes) {
@@ -116,11 +124,11 @@ func (v *view) renew(ctx context.Context, servers replica.Servers, maxAge, grace
 	return next
 }
 
-// withoutSilent returns the view with the servers that have gone silent since marked as down.
-func (v *view) withoutSilent() *view {
+// without returns the view with the servers that have failed since marked as down.
+func (v *view) without(hasFailed func(*replica.Server) bool) *view {
 	next := &view{servers: v.servers, states: maps.Clone(v.states)}
 	for _, server := range v.servers {
-		if server.Silent() && v.states[server.Name].up() {
+		if hasFailed(server) && v.states[server.Name].up() {
 			next.states[server.Name] = state{downSince: time.Now()}
 		}
 	}

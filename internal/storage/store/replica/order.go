@@ -21,6 +21,17 @@ type Server struct {
 // Servers is a list of servers.
 type Servers []*Server
 
+// Unconnected returns servers that can be put in order, and cannot be called.
+func Unconnected(list []actor.StoreServer) (servers Servers) {
+	for _, info := range list {
+		servers = append(servers, &Server{StoreServer: info, seed: Seed(info.Name)})
+	}
+	return servers
+}
+
+// Likely returns the start of a pack's order, where its copies nearly always are.
+func (all Servers) Likely() Servers { return all[:min(len(all), likely)] }
+
 // Order returns the servers as a group prefers them: by rendezvous hashing, but with one server
 // of each machine before any machine's second, and with those that are retiring last. Within that, the zones take turns.
 // Changing this function moves every pack.

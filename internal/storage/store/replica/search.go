@@ -192,6 +192,7 @@ func (q *copySearch) accept(a answer, check func([]byte) error) bool {
 	case errors.Is(a.err, store.ErrNotFound):
 		q.needsRepair = q.needsRepair || slices.Contains(q.preferred, a.server)
 	case q.named != nil && !slices.Contains(q.named, a.server.Name):
+	case a.server.Relieved && q.store.Lister != nil && !store.IsObject(q.id): // The Lister confirms that before the read gives a verdict.
 	default:
 		q.needsRepair = q.needsRepair || errors.Is(a.err, seaweed.ErrUnreadable)
 		q.failures = append(q.failures, fmt.Errorf("%s: %w", a.server.Name, a.err))
@@ -199,7 +200,8 @@ func (q *copySearch) accept(a answer, check func([]byte) error) bool {
 	return false
 }
 
-// failure returns the error of a search that found no good copy. The pack is damaged or missing only if every server has said so.
+// failure returns the error of a search that found no good copy.
+// The pack is damaged or missing only if every server that could have its last copy has said so.
 func (q *copySearch) failure() error {
 	switch {
 	case len(q.failures) > 0 || len(q.queue) == 0:

@@ -37,3 +37,8 @@ func (all Servers) AcrossZones() Servers {
 		return 0
 	})
 }
+
+// CanDoWith reports whether some of the servers are enough to keep new packs, so that no one machine or zone has every copy.
+func (all Servers) CanDoWith(some Servers) bool {
+	return len(some) >= Copies && some.machines() > 1 && (!some.InOneZone() || all.InOneZone())
+}

@@ -35,6 +35,11 @@ func (c *Client) List(ctx context.Context, volume int) (map[Key]bool, error) {
 	if err != nil {
 		return nil, err
 	}
+	return liveKeys(rows), nil
+}
+
+// liveKeys returns the keys whose last rows are not deletions.
+func liveKeys(rows []row) map[Key]bool {
 	live := make(map[Key]bool)
 	for _, r := range rows {
 		live[r.key] = true
@@ -42,24 +47,25 @@ func (c *Client) List(ctx context.Context, volume int) (map[Key]bool, error) {
 			delete(live, r.key)
 		}
 	}
-	return live, nil
+	return live
 }
 
 // index returns the rows of a volume's index.
 func (c *Client) index(ctx context.Context, volume int) ([]row, error) {
+	idx, err := c.indexFile(ctx, volume)
+	return decodeRows(idx), err
+}
+
+func (c *Client) indexFile(ctx context.Context, volume int, options ...grpc.CallOption) ([]byte, error) {
 	const volumeID = 1 // This is the number of the request's field.
-	idx, err := c.copyFile(ctx, ".idx", message{}.uint(volumeID, uint64(volume)))
-	if err != nil {
-		return nil, err
-	}
-	return decodeRows(idx), nil
+	return c.copyFile(ctx, ".idx", message{}.uint(volumeID, uint64(volume)), options...)
 }
 
 // copyFile returns the file with an extension, of the volume that req names.
-func (c *Client) copyFile(ctx context.Context, ext string, req message) ([]byte, error) {
+func (c *Client) copyFile(ctx context.Context, ext string, req message, options ...grpc.CallOption) ([]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := c.volume.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, volumeService+"CopyFile")
+	stream, err := c.volume.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, volumeService+"CopyFile", options...)
 	if err != nil {
 		return nil, err
 	}

@@ -22,8 +22,13 @@ func Examine(ctx context.Context, addr string, keys *trust.Keys) (Status, error)
 	}
 	defer c.Close()
 	status, err := c.Status(ctx)
-	if err == nil && slices.ContainsFunc(status.Volumes, func(v Volume) bool { return !v.Open() }) {
+	if err == nil && !status.AllOpen() {
 		return status, errors.New("some of its volumes are not open")
 	}
 	return status, err
+}
+
+// AllOpen reports whether every volume is in service.
+func (s Status) AllOpen() bool {
+	return !slices.ContainsFunc(s.Volumes, func(v Volume) bool { return !v.Open() })
 }

@@ -1,0 +1,54 @@
+package storecheck
+
+import (
+	"context"
+	"fmt"
+	"math"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/storage/store"
+	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
+)
+
+// Groups returns the groups that pick chooses, as registry.SharedCheck has them.
+func Groups(pick func(seaweed.Group) bool) []byte {
+	bits := make([]byte, (math.MaxUint16+1)/8)
+	for group := range math.MaxUint16 + 1 {
+		if pick(seaweed.Group(group)) {
+			bits[group/8] |= 1 << (group % 8)
+		}
+	}
+	return bits
+}
+
+// scoped is a store in which only the packs of a check's groups are read. The others pass for whole.
+type scoped struct {
+	store.Counter
+	check registry.SharedCheck
+}
+
+func (s scoped) leavesOut(id actor.PackID) bool {
+	group := seaweed.GroupOfPack(id)
+	return len(s.check.Groups) > 0 && s.check.Groups[group/8]&(1<<(group%8)) == 0
+}
+
+// Copies implements store.Counter.
+func (s scoped) Copies(ctx context.Context, id actor.PackID, check func([]byte) error) (int, error) {
+	if !s.leavesOut(id) {
+		return s.Counter.Copies(ctx, id, check)
+	}
+	if s.check.FindRest {
+		// With a check of our own, the server reads only this one byte.
+		if _, err := s.Read(ctx, id, 0, 1, func([]byte) error { return nil }); err != nil {
+			return 0, fmt.Errorf("look for pack %s: %w", id, err)
+		}
+	}
+	return s.check.Want, nil
+}
+
+// leavesOut reports whether a pack's pages need not be read.
+func (c *checker) leavesOut(id actor.PackID) bool {
+	s, ok := c.store.(scoped)
+	return ok && s.leavesOut(id)
+}

@@ -1,0 +1,23 @@
+package daemon
+
+import (
+	"context"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/daemon/upkeep"
+)
+
+// mayStop examines every process, and returns the reasons why a machine or a zone may not stop now.
+func (d *daemon) mayStop(ctx context.Context, machine, zone string) ([]actor.Member, []string, error) {
+	members, err := d.examineAll(ctx, false)
+	if err != nil {
+		return nil, nil, err
+	}
+	servers, err := d.registry.Stores(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	stop := upkeep.Stop{Machine: machine, Zone: zone, Members: members, Nodes: d.router.Nodes(), Servers: servers, Census: d.census.Load()}
+	obstacles, err := stop.Obstacles(ctx)
+	return members, obstacles, err
+}
