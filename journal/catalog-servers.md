@@ -66,5 +66,5 @@ Shrinking it showed that a listing must read the older set first, which the code
 
 - A set that loses three servers within about 6 s waits for one of them. If 5% of machines fail at one instant, that is about one time in 900.
 - A process whose list has fewer than five servers looks for no set before a put. If the cluster has grown meanwhile, a start or a rebuild finds its object, as before, and repair moves it.
-- "Not found" for a pack still needs every server's word.
+- "Not found" for a pack still needed every server's word, until [dead servers were relieved](dead-servers.md).
 - The names are not signed, since they lead to the data key. Whoever can write to a server's disk can stop the catalog with one, as with a closure.

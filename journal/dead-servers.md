@@ -1,0 +1,55 @@
+# A dead store server retires by itself
+
+2027-01-08. Status: in use.
+
+`store retire` and `store check` read the whole store in one process, which works out at 80 days for 2,000,000 actors.
+Until an operator had retired every dead server, no read could say "not found", and the collector needs that answer.
+Now the nodes share a check, a retirement reads only its server's groups, and the cluster retires a dead server in three steps, of which two can be undone.
+
+    go test ./internal/daemon/upkeep
+    make test-many-servers
+
+## When may a read do without a server's word?
+
+| option | verdict |
+|---|---|
+| Ask only the first servers of the pack's order | A put may go any distance down the order, and new servers push old holders further. It would say "not found" of a pack that exists. Not built. |
+| Do without any two servers, since a pack has three copies | The third may have been wiped, and then the silent ones have the last copies. With 5% of 1,000 down it would not help anyway. Not built. |
+| Do without a server once repair has replaced its copies | A server that the reviewers cannot reach may still take puts from other nodes. Not built. |
+| **First keep puts off the server, and then prove that nothing needs it** | Chosen. The first half was there already, since each put asks the registry whether its servers are retiring. |
+
+So a server that has failed every ping for ten minutes is marked as retiring (*abandoned*), and gets a second mark once the proof has passed (*relieved*).
+If it answers, both marks go. A wrong suspicion therefore costs only copying, and needs no agreement among the nodes.
+A read trusts the second mark only once the registry has confirmed its list, so a rebuild, which goes by old lists, never does.
+
+Removal is the one step that cannot be undone, and a seal of a node's log does without a keeper that has been removed. So it waits three days, and for every log to have left the server.
+
+## What a retirement proves
+
+The reviewers [say](mirrors.md) that no pack which can be seen lacks copies. That leaves packs whose only copies cannot be seen, and only the heads name those.
+
+- Every head's manifest is read, since a fork has packs of other owners. We first meant to choose actors by their own groups, which would have missed those.
+- A pack is read in full if the server is among the first six of its order. That is 0.6% of the store, with 1,000 servers.
+- A pack elsewhere can be hidden only if all three of its servers are down, leaving, or not yet filled. If three servers are, one byte of every other pack is read too.
+
+For the same reason a start counts as filled while others are down only if fewer than three servers are in doubt.
+One case is weaker than before. A server may run on an empty folder while its real disk has the last copy of a pack from outside its groups. Once it counts as filled, an operator can retire it with no warning.
+
+## Sharing a check
+
+| option | verdict |
+|---|---|
+| The command calls the nodes, and keeps its place in a file | The work stops with the command, and the cluster's own retirements have no such file. Not built. |
+| Nodes claim parts in the registry | Claims must expire, and a frozen node holds its part until then. Not built. |
+| **Parts are dealt out by number, and only results are written** | Chosen. The command takes any part that has no result, so it needs no node at all. |
+
+A result names only the actors that failed, and the leader checks those again. So a node that is cut off raises no false alarm, and a proof that fails is tried again on those actors alone.
+At 64 MiB/s a node, a whole check of 1.15 PB on 1,000 nodes works out at 19 hours, and a retirement's at 7 minutes.
+
+## What it does not do
+
+- For the first ten minutes of a server's absence, and until its copies are replaced, "not found" is still "try again". So it is during any restart.
+- A read of a pack that does not exist still asks every server, twice.
+- The leader reads all the templates and snapshots itself, and lists the actors once to cut the parts.
+- An actor whose manifest is lost holds up every retirement until it is deleted, as it did before.
+- A server that answers pings from a dead disk is not abandoned.
