@@ -7,7 +7,7 @@ Now each reviewer keeps a *mirror* of its volumes' indexes, reads only the new r
 That costs a reviewer 8 bytes for each copy, and it takes a patch of SeaweedFS.
 
     go test ./internal/storage/store/repair -run 'Mirror|ReviewReads|MayStop|FilledWhile|Scrubs'
-    go test ./internal/storage/store/repair -run '^$' -bench Review
+    go test ./internal/storage/store/seaweed -run '^$' -bench Refresh
     make test-many-servers
 
 ## The problem

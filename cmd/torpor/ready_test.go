@@ -10,7 +10,7 @@ import (
 
 func TestReadySaysWhetherOneMachineOrZoneMayStopWhileAServerIsDown(t *testing.T) {
 	t.Parallel()
-	r := launch(t, localcluster.Options{Dir: t.TempDir(), Nodes: 3, Zones: 4})
+	r := launch(t, localcluster.Options{Dir: t.TempDir(), Nodes: 3, Args: []string{"--zones", "4"}})
 	sh := clientOf(r.Info())
 	sh.newActor(t)
 	sh.counts(t, 1)

@@ -12,13 +12,18 @@ Nothing is lost, and `--servers` with every address succeeds. It breaks promise 
 
 ## Fix
 
-It is open, and no fix was tried. `whereabouts.locate` could prefer the address at which a server of that name has answered.
-That code also keeps a restored copy away from the real cluster ([NEW-480](NEW-480.md)), so a mistake in it costs more than this refusal does.
+An entry whose address is silent takes the address that the catalog has recorded, if the server answers there under its name.
+A restored copy must still keep away from the real cluster ([NEW-480](NEW-480.md)). So this is done only if no server has moved, and the old registry lists another server that answers.
+That registry then leads to this store whatever we do.
+
+We first meant to go by the list that the moved server announces to the registry. But a rebuild that starts at once may come before that announcement.
+Revisions cannot tell the two kinds of entry apart, since a registry that is put back uses them again.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./test/scripts -run TestARebuildFindsAServerThatMovedWhileNoNodeRan
+    go test ./test/scripts -run TestARebuildFindsAServerThatMovedWhileNoNodeRan
+    go test ./internal/storage/store/roster -run TestAStaleEntry
 
 ## Cost
 
-None so far.
+None.

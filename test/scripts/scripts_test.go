@@ -289,8 +289,5 @@ func TestTwoDrainsAtOnceLeaveANodeServing(t *testing.T) {
 }
 
 func TestARebuildFindsAServerThatMovedWhileNoNodeRan(t *testing.T) {
-	if knownbug.Open(t, "NEW-621") {
-		return
-	}
 	run(t, "deployed_stale_entry.py")
 }

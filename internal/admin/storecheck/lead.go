@@ -244,7 +244,9 @@ func (l Leader) finishParts(ctx context.Context, c *checker, check registry.Shar
 }
 
 // checkPart checks the actors of one part, and calls failed for each that has a problem.
-func (c *checker) checkPart(ctx context.Context, check registry.SharedCheck, number int, failed func(Finding)) (registry.CheckedPart, error) {
+func (c *checker) checkPart(
+	ctx context.Context, check registry.SharedCheck, number int, failed func(Finding),
+) (registry.CheckedPart, error) {
 	var after, last actor.ID
 	if number > 0 {
 		after = check.Ends[number-1]

@@ -74,7 +74,8 @@ func TestUpkeepGoesOnWhileServersAreDown(t *testing.T) {
 		next := servers[0]
 		victims := slices.DeleteFunc(servers, func(s *storetest.Server) bool { return s.Zone == next.Zone })
 		watch := stopwatch{last: time.Now()}
-		if zone := victims[0].Zone; round%2 == 1 {
+		if round%2 == 1 {
+			zone := victims[0].Zone
 			victims = slices.DeleteFunc(victims, func(s *storetest.Server) bool { return s.Zone != zone })
 			eventually(t, func() error { return mayStop(victims...) })
 			watch.lap("zone may stop")

@@ -191,7 +191,8 @@ func (r *rig) startHelper(name string, nodes func() []string, own *replica.Store
 		st := OpenStaying(ctx, own, check.Leaving, r.Keys)
 		return st, st.Close
 	}
-	r.background(storecheck.Helper{Registry: r.reg, Key: r.key, Self: name, Nodes: nodes, Open: open, Pace: counting(&r.counted), Log: quiet}.Run)
+	helper := storecheck.Helper{Registry: r.reg, Key: r.key, Self: name, Nodes: nodes, Open: open, Pace: counting(&r.counted), Log: quiet}
+	r.background(helper.Run)
 }
 
 // counting returns a function for Pace that counts the packs whose copies are read.

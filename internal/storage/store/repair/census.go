@@ -188,7 +188,9 @@ func (n *count) latestView() *view {
 }
 
 // look refreshes a volume's mirror, and returns the odd packs that pick chooses.
-func (n *count) look(ctx context.Context, volume int, first bool, pick func(replica.Servers) bool) (map[seaweed.Key]replica.Servers, *view) {
+func (n *count) look(
+	ctx context.Context, volume int, first bool, pick func(replica.Servers) bool,
+) (map[seaweed.Key]replica.Servers, *view) {
 	view := n.latestView()
 	m := n.mirrors.lock(volume, view.servers)
 	defer m.Unlock()

@@ -66,7 +66,7 @@ type Config struct {
 	Every      time.Duration    // Every is the time between surveys of the servers.
 	Grace      time.Duration    // Grace is how long a server may be down before its copies are made elsewhere.
 	Rate       int              // Rate is how many bytes a second repairs may read and write.
-	ScrubRate  int              // ScrubRate is how many bytes a second a scrubber may read and write. Those of other machines' servers share it.
+	ScrubRate  int              // ScrubRate is how many bytes a second a scrubber may read. Those of other machines' servers share it.
 	ScrubPause time.Duration    // ScrubPause is the shortest time between one scrub of everything and the next.
 }
 

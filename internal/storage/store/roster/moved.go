@@ -29,13 +29,31 @@ type whereabouts struct {
 	found   []actor.StoreServer // found has ours, and the others that have answered.
 	entries []actor.StoreServer // entries has whole entries. One of ours may be only a name and an address.
 	moved   bool
+	// listsAnyThatAnswers is set if some server answers at the address that the registry has for it.
+	listsAnyThatAnswers bool
 }
 
 // Locate is a registry.Source's Locate. It goes by the last call of Servers.
 func (s *Search) Locate(recorded []actor.StoreServer) func(actor.StoreServer) actor.StoreServer {
 	where := s.where
 	where.moved = where.moved || where.differsFrom(recorded)
-	return where.locate
+	return func(server actor.StoreServer) actor.StoreServer {
+		server.Relieved = false // It may have been readmitted since this entry was written.
+		return where.locate(where.catchUp(server, recorded))
+	}
+}
+
+// catchUp returns an old registry's entry at the place that the catalog has recorded, if the server was found there.
+// It does so only if that registry leads to this store anyway. Otherwise the entry may be of a copy that is down.
+func (w whereabouts) catchUp(s actor.StoreServer, recorded []actor.StoreServer) actor.StoreServer {
+	isIt := func(other actor.StoreServer) bool { return other.Name == s.Name }
+	at := slices.IndexFunc(recorded, isIt)
+	if w.moved || !w.listsAnyThatAnswers || at < 0 || recorded[at].Addr == s.Addr || !slices.ContainsFunc(w.found, isIt) {
+		return s
+	}
+	later := recorded[at].WithRetirementOf(s)
+	later.Filling = s.Filling
+	return later
 }
 
 // differsFrom reports whether a list has any server at another address than the one at which it was found.

@@ -166,6 +166,7 @@ func (s *Search) choose(own actor.StoreList, announced []actor.StoreList, joined
 	}
 	s.where = whereabouts{ours: slices.Concat(given, joined), entries: slices.Concat(own.Servers, latest)}
 	s.where.found = Union(s.where.ours, slices.DeleteFunc(slices.Concat(own.Servers, s.Saved, latest), isSilent))
+	s.where.listsAnyThatAnswers = len(slices.DeleteFunc(slices.Clone(own.Servers), isSilent)) > 0
 	// A server at an address that nothing knows may be any of them.
 	s.where.moved = s.where.differsFrom(latest) || slices.ContainsFunc(given, func(g actor.StoreServer) bool { return g.Name == g.Addr })
 	if s.where.moved {

@@ -11,29 +11,52 @@ import (
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
 )
 
+const indexedVolume = 7
+
+// putInOneVolume puts n packs in indexedVolume, and returns the last.
+func putInOneVolume(t testing.TB, s *Server, n int) (id actor.PackID) {
+	for range n {
+		for id = NewID(); seaweed.PlaceOf(id).Volume != indexedVolume; {
+			id = NewID()
+		}
+		Must(t, s.Put(t.Context(), id, Pack(id, 1000)))
+	}
+	return id
+}
+
+// The index is as long as it would be with 280 million packs on 1,000 servers.
+func BenchmarkRefresh(b *testing.B) {
+	s := NewCluster(b, 1).Servers[0]
+	putInOneVolume(b, s, 6500)
+	b.Run("a whole listing", func(b *testing.B) {
+		for b.Loop() {
+			_, err := s.List(b.Context(), indexedVolume)
+			Must(b, err)
+		}
+	})
+	b.Run("only new rows", func(b *testing.B) {
+		var index seaweed.Index
+		for b.Loop() {
+			_, _, err := s.Refresh(b.Context(), indexedVolume, &index)
+			Must(b, err)
+		}
+	})
+}
+
 func TestAnIndexReadsOnlyItsNewRowsUntilTheFileIsAnother(t *testing.T) {
 	t.Parallel()
-	const volume = 7
 	ctx := t.Context()
 	s := NewCluster(t, 1).Servers[0]
-	put := func(n int) (id actor.PackID) {
-		for range n {
-			for id = NewID(); seaweed.PlaceOf(id).Volume != volume; {
-				id = NewID()
-			}
-			Must(t, s.Put(ctx, id, Pack(id, 1000)))
-		}
-		return id
-	}
+	put := func(n int) actor.PackID { return putInOneVolume(t, s, n) }
 	var index seaweed.Index
 	expect := func(when string, wantChanged, wantRead int) {
 		t.Helper()
 		var listed map[seaweed.Key]bool
 		Eventually(t, func() (err error) {
-			listed, err = s.List(ctx, volume)
+			listed, err = s.List(ctx, indexedVolume)
 			return err
 		})
-		changed, read, err := s.Refresh(ctx, volume, &index)
+		changed, read, err := s.Refresh(ctx, indexedVolume, &index)
 		Must(t, err)
 		if len(changed) != wantChanged || read != wantRead {
 			t.Errorf("%s, %d keys changed and %d rows were read, and not %d and %d", when, len(changed), read, wantChanged, wantRead)
