@@ -88,6 +88,9 @@ func (r *rig) mendWithoutTending(id actor.PackID, s *Server) {
 		other = fmt.Sprint("other-", i)
 	}
 	cfg.Nodes = func() []string { return []string{cfg.Self, other} }
+	// This node scrubs every server. A pack with no tag gets a whole repair each time that a copy of it is scrubbed.
+	cfg.NodesOn = func(string) []string { return []string{cfg.Self} }
+	cfg.Authentic = func([]byte) bool { return false }
 
 	ctx, cancel := context.WithCancel(r.t.Context())
 	var running sync.WaitGroup
