@@ -106,6 +106,7 @@ func (d *daemon) startMemoryBound() {
 		d.node.SetMemory(max(forGuests-d.runtime.Templates.Cached(), forGuests/4))
 	}
 	rebalance()
+	d.background(d.watchStrain)
 	d.metrics.Gauge("torpor_own_memory_bytes", "RAM that the node holds or sets aside for its heap, caches and spare sandboxes.", own.Load)
 	d.background(func(ctx context.Context) {
 		tick := time.Tick(measureEvery)

@@ -60,9 +60,8 @@ func (a *localActor) stepFetch(v view) bool {
 		}
 		a.endFetch(v.head)
 	case a.instance != nil:
-		beforeFirstAnswer := a.awake() && (a.lastWake.unused || v.owesResponse)
-		set.cold = set.cold && beforeFirstAnswer
-		set.fresh = set.fresh && beforeFirstAnswer
+		set.cold = set.cold && a.beforeFirstAnswer(v)
+		set.fresh = set.fresh && a.beforeFirstAnswer(v)
 		return false
 	case v.head == nil || a.move.starts():
 		return false

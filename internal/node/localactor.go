@@ -67,6 +67,7 @@ type localActor struct {
 	resumedAt  time.Time  // resumedAt is when a client resumed the actor here. Its next request or pause clears it.
 	waited     workerWait // waited is the request for whose sake the actor last stopped resting.
 	workingSet workingSet
+	dormant    bool // dormant is as in schedule.State.
 
 	// These have the meanings that they have in lifecycle.Facts.
 	yielded     time.Time
@@ -289,6 +290,7 @@ func (a *localActor) do(action lifecycle.Action, v view) bool {
 func (a *localActor) updateScheduler(s schedule.State) bool {
 	s.Cold = a.workingSet.cold
 	s.Fresh = a.workingSet.fresh
+	s.Dormant = a.dormant
 	s.Awake = a.awake()
 	s.Settling = a.settling.Begun()
 	a.measure(&s)

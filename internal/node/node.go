@@ -96,8 +96,10 @@ type Node struct {
 	// fetched has the checkpoints that were fetched without a worker, and have not been woken.
 	// It outlasts a localActor, since the request may have to be sent again first.
 	fetched *lru.Cache[actor.Root, struct{}]
-	wakes   overview.Window
-	pace    *placement.Pace
+	// woken has the actors that were woken here, and have not been dropped since.
+	woken *lru.Cache[actor.UID, struct{}]
+	wakes overview.Window
+	pace  *placement.Pace
 
 	// mu guards the fields below, and those of other types that say so.
 	mu           sync.Mutex
@@ -125,6 +127,7 @@ type Node struct {
 func New(cfg Config) *Node {
 	n := &Node{cfg: cfg, actors: map[actor.UID]*localActor{}, refused: map[actor.UID]*actor.StoreError{}}
 	n.fetched, _ = lru.New[actor.Root, struct{}](maxFetched) // Only a size below 1 is an error.
+	n.woken, _ = lru.New[actor.UID, struct{}](maxWoken)
 	n.pace = placement.NewPace(runtime.NumCPU())
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.table = schedule.New(cfg.Workers, cfg.Memory, &n.predictor)
@@ -169,6 +172,9 @@ func (n *Node) Drop(ctx context.Context, d peer.Drop) error {
 	select {
 	case <-done:
 	case <-ctx.Done():
+	}
+	if d.Disk {
+		n.woken.Remove(d.UID)
 	}
 	n.cfg.Runtime.Drop(d.UID, d.Disk)
 	return ctx.Err()

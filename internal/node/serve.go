@@ -32,6 +32,7 @@ type queuedRequest struct {
 	emit     func(peer.Event) error                 // emit sends a part of the answer to the router.
 	queued   time.Time                              // queued is when it reached this node.
 	deadline time.Time                              // deadline is when it is refused, unless it has had its turn.
+	dormant  bool                                   // dormant is the result of Node.isDormant.
 	span     *tracing.Span
 
 	// next carries the function that answers the request. The request's own goroutine runs it,
@@ -75,7 +76,7 @@ func (n *Node) Serve(ctx context.Context, attempt *peer.Attempt, emit func(peer.
 }
 
 // serve runs in the request's own goroutine, and returns when the request has been answered.
-func (n *Node) serve(ctx context.Context, attempt *peer.Attempt, span *tracing.Span, emit func(peer.Event) error) error {
+func (n *Node) serve(ctx context.Context, attempt *peer.Attempt, span *tracing.Span, emit func(peer.Event) error) (err error) {
 	ctx, dismiss := context.WithCancel(ctx) // The caller ends its own context, and with it this one.
 	now := time.Now()
 	req := &queuedRequest{
@@ -111,6 +112,12 @@ func (n *Node) serve(ctx context.Context, attempt *peer.Attempt, span *tracing.S
 	if err := n.checkStoredQuota(req); err != nil {
 		return err
 	}
+	req.dormant = n.isDormant(attempt)
+	defer func() {
+		if back, ok := errors.AsType[*peer.TurnedBack](err); ok && req.dormant {
+			back.Dormant = true
+		}
+	}()
 	if n.swamped(req) {
 		return &peer.TurnedBack{Reason: peer.Swamped, Detail: "more actors wait for the store than it can serve in time"}
 	}
@@ -188,7 +195,7 @@ func (n *Node) enqueue(req *queuedRequest, cached bool) (*localActor, error) {
 		case n.pace.Declines(req.PaceLimit, cached, req.queued):
 			n.cfg.Metrics.DeclinedWakes.Inc()
 			return nil, &peer.TurnedBack{Reason: peer.Busy, Detail: "the node was slower than others", Pace: n.pace.Time()}
-		case !req.Record.Held() && n.table.Hopeless(n.tenantOf(req.Record.ID).Name, req.slot.Arrived, req.deadline, req.queued):
+		case !req.Record.Held() && n.hopelessLocked(req):
 			detail := n.explainLocked("more actors wait for a worker than can get one in time")
 			return nil, &peer.TurnedBack{Reason: peer.Swamped, Detail: detail}
 		}
@@ -206,6 +213,15 @@ func (n *Node) enqueue(req *queuedRequest, cached bool) (*localActor, error) {
 	}
 	a.notify()
 	return a, nil
+}
+
+// hopelessLocked reports whether a request stands no chance of a worker by its deadline.
+func (n *Node) hopelessLocked(req *queuedRequest) bool {
+	hopeless := n.table.Hopeless
+	if req.dormant {
+		hopeless = n.table.HopelessIfDormant
+	}
+	return hopeless(n.tenantOf(req.Record.ID).Name, req.slot.Arrived, req.deadline, req.queued)
 }
 
 // addActorLocked makes a localActor, and starts its goroutine.

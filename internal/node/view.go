@@ -35,6 +35,7 @@ func (a *localActor) observe() view {
 	a.node.mu.Lock()
 	v := a.observeLocked()
 	a.node.mu.Unlock()
+	a.followDormancy(v)
 
 	// The instance has locks of its own, so it is asked without the node's.
 	if a.instance != nil {

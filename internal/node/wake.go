@@ -98,6 +98,7 @@ func (a *localActor) recordWake(report wakeReport) {
 	report.restore = took - report.activation
 	a.lastWake = report
 
+	n.woken.Add(a.uid, struct{}{})
 	a.inc.rec.Usage.Wakes++
 	n.cfg.Metrics.Wakes.WithLabelValues(report.from).Inc()
 	if n.cfg.Stray != nil && n.cfg.Stray(a.inc.rec.Home()) {

@@ -104,6 +104,7 @@ func (rr *routedRequest) newMessage(kind peer.Kind, rt *route) *peer.Attempt {
 		WorkerWait: rt.workerWait,
 		IfWarm:     rt.ifWarm,
 		PaceLimit:  rt.paceLimit,
+		Dormant:    rr.dormant,
 		Move:       kind != rr.Kind,
 		Request:    rr.Request.Request,
 	}

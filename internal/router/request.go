@@ -90,6 +90,7 @@ type routedRequest struct {
 	lastNode     string                // lastNode has that actor, or was the last to have it.
 	withoutBuild map[actor.Holder]bool // withoutBuild holds the nodes that lack the actor's sandbox build.
 	metDamage    bool                  // metDamage is set once a wake has failed on damaged data.
+	dormant      bool                  // dormant is as in peer.Attempt.
 	extended     bool                  // extended is set once the deadline has been put off for a move.
 	fence        actor.Fence           // fence is that of the latest record.
 	doubtedFence actor.Fence           // doubtedFence is that of the record that the first uncertain attempt had.

@@ -74,6 +74,8 @@ type Attempt struct {
 	IfWarm bool
 	// PaceLimit, unless it is zero, makes a node that is slower than that turn back a wake from packs. See placement.Pace.
 	PaceLimit time.Duration
+	// Dormant is set if a node has said so, in turning back an earlier attempt.
+	Dormant bool
 	// Move is set on a Pause that the router makes in order to wake the actor on another node. It waits for an outbound call to end.
 	Move bool
 	// Trace is the router's span, if the node should add its own.
@@ -187,6 +189,8 @@ type TurnedBack struct {
 	Detail string
 	// Pace is as in Event. It is set if that was over Attempt.PaceLimit.
 	Pace time.Duration
+	// Dormant is set if the actor was not in use before the request. See schedule.State.
+	Dormant bool
 }
 
 func (t *TurnedBack) Error() string { return t.Detail }

@@ -15,6 +15,8 @@ const (
 	// On an overloaded node, firstSlice takes its place for work that has just begun, unless the other actor is in the middle of
 	// a stream or a call. Most requests end within it. To slice those would only make them all late, and keep them all in RAM.
 	firstSlice = time.Second
+	// stormSlice takes its place for one of a storm's actors, if the other was active before the storm.
+	stormSlice = 10 * time.Millisecond
 	// A guest that has used up its slice lets others go first that come within demotion.
 	// So an actor that needs only a moment does not wait for a slice of each long build.
 	demotion = 3 * Slice
@@ -122,6 +124,9 @@ func (f *Facts) ShouldPreempt() bool {
 		return true
 	}
 	began := later(f.WokeAt, later(f.Turns.continuedAt, f.Turns.busyAt))
+	if f.Turn.Outranked {
+		return f.ReachedOrSetAlarm(began.Add(stormSlice))
+	}
 	if f.Turns.preempted || f.Turn.Urgent || !f.Turn.Overloaded {
 		return f.ReachedOrSetAlarm(began.Add(Slice))
 	}

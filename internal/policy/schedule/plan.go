@@ -22,6 +22,7 @@ type tally[K comparable] struct {
 	background []*entry[K]
 	crowd[K]
 	overrun[K]
+	storm
 
 	// These fields count actors.
 	running        int // They have a worker.
@@ -72,11 +73,15 @@ func (t *Table[K]) Plan(now time.Time) (changed []K) {
 	t.largest = c.largest
 	t.findGrown(&c, now)
 	t.countTenants(&c)
+	t.countStorm(&c, now)
+	t.putActiveFirst(&c)
 	t.interleaveTenants(&c)
 	t.admitBytes(&c, now)
 	t.mergeLines(&c, now)
+	t.putActiveFirst(&c)
 	t.interleaveTenants(&c)
 	t.holdBackUnpermitted(&c)
+	t.admitRestores(&c)
 	t.chooseClaimant(&c, now)
 	unserved, wanted := t.admit(&c, now)
 
@@ -259,13 +264,7 @@ func (t *Table[K]) admit(c *tally[K], now time.Time) (unserved int, wanted int64
 			t.grant(c, e, now)
 			continue
 		default:
-			c.contenders++
-			if !e.MayMove {
-				c.insisting++
-			}
-			if e.Unblocked {
-				c.unblocked++
-			}
+			c.countContender(e)
 		}
 		unserved++
 	}
@@ -274,6 +273,23 @@ func (t *Table[K]) admit(c *tally[K], now time.Time) (unserved int, wanted int64
 		t.grants = t.grants[:0]
 	}
 	return unserved, wanted
+}
+
+// countContender adds a waiter that lacks nothing but a worker to the tally.
+func (c *tally[K]) countContender(e *entry[K]) {
+	c.contenders++
+	if !e.MayMove {
+		c.insisting++
+	}
+	if e.Unblocked {
+		c.unblocked++
+	}
+	if c.inStorm(e) {
+		c.dormantContenders++
+		if !e.MayMove {
+			c.dormantInsisting++
+		}
+	}
 }
 
 // isPassedOver reports whether a wake may have long to wait for room, so that smaller ones go past it.
@@ -295,6 +311,7 @@ func (t *Table[K]) grant(c *tally[K], e *entry[K], now time.Time) {
 		e.admitted = max(e.Expect, e.Bytes)
 		e.stoppedAt = time.Time{}
 	}
+	t.countTurn(c, e)
 	e.deferred = false
 	e.order = Run
 	e.granted = now
@@ -329,7 +346,7 @@ func (t *Table[K]) lacksRAM(c *tally[K], i int, behind bool, now time.Time) bool
 // fits reports whether there is RAM for the ith waiter. One that is larger than all of it runs alone, or beside lowered actors only.
 func (t *Table[K]) fits(c *tally[K], i int) bool {
 	e := c.waiting[i]
-	if c.used+c.reservedAgainst(e)+max(e.growth(), 1) <= t.memory {
+	if c.used+c.reservedAgainst(e)+max(e.growth(), 1) <= t.ramFor(c, e) {
 		return true
 	}
 	if e == c.claimant && !e.Awake && c.running == 0 && c.used-e.Bytes <= min(c.aside, t.mostAside()) {

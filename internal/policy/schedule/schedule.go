@@ -65,6 +65,8 @@ type State struct {
 	Cold bool
 	// Fresh is set from then until the actor's first answer, because it will fault over the link for whatever else it touches.
 	Fresh bool
+	// Dormant is set if the actor was not in use before this wake, until its first answer.
+	Dormant bool
 	// Passing is set if this node is not the router's first choice for the actor.
 	Passing bool
 
@@ -101,6 +103,8 @@ type Table[K comparable] struct {
 	// disk and mostLowered are the bounds that LimitLowered sets.
 	disk        int64
 	mostLowered int
+	// mostRestores is the bound that LimitRestores sets.
+	mostRestores int
 
 	// entries is a slice, so that the same events give the same plan. byKey has the same entries.
 	entries []*entry[K]
@@ -124,6 +128,7 @@ type Table[K comparable] struct {
 	slack          int64       // slack is how much RAM the running actors may take before another plan is needed.
 	awaitsRAM      bool        // awaitsRAM is the result of AwaitsRAM.
 	overSince      time.Time   // overSince is since when the actors have held more than the bound. It is zero while they do not.
+	passes         int         // passes counts the turns that active actors have got in a storm, since a dormant one got any.
 	claims         claims
 }
 
@@ -296,13 +301,23 @@ func (t *Table[K]) Crowded() time.Time {
 
 // Hopeless reports whether a request that has waited since then stands no chance of a worker
 // by its deadline. It says so only on good evidence: a long queue, whose pace has been measured.
+// It is for an active actor, which need not wait for dormant ones.
 func (t *Table[K]) Hopeless(tenant string, since, deadline, now time.Time) bool {
+	return t.hopeless(false, tenant, since, deadline, now)
+}
+
+// HopelessIfDormant is Hopeless for a dormant actor.
+func (t *Table[K]) HopelessIfDormant(tenant string, since, deadline, now time.Time) bool {
+	return t.hopeless(true, tenant, since, deadline, now)
+}
+
+func (t *Table[K]) hopeless(dormant bool, tenant string, since, deadline, now time.Time) bool {
 	if len(t.grants) < paceSample {
 		return false
 	}
 	ahead := t.aheadOf(tenant, func(e *entry[K]) bool {
 		waitsForLink := t.lacksBytes(e) || e.Fresh && t.delay > slowLink
-		return e.Wants && !e.Awake && !e.hasWorker() && !waitsForLink && !e.Since.After(since)
+		return e.Wants && !e.Awake && !e.hasWorker() && !waitsForLink && !e.Since.After(since) && (dormant || !e.Dormant)
 	})
 	pace := now.Sub(t.grants[0]) / paceSample
 	return ahead >= 2*t.workers && time.Duration(ahead)*pace > 2*deadline.Sub(now)

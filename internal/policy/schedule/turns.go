@@ -24,6 +24,8 @@ type Turn struct {
 	Ending bool
 	// Urgent is set if the turn is ending for an actor that was blocked, and has just got data or a timer.
 	Urgent bool
+	// Outranked is set if the actor is one of a storm's, and its turn is ending for an active actor.
+	Outranked bool
 	// Overloaded is set if more than longLine actors wait for each worker.
 	Overloaded bool
 	// GiveWay is set if the actor should go to sleep. Only one that has State.MayGiveWay or State.MaySleep set is told that.
@@ -84,6 +86,10 @@ func (t *Table[K]) endTurns(c *tally[K], coming int) {
 		return
 	}
 	slices.SortStableFunc(c.busy, func(a, b *entry[K]) int { return a.granted.Compare(b.granted) })
+	if c.storming {
+		t.endTurnsInStorm(c, coming)
+		return
+	}
 	overloaded := c.contenders > longLine*t.workers
 	for i, e := range c.busy {
 		e.turn = Turn{Wanted: true, Ending: i < c.insisting-coming, Urgent: i < c.unblocked-coming, Overloaded: overloaded}

@@ -1,7 +1,7 @@
 // Package timeline keeps an actor's latest incarnations in its record.
 //
 // The entries are written by the same transactions that change the actor's owner. So they cost no extra transaction,
-// outlive any node, and cannot disagree with the record. Only people read them: the times are from
+// outlive any node, and cannot disagree with the record. No promise rests on them: the times are from
 // whichever node made the step, and a timeline that cannot be decoded starts afresh.
 package timeline
 
@@ -226,6 +226,15 @@ func (l *log) shorten() {
 	if !slices.ContainsFunc(l.entries, func(s entry) bool { return s.hasCause() }) {
 		l.cause = ""
 	}
+}
+
+// LastAwake returns when an actor's latest incarnation began, was last saved or ended. It is zero if the actor has never run.
+func LastAwake(r actor.Record) time.Time {
+	entries := decode(r.Timeline).entries
+	if len(entries) == 0 {
+		return time.Time{}
+	}
+	return time.Unix(entries[len(entries)-1].ended, 0)
 }
 
 // Entries returns an actor's timeline, oldest first.

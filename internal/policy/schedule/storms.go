@@ -1,0 +1,150 @@
+package schedule
+
+import (
+	"slices"
+	"time"
+)
+
+// This file keeps a storm from delaying the actors that were active before it.
+//
+// A storm is many dormant actors that want workers at once. Until there is one, a dormant actor is like any other. In a storm,
+// the active actors go first in each line, and take workers from the dormant ones. The dormant ones use all that is left,
+// so no worker is kept idle, and they get every fourth turn however many others wait.
+//
+// These values are judgements. journal/storms.md has what each rule gains.
+const (
+	// mostPasses is how many turns in a row active actors may take while a dormant one waits.
+	mostPasses = 3
+	// A restore that has lasted for stuckRestore waits for the store, and no longer counts as a strain on the machine.
+	stuckRestore = time.Second
+)
+
+// storm is the part of a tally that counts the dormant actors.
+type storm struct {
+	// storming is set if there is a storm. Otherwise the other fields are zero.
+	storming bool
+
+	dormantRunning    int // They have a worker.
+	restoring         int // They have a worker, and their guests have yet to run.
+	dormantContenders int // They lack nothing but a worker.
+	dormantInsisting  int // They are contenders, and will not try another node.
+	active            int // These are the other actors that are busy on a worker, or want one.
+}
+
+// LimitRestores bounds how many of a storm's actors are restored at once, while active actors have work too.
+// It is for when the machine's processors or disks are strained. Zero is no bound.
+func (t *Table[K]) LimitRestores(n int) { t.mostRestores = n }
+
+// inStorm reports whether an actor is one of a storm's. One that was blocked is not, since it needs only a moment.
+func (c *tally[K]) inStorm(e *entry[K]) bool { return c.storming && e.Dormant && !e.Unblocked }
+
+// countStorm sets c.storm.
+func (t *Table[K]) countStorm(c *tally[K], now time.Time) {
+	var s storm
+	dormant := 0
+	for _, line := range [...][]*entry[K]{c.busy, c.waiting} {
+		for _, e := range line {
+			if !e.Dormant {
+				s.active++
+				continue
+			}
+			dormant++
+			if e.hasWorker() {
+				s.dormantRunning++
+			}
+			if e.hasWorker() && !e.Awake && now.Sub(e.granted) < stuckRestore {
+				s.restoring++
+			}
+		}
+	}
+	s.storming = dormant+c.fetching > max(2, t.workers/4)
+	if s.storming {
+		c.storm = s
+	} else {
+		t.passes = 0
+	}
+}
+
+// putActiveFirst moves a storm's waiters to the end of the line. The first of them keeps its place if it has been passed too often.
+func (t *Table[K]) putActiveFirst(c *tally[K]) {
+	if !c.storming {
+		return
+	}
+	owed := t.passes >= mostPasses
+	c.waiting = moveToEnd(c.waiting, func(e *entry[K]) bool {
+		if owed && c.inStorm(e) {
+			owed = false
+			return false
+		}
+		return c.inStorm(e)
+	})
+}
+
+// moveToEnd moves some entries behind the others, and keeps the order of both. It asks once about each entry, in order.
+func moveToEnd[K comparable](es []*entry[K], moves func(*entry[K]) bool) []*entry[K] {
+	var last []*entry[K]
+	first := es[:0]
+	for _, e := range es {
+		if moves(e) {
+			last = append(last, e)
+		} else {
+			first = append(first, e)
+		}
+	}
+	return append(first, last...)
+}
+
+// admitRestores takes the wakes out of the line that would pass the bound of LimitRestores.
+func (t *Table[K]) admitRestores(c *tally[K]) {
+	if t.mostRestores == 0 || c.active == 0 {
+		return
+	}
+	restores := c.restoring
+	c.waiting = slices.DeleteFunc(c.waiting, func(e *entry[K]) (heldBack bool) {
+		if !c.inStorm(e) || e.Awake {
+			return false
+		}
+		restores++
+		return restores > t.mostRestores
+	})
+}
+
+// ramFor returns the most RAM that may be in use once a waiter has its own. A storm that is being served leaves some for others' wakes.
+func (t *Table[K]) ramFor(c *tally[K], e *entry[K]) int64 {
+	if c.inStorm(e) && !e.Awake && c.dormantRunning > 0 {
+		return t.fullMark()
+	}
+	return t.memory
+}
+
+// countTurn notes that an actor has got a worker.
+func (t *Table[K]) countTurn(c *tally[K], e *entry[K]) {
+	if c.inStorm(e) {
+		c.dormantRunning++
+		t.passes = 0
+	} else if c.storming {
+		t.passes++
+	}
+}
+
+// endTurnsInStorm is endTurns for a storm, and needs c.busy in the order of its grants.
+// The turns of dormant actors end first. The storm ends an active actor's turn only if it has no worker at all.
+func (t *Table[K]) endTurnsInStorm(c *tally[K], coming int) {
+	c.busy = moveToEnd(c.busy, func(e *entry[K]) bool { return !e.Dormant })
+	activeContenders := c.contenders - c.dormantContenders
+	againstActive := c.insisting - c.dormantInsisting
+	if c.dormantRunning == 0 {
+		againstActive += min(c.dormantInsisting, 1)
+	}
+	for i, e := range c.busy {
+		e.turn = Turn{Wanted: true, Urgent: i < c.unblocked-coming}
+		if e.Dormant {
+			e.turn.Outranked = i < activeContenders-coming
+			e.turn.Ending = e.turn.Outranked || i < c.insisting-coming
+			e.turn.Overloaded = c.contenders > longLine*t.workers
+		} else {
+			e.turn.Ending = i < againstActive-coming
+			e.turn.Overloaded = activeContenders > longLine*t.workers
+		}
+	}
+}
