@@ -1,0 +1,114 @@
+package schedule
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// addStorm adds dormant actors that have waited for a minute, and are named from storm0 on.
+func addStorm(table *Table[string], actors int, expect int64) {
+	for i := range actors {
+		table.Update(fmt.Sprint("storm", i), State{Wants: true, Dormant: true, Since: start.Add(-time.Minute), Expect: expect})
+	}
+}
+
+func TestAStormUsesEveryWorkerAndGivesOneUpToAnActiveActor(t *testing.T) {
+	t.Parallel()
+	table := New(3, 1000, next{})
+	table.Update("build", State{Wants: true, Awake: true, Bytes: 1})
+	table.Plan(start.Add(-time.Second))
+	addStorm(table, 20, 0)
+	wantOrders(t, table, map[string]Order{"build": Run, "storm0": Run, "storm1": Run})
+
+	table.Update("active", State{Wants: true, MayMove: true, Since: start})
+	table.Plan(start)
+	if table.Turn("build").Ending || !table.Turn("storm0").Outranked || table.Turn("storm1").Outranked {
+		t.Errorf("the turns are %+v, %+v and %+v", table.Turn("build"), table.Turn("storm0"), table.Turn("storm1"))
+	}
+	table.Update("storm0", State{Awake: true, Dormant: true, Bytes: 1})
+	wantOrders(t, table, map[string]Order{"active": Run, "storm2": None})
+}
+
+func TestAFewDormantActorsAreNoStorm(t *testing.T) {
+	t.Parallel()
+	table := New(1, 1000, next{})
+	addStorm(table, 2, 0)
+	table.Update("active", State{Wants: true, Since: start})
+	wantOrders(t, table, map[string]Order{"storm0": Run, "active": None})
+}
+
+func TestActiveActorsDoNotStarveAStorm(t *testing.T) {
+	t.Parallel()
+	table := New(1, 1000, next{})
+	table.Update("build", State{Wants: true, Awake: true, Bytes: 1})
+	table.Plan(start)
+	addStorm(table, 20, 0)
+	table.Plan(start)
+	if !table.Turn("build").Ending {
+		t.Error("a build keeps the only worker from a storm")
+	}
+	table.Remove("build")
+
+	table.LimitRestores(1)
+	for i := range 20 {
+		table.Update(fmt.Sprint("active", i), State{Wants: true, Since: start})
+	}
+	turns := ""
+	for range 12 {
+		table.Plan(start)
+		running, _, _ := table.Usage()
+		turns += running[0][:1]
+		table.Remove(running[0])
+	}
+	if want := "aaasaaasaaas"; turns != want {
+		t.Errorf("the turns went to %s, want %s", turns, want)
+	}
+}
+
+func TestAStrainedMachineHoldsBackOnlyAStormAndOnlyForOthers(t *testing.T) {
+	t.Parallel()
+	table := New(8, 1000, next{})
+	table.LimitRestores(1)
+	addStorm(table, 5, 0)
+	table.Update("one", State{Wants: true, Since: start})
+	table.Update("two", State{Wants: true, Since: start})
+	wantOrders(t, table, map[string]Order{"one": Run, "two": Run, "storm0": Run, "storm1": None})
+	wantOrders(t, table, map[string]Order{"storm1": None})
+
+	table.Update("storm0", State{Wants: true, Awake: true, Dormant: true, Bytes: 1})
+	wantOrders(t, table, map[string]Order{"storm1": Run, "storm2": None})
+	table.Plan(start.Add(stuckRestore))
+	if table.Order("storm2") != Run || table.Order("storm3") != None {
+		t.Error("a restore that is stuck did not let just one more begin")
+	}
+
+	table.Remove("one")
+	table.Remove("two")
+	wantOrders(t, table, map[string]Order{"storm3": Run, "storm4": Run})
+}
+
+func TestAStormLeavesRAMForAnActiveActor(t *testing.T) {
+	t.Parallel()
+	table := New(32, 1000, next{})
+	addStorm(table, 30, 50)
+	wantOrders(t, table, map[string]Order{"storm17": Run, "storm18": None})
+	table.Update("active", State{Wants: true, Since: start, Expect: 50})
+	wantOrders(t, table, map[string]Order{"active": Run})
+}
+
+func TestAStormsQueueHasNoActiveActorRefused(t *testing.T) {
+	t.Parallel()
+	table := New(1, 1000, next{})
+	addStorm(table, 200, 0)
+	now := start
+	for i := range 2 * paceSample {
+		now = now.Add(time.Second)
+		table.Plan(now)
+		table.Remove(fmt.Sprint("storm", i))
+	}
+	soon := now.Add(10 * time.Second)
+	if table.Hopeless("", now, soon, now) || !table.HopelessIfDormant("", now, soon, now) {
+		t.Error("the storm's queue should count against dormant actors, and only against those")
+	}
+}

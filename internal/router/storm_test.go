@@ -1,0 +1,60 @@
+package router
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/node"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+)
+
+// startsInOrder is a runtime that tells which actors it starts.
+type startsInOrder struct {
+	node.Runtime
+	started chan<- actor.ID
+}
+
+func (rt startsInOrder) Start(ctx context.Context, rec actor.Record, t actor.Template, gate node.Gate) (node.Instance, error) {
+	rt.started <- rec.ID
+	return rt.Runtime.Start(ctx, rec, t, gate)
+}
+
+func TestAnActiveActorGoesBeforeAStormWhichIsAllServed(t *testing.T) {
+	t.Parallel()
+	const storm = 12
+	started := make(chan actor.ID, 3*storm)
+	g := newRig(t, 1, 1, roomy, func(c *node.Config) { c.Runtime = startsInOrder{c.Runtime, started} })
+	var requests []*Request
+	for i := range storm {
+		id := g.create(actor.ID(fmt.Sprint("storm-", i)))
+		if i%2 == 0 { // The others have never run.
+			g.want(g.do(0, call(id, "first", "/")), "first")
+			drop := pause(id)
+			drop.Drop = &peer.Drop{Disk: true}
+			g.want(g.do(0, drop), "")
+		}
+		requests = append(requests, call(id, "dormant", "/"))
+	}
+	active := g.create("active")
+	g.want(g.do(0, call(active, "first", "/")), "first")
+	g.want(g.do(0, pause(active)), "")
+	g.want(g.do(0, call(g.create("stuck"), "first", "/stuck")), "first")
+
+	var results []<-chan result
+	for _, req := range append(requests, call(active, "active", "/")) {
+		results = append(results, g.start(0, req))
+		g.await(func() bool { return g.nodes[0].Report(0).Waiting == len(results) })
+	}
+	for len(started) > 0 {
+		<-started
+	}
+	close(g.proceed)
+	for _, res := range results {
+		g.check((<-res).err)
+	}
+	if first := <-started; first != active {
+		t.Errorf("%s was woken before the active actor", first)
+	}
+}
