@@ -39,7 +39,9 @@ func TestAnActiveActorGoesBeforeAStormWhichIsAllServed(t *testing.T) {
 	}
 	active := g.create("active")
 	g.want(g.do(0, call(active, "first", "/")), "first")
-	g.want(g.do(0, pause(active)), "")
+	toDisk := pause(active)
+	toDisk.Drop = &peer.Drop{}
+	g.want(g.do(0, toDisk), "")
 	g.want(g.do(0, call(g.create("stuck"), "first", "/stuck")), "first")
 
 	var results []<-chan result
