@@ -11,6 +11,9 @@ import (
 // probeEvery is how often a router gets a health check while an answer is awaited. It is also the timeout of that check.
 const probeEvery = 2 * time.Second
 
+// firstProbeAfter spares quick calls a check. A client then leaves a silent router as soon as the cluster gives up on its node.
+const firstProbeAfter = 500 * time.Millisecond
+
 var errSilentRouter = errors.New("the router has stopped answering")
 
 // AwaitSilence returns true once the client's router is frozen or out of reach, and false if ctx ends first.
@@ -19,7 +22,9 @@ var errSilentRouter = errors.New("the router has stopped answering")
 // A late answer does not show silence, since a guest may take an hour. So it sends health checks, and returns true only if
 // this router is silent while another is not. other returns the client to compare with, for each check in turn, from 0.
 func (c *Client) AwaitSilence(ctx context.Context, other func(turn int) *Client) bool {
-	for turn := 0; wait.Sleep(ctx, probeEvery) == nil; turn++ {
+	pause := firstProbeAfter
+	for turn := 0; wait.Sleep(ctx, pause) == nil; turn++ {
+		pause = probeEvery
 		if c.isSilent(ctx) && !other(turn).isSilent(ctx) && ctx.Err() == nil {
 			return true
 		}

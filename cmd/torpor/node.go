@@ -108,7 +108,7 @@ func nodeFlags(flags *pflag.FlagSet, cfg *daemon.Config) {
 	flags.Var((*size)(&cfg.Memory), "node-memory", "all the RAM that a node may hold for actors, running or not")
 	flags.Var((*size)(&cfg.Cache), "node-cache", "size of a node's disk cache")
 	flags.DurationVar(&cfg.CheckpointEvery, "checkpoint-every", 10*time.Second, "how long acknowledged work may go unsaved")
-	flags.DurationVar(&cfg.Lease, "lease", 5*time.Second, "how long a silent node keeps its actors")
+	flags.DurationVar(&cfg.Lease, "lease", 5*time.Second, "the longest that a silent node keeps its actors")
 	flags.BoolVar(&cfg.DirectReads, "direct-reads", true, "read the files of a store server on the same machine, rather than ask it")
 	flags.BoolVar(&cfg.ShareTemplates, "share-templates", true, "cache a template's files once for all of a node's actors; see SECURITY.md")
 	// --deny-egress keeps guests from addresses of the cluster that are on no interface. It is empty because a node cannot find those

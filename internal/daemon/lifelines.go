@@ -9,9 +9,10 @@ import (
 )
 
 // watchersPerNode is how many nodes keep a lifeline to each node. With two, one of them may die together with it.
+// Both must agree that it is silent.
 const watchersPerNode = 2
 
-// lifelines watches a few other nodes, and ends the lease of one whose process has died.
+// lifelines watches a few other nodes, and ends the lease of one whose process has died, or that they agree is silent.
 // Its actors then need not wait for that lease to run out.
 type lifelines struct {
 	daemon *daemon
@@ -38,9 +39,14 @@ func (l *lifelines) setNodes(ctx context.Context, nodes []actor.Node) {
 	}
 }
 
-// watch ends a node's lease if its process dies before ctx ends.
+// watch ends a node's lease if its process dies before ctx ends, and accuses the node if it falls silent.
 func (l *lifelines) watch(ctx context.Context, n actor.Node) {
-	for l.dialer.AwaitDeath(ctx, n.Addr) == nil {
+	suspect := func(silence context.Context) {
+		if ended, _ := l.daemon.session.Suspect(silence, n.Holder); ended { // If this fails, the lease runs out.
+			l.daemon.Log.Warn("a node is silent to its watchers and to the registry, so its lease is ended now", "node", n.Node)
+		}
+	}
+	for l.dialer.AwaitDeath(ctx, n.Addr, suspect) == nil {
 		l.daemon.Log.Info("a node's process has ended, so its lease is ended now", "node", n.Node)
 		_ = l.daemon.registry.EndLease(ctx, n.Holder) // If this fails, the lease runs out.
 	}

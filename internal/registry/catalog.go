@@ -353,7 +353,9 @@ type Change struct {
 // lasting reports whether the catalog keeps a key. It keeps all that outlive the processes which wrote them,
 // but for the filled starts, which repair finds out again.
 func lasting(key string) bool {
-	fleeting := []string{heartbeat.Prefix, nodePrefix, rejoinedPrefix, catalogPrefix, storeListPrefix, buildLogPrefix, logLengthsPrefix}
+	fleeting := []string{
+		heartbeat.Prefix, nodePrefix, rejoinedPrefix, accuserPrefix, catalogPrefix, storeListPrefix, buildLogPrefix, logLengthsPrefix,
+	}
 	for _, prefix := range fleeting {
 		if strings.HasPrefix(key, prefix) {
 			return false

@@ -2,11 +2,12 @@
 """Times failovers, or looks for wrong verdicts. Run it as root, after `make build rootfs`.
 
     measure.py FOLDER kills    kills an actor's node ten times, and times the next answer
+    measure.py FOLDER silent   stalls it or cuts it off, four times each, and times the next answer; then stalls it briefly
     measure.py FOLDER alive    stalls the node and cuts it off in three ways, and counts the verdicts of death
 
 TORPOR names another program to measure.
 """
-import glob, os, signal, subprocess, sys, time
+import glob, os, signal, subprocess, sys, threading, time
 
 REPO = os.path.abspath(__file__ + "/../../..")
 sys.path.insert(0, REPO + "/test/verify/features")
@@ -16,7 +17,7 @@ folder, mode = os.path.abspath(sys.argv[1]), sys.argv[2]
 leave_the_network()
 os.makedirs(folder, 0o700)
 client = Client(folder, os.environ.get("TORPOR", REPO + "/bin/torpor"))
-lease = "5s" if mode == "kills" else "5m"
+lease = "5m" if mode == "alive" else "5s"
 cluster = Cluster(client, "--port=0", "--nodes=3", "--netns", "--lease=" + lease, "--deny-egress=0.0.0.0/0,::/0")
 
 
@@ -48,6 +49,27 @@ def firewall(rules):
     subprocess.run(["ip", "netns", "exec", cluster.process("node-2")["netns"], "nft", "-f", "-"], input=rules, text=True, check=True)
 
 
+def time_silences():
+    stall = lambda: cluster.signal("node-2", signal.SIGSTOP), lambda: cluster.signal("node-2", signal.SIGCONT)
+    cut = lambda: cluster.cut("node-2", cluster.names), lambda: cluster.cut("node-2", cluster.names, mend=True)
+    for name, (do, undo) in [("stall", stall), ("cut", cut)] * 4:
+        time.sleep(10)  # A node that has just come back is not suspected.
+        move_to_victim()
+        do()
+        struck = time.time()
+        while (answer := client.once("call", "GET", "/v1/actors/a/http/etc/debian_version", via=client.nodes["node-1"], wait=10))["status"] != 200:
+            pass
+        print(f"{name}: {answer['end'] - struck:.2f} s, at a load of {os.getloadavg()[0]:.0f}", flush=True)
+        undo()
+    time.sleep(10)
+    move_to_victim()
+    before = ask()["h"]["rollbacks"]
+    stall[0]()
+    threading.Timer(1.9, stall[1]).start()
+    answer = client.once("call", "GET", "/v1/actors/a/http/etc/debian_version", via=client.nodes["node-1"], wait=10)
+    print(f"a stall of 1.9 s: answered by {answer['h']['node']}, rollbacks {before} and then {answer['h']['rollbacks']}")
+
+
 def count_verdicts():
     for fault in "stall", "drop", "reject", "meta l4proto tcp reject with tcp reset":
         move_to_victim()
@@ -71,7 +93,7 @@ try:
     client.create("a")
     ask()
     client.do("pause", "a", suffix="/pause")
-    time_kills() if mode == "kills" else count_verdicts()
+    {"kills": time_kills, "silent": time_silences, "alive": count_verdicts}[mode]()
 finally:
     cluster.main.terminate()
     cluster.main.wait()

@@ -87,7 +87,7 @@ func NewServer(n Node, cfg *tls.Config, lease time.Duration, logger *slog.Logger
 		ReadHeaderTimeout: lease,
 		ErrorLog:          log.New(io.Discard, "", 0),
 	}
-	acceptLifelines(s)
+	acceptLifelines(s, lease)
 	watchCallers(s, lease)
 	return s
 }

@@ -17,7 +17,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
-// A lifeline is an idle connection to a node, which that node never closes while it serves. When the node's process ends,
+// A lifeline is a connection on which only a node writes, and which it never closes while it serves. When the node's process ends,
 // its kernel closes the connection in the orderly way, with a FIN. A stall, a partition or a firewall can bring silence,
 // a reset or a refusal, but never a FIN. So a lifeline tells a dead node from one that only cannot be reached.
 //
@@ -25,7 +25,7 @@ import (
 // lifeline only if that is the watcher's own. Behind a proxy there is none, and a dead node's lease runs out.
 
 // lifelineProtocol is the name by which a TLS handshake asks for a lifeline.
-const lifelineProtocol = "torpor-lifeline-2"
+const lifelineProtocol = "torpor-lifeline-3"
 
 var errIndirect = errors.New("something between the two nodes has made a connection of its own")
 
@@ -40,15 +40,18 @@ const (
 	portCheckEvery = 25 * time.Millisecond
 )
 
-// acceptLifelines has s keep each lifeline open until the other end closes it, or s shuts down.
-func acceptLifelines(s *http.Server) {
+// acceptLifelines has s send pulses down each lifeline until the other end closes it, or s shuts down.
+func acceptLifelines(s *http.Server, lease time.Duration) {
+	origin := time.Now()
 	serving, shutDown := context.WithCancel(context.Background())
 	s.RegisterOnShutdown(shutDown)
 	hold := func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
-		stop := context.AfterFunc(serving, func() { conn.Close() })
-		defer stop()
+		holding, letGo := context.WithCancel(serving)
+		defer letGo()
+		context.AfterFunc(holding, func() { conn.Close() })
 		// These bytes also say that the whole handshake has been read. A socket that is closed with unread bytes sends no FIN.
 		if _, err := conn.Write(portOf(conn.RemoteAddr())); err == nil {
+			go sendPulses(holding, conn, origin, lease)
 			_, _ = io.Copy(io.Discard, conn)
 		}
 	}
@@ -65,10 +68,11 @@ func portOf(addr net.Addr) []byte {
 
 // AwaitDeath keeps a lifeline to the node at addr. It returns nil once that node's process is known to have ended,
 // and an error when ctx ends. It misses the death of a whole machine, and a death while there is no lifeline.
-func (d *Dialer) AwaitDeath(ctx context.Context, addr string) error {
+// Meanwhile it calls suspect as takePulses says.
+func (d *Dialer) AwaitDeath(ctx context.Context, addr string, suspect func(context.Context)) error {
 	for {
 		line, err := d.dialLifeline(ctx, addr)
-		if err == nil && d.endsInDeath(ctx, line, addr) {
+		if err == nil && d.endsInDeath(ctx, line, addr, suspect) {
 			return nil
 		}
 		if err := wait.Sleep(ctx, redialAfter); err != nil {
@@ -100,16 +104,16 @@ func (d *Dialer) dialLifeline(ctx context.Context, addr string) (net.Conn, error
 }
 
 // endsInDeath waits for a lifeline to end, closes it, and reports whether the node's process has ended.
-func (d *Dialer) endsInDeath(ctx context.Context, line net.Conn, addr string) bool {
+func (d *Dialer) endsInDeath(ctx context.Context, line net.Conn, addr string, suspect func(context.Context)) bool {
 	d.Lifelines.Add(1)
 	defer d.Lifelines.Add(-1)
 	defer line.Close()
 	stop := context.AfterFunc(ctx, func() { line.Close() })
 	defer stop()
-	if _, err := line.Read(make([]byte, 1)); err != io.EOF {
+	if takePulses(ctx, line, d.lease, suspect) != io.EOF {
 		return false
 	}
-	// A proxy on the way may close an idle connection too. So the node's port must also refuse a new one.
+	// A proxy on the way may close a connection too. So the node's port must also refuse a new one.
 	for range portChecks {
 		another, err := d.dialLifeline(ctx, addr)
 		if err == nil {

@@ -79,7 +79,7 @@ func TestOnlyTheEndOfAProcessCountsAsADeath(t *testing.T) {
 				t.Fatal(err)
 			}
 			c.happen(watchedNode{server: server, port: port, socket: <-tapped.accepted, stopWatching: cancel})
-			if dead := dialer.endsInDeath(ctx, line, port.Addr().String()); dead != c.dead {
+			if dead := dialer.endsInDeath(ctx, line, port.Addr().String(), func(context.Context) {}); dead != c.dead {
 				t.Errorf("taken for dead: %t", dead)
 			}
 		})
@@ -129,7 +129,7 @@ func TestTheDeathOfAProxyIsNotTakenForTheNodes(t *testing.T) {
 	if in := <-accepted; in != nil {
 		in.Close()
 	}
-	if err == nil && dialer.endsInDeath(t.Context(), line, proxyPort.Addr().String()) {
+	if err == nil && dialer.endsInDeath(t.Context(), line, proxyPort.Addr().String(), func(context.Context) {}) {
 		t.Error("a node that serves is taken for dead")
 	}
 }

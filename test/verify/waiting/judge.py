@@ -241,8 +241,8 @@ class Judge:
             self.want("W13 a dead process loses its lease before that runs out", e["end"] - e["start"] - self.stalled(e["start"], e["end"]) < left - 1, e)
             self.figures.setdefault("seconds from a kill until a router no longer lists the node", []).append(round(e["end"] - e["start"], 2))
         for e in self.kinds["blink"]:
-            if e["end"] - e["start"] < left - 1:
-                self.want("W14 a stalled node keeps its lease", e["listed"], e)
+            if e["end"] - e["start"] < self.settings["lease"] * 2 / 5:
+                self.want("W14 a stalled node keeps its lease for two fifths of its time", e["listed"], e)
 
     def sandboxes(self):
         """A crash may cost a sandbox 30 s, or a lease, and the work since its last save. The limits here are well above that, and far below a run's length."""

@@ -1,0 +1,79 @@
+package registry
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry/heartbeat"
+)
+
+func TestALeaseEndsOnceTwoNodesHaveAccusedItSinceItsLastHeartbeat(t *testing.T) {
+	r, ctx := start(t)
+	joinAs := func(name string) *Session {
+		return must(dial(t, r.pool.seeds...).Join(ctx, actor.Node{Holder: actor.Holder{Node: name, Boot: 1}}, time.Hour))
+	}
+	suspect := joinAs("suspect").node.Holder
+	first, second := joinAs("first"), joinAs("second")
+	sendBeat := func() int64 {
+		return must(r.txn(ctx, &pb.TxnRequest{Success: do(heartbeat.Beat(nodeKey(suspect), time.Hour))})).Header.Revision
+	}
+	accuse := func(when string, accuser *Session, beat int64, ends bool) {
+		t.Helper()
+		equal(t, "a verdict "+when, must(accuser.accuse(ctx, suspect, beat)), ends)
+		equal(t, "a lease "+when, must(r.HasLease(ctx, suspect.Node)), !ends)
+	}
+
+	old := sendBeat()
+	writes := first.r.pool.unrecorded.all()
+	accuse("after one accusation", first, old, false)
+	accuse("after two by one node", first, old, false)
+	latest := sendBeat()
+	accuse("after one that a heartbeat has overtaken", second, old, false)
+	accuse("after one before that heartbeat and one after", second, latest, false)
+	accuse("after two since that heartbeat", first, latest, true)
+	equal(t, "the accuser's latest lasting writes", first.r.pool.unrecorded.all(), writes)
+}
+
+func TestAnAccuserCountsOnlyTheSilenceThatItHasWatchedPromptly(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		fifthLook func(*Session) (beat int64)
+		err       error
+		took      time.Duration
+	}{
+		"all is well":                 {func(*Session) int64 { return 9 }, nil, 1750 * ms},
+		"the suspect still has beats": {func(*Session) int64 { return 10 }, errHeard, 1000 * ms},
+		"the accuser or the registry stalls": {func(*Session) int64 {
+			time.Sleep(300 * ms)
+			return 9
+		}, nil, 3050 * ms},
+		"the accuser loses its own lease": {func(s *Session) int64 {
+			s.missingAt(1)
+			return 9
+		}, context.DeadlineExceeded, time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+				defer cancel()
+				began := time.Now()
+				s := &Session{ttl: 5 * time.Second, since: 1, renewed: began}
+				looks := 0
+				_, err := s.awaitSilence(ctx, func() (int64, error) {
+					looks++
+					if looks == 5 {
+						return c.fifthLook(s), nil
+					}
+					return 9, nil
+				})
+				equal(t, "the error", err, c.err)
+				equal(t, "the time taken", time.Since(began), c.took)
+			})
+		})
+	}
+}
