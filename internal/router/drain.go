@@ -30,8 +30,9 @@ const (
 // ErrLastNode means that an actor could not be handed over, because there is nowhere for it to go.
 var ErrLastNode = errors.New("no other node serves")
 
-// drainAsks is how often a drain asks the other nodes, while none that may be serving has answered. It is a judgement.
-const drainAsks = 6
+// drainAsks is how often a drain asks the other nodes, while none that may be serving has answered.
+// If they are silent that takes two default leases, so a node that is only busy has time to answer.
+const drainAsks = 20
 
 // Relieved reports whether any node but the named one takes new actors.
 func (r *Router) Relieved(name string) bool {
@@ -52,10 +53,8 @@ func (r *Router) Drain(ctx context.Context, name string, d peer.Drain, force boo
 	if n.Draining || d.Undo || force {
 		return r.sendDrain(ctx, n, d)
 	}
-	refusal := actor.Errorf(actor.Conflict,
-		"%s is the last node that serves, so no actor could wake: add a node first, or force the drain", name)
 	if !r.Relieved(name) {
-		return refusal
+		return lastNodeRefusal(name)
 	}
 	if err := r.sendDrain(ctx, n, d); err != nil {
 		return err
@@ -64,26 +63,32 @@ func (r *Router) Drain(ctx context.Context, name string, d peer.Drain, force boo
 	// Another drain may have passed that check at the same time. Each asks the nodes after its own order, so at least one sees both.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), undoDrainWait)
 	defer cancel()
-	if r.anotherServes(ctx, name) {
+	refusal := r.checkAnotherServes(ctx, name)
+	if refusal == nil {
 		return nil
 	}
-	return cmp.Or(r.sendDrain(ctx, n, peer.Drain{Undo: true}), error(refusal))
+	return cmp.Or(r.sendDrain(ctx, n, peer.Drain{Undo: true}), refusal)
 }
 
-// anotherServes asks the nodes whether one besides the named one is not draining.
-// The registry may be behind, so its word is taken only for a node that stays silent.
-func (r *Router) anotherServes(ctx context.Context, name string) bool {
+func lastNodeRefusal(name string) error {
+	return actor.Errorf(actor.Conflict, "%s is the last node that serves, so no actor could wake: add a node first, or force the drain", name)
+}
+
+// checkAnotherServes returns nil once a node besides the named one has said that it is not draining. The registry may be behind,
+// so its word is taken only for a node that answers in another version of the protocol, as in an upgrade.
+func (r *Router) checkAnotherServes(ctx context.Context, name string) error {
 	for range drainAsks {
 		others := r.Loads(ctx, func(h actor.Holder) bool { return h.Node != name })
 		others = slices.DeleteFunc(others, func(other NodeLoad) bool { return other.Draining })
 		if len(others) == 0 {
-			return false
+			return lastNodeRefusal(name)
 		}
-		if slices.ContainsFunc(others, func(other NodeLoad) bool { return other.Reachable }) {
-			break
+		if slices.ContainsFunc(others, func(other NodeLoad) bool { return other.Reachable || other.Problem != "" }) {
+			return nil
 		}
+		_ = wait.Sleep(ctx, pollEvery)
 	}
-	return true
+	return actor.Errorf(actor.Conflict, "%s may be the last node that serves, since no other answers: try again, or force the drain", name)
 }
 
 func (r *Router) sendDrain(ctx context.Context, n actor.Node, d peer.Drain) error {

@@ -13,7 +13,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/telemetry/metrics"
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // newDrainRig has two nodes, and an actor that has had the request "a" on node-0.
@@ -229,8 +228,6 @@ func TestTheLastNodeIsNotDrainedWhileTheOtherIsSlowToAnswer(t *testing.T) {
 }
 
 func TestTheLastNodeIsNotDrainedWhileTheOtherIsSilent(t *testing.T) {
-	if knownbug.Open(t, "NEW-545") {
-		return
-	}
+	t.Parallel()
 	wantLastNodeKept(t, 1000)
 }

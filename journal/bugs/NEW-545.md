@@ -12,22 +12,22 @@ The router gave the other nodes half a second to answer. For one that did not, i
 
 ## Fix
 
-It is partly fixed. While no node that may be serving has answered, the router asks again, six times in all, each time with the newest list of nodes.
+While no node that may be serving has answered, the router asks again, twenty times in all, each time with the newest list of nodes.
 The second drain of the case above then got 409, in two tries of two.
 
-A node that stays silent for all of that is still taken at the registry's word. To refuse then would close the gap, but would also refuse a drain
-whose only other node speaks another version, as in an upgrade. That has not been tried.
+If no other node answers in all that time, the drain is taken back, and gets 409. Our first fix took the registry's word then, which left the gap open.
+That word is still taken for a node that answers in another version of the protocol, or the last old node of an upgrade could not be drained.
 
 ## Test
 
     go test ./internal/router -run TestTheLastNodeIsNotDrainedWhileTheOtherIsSlowToAnswer
-    KNOWN_BUGS=fail go test ./internal/router -run TestTheLastNodeIsNotDrainedWhileTheOtherIsSilent
+    go test ./internal/router -run TestTheLastNodeIsNotDrainedWhileTheOtherIsSilent
 
 ## Cost
 
-A drain takes up to 3 s if every other node that serves is frozen. It took half a second.
+If every other node that serves is frozen, a drain waits until they have lost their leases, or for 11 s, and is refused. It succeeded after half a second.
 
-## Review
+## Review of the first fix
 
 On a real cluster of two nodes, a plain drain took 0.03 s, and one whose other node was frozen took 3 s and succeeded.
 It was refused if the other node had been drained, or had just been killed. The new tests have no clock.
