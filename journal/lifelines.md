@@ -4,7 +4,7 @@
 
 A killed node's actors waited 5 s for its lease to run out, although its machine knew at once that the process was gone.
 Now two other nodes each keep an idle connection to it, and end its lease when its kernel closes that connection and its port refuses another.
-Its actor answers after 0.34 to 0.53 s, where it took 4.7 to 7.8 s. A node that is stalled or cut off, or whose machine has died, is still waited for.
+Its actor answers after 0.34 to 0.53 s, where it took 4.7 to 7.8 s. A node that is stalled or cut off, or whose machine has died, is [another matter](silent-nodes.md).
 
     journal/lifelines/measure.py /tmp/kills kills
     journal/lifelines/measure.py /tmp/alive alive
@@ -86,7 +86,7 @@ and a flood of the port brings timeouts and not refusals. At 1,000 nodes each no
 
 ## What it does not do
 
-- A machine that dies or loses its network sends no FIN, so its actors still wait for the lease. Giving up on a silent node sooner is not built.
+- A machine that dies or loses its network sends no FIN, so it is given up only as [a silent node](silent-nodes.md). Lifelines now carry pulses for that.
 - A death is missed if both watchers die too, or if a lifeline is being made again just then. The lease then runs out as before.
 - A proxy between two nodes that itself dies looks like the death of the node behind it. That node takes a new lease, but may lose the actors that are asked for before it has.
 - The grace of 0.25 s is kept for that case. It is now most of a failover.

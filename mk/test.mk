@@ -53,8 +53,8 @@ test-unit:
 	@$(REPORT_SKIPS) go test -skip '$(call any,$(NOT_UNIT_TESTS) $(LONG_TESTS) $(KNOWN_BUG_TESTS))' $$(go list ./... | grep -Ev '$(NOT_UNIT_PACKAGES)')
 
 # `make test-strict` runs the tests that have a harder form: see test/strict. It is no part of `make test`.
-# In ./test, those are the tests that use a shared cluster, or a cluster in a cgroup.
-STRICT_TESTS_OF_CLUSTERS = $(shell cat test/*_test.go | grep -E '^func |(onEach|one\.get|four\.get|clusterInCgroup).t\b' | \
+# In ./test, those are the tests that ask for it, or use a shared cluster, or a cluster in a cgroup.
+STRICT_TESTS_OF_CLUSTERS = $(shell cat test/*_test.go | grep -E '^func |strict\.On|(onEach|one\.get|four\.get|clusterInCgroup).t\b' | \
 	grep -B1 -v '^func ' | $(TEST_NAMES))
 
 test-strict: export STRICT_TESTS := 1

@@ -1,6 +1,8 @@
 package test
 
 import (
+	"os"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -8,6 +10,7 @@ import (
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/test/rig"
+	"github.com/torpor-dev/torpor/test/strict"
 )
 
 func TestASleeperOutlivesItsNode(t *testing.T) {
@@ -26,6 +29,11 @@ func TestASleeperOutlivesItsNode(t *testing.T) {
 			other = 1
 		}
 		a.routers = []*client.Client{r.Client(other)}
+		// On a swamped machine a silent node rightly gets its whole lease, and so does one that has just started.
+		wantVerdict := strict.On() && signal == syscall.SIGSTOP
+		if wantVerdict {
+			time.Sleep(10 * time.Second)
+		}
 		rig.Check(t, r.Signal(holder, signal))
 		struck := time.Now()
 		next := a.call("/after").ok()
@@ -33,8 +41,20 @@ func TestASleeperOutlivesItsNode(t *testing.T) {
 		rig.Equal(t, "rollbacks", next.rollbacks(), 0)
 		rig.Equal(t, "lost ranges", len(a.status().Lost), 0)
 		rig.Equal(t, "the first request's repeat", a.call("/before", key).ok().seq(), first.seq())
+		if wantVerdict {
+			rig.Equal(t, "leases that were ended early", r.countInNodeLogs(t, "a node is silent to its watchers"), 1)
+		}
 		if signal == syscall.SIGSTOP {
 			rig.Check(t, r.Signal(holder, syscall.SIGCONT))
 		}
 	}
+}
+
+func (r *testCluster) countInNodeLogs(t *testing.T, text string) (count int) {
+	for _, p := range r.Info().Role(localcluster.RoleNode) {
+		log, err := os.ReadFile(p.Log())
+		rig.Check(t, err)
+		count += strings.Count(string(log), text)
+	}
+	return count
 }
