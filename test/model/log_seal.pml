@@ -9,6 +9,7 @@
  *   KEEPERS=n, ANCHORS=n  The log has so many of each.
  *   BOTH_KINDS  Any copies may forget.
  *   STALE       Any copies may also restart on old disks, once a heartbeat has had all that was acknowledged.
+ *   OLDER       Any copies may also be put back, even with their memory, to less than a heartbeat says of them. That may come at any time.
  *   ALL_HEARD   The seal may use the proof for which everybody must answer. A lost disk then counts as forgetting.
  *   LASTED      The seal may do with a keeper fewer if the anchors have never restarted. A member's memory is then put back only if
  *               no keeper forgets: a node's check of a registry whose members have lasted does not wait for silent servers either.
@@ -78,7 +79,11 @@ bool anchorsOld, anchorsSeemToLast;
 #endif
 
 /* A keeper that has less than it once acknowledged is out of step with its connection, which then fails. */
+#ifdef NO_DOUBTING_A_SHORTER_COPY
+#define ANSWERS(k) (copy[k].state == OPEN)
+#else
 #define ANSWERS(k) (copy[k].state == OPEN && copy[k].length >= copy[k].acked)
+#endif
 #define ACKED_MORE(k) (copy[k].acked > found)
 #define ACKED_ALL(k) (copy[k].acked == ENTRIES)
 #ifdef NO_ANCHORS_IN_THE_CHECK
@@ -91,11 +96,16 @@ bool anchorsOld, anchorsSeemToLast;
 #define HEARD(k) (heard >> (k) & 1)
 #ifdef NO_LENGTHS_IN_THE_HEARTBEAT
 #define HAS_THE_BEAT(k) true
+#elif defined(NO_LENGTH_FOR_EACH_KEEPER)
+#define BEAT_IS_FOUND(k) (longest >= copy[k].beat)
+#define HAS_THE_BEAT(k) beatsFound
 #else
 #define HAS_THE_BEAT(k) (copy[k].length >= copy[k].beat)
 #endif
 #ifdef NO_DOUBTING_THE_EMPTY
 #define WITNESS(k) (HEARD(k) && HAS_THE_BEAT(k))
+#elif defined(NO_TRUSTING_THE_RESTARTED)
+#define WITNESS(k) (HEARD(k) && copy[k].state == OPEN && HAS_THE_BEAT(k))
 #else
 #define WITNESS(k) (HEARD(k) && copy[k].state != UNKNOWN && HAS_THE_BEAT(k))
 #endif
@@ -124,7 +134,7 @@ bool anchorsOld, anchorsSeemToLast;
 #define FENCED SEAL_QUORUM(HEARD)
 #endif
 
-hidden byte i, j, longest;
+hidden byte i, j, longest, beatsFound;
 hidden Copy spare;
 
 inline assign(to, from) {
@@ -181,6 +191,12 @@ inline putBack(to) {
 #define COUNTED TOO_MANY
 #endif
 
+#ifdef OLDER
+#define MAY_BEAT true
+#else
+#define MAY_BEAT QUORUM(ACKED_ALL)
+#endif
+
 inline forget(to) {
 	forgotten = forgotten + (k < KEEPERS && forgotten < COUNTED);
 	anchorsOld = anchorsOld || k >= KEEPERS;
@@ -191,8 +207,8 @@ active proctype steps() {
 	byte k, heard, length;
 end:	do
 	:: d_step { sent < ENTRIES -> sent++ }
-#ifdef STALE
-	:: d_step { !beaten && QUORUM(ACKED_ALL) ->
+#if defined(STALE) || defined(OLDER)
+	:: d_step { !beaten && MAY_BEAT ->
 		beaten = true;
 		for (i : 0 .. COPIES - 1) { copy[i].beat = copy[i].acked }
 		endStep()
@@ -221,7 +237,11 @@ end:	do
 #elif !defined(REBUILD)
 		:: MAY_FORGET -> select (length : 0 .. copy[k].length); forget(OPEN)
 #endif
+#ifdef OLDER
+		:: copy[k].beat > 0 -> select (length : 0 .. copy[k].beat - 1); putBack(OPEN)
+#else
 		:: beaten -> select (length : 0 .. copy[k].length); putBack(SEALED)
+#endif
 #endif
 		:: else
 		fi;
@@ -242,6 +262,9 @@ end:	do
 		d_step {
 			longest = 0;
 			for (i : 0 .. COPIES - 1) { longest = (HEARD(i) && copy[i].length > longest -> copy[i].length : longest) }
+#ifdef NO_LENGTH_FOR_EACH_KEEPER
+			beatsFound = (AMONG_KEEPERS(BEAT_IS_FOUND) + AMONG_ANCHORS(BEAT_IS_FOUND) == COPIES);
+#endif
 #ifdef RECOVERY
 			assert(sealEnds && (WHOLE || !SEAL_QUORUM(HEARD)));
 #endif

@@ -15,13 +15,16 @@ func TestASealFindsTheWholeLogOrWaits(t *testing.T) {
 			"ANCHORS=1 REBUILD=2",
 			"KEEPERS=3 ANCHORS=2 LASTED",
 			"RECOVERY",
+			"KEEPERS=2 ANCHORS=1 OLDER ENTRIES=2",
 		},
 		large: []string{
 			"KEEPERS=4", "LASTED", "ALL_HEARD", "STALE", "ANCHORS=2", "ANCHORS=2 ALL_HEARD", "KEEPERS=3 ALL_HEARD", "KEEPERS=3 REBUILD=2",
+			"ENTRIES=2", "ANCHORS=1 STALE ENTRIES=2", "ANCHORS=1 OLDER ENTRIES=2", "ALL_HEARD ENTRIES=2", "ANCHORS=1 REBUILD=2 ENTRIES=2",
+			"RECOVERY ENTRIES=3", "KEEPERS=3 ANCHORS=2 ENTRIES=3",
 		},
 		guards: map[string]string{
 			"NO_LASTING KEEPERS=3 ANCHORS=2 LASTED":                 "atMostOnce",
-			"NO_PROOF KEEPERS=3":                                    "atMostOnce|oneIncarnation",
+			"NO_PROOF KEEPERS=3":                                    "atMostOnce",
 			"NO_THIRD_COPY KEEPERS=3":                               "atMostOnce|oneIncarnation",
 			"NO_SECOND_ANCHOR KEEPERS=3":                            "atMostOnce|oneIncarnation",
 			"NO_ANCHORS_IN_THE_CHECK KEEPERS=3":                     "oneIncarnation",
@@ -32,12 +35,16 @@ func TestASealFindsTheWholeLogOrWaits(t *testing.T) {
 			"NO_QUORUM_FOR_DELETE KEEPERS=3":                        "oneIncarnation",
 			"NO_THIRD_WITNESS KEEPERS=3":                            "atMostOnce|oneIncarnation",
 			"NO_LENGTHS_IN_THE_HEARTBEAT KEEPERS=3 ANCHORS=2 STALE": "atMostOnce",
-			"NO_HEARING_ALL KEEPERS=3 ANCHORS=2 ALL_HEARD":          "atMostOnce|oneIncarnation",
+			"NO_HEARING_ALL KEEPERS=3 ANCHORS=2 ALL_HEARD":          "atMostOnce",
 			"NO_HEARING_ALL ANCHORS=1 REBUILD=2":                    "atMostOnce",
+
+			"NO_LENGTH_FOR_EACH_KEEPER KEEPERS=2 ANCHORS=1 OLDER ENTRIES=2":  "atMostOnce",
+			"NO_DOUBTING_A_SHORTER_COPY KEEPERS=2 ANCHORS=1 OLDER ENTRIES=2": "atMostOnce|oneIncarnation",
+			"NO_TRUSTING_THE_RESTARTED RECOVERY":                             "sealEnds",
 		},
 		limits: map[string]string{
 			"ANCHORS=1 REBUILD=3":  "atMostOnce",
-			"KEEPERS=3 BOTH_KINDS": "atMostOnce|oneIncarnation",
+			"KEEPERS=3 BOTH_KINDS": "atMostOnce",
 		},
 	}.check(t, "log_seal.pml")
 }
@@ -45,7 +52,7 @@ func TestASealFindsTheWholeLogOrWaits(t *testing.T) {
 func TestAChangeOfLogsLosesNothing(t *testing.T) {
 	settings{
 		holds: []string{"PLACES=2"},
-		large: []string{"PLACES=3", "IDS=2 PLACES=2"},
+		large: []string{"PLACES=4", "IDS=2 PLACES=3"},
 		guards: map[string]string{
 			"NO_APPENDING_FIRST PLACES=2":             "atMostOnce",
 			"NO_SETTLING PLACES=2":                    "refusedIsRefused",
