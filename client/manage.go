@@ -24,6 +24,8 @@ type (
 	TemplateRequest = actor.TemplateRequest
 	// SeqRange is a run of requests, both ends included.
 	SeqRange = actor.SeqRange
+	// Restore says that an actor was brought back from a backup, and so has lost any request that came after that.
+	Restore = actor.Restore
 )
 
 // Actor is an actor's status.
@@ -40,6 +42,8 @@ type Actor struct {
 	Rollbacks uint64 `json:"rollbacks"`
 	// Lost has the requests that rollbacks have undone.
 	Lost []SeqRange `json:"lost"`
+	// Restores has the times that the actor was brought back from a backup. What those undid is not in Lost.
+	Restores []Restore `json:"restores,omitempty"`
 	// Group names the nodes on whose machines the actor's packs belong.
 	Group []string `json:"group"`
 	// CrashLoop is nil unless the actor crashes at each wake.

@@ -67,14 +67,14 @@ func classify(method, path string, header http.Header) (repeatable, toGuest bool
 	switch {
 	case method == http.MethodGet || method == http.MethodDelete || path == buildCachePath:
 		return true, false
-	case strings.HasSuffix(path, "/reboot") && header.Get(headerKey) != "":
-		return true, false // Its id keeps a reboot from happening twice.
+	case (strings.HasSuffix(path, "/reboot") || strings.HasSuffix(path, "/rewind")) && header.Get(headerKey) != "":
+		return true, false // Its id keeps it from happening twice.
 	case !strings.HasPrefix(path, "/v1/actors"):
 		return false, false
 	case len(parts) <= 4:
 		return true, false // It creates actors or sets their limits.
 	}
-	return len(parts) == 5 && slices.Contains([]string{"pause", "resume", "prefetch", "fork", "snapshot"}, parts[4]), false
+	return len(parts) == 5 && slices.Contains([]string{"pause", "resume", "prefetch", "fork", "snapshot", "export"}, parts[4]), false
 }
 
 // saysNothingOfEarlierAttempts lists the refusals that show only that this attempt did nothing.
@@ -95,7 +95,7 @@ func (c *Client) retry(ctx context.Context, method, path string, header http.Hea
 	if (toGuest || makesCopies) && header.Get(headerKey) == "" {
 		header.Set(headerKey, rand.Text())
 	}
-	mayChangeState := toGuest || method != http.MethodGet
+	mayChangeState := toGuest || method != http.MethodGet && !isExport(path)
 	copyBody, canResend := bodyCopier(body)
 	// A guest's request has no series. Its id keeps a late attempt from running twice in one actor,
 	// and its revision keeps it from an actor that has been created since.

@@ -86,7 +86,7 @@ func splitActorPath(path string) (id, verb string) {
 }
 
 // buildingVerbs lists the calls whose results build on an actor's earlier work.
-var buildingVerbs = []string{"http", "pause", "fork", "snapshot"}
+var buildingVerbs = []string{"http", "pause", "fork", "snapshot", "export"}
 
 // expectRollbacks has a call expect the count that the client last saw, unless the caller has named a count. It reports whether it did.
 func (s *seen) expectRollbacks(path string, header http.Header) bool {
@@ -119,7 +119,7 @@ func (s *seen) noteRollbacks(method, path string, sent http.Header, expected boo
 		s.rollbacks.remove(id) // The caller has now been told.
 	case code == NotFound && verb == "http", madeOrDeleted:
 		s.rollbacks.remove(id) // The actor that had this count is gone.
-	case hasCount && verb == "reboot" && known && count == last+1:
+	case hasCount && (verb == "reboot" || verb == "rewind") && known && count == last+1:
 		s.rollbacks.set(id, count) // The caller has asked for this rise.
 	case hasCount && slices.Contains(buildingVerbs, verb) && (!known || sent.Get(headerExpectRollbacks) != ""):
 		s.rollbacks.set(id, count)

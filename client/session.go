@@ -39,11 +39,18 @@ type RollbackError struct {
 	Rollbacks uint64 // Rollbacks is the actor's count now.
 	// Lost has the requests that were undone, by their Torpor-Seq. It is empty if only work in the background was lost.
 	Lost []SeqRange
+	// Restores has the actor's restores from backups. Each has undone any request that came after its backup.
+	Restores []Restore
 	// Err is the error of the call that discovered the rollback. Its code is StateLost if that call was not delivered.
 	Err error
 }
 
 func (e *RollbackError) Error() string {
+	if n := len(e.Restores); n > 0 {
+		last := e.Restores[n-1]
+		return fmt.Sprintf("actor %s has been restored from the backup of %v, and has lost the requests %v and any after %d: %v",
+			e.Actor, last.Backup, e.Lost, last.LastSeq, e.Err)
+	}
 	return fmt.Sprintf("actor %s has been rolled back, and has lost the requests %v: %v", e.Actor, e.Lost, e.Err)
 }
 
@@ -53,6 +60,9 @@ func (e *RollbackError) Unwrap() error { return e.Err }
 // Undid reports whether the request that got this answer is among those lost.
 func (e *RollbackError) Undid(answer *Response) bool {
 	seq := answer.Number("Torpor-Seq")
+	if slices.ContainsFunc(e.Restores, func(r Restore) bool { return r.Undid(seq) }) {
+		return true
+	}
 	return slices.ContainsFunc(e.Lost, func(r SeqRange) bool { return uint64(r.First) <= seq && seq <= uint64(r.Last) })
 }
 
@@ -144,5 +154,7 @@ func (s *Session) do(ctx context.Context, header http.Header, call func(http.Hea
 		return nil, errors.Join(err, statusErr)
 	}
 	lost := slices.DeleteFunc(a.Lost, func(r SeqRange) bool { return uint64(r.Last) <= acceptedSeq })
-	return nil, &RollbackError{Actor: s.id, Rollbacks: a.Rollbacks, Lost: lost, Err: err}
+	// A restore raises the count of rollbacks to just below its NextSeq.
+	restores := slices.DeleteFunc(a.Restores, func(r Restore) bool { return uint64(r.NextSeq)-1 <= rollbacks })
+	return nil, &RollbackError{Actor: s.id, Rollbacks: a.Rollbacks, Lost: lost, Restores: restores, Err: err}
 }

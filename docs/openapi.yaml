@@ -211,6 +211,80 @@ paths:
                   problem: {type: string, description: Why it was not.}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/actors/{id}/rewind:
+    post:
+      summary: Take an actor back to one of its snapshots, under the same id
+      parameters:
+        - $ref: "#/components/parameters/ID"
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/ExpectRollbacks"
+        - {name: Idempotency-Key, in: header, schema: {type: string, maxLength: 128}, description: A repeat of the latest rewind does nothing.}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [snapshot]
+              properties:
+                snapshot: {$ref: "#/components/schemas/Name"}
+      responses:
+        "200":
+          description: A checkpoint with the snapshot's memory and files is complete.
+          headers:
+            Torpor-Rollbacks: {required: true, schema: {$ref: "#/components/schemas/Count"}}
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [checkpoint]
+                properties:
+                  checkpoint: {$ref: "#/components/schemas/Count"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/actors/{id}/export:
+    post:
+      summary: Read an actor as one file, with its memory, or its files alone as a tar
+      parameters:
+        - $ref: "#/components/parameters/ID"
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/ExpectRollbacks"
+        - {name: files, in: query, schema: {type: boolean}, description: Send only a tar of its files.}
+      responses:
+        "200":
+          description: The file. If it cannot be finished, the connection is reset.
+          headers:
+            Torpor-Checkpoint: {required: true, schema: {$ref: "#/components/schemas/Count"}}
+            Torpor-Rollbacks: {required: true, schema: {$ref: "#/components/schemas/Count"}}
+          content:
+            application/octet-stream:
+              schema: {type: string, format: binary}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/actors/{id}/import:
+    post:
+      summary: Make an actor from an exported one
+      parameters:
+        - $ref: "#/components/parameters/ID"
+        - {name: memory, in: query, schema: {type: boolean, default: true}, description: "With false, its command starts afresh."}
+        - {name: template, in: query, schema: {$ref: "#/components/schemas/Name"}, description: "The body is a tar, and this gives the command and limits. Without it, the call is for admins."}
+      requestBody:
+        required: true
+        content:
+          application/octet-stream:
+            schema: {type: string, format: binary}
+      responses:
+        "201":
+          description: The actor exists, and is asleep.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [id]
+                properties:
+                  id: {$ref: "#/components/schemas/Name"}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/actors/{id}/fork:
     post:
       summary: Make new actors with this one's memory, processes and files
@@ -976,7 +1050,7 @@ components:
         quotas: {$ref: "#/components/schemas/Quotas"}
         limits: {$ref: "#/components/schemas/TenantLimits"}
         full: {type: boolean, description: It stores more than its quota.}
-    EventType: {type: string, enum: [actor.created, actor.updated, actor.crashed, actor.rebooted, actor.expired, actor.deleted]}
+    EventType: {type: string, enum: [actor.created, actor.updated, actor.crashed, actor.rebooted, actor.rewound, actor.expired, actor.deleted]}
     Event:
       type: object
       required: [id, type, timestamp, data]
@@ -1031,6 +1105,16 @@ components:
         epoch: {$ref: "#/components/schemas/Count"}
         checkpoint: {$ref: "#/components/schemas/Count"}
         rollbacks: {$ref: "#/components/schemas/Count"}
+        restores:
+          type: array
+          description: The times that it was brought back from a backup. Any request between last_seq and next_seq is undone.
+          items:
+            type: object
+            required: [backup, last_seq, next_seq]
+            properties:
+              backup: {type: string, format: date-time}
+              last_seq: {$ref: "#/components/schemas/Count"}
+              next_seq: {$ref: "#/components/schemas/Count"}
         lost:
           type: array
           items:

@@ -106,6 +106,9 @@ func actorShowCommand() *cobra.Command {
 			writeLimits(w, a)
 			writeLabelling(w, a.Labelling)
 			writeUsage(w, a.Usage)
+			for _, restore := range a.Restores {
+				fmt.Fprintln(w, "It", describeRestore(restore))
+			}
 			for _, lost := range a.Lost {
 				fmt.Fprintf(w, "A crash lost requests %d to %d\n", lost.First, lost.Last)
 			}

@@ -138,13 +138,19 @@ func readBody(ctx context.Context, data string) ([]byte, error) {
 func warnOfRollback(cmd *cobra.Command, c *client.Client, id string, answer *client.Response) {
 	rollbacks := answer.Number("Torpor-Rollbacks")
 	last, known := swapSeenRollbacks(c.URL, id, rollbacks)
-	if rollbacks == 0 {
+	if rollbacks == 0 || wasAskedFor(c.URL, id, rollbacks) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(cmd.Context(), 10*time.Second)
 	defer cancel()
 	t, _ := c.Timeline(ctx, id) // If this fails, the answer is printed without a warning.
 	seq := answer.Number("Torpor-Seq")
+	for _, restore := range t.Actor.Restores {
+		if uint64(restore.NextSeq) == seq {
+			fmt.Fprintf(cmd.ErrOrStderr(), "torpor: before this request, %s %s\n", id, describeRestore(restore))
+			return
+		}
+	}
 	for _, lost := range t.Actor.Lost {
 		if uint64(lost.Last)+1 == seq {
 			fmt.Fprintf(cmd.ErrOrStderr(),
@@ -160,6 +166,11 @@ func warnOfRollback(cmd *cobra.Command, c *client.Client, id string, answer *cli
 		fmt.Fprintf(cmd.ErrOrStderr(),
 			"torpor: since your last request, %s has been rolled back or rebooted: see `torpor actor timeline %[1]s`\n", id)
 	}
+}
+
+func describeRestore(r client.Restore) string {
+	return fmt.Sprintf("was restored from the backup of %s. If it had any request after number %d, that is undone",
+		localTime(r.Backup), r.LastSeq)
 }
 
 // followsARollback reports whether a request is the first after a rollback. One that undid only the end of a request's

@@ -135,6 +135,9 @@ func describeLoss(ctx context.Context, c *client.Client, id string) string {
 	if err != nil {
 		return next
 	}
+	if n := len(a.Restores); n > 0 && uint64(a.Restores[n-1].NextSeq) == a.Rollbacks+1 { // That was its last rollback.
+		return fmt.Sprintf("%s %s. Its rollback count is now %d", id, describeRestore(a.Restores[n-1]), a.Rollbacks)
+	}
 	if n := len(a.Lost); n > 0 {
 		next = fmt.Sprintf("The last requests that it lost were %s. %s", span(a.Lost[n-1].First, a.Lost[n-1].Last), next)
 	}

@@ -40,6 +40,7 @@ that you leave out then keeps its last value.`,
 	}
 	cfg := localcluster.Config{Clean: daemon.Clean, CatchUp: catchUp, Log: newLog(), Flags: map[string]string{}}
 	cfg.Found = foundUp
+	cfg.CheckGrowth, cfg.Grow = checkGrowth, grow
 	cfg.CheckCatalog = checkCatalog
 	cfg.Stranded = server.AwaitsReadmission
 	var node daemon.Config

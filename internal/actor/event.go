@@ -11,12 +11,13 @@ const (
 	EventUpdated  EventType = "actor.updated"
 	EventCrashed  EventType = "actor.crashed"
 	EventRebooted EventType = "actor.rebooted"
+	EventRewound  EventType = "actor.rewound"
 	EventExpired  EventType = "actor.expired"
 	EventDeleted  EventType = "actor.deleted"
 )
 
 // EventTypes lists them all.
-var EventTypes = []EventType{EventCreated, EventUpdated, EventCrashed, EventRebooted, EventExpired, EventDeleted}
+var EventTypes = []EventType{EventCreated, EventUpdated, EventCrashed, EventRebooted, EventRewound, EventExpired, EventDeleted}
 
 // Event is the body of a webhook's request.
 type Event struct {

@@ -13,6 +13,10 @@ const MaxForks = 100
 type ForkTargets struct {
 	Forks    []ID
 	Snapshot string // a template's name
+	// Export, in place of those, is the random name of an export, for which the checkpoint is only pinned.
+	Export UID `json:",omitzero"`
+	// SaveOnly, in place of those, asks for nothing but the checkpoint.
+	SaveOnly bool `json:",omitempty"`
 	// Call stands for the call, and each target has it in its Origin. So a repeat can tell its own targets from another call's.
 	Call uint64 `json:",omitempty"`
 	// Limits changes the limits that each fork takes over from its source. Its Template is filled in when the forks are planned.
@@ -28,7 +32,9 @@ type Expiry struct {
 }
 
 // Empty reports whether there is nothing to make.
-func (o ForkTargets) Empty() bool { return len(o.Forks) == 0 && o.Snapshot == "" }
+func (o ForkTargets) Empty() bool {
+	return len(o.Forks) == 0 && o.Snapshot == "" && o.Export == UID{} && !o.SaveOnly
+}
 
 // Origin is where a fork or a snapshot came from. It is zero for any other actor or template.
 type Origin struct {

@@ -11,7 +11,15 @@ import (
 type Reboot struct {
 	Key     uint64   // see RebootKey
 	Command []string // as in Record
+	// Rewind, unless it is zero, gives up the files too. The actor gets a snapshot's memory and files in their place.
+	Rewind Rewind `json:",omitzero"`
 }
+
+// Rewind is the checkpoint that a snapshot keeps. Its Epoch is the number that it had as the actor's head.
+type Rewind Head
+
+// IsZero reports whether there is no rewind.
+func (r Rewind) IsZero() bool { return r.Root.IsZero() }
 
 // RebootKey returns the hash of a reboot's request id that Record.LastReboot holds. It is never zero.
 func RebootKey(requestID string) uint64 {

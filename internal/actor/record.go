@@ -42,6 +42,8 @@ type Record struct {
 	Lost []SeqRange
 	// LostPages counts the pages of earlier ranges, which the registry keeps outside the record.
 	LostPages uint64
+	// Restores has the times that the actor was brought back from a backup, oldest first.
+	Restores []Restore
 
 	Exits Exits
 	// Timeline has the actor's latest incarnations, as package timeline encodes them. No decision depends on it.

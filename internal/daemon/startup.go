@@ -357,6 +357,7 @@ func (d *daemon) startAPI(ctx context.Context) error {
 			Logs:          d.logs,
 			Build:         d.buildTemplate,
 			Base:          d.base,
+			Transfers:     transfers{d},
 			CatchUp:       d.catchUp,
 			Members:       d.members,
 			Copy:          d.copier.copy,

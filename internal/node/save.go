@@ -72,6 +72,7 @@ func (a *localActor) cut(v view) {
 		s.span.End(actor.ErrFenced)
 		return
 	}
+	a.rewindIfAsked(s)
 	s.began = time.Now()
 	s.checkpoint.Build = s.cut.Build()
 	s.checkpoint.Lasting = s.cut.Lasting()

@@ -340,6 +340,7 @@ func (e *encoder) optionalParts(r *actor.Record) {
 		e.Uint(uint64(r.Hold.Until))
 		e.Uint(uint64(r.Hold.CallsUntil))
 	}
+	e.restores(r.Restores)
 	if len(r.Open) > 0 {
 		e.Uint(tagOpen)
 		e.ranges(r.Open)
@@ -443,6 +444,8 @@ func (d *decoder) optionalPart(r *actor.Record) {
 		r.Hold.CallsUntil = int64(d.number())
 	case tagOpen:
 		r.Open = d.ranges()
+	case tagRestore:
+		r.Restores = append(r.Restores, d.restore())
 	case tagStranded:
 		r.Stranded = append(r.Stranded, d.pack(r.UID))
 	case tagCreatedBy:

@@ -16,6 +16,10 @@ import (
 // packs lists the packs that a checkpoint names. The error is actor.ErrFenced if the actor has been deleted.
 func (r *Registry) PlanFork(ctx context.Context, rec actor.Record, want actor.ForkTargets,
 	packs func(context.Context, actor.Root) ([]actor.PackID, error)) (ownership.Step, error) {
+	if want.SaveOnly {
+		return ownership.Step{Record: rec, Alive: rec.Holder, ForkPlan: new(ownership.ForkPlan)}, nil
+	}
+	forExport := want.Export != actor.UID{}
 	t, err := r.TemplateOf(ctx, rec)
 	if actor.CodeOf(err) == actor.NotFound {
 		return ownership.Step{}, actor.ErrFenced
@@ -29,7 +33,7 @@ func (r *Registry) PlanFork(ctx context.Context, rec actor.Record, want actor.Fo
 	if !actor.IsBuilders(t.Name) && !t.Ready { // A snapshot keeps its template's packs, also once that is deleted.
 		b.Stored += t.Stored
 	}
-	if b.Root.IsZero() && want.Snapshot != "" {
+	if b.Root.IsZero() && (want.Snapshot != "" || forExport) {
 		// The actor has never been saved, so its snapshot is that of its template.
 		b.Root = t.Root
 		b.Build = t.Build
@@ -42,7 +46,7 @@ func (r *Registry) PlanFork(ctx context.Context, rec actor.Record, want actor.Fo
 	if err == nil {
 		err = cmp.Or(checkForkSize(rec, b), r.CheckRoom())
 	}
-	if err == nil {
+	if err == nil && !forExport { // A tenant that is full may still take its actors out.
 		b.Admission, err = r.Tenants().admitTargets(ctx, want)
 	}
 	return ownership.Fork(rec, b), err
@@ -128,6 +132,10 @@ func forkTxn(source actor.Record, b ownership.ForkPlan, accounts Accounts) (*pb.
 		ops = append(ops, put(familyKey(t.UID), nil))
 		ops = append(ops, putTemplate(t)...)
 	}
+	if b.Export != (actor.UID{}) {
+		txn.Compare = append(txn.Compare, absent(exportKey(b.Export)))
+		ops = append(ops, beginExport(source, b)...)
+	}
 	txn.Success = folded(ops)
 	return withAdmission(txn, b.Admission), nil
 }
@@ -149,6 +157,12 @@ func putTemplate(t actor.Template) []*pb.RequestOp {
 // It says that all of them exist only once the store's catalog has them, because a fork is a checkpoint too.
 func (r *Registry) MissingForkTargets(ctx context.Context, source actor.UID,
 	want actor.ForkTargets) (rest actor.ForkTargets, from actor.Origin, err error) {
+	if want.Export != (actor.UID{}) {
+		if _, err := r.Exports().Get(ctx, want.Export); actor.CodeOf(err) != actor.NotFound {
+			return rest, from, err
+		}
+		return want, from, nil
+	}
 	rest.Call = want.Call
 	rest.Expiry = want.Expiry
 	rest.Limits = want.Limits

@@ -28,13 +28,8 @@ func (r *Registry) AddGuestTimers(ctx context.Context, activated actor.Record, c
 	}
 	// A crash may have undone a replacement that an earlier incarnation made.
 	replaced := func(t actor.Timer) bool { return t.ReplacedIn != 0 && t.ReplacedIn >= activated.Epoch }
-	// No checkpoint remembers a timer whose request a crash has undone.
-	undone := func(t actor.Timer) bool {
-		has := func(lost actor.SeqRange) bool { return lost.First <= t.Seq && t.Seq <= lost.Last }
-		return setByGuest(t) && slices.ContainsFunc(activated.Lost, has)
-	}
 	return r.changeTimers(ctx, activated, sameIncarnation, func(set *timerSet) error {
-		set.remove(undone)
+		set.remove(undoneBy(activated.Lost))
 		namesBefore, _ := set.countGuestTimers(replaced)
 		for i, t := range set.Timers {
 			named := setByGuest(t) && slices.Contains(change.Names, t.Name)

@@ -97,11 +97,19 @@ func releasePin(o actor.Origin, holder actor.UID) []*pb.RequestOp {
 
 // Unpin removes a pin unless it has a holder, and leaves Garbage for all its packs, which others may still need.
 // The pin goes first: if it stayed until they had been judged, two pins could each spare a pack for the other.
+// The error is ErrInUse if the holder is one that will leave no note when it goes.
 func (r *Registry) Unpin(ctx context.Context, id actor.PackID) error {
 	for {
 		// The transaction checks this too, but would read every holder to do so.
-		if holders, _, err := r.page(ctx, holdersOf(id), 1); err != nil || len(holders) > 0 {
+		holders, _, err := r.page(ctx, holdersOf(id), 1)
+		if err != nil || len(holders) > 0 && len(holders[0].Value) == 0 {
 			return err
+		}
+		if len(holders) > 0 {
+			if err := r.dismissIfOver(ctx, holders[0]); err != nil {
+				return err
+			}
+			continue
 		}
 		resp, err := r.read(ctx, get(pinKey(id)))
 		if err != nil || one(resp, 0) == nil {

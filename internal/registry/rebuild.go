@@ -14,8 +14,6 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
-	"github.com/torpor-dev/torpor/internal/policy/ownership"
-	"github.com/torpor-dev/torpor/internal/telemetry/timeline"
 )
 
 const (
@@ -45,6 +43,8 @@ type Source struct {
 	Without []string
 	// AcceptLoss goes on without a node's log that cannot be read, and so forgets the request ids in it.
 	AcceptLoss bool
+	// Whole says that no node has run since the source's revision. An actor that no node held then counts no rollback.
+	Whole bool
 	// Close, if set, is called once the keys are loaded. It ends the old generation, so that no old node can take a new log.
 	Close func(context.Context) error
 	// Save is called last. It puts a snapshot of the keys in the store, and returns the snapshot's revision.
@@ -187,7 +187,7 @@ func (r *Registry) load(ctx context.Context, from Source, logs oldLogs) (Content
 	if err != nil {
 		return Contents{}, err
 	}
-	rules := rebuildRules{floor: (from.Generation - 1) * GenerationSpan, now: time.Now(), logs: logs}
+	rules := rebuildRules{floor: (from.Generation - 1) * GenerationSpan, now: time.Now(), logs: logs, whole: from.Whole}
 	writing, ctx := errgroup.WithContext(ctx)
 	writing.SetLimit(loadsAtOnce)
 	batch := do(put(floorKey, []byte(be64(rules.floor))))
@@ -279,6 +279,8 @@ type rebuildRules struct {
 	// stores collects the store servers, which are written last.
 	stores []actor.StoreServer
 	logs   oldLogs
+	whole  bool      // whole is as in Source.
+	backup time.Time // backup is set if the keys are from the backup of that time.
 }
 
 // apply returns the write for one key, or nil if the key is dropped.
@@ -299,8 +301,7 @@ func (p *rebuildRules) apply(c Change) (*pb.RequestOp, error) {
 		if rec.Held() {
 			p.logs.held[rec.Holder] = append(p.logs.held[rec.Holder], rec)
 		}
-		rebuilt := timeline.Rebuilt(rec, ownership.Rebuild(rec, p.floor), p.now)
-		return put(c.Key, encodeRecord(rebuilt, stamp{})), err
+		return put(c.Key, encodeRecord(p.record(rec), stamp{})), err
 
 	case is(logPrefix):
 		p.logs.keys[c.Key] = kv
@@ -308,6 +309,7 @@ func (p *rebuildRules) apply(c Change) (*pb.RequestOp, error) {
 
 	case is(templatePrefix):
 		p.Templates++
+	case p.whole && (is(timersPrefix) || is(expiringPrefix) || is(labellingPrefix)): // No expiry has been put off since.
 
 	case is(timersPrefix):
 		// A timer may have been put off since, and then it must not delete the actor.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node/peer"
@@ -58,8 +59,21 @@ func (r *Router) Fork(ctx context.Context, req *Request) (Forked, error) {
 		cmp.Or(checkErr, errors.New("something else was done to those names meanwhile")))
 }
 
+// Save returns once an actor's head holds all the requests that came before. It is a fork that makes nothing.
+func (r *Router) Save(ctx context.Context, id actor.ID, within time.Duration) error {
+	req := &Request{ID: id, Kind: peer.Fork, Arrived: time.Now(), Wait: within}
+	req.ForkTargets.SaveOnly = true
+	return r.Do(ctx, req, func(peer.Event) error { return nil })
+}
+
 // prepareFork leaves out the targets that exist already. If no node holds the actor, it makes the rest itself.
 func (rr *routedRequest) prepareFork(ctx context.Context, rec actor.Record) (nextStep, error) {
+	switch {
+	case rr.ForkTargets.SaveOnly && rec.Held():
+		return sendAttempt, nil
+	case rr.ForkTargets.SaveOnly:
+		return finished, nil
+	}
 	missing, _, err := rr.router.cfg.Forks.MissingForkTargets(ctx, rec.UID, rr.ForkTargets)
 	switch {
 	case err != nil:

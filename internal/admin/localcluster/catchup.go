@@ -29,6 +29,9 @@ func (r *run) startStoreAndCatchUp(ctx, starting context.Context) error {
 		if err := r.startRole(starting, RoleStore); err != nil || r.CatchUp == nil {
 			return err
 		}
+		if r.layout.Growing {
+			return r.grow(ctx)
+		}
 		return r.CatchUp(ctx, r.Config, r.keys, r.processes)
 	}
 	watched, stop := context.WithCancelCause(ctx)

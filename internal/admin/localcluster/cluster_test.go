@@ -96,7 +96,7 @@ func TestReshapeLeavesNoDataBehind(t *testing.T) {
 		{[]Config{{Nodes: 2}}, "2 3 4"},
 		{[]Config{{Nodes: 3, Store: "/s"}}, "3 3 0"},
 		{[]Config{{Nodes: 3}, {Nodes: 6}, {Nodes: 2}}, "2 3 6"},
-		{[]Config{{Nodes: 1}, {Nodes: 3}}, "made with --nodes 1"},
+		{[]Config{{Nodes: 1}, {Nodes: 3}, {Nodes: 1}}, "made with --nodes 3"},
 		{[]Config{{Nodes: 3}, {Nodes: 1}}, "made with --nodes 3"},
 		{[]Config{{Nodes: 3}, {Nodes: 3, Store: "/s"}}, "made with --store"},
 		{[]Config{{Nodes: 3}, {Nodes: 3, Netns: true}}, "made with --netns=false"},

@@ -25,6 +25,8 @@ type layout struct {
 	Nodes  int    `json:"nodes"`
 	Stores int    `json:"stores"`
 	Store  string `json:"store,omitempty"`
+	// Growing is set while the data of what was a single node may not yet be in the members and the store servers.
+	Growing bool `json:"growing,omitempty"`
 	// Subnet is set if each process has a network namespace.
 	Subnet subnet `json:"subnet,omitzero"`
 	// Ports has each process's first internal port, and Routers has the port of each node's HTTP API.
@@ -64,7 +66,7 @@ func (l *layout) reshape(cfg Config) error {
 	switch {
 	case !l.Served:
 		l.Stores = 0
-	case (l.Nodes == 1) != (cfg.Nodes == 1):
+	case l.Nodes > 1 && cfg.Nodes == 1:
 		return fmt.Errorf("%s was made with --nodes %d, and one node keeps its data in another form than several: %s", cfg.Dir, l.Nodes, remedy)
 	case l.Store != cfg.Store:
 		return fmt.Errorf("%s was made with --store=%q, which holds its checkpoints: %s", cfg.Dir, l.Store, remedy)

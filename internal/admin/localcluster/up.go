@@ -42,6 +42,10 @@ type Config struct {
 	CatchUp func(context.Context, Config, *trust.Keys, []Process) error
 	// Found founds a cluster of several nodes. It is called after CatchUp, and only if the cluster has never served.
 	Found func(context.Context, Config, *trust.Keys, []Process) error
+	// CheckGrowth returns nil if the cluster of one node that has this store can become one of several.
+	CheckGrowth func(ctx context.Context, keys *trust.Keys, store string) error
+	// Grow then takes the place of CatchUp. It reports whether LoneStore may be deleted.
+	Grow func(context.Context, Config, *trust.Keys, []Process) (moved bool, err error)
 	// CheckCatalog returns nil if the store could rebuild the registry. It must not need the members.
 	CheckCatalog func(context.Context, Config, *trust.Keys, []Process) error
 }
@@ -117,7 +121,7 @@ func (r *run) clearLastRun() (err error) {
 
 // prepare settles the layout and the secret, and makes them durable before any process depends on them.
 func (r *run) prepare(claims *claims) (token string, err error) {
-	if err := refuseUnfinishedChange(r.Dir); err != nil {
+	if err := errors.Join(refuseUnfinishedChange(r.Dir), refuseUnfinishedRestore(r.Dir)); err != nil {
 		return "", err
 	}
 	keys, err := readOrMakeSecret(SecretPath(r.Dir))
@@ -128,6 +132,9 @@ func (r *run) prepare(claims *claims) (token string, err error) {
 		r.Log.Warn("the store may refuse this secret", "file", SecretPath(r.Dir), "error", mark)
 	}
 	r.keys = keys
+	if err := r.beginGrowth(); err != nil {
+		return "", err
+	}
 	if err := r.layout.reshape(r.Config); err != nil {
 		return "", err
 	}

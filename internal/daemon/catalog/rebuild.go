@@ -29,6 +29,8 @@ type Rebuild struct {
 	Registry *registry.Registry
 	// AcceptLoss rebuilds from the last revision before a broken part of the catalog, and without any server that does not answer.
 	AcceptLoss bool
+	// Whole is passed on in the registry.Source.
+	Whole bool
 	// Without has the names or addresses of the store servers that the operator knows to be absent.
 	Without []string
 	// FindServers, if set, gives the store all the servers that may have a part of the catalog, and reports whether they have changed.
@@ -219,6 +221,7 @@ func (b Rebuild) Run(ctx context.Context) (report Report, err error) {
 		Locate:     b.Locate,
 		Without:    b.Without,
 		AcceptLoss: b.AcceptLoss,
+		Whole:      b.Whole,
 		Close:      func(ctx context.Context) error { return b.close(ctx, end, found.Generation, report.Generation) },
 		Save:       save,
 	}

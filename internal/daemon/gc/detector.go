@@ -1,7 +1,9 @@
 package gc
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -48,7 +50,11 @@ func NewDetector(reg *registry.Registry, st store.Store, key *checkpoint.Key) *D
 // counts as live. So do those of owners that the registry never knew, or may have forgotten in a rebuild.
 func (d *Detector) Dead(ctx context.Context, id actor.PackID) (bool, error) {
 	// The head must be read before the pins, for the reason that unneeded gives.
-	if dropped, err := d.dropped(ctx, id); err != nil || !dropped {
+	o, err := d.owner(ctx, id.Owner)
+	if err != nil {
+		return false, err
+	}
+	if dropped, err := d.dropped(ctx, o, id); err != nil || !dropped {
 		return false, err
 	}
 	free, err := d.registry.Unpinned(ctx, id.Owner, []actor.PackID{id})
@@ -56,18 +62,15 @@ func (d *Detector) Dead(ctx context.Context, id actor.PackID) (bool, error) {
 		return false, err
 	}
 	// A registry that was rebuilt from the store's catalog must find the pack dead too, so the catalog must have all that was read.
-	if err := awaitFinal(ctx, d.registry, d.Proof, 0); err != nil {
-		return false, err
+	err = cmp.Or(checkNoRewind(ctx, d.registry, o.Actor), awaitFinal(ctx, d.registry, d.Proof, 0))
+	if errors.Is(err, registry.ErrInUse) {
+		return false, nil
 	}
-	return true, nil
+	return err == nil, err
 }
 
 // dropped reports whether the pack's owner has no more use for it.
-func (d *Detector) dropped(ctx context.Context, id actor.PackID) (bool, error) {
-	o, err := d.owner(ctx, id.Owner)
-	if err != nil {
-		return false, err
-	}
+func (d *Detector) dropped(ctx context.Context, o *owner, id actor.PackID) (bool, error) {
 	var root actor.Root
 	switch {
 	case o.Template != nil:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/registry"
@@ -23,6 +24,9 @@ type Proof struct {
 	// Check reads the store, and returns nil only if the registry has all that the store's catalog has.
 	Check func(context.Context) error
 
+	// freeOfBackups is a revision whose garbage no backup needs.
+	freeOfBackups atomic.Int64
+
 	mu   sync.Mutex // mu is held during a check, so that those who wait share it.
 	mark int64      // mark is how far the catalog had come before the latest check began.
 	at   time.Time  // at is when that check ended.
@@ -31,8 +35,11 @@ type Proof struct {
 
 // awaitFinal returns nil once what reg said at a revision is final: the store's catalog has that revision,
 // and a check that began afterwards has passed. A revision of 0 means the registry's revision now.
-// The proof is nil only in tests that have no catalog in their store.
+// The proof is nil only in tests that have no catalog in their store. The error may be registry.ErrInUse.
 func awaitFinal(ctx context.Context, reg *registry.Registry, proof *Proof, revision int64) error {
+	if err := checkNoBackup(ctx, reg, proof, revision); err != nil {
+		return err
+	}
 	if err := reg.AwaitCatalog(ctx, revision, true); err != nil {
 		return err
 	}

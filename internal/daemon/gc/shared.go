@@ -59,6 +59,9 @@ func (c *collector) unneeded(ctx context.Context, g actor.Garbage, packs []actor
 	}
 	lent, err = c.Registry.Unpinned(ctx, g.Owner, lent)
 	if err == nil && len(lent) > 0 {
+		err = checkNoRewind(ctx, c.Registry, o.Actor)
+	}
+	if err == nil && len(lent) > 0 {
 		// The head and the pins that we read may be newer than the note.
 		err = awaitFinal(ctx, c.Registry, c.Proof, 0)
 	}

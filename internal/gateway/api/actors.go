@@ -36,6 +36,7 @@ type actorJSON struct {
 	Checkpoint actor.Epoch       `json:"checkpoint"`
 	Rollbacks  uint64            `json:"rollbacks"`
 	Lost       []actor.SeqRange  `json:"lost"`
+	Restores   []actor.Restore   `json:"restores,omitempty"`
 	Group      []string          `json:"group"`
 	CrashLoop  *crashLoopJSON    `json:"crash_loop,omitempty"`
 	Build      string            `json:"build,omitempty"`
@@ -85,6 +86,7 @@ func (s *server) describe(ctx context.Context, recs ...actor.Record) []actorJSON
 			Checkpoint: rec.Complete(mark),
 			Rollbacks:  rec.Rollbacks,
 			Lost:       append([]actor.SeqRange{}, rec.Lost...),
+			Restores:   rec.Restores,
 			Tenant:     s.Registry.Tenants().Known().Of(rec.ID).Name,
 			Created:    actor.DateOf(rec.Born),
 			Usage:      rec.Usage.Report(),

@@ -62,6 +62,8 @@ type Config struct {
 	Build func(ctx context.Context, name string, req actor.TemplateRequest, tar io.Reader) (actor.Template, error)
 	// Base makes the ready-made template. It may be nil.
 	Base *base.Maker
+	// Transfers does the work of exports and imports.
+	Transfers Transfers
 	// Copy returns once an owner has its copy of a template.
 	Copy func(context.Context, registry.CopyNeeded) error
 	// DialFor is e2b.Config.DialFor. CheckEgress refuses a HOST:PORT that some --allow-egress entries can never allow.
@@ -114,8 +116,11 @@ func New(cfg Config) http.Handler {
 	s.handle("POST /v1/actors/{id}/resume", owners, s.resume, "node")
 	s.handle("POST /v1/actors/{id}/prefetch", owners, s.withRegistryTimeout(s.prefetch))
 	s.handle("POST /v1/actors/{id}/reboot", owners, s.reboot, "rescue", "build")
+	s.handle("POST /v1/actors/{id}/rewind", owners, s.rewind, aBody)
 	s.handle("POST /v1/actors/{id}/fork", owners, s.fork, aBody)
 	s.handle("POST /v1/actors/{id}/snapshot", owners, s.snapshot, aBody)
+	s.handle("POST /v1/actors/{id}/export", owners, s.export, "files")
+	s.handle("POST /v1/actors/{id}/import", importers, s.importActor, aBody, "memory", "template")
 	s.handle("GET /v1/actors/{id}/timers", owners, s.withRegistryTimeout(s.listTimers))
 	s.handle("DELETE /v1/actors/{id}/timers/{name}", owners, s.withRegistryTimeout(s.deleteTimer))
 

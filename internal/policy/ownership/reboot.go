@@ -12,6 +12,7 @@ import (
 //
 // Preconditions: c.Build == ""; c.Seq == r.Seq.
 func Reboot(r actor.Record, c Checkpoint, by actor.Reboot) Step {
+	undone := c.Open
 	c.Open = nil
 	c.Busy = false
 	s := CommitAndRelease(r, c)
@@ -20,6 +21,9 @@ func Reboot(r actor.Record, c Checkpoint, by actor.Reboot) Step {
 	s.Record.Exits = actor.Exits{}
 	s.Record.LastReboot = by.Key
 	s.Record.Command = by.Command
+	if !by.Rewind.IsZero() {
+		return rewound(s, by.Rewind, undone)
+	}
 	return s
 }
 

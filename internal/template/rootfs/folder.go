@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/agent/inode"
 	"github.com/torpor-dev/torpor/internal/support/tarstream"
 )
 
@@ -94,7 +93,7 @@ func addTree(out *output, src, dst string, edit func(*tar.Header) error) error {
 		defer root.Close()
 		open = root.Open
 	}
-	firstName := map[inode.ID]string{}
+	links := hardLinks{}
 	return filepath.Walk(src, func(file string, info fs.FileInfo, err error) error {
 		if err != nil || info.Mode()&fs.ModeSocket != 0 {
 			// A socket is left out, since a tar cannot hold one.
@@ -109,14 +108,7 @@ func addTree(out *output, src, dst string, edit func(*tar.Header) error) error {
 			return fmt.Errorf("read %s: %w", file, err)
 		}
 		h.Name = path.Join(".", tarstream.Clean(dst), rel)
-		if id, linked := inode.Of(info); linked {
-			if first, ok := firstName[id]; ok {
-				h.Typeflag = tar.TypeLink
-				h.Linkname = first
-			} else {
-				firstName[id] = h.Name
-			}
-		}
+		links.note(h, info)
 		if err := edit(h); err != nil {
 			return err
 		}

@@ -1,0 +1,21 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"net/http"
+)
+
+// Rewound is the outcome of a rewind.
+type Rewound struct {
+	// Checkpoint is a new one, which holds the snapshot's memory and files.
+	Checkpoint uint64 `json:"checkpoint"`
+	Rollbacks  uint64 `json:"rollbacks"`
+}
+
+// Rewind takes an actor back to a snapshot that was made of it. It keeps its id, URLs, tokens and limits.
+// That counts as a rollback, and the ids of the requests that it undoes stay spent. A client that retries rewinds only once.
+func (c *Client) Rewind(ctx context.Context, id, snapshot string) (Rewound, error) {
+	f, err := c.fork(ctx, actorPath(id)+"/rewind", http.Header{headerKey: {rand.Text()}}, map[string]any{"snapshot": snapshot})
+	return Rewound(f), err
+}

@@ -1,0 +1,138 @@
+//go:build linux
+
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/internal/daemon/backup"
+	"github.com/torpor-dev/torpor/internal/daemon/catalog"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
+	"github.com/torpor-dev/torpor/internal/storage/datakey"
+	"github.com/torpor-dev/torpor/internal/storage/store"
+	"github.com/torpor-dev/torpor/internal/storage/store/roster"
+)
+
+func init() { register("backup", backupRestoreCommand) }
+
+func backupRestoreCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "restore DEST (--dir NEW | --join HOST[:PORT]) --secret-file FILE",
+		Short: "Fill an empty cluster from a backup",
+		Long: `Fill an empty cluster from a backup. It needs the secret of the cluster that was backed up.
+
+With --dir it fills an empty folder, for "torpor up" with any number of nodes.
+With --join, start the registry's members and the store servers first, on empty folders, and
+the nodes afterwards. The join file must name the new store servers, unless you give --store.
+If it is interrupted, run it again. docs/backup.md has the details.`,
+		Example: "  torpor backup restore /mnt/backups/torpor --dir /var/lib/torpor --secret-file ~/secret",
+	}
+	access := directAccessFlags(cmd)
+	cmd.Flags().Lookup("dir").Usage = "an empty `folder` for the new cluster"
+	access.storeFlag(cmd)
+	access.founding = true
+	joinFile := addJoinFileFlag(cmd)
+	name := backupNameFlag(cmd)
+	return withBackupProgress(cmd, "restore", func(ctx context.Context, dest string, p *backup.Progress) (_ result, _ []string, err error) {
+		if err := cmp.Or(localcluster.CheckRestorable(access.dir), access.resolveNew(cmd)); err != nil {
+			return result{}, nil, err
+		}
+		d, err := openDestination(ctx, dest, access.keys)
+		if err != nil {
+			return result{}, nil, err
+		}
+		defer d.Store.Close()
+		s, err := d.Find(ctx, *name)
+		if err != nil {
+			return result{}, nil, err
+		}
+		fill := func(st store.ObjectStore) (err error) {
+			s.Damaged, err = d.Restore(ctx, s, st, p)
+			return err
+		}
+		next := "Start the nodes"
+		if access.dir != "" {
+			next = "Start it with: torpor up --dir " + shellWord(access.dir)
+			err = access.restoreToFolder(cmd, fill)
+		} else {
+			err = access.restoreToCluster(ctx, joinFile.path(), d.Key, fill)
+		}
+		return says(s, "Restored backup %s, with %d actors and %d templates. %s", s.Name, s.Actors, s.Templates, next), s.Damaged, err
+	})
+}
+
+// resolveNew is resolve for a --dir that holds no cluster yet.
+func (access *directAccess) resolveNew(cmd *cobra.Command) (err error) {
+	if access.dir == "" || len(access.join) > 0 {
+		return access.resolve(cmd)
+	}
+	access.keys, err = access.readSecret()
+	return err
+}
+
+// restoreToFolder makes --dir the folder of a cluster of one node, which has lost its registry.
+func (access *directAccess) restoreToFolder(cmd *cobra.Command, fill func(store.ObjectStore) error) (err error) {
+	secret := []byte(os.Getenv("TORPOR_SECRET"))
+	if file, _ := cmd.Flags().GetString("secret-file"); file != "" {
+		secret, err = os.ReadFile(file)
+	}
+	if err == nil && access.store != "" && !strings.Contains(access.store, "://") {
+		access.store, err = filepath.Abs(access.store)
+	}
+	if err != nil {
+		return err
+	}
+	return localcluster.Restore(access.dir, access.store, secret, func(where string) error {
+		st, err := store.Find(cmd.Context(), where)
+		if err != nil {
+			return err
+		}
+		defer st.Close()
+		return fill(st)
+	})
+}
+
+// restoreToCluster fills the store of the members that --join names, and rebuilds their registry.
+func (access *directAccess) restoreToCluster(ctx context.Context, joinPath string, key *checkpoint.Key,
+	fill func(store.ObjectStore) error) error {
+	if joinPath == "" {
+		return errors.New("give --join-file, or --secret-file")
+	}
+	file, err := roster.ReadJoinFile(joinPath)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	id := datakey.ClusterOf(key)
+	if file.Cluster != "" && file.Cluster != id {
+		return fmt.Errorf("it is of the cluster %s, and %s names %s", id, joinPath, file.Cluster)
+	}
+	access.named = file.Servers
+	return access.withStore(ctx, newLog(), func(b catalog.Rebuild) error {
+		b.Key = key
+		b.ServerWait = quorumWait
+		if founded, err := datakey.ClusterID(ctx, b.Registry); err != nil || founded != "" && !b.Registry.HalfRebuilt() {
+			return cmp.Or(err, errors.New("the registry has a cluster already: a restore needs members with empty folders"))
+		}
+		if err := cmp.Or(b.AwaitServers(ctx), roster.AmendJoinFile(joinPath, roster.JoinFile{Cluster: id})); err != nil {
+			return err
+		}
+		err := fill(b.Store)
+		if errors.Is(err, backup.ErrHasCluster) {
+			return fmt.Errorf("%w\nIf an earlier restore has filled it, finish that with `torpor registry rebuild`", err)
+		}
+		if err == nil {
+			_, err = b.Run(ctx)
+		}
+		return err
+	})
+}

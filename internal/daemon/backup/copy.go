@@ -1,0 +1,228 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
+	"github.com/torpor-dev/torpor/internal/storage/store"
+	"github.com/torpor-dev/torpor/internal/support/wait"
+)
+
+// These are judgements. packsAtOnce keeps 1 Gbit/s busy if a put takes a quarter of a second.
+const (
+	checkpointsAtOnce = 16
+	packsAtOnce       = 8
+	// A call that fails is tried again for this long, which outlasts the restart of a server.
+	retryFor = 30 * time.Second
+)
+
+// A copier copies checkpoints from one store to another, and each pack only once. It is safe for concurrent use.
+type copier struct {
+	from     store.Store
+	to       store.Store // to is nil if the packs are only to be checked.
+	key      *pack.Key
+	progress *Progress
+	// pace, if set, is called after each copy with its size. It may wait.
+	pace func(ctx context.Context, bytes int) error
+	// reread has a pack that the target has already read back, and replaced if it is damaged.
+	reread bool
+
+	turns   chan struct{} // turns has a value for each pack that is in RAM.
+	flights singleflight.Group
+
+	mu sync.Mutex
+	// has lists the packs that the target has. Those that have been asked for are true.
+	has     map[actor.PackID]bool
+	damaged map[string]error
+}
+
+func newCopier(from, to store.Store, key *pack.Key, p *Progress) *copier {
+	return &copier{
+		from: from, to: to, key: key, progress: p,
+		turns: make(chan struct{}, packsAtOnce),
+		has:   map[actor.PackID]bool{}, damaged: map[string]error{},
+	}
+}
+
+// copyAll copies some checkpoints, and counts them in the progress.
+func (c *copier) copyAll(ctx context.Context, all []registry.Named) error {
+	c.progress.Total.Add(int64(len(all)))
+	return inParallel(ctx, all, checkpointsAtOnce, func(ctx context.Context, n registry.Named) error {
+		defer c.progress.Done.Add(1)
+		return c.copyCheckpoint(ctx, n)
+	})
+}
+
+// copyCheckpoint copies all that can be read of a checkpoint. Damage is noted, and is no error.
+func (c *copier) copyCheckpoint(ctx context.Context, n registry.Named) error {
+	packs, err := c.packsOf(ctx, n.Root)
+	if err != nil {
+		return c.excuseDamage(n.What, err)
+	}
+	return c.copyPacks(ctx, n.What, packs)
+}
+
+// packsOf reads a manifest from the target if that has it, so that an actor which has not changed costs the source nothing.
+func (c *copier) packsOf(ctx context.Context, root actor.Root) (packs []actor.PackID, err error) {
+	if _, listed := c.look(root.Pack); listed && c.to != nil {
+		if packs, err = checkpoint.Packs(ctx, c.to, c.key, root); err == nil {
+			return packs, nil
+		}
+	}
+	err = patiently(ctx, func() error {
+		packs, err = checkpoint.Packs(ctx, c.from, c.key, root)
+		return err
+	})
+	return packs, err
+}
+
+func (c *copier) copyPacks(ctx context.Context, what string, packs []actor.PackID) error {
+	return inParallel(ctx, packs, packsAtOnce, func(ctx context.Context, id actor.PackID) error {
+		return c.excuseDamage(what, c.copyPack(ctx, id))
+	})
+}
+
+// copyBuilds copies the sandbox builds that a listing of the source has.
+func (c *copier) copyBuilds(ctx context.Context, source store.ObjectStore) error {
+	objects, err := source.Objects(ctx)
+	if err != nil {
+		return err
+	}
+	return c.copyPacks(ctx, "a sandbox build", packsHolding(ofKinds(objects, store.KindBuild)))
+}
+
+func packsHolding(objects []store.Object) (packs []actor.PackID) {
+	for _, o := range objects {
+		packs = append(packs, o.ID())
+	}
+	return packs
+}
+
+// copyPack returns once the target has a pack.
+func (c *copier) copyPack(ctx context.Context, id actor.PackID) error {
+	if done, _ := c.look(id); done {
+		return nil
+	}
+	_, err, _ := c.flights.Do(id.FileName(), func() (any, error) {
+		if err := c.copyUnlessThere(ctx, id); err != nil {
+			return nil, err
+		}
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.has[id] = true
+		return nil, nil
+	})
+	return err
+}
+
+func (c *copier) look(id actor.PackID) (done, listed bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	done, listed = c.has[id]
+	return done, listed
+}
+
+func (c *copier) copyUnlessThere(ctx context.Context, id actor.PackID) error {
+	done, listed := c.look(id)
+	if done || listed && !c.reread {
+		return nil
+	}
+	c.turns <- struct{}{}
+	defer func() { <-c.turns }()
+	if listed {
+		if _, err := c.read(ctx, c.to, id); !isLost(err) {
+			return err
+		}
+	}
+	data, err := c.read(ctx, c.from, id)
+	if err == nil && listed {
+		_, err = c.to.Delete(ctx, id)
+	}
+	if err == nil && c.to != nil {
+		err = patiently(ctx, func() error { return c.to.Put(ctx, id, data) })
+	}
+	if err != nil {
+		return err
+	}
+	c.progress.Bytes.Add(int64(len(data)))
+	if c.pace == nil {
+		return nil
+	}
+	return c.pace(ctx, len(data))
+}
+
+// read returns a whole pack, from a copy that is sound.
+func (c *copier) read(ctx context.Context, st store.Store, id actor.PackID) (data []byte, err error) {
+	err = patiently(ctx, func() error {
+		data, err = st.Read(ctx, id, 0, -1, func(data []byte) error { return c.key.CheckWhole(id, data, store.IsObject(id)) })
+		return err
+	})
+	if errors.Is(err, store.ErrNotFound) {
+		err = fmt.Errorf("%w: %s", err, id)
+	}
+	return data, err
+}
+
+// excuseDamage notes an error that means damage, and returns any other.
+func (c *copier) excuseDamage(what string, err error) error {
+	if !isLost(err) {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.damaged[what] = err
+	return nil
+}
+
+// damage returns a line for each checkpoint that could not be read whole.
+func (c *copier) damage() (lines []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for what, err := range c.damaged {
+		lines = append(lines, fmt.Sprintf("%s: %v", what, err))
+	}
+	slices.Sort(lines)
+	return lines
+}
+
+func isLost(err error) bool {
+	return errors.Is(err, store.ErrNotFound) || errors.Is(err, actor.ErrDamaged)
+}
+
+// patiently repeats a call to a store for retryFor, unless it fails for good.
+func patiently(ctx context.Context, call func() error) error {
+	began := time.Now()
+	for pause := 100 * time.Millisecond; ; pause *= 2 {
+		err := call()
+		refusal, _ := errors.AsType[*actor.StoreError](err)
+		isFinal := isLost(err) || errors.Is(err, store.ErrTaken) || refusal != nil && refusal.Cause == actor.StoreFull
+		if err == nil || isFinal || time.Since(began) > retryFor || wait.Sleep(ctx, pause) != nil {
+			return err
+		}
+	}
+}
+
+// inParallel calls do for each item, for so many at a time. It stops at the first error.
+func inParallel[T any](ctx context.Context, items []T, atOnce int, do func(context.Context, T) error) error {
+	work, working := errgroup.WithContext(ctx)
+	work.SetLimit(atOnce)
+	for _, item := range items {
+		if working.Err() != nil {
+			break
+		}
+		work.Go(func() error { return do(working, item) })
+	}
+	return cmp.Or(work.Wait(), context.Cause(ctx))
+}

@@ -1,0 +1,242 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/auth/trust"
+	"github.com/torpor-dev/torpor/internal/daemon/catalog"
+	"github.com/torpor-dev/torpor/internal/policy/iopriority"
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
+	"github.com/torpor-dev/torpor/internal/storage/datakey"
+	"github.com/torpor-dev/torpor/internal/storage/store"
+	"github.com/torpor-dev/torpor/internal/support/wait"
+)
+
+// These are judgements.
+const (
+	// advanceEvery is how often a backup lets garbage go, and shows that it is alive.
+	advanceEvery = time.Second
+	notesPerPage = 1000
+)
+
+// Source is a running cluster.
+type Source struct {
+	Registry *registry.Registry
+	Store    store.ObjectStore
+	// Packs reads any pack, wherever it is kept.
+	Packs store.Store
+	Keys  *trust.Keys
+}
+
+// Options are the ways in which backups differ.
+type Options struct {
+	// Reread also reads the packs that the destination has already, and replaces any that are damaged.
+	Reread bool
+	// Rate is the most bytes that are copied in a second. Zero is no limit.
+	Rate int64
+}
+
+// Create adds a backup to a destination, which may be empty.
+//
+// It has the actors that are at work saved, has the collector keep all garbage, and only then reads the registry from the catalog.
+// So every pack that those keys name is there to be copied, however long that takes.
+func Create(ctx context.Context, from Source, to store.Scanner, o Options, p *Progress) (s Summary, _ error) {
+	ctx, cancel := context.WithCancelCause(iopriority.With(ctx, iopriority.Background))
+	defer cancel(nil)
+	s.Began = time.Now().UTC().Truncate(time.Second)
+	d, err := prepare(ctx, from, to)
+	if err != nil {
+		return s, err
+	}
+	endTurn, err := d.takeTurn(ctx, toCreate, cancel)
+	if err != nil {
+		return s, err
+	}
+	defer endTurn()
+	c := newCopier(from.Packs, to, d.Key, p)
+	c.reread = o.Reread
+	if o.Rate > 0 {
+		limiter := rate.NewLimiter(rate.Limit(o.Rate), pack.Size)
+		c.pace = func(ctx context.Context, bytes int) error { return limiter.WaitN(ctx, min(bytes, pack.Size)) }
+	}
+	if c.has, err = d.stock(ctx); err != nil {
+		return s, err
+	}
+	if s.Unsaved, err = saveHeld(ctx, from); err != nil {
+		return s, err
+	}
+
+	guard, err := from.Registry.GuardBackup(ctx)
+	if err != nil {
+		return s, err
+	}
+	defer tidy(ctx, guard.End)
+	if err := d.putKeys(ctx, from, &s); err != nil {
+		return s, fmt.Errorf("copy the registry: %w", err)
+	}
+	var all []registry.Named
+	if all, s.Contents, err = d.checkpoints(ctx, s); err != nil {
+		return s, err
+	}
+	if err := cmp.Or(c.copyGuarded(ctx, from, guard, all), context.Cause(ctx)); err != nil {
+		return s, err
+	}
+	return d.finish(ctx, s, c)
+}
+
+// tidy makes a last call, even if ctx has ended. What it fails to remove runs out by itself.
+func tidy(ctx context.Context, remove func(context.Context) error) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
+	defer cancel()
+	_ = remove(ctx)
+}
+
+// prepare sees that a destination is this cluster's, and that the cluster's present secret opens it, and no earlier one.
+func prepare(ctx context.Context, from Source, to store.Scanner) (d Destination, err error) {
+	d.Store = to
+	if d.Key, err = datakey.Load(ctx, from.Store, from.Keys); err != nil {
+		return d, err
+	}
+	own, err := datakey.Wrappings(ctx, from.Store, from.Keys, d.Key)
+	if err != nil {
+		return d, err
+	}
+	objects, err := listDestination(ctx, to)
+	if err != nil {
+		return d, err
+	}
+	wrapping := own[len(own)-1]
+	earlier := slices.DeleteFunc(ofKinds(objects, store.KindKey), func(o store.Object) bool { return o == wrapping })
+	if slices.ContainsFunc(earlier, func(o store.Object) bool { return o.DataKeyID() != wrapping.DataKeyID() }) {
+		return d, errors.New("it holds the backups of another cluster: give each cluster a folder or a prefix of its own")
+	}
+	c := newCopier(from.Store, to, d.Key, new(Progress))
+	c.has[wrapping.ID()] = false
+	c.reread = true
+	if err := errors.Join(store.MarkFormat(ctx, to), c.copyPack(ctx, wrapping.ID())); err != nil {
+		return d, err
+	}
+	return d, d.delete(ctx, packsHolding(earlier))
+}
+
+// stock lists the packs and objects that a destination has. Each is false.
+func (d Destination) stock(ctx context.Context) (map[actor.PackID]bool, error) {
+	has := map[actor.PackID]bool{}
+	objects, err := d.Store.Objects(ctx)
+	for _, o := range objects {
+		has[o.ID()] = false
+	}
+	return has, errors.Join(err, d.Store.Scan(ctx, func(id actor.PackID) error {
+		has[id] = false
+		return nil
+	}))
+}
+
+// putKeys copies the registry, as it is at one revision during the call, and names the backup.
+func (d Destination) putKeys(ctx context.Context, from Source, s *Summary) error {
+	if err := from.Registry.AwaitCatalog(ctx, 0, true); err != nil {
+		return err
+	}
+	const tries = 5 // A try fails if the catalog gets a new snapshot meanwhile.
+	for try := 1; ; try++ {
+		objects, err := d.Store.Objects(ctx)
+		if err != nil {
+			return err
+		}
+		number := uint64(s.Began.Unix())
+		for _, o := range ofKinds(objects, store.KindPart) {
+			number = max(number, o.Number>>pageBits+1)
+		}
+		found, err := catalog.Catalog{Store: from.Store, Key: d.Key}.Read(ctx)
+		if err != nil {
+			return err
+		}
+		s.Name = nameOf(number)
+		s.Cluster = found.Cluster
+		s.Generation, s.Revision = found.Generation, found.Revision
+		if s.Pages, err = d.catalog().PutPages(ctx, number<<pageBits, found.Each); !errors.Is(err, store.ErrNotFound) || try == tries {
+			return err
+		}
+	}
+}
+
+// copyGuarded copies every checkpoint and sandbox build. Those of owners that have made garbage go first, so that it need not be kept long.
+func (c *copier) copyGuarded(ctx context.Context, from Source, guard registry.BackupGuard, all []registry.Named) error {
+	var helpers sync.WaitGroup
+	defer helpers.Wait()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	repeat := func(step func() error) {
+		for wait.Sleep(ctx, advanceEvery) == nil {
+			if err := step(); err != nil {
+				cancel(err)
+			}
+		}
+	}
+	waiting := map[actor.UID]*registry.Named{}
+	for i, n := range all {
+		waiting[n.Owner] = &all[i]
+	}
+	var copied atomic.Int64
+	helpers.Go(func() { repeat(func() error { return c.copyAheadOfCollector(ctx, from.Registry, waiting, &copied) }) })
+	helpers.Go(func() { repeat(func() error { return guard.Advance(ctx, copied.Load()) }) })
+	err := errors.Join(c.copyBuilds(ctx, from.Store), c.copyAll(ctx, all))
+	return cmp.Or(context.Cause(ctx), err)
+}
+
+// copyAheadOfCollector copies the waiting checkpoints whose owners have garbage, and then sets copied to a revision for the guard.
+func (c *copier) copyAheadOfCollector(ctx context.Context, reg *registry.Registry, waiting map[actor.UID]*registry.Named,
+	copied *atomic.Int64) error {
+	state, err := reg.Catalog().State(ctx)
+	var urgent []registry.Named
+	for after, more := "", true; more && err == nil; {
+		var notes []registry.Note
+		notes, more, err = reg.Notes(ctx, 0, 1, after, notesPerPage)
+		for _, note := range notes {
+			after = note.Key
+			if n := waiting[note.Owner]; n != nil {
+				urgent = append(urgent, *n)
+				delete(waiting, note.Owner)
+			}
+		}
+	}
+	if err == nil {
+		err = inParallel(ctx, urgent, checkpointsAtOnce, c.copyCheckpoint)
+	}
+	if err == nil {
+		copied.Store(state.Revision)
+	}
+	return err
+}
+
+// finish sees that the destination lists every pack that the backup needs, and puts the summary.
+func (d Destination) finish(ctx context.Context, s Summary, c *copier) (Summary, error) {
+	listed, err := d.stock(ctx)
+	if err != nil {
+		return s, err
+	}
+	for id, needed := range c.has {
+		if !needed {
+			continue
+		}
+		if _, there := listed[id]; !there {
+			return s, fmt.Errorf("pack %s has gone from the destination meanwhile: run the backup again", id)
+		}
+		s.Packs++
+	}
+	s.Added = c.progress.Bytes.Load()
+	s.Damaged = c.damage()
+	s.Ended = time.Now().UTC().Truncate(time.Second)
+	return s, d.putSummary(ctx, s)
+}

@@ -1,0 +1,118 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/auth/trust"
+	"github.com/torpor-dev/torpor/internal/daemon/catalog"
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
+	"github.com/torpor-dev/torpor/internal/storage/datakey"
+	"github.com/torpor-dev/torpor/internal/storage/store"
+)
+
+// ErrHasCluster means that a store cannot be filled, because it has a data key.
+var ErrHasCluster = errors.New("the store has a cluster already: a restore needs an empty one")
+
+// Restore fills an empty store from a backup, so that an empty registry can be rebuilt from that store.
+// It goes on past checkpoints that are damaged, and says which those are. If it is interrupted, it can be run again.
+func (d Destination) Restore(ctx context.Context, s Summary, to store.ObjectStore, p *Progress) (damaged []string, _ error) {
+	keys := func(ctx context.Context, each func(registry.Change) error) error {
+		restore := registry.Restoring(s.Generation, s.Began, time.Now())
+		return d.catalog().Pages(s.Pages)(ctx, func(c registry.Change) error {
+			c, err := restore(c)
+			if err != nil || c.Deleted {
+				return err
+			}
+			return each(c)
+		})
+	}
+	if err := clearTarget(ctx, to); err != nil {
+		return nil, err
+	}
+	c := newCopier(d.Store, to, d.Key, p)
+	damaged, err := d.copyOut(ctx, s, c)
+	if err != nil {
+		return nil, err
+	}
+	return damaged, c.complete(ctx, d.Store, to, s, keys)
+}
+
+// clearTarget refuses a store that has a cluster, and deletes any catalog that an interrupted call has left.
+func clearTarget(ctx context.Context, to store.ObjectStore) error {
+	objects, err := to.Objects(store.HearAll(ctx, nil))
+	if len(ofKinds(objects, store.KindKey, store.KindSegment)) > 0 {
+		return ErrHasCluster
+	}
+	if err != nil {
+		return err
+	}
+	for _, o := range ofKinds(objects, store.KindSnapshot, store.KindPart) {
+		err = errors.Join(err, store.DeleteObject(ctx, to, o))
+	}
+	return err
+}
+
+// complete gives a store that has its packs a catalog, and last the data key. No node starts on a store that has data and no key.
+func (c *copier) complete(ctx context.Context, from, to store.ObjectStore, s Summary, keys catalog.Keys) error {
+	objects, err := from.Objects(ctx)
+	if err == nil {
+		err = store.MarkFormat(ctx, to)
+	}
+	if err == nil {
+		err = catalog.Catalog{Store: to, Key: c.key}.Seed(ctx, s.Cluster, s.Generation, s.Revision, keys)
+	}
+	if err != nil {
+		return err
+	}
+	return inParallel(ctx, packsHolding(ofKinds(objects, store.KindKey)), 1, c.copyPack)
+}
+
+// ErrNotStopped means that a cluster's node may have requests in its log, of which the catalog knows nothing.
+var ErrNotStopped = errors.New("its node was not stopped in order")
+
+// ReadStopped returns the catalog of a cluster whose nodes have all stopped. The error may be ErrNotStopped.
+func ReadStopped(ctx context.Context, st store.ObjectStore, keys *trust.Keys) (*catalog.Copy, *pack.Key, error) {
+	key, err := datakey.Load(ctx, st, keys)
+	if err != nil {
+		return nil, nil, err
+	}
+	found, err := catalog.Catalog{Store: st, Key: key}.Read(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	return found, key, found.Each(ctx, func(c registry.Change) error {
+		if c.NamesALog() {
+			return ErrNotStopped
+		}
+		return nil
+	})
+}
+
+// Move fills an empty store with all that a stopped cluster has in a folder. It says what was damaged there, and can be run again.
+func Move(ctx context.Context, from store.Scanner, to store.ObjectStore, keys *trust.Keys, p *Progress) (damaged []string, _ error) {
+	if err := clearTarget(ctx, to); err != nil {
+		return nil, err
+	}
+	found, key, err := ReadStopped(ctx, from, keys)
+	if err != nil {
+		return nil, err
+	}
+	var packs []actor.PackID
+	err = from.Scan(ctx, func(id actor.PackID) error {
+		packs = append(packs, id)
+		return nil
+	})
+	c := newCopier(from, to, key, p)
+	if err == nil {
+		err = errors.Join(c.copyPacks(ctx, "a checkpoint", packs), c.copyBuilds(ctx, from))
+	}
+	if err != nil {
+		return nil, err
+	}
+	s := Summary{Cluster: found.Cluster, Generation: found.Generation, Revision: found.Revision}
+	return c.damage(), c.complete(ctx, from, to, s, found.Each)
+}

@@ -1,0 +1,88 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/router"
+	"github.com/torpor-dev/torpor/internal/telemetry/metrics"
+)
+
+// These are judgements.
+const (
+	// saveWait is how long a backup waits for an actor's request in progress to begin its response.
+	saveWait = time.Minute
+	// Each node is asked for savesPerNode saves at a time, so that its own work goes on.
+	savesPerNode   = 2
+	recordsPerPage = 1000
+	// nodeSilence is how long a node may say nothing during a save.
+	nodeSilence = 10 * time.Second
+)
+
+// saveHeld returns once every actor that a node holds has a checkpoint with all the requests that it had been given before the call.
+// It wakes no actor, and puts none to sleep. It returns a line for each that could not be saved.
+func saveHeld(ctx context.Context, from Source) (unsaved []string, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	dialer := peer.NewDialer(from.Keys.ResumingTLS(), nodeSilence)
+	defer dialer.Close()
+	through := router.New(router.Config{
+		Self:       actor.Holder{Node: "backup", Boot: uint64(time.Now().UnixNano())},
+		Registry:   from.Registry,
+		Reach:      func(n actor.Node) peer.Node { return dialer.Node(n.Addr) },
+		Machines:   func(actor.UID) []string { return nil },
+		Recovering: func() bool { return false },
+		Lease:      nodeSilence,
+		Metrics:    metrics.New(),
+		Log:        slog.New(slog.DiscardHandler),
+	})
+	err := from.Registry.WatchNodes(ctx, func(nodes []actor.Node) {
+		dialer.SetNodes(nodes)
+		through.SetNodes(nodes)
+	})
+	if err != nil {
+		return nil, err
+	}
+	byNode, err := listHeld(ctx, from.Registry)
+	if err != nil {
+		return nil, err
+	}
+	var mu sync.Mutex
+	save := func(ctx context.Context, id actor.ID) error {
+		if err := through.Save(ctx, id, saveWait); err != nil && actor.CodeOf(err) != actor.NotFound {
+			mu.Lock()
+			defer mu.Unlock()
+			unsaved = append(unsaved, fmt.Sprintf("actor %s: %v", id, err))
+		}
+		return nil
+	}
+	err = inParallel(ctx, slices.Collect(maps.Values(byNode)), len(byNode), func(ctx context.Context, ids []actor.ID) error {
+		return inParallel(ctx, ids, savesPerNode, save)
+	})
+	slices.Sort(unsaved)
+	return unsaved, err
+}
+
+func listHeld(ctx context.Context, reg *registry.Registry) (map[string][]actor.ID, error) {
+	byNode := map[string][]actor.ID{}
+	for after := actor.ID(""); ; {
+		recs, more, err := reg.List(ctx, after, recordsPerPage)
+		for _, rec := range recs {
+			after = rec.ID
+			if rec.Held() {
+				byNode[rec.Holder.Node] = append(byNode[rec.Holder.Node], rec.ID)
+			}
+		}
+		if err != nil || !more {
+			return byNode, err
+		}
+	}
+}

@@ -1,0 +1,94 @@
+package api
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"net/http"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/gateway/httpx"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/router"
+)
+
+// rewind takes an actor back to one of its snapshots. To its node, that is a reboot with another checkpoint.
+func (s *server) rewind(w http.ResponseWriter, r *http.Request) error {
+	var body struct {
+		Snapshot string `json:"snapshot"`
+	}
+	if err := decodeJSON(r, &body, `{"snapshot": "NAME"}`); err != nil {
+		return err
+	}
+	if err := cmp.Or(actor.CheckName("snapshot name", body.Snapshot), mayUseSnapshot(r, body.Snapshot)); err != nil {
+		return err
+	}
+	req, err := parse(r, peer.Reboot, r.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	key, err := keyOf(w, r)
+	if err != nil {
+		return err
+	}
+	req.Reboot.Key = actor.RebootKey(key + "\x00" + body.Snapshot)
+	answer, err := s.tryRewind(r, *req, body.Snapshot)
+	// Each try expects the count of rollbacks that it has read, whether or not the client does.
+	for actor.CodeOf(err) == actor.StateLost && !req.Expects {
+		answer, err = s.tryRewind(r, *req, body.Snapshot)
+	}
+	s.Metrics.Requests.WithLabelValues(outcome(err, false)).Inc()
+	if err != nil {
+		return err
+	}
+	for _, name := range []string{peer.HeaderEpoch, peer.HeaderCheckpoint, peer.HeaderRollbacks} {
+		w.Header().Set(name, answer.Header.Get(name))
+	}
+	return httpx.Reply(w, http.StatusOK, json.RawMessage(answer.Body))
+}
+
+// tryRewind returns the node's answer to a rewind.
+func (s *server) tryRewind(r *http.Request, req router.Request, snapshot string) (answer peer.Event, err error) {
+	release := func(context.Context) {}
+	plan := func(ctx context.Context) error {
+		rec, err := s.record(r.WithContext(ctx))
+		req.UID = cmp.Or(req.UID, rec.UID)
+		if err != nil || req.UID != rec.UID { // The router refuses a call for an earlier actor.
+			return err
+		}
+		if rec.LastReboot != req.Reboot.Key { // The router answers a repeat from the record.
+			if err := req.CheckRollbacks(rec.Rollbacks); err != nil {
+				return err
+			}
+			req.Reboot.Rewind, release, err = s.Registry.PlanRewind(ctx, rec, snapshot)
+		}
+		req.Expects = true
+		req.Rollbacks = rec.Rollbacks
+		return err
+	}
+	if err := httpx.CallRegistry(r.Context(), max(req.Wait, minRegistryWait), plan, orNotDelivered); err != nil {
+		return answer, err
+	}
+
+	// A rewind goes on without its client, and only its outcome says whether the snapshot's checkpoint is still needed.
+	ctx := context.WithoutCancel(r.Context())
+	err = s.Router.Do(ctx, &req, func(e peer.Event) error {
+		answer = peer.Event{Header: e.Header, Body: bytes.Clone(e.Body)}
+		return nil
+	})
+	ctx, cancel := context.WithTimeout(ctx, max(time.Until(req.Arrived.Add(req.Wait)), minRegistryWait))
+	defer cancel()
+	if actor.CodeOf(err) != actor.Unconfirmed {
+		release(ctx)
+	}
+	if err != nil {
+		return answer, err
+	}
+	// If this fails, the guest gets calls that it does not remember, as it may after any crash.
+	if rec, _, err := s.Registry.Get(ctx, req.ID); err == nil && rec.UID == req.UID {
+		_ = s.Registry.DropUndoneTimers(ctx, rec)
+	}
+	return answer, nil
+}

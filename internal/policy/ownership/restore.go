@@ -1,0 +1,27 @@
+package ownership
+
+import (
+	"slices"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// Restore is Rebuild for a record from a backup. Only the requests that the record knows of count as lost.
+func Restore(r actor.Record, floor uint64, backup time.Time) actor.Record {
+	restored := Rebuild(r, floor)
+	restored.Lost = slices.Concat(r.Lost, unsaved(r, r.Seq))
+	restored.Restores = append(slices.Clone(r.Restores), actor.Restore{Backup: backup, LastSeq: r.Seq, NextSeq: restored.Seq + 1})
+	restored.Stranded = nil // A backup has only the packs that heads name.
+	return restored
+}
+
+// Carry is Rebuild for a record that is known to be the actor's last. The actor loses nothing, so only its fence is raised to floor.
+//
+// Preconditions: !r.Held().
+func Carry(r actor.Record, floor uint64) actor.Record {
+	r.CommitRevision = 0
+	r.PreviousCheckpoint = r.Head.Epoch
+	r.Fence = max(r.Fence, actor.Fence(floor))
+	return r
+}

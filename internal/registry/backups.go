@@ -1,0 +1,73 @@
+package registry
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+// backupPrefix is followed by the random name of a backup that is under way. The value is a backupState. The catalog does not keep it.
+const backupPrefix = catalogPrefix + "backup/"
+
+// backupLasts is how long garbage waits for a backup that shows no sign of life. A wrong clock can only make a backup fail.
+const backupLasts = time.Minute
+
+type backupState struct {
+	// Copied is a revision. The backup has all that it needs of what was garbage by then. Zero stands for the backup's start.
+	Copied int64
+	Until  time.Time
+}
+
+// A BackupGuard keeps the collector from the packs that a backup has yet to copy.
+type BackupGuard struct {
+	r   *Registry
+	key string
+}
+
+// GuardBackup has the collector keep whatever becomes garbage from now on. The caller must call Advance every few seconds.
+func (r *Registry) GuardBackup(ctx context.Context) (BackupGuard, error) {
+	g := BackupGuard{r: r, key: backupPrefix + rand.Text()}
+	_, err := r.txn(ctx, setIfAbsent(g.key, string(encodeJSON(backupState{Until: time.Now().Add(backupLasts)}))))
+	return g, err
+}
+
+// Advance shows that the backup is alive, and lets go of what was garbage at the revision copied.
+func (g BackupGuard) Advance(ctx context.Context, copied int64) error {
+	state := backupState{Copied: copied, Until: time.Now().Add(backupLasts)}
+	resp, err := g.r.txn(ctx, &pb.TxnRequest{Compare: when(present(g.key)), Success: do(put(g.key, encodeJSON(state)))})
+	if err == nil && !resp.Succeeded {
+		return errors.New("the cluster has given up on this backup, because it was silent for a minute or its clock is behind: run it again")
+	}
+	return err
+}
+
+// End lets go of all garbage.
+func (g BackupGuard) End(ctx context.Context) error {
+	_, err := g.r.run(ctx, del(g.key))
+	return err
+}
+
+// FreeOfBackupsUpTo returns a revision whose garbage no backup needs, or ever will.
+// While a backup is under way, that does not hold for packs that have been lent: whoever shares them may not have been copied yet.
+func (r *Registry) FreeOfBackupsUpTo(ctx context.Context) (revision int64, underWay bool, _ error) {
+	resp, err := r.read(ctx, getSpan(prefixed(backupPrefix)))
+	if err != nil {
+		return 0, false, err
+	}
+	revision = resp.Header.Revision
+	for _, kv := range all(resp, 0) {
+		state, err := decodeJSON[backupState](kv)
+		if key := string(kv.Key); err == nil && time.Now().After(state.Until) {
+			_, err = r.txn(ctx, &pb.TxnRequest{Compare: when(unchanged(key, kv.ModRevision)), Success: do(del(key))})
+		}
+		if err != nil {
+			return 0, false, err
+		}
+		revision = min(revision, max(state.Copied, kv.CreateRevision))
+		underWay = true
+	}
+	return revision, underWay, nil
+}

@@ -1,0 +1,86 @@
+package registry
+
+import (
+	"context"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
+)
+
+// exportPrefix is followed by an export's random name. The value is an Export.
+const exportPrefix = "xp/"
+
+func exportKey(name actor.UID) string { return exportPrefix + string(name[:]) }
+
+// ExportLasts is how long an export's checkpoint is kept without a Renew. A wrong clock can only make an export fail.
+const ExportLasts = 5 * time.Minute
+
+// Export is the checkpoint that an export reads. A fork's step pins it: see actor.ForkTargets.
+type Export struct {
+	Name  actor.UID
+	Actor actor.UID
+	actor.Head
+	// Seq is the last request that the checkpoint can hold.
+	Seq       actor.Seq
+	Rollbacks uint64
+	Until     time.Time
+}
+
+// Exports has the calls for the exports that are under way.
+type Exports struct{ r *Registry }
+
+// Exports returns the calls for exports.
+func (r *Registry) Exports() Exports { return Exports{r} }
+
+// beginExport returns the writes that make an export a holder of a plan's pin. They leave the note that removes the pin at once.
+func beginExport(source actor.Record, plan ownership.ForkPlan) []*pb.RequestOp {
+	e := Export{Name: plan.Export, Actor: source.UID, Seq: source.Settled, Rollbacks: source.Rollbacks, Until: time.Now().Add(ExportLasts)}
+	e.Head = actor.Head{Epoch: source.Head.Epoch, Root: plan.Root, Build: plan.Build, Lasting: plan.Lasting}
+	return do(
+		put(exportKey(e.Name), encodeJSON(e)),
+		put(holderKey(e.Root.Pack, e.Name), encodeJSON(passingHolder{Export: e.Name})),
+		putGarbage(actor.Garbage{Owner: e.Name, Unpin: e.Root.Pack}, 0),
+	)
+}
+
+// Get returns an export. It is NotFound before the export has begun, and once it is over.
+func (es Exports) Get(ctx context.Context, name actor.UID) (Export, error) {
+	resp, err := es.r.read(ctx, get(exportKey(name)))
+	if err != nil {
+		return Export{}, err
+	}
+	if one(resp, 0) == nil {
+		return Export{}, actor.Errorf(actor.NotFound, "the export's checkpoint is not kept")
+	}
+	return decodeJSON[Export](one(resp, 0))
+}
+
+// Renew keeps an export's checkpoint for ExportLasts from now, unless it is over.
+func (es Exports) Renew(ctx context.Context, e Export) error {
+	e.Until = time.Now().Add(ExportLasts)
+	key := exportKey(e.Name)
+	_, err := es.r.txn(ctx, &pb.TxnRequest{Compare: when(present(key)), Success: do(put(key, encodeJSON(e)))})
+	return err
+}
+
+// End lets an export's checkpoint go.
+func (es Exports) End(ctx context.Context, e Export) error {
+	_, err := es.r.run(ctx, del(exportKey(e.Name)), del(holderKey(e.Root.Pack, e.Name)))
+	return err
+}
+
+// dismissIfOver removes the keys of an export that has not been renewed, or else returns ErrInUse.
+func (es Exports) dismissIfOver(ctx context.Context, name actor.UID, holder string) error {
+	e, err := es.Get(ctx, name)
+	if err != nil && actor.CodeOf(err) != actor.NotFound {
+		return err
+	}
+	if time.Now().Before(e.Until) {
+		return ErrInUse
+	}
+	_, err = es.r.run(ctx, del(exportKey(name)), del(holder))
+	return err
+}

@@ -1,0 +1,118 @@
+package registry
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"slices"
+	"strings"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// Import is an actor that comes from outside, with a checkpoint of its own.
+//
+// That checkpoint is stored as a template which has only a former name, and so goes with its last actor, as an owner's copy does.
+type Import struct {
+	ID actor.ID
+	// Template has the name that the actor shows, and the uid that BeginImport gave.
+	Template actor.Template
+	// Dropped is as in Publication.
+	Dropped []actor.PackID
+	// Seq is the last request that the guest can remember, and Timers are those that it has set.
+	Seq    actor.Seq
+	Timers []actor.Timer
+	Labels map[string]string
+}
+
+// Check refuses what no actor can have.
+func (in Import) Check() error {
+	isWrong := func(t actor.Timer) bool {
+		return t.Do != actor.DoCall || t.Seq == 0 || actor.CheckName("timer", t.Name) != nil
+	}
+	if len(in.Timers) > maxTimerVersions || slices.ContainsFunc(in.Timers, isWrong) {
+		return actor.Errorf(actor.BadRequest, "the actor has timers that no guest can set")
+	}
+	return cmp.Or(actor.CheckName("template name", in.Template.Name), actor.CheckLabels(in.Labels))
+}
+
+func idTaken(id actor.ID) error {
+	return actor.Errorf(actor.Conflict, "actor %q exists: delete it first, or use another id", id)
+}
+
+// BeginImport returns the owner of an import's packs, which are kept as those of BeginTemplate are.
+// It refuses early what FinishImport would refuse now.
+func (r *Registry) BeginImport(ctx context.Context, id actor.ID, by actor.Holder) (actor.UID, error) {
+	if _, _, err := r.Get(ctx, id); actor.CodeOf(err) != actor.NotFound {
+		return actor.UID{}, r.AwaitOutcome(ctx, cmp.Or(err, idTaken(id)))
+	}
+	accounts, err := r.Tenants().Owning(ctx, id)
+	if err == nil {
+		_, err = r.Tenants().admit(ctx, accounts.Of(id).Tenant, 1)
+	}
+	if err != nil {
+		return actor.UID{}, err
+	}
+	return r.BeginTemplate(ctx, strings.ToLower(rand.Text()), by)
+}
+
+// FinishImport makes the actor and its template in one step.
+func (r *Registry) FinishImport(ctx context.Context, in Import) error {
+	t := in.Template
+	t.Name = formerName(t.Name, familyOf(t.UID))
+	t.Copy = true
+	t.Stored = 0 // The actor's usage has those bytes.
+	ops := append(putTemplate(t), del(buildKey(t.UID)), put(replacedKey(t.UID), []byte(t.Name)))
+	if len(in.Dropped) > 0 {
+		ops = append(ops, putGarbage(actor.Garbage{Owner: t.UID, Packs: in.Dropped}, 0))
+	}
+	reads := do(get(ownerKey(t.UID)), get(recordKey(in.ID)), get(buildKey(t.UID)), get(floorKey))
+	resp, err := r.read(ctx, reads...)
+	for err == nil {
+		switch {
+		case one(resp, 0) != nil: // An earlier copy of the transaction succeeded.
+			return r.AwaitRecorded(ctx, 0)
+		case one(resp, 1) != nil:
+			return r.refusePublication(ctx, t.UID, idTaken(in.ID))
+		case one(resp, 2) == nil:
+			return actor.Errorf(actor.NotDelivered, "the import was given up, because its node lost touch with the registry: try again")
+		}
+		var accounts Accounts
+		if accounts, err = r.Tenants().Owning(ctx, in.ID); err != nil {
+			return err
+		}
+		rec, timers := in.record(decodeFloor(one(resp, 3)))
+		resp, err = r.writeCreation(ctx, accounts, rec, actor.Labelling{Labels: in.Labels}, &pb.TxnRequest{
+			Compare: when(present(buildKey(t.UID)), absent(recordKey(in.ID))),
+			Success: slices.Concat(ops, putActor(rec), timers),
+			Failure: reads,
+		})
+		if resp.GetSucceeded() {
+			return r.AwaitRecorded(ctx, resp.Header.Revision)
+		}
+	}
+	return err
+}
+
+// record returns the new actor's record, and the writes of its timers.
+func (in Import) record(floor actor.Fence) (actor.Record, []*pb.RequestOp) {
+	t := in.Template
+	rec := newRecord(in.ID, t, floor)
+	// The checkpoint is the actor's head, since the memory of a mere template is given up for a newer sandbox build.
+	rec.Head = actor.Head{Root: t.Root, Build: t.Build, Lasting: t.Lasting}
+	rec.Usage.Inherited = t.Stored
+	// A rebuild needs every seq to be below the next generation's, whichever generation the other cluster was in.
+	rec.Seq = in.Seq % GenerationSpan
+	set := timerSet{ID: in.ID}
+	for _, timer := range in.Timers {
+		set.add(actor.Timer{Name: timer.Name, At: timer.At, Do: actor.DoCall, Seq: timer.Seq, Nonce: rand.Text()})
+		rec.Seq = max(rec.Seq, timer.Seq%GenerationSpan)
+	}
+	rec.Settled = rec.Seq
+	if len(set.Timers) == 0 {
+		return rec, nil
+	}
+	return rec, set.writes(rec.UID, "")
+}

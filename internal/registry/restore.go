@@ -1,0 +1,91 @@
+package registry
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/telemetry/timeline"
+)
+
+// tagRestore is the tag of one of a record's restores: backup, in Unix seconds, lastSeq nextSeq.
+const tagRestore = 26
+
+func (e *encoder) restores(restores []actor.Restore) {
+	for _, r := range restores {
+		e.Uint(tagRestore)
+		e.Uint(uint64(r.Backup.Unix()))
+		e.Uint(uint64(r.LastSeq))
+		e.Uint(uint64(r.NextSeq))
+	}
+}
+
+func (d *decoder) restore() (r actor.Restore) {
+	r.Backup = actor.DateOf(int64(d.number()))
+	r.LastSeq = actor.Seq(d.number())
+	r.NextSeq = actor.Seq(d.number())
+	return r
+}
+
+// Named is a checkpoint that a key names.
+type Named struct {
+	Owner actor.UID
+	Root  actor.Root
+	// What is "actor ID" or "template NAME".
+	What string
+}
+
+// Named returns the checkpoint of an actor or a template, which may be the empty one. It returns nil for any other key.
+func (c Change) Named(count *Contents) (*Named, error) {
+	kv := &mvccpb.KeyValue{Key: []byte(c.Key), Value: c.Value}
+	switch {
+	case strings.HasPrefix(c.Key, recordPrefix):
+		count.Actors++
+		rec, err := decodeRecord(kv)
+		return &Named{rec.UID, rec.Head.Root, "actor " + string(rec.ID)}, err
+	case strings.HasPrefix(c.Key, templatePrefix):
+		count.Templates++
+		t, err := decodeTemplate(kv)
+		return &Named{t.UID, t.Root, "template " + t.Name}, err
+	}
+	return nil, nil
+}
+
+// ofTheOriginal has the prefixes of the keys that describe a cluster's machines. A restored copy must never call those.
+var ofTheOriginal = []string{storePrefix, usedStorePrefix, gapPrefix, aheadPrefix, logPrefix, "ct/"}
+
+// Restoring returns what turns each key of a backup into that of a catalog from which a new cluster can be rebuilt.
+// It returns a deletion for a key that is left out. generation is that of the registry which was backed up.
+func Restoring(generation uint64, backup, now time.Time) func(Change) (Change, error) {
+	// The cluster may have been rebuilt since, or restored from this backup before, and a client may have seen its counters.
+	// The backup's age keeps this restore's apart from those.
+	age := uint64(min(max(now.Sub(backup).Milliseconds(), 1), GenerationSpan/2))
+	rules := rebuildRules{floor: generation*GenerationSpan + age, now: now, logs: newOldLogs(), backup: backup}
+	return func(c Change) (Change, error) {
+		if slices.ContainsFunc(ofTheOriginal, func(prefix string) bool { return strings.HasPrefix(c.Key, prefix) }) {
+			return Change{Deleted: true}, nil
+		}
+		op, err := rules.apply(c)
+		write := op.GetRequestPut()
+		return Change{Key: string(write.GetKey()), Value: write.GetValue(), Deleted: write == nil}, err
+	}
+}
+
+// record returns what a record becomes in a new generation.
+func (p *rebuildRules) record(rec actor.Record) actor.Record {
+	justRestored := len(rec.Restores) > 0 && rec.Rollbacks >= p.floor
+	switch {
+	case !p.backup.IsZero():
+		return timeline.Rebuilt(rec, ownership.Restore(rec, p.floor, p.backup), p.now)
+	case justRestored, p.whole && !rec.Held():
+		return ownership.Carry(rec, p.floor)
+	}
+	return timeline.Rebuilt(rec, ownership.Rebuild(rec, p.floor), p.now)
+}
+
+// NamesALog reports whether a key names a node's log. A node that has stopped in order leaves none.
+func (c Change) NamesALog() bool { return strings.HasPrefix(c.Key, logPrefix) && len(c.Value) > 0 }

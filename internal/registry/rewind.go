@@ -1,0 +1,99 @@
+package registry
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// ErrInUse means that garbage must stay for now, because a rewind, an export or a backup may be using it.
+var ErrInUse = errors.New("a rewind, an export or a backup may be using these packs")
+
+// A passingHolder holds a pin only for one call. Its key has this as its value, where that of a fork or a snapshot has nothing.
+// The call removes the key. If its router dies first, Unpin does, once the call can no longer be under way.
+type passingHolder struct {
+	// A rewind of Actor can be committed only while that has so many Rollbacks.
+	Actor     actor.UID
+	Rollbacks uint64
+	// Export, if it is set instead, lasts while the exportKey of that name is renewed.
+	Export actor.UID `json:",omitzero"`
+}
+
+// dismissIfOver removes the key of a passingHolder, or else returns ErrInUse.
+func (r *Registry) dismissIfOver(ctx context.Context, kv *mvccpb.KeyValue) error {
+	h, err := decodeJSON[passingHolder](kv)
+	if err != nil {
+		return err
+	}
+	if h.Export != (actor.UID{}) {
+		return r.Exports().dismissIfOver(ctx, h.Export, string(kv.Key))
+	}
+	o, err := r.Owner(ctx, h.Actor)
+	if err != nil {
+		return err
+	}
+	if o.Actor != nil && o.Actor.Rollbacks == h.Rollbacks {
+		return ErrInUse
+	}
+	_, err = r.run(ctx, del(string(kv.Key)))
+	return err
+}
+
+// PlanRewind returns the checkpoint of one of an actor's snapshots. That is kept, even if the snapshot is deleted, until release is
+// called or the actor's count of rollbacks changes. So the rewind must expect rec.Rollbacks.
+func (r *Registry) PlanRewind(ctx context.Context, rec actor.Record,
+	snapshot string) (to actor.Rewind, release func(context.Context), _ error) {
+	for {
+		t, revision, err := r.template(ctx, snapshot)
+		if err == nil {
+			err = r.checkRewind(ctx, rec, t)
+		}
+		if err != nil {
+			return to, nil, err
+		}
+		key := holderKey(t.Origin.Pin, newTemplateUID())
+		resp, err := r.txn(ctx, &pb.TxnRequest{
+			Compare: when(unchanged(templatePrefix+snapshot, revision)),
+			Success: do(put(key, encodeJSON(passingHolder{Actor: rec.UID, Rollbacks: rec.Rollbacks}))),
+		})
+		if err != nil {
+			return to, nil, err
+		}
+		if resp.Succeeded {
+			to = actor.Rewind{Epoch: t.Origin.Checkpoint, Root: t.Root, Build: t.Build, Lasting: t.Lasting}
+			return to, func(ctx context.Context) { _, _ = r.run(ctx, del(key)) }, nil // If that fails, Unpin removes the key.
+		}
+	}
+}
+
+func (r *Registry) checkRewind(ctx context.Context, rec actor.Record, snapshot actor.Template) error {
+	if snapshot.Origin.Source != rec.UID {
+		return actor.Errorf(actor.Conflict, "%q is no snapshot of actor %q: create a new actor from it instead", snapshot.Name, rec.ID)
+	}
+	own, err := r.TemplateOf(ctx, rec)
+	if err != nil {
+		return err
+	}
+	if memory := rec.Spec(own).Memory; memory < snapshot.Memory && actor.CheckLasting(snapshot.Lasting, memory) != nil {
+		return actor.Errorf(actor.Conflict, "snapshot %q has %d MiB in /dev/shm and the like, which is over half of the actor's memory: "+
+			"raise that first", snapshot.Name, snapshot.Lasting>>20)
+	}
+	return nil
+}
+
+// DropUndoneTimers removes the timers that were set by requests which the actor has lost.
+func (r *Registry) DropUndoneTimers(ctx context.Context, rec actor.Record) error {
+	return r.removeTimers(ctx, rec, undoneBy(rec.Lost))
+}
+
+// undoneBy returns the test of whether a timer was set by one of the lost requests. No checkpoint remembers such a timer.
+func undoneBy(lost []actor.SeqRange) func(actor.Timer) bool {
+	return func(t actor.Timer) bool {
+		return setByGuest(t) && slices.ContainsFunc(lost, func(r actor.SeqRange) bool { return r.First <= t.Seq && t.Seq <= r.Last })
+	}
+}

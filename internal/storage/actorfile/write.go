@@ -1,0 +1,106 @@
+package actorfile
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
+)
+
+// A writer may be used concurrently.
+type writer struct {
+	compressor *zstd.Encoder
+
+	mu      sync.Mutex
+	out     io.Writer
+	records uint64
+}
+
+// Write writes the file of an actor whose checkpoint is image. A file that it has not finished cannot be read.
+func Write(ctx context.Context, out io.Writer, h Header, image *checkpoint.Image) error {
+	compressor, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(recordsAtOnce),
+		zstd.WithWindowSize(1<<20), zstd.WithLowerEncoderMem(true))
+	if err != nil {
+		return err
+	}
+	w := &writer{compressor: compressor, out: out}
+	state, _, err := image.Kernel(ctx)
+	if err != nil {
+		return err
+	}
+	text, err := json.Marshal(h)
+	if err == nil {
+		_, err = io.WriteString(out, magic)
+	}
+	if err != nil {
+		return err
+	}
+	if err := w.record(append([]byte{kindHeader}, text...)); err != nil {
+		return err
+	}
+	for part := range slices.Chunk(state, maxRecord/2) {
+		if err := w.record(append([]byte{kindKernel}, part...)); err != nil {
+			return err
+		}
+	}
+	if err := w.space(ctx, kindMemory, image.Memory); err != nil {
+		return err
+	}
+	if err := w.space(ctx, kindDisk, image.Disk); err != nil {
+		return err
+	}
+	return w.record(le.AppendUint64([]byte{kindEnd}, w.records))
+}
+
+func (w *writer) record(contents []byte) error {
+	data := w.compressor.EncodeAll(contents, make([]byte, 4, len(contents)+1024))
+	le.PutUint32(data, uint32(len(data)-4))
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.records++
+	_, err := w.out.Write(data)
+	return err
+}
+
+func (w *writer) space(ctx context.Context, kind byte, space *checkpoint.Space) error {
+	var pages []uint32
+	space.Extents(func(first, count uint32) {
+		for n := range count {
+			pages = append(pages, first+n)
+		}
+	})
+	work, ctx := errgroup.WithContext(ctx)
+	work.SetLimit(recordsAtOnce)
+	for some := range slices.Chunk(pages, pagesPerRecord) {
+		work.Go(func() error { return w.pages(ctx, kind, space, some) })
+	}
+	return work.Wait()
+}
+
+func (w *writer) pages(ctx context.Context, kind byte, space *checkpoint.Space, pages []uint32) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	contents := append(make([]byte, 0, 5+len(pages)*(4+actor.PageSize)), kind)
+	contents = le.AppendUint32(contents, uint32(len(pages)))
+	for _, n := range pages {
+		contents = le.AppendUint32(contents, n)
+	}
+	body := contents[len(contents):cap(contents)]
+	err := space.Load(ctx, pages, func(first uint32, data []byte) error {
+		at, _ := slices.BinarySearch(pages, first)
+		copy(body[at*actor.PageSize:], data)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return w.record(contents[:cap(contents)])
+}

@@ -1,0 +1,165 @@
+package checkpoint
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/index"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/ledger"
+)
+
+// undonePerSave bounds the request ids that a rewind holds in RAM, to about 20 MiB with their buckets.
+const undonePerSave = 100_000
+
+// SaveRewound is Save for a checkpoint that has the memory, files, answers and output of an earlier one, and none of the cut's.
+// It copies no page. Each request id since then stays spent, and is marked as undone. It returns the seqs of those, in order.
+//
+// The new checkpoint may name packs that the image's parent had dropped.
+//
+// Preconditions: the earlier checkpoint was a head of the image's owner, or else what it began from. A pin keeps it until the commit.
+func (c *Cut) SaveRewound(ctx context.Context, fence actor.Fence, to actor.Rewind) (Saved, []actor.Seq, error) {
+	im := c.im
+	im.saving.Lock()
+	defer im.saving.Unlock()
+	head, err := c.start()
+	if err != nil {
+		return Saved{}, nil, err
+	}
+	ctx, cancel := withLifetime(ctx, im.life)
+	defer cancel()
+	r := &rewind{cut: c, head: head, fence: fence, to: to}
+	err = r.run(ctx)
+	if errors.Is(err, actor.ErrDamaged) {
+		// No later try would do better. This has the actor go on from its head, as after a crash.
+		err = fmt.Errorf("%w, and %w", err, actor.ErrChangesDamaged)
+	}
+
+	im.mu.Lock()
+	defer im.mu.Unlock()
+	im.orphans = slices.Concat(im.orphans, r.written)
+	if err != nil {
+		im.orphans = im.orphans[max(0, len(im.orphans)-maxOrphans):]
+		im.foldLocked()
+		return Saved{}, nil, fmt.Errorf("rewind %v: %w", head.owner, err)
+	}
+	c.saved = r.image.parent
+	kept := setOf(c.saved.packs())
+	dropped := setOf(slices.Concat(im.orphans, head.packs()))
+	maps.DeleteFunc(dropped, func(id actor.PackID, _ bool) bool { return kept[id] || id.Owner != head.owner })
+	c.dropped = slices.SortedFunc(maps.Keys(dropped), actor.PackID.Compare)
+	slices.Sort(r.undone)
+	return Saved{Root: c.saved.root, Dropped: slices.Clone(c.dropped)}, slices.Compact(r.undone), nil
+}
+
+// A rewind adds the undone ids to an image of the earlier checkpoint, and saves that.
+type rewind struct {
+	cut   *Cut
+	head  *storedCheckpoint
+	fence actor.Fence
+	to    actor.Rewind
+
+	image   *Image
+	undone  []actor.Seq
+	written []actor.PackID // written has every pack that may have been put.
+}
+
+func (r *rewind) run(ctx context.Context) (err error) {
+	im := r.cut.im
+	if r.image, err = im.engine.Open(ctx, r.head.owner, r.to.Root); err != nil {
+		return err
+	}
+	defer r.image.Close()
+	// The two images write under one fence and nonce, so they share one count of packs.
+	r.image.next = im.next
+	defer func() { im.next = r.image.next }()
+
+	for pages := range slices.Chunk(r.newerLedgerPages(), window) {
+		entries, err := r.head.readEntries(ctx, pages)
+		if err != nil {
+			return err
+		}
+		if err := r.undo(ctx, slices.DeleteFunc(entries, func(e actor.Entry) bool { return e.Epoch <= r.to.Epoch })); err != nil {
+			return err
+		}
+	}
+	if err := r.undo(ctx, slices.Collect(maps.Values(r.cut.entries))); err != nil {
+		return err
+	}
+	return r.save(ctx)
+}
+
+// newerLedgerPages lists the pages of the head's buckets of ids. There are none if nothing was saved since the earlier checkpoint.
+func (r *rewind) newerLedgerPages() (pages []uint32) {
+	if !r.head.hasIDs() || r.head.root == r.to.Root {
+		return nil
+	}
+	for _, n := range storedPages(r.head.index.Branches[index.Ledger]) {
+		if n%ledger.BucketPages == 0 {
+			pages = append(pages, pageRange(n, ledger.BucketPages)...)
+		}
+	}
+	return pages
+}
+
+func (r *rewind) undo(ctx context.Context, entries []actor.Entry) error {
+	for _, e := range entries {
+		e.Undone = true
+		r.image.Ledger.Add(e)
+		r.undone = append(r.undone, e.Seq)
+		if len(r.undone)%undonePerSave != 0 {
+			continue
+		}
+		if err := r.save(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *rewind) save(ctx context.Context) error {
+	cut := r.image.Cut()
+	cut.Lent = r.cut.Lent
+	cut.SetNonce(r.cut.nonce)
+	_, err := cut.Save(ctx, r.fence)
+	r.written = append(r.written, r.image.orphans...)
+	if err == nil {
+		cut.Committed()
+	}
+	return cmp.Or(err, context.Cause(r.image.life))
+}
+
+// readEntries returns the request ids in the sorted pages, which are whole buckets.
+func (s *storedCheckpoint) readEntries(ctx context.Context, pages []uint32) (entries []actor.Entry, _ error) {
+	buckets := make([]byte, len(pages)*pageSize)
+	err := s.readPages(ctx, index.Ledger, pages, forCopy, func(batch []page) error {
+		for _, p := range batch {
+			at, _ := slices.BinarySearch(pages, p.n)
+			copy(buckets[at*pageSize:], p.data)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	for bucket := range slices.Chunk(buckets, ledger.BucketSize) {
+		some, err := ledger.Decode(bucket)
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, some...)
+	}
+	return entries, nil
+}
+
+func setOf(packs []actor.PackID) map[actor.PackID]bool {
+	set := make(map[actor.PackID]bool, len(packs))
+	for _, id := range packs {
+		set[id] = true
+	}
+	return set
+}

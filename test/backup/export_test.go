@@ -1,0 +1,88 @@
+package backup
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/test/rig"
+)
+
+func (s site) export(id string) []byte {
+	s.t.Helper()
+	var file bytes.Buffer
+	_, err := s.api.Export(s.t.Context(), id, &file)
+	rig.Check(s.t, err)
+	return file.Bytes()
+}
+
+func TestAnActorMovesToAnotherClusterWithItsMemory(t *testing.T) {
+	t.Parallel()
+	s := shared(t)
+	id := s.actor("exported", "a?keep=40", "b?header=Torpor-Timer:later=1h")
+	s.torpor("actor", "label", id, "plan=pro")
+	boot := s.ask(id, "log", "").Boot
+	file := filepath.Join(t.TempDir(), "actor")
+	s.torpor("actor", "export", id, file)
+	s.note(id, "c")
+
+	other := start(t, rig.TempDir(t), 1)
+	other.torpor("actor", "import", "moved", file)
+	other.holds("moved", "a b")
+	rig.Equal(t, "the process", other.ask("moved", "log", "").Boot, boot)
+	a := other.show("moved")
+	rig.Equal(t, "its template and labels", fmt.Sprint(a.Template, a.Labels), "probemap[plan:pro]")
+	rig.Equal(t, "whether its bytes count", a.Usage.Stored > 40<<20, true)
+	rig.Equal(t, "whether it has its timer", strings.Contains(other.torpor("actor", "timers", "moved"), "later"), true)
+	other.torpor("actor", "pause", "moved", "--drop")
+	rig.Check(t, other.api.ImportWithoutMemory(t.Context(), "booted", bytes.NewReader(other.export("moved"))))
+	r := other.ask("booted", "log", "")
+	rig.Equal(t, "memory and files of an import without memory", fmt.Sprint(r.Notes, r.Filed), "[] [a b]")
+
+	whole, err := os.ReadFile(file)
+	rig.Check(t, err)
+	flipped := bytes.Clone(whole)
+	flipped[len(flipped)-1000]++
+	for what, data := range map[string][]byte{"empty": nil, "cut": whole[:len(whole)-1], "flipped": flipped, "long": append(whole, 0)} {
+		rig.Equal(t, "a file that is "+what, client.Code(other.api.Import(t.Context(), "bad", bytes.NewReader(data))), client.BadRequest)
+	}
+	rig.Equal(t, "an id that is taken", client.Code(other.api.Import(t.Context(), "moved", bytes.NewReader(whole[:2000]))), client.Conflict)
+	other.torpor("actor", "delete", "moved")
+	other.torpor("actor", "delete", "booted")
+	soon.Eventually(t, func() error {
+		if left := packsIn(t, localcluster.LoneStore(other.Dir())); len(left) > 0 {
+			return fmt.Errorf("the imports and the export have left %v", left)
+		}
+		return nil
+	})
+}
+
+func TestATenantMovesFilesAndOnlyAnAdminImportsMemory(t *testing.T) {
+	t.Parallel()
+	admin := shared(t)
+	admin.torpor("tenant", "create", "acme", "--actors", "2")
+	admin.torpor("template", "share", "probe", "--pages")
+	s := admin.as(client.Scope{Tenant: "acme"})
+	id := s.actor("acme-source", "a")
+	const list = `cd /tmp/d && stat -c '%n %F %a %u %h %y' a b fifo && readlink out && cat b`
+	s.ask(id, "sh", `mkdir /tmp/d && cd /tmp/d && echo hi >a && ln a b && ln -s /etc/shadow out && mkfifo fifo && chown 7 a && chmod 4750 a`)
+	want := s.ask(id, "sh", list).Output
+	file := filepath.Join(t.TempDir(), "files.tar")
+	s.torpor("actor", "export", id, file, "--files")
+
+	rig.Equal(t, "a tenant's import of memory", client.Code(s.api.Import(t.Context(), "acme-copy", http.NoBody)), client.Forbidden)
+	rig.Equal(t, "an import for another", client.Code(s.api.ImportFiles(t.Context(), "copy", "probe", http.NoBody)), client.Forbidden)
+	s.torpor("actor", "import", "acme-copy", file, "--template", "probe")
+	rig.Equal(t, "the files", s.ask("acme-copy", "sh", list).Output, want)
+	rig.Equal(t, "whether those were made", strings.HasSuffix(want, "/etc/shadow\nhi\n"), true)
+	rig.Equal(t, "a third actor", client.Code(s.api.ImportFiles(t.Context(), "acme-third", "probe", http.NoBody)), client.OverQuota)
+
+	admin.as(client.Scope{Actor: id}).refuses("no guest agent", "actor", "export", id, file)
+	s.refuses("this token", "actor", "export", admin.actor("others"), file)
+}

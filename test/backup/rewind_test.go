@@ -1,0 +1,99 @@
+package backup
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/test/rig"
+)
+
+func TestARewindGoesBackInPlaceAndKeepsIDsSpent(t *testing.T) {
+	t.Parallel()
+	s := shared(t)
+	id := s.actor("rewound")
+	s.torpor("actor", "snapshot", id, id+"-new")
+	s.note(id, "a")
+	s.torpor("actor", "snapshot", id, id+"-a")
+	s.note(id, "b?header=Torpor-Timer:later=1h")
+	s.torpor("actor", "snapshot", id, id+"-b")
+	s.note(id, "c") // No checkpoint has this one.
+
+	s.torpor("actor", "rewind", id, id+"-a")
+	a := s.show(id)
+	rig.Equal(t, "rollbacks and lost requests", fmt.Sprint(a.Rollbacks, a.Lost), "1 [{2 3}]")
+	rig.Equal(t, "whether the undone timer is left", strings.Contains(s.torpor("actor", "timers", id), "later"), false)
+	rig.Equal(t, "whether the caller is told of a crash", strings.Contains(s.torpor("actor", "call", id, "/log"), "crashed"), false)
+	s.holds(id, "a")
+	rig.Equal(t, "a repeat from before the snapshot", s.note(id, "a").Header.Get("Torpor-Replayed"), "true")
+	rig.Equal(t, "a saved repeat", client.Code(s.call(id, "b?header=Torpor-Timer:later=1h").Err()), client.RolledBack)
+	rig.Equal(t, "an unsaved repeat", client.Code(s.call(id, "c").Err()), client.RolledBack)
+	rig.Equal(t, "a call that expects none", client.Code(s.call(id, "d", "Torpor-Expect-Rollbacks: 0").Err()), client.StateLost)
+
+	s.torpor("actor", "pause", id, "--drop")
+	s.torpor("actor", "rewind", id, id+"-new")
+	s.holds(id, "")
+	rig.Equal(t, "a repeat of the first", client.Code(s.call(id, "a").Err()), client.RolledBack)
+
+	s.torpor("actor", "rewind", id, id+"-b")
+	for _, snapshot := range []string{"-new", "-a", "-b"} {
+		s.torpor("template", "delete", id+snapshot)
+	}
+	s.holds(id, "a b")
+	rig.Equal(t, "a repeat that is back", s.note(id, "a").Header.Get("Torpor-Replayed"), "true")
+	rig.Equal(t, "a repeat that is not", client.Code(s.call(id, "c").Err()), client.RolledBack)
+}
+
+func TestARewindEndsARequestThatHangsAndHappensOnce(t *testing.T) {
+	t.Parallel()
+	s := shared(t)
+	id := s.actor("hung", "a")
+	s.torpor("actor", "snapshot", id, id)
+	hung := make(chan string)
+	go func() {
+		resp, err := s.api.Call(t.Context(), id, http.MethodPost, "sh", nil, []byte("echo hanging >/proc/1/fd/1; sleep 1000"))
+		if err == nil {
+			err = resp.Err()
+		}
+		hung <- client.Code(err)
+	}()
+	rig.Equal(t, "whether it hangs", soon.Until(func() bool { return strings.Contains(s.torpor("actor", "logs", id), "hanging") }), true)
+	rewind := func() {
+		body := strings.NewReader(`{"snapshot": "` + id + `"}`)
+		resp, err := s.api.Do(t.Context(), http.MethodPost, "/v1/actors/"+id+"/rewind", rig.Header("Idempotency-Key: once"), body)
+		rig.Check(t, err)
+		rig.Check(t, resp.Err())
+		rig.Equal(t, "rollbacks", resp.Number("Torpor-Rollbacks"), 1)
+	}
+	rewind()
+	rig.Equal(t, "the request that hung", <-hung, client.Interrupted)
+	s.note(id, "b")
+	s.torpor("template", "delete", id)
+	rewind()
+	s.holds(id, "a b")
+}
+
+func TestOnlyAnActorsOwnSnapshotRewindsIt(t *testing.T) {
+	t.Parallel()
+	s := shared(t)
+	id, other := s.actor("own", "a"), s.actor("other")
+	s.torpor("actor", "snapshot", other, other)
+	s.torpor("actor", "snapshot", id, "admins-"+id)
+	for _, c := range []struct {
+		by             site
+		snapshot, code string
+	}{
+		{s, other, client.Conflict},
+		{s, "probe", client.Conflict},
+		{s, "none", client.NotFound},
+		{s, "", client.BadRequest},
+		{s.as(client.Scope{Actor: id}), "admins-" + id, client.Forbidden},
+		{s.as(client.Scope{Actor: other}), other, client.Forbidden},
+	} {
+		_, err := c.by.api.Rewind(t.Context(), id, c.snapshot)
+		rig.Equal(t, "a rewind to "+c.snapshot, client.Code(err), c.code)
+	}
+	s.holds(id, "a")
+}
