@@ -60,7 +60,8 @@ func (r *Registry) FreeOfBackupsUpTo(ctx context.Context) (revision int64, under
 	revision = resp.Header.Revision
 	for _, kv := range all(resp, 0) {
 		state, err := decodeJSON[backupState](kv)
-		if key := string(kv.Key); err == nil && time.Now().After(state.Until) {
+		if err == nil && time.Now().After(state.Until) {
+			key := string(kv.Key)
 			_, err = r.txn(ctx, &pb.TxnRequest{Compare: when(unchanged(key, kv.ModRevision)), Success: do(del(key))})
 		}
 		if err != nil {

@@ -226,7 +226,7 @@ func TestOneNodeGrowsIntoSeveralAndLosesNothing(t *testing.T) {
 
 	grown := start(t, s.Dir(), 3)
 	after := grown.show(id)
-	rig.Equal(t, "rollbacks, lost requests and expiry", fmt.Sprint(after.Rollbacks, after.Lost, after.Expires), "0 [] "+before.Expires.String())
+	rig.Equal(t, "rollbacks, losses and expiry", fmt.Sprint(after.Rollbacks, after.Lost, after.Expires), "0 [] "+before.Expires.String())
 	rig.Equal(t, "the next seq", grown.note(id, "c").Number("Torpor-Seq"), 3)
 	rig.Equal(t, "a repeat", grown.note(id, "b").Header.Get("Torpor-Replayed"), "true")
 	grown.torpor("actor", "resume", id, "--node", "node-3")

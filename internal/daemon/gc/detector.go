@@ -1,7 +1,6 @@
 package gc
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -49,6 +48,14 @@ func NewDetector(reg *registry.Registry, st store.Store, key *checkpoint.Key) *D
 // Dead reports whether no checkpoint names the pack, or ever will. On any doubt the pack
 // counts as live. So do those of owners that the registry never knew, or may have forgotten in a rebuild.
 func (d *Detector) Dead(ctx context.Context, id actor.PackID) (bool, error) {
+	dead, err := d.judge(ctx, id)
+	if errors.Is(err, registry.ErrInUse) {
+		return false, nil
+	}
+	return dead, err
+}
+
+func (d *Detector) judge(ctx context.Context, id actor.PackID) (dead bool, _ error) {
 	// The head must be read before the pins, for the reason that unneeded gives.
 	o, err := d.owner(ctx, id.Owner)
 	if err != nil {
@@ -61,12 +68,14 @@ func (d *Detector) Dead(ctx context.Context, id actor.PackID) (bool, error) {
 	if err != nil || len(free) == 0 {
 		return false, err
 	}
-	// A registry that was rebuilt from the store's catalog must find the pack dead too, so the catalog must have all that was read.
-	err = cmp.Or(checkNoRewind(ctx, d.registry, o.Actor), awaitFinal(ctx, d.registry, d.Proof, 0))
-	if errors.Is(err, registry.ErrInUse) {
-		return false, nil
+	if err := checkNoRewind(ctx, d.registry, o.Actor); err != nil {
+		return false, err
 	}
-	return err == nil, err
+	// A registry that was rebuilt from the store's catalog must find the pack dead too, so the catalog must have all that was read.
+	if err := awaitFinal(ctx, d.registry, d.Proof, 0); err != nil {
+		return false, err
+	}
+	return true, nil
 }
 
 // dropped reports whether the pack's owner has no more use for it.

@@ -126,7 +126,8 @@ func (s *server) describeExport(r *http.Request, req *router.Request) (what regi
 	if err != nil {
 		return what, err
 	}
-	if req.UID = cmp.Or(req.UID, rec.UID); req.UID != rec.UID {
+	req.UID = cmp.Or(req.UID, rec.UID)
+	if req.UID != rec.UID {
 		return what, actor.Errorf(actor.NotFound, "actor %q has been deleted", rec.ID)
 	}
 	t, err := s.Registry.TemplateOf(ctx, rec)

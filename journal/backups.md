@@ -1,0 +1,47 @@
+# Backups of a running cluster
+
+2027-01-08. Status: in use.
+
+A slow `tar` of a running store lost a busy actor whole, in 2 runs of 2, and a restore told every actor that "requests 3-1000000000000" were undone.
+A backup now reads the catalog at one revision and copies the sealed packs, while the collector waits for just the actors that it has not copied yet.
+A restore keeps what is known to be lost apart from what may have come later. The same code lets one node grow into several.
+
+    go test ./test/backup -run 'Backup|Restore|Grows'
+
+## Keeping the packs still
+
+Only the last option was built.
+
+| option | why not |
+|---|---|
+| Try an actor again if its packs have gone | The backup is of no one instant, so forks, pins and deletions disagree. [An earlier backup](forks.md#restoring-from-a-backup-replaced) had such cases. A large, busy actor may never finish. |
+| Pin every head | It is a step of each of 2,000,000 records, twice. |
+| Stop the collector until the end | A first backup takes hours, and the store must hold all that is written meanwhile. |
+| A guard that has a revision, which the backup raises | Packs that were ever lent still wait for the end, since their notes do not say who shares them. |
+
+Each second the backup reads the collector's notes, copies the checkpoints of their owners, and raises the guard past them. No clock makes a backup right: if the guard runs out, the backup fails.
+
+Heads alone would lack up to 10 s of answers, which surprises anybody who writes a file and then makes a backup. Records lag the nodes' logs, so they cannot say who has unsaved work.
+So the command runs a router of its own, and sends each held actor a fork that makes nothing.
+
+## What a restore can say
+
+We looked for a way to leave an idle actor's count of rollbacks alone, and there is none: the original may have served it a moment after the backup.
+So the count always rises, and the open range has moved from `lost` to `restores`. A client that reads only `lost` still sees the count rise.
+
+A rebuild's leap was not enough either. Two restores of one backup would both give 10¹², and a client of the first would not notice the second.
+A note in the destination would need it to be writable. So the leap has the backup's age added, in milliseconds. Two restores are told apart unless their clocks read the same millisecond.
+
+## No call in the API
+
+An admin's token would then have a node write to any path as root, or send the whole store to any host. And a restore has no cluster to call. So backups go by the secret, as `store check` does.
+
+## Growth
+
+A backup and a restore would do, but count a rollback. A node that has stopped in order leaves no log, so its catalog is known to be whole, and the rebuild then raises only the fences.
+
+## Not done
+
+- The list of packs is in RAM, and each backup reads every manifest from the destination. At 2,000,000 large actors that is about 28 GB and as many small reads, in one process. We have not run that.
+- A destination keeps every sandbox build that it was ever given, at 13 MB each.
+- There is no restore of one actor. Restore into a spare folder, and export it from there.
