@@ -1028,7 +1028,7 @@ var stepBugs = []bug{
 		promise: 1, name: "judge-runs-ahead-of-the-catalog",
 		step:   "collector: the scrubber waits for the catalog too",
 		test:   "TestNothingGoesBeforeTheCatalogKnowsWhy",
-		in:     "Dead",
+		in:     "judgePack",
 		sound:  `awaitFinal(ctx, d.registry, d.Proof, 0); err != nil { return false, err }`,
 		broken: `error(nil); err != nil { return false, err }`,
 	},

@@ -48,14 +48,14 @@ func NewDetector(reg *registry.Registry, st store.Store, key *checkpoint.Key) *D
 // Dead reports whether no checkpoint names the pack, or ever will. On any doubt the pack
 // counts as live. So do those of owners that the registry never knew, or may have forgotten in a rebuild.
 func (d *Detector) Dead(ctx context.Context, id actor.PackID) (bool, error) {
-	dead, err := d.judge(ctx, id)
+	dead, err := d.judgePack(ctx, id)
 	if errors.Is(err, registry.ErrInUse) {
 		return false, nil
 	}
 	return dead, err
 }
 
-func (d *Detector) judge(ctx context.Context, id actor.PackID) (dead bool, _ error) {
+func (d *Detector) judgePack(ctx context.Context, id actor.PackID) (dead bool, _ error) {
 	// The head must be read before the pins, for the reason that unneeded gives.
 	o, err := d.owner(ctx, id.Owner)
 	if err != nil {
