@@ -120,7 +120,7 @@ func New(cfg Config) http.Handler {
 	s.handle("POST /v1/actors/{id}/fork", owners, s.fork, aBody)
 	s.handle("POST /v1/actors/{id}/snapshot", owners, s.snapshot, aBody)
 	s.handle("POST /v1/actors/{id}/export", owners, s.export, "files")
-	s.handle("POST /v1/actors/{id}/import", importers, s.importActor, aBody, "memory", "template")
+	s.handle("POST /v1/actors/{id}/import", owners, s.importActor, aBody, "memory", "template")
 	s.handle("GET /v1/actors/{id}/timers", owners, s.withRegistryTimeout(s.listTimers))
 	s.handle("DELETE /v1/actors/{id}/timers/{name}", owners, s.withRegistryTimeout(s.deleteTimer))
 

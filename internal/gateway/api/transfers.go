@@ -13,7 +13,6 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
-	"github.com/torpor-dev/torpor/internal/auth/token"
 	"github.com/torpor-dev/torpor/internal/gateway/httpx"
 	"github.com/torpor-dev/torpor/internal/gateway/listener"
 	"github.com/torpor-dev/torpor/internal/node/peer"
@@ -34,9 +33,6 @@ type Transfers interface {
 
 // transferCost is about what an export or an import holds in RAM. It counts against its token's share.
 const transferCost = 32 << 20
-
-// importers may give the actor that the path's {id} names any files, as they may give a template any.
-func importers(g token.Grant, r *http.Request) bool { return g.Manages() && owners(g, r) }
 
 func switchOf(r *http.Request, name string, absent bool) (bool, error) {
 	on, err := strconv.ParseBool(cmp.Or(r.URL.Query().Get(name), strconv.FormatBool(absent)))
@@ -155,6 +151,9 @@ func (s *server) importActor(w http.ResponseWriter, r *http.Request) error {
 	id, err := checkID(r.PathValue("id"))
 	if err != nil {
 		return err
+	}
+	if g := grantOf(r); !g.Manages() { // An import may have any files, as a template may.
+		return actor.Errorf(actor.Forbidden, "this token is %v: an import needs an admin's or a tenant's", g)
 	}
 	withMemory, err := switchOf(r, "memory", true)
 	if err := cmp.Or(err, charge(r.Context(), transferCost)); err != nil {

@@ -40,7 +40,8 @@ func NewReader(in io.Reader) (*Reader, error) {
 	_, _ = io.ReadFull(r.in, start) // The comparison finds a file that is too short.
 	switch {
 	case !bytes.HasPrefix(start, []byte(family)):
-		return nil, actor.Errorf(actor.BadRequest, "this is no file of `torpor actor export`. A tar of files needs a template for its command")
+		return nil, actor.Errorf(actor.BadRequest,
+			"this is no file of `torpor actor export`: it begins %q. A tar of files needs a template, for its command", start)
 	case string(start) != magic:
 		return nil, actor.Errorf(actor.BadRequest, "the actor's file is from a newer Torpor, or has been saved as text: it begins %q", start)
 	}
