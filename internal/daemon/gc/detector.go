@@ -2,6 +2,7 @@ package gc
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -47,12 +48,27 @@ func NewDetector(reg *registry.Registry, st store.Store, key *checkpoint.Key) *D
 // Dead reports whether no checkpoint names the pack, or ever will. On any doubt the pack
 // counts as live. So do those of owners that the registry never knew, or may have forgotten in a rebuild.
 func (d *Detector) Dead(ctx context.Context, id actor.PackID) (bool, error) {
+	dead, err := d.judgePack(ctx, id)
+	if errors.Is(err, registry.ErrInUse) {
+		return false, nil
+	}
+	return dead, err
+}
+
+func (d *Detector) judgePack(ctx context.Context, id actor.PackID) (dead bool, _ error) {
 	// The head must be read before the pins, for the reason that unneeded gives.
-	if dropped, err := d.dropped(ctx, id); err != nil || !dropped {
+	o, err := d.owner(ctx, id.Owner)
+	if err != nil {
+		return false, err
+	}
+	if dropped, err := d.dropped(ctx, o, id); err != nil || !dropped {
 		return false, err
 	}
 	free, err := d.registry.Unpinned(ctx, id.Owner, []actor.PackID{id})
 	if err != nil || len(free) == 0 {
+		return false, err
+	}
+	if err := checkNoRewind(ctx, d.registry, o.Actor); err != nil {
 		return false, err
 	}
 	// A registry that was rebuilt from the store's catalog must find the pack dead too, so the catalog must have all that was read.
@@ -63,11 +79,7 @@ func (d *Detector) Dead(ctx context.Context, id actor.PackID) (bool, error) {
 }
 
 // dropped reports whether the pack's owner has no more use for it.
-func (d *Detector) dropped(ctx context.Context, id actor.PackID) (bool, error) {
-	o, err := d.owner(ctx, id.Owner)
-	if err != nil {
-		return false, err
-	}
+func (d *Detector) dropped(ctx context.Context, o *owner, id actor.PackID) (bool, error) {
 	var root actor.Root
 	switch {
 	case o.Template != nil:
