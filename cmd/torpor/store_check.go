@@ -51,7 +51,7 @@ func storeCheckCommand() *cobra.Command {
 		if *cancel {
 			return reg.EndCheck(ctx, storecheck.NameOf(check))
 		}
-		var st upkeep.CheckableStore
+		var st checkableStore
 		if access.store == "" {
 			servers := replica.New(access.keys, hostname(), newLog())
 			defer servers.Close()
@@ -77,10 +77,12 @@ func storeCheckCommand() *cobra.Command {
 	return cmd
 }
 
+type checkableStore = upkeep.CheckableStore
+
 // checkSteadyStore is c.Check, but it begins again if that fails while the list of servers changes. Such a change breaks off
 // listings and calls, so the failure may say nothing of the data.
 func checkSteadyStore(
-	ctx context.Context, c upkeep.Cluster, st upkeep.CheckableStore, storeCopies int, check registry.SharedCheck,
+	ctx context.Context, c upkeep.Cluster, st checkableStore, storeCopies int, check registry.SharedCheck,
 ) (storecheck.Summary, error) {
 	const tries, pause = 8, 250 * time.Millisecond // The pause lets the news of a change arrive.
 	servers, ok := st.(*replica.Store)
