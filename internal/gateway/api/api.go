@@ -62,6 +62,8 @@ type Config struct {
 	Build func(ctx context.Context, name string, req actor.TemplateRequest, tar io.Reader) (actor.Template, error)
 	// Base makes the ready-made template. It may be nil.
 	Base *base.Maker
+	// Transfers does the work of exports and imports.
+	Transfers Transfers
 	// Copy returns once an owner has its copy of a template.
 	Copy func(context.Context, registry.CopyNeeded) error
 	// DialFor is e2b.Config.DialFor. CheckEgress refuses a HOST:PORT that some --allow-egress entries can never allow.
@@ -75,6 +77,8 @@ type Config struct {
 	CatchUp func(context.Context, []actor.Record)
 	// Members examines every process of the cluster.
 	Members func(ctx context.Context) ([]actor.Member, error)
+	// MayStop is like Members, and also returns the reasons why a machine, or else a zone, may not stop.
+	MayStop func(ctx context.Context, machine, zone string) ([]actor.Member, []string, error)
 	// Draining reports whether this node is on its way out.
 	Draining func() bool
 	Metrics  *metrics.Metrics
@@ -114,8 +118,11 @@ func New(cfg Config) http.Handler {
 	s.handle("POST /v1/actors/{id}/resume", owners, s.resume, "node")
 	s.handle("POST /v1/actors/{id}/prefetch", owners, s.withRegistryTimeout(s.prefetch))
 	s.handle("POST /v1/actors/{id}/reboot", owners, s.reboot, "rescue", "build")
+	s.handle("POST /v1/actors/{id}/rewind", owners, s.rewind, aBody)
 	s.handle("POST /v1/actors/{id}/fork", owners, s.fork, aBody)
 	s.handle("POST /v1/actors/{id}/snapshot", owners, s.snapshot, aBody)
+	s.handle("POST /v1/actors/{id}/export", owners, s.export, "files")
+	s.handle("POST /v1/actors/{id}/import", owners, s.importActor, aBody, "memory", "template")
 	s.handle("GET /v1/actors/{id}/timers", owners, s.withRegistryTimeout(s.listTimers))
 	s.handle("DELETE /v1/actors/{id}/timers/{name}", owners, s.withRegistryTimeout(s.deleteTimer))
 
@@ -153,7 +160,7 @@ func New(cfg Config) http.Handler {
 	s.handle("GET /v1/nodes/{name}", observers, s.getNode)
 	s.handle("POST /v1/nodes/{name}/drain", admins, s.drainNode, "streams", "force")
 	s.handle("DELETE /v1/nodes/{name}/drain", admins, s.drainNode)
-	s.handle("GET /v1/members", observers, s.withRegistryTimeout(s.listMembers))
+	s.handle("GET /v1/members", observers, s.withRegistryTimeout(s.listMembers), "machine", "zone")
 	s.handle("GET /v1/revision", anyToken, s.withRegistryTimeout(s.getRevision))
 	s.handle("GET /v1/overview", observers, s.getOverview)
 	s.handle("GET /metrics", observers, infallible(cfg.Metrics.Handler().ServeHTTP))
