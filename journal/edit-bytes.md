@@ -54,6 +54,7 @@ The patches are a sixth space, so the index, compaction, the collector and the c
 - **A save reads the bases** of all changed pages that compress, if they are on its machine. That is about 17 MB for an edit. In the replay, a save's CPU time was 614 ms against 620, since it has less to compress.
 - **A wake from the store reads more.** To rewrite hot pages had also kept them together. To load only the pages that the last edit changed took 19 MB in 190 reads, against 13.5 MB in 38.
   After 30 saves with no wake from packs, it took 31 MB in 650 reads. A real wake also uses the neighbours of those pages, and its added time was the same: a p50 of 368 ms against 375, in eight wakes each.
+  Compaction [has since learnt to gather those bases](quicker-wakes.md#the-bases-of-patched-pages).
 - **The packs hold less:** 1.33 times the live bytes in the replay, with the later compaction.
 - A save holds at most 4 MiB of patches. A load holds 16 bytes for each changed word.
 

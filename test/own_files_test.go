@@ -15,7 +15,7 @@ func TestAllOfASmallActorsFilesAreReadOnceItHasWaitedForSome(t *testing.T) {
 	r := ownCluster(t, localcluster.Options{Nodes: 1, Workers: 1})
 	shape := model.Small.Scaled(0.25)
 	shape.Files, shape.FileBytes = 50, 128<<10 // Files of this size bring in no neighbours.
-	shape.ReadFiles, shape.EditFiles = 10, 0
+	shape.ReadFiles, shape.EditFiles = 10, 1
 	a := r.modelled(t, shape)
 	a.work()
 	a.pause(client.DropAll)
