@@ -18,6 +18,8 @@ type (
 type Timeline struct {
 	Actor Actor  `json:"actor"`
 	Stays []Stay `json:"stays"`
+	// Wakes has the times of its latest wakes, newest first, as far as their nodes remember them.
+	Wakes []actor.WakeTimes `json:"wakes,omitempty"`
 }
 
 // Overview returns what the dashboard shows of the cluster. It needs an admin's token.

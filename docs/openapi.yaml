@@ -745,6 +745,17 @@ paths:
                 properties:
                   actor: {$ref: "#/components/schemas/Actor"}
                   stays: {type: array, items: {$ref: "#/components/schemas/Stay"}}
+                  wakes:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        at: {type: string, format: date-time}
+                        from: {type: string, enum: [memory, disk, remote, template]}
+                        queue_ms: {type: number}
+                        lease_ms: {type: number}
+                        restore_ms: {type: number}
+                        actor_ms: {type: number}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/revision:
@@ -1175,6 +1186,34 @@ components:
       properties:
         age_ms: {type: integer}
         every_ms: {type: integer}
+        problems:
+          type: array
+          items:
+            type: object
+            properties:
+              role: {type: string, enum: [registry, store, node]}
+              name: {type: string}
+              addr: {type: string}
+              state: {type: string}
+              problem: {type: string}
+        refusals:
+          type: array
+          items:
+            type: object
+            properties:
+              code: {type: string}
+              count: {$ref: "#/components/schemas/Count"}
+              detail: {type: string}
+              at: {type: string, format: date-time}
+        rollbacks:
+          type: array
+          items:
+            type: object
+            properties:
+              id: {type: string}
+              node: {type: string}
+              at: {type: string, format: date-time}
+              cause: {type: string}
         actors:
           type: object
           properties:

@@ -40,6 +40,36 @@ type Overview struct {
 	Wakes  []Wakes        `json:"wakes"`
 	Queues Queues         `json:"queues"`
 	Nodes  []NodeOverview `json:"nodes"`
+	// Problems has each process that is down or full.
+	Problems  []Member   `json:"problems"`
+	Refusals  []Refusals `json:"refusals"`
+	Rollbacks []Rollback `json:"rollbacks"`
+}
+
+// Refusals counts the last minute's calls that failed with one code. Detail and At are of the latest.
+type Refusals struct {
+	Code   Code      `json:"code"`
+	Count  int64     `json:"count"`
+	Detail string    `json:"detail"`
+	At     time.Time `json:"at"`
+}
+
+// Rollback is one actor's loss of work. Node is where it ran, and At is when the loss was recorded.
+type Rollback struct {
+	ID    ID        `json:"id"`
+	Node  string    `json:"node"`
+	At    time.Time `json:"at"`
+	Cause string    `json:"cause"`
+}
+
+// WakeTimes is where the time of a request that woke an actor went, in milliseconds, as in its Server-Timing.
+type WakeTimes struct {
+	At      time.Time `json:"at"`
+	From    string    `json:"from"`
+	Queue   float64   `json:"queue_ms"`
+	Lease   float64   `json:"lease_ms"`
+	Restore float64   `json:"restore_ms"`
+	Actor   float64   `json:"actor_ms"`
 }
 
 // Census counts each actor once, in its nearest tier.

@@ -48,6 +48,12 @@ func (d *daemon) stores(ctx context.Context) (_ []actor.Member, starts []string,
 		return []actor.Member{d.examineFolder(folder)}, nil, nil
 	}
 	servers, err := d.registry.Stores(ctx)
+	members, starts := d.examineServers(ctx, servers)
+	return members, starts, err
+}
+
+// examineServers is stores for a list of servers.
+func (d *daemon) examineServers(ctx context.Context, servers []actor.StoreServer) (_ []actor.Member, starts []string) {
 	members := make([]actor.Member, len(servers))
 	starts = make([]string, len(servers))
 	var asking errgroup.Group
@@ -83,7 +89,7 @@ func (d *daemon) stores(ctx context.Context) (_ []actor.Member, starts []string,
 			m.Problem = "another store server is listed at its address: retire the one that is gone"
 		}
 	}
-	return members, starts, err
+	return members, starts
 }
 
 // noteFilling gives a problem to each server that may lack copies. members and starts are the results of stores.

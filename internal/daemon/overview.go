@@ -4,9 +4,13 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/storage/store"
+	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 	"github.com/torpor-dev/torpor/internal/telemetry/overview"
 )
 
@@ -16,6 +20,7 @@ var errStarting = errors.New("the node is starting")
 func (d *daemon) answerOverviewQuestions(s *http.Server) {
 	peer.ReportQuestion.Handle(s, d.report)
 	peer.ShortageQuestion.HandleLong(s, d.answerShortage)
+	peer.WakesQuestion.Handle(s, func(uid actor.UID) ([]actor.WakeTimes, error) { return d.metrics.Recent.WakesOf(uid), nil })
 	peer.OverviewQuestion.Handle(s, func(bool) (actor.Overview, error) {
 		if board := d.board.Load(); board != nil {
 			return board.Gather(), nil
@@ -26,9 +31,10 @@ func (d *daemon) answerOverviewQuestions(s *http.Server) {
 
 func (d *daemon) startOverview(dialer *peer.Dialer) {
 	d.board.Store(overview.New(overview.Config{
-		Self:  d.self.Holder,
-		Nodes: d.router.Nodes,
-		Count: d.registry.Count,
+		Self:    d.self.Holder,
+		Nodes:   d.router.Nodes,
+		Count:   d.registry.Count,
+		Examine: d.examineForOverview,
 		Report: func(ctx context.Context, n actor.Node, sample overview.Sample) (overview.Report, error) {
 			if n.Holder == d.self.Holder {
 				return d.report(sample)
@@ -41,6 +47,26 @@ func (d *daemon) startOverview(dialer *peer.Dialer) {
 	}))
 }
 
+// examineForOverview examines the registry and the store. It goes by this node's own list of servers, since the registry may be down.
+func (d *daemon) examineForOverview(ctx context.Context) []actor.Member {
+	var stores []actor.Member
+	var examining sync.WaitGroup
+	examining.Go(func() {
+		switch st := d.store.(type) {
+		case *store.Folder:
+			stores = []actor.Member{d.examineFolder(st)}
+		case *replica.Store:
+			stores, _ = d.examineServers(ctx, st.Servers().Entries())
+		}
+	})
+	members, err := d.registry.Members(ctx)
+	if err != nil {
+		members = []actor.Member{{Role: "registry", State: "down", Problem: "most of its members do not answer"}}
+	}
+	examining.Wait()
+	return append(members, stores...)
+}
+
 // report returns this node's part of the overview.
 func (d *daemon) report(sample overview.Sample) (overview.Report, error) {
 	if d.board.Load() == nil {
@@ -48,6 +74,7 @@ func (d *daemon) report(sample overview.Sample) (overview.Report, error) {
 	}
 	r := d.node.Report(sample)
 	r.Held = d.router.Held()
+	d.metrics.Recent.AddTo(&r, time.Now())
 	if d.runtime != nil {
 		for uid, fence := range d.runtime.Engine.CachedOwners(sample.Has) {
 			if fence != actor.TemplateFence {

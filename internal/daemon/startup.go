@@ -325,6 +325,7 @@ func (d *daemon) startRouter(ctx context.Context) error {
 		d.nodeNames.Store(&names)
 		dialer.SetNodes(nodes)
 		d.router.SetNodes(nodes)
+		d.board.Load().NoteNodes(nodes)
 		lifelines.setNodes(watch, nodes)
 	})
 }
@@ -360,6 +361,7 @@ func (d *daemon) startAPI(ctx context.Context) error {
 			Transfers:     transfers{d},
 			CatchUp:       d.catchUp,
 			Members:       d.members,
+			WakeTimes:     d.wakeTimes,
 			MayStop:       d.mayStop,
 			Copy:          d.copier.copy,
 			DialFor:       d.dialFor,

@@ -102,12 +102,8 @@ func (d *daemon) openForCheck(ctx context.Context, check registry.SharedCheck) (
 		st := upkeep.OpenStaying(ctx, own, check.Leaving, d.Keys)
 		return st, st.Close
 	}
-	var list []actor.StoreServer
-	for _, s := range own.Servers() {
-		list = append(list, s.StoreServer)
-	}
 	st := replica.New(d.Keys, "", slog.New(slog.DiscardHandler))
-	st.SetServers(list)
+	st.SetServers(own.Servers().Entries())
 	return st, st.Close
 }
 

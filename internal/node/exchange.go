@@ -186,10 +186,13 @@ func (x *exchange) describeWake(h http.Header, turn time.Time, inGuest time.Dura
 	held := turn.Sub(x.slot.Arrived)
 	w.restore = min(w.restore, held-w.activation) // The request may have joined a wake that was under way.
 	x.local.node.wakes.Observe(w.from, held, turn)
+	queue := held - w.activation - w.restore
+	times := actor.WakeTimes{At: turn, From: w.from, Queue: ms(queue), Lease: ms(w.activation), Restore: ms(w.restore), Actor: ms(inGuest)}
+	x.local.node.cfg.Metrics.Recent.NoteWake(x.local.uid, times)
 	h.Set(peer.HeaderNode, x.local.node.cfg.Self.Node)
 	h.Set(peer.HeaderWokeFrom, w.from)
 	h.Set(peer.HeaderTiming, fmt.Sprintf("queue;dur=%.2f, lease;dur=%.2f, restore;dur=%.2f, actor;dur=%.2f",
-		ms(held-w.activation-w.restore), ms(w.activation), ms(w.restore), ms(inGuest)))
+		times.Queue, times.Lease, times.Restore, times.Actor))
 }
 
 // undelivered returns the function that answers a request that the guest does not see.

@@ -98,6 +98,7 @@ func (inc *incarnation) recordCrash(cause error) {
 	_, _, err := n.cfg.Registry.Apply(n.ctx, step)
 	if err == nil && inc.rec.Unsaved {
 		n.cfg.Metrics.Rollbacks.Inc()
+		n.cfg.Metrics.Recent.NoteRollback(actor.Rollback{ID: inc.rec.ID, Node: n.cfg.Self.Node, At: time.Now(), Cause: shortCause})
 	}
 }
 

@@ -161,6 +161,9 @@ func (r *Router) Lookup(ctx context.Context, id actor.ID) (actor.Record, error) 
 		if err == nil {
 			r.cfg.Log.Warn("gave up on a dead node's actor", "actor", id, "node", rec.Holder.Node, "unsaved", reaped.Rollbacks > rec.Rollbacks)
 			r.cfg.Metrics.Rollbacks.Add(float64(reaped.Rollbacks - rec.Rollbacks))
+			if reaped.Rollbacks > rec.Rollbacks {
+				r.cfg.Metrics.Recent.NoteRollback(actor.Rollback{ID: id, Node: rec.Holder.Node, At: time.Now(), Cause: "its node was lost"})
+			}
 			return reaped, nil
 		}
 		if !errors.Is(err, actor.ErrFenced) { // The holder is back, its log cannot be read yet, or ctx has ended.

@@ -111,6 +111,9 @@ func (r fixture) aWorkerFillsAndEmpties(t *testing.T) {
 
 	p.do(chromedp.Click(chromedp.CSS(".slot[title=ada]")))
 	p.shows("#actor h2, #actor .pill", `ada \| Running on node-3`)
+	_, err := r.api.Call(t.Context(), "ada", http.MethodPost, "/sh", nil, []byte(`echo "<b>hello</b>" >/proc/$PPID/fd/1`))
+	rig.Check(t, err)
+	p.shows("#output pre", `.*<b>hello</b>.*`)
 
 	for _, step := range [][2]string{
 		{"", `0 \| 0 \| 1 \| 0 \| 2`},
@@ -146,6 +149,10 @@ func (r fixture) aTimelineOutlivesItsNode(t *testing.T) {
 		t.Fatal("a guest that exited has answered")
 	}
 	p.shows("#actor li:first-child", `Rolled back to .* The guest crashed\. Lost request 4\. the guest exited with status 3`)
+
+	p.shows("#rollbacks li:first-child", `cy .*, on node-\d: the guest exited with status 3`)
+	p.shows("#refusals li", `.*\d+ × interrupted .*`)
+	p.shows(".wake-times p", `.*\d m?s from its template .* queue .* lease .* restore .* then the guest .*`)
 
 	cmd := exec.CommandContext(t.Context(), "../../bin/torpor", "actor", "timeline", "cy")
 	cmd.Env = append(os.Environ(), "TORPOR_URL="+r.api.URL, "TORPOR_TOKEN="+r.Info().Token)
@@ -231,7 +238,7 @@ func (r fixture) aFrozenNodeAndAFrozenRouter(t *testing.T) {
 		look()
 	}
 	whileFrozen("node-1", func() { // This node gathers the overview.
-		p.shows("#status, #node-count, .node[data-state=silent] > :first-child", `Live \| 3 nodes · 1 silent \| node-1 Not answering`)
+		p.shows("#status, #node-count, .node[data-state=silent] > :first-child", `1 problem \| 3 nodes · 1 silent \| node-1 Not answering`)
 	})
 	whileFrozen("node-2", func() {
 		p.shows("#status, #banner", `(Stale|Unreachable) \| .* What you see is \d+ (s|min) old.*`)

@@ -130,10 +130,7 @@ func (r *Retirement) prove(ctx context.Context, departure *repair.Departure, unn
 
 // groupsAmong returns the groups in whose order a leaving server would come early enough to be given copies, beside the others.
 func (r *Retirement) groupsAmong(others replica.Servers) []byte {
-	var list []actor.StoreServer
-	for _, s := range others {
-		list = append(list, s.StoreServer)
-	}
+	list := others.Entries()
 	leaving := map[string]bool{}
 	for _, s := range r.Servers {
 		list = append(list, s.WithRetirementOf(actor.StoreServer{}))

@@ -77,6 +77,8 @@ type Config struct {
 	CatchUp func(context.Context, []actor.Record)
 	// Members examines every process of the cluster.
 	Members func(ctx context.Context) ([]actor.Member, error)
+	// WakeTimes asks the nodes of an actor's timeline how long its latest wakes took.
+	WakeTimes func(context.Context, actor.UID, []actor.TimelineEntry) []actor.WakeTimes
 	// MayStop is like Members, and also returns the reasons why a machine, or else a zone, may not stop.
 	MayStop func(ctx context.Context, machine, zone string) ([]actor.Member, []string, error)
 	// Draining reports whether this node is on its way out.
@@ -350,6 +352,7 @@ func (s *server) report(w http.ResponseWriter, err error) {
 		w.Header().Set("WWW-Authenticate", "Bearer")
 	}
 	status := statuses[code]
+	s.noteIfRefusal(status, code, err)
 	w.Header().Set(peer.HeaderError, string(code))
 	w.Header().Set("Content-Type", "application/problem+json")
 	w.WriteHeader(status)

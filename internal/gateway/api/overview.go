@@ -1,7 +1,10 @@
 package api
 
 import (
+	"context"
+	"errors"
 	"net/http"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/gateway/httpx"
@@ -22,8 +25,17 @@ func (s *server) getTimeline(w http.ResponseWriter, r *http.Request) error {
 	}
 	recs := []actor.Record{rec}
 	status := s.describe(r.Context(), recs...)[0]
+	stays := timeline.Entries(recs[0])
 	return httpx.Reply(w, http.StatusOK, struct {
 		Actor actorJSON             `json:"actor"`
 		Stays []actor.TimelineEntry `json:"stays"`
-	}{status, timeline.Entries(recs[0])})
+		Wakes []actor.WakeTimes     `json:"wakes,omitempty"`
+	}{status, stays, s.WakeTimes(r.Context(), rec.UID, stays)})
+}
+
+// noteIfRefusal shows an error on the dashboard, unless its client is to blame.
+func (s *server) noteIfRefusal(status int, code actor.Code, err error) {
+	if (status >= http.StatusInternalServerError || status == http.StatusTooManyRequests) && !errors.Is(err, context.Canceled) {
+		s.Metrics.Recent.NoteRefusal(code, err, time.Now())
+	}
 }

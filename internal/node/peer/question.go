@@ -24,6 +24,8 @@ var (
 	ReportQuestion = Question[overview.Sample, overview.Report]{"report"}
 	// OverviewQuestion asks a node to gather the whole overview. The argument is ignored.
 	OverviewQuestion = Question[bool, actor.Overview]{"overview"}
+	// WakesQuestion asks a node how long an actor's latest wakes there took.
+	WakesQuestion = Question[actor.UID, []actor.WakeTimes]{"wakes"}
 	// ShortageQuestion asks a node which packs lack copies, in the volumes that it reviews.
 	ShortageQuestion = Question[actor.ShortageQuery, actor.Shortage]{"shortage"}
 )

@@ -69,6 +69,7 @@ func describeProtocol() []string {
 		ReportQuestion.shape(),
 		OverviewQuestion.shape(),
 		ShortageQuestion.shape(),
+		WakesQuestion.shape(),
 	)
 	lines = append(lines,
 		fmt.Sprintf("constants of Kind %d", []Kind{Call, Pause, Resume, Fork, Reboot, Limit}),

@@ -9,6 +9,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/torpor-dev/torpor/internal/telemetry/overview"
 )
 
 // Metrics has the series of one node. New gives each its name, labels and help text, and docs/monitoring.md explains them.
@@ -41,6 +43,9 @@ type Metrics struct {
 	Requests       *prometheus.CounterVec
 	RequestSeconds *prometheus.HistogramVec
 	QueueSeconds   *prometheus.HistogramVec
+
+	// Recent has the latest events, for the dashboard.
+	Recent overview.Recent
 
 	registry *prometheus.Registry
 	factory  promauto.Factory

@@ -32,6 +32,8 @@ type Config struct {
 	Gather func(context.Context, actor.Node) (actor.Overview, error)
 	// Count is registry.Count.
 	Count func(ctx context.Context, most int64) (n int64, exact bool, err error)
+	// Examine asks every registry member and store server for its state. It may be nil.
+	Examine func(context.Context) []actor.Member
 }
 
 // Board makes overviews. It is safe for concurrent use. Its callers share what it returns, and must not change it.
@@ -48,7 +50,7 @@ type Board struct {
 // New returns a Board. It does nothing until it is asked.
 func New(cfg Config) *Board {
 	b := &Board{cfg: cfg}
-	b.gatherer = gatherer{cfg: &b.cfg, nodes: map[string]*nodeState{}, asks: make(chan struct{}, asksAtOnce)}
+	b.gatherer = gatherer{cfg: &b.cfg, nodes: map[string]*nodeState{}, dead: map[string]death{}, asks: make(chan struct{}, asksAtOnce)}
 	return b
 }
 
@@ -79,6 +81,9 @@ func (b *Board) fetch() actor.Overview {
 func withLists(o actor.Overview) actor.Overview {
 	o.Actors.Estimated = append([]string{}, o.Actors.Estimated...)
 	o.Queues.Longest = append([]actor.Mailbox{}, o.Queues.Longest...)
+	o.Problems = append([]actor.Member{}, o.Problems...)
+	o.Refusals = append([]actor.Refusals{}, o.Refusals...)
+	o.Rollbacks = append([]actor.Rollback{}, o.Rollbacks...)
 	o.Nodes = append([]actor.NodeOverview{}, o.Nodes...)
 	for i, n := range o.Nodes {
 		if n.Running == nil {

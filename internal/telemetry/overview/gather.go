@@ -38,6 +38,9 @@ type gatherer struct {
 	gathered   time.Time
 	registered count
 	counting   bool
+	examined   examination
+	live       []actor.Node     // live is from the last call of NoteNodes.
+	dead       map[string]death // dead is by name.
 }
 
 // nodeState is what the gatherer knows of one node.
@@ -92,6 +95,10 @@ func (g *gatherer) gather() actor.Overview {
 	if !g.counting && now.Sub(g.registered.at) >= g.registered.validFor() {
 		g.counting = true
 		answers.Go(g.count)
+	}
+	if g.cfg.Examine != nil && !g.examined.running && now.After(g.examined.nextAt) {
+		g.examined.running = true
+		answers.Go(g.examine)
 	}
 	g.mu.Unlock()
 
@@ -161,6 +168,7 @@ func (g *gatherer) compose(began time.Time, interval time.Duration) actor.Overvi
 		}
 		nodes = append(nodes, n)
 	}
+	nodes, dead := g.withDeadLocked(nodes)
 	// Shorter names first, so that node-2 comes before node-10.
 	slices.SortFunc(nodes, func(a, b actor.NodeOverview) int { return cmp.Or(len(a.Name)-len(b.Name), cmp.Compare(a.Name, b.Name)) })
 
@@ -171,6 +179,12 @@ func (g *gatherer) compose(began time.Time, interval time.Duration) actor.Overvi
 		g.sample = next
 	}
 	o.Nodes = nodes
+	o.Problems = slices.Concat(g.examined.problems, dead)
+	for _, n := range nodes {
+		if n.State == "silent" {
+			o.Problems = append(o.Problems, actor.Member{Role: "node", Name: n.Name, State: "down", Problem: "it has a lease, but does not answer"})
+		}
+	}
 	o.Every = interval.Milliseconds()
 	return o
 }

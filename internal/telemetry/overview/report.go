@@ -1,6 +1,6 @@
 // Package overview shows the whole cluster: its workers, tiers, wakes and queues.
 //
-// Nothing happens here until somebody looks. Then one node, the first by name, asks every node for a
+// Nothing is gathered until somebody looks. Then one node, the first by name, asks every node for a
 // Report, and the other routers ask that one. So the cost does not grow with the viewers, or with the
 // routers that they use. Where a count would grow with the actors, it comes from a sample of their uids.
 package overview
@@ -19,6 +19,8 @@ type Report struct {
 	Saving, Held int
 	Longest      []actor.Mailbox
 	Wakes        Histograms
+	Refusals     []actor.Refusals
+	Rollbacks    []actor.Rollback
 
 	// Copies has the sampled actors that the node runs or caches.
 	Sample Sample

@@ -23,6 +23,8 @@ func sum(reports []Report, registered count) (o actor.Overview, next Sample) {
 		o.Queues.Waiting += r.Waiting
 		o.Queues.Saving += r.Saving
 		o.Queues.Longest = Longest(append(o.Queues.Longest, r.Longest...))
+		o.Refusals = addRefusals(o.Refusals, r.Refusals)
+		o.Rollbacks = newest(append(o.Rollbacks, r.Rollbacks...))
 		for tier, counts := range r.Wakes {
 			tiers[tier].add(counts)
 			all.add(counts)

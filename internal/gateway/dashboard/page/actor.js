@@ -1,6 +1,7 @@
 // This file draws the results of a search, and one actor's timeline.
 
 import { $, actorHash, clock, duration, el, fill, plural, tierNames, whole } from "./dom.js";
+import { wakeTimes } from "./details.js";
 
 // ends describes each way in which a timeline entry can end badly.
 const ends = {
@@ -43,7 +44,7 @@ export function showNote(id, text, temporary) {
   }
 }
 
-export function showActor({ actor, stays: entries }) {
+export function showActor({ actor, stays: entries, wakes }) {
   showing = actor.id;
   const facts = [["Epoch", actor.epoch], ["Checkpoint", actor.checkpoint], ["Rollbacks", actor.rollbacks]];
   const shown = new Set(entries.map((entry) => entry.lost?.last_seq));
@@ -58,7 +59,8 @@ export function showActor({ actor, stays: entries }) {
     el("dl", facts.map(([name, n]) => el("div", el("dt", name), el("dd", whole(n))))),
     loop && el("p.warning", `It crashes at each wake, ${plural(loop.crashes, "time")} so far: `, el("code", loop.cause)),
     entries.length === 0 ? el("p.empty", noEntries) : el("ol", entries.flatMap((entry, i) => events(entry, entries[i - 1])).reverse()),
-    earlier.length > 0 && el("p.note", `Other crashes lost ${earlierText}.`));
+    earlier.length > 0 && el("p.note", `Other crashes lost ${earlierText}.`),
+    wakes && wakeTimes(wakes));
 }
 
 const event = (kind, time, title, ...details) =>

@@ -1,8 +1,9 @@
 // This file signs the user in, and keeps the page fresh.
 
-import { $, actorHash, duration } from "./dom.js";
+import { $, actorHash, duration, plural } from "./dom.js";
 import { showCluster } from "./cluster.js";
 import { showActor, showFound, showNote } from "./actor.js";
+import { showOutput } from "./details.js";
 
 // These times are in milliseconds.
 const timeout = 5000;
@@ -10,8 +11,10 @@ const signInTimeout = 120_000;
 const staleAfter = 3000;
 const actorEvery = 1000;
 const listEvery = 5000;
+const outputEvery = 3000;
 // listed is how many actors a search shows.
 const listed = 15;
+const outputLines = 100;
 
 // Guests' answers share this origin, so the token is in no cookie and no storage: only here.
 let token = "";
@@ -22,6 +25,8 @@ let pace = actorEvery;
 let failure = "";
 // limited is set for a token that may see only its own actors.
 let limited = false;
+// problems counts the processes that are down or full.
+let problems = 0;
 
 class Refusal extends Error {
   constructor(status, detail) {
@@ -30,12 +35,14 @@ class Refusal extends Error {
   }
 }
 
-async function get(path, bearer = token) {
+const get = async (path, bearer) => (await call(path, bearer)).json();
+
+async function call(path, bearer = token) {
   const response = await fetch("../v1/" + path, {
     headers: { Authorization: "Bearer " + bearer, "Torpor-Wait": "3s" },
     credentials: "omit", cache: "no-store", redirect: "error", signal: AbortSignal.timeout(token ? timeout : signInTimeout),
   });
-  if (response.ok) return response.json();
+  if (response.ok) return response;
   const problem = await response.json().catch(() => ({}));
   if (response.status === 401 && token) signOut();
   throw new Refusal(response.status, problem.detail ?? `The router answered ${response.status}.`);
@@ -76,7 +83,8 @@ function noteAnswer(age = 0) {
 function showStatus() {
   const age = performance.now() - answeredAt;
   const state = failure ? "Unreachable" : age > 2 * pace + staleAfter ? "Stale" : "Live";
-  $("#status").textContent = state;
+  $("#status").textContent = state === "Live" && problems > 0 ? plural(problems, "problem") : state;
+  $("#app").classList.toggle("troubled", problems > 0);
   $("#app").dataset.state = state.toLowerCase();
   $("#banner").hidden = state === "Live";
   const cause = failure || "Waiting for the router.";
@@ -89,6 +97,7 @@ const watchCluster = repeat(async (current) => {
     const overview = await get("overview");
     if (current()) {
       pace = overview.every_ms;
+      problems = overview.problems.length;
       showCluster(overview);
       noteAnswer(overview.age_ms);
     }
@@ -122,6 +131,25 @@ const watchActor = repeat(async (current) => {
   return id ? actorEvery : listEvery;
 });
 
+const watchOutput = repeat(async (current) => {
+  const id = chosen();
+  if (!id) return outputEvery;
+  try {
+    const text = await (await call(`actors/${id}/logs?tail=${outputLines}`)).text();
+    if (current()) showOutput(text, "It has written nothing.");
+  } catch (err) {
+    const reasons = { 403: "This token may not read it.", 404: "" };
+    if (current()) showOutput("", reasons[err.status] ?? explain(err));
+  }
+  return outputEvery;
+});
+
+// switchOutput is called when another actor is chosen, or none.
+function switchOutput() {
+  showOutput("", "");
+  watchOutput();
+}
+
 $("#sign-in").addEventListener("submit", async (event) => {
   event.preventDefault();
   const offered = $("#token").value.trim();
@@ -154,11 +182,13 @@ $("#sign-in").addEventListener("submit", async (event) => {
   setInterval(showStatus, 1000);
   watchCluster();
   watchActor();
+  watchOutput();
 });
 
 let typing;
 $("#prefix").addEventListener("input", () => {
   if (chosen()) history.pushState(null, "", "#/");
+  switchOutput();
   clearTimeout(typing);
   typing = setTimeout(watchActor, 120);
 });
@@ -169,6 +199,7 @@ $("#find").addEventListener("submit", (event) => {
 addEventListener("hashchange", () => {
   $("aside").scrollIntoView({ block: "nearest" });
   watchActor();
+  switchOutput();
 });
 $("#sign-out").addEventListener("click", signOut);
 $("#sign-in").hidden = false;

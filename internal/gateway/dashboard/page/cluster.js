@@ -2,6 +2,7 @@
 
 import { $, actorHash, el, fill, millis, percent, plural, rounded, whole } from "./dom.js";
 import { showNodes } from "./nodes.js";
+import { showTrouble } from "./trouble.js";
 
 // The routers keep no history, so the small charts show what this page has seen, of the last two minutes at most.
 const chartSpan = 120_000;
@@ -12,6 +13,7 @@ let samples = [];
 
 export function showCluster(overview) {
   $("#cluster").hidden = false;
+  showTrouble(overview);
   showFigures(overview);
   showNodes(overview.nodes);
   showTiers(overview.actors);

@@ -29,6 +29,14 @@ func Unconnected(list []actor.StoreServer) (servers Servers) {
 	return servers
 }
 
+// Entries returns the servers as the registry lists them.
+func (all Servers) Entries() (list []actor.StoreServer) {
+	for _, s := range all {
+		list = append(list, s.StoreServer)
+	}
+	return list
+}
+
 // Likely returns the start of a pack's order, where its copies nearly always are.
 func (all Servers) Likely() Servers { return all[:min(len(all), likely)] }
 

@@ -1,0 +1,33 @@
+package daemon
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/telemetry/overview"
+)
+
+// wakeTimesWait is how long a timeline waits for a node's part. It is a judgement.
+const wakeTimesWait = 500 * time.Millisecond
+
+// wakeTimes asks the nodes of an actor's timeline how long its latest wakes took. It leaves out a node that does not answer.
+func (d *daemon) wakeTimes(ctx context.Context, uid actor.UID, stays []actor.TimelineEntry) []actor.WakeTimes {
+	ctx, cancel := context.WithTimeout(ctx, wakeTimesWait)
+	defer cancel()
+	nodes := d.router.Nodes()
+	answers := make([][]actor.WakeTimes, len(nodes))
+	var asking sync.WaitGroup
+	for i, n := range nodes {
+		if n.Holder == d.self.Holder {
+			answers[i] = d.metrics.Recent.WakesOf(uid)
+		} else if slices.ContainsFunc(stays, func(stay actor.TimelineEntry) bool { return stay.Node == n.Node }) {
+			asking.Go(func() { answers[i], _ = peer.WakesQuestion.Ask(ctx, d.dialer, n.Addr, uid) })
+		}
+	}
+	asking.Wait()
+	return overview.LatestWakes(slices.Concat(answers...))
+}

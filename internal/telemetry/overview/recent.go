@@ -1,0 +1,139 @@
+package overview
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// A node remembers so many of its latest rollbacks and wakes. The numbers are judgements.
+const (
+	maxRollbacks = 20
+	maxWakes     = 1024
+	// rollbacksFor is how long a rollback counts as recent.
+	rollbacksFor = time.Hour
+)
+
+// Recent remembers what has lately happened on one node. The zero value is empty. It is safe for concurrent use.
+type Recent struct {
+	mu        sync.Mutex
+	refusals  map[actor.Code]*refusals
+	rollbacks []actor.Rollback
+	wakes     []wake // wakes is a ring, once it is full.
+	wakesSeen int
+}
+
+// refusals counts those of one code, in the slices of a Window.
+type refusals struct {
+	latest actor.Refusals
+	slices [slicesKept]struct{ number, count int64 }
+}
+
+type wake struct {
+	uid actor.UID
+	actor.WakeTimes
+}
+
+// NoteRefusal records that a call has failed through no fault of its client's.
+func (r *Recent) NoteRefusal(code actor.Code, cause error, now time.Time) {
+	number := now.UnixNano() / int64(slice)
+	latest := actor.Refusals{Code: code, Detail: fmt.Sprintf("%.400s", cause), At: now}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.refusals == nil {
+		r.refusals = map[actor.Code]*refusals{}
+	}
+	if r.refusals[code] == nil {
+		r.refusals[code] = new(refusals)
+	}
+	r.refusals[code].latest = latest
+	s := &r.refusals[code].slices[uint64(number)%slicesKept]
+	if s.number != number {
+		s.number, s.count = number, 0
+	}
+	s.count++
+}
+
+// NoteRollback records that an actor has lost work.
+func (r *Recent) NoteRollback(rollback actor.Rollback) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.rollbacks = newest(append(r.rollbacks, rollback))
+}
+
+// NoteWake records the times of the request that woke an actor. It does nothing if times.From is not one of actor.Tiers.
+func (r *Recent) NoteWake(uid actor.UID, times actor.WakeTimes) {
+	if !slices.Contains(actor.Tiers[:], times.From) {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.wakes) < maxWakes {
+		r.wakes = append(r.wakes, wake{})
+	}
+	r.wakes[r.wakesSeen%maxWakes] = wake{uid, times}
+	r.wakesSeen++
+}
+
+// WakesOf returns those of an actor's wakes that are remembered, as LatestWakes does.
+func (r *Recent) WakesOf(uid actor.UID) (times []actor.WakeTimes) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, w := range r.wakes {
+		if w.uid == uid {
+			times = append(times, w.WakeTimes)
+		}
+	}
+	return LatestWakes(times)
+}
+
+// LatestWakes sorts wakes, newest first, and returns the first few.
+func LatestWakes(times []actor.WakeTimes) []actor.WakeTimes {
+	const shown = 8
+	slices.SortFunc(times, func(a, b actor.WakeTimes) int { return b.At.Compare(a.At) })
+	return times[:min(len(times), shown)]
+}
+
+// AddTo puts the last minute's refusals and the recent rollbacks in a report.
+func (r *Recent) AddTo(report *Report, now time.Time) {
+	number := now.UnixNano() / int64(slice)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, ofCode := range r.refusals {
+		counted := ofCode.latest
+		for _, s := range ofCode.slices {
+			if s.number > number-slicesKept {
+				counted.Count += s.count
+			}
+		}
+		if counted.Count > 0 {
+			report.Refusals = append(report.Refusals, counted)
+		}
+	}
+	report.Rollbacks = slices.DeleteFunc(slices.Clone(r.rollbacks), func(old actor.Rollback) bool { return now.Sub(old.At) > rollbacksFor })
+}
+
+// newest sorts rollbacks, newest first, and returns the first few.
+func newest(rollbacks []actor.Rollback) []actor.Rollback {
+	slices.SortStableFunc(rollbacks, func(a, b actor.Rollback) int { return b.At.Compare(a.At) })
+	return rollbacks[:min(len(rollbacks), maxRollbacks)]
+}
+
+// addRefusals adds one node's refusals to a sum, which it keeps in the order of the codes.
+func addRefusals(sum, more []actor.Refusals) []actor.Refusals {
+	for _, r := range more {
+		i, found := slices.BinarySearchFunc(sum, r, func(a, b actor.Refusals) int { return strings.Compare(string(a.Code), string(b.Code)) })
+		if !found {
+			sum = slices.Insert(sum, i, actor.Refusals{Code: r.Code})
+		}
+		sum[i].Count += r.Count
+		if r.At.After(sum[i].At) {
+			sum[i].At, sum[i].Detail = r.At, r.Detail
+		}
+	}
+	return sum
+}

@@ -1,0 +1,94 @@
+package overview
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+func TestDeadProcessesAreShownThoughNobodyLookedWhenTheyDied(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1000)
+		lead := c.boards["node-0"]
+		var examinations atomic.Int64
+		lead.cfg.Examine = func(context.Context) []actor.Member {
+			examinations.Add(1)
+			return append(make([]actor.Member, 999), actor.Member{Role: "store", Name: "store-7", State: "down", Problem: "no answer"})
+		}
+		c.nodes[998].Draining = true
+		all := c.nodes
+		lead.NoteNodes(all)
+		c.nodes = all[:998]
+		lead.NoteNodes(c.nodes)
+		c.frozen.Store("node-5", true)
+		time.Sleep(time.Hour)
+
+		expect := func(nodes int, want ...string) {
+			t.Helper()
+			o, _ := c.watch("node-3", time.Minute)
+			var names []string
+			for _, m := range o.Problems {
+				names = append(names, m.Name)
+			}
+			if !slices.Equal(names, want) || len(o.Nodes) != nodes {
+				t.Errorf("the overview has %d nodes, and the problems %v", len(o.Nodes), o.Problems)
+			}
+		}
+		expect(999, "store-7", "node-999", "node-5")
+		if n := examinations.Load(); n > 6 {
+			t.Errorf("a thousand servers were examined %d times in a minute", n)
+		}
+		c.nodes = all
+		lead.NoteNodes(all)
+		expect(1000, "store-7", "node-5")
+	})
+}
+
+func TestRefusalsAndRollbacksAreAddedUpAndThenForgotten(t *testing.T) {
+	start := time.Unix(1000, 0)
+	nodes := make([]Recent, 1000)
+	for i := range nodes {
+		at := start.Add(time.Duration(i) * time.Millisecond)
+		nodes[i].NoteRefusal(actor.NotDelivered, errors.New("an earlier cause"), start)
+		nodes[i].NoteRefusal(actor.NotDelivered, fmt.Errorf("cause %d", i), at)
+		nodes[i].NoteRollback(actor.Rollback{ID: actor.ID(fmt.Sprint("a", i)), At: at})
+	}
+	after := func(d time.Duration) actor.Overview {
+		reports := make([]Report, len(nodes))
+		for i := range nodes {
+			nodes[i].AddTo(&reports[i], start.Add(d))
+		}
+		o, _ := sum(reports, count{})
+		return o
+	}
+	o := after(30 * time.Second)
+	if len(o.Refusals) != 1 || o.Refusals[0].Count != 2000 || o.Refusals[0].Detail != "cause 999" {
+		t.Errorf("the refusals are %v", o.Refusals)
+	}
+	if o = after(2 * time.Minute); len(o.Refusals) != 0 || len(o.Rollbacks) != maxRollbacks || o.Rollbacks[0].ID != "a999" {
+		t.Errorf("after two minutes there are %v and %v", o.Refusals, o.Rollbacks)
+	}
+	if o = after(2 * time.Hour); len(o.Rollbacks) != 0 {
+		t.Errorf("after two hours there are %v", o.Rollbacks)
+	}
+}
+
+func TestANodeRemembersOnlyItsLatestWakes(t *testing.T) {
+	var r Recent
+	r.NoteWake(actor.UID{1}, actor.WakeTimes{From: "remote"})
+	for i := range int64(maxWakes) {
+		r.NoteWake(actor.UID{2}, actor.WakeTimes{From: "disk", At: time.Unix(i, 0)})
+		r.NoteWake(actor.UID{2}, actor.WakeTimes{From: "awake", At: time.Unix(i, 1)})
+	}
+	latest := r.WakesOf(actor.UID{2})
+	if len(r.WakesOf(actor.UID{1})) != 0 || len(latest) != 8 || latest[0].At != time.Unix(maxWakes-1, 0) {
+		t.Errorf("the latest wakes are %v", latest)
+	}
+}
