@@ -24,7 +24,8 @@ import (
 // checkedPacksPerSecond holds a node's part in a check of the store to about the 64 MiB/s of repair, since each pack is read four times.
 const checkedPacksPerSecond = 4
 
-// startUpkeep has this node help with checks of the store, and watch for servers that stay down. It returns nil if there are none.
+// startUpkeep has this node help with checks of the store, share its claims to room, and watch for servers that stay down.
+// It returns nil if the store has no servers.
 func (d *daemon) startUpkeep(nodes func() []string) *repair.Census {
 	d.background(storecheck.Helper{
 		Registry: d.registry,
@@ -35,6 +36,11 @@ func (d *daemon) startUpkeep(nodes func() []string) *repair.Census {
 		Pace:     d.pace,
 		Log:      d.Log,
 	}.Run)
+	if d.runtime != nil {
+		d.background(func(ctx context.Context) {
+			upkeep.ShareRoomClaims(ctx, d.registry, d.runtime.Engine, d.self.Holder, d.router.Nodes)
+		})
+	}
 	servers, ok := d.store.(*replica.Store)
 	if !ok {
 		return nil

@@ -1,6 +1,6 @@
 # NEW-126. The room that deletions free is not kept for the save that has waited
 
-This is fixed for a store in a folder, and open for store servers and buckets. It is what the fix of [D2](D2.md) leaves. Nothing is lost, and it ends with more deletions or more disk.
+This is fixed for a folder and for store servers. For a bucket it is a stated limit. It is what the fix of [D2](D2.md) leaves. Nothing is lost, and it ends with more deletions or more disk.
 
 ## How it showed
 
@@ -16,22 +16,26 @@ Room goes to whichever put comes first. A large save is tried again only every f
 In a folder, a save that is refused has a claim for the size of its changes. While that fits, a later save that would take its room is refused.
 A claim stops nobody if it does not fit, if its save has failed with that much room, or if its actor has left the node.
 
-The same claims were tried with two nodes, and the second node took the room, as the marked test shows. Store servers need three more things, none of which has been built:
+The same claims were tried with two nodes, and the second node took the room. Store servers needed three more things:
 
-- Every node must know of a claim, and it must lapse when its node is lost.
-- Room comes back a volume at a time, so a claim must hold room before it fits. It then stops other actors, without knowing whether it ever will.
-- Servers that share a disk each report all of its room, so a node cannot tell whether three copies fit.
+- **Every node knows of a claim.** A node writes its four oldest in the registry, and they count while it has a lease. Each later save measures the store itself.
+  We first meant the waiting node to say when its claim fits, but the room would be gone before the others had heard.
+- **Garbage counts as room,** since room comes back a volume at a time. A claim that has counted on garbage for two minutes is raised, like one that has failed with room.
+- **Servers that share a disk each report all of its room.** So a claim counts once one copy would fit, and keeps room for three. If it then fails, it next counts when three fit, or with a quarter more room.
+
+On servers a save under 32 MiB has no claim. A busy store that is nearly full refuses many such saves for a moment ([NEW-61](NEW-61.md)), and we expect that their claims would add to that. We did not try it.
 
 A bucket does not say how much room it has.
 
 ## Test
 
-    go test ./internal/storage/checkpoint -run 'TestTheRoomThatADeletionFreesGoesToTheSaveThatHasWaited|TestASaveThatWaitsHoldsUpNoOtherInVain'
-    KNOWN_BUGS=fail go test ./internal/storage/checkpoint -run TestAnotherNodeLeavesTheRoomToTheSaveThatHasWaited
+    go test ./internal/storage/checkpoint -run 'SaveThatHasWaited|TestASaveThatWaitsHoldsUpNoOtherInVain'
+    go test ./internal/daemon/upkeep -run TestFullServersKeepTheirGarbageForASaveThatWaitsOnAnotherNode
 
 ## Cost
 
-In a folder that has just been full, a save that would fit can be refused until the waiting one has had its try, which is up to about 10 s later.
+In a store that has just been full, a save that would fit can be refused until the waiting one has had its try. That is up to about 10 s later, or two minutes if it waits for a vacuum.
+While any claim stands, each save first asks every server for its status.
 
 ## Review
 

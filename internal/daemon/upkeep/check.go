@@ -1,4 +1,5 @@
 // Package upkeep checks the whole store, and retires its servers: when an operator asks, and by itself when one has long been down.
+// It also carries the nodes' claims to the room of a full store.
 package upkeep
 
 import (

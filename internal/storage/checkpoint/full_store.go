@@ -73,18 +73,13 @@ func (s *save) runInTurn(fence actor.Fence) (child *storedCheckpoint, unused []a
 		}
 		defer func() { im.engine.retrying.release(im.noRoom != nil && s.out.storedAny.Load()) }()
 	}
-	if im.noRoom != nil {
-		room, _ := exactRoom(st)
-		im.engine.claims.begin(im, room)
-		// If the save fails with this much room, it needs more, whatever it seems to need. Its claim then stops nobody.
-		bytes = max(bytes, room+1)
-	}
+	room := im.engine.claims.begin(im, st)
 	child, unused, err = s.run(fence)
 	im.noRoom = nil
 	if refusal, ok := errors.AsType[*actor.StoreError](err); ok && refusal.Cause == actor.StoreFull {
 		im.noRoom = refusal
 	}
-	im.engine.claims.note(im, bytes, im.noRoom)
+	im.engine.claims.note(im, bytes, st, room, im.noRoom)
 	return child, unused, err
 }
 

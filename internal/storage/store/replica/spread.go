@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/torpor-dev/torpor/internal/storage/store"
+	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 )
 
 // All of an actor's packs prefer the same three servers. So when room is short, one large save could use up those three,
@@ -28,7 +29,10 @@ func spreadByRoom(ctx context.Context, order Servers) {
 	if choices <= Copies || !slices.ContainsFunc(order[:Copies], nearlyFull) {
 		return
 	}
-	rooms := measureTogether(ctx, order[:choices])
+	rooms := map[*Server]int64{}
+	for server, status := range measureTogether(ctx, order[:choices]) {
+		rooms[server] = status.Room()
+	}
 	for i := Copies; i < choices; i++ {
 		tightest := slices.MinFunc(order[:Copies], func(a, b *Server) int { return cmp.Compare(rooms[a], rooms[b]) })
 		least, measured := rooms[tightest]
@@ -39,13 +43,13 @@ func spreadByRoom(ctx context.Context, order Servers) {
 	}
 }
 
-// measureTogether returns the room of the servers that answer promptly. It asks them all at one moment, because servers
+// measureTogether returns the status of the servers that answer promptly. It asks them all at one moment, because servers
 // that share a disk would seem to differ in measurements of different ages.
-func measureTogether(ctx context.Context, servers Servers) map[*Server]int64 {
+func measureTogether(ctx context.Context, servers Servers) map[*Server]seaweed.Status {
 	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
 	defer cancel()
 	var mu sync.Mutex
-	rooms := make(map[*Server]int64)
+	statuses := make(map[*Server]seaweed.Status)
 	servers.Each(func(server *Server) {
 		if server.avoided() {
 			return
@@ -57,7 +61,7 @@ func measureTogether(ctx context.Context, servers Servers) map[*Server]int64 {
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		rooms[server] = status.Room()
+		statuses[server] = status
 	})
-	return rooms
+	return statuses
 }

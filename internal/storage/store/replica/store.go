@@ -60,6 +60,8 @@ type Store struct {
 	// fullSince is when a put first found the store full. It is nil if a pack has been stored since.
 	fullSince atomic.Pointer[time.Time]
 
+	roomForSave roomForSave
+
 	hasListed atomic.Bool // hasListed is set once a listing of the objects has asked the servers.
 
 	hedges, detours, badCopies, direct atomic.Int64 // These count for Stats.
