@@ -187,9 +187,11 @@ func (s *Store) Machines(owner actor.UID) []string {
 }
 
 // Local reports whether a pack prefers a server whose files we read ourselves.
+// A wake calls it for each read, and a save for each changed frame, so it must not sort the servers.
+//
+// Preconditions: id is not an object.
 func (s *Store) Local(id actor.PackID) bool {
-	order := s.order(id)
-	return slices.ContainsFunc(order[:min(Copies, len(order))], func(server *Server) bool { return server.files != nil })
+	return slices.ContainsFunc(s.Servers().First(seaweed.GroupOfPack(id)), func(server *Server) bool { return server.files != nil })
 }
 
 // order returns the servers, with the likeliest to have a pack first.
