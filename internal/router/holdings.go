@@ -27,29 +27,42 @@ const (
 	directoryTimeout = 30 * time.Millisecond
 )
 
+// doubtHoldingAfter is the age from which a holding is tried beside a read of the record. In the traffic
+// of journal/wake-reads.md, that was so for 84% of the wakes from packs, and for 42% of the other requests.
+const doubtHoldingAfter = 5 * time.Second
+
+// A sighting is a holding, and when this node last heard of it.
+type sighting struct {
+	peer.Holding
+	at time.Time
+}
+
 // Holdings is what one node remembers of where actors are held, for its own router and as a directory.
 type Holdings struct {
-	known *lru.Cache[actor.ID, peer.Holding]
+	known *lru.Cache[actor.ID, sighting]
 	// dialer is nil if the node shares nothing.
-	dialer  *peer.Dialer
-	timeout time.Duration
+	dialer     *peer.Dialer
+	timeout    time.Duration
+	doubtAfter time.Duration
 }
 
 func newHoldings() *Holdings {
-	known, _ := lru.New[actor.ID, peer.Holding](maxHoldings) // Only a size below 1 is an error.
-	return &Holdings{known: known, timeout: directoryTimeout}
+	known, _ := lru.New[actor.ID, sighting](maxHoldings) // Only a size below 1 is an error.
+	return &Holdings{known: known, timeout: directoryTimeout, doubtAfter: doubtHoldingAfter}
 }
+
+func (h *Holdings) add(holding peer.Holding) { h.known.Add(holding.ID, sighting{holding, time.Now()}) }
 
 // ShareHoldings returns Holdings that answer other routers through s, and ask them through dialer. Call it before s serves.
 func ShareHoldings(s *http.Server, dialer *peer.Dialer) *Holdings {
 	h := newHoldings()
 	h.dialer = dialer
 	peer.HoldingQuestion.Handle(s, func(id actor.ID) (peer.Holding, error) {
-		holding, _ := h.known.Get(id)
-		return holding, nil
+		known, _ := h.known.Get(id)
+		return known.Holding, nil
 	})
 	peer.HoldingNotice.Handle(s, func(holding peer.Holding) (bool, error) {
-		h.known.Add(holding.ID, holding)
+		h.add(holding)
 		return true, nil
 	})
 	return h
@@ -64,10 +77,11 @@ func (r *Router) otherDirectoryOf(id actor.ID) (addr string, ok bool) {
 // remember notes where an actor is held, and tells its directory if that is news.
 func (r *Router) remember(holding peer.Holding) {
 	h := r.cfg.Holdings
-	if known, _ := h.known.Get(holding.ID); known == holding {
+	known, _ := h.known.Get(holding.ID)
+	h.add(holding)
+	if known.Holding == holding {
 		return
 	}
-	h.known.Add(holding.ID, holding)
 	if addr, ok := r.otherDirectoryOf(holding.ID); ok {
 		go func() {
 			ctx, cancel := context.WithTimeout(context.Background(), r.cfg.Lease)
@@ -94,9 +108,12 @@ func (rr *routedRequest) rememberedRecord(ctx context.Context) (_ actor.Record, 
 	}
 	if rr.recall.shared == nil {
 		rr.recall.shared = sync.OnceValue(func() peer.Holding { return r.askDirectory(ctx, rr.ID) })
-		if own, _ := r.cfg.Holdings.known.Get(rr.ID); rr.isWorthTrying(own) {
+		if own, _ := r.cfg.Holdings.known.Get(rr.ID); rr.isWorthTrying(own.Holding) {
 			if !rr.queue.hasDelivered.Load() {
 				go rr.recall.shared() // The actor may well have left RAM, and its wake should not wait for two round trips in turn.
+			}
+			if time.Since(own.at) >= r.cfg.Holdings.doubtAfter {
+				rr.readAhead(ctx)
 			}
 			return own.Record(), true
 		}
@@ -106,7 +123,7 @@ func (rr *routedRequest) rememberedRecord(ctx context.Context) (_ actor.Record, 
 	if !rr.isWorthTrying(shared) {
 		return actor.Record{}, false
 	}
-	r.cfg.Holdings.known.Add(rr.ID, shared)
+	r.cfg.Holdings.add(shared)
 	return shared.Record(), true
 }
 

@@ -70,20 +70,6 @@ func (rr *routedRequest) isFor(rec actor.Record) bool {
 // skipsQueue reports whether the request is a reboot or a change of limits, for want of which the earlier requests may be stuck.
 func (rr *routedRequest) skipsQueue() bool { return rr.Kind == peer.Reboot || rr.Kind == peer.Limit }
 
-// readRecord reads the actor's record from the registry.
-func (rr *routedRequest) readRecord(ctx context.Context) (actor.Record, error) {
-	r := rr.router
-	rec, err := r.Lookup(ctx, rr.ID)
-	if why, ok := errors.AsType[unreaped](err); ok {
-		rr.obstacle = why.Error()
-	}
-	if err != nil {
-		rr.obstacle = cmp.Or(rr.obstacle, "the registry could not be reached")
-		return rec, err
-	}
-	return r.cacheRecord(rr.queue, rec), nil
-}
-
 // checkCrashLoop holds back a wake of an actor that keeps crashing. It returns nil if the request may go ahead.
 func (rr *routedRequest) checkCrashLoop(ctx context.Context, rec actor.Record) error {
 	backoff := ownership.CrashBackoff(rec, time.Now())

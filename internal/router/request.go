@@ -85,6 +85,7 @@ type routedRequest struct {
 	// These fields hold what the attempts so far have shown.
 	search       placement.Search
 	recall       recall
+	readings     readings
 	attempts     int64
 	uid          actor.UID             // uid identifies the actor that the latest attempt was meant for.
 	lastNode     string                // lastNode has that actor, or was the last to have it.

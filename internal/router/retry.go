@@ -68,6 +68,7 @@ func (rr *routedRequest) noteTurnedBack(rt *route, back *peer.TurnedBack, onlyCh
 	switch back.Reason {
 	case peer.Stale:
 		if rt.remembered && rt.after == 0 {
+			rr.readings.stands = true
 			return 0, nil // That is usual, and a request tries at most two holdings.
 		}
 		return rr.search.Stale(), nil
@@ -81,6 +82,7 @@ func (rr *routedRequest) noteTurnedBack(rt *route, back *peer.TurnedBack, onlyCh
 		return delay, nil
 
 	case peer.Busy:
+		rr.readings.stands = !rt.rec.Held() && rt.after == 0
 		rr.router.paces.Heard(back.Pace)
 		rr.obstacle = back.Detail
 		rr.router.setObstacle(rr.queue, back.Detail)

@@ -9,7 +9,8 @@
 //
 //	request.go   has the loop: plan, attempt, and retry until the deadline
 //	queue.go     holds the request behind this router's earlier requests for the actor
-//	plan.go      reads the record and chooses a node, from those in nodes.go
+//	plan.go      chooses a node, from those in nodes.go
+//	reading.go   reads the record for that
 //	holdings.go  spares a call to a held actor that read
 //	attempt.go   calls that node, and decides when to give up on it
 //	answer.go    passes the answer to the client
@@ -86,6 +87,8 @@ type Router struct {
 	nodes nodeList
 	acks  placement.Acks
 	paces placement.Paces
+	// readingLasts is the constant of that name, unless a test has raised it.
+	readingLasts time.Duration
 
 	// mu guards the fields below, and every actorQueue.
 	mu     sync.Mutex
@@ -111,7 +114,8 @@ func New(cfg Config) *Router {
 			byHolder:   map[actor.Holder]*knownNode{},
 			leftAt:     map[string]time.Time{},
 		},
-		queues: map[actor.ID]*actorQueue{},
+		queues:       map[actor.ID]*actorQueue{},
+		readingLasts: readingLasts,
 	}
 }
 
