@@ -202,12 +202,16 @@ func (sh *Share) Fill(ctx context.Context) error {
 
 // fillAnew fills an actor, in place of whatever an earlier attempt has left under its id.
 func (sh *Share) fillAnew(ctx context.Context, s *benchActor) error {
-	if err := ignoreNotFound(sh.routerOf(s, 0).DeleteActor(ctx, s.id)); err != nil {
+	_, err := sh.routerOf(s, 0).Actor(ctx, s.id) // Even a deletion that finds nothing waits for the catalog.
+	if err == nil {
+		err = sh.routerOf(s, 0).DeleteActor(ctx, s.id)
+	}
+	if ignoreNotFound(err) != nil {
 		return fmt.Errorf("delete %s: %w", s.id, err)
 	}
 	s.model = model.New(sh.cfg.Shape(), newRand())
 	s.rollbacks = 0
-	err := sh.fill(ctx, s)
+	err = sh.fill(ctx, s)
 	sh.checkAnswersOf(s)
 	if err != nil {
 		s.model = nil

@@ -52,10 +52,11 @@ func (m *Machine) processes() (all []localcluster.Process) {
 	return all
 }
 
+// joinFlag lists the members. A process keeps to the first for as long as that answers promptly, so each machine begins at another.
 func (m *Machine) joinFlag() string {
 	var members []string
 	for member := range registryMembers {
-		members = append(members, m.addr(member, registryPort))
+		members = append(members, m.addr((m.cfg.Place+member)%registryMembers, registryPort))
 	}
 	return strings.Join(members, ",")
 }
