@@ -33,6 +33,7 @@ Nothing revokes a holding, and safety does not need that: an attempt names its f
 the time before such a wake rose from 14 ms to 29. That run also had [placement by speed](placement-by-speed.md) and busier hosts, so it is an upper bound.
 The router then tried its own holding and asked the directory in turn. It now does both at once, unless the actor is in use through this router.
 That helped less than we expected: [on 16 machines](full-count.md#where-the-time-goes) such a wake still waited 27 ms. A held actor's wait fell from 15 ms to 4 or 5.
+So a holding that is over 5 s old is now [tried beside a read](wake-reads.md).
 
 Tokens need no read: each router refreshes its list of revocations every second. A client's `Torpor-Revision` costs one read when
 a router first sees another router's start, or a revision beyond its own. A retrying client keeps to one router, so we left that.
