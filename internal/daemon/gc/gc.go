@@ -195,6 +195,11 @@ func (c *collector) attempt(ctx context.Context, note registry.Note, p *progress
 	if err := awaitFinal(ctx, c.Registry, c.Proof, note.Revision); err != nil {
 		return false, err
 	}
+	if p.searched != 0 {
+		// All else has been done. To look again for a manifest that has gone would ask every store server, and fail if one is down.
+		_, err = c.deleteOrphans(ctx, note.Owner, note.Orphans, p.searched)
+		return err == nil, err
+	}
 	if note.Unpin != (actor.PackID{}) {
 		if err := c.Registry.Unpin(ctx, note.Unpin); err != nil {
 			return false, err
@@ -210,18 +215,16 @@ func (c *collector) attempt(ctx context.Context, note registry.Note, p *progress
 	if err := c.deleteCheckpoint(ctx, note.Garbage); err != nil {
 		return false, err
 	}
-	if note.Orphans != (actor.PackID{}) {
-		end, err := c.deleteOrphans(ctx, note.Owner, note.Orphans, p.searched)
-		if err != nil {
-			return false, err
-		}
-		if p.searched == 0 {
-			p.searched = end
-			p.due = time.Now().Add(c.Linger)
-			return false, nil
-		}
+	if note.Orphans == (actor.PackID{}) {
+		return true, nil
 	}
-	return true, nil
+	end, err := c.deleteOrphans(ctx, note.Owner, note.Orphans, 0)
+	if err != nil {
+		return false, err
+	}
+	p.searched = end
+	p.due = time.Now().Add(c.Linger)
+	return false, nil
 }
 
 // delete deletes those of packs that are owner's, and reports whether any of them existed.
