@@ -187,13 +187,45 @@ The curves are shallow, so more machines buy little: `remote` may miss at any si
 | storm, stall and loss | 323 s | The same |
 | audit | 40 s | 1,400 wakes a second if it kept up, which is near [the registry's limit](fleet.md). Allow 2 minutes |
 
-What may break at that size:
+## What we feared at that size
 
-- **Too few wakes.** 87% of requests were wakes in the five minutes, and 81% at the lower rate, but the plan assumes 89%. Play it with `--times 1.06`, or the report may say that the target is not shown.
-- **More wakes far from their packs.** Here an outsider's reads are short and few: 0.2 wakes a second from the store were on a machine with no copy. And 3 servers in 11 hold any pack of the template,
-  against 3 in 155. So `fill` will begin with every node reading the template from a few servers, and `remote` may be slower than here.
-- **The collector.** At most 16 nodes delete packs. They deleted 45 a second here, and must delete over 500. With a server down they logged that they could not delete some.
-  The fullest disk gained 17 GiB, of which 12 came with the fill. If nothing were deleted, ten minutes of load would add about 10.
-- **The registry and the catalog's one writer** get eleven times the activations and commits. A member used one core at every rate here, so this run does not show their limit.
-- **`fill` sends each cold actor's two drops to every node,** which is 4,600,000 calls, and each waits 2 s for a node that is silent.
-- **A machine that fails by itself** fails the report, and may make the checker object, since no recorded fault explains it. The figures are still printed.
+| the fear | what we found before the run |
+|---|---|
+| `remote` misses by its queue | A wake now [reads its record once](wake-reads.md) |
+| Too few requests are wakes | 87% were in the five minutes, and 81% at the lower rate. The report counts them, so the rate needs a margin |
+| The registry and the catalog's one writer get eleven times the work | They carry it: see the table below |
+| At most 16 nodes delete packs, and must delete over 500 a second | They deleted 1,223 a second, and kept up |
+| The collector cannot delete with a server down | It had deleted the packs, and [then looked for one of them](bugs/NEW-1000.md) |
+| The collector and the check of the data key grow as the square | Both list only [the catalog's five servers](catalog-servers.md). But each node's check read the list of all servers, so the nodes now take turns, 16 in a minute |
+| Every node reads the template from a few servers | Its packs are spread over all servers, and a node's folder held 249 MiB in the end. We changed nothing |
+| `fill` sends each cold actor's two drops to every node | That is what a drop promises. It is 30,000 calls for each node, at any size. We changed nothing |
+
+We had not feared two other things, and found them by reading.
+
+- **Each read of a wake sorted all the store servers,** to learn whether its pack was on this machine. That was 0.4% of a node's time among 11 servers, and the fleet's stand-in makes no such reads.
+  On a busy machine, one call took 4.7 µs with 11 servers, 54 with 155 and 649 with 1,000. Without the sort it takes 0.5, 3.7 and 16 (`BenchmarkLocal`).
+- **Every node sent its calls to one member,** since all were given the members in one order. The run now gives each machine another to begin with.
+
+### The registry and the catalog, on one machine
+
+These are two runs of `make fleet`, with 2,000,000 actors, on a quiet machine of 32 cores. We edited the rig to have about 1,500 workers, and RAM for about 1,900 guests, on its first number of nodes below.
+So nearly every wake had an activation and a save, where about half have on real machines. No answer was wrong.
+
+| commit | nodes, store servers | wakes a second | p50 / p99, ms | the registry's writes a second | segments a second | takeovers | packs deleted a second |
+|---|---|---|---|---|---|---|---|
+| 8b60ccfa | 155, 155 | 300 | 20 / 58 | 661 | | 0 | |
+| 8b60ccfa | 155, 155 | 600, which gave way | 1,103 / 5,055 | 1,456 | | 7 | |
+| e17b5e33 | 40, 12 | 600, while the actors were registered | 126 / 575 | 1,596 | 13 | 5 | 369 |
+| e17b5e33 | 40, 12 | 900 | 52 / 396 | 1,894 | 26 | 0 | 780 |
+| e17b5e33 | 40, 12 | 1,400 | 173 / 736 | 2,479 | 13 | 1 | 1,223 |
+| e17b5e33 | 155, 12 | 600 | 35 / 158 | 1,415 | | 0 | |
+
+The first run looked like a limit of the writer's. But its store servers took seven of the cores, and its nodes had the lowest priority.
+With a cheaper rig around them, and nodes at the usual priority, the same registry and writer served over twice as much. The machine was nearly full in every row from 600 on, so the latencies are upper bounds.
+
+## The full count
+
+**The question,** written before the run. Does Torpor serve 600 wakes a second for five minutes, with 2,000,000 actors registered, 40,000 active and 1,500 workers, at a p99 under 500 ms, overall and for `remote`?
+Does it keep its promises there through a storm, a stall and a loss? One machine cannot hold so many sandboxes. And 16 cannot show what grows with the number of machines:
+the registry's and the catalog's work over a real network, connections between all pairs, and actors whose group is a fiftieth of the cluster.
+The build has new code for silent nodes and for admission, so it is first rehearsed on 16 machines. That also gives the base for the growth.
