@@ -17,6 +17,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/daemon"
 	"github.com/torpor-dev/torpor/internal/sandbox/headerproxy"
 	"github.com/torpor-dev/torpor/internal/sandbox/network"
+	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/support/textfile"
 	"github.com/torpor-dev/torpor/internal/telemetry/tracing"
 )
@@ -132,6 +133,10 @@ func nodeFlags(flags *pflag.FlagSet, cfg *daemon.Config) {
 	flags.DurationVar(&cfg.Stall, "stall", 0, "for tests: how long a client may stall")
 	flags.MarkHidden("stall")
 	flags.StringVar(&cfg.Store, "store", "", "a `folder` or s3://BUCKET that all nodes share, instead of store servers")
+	// --cold-store keeps a long sleeper in one copy's bytes, and not in three. It is empty because it needs a bucket. Set it when
+	// most actors sleep for days, and their first wake may take a little longer. See journal/cold-tier.md.
+	flags.StringVar(&cfg.ColdStore, "cold-store", "", "the `s3://BUCKET` to which cold actors move; without it they are only compacted")
+	flags.DurationVar(&cfg.ColdAfter, "cold-after", 72*time.Hour, "how long an actor sleeps before it is cold; 0 means for ever")
 }
 
 // checkNodeFlags checks the flags that nodeFlags added, and makes their paths absolute.
@@ -152,6 +157,11 @@ func checkNodeFlags(cfg *daemon.Config) (err error) {
 	if err := checkTLSFlags(cfg); err != nil {
 		return err
 	}
+	if isBucketURL(cfg.ColdStore) {
+		if _, err := store.NewS3Folder(cfg.ColdStore, ""); err != nil {
+			return fmt.Errorf("--cold-store: %w", err)
+		}
+	}
 	switch {
 	case cfg.Workers < 1:
 		return errors.New("--workers must be at least 1")
@@ -159,14 +169,23 @@ func checkNodeFlags(cfg *daemon.Config) (err error) {
 		return errors.New("--checkpoint-every must be above zero, such as 10s")
 	case cfg.Lease < 2*time.Second:
 		return errors.New("--lease must be at least 2s, to outlast an election in the registry")
+	case cfg.ColdAfter < 0:
+		return errors.New("--cold-after must be a time such as 72h, or 0 for never")
+	case cfg.ColdStore != "" && !isBucketURL(cfg.ColdStore):
+		return errors.New("--cold-store must be s3://BUCKET[/PREFIX], with any credentials in the usual AWS variables or files")
 	case strings.Contains(cfg.Store, "://"):
-		if u, err := url.Parse(cfg.Store); err != nil || u.Scheme != "s3" || u.Host == "" || u.User != nil {
+		if !isBucketURL(cfg.Store) {
 			return errors.New("--store must be a folder or s3://BUCKET, with any credentials in the usual AWS variables or files")
 		}
 	case cfg.Store != "":
 		cfg.Store, err = filepath.Abs(cfg.Store)
 	}
 	return err
+}
+
+func isBucketURL(text string) bool {
+	u, err := url.Parse(text)
+	return err == nil && u.Scheme == "s3" && u.Host != "" && u.User == nil
 }
 
 // checkTLSFlags checks that the certificate and its key can be loaded, and makes their paths absolute.

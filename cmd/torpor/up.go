@@ -115,6 +115,10 @@ func nodeArgs(node daemon.Config) []string {
 		"--node-cache", (*size)(&node.Cache).String(),
 		"--checkpoint-every", node.CheckpointEvery.String(),
 		"--lease", node.Lease.String(),
+		"--cold-after", node.ColdAfter.String(),
+	}
+	if node.ColdStore != "" {
+		args = append(args, "--cold-store", node.ColdStore)
 	}
 	for _, denied := range node.DenyEgress {
 		args = append(args, "--deny-egress", denied)

@@ -49,6 +49,8 @@ type Record struct {
 	// Born is when the actor was created, in Unix seconds. It is zero if a release that kept no dates made the actor.
 	Born  int64
 	Usage Usage
+	// Cooled is zero unless the actor has slept for long, or shares the packs of one that has.
+	Cooled Cooled
 
 	Origin Origin
 	// Lent is the newest of the actor's own packs that a fork or a snapshot has ever been allowed to pin.
@@ -91,7 +93,10 @@ type Position struct {
 }
 
 // StillAsleep reports whether r shows no request and no incarnation since. The release that follows a sleep raises the fence by one.
-func (p Position) StillAsleep(r Record) bool { return r.Seq <= p.Seq && r.Fence <= p.Fence+1 }
+// So does each move of the head.
+func (p Position) StillAsleep(r Record) bool {
+	return r.Seq <= p.Seq && r.Fence <= p.Fence+1+Fence(r.Cooling().Moves)
+}
 
 // Exits is how the guest has ended by itself since Head was saved, or since its probation began.
 type Exits struct {

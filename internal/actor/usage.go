@@ -11,6 +11,8 @@ type Usage struct {
 	Received, Sent int64
 	// Stored is the size of the actor's own packs that its head names.
 	Stored int64
+	// Cold is the part of Stored that is in the cold tier.
+	Cold int64
 	// Inherited is the size of the checkpoint that a fork began with, and keeps for life. It leaves out the template's.
 	Inherited int64
 	// LastUse is when the actor last had work, in Unix seconds.
@@ -24,6 +26,7 @@ func (u Usage) Plus(v Usage) Usage {
 	u.Received += v.Received
 	u.Sent += v.Sent
 	u.Stored += v.Stored
+	u.Cold += v.Cold
 	u.Inherited += v.Inherited
 	u.LastUse = max(u.LastUse, v.LastUse)
 	return u
@@ -36,13 +39,15 @@ type UsageReport struct {
 	Received int64     `json:"received_bytes"`
 	Sent     int64     `json:"sent_bytes"`
 	Stored   int64     `json:"stored_bytes"`
+	Cold     int64     `json:"cold_bytes,omitempty"`
 	LastUse  time.Time `json:"last_use,omitzero"`
 }
 
 // Report returns u as the API shows it.
 func (u Usage) Report() UsageReport {
-	stored := u.Stored + u.Inherited
-	return UsageReport{CPU: u.CPU, Wakes: u.Wakes, Received: u.Received, Sent: u.Sent, Stored: stored, LastUse: DateOf(u.LastUse)}
+	report := UsageReport{CPU: u.CPU, Wakes: u.Wakes, Received: u.Received, Sent: u.Sent, Cold: u.Cold, LastUse: DateOf(u.LastUse)}
+	report.Stored = u.Stored + u.Inherited
+	return report
 }
 
 // DateOf returns the time of some Unix seconds, or the zero time for 0.

@@ -9,9 +9,11 @@ import (
 	"strings"
 	"sync/atomic"
 	"syscall"
+
+	"github.com/torpor-dev/torpor/internal/daemon/cooling"
 )
 
-// crashPoint lets a fault test kill the node at an exact step of a save, or of a move between rungs.
+// crashPoint lets a fault test kill the node at an exact step of a save, of a move between rungs, or of a move to the cold tier.
 // TORPOR_CRASH_AT=STEP:N does so the Nth time that the node has passed STEP.
 func crashPoint() (passed func(step string), err error) {
 	// This reaches steps that a kill at a random time seldom hits. It is off by default because it crashes the node, so set it only in
@@ -22,8 +24,9 @@ func crashPoint() (passed func(step string), err error) {
 	}
 	at, count, _ := strings.Cut(setting, ":")
 	nth, err := strconv.ParseInt(cmp.Or(count, "1"), 10, 64)
-	if err != nil || !slices.Contains([]string{"cut", "packs", "commit", "fork", "lower", "prefetch", "fill"}, at) {
-		return nil, fmt.Errorf("TORPOR_CRASH_AT is %q: use cut, packs, commit, fork, lower, prefetch or fill, and perhaps :N", setting)
+	steps := append([]string{"cut", "packs", "commit", "fork", "lower", "prefetch", "fill"}, cooling.Steps...)
+	if err != nil || !slices.Contains(steps, at) {
+		return nil, fmt.Errorf("TORPOR_CRASH_AT is %q: use one of %s, and perhaps :N", setting, strings.Join(steps, ", "))
 	}
 	var seen atomic.Int64
 	return func(step string) {

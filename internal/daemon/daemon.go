@@ -41,6 +41,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/sandbox/network"
 	"github.com/torpor-dev/torpor/internal/sandbox/volume"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
+	"github.com/torpor-dev/torpor/internal/storage/cold"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/support/handshakes"
 	"github.com/torpor-dev/torpor/internal/support/pagecache"
@@ -71,6 +72,10 @@ type Config struct {
 	Cluster string
 	// Store is a folder's path or an s3:// URL. If it is empty, the cluster's store servers are used.
 	Store string
+	// ColdStore is the s3:// URL of the cold tier's bucket. If it is empty, this node compacts cold actors in the store.
+	ColdStore string
+	// ColdAfter is how long an actor sleeps before it is cold. Zero means for ever.
+	ColdAfter time.Duration
 	// DirectReads lets the node read the files of a store server on its machine.
 	DirectReads bool
 	// ShareTemplates lets the node's actors share the host's cache of their template's files.
@@ -135,6 +140,7 @@ type daemon struct {
 	addresses clusterAddresses
 
 	store   store.Store
+	tiered  *cold.Store // tiered is store, with the packs of the cold tier too.
 	packKey *checkpoint.Key
 	link    iopriority.Link
 	warm    pagecache.Budget // warm keeps the kernel's cache of the node's files within warmMemory.
@@ -225,6 +231,7 @@ func (d *daemon) start(ctx context.Context) error {
 		d.refuseSecondCluster,
 		d.keepRoster,
 		d.startStore,
+		d.joinTiers,
 		d.loadDataKey,
 		d.startCatalog,
 		d.agreeOnFormat,
@@ -238,6 +245,7 @@ func (d *daemon) start(ctx context.Context) error {
 		d.startRepair,
 		d.exportGauges,
 		d.startBaseTemplate,
+		d.startCooling,
 		d.startTimers,
 		d.recordStart,
 		d.recordForm,

@@ -15,6 +15,9 @@ func (l link) Delay() time.Duration { return l.d.link.Delay() }
 func (l link) Near(uid actor.UID) bool { return l.d.DirectReads && !l.d.awayFromPacks(uid) }
 
 func (l link) Fetch(ctx context.Context, rec actor.Record) error {
+	if rec.NeedsColdTier() {
+		return l.fetchCold(ctx, rec)
+	}
 	return l.d.runtime.Engine.Fetch(ctx, rec.UID, rec.Head.Root)
 }
 

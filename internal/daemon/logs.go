@@ -39,7 +39,7 @@ func (d *daemon) logSources(dialer *peer.Dialer) gather.Sources {
 			return peer.OutputQuestion.Ask(ctx, dialer, addr, peer.OutputRange{UID: rec.UID, Fence: rec.Fence, From: from})
 		},
 		Saved: func(ctx context.Context, rec actor.Record) ([]guestlog.Chunk, error) {
-			return checkpoint.Output(ctx, d.store, d.packKey, rec.UID, rec.Head.Root)
+			return checkpoint.Output(ctx, d.tiered, d.packKey, rec.UID, rec.Head.Root)
 		},
 		CrashOutput: func(ctx context.Context, rec actor.Record) ([]guestlog.Chunk, error) {
 			sealed, err := d.registry.CrashOutput(ctx, rec)

@@ -9,6 +9,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/daemon/catalog"
 	"github.com/torpor-dev/torpor/internal/daemon/gc"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
+	"github.com/torpor-dev/torpor/internal/storage/cold"
 	"github.com/torpor-dev/torpor/internal/storage/datakey"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/repair"
@@ -33,7 +34,7 @@ func (d *daemon) startRepair(context.Context) error {
 	collected := new(gc.Stats)
 	stats := new(repair.Stats)
 	proof := &gc.Proof{Check: d.checkBeforeDeleting}
-	detector := gc.NewDetector(d.registry, d.store, d.packKey)
+	detector := gc.NewDetector(d.registry, cold.Impatient(d.tiered), d.packKey)
 	detector.Proof = proof
 	collecting := gc.Config{
 		Registry: d.registry,
@@ -72,14 +73,16 @@ func (d *daemon) startRepair(context.Context) error {
 		repairing.ScrubRate = 64 << 20
 		repairing.ScrubPause = 500 * time.Millisecond
 	}
-	d.background(func(ctx context.Context) { gc.Run(ctx, collecting) })
+	collectedCold := new(gc.Stats)
+	d.background(func(ctx context.Context) { gc.RunTiered(ctx, collecting, d.tiered, collectedCold) })
 	d.background(func(ctx context.Context) { repair.Run(ctx, repairing) })
 	if d.runtime != nil {
 		d.background(d.sweepCache)
 	}
 
 	m := d.metrics
-	m.Counter("torpor_collected_packs_total", "Dead packs that the collector deleted.", collected.Packs.Load)
+	m.Counter("torpor_collected_packs_total", "Dead packs that the collector deleted.",
+		func() int64 { return collected.Packs.Load() + collectedCold.Packs.Load() })
 	m.Gauge("torpor_garbage_notes", "Notes of garbage that wait for this node's collector.", collected.Waiting.Load)
 	m.Counter("torpor_repair_dead_packs_total", "Dead packs that the collector had missed, and repair deleted.", stats.DeadDeleted.Load)
 	copies, ok := d.store.(*replica.Store)

@@ -147,6 +147,7 @@ func (d *daemon) startRuntime(ctx context.Context) error {
 	keeper := d.newBuildKeeper()
 	rt.Engine, err = checkpoint.NewEngine(checkpoint.Config{
 		Store:       d.store,
+		Cold:        d.tiered,
 		Key:         d.packKey,
 		Local:       d.local(),
 		LocalIsWarm: d.Store == "",

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -21,6 +22,9 @@ type workingSet struct {
 	cold  bool       // cold is set if it is far, and its working set is not in this node's cache.
 	fresh bool       // fresh is set if it was fetched without a worker, and the guest has not answered since.
 
+	inColdTier bool // inColdTier is set if it has packs there, until its working set has been fetched.
+	wasCached  bool // wasCached is set if this node had the checkpoint even before that fetch.
+
 	// These are set while the working set is fetched without a worker.
 	done   chan struct{}
 	cancel context.CancelFunc
@@ -35,6 +39,7 @@ func (n *Node) locateWorkingSet(rec actor.Record) workingSet {
 	set := workingSet{known: true, root: rec.Head.Root, far: n.cfg.Link != nil && !n.cfg.Link.Near(rec.Home())}
 	set.cold = set.far && !set.root.IsZero() && !n.cfg.Runtime.Cached(set.root)
 	set.fresh = !set.cold && n.fetched.Contains(set.root)
+	set.inColdTier = n.cfg.Link != nil && rec.NeedsColdTier()
 	return set
 }
 
@@ -64,10 +69,12 @@ func (a *localActor) stepFetch(v view) bool {
 		set.cold = set.cold && beforeFirstAnswer
 		set.fresh = set.fresh && beforeFirstAnswer
 		return false
-	case v.head == nil || a.move.starts():
+	case v.head == nil || a.move.starts() && !v.head.Record.NeedsColdTier():
 		return false
 	case !set.known || set.root != v.head.Record.Head.Root:
 		*set = a.node.locateWorkingSet(v.head.Record)
+	case set.inColdTier && len(v.drops) == 0 && !v.Closing:
+		fetchFromColdTier(a, v.head)
 	case set.cold && v.Order == schedule.Fetch:
 		set.beginFetch(a.node, v.head)
 	default:
@@ -98,12 +105,19 @@ func (set *workingSet) beginFetch(n *Node, req *queuedRequest) {
 // endFetch follows a fetch that has ended. head is the first request, or nil.
 func (a *localActor) endFetch(head *queuedRequest) {
 	set := &a.workingSet
-	a.node.fetched.Add(set.root, struct{}{})
+	if !set.wasCached {
+		a.node.fetched.Add(set.root, struct{}{})
+	}
+	set.inColdTier = set.inColdTier && set.err != nil
 	set.done = nil
 	set.cold = false
 	set.fresh = true
 	set.fetchedAt = time.Now()
 	if errors.Is(set.err, context.DeadlineExceeded) {
-		a.wakeFailed(head, errors.New("its memory and files did not come from the store in time"))
+		where := "the store"
+		if set.inColdTier {
+			where = "the cold tier's bucket"
+		}
+		a.wakeFailed(head, fmt.Errorf("its memory and files did not come from %s in time", where))
 	}
 }

@@ -24,6 +24,7 @@ func (a *localActor) addUsage(v view, saved Cut) {
 	if sized, ok := saved.(SizedCut); ok {
 		used.Stored, _ = sized.Size()
 	}
+	noteColdPacks(a.inc, saved)
 	used.LastUse = max(used.LastUse, v.lastBusy.Unix())
 	if v.HasWork() {
 		used.LastUse = time.Now().Unix()

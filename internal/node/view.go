@@ -147,8 +147,9 @@ func (a *localActor) factsLocked(now time.Time) *lifecycle.Facts {
 
 		FillReasons: lifecycle.FillReasons{HintedUntil: a.hint.until, Doubted: a.hint.doubted, Costly: a.memory.costly},
 	}
+	f.AwaitsColdTier = set.inColdTier && a.instance == nil
+	f.Fetched = set.fetchedAt
 	if set.far && !set.cold {
-		f.Fetched = set.fetchedAt
 		f.Refetch = n.table.RefetchDelay()
 	}
 	f.Refetch = max(f.Refetch, a.workerWait)

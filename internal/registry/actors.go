@@ -137,7 +137,9 @@ func (r *Registry) writeCreation(ctx context.Context, accounts Accounts, rec act
 
 // newRecord returns the record of a new actor of t.
 func newRecord(id actor.ID, t actor.Template, floor actor.Fence) actor.Record {
-	return actor.Record{ID: id, UID: newActorUID(t.UID), Template: t.Name, Fence: floor, Born: time.Now().Unix()}
+	rec := actor.Record{ID: id, UID: newActorUID(t.UID), Template: t.Name, Fence: floor, Born: time.Now().Unix()}
+	rec.Cooled.NeedsTier = t.Root.Pack.IsCold()
+	return rec
 }
 
 // Get returns a record, and whether its holder has a lease, at one revision. If this

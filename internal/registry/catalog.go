@@ -351,7 +351,7 @@ type Change struct {
 }
 
 // lasting reports whether the catalog keeps a key. It keeps all that outlive the processes which wrote them,
-// but for the filled starts, which repair finds out again.
+// but for the filled starts, which repair finds out again, and the place of the search for cold actors.
 func lasting(key string) bool {
 	fleeting := []string{heartbeat.Prefix, nodePrefix, rejoinedPrefix, catalogPrefix, storeListPrefix, buildLogPrefix, logLengthsPrefix}
 	for _, prefix := range fleeting {
@@ -359,7 +359,7 @@ func lasting(key string) bool {
 			return false
 		}
 	}
-	return key != identityKey && key != filledStartsKey
+	return key != identityKey && key != filledStartsKey && key != coldCursorKey
 }
 
 // everyKey holds all the keys, since each begins with a letter.

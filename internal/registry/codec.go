@@ -258,6 +258,7 @@ func encodeRecord(r actor.Record, s stamp) []byte {
 	e.Uint(r.Rollbacks)
 	e.ranges(r.Lost)
 	e.optionalParts(&r)
+	e.cooledPart(&r)
 	e.usageParts(&r)
 	return e.Writer
 }
@@ -404,6 +405,8 @@ func (d *decoder) optionalPart(r *actor.Record) {
 		r.Born = int64(d.number())
 	case tagUsage:
 		r.Usage = d.usage()
+	case tagCooled:
+		d.cooledPart(r)
 	case tagTimeline:
 		r.Timeline = d.text()
 	case tagOrigin:

@@ -188,6 +188,9 @@ func (c *collector) attempt(ctx context.Context, note registry.Note, p *progress
 			p.retry = min(2*p.retry+c.Every, maxRetry)
 			p.due = time.Now().Add(p.retry)
 		}
+		if errors.Is(err, errColdPack) {
+			err = nil
+		}
 	}()
 	if err := awaitFinal(ctx, c.Registry, c.Proof, note.Revision); err != nil {
 		return false, err

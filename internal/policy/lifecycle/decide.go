@@ -59,7 +59,7 @@ func (f *Facts) WantsWorker() bool {
 	if f.KeepRunning {
 		return true
 	}
-	return f.Head != nil && f.Head.needsGuest() && !f.SaveOverdue()
+	return f.Head != nil && f.Head.needsGuest() && !f.SaveOverdue() && !f.AwaitsColdTier
 }
 
 // ShouldTryElsewhere reports whether the first request has waited so long for a worker that it should try another node.

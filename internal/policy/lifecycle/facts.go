@@ -73,6 +73,8 @@ type Facts struct {
 	Movable     bool        // Movable is set if the actor's last request was ready to try another node.
 	Fence       actor.Fence // Fence is the highest that this node has seen.
 
+	// AwaitsColdTier is set until the working set has come from the cold tier. The actor asks for no worker before that.
+	AwaitsColdTier bool
 	// Fetched is when the working set came, if that was before the actor had a worker.
 	Fetched time.Time
 	// Refetch is how long another node would take to get the bytes that this one has.

@@ -19,10 +19,13 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store"
 )
 
+func uncachedReader(st store.Store, key *Key) *fetch.Reader {
+	return fetch.NewReader(st, key, cache.NewRAM(0), cache.OpenDisk("", 0, nil, slog.Default()))
+}
+
 // openUncached opens a checkpoint so that every read goes to the store.
 func openUncached(ctx context.Context, st store.Store, key *Key, root actor.Root) (*storedCheckpoint, error) {
-	reader := fetch.NewReader(st, key, cache.NewRAM(0), cache.OpenDisk("", 0, nil, slog.Default()))
-	s, err := readCheckpoint(ctx, reader, root.Pack.Owner, root)
+	s, err := readCheckpoint(ctx, uncachedReader(st, key), root.Pack.Owner, root)
 	if err != nil {
 		return nil, fmt.Errorf("read the manifest: %w", err)
 	}
@@ -43,7 +46,7 @@ func Packs(ctx context.Context, st store.Store, key *Key, root actor.Root) ([]ac
 // manifest to the cache, because the checkpoint would then count as Cached.
 func (e *Engine) Packs(ctx context.Context, root actor.Root) ([]actor.PackID, error) {
 	if !e.Cached(root) {
-		return Packs(ctx, e.reader.Store, e.reader.Key, root)
+		return Packs(ctx, e.reader.StoreOf(root.Pack), e.reader.Key, root)
 	}
 	s, err := readCheckpoint(ctx, e.reader, root.Pack.Owner, root)
 	if err != nil {

@@ -59,6 +59,8 @@ type Config struct {
 	// Warm bounds what the kernel keeps in RAM of the files in Dir. The default is a budget of 256 MiB.
 	Warm *pagecache.Budget
 	Log  *slog.Logger
+	// Cold has the packs of the cold tier. It may be nil if Store has them, or there are none.
+	Cold store.Store
 	// Local, if set, reports whether the store keeps a pack on this machine's disk.
 	Local func(actor.PackID) bool
 	// LocalIsWarm says that a local pack is still in the kernel's page cache after it has been put. The disk cache then
@@ -119,6 +121,7 @@ func NewEngine(cfg Config) (*Engine, error) {
 		largePacks: make(chan struct{}, max(PackMemory(memory)/pack.Size, minLargePacks)),
 		keepBuild:  cfg.KeepBuild,
 	}
+	e.reader.Cold = cfg.Cold
 	e.reader.Local = cfg.Local
 	e.reader.LinkHasRoom = cfg.LinkHasRoom
 	e.life, e.end = context.WithCancelCause(context.Background())
@@ -138,18 +141,15 @@ func (e *Engine) Close() error {
 func (e *Engine) Open(ctx context.Context, owner actor.UID, from actor.Root) (*Image, error) {
 	ctx, cancel := withLifetime(ctx, e.life)
 	defer cancel()
-	for delay := minWait; ; delay = min(2*delay, maxWait) {
-		parent, err := readCheckpoint(ctx, e.reader, owner, from)
-		if err == nil {
-			return newImage(tracing.ScopeOf(ctx).In(e.life), e, parent), nil
-		}
-		if !isPermanent(err) {
-			if err = backOff(ctx, delay, err); err == nil {
-				continue
-			}
-		}
+	var parent *storedCheckpoint
+	err := untilReached(ctx, func() (err error) {
+		parent, err = readCheckpoint(ctx, e.reader, owner, from)
+		return err
+	})
+	if err != nil {
 		return nil, fmt.Errorf("open the checkpoint in pack %v: %w", from.Pack, err)
 	}
+	return newImage(tracing.ScopeOf(ctx).In(e.life), e, parent), nil
 }
 
 // Cached reports whether this node's disk cache holds the checkpoint: that is,

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/fetch"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/index"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/workset"
 )
@@ -39,7 +40,7 @@ func (s *storedCheckpoint) withoutMemory(ctx context.Context) (*storedCheckpoint
 	// The table of packs says how many live bytes each pack has, and the dropped leaves say how many to subtract. If one
 	// of those is damaged, the kept leaves say how many are left.
 	err := s.readLeaves(ctx, dropped)
-	if errors.Is(err, actor.ErrDamaged) {
+	if errors.Is(err, actor.ErrDamaged) || errors.Is(err, fetch.ErrColdTier) {
 		err = s.readLeaves(ctx, slices.Concat(kept[:]...))
 	}
 	if err != nil {

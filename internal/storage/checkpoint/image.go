@@ -22,8 +22,9 @@ type Image struct {
 	holder     *overlay.Holder // holder keeps the bytes of the unsaved pages.
 	life       context.Context // life ends when the image or its engine is closed.
 	end        context.CancelCauseFunc
-	indexed    chan struct{} // indexed is closed when the prefetch has read its leaves, or has taken too long over them.
-	prefetched chan struct{} // prefetched is closed when the prefetch has ended.
+	indexed    chan struct{}  // indexed is closed when the prefetch has read its leaves, or has taken too long over them.
+	prefetched chan struct{}  // prefetched is closed when the prefetch has ended.
+	coldRest   sync.WaitGroup // coldRest waits for fetchColdRest.
 
 	// saving is held for the whole of a Save, and is taken before mu. It guards the four fields below.
 	saving      sync.Mutex
@@ -108,6 +109,9 @@ func newImage(life context.Context, e *Engine, parent *storedCheckpoint) *Image 
 		im.prefetch(parent, [guestSpaces][]uint32{im.Memory.working(), im.Disk.working()})
 		im.Memory.prepareMatcher()
 	}()
+	if parent.sizes().AllCold > 0 {
+		im.coldRest.Go(func() { im.fetchColdRest(parent) })
+	}
 	return im
 }
 
@@ -209,4 +213,5 @@ func (im *Image) Close() {
 	im.mu.Unlock()
 	im.holder.Close()
 	<-im.prefetched // Otherwise the prefetch could refill a cache that the caller drops next.
+	im.coldRest.Wait()
 }

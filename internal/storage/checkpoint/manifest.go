@@ -27,6 +27,8 @@ type manifest struct {
 	credit     credit
 	used       [guestSpaces]workset.History // used says which pages the recent awake periods have touched.
 	index      *index.Index
+	// wakeFrom is where the working set begins in the cold packs. It is stored only if it is not zero.
+	wakeFrom position
 }
 
 func (m *manifest) encode() []byte {
@@ -43,6 +45,10 @@ func (m *manifest) encode() []byte {
 		h.Encode(&w)
 	}
 	m.index.Encode(&w)
+	if m.wakeFrom != (position{}) {
+		w.Uint32(m.wakeFrom.serial)
+		w.Uint32(m.wakeFrom.offset)
+	}
 	return w
 }
 
@@ -66,5 +72,8 @@ func decodeManifest(data []byte) (m manifest, err error) {
 	}
 	m.index = index.Decode(in, spaces)
 	in.Require(len(m.index.Packs) > 0)
+	if ahead := *in; ahead.Bytes(1) != nil {
+		m.wakeFrom = position{in.Uint32(), in.Uint32()}
+	}
 	return m, in.End("manifest")
 }

@@ -39,6 +39,19 @@ func backOff(ctx context.Context, delay time.Duration, failure error) error {
 	return fmt.Errorf("%w, after: %v", cause, failure)
 }
 
+// untilReached calls try until it succeeds or fails for good, or until ctx ends.
+func untilReached(ctx context.Context, try func() error) error {
+	for delay := minWait; ; delay = min(2*delay, maxWait) {
+		err := try()
+		if err == nil || isPermanent(err) {
+			return err
+		}
+		if err := backOff(ctx, delay, err); err != nil {
+			return err
+		}
+	}
+}
+
 // withLifetime returns a child of ctx that also ends with life.
 func withLifetime(ctx, life context.Context) (context.Context, context.CancelFunc) {
 	if ctx == life {

@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/storage/checkpoint/fetch"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/index"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/ledger"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/overlay"
@@ -68,7 +67,9 @@ func (s *save) run(fence actor.Fence) (child *storedCheckpoint, unused []actor.P
 	}
 	if err = s.writeChanges(); err == nil {
 		before := s.out.bytes
-		err = s.compact()
+		if err = s.compact(); err == nil {
+			s.returnColdPacks()
+		}
 		s.copied = s.out.bytes - before
 	}
 	if err == nil {
@@ -85,8 +86,7 @@ func (s *save) run(fence actor.Fence) (child *storedCheckpoint, unused []actor.P
 // writeManifest writes the changed leaves and the manifest, and starts to upload the last pack. Its results are like
 // run's.
 func (s *save) writeManifest() (*storedCheckpoint, []actor.PackID, error) {
-	branches := s.edit.WriteLeaves(func(data []byte) index.Place { return s.out.add(pack.Compress(data)) })
-	s.out.begin()
+	branches := s.out.writeLeaves()
 	// Added pages leave no garbage. If they earned credit in full, each save after a large fill would store too much.
 	grown := s.changed * s.added / max(s.pages, 1)
 	earning := s.changed - grown + min(grown, 2*pack.Size)
@@ -95,12 +95,9 @@ func (s *save) writeManifest() (*storedCheckpoint, []actor.PackID, error) {
 	s.child.credit.earn(earning, overhead)
 	var unused []actor.PackID
 	s.child.index, unused = s.edit.Finish(branches)
-	// An actor whose head cannot be read could never wake again, so it is better that the save fails.
-	data := s.child.encode()
-	if _, err := decodeManifest(data); err != nil || len(data) > fetch.MaxManifest {
-		return nil, nil, fmt.Errorf("its manifest, of %d bytes, could not be read back: %v", len(data), err)
+	if err := s.out.addManifest(&s.child); err != nil {
+		return nil, nil, err
 	}
-	s.out.root = s.out.open.AddRoot(pack.Compress(data))
 	// Whatever was planned, a save that adds to the store ends only if there is room for that.
 	s.out.borrows = s.out.borrows && s.growth() <= 0
 	s.out.seal()

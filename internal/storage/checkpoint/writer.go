@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/fetch"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/index"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
 	"github.com/torpor-dev/torpor/internal/storage/store"
@@ -72,6 +73,13 @@ func (w *writer) begin() {
 	if w.open != nil {
 		return
 	}
+	w.start()
+	w.serial = w.edit.AddPack(w.open.ID(), w.salt)
+	w.edit.SetSize(w.open.Len())
+}
+
+// start opens a pack under the next name, and does not tell the index.
+func (w *writer) start() {
 	id := *w.next
 	w.next.N++
 	w.named = append(w.named, id)
@@ -79,8 +87,6 @@ func (w *writer) begin() {
 	w.open = pack.NewBuilder(w.engine.reader.Key, id, w.salt, buf)
 	w.free = free
 	w.large = false
-	w.serial = w.edit.AddPack(id, w.salt)
-	w.edit.SetSize(w.open.Len())
 }
 
 // enlarge moves the open pack to one of packBuffers. It waits while the engine's saves hold as many as they may, so
@@ -129,6 +135,24 @@ func (w *writer) add(body pack.Body) index.Place {
 	w.edit.SetSize(w.open.Len())
 	w.bytes += int64(ref.Length)
 	return index.Place{Serial: w.serial, Offset: ref.Offset, Length: ref.Length}
+}
+
+// writeLeaves stores the leaves that have changed, and returns the new branches. It leaves a pack open for the manifest.
+func (w *writer) writeLeaves() [index.Spaces][]*index.Branch {
+	branches := w.edit.WriteLeaves(func(data []byte) index.Place { return w.add(pack.Compress(data)) })
+	w.begin()
+	return branches
+}
+
+// addManifest ends the open pack with a manifest, and sets w.root.
+func (w *writer) addManifest(m *manifest) error {
+	// An actor whose head cannot be read could never wake again, so it is better that the save fails.
+	data := m.encode()
+	if _, err := decodeManifest(data); err != nil || len(data) > fetch.MaxManifest {
+		return fmt.Errorf("its manifest, of %d bytes, could not be read back: %v", len(data), err)
+	}
+	w.root = w.open.AddRoot(pack.Compress(data))
+	return nil
 }
 
 // seal starts to upload the open pack, if there is one. It waits while too many are on their way.

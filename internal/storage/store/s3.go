@@ -21,6 +21,9 @@ import (
 // callTimeout ends a call in which the service has stalled, so that the caller can try again. A call to a store server has as long.
 const callTimeout = time.Minute
 
+// idleConnections is enough for all the reads that a wake makes at once, so that the next wake needs no handshake.
+const idleConnections = 64
+
 // S3 is a Store that keeps each pack as one object, and trusts the service with its durability.
 // It never replaces an object, provided that the service passes CheckPuts.
 type S3 struct {
@@ -32,6 +35,22 @@ type S3 struct {
 // NewS3 opens s3://BUCKET[/PREFIX][?endpoint=URL][&region=NAME]. The bucket must exist, and only the prefix is touched.
 // Credentials come from where the AWS tools find them: the environment, ~/.aws or the machine's role.
 func NewS3(ctx context.Context, where string) (*S3, error) {
+	s, err := NewS3Folder(where, "")
+	if err != nil {
+		return nil, err
+	}
+	_, _, err = s.listedSize(ctx, s.prefix+probeName)
+	if minio.ToErrorResponse(errors.Unwrap(err)).Code == minio.NoSuchBucket {
+		return nil, fmt.Errorf("the bucket %s does not exist: make it first", s.bucket)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", where, err)
+	}
+	return s, nil
+}
+
+// NewS3Folder is NewS3 for a folder below the prefix. It does no I/O, so it does not find out whether the bucket exists.
+func NewS3Folder(where, folder string) (*S3, error) {
 	u, err := url.Parse(where)
 	if err != nil || u.Scheme != "s3" || u.Host == "" {
 		return nil, fmt.Errorf("%q is no store: give a folder, or s3://BUCKET[/PREFIX][?endpoint=URL]", where)
@@ -45,16 +64,11 @@ func NewS3(ctx context.Context, where string) (*S3, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", where, err)
 	}
-	s := &S3{client: *client, bucket: u.Host, prefix: strings.Trim(u.Path, "/")}
-	if s.prefix != "" {
-		s.prefix += "/"
-	}
-	_, _, err = s.listedSize(ctx, s.prefix+probeName)
-	if minio.ToErrorResponse(errors.Unwrap(err)).Code == minio.NoSuchBucket {
-		return nil, fmt.Errorf("the bucket %s does not exist: make it first", u.Host)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("open %s: %w", where, err)
+	s := &S3{client: *client, bucket: u.Host}
+	for _, part := range []string{strings.Trim(u.Path, "/"), folder} {
+		if part != "" {
+			s.prefix += part + "/"
+		}
 	}
 	return s, nil
 }
@@ -72,6 +86,7 @@ func newS3Client(parameters url.Values) (*minio.Core, error) {
 	if err != nil {
 		return nil, err
 	}
+	transport.MaxIdleConnsPerHost = idleConnections
 	// The server that gives a role its credentials does not speak S3, so its answers are not vetted.
 	role := &credentials.IAM{Client: &http.Client{Transport: transport}}
 	return minio.NewCore(endpoint.Host, &minio.Options{

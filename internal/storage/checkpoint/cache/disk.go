@@ -109,16 +109,28 @@ func (d *Disk) Lacks(id actor.PackID, off, n int) bool {
 	if !ok || d.stuck() {
 		return true
 	}
-	if f.old {
-		return false
-	}
+	return !f.old && !f.wroteLocked(off, n)
+}
+
+// Holds reports whether this run has written all of the n bytes at off in a pack. It does no I/O.
+func (d *Disk) Holds(id actor.PackID, off, n int) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	f, ok := d.files.Peek(id)
+	return ok && f.wroteLocked(off, n)
+}
+
+func (f *File) wroteLocked(off, n int) bool {
 	for block := off / blockSize; block*blockSize < off+n; block++ {
 		if f.written.Bit(block) == 0 {
-			return true
+			return false
 		}
 	}
-	return false
+	return true
 }
+
+// Limit returns the bound that is in force.
+func (d *Disk) Limit() int64 { return d.limit.Load() }
 
 // Read returns the n bytes at off in a pack's file, unchecked, or nil.
 func (d *Disk) Read(id actor.PackID, off, n int) []byte {

@@ -139,11 +139,14 @@ func (r *Reader) request(ctx context.Context, id actor.PackID, ranges []store.Ra
 	}
 	span := tracing.StoreCall(ctx, "store read", n)
 	if len(ranges) == 1 {
-		data, err = r.Store.Read(ctx, id, off, n, check)
+		data, err = r.StoreOf(id).Read(ctx, id, off, n, check)
 	} else {
 		data, err = r.Store.(store.Gatherer).Gather(ctx, id, ranges, check)
 	}
 	span.End(err)
+	if err != nil && r.isCold(id) {
+		err = fmt.Errorf("%w: %v", ErrColdTier, err)
+	}
 	if errors.Is(err, store.ErrNotFound) {
 		err = fmt.Errorf("%w: %w", actor.ErrDamaged, err)
 	}

@@ -4,7 +4,7 @@
 // A Read has four steps. It plans the wanted frames into spans, each a range of one pack (plan.go). It claims each
 // frame that no other Read is fetching, and waits for the others. It fetches those that it has claimed (batch.go).
 // Then it decodes the frames and passes them to the caller (decode.go), while the disk cache is filled in the background.
-// A fault may fetch more than its frames (region.go).
+// A fault may fetch more than its frames (region.go), and any read of a cold pack does (cold.go).
 package fetch
 
 import (
@@ -36,6 +36,8 @@ type Reader struct {
 	Key   *pack.Key
 	RAM   *cache.RAM
 	Disk  *cache.Disk
+	// Cold, if set, has the cold packs. Otherwise Store has them, and they are read like any others.
+	Cold store.Store
 	// Local, if set, reports whether the store keeps a pack on this machine.
 	// Its frames are not copied to the disk cache, from where they would come no sooner.
 	Local func(actor.PackID) bool
@@ -52,6 +54,7 @@ type Reader struct {
 
 	regionTurns chan struct{} // regionTurns is a semaphore for the reads of whole regions.
 	recent      regionList
+	blocks      blockReads
 
 	// mu guards the fields below, and is taken before the RAM cache's lock.
 	mu           sync.Mutex
@@ -78,6 +81,8 @@ func NewReader(st store.Store, key *pack.Key, ram *cache.RAM, disk *cache.Disk) 
 	r.wakeTurns = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2))
 	r.backgroundTurns = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))
 	r.regionTurns = make(chan struct{}, maxRegionReads)
+	r.blocks.urgent = make(chan struct{}, urgentBlocks)
+	r.blocks.background = make(chan struct{}, backgroundBlocks)
 	r.cacheIdle = sync.NewCond(&r.mu)
 	return r
 }
@@ -152,7 +157,7 @@ func (r *Reader) IsNear(ref pack.Ref) bool {
 	return r.RAM.Get(ref) != nil || !r.Disk.Lacks(ref.Pack, int(ref.Offset), int(ref.Length)) || r.local(ref.Pack)
 }
 
-func (r *Reader) local(id actor.PackID) bool { return r.Local != nil && r.Local(id) }
+func (r *Reader) local(id actor.PackID) bool { return r.Local != nil && !id.IsCold() && r.Local(id) }
 
 func (r *Reader) rangesPerRequest() int {
 	if _, ok := r.Store.(store.Gatherer); ok {
@@ -250,7 +255,7 @@ func (r *Reader) claim(wants []Want, hurry func()) (pending []*inFlight, mine []
 // cache has them, so that another Read always finds them in one place or the other.
 func (r *Reader) fetchClaimed(ctx context.Context, mine []Want, pending []*inFlight, done chan struct{}) error {
 	b := fetchBatch{Reader: r, pending: pending}
-	missing := b.fromDisk(mine)
+	missing := b.fromBlocks(ctx, b.fromDisk(mine))
 	if iopriority.Of(ctx) == iopriority.Fault {
 		missing = b.fromRecentRegions(missing)
 	}

@@ -70,7 +70,7 @@ func Plan(wants []Want) (spans []Span) {
 	return spans
 }
 
-// batches divides sorted spans into those that can share a request, up to limit in each.
+// batches divides sorted spans into those that can share a request, up to limit in each. A bucket takes one at a time.
 func batches(spans []Span, limit int) (all [][]Span) {
 	for len(spans) > 0 {
 		end := 0
@@ -82,7 +82,7 @@ func batches(spans []Span, limit int) (all [][]Span) {
 			for _, w := range spans[end] {
 				decoded += w.Size
 			}
-			if end > 0 && (length > maxBatch || decoded > maxDecoded) {
+			if end > 0 && (length > maxBatch || decoded > maxDecoded || spans[0][0].Pack.IsCold()) {
 				break
 			}
 		}

@@ -13,6 +13,7 @@ import (
 type Editor struct {
 	parent     *Index
 	packs      []Pack
+	replaced   []actor.PackID // replaced has the packs that Replace has taken out of the table.
 	nextSerial uint32
 	open       [Spaces]map[uint32]*draft // open has the leaves that will be written again, by group.
 }
@@ -41,6 +42,15 @@ func (e *Editor) AddPack(id actor.PackID, salt uint64) uint32 {
 
 // SetSize records the size of the pack that was added last.
 func (e *Editor) SetSize(n int) { e.packs[len(e.packs)-1].Size = int64(n) }
+
+// Replace gives a serial to a new pack, which has the old one's frames at the same offsets.
+//
+// Preconditions: the table has the serial.
+func (e *Editor) Replace(serial uint32, id actor.PackID, salt uint64, size int) {
+	row := find(e.packs, serial)
+	e.replaced = append(e.replaced, row.ID)
+	*row = Pack{Serial: serial, ID: id, Salt: salt, Size: int64(size), Live: row.Live}
+}
 
 // Packs returns the table as it stands: the parent's rows, and the new ones.
 func (e *Editor) Packs() (old, added []Pack) {
@@ -139,5 +149,5 @@ func (e *Editor) Finish(branches [Spaces][]*Branch) (child *Index, unused []acto
 			unused = append(unused, p.ID)
 		}
 	}
-	return child, unused
+	return child, append(unused, e.replaced...)
 }

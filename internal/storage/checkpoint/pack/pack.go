@@ -37,6 +37,8 @@ const (
 	OldestVersion = 3
 	// Magic begins every pack.
 	Magic = "TORPORPK"
+	// Overhead is how many bytes of a pack are in no frame.
+	Overhead = headerSize + packTagSize + trailerSize
 
 	headerSize  = 64
 	nonceOffset = 60
@@ -123,6 +125,14 @@ func (b *Builder) LenWith(body Body) int { return b.Len() + len(body.payload) + 
 
 // Add appends a frame, whether or not it fits.
 func (b *Builder) Add(body Body) Ref { return b.add(body, ofPages) }
+
+// AddAt appends zeros up to offset, and then a frame with the result of Ref.Body.
+//
+// Preconditions: the frames so far end at offset or before it.
+func (b *Builder) AddAt(offset uint32, body []byte) {
+	b.data = append(b.data, make([]byte, int(offset)-len(b.data))...)
+	b.Add(Body{body[0], body[1:]})
+}
 
 func (b *Builder) add(body Body, of uint32) Ref {
 	ref := Ref{Pack: b.id, Salt: b.salt, Offset: uint32(len(b.data)), Length: uint32(len(body.payload) + frameOverhead)}

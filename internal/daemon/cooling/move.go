@@ -1,0 +1,148 @@
+package cooling
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
+	"github.com/torpor-dev/torpor/internal/support/wait"
+)
+
+// A move announces its packs in the registry, writes them, and commits a head that names them. It never holds the actor.
+// If the record has changed meanwhile the commit fails, and the announced packs are collected. policy/ownership/move.go says
+// why that is safe. The packs that a fork or a snapshot has pinned stay where they are, since to copy them would free nothing.
+
+// These are the steps of a move, as Config.Passed gets them.
+const (
+	stepBegun     = "move-begun"
+	stepCopied    = "move-copied" // This one comes after each few megabytes of pages.
+	stepWritten   = "move-written"
+	stepCommitted = "move-committed"
+)
+
+// Steps lists the steps of a move.
+var Steps = []string{stepBegun, stepCopied, stepWritten, stepCommitted}
+
+// These are judgements.
+const (
+	// A node that is serving actors rests for busyRest times as long as it has worked on a move.
+	busyRest = 7
+	// maxRest bounds one such rest, since the work may have been only a long wait.
+	maxRest = time.Second
+	// checkEvery is how often a move looks whether its actor has woken.
+	checkEvery = time.Second
+	// A move is given up if it has copied nothing for stallTimeout.
+	stallTimeout = 5 * time.Minute
+)
+
+// move brings one actor as near to the goal as it can come. The error is actor.ErrFenced if the actor has been used or deleted.
+func (m *mover) move(ctx context.Context, listed actor.Record) error {
+	ctx, cancel := wait.WithPatience(ctx, stallTimeout)
+	defer cancel()
+	if err := m.checkUnchanged(ctx, listed); err != nil {
+		return err
+	}
+	rec, err := m.Close(ctx, listed)
+	if err != nil || !m.isDue(rec) || !ownership.MayMove(rec) {
+		return fencedIfDeleted(err)
+	}
+	if err := m.moveSleeper(ctx, rec); err != nil {
+		// The packs of an actor that has woken may have been collected, which is no failure.
+		if errors.Is(m.checkUnchanged(ctx, rec), actor.ErrFenced) {
+			return actor.ErrFenced
+		}
+		return err
+	}
+	return nil
+}
+
+func (m *mover) moveSleeper(ctx context.Context, rec actor.Record) error {
+	rewrite, err := checkpoint.OpenRewrite(ctx, m.Store, m.Tiered, m.Key, rec.Head.Root)
+	if err != nil {
+		return err
+	}
+	own := rewrite.OwnPacks()
+	free, err := m.Registry.Unpinned(ctx, rec.UID, own)
+	if err != nil {
+		return err
+	}
+	rec.Cooled = rec.Cooling()
+	if len(free) == len(own) { // Otherwise each pass looks again whether the pins have gone.
+		rec.Cooled.Stage = m.goal
+	}
+	if !rewrite.Choose(free, m.goal) {
+		if rec.Cooled.Stage == m.goal {
+			_, _, err = m.Registry.Apply(ctx, ownership.Step{Record: rec})
+		}
+		return err
+	}
+	first := ownership.FirstMoved(rec, actor.NewNonce(), m.goal)
+	move, err := m.Registry.Cooling().Begin(ctx, rec, registry.Move{First: first, By: m.Self})
+	if err != nil {
+		return err
+	}
+	if err := m.writeAndCommit(ctx, rec, move, rewrite); err != nil {
+		return errors.Join(err, m.Registry.Cooling().GiveUp(ctx, move))
+	}
+	m.Stats.Moved.Add(1)
+	m.Passed(stepCommitted)
+	return nil
+}
+
+func (m *mover) writeAndCommit(ctx context.Context, rec actor.Record, move registry.Move, rewrite *checkpoint.Rewrite) error {
+	// A registry that is rebuilt then knows of the move, and has its packs collected. The catalog then has the head's commit too.
+	if err := m.Registry.AwaitCatalog(ctx, move.Revision, true); err != nil {
+		return err
+	}
+	m.Passed(stepBegun)
+	rewrite.Pace = m.pacer(rec)
+	done, err := rewrite.Run(ctx, move.First)
+	if err != nil {
+		return err
+	}
+	m.Passed(stepWritten)
+	rec.Usage.Stored = done.Own
+	rec.Usage.Cold = done.OwnCold
+	rec.Cooled.NeedsTier = done.AllCold > 0
+	return m.Registry.Cooling().Commit(ctx, move, ownership.Move(rec, done.Root, done.Dropped))
+}
+
+// pacer returns the checkpoint.Rewrite.Pace of one move, with which it gives way to wakes.
+func (m *mover) pacer(rec actor.Record) func(context.Context) error {
+	resumed := time.Now()
+	checked := resumed
+	return func(ctx context.Context) (err error) {
+		m.Passed(stepCopied)
+		wait.Progress(ctx)
+		if m.Busy() {
+			err = wait.Sleep(ctx, min(busyRest*time.Since(resumed), maxRest))
+		}
+		if time.Since(checked) >= checkEvery {
+			checked = time.Now()
+			err = cmp.Or(err, m.checkUnchanged(ctx, rec))
+		}
+		resumed = time.Now()
+		return err
+	}
+}
+
+// checkUnchanged returns actor.ErrFenced unless rec is still the actor's record.
+func (m *mover) checkUnchanged(ctx context.Context, rec actor.Record) error {
+	now, _, err := m.Registry.Get(ctx, rec.ID)
+	if err == nil && now.Revision != rec.Revision {
+		return actor.ErrFenced
+	}
+	return fencedIfDeleted(err)
+}
+
+func fencedIfDeleted(err error) error {
+	if actor.CodeOf(err) == actor.NotFound {
+		return actor.ErrFenced
+	}
+	return err
+}

@@ -1,0 +1,189 @@
+// Package cold joins the cold tier's bucket to the store, so that whoever reads a checkpoint need not know where its packs are.
+//
+// A pack's name says whether it is cold, and the registry says where the bucket is. A cluster that was restored from a backup
+// has its cold packs in the store, so the store is asked for any that the bucket lacks. docs/cold-tier.md describes the tier.
+package cold
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/storage/store"
+)
+
+// marker is the empty object that is put in the cluster's folder before any pack, and is never deleted. A bucket that lacks it
+// is the wrong one, or is confused, so its "not found" says nothing of the data. Its number is the first format that had a cold tier.
+var marker = store.Object{Kind: store.KindFormat, Number: 6}
+
+var errReadOnly = errors.New("only a node that has --cold-store changes the cold tier")
+
+// Locator says where the cold tier is. The registry does.
+type Locator interface {
+	ColdPlace(ctx context.Context) (actor.ColdPlace, error)
+}
+
+// Store is a store.Counter for the packs of both tiers. It is safe for concurrent use.
+type Store struct {
+	// URL, if it is set before the first call, takes the place of the locator's. Without it, the bucket is only read.
+	// So a copy of a cluster does no harm to the original's packs, unless somebody gives it their bucket.
+	URL string
+
+	hot     store.Counter
+	locator Locator
+	opened  atomic.Pointer[store.S3]
+}
+
+// Tiered returns hot, together with its cold tier. It does no I/O, and calls for hot packs never wait for the locator or the bucket.
+func Tiered(hot store.Counter, locator Locator) *Store { return &Store{hot: hot, locator: locator} }
+
+// Bucket returns the cluster's folder in the bucket, or nil if the cluster has no cold tier.
+func (s *Store) Bucket(ctx context.Context) (*store.S3, error) {
+	if bucket := s.opened.Load(); bucket != nil {
+		return bucket, nil
+	}
+	place, err := s.locator.ColdPlace(ctx)
+	if err != nil || place.URL == "" {
+		return nil, err
+	}
+	bucket, err := store.NewS3Folder(cmp.Or(s.URL, place.URL), place.Folder)
+	if err != nil {
+		return nil, err
+	}
+	s.opened.CompareAndSwap(nil, bucket)
+	return s.opened.Load(), nil
+}
+
+// Prepare returns nil once the bucket at url has the cluster's folder. It makes the folder only if that has never been made anywhere.
+func Prepare(ctx context.Context, url string, place actor.ColdPlace) error {
+	bucket, err := store.NewS3Folder(url, place.Folder)
+	if err == nil && place.URL == "" {
+		err = store.PutObject(ctx, bucket, marker, nil)
+	}
+	if err != nil {
+		return err
+	}
+	return findMarker(ctx, bucket)
+}
+
+// Reach returns nil if the bucket answers, and has the cluster's folder.
+func (s *Store) Reach(ctx context.Context) error {
+	bucket, err := s.Bucket(ctx)
+	if bucket == nil {
+		return cmp.Or(err, errors.New("the cluster has no cold tier"))
+	}
+	return findMarker(ctx, bucket)
+}
+
+// findMarker returns an error that wraps no other, so that it is taken neither for damage nor for a missing pack.
+func findMarker(ctx context.Context, bucket *store.S3) error {
+	_, err := store.ReadObject(ctx, bucket, marker, nil)
+	if errors.Is(err, store.ErrNotFound) {
+		return errors.New("it lacks this cluster's folder: check --cold-store, and the bucket's service")
+	}
+	if err != nil {
+		return errors.New(err.Error())
+	}
+	return nil
+}
+
+func inBucket(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("the cold tier's bucket: %w", err)
+}
+
+// bucketOf returns the bucket in which a pack belongs, or nil if it belongs in the hot store.
+func (s *Store) bucketOf(ctx context.Context, id actor.PackID) (*store.S3, error) {
+	if !id.IsCold() {
+		return nil, nil
+	}
+	return s.Bucket(ctx)
+}
+
+// Put implements store.Store. A cold pack will be the only copy, so Put reads its end back, which has its checksum.
+func (s *Store) Put(ctx context.Context, id actor.PackID, data []byte) error {
+	bucket, err := s.bucketOf(ctx, id)
+	switch {
+	case err != nil:
+		return err
+	case bucket == nil:
+		return s.hot.Put(ctx, id, data)
+	case s.URL == "":
+		return errReadOnly
+	}
+	if err := bucket.Put(ctx, id, data); err != nil {
+		return inBucket(err)
+	}
+	const endBytes = 32
+	end := data[max(len(data)-endBytes, 0):]
+	stored, err := bucket.Read(ctx, id, len(data)-len(end), len(end), nil)
+	if err == nil && !bytes.Equal(stored, end) {
+		err = fmt.Errorf("pack %s does not read back as it was put", id)
+	}
+	if err == nil {
+		err = findMarker(ctx, bucket)
+	}
+	return inBucket(err)
+}
+
+// Read implements store.Store.
+func (s *Store) Read(ctx context.Context, id actor.PackID, off, n int, check func([]byte) error) ([]byte, error) {
+	bucket, err := s.bucketOf(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	if bucket != nil {
+		data, err := bucket.Read(ctx, id, off, n, check)
+		if !errors.Is(err, store.ErrNotFound) {
+			return data, inBucket(err)
+		}
+		if err := findMarker(ctx, bucket); err != nil {
+			return nil, inBucket(err)
+		}
+	}
+	return s.hot.Read(ctx, id, off, n, check)
+}
+
+// Copies implements store.Counter. The bucket's service is trusted with its durability, so a good pack there has all its copies.
+func (s *Store) Copies(ctx context.Context, id actor.PackID, check func([]byte) error) (int, error) {
+	bucket, err := s.bucketOf(ctx, id)
+	if err != nil {
+		return 0, err
+	}
+	if bucket != nil {
+		n, err := bucket.Copies(ctx, id, check)
+		if n > 0 || err != nil {
+			return n * actor.Copies, inBucket(err)
+		}
+		if err := findMarker(ctx, bucket); err != nil {
+			return 0, inBucket(err)
+		}
+	}
+	return s.hot.Copies(ctx, id, check)
+}
+
+// Delete implements store.Store.
+func (s *Store) Delete(ctx context.Context, id actor.PackID) (found bool, err error) {
+	bucket, err := s.bucketOf(ctx, id)
+	if err != nil {
+		return false, err
+	}
+	if bucket != nil {
+		if s.URL == "" {
+			return false, errReadOnly
+		}
+		if found, err = bucket.Delete(ctx, id); found || err != nil {
+			return found, inBucket(err)
+		}
+		if err := findMarker(ctx, bucket); err != nil {
+			return false, inBucket(err)
+		}
+	}
+	return s.hot.Delete(ctx, id)
+}
