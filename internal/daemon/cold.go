@@ -52,6 +52,7 @@ func (d *daemon) startCooling(context.Context) error {
 	}
 	m := d.metrics
 	m.Counter("torpor_cold_moves_total", "Cold actors that this node has moved to the bucket, or compacted.", stats.Moved.Load)
+	m.Counter("torpor_cold_live_bytes_total", "Live compressed bytes of those actors.", stats.Live.Load)
 	m.Counter("torpor_cold_move_failures_total", "Such moves that failed, other than by a wake.", stats.Failed.Load)
 	m.Gauge("torpor_cold_bucket_unusable", "1 if this node's last look at the cold tier's bucket failed.", stats.Stalled.Load)
 	return nil

@@ -35,7 +35,7 @@ const (
 	actorsPerTurn  = 16
 	turnPause      = 100 * time.Millisecond
 	// reachTimeout bounds a look at the bucket.
-	reachTimeout = 10 * time.Second
+	reachTimeout = time.Minute
 )
 
 // Config describes one node's part in the work.
@@ -63,6 +63,7 @@ type Config struct {
 // Stats counts this node's work.
 type Stats struct {
 	Moved   atomic.Int64 // Moved counts the actors that it has moved to the bucket, or compacted.
+	Live    atomic.Int64 // Live counts the live bytes that those actors had in packs of their own.
 	Failed  atomic.Int64 // Failed counts the moves that have failed, other than by a wake or a deletion.
 	Stalled atomic.Int64 // Stalled is 1 if its last look at the bucket failed, and otherwise 0.
 }
@@ -74,11 +75,18 @@ type mover struct {
 	prepared bool // prepared is set once the registry has this node's URL of the bucket.
 }
 
-// Run works until ctx ends.
-func Run(ctx context.Context, cfg Config) {
+func newMover(cfg Config) *mover {
 	m := &mover{Config: cfg, goal: actor.Compacted, started: time.Now()}
 	if cfg.Tiered.URL != "" {
 		m.goal = actor.InBucket
+	}
+	return m
+}
+
+// Run works until ctx ends.
+func Run(ctx context.Context, cfg Config) {
+	m := newMover(cfg)
+	if m.goal == actor.InBucket {
 		m.mayWrite(ctx) // An operator hears of a wrong bucket at once.
 	}
 	lookEvery := maxLookEvery

@@ -89,6 +89,7 @@ func (m *mover) moveSleeper(ctx context.Context, rec actor.Record) error {
 	if err := m.writeAndCommit(ctx, rec, move, rewrite); err != nil {
 		return errors.Join(err, m.Registry.Cooling().GiveUp(ctx, move))
 	}
+	m.Stats.Live.Add(rewrite.Live())
 	m.Stats.Moved.Add(1)
 	m.Passed(stepCommitted)
 	return nil

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -36,17 +37,30 @@ type Bucket struct {
 // NewBucket starts an empty bucket.
 func NewBucket(t testing.TB) *Bucket {
 	b := &Bucket{objects: map[string][]byte{}}
+	b.start(t, http.HandlerFunc(b.serve))
+	return b
+}
+
+// SetBucketEnv puts BucketEnv in this process's environment. It is for a TestMain.
+func SetBucketEnv() {
+	for _, setting := range BucketEnv {
+		name, value, _ := strings.Cut(setting, "=")
+		os.Setenv(name, value)
+	}
+}
+
+// start serves service behind the front, and sets b.URL.
+func (b *Bucket) start(t testing.TB, service http.Handler) {
 	b.SetFront(nil)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if front := *b.front.Load(); front != nil {
-			front(w, r, http.HandlerFunc(b.serve))
+			front(w, r, service)
 		} else {
-			b.serve(w, r)
+			service.ServeHTTP(w, r)
 		}
 	}))
 	t.Cleanup(server.Close)
 	b.URL = "s3://packs/team?endpoint=" + server.URL
-	return b
 }
 
 // SetFront replaces the front. With nil, clients reach the service itself.

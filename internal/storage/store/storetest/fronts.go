@@ -39,6 +39,17 @@ func Answers(status int, body string) Front {
 	}
 }
 
+// Hangs is a front that answers nothing, for as long as the client waits.
+func Hangs(_ http.ResponseWriter, r *http.Request, _ http.Handler) {
+	io.Copy(io.Discard, r.Body)
+	<-r.Context().Done()
+}
+
+// Emptied is a front that answers as a service does that has none of the objects, and forgets those that it is given.
+func Emptied(w http.ResponseWriter, r *http.Request, _ http.Handler) {
+	(&Bucket{objects: map[string][]byte{}}).serve(w, r)
+}
+
 // Rewrites returns a front that lets edit change the headers and the body of each answer to a GET.
 func Rewrites(edit func(header http.Header, body []byte) []byte) Front {
 	return func(w http.ResponseWriter, r *http.Request, service http.Handler) {

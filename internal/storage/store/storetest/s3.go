@@ -3,6 +3,10 @@ package storetest
 import (
 	"context"
 	"fmt"
+	"io"
+	"log"
+	"net/http/httputil"
+	"net/url"
 	"os/exec"
 	"path/filepath"
 	"testing"
@@ -13,9 +17,25 @@ import (
 
 // S3 starts SeaweedFS's S3 gateway, puts its credentials in the environment, and returns the URL of a new bucket.
 func S3(t testing.TB) string {
-	const user, secret = "torpor", "not-a-secret"
 	t.Setenv("AWS_ACCESS_KEY_ID", user)
 	t.Setenv("AWS_SECRET_ACCESS_KEY", secret)
+	return "s3://packs/some/prefix?endpoint=http://" + startGateway(t)
+}
+
+// These are the credentials in BucketEnv.
+const user, secret = "torpor", "not-a-secret"
+
+// NewRealBucket is NewBucket with SeaweedFS's S3 gateway as the service. Edit sees none of its objects.
+func NewRealBucket(t testing.TB) *Bucket {
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: startGateway(t)})
+	proxy.ErrorLog = log.New(io.Discard, "", 0) // Tests kill its clients.
+	b := new(Bucket)
+	b.start(t, proxy)
+	return b
+}
+
+// startGateway returns the HOST:PORT of a new gateway, which has the empty bucket "packs".
+func startGateway(t testing.TB) string {
 	dir := t.TempDir()
 	host, port := address(t, 2000, 5000, 8) // Its sockets in /tmp are named by port, so these ports differ from the store servers'.
 	args := []string{"-logtostderr", "server", "-s3", "-dir=" + dir, "-ip=" + host, "-ip.bind=" + host,
@@ -34,5 +54,5 @@ func S3(t testing.TB) string {
 	client, err := minio.New(endpoint, &minio.Options{Creds: credentials.NewStaticV4(user, secret, ""), MaxRetries: 1})
 	Must(t, err)
 	Eventually(t, func() error { return client.MakeBucket(context.Background(), "packs", minio.MakeBucketOptions{}) })
-	return "s3://packs/some/prefix?endpoint=http://" + endpoint
+	return endpoint
 }
