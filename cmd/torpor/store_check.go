@@ -20,6 +20,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/storage/builds"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
+	"github.com/torpor-dev/torpor/internal/storage/cold"
 	"github.com/torpor-dev/torpor/internal/storage/datakey"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
@@ -125,7 +126,7 @@ func checkStore(
 	}
 
 	summary := checkSummary{Copies: storeCopies, Problems: []storecheck.Finding{}}
-	timed := storecheck.Timed{Counter: st, Limit: readLimit, GiveUp: giveUp}
+	timed := storecheck.Timed{Counter: cold.Tiered(st, reg), Limit: readLimit, GiveUp: giveUp}
 	needed := map[string]bool{}
 	err = storecheck.Run(ctx, reg, timed, key, want, func(f storecheck.Finding) {
 		needed[f.Build] = true

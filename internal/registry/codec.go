@@ -258,8 +258,8 @@ func encodeRecord(r actor.Record, s stamp) []byte {
 	e.Uint(r.Rollbacks)
 	e.ranges(r.Lost)
 	e.optionalParts(&r)
-	e.cooledPart(&r)
 	e.usageParts(&r)
+	e.cooledPart(&r)
 	return e.Writer
 }
 

@@ -126,9 +126,11 @@ func (c Cooling) Commit(ctx context.Context, m Move, s ownership.Step) error {
 
 // GiveUp leaves a move's packs to the collector. It does nothing if the move has ended, so it is safe after a Commit that is in doubt.
 func (c Cooling) GiveUp(ctx context.Context, m Move) error {
+	// A rebuild may give a move the revision of its actor's record, and the two must not share the key of a note.
+	noteKey := garbageKey(m.First.Owner, m.Revision) + "move"
 	_, err := c.r.txn(ctx, &pb.TxnRequest{
 		Compare: when(unchanged(m.key(), m.Revision)),
-		Success: do(del(m.key()), putGarbage(actor.Garbage{Owner: m.First.Owner, Orphans: m.First}, m.Revision)),
+		Success: do(del(m.key()), put(noteKey, encodeGarbage(actor.Garbage{Owner: m.First.Owner, Orphans: m.First}))),
 	})
 	return err
 }

@@ -7,7 +7,7 @@ import "github.com/torpor-dev/torpor/internal/actor"
 //	24  checkpoint moves stage needsTier coldBytes
 const tagCooled = 24
 
-// cooledPart writes that part, unless it is zero.
+// cooledPart writes that part, unless it is zero. It adds to the usage, and so must follow that.
 func (e *encoder) cooledPart(r *actor.Record) {
 	if r.Cooled == (actor.Cooled{}) && r.Usage.Cold == 0 {
 		return

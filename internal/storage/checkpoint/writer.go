@@ -198,7 +198,7 @@ func (w *writer) upload(ctx context.Context, b *pack.Builder, root actor.Root, f
 		caching.Go(func() { cacheKeepsData = file.Write(off, data[off:][:n]) })
 	}
 	span := tracing.StoreCall(w.ctx, "store put", len(data))
-	err := reader.Store.Put(ctx, b.ID(), data)
+	err := reader.StoreOf(b.ID()).Put(ctx, b.ID(), data)
 	span.End(err)
 	caching.Wait()
 	if err != nil {
