@@ -64,7 +64,7 @@ func TestAColdActorIsMovedOnceAndNothingElseOfItChanges(t *testing.T) {
 			w.Errorf("the record is\n%+v, want\n%+v", got, want)
 		}
 
-		w.use("a", diskBytes/2, 24*time.Hour)
+		w.use("a", diskBytes/4, 24*time.Hour)
 		w.pass(m, 1)
 		w.delete("a")
 		w.settle()

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/lab/bench/model"
 	"github.com/torpor-dev/torpor/internal/lab/bench/workspace"
 	"github.com/torpor-dev/torpor/internal/lab/workload"
