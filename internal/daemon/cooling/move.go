@@ -41,13 +41,13 @@ const (
 )
 
 // move brings one actor as near to the goal as it can come. The error is actor.ErrFenced if the actor has been used or deleted.
-func (m *mover) move(ctx context.Context, listed actor.Record) error {
+func (m *mover) move(ctx context.Context, rec actor.Record) error {
 	ctx, cancel := wait.WithPatience(ctx, stallTimeout)
 	defer cancel()
-	if err := m.checkUnchanged(ctx, listed); err != nil {
-		return err
+	err := m.checkUnchanged(ctx, rec)
+	if err == nil && rec.Held() {
+		rec, err = m.Close(ctx, rec)
 	}
-	rec, err := m.Close(ctx, listed)
 	if err != nil || !m.isDue(rec) || !ownership.MayMove(rec) {
 		return fencedIfDeleted(err)
 	}
@@ -79,6 +79,9 @@ func (m *mover) moveSleeper(ctx context.Context, rec actor.Record) error {
 		if rec.Cooled.Stage == m.goal {
 			_, _, err = m.Registry.Apply(ctx, ownership.Step{Record: rec})
 		}
+		return err
+	}
+	if _, err := m.Close(ctx, rec); err != nil { // A paused actor may still have a sandbox, which the new head would not match.
 		return err
 	}
 	first := ownership.FirstMoved(rec, actor.NewNonce(), m.goal)

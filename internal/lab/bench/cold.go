@@ -156,7 +156,7 @@ func (c Cold) noteFloor(r *run, workingSet int64) {
 	fromBucket := warm + r.report.Phases[1].Rows[0].Latency.P50
 	reads := millis(2*c.Bucket.Delay + seconds(float64(workingSet)/1e6/c.Bucket.Rate))
 	r.report.note("The median edit took %.0f ms warm, %.0f from the store, and %.0f from the bucket.", warm, fromStore, fromBucket)
-	r.report.note("Two reads and a working set of %.1f MB take %.0f ms. With the warm time that is the floor, and the wake took %.2f times it.",
+	r.report.note("Two reads and a working set of %.1f MB take %.0f ms. The wake took %.2f times that and the warm time.",
 		float64(workingSet)/1e6, reads, fromBucket/(reads+warm))
 	r.report.note("With the time from the store in place of the warm time, it took %.2f times.", fromBucket/(reads+fromStore))
 }
