@@ -16,6 +16,7 @@ type Save struct {
 
 // SaveAfter returns the save that a key's new value names, if that was committed after revision.
 // A fork and a snapshot name only what another has saved. A value that cannot be decoded names nothing.
+// A move to the cold tier puts nothing in the store, and so is no save.
 func (c Change) SaveAfter(revision int64) (s Save, found bool) {
 	if c.Deleted || c.Revision <= revision {
 		return Save{}, false
@@ -25,7 +26,7 @@ func (c Change) SaveAfter(revision int64) (s Save, found bool) {
 	case strings.HasPrefix(c.Key, recordPrefix):
 		rec, err := decodeRecord(kv)
 		s = Save{Root: rec.Head.Root, Revision: rec.CommitRevision}
-		return s, err == nil && s.Root.Pack.Owner == rec.UID && s.Revision > revision
+		return s, err == nil && s.Root.Pack.Owner == rec.UID && !s.Root.Pack.IsCold() && s.Revision > revision
 	case strings.HasPrefix(c.Key, templatePrefix):
 		t, err := decodeTemplate(kv)
 		// A template that was replaced has only been written again, under another name.

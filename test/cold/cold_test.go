@@ -109,7 +109,7 @@ func TestANodeIsKilledAtEachStepOfAMoveToTheBucketAndBack(t *testing.T) {
 	a := newActor(t, c)
 	restart := func(env ...string) {
 		rig.Check(t, c.Restart("node-1", env...))
-		rig.Check(t, c.Ready(t.Context(), "node-1"))
+		rig.Check(t, c.Ready(rig.Context(t, rig.Patience), "node-1"))
 	}
 	// The last three are the steps of the save that brings the actor back.
 	for _, step := range []string{"move-begun", "move-copied:3", "move-written", "move-committed", "cut", "packs", "commit"} {
