@@ -361,6 +361,7 @@ func (d *daemon) startAPI(ctx context.Context) error {
 			Transfers:     transfers{d},
 			CatchUp:       d.catchUp,
 			Members:       d.members,
+			MayStop:       d.mayStop,
 			Copy:          d.copier.copy,
 			DialFor:       d.dialFor,
 			CheckEgress:   network.CheckFor,

@@ -361,7 +361,7 @@ func lasting(key string) bool {
 			return false
 		}
 	}
-	return key != identityKey && key != filledStartsKey && key != coldCursorKey
+	return key != identityKey && key != filledStartsKey && key != coldCursorKey && !strings.HasPrefix(key, upkeepPrefix)
 }
 
 // everyKey holds all the keys, since each begins with a letter.
