@@ -39,7 +39,7 @@ func (d *daemon) startCooling(context.Context) error {
 		Log:      d.Log,
 		Busy: func() bool {
 			load, _ := d.node.Load(d.lifetime) // A node's own load has no error.
-			return len(load.Running) > 0 || d.link.InUse()
+			return len(load.Running) > 0
 		},
 	}
 	var err error
