@@ -3,7 +3,6 @@
 package main
 
 import (
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -18,14 +17,8 @@ func init() { register("bench", benchColdCommand, benchCoolingCommand) }
 func benchColdCommand() *cobra.Command {
 	w := bench.Cold{Edits: bench.Edits{DropEvery: 5}}
 	const short = "What a cold workspace takes on the servers and in a bucket, and its wake from there"
-	cmd := benchCommand("cold", short, 3, 4, func(cmd *cobra.Command, cfg *bench.Config) bench.Workload {
-		if !cmd.Flags().Changed("rootfs") {
-			cfg.Rootfs = filepath.Join(filepath.Dir(cfg.Rootfs), "workspace.tar")
-		}
-		return w
-	})
+	cmd := workspaceCommand("cold", short, 3, func(*bench.Config) bench.Workload { return w })
 	f := cmd.Flags()
-	f.Lookup("rootfs").Usage = "a `tar` with the projects and their tools (default: the one from make workspace-rootfs)"
 	f.StringVar(&w.Kind, "kind", workspace.Kinds[0], "the project: one of "+strings.Join(workspace.Kinds, ", "))
 	f.IntVar(&w.Count, "edits", 20, "how many edits the workspace has before it goes cold")
 	f.IntVar(&w.Wakes, "wakes", 9, "wakes from the store, and from the bucket")

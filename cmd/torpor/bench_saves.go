@@ -4,7 +4,6 @@ package main
 
 import (
 	"cmp"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -39,15 +38,11 @@ func benchEditsCommand() *cobra.Command {
 	var w bench.Edits
 	var program string
 	const short = "The bytes that one edit of a workspace writes to the store's disks"
-	cmd := benchCommand("edits", short, 3, 4, func(cmd *cobra.Command, cfg *bench.Config) bench.Workload {
-		if !cmd.Flags().Changed("rootfs") {
-			cfg.Rootfs = filepath.Join(filepath.Dir(cfg.Rootfs), "workspace.tar")
-		}
+	cmd := workspaceCommand("edits", short, 3, func(cfg *bench.Config) bench.Workload {
 		cfg.Program = cmp.Or(program, cfg.Program)
 		return w
 	})
 	f := cmd.Flags()
-	f.Lookup("rootfs").Usage = "a `tar` with the projects and their tools (default: the one from make workspace-rootfs)"
 	f.StringVar(&w.Kind, "kind", workspace.Kinds[0], "the project: one of "+strings.Join(workspace.Kinds, ", "))
 	f.IntVar(&w.Count, "edits", 100, "how many edits")
 	f.IntVar(&w.DropEvery, "drop-every", 25, "one edit in this many wakes the workspace from the store")

@@ -18,14 +18,8 @@ func init() { register("bench", benchWorkspaceCommand) }
 func benchWorkspaceCommand() *cobra.Command {
 	const short = "Real programs: a language server, a dev server, git, rg, a compiler and tests, in random order"
 	var w bench.Workspaces
-	cmd := benchCommand("workspace", short, 1, 4, func(cmd *cobra.Command, cfg *bench.Config) bench.Workload {
-		if !cmd.Flags().Changed("rootfs") {
-			cfg.Rootfs = filepath.Join(filepath.Dir(cfg.Rootfs), "workspace.tar")
-		}
-		return w
-	})
+	cmd := workspaceCommand("workspace", short, 1, func(*bench.Config) bench.Workload { return w })
 	f := cmd.Flags()
-	f.Lookup("rootfs").Usage = "a `tar` with the projects and their tools (default: the one from make workspace-rootfs)"
 	f.StringSliceVar(&w.Kinds, "kinds", workspace.Kinds,
 		"the projects, which actors take in turn: any of "+strings.Join(workspace.Kinds, ", "))
 	f.StringSliceVar(&w.Tiers, "tiers", bench.Tiers[:4], "where one actor of each kind waits between requests")
@@ -41,5 +35,17 @@ func benchWorkspaceCommand() *cobra.Command {
 	f.Lookup("prefetch").DefValue = "0"
 	f.IntVar(&w.Actors, "actors", 0, "the size of the crowd, in place of --per-worker")
 	f.StringVar(&w.Keep, "keep", "", "keep the crowd, and describe it in this `file`; if the file exists, use the crowd that it describes")
+	return cmd
+}
+
+// workspaceCommand is benchCommand for a workload that runs on the workspaces' root file system.
+func workspaceCommand(name, short string, nodes int, workload func(*bench.Config) bench.Workload) *cobra.Command {
+	cmd := benchCommand(name, short, nodes, 4, func(cmd *cobra.Command, cfg *bench.Config) bench.Workload {
+		if !cmd.Flags().Changed("rootfs") {
+			cfg.Rootfs = filepath.Join(filepath.Dir(cfg.Rootfs), "workspace.tar")
+		}
+		return workload(cfg)
+	})
+	cmd.Flags().Lookup("rootfs").Usage = "a `tar` with the projects and their tools (default: the one from make workspace-rootfs)"
 	return cmd
 }

@@ -1,0 +1,63 @@
+# The cold tier
+
+2027-01-08. Status: in use.
+
+Nearly all actors sleep, and a sleeper took 5.3 bytes of disk for each live byte: half as many again were dead, and all had three copies.
+So the nodes now write a long sleeper's live pages anew, in the store or in a bucket, without holding the actor.
+A wake from the bucket takes two round trips before it asks for a worker, and the next save brings the actor back.
+
+    make build workspace-rootfs && sudo journal/cold-tier/run.sh cold     # or: cooling
+
+## Choices
+
+We built the last row of each table, and weighed the others on paper.
+
+| how to move an actor | drawback |
+|---|---|
+| take it as for a wake, and save it | A request would wait for the move, or need a way to end it. The epoch would rise, and a mover's death would cost the actor a lease's time |
+| copy its packs as they are | The dead pages go too, and the working set stays scattered over hundreds of reads |
+| **write new packs under the sleeper's own fence, and commit if the record is unchanged** | A wake wastes the move. An announcement in the registry is needed, so that such packs are collected |
+
+We first meant to leave the fence as it was. But two moves would then give one fence two nonces. `Record.Lent` orders packs by name, so the collector could have taken a pinned pack for one that was never lent.
+
+| how to find cold actors | drawback |
+|---|---|
+| an index by last use | Two more writes in each commit, 600 times a second, for something that is due in days |
+| a timer for each sleeper | Those writes too, and timers are visible to clients |
+| each node reads the records whose hash is its own | Records are keyed by names that users choose, so every node would read them all |
+| **one cursor that all nodes advance** | An actor goes cold up to an eighth later, plus one pass |
+
+Worked out: a pass over 2,000,000 records is 16,000 pages and as many writes of the cursor, at most once in 9 hours. That is 62 records a second for the whole cluster. We have not run a pass of that size.
+
+| how to say where a pack is | drawback |
+|---|---|
+| a mark in the manifest's row | Pins and notes of garbage list only names. A name would have two places, and a dropped pack would not be dead for good |
+| **a bit of the pack's number** | A pack needs a new name to come back, and so must be encrypted again |
+
+| how to make an actor hot again | drawback |
+|---|---|
+| another move | It needs an actor that nobody holds, and closes its sandbox |
+| compaction empties the cold packs | It compresses the whole actor again, within a save |
+| **the next save gives each pack a successor with the same serial and offsets** | That save uploads the whole actor, so a pause or a durable request just after the wake waits for it |
+
+## A bucket that fails
+
+Four things would have let a bad bucket hurt other actors. Each has a test.
+
+- A wake held its worker for 30 s while it waited for a manifest. A cold actor now asks for one only when it has its working set.
+- A scan of the collector ends only when all its notes have. So a second collector takes the notes that need the bucket.
+- Repair reads an actor's manifest to judge its pinned packs. It now waits 2 s for a cold one, and then asks for none for a minute.
+- `NoSuchKey` ended a guest, as damage does. No failure of a cold read does so now. The price is that a guest waits for ever for a page that is truly lost, until it is rebooted.
+
+## Wrong guesses
+
+- We thought that nothing but readers of checkpoints opened a head. The catalog's writer does too, to see that its store is no old copy. A node that was killed just after a move's commit then refused to start. The test that kills a node at each step found it.
+- We took a move's revision for a unique key of its note. A rebuild gives many keys one revision, and a later commit's note replaced it.
+- We counted a node as busy while its link to the store was in use. A compaction's own uploads are such a use, so it crawled on an idle node.
+
+## Left undone
+
+- Pinned packs never change tier. That needs one step that rewrites every fork's head.
+- Nothing stops a copy of a cluster's disks from deleting the original's cold packs, if it is given `--cold-store`.
+- The models in `test/model` do not have the move.
+- A move compresses every page again, although it could keep the frames that are wholly live.
