@@ -125,6 +125,7 @@ func TestANodeIsKilledAtEachStepOfAMoveToTheBucketAndBack(t *testing.T) {
 		_ = a.pauseThrough(c.Client(0)) // The node may die before it answers.
 		rig.Check(t, c.Wait(rig.Context(t, rig.Patience), "node-1"))
 		restart()
+		a.api = c.Client(0).Retrying() // The last one would refuse to go on after a rollback.
 		a.expectWhole()
 		rig.Equal(t, "the rollbacks after "+step, a.status().Rollbacks, rollbacks)
 	}
