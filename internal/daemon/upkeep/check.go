@@ -15,6 +15,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/storage/builds"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
+	"github.com/torpor-dev/torpor/internal/storage/cold"
 	"github.com/torpor-dev/torpor/internal/storage/datakey"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 )
@@ -45,7 +46,7 @@ func (c Cluster) Check(ctx context.Context, st CheckableStore, storeCopies int, 
 	if err != nil {
 		return storecheck.Summary{}, err
 	}
-	timed := storecheck.Timed{Counter: st, Limit: storecheck.ReadLimit, GiveUp: giveUp}
+	timed := storecheck.Timed{Counter: cold.Tiered(st, c.Registry), Limit: storecheck.ReadLimit, GiveUp: giveUp}
 	leader := storecheck.Leader{Registry: c.Registry, Store: timed, Key: key, Check: check, Tell: c.Tell, MinPart: c.MinPart}
 	if c.Pace != nil {
 		leader.Store, leader.InNode = c.Pace(timed), true
