@@ -259,6 +259,7 @@ func encodeRecord(r actor.Record, s stamp) []byte {
 	e.ranges(r.Lost)
 	e.optionalParts(&r)
 	e.usageParts(&r)
+	e.cooledPart(&r)
 	return e.Writer
 }
 
@@ -405,6 +406,8 @@ func (d *decoder) optionalPart(r *actor.Record) {
 		r.Born = int64(d.number())
 	case tagUsage:
 		r.Usage = d.usage()
+	case tagCooled:
+		d.cooledPart(r)
 	case tagTimeline:
 		r.Timeline = d.text()
 	case tagOrigin:
