@@ -201,7 +201,8 @@ var stepBugs = []bug{
 		step:   "save: one whose own changes are damaged is a crash",
 		test:   "TestASaveThatMeetsDamageEndsTheIncarnation",
 		in:     "saveFailed",
-		sound:  `if errors.Is(err, actor.ErrChangesDamaged) || errors.Is(err, actor.ErrDamaged) && !inc.rec.Unsaved { inc.end(err) }`,
+		sound:  `if errors.Is(err, actor.ErrChangesDamaged) || errors.Is(err, actor.ErrDamaged) && !inc.rec.Unsaved ||
+			a.crashed() { inc.end(err) }`,
 		broken: `_ = errors.Is(err, actor.ErrDamaged)`,
 	},
 	{
