@@ -53,6 +53,13 @@ Slabs of 2 MiB would read all of its 400 MiB, which takes 290 ms at this disk's 
 So from the store, the floor of slabs is about today's time, and a `remote` wake would be far slower. [To load all of memory from the start](wakes-from-packs.md#all-of-memory-from-the-start) had already lost in that way. We did not build them.
 A prefetch [already reads from all three copies](remote-wakes.md).
 
+## Not built
+
+- **Shared pages for forks.** Twenty forks of a guest of 400 MiB each got one small request. Frozen, each held 49 MiB, against a target of 25. The source's working set, which each had prefetched, is 24 MiB.
+  The sentry maps one memory file, shared, into every process of its guest, so the host cannot copy a page on a write. The sentry would have to do that, from a second file, and the pager, saves and lowerings would have to know of both.
+- **A profile-guided build of the sentry.** It can quicken only the sentry's own Go code. A test run's time is mostly the guest's code, polling, and the host's kernel. We did not measure it.
+- **Showing a guest fewer processors than it may use.** That had taken a fifth off one test run, whose runner then started fewer workers. But `make -j$(nproc)` would lose half of its processors.
+
 ## What lost
 
 | option | result |
