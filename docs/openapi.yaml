@@ -1010,6 +1010,7 @@ components:
         received_bytes: {$ref: "#/components/schemas/Bytes"}
         sent_bytes: {$ref: "#/components/schemas/Bytes"}
         stored_bytes: {$ref: "#/components/schemas/Bytes"}
+        cold_bytes: {$ref: "#/components/schemas/Bytes"}
         last_use: {$ref: "#/components/schemas/Time"}
     TenantUsage:
       type: object
@@ -1022,6 +1023,7 @@ components:
         received_bytes: {$ref: "#/components/schemas/Bytes"}
         sent_bytes: {$ref: "#/components/schemas/Bytes"}
         stored_bytes: {$ref: "#/components/schemas/Bytes"}
+        cold_bytes: {$ref: "#/components/schemas/Bytes"}
         last_use: {$ref: "#/components/schemas/Time"}
     Quotas:
       type: object

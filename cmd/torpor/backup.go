@@ -18,6 +18,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/daemon/backup"
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/storage/cold"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 	"github.com/torpor-dev/torpor/internal/support/wait"
@@ -68,7 +69,8 @@ It is encrypted, and is of no use without the cluster's secret, so keep a copy o
 			return result{}, nil, err
 		}
 		defer to.Close()
-		s, err := backup.Create(ctx, backup.Source{Registry: reg, Store: st, Packs: st, Keys: access.keys}, to, options, p)
+		from := backup.Source{Registry: reg, Store: st, Packs: cold.Tiered(st, reg), Keys: access.keys}
+		s, err := backup.Create(ctx, from, to, options, p)
 		for _, line := range s.Unsaved {
 			fmt.Fprintln(cmd.ErrOrStderr(), console.Harmless("torpor: the backup may lack the latest work of "+line))
 		}

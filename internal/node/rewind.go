@@ -11,6 +11,7 @@ import (
 type RewindableCut interface {
 	Cut
 	SizedCut
+	TieredCut
 	// SaveRewound is Save for a rewind. It also returns the requests that the new checkpoint no longer holds, in order.
 	SaveRewound(ctx context.Context, fence actor.Fence, lent actor.PackID, to actor.Rewind) (actor.Root, []actor.PackID, []actor.Seq, error)
 }

@@ -55,8 +55,8 @@ func (c Change) Named(count *Contents) (*Named, error) {
 	return nil, nil
 }
 
-// ofTheOriginal has the prefixes of the keys that describe a cluster's machines. A restored copy must never call those.
-var ofTheOriginal = []string{storePrefix, usedStorePrefix, gapPrefix, aheadPrefix, logPrefix, "ct/"}
+// ofTheOriginal has the prefixes of the keys that describe a cluster's machines and its cold tier. A restored copy must never call those.
+var ofTheOriginal = []string{storePrefix, usedStorePrefix, gapPrefix, aheadPrefix, logPrefix, coldPrefix}
 
 // Restoring returns what turns each key of a backup into that of a catalog from which a new cluster can be rebuilt.
 // It returns a deletion for a key that is left out. generation is that of the registry which was backed up.

@@ -4,7 +4,10 @@ import (
 	"context"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/node"
 )
+
+var _ node.RewindableCut = cut{}
 
 // SaveRewound implements node.RewindableCut.
 func (c cut) SaveRewound(ctx context.Context, fence actor.Fence, lent actor.PackID,

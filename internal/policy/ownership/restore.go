@@ -13,6 +13,8 @@ func Restore(r actor.Record, floor uint64, backup time.Time) actor.Record {
 	restored.Lost = slices.Concat(r.Lost, unsaved(r, r.Seq))
 	restored.Restores = append(slices.Clone(r.Restores), actor.Restore{Backup: backup, LastSeq: r.Seq, NextSeq: restored.Seq + 1})
 	restored.Stranded = nil // A backup has only the packs that heads name.
+	restored.Usage.Cold = 0 // Those are all in the new store.
+	restored.Cooled.NeedsTier = false
 	return restored
 }
 

@@ -1,0 +1,55 @@
+package cold
+
+import (
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/test/rig"
+)
+
+func TestAColdActorIsExportedBackedUpAndRewound(t *testing.T) {
+	t.Parallel()
+	c, bucket, link := startOnBucket(t, 1)
+	torpor := func(args ...string) {
+		t.Helper()
+		cmd := exec.CommandContext(t.Context(), rig.Program, args...)
+		cmd.Env = append(os.Environ(), rig.ClientEnv(c.Info())...)
+		if out, err := cmd.CombinedOutput(); err != nil {
+			t.Fatalf("torpor %q: %v\n%s", args, err, out)
+		}
+	}
+	a := newActor(t, c)
+	a.awaitBucket()
+	file, dest, dir := filepath.Join(t.TempDir(), "actor"), rig.TempDir(t), rig.TempDir(t)
+	torpor("actor", "export", a.id, file, "--wait=3m")
+	torpor("backup", "create", dest, "--dir", c.Dir())
+	torpor("actor", "snapshot", a.id, "cold", "--wait=3m")
+	then := *a
+
+	a.change()
+	poll.Eventually(t, func() error { return checkNoHotPack(c) })
+	torpor("actor", "rewind", a.id, "cold", "--wait=3m")
+	then.api = c.Client(0).Retrying() // The old client would report the rollback.
+	torpor("template", "delete", "cold")
+	then.expectWhole()
+	torpor("actor", "delete", a.id)
+	poll.Eventually(t, link.checkEmpty)
+	rig.Check(t, c.Stop())
+
+	bucket.SetFront(func(_ http.ResponseWriter, r *http.Request, _ http.Handler) {
+		t.Errorf("the restored cluster calls %s", r.URL)
+	})
+	torpor("backup", "restore", dest, "--dir", dir, "--secret-file", localcluster.SecretPath(c.Dir()))
+	c = rig.Start(t, localcluster.Options{Dir: dir, Workers: 1, Args: []string{"--node-memory=1GiB"}})
+	then.api = c.Client(0).Retrying()
+	rig.Equal(t, "the cold bytes of a restored actor", then.status().Usage.Cold, 0)
+	then.expectWhole()
+	then.id = "imported"
+	torpor("actor", "import", then.id, file)
+	then.expectWhole()
+	rig.Check(t, checkStore(c))
+}
