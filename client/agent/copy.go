@@ -66,7 +66,6 @@ func (c *Client) CopyOut(ctx context.Context, src, dst string, progress io.Write
 	if strings.TrimRight(src, "/") == "~" {
 		name = "home" // The guest is not asked for its real name, since it could then choose which folder is written.
 	}
-	folder, rest := splitHome(src)
 	r, w := io.Pipe()
 	unpacked := make(chan error)
 	go func() {
@@ -77,7 +76,7 @@ func (c *Client) CopyOut(ctx context.Context, src, dst string, progress io.Write
 		r.CloseWithError(err)
 		unpacked <- err
 	}()
-	err = c.runAgentProgram(ctx, folder, nil, io.MultiWriter(w, progress), "pack", rest)
+	err = c.packInActor(ctx, src, io.MultiWriter(w, progress))
 	w.CloseWithError(err)
 	if err = cmp.Or(err, <-unpacked); err != nil || current {
 		return err

@@ -97,11 +97,17 @@ func (c *Client) releaseName(ctx context.Context, name string) {
 }
 
 // ReadFile copies a file to w. It fails if it has to resume a small file, and that has changed.
-func (c *Client) ReadFile(ctx context.Context, path string, w io.Writer) (err error) {
+func (c *Client) ReadFile(ctx context.Context, path string, w io.Writer) error {
+	return c.readFile(ctx, path, w, nil)
+}
+
+// readFile calls begin, if that is not nil, before it writes the first byte. The size is -1 if a proxy has dropped it.
+func (c *Client) readFile(ctx context.Context, path string, w io.Writer, begin func(size int64) error) (err error) {
 	if c, err = c.UntilRollback(ctx); err != nil {
 		return err
 	}
 	d := download{request: request{method: http.MethodGet, path: "files?path=" + url.QueryEscape(path), header: http.Header{}}, to: w}
+	d.begin = begin
 	name := rand.Text()
 	d.header.Set(protocol.HeaderDownload, name)
 	defer func() {
@@ -131,6 +137,9 @@ type download struct {
 	size     int64  // size counts the bytes that have been written so far.
 	etag     string // etag names the version of the file that they came from.
 	writeErr error  // writeErr is the error of the last write.
+
+	begin     func(size int64) error
+	announced int64 // announced is the length of the latest response.
 }
 
 // try asks for the rest of the file. It returns errAnswerLost if the response breaks off, and can then be called again.
@@ -151,6 +160,7 @@ func (d *download) try(ctx context.Context, c *Client) error {
 		return readRefusal(resp)
 	}
 	d.etag = etag
+	d.announced = resp.ContentLength
 	if _, err := io.Copy(d, resp.Body); err != nil && d.writeErr == nil {
 		return fmt.Errorf("%w: %w", errAnswerLost, err)
 	}
@@ -158,6 +168,11 @@ func (d *download) try(ctx context.Context, c *Client) error {
 }
 
 func (d *download) Write(p []byte) (n int, _ error) {
+	if d.size == 0 && d.begin != nil {
+		if d.writeErr = d.begin(d.announced); d.writeErr != nil {
+			return 0, d.writeErr
+		}
+	}
 	n, d.writeErr = d.to.Write(p)
 	d.size += int64(n)
 	return n, d.writeErr
