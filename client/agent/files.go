@@ -169,7 +169,8 @@ func (d *download) try(ctx context.Context, c *Client) error {
 
 func (d *download) Write(p []byte) (n int, _ error) {
 	if d.size == 0 && d.begin != nil {
-		if d.writeErr = d.begin(d.announced); d.writeErr != nil {
+		d.writeErr = d.begin(d.announced)
+		if d.writeErr != nil {
 			return 0, d.writeErr
 		}
 	}

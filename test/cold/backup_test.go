@@ -24,7 +24,8 @@ func TestAColdActorIsExportedBackedUpAndRewound(t *testing.T) {
 	}
 	a := newActor(t, c)
 	a.awaitBucket()
-	file, dest, dir := filepath.Join(t.TempDir(), "actor"), rig.TempDir(t), rig.TempDir(t)
+	file := filepath.Join(t.TempDir(), "actor")
+	dest, dir := rig.TempDir(t), rig.TempDir(t)
 	torpor("actor", "export", a.id, file, "--wait=3m")
 	torpor("backup", "create", dest, "--dir", c.Dir())
 	torpor("actor", "snapshot", a.id, "cold", "--wait=3m")
