@@ -60,6 +60,8 @@ type Store struct {
 	// fullSince is when a put first found the store full. It is nil if a pack has been stored since.
 	fullSince atomic.Pointer[time.Time]
 
+	roomForSave roomForSave
+
 	hasListed atomic.Bool // hasListed is set once a listing of the objects has asked the servers.
 
 	hedges, detours, badCopies, direct atomic.Int64 // These count for Stats.
@@ -185,9 +187,11 @@ func (s *Store) Machines(owner actor.UID) []string {
 }
 
 // Local reports whether a pack prefers a server whose files we read ourselves.
+// A wake calls it for each read, and a save for each changed frame, so it must not sort the servers.
+//
+// Preconditions: id is not an object.
 func (s *Store) Local(id actor.PackID) bool {
-	order := s.order(id)
-	return slices.ContainsFunc(order[:min(Copies, len(order))], func(server *Server) bool { return server.files != nil })
+	return slices.ContainsFunc(s.Servers().First(seaweed.GroupOfPack(id)), func(server *Server) bool { return server.files != nil })
 }
 
 // order returns the servers, with the likeliest to have a pack first.
