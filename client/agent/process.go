@@ -159,9 +159,12 @@ func (p *Process) control(method string, req protocol.Control) error {
 	return p.ctx.Err()
 }
 
+// inputPart is the most input that one request carries, since each has a cost of its own. The agent holds a whole part in RAM.
+const inputPart = 4 << 20
+
 // Write sends input, to a pipe or a terminal, and waits for the process to take it.
 func (p *Process) Write(data []byte) (n int, err error) {
-	for part := range slices.Chunk(data, 1<<20) {
+	for part := range slices.Chunk(data, inputPart) {
 		err = p.sendInput(part)
 		if hasCode(err, protocol.NotFound) || hasCode(err, protocol.FailedPrecondition) {
 			return n, io.ErrClosedPipe
@@ -230,7 +233,7 @@ const feedPart = 64 << 10
 // Feed writes all of r to the process, or as much as the process takes. Each request carries whatever was read from r while the
 // last one was under way. So a keystroke is sent at once, and a file is sent in large parts.
 func (p *Process) Feed(r io.Reader) error {
-	const partsAhead = 16
+	const partsAhead = inputPart/feedPart - 1
 	parts := make(chan []byte, partsAhead)
 	stop := make(chan struct{})
 	defer close(stop)
@@ -249,7 +252,9 @@ func (p *Process) Feed(r io.Reader) error {
 		}
 	}()
 	for data := range parts {
-		for range len(parts) {
+		waiting := len(parts)
+		data = slices.Grow(data, waiting*len(data))
+		for range waiting {
 			data = append(data, <-parts...)
 		}
 		if _, err := p.Write(data); err == io.ErrClosedPipe {
