@@ -22,6 +22,7 @@ func TestTheNodesFinishACheckWhoseCommandWasStopped(t *testing.T) {
 	var own atomic.Int64
 	c := r.cluster()
 	c.Pace = counting(&own)
+	c.MinPart = 4
 
 	_, err := r.Servers[0].Delete(t.Context(), r.packs()[9])
 	must(t, err)

@@ -48,6 +48,7 @@ func (r *Retirement) Await(ctx context.Context) error {
 	const stalled = time.Minute
 	var (
 		emptyLooks, lastLeft int
+		failedProofs         int
 		movedAt              = time.Now()
 		nextProof            time.Time
 	)
@@ -86,8 +87,9 @@ func (r *Retirement) Await(ctx context.Context) error {
 			if unneeded && ctx.Err() == nil {
 				r.Tell(fmt.Sprintf("waiting: %s may have the last copy of a pack, so start it on its own disk, or use --accept-loss: %v", names, err))
 			}
-			// The proof reads much, so it gets a fifth of the time.
-			nextProof = time.Now().Add(4 * time.Since(began))
+			// A proof may fail only because a copy is on its way. One that keeps failing gets a fifth of the time.
+			nextProof = time.Now().Add(time.Duration(min(failedProofs, 4)) * time.Since(began))
+			failedProofs++
 		}
 		// Each look has every reviewer ask every server.
 		_ = wait.Sleep(ctx, time.Duration(len(r.Census.Store.Servers()))*10*time.Millisecond)

@@ -178,7 +178,7 @@ func (r *rig) startNodes(n int) *repair.Census {
 			Check: checkpoint.CheckPack, Authentic: datakey.Authenticator(r.Keys, r.key),
 			Dead:   func(context.Context, actor.PackID) (bool, error) { return false, nil },
 			Filled: r.reg.MarkFilled, Starts: r.reg, Bookmarks: r.reg,
-			Every: time.Second, Grace: time.Second, ScrubPause: 5 * time.Second,
+			Every: time.Second, Grace: time.Second,
 		}
 		r.background(func(ctx context.Context) { repair.Run(ctx, cfg) })
 		r.startHelper(name, nodes, census.Store)
@@ -211,7 +211,7 @@ func (c countingStore) Copies(ctx context.Context, id actor.PackID, check func([
 }
 
 func (r *rig) cluster() Cluster {
-	return Cluster{Registry: r.reg, Keys: r.Keys, Tell: func(string) {}, Pace: counting(&r.counted), MinPart: 4}
+	return Cluster{Registry: r.reg, Keys: r.Keys, Tell: func(string) {}, Pace: counting(&r.counted), MinPart: 16}
 }
 
 func (r *rig) warden(census *repair.Census) Warden {

@@ -48,13 +48,21 @@ func TestFullServersKeepTheirGarbageForASaveThatWaitsOnAnotherNode(t *testing.T)
 		must(t, image.Disk.WriteAt(data, 0))
 		return image
 	}
-	// The late save does not fit until the end, so only the words of its refusal change.
+	saveLate := func() error {
+		image := newActor(late, mib)
+		defer image.Close()
+		_, err := image.Cut().Save(ctx, 1)
+		return err
+	}
+	// The large save is tried again and again, as by a node. The late one does not fit either, so only the words of its refusal change.
+	large := newActor(waiting, 36*mib)
 	awaitLateRefusal := func(want string) {
 		t.Helper()
 		eventually(t, func() error {
-			image := newActor(late, mib)
-			defer image.Close()
-			if _, err := image.Cut().Save(ctx, 1); !strings.Contains(fmt.Sprint(err), want) {
+			if _, err := large.Cut().Save(ctx, 1); err == nil {
+				t.Fatal("a full store has taken a save")
+			}
+			if err := saveLate(); !strings.Contains(fmt.Sprint(err), want) {
 				return fmt.Errorf("the late save got %v, and not %q", err, want)
 			}
 			return nil
@@ -66,10 +74,6 @@ func TestFullServersKeepTheirGarbageForASaveThatWaitsOnAnotherNode(t *testing.T)
 	for _, s := range r.Servers {
 		status, err := s.Status(ctx)
 		must(t, errors.Join(err, os.WriteFile(filepath.Join(s.Dir, "other actors"), make([]byte, status.Room()), 0o600)))
-	}
-	large := newActor(waiting, 36*mib)
-	if _, err := large.Cut().Save(ctx, 1); err == nil {
-		t.Fatal("a full store has taken a save")
 	}
 	awaitLateRefusal("the disk is full")
 
@@ -95,5 +99,5 @@ func TestFullServersKeepTheirGarbageForASaveThatWaitsOnAnotherNode(t *testing.T)
 		_, err := large.Cut().Save(ctx, 1)
 		return err
 	})
-	awaitLateRefusal("<nil>")
+	eventually(t, saveLate)
 }

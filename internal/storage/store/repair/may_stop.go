@@ -17,7 +17,14 @@ import (
 // Preconditions: the servers are on one machine, or in one zone.
 func (c *Census) MayStop(ctx context.Context, names, full []string) error {
 	servers := c.Store.Servers()
-	short, err := c.take(ctx, servers, actor.ShortageQuery{Need: replica.Copies - 1, Without: names, HeldBy: names})
+	q := actor.ShortageQuery{Need: replica.Copies - 1, Without: names, HeldBy: names}
+	short, err := c.take(ctx, servers, q)
+	// One that runs, and could not be listed, may hold any pack.
+	runs := func(s *replica.Server) bool { return !s.Silent() && s.Do(ctx, s.Ping) == nil }
+	if err == nil && slices.ContainsFunc(among(among(servers, names), short.Unheard), runs) {
+		q.HeldBy = nil
+		short, err = c.take(ctx, servers, q)
+	}
 	if err != nil {
 		return fmt.Errorf("the copies of its packs cannot be counted: %w", err)
 	}

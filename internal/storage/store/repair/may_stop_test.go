@@ -3,6 +3,7 @@ package repair_test
 import (
 	"context"
 	"fmt"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/storage/store/repair"
+	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
 )
 
@@ -54,6 +56,12 @@ func TestAServerMayStopUnlessItSharesAPackWithOneThatIsDown(t *testing.T) {
 	expect(order[0], "<nil>")
 	expect(order[4], "<nil>")
 	expect(order[4], "2 would be left", order[3].Name)
+
+	// While its file is away, the volume can be closed but not opened.
+	volume := seaweed.PlaceOf(id).Volume
+	Must(t, os.Rename(order[1].File(volume, ".dat"), order[1].File(volume, ".away")))
+	order[1].Reopen(t.Context(), volume, false)
+	expect(order[1], "1 packs would have fewer than two copies")
 
 	Must(t, order[3].Put(t.Context(), id, Pack(id, 1000)))
 	expect(order[1], "<nil>")
