@@ -11,11 +11,17 @@ import (
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
 )
 
-// scrubOnce returns when one node has been over the rig's only pack, of that size, from start to end.
-func (r *rig) scrubOnce(size int) {
+// scrubOnce returns when one node has scrubbed a server's copy of the rig's only pack, of that size, from start to end.
+func (r *rig) scrubOnce(s *Server, size int) {
 	cfg := r.config(r.clients[0])
 	cfg.Self = "0"
 	cfg.Nodes = func() []string { return []string{"0"} }
+	cfg.NodesOn = func(machine string) []string {
+		if machine == s.Machine {
+			return []string{cfg.Self}
+		}
+		return []string{"another"}
+	}
 	cfg.Grace = time.Hour // so a server that is down is never given up
 	ctx, cancel := context.WithCancel(r.t.Context())
 	var running sync.WaitGroup
@@ -24,8 +30,8 @@ func (r *rig) scrubOnce(size int) {
 	running.Go(func() { repair.Run(ctx, cfg) })
 
 	Eventually(r.t, func() error {
-		if r.stats.ScrubbedBytes.Load() <= int64(4*size) { // one pass reads at most three copies, and one that it has made
-			return errors.New("the scrubber has not begun its second pass")
+		if r.stats.ScrubbedBytes.Load() < int64(2*size) {
+			return errors.New("the scrubber has not ended its second pass")
 		}
 		return nil
 	})
@@ -40,7 +46,8 @@ func TestRepairTrimsNothingUntilThreeCopiesAreGood(t *testing.T) {
 	order[2].Kill()
 	Must(t, r.st.Put(t.Context(), id, Pack(id, size)))
 
-	r.scrubOnce(size)
+	r.authentic = func([]byte) bool { return false } // So the scrubber gives the pack a whole repair, as one with no tag.
+	r.scrubOnce(order[3], size)
 	if !order[3].Has(id) {
 		t.Error("the third of three copies was trimmed")
 	}
@@ -54,7 +61,7 @@ func TestRepairReplacesACopyThatItsServerTakesForSound(t *testing.T) {
 	spoilt := Pack(id, size)
 	spoilt[AtData] ^= 1
 	Must(t, server.Put(t.Context(), id, spoilt))
-	r.scrubOnce(size)
+	r.scrubOnce(server, size)
 	data, err := server.Get(t.Context(), id, 0, -1)
 	Must(t, errors.Join(err, Check(id)(data)))
 }
