@@ -47,7 +47,7 @@ func TestRepairTrimsNothingUntilThreeCopiesAreGood(t *testing.T) {
 	Must(t, r.st.Put(t.Context(), id, Pack(id, size)))
 
 	r.authentic = func([]byte) bool { return false } // So the scrubber gives the pack a whole repair, as one with no tag.
-	r.scrubOnce(order[3], size)
+	r.scrubOnce(order[0], size)
 	if !order[3].Has(id) {
 		t.Error("the third of three copies was trimmed")
 	}
