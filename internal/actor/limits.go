@@ -134,7 +134,8 @@ func (c LimitChange) refuseRaise(now Limits) error {
 			now.Memory, now.Disk, now.CPUs)
 	}
 	// An entry that looks narrower may reach more: a host that is named outright may be a private one, and * never is.
-	for _, entry := range to.AllowEgress {
+	reach, _ := SplitEgress(to.AllowEgress)
+	for _, entry := range reach {
 		if !slices.Contains(now.AllowEgress, entry) {
 			return Errorf(Forbidden, "only an admin may add to allow_egress, and %.80q is not in it", entry)
 		}

@@ -180,9 +180,10 @@ func (nw *Network) forward(req *tcp.ForwarderRequest) {
 	}
 	send := func() error { return f.send(guest) }
 	// An address that serves many sites would let the guest reach any of them, so it must name an allowed one.
-	if shared && to.port == httpsPort && !policy.has(internet, httpsPort) {
+	at := remote.RemoteAddr().(*net.TCPAddr).AddrPort()
+	if shared && to.port == httpsPort && !policy.allowsSite("", at) {
 		send = func() error {
-			checked, err := checkHello(guest, func(name string) bool { return policy.allowsName(name, httpsPort) })
+			checked, err := checkHello(guest, func(name string) bool { return policy.allowsSite(name, at) })
 			if err != nil {
 				return err
 			}

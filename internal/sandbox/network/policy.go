@@ -11,6 +11,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
 )
 
 const connectTimeout = 30 * time.Second
@@ -22,6 +24,7 @@ const connectTimeout = 30 * time.Second
 // machine of the cluster.
 type Policy struct {
 	rules    []rule
+	filter   filter
 	machines *Machines
 	aliases  aliases
 	// interceptor is nil if every connection is only copied.
@@ -31,7 +34,11 @@ type Policy struct {
 // NewPolicy takes a template's --allow-egress entries. saved is what Save returned at the guest's checkpoint, if anything.
 func NewPolicy(allow []string, machines *Machines, saved []byte) (p *Policy, err error) {
 	p = &Policy{machines: machines}
-	if p.rules, err = parseRules(allow); err != nil {
+	reach, given := actor.SplitEgress(allow)
+	if p.filter, err = parseFilter(given); err != nil {
+		return nil, err
+	}
+	if p.rules, err = parseRules(reach); err != nil {
 		return nil, err
 	}
 	for line := range strings.Lines(string(saved)) {
@@ -65,7 +72,16 @@ func (p *Policy) allowsName(name string, port uint16) bool {
 
 // mayLookUp reports whether the guest may look a name up.
 func (p *Policy) mayLookUp(name string) bool {
-	return isHostName(name) && slices.ContainsFunc(p.rules, func(r rule) bool { return r.hasName(name) || r.kind == internet })
+	return isHostName(name) && slices.ContainsFunc(p.rules, func(r rule) bool {
+		// A listed name is not of the guest's choice, so it carries no data.
+		return (r.hasName(name) || r.kind == internet) && (r.kind == oneName || p.filter.passesLookup(name))
+	})
+}
+
+// allowsSite reports whether a guest may ask an address that serves many sites for one of them. The empty name stands for all.
+func (p *Policy) allowsSite(name string, at netip.AddrPort) bool {
+	allowed := p.has(internet, at.Port()) || p.allowsName(name, at.Port())
+	return allowed && (p.filter.passesAddress(at) || p.filter.passesName(name, at.Port()))
 }
 
 // alias returns the made-up address of a name that is listed or intercepted.
@@ -73,7 +89,7 @@ func (p *Policy) alias(name string) (netip.Addr, bool) {
 	if r, ok := p.find(func(r rule) bool { return r.kind == oneName && r.host == name }); ok {
 		return r.addr, true
 	}
-	if _, ok := p.find(func(r rule) bool { return r.hasName(name) }); ok || p.intercepts(name) {
+	if _, ok := p.find(func(r rule) bool { return r.hasName(name) }); ok || p.intercepts(name) || p.filter.excepts(name) {
 		return p.aliases.of(name), true
 	}
 	return netip.Addr{}, false
@@ -112,8 +128,9 @@ func (p *Policy) match(to netip.AddrPort) (target, bool) {
 		name = r.host // That rule is for another port, but a wider rule may allow this one.
 	}
 	if name != "" {
+		allowed := p.allowsName(name, port) || p.has(internet, port)
 		// The dot keeps the node's search domains out of the lookup.
-		return target{host: name + ".", port: port}, p.allowsName(name, port) || p.has(internet, port)
+		return target{host: name + ".", port: port}, allowed && p.mayLookUp(name)
 	}
 	return target{host: addr.String(), port: port}, p.inRange(to) || isPublic(addr) && p.has(internet, port)
 }
@@ -143,6 +160,9 @@ func isInternal(name string) bool {
 func (p *Policy) dial(ctx context.Context, t target, b *buffers) (_ *net.TCPConn, shared bool, _ error) {
 	trusted := true
 	d := net.Dialer{Timeout: connectTimeout, Resolver: hostsFile, Control: func(_, address string, socket syscall.RawConn) error {
+		if err := p.filter.check(t, address); err != nil {
+			return err
+		}
 		if err := b.setOn(socket); err != nil || trusted {
 			return err
 		}

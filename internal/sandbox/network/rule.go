@@ -53,7 +53,7 @@ func (r rule) hasName(name string) bool {
 
 // CheckAllow refuses a malformed --allow-egress entry.
 func CheckAllow(allow []string) error {
-	_, err := parseRules(allow)
+	_, err := NewPolicy(allow, nil, nil)
 	return err
 }
 
