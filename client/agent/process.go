@@ -25,6 +25,8 @@ type Command struct {
 	WaitOutput bool
 	// KeepAwake holds the actor awake for this long, so that the command runs on after Detach. The template's MaxBusy limits it.
 	KeepAwake time.Duration
+	// Job holds the actor awake until the command ends, or for MaxBusy after the latest call of the agent. An older agent ignores it.
+	Job bool
 }
 
 // Process is a command that runs. It holds the actor awake until Wait returns or it is detached.
@@ -49,7 +51,7 @@ func (c *Client) Start(ctx context.Context, cmd Command) (*Process, error) {
 	if err := checkText(texts...); err != nil {
 		return nil, err
 	}
-	req := protocol.Start{Process: cmd.Config, Tag: cmd.Tag, Stdin: &cmd.Stdin}
+	req := protocol.Start{Process: cmd.Config, Tag: cmd.Tag, Stdin: &cmd.Stdin, Job: cmd.Job}
 	if cmd.WaitOutput || cmd.KeepAwake > 0 {
 		if err := c.requireCurrent(ctx, "wait for a job's output, or keep its actor awake"); err != nil {
 			return nil, err
@@ -143,7 +145,7 @@ func (p *Process) Wait(stdout, stderr io.Writer) (End, error) {
 	}
 }
 
-// Detach leaves the process to run in the background, and to sleep with its actor. Output gives what it prints.
+// Detach leaves the process to run in the background, and to sleep with its actor unless it is a Job. Output gives what it prints.
 func (p *Process) Detach() { p.stream.release() }
 
 // KeepsOutput reports whether the actor's agent keeps the output that nobody reads. That of an old actor throws it away.

@@ -40,14 +40,15 @@ The exit status is the command's; or 127 if there is no such command, and 125 if
 		},
 	}
 	tty := cmd.Flags().BoolP("tty", "t", false, "give it a terminal")
-	detach := cmd.Flags().BoolP("detach", "d", false, "leave it in the background, where it sleeps with the actor, and print its pid")
+	detach := cmd.Flags().BoolP("detach", "d", false, "print its pid, and leave it in the background. The actor stays awake until it ends")
 	// --durable keeps a crash from undoing the command's work. It is off because the exit status then waits for a checkpoint.
 	// Turn it on for work that must not be lost. journal/durable-commands.md has the cost.
 	cmd.Flags().Bool("durable", false, "give its exit status only once no crash can undo its work")
 	// --wait-output gives the output of the jobs that a command leaves. It is off because `server &` would then never return.
 	// Turn it on if those jobs end. It has no gain to measure. See journal/late-output.md.
 	waitOutput := cmd.Flags().Bool("wait-output", false, "also wait for the jobs that it leaves, until they have closed its output")
-	keepAwake := cmd.Flags().Duration("keep-awake", 0, "keep the actor awake for this long, so that a detached command or a job runs on")
+	keepAwake := cmd.Flags().Duration("keep-awake", 0,
+		"keep the actor awake for this long, whether or not the command ends. With 0, a detached one sleeps with it")
 	timeout := cmd.Flags().Duration("timeout", 0, "kill it after this long")
 	return withCommand(cmd, func(a *agent.Client, run agent.Command, args []string) (result, error) {
 		run.Cmd = args[0]
@@ -55,6 +56,7 @@ The exit status is the command's; or 127 if there is no such command, and 125 if
 		run.Timeout = *timeout
 		run.WaitOutput = *waitOutput
 		run.KeepAwake = *keepAwake
+		run.Job = *detach && !cmd.Flags().Changed("keep-awake")
 		if !*detach && wantsJSON(cmd) {
 			return result{}, runAndPrintJSON(cmd, a, run, *tty)
 		}

@@ -35,6 +35,7 @@ type Agent struct {
 	transfers    transfers
 	removals     removals
 	cpu          cpuMeter
+	jobs         jobs
 
 	mu       sync.Mutex
 	defaults protocol.Init
@@ -92,6 +93,11 @@ func New(user, workdir string) *Agent {
 }
 
 func (a *Agent) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Path == protocol.AwaitJobs { // This is the node's own call, which names no actor.
+		a.jobs.await(w, r)
+		return
+	}
+	a.jobs.announce(w)
 	a.streams.noteActor(r.Header.Get("Torpor-Actor"))
 	a.streams.notePauses(r.Header.Get(protocol.HeaderPauses))
 	a.downloads.forget("") // The agent has no timer for this.

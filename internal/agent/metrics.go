@@ -3,6 +3,7 @@ package agent
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"net/http"
 	"os"
 	"runtime"
@@ -28,7 +29,7 @@ func (m *cpuMeter) percent() float64 {
 	share := float64(used-m.used) / float64(max(now.Sub(m.at), 1)) / float64(runtime.NumCPU())
 	m.at = now
 	m.used = used
-	return 100 * min(max(share, 0), 1)
+	return math.Round(1000*min(max(share, 0), 1)) / 10
 }
 
 // cpuTime adds up the processes, and the children that they have waited for, since gVisor's /proc/stat is all zeros.

@@ -30,6 +30,10 @@ type process struct {
 	// pipes has the names of its stdin, stdout and stderr, for those that are pipes.
 	pipes      [3]string
 	transcript *transcript
+	// logged is set if the actor's log tells of the process.
+	logged bool
+	// isJob is set if it holds the actor awake.
+	isJob bool
 }
 
 func (a *Agent) start(c *call, req protocol.Start) error {
@@ -38,16 +42,26 @@ func (a *Agent) start(c *call, req protocol.Start) error {
 		if err != nil {
 			return err
 		}
-		p := &process{Process: protocol.Process{Tag: req.Tag, Config: req.Process}}
+		p := &process{Process: protocol.Process{Tag: req.Tag, Config: req.Process}, logged: c.r.Header.Get(protocol.HeaderSandbox) != ""}
 		outputs, err := p.spawn(acc, req, a.defaultEnv(c))
 		if err != nil {
 			return err
+		}
+		p.logStart()
+		if len(req.Input) > 0 && p.input != nil && p.terminal == nil {
+			_, _ = p.input.write(req.Input, inputName{}) // A process need not read its input.
+			p.input.close()
 		}
 		p.transcript = a.transcripts.begin(p.Process, s)
 		a.mu.Lock()
 		a.processes = append(a.processes, p)
 		a.mu.Unlock()
 		a.keepAwake(c, time.Duration(req.KeepAwakeMs)*time.Millisecond)
+		if req.Job {
+			p.isJob = true
+			a.jobs.add()
+			a.jobs.announce(c.w)
+		}
 		go a.supervise(p, outputs, s, c.duration(protocol.HeaderTimeout, time.Millisecond), req.WaitOutput)
 		return nil
 	})
@@ -188,6 +202,7 @@ func (a *Agent) supervise(p *process, outputs []output, first *stream, timeout t
 		forgetStoppedTimers()
 	}
 	end := endOf(status)
+	p.log("ended: %s", end.Status)
 	end.OutputOpen = p.awaitOutput(outputs, open, drained)
 	if p.terminal != nil {
 		_ = p.terminal.SetWriteDeadline(time.Now()) // This ends the writes of input that are still queued.
@@ -199,6 +214,9 @@ func (a *Agent) supervise(p *process, outputs []output, first *stream, timeout t
 	a.processes = slices.DeleteFunc(a.processes, func(other *process) bool { return other == p })
 	a.mu.Unlock()
 	p.transcript.noteEnd(end)
+	if p.isJob {
+		a.jobs.remove()
+	}
 
 	// The output is read to its end, or a server that the process has left behind would block, or die of SIGPIPE.
 	var late sync.WaitGroup

@@ -63,6 +63,7 @@ type response struct {
 	// If setsHold is set, holdUntil replaces the incarnation's.
 	setsHold  bool
 	holdUntil time.Time
+	hasJobs   bool // hasJobs is set if the guest agent says that it has jobs. See jobs.go.
 }
 
 // converse hands a delivered request to the guest, and lets its answer out through the gate. If conn is nil, it connects first.
@@ -212,6 +213,7 @@ func (x *exchange) receive(conn net.Conn, turn time.Time) (*response, error) {
 	resp.trailer = &raw.Trailer
 	_, resp.arrived = body.(arrivedBody)
 	resp.holdUntil, resp.setsHold = x.holdOf(raw.Header)
+	resp.hasJobs = x.port == agentPort && raw.Header[headerJobs] != nil
 	resp.first = x.describe(raw, turn)
 	if timerErr != nil {
 		resp.first.Header.Set(peer.HeaderTimerError, timerErr.Error())
@@ -272,7 +274,10 @@ func (x *exchange) endWithClient(resp *response) (stop func() bool) {
 func (x *exchange) begin(resp *response) *bodyBuffer {
 	finishBy := time.Now().Add(finishWait)
 	if resp.setsHold { // The hold must be in place before anything can find the guest idle.
-		x.update(func() { x.inc.holdUntil = resp.holdUntil })
+		x.update(func() { x.inc.setAskedHoldLocked(resp.holdUntil) })
+	}
+	if resp.hasJobs {
+		x.update(func() { x.inc.holdForJobsLocked(x.local.notify) })
 	}
 	if len(resp.timers) > 0 {
 		x.update(func() { x.settingTimers = true })
@@ -536,7 +541,7 @@ func (x *exchange) holdOf(h http.Header) (until time.Time, asked bool) {
 		return time.Time{}, true
 	}
 	length = min(length, x.inc.spec.MaxBusy)
-	x.updateQuietly(func() { until = later(x.inc.holdUntil, time.Now().Add(length)) })
+	x.updateQuietly(func() { until = later(x.inc.askedHoldLocked(), time.Now().Add(length)) })
 	return until, true
 }
 

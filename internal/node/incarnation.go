@@ -58,6 +58,7 @@ type incarnation struct {
 	// Node.mu guards these fields.
 	activity
 	exchanges map[*exchange]struct{}
+	jobs      *jobHold // jobs is nil unless the node waits for detached commands to end.
 	// unanswered has the open requests. Those in awaitingEpoch wait for the actor's goroutine. See concurrent.go.
 	unanswered    openRequests
 	awaitingEpoch []*exchange

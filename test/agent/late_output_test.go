@@ -103,9 +103,17 @@ func TestADetachedCommandCanKeepItsActorAwake(t *testing.T) {
 	held, other := newBox(t), newBox(t)
 	succeeds(t, "actor", "exec", held.Actor, "--detach", "--keep-awake", "30m", "--", "sleep", "1000")
 	succeeds(t, "actor", "exec", held.Actor, "--detach", "--keep-awake", "1ms", "--", "true")
-	succeeds(t, "actor", "exec", other.Actor, "--detach", "--", "sleep", "1000")
+	succeeds(t, "actor", "exec", other.Actor, "--detach", "--keep-awake", "0", "--", "sleep", "1000")
 	rig.Equal(t, "the other sleeps", poll.Until(func() bool { return other.status().State == "asleep" }), true)
 	rig.Equal(t, "the one that has been quiet for longer is awake", held.status().State != "asleep", true)
+}
+
+func TestADetachedCommandKeepsItsActorAwakeUntilItEnds(t *testing.T) {
+	t.Parallel()
+	b := newBox(t)
+	pid := succeeds(t, "actor", "exec", b.Actor, "--detach", "--", "sh", "-c", "sleep 13; touch done") // An idle actor sleeps after 10 s.
+	rig.Equal(t, "it sleeps in the end", poll.Until(func() bool { return b.status().State == "asleep" }), true)
+	rig.Equal(t, "what is left of the command", b.sh("ls done; ps -o comm= "+pid+" || true"), "done")
 }
 
 func TestACommandWaitsForItsFiltersAndNotForItsServers(t *testing.T) {

@@ -28,8 +28,12 @@ type Start struct {
 	Tag     string `json:"tag,omitempty"`
 	// Stdin says whether the process takes input. It does if the field is absent.
 	Stdin *bool `json:"stdin,omitempty"`
+	// Input, if there is any, is all of that input. An older agent ignores it.
+	Input []byte `json:"input,omitempty"`
 	// WaitOutput puts the process's end off until the jobs that it leaves have closed its output.
 	WaitOutput bool `json:"waitOutput,omitempty"`
+	// Job has the actor held awake until the process ends, whether or not anybody follows it. An older agent ignores it.
+	Job bool `json:"job,omitempty"`
 	// KeepAwakeMs has the actor held awake for this long, whether or not anybody follows the process.
 	KeepAwakeMs uint32 `json:"keepAwakeMs,omitempty"`
 }

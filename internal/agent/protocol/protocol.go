@@ -47,6 +47,10 @@ const (
 	HeaderRemoval = "Agent-Removal"
 	// HeaderTimeout limits a stream, and a process that it starts, in milliseconds.
 	HeaderTimeout = "Connect-Timeout-Ms"
+	// HeaderJobs is in each answer while a process that was started as a Job runs. The node then holds the actor awake.
+	HeaderJobs = "Agent-Jobs"
+	// AwaitJobs is the path of a GET that is answered once no such process runs.
+	AwaitJobs = "/agent.Jobs/Await"
 	// ResendInput is the path of a SendInput that is made again. An agent that cannot drop a repeat does not have it.
 	ResendInput = "/agent.Input/Resend"
 	// WriteInput is the path of a SendInput whose body is the input itself. Its query has pid, and again=true for a ResendInput.
