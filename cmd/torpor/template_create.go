@@ -99,6 +99,9 @@ func templateCreateCommand() *cobra.Command {
 		if len(spec.Command) == 0 && !*withAgent {
 			return result{}, errors.New("give the guest's command after --, such as: -- python3 -m http.server 8080")
 		}
+		if *fromBase {
+			image.Env = base.Spec().Env
+		}
 		spec.Env = builder.MergeEnv(image.Env, spec.Env)
 		spec.Workdir = cmp.Or(spec.Workdir, image.Workdir)
 		spec.User = image.User

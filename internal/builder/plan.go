@@ -17,6 +17,7 @@ import (
 	"strings"
 
 	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
 	"github.com/torpor-dev/torpor/internal/agent/step"
 	"github.com/torpor-dev/torpor/internal/template/base"
@@ -143,7 +144,7 @@ func FromImage(ctx context.Context, src rootfs.Source) (*Stage, error) {
 // FromTemplate returns a stage that has the files of a template, with none of its processes. The ready template is made if need be.
 func FromTemplate(ctx context.Context, api *client.Client, name string) (*Stage, error) {
 	t, err := api.Template(ctx, name)
-	if client.Code(err) == client.NotFound && name == base.Name {
+	if client.Code(err) == client.NotFound && slices.Contains(actor.ReadyNames, name) {
 		var prefix string
 		if prefix, err = api.BuildCachePrefix(ctx); err != nil {
 			return nil, err

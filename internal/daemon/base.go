@@ -17,28 +17,29 @@ const (
 	renewRetry = 5 * time.Minute
 )
 
-// buildBase makes the ready template.
+// buildBase makes a ready template.
 func (d *daemon) buildBase(ctx context.Context, name string, spec actor.Spec, tar io.Reader) (actor.Template, error) {
 	return d.build(ctx, readyMade(name, spec), tar)
 }
 
 func readyMade(name string, spec actor.Spec) templateBuild {
-	return templateBuild{Template: actor.Template{Name: name, Spec: spec, Ready: true, Provenance: actor.Provenance{Source: base.FilesName}}}
+	from := actor.Provenance{Source: base.FilesName(name)}
+	return templateBuild{Template: actor.Template{Name: name, Spec: spec, Ready: true, Provenance: from}}
 }
 
-// renewBase gives the ready template its warm start back, once every node has the same newest sandbox build.
+// renewBase gives a ready template its warm start back, once every node has the same newest sandbox build.
 // Until then, its new actors boot its files. One node does this, and only to a template that Torpor itself made.
-func (d *daemon) renewBase(ctx context.Context) {
+func (d *daemon) renewBase(ctx context.Context, name string) {
 	interval := renewEvery
 	for wait.Sleep(ctx, interval) == nil {
-		if !d.base.Available() || !d.leadsRenewal() {
+		if !d.base.Offers(name) || !d.leadsRenewal() {
 			continue
 		}
-		err := d.renewBaseOnce(ctx)
+		err := d.renewBaseOnce(ctx, name)
 		if err == nil || ctx.Err() != nil {
 			return
 		}
-		d.Log.Warn("could not renew a template", "template", base.Name, "error", err)
+		d.Log.Warn("could not renew a template", "template", name, "error", err)
 		interval = renewRetry
 	}
 }
@@ -53,25 +54,25 @@ func (d *daemon) leadsRenewal() bool {
 	return true
 }
 
-// renewBaseOnce makes the ready template again, unless it is missing, is a user's own, or is on the newest build already.
-func (d *daemon) renewBaseOnce(ctx context.Context) error {
-	old, err := d.registry.Template(ctx, base.Name)
+// renewBaseOnce makes a ready template again, unless it is missing, is a user's own, or is on the newest build already.
+func (d *daemon) renewBaseOnce(ctx context.Context, name string) error {
+	old, err := d.registry.Template(ctx, name)
 	if actor.CodeOf(err) == actor.NotFound {
 		return nil
 	}
 	if err != nil || !old.Ready || old.Build == d.self.Build {
 		return err
 	}
-	files, err := d.base.Open(ctx)
+	files, err := d.base.Open(ctx, name)
 	if err != nil {
 		return err
 	}
 	defer files.Close()
-	d.Log.Info("making a template again, on the newest sandbox build", "template", base.Name)
-	fresh := readyMade(base.Name, base.Spec())
+	d.Log.Info("making a template again, on the newest sandbox build", "template", name)
+	fresh := readyMade(name, base.SpecOf(name))
 	fresh.mayReplace = func(current actor.Template) error {
 		if current.UID != old.UID {
-			return actor.Errorf(actor.Conflict, "template %q changed while it was being made again", base.Name)
+			return actor.Errorf(actor.Conflict, "template %q changed while it was being made again", name)
 		}
 		return nil
 	}

@@ -22,7 +22,9 @@ func (d *daemon) startBaseTemplate(context.Context) error {
 	if d.StandIn == nil {
 		d.base = &base.Maker{Bin: d.Bin, Build: d.buildBase, Log: d.Log}
 		d.background(d.base.Run)
-		d.background(d.renewBase)
+		for _, name := range actor.ReadyNames {
+			d.background(func(ctx context.Context) { d.renewBase(ctx, name) })
+		}
 	}
 	return nil
 }

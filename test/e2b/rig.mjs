@@ -31,7 +31,7 @@ export const run = async (box, command, options) =>
 // torpor makes a call of Torpor's own API.
 export async function torpor(method, path, { body, wait = '2m', router = routers[0] } = {}) {
   const res = await fetch(`${router}/v1/${path}`, {
-    method, body: JSON.stringify(body), headers: { Authorization: `Bearer ${process.env.E2B_API_KEY}`, 'Torpor-Wait': wait },
+    method, body: JSON.stringify(body), headers: { Authorization: `Bearer ${process.env.E2B_API_KEY.replace(/^e2b_/, '')}`, 'Torpor-Wait': wait },
   })
   const text = await res.text()
   return { status: res.status, headers: res.headers, ...(text && JSON.parse(text)) }

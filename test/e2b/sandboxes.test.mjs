@@ -142,13 +142,12 @@ describe('sandboxes', { concurrency: 3 }, () => {
       { iam: { tokens: { a: { audience: 'x', tokenType: 'JWT-SVID' } } } }, { volumeMounts: { '/data': 'v' } }, { mcp: {} },
     ]) await assert.rejects(Sandbox.create(template, options), /501/, JSON.stringify(options))
     await assert.rejects(Sandbox.create('nothing'), /no template "nothing"/)
-    await assert.rejects(Sandbox.create('base', { allowInternetAccess: false }), /501/)
 
     const box = await Sandbox.create(template, { allowInternetAccess: false, timeoutMs: 3_600_000 }) // which is so
     t.after(() => box.kill())
     for (const call of [
       () => box.updateNetwork({ allowInternetAccess: true }),
-      () => box.getMetrics(), () => Volume.list(), () => Template.build(Template().fromGCPRegistry('a', { serviceAccountJSON: {} }), 'a'),
+      () => Volume.list(), () => Template.build(Template().fromGCPRegistry('a', { serviceAccountJSON: {} }), 'a'),
     ]) await assert.rejects(call, /501/, String(call))
   })
 })

@@ -222,6 +222,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		dashboard.Serve(w, r)
 		return
 	}
+	s.e2b.ShortenID(r)
 	admitted, stop, err := s.authenticate(r)
 	if err != nil {
 		s.fail(w, r, err)

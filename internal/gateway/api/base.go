@@ -47,7 +47,7 @@ func (s *server) remedyFor(template string, err error) func(context.Context) err
 		return func(ctx context.Context) error { return s.Copy(ctx, *needed) }
 	}
 	if s.Base.IsMissing(template, err) {
-		return s.Base.Make
+		return func(ctx context.Context) error { return s.Base.Make(ctx, template) }
 	}
 	return nil
 }

@@ -11,21 +11,23 @@ import (
 // newE2B returns the server of E2B's API. It shares this API's listener, tokens and memory budget.
 func (s *server) newE2B() *e2b.Server {
 	return e2b.New(e2b.Config{
-		Tokens:     s.Tokens,
-		Vault:      s.Vault,
-		Registry:   s.Registry,
-		Router:     s.Router,
-		Base:       s.Base,
-		Builds:     s.E2BBuilds,
-		Copy:       s.Copy,
-		DialFor:    s.DialFor,
-		EnvKey:     s.EnvKey,
-		Background: s.E2BBackground,
-		Log:        s.Log,
-		Admit:      s.admit,
-		ChargeList: chargeList,
-		Charge:     charge,
-		Wait:       waitOf,
+		Tokens:      s.Tokens,
+		Vault:       s.Vault,
+		Registry:    s.Registry,
+		Router:      s.Router,
+		Base:        s.Base,
+		CheckLimits: s.CheckLimits,
+		Logs:        s.Logs,
+		Builds:      s.E2BBuilds,
+		Copy:        s.Copy,
+		DialFor:     s.DialFor,
+		EnvKey:      s.EnvKey,
+		Background:  s.E2BBackground,
+		Log:         s.Log,
+		Admit:       s.admit,
+		ChargeList:  chargeList,
+		Charge:      charge,
+		Wait:        waitOf,
 		Streamed: func(r *http.Request, keeps int64) error {
 			markStreamed(r)
 			return r.Body.(*chargedBody).share.take(keeps)

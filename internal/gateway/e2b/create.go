@@ -7,6 +7,7 @@ import (
 	"errors"
 	"math"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -23,8 +24,6 @@ const (
 	maxMetadata = 16 << 10
 	// idLength is how many random letters and digits end an id, so that none is ever used twice.
 	idLength = 20
-	// internet is the entry of a template's AllowEgress that allows the whole public internet.
-	internet = "*"
 )
 
 // createJSON is the body of a call that creates an E2B sandbox.
@@ -49,8 +48,8 @@ type createJSON struct {
 	VolumeMounts []json.RawMessage
 }
 
-// check refuses any option that Torpor cannot honour. An E2B sandbox always reaches what its template allows.
-func (c createJSON) check(t actor.Template) error {
+// check refuses any option that Torpor cannot honour.
+func (c createJSON) check() error {
 	size := 0
 	for key, value := range c.Metadata {
 		size += len(key) + len(value)
@@ -64,7 +63,25 @@ func (c createJSON) check(t actor.Template) error {
 	case len(c.VolumeMounts) > 0:
 		return actor.Errorf(unsupported, "Torpor does not support volumes: a sandbox's own files last as long as it does")
 	}
-	return c.Network.check(c.Internet, t.AllowEgress)
+	return nil
+}
+
+// limitsFor returns the limits that a new E2B sandbox has in place of its template's. A snapshot's filter holds unless another is asked for.
+func (s *Server) limitsFor(c createJSON, t actor.Template, rules []actor.EgressHeader) (own actor.Limits, err error) {
+	if c.Network.Rules != nil {
+		if own, err = replaceRules(t.EgressHeaders, rules); err != nil {
+			return own, err
+		}
+	}
+	if c.Internet == nil && c.Network.AllowOut == nil && c.Network.DenyOut == nil {
+		return own, nil
+	}
+	entries, err := s.withFilter(t.AllowEgress, c.Network.egressJSON, c.Internet)
+	if !slices.Equal(entries, t.AllowEgress) {
+		own.AllowEgress = entries
+		own.SetsEgress = true
+	}
+	return own, err
 }
 
 // timeoutOf reads an E2B sandbox's timeout, which a client may leave out.
@@ -140,15 +157,15 @@ func (s *Server) create(w http.ResponseWriter, r *http.Request, g token.Grant) e
 			if err := vault.CheckTemplate(g, t); err != nil {
 				return own, err
 			}
-			if err := body.check(t); err != nil || body.Network.Rules == nil {
+			if err := body.check(); err != nil {
 				return own, err
 			}
-			return replaceRules(t.EgressHeaders, rules)
+			return s.limitsFor(body, t, rules)
 		})
 	}
 	err = callRegistry(ctx, actor.Unconfirmed, register)
 	for s.Base.IsMissing(ws.Template, err) {
-		if err := s.Base.Make(ctx); err != nil {
+		if err := s.Base.Make(ctx, ws.Template); err != nil {
 			return err
 		}
 		err = callRegistry(ctx, actor.Unconfirmed, register)

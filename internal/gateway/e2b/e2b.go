@@ -34,6 +34,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/router"
+	"github.com/torpor-dev/torpor/internal/telemetry/guestlog/gather"
 	"github.com/torpor-dev/torpor/internal/template/base"
 )
 
@@ -78,7 +79,10 @@ type Config struct {
 	ChargeList func(*http.Request) error
 	// Charge charges the admitted request that ctx belongs to for n more bytes, until it ends.
 	Charge func(ctx context.Context, n int64) error
-	// Base makes the ready-made template when it is first wanted.
+	// CheckLimits refuses limits that no sandbox can have.
+	CheckLimits func(actor.Limits) error
+	Logs        gather.Sources
+	// Base makes a ready-made template when it is first wanted.
 	Base *base.Maker
 	// Builds is nil on a node that cannot build templates.
 	Builds *Builds
@@ -130,6 +134,8 @@ func New(cfg Config) *Server {
 	s.handle("POST /sandboxes/{id}/fork", s.fork)
 	s.handle("POST /sandboxes/{id}/snapshots", s.snapshot)
 	s.handle("PUT /sandboxes/{id}/network", s.updateNetwork)
+	s.handle("GET /sandboxes/{id}/metrics", s.metrics)
+	s.handle("GET /sandboxes/{id}/logs", s.logs)
 	s.handle("GET /snapshots", s.listSnapshots)
 	s.handle("DELETE /templates/{name}", s.deleteTemplate)
 	s.handle("GET /templates", s.listTemplates)

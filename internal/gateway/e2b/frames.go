@@ -28,6 +28,8 @@ type clientResponse struct {
 	w http.ResponseWriter
 	// filter is nil only in tests.
 	filter Filter
+	// divert, if it is set, takes a stream's frames in place of w.
+	divert func(frames []byte) error
 
 	// mu is needed because a stream's keepalives have their own goroutine.
 	mu    sync.Mutex
@@ -43,6 +45,12 @@ func (f *clientResponse) write(flags byte, message []byte) error {
 func (f *clientResponse) send(whole []byte) error {
 	if len(whole) == 0 {
 		return nil
+	}
+	if f.divert != nil {
+		f.mu.Lock()
+		f.begun = true
+		f.mu.Unlock()
+		return f.divert(whole)
 	}
 	return f.pass(peer.Event{Status: http.StatusOK, Header: http.Header{"Content-Type": {protocol.StreamType}}, Body: whole})
 }

@@ -24,43 +24,6 @@ type egressJSON struct {
 	}
 }
 
-// check refuses options that ask for another network than the one that allowed gives. wantsInternet may be nil.
-func (e egressJSON) check(wantsInternet *bool, allowed []string) error {
-	if !e.matches(wantsInternet, allowed) {
-		return actor.Errorf(unsupported, "a sandbox reaches just what its template allows, which is %q: leave allowOut, denyOut "+
-			"and allowInternetAccess out, or make a template with another --allow-egress", allowed)
-	}
-	return nil
-}
-
-func (e egressJSON) matches(wantsInternet *bool, allowed []string) bool {
-	const everything = "0.0.0.0/0"
-	deniesSome := slices.ContainsFunc(e.DenyOut, func(to string) bool { return to != everything })
-	if deniesSome && len(allowed) > 0 {
-		return false
-	}
-	restricted := isFalse(wantsInternet) || len(e.DenyOut) > 0
-	hasInternet := slices.Contains(allowed, internet)
-	if !restricted && hasInternet && e.allowsOnlyHostsOfRules() {
-		// The SDK's documents advise this. With nothing denied, it takes nothing away at E2B either.
-		return true
-	}
-	sameHosts := slices.Equal(slices.Sorted(slices.Values(e.AllowOut)), slices.Sorted(slices.Values(allowed)))
-	if (restricted || len(e.AllowOut) > 0) && !sameHosts {
-		return false
-	}
-	return wantsInternet == nil || restricted || hasInternet
-}
-
-func (e egressJSON) allowsOnlyHostsOfRules() bool {
-	for _, host := range e.AllowOut {
-		if _, hasRule := e.Rules[host]; !hasRule {
-			return false
-		}
-	}
-	return true
-}
-
 // encryptRules turns rules into egress headers of g's. Their values are encrypted, since they are often the keys themselves.
 func (s *Server) encryptRules(g token.Grant, e egressJSON) ([]actor.EgressHeader, error) {
 	var headers []actor.EgressHeader
@@ -103,7 +66,7 @@ func describeRules(headers []actor.EgressHeader) map[string]any {
 	return hosts
 }
 
-// updateNetwork replaces an E2B sandbox's rules.
+// updateNetwork replaces an E2B sandbox's rules and its filter.
 func (s *Server) updateNetwork(w http.ResponseWriter, r *http.Request, g token.Grant) error {
 	var body struct {
 		egressJSON
@@ -112,32 +75,25 @@ func (s *Server) updateNetwork(w http.ResponseWriter, r *http.Request, g token.G
 	if err := decode(r, &body); err != nil {
 		return err
 	}
-	id := actor.ID(r.PathValue("id"))
-	if !g.Allows(id) {
-		return forbidden(g, id)
-	}
-	ws, rec, err := s.load(r.Context(), id)
+	ws, rec, err := s.loadOwned(r, g)
 	if err != nil {
 		return err
 	}
-	var t actor.Template
-	err = callRegistry(r.Context(), actor.NotDelivered, func(ctx context.Context) (err error) {
-		t, err = s.Registry.TemplateOf(ctx, rec)
-		return err
-	})
+	t, err := s.templateOf(r.Context(), rec)
 	if err != nil {
 		return err
 	}
 	spec := rec.Spec(t)
-	if err := body.check(body.Internet, spec.AllowEgress); err != nil {
-		return err
-	}
 	rules, err := s.encryptRules(g, body.egressJSON)
 	if err != nil {
 		return err
 	}
 	to, err := replaceRules(spec.EgressHeaders, rules)
 	if err != nil {
+		return err
+	}
+	to.SetsEgress = true
+	if to.AllowEgress, err = s.withFilter(spec.AllowEgress, body.egressJSON, body.Internet); err != nil {
 		return err
 	}
 

@@ -26,26 +26,26 @@ type address struct {
 	port int
 	// own says that the request's host name is the E2B sandbox's own.
 	own bool
-	// secret is the label that follows the id in that host name. It may be a traffic token.
-	secret string
+	// secret is that of a long id in that host name. nextLabel follows the id there, and may be a traffic token.
+	secret, nextLabel string
 }
 
 // hostPattern matches what the SDK's getHost makes: PORT-ID.LABEL. It asks for a whole id, so that no router's own name
 // will match.
-var hostPattern = regexp.MustCompile(`^([0-9]{1,5})-((?:[a-z0-9-]+-)?[a-z2-7]{` + strconv.Itoa(idLength) + `})\.([0-9a-f]*)`)
+var hostPattern = regexp.MustCompile(`^([0-9]{1,5})-` + idPattern + `\.([0-9a-f]*)`)
 
 // addressOf finds the address in a request's host name, or else in its headers. The default port is the guest agent's.
 func addressOf(r *http.Request) (to address, ok bool) {
 	port := strconv.Itoa(protocol.Port)
 	if host := r.Host; len(host) > idLength && host[0] <= '9' {
 		if m := hostPattern.FindStringSubmatch(host); m != nil {
-			to = address{id: actor.ID(m[2]), own: true, secret: m[3]}
+			to = address{id: actor.ID(m[2]), own: true, secret: m[3], nextLabel: m[4]}
 			port = m[1]
 			ok = true
 		}
 	}
 	if ids := r.Header[headerID]; !ok && ids != nil {
-		to.id = actor.ID(ids[0])
+		to.id = actorOf(ids[0])
 		ok = true
 		if text := r.Header.Get(headerPort); text != "" {
 			port = text
@@ -67,8 +67,11 @@ func trafficToken(ws registry.Workspace, access string) string {
 
 // domainOf returns what getHost puts after a port and an id. E2B lets anybody in by default, and programs pass such a
 // host to a browser. An id is no secret here, so unless the user has chosen public or private, the host name itself
-// holds the traffic token.
-func domainOf(r *http.Request, ws registry.Workspace, access string) string {
+// holds a secret. That is the traffic token, unless the client knows the sandbox by a long id.
+func domainOf(r *http.Request, ws registry.Workspace, knownID, access string) string {
+	if usesDomain(r) {
+		return strings.TrimPrefix(r.Host, apiLabel) // Commands go to such names too, so they must fit the certificate.
+	}
 	domain := r.Host
 	host, port, err := net.SplitHostPort(domain)
 	if err != nil {
@@ -78,7 +81,7 @@ func domainOf(r *http.Request, ws registry.Workspace, access string) string {
 		// An IP address has no subdomains, and browsers resolve all those of localhost.
 		domain = strings.TrimSuffix("localhost:"+port, ":")
 	}
-	if ws.Public == nil {
+	if ws.Public == nil && knownID == string(ws.ID) {
 		return trafficToken(ws, access) + "." + domain
 	}
 	return domain
@@ -89,9 +92,16 @@ func (s *Server) servePort(w http.ResponseWriter, r *http.Request, to address) e
 	if to.port == 0 {
 		return actor.Errorf(actor.BadRequest, "the port must be from 1 to 65535")
 	}
-	ws, _, err := s.load(r.Context(), to.id)
+	ws, rec, err := s.load(r.Context(), to.id)
+	interprets := false
+	if err == nil && to.port == interpreterPort {
+		interprets, err = s.hasInterpreter(r.Context(), rec)
+	}
 	if err != nil && actor.CodeOf(err) != actor.NotFound {
 		return err
+	}
+	if interprets {
+		return s.serveInterpreter(w, r, to, ws)
 	}
 	entry := SharedHost
 	if to.own {
@@ -128,7 +138,7 @@ func (s *Server) servePort(w http.ResponseWriter, r *http.Request, to address) e
 // portGrant returns the grant that lets a request through to a port. The Authorization header is left for the guest,
 // unless it holds a token of ours.
 func (s *Server) portGrant(r *http.Request, to address, ws registry.Workspace) (token.Grant, error) {
-	const advice = "use the host that getHost returns, or send the sandbox's trafficAccessToken in " + headerTraffic
+	const advice = "use the host that getHost returns for the whole sandboxId, or send the sandbox's trafficAccessToken in " + headerTraffic
 	texts := []string{r.Header.Get(headerAccess), r.Header.Get(headerAPIKey)}
 	if _, text, _ := strings.Cut(r.Header.Get("Authorization"), " "); text != "" {
 		if _, err := s.check(r.Context(), text, advice); actor.CodeOf(err) != actor.Unauthenticated {
@@ -142,11 +152,12 @@ func (s *Server) portGrant(r *http.Request, to address, ws registry.Workspace) (
 		prefix := string(ws.ID[:len(ws.ID)-idLength])
 		return token.Grant{Scope: token.ScopeActor, Name: string(ws.ID), Payer: "public " + prefix}, nil
 	}
+	hasLongID := to.secret != "" && equalSecrets(to.secret, s.secretOf(to.id))
 	for _, g := range ws.Grants {
 		access := s.Tokens.Mint(g)
-		want := []byte(trafficToken(ws, access))
-		inHeader := hmac.Equal(want, []byte(r.Header.Get(headerTraffic)))
-		inHostName := ws.Public == nil && hmac.Equal(want, []byte(to.secret))
+		want := trafficToken(ws, access)
+		inHeader := equalSecrets(want, r.Header.Get(headerTraffic))
+		inHostName := ws.Public == nil && (hasLongID || equalSecrets(want, to.nextLabel))
 		if inHeader || inHostName {
 			texts = append(texts, access)
 		}
@@ -163,6 +174,8 @@ func (s *Server) portGrant(r *http.Request, to address, ws registry.Workspace) (
 	}
 	return token.Grant{}, refusal
 }
+
+func equalSecrets(a, b string) bool { return hmac.Equal([]byte(a), []byte(b)) }
 
 // wasNotFound has the words by which the SDK tells a sandbox that is not running from one that it cannot reach.
 const wasNotFound = "was not found"

@@ -57,15 +57,28 @@ func forbidden(g token.Grant, id actor.ID) error {
 	return actor.Errorf(actor.Forbidden, "this token is %v: use one that allows sandbox %.80q", g, id)
 }
 
-// ownedWorkspace returns the workspace that a call's path names, if g allows it.
-func (s *Server) ownedWorkspace(r *http.Request, g token.Grant) (registry.Workspace, error) {
-	id := actor.ID(r.PathValue("id"))
+// loadOwned is load, for the E2B sandbox that a call's path names, if g allows it.
+func (s *Server) loadOwned(r *http.Request, g token.Grant) (registry.Workspace, actor.Record, error) {
+	id := actorOf(r.PathValue("id"))
 	if !g.Allows(id) {
-		return registry.Workspace{}, forbidden(g, id)
+		return registry.Workspace{}, actor.Record{}, forbidden(g, id)
 	}
 	s.tellings.await(r, id)
-	ws, _, err := s.load(r.Context(), id)
+	return s.load(r.Context(), id)
+}
+
+// ownedWorkspace is loadOwned, without the record.
+func (s *Server) ownedWorkspace(r *http.Request, g token.Grant) (registry.Workspace, error) {
+	ws, _, err := s.loadOwned(r, g)
 	return ws, err
+}
+
+func (s *Server) templateOf(ctx context.Context, rec actor.Record) (t actor.Template, err error) {
+	err = callRegistry(ctx, actor.NotDelivered, func(ctx context.Context) error {
+		t, err = s.Registry.TemplateOf(ctx, rec)
+		return err
+	})
+	return t, err
 }
 
 // now reads the clocks that a timeout is set by.
@@ -127,14 +140,19 @@ func (s *Server) checkAccessToken(ctx context.Context, text, advice string) (tok
 func (s *Server) access(r *http.Request, g token.Grant, ws registry.Workspace, c client) map[string]any {
 	s.signers.remember(ws)
 	text := s.Tokens.Mint(accessGrant(g, ws.ID))
+	shown := s.shownID(r, g, ws)
+	known := shown
+	if asked := r.PathValue("id"); actorOf(asked) == ws.ID {
+		known = asked // After a connect, the SDK goes on with the id that it was given.
+	}
 	return map[string]any{
-		"sandboxID":          ws.ID,
+		"sandboxID":          shown,
 		"templateID":         ws.Template,
 		"clientID":           "torpor",
 		"envdVersion":        agentVersion,
 		"envdAccessToken":    text + c.suffix(),
 		"trafficAccessToken": trafficToken(ws, text),
-		"domain":             domainOf(r, ws, text),
+		"domain":             domainOf(r, ws, known, text),
 	}
 }
 
@@ -346,7 +364,7 @@ func (s *Server) delete(ctx context.Context, id actor.ID) error {
 }
 
 func (s *Server) info(w http.ResponseWriter, r *http.Request, g token.Grant) error {
-	id := actor.ID(r.PathValue("id"))
+	id := actorOf(r.PathValue("id"))
 	if !g.Sees(id) {
 		return forbidden(g, id)
 	}
@@ -354,7 +372,7 @@ func (s *Server) info(w http.ResponseWriter, r *http.Request, g token.Grant) err
 	if err != nil {
 		return err
 	}
-	info, err := s.describe(r.Context(), ws, rec.Limits)
+	info, err := s.describe(r, g, ws, rec.Limits)
 	if err != nil {
 		return err
 	}
@@ -362,18 +380,14 @@ func (s *Server) info(w http.ResponseWriter, r *http.Request, g token.Grant) err
 }
 
 // describe returns an E2B sandbox's status. own holds the limits that its actor has in place of the template's.
-func (s *Server) describe(ctx context.Context, ws registry.Workspace, own actor.Limits) (map[string]any, error) {
-	var t actor.Template
-	err := callRegistry(ctx, actor.NotDelivered, func(ctx context.Context) (err error) {
-		t, err = s.Registry.TemplateOf(ctx, actor.Record{ID: ws.ID, UID: ws.UID, Template: ws.Template})
-		return err
-	})
+func (s *Server) describe(r *http.Request, g token.Grant, ws registry.Workspace, own actor.Limits) (map[string]any, error) {
+	t, err := s.templateOf(r.Context(), actor.Record{ID: ws.ID, UID: ws.UID, Template: ws.Template})
 	t.Spec = actor.Record{Limits: own}.Spec(t)
 	lifecycle := map[string]any{"onTimeout": "kill", "autoResume": ws.AutoResume}
 	if ws.AutoPause {
 		lifecycle["onTimeout"] = "pause"
 	}
-	network := map[string]any{"allowOut": append([]string{}, t.AllowEgress...), "denyOut": []string{"0.0.0.0/0"}}
+	network, hasInternet := describeEgress(t.AllowEgress)
 	if rules := describeRules(t.EgressHeaders); len(rules) > 0 {
 		network["rules"] = rules
 	}
@@ -381,7 +395,7 @@ func (s *Server) describe(ctx context.Context, ws registry.Workspace, own actor.
 		network["allowPublicTraffic"] = *ws.Public
 	}
 	return map[string]any{
-		"sandboxID":           ws.ID,
+		"sandboxID":           s.shownID(r, g, ws),
 		"templateID":          ws.Template,
 		"alias":               ws.Template,
 		"clientID":            "torpor",
@@ -395,7 +409,7 @@ func (s *Server) describe(ctx context.Context, ws registry.Workspace, own actor.
 		"diskSizeMB":          t.Disk >> 20,
 		"envdVersion":         agentVersion,
 		"network":             network,
-		"allowInternetAccess": slices.Contains(t.AllowEgress, internet),
+		"allowInternetAccess": hasInternet,
 	}, err
 }
 
@@ -467,7 +481,7 @@ func (s *Server) list(w http.ResponseWriter, r *http.Request, g token.Grant) err
 	page := []any{}
 	for _, ws := range found {
 		// A list shows the template's limits, since to read each sandbox's record would double its cost.
-		if info, err := s.describe(r.Context(), ws, actor.Limits{}); err == nil {
+		if info, err := s.describe(r, g, ws, actor.Limits{}); err == nil {
 			page = append(page, info)
 		} else if actor.CodeOf(err) != actor.NotFound {
 			return err

@@ -232,7 +232,7 @@ func (s *Server) signedBy(r *http.Request, id actor.ID) (string, error) {
 		return "", err
 	}
 	if id == "" {
-		id = actor.ID(r.URL.Query().Get("sandbox"))
+		id = actorOf(r.URL.Query().Get("sandbox"))
 	}
 	text := ""
 	var tried []holders

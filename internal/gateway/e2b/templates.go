@@ -173,7 +173,7 @@ func (s *Server) templateExists(w http.ResponseWriter, r *http.Request, g token.
 	if err == nil && hasTag && !slices.ContainsFunc(tags, func(t actor.Template) bool { return t.Name == taggedName(alias) }) {
 		err = actor.Errorf(actor.NotFound, "there is no template %.80q", alias)
 	}
-	isOffered := taggedName(alias) == base.Name && actor.CodeOf(err) == actor.NotFound && s.Base.Available()
+	isOffered := actor.CodeOf(err) == actor.NotFound && s.Base.Offers(taggedName(alias))
 	if err != nil && !isOffered {
 		return err
 	}

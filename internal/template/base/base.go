@@ -1,6 +1,6 @@
-// Package base puts the guest agent into templates, and offers a ready-made template that has it.
+// Package base puts the guest agent into templates, and offers two ready-made templates that have it: base and the code interpreter.
 //
-// That template is made only when an actor first asks for it. journal/base.md says why.
+// Each is made only when an actor first asks for it. journal/base.md says why.
 package base
 
 import (
@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -23,24 +24,27 @@ import (
 // Name is the name of the ready-made template.
 const Name = "base"
 
-// FilesName is the name of the archive, beside the torpor program, that has its files.
-const FilesName = "base.tar.zst"
+// FilesName is the name of the archive, beside the torpor program, that has a ready-made template's files.
+// The interpreter's has only those that base lacks.
+func FilesName(template string) string { return template + ".tar.zst" }
 
-// CheckSnapshotName lets only an admin give a snapshot the ready-made template's name, since that snapshot would be
+// CheckSnapshotName lets only an admin give a snapshot a ready-made template's name, since that snapshot would be
 // everybody's default.
 func CheckSnapshotName(g token.Grant, name string) error {
-	if name == Name && !g.Admin() {
-		return actor.Errorf(actor.Forbidden, "only an admin may make the template %s: pick another name", Name)
+	if slices.Contains(actor.ReadyNames, name) && !g.Admin() {
+		return actor.Errorf(actor.Forbidden, "only an admin may make the template %s: pick another name", name)
 	}
 	return nil
 }
 
 // Files returns the path of the ready-made template's files. bin is the folder of the torpor program.
-func Files(bin string) (string, error) {
-	path := filepath.Join(bin, FilesName)
+func Files(bin string) (string, error) { return archiveOf(bin, Name) }
+
+func archiveOf(bin, name string) (string, error) {
+	path := filepath.Join(bin, FilesName(name))
 	if _, err := os.Stat(path); err != nil {
 		return "", actor.Errorf(actor.NotFound,
-			"this install has no files for the template %s: run `make base` as root, and copy bin/base.tar.zst to it", Name)
+			"this install has no files for the template %s: run `make base` as root, and copy bin/%s to it", name, FilesName(name))
 	}
 	return path, nil
 }
@@ -86,10 +90,20 @@ func Spec() actor.Spec {
 		Memory:      2 << 30,
 		Disk:        16 << 30,
 		AllowEgress: []string{"*"},
+		// The second variable has Node trust the system's authorities, and so the egress authority.
+		Env: []string{"LANG=C.UTF-8", "NODE_USE_SYSTEM_CA=1"},
 	})
 }
 
-// Maker makes the ready-made template when an actor first asks for it. A nil Maker has none.
+// SpecOf describes the ready-made template of a name.
+func SpecOf(name string) actor.Spec {
+	if name == InterpreterName {
+		return interpreterSpec()
+	}
+	return Spec()
+}
+
+// Maker makes a ready-made template when an actor first asks for it. A nil Maker has none.
 type Maker struct {
 	// Bin is the folder of the torpor program.
 	Bin string
@@ -97,8 +111,8 @@ type Maker struct {
 	Build func(ctx context.Context, name string, spec actor.Spec, tar io.Reader) (actor.Template, error)
 	Log   *slog.Logger
 
-	// requests hands the current build to each caller of Make. The first to receive from it starts that build.
-	requests chan *build
+	// requests hands a template's current build to each caller of Make. The first to receive it starts that build.
+	requests map[string]chan *build
 	once     sync.Once
 }
 
@@ -110,27 +124,40 @@ type build struct {
 	err error
 }
 
-func (m *Maker) builds() chan *build {
-	m.once.Do(func() { m.requests = make(chan *build) })
-	return m.requests
+func (m *Maker) builds(name string) chan *build {
+	m.once.Do(func() {
+		m.requests = map[string]chan *build{}
+		for _, name := range actor.ReadyNames {
+			m.requests[name] = make(chan *build)
+		}
+	})
+	return m.requests[name]
 }
 
-// Run makes the template whenever Make asks for it, until ctx ends.
+// Run makes a template whenever Make asks for it, until ctx ends.
 func (m *Maker) Run(ctx context.Context) {
+	var all sync.WaitGroup
+	for _, name := range actor.ReadyNames {
+		all.Go(func() { m.serve(ctx, name) })
+	}
+	all.Wait()
+}
+
+func (m *Maker) serve(ctx context.Context, name string) {
 	for {
 		b := &build{done: make(chan struct{})}
 		select {
-		case m.builds() <- b:
+		case m.builds(name) <- b:
 		case <-ctx.Done():
 			return
 		}
 		go func() {
 			defer close(b.done)
-			b.err = m.makeTemplate(ctx, b)
+			b.err = m.makeTemplate(ctx, name, b)
 		}()
 		for running := true; running; {
 			select {
-			case m.builds() <- b:
+			case m.builds(name) <- b:
 			case <-b.done:
 				running = false
 			}
@@ -138,8 +165,8 @@ func (m *Maker) Run(ctx context.Context) {
 	}
 }
 
-// Open returns the template's files, as a tar stream.
-func (m *Maker) Open(ctx context.Context) (io.ReadCloser, error) {
+// Open returns a template's files, as a tar stream.
+func (m *Maker) Open(ctx context.Context, name string) (io.ReadCloser, error) {
 	path, err := Files(m.Bin)
 	if err != nil {
 		return nil, err
@@ -148,24 +175,28 @@ func (m *Maker) Open(ctx context.Context) (io.ReadCloser, error) {
 	if err != nil {
 		return nil, err
 	}
-	files, _, err := rootfs.Open(ctx, rootfs.Source{Path: path, Copies: []string{agent}})
+	src := rootfs.Source{Path: path, Copies: []string{agent}}
+	if name == InterpreterName {
+		return openInterpreter(ctx, m.Bin, src)
+	}
+	files, _, err := rootfs.Open(ctx, src)
 	return files, err
 }
 
-func (m *Maker) makeTemplate(ctx context.Context, b *build) error {
-	files, err := m.Open(ctx)
+func (m *Maker) makeTemplate(ctx context.Context, name string, b *build) error {
+	files, err := m.Open(ctx, name)
 	if err != nil {
 		return err
 	}
 	defer files.Close()
-	m.Log.Info("making a template, since an actor has asked for it", "template", Name)
+	m.Log.Info("making a template, since an actor has asked for it", "template", name)
 	// A conflict means that another node or the user has made it, or is doing so. If it is still missing, the caller asks
 	// again.
-	if _, err = m.Build(ctx, Name, Spec(), io.TeeReader(files, b)); actor.CodeOf(err) == actor.Conflict {
+	if _, err = m.Build(ctx, name, SpecOf(name), io.TeeReader(files, b)); actor.CodeOf(err) == actor.Conflict {
 		return nil
 	}
 	if err != nil {
-		m.Log.Error("could not make a template", "template", Name, "error", err)
+		m.Log.Error("could not make a template", "template", name, "error", err)
 	}
 	return err
 }
@@ -176,34 +207,38 @@ func (b *build) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// Available reports whether this install can make the template.
-func (m *Maker) Available() bool {
-	if m == nil {
+// Available reports whether this install can make the template base.
+func (m *Maker) Available() bool { return m.Offers(Name) }
+
+// Offers reports whether a template is ready-made, and this install can make it.
+func (m *Maker) Offers(name string) bool {
+	if m == nil || !slices.Contains(actor.ReadyNames, name) {
 		return false
 	}
-	_, err := Files(m.Bin)
-	return err == nil
+	_, noBase := Files(m.Bin)
+	_, noOwn := archiveOf(m.Bin, name)
+	return noBase == nil && noOwn == nil
 }
 
 // IsMissing reports whether err, which came from creating an actor of template, means that Make is needed.
 func (m *Maker) IsMissing(template string, err error) bool {
-	return m != nil && template == Name && actor.CodeOf(err) == actor.NotFound
+	return m != nil && slices.Contains(actor.ReadyNames, template) && actor.CodeOf(err) == actor.NotFound
 }
 
 // Make returns once the template has been made. If ctx ends first, the build goes on, and the error is
 // actor.NotDelivered.
-func (m *Maker) Make(ctx context.Context) error {
+func (m *Maker) Make(ctx context.Context, name string) error {
 	var b *build
 	select {
-	case b = <-m.builds():
+	case b = <-m.builds(name):
 	case <-ctx.Done():
-		return actor.Errorf(actor.NotDelivered, "the template %s has not been made yet: try again", Name)
+		return actor.Errorf(actor.NotDelivered, "the template %s has not been made yet: try again", name)
 	}
 	select {
 	case <-b.done:
 	case <-ctx.Done():
 		return actor.Errorf(actor.NotDelivered,
-			"the template %s is being made, which happens once, and has %d MiB so far: try again", Name, b.bytesRead.Load()>>20)
+			"the template %s is being made, which happens once, and has %d MiB so far: try again", name, b.bytesRead.Load()>>20)
 	}
 	if b.err == nil {
 		return nil
@@ -211,5 +246,5 @@ func (m *Maker) Make(ctx context.Context) error {
 	if e, ok := errors.AsType[*actor.Error](b.err); ok && e.Code == actor.NotFound {
 		return b.err // The install lacks the files, so another try would not help.
 	}
-	return actor.Errorf(actor.NotDelivered, "the template %s could not be made: %v", Name, b.err)
+	return actor.Errorf(actor.NotDelivered, "the template %s could not be made: %v", name, b.err)
 }

@@ -36,7 +36,7 @@ func TestItIsMadeOnlyOnDemandAndOnceForAllWhoWait(t *testing.T) {
 			t.Helper()
 			ctx, cancel := context.WithTimeout(t.Context(), wait)
 			defer cancel()
-			err := m.Make(ctx)
+			err := m.Make(ctx, Name)
 			synctest.Wait()
 			if actor.CodeOf(err) != code || (err == nil) != (code == "") || builds != total {
 				t.Errorf("got %v after %d builds, want %q after %d", err, builds, code, total)

@@ -91,6 +91,28 @@ func (a *archive) writeTo(out *output) error {
 	}
 }
 
+// overlaid is a tree, and then some tars.
+type overlaid struct {
+	sourceTree
+	over []io.Reader
+}
+
+func (o overlaid) writeTo(out *output) error {
+	if err := o.sourceTree.writeTo(out); err != nil {
+		return err
+	}
+	for _, r := range o.over {
+		plain, err := Decompress(r)
+		if err != nil {
+			return err
+		}
+		if err := (&archive{name: "the added files", tar: tarstream.NewReader(plain)}).writeTo(out); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Decompress recognises a compression by its first bytes. It passes anything else on as it is.
 func Decompress(r io.Reader) (io.Reader, error) {
 	buf := bufio.NewReaderSize(r, 256<<10)

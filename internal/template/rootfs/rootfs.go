@@ -38,6 +38,8 @@ type Source struct {
 	Login authn.Authenticator
 	// Dial, if it is not nil, makes every connection of the pull, with no proxy.
 	Dial Dialer
+	// Over has further tars, plain or compressed, which are unpacked in order before the copies.
+	Over []io.Reader
 	// Copies are SRC:DST pairs, added in order and owned by root. A folder's
 	// contents are merged into DST. A file becomes DST, or goes into it if DST
 	// is a folder or ends in a slash.
@@ -66,6 +68,9 @@ func Open(ctx context.Context, src Source) (io.ReadCloser, Image, error) {
 	}
 	if err != nil {
 		return nil, Image{}, err
+	}
+	if len(src.Over) > 0 {
+		files = overlaid{files, src.Over}
 	}
 
 	r, w := io.Pipe()

@@ -1,0 +1,77 @@
+package e2b
+
+import (
+	"crypto/sha256"
+	"encoding/base32"
+	"net/http"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/auth/token"
+	"github.com/torpor-dev/torpor/internal/registry"
+)
+
+// The SDK names a port PORT-SANDBOXID.DOMAIN, and a wildcard certificate covers one label. So over HTTPS the only place for a
+// preview's secret is the id that the SDK is told. That is a long id: the actor's id, a hyphen, and the secret.
+// journal/e2b-domain.md has the other options.
+
+const (
+	// secretLength is what a label leaves beside the longest id of a tenant's. It holds 55 bits, and each guess costs a request.
+	secretLength = 11
+	// longestID is what a label leaves after a port.
+	longestID = 63 - len("65535-")
+)
+
+var (
+	// idPattern has two groups: the actor's id, and any secret. An actor's own id cannot be taken for a long one, since its last
+	// word is longer than a secret.
+	idPattern = `((?:[a-z0-9-]+-)?[a-z2-7]{` + strconv.Itoa(idLength) + `})(?:-([a-z2-7]{` + strconv.Itoa(secretLength) + `}))?`
+	wholeID   = regexp.MustCompile(`^` + idPattern + `$`)
+)
+
+// actorOf returns the actor that an id names, whether that is long or not.
+func actorOf(id string) actor.ID {
+	if hyphen := len(id) - secretLength - 1; hyphen >= idLength && id[hyphen] == '-' { // This spares most calls the pattern.
+		if m := wholeID.FindStringSubmatch(id); m != nil {
+			return actor.ID(m[1])
+		}
+	}
+	return actor.ID(id)
+}
+
+// secretOf returns the secret of a long id. It is the same for every API key, since programs store ids and compare them.
+func (s *Server) secretOf(id actor.ID) string {
+	sum := sha256.Sum256([]byte("preview " + s.Tokens.Mint(token.Grant{Scope: token.ScopeInside, Name: string(id)})))
+	return strings.ToLower(base32.StdEncoding.EncodeToString(sum[:])[:secretLength])
+}
+
+// shownID returns the id by which an answer names an E2B sandbox. A grant that may only see the sandbox gets no secret.
+func (s *Server) shownID(r *http.Request, g token.Grant, ws registry.Workspace) string {
+	overHTTPS := r.TLS != nil || r.Header.Get("X-Forwarded-Proto") == "https" || usesDomain(r)
+	if !overHTTPS || ws.Public != nil || !g.Allows(ws.ID) || len(ws.ID)+1+secretLength > longestID {
+		return string(ws.ID)
+	}
+	return string(ws.ID) + "-" + s.secretOf(ws.ID)
+}
+
+// apiLabel is what the SDK puts before E2B_DOMAIN, for the calls that take an API key.
+const apiLabel = "api."
+
+func usesDomain(r *http.Request) bool { return strings.HasPrefix(r.Host, apiLabel) }
+
+// ShortenID lets a call of Torpor's own API name an actor by its long id. It leaves any id whose secret is wrong, since that may be
+// the name of another actor.
+func (s *Server) ShortenID(r *http.Request) {
+	const actors = "/v1/actors/"
+	rest, isActors := strings.CutPrefix(r.URL.Path, actors)
+	long, _, _ := strings.Cut(rest, "/")
+	id := actorOf(long)
+	if !isActors || string(id) == long || !equalSecrets(long[len(id)+1:], s.secretOf(id)) {
+		return
+	}
+	for _, path := range []*string{&r.URL.Path, &r.URL.RawPath, &r.RequestURI} {
+		*path = strings.Replace(*path, actors+long, actors+string(id), 1)
+	}
+}

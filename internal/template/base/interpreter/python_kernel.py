@@ -1,0 +1,95 @@
+"""Starts IPython's kernel, with what the SDK expects beyond it: variables for each run, and results as data."""
+
+import json
+import math
+import os
+import random
+import sys
+from collections.abc import Callable
+from typing import Any
+
+from ipykernel.kernelapp import IPKernelApp
+
+import chart_data
+
+
+def plain(value: Any) -> Any:
+    """Returns a value as JSON can hold it. It raises TypeError for one that JSON cannot."""
+    if isinstance(value, dict):
+        return {str(key): plain(item) for key, item in value.items()}
+    if isinstance(value, (list, tuple)):
+        return [plain(item) for item in value]
+    if isinstance(value, float):
+        return value if math.isfinite(value) else None
+    if hasattr(value, "isoformat"):
+        return value.isoformat()
+    if type(value).__module__.startswith("numpy"):
+        return plain(value.tolist())
+    json.dumps(value)
+    return value
+
+
+def columns_of(frame: Any) -> dict[str, list[Any]]:
+    table = json.loads(frame.to_json(orient="split", date_format="iso", double_precision=15, default_handler=str))
+    return {str(name): [row[i] for row in table["data"]] for i, name in enumerate(table["columns"])}
+
+
+def as_format(name: str, convert: Callable[[Any], Any]) -> Callable[[Any], dict[str, Any]]:
+    def bundle(value: Any) -> dict[str, Any]:
+        try:
+            return {name: plain(convert(value))}
+        except Exception:  # IPython would report this as an error of the user's code. The value still has its other formats.
+            return {}
+
+    return bundle
+
+
+class Runs:
+    """Runs prepares the process for each piece of code."""
+
+    def __init__(self, kernel: Any) -> None:
+        self._kernel = kernel
+        self._first = True
+        # The sandbox's variables are set only when they change, so that the code may change them too.
+        self._sandbox = dict(os.environ)
+        self._hidden: dict[str, str | None] = {}
+
+    def before(self) -> None:
+        if self._first:
+            self._first = False
+            random.seed()  # Every sandbox starts from one template's memory.
+        variables = self._kernel.get_parent()["metadata"].pop("variables", None)
+        if variables is None:  # The code has run a cell of its own.
+            return
+        os.environ.update(variables["sandbox"].items() - self._sandbox.items())
+        self._sandbox = variables["sandbox"]
+        self._hidden = {name: os.environ.get(name) for name in variables["own"]}
+        os.environ.update(variables["own"])
+
+    def after(self) -> None:
+        for name, value in self._hidden.items():
+            if value is None:
+                os.environ.pop(name, None)
+            else:
+                os.environ[name] = value
+        self._hidden = {}
+
+
+def main() -> None:
+    del sys.path[0]  # Our modules must not hide the user's.
+    app = IPKernelApp.instance()
+    app.initialize([*sys.argv[1:], "--HistoryManager.enabled=False"])
+    app.iopub_thread.socket.sndhwm = 0  # Otherwise a flood of output would be dropped.
+    runs = Runs(app.kernel)
+    app.shell.events.register("pre_execute", runs.before)
+    app.shell.events.register("post_execute", runs.after)
+    formats = app.shell.display_formatter.mimebundle_formatter
+    for container in (dict, list):
+        formats.for_type(container, as_format("application/json", lambda value: value))
+    formats.for_type("pandas.core.frame.DataFrame", as_format("application/vnd.torpor.data+json", columns_of))
+    formats.for_type("matplotlib.figure.Figure", as_format("application/vnd.torpor.chart+json", chart_data.of_figure))
+    app.start()
+
+
+if __name__ == "__main__":
+    main()

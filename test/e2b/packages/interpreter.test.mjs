@@ -1,0 +1,86 @@
+import assert from 'node:assert/strict'
+import { describe, it } from 'node:test'
+import { Sandbox } from '@e2b/code-interpreter'
+import { eventually, move, patience, run, unhurried } from '../rig.mjs'
+
+const slow = { requestTimeoutMs: 3 * patience }
+
+async function create(t, options) {
+  const box = await Sandbox.create({ timeoutMs: 3_600_000, ...slow, ...options })
+  t.after(() => box.kill())
+  return [box, (code, more) => box.runCode(code, { ...unhurried, ...more })]
+}
+
+describe('the interpreter', { concurrency: true }, () => {
+  it('gives results, output, errors and charts', async (t) => {
+    const [box, code] = await create(t, { envs: { KEPT: 'sandbox' } })
+    const first = await code('import os, sys; print("é" * 100000); print("oh", file=sys.stderr); {"a": [1, float("nan")]}')
+    assert.deepEqual([first.logs.stdout.join(''), first.logs.stderr.join('')], ['é'.repeat(100000) + '\n', 'oh\n'])
+    assert.deepEqual([first.results[0].json, first.executionCount], [{ a: [1, null] }, 1])
+    const { error } = await code('1 / 0')
+    assert.deepEqual([error.name, error.value], ['ZeroDivisionError', 'division by zero'])
+    assert.match(error.traceback, /1 \/ 0/)
+    assert.equal((await code('os.environ["KEPT"]', { envs: { KEPT: 'run' } })).text, "'run'")
+    assert.equal((await code('os.environ["KEPT"], os.getcwd()')).text, "('sandbox', '/home/user')")
+    assert.equal((await code(`len("${'x'.repeat(300_000)}")`)).text, '300000')
+    await assert.rejects(code('1', { language: 'r' }), /no Jupyter kernel for 'r'/)
+
+    const [table] = (await code('import pandas; pandas.DataFrame({"n": [1, 2]})')).results
+    assert.deepEqual([table.data, table.html.includes('<table')], [{ n: [1, 2] }, true])
+    const [figure] = (await code(`import matplotlib.pyplot as plt
+_, (a, b, c, d, e) = plt.subplots(5)
+a.plot([1, 2], [3, 4], label="up"); a.set_xlabel("Time (s)")
+b.scatter([1], [2]); c.bar(["x", "y"], [5, 6]); d.pie([1, 3], labels=["p", "q"]); e.boxplot([1, 2, 3, 4, 50])
+plt.show()`)).results
+    assert.equal(Buffer.from(figure.png, 'base64').toString('latin1', 1, 4), 'PNG')
+    assert.equal(figure.chart.elements[0].x_unit, 's')
+    assert.deepEqual(figure.chart.elements.map((chart) => [chart.type, chart.elements.at(-1)]), [
+      ['line', { label: 'up', points: [[1, 3], [2, 4]] }],
+      ['scatter', { label: 'Group 0', points: [[1, 2]] }],
+      ['bar', { label: 'y', value: 6, group: 'Group 0' }],
+      ['pie', { label: 'q', angle: 270, radius: 1 }],
+      ['box_and_whisker', { label: '1', min: 1, first_quartile: 2, median: 3, third_quartile: 4, max: 4, outliers: [50] }],
+    ])
+
+    for (const headers of [{}, { 'E2b-Traffic-Access-Token': box.trafficAccessToken }]) {
+      assert.equal((await fetch(`https://${box.getHost(49999)}/execute`, { method: 'POST', headers, body: '{"code":"1"}' })).status, 403)
+    }
+    assert.equal((await fetch(`https://${box.getHost(49999)}/contexts`)).status, 403)
+  })
+
+  it('keeps its contexts through a pause, and a run through a move', async (t) => {
+    const [box, code] = await create(t)
+    const context = await box.createCodeContext({ cwd: '/tmp', ...slow })
+    await code('x = "first"')
+    await code('import os; x = os.getcwd()', { context })
+    await box.pause(slow)
+    await box.connect({ timeoutMs: 3_600_000, ...slow })
+    let begun = false
+    const running = code('import os, time\nprint("before", flush=True)\nwhile not os.path.exists("go"): time.sleep(.1)\nprint("after")\nx',
+      { onStdout: () => { begun = true } })
+    await eventually('the run has begun', () => begun)
+    await move(box)
+    await run(box, 'touch go')
+    const moved = await running
+    assert.deepEqual([moved.logs.stdout.join(''), moved.text], ['before\nafter\n', "'first'"])
+    assert.equal((await code('x', { context })).text, "'/tmp'")
+
+    await box.restartCodeContext(context)
+    assert.equal((await code('x', { context })).error.name, 'NameError')
+    assert.deepEqual((await box.listCodeContexts()).at(-1), context)
+    await box.removeCodeContext(context)
+    await assert.rejects(code('x', { context }), /there is no context/)
+  })
+
+  it('outlives a timeout, and the death of its processes', async (t) => {
+    const [[box, code], [, other]] = await Promise.all([create(t), create(t)])
+    const draw = 'import random; x = 1; random.random()'
+    assert.notEqual((await code(draw)).text, (await other(draw)).text)
+    await assert.rejects(code('import time; time.sleep(10000)', { timeoutMs: 500 }), /timed out/)
+    assert.equal((await code('x')).text, '1')
+    assert.equal((await code('import os; os._exit(1)')).error.name, 'KernelDied')
+    assert.equal((await code('x')).error.name, 'NameError')
+    await run(box, 'pkill -9 python; while pgrep python; do sleep .1; done')
+    assert.equal((await code('1 + 1')).text, '2')
+  })
+})

@@ -1,0 +1,2 @@
+FROM e2bdev/base
+RUN echo by the build >/tmp/made
