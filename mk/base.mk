@@ -3,7 +3,7 @@
 BASE_FILES := bin/base.tar.zst bin/code-interpreter-v1.tar.zst
 base: $(BASE_FILES)
 
-# They take a minute and a half, so `make build` makes them while it compiles. Torpor runs
+# They take over two minutes, so `make build` makes them while it compiles. Torpor runs
 # without them, so a machine that cannot make them still gets a build.
 .PHONY: base-begin
 HAS_BASE := ls $(BASE_FILES) >/dev/null 2>&1

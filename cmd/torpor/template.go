@@ -29,7 +29,7 @@ func templateListCommand() *cobra.Command {
 			}
 			if !slices.ContainsFunc(templates, func(t client.Template) bool { return t.Name == base.Name }) {
 				fmt.Fprintf(cmd.ErrOrStderr(),
-					"There is also %s, with the agent, bash, git, python3 and node. It is made when an actor first asks for it.\n", base.Name)
+					"There is also %s, with the agent, git, Python, Node and gcc. It is made when an actor first asks for it.\n", base.Name)
 			}
 		}}, err
 	})

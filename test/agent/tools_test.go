@@ -17,7 +17,7 @@ func TestBaseHasTheToolsForADaysWork(t *testing.T) {
 	for script, want := range map[string]string{
 		`hash ssh unzip wget jq rg vi nano rsync g++ npm; locale charmap`:                     "UTF-8",
 		`echo 'int main() { return 7; }' >seven.c; make -s seven; ./seven; echo $?`:           "7",
-		`python -m pip config get global.no-cache-dir; test -w /usr/local/bin`:                "true",
+		`test -w /usr/local/bin && python -m pip cache dir 2>&1 | grep -o disabled`:           "disabled",
 		`node -p 'parseInt(process.versions.node) >= (fs.existsSync("/opt/node") ? 24 : 18)'`: "true",
 		`vmstat | awk 'NR == 3 { print ($4 > 1000000) }'`:                                     "1",
 	} {

@@ -87,7 +87,7 @@ var stepBugs = []bug{
 		promise: 1, name: "e2b-tells-only-one-client",
 		step:        "E2B's calls: each expects the count that its own client was told of",
 		test:        "TestEveryClientIsToldOfARollbackOnce",
-		in:          "serveAgentCall",
+		in:          "newAgentCall",
 		sound:       `ws.Told = caller.told(ws)`,
 		broken:      `ws.Told = anyClient.told(ws)`,
 		runsProgram: true,

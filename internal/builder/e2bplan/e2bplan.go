@@ -240,15 +240,15 @@ func (p *Plan) shellEnv() []string {
 // addStart puts the start command in a file, since its variables may be secrets, and every observer can list a template's command.
 func (p *Plan) addStart(t Template) error {
 	config := p.Stage.Config
-	start := step.Start{Command: inLoginShell(t.StartCmd), Ready: inLoginShell(t.ReadyCmd), Env: p.shellEnv()}
+	start := protocol.StartCommand{Command: inLoginShell(t.StartCmd), Ready: inLoginShell(t.ReadyCmd), Env: p.shellEnv()}
 	start.Dir = cmp.Or(config.Workdir, step.Home)
 	text, err := json.Marshal(start)
 	if err != nil {
 		return err
 	}
-	st := p.addStep("finalize", "the start command", step.Op{User: config.User, Copy: &step.Copy{Dest: step.StartFile}}, false)
-	st.Files, err = builder.OneFile(tar.Header{Name: path.Base(step.StartFile), Mode: 0o400}, text)
+	st := p.addStep("finalize", "the start command", step.Op{User: config.User, Copy: &step.Copy{Dest: protocol.StartFile}}, false)
+	st.Files, err = builder.OneFile(tar.Header{Name: path.Base(protocol.StartFile), Mode: 0o400}, text)
 	p.Spec.Command = []string{protocol.Program, "start"}
-	p.Spec.Port = step.ReadyPort
+	p.Spec.Port = protocol.ReadyPort
 	return err
 }

@@ -45,6 +45,11 @@ type agentCall struct {
 	evenIfPaused bool
 }
 
+func (s *Server) newAgentCall(r *http.Request, ws registry.Workspace, caller client) *agentCall {
+	ws.Told = caller.told(ws)
+	return &agentCall{Server: s, ws: ws, client: caller, conn: listener.ConnOf(r)}
+}
+
 // serveAgent serves a call into an E2B sandbox, and reports any error in the form that the call's protocol has.
 func (s *Server) serveAgent(w http.ResponseWriter, r *http.Request, id actor.ID) {
 	out := &clientResponse{w: w, filter: s.FilterFor(r, id, Agent)}
@@ -132,8 +137,7 @@ func (s *Server) serveAgentCall(out *clientResponse, r *http.Request, id actor.I
 		return err
 	}
 	s.signers.remember(ws)
-	ws.Told = caller.told(ws)
-	c := &agentCall{Server: s, ws: ws, client: caller, conn: listener.ConnOf(r)}
+	c := s.newAgentCall(r, ws, caller)
 	req := peer.Request{Method: r.Method, Target: r.URL.EscapedPath(), Header: headerFor(r)}
 	if r.URL.Path == filesPath {
 		return c.files(out, r, req)

@@ -66,7 +66,8 @@ func (c createJSON) check() error {
 	return nil
 }
 
-// limitsFor returns the limits that a new E2B sandbox has in place of its template's. A snapshot's filter holds unless another is asked for.
+// limitsFor returns the limits that a new E2B sandbox has in place of its template's.
+// A snapshot's filter holds unless another is asked for.
 func (s *Server) limitsFor(c createJSON, t actor.Template, rules []actor.EgressHeader) (own actor.Limits, err error) {
 	if c.Network.Rules != nil {
 		if own, err = replaceRules(t.EgressHeaders, rules); err != nil {

@@ -12,7 +12,6 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
-	"github.com/torpor-dev/torpor/internal/gateway/listener"
 	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/template/base"
@@ -76,8 +75,7 @@ func (s *Server) callInterpreter(answer *interpreterAnswer, r *http.Request, id 
 	if ws, err = s.ensureRunning(ctx, ws); err != nil {
 		return err
 	}
-	ws.Told = caller.told(ws)
-	c := &agentCall{Server: s, ws: ws, client: caller, conn: listener.ConnOf(r)}
+	c := s.newAgentCall(r, ws, caller)
 	start := protocol.Start{
 		Process: protocol.Config{Cmd: base.InterpreterCall[0], Args: base.InterpreterCall[1:], Cwd: "/"},
 		Input:   fmt.Appendf(nil, "%s %s\n%s", r.Method, r.URL.EscapedPath(), body),

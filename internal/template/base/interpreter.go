@@ -14,7 +14,6 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
-	"github.com/torpor-dev/torpor/internal/agent/step"
 	"github.com/torpor-dev/torpor/internal/template/rootfs"
 )
 
@@ -41,7 +40,7 @@ func interpreterSpec() actor.Spec {
 	spec := Spec()
 	spec.Command = []string{protocol.Program, "start"}
 	spec.User = interpreterUser
-	spec.Port = step.ReadyPort
+	spec.Port = protocol.ReadyPort
 	spec.Env = append(spec.Env, InterpreterMark)
 	return UnderAgent(spec)
 }
@@ -78,7 +77,8 @@ func (c closingBoth) Close() error { return errors.Join(c.ReadCloser.Close(), c.
 
 // interpreterPrograms returns a tar of our own part of the interpreter.
 func interpreterPrograms() (io.Reader, error) {
-	start, err := json.Marshal(step.Start{Ready: slices.Concat(InterpreterCall, []string{"start"}), Dir: "/"})
+	ready := slices.Concat(InterpreterCall, []string{"start"})
+	start, err := json.Marshal(protocol.StartCommand{Ready: ready, Dir: "/"})
 	if err != nil {
 		return nil, err
 	}
@@ -101,5 +101,5 @@ func interpreterPrograms() (io.Reader, error) {
 			return nil, err
 		}
 	}
-	return &archive, errors.Join(add(step.StartFile, start), w.Close())
+	return &archive, errors.Join(add(protocol.StartFile, start), w.Close())
 }

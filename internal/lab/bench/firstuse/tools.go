@@ -111,7 +111,8 @@ func unpack(ctx context.Context, archive, root string) error {
 func native(ctx context.Context, root, script string) (string, error) {
 	cmd := exec.CommandContext(ctx, "/bin/bash", "-l", "-c", script)
 	cmd.Dir = "/"
-	cmd.Env = []string{"HOME=/root", "LANG=C.UTF-8"}
+	// The chroot has no /proc, from which the loader would learn where Node is, and so where its libraries are.
+	cmd.Env = []string{"HOME=/root", "LANG=C.UTF-8", "LD_ORIGIN_PATH=/opt/node/bin"}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Chroot: root}
 	out, err := cmd.CombinedOutput()
 	if err != nil {
