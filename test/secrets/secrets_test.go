@@ -73,12 +73,13 @@ func (w *world) programs(t *testing.T) {
 		{`node -e 'https.get(process.env.KEYED + "/digest", r => r.pipe(process.stdout))'`, sent},
 		{`python3 -c 'import os, urllib.request as u; print(u.urlopen(os.environ["KEYED"] + "/digest").read().decode())'`, sent},
 		{`python3 -c 'import os, urllib.request as u; print(u.urlopen(os.environ["KEYED"] + "/events").readline().decode())'`, "data: first"},
-		{`node --no-warnings -e 'const { WebSocket } = require("/usr/share/nodejs/undici")
+		{`node --no-warnings -e 'globalThis.WebSocket ??= require("/usr/share/nodejs/undici").WebSocket
 			const s = new WebSocket(process.env.KEYED.replace("https", "wss") + "/socket")
 			s.onopen = () => s.send("hello"); s.onmessage = m => console.log(m.data)'`, "hello " + sent},
 		{`git clone -q $KEYED/files/repo.git /tmp/repo; git -C /tmp/repo log --format=%s`, "first"},
 		{`cd /tmp; npm install --silent --no-audit --no-update-notifier $KEYED/files/tiny.tgz; ls node_modules`, "tiny"},
 		{`grep -c BEGIN $NODE_EXTRA_CA_CERTS`, "1"}, // Only a Node from nodejs.org needs this.
+		{`env -u NODE_EXTRA_CA_CERTS node -e 'https.get(process.env.KEYED + "/digest", r => r.pipe(process.stdout))'`, sent},
 		// These two show that the system's own files are enough, without the variables.
 		{`env -i curl -sS $KEYED/digest`, sent},
 		{`env -i python3 -c "import ssl, urllib.request as u
