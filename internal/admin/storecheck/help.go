@@ -10,6 +10,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
+	"github.com/torpor-dev/torpor/internal/storage/cold"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
@@ -103,7 +104,8 @@ func (h Helper) doPart(ctx context.Context, check registry.SharedCheck, number i
 		return nil
 	}
 	defer closeStore()
-	c := newChecker(h.Registry, scoped{h.Pace(Timed{Counter: st, Limit: ReadLimit, GiveUp: giveUp}), check}, h.Key, check.Want)
+	timed := Timed{Counter: cold.Tiered(st, h.Registry), Limit: ReadLimit, GiveUp: giveUp}
+	c := newChecker(h.Registry, scoped{h.Pace(timed), check}, h.Key, check.Want)
 	c.inNode = true
 	part, err := c.checkPart(ctx, check, number, func(Finding) {})
 	if err != nil {
