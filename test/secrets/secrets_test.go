@@ -143,14 +143,19 @@ func (w *world) fork(t *testing.T) {
 	w.sh(t, "work", `node -e 'globalThis.canary = Buffer.from(process.argv[1] + process.argv[2])
 		fetch(process.env.KEYED + "/digest", {headers: {Canary: String(canary)}}).then(r => r.text())
 		.then(() => { fs.writeFileSync("/tmp/done", ""); net.createServer().listen(9000) })' `+canary[:9]+" "+canary[9:]+` &>/dev/null &
-		until [ -e /tmp/done ]; do sleep 0.1; done`)
+		echo $! >/tmp/pid; until [ -e /tmp/done ]; do sleep 0.1; done`)
 	_, err := w.admin().Fork(w.ctx, "work", "copy")
 	rig.Check(t, err)
 	w.wantHeader(t, "copy", "Bearer "+w.key)
 
 	// The search has each text only in hexadecimal and backwards, so that it cannot find its own copy.
 	const search = `python3 - %x %x <<'END'
-import glob, os, sys
+import glob, os, signal, sys, time
+# Node frees memory while it idles, and the search must not miss or trip over that.
+node = int(open("/tmp/pid").read())
+os.kill(node, signal.SIGSTOP)
+while any("stopped" not in open(thread).read() for thread in glob.glob(f"/proc/{node}/task/*/status")):
+    time.sleep(0.01)
 def scan(data, found):
     backwards = data[::-1]
     found.update(i for i, text in enumerate(wanted) if text in backwards)
