@@ -45,6 +45,10 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [quiet-turns](quiet-turns.md): a turn that goes quiet.
 - [template-builds](template-builds.md): template builds.
 - [template-names](template-names.md): template names.
+- [containers-inside](containers-inside.md): podman and Docker inside an actor.
+- [core-files](core-files.md): core files and vmstat.
+- [rewind](rewind.md): rewinding an actor in place.
+- [shared-volumes](shared-volumes.md): volumes that several actors mount.
 
 ## Running commands in an actor
 
@@ -59,6 +63,11 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [late-output](late-output.md): output that nobody reads.
 - [raw-copies](raw-copies.md): raw bytes for commands and copies.
 - [ssh](ssh.md): ssh and forwarded ports.
+- [base-tools](base-tools.md): a base for a day's work.
+- [code-interpreter](code-interpreter.md): the code interpreter.
+- [detached-jobs](detached-jobs.md): a detached command keeps running.
+- [e2b-domain](e2b-domain.md): E2B_DOMAIN, and a preview's name with one label.
+- [e2b-network](e2b-network.md): a network for one E2B sandbox.
 
 ## Checkpoints and the store
 
@@ -74,6 +83,10 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [builds-in-store](builds-in-store.md): sandbox builds in the store.
 - [edit-bytes](edit-bytes.md): the bytes that one edit writes.
 - [catalog-servers](catalog-servers.md): the catalog has five named servers.
+- [backups](backups.md): backups of a running cluster.
+- [cold-tier](cold-tier.md): the cold tier.
+- [exports](exports.md): exporting and importing one actor.
+- [mirrors](mirrors.md): the reviewers keep the indexes, and answer for them.
 
 ## Keeping the promises
 
@@ -96,6 +109,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [node-log](node-log.md): a fenced log for each node.
 - [concurrent-requests](concurrent-requests.md): concurrent requests.
 - [keepers](keepers.md): keepers: the log's disk, its wire and its hosts.
+- [silent-nodes](silent-nodes.md): giving up a silent node before its lease ends.
 
 ## Checking the promises
 
@@ -141,6 +155,8 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [command-line](command-line.md): how long commands retry, how they report a rollback, and completing one of 2,000,000 ids.
 - [founding](founding.md): founding a cluster is a step of its own.
 - [events](events.md): labels, expiry and events.
+- [dashboard-trouble](dashboard-trouble.md): the dashboard shows what is wrong.
+- [dead-servers](dead-servers.md): a dead store server retires by itself.
 
 ## The speed of a wake
 
@@ -164,6 +180,8 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [small-requests](small-requests.md): small requests, and the idle cluster.
 - [small-saves](small-saves.md): the CPU time of a small save.
 - [request-cost](request-cost.md): what a request costs its node.
+- [quicker-wakes](quicker-wakes.md): five waits that a wake from packs no longer has.
+- [wake-reads](wake-reads.md): a wake reads its record once.
 
 ## Sharing RAM and the network
 

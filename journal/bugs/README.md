@@ -418,3 +418,5 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [NEW-921](NEW-921.md): A full node forgot a resume.
 - [NEW-990](NEW-990.md): A rebuild emptied the registry before it found that a node's log was missing.
 - [NEW-991](NEW-991.md): The test of network floods counted some sockets many times.
+- [NEW-1000](NEW-1000.md): A deleted actor's note stays for as long as any store server is down.
+- [NEW-1030](NEW-1030.md): A guest that had begun to die was saved, and crashed at every wake.
