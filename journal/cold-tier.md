@@ -53,6 +53,7 @@ Four things would have let a bad bucket hurt other actors. Each has a test.
 
 - We thought that nothing but readers of checkpoints opened a head. The catalog's writer does too, to see that its store is no old copy. A node that was killed just after a move's commit then refused to start. The test that kills a node at each step found it.
 - We took a move's revision for a unique key of its note. A rebuild gives many keys one revision, and a later commit's note replaced it.
+- We first read back only a pack's checksum, and left the rest to `Content-MD5`. A service may ignore that header, and the three copies are then freed. A move now reads everything back, which doubles its traffic with the bucket.
 - We counted a node as busy while its link to the store was in use. A compaction's own uploads are such a use, so it crawled on an idle node.
 
 ## Left undone

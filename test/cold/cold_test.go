@@ -1,6 +1,7 @@
 package cold
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"io/fs"
@@ -17,6 +18,9 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
 	"github.com/torpor-dev/torpor/test/rig"
 )
+
+// coldPackOfRareFile numbers the fourth cold pack. A move puts the guest's rare file near the start, and it fills six packs.
+const coldPackOfRareFile = 1<<31 + 3
 
 // A poorLink is a front that delays each call by 30 ms, and fails one in seven. It remembers which packs the service may have.
 type poorLink struct {
@@ -166,6 +170,44 @@ func TestABucketThatIsAwayCostsOnlyItsOwnActorsWakes(t *testing.T) {
 	bucket.SetFront(nil)
 	rig.Check(t, checkStore(c))
 	a.expectWhole()
+	rig.Equal(t, "the rollbacks", a.status().Rollbacks, 0)
+}
+
+func TestAGuestThatWaitsForTheBucketKeepsNoOtherFromAWorker(t *testing.T) {
+	t.Parallel()
+	c, bucket, _ := startOnBucket(t, 1)
+	a := newActor(t, c)
+	want := a.get("/rare")
+	for range 4 { // After so many wakes, the rare file is in no working set.
+		_, err := a.api.Pause(t.Context(), a.id, client.DropAll)
+		rig.Check(t, err)
+		a.expectWhole()
+	}
+	a.awaitBucket()
+	epoch := a.status().Epoch
+
+	away, comeBack := context.WithCancel(t.Context())
+	defer comeBack()
+	bucket.SetFront(func(w http.ResponseWriter, r *http.Request, service http.Handler) {
+		if id, _ := store.ParseName(filepath.Base(r.URL.Path)); id.N == coldPackOfRareFile && r.Method == http.MethodGet {
+			<-away.Done()
+		}
+		service.ServeHTTP(w, r)
+	})
+	answer := make(chan string, 1)
+	go func() {
+		resp, err := a.api.Call(t.Context(), a.id, http.MethodGet, "/rare", rig.Header("Torpor-Wait: 3m"), nil)
+		if err != nil {
+			answer <- err.Error()
+		} else {
+			answer <- string(resp.Body)
+		}
+	}()
+	rig.Equal(t, "whether it has woken", poll.Until(func() bool { return a.status().Epoch > epoch }), true)
+	newActor(t, c).expectWhole()
+	rig.Equal(t, "the answers while a pack is out of reach", len(answer), 0)
+	comeBack()
+	rig.Equal(t, "the file", <-answer, want)
 	rig.Equal(t, "the rollbacks", a.status().Rollbacks, 0)
 }
 

@@ -106,7 +106,7 @@ func (s *Store) bucketOf(ctx context.Context, id actor.PackID) (*store.S3, error
 	return s.Bucket(ctx)
 }
 
-// Put implements store.Store. A cold pack will be the only copy, so Put reads its end back, which has its checksum.
+// Put implements store.Store. A cold pack will be the only copy, so Put reads all of it back.
 func (s *Store) Put(ctx context.Context, id actor.PackID, data []byte) error {
 	bucket, err := s.bucketOf(ctx, id)
 	switch {
@@ -120,10 +120,8 @@ func (s *Store) Put(ctx context.Context, id actor.PackID, data []byte) error {
 	if err := bucket.Put(ctx, id, data); err != nil {
 		return inBucket(err)
 	}
-	const endBytes = 32
-	end := data[max(len(data)-endBytes, 0):]
-	stored, err := bucket.Read(ctx, id, len(data)-len(end), len(end), nil)
-	if err == nil && !bytes.Equal(stored, end) {
+	stored, err := bucket.Read(ctx, id, 0, len(data), nil)
+	if err == nil && !bytes.Equal(stored, data) {
 		err = fmt.Errorf("pack %s does not read back as it was put", id)
 	}
 	if err == nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"net/http"
 	"os"
 	"testing"
 
@@ -95,6 +96,29 @@ func TestAnOutageIsNotTakenForAFact(t *testing.T) {
 			expectPack(t, s, hotID)
 			bucket.SetFront(nil)
 			expectPack(t, s, coldID)
+		})
+	}
+}
+
+func TestAPutFailsIfTheServiceSaysYesAndDoesNotKeepThePack(t *testing.T) {
+	for name, spoil := range map[string]func(objects map[string][]byte, key string){
+		"forgotten": func(objects map[string][]byte, key string) { delete(objects, key) },
+		"garbled":   func(objects map[string][]byte, key string) { objects[key][20]++ },
+		"cut short": func(objects map[string][]byte, key string) { objects[key] = objects[key][:20] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, bucket := newTiers(t)
+			bucket.SetFront(func(w http.ResponseWriter, r *http.Request, service http.Handler) {
+				service.ServeHTTP(w, r)
+				if r.Method == http.MethodPut {
+					bucket.Edit(func(objects map[string][]byte) { spoil(objects, storetest.KeyOf(r)) })
+				}
+			})
+			next := coldID
+			next.N++
+			if s.Put(t.Context(), next, contents) == nil {
+				t.Error("the put has succeeded")
+			}
 		})
 	}
 }
