@@ -19,8 +19,8 @@ import (
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
-// coldPackOfRareFile numbers the fourth cold pack. A move puts the guest's rare file near the start, and it fills six packs.
-const coldPackOfRareFile = 1<<31 + 3
+// coldPackOfRareFile numbers the sixth cold pack. The guest's rare file fills six, and all its other data fills fewer.
+const coldPackOfRareFile = 1<<31 + 5
 
 // A poorLink is a front that delays each call by 30 ms, and fails one in seven. It remembers which packs the service may have.
 type poorLink struct {
