@@ -87,7 +87,7 @@ var stepBugs = []bug{
 		promise: 1, name: "e2b-tells-only-one-client",
 		step:        "E2B's calls: each expects the count that its own client was told of",
 		test:        "TestEveryClientIsToldOfARollbackOnce",
-		in:          "serveAgentCall",
+		in:          "newAgentCall",
 		sound:       `ws.Told = caller.told(ws)`,
 		broken:      `ws.Told = anyClient.told(ws)`,
 		runsProgram: true,
@@ -201,7 +201,8 @@ var stepBugs = []bug{
 		step:   "save: one whose own changes are damaged is a crash",
 		test:   "TestASaveThatMeetsDamageEndsTheIncarnation",
 		in:     "saveFailed",
-		sound:  `if errors.Is(err, actor.ErrChangesDamaged) || errors.Is(err, actor.ErrDamaged) && !inc.rec.Unsaved { inc.end(err) }`,
+		sound:  `if errors.Is(err, actor.ErrChangesDamaged) || errors.Is(err, actor.ErrDamaged) && !inc.rec.Unsaved ||
+			a.crashed() { inc.end(err) }`,
 		broken: `_ = errors.Is(err, actor.ErrDamaged)`,
 	},
 	{
