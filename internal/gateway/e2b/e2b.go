@@ -180,7 +180,7 @@ func apiKeyOf(r *http.Request) string {
 }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	wait, err := s.Wait(r)
+	wait, err := s.waitOf(r)
 	r = r.WithContext(context.WithValue(r.Context(), waitKey{}, wait))
 	switch to, ok := addressOf(r); {
 	case err != nil:

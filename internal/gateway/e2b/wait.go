@@ -1,0 +1,22 @@
+package e2b
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/node/peer"
+)
+
+// sandboxWait is the default Torpor-Wait of a call into a sandbox. The SDK never sends such a call again, so a burst of them
+// must queue for about as long as the SDK waits, which is 60 s. The rest of that is for a refusal to arrive with its reason.
+const sandboxWait = 55 * time.Second
+
+// waitOf returns how long a request may be held.
+func (s *Server) waitOf(r *http.Request) (time.Duration, error) {
+	_, hasAddress := addressOf(r)
+	intoSandbox := hasAddress || r.URL.Path == filesPath
+	if intoSandbox && r.Header.Get(peer.HeaderWait) == "" {
+		r.Header.Set(peer.HeaderWait, sandboxWait.String()) // Config.Forward reads it again.
+	}
+	return s.Wait(r)
+}
