@@ -275,7 +275,7 @@ func (x *exchange) begin(resp *response) *bodyBuffer {
 		x.update(func() { x.inc.holdUntil = resp.holdUntil })
 	}
 	if len(resp.timers) > 0 {
-		x.update(func() { x.settingTimers = true })
+		x.update(func() { x.settingTimers = resp.timers })
 	}
 	out := x.readBody(resp)
 	switch {
@@ -339,7 +339,7 @@ func (x *exchange) passGate() {
 	x.updateQuietly(func() {
 		x.atGate = false
 		x.passedGate = time.Now()
-		x.settingTimers = false
+		x.settingTimers = nil
 	})
 }
 

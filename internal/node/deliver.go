@@ -196,6 +196,7 @@ func (a *localActor) deliver(burst []delivery, conn net.Conn) bool {
 // beginCall has the goroutine of a request whose id has been spent send it on conn. began is when the request had its turn.
 func (a *localActor) beginCall(req *queuedRequest, entry actor.Entry, conn net.Conn, began time.Time) {
 	inc := a.inc
+	inc.afterTimer = req.isTimerCall()
 	a.movable = req.WorkerWait > 0
 	if req.Durable && req.span != nil {
 		inc.durable = req.span

@@ -85,8 +85,8 @@ type exchange struct {
 	split    bool      // split is set once a cut has come while the request was open.
 	// keeping is set once the guest has finished an answer that is kept. The exchange still works while that waits for a cut.
 	keeping bool
-	// settingTimers is set while a response that names timers has not yet passed the gate.
-	settingTimers bool
+	// settingTimers has the timers that the response names, until it has passed the gate.
+	settingTimers []string
 	// atGate is set while the response's header, or the end of a durable answer, waits for the registry or for a checkpoint.
 	atGate     bool
 	passedGate time.Time // passedGate is when that wait last ended.

@@ -99,8 +99,9 @@ type incarnation struct {
 	// watchedCommit is the revision of the last commit that watchCatalog has waited for.
 	watchedCommit int64
 	// After obstacle has kept a request from being delivered, the request is tried again at dialAt.
-	obstacle string
-	dialAt   time.Time
+	obstacle   string
+	dialAt     time.Time
+	afterTimer bool // afterTimer is as in lifecycle.Incarnation.
 	// awake runs while the guest is not frozen. awakeAtHead is its reading at the cut of the latest commit.
 	awake       stopwatch
 	awakeAtHead time.Duration

@@ -56,6 +56,19 @@ func (inc *incarnation) restorable() []actor.Epoch {
 	return checkpoints
 }
 
+// isSettingLocked reports whether req is the call of a timer that a response names, which has not yet passed the gate.
+func (inc *incarnation) isSettingLocked(req *queuedRequest) bool {
+	if !req.isTimerCall() {
+		return false
+	}
+	for x := range inc.exchanges {
+		if slices.Contains(x.settingTimers, req.Header.Get(peer.HeaderTimer)) {
+			return true
+		}
+	}
+	return false
+}
+
 // timerHasGone reports whether req is the call of a timer that no longer exists.
 // A call can set out while the answer that moves or cancels its timer is being saved, and then waits for that very answer.
 func (a *localActor) timerHasGone(ctx context.Context, req *queuedRequest) (bool, error) {

@@ -96,6 +96,7 @@ func (a *localActor) observeLocked() view {
 		v.doubt = a.inc.doubt
 		v.owesResponse = a.inc.owesResponseLocked()
 		v.Inc = a.inc.factsLocked(v.Facts)
+		v.Inc.SettingTimers = v.head != nil && a.inc.isSettingLocked(v.head)
 		v.Inc.MayRest = a.mayRest()
 		v.Inc.Resting = a.state == resting
 		a.inc.undisturbed = v.Running() && v.head == nil && !v.Leaving() && !v.Draining && !v.WantsCut()
@@ -181,6 +182,7 @@ func (inc *incarnation) factsLocked(f *lifecycle.Facts) *lifecycle.Incarnation {
 		Fence:            inc.rec.Fence,
 		AwaitingResponse: inc.awaitingResponse,
 		AddingTimers:     inc.addingTimers > 0,
+		AfterTimer:       inc.afterTimer,
 		AwaitingAgent:    inc.unanswered.onPort[agentPort] > 0,
 		EpochWanted:      len(inc.awaitingEpoch) > 0,
 		Working:          inc.working,
@@ -195,7 +197,6 @@ func (inc *incarnation) factsLocked(f *lifecycle.Facts) *lifecycle.Incarnation {
 	}
 	inc.progress.Describe(facts, inc.node.cfg.Registry.CatalogMark())
 	for x := range inc.exchanges {
-		facts.SettingTimers = facts.SettingTimers || x.settingTimers
 		if x.halfClosedLocked() {
 			facts.Working++
 		}

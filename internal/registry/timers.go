@@ -97,10 +97,19 @@ func (ts Timers) Claim(ctx context.Context, d Due, now, until time.Time) (claime
 	return claimed, err
 }
 
-// Fired removes a timer, and ends the claim.
-func (ts Timers) Fired(ctx context.Context, d Due, t actor.Timer) error {
+// Remove removes timers that have fired, and keeps the claim.
+func (ts Timers) Remove(ctx context.Context, d Due, fired []actor.Timer) error {
+	return ts.r.removeTimers(ctx, actor.Record{ID: d.ID, UID: d.UID}, among(fired))
+}
+
+func among(timers []actor.Timer) func(actor.Timer) bool {
+	return func(t actor.Timer) bool { return slices.ContainsFunc(timers, sameNonce(t)) }
+}
+
+// Fired removes timers, and ends the claim.
+func (ts Timers) Fired(ctx context.Context, d Due, fired ...actor.Timer) error {
 	return ts.change(ctx, d, func(set *timerSet) error {
-		set.remove(sameNonce(t))
+		set.remove(among(fired))
 		set.Claimed = time.Time{}
 		return nil
 	})

@@ -236,6 +236,9 @@ func (a *activeAttempt) noteDelivery() {
 	r.dequeue(a.rr)
 	r.setObstacle(a.rr.queue, "")
 	r.creditDelivery()
+	if a.rr.OnDelivery != nil {
+		a.rr.OnDelivery()
+	}
 	a.dropOldCopy()
 }
 

@@ -48,6 +48,8 @@ type Request struct {
 	// BeforeWake, if set, is called before each attempt that would wake or reboot the actor, once its record has been read.
 	// An error refuses the request, unless it only says that the registry did not answer.
 	BeforeWake func(context.Context) error
+	// OnDelivery, if set, is called when a call's id has been spent, which is before its answer. It must not wait.
+	OnDelivery func()
 	// StopsWakes makes a pause rewrite the record of an actor that sleeps. An attempt that has passed BeforeWake then has to pass it again.
 	StopsWakes bool
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -377,4 +378,27 @@ func TestATimersJobOutlastsTheNodeThatFiredIt(t *testing.T) {
 	g.want(g.do(0, pause(a)), "")
 	g.want(g.do(0, timersCall()), "done")
 	g.want(g.do(0, call(a, "2", "/")), "job 2")
+}
+
+func TestCallsOfRepeatingTimersDoNotWaitForEachOthersSaves(t *testing.T) {
+	g, id := newTimerRig(t)
+	var called atomic.Int64
+	g.runtime.Serve = func(_ *nodetest.Instance, w http.ResponseWriter, r *http.Request) {
+		called.Add(1)
+		w.Header().Set(peer.HeaderTimer, r.Header.Get(peer.HeaderTimer)+"=1h")
+	}
+	g.runtime.Stall.Lock()
+	letSave := sync.OnceFunc(g.runtime.Stall.Unlock)
+	defer letSave()
+	var results []<-chan result
+	for i := range 8 {
+		req := call(id, fmt.Sprint(i), "/")
+		req.Header.Set(peer.HeaderTimer, fmt.Sprint("t", i))
+		results = append(results, g.start(0, req))
+	}
+	g.await(func() bool { return called.Load() == int64(len(results)) })
+	letSave()
+	for _, res := range results {
+		g.check((<-res).err)
+	}
 }

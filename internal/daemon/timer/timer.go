@@ -61,7 +61,7 @@ type Config struct {
 	bringingBack chan struct{}
 	// open counts the calls in progress. Run makes it too.
 	open *openCalls
-	// answered is called when a timer has gone because its call was answered. Run sets it.
+	// answered is called when a claim has ended because its calls were answered. Run sets it.
 	answered func(registry.Due)
 }
 
@@ -188,17 +188,15 @@ func (c Config) fire(running context.Context, d registry.Due) error {
 	}
 	var answered bool
 	var recordErr error
+	calls := &batch{Config: c, due: d, isCall: t.Do == actor.DoCall, pending: 1}
+	defer calls.followers.Wait()
 	onAnswer := func() {
 		answered = true
-		c.Fired(t)
-		recording, cancel := withRecordTimeout(running)
-		defer cancel()
-		recordErr = c.Registry.Timers().Fired(recording, d, t)
-		if recordErr == nil && t.Do == actor.DoCall {
-			c.answered(d)
-		}
+		recordErr = calls.end(running, t)
 	}
-	err = c.send(ctx, d, t, onAnswer)
+	first := requestOf(d, t)
+	first.OnDelivery = func() { calls.follow(running, t) }
+	err = c.await(ctx, first, onAnswer)
 	if !answered && actor.CodeOf(err) == actor.Interrupted { // A repeat of the request finds out whether it was undone.
 		err = c.send(ctx, d, t, onAnswer)
 	}
@@ -243,6 +241,11 @@ func (c Config) delete(ctx context.Context, d registry.Due, t actor.Timer) error
 
 // send sends the timer's call or pause. It calls onAnswer when an answer begins, which happens only once the actor is saved.
 func (c Config) send(ctx context.Context, d registry.Due, t actor.Timer, onAnswer func()) error {
+	return c.await(ctx, requestOf(d, t), onAnswer)
+}
+
+// requestOf returns a timer's call or pause.
+func requestOf(d registry.Due, t actor.Timer) *router.Request {
 	req := &router.Request{ID: d.ID, UID: d.UID, Kind: peer.Pause, Arrived: time.Now(), Wait: requestWait}
 	req.StopsWakes = t.Do == actor.DoPause
 	if t.Do == actor.DoCall {
@@ -256,6 +259,11 @@ func (c Config) send(ctx context.Context, d registry.Due, t actor.Timer, onAnswe
 		}
 		peer.SetNumber(req.Header, peer.HeaderTimerSeq, t.Seq)
 	}
+	return req
+}
+
+// await is send, for a request from requestOf.
+func (c Config) await(ctx context.Context, req *router.Request, onAnswer func()) error {
 	once := sync.OnceFunc(onAnswer)
 	return c.Router.Do(ctx, req, func(peer.Event) error {
 		once()

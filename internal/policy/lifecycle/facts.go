@@ -117,7 +117,8 @@ type Incarnation struct {
 	AwaitingAgent    bool      // AwaitingAgent is set if a call of the guest agent has yet to begin its response.
 	EpochWanted      bool      // EpochWanted is set if a concurrent response waits to be told its epoch.
 	AddingTimers     bool      // AddingTimers is set while a response's timers are on their way to the registry.
-	SettingTimers    bool      // SettingTimers is set if a response that names timers has not yet passed the gate.
+	SettingTimers    bool      // SettingTimers is set if a response that names the first request's timer has not yet passed the gate.
+	AfterTimer       bool      // AfterTimer is set if the latest delivery was a timer's call.
 	Working          int       // Working counts the requests and streams that the guest has not finished.
 	Finishing        bool      // Finishing is set if there are some, and all are likely to end at once.
 	Open             int       // Open counts those, and the answers that have not yet passed the gate.

@@ -50,7 +50,11 @@ func (f *Facts) State() schedule.State {
 }
 
 // requestWaitsForUpload reports whether the first request is held up by an upload, because a cut should come first.
+// Timers' calls that follow one another share the next cut instead, since no client waits for their answers.
 func (f *Facts) requestWaitsForUpload() bool {
+	if f.Head != nil && f.Head.Timer && f.Inc.AfterTimer && !f.checkpointDue() {
+		return false
+	}
 	return f.Head != nil && !f.Head.Concurrent && !f.Inc.AwaitingResponse && !f.Inc.Uploading.IsZero() && f.WantsCut()
 }
 
