@@ -120,6 +120,7 @@ func (a *localActor) factsLocked(now time.Time) *lifecycle.Facts {
 		Move:            n.table.Move(a.uid),
 		Turn:            n.table.Turn(a.uid),
 		WorkerFree:      n.table.WorkerFree(),
+		Strained:        n.table.Strained(),
 		MustShareWorker: n.table.Overdue(a.uid, now),
 		Crowded:         n.table.Crowded(),
 

@@ -20,6 +20,8 @@ const (
 	resumeWorkerWait = 5 * time.Second
 	// uploadWait is how long deliveries wait for an upload that stands between them and a cut that is due.
 	uploadWait = time.Second
+	// strainedSaveDelay is how long a save that is not yet due waits for the peak of a storm to pass.
+	strainedSaveDelay = 2 * time.Second
 	// A node of fewWorkers or fewer often has them all busy, even in a quiet cluster.
 	fewWorkers = 2
 	// Promise 1 stops deliveries once an answer has been unsaved for overdueIntervals times --checkpoint-every.
@@ -165,6 +167,9 @@ func (f *Facts) SaveAt(next time.Time) time.Time {
 	likelyToWakeHere := !f.Movable || f.Workers > fewWorkers
 	if f.Head != nil || likelyToWakeHere && !next.After(due) {
 		return due
+	}
+	if putOff := f.Now.Add(strainedSaveDelay); f.Strained && putOff.Before(due) {
+		return putOff
 	}
 	return f.Now
 }

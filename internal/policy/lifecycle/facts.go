@@ -35,6 +35,7 @@ type Facts struct {
 	Move            schedule.Move
 	Turn            schedule.Turn
 	WorkerFree      bool      // WorkerFree is set if the node has a worker that nobody wants.
+	Strained        bool      // Strained is set while a storm strains the machine's processors or disks.
 	MustShareWorker bool      // MustShareWorker is set if the actor has had its worker for long, and others wait.
 	Crowded         time.Time // Crowded is until when the queue for workers counts as long and moving.
 

@@ -125,7 +125,7 @@ func (c *tally[K]) countLadder(e *entry[K]) {
 type demand struct{ wakes, hints, fills int64 }
 
 // admitFills starts the fills that there is room for, and adds the RAM that the next ones need to d.
-// No fill starts while a wake waits for RAM, and only a hint's starts while a wake waits for a worker.
+// No fill starts while a wake waits for RAM, and only a hint's starts while a wake waits for a worker or a storm strains the machine.
 func (t *Table[K]) admitFills(c *tally[K], d *demand, unserved int, now time.Time) {
 	candidates, filling, held := t.keepAwaited(c)
 	if len(candidates) == 0 || c.blocked > 0 {
@@ -138,7 +138,7 @@ func (t *Table[K]) admitFills(c *tally[K], d *demand, unserved int, now time.Tim
 		if e.Reason == Hinted {
 			most = max(2, t.workers)
 		}
-		if filling >= most || e.Reason != Hinted && unserved > 0 {
+		if filling >= most || e.Reason != Hinted && (unserved > 0 || t.strained) {
 			return
 		}
 		if t.delay > slowLink && (e.Rung == Frozen || e.Reason == Costly) { // Its pages would come over the link.

@@ -128,6 +128,7 @@ type Table[K comparable] struct {
 	slack          int64       // slack is how much RAM the running actors may take before another plan is needed.
 	awaitsRAM      bool        // awaitsRAM is the result of AwaitsRAM.
 	overSince      time.Time   // overSince is since when the actors have held more than the bound. It is zero while they do not.
+	strained       bool        // strained is the result of Strained.
 	passes         int         // passes counts the turns that active actors have got in a storm, since a dormant one got any.
 	claims         claims
 }

@@ -35,6 +35,9 @@ type storm struct {
 // It is for when the machine's processors or disks are strained. Zero is no bound.
 func (t *Table[K]) LimitRestores(n int) { t.mostRestores = n }
 
+// Strained reports whether the last Plan found a storm under that bound. Work that nobody waits for should then be put off.
+func (t *Table[K]) Strained() bool { return t.strained }
+
 // inStorm reports whether an actor is one of a storm's. One that was blocked is not, since it needs only a moment.
 func (c *tally[K]) inStorm(e *entry[K]) bool { return c.storming && e.Dormant && !e.Unblocked }
 
@@ -58,6 +61,7 @@ func (t *Table[K]) countStorm(c *tally[K], now time.Time) {
 		}
 	}
 	s.storming = dormant+c.fetching > max(2, t.workers/4)
+	t.strained = s.storming && s.active > 0 && t.mostRestores > 0
 	if s.storming {
 		c.storm = s
 	} else {
@@ -96,7 +100,7 @@ func moveToEnd[K comparable](es []*entry[K], moves func(*entry[K]) bool) []*entr
 
 // admitRestores takes the wakes out of the line that would pass the bound of LimitRestores.
 func (t *Table[K]) admitRestores(c *tally[K]) {
-	if t.mostRestores == 0 || c.active == 0 {
+	if !t.strained {
 		return
 	}
 	restores := c.restoring

@@ -74,7 +74,11 @@ func TestAStrainedMachineHoldsBackOnlyAStormAndOnlyForOthers(t *testing.T) {
 	table.Update("one", State{Wants: true, Since: start})
 	table.Update("two", State{Wants: true, Since: start})
 	wantOrders(t, table, map[string]Order{"one": Run, "two": Run, "storm0": Run, "storm1": None})
+	table.Update("sleeper", State{Bytes: 1, Ladder: Ladder{Reason: Costly}})
 	wantOrders(t, table, map[string]Order{"storm1": None})
+	if !table.Strained() || table.Move("sleeper") != NoMove {
+		t.Error("work that nobody waits for is not put off")
+	}
 
 	table.Update("storm0", State{Wants: true, Awake: true, Dormant: true, Bytes: 1})
 	wantOrders(t, table, map[string]Order{"storm1": Run, "storm2": None})
@@ -86,6 +90,9 @@ func TestAStrainedMachineHoldsBackOnlyAStormAndOnlyForOthers(t *testing.T) {
 	table.Remove("one")
 	table.Remove("two")
 	wantOrders(t, table, map[string]Order{"storm3": Run, "storm4": Run})
+	if table.Strained() || table.Move("sleeper") != Fill {
+		t.Error("that work is put off for nobody's sake")
+	}
 }
 
 func TestAStormLeavesRAMForAnActiveActor(t *testing.T) {
