@@ -147,6 +147,7 @@ func (d *daemon) startRuntime(ctx context.Context) error {
 	keeper := d.newBuildKeeper()
 	rt.Engine, err = checkpoint.NewEngine(checkpoint.Config{
 		Store:       d.store,
+		Cold:        d.tiered,
 		Key:         d.packKey,
 		Local:       d.local(),
 		LocalIsWarm: d.Store == "",
@@ -325,6 +326,7 @@ func (d *daemon) startRouter(ctx context.Context) error {
 		d.nodeNames.Store(&names)
 		dialer.SetNodes(nodes)
 		d.router.SetNodes(nodes)
+		d.board.Load().NoteNodes(nodes)
 		lifelines.setNodes(watch, nodes)
 	})
 }
@@ -360,6 +362,7 @@ func (d *daemon) startAPI(ctx context.Context) error {
 			Transfers:     transfers{d},
 			CatchUp:       d.catchUp,
 			Members:       d.members,
+			WakeTimes:     d.wakeTimes,
 			MayStop:       d.mayStop,
 			Copy:          d.copier.copy,
 			DialFor:       d.dialFor,
