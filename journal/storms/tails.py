@@ -15,4 +15,4 @@ for phase in report["phases"]:
               *(f"{k}:{v}" for k, v in Counter(s["woke_from"] for s in slowest).items()))
 capped = report.get("capped") or {}
 print(*(f"{k} {v:.2f}" for k, v in capped.items() if "share" in k or k in ("demand", "refusals")),
-      *(note[-45:] for note in report["notes"] if "was served" in note or "Goodput" in note))
+      *(note[-45:] for note in report.get("notes", []) if "was served" in note or "Goodput" in note))

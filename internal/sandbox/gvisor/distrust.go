@@ -27,6 +27,7 @@ func (s *Sandbox) limitSilence() (answered func()) { return s.limitSilenceTo(s.t
 //
 // Preconditions: s.mu is held.
 func (s *Sandbox) limitSilenceTo(tick time.Duration) (answered func()) {
+	mayYield := s.yielder.Excuse() // The node now waits for the sentry.
 	done := make(chan struct{})
 	diskStalled := s.diskStalled
 	first := time.AfterFunc(tick, func() {
@@ -44,6 +45,7 @@ func (s *Sandbox) limitSilenceTo(tick time.Duration) (answered func()) {
 		s.fail(errSilent)
 	})
 	return func() {
+		mayYield()
 		first.Stop()
 		close(done)
 	}

@@ -106,6 +106,9 @@ func (s *Sandbox) watchMemory() {
 	leastInAll := least + absent    // leastInAll includes its absent pages, and goes back to the last call of noteGrowth.
 	timesOver := 0
 	for ticks := 1; s.awaitMeasurement(); ticks++ {
+		if used, err := s.group.CPUTime(); err == nil {
+			s.yielder.Settle(used, !s.state.idle.Load(), time.Now())
+		}
 		resident, absent := s.pager.Size()
 		s.setOOMScore(resident)
 		leastInAll = min(leastInAll, resident+absent)

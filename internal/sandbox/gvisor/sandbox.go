@@ -21,6 +21,7 @@ import (
 type Sandbox struct {
 	build      string
 	group      cgroup.Group
+	yielder    *cgroup.Yielder
 	sentry     *sentry
 	pager      *pager.Pager
 	link       *os.File // link is the node's end of the guest's network.
@@ -249,6 +250,7 @@ func (s *Sandbox) Close() error {
 func (s *Sandbox) fail(cause error) {
 	s.failOnce.Do(func() {
 		s.sentry.kill()
+		s.yielder.Excuse() // Others may wait for its RAM.
 		s.err = cause
 		if errors.Is(cause, pager.ErrOverLimit) {
 			s.err = s.outOfMemory()

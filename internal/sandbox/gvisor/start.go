@@ -67,6 +67,7 @@ func newSandbox(
 	s := &Sandbox{
 		build:    build,
 		group:    group,
+		yielder:  cgroup.NewYielder(group),
 		tick:     silenceTick,
 		done:     make(chan struct{}),
 		released: make(chan struct{}),

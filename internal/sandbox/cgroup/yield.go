@@ -1,0 +1,68 @@
+package cgroup
+
+import (
+	"sync"
+	"time"
+)
+
+// A short request makes hundreds of handoffs between threads, and on a busy machine each can wait for the end of some build's time
+// slice. So a guest that computes for long yields: it gets the kernel's idle class, which any other guest preempts at once.
+// It loses nothing while a processor is spare. These values are judgements, and journal/storms.md has what they gain.
+const (
+	// A group yields once it has used yieldAfter of processor time beyond keptShare of one processor.
+	// It stops yielding as soon as it gets less than that share, so it cannot starve.
+	yieldAfter = 150 * time.Millisecond
+	keptShare  = 0.2
+)
+
+// Yielder has a group yield to its siblings while it computes for long. It is safe for concurrent use.
+type Yielder struct {
+	group Group
+
+	mu       sync.Mutex
+	yielding bool
+	excused  int           // excused counts the calls of Excuse that have not ended.
+	at       time.Time     // at is the time of the last Settle.
+	used     time.Duration // used is what the group had used by then.
+	excess   time.Duration // excess is what it has lately used beyond keptShare, up to yieldAfter.
+}
+
+// NewYielder returns the Yielder of a group.
+func NewYielder(g Group) *Yielder { return &Yielder{group: g} }
+
+// Settle decides whether the group yields, from all the processor time that it has used by now. Only a group that is running does.
+func (y *Yielder) Settle(used time.Duration, running bool, now time.Time) {
+	y.mu.Lock()
+	defer y.mu.Unlock()
+	if !y.at.IsZero() {
+		kept := time.Duration(keptShare * float64(now.Sub(y.at)))
+		y.excess = min(max(y.excess+used-y.used-kept, 0), yieldAfter)
+	}
+	y.at, y.used = now, used
+	y.setLocked(running && y.excused == 0 && y.excess == yieldAfter)
+}
+
+// Excuse keeps the group from yielding until end is called.
+func (y *Yielder) Excuse() (end func()) {
+	y.mu.Lock()
+	defer y.mu.Unlock()
+	y.excused++
+	y.setLocked(false)
+	return func() {
+		y.mu.Lock()
+		defer y.mu.Unlock()
+		y.excused--
+	}
+}
+
+func (y *Yielder) setLocked(yielding bool) {
+	if yielding == y.yielding {
+		return
+	}
+	y.yielding = yielding
+	value := 0
+	if yielding {
+		value = 1
+	}
+	_ = write(y.group.CPU, "cpu.idle", value) // Before Linux 5.15 there is no such file, and no group yields.
+}
