@@ -13,7 +13,7 @@ const (
 	// An actor is dormant once it has slept for dormantAfter. Nine in ten of a person's gaps are under 21 minutes.
 	dormantAfter = time.Hour
 	// It stays so until its first response begins, but for dormantFor at most after its wake. That is a judgement.
-	dormantFor = 5 * time.Second
+	dormantFor = 30 * time.Second
 	// maxWoken bounds Node.woken. It is a judgement.
 	maxWoken = 1 << 14
 )

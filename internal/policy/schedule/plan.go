@@ -32,7 +32,7 @@ type tally[K comparable] struct {
 	unblocked      int // They are contenders, and have State.Unblocked set.
 	saving         int // They have a worker or could have one, but wait for a save.
 	fetching       int // They use the link to the store, without a worker.
-	slowed         int // They use the link to the store, with a worker.
+	slowed         int // They use the link to the store, with a worker or between two turns on one.
 	blocked        int // They wait although a worker is free, and lack only RAM.
 	blockedBySaves int // They are blocked, and the RAM will be free after a save.
 	loading        int // They have a request, and much of their memory is still in their images.
@@ -187,6 +187,9 @@ func (c *tally[K]) countStopped(e *entry[K], now time.Time) {
 	}
 	if e.Wants {
 		c.waiting = append(c.waiting, e)
+	}
+	if (e.Cold || e.Fresh) && !e.Blocked { // Otherwise each time slice would let one more cold wake onto the link.
+		c.slowed++
 	}
 	switch {
 	case e.MayGiveWay || e.QuietSince.IsZero():

@@ -34,6 +34,8 @@ type State struct {
 	Settling bool
 	// QuietSince is when an awake actor last heard from outside, if it only waits and could be lowered. Otherwise it is zero.
 	QuietSince time.Time
+	// Blocked is set if the actor was stopped because it was blocked, and has no reason to run yet.
+	Blocked bool
 	// Unblocked is set if the actor was stopped because it was blocked, and now wants a worker again.
 	Unblocked bool
 	// MayMove is set if the actor will soon try another node. No guest is preempted for it, since a worker may be free there.

@@ -119,3 +119,14 @@ func TestAStormsQueueHasNoActiveActorRefused(t *testing.T) {
 		t.Error("the storm's queue should count against dormant actors, and only against those")
 	}
 }
+
+func TestATimeSliceLetsNoFurtherColdWakeOntoASlowLink(t *testing.T) {
+	t.Parallel()
+	table := New(2, 1000, next{})
+	table.SetDelay(3 * time.Second)
+	table.Update("fetched", State{Wants: true, Fresh: true})
+	table.Update("preempted", State{Awake: true, Fresh: true, Bytes: 1})
+	wantOrders(t, table, map[string]Order{"fetched": None})
+	table.Update("preempted", State{Awake: true, Fresh: true, Blocked: true, Bytes: 1})
+	wantOrders(t, table, map[string]Order{"fetched": Run})
+}
