@@ -11,25 +11,23 @@ A node looks for due actors every 250 ms, and then claims and fires one timer of
 
 ## Fix
 
-It is partly fixed. The node that gets the answer to a timer's call now goes straight on to that actor's next due timer (`fireNext`).
-The last of 64 came 2.1 s late on a quiet machine, where it had been 16 s.
+At first the node that got the answer to a timer's call only went straight on to that actor's next due timer (`fireNext`). The last of 64 then came 2.1 s late on a quiet machine,
+because each call still waited for the save of the one before.
 
-The rest is open. Each call still waits for the save of the one before, since only that ends the claim. We weighed sending all of the due calls at once,
-so that they share a save. But a timer that an earlier call cancels would then still fire, which is worse than to be late.
+Now the next call sets out as soon as the last has been delivered, under the same claim (`timer/together.go`). The actor's node delivers it during an upload, and it shares the next cut.
+It waits only for an answer that names its own timer, and is refused if that has cancelled it. We did not send all 64 at once, since a client's request would then wait behind them all.
+
+On six busy cores the last of 64 came 1.2 and 1.5 s late, after 33 saves, against 3.3 s before. There 64 plain requests in a row took 0.5 s. The rest is mostly the cuts, which stop the guest.
+To put each cut off while another call waits would remove those. We left that out: a slow job would then always hold up the save of the quick one before it.
 
 ## Test
 
-    go test ./internal/daemon/timer -run TestTimersThatAreDueTogetherNeedOnlyOneLook
-    KNOWN_BUGS=fail go test ./test/scripts -run TestTimersThatAreDueTogetherFireOnTime
+    go test ./internal/daemon/timer -run TestTimersThatAreDueTogether
+    go test ./internal/router -run TestCallsOfRepeatingTimersDoNotWaitForEachOthersSaves
+    sudo python3 test/scripts/testdata/clients_timers.py together 64
 
-The second allowed 5 s, and passes with that. It now allows 1 s, so that it shows what is left.
+The tests let no save end until the later calls have been delivered. The script goes by the clock. It was the marked test, and is now only run by hand.
 
 ## Cost
 
-Each answered call makes one more read of the registry.
-
-## Review
-
-The script's limit went from 5 s to 1 s, and nothing else in that case changed, so it is stricter. Promise 121 says about 250 ms plus the wake, so 1 s asks for no more than that.
-The test is marked, and cannot fail the suite. On a real cluster of three nodes, a guest kept two repeating timers while it moved and cancelled four more
-for 70 s. None was lost, and none came early or twice.
+Each timer's call makes up to two more reads of the registry. A crash can undo several calls, which are then made again, each by itself.

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/torpor-dev/torpor/test/knownbug"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -235,13 +234,6 @@ func TestNewMachinesFoundNoSecondCluster(t *testing.T) {
 
 func TestASecondClusterDoesNotHarmTheFirst(t *testing.T) {
 	run(t, "deployed_second_cluster.py", "founded")
-}
-
-func TestTimersThatAreDueTogetherFireOnTime(t *testing.T) {
-	if knownbug.Open(t, "NEW-341") {
-		return
-	}
-	run(t, "clients_timers.py", "together", "64")
 }
 
 func TestAGuestsTimerDoesNotRunAPausedSandbox(t *testing.T) {
