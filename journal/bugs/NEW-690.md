@@ -13,6 +13,7 @@ Those runs had up to eight clusters on one machine. Their waits for a processor 
 ## Fix
 
 It is open. The fix of NEW-421 was the attempt, and it holds beside one other cluster. A greater weight would starve the machine's other programs, as [NEW-665](NEW-665.md) showed.
+[Long guests now yield](../storms.md) to the other guests of their node. That does nothing against other clusters, so this stays open.
 
 ## Test
 
