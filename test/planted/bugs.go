@@ -198,10 +198,10 @@ var stepBugs = []bug{
 	},
 	{
 		promise: 1, name: "damaged-save-is-tried-for-ever",
-		step:   "save: one whose own changes are damaged is a crash",
-		test:   "TestASaveThatMeetsDamageEndsTheIncarnation",
-		in:     "saveFailed",
-		sound:  `if errors.Is(err, actor.ErrChangesDamaged) || errors.Is(err, actor.ErrDamaged) && !inc.rec.Unsaved ||
+		step: "save: one whose own changes are damaged is a crash",
+		test: "TestASaveThatMeetsDamageEndsTheIncarnation",
+		in:   "saveFailed",
+		sound: `if errors.Is(err, actor.ErrChangesDamaged) || errors.Is(err, actor.ErrDamaged) && !inc.rec.Unsaved ||
 			a.crashed() { inc.end(err) }`,
 		broken: `_ = errors.Is(err, actor.ErrDamaged)`,
 	},
