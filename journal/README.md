@@ -196,6 +196,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [memory-bound](memory-bound.md): keeping a node within `--node-memory`.
 - [priorities](priorities.md): which transfer goes first on the link to the store.
 - [admission](admission.md): which wakes may begin when the link to the store is full.
+- [storms](storms.md): active actors go before a storm.
 
 ## Reading the code
 

@@ -420,3 +420,4 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [NEW-991](NEW-991.md): The test of network floods counted some sockets many times.
 - [NEW-1000](NEW-1000.md): A deleted actor's note stays for as long as any store server is down.
 - [NEW-1030](NEW-1030.md): A guest that had begun to die was saved, and crashed at every wake.
+- [NEW-1010](NEW-1010.md): Half of a burst of E2B calls failed, where they should have queued.
