@@ -197,6 +197,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [priorities](priorities.md): which transfer goes first on the link to the store.
 - [admission](admission.md): which wakes may begin when the link to the store is full.
 - [storms](storms.md): active actors go before a storm.
+- [what-makes-the-tails](what-makes-the-tails.md): three times the refusals, and what makes the other tails.
 
 ## Reading the code
 
