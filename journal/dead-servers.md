@@ -24,6 +24,9 @@ A read trusts the second mark only once the registry has confirmed its list, so 
 
 Removal is the one step that cannot be undone, and a seal of a node's log does without a keeper that has been removed. So it waits three days, and for every log to have left the server.
 
+Our first run of four rounds found a flaw. When a whole zone was abandoned, [the catalog's set](catalog-servers.md) dropped its last server there, and had only four.
+Two of those froze just after the zone had returned, and the catalog stopped. An abandoned server now stays in the set if no other can take its place, as a dead one always did.
+
 ## What a retirement proves
 
 The reviewers [say](mirrors.md) that no pack which can be seen lacks copies. That leaves packs whose only copies cannot be seen, and only the heads name those.

@@ -97,7 +97,9 @@ func (w *Mover) probe(ctx context.Context, servers Servers, set store.ServerSet)
 // chooseSet returns the sorted names of the best set. No zone has enough of it to take a put alone, if there is another zone.
 // Nor has any machine, unless the set would then bear no failure. A server that has failed is chosen only for lack of another.
 func (all Servers) chooseSet(members Servers, hasFailed func(*Server) bool) (names []string) {
-	staying := slices.DeleteFunc(slices.Clone(all), func(s *Server) bool { return s.Retiring })
+	// A member that has been abandoned may yet return. Without it, the set could be left too small to bear two failures when it does.
+	leaves := func(s *Server) bool { return s.Retiring && (s.Abandoned == 0 || !slices.Contains(members, s)) }
+	staying := slices.DeleteFunc(slices.Clone(all), leaves)
 	perMachine := setSize
 	if len(staying.atMostPerMachine(Copies-1)) > Copies {
 		perMachine = Copies - 1
@@ -105,7 +107,7 @@ func (all Servers) chooseSet(members Servers, hasFailed func(*Server) bool) (nam
 	var chosen Servers
 	onMachine := map[string]int{}
 	drawbacks := func(s *Server) []int {
-		return []int{count(hasFailed(s)), onMachine[s.machine()], count(!slices.Contains(members, s)), chosen.inZone(s.Zone)}
+		return []int{count(hasFailed(s) || s.Retiring), onMachine[s.machine()], count(!slices.Contains(members, s)), chosen.inZone(s.Zone)}
 	}
 	for len(chosen) < setSize && len(staying) > 0 {
 		best := slices.MinFunc(staying, func(a, b *Server) int { return slices.Compare(drawbacks(a), drawbacks(b)) })
