@@ -96,6 +96,7 @@ func (a *localActor) observeLocked() view {
 		v.doubt = a.inc.doubt
 		v.owesResponse = a.inc.owesResponseLocked()
 		v.Inc = a.inc.factsLocked(v.Facts)
+		v.Inc.SettingTimers = v.head != nil && a.inc.isSettingLocked(v.head)
 		v.Inc.MayRest = a.mayRest()
 		v.Inc.Resting = a.state == resting
 		a.inc.undisturbed = v.Running() && v.head == nil && !v.Leaving() && !v.Draining && !v.WantsCut()
@@ -119,6 +120,7 @@ func (a *localActor) factsLocked(now time.Time) *lifecycle.Facts {
 		Move:            n.table.Move(a.uid),
 		Turn:            n.table.Turn(a.uid),
 		WorkerFree:      n.table.WorkerFree(),
+		Strained:        n.table.Strained(),
 		MustShareWorker: n.table.Overdue(a.uid, now),
 		Crowded:         n.table.Crowded(),
 
@@ -182,6 +184,7 @@ func (inc *incarnation) factsLocked(f *lifecycle.Facts) *lifecycle.Incarnation {
 		Fence:            inc.rec.Fence,
 		AwaitingResponse: inc.awaitingResponse,
 		AddingTimers:     inc.addingTimers > 0,
+		AfterTimer:       inc.afterTimer,
 		AwaitingAgent:    inc.unanswered.onPort[agentPort] > 0,
 		EpochWanted:      len(inc.awaitingEpoch) > 0,
 		Working:          inc.working,
@@ -196,7 +199,6 @@ func (inc *incarnation) factsLocked(f *lifecycle.Facts) *lifecycle.Incarnation {
 	}
 	inc.progress.Describe(facts, inc.node.cfg.Registry.CatalogMark())
 	for x := range inc.exchanges {
-		facts.SettingTimers = facts.SettingTimers || x.settingTimers
 		if x.halfClosedLocked() {
 			facts.Working++
 		}
