@@ -1021,6 +1021,7 @@ components:
         received_bytes: {$ref: "#/components/schemas/Bytes"}
         sent_bytes: {$ref: "#/components/schemas/Bytes"}
         stored_bytes: {$ref: "#/components/schemas/Bytes"}
+        cold_bytes: {$ref: "#/components/schemas/Bytes"}
         last_use: {$ref: "#/components/schemas/Time"}
     TenantUsage:
       type: object
@@ -1033,6 +1034,7 @@ components:
         received_bytes: {$ref: "#/components/schemas/Bytes"}
         sent_bytes: {$ref: "#/components/schemas/Bytes"}
         stored_bytes: {$ref: "#/components/schemas/Bytes"}
+        cold_bytes: {$ref: "#/components/schemas/Bytes"}
         last_use: {$ref: "#/components/schemas/Time"}
     Quotas:
       type: object

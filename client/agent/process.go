@@ -25,6 +25,8 @@ type Command struct {
 	WaitOutput bool
 	// KeepAwake holds the actor awake for this long, so that the command runs on after Detach. The template's MaxBusy limits it.
 	KeepAwake time.Duration
+	// Job holds the actor awake until the command ends, or for MaxBusy after the latest call of the agent. An older agent ignores it.
+	Job bool
 }
 
 // Process is a command that runs. It holds the actor awake until Wait returns or it is detached.
@@ -49,7 +51,7 @@ func (c *Client) Start(ctx context.Context, cmd Command) (*Process, error) {
 	if err := checkText(texts...); err != nil {
 		return nil, err
 	}
-	req := protocol.Start{Process: cmd.Config, Tag: cmd.Tag, Stdin: &cmd.Stdin}
+	req := protocol.Start{Process: cmd.Config, Tag: cmd.Tag, Stdin: &cmd.Stdin, Job: cmd.Job}
 	if cmd.WaitOutput || cmd.KeepAwake > 0 {
 		if err := c.requireCurrent(ctx, "wait for a job's output, or keep its actor awake"); err != nil {
 			return nil, err
@@ -143,7 +145,7 @@ func (p *Process) Wait(stdout, stderr io.Writer) (End, error) {
 	}
 }
 
-// Detach leaves the process to run in the background, and to sleep with its actor. Output gives what it prints.
+// Detach leaves the process to run in the background, and to sleep with its actor unless it is a Job. Output gives what it prints.
 func (p *Process) Detach() { p.stream.release() }
 
 // KeepsOutput reports whether the actor's agent keeps the output that nobody reads. That of an old actor throws it away.
@@ -159,9 +161,12 @@ func (p *Process) control(method string, req protocol.Control) error {
 	return p.ctx.Err()
 }
 
+// inputPart is the most input that one request carries, since each has a cost of its own. The agent holds a whole part in RAM.
+const inputPart = 4 << 20
+
 // Write sends input, to a pipe or a terminal, and waits for the process to take it.
 func (p *Process) Write(data []byte) (n int, err error) {
-	for part := range slices.Chunk(data, 1<<20) {
+	for part := range slices.Chunk(data, inputPart) {
 		err = p.sendInput(part)
 		if hasCode(err, protocol.NotFound) || hasCode(err, protocol.FailedPrecondition) {
 			return n, io.ErrClosedPipe
@@ -230,7 +235,7 @@ const feedPart = 64 << 10
 // Feed writes all of r to the process, or as much as the process takes. Each request carries whatever was read from r while the
 // last one was under way. So a keystroke is sent at once, and a file is sent in large parts.
 func (p *Process) Feed(r io.Reader) error {
-	const partsAhead = 16
+	const partsAhead = inputPart/feedPart - 1
 	parts := make(chan []byte, partsAhead)
 	stop := make(chan struct{})
 	defer close(stop)
@@ -249,7 +254,9 @@ func (p *Process) Feed(r io.Reader) error {
 		}
 	}()
 	for data := range parts {
-		for range len(parts) {
+		waiting := len(parts)
+		data = slices.Grow(data, waiting*len(data))
+		for range waiting {
 			data = append(data, <-parts...)
 		}
 		if _, err := p.Write(data); err == io.ErrClosedPipe {

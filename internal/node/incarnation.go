@@ -58,6 +58,7 @@ type incarnation struct {
 	// Node.mu guards these fields.
 	activity
 	exchanges map[*exchange]struct{}
+	jobs      *jobHold // jobs is nil unless the node waits for detached commands to end.
 	// unanswered has the open requests. Those in awaitingEpoch wait for the actor's goroutine. See concurrent.go.
 	unanswered    openRequests
 	awaitingEpoch []*exchange
@@ -99,8 +100,9 @@ type incarnation struct {
 	// watchedCommit is the revision of the last commit that watchCatalog has waited for.
 	watchedCommit int64
 	// After obstacle has kept a request from being delivered, the request is tried again at dialAt.
-	obstacle string
-	dialAt   time.Time
+	obstacle   string
+	dialAt     time.Time
+	afterTimer bool // afterTimer is as in lifecycle.Incarnation.
 	// awake runs while the guest is not frozen. awakeAtHead is its reading at the cut of the latest commit.
 	awake       stopwatch
 	awakeAtHead time.Duration

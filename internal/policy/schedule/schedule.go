@@ -34,6 +34,8 @@ type State struct {
 	Settling bool
 	// QuietSince is when an awake actor last heard from outside, if it only waits and could be lowered. Otherwise it is zero.
 	QuietSince time.Time
+	// Blocked is set if the actor was stopped because it was blocked, and has no reason to run yet.
+	Blocked bool
 	// Unblocked is set if the actor was stopped because it was blocked, and now wants a worker again.
 	Unblocked bool
 	// MayMove is set if the actor will soon try another node. No guest is preempted for it, since a worker may be free there.
@@ -128,6 +130,7 @@ type Table[K comparable] struct {
 	slack          int64       // slack is how much RAM the running actors may take before another plan is needed.
 	awaitsRAM      bool        // awaitsRAM is the result of AwaitsRAM.
 	overSince      time.Time   // overSince is since when the actors have held more than the bound. It is zero while they do not.
+	strained       bool        // strained is the result of Strained.
 	passes         int         // passes counts the turns that active actors have got in a storm, since a dormant one got any.
 	claims         claims
 }
