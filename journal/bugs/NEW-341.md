@@ -17,17 +17,25 @@ because each call still waited for the save of the one before.
 Now the next call sets out as soon as the last has been delivered, under the same claim (`timer/together.go`). The actor's node delivers it during an upload, and it shares the next cut.
 It waits only for an answer that names its own timer, and is refused if that has cancelled it. We did not send all 64 at once, since a client's request would then wait behind them all.
 
-On six busy cores the last of 64 came 1.2 and 1.5 s late, after 33 saves, against 3.3 s before. There 64 plain requests in a row took 0.5 s. The rest is mostly the cuts, which stop the guest.
-To put each cut off while another call waits would remove those. We left that out: a slow job would then always hold up the save of the quick one before it.
+For 250 ms such a call also goes before the cut that the earlier answers wait for. These runs were on six busy cores, where 64 plain requests in a row took 0.5 s:
+
+| variant | how late the last of 64 came, in s | saves |
+|---|---|---|
+| each call waits for the last one's save | 3.3 | not counted |
+| each follows the last one's delivery | 1.2, 1.5 | about 33 |
+| and goes before the cut | 0.7, 0.9, 0.8 | 6 to 12 |
+
+The calls still come one at a time, so a busier machine passes the limit of 1 s.
 
 ## Test
 
     go test ./internal/daemon/timer -run TestTimersThatAreDueTogether
     go test ./internal/router -run TestCallsOfRepeatingTimersDoNotWaitForEachOthersSaves
-    sudo python3 test/scripts/testdata/clients_timers.py together 64
+    KNOWN_BUGS=fail go test ./test/scripts -run TestTimersThatAreDueTogetherFireOnTime
 
-The tests let no save end until the later calls have been delivered. The script goes by the clock. It was the marked test, and is now only run by hand.
+The first two let no save end until the later calls have been delivered. The last goes by the clock, and so keeps its mark.
 
 ## Cost
 
 Each timer's call makes up to two more reads of the registry. A crash can undo several calls, which are then made again, each by itself.
+The save of a quick call may wait for a slow one after it to begin its response.

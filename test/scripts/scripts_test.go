@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/torpor-dev/torpor/test/knownbug"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -234,6 +235,13 @@ func TestNewMachinesFoundNoSecondCluster(t *testing.T) {
 
 func TestASecondClusterDoesNotHarmTheFirst(t *testing.T) {
 	run(t, "deployed_second_cluster.py", "founded")
+}
+
+func TestTimersThatAreDueTogetherFireOnTime(t *testing.T) {
+	if knownbug.Open(t, "NEW-341") {
+		return
+	}
+	run(t, "clients_timers.py", "together", "64")
 }
 
 func TestAGuestsTimerDoesNotRunAPausedSandbox(t *testing.T) {

@@ -20,6 +20,8 @@ const (
 	resumeWorkerWait = 5 * time.Second
 	// uploadWait is how long deliveries wait for an upload that stands between them and a cut that is due.
 	uploadWait = time.Second
+	// timersGatherFor is how long the answer to a timer's call waits for further calls to share its save.
+	timersGatherFor = 250 * time.Millisecond
 	// strainedSaveDelay is how long a save that is not yet due waits for the peak of a storm to pass.
 	strainedSaveDelay = 2 * time.Second
 	// A node of fewWorkers or fewer often has them all busy, even in a quiet cluster.
@@ -189,7 +191,7 @@ func (f *Facts) WantsCut() bool {
 		return false
 	}
 	readyToLeave := f.Leaving() && f.Frozen
-	clientWaits := inc.Awaited >= inc.Epoch
+	clientWaits := inc.Awaited >= inc.Epoch && !f.gathersTimers()
 	needsRetry := inc.SaveFailed && inc.Uploading.IsZero()
 	if f.Doubted() { // One doubt may follow another, so a checkpoint that has been promised cannot wait for their end.
 		return clientWaits || needsRetry || f.checkpointDue()
@@ -200,6 +202,14 @@ func (f *Facts) WantsCut() bool {
 	// Only a saved actor can give up its RAM, or go to another node.
 	memoryWanted := f.Order == schedule.Evict || f.Order == schedule.Displace || f.Move.Lowers()
 	return f.Frozen && (memoryWanted || f.ShouldTryElsewhere())
+}
+
+// betweenTimers reports whether the first request is a timer's call that follows another.
+func (f *Facts) betweenTimers() bool { return f.Head != nil && f.Head.Timer && f.Inc.AfterTimer }
+
+// gathersTimers reports whether such a call goes before the cut that answers wait for.
+func (f *Facts) gathersTimers() bool {
+	return f.betweenTimers() && !f.Inc.SettingTimers && !f.ReachedOrSetAlarm(f.Inc.UnsavedAt.Add(timersGatherFor))
 }
 
 // ShouldCut reports whether a checkpoint begins now.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Shows two faults of timers.
 
-together N: fails if the last of N timers that are due at once is over 1 s late. It goes by the clock, so no test runs it.
+together N: fails if the last of N timers that are due at once is over 1 s late.
 paused:     fails if an E2B sandbox gets its timer's call while it is paused, or does not get it afterwards.
 """
 import json
