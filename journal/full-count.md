@@ -200,11 +200,13 @@ The curves are shallow, so more machines buy little: `remote` may miss at any si
 | Every node reads the template from a few servers | Its packs are spread over all servers, and a node's folder held 249 MiB in the end. We changed nothing |
 | `fill` sends each cold actor's two drops to every node | That is what a drop promises. It is 30,000 calls for each node, at any size. We changed nothing |
 
-We had not feared two other things, and found them by reading.
+We had not feared three other things, and found them by reading and in profiles.
 
 - **Each read of a wake sorted all the store servers,** to learn whether its pack was on this machine. That was 0.4% of a node's time among 11 servers, and the fleet's stand-in makes no such reads.
   On a busy machine, one call took 4.7 µs with 11 servers, 54 with 155 and 649 with 1,000. Without the sort it takes 0.5, 3.7 and 16 (`BenchmarkLocal`).
 - **Every node sent its calls to one member,** since all were given the members in one order. The run now gives each machine another to begin with.
+- **Up to 129 nodes each ask every store server for its status, twice a minute.** That was 7% of the nodes' time in a fleet with 155 servers.
+  Nodes that start together would all do it at one moment, so from 40 servers on the gaps vary. We did not measure what that gains.
 
 ### The registry and the catalog, on one machine
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -52,9 +53,18 @@ const (
 )
 
 func (r *repairer) keepSurveying(ctx context.Context) {
-	for wait.Sleep(ctx, r.Every) == nil {
+	for wait.Sleep(ctx, surveyGap(r.Every, len(r.store.Servers()))) == nil {
 		r.refreshView(ctx)
 	}
+}
+
+// surveyGap returns the time until the next survey, whose mean is every. Among many servers it varies.
+// Otherwise nodes that had started together would all ask every server at the same moment, and hold up the wakes of that moment.
+func surveyGap(every time.Duration, servers int) time.Duration {
+	if servers < serversPerSkip*maxSkips {
+		return every
+	}
+	return every/2 + rand.N(every)
 }
 
 // refreshView renews the view. Only nodes that have volumes need one, so at most seaweed.Volumes of them ask a server.
