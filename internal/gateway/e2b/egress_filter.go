@@ -43,10 +43,18 @@ func beyondTemplate(wanted string, reach []string) error {
 }
 
 // asEntries puts the SDK's entries in the form of AllowEgress. It leaves out those of IPv6, which a guest does not have.
+// An address such as ::ffff:192.0.2.1, which is how Node.js names a peer, is one of IPv4.
 func asEntries(given []string) (entries []string) {
 	for _, entry := range given {
 		addr, _ := netip.ParseAddr(entry)
+		if addr.Is4In6() {
+			addr = addr.Unmap()
+			entry = addr.String()
+		}
 		if prefix, err := netip.ParsePrefix(entry); err == nil {
+			if prefix.Masked().Addr().Is4In6() {
+				prefix = netip.PrefixFrom(prefix.Addr().Unmap(), prefix.Bits()-96)
+			}
 			addr = prefix.Addr()
 			entry = prefix.Masked().String()
 		}
