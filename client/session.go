@@ -59,6 +59,9 @@ func (e *RollbackError) Unwrap() error { return e.Err }
 
 // Undid reports whether the request that got this answer is among those lost.
 func (e *RollbackError) Undid(answer *Response) bool {
+	if len(e.Restores) > 0 && answer.Number("Torpor-Rollbacks") > e.Rollbacks {
+		return true // The cluster that answered had gone further than the restore could know.
+	}
 	seq := answer.Number("Torpor-Seq")
 	if slices.ContainsFunc(e.Restores, func(r Restore) bool { return r.Undid(seq) }) {
 		return true

@@ -30,7 +30,9 @@ We looked for a way to leave an idle actor's count of rollbacks alone, and there
 So the count always rises, and the open range has moved from `lost` to `restores`. A client that reads only `lost` still sees the count rise.
 
 A rebuild's leap was not enough either. Two restores of one backup would both give 10¹², and a client of the first would not notice the second.
-A note in the destination would need it to be writable. So the leap has the backup's age added, in milliseconds. Two restores are told apart unless their clocks read the same millisecond.
+We first added the backup's age to one generation. But an original that was rebuilt twice after its backup was then ahead: the count fell, and `Undid` missed undone requests.
+So a restore skips 64 generations beyond every backup in the destination, and one for each week since, and adds the time within the week.
+A note of each restore in the destination would also cover a restored cluster's own rebuilds. But nightly drills would then use up the 8,190 generations in months.
 
 ## No call in the API
 

@@ -59,12 +59,9 @@ func (c Change) Named(count *Contents) (*Named, error) {
 var ofTheOriginal = []string{storePrefix, usedStorePrefix, gapPrefix, aheadPrefix, logPrefix, coldPrefix}
 
 // Restoring returns what turns each key of a backup into that of a catalog from which a new cluster can be rebuilt.
-// It returns a deletion for a key that is left out. generation is that of the registry which was backed up.
-func Restoring(generation uint64, backup, now time.Time) func(Change) (Change, error) {
-	// The cluster may have been rebuilt since, or restored from this backup before, and a client may have seen its counters.
-	// The backup's age keeps this restore's apart from those.
-	age := uint64(min(max(now.Sub(backup).Milliseconds(), 1), GenerationSpan/2))
-	rules := rebuildRules{floor: generation*GenerationSpan + age, now: now, logs: newOldLogs(), backup: backup}
+// It returns a deletion for a key that is left out. floor is where each actor's counters go on.
+func Restoring(floor uint64, backup, now time.Time) func(Change) (Change, error) {
+	rules := rebuildRules{floor: floor, now: now, logs: newOldLogs(), backup: backup}
 	return func(c Change) (Change, error) {
 		if slices.ContainsFunc(ofTheOriginal, func(prefix string) bool { return strings.HasPrefix(c.Key, prefix) }) {
 			return Change{Deleted: true}, nil

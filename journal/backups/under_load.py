@@ -44,7 +44,7 @@ def show_latencies(report: pathlib.Path, windows: list[Window]) -> None:
 
 def restore(top: pathlib.Path, before: dict[str, int]) -> None:
     new = top / "new"
-    torpor("backup", "restore", top / "whole", "--dir", new, "--secret-file", top / "old/secret")
+    torpor("backup", "restore", top / "whole", "--dir", new, "--secret-file", top / "secret")
     with subprocess.Popen([TORPOR, "up", "--dir", new, "--deny-egress", "0.0.0.0/0,::/0"], stderr=subprocess.DEVNULL) as up:
         try:
             while up.poll() is None and not (new / "cluster.json").exists():
@@ -91,9 +91,12 @@ def main(top: pathlib.Path, rates: str, workload: str, *flags: str) -> None:
             time.sleep(windows[-1][1] - start)
     assert bench.returncode == 0, progress.read_text()[-1000:]
     print("backups:", *(f"{rate} {end - start:.1f} s," for start, end, rate in windows))
-    restore(top, before)
     if workload == "packed":
         show_latencies(report, [(0, 10, "the first 10 s"), *windows])
+    (top / "old/secret").rename(top / "secret")
+    for spent in ("old", "next"):
+        shutil.rmtree(top / spent, ignore_errors=True)  # The restore needs the room.
+    restore(top, before)
 
 
 with tempfile.TemporaryDirectory(dir="/var/tmp") as folder:

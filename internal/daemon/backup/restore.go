@@ -20,8 +20,12 @@ var ErrHasCluster = errors.New("the store has a cluster already: a restore needs
 // Restore fills an empty store from a backup, so that an empty registry can be rebuilt from that store.
 // It goes on past checkpoints that are damaged, and says which those are. If it is interrupted, it can be run again.
 func (d Destination) Restore(ctx context.Context, s Summary, to store.ObjectStore, p *Progress) (damaged []string, _ error) {
+	others, _ := d.List(ctx) // A summary that cannot be read must not stop the restore of another backup.
+	now := time.Now()
+	floor := floorAfter(append(others, s), now)
+	s.Generation = floor / registry.GenerationSpan // The first start begins the next one, which has the floor.
 	keys := func(ctx context.Context, each func(registry.Change) error) error {
-		restore := registry.Restoring(s.Generation, s.Began, time.Now())
+		restore := registry.Restoring(floor, s.Began, now)
 		return d.catalog().Pages(s.Pages)(ctx, func(c registry.Change) error {
 			c, err := restore(c)
 			if err != nil || c.Deleted {
