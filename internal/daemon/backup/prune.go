@@ -31,10 +31,11 @@ func (d Destination) Prune(ctx context.Context, keep int, p *Progress) (Pruned, 
 		return pruned, err
 	}
 	defer endTurn()
-	unneeded, err := d.stock(ctx)
+	stock, err := d.stock(ctx)
 	if err != nil {
 		return pruned, err
 	}
+	unneeded := maps.Clone(stock)
 	maps.DeleteFunc(unneeded, func(id actor.PackID, _ bool) bool {
 		return store.IsObject(id) && store.ObjectIn(id).Kind != store.KindPart
 	})
@@ -49,10 +50,16 @@ func (d Destination) Prune(ctx context.Context, keep int, p *Progress) (Pruned, 
 			pruned.Backups = append(pruned.Backups, s.Name)
 			continue
 		}
-		if err := d.spare(ctx, s, unneeded, p); err != nil {
+		whole := len(s.Damaged) == 0
+		err := d.eachNeeded(ctx, s, p, func(id actor.PackID) {
+			delete(unneeded, id)
+			_, there := stock[id]
+			whole = whole && there
+		})
+		if err != nil {
 			return Pruned{}, err
 		}
-		if len(s.Damaged) == 0 {
+		if whole {
 			keep--
 		}
 	}
@@ -64,10 +71,10 @@ func (d Destination) Prune(ctx context.Context, keep int, p *Progress) (Pruned, 
 	return pruned, d.delete(ctx, slices.Collect(maps.Keys(unneeded)))
 }
 
-// spare takes what a backup needs out of unneeded.
-func (d Destination) spare(ctx context.Context, s Summary, unneeded map[actor.PackID]bool, p *Progress) error {
+// eachNeeded calls needs, one at a time, for each pack that a backup needs.
+func (d Destination) eachNeeded(ctx context.Context, s Summary, p *Progress, needs func(actor.PackID)) error {
 	for _, number := range s.Pages {
-		delete(unneeded, store.Object{Kind: store.KindPart, Number: number}.ID())
+		needs(store.Object{Kind: store.KindPart, Number: number}.ID())
 	}
 	all, _, err := d.checkpoints(ctx, s)
 	if err != nil {
@@ -85,7 +92,7 @@ func (d Destination) spare(ctx context.Context, s Summary, unneeded map[actor.Pa
 		mu.Lock()
 		defer mu.Unlock()
 		for _, id := range packs {
-			delete(unneeded, id)
+			needs(id)
 		}
 		return nil
 	})
