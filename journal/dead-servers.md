@@ -4,7 +4,7 @@
 
 `store retire` and `store check` read the whole store in one process, which works out at 80 days for 2,000,000 actors.
 Until an operator had retired every dead server, no read could say "not found", and the collector needs that answer.
-Now the nodes share a check, a retirement reads only its server's groups, and the cluster retires a dead server in three steps, of which two can be undone.
+Now the nodes share a check, a retirement reads in full only its server's groups, and the cluster retires a dead server in three steps, of which two can be undone.
 
     go test ./internal/daemon/upkeep
     make test-many-servers
@@ -33,10 +33,11 @@ The reviewers [say](mirrors.md) that no pack which can be seen lacks copies. Tha
 
 - Every head's manifest is read, since a fork has packs of other owners. We first meant to choose actors by their own groups, which would have missed those.
 - A pack is read in full if the server is among the first six of its order. That is 0.6% of the store, with 1,000 servers.
-- A pack elsewhere can be hidden only if all three of its servers are down, leaving, or not yet filled. If three servers are, one byte of every other pack is read too.
+- One byte of every other pack is read, to show that it is not hidden. That is 280,000 small reads for each of 1,000 nodes.
 
-For the same reason a start counts as filled while others are down only if fewer than three servers are in doubt.
-One case is weaker than before. A server may run on an empty folder while its real disk has the last copy of a pack from outside its groups. Once it counts as filled, an operator can retire it with no warning.
+At first we left that last step out unless three servers were down, leaving or not yet filled, since fewer cannot hide a pack. That was wrong.
+A server whose disk is not mounted comes to count as filled, and could then be retired with the last copy of a pack from outside its groups.
+The count of three still decides whether a start is taken for filled while others are down.
 
 ## Sharing a check
 
@@ -47,7 +48,7 @@ One case is weaker than before. A server may run on an empty folder while its re
 | **Parts are dealt out by number, and only results are written** | Chosen. The command takes any part that has no result, so it needs no node at all. |
 
 A result names only the actors that failed, and the leader checks those again. So a node that is cut off raises no false alarm, and a proof that fails is tried again on those actors alone.
-At 64 MiB/s a node, a whole check of 1.15 PB on 1,000 nodes works out at 19 hours, and a retirement's at 7 minutes.
+At 64 MiB/s a node, a whole check of 1.15 PB on 1,000 nodes works out at 19 hours, and the full reads of a retirement at 7 minutes.
 
 ## What it does not do
 

@@ -87,7 +87,7 @@ type Leader struct {
 // NameOf returns the name under which a check is shared.
 func NameOf(c registry.SharedCheck) string {
 	sum := sha256.New()
-	fmt.Fprintln(sum, c.Store, c.Want, c.FindRest)
+	fmt.Fprintln(sum, c.Store, c.Want)
 	for _, s := range c.Leaving {
 		fmt.Fprintln(sum, s.Name, s.Retirement, s.Relieved)
 	}

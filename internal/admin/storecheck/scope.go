@@ -22,7 +22,7 @@ func Groups(pick func(seaweed.Group) bool) []byte {
 	return bits
 }
 
-// scoped is a store in which only the packs of a check's groups are read. The others pass for whole.
+// scoped is a store in which only the packs of a check's groups are read. The others pass for whole if they can be found.
 type scoped struct {
 	store.Counter
 	check registry.SharedCheck
@@ -38,11 +38,9 @@ func (s scoped) Copies(ctx context.Context, id actor.PackID, check func([]byte) 
 	if !s.leavesOut(id) {
 		return s.Counter.Copies(ctx, id, check)
 	}
-	if s.check.FindRest {
-		// With a check of our own, the server reads only this one byte.
-		if _, err := s.Read(ctx, id, 0, 1, func([]byte) error { return nil }); err != nil {
-			return 0, fmt.Errorf("look for pack %s: %w", id, err)
-		}
+	// With a check of our own, the server reads only this one byte.
+	if _, err := s.Read(ctx, id, 0, 1, func([]byte) error { return nil }); err != nil {
+		return 0, fmt.Errorf("look for pack %s: %w", id, err)
 	}
 	return s.check.Want, nil
 }

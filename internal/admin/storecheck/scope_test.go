@@ -17,17 +17,15 @@ func TestAPackOfAnotherGroupIsOnlyLookedFor(t *testing.T) {
 	must(0, st.Put(ctx, own, []byte("own")))
 	must(0, st.Put(ctx, other, []byte("other")))
 	s := scoped{st, registry.SharedCheck{Want: 1, Groups: Groups(func(g seaweed.Group) bool { return g == seaweed.GroupOfPack(own) })}}
-	for _, s.check.FindRest = range []bool{false, true} {
-		read := ""
-		note := func(data []byte) error {
-			read += string(data)
-			return nil
-		}
-		if must(s.Copies(ctx, own, note)) != 1 || must(s.Copies(ctx, other, note)) != 1 || read != "own" {
-			t.Errorf("the check read %q", read)
-		}
-		if _, err := s.Copies(ctx, pack(3), note); (err != nil) != s.check.FindRest {
-			t.Errorf("with FindRest %v, a missing pack gave %v", s.check.FindRest, err)
-		}
+	read := ""
+	note := func(data []byte) error {
+		read += string(data)
+		return nil
+	}
+	if must(s.Copies(ctx, own, note)) != 1 || must(s.Copies(ctx, other, note)) != 1 || read != "own" {
+		t.Errorf("the check read %q", read)
+	}
+	if _, err := s.Copies(ctx, pack(3), note); err == nil {
+		t.Error("a missing pack passed")
 	}
 }

@@ -23,7 +23,7 @@ import (
 //
 //  1. No pack that can be seen lacks copies on the servers that stay. The reviewers know that.
 //  2. No pack that a head or a template names is hidden, with its only copies on servers that cannot be seen. The packs of the
-//     server's own groups are read in full from the others. The rest are looked for too, if enough servers are in doubt to hide one.
+//     server's own groups are read in full from the others. The rest need only be found there, since the first step has counted their copies.
 
 // A Retirement is the wait until some retiring servers are not needed.
 type Retirement struct {
@@ -80,7 +80,7 @@ func (r *Retirement) Await(ctx context.Context) error {
 		}
 		standsStill := time.Since(movedAt) > stalled && r.Servers[0].Abandoned == 0
 		if began := time.Now(); (unneeded || standsStill) && began.After(nextProof) {
-			err := r.prove(ctx, departure, unneeded)
+			err := r.prove(ctx)
 			if err == nil {
 				return nil
 			}
@@ -108,16 +108,11 @@ func (r *Retirement) checkStillRetiring(ctx context.Context) error {
 	return err
 }
 
-// prove checks the servers' groups on those that are up and staying. unneeded says whether the first step has passed.
-// If it has not, nothing is known of the other groups, and so their packs are looked for.
-func (r *Retirement) prove(ctx context.Context, departure *repair.Departure, unneeded bool) error {
-	filled, err := r.Registry.FilledStarts(ctx)
-	if err != nil {
-		return err
-	}
+// prove checks the servers' groups on those that are up and staying, and looks there for every other pack.
+func (r *Retirement) prove(ctx context.Context) error {
 	others := OpenStaying(ctx, r.Census.Store, r.Servers, r.Keys)
 	defer others.Close()
-	check := registry.SharedCheck{Want: replica.Copies, Leaving: r.Servers, FindRest: !unneeded || departure.MayHidePacks(ctx, filled)}
+	check := registry.SharedCheck{Want: replica.Copies, Leaving: r.Servers}
 	if r.groups == nil {
 		r.groups = r.groupsAmong(others.Servers())
 	}

@@ -16,8 +16,7 @@ type Departure struct {
 	Census *Census
 	Names  []string
 
-	short   shortfall
-	unheard []string // unheard is from the latest answer.
+	short shortfall
 }
 
 // Remaining returns how many packs stand in the way of removing the servers. If those are up, these are their packs that lack
@@ -41,7 +40,6 @@ func (d *Departure) Remaining(ctx context.Context) (packs int, err error) {
 	if known {
 		q.HeldBy = d.Names
 		short, err := d.Census.take(ctx, servers, q)
-		d.unheard = short.Unheard
 		if err != nil || len(among(among(servers, d.Names), short.Unheard)) == 0 {
 			d.short = shortfall{}
 			return short.Packs(), err
@@ -55,7 +53,6 @@ func (d *Departure) Remaining(ctx context.Context) (packs int, err error) {
 	if !short.Any {
 		return 0, errors.New("the other servers hold nothing, so it may have the only copy of anything")
 	}
-	d.unheard = short.Unheard
 	if packs = d.short.narrow(short); packs == 0 {
 		d.short = shortfall{}
 	}
@@ -79,18 +76,6 @@ func (d *Departure) held(ctx context.Context, servers replica.Servers) (held int
 		known = known && open && s.Filling == ""
 	}
 	return held, known, nil
-}
-
-// MayHidePacks reports whether so many servers are leaving, down or unfilled that Remaining may not have seen some pack at all.
-// filled has the starts that have been made up for.
-func (d *Departure) MayHidePacks(ctx context.Context, filled actor.StoreStarts) bool {
-	servers := d.Census.Store.Servers()
-	starts := startsOf(ctx, servers)
-	for _, s := range among(servers, slices.Concat(d.Names, d.unheard)) {
-		delete(starts, s.Addr)
-	}
-	ignored := len(d.Names) - len(among(servers, d.Names))
-	return ignored+inDoubt(servers, starts, filled) >= replica.Copies
 }
 
 // packs returns how many packs the server holds. That is known only if all of its volumes are open.
