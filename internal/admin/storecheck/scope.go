@@ -28,13 +28,19 @@ type scoped struct {
 	check registry.SharedCheck
 }
 
+// needsNoServer reports whether the check is a retirement's, and the pack is in the cold tier.
+func (s scoped) needsNoServer(id actor.PackID) bool { return len(s.check.Leaving) > 0 && id.IsCold() }
+
 func (s scoped) leavesOut(id actor.PackID) bool {
 	group := seaweed.GroupOfPack(id)
-	return len(s.check.Groups) > 0 && s.check.Groups[group/8]&(1<<(group%8)) == 0
+	return s.needsNoServer(id) || len(s.check.Groups) > 0 && s.check.Groups[group/8]&(1<<(group%8)) == 0
 }
 
 // Copies implements store.Counter.
 func (s scoped) Copies(ctx context.Context, id actor.PackID, check func([]byte) error) (int, error) {
+	if s.needsNoServer(id) {
+		return s.check.Want, nil
+	}
 	if !s.leavesOut(id) {
 		return s.Counter.Copies(ctx, id, check)
 	}

@@ -28,4 +28,8 @@ func TestAPackOfAnotherGroupIsOnlyLookedFor(t *testing.T) {
 	if _, err := s.Copies(ctx, pack(3), note); err == nil {
 		t.Error("a missing pack passed")
 	}
+	s.check.Leaving = []actor.StoreServer{{Name: "a"}}
+	if _, err := s.Copies(ctx, actor.PackID{N: actor.FirstColdPack}, note); err != nil {
+		t.Errorf("a retirement has looked in the cold tier: %v", err)
+	}
 }

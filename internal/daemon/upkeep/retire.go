@@ -23,7 +23,7 @@ import (
 //
 //  1. No pack that can be seen lacks copies on the servers that stay. The reviewers know that.
 //  2. No pack that a head or a template names is hidden, with its only copies on servers that cannot be seen. The packs of the
-//     server's own groups are read in full from the others. The rest need only be found there, since the first step has counted their copies.
+//     server's own groups are read in full from the others. The rest need only be found there.
 
 // A Retirement is the wait until some retiring servers are not needed.
 type Retirement struct {
