@@ -47,7 +47,7 @@ func (d *daemon) keepPlace(context.Context) error {
 	ctx, started := d.watching(d.lifetime)
 	started()
 	go func() {
-		for wait.Sleep(ctx, checkPlaceEvery) == nil {
+		for wait.Tick(ctx, checkPlaceEvery) == nil {
 			if err := d.checkPlace(); err != nil && ctx.Err() == nil {
 				d.registry.Disown(err)
 				return

@@ -47,7 +47,7 @@ func (w *Writer) written() int64 {
 // finishes a snapshot even if another has taken over, or a long one might never end.
 func (w *Writer) maintain(ctx context.Context) error {
 	u := &maintenance{Writer: w}
-	for wait.Sleep(ctx, maintainEvery) == nil {
+	for wait.Tick(ctx, maintainEvery) == nil {
 		if w.checkedTerms.Load() == 0 {
 			u.verified = time.Time{}
 			w.Stats.Broken.Store(false) // The next writer finds that out for itself.

@@ -14,7 +14,7 @@ func (w *Writer) tendServers(ctx context.Context) {
 		return
 	}
 	mover := replica.Mover{Store: servers}
-	for failing := false; wait.Sleep(ctx, maintainEvery) == nil; {
+	for failing := false; wait.Tick(ctx, maintainEvery) == nil; {
 		if w.checkedTerms.Load() == 0 {
 			mover = replica.Mover{Store: servers} // What it knew of the servers is old by the next term.
 			continue

@@ -1,8 +1,11 @@
 package catalog
 
 import (
+	"context"
 	"slices"
 	"time"
+
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 // closeStandbys is the most nodes that read the writer's state at each standbyTick. If all who wait did, a late mark
@@ -27,6 +30,15 @@ func (w *Writer) vigil(claimedAt time.Time) (awaited time.Duration, closely bool
 		return 0, true
 	}
 	return time.Since(claimedAt), true
+}
+
+// awaitNextLook spares a node that does not watch closely most of its ticks.
+func (w *Writer) awaitNextLook(ctx context.Context) {
+	if nodes := w.nodes(); len(nodes) > closeStandbys && !isCloseStandby(nodes, w.Node) {
+		wait.Tick(ctx, standbyRead/4)
+	} else {
+		wait.Sleep(ctx, standbyTick)
+	}
 }
 
 // isCloseStandby picks nodes from all over the sorted list, since neighbours there may share a machine or a rack.

@@ -30,6 +30,8 @@ const (
 	// Every node reads the registry for that at each standbyRead, and some at each standbyTick. See standbys.go.
 	standbyTick = 50 * time.Millisecond
 	standbyRead = time.Second
+	// In a large cluster the reads are rarer, so that all the nodes together make 200 a second.
+	standbyReadPerNode = 5 * time.Millisecond
 	// A node that the store has refused waits refusedDelay longer than an idle one, which may be two reads late.
 	refusedDelay = 3 * standbyRead
 	// handOverTimeout is how long a node that stops tries to record its last changes.
@@ -208,9 +210,9 @@ func (w *Writer) standBy(ctx context.Context, terms *sync.WaitGroup, fail func(e
 		progressAt time.Time // progressAt is when last.Progress was first seen.
 		claimedAt  time.Time // claimedAt is when a claim was first seen to wait since then, or zero.
 	)
-	for ; ctx.Err() == nil; wait.Sleep(ctx, standbyTick) {
+	for ; ctx.Err() == nil; w.awaitNextLook(ctx) {
 		awaited, closely := w.vigil(claimedAt)
-		if w.abstains() || !closely && time.Since(lastRead) < standbyRead {
+		if w.abstains() || !closely && time.Since(lastRead) < max(standbyRead, w.perNode(standbyReadPerNode)) {
 			continue
 		}
 		lastRead = time.Now()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 // A deletion cannot be undone, so a timer that deletes an actor must be due twice over: by the wall clock
@@ -52,15 +53,8 @@ func (c *counter) advance(clock registry.Clock, alone bool, wall time.Time) regi
 func (c Config) keepClock(ctx context.Context) {
 	own := counter{self: c.Self}
 	var lull registry.Lull
-	tick := time.NewTicker(countEvery)
-	defer tick.Stop()
 	last := time.Now()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-tick.C:
-		}
+	for wait.Tick(ctx, countEvery) == nil {
 		step := min(time.Since(last), maxStep)
 		last = time.Now()
 

@@ -81,14 +81,7 @@ func Run(ctx context.Context, c Config) {
 
 	slots := make(chan struct{}, maxFiring)
 	var lull registry.Lull
-	tick := time.NewTicker(pollEvery)
-	defer tick.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-tick.C:
-		}
+	for wait.Tick(ctx, pollEvery) == nil {
 		shares := sharesOf(c.Self, c.Nodes())
 		if len(shares) == 0 || lull.NoTimerIsDue(ctx, c.Registry, shares) {
 			continue

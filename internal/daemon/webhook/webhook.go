@@ -80,7 +80,7 @@ func Run(ctx context.Context, c Config) {
 	var serving sync.WaitGroup
 	defer serving.Wait()
 	var served sync.Map // served has the ids of the webhooks that a goroutine is delivering to. So a slow one holds up no other.
-	for wait.Sleep(ctx, pollEvery) == nil {
+	for wait.Tick(ctx, pollEvery) == nil {
 		if !c.Leads() || c.accountWith(func(*registry.Hook) bool { return true }).Hook == nil {
 			continue
 		}

@@ -42,7 +42,6 @@ const (
 
 // acceptLifelines has s send pulses down each lifeline until the other end closes it, or s shuts down.
 func acceptLifelines(s *http.Server, lease time.Duration) {
-	origin := time.Now()
 	serving, shutDown := context.WithCancel(context.Background())
 	s.RegisterOnShutdown(shutDown)
 	hold := func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
@@ -51,7 +50,7 @@ func acceptLifelines(s *http.Server, lease time.Duration) {
 		context.AfterFunc(holding, func() { conn.Close() })
 		// These bytes also say that the whole handshake has been read. A socket that is closed with unread bytes sends no FIN.
 		if _, err := conn.Write(portOf(conn.RemoteAddr())); err == nil {
-			go sendPulses(holding, conn, origin, lease)
+			go sendPulses(holding, conn, lease)
 			_, _ = io.Copy(io.Discard, conn)
 		}
 	}

@@ -41,10 +41,9 @@ func ownPulse() byte {
 	return pulseCalm
 }
 
-// sendPulses returns when ctx ends or a write fails. All lines with the same origin pulse together, so that the node wakes once for them.
-func sendPulses(ctx context.Context, line io.Writer, origin time.Time, lease time.Duration) {
-	period := lease / pulsesPerLease
-	for wait.Sleep(ctx, period-time.Since(origin)%period) == nil {
+// sendPulses returns when ctx ends or a write fails.
+func sendPulses(ctx context.Context, line io.Writer, lease time.Duration) {
+	for wait.Tick(ctx, lease/pulsesPerLease) == nil {
 		if _, err := line.Write([]byte{ownPulse()}); err != nil {
 			return
 		}

@@ -67,8 +67,9 @@ func TestANodePulsesAtAFixedPace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		line, node := io.Pipe()
 		defer line.Close()
+		go sendPulses(t.Context(), node, time.Minute)
+		line.Read(make([]byte, 1))
 		began := time.Now()
-		go sendPulses(t.Context(), node, began, time.Minute)
 		if _, err := io.ReadFull(line, make([]byte, pulsesPerLease)); err != nil || time.Since(began) != time.Minute {
 			t.Errorf("a lease's pulses took %v: %v", time.Since(began), err)
 		}
