@@ -85,6 +85,7 @@ func (d *daemon) startStore(ctx context.Context) (err error) {
 	copies := replica.New(d.Keys, d.Machine, d.Log)
 	copies.Lister = d.registry.Stores
 	copies.Staying = d.registry.StoresStay
+	copies.Nodes = d.registry.NodeCount
 	copies.ShortCircuit = d.DirectReads
 	copies.Warm = &d.warm
 	// Only transfers to store servers are prioritized. A folder's or a bucket's delays

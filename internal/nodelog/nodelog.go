@@ -16,7 +16,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/nodelog/wire"
@@ -69,6 +71,8 @@ type Cluster struct {
 	Anchors []Place
 	// Lone is set for a node that stands alone on a folder, whose log has one keeper.
 	Lone bool
+	// Nodes is how many nodes share these places.
+	Nodes int
 }
 
 // Log describes one log. It never changes, and is stored as JSON.
@@ -151,4 +155,15 @@ func (c *Client) Sweep(ctx context.Context, at Log, inUse func(ctx context.Conte
 		}
 	}
 	return ctx.Err()
+}
+
+// RetryPause returns how long a node should wait before it asks again for places that it could not have. Every node lacks them at once,
+// and each try costs up to a dozen handshakes. So the pause is a second, or else what keeps the whole cluster to 100 tries a second.
+func (c *Client) RetryPause() time.Duration {
+	const perNode = 10 * time.Millisecond
+	mean := time.Duration(c.cfg.Cluster().Nodes) * perNode
+	if mean <= time.Second {
+		return time.Second
+	}
+	return time.Second + rand.N(2*(mean-time.Second))
 }

@@ -12,7 +12,7 @@ import (
 // A writer counts its own ticks and not the time, so that it blames no keeper for a stall of its own process. These are judgements.
 const (
 	tick = 200 * time.Millisecond
-	// idleTick is the tick while nothing has been sent. It is also how often better places are looked for.
+	// idleTick is the tick while nothing has been sent.
 	idleTick = time.Second
 	// wornTicks is how long a check may go unanswered before the node looks for other keepers. The copy still counts meanwhile.
 	wornTicks = 4
@@ -33,7 +33,7 @@ type stall struct {
 // watch fails the copies that have stopped answering, and looks out for better places, until ctx ends.
 func (w *Writer) watch(ctx context.Context) {
 	stalls := make([]stall, len(w.copies))
-	looked := time.Now()
+	lookAt := time.Now().Add(w.client.RetryPause())
 	for pause := tick; wait.Sleep(ctx, pause) == nil; {
 		pause = idleTick
 		for i, c := range w.copies {
@@ -52,9 +52,9 @@ func (w *Writer) watch(ctx context.Context) {
 			}
 		}
 		w.sendAll()
-		if time.Since(looked) >= idleTick {
+		if time.Since(lookAt) >= 0 {
 			w.lookForBetter(ctx)
-			looked = time.Now()
+			lookAt = time.Now().Add(w.client.RetryPause())
 		}
 	}
 }

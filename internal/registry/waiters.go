@@ -25,9 +25,12 @@ const (
 	holdPerNode = time.Millisecond
 )
 
+// NodeCount returns how many nodes had a lease when WatchNodes last heard. It is zero if nothing watches them.
+func (r *Registry) NodeCount() int { return int(r.nodeCount.Load()) }
+
 // holdLimit returns the longest that one hold may last.
 func (r *Registry) holdLimit() time.Duration {
-	return max(leastHold, holdPerNode*time.Duration(r.nodeCount.Load()))
+	return max(leastHold, holdPerNode*time.Duration(r.NodeCount()))
 }
 
 // addWaiter has the client work towards revision until remove is called.

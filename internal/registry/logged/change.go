@@ -3,6 +3,7 @@ package logged
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -17,7 +18,7 @@ import (
 const (
 	// A log is changed once it has grown by leastGrowth, and to twice what was carried into it. So an idle node keeps its log.
 	leastGrowth = 256 << 10
-	// lookEvery is how often a log's length is looked at, and how soon a node that could not get a log tries again.
+	// lookEvery is how often a log's length is looked at.
 	lookEvery = time.Second
 	// openTimeout bounds the wait for a new log. Requests may be waiting too, and the registry can serve them.
 	openTimeout = 1500 * time.Millisecond
@@ -25,6 +26,11 @@ const (
 	lastCheckTimeout = 500 * time.Millisecond
 	// retryAfter is the least time between two changes, and between two tries of a step of one.
 	retryAfter = 50 * time.Millisecond
+	// A keeper's death wears many logs at once. Beyond crowd nodes, their changes are spread over spreadPerNode for each node.
+	crowd         = 100
+	spreadPerNode = 10 * time.Millisecond
+	// A log that is kept for want of a better one is checked at each checkWornEvery.
+	checkWornEvery = 250 * time.Millisecond
 )
 
 // Run keeps the node on a sound log, or on the registry while it can have none, until ctx ends.
@@ -60,8 +66,9 @@ func (r *Registry) Run(ctx context.Context, tried func()) {
 		explained = current == nil
 		if err == nil {
 			awaitWear(ctx, current)
+			r.awaitTurn(ctx, current)
 		} else {
-			_ = wait.Sleep(ctx, lookEvery)
+			r.awaitRetry(ctx, current)
 		}
 	}
 }
@@ -96,6 +103,31 @@ func awaitWear(ctx context.Context, w *nodelog.Writer) {
 		case <-ctx.Done():
 			return
 		}
+	}
+}
+
+// awaitTurn returns when this node may replace a log that is worn.
+func (r *Registry) awaitTurn(ctx context.Context, worn *nodelog.Writer) {
+	if beyond := r.NodeCount() - crowd; beyond > 0 {
+		keepWhileOpen(ctx, worn, rand.N(time.Duration(beyond)*spreadPerNode))
+	}
+}
+
+// awaitRetry returns when a node that could not get a new log should try again. current is nil if the node has no log.
+func (r *Registry) awaitRetry(ctx context.Context, current *nodelog.Writer) {
+	pause := r.cfg.Keepers.RetryPause()
+	if current == nil {
+		_ = wait.Sleep(ctx, pause)
+		return
+	}
+	_ = wait.Sleep(ctx, lookEvery)
+	keepWhileOpen(ctx, current, pause-lookEvery)
+}
+
+// keepWhileOpen waits for about d, unless the log fails, since requests then wait for the next.
+func keepWhileOpen(ctx context.Context, w *nodelog.Writer, d time.Duration) {
+	for until := time.Now().Add(d); time.Now().Before(until) && ctx.Err() == nil && isOpen(ctx, w); {
+		_ = wait.Tick(ctx, checkWornEvery)
 	}
 }
 

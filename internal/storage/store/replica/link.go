@@ -26,6 +26,11 @@ const (
 
 	// tick is how often the calls in progress are looked at.
 	tick = 25 * time.Millisecond
+
+	// Each ping of a silent server needs a new connection. So in a large cluster they grow rarer than
+	// pingEvery as the silence lasts, until all the nodes together send that server 250 a second.
+	pingEvery   = 10 * tick
+	pingPerNode = 4 * time.Millisecond
 )
 
 var errSilent = errors.New("the server does not answer")
@@ -37,6 +42,8 @@ type link struct {
 	life context.Context // life ends when the link is closed.
 	end  context.CancelFunc
 	room *room
+	// nodes is Store.Nodes.
+	nodes func() int
 	// failedObject is set if the last put of an object failed.
 	failedObject atomic.Bool
 	// trailing counts the writes that go on after their puts have returned.
@@ -53,8 +60,8 @@ type link struct {
 	latency   time.Duration // latency is a moving average of the time that reads take.
 }
 
-func newLink(client *seaweed.Client, log *slog.Logger) *link {
-	l := &link{Client: client, log: log}
+func newLink(client *seaweed.Client, nodes func() int, log *slog.Logger) *link {
+	l := &link{Client: client, nodes: nodes, log: log}
 	l.life, l.end = context.WithCancel(context.Background())
 	l.room = &room{status: client.Status, life: l.life, log: log, measuring: make(chan struct{}, 1)}
 	return l
@@ -148,6 +155,8 @@ func (l *link) noteLocked(ctx context.Context, err error) {
 func (l *link) watch() {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
+	step := tick
+	var pingAt time.Duration // pingAt is the value of quiet at which the next ping is due.
 	for l.life.Err() == nil {
 		<-ticker.C
 		l.mu.Lock()
@@ -157,16 +166,30 @@ func (l *link) watch() {
 			l.mu.Unlock()
 			return
 		}
-		l.quiet += tick
+		if l.quiet == 0 {
+			step, pingAt = tick, pingAfter
+			ticker.Reset(step)
+		}
+		l.quiet += step
 		if l.quiet == silentAfter && !l.broken {
 			l.log.Warn("a store server is silent")
 		}
 		// Pings overlap, in case one is stuck on a connection that has lost packets.
-		if l.quiet%(10*tick) == pingAfter {
+		if l.quiet >= pingAt {
+			pingAt = l.quiet + pingPause(l.quiet, l.nodes())
 			go l.ping()
+			if l.quiet >= giveUpAfter { // Nothing but the pings depends on the count from here on.
+				step = pingEvery
+				ticker.Reset(step)
+			}
 		}
 		l.mu.Unlock()
 	}
+}
+
+// pingPause returns the time between two pings of a server that has been quiet for so long.
+func pingPause(quiet time.Duration, nodes int) time.Duration {
+	return max(pingEvery, min(quiet, time.Duration(nodes)*pingPerNode))
 }
 
 func (l *link) ping() {

@@ -42,6 +42,8 @@ type Store struct {
 	// Staying, if set before the first use, reports whether the servers are all listed as of now, and none is retiring.
 	// It is asked after each put of a pack, which is repeated until that is true of the servers that took it.
 	Staying func(context.Context, []actor.StoreServer) (bool, error)
+	// Nodes, if set before SetServers, returns how many nodes use the servers.
+	Nodes func() int
 	// ShortCircuit, if set before SetServers, lets Read take a range that it can check straight
 	// from the files of a server on this machine. Such a read says nothing of that server's health.
 	ShortCircuit bool
@@ -73,6 +75,7 @@ type Store struct {
 // New returns a store with no servers yet. machine is where this process runs.
 func New(keys *trust.Keys, machine string, log *slog.Logger) *Store {
 	s := &Store{Warm: new(pagecache.Budget), keys: keys, machine: machine, log: log, needsRepair: make(chan actor.PackID, 256)}
+	s.Nodes = func() int { return 1 }
 	s.servers.Store(new(Servers))
 	s.layout.Store(new(layout))
 	return s
@@ -104,7 +107,7 @@ func (s *Store) SetServers(list []actor.StoreServer) {
 				s.log.Error("ignoring a store server", "server", info.Name, "error", err)
 				continue
 			}
-			l = newLink(client, s.log.With("server", info.Name))
+			l = newLink(client, s.Nodes, s.log.With("server", info.Name))
 		}
 		delete(gone, info.Addr)
 		server := &Server{StoreServer: info, link: l, seed: Seed(info.Name)}
