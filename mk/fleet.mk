@@ -6,5 +6,5 @@ FLEET ?= nodes=10 actors=2000000 nodes=1000 rest=30s ask load=600,10m \
 .PHONY: fleet
 fleet: bin/weed
 	@$(call need,patch,patch)
-	third_party/etcd/build.sh -o build/fleet ./test/fleet
+	third_party/go/patched.sh third_party/etcd/build.sh -o build/fleet ./test/fleet
 	build/fleet $(FLEET)
