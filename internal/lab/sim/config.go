@@ -41,6 +41,8 @@ type Config struct {
 	naive   bool   // naive selects the policy in naive.go.
 	oneHost bool   // oneHost has all machines share their cores and disk.
 	replay  *Bench // replay has the requests of the scenario "replay".
+	// oldProtocol is Bench.OldProtocol.
+	oldProtocol bool
 
 	// Tests plant bugs with these. tamper alters each step before the registry applies it, and noGate skips the check of the fence.
 	// noSeal has a reap read a log and leave it open.
@@ -114,7 +116,7 @@ func Target(scenario string) Config {
 			RegistryRead:  time.Millisecond,
 			RegistryWrite: 2 * time.Millisecond,
 			Reads:         54_000,
-			Writes:        21_000,
+			Writes:        7_000,
 		},
 
 		Lease:           5 * time.Second,

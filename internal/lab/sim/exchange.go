@@ -121,6 +121,9 @@ func (x *exchange) interrupted() {
 func (x *exchange) confirm(deadline time.Duration) error {
 	err := x.inc.over
 	if err == nil {
+		err = x.r.node.awaitCatalog(x.task, deadline, x.inc)
+	}
+	if err == nil {
 		err = x.r.node.confirm(x.task, deadline, x.r.simActor, x.inc.Fence)
 	}
 	if x.inc.over != nil {

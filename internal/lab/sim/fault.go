@@ -41,6 +41,7 @@ func (w *world) injectFault(kind string, d time.Duration, machines ...*machine) 
 			fault.Routers = nil
 			w.after(d, func() { m.storeDown = false })
 		}
+		n.awaitVerdict()
 		w.history.Faults = append(w.history.Faults, fault)
 	}
 }

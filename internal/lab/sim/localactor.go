@@ -9,6 +9,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/policy/lifecycle"
 	"github.com/torpor-dev/torpor/internal/policy/mailbox"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/policy/placement"
 	"github.com/torpor-dev/torpor/internal/policy/schedule"
 )
 
@@ -37,6 +38,7 @@ type localActor struct {
 	growth     lifecycle.Growth
 	turns      lifecycle.Turns
 	arrival    arrival
+	waited     *queuedRequest // waited is the request for whose sake the actor last stopped resting.
 }
 
 // wake describes a wake, for the first request after it.
@@ -55,7 +57,8 @@ type incarnation struct {
 	head        actor.Epoch // head is the newest complete checkpoint.
 	headMoved   latch
 	save        *save
-	uncutAt     time.Time // uncutAt is when the oldest answer began that is in no cut.
+	uncutAt     time.Time     // uncutAt is when the oldest answer began that is in no cut.
+	recordedAt  time.Duration // recordedAt is when the catalog has the activation, or zero once the node knows that.
 }
 
 // save is a cut that is being uploaded.
@@ -109,12 +112,25 @@ func (r *localActor) observe(f *lifecycle.Facts) {
 		f.Refetch = n.table.RefetchDelay()
 	}
 	if l := r.head(); l != nil {
-		f.Head = &l.Request
+		f.Head = r.withLimitedWait(l)
 	}
 	if inc := r.inc; inc != nil {
 		inc.UploadEnded = inc.save != nil && inc.save.done
+		inc.MayRest = !n.cfg.naive && !n.cfg.oldProtocol && (!inc.rec.Unsaved || inc.save != nil)
 		f.Inc = &inc.Incarnation
 	}
+}
+
+// withLimitedWait returns the facts of the first request. That of a resting actor waits briefly for a worker, and only once.
+func (r *localActor) withLimitedWait(l *queuedRequest) *lifecycle.Request {
+	head := l.Request
+	switch {
+	case r.inc != nil && r.inc.Resting && head.WorkerWait <= placement.RoundWorkerWait:
+		head.WorkerWait = min(head.WorkerWait, placement.LastNodeWorkerWait)
+	case r.waited != nil && r.waited.routedRequest == l.routedRequest && head.WorkerWait <= placement.LastNodeWorkerWait:
+		head.Queued = r.waited.Queued
+	}
+	return &head
 }
 
 // failure returns why the guest must be thrown away, or nil if it is sound.
@@ -197,8 +213,13 @@ func (r *localActor) do(action lifecycle.Action, f *lifecycle.Facts) bool {
 	case lifecycle.Continue:
 		r.continueGuest()
 	case lifecycle.Release:
+		if r.inc.Resting {
+			r.waited = head
+		}
 		rec := r.inc.rec
 		r.apply(ownership.CommitAndRelease(rec, ownership.Checkpoint{Head: rec.Head, Seq: rec.Seq}))
+	case lifecycle.Rest:
+		r.inc.Resting = true
 	case lifecycle.Cut:
 		r.cut(f)
 	case lifecycle.Wake:
@@ -310,6 +331,7 @@ func (r *localActor) wake(l *queuedRequest) {
 	}
 	now := r.node.time()
 	r.frozen = false
+	r.inc.Resting = false
 	r.turns = lifecycle.Turns{}
 	r.inc.Dirty = true
 	r.inc.LastBusy = now
@@ -336,6 +358,9 @@ func (r *localActor) activate(rec actor.Record) bool {
 		return false
 	}
 	r.inc = &incarnation{Incarnation: lifecycle.Incarnation{Fence: now.Fence, Epoch: now.Epoch}, rec: now, head: rec.Head.Epoch}
+	if !n.cfg.oldProtocol {
+		r.inc.recordedAt = r.simActor.recordedAt
+	}
 	r.guest = g
 	r.fence = now.Fence
 	for _, e := range undone {

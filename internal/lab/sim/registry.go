@@ -31,6 +31,8 @@ type simActor struct {
 	rec     actor.Record
 	entries []actor.Entry
 	saved   []saved
+	// recordedAt is when the catalog has its latest activation.
+	recordedAt time.Duration
 	// logged has the entries of its latest incarnation, as the holder's log does.
 	logged []ownership.LogEntry
 	// seenHeld has the fence under which each log's node takes itself to hold the actor.
@@ -170,6 +172,7 @@ func (n *node) transact(t *task, deadline time.Duration, s *simActor, step owner
 		if step.WantEntries {
 			entries = slices.Clone(s.entries)
 			s.logged = nil
+			s.recordedAt = n.claimSegment()
 			s.noteHeld(r.logs[n.self.Holder])
 		}
 		return nil
@@ -182,8 +185,9 @@ func (n *node) heartbeat(silent time.Duration) {
 	r, every := &n.registry, n.cfg.Lease/6
 	switch {
 	case r.stalled: // Only time in which the registry has a quorum counts.
-	case !n.dead && !n.stalled && !n.machine.offline:
+	case n.isHeard():
 		silent = 0
+		r.writes.carry(n.now, 1)
 		n.setLease(true)
 	case silent+every > n.cfg.Lease-every/2:
 		n.setLease(false)
@@ -195,6 +199,25 @@ func (n *node) heartbeat(silent time.Duration) {
 	}
 	n.world.after(every, func() { n.heartbeat(silent) })
 }
+
+// awaitVerdict ends the lease of a node that has just died or fallen silent, as its two watchers would. The model has no starved nodes.
+func (n *node) awaitVerdict() {
+	i := slices.Index(n.machines, n.machine)
+	hears := func(offset int) bool { return n.machines[(i+offset)%len(n.machines)].node.isHeard() }
+	struck := n.now
+	delay := scale(n.cfg.Lease, 0.45)
+	if n.dead {
+		delay = 3*n.cfg.RoundTrip + n.cfg.Costs.RegistryRead + n.cfg.Costs.RegistryWrite
+	}
+	n.world.after(delay, func() {
+		agreed := hears(1) && hears(2) || n.dead && (hears(1) || hears(2))
+		if agreed && n.faultAt == struck && !n.isHeard() && !n.registry.stalled {
+			n.setLease(false)
+		}
+	})
+}
+
+func (n *node) isHeard() bool { return !n.dead && !n.stalled && !n.machine.offline }
 
 // setLease changes the list of nodes, which every router sees at once.
 func (n *node) setLease(has bool) {

@@ -16,6 +16,9 @@ import (
 
 // Bench is the part of what `torpor bench packed --json` prints that a replay needs.
 type Bench struct {
+	// OldProtocol marks a run from when nodes released each saved sleeper, and no answer waited for the catalog.
+	OldProtocol bool `json:"old_protocol"`
+
 	Workload              string
 	Cores, Nodes, Workers int
 	Actors                int
@@ -80,6 +83,7 @@ func (b *Bench) config(c Config) Config {
 	c.Scenario = "replay"
 	c.replay = b
 	c.oneHost = true
+	c.oldProtocol = b.OldProtocol
 	c.Length = seconds(b.Phases[0].Seconds)
 	c.Nodes = b.Nodes
 	c.Workers = b.Workers

@@ -34,6 +34,7 @@ type world struct {
 	byName    map[string]*machine
 	boots     map[actor.Holder]*node // boots has every node that has ever started, dead ones too.
 	registry  registry
+	catalog   catalog
 	holdings  map[*simActor]peer.Holding
 	simActors map[int]*simActor // subjects has the actors that have been used, by their number.
 	touched   []*simActor       // touched has those actors in the order of their first use.

@@ -126,6 +126,16 @@ func TestASlowMachineIsLeftFewWakesFromPacks(t *testing.T) {
 	}
 }
 
+func TestTheActorsOfAStalledMachineDoNotWaitForItsLease(t *testing.T) {
+	t.Parallel()
+	c := small("stall")
+	c.Stalled = 1
+	o := play(t, c).outcome(nil)
+	if stalled := o.Row("stalled"); stalled.Max < 1000 || stalled.Max > 3500 {
+		t.Errorf("its actors' requests: %+v", stalled)
+	}
+}
+
 func TestPlantedFaultsAreCaught(t *testing.T) {
 	for name, plant := range map[string]struct {
 		breaks         error
