@@ -31,6 +31,7 @@ var faults = map[string]fault{
 	"writer":   onWriter(func(f *fleet, i int) undoFunc { return killNodes(f, i, 1) }),
 	"slow":     onWriter(slowNode),
 	"zone":     killZone,
+	"rack":     killRack,
 	"store":    refusePuts,
 	"leader":   func(f *fleet) undoFunc { return killMember(f, true) },
 	"follower": func(f *fleet) undoFunc { return killMember(f, false) },
@@ -71,6 +72,13 @@ func killNodes(f *fleet, first, count int) undoFunc {
 		}
 		return starting.Wait()
 	}
+}
+
+// killRack kills a zone's store servers and a twentieth of the nodes. Its undo starts those nodes while the zone is still down.
+func killRack(f *fleet) undoFunc {
+	startZone := killZone(f)
+	startNodes := killNodes(f, 0, len(f.victims()))
+	return func(ctx context.Context) error { return errors.Join(startNodes(ctx), startZone(ctx)) }
 }
 
 // onWriter returns a fault that strikes the node that writes the catalog.
