@@ -126,13 +126,26 @@ func TestASlowMachineIsLeftFewWakesFromPacks(t *testing.T) {
 	}
 }
 
-func TestTheActorsOfAStalledMachineDoNotWaitForItsLease(t *testing.T) {
-	t.Parallel()
-	c := small("stall")
-	c.Stalled = 1
-	o := play(t, c).outcome(nil)
-	if stalled := o.Row("stalled"); stalled.Max < 1000 || stalled.Max > 3500 {
-		t.Errorf("its actors' requests: %+v", stalled)
+func TestWatchersEndALeaseEarly(t *testing.T) {
+	for _, c := range []struct {
+		fault    string
+		struck   int
+		from, to time.Duration
+	}{
+		{checker.FaultKill, 1, 0, 100 * time.Millisecond},
+		{"stall", 1, 2 * time.Second, 2500 * time.Millisecond},
+		{"partition", 1, 2 * time.Second, 2500 * time.Millisecond},
+		{"stall", 2, 4 * time.Second, 6 * time.Second}, // The second machine is a watcher of the first.
+	} {
+		w := newWorld(small("steady"))
+		defer w.close()
+		w.injectFault(c.fault, time.Minute, w.machines[:c.struck]...)
+		for w.registry.leased[w.machines[0].node.self.Holder] != nil && w.now < time.Minute {
+			w.step()
+		}
+		if w.now < c.from || w.now > c.to {
+			t.Errorf("after a %s of %d machines, the first lost its lease at %v", c.fault, c.struck, w.now)
+		}
 	}
 }
 
