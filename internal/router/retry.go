@@ -65,9 +65,11 @@ func (rr *routedRequest) noteUnreachable(rt *route, err error, onlyChoice bool) 
 
 // noteTurnedBack is prepareRetry for a node that has said that it will not deliver the attempt.
 func (rr *routedRequest) noteTurnedBack(rt *route, back *peer.TurnedBack, onlyChoice bool) (delay time.Duration, refusal error) {
+	rr.dormant = rr.dormant || back.Dormant
 	switch back.Reason {
 	case peer.Stale:
 		if rt.remembered && rt.after == 0 {
+			rr.readings.stands = true
 			return 0, nil // That is usual, and a request tries at most two holdings.
 		}
 		return rr.search.Stale(), nil
@@ -81,6 +83,7 @@ func (rr *routedRequest) noteTurnedBack(rt *route, back *peer.TurnedBack, onlyCh
 		return delay, nil
 
 	case peer.Busy:
+		rr.readings.stands = !rt.rec.Held() && rt.after == 0
 		rr.router.paces.Heard(back.Pace)
 		rr.obstacle = back.Detail
 		rr.router.setObstacle(rr.queue, back.Detail)
