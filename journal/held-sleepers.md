@@ -52,5 +52,5 @@ A resting guest's outbound connections are reset, as a release did.
 
 ## In the simulator
 
-The simulator still releases a saved sleeper. Commit b9d99789 had it keep them, and was taken back: the real run that judges the simulator is older than held sleepers.
-On that run's traffic it then gave a p50 of 81 ms and a p99 of 557, where the real run had 90 and 275. So holding may lengthen the tail when workers are scarce. We have not checked that on real nodes.
+The simulator keeps saved sleepers, except in a replay of a real run that is older than they are. Its first version, b9d99789, lacked the limit of 60 ms above, and was taken back.
+On such a run's traffic that version gave a p50 of 81 ms and a p99 of 557, where the real run had 90 and 275. So holding may lengthen the tail when workers are scarce. We have not checked that on real nodes.

@@ -75,6 +75,9 @@ A log is opened only on places that answer, so it may have three keepers or two 
 | With the proof by anchors that have lasted. | 166,504 |
 | With the proof for which all must answer. A lost disk counts as one that was put back. | 45,402 |
 | A rebuild, with one anchor, and two old or empty store disks. | 1,424 |
+| The faults of the first row, with two entries. | 4,889,556 |
+| Those faults, with three entries, three keepers and two anchors. | 2,983,717 |
+| Those faults, with two entries and one anchor. Any copy may also go back to before a heartbeat. | 12,493,077 |
 
 Each added proof was searched beside the first, and not beside the other. The model has no keeper that `--without` excuses.
 

@@ -90,4 +90,3 @@ and a flood of the port brings timeouts and not refusals. At 1,000 nodes each no
 - A death is missed if both watchers die too, or if a lifeline is being made again just then. The lease then runs out as before.
 - A proxy between two nodes that itself dies looks like the death of the node behind it. That node takes a new lease, but may lose the actors that are asked for before it has.
 - The grace of 0.25 s is kept for that case. It is now most of a failover.
-- The simulator does not have lifelines. A node that it kills keeps its lease until that runs out.

@@ -83,12 +83,12 @@ These are from `BenchmarkReap`, with all processes in one, on a disk in RAM, at 
 | model | setting | states | where it holds |
 |---|---|---|---|
 | `log_change.pml` | One id, and one change. | 914,491 | The suite. |
-| `log_change.pml` | Two ids, and one change. | 3,998,967 | `make test-models` |
-| `log_change.pml` | One id, and two changes. | 8,829,186 | `make test-models` |
+| `log_change.pml` | Two ids, and two changes. | 52,983,762 | `make test-models` |
+| `log_change.pml` | One id, and three changes. | 61,796,352 | `make test-models` |
 | `log_record.pml` | Two incarnations, three entries and one cut. | 180,774 | The suite. |
 | `log_record.pml` | Two incarnations, four entries and two cuts. | 7,052,459 | `make test-models` |
 
-The dissolution and the warning made `log_change.pml` thirteen times as large. Before them it held for two ids with two changes, in 2,864,373 states. We have not searched that since.
+The dissolution and the warning made `log_change.pml` thirteen times as large. Before them it held for two ids with two changes, in 2,864,373 states. Its large searches now take 7 and 8 minutes.
 
 The models leave out deadlines, and so promise 5. They have one actor, and no nonce. Each takes the others' results as given, and the catalog to be right.
 

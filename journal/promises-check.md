@@ -634,7 +634,7 @@ The last weighing took 67 to 115 s of its 120, since it waits for vacuums to rem
 
 ## The second reading of the check's own changes, and of the log's models
 
-A model that wrote none of them read the changes from 444f6270 to 846fd1d4. To time refusals by the kernel is as strict. These are looser, and have not been restored.
+A model that wrote none of them read the changes from 444f6270 to 846fd1d4. To time refusals by the kernel is as strict. These were looser.
 
 | what | how it is looser |
 |---|---|
@@ -642,5 +642,9 @@ A model that wrote none of them read the changes from 444f6270 to 846fd1d4. To t
 | `log_change.pml` | The large searches have 3 places and not 4, and with two ids 2 and not 3. |
 | `log_seal.pml` | It has no search with three entries, and two only with one keeper and one anchor. Three planted bugs may now break either of two promises. |
 | Its planted bugs | Four are gone. Two went with their rules. `NO_LENGTH_FOR_EACH_KEEPER` and `NO_DOUBTING_A_SHORTER_COPY` did not. Nothing shows that `sealEnds` can fail. |
+
+The three rows about models have since been restored. `make test-models` has the old bounds of `log_change.pml`, and seven searches of a seal with two or three entries.
+Three of those have one anchor. The three planted bugs must again break `atMostOnce`, and `NO_TRUSTING_THE_RESTARTED` breaks `sealEnds`.
+The two that were gone needed a fault that had gone with them, which is now `OLDER`: a heartbeat in the middle of a log, and copies that go back to before it. No search found a bug.
 
 It did not compare the five renamed guards of the reap with the old ones, nor read `holders.py` and `overlaps.py`.
