@@ -85,8 +85,8 @@ type exchange struct {
 	split    bool      // split is set once a cut has come while the request was open.
 	// keeping is set once the guest has finished an answer that is kept. The exchange still works while that waits for a cut.
 	keeping bool
-	// settingTimers is set while a response that names timers has not yet passed the gate.
-	settingTimers bool
+	// settingTimers has the timers that the response names, until it has passed the gate.
+	settingTimers []string
 	// atGate is set while the response's header, or the end of a durable answer, waits for the registry or for a checkpoint.
 	atGate     bool
 	passedGate time.Time // passedGate is when that wait last ended.
@@ -186,10 +186,13 @@ func (x *exchange) describeWake(h http.Header, turn time.Time, inGuest time.Dura
 	held := turn.Sub(x.slot.Arrived)
 	w.restore = min(w.restore, held-w.activation) // The request may have joined a wake that was under way.
 	x.local.node.wakes.Observe(w.from, held, turn)
+	queue := held - w.activation - w.restore
+	times := actor.WakeTimes{At: turn, From: w.from, Queue: ms(queue), Lease: ms(w.activation), Restore: ms(w.restore), Actor: ms(inGuest)}
+	x.local.node.cfg.Metrics.Recent.NoteWake(x.local.uid, times)
 	h.Set(peer.HeaderNode, x.local.node.cfg.Self.Node)
 	h.Set(peer.HeaderWokeFrom, w.from)
 	h.Set(peer.HeaderTiming, fmt.Sprintf("queue;dur=%.2f, lease;dur=%.2f, restore;dur=%.2f, actor;dur=%.2f",
-		ms(held-w.activation-w.restore), ms(w.activation), ms(w.restore), ms(inGuest)))
+		times.Queue, times.Lease, times.Restore, times.Actor))
 }
 
 // undelivered returns the function that answers a request that the guest does not see.

@@ -73,12 +73,13 @@ func (w *world) programs(t *testing.T) {
 		{`node -e 'https.get(process.env.KEYED + "/digest", r => r.pipe(process.stdout))'`, sent},
 		{`python3 -c 'import os, urllib.request as u; print(u.urlopen(os.environ["KEYED"] + "/digest").read().decode())'`, sent},
 		{`python3 -c 'import os, urllib.request as u; print(u.urlopen(os.environ["KEYED"] + "/events").readline().decode())'`, "data: first"},
-		{`node --no-warnings -e 'const { WebSocket } = require("/usr/share/nodejs/undici")
+		{`node --no-warnings -e 'globalThis.WebSocket ??= require("/usr/share/nodejs/undici").WebSocket
 			const s = new WebSocket(process.env.KEYED.replace("https", "wss") + "/socket")
 			s.onopen = () => s.send("hello"); s.onmessage = m => console.log(m.data)'`, "hello " + sent},
 		{`git clone -q $KEYED/files/repo.git /tmp/repo; git -C /tmp/repo log --format=%s`, "first"},
 		{`cd /tmp; npm install --silent --no-audit --no-update-notifier $KEYED/files/tiny.tgz; ls node_modules`, "tiny"},
 		{`grep -c BEGIN $NODE_EXTRA_CA_CERTS`, "1"}, // Only a Node from nodejs.org needs this.
+		{`env -u NODE_EXTRA_CA_CERTS node -e 'https.get(process.env.KEYED + "/digest", r => r.pipe(process.stdout))'`, sent},
 		// These two show that the system's own files are enough, without the variables.
 		{`env -i curl -sS $KEYED/digest`, sent},
 		{`env -i python3 -c "import ssl, urllib.request as u
@@ -142,14 +143,19 @@ func (w *world) fork(t *testing.T) {
 	w.sh(t, "work", `node -e 'globalThis.canary = Buffer.from(process.argv[1] + process.argv[2])
 		fetch(process.env.KEYED + "/digest", {headers: {Canary: String(canary)}}).then(r => r.text())
 		.then(() => { fs.writeFileSync("/tmp/done", ""); net.createServer().listen(9000) })' `+canary[:9]+" "+canary[9:]+` &>/dev/null &
-		until [ -e /tmp/done ]; do sleep 0.1; done`)
+		echo $! >/tmp/pid; until [ -e /tmp/done ]; do sleep 0.1; done`)
 	_, err := w.admin().Fork(w.ctx, "work", "copy")
 	rig.Check(t, err)
 	w.wantHeader(t, "copy", "Bearer "+w.key)
 
 	// The search has each text only in hexadecimal and backwards, so that it cannot find its own copy.
 	const search = `python3 - %x %x <<'END'
-import glob, os, sys
+import glob, os, signal, sys, time
+# Node frees memory while it idles, and the search must not miss or trip over that.
+node = int(open("/tmp/pid").read())
+os.kill(node, signal.SIGSTOP)
+while any("stopped" not in open(thread).read() for thread in glob.glob(f"/proc/{node}/task/*/status")):
+    time.sleep(0.01)
 def scan(data, found):
     backwards = data[::-1]
     found.update(i for i, text in enumerate(wanted) if text in backwards)

@@ -35,6 +35,7 @@ type Facts struct {
 	Move            schedule.Move
 	Turn            schedule.Turn
 	WorkerFree      bool      // WorkerFree is set if the node has a worker that nobody wants.
+	Strained        bool      // Strained is set while a storm strains the machine's processors or disks.
 	MustShareWorker bool      // MustShareWorker is set if the actor has had its worker for long, and others wait.
 	Crowded         time.Time // Crowded is until when the queue for workers counts as long and moving.
 
@@ -73,6 +74,8 @@ type Facts struct {
 	Movable     bool        // Movable is set if the actor's last request was ready to try another node.
 	Fence       actor.Fence // Fence is the highest that this node has seen.
 
+	// AwaitsColdTier is set until the working set has come from the cold tier. The actor asks for no worker before that.
+	AwaitsColdTier bool
 	// Fetched is when the working set came, if that was before the actor had a worker.
 	Fetched time.Time
 	// Refetch is how long another node would take to get the bytes that this one has.
@@ -117,7 +120,8 @@ type Incarnation struct {
 	AwaitingAgent    bool      // AwaitingAgent is set if a call of the guest agent has yet to begin its response.
 	EpochWanted      bool      // EpochWanted is set if a concurrent response waits to be told its epoch.
 	AddingTimers     bool      // AddingTimers is set while a response's timers are on their way to the registry.
-	SettingTimers    bool      // SettingTimers is set if a response that names timers has not yet passed the gate.
+	SettingTimers    bool      // SettingTimers is set if a response that names the first request's timer has not yet passed the gate.
+	AfterTimer       bool      // AfterTimer is set if the latest delivery was a timer's call.
 	Working          int       // Working counts the requests and streams that the guest has not finished.
 	Finishing        bool      // Finishing is set if there are some, and all are likely to end at once.
 	Open             int       // Open counts those, and the answers that have not yet passed the gate.

@@ -21,6 +21,7 @@ import (
 type Sandbox struct {
 	build      string
 	group      cgroup.Group
+	yielder    *cgroup.Yielder
 	sentry     *sentry
 	pager      *pager.Pager
 	link       *os.File // link is the node's end of the guest's network.
@@ -66,6 +67,8 @@ type Sandbox struct {
 	usesTemplate bool  // usesTemplate is set if the sentry has accepted the template's shared mount.
 	justShrunk   bool  // justShrunk is set if the last save of the frozen guest had its sentry give back its garbage.
 	leanHeap     int64 // leanHeap is the sentry's own RAM before the save that followed such a one.
+
+	takesLateVolume bool // takesLateVolume is the build's prepared.LateVolume.
 }
 
 // Link returns the node's end of the guest's only network link, for network.New. The sandbox closes it.
@@ -249,6 +252,7 @@ func (s *Sandbox) Close() error {
 func (s *Sandbox) fail(cause error) {
 	s.failOnce.Do(func() {
 		s.sentry.kill()
+		s.yielder.Excuse() // Others may wait for its RAM.
 		s.err = cause
 		if errors.Is(cause, pager.ErrOverLimit) {
 			s.err = s.outOfMemory()
