@@ -18,7 +18,7 @@ func rehearsed(servers, active int, wakes float64) Config {
 	c.Registered = max(c.Registered, 50*active)
 	c.Rate = wakes
 	c.Cores = 8
-	c.NodeMemory = int64(active)*32*mib/5/int64(servers) - 550*mib // The node keeps that much for itself.
+	c.NodeMemory = max(int64(active)*32*mib/5/int64(servers)-550*mib, 384*mib) // A node keeps 550 MiB for itself.
 	c.RoundTrip = 2 * ms
 	c.Actor = Shape{Memory: 12 * mib, Sandbox: 35 * mib, WorkingSet: 11 * mib, Fresh: mib, Faults: 30, Stored: 2 * mib}
 	c.Costs.RegistryRead = 5 * ms
