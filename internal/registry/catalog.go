@@ -52,6 +52,8 @@ type CatalogState struct {
 	Mark
 	// Interim is how far the catalog has come if interim segments count too. It means nothing unless it is beyond Mark.
 	Interim Mark
+	// InterimTurn is zero unless a node has the turn.
+	InterimTurn InterimTurn
 	// Writer is the name that the current writer chose, or empty if there is none.
 	Writer string
 	// Trouble is why the store has refused the catalog, if it has since the mark last rose.
@@ -109,6 +111,8 @@ func (c Catalog) stateIn(ctx context.Context, resp *pb.TxnResponse) CatalogState
 			s.Progress = max(s.Progress, kv.ModRevision)
 		case interimKey:
 			s.Interim = decodeMark(kv.Value)
+		case interimTurnKey:
+			s.InterimTurn = InterimTurn{string(kv.Value), kv.ModRevision}
 		case writerKey:
 			s.Writer = string(kv.Value)
 			s.Progress = max(s.Progress, kv.ModRevision)

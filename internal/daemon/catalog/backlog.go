@@ -35,7 +35,8 @@ func (t *term) prefersCatchingUp(ctx context.Context, backlog int64) bool {
 	ctx, cancel := context.WithTimeout(ctx, slowCheck)
 	defer cancel()
 	actors, _, err := t.Registry.Count(ctx, shortBacklog) // An estimate will do.
-	return err == nil && backlog*actorsPerRevision <= actors
+	// A registry that is too busy to count its actors is far too busy for a snapshot.
+	return err != nil || backlog*actorsPerRevision <= actors
 }
 
 // showAliveWhileCatchingUp keeps others from taking over while the feed gets nearer to the term's start. Each of them would

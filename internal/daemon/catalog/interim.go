@@ -26,8 +26,9 @@ func (w *Writer) offerInterims() {
 	}
 	turn := make(chan struct{}, 1) // Callers take turns, so most find that another's segment has their change.
 	var (
-		failure error // They share a failure too, until retryAt. Both are guarded by turn.
+		failure error // They share a failure too, until retryAt. These are guarded by turn.
 		retryAt time.Time
+		others  = interimTurns{Writer: w}
 	)
 	w.Registry.Catalog().SetInterimWriter(func(ctx context.Context, revision int64) error {
 		select {
@@ -36,7 +37,9 @@ func (w *Writer) offerInterims() {
 			if time.Now().Before(retryAt) {
 				return failure
 			}
-			failure = w.putInterim(store.SettleForTwo(store.SkipSilent(ctx)), revision)
+			failure = others.inTurn(ctx, revision, func() error {
+				return w.putInterim(store.SettleForTwo(store.SkipSilent(ctx)), revision)
+			})
 			if failure != nil && ctx.Err() == nil {
 				retryAt = time.Now().Add(w.perNode(interimRetryPerNode))
 			}
