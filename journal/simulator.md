@@ -5,6 +5,7 @@
 No test bed of ours holds the size that Torpor is designed for, which is 40,000 active actors on 1,000 machines.
 So `torpor sim` runs the daemon's own decisions on virtual time, with costs that were fitted to real runs.
 At that size a wake's p99 was about 425 ms, and no promise was broken. It predicted three of six real runs within 25%, and missed the other three.
+With today's protocol it [predicts a rehearsal](#with-the-nodes-log-against-the-rehearsals) up to 55% busy, and has the registry give way before ten times that size.
 
     bin/torpor sim steady --nodes 1000 --seed 1
     bin/torpor sim compare journal/simulator/fit.json journal/simulator/run.json
@@ -110,6 +111,43 @@ In these runs, of three minutes each, the target of 500 ms does not hold:
 
 With slow disks, [admission by bytes](admission.md) does nothing, because it watches the link, and these bytes come from the node's own
 disk, after the wake has its worker.
+
+## With the node's log, against the rehearsals
+
+The sections above are of the older protocol. The model now also has held sleepers, the catalog's one writer, and watchers that end a lease early.
+Its registry serves the 7,000 writes a second that [the fleet](fleet.md) measured, and not 21,000, and heartbeats take their share.
+The two real runs in [simulator/](simulator) are marked `old_protocol`, and are replayed without held sleepers or the catalog.
+
+    go test ./internal/lab/sim -run NONE -bench 'SecondRehearsal|RehearsedMachines' -benchtime 1x -v
+
+We fitted five costs by hand to [the first rehearsal](full-count.md), on five servers: to its mean times for a running actor and from `disk`, its share of wakes from packs,
+its half busy servers, and its p99 of 409. We then fixed them, and ran the rehearsal on 16 machines once. We had read its figures before. All its servers are alike in the model, and were not in truth.
+
+| wakes a second | servers busy: real, simulated | p50: real, simulated | p99: real, simulated | `remote` p99: real, simulated |
+|---|---|---|---|---|
+| 39 | 47%, 43% | 102, 124 | 365, 318 (−13%) | 454, 346 |
+| 56 | 55%, 57% | 121, 170 | 384, 429 (+12%) | 524, 435 |
+| 81 | 68%, 78% | 160, 306 | 453, **697 (+54%)** | 616, 734 |
+| 56, the bystanders of the storm | | | 531, **771 (+45%)** | |
+
+**So it meets the 25% for the p99 up to 55% busy, and is far too gloomy above that.** Its p50 is 22 to 91% too high. It slows work too much for each other that shares the cores.
+It also has 15% of requests wake from `remote`, against a real 3%, partly since its caches start empty.
+
+These runs have the same machines of 8 cores and the same small actors, with one seed each. None broke a promise. Those at 600 wakes a second last three minutes, and the others 30 to 45 s.
+
+| nodes | active | wakes a second | servers busy | wake p50, p99 | `remote` p99 | what else |
+|---|---|---|---|---|---|---|
+| 155 | 40,000 | 600 | 44% | 153, 345 | 348 | By the first table, a real `remote` p99 would be about 450. |
+| 1,000 | 40,000 | 600 | 7% | 99, 243 | 279 | |
+| 1,000, in a storm | 40,000 | 686 | 7% | 110, 262 | 288 | The bystanders' p99 is 282. |
+| 1,000, of which 50 stall | 40,000 | 600 | 7% | 99, 248 | 289 | 15 requests were unserved. The stalled machines' actors have a p90 of 3.5 s, and a few wait out the 20 s. |
+| 1,000 | 160,000 | 2,400 | 28% | 140, 275 | 281 | |
+| 1,000 | 400,000 | 6,000 | 34% | 24 s, never | 30 s | **It is overloaded at once,** and serves 3,900 a second. |
+| 1,000, with a registry of 21,000 writes a second | 400,000 | 6,000 | 68% | 221, 548 | 562 | That is so busy that the model is gloomy. |
+
+**At 20,000,000 actors, 400,000 active and 6,000 wakes a second, the registry's writes are what gives way.** One registry carries four times the target, and not seven.
+So ten times needs three [cells](ten-times.md), or a registry that is three times as fast. The model gives a registered actor no cost, and the catalog's writer none for each change.
+So it says nothing of a member's size, of compaction, or of a snapshot of 20,000,000 records.
 
 ## What it found
 

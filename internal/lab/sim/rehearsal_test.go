@@ -31,7 +31,6 @@ func rehearsed(servers, active int, wakes float64) Config {
 	return c
 }
 
-
 func logOutcome(t testing.TB, c Config) {
 	o, err := simulate(t.Context(), c)
 	if err != nil || o.Violations > 0 {
