@@ -13,7 +13,7 @@ func TestOneNodeOfALargeClusterTriesAnInterimSegmentAtATime(t *testing.T) {
 	nodeAmong := func(nodes int) *interimTurns {
 		return &interimTurns{Writer: &Writer{Registry: r.reg, Nodes: func() []string { return nodeNames(nodes) }}}
 	}
-	first, second, third := nodeAmong(100), nodeAmong(100), nodeAmong(100)
+	first, second := nodeAmong(100), nodeAmong(100)
 	revision := r.state().Revision
 	wantTry := func(when string, node *interimTurns, want error) {
 		t.Helper()
@@ -28,7 +28,7 @@ func TestOneNodeOfALargeClusterTriesAnInterimSegmentAtATime(t *testing.T) {
 		return nil
 	}))
 	wantTry("after a turn that succeeded", second, errRefused)
-	wantTry("after a turn that failed", third, errRefused)
+	wantTry("after a turn that failed", first, errRefused)
 
 	Must(t, first.inTurn(r.ctx, revision, func() error {
 		wantTry("early in the turn of a dead node", second, errAnothersTurn)
