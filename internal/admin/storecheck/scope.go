@@ -22,27 +22,31 @@ func Groups(pick func(seaweed.Group) bool) []byte {
 	return bits
 }
 
-// scoped is a store in which only the packs of a check's groups are read. The others pass for whole.
+// scoped is a store in which only the packs of a check's groups are read. The others pass for whole if they can be found.
 type scoped struct {
 	store.Counter
 	check registry.SharedCheck
 }
 
+// needsNoServer reports whether the check is a retirement's, and the pack is in the cold tier.
+func (s scoped) needsNoServer(id actor.PackID) bool { return len(s.check.Leaving) > 0 && id.IsCold() }
+
 func (s scoped) leavesOut(id actor.PackID) bool {
 	group := seaweed.GroupOfPack(id)
-	return len(s.check.Groups) > 0 && s.check.Groups[group/8]&(1<<(group%8)) == 0
+	return s.needsNoServer(id) || len(s.check.Groups) > 0 && s.check.Groups[group/8]&(1<<(group%8)) == 0
 }
 
 // Copies implements store.Counter.
 func (s scoped) Copies(ctx context.Context, id actor.PackID, check func([]byte) error) (int, error) {
+	if s.needsNoServer(id) {
+		return s.check.Want, nil
+	}
 	if !s.leavesOut(id) {
 		return s.Counter.Copies(ctx, id, check)
 	}
-	if s.check.FindRest {
-		// With a check of our own, the server reads only this one byte.
-		if _, err := s.Read(ctx, id, 0, 1, func([]byte) error { return nil }); err != nil {
-			return 0, fmt.Errorf("look for pack %s: %w", id, err)
-		}
+	// With a check of our own, the server reads only this one byte.
+	if _, err := s.Read(ctx, id, 0, 1, func([]byte) error { return nil }); err != nil {
+		return 0, fmt.Errorf("look for pack %s: %w", id, err)
 	}
 	return s.check.Want, nil
 }
