@@ -126,6 +126,29 @@ func TestASlowMachineIsLeftFewWakesFromPacks(t *testing.T) {
 	}
 }
 
+func TestWatchersEndALeaseEarly(t *testing.T) {
+	for _, c := range []struct {
+		fault    string
+		struck   int
+		from, to time.Duration
+	}{
+		{checker.FaultKill, 1, 0, 100 * time.Millisecond},
+		{"stall", 1, 2 * time.Second, 2500 * time.Millisecond},
+		{"partition", 1, 2 * time.Second, 2500 * time.Millisecond},
+		{"stall", 2, 4 * time.Second, 6 * time.Second}, // The second machine is a watcher of the first.
+	} {
+		w := newWorld(small("steady"))
+		defer w.close()
+		w.injectFault(c.fault, time.Minute, w.machines[:c.struck]...)
+		for w.registry.leased[w.machines[0].node.self.Holder] != nil && w.now < time.Minute {
+			w.step()
+		}
+		if w.now < c.from || w.now > c.to {
+			t.Errorf("after a %s of %d machines, the first lost its lease at %v", c.fault, c.struck, w.now)
+		}
+	}
+}
+
 func TestPlantedFaultsAreCaught(t *testing.T) {
 	for name, plant := range map[string]struct {
 		breaks         error
