@@ -85,3 +85,24 @@ func TestAWakeFindsOutWhatHasChangedSinceItsReading(t *testing.T) {
 	g.declineFirst(1, func() { g.check(g.routers[1].Delete(t.Context(), deleted)) })
 	g.wantError(g.do(0, call(deleted, "1", "/")), actor.NotFound)
 }
+
+func TestOneDeliveryEndsTheReadsForAHeldActor(t *testing.T) {
+	t.Parallel()
+	g := newRig(t, 1, 1)
+	reads := g.countReads()
+	holdings := g.routers[0].cfg.Holdings
+	holdings.doubtAfter = time.Hour
+	id := g.create("a")
+	g.want(g.do(0, call(id, "1", "/hold")), "1")
+	seen, _ := holdings.known.Get(id)
+	holdings.known.Add(id, sighting{seen.Holding, seen.at.Add(-time.Hour)})
+	reads.Store(0)
+
+	g.want(g.do(0, call(id, "2", "/hold")), "1 2")
+	g.await(func() bool { return reads.Load() > 0 })
+	g.want(g.do(0, call(id, "3", "/hold")), "1 2 3")
+	g.want(g.do(0, call(id, "4", "/hold")), "1 2 3 4")
+	if n := reads.Load(); n != 1 {
+		t.Errorf("three calls read %d records", n)
+	}
+}
