@@ -9,7 +9,7 @@ Every run is here, the failures too. No run was repeated to get a pass.
     sudo test/promises/check/run.py --seed 70202
     sudo test/verify/check.sh
 
-[A second check](#the-second-check-after-the-later-fixes), [a third](#the-third-check) and [a fourth](#the-fourth-check) follow this one. [The eighth](#the-eighth-check-with-nodes-logs-and-concurrent-requests) is the latest, and [the very first runs](promises-first-check.md) have an entry of their own.
+[A second check](#the-second-check-after-the-later-fixes), [a third](#the-third-check) and [a fourth](#the-fourth-check) follow this one. [The ninth](#the-ninth-check-with-rewinds-backups-and-silent-nodes) is the latest, and [the very first runs](promises-first-check.md) have an entry of their own.
 Models wrote every one of these checks, and read every record.
 
 No run was of the last commit. The three seeds broke promises 112 and 144, and under a load of 500 promise 52.
@@ -644,3 +644,43 @@ A model that wrote none of them read the changes from 444f6270 to 846fd1d4. To t
 | Its planted bugs | Four are gone. Two went with their rules. `NO_LENGTH_FOR_EACH_KEEPER` and `NO_DOUBTING_A_SHORTER_COPY` did not. Nothing shows that `sealEnds` can fail. |
 
 It did not compare the five renamed guards of the reap with the old ones, nor read `holders.py` and `overlaps.py`.
+
+# The ninth check, with rewinds, backups and silent nodes
+
+2027-01-08. A model that wrote none of the changes since d2626a80 brought the list up to date, and extended the check. It is no outsider's review.
+
+## What the ninth check added
+
+| round or client | its own rules |
+|---|---|
+| One actor after another works past a snapshot, and is rewound under a stream. The rewind and every id are repeated, and the snapshot is deleted. This goes on through all faults. | `rewind` |
+| The odd parts have `--cold-after 15s`. Three actors are audited after their compaction, or woken at about its time. | `compaction-changes-only-the-size` |
+| `backup-beside-a-lost-machine`: a node is killed as a backup begins, and a node, a store server and the leader while it copies. A lone node is restored from it at the end. | `backup-restores-whole` |
+| `silent-nodes-on-a-calm-machine`: a node stalls for 1.5 s, one is cut off, and one is frozen. | `silent-node-is-given-up-early`, `silent-node-is-not-given-up-too-early` |
+
+Each new rule has a spoiling. The older rules excuse a loss that a rewind asked for, and only in the actors that are rewound.
+A swamped machine gives no early verdict, and the load swamps it. So the last round waits until all load has ended, and **no early verdict is judged under load.** No actor moves to a bucket here.
+
+| other change | why |
+|---|---|
+| The store's holes count again while actors live, as a file's length did before there were any. | Without them, a volume that is never vacuumed passed. Both weighings together take no longer, since the second has less to do. |
+| `kill-node-under-idle-work` is played on the emptied cluster. | Under the load, its node refused every wake, and its rule had no case. |
+| The plan has the rounds' measured times. | The parts ended two minutes apart. |
+
+## Promises that changed after d2626a80
+
+| promises | change |
+|---|---|
+| 32 | **It is weaker,** by decision. A silent node may lose its actors after two fifths of its lease. Promise 346 says what that buys. |
+| 21, 55, 151 | They changed by decision: a rewind and a restore count as rollbacks, a call into a sandbox waits longer, and a detached command holds its actor. |
+| 121, 186 | The documents weaken them less. |
+| 10, 180, 236, 316 | The product has become weaker than the list. Each row keeps the stronger wording, and names the weakening. |
+| 345 to 368 | They are new. |
+
+## A trial: seed 150101 on dc8376be
+
+It played seven rounds in one part, at a load of about 100, with 9,833 calls. It **failed** one rule, and left those of the other rounds unexercised.
+The new rules held, with 4 rewinds, 10 compactions and 53 restored actors. `work-in-the-log-is-counted` had 102 cases. The machine was never calm, so the early verdict had none.
+
+`turns-go-on-and-repeat-no-call` broke in 1 of 18 turns, before any fault. Between two calls the actor was saved and released. It came back by itself 13 s later, and ended its turn 0.7 s after the 20 s that it is given.
+No call was repeated. That is how an actor gives way when RAM is short (promise 275), but the record does not say why it was released.

@@ -18,8 +18,8 @@ GROWTH = 3
 ORPHANS = 3 * 16 << 20
 
 
-def weigh(cluster: Cluster, holes: bool = False) -> int:
-    """Returns the space that all the servers' volumes of packs take, or with their holes, their length."""
+def weigh(cluster: Cluster, holes: bool = True) -> int:
+    """Returns the length of all the servers' volumes of packs. Holes are garbage once deletions have paused, and are never part of what is needed."""
     size = 0
     for path in (path for store in cluster.stores for path in glob.glob(f"{store.dir}/volumes/*.dat")):
         if os.path.basename(path) != f"{CATALOG_VOLUME}.dat":
@@ -43,13 +43,12 @@ def keep_only(cluster: Cluster, kind: str, field: str, kept: list[str]) -> bool:
 
 def collect(cluster: Cluster, templates: list[str], actors: list[str], needed: int, rebuilds: int) -> None:
     """Deletes all but some templates and actors, which need so many bytes, and waits for the store to shrink."""
-    holes = not actors  # At the last step a vacuum must have removed those too.
-    before = weigh(cluster, holes)
+    before = weigh(cluster)
     if not wait_until(lambda: keep_only(cluster, "actors", "id", actors) and keep_only(cluster, "templates", "name", templates), 60):
         raise RuntimeError("the actors and the snapshots could not be deleted")
     began, most = time.time(), bound(needed, rebuilds)
-    wait_until(lambda: weigh(cluster, holes) <= most, COLLECTION, 1)
-    size = weigh(cluster, holes)
+    wait_until(lambda: weigh(cluster) <= most, COLLECTION, 1)
+    size = weigh(cluster)
     cluster.recorder.write("garbage", began=began, ended=time.time(), actors=len(actors), before=before, size=size, most=most)
     print(f"  with {len(actors)} actors left, the store went from {before >> 20} to {size >> 20} MiB in {time.time() - began:.0f} s, "
           f"and may have {most >> 20}", flush=True)

@@ -1,5 +1,6 @@
 """The rounds that strike what a node holds without the registry: its log, its saved sleepers and its open requests."""
 import contextlib
+import os
 import random
 import threading
 import time
@@ -10,6 +11,8 @@ from faults import fault, start_holds
 from load import answered, names
 
 TAKEOVER = 20  # A stalled node's actors must be served elsewhere within so many seconds.
+STEADY = 31  # A node gets its whole lease for six leases after it was last late.
+CALMING = 240  # The other parts' load is given so many seconds to end.
 
 
 def others_than(f, node):
@@ -181,3 +184,26 @@ def freeze_leader_under_held_actors(f, noted):
                 time.sleep(2)
     f.recorder.write("frozen-leader", times=freezes)
     load.each(load.delete, subjects)
+
+
+@fault("harmful")
+def silent_nodes_on_a_calm_machine(f, noted):
+    """A node stalls for less than two fifths of its lease. Then one is cut off, and one is frozen. A swamped machine gives no early verdict."""
+    load, cores, deadline = f.load, len(os.sched_getaffinity(0)), time.time() + CALMING
+    for how, seconds in (("stalled", 1.5), ("cut off", 6), ("frozen", 6)):
+        node, other = f.dice.sample(f.cluster.nodes, 2)
+        time.sleep(STEADY)
+        wait_until(lambda: os.getloadavg()[0] < 1.75 * cores, deadline - time.time(), 1)
+        subject, = start_holds(f, node, [how]).values()
+        before = load.request(subject, node=other)
+        calls = [lambda: load.attempt(subject, {}, load.new_id(), node=other, wait=3)] * int(seconds * 5)
+        with noted():
+            with f.cut(node, ["in", "out"]) if how == "cut off" else f.frozen(node):
+                struck, swamped = time.time(), os.getloadavg()[0] > 2 * cores
+                calling = f.recorder.spawn(load.together, calls, 0.2)
+                time.sleep(seconds)
+            healed = time.time()
+            calling.join()
+        load.request(subject)
+        f.recorder.write("silence", how=how, before=before["n"], began=f.began, struck=struck, ended=healed, swamped=swamped)
+        load.delete(subject)

@@ -6,11 +6,13 @@ import signal
 import time
 import traceback
 
+import backups
 import faults
 import garbage
 import overlaps
 import plan
 import sandboxes
+import sleepers
 import successor
 from cluster import CHECKPOINT_EVERY, Cluster, run
 from load import Load
@@ -42,22 +44,25 @@ def play(recorder, cluster, seed, rounds, calm):
     def in_time(chosen):
         return (name for name in rounds if name in chosen and time.time() < last_round)
 
+    # Compaction takes away replaced pages, which the store's weighing should bound. So only every other part has it.
+    cluster.compacts = int(seed.split("/")[1]) % 2 == 1
     cluster.start()
     load = Load(recorder, cluster, Witness(recorder, (cluster.host, PORT + 99)), seed)
     make_templates(cluster, load, TEMPLATES)
-    of_templates = garbage.weigh(cluster)
+    of_templates = garbage.weigh(cluster, holes=False)
     load.prepare()
     # The actor "beat" is saved every few seconds, and a store's last vacuum waits for deletions to pause.
-    lasting, of_actors = sorted(load.live - {"beat"}), garbage.weigh(cluster) - of_templates
+    lasting, of_actors = sorted(load.live - {"beat"}), garbage.weigh(cluster, holes=False) - of_templates
     load.start()
     sandboxes.start(load)
     Safeguards(load).start()
     overlaps.start(load)
+    sleepers.start(load)
     striker = faults.Faults(recorder, cluster, load, random.Random(seed))
     print("The load has begun.", flush=True)
     time.sleep(calm)
     striker.copy_disks()
-    for name in in_time(set(faults.ROUNDS) - {*plan.BEFORE_THE_AUDIT, *plan.AFTER_THE_AUDIT}):
+    for name in in_time(set(faults.ROUNDS) - {*plan.BEFORE_THE_AUDIT, *plan.AFTER_THE_AUDIT, *plan.AT_REST}):
         striker.play(name)
     striker.count_rungs()
     print("The load ends. Every actor is then saved by a stop of the cluster, and read back from the store.", flush=True)
@@ -70,6 +75,7 @@ def play(recorder, cluster, seed, rounds, calm):
     load.each(lambda subject: load.request(subject, seconds=0, wait=5), load.busy[:12])
     with recorder.span("fault", name="stop-and-start", level="gentle", taken_over=False):
         recorder.write("check", name="stops-cleanly", at=time.time(), problem=cluster.stop())
+        cluster.compacts = False
         cluster.start()
     load.final_audit()
     for name in in_time(plan.AFTER_THE_AUDIT):
@@ -77,7 +83,11 @@ def play(recorder, cluster, seed, rounds, calm):
     rebuilds = sum(name in plan.REBUILDS for name in rounds)
     garbage.collect(cluster, TEMPLATES, lasting, of_templates + garbage.GROWTH * of_actors, rebuilds)
     garbage.collect(cluster, TEMPLATES, [], of_templates, rebuilds)
+    for name in in_time(plan.AT_REST):
+        striker.play(name)
     recorder.write("check", name="stops-cleanly", at=time.time(), problem=cluster.stop())
+    for _ in in_time([backups.NAME]):
+        backups.restore(load, lasting)
     for _ in in_time([successor.NAME]):
         successor.play(recorder, cluster, load.witness, seed, lambda lone: make_templates(lone, load, ["chain"]))
 

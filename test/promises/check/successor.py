@@ -80,11 +80,12 @@ class Lone:
         self.up = self.pid = self.born = None
         os.mkdir(self.dir, 0o700)
 
-    def start(self, store_port):
+    def start(self, store_port=None):
         listing = os.path.join(self.dir, "cluster.json")
         argv = [self.torpor, "up", "--dir", self.dir, "--port", "0", "--workers", "2", "--node-memory", "1GiB", "--node-cache", "192MiB",
-                "--checkpoint-every", f"{CHECKPOINT_EVERY}s", "--deny-egress", "0.0.0.0/0,::/0",
-                "--store", f"s3://packs/torpor?endpoint=http://127.0.0.1:{store_port}"]
+                "--checkpoint-every", f"{CHECKPOINT_EVERY}s", "--deny-egress", "0.0.0.0/0,::/0"]
+        if store_port:
+            argv += ["--store", f"s3://packs/torpor?endpoint=http://127.0.0.1:{store_port}"]
         with open(os.path.join(self.out, f"up-{self.name}.log"), "w") as log:
             self.up = subprocess.Popen(argv, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=KEYS, start_new_session=True)
         wait_until(lambda: os.path.exists(listing) or self.up.poll() is not None, 120)

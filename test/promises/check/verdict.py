@@ -61,7 +61,7 @@ def verdict(folders: list[str], only: list[str] | None) -> tuple[list[str], bool
     missing = missing_parts(folders)
     lines += [f"MISSING       part-{number} has no record" for number in missing]
     names, numbers, passed = only or list(judge.RULES), promise_numbers(), not missing
-    with concurrent.futures.ProcessPoolExecutor(min(8, len(os.sched_getaffinity(0)))) as pool:
+    with concurrent.futures.ProcessPoolExecutor(min(16, len(os.sched_getaffinity(0)))) as pool:
         results = list(pool.map(functools.partial(apply_rules, names), folders))
         noticed = [] if only else list(pool.map(functools.partial(is_noticed, folders), range(len(spoil.SPOILERS))))
     for name in names:
