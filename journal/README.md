@@ -128,6 +128,9 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [promises-first-check](promises-first-check.md): the first check of the promises.
 - [breaking-new-code](breaking-new-code.md): trying to break what was new after 2e0e3233.
 - [breaking-the-log](breaking-the-log.md): an attempt to break the log and held sleepers.
+- [breaking-backups](breaking-backups.md): trying to break backups, rewinds and exports.
+- [breaking-e2b](breaking-e2b.md): a second tester tries E2B's filter, long ids, interpreter and logs.
+- [breaking-the-cold-tier](breaking-the-cold-tier.md): an attempt to break the cold tier.
 
 ## Security
 
@@ -214,3 +217,4 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [ten-times](ten-times.md): what would break at ten times the target size.
 - [fleet-collapse](fleet-collapse.md): why a fleet of 1,000 nodes collapses.
 - [full-count](full-count.md): the steps of the run at the full count.
+- [fleet-costs](fleet-costs.md): what 1,000 nodes cost at rest, and after an outage.
