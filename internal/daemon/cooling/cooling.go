@@ -102,7 +102,7 @@ func Run(ctx context.Context, cfg Config) {
 
 // look takes turns in the pass that is due or under way, until that ends or another node is quicker.
 func (m *mover) look(ctx context.Context) error {
-	if err := m.giveUpStranded(ctx); err != nil || m.After == 0 || !m.mayWrite(ctx) {
+	if err := m.giveUpStranded(ctx); err != nil || !m.mayWrite(ctx) || m.After == 0 {
 		return err
 	}
 	for more := true; more && wait.Sleep(ctx, turnPause) == nil; {
