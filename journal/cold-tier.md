@@ -4,9 +4,32 @@
 
 Nearly all actors sleep, and a sleeper took 5.3 bytes of disk for each live byte: half as many again were dead, and all had three copies.
 So the nodes now write a long sleeper's live pages anew, in the store or in a bucket, without holding the actor.
-A wake from the bucket takes two round trips before it asks for a worker, and the next save brings the actor back.
+A workspace then takes 3.02 or 1.00 times its live bytes. Its wake from the bucket takes 142 ms more than one from the store, but **2.2 times its floor, which is a miss.**
 
     make build workspace-rootfs && sudo journal/cold-tier/run.sh cold     # or: cooling
+
+## Results
+
+These are from one run of commit cb1f7e4f, on a quiet machine of 32 cores. The TypeScript workspace had had 20 edits. The bucket was SeaweedFS behind a proxy, with 30 ms for each call and 1,250 MB/s.
+
+| the workspace's bytes, over its live compressed bytes | measured | target |
+|---|---|---|
+| on the servers, as it fell asleep (111 MB live) | 4.38 | |
+| on the servers, compacted (109 MB live) | 3.02 | 3.3 |
+| in the bucket | 0.997 | 1.05 |
+
+Live bytes are those that the manifest counts, before the move to the bucket. A move joins each patch to its base and compresses again, so the last ratio can be below 1.
+
+| an edit; the median of 7 | ms | reads | the pause after it, ms |
+|---|---|---|---|
+| warm (the median of 3) | 235 | | |
+| the floor: that, two reads, and a working set of 32 MB | 321 | | |
+| from the store servers | 552 | 723 | 629 |
+| from the bucket | **694** | 141 | 732 |
+
+The target is 1.5 times the floor, or 481 ms. A wake from the servers on the same machine already takes longer than that, for its restore and the decoding of its pages.
+The bucket adds 142 ms, where its own floor is 86. Of that, 125 pass before the actor asks for a worker. To begin the restore during the second read might save 60 ms, which would still miss, and a slow bucket would then hold workers.
+The pause brings all 109 MB back to three servers, for 100 ms more.
 
 ## Choices
 

@@ -46,10 +46,15 @@ func storeRetireCommand() *cobra.Command {
 			return err
 		}
 		defer reg.Close()
+		cluster := upkeep.Cluster{Registry: reg, Keys: access.keys, Tell: newsTo(cmd.ErrOrStderr())}
+		if !*cancel {
+			if err := cluster.AwaitSpare(ctx, name); err != nil {
+				return err
+			}
+		}
 		if err := reg.MarkRetiring(ctx, name, !*cancel, replica.Copies); err != nil || *cancel {
 			return err
 		}
-		cluster := upkeep.Cluster{Registry: reg, Keys: access.keys, Tell: newsTo(cmd.ErrOrStderr())}
 		if err := finishRetirement(ctx, cluster, name, *acceptLoss); err != nil {
 			return err
 		}

@@ -67,20 +67,25 @@ func TestAServerThatIsDownWithTheLastCopyOfAHeadIsNotRetired(t *testing.T) {
 	}
 
 	retire := []string{"store", "retire", stores[0].Name, "--dir", dir}
-	cmd := exec.CommandContext(rig.Context(t, patience), rig.Program, retire...)
+	interruptAt(t, "may have the last copy", retire...)
+	sh.prints(t, "is retired", append(retire, "--accept-loss")...)
+}
+
+// interruptAt runs a command until its progress has some news.
+func interruptAt(t *testing.T, news string, args ...string) {
+	cmd := exec.CommandContext(rig.Context(t, patience), rig.Program, args...)
 	progress, err := cmd.StderrPipe()
 	rig.Check(t, err)
 	rig.Check(t, cmd.Start())
 	warned := false
 	for lines := bufio.NewScanner(progress); !warned && lines.Scan(); {
-		warned = strings.Contains(lines.Text(), "may have the last copy")
+		warned = strings.Contains(lines.Text(), news)
 	}
 	cmd.Process.Kill()
 	err = cmd.Wait()
 	if !warned {
-		t.Fatalf("the command did not wait for the last copies: %v", err)
+		t.Fatalf("the command did not say %q: %v", news, err)
 	}
-	sh.prints(t, "is retired", append(retire, "--accept-loss")...)
 }
 
 func TestRetireAStoreServerThatIsGone(t *testing.T) {
@@ -91,6 +96,8 @@ func TestRetireAStoreServerThatIsGone(t *testing.T) {
 	sh.newActor(t)
 	sh.counts(t, 1)
 	rig.Check(t, r.Signal("store-1", syscall.SIGKILL))
+	// Had this one begun, nothing could be saved, and the next would be refused.
+	interruptAt(t, "saves need store-2", "store", "retire", "store-2", "--dir", dir)
 	sh.prints(t, "is retired", "store", "retire", "store-1", "--dir", dir)
 	sh.counts(t, 2)
 }
