@@ -50,6 +50,21 @@ The count of three still decides whether a start is taken for filled while other
 A result names only the actors that failed, and the leader checks those again. So a node that is cut off raises no false alarm, and a proof that fails is tried again on those actors alone.
 At 64 MiB/s a node, a whole check of 1.15 PB on 1,000 nodes works out at 19 hours, and the full reads of a retirement at 7 minutes.
 
+## With 100 servers
+
+This is one run of `make test-many-servers`, on 56e4bfbb and a quiet machine of 32 cores. It has 100 real servers in three zones, a registry, a catalog, and ten nodes' repair in one process, with no sandboxes.
+Its actors are tiny, and grow from 300 to 1,110 with no save failing. A server is abandoned after 1 s here, and removed 1 s later. So the times, in seconds, are those of the work itself.
+
+| servers struck | all relieved, and "not found" works | another may stop | that one is wiped and filled | the store is checked | all readmitted |
+|---|---|---|---|---|---|
+| 5, killed | 14.6 | 0.8 | 5.3 | 4.4 | 1.0 |
+| a zone of 33, killed | 20.9 | 0.1 | 1.4 | 1.7 | 1.1 |
+| 5, frozen | 28.0 | 0.1 | 1.1 | 2.0 | 0.4 |
+| a zone of 34, frozen | 18.4 | 0.1 | 1.2 | 1.8 | 2.8 |
+
+The first zone was allowed to stop after 11.3 s, just after five servers had returned, and the second after 0.1 s. We did not find out what the first waited for.
+At the end a dead server was removed after 18.5 s. Its two proofs read 127 packs in full, of 1,110.
+
 ## What it does not do
 
 - For the first ten minutes of a server's absence, and until its copies are replaced, "not found" is still "try again". So it is during any restart.

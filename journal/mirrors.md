@@ -28,6 +28,9 @@ We first meant to keep a map from each key to its holders. But nearly every pack
 So a mirror is a sorted list of keys for each server, and a map of only the *odd* packs. An odd pack is judged again when it changes, or when a server goes down, comes back or fills up.
 A change to the list of servers moves homes, so it costs one pass over the mirror, with no listing.
 
+`BenchmarkRefresh` reads one unchanged index of 6,500 rows from a real server. These are the medians of three runs, on 56e4bfbb and a quiet machine.
+A whole listing takes 2.3 ms and allocates 850 KB in the client. A refresh takes 0.71 ms and allocates 7.8 KB. We have not measured a whole review at full size.
+
 ## May this machine stop?
 
 | option | verdict |

@@ -1,5 +1,5 @@
 # `make test-many-servers` plays random faults on 100 real store servers. `make test` runs the same tests with about ten.
-# It takes about six minutes, 32 cores and 20 GB of RAM.
+# It takes about four minutes on 32 cores.
 MANY_SERVERS ?= -servers 100 -rounds 4 -fault-seed 1
 
 .PHONY: test-many-servers

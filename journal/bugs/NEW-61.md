@@ -24,6 +24,16 @@ Both slow the saves that free room, which is how [STO-2](STO-2.md) arose, so nei
 And neither makes room: 640 MiB of live pages, with the eighth that cleaning leaves, is more than the 710 MiB that there are.
 The next step is a test that shows the bug in every run, such as one with a smaller disk, or with vacuums on fake time.
 
+## More room, which is no cure
+
+A whole run of the suite later failed the scenario's first `torpor ready`, for the same reason. In that run the disk got its size 60 s after the fault, where it usually takes 40, and the load's actors grow meanwhile.
+We sampled the disk in a run that passed. There was no leak: the load's packs took 620 to 720 MiB, and at most 15 MiB of those had other than three copies.
+Of the other space, the reserve took 96 MiB, the sandbox build 38 and the ballast 32. The three members had allocated 138 MiB ahead, and each writes about 1 MiB of log in a run.
+
+A member now allocates 8 MiB past its database, in place of 16, and its second spare segment only once the present one is half written. That gives the store 54 MiB more here.
+It halves how long a member works on a disk with no byte free: `TestAFullDiskOnlyPausesTheMember` fits 7 MiB of writes, where it fitted 14.
+We did not shrink the segments, since a member must notice a full disk within the time that one takes to write. The store still becomes full for moments, so the marks stay.
+
 ## Test
 
     KNOWN_BUGS=fail go test ./test/faults -run TestScenarios/full-small-machine

@@ -187,7 +187,7 @@ func (t *maintenance) defragment() {
 	size := t.s.Backend().Size()
 	inUse := t.s.Backend().SizeInUse()
 	worthwhile := size >= minDefrag && inUse <= size/4 && inUse <= maxDefragInUse
-	if !worthwhile || t.m.free() < 2*inUse+4*headroom {
+	if !worthwhile || t.m.free() < 2*inUse+8*headroom {
 		return
 	}
 	if err := t.s.Defragment(); err != nil {

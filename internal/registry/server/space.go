@@ -18,7 +18,7 @@ import (
 
 // etcd ends the process if a write fails, and a registry of one shares its
 // process with a node and its disk with the store. So the member allocates ahead
-// all that etcd will write to. On a full disk it works on for a segment or two
+// all that etcd will write to. On a full disk it works on for half a segment or more
 // of its log, then stops cleanly, and starts again when there is room.
 const (
 	// segmentBytes is the size of one file of etcd's log.
@@ -26,7 +26,7 @@ const (
 	// overrun is allocated past the end of a segment, because etcd starts a new one only after it has written past that end.
 	overrun = 2 << 20
 	// headroom is allocated past the end of the database. The server stops if not even minHeadroom can be.
-	headroom    = 16 << 20
+	headroom    = 8 << 20
 	minHeadroom = 4 << 20
 	spaceEvery  = 100 * time.Millisecond
 )
@@ -105,7 +105,10 @@ func (m *Member) keepSpace(ctx context.Context, s *etcdserver.EtcdServer) error 
 			info, err := os.Stat(path)
 			switch {
 			case err != nil:
-				m.addSpare(path)
+				// etcd keeps one spare itself. The second is needed only from the next cut on, and until then the store may want the room.
+				if isHalfWritten(m.lastSegment()) {
+					m.addSpare(path)
+				}
 			case info.Size() >= segmentBytes:
 				short[name] = 0
 				_ = pad(path) // A failure matters only once this is the last segment.
@@ -121,6 +124,18 @@ func (m *Member) keepSpace(ctx context.Context, s *etcdserver.EtcdServer) error 
 			return nil
 		}
 	}
+}
+
+// isHalfWritten reports whether etcd may have come to the middle of a segment. What it has yet to write is zeros.
+func isHalfWritten(segment string) bool {
+	f, err := os.Open(segment)
+	if err != nil {
+		return true
+	}
+	defer f.Close()
+	var middle [4096]byte
+	_, err = f.ReadAt(middle[:], segmentBytes/2)
+	return err != nil || middle != [4096]byte{}
 }
 
 // addSpare puts a whole segment at path, if there is room and etcd does not get there first.

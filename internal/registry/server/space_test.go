@@ -55,8 +55,26 @@ func smallDisk(t *testing.T) string {
 	return dir
 }
 
+// hasSpares reports whether a new member has allocated all that it will. The overrun of its one spare comes last.
 func hasSpares(m *Member) bool {
-	return len(must(filepath.Glob(filepath.Join(m.dataDir(), "member/wal/*.tmp")))) == len(spares)
+	var spare syscall.Stat_t
+	found := must(filepath.Glob(filepath.Join(m.dataDir(), "member/wal/*.tmp")))
+	return len(found) > 0 && syscall.Stat(found[0], &spare) == nil && spare.Blocks*512 >= segmentBytes+overrun
+}
+
+func TestASecondSpareIsAllocatedOnlyOnceTheSegmentIsHalfWritten(t *testing.T) {
+	t.Parallel()
+	m, r := one(t, t.TempDir())
+	count := func() int { return len(must(filepath.Glob(filepath.Join(m.dataDir(), "member/wal/*.tmp")))) }
+	rec := first(r.Create(t.Context(), "a", "box"))
+	eventually(t, "the first spare exists", func() bool { return hasSpares(m) })
+	for !isHalfWritten(m.lastSegment()) {
+		if count() > 1 && !isHalfWritten(m.lastSegment()) {
+			t.Fatal("the second spare is early")
+		}
+		rec = first(r.Apply(t.Context(), bulky(rec, 64<<10)))
+	}
+	eventually(t, "the second spare exists", func() bool { return count() == len(spares) })
 }
 
 func TestADiskThatFillsBeforeASnapshotLosesNothing(t *testing.T) {
