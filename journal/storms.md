@@ -71,6 +71,27 @@ They filled the RAM, and each spent 10 to 18 s on its faults. They now count. Ea
 **Both targets are missed.** A bystander that faults shares the link with the storm's faults, and a node takes about two seconds to learn that the link is slow.
 The worst bystander moved to another node in those seconds. [Admission](admission.md#why-it-is-not-90) says where the goodput goes.
 
+## The finished code against 444f6270
+
+[figures.sh](storms/figures.sh) ran both side by side, each on 8 cores of a quiet machine, with the ordinary benchmark, which checks every answer. A cell lists its runs.
+
+| storm | build | bystanders' p50 | their p99 | the storm's p99 | its last answer, s | goodput |
+|---|---|---|---|---|---|---|
+| 40 wakes in 4 s on four workers, beside 32 requests | 444f6270 | 9,729; 620 | 13,458; 1,664 | 13,403; 1,710 | 18.0; 7.2 | |
+| 40 wakes in 4 s on four workers, beside 32 requests | 1f8e219e | 1,437; 174 | **4,335; 315** | 8,032; 3,741 | 12.0; 8.9 | |
+| the capped store above | 444f6270 | 397 | 1,658 | 32,208 | 61.6 | 68% |
+| the capped store above | 1f8e219e | 237 | **1,380** | 30,160 | 59.1 | **65%** |
+
+The first run was slow for both builds, and we did not find out why. In the second the storm took 6.9 s in place of 5.2, so the bystanders' gain cost it a quarter of its goodput.
+
+## Too few fills in a starved scenario
+
+The starved `crash-in-move` failed once: its nodes finished 11 fills in 90 s, of the 16 that it needs. We suspected these rules, and printed each node's table once a second.
+There was a storm only while the actors booted. After that, requests had the RAM that the hints needed. In 66 s at a load of 330, d2626a80 finished 2 fills, this code none, and this code without the rules 3.
+
+The tables did lead us to two flaws, which are mended. The RAM that a storm leaves free could keep out a wake for which no busy actor would make way.
+And a dormant wake could be passed over again and again while actors took turns in RAM. Neither mend gives hints more room, so that scenario can still fail on a swamped machine.
+
 ## What lost
 
 | option | result |

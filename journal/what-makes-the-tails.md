@@ -20,6 +20,14 @@ We played the check's load for 45 s with no fault and without those clients, on 
 | 444f6270 | 265, 243 | 2,386, 2,190 | 3.2 | 1.3 | 0.66 | 0.10 | 0.26 |
 | 8b60ccfa | 251, 217 | 1,824, 1,741 | 3.3 | 1.5 | 0.38 | 0.26 | 0.09 |
 
+We then played it on a quiet machine, with four clusters of 8 cores side by side. **The two new clients nearly double the refusals,** and without them the new build refuses fewer.
+
+| build | the two new clients | answers of `busy` | refusals |
+|---|---|---|---|
+| 444f6270 | no | 309 | 425 |
+| 1f8e219e | no | 402 | 248 |
+| 1f8e219e | yes | 463, 402 | 453, 487 |
+
 Saves have become cheaper, and **to read and decode packs costs two and a half times what it did.** That is probably because a patched page needs two frames. We did not prove it.
 
 ## `packed` and `thrash`
@@ -34,6 +42,9 @@ We ran both small, on six busy cores. Times are means of the slowest tenth, in m
 The benchmark's RAM leaves a node's guests 192 MiB, which holds a few sandboxes. So most wakes are from packs, and spend their time on faults.
 In `packed`, 19 of 144 requests got no worker or no RAM in their 60 ms, and moved. They were half of the slowest tenth. To keep one wake's RAM free might spare those, and we have not tried it.
 In `thrash` a wake keeps its worker for 0.3 s beside the hold's 0.5. So its step of 75% was already above the capacity there, and all its tail was queue.
+
+On the quiet machine, in one run each of 1f8e219e, **both targets were missed.** `packed`, with 14 actors for each of 16 workers, had a p99 of 630 ms over 384 requests.
+`thrash` on four workers had 491 ms at a quarter of the load, 386 at half and 1,826 at three quarters. The slowest requests below the capacity again spent most of their time in the guest.
 
 ## A burst of new sandboxes
 

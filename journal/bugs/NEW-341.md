@@ -25,6 +25,7 @@ For 250 ms such a call also goes before the cut that the earlier answers wait fo
 | each follows the last one's delivery | 1.2, 1.5 | about 33 |
 | and goes before the cut | 0.7, 0.9, 0.8 | 6 to 12 |
 
+On a quiet machine the last came 0.4 and 0.5 s late, against 2.5 s for 444f6270.
 The calls still come one at a time, so a busier machine passes the limit of 1 s.
 
 ## Test

@@ -60,7 +60,9 @@ func (t *Table[K]) countStorm(c *tally[K], now time.Time) {
 			}
 		}
 	}
-	s.storming = dormant+c.fetching > max(2, t.workers/4)
+	// While busy actors take turns in RAM, a turn is seconds away for everybody. To be passed over then could keep a wake out for good.
+	turnsInRAM := slices.ContainsFunc(t.entries, func(e *entry[K]) bool { return e.SteppedAside })
+	s.storming = dormant+c.fetching > max(2, t.workers/4) && !turnsInRAM
 	t.strained = s.storming && s.active > 0 && t.mostRestores > 0
 	if s.storming {
 		c.storm = s
@@ -114,8 +116,9 @@ func (t *Table[K]) admitRestores(c *tally[K]) {
 }
 
 // ramFor returns the most RAM that may be in use once a waiter has its own. A storm that is being served leaves some for others' wakes.
+// It does not beside actors that have been busy for long, since those make way only for a wake that lacks room in all of the RAM.
 func (t *Table[K]) ramFor(c *tally[K], e *entry[K]) int64 {
-	if c.inStorm(e) && !e.Awake && c.dormantRunning > 0 {
+	if c.inStorm(e) && !e.Awake && c.dormantRunning > 0 && c.longBusy == 0 {
 		return t.fullMark()
 	}
 	return t.memory

@@ -130,3 +130,21 @@ func TestATimeSliceLetsNoFurtherColdWakeOntoASlowLink(t *testing.T) {
 	table.Update("preempted", State{Awake: true, Fresh: true, Blocked: true, Bytes: 1})
 	wantOrders(t, table, map[string]Order{"fetched": Run})
 }
+
+func TestAStormKeepsNoWakeOutOfRAMThatBusyActorsHold(t *testing.T) {
+	t.Parallel()
+	table := New(2, 1000, next{})
+	table.Update("long", State{Wants: true, Dormant: true, Bytes: 500})
+	table.Plan(start.Add(-time.Minute))
+	addStorm(table, 3, 480)
+	wantOrders(t, table, map[string]Order{"storm0": Run})
+}
+
+func TestWakesGoByAgeWhileActorsTakeTurnsInRAM(t *testing.T) {
+	t.Parallel()
+	table := New(1, 1000, next{})
+	table.Update("aside", State{Awake: true, SteppedAside: true, Bytes: 10})
+	addStorm(table, 3, 0)
+	table.Update("active", State{Wants: true, Since: start})
+	wantOrders(t, table, map[string]Order{"storm0": Run, "active": None})
+}
