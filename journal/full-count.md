@@ -1,6 +1,6 @@
 # The steps of the run at the full count
 
-2027-01-08. Status: in use. It has been [rehearsed on 16 machines](#the-rehearsal-on-16-machines), and the run itself has not been made.
+2027-01-08. Status: in use. [The run on 159 machines](#the-full-count) met its target for the p99, and missed that for growth.
 
 The run with 2,000,000 actors and 600 wakes a second needs about 160 machines, and we expect one attempt. [The run on 50](machines.md) was set up by hand,
 had one client, and judged no history. `torpor bench full-count` is now the whole run, as steps that every machine does for itself from one command line.
@@ -231,3 +231,88 @@ With a cheaper rig around them, and nodes at the usual priority, the same regist
 Does it keep its promises there through a storm, a stall and a loss? One machine cannot hold so many sandboxes. And 16 cannot show what grows with the number of machines:
 the registry's and the catalog's work over a real network, connections between all pairs, and actors whose group is a fiftieth of the cluster.
 The build has new code for silent nodes and for admission, so it is first rehearsed on 16 machines. That also gives the base for the growth.
+
+**The target is met: 625 wakes a second for five minutes, at a p99 of 338 ms, and of 412 ms for `remote`.**
+None of 692,810 answers was wrong, every byte of the 55,000 actors was right, and the checker had no objection to any load. The growth from 16 machines is 70 to 80% of linear, and misses its 85%.
+
+It ran commit 3426d845 once, on 159 virtual machines of 8 cores (AMD EPYC) and 32 GiB: 150 servers, three members and six clients. Each server had 10 workers, and 1.7 GiB for its node.
+Traffic went through tunnels, with round trips of 2 ms or more. Hosts stole up to 18% of a server's time in the five minutes, and up to 43% in the storm.
+There were 2,000,000 actors registered, and 40,000 active and 15,000 cold ones. **Each had 7.4 MiB of its own,** over a warm template of 1.4 GiB. Every load that was played is below.
+
+| steady for | machines | wakes a second | for each core | servers busy | requests | p50 / p99, ms | `remote` wakes | their p99 |
+|---|---|---|---|---|---|---|---|---|
+| 3 minutes | 16 | 46 | 0.52 | 43% | 9,528 | 82 / 258 | 285 | 461 |
+| 2 minutes | 16 | 103 | 1.17 | 73% | 12,679 | 155 / 449 | 779 | 527 |
+| **5 minutes** | **159** | **625** | 0.52 | 45% | 215,997 | **112 / 338** | 7,780 | **412** |
+| 80 s | 159 | 1,095 | 0.91 | 65% | 92,182 | 170 / 496 | 5,215 | 577 |
+
+In the five minutes no request was refused or unserved, 124 took over 500 ms, and the slowest took 793. Without those that found their actor running, the p99 was 345.
+In the worst half minute it was 398, and 520 for `remote`.
+
+| at 720 requests a second, on 159 machines | p99, ms | what else |
+|---|---|---|
+| 15,000 cold wakes in a minute | 418 for those, and 356 for bystanders | All were served, the slowest in 769 ms |
+| a stall of 20 s | 314 for other servers' actors | Its own waited up to 1.1 s, and two requests were `interrupted` |
+| a lost machine | 326 for other servers' actors | Its own waited up to 2.7 s, and four requests were `interrupted` |
+
+Both faults struck live work. The crowd had 22 rollbacks in all, and none by the end of the five minutes.
+
+### Where the time went
+
+| mean ms, in the five minutes | share | queue | lease | restore | in the guest | the gate, and the hops |
+|---|---|---|---|---|---|---|
+| `running` | 13% | 3 | 5 | | 28 | 15 |
+| `memory` | 29% | 5 | 6 | 1 | 34 | 15 |
+| `disk` | 55% | 22 | 19 | 27 | 73 | 17 |
+| `remote` | 4% | 34 | 20 | 34 | 80 | 17 |
+| the slowest 1% | | 53 | 36 | 68 | 198 | 40 |
+| the slowest 1% at 1,095 wakes a second | | 53 | 29 | 108 | 347 | 26 |
+| `disk` on 16 machines, at the same load for each server | | 14 | 13 | 23 | 56 | 12 |
+
+- **The bottleneck is the servers' processors.** From 625 wakes a second to 1,095, a wake from `disk` took 52 ms longer in its restore and its guest, and only 7 longer in all the rest.
+  A request's hold is half a second of computing on average, and is most of what keeps them busy.
+- **The registry had room.** Its busiest member used 45% of its 8 cores, and 52% at the higher rate.
+- **The catalog kept one writer through both steady loads,** and put a snapshot of 62 MB within the five minutes.
+- The collectors deleted 118,000 packs with the first load, and had 17 notes waiting after it. The fullest disk gained 13 GiB, of the 32 that it could use.
+- Placement by speed gave the least used server 416 requests, and the most used 2,360.
+
+### Growth
+
+At the same load for each server, 14 times as many servers had a p99 of 338 ms in place of 258. The report calls that growth of 100%, since that rate is the highest at which either run met the target.
+**That figure only shows which rates we chose.** What counts is the rate at which the p99 reaches 500 ms.
+
+| wakes a second for each core, at a p99 of 500 ms | 16 machines | 159 machines | growth |
+|---|---|---|---|
+| overall | over 1.17, and 1.34 by a line through the two rates | 0.92 | under 79%, and 69% by that line |
+| `remote` | 0.90 by a line, whose lower end rests on three requests | 0.73 by a line | 81% |
+
+A wake from `disk` took 40 ms longer in the large cluster. 18 of those were in its trips to the registry and to other nodes, and 22 in its restore and its guest.
+We cannot say how much of that is Torpor's. The hosts were others, and a running guest's own work took 28 ms in place of 22.
+Torpor's part would include a registry that was three times as busy, about 2,500 connections on a server, and repair's surveys of all servers. We took no profile in this run.
+
+### What it does not show
+
+- **The actors are small.** The whole store fitted in the servers' page caches. Actors of 1.4 GiB have run only a few at a time.
+- **Most `remote` wakes read no network.** The word means that the node had no cached copy. About nine in ten were on a machine whose own store server had the packs.
+- **A hold hides the wait for the catalog,** which runs beside it. The writer put about 25 segments a second, so a wake with no work to do would have waited for those.
+- The five minutes reached 18,482 of the 40,000 active actors. The other 1,945,000 registered actors never ran. Workers served for 27% of their time.
+- Each actor's client kept to one router. The faults struck one server at a time, and neither a member, the catalog's writer nor one of its five servers.
+
+### What it cost, and what surprised us
+
+| step | took |
+|---|---|
+| getting the machines, and copying the build to them | 3.7 minutes |
+| set-up | 35 s |
+| register and fill, at once | 174 s. The fill made about 800 actors a second, and its 4,500,000 drops were over within 117 s of its start |
+| the three loads | 391, 134 and 359 s, with the checks of their answers |
+| audit | 48 s, which is over 1,100 actors a second |
+
+The run took 24 minutes and 500 core-hours, and its rehearsal 29.
+
+- We had guessed that the registry would make the fill take four minutes, and that `remote` would be the hard part. Neither was so.
+- During the set-up and the fill, nodes logged over 6,000 times that a store server was silent, and the catalog had seven terms. Three writers gave up for being slow.
+  One stopped seconds after the founding, because "the registry has compacted its history past the catalog's mark". No step failed, and we did not look for the cause.
+- The collectors still logged 35 failures to read a manifest. That fits what [NEW-1000](bugs/NEW-1000.md) leaves, since a node's loss moves notes between them.
+
+**Another run of this kind is not worth its cost.** It would only sharpen the figure for growth, which the hosts blur by as much. Larger actors would teach more, and 16 machines can show that.

@@ -41,3 +41,13 @@ It was made after the request arrived, so any error that follows from it was tru
 An activation compares the record's revision, so a wake from a record that has changed fails, and the router reads again.
 
 A router that has no holding of its own still asks the directory, tries its answer, and reads, in turn. So clients that keep an actor to one router gain the most, and the benchmark's clients do.
+
+## What it gained
+
+These are two rehearsals on 16 machines. The second had other hosts, a fifth less load and much other new code, so the gain of this change by itself is not known.
+
+| mean ms in the queue | before | after |
+|---|---|---|
+| `memory`, which this change does not touch | 5.1 | 3.2 |
+| `disk` | 27 | 14 |
+| `remote` | 57 | 26 |
