@@ -88,11 +88,13 @@ Another model, which wrote none of these changes, read every difference. No test
 | The marks of NEW-545 and NEW-621 | They are gone, and the tests' bodies are the same. | Stricter. |
 | The mark of NEW-126 | The test now hands one node's claim to the other itself. | Yes, with `TestFullServersKeepTheirGarbageForASaveThatWaitsOnAnotherNode`, which has a registry and real servers. Neither has a real node, so they would miss a daemon that never shared its claims. A bucket still has the bug, as a stated limit. |
 | The mark of NEW-341 | Its test was deleted for a while, and is back with its mark. | Yes. The bug is open. |
-| `TestNoRouterReadsTheRegistryForACallToAHeldActor` | No holding is doubted for an hour. | **No.** With the real 5 s, a router does read the registry beside a call to a held actor. Promise 316 names that. |
+| `TestNoRouterReadsTheRegistryForACallToAHeldActor` | No holding is doubted for an hour. | **No.** With the real 5 s, a router does read the registry beside a call to a held actor. Promise 316 names that, and `TestOneDeliveryEndsTheReadsForAHeldActor` was then added for the new rule. |
 | `repair/copies_test.go`, `unsynced_test.go` and `two_clusters_test.go` | They follow the new scrubbers. Two make their packs seem untagged, which leads to a whole repair. | Yes. We planted their three bugs again, and each was caught. |
 | `test/planted` | Five bugs follow their code. | Yes. `damaged-save-is-tried-for-ever` now takes out one more condition, and its own test still catches it. |
 | `log_seal.pml` and `log_change.pml` | The larger searches and the two lost bugs are back, and a new bug breaks `sealEnds`. | Stricter. Three entries are searched only with three keepers and two anchors, or for recovery. |
 | Rule W14 of `check.sh` | It judges stalls of under two fifths of a lease. | As strict about the new rule. Its stalls of 2 s still count, since its lease is 9 s. |
 | `TestADetachedCommandCanKeepItsActorAwake`, `TestReshapeLeavesNoDataBehind`, the SDK's calls that get 501, and the dashboard's status | They follow features that are new. | As strict about the new rules. |
+| `registry/server/space_test.go`, after `full-small-machine` failed (7bed0365) | The disk is filled once a member has its first spare segment, since the second now comes later. | Yes, and the member has less room. That scenario is unchanged, but its store gains 54 MiB, so NEW-61 may show less often without being fixed. A member again lasts half as long on a full disk. |
+| `storecheck/scope_test.go` and `store_retire_test.go` | A missing pack always fails a retirement, and one that would stop all saves must wait. | Stricter. |
 | `layering_test.go` | The daemon may import `admin/storecheck`. | Looser, by design. |
 | The others | They follow new names and arguments, or have more cases. All of `daemon/upkeep`'s tests are new. | Yes. |

@@ -690,3 +690,19 @@ The new rules held, with 4 rewinds, 10 compactions and 53 restored actors. `work
 
 `turns-go-on-and-repeat-no-call` broke in 1 of 18 turns, before any fault. Between two calls the actor was saved and released. It came back by itself 13 s later, and ended its turn 0.7 s after the 20 s that it is given.
 No call was repeated. That is how an actor gives way when RAM is short (promise 275), but the record does not say why it was released.
+
+## A whole run: seed 150201 on ade58fd3
+
+It **failed**, and one actor's memory was lost again. It had 115,153 calls and 1,403 actors. No id ran twice, no rollback was silent, and no other actor lost saved work.
+It took 26.6 minutes, at loads of 330 to 410, since up to seven fault scenarios ran beside it. In one sample those took over a third of the machine. The recorder stood still for a fifth of the time.
+So the limit of 22 minutes cut out the round of silent nodes and the restore. Neither can put off an audit, so the limit now spares them.
+The judge noticed 85 of 90 spoilings. Four had no case for that reason, and the rule of the fifth was broken already.
+
+| rule | promises | what the record shows | whose fault |
+|---|---|---|---|
+| `guest-whose-server-died-is-not-saved`, `every-actor-wakes-from-the-store` | 19, 60, 76 | The server of `fading-1` was to exit if it ran between 617.25 and 617.55 s. Its answer ended at 617.78 s, and that epoch was committed. Its shell, which waits 2 s, was found dead only at 624.5 s. Two wakes took a request and hung up, and all later ones exited. That was 1 of 50 cases. | The system's, and open, though this commit has the fix of [NEW-1030](bugs/NEW-1030.md). It fits what that entry leaves: a starved server has chosen to exit, and makes the call seconds later. The record does not have the commit's time. |
+| `garbage-is-collected` | 179 | In one part the volumes were still 8,821 MiB long after 120 s, where 3,781 are allowed. Once the last actors were deleted, they were within their bound in 42 s. | Not known. Nothing leaked. Holes go only after 15 s with no deletion, and this part had just put old disks back, whose dead packs a scrubber deletes slowly. Later records have the weights of each second. |
+| `turns-go-on-and-repeat-no-call` | 111 | 7 of 180 turns were late. Two slept for about 20 s between calls. The others were `waiting` for 7 to 21 s between calls. One of those repeated a call: it took 16 s, and a move cut it at the end of its 10 s wait, as waiting.md allows. | Waits for RAM and for workers, it seems. It is not proved that load alone causes them: the trial had one too. |
+| `no-byte-is-lost-or-repeated` | 146 | 3 of 986 commands met their own alarm of 150 s. No byte was wrong. Their sandboxes were `asleep` in half or more of the GETs, for 10 to 30 GETs in a row, though a client followed them. | The same. The second check saw this too. |
+| `held-actors-need-no-leader` | 316 | No request was both sent and answered within 0.6 s of a freeze. None failed. | The slowness of the whole round. With no freeze, the median was 1.8 s, and 9 of 75 took under 0.6 s. Eleven answers reached the kernel within 0.6 s of a freeze, of requests sent before it. |
+| `refused-on-time` | 52 | 2 of 20,771 refusals came 1.2 and 1.7 s after their wait. Each router had sent nothing for 0.6 s, and then sent three answers within 0.07 s. | The system's. That looks like a router with no processor, which is NEW-690, but the record cannot prove it. |
