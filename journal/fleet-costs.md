@@ -1,6 +1,6 @@
 # What 1,000 nodes cost at rest, and after an outage
 
-2027-01-08. Status: in use. The fleet's target for the p99 is missed.
+2027-01-08. Status: in use. The fleet's target for the p99 is missed, and its recovery at 1,000 nodes is not shown.
 
 [With the node's log](fleet-collapse.md#with-the-nodes-log), 1,000 nodes did not recover from a freeze of the store, and filled their machine at 300 wakes a second.
 Each node retried at its own fixed pace, so the cluster's retries grew with its size, and the dearest of them read the registry's whole history.

@@ -52,6 +52,9 @@ One client asks for one actor from the moment of the fault, on three nodes. The 
 | Cut off | 2.29, 2.34, 2.25, 2.06. These count from when the last link was cut. |
 | `SIGSTOP` for 1.9 s | The same node answered, with no rollback. |
 
+In [the run on 159 machines](full-count.md), at 720 requests a second, a lost machine's actors waited up to 2.7 s, where the rehearsal's had waited 5.5. The others' p99 was 326 ms.
+Eight fault scenarios and the three starved ones also passed with the test of the load taken out. We have not run half an hour at peak to count wrong verdicts.
+
 A fleet of 100 nodes at the lowest priority was starved by accident, by builds on the same machine. Eleven leases ran out in the ordinary way, and there was no early verdict.
 
 A retrying client already left a silent router, after 4 s. Its first health check now comes after 0.5 s, so it leaves after 2.5 s. A call that takes 0.5 to 2 s now costs one such check.

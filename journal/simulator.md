@@ -137,7 +137,7 @@ These runs have the same machines of 8 cores and the same small actors, with one
 
 | nodes | active | wakes a second | servers busy | wake p50, p99 | `remote` p99 | what else |
 |---|---|---|---|---|---|---|
-| 155 | 40,000 | 600 | 44% | 153, 345 | 348 | By the first table, a real `remote` p99 would be about 450. |
+| 155 | 40,000 | 600 | 44% | 153, 345 | 348 | [The real run](full-count.md) came later, with 625 a second on 150 servers: 45% busy, a wake p99 of 345, and 412 for `remote`. |
 | 1,000 | 40,000 | 600 | 7% | 99, 243 | 279 | |
 | 1,000, in a storm | 40,000 | 686 | 7% | 110, 262 | 288 | The bystanders' p99 is 282. |
 | 1,000, of which 50 stall | 40,000 | 600 | 7% | 99, 248 | 289 | 15 requests were unserved. The stalled machines' actors have a p90 of 3.5 s, and a few wait out the 20 s. |
