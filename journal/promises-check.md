@@ -9,7 +9,7 @@ Every run is here, the failures too. No run was repeated to get a pass.
     sudo test/promises/check/run.py --seed 70202
     sudo test/verify/check.sh
 
-[A second check](#the-second-check-after-the-later-fixes), [a third](#the-third-check) and [a fourth](#the-fourth-check) follow this one. [The eighth](#the-eighth-check-with-nodes-logs-and-concurrent-requests) is the latest, and [the very first runs](promises-first-check.md) have an entry of their own.
+[A second check](#the-second-check-after-the-later-fixes), [a third](#the-third-check) and [a fourth](#the-fourth-check) follow this one. [The ninth](#the-ninth-check-with-rewinds-backups-and-silent-nodes) is the latest, and [the very first runs](promises-first-check.md) have an entry of their own.
 Models wrote every one of these checks, and read every record.
 
 No run was of the last commit. The three seeds broke promises 112 and 144, and under a load of 500 promise 52.
@@ -634,7 +634,7 @@ The last weighing took 67 to 115 s of its 120, since it waits for vacuums to rem
 
 ## The second reading of the check's own changes, and of the log's models
 
-A model that wrote none of them read the changes from 444f6270 to 846fd1d4. To time refusals by the kernel is as strict. These are looser, and have not been restored.
+A model that wrote none of them read the changes from 444f6270 to 846fd1d4. To time refusals by the kernel is as strict. These were looser.
 
 | what | how it is looser |
 |---|---|
@@ -643,4 +643,66 @@ A model that wrote none of them read the changes from 444f6270 to 846fd1d4. To t
 | `log_seal.pml` | It has no search with three entries, and two only with one keeper and one anchor. Three planted bugs may now break either of two promises. |
 | Its planted bugs | Four are gone. Two went with their rules. `NO_LENGTH_FOR_EACH_KEEPER` and `NO_DOUBTING_A_SHORTER_COPY` did not. Nothing shows that `sealEnds` can fail. |
 
+The three rows about models have since been restored. `make test-models` has the old bounds of `log_change.pml`, and seven searches of a seal with two or three entries.
+Three of those have one anchor. The three planted bugs must again break `atMostOnce`, and `NO_TRUSTING_THE_RESTARTED` breaks `sealEnds`.
+The two that were gone needed a fault that had gone with them, which is now `OLDER`: a heartbeat in the middle of a log, and copies that go back to before it. No search found a bug.
+
 It did not compare the five renamed guards of the reap with the old ones, nor read `holders.py` and `overlaps.py`.
+
+# The ninth check, with rewinds, backups and silent nodes
+
+2027-01-08. A model that wrote none of the changes since d2626a80 brought the list up to date, and extended the check. It is no outsider's review.
+
+## What the ninth check added
+
+| round or client | its own rules |
+|---|---|
+| One actor after another works past a snapshot, and is rewound under a stream. The rewind and every id are repeated, and the snapshot is deleted. This goes on through all faults. | `rewind` |
+| The odd parts have `--cold-after 15s`. Three actors are audited after their compaction, or woken at about its time. | `compaction-changes-only-the-size` |
+| `backup-beside-a-lost-machine`: a node is killed as a backup begins, and a node, a store server and the leader while it copies. A lone node is restored from it at the end. | `backup-restores-whole` |
+| `silent-nodes-on-a-calm-machine`: a node stalls for 1.5 s, one is cut off, and one is frozen. | `silent-node-is-given-up-early`, `silent-node-is-not-given-up-too-early` |
+
+Each new rule has a spoiling. The older rules excuse a loss that a rewind asked for, and only in the actors that are rewound.
+A swamped machine gives no early verdict, and the load swamps it. So the last round waits until all load has ended, and **no early verdict is judged under load.** No actor moves to a bucket here.
+
+| other change | why |
+|---|---|
+| The store's holes count again while actors live, as a file's length did before there were any. | Without them, a volume that is never vacuumed passed. Both weighings together take no longer, since the second has less to do. |
+| `kill-node-under-idle-work` is played on the emptied cluster. | Under the load, its node refused every wake, and its rule had no case. |
+| The plan has the rounds' measured times. | The parts ended two minutes apart. |
+
+## Promises that changed after d2626a80
+
+| promises | change |
+|---|---|
+| 32 | **It is weaker,** by decision. A silent node may lose its actors after two fifths of its lease. Promise 346 says what that buys. |
+| 21, 55, 151 | They changed by decision: a rewind and a restore count as rollbacks, a call into a sandbox waits longer, and a detached command holds its actor. |
+| 121, 186 | The documents weaken them less. |
+| 180 | A retirement could for a while miss the last copy of a pack of another group. That was mended, and the row now rules it out. |
+| 363 | While we wrote its rule, we saw that the count would fall if the original had been rebuilt twice since the backup. The leap now clears 64 rebuilds. |
+| 10, 236, 316 | The product has become weaker than the list. Each row keeps the stronger wording, and names the weakening. |
+| 345 to 368 | They are new. |
+
+## A trial: seed 150101 on dc8376be
+
+It played seven rounds in one part, at a load of about 100, with 9,833 calls. It **failed** one rule, and left those of the other rounds unexercised.
+The new rules held, with 4 rewinds, 10 compactions and 53 restored actors. `work-in-the-log-is-counted` had 102 cases. The machine was never calm, so the early verdict had none.
+
+`turns-go-on-and-repeat-no-call` broke in 1 of 18 turns, before any fault. Between two calls the actor was saved and released. It came back by itself 13 s later, and ended its turn 0.7 s after the 20 s that it is given.
+No call was repeated. That is how an actor gives way when RAM is short (promise 275), but the record does not say why it was released.
+
+## A whole run: seed 150201 on ade58fd3
+
+It **failed**, and one actor's memory was lost again. It had 115,153 calls and 1,403 actors. No id ran twice, no rollback was silent, and no other actor lost saved work.
+It took 26.6 minutes, at loads of 330 to 410, since up to seven fault scenarios ran beside it. In one sample those took over a third of the machine. The recorder stood still for a fifth of the time.
+So the limit of 22 minutes cut out the round of silent nodes and the restore. Neither can put off an audit, so the limit now spares them.
+The judge noticed 85 of 90 spoilings. Four had no case for that reason, and the rule of the fifth was broken already.
+
+| rule | promises | what the record shows | whose fault |
+|---|---|---|---|
+| `guest-whose-server-died-is-not-saved`, `every-actor-wakes-from-the-store` | 19, 60, 76 | The server of `fading-1` was to exit if it ran between 617.25 and 617.55 s. Its answer ended at 617.78 s, and that epoch was committed. Its shell, which waits 2 s, was found dead only at 624.5 s. Two wakes took a request and hung up, and all later ones exited. That was 1 of 50 cases. | The system's, and open, though this commit has the fix of [NEW-1030](bugs/NEW-1030.md). It fits what that entry leaves: a starved server has chosen to exit, and makes the call seconds later. The record does not have the commit's time. |
+| `garbage-is-collected` | 179 | In one part the volumes were still 8,821 MiB long after 120 s, where 3,781 are allowed. Once the last actors were deleted, they were within their bound in 42 s. | Not known. Nothing leaked. Holes go only after 15 s with no deletion, and this part had just put old disks back, whose dead packs a scrubber deletes slowly. Later records have the weights of each second. |
+| `turns-go-on-and-repeat-no-call` | 111 | 7 of 180 turns were late. Two slept for about 20 s between calls. The others were `waiting` for 7 to 21 s between calls. One of those repeated a call: it took 16 s, and a move cut it at the end of its 10 s wait, as waiting.md allows. | Waits for RAM and for workers, it seems. It is not proved that load alone causes them: the trial had one too. |
+| `no-byte-is-lost-or-repeated` | 146 | 3 of 986 commands met their own alarm of 150 s. No byte was wrong. Their sandboxes were `asleep` in half or more of the GETs, for 10 to 30 GETs in a row, though a client followed them. | The same. The second check saw this too. |
+| `held-actors-need-no-leader` | 316 | No request was both sent and answered within 0.6 s of a freeze. None failed. | The slowness of the whole round. With no freeze, the median was 1.8 s, and 9 of 75 took under 0.6 s. Eleven answers reached the kernel within 0.6 s of a freeze, of requests sent before it. |
+| `refused-on-time` | 52 | 2 of 20,771 refusals came 1.2 and 1.7 s after their wait. Each router had sent nothing for 0.6 s, and then sent three answers within 0.07 s. | The system's. That looks like a router with no processor, which is NEW-690, but the record cannot prove it. |
