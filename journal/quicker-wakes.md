@@ -1,6 +1,6 @@
 # Five waits that a wake from packs no longer has
 
-2027-01-08. Status: in use. The target for large wakes is missed.
+2027-01-08. Status: in use. The targets for large wakes and for the crowd are missed.
 
 On real machines, a small actor's wake from packs cost 47 ms for its restore, and 35 more in the guest than a running actor's request.
 A timeline showed steps that waited for one another with no need, and 31 reads of files in a row. We made five small changes.
@@ -52,6 +52,27 @@ The last two rows are one run each of `torpor bench edits --edits 31 --drop-ever
 Slabs of 2 MiB would read all of its 400 MiB, which takes 290 ms at this disk's 1,430 MB/s, and 2 s on a link of 200 MB/s. Three such wakes a second would fill the disk.
 So from the store, the floor of slabs is about today's time, and a `remote` wake would be far slower. [To load all of memory from the start](wakes-from-packs.md#all-of-memory-from-the-start) had already lost in that way. We did not build them.
 A prefetch [already reads from all three copies](remote-wakes.md).
+
+## The crowd, with all of that day's changes
+
+    sudo bin/torpor bench workspace --crowd --dir DIR --keep FILE --actors 54 --duration 0 -- --node-cache 8GiB
+    sudo bin/torpor bench workspace --crowd --dir DIR --keep FILE --duration 120s -- --node-cache 8GiB
+
+This is half of [the usual crowd](crowd.md): 54 workspaces on 4 workers, with RAM for half. Each commit had a crowd and warm times of its own, and they ran in turn on a virtual machine of 32 cores that ran nothing else.
+Times are added ms. No answer was wrong, no request went unserved, and no actor was rolled back.
+
+| | 2e0e3233 | 7bed0365 |
+|---|---|---|
+| p50 | 257, 210, 160 | 58, 63, 36 |
+| p90 | 1,513, 1,084, 948 | 889, 1,103, 485 |
+| p99, against a target of 500 | 5,414, 4,559, 3,109 | **4,536, 2,998, 1,852** |
+| p99 of all three runs | 4,769, of 594 requests | **3,705, of 571** |
+| requests over 500 | 119 | 76 |
+
+**The target is missed seven times over.** Of the six slowest requests in each of the newer runs, 16 of 18 were test runs, two were builds that had waited over 3 s in the queue, and none woke from `disk`.
+Guests that were still on their workers had a p90 of 563 to 1,796, which is no better than the sleepers'. So the wake does not set this tail.
+Both commits grew quicker with each run, and the cores waited for the host's for 5 to 580 s in a run. So the gap between the p99s proves little. We took no profile of these runs, and do not know why both are slower than [an earlier crowd](crowd-tail.md).
+We did not run `full` against 2e0e3233.
 
 ## Not built
 
