@@ -113,3 +113,18 @@ Of that time 43% is the kernel's. The scenarios take the last 8 minutes by thems
 | 31a7d376 | A clean clone, with a few single tests beside it | 34 | 2,138 passed. One script relied on a slow retirement, and [the simulator](held-sleepers.md#in-the-simulator) no longer matched its real run. |
 
 The last run's processor time was half as much again as at 444f6270, with 220 more tests and a second build of all that `torpor` and `weed` import. We have not looked for the rest.
+
+## With backups and the cold tier
+
+| commit | conditions | minutes | result |
+|---|---|---|---|
+| d2626a80 | CI | 31 | 2,139 passed. One test [counted sockets twice](bugs/NEW-991.md). |
+| a043f337 | A clean clone. Other work took from a quarter of the cores to four fifths. | 48 | 2,231 passed. One file lacked `gofmt`, and three planted bugs no longer applied. [`full-small-machine`](bugs/NEW-61.md#more-room-which-is-no-cure) and [the starved `crash-in-move`](storms.md#too-few-fills-in-a-starved-scenario) failed. |
+| 0c5e8e02 | A clean clone. The check of the promises ended during its builds, and it then ran alone. | 34 | All 2,263 passed. |
+
+Neither scenario's cause is cured, so each can fail again. The first was given 54 MiB more room, and the second no more fills.
+In both of the later runs, the starved `crash-in-move` served its canary too late to begin its faults, and so played them with no excuse for lateness.
+In both, either form of that scenario had to arrange its crash at a prefetch, which `torpor verify` would count as a failure.
+
+The last run took 743 minutes of processor time, which is 23 minutes of all the cores. A profile of 90 s of the run before it showed no one cause.
+`torpor` had a third of the samples, and sentries a tenth. The largest functions were the kernel's switches between threads, at about a tenth, and compression, at 3%.
