@@ -42,8 +42,20 @@ An admin's token would then have a node write to any path as root, or send the w
 
 A backup and a restore would do, but count a rollback. A node that has stopped in order leaves no log, so its catalog is known to be whole, and the rebuild then raises only the fences.
 
+## Figures
+
+In one run at 42472fa6, on 32 cores, a first backup under `packed` copied 433 checkpoints and 15 GiB in 81.5 s. The default `--rate` was what bounded it.
+
+**We have no p99 of `packed` during a backup,** so that default is a judgement. The first try filled its disk with the restore, before it printed the latencies.
+The second passed its limit of 540 s on a host that was short of processors, and we did not learn where it was.
+
+    unshare -n python3 journal/backups/under_load.py 200MiB packed --duration 6m
+
+With `thrash` at 3 nodes and 12 actors, that script restored every actor, none older than the backup's start. It has not run at full size.
+
 ## Not done
 
+- Nobody has run `go test ./test/backup -run NONE -bench Commands -benchtime 1x`, which times rewinds, backups, exports and imports.
 - The list of packs is in RAM, and each backup reads every manifest from the destination. At 2,000,000 large actors that is about 28 GB and as many small reads, in one process. We have not run that.
 - A destination keeps every sandbox build that it was ever given, at 13 MB each.
 - There is no restore of one actor. Restore into a spare folder, and export it from there.

@@ -28,3 +28,15 @@ We guessed that the unbuffered pipe was what made a folder slow. With a buffer, 
 `os.Root` walks a name's whole path at every call, and system calls are dear in a sandbox. The gain came when the folder's descriptor was kept.
 
 What the wider pipes gain alone was not measured. Input still goes one request of 1 MiB at a time, and output one window at a time.
+
+## Later: large files
+
+A large file that all may read now leaves an actor as a download. Input goes in requests of 4 MiB, where each MiB used to take two requests.
+These are the medians of three runs of [copies.sh](backups/copies.sh) at 3d39349d, in seconds, on 32 cores. The copies into the actor wait for their checkpoint.
+
+| copy | `actor cp` | compared with | ratio | target |
+|---|---|---|---|---|
+| 256 MiB in | 3.21 | `curl` on the host, 0.37 | 8.8 | 3, missed |
+| 256 MiB out | 1.29 | the same | 3.5 | 3, missed |
+| 5,000 files in | 1.72 | `tar` through `exec`, 1.63 | 1.05 | 1.5 |
+| 5,000 files out | 1.30 | `tar` through `exec`, 1.12 | 1.16 | 1.5 |
