@@ -680,7 +680,7 @@ A swamped machine gives no early verdict, and the load swamps it. So the last ro
 | 121, 186 | The documents weaken them less. |
 | 180 | A retirement could for a while miss the last copy of a pack of another group. That was mended, and the row now rules it out. |
 | 363 | While we wrote its rule, we saw that the count would fall if the original had been rebuilt twice since the backup. The leap now clears 64 rebuilds. |
-| 10, 236, 316 | The product has become weaker than the list. Each row keeps the stronger wording, and names the weakening. |
+| 10, 236, 316, 347 | The product has become weaker than the list. Each row keeps the stronger wording, and names the weakening. |
 | 345 to 368 | They are new. |
 
 ## A trial: seed 150101 on dc8376be
