@@ -96,6 +96,6 @@ Another model, which wrote none of these changes, read every difference. No test
 | `TestADetachedCommandCanKeepItsActorAwake`, `TestReshapeLeavesNoDataBehind`, the SDK's calls that get 501, and the dashboard's status | They follow features that are new. | As strict about the new rules. |
 | `registry/server/space_test.go`, after `full-small-machine` failed (7bed0365) | The disk is filled once a member has its first spare segment, since the second now comes later. | Yes, and the member has less room. That scenario is unchanged, but its store gains 54 MiB, so NEW-61 may show less often without being fixed. A member again lasts half as long on a full disk. |
 | `storecheck/scope_test.go` and `store_retire_test.go` | A missing pack always fails a retirement, and one that would stop all saves must wait. | Stricter. |
-| `schedule/storms_test.go`, after `ladder` failed | It has two more tests. The mend is in the product, and the scenario is unchanged. | Yes. |
+| `schedule/storms_test.go`, after the starved `crash-in-move` failed | It has two more tests. The mend is in the product, and the scenario is unchanged. | Yes. |
 | `layering_test.go` | The daemon may import `admin/storecheck`. | Looser, by design. |
 | The others | They follow new names and arguments, or have more cases. All of `daemon/upkeep`'s tests are new. | Yes. |
