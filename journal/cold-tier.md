@@ -31,6 +31,14 @@ The target is 1.5 times the floor, or 481 ms. A wake from the servers on the sam
 The bucket adds 142 ms, where its own floor is 86. Of that, 125 pass before the actor asks for a worker. To begin the restore during the second read might save 60 ms, which would still miss, and a slow bucket would then hold workers.
 The pause brings all 109 MB back to three servers, for 100 ms more.
 
+| `packed`, in one run of commit 0b7662ec; ms | p50 | p90 | p99 |
+|---|---|---|---|
+| by itself | 110 | 151 | 213 |
+| the same arrivals, while 145 actors of 32 MiB moved | 134 | 176 | 231 |
+
+That was `cooling --workers 3 --duration 75s --scale 0.25 --sleepers 150`, since the full size did not fit the disk. The p99 rose 1.08 times, against a target of 1.1.
+But it rests on 357 requests in each phase, and **the median rose 1.22 times.** The bucket shared the machine and its disk. The moves ended before the phase did, and we ran no control for the order of the phases.
+
 ## Choices
 
 We built the last row of each table, and weighed the others on paper.
