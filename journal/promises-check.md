@@ -667,7 +667,7 @@ A swamped machine gives no early verdict, and the load swamps it. So the last ro
 
 | other change | why |
 |---|---|
-| The store's holes count again while actors live, as a file's length did before there were any. | Without them, a volume that is never vacuumed passed. Both weighings together take no longer, since the second has less to do. |
+| The store's holes count again while actors live, as a file's length did before there were any. | Without them, a volume that is never vacuumed passed. |
 | `kill-node-under-idle-work` is played on the emptied cluster. | Under the load, its node refused every wake, and its rule had no case. |
 | The plan has the rounds' measured times. | The parts ended two minutes apart. |
 
@@ -706,3 +706,22 @@ The judge noticed 85 of 90 spoilings. Four had no case for that reason, and the 
 | `no-byte-is-lost-or-repeated` | 146 | 3 of 986 commands met their own alarm of 150 s. No byte was wrong. Their sandboxes were `asleep` in half or more of the GETs, for 10 to 30 GETs in a row, though a client followed them. | The same. The second check saw this too. |
 | `held-actors-need-no-leader` | 316 | No request was both sent and answered within 0.6 s of a freeze. None failed. | The slowness of the whole round. With no freeze, the median was 1.8 s, and 9 of 75 took under 0.6 s. Eleven answers reached the kernel within 0.6 s of a freeze, of requests sent before it. |
 | `refused-on-time` | 52 | 2 of 20,771 refusals came 1.2 and 1.7 s after their wait. Each router had sent nothing for 0.6 s, and then sent three answers within 0.07 s. | The system's. That looks like a router with no processor, which is NEW-690, but the record cannot prove it. |
+
+## The last whole run: seed 150301 on 0c5e8e02
+
+It **failed**. Three actors lost their memory, and a cancelled timer fired. It had the machine to itself, with 138,065 calls, 1,434 actors and all 61 rounds.
+104 rules held, 10 were broken, and each was exercised. The judge noticed all 90 spoilings. No id ran twice, no rollback was silent, and no other actor lost saved work.
+42 rewinds, 56 compactions and 53 restored actors were right, the last after two rebuilds of their original. `work-in-the-log-is-counted` had 226 cases.
+
+| rule | promises | what the record shows | whose fault |
+|---|---|---|---|
+| `guest-whose-server-died-is-not-saved`, `every-actor-wakes-from-the-store`, `gentle-faults-fail-no-request` | 19, 60, 76 | In three parts of four, `fading-1` was saved just after its server was to exit. Each wake then hung up and exited. In one part checkpoint 57 of the doomed guest followed 46. | The system's, and open. The fix of [NEW-1030](bugs/NEW-1030.md) has not made this rarer. It is too common for a gap of a few instructions, unless a page fault or the loss of a worker widens that. So its cause is not proved. |
+| `withdrawn-timer-does-not-fire` | 120 | A timer was due at 368.4 s, and its guest cancelled it at 370.6 s, while no save could end. Its first call was refused at 378.8 s. A second ran at 381.76 s, just after the cancellation's durable answer. | The system's. By reading, `Timers.Failed` writes back the timer as it was claimed, which erases its `ReplacedIn`. Since ea380cbf, only a timer with that mark is dropped. |
+| `silent-node-is-given-up-early` | 346 | Another node answered 3.55 s after a node was cut off, and 3.59 s after one was frozen. The rule allows 3.5 s. | The system's. The verdict was early, since a lease lasts at least 4 s after such a fault. The record does not say what took the second after it. We left the limit as it is. |
+| `garbage-is-collected` | 179 | In one part the volumes were 5,051 MiB long after 120 s, where 3,782 are allowed. They took only 2,150 MiB, and that had been falling in small steps throughout. | The system's, at no cost in space. Deletions trickled on, and holes go only once those have paused. As in the run before, this was the part with `rebuild-beside-old-stores`. |
+| `service-returns` | 163 | A store server that had been emptied was still `filling` after 60 s. The check of the store that began then passed. | The system's, on a saturated machine. It took 21 s on b90a0da6. We do not know whether repair has become slower. |
+| `turns-go-on-and-repeat-no-call`, `no-byte-is-lost-or-repeated` | 111, 146 | 2 of 172 turns were late, and each had slept for over 13 s. One command of 751 met its own alarm. No call was repeated, and no byte was wrong. | The system's: busy actors are put to sleep for long, most likely to take turns in RAM. We did not trace the command. |
+| `lost-is-true` | 10 | A GET after a crash left out a request that the crash had spared, and a later rewind undid. | The check's. The rule now excuses that, only if an answer with that count still had the work. Judged again, the same record holds. |
+
+**It took 22.4 minutes, where 19 were wanted,** at a load of about 290. The nodes took 15 cores in one sample.
+We did not separate what the new clients and rounds cost from any change in the product. The weighings took up to 165 s in one part, so counting the holes does cost time.
