@@ -99,3 +99,15 @@ Another model, which wrote none of these changes, read every difference. No test
 | `schedule/storms_test.go`, after the starved `crash-in-move` failed | It has two more tests. The mend is in the product, and the scenario is unchanged. | Yes. |
 | `layering_test.go` | The daemon may import `admin/storecheck`. | Looser, by design. |
 | The others | They follow new names and arguments, or have more cases. All of `daemon/upkeep`'s tests are new. | Yes. |
+
+## Files that no earlier reading names
+
+A model that wrote none of these changes read them against 2e0e3233.
+
+| file | verdict |
+|---|---|
+| `faults/cores_test.go`, which is gone | Stricter. It ran fewer scenarios at once when the host stole time. |
+| `starvation_test.go`, `starved_guest_test.go` | As strict. Their helpers moved to `test/rig`, with the same weight and processors. |
+| `model/model_test.go` | As strict. The same two checks became functions. The hash table starts smaller, and a search that is not complete still fails. |
+| `fleet/fleet.go`, `fleet/faults.go` | As strict. The old faults strike the same nodes, and five are new. Of `fleet.go` we read only the lines that went, which were set-up. |
+| `share_test.go` | It lost a known bug's mark, and keeps its bound. It now compares two tenants, where it compared two tokens for prefixes. |
