@@ -124,16 +124,15 @@ func (ts Timers) StillDue(ctx context.Context, d Due, now time.Time) (Due, bool,
 
 // Failed puts t off until next, and ends the claim. undone says that a crash undid the timer's call, whose id is therefore spent.
 func (ts Timers) Failed(ctx context.Context, d Due, t actor.Timer, undone bool, next time.Time) error {
-	retry := t
-	retry.At = next
-	retry.Failed++
-	if undone {
-		retry.Undone++
-	}
 	return ts.change(ctx, d, func(set *timerSet) error {
 		i := slices.IndexFunc(set.Timers, sameNonce(t))
 		if i >= 0 && set.Timers[i].Failed == t.Failed { // Otherwise the timer is gone, or this failure has been counted.
-			set.Timers[i] = retry
+			retry := &set.Timers[i] // Unlike t, this knows of a cancellation since the claim.
+			retry.At = next
+			retry.Failed++
+			if undone {
+				retry.Undone++
+			}
 			set.Claimed = time.Time{}
 		}
 		return nil

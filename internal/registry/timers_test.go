@@ -189,3 +189,18 @@ func TestAnOldTimerStaysOnlyIfACheckpointRemembersIt(t *testing.T) {
 	rec.Epoch = 5
 	equal(t, "after a crash", respond(true, 7, 5, 6), []actor.Seq{2, 4, 7})
 }
+
+func TestAFailedCallDoesNotUndoItsTimersCancellation(t *testing.T) {
+	r, ctx := start(t)
+	join(t, r, ann)
+	rec := activate(t, r, "a", ann)
+	names := []string{"soon"}
+	soon := []actor.Timer{{Name: "soon", At: noon, Seq: 1}}
+	check(r.AddGuestTimers(ctx, rec, actor.TimerChange{Set: soon, Names: names, Epoch: 1}))
+	d, timer := claim(t, r, noon.Add(time.Second))
+
+	check(r.AddGuestTimers(ctx, rec, actor.TimerChange{Names: names, Epoch: 2, Checkpoints: []actor.Epoch{1}}))
+	check(r.Timers().Failed(ctx, d, timer, false, noon.Add(time.Minute)))
+	check(r.DropReplacedTimers(ctx, rec, names, 2))
+	equal(t, "timers once the cancellation is saved", len(must(r.Timers().List(ctx, rec))), 0)
+}
