@@ -725,6 +725,3 @@ It **failed**. Three actors lost their memory, and a cancelled timer fired. It h
 
 **It took 22.4 minutes, where 19 were wanted,** at a load of about 290. The nodes took 15 cores in one sample.
 We did not separate what the new clients and rounds cost from any change in the product. The weighings took up to 165 s in one part, so counting the holes does cost time.
-
-Three changes to the check that are described above came after the suite's last whole run, and wait on a branch: the limit that spares the last rounds,
-the record of the garbage's course, and `lost-is-true`'s knowledge of rewinds. The run with seed 150301 had the first two.

@@ -29,7 +29,7 @@ func init() {
 	register("backup", backupCreateCommand, backupListCommand, backupCheckCommand, backupPruneCommand)
 }
 
-// defaultBackupRate leaves a cluster's disks to its wakes. journal/backups.md has the measurements.
+// defaultBackupRate is meant to leave a cluster's disks to its wakes. It is a judgement.
 const defaultBackupRate = 200 << 20
 
 func backupCreateCommand() *cobra.Command {

@@ -47,8 +47,14 @@ def collect(cluster: Cluster, templates: list[str], actors: list[str], needed: i
     if not wait_until(lambda: keep_only(cluster, "actors", "id", actors) and keep_only(cluster, "templates", "name", templates), 60):
         raise RuntimeError("the actors and the snapshots could not be deleted")
     began, most = time.time(), bound(needed, rebuilds)
-    wait_until(lambda: weigh(cluster) <= most, COLLECTION, 1)
+    course: list[tuple[int, int]] = []  # The length and the space at each look tell late deletions from late vacuums.
+
+    def has_shrunk() -> bool:
+        course.append((weigh(cluster), weigh(cluster, holes=False)))
+        return course[-1][0] <= most
+
+    wait_until(has_shrunk, COLLECTION, 1)
     size = weigh(cluster)
-    cluster.recorder.write("garbage", began=began, ended=time.time(), actors=len(actors), before=before, size=size, most=most)
+    cluster.recorder.write("garbage", began=began, ended=time.time(), actors=len(actors), before=before, size=size, most=most, course=course)
     print(f"  with {len(actors)} actors left, the store went from {before >> 20} to {size >> 20} MiB in {time.time() - began:.0f} s, "
           f"and may have {most >> 20}", flush=True)

@@ -23,7 +23,7 @@ HERE = os.path.dirname(os.path.abspath(__file__))
 CLONE_NEWNET, CLONE_NEWNS = 0x40000000, 0x20000
 PORT = 21000  # The first router has this port, and the witness has this one plus 99.
 TEMPLATES = ["chain", "slow-to-die", "box"]
-LAST_ROUND = 22 * 60  # No round begins later than this, so that the last audit is made. A round that is left out fails the run.
+LAST_ROUND = 22 * 60  # No round that could put off the last audit begins later than this. A round that is left out fails the run.
 LIMIT = 35 * 60  # A part that takes so long is ended, and judged as it is.
 
 
@@ -83,10 +83,10 @@ def play(recorder, cluster, seed, rounds, calm):
     rebuilds = sum(name in plan.REBUILDS for name in rounds)
     garbage.collect(cluster, TEMPLATES, lasting, of_templates + garbage.GROWTH * of_actors, rebuilds)
     garbage.collect(cluster, TEMPLATES, [], of_templates, rebuilds)
-    for name in in_time(plan.AT_REST):
+    for name in (name for name in rounds if name in plan.AT_REST):
         striker.play(name)
     recorder.write("check", name="stops-cleanly", at=time.time(), problem=cluster.stop())
-    for _ in in_time([backups.NAME]):
+    if backups.NAME in rounds:
         backups.restore(load, lasting)
     for _ in in_time([successor.NAME]):
         successor.play(recorder, cluster, load.witness, seed, lambda lone: make_templates(lone, load, ["chain"]))
