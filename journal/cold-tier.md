@@ -90,6 +90,6 @@ Four things would have let a bad bucket hurt other actors. Each has a test.
 ## Left undone
 
 - Pinned packs never change tier. That needs one step that rewrites every fork's head.
-- Nothing stops a copy of a cluster's disks from deleting the original's cold packs, if it is given `--cold-store`.
+- Nothing stops a copy of a cluster's disks from deleting the original's cold packs, if it is given `--cold-store`. [Claims](cold-claims.md) have since mended that.
 - The models in `test/model` do not have the move.
 - A move compresses every page again, although it could keep the frames that are wholly live.

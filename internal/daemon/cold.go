@@ -17,10 +17,14 @@ import (
 const bucketSweepPause = 12 * time.Hour
 
 // joinTiers makes the store of both tiers. It does not call the bucket, so a node starts while that is away.
-func (d *daemon) joinTiers(context.Context) error {
+func (d *daemon) joinTiers(context.Context) (err error) {
 	d.tiered = cold.Tiered(d.store.(store.Counter), d.registry)
 	d.tiered.URL = d.ColdStore
-	return nil
+	if d.ColdStore != "" {
+		d.tiered.Ledger = d.registry.ColdClaims()
+		d.tiered.Home, err = cold.HomeOf(d.Dir)
+	}
+	return err
 }
 
 // startCooling takes on this node's share of moving the actors that have slept for long.
@@ -55,6 +59,7 @@ func (d *daemon) startCooling(context.Context) error {
 	m.Counter("torpor_cold_live_bytes_total", "Live compressed bytes of those actors.", stats.Live.Load)
 	m.Counter("torpor_cold_move_failures_total", "Such moves that failed, other than by a wake.", stats.Failed.Load)
 	m.Gauge("torpor_cold_bucket_unusable", "1 if this node's last look at the cold tier's bucket failed.", stats.Stalled.Load)
+	m.Gauge("torpor_cold_bucket_shared", "1 if this node deletes no cold pack, since a copy of the cluster may need it.", stats.Shared.Load)
 	return nil
 }
 
@@ -67,9 +72,15 @@ func (d *daemon) sweepBucket(ctx context.Context) {
 	detector := gc.NewDetector(d.registry, d.tiered, d.packKey)
 	detector.Proof = &gc.Proof{Check: d.checkBeforeDeleting}
 	nodes := func() []string { return *d.nodeNames.Load() }
+	dead := func(ctx context.Context, id actor.PackID) (bool, error) {
+		if dead, err := detector.Dead(ctx, id); !dead {
+			return false, err
+		}
+		return d.tiered.MayDelete(ctx)
+	}
 	for wait.Sleep(ctx, pause) == nil {
 		if bucket, _ := d.tiered.Bucket(ctx); bucket != nil { // Otherwise the cluster's folder has yet to be made, or found.
-			repair.Run(ctx, repair.Config{Store: bucket, Self: d.Name, Nodes: nodes, Dead: detector.Dead, ScrubPause: pause, Log: d.Log})
+			repair.Run(ctx, repair.Config{Store: bucket, Self: d.Name, Nodes: nodes, Dead: dead, ScrubPause: pause, Log: d.Log})
 		}
 	}
 }

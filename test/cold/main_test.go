@@ -26,10 +26,13 @@ func TestMain(m *testing.M) {
 	rig.Main(m, nil)
 }
 
-// startCluster starts a cluster whose actors are cold after a second, and are saved only when a client asks.
+// coldArgs are the flags of a cluster whose actors are cold after a second, and are saved only when a client asks.
+func coldArgs(more ...string) []string {
+	return append([]string{"--node-memory=1GiB", "--cold-after=1s", "--checkpoint-every=1h", "--hurry"}, more...)
+}
+
 func startCluster(t *testing.T, nodes int, args ...string) *rig.Cluster {
-	args = append([]string{"--node-memory=1GiB", "--cold-after=1s", "--checkpoint-every=1h", "--hurry"}, args...)
-	c := rig.Start(t, localcluster.Options{Nodes: nodes, Workers: 1, Args: args})
+	c := rig.Start(t, localcluster.Options{Nodes: nodes, Workers: 1, Args: coldArgs(args...)})
 	rig.Check(t, rig.CreatePythonTemplate(t.Context(), c.Client(0), "guest", client.Spec{Disk: 1 << 30}, guest))
 	return c
 }

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -66,13 +67,15 @@ type Stats struct {
 	Live    atomic.Int64 // Live counts the live bytes that those actors had in packs of their own.
 	Failed  atomic.Int64 // Failed counts the moves that have failed, other than by a wake or a deletion.
 	Stalled atomic.Int64 // Stalled is 1 if its last look at the bucket failed, and otherwise 0.
+	Shared  atomic.Int64 // Shared is 1 if it has last found that it may not delete from the bucket, and otherwise 0.
 }
 
 type mover struct {
 	Config
 	goal     actor.CoolingStage
 	started  time.Time
-	prepared bool // prepared is set once the registry has this node's URL of the bucket.
+	prepared bool        // prepared is set once the registry has this node's URL of the bucket.
+	claimed  atomic.Bool // claimed is set once the bucket has had this node's claim.
 }
 
 func newMover(cfg Config) *mover {
@@ -88,6 +91,9 @@ func Run(ctx context.Context, cfg Config) {
 	m := newMover(cfg)
 	if m.goal == actor.InBucket {
 		m.mayWrite(ctx) // An operator hears of a wrong bucket at once.
+		var enrolling sync.WaitGroup
+		defer enrolling.Wait()
+		enrolling.Go(func() { m.keepEnrolled(ctx) })
 	}
 	lookEvery := maxLookEvery
 	if cfg.After > 0 {
@@ -192,7 +198,10 @@ func (m *mover) reachBucket(ctx context.Context) error {
 		}
 		m.prepared = true
 	}
-	return m.Tiered.Reach(ctx)
+	if err := m.Tiered.Reach(ctx); err != nil {
+		return err
+	}
+	return m.claim(ctx)
 }
 
 // prepareBucket makes the cluster's folder, if no node has. It tells the registry of a new URL only if the folder is there too.

@@ -57,6 +57,7 @@ func newWorld(t *testing.T, goal actor.CoolingStage) *world {
 	w.tiered = cold.Tiered(w.hot, w.reg)
 	if goal == actor.InBucket {
 		w.tiered.URL = w.bucket.URL
+		w.tiered.Ledger = w.reg.ColdClaims()
 	}
 	w.engine, err = checkpoint.NewEngine(checkpoint.Config{Store: w.hot, Cold: w.tiered, Key: testKey, Dir: t.TempDir(), Log: quiet})
 	w.must(err)

@@ -20,7 +20,10 @@ import (
 // is the wrong one, or is confused, so its "not found" says nothing of the data. Its number is the first format that had a cold tier.
 var marker = store.Object{Kind: store.KindFormat, Number: 6}
 
-var errReadOnly = errors.New("only a node that has --cold-store changes the cold tier")
+var (
+	errReadOnly = errors.New("only a node that has --cold-store changes the cold tier")
+	errNoFolder = errors.New("it lacks this cluster's folder: check --cold-store, and the bucket's service")
+)
 
 // Locator says where the cold tier is. The registry does.
 type Locator interface {
@@ -30,8 +33,10 @@ type Locator interface {
 // Store is a store.Counter for the packs of both tiers. It is safe for concurrent use.
 type Store struct {
 	// URL, if it is set before the first call, takes the place of the locator's. Without it, the bucket is only read.
-	// So a copy of a cluster does no harm to the original's packs, unless somebody gives it their bucket.
 	URL string
+	// Ledger and Home must be set if URL is. They settle whether this node may delete, as claim.go describes.
+	Ledger Ledger
+	Home   uint64
 
 	hot     store.Counter
 	locator Locator
@@ -74,7 +79,7 @@ func Prepare(ctx context.Context, url string, place actor.ColdPlace) error {
 func (s *Store) Reach(ctx context.Context) error {
 	bucket, err := s.Bucket(ctx)
 	if bucket == nil {
-		return cmp.Or(err, errors.New("the cluster has no cold tier"))
+		return cmp.Or(err, errNoTier)
 	}
 	return findMarker(ctx, bucket)
 }
@@ -83,7 +88,7 @@ func (s *Store) Reach(ctx context.Context) error {
 func findMarker(ctx context.Context, bucket *store.S3) error {
 	_, err := store.ReadObject(ctx, bucket, marker, nil)
 	if errors.Is(err, store.ErrNotFound) {
-		return errors.New("it lacks this cluster's folder: check --cold-store, and the bucket's service")
+		return errNoFolder
 	}
 	if err != nil {
 		return errors.New(err.Error())
@@ -176,7 +181,7 @@ func (s *Store) Delete(ctx context.Context, id actor.PackID) (found bool, err er
 		if s.URL == "" {
 			return false, errReadOnly
 		}
-		if found, err = bucket.Delete(ctx, id); found || err != nil {
+		if found, err = s.deleteUnlessShared(ctx, bucket, id); found || err != nil {
 			return found, inBucket(err)
 		}
 		if err := findMarker(ctx, bucket); err != nil {

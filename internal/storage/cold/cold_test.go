@@ -44,6 +44,8 @@ func newTiers(t *testing.T) (*Store, *storetest.Bucket) {
 	storetest.Must(t, Prepare(t.Context(), bucket.URL, actor.ColdPlace{Folder: "ours"}))
 	s := Tiered(hot, at{Folder: "ours", URL: bucket.URL})
 	s.URL = bucket.URL
+	s.Ledger = &ledger{admitted: map[uint64]bool{}}
+	s.Home = 1
 	storetest.Must(t, s.Put(t.Context(), hotID, contents))
 	storetest.Must(t, s.Put(t.Context(), coldID, contents))
 	return s, bucket

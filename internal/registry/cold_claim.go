@@ -1,0 +1,70 @@
+package registry
+
+import (
+	"context"
+	"strconv"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+// These keys tell a cluster from a copy of its disks. storage/cold/claim.go has the argument.
+const (
+	coldClaimKey       = coldPrefix + "claim"     // → the number of the cluster's claim
+	admittedHomePrefix = coldPrefix + "admitted/" // a home → its number
+	waitingHomePrefix  = coldPrefix + "waiting/"  // a home → its number
+)
+
+func homeKey(prefix string, home uint64) string { return prefix + strconv.FormatUint(home, 10) }
+
+// ColdClaims implements cold.Ledger.
+type ColdClaims struct{ r *Registry }
+
+// ColdClaims returns the calls that say which nodes may delete from the cold tier.
+func (r *Registry) ColdClaims() ColdClaims { return ColdClaims{r} }
+
+// Standing returns the cluster's claim, or zero if it has none, and whether a home is admitted.
+func (c ColdClaims) Standing(ctx context.Context, home uint64) (claim uint64, admitted bool, _ error) {
+	resp, err := c.r.read(ctx, get(coldClaimKey), get(homeKey(admittedHomePrefix, home)))
+	if err != nil || one(resp, 0) == nil {
+		return 0, false, err
+	}
+	claim, err = decodeJSON[uint64](one(resp, 0))
+	return claim, one(resp, 1) != nil, err
+}
+
+// Found gives the cluster a claim and its first home, unless it has a claim.
+func (c ColdClaims) Found(ctx context.Context, claim, home uint64) error {
+	_, err := c.r.txn(ctx, &pb.TxnRequest{
+		Compare: when(absent(coldClaimKey)),
+		Success: do(put(coldClaimKey, encodeJSON(claim)), put(homeKey(admittedHomePrefix, home), encodeJSON(home))),
+	})
+	return err
+}
+
+// Replace gives the cluster another claim.
+func (c ColdClaims) Replace(ctx context.Context, claim uint64) error {
+	_, err := c.r.run(ctx, put(coldClaimKey, encodeJSON(claim)))
+	return err
+}
+
+// Ask adds a home to those that wait to be admitted.
+func (c ColdClaims) Ask(ctx context.Context, home uint64) error {
+	_, err := c.r.txn(ctx, setIfAbsent(homeKey(waitingHomePrefix, home), string(encodeJSON(home))))
+	return err
+}
+
+// AdmitAll admits every home that waits.
+func (c ColdClaims) AdmitAll(ctx context.Context) error {
+	resp, err := c.r.read(ctx, getSpan(prefixed(waitingHomePrefix)))
+	if err != nil {
+		return err
+	}
+	homes, err := decodeAll(all(resp, 0), decodeJSON[uint64])
+	for _, home := range homes {
+		_, err := c.r.run(ctx, del(homeKey(waitingHomePrefix, home)), put(homeKey(admittedHomePrefix, home), encodeJSON(home)))
+		if err != nil {
+			return err
+		}
+	}
+	return err
+}
