@@ -33,7 +33,7 @@ func TestAForgedCopyIsMended(t *testing.T) {
 	reg, err := registry.Connect(ctx, []string{r.Info().Role(localcluster.RoleRegistry)[0].Addr}, keys, "", nil)
 	rig.Check(t, err)
 	defer reg.Close()
-	template, err := reg.Template(ctx, r.template(t, probe))
+	template, err := reg.Templates().Get(ctx, r.template(t, probe))
 	rig.Check(t, err)
 	st := roster.Open(keys, roster.Newest(r.Info().Role(localcluster.RoleNode)[0].Dir), slog.New(slog.DiscardHandler))
 	defer st.Close()

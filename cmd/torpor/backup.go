@@ -86,8 +86,8 @@ func (access *directAccess) reachStore(ctx context.Context, reg *registry.Regist
 		return st, func() { st.Close() }, err
 	}
 	servers := replica.New(access.keys, hostname(), newLog())
-	servers.Lister = reg.Stores
-	err := reg.WatchStores(ctx, servers.SetServers)
+	servers.Lister = reg.Stores().List
+	err := reg.Stores().Watch(ctx, servers.SetServers)
 	if err == nil && len(servers.Servers()) == 0 {
 		err = errNoServers
 	}

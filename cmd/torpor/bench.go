@@ -82,12 +82,12 @@ func benchStore(ctx context.Context, cmd *cobra.Command, access *directAccess, d
 		return nil, err
 	}
 	servers := replica.New(access.keys, machine, newLog())
-	servers.Lister = reg.Stores
+	servers.Lister = reg.Stores().List
 	context.AfterFunc(ctx, func() {
 		servers.Close()
 		reg.Close()
 	})
-	return servers, reg.WatchStores(ctx, servers.SetServers)
+	return servers, reg.Stores().Watch(ctx, servers.SetServers)
 }
 
 // benchCrowdCommand returns the constructor of the command for one kind of bench.Crowd.

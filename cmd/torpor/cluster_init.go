@@ -92,7 +92,7 @@ func (access *directAccess) found(ctx context.Context, path string, log *slog.Lo
 			return err
 		}
 		id = datakey.ClusterOf(key)
-		listed, err := b.Registry.Stores(ctx)
+		listed, err := b.Registry.Stores().List(ctx)
 		if err != nil {
 			return err
 		}
@@ -124,11 +124,11 @@ func refuseUsedStore(ctx context.Context, b catalog.Rebuild, keys *trust.Keys, f
 
 // refuseUnheardData returns an error if a server has announced data, and neither the registry nor the join file has it.
 func refuseUnheardData(ctx context.Context, reg *registry.Registry, file roster.JoinFile) error {
-	announced, err := reg.AnnouncedStores(ctx)
+	announced, err := reg.Stores().Announced(ctx)
 	if err != nil {
 		return err
 	}
-	listed, err := reg.Stores(ctx)
+	listed, err := reg.Stores().List(ctx)
 	if err != nil {
 		return err
 	}

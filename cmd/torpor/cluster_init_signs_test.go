@@ -60,7 +60,7 @@ func (g *grownStore) announceOlder() {
 	}
 	reg := g.registry.Connect(g.t)
 	storetest.Eventually(g.t, func() error {
-		announced, err := reg.AnnouncedStores(ctx)
+		announced, err := reg.Stores().Announced(ctx)
 		if err == nil && len(announced) == 0 {
 			return errors.New("no server has announced its data")
 		}

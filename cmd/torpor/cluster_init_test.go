@@ -43,7 +43,7 @@ func (g *grownStore) startEnrolled(servers []*storetest.Server) {
 	g.startRegistry(g.t.TempDir())
 	reg := g.registry.Connect(g.t)
 	for _, s := range servers {
-		storetest.Must(g.t, reg.PutStore(g.t.Context(), s.StoreServer))
+		storetest.Must(g.t, reg.Stores().Put(g.t.Context(), s.StoreServer))
 	}
 }
 

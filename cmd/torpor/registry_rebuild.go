@@ -192,7 +192,7 @@ func (access *directAccess) withStore(ctx context.Context, log *slog.Logger, fn 
 			return err
 		}
 		rebuild.Loaded = func(ctx context.Context) error {
-			servers, err := reg.Stores(ctx)
+			servers, err := reg.Stores().List(ctx)
 			st.SetServers(servers)
 			return err
 		}
@@ -219,11 +219,11 @@ func explainNowhere(err error, st *replica.Store) error {
 func serverFinder(search *roster.Search, reg *registry.Registry, st *replica.Store) func(context.Context) (bool, error) {
 	var last actor.StoreList
 	return func(ctx context.Context) (changed bool, err error) {
-		own, announced, err := reg.StoreLists(ctx)
+		own, announced, err := reg.Stores().Lists(ctx)
 		if err != nil {
 			return false, err
 		}
-		joined, err := reg.AnnouncedStores(ctx)
+		joined, err := reg.Stores().Announced(ctx)
 		if err != nil {
 			return false, err
 		}

@@ -48,7 +48,7 @@ func growStore(t *testing.T, olderKnow bool) *grownStore {
 	stop := g.startRegistry(dir)
 	g.record("earlier", g.older)
 	g.keepLists(g.older, len(g.older))()
-	listed, err := g.registry.Connect(t).Stores(t.Context())
+	listed, err := g.registry.Connect(t).Stores().List(t.Context())
 	storetest.Must(t, err)
 	storetest.Must(t, roster.Save(g.oldList, listed))
 	stop()
@@ -78,9 +78,9 @@ func (g *grownStore) record(value string, servers []*storetest.Server) {
 	t, ctx := g.t, g.t.Context()
 	reg := g.registry.Connect(t)
 	for _, s := range servers {
-		storetest.Must(t, reg.PutStore(ctx, s.StoreServer))
+		storetest.Must(t, reg.Stores().Put(ctx, s.StoreServer))
 	}
-	listed, err := reg.Stores(ctx)
+	listed, err := reg.Stores().List(ctx)
 	storetest.Must(t, err)
 	st := roster.Open(g.Keys, listed, storetest.Log(t))
 	defer st.Close()
@@ -126,7 +126,7 @@ func (g *grownStore) awaitAnnouncement() {
 	g.keepLists(g.newer, len(g.Servers))
 	reg := g.registry.Connect(g.t)
 	storetest.Eventually(g.t, func() error {
-		_, announced, err := reg.StoreLists(g.t.Context())
+		_, announced, err := reg.Stores().Lists(g.t.Context())
 		if err == nil && len(announced) == 0 {
 			return errors.New("no list has been announced")
 		}

@@ -155,7 +155,7 @@ func (access *directAccess) changeSecret(cmd *cobra.Command, newFile string) err
 	if err := access.refuseOldStore(ctx, reg, newKeys); err != nil {
 		return err
 	}
-	servers, err := reg.Stores(ctx)
+	servers, err := reg.Stores().List(ctx)
 	if err != nil {
 		return err
 	}
@@ -234,7 +234,7 @@ func refuseLiveNodes(ctx context.Context, reg *registry.Registry) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	first := make(chan []actor.Node, 1)
-	err := reg.WatchNodes(ctx, func(nodes []actor.Node) {
+	err := reg.Nodes().Watch(ctx, func(nodes []actor.Node) {
 		select {
 		case first <- nodes:
 		default:

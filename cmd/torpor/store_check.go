@@ -49,15 +49,15 @@ func storeCheckCommand() *cobra.Command {
 		}
 		check := registry.SharedCheck{Store: access.store, Want: cmp.Or(int(*want), storeCopies)}
 		if *cancel {
-			return reg.EndCheck(ctx, storecheck.NameOf(check))
+			return reg.StoreChecks().End(ctx, storecheck.NameOf(check))
 		}
 		var st checkableStore
 		if access.store == "" {
 			servers := replica.New(access.keys, hostname(), newLog())
 			defer servers.Close()
 			st = servers
-			servers.Lister = reg.Stores
-			if err = reg.WatchStores(ctx, servers.SetServers); err == nil && len(servers.Servers()) == 0 {
+			servers.Lister = reg.Stores().List
+			if err = reg.Stores().Watch(ctx, servers.SetServers); err == nil && len(servers.Servers()) == 0 {
 				err = errNoServers
 			}
 		} else {
@@ -105,7 +105,7 @@ func checkSteadyStore(
 func watchRegistry(ctx context.Context, reg *registry.Registry) error {
 	for ; ; time.Sleep(5 * time.Second) {
 		asking, cancel := context.WithTimeout(ctx, time.Minute)
-		_, err := reg.Stores(asking)
+		_, err := reg.Stores().List(asking)
 		cancel()
 		if err != nil {
 			return fmt.Errorf("the registry has stopped answering, so the check is incomplete: %w", err)

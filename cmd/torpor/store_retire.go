@@ -52,7 +52,7 @@ func storeRetireCommand() *cobra.Command {
 				return err
 			}
 		}
-		if err := reg.MarkRetiring(ctx, name, !*cancel, replica.Copies); err != nil || *cancel {
+		if err := reg.Stores().MarkRetiring(ctx, name, !*cancel, replica.Copies); err != nil || *cancel {
 			return err
 		}
 		if err := finishRetirement(ctx, cluster, name, *acceptLoss); err != nil {
@@ -69,7 +69,7 @@ func storeRetireCommand() *cobra.Command {
 
 // finishRetirement removes a retiring server, once it is not needed.
 func finishRetirement(ctx context.Context, c upkeep.Cluster, name string, acceptLoss bool) error {
-	servers, err := c.Registry.Stores(ctx)
+	servers, err := c.Registry.Stores().List(ctx)
 	if err != nil {
 		return err
 	}
@@ -91,7 +91,7 @@ func finishRetirement(ctx context.Context, c upkeep.Cluster, name string, accept
 		}
 		addrs.Store(&byName)
 	}
-	if err := errors.Join(c.Registry.WatchStores(watching, st.SetServers), c.Registry.WatchNodes(watching, noteNodes)); err != nil {
+	if err := errors.Join(c.Registry.Stores().Watch(watching, st.SetServers), c.Registry.Nodes().Watch(watching, noteNodes)); err != nil {
 		return err
 	}
 	census := &repair.Census{Store: st, Nodes: func() []string { return slices.Collect(maps.Keys(*addrs.Load())) }}
@@ -106,7 +106,7 @@ func finishRetirement(ctx context.Context, c upkeep.Cluster, name string, accept
 	if err := retirement.Await(ctx); err != nil {
 		return err
 	}
-	return c.Registry.RemoveStore(ctx, servers[0])
+	return c.Registry.Stores().Remove(ctx, servers[0])
 }
 
 // nodePatience is how long a node may be silent before the command gives its question up. It is the usual lease.

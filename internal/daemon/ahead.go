@@ -17,7 +17,7 @@ const aheadProblem = "it has a part of the catalog that a rebuild went without, 
 // withStoresAhead gives a problem to each store server that has reported itself ahead of a rebuild: see registry.Gap.
 // listed is the result of stores. A server that is not among them is added, for as long as it runs.
 func (d *daemon) withStoresAhead(ctx context.Context, listed []actor.Member) ([]actor.Member, error) {
-	ahead, err := d.registry.StoresAhead(ctx)
+	ahead, err := d.registry.Stores().Ahead(ctx)
 	unlisted := make([]actor.Member, len(ahead))
 	var asking errgroup.Group
 	for i, s := range ahead {

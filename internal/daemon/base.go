@@ -56,7 +56,7 @@ func (d *daemon) leadsRenewal() bool {
 
 // renewBaseOnce makes a ready template again, unless it is missing, is a user's own, or is on the newest build already.
 func (d *daemon) renewBaseOnce(ctx context.Context, name string) error {
-	old, err := d.registry.Template(ctx, name)
+	old, err := d.registry.Templates().Get(ctx, name)
 	if actor.CodeOf(err) == actor.NotFound {
 		return nil
 	}

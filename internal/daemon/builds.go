@@ -66,7 +66,7 @@ func (d *daemon) keepBuilds(ctx context.Context, keeper *builds.Keeper) {
 		pause = rand.N(buildsStagger)
 	}
 	for wait.Sleep(ctx, pause) == nil {
-		retired, err := d.registry.RetiredBuilds(ctx)
+		retired, err := d.registry.SandboxBuilds().Retired(ctx)
 		if err == nil {
 			for _, build := range keeper.Local() {
 				if slices.Contains(retired, build) {

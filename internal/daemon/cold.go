@@ -78,7 +78,7 @@ func (d *daemon) sweepBucket(ctx context.Context) {
 func (l link) fetchCold(ctx context.Context, rec actor.Record) error {
 	root := rec.Head.Root
 	if root.IsZero() {
-		t, err := l.d.registry.TemplateOf(ctx, rec)
+		t, err := l.d.registry.Templates().Of(ctx, rec)
 		if err != nil {
 			return err
 		}

@@ -30,7 +30,7 @@ func (c *copier) copy(ctx context.Context, needed registry.CopyNeeded) error {
 	done := c.flights.DoChan(needed.Key(), func() (any, error) {
 		ctx, cancel := context.WithTimeout(c.d.lifetime, copyTimeout)
 		defer cancel()
-		return nil, c.d.registry.MakeCopy(ctx, needed, c.d.self.Holder, func(uid actor.UID) (actor.Template, []actor.PackID, error) {
+		return nil, c.d.registry.Templates().MakeCopy(ctx, needed, c.d.self.Holder, func(uid actor.UID) (actor.Template, []actor.PackID, error) {
 			return c.store(ctx, uid, needed.Source)
 		})
 	})
@@ -60,7 +60,7 @@ func (c *copier) store(ctx context.Context, uid actor.UID, source actor.Template
 func (c *copier) parentFor(ctx context.Context, name string, req actor.TemplateRequest) (actor.Template, error) {
 	for {
 		asking, cancel := context.WithTimeout(ctx, registryTimeout)
-		parent, err := c.d.registry.ParentFor(asking, name, req.From, req.FromID)
+		parent, err := c.d.registry.Templates().ParentFor(asking, name, req.From, req.FromID)
 		cancel()
 		needed, ok := errors.AsType[*registry.CopyNeeded](err)
 		if !ok {

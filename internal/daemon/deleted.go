@@ -40,7 +40,7 @@ func (n localNode) Drop(ctx context.Context, order peer.Drop) error {
 
 // dropUnpinned drops the cached packs of a deleted owner, but for those that are pinned.
 func (d *daemon) dropUnpinned(ctx context.Context, owner actor.UID) error {
-	free, err := d.registry.Unpinned(ctx, owner, d.runtime.Engine.CachedPacks(owner))
+	free, err := d.registry.Garbage().Unpinned(ctx, owner, d.runtime.Engine.CachedPacks(owner))
 	d.runtime.Engine.DropPacks(owner, free)
 	return err
 }
@@ -52,7 +52,7 @@ func (d *daemon) sweepCache(ctx context.Context) {
 		atOnce := min(max(sweptByAll/max(len(*d.nodeNames.Load()), 1), leastSwept), mostSwept)
 		for i, owner := range owners {
 			// An owner about which the registry cannot be asked is left to the next round.
-			if now, err := d.registry.Owner(ctx, owner); err == nil && now.Actor == nil && now.Template == nil && !now.Building {
+			if now, err := d.registry.Garbage().Owner(ctx, owner); err == nil && now.Actor == nil && now.Template == nil && !now.Building {
 				_ = d.dropUnpinned(ctx, owner)
 			}
 			if !first && (i+1)%atOnce == 0 && wait.Sleep(ctx, sweepEvery) != nil {

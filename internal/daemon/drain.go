@@ -113,7 +113,7 @@ func (d *daemon) restoreDrain() {
 func (d *daemon) join(ctx context.Context) error {
 	self := d.self
 	self.Draining = d.draining.Load()
-	session, err := d.registry.Join(ctx, self, d.Lease)
+	session, err := d.registry.Nodes().Join(ctx, self, d.Lease)
 	d.changing.Lock()
 	defer d.changing.Unlock()
 	d.session = session

@@ -12,7 +12,7 @@ import (
 type forks struct{ d *daemon }
 
 func (f forks) PlanFork(ctx context.Context, rec actor.Record, want actor.ForkTargets) (ownership.Step, error) {
-	return f.d.registry.PlanFork(ctx, rec, want, func(ctx context.Context, root actor.Root) ([]actor.PackID, error) {
+	return f.d.registry.Forks().PlanFork(ctx, rec, want, func(ctx context.Context, root actor.Root) ([]actor.PackID, error) {
 		if f.d.runtime == nil {
 			return checkpoint.Packs(ctx, f.d.tiered, f.d.packKey, root)
 		}
@@ -21,5 +21,5 @@ func (f forks) PlanFork(ctx context.Context, rec actor.Record, want actor.ForkTa
 }
 
 func (f forks) MissingForkTargets(ctx context.Context, source actor.UID, want actor.ForkTargets) (actor.ForkTargets, actor.Origin, error) {
-	return f.d.registry.MissingForkTargets(ctx, source, want)
+	return f.d.registry.Forks().MissingForkTargets(ctx, source, want)
 }

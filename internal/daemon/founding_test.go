@@ -34,7 +34,7 @@ func found(t *testing.T, d *daemon) {
 		defer folder.Close()
 		st = folder
 	} else {
-		servers, err := reg.Stores(ctx)
+		servers, err := reg.Stores().List(ctx)
 		storetest.Must(t, err)
 		copies := roster.Open(d.Keys, servers, storetest.Log(t))
 		defer copies.Close()
@@ -54,7 +54,7 @@ func startListing(t *testing.T, keys *trust.Keys, servers []actor.StoreServer) s
 	t.Cleanup(func() { _ = member.Close() })
 	reg := registrytest.Server{Member: member, Keys: keys}.Connect(t)
 	for _, s := range servers {
-		storetest.Must(t, reg.PutStore(t.Context(), s))
+		storetest.Must(t, reg.Stores().Put(t.Context(), s))
 	}
 	return member.Addr()
 }

@@ -49,10 +49,10 @@ func TestANodeThatFindsItsRegistryWrongSavesAndAnswersNothingMore(t *testing.T) 
 	if err := d.start(ctx); err != nil {
 		t.Fatal(errors.Join(err, d.cleanUp()))
 	}
-	uid, err := d.registry.BeginTemplate(ctx, "box", d.self.Holder)
+	uid, err := d.registry.Templates().Begin(ctx, "box", d.self.Holder)
 	must(err)
-	must(d.registry.CommitTemplate(ctx, actor.Template{Name: "box", UID: uid, Spec: actor.Spec{MaxBusy: time.Hour}}, nil))
-	_, _, err = d.registry.Create(ctx, "a", "box")
+	must(d.registry.Templates().Commit(ctx, actor.Template{Name: "box", UID: uid, Spec: actor.Spec{MaxBusy: time.Hour}}, nil))
+	_, _, err = d.registry.Actors().Create(ctx, "a", "box")
 	must(err)
 
 	addr := d.listener.Addr().String()

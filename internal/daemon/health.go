@@ -47,7 +47,7 @@ func (d *daemon) stores(ctx context.Context) (_ []actor.Member, starts []string,
 	if folder, ok := d.store.(*store.Folder); ok {
 		return []actor.Member{d.examineFolder(folder)}, nil, nil
 	}
-	servers, err := d.registry.Stores(ctx)
+	servers, err := d.registry.Stores().List(ctx)
 	members, starts := d.examineServers(ctx, servers)
 	return members, starts, err
 }
@@ -111,11 +111,11 @@ func (d *daemon) noteFilling(ctx context.Context, members []actor.Member, starts
 // whyFilling returns the reason why each server may lack copies, by its index. It leaves out those that have another problem.
 // A server marks itself before it answers, so this must be called after the answers.
 func (d *daemon) whyFilling(ctx context.Context, members []actor.Member, starts []string) (map[int]string, error) {
-	servers, err := d.registry.Stores(ctx)
+	servers, err := d.registry.Stores().List(ctx)
 	if err != nil {
 		return nil, err
 	}
-	filled, err := d.registry.FilledStarts(ctx)
+	filled, err := d.registry.Stores().FilledStarts(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -20,7 +20,7 @@ func (d *daemon) findKeepers(ctx context.Context) error {
 	case d.Store == "":
 		watch, started := d.watching(ctx)
 		defer started()
-		if err := d.registry.WatchStores(watch, func(listed []actor.StoreServer) { servers.Store(&listed) }); err != nil {
+		if err := d.registry.Stores().Watch(watch, func(listed []actor.StoreServer) { servers.Store(&listed) }); err != nil {
 			return err
 		}
 	case d.hasOwnKeeper():

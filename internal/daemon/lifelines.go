@@ -48,7 +48,7 @@ func (l *lifelines) watch(ctx context.Context, n actor.Node) {
 	}
 	for l.dialer.AwaitDeath(ctx, n.Addr, suspect) == nil {
 		l.daemon.Log.Info("a node's process has ended, so its lease is ended now", "node", n.Node)
-		_ = l.daemon.registry.EndLease(ctx, n.Holder) // If this fails, the lease runs out.
+		_ = l.daemon.registry.Nodes().EndLease(ctx, n.Holder) // If this fails, the lease runs out.
 	}
 }
 

@@ -42,7 +42,7 @@ func (d *daemon) logSources(dialer *peer.Dialer) gather.Sources {
 			return checkpoint.Output(ctx, d.tiered, d.packKey, rec.UID, rec.Head.Root)
 		},
 		CrashOutput: func(ctx context.Context, rec actor.Record) ([]guestlog.Chunk, error) {
-			sealed, err := d.registry.CrashOutput(ctx, rec)
+			sealed, err := d.registry.Actors().CrashOutput(ctx, rec)
 			if err != nil {
 				return nil, err
 			}

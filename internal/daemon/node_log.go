@@ -37,7 +37,7 @@ func (d *daemon) useLog(cfg *node.Config) {
 // nextRound paces the guests' outbound streams. They begin only once useLog has been called.
 func (d *daemon) nextRound() <-chan struct{} {
 	if d.logged == nil {
-		return d.registry.NextRound()
+		return d.registry.Steps().NextRound()
 	}
 	return d.logged.NextRound()
 }

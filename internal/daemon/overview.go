@@ -33,7 +33,7 @@ func (d *daemon) startOverview(dialer *peer.Dialer) {
 	d.board.Store(overview.New(overview.Config{
 		Self:    d.self.Holder,
 		Nodes:   d.router.Nodes,
-		Count:   d.registry.Count,
+		Count:   d.registry.Actors().Count,
 		Examine: d.examineForOverview,
 		Report: func(ctx context.Context, n actor.Node, sample overview.Sample) (overview.Report, error) {
 			if n.Holder == d.self.Holder {

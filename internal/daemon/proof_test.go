@@ -43,7 +43,7 @@ func TestANodesCollectorAsksTheStoreBeforeItDeletes(t *testing.T) {
 		_ = d.cleanUp() // Its parts fail in many ways once the registry is disowned.
 	}()
 	must(d.start(ctx))
-	uid, err := d.registry.BeginTemplate(ctx, "box", d.self.Holder)
+	uid, err := d.registry.Templates().Begin(ctx, "box", d.self.Holder)
 	must(err)
 	id := actor.PackID{Owner: uid}
 	must(d.store.Put(ctx, id, storetest.Pack(id, 1024)))
@@ -58,7 +58,7 @@ func TestANodesCollectorAsksTheStoreBeforeItDeletes(t *testing.T) {
 		}
 	}
 	must(store.PutObject(ctx, d.store, store.Object{Kind: store.KindPart, Number: last + 1<<20}, nil))
-	_ = d.registry.AbortTemplate(ctx, uid) // It fails if the node has found out already.
+	_ = d.registry.Templates().Abort(ctx, uid) // It fails if the node has found out already.
 	select {
 	case <-d.registry.Replaced():
 	case <-time.After(30 * time.Second):

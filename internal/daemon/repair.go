@@ -57,12 +57,12 @@ func (d *daemon) startRepair(context.Context) error {
 		Stats: stats,
 		Log:   d.Log,
 
-		Filled:    d.registry.MarkFilled,
-		Starts:    d.registry,
+		Filled:    d.registry.Stores().MarkFilled,
+		Starts:    d.registry.Stores(),
 		Asked:     d.askRepair,
 		Census:    d.startUpkeep(nodes),
 		NodesOn:   d.nodesByMachine(),
-		Bookmarks: d.registry,
+		Bookmarks: d.registry.Stores(),
 		Authentic: datakey.Authenticator(d.Keys, d.packKey),
 		Superseded: func(ctx context.Context, o store.Object) (bool, error) {
 			return datakey.Superseded(ctx, d.store.(store.ObjectStore), d.Keys, d.packKey, o)

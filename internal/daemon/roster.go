@@ -76,7 +76,7 @@ func (w Witness) openCatalog(ctx context.Context, st store.ObjectStore) (catalog
 // KeepRoster saves the registry's list of store servers: once before it returns, and then after each change until ctx ends.
 // It calls behind, and keeps the list that it has, whenever it finds the registry to be old.
 func (w Witness) KeepRoster(ctx context.Context, reg *registry.Registry, behind func(error)) error {
-	return reg.WatchStores(ctx, func(servers []actor.StoreServer) {
+	return reg.Stores().Watch(ctx, func(servers []actor.StoreServer) {
 		err := w.checkOmitted(ctx, reg, servers)
 		if errors.Is(err, catalog.ErrBehind) {
 			behind(fmt.Errorf("%w: run `torpor registry rebuild`", err))
@@ -96,7 +96,7 @@ func (w Witness) KeepRoster(ctx context.Context, reg *registry.Registry, behind 
 func (w Witness) checkOmitted(ctx context.Context, reg *registry.Registry, listed []actor.StoreServer) error {
 	known, _ := roster.Load(w.Dir) // A damaged list is replaced.
 	// This process's folder may be as old as the registry.
-	own, announced, err := reg.StoreLists(ctx)
+	own, announced, err := reg.Stores().Lists(ctx)
 	if err != nil {
 		return err
 	}

@@ -31,14 +31,14 @@ func TestARegistryThatOmitsTheCatalogsServersIsStillFoundOld(t *testing.T) {
 	old := registrytest.Start(t).Connect(t)
 	for _, server := range st.Servers().Order(seaweed.CatalogGroup)[replica.Copies:] {
 		listed = append(listed, server.StoreServer)
-		must(old.PutStore(t.Context(), server.StoreServer))
+		must(old.Stores().Put(t.Context(), server.StoreServer))
 	}
 	current := registrytest.Start(t).Connect(t)
 	key, err := datakey.LoadOrCreate(t.Context(), st, c.Keys, current, w.Log)
 	must(err)
 	writer := &catalog.Writer{Catalog: catalog.Catalog{Store: st, Key: key}, Registry: current, Node: "node", Log: w.Log}
 	must(writer.Begin(t.Context()))
-	must(current.PutStore(t.Context(), listed[0]))
+	must(current.Stores().Put(t.Context(), listed[0]))
 	stopped, stop := context.WithCancel(t.Context())
 	go func() {
 		defer stop()

@@ -34,7 +34,7 @@ func (d *daemon) checkSharedStore(ctx context.Context, w *catalog.Writer) error 
 	withPeers, cancel := context.WithTimeout(ctx, peersWait)
 	defer cancel()
 	var sawLease atomic.Bool
-	err := d.registry.WatchNodes(withPeers, func(nodes []actor.Node) {
+	err := d.registry.Nodes().Watch(withPeers, func(nodes []actor.Node) {
 		if len(nodes) > 0 {
 			sawLease.Store(true)
 		}
@@ -43,7 +43,7 @@ func (d *daemon) checkSharedStore(ctx context.Context, w *catalog.Writer) error 
 		}
 	})
 	if err == nil {
-		err = d.registry.NoteStart(withPeers, d.Name)
+		err = d.registry.Nodes().NoteStart(withPeers, d.Name)
 	}
 	if err == nil {
 		err = d.registry.AwaitCatalog(withPeers, 0, true)

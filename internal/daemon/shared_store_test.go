@@ -112,6 +112,6 @@ func TestACopyOfAClusterRefusesItsStore(t *testing.T) {
 	if !errors.Is(err, catalog.ErrInUse) && !errors.Is(err, catalog.ErrBehind) {
 		t.Errorf("the start of a copy beside the original gave %v", err)
 	}
-	storetest.Must(t, original.registry.NoteStart(t.Context(), "another"))
+	storetest.Must(t, original.registry.Nodes().NoteStart(t.Context(), "another"))
 	storetest.Must(t, original.registry.AwaitCatalog(t.Context(), 0, false))
 }

@@ -57,10 +57,10 @@ func TestAStopLosesNoTimerWhileAnotherNodeServes(t *testing.T) {
 				_ = d.cleanUp() // Its parts fail in many ways once the node's lifetime is over.
 			}()
 			must(d.start(t.Context()))
-			uid, err := d.registry.BeginTemplate(t.Context(), "box", d.self.Holder)
+			uid, err := d.registry.Templates().Begin(t.Context(), "box", d.self.Holder)
 			must(err)
-			must(d.registry.CommitTemplate(t.Context(), actor.Template{Name: "box", UID: uid, Spec: actor.Spec{MaxBusy: time.Hour}}, nil))
-			_, _, err = d.registry.Create(t.Context(), "a", "box")
+			must(d.registry.Templates().Commit(t.Context(), actor.Template{Name: "box", UID: uid, Spec: actor.Spec{MaxBusy: time.Hour}}, nil))
+			_, _, err = d.registry.Actors().Create(t.Context(), "a", "box")
 			must(err)
 
 			client, leave := context.WithCancel(t.Context())
@@ -79,7 +79,7 @@ func TestAStopLosesNoTimerWhileAnotherNodeServes(t *testing.T) {
 				leave()
 			}
 			other := actor.Node{Holder: actor.Holder{Node: "other", Boot: 1 << 40}, Addr: "127.0.0.1:1"}
-			_, err = etcd.Connect(t).Join(t.Context(), other, time.Minute)
+			_, err = etcd.Connect(t).Nodes().Join(t.Context(), other, time.Minute)
 			must(err)
 			for !d.router.Relieved(d.Name) {
 				time.Sleep(10 * time.Millisecond)

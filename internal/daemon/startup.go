@@ -83,9 +83,9 @@ func (d *daemon) startStore(ctx context.Context) (err error) {
 		return nil
 	}
 	copies := replica.New(d.Keys, d.Machine, d.Log)
-	copies.Lister = d.registry.Stores
-	copies.Staying = d.registry.StoresStay
-	copies.Nodes = d.registry.NodeCount
+	copies.Lister = d.registry.Stores().List
+	copies.Staying = d.registry.Stores().Stay
+	copies.Nodes = d.registry.Nodes().Count
 	copies.ShortCircuit = d.DirectReads
 	copies.Warm = &d.warm
 	// Only transfers to store servers are prioritized. A folder's or a bucket's delays
@@ -101,7 +101,7 @@ func (d *daemon) startStore(ctx context.Context) (err error) {
 	d.machines = copies.Machines
 	watch, started := d.watching(ctx)
 	defer started()
-	return d.registry.WatchStores(watch, func(servers []actor.StoreServer) {
+	return d.registry.Stores().Watch(watch, func(servers []actor.StoreServer) {
 		copies.SetServers(servers)
 		for _, s := range servers {
 			d.addresses.note(d.lifetime, s.Addr, s.Addresses)
@@ -235,7 +235,7 @@ func (d *daemon) startNode(ctx context.Context) error {
 		return err
 	}
 	d.self.Build = d.nodeRuntime.NewestBuild()
-	retired, err := d.registry.BuildRetired(ctx, d.self.Build)
+	retired, err := d.registry.SandboxBuilds().IsRetired(ctx, d.self.Build)
 	if err != nil {
 		return err
 	}
@@ -244,7 +244,7 @@ func (d *daemon) startNode(ctx context.Context) error {
 	}
 	cfg := node.Config{
 		Self:            d.self.Holder,
-		Registry:        d.registry,
+		Registry:        d.registry.Serving(),
 		Runtime:         d.nodeRuntime,
 		PlanFork:        forks{d}.PlanFork,
 		Workers:         d.Workers,
@@ -296,7 +296,7 @@ func (d *daemon) startRouter(ctx context.Context) error {
 	dialer := d.dialer
 	d.router = router.New(router.Config{
 		Self:       d.self.Holder,
-		Registry:   d.registry,
+		Registry:   d.registry.Serving(),
 		Machines:   d.machines,
 		Forks:      forks{d},
 		Holdings:   d.holdings,
@@ -318,7 +318,7 @@ func (d *daemon) startRouter(ctx context.Context) error {
 	lifelines := &lifelines{daemon: d, dialer: dialer, watched: map[actor.Holder]context.CancelFunc{}}
 	watch, started := d.watching(ctx)
 	defer started()
-	return d.registry.WatchNodes(watch, func(nodes []actor.Node) {
+	return d.registry.Nodes().Watch(watch, func(nodes []actor.Node) {
 		names := make([]string, len(nodes))
 		for i, n := range nodes {
 			names[i] = n.Node

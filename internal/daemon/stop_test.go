@@ -53,9 +53,9 @@ func TestAStopWaitsForAStoreThatIsFull(t *testing.T) {
 	ctx, terminate := context.WithCancel(t.Context())
 	defer terminate()
 	must(d.start(ctx))
-	uid, err := d.registry.BeginTemplate(ctx, "box", d.self.Holder)
+	uid, err := d.registry.Templates().Begin(ctx, "box", d.self.Holder)
 	must(err)
-	must(d.registry.CommitTemplate(ctx, actor.Template{Name: "box", UID: uid, Spec: actor.Spec{MaxBusy: time.Hour}}, nil))
+	must(d.registry.Templates().Commit(ctx, actor.Template{Name: "box", UID: uid, Spec: actor.Spec{MaxBusy: time.Hour}}, nil))
 	send := func(method, path string) {
 		t.Helper()
 		req, err := http.NewRequest(method, "http://"+d.listener.Addr().String()+"/v1/actors/"+path, nil)
@@ -71,7 +71,7 @@ func TestAStopWaitsForAStoreThatIsFull(t *testing.T) {
 		}
 	}
 	for _, id := range []actor.ID{"kept", "deleted"} {
-		_, _, err = d.registry.Create(ctx, id, "box")
+		_, _, err = d.registry.Actors().Create(ctx, id, "box")
 		must(err)
 		send(http.MethodPost, string(id)+"/http/")
 	}

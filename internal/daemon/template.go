@@ -72,7 +72,7 @@ func (d *daemon) build(ctx context.Context, b templateBuild, tar io.Reader) (t a
 		return t, err
 	}
 	err = d.withRegistryTimeout(func(ctx context.Context) (err error) {
-		t.UID, err = d.registry.BeginReplacement(ctx, t.Name, d.self.Holder, b.mayReplace)
+		t.UID, err = d.registry.Templates().BeginReplacement(ctx, t.Name, d.self.Holder, b.mayReplace)
 		return err
 	})
 	if err != nil {
@@ -102,12 +102,12 @@ func (d *daemon) build(ctx context.Context, b templateBuild, tar io.Reader) (t a
 		p.Packs, err = d.runtime.Engine.Packs(ctx, t.Root)
 	}
 	if err == nil {
-		err = d.withRegistryTimeout(func(ctx context.Context) error { return d.registry.Publish(ctx, t, p) })
+		err = d.withRegistryTimeout(func(ctx context.Context) error { return d.registry.Templates().Publish(ctx, t, p) })
 	}
 	if err != nil {
 		// This does nothing to a template that was published after all. If it
 		// fails, the collector takes the packs once this node has stopped.
-		_ = d.withRegistryTimeout(func(ctx context.Context) error { return d.registry.AbortTemplate(ctx, t.UID) })
+		_ = d.withRegistryTimeout(func(ctx context.Context) error { return d.registry.Templates().Abort(ctx, t.UID) })
 		d.runtime.Drop(t.UID, true)
 	}
 	return t, err

@@ -74,7 +74,7 @@ func (d *daemon) tendTenants(ctx context.Context) {
 		err := errors.Join(d.registry.Tenants().FoldSpent(ctx), d.measureStored(ctx, due))
 		if time.Since(retired) > retireEvery {
 			retired = time.Now()
-			err = errors.Join(err, d.registry.RetireCopies(ctx))
+			err = errors.Join(err, d.registry.Templates().RetireCopies(ctx))
 		}
 		if err != nil && ctx.Err() == nil {
 			d.Log.Warn("cannot add up what tenants have used", "error", err)

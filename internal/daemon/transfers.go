@@ -93,7 +93,7 @@ func (t transfers) store(ctx context.Context, in registry.Import, save func(*act
 		return err
 	}
 	err = d.withRegistryTimeout(func(ctx context.Context) (err error) {
-		template.UID, err = d.registry.BeginImport(ctx, in.ID, d.self.Holder)
+		template.UID, err = d.registry.Templates().BeginImport(ctx, in.ID, d.self.Holder)
 		return err
 	})
 	if err != nil {
@@ -104,10 +104,10 @@ func (t transfers) store(ctx context.Context, in registry.Import, save func(*act
 		template.Root, template.Stored = saved.Root, saved.All
 		template.Created = time.Now().UTC()
 		in.Dropped = saved.Dropped
-		err = d.withRegistryTimeout(func(ctx context.Context) error { return d.registry.FinishImport(ctx, in) })
+		err = d.withRegistryTimeout(func(ctx context.Context) error { return d.registry.Templates().FinishImport(ctx, in) })
 	}
 	if err != nil { // This does nothing if the actor was made after all.
-		_ = d.withRegistryTimeout(func(ctx context.Context) error { return d.registry.AbortTemplate(ctx, template.UID) })
+		_ = d.withRegistryTimeout(func(ctx context.Context) error { return d.registry.Templates().Abort(ctx, template.UID) })
 		d.runtime.Drop(template.UID, true)
 	}
 	return err
@@ -119,7 +119,7 @@ func (t transfers) checkBuild(ctx context.Context, build string) error {
 		return nil
 	}
 	rt := t.d.nodeRuntime.(fetchingRuntime)
-	retired, err := t.d.registry.BuildRetired(ctx, build)
+	retired, err := t.d.registry.SandboxBuilds().IsRetired(ctx, build)
 	found := false
 	if err == nil && !retired {
 		found, err = rt.FetchBuild(ctx, build)

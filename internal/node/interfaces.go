@@ -11,7 +11,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/telemetry/guestlog"
 )
 
-// Registry is the part of *registry.Registry that a node needs. Its methods are described there.
+// Registry is the part of registry.Serving that a node needs. Its methods are described there.
 type Registry interface {
 	Apply(ctx context.Context, s ownership.Step) (actor.Record, []actor.Entry, error)
 	Confirm(ctx context.Context, rec actor.Record) error

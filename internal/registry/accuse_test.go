@@ -15,7 +15,7 @@ import (
 func TestALeaseEndsOnceTwoNodesHaveAccusedItSinceItsLastHeartbeat(t *testing.T) {
 	r, ctx := start(t)
 	joinAs := func(name string) *Session {
-		return must(dial(t, r.pool.seeds...).Join(ctx, actor.Node{Holder: actor.Holder{Node: name, Boot: 1}}, time.Hour))
+		return must(dial(t, r.pool.seeds...).Nodes().Join(ctx, actor.Node{Holder: actor.Holder{Node: name, Boot: 1}}, time.Hour))
 	}
 	suspect := joinAs("suspect").node.Holder
 	first, second := joinAs("first"), joinAs("second")
@@ -25,7 +25,7 @@ func TestALeaseEndsOnceTwoNodesHaveAccusedItSinceItsLastHeartbeat(t *testing.T) 
 	accuse := func(when string, accuser *Session, beat int64, ends bool) {
 		t.Helper()
 		equal(t, "a verdict "+when, must(accuser.accuse(ctx, suspect, beat)), ends)
-		equal(t, "a lease "+when, must(r.HasLease(ctx, suspect.Node)), !ends)
+		equal(t, "a lease "+when, must(r.Nodes().HasLease(ctx, suspect.Node)), !ends)
 	}
 
 	old := sendBeat()

@@ -18,10 +18,10 @@ func TestASecretOfAnOlderReleaseIsOnlyForItsActor(t *testing.T) {
 	}
 	must(v.Set(ctx, vault.Write{Owner: "actor:a", Name: "key", Value: "old"}))
 	check(r.Tokens().NoteOlderTokens(ctx))
-	first(r.Create(ctx, "a", "box"))
+	first(r.Actors().Create(ctx, "a", "box"))
 	equal(t, "the secrets of its actor", len(first(v.List(ctx, ownerNow(), "", 10))), 1)
 
-	must(r.Delete(ctx, "a"))
+	must(r.Actors().Delete(ctx, "a"))
 	check(r.Tokens().NoteOlderTokens(ctx)) // Another node starts.
 	equal(t, "the secrets of the next actor", len(first(v.List(ctx, ownerNow(), "", 10))), 0)
 	must(v.Set(ctx, vault.Write{Owner: ownerNow(), Name: "key", Value: "new"}))
@@ -36,9 +36,9 @@ func TestATokenThatEndsDuringItsCallCreatesNoActor(t *testing.T) {
 	r, ctx := start(t)
 	g := must(token.Grant{Scope: token.ScopeAdmin}.Child(token.ScopeActor, "a", time.Time{}))
 	g.Life = must(r.Tokens().LifeOf(ctx, "a"))
-	first(r.Create(ForToken(ctx, g), "a", "box"))
-	must(r.Delete(ctx, "a"))
-	if _, created, _ := r.Create(ForToken(ctx, g), "a", "box"); created {
+	first(r.Actors().Create(ForToken(ctx, g), "a", "box"))
+	must(r.Actors().Delete(ctx, "a"))
+	if _, created, _ := r.Actors().Create(ForToken(ctx, g), "a", "box"); created {
 		t.Error("the token made the next actor")
 	}
 }

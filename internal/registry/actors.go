@@ -18,21 +18,27 @@ func noActor(id actor.ID) error {
 	return actor.Errorf(actor.NotFound, "there is no actor %q: create it with PUT /v1/actors/%s", id, id)
 }
 
+// Actors has the calls that make, read and delete actors' records.
+type Actors struct{ r *Registry }
+
+// Actors returns the calls for actors' records.
+func (r *Registry) Actors() Actors { return Actors{r} }
+
 // Create registers an actor. An unknown template is NotFound; an actor that exists with another template is Conflict.
-func (r *Registry) Create(ctx context.Context, id actor.ID, template string) (rec actor.Record, created bool, err error) {
-	return r.CreateWithLimits(ctx, id, template, func(actor.Template) (actor.Limits, error) { return actor.Limits{}, nil })
+func (as Actors) Create(ctx context.Context, id actor.ID, template string) (rec actor.Record, created bool, err error) {
+	return as.CreateWithLimits(ctx, id, template, func(actor.Template) (actor.Limits, error) { return actor.Limits{}, nil })
 }
 
 // CreateWithLimits is Create for an actor that has limits of its own. It leaves those of an actor that exists as they are.
-func (r *Registry) CreateWithLimits(ctx context.Context, id actor.ID, template string,
+func (as Actors) CreateWithLimits(ctx context.Context, id actor.ID, template string,
 	limits func(actor.Template) (actor.Limits, error)) (rec actor.Record, created bool, err error) {
-	return r.CreateLabelled(ctx, id, template, actor.Labelling{}, limits)
+	return as.CreateLabelled(ctx, id, template, actor.Labelling{}, limits)
 }
 
 // CreateLabelled is CreateWithLimits for an actor that may have labels and an expiry too.
-func (r *Registry) CreateLabelled(ctx context.Context, id actor.ID, template string, l actor.Labelling,
+func (as Actors) CreateLabelled(ctx context.Context, id actor.ID, template string, l actor.Labelling,
 	limits func(actor.Template) (actor.Limits, error)) (rec actor.Record, created bool, err error) {
-	return r.create(ctx, id, template, l, func(t actor.Template, rec *actor.Record) (_ []*pb.RequestOp, err error) {
+	return as.create(ctx, id, template, l, func(t actor.Template, rec *actor.Record) (_ []*pb.RequestOp, err error) {
 		rec.Limits, err = limits(t)
 		return nil, err
 	})
@@ -42,17 +48,17 @@ func (r *Registry) CreateLabelled(ctx context.Context, id actor.ID, template str
 type addition func(actor.Template, *actor.Record) ([]*pb.RequestOp, error)
 
 // create is Create, but it also writes, in the same step, what with returns for the new actor.
-func (r *Registry) create(ctx context.Context, id actor.ID, template string, l actor.Labelling,
+func (as Actors) create(ctx context.Context, id actor.ID, template string, l actor.Labelling,
 	with addition) (rec actor.Record, created bool, err error) {
-	rec, created, err = r.register(ctx, id, template, l, with)
+	rec, created, err = as.register(ctx, id, template, l, with)
 	if err != nil {
 		return actor.Record{}, false, err
 	}
-	return rec, created, r.AwaitRecorded(ctx, rec.Revision)
+	return rec, created, as.r.AwaitRecorded(ctx, rec.Revision)
 }
 
 // register is create, without the wait for the store's catalog.
-func (r *Registry) register(ctx context.Context, id actor.ID, template string, l actor.Labelling,
+func (as Actors) register(ctx context.Context, id actor.ID, template string, l actor.Labelling,
 	with addition) (rec actor.Record, created bool, err error) {
 	if err := actor.CheckName("actor id", string(id)); err != nil {
 		return actor.Record{}, false, err
@@ -61,7 +67,7 @@ func (r *Registry) register(ctx context.Context, id actor.ID, template string, l
 	templateKey := templatePrefix + template
 	tombstone := deletionKey(id)
 	reads := do(get(key), get(templateKey), get(tombstone), get(floorKey))
-	resp, err := r.read(ctx, reads...)
+	resp, err := as.r.read(ctx, reads...)
 	if err != nil {
 		return actor.Record{}, false, err
 	}
@@ -84,14 +90,14 @@ func (r *Registry) register(ctx context.Context, id actor.ID, template string, l
 		if storedTemplate == nil {
 			return actor.Record{}, false, noTemplate(template)
 		}
-		if err := r.CheckRoom(); err != nil {
+		if err := as.r.CheckRoom(); err != nil {
 			return actor.Record{}, false, err
 		}
-		accounts, err := r.Tenants().Owning(ctx, id, templateAsID(template))
+		accounts, err := as.r.Tenants().Owning(ctx, id, templateAsID(template))
 		if err != nil {
 			return actor.Record{}, false, err
 		}
-		t, stillThere, err := r.startingPoint(ctx, accounts, accounts.Of(id).Tenant, storedTemplate)
+		t, stillThere, err := as.r.Templates().startingPoint(ctx, accounts, accounts.Of(id).Tenant, storedTemplate)
 		if err != nil {
 			return actor.Record{}, false, err
 		}
@@ -103,7 +109,7 @@ func (r *Registry) register(ctx context.Context, id actor.ID, template string, l
 		if err != nil {
 			return actor.Record{}, false, err
 		}
-		resp, err = r.writeCreation(ctx, accounts, rec, l, &pb.TxnRequest{
+		resp, err = as.writeCreation(ctx, accounts, rec, l, &pb.TxnRequest{
 			// Without the tombstone, a late copy could bring a deleted uid back at its first fence.
 			Compare: when(absent(key), stillThere, unchanged(tombstone, deletion.GetModRevision())),
 			Success: append(ops, putActor(rec)...),
@@ -121,18 +127,18 @@ func (r *Registry) register(ctx context.Context, id actor.ID, template string, l
 }
 
 // writeCreation sends the transaction that creates rec, with its labels, its tenant's terms and its event.
-func (r *Registry) writeCreation(ctx context.Context, accounts Accounts, rec actor.Record, l actor.Labelling,
+func (as Actors) writeCreation(ctx context.Context, accounts Accounts, rec actor.Record, l actor.Labelling,
 	txn *pb.TxnRequest) (*pb.TxnResponse, error) {
-	admission, err := r.Tenants().admit(ctx, accounts.Of(rec.ID).Tenant, 1)
+	admission, err := as.r.Tenants().admit(ctx, accounts.Of(rec.ID).Tenant, 1)
 	if err != nil {
 		return nil, err
 	}
-	labels, err := r.Labels().firstLabels(ctx, rec, l)
+	labels, err := as.r.Labels().firstLabels(ctx, rec, l)
 	if err != nil {
 		return nil, err
 	}
 	txn.Success = slices.Concat(txn.Success, labels, accounts.announce(actor.EventCreated, rec, l))
-	return ifCurrent(ctx, withAdmission(txn, admission), r.sender(ctx, accounts, rec.ID))
+	return ifCurrent(ctx, withAdmission(txn, admission), as.r.sender(ctx, accounts, rec.ID))
 }
 
 // newRecord returns the record of a new actor of t.
@@ -144,16 +150,16 @@ func newRecord(id actor.ID, t actor.Template, floor actor.Fence) actor.Record {
 
 // Get returns a record, and whether its holder has a lease, at one revision. If this
 // client's own session had no lease at that revision either, Lapsed and Recovering say so afterwards.
-func (r *Registry) Get(ctx context.Context, id actor.ID) (rec actor.Record, alive bool, err error) {
+func (as Actors) Get(ctx context.Context, id actor.ID) (rec actor.Record, alive bool, err error) {
 	var own, guess actor.Holder
-	s := r.session.Load()
+	s := as.r.session.Load()
 	if s != nil {
 		own = s.node.Holder
 		guess = own
 	}
 	// The holder's key must be read at the same revision as the record that names it. So guess the holder, and read again if it is another.
 	for {
-		resp, err := r.read(ctx, get(recordKey(id)), get(nodeKey(guess)), get(nodeKey(own)))
+		resp, err := as.r.read(ctx, get(recordKey(id)), get(nodeKey(guess)), get(nodeKey(own)))
 		if err != nil {
 			return actor.Record{}, false, err
 		}
@@ -174,11 +180,11 @@ func (r *Registry) Get(ctx context.Context, id actor.ID) (rec actor.Record, aliv
 }
 
 // Lost returns every range of requests that crashes had undone, as of rec.
-func (r *Registry) Lost(ctx context.Context, rec actor.Record) ([]actor.SeqRange, error) {
+func (as Actors) Lost(ctx context.Context, rec actor.Record) ([]actor.SeqRange, error) {
 	if rec.LostPages == 0 {
 		return rec.Lost, nil
 	}
-	resp, err := r.read(ctx, getSpan(span{lostKey(rec.UID, 0), lostKey(rec.UID, rec.LostPages)}))
+	resp, err := as.r.read(ctx, getSpan(span{lostKey(rec.UID, 0), lostKey(rec.UID, rec.LostPages)}))
 	if err != nil {
 		return nil, err
 	}
@@ -190,8 +196,8 @@ func (r *Registry) Lost(ctx context.Context, rec actor.Record) ([]actor.SeqRange
 }
 
 // List returns up to limit records whose ids follow after, and whether there are more. It returns fewer if they are large.
-func (r *Registry) List(ctx context.Context, after actor.ID, limit int) (recs []actor.Record, more bool, err error) {
-	kvs, more, err := r.pageWithin(ctx, prefixed(recordPrefix).beyond(recordKey(after)), max(limit, 0), pageBytes)
+func (as Actors) List(ctx context.Context, after actor.ID, limit int) (recs []actor.Record, more bool, err error) {
+	kvs, more, err := as.r.pageWithin(ctx, prefixed(recordPrefix).beyond(recordKey(after)), max(limit, 0), pageBytes)
 	if err != nil {
 		return nil, false, err
 	}
@@ -201,19 +207,19 @@ func (r *Registry) List(ctx context.Context, after actor.ID, limit int) (recs []
 
 // Delete removes an actor and its ids, leaves its Garbage, and returns its last record.
 // The caller must call AwaitRecorded before it tells a client.
-func (r *Registry) Delete(ctx context.Context, id actor.ID) (actor.Record, error) {
-	return r.DeleteOnly(ctx, id, nil)
+func (as Actors) Delete(ctx context.Context, id actor.ID) (actor.Record, error) {
+	return as.DeleteOnly(ctx, id, nil)
 }
 
 // DeleteOnly is Delete, except that an actor with another uid counts as not found. A nil uid matches any.
-func (r *Registry) DeleteOnly(ctx context.Context, id actor.ID, uid *actor.UID) (actor.Record, error) {
-	return r.deleteIf(ctx, id, uid, actor.EventDeleted, func(timerSet) error { return nil })
+func (as Actors) DeleteOnly(ctx context.Context, id actor.ID, uid *actor.UID) (actor.Record, error) {
+	return as.deleteIf(ctx, id, uid, actor.EventDeleted, func(timerSet) error { return nil })
 }
 
 // deleteIf is DeleteOnly, but deletes nothing if check objects to the actor's timers.
-func (r *Registry) deleteIf(ctx context.Context, id actor.ID, uid *actor.UID, why actor.EventType,
+func (as Actors) deleteIf(ctx context.Context, id actor.ID, uid *actor.UID, why actor.EventType,
 	check func(timerSet) error) (actor.Record, error) {
-	resp, err := r.read(ctx, get(recordKey(id)))
+	resp, err := as.r.read(ctx, get(recordKey(id)))
 	if err != nil {
 		return actor.Record{}, err
 	}
@@ -227,26 +233,26 @@ func (r *Registry) deleteIf(ctx context.Context, id actor.ID, uid *actor.UID, wh
 	if uid != nil && *uid != rec.UID {
 		return actor.Record{}, noActor(id)
 	}
-	accounts, err := r.Tenants().Owning(ctx, id)
+	accounts, err := as.r.Tenants().Owning(ctx, id)
 	if err != nil {
 		return actor.Record{}, err
 	}
 	// The tombstone's value says which uid was deleted, and by which call.
 	ours := append(bytes.Clone(rec.UID[:]), rand.Text()...)
 	for {
-		txn, err := r.deletionTxn(ctx, rec, ours, check)
+		txn, err := as.deletionTxn(ctx, rec, ours, check)
 		if err == nil {
-			err = r.withFarewell(ctx, txn, accounts, rec, why)
+			err = as.r.withFarewell(ctx, txn, accounts, rec, why)
 		}
 		if err != nil {
 			return actor.Record{}, err
 		}
-		silent, err := r.NodeLogs().silence(ctx, rec)
+		silent, err := as.r.NodeLogs().silence(ctx, rec)
 		if err != nil {
 			return actor.Record{}, err
 		}
 		txn.Compare = append(txn.Compare, silent...)
-		resp, err := r.sender(ctx, accounts, id)(txn)
+		resp, err := as.r.sender(ctx, accounts, id)(txn)
 		if err != nil || resp.Succeeded {
 			return rec, err
 		}
@@ -272,16 +278,16 @@ func (r *Registry) deleteIf(ctx context.Context, id actor.ID, uid *actor.UID, wh
 
 // deletionTxn returns the transaction that deletes all of an actor's keys, unless check objects
 // to its timers. If the transaction fails, it reads the actor's record and its tombstone.
-func (r *Registry) deletionTxn(ctx context.Context, rec actor.Record, tombstoneValue []byte,
+func (as Actors) deletionTxn(ctx context.Context, rec actor.Record, tombstoneValue []byte,
 	check func(timerSet) error) (*pb.TxnRequest, error) {
-	timers, timersRevision, err := r.readTimers(ctx, rec.UID)
+	timers, timersRevision, err := as.r.readTimers(ctx, rec.UID)
 	if err != nil {
 		return nil, err
 	}
 	if err := check(timers); err != nil {
 		return nil, err
 	}
-	sameWorkspace, workspaceOps, err := r.dropWorkspace(ctx, rec.ID)
+	sameWorkspace, workspaceOps, err := as.r.dropWorkspace(ctx, rec.ID)
 	if err != nil {
 		return nil, err
 	}
@@ -326,8 +332,8 @@ func (r *Registry) deletionTxn(ctx context.Context, rec actor.Record, tombstoneV
 
 // CrashOutput returns the end of the output of the actor's last guest that crashed, encrypted.
 // It returns nil if there is none, or if another actor's has taken its slot.
-func (r *Registry) CrashOutput(ctx context.Context, rec actor.Record) ([]byte, error) {
-	resp, err := r.read(ctx, get(crashOutputKey(rec)))
+func (as Actors) CrashOutput(ctx context.Context, rec actor.Record) ([]byte, error) {
+	resp, err := as.r.read(ctx, get(crashOutputKey(rec)))
 	if err != nil {
 		return nil, err
 	}

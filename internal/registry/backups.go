@@ -28,9 +28,9 @@ type BackupGuard struct {
 }
 
 // GuardBackup has the collector keep whatever becomes garbage from now on. The caller must call Advance every few seconds.
-func (r *Registry) GuardBackup(ctx context.Context) (BackupGuard, error) {
-	g := BackupGuard{r: r, key: backupPrefix + rand.Text()}
-	_, err := r.txn(ctx, setIfAbsent(g.key, string(encodeJSON(backupState{Until: time.Now().Add(backupLasts)}))))
+func (gb Garbage) GuardBackup(ctx context.Context) (BackupGuard, error) {
+	g := BackupGuard{r: gb.r, key: backupPrefix + rand.Text()}
+	_, err := gb.r.txn(ctx, setIfAbsent(g.key, string(encodeJSON(backupState{Until: time.Now().Add(backupLasts)}))))
 	return g, err
 }
 
@@ -52,8 +52,8 @@ func (g BackupGuard) End(ctx context.Context) error {
 
 // FreeOfBackupsUpTo returns a revision whose garbage no backup needs, or ever will.
 // While a backup is under way, that does not hold for packs that have been lent: whoever shares them may not have been copied yet.
-func (r *Registry) FreeOfBackupsUpTo(ctx context.Context) (revision int64, underWay bool, _ error) {
-	resp, err := r.read(ctx, getSpan(prefixed(backupPrefix)))
+func (gb Garbage) FreeOfBackupsUpTo(ctx context.Context) (revision int64, underWay bool, _ error) {
+	resp, err := gb.r.read(ctx, getSpan(prefixed(backupPrefix)))
 	if err != nil {
 		return 0, false, err
 	}
@@ -62,7 +62,7 @@ func (r *Registry) FreeOfBackupsUpTo(ctx context.Context) (revision int64, under
 		state, err := decodeJSON[backupState](kv)
 		if err == nil && time.Now().After(state.Until) {
 			key := string(kv.Key)
-			_, err = r.txn(ctx, &pb.TxnRequest{Compare: when(unchanged(key, kv.ModRevision)), Success: do(del(key))})
+			_, err = gb.r.txn(ctx, &pb.TxnRequest{Compare: when(unchanged(key, kv.ModRevision)), Success: do(del(key))})
 		}
 		if err != nil {
 			return 0, false, err

@@ -18,10 +18,16 @@ type stepUse struct {
 	Used  time.Time
 }
 
+// TemplateBuilds has the calls for the builds of templates: their cache, their logs, and those whose builder has died.
+type TemplateBuilds struct{ r *Registry }
+
+// TemplateBuilds returns the calls for the builds of templates.
+func (r *Registry) TemplateBuilds() TemplateBuilds { return TemplateBuilds{r} }
+
 // CachedSteps lists the build cache whose names begin with prefix.
-func (r *Registry) CachedSteps(ctx context.Context, prefix string) (steps []actor.CachedStep, _ error) {
+func (tb TemplateBuilds) CachedSteps(ctx context.Context, prefix string) (steps []actor.CachedStep, _ error) {
 	for after, more := "", true; more; {
-		some, hasMore, err := r.TemplatesAfter(ctx, prefix, after)
+		some, hasMore, err := tb.r.Templates().ListAfter(ctx, prefix, after)
 		if err != nil {
 			return nil, err
 		}
@@ -30,7 +36,7 @@ func (r *Registry) CachedSteps(ctx context.Context, prefix string) (steps []acto
 			names = append(names, t.Name)
 			after = t.Name
 		}
-		found, err := r.readSteps(ctx, names)
+		found, err := tb.readSteps(ctx, names)
 		if err != nil {
 			return nil, err
 		}
@@ -41,13 +47,13 @@ func (r *Registry) CachedSteps(ctx context.Context, prefix string) (steps []acto
 }
 
 // readSteps returns those of the named steps that exist.
-func (r *Registry) readSteps(ctx context.Context, names []string) (steps []actor.CachedStep, _ error) {
+func (tb TemplateBuilds) readSteps(ctx context.Context, names []string) (steps []actor.CachedStep, _ error) {
 	for some := range slices.Chunk(names, maxBatch/2) {
 		var gets []*pb.RequestOp
 		for _, name := range some {
 			gets = append(gets, get(templatePrefix+name), get(stepUsePrefix+name))
 		}
-		resp, err := r.run(ctx, gets...)
+		resp, err := tb.r.run(ctx, gets...)
 		if err != nil {
 			return nil, err
 		}
@@ -72,7 +78,7 @@ func (r *Registry) readSteps(ctx context.Context, names []string) (steps []actor
 
 // UseSteps notes that cached steps are in use at now, and returns those that exist.
 // A report that has an instruction also sets the step's instruction and size.
-func (r *Registry) UseSteps(ctx context.Context, reports []actor.CachedStep, now time.Time) ([]actor.CachedStep, error) {
+func (tb TemplateBuilds) UseSteps(ctx context.Context, reports []actor.CachedStep, now time.Time) ([]actor.CachedStep, error) {
 	var names []string
 	byName := map[string]actor.CachedStep{}
 	for _, report := range reports {
@@ -81,7 +87,7 @@ func (r *Registry) UseSteps(ctx context.Context, reports []actor.CachedStep, now
 		}
 		byName[report.Name] = report
 	}
-	steps, err := r.readSteps(ctx, names)
+	steps, err := tb.readSteps(ctx, names)
 	if err != nil || len(steps) == 0 {
 		return nil, err
 	}
@@ -96,7 +102,7 @@ func (r *Registry) UseSteps(ctx context.Context, reports []actor.CachedStep, now
 		ops = append(ops, nested(&pb.TxnRequest{Compare: when(valueIs(ownerKey(s.ID), s.Name)), Success: do(note)}))
 	}
 	for some := range slices.Chunk(ops, maxBatch/2) {
-		if _, err := r.txn(ctx, &pb.TxnRequest{Success: some}); err != nil {
+		if _, err := tb.r.txn(ctx, &pb.TxnRequest{Success: some}); err != nil {
 			return nil, err
 		}
 	}

@@ -26,31 +26,31 @@ func buildLogID(began time.Time, nonce []byte) string {
 
 func buildLogOf(id string) span { return prefixed(buildLogPrefix + id + "\x00") }
 
-// BeginBuildLog returns the id of a new log, and deletes the old ones.
-func (r *Registry) BeginBuildLog(ctx context.Context, first []byte, now time.Time) (id string, _ error) {
-	if err := r.CheckRoom(); err != nil {
+// BeginLog returns the id of a new log, and deletes the old ones.
+func (tb TemplateBuilds) BeginLog(ctx context.Context, first []byte, now time.Time) (id string, _ error) {
+	if err := tb.r.CheckRoom(); err != nil {
 		return "", err
 	}
 	var nonce [11]byte
 	rand.Read(nonce[:])
 	id = buildLogID(now, nonce[:])
 	old := span{buildLogPrefix, buildLogPrefix + buildLogID(now.Add(-buildLogLife), nil)}
-	_, err := r.txn(ctx, &pb.TxnRequest{Success: do(delSpan(old), put(buildLogOf(id).from+be64(0), first))})
+	_, err := tb.r.txn(ctx, &pb.TxnRequest{Success: do(delSpan(old), put(buildLogOf(id).from+be64(0), first))})
 	return id, err
 }
 
-// AddToBuildLog writes entry number n. It is Conflict if the log has another of that number.
-func (r *Registry) AddToBuildLog(ctx context.Context, id string, n int, entry []byte) error {
-	resp, err := r.txn(ctx, setIfAbsent(buildLogOf(id).from+be64(uint64(n)), string(entry)))
+// AddToLog writes entry number n. It is Conflict if the log has another of that number.
+func (tb TemplateBuilds) AddToLog(ctx context.Context, id string, n int, entry []byte) error {
+	resp, err := tb.r.txn(ctx, setIfAbsent(buildLogOf(id).from+be64(uint64(n)), string(entry)))
 	if err == nil && !resp.Succeeded && !bytes.Equal(one(resp, 0).GetValue(), entry) {
 		return actor.Errorf(actor.Conflict, "the build has been started already")
 	}
 	return err
 }
 
-// BuildLog returns a log's entries.
-func (r *Registry) BuildLog(ctx context.Context, id string) ([][]byte, error) {
-	resp, err := r.read(ctx, getSpan(buildLogOf(id)))
+// Log returns a log's entries.
+func (tb TemplateBuilds) Log(ctx context.Context, id string) ([][]byte, error) {
+	resp, err := tb.r.read(ctx, getSpan(buildLogOf(id)))
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +61,7 @@ func (r *Registry) BuildLog(ctx context.Context, id string) ([][]byte, error) {
 }
 
 // IsAlive reports whether one start of a node has its lease.
-func (r *Registry) IsAlive(ctx context.Context, h actor.Holder) (bool, error) {
-	resp, err := r.read(ctx, get(nodeKey(h)))
+func (ns Nodes) IsAlive(ctx context.Context, h actor.Holder) (bool, error) {
+	resp, err := ns.r.read(ctx, get(nodeKey(h)))
 	return err == nil && one(resp, 0) != nil, err
 }

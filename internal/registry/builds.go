@@ -2,36 +2,42 @@ package registry
 
 import "context"
 
-// SetBuildRetired says whether nodes must refuse to restore memory on a sandbox build.
-func (r *Registry) SetBuildRetired(ctx context.Context, build string, retired bool) error {
+// SandboxBuilds has the calls that say which sandbox builds are retired.
+type SandboxBuilds struct{ r *Registry }
+
+// SandboxBuilds returns the calls for sandbox builds.
+func (r *Registry) SandboxBuilds() SandboxBuilds { return SandboxBuilds{r} }
+
+// SetRetired says whether nodes must refuse to restore memory on a sandbox build.
+func (sb SandboxBuilds) SetRetired(ctx context.Context, build string, retired bool) error {
 	op := del(retiredPrefix + build)
 	if retired {
 		op = put(retiredPrefix+build, nil)
 	}
 	for {
-		resp, err := r.read(ctx, get(retiredChangedKey))
+		resp, err := sb.r.read(ctx, get(retiredChangedKey))
 		if err != nil {
 			return err
 		}
-		revision, err := r.writeGuarded(ctx, retiredChangedKey, one(resp, 0).GetModRevision(), op)
+		revision, err := sb.r.writeGuarded(ctx, retiredChangedKey, one(resp, 0).GetModRevision(), op)
 		if err != nil {
 			return err
 		}
 		if revision != 0 {
-			return r.AwaitRecorded(ctx, revision)
+			return sb.r.AwaitRecorded(ctx, revision)
 		}
 	}
 }
 
-// BuildRetired reports whether a sandbox build is retired.
-func (r *Registry) BuildRetired(ctx context.Context, build string) (bool, error) {
-	resp, err := r.read(ctx, get(retiredPrefix+build))
+// IsRetired reports whether a sandbox build is retired.
+func (sb SandboxBuilds) IsRetired(ctx context.Context, build string) (bool, error) {
+	resp, err := sb.r.read(ctx, get(retiredPrefix+build))
 	return err == nil && one(resp, 0) != nil, err
 }
 
-// RetiredBuilds lists the sandbox builds that are retired.
-func (r *Registry) RetiredBuilds(ctx context.Context) ([]string, error) {
-	resp, err := r.read(ctx, getSpan(prefixed(retiredPrefix)))
+// Retired lists the sandbox builds that are retired.
+func (sb SandboxBuilds) Retired(ctx context.Context) ([]string, error) {
+	resp, err := sb.r.read(ctx, getSpan(prefixed(retiredPrefix)))
 	if err != nil {
 		return nil, err
 	}

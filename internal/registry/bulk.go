@@ -20,7 +20,7 @@ const (
 
 // CreateAll registers actors, several times as fast as Create does. After an error, some may have been registered.
 // It is like calling Create for each once or more: an actor that is deleted meanwhile may be made again.
-func (r *Registry) CreateAll(ctx context.Context, ids []actor.ID, template string) error {
+func (as Actors) CreateAll(ctx context.Context, ids []actor.ID, template string) error {
 	for _, id := range ids {
 		if err := actor.CheckName("actor id", string(id)); err != nil {
 			return err
@@ -31,17 +31,17 @@ func (r *Registry) CreateAll(ctx context.Context, ids []actor.ID, template strin
 	// Sorted ids share the database's pages, so each transaction writes fewer of those.
 	sorted := slices.Compact(slices.Sorted(slices.Values(ids)))
 	for some := range slices.Chunk(sorted, createsPerTxn) {
-		work.Go(func() error { return r.createSome(working, some, template) })
+		work.Go(func() error { return as.createSome(working, some, template) })
 	}
 	if err := work.Wait(); err != nil {
 		return err
 	}
-	return r.AwaitRecorded(ctx, 0)
+	return as.r.AwaitRecorded(ctx, 0)
 }
 
 // createSome supposes that the ids are all new, and leaves any other case to Create.
-func (r *Registry) createSome(ctx context.Context, ids []actor.ID, template string) error {
-	resp, err := r.read(ctx, get(templatePrefix+template), get(floorKey))
+func (as Actors) createSome(ctx context.Context, ids []actor.ID, template string) error {
+	resp, err := as.r.read(ctx, get(templatePrefix+template), get(floorKey))
 	if err != nil {
 		return err
 	}
@@ -49,15 +49,15 @@ func (r *Registry) createSome(ctx context.Context, ids []actor.ID, template stri
 	if stored == nil {
 		return noTemplate(template)
 	}
-	accounts, err := r.Tenants().Owning(ctx, append(slices.Clip(ids), templateAsID(template))...)
+	accounts, err := as.r.Tenants().Owning(ctx, append(slices.Clip(ids), templateAsID(template))...)
 	if err != nil {
 		return err
 	}
 	owner := accounts.Of(ids[0]).Tenant
 	if i := slices.IndexFunc(ids, func(id actor.ID) bool { return accounts.Of(id).ID != owner.ID }); i >= 0 {
-		return cmp.Or(r.createSome(ctx, ids[:i], template), r.createSome(ctx, ids[i:], template))
+		return cmp.Or(as.createSome(ctx, ids[:i], template), as.createSome(ctx, ids[i:], template))
 	}
-	t, stillThere, err := r.startingPoint(ctx, accounts, owner, stored)
+	t, stillThere, err := as.r.Templates().startingPoint(ctx, accounts, owner, stored)
 	if err == nil {
 		err = accounts.checkCeiling(ctx, actor.Record{ID: ids[0]}, t)
 	}
@@ -74,16 +74,16 @@ func (r *Registry) createSome(ctx context.Context, ids []actor.ID, template stri
 		events = append(events, accounts.announce(actor.EventCreated, rec, actor.Labelling{})...)
 	}
 	txn.Success = append(txn.Success, folded(events)...)
-	admission, err := r.Tenants().admit(ctx, owner, len(ids))
-	if err == nil && r.CheckRoom() == nil { // Otherwise Create refuses the new ids, and accepts those that exist.
-		if resp, err = r.txnForCall(ctx, withAdmission(txn, admission)); err != nil || resp.Succeeded {
+	admission, err := as.r.Tenants().admit(ctx, owner, len(ids))
+	if err == nil && as.r.CheckRoom() == nil { // Otherwise Create refuses the new ids, and accepts those that exist.
+		if resp, err = as.r.txnForCall(ctx, withAdmission(txn, admission)); err != nil || resp.Succeeded {
 			return err
 		}
 	}
 	var each errgroup.Group
 	for _, id := range ids {
 		each.Go(func() error {
-			_, _, err := r.Create(ctx, id, template)
+			_, _, err := as.Create(ctx, id, template)
 			return err
 		})
 	}

@@ -9,9 +9,9 @@ import (
 func TestAnActivationMakesItsOwnClaim(t *testing.T) {
 	r, ctx := start(t)
 	join(t, r, ann)
-	rec := first(r.Create(ctx, "a", "box"))
+	rec := first(r.Actors().Create(ctx, "a", "box"))
 	before := must(r.Catalog().Begin(ctx))
-	rec = first(r.Apply(ctx, ownership.Activate(rec, ann)))
+	rec = first(r.Steps().Apply(ctx, ownership.Activate(rec, ann)))
 	after := must(r.Catalog().State(ctx))
 	equal(t, "the revision of the claim", after.ClaimedAt, rec.Revision)
 	equal(t, "the count of claims", after.Claims, before.Claims+1)

@@ -28,10 +28,10 @@ func TestARoundSeesEachActorThatWasFencedSinceTheLast(t *testing.T) {
 		var mu sync.Mutex
 		var wg sync.WaitGroup
 		for id, rec := range records {
-			begun := r.NextRound()
+			begun := r.Steps().NextRound()
 			wg.Go(func() {
 				<-begun
-				err := r.Confirm(ctx, rec)
+				err := r.Steps().Confirm(ctx, rec)
 				mu.Lock()
 				defer mu.Unlock()
 				verdicts[id] = err
@@ -45,14 +45,14 @@ func TestARoundSeesEachActorThatWasFencedSinceTheLast(t *testing.T) {
 	}
 
 	other := dial(t, r.Addrs()...)
-	must(other.Delete(ctx, "deleted"))
-	must(other.Delete(ctx, "made-again"))
+	must(other.Actors().Delete(ctx, "deleted"))
+	must(other.Actors().Delete(ctx, "made-again"))
 	activate(t, other, "made-again", ann)
 	rebooted := records["rebooted"]
 	files := ownership.Checkpoint{Head: actor.Head{Epoch: rebooted.Epoch, Root: rootAt(rebooted.UID, rebooted.Fence, 0)}}
-	first(other.Apply(ctx, ownership.Reboot(rebooted, files, actor.Reboot{})))
-	first(other.Apply(ctx, ownership.Abandon(records["abandoned"])))
-	first(r.Get(ctx, "held")) // The node has just heard from the registry, which must count for nothing.
+	first(other.Steps().Apply(ctx, ownership.Reboot(rebooted, files, actor.Reboot{})))
+	first(other.Steps().Apply(ctx, ownership.Abandon(records["abandoned"])))
+	first(r.Actors().Get(ctx, "held")) // The node has just heard from the registry, which must count for nothing.
 
 	equal(t, "the verdicts", round(), map[actor.ID]error{
 		"held": nil, "deleted": actor.ErrDeleted, "made-again": actor.ErrFenced, "rebooted": actor.ErrFenced, "abandoned": actor.ErrFenced,
@@ -87,16 +87,16 @@ func TestAConfirmNeverSharesAReadThatHadBegun(t *testing.T) {
 		return err
 	})
 
-	go r.Confirm(ctx, rec)
+	go r.Steps().Confirm(ctx, rec)
 	<-answered
-	must(other.Delete(ctx, "a"))
+	must(other.Actors().Delete(ctx, "a"))
 	eventually(t, "the read is late, so that later ones queue behind it", func() bool {
 		r.reads.mu.Lock()
 		defer r.reads.mu.Unlock()
 		return r.reads.lateLocked()
 	})
 	verdict := make(chan error)
-	go func() { verdict <- r.Confirm(ctx, rec) }()
+	go func() { verdict <- r.Steps().Confirm(ctx, rec) }()
 	eventually(t, "the second confirm is queued", func() bool {
 		r.reads.mu.Lock()
 		defer r.reads.mu.Unlock()
@@ -114,8 +114,8 @@ func TestABusyMemberPutsOffRoundsButNoConfirm(t *testing.T) {
 	r.pool.pacer.Beginning = func(_ int, pause time.Duration) { pauses <- pause }
 
 	must(r.run(rounds.Mark(ctx, 1e6), get(markKey))) // This stands for a round of a million streams.
-	begun := r.NextRound()
-	check(r.Confirm(ctx, rec))
+	begun := r.Steps().NextRound()
+	check(r.Steps().Confirm(ctx, rec))
 	<-begun
 	equal(t, "the pause", <-pauses, time.Second)
 }

@@ -59,8 +59,8 @@ type copyState struct {
 	underWay bool
 }
 
-func (r *Registry) readCopy(ctx context.Context, c CopyNeeded) (copyState, error) {
-	resp, err := r.read(ctx, get(c.Key()))
+func (ts Templates) readCopy(ctx context.Context, c CopyNeeded) (copyState, error) {
+	resp, err := ts.r.read(ctx, get(c.Key()))
 	if err != nil || one(resp, 0) == nil {
 		return copyState{}, err
 	}
@@ -69,7 +69,7 @@ func (r *Registry) readCopy(ctx context.Context, c CopyNeeded) (copyState, error
 	if err != nil {
 		return copyState{}, err
 	}
-	if resp, err = r.read(ctx, get(templatePrefix+note.Name), get(buildKey(note.UID)), get(nodeKey(note.By))); err != nil {
+	if resp, err = ts.r.read(ctx, get(templatePrefix+note.Name), get(buildKey(note.UID)), get(nodeKey(note.By))); err != nil {
 		return copyState{}, err
 	}
 	return copyState{revision, one(resp, 0), one(resp, 1) != nil && one(resp, 2) != nil && time.Since(note.Began) < copyPatience}, nil
@@ -77,17 +77,17 @@ func (r *Registry) readCopy(ctx context.Context, c CopyNeeded) (copyState, error
 
 // MakeCopy returns once a copy exists. Unless another node is making it, it has store write the source's checkpoint as packs of uid.
 // store returns the copy, and the packs that it has written and that the copy does not name.
-func (r *Registry) MakeCopy(ctx context.Context, c CopyNeeded, by actor.Holder,
+func (ts Templates) MakeCopy(ctx context.Context, c CopyNeeded, by actor.Holder,
 	store func(uid actor.UID) (actor.Template, []actor.PackID, error)) error {
 	for {
-		state, err := r.readCopy(ctx, c)
+		state, err := ts.readCopy(ctx, c)
 		switch {
 		case err != nil || state.template != nil:
 			return err
 		case state.underWay:
 			err = wait.Sleep(ctx, copyPoll)
 		default:
-			err = r.tryCopy(ctx, c, state.revision, by, store)
+			err = ts.tryCopy(ctx, c, state.revision, by, store)
 		}
 		if err != nil {
 			return err
@@ -96,18 +96,18 @@ func (r *Registry) MakeCopy(ctx context.Context, c CopyNeeded, by actor.Holder,
 }
 
 // tryCopy makes a copy, unless its note changes from the revision seen.
-func (r *Registry) tryCopy(ctx context.Context, c CopyNeeded, seen int64, by actor.Holder,
+func (ts Templates) tryCopy(ctx context.Context, c CopyNeeded, seen int64, by actor.Holder,
 	store func(uid actor.UID) (actor.Template, []actor.PackID, error)) error {
-	uid, err := r.BeginTemplate(ctx, strings.ToLower(rand.Text()), by)
+	uid, err := ts.Begin(ctx, strings.ToLower(rand.Text()), by)
 	if err != nil {
 		return err
 	}
 	// This does nothing to a copy that was published. If it fails, the collector takes the packs once this node has stopped.
-	defer r.AbortTemplate(ctx, uid)
+	defer ts.Abort(ctx, uid)
 	name := formerName(c.Source.Name, familyOf(uid))
 	note := encodeJSON(copyNote{Source: c.Source.Name, Tenant: c.Owner.Name, Name: name, UID: uid, By: by, Began: time.Now()})
 	key := c.Key()
-	resp, err := r.txn(ctx, &pb.TxnRequest{Compare: when(unchanged(key, seen)), Success: do(put(key, note)), Failure: do(get(key))})
+	resp, err := ts.r.txn(ctx, &pb.TxnRequest{Compare: when(unchanged(key, seen)), Success: do(put(key, note)), Failure: do(get(key))})
 	if err != nil || !resp.Succeeded && !bytes.Equal(one(resp, 0).GetValue(), note) {
 		return err
 	}
@@ -122,20 +122,20 @@ func (r *Registry) tryCopy(ctx context.Context, c CopyNeeded, seen int64, by act
 		ops = append(ops, putGarbage(actor.Garbage{Owner: uid, Packs: dropped}, 0))
 	}
 	stillOurs := when(present(buildKey(uid)), valueIs(key, string(note)), absent(templatePrefix+name))
-	_, err = r.txn(ctx, &pb.TxnRequest{Compare: stillOurs, Success: ops})
+	_, err = ts.r.txn(ctx, &pb.TxnRequest{Compare: stillOurs, Success: ops})
 	return err
 }
 
 // RetireCopies leaves to DeleteUnusedReplaced each copy whose source has lost its name, or whose tenant has gone.
-func (r *Registry) RetireCopies(ctx context.Context) error {
-	return r.eachAt(ctx, prefixed(copyPrefix), 0, func(kv *mvccpb.KeyValue) error {
+func (ts Templates) RetireCopies(ctx context.Context) error {
+	return ts.r.eachAt(ctx, prefixed(copyPrefix), 0, func(kv *mvccpb.KeyValue) error {
 		note, err := decodeJSON[copyNote](kv)
 		if err != nil {
 			return err
 		}
 		source := actor.UID(kv.Key[len(copyPrefix):])
 		tenantID := kv.Key[len(copyPrefix)+len(source):]
-		resp, err := r.read(ctx, get(ownerKey(source)), get(tenantPrefix+note.Tenant))
+		resp, err := ts.r.read(ctx, get(ownerKey(source)), get(tenantPrefix+note.Tenant))
 		if err != nil {
 			return err
 		}
@@ -148,7 +148,7 @@ func (r *Registry) RetireCopies(ctx context.Context) error {
 		}
 		retire := &pb.TxnRequest{Compare: when(present(ownerKey(note.UID))), Success: do(put(replacedKey(note.UID), []byte(note.Name)))}
 		key := string(kv.Key)
-		_, err = r.txn(ctx, &pb.TxnRequest{Compare: when(unchanged(key, kv.ModRevision)), Success: do(del(key), nested(retire))})
+		_, err = ts.r.txn(ctx, &pb.TxnRequest{Compare: when(unchanged(key, kv.ModRevision)), Success: do(del(key), nested(retire))})
 		return err
 	})
 }

@@ -22,10 +22,10 @@ const (
 // Count returns how many actors there are. If there are more than about most, it counts
 // a sample of that size, and returns an estimate. Uids are random, so the first buckets are a fair sample.
 // To count them all, etcd would walk millions of keys under the lock that every write needs.
-func (r *Registry) Count(ctx context.Context, most int64) (n int64, exact bool, err error) {
+func (as Actors) Count(ctx context.Context, most int64) (n int64, exact bool, err error) {
 	owners := getSpan(prefixed(ownerPrefix))
 	owners.GetRequestRange().KeysOnly = true
-	resp, err := r.read(ctx, owners)
+	resp, err := as.r.read(ctx, owners)
 	if err != nil {
 		return 0, false, err
 	}
@@ -33,7 +33,7 @@ func (r *Registry) Count(ctx context.Context, most int64) (n int64, exact bool, 
 	for i, kv := range all(resp, 0) {
 		copy(templates[i][:], kv.Key[len(ownerPrefix):])
 	}
-	pilot, err := r.countBuckets(ctx, templates, 0, pilotBuckets)
+	pilot, err := as.countBuckets(ctx, templates, 0, pilotBuckets)
 	if err != nil {
 		return 0, false, err
 	}
@@ -48,7 +48,7 @@ func (r *Registry) Count(ctx context.Context, most int64) (n int64, exact bool, 
 	sample := bucketsHolding(most)
 	step := min(sample, bucketsHolding(keysAtOnce))
 	for from := 0; from < sample; from += step {
-		counted, err := r.countBuckets(ctx, templates, from, from+step)
+		counted, err := as.countBuckets(ctx, templates, from, from+step)
 		if err != nil {
 			return 0, false, err
 		}
@@ -58,7 +58,7 @@ func (r *Registry) Count(ctx context.Context, most int64) (n int64, exact bool, 
 }
 
 // countBuckets counts the users of templates in the buckets from from up to, but not including, to.
-func (r *Registry) countBuckets(ctx context.Context, templates []actor.UID, from, to int) (n int64, err error) {
+func (as Actors) countBuckets(ctx context.Context, templates []actor.UID, from, to int) (n int64, err error) {
 	bucketKey := func(n int) string { return string(binary.BigEndian.AppendUint16(nil, uint16(n))) }
 	for some := range slices.Chunk(templates, maxBatch) {
 		ops := make([]*pb.RequestOp, len(some))
@@ -71,7 +71,7 @@ func (r *Registry) countBuckets(ctx context.Context, templates []actor.UID, from
 			ops[i] = getSpan(s)
 			ops[i].GetRequestRange().CountOnly = true
 		}
-		resp, err := r.run(ctx, ops...) // In a batch, a wake's read would have to wait for this.
+		resp, err := as.r.run(ctx, ops...) // In a batch, a wake's read would have to wait for this.
 		if err != nil {
 			return 0, err
 		}

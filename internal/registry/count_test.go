@@ -10,7 +10,7 @@ import (
 func TestCountIsExactOrASample(t *testing.T) {
 	r, ctx := start(t)
 	count := func(most int64) (int64, bool) {
-		n, exact, err := r.Count(ctx, most)
+		n, exact, err := r.Actors().Count(ctx, most)
 		check(err)
 		return n, exact
 	}
@@ -21,13 +21,13 @@ func TestCountIsExactOrASample(t *testing.T) {
 		for i := range ids {
 			ids[i] = actor.ID(fmt.Sprint(template, "-", i))
 		}
-		check(r.CreateAll(ctx, ids, template))
+		check(r.Actors().CreateAll(ctx, ids, template))
 	}
-	must(r.Delete(ctx, "box-7"))
+	must(r.Actors().Delete(ctx, "box-7"))
 	equal(t, "the count", fmt.Sprint(count(1<<20)), "2999 true")
 
 	// The uids are random, so a sample is checked against them, and not against chance.
-	recs := first(r.List(ctx, "", 5000))
+	recs := first(r.Actors().List(ctx, "", 5000))
 	below := func(bucketKey int) (n int64) {
 		for _, rec := range recs {
 			if int(rec.UID[0])<<8|int(rec.UID[1]) < bucketKey {

@@ -62,19 +62,19 @@ func TestCopiesOfTransactionsDoNoHarm(t *testing.T) {
 	for round := range 2 {
 		publish(t, r, "new")
 		replay()
-		rec, created, err := r.Create(ctx, "a", "new")
+		rec, created, err := r.Actors().Create(ctx, "a", "new")
 		equal(t, "created", []any{created, err}, []any{true, nil})
-		rec = first(r.Apply(ctx, ownership.Activate(rec, ann)))
-		rec = first(r.Apply(ctx, deliver(rec, 1)))
-		rec = first(r.Apply(ctx, ownership.Abandon(rec)))
-		rec, entries, err := r.Apply(ctx, ownership.Activate(rec, ann))
+		rec = first(r.Steps().Apply(ctx, ownership.Activate(rec, ann)))
+		rec = first(r.Steps().Apply(ctx, deliver(rec, 1)))
+		rec = first(r.Steps().Apply(ctx, ownership.Abandon(rec)))
+		rec, entries, err := r.Steps().Apply(ctx, ownership.Activate(rec, ann))
 		equal(t, "the entries", []any{len(entries), err}, []any{1, nil})
-		equal(t, "the record", first(plain.Get(ctx, "a")), rec)
+		equal(t, "the record", first(plain.Actors().Get(ctx, "a")), rec)
 		replay()
 		check(r.Timers().Set(ctx, rec, actor.Timer{Name: "end", Do: actor.DoDelete}))
 		check(r.Timers().Cancel(ctx, rec, "end"))
 		replay()
-		check(r.AddGuestTimers(ctx, rec, actor.TimerChange{Set: []actor.Timer{{Name: "one", Seq: 1}, {Name: "two", Seq: 1}}}))
+		check(r.HolderTimers().AddGuestTimers(ctx, rec, actor.TimerChange{Set: []actor.Timer{{Name: "one", Seq: 1}, {Name: "two", Seq: 1}}}))
 		d, timer := claim(t, r, time.Now())
 		check(r.Timers().Fired(ctx, d, timer))
 		equal(t, "the timers left", len(must(r.Timers().List(ctx, rec))), 1)
@@ -93,25 +93,25 @@ func TestCopiesOfTransactionsDoNoHarm(t *testing.T) {
 		survivor := actor.Holder{Node: "survivor", Boot: 1}
 		takeLease := &pb.TxnRequest{Success: do(put(nodeKey(survivor), encodeJSON(actor.Node{Holder: survivor})))}
 		must(plain.txn(ctx, takeLease))
-		check(r.EndLease(ctx, survivor))
+		check(r.Nodes().EndLease(ctx, survivor))
 		equal(t, "the ended lease", len(all(must(plain.read(ctx, get(nodeKey(survivor)))), 0)), 0)
 		must(plain.txn(ctx, takeLease))
 		replay()
 		if round == 1 {
 			rec = forkAndUndo(t, r, rec, replay)
 		}
-		equal(t, "deleting a template in use", actor.CodeOf(r.DeleteTemplate(ctx, "new")), actor.Conflict)
-		equal(t, "the deleted record", must(r.Delete(ctx, "a")), rec)
-		check(r.CreateAll(ctx, []actor.ID{"b", "c"}, "new"))
-		must(r.Delete(ctx, "b"))
-		must(r.Delete(ctx, "c"))
+		equal(t, "deleting a template in use", actor.CodeOf(r.Templates().Delete(ctx, "new")), actor.Conflict)
+		equal(t, "the deleted record", must(r.Actors().Delete(ctx, "a")), rec)
+		check(r.Actors().CreateAll(ctx, []actor.ID{"b", "c"}, "new"))
+		must(r.Actors().Delete(ctx, "b"))
+		must(r.Actors().Delete(ctx, "c"))
 		replay()
-		check(r.DeleteTemplate(ctx, "new"))
-		check(r.AbortTemplate(ctx, must(r.BeginTemplate(ctx, "new", ann))))
-		check(r.PutStore(ctx, actor.StoreServer{Name: "s", Retiring: true}))
-		check(r.RemoveStore(ctx, actor.StoreServer{Name: "s"}))
-		for _, n := range first(r.Notes(ctx, 0, 1, "", 100)) {
-			check(r.Collected(ctx, n))
+		check(r.Templates().Delete(ctx, "new"))
+		check(r.Templates().Abort(ctx, must(r.Templates().Begin(ctx, "new", ann))))
+		check(r.Stores().Put(ctx, actor.StoreServer{Name: "s", Retiring: true}))
+		check(r.Stores().Remove(ctx, actor.StoreServer{Name: "s"}))
+		for _, n := range first(r.Garbage().Notes(ctx, 0, 1, "", 100)) {
+			check(r.Garbage().Collected(ctx, n))
 		}
 		replay()
 	}
@@ -157,18 +157,18 @@ func TestAStaleStepAndACollectedNoteSpoilNoBatch(t *testing.T) {
 	join(t, r, ann)
 	stale := activate(t, r, "a", ann)
 	bystander := activate(t, r, "b", ann)
-	next := first(r.Apply(ctx, ownership.Abandon(stale)))
-	first(r.Apply(ctx, ownership.Activate(next, ann)))
-	note := first(r.Notes(ctx, 0, 1, "", 1))[0]
+	next := first(r.Steps().Apply(ctx, ownership.Abandon(stale)))
+	first(r.Steps().Apply(ctx, ownership.Activate(next, ann)))
+	note := first(r.Garbage().Notes(ctx, 0, 1, "", 1))[0]
 
 	// With every lane taken, whatever is queued travels together.
 	r.writes = &batcher{r: r, senders: maxSenders}
 	var errs [3]error
 	var calls sync.WaitGroup
 	var collected atomic.Int64
-	calls.Go(func() { _, _, errs[0] = r.Apply(ctx, ownership.Abandon(stale)) })
-	calls.Go(func() { _, _, errs[1] = r.Apply(ctx, deliver(bystander, 1)) })
-	calls.Go(func() { errs[2] = r.Collected(ctx, note); collected.Add(1) })
+	calls.Go(func() { _, _, errs[0] = r.Steps().Apply(ctx, ownership.Abandon(stale)) })
+	calls.Go(func() { _, _, errs[1] = r.Steps().Apply(ctx, deliver(bystander, 1)) })
+	calls.Go(func() { errs[2] = r.Garbage().Collected(ctx, note); collected.Add(1) })
 	eventually(t, "all are queued or done", func() bool {
 		r.writes.mu.Lock()
 		defer r.writes.mu.Unlock()

@@ -20,12 +20,12 @@ func pauseEarly(ctx context.Context, t *testing.T, r *Registry) Workspace {
 	d, timeout := claim(t, r, time.Now())
 	check(r.Timers().Fired(ctx, d, timeout))
 
-	check(r.SetWakeTimer(ctx, rec, past))
+	check(r.HolderTimers().SetWakeTimer(ctx, rec, past))
 	d, wake := claim(t, r, time.Now())
 	check(r.Timers().Postpone(ctx, d, wake, past.AddDate(100, 0, 0)))
 
 	job := actor.Timer{Name: "job", At: past, Do: actor.DoCall, Seq: 1}
-	check(r.AddGuestTimers(ctx, rec, actor.TimerChange{Set: []actor.Timer{job}}))
+	check(r.HolderTimers().AddGuestTimers(ctx, rec, actor.TimerChange{Set: []actor.Timer{job}}))
 	d, job = claim(t, r, time.Now())
 	equal(t, "suspended", must(r.Timers().SuspendIfPaused(ctx, d, job)), true)
 

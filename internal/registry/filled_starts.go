@@ -10,15 +10,15 @@ import (
 
 // PutFilledStarts records that repair has replaced whatever copies the store servers lacked at these starts.
 // That stays true, so a late copy of this write does no harm: it only has repair look again.
-func (r *Registry) PutFilledStarts(ctx context.Context, starts actor.StoreStarts) error {
-	_, err := r.txn(ctx, &pb.TxnRequest{Success: do(put(filledStartsKey, encodeJSON(starts)))})
+func (ss Stores) PutFilledStarts(ctx context.Context, starts actor.StoreStarts) error {
+	_, err := ss.r.txn(ctx, &pb.TxnRequest{Success: do(put(filledStartsKey, encodeJSON(starts)))})
 	return err
 }
 
 // FilledStarts returns what PutFilledStarts last recorded. It returns none if one of those servers is no longer listed,
 // since that one may have come back on an old disk before it was retired.
-func (r *Registry) FilledStarts(ctx context.Context) (actor.StoreStarts, error) {
-	resp, err := r.read(ctx, get(filledStartsKey), getSpan(prefixed(storePrefix)))
+func (ss Stores) FilledStarts(ctx context.Context) (actor.StoreStarts, error) {
+	resp, err := ss.r.read(ctx, get(filledStartsKey), getSpan(prefixed(storePrefix)))
 	if err != nil || one(resp, 0) == nil {
 		return nil, err
 	}

@@ -12,15 +12,21 @@ import (
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
 )
 
+// Forks has the calls that plan a fork, a snapshot or a rewind. Steps.Apply carries a plan out.
+type Forks struct{ r *Registry }
+
+// Forks returns the calls for forks and rewinds.
+func (r *Registry) Forks() Forks { return Forks{r} }
+
 // PlanFork returns the step that makes the forks and the snapshot that are wanted from rec's head.
 // packs lists the packs that a checkpoint names. The error is actor.ErrFenced if the actor has been deleted.
-func (r *Registry) PlanFork(ctx context.Context, rec actor.Record, want actor.ForkTargets,
+func (fk Forks) PlanFork(ctx context.Context, rec actor.Record, want actor.ForkTargets,
 	packs func(context.Context, actor.Root) ([]actor.PackID, error)) (ownership.Step, error) {
 	if want.SaveOnly {
 		return ownership.Step{Record: rec, Alive: rec.Holder, ForkPlan: new(ownership.ForkPlan)}, nil
 	}
 	forExport := want.Export != actor.UID{}
-	t, err := r.TemplateOf(ctx, rec)
+	t, err := fk.r.Templates().Of(ctx, rec)
 	if actor.CodeOf(err) == actor.NotFound {
 		return ownership.Step{}, actor.ErrFenced
 	}
@@ -44,10 +50,10 @@ func (r *Registry) PlanFork(ctx context.Context, rec actor.Record, want actor.Fo
 	}
 	// Whatever would refuse the step is found out now, because a holder cannot survive the failure of a step.
 	if err == nil {
-		err = cmp.Or(checkForkSize(rec, b), r.CheckRoom())
+		err = cmp.Or(checkForkSize(rec, b), fk.r.CheckRoom())
 	}
 	if err == nil && !forExport { // A tenant that is full may still take its actors out.
-		b.Admission, err = r.Tenants().admitTargets(ctx, want)
+		b.Admission, err = fk.r.Tenants().admitTargets(ctx, want)
 	}
 	return ownership.Fork(rec, b), err
 }
@@ -155,10 +161,10 @@ func putTemplate(t actor.Template) []*pb.RequestOp {
 // MissingForkTargets returns, as rest, the forks and the snapshot in want that do not exist. from has the oldest checkpoint and the
 // highest count of rollbacks among those that do. The error is Conflict if a name belongs to something that this call has not made.
 // It says that all of them exist only once the store's catalog has them, because a fork is a checkpoint too.
-func (r *Registry) MissingForkTargets(ctx context.Context, source actor.UID,
+func (fk Forks) MissingForkTargets(ctx context.Context, source actor.UID,
 	want actor.ForkTargets) (rest actor.ForkTargets, from actor.Origin, err error) {
 	if want.Export != (actor.UID{}) {
-		if _, err := r.Exports().Get(ctx, want.Export); actor.CodeOf(err) != actor.NotFound {
+		if _, err := fk.r.Exports().Get(ctx, want.Export); actor.CodeOf(err) != actor.NotFound {
 			return rest, from, err
 		}
 		return want, from, nil
@@ -171,7 +177,7 @@ func (r *Registry) MissingForkTargets(ctx context.Context, source actor.UID,
 		gets = append(gets, get(recordKey(id)))
 	}
 	// The read is too large for a batch. It is made at one revision, so it shows all that a fork's step made, or none.
-	resp, err := r.run(ctx, append(gets, get(templatePrefix+want.Snapshot))...)
+	resp, err := fk.r.run(ctx, append(gets, get(templatePrefix+want.Snapshot))...)
 	if err != nil {
 		return rest, from, err
 	}
@@ -218,5 +224,5 @@ func (r *Registry) MissingForkTargets(ctx context.Context, source actor.UID,
 	for i := range resp.Responses {
 		latest = max(latest, one(resp, i).GetCreateRevision())
 	}
-	return rest, from, r.AwaitCatalog(ctx, latest, false)
+	return rest, from, fk.r.AwaitCatalog(ctx, latest, false)
 }

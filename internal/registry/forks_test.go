@@ -20,12 +20,12 @@ func packs(owner actor.UID, count int) (ids []actor.PackID) {
 // bear gives a held actor a head that names some packs, and makes offspring of it.
 func bear(ctx context.Context, r *Registry, rec actor.Record, want actor.ForkTargets, named []actor.PackID) (actor.Record, error) {
 	head := actor.Head{Epoch: rec.Epoch, Root: actor.Root{Pack: named[len(named)-1], Length: 1}}
-	rec = first(r.Apply(ctx, ownership.Commit(rec, ownership.Checkpoint{Head: head, Seq: rec.Seq})))
-	step, err := r.PlanFork(ctx, rec, want, func(context.Context, actor.Root) ([]actor.PackID, error) { return named, nil })
+	rec = first(r.Steps().Apply(ctx, ownership.Commit(rec, ownership.Checkpoint{Head: head, Seq: rec.Seq})))
+	step, err := r.Forks().PlanFork(ctx, rec, want, func(context.Context, actor.Root) ([]actor.PackID, error) { return named, nil })
 	if err != nil {
 		return rec, err
 	}
-	return first(r.Apply(ctx, step)), nil
+	return first(r.Steps().Apply(ctx, step)), nil
 }
 
 func pinKeys(t *testing.T, r *Registry) (n int) {
@@ -38,26 +38,27 @@ func pinKeys(t *testing.T, r *Registry) (n int) {
 // forkAndUndo is a part of TestCopiesOfTransactionsDoNoHarm.
 func forkAndUndo(t *testing.T, r *Registry, rec actor.Record, replay func()) actor.Record {
 	ctx, named := t.Context(), packs(rec.UID, 3)
-	first(r.Create(ctx, "taken", "new"))
+	first(r.Actors().Create(ctx, "taken", "new"))
 	for _, want := range []actor.ForkTargets{{Forks: []actor.ID{"free", "taken"}}, {Forks: []actor.ID{"fork"}}, {Snapshot: "snapshot"}} {
 		rec = must(bear(ctx, r, rec, want, named))
 	}
-	must(r.Delete(ctx, "taken"))
+	must(r.Actors().Delete(ctx, "taken"))
 	replay()
-	rest := first(r.MissingForkTargets(ctx, rec.UID, actor.ForkTargets{Forks: []actor.ID{"fork", "free", "taken"}, Snapshot: "snapshot"}))
+	want := actor.ForkTargets{Forks: []actor.ID{"fork", "free", "taken"}, Snapshot: "snapshot"}
+	rest := first(r.Forks().MissingForkTargets(ctx, rec.UID, want))
 	equal(t, "what was not made", rest, actor.ForkTargets{Forks: []actor.ID{"free", "taken"}})
 
-	must(r.Delete(ctx, "fork"))
-	check(r.Unpin(ctx, named[2]))
-	equal(t, "the packs that the snapshot leaves free", len(must(r.Unpinned(ctx, rec.UID, named))), 0)
-	check(r.DeleteTemplate(ctx, "snapshot"))
-	check(r.Unpin(ctx, named[2]))
+	must(r.Actors().Delete(ctx, "fork"))
+	check(r.Garbage().Unpin(ctx, named[2]))
+	equal(t, "the packs that the snapshot leaves free", len(must(r.Garbage().Unpinned(ctx, rec.UID, named))), 0)
+	check(r.Templates().Delete(ctx, "snapshot"))
+	check(r.Garbage().Unpin(ctx, named[2]))
 	equal(t, "the keys of pins", pinKeys(t, r), 0)
 
 	rec = must(bear(ctx, r, rec, actor.ForkTargets{Forks: []actor.ID{"fork"}}, named)) // the same checkpoint is pinned again
 	replay()
-	must(r.Delete(ctx, "fork"))
-	check(r.Unpin(ctx, named[2]))
+	must(r.Actors().Delete(ctx, "fork"))
+	check(r.Garbage().Unpin(ctx, named[2]))
 	return rec
 }
 
@@ -79,14 +80,14 @@ func TestTheLargestPinCanBeMadeRestoredAndRemoved(t *testing.T) {
 	rec, err := bear(ctx, r, rec, want, slices.Concat(packs(actor.UID{9}, 1), named))
 	equal(t, "the error for one pack more", actor.CodeOf(err), actor.TooLarge)
 	rec = must(bear(ctx, r, rec, want, named))
-	equal(t, "what was not made", first(r.MissingForkTargets(ctx, rec.UID, want)), actor.ForkTargets{})
+	equal(t, "what was not made", first(r.Forks().MissingForkTargets(ctx, rec.UID, want)), actor.ForkTargets{})
 
 	r = rebuilt(ctx, t, r)
 	equal(t, "the keys of pins", pinKeys(t, r), 1+maxPinnedOwners+actor.MaxForks)
 	for _, id := range want.Forks {
-		must(r.Delete(ctx, id))
+		must(r.Actors().Delete(ctx, id))
 	}
-	check(r.Unpin(ctx, rec.Lent))
+	check(r.Garbage().Unpin(ctx, rec.Lent))
 	equal(t, "the keys of pins", pinKeys(t, r), 0)
 }
 
@@ -98,5 +99,5 @@ func TestAPackIsFreeOnlyWhenNoneOfManyPinsKeepsIt(t *testing.T) {
 	for i := range 3 * firstLoans {
 		rec = must(bear(ctx, r, rec, actor.ForkTargets{Forks: []actor.ID{actor.ID(fmt.Sprint("f", i))}}, all[i:i+1]))
 	}
-	equal(t, "the free packs", must(r.Unpinned(ctx, rec.UID, all)), all[3*firstLoans:])
+	equal(t, "the free packs", must(r.Garbage().Unpinned(ctx, rec.UID, all)), all[3*firstLoans:])
 }

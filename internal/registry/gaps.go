@@ -35,18 +35,18 @@ func (r *Registry) Gaps(ctx context.Context) ([]Gap, error) {
 }
 
 // SetAhead records whether a store server has an object in a gap. The server need not be listed.
-func (r *Registry) SetAhead(ctx context.Context, s actor.StoreServer, ahead bool) error {
+func (ss Stores) SetAhead(ctx context.Context, s actor.StoreServer, ahead bool) error {
 	op := del(aheadPrefix + s.Name)
 	if ahead {
 		op = put(aheadPrefix+s.Name, []byte(s.Addr))
 	}
-	_, err := r.run(ctx, op)
+	_, err := ss.r.run(ctx, op)
 	return err
 }
 
-// StoresAhead returns the name and the address of each server that has said so with SetAhead.
-func (r *Registry) StoresAhead(ctx context.Context) ([]actor.StoreServer, error) {
-	return r.addressesUnder(ctx, aheadPrefix)
+// Ahead returns the name and the address of each server that has said so with SetAhead.
+func (ss Stores) Ahead(ctx context.Context) ([]actor.StoreServer, error) {
+	return ss.r.addressesUnder(ctx, aheadPrefix)
 }
 
 // addressesUnder returns the store servers whose names follow a prefix, in keys whose values are their addresses.

@@ -28,8 +28,14 @@ type Note struct {
 	Revision int64  // Revision is that of the step that left the note.
 }
 
+// Garbage has the calls that tell the collector what it may delete.
+type Garbage struct{ r *Registry }
+
+// Garbage returns the calls for the collector.
+func (r *Registry) Garbage() Garbage { return Garbage{r} }
+
 // Notes divides all notes into n shares by owner, and returns up to limit of share i whose keys follow after.
-func (r *Registry) Notes(ctx context.Context, i, n int, after string, limit int) (notes []Note, more bool, err error) {
+func (gb Garbage) Notes(ctx context.Context, i, n int, after string, limit int) (notes []Note, more bool, err error) {
 	bound := func(i int) string {
 		if i == n {
 			return prefixed(garbagePrefix).to
@@ -40,7 +46,7 @@ func (r *Registry) Notes(ctx context.Context, i, n int, after string, limit int)
 	if after >= share.from {
 		share = share.beyond(after)
 	}
-	kvs, more, err := r.page(ctx, share, limit)
+	kvs, more, err := gb.r.page(ctx, share, limit)
 	if err != nil {
 		return nil, false, err
 	}
@@ -53,29 +59,29 @@ func (r *Registry) Notes(ctx context.Context, i, n int, after string, limit int)
 
 // Collected removes notes whose packs are gone. It stays out of the batches of writes: etcd refuses a whole
 // transaction that could put a key and delete it, and a stale step may hold such a note.
-func (r *Registry) Collected(ctx context.Context, notes ...Note) error {
+func (gb Garbage) Collected(ctx context.Context, notes ...Note) error {
 	for some := range slices.Chunk(notes, maxBatch) {
 		txn := new(pb.TxnRequest)
 		for _, n := range some {
 			txn.Success = append(txn.Success, del(n.Key))
 		}
-		if _, err := r.txn(ctx, txn); err != nil {
+		if _, err := gb.r.txn(ctx, txn); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// StrandedBuilds returns the unpublished templates whose builders have no lease.
-func (r *Registry) StrandedBuilds(ctx context.Context) (map[actor.UID]actor.Holder, error) {
-	resp, err := r.read(ctx, getSpan(prefixed(buildPrefix)))
+// Stranded returns the unpublished templates whose builders have no lease.
+func (tb TemplateBuilds) Stranded(ctx context.Context) (map[actor.UID]actor.Holder, error) {
+	resp, err := tb.r.read(ctx, getSpan(prefixed(buildPrefix)))
 	if err != nil {
 		return nil, err
 	}
 	builds, err := decodeAll(all(resp, 0), decodeJSON[build])
 	stranded := map[actor.UID]actor.Holder{}
 	for _, b := range builds {
-		if resp, err = r.read(ctx, get(nodeKey(b.By))); err != nil {
+		if resp, err = tb.r.read(ctx, get(nodeKey(b.By))); err != nil {
 			break
 		}
 		if one(resp, 0) == nil {
@@ -85,11 +91,11 @@ func (r *Registry) StrandedBuilds(ctx context.Context) (map[actor.UID]actor.Hold
 	return stranded, err
 }
 
-// ReapBuild is AbortTemplate, unless by has a lease.
-func (r *Registry) ReapBuild(ctx context.Context, uid actor.UID, by actor.Holder) error {
+// Reap is Templates.Abort, unless by has a lease.
+func (tb TemplateBuilds) Reap(ctx context.Context, uid actor.UID, by actor.Holder) error {
 	txn := abortTxn(uid)
 	txn.Compare = append(txn.Compare, absent(nodeKey(by)))
-	_, err := r.txn(ctx, txn)
+	_, err := tb.r.txn(ctx, txn)
 	return err
 }
 
@@ -107,7 +113,7 @@ type Owner struct {
 }
 
 // Owner looks up the owner of some packs.
-func (r *Registry) Owner(ctx context.Context, uid actor.UID) (Owner, error) {
+func (gb Garbage) Owner(ctx context.Context, uid actor.UID) (Owner, error) {
 	// These number the reads.
 	const (
 		actorID = iota
@@ -118,16 +124,16 @@ func (r *Registry) Owner(ctx context.Context, uid actor.UID) (Owner, error) {
 		named // named is the record or the template that actorID or templateName names.
 	)
 	index := do(get(userKey(uid)), get(ownerKey(uid)), get(buildKey(uid)), get(familyKey(uid)), get(goneKey(uid)))
-	resp, err := r.read(ctx, index...)
+	resp, err := gb.r.read(ctx, index...)
 	if err != nil {
 		return Owner{}, err
 	}
 	// A uid keeps its name, unless it is that of a template that is replaced.
 	// So a second read can have both the index and what it names, at one revision.
 	if kv := one(resp, actorID); kv != nil {
-		resp, err = r.read(ctx, append(index, get(recordKey(actor.ID(kv.Value))))...)
+		resp, err = gb.r.read(ctx, append(index, get(recordKey(actor.ID(kv.Value))))...)
 	} else if kv := one(resp, templateName); kv != nil {
-		resp, err = r.read(ctx, append(index, get(templatePrefix+string(kv.Value)))...)
+		resp, err = gb.r.read(ctx, append(index, get(templatePrefix+string(kv.Value)))...)
 	}
 	if err != nil {
 		return Owner{}, err
@@ -153,18 +159,18 @@ func (r *Registry) Owner(ctx context.Context, uid actor.UID) (Owner, error) {
 		o.Template = new(actor.Template)
 		*o.Template, err = decodeTemplate(one(resp, named))
 		if err == nil && o.Template.UID != uid { // The template was replaced between the two reads.
-			return r.Owner(ctx, uid)
+			return gb.Owner(ctx, uid)
 		}
 	}
 	return o, err
 }
 
 // GaveFence reports whether this registry, which has been rebuilt, gave out a pack's fence. If so, it has had a record of the owner.
-func (r *Registry) GaveFence(ctx context.Context, id actor.PackID) (bool, error) {
+func (gb Garbage) GaveFence(ctx context.Context, id actor.PackID) (bool, error) {
 	if floorOf(id.Fence) == 0 {
 		return false, nil
 	}
-	resp, err := r.read(ctx, get(familyKey(id.Owner)), get(floorKey))
+	resp, err := gb.r.read(ctx, get(familyKey(id.Owner)), get(floorKey))
 	if err != nil {
 		return false, err
 	}

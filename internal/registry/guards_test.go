@@ -20,7 +20,7 @@ func TestANodeWithNoLeaseTakesNoStep(t *testing.T) {
 
 	brief, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	if _, _, err := r.Apply(brief, ownership.Hold(rec)); !errors.Is(err, context.DeadlineExceeded) {
+	if _, _, err := r.Steps().Apply(brief, ownership.Hold(rec)); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("the step says %v, and should still be waiting for a lease", err)
 	}
 }
@@ -30,10 +30,10 @@ func TestAnEarlierIncarnationOnTheSameNodeIsNotConfirmed(t *testing.T) {
 	r, ctx := start(t)
 	join(t, r, ann)
 	earlier := activate(t, r, "a", ann)
-	asleep := first(r.Apply(ctx, ownership.Abandon(earlier)))
-	later := first(r.Apply(ctx, ownership.Activate(asleep, ann)))
-	check(r.Confirm(ctx, later))
-	if err := r.Confirm(ctx, earlier); !errors.Is(err, actor.ErrFenced) {
+	asleep := first(r.Steps().Apply(ctx, ownership.Abandon(earlier)))
+	later := first(r.Steps().Apply(ctx, ownership.Activate(asleep, ann)))
+	check(r.Steps().Confirm(ctx, later))
+	if err := r.Steps().Confirm(ctx, earlier); !errors.Is(err, actor.ErrFenced) {
 		t.Errorf("the earlier one's confirm says %v", err)
 	}
 }

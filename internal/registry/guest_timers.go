@@ -18,9 +18,15 @@ const (
 	maxTimerVersions = 6 * maxTimers
 )
 
+// HolderTimers has the calls for the timers that a node sets for the actors that it holds. Timers has those of clients.
+type HolderTimers struct{ r *Registry }
+
+// HolderTimers returns the calls for a holder's timers.
+func (r *Registry) HolderTimers() HolderTimers { return HolderTimers{r} }
+
 // AddGuestTimers adds timers. Of the older ones that the change names, it keeps those that one of its checkpoints remembers.
 // It does so only while the incarnation lasts that began with the record activated. The error is actor.ErrFenced, TooLarge or ctx's.
-func (r *Registry) AddGuestTimers(ctx context.Context, activated actor.Record, change actor.TimerChange) error {
+func (ht HolderTimers) AddGuestTimers(ctx context.Context, activated actor.Record, change actor.TimerChange) error {
 	timers := slices.Clone(change.Set)
 	for i := range timers {
 		timers[i].Epoch = change.Epoch
@@ -28,7 +34,7 @@ func (r *Registry) AddGuestTimers(ctx context.Context, activated actor.Record, c
 	}
 	// A crash may have undone a replacement that an earlier incarnation made.
 	replaced := func(t actor.Timer) bool { return t.ReplacedIn != 0 && t.ReplacedIn >= activated.Epoch }
-	return r.changeTimers(ctx, activated, sameIncarnation, func(set *timerSet) error {
+	return ht.r.changeTimers(ctx, activated, sameIncarnation, func(set *timerSet) error {
 		set.remove(undoneBy(activated.Lost))
 		namesBefore, _ := set.countGuestTimers(replaced)
 		for i, t := range set.Timers {
@@ -80,16 +86,16 @@ func (s timerSet) checkGuestLimits(replaced func(actor.Timer) bool, namesBefore 
 }
 
 // HasGuestTimer reports whether the actor still has the timer whose call has the request id callID.
-func (r *Registry) HasGuestTimer(ctx context.Context, rec actor.Record, callID string) (bool, error) {
-	set, _, err := r.readTimers(ctx, rec.UID)
+func (ht HolderTimers) HasGuestTimer(ctx context.Context, rec actor.Record, callID string) (bool, error) {
+	set, _, err := ht.r.readTimers(ctx, rec.UID)
 	return slices.ContainsFunc(set.Timers, func(t actor.Timer) bool { return t.CallID() == callID }), err
 }
 
 // RetryGuestTimer replaces the timer whose call had the request id callID with one that fires again soon, under a new id.
 // The replacement has a new nonce, so whoever fired the old timer cannot remove it. The error is actor.ErrFenced or ctx's.
-func (r *Registry) RetryGuestTimer(ctx context.Context, rec actor.Record, callID string) error {
+func (ht HolderTimers) RetryGuestTimer(ctx context.Context, rec actor.Record, callID string) error {
 	nonce := rand.Text()
-	return r.changeTimers(ctx, rec, sameIncarnation, func(set *timerSet) error {
+	return ht.r.changeTimers(ctx, rec, sameIncarnation, func(set *timerSet) error {
 		i := slices.IndexFunc(set.Timers, func(t actor.Timer) bool { return t.CallID() == callID })
 		if i < 0 { // The timer has been cancelled, or an earlier copy of this write has replaced it.
 			return nil
@@ -105,16 +111,16 @@ func (r *Registry) RetryGuestTimer(ctx context.Context, rec actor.Record, callID
 }
 
 // DropGuestTimers removes the guest's timers of these names.
-func (r *Registry) DropGuestTimers(ctx context.Context, rec actor.Record, names []string) error {
-	return r.removeTimers(ctx, rec, func(t actor.Timer) bool {
+func (ht HolderTimers) DropGuestTimers(ctx context.Context, rec actor.Record, names []string) error {
+	return ht.r.removeTimers(ctx, rec, func(t actor.Timer) bool {
 		return setByGuest(t) && slices.Contains(names, t.Name)
 	})
 }
 
 // DropReplacedTimers removes the guest's timers of those names that it had moved or cancelled by the end of an epoch.
 // It goes by epoch and not by seq, because concurrent requests are answered in any order.
-func (r *Registry) DropReplacedTimers(ctx context.Context, rec actor.Record, names []string, saved actor.Epoch) error {
-	return r.removeTimers(ctx, rec, func(t actor.Timer) bool {
+func (ht HolderTimers) DropReplacedTimers(ctx context.Context, rec actor.Record, names []string, saved actor.Epoch) error {
+	return ht.r.removeTimers(ctx, rec, func(t actor.Timer) bool {
 		return setByGuest(t) && t.ReplacedIn != 0 && t.ReplacedIn <= saved && slices.Contains(names, t.Name)
 	})
 }

@@ -42,24 +42,24 @@ func idTaken(id actor.ID) error {
 	return actor.Errorf(actor.Conflict, "actor %q exists: delete it first, or use another id", id)
 }
 
-// BeginImport returns the owner of an import's packs, which are kept as those of BeginTemplate are.
+// BeginImport returns the owner of an import's packs, which are kept as those of Templates.Begin are.
 // It refuses early what FinishImport would refuse now.
-func (r *Registry) BeginImport(ctx context.Context, id actor.ID, by actor.Holder) (actor.UID, error) {
-	if _, _, err := r.Get(ctx, id); actor.CodeOf(err) != actor.NotFound {
-		return actor.UID{}, r.AwaitOutcome(ctx, cmp.Or(err, idTaken(id)))
+func (ts Templates) BeginImport(ctx context.Context, id actor.ID, by actor.Holder) (actor.UID, error) {
+	if _, _, err := ts.r.Actors().Get(ctx, id); actor.CodeOf(err) != actor.NotFound {
+		return actor.UID{}, ts.r.AwaitOutcome(ctx, cmp.Or(err, idTaken(id)))
 	}
-	accounts, err := r.Tenants().Owning(ctx, id)
+	accounts, err := ts.r.Tenants().Owning(ctx, id)
 	if err == nil {
-		_, err = r.Tenants().admit(ctx, accounts.Of(id).Tenant, 1)
+		_, err = ts.r.Tenants().admit(ctx, accounts.Of(id).Tenant, 1)
 	}
 	if err != nil {
 		return actor.UID{}, err
 	}
-	return r.BeginTemplate(ctx, strings.ToLower(rand.Text()), by)
+	return ts.Begin(ctx, strings.ToLower(rand.Text()), by)
 }
 
 // FinishImport makes the actor and its template in one step.
-func (r *Registry) FinishImport(ctx context.Context, in Import) error {
+func (ts Templates) FinishImport(ctx context.Context, in Import) error {
 	t := in.Template
 	t.Name = formerName(t.Name, familyOf(t.UID))
 	t.Copy = true
@@ -69,28 +69,28 @@ func (r *Registry) FinishImport(ctx context.Context, in Import) error {
 		ops = append(ops, putGarbage(actor.Garbage{Owner: t.UID, Packs: in.Dropped}, 0))
 	}
 	reads := do(get(ownerKey(t.UID)), get(recordKey(in.ID)), get(buildKey(t.UID)), get(floorKey))
-	resp, err := r.read(ctx, reads...)
+	resp, err := ts.r.read(ctx, reads...)
 	for err == nil {
 		switch {
 		case one(resp, 0) != nil: // An earlier copy of the transaction succeeded.
-			return r.AwaitRecorded(ctx, 0)
+			return ts.r.AwaitRecorded(ctx, 0)
 		case one(resp, 1) != nil:
-			return r.refusePublication(ctx, t.UID, idTaken(in.ID))
+			return ts.refusePublication(ctx, t.UID, idTaken(in.ID))
 		case one(resp, 2) == nil:
 			return actor.Errorf(actor.NotDelivered, "the import was given up, because its node lost touch with the registry: try again")
 		}
 		var accounts Accounts
-		if accounts, err = r.Tenants().Owning(ctx, in.ID); err != nil {
+		if accounts, err = ts.r.Tenants().Owning(ctx, in.ID); err != nil {
 			return err
 		}
 		rec, timers := in.record(decodeFloor(one(resp, 3)))
-		resp, err = r.writeCreation(ctx, accounts, rec, actor.Labelling{Labels: in.Labels}, &pb.TxnRequest{
+		resp, err = ts.r.Actors().writeCreation(ctx, accounts, rec, actor.Labelling{Labels: in.Labels}, &pb.TxnRequest{
 			Compare: when(present(buildKey(t.UID)), absent(recordKey(in.ID))),
 			Success: slices.Concat(ops, putActor(rec), timers),
 			Failure: reads,
 		})
 		if resp.GetSucceeded() {
-			return r.AwaitRecorded(ctx, resp.Header.Revision)
+			return ts.r.AwaitRecorded(ctx, resp.Header.Revision)
 		}
 	}
 	return err

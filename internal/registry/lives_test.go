@@ -25,13 +25,13 @@ func TestATokenOfAnOlderVersionHoldsUntilItsActorIsDeleted(t *testing.T) {
 		equal(t, "its actor", first(r.Tokens().ActorOf(ctx, g)), rec.UID)
 	}
 
-	must(r.Delete(ctx, "a"))
-	first(r.Create(ctx, "a", rec.Template))
+	must(r.Actors().Delete(ctx, "a"))
+	first(r.Actors().Create(ctx, "a", rec.Template))
 	check(r.Tokens().NoteOlderTokens(ctx)) // Another node starts.
 	for _, g := range grants {
 		_, _, err := r.Tokens().ActorOf(ctx, g)
 		equal(t, "the error after the deletion", actor.CodeOf(err), actor.Unauthenticated)
 	}
-	b := first(r.Create(ctx, "b", rec.Template))
+	b := first(r.Actors().Create(ctx, "b", rec.Template))
 	equal(t, "the actor of a token that was made before it", first(r.Tokens().ActorOf(ctx, unborn)), b.UID)
 }

@@ -28,7 +28,7 @@ func (r *Registry) HostKeeperIn(folder string) {
 // A member that has yet to serve has no address.
 func (r *Registry) LogPlaces(stores []actor.StoreServer) nodelog.Cluster {
 	own, lone := r.startFolderKeeper()
-	cluster := nodelog.Cluster{Keepers: append(nodelog.KeepersOf(stores), own...), Lone: lone, Nodes: r.NodeCount()}
+	cluster := nodelog.Cluster{Keepers: append(nodelog.KeepersOf(stores), own...), Lone: lone, Nodes: r.Nodes().Count()}
 	members := r.pool.listed.Load().GetMembers()
 	for _, m := range members {
 		cluster.Anchors = append(cluster.Anchors, nodelog.Place{

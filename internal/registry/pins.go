@@ -98,20 +98,20 @@ func releasePin(o actor.Origin, holder actor.UID) []*pb.RequestOp {
 // Unpin removes a pin unless it has a holder, and leaves Garbage for all its packs, which others may still need.
 // The pin goes first: if it stayed until they had been judged, two pins could each spare a pack for the other.
 // The error is ErrInUse if the holder is one that will leave no note when it goes.
-func (r *Registry) Unpin(ctx context.Context, id actor.PackID) error {
+func (gb Garbage) Unpin(ctx context.Context, id actor.PackID) error {
 	for {
 		// The transaction checks this too, but would read every holder to do so.
-		holders, _, err := r.page(ctx, holdersOf(id), 1)
+		holders, _, err := gb.r.page(ctx, holdersOf(id), 1)
 		if err != nil || len(holders) > 0 && len(holders[0].Value) == 0 {
 			return err
 		}
 		if len(holders) > 0 {
-			if err := r.dismissIfOver(ctx, holders[0]); err != nil {
+			if err := gb.r.Forks().dismissIfOver(ctx, holders[0]); err != nil {
 				return err
 			}
 			continue
 		}
-		resp, err := r.read(ctx, get(pinKey(id)))
+		resp, err := gb.r.read(ctx, get(pinKey(id)))
 		if err != nil || one(resp, 0) == nil {
 			return err
 		}
@@ -125,7 +125,7 @@ func (r *Registry) Unpin(ctx context.Context, id actor.PackID) error {
 			g := actor.Garbage{Owner: owner, Packs: packs, Lent: packs[len(packs)-1]}
 			ops = append(ops, del(loanKey(owner, id)), put(garbageKey(owner, revision)+packKey(id), encodeGarbage(g)))
 		}
-		resp, err = r.txn(ctx, &pb.TxnRequest{Compare: when(unchanged(pinKey(id), revision), empty(holdersOf(id))), Success: folded(ops)})
+		resp, err = gb.r.txn(ctx, &pb.TxnRequest{Compare: when(unchanged(pinKey(id), revision), empty(holdersOf(id))), Success: folded(ops)})
 		if err != nil || resp.Succeeded {
 			return err
 		}
@@ -134,7 +134,7 @@ func (r *Registry) Unpin(ctx context.Context, id actor.PackID) error {
 
 // Unpinned returns those of owner's packs that, at one moment during the call, no pin kept.
 // If owner's head had dropped them before the call, no pin will ever keep them again.
-func (r *Registry) Unpinned(ctx context.Context, owner actor.UID, packs []actor.PackID) ([]actor.PackID, error) {
+func (gb Garbage) Unpinned(ctx context.Context, owner actor.UID, packs []actor.PackID) ([]actor.PackID, error) {
 	free := map[actor.PackID]bool{}
 	for _, id := range packs {
 		free[id] = true
@@ -155,7 +155,7 @@ func (r *Registry) Unpinned(ctx context.Context, owner actor.UID, packs []actor.
 		return nil, nil
 	}
 	// An owner may have a great many pins, and then the first few mostly keep all that is asked about.
-	loans, _, err := r.page(ctx, loansOf(owner), firstLoans)
+	loans, _, err := gb.r.page(ctx, loansOf(owner), firstLoans)
 	if err == nil {
 		err = spare(loans)
 	}
@@ -163,7 +163,7 @@ func (r *Registry) Unpinned(ctx context.Context, owner actor.UID, packs []actor.
 		return nil, err
 	}
 	// Only one read can prove a pack free. Between two pages, it could pass from a later pin to an earlier one.
-	resp, err := r.run(ctx, getSpan(loansOf(owner)))
+	resp, err := gb.r.run(ctx, getSpan(loansOf(owner)))
 	if err == nil {
 		err = spare(all(resp, 0))
 	}
@@ -174,7 +174,7 @@ func (r *Registry) Unpinned(ctx context.Context, owner actor.UID, packs []actor.
 }
 
 // Deleting reports whether the collector has yet to finish with the last head of a deleted owner.
-func (r *Registry) Deleting(ctx context.Context, owner actor.UID) (bool, error) {
-	resp, err := r.read(ctx, get(deletedKey(owner)))
+func (gb Garbage) Deleting(ctx context.Context, owner actor.UID) (bool, error) {
+	resp, err := gb.r.read(ctx, get(deletedKey(owner)))
 	return err == nil && one(resp, 0) != nil, err
 }

@@ -79,11 +79,11 @@ func TestReadsStayOutOfTheLog(t *testing.T) {
 	logged := func() uint64 {
 		return must(pb.NewMaintenanceClient(r.pool.members()[0]).Status(ctx, &pb.StatusRequest{})).RaftIndex
 	}
-	first(r.Create(ctx, "a", "box"))
+	first(r.Actors().Create(ctx, "a", "box"))
 	before := logged()
 	const reads = 200
 	for range reads {
-		first(r.Get(ctx, "a"))
+		first(r.Actors().Get(ctx, "a"))
 	}
 	// The member may add a few entries of its own.
 	if added := logged() - before; added >= reads {

@@ -183,7 +183,7 @@ func (r *Registry) deleteAll(ctx context.Context) error {
 
 // load writes what the source's keys become, and fills in logs.
 func (r *Registry) load(ctx context.Context, from Source, logs oldLogs) (Contents, error) {
-	enrolled, err := r.Stores(ctx)
+	enrolled, err := r.Stores().List(ctx)
 	if err != nil {
 		return Contents{}, err
 	}

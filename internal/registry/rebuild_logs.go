@@ -40,7 +40,7 @@ func (l NodeLogs) checkOld(ctx context.Context, from Source, forgotten []string)
 	if err != nil || len(rules.logs.keys) == 0 {
 		return err
 	}
-	stores, err := l.r.Stores(ctx)
+	stores, err := l.r.Stores().List(ctx)
 	if err != nil {
 		return err
 	}
@@ -62,7 +62,7 @@ func (l NodeLogs) checkOld(ctx context.Context, from Source, forgotten []string)
 
 // sealOld seals the log of each node that held an actor, so that it confirms nothing more, and keeps the ids that are in it.
 func (l NodeLogs) sealOld(ctx context.Context, old oldLogs, from Source) error {
-	stores, err := l.r.Stores(ctx)
+	stores, err := l.r.Stores().List(ctx)
 	if err != nil {
 		return err
 	}

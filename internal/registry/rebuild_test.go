@@ -43,44 +43,44 @@ func TestARebuildReusesNothingAndShowsItsRollback(t *testing.T) {
 	r, ctx := start(t)
 	join(t, r, ann)
 	for i := range 200 {
-		first(r.Create(ctx, actor.ID(fmt.Sprint("idle", i)), "box"))
+		first(r.Actors().Create(ctx, actor.ID(fmt.Sprint("idle", i)), "box"))
 	}
-	rec := first(r.Apply(ctx, deliver(activate(t, r, "a", ann), 1)))
+	rec := first(r.Steps().Apply(ctx, deliver(activate(t, r, "a", ann), 1)))
 	head := actor.Head{Epoch: 1, Root: rootAt(rec.UID, 1, 0)}
-	rec = first(r.Apply(ctx, ownership.Commit(rec, ownership.Checkpoint{Head: head, Seq: 1})))
-	rec = first(r.Apply(ctx, deliver(rec, 2)))
-	tpl := must(r.TemplateOf(ctx, rec))
+	rec = first(r.Steps().Apply(ctx, ownership.Commit(rec, ownership.Checkpoint{Head: head, Seq: 1})))
+	rec = first(r.Steps().Apply(ctx, deliver(rec, 2)))
+	tpl := must(r.Templates().Of(ctx, rec))
 	source := sourceOf(ctx, r, 0)
-	unknown := first(r.Create(ctx, "later", "box"))
+	unknown := first(r.Actors().Create(ctx, "later", "box"))
 
 	// The first rebuild is over a registry that is in use. The second must leap past the life that followed the first.
 	for i, addr := range []string{r.pool.seeds[0], startMember(t, t.TempDir()).Addr()} {
 		for range 3 {
-			rec = first(r.Apply(ctx, ownership.Activate(first(r.Apply(ctx, ownership.Abandon(rec))), ann)))
-			rec = first(r.Apply(ctx, deliver(rec, 3)))
+			rec = first(r.Steps().Apply(ctx, ownership.Activate(first(r.Steps().Apply(ctx, ownership.Abandon(rec))), ann)))
+			rec = first(r.Steps().Apply(ctx, deliver(rec, 3)))
 		}
 		early := dial(t, addr)
 		source.Generation = uint64(2 + i)
 		equal(t, "the counts", must(dial(t, addr).Rebuild(ctx, source)), Contents{Actors: 201, Templates: 1})
-		_, _, err := early.Get(ctx, "a")
+		_, _, err := early.Actors().Get(ctx, "a")
 		equal(t, "an earlier client's error", err, ErrReplaced)
 
 		r = dial(t, addr)
 		equal(t, "the cluster", r.Identity(), source.Cluster)
-		got := first(r.Get(ctx, "a"))
+		got := first(r.Actors().Get(ctx, "a"))
 		leapt := got.Fence > rec.Fence && got.Epoch > rec.Epoch && got.Seq > rec.Seq && got.Rollbacks > rec.Rollbacks
 		if got.Held() || got.Head != head || !leapt {
 			t.Fatalf("%+v was rebuilt as %+v", rec, got)
 		}
 		equal(t, "lost", got.Lost, []actor.SeqRange{{First: 2, Last: got.Seq}})
-		equal(t, "its template", must(r.TemplateOf(ctx, got)), tpl)
-		equal(t, "its owner", must(r.Owner(ctx, got.UID)), Owner{Actor: &got, Floor: got.Fence})
-		equal(t, "an owner that the catalog missed", must(r.Owner(ctx, unknown.UID)), Owner{})
-		equal(t, "deleting its template", actor.CodeOf(r.DeleteTemplate(ctx, "box")), actor.Conflict)
+		equal(t, "its template", must(r.Templates().Of(ctx, got)), tpl)
+		equal(t, "its owner", must(r.Garbage().Owner(ctx, got.UID)), Owner{Actor: &got, Floor: got.Fence})
+		equal(t, "an owner that the catalog missed", must(r.Garbage().Owner(ctx, unknown.UID)), Owner{})
+		equal(t, "deleting its template", actor.CodeOf(r.Templates().Delete(ctx, "box")), actor.Conflict)
 
 		join(t, r, ann)
 		var entries []actor.Entry
-		rec, entries, err = r.Apply(ctx, ownership.Activate(got, ann))
+		rec, entries, err = r.Steps().Apply(ctx, ownership.Activate(got, ann))
 		equal(t, "the entries", []any{entries, err}, []any{[]actor.Entry{{Key: [16]byte{2}, Seq: 2, Epoch: 1, Undone: true}}, nil})
 	}
 }
@@ -90,23 +90,23 @@ func TestARebuildKeepsOnlyTheStoreServersThatMayExist(t *testing.T) {
 	known := actor.StoreServer{Name: "known"}
 	retired := actor.StoreServer{Name: "retired"}
 	added := actor.StoreServer{Name: "added"}
-	check(r.PutStore(ctx, known))
+	check(r.Stores().Put(ctx, known))
 	source := sourceOf(ctx, r, 2)
 
 	empty := startMember(t, t.TempDir()).Addr()
-	check(dial(t, empty).PutStore(ctx, added))
+	check(dial(t, empty).Stores().Put(ctx, added))
 	must(dial(t, empty).Rebuild(ctx, source))
-	equal(t, "the servers of an empty registry", must(dial(t, empty).Stores(ctx)), []actor.StoreServer{added, known})
+	equal(t, "the servers of an empty registry", must(dial(t, empty).Stores().List(ctx)), []actor.StoreServer{added, known})
 
 	old := r.pool.seeds[0]
-	check(r.PutStore(ctx, retired))
+	check(r.Stores().Put(ctx, retired))
 	must(r.Rebuild(ctx, source))
-	equal(t, "the servers of an old registry", must(dial(t, old).Stores(ctx)), []actor.StoreServer{known})
+	equal(t, "the servers of an old registry", must(dial(t, old).Stores().List(ctx)), []actor.StoreServer{known})
 }
 
 func TestNoClientConnectsToAHalfRebuiltRegistry(t *testing.T) {
 	r, ctx := start(t)
-	first(r.Create(ctx, "a", "box"))
+	first(r.Actors().Create(ctx, "a", "box"))
 	source := sourceOf(ctx, r, 2)
 	addrs := r.pool.seeds
 	interrupted := source
@@ -121,20 +121,20 @@ func TestNoClientConnectsToAHalfRebuiltRegistry(t *testing.T) {
 	defer again.Close()
 	equal(t, "whether it is half rebuilt", again.HalfRebuilt(), true)
 	must(again.Rebuild(ctx, source))
-	first(dial(t, addrs[0]).Get(ctx, "a"))
+	first(dial(t, addrs[0]).Actors().Get(ctx, "a"))
 }
 
 func TestTheNotesOfTwoGenerationsNeverShareAKey(t *testing.T) {
 	r, ctx := start(t)
 	join(t, r, ann)
 	rec := activate(t, r, "a", ann)
-	first(r.Apply(ctx, ownership.Abandon(rec)))
+	first(r.Steps().Apply(ctx, ownership.Abandon(rec)))
 	must(r.txn(ctx, &pb.TxnRequest{Success: do(put(deletedKey(rec.UID), encodeGarbage(actor.Garbage{Owner: rec.UID})))}))
 
 	r = rebuilt(ctx, t, r)
 	must(r.txn(ctx, &pb.TxnRequest{Success: do(putGarbage(actor.Garbage{Owner: rec.UID}, rec.Revision))}))
-	equal(t, "the notes", len(first(r.Notes(ctx, 0, 1, "", 10))), 3)
-	equal(t, "whether the deletion's note is found by its key", must(r.Deleting(ctx, rec.UID)), true)
+	equal(t, "the notes", len(first(r.Garbage().Notes(ctx, 0, 1, "", 10))), 3)
+	equal(t, "whether the deletion's note is found by its key", must(r.Garbage().Deleting(ctx, rec.UID)), true)
 }
 
 // The log of a registry that is put back soon grows past what a client has seen of it, but its mark stands still.
@@ -158,14 +158,14 @@ func TestTheLargestDeletionFitsInAFullBatch(t *testing.T) {
 	for i := range MaxMetadata {
 		w.Metadata[fmt.Sprint(i)] = "value"
 	}
-	rec := first(r.Get(ctx, addWorkspace(ctx, r, w).ID))
+	rec := first(r.Actors().Get(ctx, addWorkspace(ctx, r, w).ID))
 	for generation := range uint64(100) {
 		rec.Holder = ann
 		rec = ownership.Rebuild(rec, (generation+1)*GenerationSpan)
 	}
 	rec.Holder = ann
 	rec.Origin.Pin = rootAt(rec.UID, 1, 0).Pack
-	batch := do(nested(must(r.deletionTxn(ctx, rec, nil, func(timerSet) error { return nil }))))
+	batch := do(nested(must(r.Actors().deletionTxn(ctx, rec, nil, func(timerSet) error { return nil }))))
 	for len(batch) <= maxBatch { // A batch ends with a read of the mark.
 		batch = append(batch, get(markKey))
 	}
@@ -177,13 +177,13 @@ func TestTheLargestDeletionFitsInAFullBatch(t *testing.T) {
 // NEW-315.
 func TestAServerThatLostItsDiskWithTheRegistryIsFillingAfterTheRebuild(t *testing.T) {
 	r, ctx := start(t)
-	check(r.PutStore(ctx, actor.StoreServer{Name: "s", Addr: "old"}))
+	check(r.Stores().Put(ctx, actor.StoreServer{Name: "s", Addr: "old"}))
 	source := sourceOf(ctx, r, 2)
 
 	empty := startMember(t, t.TempDir()).Addr()
-	check(dial(t, empty).PutStore(ctx, actor.StoreServer{Name: "s", Addr: "new"}))
+	check(dial(t, empty).Stores().Put(ctx, actor.StoreServer{Name: "s", Addr: "new"}))
 	must(dial(t, empty).Rebuild(ctx, source))
-	if s := must(dial(t, empty).Stores(ctx))[0]; s.Filling == "" || s.Addr != "new" {
+	if s := must(dial(t, empty).Stores().List(ctx))[0]; s.Filling == "" || s.Addr != "new" {
 		t.Errorf("the server is listed as %+v", s)
 	}
 }

@@ -22,18 +22,18 @@ func TestARepeatConfirmsNothingBeforeTheCatalogHasIt(t *testing.T) {
 		return ctx
 	}
 
-	uid, err := reg.BeginTemplate(t.Context(), "t", builder)
+	uid, err := reg.Templates().Begin(t.Context(), "t", builder)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := reg.CommitTemplate(t.Context(), actor.Template{Name: "t", UID: uid}, nil); actor.CodeOf(err) != actor.Unconfirmed {
+	if err := reg.Templates().Commit(t.Context(), actor.Template{Name: "t", UID: uid}, nil); actor.CodeOf(err) != actor.Unconfirmed {
 		t.Fatalf("while the store refuses the catalog, a new template gave %v", err)
 	}
-	if _, err := reg.BeginTemplate(briefly(), "t", builder); err == nil || actor.CodeOf(err) == actor.Conflict {
+	if _, err := reg.Templates().Begin(briefly(), "t", builder); err == nil || actor.CodeOf(err) == actor.Conflict {
 		t.Errorf("while the store refuses the catalog, its repeat gave %v", err)
 	}
 	resume()
-	if _, err := reg.BeginTemplate(t.Context(), "t", builder); actor.CodeOf(err) != actor.Conflict {
+	if _, err := reg.Templates().Begin(t.Context(), "t", builder); actor.CodeOf(err) != actor.Conflict {
 		t.Errorf("once the catalog has the template, a repeat gave %v", err)
 	}
 }

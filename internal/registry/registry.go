@@ -6,8 +6,9 @@
 // returned. The comments call that a late copy. So each transaction is conditional on something that its own success
 // destroys for good, and each caller can tell its own write from another's.
 //
-// Registry has the calls for actors, templates, nodes and garbage. Timers, Tokens, Workspaces, ServiceClock, NodeLogs and Catalog
-// each have the calls for one further subject, and share the Registry's connections.
+// Registry is the connection: it runs transactions, notices that the registry has been replaced, and waits for the catalog.
+// Each subject has a type of its own, such as Actors, Steps, Templates, Nodes, Stores or Garbage. The Registry's method of the
+// same name returns it. Those types have no state, and share the Registry's connections.
 //
 // It and the packages below it may import support, auth, policy and telemetry.
 // They never import storage or sandbox.
@@ -42,7 +43,7 @@ var (
 // Registry is a client. Reads are linearizable unless they say otherwise. Each call avoids dead and
 // frozen members, and keeps trying until ctx ends. Errors that a user should see are *actor.Error.
 type Registry struct {
-	nodeCount atomic.Int64 // nodeCount is how many nodes WatchNodes has last shown.
+	nodeCount atomic.Int64 // nodeCount is how many nodes Nodes.Watch has last shown.
 
 	pool   *pool
 	reads  *batcher

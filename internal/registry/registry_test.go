@@ -77,9 +77,9 @@ func start(t *testing.T) (*Registry, context.Context) {
 }
 
 func publish(t *testing.T, r *Registry, name string) actor.Template {
-	uid := must(r.BeginTemplate(t.Context(), name, ann))
+	uid := must(r.Templates().Begin(t.Context(), name, ann))
 	tpl := actor.Template{Name: name, UID: uid, Spec: actor.Spec{Port: 80}, Root: rootAt(uid, 1, 0)}
-	check(r.CommitTemplate(t.Context(), tpl, nil))
+	check(r.Templates().Commit(t.Context(), tpl, nil))
 	return tpl
 }
 
@@ -88,11 +88,11 @@ func rootAt(owner actor.UID, fence actor.Fence, n uint32) actor.Root {
 }
 
 func join(t *testing.T, r *Registry, h actor.Holder) *Session {
-	return must(r.Join(t.Context(), actor.Node{Holder: h}, time.Minute))
+	return must(r.Nodes().Join(t.Context(), actor.Node{Holder: h}, time.Minute))
 }
 
 func activate(t *testing.T, r *Registry, id actor.ID, h actor.Holder) actor.Record {
-	return first(r.Apply(t.Context(), ownership.Activate(first(r.Create(t.Context(), id, "box")), h)))
+	return first(r.Steps().Apply(t.Context(), ownership.Activate(first(r.Actors().Create(t.Context(), id, "box")), h)))
 }
 
 func deliver(rec actor.Record, key byte) ownership.Step {
@@ -100,7 +100,7 @@ func deliver(rec actor.Record, key byte) ownership.Step {
 }
 
 func garbage(t *testing.T, r *Registry) (gs []actor.Garbage) {
-	for _, n := range first(r.Notes(t.Context(), 0, 1, "", 1000)) {
+	for _, n := range first(r.Garbage().Notes(t.Context(), 0, 1, "", 1000)) {
 		gs = append(gs, n.Garbage)
 	}
 	return gs
@@ -116,30 +116,30 @@ func TestAnActorsLife(t *testing.T) {
 	session := join(t, r, ann)
 	join(t, r, bob)
 	rec := activate(t, r, "a", ann)
-	rec = first(r.Apply(ctx, deliver(rec, 1)))
-	rec = first(r.Apply(ctx, deliver(rec, 2)))
+	rec = first(r.Steps().Apply(ctx, deliver(rec, 1)))
+	rec = first(r.Steps().Apply(ctx, deliver(rec, 2)))
 	dropped := []actor.PackID{{Owner: rec.UID, Fence: 1}}
 	head := actor.Head{Epoch: 1, Root: rootAt(rec.UID, 1, 3)}
-	rec = first(r.Apply(ctx, ownership.Commit(rec, ownership.Checkpoint{Head: head, Seq: 1, Dropped: dropped})))
-	check(r.Confirm(ctx, rec))
+	rec = first(r.Steps().Apply(ctx, ownership.Commit(rec, ownership.Checkpoint{Head: head, Seq: 1, Dropped: dropped})))
+	check(r.Steps().Confirm(ctx, rec))
 
-	got, alive, err := r.Get(ctx, "a")
+	got, alive, err := r.Actors().Get(ctx, "a")
 	equal(t, "the record", []any{got, alive, err}, []any{rec, true, nil})
-	_, _, err = r.Apply(ctx, ownership.Reap(rec))
+	_, _, err = r.Steps().Apply(ctx, ownership.Reap(rec))
 	equal(t, "reaping from a live node", err, ErrAlive)
 
 	check(session.Leave(ctx))
-	_, alive, _ = r.Get(ctx, "a")
+	_, alive, _ = r.Actors().Get(ctx, "a")
 	equal(t, "alive", alive, false)
-	reaped := first(r.Apply(ctx, ownership.Reap(rec)))
-	equal(t, "a late confirm", r.Confirm(ctx, rec), actor.ErrFenced)
-	_, _, err = r.Apply(ctx, deliver(rec, 3))
+	reaped := first(r.Steps().Apply(ctx, ownership.Reap(rec)))
+	equal(t, "a late confirm", r.Steps().Confirm(ctx, rec), actor.ErrFenced)
+	_, _, err = r.Steps().Apply(ctx, deliver(rec, 3))
 	equal(t, "a late delivery", err, actor.ErrFenced)
 
-	rec, entries, err := r.Apply(ctx, ownership.Activate(reaped, bob))
+	rec, entries, err := r.Steps().Apply(ctx, ownership.Activate(reaped, bob))
 	equal(t, "the entries", []any{entries, err}, []any{[]actor.Entry{{Key: [16]byte{2}, Seq: 2, Epoch: 1, Undone: true}}, nil})
-	equal(t, "the last record", must(r.Delete(ctx, "a")), rec)
-	equal(t, "a confirm after deletion", r.Confirm(ctx, rec), actor.ErrDeleted)
+	equal(t, "the last record", must(r.Actors().Delete(ctx, "a")), rec)
+	equal(t, "a confirm after deletion", r.Steps().Confirm(ctx, rec), actor.ErrDeleted)
 	equal(t, "the garbage", garbage(t, r), []actor.Garbage{
 		{Owner: rec.UID, Packs: dropped},
 		{Owner: rec.UID, Orphans: actor.PackID{Owner: rec.UID, Fence: 1, N: 4}},
@@ -147,7 +147,7 @@ func TestAnActorsLife(t *testing.T) {
 	})
 	equal(t, "entries left", len(first(r.page(ctx, prefixed(entryPrefix), 1))), 0)
 
-	_, err = r.Delete(ctx, "a")
+	_, err = r.Actors().Delete(ctx, "a")
 	equal(t, "deleting again", actor.CodeOf(err), actor.NotFound)
 	if again := activate(t, r, "a", bob); again.UID == rec.UID {
 		t.Fatal("a new actor has an old uid")
@@ -157,15 +157,15 @@ func TestAnActorsLife(t *testing.T) {
 func TestARepeatedStepIsRecognised(t *testing.T) {
 	r, ctx := start(t)
 	join(t, r, ann)
-	rec := first(r.Apply(ctx, deliver(activate(t, r, "a", ann), 1)))
-	step := ownership.Activate(first(r.Apply(ctx, ownership.Abandon(rec))), ann)
-	rec, entries, _ := r.Apply(ctx, step)
-	again, sameEntries, err := r.Apply(ctx, step)
+	rec := first(r.Steps().Apply(ctx, deliver(activate(t, r, "a", ann), 1)))
+	step := ownership.Activate(first(r.Steps().Apply(ctx, ownership.Abandon(rec))), ann)
+	rec, entries, _ := r.Steps().Apply(ctx, step)
+	again, sameEntries, err := r.Steps().Apply(ctx, step)
 	equal(t, "the repeat", []any{again, sameEntries, len(entries), err}, []any{rec, entries, 1, nil})
 
 	// These two write equal records, and spend different ids.
-	first(r.Apply(ctx, deliver(rec, 2)))
-	_, _, err = r.Apply(ctx, deliver(rec, 3))
+	first(r.Steps().Apply(ctx, deliver(rec, 2)))
+	_, _, err = r.Steps().Apply(ctx, deliver(rec, 3))
 	equal(t, "another delivery", err, actor.ErrFenced)
 }
 
@@ -179,10 +179,10 @@ func TestOneOfManyActivationsWins(t *testing.T) {
 	var wins atomic.Int64
 	var wg sync.WaitGroup
 	for i := range 30 {
-		rec := first(r.Create(ctx, actor.ID(fmt.Sprint("a", i)), "box"))
+		rec := first(r.Actors().Create(ctx, actor.ID(fmt.Sprint("a", i)), "box"))
 		for _, h := range holders {
 			wg.Go(func() {
-				if _, _, err := r.Apply(ctx, ownership.Activate(rec, h)); err == nil {
+				if _, _, err := r.Steps().Apply(ctx, ownership.Activate(rec, h)); err == nil {
 					wins.Add(1)
 				} else if err != actor.ErrFenced {
 					t.Error(err)
@@ -205,7 +205,7 @@ func TestCreateAndList(t *testing.T) {
 		want = append(want, id)
 		for range 2 {
 			wg.Go(func() {
-				if _, fresh, err := r.Create(ctx, id, "box"); err != nil {
+				if _, fresh, err := r.Actors().Create(ctx, id, "box"); err != nil {
 					t.Error(err)
 				} else if fresh {
 					created.Add(1)
@@ -215,15 +215,15 @@ func TestCreateAndList(t *testing.T) {
 	}
 	wg.Wait()
 	equal(t, "the number created", created.Load(), int64(500))
-	_, _, err := r.Create(ctx, "a000", "other")
+	_, _, err := r.Actors().Create(ctx, "a000", "other")
 	equal(t, "another template", actor.CodeOf(err), actor.Conflict)
-	_, _, err = r.Create(ctx, "b", "missing")
+	_, _, err = r.Actors().Create(ctx, "b", "missing")
 	equal(t, "an unknown template", actor.CodeOf(err), actor.NotFound)
 
 	var got []actor.ID
 	for after, more := actor.ID(""), true; more; after = got[len(got)-1] {
 		var recs []actor.Record
-		recs, more, err = r.List(ctx, after, 100)
+		recs, more, err = r.Actors().List(ctx, after, 100)
 		equal(t, "a page", []any{len(recs), err}, []any{100, nil})
 		for _, rec := range recs {
 			got = append(got, rec.ID)
@@ -234,33 +234,33 @@ func TestCreateAndList(t *testing.T) {
 
 func TestTemplates(t *testing.T) {
 	r, ctx := start(t)
-	_, err := r.BeginTemplate(ctx, "box", ann)
+	_, err := r.Templates().Begin(ctx, "box", ann)
 	equal(t, "a name in use", actor.CodeOf(err), actor.Conflict)
 
-	loser := must(r.BeginTemplate(ctx, "new", ann))
-	equal(t, "a build's owner", must(r.Owner(ctx, loser)), Owner{Building: true})
+	loser := must(r.Templates().Begin(ctx, "new", ann))
+	equal(t, "a build's owner", must(r.Garbage().Owner(ctx, loser)), Owner{Building: true})
 	old := publish(t, r, "new")
-	check(r.CommitTemplate(ctx, old, nil))
-	check(r.AbortTemplate(ctx, old.UID))
-	equal(t, "losing the race", actor.CodeOf(r.CommitTemplate(ctx, actor.Template{Name: "new", UID: loser}, nil)), actor.Conflict)
+	check(r.Templates().Commit(ctx, old, nil))
+	check(r.Templates().Abort(ctx, old.UID))
+	equal(t, "losing the race", actor.CodeOf(r.Templates().Commit(ctx, actor.Template{Name: "new", UID: loser}, nil)), actor.Conflict)
 	equal(t, "the garbage", garbage(t, r), []actor.Garbage{{Owner: loser, Orphans: actor.PackID{Owner: loser, Fence: actor.TemplateFence}}})
-	equal(t, "a template's owner", must(r.Owner(ctx, old.UID)), Owner{Template: &old})
+	equal(t, "a template's owner", must(r.Garbage().Owner(ctx, old.UID)), Owner{Template: &old})
 
-	rec := first(r.Create(ctx, "a", "new"))
-	equal(t, "an actor's owner", must(r.Owner(ctx, rec.UID)), Owner{Actor: &rec})
-	equal(t, "its template", must(r.TemplateOf(ctx, rec)), old)
-	equal(t, "deleting one in use", actor.CodeOf(r.DeleteTemplate(ctx, "new")), actor.Conflict)
-	must(r.Delete(ctx, "a"))
-	check(r.DeleteTemplate(ctx, "new"))
-	equal(t, "deleting again", actor.CodeOf(r.DeleteTemplate(ctx, "new")), actor.NotFound)
+	rec := first(r.Actors().Create(ctx, "a", "new"))
+	equal(t, "an actor's owner", must(r.Garbage().Owner(ctx, rec.UID)), Owner{Actor: &rec})
+	equal(t, "its template", must(r.Templates().Of(ctx, rec)), old)
+	equal(t, "deleting one in use", actor.CodeOf(r.Templates().Delete(ctx, "new")), actor.Conflict)
+	must(r.Actors().Delete(ctx, "a"))
+	check(r.Templates().Delete(ctx, "new"))
+	equal(t, "deleting again", actor.CodeOf(r.Templates().Delete(ctx, "new")), actor.NotFound)
 	for _, uid := range []actor.UID{loser, old.UID, rec.UID} {
-		equal(t, "gone", must(r.Owner(ctx, uid)).Gone, true)
+		equal(t, "gone", must(r.Garbage().Owner(ctx, uid)).Gone, true)
 	}
-	equal(t, "a stranger is gone", must(r.Owner(ctx, newTemplateUID())).Gone, false)
+	equal(t, "a stranger is gone", must(r.Garbage().Owner(ctx, newTemplateUID())).Gone, false)
 
 	fresh := publish(t, r, "new")
-	equal(t, "the namesake", must(r.TemplateOf(ctx, first(r.Create(ctx, "a", "new")))), fresh)
-	equal(t, "the number of templates", len(must(r.Templates(ctx))), 2)
+	equal(t, "the namesake", must(r.Templates().Of(ctx, first(r.Actors().Create(ctx, "a", "new")))), fresh)
+	equal(t, "the number of templates", len(must(r.Templates().List(ctx))), 2)
 }
 
 func TestDeletingATemplateConflictsWithCreating(t *testing.T) {
@@ -270,10 +270,10 @@ func TestDeletingATemplateConflictsWithCreating(t *testing.T) {
 		publish(t, r, name)
 		var createErr, deleteErr error
 		var wg sync.WaitGroup
-		wg.Go(func() { deleteErr = r.DeleteTemplate(ctx, name) })
+		wg.Go(func() { deleteErr = r.Templates().Delete(ctx, name) })
 		wg.Go(func() {
 			time.Sleep(time.Duration(i) * 10 * time.Microsecond)
-			_, _, createErr = r.Create(ctx, actor.ID(name), name)
+			_, _, createErr = r.Actors().Create(ctx, actor.ID(name), name)
 		})
 		wg.Wait()
 		if (createErr == nil) == (deleteErr == nil) {
@@ -288,14 +288,14 @@ func TestANodeCarriesOnUnderANewLease(t *testing.T) {
 	rec := activate(t, r, "a", ann)
 	equal(t, "lapsed", s.Lapsed().IsZero(), true)
 	expire(t, s)
-	check(r.Confirm(ctx, rec))
+	check(r.Steps().Confirm(ctx, rec))
 	expire(t, s)
-	first(r.Apply(ctx, deliver(rec, 1)))
+	first(r.Steps().Apply(ctx, deliver(rec, 1)))
 
 	// Whoever sees another's lease missing must know by then whether its own was.
 	before := time.Now()
 	expire(t, s)
-	first(r.Get(ctx, "a"))
+	first(r.Actors().Get(ctx, "a"))
 	equal(t, "lapsed lately", s.Lapsed().After(before), true)
 }
 
@@ -304,11 +304,11 @@ func TestASilentNodesLeaseRunsOut(t *testing.T) {
 	const ttl = time.Second
 	silent := dial(t, r.pool.seeds...)
 	began := time.Now()
-	must(silent.Join(ctx, actor.Node{Holder: ann}, ttl))
+	must(silent.Nodes().Join(ctx, actor.Node{Holder: ann}, ttl))
 	activate(t, r, "a", ann)
 	silent.Close()
 	eventually(t, "the lease is gone", func() bool {
-		_, alive, err := r.Get(ctx, "a")
+		_, alive, err := r.Actors().Get(ctx, "a")
 		return !alive && err == nil
 	})
 	if lasted := time.Since(began); lasted < ttl {
@@ -319,7 +319,7 @@ func TestASilentNodesLeaseRunsOut(t *testing.T) {
 func TestALaterBootDisplacesAnEarlierOne(t *testing.T) {
 	r, ctx := start(t)
 	var nodes atomic.Value
-	check(r.WatchNodes(ctx, func(ns []actor.Node) { nodes.Store(ns) }))
+	check(r.Nodes().Watch(ctx, func(ns []actor.Node) { nodes.Store(ns) }))
 	join(t, r, ann)
 	rec := activate(t, r, "a", ann)
 	later := actor.Holder{Node: "ann", Boot: 0xff << 56}
@@ -327,10 +327,10 @@ func TestALaterBootDisplacesAnEarlierOne(t *testing.T) {
 
 	brief, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	if err := r.Confirm(brief, rec); !errors.Is(err, context.DeadlineExceeded) {
+	if err := r.Steps().Confirm(brief, rec); !errors.Is(err, context.DeadlineExceeded) {
 		t.Fatalf("the displaced boot's confirm says %v", err)
 	}
-	first(r.Apply(ctx, ownership.Reap(rec)))
+	first(r.Steps().Apply(ctx, ownership.Reap(rec)))
 	eventually(t, "only the later boot is listed", func() bool {
 		return slices.Equal(nodes.Load().([]actor.Node), []actor.Node{{Holder: later}})
 	})
@@ -342,13 +342,14 @@ func TestStoresAndAgreement(t *testing.T) {
 	equal(t, "the second", must(r.Agree(ctx, "cpu", "y")), "x")
 
 	var stores atomic.Value
-	check(r.PutStore(ctx, actor.StoreServer{Name: "s2"}))
-	check(r.WatchStores(ctx, func(s []actor.StoreServer) { stores.Store(s) }))
+	check(r.Stores().Put(ctx, actor.StoreServer{Name: "s2"}))
+	check(r.Stores().Watch(ctx, func(s []actor.StoreServer) { stores.Store(s) }))
 	equal(t, "the stores", stores.Load(), []actor.StoreServer{{Name: "s2"}})
-	check(r.PutStore(ctx, actor.StoreServer{Name: "s1", Retiring: true}))
-	equal(t, "the removal of a server that is not retiring", actor.CodeOf(r.RemoveStore(ctx, actor.StoreServer{Name: "s2"})), actor.Conflict)
-	check(r.PutStore(ctx, actor.StoreServer{Name: "s2", Retiring: true}))
-	check(r.RemoveStore(ctx, actor.StoreServer{Name: "s2"}))
+	check(r.Stores().Put(ctx, actor.StoreServer{Name: "s1", Retiring: true}))
+	unretired := actor.StoreServer{Name: "s2"}
+	equal(t, "the removal of a server that is not retiring", actor.CodeOf(r.Stores().Remove(ctx, unretired)), actor.Conflict)
+	check(r.Stores().Put(ctx, actor.StoreServer{Name: "s2", Retiring: true}))
+	check(r.Stores().Remove(ctx, actor.StoreServer{Name: "s2"}))
 	eventually(t, "the watch has caught up", func() bool {
 		return slices.Equal(stores.Load().([]actor.StoreServer), []actor.StoreServer{{Name: "s1", Retiring: true}})
 	})
@@ -361,12 +362,12 @@ func TestARegistryOfOneComesBack(t *testing.T) {
 	r := dial(t, m.Addr())
 	t.Log("first start:", time.Since(began))
 	publish(t, r, "box")
-	rec := first(r.Create(t.Context(), "a", "box"))
+	rec := first(r.Actors().Create(t.Context(), "a", "box"))
 	check(m.Close())
 	began = time.Now()
 	r = dial(t, startMember(t, dir).Addr())
 	t.Log("restart:", time.Since(began))
-	equal(t, "the record", first(r.Get(t.Context(), "a")), rec)
+	equal(t, "the record", first(r.Actors().Get(t.Context(), "a")), rec)
 }
 
 func TestAnotherSecretIsRefused(t *testing.T) {
@@ -379,27 +380,27 @@ func TestAnotherSecretIsRefused(t *testing.T) {
 func TestEveryLostRangeIsKeptOutsideTheRecord(t *testing.T) {
 	r, ctx := start(t)
 	join(t, r, ann)
-	rec := first(r.Create(ctx, "a", "box"))
+	rec := first(r.Actors().Create(ctx, "a", "box"))
 	var want []actor.SeqRange
 	for i := range 1100 {
 		// Only the crashes that fill a page, and the last, need to reach the registry.
 		s := ownership.Abandon(deliver(ownership.Activate(rec, ann).Record, 1).Record)
 		rec = s.Record
 		if s.LostPage != nil || i == 1099 {
-			rec = first(r.Apply(ctx, s))
+			rec = first(r.Steps().Apply(ctx, s))
 		}
 		want = append(want, actor.SeqRange{First: rec.Seq, Last: rec.Seq})
 	}
-	rec = first(r.Get(ctx, "a"))
-	equal(t, "lost", must(r.Lost(ctx, rec)), want)
+	rec = first(r.Actors().Get(ctx, "a"))
+	equal(t, "lost", must(r.Actors().Lost(ctx, rec)), want)
 	if size := len(encodeRecord(rec, stamp{})); size > 256 {
 		t.Errorf("the record has grown to %d bytes", size)
 	}
 
 	restored := rebuilt(ctx, t, r)
-	equal(t, "lost, after a rebuild", must(restored.Lost(ctx, first(restored.Get(ctx, "a"))))[:len(want)], want)
+	equal(t, "lost, after a rebuild", must(restored.Actors().Lost(ctx, first(restored.Actors().Get(ctx, "a"))))[:len(want)], want)
 
-	must(r.Delete(ctx, "a"))
+	must(r.Actors().Delete(ctx, "a"))
 	equal(t, "the pages of a deleted actor", len(first(r.page(ctx, prefixed(lostPrefix), 1))), 0)
 }
 
@@ -417,7 +418,7 @@ func TestCrashOutputsShareAFixedNumberOfSlots(t *testing.T) {
 	for _, id := range ids {
 		s := ownership.Abandon(activate(t, r, id, ann))
 		s.CrashOutput = []byte(id)
-		recs = append(recs, first(r.Apply(ctx, s)))
+		recs = append(recs, first(r.Steps().Apply(ctx, s)))
 		latest[crashOutputSlot(s.Record)] = id
 	}
 	for _, rec := range recs {
@@ -425,8 +426,8 @@ func TestCrashOutputsShareAFixedNumberOfSlots(t *testing.T) {
 		if latest[crashOutputSlot(rec)] == rec.ID {
 			want = string(rec.ID)
 		}
-		equal(t, "the last words", string(must(r.CrashOutput(ctx, rec))), want)
-		must(r.Delete(ctx, rec.ID))
+		equal(t, "the last words", string(must(r.Actors().CrashOutput(ctx, rec))), want)
+		must(r.Actors().Delete(ctx, rec.ID))
 	}
 	equal(t, "the words left", len(first(r.page(ctx, prefixed(crashOutputPrefix), 1))), 0)
 }
@@ -436,14 +437,14 @@ func TestAMarkOfFillingIsTakenOffOnlyByWhoeverSawIt(t *testing.T) {
 	r, ctx := start(t)
 	earlier := actor.StoreServer{Name: "s", Filling: "earlier"}
 	later := actor.StoreServer{Name: "s", Filling: "later"}
-	check(r.PutStore(ctx, earlier))
-	check(r.PutStore(ctx, later))
-	check(r.PutStore(ctx, actor.StoreServer{Name: "s", Retiring: true}))
-	check(r.MarkFilled(ctx, earlier))
-	equal(t, "the mark", must(r.Stores(ctx))[0].Filling, "later")
-	check(r.MarkFilled(ctx, later))
-	equal(t, "the servers", must(r.Stores(ctx)), []actor.StoreServer{{Name: "s", Retiring: true}})
-	check(r.RemoveStore(ctx, actor.StoreServer{Name: "s"}))
-	check(r.MarkFilled(ctx, later))
-	equal(t, "the servers after a removal", len(must(r.Stores(ctx))), 0)
+	check(r.Stores().Put(ctx, earlier))
+	check(r.Stores().Put(ctx, later))
+	check(r.Stores().Put(ctx, actor.StoreServer{Name: "s", Retiring: true}))
+	check(r.Stores().MarkFilled(ctx, earlier))
+	equal(t, "the mark", must(r.Stores().List(ctx))[0].Filling, "later")
+	check(r.Stores().MarkFilled(ctx, later))
+	equal(t, "the servers", must(r.Stores().List(ctx)), []actor.StoreServer{{Name: "s", Retiring: true}})
+	check(r.Stores().Remove(ctx, actor.StoreServer{Name: "s"}))
+	check(r.Stores().MarkFilled(ctx, later))
+	equal(t, "the servers after a removal", len(must(r.Stores().List(ctx))), 0)
 }

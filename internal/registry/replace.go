@@ -11,7 +11,7 @@ import (
 )
 
 // formerName is what a template is called after another has taken its name. The records of its actors keep
-// the old name, and TemplateOf works this one out from that and from their uids.
+// the old name, and Templates.Of works this one out from that and from their uids.
 func formerName(name string, f family) string {
 	const room = 63 - 1 - 2*len(family{}) // The result must be a valid name too.
 	return fmt.Sprintf("%.*s-%x", room, name, f[:])
@@ -29,16 +29,16 @@ func giveUpName(old actor.Template) ([]*pb.Compare, []*pb.RequestOp) {
 }
 
 // DeleteUnusedReplaced deletes each template that has lost its name, and has no actor left.
-func (r *Registry) DeleteUnusedReplaced(ctx context.Context) error {
+func (ts Templates) DeleteUnusedReplaced(ctx context.Context) error {
 	const perPage = 1000
 	rest := prefixed(replacedPrefix)
 	for more := true; more; {
-		page, hasMore, err := r.page(ctx, rest, perPage)
+		page, hasMore, err := ts.r.page(ctx, rest, perPage)
 		if err != nil {
 			return err
 		}
 		for _, kv := range page {
-			err := r.DeleteTemplate(ctx, string(kv.Value))
+			err := ts.Delete(ctx, string(kv.Value))
 			if code := actor.CodeOf(err); err != nil && code != actor.Conflict && code != actor.NotFound {
 				return err
 			}

@@ -14,14 +14,14 @@ func anyTemplate(actor.Template) error { return nil }
 
 // rebuild moves a name to a new template.
 func rebuild(ctx context.Context, r *Registry, name string) actor.Template {
-	uid := must(r.BeginReplacement(ctx, name, ann, anyTemplate))
+	uid := must(r.Templates().BeginReplacement(ctx, name, ann, anyTemplate))
 	t := actor.Template{Name: name, UID: uid, Root: rootAt(uid, 0, 0)}
-	check(r.Publish(ctx, t, Publication{MayReplace: anyTemplate}))
+	check(r.Templates().Publish(ctx, t, Publication{MayReplace: anyTemplate}))
 	return t
 }
 
 func templateNames(ctx context.Context, r *Registry) (names []string) {
-	for _, t := range must(r.Templates(ctx)) {
+	for _, t := range must(r.Templates().List(ctx)) {
 		names = append(names, t.Name)
 	}
 	return names
@@ -31,21 +31,21 @@ func TestAReplacedTemplateStaysUntilItsLastActorGoes(t *testing.T) {
 	r, ctx := start(t)
 	name := strings.Repeat("n", 63)
 	old := rebuild(ctx, r, name)
-	sleeper := first(r.Create(ctx, "sleeper", name))
+	sleeper := first(r.Actors().Create(ctx, "sleeper", name))
 	unused := rebuild(ctx, r, name)
 	newest := rebuild(ctx, r, name)
 
-	check(r.DeleteUnusedReplaced(ctx))
-	equal(t, "the build that nobody used is gone", must(r.Owner(ctx, unused.UID)).Gone, true)
-	kept := must(r.TemplateOf(ctx, sleeper))
+	check(r.Templates().DeleteUnusedReplaced(ctx))
+	equal(t, "the build that nobody used is gone", must(r.Garbage().Owner(ctx, unused.UID)).Gone, true)
+	kept := must(r.Templates().Of(ctx, sleeper))
 	equal(t, "the sleeper's template", []any{kept.UID, kept.Replaced}, []any{old.UID, true})
 	check(actor.CheckName("former name", kept.Name))
-	equal(t, "a new actor's template", must(r.TemplateOf(ctx, first(r.Create(ctx, "new", name)))), newest)
-	_, err := r.BeginReplacement(ctx, kept.Name, ann, anyTemplate)
+	equal(t, "a new actor's template", must(r.Templates().Of(ctx, first(r.Actors().Create(ctx, "new", name)))), newest)
+	_, err := r.Templates().BeginReplacement(ctx, kept.Name, ann, anyTemplate)
 	equal(t, "moving a former name", actor.CodeOf(err), actor.Conflict)
 
-	must(r.Delete(ctx, "sleeper"))
-	check(r.DeleteUnusedReplaced(ctx))
+	must(r.Actors().Delete(ctx, "sleeper"))
+	check(r.Templates().DeleteUnusedReplaced(ctx))
 	equal(t, "the templates", templateNames(ctx, r), []string{"box", name})
 	equal(t, "the index of replaced templates", len(first(r.page(ctx, prefixed(replacedPrefix), 10))), 0)
 }
@@ -58,39 +58,39 @@ func TestBuildsThatRaceForANameAllSucceed(t *testing.T) {
 	}
 	builds.Wait()
 	equal(t, "the number of templates", len(templateNames(ctx, r)), 1+8)
-	check(r.DeleteUnusedReplaced(ctx))
+	check(r.Templates().DeleteUnusedReplaced(ctx))
 	equal(t, "the templates", templateNames(ctx, r), []string{"app", "box"})
 }
 
 func TestARepeatedPublicationDoesNotTakeTheNameBack(t *testing.T) {
 	r, ctx := start(t)
 	earlier := rebuild(ctx, r, "app")
-	check(r.Publish(ctx, earlier, Publication{MayReplace: anyTemplate}))
+	check(r.Templates().Publish(ctx, earlier, Publication{MayReplace: anyTemplate}))
 	later := rebuild(ctx, r, "app")
-	check(r.Publish(ctx, earlier, Publication{MayReplace: anyTemplate}))
-	equal(t, "the name's template", must(r.Template(ctx, "app")), later)
+	check(r.Templates().Publish(ctx, earlier, Publication{MayReplace: anyTemplate}))
+	equal(t, "the name's template", must(r.Templates().Get(ctx, "app")), later)
 }
 
 func TestATemplateKeepsThePacksThatItSharesWithItsParent(t *testing.T) {
 	r, ctx := start(t)
 	parent := rebuild(ctx, r, "parent")
 	derive := func(name string) error {
-		uid := must(r.BeginTemplate(ctx, name, ann))
+		uid := must(r.Templates().Begin(ctx, name, ann))
 		child := actor.Template{Name: name, UID: uid, Root: rootAt(uid, 0, 0)}
-		return r.Publish(ctx, child, Publication{Parent: parent.UID, Packs: []actor.PackID{parent.Root.Pack, child.Root.Pack}})
+		return r.Templates().Publish(ctx, child, Publication{Parent: parent.UID, Packs: []actor.PackID{parent.Root.Pack, child.Root.Pack}})
 	}
-	free := func() int { return len(must(r.Unpinned(ctx, parent.UID, []actor.PackID{parent.Root.Pack}))) }
+	free := func() int { return len(must(r.Garbage().Unpinned(ctx, parent.UID, []actor.PackID{parent.Root.Pack}))) }
 	check(derive("child"))
-	child := must(r.Template(ctx, "child"))
+	child := must(r.Templates().Get(ctx, "child"))
 	equal(t, "it is a snapshot", child.Snapshot, false)
-	check(r.DeleteTemplate(ctx, "parent"))
+	check(r.Templates().Delete(ctx, "parent"))
 	equal(t, "a child of a deleted parent", actor.CodeOf(derive("orphan")), actor.Conflict)
 
 	rebuild(ctx, r, "child")
-	check(r.Unpin(ctx, child.Origin.Pin))
+	check(r.Garbage().Unpin(ctx, child.Origin.Pin))
 	equal(t, "the parent's free packs", free(), 0)
-	check(r.DeleteUnusedReplaced(ctx))
-	check(r.Unpin(ctx, child.Origin.Pin))
+	check(r.Templates().DeleteUnusedReplaced(ctx))
+	check(r.Garbage().Unpin(ctx, child.Origin.Pin))
 	equal(t, "the parent's free packs once the child has gone", free(), 1)
 }
 
@@ -99,11 +99,11 @@ func TestTheUseOfACachedStepIsKeptUntilItIsDeleted(t *testing.T) {
 	const name = actor.BuilderPrefix + "step"
 	step := rebuild(ctx, r, name)
 	made, again := time.Unix(1000, 0).UTC(), time.Unix(2000, 0).UTC()
-	must(r.UseSteps(ctx, []actor.CachedStep{{Name: name, Step: "RUN make", Bytes: 7}}, made))
-	found := must(r.UseSteps(ctx, []actor.CachedStep{{Name: name}, {Name: name + "-missing"}, {Name: name}}, again))
+	must(r.TemplateBuilds().UseSteps(ctx, []actor.CachedStep{{Name: name, Step: "RUN make", Bytes: 7}}, made))
+	found := must(r.TemplateBuilds().UseSteps(ctx, []actor.CachedStep{{Name: name}, {Name: name + "-missing"}, {Name: name}}, again))
 	want := []actor.CachedStep{{Name: name, ID: step.UID, Step: "RUN make", Bytes: 7, Used: again}}
 	equal(t, "the steps found", found, want)
-	equal(t, "the cache", must(r.CachedSteps(ctx, actor.BuilderPrefix)), want)
-	check(r.DeleteTemplate(ctx, name))
+	equal(t, "the cache", must(r.TemplateBuilds().CachedSteps(ctx, actor.BuilderPrefix)), want)
+	check(r.Templates().Delete(ctx, name))
 	equal(t, "the notes of use", len(first(r.page(ctx, prefixed(stepUsePrefix), 10))), 0)
 }

@@ -15,8 +15,8 @@ import (
 
 // MarkRetiring sets or clears the Retiring flag of a server that is listed. It refuses to leave fewer than copies servers that stay.
 // It is one step, so it cannot list a server again that has been removed meanwhile, and two retirements cannot count on each other.
-func (r *Registry) MarkRetiring(ctx context.Context, name string, retiring bool, copies int) error {
-	return r.markStore(ctx, name, func(servers []actor.StoreServer) (actor.StoreServer, error) {
+func (ss Stores) MarkRetiring(ctx context.Context, name string, retiring bool, copies int) error {
+	return ss.markStore(ctx, name, func(servers []actor.StoreServer) (actor.StoreServer, error) {
 		s, err := marked(servers, name, retiring, copies)
 		s.Abandoned = 0
 		return s, err
@@ -24,8 +24,8 @@ func (r *Registry) MarkRetiring(ctx context.Context, name string, retiring bool,
 }
 
 // Abandon is MarkRetiring for a retirement that the cluster begins by itself. It leaves one that has begun as it is.
-func (r *Registry) Abandon(ctx context.Context, name string, now time.Time, copies int) error {
-	return r.markStore(ctx, name, func(servers []actor.StoreServer) (actor.StoreServer, error) {
+func (ss Stores) Abandon(ctx context.Context, name string, now time.Time, copies int) error {
+	return ss.markStore(ctx, name, func(servers []actor.StoreServer) (actor.StoreServer, error) {
 		s, err := marked(servers, name, true, copies)
 		if !slices.Contains(servers, s) {
 			s.Abandoned = now.Unix()
@@ -35,10 +35,10 @@ func (r *Registry) Abandon(ctx context.Context, name string, now time.Time, copi
 }
 
 // markStore writes the entry that change returns for the named server, provided that no server's has changed meanwhile.
-func (r *Registry) markStore(ctx context.Context, name string, change func([]actor.StoreServer) (actor.StoreServer, error)) error {
+func (ss Stores) markStore(ctx context.Context, name string, change func([]actor.StoreServer) (actor.StoreServer, error)) error {
 	ours := rand.Text()
 	reads := do(get(storesChangedKey), getSpan(prefixed(storePrefix)))
-	resp, err := r.read(ctx, reads...)
+	resp, err := ss.r.read(ctx, reads...)
 	for err == nil && string(one(resp, 0).GetValue()) != ours {
 		var servers []actor.StoreServer
 		if servers, err = decodeAll(all(resp, 1), decodeJSON[actor.StoreServer]); err != nil {
@@ -48,7 +48,7 @@ func (r *Registry) markStore(ctx context.Context, name string, change func([]act
 		if s, err = change(servers); err != nil {
 			return err
 		}
-		resp, err = r.txn(ctx, &pb.TxnRequest{
+		resp, err = ss.r.txn(ctx, &pb.TxnRequest{
 			Compare: when(unchanged(storesChangedKey, one(resp, 0).GetModRevision())),
 			Success: do(put(storePrefix+name, encodeJSON(s)), put(storesChangedKey, []byte(ours))),
 			Failure: reads,
@@ -60,15 +60,15 @@ func (r *Registry) markStore(ctx context.Context, name string, change func([]act
 	return err
 }
 
-// StoresStay reports whether each of the servers is listed at its address as of now, and is not retiring.
+// Stay reports whether each of the servers is listed at its address as of now, and is not retiring.
 //
 // Preconditions: len(servers) > 0.
-func (r *Registry) StoresStay(ctx context.Context, servers []actor.StoreServer) (bool, error) {
+func (ss Stores) Stay(ctx context.Context, servers []actor.StoreServer) (bool, error) {
 	var gets []*pb.RequestOp
 	for _, s := range servers {
 		gets = append(gets, get(storePrefix+s.Name))
 	}
-	resp, err := r.read(ctx, gets...)
+	resp, err := ss.r.read(ctx, gets...)
 	if err != nil {
 		return false, err
 	}

@@ -16,7 +16,7 @@ import (
 func TestARetirementIsMarkedInOneStep(t *testing.T) {
 	other, ctx := start(t)
 	for _, name := range []string{"s1", "s2", "s3", "s4"} {
-		check(other.PutStore(ctx, actor.StoreServer{Name: name}))
+		check(other.Stores().Put(ctx, actor.StoreServer{Name: name}))
 	}
 	overtakenBy := func(command func()) *Registry {
 		r := dial(t, other.pool.seeds...)
@@ -35,28 +35,28 @@ func TestARetirementIsMarkedInOneStep(t *testing.T) {
 		return r
 	}
 
-	r := overtakenBy(func() { check(other.MarkRetiring(ctx, "s4", true, 3)) })
-	if r.MarkRetiring(ctx, "s3", true, 3) == nil {
+	r := overtakenBy(func() { check(other.Stores().MarkRetiring(ctx, "s4", true, 3)) })
+	if r.Stores().MarkRetiring(ctx, "s3", true, 3) == nil {
 		t.Error("two of four servers are retiring")
 	}
-	r = overtakenBy(func() { check(other.RemoveStore(ctx, must(other.Stores(ctx))[3])) })
-	if r.MarkRetiring(ctx, "s4", false, 3) == nil {
+	r = overtakenBy(func() { check(other.Stores().Remove(ctx, must(other.Stores().List(ctx))[3])) })
+	if r.Stores().MarkRetiring(ctx, "s4", false, 3) == nil {
 		t.Error("a retirement was cancelled after its server had been removed")
 	}
-	equal(t, "the servers", must(other.Stores(ctx)), []actor.StoreServer{{Name: "s1"}, {Name: "s2"}, {Name: "s3"}})
+	equal(t, "the servers", must(other.Stores().List(ctx)), []actor.StoreServer{{Name: "s1"}, {Name: "s2"}, {Name: "s3"}})
 }
 
 func TestOnlyAServerThatIsListedAndNotRetiringStays(t *testing.T) {
 	r, ctx := start(t)
 	kept, leaving := actor.StoreServer{Name: "s1", Addr: "a:1"}, actor.StoreServer{Name: "s2", Addr: "b:1"}
-	check(r.PutStore(ctx, kept))
-	check(r.PutStore(ctx, leaving))
-	stay := func(servers ...actor.StoreServer) bool { return must(r.StoresStay(ctx, servers)) }
+	check(r.Stores().Put(ctx, kept))
+	check(r.Stores().Put(ctx, leaving))
+	stay := func(servers ...actor.StoreServer) bool { return must(r.Stores().Stay(ctx, servers)) }
 	equal(t, "both stay at first", stay(kept, leaving), true)
 	equal(t, "one stays at another address", stay(actor.StoreServer{Name: "s1", Addr: "c:1"}), false)
-	check(r.MarkRetiring(ctx, "s2", true, 1))
+	check(r.Stores().MarkRetiring(ctx, "s2", true, 1))
 	equal(t, "both stay while one retires", stay(kept, leaving), false)
-	check(r.RemoveStore(ctx, must(r.Stores(ctx))[1]))
+	check(r.Stores().Remove(ctx, must(r.Stores().List(ctx))[1]))
 	equal(t, "both stay once one is removed", stay(kept, leaving), false)
 	equal(t, "the other stays", stay(kept), true)
 }
@@ -64,40 +64,40 @@ func TestOnlyAServerThatIsListedAndNotRetiringStays(t *testing.T) {
 // NEW-515. The server may have taken packs between the two retirements, and the proof for the first says nothing of those.
 func TestAServerIsNotRemovedForARetirementThatWasCancelled(t *testing.T) {
 	r, ctx := start(t)
-	check(r.PutStore(ctx, actor.StoreServer{Name: "s"}))
-	check(r.MarkRetiring(ctx, "s", true, 0))
-	first := must(r.Stores(ctx))[0]
-	check(r.MarkRetiring(ctx, "s", false, 0))
-	check(r.MarkRetiring(ctx, "s", true, 0))
-	second := must(r.Stores(ctx))[0]
-	equal(t, "the removal for the first retirement", actor.CodeOf(r.RemoveStore(ctx, first)), actor.Conflict)
+	check(r.Stores().Put(ctx, actor.StoreServer{Name: "s"}))
+	check(r.Stores().MarkRetiring(ctx, "s", true, 0))
+	first := must(r.Stores().List(ctx))[0]
+	check(r.Stores().MarkRetiring(ctx, "s", false, 0))
+	check(r.Stores().MarkRetiring(ctx, "s", true, 0))
+	second := must(r.Stores().List(ctx))[0]
+	equal(t, "the removal for the first retirement", actor.CodeOf(r.Stores().Remove(ctx, first)), actor.Conflict)
 
-	check(r.MarkRetiring(ctx, "s", true, 0)) // The command is run again, and goes on with the same retirement.
-	check(r.UpdateStore(ctx, actor.StoreServer{Name: "s", Addr: "new:1"}))
-	check(r.RemoveStore(ctx, second))
-	equal(t, "an update after the removal", actor.CodeOf(r.UpdateStore(ctx, second)), actor.Conflict)
+	check(r.Stores().MarkRetiring(ctx, "s", true, 0)) // The command is run again, and goes on with the same retirement.
+	check(r.Stores().Update(ctx, actor.StoreServer{Name: "s", Addr: "new:1"}))
+	check(r.Stores().Remove(ctx, second))
+	equal(t, "an update after the removal", actor.CodeOf(r.Stores().Update(ctx, second)), actor.Conflict)
 }
 
 // NEW-360. The server that was retired may have lost copies at a start that nobody saw.
 func TestNoStartCountsAsFilledAfterARetirement(t *testing.T) {
 	r, ctx := start(t)
-	check(r.PutStore(ctx, actor.StoreServer{Name: "s1", Addr: "a:1"}))
-	check(r.PutStore(ctx, actor.StoreServer{Name: "s2", Addr: "b:1", Retiring: true}))
+	check(r.Stores().Put(ctx, actor.StoreServer{Name: "s1", Addr: "a:1"}))
+	check(r.Stores().Put(ctx, actor.StoreServer{Name: "s2", Addr: "b:1", Retiring: true}))
 	starts := actor.StoreStarts{"a:1": "x", "b:1": "y"}
-	check(r.PutFilledStarts(ctx, starts))
-	equal(t, "the starts", must(r.FilledStarts(ctx)), starts)
-	check(r.RemoveStore(ctx, must(r.Stores(ctx))[1]))
-	equal(t, "the starts that count", len(must(r.FilledStarts(ctx))), 0)
+	check(r.Stores().PutFilledStarts(ctx, starts))
+	equal(t, "the starts", must(r.Stores().FilledStarts(ctx)), starts)
+	check(r.Stores().Remove(ctx, must(r.Stores().List(ctx))[1]))
+	equal(t, "the starts that count", len(must(r.Stores().FilledStarts(ctx))), 0)
 }
 
 // NEW-354.
 func TestTwoNamesOfOneAddressCountAsOneServerThatStays(t *testing.T) {
 	r, ctx := start(t)
 	for name, addr := range map[string]string{"s1": "a:1", "s2": "b:1", "s3": "c:1", "t3": "c:1"} {
-		check(r.PutStore(ctx, actor.StoreServer{Name: name, Addr: addr}))
+		check(r.Stores().Put(ctx, actor.StoreServer{Name: name, Addr: addr}))
 	}
-	if r.MarkRetiring(ctx, "s1", true, 3) == nil {
+	if r.Stores().MarkRetiring(ctx, "s1", true, 3) == nil {
 		t.Error("only two addresses stay")
 	}
-	check(r.MarkRetiring(ctx, "s3", true, 3))
+	check(r.Stores().MarkRetiring(ctx, "s3", true, 3))
 }

@@ -25,39 +25,39 @@ type passingHolder struct {
 }
 
 // dismissIfOver removes the key of a passingHolder, or else returns ErrInUse.
-func (r *Registry) dismissIfOver(ctx context.Context, kv *mvccpb.KeyValue) error {
+func (fk Forks) dismissIfOver(ctx context.Context, kv *mvccpb.KeyValue) error {
 	h, err := decodeJSON[passingHolder](kv)
 	if err != nil {
 		return err
 	}
 	if h.Export != (actor.UID{}) {
-		return r.Exports().dismissIfOver(ctx, h.Export, string(kv.Key))
+		return fk.r.Exports().dismissIfOver(ctx, h.Export, string(kv.Key))
 	}
-	o, err := r.Owner(ctx, h.Actor)
+	o, err := fk.r.Garbage().Owner(ctx, h.Actor)
 	if err != nil {
 		return err
 	}
 	if o.Actor != nil && o.Actor.Rollbacks == h.Rollbacks {
 		return ErrInUse
 	}
-	_, err = r.run(ctx, del(string(kv.Key)))
+	_, err = fk.r.run(ctx, del(string(kv.Key)))
 	return err
 }
 
 // PlanRewind returns the checkpoint of one of an actor's snapshots. That is kept, even if the snapshot is deleted, until release is
 // called or the actor's count of rollbacks changes. So the rewind must expect rec.Rollbacks.
-func (r *Registry) PlanRewind(ctx context.Context, rec actor.Record,
+func (fk Forks) PlanRewind(ctx context.Context, rec actor.Record,
 	snapshot string) (to actor.Rewind, release func(context.Context), _ error) {
 	for {
-		t, revision, err := r.template(ctx, snapshot)
+		t, revision, err := fk.r.Templates().template(ctx, snapshot)
 		if err == nil {
-			err = r.checkRewind(ctx, rec, t)
+			err = fk.checkRewind(ctx, rec, t)
 		}
 		if err != nil {
 			return to, nil, err
 		}
 		key := holderKey(t.Origin.Pin, newTemplateUID())
-		resp, err := r.txn(ctx, &pb.TxnRequest{
+		resp, err := fk.r.txn(ctx, &pb.TxnRequest{
 			Compare: when(unchanged(templatePrefix+snapshot, revision)),
 			Success: do(put(key, encodeJSON(passingHolder{Actor: rec.UID, Rollbacks: rec.Rollbacks}))),
 		})
@@ -66,16 +66,16 @@ func (r *Registry) PlanRewind(ctx context.Context, rec actor.Record,
 		}
 		if resp.Succeeded {
 			to = actor.Rewind{Epoch: t.Origin.Checkpoint, Root: t.Root, Build: t.Build, Lasting: t.Lasting}
-			return to, func(ctx context.Context) { _, _ = r.run(ctx, del(key)) }, nil // If that fails, Unpin removes the key.
+			return to, func(ctx context.Context) { _, _ = fk.r.run(ctx, del(key)) }, nil // If that fails, Unpin removes the key.
 		}
 	}
 }
 
-func (r *Registry) checkRewind(ctx context.Context, rec actor.Record, snapshot actor.Template) error {
+func (fk Forks) checkRewind(ctx context.Context, rec actor.Record, snapshot actor.Template) error {
 	if snapshot.Origin.Source != rec.UID {
 		return actor.Errorf(actor.Conflict, "%q is no snapshot of actor %q: create a new actor from it instead", snapshot.Name, rec.ID)
 	}
-	own, err := r.TemplateOf(ctx, rec)
+	own, err := fk.r.Templates().Of(ctx, rec)
 	if err != nil {
 		return err
 	}
@@ -87,8 +87,8 @@ func (r *Registry) checkRewind(ctx context.Context, rec actor.Record, snapshot a
 }
 
 // DropUndoneTimers removes the timers that were set by requests which the actor has lost.
-func (r *Registry) DropUndoneTimers(ctx context.Context, rec actor.Record) error {
-	return r.removeTimers(ctx, rec, undoneBy(rec.Lost))
+func (ht HolderTimers) DropUndoneTimers(ctx context.Context, rec actor.Record) error {
+	return ht.r.removeTimers(ctx, rec, undoneBy(rec.Lost))
 }
 
 // undoneBy returns the test of whether a timer was set by one of the lost requests. No checkpoint remembers such a timer.

@@ -17,16 +17,16 @@ type RoomClaims struct {
 }
 
 // PutRoomClaims replaces a node's claims.
-func (r *Registry) PutRoomClaims(ctx context.Context, c RoomClaims) error {
+func (ns Nodes) PutRoomClaims(ctx context.Context, c RoomClaims) error {
 	op := del(roomClaimsPrefix + c.Holder.Node)
 	if len(c.Claims) > 0 {
 		op = put(roomClaimsPrefix+c.Holder.Node, encodeJSON(c))
 	}
-	_, err := r.txn(ctx, &pb.TxnRequest{Success: do(op)})
+	_, err := ns.r.txn(ctx, &pb.TxnRequest{Success: do(op)})
 	return err
 }
 
-// WatchRoomClaims is WatchNodes for the nodes' claims.
-func (r *Registry) WatchRoomClaims(ctx context.Context, fn func([]RoomClaims)) error {
-	return watch(ctx, r, prefixed(roomClaimsPrefix), fn)
+// WatchRoomClaims is Nodes.Watch for the nodes' claims.
+func (ns Nodes) WatchRoomClaims(ctx context.Context, fn func([]RoomClaims)) error {
+	return watch(ctx, ns.r, prefixed(roomClaimsPrefix), fn)
 }

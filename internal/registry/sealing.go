@@ -37,8 +37,8 @@ type seal struct {
 
 // Reap ends an incarnation whose holder has no lease, and counts what it has lost. It returns the new record.
 // The error is that of Apply, or nodelog.ErrUnproven while too few keepers vouch for the holder's log.
-func (r *Registry) Reap(ctx context.Context, rec actor.Record) (actor.Record, error) {
-	return r.NodeLogs().end(ctx, rec, func(rec actor.Record) ownership.Step {
+func (st Steps) Reap(ctx context.Context, rec actor.Record) (actor.Record, error) {
+	return st.r.NodeLogs().end(ctx, rec, func(rec actor.Record) ownership.Step {
 		return timeline.Abandoned(rec, ownership.Reap(rec), timeline.NodeLost, "", time.Now())
 	})
 }
@@ -52,7 +52,7 @@ func (l NodeLogs) end(ctx context.Context, rec actor.Record, ending func(actor.R
 	caughtUp := ownership.CatchUp(rec, entries[rec.UID])
 	step := ending(caughtUp.Record)
 	step.Add = caughtUp.Add
-	ended, _, err := l.r.apply(ctx, step, key)
+	ended, _, err := l.r.Steps().apply(ctx, step, key)
 	return ended, err
 }
 
@@ -95,7 +95,7 @@ func (l NodeLogs) keyOf(ctx context.Context, h actor.Holder) (key LogKey, proof 
 func (l NodeLogs) run(s *seal, key LogKey, proof nodelog.Proof) {
 	defer close(s.done)
 	var stores []actor.StoreServer
-	stores, s.err = l.r.Stores(l.r.life)
+	stores, s.err = l.r.Stores().List(l.r.life)
 	if s.err == nil {
 		s.entries, s.err = l.read(l.r.life, key, proof, stores)
 	}
@@ -159,7 +159,7 @@ func (l NodeLogs) silence(ctx context.Context, rec actor.Record) (conditions []*
 	if warn := l.hooks().WarnHolder; warn != nil && warn(ctx, rec) == nil {
 		return nil, nil
 	}
-	stores, err := l.r.Stores(ctx)
+	stores, err := l.r.Stores().List(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -186,7 +186,7 @@ func (l NodeLogs) Dissolve(ctx context.Context, h actor.Holder) error {
 	if used, err := l.InUse(ctx, h.Node, key.Log.ID); used {
 		return err
 	}
-	stores, err := l.r.Stores(ctx)
+	stores, err := l.r.Stores().List(ctx)
 	if err == nil {
 		client, _ := l.client(stores)
 		client.Free(ctx, *key.Log)
@@ -223,7 +223,7 @@ func (l NodeLogs) catchUp(ctx context.Context, entries map[actor.UID][]ownership
 
 func (l NodeLogs) catchUpOne(ctx context.Context, uid actor.UID, entries []ownership.LogEntry, sealed LogKey) error {
 	for {
-		owner, err := l.r.Owner(ctx, uid)
+		owner, err := l.r.Garbage().Owner(ctx, uid)
 		if err != nil || owner.Actor == nil {
 			return err
 		}
@@ -233,7 +233,7 @@ func (l NodeLogs) catchUpOne(ctx context.Context, uid actor.UID, entries []owner
 			return nil
 		}
 		step.Gone = sealed.Holder
-		if _, _, err := l.r.apply(ctx, step, sealed); !errors.Is(err, actor.ErrFenced) {
+		if _, _, err := l.r.Steps().apply(ctx, step, sealed); !errors.Is(err, actor.ErrFenced) {
 			return err
 		}
 	}

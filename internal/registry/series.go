@@ -29,31 +29,37 @@ func SeriesOf(ctx context.Context) actor.Series {
 	return series
 }
 
-// CurrentSeries returns the name of a caller's current series.
-func (r *Registry) CurrentSeries(ctx context.Context, caller string) (string, error) {
-	resp, err := r.read(ctx, get(callerKey(caller)))
+// Series has the calls for callers' series of requests.
+type Series struct{ r *Registry }
+
+// Series returns the calls for series.
+func (r *Registry) Series() Series { return Series{r} }
+
+// Current returns the name of a caller's current series.
+func (sr Series) Current(ctx context.Context, caller string) (string, error) {
+	resp, err := sr.r.read(ctx, get(callerKey(caller)))
 	if err != nil {
 		return "", err
 	}
 	return cmp.Or(string(one(resp, 0).GetValue()), actor.FirstSeries), nil
 }
 
-// CheckSeries returns nil if series is current. If it has ended, the error is Unconfirmed.
-func (r *Registry) CheckSeries(ctx context.Context, series actor.Series) error {
+// Check returns nil if series is current. If it has ended, the error is Unconfirmed.
+func (sr Series) Check(ctx context.Context, series actor.Series) error {
 	if series == (actor.Series{}) {
 		return nil
 	}
-	current, err := r.CurrentSeries(ctx, series.Caller)
+	current, err := sr.Current(ctx, series.Caller)
 	if err == nil && current != series.Name {
 		return errSeriesEnded
 	}
 	return err
 }
 
-// EndSeries ends series, unless it has ended already.
-func (r *Registry) EndSeries(ctx context.Context, series actor.Series) error {
+// End ends series, unless it has ended already.
+func (sr Series) End(ctx context.Context, series actor.Series) error {
 	key := callerKey(series.Caller)
-	_, err := r.write(ctx, key, &pb.TxnRequest{Compare: when(isCurrent(series)), Success: do(put(key, []byte(rand.Text())))})
+	_, err := sr.r.write(ctx, key, &pb.TxnRequest{Compare: when(isCurrent(series)), Success: do(put(key, []byte(rand.Text())))})
 	return err
 }
 

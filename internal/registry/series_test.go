@@ -14,7 +14,7 @@ func TestNothingIsWrittenInASeriesThatHasEnded(t *testing.T) {
 	join(t, r, ann)
 	rec := activate(t, r, "a", ann)
 	publish(t, r, "unused")
-	check(r.AddGuestTimers(ctx, rec, actor.TimerChange{Set: []actor.Timer{{Name: "t", Seq: 1, At: time.Now().Add(time.Hour)}}}))
+	check(r.HolderTimers().AddGuestTimers(ctx, rec, actor.TimerChange{Set: []actor.Timer{{Name: "t", Seq: 1, At: time.Now().Add(time.Hour)}}}))
 	must(r.Secrets().Change(ctx, "admin", "s", func(*actor.StoredSecret) error { return nil }))
 	var many []actor.ID // These fill a transaction, to which the series adds a condition.
 	for i := range createsPerTxn {
@@ -22,31 +22,31 @@ func TestNothingIsWrittenInASeriesThatHasEnded(t *testing.T) {
 	}
 	changeAll := func(series actor.Series) []error {
 		ctx := InSeries(ctx, series)
-		_, _, err := r.Create(ctx, "b", rec.Template)
+		_, _, err := r.Actors().Create(ctx, "b", rec.Template)
 		return []error{
 			err,
-			r.CreateAll(ctx, many, rec.Template),
-			r.DeleteTemplate(ctx, "unused"),
-			r.DropGuestTimers(ctx, rec, []string{"t"}),
+			r.Actors().CreateAll(ctx, many, rec.Template),
+			r.Templates().Delete(ctx, "unused"),
+			r.HolderTimers().DropGuestTimers(ctx, rec, []string{"t"}),
 			r.Secrets().Delete(ctx, "admin", "s"),
-			r.CheckSeries(ctx, series),
+			r.Series().Check(ctx, series),
 		}
 	}
 
 	series := actor.Series{Caller: "token", Name: actor.FirstSeries}
 	for range 2 {
 		ended := series
-		check(r.EndSeries(ctx, ended))
-		series.Name = must(r.CurrentSeries(ctx, series.Caller))
-		check(r.EndSeries(ctx, ended)) // A late end leaves the next series alone.
-		check(r.CheckSeries(ctx, series))
+		check(r.Series().End(ctx, ended))
+		series.Name = must(r.Series().Current(ctx, series.Caller))
+		check(r.Series().End(ctx, ended)) // A late end leaves the next series alone.
+		check(r.Series().Check(ctx, series))
 		for i, err := range changeAll(ended) {
 			if err != errSeriesEnded {
 				t.Errorf("call %d in series %s gave %v", i, ended.Name, err)
 			}
 		}
 	}
-	recs, _, err := r.List(ctx, "", 10)
+	recs, _, err := r.Actors().List(ctx, "", 10)
 	check(err)
 	equal(t, "actors", len(recs), 1)
 	equal(t, "timers", len(must(r.Timers().List(ctx, rec))), 1)

@@ -49,11 +49,17 @@ type Session struct {
 	beatsToRecover int
 }
 
+// Nodes has the calls for the list of nodes, and for their leases.
+type Nodes struct{ r *Registry }
+
+// Nodes returns the calls for nodes.
+func (r *Registry) Nodes() Nodes { return Nodes{r} }
+
 // Join announces a node, displaces an earlier boot of the same name, and keeps its lease alive.
 // If the lease runs out, the same Holder takes a new one. ctx bounds only the call.
-func (r *Registry) Join(ctx context.Context, n actor.Node, ttl time.Duration) (*Session, error) {
+func (ns Nodes) Join(ctx context.Context, n actor.Node, ttl time.Duration) (*Session, error) {
 	s := &Session{
-		r:    r,
+		r:    ns.r,
 		node: n,
 		ttl:  max(ttl, 100*time.Millisecond),
 		wake: make(chan struct{}, 1),
@@ -63,15 +69,15 @@ func (r *Registry) Join(ctx context.Context, n actor.Node, ttl time.Duration) (*
 	if err := s.take(ctx, true); err != nil {
 		return nil, fmt.Errorf("join the cluster as %s: %w", n.Node, err)
 	}
-	ctx, s.stop = context.WithCancel(r.life)
-	r.session.Store(s)
-	r.wg.Go(func() { s.keep(ctx) })
+	ctx, s.stop = context.WithCancel(ns.r.life)
+	ns.r.session.Store(s)
+	ns.r.wg.Go(func() { s.keep(ctx) })
 	return s, nil
 }
 
 // NoteStart makes a lasting change that means nothing, so that the catalog gets a segment before the node joins.
-func (r *Registry) NoteStart(ctx context.Context, node string) error {
-	_, err := r.txn(ctx, &pb.TxnRequest{Success: do(put(joinedPrefix+node, nil))})
+func (ns Nodes) NoteStart(ctx context.Context, node string) error {
+	_, err := ns.r.txn(ctx, &pb.TxnRequest{Success: do(put(joinedPrefix+node, nil))})
 	return err
 }
 
@@ -273,34 +279,34 @@ func (s *Session) Age() time.Duration {
 }
 
 // ExpireLeases ends every node's lease at once, as a drill, and returns how many there were.
-func (r *Registry) ExpireLeases(ctx context.Context) (int, error) {
+func (ns Nodes) ExpireLeases(ctx context.Context) (int, error) {
 	nodes := prefixed(nodePrefix)
-	resp, err := r.read(ctx, getSpan(nodes))
+	resp, err := ns.r.read(ctx, getSpan(nodes))
 	if err != nil {
 		return 0, err
 	}
 	// A late copy of this must spare the leases that the nodes take next.
 	old := modified(nodes.from, pb.Compare_LESS, resp.Header.Revision+1)
 	old.RangeEnd = []byte(nodes.to)
-	_, err = r.txn(ctx, &pb.TxnRequest{Compare: when(old), Success: do(delSpan(nodes))})
+	_, err = ns.r.txn(ctx, &pb.TxnRequest{Compare: when(old), Success: do(delSpan(nodes))})
 	return len(all(resp, 0)), err
 }
 
 // EndLease ends the lease of a node whose process has died. If the node lives after all, it takes a new one.
-func (r *Registry) EndLease(ctx context.Context, h actor.Holder) error {
+func (ns Nodes) EndLease(ctx context.Context, h actor.Holder) error {
 	key := nodeKey(h)
-	resp, err := r.read(ctx, get(key))
+	resp, err := ns.r.read(ctx, get(key))
 	if err != nil || one(resp, 0) == nil {
 		return err
 	}
 	// A late copy of this must spare that new lease, which has the same key.
-	_, err = r.txn(ctx, &pb.TxnRequest{Compare: when(unchanged(key, one(resp, 0).ModRevision)), Success: heartbeat.End(key)})
+	_, err = ns.r.txn(ctx, &pb.TxnRequest{Compare: when(unchanged(key, one(resp, 0).ModRevision)), Success: heartbeat.End(key)})
 	return err
 }
 
 // HasLease reports whether some boot of a node has a lease.
-func (r *Registry) HasLease(ctx context.Context, node string) (bool, error) {
-	resp, err := r.read(ctx, getSpan(bootsOf(node)))
+func (ns Nodes) HasLease(ctx context.Context, node string) (bool, error) {
+	resp, err := ns.r.read(ctx, getSpan(bootsOf(node)))
 	return err == nil && len(all(resp, 0)) > 0, err
 }
 

@@ -21,7 +21,7 @@ func joinInDoubt(t *testing.T, addrs []string, ttl time.Duration) *Session {
 		return ctx.Err()
 	}
 	check(r.CheckNowAndAfterLosingTouch(t.Context(), slowStore, slowStore))
-	s := must(r.Join(t.Context(), actor.Node{Holder: ann}, ttl))
+	s := must(r.Nodes().Join(t.Context(), actor.Node{Holder: ann}, ttl))
 	stuck.Store(true)
 	r.pool.contact.mu.Lock()
 	defer r.pool.contact.mu.Unlock()
@@ -35,8 +35,8 @@ func TestANewLeaseWaitsForNoCheckAgainstTheStore(t *testing.T) {
 	r, ctx := start(t)
 	s := joinInDoubt(t, r.pool.seeds, 5*time.Second)
 	writes := s.r.pool.unrecorded.all()
-	must(r.ExpireLeases(ctx))
-	eventually(t, "the node has a new lease", func() bool { return must(r.HasLease(ctx, ann.Node)) })
+	must(r.Nodes().ExpireLeases(ctx))
+	eventually(t, "the node has a new lease", func() bool { return must(r.Nodes().HasLease(ctx, ann.Node)) })
 	eventually(t, "the node knows that", s.hasLease)
 	// Such a write, in an old registry, could hide one that the registry has lost.
 	equal(t, "the node's latest lasting writes", s.r.pool.unrecorded.all(), writes)
@@ -61,22 +61,22 @@ func TestALateCopyOfANewLeaseDoesNotBringItBack(t *testing.T) {
 	for range 2 {
 		txn := s.takeTxn(must(r.read(ctx, s.takeReads()...)), false)
 		must(r.txn(ctx, txn))
-		equal(t, "a lease after the first copy", must(r.HasLease(ctx, ann.Node)), true)
+		equal(t, "a lease after the first copy", must(r.Nodes().HasLease(ctx, ann.Node)), true)
 		expire(t, s)
 		must(r.txn(ctx, txn))
-		equal(t, "a lease after the late copy", must(r.HasLease(ctx, ann.Node)), false)
+		equal(t, "a lease after the late copy", must(r.Nodes().HasLease(ctx, ann.Node)), false)
 	}
 }
 
 // NEW-631. The other nodes had 2 s by the clock to return, however slow the registry was.
 func TestASessionRecoversFromALapseOnlyAfterALeaseOfHeartbeats(t *testing.T) {
 	r, ctx := start(t)
-	s := must(r.Join(ctx, actor.Node{Holder: ann}, time.Hour))
+	s := must(r.Nodes().Join(ctx, actor.Node{Holder: ann}, time.Hour))
 	s.stop()
 	<-s.done
 	equal(t, "recovering at first", s.Recovering(), false)
 	expire(t, s)
-	_, _, _ = r.Get(ctx, "a") // There is no such actor, but the answer shows that the lease is gone.
+	_, _, _ = r.Actors().Get(ctx, "a") // There is no such actor, but the answer shows that the lease is gone.
 	equal(t, "recovering with no lease", s.Recovering(), true)
 	check(s.take(ctx, false))
 	time.Sleep(leastRecovery)

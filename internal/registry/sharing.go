@@ -18,21 +18,21 @@ func sharingOf(t actor.Template, kv *mvccpb.KeyValue) (actor.Sharing, error) {
 }
 
 // Share sets how a template is shared. That stays with the name when it moves to a newer build.
-func (r *Registry) Share(ctx context.Context, name string, s actor.Sharing) (actor.Template, error) {
+func (ts Templates) Share(ctx context.Context, name string, s actor.Sharing) (actor.Template, error) {
 	key := sharingPrefix + name
 	for {
-		t, revision, err := r.template(ctx, name)
+		t, revision, err := ts.template(ctx, name)
 		if err != nil {
 			return t, err
 		}
 		if t.IsPrivate() || t.Replaced {
 			return t, actor.Errorf(actor.Conflict, "%q is a snapshot or an earlier build, which cannot be shared: make a template of it", name)
 		}
-		resp, err := r.read(ctx, get(key))
+		resp, err := ts.r.read(ctx, get(key))
 		if err != nil {
 			return t, err
 		}
-		resp, err = r.txnForCall(ctx, &pb.TxnRequest{
+		resp, err = ts.r.txnForCall(ctx, &pb.TxnRequest{
 			Compare: when(unchanged(templatePrefix+name, revision), unchanged(key, one(resp, 0).GetModRevision())),
 			Success: do(put(key, encodeJSON(s))),
 		})
@@ -41,7 +41,7 @@ func (r *Registry) Share(ctx context.Context, name string, s actor.Sharing) (act
 		}
 		if resp.Succeeded {
 			t.Sharing = s
-			return t, r.AwaitRecorded(ctx, resp.Header.Revision)
+			return t, ts.r.AwaitRecorded(ctx, resp.Header.Revision)
 		}
 	}
 }
@@ -53,9 +53,9 @@ type Sharings map[string]*mvccpb.KeyValue
 func (s Sharings) Of(t actor.Template) (actor.Sharing, error) { return sharingOf(t, s[t.Name]) }
 
 // Sharings reads them all. Only an admin adds to them, so they are few.
-func (r *Registry) Sharings(ctx context.Context) (Sharings, error) {
+func (ts Templates) Sharings(ctx context.Context) (Sharings, error) {
 	s := Sharings{}
-	return s, r.eachAt(ctx, prefixed(sharingPrefix), 0, func(kv *mvccpb.KeyValue) error {
+	return s, ts.r.eachAt(ctx, prefixed(sharingPrefix), 0, func(kv *mvccpb.KeyValue) error {
 		s[string(kv.Key[len(sharingPrefix):])] = kv
 		return nil
 	})
@@ -63,7 +63,7 @@ func (r *Registry) Sharings(ctx context.Context) (Sharings, error) {
 
 // startingPoint returns what a new actor of owner's begins from, given the stored template that it names: that template, or the owner's
 // copy of it. stillThere is the condition for the write. accounts must have the template's owner. The error may be a *CopyNeeded.
-func (r *Registry) startingPoint(ctx context.Context, accounts Accounts, owner actor.Tenant,
+func (ts Templates) startingPoint(ctx context.Context, accounts Accounts, owner actor.Tenant,
 	named *mvccpb.KeyValue) (t actor.Template, stillThere *pb.Compare, err error) {
 	stillThere = unchanged(string(named.Key), named.ModRevision)
 	if t, err = decodeTemplate(named); err != nil {
@@ -73,9 +73,9 @@ func (r *Registry) startingPoint(ctx context.Context, accounts Accounts, owner a
 		return t, nil, noTemplate(t.Name)
 	}
 	if accounts.OfTemplate(t.Name).ID == owner.ID {
-		return t, stillThere, r.checkSnapshot(ctx, t)
+		return t, stillThere, ts.r.checkSnapshot(ctx, t)
 	}
-	resp, err := r.read(ctx, get(sharingPrefix+t.Name))
+	resp, err := ts.r.read(ctx, get(sharingPrefix+t.Name))
 	if err != nil {
 		return t, nil, err
 	}
@@ -89,7 +89,7 @@ func (r *Registry) startingPoint(ctx context.Context, accounts Accounts, owner a
 		return t, stillThere, nil
 	}
 	needed := CopyNeeded{Source: t, Owner: owner}
-	state, err := r.readCopy(ctx, needed)
+	state, err := ts.readCopy(ctx, needed)
 	if err != nil {
 		return t, nil, err
 	}
@@ -97,18 +97,18 @@ func (r *Registry) startingPoint(ctx context.Context, accounts Accounts, owner a
 		return t, nil, &needed
 	}
 	t, err = decodeTemplate(state.template)
-	t.Name = needed.Source.Name // TemplateOf finds the copy from this name, as it finds an earlier build.
+	t.Name = needed.Source.Name // Templates.Of finds the copy from this name, as it finds an earlier build.
 	return t, unchanged(string(state.template.Key), state.template.ModRevision), err
 }
 
 // ParentFor returns the template whose files a new one, called name, begins with if it asks for those of from.
 // Unless id is zero, from must still be the template of that id. The error may be a *CopyNeeded.
-func (r *Registry) ParentFor(ctx context.Context, name, from string, id actor.UID) (actor.Template, error) {
-	accounts, err := r.Tenants().Owning(ctx, templateAsID(name), templateAsID(from))
+func (ts Templates) ParentFor(ctx context.Context, name, from string, id actor.UID) (actor.Template, error) {
+	accounts, err := ts.r.Tenants().Owning(ctx, templateAsID(name), templateAsID(from))
 	if err != nil {
 		return actor.Template{}, err
 	}
-	resp, err := r.read(ctx, get(templatePrefix+from), get(ownerKey(id)))
+	resp, err := ts.r.read(ctx, get(templatePrefix+from), get(ownerKey(id)))
 	switch {
 	case err != nil:
 		return actor.Template{}, err
@@ -117,7 +117,7 @@ func (r *Registry) ParentFor(ctx context.Context, name, from string, id actor.UI
 	case id != actor.UID{} && string(one(resp, 1).GetValue()) != from:
 		return actor.Template{}, actor.Errorf(actor.NotFound, "template %q has been replaced meanwhile: try again", from)
 	}
-	t, _, err := r.startingPoint(ctx, accounts, accounts.OfTemplate(name).Tenant, one(resp, 0))
+	t, _, err := ts.startingPoint(ctx, accounts, accounts.OfTemplate(name).Tenant, one(resp, 0))
 	return t, err
 }
 

@@ -22,7 +22,7 @@ func (ids revokedIDs) Revoked(context.Context, int64) ([]string, int64, error) {
 
 func TestARouterWithASlowClockRefusesARevokedToken(t *testing.T) {
 	r, ctx := start(t)
-	must(r.Join(ctx, actor.Node{Holder: ann, Machine: "this"}, time.Minute))
+	must(r.Nodes().Join(ctx, actor.Node{Holder: ann, Machine: "this"}, time.Minute))
 	admin := token.Grant{Scope: token.ScopeAdmin}
 	revoked := must(admin.Child(token.ScopeAdmin, "", time.Now().Add(-48*time.Hour)))
 	must(r.txn(ctx, &pb.TxnRequest{Success: do(put(tokenPrefix+revoked.ID(), nil))}))

@@ -23,18 +23,24 @@ const (
 	entriesPerTxn   = 1000
 )
 
+// Steps has the calls by which an actor's holder changes its record, and proves that it still holds it.
+type Steps struct{ r *Registry }
+
+// Steps returns the calls for the steps of ownership.
+func (r *Registry) Steps() Steps { return Steps{r} }
+
 // Apply settles a step: it repeats it until it is known to have happened or never to happen, and waits
 // while s.Alive has no lease. It returns the record with its new revision. The error is actor.ErrFenced if the
 // record has moved on (perhaps after the step happened), ErrAlive, or ctx's, which leaves the step in doubt.
 //
 // Equal steps are one step: to settle one that is in doubt, apply it again. Entries
 // come in order of seq, and are marked Undone if the record has settled them.
-func (r *Registry) Apply(ctx context.Context, s ownership.Step) (actor.Record, []actor.Entry, error) {
-	return r.apply(ctx, s, LogKey{Holder: s.Gone}) // Only Reap can end an incarnation of a node that has a log.
+func (st Steps) Apply(ctx context.Context, s ownership.Step) (actor.Record, []actor.Entry, error) {
+	return st.apply(ctx, s, LogKey{Holder: s.Gone}) // Only Reap can end an incarnation of a node that has a log.
 }
 
 // apply is Apply, on the further condition that a log key is unchanged, unless that is zero. The error may be ErrLogChanged.
-func (r *Registry) apply(ctx context.Context, s ownership.Step, sealed LogKey) (actor.Record, []actor.Entry, error) {
+func (st Steps) apply(ctx context.Context, s ownership.Step, sealed LogKey) (actor.Record, []actor.Entry, error) {
 	rec := s.Record
 	if rec.Revision <= 0 { // The condition would match a record that is absent.
 		return actor.Record{}, nil, actor.ErrFenced
@@ -45,22 +51,22 @@ func (r *Registry) apply(ctx context.Context, s ownership.Step, sealed LogKey) (
 		ahead, s.Add = s.Add, nil
 	}
 	txn := stepTxn(s, value, sealed)
-	txn.Success = append(r.Tenants().Known().announce(s.Event, rec, actor.Labelling{}), txn.Success...)
-	send := func() (*pb.TxnResponse, error) { return r.write(ctx, deletionKey(rec.ID), txn) }
+	txn.Success = append(st.r.Tenants().Known().announce(s.Event, rec, actor.Labelling{}), txn.Success...)
+	send := func() (*pb.TxnResponse, error) { return st.r.write(ctx, deletionKey(rec.ID), txn) }
 	if s.Alive != (actor.Holder{}) {
 		ctx = withClaim(ctx) // A holder shows none of its steps until the catalog has it.
 	}
 	if s.ForkPlan != nil {
-		fork, err := forkTxn(rec, *s.ForkPlan, r.Tenants().Known())
+		fork, err := forkTxn(rec, *s.ForkPlan, st.r.Tenants().Known())
 		if err != nil {
 			return actor.Record{}, nil, err
 		}
 		txn.Success = append(txn.Success, nested(fork))
 		// A fork writes other actors' keys, which its batch key does not cover, so it is sent alone.
-		send = func() (*pb.TxnResponse, error) { return r.txn(ctx, txn) }
+		send = func() (*pb.TxnResponse, error) { return st.r.txn(ctx, txn) }
 	}
 	for {
-		resp, err := r.sendAfter(ctx, rec.UID, ahead, txn, send)
+		resp, err := st.sendAfter(ctx, rec.UID, ahead, txn, send)
 		if err != nil {
 			return actor.Record{}, nil, err
 		}
@@ -81,7 +87,7 @@ func (r *Registry) apply(ctx context.Context, s ownership.Step, sealed LogKey) (
 		case one(resp, 2).GetModRevision() != sealed.revision:
 			return actor.Record{}, nil, ErrLogChanged
 		}
-		if err := r.awaitLease(ctx, s.Alive, resp.Header.Revision); err != nil {
+		if err := st.awaitLease(ctx, s.Alive, resp.Header.Revision); err != nil {
 			return actor.Record{}, nil, err
 		}
 	}
@@ -89,10 +95,10 @@ func (r *Registry) apply(ctx context.Context, s ownership.Step, sealed LogKey) (
 
 // sendAfter calls send once it has written ids that are too many for the step's own transaction. Each page has the step's conditions,
 // and if those fail, so has the step. Until the step has happened nobody reads these ids, since the actor is held.
-func (r *Registry) sendAfter(ctx context.Context, uid actor.UID, ids []actor.Entry, step *pb.TxnRequest,
+func (st Steps) sendAfter(ctx context.Context, uid actor.UID, ids []actor.Entry, step *pb.TxnRequest,
 	send func() (*pb.TxnResponse, error)) (*pb.TxnResponse, error) {
 	for page := range slices.Chunk(ids, entriesPerTxn) {
-		resp, err := r.txn(ctx, &pb.TxnRequest{Compare: step.Compare, Success: putEntries(uid, page), Failure: step.Failure})
+		resp, err := st.r.txn(ctx, &pb.TxnRequest{Compare: step.Compare, Success: putEntries(uid, page), Failure: step.Failure})
 		if !resp.GetSucceeded() {
 			return resp, err
 		}
@@ -189,9 +195,9 @@ func withEntries(s ownership.Step, rec actor.Record, resp *pb.TxnResponse) (acto
 
 // Confirm returns nil once a read that began after the call shows rec's uid and fence, and its holder's lease.
 // It waits while that lease is missing. Concurrent calls share reads. The error is actor.ErrFenced or ctx's.
-func (r *Registry) Confirm(ctx context.Context, rec actor.Record) error {
+func (st Steps) Confirm(ctx context.Context, rec actor.Record) error {
 	for {
-		resp, err := r.read(ctx, get(recordKey(rec.ID)), get(nodeKey(rec.Holder)))
+		resp, err := st.r.read(ctx, get(recordKey(rec.ID)), get(nodeKey(rec.Holder)))
 		if err != nil {
 			return err
 		}
@@ -209,7 +215,7 @@ func (r *Registry) Confirm(ctx context.Context, rec actor.Record) error {
 		if holderHasLease := one(resp, 1) != nil; holderHasLease {
 			return nil
 		}
-		if err := r.awaitLease(ctx, rec.Holder, resp.Header.Revision); err != nil {
+		if err := st.awaitLease(ctx, rec.Holder, resp.Header.Revision); err != nil {
 			return err
 		}
 	}
@@ -217,11 +223,11 @@ func (r *Registry) Confirm(ctx context.Context, rec actor.Record) error {
 
 // NextRound returns a channel that is closed when this node's streams should next call Confirm. It confirms nothing.
 // Streams that wait for it share one read, and cannot swamp the registry. See package rounds.
-func (r *Registry) NextRound() <-chan struct{} { return r.pool.pacer.Next() }
+func (st Steps) NextRound() <-chan struct{} { return st.r.pool.pacer.Next() }
 
 // awaitLease gives h, which had no lease at revision, a moment to take one.
-func (r *Registry) awaitLease(ctx context.Context, h actor.Holder, revision int64) error {
-	if s := r.session.Load(); s != nil && s.node.Holder == h {
+func (st Steps) awaitLease(ctx context.Context, h actor.Holder, revision int64) error {
+	if s := st.r.session.Load(); s != nil && s.node.Holder == h {
 		s.missingAt(revision)
 	}
 	wait.Sleep(ctx, leasePoll)

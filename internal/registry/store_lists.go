@@ -139,9 +139,9 @@ func announceList(ctx context.Context, p *pool, list actor.StoreList) error {
 // dateBytes is the length of the date with which an announced list begins.
 const dateBytes = 16
 
-// StoreLists returns the registry's own list of store servers, and the lists that servers have announced to it.
-func (r *Registry) StoreLists(ctx context.Context) (own actor.StoreList, announced []actor.StoreList, err error) {
-	resp, err := r.read(ctx, append(getListsDate(), getSpan(prefixed(storePrefix)), getSpan(prefixed(storeListPrefix)))...)
+// Lists returns the registry's own list of store servers, and the lists that servers have announced to it.
+func (ss Stores) Lists(ctx context.Context) (own actor.StoreList, announced []actor.StoreList, err error) {
+	resp, err := ss.r.read(ctx, append(getListsDate(), getSpan(prefixed(storePrefix)), getSpan(prefixed(storeListPrefix)))...)
 	if err != nil {
 		return own, nil, err
 	}

@@ -89,29 +89,35 @@ func nameTaken(name string) error {
 	return actor.Errorf(actor.Conflict, "template %q exists: replace it with --replace, delete it first, or use another name", name)
 }
 
-// BeginTemplate returns the uid of a template that by is about to build. Its packs are safe from the
-// collector until Publish, AbortTemplate or the end of by's lease. A name in use is Conflict.
-func (r *Registry) BeginTemplate(ctx context.Context, name string, by actor.Holder) (actor.UID, error) {
-	return r.BeginReplacement(ctx, name, by, nil)
+// Templates has the calls that publish, read, share and delete templates.
+type Templates struct{ r *Registry }
+
+// Templates returns the calls for templates.
+func (r *Registry) Templates() Templates { return Templates{r} }
+
+// Begin returns the uid of a template that by is about to build. Its packs are safe from the
+// collector until Publish, Templates.Abort or the end of by's lease. A name in use is Conflict.
+func (ts Templates) Begin(ctx context.Context, name string, by actor.Holder) (actor.UID, error) {
+	return ts.BeginReplacement(ctx, name, by, nil)
 }
 
-// BeginReplacement is BeginTemplate for a template that will be published with mayReplace as its Publication.MayReplace.
-func (r *Registry) BeginReplacement(ctx context.Context, name string, by actor.Holder,
+// BeginReplacement is Templates.Begin for a template that will be published with mayReplace as its Publication.MayReplace.
+func (ts Templates) BeginReplacement(ctx context.Context, name string, by actor.Holder,
 	mayReplace func(actor.Template) error) (actor.UID, error) {
 	if err := actor.CheckName("template name", name); err != nil {
 		return actor.UID{}, err
 	}
-	if err := r.CheckRoom(); err != nil {
+	if err := ts.r.CheckRoom(); err != nil {
 		return actor.UID{}, err
 	}
-	if _, refusal, err := r.holderOfName(ctx, name, mayReplace); err != nil {
+	if _, refusal, err := ts.holderOfName(ctx, name, mayReplace); err != nil {
 		return actor.UID{}, err
 	} else if refusal != nil {
-		return actor.UID{}, r.AwaitOutcome(ctx, refusal)
+		return actor.UID{}, ts.r.AwaitOutcome(ctx, refusal)
 	}
 	for {
 		uid := newTemplateUID()
-		resp, err := r.txn(ctx, &pb.TxnRequest{
+		resp, err := ts.r.txn(ctx, &pb.TxnRequest{
 			Compare: when(absent(familyKey(uid))),
 			Success: do(put(familyKey(uid), nil), put(buildKey(uid), encodeJSON(build{uid, by}))),
 			Failure: do(get(buildKey(uid))),
@@ -126,9 +132,9 @@ func (r *Registry) BeginReplacement(ctx context.Context, name string, by actor.H
 }
 
 // holderOfName returns the template that has a name, or the zero one, and why a new one may not take the name.
-func (r *Registry) holderOfName(ctx context.Context, name string,
+func (ts Templates) holderOfName(ctx context.Context, name string,
 	mayReplace func(actor.Template) error) (old actor.Template, refusal, err error) {
-	old, err = r.Template(ctx, name)
+	old, err = ts.Get(ctx, name)
 	switch {
 	case err != nil && actor.CodeOf(err) != actor.NotFound:
 		return old, nil, err
@@ -152,14 +158,14 @@ type Publication struct {
 	MayReplace func(old actor.Template) error
 }
 
-// CommitTemplate is Publish for a template that has its own files and a new name.
-func (r *Registry) CommitTemplate(ctx context.Context, t actor.Template, dropped []actor.PackID) error {
-	return r.Publish(ctx, t, Publication{Dropped: dropped})
+// Commit is Publish for a template that has its own files and a new name.
+func (ts Templates) Commit(ctx context.Context, t actor.Template, dropped []actor.PackID) error {
+	return ts.Publish(ctx, t, Publication{Dropped: dropped})
 }
 
 // Publish gives a template that has been built its name, in one step.
 // It is Conflict if the name has been taken, the parent has been deleted, or the build has been given up.
-func (r *Registry) Publish(ctx context.Context, t actor.Template, p Publication) error {
+func (ts Templates) Publish(ctx context.Context, t actor.Template, p Publication) error {
 	conditions := when(present(buildKey(t.UID)))
 	ops := do(del(buildKey(t.UID)))
 	hasParent := p.Parent != actor.UID{}
@@ -179,7 +185,7 @@ func (r *Registry) Publish(ctx context.Context, t actor.Template, p Publication)
 	}
 	var tried actor.UID // tried is the template that the last attempt was to replace.
 	for {
-		old, refusal, err := r.holderOfName(ctx, t.Name, p.MayReplace)
+		old, refusal, err := ts.holderOfName(ctx, t.Name, p.MayReplace)
 		if err != nil {
 			return err
 		}
@@ -191,9 +197,9 @@ func (r *Registry) Publish(ctx context.Context, t actor.Template, p Publication)
 			refusal = nameTaken(formerName(old.Name, familyOf(old.UID)))
 		}
 		if refusal != nil || old.UID == t.UID {
-			return r.refusePublication(ctx, t.UID, refusal)
+			return ts.refusePublication(ctx, t.UID, refusal)
 		}
-		resp, err := r.txn(ctx, &pb.TxnRequest{
+		resp, err := ts.r.txn(ctx, &pb.TxnRequest{
 			Compare: slices.Concat(conditions, nameIsFree),
 			Success: slices.Concat(ops, freeName),
 			Failure: do(get(ownerKey(t.UID)), get(buildKey(t.UID)), get(ownerKey(p.Parent))),
@@ -202,12 +208,12 @@ func (r *Registry) Publish(ctx context.Context, t actor.Template, p Publication)
 		case err != nil:
 			return err
 		case resp.Succeeded || one(resp, 0) != nil: // This copy of the transaction succeeded, or an earlier one did.
-			return r.AwaitRecorded(ctx, resp.Header.Revision)
+			return ts.r.AwaitRecorded(ctx, resp.Header.Revision)
 		case one(resp, 1) == nil:
 			return actor.Errorf(actor.Conflict,
 				"the build of template %q was given up, because its node lost touch with the registry: try again", t.Name)
 		case hasParent && one(resp, 2) == nil:
-			return r.refusePublication(ctx, t.UID, actor.Errorf(actor.Conflict, "the template that %q is made from has been deleted", t.Name))
+			return ts.refusePublication(ctx, t.UID, actor.Errorf(actor.Conflict, "the template that %q is made from has been deleted", t.Name))
 		}
 		tried = old.UID
 	}
@@ -215,23 +221,23 @@ func (r *Registry) Publish(ctx context.Context, t actor.Template, p Publication)
 
 // refusePublication aborts a build, or else a late copy of its commit could succeed once the name is free.
 // It returns nil if such a copy has succeeded already.
-func (r *Registry) refusePublication(ctx context.Context, uid actor.UID, refusal error) error {
+func (ts Templates) refusePublication(ctx context.Context, uid actor.UID, refusal error) error {
 	txn := abortTxn(uid)
 	txn.Failure = do(get(ownerKey(uid)))
-	resp, err := r.txn(ctx, txn)
+	resp, err := ts.r.txn(ctx, txn)
 	if err != nil {
 		return err
 	}
 	if !resp.Succeeded && one(resp, 0) != nil {
-		return r.AwaitRecorded(ctx, resp.Header.Revision)
+		return ts.r.AwaitRecorded(ctx, resp.Header.Revision)
 	}
-	return r.AwaitOutcome(ctx, refusal)
+	return ts.r.AwaitOutcome(ctx, refusal)
 }
 
-// AbortTemplate leaves Garbage for all the packs of an unpublished template, which are of fence 1.
+// Abort leaves Garbage for all the packs of an unpublished template, which are of fence 1.
 // It does nothing to a published one.
-func (r *Registry) AbortTemplate(ctx context.Context, uid actor.UID) error {
-	_, err := r.txn(ctx, abortTxn(uid))
+func (ts Templates) Abort(ctx context.Context, uid actor.UID) error {
+	_, err := ts.r.txn(ctx, abortTxn(uid))
 	return err
 }
 
@@ -240,14 +246,14 @@ func abortTxn(uid actor.UID) *pb.TxnRequest {
 	return &pb.TxnRequest{Compare: when(present(buildKey(uid))), Success: do(del(buildKey(uid)), putGarbage(g, 0))}
 }
 
-// TemplateOf returns an actor's template, from a cache that cannot confuse it with an older one of the same name.
+// Of returns an actor's template, from a cache that cannot confuse it with an older one of the same name.
 // It is NotFound only if the actor has been deleted.
-func (r *Registry) TemplateOf(ctx context.Context, rec actor.Record) (actor.Template, error) {
+func (ts Templates) Of(ctx context.Context, rec actor.Record) (actor.Template, error) {
 	f := familyOf(rec.UID)
-	if cached, ok := r.templates.Get(f); ok {
+	if cached, ok := ts.r.templates.Get(f); ok {
 		return cached, nil
 	}
-	resp, err := r.read(ctx, get(templatePrefix+rec.Template), get(templatePrefix+formerName(rec.Template, f)))
+	resp, err := ts.r.read(ctx, get(templatePrefix+rec.Template), get(templatePrefix+formerName(rec.Template, f)))
 	if err != nil {
 		return actor.Template{}, err
 	}
@@ -257,21 +263,21 @@ func (r *Registry) TemplateOf(ctx context.Context, rec actor.Record) (actor.Temp
 			return t, err
 		}
 		if familyOf(t.UID) == f {
-			r.templates.Add(f, t)
+			ts.r.templates.Add(f, t)
 			return t, nil
 		}
 	}
 	return actor.Template{}, noActor(rec.ID)
 }
 
-// Template returns the template of that name.
-func (r *Registry) Template(ctx context.Context, name string) (actor.Template, error) {
-	t, _, err := r.template(ctx, name)
+// Get returns the template of that name.
+func (ts Templates) Get(ctx context.Context, name string) (actor.Template, error) {
+	t, _, err := ts.template(ctx, name)
 	return t, err
 }
 
-func (r *Registry) template(ctx context.Context, name string) (t actor.Template, revision int64, err error) {
-	resp, err := r.read(ctx, get(templatePrefix+name))
+func (ts Templates) template(ctx context.Context, name string) (t actor.Template, revision int64, err error) {
+	resp, err := ts.r.read(ctx, get(templatePrefix+name))
 	if err != nil {
 		return t, 0, err
 	}
@@ -283,24 +289,24 @@ func (r *Registry) template(ctx context.Context, name string) (t actor.Template,
 	return t, kv.ModRevision, err
 }
 
-// Templates returns all the templates, sorted by name.
-func (r *Registry) Templates(ctx context.Context) ([]actor.Template, error) {
-	resp, err := r.read(ctx, getSpan(prefixed(templatePrefix)))
+// List returns all the templates, sorted by name.
+func (ts Templates) List(ctx context.Context) ([]actor.Template, error) {
+	resp, err := ts.r.read(ctx, getSpan(prefixed(templatePrefix)))
 	if err != nil {
 		return nil, err
 	}
 	return decodeAll(all(resp, 0), decodeTemplate)
 }
 
-// TemplatesAfter returns the next few templates whose names have a prefix and follow after, and whether there are more.
-func (r *Registry) TemplatesAfter(ctx context.Context, prefix, after string) (some []actor.Template, more bool, err error) {
+// ListAfter returns the next few templates whose names have a prefix and follow after, and whether there are more.
+func (ts Templates) ListAfter(ctx context.Context, prefix, after string) (some []actor.Template, more bool, err error) {
 	const perPage = 1000
 	s := prefixed(templatePrefix + prefix)
 	s.from = max(s.from, s.beyond(templatePrefix+after).from)
 	if s.from >= s.to {
 		return nil, false, nil
 	}
-	kvs, more, err := r.pageWithin(ctx, s, perPage, pageBytes)
+	kvs, more, err := ts.r.pageWithin(ctx, s, perPage, pageBytes)
 	if err != nil {
 		return nil, false, err
 	}
@@ -308,23 +314,23 @@ func (r *Registry) TemplatesAfter(ctx context.Context, prefix, after string) (so
 	return some, more, err
 }
 
-// HasTemplates reports whether the registry has been used, since no actor is without a template.
-func (r *Registry) HasTemplates(ctx context.Context) (bool, error) {
-	found, _, err := r.page(ctx, prefixed(templatePrefix), 1)
+// Any reports whether the registry has been used, since no actor is without a template.
+func (ts Templates) Any(ctx context.Context) (bool, error) {
+	found, _, err := ts.r.page(ctx, prefixed(templatePrefix), 1)
 	return len(found) > 0, err
 }
 
-// DeleteTemplate is Conflict if an actor uses it.
-func (r *Registry) DeleteTemplate(ctx context.Context, name string) error {
-	t, revision, err := r.template(ctx, name)
+// Delete is Conflict if an actor uses it.
+func (ts Templates) Delete(ctx context.Context, name string) error {
+	t, revision, err := ts.template(ctx, name)
 	if actor.CodeOf(err) == actor.NotFound {
 		// This may be the answer to a repeat, so it confirms a deletion too.
-		return cmp.Or(r.AwaitRecorded(ctx, 0), err)
+		return cmp.Or(ts.r.AwaitRecorded(ctx, 0), err)
 	}
 	if err != nil {
 		return err
 	}
-	if err := r.checkSnapshot(ctx, t); err != nil {
+	if err := ts.r.checkSnapshot(ctx, t); err != nil {
 		return err
 	}
 	key := templatePrefix + name
@@ -337,7 +343,7 @@ func (r *Registry) DeleteTemplate(ctx context.Context, name string) error {
 	goneIfRebuilt := nested(&pb.TxnRequest{Compare: when(valueIs(familyKey(t.UID), rebuiltFamily)), Success: do(put(goneKey(t.UID), nil))})
 	for {
 		// The transaction checks this too, but would read every user to do so.
-		users, _, err := r.page(ctx, usersOf(t.UID), 1)
+		users, _, err := ts.r.page(ctx, usersOf(t.UID), 1)
 		if err != nil {
 			return err
 		}
@@ -346,7 +352,7 @@ func (r *Registry) DeleteTemplate(ctx context.Context, name string) error {
 		}
 		// A failure gives the key a new revision. Otherwise a late copy could delete the template after the caller has got Conflict.
 		touchIfUnchanged := nested(&pb.TxnRequest{Compare: when(unchanged(key, revision)), Success: do(touch(key))})
-		resp, err := r.txnForCall(ctx, &pb.TxnRequest{
+		resp, err := ts.r.txnForCall(ctx, &pb.TxnRequest{
 			Compare: when(unchanged(key, revision), empty(usersOf(t.UID))),
 			Success: slices.Concat(deletions, do(putGarbage(g, revision), goneIfRebuilt), releasePin(t.Origin, t.UID)),
 			Failure: do(touchIfUnchanged, get(key), get(ownerKey(t.UID))),
@@ -355,10 +361,10 @@ func (r *Registry) DeleteTemplate(ctx context.Context, name string) error {
 			return err
 		}
 		if resp.Succeeded || one(resp, 2) == nil {
-			return r.AwaitRecorded(ctx, resp.Header.Revision)
+			return ts.r.AwaitRecorded(ctx, resp.Header.Revision)
 		}
 		if string(one(resp, 2).Value) != name {
-			return r.DeleteTemplate(ctx, name) // Another template has taken the name, so all that was read is of the wrong one.
+			return ts.Delete(ctx, name) // Another template has taken the name, so all that was read is of the wrong one.
 		}
 		revision = one(resp, 1).GetModRevision()
 	}

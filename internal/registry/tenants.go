@@ -164,7 +164,7 @@ func (ts Tenants) change(ctx context.Context, name string, plan func(Account) ([
 			return err
 		}
 		if revision != 0 {
-			return cmp.Or(ts.r.CheckSeries(ctx, SeriesOf(ctx)), ts.r.AwaitRecorded(ctx, revision))
+			return cmp.Or(ts.r.Series().Check(ctx, SeriesOf(ctx)), ts.r.AwaitRecorded(ctx, revision))
 		}
 	}
 }
@@ -272,7 +272,7 @@ func (ts Tenants) Delete(ctx context.Context, name string) error {
 	if err != nil && actor.CodeOf(err) != actor.NotFound {
 		return err
 	}
-	return ts.r.RetireCopies(ctx)
+	return ts.r.Templates().RetireCopies(ctx)
 }
 
 // emptyOut returns the name of an actor or a template that a tenant has. If it has none, it deletes what its builds have left behind.
@@ -282,7 +282,7 @@ func (ts Tenants) emptyOut(ctx context.Context, tenant actor.Tenant) (left strin
 		return left, err
 	}
 	for {
-		some, _, err := ts.r.TemplatesAfter(ctx, tenant.Prefix(), "")
+		some, _, err := ts.r.Templates().ListAfter(ctx, tenant.Prefix(), "")
 		if err != nil || len(some) == 0 {
 			return "", err
 		}
@@ -290,7 +290,7 @@ func (ts Tenants) emptyOut(ctx context.Context, tenant actor.Tenant) (left strin
 			return some[i].Name, nil
 		}
 		for _, t := range some {
-			if err := ts.r.DeleteTemplate(ctx, t.Name); err != nil && actor.CodeOf(err) != actor.NotFound {
+			if err := ts.r.Templates().Delete(ctx, t.Name); err != nil && actor.CodeOf(err) != actor.NotFound {
 				return "", err
 			}
 		}

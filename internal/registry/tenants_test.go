@@ -18,7 +18,7 @@ import (
 
 // newTenant makes a tenant that may have so many actors, and shares the pages of the template "box".
 func newTenant(ctx context.Context, r *Registry, name string, actors int64) actor.Tenant {
-	must(r.Share(ctx, "box", actor.Sharing{Shared: true, SharePages: true}))
+	must(r.Templates().Share(ctx, "box", actor.Sharing{Shared: true, SharePages: true}))
 	return first(r.Tenants().Create(ctx, name, true, func(t *actor.Tenant) { t.Quotas.Actors = actors }))
 }
 
@@ -31,7 +31,7 @@ func numberedIDs(prefix string, n int) (ids []actor.ID) {
 
 func TestCreationsAtOnceFillAQuotaExactly(t *testing.T) {
 	r, ctx := start(t)
-	check(r.CreateAll(ctx, numberedIDs("acme-adopted-", 7), "box"))
+	check(r.Actors().CreateAll(ctx, numberedIDs("acme-adopted-", 7), "box"))
 	acme := newTenant(ctx, r, "acme", 300)
 	var creating sync.WaitGroup
 	okOrOverQuota := func(err error) {
@@ -41,22 +41,22 @@ func TestCreationsAtOnceFillAQuotaExactly(t *testing.T) {
 	}
 	for i, id := range numberedIDs("acme-one-", 300) {
 		creating.Go(func() {
-			_, _, err := r.Create(ctx, id, "box")
+			_, _, err := r.Actors().Create(ctx, id, "box")
 			okOrOverQuota(err)
 		})
 		if i%50 == 0 {
-			creating.Go(func() { okOrOverQuota(r.CreateAll(ctx, numberedIDs(string(id)+"-", 37), "box")) })
+			creating.Go(func() { okOrOverQuota(r.Actors().CreateAll(ctx, numberedIDs(string(id)+"-", 37), "box")) })
 		}
 	}
 	creating.Wait()
 	equal(t, "the counters", must(r.Tenants().count(ctx, acme)).total(), int64(300))
 	equal(t, "the actors", must(r.Tenants().Usage(ctx, acme)).Actors, int64(300))
 
-	first(r.Create(ctx, "acme-adopted-0", "box")) // A repeat needs no room.
-	first(r.Create(ctx, "acmex-1", "box"))
-	must(r.Delete(ctx, "acme-adopted-0"))
-	first(r.Create(ctx, "acme-next", "box"))
-	_, _, err := r.Create(ctx, "acme-one-more", "box")
+	first(r.Actors().Create(ctx, "acme-adopted-0", "box")) // A repeat needs no room.
+	first(r.Actors().Create(ctx, "acmex-1", "box"))
+	must(r.Actors().Delete(ctx, "acme-adopted-0"))
+	first(r.Actors().Create(ctx, "acme-next", "box"))
+	_, _, err := r.Actors().Create(ctx, "acme-one-more", "box")
 	equal(t, "the error of one more", actor.CodeOf(err), actor.OverQuota)
 }
 
@@ -65,9 +65,9 @@ func TestRepeatedWritesCountATenantsActorOnce(t *testing.T) {
 	acme := newTenant(ctx, plain, "acme", 10)
 	hook := must(plain.Events().SetHook(ctx, "acme", actor.Webhook{Events: actor.EventTypes}, false))
 	r := intercepted(t, plain, func(_ *pb.TxnRequest, send func() error) error { return cmp.Or(send(), send()) })
-	first(r.Create(ctx, "acme-a", "box"))
-	check(r.CreateAll(ctx, append(numberedIDs("acme-", 3), "other"), "box"))
-	must(r.Delete(ctx, "acme-a"))
+	first(r.Actors().Create(ctx, "acme-a", "box"))
+	check(r.Actors().CreateAll(ctx, append(numberedIDs("acme-", 3), "other"), "box"))
+	must(r.Actors().Delete(ctx, "acme-a"))
 	equal(t, "the counters", must(plain.Tenants().count(ctx, acme)).total(), int64(3))
 	equal(t, "the events", must(plain.Events().Status(ctx, &hook)).Pending, int64(5))
 
@@ -80,12 +80,12 @@ func TestATenantsUsageOutlastsItsActors(t *testing.T) {
 	r, ctx := start(t)
 	acme := newTenant(ctx, r, "acme", 0)
 	for _, id := range append(numberedIDs("acme-", 3), "acmex-0") {
-		rec := first(r.Create(ctx, id, "box"))
+		rec := first(r.Actors().Create(ctx, id, "box"))
 		rec.Usage = actor.Usage{CPU: 10, Wakes: 1, Stored: 100, Inherited: 5}
-		first(r.Apply(ctx, ownership.Step{Record: rec}))
+		first(r.Steps().Apply(ctx, ownership.Step{Record: rec}))
 	}
 	for i, id := range numberedIDs("acme-", 2) {
-		must(r.Delete(ctx, id))
+		must(r.Actors().Delete(ctx, id))
 		want := actor.UsageReport{CPU: 30, Wakes: 3, Stored: int64(2-i) * 105}
 		equal(t, "the usage", must(r.Tenants().Usage(ctx, acme)).UsageReport, want)
 		check(r.Tenants().FoldSpent(ctx))
@@ -97,7 +97,7 @@ func TestATenantsUsageOutlastsItsActors(t *testing.T) {
 func TestNoNameHasTwoOwners(t *testing.T) {
 	r, ctx := start(t)
 	newTenant(ctx, r, "team-a", 0)
-	first(r.Create(ctx, "old-1", "box"))
+	first(r.Actors().Create(ctx, "old-1", "box"))
 	for name, want := range map[string]actor.Code{
 		"team": actor.Conflict, "team-a-x": actor.Conflict, "old": actor.Conflict, "box": actor.Conflict, "team-ab": "", "team-a": "",
 		"base": actor.BadRequest, "torpor": actor.BadRequest, "a-": actor.BadRequest, "a-b-c-d": actor.BadRequest,
@@ -112,7 +112,7 @@ func TestACopyIsMadeOnceAndGoesAfterItsSourceAndItsActors(t *testing.T) {
 	join(t, r, ann)
 	newTenant(ctx, r, "acme", 0)
 	source := rebuild(ctx, r, "app")
-	_, _, err := r.Create(ctx, "acme-a", "app")
+	_, _, err := r.Actors().Create(ctx, "acme-a", "app")
 	needed, ok := errors.AsType[*CopyNeeded](err)
 	if !ok {
 		t.Fatalf("a tenant's first actor got %v", err)
@@ -121,7 +121,7 @@ func TestACopyIsMadeOnceAndGoesAfterItsSourceAndItsActors(t *testing.T) {
 	var copying sync.WaitGroup
 	for range 4 {
 		copying.Go(func() {
-			check(r.MakeCopy(ctx, *needed, ann, func(uid actor.UID) (actor.Template, []actor.PackID, error) {
+			check(r.Templates().MakeCopy(ctx, *needed, ann, func(uid actor.UID) (actor.Template, []actor.PackID, error) {
 				stored.Add(1)
 				return actor.Template{Root: rootAt(uid, 0, 0)}, nil, nil
 			}))
@@ -129,26 +129,26 @@ func TestACopyIsMadeOnceAndGoesAfterItsSourceAndItsActors(t *testing.T) {
 	}
 	copying.Wait()
 	equal(t, "the copies", stored.Load(), int64(1))
-	rec := first(r.Create(ctx, "acme-a", "app"))
-	if own := must(r.TemplateOf(ctx, rec)); own.UID == source.UID || rec.Template != "app" {
+	rec := first(r.Actors().Create(ctx, "acme-a", "app"))
+	if own := must(r.Templates().Of(ctx, rec)); own.UID == source.UID || rec.Template != "app" {
 		t.Errorf("the actor of %q has the template %+v", rec.Template, own)
 	}
 	tidy := func() int {
-		check(r.RetireCopies(ctx))
-		check(r.DeleteUnusedReplaced(ctx))
+		check(r.Templates().RetireCopies(ctx))
+		check(r.Templates().DeleteUnusedReplaced(ctx))
 		return len(templateNames(ctx, r))
 	}
 	equal(t, "the templates", tidy(), 3)
-	check(r.DeleteTemplate(ctx, "app"))
+	check(r.Templates().Delete(ctx, "app"))
 	equal(t, "the templates without the source", tidy(), 2)
-	must(r.Delete(ctx, "acme-a"))
+	must(r.Actors().Delete(ctx, "acme-a"))
 	equal(t, "the templates without the actor", tidy(), 1)
 }
 
 func TestAnExpiryThatWasPutOffDeletesNothing(t *testing.T) {
 	r, ctx := start(t)
 	soon := actor.Labelling{Labels: map[string]string{"k": "v"}, Expires: time.Now().Add(time.Minute)}
-	rec := first(r.CreateLabelled(ctx, "a", "box", soon, func(actor.Template) (actor.Limits, error) { return actor.Limits{}, nil }))
+	rec := first(r.Actors().CreateLabelled(ctx, "a", "box", soon, func(actor.Template) (actor.Limits, error) { return actor.Limits{}, nil }))
 	later := time.Now().Add(time.Hour)
 	due := must(r.Timers().Due(ctx, []int{int(rec.UID[0]) % TimerShares}, later, 1))[0]
 	timer := must(r.Timers().Claim(ctx, due, later, later.Add(time.Second)))
@@ -156,7 +156,7 @@ func TestAnExpiryThatWasPutOffDeletesNothing(t *testing.T) {
 	_, err := r.Timers().DeleteActor(ctx, due, timer)
 	equal(t, "the error of the old timer", err, ErrNotDue)
 
-	must(r.Delete(ctx, "a"))
+	must(r.Actors().Delete(ctx, "a"))
 	equal(t, "a key that is left", must(r.anyName(ctx, prefixed(labellingPrefix), prefixed(labelledPrefix), prefixed(duePrefix))), "")
 }
 
@@ -165,10 +165,10 @@ func TestARebuildKeepsAQuotaAndLabelsButNoExpiry(t *testing.T) {
 	newTenant(ctx, r, "acme", 3)
 	l := actor.Labelling{Labels: map[string]string{"k": "v"}, Expires: time.Now().Add(time.Minute)}
 	for _, id := range numberedIDs("acme-", 3) {
-		first(r.CreateLabelled(ctx, id, "box", l, func(actor.Template) (actor.Limits, error) { return actor.Limits{}, nil }))
+		first(r.Actors().CreateLabelled(ctx, id, "box", l, func(actor.Template) (actor.Limits, error) { return actor.Limits{}, nil }))
 	}
 	r = rebuilt(ctx, t, r)
-	_, _, err := r.Create(ctx, "acme-more", "box")
+	_, _, err := r.Actors().Create(ctx, "acme-more", "box")
 	equal(t, "the error of one more", actor.CodeOf(err), actor.OverQuota)
 	equal(t, "the labelling", must(r.Labels().Of(ctx, actor.Record{ID: "acme-0"}))["acme-0"], actor.Labelling{Labels: l.Labels})
 }

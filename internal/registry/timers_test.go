@@ -38,7 +38,7 @@ func TestATimerIsClaimedByOneNodeAtATime(t *testing.T) {
 	join(t, r, ann)
 	rec := activate(t, r, "a", ann)
 	timers := []actor.Timer{{Name: "late", At: noon.Add(time.Hour), Seq: 1}, {Name: "soon", At: noon, Seq: 1}}
-	check(r.AddGuestTimers(ctx, rec, actor.TimerChange{Set: timers}))
+	check(r.HolderTimers().AddGuestTimers(ctx, rec, actor.TimerChange{Set: timers}))
 	equal(t, "due too early", len(due(t, r, noon.Add(-time.Second))), 0)
 
 	now := noon.Add(time.Second)
@@ -68,27 +68,27 @@ func TestAGuestHasOnlyItsOwnTimers(t *testing.T) {
 	names := []string{"end"}
 	earlier := []actor.Timer{{Name: "end", At: noon.Add(-time.Hour), Seq: 4}} // Request 4 is answered before request 3.
 	second := []actor.Timer{{Name: "end", At: noon.Add(-time.Minute), Seq: 3}}
-	check(r.AddGuestTimers(ctx, rec, actor.TimerChange{Set: earlier, Names: names, Epoch: 1}))
-	check(r.AddGuestTimers(ctx, rec, actor.TimerChange{Set: second, Names: names, Epoch: 2, Checkpoints: []actor.Epoch{1}}))
-	check(r.DropReplacedTimers(ctx, rec, names, 1))
+	check(r.HolderTimers().AddGuestTimers(ctx, rec, actor.TimerChange{Set: earlier, Names: names, Epoch: 1}))
+	check(r.HolderTimers().AddGuestTimers(ctx, rec, actor.TimerChange{Set: second, Names: names, Epoch: 2, Checkpoints: []actor.Epoch{1}}))
+	check(r.HolderTimers().DropReplacedTimers(ctx, rec, names, 1))
 	equal(t, "timers while the second is unsaved", len(must(r.Timers().List(ctx, rec))), 3)
-	check(r.DropReplacedTimers(ctx, rec, names, 2))
+	check(r.HolderTimers().DropReplacedTimers(ctx, rec, names, 2))
 	timers := must(r.Timers().List(ctx, rec))
 	equal(t, "what is left", []any{len(timers), timers[0].Seq}, []any{2, actor.Seq(3)})
 	_, timer := claim(t, r, noon.Add(time.Second))
 	equal(t, "what goes first", timer.Do, actor.DoDelete)
-	check(r.DropGuestTimers(ctx, rec, names))
+	check(r.HolderTimers().DropGuestTimers(ctx, rec, names))
 	timers = must(r.Timers().List(ctx, rec))
 	equal(t, "what a client's cancellation leaves", []any{len(timers), timers[0].Do}, []any{1, actor.DoDelete})
-	check(r.AddGuestTimers(ctx, rec, actor.TimerChange{Set: second, Names: names, Epoch: 3}))
+	check(r.HolderTimers().AddGuestTimers(ctx, rec, actor.TimerChange{Set: second, Names: names, Epoch: 3}))
 
 	many := make([]actor.Timer, maxTimers)
 	for i := range many {
 		many[i] = actor.Timer{Name: fmt.Sprint(i), Seq: 4}
 	}
-	equal(t, "too many", actor.CodeOf(r.AddGuestTimers(ctx, rec, actor.TimerChange{Set: many})), actor.TooLarge)
-	first(r.Apply(ctx, ownership.Abandon(rec)))
-	equal(t, "a fenced guest's", r.AddGuestTimers(ctx, rec, actor.TimerChange{Set: many[:1]}), actor.ErrFenced)
+	equal(t, "too many", actor.CodeOf(r.HolderTimers().AddGuestTimers(ctx, rec, actor.TimerChange{Set: many})), actor.TooLarge)
+	first(r.Steps().Apply(ctx, ownership.Abandon(rec)))
+	equal(t, "a fenced guest's", r.HolderTimers().AddGuestTimers(ctx, rec, actor.TimerChange{Set: many[:1]}), actor.ErrFenced)
 	equal(t, "the timers after both", len(must(r.Timers().List(ctx, rec))), 2)
 }
 
@@ -103,9 +103,10 @@ func TestAGuestWithAllItsTimersCanMoveThem(t *testing.T) {
 		all[i] = actor.Timer{Name: fmt.Sprint(i), At: noon, Seq: 1}
 	}
 	for range maxTimerVersions / maxTimers {
-		check(r.AddGuestTimers(ctx, rec, actor.TimerChange{Set: all}))
+		check(r.HolderTimers().AddGuestTimers(ctx, rec, actor.TimerChange{Set: all}))
 	}
-	equal(t, "one more, with none dropped", actor.CodeOf(r.AddGuestTimers(ctx, rec, actor.TimerChange{Set: all[:1]})), actor.TooLarge)
+	change := actor.TimerChange{Set: all[:1]}
+	equal(t, "one more, with none dropped", actor.CodeOf(r.HolderTimers().AddGuestTimers(ctx, rec, change)), actor.TooLarge)
 }
 
 // etcd would count all that are due, at every look, while wakes wait behind it.
@@ -134,7 +135,7 @@ func TestALookForTimersCountsNothing(t *testing.T) {
 
 func TestATimerThatWasPutOffDeletesNothing(t *testing.T) {
 	r, ctx := start(t)
-	rec := first(r.Create(ctx, "a", "box"))
+	rec := first(r.Actors().Create(ctx, "a", "box"))
 	check(r.Timers().Set(ctx, rec, actor.Timer{Name: "end", At: noon, Do: actor.DoDelete}))
 	d, timer := claim(t, r, noon.Add(time.Second))
 	check(r.Timers().Set(ctx, rec, actor.Timer{Name: "end", At: noon.Add(time.Hour), Do: actor.DoDelete}))
@@ -148,14 +149,14 @@ func TestATimerThatWasPutOffDeletesNothing(t *testing.T) {
 			t.Errorf("%q has outlived its actor", line)
 		}
 	}
-	first(r.Create(ctx, "a", "box"))
+	first(r.Actors().Create(ctx, "a", "box"))
 	_, err = r.Timers().DeleteActor(ctx, d, timer)
 	equal(t, "a timer of an earlier actor of that id", err, ErrNotDue)
 }
 
 func TestARebuiltTimerFiresAndDeletesNothing(t *testing.T) {
 	r, ctx := start(t)
-	check(r.Timers().Set(ctx, first(r.Create(ctx, "a", "box")), actor.Timer{Name: "end", At: noon, Do: actor.DoDelete}))
+	check(r.Timers().Set(ctx, first(r.Actors().Create(ctx, "a", "box")), actor.Timer{Name: "end", At: noon, Do: actor.DoDelete}))
 	_, timer := claim(t, rebuilt(ctx, t, r), noon.Add(time.Second))
 	equal(t, "what it does", timer.Do, actor.DoPause)
 }
@@ -172,7 +173,7 @@ func TestAnOldTimerStaysOnlyIfACheckpointRemembersIt(t *testing.T) {
 		if sets {
 			change.Set = []actor.Timer{{Name: "a", At: noon, Seq: seq}}
 		}
-		check(r.AddGuestTimers(ctx, rec, change))
+		check(r.HolderTimers().AddGuestTimers(ctx, rec, change))
 		for _, timer := range must(r.Timers().List(ctx, rec)) {
 			left = append(left, timer.Seq)
 		}
@@ -196,11 +197,11 @@ func TestAFailedCallDoesNotUndoItsTimersCancellation(t *testing.T) {
 	rec := activate(t, r, "a", ann)
 	names := []string{"soon"}
 	soon := []actor.Timer{{Name: "soon", At: noon, Seq: 1}}
-	check(r.AddGuestTimers(ctx, rec, actor.TimerChange{Set: soon, Names: names, Epoch: 1}))
+	check(r.HolderTimers().AddGuestTimers(ctx, rec, actor.TimerChange{Set: soon, Names: names, Epoch: 1}))
 	d, timer := claim(t, r, noon.Add(time.Second))
 
-	check(r.AddGuestTimers(ctx, rec, actor.TimerChange{Names: names, Epoch: 2, Checkpoints: []actor.Epoch{1}}))
+	check(r.HolderTimers().AddGuestTimers(ctx, rec, actor.TimerChange{Names: names, Epoch: 2, Checkpoints: []actor.Epoch{1}}))
 	check(r.Timers().Failed(ctx, d, timer, false, noon.Add(time.Minute)))
-	check(r.DropReplacedTimers(ctx, rec, names, 2))
+	check(r.HolderTimers().DropReplacedTimers(ctx, rec, names, 2))
 	equal(t, "timers once the cancellation is saved", len(must(r.Timers().List(ctx, rec))), 0)
 }

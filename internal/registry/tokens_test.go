@@ -15,7 +15,7 @@ import (
 // REG-12. By this machine's clock, both tokens expired two days ago.
 func TestATokenIsForgottenOnlyWhenTwoMachinesAgreeAndARevocationNever(t *testing.T) {
 	r, ctx := start(t)
-	must(r.Join(ctx, actor.Node{Holder: ann, Machine: "this"}, time.Minute))
+	must(r.Nodes().Join(ctx, actor.Node{Holder: ann, Machine: "this"}, time.Minute))
 	admin := token.Grant{Scope: token.ScopeAdmin}
 	id := must(admin.Child(token.ScopeAdmin, "", time.Now().Add(-48*time.Hour))).ID()
 	must(r.txn(ctx, &pb.TxnRequest{Success: do(put(tokenPrefix+id, nil))}))

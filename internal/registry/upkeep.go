@@ -23,8 +23,8 @@ const (
 func partsOf(check string) span { return prefixed(partPrefix + check + "\x00") }
 
 // ScrubPlace returns what PutScrubPlace last recorded.
-func (r *Registry) ScrubPlace(ctx context.Context, server string) (actor.ScrubPlace, error) {
-	resp, err := r.read(ctx, get(scrubPrefix+server))
+func (ss Stores) ScrubPlace(ctx context.Context, server string) (actor.ScrubPlace, error) {
+	resp, err := ss.r.read(ctx, get(scrubPrefix+server))
 	if err != nil || one(resp, 0) == nil {
 		return actor.ScrubPlace{}, err
 	}
@@ -32,8 +32,9 @@ func (r *Registry) ScrubPlace(ctx context.Context, server string) (actor.ScrubPl
 }
 
 // PutScrubPlace records how far a listed server has been scrubbed.
-func (r *Registry) PutScrubPlace(ctx context.Context, server string, place actor.ScrubPlace) error {
-	_, err := r.txn(ctx, &pb.TxnRequest{Compare: when(present(storePrefix + server)), Success: do(put(scrubPrefix+server, encodeJSON(place)))})
+func (ss Stores) PutScrubPlace(ctx context.Context, server string, place actor.ScrubPlace) error {
+	listed := when(present(storePrefix + server))
+	_, err := ss.r.txn(ctx, &pb.TxnRequest{Compare: listed, Success: do(put(scrubPrefix+server, encodeJSON(place)))})
 	return err
 }
 
@@ -64,23 +65,29 @@ type CheckedPart struct {
 	TooMany  bool       `json:",omitempty"`
 }
 
-// WatchChecks is WatchNodes for the shared checks.
-func (r *Registry) WatchChecks(ctx context.Context, fn func([]SharedCheck)) error {
-	return watch(ctx, r, prefixed(checkPrefix), fn)
+// StoreChecks has the calls by which nodes share the work of a check of the store.
+type StoreChecks struct{ r *Registry }
+
+// StoreChecks returns the calls for shared checks.
+func (r *Registry) StoreChecks() StoreChecks { return StoreChecks{r} }
+
+// Watch is Nodes.Watch for the shared checks.
+func (sc StoreChecks) Watch(ctx context.Context, fn func([]SharedCheck)) error {
+	return watch(ctx, sc.r, prefixed(checkPrefix), fn)
 }
 
-// Check returns the shared check of a name, or the zero value.
-func (r *Registry) Check(ctx context.Context, name string) (SharedCheck, error) {
-	resp, err := r.read(ctx, get(checkPrefix+name))
+// Get returns the shared check of a name, or the zero value.
+func (sc StoreChecks) Get(ctx context.Context, name string) (SharedCheck, error) {
+	resp, err := sc.r.read(ctx, get(checkPrefix+name))
 	if err != nil || one(resp, 0) == nil {
 		return SharedCheck{}, err
 	}
 	return decodeJSON[SharedCheck](one(resp, 0))
 }
 
-// BeginCheck records a check unless there is one of that name, and returns the one that stands.
-func (r *Registry) BeginCheck(ctx context.Context, c SharedCheck) (SharedCheck, error) {
-	resp, err := r.txn(ctx, setIfAbsent(checkPrefix+c.Name, string(encodeJSON(c))))
+// Begin records a check unless there is one of that name, and returns the one that stands.
+func (sc StoreChecks) Begin(ctx context.Context, c SharedCheck) (SharedCheck, error) {
+	resp, err := sc.r.txn(ctx, setIfAbsent(checkPrefix+c.Name, string(encodeJSON(c))))
 	if err != nil {
 		return c, err
 	}
@@ -93,21 +100,21 @@ func (c SharedCheck) parts() span {
 }
 
 // PutCheckedPart records the result of a part, unless its check has ended.
-func (r *Registry) PutCheckedPart(ctx context.Context, c SharedCheck, number int, part CheckedPart) error {
+func (sc StoreChecks) PutCheckedPart(ctx context.Context, c SharedCheck, number int, part CheckedPart) error {
 	write := put(c.parts().from+be64(uint64(number)), encodeJSON(part))
-	_, err := r.txn(ctx, &pb.TxnRequest{Compare: when(present(checkPrefix + c.Name)), Success: do(write)})
+	_, err := sc.r.txn(ctx, &pb.TxnRequest{Compare: when(present(checkPrefix + c.Name)), Success: do(write)})
 	return err
 }
 
 // IsPartChecked reports whether a part has a result.
-func (r *Registry) IsPartChecked(ctx context.Context, c SharedCheck, number int) (bool, error) {
-	resp, err := r.read(ctx, get(c.parts().from+be64(uint64(number))))
+func (sc StoreChecks) IsPartChecked(ctx context.Context, c SharedCheck, number int) (bool, error) {
+	resp, err := sc.r.read(ctx, get(c.parts().from+be64(uint64(number))))
 	return err == nil && one(resp, 0) != nil, err
 }
 
 // CheckedParts returns the results so far, by the numbers of their parts.
-func (r *Registry) CheckedParts(ctx context.Context, c SharedCheck) (map[int]CheckedPart, error) {
-	resp, err := r.read(ctx, getSpan(c.parts()))
+func (sc StoreChecks) CheckedParts(ctx context.Context, c SharedCheck) (map[int]CheckedPart, error) {
+	resp, err := sc.r.read(ctx, getSpan(c.parts()))
 	if err != nil {
 		return nil, err
 	}
@@ -121,15 +128,15 @@ func (r *Registry) CheckedParts(ctx context.Context, c SharedCheck) (map[int]Che
 	return parts, nil
 }
 
-// EndCheck forgets a shared check, and its results.
-func (r *Registry) EndCheck(ctx context.Context, name string) error {
-	_, err := r.txn(ctx, &pb.TxnRequest{Success: do(del(checkPrefix+name), delSpan(partsOf(name)))})
+// End forgets a shared check, and its results.
+func (sc StoreChecks) End(ctx context.Context, name string) error {
+	_, err := sc.r.txn(ctx, &pb.TxnRequest{Success: do(del(checkPrefix+name), delSpan(partsOf(name)))})
 	return err
 }
 
 // Readmit ends the retirement that s shows, if that is still one which the cluster began by itself.
-func (r *Registry) Readmit(ctx context.Context, s actor.StoreServer) error {
-	return r.changeStore(ctx, s.Name, func(current actor.StoreServer) (*pb.RequestOp, error) {
+func (ss Stores) Readmit(ctx context.Context, s actor.StoreServer) error {
+	return ss.changeStore(ctx, s.Name, func(current actor.StoreServer) (*pb.RequestOp, error) {
 		if current.Abandoned == 0 || current.Retirement != s.Retirement {
 			return nil, nil
 		}
@@ -138,8 +145,8 @@ func (r *Registry) Readmit(ctx context.Context, s actor.StoreServer) error {
 }
 
 // MarkRelieved records that no pack needs a server, if it is still in the retirement that s shows.
-func (r *Registry) MarkRelieved(ctx context.Context, s actor.StoreServer) error {
-	return r.changeStore(ctx, s.Name, func(current actor.StoreServer) (*pb.RequestOp, error) {
+func (ss Stores) MarkRelieved(ctx context.Context, s actor.StoreServer) error {
+	return ss.changeStore(ctx, s.Name, func(current actor.StoreServer) (*pb.RequestOp, error) {
 		if !current.Retiring || current.Retirement != s.Retirement {
 			return nil, nil
 		}
@@ -149,8 +156,8 @@ func (r *Registry) MarkRelieved(ctx context.Context, s actor.StoreServer) error 
 }
 
 // KeepsALog reports whether any node's log names a store server as one of its keepers.
-func (r *Registry) KeepsALog(ctx context.Context, server string) (bool, error) {
-	resp, err := r.read(ctx, getSpan(prefixed(logPrefix)))
+func (ss Stores) KeepsALog(ctx context.Context, server string) (bool, error) {
+	resp, err := ss.r.read(ctx, getSpan(prefixed(logPrefix)))
 	if err != nil {
 		return true, err
 	}

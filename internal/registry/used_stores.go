@@ -57,7 +57,7 @@ func KeepAnnouncing(ctx context.Context, addrs []string, keys *trust.Keys, s act
 	return nil
 }
 
-// AnnouncedStores returns the name and the address of each server that has announced data.
-func (r *Registry) AnnouncedStores(ctx context.Context) ([]actor.StoreServer, error) {
-	return r.addressesUnder(ctx, usedStorePrefix)
+// Announced returns the name and the address of each server that has announced data.
+func (ss Stores) Announced(ctx context.Context) ([]actor.StoreServer, error) {
+	return ss.r.addressesUnder(ctx, usedStorePrefix)
 }

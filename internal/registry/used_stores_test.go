@@ -26,7 +26,7 @@ func TestAServerThatHasMovedReplacesItsAnnouncement(t *testing.T) {
 			_ = registry.KeepAnnouncing(ctx, []string{member.Addr()}, member.Keys, s, func() bool { return true })
 		})
 		storetest.Eventually(t, func() error {
-			announced, err := reg.AnnouncedStores(ctx)
+			announced, err := reg.Stores().Announced(ctx)
 			if err == nil && !slices.Equal(announced, []actor.StoreServer{s}) {
 				return fmt.Errorf("the announced servers are %v, want %v", announced, s)
 			}

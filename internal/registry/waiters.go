@@ -25,12 +25,12 @@ const (
 	holdPerNode = time.Millisecond
 )
 
-// NodeCount returns how many nodes had a lease when WatchNodes last heard. It is zero if nothing watches them.
-func (r *Registry) NodeCount() int { return int(r.nodeCount.Load()) }
+// Count returns how many nodes had a lease when Nodes.Watch last heard. It is zero if nothing watches them.
+func (ns Nodes) Count() int { return int(ns.r.nodeCount.Load()) }
 
 // holdLimit returns the longest that one hold may last.
 func (r *Registry) holdLimit() time.Duration {
-	return max(leastHold, holdPerNode*time.Duration(r.NodeCount()))
+	return max(leastHold, holdPerNode*time.Duration(r.Nodes().Count()))
 }
 
 // addWaiter has the client work towards revision until remove is called.

@@ -36,9 +36,9 @@ func (s timerSet) wakeAt() (time.Time, bool) {
 }
 
 // KeepWakeTimer sees that an actor has a wake timer that is due within actor.WakeCheck. The error is actor.ErrFenced or ctx's.
-func (r *Registry) KeepWakeTimer(ctx context.Context, rec actor.Record) error {
+func (ht HolderTimers) KeepWakeTimer(ctx context.Context, rec actor.Record) error {
 	latest := time.Now().Add(actor.WakeCheck)
-	return r.changeTimers(ctx, rec, sameIncarnation, func(set *timerSet) error {
+	return ht.r.changeTimers(ctx, rec, sameIncarnation, func(set *timerSet) error {
 		if at, ok := set.wakeAt(); !ok || at.After(latest) {
 			set.setWake(latest)
 		}
@@ -48,8 +48,8 @@ func (r *Registry) KeepWakeTimer(ctx context.Context, rec actor.Record) error {
 
 // SetWakeTimer sets an actor's wake timer, or removes it if at is zero. rec is the record that a release has left.
 // The error is ctx's, or actor.ErrFenced if the actor has been woken since.
-func (r *Registry) SetWakeTimer(ctx context.Context, rec actor.Record, at time.Time) error {
-	return r.changeTimers(ctx, rec, sameIncarnation, func(set *timerSet) error {
+func (ht HolderTimers) SetWakeTimer(ctx context.Context, rec actor.Record, at time.Time) error {
+	return ht.r.changeTimers(ctx, rec, sameIncarnation, func(set *timerSet) error {
 		set.setWake(at)
 		return nil
 	})
@@ -57,10 +57,10 @@ func (r *Registry) SetWakeTimer(ctx context.Context, rec actor.Record, at time.T
 
 // SetComeBackTimer sees that an actor which is about to be released with a hold is resumed, whichever node or router is lost.
 // The timer is due at the given time. The error is actor.ErrFenced or ctx's.
-func (r *Registry) SetComeBackTimer(ctx context.Context, rec actor.Record, at time.Time, hold actor.Hold) error {
+func (ht HolderTimers) SetComeBackTimer(ctx context.Context, rec actor.Record, at time.Time, hold actor.Hold) error {
 	away := actor.Absence{Since: time.Now().UTC(), Limit: hold.End().UTC(), Fence: rec.Fence}
 	t := actor.Timer{Name: comeBackTimer, At: at.UTC(), Do: actor.DoWake, Away: away, Nonce: rand.Text()}
-	return r.changeTimers(ctx, rec, sameIncarnation, func(set *timerSet) error {
+	return ht.r.changeTimers(ctx, rec, sameIncarnation, func(set *timerSet) error {
 		set.remove(runtimeTimerNamed(comeBackTimer))
 		set.add(t)
 		return nil
@@ -68,10 +68,10 @@ func (r *Registry) SetComeBackTimer(ctx context.Context, rec actor.Record, at ti
 }
 
 // HeldByLiveNode reports whether rec has a holder, and that holder has its lease.
-func (r *Registry) HeldByLiveNode(ctx context.Context, rec actor.Record) (bool, error) {
+func (ns Nodes) HeldByLiveNode(ctx context.Context, rec actor.Record) (bool, error) {
 	if !rec.Held() {
 		return false, nil
 	}
-	resp, err := r.read(ctx, get(nodeKey(rec.Holder)))
+	resp, err := ns.r.read(ctx, get(nodeKey(rec.Holder)))
 	return err == nil && one(resp, 0) != nil, err
 }

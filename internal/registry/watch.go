@@ -30,41 +30,47 @@ const (
 	pausePerKey = 250 * time.Microsecond
 )
 
-// WatchNodes calls fn with all live nodes, sorted by name: once before it returns, and then
+// Watch calls fn with all live nodes, sorted by name: once before it returns, and then
 // after changes until ctx ends. It does not go quiet behind a frozen member.
-func (r *Registry) WatchNodes(ctx context.Context, fn func([]actor.Node)) error {
-	return watch(ctx, r, prefixed(nodePrefix), func(nodes []actor.Node) {
-		r.nodeCount.Store(int64(len(nodes)))
+func (ns Nodes) Watch(ctx context.Context, fn func([]actor.Node)) error {
+	return watch(ctx, ns.r, prefixed(nodePrefix), func(nodes []actor.Node) {
+		ns.r.nodeCount.Store(int64(len(nodes)))
 		fn(nodes)
 	})
 }
 
-// WatchStores is WatchNodes for the store's servers, which stay listed while they are down.
-func (r *Registry) WatchStores(ctx context.Context, fn func([]actor.StoreServer)) error {
-	return watch(ctx, r, prefixed(storePrefix), fn)
+// Stores has the calls for the list of store servers, and for what repair remembers of each.
+type Stores struct{ r *Registry }
+
+// Stores returns the calls for store servers.
+func (r *Registry) Stores() Stores { return Stores{r} }
+
+// Watch is Nodes.Watch for the store's servers, which stay listed while they are down.
+func (ss Stores) Watch(ctx context.Context, fn func([]actor.StoreServer)) error {
+	return watch(ctx, ss.r, prefixed(storePrefix), fn)
 }
 
-// Stores returns the store's servers as of now.
-func (r *Registry) Stores(ctx context.Context) ([]actor.StoreServer, error) {
-	resp, err := r.read(ctx, getSpan(prefixed(storePrefix)))
+// List returns the store's servers as of now.
+func (ss Stores) List(ctx context.Context) ([]actor.StoreServer, error) {
+	resp, err := ss.r.read(ctx, getSpan(prefixed(storePrefix)))
 	if err != nil {
 		return nil, err
 	}
 	return decodeAll(all(resp, 0), decodeJSON[actor.StoreServer])
 }
 
-// PutStore adds a store server, or replaces the one of that name. If s has no mark of filling, it keeps the one that is there.
-func (r *Registry) PutStore(ctx context.Context, s actor.StoreServer) error {
-	return r.changeStore(ctx, s.Name, func(current actor.StoreServer) (*pb.RequestOp, error) {
+// Put adds a store server, or replaces the one of that name. If s has no mark of filling, it keeps the one that is there.
+func (ss Stores) Put(ctx context.Context, s actor.StoreServer) error {
+	return ss.changeStore(ctx, s.Name, func(current actor.StoreServer) (*pb.RequestOp, error) {
 		next := s
 		next.Filling = cmp.Or(s.Filling, current.Filling)
 		return putStore(next), nil
 	})
 }
 
-// UpdateStore is PutStore for a server that was listed a moment ago. It leaves a retirement as it is, even one that has just ended.
-func (r *Registry) UpdateStore(ctx context.Context, s actor.StoreServer) error {
-	return r.changeStore(ctx, s.Name, func(current actor.StoreServer) (*pb.RequestOp, error) {
+// Update is Stores.Put for a server that was listed a moment ago. It leaves a retirement as it is, even one that has just ended.
+func (ss Stores) Update(ctx context.Context, s actor.StoreServer) error {
+	return ss.changeStore(ctx, s.Name, func(current actor.StoreServer) (*pb.RequestOp, error) {
 		if current.Name == "" {
 			return nil, actor.Errorf(actor.Conflict, "%s has just been retired", s.Name)
 		}
@@ -75,9 +81,9 @@ func (r *Registry) UpdateStore(ctx context.Context, s actor.StoreServer) error {
 }
 
 // MarkFilling gives the named server a new mark of filling, if it is listed.
-func (r *Registry) MarkFilling(ctx context.Context, name string) error {
+func (ss Stores) MarkFilling(ctx context.Context, name string) error {
 	mark := rand.Text()
-	return r.changeStore(ctx, name, func(current actor.StoreServer) (*pb.RequestOp, error) {
+	return ss.changeStore(ctx, name, func(current actor.StoreServer) (*pb.RequestOp, error) {
 		if current.Name == "" {
 			return nil, nil
 		}
@@ -87,8 +93,8 @@ func (r *Registry) MarkFilling(ctx context.Context, name string) error {
 }
 
 // MarkFilled takes the mark of filling that s has off that server. A mark from a later start stays.
-func (r *Registry) MarkFilled(ctx context.Context, s actor.StoreServer) error {
-	return r.changeStore(ctx, s.Name, func(current actor.StoreServer) (*pb.RequestOp, error) {
+func (ss Stores) MarkFilled(ctx context.Context, s actor.StoreServer) error {
+	return ss.changeStore(ctx, s.Name, func(current actor.StoreServer) (*pb.RequestOp, error) {
 		if current.Filling == "" || current.Filling != s.Filling {
 			return nil, nil
 		}
@@ -97,10 +103,10 @@ func (r *Registry) MarkFilled(ctx context.Context, s actor.StoreServer) error {
 	})
 }
 
-// RemoveStore forgets a store server that is still in the retirement that s shows. It refuses any other,
+// Remove forgets a store server that is still in the retirement that s shows. It refuses any other,
 // since the server may have taken packs after that retirement was cancelled.
-func (r *Registry) RemoveStore(ctx context.Context, s actor.StoreServer) error {
-	return r.changeStore(ctx, s.Name, func(current actor.StoreServer) (*pb.RequestOp, error) {
+func (ss Stores) Remove(ctx context.Context, s actor.StoreServer) error {
+	return ss.changeStore(ctx, s.Name, func(current actor.StoreServer) (*pb.RequestOp, error) {
 		if current.Name != "" && (!current.Retiring || current.Retirement != s.Retirement) {
 			return nil, actor.Errorf(actor.Conflict, "the retirement of %s has been cancelled", s.Name)
 		}
@@ -112,9 +118,9 @@ func putStore(s actor.StoreServer) *pb.RequestOp { return put(storePrefix+s.Name
 
 // changeStore applies the write, if any, that change returns for the named server's entry. That entry is zero if there is none.
 // A late copy cannot undo a later change.
-func (r *Registry) changeStore(ctx context.Context, name string, change func(actor.StoreServer) (*pb.RequestOp, error)) error {
+func (ss Stores) changeStore(ctx context.Context, name string, change func(actor.StoreServer) (*pb.RequestOp, error)) error {
 	ours := rand.Text()
-	resp, err := r.read(ctx, get(storesChangedKey), get(storePrefix+name))
+	resp, err := ss.r.read(ctx, get(storesChangedKey), get(storePrefix+name))
 	for err == nil && string(one(resp, 0).GetValue()) != ours {
 		var current actor.StoreServer
 		if kv := one(resp, 1); kv != nil {
@@ -126,7 +132,7 @@ func (r *Registry) changeStore(ctx context.Context, name string, change func(act
 		if op == nil {
 			return refusal
 		}
-		resp, err = r.txn(ctx, &pb.TxnRequest{
+		resp, err = ss.r.txn(ctx, &pb.TxnRequest{
 			Compare: when(unchanged(storesChangedKey, one(resp, 0).GetModRevision())),
 			Success: do(op, put(storesChangedKey, []byte(ours))),
 			Failure: do(get(storesChangedKey), get(storePrefix+name)),

@@ -154,7 +154,7 @@ func (r *Registry) countRollback(ctx context.Context, id actor.ID) error {
 		if rec.Held() {
 			_, err = r.NodeLogs().end(ctx, rec, count)
 		} else {
-			_, _, err = r.Apply(ctx, count(rec))
+			_, _, err = r.Steps().Apply(ctx, count(rec))
 		}
 		if !errors.Is(err, actor.ErrFenced) && !errors.Is(err, ErrLogChanged) {
 			return err

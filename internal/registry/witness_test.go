@@ -17,14 +17,14 @@ func TestARollbackForForgottenWritesIsInTheTimeline(t *testing.T) {
 		"awake":  ownership.Commit,
 		"asleep": ownership.CommitAndRelease,
 	} {
-		rec := first(r.Create(ctx, id, "box"))
-		rec = first(r.Apply(ctx, timeline.Activated(ownership.Activate(rec, ann), "template", time.Now())))
-		rec = first(r.Apply(ctx, deliver(rec, 1)))
+		rec := first(r.Actors().Create(ctx, id, "box"))
+		rec = first(r.Steps().Apply(ctx, timeline.Activated(ownership.Activate(rec, ann), "template", time.Now())))
+		rec = first(r.Steps().Apply(ctx, deliver(rec, 1)))
 		saved := ownership.Checkpoint{Head: actor.Head{Epoch: rec.Epoch, Root: rootAt(rec.UID, rec.Fence, 0)}, Seq: rec.Seq}
-		first(r.Apply(ctx, timeline.Committed(rec, save(rec, saved), time.Now())))
+		first(r.Steps().Apply(ctx, timeline.Committed(rec, save(rec, saved), time.Now())))
 
 		must(r.ReportLost(ctx, [][]byte{[]byte(recordKey(id))}))
-		rec = first(r.Get(ctx, id))
+		rec = first(r.Actors().Get(ctx, id))
 		if entries := timeline.Entries(rec); rec.Rollbacks != 1 || len(entries) != 1 || !entries[0].RolledBack {
 			t.Errorf("the actor that was %s has %d rollbacks, and the timeline %+v", id, rec.Rollbacks, entries)
 		}

@@ -144,7 +144,7 @@ func (ws Workspaces) Create(ctx context.Context, w *Workspace, accept func(actor
 		rec.Limits = limits
 		return ops, err
 	}
-	_, created, err := ws.r.create(ctx, w.ID, w.Template, actor.Labelling{}, with)
+	_, created, err := ws.r.Actors().create(ctx, w.ID, w.Template, actor.Labelling{}, with)
 	if err == nil && !created {
 		return actor.Errorf(actor.Conflict, "actor %q exists", w.ID)
 	}
@@ -155,7 +155,7 @@ func (ws Workspaces) Create(ctx context.Context, w *Workspace, accept func(actor
 func (ws Workspaces) Add(ctx context.Context, w Workspace, rec actor.Record) error {
 	if rec.Background != w.Background {
 		rec.Background = w.Background
-		if _, _, err := ws.r.Apply(ctx, ownership.Step{Record: rec}); err != nil {
+		if _, _, err := ws.r.Steps().Apply(ctx, ownership.Step{Record: rec}); err != nil {
 			return err
 		}
 	}
@@ -372,7 +372,7 @@ func (r *Registry) dropWorkspace(ctx context.Context, id actor.ID) (*pb.Compare,
 }
 
 // AwaitChange returns once same is false of an actor's record, or the actor is gone. It is a hint, and may return early.
-func (r *Registry) AwaitChange(ctx context.Context, id actor.ID, same func(actor.Record) bool) {
+func (as Actors) AwaitChange(ctx context.Context, id actor.ID, same func(actor.Record) bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stillSame := func(kv *mvccpb.KeyValue) bool {
@@ -381,11 +381,11 @@ func (r *Registry) AwaitChange(ctx context.Context, id actor.ID, same func(actor
 	}
 	key := span{from: recordKey(id)}
 	for {
-		l, err := r.list(ctx, key)
+		l, err := as.r.list(ctx, key)
 		if err != nil || len(l.kvs) == 0 || !stillSame(l.kvs[0]) {
 			return
 		}
-		r.follow(ctx, key, l, func(events []*mvccpb.Event) {
+		as.r.follow(ctx, key, l, func(events []*mvccpb.Event) {
 			if len(events) > 0 && !stillSame(events[len(events)-1].Kv) {
 				cancel()
 			}

@@ -61,7 +61,7 @@ func TestAPausedWorkspaceHasNoTimerAndADeletedOneLeavesNothing(t *testing.T) {
 		return nil
 	}))
 	equal(t, "timers while it is paused", len(due(t, r, noon.Add(time.Hour))), 0)
-	must(r.Delete(ctx, w.ID))
+	must(r.Actors().Delete(ctx, w.ID))
 	equal(t, "keys left", len(first(r.page(ctx, prefixed(labelPrefix), 100)))+len(first(r.page(ctx, prefixed(workspacePrefix), 100))), 0)
 	equal(t, "adding it late", actor.CodeOf(r.Workspaces().Add(ctx, w, actor.Record{})), actor.NotFound)
 }
@@ -173,7 +173,7 @@ func TestAGuestsTimerWaitsForTheEndOfItsWorkspacesPause(t *testing.T) {
 			check(err)
 			check(r.Timers().Cancel(ctx, rec, timeoutTimer))
 			set := actor.Timer{Name: "job", At: time.Now().Add(-time.Hour), Do: actor.DoCall, Seq: 1}
-			check(r.AddGuestTimers(ctx, rec, actor.TimerChange{Set: []actor.Timer{set}}))
+			check(r.HolderTimers().AddGuestTimers(ctx, rec, actor.TimerChange{Set: []actor.Timer{set}}))
 
 			d, timer := claim(t, r, time.Now())
 			equal(t, "suspended during the pause", must(r.Timers().SuspendIfPaused(ctx, d, timer)), true)

@@ -201,7 +201,7 @@ func TestAnActorThatCrashesAtEachWakeTakesNoWorker(t *testing.T) {
 	a, b := g.create("a"), g.create("b")
 	rec := g.record(a)
 	rec.Exits = actor.Exits{Count: 99, Unasked: 99, At: time.Now().UnixMilli(), Cause: "it is doomed"}
-	rec, _, err := g.registry.Apply(t.Context(), ownership.Step{Record: rec})
+	rec, _, err := g.registry.Steps().Apply(t.Context(), ownership.Step{Record: rec})
 	g.check(err)
 	req := call(a, "1", "/")
 	req.Wait = time.Second

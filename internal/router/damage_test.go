@@ -188,7 +188,7 @@ func TestDeletingAStuckActorFreesItsWorker(t *testing.T) {
 			g.want(g.do(0, call(a, "1", "/")), "1")
 			paused := g.start(0, pause(a))
 			<-waiting
-			rec, err := g.registry.Delete(t.Context(), a)
+			rec, err := g.registry.Actors().Delete(t.Context(), a)
 			g.check(err)
 			g.routers[0].Forget(t.Context(), rec)
 			g.want(g.do(0, call(b, "1", "/")), "1")

@@ -40,7 +40,7 @@ func TestAGuestThatAnswersBeforeEachExitUndoesNoAnswerAfterItsThird(t *testing.T
 		if exits == 3 { // The guest exits when the test says so. However slow that is, it must not have outlived its probation.
 			rec := g.record(a)
 			rec.Exits.Probation = time.Hour
-			_, _, err := g.registry.Apply(t.Context(), ownership.Step{Record: rec})
+			_, _, err := g.registry.Steps().Apply(t.Context(), ownership.Step{Record: rec})
 			g.check(err)
 		}
 		seen := kept

@@ -22,11 +22,11 @@ import (
 // fence ends an actor's incarnation in the registry, and tells neither its node nor any router.
 // That is what a node finds when it has been stopped for longer than its lease.
 func (g *rig) fence(id actor.ID) error {
-	rec, _, err := g.registry.Get(g.Context(), id)
+	rec, _, err := g.registry.Actors().Get(g.Context(), id)
 	if err != nil {
 		return err
 	}
-	_, _, err = g.registry.Apply(g.Context(), ownership.Abandon(rec))
+	_, _, err = g.registry.Steps().Apply(g.Context(), ownership.Abandon(rec))
 	return err
 }
 

@@ -13,7 +13,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
-// Forks is what a router needs for Fork. The methods of *registry.Registry that have these names say more.
+// Forks is what a router needs for Fork. The methods of registry.Forks that have these names say more.
 type Forks interface {
 	PlanFork(context.Context, actor.Record, actor.ForkTargets) (ownership.Step, error)
 	MissingForkTargets(ctx context.Context, source actor.UID, want actor.ForkTargets) (rest actor.ForkTargets, from actor.Origin, err error)

@@ -18,10 +18,10 @@ import (
 )
 
 // forks implements Forks for stand-in guests, whose checkpoints are one pack each.
-type forks struct{ *registry.Registry }
+type forks struct{ registry.Forks }
 
 func (f forks) PlanFork(ctx context.Context, rec actor.Record, want actor.ForkTargets) (ownership.Step, error) {
-	return f.Registry.PlanFork(ctx, rec, want, func(_ context.Context, root actor.Root) ([]actor.PackID, error) {
+	return f.Forks.PlanFork(ctx, rec, want, func(_ context.Context, root actor.Root) ([]actor.PackID, error) {
 		return []actor.PackID{root.Pack}, nil
 	})
 }

@@ -58,9 +58,9 @@ func TestAHoldOutlivesANodeThatDiesAsItWakesTheActor(t *testing.T) {
 	g, rec := releasedByADrain(t)
 	doomed := actor.Node{Holder: actor.Holder{Node: "doomed", Boot: 1}}
 	reg := g.etcd.Connect(t)
-	session, err := reg.Join(t.Context(), doomed, time.Hour)
+	session, err := reg.Nodes().Join(t.Context(), doomed, time.Hour)
 	g.check(err)
-	_, _, err = reg.Apply(t.Context(), ownership.Activate(rec, doomed.Holder))
+	_, _, err = reg.Steps().Apply(t.Context(), ownership.Activate(rec, doomed.Holder))
 	g.check(err)
 	g.check(session.Leave(t.Context()))
 

@@ -29,7 +29,7 @@ func TestALimitBelowDevShmIsRefusedOfASnapshotsActor(t *testing.T) {
 	g.want(g.do(0, call(source, "1", "/")), "1")
 	_, err := g.fork(0, source, "fork", func(r *Request) { r.ForkTargets.Snapshot = "snapshot" })
 	g.check(err)
-	_, _, err = g.registry.Create(t.Context(), "of-snapshot", "snapshot")
+	_, _, err = g.registry.Actors().Create(t.Context(), "of-snapshot", "snapshot")
 	g.check(err)
 
 	// Both start from the same checkpoint.

@@ -206,7 +206,7 @@ func TestADeletedActorLeavesEveryNodesRAM(t *testing.T) {
 	}
 	g.check(other.Prefetch(t.Context(), peer.Prefetch{Record: rec}))
 	<-done
-	rec, err := g.registry.Delete(t.Context(), "a")
+	rec, err := g.registry.Actors().Delete(t.Context(), "a")
 	g.check(err)
 	g.routers[0].Forget(t.Context(), rec)
 	g.await(func() bool {

@@ -94,14 +94,14 @@ func TestAHintTakesASleeperFromItsDeadNode(t *testing.T) {
 	g.want(g.do(0, pause("a")), "")
 	doomed := actor.Node{Holder: actor.Holder{Node: "doomed", Boot: 1}}
 	reg := g.etcd.Connect(t)
-	session, err := reg.Join(t.Context(), doomed, time.Hour)
+	session, err := reg.Nodes().Join(t.Context(), doomed, time.Hour)
 	g.check(err)
-	_, _, err = reg.Apply(t.Context(), ownership.Activate(g.record("a"), doomed.Holder))
+	_, _, err = reg.Steps().Apply(t.Context(), ownership.Activate(g.record("a"), doomed.Holder))
 	g.check(err)
 	g.check(session.Leave(t.Context()))
 
 	g.check(g.routers[1].Prefetch(g.Context(), "a"))
-	if rec, _, err := g.registry.Get(g.Context(), "a"); err != nil || rec.Held() || rec.Rollbacks != 0 {
+	if rec, _, err := g.registry.Actors().Get(g.Context(), "a"); err != nil || rec.Held() || rec.Rollbacks != 0 {
 		t.Errorf("after the hint, the record is %+v: %v", rec, err)
 	}
 }

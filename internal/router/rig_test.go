@@ -66,9 +66,10 @@ func newRig(t *testing.T, nodes, workers int, tweaks ...func(*node.Config)) *rig
 		self := actor.Node{Holder: actor.Holder{Node: fmt.Sprint("node-", i), Boot: uint64(i+1) << 40}, Addr: l.Addr().String()}
 		reg, m := etcd.Connect(t), metrics.New()
 		reg.Catalog().SetInterimWriter(g.putInterim)
-		session, err := reg.Join(t.Context(), self, lease)
+		session, err := reg.Nodes().Join(t.Context(), self, lease)
 		g.check(err)
-		cfg := node.Config{Self: self.Holder, Registry: reg, Runtime: g.runtime, PlanFork: forks{reg}.PlanFork, Workers: workers, Memory: 4 << 20,
+		cfg := node.Config{Self: self.Holder, Registry: reg.Serving(), Runtime: g.runtime, PlanFork: forks{reg.Forks()}.PlanFork,
+			Workers: workers, Memory: 4 << 20,
 			CheckpointEvery: time.Hour, Passed: func(string) {}, Metrics: m, Log: log}
 		for _, tweak := range tweaks {
 			tweak(&cfg)
@@ -87,7 +88,7 @@ func newRig(t *testing.T, nodes, workers int, tweaks ...func(*node.Config)) *rig
 			}
 		})
 		all = append(all, self)
-		g.routers = append(g.routers, New(Config{Self: self.Holder, Registry: reg, Forks: forks{reg}, Holdings: holdings,
+		g.routers = append(g.routers, New(Config{Self: self.Holder, Registry: reg.Serving(), Forks: forks{reg.Forks()}, Holdings: holdings,
 			Recovering: session.Recovering, Lease: lease, Metrics: m, Log: log,
 			Machines: func(actor.UID) []string { return nil },
 			Reach: func(to actor.Node) peer.Node {
@@ -107,9 +108,9 @@ func newRig(t *testing.T, nodes, workers int, tweaks ...func(*node.Config)) *rig
 	for _, r := range g.routers {
 		r.SetNodes(all)
 	}
-	uid, err := g.registry.BeginTemplate(t.Context(), "t", all[0].Holder)
+	uid, err := g.registry.Templates().Begin(t.Context(), "t", all[0].Holder)
 	g.check(err)
-	g.check(g.registry.CommitTemplate(t.Context(), actor.Template{Name: "t", UID: uid, Spec: actor.Spec{MaxBusy: time.Hour}}, nil))
+	g.check(g.registry.Templates().Commit(t.Context(), actor.Template{Name: "t", UID: uid, Spec: actor.Spec{MaxBusy: time.Hour}}, nil))
 	return g
 }
 
@@ -167,7 +168,7 @@ func (f flood) Read(p []byte) (int, error) {
 }
 
 func (g *rig) create(id actor.ID) actor.ID {
-	_, _, err := g.registry.Create(g.Context(), id, "t")
+	_, _, err := g.registry.Actors().Create(g.Context(), id, "t")
 	g.check(err)
 	return id
 }

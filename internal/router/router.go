@@ -49,7 +49,7 @@ const (
 	asksAtOnce = 64
 )
 
-// Registry is the part of *registry.Registry that a router needs.
+// Registry is the part of registry.Serving that a router needs.
 type Registry interface {
 	Get(ctx context.Context, id actor.ID) (rec actor.Record, alive bool, err error)
 	Apply(ctx context.Context, s ownership.Step) (actor.Record, []actor.Entry, error)

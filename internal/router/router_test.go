@@ -230,7 +230,7 @@ func TestAnOldRouteDoesNotDenyANewActor(t *testing.T) {
 	a := g.create("a")
 	g.want(g.do(0, call(a, "1", "/")), "1")
 	g.want(g.do(0, call(a, "2", "/")), "1 2") // the router now remembers the holder
-	old, err := g.registry.Delete(t.Context(), a)
+	old, err := g.registry.Actors().Delete(t.Context(), a)
 	g.check(err)
 	g.create(a)
 	g.meddle.Store(new(func(ctx context.Context, n peer.Node, a *peer.Attempt, emit func(peer.Event) error) error {

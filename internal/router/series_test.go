@@ -25,7 +25,7 @@ func (g *rig) late(req *Request, meanwhile func()) result {
 	g.meddle.Store(&meddle)
 	done := g.start(0, req)
 	<-arrived
-	g.check(g.registry.EndSeries(g.Context(), req.Series))
+	g.check(g.registry.Series().End(g.Context(), req.Series))
 	meanwhile()
 	close(goOn)
 	return <-done
@@ -139,14 +139,14 @@ func TestAForkOrSnapshotOfAnEndedSeriesMakesNothing(t *testing.T) {
 			inSeries := func(r *Request) { r.Series = series }
 			_, err := g.fork(0, a, "in-time", inSeries)
 			g.check(err)
-			g.check(g.registry.EndSeries(t.Context(), series))
+			g.check(g.registry.Series().End(t.Context(), series))
 
 			_, err = g.fork(0, a, "late", inSeries)
 			g.wantError(result{err: err}, actor.Unconfirmed)
 			g.wantNone("late")
 			_, err = g.fork(0, a, "", inSeries, func(r *Request) { r.ForkTargets = actor.ForkTargets{Snapshot: "late"} })
 			g.wantError(result{err: err}, actor.Unconfirmed)
-			_, err = g.registry.Template(t.Context(), "late")
+			_, err = g.registry.Templates().Get(t.Context(), "late")
 			g.wantError(result{err: err}, actor.NotFound)
 			g.want(g.do(0, call(a, "2", "/")), "1 2", peer.HeaderRollbacks, "0")
 		})

@@ -241,7 +241,7 @@ func TestNoLimitChangesInASeriesThatHasEnded(t *testing.T) {
 	asleep, awake := g.create("asleep"), g.create("awake")
 	g.want(g.do(0, resume(awake, "node-1")), "")
 	ended := actor.Series{Caller: "token", Name: actor.FirstSeries}
-	g.check(g.registry.EndSeries(t.Context(), ended))
+	g.check(g.registry.Series().End(t.Context(), ended))
 	for _, id := range []actor.ID{asleep, awake} {
 		limit := &Request{ID: id, Kind: peer.Limit, Wait: time.Minute}
 		limit.Limits = actor.LimitChange{To: actor.Limits{Memory: 1 << 30}}

@@ -43,11 +43,11 @@ func steps(r *registry.Registry, writers, bytes int, d time.Duration) string {
 	took := make([][]time.Duration, writers)
 	for i := range writers {
 		all.Go(func() {
-			rec, _, err := r.Get(ctx, actor.ID(fmt.Sprint("agent-", 1_500_000+i*1009)))
+			rec, _, err := r.Actors().Get(ctx, actor.ID(fmt.Sprint("agent-", 1_500_000+i*1009)))
 			rec.Timeline = must(strings.Repeat("x", bytes), err)
 			for end := time.Now().Add(d); time.Now().Before(end); {
 				began := time.Now()
-				rec, _, err = r.Apply(ctx, ownership.Step{Record: rec})
+				rec, _, err = r.Steps().Apply(ctx, ownership.Step{Record: rec})
 				took[i] = append(took[i], must(time.Since(began), err))
 			}
 		})
@@ -69,7 +69,7 @@ func main() {
 			for range 3 {
 				time.Sleep(500 * time.Millisecond)
 				began := time.Now()
-				count, _, err := r.Count(ctx, most)
+				count, _, err := r.Actors().Count(ctx, most)
 				n, took = count, append(took, must(time.Since(began), err))
 			}
 			fmt.Printf("count of at most %d gave %d: %s; steps: %s\n", most, n, spread(took), <-done)

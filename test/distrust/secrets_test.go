@@ -97,7 +97,7 @@ func (s secrets) addHiddenKeys(a *actor, keys *trust.Keys, limited string) {
 	}
 	s.addKey("the key that signs tokens", signing)
 
-	rec, _, err := r.Get(t.Context(), torpor.ID(a.id))
+	rec, _, err := r.Actors().Get(t.Context(), torpor.ID(a.id))
 	rig.Check(t, err)
 	dataKey := datakeytest.Of(t, a.cluster.Running)
 	s.addKey("the data key", dataKey[:])

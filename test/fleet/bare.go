@@ -69,7 +69,7 @@ func (f *fleet) joinBare(ctx context.Context) error {
 				Nodes:    func() []string { return names },
 				Log:      newLog(name),
 			})
-			n.session, err = n.Join(ctx, actor.Node{Holder: n.self}, leaseTime)
+			n.session, err = n.Nodes().Join(ctx, actor.Node{Holder: n.self}, leaseTime)
 			return err
 		})
 	}
@@ -101,18 +101,18 @@ func (f *fleet) loadBare(ctx context.Context, t *tally, rate int, length time.Du
 
 // wake takes the steps of a wake and a sleep, and returns when the answer could have left.
 func (n bareNode) wake(ctx context.Context, id actor.ID) (answered time.Time, err error) {
-	rec, _, err := n.Get(ctx, id)
+	rec, _, err := n.Actors().Get(ctx, id)
 	if err == nil && rec.Held() {
 		err = actor.ErrFenced
 	}
 	if err == nil {
-		rec, _, err = n.Apply(ctx, ownership.Activate(rec, n.self))
+		rec, _, err = n.Steps().Apply(ctx, ownership.Activate(rec, n.self))
 	}
 	if err == nil {
-		rec, _, err = n.Apply(ctx, ownership.Deliver(rec, actor.Entry{Seq: rec.Seq + 1, Epoch: rec.Epoch}))
+		rec, _, err = n.Steps().Apply(ctx, ownership.Deliver(rec, actor.Entry{Seq: rec.Seq + 1, Epoch: rec.Epoch}))
 	}
 	if err == nil {
-		err = n.Confirm(ctx, rec)
+		err = n.Steps().Confirm(ctx, rec)
 	}
 	answered = time.Now()
 	if err == nil {
@@ -122,7 +122,7 @@ func (n bareNode) wake(ctx context.Context, id actor.ID) (answered time.Time, er
 			// No such pack exists. It gives the collector the work that a real checkpoint would.
 			Dropped: []actor.PackID{{Owner: rec.UID, N: math.MaxUint32}},
 		}
-		_, _, err = n.Apply(ctx, ownership.CommitAndRelease(rec, saved))
+		_, _, err = n.Steps().Apply(ctx, ownership.CommitAndRelease(rec, saved))
 	}
 	return answered, err
 }

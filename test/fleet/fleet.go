@@ -134,11 +134,11 @@ func raiseLoopback() error {
 
 // createTemplate makes the template, which has no files.
 func (f *fleet) createTemplate(ctx context.Context) error {
-	uid, err := f.registry.BeginTemplate(ctx, template, actor.Holder{})
+	uid, err := f.registry.Templates().Begin(ctx, template, actor.Holder{})
 	if err != nil {
 		return err
 	}
-	return f.registry.CommitTemplate(ctx, actor.Template{Name: template, UID: uid, Spec: actor.Spec{MaxBusy: time.Hour}}, nil)
+	return f.registry.Templates().Commit(ctx, actor.Template{Name: template, UID: uid, Spec: actor.Spec{MaxBusy: time.Hour}}, nil)
 }
 
 func (f *fleet) startMember(i int) error {

@@ -65,7 +65,7 @@ func (f *fleet) foundOnServers(ctx context.Context, reg *registry.Registry, keys
 				return err
 			}
 		}
-		if err := reg.PutStore(ctx, server.StoreServer); err != nil {
+		if err := reg.Stores().Put(ctx, server.StoreServer); err != nil {
 			return err
 		}
 	}

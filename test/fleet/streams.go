@@ -120,20 +120,20 @@ func (s *streams) readEvents(body io.Reader) error {
 // openBareStream is openStream for a bare node. It makes only the calls that a node would make to confirm the events.
 func (f *fleet) openBareStream(ctx context.Context, id string, i int, every time.Duration) (read func() error, _ error) {
 	node := f.bare[i%bareNodes]
-	rec, _, err := node.Get(ctx, actor.ID(id))
+	rec, _, err := node.Actors().Get(ctx, actor.ID(id))
 	if err != nil {
 		return nil, err
 	}
-	if rec, _, err = node.Apply(ctx, ownership.Activate(rec, node.self)); err != nil {
+	if rec, _, err = node.Steps().Apply(ctx, ownership.Activate(rec, node.self)); err != nil {
 		return nil, err
 	}
 	s := f.streams
 	return func() error {
 		next := time.Now() // next is when the first event that has not been confirmed is made.
 		for wait.Sleep(ctx, time.Until(next)) == nil {
-			<-node.NextRound()
+			<-node.Steps().NextRound()
 			asked := time.Now()
-			if err := node.Confirm(ctx, rec); err != nil {
+			if err := node.Steps().Confirm(ctx, rec); err != nil {
 				return err
 			}
 			for ; next.Before(asked); next = next.Add(every) {

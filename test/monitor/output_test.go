@@ -107,10 +107,10 @@ func TestOutputLastsAsLongAsItsActor(t *testing.T) {
 	shows(t, fork, "in a fork that has slept", "mine\n")
 
 	reg := shared.registry(t)
-	rec, _, err := reg.Get(t.Context(), actor.ID(id))
+	rec, _, err := reg.Actors().Get(t.Context(), actor.ID(id))
 	rig.Check(t, err)
 	rig.Check(t, c.DeleteActor(t.Context(), id))
-	if words, err := reg.CrashOutput(t.Context(), rec); words != nil || err != nil {
+	if words, err := reg.Actors().CrashOutput(t.Context(), rec); words != nil || err != nil {
 		t.Errorf("%d bytes of its last words outlived it (%v)", len(words), err)
 	}
 	send(t, 404, c, "GET /v1/actors/"+id+"/logs")

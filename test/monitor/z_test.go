@@ -13,7 +13,7 @@ func TestMetricsCountALostLease(t *testing.T) {
 	send(t, 200, c, ask(id, ""))
 	reg := shared.registry(t)
 	raises(t, func() {
-		_, err := reg.ExpireLeases(t.Context())
+		_, err := reg.Nodes().ExpireLeases(t.Context())
 		rig.Check(t, err)
 		c.Call(t.Context(), id, "POST", "", nil, nil) // This makes a node find out before its next heartbeat.
 	}, "lease_lapses_total")

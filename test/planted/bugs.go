@@ -522,7 +522,7 @@ var stepBugs = []bug{
 		step:   "collector: a pack that a fork has pinned lives",
 		test:   "TestForksKeepExactlyWhatTheyNeed",
 		in:     "unneeded",
-		sound:  `lent, err = c.Registry.Unpinned(ctx, g.Owner, lent)`,
+		sound:  `lent, err = c.Registry.Garbage().Unpinned(ctx, g.Owner, lent)`,
 		broken: ``,
 	},
 	{
@@ -1332,9 +1332,9 @@ var stepBugs = []bug{
 		step:  "confirm: never by a clock, or by an earlier answer",
 		test:  "TestARoundSeesEachActorThatWasFencedSinceTheLast",
 		in:    "Confirm",
-		sound: `resp, err := r.read(ctx, get(recordKey(rec.ID)), get(nodeKey(rec.Holder)))`,
-		broken: `if r.pool.silence(r.pool.members()[0]) < time.Second { return nil }
-			resp, err := r.read(ctx, get(recordKey(rec.ID)), get(nodeKey(rec.Holder)))`,
+		sound: `resp, err := st.r.read(ctx, get(recordKey(rec.ID)), get(nodeKey(rec.Holder)))`,
+		broken: `if st.r.pool.silence(st.r.pool.members()[0]) < time.Second { return nil }
+			resp, err := st.r.read(ctx, get(recordKey(rec.ID)), get(nodeKey(rec.Holder)))`,
 	},
 	{
 		promise: 3, name: "confirm-joins-a-read-in-flight",

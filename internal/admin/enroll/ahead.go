@@ -33,8 +33,8 @@ func reportIfAhead(ctx context.Context, s actor.StoreServer, join []string, keys
 	for o := range objects {
 		skipped := slices.ContainsFunc(gaps, func(gap registry.Gap) bool { return gap.After < o.Number && o.Number < gap.Before })
 		if skipped && slices.Contains(changeKinds, o.Kind) {
-			return reg.SetAhead(ctx, s, true)
+			return reg.Stores().SetAhead(ctx, s, true)
 		}
 	}
-	return reg.SetAhead(ctx, s, false)
+	return reg.Stores().SetAhead(ctx, s, false)
 }

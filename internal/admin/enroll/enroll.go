@@ -88,7 +88,7 @@ func putEntry(ctx context.Context, reg *registry.Registry, s actor.StoreServer, 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	first := make(chan []actor.StoreServer, 1)
-	err := reg.WatchStores(ctx, func(servers []actor.StoreServer) {
+	err := reg.Stores().Watch(ctx, func(servers []actor.StoreServer) {
 		select {
 		case first <- servers:
 		default:
@@ -127,15 +127,15 @@ func putEntry(ctx context.Context, reg *registry.Registry, s actor.StoreServer, 
 		}
 		if s.Name < other.Name {
 			s.Filling = rand.Text()
-		} else if err := reg.MarkFilling(ctx, other.Name); err != nil {
+		} else if err := reg.Stores().MarkFilling(ctx, other.Name); err != nil {
 			return err
 		}
 		break
 	}
 	if at >= 0 {
-		return reg.UpdateStore(ctx, s)
+		return reg.Stores().Update(ctx, s)
 	}
-	return reg.PutStore(ctx, s)
+	return reg.Stores().Put(ctx, s)
 }
 
 // answerTimeout is how long a listed server gets to show that it still runs. It is a judgement.

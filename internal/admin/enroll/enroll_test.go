@@ -25,7 +25,7 @@ func TestAnEmptyServerAtAListedAddressLeavesAMarkThatNodesSee(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	servers, err := member.Connect(t).Stores(t.Context())
+	servers, err := member.Connect(t).Stores().List(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -48,11 +48,11 @@ func TestAnEmptyServerTakesTheNameOfNoneThatRuns(t *testing.T) {
 	defer inner.Close()
 	reg := registrytest.Server{Member: inner, Keys: cluster.Keys}.Connect(t)
 	first := cluster.Servers[0]
-	storetest.Must(t, reg.PutStore(t.Context(), first.StoreServer))
+	storetest.Must(t, reg.Stores().Put(t.Context(), first.StoreServer))
 	second, dir := actor.StoreServer{Name: first.Name, Addr: "second:1"}, t.TempDir()
 	enrol := func() (listedAt string, refusal error) {
 		refusal = Store(t.Context(), second, dir, true, []string{inner.Addr()}, cluster.Keys, slog.New(slog.DiscardHandler))
-		servers, err := reg.Stores(t.Context())
+		servers, err := reg.Stores().List(t.Context())
 		storetest.Must(t, err)
 		return servers[0].Addr, refusal
 	}
@@ -82,8 +82,8 @@ func TestAnEnrolmentUndoesNoChangeOfARetirement(t *testing.T) {
 		enrolled := make(chan error)
 		go func() { enrolled <- enrol(port) }()
 		time.Sleep(time.Duration(port) * 100 * time.Microsecond)
-		err := errors.Join(reg.MarkRetiring(t.Context(), "s", retiring, 0), <-enrolled)
-		servers, listErr := reg.Stores(t.Context())
+		err := errors.Join(reg.Stores().MarkRetiring(t.Context(), "s", retiring, 0), <-enrolled)
+		servers, listErr := reg.Stores().List(t.Context())
 		if err != nil || listErr != nil || servers[0].Retiring != retiring {
 			t.Fatalf("the mark was set to %v, and the servers are %+v: %v, %v", retiring, servers, err, listErr)
 		}
@@ -99,7 +99,7 @@ func TestOnlyAServerThatTheJoinFileNamesIsAddedToTheCluster(t *testing.T) {
 		return Store(t.Context(), s, t.TempDir(), named, []string{member.Addr()}, member.Keys, slog.New(slog.DiscardHandler))
 	}
 	refusal := enrol(false)
-	if listed, err := reg.Stores(t.Context()); refusal == nil || err != nil || len(listed) > 0 {
+	if listed, err := reg.Stores().List(t.Context()); refusal == nil || err != nil || len(listed) > 0 {
 		t.Fatalf("the enrolment gave %v, and the registry lists %v: %v", refusal, listed, err)
 	}
 	storetest.Must(t, enrol(true))

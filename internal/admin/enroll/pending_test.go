@@ -47,7 +47,7 @@ func TestAServerEnrolsAgainIfTheRegistryIsLostBeforeAnyNodeHasStarted(t *testing
 	member.Restart(t, func(dir string) { Must(t, os.RemoveAll(dir)) })
 	reg := member.Connect(t)
 	Eventually(t, func() error {
-		if servers, err := reg.Stores(t.Context()); len(servers) == 0 {
+		if servers, err := reg.Stores().List(t.Context()); len(servers) == 0 {
 			return errors.Join(errors.New("no server is listed"), err)
 		}
 		return nil
@@ -59,12 +59,12 @@ func TestARetirementEndsAPendingEnrolment(t *testing.T) {
 	member := registrytest.Start(t)
 	dir := enrolAndAnnounce(t, member)
 	reg := member.Connect(t)
-	Must(t, reg.MarkRetiring(t.Context(), "s1", true, 0))
-	listed, err := reg.Stores(t.Context())
+	Must(t, reg.Stores().MarkRetiring(t.Context(), "s1", true, 0))
+	listed, err := reg.Stores().List(t.Context())
 	Must(t, err)
-	Must(t, reg.RemoveStore(t.Context(), listed[0]))
+	Must(t, reg.Stores().Remove(t.Context(), listed[0]))
 	awaitSettled(t, dir)
-	if servers, err := reg.Stores(t.Context()); len(servers) > 0 || err != nil {
+	if servers, err := reg.Stores().List(t.Context()); len(servers) > 0 || err != nil {
 		t.Errorf("the servers are %v, %v", servers, err)
 	}
 }

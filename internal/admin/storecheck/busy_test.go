@@ -43,7 +43,7 @@ func newBusyStore(t *testing.T, everyBytes int) *busyStore {
 	engine := must(checkpoint.NewEngine(cfg))
 	t.Cleanup(func() { engine.Close() })
 	ann := actor.Holder{Node: "ann", Boot: 1}
-	must(s.reg.Join(ctx, actor.Node{Holder: ann}, 10*time.Minute))
+	must(s.reg.Nodes().Join(ctx, actor.Node{Holder: ann}, 10*time.Minute))
 	save := func(owner actor.UID, from actor.Root, fence actor.Fence, off int64, size int) checkpoint.Saved {
 		im := must(engine.Open(ctx, owner, from))
 		defer im.Close()
@@ -55,14 +55,14 @@ func newBusyStore(t *testing.T, everyBytes int) *busyStore {
 		}
 		return must(im.Cut().Save(ctx, fence))
 	}
-	s.template = must(s.reg.BeginTemplate(ctx, "box", ann))
+	s.template = must(s.reg.Templates().Begin(ctx, "box", ann))
 	box := actor.Template{Name: "box", UID: s.template, Root: save(s.template, actor.Root{}, 1, 0, 16<<20).Root}
-	must(0, s.reg.CommitTemplate(ctx, box, nil))
+	must(0, s.reg.Templates().Commit(ctx, box, nil))
 	write := func(off int64, size int) {
-		rec := first(s.reg.Apply(ctx, ownership.Activate(first(s.reg.Create(ctx, "busy", "box")), ann)))
+		rec := first(s.reg.Steps().Apply(ctx, ownership.Activate(first(s.reg.Actors().Create(ctx, "busy", "box")), ann)))
 		saved := save(rec.UID, cmp.Or(rec.Head.Root, box.Root), rec.Fence, off, size)
 		head := actor.Head{Epoch: rec.Epoch, Root: saved.Root}
-		first(s.reg.Apply(ctx, ownership.CommitAndRelease(rec, ownership.Checkpoint{Head: head})))
+		first(s.reg.Steps().Apply(ctx, ownership.CommitAndRelease(rec, ownership.Checkpoint{Head: head})))
 		for _, dropped := range saved.Dropped {
 			must(s.Delete(ctx, dropped))
 		}

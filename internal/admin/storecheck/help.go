@@ -44,7 +44,7 @@ func (h Helper) Run(ctx context.Context) {
 			case <-ctx.Done():
 			}
 		}
-		for h.Registry.WatchChecks(ctx, pass) != nil && wait.Sleep(ctx, helpEvery) == nil {
+		for h.Registry.StoreChecks().Watch(ctx, pass) != nil && wait.Sleep(ctx, helpEvery) == nil {
 		}
 	})
 	var turn sync.Mutex
@@ -94,7 +94,7 @@ func (h Helper) keepHelping(ctx context.Context, check registry.SharedCheck, tur
 func (h Helper) doPart(ctx context.Context, check registry.SharedCheck, number int, turn *sync.Mutex) error {
 	turn.Lock()
 	defer turn.Unlock()
-	if done, err := h.Registry.IsPartChecked(ctx, check, number); done || err != nil {
+	if done, err := h.Registry.StoreChecks().IsPartChecked(ctx, check, number); done || err != nil {
 		return err
 	}
 	ctx, giveUp := context.WithCancelCause(ctx)
@@ -111,7 +111,7 @@ func (h Helper) doPart(ctx context.Context, check registry.SharedCheck, number i
 	if err != nil {
 		return err
 	}
-	return h.Registry.PutCheckedPart(ctx, check, number, part)
+	return h.Registry.StoreChecks().PutCheckedPart(ctx, check, number, part)
 }
 
 // endIfUnwanted ends a check that is stale, or is the proof of a retirement that is over.
@@ -119,7 +119,7 @@ func (h Helper) endIfUnwanted(ctx context.Context, check registry.SharedCheck) e
 	if ended, err := endIfStale(ctx, h.Registry, check); ended || err != nil || len(check.Leaving) == 0 {
 		return err
 	}
-	servers, err := h.Registry.Stores(ctx)
+	servers, err := h.Registry.Stores().List(ctx)
 	if err != nil {
 		return err
 	}
@@ -128,7 +128,7 @@ func (h Helper) endIfUnwanted(ctx context.Context, check registry.SharedCheck) e
 			return s.Name == leaving.Name && s.Retirement == leaving.Retirement && s.Relieved == leaving.Relieved
 		}
 		if !slices.ContainsFunc(servers, isStill) {
-			return h.Registry.EndCheck(ctx, check.Name)
+			return h.Registry.StoreChecks().End(ctx, check.Name)
 		}
 	}
 	return nil
@@ -136,7 +136,7 @@ func (h Helper) endIfUnwanted(ctx context.Context, check registry.SharedCheck) e
 
 // learnTemplateOf checks an actor's template, unless that has been done. So a helper reads only the templates that its actors use.
 func (c *checker) learnTemplateOf(ctx context.Context, rec actor.Record) error {
-	t, err := c.registry.TemplateOf(ctx, rec)
+	t, err := c.registry.Templates().Of(ctx, rec)
 	if actor.CodeOf(err) == actor.NotFound {
 		return nil
 	}

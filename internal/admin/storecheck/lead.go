@@ -119,7 +119,7 @@ func (l Leader) Run(ctx context.Context) (Summary, error) {
 			if part, err = c.recheckPart(ctx, check, number, part, summary.Add); err != nil {
 				return summary, err
 			}
-			if err := l.Registry.PutCheckedPart(ctx, check, number, part); err != nil {
+			if err := l.Registry.StoreChecks().PutCheckedPart(ctx, check, number, part); err != nil {
 				return summary, err
 			}
 		}
@@ -130,7 +130,7 @@ func (l Leader) Run(ctx context.Context) (Summary, error) {
 	if len(check.Leaving) > 0 && len(summary.Problems) > 0 {
 		return summary, nil
 	}
-	return summary, l.Registry.EndCheck(ctx, check.Name)
+	return summary, l.Registry.StoreChecks().End(ctx, check.Name)
 }
 
 // open returns the check that is under way, or a new one. A check of one part is not put in the registry.
@@ -138,7 +138,7 @@ func (l Leader) open(ctx context.Context) (registry.SharedCheck, error) {
 	check := l.Check
 	check.Name = NameOf(check)
 	check.Began = time.Now()
-	begun, err := l.Registry.Check(ctx, check.Name)
+	begun, err := l.Registry.StoreChecks().Get(ctx, check.Name)
 	if err != nil {
 		return check, err
 	}
@@ -155,7 +155,7 @@ func (l Leader) open(ctx context.Context) (registry.SharedCheck, error) {
 	if check.Ends, err = l.cut(ctx); err != nil || len(check.Ends) == 0 {
 		return check, err
 	}
-	return l.Registry.BeginCheck(ctx, check)
+	return l.Registry.StoreChecks().Begin(ctx, check)
 }
 
 // endIfStale ends a check that has made no progress for keptFor, and reports whether it did.
@@ -163,7 +163,7 @@ func endIfStale(ctx context.Context, reg *registry.Registry, check registry.Shar
 	if time.Since(check.Began) < keptFor {
 		return false, nil
 	}
-	parts, err := reg.CheckedParts(ctx, check)
+	parts, err := reg.StoreChecks().CheckedParts(ctx, check)
 	if err != nil {
 		return false, err
 	}
@@ -172,7 +172,7 @@ func endIfStale(ctx context.Context, reg *registry.Registry, check registry.Shar
 			return false, nil
 		}
 	}
-	return true, reg.EndCheck(ctx, check.Name)
+	return true, reg.StoreChecks().End(ctx, check.Name)
 }
 
 // cut returns the ends of parts that have about as many actors each.
@@ -205,7 +205,7 @@ func (l Leader) finishParts(ctx context.Context, c *checker, check registry.Shar
 		l.Tell(fmt.Sprintf("%d%% of the actors are checked", 100*len(parts)/total))
 	}
 	look := func(ctx context.Context) {
-		if done, err := l.Registry.CheckedParts(ctx, check); err == nil {
+		if done, err := l.Registry.StoreChecks().CheckedParts(ctx, check); err == nil {
 			note(done)
 		}
 	}
@@ -232,7 +232,7 @@ func (l Leader) finishParts(ctx context.Context, c *checker, check registry.Shar
 		}
 		part, err := c.checkPart(ctx, check, number, func(Finding) {})
 		if err == nil {
-			err = l.Registry.PutCheckedPart(ctx, check, number, part)
+			err = l.Registry.StoreChecks().PutCheckedPart(ctx, check, number, part)
 		}
 		if err != nil {
 			return nil, err
@@ -270,7 +270,7 @@ func (c *checker) recheckPart(
 	suspects := part.Suspects
 	part.Suspects = nil
 	for _, id := range suspects {
-		rec, _, err := c.registry.Get(ctx, id)
+		rec, _, err := c.registry.Actors().Get(ctx, id)
 		if actor.CodeOf(err) == actor.NotFound {
 			continue
 		}

@@ -78,7 +78,7 @@ func (c *checker) checkAll(ctx context.Context, report func(Finding)) error {
 }
 
 func (c *checker) checkTemplates(ctx context.Context, report func(Finding)) error {
-	templates, err := c.registry.Templates(ctx)
+	templates, err := c.registry.Templates().List(ctx)
 	if err != nil {
 		return err
 	}
@@ -86,7 +86,7 @@ func (c *checker) checkTemplates(ctx context.Context, report func(Finding)) erro
 		done := newProgress()
 		f, _ := c.check(ctx, Finding{Kind: "template", Name: t.Name}, t.Root, done)
 		if f.Problem != "" {
-			now, err := c.registry.Owner(ctx, t.UID)
+			now, err := c.registry.Garbage().Owner(ctx, t.UID)
 			if err != nil {
 				return err
 			}
@@ -135,7 +135,7 @@ func (c *checker) checkActors(ctx context.Context, after, last actor.ID, report 
 // eachActor calls fn for each actor whose id follows after, up to last. If last is empty, it goes on to the end.
 func eachActor(ctx context.Context, reg *registry.Registry, after, last actor.ID, fn func(actor.Record)) error {
 	for {
-		recs, more, err := reg.List(ctx, after, 1000)
+		recs, more, err := reg.Actors().List(ctx, after, 1000)
 		for _, rec := range recs {
 			if last != "" && rec.ID > last {
 				return nil
@@ -158,7 +158,7 @@ func (c *checker) checkActor(ctx context.Context, rec actor.Record) (f Finding, 
 		f = Finding{Kind: "actor", Name: string(rec.ID), Checkpoint: rec.Head.Epoch, Build: rec.Head.Build}
 		root := rec.Head.Root
 		if root.IsZero() {
-			t, err := c.registry.TemplateOf(ctx, rec)
+			t, err := c.registry.Templates().Of(ctx, rec)
 			if actor.CodeOf(err) == actor.NotFound {
 				return f, false, nil
 			}
@@ -177,7 +177,7 @@ func (c *checker) checkActor(ctx context.Context, rec actor.Record) (f Finding, 
 		if f, short = c.check(ctx, f, root, done); f.Problem == "" {
 			return f, true, nil
 		}
-		now, err := c.registry.Owner(ctx, rec.UID)
+		now, err := c.registry.Garbage().Owner(ctx, rec.UID)
 		if err != nil || now.Actor == nil || now.Actor.Head.Root == rec.Head.Root {
 			return f, now.Actor != nil, err
 		}

@@ -46,7 +46,7 @@ func TestTheAuditNamesJustTheDamaged(t *testing.T) {
 	st := must(store.Open(ctx, t.TempDir()))
 	engine := must(checkpoint.NewEngine(checkpoint.Config{Store: st, Key: testKey, Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler)}))
 	defer engine.Close()
-	must(reg.Join(ctx, actor.Node{Holder: ann}, time.Minute))
+	must(reg.Nodes().Join(ctx, actor.Node{Holder: ann}, time.Minute))
 	save := func(owner actor.UID, from actor.Root, fence actor.Fence, off int64) checkpoint.Saved {
 		im := must(engine.Open(ctx, owner, from))
 		data := make([]byte, 5<<20)
@@ -55,20 +55,20 @@ func TestTheAuditNamesJustTheDamaged(t *testing.T) {
 		must(0, im.Disk.WriteAt(data, off))
 		return must(im.Cut().Save(ctx, fence))
 	}
-	box := actor.Template{Name: "box", UID: must(reg.BeginTemplate(ctx, "box", ann))}
+	box := actor.Template{Name: "box", UID: must(reg.Templates().Begin(ctx, "box", ann))}
 	box.Root = save(box.UID, actor.Root{}, 1, 0).Root
-	must(0, reg.CommitTemplate(ctx, box, nil))
+	must(0, reg.Templates().Commit(ctx, box, nil))
 	// run gives an actor a new head, and collects the old one.
 	run := func(id actor.ID) actor.UID {
-		rec := first(reg.Apply(ctx, ownership.Activate(first(reg.Create(ctx, id, "box")), ann)))
+		rec := first(reg.Steps().Apply(ctx, ownership.Activate(first(reg.Actors().Create(ctx, id, "box")), ann)))
 		saved := save(rec.UID, cmp.Or(rec.Head.Root, box.Root), rec.Fence, 64<<20)
-		first(reg.Apply(ctx, ownership.CommitAndRelease(rec, ownership.Checkpoint{Head: actor.Head{Epoch: rec.Epoch, Root: saved.Root}})))
+		first(reg.Steps().Apply(ctx, ownership.CommitAndRelease(rec, ownership.Checkpoint{Head: actor.Head{Epoch: rec.Epoch, Root: saved.Root}})))
 		for _, dropped := range saved.Dropped {
 			must(st.Delete(ctx, dropped))
 		}
 		return rec.UID
 	}
-	first(reg.Create(ctx, "new", "box"))
+	first(reg.Actors().Create(ctx, "new", "box"))
 	run("sound")
 	rotten := run("rotten")
 	moving := run("moving")
@@ -92,7 +92,7 @@ func TestTheAuditNamesJustTheDamaged(t *testing.T) {
 	meddle := map[actor.UID]func(){
 		moving: sync.OnceFunc(func() { run("moving") }),
 		deleted: sync.OnceFunc(func() {
-			must(st.Delete(ctx, must(reg.Delete(ctx, "deleted")).Head.Root.Pack))
+			must(st.Delete(ctx, must(reg.Actors().Delete(ctx, "deleted")).Head.Root.Pack))
 		}),
 	}
 	expect(hooked{st, func(id actor.PackID) {

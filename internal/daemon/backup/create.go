@@ -77,7 +77,7 @@ func Create(ctx context.Context, from Source, to store.Scanner, o Options, p *Pr
 		return s, err
 	}
 
-	guard, err := from.Registry.GuardBackup(ctx)
+	guard, err := from.Registry.Garbage().GuardBackup(ctx)
 	if err != nil {
 		return s, err
 	}
@@ -202,7 +202,7 @@ func (c *copier) copyAheadOfCollector(ctx context.Context, reg *registry.Registr
 	var urgent []registry.Named
 	for after, more := "", true; more && err == nil; {
 		var notes []registry.Note
-		notes, more, err = reg.Notes(ctx, 0, 1, after, notesPerPage)
+		notes, more, err = reg.Garbage().Notes(ctx, 0, 1, after, notesPerPage)
 		for _, note := range notes {
 			after = note.Key
 			if n := waiting[note.Owner]; n != nil {

@@ -36,7 +36,7 @@ func saveHeld(ctx context.Context, from Source) (unsaved []string, _ error) {
 	defer dialer.Close()
 	through := router.New(router.Config{
 		Self:       actor.Holder{Node: "backup", Boot: uint64(time.Now().UnixNano())},
-		Registry:   from.Registry,
+		Registry:   from.Registry.Serving(),
 		Reach:      func(n actor.Node) peer.Node { return dialer.Node(n.Addr) },
 		Machines:   func(actor.UID) []string { return nil },
 		Recovering: func() bool { return false },
@@ -44,7 +44,7 @@ func saveHeld(ctx context.Context, from Source) (unsaved []string, _ error) {
 		Metrics:    metrics.New(),
 		Log:        slog.New(slog.DiscardHandler),
 	})
-	err := from.Registry.WatchNodes(ctx, func(nodes []actor.Node) {
+	err := from.Registry.Nodes().Watch(ctx, func(nodes []actor.Node) {
 		dialer.SetNodes(nodes)
 		through.SetNodes(nodes)
 	})
@@ -74,7 +74,7 @@ func saveHeld(ctx context.Context, from Source) (unsaved []string, _ error) {
 func listHeld(ctx context.Context, reg *registry.Registry) (map[string][]actor.ID, error) {
 	byNode := map[string][]actor.ID{}
 	for after := actor.ID(""); ; {
-		recs, more, err := reg.List(ctx, after, recordsPerPage)
+		recs, more, err := reg.Actors().List(ctx, after, recordsPerPage)
 		for _, rec := range recs {
 			after = rec.ID
 			if rec.Held() {

@@ -34,7 +34,7 @@ func (t *term) prefersCatchingUp(ctx context.Context, backlog int64) bool {
 	defer stop()
 	ctx, cancel := context.WithTimeout(ctx, slowCheck)
 	defer cancel()
-	actors, _, err := t.Registry.Count(ctx, shortBacklog) // An estimate will do.
+	actors, _, err := t.Registry.Actors().Count(ctx, shortBacklog) // An estimate will do.
 	// A registry that is too busy to count its actors is far too busy for a snapshot.
 	return err != nil || backlog*actorsPerRevision <= actors
 }

@@ -18,7 +18,7 @@ func TestAWriterCatchesUpIfASnapshotWouldBeLarger(t *testing.T) {
 	for i := range ids {
 		ids[i] = actor.ID(fmt.Sprint("actor-", i))
 	}
-	Must(t, r.reg.CreateAll(r.ctx, ids, "shell"))
+	Must(t, r.reg.Actors().CreateAll(r.ctx, ids, "shell"))
 	w, _ := r.idleWriter()
 	w.maxBacklog = 50
 	for backlog, want := range map[int64]bool{50: true, 300: true, 301: false, longBacklog + 1: false} {

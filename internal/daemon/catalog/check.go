@@ -46,7 +46,7 @@ func (c Catalog) compare(ctx context.Context, reg *registry.Registry) error {
 	}
 	if end.Cluster != "" && end.Cluster != reg.Identity() {
 		// An empty registry has made up a name of its own.
-		used, err := reg.HasTemplates(ctx)
+		used, err := reg.Templates().Any(ctx)
 		if err != nil {
 			return err
 		}

@@ -303,7 +303,7 @@ func TestANodeThatLostTouchGetsNoAnswerFromAnOldRegistry(t *testing.T) {
 	putBack := r.copyRegistry()
 	r.record("key")
 	putBack()
-	_, _, err := w.Registry.Get(r.ctx, "early-0")
+	_, _, err := w.Registry.Actors().Get(r.ctx, "early-0")
 	wantError(t, "a read", err, registry.ErrReplaced)
 	wantError(t, "the reason", w.Registry.WhyReplaced(), ErrBehind)
 }
@@ -318,9 +318,9 @@ func TestANodeThatLostTouchWaitsUntilItCanCheck(t *testing.T) {
 	r.state() // The registry serves again.
 	brief, cancel := context.WithTimeout(r.ctx, time.Second)
 	defer cancel()
-	_, _, err := w.Registry.Get(brief, "early-0")
+	_, _, err := w.Registry.Actors().Get(brief, "early-0")
 	wantError(t, "a read while the store is away", err, context.DeadlineExceeded)
 	st.unlisted.Store(false)
-	_, _, err = w.Registry.Get(r.ctx, "early-0")
+	_, _, err = w.Registry.Actors().Get(r.ctx, "early-0")
 	Must(t, err)
 }

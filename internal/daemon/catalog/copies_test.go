@@ -34,7 +34,7 @@ func TestOnlyTheObjectsThatTheMarkRestsOnNeedAllTheirCopies(t *testing.T) {
 	})
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
-	go r.reg.Create(ctx, "b", "shell")
+	go r.reg.Actors().Create(ctx, "b", "shell")
 	unmarked := <-put
 
 	verify := func(short store.Object) (int, error) {

@@ -16,18 +16,18 @@ import (
 func (r *rig) holdActor() (*registry.Registry, actor.Record) {
 	r.fill(1)
 	w, _ := r.idleWriter()
-	_, err := r.reg.Join(r.ctx, actor.Node{Holder: ann}, time.Hour)
+	_, err := r.reg.Nodes().Join(r.ctx, actor.Node{Holder: ann}, time.Hour)
 	Must(r, err)
-	rec, _, err := r.reg.Get(r.ctx, "early-0")
+	rec, _, err := r.reg.Actors().Get(r.ctx, "early-0")
 	Must(r, err)
-	rec, _, err = w.Registry.Apply(r.ctx, ownership.Activate(rec, ann))
+	rec, _, err = w.Registry.Steps().Apply(r.ctx, ownership.Activate(rec, ann))
 	Must(r, err)
 	r.record("before the copy")
 	return w.Registry, rec
 }
 
 func (r *rig) deliver(through *registry.Registry, rec actor.Record) actor.Record {
-	rec, _, err := through.Apply(r.ctx, ownership.Deliver(rec, actor.Entry{Seq: rec.Seq + 1, Epoch: rec.Epoch}))
+	rec, _, err := through.Steps().Apply(r.ctx, ownership.Deliver(rec, actor.Entry{Seq: rec.Seq + 1, Epoch: rec.Epoch}))
 	Must(r, err)
 	return rec
 }
@@ -55,7 +55,7 @@ func TestNoAnswerLeavesForADeliveryThatTheRegistryHasLost(t *testing.T) {
 				r.compact(r.ctx)
 			}
 			wantError(t, "the wait for the catalog", node.AwaitRecorded(r.ctx, rec.Revision), registry.ErrReplaced)
-			wantError(t, "the confirmation", node.Confirm(r.ctx, rec), registry.ErrReplaced)
+			wantError(t, "the confirmation", node.Steps().Confirm(r.ctx, rec), registry.ErrReplaced)
 		})
 	}
 }
@@ -67,7 +67,7 @@ func TestANodeGoesOnIfTheRegistryHasKeptItsLastWrite(t *testing.T) {
 	rec = r.deliver(node, rec)
 	r.server.Restart(t, func(string) {})
 	r.deliver(r.reg, rec)
-	Must(t, node.Confirm(r.ctx, rec))
+	Must(t, node.Steps().Confirm(r.ctx, rec))
 }
 
 // NEW-112. The history is gone, but the member has run all along.
@@ -79,7 +79,7 @@ func TestANodeThatWasOnlySilentNeedsNoHistory(t *testing.T) {
 	r.moveOn()
 	r.compact(r.ctx)
 	time.Sleep(4 * time.Second) // The client loses touch after 3 s.
-	Must(t, node.Confirm(r.ctx, rec))
+	Must(t, node.Steps().Confirm(r.ctx, rec))
 }
 
 // NEW-118. A writer is frozen in a put. The registry is put back to just before that segment's claim, which nothing can show, and goes on.

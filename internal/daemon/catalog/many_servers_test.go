@@ -92,7 +92,7 @@ func (z *zonedCluster) keepCreating() (stop func() []time.Duration) {
 	creating.Go(func() {
 		for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
 			began := time.Now()
-			if _, _, err := z.reg.Create(z.ctx, actor.ID(fmt.Sprint("actor-", len(took))), "shell"); err != nil {
+			if _, _, err := z.reg.Actors().Create(z.ctx, actor.ID(fmt.Sprint("actor-", len(took))), "shell"); err != nil {
 				z.Errorf("a creation was not confirmed: %v", err)
 			}
 			took = append(took, time.Since(began))

@@ -48,7 +48,7 @@ func TestALargeClusterIsPatientOnlyWithAWriterThatHasALease(t *testing.T) {
 	r := newRig(t)
 	w, _ := r.idleWriter()
 	w.Nodes = func() []string { return nodeNames(1000) }
-	session, err := r.reg.Join(r.ctx, actor.Node{Holder: ann}, time.Minute)
+	session, err := r.reg.Nodes().Join(r.ctx, actor.Node{Holder: ann}, time.Minute)
 	Must(t, err)
 	defer session.Leave(r.ctx)
 	for _, c := range []struct {

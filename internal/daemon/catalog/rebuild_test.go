@@ -41,7 +41,7 @@ func (r *rig) rebuilder() Rebuild {
 func (r *rig) actors() []actor.Record {
 	r.Helper()
 	r.reg = r.server.Connect(r)
-	recs, _, err := r.reg.List(r.ctx, "", 1000)
+	recs, _, err := r.reg.Actors().List(r.ctx, "", 1000)
 	Must(r, err)
 	return recs
 }

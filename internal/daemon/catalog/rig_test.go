@@ -106,14 +106,14 @@ func emptyRig(t *testing.T, c Catalog) *rig {
 }
 
 func (r *rig) addTemplate(name string) {
-	uid, err := r.reg.BeginTemplate(r.ctx, name, ann)
+	uid, err := r.reg.Templates().Begin(r.ctx, name, ann)
 	Must(r, err)
-	Must(r, r.reg.CommitTemplate(r.ctx, actor.Template{Name: name, UID: uid}, nil))
+	Must(r, r.reg.Templates().Commit(r.ctx, actor.Template{Name: name, UID: uid}, nil))
 }
 
 func (r *rig) create(id actor.ID) actor.Record {
 	r.Helper()
-	rec, _, err := r.reg.Create(r.ctx, id, "shell")
+	rec, _, err := r.reg.Actors().Create(r.ctx, id, "shell")
 	Must(r, err)
 	return rec
 }

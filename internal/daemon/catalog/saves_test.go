@@ -15,18 +15,18 @@ import (
 func (r *rig) commit(through *registry.Registry, rec actor.Record) actor.Record {
 	head := actor.Head{Epoch: rec.Epoch, Root: actor.Root{Pack: actor.PackID{Owner: rec.UID, Fence: rec.Fence, N: 1}}}
 	Must(r, r.Store.Put(r.ctx, head.Root.Pack, []byte("the checkpoint")))
-	rec, _, err := through.Apply(r.ctx, ownership.CommitAndRelease(rec, ownership.Checkpoint{Head: head, Seq: rec.Seq}))
+	rec, _, err := through.Steps().Apply(r.ctx, ownership.CommitAndRelease(rec, ownership.Checkpoint{Head: head, Seq: rec.Seq}))
 	Must(r, err)
 	return rec
 }
 
 // commitTemplate is like commit. It does not wait for the catalog, which has no writer.
 func (r *rig) commitTemplate(through *registry.Registry) {
-	uid, err := through.BeginTemplate(r.ctx, "late", ann)
+	uid, err := through.Templates().Begin(r.ctx, "late", ann)
 	Must(r, err)
 	root := actor.Root{Pack: actor.PackID{Owner: uid}}
 	Must(r, r.Store.Put(r.ctx, root.Pack, []byte("the files")))
-	go func() { _ = through.CommitTemplate(r.ctx, actor.Template{Name: "late", UID: uid, Root: root}, nil) }()
+	go func() { _ = through.Templates().Commit(r.ctx, actor.Template{Name: "late", UID: uid, Root: root}, nil) }()
 	Eventually(r, func() error {
 		if r.dump()["t/late"] == "" {
 			return errors.New("the template has not been committed")
@@ -95,7 +95,7 @@ func TestALostPackOfARecordedSaveStopsNoWriter(t *testing.T) {
 	_, err = r.Store.Delete(r.ctx, rec.Head.Root.Pack)
 	Must(t, err)
 	Must(t, slow.findSaves(r.ctx))
-	rec, _, err = through.Apply(r.ctx, ownership.Activate(rec, ann))
+	rec, _, err = through.Steps().Apply(r.ctx, ownership.Activate(rec, ann))
 	Must(t, err)
 	if !confirms(r.ctx, n, rec.Revision) {
 		t.Fatalf("the node has stopped: %v", n.stop())

@@ -48,10 +48,10 @@ func TestTwoServersRecordAChangeButNoCheckpoint(t *testing.T) {
 	c.Servers[0].Kill()
 	c.Servers[1].Freeze()
 	created := r.create("a")
-	_, err := r.reg.Delete(r.ctx, "doomed")
+	_, err := r.reg.Actors().Delete(r.ctx, "doomed")
 	Must(t, err)
 	Must(t, r.reg.AwaitRecorded(r.ctx, 0))
-	Must(t, r.reg.CreateAll(r.ctx, []actor.ID{"b", "c", "d", "e", "f", "g", "h", "i"}, "shell")) // These need parts.
+	Must(t, r.reg.Actors().CreateAll(r.ctx, []actor.ID{"b", "c", "d", "e", "f", "g", "h", "i"}, "shell")) // These need parts.
 	if mark := r.state().Reached; mark >= created.Revision {
 		t.Errorf("with two servers the mark has risen to %d, past a change at %d", mark, created.Revision)
 	}
@@ -89,7 +89,7 @@ func TestOneServerConfirmsNoChange(t *testing.T) {
 	r, c, _ := onServers(t, 3, "one", "one", "one") // Otherwise the rule of two machines would refuse one copy too.
 	c.Servers[0].Kill()
 	c.Servers[1].Kill()
-	if _, _, err := r.reg.Create(r.ctx, "a", "shell"); actor.CodeOf(err) != actor.Unconfirmed {
+	if _, _, err := r.reg.Actors().Create(r.ctx, "a", "shell"); actor.CodeOf(err) != actor.Unconfirmed {
 		t.Fatalf("with one server, a creation gave %v", err)
 	}
 	c.Servers[0].Start()
@@ -162,7 +162,7 @@ func TestNoOldRegistryPassesWithoutBothHoldersOfAnInterimSegment(t *testing.T) {
 	}
 	brief, cancel := context.WithTimeout(r.ctx, 3*time.Second)
 	defer cancel()
-	if _, err := running.Registry.Templates(brief); err == nil {
+	if _, err := running.Registry.Templates().List(brief); err == nil {
 		t.Error("a node that was silent all along has taken an answer from the old registry") // NEW-51.
 	}
 
@@ -173,7 +173,7 @@ func TestNoOldRegistryPassesWithoutBothHoldersOfAnInterimSegment(t *testing.T) {
 		}
 		return nil
 	})
-	_, err := running.Registry.Templates(r.ctx)
+	_, err := running.Registry.Templates().List(r.ctx)
 	wantError(t, "with one holder back, the node that was silent", err, registry.ErrReplaced)
 }
 
@@ -186,7 +186,7 @@ func TestANodeThatWasOnlySilentGoesOnWithTwoServers(t *testing.T) {
 	c.Servers[0].Kill()
 	c.Servers[1].Kill()
 	time.Sleep(4 * time.Second) // The client loses touch after 3 s.
-	_, err := w.Registry.Templates(r.ctx)
+	_, err := w.Registry.Templates().List(r.ctx)
 	Must(t, err)
 }
 

@@ -131,7 +131,7 @@ func TestANodeOnACopyConfirmsNoCheckpointThatTheCopyLacks(t *testing.T) {
 	elsewhere := &rig{T: t, Catalog: r.copyStore(), ctx: r.ctx, server: r.server, reg: r.reg}
 	head := actor.Head{Epoch: rec.Epoch, Root: actor.Root{Pack: actor.PackID{Owner: rec.UID, Fence: rec.Fence, N: 1}}}
 	Must(t, r.Store.Put(r.ctx, head.Root.Pack, []byte("the checkpoint")))
-	rec, _, err := dying.Apply(r.ctx, ownership.CommitAndRelease(rec, ownership.Checkpoint{Head: head, Seq: rec.Seq}))
+	rec, _, err := dying.Steps().Apply(r.ctx, ownership.CommitAndRelease(rec, ownership.Checkpoint{Head: head, Seq: rec.Seq}))
 	Must(t, err)
 
 	if errors.Is(elsewhere.Check(r.ctx, r.reg), ErrStoreBehind) {

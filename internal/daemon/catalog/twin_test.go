@@ -46,22 +46,23 @@ func (w *twin) pick(n int) int {
 func (w *twin) change() {
 	before := w.state().Revision
 	id := actor.ID(fmt.Sprint("a", w.pick(20)))
-	rec, _, err := w.reg.Get(w.ctx, id)
+	rec, _, err := w.reg.Actors().Get(w.ctx, id)
 	switch choice := w.pick(10); {
 	case actor.CodeOf(err) == actor.NotFound:
-		_, _, err = w.reg.Create(w.ctx, id, "shell")
+		_, _, err = w.reg.Actors().Create(w.ctx, id, "shell")
 	case choice == 0:
-		_, err = w.reg.Delete(w.ctx, id)
+		_, err = w.reg.Actors().Delete(w.ctx, id)
 	case choice == 1:
 		err = w.reg.Timers().Set(w.ctx, rec, actor.Timer{Name: "t", At: time.Unix(int64(w.pick(1000)), 0)})
 	case !rec.Held():
-		_, _, err = w.reg.Apply(w.ctx, ownership.Activate(rec, ann))
+		_, _, err = w.reg.Steps().Apply(w.ctx, ownership.Activate(rec, ann))
 	case choice == 2:
-		_, _, err = w.reg.Apply(w.ctx, ownership.Abandon(rec))
+		_, _, err = w.reg.Steps().Apply(w.ctx, ownership.Abandon(rec))
 	case choice <= 4:
-		_, _, err = w.reg.Apply(w.ctx, ownership.CommitAndRelease(rec, ownership.Checkpoint{Head: actor.Head{Epoch: rec.Epoch}, Seq: rec.Seq}))
+		head := actor.Head{Epoch: rec.Epoch}
+		_, _, err = w.reg.Steps().Apply(w.ctx, ownership.CommitAndRelease(rec, ownership.Checkpoint{Head: head, Seq: rec.Seq}))
 	default:
-		_, _, err = w.reg.Apply(w.ctx, ownership.Deliver(rec, actor.Entry{Seq: rec.Seq + 1, Epoch: rec.Epoch}))
+		_, _, err = w.reg.Steps().Apply(w.ctx, ownership.Deliver(rec, actor.Entry{Seq: rec.Seq + 1, Epoch: rec.Epoch}))
 	}
 	Must(w, err)
 	w.history = append(w.history, version{before, w.state().Revision, w.dump()})
@@ -106,7 +107,7 @@ func TestTheCatalogEqualsAFullDump(t *testing.T) {
 	for seed := range uint64(*twinSeeds) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			w := &twin{rig: newRig(t), random: rand.New(rand.NewPCG(seed, 0))}
-			_, err := w.reg.Join(w.ctx, actor.Node{Holder: ann}, time.Minute)
+			_, err := w.reg.Nodes().Join(w.ctx, actor.Node{Holder: ann}, time.Minute)
 			Must(t, err)
 			w.history = []version{{keys: w.dump()}}
 			var nodes, all []*node

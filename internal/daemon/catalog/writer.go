@@ -263,7 +263,7 @@ func (w *Writer) writerIsOverdue(ctx context.Context, writer string, stalled, aw
 // hasLeft reports whether the node that has a name as writer is known to have no lease.
 func (w *Writer) hasLeft(ctx context.Context, writer string) bool {
 	node, _, _ := strings.Cut(writer, " ")
-	alive, err := w.Registry.HasLease(ctx, node)
+	alive, err := w.Registry.Nodes().HasLease(ctx, node)
 	return err == nil && !alive
 }
 

@@ -62,7 +62,7 @@ func (r *rig) markPasses() {
 func TestAnIdleClusterPutsNothingAndAChangeNeedsNoWaiter(t *testing.T) {
 	r := newRig(t)
 	n := r.start("node")
-	session, err := r.reg.Join(r.ctx, actor.Node{Holder: ann}, 200*time.Millisecond)
+	session, err := r.reg.Nodes().Join(r.ctx, actor.Node{Holder: ann}, 200*time.Millisecond)
 	Must(t, err)
 	r.await()
 	before := n.Stats.Segments.Load()
@@ -149,13 +149,13 @@ func TestASnapshotIsExactThoughTheRegistryChangesMeanwhile(t *testing.T) {
 	for i := range 6000 {
 		ids = append(ids, actor.ID(fmt.Sprint("a", i)))
 	}
-	Must(t, r.reg.CreateAll(r.ctx, ids, "shell"))
+	Must(t, r.reg.Actors().CreateAll(r.ctx, ids, "shell"))
 
 	// By the first part, the first records have been read. The last ones have not, nor has the index of any.
 	st := &faultyStore{Scanner: r.Store.(store.Scanner)}
 	meanwhile := sync.OnceFunc(func() {
 		for _, id := range []actor.ID{"a0", "a999"} {
-			_, err := r.reg.Delete(r.ctx, id)
+			_, err := r.reg.Actors().Delete(r.ctx, id)
 			Must(t, err)
 		}
 		r.create("a00")
@@ -322,7 +322,7 @@ func TestADeadWriterIsReplacedSoonAfterALongOutage(t *testing.T) {
 	if !w.writerIsOverdue(r.ctx, r.state().Writer, idleTakeover, 0) {
 		t.Error("a writer whose node has no lease is still waited for")
 	}
-	_, err := r.reg.Join(r.ctx, actor.Node{Holder: ann}, time.Hour)
+	_, err := r.reg.Nodes().Join(r.ctx, actor.Node{Holder: ann}, time.Hour)
 	Must(t, err)
 	if w.writerIsOverdue(r.ctx, ann.Node+" term", idleTakeover, 0) {
 		t.Error("a writer whose node has a lease is not given longer")

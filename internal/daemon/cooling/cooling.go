@@ -133,7 +133,7 @@ func (m *mover) takeTurn(ctx context.Context) (due []actor.Record, more bool, er
 	if err != nil || cursor.After == "" && time.Since(cursor.Ended).Abs() < m.After/restShare {
 		return nil, false, err
 	}
-	page, more, err := m.Registry.List(ctx, cursor.After, recordsPerPage)
+	page, more, err := m.Registry.Actors().List(ctx, cursor.After, recordsPerPage)
 	if err != nil {
 		return nil, false, err
 	}

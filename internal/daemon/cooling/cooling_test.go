@@ -81,7 +81,7 @@ func TestAnActorThatIsNotColdIsLeftAlone(t *testing.T) {
 	rec := w.record("on-hold")
 	rec.Hold.Until = time.Now().Add(time.Hour).UnixMilli()
 	w.apply(ownership.Step{Record: rec})
-	w.must(w.reg.CreateAll(t.Context(), []actor.ID{"never-ran"}, "box"))
+	w.must(w.reg.Actors().CreateAll(t.Context(), []actor.ID{"never-ran"}, "box"))
 	w.pass(w.newMover("ann"), 0)
 }
 
@@ -207,7 +207,7 @@ func TestNodesShareOnePass(t *testing.T) {
 	for i := range 3 * recordsPerPage {
 		others = append(others, actor.ID(fmt.Sprintf("b%03d", i)))
 	}
-	w.must(w.reg.CreateAll(t.Context(), others, "box"))
+	w.must(w.reg.Actors().CreateAll(t.Context(), others, "box"))
 	for i := range actorsPerTurn + 1 {
 		w.addSleeper(actor.ID(fmt.Sprintf("a%02d", i)))
 	}

@@ -67,7 +67,7 @@ func (m *mover) moveSleeper(ctx context.Context, rec actor.Record) error {
 		return err
 	}
 	own := rewrite.OwnPacks()
-	free, err := m.Registry.Unpinned(ctx, rec.UID, own)
+	free, err := m.Registry.Garbage().Unpinned(ctx, rec.UID, own)
 	if err != nil {
 		return err
 	}
@@ -77,7 +77,7 @@ func (m *mover) moveSleeper(ctx context.Context, rec actor.Record) error {
 	}
 	if !rewrite.Choose(free, m.goal) {
 		if rec.Cooled.Stage == m.goal {
-			_, _, err = m.Registry.Apply(ctx, ownership.Step{Record: rec})
+			_, _, err = m.Registry.Steps().Apply(ctx, ownership.Step{Record: rec})
 		}
 		return err
 	}
@@ -137,7 +137,7 @@ func (m *mover) pacer(rec actor.Record) func(context.Context) error {
 
 // checkUnchanged returns actor.ErrFenced unless rec is still the actor's record.
 func (m *mover) checkUnchanged(ctx context.Context, rec actor.Record) error {
-	now, _, err := m.Registry.Get(ctx, rec.ID)
+	now, _, err := m.Registry.Actors().Get(ctx, rec.ID)
 	if err == nil && now.Revision != rec.Revision {
 		return actor.ErrFenced
 	}

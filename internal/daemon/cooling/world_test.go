@@ -61,11 +61,11 @@ func newWorld(t *testing.T, goal actor.CoolingStage) *world {
 	w.engine, err = checkpoint.NewEngine(checkpoint.Config{Store: w.hot, Cold: w.tiered, Key: testKey, Dir: t.TempDir(), Log: quiet})
 	w.must(err)
 	t.Cleanup(func() { w.engine.Close() })
-	_, err = w.reg.Join(t.Context(), actor.Node{Holder: ann}, time.Minute)
+	_, err = w.reg.Nodes().Join(t.Context(), actor.Node{Holder: ann}, time.Minute)
 	w.must(err)
-	uid, err := w.reg.BeginTemplate(t.Context(), "box", ann)
+	uid, err := w.reg.Templates().Begin(t.Context(), "box", ann)
 	w.must(err)
-	w.must(w.reg.CommitTemplate(t.Context(), actor.Template{Name: "box", UID: uid}, nil))
+	w.must(w.reg.Templates().Commit(t.Context(), actor.Template{Name: "box", UID: uid}, nil))
 	return w
 }
 
@@ -75,13 +75,13 @@ func (w *world) must(err error) {
 }
 
 func (w *world) record(id actor.ID) actor.Record {
-	rec, _, err := w.reg.Get(w.Context(), id)
+	rec, _, err := w.reg.Actors().Get(w.Context(), id)
 	w.must(err)
 	return rec
 }
 
 func (w *world) apply(s ownership.Step) actor.Record {
-	rec, _, err := w.reg.Apply(w.Context(), s)
+	rec, _, err := w.reg.Steps().Apply(w.Context(), s)
 	w.must(err)
 	return rec
 }
@@ -105,7 +105,7 @@ func (w *world) use(id actor.ID, bytes int, ago time.Duration) {
 
 // addSleeper makes an actor that has slept for a day, and has dead pages.
 func (w *world) addSleeper(id actor.ID) {
-	_, _, err := w.reg.Create(w.Context(), id, "box")
+	_, _, err := w.reg.Actors().Create(w.Context(), id, "box")
 	w.must(err)
 	w.disks[id] = make([]byte, diskBytes)
 	w.use(id, diskBytes, 48*time.Hour)
@@ -113,14 +113,14 @@ func (w *world) addSleeper(id actor.ID) {
 }
 
 func (w *world) fork(source, id actor.ID) {
-	step, err := w.reg.PlanFork(w.Context(), w.record(source), actor.ForkTargets{Forks: []actor.ID{id}}, w.engine.Packs)
+	step, err := w.reg.Forks().PlanFork(w.Context(), w.record(source), actor.ForkTargets{Forks: []actor.ID{id}}, w.engine.Packs)
 	w.must(err)
 	w.apply(step)
 	w.disks[id] = bytes.Clone(w.disks[source])
 }
 
 func (w *world) delete(id actor.ID) {
-	_, err := w.reg.Delete(w.Context(), id)
+	_, err := w.reg.Actors().Delete(w.Context(), id)
 	w.must(err)
 	delete(w.disks, id)
 }
@@ -197,7 +197,7 @@ func (w *world) settle(pinned ...actor.Root) {
 	stop := w.collect()
 	defer stop()
 	storetest.Eventually(w.T, func() error {
-		if notes, _, err := w.reg.Notes(w.Context(), 0, 1, "", 1); len(notes) > 0 || err != nil {
+		if notes, _, err := w.reg.Garbage().Notes(w.Context(), 0, 1, "", 1); len(notes) > 0 || err != nil {
 			return fmt.Errorf("these notes are left: %+v: %v", notes, err)
 		}
 		return nil

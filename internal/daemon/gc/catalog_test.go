@@ -18,7 +18,7 @@ func TestNothingGoesBeforeTheCatalogKnowsWhy(t *testing.T) {
 
 	resume := catalog.Stall()
 	kept.upload(1100)()
-	must(w.reg.Delete(w.ctx, deleted.rec.ID))
+	must(w.reg.Actors().Delete(w.ctx, deleted.rec.ID))
 	before := w.stored()
 	w.collectors(w.store)
 	judge := NewDetector(w.reg, w.store, testKey)

@@ -64,7 +64,7 @@ func (d *Detector) judgePack(ctx context.Context, id actor.PackID) (dead bool, _
 	if dropped, err := d.dropped(ctx, o, id); err != nil || !dropped {
 		return false, err
 	}
-	free, err := d.registry.Unpinned(ctx, id.Owner, []actor.PackID{id})
+	free, err := d.registry.Garbage().Unpinned(ctx, id.Owner, []actor.PackID{id})
 	if err != nil || len(free) == 0 {
 		return false, err
 	}
@@ -87,7 +87,7 @@ func (d *Detector) dropped(ctx context.Context, o *owner, id actor.PackID) (bool
 	case o.Actor != nil && id.Fence >= o.Floor && ownership.IsDead(*o.Actor, id):
 		root = o.Actor.Head.Root
 	case o.Owner == registry.Owner{}: // The owner has been deleted since a rebuild, or else the catalog missed it.
-		return d.registry.GaveFence(ctx, id)
+		return d.registry.Garbage().GaveFence(ctx, id)
 	default:
 		return o.Gone, nil
 	}
@@ -121,7 +121,7 @@ func (d *Detector) owner(ctx context.Context, uid actor.UID) (*owner, error) {
 	if o != nil {
 		return o, nil
 	}
-	found, err := d.registry.Owner(ctx, uid)
+	found, err := d.registry.Garbage().Owner(ctx, uid)
 	if err != nil {
 		return nil, err
 	}

@@ -73,7 +73,7 @@ func pick[K ~string, V any](random *rand.Rand, from map[K]V) K {
 
 func (c *clan) create(template string) actor.ID {
 	id := actor.ID(c.newName())
-	first(c.reg.Create(c.ctx, id, template))
+	first(c.reg.Actors().Create(c.ctx, id, template))
 	c.actors[id] = c.templates[template]
 	return id
 }
@@ -81,14 +81,14 @@ func (c *clan) create(template string) actor.ID {
 func (c *clan) open(rec actor.Record) *checkpoint.Image {
 	from := rec.Head.Root
 	if from.IsZero() {
-		from = must(c.reg.TemplateOf(c.ctx, rec)).Root
+		from = must(c.reg.Templates().Of(c.ctx, rec)).Root
 	}
 	return must(c.engine.Open(c.ctx, rec.UID, from))
 }
 
 func (c *clan) wake(id actor.ID) *incarnation {
 	if c.awake[id] == nil {
-		rec := first(c.reg.Apply(c.ctx, ownership.Activate(first(c.reg.Get(c.ctx, id)), ann)))
+		rec := first(c.reg.Steps().Apply(c.ctx, ownership.Activate(first(c.reg.Actors().Get(c.ctx, id)), ann)))
 		c.awake[id] = &incarnation{c.world, rec, c.open(rec)}
 	}
 	return c.awake[id]
@@ -125,8 +125,8 @@ func release(r actor.Record) ownership.Step {
 }
 
 func (c *clan) bear(source actor.ID, want actor.ForkTargets) {
-	rec := first(c.reg.Get(c.ctx, source))
-	rec = first(c.reg.Apply(c.ctx, must(c.reg.PlanFork(c.ctx, rec, want, c.engine.Packs))))
+	rec := first(c.reg.Actors().Get(c.ctx, source))
+	rec = first(c.reg.Steps().Apply(c.ctx, must(c.reg.Forks().PlanFork(c.ctx, rec, want, c.engine.Packs))))
 	if in := c.awake[source]; in != nil {
 		in.rec = rec
 	}
@@ -149,7 +149,7 @@ func (c *clan) fork(source actor.ID, count int) (last actor.ID) {
 }
 
 func (c *clan) delete(id actor.ID) {
-	must(c.reg.Delete(c.ctx, id))
+	must(c.reg.Actors().Delete(c.ctx, id))
 	if in := c.awake[id]; in != nil {
 		in.image.Close()
 	}
@@ -163,7 +163,7 @@ func (c *clan) deleteAll() {
 	}
 	delete(c.templates, "box")
 	for name := range c.templates {
-		check(c.reg.DeleteTemplate(c.ctx, name))
+		check(c.reg.Templates().Delete(c.ctx, name))
 	}
 }
 
@@ -191,7 +191,7 @@ func (c *clan) step() {
 		c.create(pick(c.random, c.templates))
 	case dice < 83:
 		if name := pick(c.random, c.templates); name == "box" {
-		} else if err := c.reg.DeleteTemplate(c.ctx, name); err == nil {
+		} else if err := c.reg.Templates().Delete(c.ctx, name); err == nil {
 			delete(c.templates, name)
 		} else if actor.CodeOf(err) != actor.Conflict {
 			panic(err)
@@ -203,7 +203,7 @@ func (c *clan) step() {
 
 // verify reads an actor's head from the store alone.
 func (c *clan) verify(id actor.ID) error {
-	rec := first(c.reg.Get(c.ctx, id))
+	rec := first(c.reg.Actors().Get(c.ctx, id))
 	want := c.actors[id]
 	cold := *c
 	cfg := checkpoint.Config{Store: c.store, Key: testKey, Dir: c.TempDir(), Log: slog.New(slog.DiscardHandler)}
@@ -211,7 +211,7 @@ func (c *clan) verify(id actor.ID) error {
 	defer cold.engine.Close()
 	root := rec.Head.Root
 	if root.IsZero() {
-		root = must(c.reg.TemplateOf(c.ctx, rec)).Root
+		root = must(c.reg.Templates().Of(c.ctx, rec)).Root
 	}
 	stored := c.stored()
 	packs, err := checkpoint.Packs(c.ctx, c.store, testKey, root)
@@ -256,7 +256,7 @@ func (w *world) drain() {
 		for range 3 {
 			check(c.scan(w.ctx, 0, 1))
 		}
-		return len(first(w.reg.Notes(w.ctx, 0, 1, "", 1))) == 0
+		return len(first(w.reg.Garbage().Notes(w.ctx, 0, 1, "", 1))) == 0
 	})
 }
 
@@ -273,13 +273,13 @@ func (w *world) scrub() {
 // newForkWorld has a template of one pack, since these tests read everything again and again.
 func newForkWorld(t *testing.T) *world {
 	w := newWorld(t)
-	check(w.reg.DeleteTemplate(w.ctx, "box"))
-	w.box = actor.Template{Name: "box", UID: must(w.reg.BeginTemplate(w.ctx, "box", ann))}
+	check(w.reg.Templates().Delete(w.ctx, "box"))
+	w.box = actor.Template{Name: "box", UID: must(w.reg.Templates().Begin(w.ctx, "box", ann))}
 	im := must(w.engine.Open(w.ctx, w.box.UID, actor.Root{}))
 	defer im.Close()
 	scribble(im.Disk, 4)
 	w.box.Root = must(im.Cut().Save(w.ctx, actor.TemplateFence)).Root
-	check(w.reg.CommitTemplate(w.ctx, w.box, nil))
+	check(w.reg.Templates().Commit(w.ctx, w.box, nil))
 	return w
 }
 
@@ -287,11 +287,11 @@ func newForkWorld(t *testing.T) *world {
 func (w *world) endsEmpty() {
 	w.Helper()
 	lenders := w.stored()
-	check(w.reg.DeleteTemplate(w.ctx, "box"))
+	check(w.reg.Templates().Delete(w.ctx, "box"))
 	w.drain()
 	w.settles()
 	for id := range lenders {
-		if len(must(w.reg.Unpinned(w.ctx, id.Owner, []actor.PackID{id}))) == 0 {
+		if len(must(w.reg.Garbage().Unpinned(w.ctx, id.Owner, []actor.PackID{id}))) == 0 {
 			w.Fatal("a pin still keeps", id)
 		}
 	}
@@ -308,13 +308,13 @@ func TestForksKeepExactlyWhatTheyNeed(t *testing.T) {
 			for i := range *forkSteps {
 				c.step()
 				var roots []actor.Root
-				for _, rec := range first(w.reg.List(w.ctx, "", 1000)) {
+				for _, rec := range first(w.reg.Actors().List(w.ctx, "", 1000)) {
 					if _, known := began[rec.UID]; !known && rec.Origin.Pin != (actor.PackID{}) {
 						began[rec.UID] = rec.Head.Root
 					}
 					roots = append(roots, rec.Head.Root, began[rec.UID])
 				}
-				for _, template := range must(w.reg.Templates(w.ctx)) {
+				for _, template := range must(w.reg.Templates().List(w.ctx)) {
 					roots = append(roots, template.Root)
 				}
 				if i%3 == 0 {
@@ -410,20 +410,20 @@ func TestATemplateAndItsSnapshotsOutliveEachOther(t *testing.T) {
 		c.delete(id)
 	}
 	snapshot("brief", 5)
-	check(w.reg.DeleteTemplate(w.ctx, "brief"))
+	check(w.reg.Templates().Delete(w.ctx, "brief"))
 	w.drain()
 	w.settles(w.box.Root)
 
 	snapshot("blank", 0)
 	snapshot("used", 5)
-	check(w.reg.DeleteTemplate(w.ctx, "box"))
+	check(w.reg.Templates().Delete(w.ctx, "box"))
 	for _, name := range []string{"blank", "used"} {
 		w.drain()
 		w.scrub()
 		id := c.create(name)
 		c.verifyAll()
 		c.delete(id)
-		check(w.reg.DeleteTemplate(w.ctx, name))
+		check(w.reg.Templates().Delete(w.ctx, name))
 	}
 	w.drain()
 	w.settles()
@@ -437,23 +437,23 @@ func TestTheLastManifestOutlivesTheNoteThatNeedsIt(t *testing.T) {
 	c.write(source, 1)()
 	child := c.fork(source, 1)
 	c.write(child, 0)()
-	pinned := first(w.reg.Get(w.ctx, source)).Head.Root.Pack
+	pinned := first(w.reg.Actors().Get(w.ctx, source)).Head.Root.Pack
 	// The grandchild's pin is made by hand, so that it has the source's manifest and none of its other packs.
-	rec := first(w.reg.Get(w.ctx, child))
+	rec := first(w.reg.Actors().Get(w.ctx, child))
 	step := ownership.Fork(rec, ownership.ForkPlan{
 		ForkTargets: actor.ForkTargets{Forks: []actor.ID{"last"}},
 		Root:        rec.Head.Root,
 		Packs:       []actor.PackID{pinned, rec.Head.Root.Pack},
 	})
-	first(w.reg.Apply(w.ctx, step))
+	first(w.reg.Steps().Apply(w.ctx, step))
 	c.delete(child)
 	w.drain()
 
-	last := must(w.reg.Delete(w.ctx, "last"))
-	check(w.reg.Unpin(w.ctx, last.Origin.Pin))
+	last := must(w.reg.Actors().Delete(w.ctx, "last"))
+	check(w.reg.Garbage().Unpin(w.ctx, last.Origin.Pin))
 	c.delete(source)
 	collector := &collector{Config: Config{Registry: w.reg, Store: w.store, Key: testKey, Stats: new(Stats)}}
-	for _, note := range first(w.reg.Notes(w.ctx, 0, 1, "", 100)) {
+	for _, note := range first(w.reg.Garbage().Notes(w.ctx, 0, 1, "", 100)) {
 		if note.Deleted.IsZero() {
 			must(collector.attempt(w.ctx, note, new(progress)))
 		}
@@ -468,8 +468,8 @@ func (c *clan) rebuild() {
 		delete(c.awake, id)
 	}
 	c.reg = registrytest.DumpOf(c.T, c.reg).Rebuild(c.T).Connect(c.T)
-	must(c.reg.Join(c.ctx, actor.Node{Holder: ann}, time.Minute))
-	if recs := first(c.reg.List(c.ctx, "", 10_000)); len(recs) != len(c.actors) {
+	must(c.reg.Nodes().Join(c.ctx, actor.Node{Holder: ann}, time.Minute))
+	if recs := first(c.reg.Actors().List(c.ctx, "", 10_000)); len(recs) != len(c.actors) {
 		c.Fatalf("the rebuilt registry has %d actors, want %d", len(recs), len(c.actors))
 	}
 }

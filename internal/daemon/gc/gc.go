@@ -144,12 +144,12 @@ func (c *collector) scan(ctx context.Context, share, shares int) error {
 		notes := done
 		done = nil
 		mu.Unlock()
-		return c.Registry.Collected(ctx, notes...)
+		return c.Registry.Garbage().Collected(ctx, notes...)
 	}
 	for after, more := "", true; more; {
 		var notes []registry.Note
 		var err error
-		if notes, more, err = c.Registry.Notes(ctx, share, shares, after, notesPerPage); err != nil {
+		if notes, more, err = c.Registry.Garbage().Notes(ctx, share, shares, after, notesPerPage); err != nil {
 			return errors.Join(err, work.Wait())
 		}
 		for _, note := range notes {
@@ -201,7 +201,7 @@ func (c *collector) attempt(ctx context.Context, note registry.Note, p *progress
 		return err == nil, err
 	}
 	if note.Unpin != (actor.PackID{}) {
-		if err := c.Registry.Unpin(ctx, note.Unpin); err != nil {
+		if err := c.Registry.Garbage().Unpin(ctx, note.Unpin); err != nil {
 			return false, err
 		}
 	}
@@ -291,7 +291,7 @@ func (c *collector) deleteOrphans(ctx context.Context, owner actor.UID, next act
 // reapBuilds gives up the templates whose builders are gone. It waits
 // first, because a node whose lease ran out may take a new one and carry on.
 func (c *collector) reapBuilds(ctx context.Context) error {
-	builds, err := c.Registry.StrandedBuilds(ctx)
+	builds, err := c.Registry.TemplateBuilds().Stranded(ctx)
 	if err != nil {
 		return err
 	}
@@ -299,7 +299,7 @@ func (c *collector) reapBuilds(ctx context.Context) error {
 	for uid, by := range builds {
 		stranded[uid] = cmp.Or(c.stranded[uid], time.Now())
 		if time.Since(stranded[uid]) >= c.Linger {
-			err = errors.Join(err, c.Registry.ReapBuild(ctx, uid, by))
+			err = errors.Join(err, c.Registry.TemplateBuilds().Reap(ctx, uid, by))
 		}
 	}
 	c.stranded = stranded
@@ -312,5 +312,5 @@ func (c *collector) deleteReplacedTemplates(ctx context.Context) error {
 		return nil
 	}
 	c.replacedDue = time.Now().Add(scansPerLook * c.Every)
-	return c.Registry.DeleteUnusedReplaced(ctx)
+	return c.Registry.Templates().DeleteUnusedReplaced(ctx)
 }

@@ -56,14 +56,14 @@ func newWorld(t *testing.T) *world {
 	cfg := checkpoint.Config{Store: w.store, Key: testKey, Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler)}
 	w.engine = must(checkpoint.NewEngine(cfg))
 	t.Cleanup(func() { w.engine.Close() })
-	must(w.reg.Join(w.ctx, actor.Node{Holder: ann}, time.Minute))
+	must(w.reg.Nodes().Join(w.ctx, actor.Node{Holder: ann}, time.Minute))
 	w.box = w.build("box", ann)
-	check(w.reg.CommitTemplate(w.ctx, w.box, nil))
+	check(w.reg.Templates().Commit(w.ctx, w.box, nil))
 	return w
 }
 
 func (w *world) build(name string, by actor.Holder) actor.Template {
-	uid := must(w.reg.BeginTemplate(w.ctx, name, by))
+	uid := must(w.reg.Templates().Begin(w.ctx, name, by))
 	im := must(w.engine.Open(w.ctx, uid, actor.Root{}))
 	defer im.Close()
 	scribble(im.Disk, 1200)
@@ -83,7 +83,7 @@ type incarnation struct {
 }
 
 func (w *world) wake(id actor.ID) *incarnation {
-	rec := first(w.reg.Apply(w.ctx, ownership.Activate(first(w.reg.Create(w.ctx, id, "box")), ann)))
+	rec := first(w.reg.Steps().Apply(w.ctx, ownership.Activate(first(w.reg.Actors().Create(w.ctx, id, "box")), ann)))
 	from := rec.Head.Root
 	if from.IsZero() {
 		from = w.box.Root
@@ -106,7 +106,7 @@ func (in *incarnation) upload(pages int) (commit func()) {
 	}
 }
 
-func (in *incarnation) apply(s ownership.Step) { in.rec = first(in.reg.Apply(in.ctx, s)) }
+func (in *incarnation) apply(s ownership.Step) { in.rec = first(in.reg.Steps().Apply(in.ctx, s)) }
 
 func (w *world) stored() map[actor.PackID]bool {
 	packs := map[actor.PackID]bool{}
@@ -136,7 +136,7 @@ func (w *world) eventually(what string, holds func() bool) {
 // settles waits until every note has been collected, and checks that the store then holds just what roots name.
 func (w *world) settles(roots ...actor.Root) {
 	w.Helper()
-	w.eventually("no note is left", func() bool { return len(first(w.reg.Notes(w.ctx, 0, 1, "", 1))) == 0 })
+	w.eventually("no note is left", func() bool { return len(first(w.reg.Garbage().Notes(w.ctx, 0, 1, "", 1))) == 0 })
 	if got, want := w.stored(), w.named(roots...); !maps.Equal(got, want) {
 		w.Fatalf("the store holds %v, want %v", got, want)
 	}
@@ -184,7 +184,7 @@ func TestEveryKindOfGarbageGoes(t *testing.T) {
 		}
 		in.upload(1100)
 		if i%2 == 0 {
-			must(w.reg.Delete(w.ctx, in.rec.ID))
+			must(w.reg.Actors().Delete(w.ctx, in.rec.ID))
 		} else {
 			in.apply(ownership.Abandon(in.rec))
 			roots = append(roots, in.rec.Head.Root)
@@ -193,15 +193,15 @@ func TestEveryKindOfGarbageGoes(t *testing.T) {
 	w.build("stranded", actor.Holder{Node: "ann", Boot: 99})
 	underWay := w.build("under-way", ann)
 	w.collectors(flaky{w.store})
-	w.eventually("the stranded build is given up", func() bool { return len(must(w.reg.StrandedBuilds(w.ctx))) == 0 })
+	w.eventually("the stranded build is given up", func() bool { return len(must(w.reg.TemplateBuilds().Stranded(w.ctx))) == 0 })
 	w.settles(append(roots, underWay.Root)...)
 
-	for _, rec := range first(w.reg.List(w.ctx, "", 10)) {
-		must(w.reg.Delete(w.ctx, rec.ID))
+	for _, rec := range first(w.reg.Actors().List(w.ctx, "", 10)) {
+		must(w.reg.Actors().Delete(w.ctx, rec.ID))
 	}
-	check(w.reg.AbortTemplate(w.ctx, underWay.UID))
+	check(w.reg.Templates().Abort(w.ctx, underWay.UID))
 	w.settles(w.box.Root)
-	check(w.reg.DeleteTemplate(w.ctx, "box"))
+	check(w.reg.Templates().Delete(w.ctx, "box"))
 	w.settles()
 }
 
@@ -246,7 +246,7 @@ func TestTheDetectorFindsOnlyTheDead(t *testing.T) {
 	}
 	crashed.upload(10)
 	crashed.apply(ownership.Abandon(crashed.rec))
-	must(w.reg.Delete(w.ctx, "deleted"))
+	must(w.reg.Actors().Delete(w.ctx, "deleted"))
 	underWay := w.build("under-way", ann)
 	before := saving.rec.Head.Root
 	commit := saving.upload(1100)
@@ -282,7 +282,7 @@ func TestARebuiltRegistrySparesWhatItsCatalogMissed(t *testing.T) {
 	if dead := w.dead(w.reg); len(dead) > 0 {
 		t.Fatal("it condemns", dead)
 	}
-	must(w.reg.Join(w.ctx, actor.Node{Holder: ann}, time.Minute))
+	must(w.reg.Nodes().Join(w.ctx, actor.Node{Holder: ann}, time.Minute))
 	in = w.wake("a")
 	in.upload(10)()
 	old := in.rec.Head.Root.Pack
@@ -321,7 +321,7 @@ func TestNoHeadSuffersWhileEverythingRunsAtOnce(t *testing.T) {
 				in.upload(20)
 				in.apply(ownership.Abandon(in.rec))
 				if random.IntN(5) == 0 {
-					must(w.reg.Delete(w.ctx, id))
+					must(w.reg.Actors().Delete(w.ctx, id))
 				}
 				in.image.Close()
 			}
@@ -329,7 +329,7 @@ func TestNoHeadSuffersWhileEverythingRunsAtOnce(t *testing.T) {
 	}
 	wg.Wait()
 	roots := []actor.Root{w.box.Root}
-	for _, rec := range first(w.reg.List(w.ctx, "", 10)) {
+	for _, rec := range first(w.reg.Actors().List(w.ctx, "", 10)) {
 		roots = append(roots, rec.Head.Root)
 	}
 	w.settles(roots...)

@@ -12,7 +12,7 @@ func checkNoBackup(ctx context.Context, reg *registry.Registry, proof *Proof, re
 	if proof != nil && revision != 0 && revision <= proof.freeOfBackups.Load() {
 		return nil
 	}
-	free, underWay, err := reg.FreeOfBackupsUpTo(ctx)
+	free, underWay, err := reg.Garbage().FreeOfBackupsUpTo(ctx)
 	if err != nil {
 		return err
 	}
@@ -33,7 +33,7 @@ func checkNoRewind(ctx context.Context, reg *registry.Registry, before *actor.Re
 	if before == nil {
 		return nil
 	}
-	now, err := reg.Owner(ctx, before.UID)
+	now, err := reg.Garbage().Owner(ctx, before.UID)
 	if err == nil && (now.Actor == nil || now.Actor.Rollbacks != before.Rollbacks) {
 		return registry.ErrInUse
 	}

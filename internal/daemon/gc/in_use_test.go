@@ -12,7 +12,7 @@ import (
 // beginRewind saves the checkpoint of a rewind, and returns what commits it. That leaves the pin held, as a router that dies would.
 func (c *clan) beginRewind(id actor.ID, snapshot string, want contents) (commit func()) {
 	in := c.wake(id)
-	to := first(c.reg.PlanRewind(c.ctx, in.rec, snapshot))
+	to := first(c.reg.Forks().PlanRewind(c.ctx, in.rec, snapshot))
 	return func() {
 		saved := first(in.image.Cut().SaveRewound(c.ctx, in.rec.Fence, to))
 		head := actor.Head{Epoch: in.rec.Epoch, Root: saved.Root}
@@ -47,7 +47,7 @@ func TestARewindOutlivesItsSnapshotAndLeaksNothing(t *testing.T) {
 	c := newForkWorld(t).clan(1)
 	id, then := c.outgrownSnapshot()
 	commit := c.beginRewind(id, "old", then)
-	check(c.reg.DeleteTemplate(c.ctx, "old"))
+	check(c.reg.Templates().Delete(c.ctx, "old"))
 	c.scanThrice()
 	// The scrubber reads the head before the rewind, and the pins after it.
 	detector := NewDetector(c.reg, c.store, testKey)
@@ -62,13 +62,13 @@ func TestARewindOutlivesItsSnapshotAndLeaksNothing(t *testing.T) {
 		}
 	}
 	c.verifyAll()
-	c.settles(must(c.reg.Template(c.ctx, "box")).Root, first(c.reg.Get(c.ctx, id)).Head.Root)
+	c.settles(must(c.reg.Templates().Get(c.ctx, "box")).Root, first(c.reg.Actors().Get(c.ctx, id)).Head.Root)
 }
 
 func TestGarbageWaitsForABackupAndForAnExport(t *testing.T) {
 	for name, keep := range map[string]func(*clan, actor.ID) (letGo func()){
 		"a backup that has copied it": func(c *clan, _ actor.ID) func() {
-			guard := must(c.reg.GuardBackup(c.ctx))
+			guard := must(c.reg.Garbage().GuardBackup(c.ctx))
 			return func() { check(guard.Advance(c.ctx, c.reg.SeenRevision())) }
 		},
 		"an export": func(c *clan, id actor.ID) func() {
@@ -81,7 +81,7 @@ func TestGarbageWaitsForABackupAndForAnExport(t *testing.T) {
 			id := c.create("box")
 			c.write(id, 48)()
 			c.sleep(id, release)
-			root := first(c.reg.Get(c.ctx, id)).Head.Root
+			root := first(c.reg.Actors().Get(c.ctx, id)).Head.Root
 			letGo := keep(c, id)
 			c.delete(id)
 			c.scanThrice()
@@ -91,7 +91,7 @@ func TestGarbageWaitsForABackupAndForAnExport(t *testing.T) {
 			check(checkpoint.Verify(c.ctx, c.store, testKey, root))
 			letGo()
 			c.drain()
-			c.settles(must(c.reg.Template(c.ctx, "box")).Root)
+			c.settles(must(c.reg.Templates().Get(c.ctx, "box")).Root)
 		})
 	}
 }

@@ -13,7 +13,7 @@ import (
 // twins returns two incarnations of one actor that have the same fence, as if the registry had been
 // put back between their activations. The registry knows only of the second.
 func (w *world) twins() (forgotten, known *incarnation) {
-	created := first(w.reg.Create(w.ctx, "a", "box"))
+	created := first(w.reg.Actors().Create(w.ctx, "a", "box"))
 	activate := func(nonce actor.Nonce) (*incarnation, ownership.Step) {
 		step := ownership.Activate(created, ann)
 		step.Record.Nonce = nonce
@@ -55,7 +55,7 @@ func TestTwoIncarnationsWithOneFenceOverwriteNothing(t *testing.T) {
 		}
 	}
 	check(checkpoint.Verify(w.ctx, w.store, testKey, root))
-	check(checkpoint.Verify(w.ctx, w.store, testKey, first(w.reg.Get(w.ctx, "a")).Head.Root))
+	check(checkpoint.Verify(w.ctx, w.store, testKey, first(w.reg.Actors().Get(w.ctx, "a")).Head.Root))
 }
 
 func TestTheGarbageOfAnIncarnationIsNotThatOfAnotherWithItsFence(t *testing.T) {
@@ -76,7 +76,7 @@ func TestTheGarbageOfAnIncarnationIsNotThatOfAnotherWithItsFence(t *testing.T) {
 			}
 
 			// The note is made from the record as the registry has it, as that of a node which has died is.
-			known.apply(ownership.Abandon(first(w.reg.Get(w.ctx, "a"))))
+			known.apply(ownership.Abandon(first(w.reg.Actors().Get(w.ctx, "a"))))
 			c := &collector{Config: Config{Registry: w.reg, Store: w.store, Key: testKey, Stats: new(Stats)}}
 			check(c.scan(w.ctx, 0, 1))
 			if commits > 0 {

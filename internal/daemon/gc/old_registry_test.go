@@ -38,7 +38,7 @@ func (w *world) putBack() (thawed *registry.Registry) {
 	backup := w.TempDir()
 	w.etcd.Restart(w.T, func(dir string) { check(os.CopyFS(backup, os.DirFS(dir))) })
 	for i := range 50 { // The mark gets well ahead of the old registry's revision.
-		check(w.reg.PutStore(w.ctx, actor.StoreServer{Name: "any", Retiring: i%2 == 0}))
+		check(w.reg.Stores().Put(w.ctx, actor.StoreServer{Name: "any", Retiring: i%2 == 0}))
 		must(w.reg.Catalog().ClaimNumber(w.ctx))
 	}
 	in.upload(10)()
@@ -51,14 +51,14 @@ func (w *world) putBack() (thawed *registry.Registry) {
 		check(os.CopyFS(dir, os.DirFS(backup)))
 	})
 	thawed = w.etcd.Connect(w.T)
-	first(thawed.Apply(w.ctx, ownership.Abandon(old)))
+	first(thawed.Steps().Apply(w.ctx, ownership.Abandon(old)))
 	return thawed
 }
 
 // CHK-2. The collector's client remembers a mark that is above the revision of every note in the old registry.
 func TestANodeThatKnewTheRealRegistryCollectsNothingFromAnOldOne(t *testing.T) {
 	w := newWorld(t)
-	note := first(w.putBack().Notes(w.ctx, 0, 1, "", 1))[0]
+	note := first(w.putBack().Garbage().Notes(w.ctx, 0, 1, "", 1))[0]
 	before := w.stored()
 
 	c := &collector{Config: Config{Registry: w.reg, Store: w.store, Stats: new(Stats), Log: slog.New(slog.DiscardHandler)}}
@@ -108,7 +108,7 @@ func TestAProofCoversOnlyWhatTheCatalogHadBeforeIt(t *testing.T) {
 
 	verdict = errors.New("the store cannot be read")
 	proof.at = time.Now().Add(time.Hour) // The first check stays recent, however slow the machine is.
-	check(reg.PutStore(t.Context(), actor.StoreServer{Name: "any"}))
+	check(reg.Stores().Put(t.Context(), actor.StoreServer{Name: "any"}))
 	if err := awaitFinal(t.Context(), reg, proof, 0); !errors.Is(err, verdict) {
 		t.Errorf("a later revision got %v", err)
 	}

@@ -19,7 +19,7 @@ func TestASaveThatWasUnderWayAtARebuildIsCollected(t *testing.T) {
 	in.upload(10)
 
 	w.reg = dump.Rebuild(t).Connect(t)
-	must(w.reg.Delete(w.ctx, "a"))
+	must(w.reg.Actors().Delete(w.ctx, "a"))
 	w.drain()
 	w.scrub()
 	w.settles(w.box.Root)
@@ -39,10 +39,10 @@ func TestAForkOutlivesTheStrandedPacksOfItsSource(t *testing.T) {
 	for range 2 {
 		in.upload(10)
 		w.reg = registrytest.DumpOf(t, w.reg).Rebuild(t).Connect(t)
-		must(w.reg.Join(w.ctx, actor.Node{Holder: ann}, time.Minute))
+		must(w.reg.Nodes().Join(w.ctx, actor.Node{Holder: ann}, time.Minute))
 		in = w.wake("a")
 	}
-	must(w.reg.Delete(w.ctx, "a"))
+	must(w.reg.Actors().Delete(w.ctx, "a"))
 	w.drain()
 	w.scrub()
 	w.settles(w.box.Root, shared)
@@ -59,17 +59,17 @@ func TestWhatIsDeletedAfterARebuildIsFoundDead(t *testing.T) {
 		Root:        source.rec.Head.Root,
 		Packs:       must(checkpoint.Packs(w.ctx, w.store, testKey, source.rec.Head.Root)),
 	}))
-	must(w.reg.Delete(w.ctx, "source"))
+	must(w.reg.Actors().Delete(w.ctx, "source"))
 	w.drain()
 	dump := registrytest.DumpOf(t, w.reg)
 	missed := w.wake("missed")
 	missed.upload(10)()
 
 	w.reg = dump.Rebuild(t).Connect(t)
-	must(w.reg.Join(w.ctx, actor.Node{Holder: ann}, time.Minute))
+	must(w.reg.Nodes().Join(w.ctx, actor.Node{Holder: ann}, time.Minute))
 	in := w.wake("new")
 	in.upload(10)()
-	check(w.reg.CreateAll(w.ctx, []actor.ID{"bulk"}, "box"))
+	check(w.reg.Actors().CreateAll(w.ctx, []actor.ID{"bulk"}, "box"))
 	w.wake("bulk").upload(10)()
 	in.apply(ownership.Fork(in.rec, ownership.ForkPlan{ForkTargets: actor.ForkTargets{Forks: []actor.ID{"fork"}}}))
 	w.wake("fork").upload(10)()
@@ -78,14 +78,14 @@ func TestWhatIsDeletedAfterARebuildIsFoundDead(t *testing.T) {
 	}
 
 	for _, id := range []actor.ID{"old", "heir", "new", "bulk", "fork"} {
-		must(w.reg.Delete(w.ctx, id))
+		must(w.reg.Actors().Delete(w.ctx, id))
 	}
-	check(w.reg.DeleteTemplate(w.ctx, "box"))
-	for _, note := range first(w.reg.Notes(w.ctx, 0, 1, "", 100)) {
+	check(w.reg.Templates().Delete(w.ctx, "box"))
+	for _, note := range first(w.reg.Garbage().Notes(w.ctx, 0, 1, "", 100)) {
 		if note.Unpin != (actor.PackID{}) {
-			check(w.reg.Unpin(w.ctx, note.Unpin))
+			check(w.reg.Garbage().Unpin(w.ctx, note.Unpin))
 		}
-		check(w.reg.Collected(w.ctx, note))
+		check(w.reg.Garbage().Collected(w.ctx, note))
 	}
 	w.scrub()
 	for id := range w.stored() {

@@ -31,7 +31,7 @@ func (c *collector) freeRetiredBuilds(ctx context.Context) error {
 		return nil
 	}
 	c.retired.due = time.Now().Add(scansPerLook * c.Every)
-	retired, err := c.Registry.RetiredBuilds(ctx)
+	retired, err := c.Registry.SandboxBuilds().Retired(ctx)
 	if err != nil {
 		return err
 	}
@@ -63,12 +63,12 @@ func (c *collector) freeIfUnused(ctx context.Context, shelf builds.Shelf, build 
 
 // usesBuild reports whether a snapshot, or an actor whose id follows after, has memory that needs a build.
 func (c *collector) usesBuild(ctx context.Context, build string, after actor.ID) (bool, error) {
-	templates, err := c.Registry.Templates(ctx)
+	templates, err := c.Registry.Templates().List(ctx)
 	if err != nil || slices.ContainsFunc(templates, func(t actor.Template) bool { return t.HoldsAnActor() && t.Build == build }) {
 		return true, err
 	}
 	for {
-		recs, more, err := c.Registry.List(ctx, after, actorsPerPage)
+		recs, more, err := c.Registry.Actors().List(ctx, after, actorsPerPage)
 		if err != nil {
 			return true, err
 		}

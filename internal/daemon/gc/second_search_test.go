@@ -26,7 +26,7 @@ func TestADeletedActorIsCollectedWhileAServerIsDown(t *testing.T) {
 	in := w.wake("a")
 	in.upload(10)()
 	in.upload(10)
-	must(w.reg.Delete(w.ctx, in.rec.ID))
+	must(w.reg.Actors().Delete(w.ctx, in.rec.ID))
 	c := &collector{Config: Config{
 		Registry: w.reg, Store: oneServerDown{w.store}, Key: testKey, Stats: new(Stats), Log: slog.New(slog.DiscardHandler),
 	}}

@@ -33,7 +33,7 @@ func (c *collector) unneeded(ctx context.Context, g actor.Garbage, packs []actor
 	if len(lent) == 0 {
 		return dead, nil
 	}
-	o, err := c.Registry.Owner(ctx, g.Owner)
+	o, err := c.Registry.Garbage().Owner(ctx, g.Owner)
 	if err != nil {
 		return nil, err
 	}
@@ -42,7 +42,7 @@ func (c *collector) unneeded(ctx context.Context, g actor.Garbage, packs []actor
 	}
 	if o.Actor == nil && g.Deleted.IsZero() {
 		// The owner has been deleted, and one of these packs may hold the manifest that the note of its deletion needs.
-		if deleting, err := c.Registry.Deleting(ctx, g.Owner); err != nil || deleting {
+		if deleting, err := c.Registry.Garbage().Deleting(ctx, g.Owner); err != nil || deleting {
 			return nil, cmp.Or(err, errNotYet)
 		}
 	}
@@ -57,7 +57,7 @@ func (c *collector) unneeded(ctx context.Context, g actor.Garbage, packs []actor
 			return found
 		})
 	}
-	lent, err = c.Registry.Unpinned(ctx, g.Owner, lent)
+	lent, err = c.Registry.Garbage().Unpinned(ctx, g.Owner, lent)
 	if err == nil && len(lent) > 0 {
 		err = checkNoRewind(ctx, c.Registry, o.Actor)
 	}

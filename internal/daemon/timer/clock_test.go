@@ -60,11 +60,11 @@ func TestAWrongWallClockDeletesNoWorkspaceEarly(t *testing.T) {
 	ctx := t.Context()
 	reg := registrytest.Start(t).Connect(t)
 	self := actor.Node{Holder: actor.Holder{Node: "a", Boot: 1}}
-	_, err := reg.Join(ctx, self, time.Hour)
+	_, err := reg.Nodes().Join(ctx, self, time.Hour)
 	check(err)
-	uid, err := reg.BeginTemplate(ctx, "box", self.Holder)
+	uid, err := reg.Templates().Begin(ctx, "box", self.Holder)
 	check(err)
-	check(reg.CommitTemplate(ctx, actor.Template{Name: "box", UID: uid}, nil))
+	check(reg.Templates().Commit(ctx, actor.Template{Name: "box", UID: uid}, nil))
 
 	created := time.Now()
 	w := registry.Workspace{ID: "w", Template: "box"}

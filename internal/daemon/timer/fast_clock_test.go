@@ -45,19 +45,19 @@ func TestOneFastClockStopsNoSandboxsWork(t *testing.T) {
 			ctx := t.Context()
 			reg := registrytest.Start(t).Connect(t)
 			self := actor.Node{Holder: actor.Holder{Node: "a", Boot: 1}}
-			_, err := reg.Join(ctx, self, time.Hour)
+			_, err := reg.Nodes().Join(ctx, self, time.Hour)
 			check(err)
-			uid, err := reg.BeginTemplate(ctx, "box", self.Holder)
+			uid, err := reg.Templates().Begin(ctx, "box", self.Holder)
 			check(err)
-			check(reg.CommitTemplate(ctx, actor.Template{Name: "box", UID: uid}, nil))
+			check(reg.Templates().Commit(ctx, actor.Template{Name: "box", UID: uid}, nil))
 			past := time.Now().Add(-time.Hour)
 			w := registry.Workspace{ID: "w", Template: "box", AutoPause: true, Ends: past, ServiceEnds: time.Hour}
 			check(reg.Workspaces().Create(ctx, &w, func(actor.Template) (actor.Limits, error) { return actor.Limits{}, nil }))
 			_, rec, err := reg.Workspaces().Get(ctx, w.ID)
 			check(err)
-			check(reg.SetWakeTimer(ctx, rec, past))
+			check(reg.HolderTimers().SetWakeTimer(ctx, rec, past))
 			job := actor.Timer{Name: "job", At: past, Do: actor.DoCall, Seq: 1}
-			check(reg.AddGuestTimers(ctx, rec, actor.TimerChange{Set: []actor.Timer{job}}))
+			check(reg.HolderTimers().AddGuestTimers(ctx, rec, actor.TimerChange{Set: []actor.Timer{job}}))
 
 			go func() {
 				counters := []*counter{{self: "a"}, {self: "b"}}

@@ -34,14 +34,14 @@ func oneActor(t *testing.T, guest func(call context.Context, begin func())) (c C
 	ctx := t.Context()
 	reg := registrytest.Start(t).Connect(t)
 	self := actor.Node{Holder: actor.Holder{Node: "a", Boot: 1}}
-	_, err := reg.Join(ctx, self, time.Hour)
+	_, err := reg.Nodes().Join(ctx, self, time.Hour)
 	storetest.Must(t, err)
-	uid, err := reg.BeginTemplate(ctx, "t", self.Holder)
+	uid, err := reg.Templates().Begin(ctx, "t", self.Holder)
 	storetest.Must(t, err)
-	storetest.Must(t, reg.CommitTemplate(ctx, actor.Template{Name: "t", UID: uid}, nil))
-	rec, _, err := reg.Create(ctx, "job", "t")
+	storetest.Must(t, reg.Templates().Commit(ctx, actor.Template{Name: "t", UID: uid}, nil))
+	rec, _, err := reg.Actors().Create(ctx, "job", "t")
 	storetest.Must(t, err)
-	rec, _, err = reg.Apply(ctx, ownership.Activate(rec, self.Holder))
+	rec, _, err = reg.Steps().Apply(ctx, ownership.Activate(rec, self.Holder))
 	storetest.Must(t, err)
 
 	var seq actor.Seq
@@ -51,7 +51,7 @@ func oneActor(t *testing.T, guest func(call context.Context, begin func())) (c C
 		t.Helper()
 		seq++
 		timers := []actor.Timer{{Name: "n", At: time.Now().Add(-time.Hour), Do: actor.DoCall, Seq: seq}}
-		storetest.Must(t, reg.AddGuestTimers(ctx, rec, actor.TimerChange{Set: timers}))
+		storetest.Must(t, reg.HolderTimers().AddGuestTimers(ctx, rec, actor.TimerChange{Set: timers}))
 		due, err := reg.Timers().Due(ctx, sharesOf("a", []string{"a"}), time.Now().Add(time.Hour), 1)
 		if err != nil || len(due) != 1 {
 			t.Fatalf("the timers that are due are %v (%v)", due, err)

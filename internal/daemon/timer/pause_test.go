@@ -24,19 +24,19 @@ func TestAPauseByTimeoutStopsAWakeThatWaitsForAWorker(t *testing.T) {
 	ctx := t.Context()
 	reg := registrytest.Start(t).Connect(t)
 	self := actor.Node{Holder: actor.Holder{Node: "a", Boot: 1}}
-	session, err := reg.Join(ctx, self, time.Hour)
+	session, err := reg.Nodes().Join(ctx, self, time.Hour)
 	check(err)
-	uid, err := reg.BeginTemplate(ctx, "t", self.Holder)
+	uid, err := reg.Templates().Begin(ctx, "t", self.Holder)
 	check(err)
-	check(reg.CommitTemplate(ctx, actor.Template{Name: "t", UID: uid}, nil))
+	check(reg.Templates().Commit(ctx, actor.Template{Name: "t", UID: uid}, nil))
 	// This is the record that the wake's router read before the timeout.
-	rec, _, err := reg.Create(ctx, "box", "t")
+	rec, _, err := reg.Actors().Create(ctx, "box", "t")
 	check(err)
 
-	c := Config{Router: router.New(router.Config{Self: self.Holder, Registry: reg, Recovering: session.Recovering, Lease: time.Hour,
+	c := Config{Router: router.New(router.Config{Self: self.Holder, Registry: reg.Serving(), Recovering: session.Recovering, Lease: time.Hour,
 		Metrics: metrics.New(), Log: slog.New(slog.DiscardHandler)})}
 	check(c.send(ctx, registry.Due{ID: rec.ID, UID: rec.UID}, actor.Timer{Do: actor.DoPause}, func() {}))
-	if _, _, err := reg.Apply(ctx, ownership.Activate(rec, self.Holder)); !errors.Is(err, actor.ErrFenced) {
+	if _, _, err := reg.Steps().Apply(ctx, ownership.Activate(rec, self.Holder)); !errors.Is(err, actor.ErrFenced) {
 		t.Errorf("after the pause, the wake ended with %v, and was not fenced", err)
 	}
 }

@@ -43,20 +43,21 @@ func TestGuestsThatAreSlowToAnswerTheirTimersDelayNoOther(t *testing.T) {
 	ctx := t.Context()
 	reg := registrytest.Start(t).Connect(t)
 	self := actor.Node{Holder: actor.Holder{Node: "a", Boot: 1}}
-	_, err := reg.Join(ctx, self, time.Hour)
+	_, err := reg.Nodes().Join(ctx, self, time.Hour)
 	check(err)
-	uid, err := reg.BeginTemplate(ctx, "t", self.Holder)
+	uid, err := reg.Templates().Begin(ctx, "t", self.Holder)
 	check(err)
-	check(reg.CommitTemplate(ctx, actor.Template{Name: "t", UID: uid}, nil))
+	check(reg.Templates().Commit(ctx, actor.Template{Name: "t", UID: uid}, nil))
 	awakeWithADueTimer := func(id actor.ID) error {
-		rec, _, err := reg.Create(ctx, id, "t")
+		rec, _, err := reg.Actors().Create(ctx, id, "t")
 		if err == nil {
-			rec, _, err = reg.Apply(ctx, ownership.Activate(rec, self.Holder))
+			rec, _, err = reg.Steps().Apply(ctx, ownership.Activate(rec, self.Holder))
 		}
 		if err != nil {
 			return err
 		}
-		return reg.AddGuestTimers(ctx, rec, actor.TimerChange{Set: []actor.Timer{{Name: "n", At: time.Now(), Do: actor.DoCall, Seq: 1}}})
+		change := actor.TimerChange{Set: []actor.Timer{{Name: "n", At: time.Now(), Do: actor.DoCall, Seq: 1}}}
+		return reg.HolderTimers().AddGuestTimers(ctx, rec, change)
 	}
 	var creating errgroup.Group
 	creating.SetLimit(32)
@@ -104,16 +105,17 @@ func TestATimersAnswerMayOutlastItsClaim(t *testing.T) {
 	ctx := t.Context()
 	reg := registrytest.Start(t).Connect(t)
 	self := actor.Node{Holder: actor.Holder{Node: "a", Boot: 1}}
-	_, err := reg.Join(ctx, self, time.Hour)
+	_, err := reg.Nodes().Join(ctx, self, time.Hour)
 	check(err)
-	uid, err := reg.BeginTemplate(ctx, "t", self.Holder)
+	uid, err := reg.Templates().Begin(ctx, "t", self.Holder)
 	check(err)
-	check(reg.CommitTemplate(ctx, actor.Template{Name: "t", UID: uid}, nil))
-	rec, _, err := reg.Create(ctx, "job", "t")
+	check(reg.Templates().Commit(ctx, actor.Template{Name: "t", UID: uid}, nil))
+	rec, _, err := reg.Actors().Create(ctx, "job", "t")
 	check(err)
-	rec, _, err = reg.Apply(ctx, ownership.Activate(rec, self.Holder))
+	rec, _, err = reg.Steps().Apply(ctx, ownership.Activate(rec, self.Holder))
 	check(err)
-	check(reg.AddGuestTimers(ctx, rec, actor.TimerChange{Set: []actor.Timer{{Name: "n", At: time.Now(), Do: actor.DoCall, Seq: 1}}}))
+	change := actor.TimerChange{Set: []actor.Timer{{Name: "n", At: time.Now(), Do: actor.DoCall, Seq: 1}}}
+	check(reg.HolderTimers().AddGuestTimers(ctx, rec, change))
 
 	running, stop := context.WithCancel(ctx)
 	defer stop()

@@ -125,7 +125,7 @@ func (c Config) fireNext(ctx context.Context, d registry.Due) {
 // Such a timer must give up its slot, or a few hundred slow guests would make everybody's timers late.
 func (c Config) awaitGuestsTurn(ctx context.Context, d registry.Due) {
 	for wait.Sleep(ctx, pollEvery) == nil {
-		rec, alive, err := c.Registry.Get(ctx, d.ID)
+		rec, alive, err := c.Registry.Actors().Get(ctx, d.ID)
 		if err == nil && (alive || ownership.ExitsUnasked(rec)) {
 			return
 		}

@@ -52,7 +52,7 @@ func (c Config) keepAwake(ctx context.Context, d registry.Due) (time.Duration, e
 		}
 		return untilResumed, err
 	}
-	if awake, err := c.Registry.HeldByLiveNode(ctx, rec); awake || err != nil {
+	if awake, err := c.Registry.Nodes().HeldByLiveNode(ctx, rec); awake || err != nil {
 		return actor.WakeCheck, err
 	}
 
@@ -95,7 +95,7 @@ func (c Config) putOffIfEarly(ctx context.Context, d registry.Due, t actor.Timer
 // comeBack fires the timer of an actor that was released in the middle of a hold. It has most likely been resumed already.
 // The timer stays until that release has come, and then for as long as the record has the hold, since a wake may fail or its node die.
 func (c Config) comeBack(ctx context.Context, d registry.Due, t actor.Timer) error {
-	rec, alive, err := c.Registry.Get(ctx, d.ID)
+	rec, alive, err := c.Registry.Actors().Get(ctx, d.ID)
 	if err != nil {
 		return err
 	}

@@ -33,16 +33,16 @@ func TestTheTimerOfAnActorThatGaveWayFiresUntilItIsNoLongerNeeded(t *testing.T) 
 	ctx := t.Context()
 	reg := registrytest.Start(t).Connect(t)
 	self := actor.Node{Holder: actor.Holder{Node: "a", Boot: 1}}
-	_, err := reg.Join(ctx, self, time.Hour)
+	_, err := reg.Nodes().Join(ctx, self, time.Hour)
 	check(err)
-	uid, err := reg.BeginTemplate(ctx, "t", self.Holder)
+	uid, err := reg.Templates().Begin(ctx, "t", self.Holder)
 	check(err)
-	check(reg.CommitTemplate(ctx, actor.Template{Name: "t", UID: uid}, nil))
-	rec, _, err := reg.Create(ctx, "agent", "t")
+	check(reg.Templates().Commit(ctx, actor.Template{Name: "t", UID: uid}, nil))
+	rec, _, err := reg.Actors().Create(ctx, "agent", "t")
 	check(err)
 	apply := func(s ownership.Step) {
 		t.Helper()
-		rec, _, err = reg.Apply(ctx, s)
+		rec, _, err = reg.Steps().Apply(ctx, s)
 		check(err)
 	}
 
@@ -66,7 +66,7 @@ func TestTheTimerOfAnActorThatGaveWayFiresUntilItIsNoLongerNeeded(t *testing.T) 
 
 	apply(ownership.Activate(rec, self.Holder))
 	hold := actor.Hold{CallsUntil: time.Now().Add(time.Hour).UnixMilli()}
-	check(reg.SetComeBackTimer(ctx, rec, time.Now(), hold))
+	check(reg.HolderTimers().SetComeBackTimer(ctx, rec, time.Now(), hold))
 	fire("before the release", 0, 1)
 	rec.GaveWay = true
 	apply(ownership.CommitAndRelease(rec, ownership.Checkpoint{Hold: hold}))
@@ -76,7 +76,7 @@ func TestTheTimerOfAnActorThatGaveWayFiresUntilItIsNoLongerNeeded(t *testing.T) 
 
 	// A drain leaves the same timer, which outlasts the wake until the new node has saved the actor.
 	apply(ownership.Activate(rec, self.Holder))
-	check(reg.SetComeBackTimer(ctx, rec, time.Now(), hold))
+	check(reg.HolderTimers().SetComeBackTimer(ctx, rec, time.Now(), hold))
 	apply(ownership.CommitAndRelease(rec, ownership.Checkpoint{Hold: hold}))
 	fire("after a drain's release", 2, 1)
 	apply(ownership.Activate(rec, self.Holder))

@@ -91,11 +91,11 @@ func (w Warden) judge(ctx context.Context, servers replica.Servers, failed map[s
 		switch {
 		case s.Abandoned != 0 && failed[s.Name] == 0:
 			w.Log.Info("an abandoned store server answers again, and is readmitted", "server", s.Name)
-			w.warn(ctx, w.Registry.Readmit(ctx, s.StoreServer))
+			w.warn(ctx, w.Registry.Stores().Readmit(ctx, s.StoreServer))
 		case !isDead:
 		case !s.Retiring:
 			w.Log.Warn("a store server has long been down, and is abandoned", "server", s.Name)
-			w.warn(ctx, w.Registry.Abandon(ctx, s.Name, time.Now(), replica.Copies))
+			w.warn(ctx, w.Registry.Stores().Abandon(ctx, s.Name, time.Now(), replica.Copies))
 		case s.Abandoned == 0: // An operator is retiring it.
 		case !s.Relieved, len(up) > replica.Copies && time.Since(time.Unix(s.Abandoned, 0)) > w.RemoveAfter && !w.keepsALog(ctx, s.Name):
 			due = append(due, s.StoreServer)
@@ -106,7 +106,7 @@ func (w Warden) judge(ctx context.Context, servers replica.Servers, failed map[s
 
 // keepsALog reports whether a log may name the server. A seal does without the word of a keeper that has been removed.
 func (w Warden) keepsALog(ctx context.Context, server string) bool {
-	keeps, err := w.Registry.KeepsALog(ctx, server)
+	keeps, err := w.Registry.Stores().KeepsALog(ctx, server)
 	return keeps || err != nil
 }
 
@@ -116,9 +116,9 @@ func (w Warden) retire(ctx context.Context, servers []actor.StoreServer) error {
 		return err
 	}
 	for _, s := range servers {
-		step, news := w.Registry.MarkRelieved, "no pack needs an abandoned store server any more"
+		step, news := w.Registry.Stores().MarkRelieved, "no pack needs an abandoned store server any more"
 		if s.Relieved {
-			step, news = w.Registry.RemoveStore, "an abandoned store server is retired: take its line out of the join file"
+			step, news = w.Registry.Stores().Remove, "an abandoned store server is retired: take its line out of the join file"
 		}
 		if err := step(ctx, s); err != nil {
 			return err

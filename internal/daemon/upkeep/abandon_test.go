@@ -63,8 +63,8 @@ func TestNoNewPackNeedsAnAbandonedServerThatItsWriterStillReaches(t *testing.T) 
 	r := newRig(t, 4, 0)
 	id := storetest.NewID()
 	cutOff := r.Order(r.st, id.Owner)[0]
-	must(t, r.reg.Abandon(t.Context(), cutOff.Name, time.Now(), replica.Copies))
-	if stays, err := r.reg.StoresStay(t.Context(), []actor.StoreServer{cutOff.StoreServer}); stays || err != nil {
+	must(t, r.reg.Stores().Abandon(t.Context(), cutOff.Name, time.Now(), replica.Copies))
+	if stays, err := r.reg.Stores().Stay(t.Context(), []actor.StoreServer{cutOff.StoreServer}); stays || err != nil {
 		t.Errorf("a writer with an old list may count a copy there: %v", err)
 	}
 	must(t, r.st.Put(t.Context(), id, storetest.Pack(id, 1000)))
@@ -88,7 +88,7 @@ func TestWhichDeadServersTheWardenRetires(t *testing.T) {
 	reg := registrytest.Start(t).Connect(t)
 	w := Warden{Cluster: Cluster{Registry: reg}, Log: quiet, Every: time.Second, AbandonAfter: time.Minute, RemoveAfter: time.Hour}
 	holder := actor.Holder{Node: "node", Boot: 1}
-	_, err := reg.Join(ctx, actor.Node{Holder: holder}, time.Minute)
+	_, err := reg.Nodes().Join(ctx, actor.Node{Holder: holder}, time.Minute)
 	must(t, err)
 	key, err := reg.NodeLogs().Own(ctx, holder)
 	must(t, err)
@@ -119,13 +119,13 @@ func TestWhichDeadServersTheWardenRetires(t *testing.T) {
 				failed[s.Name] = c.pings
 				list[i] = s.WithRetirementOf(c.was)
 			}
-			must(t, reg.PutStore(ctx, list[i]))
+			must(t, reg.Stores().Put(ctx, list[i]))
 		}
 		var retiring, due string
 		for _, s := range w.judge(ctx, replica.Unconnected(list), failed) {
 			due += s.Name
 		}
-		list, err := reg.Stores(ctx)
+		list, err := reg.Stores().List(ctx)
 		must(t, err)
 		for _, s := range list {
 			if s.Retiring || s.Relieved {

@@ -28,7 +28,7 @@ func (c Cluster) AwaitSpare(ctx context.Context, name string) error {
 }
 
 func (c Cluster) savesNeed(ctx context.Context, name string) (bool, error) {
-	listed, err := c.Registry.Stores(ctx)
+	listed, err := c.Registry.Stores().List(ctx)
 	staying := slices.DeleteFunc(listed, func(s actor.StoreServer) bool { return s.Retiring })
 	if err != nil || len(staying) <= replica.Copies { // The registry refuses that retirement.
 		return false, err

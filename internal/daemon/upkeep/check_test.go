@@ -31,7 +31,7 @@ func TestTheNodesFinishACheckWhoseCommandWasStopped(t *testing.T) {
 	if _, err := c.Check(stopped, r.st, replica.Copies, check); err == nil {
 		t.Fatal("a check that was stopped has a result")
 	}
-	begun, err := r.reg.Check(t.Context(), storecheck.NameOf(check))
+	begun, err := r.reg.StoreChecks().Get(t.Context(), storecheck.NameOf(check))
 	must(t, err)
 
 	// The second node is cut off from the store, so all its actors fail.
@@ -41,7 +41,7 @@ func TestTheNodesFinishACheckWhoseCommandWasStopped(t *testing.T) {
 	r.startHelper("c", nodes, r.st)
 	suspects := 0
 	eventually(t, func() error {
-		done, err := r.reg.CheckedParts(t.Context(), begun)
+		done, err := r.reg.StoreChecks().CheckedParts(t.Context(), begun)
 		if len(done) < parts {
 			return fmt.Errorf("%d parts are done: %v", len(done), err)
 		}
@@ -66,7 +66,7 @@ func TestTheNodesFinishACheckWhoseCommandWasStopped(t *testing.T) {
 	if !strings.HasPrefix(news[0], "going on") || !slices.Contains(news, "100% of the actors are checked") {
 		t.Errorf("the command said %q", news)
 	}
-	if left, err := r.reg.Check(t.Context(), begun.Name); left.Name != "" || err != nil {
+	if left, err := r.reg.StoreChecks().Get(t.Context(), begun.Name); left.Name != "" || err != nil {
 		t.Errorf("the next check would take these results for its own: %v", err)
 	}
 }

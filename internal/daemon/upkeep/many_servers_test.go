@@ -106,7 +106,7 @@ func TestUpkeepGoesOnWhileServersAreDown(t *testing.T) {
 		watch.lap("another may stop")
 		next.Kill()
 		must(t, os.RemoveAll(next.Config.Dir))
-		must(t, r.reg.MarkFilling(t.Context(), next.Name))
+		must(t, r.reg.Stores().MarkFilling(t.Context(), next.Name))
 		next.Start()
 		r.await("back", next)
 		watch.lap("wiped and filled")

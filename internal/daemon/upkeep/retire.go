@@ -98,7 +98,7 @@ func (r *Retirement) Await(ctx context.Context) error {
 }
 
 func (r *Retirement) checkStillRetiring(ctx context.Context) error {
-	listed, err := r.Registry.Stores(ctx)
+	listed, err := r.Registry.Stores().List(ctx)
 	for _, s := range r.Servers {
 		isStill := func(l actor.StoreServer) bool { return l.Name == s.Name && l.Retiring && l.Retirement == s.Retirement }
 		if err == nil && !slices.ContainsFunc(listed, isStill) {

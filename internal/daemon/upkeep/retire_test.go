@@ -20,9 +20,9 @@ func TestAServerIsNotRetiredWhileAPackOfAnotherGroupIsMissing(t *testing.T) {
 	ctx := t.Context()
 	r := newRig(t, 7, 0)
 	r.addActors(1)
-	rec, _, err := r.reg.Get(ctx, "a00000")
+	rec, _, err := r.reg.Actors().Get(ctx, "a00000")
 	must(t, err)
-	rec, _, err = r.reg.Apply(ctx, ownership.Activate(rec, r.holder))
+	rec, _, err = r.reg.Steps().Apply(ctx, ownership.Activate(rec, r.holder))
 	must(t, err)
 	image, err := r.engine.Open(ctx, rec.UID, rec.Head.Root)
 	must(t, err)
@@ -31,7 +31,8 @@ func TestAServerIsNotRetiredWhileAPackOfAnotherGroupIsMissing(t *testing.T) {
 	must(t, image.Disk.WriteAt(storetest.Pack(storetest.NewID(), 6<<20), 0))
 	saved, err := image.Cut().Save(ctx, rec.Fence)
 	must(t, err)
-	_, _, err = r.reg.Apply(ctx, ownership.CommitAndRelease(rec, ownership.Checkpoint{Head: actor.Head{Epoch: rec.Epoch, Root: saved.Root}}))
+	head := actor.Head{Epoch: rec.Epoch, Root: saved.Root}
+	_, _, err = r.reg.Steps().Apply(ctx, ownership.CommitAndRelease(rec, ownership.Checkpoint{Head: head}))
 	must(t, err)
 	hidden := saved.Root.Pack
 	hidden.N--
@@ -42,14 +43,14 @@ func TestAServerIsNotRetiredWhileAPackOfAnotherGroupIsMissing(t *testing.T) {
 
 	census := r.startNodes(1)
 	eventually(t, func() error {
-		if filled, err := r.reg.FilledStarts(ctx); len(filled) < len(r.Servers) {
+		if filled, err := r.reg.Stores().FilledStarts(ctx); len(filled) < len(r.Servers) {
 			return fmt.Errorf("%d servers are filled: %v", len(filled), err)
 		}
 		return nil
 	})
 	order := r.Order(r.st, rec.UID)
 	slices.Reverse(order)
-	must(t, r.reg.MarkRetiring(ctx, order[0].Name, true, replica.Copies))
+	must(t, r.reg.Stores().MarkRetiring(ctx, order[0].Name, true, replica.Copies))
 	waiting, giveUp := context.WithTimeout(ctx, 4*time.Minute)
 	defer giveUp()
 	retirement := Retirement{Cluster: r.cluster(), Census: census, Servers: []actor.StoreServer{r.entry(order[0].Name)}}

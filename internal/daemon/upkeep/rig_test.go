@@ -57,7 +57,7 @@ func newRig(t *testing.T, servers, zones int) *rig {
 		r.DealZones(zones)
 	}
 	for _, s := range r.List() {
-		must(t, r.reg.PutStore(ctx, s))
+		must(t, r.reg.Stores().Put(ctx, s))
 	}
 	r.st = r.connect()
 	var err error
@@ -74,14 +74,14 @@ func newRig(t *testing.T, servers, zones int) *rig {
 	must(t, err)
 	t.Cleanup(func() { r.engine.Close() })
 	r.holder = actor.Holder{Node: "saver", Boot: 1}
-	_, err = r.reg.Join(ctx, actor.Node{Holder: r.holder}, time.Minute)
+	_, err = r.reg.Nodes().Join(ctx, actor.Node{Holder: r.holder}, time.Minute)
 	must(t, err)
 	r.box.Name = "box"
-	r.box.UID, err = r.reg.BeginTemplate(ctx, r.box.Name, r.holder)
+	r.box.UID, err = r.reg.Templates().Begin(ctx, r.box.Name, r.holder)
 	must(t, err)
 	r.box.Root, err = r.save(r.box.UID, actor.Root{}, 1)
 	must(t, err)
-	must(t, r.reg.CommitTemplate(ctx, r.box, nil))
+	must(t, r.reg.Templates().Commit(ctx, r.box, nil))
 	return r
 }
 
@@ -89,9 +89,9 @@ func newRig(t *testing.T, servers, zones int) *rig {
 func (r *rig) connect() *replica.Store {
 	st := replica.New(r.Keys, "", quiet)
 	r.t.Cleanup(st.Close)
-	st.Lister = r.reg.Stores
-	st.Staying = r.reg.StoresStay
-	must(r.t, r.reg.WatchStores(r.t.Context(), st.SetServers))
+	st.Lister = r.reg.Stores().List
+	st.Staying = r.reg.Stores().Stay
+	must(r.t, r.reg.Stores().Watch(r.t.Context(), st.SetServers))
 	return st
 }
 
@@ -126,18 +126,18 @@ func (r *rig) save(owner actor.UID, from actor.Root, fence actor.Fence) (actor.R
 // addActor makes an actor with a checkpoint of one pack. Only one goroutine may call it at a time.
 func (r *rig) addActor() error {
 	ctx := r.t.Context()
-	rec, _, err := r.reg.Create(ctx, actor.ID(fmt.Sprintf("a%05d", len(r.packs()))), r.box.Name)
+	rec, _, err := r.reg.Actors().Create(ctx, actor.ID(fmt.Sprintf("a%05d", len(r.packs()))), r.box.Name)
 	if err != nil {
 		return err
 	}
-	if rec, _, err = r.reg.Apply(ctx, ownership.Activate(rec, r.holder)); err != nil {
+	if rec, _, err = r.reg.Steps().Apply(ctx, ownership.Activate(rec, r.holder)); err != nil {
 		return err
 	}
 	root, err := r.save(rec.UID, r.box.Root, rec.Fence)
 	if err != nil {
 		return err
 	}
-	_, _, err = r.reg.Apply(ctx, ownership.CommitAndRelease(rec, ownership.Checkpoint{Head: actor.Head{Epoch: rec.Epoch, Root: root}}))
+	_, _, err = r.reg.Steps().Apply(ctx, ownership.CommitAndRelease(rec, ownership.Checkpoint{Head: actor.Head{Epoch: rec.Epoch, Root: root}}))
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.heads = append(r.heads, root)
@@ -177,7 +177,7 @@ func (r *rig) startNodes(n int) *repair.Census {
 			Store: census.Store, Self: name, Nodes: nodes, Census: census, Stats: &r.stats, Log: quiet,
 			Check: checkpoint.CheckPack, Authentic: datakey.Authenticator(r.Keys, r.key),
 			Dead:   func(context.Context, actor.PackID) (bool, error) { return false, nil },
-			Filled: r.reg.MarkFilled, Starts: r.reg, Bookmarks: r.reg,
+			Filled: r.reg.Stores().MarkFilled, Starts: r.reg.Stores(), Bookmarks: r.reg.Stores(),
 			Every: time.Second, Grace: time.Second,
 		}
 		r.background(func(ctx context.Context) { repair.Run(ctx, cfg) })
@@ -221,7 +221,7 @@ func (r *rig) warden(census *repair.Census) Warden {
 
 // entry returns the zero value for a server that is not listed.
 func (r *rig) entry(name string) actor.StoreServer {
-	servers, err := r.reg.Stores(r.t.Context())
+	servers, err := r.reg.Stores().List(r.t.Context())
 	must(r.t, err)
 	if i := slices.IndexFunc(servers, func(s actor.StoreServer) bool { return s.Name == name }); i >= 0 {
 		return servers[i]

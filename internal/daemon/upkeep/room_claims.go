@@ -19,7 +19,7 @@ const shareClaimsEvery = 250 * time.Millisecond
 // It makes no call while none waits. nodes returns those that have a lease.
 func ShareRoomClaims(ctx context.Context, reg *registry.Registry, engine *checkpoint.Engine, self actor.Holder, nodes func() []actor.Node) {
 	var listed atomic.Pointer[[]registry.RoomClaims]
-	for reg.WatchRoomClaims(ctx, func(all []registry.RoomClaims) { listed.Store(&all) }) != nil {
+	for reg.Nodes().WatchRoomClaims(ctx, func(all []registry.RoomClaims) { listed.Store(&all) }) != nil {
 		if wait.Sleep(ctx, time.Second) != nil {
 			return
 		}
@@ -34,7 +34,7 @@ func ShareRoomClaims(ctx context.Context, reg *registry.Registry, engine *checkp
 		// The comparison is with what the registry has, so a write that fails or comes late is made good.
 		if own := engine.Claims(); !slices.EqualFunc(own, told, isSameClaim) {
 			writing, cancel := context.WithTimeout(ctx, time.Second)
-			_ = reg.PutRoomClaims(writing, registry.RoomClaims{Holder: self, Claims: own})
+			_ = reg.Nodes().PutRoomClaims(writing, registry.RoomClaims{Holder: self, Claims: own})
 			cancel()
 		}
 	}

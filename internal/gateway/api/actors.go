@@ -93,7 +93,7 @@ func (s *server) describe(ctx context.Context, recs ...actor.Record) []actorJSON
 			Group:      s.Router.Group(rec.Home()),
 		}
 		// The template is nearly always cached. If it cannot be read, the rest is still worth showing.
-		if t, err := s.Registry.TemplateOf(ctx, rec); err == nil {
+		if t, err := s.Registry.Templates().Of(ctx, rec); err == nil {
 			out[i].Build = rec.Build(t)
 			out[i].limitsJSON = describeLimits(rec.Spec(t).Limits())
 		}
@@ -166,7 +166,8 @@ func (s *server) createActor(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	return s.withTemplate(r, body.Template, func(r *http.Request) error {
-		rec, created, err := s.Registry.CreateLabelled(r.Context(), id, body.Template, labelling, func(t actor.Template) (actor.Limits, error) {
+		actors := s.Registry.Actors()
+		rec, created, err := actors.CreateLabelled(r.Context(), id, body.Template, labelling, func(t actor.Template) (actor.Limits, error) {
 			change.Template = t.Limits()
 			if err := change.CheckLasting(actor.Limits{}, t.Lasting); err != nil {
 				return actor.Limits{}, err
@@ -179,7 +180,7 @@ func (s *server) createActor(w http.ResponseWriter, r *http.Request) error {
 		if created {
 			return httpx.Reply(w, http.StatusCreated, s.describe(r.Context(), rec)[0])
 		}
-		t, err := s.Registry.TemplateOf(r.Context(), rec)
+		t, err := s.Registry.Templates().Of(r.Context(), rec)
 		if err != nil {
 			return err
 		}
@@ -218,7 +219,9 @@ func (s *server) createActors(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 	}
-	create := func(r *http.Request) error { return s.Registry.CreateAll(r.Context(), body.IDs, body.Template) }
+	create := func(r *http.Request) error {
+		return s.Registry.Actors().CreateAll(r.Context(), body.IDs, body.Template)
+	}
 	if !body.isZero() {
 		create = func(r *http.Request) error {
 			return s.createLabelled(r.Context(), body.IDs, body.Template, body.labellingJSON)
@@ -243,7 +246,7 @@ func (s *server) record(r *http.Request) (actor.Record, error) {
 func (s *server) getActor(w http.ResponseWriter, r *http.Request) error {
 	rec, err := s.record(r)
 	if err == nil {
-		rec.Lost, err = s.Registry.Lost(r.Context(), rec)
+		rec.Lost, err = s.Registry.Actors().Lost(r.Context(), rec)
 	}
 	if err != nil {
 		return err
@@ -307,7 +310,7 @@ func (s *server) listActors(w http.ResponseWriter, r *http.Request) error {
 			rec, err = s.Router.Lookup(r.Context(), rec.ID)
 		}
 		if err == nil {
-			rec.Lost, err = s.Registry.Lost(r.Context(), rec)
+			rec.Lost, err = s.Registry.Actors().Lost(r.Context(), rec)
 		}
 		if actor.CodeOf(err) == actor.NotFound {
 			continue

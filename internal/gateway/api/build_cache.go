@@ -13,7 +13,7 @@ import (
 const maxStepsUsed = 1000
 
 func (s *server) listCachedSteps(w http.ResponseWriter, r *http.Request) error {
-	steps, err := s.Registry.CachedSteps(r.Context(), cachePrefix(r))
+	steps, err := s.Registry.TemplateBuilds().CachedSteps(r.Context(), cachePrefix(r))
 	if err != nil {
 		return err
 	}
@@ -43,7 +43,7 @@ func (s *server) useCachedSteps(w http.ResponseWriter, r *http.Request) error {
 		}
 		reports = append(reports, report)
 	}
-	steps, err := s.Registry.UseSteps(r.Context(), reports, time.Now().UTC())
+	steps, err := s.Registry.TemplateBuilds().UseSteps(r.Context(), reports, time.Now().UTC())
 	if err != nil {
 		return err
 	}

@@ -35,7 +35,7 @@ func (s *server) newestOn(build string) []string {
 
 // listBuilds leaves the actors out, since there may be millions. GET /v1/actors?build= has them.
 func (s *server) listBuilds(w http.ResponseWriter, r *http.Request) error {
-	retired, err := s.Registry.RetiredBuilds(r.Context())
+	retired, err := s.Registry.SandboxBuilds().Retired(r.Context())
 	if err != nil {
 		return err
 	}
@@ -77,7 +77,7 @@ func (s *server) retireBuild(w http.ResponseWriter, r *http.Request) error {
 	if nodes := s.newestOn(build); retire && len(nodes) > 0 {
 		return actor.Errorf(actor.Conflict, "%s still boots guests on build %s: upgrade every node first", nodes[0], build)
 	}
-	if err := s.Registry.SetBuildRetired(r.Context(), build, retire); err != nil {
+	if err := s.Registry.SandboxBuilds().SetRetired(r.Context(), build, retire); err != nil {
 		return err
 	}
 	w.WriteHeader(http.StatusNoContent)
@@ -94,7 +94,7 @@ func (s *server) filterByBuild(ctx context.Context, recs []actor.Record, build s
 		newest[n.Build] = true
 	}
 	for _, rec := range recs {
-		t, err := s.Registry.TemplateOf(ctx, rec)
+		t, err := s.Registry.Templates().Of(ctx, rec)
 		if actor.CodeOf(err) == actor.NotFound { // The actor has just been deleted.
 			continue
 		}

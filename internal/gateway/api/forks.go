@@ -126,7 +126,7 @@ func (s *server) mayClone(r *http.Request, name string) error {
 	if grantOf(r).Admin() {
 		return nil
 	}
-	t, err := s.Registry.Template(r.Context(), name)
+	t, err := s.Registry.Templates().Get(r.Context(), name)
 	if err != nil {
 		return err
 	}
@@ -144,7 +144,7 @@ func (s *server) mayDeleteTemplate(r *http.Request, name string) error {
 	if err := mayUseSnapshot(r, name); err != nil {
 		return err
 	}
-	t, err := s.Registry.Template(r.Context(), name)
+	t, err := s.Registry.Templates().Get(r.Context(), name)
 	if err == nil && !t.Snapshot {
 		return actor.Errorf(actor.Forbidden, "template %q is no snapshot: use an admin's token to delete it", name)
 	}

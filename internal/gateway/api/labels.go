@@ -103,7 +103,7 @@ func (s *server) createLabelled(ctx context.Context, ids []actor.ID, template st
 	each.SetLimit(labelledAtOnce)
 	for _, id := range ids {
 		each.Go(func() error {
-			rec, created, err := s.Registry.CreateLabelled(ctx, id, template, l, func(actor.Template) (actor.Limits, error) {
+			rec, created, err := s.Registry.Actors().CreateLabelled(ctx, id, template, l, func(actor.Template) (actor.Limits, error) {
 				return actor.Limits{}, nil
 			})
 			if err != nil || created {

@@ -109,7 +109,7 @@ func (s *server) patchActor(w http.ResponseWriter, r *http.Request) error {
 		if rec, err = s.record(r); err != nil {
 			return err
 		}
-		t, err := s.Registry.TemplateOf(r.Context(), rec)
+		t, err := s.Registry.Templates().Of(r.Context(), rec)
 		req.UID = cmp.Or(req.UID, rec.UID)
 		rec.UID = req.UID
 		req.Limits.Template = t.Limits()

@@ -130,7 +130,7 @@ func (s *server) mayRescue(_ http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	t, err := s.Registry.TemplateOf(r.Context(), rec)
+	t, err := s.Registry.Templates().Of(r.Context(), rec)
 	if err == nil && t.Command[0] != protocol.Program {
 		return actor.Errorf(actor.Forbidden, "template %q has no guest agent, so only an admin may rescue its actors", t.Name)
 	}

@@ -62,7 +62,7 @@ func (s *server) tryRewind(r *http.Request, req router.Request, snapshot string)
 			if err := req.CheckRollbacks(rec.Rollbacks); err != nil {
 				return err
 			}
-			req.Reboot.Rewind, release, err = s.Registry.PlanRewind(ctx, rec, snapshot)
+			req.Reboot.Rewind, release, err = s.Registry.Forks().PlanRewind(ctx, rec, snapshot)
 		}
 		req.Expects = true
 		req.Rollbacks = rec.Rollbacks
@@ -87,8 +87,8 @@ func (s *server) tryRewind(r *http.Request, req router.Request, snapshot string)
 		return answer, err
 	}
 	// If this fails, the guest gets calls that it does not remember, as it may after any crash.
-	if rec, _, err := s.Registry.Get(ctx, req.ID); err == nil && rec.UID == req.UID {
-		_ = s.Registry.DropUndoneTimers(ctx, rec)
+	if rec, _, err := s.Registry.Actors().Get(ctx, req.ID); err == nil && rec.UID == req.UID {
+		_ = s.Registry.HolderTimers().DropUndoneTimers(ctx, rec)
 	}
 	return answer, nil
 }

@@ -68,7 +68,7 @@ func (s *server) candidates(r *http.Request, sel selection, limit int) (page []a
 
 	// One more record is read than is shown. The registry's own word on whether there are more would reveal actors that
 	// this token may not see.
-	page, more, err := s.Registry.List(r.Context(), max(after, justBefore(g.Name), justBefore(sel.prefix)), limit+1)
+	page, more, err := s.Registry.Actors().List(r.Context(), max(after, justBefore(g.Name), justBefore(sel.prefix)), limit+1)
 	if more {
 		limit = len(page) - 1 // Large records make a short page.
 	}

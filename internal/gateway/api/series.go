@@ -37,11 +37,11 @@ func (s *server) checkSeries(ctx context.Context, w http.ResponseWriter, r *http
 		return actor.Errorf(actor.BadRequest, "%s must be %s, or as in the last refusal", headerSeries, actor.FirstSeries)
 	}
 	if r.Header.Get(headerEndSeries) != "" {
-		err = s.Registry.EndSeries(ctx, series)
+		err = s.Registry.Series().End(ctx, series)
 	}
 	var current string
 	if err == nil {
-		current, err = s.Registry.CurrentSeries(ctx, series.Caller)
+		current, err = s.Registry.Series().Current(ctx, series.Caller)
 	}
 	if err != nil {
 		return actor.Errorf(actor.NotDelivered, "the registry could not be reached (%v): try again", err)

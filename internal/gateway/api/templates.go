@@ -101,7 +101,7 @@ func namesOf(env []string) (names []string) {
 // token can make many large snapshots.
 func (s *server) eachTemplate(ctx context.Context, prefix string, visit func(actor.Template) error) error {
 	for after := ""; ; {
-		some, more, err := s.Registry.TemplatesAfter(ctx, prefix, after)
+		some, more, err := s.Registry.Templates().ListAfter(ctx, prefix, after)
 		if err != nil {
 			return err
 		}
@@ -128,5 +128,5 @@ func (s *server) deleteTemplate(w http.ResponseWriter, r *http.Request) error {
 	if err := s.mayDeleteTemplate(r, name); err != nil {
 		return s.Registry.AwaitOutcome(r.Context(), err)
 	}
-	return httpx.NoContent(w, s.Registry.DeleteTemplate(r.Context(), name))
+	return httpx.NoContent(w, s.Registry.Templates().Delete(r.Context(), name))
 }

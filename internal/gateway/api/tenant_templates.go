@@ -49,7 +49,7 @@ func (s *server) shareTemplate(w http.ResponseWriter, r *http.Request) error {
 	}
 	name := r.PathValue("name")
 	return s.withTemplate(r, name, func(r *http.Request) error {
-		t, err := s.Registry.Share(r.Context(), name, actor.Sharing{Shared: *body.Shared, SharePages: body.SharePages})
+		t, err := s.Registry.Templates().Share(r.Context(), name, actor.Sharing{Shared: *body.Shared, SharePages: body.SharePages})
 		if err != nil {
 			return err
 		}
@@ -71,7 +71,7 @@ func (s *server) describeTemplate(r *http.Request, t actor.Template) actor.Templ
 // eachVisibleTemplate is eachTemplate for those that the caller may know of. A tenant gets its own, and then those that are shared.
 func (s *server) eachVisibleTemplate(r *http.Request, visit func(actor.Template) error) error {
 	ctx, g := r.Context(), grantOf(r)
-	sharings, err := s.Registry.Sharings(ctx)
+	sharings, err := s.Registry.Templates().Sharings(ctx)
 	if err != nil {
 		return err
 	}
@@ -88,7 +88,7 @@ func (s *server) eachVisibleTemplate(r *http.Request, visit func(actor.Template)
 	others := slices.AppendSeq(slices.Clone(actor.ReadyNames), maps.Keys(sharings))
 	slices.Sort(others)
 	for _, name := range slices.Compact(others) {
-		t, err := s.Registry.Template(ctx, name)
+		t, err := s.Registry.Templates().Get(ctx, name)
 		if err == nil && !g.Sees(actor.ID(name)) {
 			err = show(t)
 		}

@@ -38,6 +38,6 @@ func (s *server) deleteTimer(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	names := []string{r.PathValue("name")}
-	err = s.Registry.DropGuestTimers(r.Context(), rec, names)
+	err = s.Registry.HolderTimers().DropGuestTimers(r.Context(), rec, names)
 	return httpx.NoContent(w, s.Registry.AwaitOutcome(r.Context(), err))
 }

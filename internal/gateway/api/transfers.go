@@ -126,7 +126,7 @@ func (s *server) describeExport(r *http.Request, req *router.Request) (what regi
 	if req.UID != rec.UID {
 		return what, actor.Errorf(actor.NotFound, "actor %q has been deleted", rec.ID)
 	}
-	t, err := s.Registry.TemplateOf(ctx, rec)
+	t, err := s.Registry.Templates().Of(ctx, rec)
 	if err != nil {
 		return what, err
 	}
@@ -185,7 +185,7 @@ func (s *server) importActor(w http.ResponseWriter, r *http.Request) error {
 func (s *server) importFiles(r *http.Request, id actor.ID, template string) error {
 	var like actor.Template
 	find := func(r *http.Request) (err error) {
-		like, err = s.Registry.ParentFor(r.Context(), string(id), template, actor.UID{})
+		like, err = s.Registry.Templates().ParentFor(r.Context(), string(id), template, actor.UID{})
 		if needed, ok := errors.AsType[*registry.CopyNeeded](err); ok { // None of its pages is used.
 			like, err = needed.Source, nil
 		}

@@ -84,7 +84,7 @@ func (s *Server) newBuildLog(ctx context.Context, id string) *buildLog {
 func (s *Server) addToBuildLog(ctx context.Context, id string, n int, entry []byte) {
 	for {
 		trying, cancel := context.WithTimeout(ctx, minStepTimeout)
-		err := s.Registry.AddToBuildLog(trying, id, n, entry)
+		err := s.Registry.TemplateBuilds().AddToLog(trying, id, n, entry)
 		cancel()
 		if err == nil || actor.CodeOf(err) == actor.Conflict || wait.Sleep(ctx, time.Second) != nil {
 			return
@@ -139,7 +139,7 @@ func (l *buildLog) end(step string, err error) {
 
 func (s *Server) readBuildLog(ctx context.Context, id string) (events []buildEvent, _ error) {
 	err := callRegistry(ctx, actor.NotDelivered, func(ctx context.Context) error {
-		entries, err := s.Registry.BuildLog(ctx, id)
+		entries, err := s.Registry.TemplateBuilds().Log(ctx, id)
 		events = make([]buildEvent, len(entries))
 		for i, entry := range entries {
 			err = cmp.Or(err, s.unseal(entry, forLog, &events[i]))
@@ -167,7 +167,7 @@ func (s *Server) outcomeOf(ctx context.Context, id string) ([]buildEvent, *build
 	node := *events[1].StartedOn
 	var alive bool
 	if err := callRegistry(ctx, actor.NotDelivered, func(ctx context.Context) (err error) {
-		alive, err = s.Registry.IsAlive(ctx, node)
+		alive, err = s.Registry.Nodes().IsAlive(ctx, node)
 		return err
 	}); err != nil || alive {
 		return events, nil, err

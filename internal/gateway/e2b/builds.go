@@ -128,7 +128,8 @@ func (s *Server) requestBuild(w http.ResponseWriter, r *http.Request) error {
 	}
 	var id string
 	if err := callRegistry(r.Context(), actor.NotDelivered, func(ctx context.Context) (err error) {
-		id, err = s.Registry.BeginBuildLog(ctx, s.seal(buildEvent{Request: &req, TenantID: grantOfBuilder(ctx).TenantID}, forLog), time.Now())
+		first := s.seal(buildEvent{Request: &req, TenantID: grantOfBuilder(ctx).TenantID}, forLog)
+		id, err = s.Registry.TemplateBuilds().BeginLog(ctx, first, time.Now())
 		return err
 	}); err != nil {
 		return err
@@ -215,7 +216,7 @@ func (s *Server) startBuild(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	if err := callRegistry(r.Context(), actor.Unconfirmed, func(ctx context.Context) error {
-		return s.Registry.AddToBuildLog(ctx, id, 1, s.seal(buildEvent{StartedOn: &s.Builds.Self}, forLog))
+		return s.Registry.TemplateBuilds().AddToLog(ctx, id, 1, s.seal(buildEvent{StartedOn: &s.Builds.Self}, forLog))
 	}); err != nil {
 		return err
 	}

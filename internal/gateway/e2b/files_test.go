@@ -57,17 +57,17 @@ func callTo(t *testing.T, node peer.Node, tweaks ...func(*router.Config)) *agent
 	}
 	reg := registrytest.Start(t).Connect(t)
 	self := actor.Node{Holder: actor.Holder{Node: "node-1", Boot: 1}}
-	session, err := reg.Join(t.Context(), self, time.Hour)
+	session, err := reg.Nodes().Join(t.Context(), self, time.Hour)
 	check(err)
-	uid, err := reg.BeginTemplate(t.Context(), "box", self.Holder)
+	uid, err := reg.Templates().Begin(t.Context(), "box", self.Holder)
 	check(err)
-	check(reg.CommitTemplate(t.Context(), actor.Template{Name: "box", UID: uid}, nil))
+	check(reg.Templates().Commit(t.Context(), actor.Template{Name: "box", UID: uid}, nil))
 	ws := registry.Workspace{ID: "w", Template: "box", Ends: time.Now().Add(time.Hour)}
 	check(reg.Workspaces().Create(t.Context(), &ws, func(actor.Template) (actor.Limits, error) { return actor.Limits{}, nil }))
 
 	cfg := router.Config{
 		Self:       self.Holder,
-		Registry:   reg,
+		Registry:   reg.Serving(),
 		Reach:      func(actor.Node) peer.Node { return node },
 		Machines:   func(actor.UID) []string { return nil },
 		Recovering: session.Recovering,

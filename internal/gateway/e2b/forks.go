@@ -99,7 +99,7 @@ func (s *Server) fork(w http.ResponseWriter, r *http.Request, g token.Grant) err
 			err := cmp.Or(forkErr, clockErr)
 			if err == nil {
 				err = callRegistry(ctx, actor.Unconfirmed, func(ctx context.Context) error {
-					rec, _, err := s.Registry.Get(ctx, id)
+					rec, _, err := s.Registry.Actors().Get(ctx, id)
 					ws.UID = rec.UID
 					if err == nil {
 						err = s.Registry.Workspaces().Add(ctx, ws, rec)
@@ -195,13 +195,13 @@ func (s *Server) deleteSnapshot(w http.ResponseWriter, r *http.Request, g token.
 		return forbiddenSnapshot(g, name)
 	}
 	return httpx.NoContent(w, callRegistry(r.Context(), actor.Unconfirmed, func(ctx context.Context) error {
-		t, err := s.Registry.Template(ctx, name)
+		t, err := s.Registry.Templates().Get(ctx, name)
 		if err != nil {
 			return s.Registry.AwaitOutcome(ctx, err)
 		}
 		if !t.Snapshot {
 			return actor.Errorf(actor.Forbidden, "template %q is no snapshot: use torpor template delete", name)
 		}
-		return s.Registry.DeleteTemplate(ctx, name)
+		return s.Registry.Templates().Delete(ctx, name)
 	}))
 }

@@ -24,13 +24,13 @@ type dyingRouter struct {
 }
 
 func (d *dyingRouter) PlanFork(ctx context.Context, rec actor.Record, want actor.ForkTargets) (ownership.Step, error) {
-	return d.Registry.PlanFork(ctx, rec, want, nil) // The source has no checkpoint, and so no packs.
+	return d.Registry.Forks().PlanFork(ctx, rec, want, nil) // The source has no checkpoint, and so no packs.
 }
 
 func (d *dyingRouter) MissingForkTargets(
 	ctx context.Context, source actor.UID, want actor.ForkTargets,
 ) (actor.ForkTargets, actor.Origin, error) {
-	rest, from, err := d.Registry.MissingForkTargets(ctx, source, want)
+	rest, from, err := d.Registry.Forks().MissingForkTargets(ctx, source, want)
 	if err == nil && rest.Empty() {
 		d.made = want.Forks
 		runtime.Goexit()
@@ -59,7 +59,7 @@ func TestTheForksOfARouterThatDiesHaveATimeout(t *testing.T) {
 		}
 	}
 	for _, id := range dying.made {
-		rec, _, err := call.Registry.Get(ctx, id)
+		rec, _, err := call.Registry.Actors().Get(ctx, id)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -82,7 +82,7 @@ type silentAfterTheFork struct{ dyingRouter }
 func (s *silentAfterTheFork) MissingForkTargets(
 	ctx context.Context, source actor.UID, want actor.ForkTargets,
 ) (actor.ForkTargets, actor.Origin, error) {
-	rest, from, err := s.Registry.MissingForkTargets(ctx, source, want)
+	rest, from, err := s.Registry.Forks().MissingForkTargets(ctx, source, want)
 	if err == nil && rest.Empty() {
 		s.made = want.Forks
 		err = context.DeadlineExceeded

@@ -25,7 +25,7 @@ func TestAPauseThatMeetsACrashDoesNotUndoAnotherThatHasSucceeded(t *testing.T) {
 			b := newRacingBox(t)
 			_, rec := b.state()
 			rec.Rollbacks++ // Nobody has been told of this crash.
-			_, _, err := b.Registry.Apply(b.ctx(), ownership.Step{Record: rec})
+			_, _, err := b.Registry.Steps().Apply(b.ctx(), ownership.Step{Record: rec})
 			must(t, err)
 			pause := func(ctx context.Context, body string) error {
 				r := httptest.NewRequestWithContext(ctx, http.MethodPost, "/", strings.NewReader(body))

@@ -55,7 +55,7 @@ func (b *racingBox) Serve(_ context.Context, a *peer.Attempt, emit func(peer.Eve
 	rec.Fence++
 	rec.Rollbacks++
 	rec.LastReboot = a.Reboot.Key
-	rec, _, err := b.Registry.Apply(b.ctx(), ownership.Step{Record: rec})
+	rec, _, err := b.Registry.Steps().Apply(b.ctx(), ownership.Step{Record: rec})
 	must(b.t, err)
 	return emit(peer.Checkpointed(rec))
 }
@@ -149,7 +149,7 @@ func TestAPauseThatAConnectOvertakesLeavesNoWorkWaiting(t *testing.T) {
 				if connects {
 					b.post(b.connect, "{}")
 				}
-				must(t, b.Registry.SetWakeTimer(b.ctx(), rec, later)) // A node does this for a guest that has work left.
+				must(t, b.Registry.HolderTimers().SetWakeTimer(b.ctx(), rec, later)) // A node does this for a guest that has work left.
 			}
 			b = newRacingBox(t, func(cfg *router.Config) { cfg.Registry = lateSave{cfg.Registry, release} })
 			b.post(b.pause, "{}")

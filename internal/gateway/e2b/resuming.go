@@ -30,7 +30,7 @@ func (c *agentCall) awaitWake(ctx context.Context, at actor.Position) error {
 			return err
 		}
 		waiting, cancel := context.WithTimeout(ctx, pauseCheck)
-		c.Registry.AwaitChange(waiting, c.ws.ID, asleep)
+		c.Registry.Actors().AwaitChange(waiting, c.ws.ID, asleep)
 		changed = waiting.Err() == nil
 		cancel()
 	}

@@ -75,7 +75,7 @@ func (s *Server) ownedWorkspace(r *http.Request, g token.Grant) (registry.Worksp
 
 func (s *Server) templateOf(ctx context.Context, rec actor.Record) (t actor.Template, err error) {
 	err = callRegistry(ctx, actor.NotDelivered, func(ctx context.Context) error {
-		t, err = s.Registry.TemplateOf(ctx, rec)
+		t, err = s.Registry.Templates().Of(ctx, rec)
 		return err
 	})
 	return t, err

@@ -99,7 +99,7 @@ func (s *Server) eachTemplate(ctx context.Context, prefix, after string, visit f
 	for more := true; more; {
 		var some []actor.Template
 		if err := callRegistry(ctx, actor.NotDelivered, func(ctx context.Context) (err error) {
-			some, more, err = s.Registry.TemplatesAfter(ctx, prefix, after)
+			some, more, err = s.Registry.Templates().ListAfter(ctx, prefix, after)
 			return err
 		}); err != nil {
 			return err
@@ -120,7 +120,7 @@ func (s *Server) visibleTo(ctx context.Context, g token.Grant, name string) (see
 	var sharings registry.Sharings
 	err = callRegistry(ctx, actor.NotDelivered, func(ctx context.Context) (err error) {
 		if accounts, err = s.Registry.Tenants().Owning(ctx, actor.ID(name+tagSeparator), actor.ID(g.Name)); err == nil {
-			sharings, err = s.Registry.Sharings(ctx)
+			sharings, err = s.Registry.Templates().Sharings(ctx)
 		}
 		return err
 	})
@@ -325,7 +325,7 @@ func (s *Server) deleteBuilt(ctx context.Context, templates []actor.Template) er
 		}
 	}
 	for _, t := range templates {
-		err := callRegistry(ctx, actor.Unconfirmed, func(ctx context.Context) error { return s.Registry.DeleteTemplate(ctx, t.Name) })
+		err := callRegistry(ctx, actor.Unconfirmed, func(ctx context.Context) error { return s.Registry.Templates().Delete(ctx, t.Name) })
 		if err != nil && actor.CodeOf(err) != actor.NotFound {
 			return err
 		}

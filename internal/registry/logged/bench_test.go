@@ -28,7 +28,7 @@ func BenchmarkReap(b *testing.B) {
 				var reaping sync.WaitGroup
 				for _, rec := range dead {
 					reaping.Go(func() {
-						if reaped, err := g.other.Reap(g.ctx, rec); err != nil || int(reaped.Seq) != size.requests {
+						if reaped, err := g.other.Steps().Reap(g.ctx, rec); err != nil || int(reaped.Seq) != size.requests {
 							b.Errorf("the reap found %d requests: %v", reaped.Seq, err)
 						}
 					})

@@ -108,7 +108,7 @@ func awaitWear(ctx context.Context, w *nodelog.Writer) {
 
 // awaitTurn returns when this node may replace a log that is worn.
 func (r *Registry) awaitTurn(ctx context.Context, worn *nodelog.Writer) {
-	if beyond := r.NodeCount() - crowd; beyond > 0 {
+	if beyond := r.Nodes().Count() - crowd; beyond > 0 {
 		keepWhileOpen(ctx, worn, rand.N(time.Duration(beyond)*spreadPerNode))
 	}
 }

@@ -38,7 +38,7 @@ func TestAReapThatFoundNoLogFailsOnceTheNodeHasOne(t *testing.T) {
 	g := newRig(t)
 	a := g.activate("a")
 	g.whileStalled(func() {
-		_, _, err := g.other.Apply(g.ctx, ownership.Reap(a.rec))
+		_, _, err := g.other.Steps().Apply(g.ctx, ownership.Reap(a.rec))
 		g.wantError("the reap", err, registry.ErrLogChanged)
 	})
 }
@@ -71,7 +71,7 @@ func TestADeletionSealsTheLogOfAHolderThatCannotBeWarned(t *testing.T) {
 	g := newRig(t)
 	a := g.activate("a")
 	g.other.NodeLogs().SetHooks(registry.LogHooks{WarnHolder: func(context.Context, actor.Record) error { return errors.New("it is silent") }})
-	_, err := g.other.Delete(g.ctx, "a")
+	_, err := g.other.Actors().Delete(g.ctx, "a")
 	g.check(err)
 	g.wantError("a confirm", g.node.Confirm(g.briefly(), a.rec), context.DeadlineExceeded)
 }
@@ -84,7 +84,7 @@ func TestAHolderThatIsWarnedOfADeletionKeepsItsLog(t *testing.T) {
 		g.node.Warn(rec.UID)
 		return nil
 	}})
-	_, err := g.other.Delete(g.ctx, "deleted")
+	_, err := g.other.Actors().Delete(g.ctx, "deleted")
 	g.check(err)
 	g.wantError("a confirm", g.node.Confirm(g.ctx, deleted.rec), actor.ErrDeleted)
 
@@ -102,17 +102,17 @@ func TestAReapWaitsForKeepersThatAreDownUntilTheyAreRetired(t *testing.T) {
 		k.Kill()
 	}
 	g.check(g.session.Leave(g.ctx))
-	_, err := g.other.Reap(g.ctx, a.stored())
+	_, err := g.other.Steps().Reap(g.ctx, a.stored())
 	g.wantError("the reap", err, nodelog.ErrUnproven)
-	if _, err := g.other.Delete(g.ctx, "a"); actor.CodeOf(err) != actor.NotDelivered {
+	if _, err := g.other.Actors().Delete(g.ctx, "a"); actor.CodeOf(err) != actor.NotDelivered {
 		t.Fatalf("a deletion: %v", err)
 	}
 	for _, k := range lost {
 		retiring := actor.StoreServer{Name: k.Name, Retiring: true}
-		g.check(errors.Join(g.other.PutStore(g.ctx, retiring), g.other.RemoveStore(g.ctx, retiring)))
+		g.check(errors.Join(g.other.Stores().Put(g.ctx, retiring), g.other.Stores().Remove(g.ctx, retiring)))
 	}
 	g.await(func() bool {
-		_, err = g.other.Reap(g.ctx, a.stored())
+		_, err = g.other.Steps().Reap(g.ctx, a.stored())
 		return err == nil
 	})
 	a.wantUndone(1, 1)
@@ -128,7 +128,7 @@ func TestTheHeartbeatExposesAKeeperWhoseDiskIsOld(t *testing.T) {
 	g.node.NodeLogs().SetHooks(registry.LogHooks{Acknowledged: g.node.Acknowledged})
 	g.session.SetDraining(true) // That is announced just after a heartbeat.
 	var announced atomic.Bool
-	g.check(g.other.WatchNodes(g.ctx, func(nodes []actor.Node) { announced.Store(len(nodes) == 1 && nodes[0].Draining) }))
+	g.check(g.other.Nodes().Watch(g.ctx, func(nodes []actor.Node) { announced.Store(len(nodes) == 1 && nodes[0].Draining) }))
 	g.await(announced.Load)
 	g.check(g.session.Leave(g.ctx))
 
@@ -136,7 +136,7 @@ func TestTheHeartbeatExposesAKeeperWhoseDiskIsOld(t *testing.T) {
 	g.keepers.Keepers[1].Kill()
 	g.keepers.Keepers[2].Kill()
 	g.listKeepers()
-	_, err := g.other.Reap(g.ctx, a.stored())
+	_, err := g.other.Steps().Reap(g.ctx, a.stored())
 	g.wantError("the reap", err, nodelog.ErrUnproven)
 }
 
@@ -192,7 +192,7 @@ func TestADissolvedLogLeavesItsEntriesInTheRegistry(t *testing.T) {
 	for _, k := range g.keepers.Keepers {
 		k.Kill()
 	}
-	_, err := g.other.Reap(g.ctx, a.stored())
+	_, err := g.other.Steps().Reap(g.ctx, a.stored())
 	g.check(err)
 	a.wantUndone(1, 2)
 }

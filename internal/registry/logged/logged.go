@@ -34,7 +34,7 @@ type Config struct {
 // Registry is a node's client of the registry, with other ways to Apply, to Confirm and to pace streams.
 // It sends every step to the registry until Run has taken a log. It is safe for concurrent use.
 type Registry struct {
-	*registry.Registry
+	registry.Serving
 	// Changes counts the times that the node has taken a log or given one up.
 	Changes atomic.Int64
 
@@ -63,7 +63,7 @@ type route struct {
 // New returns a node's client.
 func New(cfg Config) *Registry {
 	return &Registry{
-		Registry:  cfg.Registry,
+		Serving:   cfg.Registry.Serving(),
 		cfg:       cfg,
 		committed: make(chan struct{}, 1),
 		route:     &route{registry: true, replaced: make(chan struct{})},
@@ -89,7 +89,7 @@ func (r *Registry) Apply(ctx context.Context, s ownership.Step) (actor.Record, [
 	}
 	inc := r.incarnationOf(s.Record)
 	if inc == nil { // It is known to be over.
-		return r.Registry.Apply(ctx, s)
+		return r.Registry.Steps().Apply(ctx, s)
 	}
 	var rec actor.Record
 	var err error
@@ -107,7 +107,7 @@ func (r *Registry) Apply(ctx context.Context, s ownership.Step) (actor.Record, [
 // activate knows of the incarnation before the registry does, so that Warn cannot miss it.
 func (r *Registry) activate(ctx context.Context, s ownership.Step) (actor.Record, []actor.Entry, error) {
 	inc := r.begin(s.Record)
-	rec, undone, err := r.Registry.Apply(ctx, s)
+	rec, undone, err := r.Registry.Steps().Apply(ctx, s)
 	inc.active.Store(err == nil)
 	return rec, undone, r.noteFenced(inc, err)
 }
@@ -143,14 +143,14 @@ func (r *Registry) work(ctx context.Context, inc *incarnation, s ownership.Step)
 // That adds nothing which the node does not know, so the step is then made on the new revision.
 func (r *Registry) write(ctx context.Context, inc *incarnation, s ownership.Step) (actor.Record, error) {
 	for {
-		rec, _, err := r.Registry.Apply(ctx, s)
+		rec, _, err := r.Registry.Steps().Apply(ctx, s)
 		if err == nil {
 			r.noteWritten(inc, rec)
 		}
 		if !errors.Is(err, actor.ErrFenced) || errors.Is(err, actor.ErrDeleted) {
 			return rec, err
 		}
-		stored, _, err := r.Get(ctx, s.Record.ID)
+		stored, _, err := r.Actors().Get(ctx, s.Record.ID)
 		switch {
 		case actor.CodeOf(err) == actor.NotFound:
 			return rec, actor.ErrDeleted
@@ -167,7 +167,7 @@ func (r *Registry) write(ctx context.Context, inc *incarnation, s ownership.Step
 func (r *Registry) Confirm(ctx context.Context, rec actor.Record) error {
 	inc := r.incarnationOf(rec)
 	if inc == nil {
-		return r.Registry.Confirm(ctx, rec)
+		return r.Registry.Steps().Confirm(ctx, rec)
 	}
 	rt := r.currentRoute()
 	rt, err := r.await(ctx, rt, rt.begin((*nodelog.Writer).Check), (*nodelog.Writer).Check)
@@ -220,7 +220,7 @@ func (r *Registry) verify(ctx context.Context, inc *incarnation, rt *route) erro
 	if !rt.registry && !inc.mayEnd.Load() && inc.gaps.Load() >= rt.gaps {
 		return nil
 	}
-	if err := r.Registry.Confirm(ctx, inc.activated); err != nil {
+	if err := r.Registry.Steps().Confirm(ctx, inc.activated); err != nil {
 		return err
 	}
 	inc.gaps.Store(rt.gaps)
@@ -239,7 +239,7 @@ func (r *Registry) NextRound() <-chan struct{} {
 	if r.HasLog() {
 		return now
 	}
-	return r.Registry.NextRound()
+	return r.Registry.Steps().NextRound()
 }
 
 // Acknowledged implements that of registry.LogHooks.

@@ -49,7 +49,7 @@ func TestEveryEndLeavesWhatItWouldWithNoLog(t *testing.T) {
 	for seed := range uint64(24) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		a := g.activate(actor.ID(fmt.Sprint("a", seed)))
-		twin := g.activateThrough(g.node.Registry, actor.ID(fmt.Sprint("twin", seed)))
+		twin := g.activateThrough(g.node.Serving, actor.ID(fmt.Sprint("twin", seed)))
 		both := func(step func(*held)) {
 			step(a)
 			step(twin)
@@ -121,7 +121,7 @@ func TestTheGateClosesBeforeTheHolderEndsAnIncarnation(t *testing.T) {
 	cancel()
 	_, _, err := g.node.Apply(cancelled, ownership.Abandon(a.rec))
 	g.wantError("the step", err, context.Canceled)
-	_, _, err = g.other.Apply(g.ctx, ownership.Abandon(a.rec))
+	_, _, err = g.other.Steps().Apply(g.ctx, ownership.Abandon(a.rec))
 	g.check(err)
 	g.wantError("a confirm", g.node.Confirm(g.ctx, a.rec), actor.ErrFenced)
 }

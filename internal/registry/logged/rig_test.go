@@ -49,9 +49,9 @@ func startRig(t testing.TB) *rig {
 	cfg.Cluster = func() nodelog.Cluster { return own.LogPlaces(g.stores()) }
 	g.node = New(Config{Self: self, Registry: own, Keepers: nodelog.NewClient(cfg), Lease: time.Millisecond, Log: cfg.Logger})
 	g.join()
-	uid, err := own.BeginTemplate(g.ctx, "t", self)
+	uid, err := own.Templates().Begin(g.ctx, "t", self)
 	g.check(err)
-	g.check(own.CommitTemplate(g.ctx, actor.Template{Name: "t", UID: uid}, nil))
+	g.check(own.Templates().Commit(g.ctx, actor.Template{Name: "t", UID: uid}, nil))
 	g.takeLog()
 	t.Cleanup(func() {
 		for _, w := range g.node.currentRoute().logs {
@@ -105,13 +105,13 @@ func (g *rig) stores() (stores []actor.StoreServer) {
 // listKeepers tells the registry where the keepers are now.
 func (g *rig) listKeepers() {
 	for _, s := range g.stores() {
-		g.check(g.other.PutStore(g.ctx, s))
+		g.check(g.other.Stores().Put(g.ctx, s))
 	}
 }
 
 func (g *rig) join() {
 	var err error
-	g.session, err = g.node.Join(g.ctx, actor.Node{Holder: self}, time.Hour)
+	g.session, err = g.node.Nodes().Join(g.ctx, actor.Node{Holder: self}, time.Hour)
 	g.check(err)
 }
 
@@ -145,7 +145,7 @@ func (g *rig) activate(id actor.ID) *held { return g.activateThrough(g.node, id)
 
 func (g *rig) activateThrough(through steps, id actor.ID) *held {
 	g.Helper()
-	rec, _, err := g.other.Create(g.ctx, id, "t")
+	rec, _, err := g.other.Actors().Create(g.ctx, id, "t")
 	g.check(err)
 	a := &held{rig: g, through: through}
 	a.apply(ownership.Activate(rec, self))
@@ -182,7 +182,7 @@ func (a *held) commit(seq actor.Seq, busy bool) {
 
 func (a *held) stored() actor.Record {
 	a.Helper()
-	rec, _, err := a.other.Get(a.ctx, a.rec.ID)
+	rec, _, err := a.other.Actors().Get(a.ctx, a.rec.ID)
 	a.check(err)
 	return rec
 }
@@ -190,7 +190,7 @@ func (a *held) stored() actor.Record {
 func (a *held) reap() {
 	a.Helper()
 	a.whileStalled(func() {
-		_, err := a.other.Reap(a.ctx, a.stored())
+		_, err := a.other.Steps().Reap(a.ctx, a.stored())
 		a.check(err)
 	})
 }
@@ -207,11 +207,11 @@ type verdict struct {
 func (a *held) verdictIn(reg *registry.Registry) verdict {
 	a.Helper()
 	next := actor.Holder{Node: "next", Boot: 1}
-	_, err := reg.Join(a.ctx, actor.Node{Holder: next}, time.Hour)
+	_, err := reg.Nodes().Join(a.ctx, actor.Node{Holder: next}, time.Hour)
 	a.check(err)
-	rec, _, err := reg.Get(a.ctx, a.rec.ID)
+	rec, _, err := reg.Actors().Get(a.ctx, a.rec.ID)
 	a.check(err)
-	_, undone, err := reg.Apply(a.ctx, ownership.Activate(rec, next))
+	_, undone, err := reg.Steps().Apply(a.ctx, ownership.Activate(rec, next))
 	a.check(err)
 	return verdict{rollbacks: rec.Rollbacks, epoch: rec.Epoch, lost: rec.Lost, undone: undone}
 }

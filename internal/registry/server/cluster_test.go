@@ -245,6 +245,6 @@ func dial(t *testing.T, addr string) *registry.Registry {
 }
 
 func publish(t *testing.T, r *registry.Registry) {
-	uid := must(r.BeginTemplate(t.Context(), "box", actor.Holder{}))
-	check(r.CommitTemplate(t.Context(), actor.Template{Name: "box", UID: uid}, nil))
+	uid := must(r.Templates().Begin(t.Context(), "box", actor.Holder{}))
+	check(r.Templates().Commit(t.Context(), actor.Template{Name: "box", UID: uid}, nil))
 }

@@ -33,15 +33,15 @@ type worker struct {
 func startWorker(t *testing.T, ctx context.Context, wg *sync.WaitGroup, name, addr string) *worker {
 	w := &worker{Registry: dial(t, addr)}
 	self := actor.Holder{Node: name, Boot: 1}
-	w.session = must(w.Join(ctx, actor.Node{Holder: self}, leaseTime))
-	check(w.WatchNodes(ctx, func(nodes []actor.Node) { w.nodes.Store(nodes) }))
-	w.rec = first(w.Apply(ctx, ownership.Activate(first(w.Create(ctx, actor.ID(name), "box")), self)))
+	w.session = must(w.Nodes().Join(ctx, actor.Node{Holder: self}, leaseTime))
+	check(w.Nodes().Watch(ctx, func(nodes []actor.Node) { w.nodes.Store(nodes) }))
+	w.rec = first(w.Steps().Apply(ctx, ownership.Activate(first(w.Actors().Create(ctx, actor.ID(name), "box")), self)))
 	wg.Go(func() {
 		for wait.Sleep(ctx, 10*time.Millisecond) == nil {
 			began := time.Now()
-			rec, _, err := w.Apply(t.Context(), ownership.Deliver(w.rec, actor.Entry{Seq: w.rec.Seq + 1, Epoch: w.rec.Epoch}))
+			rec, _, err := w.Steps().Apply(t.Context(), ownership.Deliver(w.rec, actor.Entry{Seq: w.rec.Seq + 1, Epoch: w.rec.Epoch}))
 			if err == nil {
-				w.rec, err = rec, w.Confirm(t.Context(), rec)
+				w.rec, err = rec, w.Steps().Confirm(t.Context(), rec)
 			}
 			if err != nil {
 				t.Errorf("%s: %v", name, err)
@@ -77,7 +77,7 @@ func underLoad(t *testing.T, members []*process, fault func(workers []*worker, p
 	wg.Wait()
 	var slowest time.Duration
 	for _, w := range workers {
-		_, entries, err := w.Apply(t.Context(), ownership.Step{Record: w.rec, WantEntries: true})
+		_, entries, err := w.Steps().Apply(t.Context(), ownership.Step{Record: w.rec, WantEntries: true})
 		if err != nil || int64(len(entries)) != w.steps.Load() {
 			t.Errorf("%d deliveries left %d entries: %v", w.steps.Load(), len(entries), err)
 		}
@@ -106,7 +106,7 @@ func TestLosingOneMemberCostsNoLease(t *testing.T) {
 				over := time.After(leaseTime + 3*time.Second)
 				progress()
 				late := actor.Node{Holder: actor.Holder{Node: "late"}}
-				must(r.Join(t.Context(), late, leaseTime))
+				must(r.Nodes().Join(t.Context(), late, leaseTime))
 				for _, w := range workers {
 					eventually(t, "each watch shows the new node", func() bool { return slices.Contains(w.nodes.Load().([]actor.Node), late) })
 				}
@@ -144,7 +144,7 @@ func TestWorkGoesOnAfterAllMembersStall(t *testing.T) {
 func TestWorkGoesOnAfterEveryLeaseExpires(t *testing.T) {
 	members, r := three(t)
 	underLoad(t, members, func(workers []*worker, progress func()) {
-		if n := must(r.ExpireLeases(t.Context())); n != len(workers) {
+		if n := must(r.Nodes().ExpireLeases(t.Context())); n != len(workers) {
 			t.Fatalf("%d leases expired", n)
 		}
 		progress()
@@ -248,7 +248,7 @@ func TestAMemberWithAnOldDiskCannotOutvoteAWrite(t *testing.T) {
 			underLoad(t, members, func([]*worker, func()) {
 				spoil := prepare(victim)
 				laggard.kill()
-				first(r.Create(t.Context(), "precious", "box"))
+				first(r.Actors().Create(t.Context(), "precious", "box"))
 				keeper.kill()
 				victim.kill()
 				spoil()
@@ -257,13 +257,13 @@ func TestAMemberWithAnOldDiskCannotOutvoteAWrite(t *testing.T) {
 
 				ctx, cancel := context.WithTimeout(t.Context(), waitForAll+5*time.Second)
 				defer cancel()
-				_, _, err := r.Get(ctx, "precious")
+				_, _, err := r.Actors().Get(ctx, "precious")
 				if ctx.Err() == nil {
 					t.Errorf("the registry serves without the only good copy, and says: %v", err)
 				}
 				keeper.start()
 				victim.id()
-				first(r.Get(t.Context(), "precious"))
+				first(r.Actors().Get(t.Context(), "precious"))
 			})
 		})
 	}
@@ -281,13 +281,13 @@ type unseenSnapshot struct {
 func newUnseenSnapshot(t *testing.T) *unseenSnapshot {
 	members, r := three(t)
 	s := &unseenSnapshot{members: members, keeper: members[0], victim: members[1], laggard: members[2], client: r}
-	first(r.Create(t.Context(), "older", "box"))
+	first(r.Actors().Create(t.Context(), "older", "box"))
 	time.Sleep(2 * maintainEvery) // for each to learn which registry it is
 	s.laggard.kill()
 	s.victim.freeze()
 	s.putBack = s.victim.copyDisk()
 	s.victim.thaw()
-	first(r.Create(t.Context(), "precious", "box"))
+	first(r.Actors().Create(t.Context(), "precious", "box"))
 	return s
 }
 
@@ -316,7 +316,7 @@ func (s *unseenSnapshot) mustAgree(t *testing.T) {
 func (s *unseenSnapshot) mustKeepTheWrite(t *testing.T) {
 	t.Helper()
 	s.mustAgree(t)
-	first(dial(t, s.laggard.cfg.Listen).Get(t.Context(), "precious"))
+	first(dial(t, s.laggard.cfg.Listen).Actors().Get(t.Context(), "precious"))
 }
 
 func TestARunningClientExposesADiskThatNoMemberCan(t *testing.T) {
@@ -325,7 +325,7 @@ func TestARunningClientExposesADiskThatNoMemberCan(t *testing.T) {
 	s.restartTwo()
 	answer := make(chan error, 1)
 	go func() {
-		_, _, err := s.client.Get(t.Context(), "precious")
+		_, _, err := s.client.Actors().Get(t.Context(), "precious")
 		answer <- err
 	}()
 	s.bothSay(t, errLogsShort)
@@ -373,7 +373,7 @@ func TestTheStoreExposesADiskThatNoMemberCan(t *testing.T) {
 // The keeper's port answers, so nobody is missing, but it is slow to vote. The disk is too recent for the counters.
 func TestShortLogsDoNotOutvoteAMemberThatIsSlowToStart(t *testing.T) {
 	s := newUnseenSnapshot(t)
-	first(s.client.Create(t.Context(), "later", "box")) // its entry carries the news that the last is committed
+	first(s.client.Actors().Create(t.Context(), "later", "box")) // its entry carries the news that the last is committed
 	s.client.Close()
 	s.keeper.kill()
 	state := must(openState(s.keeper.cfg.Dir))
@@ -402,9 +402,9 @@ func TestAWriteThatOnlyAnAbsentMemberHasIsGivenUpAndReported(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newUnseenSnapshot(t)
 			self := actor.Holder{Node: "node", Boot: 1}
-			must(s.client.Join(t.Context(), actor.Node{Holder: self}, leaseTime))
-			rec := first(s.client.Apply(t.Context(), ownership.Activate(first(s.client.Get(t.Context(), "older")), self)))
-			first(s.client.Apply(t.Context(), ownership.Deliver(rec, actor.Entry{Seq: 1, Epoch: rec.Epoch})))
+			must(s.client.Nodes().Join(t.Context(), actor.Node{Holder: self}, leaseTime))
+			rec := first(s.client.Steps().Apply(t.Context(), ownership.Activate(first(s.client.Actors().Get(t.Context(), "older")), self)))
+			first(s.client.Steps().Apply(t.Context(), ownership.Deliver(rec, actor.Entry{Seq: 1, Epoch: rec.Epoch})))
 			time.Sleep(3 * announceEvery) // so the keeper could accuse the victim
 			s.client.Close()
 			victim := s.victim.id()
@@ -413,20 +413,20 @@ func TestAWriteThatOnlyAnAbsentMemberHasIsGivenUpAndReported(t *testing.T) {
 			laggard := s.laggard.id()
 			r := dial(t, s.laggard.cfg.Listen)
 			for i := range 20 {
-				first(r.Create(t.Context(), actor.ID(fmt.Sprint("a", i)), "box"))
+				first(r.Actors().Create(t.Context(), actor.ID(fmt.Sprint("a", i)), "box"))
 			}
 
 			absence.end(s.keeper)
-			eventually(t, "the lost request is counted", func() bool { return first(r.Get(t.Context(), "older")).Rollbacks == 1 })
+			eventually(t, "the lost request is counted", func() bool { return first(r.Actors().Get(t.Context(), "older")).Rollbacks == 1 })
 			s.mustAgree(t)
 			if s.victim.id() != victim || s.laggard.id() != laggard {
 				t.Error("a member that had gone on was replaced")
 			}
-			if n := first(r.Get(t.Context(), "a0")).Rollbacks; n != 0 {
+			if n := first(r.Actors().Get(t.Context(), "a0")).Rollbacks; n != 0 {
 				t.Errorf("an actor that lost nothing has %d rollbacks", n)
 			}
 			s.victim.kill()
-			first(r.Create(t.Context(), "last", "box"))
+			first(r.Actors().Create(t.Context(), "last", "box"))
 		})
 	}
 }
@@ -438,8 +438,8 @@ func TestAnAbsentMemberKeepsItsLogIfTheOthersCouldNotGoOn(t *testing.T) {
 	s.putBack = spoilers["copied while stopped"](s.victim)
 	time.Sleep(3 * announceEvery) // for the laggard to hear the victim's new counter
 	s.laggard.kill()
-	first(r.Create(t.Context(), "precious", "box"))
-	first(r.Create(t.Context(), "later", "box")) // its entry carries the news that the last is committed
+	first(r.Actors().Create(t.Context(), "precious", "box"))
+	first(r.Actors().Create(t.Context(), "later", "box")) // its entry carries the news that the last is committed
 	r.Close()
 	s.keeper.kill()
 	s.restartTwo()
@@ -460,7 +460,7 @@ func TestAClientRefusesARegistryThatWasPutBack(t *testing.T) {
 	}
 	r := dial(t, members[0].cfg.Listen)
 	for i := range 300 { // far more than elections and repeats add to the log
-		first(r.Create(t.Context(), actor.ID(fmt.Sprint("a", i)), "box"))
+		first(r.Actors().Create(t.Context(), actor.ID(fmt.Sprint("a", i)), "box"))
 	}
 	for i, p := range members {
 		p.kill()
@@ -469,7 +469,7 @@ func TestAClientRefusesARegistryThatWasPutBack(t *testing.T) {
 	for _, p := range members {
 		p.start()
 	}
-	if _, _, err := r.Get(t.Context(), "a0"); err != registry.ErrReplaced {
+	if _, _, err := r.Actors().Get(t.Context(), "a0"); err != registry.ErrReplaced {
 		t.Errorf("a client that was running got %v", err)
 	}
 }

@@ -15,7 +15,7 @@ import (
 func keepWriting(t *testing.T, r *registry.Registry, prefix string, length time.Duration) {
 	began := time.Now()
 	for i := 0; time.Since(began) < length; i++ {
-		first(r.Create(t.Context(), actor.ID(fmt.Sprint(prefix, i)), "box"))
+		first(r.Actors().Create(t.Context(), actor.ID(fmt.Sprint(prefix, i)), "box"))
 		time.Sleep(50 * time.Millisecond)
 	}
 }
@@ -26,7 +26,7 @@ func mustGoOnServing(t *testing.T, r *registry.Registry) {
 	time.Sleep(5 * time.Second)
 	ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
 	defer cancel()
-	if _, _, err := r.Create(ctx, "afterwards", "box"); err != nil {
+	if _, _, err := r.Actors().Create(ctx, "afterwards", "box"); err != nil {
 		t.Errorf("the registry has stopped, though only one disk is old: %v", err)
 	}
 }
@@ -111,7 +111,7 @@ func TestAnAbsenceOnAnOldDiskCondemnsNoSoundMember(t *testing.T) {
 	if t.Failed() {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		if rec, _, err := r.Get(ctx, "b0"); err == nil {
+		if rec, _, err := r.Actors().Get(ctx, "b0"); err == nil {
 			t.Logf("an actor that lost nothing has %d rollbacks", rec.Rollbacks)
 		}
 	}
@@ -125,7 +125,7 @@ func TestAMemberWhoseDiskIsOnlyAMomentOldDoesNotPanic(t *testing.T) {
 		time.Sleep(3 * announceEvery)
 		putBack := victim.copyDisk()
 		for i := range 3 {
-			first(r.Create(t.Context(), actor.ID(fmt.Sprint("a", round, "-", i)), "box"))
+			first(r.Actors().Create(t.Context(), actor.ID(fmt.Sprint("a", round, "-", i)), "box"))
 		}
 		victim.kill()
 		putBack()

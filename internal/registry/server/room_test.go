@@ -24,7 +24,7 @@ func TestAFullRegistryRefusesCreationsAndTakesDeletions(t *testing.T) {
 	var made []actor.ID
 	eventually(t, "a creation is refused", func() bool {
 		id := actor.ID(fmt.Sprint("a", len(made)))
-		_, _, err := r.CreateWithLimits(t.Context(), id, "box", large)
+		_, _, err := r.Actors().CreateWithLimits(t.Context(), id, "box", large)
 		if actor.CodeOf(err) == actor.Overloaded {
 			return true
 		}
@@ -37,11 +37,11 @@ func TestAFullRegistryRefusesCreationsAndTakesDeletions(t *testing.T) {
 		t.Errorf("a full registry was asked to note a token, and said: %v", err)
 	}
 	for _, id := range made {
-		must(r.Delete(t.Context(), id))
+		must(r.Actors().Delete(t.Context(), id))
 	}
 	eventually(t, "there is room again", func() bool {
 		must(r.Catalog().ClaimNumber(t.Context())) // The database counts its free pages only at a write, which a cluster makes each second.
-		_, _, err := r.Create(t.Context(), "afterwards", "box")
+		_, _, err := r.Actors().Create(t.Context(), "afterwards", "box")
 		return err == nil
 	})
 }

@@ -46,21 +46,21 @@ func TestManyActors(t *testing.T) {
 	members, r := three(t)
 	ctx := t.Context()
 	self := actor.Holder{Node: "node-1", Boot: 1}
-	session := must(r.Join(ctx, actor.Node{Holder: self}, leaseTime))
+	session := must(r.Nodes().Join(ctx, actor.Node{Holder: self}, leaseTime))
 	id := func(i int) actor.ID { return actor.ID(fmt.Sprintf("agent-%08d", i)) }
-	t.Log("create,", spread(*actors, 512, func(i, _ int) { first(r.Create(ctx, id(i), "box")) }))
+	t.Log("create,", spread(*actors, 512, func(i, _ int) { first(r.Actors().Create(ctx, id(i), "box")) }))
 
 	recs := make([]actor.Record, 256)
 	for i := range recs {
-		recs[i] = first(r.Apply(ctx, ownership.Activate(first(r.Get(ctx, id(i))), self)))
+		recs[i] = first(r.Steps().Apply(ctx, ownership.Activate(first(r.Actors().Get(ctx, id(i))), self)))
 	}
 	for _, n := range []int{4, len(recs)} {
 		t.Log("deliver,", spread(*roundCount, n, func(_, g int) {
-			recs[g] = first(r.Apply(ctx, ownership.Deliver(recs[g], actor.Entry{Seq: recs[g].Seq + 1, Epoch: 1})))
+			recs[g] = first(r.Steps().Apply(ctx, ownership.Deliver(recs[g], actor.Entry{Seq: recs[g].Seq + 1, Epoch: 1})))
 		}))
-		t.Log("confirm,", spread(*roundCount, n, func(_, g int) { check(r.Confirm(ctx, recs[g])) }))
+		t.Log("confirm,", spread(*roundCount, n, func(_, g int) { check(r.Steps().Confirm(ctx, recs[g])) }))
 	}
-	t.Log("list 100,", spread(100, 1, func(int, int) { first(r.List(ctx, "", 100)) }))
+	t.Log("list 100,", spread(100, 1, func(int, int) { first(r.Actors().List(ctx, "", 100)) }))
 	t.Log("the database has", members[0].status().GetDbSizeInUse()>>20, "MiB in use")
 
 	victim := members[1]

@@ -25,12 +25,12 @@ func TestARegistryThatIsShortOfMemoryGetsRoomFromDeletions(t *testing.T) {
 	}
 	const count = maxDefragInUse/each + 10
 	for i := range count {
-		first(r.CreateWithLimits(t.Context(), actor.ID(fmt.Sprint("a", i)), "box", large))
+		first(r.Actors().CreateWithLimits(t.Context(), actor.ID(fmt.Sprint("a", i)), "box", large))
 	}
 	limit.Store(maxDefragInUse / 2)
 	create := func(id actor.ID) error {
 		must(r.Catalog().ClaimNumber(t.Context())) // The database counts its free pages only at a write.
-		_, _, err := r.Create(t.Context(), id, "box")
+		_, _, err := r.Actors().Create(t.Context(), id, "box")
 		return err
 	}
 	tries := 0
@@ -39,7 +39,7 @@ func TestARegistryThatIsShortOfMemoryGetsRoomFromDeletions(t *testing.T) {
 		return actor.CodeOf(create(actor.ID(fmt.Sprint("b", tries)))) == actor.Overloaded
 	})
 	for i := range count {
-		must(r.Delete(t.Context(), actor.ID(fmt.Sprint("a", i))))
+		must(r.Actors().Delete(t.Context(), actor.ID(fmt.Sprint("a", i))))
 	}
 	eventually(t, "there is room again", func() bool { return create("afterwards") == nil })
 }

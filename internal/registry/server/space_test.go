@@ -66,13 +66,13 @@ func TestASecondSpareIsAllocatedOnlyOnceTheSegmentIsHalfWritten(t *testing.T) {
 	t.Parallel()
 	m, r := one(t, t.TempDir())
 	count := func() int { return len(must(filepath.Glob(filepath.Join(m.dataDir(), "member/wal/*.tmp")))) }
-	rec := first(r.Create(t.Context(), "a", "box"))
+	rec := first(r.Actors().Create(t.Context(), "a", "box"))
 	eventually(t, "the first spare exists", func() bool { return hasSpares(m) })
 	for !isHalfWritten(m.lastSegment()) {
 		if count() > 1 && !isHalfWritten(m.lastSegment()) {
 			t.Fatal("the second spare is early")
 		}
-		rec = first(r.Apply(t.Context(), bulky(rec, 64<<10)))
+		rec = first(r.Steps().Apply(t.Context(), bulky(rec, 64<<10)))
 	}
 	eventually(t, "the second spare exists", func() bool { return count() == len(spares) })
 }
@@ -83,10 +83,10 @@ func TestADiskThatFillsBeforeASnapshotLosesNothing(t *testing.T) {
 		return
 	}
 	m, r := one(t, filepath.Join(dir, "registry"))
-	rec := first(r.Create(t.Context(), "a", "box"))
+	rec := first(r.Actors().Create(t.Context(), "a", "box"))
 	eventually(t, "the spares exist", func() bool { return hasSpares(m) && m.maintenance.Load() != nil })
 	for segment := m.lastSegment(); m.lastSegment() == segment; {
-		rec = first(r.Apply(t.Context(), bulky(rec, 64<<10)))
+		rec = first(r.Steps().Apply(t.Context(), bulky(rec, 64<<10)))
 	}
 	// Unless a snapshot has just come between, the old segment is still needed.
 	hog := must(os.Create(filepath.Join(dir, "hog")))
@@ -97,15 +97,15 @@ func TestADiskThatFillsBeforeASnapshotLosesNothing(t *testing.T) {
 	step := bulky(rec, 0)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*maintainEvery) // as long as a wrong purge would take
 	defer cancel()
-	_, _, _ = r.Apply(ctx, step)
+	_, _, _ = r.Steps().Apply(ctx, step)
 	<-ctx.Done()
 	check(errors.Join(hog.Close(), os.Remove(hog.Name())))
-	rec = first(r.Apply(t.Context(), step))
+	rec = first(r.Steps().Apply(t.Context(), step))
 
 	check(m.Close())
 	m = must(Start(t.Context(), Config{Dir: m.cfg.Dir, Keys: keys}))
 	defer m.Close()
-	if got := first(dial(t, m.Addr()).Get(t.Context(), "a")); got.Seq != rec.Seq {
+	if got := first(dial(t, m.Addr()).Actors().Get(t.Context(), "a")); got.Seq != rec.Seq {
 		t.Fatalf("the record is at %d, want %d", got.Seq, rec.Seq)
 	}
 }
@@ -116,7 +116,7 @@ func TestAFullDiskOnlyPausesTheMember(t *testing.T) {
 		return
 	}
 	m, r := one(t, filepath.Join(dir, "registry"))
-	rec := first(r.Create(t.Context(), "a", "box"))
+	rec := first(r.Actors().Create(t.Context(), "a", "box"))
 	eventually(t, "the spares exist", func() bool { return hasSpares(m) })
 
 	for round := range 2 {
@@ -129,7 +129,7 @@ func TestAFullDiskOnlyPausesTheMember(t *testing.T) {
 			}
 			step = bulky(rec, 2<<10)
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
-			next, _, err := r.Apply(ctx, step)
+			next, _, err := r.Steps().Apply(ctx, step)
 			cancel()
 			if err != nil {
 				break
@@ -142,8 +142,8 @@ func TestAFullDiskOnlyPausesTheMember(t *testing.T) {
 		}
 		hog.Close()
 		check(os.Remove(hog.Name()))
-		rec = first(r.Apply(t.Context(), step))
-		if got := first(r.Get(t.Context(), "a")); got.Seq != rec.Seq {
+		rec = first(r.Steps().Apply(t.Context(), step))
+		if got := first(r.Actors().Get(t.Context(), "a")); got.Seq != rec.Seq {
 			t.Fatalf("the record is at %d, want %d", got.Seq, rec.Seq)
 		}
 	}
@@ -156,16 +156,16 @@ func TestTheRegistryDoesNotGrowWithUse(t *testing.T) {
 	var wg sync.WaitGroup
 	for i := range 4 {
 		wg.Go(func() {
-			rec := first(r.Create(t.Context(), actor.ID(fmt.Sprint("a", i)), "box"))
+			rec := first(r.Actors().Create(t.Context(), actor.ID(fmt.Sprint("a", i)), "box"))
 			for range 4000 { // 160 MB in all, to the log and again to the database
-				rec = first(r.Apply(t.Context(), bulky(rec, 10_000)))
+				rec = first(r.Steps().Apply(t.Context(), bulky(rec, 10_000)))
 			}
 		})
 	}
 	wg.Wait()
-	rec := first(r.Create(t.Context(), "b", "box"))
+	rec := first(r.Actors().Create(t.Context(), "b", "box"))
 	eventually(t, "its files are small again", func() bool {
-		rec = first(r.Apply(t.Context(), bulky(rec, 0)))
+		rec = first(r.Steps().Apply(t.Context(), bulky(rec, 0)))
 		var size int64
 		_ = filepath.Walk(dir, func(_ string, info fs.FileInfo, err error) error { // files come and go
 			if err == nil {

@@ -91,7 +91,7 @@ var revoke = faultType{kind: "revoke", do: func(ctx context.Context, in *Injecto
 		return err
 	}
 	defer r.Close()
-	ended, err := r.ExpireLeases(ctx)
+	ended, err := r.Nodes().ExpireLeases(ctx)
 	if err == nil && ended < len(in.Cluster.Info().Routers) {
 		return errors.New("there are fewer leases than nodes")
 	}
@@ -117,7 +117,7 @@ func (in *Injector) awaitNoLease(ctx context.Context) error {
 	defer r.Close()
 	for _, p := range in.Cluster.Info().Role(localcluster.RoleNode) {
 		for {
-			has, err := r.HasLease(ctx, p.Name)
+			has, err := r.Nodes().HasLease(ctx, p.Name)
 			if err != nil {
 				return fmt.Errorf("wait for the lease of %s to run out: %w", p.Name, err)
 			}
