@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"strings"
 	"time"
@@ -85,7 +86,7 @@ func (access *directAccess) reachStore(ctx context.Context, reg *registry.Regist
 		st, err := access.openStore(ctx)
 		return st, func() { st.Close() }, err
 	}
-	servers := replica.New(access.keys, hostname(), newLog())
+	servers := replica.New(access.keys, hostname(), slog.Default())
 	servers.Lister = reg.Stores().List
 	err := reg.Stores().Watch(ctx, servers.SetServers)
 	if err == nil && len(servers.Servers()) == 0 {
@@ -211,6 +212,9 @@ func showBackupProgress(ctx context.Context) (p *backup.Progress, stop func()) {
 	copied := newMeter()
 	text := func() string {
 		copied.Store(uint64(p.Bytes.Load()))
+		if unsaved := p.Unsaved.Load(); unsaved > 0 {
+			return fmt.Sprintf("waiting for the saves of %d actors", unsaved)
+		}
 		if p.Total.Load() == 0 {
 			return copied.String()
 		}

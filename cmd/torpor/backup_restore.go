@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -117,7 +118,7 @@ func (access *directAccess) restoreToCluster(ctx context.Context, joinPath strin
 		return fmt.Errorf("it is of the cluster %s, and %s names %s", id, joinPath, file.Cluster)
 	}
 	access.named = file.Servers
-	return access.withStore(ctx, newLog(), func(b catalog.Rebuild) error {
+	return access.withStore(ctx, slog.Default(), func(b catalog.Rebuild) error {
 		b.Key = key
 		b.ServerWait = quorumWait
 		if founded, err := datakey.ClusterID(ctx, b.Registry); err != nil || founded != "" && !b.Registry.HalfRebuilt() {

@@ -52,7 +52,7 @@ func secretFlag(cmd *cobra.Command) func() (*trust.Keys, error) {
 			}
 			// The bit 0o004 lets every user read the file.
 			if info, err := os.Stat(*file); err == nil && info.Mode().IsRegular() && info.Mode()&0o004 != 0 {
-				newLog().Warn("every user of this machine can read the cluster's secret: chmod 600 it", "file", *file)
+				slog.Warn("every user of this machine can read the cluster's secret: chmod 600 it", "file", *file)
 			}
 			secret = string(data)
 		} else if secret == "" {
@@ -63,7 +63,7 @@ func secretFlag(cmd *cobra.Command) func() (*trust.Keys, error) {
 			return nil, err
 		}
 		if mark := keys.CheckUnmarked(); mark != nil {
-			newLog().Warn("the cluster may refuse this secret", "error", mark)
+			slog.Warn("the cluster may refuse this secret", "error", mark)
 		}
 		return keys, nil
 	}

@@ -1,4 +1,4 @@
-"""Plays `packed` or `thrash`, and makes first backups during half of its load. Then it restores the last one, and checks that.
+"""Plays `packed` or `thrash`, and makes first backups during half of its load. After `thrash` it restores the last, and checks that.
 
     unshare -n python3 journal/backups/under_load.py RATE[,RATE...] WORKLOAD [FLAGS OF THE BENCHMARK]
 
@@ -64,7 +64,7 @@ def main(top: pathlib.Path, rates: str, workload: str, *flags: str) -> None:
     before: dict[str, int] = {}
 
     def is_over() -> bool:
-        return "checking answers" in progress.read_text()
+        return bench.poll() is not None or "checking answers" in progress.read_text()
 
     with subprocess.Popen(command, stdout=report.open("w"), stderr=progress.open("w")) as bench:
         while f"\n{workload} " not in progress.read_text():
@@ -87,12 +87,18 @@ def main(top: pathlib.Path, rates: str, workload: str, *flags: str) -> None:
             assert backup.returncode == 0
             before = heads
             shutil.rmtree(top / "whole", ignore_errors=True)
-            (top / "next").rename(top / "whole")
-            time.sleep(windows[-1][1] - start)
+            if workload == "packed":
+                shutil.rmtree(top / "next")  # Two backups may not fit beside the store.
+            else:
+                (top / "next").rename(top / "whole")
+            rested = time.monotonic() + windows[-1][1] - start
+            while time.monotonic() < rested and not is_over():
+                time.sleep(0.05)
     assert bench.returncode == 0, progress.read_text()[-1000:]
     print("backups:", *(f"{rate} {end - start:.1f} s," for start, end, rate in windows))
     if workload == "packed":
         show_latencies(report, [(0, 10, "the first 10 s"), *windows])
+        return
     (top / "old/secret").rename(top / "secret")
     for spent in ("old", "next"):
         shutil.rmtree(top / spent, ignore_errors=True)  # The restore needs the room.

@@ -72,6 +72,8 @@ type Destination struct {
 type Progress struct {
 	// Done and Total count checkpoints. Bytes counts what has been copied or checked.
 	Done, Total, Bytes atomic.Int64
+	// Unsaved counts the actors whose saves a new backup still waits for.
+	Unsaved atomic.Int64
 }
 
 var errNoBackup = errors.New("it holds no backup: give the DEST of `torpor backup create`")

@@ -28,6 +28,8 @@ const (
 	// advanceEvery is how often a backup lets garbage go, and shows that it is alive.
 	advanceEvery = time.Second
 	notesPerPage = 1000
+	// catalogWait bounds the wait for the catalog, which only a running node writes.
+	catalogWait = 2 * time.Minute
 )
 
 // Source is a running cluster.
@@ -51,9 +53,14 @@ type Options struct {
 //
 // It has the actors that are at work saved, has the collector keep all garbage, and only then reads the registry from the catalog.
 // So every pack that those keys name is there to be copied, however long that takes.
-func Create(ctx context.Context, from Source, to store.Scanner, o Options, p *Progress) (s Summary, _ error) {
+func Create(ctx context.Context, from Source, to store.Scanner, o Options, p *Progress) (s Summary, err error) {
 	ctx, cancel := context.WithCancelCause(iopriority.With(ctx, iopriority.Background))
 	defer cancel(nil)
+	defer func() {
+		if err != nil {
+			err = cmp.Or(context.Cause(ctx), err)
+		}
+	}()
 	s.Began = time.Now().UTC().Truncate(time.Second)
 	d, err := prepare(ctx, from, to)
 	if err != nil {
@@ -73,7 +80,7 @@ func Create(ctx context.Context, from Source, to store.Scanner, o Options, p *Pr
 	if c.has, err = d.stock(ctx); err != nil {
 		return s, err
 	}
-	if s.Unsaved, err = saveHeld(ctx, from); err != nil {
+	if s.Unsaved, err = saveHeld(ctx, from, p); err != nil {
 		return s, err
 	}
 
@@ -82,6 +89,8 @@ func Create(ctx context.Context, from Source, to store.Scanner, o Options, p *Pr
 		return s, err
 	}
 	defer tidy(ctx, guard.End)
+	var copied atomic.Int64 // The backup has all that it needs of what was garbage at this revision.
+	defer repeat(ctx, cancel, func(ctx context.Context) error { return guard.Advance(ctx, copied.Load()) })()
 	if err := d.putKeys(ctx, from, &s); err != nil {
 		return s, fmt.Errorf("copy the registry: %w", err)
 	}
@@ -89,7 +98,7 @@ func Create(ctx context.Context, from Source, to store.Scanner, o Options, p *Pr
 	if all, s.Contents, err = d.checkpoints(ctx, s); err != nil {
 		return s, err
 	}
-	if err := cmp.Or(c.copyGuarded(ctx, from, guard, all), context.Cause(ctx)); err != nil {
+	if err := c.copyGuarded(ctx, from, &copied, all); err != nil {
 		return s, err
 	}
 	return d.finish(ctx, s, c)
@@ -145,8 +154,10 @@ func (d Destination) stock(ctx context.Context) (map[actor.PackID]bool, error) {
 
 // putKeys copies the registry, as it is at one revision during the call, and names the backup.
 func (d Destination) putKeys(ctx context.Context, from Source, s *Summary) error {
-	if err := from.Registry.AwaitCatalog(ctx, 0, true); err != nil {
-		return err
+	waiting, cancel := context.WithTimeout(ctx, catalogWait)
+	defer cancel()
+	if err := from.Registry.AwaitCatalog(waiting, 0, true); err != nil {
+		return fmt.Errorf("%w: a backup needs a running node, and a store that takes writes", err)
 	}
 	const tries = 5 // A try fails if the catalog gets a new snapshot meanwhile.
 	for try := 1; ; try++ {
@@ -172,27 +183,33 @@ func (d Destination) putKeys(ctx context.Context, from Source, s *Summary) error
 }
 
 // copyGuarded copies every checkpoint and sandbox build. Those of owners that have made garbage go first, so that it need not be kept long.
-func (c *copier) copyGuarded(ctx context.Context, from Source, guard registry.BackupGuard, all []registry.Named) error {
-	var helpers sync.WaitGroup
-	defer helpers.Wait()
+func (c *copier) copyGuarded(ctx context.Context, from Source, copied *atomic.Int64, all []registry.Named) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	repeat := func(step func() error) {
-		for wait.Sleep(ctx, advanceEvery) == nil {
-			if err := step(); err != nil {
-				cancel(err)
-			}
-		}
-	}
 	waiting := map[actor.UID]*registry.Named{}
 	for i, n := range all {
 		waiting[n.Owner] = &all[i]
 	}
-	var copied atomic.Int64
-	helpers.Go(func() { repeat(func() error { return c.copyAheadOfCollector(ctx, from.Registry, waiting, &copied) }) })
-	helpers.Go(func() { repeat(func() error { return guard.Advance(ctx, copied.Load()) }) })
+	defer repeat(ctx, cancel, func(ctx context.Context) error { return c.copyAheadOfCollector(ctx, from.Registry, waiting, copied) })()
 	err := errors.Join(c.copyBuilds(ctx, from.Store), c.copyAll(ctx, all))
 	return cmp.Or(context.Cause(ctx), err)
+}
+
+// repeat calls step once in advanceEvery until stop is called, and passes its errors to fail.
+func repeat(ctx context.Context, fail context.CancelCauseFunc, step func(context.Context) error) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var stepping sync.WaitGroup
+	stepping.Go(func() {
+		for wait.Sleep(ctx, advanceEvery) == nil {
+			if err := step(ctx); err != nil && ctx.Err() == nil {
+				fail(err)
+			}
+		}
+	})
+	return func() {
+		cancel()
+		stepping.Wait()
+	}
 }
 
 // copyAheadOfCollector copies the waiting checkpoints whose owners have garbage, and then sets copied to a revision for the guard.

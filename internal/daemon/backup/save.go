@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -20,8 +19,11 @@ import (
 const (
 	// saveWait is how long a backup waits for an actor's request in progress to begin its response.
 	saveWait = time.Minute
-	// Each node is asked for savesPerNode saves at a time, so that its own work goes on.
+	// saveLimit bounds that wait and the save together.
+	saveLimit = 3 * time.Minute
+	// Each node is asked for savesPerNode saves at a time, so that its own work goes on. One that has taken slowSave no longer counts.
 	savesPerNode   = 2
+	slowSave       = 500 * time.Millisecond
 	recordsPerPage = 1000
 	// nodeSilence is how long a node may say nothing during a save.
 	nodeSilence = 10 * time.Second
@@ -29,7 +31,7 @@ const (
 
 // saveHeld returns once every actor that a node holds has a checkpoint with all the requests that it had been given before the call.
 // It wakes no actor, and puts none to sleep. It returns a line for each that could not be saved.
-func saveHeld(ctx context.Context, from Source) (unsaved []string, _ error) {
+func saveHeld(ctx context.Context, from Source, p *Progress) (unsaved []string, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	dialer := peer.NewDialer(from.Keys.ResumingTLS(), nodeSilence)
@@ -56,19 +58,42 @@ func saveHeld(ctx context.Context, from Source) (unsaved []string, _ error) {
 		return nil, err
 	}
 	var mu sync.Mutex
-	save := func(ctx context.Context, id actor.ID) error {
+	save := func(id actor.ID) {
+		defer p.Unsaved.Add(-1)
+		ctx, cancel := context.WithTimeout(ctx, saveLimit)
+		defer cancel()
 		if err := through.Save(ctx, id, saveWait); err != nil && actor.CodeOf(err) != actor.NotFound {
 			mu.Lock()
 			defer mu.Unlock()
 			unsaved = append(unsaved, fmt.Sprintf("actor %s: %v", id, err))
 		}
-		return nil
 	}
-	err = inParallel(ctx, slices.Collect(maps.Values(byNode)), len(byNode), func(ctx context.Context, ids []actor.ID) error {
-		return inParallel(ctx, ids, savesPerNode, save)
-	})
+	var nodes sync.WaitGroup
+	for _, ids := range byNode {
+		p.Unsaved.Add(int64(len(ids)))
+		nodes.Go(func() { saveInTurn(ctx, ids, save) })
+	}
+	nodes.Wait()
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
 	slices.Sort(unsaved)
-	return unsaved, err
+	return unsaved, nil
+}
+
+// saveInTurn calls save for each of one node's actors. A slow save most likely waits for a guest's response, so those waits overlap.
+func saveInTurn(ctx context.Context, ids []actor.ID, save func(actor.ID)) {
+	var saves sync.WaitGroup
+	defer saves.Wait()
+	_ = inParallel(ctx, ids, savesPerNode, func(ctx context.Context, id actor.ID) error { // It fails only if ctx has ended.
+		turn, endTurn := context.WithTimeout(ctx, slowSave)
+		saves.Go(func() {
+			defer endTurn()
+			save(id)
+		})
+		<-turn.Done()
+		return nil
+	})
 }
 
 func listHeld(ctx context.Context, reg *registry.Registry) (map[string][]actor.ID, error) {
