@@ -23,6 +23,8 @@ type Result struct {
 	records []*record
 	// best is the steady phase with the most wakes that met the target for the p99, or nil.
 	best *bench.Phase
+	// trials has the steady phases in which some actor woke from the store.
+	trials []trial
 }
 
 // Merge makes one report of the records under some folders.
@@ -135,6 +137,7 @@ func (res *Result) judgeSpeed(phase bench.Phase) {
 		remote = fmt.Sprintf("%v ms for remote alone", remoteP99)
 		missed = missed || remoteP99 >= bench.TargetP99
 		hasRemote = true
+		res.trials = append(res.trials, trial{rate: phase.Wakes() / float64(res.Report.Cores), p99: float64(max(p99, remoteP99))})
 	}
 	if hasRemote && !missed && (res.best == nil || phase.Wakes() > res.best.Wakes()) {
 		res.best = &phase
@@ -276,17 +279,4 @@ func (res *Result) Costs() (Costs, error) {
 		WakeShare:    res.best.Wakes() / res.best.Offered,
 		ActorDisk:    max(0, perActor-copies*res.plan.Shape().Size()),
 	}, nil
-}
-
-// CompareWith adds to the report how the wakes for each core have grown since a smaller run.
-func (res *Result) CompareWith(smaller *Result) {
-	if res.best == nil || smaller.best == nil {
-		res.note("Growth is unknown, because one of the two runs had no steady phase with a p99 under %v ms.", bench.TargetP99)
-		return
-	}
-	now := res.best.Wakes() / float64(res.Report.Cores)
-	then := smaller.best.Wakes() / float64(smaller.Report.Cores)
-	res.note("From %d cores to %d, the most wakes a second for each core with a p99 under %v ms went from %.3f to %.3f. "+
-		"So growth was %s of linear, among the rates that were tried. The target is %s.",
-		smaller.Report.Cores, res.Report.Cores, bench.TargetP99, then, now, percent(now/then), percent(growth))
 }

@@ -146,7 +146,7 @@ func TestRecordsOfTwoPlansAreNotMerged(t *testing.T) {
 	}
 }
 
-func TestARehearsalGivesTheCostsAndTheGrowth(t *testing.T) {
+func TestARehearsalGivesTheCosts(t *testing.T) {
 	t.Parallel()
 	s := newStory(t, "steady")
 	rehearsal := s.merge(t)
@@ -154,15 +154,6 @@ func TestARehearsalGivesTheCostsAndTheGrowth(t *testing.T) {
 	want := Costs{WakesPerCore: 0.5, WakeShare: 1, ActorDisk: actorDisk}
 	if got, err := rehearsal.Costs(); err != nil || got.String() != want.String() {
 		t.Errorf("got %v, %v; want %v", got, err, want)
-	}
-
-	for _, r := range s.records {
-		r.Cores = 10
-	}
-	larger := s.merge(t)
-	larger.CompareWith(rehearsal)
-	if note := larger.Report.Notes[len(larger.Report.Notes)-1]; !strings.Contains(note, "growth was 80% of linear") {
-		t.Error(note)
 	}
 
 	s.changeRemote(func(s *bench.Sample) { s.Latency = 600 })
