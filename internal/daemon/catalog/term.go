@@ -68,7 +68,7 @@ func (t *term) run(ctx context.Context, state registry.CatalogState) error {
 		}
 		// The last writer may have raised the mark since the takeover, and so let that history go. The next term goes on from there.
 		if now, _ := t.Registry.Catalog().State(ctx); now.Reached > t.mark.Reached {
-			return err
+			return errReplacedAsWriter
 		}
 		t.Log.Warn("the store's catalog needs a new snapshot", "error", err)
 	}
