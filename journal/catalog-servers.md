@@ -68,3 +68,16 @@ Shrinking it showed that a listing must read the older set first, which the code
 - A process whose list has fewer than five servers looks for no set before a put. If the cluster has grown meanwhile, a start or a rebuild finds its object, as before, and repair moves it.
 - "Not found" for a pack still needed every server's word, until [dead servers were relieved](dead-servers.md).
 - The names are not signed, since they lead to the data key. Whoever can write to a server's disk can stop the catalog with one, as with a closure.
+
+## The test on a starved machine
+
+This package once failed at a load of 250, and its output was lost. So we starved `TestTheCatalogOutlivesItsServers`, with the race detector, on cores that other work shared.
+
+| copies at once | cores | runs | failed | the longest creation of each run, s |
+|---|---|---|---|---|
+| 1 | 1 | 1 | 0 | 3.6 |
+| 6 | 2 | 18 | 0 | 7 to 13 |
+| 6 | 1 | 6 | 1 | 32 to 56 |
+
+In the failure, a zone was dead, the writer had just been killed, and a node's start took 35 s. A creation was answered `unconfirmed`, as it should be when the store has not recorded it 10 s after reporting trouble.
+The catalog still had every key at the end. The suite gives this test two cores, twelve times as much, so we changed neither that patience nor the test.

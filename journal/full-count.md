@@ -278,8 +278,9 @@ Both faults struck live work. The crowd had 22 rollbacks in all, and none by the
 
 ### Growth
 
-At the same load for each server, 14 times as many servers had a p99 of 338 ms in place of 258. The report calls that growth of 100%, since that rate is the highest at which either run met the target.
+At the same load for each server, 14 times as many servers had a p99 of 338 ms in place of 258. The report called that growth of 100%, since that rate is the highest at which either run met the target.
 **That figure only shows which rates we chose.** What counts is the rate at which the p99 reaches 500 ms.
+The report now takes that from a line between a rate that met the target and one that missed it, and gives 81%. Without both, it says that the growth is unknown.
 
 | wakes a second for each core, at a p99 of 500 ms | 16 machines | 159 machines | growth |
 |---|---|---|---|
@@ -289,6 +290,23 @@ At the same load for each server, 14 times as many servers had a p99 of 338 ms i
 A wake from `disk` took 40 ms longer in the large cluster. 18 of those were in its trips to the registry and to other nodes, and 22 in its restore and its guest.
 We cannot say how much of that is Torpor's. The hosts were others, and a running guest's own work took 28 ms in place of 22.
 Torpor's part would include a registry that was three times as busy, about 2,500 connections on a server, and repair's surveys of all servers. We took no profile in this run.
+
+The servers' counters from before and after the first load say a little more. They include the checks of the answers.
+
+| at 0.52 wakes a second for each core | 16 machines | 159 machines |
+|---|---|---|
+| the node's processor time for a request, ms | 117 | 168 |
+| time that the host stole for a request, ms | 41 | 62 |
+| MB fetched and stored for a request | 4.7 and 1.0 | 4.7 and 1.0 |
+| requests that woke an actor from `disk` or `remote` | 52% | 58% |
+| requests that woke a parked actor | 0.1% | 4.9% |
+| a cut, which calls no other machine, ms | 17 | 23 |
+| an upload, ms | 41 | 60 |
+| a commit, ms | 7 | 12 |
+| a node's open descriptors | 970 | 1,700 |
+
+So what grew is the node's own processor time, by 44%, while the bytes stayed the same. A cut grew nearly as much, which points at the hosts.
+The loads also differed: the larger one was longer, and its nodes had begun to park actors. No one part of Torpor stands out, so we changed nothing.
 
 ### What it does not show
 
@@ -312,7 +330,16 @@ The run took 24 minutes and 500 core-hours, and its rehearsal 29.
 
 - We had guessed that the registry would make the fill take four minutes, and that `remote` would be the hard part. Neither was so.
 - During the set-up and the fill, nodes logged over 6,000 times that a store server was silent, and the catalog had seven terms. Three writers gave up for being slow.
-  One stopped seconds after the founding, because "the registry has compacted its history past the catalog's mark". No step failed, and we did not look for the cause.
+  One stopped seconds after the founding, because "the registry has compacted its history past the catalog's mark". No step failed.
 - The collectors still logged 35 failures to read a manifest. That fits what [NEW-1000](bugs/NEW-1000.md) leaves, since a node's loss moves notes between them.
+
+We read those logs later.
+
+| what was logged | its cause | verdict |
+|---|---|---|
+| "compacted its history past the catalog's mark" | A term logs that, with no new snapshot, if its predecessor has raised the mark since the takeover. The same node began the next term. | The warning was false, and is gone. See `TestATermWhoseMarkHasMovedEndsWithNoSnapshotAndNoAlarm`. |
+| 6,482 silent servers | 2,719 name three machines whose hosts stole 20 to 21% of their time during the fill, where the median was 2%. Another 1,158 name the catalog's five servers. | A server is silent after 300 ms. In the fill the median one answered 72 ms after that, and the slowest 1.7 s. None reached the 3 s at which a call is given up. |
+| Seven terms | One was the founder's, one followed the first row, and three were [handovers for slowness](fleet-collapse.md#the-mend-that-is-in-use). The other two were takeovers, which log no reason. | All came before the loads. A series of handovers costs a takeover each, and no data. |
+| 35 manifests that could not be read | They were those of nine actors. Each error names only the stalled or the lost server, so all the others had said "not found", and the packs had gone. | Such a note waits, and deletes none of its checkpoint's packs. See `TestAManifestThatCannotBeReadCostsNoLivePackAndLeaksNone`. |
 
 **Another run of this kind is not worth its cost.** It would only sharpen the figure for growth, which the hosts blur by as much. Larger actors would teach more, and 16 machines can show that.
