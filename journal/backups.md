@@ -49,9 +49,22 @@ In one run at 42472fa6, on 32 cores, a first backup under `packed` copied 433 ch
 **We have no p99 of `packed` during a backup,** so that default is a judgement. The first try filled its disk with the restore, before it printed the latencies.
 The second passed its limit of 540 s on a host that was short of processors, and we did not learn where it was.
 
-    unshare -n python3 journal/backups/under_load.py 200MiB packed --duration 6m
+    unshare -n python3 journal/backups/under_load.py 200MiB packed --workers 2 --scale 0.25 --duration 90s
 
 With `thrash` at 3 nodes and 12 actors, that script restored every actor, none older than the backup's start. It has not run at full size.
+
+## Why a run may have passed its limit
+
+A backup cannot fall behind for ever, since it copies the packs of one revision. Under `packed` with 81 actors, on a shared machine, a first one took 34 s for 2.9 GiB, and the next under 1 s.
+That benchmark spent about 80 s before and after its load. The run that timed out had 360 s of load, and then a restore and a check of 15 GiB, which by themselves come to about its limit.
+Its script could also rest past the load's end, and kept two backups on a disk that had already proved too small for as much. We mended both, but the cause is not proved.
+
+Reading found four faults in `create`, which are mended. Only the first has a test.
+
+- Each node's saves went two at a time, and each may wait a minute for a guest's response. So 100 such guests took 50 minutes. The waits now overlap, and take 85 s. A node whose store is slow may then be asked for four saves a second.
+- The wait for a save that had begun, and that for the catalog, had no end.
+- The guard was first renewed after the registry had been copied. A backup that needed over a minute for that always failed.
+- The progress showed only "0 B" while actors were saved.
 
 ## Not done
 

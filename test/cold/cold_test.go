@@ -34,6 +34,11 @@ func (l *poorLink) serve(w http.ResponseWriter, r *http.Request, service http.Ha
 		storetest.Answers(http.StatusServiceUnavailable, "<Error><Code>SlowDown</Code></Error>")(w, r, service)
 		return
 	}
+	l.pass(w, r, service)
+}
+
+// pass is a front with no delay or failure, which still remembers the packs.
+func (l *poorLink) pass(w http.ResponseWriter, r *http.Request, service http.Handler) {
 	id, isPack := store.ParseName(filepath.Base(r.URL.Path))
 	service.ServeHTTP(w, r)
 	switch {

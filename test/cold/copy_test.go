@@ -30,6 +30,7 @@ func checkNoGarbage(t *testing.T, c *rig.Cluster) error {
 func TestACopyOfAClustersDisksAndItsOriginalKeepEachOthersColdActors(t *testing.T) {
 	t.Parallel()
 	c, bucket, link := startOnBucket(t, 1)
+	bucket.SetFront(link.pass) // A check of the store rightly fails if the bucket does.
 	a, b := newActor(t, c), newActor(t, c)
 	a.awaitBucket()
 	b.awaitBucket()
