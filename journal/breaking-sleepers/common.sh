@@ -13,7 +13,7 @@ up() {
 	rm -rf "$XDG_CACHE_HOME"
 	torpor up --dir "$dir" --workers 3 --node-memory 2GiB --deny-egress 0.0.0.0/0,::/0 --hurry "$@" >>up.log 2>&1 &
 	cluster=$!
-	until eval "$(torpor env --dir "$dir" 2>/dev/null)" && torpor template show base --wait 1s >/dev/null 2>&1; do
+	until eval "$(torpor env --dir "$dir" 2>/dev/null)" && torpor template list >/dev/null 2>&1; do
 		kill -0 $cluster || { tail up.log; exit 1; }
 		sleep 0.5
 	done
@@ -29,5 +29,6 @@ HOME=$top/s3 weed -logtostderr server -s3 -dir=s3 -ip=127.0.0.1 -ip.bind=127.0.0
 	-s3.localSocket="$top/s3/s3" -filer.localSocket="$top/s3/filer" >weed.log 2>&1 &
 service=$!
 trap 'down; kill -9 $service; rm -rf "$top"' EXIT
-until curl -sf -X PUT --aws-sigv4 aws:amz:us-east-1:s3 -u probe:probeprobe http://127.0.0.1:8333/packs; do sleep 1; done
+curl -sSf --retry 10 --retry-delay 1 --retry-all-errors -X PUT --aws-sigv4 aws:amz:us-east-1:s3 -u probe:probeprobe \
+	-H 'x-amz-content-sha256: UNSIGNED-PAYLOAD' http://127.0.0.1:8333/packs 2>/dev/null || echo "NO BUCKET"
 bucket() { echo "s3://packs/$1?endpoint=http://127.0.0.1:8333"; }
