@@ -198,15 +198,7 @@ func (a *localActor) sampleLife() lifeSample {
 	if a.running() {
 		a.stopIfBlocked()
 	}
-	if a.stopped() && a.turns.RunnableAt.IsZero() {
-		// A starved sandbox is late with its timers and its news, so silence proves nothing. It must say that no timer is due.
-		var next time.Duration
-		err := a.interruptibly(func() (err error) {
-			next, err = a.instance.NextTimer()
-			return err
-		})
-		s.idle = err == nil && next > 0
-	}
+	s.idle = a.stopped() && a.allBlocked()
 	return s
 }
 

@@ -151,7 +151,7 @@ func (a *localActor) awaitEvent(v view, alarm <-chan time.Time) {
 		markRequests = a.inc.markRequests
 		workChecks = a.inc.workChecks
 		a.inc.lossCounts.Store(a.inc.staysUnsaved())
-		if a.inc.save != nil && !a.withholdsCommit(v) {
+		if a.inc.save != nil && !a.withholdsCommit(v) && !v.CommitAwaitsGrace() {
 			uploaded = a.inc.save.done
 		}
 	}
@@ -244,8 +244,10 @@ func (a *localActor) do(action lifecycle.Action, v view) bool {
 		return false // The streams end in their own goroutines.
 	case lifecycle.Probe:
 		a.probe()
+	case lifecycle.LookAtGrace:
+		a.lookAtGrace()
 	case lifecycle.Settle:
-		a.settling.Begin(v.Now)
+		a.settling.Begin(v.Now, a.instance.CPUTime())
 	case lifecycle.ReadTimer:
 		a.readTimer()
 	case lifecycle.Freeze:

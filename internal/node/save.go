@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/policy/lifecycle"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
 	"github.com/torpor-dev/torpor/internal/policy/schedule"
 	"github.com/torpor-dev/torpor/internal/support/wait"
@@ -27,6 +28,8 @@ type save struct {
 	keepsWakeTimer bool
 	// sound is set once a doubted guest has been seen to listen well after the cut. No doubt then withholds the commit.
 	sound bool
+	// grace is open until the guest has run on after the cut.
+	grace lifecycle.Grace
 
 	// These are complete once done is closed.
 	checkpoint ownership.Checkpoint
@@ -84,6 +87,7 @@ func (a *localActor) cut(v view) {
 	inc.doubt.noteCut()
 	n.mu.Unlock()
 
+	s.grace = a.graceAfterCut()
 	inc.save = s
 	inc.progress.EndCut(a.running() || a.stopped() && a.instance.RanSinceCut())
 	if s.checkpoint.Busy { // The guest's work goes on, so it will need another checkpoint.

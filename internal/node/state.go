@@ -92,6 +92,9 @@ func (a *localActor) noteWoken() {
 func (a *localActor) noteStopped(preempted bool) {
 	a.enter(stopped, running)
 	a.turns.NoteStop(time.Now(), preempted)
+	if !preempted {
+		a.endCutGrace()
+	}
 	a.updateScheduler(schedule.State{})
 }
 

@@ -52,6 +52,9 @@ func (a *localActor) observe() view {
 	}
 	if a.inc != nil && a.inc.save != nil {
 		v.Inc.UploadEnded = closed(a.inc.save.done) && !a.withholdsCommit(v)
+		if v.Inc.UploadEnded && a.inc.save.err == nil {
+			v.Inc.CutGrace = a.inc.save.grace
+		}
 	}
 	return v
 }

@@ -8,6 +8,7 @@
 // waiting.go has those for stopping a busy guest and continuing it, and calls.go those that concern its outbound calls.
 // background.go has those for an actor that goes on with its work while no request is open.
 // rest.go keeps the incarnation of a saved sleeper. settle.go lets a guest's near timers run out before it is frozen.
+// grace.go lets a guest that may be about to exit run on, before a freeze or a commit.
 package lifecycle
 
 import (
@@ -147,6 +148,7 @@ type Incarnation struct {
 	Awaited     actor.Epoch // Awaited is the latest checkpoint that a client has waited for.
 	Uploading   time.Time   // Uploading is when the upload in progress began. It is zero if there is none.
 	UploadEnded bool        // UploadEnded is set once that upload has succeeded or failed.
+	CutGrace    Grace       // CutGrace is the grace that began with its cut. A failed upload has none.
 	SaveFailed  bool        // SaveFailed is set if the last save failed.
 	// LoweringFailed is set if the guest could not be lowered while it waited, less than LoweringRetry ago.
 	LoweringFailed bool

@@ -35,6 +35,7 @@ const (
 	EndStuckStreams // EndStuckStreams ends the streams that wait for a call that is held back.
 	EndStreams      // EndStreams ends the streams that outlast a drain.
 	Probe           // Probe tries the port of a guest that may be dying.
+	LookAtGrace     // LookAtGrace finds out how far a guest has got that runs on before a freeze or a commit.
 	Settle          // Settle has a guest that is due to sleep first wait for its near timers.
 	ReadTimer       // ReadTimer asks a stopped guest when its next timer expires.
 	Freeze          // Freeze puts the guest to sleep, and gives up its worker if it has one.
@@ -75,7 +76,7 @@ func (f *Facts) callFor(action Action) bool {
 	case Fail:
 		return f.Broken
 	case Commit:
-		return held && f.Inc.UploadEnded
+		return held && f.Inc.UploadEnded && !f.CommitAwaitsGrace()
 	case FixEpochs:
 		return held && f.Inc.EpochWanted
 	case Reboot:
@@ -116,6 +117,8 @@ func (f *Facts) callFor(action Action) bool {
 		return held && f.Draining && f.Inc.Open > 0
 	case Probe:
 		return f.Doubted() && f.ReachedOrSetAlarm(f.Inc.ProbeAt)
+	case LookAtGrace:
+		return f.shouldLookAtGrace()
 	case Settle:
 		return f.shouldSettle()
 	case ReadTimer:

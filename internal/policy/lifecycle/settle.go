@@ -14,7 +14,7 @@ import (
 const (
 	// A timer is near if it expires within settleHorizon of when the guest was first found blocked.
 	settleHorizon = 100 * time.Millisecond
-	// longestSettle bounds the wait for a guest that computes, or that waits for a worker.
+	// longestSettle bounds the wait for the timers of a guest that computes, or that waits for a worker.
 	longestSettle = 250 * time.Millisecond
 	// settleSlice is how long a guest that settles may compute on a worker that another actor wants.
 	settleSlice = 20 * time.Millisecond
@@ -26,10 +26,14 @@ const (
 type Settling struct {
 	began   time.Time
 	horizon time.Time // horizon is zero until its timers have been read.
+	// Grace can keep a guest that is not blocked awake for longer than its timers do.
+	Grace Grace
 }
 
-// Begin notes that the guest begins to settle.
-func (s *Settling) Begin(now time.Time) { *s = Settling{began: now} }
+// Begin notes that the guest begins to settle. used is as for NewGrace.
+func (s *Settling) Begin(now time.Time, used time.Duration) {
+	*s = Settling{began: now, Grace: NewGrace(now, used)}
+}
 
 // Begun reports whether Begin has been called.
 func (s *Settling) Begun() bool { return !s.began.IsZero() }
@@ -55,7 +59,10 @@ func (f *Facts) shouldSettle() bool {
 }
 
 // IsSettling reports whether the guest has begun to settle, and has not finished.
-func (f *Facts) IsSettling() bool {
+func (f *Facts) IsSettling() bool { return f.awaitsNearTimers() || f.inGrace(f.Settling.Grace) }
+
+// awaitsNearTimers reports whether a guest that settles may still have a timer that is near.
+func (f *Facts) awaitsNearTimers() bool {
 	s := f.Settling
 	if !s.Begun() || !f.Awake() || f.ReachedOrSetAlarm(s.began.Add(longestSettle)) {
 		return false

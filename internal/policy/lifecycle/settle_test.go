@@ -17,7 +17,9 @@ func settle(t *testing.T, nextTimer func(now time.Duration) time.Duration, block
 		f.Now = start.Add(now)
 		switch action := Next(&f); action {
 		case Settle:
-			f.Settling.Begin(f.Now)
+			f.Settling.Begin(f.Now, 0)
+		case LookAtGrace:
+			f.Settling.Grace.NoteWork(f.Now, onWorker, false)
 		case Stop, Preempt:
 			f.Turns.NoteStop(f.Now, action == Preempt)
 			f.Order = schedule.None
@@ -62,7 +64,7 @@ func TestAGuestIsFrozenOnceItsNearTimersHaveRunOut(t *testing.T) {
 		"no near timer":     {500 * ms, true, 0, 0},
 		"one near timer":    {60 * ms, true, 60 * ms, 0},
 		"a fast timer":      {2 * ms, true, settleHorizon, 0},
-		"it is not blocked": {ms, false, longestSettle, settleSlice},
+		"it gets no worker": {ms, false, longestGrace, settleSlice},
 	} {
 		if frozenAt, onWorker := settle(t, every(c.period), c.blocks); frozenAt != c.frozenAt || onWorker != c.onWorker {
 			t.Errorf("%s: it is frozen after %v, with a worker for %v; want %v and %v", name, frozenAt, onWorker, c.frozenAt, c.onWorker)
