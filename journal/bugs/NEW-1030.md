@@ -25,6 +25,7 @@ A frozen guest whose pid 1 was exiting also failed each save for ever, since it 
 
 A guest that has chosen to exit, and makes no such call before the commit, looks like any other. So does one whose timer will end it tomorrow. [Probation](NEW-420.md) bounds the harm.
 We considered committing no cut of a computing guest until it has lived for a second more. Every pause and durable answer of such a guest would pay that second, and the timer would still get through.
+That gap later proved to be the cause, and [a grace](../grace.md) now covers it.
 
 A sandbox of an older build cannot tell of the first three gaps or the fifth, until a reboot gives it today's build.
 

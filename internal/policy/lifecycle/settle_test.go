@@ -24,7 +24,11 @@ func settle(t *testing.T, nextTimer func(now time.Duration) time.Duration, block
 			f.Turns.NoteStop(f.Now, action == Preempt)
 			f.Order = schedule.None
 		case ReadTimer:
-			f.Turns.NoteTimer(f.Now, nextTimer(now)-now)
+			var next time.Duration // A sandbox answers zero unless every task is blocked.
+			if blocks {
+				next = nextTimer(now) - now
+			}
+			f.Turns.NoteTimer(f.Now, next)
 			f.Settling.NoteTimer(f.Now)
 		case Continue:
 			f.Turns.NoteContinue(f.Now)
