@@ -25,6 +25,13 @@ func (g resolved) AwaitsStore() bool {
 	return false
 }
 
+func (g resolved) CPUTime() time.Duration {
+	if g.deaf.Load() {
+		return time.Second
+	}
+	return 0
+}
+
 func (g resolved) NextTimer() (time.Duration, error) {
 	if g.deaf.Load() {
 		return math.MaxInt64, nil
