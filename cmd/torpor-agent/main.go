@@ -77,7 +77,7 @@ func serve(user string, command []string) error {
 	debug.SetGCPercent(50)
 	runtime.GOMAXPROCS(1)
 	// If this process ended, the actor would be rolled back, so a careless `pkill` must not end it. The signals are caught rather
-	// than ignored, because children would inherit the ignoring. The sentry drops SIGKILL and the stop signals: see its patch 0199.
+	// than ignored, because children would inherit the ignoring. The sentry drops SIGKILL and the stop signals (patch 0050-limits).
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGQUIT, syscall.SIGCHLD)
 
 	listener, err := net.ListenTCP("tcp4", &net.TCPAddr{Port: protocol.Port})

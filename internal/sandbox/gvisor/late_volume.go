@@ -10,7 +10,7 @@ import (
 )
 
 // restoreBesideMountLocked has the sentry decode its state while the volume is being mounted, since each takes about as long.
-// The volume's folders follow on a socket of their own. The other end is patch 0281.
+// The volume's folders follow on a socket of their own. The other end is patch 0010-node.
 //
 // Preconditions: s.mu is held, and s.takesLateVolume is set.
 func (s *Sandbox) restoreBesideMountLocked(ctx context.Context, o Options, args guestArgs, state *os.File) error {

@@ -8,9 +8,9 @@ import (
 
 // A guest's memory has two bounds.
 //
-// The sentry enforces the limit, by killing the guest's largest process (patch 0070 in third_party/gvisor). It counts
+// The sentry enforces the limit, by killing the guest's largest process (patch 0050-limits in third_party/gvisor). It counts
 // the pages that are in RAM and those that are still in the store, and not the host's cache of the guest's files.
-// It also kills when its own heap, which has the buffers of pipes and sockets, is about to be too large to save (patch 0072).
+// It also kills when its own heap, which has the buffers of pipes and sockets, is about to be too large to save (patch 0050-limits).
 //
 // The node does not trust the sentry to. It ends the whole sandbox at the ceiling, which is somewhat higher: here,
 // in the pager at a save, and through the cgroup.

@@ -21,7 +21,7 @@ import (
 // init of a pid namespace that holds the rest of the sandbox. It exits when
 // control closes, so it cannot outlive the node, however that ends.
 //
-// The other ends are third_party/gvisor/launch and patch 0013.
+// The other ends are third_party/gvisor/launch and patch 0010-node.
 type sentry struct {
 	pid     int
 	pidfd   *os.File

@@ -43,8 +43,8 @@ type Options struct {
 	// Build names the sandbox build that saved that state.
 	Build string
 	// Lineage names the guest's unbroken history. A restore with another lineage than the save's makes the guest a copy: its
-	// random generators are seeded again, and it is told (patches 0241 and 0242). An older build ignores it.
-	// If a guest is saved with none, the time until its restore is left out of its uptime (patch 0247).
+	// random generators are seeded again, and it is told (patch 0080-copies). An older build ignores it.
+	// If a guest is saved with none, the time until its restore is left out of its uptime (patch 0060-clocks).
 	Lineage string
 	// Frozen has the guest restored as Freeze leaves it, so that none of its code runs before Thaw. It needs a Build.
 	Frozen bool

@@ -6,7 +6,7 @@ import (
 	"sync"
 )
 
-// Tally counts what a guest has done since its boot or its restore. The other end is patch 0230.
+// Tally counts what a guest has done since its boot or its restore. The other end is patch 0010-node.
 type Tally struct {
 	// Changes counts the system calls that have changed its files, or written to its stdout or stderr.
 	Changes uint64

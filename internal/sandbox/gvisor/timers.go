@@ -2,7 +2,7 @@ package gvisor
 
 import "time"
 
-// These calls let the node put a guest to sleep that has to go on with its work. The other end is patch 0150.
+// These calls let the node put a guest to sleep that has to go on with its work. The other end is patch 0060-clocks.
 
 // CanStop reports whether the sandbox's build can tell when its guest is blocked.
 func (s *Sandbox) CanStop() bool { return s.news.pipe != nil }

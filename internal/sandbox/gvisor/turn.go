@@ -4,7 +4,7 @@ import "time"
 
 // StartedWithin tells what the guest has started in the latest period, and has not finished. process is set if that is a process.
 // wait is the most time that is left of such a wait with a timeout, among those that have at most longest left.
-// An older build cannot tell, and reports neither. The other end is patch 0221.
+// An older build cannot tell, and reports neither. The other end is patch 0060-clocks.
 func (s *Sandbox) StartedWithin(period, longest time.Duration) (process bool, wait time.Duration) {
 	var reply struct {
 		Process bool

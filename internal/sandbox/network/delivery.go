@@ -9,7 +9,7 @@ import (
 
 // A byte is delivered once the guest's TCP has acknowledged it. Every later checkpoint then holds it until the guest reads it.
 // Until then only this node has it, so its connection is in use. If the guest is closed all the same, it finds a reset at its next wake.
-// The other end is patch 0220, and journal/unread-bytes.md has the reasons.
+// The other end is patch 0040-network, and journal/unread-bytes.md has the reasons.
 
 // maxLingering is how many of the node's own connections may linger, after their close, with a request that the guest does not read.
 const maxLingering = 32

@@ -24,7 +24,7 @@ import (
 //   - It happens inside a call of the sentry's, which uses no page meanwhile. The sentry then removes every
 //     mapping of the guest's, since one that nobody watches would read an absent page as zeros.
 //
-// The other end is patch 0100.
+// The other end is patch 0020-pager.
 const (
 	// lowerThreads leaves most processors to the guests that are awake.
 	lowerThreads = 4

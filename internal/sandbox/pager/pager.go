@@ -23,7 +23,7 @@
 // compared with their digests (save.go).
 //
 // The sandbox is not trusted. The pager keeps its own copy of all that it relies on, bounds each request, and never
-// touches a mapping of the memory file. A sentry that lies can spoil only its own guest. The other end is patch 0001 in
+// touches a mapping of the memory file. A sentry that lies can spoil only its own guest. The other end is patch 0020-pager in
 // third_party/gvisor.
 package pager
 

@@ -20,7 +20,7 @@ import (
 // the sentry.
 //
 // News of a fault may be out of date by the time that it is acted on. That is harmless, because all that the pager does
-// is to make some page of the file what it should be, and let the thread try again. The other end is patch 0041.
+// is to make some page of the file what it should be, and let the thread try again. The other end is patch 0020-pager.
 const (
 	// Beyond maxSpaces address spaces, or maxMappings mappings in one, the pager refuses to watch.
 	// The sentry then passes that process's faults on itself.

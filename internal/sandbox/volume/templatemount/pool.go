@@ -1,7 +1,7 @@
 // Package templatemount mounts each template that a node's actors use once, read-only, so that the host caches its files once.
 //
 // An actor's own volume has all of its files, and the template's mount is only a cache. The sentry reads a file from
-// the mount while it is unchanged (patch 0111 in third_party/gvisor). So an actor can always do without the mount.
+// the mount while it is unchanged (patch 0030-files in third_party/gvisor). So an actor can always do without the mount.
 //
 // A guest must never see an I/O error, and one actor's read of a damaged page must not harm the others. But the kernel
 // does not say whose read it is. So a read that fails is held back while every user is told to leave the mount. One
