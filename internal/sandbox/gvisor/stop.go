@@ -9,7 +9,8 @@ import (
 )
 
 // A guest is running, stopped or frozen. None of a stopped guest's code runs, but its sentry goes on: its clocks
-// run, its timers fire, and its TCP takes what arrives. The other end is patch 0060-clocks, and journal/waiting-in-the-sentry.md has the reasons.
+// run, its timers fire, and its TCP takes what arrives. The other end is patch 0060-clocks,
+// and journal/waiting-in-the-sentry.md has the reasons.
 //
 // Each change of state begins a new period, and so does a StopIfBlocked that fails. The sentry sends at most one piece of news
 // about a period, which is just its number. For a running guest it means "blocked", and for a stopped one "runnable".
