@@ -87,14 +87,18 @@ func (r *repairer) maintain(ctx context.Context, name string) {
 			}
 		}
 		last = status.Volumes
-		if !shortOfRoom { // Otherwise a vacuum is better, since it frees the ends of each pack too.
-			status.Volumes = r.punch(ctx, server, status.Volumes)
-		}
+		status.Volumes = r.punch(ctx, server, status.Volumes)
+		punchedAt := time.Now()
 		// A server at rest loses its holes too, because a copy of its folder may not keep them.
 		if quiet < quietChecks || shortOfRoom {
 			status = withoutHoles(status)
 		}
 		for _, volume := range dirty(status, quiet >= quietChecks) {
+			// A round of vacuums takes seconds, and saves need the room of the packs that are deleted meanwhile.
+			if shortOfRoom && time.Since(punchedAt) > rest {
+				_ = server.Do(ctx, server.Punch) // If this fails, the next check tries again.
+				punchedAt = time.Now()
+			}
 			began := time.Now()
 			if r.vacuum(ctx, server, last[volume.ID-1]) && !urgent { // The server counts its holes as garbage.
 				// The disk is left alone for as long again. The bound is for a server that was frozen during the call.
