@@ -25,15 +25,18 @@ func storeCheckCommand() *cobra.Command {
 		Use:   "check (--dir DIR | --join HOST[:PORT])",
 		Short: "Read the catalog, every template, every actor's newest checkpoint and sandbox build, and count good copies",
 		Long: "Read the catalog, every template, every actor's newest checkpoint and sandbox build, and count good copies.\n" +
-			"The nodes share a large check, and go on if this command is stopped. Run it again within a day for the result.",
+			"The nodes share a large check, and go on if this command is stopped. Run it with --resume within a day for the result.",
 		Args: takes(0),
 	}
 	access := directAccessFlags(cmd)
 	access.storeFlag(cmd)
 	want := cmd.Flags().Uint("copies", 0, "fail below this `number` of copies (default: all that the store keeps)")
-	// --cancel spares the nodes the rest of a check, and lets the next one begin afresh. It is off because it checks nothing.
+	// --cancel spares the nodes the rest of a check. It is off because it checks nothing.
 	// Turn it on after stopping a check that is no longer wanted. See journal/dead-servers.md.
 	cancel := cmd.Flags().Bool("cancel", false, "end the check that was begun with the same flags, and forget its results")
+	// --resume spares the reading that a stopped check has done. It is off because it misses damage that came after that reading.
+	// Turn it on to finish a long check. See journal/bugs/NEW-1110.md.
+	resume := cmd.Flags().Bool("resume", false, "go on with a check that was stopped, and trust what it has read")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		ctx, giveUp := context.WithCancelCause(cmd.Context())
 		defer giveUp(nil)
@@ -68,6 +71,9 @@ func storeCheckCommand() *cobra.Command {
 		}
 
 		cluster := upkeep.Cluster{Registry: reg, Keys: access.keys, Tell: newsTo(cmd.ErrOrStderr())}
+		if !*resume {
+			cluster.Since = time.Now()
+		}
 		summary, err := checkSteadyStore(ctx, cluster, st, storeCopies, check)
 		if err := cmp.Or(context.Cause(ctx), err); err != nil {
 			return err

@@ -47,12 +47,10 @@ func storeRetireCommand() *cobra.Command {
 		}
 		defer reg.Close()
 		cluster := upkeep.Cluster{Registry: reg, Keys: access.keys, Tell: newsTo(cmd.ErrOrStderr())}
-		if !*cancel {
-			if err := cluster.AwaitSpare(ctx, name); err != nil {
-				return err
-			}
+		if *cancel {
+			return reg.Stores().MarkRetiring(ctx, name, false, replica.Copies)
 		}
-		if err := reg.Stores().MarkRetiring(ctx, name, !*cancel, replica.Copies); err != nil || *cancel {
+		if err := cluster.BeginRetirement(ctx, name); err != nil {
 			return err
 		}
 		if err := finishRetirement(ctx, cluster, name, *acceptLoss); err != nil {

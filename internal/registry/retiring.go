@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -18,6 +19,22 @@ import (
 func (ss Stores) MarkRetiring(ctx context.Context, name string, retiring bool, copies int) error {
 	return ss.markStore(ctx, name, func(servers []actor.StoreServer) (actor.StoreServer, error) {
 		s, err := marked(servers, name, retiring, copies)
+		s.Abandoned = 0
+		return s, err
+	})
+}
+
+// ErrStoresChanged is returned by MarkRetiringAmong.
+var ErrStoresChanged = errors.New("the list of store servers has changed")
+
+// MarkRetiringAmong is MarkRetiring for a caller that has judged by a result of List. It returns ErrStoresChanged
+// if that list is out of date.
+func (ss Stores) MarkRetiringAmong(ctx context.Context, name string, listed []actor.StoreServer, copies int) error {
+	return ss.markStore(ctx, name, func(servers []actor.StoreServer) (actor.StoreServer, error) {
+		if !slices.Equal(servers, listed) {
+			return actor.StoreServer{}, ErrStoresChanged
+		}
+		s, err := marked(servers, name, true, copies)
 		s.Abandoned = 0
 		return s, err
 	})

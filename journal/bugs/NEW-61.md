@@ -34,6 +34,23 @@ A member now allocates 8 MiB past its database, in place of 16, and its second s
 It halves how long a member works on a disk with no byte free: `TestAFullDiskOnlyPausesTheMember` fits 7 MiB of writes, where it fitted 14.
 We did not shrink the segments, since a member must notice a full disk within the time that one takes to write. The store still becomes full for moments, so the marks stay.
 
+## Punching holes, which is no cure either
+
+The disk's 1,050 MiB are the reserve's 96, the registry's 87, the build's 38, the ballast's 32 and the keepers' 4. That leaves 793 for packs and their garbage.
+The load's packs take at least 630, and samples 2 s apart swing by up to 180 above that, which is more than the 163 that are left.
+
+A server that was short of room punched no holes, and freed deleted packs only by vacuums, one volume after another. It now punches at each check, and between vacuums.
+We guessed that this would remove the swings. It does not: the room comes back more often, and saves take it again. These are all the runs, on four cores of a shared machine.
+
+| build | recovered after | late refusals | samples with over 200 MiB free, once it had recovered |
+|---|---|---|---|
+| before | 14.7 s | no | not sampled |
+| before | 18.7 s | yes | 1 of 15 |
+| punching, built without our patches of Go and etcd | 14.9 s | no | 7 of 20 |
+| punching, built without our patches of Go and etcd | 11.3 s | no | 4 of 16 |
+
+No run failed its first `torpor ready`, so they cannot show that this failure has gone. The marks stay.
+
 ## Test
 
     KNOWN_BUGS=fail go test ./test/faults -run TestScenarios/full-small-machine

@@ -80,6 +80,8 @@ type Leader struct {
 	Tell func(news string)
 	// InNode is set in a node, which checks one actor at a time.
 	InNode bool
+	// Since is the earliest start of a check whose results may be used. An older check would miss what has been damaged since.
+	Since time.Time
 	// MinPart stands for the constant, if a test sets it.
 	MinPart int
 }
@@ -142,7 +144,11 @@ func (l Leader) open(ctx context.Context) (registry.SharedCheck, error) {
 	if err != nil {
 		return check, err
 	}
-	if begun.Name != "" {
+	if begun.Name != "" && begun.Began.Before(l.Since) {
+		if err := l.Registry.StoreChecks().End(ctx, begun.Name); err != nil {
+			return check, err
+		}
+	} else if begun.Name != "" {
 		ended, err := endIfStale(ctx, l.Registry, begun)
 		if err != nil {
 			return check, err

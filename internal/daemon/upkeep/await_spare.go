@@ -2,22 +2,36 @@ package upkeep
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 	"github.com/torpor-dev/torpor/internal/storage/store/roster"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
-// AwaitSpare comes before a server is marked as retiring. That mark keeps all puts off the server, so AwaitSpare waits
-// while it is one of the last three that answer. Its retirement would stop every save, and could not end before another is back.
-func (c Cluster) AwaitSpare(ctx context.Context, name string) error {
+// BeginRetirement marks a server as retiring. That mark keeps all puts off the server, so it first waits
+// while the server is one of the last three that answer. Its retirement would stop every save, and could not end before another is back.
+func (c Cluster) BeginRetirement(ctx context.Context, name string) error {
 	for {
-		if needed, err := c.savesNeed(ctx, name); err != nil || !needed {
+		listed, err := c.Registry.Stores().List(ctx)
+		if err != nil {
+			return err
+		}
+		needed, err := c.savesNeed(ctx, name, listed)
+		if err != nil {
+			return err
+		}
+		if !needed {
+			err := c.Registry.Stores().MarkRetiringAmong(ctx, name, listed, replica.Copies)
+			if errors.Is(err, registry.ErrStoresChanged) { // Another retirement may have taken the spare.
+				continue
+			}
 			return err
 		}
 		c.Tell(fmt.Sprintf("waiting: saves need %s while other servers are down, so start one of those, or add one first", name))
@@ -27,11 +41,10 @@ func (c Cluster) AwaitSpare(ctx context.Context, name string) error {
 	}
 }
 
-func (c Cluster) savesNeed(ctx context.Context, name string) (bool, error) {
-	listed, err := c.Registry.Stores().List(ctx)
-	staying := slices.DeleteFunc(listed, func(s actor.StoreServer) bool { return s.Retiring })
-	if err != nil || len(staying) <= replica.Copies { // The registry refuses that retirement.
-		return false, err
+func (c Cluster) savesNeed(ctx context.Context, name string, listed []actor.StoreServer) (bool, error) {
+	staying := slices.DeleteFunc(slices.Clone(listed), func(s actor.StoreServer) bool { return s.Retiring })
+	if len(staying) <= replica.Copies { // The registry refuses that retirement.
+		return false, nil
 	}
 	all := roster.Open(c.Keys, staying, slog.New(slog.DiscardHandler))
 	defer all.Close()

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/admin/storecheck"
@@ -28,7 +29,8 @@ type Cluster struct {
 	Tell func(news string)
 	// Pace is as in storecheck.Helper. It is nil in a command, which reads as fast as it can.
 	Pace func(store.Counter) store.Counter
-	// MinPart is as in storecheck.Leader.
+	// Since and MinPart are as in storecheck.Leader.
+	Since   time.Time
 	MinPart int
 }
 
@@ -48,6 +50,7 @@ func (c Cluster) Check(ctx context.Context, st CheckableStore, storeCopies int, 
 	}
 	timed := storecheck.Timed{Counter: cold.Tiered(st, c.Registry), Limit: storecheck.ReadLimit, GiveUp: giveUp}
 	leader := storecheck.Leader{Registry: c.Registry, Store: timed, Key: key, Check: check, Tell: c.Tell, MinPart: c.MinPart}
+	leader.Since = c.Since
 	if c.Pace != nil {
 		leader.Store, leader.InNode = c.Pace(timed), true
 	}
