@@ -1,7 +1,5 @@
 # NEW-521. A wake repeats the edges of an epoll that is in flight on a socket
 
-This bug is open.
-
 ## How it showed
 
 It is what the fix of [NEW-261](NEW-261.md) left, and its author knew of it. An epoll's last descriptor is sent over a socket, and the actor sleeps
@@ -14,12 +12,12 @@ A save and a restore find epolls through the processes' descriptor tables. One t
 
 ## Fix
 
-None has been tried. The sandbox's kernel would keep a set of all its epolls, as patch 0161 does for timerfds.
+The sandbox's kernel keeps a set of all its epolls, as it does for timerfds (`epolls-in-flight`). Pid 1's standard streams may still be reported again.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./test -run TestAWakeRepeatsNoEdgeOfAnEpollInFlight
+    go test ./test -run TestAWakeRepeatsNoEdgeOfAnEpollInFlight
 
 ## Cost
 
-None.
+To make or close an epoll takes one more lock.
