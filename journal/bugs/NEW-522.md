@@ -14,7 +14,8 @@ We suspected that waits for the store are counted, but a load of pages that we s
 
 ## Fix
 
-None has been tried.
+None has been tried. By reading, `runCPUClockTicker` charges a whole tick to each task in a running state. A thread that waits in the host, for a page or for a processor, is in one too.
+A fix would charge the processor time that the host has counted. That changes every processor clock and timer of a guest, so it needs a whole run of the suites.
 
 ## Test
 
