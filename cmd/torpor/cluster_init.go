@@ -108,7 +108,7 @@ func refuseUsedStore(ctx context.Context, b catalog.Rebuild, keys *trust.Keys, f
 	if err := b.AwaitServers(ctx); err != nil {
 		return err
 	}
-	b.Key, err = datakey.Load(store.HearAll(ctx, nil), b.Store, keys)
+	b.Key, err = datakey.Load(ctx, store.Under(b.Store, store.Quorum{HearAll: true}), keys)
 	if errors.Is(err, datakey.ErrNone) && !b.Registry.HalfRebuilt() {
 		// If the cluster is new, its secret can still be mended.
 		return cmp.Or(refuseUnheardData(ctx, b.Registry, file), keys.CheckUnmarked())

@@ -19,7 +19,7 @@ func (d *daemon) agreeOnFormat(ctx context.Context) error {
 	// A node starts even if the store refuses, because it may be needed to delete actors. The next start tries again.
 	ctx, cancel := context.WithTimeout(ctx, markFormatTimeout)
 	defer cancel()
-	if err := store.MarkFormat(store.SkipSilent(ctx), d.store); err != nil {
+	if err := store.MarkFormat(ctx, d.store); err != nil {
 		d.Log.Warn("cannot record the format in the store", "error", err)
 	}
 	return nil

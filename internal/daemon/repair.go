@@ -18,8 +18,8 @@ import (
 
 // checkBeforeDeleting checks the registry against the store's catalog. If either is old, the node stops.
 func (d *daemon) checkBeforeDeleting(ctx context.Context) error {
-	c := catalog.Catalog{Store: d.store.(store.ObjectStore), Key: d.packKey}
-	err := c.Check(store.SkipSilent(ctx), d.registry)
+	c := catalog.Catalog{Store: store.Under(d.store.(store.ObjectStore), store.Quorum{SkipSilent: true}), Key: d.packKey}
+	err := c.Check(ctx, d.registry)
 	if errors.Is(err, catalog.ErrBehind) {
 		d.registry.Disown(fmt.Errorf("%w: run `torpor registry rebuild`, and start this node again", err))
 	} else if errors.Is(err, catalog.ErrStoreBehind) && d.sharesStore() {

@@ -47,7 +47,7 @@ func (d Destination) Restore(ctx context.Context, s Summary, to store.ObjectStor
 
 // clearTarget refuses a store that has a cluster, and deletes any catalog that an interrupted call has left.
 func clearTarget(ctx context.Context, to store.ObjectStore) error {
-	objects, err := to.Objects(store.HearAll(ctx, nil))
+	objects, err := store.Under(to, store.Quorum{HearAll: true}).Objects(ctx)
 	if len(ofKinds(objects, store.KindKey, store.KindSegment)) > 0 {
 		return ErrHasCluster
 	}

@@ -57,6 +57,12 @@ type Catalog struct {
 	listed *listedClaims // listed is set in a Writer's own Catalog.
 }
 
+// under returns the same catalog, to be listed and put under q.
+func (c Catalog) under(q store.Quorum) Catalog {
+	c.Store = store.Under(c.Store, q)
+	return c
+}
+
 // End says how far the catalog has come. It is zero if the store has no catalog.
 type End struct {
 	// Generation and Number are those of the highest claim that has an object.

@@ -125,7 +125,8 @@ func listsMark(objects []store.Object, state registry.CatalogState) bool {
 // checkPrevious returns ErrStoreBehind if the store no longer has the segment at which a writer's mark was logged.
 // The store has then been put back under that writer, and a new segment would follow a gap.
 func (c Catalog) checkPrevious(ctx context.Context, generation uint64, mark registry.Mark) error {
-	ctx, cancel := context.WithTimeout(store.SkipSilent(ctx), putTimeout)
+	c = c.under(store.Quorum{SkipSilent: true})
+	ctx, cancel := context.WithTimeout(ctx, putTimeout)
 	defer cancel()
 	found, err := store.HasObject(ctx, c.Store, store.Object{Kind: kindSegment, Number: numberOf(generation, mark.Claim)})
 	if err != nil {

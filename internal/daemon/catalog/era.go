@@ -87,7 +87,7 @@ func (w *Writer) enterEra(ctx context.Context) (era, error) {
 	}
 	marker := store.Object{Kind: kindEra, Number: numberOf(w.generation, e.chosen.first)}
 	// Two copies are enough, because the check of a registry that has restarted hears from one of the two.
-	if err := store.PutObject(store.SettleForTwo(ctx), w.Store, marker, nil); err != nil {
+	if err := store.PutObject(ctx, store.Under(w.Store, store.Quorum{SettleForTwo: true}), marker, nil); err != nil {
 		return era{}, fmt.Errorf("put the marker of an era of the catalog: %w", err)
 	}
 	if err := w.Registry.Catalog().SkipClaims(ctx, e.chosen.first); err != nil {

@@ -53,7 +53,7 @@ func TestALateInterimSegmentOfALostEraStaysOutOfTheCatalog(t *testing.T) {
 	r.change("lost")
 	revision := r.state().Revision
 	thaw := r.freezeIn(st, kindInterim, func() {
-		if w.putInterim(r.ctx, revision) == nil {
+		if w.putInterim(r.ctx, store.Quorum{}, revision) == nil {
 			t.Error("a change of the lost history was confirmed")
 		}
 	})
@@ -101,11 +101,11 @@ func TestANodeThatOutlivesALostHistoryEntersANewEra(t *testing.T) {
 	w, st := r.idleWriter()
 	r.change("lost")
 	revision := r.state().Revision
-	thaw := r.freezeIn(st, kindInterim, func() { _ = w.putInterim(r.ctx, revision) })
+	thaw := r.freezeIn(st, kindInterim, func() { _ = w.putInterim(r.ctx, store.Quorum{}, revision) })
 
 	putBack()
 	r.change("confirmed")
-	Must(t, survivor.putInterim(r.ctx, r.state().Revision))
+	Must(t, survivor.putInterim(r.ctx, store.Quorum{}, r.state().Revision))
 	thaw()
 	r.isCurrent()
 }
@@ -142,7 +142,7 @@ func TestASegmentThatIsIgnoredHidesNoOther(t *testing.T) {
 	confirm := func(key string) *Writer {
 		w, _ := r.idleWriter()
 		r.change(key)
-		Must(t, w.putInterim(r.ctx, r.state().Revision))
+		Must(t, w.putInterim(r.ctx, store.Quorum{}, r.state().Revision))
 		return w
 	}
 	confirm("first")

@@ -16,15 +16,15 @@ import (
 // It needs fewer once the mark is seen to rise, because the writer that raises it has passed this check.
 //
 // Preconditions: no other call is in progress.
-func (w *Writer) checkAsIfPutBack(ctx context.Context, check func(context.Context) error) error {
-	ctx = store.HearOneOfTwo(ctx) // An interim segment may be all that shows the registry to be old.
-	err := check(store.HearMost(ctx, w.Without))
+func (w *Writer) checkAsIfPutBack(ctx context.Context, check func(context.Context, store.Quorum) error) error {
+	// Both tries have HearOneOfTwo, because an interim segment may be all that shows the registry to be old.
+	err := check(ctx, store.Quorum{HearOneOfTwo: true, HearMost: true, Without: w.Without})
 	if !errors.Is(err, store.ErrUnheard) {
 		return err
 	}
 	state, stateErr := w.Registry.Catalog().State(ctx)
 	if stateErr == nil && w.rises.note(state) {
-		return check(ctx)
+		return check(ctx, store.Quorum{HearOneOfTwo: true})
 	}
 	return fmt.Errorf("%w. Bring those servers back. If they are lost for good, add others, and name them in one node's --without", err)
 }

@@ -38,7 +38,7 @@ func (w *Writer) offerInterims() {
 				return failure
 			}
 			failure = others.inTurn(ctx, revision, func() error {
-				return w.putInterim(store.SettleForTwo(store.SkipSilent(ctx)), revision)
+				return w.putInterim(ctx, store.Quorum{SettleForTwo: true, SkipSilent: true}, revision)
 			})
 			if failure != nil && ctx.Err() == nil {
 				retryAt = time.Now().Add(w.perNode(interimRetryPerNode))
@@ -51,7 +51,8 @@ func (w *Writer) offerInterims() {
 }
 
 // putInterim returns nil once the catalog has every change up to revision.
-func (w *Writer) putInterim(ctx context.Context, revision int64) error {
+func (w *Writer) putInterim(ctx context.Context, q store.Quorum, revision int64) error {
+	c := w.under(q)
 	state, err := w.Registry.Catalog().State(ctx)
 	if err != nil {
 		return err
@@ -67,12 +68,12 @@ func (w *Writer) putInterim(ctx context.Context, revision int64) error {
 		return nil
 	}
 	// An old registry must add nothing to the catalog.
-	if err := w.Check(ctx, w.Registry); err != nil {
+	if err := c.Check(ctx, w.Registry); err != nil {
 		return err
 	}
 	if mark != state.Mark {
 		// The check does not look for the last interim segment. If that cannot be found, this one has its changes too.
-		found, err := store.HasObject(ctx, w.Store, store.Object{Kind: kindInterim, Number: numberOf(w.generation, mark.Claim)})
+		found, err := store.HasObject(ctx, c.Store, store.Object{Kind: kindInterim, Number: numberOf(w.generation, mark.Claim)})
 		if err != nil || !found {
 			mark = state.Mark
 		}
@@ -91,6 +92,7 @@ func (w *Writer) putInterim(ctx context.Context, revision int64) error {
 	}
 	if len(changes) > 0 {
 		out := w.newOutput()
+		out.Catalog = c
 		out.era = current
 		if err := out.addAll(ctx, changes); err != nil {
 			out.discardParts(ctx)
@@ -104,7 +106,7 @@ func (w *Writer) putInterim(ctx context.Context, revision int64) error {
 		mark.Claim = claim.Number
 	}
 	// Another registry may have been rebuilt from the store meanwhile, without this segment.
-	if err := w.checkNoSuccessor(ctx, w.generation); err != nil {
+	if err := c.checkNoSuccessor(ctx, w.generation); err != nil {
 		return err
 	}
 	mark.Reached = claim.Revision

@@ -60,18 +60,18 @@ type Report struct {
 	Broken string `json:"broken,omitempty"`
 }
 
-// hearingAll returns a context in which the catalog is listed only if every server that could have a part of it answers.
+// quorum lets the catalog be listed only if every server that could have a part of it answers.
 // Those that do answer may have old disks, and a new generation would put an end to whatever the others have.
-func (b Rebuild) hearingAll(ctx context.Context) context.Context {
+func (b Rebuild) quorum() store.Quorum {
 	if b.AcceptLoss {
-		return ctx
+		return store.Quorum{}
 	}
-	return store.HearAll(ctx, b.Without)
+	return store.Quorum{HearAll: true, Without: b.Without}
 }
 
 // AwaitServers gives the store's servers some time to answer, since they may have been started a moment ago. It needs no Key.
 func (b Rebuild) AwaitServers(ctx context.Context) error {
-	ctx = b.hearingAll(ctx)
+	b.Catalog = b.under(b.quorum())
 	for began := time.Now(); ; wait.Sleep(ctx, retryEvery) {
 		_, err := b.list(ctx)
 		// A server that has only just answered may know of others.
@@ -97,7 +97,7 @@ func (b Rebuild) checkNamed(ctx context.Context) error {
 	}
 	var names []string
 	for _, s := range b.Silent() {
-		if store.MustHear(ctx, s) {
+		if b.quorum().MustHear(s) {
 			names = append(names, s.Name+" at "+s.Addr)
 		}
 	}
@@ -116,7 +116,7 @@ func (b Rebuild) findServers(ctx context.Context) (changed bool, err error) {
 
 // Needed returns why the registry must be rebuilt, or "" if it need not be. The error may be store.ErrUnheard.
 func (b Rebuild) Needed(ctx context.Context) (why string, err error) {
-	ctx = b.hearingAll(ctx)
+	b.Catalog = b.under(b.quorum())
 	if err := b.AwaitServers(ctx); err != nil {
 		return "", err
 	}
@@ -136,7 +136,7 @@ func (b Rebuild) needed(ctx context.Context) (why string, err error) {
 
 // CheckSource returns nil if Run could read the whole catalog. It needs no Registry.
 func (b Rebuild) CheckSource(ctx context.Context) error {
-	ctx = b.hearingAll(ctx)
+	b.Catalog = b.under(b.quorum())
 	if err := b.AwaitServers(ctx); err != nil {
 		return err
 	}
@@ -167,7 +167,7 @@ func (b Rebuild) RunIfNeeded(ctx context.Context) error {
 // registry until it has read the whole catalog. If it is interrupted at any step, it can be run again.
 // The error may be ErrNone, ErrForeign, ErrBroken, ErrInUse or store.ErrUnheard.
 func (b Rebuild) Run(ctx context.Context) (report Report, err error) {
-	ctx = b.hearingAll(ctx)
+	b.Catalog = b.under(b.quorum())
 	if err := b.AwaitServers(ctx); err != nil {
 		return Report{}, err
 	}

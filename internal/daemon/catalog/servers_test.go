@@ -147,7 +147,7 @@ func TestNoOldRegistryPassesWithoutBothHoldersOfAnInterimSegment(t *testing.T) {
 	head := header{Cluster: r.reg.Identity(), From: state.Logged, To: state.Revision + 1000}
 	Eventually(t, func() error { // A node tries again too, since a slow server may count as silent.
 		interim.Number++
-		_, err := r.put(store.SettleForTwo(r.ctx), interim, head, nil)
+		_, err := r.under(store.Quorum{SettleForTwo: true}).put(r.ctx, interim, head, nil)
 		return err
 	})
 	c.Servers[0].Start()
@@ -216,7 +216,7 @@ func TestNoOldRegistryPassesWithTwoMachinesOrFiveServers(t *testing.T) {
 			head := header{Cluster: r.reg.Identity(), From: state.Logged, To: state.Revision + 1000}
 			put := func() error {
 				interim.Number++
-				_, err := r.put(store.SettleForTwo(r.ctx), interim, head, nil)
+				_, err := r.under(store.Quorum{SettleForTwo: true}).put(r.ctx, interim, head, nil)
 				return err
 			}
 			if !layout.settles {
@@ -259,7 +259,7 @@ func TestAnInterimSegmentCoversAnEarlierOneThatIsGone(t *testing.T) {
 	c.Servers[0].Kill()
 	record := func(key string) {
 		r.change(key)
-		Eventually(t, func() error { return w.putInterim(store.SettleForTwo(r.ctx), r.state().Revision) })
+		Eventually(t, func() error { return w.putInterim(r.ctx, store.Quorum{SettleForTwo: true}, r.state().Revision) })
 	}
 	record("first")
 	for _, o := range r.objects(kindInterim) {

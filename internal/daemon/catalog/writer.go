@@ -98,7 +98,7 @@ func (w *Writer) Begin(ctx context.Context) error {
 		w.listed = new(listedClaims)
 	}
 	err := w.Registry.CheckNowAndAfterLosingTouch(ctx, func(ctx context.Context) error {
-		return w.checkAsIfPutBack(ctx, func(ctx context.Context) error { return advise(w.Check(ctx, w.Registry)) })
+		return w.checkAsIfPutBack(ctx, func(ctx context.Context, q store.Quorum) error { return advise(w.under(q).Check(ctx, w.Registry)) })
 	}, w.checkAfterLosingTouch)
 	if err != nil {
 		return err
@@ -118,13 +118,15 @@ func advise(err error) error {
 }
 
 // checkSoon is Check for a node whose callers are waiting.
-func (w *Writer) checkSoon(ctx context.Context) error {
+func (w *Writer) checkSoon(ctx context.Context) error { return w.checkSoonUnder(ctx, store.Quorum{}) }
+
+func (w *Writer) checkSoonUnder(ctx context.Context, q store.Quorum) error {
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
 	// A store server may just have died, so the first try does not wait for a silent one.
-	err := w.Check(store.SkipSilent(ctx), w.Registry)
+	err := w.under(q.SkippingSilent()).Check(ctx, w.Registry)
 	if err != nil && !w.IsFinal(err) && !errors.Is(err, store.ErrUnheard) {
-		err = w.Check(ctx, w.Registry)
+		err = w.under(q).Check(ctx, w.Registry)
 	}
 	return advise(err)
 }
@@ -138,7 +140,7 @@ func (w *Writer) checkAfterLosingTouch(ctx context.Context) error {
 	for warned := false; ; warned = true {
 		// If the members have restarted, the check must hear as many servers as at a node's start.
 		// A node that has merely lost its connections needs fewer, and goes on answering while two servers are down.
-		err := w.checkAsIfPutBack(ctx, w.checkSoon)
+		err := w.checkAsIfPutBack(ctx, w.checkSoonUnder)
 		if errors.Is(err, store.ErrUnheard) && w.Registry.MemberHasLasted(ctx) {
 			err = w.checkSoon(ctx)
 		}

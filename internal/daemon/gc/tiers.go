@@ -42,6 +42,11 @@ type hotOnly struct {
 	refused func()
 }
 
+// Under implements store.Replicated.
+func (s hotOnly) Under(q store.Quorum) store.ObjectStore {
+	return hotOnly{store.Under(s.ObjectStore, q), s.refused}
+}
+
 func (s hotOnly) Read(ctx context.Context, id actor.PackID, off, n int, check func([]byte) error) ([]byte, error) {
 	if id.IsCold() {
 		s.refused()

@@ -86,7 +86,7 @@ func isListing(o store.Object) bool { return o.Number&maxParts == 0 }
 
 // objectsOf lists what the store has of a build, whole or not.
 func (s Shelf) objectsOf(ctx context.Context, build string) ([]store.Object, error) {
-	objects, err := s.Store.Objects(store.SkipSilent(ctx))
+	objects, err := store.Under(s.Store, store.Quorum{SkipSilent: true}).Objects(ctx)
 	return slices.DeleteFunc(objects, func(o store.Object) bool {
 		return o.Kind != store.KindBuild || o.Number>>(contentBits+indexBits) != nameOf(build)
 	}), err

@@ -87,82 +87,8 @@ type ObjectStore interface {
 	Objects(ctx context.Context) ([]Object, error)
 }
 
-type skipSilentKey struct{}
-
-// SkipSilent returns a context in which a listing skips a silent server as soon as a put would. The listing still fails
-// if it could have missed an object.
-func SkipSilent(ctx context.Context) context.Context {
-	return context.WithValue(ctx, skipSilentKey{}, true)
-}
-
-// SkipsSilent reports whether ctx comes from SkipSilent.
-func SkipsSilent(ctx context.Context) bool { return ctx.Value(skipSilentKey{}) != nil }
-
-// ErrUnheard means that a listing under HearAll, HearOneOfTwo or HearMost lacks the answer of a server.
-var ErrUnheard = errors.New("a store server that may have a newer catalog does not answer")
-
 // ErrTwoClusters means that a listing has met two data keys on the store servers.
 var ErrTwoClusters = errors.New("the store servers hold the data of two clusters")
-
-type hearAllKey struct{}
-
-// HearAll returns a context in which a listing fails with ErrUnheard unless every server that could hold an object answers.
-// An ordinary listing trusts any one holder of an object to have it still, which a server with an old disk does not.
-// The servers with these names or addresses need not answer.
-func HearAll(ctx context.Context, except []string) context.Context {
-	return context.WithValue(ctx, hearAllKey{}, except)
-}
-
-// MustHear reports whether ctx comes from HearAll, and makes no exception for a server.
-func MustHear(ctx context.Context, server actor.StoreServer) bool {
-	except, ok := ctx.Value(hearAllKey{}).([]string)
-	return ok && !slices.Contains(except, server.Name) && !slices.Contains(except, server.Addr)
-}
-
-type settleForTwoKey struct{}
-
-// SettleForTwo returns a context in which the put of an object succeeds with two copies, if no third server will take one.
-// The two must be on servers that a listing under HearOneOfTwo cannot do without.
-func SettleForTwo(ctx context.Context) context.Context {
-	return context.WithValue(ctx, settleForTwoKey{}, true)
-}
-
-// InsistOnThree undoes SettleForTwo.
-func InsistOnThree(ctx context.Context) context.Context {
-	return context.WithValue(ctx, settleForTwoKey{}, nil)
-}
-
-// SettlesForTwo reports whether ctx comes from SettleForTwo.
-func SettlesForTwo(ctx context.Context) bool { return ctx.Value(settleForTwoKey{}) != nil }
-
-type hearOneOfTwoKey struct{}
-
-// HearOneOfTwo returns a context in which a listing fails with ErrUnheard if it could miss an object that was put under SettleForTwo.
-func HearOneOfTwo(ctx context.Context) context.Context {
-	return context.WithValue(ctx, hearOneOfTwoKey{}, true)
-}
-
-// HearsOneOfTwo reports whether ctx comes from HearOneOfTwo.
-func HearsOneOfTwo(ctx context.Context) bool { return ctx.Value(hearOneOfTwoKey{}) != nil }
-
-type hearMostKey struct{}
-
-// HearMost returns a context in which a listing does without one server, or one machine or zone among several, and otherwise
-// fails with ErrUnheard. So it does not rest on one holder, whose disk may be old. The named servers need not answer.
-func HearMost(ctx context.Context, except []string) context.Context {
-	return context.WithValue(ctx, hearMostKey{}, except)
-}
-
-// CountsAsAbsent reports whether ctx comes from HearMost, and makes no exception for a server.
-func CountsAsAbsent(ctx context.Context, server actor.StoreServer) bool {
-	except, ok := ctx.Value(hearMostKey{}).([]string)
-	return ok && !slices.Contains(except, server.Name)
-}
-
-// DoubtsDisks reports whether ctx comes from HearAll or HearMost.
-func DoubtsDisks(ctx context.Context) bool {
-	return ctx.Value(hearAllKey{}) != nil || ctx.Value(hearMostKey{}) != nil
-}
 
 // SortObjects puts objects in the order that ObjectStore promises, and drops repeats.
 func SortObjects(objects []Object) []Object {

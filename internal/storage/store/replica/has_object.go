@@ -14,7 +14,11 @@ import (
 // HasObject implements store.ObjectFinder. The catalog's writer calls it for each segment, so it asks only
 // the servers that a put may use, and does not wait for the last two of them. It lists the objects if too few answer.
 func (s *Store) HasObject(ctx context.Context, o store.Object) (bool, error) {
-	if l := s.knownLayout(ctx); len(l.proposed) == 0 {
+	return s.hasObjectUnder(ctx, store.Quorum{}, o)
+}
+
+func (s *Store) hasObjectUnder(ctx context.Context, q store.Quorum, o store.Object) (bool, error) {
+	if l := s.knownLayout(ctx, q); len(l.proposed) == 0 {
 		var looking sync.WaitGroup
 		var unflagged bool
 		looking.Go(func() { unflagged = s.lacksFlag(ctx, l.established) })
@@ -27,7 +31,7 @@ func (s *Store) HasObject(ctx context.Context, o store.Object) (bool, error) {
 			return false, nil
 		}
 	}
-	objects, err := s.Objects(store.SkipSilent(ctx))
+	objects, err := s.objectsUnder(ctx, q.SkippingSilent())
 	return slices.Contains(objects, o), err
 }
 

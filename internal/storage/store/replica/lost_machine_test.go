@@ -1,7 +1,6 @@
 package replica_test
 
 import (
-	"context"
 	"errors"
 	"testing"
 
@@ -44,8 +43,8 @@ func TestNoObjectIsPutOnOneMachineAlone(t *testing.T) {
 	c.Servers[3].Kill()
 	c.Servers[4].Kill()
 	segment := store.Object{Kind: store.KindSegment, Number: 1}
-	for _, ctx := range []context.Context{t.Context(), store.SettleForTwo(t.Context())} {
-		if err := store.PutObject(ctx, c.Store(""), segment, nil); !errors.Is(err, replica.ErrTooFew) {
+	for _, q := range []store.Quorum{{}, {SettleForTwo: true}} {
+		if err := store.PutObject(t.Context(), c.Store("").Under(q), segment, nil); !errors.Is(err, replica.ErrTooFew) {
 			t.Errorf("with one machine of three up, a put gave %v", err)
 		}
 	}

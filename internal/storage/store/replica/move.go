@@ -22,8 +22,7 @@ var errOvertaken = errors.New("another process is moving the catalog too")
 //
 // Preconditions: there are from Copies to setSize names.
 func (s *Store) MoveCatalog(ctx context.Context, names []string) error {
-	ctx = store.SkipSilent(ctx)
-	if _, err := s.list(ctx); err != nil {
+	if _, err := s.list(ctx, store.Quorum{SkipSilent: true}); err != nil {
 		return err
 	}
 	known := s.layout.Load().sets()
@@ -71,7 +70,7 @@ func (s *Store) propose(ctx context.Context, next store.ServerSet) (listing, err
 				return nil, err
 			}
 		}
-		found, err := s.list(ctx)
+		found, err := s.list(ctx, store.Quorum{SkipSilent: true})
 		if err != nil || s.layout.Load() == l {
 			return found, err
 		}

@@ -36,7 +36,7 @@ func (w *Mover) Tend(ctx context.Context) (moved bool, err error) {
 	if !s.mayHaveSets() {
 		return false, nil
 	}
-	l := s.knownLayout(ctx)
+	l := s.knownLayout(ctx, store.Quorum{})
 	patience := cmp.Or(w.ReplaceAfter, replaceAfter)
 	order := s.Servers().Order(seaweed.CatalogGroup)
 	members, _ := order.named(l.established.Names)

@@ -61,8 +61,12 @@ func (l listing) ofKind(kind store.Kind) (objects []store.Object) {
 
 // Objects implements store.ObjectStore.
 func (s *Store) Objects(ctx context.Context) ([]store.Object, error) {
+	return s.objectsUnder(ctx, store.Quorum{})
+}
+
+func (s *Store) objectsUnder(ctx context.Context, q store.Quorum) ([]store.Object, error) {
 	servers := s.Servers()
-	found, err := s.list(ctx)
+	found, err := s.list(ctx, q)
 	if err != nil {
 		return nil, err
 	}
@@ -75,20 +79,20 @@ func (s *Store) Objects(ctx context.Context) ([]store.Object, error) {
 
 // list lists every set that is in use, until it learns of no other. It asks the rest of the servers too if the sets that it
 // knows have failed, or may have old disks. The catalog may have left those, and any server may know where it has gone.
-func (s *Store) list(ctx context.Context) (listing, error) {
+func (s *Store) list(ctx context.Context, q store.Quorum) (listing, error) {
 	servers := s.Servers()
 	if len(servers) < Copies {
 		return nil, fmt.Errorf("list the store's objects: %w: only %d are known", ErrTooFew, len(servers))
 	}
 	defer s.hasListed.Store(true)
-	r := &lister{order: servers.Order(seaweed.CatalogGroup), found: listing{}}
+	r := &lister{quorum: q, order: servers.Order(seaweed.CatalogGroup), found: listing{}}
 	for {
 		l := s.layout.Load()
 		var failure error
 		for _, set := range l.sets() { // The oldest must come first, or an object could move past the listing.
 			failure = cmp.Or(failure, r.listSet(ctx, set))
 		}
-		if failure != nil || store.DoubtsDisks(ctx) {
+		if failure != nil || q.DoubtsDisks() {
 			failure = cmp.Or(failure, r.listRest(ctx, l.names()))
 		}
 		if err := cmp.Or(ctx.Err(), CheckOneCluster(r.found)); err != nil {
@@ -107,8 +111,9 @@ func (s *Store) list(ctx context.Context) (listing, error) {
 
 // A lister is one listing in progress.
 type lister struct {
-	order Servers
-	found listing
+	quorum store.Quorum
+	order  Servers
+	found  listing
 	// failed has the errors of the servers that did not answer when all were asked. It is nil until then.
 	failed map[*Server]error
 }
@@ -126,11 +131,11 @@ func (a *absence) add(server *Server, err error) {
 	}
 }
 
-// checkExcused returns store.ErrUnheard if ctx demands the answer of one of the servers.
-func (a absence) checkExcused(ctx context.Context) error {
+// checkExcused returns store.ErrUnheard if q demands the answer of one of the servers.
+func (a absence) checkExcused(q store.Quorum) error {
 	var unheard []error
 	for i, server := range a.servers {
-		if store.MustHear(ctx, server.StoreServer) {
+		if q.MustHear(server.StoreServer) {
 			unheard = append(unheard, a.failures[i])
 		}
 	}
@@ -140,13 +145,13 @@ func (a absence) checkExcused(ctx context.Context) error {
 	return nil
 }
 
-// checkHeard returns store.ErrUnheard if ctx demands more answers from a set.
-func (a absence) checkHeard(ctx context.Context, set Servers) error {
-	unnamed := slices.DeleteFunc(slices.Clone(a.servers), func(s *Server) bool { return !store.CountsAsAbsent(ctx, s.StoreServer) })
-	if store.HearsOneOfTwo(ctx) && set.mayHideTwoCopies(a.servers) || set.isMoreThanOneLoss(unnamed) {
+// checkHeard returns store.ErrUnheard if q demands more answers from a set.
+func (a absence) checkHeard(q store.Quorum, set Servers) error {
+	unnamed := slices.DeleteFunc(slices.Clone(a.servers), func(s *Server) bool { return !q.CountsAsAbsent(s.StoreServer) })
+	if q.HearOneOfTwo && set.mayHideTwoCopies(a.servers) || set.isMoreThanOneLoss(unnamed) {
 		return fmt.Errorf("%w: %v", store.ErrUnheard, a.failures)
 	}
-	return a.checkExcused(ctx)
+	return a.checkExcused(q)
 }
 
 var errUnlisted = errors.New("it is one of the catalog's servers, and is not in the list of store servers")
@@ -159,7 +164,7 @@ func (r *lister) listSet(ctx context.Context, set store.ServerSet) error {
 	if set.ID == 0 || len(unknown) > 0 && nameless {
 		return r.listFront(ctx)
 	}
-	failed := listObjects(ctx, members, len(unknown), !store.DoubtsDisks(ctx), r.found)
+	failed := listObjects(ctx, r.quorum, members, len(unknown), !r.quorum.DoubtsDisks(), r.found)
 	var absent absence
 	for _, server := range members {
 		absent.add(server, failed[server])
@@ -172,22 +177,23 @@ func (r *lister) listSet(ctx context.Context, set store.ServerSet) error {
 	if len(absent.servers) >= Copies {
 		return fmt.Errorf("%w: %v", ErrTooFew, absent.failures)
 	}
-	return absent.checkHeard(ctx, members)
+	return absent.checkHeard(r.quorum, members)
 }
 
 // listRest asks the servers that have none of these names. Only a rebuild needs their answers.
 func (r *lister) listRest(ctx context.Context, names []string) error {
 	if r.failed == nil {
 		rest := slices.DeleteFunc(slices.Clone(r.order), func(s *Server) bool { return slices.Contains(names, s.Name) })
-		asking := ctx
-		if !slices.ContainsFunc(rest, func(s *Server) bool { return store.MustHear(ctx, s.StoreServer) }) {
+		asking, q := ctx, r.quorum
+		if !slices.ContainsFunc(rest, func(s *Server) bool { return q.MustHear(s.StoreServer) }) {
 			var cancel func()
-			asking, cancel = context.WithTimeout(store.SkipSilent(ctx), slowPut)
+			asking, cancel = context.WithTimeout(ctx, slowPut)
 			defer cancel()
+			q.SkipSilent = true
 		}
-		r.failed = listObjects(asking, rest, 0, false, r.found)
+		r.failed = listObjects(asking, q, rest, 0, false, r.found)
 	}
-	return r.absentNearFront(r.failed).checkExcused(ctx)
+	return r.absentNearFront(r.failed).checkExcused(r.quorum)
 }
 
 func (r *lister) absentNearFront(failed map[*Server]error) (absent absence) {
@@ -202,12 +208,12 @@ func (r *lister) absentNearFront(failed map[*Server]error) (absent absence) {
 
 // listFront is listSet for a store that has no named set.
 func (r *lister) listFront(ctx context.Context) error {
-	r.failed = listObjects(ctx, r.order, 0, false, r.found)
+	r.failed = listObjects(ctx, r.quorum, r.order, 0, false, r.found)
 
 	// Repair may have copied an object to a server that had already answered, and removed it from one that had not.
 	// It moves copies only towards the front of the order, so a second look there finds the object.
 	front := slices.DeleteFunc(slices.Clone(r.order[:min(objectPutSpan, len(r.order))]), func(s *Server) bool { return r.failed[s] != nil })
-	maps.Copy(r.failed, listObjects(ctx, front, len(r.failed), false, r.found))
+	maps.Copy(r.failed, listObjects(ctx, r.quorum, front, len(r.failed), false, r.found))
 
 	absent := r.absentNearFront(r.failed)
 	// The data key is the oldest object. Without it, the others may be new machines that repair has yet to fill.
@@ -215,7 +221,7 @@ func (r *lister) listFront(ctx context.Context) error {
 	if len(absent.servers) >= Copies && !oneMachineIsAbsent {
 		return fmt.Errorf("%w: %v", ErrTooFew, absent.failures)
 	}
-	return absent.checkHeard(ctx, r.order)
+	return absent.checkHeard(r.quorum, r.order)
 }
 
 // isMoreThanOneLoss reports whether more is absent than one server, or one machine or zone among several.
@@ -274,11 +280,11 @@ var errLagging = errors.New("it takes far longer than the others, so its disk ma
 // A server with a stuck disk answers pings, and its call would take a minute to fail. So if the listing can do without
 // the last servers, they are left behind once they lag as they would in a put. They then count as down.
 // A brisk listing gives them only a moment, if it skips silent servers or they are silent already.
-func listObjects(ctx context.Context, servers Servers, absent int, brisk bool, holders listing) map[*Server]error {
+func listObjects(ctx context.Context, q store.Quorum, servers Servers, absent int, brisk bool, holders listing) map[*Server]error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	maxSilence := giveUpAfter
-	if store.SkipsSilent(ctx) {
+	if q.SkipSilent {
 		maxSilence = silentAfter
 	}
 	type answer struct {
@@ -305,10 +311,10 @@ func listObjects(ctx context.Context, servers Servers, absent int, brisk bool, h
 	failed := make(map[*Server]error)
 	for awaited := slices.Clone(servers); len(awaited) > 0; {
 		var lagging <-chan time.Time
-		mustHear := slices.ContainsFunc(awaited, func(s *Server) bool { return store.MustHear(ctx, s.StoreServer) })
+		mustHear := slices.ContainsFunc(awaited, func(s *Server) bool { return q.MustHear(s.StoreServer) })
 		if absent+len(failed)+len(awaited) < Copies && !mustHear {
 			patience := slowPut
-			if brisk && (store.SkipsSilent(ctx) || !slices.ContainsFunc(awaited, func(s *Server) bool { return !s.Silent() })) {
+			if brisk && (q.SkipSilent || !slices.ContainsFunc(awaited, func(s *Server) bool { return !s.Silent() })) {
 				patience = tick
 			}
 			lagging = time.After(2*time.Since(began) + patience)

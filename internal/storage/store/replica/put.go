@@ -26,19 +26,23 @@ const awaitNewList = 100 * time.Millisecond
 // Put implements store.Store. It keeps three writes going to servers that answer, until three have
 // succeeded. A write to a silent server is not cancelled, so a wrong suspicion costs only a spare copy.
 func (s *Store) Put(ctx context.Context, id actor.PackID, data []byte) error {
+	return s.putUnder(ctx, store.Quorum{}, id, data)
+}
+
+func (s *Store) putUnder(ctx context.Context, q store.Quorum, id actor.PackID, data []byte) error {
 	inTurn := func(ctx context.Context, put func() error) error {
 		return s.Link.Do(iopriority.With(ctx, iopriority.Upload), len(data), put)
 	}
 	// Clients wait for the catalog, so its small segments do not queue behind checkpoints.
 	if store.IsObject(id) && len(data) <= smallObject {
-		return s.putObject(ctx, id, data)
+		return s.putObject(ctx, q, id, data)
 	}
 	if store.IsObject(id) {
-		return inTurn(ctx, func() error { return s.putObject(ctx, id, data) })
+		return inTurn(ctx, func() error { return s.putObject(ctx, q, id, data) })
 	}
 	var takers []actor.StoreServer
 	put := func(ctx context.Context) error {
-		return inTurn(ctx, func() error { return s.putCopies(ctx, s.order(id), id, data, &takers) })
+		return inTurn(ctx, func() error { return s.putCopies(ctx, q, s.order(id), id, data, &takers) })
 	}
 	// A retirement sees every copy that was made before it began. It may miss a later one, from a process whose list is old.
 	for {
@@ -56,7 +60,8 @@ func (s *Store) Put(ctx context.Context, id actor.PackID, data []byte) error {
 }
 
 // putCopies does the work of Put, once it is the put's turn on the link. It adds the servers that take a copy to takers.
-func (s *Store) putCopies(ctx context.Context, order Servers, id actor.PackID, data []byte, takers *[]actor.StoreServer) error {
+func (s *Store) putCopies(ctx context.Context, q store.Quorum, order Servers, id actor.PackID, data []byte,
+	takers *[]actor.StoreServer) error {
 	var writers sync.WaitGroup
 	defer writers.Wait() // The writers use data, which Put must not keep.
 	ctx, cancel := context.WithCancel(ctx)
@@ -69,7 +74,7 @@ func (s *Store) putCopies(ctx context.Context, order Servers, id actor.PackID, d
 		spreadByRoom(ctx, untried)
 	}
 	enough := Copies
-	if store.IsObject(id) && store.SettlesForTwo(ctx) && order.maySettleAmong(untried) {
+	if store.IsObject(id) && q.SettleForTwo && order.maySettleAmong(untried) {
 		enough = Copies - 1
 		untried = slices.DeleteFunc(untried, (*Server).Silent)
 	}

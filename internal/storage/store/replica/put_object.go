@@ -22,15 +22,15 @@ const (
 )
 
 // putObject makes an object's copies in every set that is in use.
-func (s *Store) putObject(ctx context.Context, id actor.PackID, data []byte) error {
+func (s *Store) putObject(ctx context.Context, q store.Quorum, id actor.PackID, data []byte) error {
 	for {
-		l := s.knownLayout(ctx)
+		l := s.knownLayout(ctx, q)
 		var putting errgroup.Group
 		for _, set := range l.sets() {
-			putting.Go(func() error { return s.putInSet(ctx, set, id, data) })
+			putting.Go(func() error { return s.putInSet(ctx, q, set, id, data) })
 		}
 		failure := putting.Wait()
-		stands, err := s.stands(ctx, l) // A failure, too, may be that of a set which is no longer in use.
+		stands, err := s.stands(ctx, q, l) // A failure, too, may be that of a set which is no longer in use.
 		switch {
 		case failure != nil && (stands || err != nil):
 			return failure
@@ -40,24 +40,24 @@ func (s *Store) putObject(ctx context.Context, id actor.PackID, data []byte) err
 	}
 }
 
-func (s *Store) putInSet(ctx context.Context, set store.ServerSet, id actor.PackID, data []byte) error {
+func (s *Store) putInSet(ctx context.Context, q store.Quorum, set store.ServerSet, id actor.PackID, data []byte) error {
 	if set.ID == 0 {
-		return s.putCopies(ctx, s.Servers().Order(seaweed.CatalogGroup), id, data, new([]actor.StoreServer))
+		return s.putCopies(ctx, q, s.Servers().Order(seaweed.CatalogGroup), id, data, new([]actor.StoreServer))
 	}
 	members, unknown := s.Servers().named(set.Names)
 	if len(unknown) > 0 { // The rule for two copies counts the set's machines.
-		ctx = store.InsistOnThree(ctx)
+		q.SettleForTwo = false
 	}
 	open := slices.DeleteFunc(slices.Clone(members), func(s *Server) bool { return s.Silent() || s.trailing.Load() >= maxTrailing })
 	sound := slices.DeleteFunc(slices.Clone(open), func(s *Server) bool { return s.failedObject.Load() })
-	if len(sound) < Copies || store.SettlesForTwo(ctx) && len(set.Names) < setSize {
+	if len(sound) < Copies || q.SettleForTwo && len(set.Names) < setSize {
 		// Retiring servers stay in the set until it has moved, and the move needs them.
 		for i, member := range members {
 			staying := *member
 			staying.Retiring = false
 			members[i] = &staying
 		}
-		return s.putCopies(ctx, members, id, data, new([]actor.StoreServer))
+		return s.putCopies(ctx, q, members, id, data, new([]actor.StoreServer))
 	}
 	if failures := putOnQuickest(ctx, open, id, data); failures != nil {
 		return cmp.Or(ctx.Err(), putError(members, failures))

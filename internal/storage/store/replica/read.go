@@ -21,12 +21,18 @@ func (s *Store) Read(ctx context.Context, id actor.PackID, off, n int, check fun
 // Gather implements store.Gatherer. It reads a server's files directly if they are on this machine, and otherwise asks
 // the servers. On a slow link a large read is divided into parts, so that faults can go between them.
 func (s *Store) Gather(ctx context.Context, id actor.PackID, ranges []store.Range, check func([]byte) error) ([]byte, error) {
+	return s.gatherUnder(ctx, store.Quorum{}, id, ranges, check)
+}
+
+// gatherUnder uses q only for the listing that an object needs if it seems to be missing.
+func (s *Store) gatherUnder(ctx context.Context, q store.Quorum, id actor.PackID, ranges []store.Range,
+	check func([]byte) error) ([]byte, error) {
 	if data := s.readDirect(ctx, s.Servers(), id, ranges, check); data != nil {
 		return data, nil
 	}
 	var data []byte
 	whole := func() (err error) {
-		data, err = s.readFromServers(ctx, id, ranges, check)
+		data, err = s.readFromServers(ctx, q, id, ranges, check)
 		return err
 	}
 	if total := store.Total(ranges); total > 0 && check != nil {
@@ -60,7 +66,8 @@ func idlestFirst(copies Servers) {
 
 // readFromServers reads from the servers. It says that a pack is missing or damaged only after a second search, with a
 // current list of servers.
-func (s *Store) readFromServers(ctx context.Context, id actor.PackID, ranges []store.Range, check func([]byte) error) ([]byte, error) {
+func (s *Store) readFromServers(ctx context.Context, q store.Quorum, id actor.PackID, ranges []store.Range,
+	check func([]byte) error) ([]byte, error) {
 	servers := s.Servers()
 	l := s.layout.Load()
 	quick := ctx
@@ -78,12 +85,12 @@ func (s *Store) readFromServers(ctx context.Context, id actor.PackID, ranges []s
 		return data, err
 	}
 	if store.IsObject(id) && l.established.ID != 0 { // Only that set's servers had to answer.
-		stands, err := s.stands(ctx, l)
+		stands, err := s.stands(ctx, q, l)
 		if err != nil {
 			return nil, err
 		}
 		if !stands {
-			return s.readFromServers(ctx, id, ranges, check)
+			return s.readFromServers(ctx, q, id, ranges, check)
 		}
 	}
 	if current, listErr := s.Current(ctx, servers); !current {

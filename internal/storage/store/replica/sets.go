@@ -109,19 +109,19 @@ func (s *Store) mayHaveSets() bool {
 }
 
 // knownLayout returns the layout for a call. Only a listing can find a set that is far from the front of the order.
-func (s *Store) knownLayout(ctx context.Context) *layout {
+func (s *Store) knownLayout(ctx context.Context, q store.Quorum) *layout {
 	if !s.hasListed.Load() && s.mayHaveSets() {
-		_, _ = s.list(store.SkipSilent(ctx)) // It learns of the sets even if it fails.
+		_, _ = s.list(ctx, q.SkippingSilent()) // It learns of the sets even if it fails.
 	}
 	return s.layout.Load()
 }
 
 // stands reports whether l is still the layout. If so, any other move has yet to make its listing.
-func (s *Store) stands(ctx context.Context, l *layout) (bool, error) {
+func (s *Store) stands(ctx context.Context, q store.Quorum, l *layout) (bool, error) {
 	if len(l.proposed) == 0 && s.lacksFlag(ctx, l.established) {
 		return true, nil
 	}
-	_, err := s.list(store.SkipSilent(ctx))
+	_, err := s.list(ctx, q.SkippingSilent())
 	return s.layout.Load() == l, err
 }
 
@@ -152,8 +152,8 @@ func (s *Store) CatalogServers() []string { return s.layout.Load().names() }
 
 // CatalogRestsOn reports whether names is still the result of CatalogServers, and no move is under way. It asks the servers.
 func (s *Store) CatalogRestsOn(ctx context.Context, names []string) bool {
-	l := s.knownLayout(ctx)
-	stands, err := s.stands(ctx, l)
+	l := s.knownLayout(ctx, store.Quorum{})
+	stands, err := s.stands(ctx, store.Quorum{}, l)
 	return err == nil && stands && len(l.proposed) == 0 && slices.Equal(l.names(), names)
 }
 

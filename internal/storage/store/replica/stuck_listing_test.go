@@ -43,7 +43,7 @@ func TestAListingGoesRoundAStuckDisk(t *testing.T) {
 	// A rebuild must hear from every server, however long that takes.
 	ctx, cancel = context.WithTimeout(t.Context(), 4*time.Second)
 	defer cancel()
-	if _, err := st.Objects(store.HearAll(ctx, nil)); err == nil || strings.Contains(err.Error(), "may be stuck") {
+	if _, err := st.Under(store.Quorum{HearAll: true}).Objects(ctx); err == nil || strings.Contains(err.Error(), "may be stuck") {
 		t.Fatalf("a listing that must hear all did not wait for the stuck server: %v", err)
 	}
 }
