@@ -65,7 +65,7 @@ Scenarios do not wait for idle cores, and the long tests that began beside them 
 
 A copy of a stopped cluster that has the template would save the rest of the import. But packs are encrypted with each cluster's keys, so all tests would share one secret, and none would begin with a first start.
 
-We read the sleeps of 13 s and more in `test/olddisk_audit_test.go`, `test/locked_out_test.go` and `internal/router/way_out_test.go`.
+We read the sleeps of 13 s and more in `test/old_disks_and_outages_test.go`, `test/locked_out_test.go` and `internal/router/way_out_test.go`.
 In nearly all, the time is the fault, or the test shows that something does not happen. So they stay. A job that mostly sleeps claims only half of a core.
 
 ## What it costs

@@ -21,7 +21,7 @@ import (
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
-// NEW-123. Two of the three copies of a template's pack, and of the wrapped key, get other bytes and a good checksum.
+// Two of the three copies of a template's pack, and of the wrapped key, get other bytes and a good checksum.
 func TestAForgedCopyIsMended(t *testing.T) {
 	t.Parallel()
 	ctx := t.Context()

@@ -114,7 +114,7 @@ func TestTorporUpRefusesToStartInTheMiddleOfAChangeOfSecret(t *testing.T) {
 	mentions(t, r.Launch(), "torpor secret change")
 }
 
-// NEW-240. The new secret keeps the cluster from starting, and no registry runs in which the server could enrol.
+// The new secret keeps the cluster from starting, and no registry runs in which the server could enrol.
 func TestAChangeOfSecretIsFinishedThoughAStoreServerHasLostItsFolder(t *testing.T) {
 	throughAChangeOfSecret(t, localcluster.Options{Nodes: 3}, func(r *testCluster) {
 		server := r.Info().Role(localcluster.RoleStore)[0]

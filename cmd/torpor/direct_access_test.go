@@ -13,7 +13,7 @@ import (
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
-// NEW-495. The copy has the original's addresses and secret.
+// The copy has the original's addresses and secret.
 func TestCommandsForACopyOfAFolderLeaveTheOriginalAlone(t *testing.T) {
 	for _, nodes := range []int{1, 2} {
 		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {

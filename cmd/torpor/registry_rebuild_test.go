@@ -155,7 +155,7 @@ func (g *grownStore) wantNothingLost() {
 	}
 }
 
-// NEW-350. The members are as old as the list, and the newer servers are down. One of the older servers knows of them.
+// The members are as old as the list, and the newer servers are down. One of the older servers knows of them.
 func TestARebuildWaitsForServersThatOnlyAnotherServerKnows(t *testing.T) {
 	t.Parallel()
 	g := growStore(t, true)
@@ -173,7 +173,7 @@ func TestARebuildWaitsForServersThatOnlyAnotherServerKnows(t *testing.T) {
 	g.wantNothingLost()
 }
 
-// NEW-350. The members and all the older servers are as old as the list. The newer servers speak up only once the rebuild has begun.
+// The members and all the older servers are as old as the list. The newer servers speak up only once the rebuild has begun.
 func TestARebuildHearsServersThatNoListHas(t *testing.T) {
 	t.Parallel()
 	g := growStore(t, false)
@@ -182,7 +182,7 @@ func TestARebuildHearsServersThatNoListHas(t *testing.T) {
 	g.wantNothingLost()
 }
 
-// NEW-350. The node's folder is as old as the members and the older servers, so only the newer servers can show that.
+// The node's folder is as old as the members and the older servers, so only the newer servers can show that.
 func TestANodeWithAnOldListRefusesAnOldRegistry(t *testing.T) {
 	t.Parallel()
 	g := growStore(t, false)

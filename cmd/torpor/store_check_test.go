@@ -45,7 +45,7 @@ func storeWithACatalog(t *testing.T) (*storetest.Cluster, *replica.Store, *regis
 	return servers, st, reg
 }
 
-// NEW-577. A retirement ends just as the check lists the store's objects.
+// A retirement ends just as the check lists the store's objects.
 func TestACheckPassesThoughTheListOfServersChanges(t *testing.T) {
 	t.Parallel()
 	servers, st, reg := storeWithACatalog(t)
@@ -60,7 +60,6 @@ func TestACheckPassesThoughTheListOfServersChanges(t *testing.T) {
 	}
 }
 
-// NEW-501.
 func TestTheCheckCountsTheCopiesOfTheCatalogAndTheKey(t *testing.T) {
 	t.Parallel()
 	ctx := t.Context()

@@ -5,7 +5,6 @@ import (
 	"testing"
 )
 
-// NEW-350.
 func TestAServerKeepsTheLatestList(t *testing.T) {
 	// Each letter is a server, and a capital is one that is retiring.
 	list := func(cluster string, generation uint64, reached int64, letters string) StoreList {

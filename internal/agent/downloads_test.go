@@ -150,7 +150,7 @@ func TestADownloadThatBeginsDuringAnUploadGetsAllOfIt(t *testing.T) {
 	}
 }
 
-// NEW-381. The second upload opens the file when the first has written half of it, and waits for the rest.
+// The second upload opens the file when the first has written half of it, and waits for the rest.
 func TestAnUploadThatWaitsForAnotherKeepsNoneOfItsBytes(t *testing.T) {
 	half := strings.Repeat("a", 64<<10)
 	want := strings.Repeat("b", len(half)+1)

@@ -14,7 +14,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
 )
 
-// NEW-115.
 func TestANodeStaysOutOfAClusterWithALaterFormat(t *testing.T) {
 	etcd := registrytest.Start(t)
 	_, err := etcd.Connect(t).Agree(t.Context(), "checkpoint-format", strconv.Itoa(pack.Version+1))

@@ -15,7 +15,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
 )
 
-// CHK-1 and CHK-2. The node has an unsaved actor in the middle of a request when it learns that its registry is wrong.
+// The node has an unsaved actor in the middle of a request when it learns that its registry is wrong.
 func TestANodeThatFindsItsRegistryWrongSavesAndAnswersNothingMore(t *testing.T) {
 	must := func(err error) {
 		t.Helper()

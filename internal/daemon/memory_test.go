@@ -2,7 +2,7 @@ package daemon
 
 import "testing"
 
-// KNO-6. A stranger's idle connections alone may hold 256 MiB.
+// A stranger's idle connections alone may hold 256 MiB.
 func TestOnlyALargeRegistryIsBlamedForALargeHeap(t *testing.T) {
 	var d daemon
 	d.Memory = 640 << 20

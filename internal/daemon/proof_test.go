@@ -14,7 +14,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
 )
 
-// CHK-2. The node is the catalog's writer, and has passed its checks. Then the store shows a claim that the registry never made.
+// The node is the catalog's writer, and has passed its checks. Then the store shows a claim that the registry never made.
 func TestANodesCollectorAsksTheStoreBeforeItDeletes(t *testing.T) {
 	must := func(err error) {
 		t.Helper()

@@ -65,7 +65,7 @@ func copyWhileInUse(t *testing.T, dir string) string {
 	}
 }
 
-// NEW-300. The copy is level with the catalog, since the cluster is idle.
+// The copy is level with the catalog, since the cluster is idle.
 func TestANodeRefusesACopyOfItsClustersStore(t *testing.T) {
 	etcd := registrytest.Start(t)
 	original := t.TempDir()
@@ -81,7 +81,7 @@ func TestANodeRefusesACopyOfItsClustersStore(t *testing.T) {
 	}
 }
 
-// NEW-300. Another node has become the writer on a copy, so the catalog goes on without this node's store.
+// Another node has become the writer on a copy, so the catalog goes on without this node's store.
 func TestANodeStopsWhenItsCollectorFindsTheStoreBehind(t *testing.T) {
 	etcd := registrytest.Start(t)
 	d, err := startJoined(t, "one", etcd.Addr(), etcd.Keys, t.TempDir(), founding(t))
@@ -95,7 +95,7 @@ func TestANodeStopsWhenItsCollectorFindsTheStoreBehind(t *testing.T) {
 	}
 }
 
-// NEW-302. The copy of the registry is level with the catalog, since the cluster is idle.
+// The copy of the registry is level with the catalog, since the cluster is idle.
 func TestACopyOfAClusterRefusesItsStore(t *testing.T) {
 	etcd := registrytest.StartApart(t)
 	shared, copied := t.TempDir(), t.TempDir()

@@ -21,7 +21,7 @@ type noLedger struct{ Ledger }
 
 func (noLedger) Keep(actor.Seq, []byte) {}
 
-// NEW-680. The time of a pause or a drain can run out during a cut. The actor then looks for streams before the answer has been kept.
+// The time of a pause or a drain can run out during a cut. The actor then looks for streams before the answer has been kept.
 func TestAnAnswerThatWaitsForACutIsNotTakenForAStream(t *testing.T) {
 	a := &localActor{node: new(Node)}
 	inc := &incarnation{node: a.node}

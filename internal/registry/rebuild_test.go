@@ -151,7 +151,7 @@ func TestAClientRefusesAMarkThatHasFallen(t *testing.T) {
 	equal(t, "the claims", must(other.Catalog().State(ctx)).Claims, uint64(0))
 }
 
-// NEW-367. etcd refuses a whole batch if one of its transactions is too long, and the others may be commits.
+// etcd refuses a whole batch if one of its transactions is too long, and the others may be commits.
 func TestTheLargestDeletionFitsInAFullBatch(t *testing.T) {
 	r, ctx := start(t)
 	w := Workspace{ID: "a-b-c-d", Ends: noon, Metadata: map[string]string{}}
@@ -174,7 +174,6 @@ func TestTheLargestDeletionFitsInAFullBatch(t *testing.T) {
 	}
 }
 
-// NEW-315.
 func TestAServerThatLostItsDiskWithTheRegistryIsFillingAfterTheRebuild(t *testing.T) {
 	r, ctx := start(t)
 	check(r.Stores().Put(ctx, actor.StoreServer{Name: "s", Addr: "old"}))

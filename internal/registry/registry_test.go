@@ -432,7 +432,6 @@ func TestCrashOutputsShareAFixedNumberOfSlots(t *testing.T) {
 	equal(t, "the words left", len(first(r.page(ctx, prefixed(crashOutputPrefix), 1))), 0)
 }
 
-// NEW-315.
 func TestAMarkOfFillingIsTakenOffOnlyByWhoeverSawIt(t *testing.T) {
 	r, ctx := start(t)
 	earlier := actor.StoreServer{Name: "s", Filling: "earlier"}

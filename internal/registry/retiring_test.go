@@ -61,7 +61,7 @@ func TestOnlyAServerThatIsListedAndNotRetiringStays(t *testing.T) {
 	equal(t, "the other stays", stay(kept), true)
 }
 
-// NEW-515. The server may have taken packs between the two retirements, and the proof for the first says nothing of those.
+// The server may have taken packs between the two retirements, and the proof for the first says nothing of those.
 func TestAServerIsNotRemovedForARetirementThatWasCancelled(t *testing.T) {
 	r, ctx := start(t)
 	check(r.Stores().Put(ctx, actor.StoreServer{Name: "s"}))
@@ -78,7 +78,7 @@ func TestAServerIsNotRemovedForARetirementThatWasCancelled(t *testing.T) {
 	equal(t, "an update after the removal", actor.CodeOf(r.Stores().Update(ctx, second)), actor.Conflict)
 }
 
-// NEW-360. The server that was retired may have lost copies at a start that nobody saw.
+// The server that was retired may have lost copies at a start that nobody saw.
 func TestNoStartCountsAsFilledAfterARetirement(t *testing.T) {
 	r, ctx := start(t)
 	check(r.Stores().Put(ctx, actor.StoreServer{Name: "s1", Addr: "a:1"}))
@@ -90,7 +90,6 @@ func TestNoStartCountsAsFilledAfterARetirement(t *testing.T) {
 	equal(t, "the starts that count", len(must(r.Stores().FilledStarts(ctx))), 0)
 }
 
-// NEW-354.
 func TestTwoNamesOfOneAddressCountAsOneServerThatStays(t *testing.T) {
 	r, ctx := start(t)
 	for name, addr := range map[string]string{"s1": "a:1", "s2": "b:1", "s3": "c:1", "t3": "c:1"} {

@@ -30,7 +30,7 @@ func joinInDoubt(t *testing.T, addrs []string, ttl time.Duration) *Session {
 	return s
 }
 
-// NEW-630. A node that thaws has lost both its lease and its touch with the registry.
+// A node that thaws has lost both its lease and its touch with the registry.
 func TestANewLeaseWaitsForNoCheckAgainstTheStore(t *testing.T) {
 	r, ctx := start(t)
 	s := joinInDoubt(t, r.pool.seeds, 5*time.Second)
@@ -42,7 +42,7 @@ func TestANewLeaseWaitsForNoCheckAgainstTheStore(t *testing.T) {
 	equal(t, "the node's latest lasting writes", s.r.pool.unrecorded.all(), writes)
 }
 
-// NEW-630. The heartbeats that followed the announcement waited for the check too.
+// The heartbeats that followed the announcement waited for the check too.
 func TestAnAnnouncementWaitsForNoCheckAgainstTheStore(t *testing.T) {
 	r, ctx := start(t)
 	s := joinInDoubt(t, r.pool.seeds, time.Hour)
@@ -68,7 +68,7 @@ func TestALateCopyOfANewLeaseDoesNotBringItBack(t *testing.T) {
 	}
 }
 
-// NEW-631. The other nodes had 2 s by the clock to return, however slow the registry was.
+// The other nodes had 2 s by the clock to return, however slow the registry was.
 func TestASessionRecoversFromALapseOnlyAfterALeaseOfHeartbeats(t *testing.T) {
 	r, ctx := start(t)
 	s := must(r.Nodes().Join(ctx, actor.Node{Holder: ann}, time.Hour))
@@ -87,7 +87,7 @@ func TestASessionRecoversFromALapseOnlyAfterALeaseOfHeartbeats(t *testing.T) {
 	equal(t, "recovering in the end", s.Recovering(), false)
 }
 
-// NEW-631. A stall of about a lease ends the leases of only some of the nodes that it strikes.
+// A stall of about a lease ends the leases of only some of the nodes that it strikes.
 func TestASessionThatNearlyLapsedRecoversEvenIfAllItsHeartbeatsAreLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &Session{ttl: 6 * time.Second, since: 1, renewed: time.Now()}

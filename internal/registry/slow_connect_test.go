@@ -27,7 +27,7 @@ func (slowMember) MemberList(context.Context, *pb.MemberListRequest) (*pb.Member
 	return &pb.MemberListResponse{}, nil
 }
 
-// NEW-114. Any other call succeeds at this speed.
+// Any other call succeeds at this speed.
 func TestAClientConnectsToARegistryWhoseWritesAreSlow(t *testing.T) {
 	r, ctx := start(t)
 	port := must(net.Listen("tcp", "127.0.0.1:0"))

@@ -12,7 +12,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/auth/token"
 )
 
-// REG-12. By this machine's clock, both tokens expired two days ago.
+// By this machine's clock, both tokens expired two days ago.
 func TestATokenIsForgottenOnlyWhenTwoMachinesAgreeAndARevocationNever(t *testing.T) {
 	r, ctx := start(t)
 	must(r.Nodes().Join(ctx, actor.Node{Holder: ann, Machine: "this"}, time.Minute))

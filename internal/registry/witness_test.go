@@ -9,7 +9,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/telemetry/timeline"
 )
 
-// NEW-380. The command line learns from the timeline that a request is the first after a rollback.
+// The command line learns from the timeline that a request is the first after a rollback.
 func TestARollbackForForgottenWritesIsInTheTimeline(t *testing.T) {
 	r, ctx := start(t)
 	join(t, r, ann)

@@ -33,7 +33,7 @@ func (l *lapsedHolder) Reap(_ context.Context, rec actor.Record) (actor.Record, 
 
 func (l *lapsedHolder) recovering() bool { return l.noticed.Load() && !l.recovered.Load() }
 
-// NEW-631. Every lease has ended, and the registry is so slow that the router learns of the other node's long before its own.
+// Every lease has ended, and the registry is so slow that the router learns of the other node's long before its own.
 func TestARouterThatLearnsLateOfItsOwnLapseAbandonsNoActor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		self := actor.Node{Holder: actor.Holder{Node: "self", Boot: 1}}

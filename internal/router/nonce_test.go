@@ -7,7 +7,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
-// CHK-1. One node has every incarnation, so a nonce that the node drew only once would not do.
+// One node has every incarnation, so a nonce that the node drew only once would not do.
 func TestEachIncarnationNamesItsPacksWithANonceOfItsOwn(t *testing.T) {
 	g := newRig(t, 1, 1)
 	a := g.create("a")

@@ -31,7 +31,7 @@ func TestSecrets(t *testing.T) {
 	t.Run("no answer, log or stored file has it", w.nowhereOutside)
 }
 
-// NEW-192. A token can use only its own secrets. The template's secret is the admin's.
+// A token can use only its own secrets. The template's secret is the admin's.
 func TestATenantCannotSpendATemplatesSecret(t *testing.T) {
 	w := newWorld(t, 1)
 	// The second token would allow an actor that had the template's name.

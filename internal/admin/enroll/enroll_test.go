@@ -14,7 +14,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
 )
 
-// NEW-390.
 func TestAnEmptyServerAtAListedAddressLeavesAMarkThatNodesSee(t *testing.T) {
 	member := registrytest.Start(t)
 	for _, s := range []actor.StoreServer{
@@ -40,7 +39,6 @@ func TestAnEmptyServerAtAListedAddressLeavesAMarkThatNodesSee(t *testing.T) {
 	}
 }
 
-// NEW-481.
 func TestAnEmptyServerTakesTheNameOfNoneThatRuns(t *testing.T) {
 	cluster := storetest.NewCluster(t, 1)
 	inner, err := server.Start(t.Context(), server.Config{Dir: t.TempDir(), Keys: cluster.Keys})
@@ -65,7 +63,7 @@ func TestAnEmptyServerTakesTheNameOfNoneThatRuns(t *testing.T) {
 	}
 }
 
-// NEW-516. Each enrolment races with an operator who begins and cancels the server's retirement.
+// Each enrolment races with an operator who begins and cancels the server's retirement.
 func TestAnEnrolmentUndoesNoChangeOfARetirement(t *testing.T) {
 	member := registrytest.Start(t)
 	reg, dir := member.Connect(t), t.TempDir()

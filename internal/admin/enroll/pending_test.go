@@ -39,7 +39,7 @@ func awaitSettled(t *testing.T, dir string) {
 	})
 }
 
-// NEW-502. There is no catalog yet, so no rebuild could list the server.
+// There is no catalog yet, so no rebuild could list the server.
 func TestAServerEnrolsAgainIfTheRegistryIsLostBeforeAnyNodeHasStarted(t *testing.T) {
 	t.Parallel()
 	member := registrytest.StartApart(t)

@@ -140,7 +140,7 @@ func TestAnnouncementsDoNotUndoEachOther(t *testing.T) {
 	}
 }
 
-// NEW-665. The nodes divide their guests' least share of the processors between them.
+// The nodes divide their guests' least share of the processors between them.
 func TestEachNodeIsToldHowManyShareItsMachine(t *testing.T) {
 	for _, p := range (layout{Nodes: 4, Stores: 4}).processes(Config{}) {
 		if told := strings.Contains(strings.Join(p.Argv, " "), "--local-nodes 4"); told != (p.Role == RoleNode) {

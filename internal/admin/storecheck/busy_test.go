@@ -109,14 +109,12 @@ func (s *busyStore) problemOfActor(t *testing.T) (problem string) {
 	return problem
 }
 
-// NEW-500.
 func TestASoundActorPassesThoughItSavesFasterThanItCanBeRead(t *testing.T) {
 	if problem := newBusyStore(t, 8<<20).problemOfActor(t); problem != "" {
 		t.Error(problem)
 	}
 }
 
-// NEW-500.
 func TestABusyActorIsToldOfItsTemplatesProblem(t *testing.T) {
 	s := newBusyStore(t, 128<<10)
 	s.lacking = s.template

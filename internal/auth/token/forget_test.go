@@ -14,7 +14,7 @@ func (listed) Identity() string { return "cluster" }
 
 func (l listed) Revoked(context.Context, int64) ([]string, int64, error) { return l, 1, nil }
 
-// REG-12. This router's clock may be the fast one, and may be set right later.
+// This router's clock may be the fast one, and may be set right later.
 func TestARouterForgetsNoRevocation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		id := idAt(time.Now().Add(-72 * time.Hour))

@@ -73,7 +73,6 @@ func (r *rig) awaitTrouble(revision int64) {
 	})
 }
 
-// REG-2.
 func TestAWriterPutsNothingUntilACheckHasPassed(t *testing.T) {
 	r := newRig(t)
 	r.fill(1)
@@ -97,7 +96,6 @@ func TestAWriterPutsNothingUntilACheckHasPassed(t *testing.T) {
 	r.isCurrent()
 }
 
-// REG-1.
 func TestTheMarkRisesOnlyWithProofThatThereIsNoSuccessor(t *testing.T) {
 	r := newRig(t)
 	n := r.start("node")
@@ -114,7 +112,7 @@ func TestTheMarkRisesOnlyWithProofThatThereIsNoSuccessor(t *testing.T) {
 	r.isCurrent()
 }
 
-// REG-1. The writer is cut off for as long as the rebuild takes.
+// The writer is cut off for as long as the rebuild takes.
 func TestASupersededWriterConfirmsAndPrunesNothing(t *testing.T) {
 	r := newRig(t)
 	n := r.start("node")
@@ -147,7 +145,7 @@ func TestASupersededWriterConfirmsAndPrunesNothing(t *testing.T) {
 	}
 }
 
-// REG-1. A segment that comes after the rebuild's last look is not in the new registry, though nothing of that is in the store yet.
+// A segment that comes after the rebuild's last look is not in the new registry, though nothing of that is in the store yet.
 func TestARebuildEndsTheOldGenerationBeforeItsLastLook(t *testing.T) {
 	old := newRig(t)
 	old.fill(1)
@@ -165,7 +163,7 @@ func TestARebuildEndsTheOldGenerationBeforeItsLastLook(t *testing.T) {
 	Must(t, err)
 }
 
-// REG-1. Each of two rebuilds has chosen its generation, and the first has taken its last look, when the second runs to its end.
+// Each of two rebuilds has chosen its generation, and the first has taken its last look, when the second runs to its end.
 func TestTwoRebuildsAtOncePutNoNameTwice(t *testing.T) {
 	r := newRig(t)
 	r.fill(1)
@@ -207,7 +205,6 @@ func TestTwoRebuildsAtOncePutNoNameTwice(t *testing.T) {
 	r.isCurrent()
 }
 
-// OPS-2.
 func TestCheckRefusesAStoreThatIsBehindTheRegistry(t *testing.T) {
 	r := newRig(t)
 	empty := r.copyStore()
@@ -236,7 +233,7 @@ func TestCheckRefusesAStoreThatIsBehindTheRegistry(t *testing.T) {
 	wantError(t, "the real second generation", r.Check(r.ctx, mistaken.reg), ErrStoreBehind)
 }
 
-// OPS-2. A registry and its store were copied together, and both pairs have gone on.
+// A registry and its store were copied together, and both pairs have gone on.
 func TestCheckRefusesAStoreWithAnotherHistory(t *testing.T) {
 	r := newRig(t)
 	r.fill(1)
@@ -254,7 +251,7 @@ func TestCheckRefusesAStoreWithAnotherHistory(t *testing.T) {
 	wantError(t, "the other history", first.Check(r.ctx, r.reg), ErrStoreBehind)
 }
 
-// OPS-2. Nothing tells this from an old copy of the store, so it is for the operator to say.
+// Nothing tells this from an old copy of the store, so it is for the operator to say.
 func TestAStoreThatHasLostItsLastSegmentIsUsedOnlyIfTheLossIsAccepted(t *testing.T) {
 	r := newRig(t)
 	r.fill(3)
@@ -295,7 +292,7 @@ func TestAWriterMendsACatalogWhoseLastSegmentIsDamaged(t *testing.T) {
 	r.isCurrent()
 }
 
-// CHK-3. The node has made no call since before the copy, so it has seen nothing that the old registry lacks.
+// The node has made no call since before the copy, so it has seen nothing that the old registry lacks.
 func TestANodeThatLostTouchGetsNoAnswerFromAnOldRegistry(t *testing.T) {
 	r := newRig(t)
 	r.fill(1)
@@ -308,7 +305,6 @@ func TestANodeThatLostTouchGetsNoAnswerFromAnOldRegistry(t *testing.T) {
 	wantError(t, "the reason", w.Registry.WhyReplaced(), ErrBehind)
 }
 
-// CHK-3.
 func TestANodeThatLostTouchWaitsUntilItCanCheck(t *testing.T) {
 	r := newRig(t)
 	r.fill(1)

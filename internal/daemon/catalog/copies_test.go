@@ -8,7 +8,6 @@ import (
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
 )
 
-// NEW-501.
 func TestOnlyTheObjectsThatTheMarkRestsOnNeedAllTheirCopies(t *testing.T) {
 	r := newRig(t)
 	writer := r.start("one")

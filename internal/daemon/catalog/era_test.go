@@ -41,7 +41,7 @@ func (r *rig) freezeIn(st *faultyStore, kind store.Kind, work func()) (thaw func
 	return thaw
 }
 
-// NEW-118. The lost history has entered an era of its own, and has used more of its numbers than the next history does.
+// The lost history has entered an era of its own, and has used more of its numbers than the next history does.
 func TestALateInterimSegmentOfALostEraStaysOutOfTheCatalog(t *testing.T) {
 	r := newRig(t)
 	r.fill(1)
@@ -68,7 +68,7 @@ func TestALateInterimSegmentOfALostEraStaysOutOfTheCatalog(t *testing.T) {
 	}
 }
 
-// NEW-118. Either the registry is refused, or the snapshot does not arrive.
+// Either the registry is refused, or the snapshot does not arrive.
 func TestALateSnapshotOfALostHistoryStaysOutOfTheCatalog(t *testing.T) {
 	for name, kind := range map[string]store.Kind{"frozen in the snapshot": kindSnapshot, "frozen in its last part": kindPart} {
 		t.Run(name, func(t *testing.T) {
@@ -90,7 +90,7 @@ func TestALateSnapshotOfALostHistoryStaysOutOfTheCatalog(t *testing.T) {
 	}
 }
 
-// NEW-118. The node has seen nothing of the lost history, so it goes on. Its own era is earlier than the late segment's.
+// The node has seen nothing of the lost history, so it goes on. Its own era is earlier than the late segment's.
 func TestANodeThatOutlivesALostHistoryEntersANewEra(t *testing.T) {
 	r := newRig(t)
 	r.fill(1)
@@ -110,7 +110,7 @@ func TestANodeThatOutlivesALostHistoryEntersANewEra(t *testing.T) {
 	r.isCurrent()
 }
 
-// NEW-118. Another node enters an era while this one is the writer.
+// Another node enters an era while this one is the writer.
 func TestAWriterFollowsTheClaimsIntoAnotherNodesEra(t *testing.T) {
 	r := newRig(t)
 	r.fill(1)
@@ -134,7 +134,7 @@ func TestAWriterFollowsTheClaimsIntoAnotherNodesEra(t *testing.T) {
 	}
 }
 
-// NEW-245. Two store servers are down, so three nodes in turn put interim segments, each in an era of its own.
+// Two store servers are down, so three nodes in turn put interim segments, each in an era of its own.
 // Meanwhile a put of the writer's, which goes on from the mark, fails but leaves copies.
 func TestASegmentThatIsIgnoredHidesNoOther(t *testing.T) {
 	r := newRig(t)

@@ -38,7 +38,7 @@ func (r *rig) damage(o store.Object) {
 	Must(r, r.Store.Put(r.ctx, o.ID(), []byte("damaged")))
 }
 
-// NEW-40. A copy of an idle registry is used for a while, and then the original, whose counters are further on, comes back.
+// A copy of an idle registry is used for a while, and then the original, whose counters are further on, comes back.
 func TestARegistryThatWasIdleIsBehindACopyThatWorked(t *testing.T) {
 	for _, withSnapshot := range []bool{false, true} {
 		t.Run(fmt.Sprint("snapshot ", withSnapshot), func(t *testing.T) {
@@ -64,7 +64,7 @@ func TestARegistryThatWasIdleIsBehindACopyThatWorked(t *testing.T) {
 	}
 }
 
-// NEW-40. An object that has no news may end anywhere before the mark.
+// An object that has no news may end anywhere before the mark.
 func TestARegistryThatWasIdleAfterItsOwnSnapshotPasses(t *testing.T) {
 	r := newRig(t)
 	r.fill(1)
@@ -79,7 +79,7 @@ func TestARegistryThatWasIdleAfterItsOwnSnapshotPasses(t *testing.T) {
 	Must(t, r.Check(r.ctx, r.reg))
 }
 
-// OPS-2. A copy that was interrupted has a file that is cut short, and that may be any of them.
+// A copy that was interrupted has a file that is cut short, and that may be any of them.
 func TestAnOldCopyOfTheStoreIsRefusedThoughItIsDamaged(t *testing.T) {
 	r := newRig(t)
 	r.fill(3)
@@ -91,7 +91,7 @@ func TestAnOldCopyOfTheStoreIsRefusedThoughItIsDamaged(t *testing.T) {
 	}
 }
 
-// NEW-41. The writer's next segment must not make the old copy look as if it were up to date.
+// The writer's next segment must not make the old copy look as if it were up to date.
 func TestAStoreThatIsPutBackUnderItsWriterConfirmsNothing(t *testing.T) {
 	r := newRig(t)
 	r.fill(1)
@@ -123,7 +123,7 @@ func confirms(ctx context.Context, n *node, revision int64) bool {
 	return n.Registry.AwaitCatalog(waiting, revision, false) == nil
 }
 
-// NEW-41. A new snapshot would make the catalog whole, though the packs of the same time are gone too.
+// A new snapshot would make the catalog whole, though the packs of the same time are gone too.
 func TestNoSnapshotHidesThatTheStoreWasPutBack(t *testing.T) {
 	r := newRig(t)
 	r.fill(3)
@@ -134,7 +134,7 @@ func TestNoSnapshotHidesThatTheStoreWasPutBack(t *testing.T) {
 	wantError(t, "a node's start", r.Check(r.ctx, r.reg), ErrStoreBehind)
 }
 
-// NEW-200. Objects that cannot be read make the catalog look broken. Those with numbers that this registry never gave out
+// Objects that cannot be read make the catalog look broken. Those with numbers that this registry never gave out
 // show that the store has another writer, so no snapshot may replace them, or those before them.
 func TestAWriterPrunesNothingBesideNumbersThatItNeverClaimed(t *testing.T) {
 	r := newRig(t)
@@ -152,7 +152,6 @@ func TestAWriterPrunesNothingBesideNumbersThatItNeverClaimed(t *testing.T) {
 	}
 }
 
-// NEW-41.
 func TestAWriterGoesOnAfterItsLastSegmentHasBeenPruned(t *testing.T) {
 	r := newRig(t)
 	r.fill(1)
@@ -169,7 +168,7 @@ func TestAWriterGoesOnAfterItsLastSegmentHasBeenPruned(t *testing.T) {
 	r.isCurrent()
 }
 
-// OPS-5. A bucket has no lock, and neither of two nodes that start at the same moment answers the other's inquiry.
+// A bucket has no lock, and neither of two nodes that start at the same moment answers the other's inquiry.
 func TestOfTwoCopiesThatStartTogetherOneIsRefused(t *testing.T) {
 	r := newRig(t)
 	r.fill(1)
@@ -188,7 +187,7 @@ func TestOfTwoCopiesThatStartTogetherOneIsRefused(t *testing.T) {
 	Must(t, second())
 }
 
-// OPS-5. The inquiry of a start that was killed stands in nobody's way.
+// The inquiry of a start that was killed stands in nobody's way.
 func TestAnAbandonedInquiryIsReplaced(t *testing.T) {
 	r := newRig(t)
 	r.fill(1)
@@ -227,7 +226,7 @@ func (r *rig) confirmsChange(n *node, key string) bool {
 	return confirms(r.ctx, n, r.state().Revision)
 }
 
-// NEW-42. A bucket has no lock, and a node that is frozen answers no inquiry. Here the first does not run until the second has started.
+// A bucket has no lock, and a node that is frozen answers no inquiry. Here the first does not run until the second has started.
 func TestACopyAndAFrozenNodeDoNotBothConfirm(t *testing.T) {
 	first := newRig(t)
 	first.fill(1)
@@ -243,7 +242,7 @@ func TestACopyAndAFrozenNodeDoNotBothConfirm(t *testing.T) {
 	}
 }
 
-// NEW-42. The original is frozen in a put, which it finishes after the copy has confirmed a change. Its counters are further on.
+// The original is frozen in a put, which it finishes after the copy has confirmed a change. Its counters are further on.
 func TestAFrozenNodeLeavesNothingInTheCatalogOfItsCopy(t *testing.T) {
 	original := newRig(t)
 	original.fill(1)
@@ -293,7 +292,6 @@ func TestAFrozenNodeLeavesNothingInTheCatalogOfItsCopy(t *testing.T) {
 	wantError(t, "the original's next start", original.Check(original.ctx, original.reg), ErrBehind)
 }
 
-// NEW-111.
 func TestALoneNodeThatCrashedStartsWhileItsBucketRefusesPuts(t *testing.T) {
 	r := newRig(t)
 	r.fill(1)

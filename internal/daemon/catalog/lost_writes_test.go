@@ -40,7 +40,7 @@ func (r *rig) moveOn() {
 	r.record("recorded")
 }
 
-// NEW-112. A node delivers a request, and is silent from before any segment has that. The registry is put back to just
+// A node delivers a request, and is silent from before any segment has that. The registry is put back to just
 // before the delivery, and moves on. The node's gate then makes its two calls.
 func TestNoAnswerLeavesForADeliveryThatTheRegistryHasLost(t *testing.T) {
 	for _, compacted := range []bool{false, true} {
@@ -60,7 +60,7 @@ func TestNoAnswerLeavesForADeliveryThatTheRegistryHasLost(t *testing.T) {
 	}
 }
 
-// NEW-112. The registry only restarts. Its history shows the delivery, though the record has changed since.
+// The registry only restarts. Its history shows the delivery, though the record has changed since.
 func TestANodeGoesOnIfTheRegistryHasKeptItsLastWrite(t *testing.T) {
 	r := newRig(t)
 	node, rec := r.holdActor()
@@ -70,7 +70,7 @@ func TestANodeGoesOnIfTheRegistryHasKeptItsLastWrite(t *testing.T) {
 	Must(t, node.Steps().Confirm(r.ctx, rec))
 }
 
-// NEW-112. The history is gone, but the member has run all along.
+// The history is gone, but the member has run all along.
 func TestANodeThatWasOnlySilentNeedsNoHistory(t *testing.T) {
 	r := newRig(t)
 	node, rec := r.holdActor()
@@ -82,7 +82,7 @@ func TestANodeThatWasOnlySilentNeedsNoHistory(t *testing.T) {
 	Must(t, node.Steps().Confirm(r.ctx, rec))
 }
 
-// NEW-118. A writer is frozen in a put. The registry is put back to just before that segment's claim, which nothing can show, and goes on.
+// A writer is frozen in a put. The registry is put back to just before that segment's claim, which nothing can show, and goes on.
 // On store servers the late put may also replace a segment that has the same number.
 func TestALateSegmentOfALostHistoryStaysOutOfTheCatalog(t *testing.T) {
 	r := newRig(t)

@@ -35,7 +35,7 @@ func (r *rig) commitTemplate(through *registry.Registry) {
 	})
 }
 
-// NEW-396. The copy's catalog never gets the commit, so a rebuild from it is sound, and the original is still accepted.
+// The copy's catalog never gets the commit, so a rebuild from it is sound, and the original is still accepted.
 func TestOnlyTheStoreThatHasASaveGoesOn(t *testing.T) {
 	for _, name := range []string{"in a segment", "in a snapshot", "of a lone node", "of a template"} {
 		t.Run(name, func(t *testing.T) {

@@ -129,7 +129,7 @@ func TestARebuildNeedsEveryServerThatIsNotNamed(t *testing.T) {
 	Must(t, err)
 }
 
-// NEW-50. Two of four servers take an interim segment, and go down. The other two come back, and so does an old registry.
+// Two of four servers take an interim segment, and go down. The other two come back, and so does an old registry.
 func TestNoOldRegistryPassesWithoutBothHoldersOfAnInterimSegment(t *testing.T) {
 	r, c, kill := onServers(t, 4, "one", "one", "one", "one")
 	kill()
@@ -163,7 +163,7 @@ func TestNoOldRegistryPassesWithoutBothHoldersOfAnInterimSegment(t *testing.T) {
 	brief, cancel := context.WithTimeout(r.ctx, 3*time.Second)
 	defer cancel()
 	if _, err := running.Registry.Templates().List(brief); err == nil {
-		t.Error("a node that was silent all along has taken an answer from the old registry") // NEW-51.
+		t.Error("a node that was silent all along has taken an answer from the old registry")
 	}
 
 	c.Servers[2].Start()
@@ -177,7 +177,7 @@ func TestNoOldRegistryPassesWithoutBothHoldersOfAnInterimSegment(t *testing.T) {
 	wantError(t, "with one holder back, the node that was silent", err, registry.ErrReplaced)
 }
 
-// NEW-51. The member has run all along, so there is no need to hear from the two servers.
+// The member has run all along, so there is no need to hear from the two servers.
 func TestANodeThatWasOnlySilentGoesOnWithTwoServers(t *testing.T) {
 	r, c, kill := onServers(t, 4)
 	kill()
@@ -190,7 +190,7 @@ func TestANodeThatWasOnlySilentGoesOnWithTwoServers(t *testing.T) {
 	Must(t, err)
 }
 
-// NEW-91. Only the first two servers are up for an interim segment, and only the others for a node's start.
+// Only the first two servers are up for an interim segment, and only the others for a node's start.
 // If that start does without the two, the segment must not have counted.
 func TestNoOldRegistryPassesWithTwoMachinesOrFiveServers(t *testing.T) {
 	for _, layout := range []struct {
@@ -249,7 +249,7 @@ func TestNoOldRegistryPassesWithTwoMachinesOrFiveServers(t *testing.T) {
 	}
 }
 
-// NEW-41. An interim segment must not go on from one that the store no longer has.
+// An interim segment must not go on from one that the store no longer has.
 func TestAnInterimSegmentCoversAnEarlierOneThatIsGone(t *testing.T) {
 	r, c, kill := onServers(t, 3)
 	kill()
@@ -284,7 +284,7 @@ func (r *rig) outdateRegistry(c *Cluster) (segment store.Object, holders []*Serv
 	return segment, holders
 }
 
-// NEW-119. Two holders of the catalog's end are down, and the others answer without it.
+// Two holders of the catalog's end are down, and the others answer without it.
 func TestNoOldRegistryPassesOnTheWordOfAServerThatHasLostTheEnd(t *testing.T) {
 	r, c, kill := onServers(t, 5)
 	kill()
@@ -316,7 +316,7 @@ func TestNoOldRegistryPassesOnTheWordOfAServerThatHasLostTheEnd(t *testing.T) {
 	Must(t, start())
 }
 
-// NEW-119. The cluster loses two disks and then its power.
+// The cluster loses two disks and then its power.
 func TestAClusterThatHasLostTwoServersStartsOnceTheyAreNamed(t *testing.T) {
 	r, c, kill := onServers(t, 5, "a", "b", "c", "d", "e")
 	kill()

@@ -36,7 +36,7 @@ func (r *rig) copyCluster() *rig {
 	return copied
 }
 
-// NEW-365. The store is full, so it is copied to a larger disk, and one node starts on the copy while the other still runs.
+// The store is full, so it is copied to a larger disk, and one node starts on the copy while the other still runs.
 func TestANodeConfirmsNothingByTheSegmentsOfAnotherStore(t *testing.T) {
 	r := newRig(t)
 	r.fill(1)
@@ -55,7 +55,7 @@ func TestANodeConfirmsNothingByTheSegmentsOfAnotherStore(t *testing.T) {
 	wantError(t, "the node on the original", whyStopped(original.Writer, original.stop()), ErrStoreBehind)
 }
 
-// NEW-365. Two writers, on two copies of the store, have gone on from one mark. One took over while the other was slow.
+// Two writers, on two copies of the store, have gone on from one mark. One took over while the other was slow.
 func TestTheMarkDoesNotGoFromOneStoreToTheOther(t *testing.T) {
 	r := newRig(t)
 	r.fill(1)
@@ -79,7 +79,7 @@ func TestTheMarkDoesNotGoFromOneStoreToTheOther(t *testing.T) {
 	Must(t, elsewhere.Check(r.ctx, r.reg))
 }
 
-// NEW-366. Both writers pass their checks before either puts a segment, as when the two clusters start together.
+// Both writers pass their checks before either puts a segment, as when the two clusters start together.
 func TestOfAClusterAndItsCopyOnlyOneConfirmsAnything(t *testing.T) {
 	r := newRig(t)
 	r.fill(1)
@@ -124,7 +124,7 @@ func TestTheNodesOfOneClusterTakeTurnsAtTheTenure(t *testing.T) {
 	}
 }
 
-// NEW-396. The store is copied. A node then commits a checkpoint to the original, and dies before any segment has that.
+// The store is copied. A node then commits a checkpoint to the original, and dies before any segment has that.
 func TestANodeOnACopyConfirmsNoCheckpointThatTheCopyLacks(t *testing.T) {
 	r := newRig(t)
 	dying, rec := r.holdActor()
@@ -144,7 +144,7 @@ func TestANodeOnACopyConfirmsNoCheckpointThatTheCopyLacks(t *testing.T) {
 	}
 }
 
-// NEW-397. The first cluster is frozen in one of a snapshot's puts, while its copy confirms a change.
+// The first cluster is frozen in one of a snapshot's puts, while its copy confirms a change.
 func TestALateSnapshotOfAClusterHidesNothingThatItsCopyConfirmed(t *testing.T) {
 	for name, kind := range map[string]store.Kind{"begun after the tenure": kindPart, "begun within the tenure": kindSnapshot} {
 		t.Run(name, func(t *testing.T) {

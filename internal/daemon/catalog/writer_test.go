@@ -311,7 +311,7 @@ func TestAWriterPutsASnapshotInPlaceOfALongBacklog(t *testing.T) {
 	r.isCurrent()
 }
 
-// NEW-117. After a long outage a writer that lives is given 30 s.
+// After a long outage a writer that lives is given 30 s.
 func TestADeadWriterIsReplacedSoonAfterALongOutage(t *testing.T) {
 	r := newRig(t)
 	dead := r.start("dead")

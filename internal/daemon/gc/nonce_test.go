@@ -35,7 +35,6 @@ func (in *incarnation) saveAlone(pages int) actor.Root {
 	return must(cut.Save(in.ctx, in.rec.Fence)).Root
 }
 
-// CHK-1.
 func TestTwoIncarnationsWithOneFenceOverwriteNothing(t *testing.T) {
 	w := newWorld(t)
 	forgotten, known := w.twins()

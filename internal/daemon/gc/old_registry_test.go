@@ -55,7 +55,7 @@ func (w *world) putBack() (thawed *registry.Registry) {
 	return thawed
 }
 
-// CHK-2. The collector's client remembers a mark that is above the revision of every note in the old registry.
+// The collector's client remembers a mark that is above the revision of every note in the old registry.
 func TestANodeThatKnewTheRealRegistryCollectsNothingFromAnOldOne(t *testing.T) {
 	w := newWorld(t)
 	note := first(w.putBack().Garbage().Notes(w.ctx, 0, 1, "", 1))[0]

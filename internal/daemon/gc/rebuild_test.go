@@ -10,7 +10,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
 )
 
-// NEW-125.
 func TestASaveThatWasUnderWayAtARebuildIsCollected(t *testing.T) {
 	w := newWorld(t)
 	in := w.wake("a")
@@ -25,7 +24,7 @@ func TestASaveThatWasUnderWayAtARebuildIsCollected(t *testing.T) {
 	w.settles(w.box.Root)
 }
 
-// NEW-125. A fork has the packs just before the stranded ones, with the same fence and nonce. Two rebuilds each end a save.
+// A fork has the packs just before the stranded ones, with the same fence and nonce. Two rebuilds each end a save.
 func TestAForkOutlivesTheStrandedPacksOfItsSource(t *testing.T) {
 	w := newWorld(t)
 	in := w.wake("a")
@@ -48,7 +47,7 @@ func TestAForkOutlivesTheStrandedPacksOfItsSource(t *testing.T) {
 	w.settles(w.box.Root, shared)
 }
 
-// NEW-317. The notes are dropped, as they are once a deletion has missed only one server. The detector must find the rest.
+// The notes are dropped, as they are once a deletion has missed only one server. The detector must find the rest.
 func TestWhatIsDeletedAfterARebuildIsFoundDead(t *testing.T) {
 	w := newWorld(t)
 	w.wake("old").upload(10)()

@@ -64,7 +64,6 @@ func TestABystanderCanListWhileOthersHoldTheirShares(t *testing.T) {
 	})
 }
 
-// NEW-171.
 func TestAFloodOfListsKeepsNoOtherTokensListOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBudget(0)

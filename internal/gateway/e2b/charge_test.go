@@ -59,7 +59,7 @@ func TestWhatAGuestMakesTheRouterKeepIsCharged(t *testing.T) {
 	}
 }
 
-// NEW-80. A page of sandboxes ends after 1 MiB.
+// A page of sandboxes ends after 1 MiB.
 func TestLargeMetadataHidesNoSandboxFromASignedURL(t *testing.T) {
 	const count = 80
 	call := callTo(t, nil)
@@ -80,7 +80,7 @@ func TestLargeMetadataHidesNoSandboxFromASignedURL(t *testing.T) {
 	}
 }
 
-// NEW-172. A guest can have each stream hold a usual frame that it never finishes.
+// A guest can have each stream hold a usual frame that it never finishes.
 func TestAStreamIsChargedForAUsualFrameBeforeItBegins(t *testing.T) {
 	call := callTo(t, &repeatingNode{body: protocol.AppendFrame(nil, protocol.FlagLast, []byte("{}"))})
 	call.Charge = func(_ context.Context, n int64) error {
@@ -99,7 +99,7 @@ func TestAStreamIsChargedForAUsualFrameBeforeItBegins(t *testing.T) {
 	}
 }
 
-// NEW-250. The router holds a stream's last frame until the client has read it. JSON writes each < as six bytes.
+// The router holds a stream's last frame until the client has read it. JSON writes each < as six bytes.
 func TestAGuestsErrorStaysWithinWhatItsStreamIsCharged(t *testing.T) {
 	long := strings.Repeat("<", maxFrame-100)
 	for _, fields := range []string{`"code": "internal", "message": "` + long + `"`, `"code": "` + long + `"`} {

@@ -86,7 +86,7 @@ func TestOnlyTheEndOfAProcessCountsAsADeath(t *testing.T) {
 	}
 }
 
-// NEW-116. The proxy's kernel closes its sockets and its port, just as that of a dead node would.
+// The proxy's kernel closes its sockets and its port, just as that of a dead node would.
 func TestTheDeathOfAProxyIsNotTakenForTheNodes(t *testing.T) {
 	keys, err := trust.New(trust.NewSecret())
 	if err != nil {

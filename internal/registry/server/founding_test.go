@@ -57,7 +57,7 @@ func (p *process) lead(members []*process) {
 	})
 }
 
-// REG-5. The leader's machine freezes, and is given up. Another takes its address, and the members are emptied. Then it thaws.
+// The leader's machine freezes, and is given up. Another takes its address, and the members are emptied. Then it thaws.
 func TestALeaderFromBeforeTheMembersWereEmptiedIsNotHeard(t *testing.T) {
 	members, r := three(t)
 	old := members[1]

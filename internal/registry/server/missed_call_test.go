@@ -36,7 +36,7 @@ func answering[Out any](misses int64, out Out) http.Handler {
 	})
 }
 
-// REG-16. Raft would end the process if the member started.
+// Raft would end the process if the member started.
 func TestAMemberDoesNotStartUntilTheLeaderHasSaidWhatItHad(t *testing.T) {
 	serving := func(name string, acknowledged http.Handler) http.Handler {
 		mux := http.NewServeMux()
@@ -61,7 +61,7 @@ func TestAMemberDoesNotStartUntilTheLeaderHasSaidWhatItHad(t *testing.T) {
 	}
 }
 
-// REG-6. The member that answers at once is the one with the old disk.
+// The member that answers at once is the one with the old disk.
 func TestAMemberThatJoinsAfreshWaitsToHearOfTheSettledAbsences(t *testing.T) {
 	g := amongStandIns(t, answering(1, []string{"settled"}), answering(0, []string{})).group
 	check(g.learnSettled(t.Context()))

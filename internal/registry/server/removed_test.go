@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc/credentials"
 )
 
-// NEW-1. etcd stops by itself when it hears that it has been removed, and closes its database.
+// etcd stops by itself when it hears that it has been removed, and closes its database.
 func TestAMemberThatIsRemovedWhileItReadsJoinsAfresh(t *testing.T) {
 	members, _ := three(t)
 	victim := members[1]

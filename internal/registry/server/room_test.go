@@ -11,7 +11,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/registry"
 )
 
-// REG-13.
 func TestAFullRegistryRefusesCreationsAndTakesDeletions(t *testing.T) {
 	t.Parallel()
 	m := must(Start(t.Context(), Config{Dir: t.TempDir(), Keys: keys, room: 2 << 20}))

@@ -9,7 +9,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
-// KNO-6. A database of this size is otherwise compacted only when it has grown by half, so deletions gave no room back.
+// A database of this size is otherwise compacted only when it has grown by half, so deletions gave no room back.
 func TestARegistryThatIsShortOfMemoryGetsRoomFromDeletions(t *testing.T) {
 	const each = 512 << 10
 	var limit atomic.Int64

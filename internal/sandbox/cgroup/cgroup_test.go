@@ -99,7 +99,7 @@ func TestAGroupIsHeavyOnlyUntilItHasItsShare(t *testing.T) {
 	}
 }
 
-// NEW-665. Each node took a fifth, so the guests of four left a client almost nothing.
+// Each node took a fifth, so the guests of four left a client almost nothing.
 func TestTheNodesOfAMachineDivideOneShare(t *testing.T) {
 	for _, c := range []struct {
 		processors, nodes int

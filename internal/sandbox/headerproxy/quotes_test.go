@@ -103,7 +103,7 @@ func TestAQuoteThatStallsGivesNoneOfTheKey(t *testing.T) {
 	})
 }
 
-// NEW-191. Some servers send spaces while they work, so that their clients do not time out.
+// Some servers send spaces while they work, so that their clients do not time out.
 func TestSpacesThatKeepAnAnswerAliveDoNotWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		from, server := io.Pipe()

@@ -20,7 +20,7 @@ func TestGreedyGuestsShareOneBudget(t *testing.T) {
 	}
 }
 
-// NEW-173. This test takes the whole process's budget, so it must not be parallel.
+// This test takes the whole process's budget, so it must not be parallel.
 func TestAGuestCanLookUpANameWhenTheBudgetIsUsedUp(t *testing.T) {
 	l, port := outside(t)
 	go echo(l)

@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-// SEC-10. A sentry that is taken over can make a tree of any depth there.
+// A sentry that is taken over can make a tree of any depth there.
 func TestATreeAmongTheUnlinkedFilesIsNotWalked(t *testing.T) {
 	dir := t.TempDir()
 	tree := filepath.Join(dir, "tree", "a", "b")

@@ -23,7 +23,7 @@ func (s storeWithout) Read(ctx context.Context, id actor.PackID, off, n int, che
 	return s.Store.Read(ctx, id, off, n, check)
 }
 
-// NEW-396. The packs of a save are put at once, so a copy of the store may have the last and lack another.
+// The packs of a save are put at once, so a copy of the store may have the last and lack another.
 func TestFindSaveMissesEachPackOfTheSaveAndNoOther(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 0, 64*mib)

@@ -111,7 +111,7 @@ func (f slowFolder) Read(ctx context.Context, id actor.PackID, off, n int, check
 	return f.Bounded.Read(ctx, id, off, n, check)
 }
 
-// NEW-497. The save gets its loan only if it empties some packs, so it must not give up reading them.
+// The save gets its loan only if it empties some packs, so it must not give up reading them.
 func TestASaveThatFreesRoomWaitsForASlowRead(t *testing.T) {
 	t.Parallel()
 	b := newBorrower(t)

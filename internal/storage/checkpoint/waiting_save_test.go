@@ -65,7 +65,7 @@ func TestTheRoomThatADeletionFreesGoesToTheSaveThatHasWaited(t *testing.T) {
 	}
 }
 
-// NEW-295. The waiting save's own packs use up the room, so its claim seems not to fit while it runs.
+// The waiting save's own packs use up the room, so its claim seems not to fit while it runs.
 func TestTheRoomIsKeptUntilTheWaitingSaveHasEnded(t *testing.T) {
 	w := newWaitingSave(t, 12*mib+mib/4)
 	w.freeRoom()

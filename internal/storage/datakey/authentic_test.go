@@ -10,7 +10,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
 )
 
-// NEW-123. The forger changes any one byte, and mends the checksum.
+// The forger changes any one byte, and mends the checksum.
 func TestNoForgeryIsAuthentic(t *testing.T) {
 	keys, err := trust.New(trust.NewSecret())
 	storetest.Must(t, err)
@@ -43,7 +43,7 @@ func TestNoForgeryIsAuthentic(t *testing.T) {
 	}
 }
 
-// NEW-450. Repair mends a rotten copy only from an authentic one.
+// Repair mends a rotten copy only from an authentic one.
 func TestAnEmptyMarkerIsAuthentic(t *testing.T) {
 	keys, err := trust.New(trust.NewSecret())
 	storetest.Must(t, err)

@@ -8,7 +8,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
 )
 
-// NEW-316.
 func TestOnlyWhatAChangeOfSecretHasReplacedIsSuperseded(t *testing.T) {
 	ctx := t.Context()
 	st := newFolder(t)

@@ -7,7 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// NEW-170. A sentry shares the descriptor's flags, and can clear O_NONBLOCK. A pipe stands in where there is no userfaultfd.
+// A sentry shares the descriptor's flags, and can clear O_NONBLOCK. A pipe stands in where there is no userfaultfd.
 func TestAReadThatTheSentryHasMadeBlockingEnds(t *testing.T) {
 	var pipe [2]int
 	if err := unix.Pipe2(pipe[:], unix.O_CLOEXEC); err != nil {

@@ -132,7 +132,7 @@ func TestDamagedCopiesStayUntilAGoodOneIsStored(t *testing.T) {
 	}
 }
 
-// NEW-450. The pack cannot be pieced together while one of the two true copies is out of reach.
+// The pack cannot be pieced together while one of the two true copies is out of reach.
 func TestAForgedCopyIsNotSpreadWhileARottenTrueOneIsAway(t *testing.T) {
 	p, _ := newOneSpare(t)
 	p.authentic = ofSize(2000)

@@ -23,7 +23,7 @@ func (r *rig) replaceDisk(s *Server) {
 	r.announce()
 }
 
-// NEW-315. A pack that has only a bad copy must not keep the mark on for good.
+// A pack that has only a bad copy must not keep the mark on for good.
 func TestAServerIsFilledOnceEveryPackThatCanBeCopiedHasThreeCopies(t *testing.T) {
 	r := newRig(t, 4, 60)
 	Must(t, r.Servers[1].Put(t.Context(), NewID(), []byte("this is no pack")))
@@ -56,7 +56,7 @@ func TestAServerIsFilledOnceEveryPackThatCanBeCopiedHasThreeCopies(t *testing.T)
 	}
 }
 
-// NEW-315. The mark would go with the server.
+// The mark would go with the server.
 func TestAFillingServerDoesNotRetireWhileItsLostCopiesAreMissing(t *testing.T) {
 	r := newRig(t, 4, 20)
 	leaving := r.holders(r.live[0])[0]
@@ -84,7 +84,7 @@ func (s *recordedStarts) PutFilledStarts(ctx context.Context, starts actor.Store
 	return nil
 }
 
-// NEW-360. No review is due for an hour, and the node looks only when it is asked. So the look must also do the repairs.
+// No review is due for an hour, and the node looks only when it is asked. So the look must also do the repairs.
 func TestAStartIsRecordedOnceTheCopiesThatItLackedAreBack(t *testing.T) {
 	r := newRig(t, 4, 20)
 	starts := &recordedStarts{recorded: make(chan actor.StoreStarts)}
@@ -132,7 +132,7 @@ func TestAStartIsRecordedOnceTheCopiesThatItLackedAreBack(t *testing.T) {
 	}
 }
 
-// NEW-354. There are only three addresses, so the packs cannot be moved off the one that has two names.
+// There are only three addresses, so the packs cannot be moved off the one that has two names.
 func TestEitherNameOfOneAddressCanBeRetired(t *testing.T) {
 	r := newRig(t, 3, 5)
 	for _, name := range []string{"a-lost-server", "the-lost-server"} {

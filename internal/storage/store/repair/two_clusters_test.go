@@ -9,7 +9,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 )
 
-// NEW-301. One server has come back with the folder of another cluster, which had the same secret.
+// One server has come back with the folder of another cluster, which had the same secret.
 func TestTheObjectsOfTwoClustersAreNeitherListedNorMixed(t *testing.T) {
 	p, stranger := newOneSpare(t)
 	ours := store.Object{Kind: store.KindKey, Number: 1}.ID()

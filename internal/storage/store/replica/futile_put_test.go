@@ -9,7 +9,7 @@ import (
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
 )
 
-// REG-9. The catalog's writer tries again and again, each time under a new name.
+// The catalog's writer tries again and again, each time under a new name.
 func TestThePutOfAnObjectThatIsBoundToFailLeavesNoCopy(t *testing.T) {
 	t.Parallel()
 	c := NewCluster(t, 4)

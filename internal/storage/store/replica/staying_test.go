@@ -10,7 +10,7 @@ import (
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
 )
 
-// NEW-351. The store hears of the retirement only after its put has made three copies.
+// The store hears of the retirement only after its put has made three copies.
 func TestAPutCountsNoCopyOnARetiredServer(t *testing.T) {
 	t.Parallel()
 	c := NewCluster(t, 4)

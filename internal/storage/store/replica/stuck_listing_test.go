@@ -48,7 +48,7 @@ func TestAListingGoesRoundAStuckDisk(t *testing.T) {
 	}
 }
 
-// NEW-110. A listing does without two servers that are down, so it must do without two that are stuck.
+// A listing does without two servers that are down, so it must do without two that are stuck.
 func TestAListingGoesRoundTwoStuckDisks(t *testing.T) {
 	t.Parallel()
 	c := NewCluster(t, 1)

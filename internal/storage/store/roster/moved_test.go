@@ -16,7 +16,7 @@ func at(place, names string) (servers []actor.StoreServer) {
 	return servers
 }
 
-// NEW-480, NEW-483. The catalog has a, b, c and d at their real addresses.
+// The catalog has a, b, c and d at their real addresses.
 func TestARebuildOfMovedServersUsesNoAddressThatIsNotItsOwn(t *testing.T) {
 	dated := func(reached int64, servers ...[]actor.StoreServer) actor.StoreList {
 		return actor.StoreList{Cluster: "c", Generation: 1, Reached: reached, Servers: slices.Concat(servers...)}
@@ -73,7 +73,7 @@ func TestARebuildOfMovedServersUsesNoAddressThatIsNotItsOwn(t *testing.T) {
 	}
 }
 
-// NEW-575. Since the registry was copied, d has moved and e has been given its address.
+// Since the registry was copied, d has moved and e has been given its address.
 func TestARebuildAsksAServerForItsName(t *testing.T) {
 	old := actor.StoreList{Cluster: "c", Generation: 1, Reached: 5, Servers: at("old", "abcd")}
 	now := slices.Concat(at("old", "abc"), []actor.StoreServer{{Name: "e", Addr: "old-d"}}, at("new", "d"))
@@ -96,7 +96,7 @@ func TestARebuildAsksAServerForItsName(t *testing.T) {
 	}
 }
 
-// NEW-578. The operator gives a host's name, and the server is listed by its IP address.
+// The operator gives a host's name, and the server is listed by its IP address.
 func TestAServerThatIsGivenByItsHostsNameHasNotMoved(t *testing.T) {
 	listed := actor.StoreServer{Name: "a", Addr: "127.0.0.1:7440"}
 	old := actor.StoreList{Cluster: "c", Generation: 1, Reached: 5, Servers: []actor.StoreServer{listed}}
