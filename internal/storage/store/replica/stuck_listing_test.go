@@ -43,12 +43,12 @@ func TestAListingGoesRoundAStuckDisk(t *testing.T) {
 	// A rebuild must hear from every server, however long that takes.
 	ctx, cancel = context.WithTimeout(t.Context(), 4*time.Second)
 	defer cancel()
-	if _, err := st.Objects(store.HearAll(ctx, nil)); err == nil || strings.Contains(err.Error(), "may be stuck") {
+	if _, err := st.Under(store.Quorum{HearAll: true}).Objects(ctx); err == nil || strings.Contains(err.Error(), "may be stuck") {
 		t.Fatalf("a listing that must hear all did not wait for the stuck server: %v", err)
 	}
 }
 
-// NEW-110. A listing does without two servers that are down, so it must do without two that are stuck.
+// A listing does without two servers that are down, so it must do without two that are stuck.
 func TestAListingGoesRoundTwoStuckDisks(t *testing.T) {
 	t.Parallel()
 	c := NewCluster(t, 1)
