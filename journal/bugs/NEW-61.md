@@ -48,7 +48,10 @@ We guessed that this would remove the swings. It does not: the room comes back m
 | before | 18.7 s | yes | 1 of 15 |
 | punching, built without our patches of Go and etcd | 14.9 s | no | 7 of 20 |
 | punching, built without our patches of Go and etcd | 11.3 s | no | 4 of 16 |
+| punching | 16.4 s | no | 6 of 17 |
 
+Three saves of the canary took 8.7, 3.4 and 4.7 s with punching, and 0.7 and 1 s before. Other work on the machine varied, and we did not separate the two causes.
+`full-machine` and `full-cluster` each passed their one run with it.
 No run failed its first `torpor ready`, so they cannot show that this failure has gone. The marks stay.
 
 ## Test
