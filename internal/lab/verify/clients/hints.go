@@ -55,11 +55,22 @@ func (v *session) hint() {
 func (c *Canary) DropAndHint(ctx context.Context, node string, n int) error {
 	others := c.load.actors[:len(c.load.actors)-c.load.reserved]
 	actor := others[len(others)-1-n%len(others)].Actor
-	steps := []checker.Op{
-		{Kind: checker.Resume, Query: "?node=" + node},
-		{Kind: checker.Call},
-		{Kind: checker.Pause, Query: "?drop=memory"},
-		{Kind: checker.Pause, Query: "?drop=true"},
+	return c.wakeDropAndHint(ctx, actor, node, "memory", "true")
+}
+
+// SleepAndHint wakes the canary itself on a node, has that node park it or close it, and sends a hint for it.
+func (c *Canary) SleepAndHint(ctx context.Context, node string, closed bool) error {
+	if closed {
+		return c.wakeDropAndHint(ctx, c.actor, node, "true")
+	}
+	return c.wakeDropAndHint(ctx, c.actor, node, "memory")
+}
+
+// wakeDropAndHint calls an actor on a node, pauses it once with each value of ?drop, and sends a hint for it.
+func (c *Client) wakeDropAndHint(ctx context.Context, actor checker.Actor, node string, drops ...string) error {
+	steps := []checker.Op{{Kind: checker.Resume, Query: "?node=" + node}, {Kind: checker.Call}}
+	for _, drop := range drops {
+		steps = append(steps, checker.Op{Kind: checker.Pause, Query: "?drop=" + drop})
 	}
 	for _, op := range steps {
 		op.Actor = actor

@@ -24,21 +24,19 @@ const (
 
 // crashInMove is crashAt for a step of a move between rungs.
 //
-// The load may not bring a node to that step often enough. Few of its hints are for an actor that has just been closed on
-// that very node, and a node holds those back while a wake waits for RAM. If the node outlives the load, the moves are arranged.
-// A strict run then fails as too weak.
+// The load may not bring a node to that step often enough, since a node holds hints back while a wake waits for RAM.
+// If the node outlives the load, the moves are arranged. A strict run then fails as too weak.
 //
 // Chance decides which node gets a hint, but it does not excuse nodes that finish no fills under load.
 // So a crash at a fill is arranged only if the nodes have on average finished as many as that crash can need.
 func crashInMove(step string) faultType {
 	fault := crashAt(step)
-	crashUnderLoad := fault.do
 	fault.do = func(ctx context.Context, in *Injector, p localcluster.Process) error {
 		before, err := in.countFills(ctx, p.Name) // That node is about to restart, and to count from zero.
 		if err != nil {
 			return err
 		}
-		if err := crashUnderLoad(ctx, in, p); !errors.Is(err, errStillRuns) {
+		if err := in.crashUnderLoad(ctx, p, step); !errors.Is(err, errStillRuns) {
 			return err
 		}
 		after, err := in.countFills(ctx, "")

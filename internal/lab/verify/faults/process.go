@@ -57,11 +57,16 @@ const mostPasses = 4
 // crashAt has a node kill itself at a step of a save, or of a move between rungs.
 func crashAt(step string) faultType {
 	return faultType{kind: "crash-at-" + step, stopsRouter: true, do: func(ctx context.Context, in *Injector, p localcluster.Process) error {
-		if err := in.Cluster.Restart(p.Name, fmt.Sprintf("TORPOR_CRASH_AT=%s:%d", step, 2+in.Rand.IntN(mostPasses-1))); err != nil {
+		if err := in.restartToCrash(p, step); err != nil {
 			return err
 		}
 		return awaitEnd(ctx, p)
 	}, undo: restart}
+}
+
+// restartToCrash starts a node again, so that it kills itself once it has passed a step a few times.
+func (in *Injector) restartToCrash(p localcluster.Process, step string) error {
+	return in.Cluster.Restart(p.Name, fmt.Sprintf("TORPOR_CRASH_AT=%s:%d", step, 2+in.Rand.IntN(mostPasses-1)))
 }
 
 // shiftClock starts a process again with its monotonic clocks a year ahead, so
