@@ -34,8 +34,12 @@ func (c *Client) retryUntilOK(ctx context.Context, op checker.Op, routers []stri
 
 // Audit has every actor check all of its state, once as it is and once as the
 // store has it, and asks for its first request again. Every router must serve.
+// The light canaries come second, so that their number does not change the crowd that the others meet.
 func (l *Load) Audit(ctx context.Context) error {
-	actors := slices.Concat(l.actors, l.light)
+	return errors.Join(l.auditTogether(ctx, l.actors), l.auditTogether(ctx, l.light))
+}
+
+func (l *Load) auditTogether(ctx context.Context, actors []*testActor) error {
 	errs := make([]error, len(actors))
 	var all sync.WaitGroup
 	for i, s := range actors {

@@ -55,19 +55,26 @@ func (v *session) hint() {
 func (c *Canary) DropAndHint(ctx context.Context, node string, n int) error {
 	others := c.load.actors[:len(c.load.actors)-c.load.reserved]
 	actor := others[len(others)-1-n%len(others)].Actor
-	return c.wakeDropAndHint(ctx, actor, node, "memory", "true")
-}
-
-// SleepAndHint wakes the canary itself on a node, has that node park it or close it, and sends a hint for it.
-func (c *Canary) SleepAndHint(ctx context.Context, node string, closed bool) error {
-	if closed {
-		return c.wakeDropAndHint(ctx, c.actor, node, "true")
+	if err := c.callAndDrop(ctx, actor, node, "memory", "true"); err != nil {
+		return err
 	}
-	return c.wakeDropAndHint(ctx, c.actor, node, "memory")
+	c.sendHint(ctx, actor)
+	return nil
 }
 
-// wakeDropAndHint calls an actor on a node, pauses it once with each value of ?drop, and sends a hint for it.
-func (c *Client) wakeDropAndHint(ctx context.Context, actor checker.Actor, node string, drops ...string) error {
+// SleepOn calls the canary on a node, and has that node park it or close it.
+func (c *Canary) SleepOn(ctx context.Context, node string, closed bool) error {
+	if closed {
+		return c.callAndDrop(ctx, c.actor, node, "true")
+	}
+	return c.callAndDrop(ctx, c.actor, node, "memory")
+}
+
+// Hint sends a hint for the canary.
+func (c *Canary) Hint(ctx context.Context) { c.sendHint(ctx, c.actor) }
+
+// callAndDrop calls an actor on a node, and pauses it once with each value of ?drop.
+func (c *Client) callAndDrop(ctx context.Context, actor checker.Actor, node string, drops ...string) error {
 	steps := []checker.Op{{Kind: checker.Resume, Query: "?node=" + node}, {Kind: checker.Call}}
 	for _, drop := range drops {
 		steps = append(steps, checker.Op{Kind: checker.Pause, Query: "?drop=" + drop})
@@ -78,8 +85,11 @@ func (c *Client) wakeDropAndHint(ctx context.Context, actor checker.Actor, node 
 			return err
 		}
 	}
+	return nil
+}
+
+func (c *Client) sendHint(ctx context.Context, actor checker.Actor) {
 	api := client.New(c.Routers[0], c.Token)
 	defer api.HTTP.CloseIdleConnections()
 	_ = api.Prefetch(ctx, actor.ID) // The router may be down.
-	return nil
 }

@@ -45,8 +45,10 @@ type Canary interface {
 	Audit(ctx context.Context, node string) error
 	// DropAndHint wakes the nth of the other actors on a node, has that node park it and close it, and sends a hint for it.
 	DropAndHint(ctx context.Context, node string, n int) error
-	// SleepAndHint wakes the canary itself on a node, has that node park it or close it, and sends a hint for it.
-	SleepAndHint(ctx context.Context, node string, closed bool) error
+	// SleepOn calls the canary on a node, and has that node park it or close it.
+	SleepOn(ctx context.Context, node string, closed bool) error
+	// Hint sends a hint for the canary.
+	Hint(ctx context.Context)
 	// AddSpares makes n other actors that only take room in the store, and returns a function that deletes them.
 	AddSpares(ctx context.Context, n int) (deleteAll func(context.Context) error, err error)
 }

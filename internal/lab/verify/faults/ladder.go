@@ -135,7 +135,7 @@ func (in *Injector) metric(ctx context.Context, p localcluster.Process, series s
 func everyRungWoke(ctx context.Context, in *Injector) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
-	for _, series := range []string{`torpor_rung_wakes_total{rung="frozen"}`, parkedWakes, `torpor_move_seconds_count{to="started"}`} {
+	for _, series := range []string{`torpor_rung_wakes_total{rung="frozen"}`, parkedWakes, finishedStarts} {
 		if err := in.awaitAboveZero(ctx, series); err != nil {
 			return err
 		}

@@ -16,6 +16,8 @@ const (
 	takenHints = `torpor_prefetches_total{outcome="taken"}`
 	// finishedFills is the series that counts a node's fills.
 	finishedFills = `torpor_move_seconds_count{to="frozen"}`
+	// finishedStarts is the series that counts the guests that a node has started for a hint.
+	finishedStarts = `torpor_move_seconds_count{to="started"}`
 	// canaryClients is how many clients call the canary at once while moves are arranged.
 	canaryClients = 4
 	// hintTimeout is how long a node has to act on an arranged hint before it gets another. A hint holds no longer.
@@ -142,11 +144,16 @@ func (in *Injector) moveOnce(ctx context.Context, p localcluster.Process, actor 
 	if err != nil || hints == hintsBefore {
 		return false, err
 	}
-	for start := time.Now(); time.Since(start) < hintTimeout; wait.Sleep(ctx, 100*time.Millisecond) {
-		fills, err := in.metric(ctx, p, finishedFills)
-		if err != nil || fills > fillsBefore {
-			return true, err
+	return true, in.awaitMove(ctx, p, finishedFills, fillsBefore)
+}
+
+// awaitMove waits until a node's count of some move has risen, or the hint that asked for it has expired.
+func (in *Injector) awaitMove(ctx context.Context, p localcluster.Process, series string, before float64) error {
+	for start := time.Now(); time.Since(start) < hintTimeout; wait.Sleep(ctx, 500*time.Millisecond) {
+		moves, err := in.metric(ctx, p, series)
+		if err != nil || moves > before {
+			return err
 		}
 	}
-	return true, nil
+	return nil
 }

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -13,11 +14,11 @@ import (
 // queued, so their hints move nothing. A thinker is a further actor, with no ballast and only one client. That client is silent
 // after each hint, as an agent is while its model thinks. journal/starved-scenarios.md has the counts.
 const (
-	// thinkers is how many there are. If the node acts on one hint of each, it crashes.
-	thinkers = mostPasses
-	// thinkTime is how long a thinker's client is silent after a hint.
+	// thinkers is how many there are. The hints for about a quarter of the closed ones go to another node, beside their packs.
+	thinkers = mostPasses + 2
+	// thinkTime is how long a thinker's client stays silent once the node has acted on some hint, which may have been another's.
 	thinkTime = 5 * time.Second
-	// loadFirst is how long the usual load has a restarted node to itself, so that the crash strikes a node that is in use.
+	// loadFirst is how long a restarted node gets no thinker's hint, so that the crash strikes a node which the usual load has reached.
 	loadFirst = 10 * time.Second
 )
 
@@ -38,33 +39,59 @@ func (in *Injector) crashUnderLoad(ctx context.Context, p localcluster.Process, 
 	}
 	alive, stop := context.WithCancel(ctx)
 	var playing sync.WaitGroup
-	defer playing.Wait()
-	defer stop()
+	var playErr error
 	if len(light) > 0 {
-		playing.Go(func() { in.playThinkers(alive, p, step, light[0], light[1:]) })
+		playing.Go(func() { playErr = in.playThinkers(alive, p, step, light[0], light[1:]) })
 	}
-	return awaitEnd(ctx, p)
+	err := awaitEnd(ctx, p)
+	stop()
+	playing.Wait()
+	if err != nil && playErr != nil {
+		in.Log.Info("the node has outlived its thinkers", "node", p.Name, "they ended with", playErr)
+	}
+	return err
 }
 
-// playThinkers has actors sleep on a node and get hints, until ctx ends. A canary works there, so the node has unsaved work.
-func (in *Injector) playThinkers(ctx context.Context, p localcluster.Process, step string, canary Canary, actors []Canary) {
-	if wait.Sleep(ctx, loadFirst) != nil {
-		return
+// playThinkers has actors sleep on a node and get hints. A canary works there, so the node has unsaved work.
+// It returns only with an error.
+func (in *Injector) playThinkers(ctx context.Context, p localcluster.Process, step string, canary Canary, actors []Canary) (err error) {
+	firstHint := time.Now().Add(loadFirst)
+	if _, err := canary.Work(ctx, p.Name); err != nil {
+		return err
+	}
+	series := finishedFills
+	if step == "prefetch" {
+		series = finishedStarts
 	}
 	var all sync.WaitGroup
-	defer all.Wait()
+	errs := make([]error, len(actors))
 	for i, thinker := range actors {
 		closed := step == "prefetch" || i%2 == 0 // Only a closed guest is started for a hint. A parked one is filled too.
 		all.Go(func() {
-			for ; ctx.Err() == nil; wait.Sleep(ctx, thinkTime) {
-				_, err := canary.Work(ctx, p.Name)
-				if err == nil {
-					err = thinker.SleepAndHint(ctx, p.Name, closed)
-				}
-				if ctx.Err() == nil { // A client gives up only after recoveryTimeout, and by then the wait for the crash has failed.
-					in.Log.Info("a thinker has had its turn", "node", p.Name, "closed", closed, "error", err)
+			for errs[i] == nil {
+				if errs[i] = thinker.SleepOn(ctx, p.Name, closed); errs[i] == nil {
+					wait.Sleep(ctx, time.Until(firstHint))
+					errs[i] = in.hintAndThink(ctx, p, thinker, series)
 				}
 			}
 		})
 	}
+	for err == nil && wait.Sleep(ctx, thinkTime) == nil {
+		_, err = canary.Work(ctx, p.Name) // Its work would otherwise end before the wait for the crash does.
+	}
+	all.Wait()
+	return errors.Join(err, errors.Join(errs...))
+}
+
+// hintAndThink sends a hint for a thinker, and gives the node time to make the move that a series counts.
+func (in *Injector) hintAndThink(ctx context.Context, p localcluster.Process, thinker Canary, series string) error {
+	before, err := in.metric(ctx, p, series)
+	if err != nil {
+		return err
+	}
+	thinker.Hint(ctx)
+	if err := in.awaitMove(ctx, p, series, before); err != nil {
+		return err
+	}
+	return wait.Sleep(ctx, thinkTime)
 }
