@@ -47,3 +47,45 @@ So the cluster has about two cores, and the hangs are those that NEW-421 describ
 
 A wait that runs out ends the scenario's faults, so that run of `crash-in-move` never reached its crash at a fill. The plain scenario still demands all three crashes.
 The disk is not starved on purpose, though the overloads did that too.
+
+## A crash at a fill that came only by chance
+
+The starved `crash-in-move` failed in two runs of the suite. Its set-up timed out, so its faults were played again with no neighbour and no excuse.
+The crash at a fill then did not come in 90 s, and the nodes had finished fewer than the 16 fills that allow it to be arranged.
+The plain scenario, confined to four cores, failed in that way too. So the neighbour was not the cause.
+
+**The load saturates four cores, and then its hints move nothing.** A guest grows to about 280 MiB, and a node has room for 474, so the actors take turns in RAM.
+Two requests in five were refused, and nearly every actor had one queued. A hint is void while its actor has a request, and no fill begins while a wake waits for RAM.
+Both rules are right. In 200 s three nodes took 81 hints, started 8 guests and finished 12 fills.
+
+**We had guessed at a regression,** from held sleepers, local placement or patched pages. We found none. The build of 444f6270 was as saturated on the same machine:
+in 80 s it refused 419 requests, answered 331, took 35 hints and finished 4 fills. The nodes' profile is flat. Reading packs is about 15% of it, making patches 3%, and reading spilled pages 8%.
+
+| option | verdict |
+|---|---|
+| Always arrange the crash at a fill | Nodes that never fill under load would pass. |
+| Fill while a wake waits for RAM | Not built. A request that may come would delay one that has come. |
+| Give the guest less garbage | That lightens the load. |
+| Add four thinkers, each silent for 5 s after its hint | The crashes came, but one took over 80 s. A node holds hints back for a whole turn in RAM, which is up to 17 s. |
+| **Add six thinkers, each silent until the node has acted on a hint** | Chosen. |
+
+A **thinker** is an actor with no ballast and one client. It sleeps on the node that is to crash, and gets a hint, again and again.
+The usual load goes on meanwhile, and has had 10 s to reach that node before the first such hint. A light canary works there, so the node dies with unsaved work.
+The seed, the crash points, the 90 s, the demand for 16 fills and the checker are as they were. Three things differ:
+
+- The guest that is started or filled at the crash is now usually a small one.
+- A thinker's fills count among the 16.
+- The last audit takes the light actors after the others. Otherwise 14 more would join its crowd. It used to have up to three of them in it.
+
+### Every run
+
+Each cluster had four cores, on a machine with a load of 100 to 200.
+
+| test | thinkers | seconds | result |
+|---|---|---|---|
+| `crash-in-move`, starved | none | 430 | **failed**, with 11 fills |
+| `crash-in-move` | none | 385 | **failed**, with 7 fills |
+| `ladder`, starved | none | 296 | passed. No guest was started for a hint, which counted as lateness |
+| `crash-in-move`, starved and plain | none | | both stopped by hand in the last round, to free their cores. Both had arranged the crash at a prefetch |
+| `crash-in-move`, on 444f6270 | none | | stopped by hand in the first round |
+| `crash-in-move`, starved | four | 413 | passed, with all three crashes beside the neighbour |

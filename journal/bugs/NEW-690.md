@@ -10,7 +10,9 @@ In `ladder`, a request with a wait of 10 s was begun after 16.6 s. In the other 
 A weight counts against all that is beside it, so the servers of enough other clusters outweigh a node's guests, and its servers too.
 Those runs had up to eight clusters on one machine. Their waits for a processor and for the disk were not recorded, so another cause is not ruled out.
 
-## Fix
+In the starved `crash-in-move`, the first requests that hang for 55 s seem to be delivered in time: on the node that we looked at, three had been held for 11 ms in all.
+Each then has its guest touch 280 MiB, where the node had guessed 128. That node held 507 MiB of its 474, so its guests had to take turns in RAM.
+All the guests together had 18% of the four processors, which is about their least share. The servers had 23%, and the neighbour 57%.
 
 It is open. The fix of NEW-421 was the attempt, and it holds beside one other cluster. A greater weight would starve the machine's other programs, as [NEW-665](NEW-665.md) showed.
 [Long guests now yield](../storms.md) to the other guests of their node. That does nothing against other clusters, so this stays open.
