@@ -69,7 +69,8 @@ func (in *Injector) playThinkers(ctx context.Context, p localcluster.Process, st
 		closed := step == "prefetch" || i%2 == 0 // Only a closed guest is started for a hint. A parked one is filled too.
 		all.Go(func() {
 			for errs[i] == nil {
-				if errs[i] = thinker.SleepOn(ctx, p.Name, closed); errs[i] == nil {
+				errs[i] = thinker.SleepOn(ctx, p.Name, closed)
+				if errs[i] == nil {
 					wait.Sleep(ctx, time.Until(firstHint))
 					errs[i] = in.hintAndThink(ctx, p, thinker, series)
 				}
