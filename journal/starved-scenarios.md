@@ -89,3 +89,22 @@ Each cluster had four cores, on a machine with a load of 100 to 200.
 | `crash-in-move`, starved and plain | none | | both stopped by hand in the last round, to free their cores. Both had arranged the crash at a prefetch |
 | `crash-in-move`, on 444f6270 | none | | stopped by hand in the first round |
 | `crash-in-move`, starved | four | 413 | passed, with all three crashes beside the neighbour |
+| `crash-in-move`, three runs | four | 250, 360, 219 | passed, with nothing arranged |
+| `crash-in-move`, starved | six | 513 | passed. The crash at a lowering was arranged |
+| `crash-in-move` | six | 315 | passed, with nothing arranged |
+| `crash-in-move` | six | 290 | **failed**: all three crashes came, but a new actor's first request hung for 47 s |
+| `crash-in-move`, with shorter turns, two runs | six | 332, 312 | passed |
+| `crash-in-move`, with shorter turns | six | 304 | **failed**: all three crashes came, but four requests of the last audit hung for 55 s |
+
+The last three shared their cores with a run of unit tests. No run had more than four cores, and `torpor verify` was not run.
+
+### What still fails: a delivered request waits for RAM
+
+On four cores the plain scenario can still fail, by a request that hangs. The last audit's slowest call took 40 to 52 s in the other runs that we timed, and the limit is 55.
+It took 46 s with no thinkers, and hung in one of the suite's starved runs after the neighbour had gone. So the thinkers did not cause this.
+
+Guests that were woken from packs are small, and an audit makes each grow to 280 MiB. In that run of the suite, seven of them were on the node that had restarted last.
+Their requests were all delivered at once, and then ended about 5 s apart. An actor cannot leave its node in the middle of a request.
+
+[Shorter turns](starved-scenarios/shorter-turns.patch) for actors with full mailboxes did not cure it, and are left out.
+During the faults, 2 to 3 calls of a run took over 46 s with them, and 2 to 4 without. The next thing to try is to admit a partly loaded guest by the size that it can reach.

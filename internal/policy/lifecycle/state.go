@@ -27,9 +27,6 @@ func (f *Facts) State() schedule.State {
 	s.MaySleep = f.maySleepBetweenCalls()
 	if inc := f.Inc; inc != nil {
 		s.Answering = inc.AwaitingResponse || inc.Working > 0
-		if s.Answering {
-			s.Progressed = inc.LastBusy
-		}
 		s.Pinned = inc.SaveFailed
 		s.Saving = f.Frozen && !inc.Resting || f.Stopped() && f.Settling.Begun() || f.requestWaitsForUpload()
 	}

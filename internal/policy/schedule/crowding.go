@@ -257,17 +257,13 @@ func (t *Table[K]) makeWay(c *tally[K], now time.Time) {
 	bytes := c.held + c.claimant.need() - t.fullMark() - t.sendToSleep(c, now)
 	var quiet, others []*entry[K]
 	lowerings := 0
-	answerIsLate := slices.ContainsFunc(c.waiting, func(e *entry[K]) bool {
-		return e.Answering && !e.ready() && now.Sub(e.Since) > answerStay
-	})
 	for _, e := range c.lasting {
 		switch {
 		case e.turn.GiveWay || e.Rung == Parked || e == c.claimant:
 		case e.Moving.Lowers() || e.turn.StepAside:
 			lowerings++
 			bytes -= e.held() - e.floor()
-		case !e.MayStepAside || e.Moving != NoMove:
-		case !e.hasStayed(now) && !(answerIsLate && e.hasMovedOn()):
+		case !e.MayStepAside || e.Moving != NoMove || !e.hasStayed(now):
 		case e.QuietSince.IsZero():
 			others = append(others, e)
 		default:
@@ -311,18 +307,9 @@ func (t *Table[K]) sendToSleep(c *tally[K], now time.Time) (freed int64) {
 	return freed
 }
 
-// plainStay is the length of a turn in RAM with no request in progress.
-func (e *entry[K]) plainStay() time.Duration {
-	return leastStay + stayPerMiB*time.Duration(e.Bytes>>20)
-}
-
-// hasMovedOn reports whether an actor's requests have made progress since its plain stay ended. A turn is made longer for one slow
-// request, whose end will free the RAM. An actor with a full mailbox always has a request in progress, and will free nothing.
-func (e *entry[K]) hasMovedOn() bool { return e.Progressed.After(e.roseAt.Add(e.plainStay())) }
-
 // hasStayed reports whether an actor has had its turn in RAM.
 func (e *entry[K]) hasStayed(now time.Time) bool {
-	stay := e.plainStay()
+	stay := leastStay + stayPerMiB*time.Duration(e.Bytes>>20)
 	if e.Answering {
 		stay += answerStay
 	}

@@ -57,8 +57,6 @@ type State struct {
 	Returning bool
 	// Answering is set while a request has been delivered, and the guest has not ended its response.
 	Answering bool
-	// Progressed is when a request last made progress. It is set only with Answering.
-	Progressed time.Time
 	// Computing is set if the actor is idle and yet keeps a core busy, as in a garbage collection. Other idle actors yield before it.
 	Computing bool
 	// Saving is set while the actor is being cut, or its requests wait for a save, or it has no worker and is unsaved.
