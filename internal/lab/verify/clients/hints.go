@@ -55,11 +55,29 @@ func (v *session) hint() {
 func (c *Canary) DropAndHint(ctx context.Context, node string, n int) error {
 	others := c.load.actors[:len(c.load.actors)-c.load.reserved]
 	actor := others[len(others)-1-n%len(others)].Actor
-	steps := []checker.Op{
-		{Kind: checker.Resume, Query: "?node=" + node},
-		{Kind: checker.Call},
-		{Kind: checker.Pause, Query: "?drop=memory"},
-		{Kind: checker.Pause, Query: "?drop=true"},
+	if err := c.callAndDrop(ctx, actor, node, "memory", "true"); err != nil {
+		return err
+	}
+	c.sendHint(ctx, actor)
+	return nil
+}
+
+// SleepOn calls the canary on a node, and has that node park it or close it.
+func (c *Canary) SleepOn(ctx context.Context, node string, closed bool) error {
+	if closed {
+		return c.callAndDrop(ctx, c.actor, node, "true")
+	}
+	return c.callAndDrop(ctx, c.actor, node, "memory")
+}
+
+// Hint sends a hint for the canary.
+func (c *Canary) Hint(ctx context.Context) { c.sendHint(ctx, c.actor) }
+
+// callAndDrop calls an actor on a node, and pauses it once with each value of ?drop.
+func (c *Client) callAndDrop(ctx context.Context, actor checker.Actor, node string, drops ...string) error {
+	steps := []checker.Op{{Kind: checker.Resume, Query: "?node=" + node}, {Kind: checker.Call}}
+	for _, drop := range drops {
+		steps = append(steps, checker.Op{Kind: checker.Pause, Query: "?drop=" + drop})
 	}
 	for _, op := range steps {
 		op.Actor = actor
@@ -67,8 +85,11 @@ func (c *Canary) DropAndHint(ctx context.Context, node string, n int) error {
 			return err
 		}
 	}
+	return nil
+}
+
+func (c *Client) sendHint(ctx context.Context, actor checker.Actor) {
 	api := client.New(c.Routers[0], c.Token)
 	defer api.HTTP.CloseIdleConnections()
 	_ = api.Prefetch(ctx, actor.ID) // The router may be down.
-	return nil
 }
