@@ -110,6 +110,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [concurrent-requests](concurrent-requests.md): concurrent requests.
 - [keepers](keepers.md): keepers: the log's disk, its wire and its hosts.
 - [silent-nodes](silent-nodes.md): giving up a silent node before its lease ends.
+- [grace](grace.md): letting a guest run on before a freeze or a commit.
 
 ## Checking the promises
 
@@ -207,6 +208,8 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 
 - [readability](readability.md): why the packages were regrouped, and how often a newcomer found the file that decides a behaviour.
 - [actor-states](actor-states.md): named states for a node's actor.
+- [explicit-quorums](explicit-quorums.md): quorums are arguments, and the registry has a type for each subject.
+- [gvisor-topics](gvisor-topics.md): gVisor's patches, by topic.
 
 ## Measuring, and scale
 

@@ -421,3 +421,6 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [NEW-1000](NEW-1000.md): A deleted actor's note stays for as long as any store server is down.
 - [NEW-1030](NEW-1030.md): A guest that had begun to die was saved, and crashed at every wake.
 - [NEW-1010](NEW-1010.md): Half of a burst of E2B calls failed, where they should have queued.
+- [NEW-1110](NEW-1110.md): A check of the store trusted what a stopped check had read.
+- [NEW-1111](NEW-1111.md): Two retirements at once counted on one spare server.
+- [NEW-1170](NEW-1170.md): A timer fired though its guest had cancelled it.

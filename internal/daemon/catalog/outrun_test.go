@@ -3,8 +3,6 @@ package catalog
 import (
 	"errors"
 	"testing"
-
-	"github.com/torpor-dev/torpor/internal/registry"
 )
 
 func TestAWriterWhosePredecessorOutranItPutsNoSnapshot(t *testing.T) {
@@ -20,7 +18,7 @@ func TestAWriterWhosePredecessorOutranItPutsNoSnapshot(t *testing.T) {
 
 	successor := &term{Writer: w, name: w.newName(), changes: changeSet{}}
 	err := successor.run(r.ctx, atTakeover)
-	if snapshots := w.Stats.Snapshots.Load(); snapshots > 0 || !errors.Is(err, registry.ErrCompacted) {
+	if snapshots := w.Stats.Snapshots.Load(); snapshots > 0 || !errors.Is(err, errReplacedAsWriter) {
 		t.Errorf("the term put %d snapshots, and ended with: %v", snapshots, err)
 	}
 }
