@@ -87,6 +87,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [cold-tier](cold-tier.md): the cold tier.
 - [exports](exports.md): exporting and importing one actor.
 - [mirrors](mirrors.md): the reviewers keep the indexes, and answer for them.
+- [cold-claims](cold-claims.md): claims on the cold tier.
 
 ## Keeping the promises
 

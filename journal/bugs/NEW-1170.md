@@ -15,4 +15,4 @@ The retry keeps that mark.
 
 ## Test
 
-    go test ./internal/registry -run 'Cancel'
+    go test ./internal/registry -run TestAFailedCallDoesNotUndoItsTimersCancellation
