@@ -9,7 +9,7 @@ Every run is here, the failures too. No run was repeated to get a pass.
     sudo test/promises/check/run.py --seed 70202
     sudo test/verify/check.sh
 
-[A second check](#the-second-check-after-the-later-fixes), [a third](#the-third-check) and [a fourth](#the-fourth-check) follow this one. [The ninth](#the-ninth-check-with-rewinds-backups-and-silent-nodes) is the latest, and [the very first runs](promises-first-check.md) have an entry of their own.
+[A second check](#the-second-check-after-the-later-fixes), [a third](#the-third-check) and [a fourth](#the-fourth-check) follow this one. [The tenth](#the-tenth-check-with-the-grace) is the latest, and [the very first runs](promises-first-check.md) have an entry of their own.
 Models wrote every one of these checks, and read every record.
 
 No run was of the last commit. The three seeds broke promises 112 and 144, and under a load of 500 promise 52.
@@ -725,3 +725,38 @@ It **failed**. Three actors lost their memory, and a cancelled timer fired. It h
 
 **It took 22.4 minutes, where 19 were wanted,** at a load of about 290. The nodes took 15 cores in one sample.
 We did not separate what the new clients and rounds cost from any change in the product. The weighings took up to 165 s in one part, so counting the holes does cost time.
+
+# The tenth check, with the grace
+
+2027-01-08. A model that wrote none of the product or the check read the changed tests, and brought the list up to date. It is no outsider's review.
+It changed no script of the check.
+
+## A second reading of the tests that changed from 67ec0df2 to 11a135f2
+
+We read these changes, and ran none of them for this.
+
+| test | was the old one wrong? | is the new one as strict? |
+|---|---|---|
+| `crash-in-move`, which now has [thinkers](starved-scenarios.md) | Yes, on saturated cores. It wanted 16 fills from hints that a busy node may pass over (promise 94). | **Not wholly.** The seed, the crash points, the 90 s and the checker are unchanged. But a thinker has no ballast, and its fills count. So nodes that never fill a large guest under load now pass. A strict run with no thinkers would close that. |
+| The last audit of a scenario takes the light actors second. | No. | Nearly. Each actor has the same audit and limits, but the crowd lacks up to three light actors. |
+| `TestAGuestIsFrozenOnceItsNearTimersHaveRunOut` | No, the rule changed. A guest that is not blocked and gets no worker is frozen after 5 s, and not 250 ms. | It is as exact about the new rule. For a guest that has computed, `grace_test.go` wants a freeze at 250 ms, but **not that none comes sooner.** One more look, a millisecond before, would close that. |
+| `TestARehearsalGivesTheCostsAndTheGrowth`, now split | Yes. It compared the rates that were tried, and not the capacities. | Yes, with four cases for one. None has two runs with different numbers of cores. |
+| `TestAWriterWhosePredecessorOutranItPutsNoSnapshot` | No, the error changed. | Yes. It wants no snapshot, and one exact error. |
+| `TestAWakeRepeatsNoEdgeOfAnEpollInFlight` | It was marked as a known bug. | Stricter. |
+| The cold tier's rigs, three planted bugs, and all that calls the registry or sets a quorum | No. | Yes. They follow new names, fields and signatures. |
+
+No second reading had covered these changes to the check itself, nor `holders.py` and `overlaps.py`, which only add cases.
+
+| change | as strict? |
+|---|---|
+| Seven older rules excuse what a rewind asked for. | Yes. That reaches only the actors that are rewound, which are new. |
+| `lost-is-true` lets a GET leave out a request that a later rewind undid. | Yes. The old rule was wrong, and the excuse needs an answer that still had the work, with that GET's count or a later one. |
+| The store's holes count again while actors live. | Stricter. |
+| The odd parts compact sleepers. | **Looser.** Only two parts of four can now show replaced pages that stay in sleepers' packs. |
+| `kill-node-under-idle-work` is played on the emptied cluster. | Its rule now has cases, but **that fault no longer meets the load.** To play it at both times would close that. |
+| The limit of 22 minutes spares the last rounds and the restore. | **Looser** about the run's length, which is no promise. More is judged, and the limit of 35 minutes stands. |
+
+## Promises that changed after 67ec0df2
+
+Promises 369 to 374 are new, and no row is weaker. Older rules judge the effects of 369 and 372. **No rule judges 370, 371, 373 or 374,** which have only Go tests.
+No weakening could be taken back. The documents still make those of 10, 236, 316, 347 and 363, and no fix since 67ec0df2 bears on them or on the older ones.
