@@ -5,6 +5,7 @@ import os
 import socket
 import stat
 import subprocess
+import sys
 import urllib.request
 from http.server import BaseHTTPRequestHandler, HTTPServer
 

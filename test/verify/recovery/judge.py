@@ -320,7 +320,7 @@ class History:
             self.require("P4 once", once, "an id ran twice", *runs)
 
     def may_be_forgotten(self, first, again):
-        """protocol.md lets a rebuild forget an unsaved id, unless a durable answer was made after its delivery."""
+        """registry.md lets a rebuild forget an unsaved id, unless a durable answer was made after its delivery."""
         if first["attempt"] in self.kept:
             return False
         for f in self.j.faults_in(first["sent"], again["end"]):
