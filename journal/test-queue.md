@@ -121,10 +121,18 @@ The last run's processor time was half as much again as at 444f6270, with 220 mo
 | d2626a80 | CI | 31 | 2,139 passed. One test [counted sockets twice](bugs/NEW-991.md). |
 | a043f337 | A clean clone. Other work took from a quarter of the cores to four fifths. | 48 | 2,231 passed. One file lacked `gofmt`, and three planted bugs no longer applied. [`full-small-machine`](bugs/NEW-61.md#more-room-which-is-no-cure) and [the starved `crash-in-move`](storms.md#too-few-fills-in-a-starved-scenario) failed. |
 | 0c5e8e02 | A clean clone. The check of the promises ended during its builds, and it then ran alone. | 34 | All 2,263 passed. |
+| 67ec0df2 | CI. Only Markdown differs from 0c5e8e02. | 35 | 2,262 passed. The starved `crash-in-move` failed, and [has since been changed](starved-scenarios.md). |
+| 93a7e6a6 | A clean clone. We stopped it during its builds, since the journal's index lacked an entry. | 1 | No result. |
+| 11a135f2 | A clean clone, with only writing and a few lints beside it. | 35 | All 2,278 passed. |
 
-Neither scenario's cause is cured, so each can fail again. The first was given 54 MiB more room, and the second no more fills.
-In both of the later runs, the starved `crash-in-move` served its canary too late to begin its faults, and so played them with no excuse for lateness.
+Each scenario can fail again: the first [by filling its disk](bugs/NEW-61.md), and the second [by a request that hangs](starved-scenarios.md).
+At a043f337 and 0c5e8e02, the starved `crash-in-move` served its canary too late to begin its faults, and so played them with no excuse for lateness.
 In both, either form of that scenario had to arrange its crash at a prefetch, which `torpor verify` would count as a failure.
 
-The last run took 743 minutes of processor time, which is 23 minutes of all the cores. A profile of 90 s of the run before it showed no one cause.
+The run of 0c5e8e02 took 743 minutes of processor time, which is 23 minutes of all the cores. A profile of 90 s of the run before it showed no one cause.
 `torpor` had a third of the samples, and sentries a tenth. The largest functions were the kernel's switches between threads, at about a tenth, and compression, at 3%.
+So no better order of the jobs can reach 15 minutes: the tests themselves must cost less.
+
+Two changes came too late for a whole run, and wait on branches. `wip/lint-scripts` lints the Python and the JavaScript, and checks their types, and that passes.
+`wip/mend-rebuild` has not been compiled. It has a rebuild wait for servers that the catalog has moved to, which is the likely reason why
+`TestARebuildHearsServersThatNoListHas` failed once, outside the suite, at a load of 150.
