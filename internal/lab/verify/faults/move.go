@@ -16,6 +16,8 @@ const (
 	takenHints = `torpor_prefetches_total{outcome="taken"}`
 	// finishedFills is the series that counts a node's fills.
 	finishedFills = `torpor_move_seconds_count{to="frozen"}`
+	// finishedStarts is the series that counts the guests that a node has started for a hint.
+	finishedStarts = `torpor_move_seconds_count{to="started"}`
 	// canaryClients is how many clients call the canary at once while moves are arranged.
 	canaryClients = 4
 	// hintTimeout is how long a node has to act on an arranged hint before it gets another. A hint holds no longer.
@@ -24,21 +26,19 @@ const (
 
 // crashInMove is crashAt for a step of a move between rungs.
 //
-// The load may not bring a node to that step often enough. Few of its hints are for an actor that has just been closed on
-// that very node, and a node holds those back while a wake waits for RAM. If the node outlives the load, the moves are arranged.
-// A strict run then fails as too weak.
+// The load may not bring a node to that step often enough, since a node holds hints back while a wake waits for RAM.
+// If the node outlives the load, the moves are arranged. A strict run then fails as too weak.
 //
 // Chance decides which node gets a hint, but it does not excuse nodes that finish no fills under load.
 // So a crash at a fill is arranged only if the nodes have on average finished as many as that crash can need.
 func crashInMove(step string) faultType {
 	fault := crashAt(step)
-	crashUnderLoad := fault.do
 	fault.do = func(ctx context.Context, in *Injector, p localcluster.Process) error {
 		before, err := in.countFills(ctx, p.Name) // That node is about to restart, and to count from zero.
 		if err != nil {
 			return err
 		}
-		if err := crashUnderLoad(ctx, in, p); !errors.Is(err, errStillRuns) {
+		if err := in.crashUnderLoad(ctx, p, step); !errors.Is(err, errStillRuns) {
 			return err
 		}
 		after, err := in.countFills(ctx, "")
@@ -144,11 +144,16 @@ func (in *Injector) moveOnce(ctx context.Context, p localcluster.Process, actor 
 	if err != nil || hints == hintsBefore {
 		return false, err
 	}
-	for start := time.Now(); time.Since(start) < hintTimeout; wait.Sleep(ctx, 100*time.Millisecond) {
-		fills, err := in.metric(ctx, p, finishedFills)
-		if err != nil || fills > fillsBefore {
-			return true, err
+	return true, in.awaitMove(ctx, p, finishedFills, fillsBefore)
+}
+
+// awaitMove waits until a node's count of some move has risen, or the hint that asked for it has expired.
+func (in *Injector) awaitMove(ctx context.Context, p localcluster.Process, series string, before float64) error {
+	for start := time.Now(); time.Since(start) < hintTimeout; wait.Sleep(ctx, 500*time.Millisecond) {
+		moves, err := in.metric(ctx, p, series)
+		if err != nil || moves > before {
+			return err
 		}
 	}
-	return true, nil
+	return nil
 }
