@@ -26,7 +26,7 @@ My first fix gave the new writer's check 0.3 s, and compared only a claim's numb
 histories had given out the same number at the same revision. I did not find out which, and closed both.
 
 I considered having the node that notices also change the registry's identity, to stop the others at once. A false alarm would then cost a rebuild, so I left it.
-So a node that has seen nothing since the copy can still give ordinary answers from the old registry for some seconds. [registry.md](../docs/registry.md) says so.
+So a node that has seen nothing since the copy can still give ordinary answers from the old registry for some seconds. [registry.md](../docs/protocol.md) says so.
 
 **2. After a long outage of the store, a new writer did not catch up.** etcd sends a watch that is behind 1,000 revisions every 100 ms. For each thousand it reads
 all the rest of its history, and takes no write meanwhile. The writer changes about every 30 s in an outage, and each new one began again from the mark.

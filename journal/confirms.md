@@ -27,7 +27,7 @@ So a DELETE, a reboot and a rebuilt registry need no new case, and a mistake in 
 - **The streams of a node share one read.** When a round begins, the node's batcher holds its next read until each stream has joined it, for at most 10 ms.
 - **The member sets the pace.** It books 0.6 ms for each round, and 0.01 ms for each stream in it. Its answer says how far ahead it is booked, less 10 ms, and the node pauses for that long.
   So the pause follows the real load. It is zero for a few streams, and grows to at most 1 s. No node needs to know the size of the cluster.
-- **Wakes, first answers and ends wait for no round.** Nor does a full buffer, or the handshake of an outbound connection. [registry.md](../docs/registry.md#streams) has the list.
+- **Wakes, first answers and ends wait for no round.** Nor does a full buffer, or the handshake of an outbound connection. [registry.md](../docs/protocol.md#streams) has the list.
 
 ## The designs that we measured
 

@@ -3,7 +3,7 @@
 2027-01-08. Status: in use.
 
 Every answer waited for the registry's leader and the catalog's writer: seven round trips, and 14 to 23 ms. With a log of its own, a node needs two trips and no leader.
-[docs/node-log.md](../docs/node-log.md) states the protocol, and [keepers](keepers.md) has the log itself, its proofs and what requests gained. This entry says why the protocol is as it is.
+[docs/node-log.md](../docs/protocol.md#the-nodes-log) states the protocol, and [keepers](keepers.md) has the log itself, its proofs and what requests gained. This entry says why the protocol is as it is.
 It costs seven copies of each entry, and a dead node's actors wait while too few of those can be heard.
 
     go test ./internal/registry/logged -bench Reap -benchtime 2x

@@ -30,7 +30,7 @@ The same goes if those servers come up only after the node's 2 s.
 That cluster cannot harm the first. The first cluster's servers do not join it, and no pack is deleted because its owner is unknown.
 The two catalogs use the same names, so they must not be mixed. A listing that meets two data keys on store servers therefore fails, and names each key's servers.
 No rebuild, pruning, collection or start gets past that, even with `--force --accept-loss`, and repair leaves the catalog alone.
-[registry.md](../../docs/registry.md#a-second-cluster) has the three steps that bring the first cluster back.
+[registry.md](../../docs/recovery.md#a-second-cluster) has the three steps that bring the first cluster back.
 
 ## Test
 

@@ -65,7 +65,7 @@ Of those, only the required step would help much. It would spare every operator 
 It has not been made, because it would break the documented way to deploy.
 
 Nor is the second cluster stopped when the first one's servers return. The wrong answers have been given by then, and one stray server of a discarded cluster could stop a real one.
-[registry.md](../../docs/registry.md#a-second-cluster) says how to get the first cluster back.
+[registry.md](../../docs/recovery.md#a-second-cluster) says how to get the first cluster back.
 
 ## Test
 

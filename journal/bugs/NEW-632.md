@@ -8,7 +8,7 @@ but the scenario failed with "the run is too weak to count: node-1 lost its leas
 ## Cause
 
 The scenario was wrong. It says that it stops every node "until all have run out", but it stopped them for 8 s.
-A slow registry [takes longer to end a lease](../../docs/registry.md), on purpose, so in that run the third fault ended none.
+A slow registry [takes longer to end a lease](../../docs/protocol.md), on purpose, so in that run the third fault ended none.
 
 ## Fix
 
