@@ -65,7 +65,7 @@ A **set** is the servers that hold the log: five, on five machines and at most t
 |---|---|
 | 1. **Seal.** The writer takes a term above any that it has seen. Each server grants it only if it is above its own, and syncs that. The writer waits a moment for slow ones, since a server that is left out needs a new term. | |
 | Only after its last grant does the writer read each server's end. A server answers only within this term's session. Those answers are what the table above counts. | `READING_AFTER_THE_LAST_SEAL`, `OVERLAP`, `DOUBTING_THE_RESTARTED`, `HEARING_ALL_IN_A_REBUILD` |
-| A server that does not know the set grants nothing, ever. The call that opens a set names the server's process, as for [a keeper](node-log.md#the-keeper). | `DOUBTING_THE_EMPTY` |
+| A server that does not know the set grants nothing, ever. The call that opens a set names the server's process, as for [a keeper](node-log.md). | `DOUBTING_THE_EMPTY` |
 | 2. **Choose the log.** It is the copy whose last entry has the highest term, and among those the longest. | `ORDERING_BY_TERM` |
 | 3. **Compare.** If the log lacks the registry's mark, the store is old, and the writer waits. | `CHECKING_THE_MARK` |
 | If the registry lacks the log's last entry, the registry is old. A takeover stops. A rebuild loads the registry from the log, and leaps the counters. | `CHECKING_THE_REGISTRY` |
