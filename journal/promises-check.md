@@ -707,7 +707,7 @@ The judge noticed 85 of 90 spoilings. Four had no case for that reason, and the 
 | `held-actors-need-no-leader` | 316 | No request was both sent and answered within 0.6 s of a freeze. None failed. | The slowness of the whole round. With no freeze, the median was 1.8 s, and 9 of 75 took under 0.6 s. Eleven answers reached the kernel within 0.6 s of a freeze, of requests sent before it. |
 | `refused-on-time` | 52 | 2 of 20,771 refusals came 1.2 and 1.7 s after their wait. Each router had sent nothing for 0.6 s, and then sent three answers within 0.07 s. | The system's. That looks like a router with no processor, which is NEW-690, but the record cannot prove it. |
 
-## The last whole run: seed 150301 on 0c5e8e02
+## Seed 150301 on 0c5e8e02
 
 It **failed**. Three actors lost their memory, and a cancelled timer fired. It had the machine to itself, with 138,065 calls, 1,434 actors and all 61 rounds.
 104 rules held, 10 were broken, and each was exercised. The judge noticed all 90 spoilings. No id ran twice, no rollback was silent, and no other actor lost saved work.
@@ -760,3 +760,20 @@ No second reading had covered these changes to the check itself, nor `holders.py
 
 Promises 369 to 374 are new, and no row is weaker. Older rules judge the effects of 369 and 372. **No rule judges 370, 371, 373 or 374,** which have only Go tests.
 No weakening could be taken back. The documents still make those of 10, 236, 316, 347 and 363, and no fix since 67ec0df2 bears on them or on the older ones.
+
+## The last whole run: seed 160101 on the code of 11a135f2
+
+It **failed**: 107 of 114 rules held, over all 61 rounds, in 26 minutes. No guest lost its memory on its way to an exit, and no cancelled timer fired.
+A model that wrote none of the product ran it. The lead, also a model, wrote this table, and traced only its first row through the record.
+
+| rule | promises | what was seen | cause |
+|---|---|---|---|
+| `old-registry-serves-no-old-state` | 2, 3, 189 | In part 4, call 17512 lacks the work of the durable call 16857. | The rule's. Between them, the check rewound that actor with call 16971. Its count of rollbacks rose, and a repeat of the undone call got 410. The rule does not know of rewinds. |
+| `log-is-sealed-without-some-copies` | 31, 163, 319 | The actors of one lost node in five were not all served within 20 s. | Not found. |
+| `held-actors-need-no-leader` | 316 | No request was answered within 0.6 s of any of three freezes of the leader. None failed. | Not found. |
+| `silent-node-is-given-up-early` | 346 | Two takeovers took 3.6 and 3.9 s. | Not found. The run before showed it too. |
+| `turns-go-on-and-repeat-no-call` | 69, 110 to 112, 301 | 4 of 156 turns broke it. The three that the verdict prints made each call once. | Not found. The run before showed it too. |
+| `no-byte-is-lost-or-repeated` | 58, 146, 148, 149, 280, 281 | 2 of 878 outputs were of commands that ended with SIGALRM. | Not found. |
+| `garbage-is-collected` | 91, 131, 179 | Two minutes after deletions, the store had 5,544 MiB where 3,834 were allowed, and 1,261 where 1,143 were. | Not found. The holes that wait while deletions trickle in were not mended. |
+
+The judge noticed 89 of the 90 ways in which the records were then spoiled. It missed that of `held-actors-need-no-leader`, whose only case was already broken.
