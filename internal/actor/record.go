@@ -258,6 +258,8 @@ type Template struct {
 	Lasting int64 `json:"-"`
 	// Stored is about how many bytes of the store the template keeps. It is zero if a release that did not count them made it.
 	Stored int64 `json:"-"`
+	// Counted lists the packs that make up Stored, in the registry's form. Without it, they count as shared with no other template.
+	Counted []byte `json:"-"`
 	// Ready is set on a ready-made template, which Torpor made by itself and so may make again.
 	Ready bool `json:"-"`
 

@@ -1,6 +1,8 @@
 package actor
 
 import (
+	"maps"
+	"slices"
 	"strings"
 	"time"
 )
@@ -92,4 +94,18 @@ func checkShort(texts ...string) error {
 		}
 	}
 	return nil
+}
+
+// PackSizes has the size of each of some packs, in bytes.
+type PackSizes map[PackID]int64
+
+// IDs returns the packs, in order.
+func (ps PackSizes) IDs() []PackID { return slices.SortedFunc(maps.Keys(ps), PackID.Compare) }
+
+// Total returns the sum of their sizes.
+func (ps PackSizes) Total() (bytes int64) {
+	for _, size := range ps {
+		bytes += size
+	}
+	return bytes
 }

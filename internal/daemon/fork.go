@@ -12,9 +12,9 @@ import (
 type forks struct{ d *daemon }
 
 func (f forks) PlanFork(ctx context.Context, rec actor.Record, want actor.ForkTargets) (ownership.Step, error) {
-	return f.d.registry.Forks().PlanFork(ctx, rec, want, func(ctx context.Context, root actor.Root) ([]actor.PackID, error) {
+	return f.d.registry.Forks().PlanFork(ctx, rec, want, func(ctx context.Context, root actor.Root) (actor.PackSizes, error) {
 		if f.d.runtime == nil {
-			return checkpoint.Packs(ctx, f.d.tiered, f.d.packKey, root)
+			return checkpoint.SizedPacks(ctx, f.d.tiered, f.d.packKey, root)
 		}
 		return f.d.runtime.Engine.Packs(ctx, root)
 	})

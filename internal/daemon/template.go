@@ -91,14 +91,10 @@ func (d *daemon) build(ctx context.Context, b templateBuild, tar io.Reader) (t a
 	}
 	t.Root = saved.Root
 	t.Lasting = saved.Lasting
-	t.Stored = saved.All
-	if actor.IsBuilders(t.Name) { // The steps before it are in the cache too.
-		t.Stored = saved.Own
-	}
 	t.Digest = cmp.Or(t.Digest, fmt.Sprintf("sha256:%x", sum.Sum(nil)))
 	t.Created = time.Now().UTC()
-	p := registry.Publication{Dropped: saved.Dropped, Parent: b.parent.UID, MayReplace: b.mayReplace}
-	if err == nil && b.parent.Name != "" {
+	p := registry.Publication{Dropped: saved.Dropped, Parent: b.parent, MayReplace: b.mayReplace}
+	if err == nil {
 		p.Packs, err = d.runtime.Engine.Packs(ctx, t.Root)
 	}
 	if err == nil {

@@ -146,7 +146,7 @@ func (t transfers) saveFile(ctx context.Context, uid actor.UID, r *actorfile.Rea
 		}
 		all.Root = saved.Root
 		all.Dropped = append(all.Dropped, saved.Dropped...)
-		all.Own, all.All = cut.Size()
+		_, all.All = cut.Size()
 		cut.Committed()
 		return nil
 	}

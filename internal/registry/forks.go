@@ -21,7 +21,7 @@ func (r *Registry) Forks() Forks { return Forks{r} }
 // PlanFork returns the step that makes the forks and the snapshot that are wanted from rec's head.
 // packs lists the packs that a checkpoint names. The error is actor.ErrFenced if the actor has been deleted.
 func (fk Forks) PlanFork(ctx context.Context, rec actor.Record, want actor.ForkTargets,
-	packs func(context.Context, actor.Root) ([]actor.PackID, error)) (ownership.Step, error) {
+	packs func(context.Context, actor.Root) (actor.PackSizes, error)) (ownership.Step, error) {
 	if want.SaveOnly {
 		return ownership.Step{Record: rec, Alive: rec.Holder, ForkPlan: new(ownership.ForkPlan)}, nil
 	}
@@ -35,18 +35,19 @@ func (fk Forks) PlanFork(ctx context.Context, rec actor.Record, want actor.ForkT
 	}
 	b := ownership.ForkPlan{ForkTargets: want, Spec: rec.SnapshotSpec(t), Root: rec.Head.Root, Build: rec.Head.Build}
 	b.Lasting = rec.Head.Lasting
-	b.Stored = rec.Usage.Report().Stored
-	if !actor.IsBuilders(t.Name) && !t.Ready { // A snapshot keeps its template's packs, also once that is deleted.
-		b.Stored += t.Stored
-	}
 	if b.Root.IsZero() && (want.Snapshot != "" || forExport) {
 		// The actor has never been saved, so its snapshot is that of its template.
 		b.Root = t.Root
 		b.Build = t.Build
 		b.Lasting = t.Lasting
 	}
+	var named actor.PackSizes
 	if err == nil && !b.Root.IsZero() {
-		b.Packs, err = packs(ctx, b.Root)
+		named, err = packs(ctx, b.Root)
+		b.Packs = named.IDs()
+	}
+	if err == nil && want.Snapshot != "" {
+		b.Counted, err = countedAmong(named, rec.UID, t)
 	}
 	// Whatever would refuse the step is found out now, because a holder cannot survive the failure of a step.
 	if err == nil {
@@ -128,7 +129,8 @@ func forkTxn(source actor.Record, b ownership.ForkPlan, accounts Accounts) (*pb.
 			Root:    b.Root,
 			Build:   b.Build,
 			Lasting: b.Lasting,
-			Stored:  b.Stored,
+			Stored:  b.Counted.Total(),
+			Counted: encodeCounted(b.Counted),
 			Of:      source.ID,
 			Origin:  origin,
 			Created: time.Now().UTC(),

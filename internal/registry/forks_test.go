@@ -21,7 +21,9 @@ func packs(owner actor.UID, count int) (ids []actor.PackID) {
 func bear(ctx context.Context, r *Registry, rec actor.Record, want actor.ForkTargets, named []actor.PackID) (actor.Record, error) {
 	head := actor.Head{Epoch: rec.Epoch, Root: actor.Root{Pack: named[len(named)-1], Length: 1}}
 	rec = first(r.Steps().Apply(ctx, ownership.Commit(rec, ownership.Checkpoint{Head: head, Seq: rec.Seq})))
-	step, err := r.Forks().PlanFork(ctx, rec, want, func(context.Context, actor.Root) ([]actor.PackID, error) { return named, nil })
+	step, err := r.Forks().PlanFork(ctx, rec, want, func(context.Context, actor.Root) (actor.PackSizes, error) {
+		return sized(named...), nil
+	})
 	if err != nil {
 		return rec, err
 	}

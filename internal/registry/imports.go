@@ -63,7 +63,6 @@ func (ts Templates) FinishImport(ctx context.Context, in Import) error {
 	t := in.Template
 	t.Name = formerName(t.Name, familyOf(t.UID))
 	t.Copy = true
-	t.Stored = 0 // The actor's usage has those bytes.
 	ops := append(putTemplate(t), del(buildKey(t.UID)), put(replacedKey(t.UID), []byte(t.Name)))
 	if len(in.Dropped) > 0 {
 		ops = append(ops, putGarbage(actor.Garbage{Owner: t.UID, Packs: in.Dropped}, 0))

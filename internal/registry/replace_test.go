@@ -77,7 +77,7 @@ func TestATemplateKeepsThePacksThatItSharesWithItsParent(t *testing.T) {
 	derive := func(name string) error {
 		uid := must(r.Templates().Begin(ctx, name, ann))
 		child := actor.Template{Name: name, UID: uid, Root: rootAt(uid, 0, 0)}
-		return r.Templates().Publish(ctx, child, Publication{Parent: parent.UID, Packs: []actor.PackID{parent.Root.Pack, child.Root.Pack}})
+		return r.Templates().Publish(ctx, child, Publication{Parent: parent, Packs: sized(parent.Root.Pack, child.Root.Pack)})
 	}
 	free := func() int { return len(must(r.Garbage().Unpinned(ctx, parent.UID, []actor.PackID{parent.Root.Pack}))) }
 	check(derive("child"))

@@ -25,6 +25,7 @@ type storedTemplate struct {
 	Build   string       `json:",omitzero"`
 	Lasting int64        `json:",omitzero"`
 	Stored  int64        `json:",omitzero"`
+	Counted []byte       `json:",omitzero"`
 	Copy    bool         `json:",omitzero"`
 	Ready   bool         `json:",omitzero"`
 	Origin  actor.Origin `json:",omitzero"`
@@ -43,6 +44,7 @@ func encodeTemplate(t actor.Template) []byte {
 		Build:   t.Build,
 		Lasting: t.Lasting,
 		Stored:  t.Stored,
+		Counted: t.Counted,
 		Copy:    t.Copy,
 		Ready:   t.Ready,
 		Origin:  t.Origin,
@@ -63,6 +65,7 @@ func decodeTemplate(kv *mvccpb.KeyValue) (actor.Template, error) {
 		Build:    t.Build,
 		Lasting:  t.Lasting,
 		Stored:   t.Stored,
+		Counted:  t.Counted,
 		Copy:     t.Copy,
 		Ready:    t.Ready,
 		Snapshot: t.Origin.Source != actor.UID{},
@@ -150,9 +153,10 @@ func (ts Templates) holderOfName(ctx context.Context, name string,
 type Publication struct {
 	// Dropped are packs that the build has left for the collector.
 	Dropped []actor.PackID
-	// Parent is the template whose files the new one began with, if any. Packs then lists all that the new one's checkpoint names.
-	Parent actor.UID
-	Packs  []actor.PackID
+	// Parent is the template whose files the new one began with, if any.
+	Parent actor.Template
+	// Packs has all that the new one's checkpoint names.
+	Packs actor.PackSizes
 	// MayReplace, if it is set, decides whether the name moves from the template that has it, which is the zero one if none does.
 	// The actors of that one keep it, under its former name.
 	MayReplace func(old actor.Template) error
@@ -166,17 +170,22 @@ func (ts Templates) Commit(ctx context.Context, t actor.Template, dropped []acto
 // Publish gives a template that has been built its name, in one step.
 // It is Conflict if the name has been taken, the parent has been deleted, or the build has been given up.
 func (ts Templates) Publish(ctx context.Context, t actor.Template, p Publication) error {
+	counted, err := countedAmong(p.Packs, t.UID, p.Parent)
+	if err != nil {
+		return err
+	}
+	t.Stored, t.Counted = counted.Total(), encodeCounted(counted)
 	conditions := when(present(buildKey(t.UID)))
 	ops := do(del(buildKey(t.UID)))
-	hasParent := p.Parent != actor.UID{}
+	hasParent := p.Parent.UID != actor.UID{}
 	if hasParent {
 		// While the parent exists, so do its packs. From this step on, the pin keeps those that are shared.
-		shared, err := newPin(t.Root.Pack, p.Packs)
+		shared, err := newPin(t.Root.Pack, p.Packs.IDs())
 		if err != nil {
 			return err
 		}
 		t.Origin = actor.Origin{Pin: shared.id}
-		conditions = append(conditions, present(ownerKey(p.Parent)))
+		conditions = append(conditions, present(ownerKey(p.Parent.UID)))
 		ops = append(ops, folded(shared.puts())...)
 	}
 	ops = append(ops, putTemplate(t)...)
@@ -202,7 +211,7 @@ func (ts Templates) Publish(ctx context.Context, t actor.Template, p Publication
 		resp, err := ts.r.txn(ctx, &pb.TxnRequest{
 			Compare: slices.Concat(conditions, nameIsFree),
 			Success: slices.Concat(ops, freeName),
-			Failure: do(get(ownerKey(t.UID)), get(buildKey(t.UID)), get(ownerKey(p.Parent))),
+			Failure: do(get(ownerKey(t.UID)), get(buildKey(t.UID)), get(ownerKey(p.Parent.UID))),
 		})
 		switch {
 		case err != nil:

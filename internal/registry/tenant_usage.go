@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -58,20 +59,23 @@ func (ts Tenants) Usage(ctx context.Context, t actor.Tenant) (actor.TenantUsage,
 	if err != nil {
 		return report, err
 	}
+	templates := templateBytes{listed: actor.PackSizes{}, builders: map[actor.UID]int64{}}
 	add := func(kv *mvccpb.KeyValue) error {
 		switch key := string(kv.Key); {
 		case strings.HasPrefix(key, recordPrefix):
 			rec, err := decodeRecord(kv)
 			report.Actors++
 			sum = sum.Plus(rec.Usage)
+			if actor.IsBuilders(string(rec.ID)) {
+				templates.builders[rec.UID] = rec.Usage.Stored
+			}
 			return err
 		case strings.HasPrefix(key, templatePrefix):
 			template, err := decodeTemplate(kv)
 			if !template.Replaced && !actor.IsBuilders(template.Name) {
 				report.Templates++
 			}
-			sum.Stored += template.Stored
-			return err
+			return cmp.Or(err, templates.add(template))
 		}
 		spent, err := sumOfUsage([]*mvccpb.KeyValue{kv})
 		sum = sum.Plus(spent)
@@ -82,6 +86,7 @@ func (ts Tenants) Usage(ctx context.Context, t actor.Tenant) (actor.TenantUsage,
 			return report, err
 		}
 	}
+	sum.Stored += templates.total()
 	report.UsageReport = sum.Report()
 	// An actor that was being created at the same moment as its tenant is in no counter.
 	_, err = ts.correctCount(ctx, t, all(resp, 1), report.Actors)

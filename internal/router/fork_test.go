@@ -21,8 +21,8 @@ import (
 type forks struct{ registry.Forks }
 
 func (f forks) PlanFork(ctx context.Context, rec actor.Record, want actor.ForkTargets) (ownership.Step, error) {
-	return f.Forks.PlanFork(ctx, rec, want, func(_ context.Context, root actor.Root) ([]actor.PackID, error) {
-		return []actor.PackID{root.Pack}, nil
+	return f.Forks.PlanFork(ctx, rec, want, func(_ context.Context, root actor.Root) (actor.PackSizes, error) {
+		return actor.PackSizes{root.Pack: 1}, nil
 	})
 }
 

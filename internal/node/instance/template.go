@@ -80,8 +80,7 @@ type SavedTemplate struct {
 	Root    actor.Root
 	Dropped []actor.PackID // Dropped is as in checkpoint.Saved.
 	Lasting int64          // Lasting is as in actor.Template.
-	// Own and All are as checkpoint.Cut.Size returns them.
-	Own, All int64
+	All     int64          // All is as checkpoint.Cut.Size returns it.
 }
 
 // BuildTemplate stores a template's files as packs of uid, and boots its command
@@ -153,7 +152,7 @@ func saveTemplate(ctx context.Context, c node.Cut) (saved SavedTemplate, err err
 	if saved.Root, saved.Dropped, err = c.Save(ctx, actor.TemplateFence, actor.PackID{}); err != nil {
 		return saved, fmt.Errorf("store the template: %w", err)
 	}
-	saved.Own, saved.All = c.(node.SizedCut).Size()
+	_, saved.All = c.(node.SizedCut).Size()
 	c.Committed()
 	saved.Lasting = c.Lasting()
 	return saved, nil

@@ -15,8 +15,8 @@ type ForkPlan struct {
 	Lasting int64
 	// Series is that of the client's call, if it has one. Once it has ended, the step makes no targets.
 	Series actor.Series
-	// Stored is how many bytes a snapshot counts for.
-	Stored    int64
+	// Counted has the packs that a snapshot counts for.
+	Counted   actor.PackSizes
 	Admission Admission
 }
 

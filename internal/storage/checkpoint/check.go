@@ -42,17 +42,34 @@ func Packs(ctx context.Context, st store.Store, key *Key, root actor.Root) ([]ac
 	return s.packs(), nil
 }
 
-// Packs is like the function Packs, but reads the manifest from the node's cache if it is there. It never adds the
+// SizedPacks is like Packs, and gives their sizes too.
+func SizedPacks(ctx context.Context, st store.Store, key *Key, root actor.Root) (actor.PackSizes, error) {
+	s, err := openUncached(ctx, st, key, root)
+	if err != nil {
+		return nil, err
+	}
+	return s.sizedPacks(), nil
+}
+
+// Packs is like SizedPacks, but reads the manifest from the node's cache if it is there. It never adds the
 // manifest to the cache, because the checkpoint would then count as Cached.
-func (e *Engine) Packs(ctx context.Context, root actor.Root) ([]actor.PackID, error) {
+func (e *Engine) Packs(ctx context.Context, root actor.Root) (actor.PackSizes, error) {
 	if !e.Cached(root) {
-		return Packs(ctx, e.reader.StoreOf(root.Pack), e.reader.Key, root)
+		return SizedPacks(ctx, e.reader.StoreOf(root.Pack), e.reader.Key, root)
 	}
 	s, err := readCheckpoint(ctx, e.reader, root.Pack.Owner, root)
 	if err != nil {
 		return nil, fmt.Errorf("read the manifest: %w", err)
 	}
-	return s.packs(), nil
+	return s.sizedPacks(), nil
+}
+
+func (s *storedCheckpoint) sizedPacks() actor.PackSizes {
+	sizes := make(actor.PackSizes, len(s.index.Packs))
+	for _, p := range s.index.Packs {
+		sizes[p.ID] = p.Size
+	}
+	return sizes
 }
 
 // packs lists the packs in the checkpoint's table.
