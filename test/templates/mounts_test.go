@@ -40,6 +40,25 @@ EOF
 	rig.Equal(t, "that after a change of a bound file", state(), strings.Replace(want, "first", "second", 1))
 }
 
+func TestNoRenameTakesAMountIntoTheTemplate(t *testing.T) {
+	t.Parallel()
+	const run = "FROM IMAGE\nRUN mkdir /stage && echo covered >/stage/key\nRUN --mount=type=secret,id=key,target=/stage/key "
+	p := newProject(t, "key", "hidden\n", ".dockerignore", "key")
+	for command, want := range map[string]string{
+		"--mount=target=/stage/src mv /stage /app":                "/app/key:covered",
+		"mv /stage /app && mkdir /stage && echo new >/stage/key":  "/app/key:covered\n/stage/key:new",
+		"--mount=target=/stage/src rm -r /stage":                  "/stage/key:covered",
+		"--mount=target=/stage/src rm -r /stage/* && >/stage/key": "/stage/key:covered",
+		"sed -i s/h/H/ /stage/key":                                "/stage/key:covered",
+	} {
+		p.write("Dockerfile", run+command)
+		p.build("--secret", "id=key,src=key")
+		rig.Equal(t, "the files after "+command, p.newBox().sh("grep -rs . /app /stage || true"), want)
+	}
+	p.write("Dockerfile", run+"mv /stage/key /kept")
+	contains(t, p.buildFails("--secret", "id=key,src=key"), "has moved the mount /stage/key")
+}
+
 func TestACacheMountLastsFromStepToStepAndFromBuildToBuild(t *testing.T) {
 	t.Parallel()
 	p := newProject(t)

@@ -66,10 +66,7 @@ func (m *mounting) add(mount Mount, files string) error {
 	if err := m.makeParent(target); err != nil {
 		return err
 	}
-	if err := m.rename(target, files+"-covered"); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return m.rename(files, target)
+	return m.cover(target, files)
 }
 
 // makeParent makes the folders above a target. They go again, unless the command has put something else in them.
@@ -88,17 +85,47 @@ func (m *mounting) makeParent(name string) error {
 	return os.Mkdir(parent, 0o755)
 }
 
-func (m *mounting) rename(from, to string) error {
-	if err := os.Rename(from, to); err != nil {
+// cover puts files in the place of target. Its undoing goes by the open folder, since the command may rename that or one above it.
+func (m *mounting) cover(target, files string) error {
+	folder, err := unix.Open(path.Dir(target), unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	mounted, err := unix.Open(files, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	name, covered := path.Base(target), files+"-covered"
+	if err := os.Rename(target, covered); err == nil {
+		m.undo = append(m.undo, func() error {
+			if err := unix.Renameat(unix.AT_FDCWD, covered, folder, name); err != unix.ENOENT {
+				return err
+			}
+			// The command has deleted the folder.
+			return cmp.Or(os.RemoveAll(target), makeFolders(path.Dir(target), nil), os.Rename(covered, target))
+		})
+	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	m.undo = append(m.undo, func() error {
-		if _, err := os.Lstat(to); err != nil {
-			return nil // The command has deleted it.
+		if err := unix.Renameat(folder, name, unix.AT_FDCWD, files); err != nil && err != unix.ENOENT {
+			return err
 		}
-		return cmp.Or(makeFolders(path.Dir(from), nil), os.Rename(to, from))
+		if isElsewhere(mounted, files) {
+			return fmt.Errorf("the command has moved the mount %s, which would then stay in the template: copy it instead", target)
+		}
+		return nil
 	})
-	return nil
+	return os.Rename(files, target)
+}
+
+// isElsewhere reports whether an open file has a name, and not the given one.
+func isElsewhere(fd int, name string) bool {
+	var open, named unix.Stat_t
+	if unix.Fstat(fd, &open) != nil || open.Nlink == 0 {
+		return false
+	}
+	return unix.Lstat(name, &named) != nil || named.Ino != open.Ino
 }
 
 // end puts back what the mounts have covered.
