@@ -11,7 +11,7 @@ import (
 )
 
 func main() {
-	serveVolumesIfAsked()
+	serveNodeIfAsked()
 
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	cmd, err := newRoot().ExecuteContextC(ctx)

@@ -1,12 +1,16 @@
 package main
 
 import (
+	"github.com/torpor-dev/torpor/internal/gateway/e2b"
 	"github.com/torpor-dev/torpor/internal/sandbox/network"
 	"github.com/torpor-dev/torpor/internal/sandbox/volume"
 )
 
-// serveVolumesIfAsked runs a volume server and exits, if this process was started as one.
-func serveVolumesIfAsked() { volume.Main() }
+// serveNodeIfAsked runs a volume server or a build and exits, if a node has started this process for that.
+func serveNodeIfAsked() {
+	volume.Main()
+	e2b.BuilderMain()
+}
 
 // checkAllowEgress finds a malformed entry before a long upload.
 func checkAllowEgress(allow []string) error { return network.CheckAllow(allow) }

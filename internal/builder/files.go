@@ -77,6 +77,10 @@ func WalkTar(r io.Reader, visit step.Visitor) (isTar bool, _ error) {
 	if err != nil {
 		return false, err
 	}
+	return walkPlainTar(plain, visit)
+}
+
+func walkPlainTar(plain io.Reader, visit step.Visitor) (isTar bool, _ error) {
 	for entries := tarstream.NewReader(plain); ; isTar = true {
 		h, err := entries.Next()
 		if err == io.EOF {

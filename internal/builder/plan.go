@@ -103,11 +103,14 @@ func (s *Stage) first() *Stage {
 
 // MergeEnv joins lists of KEY=VALUE, and keeps only the last value of each key.
 func MergeEnv(lists ...[]string) (env []string) {
-	for _, pair := range slices.Concat(lists...) {
-		key, _, _ := strings.Cut(pair, "=")
-		env = slices.DeleteFunc(env, func(old string) bool { return strings.HasPrefix(old, key+"=") })
-		env = append(env, pair)
+	seen := map[string]bool{}
+	for _, pair := range slices.Backward(slices.Concat(lists...)) {
+		if key, _, _ := strings.Cut(pair, "="); !seen[key] {
+			seen[key] = true
+			env = append(env, pair)
+		}
 	}
+	slices.Reverse(env)
 	return env
 }
 

@@ -2,6 +2,8 @@ package builder
 
 import (
 	"archive/tar"
+	"bufio"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -9,7 +11,10 @@ import (
 	"io"
 	"path"
 
+	"github.com/klauspost/compress/gzip"
+
 	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/agent/step"
 )
 
@@ -40,9 +45,23 @@ func (b *Builder) HasUpload(ctx context.Context, key string) (bool, error) {
 	return len(found) > 0, err
 }
 
-// Upload caches the files of a tar, which may be compressed, in place of any that had the key.
+// Upload caches the files of a tar, which may be compressed with gzip, in place of any that had the key.
 func (b *Builder) Upload(ctx context.Context, key string, archive io.Reader) error {
-	return b.upload(ctx, key, "Uploaded files", archive)
+	plain, err := gunzip(archive)
+	if err != nil {
+		return actor.Errorf(actor.BadRequest, "the upload cannot be decompressed: %v", err)
+	}
+	return b.upload(ctx, key, "Uploaded files", plain)
+}
+
+// gunzip passes on as it is whatever gzip has not made. A node reads uploads itself, and the other compressions
+// let a header of a few bytes ask for gigabytes of memory.
+func gunzip(r io.Reader) (io.Reader, error) {
+	buffered := bufio.NewReaderSize(r, 256<<10)
+	if head, _ := buffered.Peek(2); string(head) == "\x1f\x8b" { // The next read repeats any error.
+		return gzip.NewReader(buffered)
+	}
+	return buffered, nil
 }
 
 func (b *Builder) upload(ctx context.Context, key, label string, archive io.Reader) error {
@@ -66,7 +85,7 @@ func writeUpload(out *tar.Writer, archive io.Reader, agent []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = WalkTar(archive, func(h *tar.Header, data io.Reader) error {
+	_, err = walkPlainTar(archive, func(h *tar.Header, data io.Reader) error {
 		h.Name = inFolder(h.Name)
 		if h.Typeflag == tar.TypeLink {
 			h.Linkname = inFolder(h.Linkname)
@@ -74,7 +93,7 @@ func writeUpload(out *tar.Writer, archive io.Reader, agent []byte) error {
 		return write(h, data)
 	})
 	if err != nil {
-		return err
+		return actor.Errorf(cmp.Or(actor.CodeOf(err), actor.BadRequest), "the upload must be a whole tar, plain or from gzip: %v", err)
 	}
 	return addAgent(out, agent)
 }

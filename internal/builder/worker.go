@@ -2,7 +2,6 @@ package builder
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -159,10 +158,10 @@ func (b *build) pack(ctx context.Context, selected step.Selection) (*os.File, er
 		return nil, err
 	}
 	os.Remove(f.Name())
-	var complaint strings.Builder
+	var complaint shortText
 	end, err := b.exchange(ctx, step.Op{Pack: &selected}, nil, f, &complaint)
 	if err == nil && end.ExitCode != 0 {
-		err = errors.New(cmp.Or(strings.TrimSpace(complaint.String()), end.Status))
+		err = errors.New(cmp.Or(strings.TrimSpace(string(complaint)), end.Status))
 	}
 	if err == nil {
 		_, err = f.Seek(0, io.SeekStart)
@@ -176,14 +175,14 @@ func (b *build) pack(ctx context.Context, selected step.Selection) (*os.File, er
 
 // run carries op out in the build's actor. files, if it is not nil, writes those of a copy.
 func (b *build) run(ctx context.Context, op step.Op, files func(io.Writer) error) (result step.Result, _ error) {
-	var answer bytes.Buffer
+	var answer shortText
 	output := &lineEnder{w: b.Log}
 	end, err := b.exchange(ctx, op, files, &answer, output)
 	output.end()
 	switch {
 	case err != nil:
 		return result, err
-	case end.ExitCode != 0 || json.Unmarshal(answer.Bytes(), &result) != nil:
+	case end.ExitCode != 0 || json.Unmarshal(answer, &result) != nil:
 		return result, fmt.Errorf("the step ended with no result (%s): it may need more memory than the template has", end.Status)
 	case result.Failure != "":
 		return result, errors.New(result.Failure)
@@ -215,6 +214,15 @@ func (b *build) exchange(ctx context.Context, op step.Op, files func(io.Writer) 
 		err = failure
 	}
 	return end, err
+}
+
+// shortText keeps the start of what a guest writes where only a few lines are due.
+type shortText []byte
+
+func (s *shortText) Write(p []byte) (int, error) {
+	const longest = 64 << 10 // A result has a few paths at most.
+	*s = append(*s, p[:min(len(p), longest-len(*s))]...)
+	return len(p), nil
 }
 
 // lineEnder passes a step's output on, and can end a line that the step has left open.

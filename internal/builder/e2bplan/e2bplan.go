@@ -50,6 +50,15 @@ type Step struct {
 // defaultUser is who runs the steps, until one names another.
 const defaultUser = "user"
 
+// These bound a template, since a node checks it before the build has a process of its own. They are judgements, but for Linux's PATH_MAX.
+const (
+	mostSteps     = 1000
+	mostVariables = 1000
+	longestPath   = 4096
+	// MostVariableBytes is for all the values that the steps set, once the variables in those have been put in.
+	MostVariableBytes = 1 << 20
+)
+
 var accountName = regexp.MustCompile(`^[a-zA-Z_][a-zA-Z0-9_-]{0,31}$`)
 
 // Plan is a Template that is ready to be built.
@@ -57,10 +66,12 @@ type Plan struct {
 	Stage *builder.Stage
 	// Spec has the network, and the command that runs the start command.
 	Spec client.Spec
-	// positions has the name by which the SDK knows each step.
+	// positions has the name by which the SDK knows each step. It is nil in a mere check, which keeps no steps.
 	positions map[*builder.Step]string
 	// env has the variables of the steps. Unlike a Dockerfile's, they do not last beyond the build.
 	env []string
+	// variablesSet and variableBytes count against mostVariables and MostVariableBytes.
+	variablesSet, variableBytes int
 }
 
 // ErrUnsupported is in the errors of Check that are not the caller's mistake.
@@ -74,7 +85,10 @@ func (t Template) Check() error {
 	if (t.FromImage == "") == (t.FromTemplate == "") {
 		return errors.New("give either fromImage or fromTemplate")
 	}
-	return (&Plan{Stage: builder.Scratch(), positions: map[*builder.Step]string{}}).addAll(t)
+	if len(t.Steps) > mostSteps {
+		return fmt.Errorf("a build may have %d steps: join some of them", mostSteps)
+	}
+	return (&Plan{Stage: builder.Scratch()}).addAll(t)
 }
 
 // Plan finds the image or the template that t begins with, and plans its steps.
@@ -121,8 +135,10 @@ func (p *Plan) PositionOf(err error) string {
 func (p *Plan) addStep(position, label string, op step.Op, force bool) *builder.Step {
 	label = fmt.Sprintf("Step %s: %.100s", position, strings.Join(strings.Fields(label), " "))
 	st := &builder.Step{Label: label, Op: op, Force: force}
-	p.Stage.Steps = append(p.Stage.Steps, st)
-	p.positions[st] = position
+	if p.positions != nil {
+		p.Stage.Steps = append(p.Stage.Steps, st)
+		p.positions[st] = position
+	}
 	return st
 }
 
@@ -156,12 +172,17 @@ func (p *Plan) add(position string, s Step) error {
 		p.addStep(position, "RUN "+arg(0), step.Op{User: cmp.Or(arg(1), config.User), Run: run}, s.Force)
 	case "ENV":
 		for i := 0; i < len(s.Args); i += 2 {
-			p.env = builder.MergeEnv(p.env, []string{arg(i) + "=" + p.expand(arg(i+1))})
+			if err := p.setVariable(arg(i), arg(i+1)); err != nil {
+				return err
+			}
 		}
 	case "USER":
 		p.setUser(position, arg(0), s.Force)
 	case "WORKDIR":
 		config.Workdir = p.absolute(arg(0))
+		if len(config.Workdir) > longestPath {
+			return fmt.Errorf("a path may have %d bytes", longestPath)
+		}
 		p.addStep(position, "WORKDIR "+arg(0), step.Op{User: config.User, Folders: []string{config.Workdir}}, s.Force)
 	case "COPY":
 		if arg(1) == "" || s.FilesHash == "" {
@@ -205,23 +226,42 @@ func (p *Plan) absolute(name string) string {
 
 var variable = regexp.MustCompile(`\$(\w+|\{\w+\})`)
 
-// expand puts in the variables that are set, and leaves any other dollar sign as it is.
-func (p *Plan) expand(value string) string {
-	return variable.ReplaceAllStringFunc(value, func(name string) string {
-		if value, isSet := p.lookUp(strings.Trim(name, "${}")); isSet {
-			return value
-		}
-		return name
-	})
+func (p *Plan) setVariable(name, value string) error {
+	p.variablesSet++
+	if p.variablesSet > mostVariables {
+		return fmt.Errorf("a build may set %d variables: put the rest in a file", mostVariables)
+	}
+	value, fits := p.expand(value, MostVariableBytes-p.variableBytes)
+	if !fits {
+		return fmt.Errorf("the values that a build sets may have %d KiB in all: put the rest in a file", MostVariableBytes>>10)
+	}
+	p.variableBytes += len(value)
+	p.env = builder.MergeEnv(p.env, []string{name + "=" + value})
+	return nil
 }
 
-func (p *Plan) lookUp(name string) (value string, isSet bool) {
-	for _, pair := range p.env {
-		if value, ok := strings.CutPrefix(pair, name+"="); ok {
-			return value, true
+// expand puts in the variables that are set, and leaves any other dollar sign as it is. It gives up beyond room bytes.
+func (p *Plan) expand(text string, room int) (_ string, fits bool) {
+	values := p.values()
+	left := room
+	text = variable.ReplaceAllStringFunc(text, func(name string) string {
+		value, isSet := values[strings.Trim(name, "${}")]
+		left -= len(value)
+		if !isSet || left < 0 {
+			return name
 		}
+		return value
+	})
+	return text, left >= 0 && len(text) <= room
+}
+
+func (p *Plan) values() map[string]string {
+	values := make(map[string]string, len(p.env))
+	for _, pair := range p.env {
+		name, value, _ := strings.Cut(pair, "=")
+		values[name] = value
 	}
-	return "", false
+	return values
 }
 
 // inLoginShell runs a line as the SDK's commands run. It needs shellEnv.
@@ -233,8 +273,7 @@ func inLoginShell(line string) []string {
 }
 
 func (p *Plan) shellEnv() []string {
-	folders, _ := p.lookUp("PATH")
-	return append(slices.Clip(p.env), "TORPOR_PATH="+folders)
+	return append(slices.Clip(p.env), "TORPOR_PATH="+p.values()["PATH"])
 }
 
 // addStart puts the start command in a file, since its variables may be secrets, and every observer can list a template's command.

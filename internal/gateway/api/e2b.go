@@ -30,7 +30,7 @@ func (s *server) newE2B() *e2b.Server {
 		Wait:        waitOf,
 		Streamed: func(r *http.Request, keeps int64) error {
 			markStreamed(r)
-			return r.Body.(*chargedBody).share.take(keeps)
+			return charge(r.Context(), keeps)
 		},
 		Forward: func(w http.ResponseWriter, r *http.Request, id actor.ID, target string, filter e2b.Filter,
 			beforeWake func(context.Context) error) error {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"net/http"
 	"strconv"
 	"strings"
@@ -30,6 +31,14 @@ type buildEvent struct {
 type buildOutcome struct {
 	Step    string `json:"step,omitempty"`
 	Message string `json:"message"`
+}
+
+// outcomeAt returns that of a build which has ended at a step. A guest or a registry may have written the error, so it is cut short.
+func outcomeAt(step string, err error) buildOutcome {
+	if err == nil {
+		return buildOutcome{}
+	}
+	return buildOutcome{step, fmt.Sprintf("%.8000v", fromOwnAPI(err))}
 }
 
 // These are judgements. They keep a build that prints much from filling the registry.
@@ -126,14 +135,13 @@ func (l *buildLog) addLineLocked(line string) {
 }
 
 // end returns once the registry has the build's outcome.
-func (l *buildLog) end(step string, err error) {
-	outcome := new(buildOutcome)
-	if err != nil {
+func (l *buildLog) end(outcome buildOutcome) {
+	if outcome.Message != "" {
 		l.mu.Lock()
-		outcome = &buildOutcome{step, strings.Join(append([]string{fromOwnAPI(err).Error()}, l.last...), "\n")}
+		outcome.Message = strings.Join(append([]string{outcome.Message}, l.last...), "\n")
 		l.mu.Unlock()
 	}
-	l.ended <- outcome
+	l.ended <- &outcome
 	<-l.flushed
 }
 

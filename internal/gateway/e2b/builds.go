@@ -6,25 +6,25 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"errors"
-	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	ownapi "github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/token"
 	"github.com/torpor-dev/torpor/internal/builder"
+	"github.com/torpor-dev/torpor/internal/builder/confine"
 	"github.com/torpor-dev/torpor/internal/builder/e2bplan"
 	"github.com/torpor-dev/torpor/internal/gateway/httpx"
 	"github.com/torpor-dev/torpor/internal/gateway/listener"
 	"github.com/torpor-dev/torpor/internal/template/base"
-	"github.com/torpor-dev/torpor/internal/template/rootfs"
 )
 
 // The SDK asks for a build, uploads the files of each COPY, starts the build, and then asks how it goes. Each of those calls may reach
 // another router. So the uploads are in the build cache, and all else is in the build's log (build_log.go). The router that gets
-// the start runs the build, as a client of its own API with the caller's key.
+// the start runs the build in a process (build_process.go), which is a client of its API with the caller's key.
 
 // Builds is what a server needs to build templates.
 type Builds struct {
@@ -38,6 +38,8 @@ type Builds struct {
 const (
 	// buildsAtOnce is how many builds of one owner's a node runs. Others wait. It is a judgement.
 	buildsAtOnce = 4
+	// mostBuilds bounds a tenant's builds on a node, with those that wait, since each holds its steps in memory. It is a judgement.
+	mostBuilds = 100
 	// uploadLinkLife is how long the SDK may take to begin an upload.
 	uploadLinkLife = time.Hour
 	// uploadMemory is about what an upload holds in its buffers, with the guest agent's program.
@@ -73,22 +75,6 @@ func mayBuild(ctx context.Context, name string) error {
 		return actor.Errorf(actor.Forbidden, "this token is %v: so must the name of its template", g)
 	}
 	return nil
-}
-
-// dialerForPull returns how the caller's images are pulled. The node does that, so a tenant's may come only from where its guests may go.
-func (s *Server) dialerForPull(ctx context.Context) (dial rootfs.Dialer, err error) {
-	g := grantOfBuilder(ctx)
-	if g.Admin() {
-		return nil, nil
-	}
-	err = callRegistry(ctx, actor.NotDelivered, func(ctx context.Context) error {
-		a, err := s.Registry.Tenants().Get(ctx, g.Tenant)
-		dial = func(ctx context.Context, _, address string) (net.Conn, error) {
-			return s.DialFor(ctx, a.Tenant, address)
-		}
-		return err
-	})
-	return dial, err
 }
 
 // fromOwnAPI gives a refusal by Torpor's own API the code that it had there.
@@ -201,54 +187,72 @@ func (s *Server) startBuild(w http.ResponseWriter, r *http.Request) error {
 	if err := decode(r, &t); err != nil {
 		return err
 	}
+	if err := s.Charge(r.Context(), e2bplan.MostVariableBytes); err != nil {
+		return err
+	}
 	t.FromTemplate = taggedName(t.FromTemplate)
 	if err := t.Check(); errors.Is(err, e2bplan.ErrUnsupported) {
 		return actor.Errorf(unsupported, "%v", err)
 	} else if err != nil {
 		return actor.Errorf(actor.BadRequest, "%v", err)
 	}
-	id := r.PathValue("build")
+	id, g := r.PathValue("build"), grantOfBuilder(r.Context())
 	events, err := s.readBuildLog(r.Context(), id)
 	if err != nil {
 		return err
 	}
-	if t.Dial, err = s.dialerForPull(r.Context()); err != nil {
+	b := s.builderFor(r)
+	process, err := s.processFor(r.Context(), buildJob{b.API.URL, b.API.Token, b.Agent, id, g.Admin(), *events[0].Request, t})
+	if err != nil {
 		return err
+	}
+	line := s.lineOf(events[0].TenantID)
+	if line.builds.Add(1) > mostBuilds && !g.Admin() {
+		line.builds.Add(-1)
+		return actor.Errorf(actor.Overloaded, "tenant %q has %d builds on this node: try again once some have ended", g.Tenant, mostBuilds)
 	}
 	if err := callRegistry(r.Context(), actor.Unconfirmed, func(ctx context.Context) error {
 		return s.Registry.TemplateBuilds().AddToLog(ctx, id, 1, s.seal(buildEvent{StartedOn: &s.Builds.Self}, forLog))
 	}); err != nil {
+		line.builds.Add(-1)
 		return err
 	}
-	go s.runBuild(id, events[0].TenantID, *events[0].Request, t, s.builderFor(r))
+	go func() {
+		defer line.builds.Add(-1)
+		log := s.newBuildLog(s.Builds.Lifetime, id)
+		process.Log = log
+		log.end(s.runBuild(g, line, process))
+	}()
 	return httpx.Reply(w, http.StatusAccepted, struct{}{})
 }
 
-func (s *Server) runBuild(id, tenantID string, req buildRequest, t e2bplan.Template, b *builder.Builder) {
-	defer b.API.HTTP.CloseIdleConnections()
-	ctx := s.Builds.Lifetime
-	log := s.newBuildLog(ctx, id)
-	kept, _ := s.building.LoadOrStore(tenantID, make(chan struct{}, buildsAtOnce))
-	turns := kept.(chan struct{})
+// buildLine has one owner's builds on this node.
+type buildLine struct {
+	// builds counts those that run or wait, and turns has a value for each that runs.
+	builds atomic.Int64
+	turns  chan struct{}
+}
+
+func (s *Server) lineOf(tenantID string) *buildLine {
+	line, _ := s.building.LoadOrStore(tenantID, &buildLine{turns: make(chan struct{}, buildsAtOnce)})
+	return line.(*buildLine)
+}
+
+// runBuild runs a build in its turn. Like a stream, it ends with its grant.
+func (s *Server) runBuild(g token.Grant, line *buildLine, process confine.Process) (outcome buildOutcome) {
+	ctx, stop := s.Tokens.While(s.Builds.Lifetime, g)
+	defer stop()
 	select {
-	case turns <- struct{}{}:
-		defer func() { <-turns }()
+	case line.turns <- struct{}{}:
+		defer func() { <-line.turns }()
 	case <-ctx.Done():
-		return
+		return outcomeAt("base", context.Cause(ctx))
 	}
-	b.Log = log
-	plan, err := t.Plan(ctx, b.API)
-	if err != nil {
-		log.end("base", err)
-		return
+	text, err := process.Run(ctx)
+	if err := cmp.Or(err, json.Unmarshal(text, &outcome)); err != nil {
+		return outcomeAt("", err)
 	}
-	first := ownapi.TemplateRequest{Spec: req.limit(plan)}
-	first.Provenance = actor.Provenance{Source: "E2B's SDK, " + plan.Stage.Label, Tag: req.Tags[0], E2BBuild: id}
-	built, err := b.Build(ctx, nameOfTag(req.Name, req.Tags[0]), plan.Stage, first)
-	if err == nil {
-		err = addTags(ctx, b.API, built, req.Name, req.Tags[1:])
-	}
-	log.end(plan.PositionOf(err), err)
+	return outcome
 }
 
 // limit returns the plan's spec with the limits that were asked for. They are ceilings, so the larger of two is taken.

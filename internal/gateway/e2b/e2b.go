@@ -108,7 +108,7 @@ type Server struct {
 	signers  signers
 	streams  streams
 	tellings tellings
-	// building has a channel for each tenant's id, and that has a value for each of its builds that runs.
+	// building has a *buildLine for each tenant's id.
 	building sync.Map
 	// keepEvery is protocol.KeepEvery, but in tests.
 	keepEvery time.Duration

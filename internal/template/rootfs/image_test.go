@@ -100,6 +100,14 @@ func TestAPullOutlastsAnswersThatAreCut(t *testing.T) {
 	wantRefusal(t, serveIndex(t, indexFor(t, "amd64"), func(path string) bool { return strings.Contains(path, "/blobs/") }), "try again")
 }
 
+func TestAVeryLargeConfigurationIsRefused(t *testing.T) {
+	t.Parallel()
+	image, err := mutate.Config(imageFor(t, "amd64"), v1.Config{Env: []string{"A=" + strings.Repeat("x", 8<<20)}})
+	must(t, err)
+	index := mutate.AppendManifests(empty.Index, mutate.IndexAddendum{Add: image})
+	wantRefusal(t, serveIndex(t, index, func(string) bool { return false }), "may have 8 MiB")
+}
+
 func runTar(t *testing.T, args ...string) {
 	if out, err := exec.Command("tar", args...).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)

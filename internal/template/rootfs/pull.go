@@ -29,6 +29,8 @@ const (
 	firstPause = 100 * time.Millisecond
 	// deepestIndex bounds the indexes that lead to other indexes.
 	deepestIndex = 4
+	// largestConfig bounds an image's configuration, which is read into memory. It is twice what OCI asks registries to take for a manifest.
+	largestConfig = 8 << 20
 )
 
 // errCut marks a layer whose answer began, and then failed.
@@ -103,7 +105,7 @@ func (from remoteImage) find(ctx context.Context) (image v1.Image, config *v1.Co
 	image, err = retryIfCut(ctx, func() (v1.Image, error) {
 		image, err := findImage(ctx, from.ref, from.options)
 		if err == nil {
-			config, err = image.ConfigFile()
+			config, err = configOf(image)
 		}
 		return image, err
 	})
@@ -112,6 +114,18 @@ func (from remoteImage) find(ctx context.Context) (image v1.Image, config *v1.Co
 	}
 	hash, err := image.Digest()
 	return image, config, hash.String(), err
+}
+
+func configOf(image v1.Image) (*v1.ConfigFile, error) {
+	manifest, err := image.Manifest()
+	if err != nil {
+		return nil, err
+	}
+	// The library reads no more than this size, but takes a negative one for no bound.
+	if size := manifest.Config.Size; size < 0 || size > largestConfig {
+		return nil, actor.Errorf(actor.BadRequest, "the image's configuration has %d bytes, and may have %d MiB", size, largestConfig>>20)
+	}
+	return image.ConfigFile()
 }
 
 func pullLayers(ctx context.Context, image v1.Image, into *layers) error {
