@@ -192,7 +192,7 @@ paths:
         - $ref: "#/components/parameters/ID"
         - $ref: "#/components/parameters/Wait"
         - $ref: "#/components/parameters/ExpectRollbacks"
-        - {name: Idempotency-Key, in: header, schema: {type: string, maxLength: 128}, description: A repeat of the latest reboot does nothing.}
+        - {name: Idempotency-Key, in: header, schema: {type: string, maxLength: 128}, description: A repeat does nothing.}
         - {name: rescue, in: query, schema: {type: boolean}, description: Start only the guest agent.}
         - {name: build, in: query, schema: {type: string}, description: "Refuse with 409, unless the actor's memory needs this sandbox build."}
       responses:
@@ -218,7 +218,7 @@ paths:
         - $ref: "#/components/parameters/ID"
         - $ref: "#/components/parameters/Wait"
         - $ref: "#/components/parameters/ExpectRollbacks"
-        - {name: Idempotency-Key, in: header, schema: {type: string, maxLength: 128}, description: A repeat of the latest rewind does nothing.}
+        - {name: Idempotency-Key, in: header, schema: {type: string, maxLength: 128}, description: A repeat does nothing.}
       requestBody:
         required: true
         content:

@@ -143,6 +143,8 @@ func TestAnOldBuildIsFoundAndRetired(t *testing.T) {
 	u.lose("older")
 	mentions(t, second.call("/refused").refused(http.StatusServiceUnavailable, "not_delivered").Err(), "not installed", "reboot")
 	rig.Equal(t, "the outcome", command("build", "retire", "older", "--reboot"), "Retired build older, and rebooted 3 actors")
+	_, err = first.router().Rewind(t.Context(), first.id, "snapshot")
+	rig.Equal(t, "a rewind to the retired build", client.Code(err), client.Conflict)
 	for _, a := range []*actor{first, second, clone} {
 		a.remembers("", "one")
 		a.pause(client.DropAll)

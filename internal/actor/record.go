@@ -68,7 +68,7 @@ type Record struct {
 	Hold Hold
 	// GaveWay is set while the actor sleeps in the middle of that hold to make room, and so is in no hurry to come back.
 	GaveWay bool
-	// LastReboot is a hash of the request id of the latest reboot, so that a repeat of that request does not reboot the actor again.
+	// LastReboot is a hash of the request id of the latest reboot or rewind. The registry keeps the earlier ones outside the record.
 	LastReboot uint64
 	// Command, if the latest reboot gave one, is started in place of the template's, as root and in /. It is for a rescue.
 	Command []string

@@ -361,6 +361,7 @@ func (d *daemon) startAPI(ctx context.Context) error {
 			Build:         d.buildTemplate,
 			Base:          d.base,
 			Transfers:     transfers{d},
+			ProveRewind:   d.proveRewind,
 			CatchUp:       d.catchUp,
 			Members:       d.members,
 			WakeTimes:     d.wakeTimes,

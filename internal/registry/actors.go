@@ -299,6 +299,7 @@ func (as Actors) deletionTxn(ctx context.Context, rec actor.Record, tombstoneVal
 		del(userKey(rec.UID)),
 		delSpan(entriesOf(rec.UID)),
 		delSpan(lostOf(rec.UID)),
+		delSpan(rebootsOf(rec.UID)),
 		del(crashOutputKey(rec)),
 		put(tombstone, tombstoneValue),
 	)

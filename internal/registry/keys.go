@@ -24,6 +24,7 @@ const (
 	rejoinedPrefix    = "jr/" // NAME → nothing; written when a node of that name takes a new lease
 	accuserPrefix     = "ja/" // NAME → the name of the latest node to find a node of that name silent
 	lostPrefix        = "l/"  // UID NUMBER → a page of the ranges of requests that crashes have undone
+	rebootedPrefix    = "lr/" // UID KEY → the count of rollbacks once another reboot or rewind had followed the one with that key
 	nodePrefix        = "n/"  // NAME 0 BOOT → a node, while it has a lease
 	floorKey          = "r"   // → the first fence since the latest rebuild
 	storePrefix       = "s/"  // NAME → a store server
@@ -175,6 +176,10 @@ func nodeKey(h actor.Holder) string  { return bootsOf(h.Node).from + be64(h.Boot
 func entryKey(uid actor.UID, seq actor.Seq) string { return entriesOf(uid).from + be64(uint64(seq)) }
 
 func lostKey(uid actor.UID, page uint64) string { return lostOf(uid).from + be64(page) }
+
+func rebootsOf(uid actor.UID) span { return prefixed(rebootedPrefix + string(uid[:])) }
+
+func rebootedKey(uid actor.UID, key uint64) string { return rebootsOf(uid).from + be64(key) }
 
 // garbageKey takes the revision that the transaction is conditional on, so no two notes share a key.
 func garbageKey(owner actor.UID, revision int64) string {

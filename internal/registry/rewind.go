@@ -44,6 +44,20 @@ func (fk Forks) dismissIfOver(ctx context.Context, kv *mvccpb.KeyValue) error {
 	return err
 }
 
+// HasRebooted reports whether a reboot or a rewind with a key has happened. If it reports false, none had as of rec.
+func (as Actors) HasRebooted(ctx context.Context, rec actor.Record, key uint64) (bool, error) {
+	if rec.LastReboot == 0 || rec.LastReboot == key {
+		return rec.LastReboot == key, nil
+	}
+	resp, err := as.r.read(ctx, get(rebootedKey(rec.UID, key)))
+	if err != nil {
+		return false, err
+	}
+	// A repeat is answered from rec, which must therefore be no older than the reboot.
+	kept := one(resp, 0)
+	return kept != nil && string(kept.Value) <= be64(rec.Rollbacks), nil
+}
+
 // PlanRewind returns the checkpoint of one of an actor's snapshots. That is kept, even if the snapshot is deleted, until release is
 // called or the actor's count of rollbacks changes. So the rewind must expect rec.Rollbacks.
 func (fk Forks) PlanRewind(ctx context.Context, rec actor.Record,

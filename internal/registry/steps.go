@@ -160,6 +160,9 @@ func stepTxn(s ownership.Step, value []byte, sealed LogKey) *pb.TxnRequest {
 	if s.LostPage != nil {
 		txn.Success = append(txn.Success, put(lostKey(uid, s.Record.LostPages-1), encodeLost(s.LostPage)))
 	}
+	if s.EarlierReboot != 0 {
+		txn.Success = append(txn.Success, put(rebootedKey(uid, s.EarlierReboot), []byte(be64(s.Record.Rollbacks))))
+	}
 	if s.CrashOutput != nil {
 		slot := crashOutputSlot(s.Record)
 		ours := crashOutputKey(s.Record)

@@ -62,7 +62,10 @@ func TestARebootThatHasHappenedIsNotRefusedAsStateLost(t *testing.T) {
 	g.want(g.do(0, call(a, "1", "/hold")), "1")
 	first := reboot(a, "first")
 	first.Expects = true
-	g.wantError(g.unheard(first, func() { g.want(g.do(1, reboot(a, "second")), "") }), actor.Unconfirmed)
+	g.want(g.unheard(first, func() { g.want(g.do(1, reboot(a, "second")), "") }), "")
+	if count := g.record(a).Rollbacks; count != 2 {
+		t.Errorf("two reboots have counted %d rollbacks", count)
+	}
 }
 
 func TestAPauseStopsAWakeThatHadPassedItsCheck(t *testing.T) {

@@ -6,12 +6,19 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
-// prepareReboot ends the request if the record shows that this very reboot has happened, or that it must not.
+// prepareReboot ends the request if the registry shows that this very reboot has happened, or that it must not.
 // The count of rollbacks changes only with the fence, so the node need not check it again.
 func (rr *routedRequest) prepareReboot(ctx, untilDeadline context.Context, rec actor.Record) (nextStep, error) {
-	if rec.LastReboot == rr.Reboot.Key {
+	happened, err := rr.router.cfg.Registry.HasRebooted(untilDeadline, rec, rr.Reboot.Key)
+	if err != nil {
+		rr.obstacle = "the registry did not answer"
+		_ = wait.Sleep(untilDeadline, pollEvery)
+		return planAgain, nil
+	}
+	if happened {
 		return finished, rr.answer(ctx, peer.Checkpointed(rec))
 	}
 	if err := rr.CheckRollbacks(rec.Rollbacks); err != nil {

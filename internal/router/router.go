@@ -55,6 +55,7 @@ type Registry interface {
 	Apply(ctx context.Context, s ownership.Step) (actor.Record, []actor.Entry, error)
 	Reap(ctx context.Context, rec actor.Record) (actor.Record, error)
 	DeleteOnly(ctx context.Context, id actor.ID, uid *actor.UID) (actor.Record, error)
+	HasRebooted(ctx context.Context, rec actor.Record, key uint64) (bool, error)
 	TemplateOf(ctx context.Context, rec actor.Record) (actor.Template, error)
 	AwaitRecorded(ctx context.Context, revision int64) error
 	CheckSeries(ctx context.Context, series actor.Series) error

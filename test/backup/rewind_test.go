@@ -3,10 +3,14 @@ package backup
 import (
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -96,4 +100,55 @@ func TestOnlyAnActorsOwnSnapshotRewindsIt(t *testing.T) {
 		rig.Equal(t, "a rewind to "+c.snapshot, client.Code(err), c.code)
 	}
 	s.holds(id, "a")
+}
+
+func TestNoRepeatOfARewindOrARebootDoesAnything(t *testing.T) {
+	t.Parallel()
+	s := shared(t)
+	id := s.actor("repeated", "a")
+	s.torpor("actor", "snapshot", id, id)
+	sendAll := func() {
+		for i, verb := range []string{"rewind", "reboot", "reboot", "rewind"} {
+			body := strings.NewReader(`{"snapshot": "` + id + `"}`)
+			if verb == "reboot" {
+				body.Reset("")
+			}
+			resp, err := s.api.Do(t.Context(), http.MethodPost, "/v1/actors/"+id+"/"+verb, rig.Header(fmt.Sprint("Idempotency-Key: ", i)), body)
+			rig.Check(t, err)
+			rig.Check(t, resp.Err())
+		}
+	}
+	sendAll()
+	s.note(id, "b")
+	sendAll()
+	rig.Equal(t, "rollbacks", s.show(id).Rollbacks, 4)
+	s.holds(id, "a b")
+	s.torpor("template", "delete", id)
+	sendAll()
+}
+
+func TestARewindToADamagedSnapshotCostsTheActorNothing(t *testing.T) {
+	t.Parallel()
+	s := start(t, "", 1)
+	id := s.actor("sound", "a")
+	before := packsIn(t, s.Info().StoreDirs()[0])
+	s.ask(id, "sh", "head -c 30000000 /dev/urandom >/large")
+	s.torpor("actor", "snapshot", id, id, "--wait=3m")
+	s.note(id, "b")
+	s.torpor("actor", "pause", id, "--drop", "--wait=3m")
+	rotten := 0
+	for _, path := range packsIn(t, s.Info().StoreDirs()[0]) {
+		name, _ := store.ParseName(filepath.Base(path))
+		data, _ := os.ReadFile(path) // A pack that has gone is not the snapshot's.
+		if len(data) > 4e6 && !store.IsObject(name) && !slices.Contains(before, path) {
+			data[2e6] ^= 1
+			rig.Check(t, os.WriteFile(path, data, 0o600))
+			rotten++
+		}
+	}
+	rig.Equal(t, "whether any pack has rotted", rotten > 0, true)
+
+	_, err := s.api.Rewind(t.Context(), id, id)
+	rig.Equal(t, "the rewind", client.Code(err), client.Conflict)
+	rig.Equal(t, "rollbacks", s.show(id).Rollbacks, 0)
 }

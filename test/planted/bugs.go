@@ -1567,8 +1567,8 @@ var stepBugs = []bug{
 		step:   "reboot: a repeat finds that it has happened",
 		test:   "TestARebootWhoseAnswerIsLostHappensOnce",
 		in:     "prepareReboot",
-		sound:  `if rec.LastReboot == rr.Reboot.Key {`,
-		broken: `if false {`,
+		sound:  `if happened {`,
+		broken: `if happened && false {`,
 	},
 
 	// Promise 5: held, then refused; never dropped.

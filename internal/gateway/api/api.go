@@ -64,6 +64,8 @@ type Config struct {
 	Base *base.Maker
 	// Transfers does the work of exports and imports.
 	Transfers Transfers
+	// ProveRewind returns an error unless a checkpoint is whole, and can be restored. head is the one that it would replace.
+	ProveRewind func(ctx context.Context, to actor.Rewind, head actor.Root) error
 	// Copy returns once an owner has its copy of a template.
 	Copy func(context.Context, registry.CopyNeeded) error
 	// DialFor is e2b.Config.DialFor. CheckEgress refuses a HOST:PORT that some --allow-egress entries can never allow.

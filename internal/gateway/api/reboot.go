@@ -86,8 +86,8 @@ func (s *server) bindToBuild(r *http.Request, req *router.Request, build string)
 		return err
 	}
 	req.UID = cmp.Or(req.UID, rec.UID)
-	if rec.LastReboot == req.Reboot.Key { // It is a repeat, and the router answers those from the record.
-		return nil
+	if repeat, err := s.Registry.Actors().HasRebooted(r.Context(), rec, req.Reboot.Key); repeat || err != nil {
+		return err // The router answers a repeat from the record.
 	}
 	onBuild, err := s.filterByBuild(r.Context(), []actor.Record{rec}, build)
 	if err != nil {

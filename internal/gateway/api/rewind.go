@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/gateway/httpx"
 	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/router"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 // rewind takes an actor back to one of its snapshots. To its node, that is a reboot with another checkpoint.
@@ -49,16 +51,39 @@ func (s *server) rewind(w http.ResponseWriter, r *http.Request) error {
 	return httpx.Reply(w, http.StatusOK, json.RawMessage(answer.Body))
 }
 
+// proveRewind returns nil once it has seen that the actor could wake from the checkpoint of a rewind, if req has one.
+// That goes on for as long as it makes progress, as a save does, and its time is added to the request's wait.
+func (s *server) proveRewind(ctx context.Context, req *router.Request, rec actor.Record) error {
+	if req.Reboot.Rewind.IsZero() {
+		return nil
+	}
+	ctx, cancel := wait.WithPatience(ctx, max(req.Wait, minRegistryWait))
+	defer cancel()
+	began := time.Now()
+	err := s.ProveRewind(ctx, req.Reboot.Rewind, rec.Head.Root)
+	req.Wait += time.Since(began).Round(time.Millisecond)
+	switch {
+	case err == nil || actor.CodeOf(err) != "":
+		return err
+	case errors.Is(err, actor.ErrDamaged):
+		return actor.Errorf(actor.Conflict,
+			"the actor stays as it is, since that checkpoint is not whole (%.300s): see `torpor store check`", err)
+	}
+	return actor.Errorf(actor.NotDelivered, "the actor stays as it is, since that checkpoint cannot be read (%.300s): try again", err)
+}
+
 // tryRewind returns the node's answer to a rewind.
 func (s *server) tryRewind(r *http.Request, req router.Request, snapshot string) (answer peer.Event, err error) {
 	release := func(context.Context) {}
-	plan := func(ctx context.Context) error {
-		rec, err := s.record(r.WithContext(ctx))
+	var rec actor.Record
+	plan := func(ctx context.Context) (err error) {
+		rec, err = s.record(r.WithContext(ctx))
 		req.UID = cmp.Or(req.UID, rec.UID)
 		if err != nil || req.UID != rec.UID { // The router refuses a call for an earlier actor.
 			return err
 		}
-		if rec.LastReboot != req.Reboot.Key { // The router answers a repeat from the record.
+		repeat, err := s.Registry.Actors().HasRebooted(ctx, rec, req.Reboot.Key)
+		if err == nil && !repeat { // The router answers a repeat from the record.
 			if err := req.CheckRollbacks(rec.Rollbacks); err != nil {
 				return err
 			}
@@ -74,10 +99,12 @@ func (s *server) tryRewind(r *http.Request, req router.Request, snapshot string)
 
 	// A rewind goes on without its client, and only its outcome says whether the snapshot's checkpoint is still needed.
 	ctx := context.WithoutCancel(r.Context())
-	err = s.Router.Do(ctx, &req, func(e peer.Event) error {
-		answer = peer.Event{Header: e.Header, Body: bytes.Clone(e.Body)}
-		return nil
-	})
+	if err = s.proveRewind(r.Context(), &req, rec); err == nil {
+		err = s.Router.Do(ctx, &req, func(e peer.Event) error {
+			answer = peer.Event{Header: e.Header, Body: bytes.Clone(e.Body)}
+			return nil
+		})
+	}
 	ctx, cancel := context.WithTimeout(ctx, max(time.Until(req.Arrived.Add(req.Wait)), minRegistryWait))
 	defer cancel()
 	if actor.CodeOf(err) != actor.Unconfirmed {

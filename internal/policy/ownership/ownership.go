@@ -39,6 +39,8 @@ type Step struct {
 	Garbage *actor.Garbage
 	// LostPage, if set, has moved out of the record, and is the last of Record.LostPages.
 	LostPage []actor.SeqRange
+	// EarlierReboot, if set, is the key that has moved out of Record.LastReboot. The registry keeps it for as long as the actor.
+	EarlierReboot uint64
 	// CrashOutput, if set, is the end of a crashed guest's output, encrypted. It replaces that of any earlier crash.
 	CrashOutput []byte
 	// Event, if set, goes to the webhooks of the actor's owners.

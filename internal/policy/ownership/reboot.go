@@ -19,6 +19,7 @@ func Reboot(r actor.Record, c Checkpoint, by actor.Reboot) Step {
 	s.Event = actor.EventRebooted
 	s.Record.Rollbacks++
 	s.Record.Exits = actor.Exits{}
+	s.EarlierReboot = r.LastReboot
 	s.Record.LastReboot = by.Key
 	s.Record.Command = by.Command
 	if !by.Rewind.IsZero() {

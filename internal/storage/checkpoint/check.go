@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pageset"
 	"github.com/torpor-dev/torpor/internal/storage/store"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 func uncachedReader(st store.Store, key *Key) *fetch.Reader {
@@ -103,15 +105,40 @@ func findPack(ctx context.Context, st store.Store, id actor.PackID) error {
 
 // Verify reads all of a checkpoint from the store. It checks every frame, and the table of live bytes.
 func Verify(ctx context.Context, st store.Store, key *Key, root actor.Root) error {
-	return verify(ctx, st, key, root, false)
+	return VerifyInPlaceOf(ctx, st, key, root, actor.Root{})
 }
 
 // VerifyOwn is like Verify, but skips the pages that are in a template's packs.
 func VerifyOwn(ctx context.Context, st store.Store, key *Key, root actor.Root) error {
-	return verify(ctx, st, key, root, true)
+	return verify(ctx, st, key, root, func(*storedCheckpoint, index.Space, uint32) bool { return true })
 }
 
-func verify(ctx context.Context, st store.Store, key *Key, root actor.Root, ownOnly bool) error {
+// VerifyInPlaceOf is like Verify, but skips those of a template's pages that the checkpoint head has too.
+// An actor that goes from head to root has never had another version of those.
+func VerifyInPlaceOf(ctx context.Context, st store.Store, key *Key, root, head actor.Root) error {
+	// The head may be damaged, out of reach or collected. That only spares fewer reads.
+	brief, cancel := context.WithTimeout(ctx, headTimeout)
+	defer cancel()
+	other, err := openUncached(brief, st, key, head)
+	if err == nil {
+		_ = other.readLeaves(brief, slices.Concat(other.index.Branches[:]...))
+	}
+	wait.Progress(ctx)
+	return verify(ctx, st, key, root, func(s *storedCheckpoint, space index.Space, n uint32) bool {
+		return other != nil && s.sharesFrame(other, space, n)
+	})
+}
+
+// These are judgements.
+const (
+	// headTimeout is about the time in which a small template is read.
+	headTimeout = 250 * time.Millisecond
+	// verify reports progress after the pages of branchesPerStep branches, which are at most 16 MiB.
+	branchesPerStep = 8
+)
+
+// verify asks skip about each page that is in a template's pack.
+func verify(ctx context.Context, st store.Store, key *Key, root actor.Root, skip func(*storedCheckpoint, index.Space, uint32) bool) error {
 	s, err := openUncached(ctx, st, key, root)
 	if err != nil {
 		return err
@@ -120,10 +147,11 @@ func verify(ctx context.Context, st store.Store, key *Key, root actor.Root, ownO
 		return fmt.Errorf("read the index: %w", err)
 	}
 	for space := range index.Spaces {
-		for branches := range slices.Chunk(s.index.Branches[space], 128) {
+		for branches := range slices.Chunk(s.index.Branches[space], branchesPerStep) {
+			wait.Progress(ctx)
 			pages := slices.DeleteFunc(storedPages(branches), func(n uint32) bool {
 				loc, _ := s.index.Get(space, n)
-				return ownOnly && !s.own(loc.Place)
+				return !s.own(loc.Place) && skip(s, space, n)
 			})
 			if err := s.readPages(ctx, space, pages, forCopy, func([]page) error { return nil }); err != nil {
 				return err

@@ -55,6 +55,18 @@ func (s *storedCheckpoint) own(p index.Place) bool {
 	return err == nil && s.movable(ref.Pack)
 }
 
+// sharesFrame reports whether another checkpoint has a page in the same place, or both lack it. It is false if a leaf has not been read.
+func (s *storedCheckpoint) sharesFrame(other *storedCheckpoint, space index.Space, n uint32) bool {
+	ours, knowsOurs := s.index.Get(space, n)
+	theirs, knowsTheirs := other.index.Get(space, n)
+	if ours.IsZero() || theirs.IsZero() {
+		return knowsOurs && knowsTheirs && ours == theirs
+	}
+	ourRef, ourErr := s.index.Ref(ours.Place)
+	theirRef, theirErr := other.index.Ref(theirs.Place)
+	return ourErr == nil && theirErr == nil && ourRef == theirRef && ours.Slot == theirs.Slot
+}
+
 // foreign reports whether another actor saved the checkpoint. Its ledger and answers then count as empty.
 func (s *storedCheckpoint) foreign() bool { return !s.root.IsZero() && s.root.Pack.Owner != s.owner }
 

@@ -1,0 +1,30 @@
+package cold
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
+	"github.com/torpor-dev/torpor/test/rig"
+)
+
+func TestARewindWhoseBucketIsAwayLeavesTheActorAsItIs(t *testing.T) {
+	t.Parallel()
+	c, bucket, _ := startOnBucket(t, 1)
+	a := newActor(t, c)
+	a.awaitBucket()
+	_, err := a.api.Snapshot(t.Context(), a.id, "cold")
+	rig.Check(t, err)
+	a.change()
+
+	bucket.SetFront(storetest.Hangs)
+	body := strings.NewReader(`{"snapshot": "cold"}`)
+	resp, err := c.Client(0).Do(t.Context(), http.MethodPost, "/v1/actors/"+a.id+"/rewind", rig.Header("Torpor-Wait: 1s"), body)
+	rig.Check(t, err)
+	rig.Equal(t, "the rewind", client.Code(resp.Err()), client.NotDelivered)
+	bucket.SetFront(nil)
+	a.expectWhole()
+	rig.Equal(t, "the rollbacks", a.status().Rollbacks, 0)
+}
