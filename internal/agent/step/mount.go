@@ -87,12 +87,12 @@ func (m *mounting) makeParent(name string) error {
 
 // cover puts files in the place of target. Its undoing goes by the open folder, since the command may rename that or one above it.
 func (m *mounting) cover(target, files string) error {
-	folder, err := unix.Open(path.Dir(target), unix.O_PATH|unix.O_CLOEXEC, 0)
+	folder, err := unix.Open(path.Dir(target), unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return err
 	}
-	mounted, err := unix.Open(files, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
-	if err != nil {
+	mounted, err := unix.Open(files, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+	if err != nil && err != unix.ELOOP { // A symlink cannot be held open, and has no contents to carry off.
 		return err
 	}
 	name, covered := path.Base(target), files+"-covered"
