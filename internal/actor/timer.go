@@ -1,8 +1,11 @@
 package actor
 
 import (
+	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -52,6 +55,14 @@ type TimerChange struct {
 	// Checkpoints has every checkpoint before that epoch to which a crash or a rebuild can still take the guest back.
 	Checkpoints []Epoch
 }
+
+// TimerRefusals is the error for some changes that were refused, while the others were made. Each key is the index of a change.
+type TimerRefusals map[int]error
+
+func (r TimerRefusals) Error() string { return errors.Join(r.Unwrap()...).Error() }
+
+// Unwrap returns the reasons.
+func (r TimerRefusals) Unwrap() []error { return slices.Collect(maps.Values(r)) }
 
 // Absence is the sleep of an actor in the middle of a hold. It began at Since, and the hold ends at Limit.
 type Absence struct {

@@ -60,10 +60,10 @@ type response struct {
 	// trailer points to what follows the body, which is there once the body has been read to its end.
 	trailer *http.Header
 
-	// If setsHold is set, holdUntil replaces the incarnation's.
-	setsHold  bool
-	holdUntil time.Time
-	hasJobs   bool // hasJobs is set if the guest agent says that it has jobs. See jobs.go.
+	// If setsHold is set, the guest has asked for a hold of holdFor.
+	setsHold bool
+	holdFor  time.Duration
+	hasJobs  bool // hasJobs is set if the guest agent says that it has jobs. See jobs.go.
 }
 
 // converse hands a delivered request to the guest, and lets its answer out through the gate. If conn is nil, it connects first.
@@ -212,7 +212,8 @@ func (x *exchange) receive(conn net.Conn, turn time.Time) (*response, error) {
 	resp := &response{body: body, length: raw.ContentLength, timers: timers, upgraded: raw.StatusCode == http.StatusSwitchingProtocols}
 	resp.trailer = &raw.Trailer
 	_, resp.arrived = body.(arrivedBody)
-	resp.holdUntil, resp.setsHold = x.holdOf(raw.Header)
+	resp.holdFor, err = time.ParseDuration(raw.Header.Get(peer.HeaderKeepAwake))
+	resp.setsHold = err == nil
 	resp.hasJobs = x.port == agentPort && raw.Header[headerJobs] != nil
 	resp.first = x.describe(raw, turn)
 	if timerErr != nil {
@@ -274,7 +275,7 @@ func (x *exchange) endWithClient(resp *response) (stop func() bool) {
 func (x *exchange) begin(resp *response) *bodyBuffer {
 	finishBy := time.Now().Add(finishWait)
 	if resp.setsHold { // The hold must be in place before anything can find the guest idle.
-		x.update(func() { x.inc.setAskedHoldLocked(resp.holdUntil) })
+		x.update(func() { x.setHoldLocked(resp.holdFor) })
 	}
 	if resp.hasJobs {
 		x.update(func() { x.inc.holdForJobsLocked(x.local.notify) })
@@ -531,18 +532,19 @@ func (x *exchange) finishWork() {
 // openEpochLocked returns the first checkpoint that is sure to hold all that the guest has done for the request so far.
 func (x *exchange) openEpochLocked() actor.Epoch { return max(x.epoch, x.inc.progress.Uncut()) }
 
-// holdOf returns until when the guest asks to stay awake. A hold is never shortened by another, but one of zero ends it.
-func (x *exchange) holdOf(h http.Header) (until time.Time, asked bool) {
-	length, err := time.ParseDuration(h.Get(peer.HeaderKeepAwake))
-	if err != nil {
-		return time.Time{}, false
-	}
+// setHoldLocked follows a response that asks to stay awake. A hold is never shortened by another, but one of zero ends it.
+// Neither undoes a response that the guest began later.
+func (x *exchange) setHoldLocked(length time.Duration) {
+	inc := x.inc
 	if length <= 0 {
-		return time.Time{}, true
+		inc.holdEndedAt = later(inc.holdEndedAt, x.respondedAt)
+		if !inc.holdAskedAt.After(x.respondedAt) {
+			inc.setAskedHoldLocked(time.Time{})
+		}
+	} else if !inc.holdEndedAt.After(x.respondedAt) {
+		inc.holdAskedAt = later(inc.holdAskedAt, x.respondedAt)
+		inc.setAskedHoldLocked(later(inc.askedHoldLocked(), time.Now().Add(min(length, inc.spec.MaxBusy))))
 	}
-	length = min(length, x.inc.spec.MaxBusy)
-	x.updateQuietly(func() { until = later(x.inc.askedHoldLocked(), time.Now().Add(length)) })
-	return until, true
 }
 
 // describe returns the first event of an answer. It sets Torpor's own headers, in place of any that the guest has set.

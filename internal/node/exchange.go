@@ -38,6 +38,8 @@ type exchange struct {
 	epoch      actor.Epoch
 	restorable []actor.Epoch
 	epochFixed chan struct{}
+	// respondedAt is when the first byte of the response came from the guest. It orders what responses do to timers and holds.
+	respondedAt time.Time
 	// recorded is set once the catalog is known to have the delivery. It belongs to the goroutine that sends the answer.
 	recorded bool
 	// guestSpan lasts until the guest has no more to say.

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"slices"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/telemetry/tracing"
@@ -80,12 +81,14 @@ func (x *exchange) writeBody(w io.Writer) {
 }
 
 // readResponse reads the header of the guest's final response, and returns it with its body.
-// It skips informational responses. After an upgrade, the body is the rest of the connection.
+// It skips informational responses. After an upgrade, the body is the rest of the connection. It sets x.respondedAt.
 func (x *exchange) readResponse(conn net.Conn) (*http.Response, io.Reader, error) {
 	limited := &io.LimitedReader{R: conn, N: maxHeader}
 	reader := bufio.NewReader(limited)
 	for {
+		offset := maxHeader - limited.N - int64(reader.Buffered())
 		resp, err := http.ReadResponse(reader, &http.Request{Method: x.Method})
+		x.respondedAt = arrivedAt(conn, offset)
 		switch {
 		case err != nil:
 			return nil, nil, err
@@ -106,6 +109,14 @@ func (x *exchange) readResponse(conn net.Conn) (*http.Response, io.Reader, error
 			return resp, resp.Body, nil
 		}
 	}
+}
+
+// arrivedAt is OrderedConn.ArrivedAt, or the present time for another connection.
+func arrivedAt(conn net.Conn, offset int64) time.Time {
+	if ordered, ok := conn.(OrderedConn); ok {
+		return ordered.ArrivedAt(offset)
+	}
+	return time.Now()
 }
 
 // arrivedBody is a body that can be read to its end with no wait.

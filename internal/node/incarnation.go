@@ -52,6 +52,8 @@ type incarnation struct {
 	// A guest goes on before its cut has fixed the ledger, so the cut could otherwise hold an answer without the work behind it.
 	cutMu sync.Mutex
 
+	timers timerWriter
+
 	// The exported fields of progress belong to the actor's goroutine, and Node.mu guards the others.
 	progress lifecycle.Progress
 
@@ -59,6 +61,8 @@ type incarnation struct {
 	activity
 	exchanges map[*exchange]struct{}
 	jobs      *jobHold // jobs is nil unless the node waits for detached commands to end.
+	// These are exchange.respondedAt of the latest response that asked for a hold, and of the latest that ended one.
+	holdAskedAt, holdEndedAt time.Time
 	// unanswered has the open requests. Those in awaitingEpoch wait for the actor's goroutine. See concurrent.go.
 	unanswered    openRequests
 	awaitingEpoch []*exchange

@@ -23,9 +23,9 @@ type Registry interface {
 	AwaitRecorded(ctx context.Context, revision int64) error
 	AwaitCatalog(ctx context.Context, revision int64, giveUp bool) error
 	TemplateOf(ctx context.Context, rec actor.Record) (actor.Template, error)
-	AddGuestTimers(ctx context.Context, activated actor.Record, change actor.TimerChange) error
+	AddGuestTimers(ctx context.Context, activated actor.Record, changes ...actor.TimerChange) error
 	HasGuestTimer(ctx context.Context, rec actor.Record, callID string) (bool, error)
-	RetryGuestTimer(ctx context.Context, rec actor.Record, callID string) error
+	RetryGuestTimers(ctx context.Context, rec actor.Record, callIDs []string) error
 	DropReplacedTimers(ctx context.Context, rec actor.Record, names []string, saved actor.Epoch) error
 	KeepWakeTimer(ctx context.Context, rec actor.Record) error
 	SetWakeTimer(ctx context.Context, rec actor.Record, at time.Time) error
@@ -156,6 +156,12 @@ type MeteredConn interface {
 	Reading(untilRead bool) (read int64, more bool)
 	// NoteWhole says that nothing more will be written. Without it, a restore ends the connection with a reset.
 	NoteWhole()
+}
+
+// OrderedConn is a connection to a guest that can tell in which order the guest wrote to it and to its other connections.
+type OrderedConn interface {
+	// ArrivedAt returns when a byte that has been read came from the guest.
+	ArrivedAt(offset int64) time.Time
 }
 
 // Traffic is the part of an Instance that follows its guest's network. network.Network says more of the methods.

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -28,22 +27,36 @@ const maxTimerNames = 256
 // If the error is an *actor.Error, they have all been refused, and the answer still goes to the client.
 func (x *exchange) addTimers(h http.Header) (names []string, err error) {
 	names, timers, err := parseTimers(h.Values(peer.HeaderTimer), time.Now())
-	if err == nil && len(names) > 0 {
-		for i := range timers {
-			timers[i].Seq = x.entry.Seq
-		}
-		change := actor.TimerChange{Set: timers, Names: names, Epoch: x.epoch, Checkpoints: x.restorable}
-		defer x.watchRegistry(x.letClientGo)()
-		// The context is the incarnation's, because a checkpoint will hold the request even if the exchange is interrupted.
-		err = x.local.node.cfg.Registry.AddGuestTimers(x.inc.ctx, x.inc.activated, change)
-	}
-	if errors.Is(err, actor.ErrFenced) {
-		x.inc.end(err)
-	}
-	if err != nil {
+	if err != nil || len(names) == 0 {
 		return nil, err
 	}
+	for i := range timers {
+		timers[i].Seq = x.entry.Seq
+	}
+	change := &responseTimers{began: x.respondedAt}
+	change.TimerChange = actor.TimerChange{Set: timers, Names: names, Epoch: x.epoch, Checkpoints: x.restorable}
+	defer x.watchRegistry(x.letClientGo)()
+	// The context is the incarnation's, because a checkpoint will hold the request even if the exchange is interrupted.
+	if err := x.inc.writeTimers(x.inc.ctx, func(r *timerRound) { r.responses = append(r.responses, change) }); err != nil {
+		return nil, err
+	}
+	if change.refusal != nil {
+		return nil, change.refusal
+	}
 	return names, nil
+}
+
+// owesTimersLocked reports whether a cut must wait for a change of timers. A reboot's cut counts no open request as undone,
+// so it also waits for the timers' calls that it has ended. Each stays open until retryTimer or addTimers has taken over.
+func (inc *incarnation) owesTimersLocked() bool {
+	if inc.halted {
+		for _, x := range inc.unanswered.bySeq {
+			if x.isTimerCall() {
+				return true
+			}
+		}
+	}
+	return inc.addingTimers > 0
 }
 
 // restorable returns the checkpoints before this epoch to which the guest can still be taken back. A crash goes to the head,
@@ -86,18 +99,22 @@ func (x *exchange) retryTimer() {
 	if !x.isTimerCall() {
 		return
 	}
-	if err := x.local.node.cfg.Registry.RetryGuestTimer(x.inc.ctx, x.inc.activated, x.Key); err != nil {
-		x.inc.end(err)
-	}
+	_ = x.inc.writeTimers(x.inc.ctx, func(r *timerRound) { r.retries = append(r.retries, x.Key) }) // An error has ended the incarnation.
 }
 
 // dropOldTimers removes the timers that a response has replaced or cancelled. It is called once a checkpoint holds the request.
 // It waits for the catalog, or a rebuild could bring them back after the answer.
 func (x *exchange) dropOldTimers(names []string) error {
-	registry := x.local.node.cfg.Registry
-	if err := registry.DropReplacedTimers(x.lifetime, x.inc.activated, names, x.epoch); err != nil {
+	err := x.inc.writeTimers(x.lifetime, func(r *timerRound) {
+		r.saved = max(r.saved, x.epoch)
+		for _, name := range names {
+			r.drops[name] = true
+		}
+	})
+	if err != nil {
 		return err
 	}
+	registry := x.local.node.cfg.Registry
 	return registry.AwaitRecorded(x.lifetime, 0)
 }
 

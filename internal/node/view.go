@@ -186,7 +186,7 @@ func (inc *incarnation) factsLocked(f *lifecycle.Facts) *lifecycle.Incarnation {
 	facts := &lifecycle.Incarnation{
 		Fence:            inc.rec.Fence,
 		AwaitingResponse: inc.awaitingResponse,
-		AddingTimers:     inc.addingTimers > 0,
+		AddingTimers:     inc.owesTimersLocked(),
 		AfterTimer:       inc.afterTimer,
 		AwaitingAgent:    inc.unanswered.onPort[agentPort] > 0,
 		EpochWanted:      len(inc.awaitingEpoch) > 0,

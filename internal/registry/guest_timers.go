@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"slices"
@@ -24,37 +25,65 @@ type HolderTimers struct{ r *Registry }
 // HolderTimers returns the calls for a holder's timers.
 func (r *Registry) HolderTimers() HolderTimers { return HolderTimers{r} }
 
-// AddGuestTimers adds timers. Of the older ones that the change names, it keeps those that one of its checkpoints remembers.
-// It does so only while the incarnation lasts that began with the record activated. The error is actor.ErrFenced, TooLarge or ctx's.
-func (ht HolderTimers) AddGuestTimers(ctx context.Context, activated actor.Record, change actor.TimerChange) error {
-	timers := slices.Clone(change.Set)
-	for i := range timers {
-		timers[i].Epoch = change.Epoch
-		timers[i].Nonce = rand.Text()
+// AddGuestTimers makes some changes, in order and in one write. Of the older timers that a change names, it keeps those that one of
+// its checkpoints remembers. It does so only while the incarnation lasts that began with the record activated.
+// The error is actor.ErrFenced, actor.TimerRefusals or ctx's.
+func (ht HolderTimers) AddGuestTimers(ctx context.Context, activated actor.Record, changes ...actor.TimerChange) error {
+	changes = slices.Clone(changes)
+	for i, change := range changes {
+		timers := slices.Clone(change.Set)
+		for j := range timers {
+			timers[j].Epoch = change.Epoch
+			timers[j].Nonce = rand.Text()
+		}
+		changes[i].Set = timers
 	}
-	// A crash may have undone a replacement that an earlier incarnation made.
-	replaced := func(t actor.Timer) bool { return t.ReplacedIn != 0 && t.ReplacedIn >= activated.Epoch }
-	return ht.r.changeTimers(ctx, activated, sameIncarnation, func(set *timerSet) error {
-		set.remove(undoneBy(activated.Lost))
-		namesBefore, _ := set.countGuestTimers(replaced)
-		for i, t := range set.Timers {
-			named := setByGuest(t) && slices.Contains(change.Names, t.Name)
-			if named && !replaced(t) && !slices.ContainsFunc(timers, sameNonce(t)) {
-				set.Timers[i].ReplacedIn = change.Epoch
-			}
-		}
-		set.remove(func(t actor.Timer) bool {
-			remembers := func(checkpoint actor.Epoch) bool { return t.Epoch <= checkpoint && checkpoint < t.ReplacedIn }
-			return replaced(t) && !slices.ContainsFunc(change.Checkpoints, remembers)
-		})
-		for _, t := range timers {
-			set.add(t)
-		}
-		if len(timers) == 0 { // A guest can always cancel.
+	refusals := actor.TimerRefusals{}
+	var written []byte
+	err := ht.r.changeTimers(ctx, activated, sameIncarnation, func(set *timerSet) error {
+		if written != nil && bytes.Equal(written, encodeJSON(set.Timers)) { // An earlier copy was stored, so its refusals stand.
 			return nil
 		}
-		return set.checkGuestLimits(replaced, namesBefore)
+		clear(refusals)
+		set.remove(undoneBy(activated.Lost))
+		for i, change := range changes {
+			before := slices.Clone(set.Timers)
+			if err := set.applyGuestChange(change, activated.Epoch); err != nil {
+				set.Timers = before
+				refusals[i] = err
+			}
+		}
+		written = encodeJSON(set.Timers)
+		return nil
 	})
+	if err == nil && len(refusals) > 0 {
+		return refusals
+	}
+	return err
+}
+
+// applyGuestChange makes one change for an incarnation that began in the epoch first. After an error, the set must not be stored.
+func (s *timerSet) applyGuestChange(change actor.TimerChange, first actor.Epoch) error {
+	// A crash may have undone a replacement that an earlier incarnation made.
+	replaced := func(t actor.Timer) bool { return t.ReplacedIn != 0 && t.ReplacedIn >= first }
+	namesBefore, _ := s.countGuestTimers(replaced)
+	for i, t := range s.Timers {
+		named := setByGuest(t) && slices.Contains(change.Names, t.Name)
+		if named && !replaced(t) && !slices.ContainsFunc(change.Set, sameNonce(t)) {
+			s.Timers[i].ReplacedIn = change.Epoch
+		}
+	}
+	s.remove(func(t actor.Timer) bool {
+		remembers := func(checkpoint actor.Epoch) bool { return t.Epoch <= checkpoint && checkpoint < t.ReplacedIn }
+		return replaced(t) && !slices.ContainsFunc(change.Checkpoints, remembers)
+	})
+	for _, t := range change.Set {
+		s.add(t)
+	}
+	if len(change.Set) == 0 { // A guest can always cancel.
+		return nil
+	}
+	return s.checkGuestLimits(replaced, namesBefore)
 }
 
 // countGuestTimers does not count the name of a timer that has been cancelled, and only waits for a checkpoint.
@@ -91,21 +120,21 @@ func (ht HolderTimers) HasGuestTimer(ctx context.Context, rec actor.Record, call
 	return slices.ContainsFunc(set.Timers, func(t actor.Timer) bool { return t.CallID() == callID }), err
 }
 
-// RetryGuestTimer replaces the timer whose call had the request id callID with one that fires again soon, under a new id.
+// RetryGuestTimers replaces each timer whose call had one of some request ids with one that fires again soon, under a new id.
 // The replacement has a new nonce, so whoever fired the old timer cannot remove it. The error is actor.ErrFenced or ctx's.
-func (ht HolderTimers) RetryGuestTimer(ctx context.Context, rec actor.Record, callID string) error {
-	nonce := rand.Text()
+func (ht HolderTimers) RetryGuestTimers(ctx context.Context, rec actor.Record, callIDs []string) error {
 	return ht.r.changeTimers(ctx, rec, sameIncarnation, func(set *timerSet) error {
-		i := slices.IndexFunc(set.Timers, func(t actor.Timer) bool { return t.CallID() == callID })
-		if i < 0 { // The timer has been cancelled, or an earlier copy of this write has replaced it.
-			return nil
+		for i := range set.Timers {
+			t := &set.Timers[i]
+			if !slices.Contains(callIDs, t.CallID()) { // That is so too once an earlier copy of this write has replaced the timer.
+				continue
+			}
+			t.At = time.Now().Add(t.RetryDelay())
+			t.Nonce = rand.Text()
+			t.Failed++
+			t.Undone++
+			set.Claimed = time.Time{}
 		}
-		t := &set.Timers[i]
-		t.At = time.Now().Add(t.RetryDelay())
-		t.Nonce = nonce
-		t.Failed++
-		t.Undone++
-		set.Claimed = time.Time{}
 		return nil
 	})
 }
@@ -118,9 +147,13 @@ func (ht HolderTimers) DropGuestTimers(ctx context.Context, rec actor.Record, na
 }
 
 // DropReplacedTimers removes the guest's timers of those names that it had moved or cancelled by the end of an epoch.
-// It goes by epoch and not by seq, because concurrent requests are answered in any order.
+// It goes by epoch and not by seq, because concurrent requests are answered in any order. The error is actor.ErrFenced or ctx's.
 func (ht HolderTimers) DropReplacedTimers(ctx context.Context, rec actor.Record, names []string, saved actor.Epoch) error {
-	return ht.r.removeTimers(ctx, rec, func(t actor.Timer) bool {
+	err := ht.r.removeTimers(ctx, rec, func(t actor.Timer) bool {
 		return setByGuest(t) && t.ReplacedIn != 0 && t.ReplacedIn <= saved && slices.Contains(names, t.Name)
 	})
+	if actor.CodeOf(err) == actor.NotFound {
+		return actor.ErrDeleted
+	}
+	return err
 }

@@ -86,12 +86,12 @@ type slowTimers struct {
 	asked chan struct{}
 }
 
-func (s slowTimers) AddGuestTimers(ctx context.Context, rec actor.Record, change actor.TimerChange) error {
+func (s slowTimers) AddGuestTimers(ctx context.Context, rec actor.Record, changes ...actor.TimerChange) error {
 	close(s.asked)
 	if err := wait.Sleep(ctx, 500*time.Millisecond); err != nil {
 		return err
 	}
-	return s.Registry.AddGuestTimers(ctx, rec, change)
+	return s.Registry.AddGuestTimers(ctx, rec, changes...)
 }
 
 func TestANodeThatStopsSavesNoRequestWithoutItsTimer(t *testing.T) {
@@ -129,9 +129,9 @@ func (s silenced) AwaitRecorded(ctx context.Context, revision int64) error {
 	return cmp.Or(ctx.Err(), s.Registry.AwaitRecorded(ctx, revision))
 }
 
-func (s silenced) AddGuestTimers(ctx context.Context, rec actor.Record, change actor.TimerChange) error {
+func (s silenced) AddGuestTimers(ctx context.Context, rec actor.Record, changes ...actor.TimerChange) error {
 	s.await(ctx)
-	return s.Registry.AddGuestTimers(ctx, rec, change)
+	return s.Registry.AddGuestTimers(ctx, rec, changes...)
 }
 
 // The client is let go, and the timer is still put off, whether the registry falls silent before the checkpoint or during it.

@@ -112,6 +112,7 @@ func (inst *instance) Dial(ctx context.Context, port int) (net.Conn, error) {
 type guestConn interface {
 	net.Conn
 	node.MeteredConn
+	node.OrderedConn
 	CloseWrite() error
 	Abort()
 }

@@ -56,6 +56,9 @@ func (c *conn) NoteWhole() {
 
 // closeDialled closes a connection from Dial. If too many such connections still hold data, it aborts the oldest.
 func (nw *Network) closeDialled(c *conn) error {
+	if c.arrivals != nil {
+		nw.link.arrivals.forget(c.arrivals)
+	}
 	nw.mu.Lock()
 	defer nw.mu.Unlock()
 	c.closedEarly = c.undelivered()

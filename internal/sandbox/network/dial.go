@@ -73,7 +73,14 @@ func (nw *Network) connect(ctx context.Context, from, to uint16, timeout time.Du
 	queue.EventRegister(&entry)
 	defer queue.EventUnregister(&entry)
 
+	var arrivals *arrivalLog
 	if problem = ep.Bind(tcpip.FullAddress{Addr: hostAddr, Port: from}); problem == nil {
+		arrivals = nw.link.arrivals.follow(from)
+		defer func() {
+			if err != nil {
+				nw.link.arrivals.forget(arrivals)
+			}
+		}()
 		problem = ep.Connect(tcpip.FullAddress{Addr: guestAddr, Port: to})
 	}
 	if _, started := problem.(*tcpip.ErrConnectStarted); started {
@@ -92,7 +99,9 @@ func (nw *Network) connect(ctx context.Context, from, to uint16, timeout time.Du
 	}
 	switch problem.(type) {
 	case nil:
-		return nw.newConn(&queue, ep, dialBuffer), nil
+		c := nw.newConn(&queue, ep, dialBuffer)
+		c.arrivals = arrivals
+		return c, nil
 	case *tcpip.ErrPortInUse:
 		return nil, errNextPort
 	case *tcpip.ErrConnectionRefused:
@@ -109,6 +118,7 @@ type conn struct {
 	id         Connection
 	sendBuffer int64        // sendBuffer is the most bytes that may wait for the guest.
 	call       *call        // call is nil unless the connection is an outbound one.
+	arrivals   *arrivalLog  // arrivals is nil unless the connection is from Dial.
 	written    atomic.Int64 // written counts what the guest has been sent, or is being sent.
 	closed     atomic.Bool
 	// closedEarly is set if the guest had yet to acknowledge some bytes at the close. Network.mu guards it.

@@ -28,6 +28,7 @@ type endpoint struct {
 	// lastSent is when a packet last went to the guest, in Unix nanoseconds. sent gets a value each time.
 	lastSent atomic.Int64
 	sent     chan struct{}
+	arrivals arrivals
 
 	file       *os.File
 	raw        syscall.RawConn
@@ -100,6 +101,9 @@ func (e *endpoint) handle(frame []byte) {
 		isFragment := ip.More() || ip.FragmentOffset() != 0
 		if hasOptions || isFragment {
 			return
+		}
+		if ip.TransportProtocol() == header.TCPProtocolNumber {
+			e.arrivals.note(ip.Payload())
 		}
 		if p := ip.TransportProtocol(); p == header.TCPProtocolNumber || p == header.UDPProtocolNumber {
 			// The stack would keep any padding after the packet, and not count it.

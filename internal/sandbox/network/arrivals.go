@@ -1,0 +1,99 @@
+package network
+
+import (
+	"sync"
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
+)
+
+// Each connection is read by a goroutine of its own, so the readers cannot tell which of two responses the guest wrote first.
+// The link can, since it never reorders. This file notes when the first bytes on each connection of Dial's came over it.
+
+// maxArrivals is how many segments of one connection are noted. It leaves room for informational responses, and is a judgement.
+const maxArrivals = 64
+
+// arrivals follows the connections of one link. The zero value is ready.
+type arrivals struct {
+	mu     sync.Mutex
+	byPort map[uint16]*arrivalLog // The key is the port of the node's end.
+	latest time.Time
+}
+
+// arrivalLog has the first segments of one connection. arrivals.mu guards it.
+type arrivalLog struct {
+	port      uint16
+	connected bool
+	firstByte seqnum.Value
+	segments  []arrival
+}
+
+// arrival says when a segment came, and the offset of the byte that follows it.
+type arrival struct {
+	at  time.Time
+	end int64
+}
+
+// follow begins the log of a connection that is about to be made from a port.
+func (a *arrivals) follow(port uint16) *arrivalLog {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.byPort == nil {
+		a.byPort = map[uint16]*arrivalLog{}
+	}
+	a.byPort[port] = &arrivalLog{port: port}
+	return a.byPort[port]
+}
+
+func (a *arrivals) forget(log *arrivalLog) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.byPort[log.port] == log {
+		delete(a.byPort, log.port)
+	}
+}
+
+// note is given each of the guest's TCP segments, in the link's order, before the stack is.
+func (a *arrivals) note(segment header.TCP) {
+	if len(segment) < header.TCPMinimumSize {
+		return
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	log := a.byPort[segment.DestinationPort()]
+	size := len(segment) - int(segment.DataOffset())
+	switch {
+	case log == nil:
+	case segment.Flags().Contains(header.TCPFlagSyn | header.TCPFlagAck):
+		log.connected = true
+		log.firstByte = seqnum.Value(segment.SequenceNumber()).Add(1)
+	case log.connected && size > 0 && len(log.segments) < maxArrivals:
+		offset := log.firstByte.Size(seqnum.Value(segment.SequenceNumber()))
+		log.segments = append(log.segments, arrival{at: a.nowLocked(), end: int64(offset) + int64(size)})
+	}
+}
+
+// nowLocked never returns one time twice, however coarse the clock is.
+func (a *arrivals) nowLocked() time.Time {
+	now := time.Now()
+	if !now.After(a.latest) {
+		now = a.latest.Add(time.Nanosecond)
+	}
+	a.latest = now
+	return now
+}
+
+// ArrivedAt returns when a byte that has been read from a connection of Dial's came from the guest, or else the present time.
+// Of two bytes on different connections, the one that the guest sent first has the earlier time.
+func (c *conn) ArrivedAt(offset int64) time.Time {
+	a := &c.network.link.arrivals
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, segment := range c.arrivals.segments {
+		if offset < segment.end {
+			return segment.at
+		}
+	}
+	return a.nowLocked()
+}

@@ -1,0 +1,56 @@
+package network
+
+import (
+	"io"
+	"math/rand/v2"
+	"net"
+	"testing"
+	"time"
+)
+
+// The guest writes one byte to each connection in one order, and a second in another. The node reads them in a third.
+func TestBytesArriveInTheOrderInWhichTheGuestWroteThem(t *testing.T) {
+	const connections = 50
+	g := newGuest(t)
+	nw := g.connect(t)
+	listener := g.listen(t, 80)
+	var ours, theirs []net.Conn
+	for range connections {
+		c, err := nw.Dial(patient(t), 80)
+		must(t, err)
+		defer c.Close()
+		ours = append(ours, c)
+		for len(theirs) < len(ours) {
+			accepted, err := listener.Accept()
+			must(t, err)
+			defer accepted.Close()
+			if accepted.RemoteAddr().String() == c.LocalAddr().String() { // Dial may have given up an earlier port.
+				theirs = append(theirs, accepted)
+			}
+		}
+	}
+	orders := [][]int{rand.Perm(connections), rand.Perm(connections)}
+	for _, order := range orders {
+		for _, i := range order {
+			_, err := theirs[i].Write([]byte{0})
+			must(t, err)
+		}
+		for _, c := range ours {
+			_, err := io.ReadFull(c, make([]byte, 1))
+			must(t, err)
+		}
+	}
+	var last time.Time
+	for offset, order := range orders {
+		times := make([]time.Time, connections)
+		for i, c := range ours {
+			times[i] = c.(*conn).ArrivedAt(int64(offset))
+		}
+		for _, i := range order {
+			if !times[i].After(last) {
+				t.Fatalf("byte %d of connection %d arrived before one that was written earlier", offset, i)
+			}
+			last = times[i]
+		}
+	}
+}
