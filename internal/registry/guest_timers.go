@@ -115,9 +115,14 @@ func (s timerSet) checkGuestLimits(replaced func(actor.Timer) bool, namesBefore 
 }
 
 // HasGuestTimer reports whether the actor still has the timer whose call has the request id callID.
+// If one of rec's lost requests set that timer, it is removed instead. So a rewind's commit alone keeps it from firing.
 func (ht HolderTimers) HasGuestTimer(ctx context.Context, rec actor.Record, callID string) (bool, error) {
 	set, _, err := ht.r.readTimers(ctx, rec.UID)
-	return slices.ContainsFunc(set.Timers, func(t actor.Timer) bool { return t.CallID() == callID }), err
+	i := slices.IndexFunc(set.Timers, func(t actor.Timer) bool { return t.CallID() == callID })
+	if i >= 0 && undoneBy(rec.Lost)(set.Timers[i]) {
+		return false, ht.DropUndoneTimers(ctx, rec)
+	}
+	return i >= 0, err
 }
 
 // RetryGuestTimers replaces each timer whose call had one of some request ids with one that fires again soon, under a new id.

@@ -24,9 +24,10 @@ type Timers struct{ r *Registry }
 // Timers returns the calls for timers.
 func (r *Registry) Timers() Timers { return Timers{r} }
 
-// List returns an actor's timers, the earliest first.
+// List returns an actor's timers, the earliest first. It leaves out those that were set by rec's lost requests.
 func (ts Timers) List(ctx context.Context, rec actor.Record) ([]actor.Timer, error) {
 	set, _, err := ts.r.readTimers(ctx, rec.UID)
+	set.remove(undoneBy(rec.Lost))
 	slices.SortStableFunc(set.Timers, byTime)
 	return set.Timers, err
 }

@@ -205,3 +205,20 @@ func TestAFailedCallDoesNotUndoItsTimersCancellation(t *testing.T) {
 	check(r.HolderTimers().DropReplacedTimers(ctx, rec, names, 2))
 	equal(t, "timers once the cancellation is saved", len(must(r.Timers().List(ctx, rec))), 0)
 }
+
+// A rewind's router removes such timers, but it may die first.
+func TestATimerOfAnUndoneRequestIsNeitherListedNorCalled(t *testing.T) {
+	r, ctx := start(t)
+	join(t, r, ann)
+	rec := activate(t, r, "a", ann)
+	set := []actor.Timer{{Name: "kept", At: noon, Seq: 1}, {Name: "undone", At: noon.Add(time.Hour), Seq: 2}}
+	check(r.HolderTimers().AddGuestTimers(ctx, rec, actor.TimerChange{Set: set}))
+	timers := must(r.Timers().List(ctx, rec))
+	rewound := rec
+	rewound.Lost = []actor.SeqRange{{First: 2, Last: 3}}
+	equal(t, "the list", must(r.Timers().List(ctx, rewound)), timers[:1])
+	for _, timer := range timers {
+		equal(t, "a call of "+timer.Name, must(r.HolderTimers().HasGuestTimer(ctx, rewound, timer.CallID())), timer.Name == "kept")
+	}
+	equal(t, "what is left to fire", must(r.Timers().List(ctx, rec)), timers[:1])
+}
