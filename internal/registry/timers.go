@@ -24,12 +24,17 @@ type Timers struct{ r *Registry }
 // Timers returns the calls for timers.
 func (r *Registry) Timers() Timers { return Timers{r} }
 
-// List returns an actor's timers, the earliest first. It leaves out those that were set by rec's lost requests.
+// List returns an actor's timers, the earliest first.
 func (ts Timers) List(ctx context.Context, rec actor.Record) ([]actor.Timer, error) {
 	set, _, err := ts.r.readTimers(ctx, rec.UID)
-	set.remove(undoneBy(rec.Lost))
 	slices.SortStableFunc(set.Timers, byTime)
 	return set.Timers, err
+}
+
+// ListLive is List without the timers that rec's lost requests have set, which are never called.
+func (ts Timers) ListLive(ctx context.Context, rec actor.Record) ([]actor.Timer, error) {
+	timers, err := ts.List(ctx, rec)
+	return slices.DeleteFunc(timers, undoneBy(rec.Lost)), err
 }
 
 // Set sets one of the runtime's own timers, in place of any of that name. Once it has returned,

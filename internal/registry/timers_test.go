@@ -216,7 +216,7 @@ func TestATimerOfAnUndoneRequestIsNeitherListedNorCalled(t *testing.T) {
 	timers := must(r.Timers().List(ctx, rec))
 	rewound := rec
 	rewound.Lost = []actor.SeqRange{{First: 2, Last: 3}}
-	equal(t, "the list", must(r.Timers().List(ctx, rewound)), timers[:1])
+	equal(t, "the list", must(r.Timers().ListLive(ctx, rewound)), timers[:1])
 	for _, timer := range timers {
 		equal(t, "a call of "+timer.Name, must(r.HolderTimers().HasGuestTimer(ctx, rewound, timer.CallID())), timer.Name == "kept")
 	}

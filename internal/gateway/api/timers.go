@@ -20,7 +20,7 @@ func (s *server) listTimers(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	timers, err := s.Registry.Timers().List(r.Context(), rec)
+	timers, err := s.Registry.Timers().ListLive(r.Context(), rec)
 	if err != nil {
 		return err
 	}
