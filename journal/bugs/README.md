@@ -30,6 +30,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [CLI-17](CLI-17.md): `idempotencyKey` was accepted and ignored.
 - [CLI-18](CLI-18.md): A symlink had the wrong type, `..` after one named the wrong file, and `PATH` was ignored.
 - [CLI-19](CLI-19.md): The command line exited with 0 after a wrong result, and hung on half a line.
+- [DR-9](DR-9.md): A timer of an undone request fires in the rewound guest, if the rewind's router dies.
 - [KNO-1](KNO-1.md): Guests that write files can deadlock a node that has a limit on memory.
 - [KNO-2](KNO-2.md): One guest with a sparse heap got its node killed.
 - [KNO-3](KNO-3.md): Small guests that filled their outbound connections got the node killed.
@@ -48,6 +49,9 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [LIF-4](LIF-4.md): A snapshot of a rescued actor lost the template's command.
 - [LIF-5](LIF-5.md): An image's user lost its other groups.
 - [LIF-6](LIF-6.md): An attribute from a GNU tar was imported under another name.
+- [LOG-1](LOG-1.md): An earlier concurrent response replaces or cancels the timer of a later one.
+- [LOG-2](LOG-2.md): A reboot of a concurrent actor ends the timers whose calls it cuts.
+- [LOG-3](LOG-3.md): Hundreds of concurrent responses that name a timer stop their actor for minutes.
 - [NEW-1](NEW-1.md): A member that was removed while it ran could panic.
 - [NEW-10](NEW-10.md): A job that read a pipe delayed its command by 30 s.
 - [NEW-11](NEW-11.md): A download went on in a file that had been rewritten.
@@ -156,6 +160,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [OPS-9](OPS-9.md): A node that was frozen during a change of secret undid it.
 - [OPS-10](OPS-10.md): A cluster's node that was started without `--join` served an empty cluster.
 - [OPS-11](OPS-11.md): A stalled change of the secret, and a change back, erased the data key.
+- [PUB-4](PUB-4.md): A build's secret stayed in the template if the step renamed a folder above it.
+- [REC-1](REC-1.md): A repeat of a rewind or a reboot took effect again if another had come between.
 - [REG-1](REG-1.md): A node that was cut off from its store, and replaced, destroyed the actors of its replacement when its link returned.
 - [REG-2](REG-2.md): If the store was a few seconds late, a node adopted an old registry for good.
 - [REG-3](REG-3.md): A rebuild believed a store server that had an old disk, and threw away the newer catalog of one that was only down.
@@ -424,3 +430,10 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [NEW-1110](NEW-1110.md): A check of the store trusted what a stopped check had read.
 - [NEW-1111](NEW-1111.md): Two retirements at once counted on one spare server.
 - [NEW-1170](NEW-1170.md): A timer fired though its guest had cancelled it.
+- [STR-2](STR-2.md): A rewind gave up the actor's state for a snapshot that could not be used.
+- [TEN-1](TEN-1.md): One call of 595 bytes ran a node out of memory.
+- [TEN-2](TEN-2.md): An image's very large configuration ran a node out of memory.
+- [TEN-3](TEN-3.md): A step could have the node keep all that it wrote.
+- [TEN-5](TEN-5.md): A build with 20,000 variables kept a processor busy, even after its token was revoked.
+- [TEN-9](TEN-9.md): A build counted its bytes once for each step, and a cached step's parent not at all.
+- [TEN-29](TEN-29.md): An upload with no body made its handler panic.
