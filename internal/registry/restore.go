@@ -37,20 +37,26 @@ type Named struct {
 	Root  actor.Root
 	// What is "actor ID" or "template NAME".
 	What string
+	// Build is the sandbox build without which its memory is lost, if there is one.
+	Build string
 }
 
-// Named returns the checkpoint of an actor or a template, which may be the empty one. It returns nil for any other key.
-func (c Change) Named(count *Contents) (*Named, error) {
+// Named returns the checkpoints of an actor or a template, of which any may be the empty one. Other keys have none.
+func (c Change) Named(count *Contents) ([]Named, error) {
 	kv := &mvccpb.KeyValue{Key: []byte(c.Key), Value: c.Value}
 	switch {
 	case strings.HasPrefix(c.Key, recordPrefix):
 		count.Actors++
 		rec, err := decodeRecord(kv)
-		return &Named{rec.UID, rec.Head.Root, "actor " + string(rec.ID)}, err
+		return []Named{{Owner: rec.UID, Root: rec.Head.Root, What: "actor " + string(rec.ID), Build: rec.Head.Build}}, err
 	case strings.HasPrefix(c.Key, templatePrefix):
 		count.Templates++
 		t, err := decodeTemplate(kv)
-		return &Named{t.UID, t.Root, "template " + t.Name}, err
+		named := Named{Owner: t.UID, Root: t.Root, What: "template " + t.Name}
+		if t.HoldsAnActor() {
+			named.Build = t.Build
+		}
+		return []Named{named}, err
 	}
 	return nil, nil
 }

@@ -163,9 +163,7 @@ func (d Destination) put(ctx context.Context, o store.Object, payload []byte) er
 func (d Destination) checkpoints(ctx context.Context, s Summary) (all []registry.Named, count registry.Contents, err error) {
 	err = d.catalog().Pages(s.Pages)(ctx, func(c registry.Change) error {
 		named, err := c.Named(&count)
-		if named != nil && !named.Root.IsZero() {
-			all = append(all, *named)
-		}
+		all = append(all, slices.DeleteFunc(named, func(n registry.Named) bool { return n.Root.IsZero() })...)
 		return err
 	})
 	if err != nil {

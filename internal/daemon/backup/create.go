@@ -186,9 +186,9 @@ func (d Destination) putKeys(ctx context.Context, from Source, s *Summary) error
 func (c *copier) copyGuarded(ctx context.Context, from Source, copied *atomic.Int64, all []registry.Named) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	waiting := map[actor.UID]*registry.Named{}
+	waiting := map[actor.UID][]*registry.Named{}
 	for i, n := range all {
-		waiting[n.Owner] = &all[i]
+		waiting[n.Owner] = append(waiting[n.Owner], &all[i])
 	}
 	defer repeat(ctx, cancel, func(ctx context.Context) error { return c.copyAheadOfCollector(ctx, from.Registry, waiting, copied) })()
 	err := errors.Join(c.copyBuilds(ctx, from.Store), c.copyAll(ctx, all))
@@ -213,7 +213,7 @@ func repeat(ctx context.Context, fail context.CancelCauseFunc, step func(context
 }
 
 // copyAheadOfCollector copies the waiting checkpoints whose owners have garbage, and then sets copied to a revision for the guard.
-func (c *copier) copyAheadOfCollector(ctx context.Context, reg *registry.Registry, waiting map[actor.UID]*registry.Named,
+func (c *copier) copyAheadOfCollector(ctx context.Context, reg *registry.Registry, waiting map[actor.UID][]*registry.Named,
 	copied *atomic.Int64) error {
 	state, err := reg.Catalog().State(ctx)
 	var urgent []registry.Named
@@ -222,10 +222,10 @@ func (c *copier) copyAheadOfCollector(ctx context.Context, reg *registry.Registr
 		notes, more, err = reg.Garbage().Notes(ctx, 0, 1, after, notesPerPage)
 		for _, note := range notes {
 			after = note.Key
-			if n := waiting[note.Owner]; n != nil {
+			for _, n := range waiting[note.Owner] {
 				urgent = append(urgent, *n)
-				delete(waiting, note.Owner)
 			}
+			delete(waiting, note.Owner)
 		}
 	}
 	if err == nil {
