@@ -7,7 +7,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"log/slog"
 	"os"
 	"strings"
 	"time"
@@ -18,10 +17,8 @@ import (
 	"github.com/torpor-dev/torpor/internal/admin/console"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/daemon/backup"
-	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/storage/cold"
 	"github.com/torpor-dev/torpor/internal/storage/store"
-	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
@@ -54,7 +51,7 @@ It is encrypted, and is of no use without the cluster's secret, so keep a copy o
 	return withBackupProgress(cmd, "back up to", func(ctx context.Context, dest string, p *backup.Progress) (result, []string, error) {
 		ctx, giveUp := context.WithCancelCause(ctx)
 		defer giveUp(nil)
-		reg, err := access.connect(cmd)
+		reg, err := access.connectAsPeer(cmd)
 		if err != nil {
 			return result{}, nil, err
 		}
@@ -65,6 +62,9 @@ It is encrypted, and is of no use without the cluster's secret, so keep a copy o
 			return result{}, nil, err
 		}
 		defer closeStore()
+		if err := checkStore(ctx, reg, st, access.keys); err != nil {
+			return result{}, nil, cmp.Or(context.Cause(ctx), err)
+		}
 		to, err := store.Find(ctx, dest)
 		if err != nil {
 			return result{}, nil, err
@@ -78,21 +78,6 @@ It is encrypted, and is of no use without the cluster's secret, so keep a copy o
 		return says(s, "Made backup %s of %d actors and %d templates, which added %s. A restore needs the cluster's secret.",
 			s.Name, s.Actors, s.Templates, humanize.IBytes(uint64(s.Added))), s.Damaged, cmp.Or(context.Cause(ctx), err)
 	})
-}
-
-// reachStore returns the store of a running cluster, and the function that lets go of it.
-func (access *directAccess) reachStore(ctx context.Context, reg *registry.Registry) (checkableStore, func(), error) {
-	if access.store != "" {
-		st, err := access.openStore(ctx)
-		return st, func() { st.Close() }, err
-	}
-	servers := replica.New(access.keys, hostname(), slog.Default())
-	servers.Lister = reg.Stores().List
-	err := reg.Stores().Watch(ctx, servers.SetServers)
-	if err == nil && len(servers.Servers()) == 0 {
-		err = errNoServers
-	}
-	return servers, servers.Close, err
 }
 
 func backupListCommand() *cobra.Command {

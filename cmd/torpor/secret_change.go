@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -21,7 +20,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/daemon"
 	"github.com/torpor-dev/torpor/internal/daemon/catalog"
 	"github.com/torpor-dev/torpor/internal/registry"
-	"github.com/torpor-dev/torpor/internal/registry/server"
 	"github.com/torpor-dev/torpor/internal/storage/datakey"
 	"github.com/torpor-dev/torpor/internal/storage/store/roster"
 )
@@ -136,7 +134,7 @@ func (access *directAccess) changeSecret(cmd *cobra.Command, newFile string) err
 		if _, err := localcluster.LockDir(access.dir); err != nil {
 			return fmt.Errorf("%w\nThe node must be stopped before its secret is changed", err)
 		}
-		if err := access.refuseOldStoreOfLoneNode(cmd.Context(), newKeys); err != nil {
+		if err := access.refuseOldStore(cmd.Context(), nil, newKeys); err != nil {
 			return err
 		}
 		return access.rewrap(cmd.Context(), nil, access.keys, newKeys)
@@ -162,43 +160,25 @@ func (access *directAccess) changeSecret(cmd *cobra.Command, newFile string) err
 	return access.rewrap(cmd.Context(), servers, access.keys, newKeys)
 }
 
-// refuseOldStoreOfLoneNode is refuseOldStore for a stopped node that has its own registry. One that has lost it is not checked.
-func (access *directAccess) refuseOldStoreOfLoneNode(ctx context.Context, newKeys *trust.Keys) error {
-	if _, err := os.Stat(access.soloRegistryDir); errors.Is(err, fs.ErrNotExist) {
+// refuseOldStore returns an error if the folder or the bucket is an old copy of the registry's store, or is another's.
+// The operator would take the change for done, and destroy the only secret that opens the real store.
+// reg is nil for a stopped node that has its own registry.
+func (access *directAccess) refuseOldStore(ctx context.Context, reg *registry.Registry, newKeys *trust.Keys) error {
+	if access.store == "" {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, secretChangeTimeout)
 	defer cancel()
-	member, err := server.Start(ctx, server.Config{Dir: access.soloRegistryDir, Keys: access.keys})
-	if err != nil {
-		return err
-	}
-	defer member.Close()
-	reg, err := registry.ConnectToRebuild(ctx, []string{member.Addr()}, access.keys)
-	if err != nil {
-		return err
-	}
-	defer reg.Close()
-	return access.refuseOldStore(ctx, reg, newKeys)
-}
-
-// refuseOldStore returns an error if the folder or the bucket is an old copy of the registry's store, or is another's.
-// The operator would take the change for done, and destroy the only secret that opens the real store.
-func (access *directAccess) refuseOldStore(ctx context.Context, reg *registry.Registry, newKeys *trust.Keys) error {
-	if access.store == "" || reg.HalfRebuilt() {
-		return nil
-	}
 	st, err := access.openStore(ctx)
 	if err != nil {
 		return err
 	}
 	defer st.Close()
-	key, err := datakey.Load(ctx, st, access.keys)
-	if errors.Is(err, datakey.ErrWrongSecret) { // An earlier run may have erased the old wrapping.
-		key, err = datakey.Load(ctx, st, newKeys)
-	}
-	if err == nil {
-		err = catalog.Catalog{Store: st, Key: key}.Check(ctx, reg)
+	// An earlier run may have erased the old wrapping, so either secret will do.
+	if reg == nil {
+		err = checkLoneStore(ctx, access.soloRegistryDir, st, access.keys, newKeys)
+	} else {
+		err = checkStore(ctx, reg, st, access.keys, newKeys)
 	}
 	if err == nil || errors.Is(err, catalog.ErrBehind) { // An old registry says nothing against the store.
 		return nil

@@ -54,21 +54,11 @@ func storeCheckCommand() *cobra.Command {
 		if *cancel {
 			return reg.StoreChecks().End(ctx, storecheck.NameOf(check))
 		}
-		var st checkableStore
-		if access.store == "" {
-			servers := replica.New(access.keys, hostname(), newLog())
-			defer servers.Close()
-			st = servers
-			servers.Lister = reg.Stores().List
-			if err = reg.Stores().Watch(ctx, servers.SetServers); err == nil && len(servers.Servers()) == 0 {
-				err = errNoServers
-			}
-		} else {
-			st, err = access.openStore(ctx)
-		}
+		st, closeStore, err := access.reachStore(ctx, reg)
 		if err != nil {
 			return err
 		}
+		defer closeStore()
 
 		cluster := upkeep.Cluster{Registry: reg, Keys: access.keys, Tell: newsTo(cmd.ErrOrStderr())}
 		if !*resume {

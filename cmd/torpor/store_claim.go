@@ -26,7 +26,7 @@ Stop those for good first. This cluster must be running.`,
 	}
 	access := directAccessFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		reg, err := access.connect(cmd)
+		reg, err := access.connectAsPeer(cmd)
 		if err != nil {
 			return err
 		}

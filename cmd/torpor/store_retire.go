@@ -41,7 +41,7 @@ func storeRetireCommand() *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		ctx := cmd.Context()
 		name := args[0]
-		reg, err := access.connect(cmd)
+		reg, err := access.connectAsPeer(cmd)
 		if err != nil {
 			return err
 		}

@@ -17,26 +17,33 @@ import (
 )
 
 // checkGrowth returns an error if the node that stood alone on a store cannot be joined by others.
-func checkGrowth(ctx context.Context, keys *trust.Keys, where string) error {
+// It reports whether the node's registry shows that the store has all that the node confirmed.
+func checkGrowth(ctx context.Context, keys *trust.Keys, registryDir, where string) (proven bool, _ error) {
 	st, err := store.Find(ctx, where)
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer st.Close()
+	err = checkLoneStore(ctx, registryDir, st, keys)
+	if err != nil && !errors.Is(err, catalog.ErrBehind) {
+		return false, err
+	}
+	proven = err == nil
 	_, _, err = backup.ReadStopped(ctx, st, keys)
 	if errors.Is(err, backup.ErrNotStopped) {
-		return fmt.Errorf("%w: run it with --nodes 1 for a minute, stop it, and try again", err)
+		err = fmt.Errorf("%w: run it with --nodes 1 for a minute, stop it, and try again", err)
 	}
-	return err
+	return proven, err
 }
 
 // grow gives the new members and store servers of `torpor up` all that its one node had. It can be run again if it is interrupted.
 // It reports whether the node's own store has nothing that they lack.
-func grow(ctx context.Context, cfg localcluster.Config, keys *trust.Keys, processes []localcluster.Process) (moved bool, _ error) {
+func grow(ctx context.Context, cfg localcluster.Config, keys *trust.Keys, processes []localcluster.Process,
+	proven bool) (moved bool, _ error) {
 	access := &directAccess{keys: keys, store: cfg.Store}
 	access.noteProcesses(processes)
 	err := access.withStore(ctx, cfg.Log, func(b catalog.Rebuild) (err error) {
-		b.Whole = true
+		b.Whole = proven
 		b.ServerWait = quorumWait
 		if err = b.AwaitServers(ctx); err == nil && cfg.Store == "" {
 			moved, err = moveLoneStore(ctx, cfg, keys, b.Store)

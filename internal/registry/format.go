@@ -19,6 +19,16 @@ func (r *Registry) CheckFormat(ctx context.Context) error {
 	return err
 }
 
+// CheckSameFormat is CheckFormat, and also refuses a cluster whose nodes have all been of earlier formats.
+func (r *Registry) CheckSameFormat(ctx context.Context) error {
+	format, _, err := r.readFormat(ctx)
+	if err == nil && format < actor.Format {
+		return fmt.Errorf("no node of this Torpor's format, %d, has run in the cluster: use the torpor that its nodes run, "+
+			"or start them with this one", actor.Format)
+	}
+	return err
+}
+
 // RaiseFormat is CheckFormat, and also keeps nodes of earlier formats from starting any more.
 func (r *Registry) RaiseFormat(ctx context.Context) error {
 	for {

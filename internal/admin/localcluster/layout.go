@@ -27,6 +27,8 @@ type layout struct {
 	Store  string `json:"store,omitempty"`
 	// Growing is set while the data of what was a single node may not yet be in the members and the store servers.
 	Growing bool `json:"growing,omitempty"`
+	// Unproven is set while the cluster grows from a node whose registry was old or lost. Every actor then counts a rollback.
+	Unproven bool `json:"unproven,omitempty"`
 	// Subnet is set if each process has a network namespace.
 	Subnet subnet `json:"subnet,omitzero"`
 	// Ports has each process's first internal port, and Routers has the port of each node's HTTP API.

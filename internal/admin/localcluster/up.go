@@ -42,10 +42,11 @@ type Config struct {
 	CatchUp func(context.Context, Config, *trust.Keys, []Process) error
 	// Found founds a cluster of several nodes. It is called after CatchUp, and only if the cluster has never served.
 	Found func(context.Context, Config, *trust.Keys, []Process) error
-	// CheckGrowth returns nil if the cluster of one node that has this store can become one of several.
-	CheckGrowth func(ctx context.Context, keys *trust.Keys, store string) error
+	// CheckGrowth returns no error if the cluster of one node that has this registry and this store can become one of several.
+	// It reports whether the store is proven to have all that the node confirmed.
+	CheckGrowth func(ctx context.Context, keys *trust.Keys, registryDir, store string) (proven bool, err error)
 	// Grow then takes the place of CatchUp. It reports whether LoneStore may be deleted.
-	Grow func(context.Context, Config, *trust.Keys, []Process) (moved bool, err error)
+	Grow func(_ context.Context, _ Config, _ *trust.Keys, _ []Process, proven bool) (moved bool, err error)
 	// CheckCatalog returns nil if the store could rebuild the registry. It must not need the members.
 	CheckCatalog func(context.Context, Config, *trust.Keys, []Process) error
 }

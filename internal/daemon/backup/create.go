@@ -169,9 +169,9 @@ func (d Destination) putKeys(ctx context.Context, from Source, s *Summary) error
 		for _, o := range ofKinds(objects, store.KindPart) {
 			number = max(number, o.Number>>pageBits+1)
 		}
-		found, err := catalog.Catalog{Store: from.Store, Key: d.Key}.Read(ctx)
-		if err != nil {
-			return err
+		found, err := catalog.Catalog{Store: from.Store, Key: d.Key}.ReadVerified(ctx, from.Registry)
+		if found == nil {
+			return cmp.Or(err, catalog.ErrNone)
 		}
 		s.Name = nameOf(number)
 		s.Cluster = found.Cluster

@@ -43,11 +43,20 @@ func (c Catalog) Read(ctx context.Context) (*Copy, error) { return c.readAll(ctx
 // memory, so the Copy is only a description. That is nil if the registry has yet to write its first snapshot.
 // The error may be ErrBroken, ErrForeign or ErrSuperseded.
 func (c Catalog) Verify(ctx context.Context, reg *registry.Registry) (*Copy, error) {
+	return c.readToMark(ctx, reg, false)
+}
+
+// ReadVerified is Verify, but its Copy has the keys, as that of Read has.
+func (c Catalog) ReadVerified(ctx context.Context, reg *registry.Registry) (*Copy, error) {
+	return c.readToMark(ctx, reg, true)
+}
+
+func (c Catalog) readToMark(ctx context.Context, reg *registry.Registry, keep bool) (*Copy, error) {
 	state, err := reg.Catalog().State(ctx)
 	if err != nil || state.Reached == 0 {
 		return nil, err
 	}
-	found, err := c.readAll(ctx, false)
+	found, err := c.readAll(ctx, keep)
 	switch {
 	case errors.Is(err, ErrNone):
 		return nil, fmt.Errorf("%w: all of it is missing", ErrBroken)
