@@ -129,12 +129,15 @@ func backupPruneCommand() *cobra.Command {
 		Short:   "Delete all but the newest backups, and free what only they needed",
 		Example: "  torpor backup prune /mnt/backups/torpor --keep 7 --secret-file /var/lib/torpor/secret",
 	}
-	keep := cmd.Flags().Int("keep", 0, "how many backups to keep; one that found damage does not count")
+	keep := cmd.Flags().Int("keep", 0, "how many backups to keep; one that is not whole does not count")
 	return withDestination(cmd, "prune", func(ctx context.Context, d backup.Destination, p *backup.Progress) (result, []string, error) {
 		if *keep < 1 {
 			return result{}, nil, usageError("give --keep 1 or more")
 		}
 		pruned, err := d.Prune(ctx, *keep, p)
+		for _, name := range pruned.Damaged {
+			fmt.Fprintf(cmd.ErrOrStderr(), "torpor: backup %s is not whole, and was not counted: see `torpor backup check`\n", name)
+		}
 		return says(pruned, "Deleted %d backups and %d packs.", len(pruned.Backups), pruned.Packs), nil, err
 	})
 }

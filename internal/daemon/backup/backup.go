@@ -29,6 +29,7 @@ import (
 const (
 	kindSummary store.Kind = 17
 	kindTurn    store.Kind = 18
+	kindFlaw    store.Kind = 19
 )
 
 // A backup's number is the Unix time at which it began. Its pages have that number, followed by pageBits of their own.
@@ -186,5 +187,8 @@ func (d Destination) copyOut(ctx context.Context, s Summary, c *copier) (damaged
 	if err == nil {
 		err = c.copyBuilds(ctx, d.Store)
 	}
-	return c.damage(), err
+	if err == nil {
+		err = c.checkBuilds(ctx, d, all)
+	}
+	return c.takeDamage(), err
 }

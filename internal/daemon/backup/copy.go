@@ -38,14 +38,20 @@ type copier struct {
 	pace func(ctx context.Context, bytes int) error
 	// reread has a pack that the target has already read back, and replaced if it is damaged.
 	reread bool
+	// noteFlaw, if set, is called before the target is given a damaged pack, or is left with one.
+	noteFlaw func(context.Context, actor.PackID) error
 
 	turns   chan struct{} // turns has a value for each pack that is in RAM.
 	flights singleflight.Group
 
 	mu sync.Mutex
 	// has lists the packs that the target has. Those that have been asked for are true.
-	has     map[actor.PackID]bool
-	damaged map[string]error
+	has map[actor.PackID]bool
+	// doubted has the flawOf each pack that is treated as reread treats all.
+	doubted map[store.Object]bool
+	// verdicts has an entry for each pack that has been read. It is nil, or else the damage that no sound copy could mend.
+	verdicts map[actor.PackID]error
+	damaged  map[string]error
 }
 
 func newCopier(from, to store.Store, key *pack.Key, p *Progress) *copier {
@@ -53,6 +59,7 @@ func newCopier(from, to store.Store, key *pack.Key, p *Progress) *copier {
 		from: from, to: to, key: key, progress: p,
 		turns: make(chan struct{}, packsAtOnce),
 		has:   map[actor.PackID]bool{}, damaged: map[string]error{},
+		doubted: map[store.Object]bool{}, verdicts: map[actor.PackID]error{},
 	}
 }
 
@@ -76,10 +83,11 @@ func (c *copier) copyCheckpoint(ctx context.Context, n registry.Named) error {
 
 // packsOf reads a manifest from the target if that has it, so that an actor which has not changed costs the source nothing.
 func (c *copier) packsOf(ctx context.Context, root actor.Root) (packs []actor.PackID, err error) {
-	if _, listed := c.look(root.Pack); listed && c.to != nil {
+	if c.to != nil && c.lists(root.Pack) {
 		if packs, err = checkpoint.Packs(ctx, c.to, c.key, root); err == nil {
 			return packs, nil
 		}
+		c.doubt(flawOf(root.Pack))
 	}
 	err = patiently(ctx, func() error {
 		packs, err = checkpoint.Packs(ctx, c.from, c.key, root)
@@ -94,15 +102,6 @@ func (c *copier) copyPacks(ctx context.Context, what string, packs []actor.PackI
 	})
 }
 
-// copyBuilds copies the sandbox builds that a listing of the source has.
-func (c *copier) copyBuilds(ctx context.Context, source store.ObjectStore) error {
-	objects, err := source.Objects(ctx)
-	if err != nil {
-		return err
-	}
-	return c.copyPacks(ctx, "a sandbox build", packsHolding(ofKinds(objects, store.KindBuild)))
-}
-
 func packsHolding(objects []store.Object) (packs []actor.PackID) {
 	for _, o := range objects {
 		packs = append(packs, o.ID())
@@ -110,51 +109,104 @@ func packsHolding(objects []store.Object) (packs []actor.PackID) {
 	return packs
 }
 
-// copyPack returns once the target has a pack.
+// copyPack returns once the target has a pack. If the error wraps actor.ErrDamaged, the target has what could be read of it.
 func (c *copier) copyPack(ctx context.Context, id actor.PackID) error {
-	if done, _ := c.look(id); done {
-		return nil
+	if settled, err := c.settled(id); settled {
+		return err
 	}
 	_, err, _ := c.flights.Do(id.FileName(), func() (any, error) {
-		if err := c.copyUnlessThere(ctx, id); err != nil {
+		if settled, err := c.settled(id); settled {
 			return nil, err
 		}
+		err := c.transfer(ctx, id)
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.has[id] = true
-		return nil, nil
+		if err == nil {
+			c.has[id] = true
+		}
+		if err == nil || errors.Is(err, actor.ErrDamaged) {
+			c.verdicts[id] = err
+		}
+		return nil, err
 	})
 	return err
 }
 
-func (c *copier) look(id actor.PackID) (done, listed bool) {
+// settled reports whether a pack needs no more work, because it has been read, or the target's copy is trusted.
+func (c *copier) settled(id actor.PackID) (_ bool, verdict error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	done, listed = c.has[id]
-	return done, listed
+	if verdict, read := c.verdicts[id]; read {
+		return true, verdict
+	}
+	_, listed := c.has[id]
+	trusted := listed && !c.reread && !c.doubted[flawOf(id)]
+	if trusted {
+		c.has[id] = true
+	}
+	return trusted, nil
 }
 
-func (c *copier) copyUnlessThere(ctx context.Context, id actor.PackID) error {
-	done, listed := c.look(id)
-	if done || listed && !c.reread {
-		return nil
+func (c *copier) lists(id actor.PackID) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_, listed := c.has[id]
+	return listed
+}
+
+func (c *copier) doubt(flaws ...store.Object) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, flaw := range flaws {
+		c.doubted[flaw] = true
 	}
+}
+
+// transfer gives the target a sound copy of a pack. If there is none, the target keeps what it has, or else gets the damaged one.
+func (c *copier) transfer(ctx context.Context, id actor.PackID) error {
 	c.turns <- struct{}{}
 	defer func() { <-c.turns }()
+	listed := c.lists(id)
 	if listed {
 		if _, err := c.read(ctx, c.to, id); !isLost(err) {
 			return err
 		}
 	}
 	data, err := c.read(ctx, c.from, id)
+	if isLost(err) && c.to != nil {
+		return cmp.Or(c.keepDamaged(ctx, id, listed, err), err)
+	}
 	if err == nil && listed {
 		_, err = c.to.Delete(ctx, id)
 	}
-	if err == nil && c.to != nil {
-		err = patiently(ctx, func() error { return c.to.Put(ctx, id, data) })
-	}
 	if err != nil {
 		return err
+	}
+	return c.put(ctx, id, data)
+}
+
+// keepDamaged leaves the target with what there is of a pack that the source has lost.
+func (c *copier) keepDamaged(ctx context.Context, id actor.PackID, listed bool, loss error) (err error) {
+	var data []byte
+	// An object is sealed as a whole, so no part of it is of use.
+	if !listed && !store.IsObject(id) && errors.Is(loss, actor.ErrDamaged) {
+		data, err = salvage(ctx, c.from, id)
+	}
+	if c.noteFlaw != nil && (listed || data != nil) {
+		err = c.noteFlaw(ctx, id)
+	}
+	if err != nil || data == nil {
+		return err
+	}
+	return c.put(ctx, id, data)
+}
+
+// put gives a pack to the target, if there is one, and counts it.
+func (c *copier) put(ctx context.Context, id actor.PackID, data []byte) error {
+	if c.to != nil {
+		if err := patiently(ctx, func() error { return c.to.Put(ctx, id, data) }); err != nil {
+			return err
+		}
 	}
 	c.progress.Bytes.Add(int64(len(data)))
 	if c.pace == nil {
@@ -180,19 +232,24 @@ func (c *copier) excuseDamage(what string, err error) error {
 	if !isLost(err) {
 		return err
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.damaged[what] = err
+	c.noteDamage(what, err)
 	return nil
 }
 
-// damage returns a line for each checkpoint that could not be read whole.
-func (c *copier) damage() (lines []string) {
+func (c *copier) noteDamage(what string, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.damaged[what] = err
+}
+
+// takeDamage returns a line for each checkpoint that could not be read whole since its last call.
+func (c *copier) takeDamage() (lines []string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for what, err := range c.damaged {
 		lines = append(lines, fmt.Sprintf("%s: %v", what, err))
 	}
+	clear(c.damaged)
 	slices.Sort(lines)
 	return lines
 }

@@ -73,13 +73,19 @@ func Create(ctx context.Context, from Source, to store.Scanner, o Options, p *Pr
 	defer endTurn()
 	c := newCopier(from.Packs, to, d.Key, p)
 	c.reread = o.Reread
+	c.noteFlaw = d.noteFlaw
 	if o.Rate > 0 {
 		limiter := rate.NewLimiter(rate.Limit(o.Rate), pack.Size)
 		c.pace = func(ctx context.Context, bytes int) error { return limiter.WaitN(ctx, min(bytes, pack.Size)) }
 	}
-	if c.has, err = d.stock(ctx); err != nil {
+	if c.has, err = stockOf(ctx, to); err != nil {
 		return s, err
 	}
+	objects, err := to.Objects(ctx) // A flaw is put before its pack, so it is listed after.
+	if err != nil {
+		return s, err
+	}
+	c.doubt(ofKinds(objects, kindFlaw)...)
 	if s.Unsaved, err = saveHeld(ctx, from, p); err != nil {
 		return s, err
 	}
@@ -99,6 +105,9 @@ func Create(ctx context.Context, from Source, to store.Scanner, o Options, p *Pr
 		return s, err
 	}
 	if err := c.copyGuarded(ctx, from, &copied, all); err != nil {
+		return s, err
+	}
+	if err := c.completeBuilds(ctx, from.Store, d, all); err != nil {
 		return s, err
 	}
 	return d.finish(ctx, s, c)
@@ -139,14 +148,14 @@ func prepare(ctx context.Context, from Source, to store.Scanner) (d Destination,
 	return d, d.delete(ctx, packsHolding(earlier))
 }
 
-// stock lists the packs and objects that a destination has. Each is false.
-func (d Destination) stock(ctx context.Context) (map[actor.PackID]bool, error) {
+// stockOf lists the packs and objects that a folder or a bucket has. Each is false.
+func stockOf(ctx context.Context, st store.Scanner) (map[actor.PackID]bool, error) {
 	has := map[actor.PackID]bool{}
-	objects, err := d.Store.Objects(ctx)
+	objects, err := st.Objects(ctx)
 	for _, o := range objects {
 		has[o.ID()] = false
 	}
-	return has, errors.Join(err, d.Store.Scan(ctx, func(id actor.PackID) error {
+	return has, errors.Join(err, st.Scan(ctx, func(id actor.PackID) error {
 		has[id] = false
 		return nil
 	}))
@@ -239,7 +248,7 @@ func (c *copier) copyAheadOfCollector(ctx context.Context, reg *registry.Registr
 
 // finish sees that the destination lists every pack that the backup needs, and puts the summary.
 func (d Destination) finish(ctx context.Context, s Summary, c *copier) (Summary, error) {
-	listed, err := d.stock(ctx)
+	listed, err := stockOf(ctx, d.Store)
 	if err != nil {
 		return s, err
 	}
@@ -253,7 +262,7 @@ func (d Destination) finish(ctx context.Context, s Summary, c *copier) (Summary,
 		s.Packs++
 	}
 	s.Added = c.progress.Bytes.Load()
-	s.Damaged = c.damage()
+	s.Damaged = c.takeDamage()
 	s.Ended = time.Now().UTC().Truncate(time.Second)
 	return s, d.putSummary(ctx, s)
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -18,10 +19,12 @@ import (
 type Pruned struct {
 	Backups []string `json:"backups"`
 	Packs   int      `json:"packs"`
+	// Damaged has the backups that were kept and not counted, because they are not whole.
+	Damaged []string `json:"damaged,omitempty"`
 }
 
 // Prune deletes the backups that are older than the newest keep whole ones, and all that only they or interrupted backups needed.
-// It deletes nothing unless it can tell what each of the others needs.
+// It reads all of a backup before it deletes an older one, and deletes nothing unless it can tell what each that stays needs.
 func (d Destination) Prune(ctx context.Context, keep int, p *Progress) (Pruned, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -31,54 +34,75 @@ func (d Destination) Prune(ctx context.Context, keep int, p *Progress) (Pruned, 
 		return pruned, err
 	}
 	defer endTurn()
-	stock, err := d.stock(ctx)
+	unneeded, err := stockOf(ctx, d.Store)
 	if err != nil {
 		return pruned, err
 	}
-	unneeded := maps.Clone(stock)
+	flaws := map[store.Object]bool{}
 	maps.DeleteFunc(unneeded, func(id actor.PackID, _ bool) bool {
+		if store.IsObject(id) && store.ObjectIn(id).Kind == kindFlaw {
+			flaws[store.ObjectIn(id)] = true
+		}
 		return store.IsObject(id) && store.ObjectIn(id).Kind != store.KindPart
 	})
-	all, err := d.List(ctx)
+	backups, err := d.List(ctx)
 	if err != nil {
 		return pruned, err
 	}
+	reader := newCopier(d.Store, nil, d.Key, p)
+	deletesAny := len(backups) > keep
 	var old []actor.PackID
-	for _, s := range slices.Backward(all) {
+	for _, s := range slices.Backward(backups) {
 		if keep <= 0 {
 			old = append(old, s.object().ID())
 			pruned.Backups = append(pruned.Backups, s.Name)
 			continue
 		}
-		whole := len(s.Damaged) == 0
-		err := d.eachNeeded(ctx, s, p, func(id actor.PackID) {
-			delete(unneeded, id)
-			_, there := stock[id]
-			whole = whole && there
-		})
+		all, _, err := d.checkpoints(ctx, s)
+		if err == nil {
+			err = d.eachNeeded(ctx, s, all, p, func(id actor.PackID) { delete(unneeded, id) })
+		}
+		if err == nil && deletesAny {
+			err = cmp.Or(reader.copyAll(ctx, all), reader.checkBuilds(ctx, d, all))
+		}
 		if err != nil {
 			return Pruned{}, err
 		}
-		if whole {
+		if len(reader.takeDamage()) == 0 {
 			keep--
+		} else {
+			pruned.Damaged = append(pruned.Damaged, s.Name)
 		}
+	}
+	// The next backup then mends these. Otherwise it would share them, and no later prune would find a whole one.
+	for id, damage := range reader.verdicts {
+		if damage == nil {
+			continue
+		}
+		_ = d.noteFlaw(ctx, id) // A destination that is full must still be pruned.
 	}
 	// The summaries go first, so that no backup is ever listed without its packs.
 	if err := d.delete(ctx, old); err != nil {
 		return pruned, err
 	}
 	pruned.Packs = len(unneeded)
-	return pruned, d.delete(ctx, slices.Collect(maps.Keys(unneeded)))
+	victims := slices.Collect(maps.Keys(unneeded))
+	if err := d.delete(ctx, victims); err != nil {
+		return pruned, err
+	}
+	var spent []actor.PackID
+	for _, id := range victims {
+		if flaws[flawOf(id)] {
+			spent = append(spent, flawOf(id).ID())
+		}
+	}
+	return pruned, d.delete(ctx, spent)
 }
 
-// eachNeeded calls needs, one at a time, for each pack that a backup needs.
-func (d Destination) eachNeeded(ctx context.Context, s Summary, p *Progress, needs func(actor.PackID)) error {
+// eachNeeded calls needs, one at a time, for each pack that a backup needs. all has its checkpoints.
+func (d Destination) eachNeeded(ctx context.Context, s Summary, all []registry.Named, p *Progress, needs func(actor.PackID)) error {
 	for _, number := range s.Pages {
 		needs(store.Object{Kind: store.KindPart, Number: number}.ID())
-	}
-	all, _, err := d.checkpoints(ctx, s)
-	if err != nil {
-		return err
 	}
 	p.Total.Add(int64(len(all)))
 	var mu sync.Mutex

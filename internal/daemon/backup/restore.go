@@ -19,7 +19,7 @@ var ErrHasCluster = errors.New("the store has a cluster already: a restore needs
 
 // Restore fills an empty store from a backup, so that an empty registry can be rebuilt from that store.
 // It goes on past checkpoints that are damaged, and says which those are. If it is interrupted, it can be run again.
-func (d Destination) Restore(ctx context.Context, s Summary, to store.ObjectStore, p *Progress) (damaged []string, _ error) {
+func (d Destination) Restore(ctx context.Context, s Summary, to store.ObjectStore, p *Progress) (damaged []string, err error) {
 	others, _ := d.List(ctx) // A summary that cannot be read must not stop the restore of another backup.
 	now := time.Now()
 	floor := floorAfter(append(others, s), now)
@@ -38,8 +38,14 @@ func (d Destination) Restore(ctx context.Context, s Summary, to store.ObjectStor
 		return nil, err
 	}
 	c := newCopier(d.Store, to, d.Key, p)
-	damaged, err := d.copyOut(ctx, s, c)
-	if err != nil {
+	// An interrupted call may have left a damaged pack that has been mended since, and a folder or a bucket would refuse the sound one.
+	if single, ok := to.(store.Scanner); ok {
+		c.reread = true
+		if c.has, err = stockOf(ctx, single); err != nil {
+			return nil, err
+		}
+	}
+	if damaged, err = d.copyOut(ctx, s, c); err != nil {
 		return nil, err
 	}
 	return damaged, c.complete(ctx, d.Store, to, s, keys)
@@ -118,5 +124,5 @@ func Move(ctx context.Context, from store.Scanner, to store.ObjectStore, keys *t
 		return nil, err
 	}
 	s := Summary{Cluster: found.Cluster, Generation: found.Generation, Revision: found.Revision}
-	return c.damage(), c.complete(ctx, from, to, s, found.Each)
+	return c.takeDamage(), c.complete(ctx, from, to, s, found.Each)
 }
