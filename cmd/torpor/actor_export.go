@@ -1,11 +1,8 @@
 package main
 
 import (
-	"cmp"
-	"errors"
 	"io"
 	"os"
-	"path/filepath"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -46,26 +43,6 @@ It runs on, or sleeps on. The file is not encrypted. If FILE is -, it goes to st
 		err := replaceFile(file, write)
 		return says(e, "Exported %s at checkpoint %d to %s (%s)", id, e.Checkpoint, file, humanize.IBytes(written.Load())), err
 	})
-}
-
-// replaceFile gives a file what write writes, once all of that is synced. A pipe or a device is written to as it is.
-func replaceFile(name string, write func(io.Writer) error) error {
-	if info, err := os.Lstat(name); err == nil && !info.Mode().IsRegular() {
-		f, err := os.OpenFile(name, os.O_WRONLY|os.O_TRUNC, 0)
-		if err != nil {
-			return err
-		}
-		return errors.Join(write(f), f.Close())
-	}
-	f, err := os.CreateTemp(filepath.Dir(name), ".torpor-export-")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(f.Name())
-	if err := cmp.Or(write(f), f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	return os.Rename(f.Name(), name)
 }
 
 func actorImportCommand() *cobra.Command {

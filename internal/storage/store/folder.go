@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -107,10 +108,16 @@ func (f *Folder) prepare() error {
 	return nil
 }
 
+// temporaryName matches the names that createLocked gives. The folder may have been in use before it became a store.
+var temporaryName = regexp.MustCompile(`^[A-Z2-7]{26}$`)
+
 // removeAbandoned removes the temporary files of dead writers. A live writer holds a lock on its own.
 func (f *Folder) removeAbandoned() error {
 	names, err := f.root.list("tmp")
 	for _, name := range names {
+		if !temporaryName.MatchString(name) {
+			continue
+		}
 		name = filepath.Join("tmp", name)
 		file, err := f.root.open(name, os.O_RDONLY)
 		if err != nil {

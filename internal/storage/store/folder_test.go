@@ -62,13 +62,14 @@ func TestAFullFolderStillTakesMetadata(t *testing.T) {
 func TestFolderRemovesOnlyAbandonedFiles(t *testing.T) {
 	dir := t.TempDir()
 	open(t, dir)
-	Must(t, os.WriteFile(filepath.Join(dir, "tmp", "dead"), nil, 0o600))
-	live, err := os.Create(filepath.Join(dir, "tmp", "live"))
+	const deadName, liveName = "DEADDEADDEADDEADDEADDEAD22", "LIVELIVELIVELIVELIVELIVE22"
+	Must(t, os.WriteFile(filepath.Join(dir, "tmp", deadName), nil, 0o600))
+	live, err := os.Create(filepath.Join(dir, "tmp", liveName))
 	Must(t, err)
 	defer live.Close()
 	Must(t, syscall.Flock(int(live.Fd()), syscall.LOCK_EX))
 	open(t, dir)
-	if left, _ := os.ReadDir(filepath.Join(dir, "tmp")); len(left) != 1 || left[0].Name() != "live" {
+	if left, _ := os.ReadDir(filepath.Join(dir, "tmp")); len(left) != 1 || left[0].Name() != liveName {
 		t.Errorf("left %v", left)
 	}
 }
