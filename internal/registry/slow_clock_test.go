@@ -20,6 +20,10 @@ func (revokedIDs) Identity() string { return "cluster" }
 
 func (ids revokedIDs) Revoked(context.Context, int64) ([]string, int64, error) { return ids, 1, nil }
 
+func (revokedIDs) Lists(context.Context, string) (listed, rebuilt bool, _ error) {
+	return true, false, nil
+}
+
 func TestARouterWithASlowClockRefusesARevokedToken(t *testing.T) {
 	r, ctx := start(t)
 	must(r.Nodes().Join(ctx, actor.Node{Holder: ann, Machine: "this"}, time.Minute))

@@ -108,6 +108,15 @@ func (ts Tokens) List(ctx context.Context, after string, limit int) (tokens []To
 	return tokens, more, err
 }
 
+// Lists reports whether List has a token, and whether the registry has ever been rebuilt or restored.
+func (ts Tokens) Lists(ctx context.Context, id string) (listed, rebuilt bool, err error) {
+	resp, err := ts.r.read(ctx, get(tokenPrefix+id), get(generationKey))
+	if err != nil {
+		return false, false, err
+	}
+	return one(resp, 0) != nil, string(one(resp, 1).GetValue()) > be64(1), nil
+}
+
 // Revoke revokes a token. It succeeds too if the token has been revoked before.
 func (ts Tokens) Revoke(ctx context.Context, id string) error {
 	resp, err := ts.r.txn(ctx, &pb.TxnRequest{

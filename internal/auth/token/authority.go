@@ -30,10 +30,12 @@ var encoding = base64.RawURLEncoding
 
 // Registry is the part of *registry.Registry that an Authority needs.
 type Registry interface {
-	// Identity changes when the registry is emptied or restored.
+	// Identity names the cluster. It outlasts a rebuild and a restore.
 	Identity() string
 	// Revoked returns the ids that were revoked after one revision, and a revision up to which that is all of them.
 	Revoked(ctx context.Context, after int64) (ids []string, upTo int64, err error)
+	// Lists reports whether the registry lists a token, and whether it has ever been rebuilt or restored.
+	Lists(ctx context.Context, id string) (listed, rebuilt bool, err error)
 }
 
 // Authority mints and checks tokens. It is safe for concurrent use.
@@ -43,13 +45,15 @@ type Authority struct {
 	// key signs all other tokens.
 	key     []byte
 	revoked *revocations
+	listed  *listings
 }
 
 // New returns an Authority. It accepts a token that can be revoked only while Run is running.
 func New(keys *trust.Keys, r Registry) *Authority {
 	// The key depends on the registry's identity. A registry that starts afresh knows of no revocation, so no token may
 	// outlive it. A registry that is rebuilt keeps its identity.
-	return &Authority{root: []byte(keys.Token()), key: keys.Derive("tokens of " + r.Identity()), revoked: newRevocations(r)}
+	key := keys.Derive("tokens of " + r.Identity())
+	return &Authority{root: []byte(keys.Token()), key: key, revoked: newRevocations(r), listed: newListings(r)}
 }
 
 // Mint returns the token of a grant, and writes nothing anywhere. To mint one from another, see Grant.For.
@@ -65,8 +69,8 @@ func (a *Authority) sign(text string) string {
 	return encoding.EncodeToString(mac.Sum(nil))
 }
 
-// Check returns what a token allows. An error is Unauthenticated, or else NotDelivered if this router's
-// copy of the revocations is stale, and ctx ends before it has a new one. Only then does Check wait.
+// Check returns what a token allows. An error is Unauthenticated, or else NotDelivered if ctx ends while it waits for the registry.
+// It waits only if this router's copy of the revocations is stale, or if it has yet to look the token up: see listings.
 func (a *Authority) Check(ctx context.Context, text string) (Grant, error) {
 	if subtle.ConstantTimeCompare([]byte(text), a.root) == 1 {
 		return Grant{Scope: ScopeAdmin}, nil
@@ -88,6 +92,9 @@ func (a *Authority) Check(ctx context.Context, text string) (Grant, error) {
 		return Grant{}, err
 	}
 	if err := a.revoked.checkGrant(g, time.Now()); err != nil {
+		return Grant{}, err
+	}
+	if err := a.listed.check(ctx, g.ID()); err != nil {
 		return Grant{}, err
 	}
 	return g, nil

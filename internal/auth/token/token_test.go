@@ -33,6 +33,10 @@ func (l *ledger) Revoked(_ context.Context, after int64) ([]string, int64, error
 	return l.ids[after:], int64(len(l.ids)), nil
 }
 
+func (l *ledger) Lists(context.Context, string) (listed, rebuilt bool, _ error) {
+	return true, false, nil
+}
+
 func (l *ledger) change(f func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
