@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"strings"
 
@@ -83,17 +82,13 @@ func (access *directAccess) resolveNew(cmd *cobra.Command) (err error) {
 
 // restoreToFolder makes --dir the folder of a cluster of one node, which has lost its registry.
 func (access *directAccess) restoreToFolder(cmd *cobra.Command, fill func(store.ObjectStore) error) (err error) {
-	secret := []byte(os.Getenv("TORPOR_SECRET"))
-	if file, _ := cmd.Flags().GetString("secret-file"); file != "" {
-		secret, err = os.ReadFile(file)
-	}
-	if err == nil && access.store != "" && !strings.Contains(access.store, "://") {
+	if access.store != "" && !strings.Contains(access.store, "://") {
 		access.store, err = filepath.Abs(access.store)
 	}
 	if err != nil {
 		return err
 	}
-	return localcluster.Restore(access.dir, access.store, secret, func(where string) error {
+	return localcluster.Restore(access.dir, access.store, []byte(access.keys.Text()), func(where string) error {
 		st, err := store.Find(cmd.Context(), where)
 		if err != nil {
 			return err

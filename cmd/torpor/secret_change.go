@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -71,7 +72,8 @@ Actors are not touched. Every token stops working. If the command is interrupted
 		if wantsJSON(cmd) {
 			return printJSON(cmd, map[string]string{"secret_file": *newFile})
 		}
-		fmt.Fprintf(cmd.OutOrStdout(), `The store now opens only with the secret in %s. Keep a copy of it off the cluster.
+		fmt.Fprintf(cmd.OutOrStdout(), `The store now opens only with the secret in %s.
+Copy that file off the cluster as it is now: it has gained what opens the backups that were made before.
 Start every process with that secret. The admin's token has changed, and no older token works.
 Keep the old secret until the cluster has started.
 `, *newFile)
@@ -127,6 +129,16 @@ func (access *directAccess) changeSecret(cmd *cobra.Command, newFile string) err
 	if err != nil {
 		return err
 	}
+	change := func(servers []actor.StoreServer) error {
+		err := replaceFile(newFile, func(w io.Writer) error {
+			_, err := io.WriteString(w, datakey.Succession(access.keys, newKeys))
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("add to --new-secret-file what opens the earlier backups: %w", err)
+		}
+		return access.rewrap(cmd.Context(), servers, access.keys, newKeys)
+	}
 	if access.dir != "" {
 		if err := access.resolve(cmd); err != nil {
 			return err
@@ -137,7 +149,7 @@ func (access *directAccess) changeSecret(cmd *cobra.Command, newFile string) err
 		if err := access.refuseOldStore(cmd.Context(), nil, newKeys); err != nil {
 			return err
 		}
-		return access.rewrap(cmd.Context(), nil, access.keys, newKeys)
+		return change(nil)
 	}
 
 	reg, err := access.connect(cmd)
@@ -157,7 +169,7 @@ func (access *directAccess) changeSecret(cmd *cobra.Command, newFile string) err
 	if err != nil {
 		return err
 	}
-	return access.rewrap(cmd.Context(), servers, access.keys, newKeys)
+	return change(servers)
 }
 
 // refuseOldStore returns an error if the folder or the bucket is an old copy of the registry's store, or is another's.

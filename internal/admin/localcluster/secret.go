@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/torpor-dev/torpor/internal/auth/trust"
+	"github.com/torpor-dev/torpor/internal/storage/datakey"
 )
 
 // newSecretPath returns the file that holds the next secret while a change is under way.
@@ -75,6 +76,9 @@ func ChangeSecret(ctx context.Context, cfg Config, rewrap func(oldKeys, newKeys 
 		newKeys, err = readOrMakeSecret(newSecretPath(r.Dir))
 	}
 	if err == nil {
+		err = writeFile(newSecretPath(r.Dir), []byte(datakey.Succession(oldKeys, newKeys)))
+	}
+	if err == nil {
 		err = rewrap(oldKeys, newKeys)
 	}
 	if err := errors.Join(err, r.stop()); err != nil {
@@ -114,7 +118,8 @@ func keepOldSecret(dir string) error {
 func forgetOldSecrets(dir string) error {
 	entries, err := os.ReadDir(dir)
 	for _, e := range entries {
-		if strings.HasPrefix(e.Name(), oldSecretPrefix) {
+		number, isOld := strings.CutPrefix(e.Name(), oldSecretPrefix)
+		if n, _ := strconv.Atoi(number); isOld && 0 < n && n <= len(entries) { // Any other name is the operator's.
 			err = errors.Join(err, os.Remove(filepath.Join(dir, e.Name())))
 		}
 	}

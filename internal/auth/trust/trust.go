@@ -15,6 +15,8 @@ import (
 	"math/big"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 )
 
@@ -25,10 +27,14 @@ const ServerName = "torpor"
 // minSecret is the length of the shortest join secret.
 const minSecret = 16
 
+// earlierMark comes before each item that the text of a secret carries for an earlier secret. Those are no part of the secret itself.
+const earlierMark = "+earlier:"
+
 // Keys are the credentials of one process.
 type Keys struct {
-	secret []byte
-	ca     *x509.Certificate
+	secret  []byte
+	earlier []string
+	ca      *x509.Certificate
 	// own is this process's certificate, with its private key.
 	own tls.Certificate
 }
@@ -37,11 +43,13 @@ type Keys struct {
 func NewSecret() string { return rand.Text() }
 
 // New derives the cluster's certificate authority, and has it sign a fresh key.
-func New(secret string) (*Keys, error) {
+func New(text string) (*Keys, error) {
+	parts := strings.Split(text, earlierMark)
+	secret := parts[0]
 	if len(secret) < minSecret {
 		return nil, errors.New("the join secret is too short: use at least 16 random characters")
 	}
-	k := &Keys{secret: []byte(secret)}
+	k := &Keys{secret: []byte(secret), earlier: parts[1:]}
 	caKey := ed25519.NewKeyFromSeed(k.Derive("certificate authority"))
 	ca := certificateTemplate("torpor cluster")
 	ca.IsCA = true
@@ -71,6 +79,20 @@ func New(secret string) (*Keys, error) {
 
 // Secret returns the join secret, for a process that must hand it to its child.
 func (k *Keys) Secret() string { return string(k.secret) }
+
+// Earlier returns what the secret's text carries for the cluster's earlier secrets. Package datakey opens their backups with it.
+func (k *Keys) Earlier() []string { return slices.Clone(k.earlier) }
+
+// Text returns the line for the secret's file. It carries all of Earlier, and whatever that lacks of more.
+func (k *Keys) Text(more ...string) string {
+	parts := append([]string{k.Secret()}, k.earlier...)
+	for _, item := range more {
+		if !slices.Contains(parts, item) {
+			parts = append(parts, item)
+		}
+	}
+	return strings.Join(parts, earlierMark) + "\n"
+}
 
 // certificateTemplate returns one that is valid at all times, so that a wrong clock cannot lock a process out.
 func certificateTemplate(name string) *x509.Certificate {

@@ -67,6 +67,8 @@ func (s Summary) object() store.Object {
 type Destination struct {
 	Store store.Scanner
 	Key   *pack.Key
+	// keys are those with which it was opened. A restored cluster has their secret.
+	keys *trust.Keys
 }
 
 // Progress is how far a call has come. It may be read at any time.
@@ -79,16 +81,16 @@ type Progress struct {
 
 var errNoBackup = errors.New("it holds no backup: give the DEST of `torpor backup create`")
 
-// Open returns the destination in st, which must have been given a backup under this secret.
+// Open returns the destination in st, which must have been given a backup under this secret, or an earlier one.
 func Open(ctx context.Context, st store.Scanner, keys *trust.Keys) (Destination, error) {
 	if _, err := listDestination(ctx, st); err != nil {
 		return Destination{}, err
 	}
-	key, err := datakey.Load(ctx, st, keys)
+	key, err := datakey.LoadEarlier(ctx, st, keys)
 	if errors.Is(err, datakey.ErrNone) {
 		err = errNoBackup
 	}
-	return Destination{st, key}, err
+	return Destination{st, key, keys}, err
 }
 
 // listDestination returns the objects of st, unless that is a cluster's store.

@@ -48,7 +48,7 @@ func (d Destination) Restore(ctx context.Context, s Summary, to store.ObjectStor
 	if damaged, err = d.copyOut(ctx, s, c); err != nil {
 		return nil, err
 	}
-	return damaged, c.complete(ctx, d.Store, to, s, keys)
+	return damaged, c.complete(ctx, d.Store, to, d.keys, s, keys)
 }
 
 // clearTarget refuses a store that has a cluster, and deletes any catalog that an interrupted call has left.
@@ -67,8 +67,8 @@ func clearTarget(ctx context.Context, to store.ObjectStore) error {
 }
 
 // complete gives a store that has its packs a catalog, and last the data key. No node starts on a store that has data and no key.
-func (c *copier) complete(ctx context.Context, from, to store.ObjectStore, s Summary, keys catalog.Keys) error {
-	objects, err := from.Objects(ctx)
+func (c *copier) complete(ctx context.Context, from, to store.ObjectStore, secret *trust.Keys, s Summary, keys catalog.Keys) error {
+	wrappings, err := datakey.Wrappings(ctx, from, secret, c.key)
 	if err == nil {
 		err = store.MarkFormat(ctx, to)
 	}
@@ -78,7 +78,11 @@ func (c *copier) complete(ctx context.Context, from, to store.ObjectStore, s Sum
 	if err != nil {
 		return err
 	}
-	return inParallel(ctx, packsHolding(ofKinds(objects, store.KindKey)), 1, c.copyPack)
+	if len(wrappings) == 0 { // The source is under an earlier secret, which must not open the new store.
+		_, err := datakey.Repair(ctx, to, secret, c.key)
+		return err
+	}
+	return inParallel(ctx, packsHolding(wrappings), 1, c.copyPack)
 }
 
 // ErrNotStopped means that a cluster's node may have requests in its log, of which the catalog knows nothing.
@@ -124,5 +128,5 @@ func Move(ctx context.Context, from store.Scanner, to store.ObjectStore, keys *t
 		return nil, err
 	}
 	s := Summary{Cluster: found.Cluster, Generation: found.Generation, Revision: found.Revision}
-	return c.takeDamage(), c.complete(ctx, from, to, s, found.Each)
+	return c.takeDamage(), c.complete(ctx, from, to, keys, s, found.Each)
 }

@@ -35,8 +35,17 @@ type wrapper struct {
 	secretID uint32
 }
 
-func newWrapper(keys *trust.Keys) wrapper {
-	block, err := aes.NewCipher(keys.Derive("wrapping of the data key"))
+func newWrapper(keys *trust.Keys) wrapper { return openerOf(keys).wrapper() }
+
+// An opener is all that a wrapper takes from its secret: 32 bytes of key, and 4 of the secret's name.
+type opener [36]byte
+
+func openerOf(keys *trust.Keys) opener {
+	return opener(append(keys.Derive("wrapping of the data key"), keys.Derive("name of the join secret")...))
+}
+
+func (o opener) wrapper() wrapper {
+	block, err := aes.NewCipher(o[:32])
 	if err != nil {
 		panic(err) // only for a key of the wrong length
 	}
@@ -44,7 +53,7 @@ func newWrapper(keys *trust.Keys) wrapper {
 	if err != nil {
 		panic(err) // only for a cipher other than AES
 	}
-	return wrapper{aead: aead, secretID: binary.BigEndian.Uint32(keys.Derive("name of the join secret"))}
+	return wrapper{aead: aead, secretID: binary.BigEndian.Uint32(o[32:])}
 }
 
 // object returns where the key of that name is first kept under this secret.
