@@ -12,6 +12,8 @@ type listed []string
 
 func (listed) Identity() string { return "cluster" }
 
+func (listed) Lists(context.Context, string) (_, rebuilt bool, _ error) { return true, false, nil }
+
 func (l listed) Revoked(context.Context, int64) ([]string, int64, error) { return l, 1, nil }
 
 // This router's clock may be the fast one, and may be set right later.
