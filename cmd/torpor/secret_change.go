@@ -6,7 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -21,7 +21,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/daemon"
 	"github.com/torpor-dev/torpor/internal/daemon/catalog"
 	"github.com/torpor-dev/torpor/internal/registry"
-	"github.com/torpor-dev/torpor/internal/registry/server"
 	"github.com/torpor-dev/torpor/internal/storage/datakey"
 	"github.com/torpor-dev/torpor/internal/storage/store/roster"
 )
@@ -73,7 +72,8 @@ Actors are not touched. Every token stops working. If the command is interrupted
 		if wantsJSON(cmd) {
 			return printJSON(cmd, map[string]string{"secret_file": *newFile})
 		}
-		fmt.Fprintf(cmd.OutOrStdout(), `The store now opens only with the secret in %s. Keep a copy of it off the cluster.
+		fmt.Fprintf(cmd.OutOrStdout(), `The store now opens only with the secret in %s.
+Copy that file off the cluster as it is now: it has gained what opens the backups that were made before.
 Start every process with that secret. The admin's token has changed, and no older token works.
 Keep the old secret until the cluster has started.
 `, *newFile)
@@ -129,6 +129,16 @@ func (access *directAccess) changeSecret(cmd *cobra.Command, newFile string) err
 	if err != nil {
 		return err
 	}
+	change := func(servers []actor.StoreServer) error {
+		err := replaceFile(newFile, func(w io.Writer) error {
+			_, err := io.WriteString(w, datakey.Succession(access.keys, newKeys))
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("add to --new-secret-file what opens the earlier backups: %w", err)
+		}
+		return access.rewrap(cmd.Context(), servers, access.keys, newKeys)
+	}
 	if access.dir != "" {
 		if err := access.resolve(cmd); err != nil {
 			return err
@@ -136,10 +146,10 @@ func (access *directAccess) changeSecret(cmd *cobra.Command, newFile string) err
 		if _, err := localcluster.LockDir(access.dir); err != nil {
 			return fmt.Errorf("%w\nThe node must be stopped before its secret is changed", err)
 		}
-		if err := access.refuseOldStoreOfLoneNode(cmd.Context(), newKeys); err != nil {
+		if err := access.refuseOldStore(cmd.Context(), nil, newKeys); err != nil {
 			return err
 		}
-		return access.rewrap(cmd.Context(), nil, access.keys, newKeys)
+		return change(nil)
 	}
 
 	reg, err := access.connect(cmd)
@@ -159,46 +169,28 @@ func (access *directAccess) changeSecret(cmd *cobra.Command, newFile string) err
 	if err != nil {
 		return err
 	}
-	return access.rewrap(cmd.Context(), servers, access.keys, newKeys)
-}
-
-// refuseOldStoreOfLoneNode is refuseOldStore for a stopped node that has its own registry. One that has lost it is not checked.
-func (access *directAccess) refuseOldStoreOfLoneNode(ctx context.Context, newKeys *trust.Keys) error {
-	if _, err := os.Stat(access.soloRegistryDir); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, secretChangeTimeout)
-	defer cancel()
-	member, err := server.Start(ctx, server.Config{Dir: access.soloRegistryDir, Keys: access.keys})
-	if err != nil {
-		return err
-	}
-	defer member.Close()
-	reg, err := registry.ConnectToRebuild(ctx, []string{member.Addr()}, access.keys)
-	if err != nil {
-		return err
-	}
-	defer reg.Close()
-	return access.refuseOldStore(ctx, reg, newKeys)
+	return change(servers)
 }
 
 // refuseOldStore returns an error if the folder or the bucket is an old copy of the registry's store, or is another's.
 // The operator would take the change for done, and destroy the only secret that opens the real store.
+// reg is nil for a stopped node that has its own registry.
 func (access *directAccess) refuseOldStore(ctx context.Context, reg *registry.Registry, newKeys *trust.Keys) error {
-	if access.store == "" || reg.HalfRebuilt() {
+	if access.store == "" {
 		return nil
 	}
+	ctx, cancel := context.WithTimeout(ctx, secretChangeTimeout)
+	defer cancel()
 	st, err := access.openStore(ctx)
 	if err != nil {
 		return err
 	}
 	defer st.Close()
-	key, err := datakey.Load(ctx, st, access.keys)
-	if errors.Is(err, datakey.ErrWrongSecret) { // An earlier run may have erased the old wrapping.
-		key, err = datakey.Load(ctx, st, newKeys)
-	}
-	if err == nil {
-		err = catalog.Catalog{Store: st, Key: key}.Check(ctx, reg)
+	// An earlier run may have erased the old wrapping, so either secret will do.
+	if reg == nil {
+		err = checkLoneStore(ctx, access.soloRegistryDir, st, access.keys, newKeys)
+	} else {
+		err = checkStore(ctx, reg, st, access.keys, newKeys)
 	}
 	if err == nil || errors.Is(err, catalog.ErrBehind) { // An old registry says nothing against the store.
 		return nil
