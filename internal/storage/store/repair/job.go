@@ -126,7 +126,7 @@ func (r *repairer) repair(ctx context.Context, pace pace, view *view, id actor.P
 			done = false
 		}
 	}
-	spareIsElsewhere := kept.InOneZone() && !holders.InOneZone()
+	spareIsElsewhere := kept.IsNarrowerThan(slices.Concat(kept, holders))
 	if len(kept) >= replica.Copies && !spareIsElsewhere {
 		done = j.trim(ctx, view, holders, kept) && done
 	}

@@ -83,7 +83,7 @@ func (r *repairer) review(ctx context.Context, view *view, volume int, moves *al
 	holders := m.misplaced(view)
 	m.Unlock()
 	if volume == seaweed.CatalogVolume {
-		if r.isOfTwoClusters(holders) {
+		if r.isOfTwoClusters(ctx, holders) {
 			return len(holders), false
 		}
 		maps.DeleteFunc(holders, view.objectIsInPlace(r.store.CatalogServers()))
@@ -104,8 +104,8 @@ func (r *repairer) review(ctx context.Context, view *view, volume int, moves *al
 }
 
 // isOfTwoClusters reports whether a listing has the objects of two clusters. Repair would mix those up, so it leaves them alone.
-func (r *repairer) isOfTwoClusters(objects map[seaweed.Key]replica.Servers) bool {
-	err := replica.CheckOneCluster(objects)
+func (r *repairer) isOfTwoClusters(ctx context.Context, objects map[seaweed.Key]replica.Servers) bool {
+	err := r.store.CheckOneCluster(ctx, objects)
 	if err != nil {
 		r.Log.Error("the catalog is not being repaired", "error", err)
 	}
@@ -118,7 +118,7 @@ func (r *repairer) hasTwoClusters(ctx context.Context, view *view, volume int) b
 		return false
 	}
 	objects, _ := view.list(ctx, volume)
-	return r.isOfTwoClusters(objects)
+	return r.isOfTwoClusters(ctx, objects)
 }
 
 // keepRepairingReported repairs at once each pack of which this node's reads have found a copy to be damaged or missing.

@@ -172,7 +172,7 @@ func (r *repairer) keepScrubbingObjects(ctx context.Context) {
 
 func (r *repairer) scrubObjects(ctx context.Context) {
 	holders, _ := r.view.Load().list(ctx, seaweed.CatalogVolume)
-	if r.isOfTwoClusters(holders) {
+	if r.isOfTwoClusters(ctx, holders) {
 		return
 	}
 	for key := range holders {

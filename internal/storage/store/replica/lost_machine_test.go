@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
@@ -50,4 +51,36 @@ func TestNoObjectIsPutOnOneMachineAlone(t *testing.T) {
 	}
 	c.Servers[3].Start()
 	Must(t, store.PutObject(t.Context(), c.Store(""), segment, nil))
+}
+
+func TestNoPackIsPutOnOneMachineAlone(t *testing.T) {
+	t.Parallel()
+	c := NewCluster(t, 4)
+	for _, s := range c.Servers[:3] {
+		s.Machine = "large"
+	}
+	small := c.Servers[3]
+	small.Kill()
+	id := NewID()
+	for _, zone := range []string{"", "the only zone"} {
+		for _, s := range c.Servers {
+			s.Zone = zone
+		}
+		if err := c.Store("").Put(t.Context(), id, Pack(id, 1000)); !errors.Is(err, replica.ErrTooFew) {
+			t.Errorf("with one machine up, and the zone %q, a put gave %v", zone, err)
+		}
+	}
+	small.Start()
+	Must(t, c.Store("").Put(t.Context(), id, Pack(id, 1000)))
+	if !small.Has(id) {
+		t.Error("the other machine has no copy")
+	}
+}
+
+// Repair trims no spare copy if those that it keeps are narrower.
+func TestCopiesOnOneMachineAreNarrowerThanThoseOnTwo(t *testing.T) {
+	order := replica.Unconnected([]actor.StoreServer{{Machine: "large"}, {Machine: "large"}, {Machine: "large"}, {Machine: "small"}})
+	if !order[:3].IsNarrowerThan(order) || order[1:].IsNarrowerThan(order) {
+		t.Error("only the copies on one machine are narrower than those on two")
+	}
 }

@@ -95,7 +95,11 @@ func (s *Store) list(ctx context.Context, q store.Quorum) (listing, error) {
 		if failure != nil || q.DoubtsDisks() {
 			failure = cmp.Or(failure, r.listRest(ctx, l.names()))
 		}
-		if err := cmp.Or(ctx.Err(), CheckOneCluster(r.found)); err != nil {
+		if !s.dropRottenRows(ctx, r.found) && ctx.Err() == nil {
+			r = &lister{quorum: q, order: r.order, found: listing{}}
+			continue
+		}
+		if err := cmp.Or(ctx.Err(), r.found.checkOneCluster()); err != nil {
 			return nil, err
 		}
 		failure = cmp.Or(failure, s.learn(ctx, r.found))

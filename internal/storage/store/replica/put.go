@@ -137,6 +137,10 @@ func (s *Store) putCopies(ctx context.Context, q store.Quorum, order Servers, id
 	}
 
 	var holders Servers
+	// isTooNear reports whether the last copy must be elsewhere. An object's limit for a machine has been applied above.
+	isTooNear := func(s *Server) bool {
+		return order.hasEnoughIn(s.Zone, holders) || !store.IsObject(id) && order.hasEnoughOn(s.machine(), holders)
+	}
 	for synced := 0; synced < Copies; {
 		if err := ctx.Err(); err != nil {
 			return err
@@ -166,14 +170,12 @@ func (s *Store) putCopies(ctx context.Context, q store.Quorum, order Servers, id
 				continue
 			}
 			*takers = append(*takers, r.server.StoreServer)
-			if order.hasEnoughIn(r.server.Zone, holders) {
+			if isTooNear(r.server) {
 				continue
 			}
 			synced++
 			holders = append(holders, r.server)
-			if order.hasEnoughIn(r.server.Zone, holders) {
-				untried = slices.DeleteFunc(untried, func(s *Server) bool { return s.Zone == r.server.Zone })
-			}
+			untried = slices.DeleteFunc(untried, isTooNear)
 			lagAfter = min(lagAfter, 3*took+slowPut)
 			if slices.Index(order, r.server) >= Copies {
 				s.detours.Add(1)
@@ -241,6 +243,8 @@ func putError(servers Servers, failures map[string]error) error {
 	facts := []string{fmt.Sprintf("a checkpoint needs %d of the %d", Copies, active)}
 	if slices.ContainsFunc(servers, func(s *Server) bool { return s.Zone != servers[0].Zone }) {
 		facts[0] += ", in two zones"
+	} else if machines := servers.machines(); machines > 1 && machines < len(servers) {
+		facts[0] += ", on two machines"
 	}
 	facts = appendNames(facts, "the disk is full on", full)
 	facts = appendNames(facts, "there is no answer from", down)

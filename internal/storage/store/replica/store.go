@@ -65,6 +65,8 @@ type Store struct {
 	roomForSave roomForSave
 
 	hasListed atomic.Bool // hasListed is set once a listing of the objects has asked the servers.
+	// provedNames has the objects of the last listing whose names are known not to come from rotten rows.
+	provedNames atomic.Pointer[map[seaweed.Key]bool]
 
 	hedges, detours, badCopies, direct atomic.Int64 // These count for Stats.
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -14,9 +15,18 @@ import (
 //
 // Two clusters give their objects the same names, so either would prune, trim or overwrite the other's.
 // Only an operator can say which of them matters.
-func CheckOneCluster(holders map[seaweed.Key]Servers) error {
+func (s *Store) CheckOneCluster(ctx context.Context, holders map[seaweed.Key]Servers) error {
+	keys := listing(maps.Clone(holders))
+	maps.DeleteFunc(keys, func(key seaweed.Key, _ Servers) bool { return key.Object().Kind != store.KindKey })
+	if keys.checkOneCluster() != nil {
+		s.dropRottenRows(ctx, keys)
+	}
+	return keys.checkOneCluster()
+}
+
+func (l listing) checkOneCluster() error {
 	byKey := map[uint64][]string{}
-	for key, servers := range holders {
+	for key, servers := range l {
 		o := key.Object()
 		if o.Kind != store.KindKey {
 			continue

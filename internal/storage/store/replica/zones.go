@@ -4,6 +4,7 @@ import "slices"
 
 // A zone is a group of machines that may all fail together. A pack prefers three zones. Wherever its copies end up,
 // they are never all in one zone while the cluster has another. A server that names no zone shares one with nobody.
+// Nor are they all on one machine while the cluster has another, whatever the zones are.
 
 // inZone counts the servers in a zone.
 func (all Servers) inZone(zone string) (n int) {
@@ -24,6 +25,20 @@ func (all Servers) InOneZone() bool { return len(all) > 0 && all.inZone(all[0].Z
 // hasEnoughIn reports whether a pack's holders need their last copy to be outside a zone.
 func (all Servers) hasEnoughIn(zone string, holders Servers) bool {
 	return holders.inZone(zone) >= Copies-1 && slices.ContainsFunc(all, func(s *Server) bool { return s.Zone != zone && !s.Retiring })
+}
+
+// hasEnoughOn is hasEnoughIn for a machine.
+func (all Servers) hasEnoughOn(machine string, holders Servers) bool {
+	there := 0
+	for _, s := range holders {
+		there += count(s.machine() == machine)
+	}
+	return there >= Copies-1 && slices.ContainsFunc(all, func(s *Server) bool { return s.machine() != machine && !s.Retiring })
+}
+
+// IsNarrowerThan reports whether the loss of one zone, or of one machine, would take all these servers and not all of the others.
+func (all Servers) IsNarrowerThan(others Servers) bool {
+	return all.InOneZone() && !others.InOneZone() || all.machines() == 1 && others.machines() > 1
 }
 
 // AcrossZones returns an order from which servers have been left out, with no zone's third server before another zone's first two.

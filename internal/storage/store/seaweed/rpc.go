@@ -93,29 +93,17 @@ func (c *Client) copyFile(ctx context.Context, ext string, req message, options 
 
 // Salvage returns the bytes that a server has in the place of a pack, however damaged. Nothing has checked them.
 func (c *Client) Salvage(ctx context.Context, volume int, key Key) ([]byte, error) {
-	rows, err := c.index(ctx, volume)
+	last, err := c.liveRow(ctx, volume, key)
 	if err != nil {
 		return nil, err
-	}
-	var last row
-	for _, r := range rows {
-		if r.key == key {
-			last = r
-		}
-	}
-	if last.deleted() {
-		return nil, store.ErrNotFound
 	}
 	if last.size > maxPack {
 		return nil, fmt.Errorf("%w: the index gives it %d bytes", actor.ErrDamaged, last.size)
 	}
-	var reply message
-	const volumeID, offset, size = 1, 3, 4 // These are the numbers of the request's fields.
-	req := message{}.uint(volumeID, uint64(volume)).uint(offset, uint64(last.offset)).uint(size, uint64(last.size))
-	if err := c.volume.Invoke(ctx, volumeService+"ReadNeedleBlob", req, &reply, grpc.MaxCallRecvMsgSize(2*maxPack)); err != nil {
-		return nil, refusal(err)
+	needle, err := c.needleAt(ctx, volume, last)
+	if err != nil {
+		return nil, err
 	}
-	needle, _ := protowire.ConsumeBytes(reply.field(1))
 	const start = needleHeaderSize + 4 // A needle's bytes begin with the length of its pack.
 	if len(needle) < start {
 		return nil, errShort
@@ -125,6 +113,35 @@ func (c *Client) Salvage(ctx context.Context, volume int, key Key) ([]byte, erro
 		return nil, errShort
 	}
 	return needle[start:][:length], nil
+}
+
+// liveRow returns the last row that has a key, or store.ErrNotFound if there is none or that is a deletion.
+func (c *Client) liveRow(ctx context.Context, volume int, key Key) (last row, _ error) {
+	rows, err := c.index(ctx, volume)
+	if err != nil {
+		return row{}, err
+	}
+	for _, r := range rows {
+		if r.key == key {
+			last = r
+		}
+	}
+	if last.deleted() {
+		return row{}, store.ErrNotFound
+	}
+	return last, nil
+}
+
+// needleAt returns the bytes that a row locates, from the needle's header on.
+func (c *Client) needleAt(ctx context.Context, volume int, r row) ([]byte, error) {
+	var reply message
+	const volumeID, offset, size = 1, 3, 4 // These are the numbers of the request's fields.
+	req := message{}.uint(volumeID, uint64(volume)).uint(offset, uint64(r.offset)).uint(size, uint64(r.size))
+	if err := c.volume.Invoke(ctx, volumeService+"ReadNeedleBlob", req, &reply, grpc.MaxCallRecvMsgSize(2*maxPack)); err != nil {
+		return nil, refusal(err)
+	}
+	needle, _ := protowire.ConsumeBytes(reply.field(1))
+	return needle, nil
 }
 
 // Identify returns the name of the pack that has a key. The error is store.ErrNotFound or ErrMisfiled, or wraps
