@@ -42,6 +42,7 @@ byte objects = 1;
 
 byte highestEra;           /* among the markers and the lone tenures */
 byte tenures;              /* a set: of eras for a lone node, and else of writers */
+byte named[WRITERS + 1];   /* for a lone node, whose name each era's tenure has in it */
 byte notice[WRITERS];      /* the history of a snapshot that may be on its way */
 byte closed;               /* the last generation that has a closure */
 byte bid[WRITERS];
@@ -138,8 +139,10 @@ inline put(isSnapshot) {
 	LAST.claim <= mine.claims && WITHIN(LAST.history, mine.history))
 #endif
 
-#if defined(LONE) && !defined(NO_LONE_TENURE)
+#if defined(LONE) && defined(NO_NAME_IN_THE_TENURE)
 #define HAS_TENURE (tenures & BIT(era))
+#elif defined(LONE) && !defined(NO_LONE_TENURE)
+#define HAS_TENURE (tenures & BIT(era) && named[era] == me)
 #elif defined(SHARED) && !defined(NO_SHARED_TENURE)
 #define HAS_TENURE (tenures & BIT(me))
 #else
@@ -209,12 +212,12 @@ proctype term(byte me) {
 	d_step { IN_TOUCH && CURRENT -> era = MAX(MAX(highestEra, ERA(LAST.claim)), ERA(mine.claims)) + 1 }
 
 #if defined(LONE) && !defined(NO_LONE_TENURE)
-	d_step { !(tenures & BIT(era)) -> tenures = tenures | BIT(era); highestEra = MAX(highestEra, era) }
+	d_step { !(tenures & BIT(era)) -> tenures = tenures | BIT(era); named[era] = me; highestEra = MAX(highestEra, era) }
 	d_step { tenures < BIT(era + 1) -> tenures = tenures & BIT(era) }
 #ifndef NO_CHECK_AFTER_THE_TENURE
 	CURRENT;
 #endif
-	mine.claims = era * GAP;
+	mine.claims = MAX(mine.claims, era * GAP);
 #ifndef NO_SNAPSHOT_WITH_THE_TENURE
 	rival = true;
 #endif
@@ -244,6 +247,9 @@ proctype term(byte me) {
 
 	do
 	:: atomic { IS_WRITER && changes < CHANGES -> change(); makeClaim() }
+#if defined(SHARED) && !defined(NO_TENURE_IN_EACH_ERA)
+		d_step { ERA(claim) == era || HAS_TENURE -> era = ERA(claim) }
+#endif
 		d_step { put(false) }
 		HAS_TENURE && NOT_CLOSED;
 		/* The mark rises, and the change may be reported. A claim raises no mark once its era is over. */

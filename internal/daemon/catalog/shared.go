@@ -27,6 +27,8 @@ import (
 //
 // A writer looks for its tenure after each segment, before it raises the mark. So either step 2 sees that segment, or the earlier
 // writer sees that its tenure is over. By step 4, the later writer has the later era, so readers ignore a segment that comes late.
+// A deposed writer may do step 3 late, and so move its registry's claims into the era of a copy. So a writer repeats step 4
+// before its first segment in any era that it has not entered itself.
 // To lose a tenure is no fault, since the nodes of one cluster take it from each other too. notice.go deals with late snapshots.
 
 var errTenureOver = fmt.Errorf("%w: it has ended this node's tenure", errReplacedAsWriter)
@@ -134,4 +136,17 @@ func (w *Writer) checkSharedTenure(ctx context.Context, tenure store.Object) err
 		return errTenureOver
 	}
 	return nil
+}
+
+// checkTenureInEraOf repeats step 4 if another node has moved the claims into a new era.
+func (t *term) checkTenureInEraOf(ctx context.Context, claim registry.Claim) error {
+	era := claim.Number / tenureGap
+	if era == t.heldInEra {
+		return nil
+	}
+	err := t.checkSharedTenure(ctx, t.held)
+	if err == nil {
+		t.heldInEra = era
+	}
+	return err
 }

@@ -212,3 +212,34 @@ func TestASnapshotOutlastsATakeoverWithinItsCluster(t *testing.T) {
 		})
 	}
 }
+
+// A deposed writer thaws, and moves its registry's claims into the very era that a copy of the cluster has entered.
+func TestALateSegmentStaysOutOfTheEraOfTheClustersCopy(t *testing.T) {
+	r := newRig(t)
+	r.fill(1)
+	copied := r.copyCluster()
+	deposed, second := r.sharer("deposed"), copied.sharer("node")
+	first := &term{Writer: r.sharer("node").Writer, mark: r.state().Mark, raised: r.state().Mark, unlogged: true}
+	Must(t, first.checkAgain(r.ctx, 0))
+	Must(t, (&term{Writer: second.Writer}).checkAgain(r.ctx, 0))
+	for range 3 { // The copy's segment gets a higher number than the late one.
+		_, err := copied.reg.Catalog().ClaimNumber(r.ctx)
+		Must(t, err)
+	}
+	r.run(second)
+	copied.change("confirmed")
+	copied.await()
+	Must(t, second.stop())
+
+	_, err := deposed.enterEra(r.ctx)
+	Must(t, err)
+	for i := 0; r.state().Revision <= copied.state().Revision; i++ {
+		r.change(fmt.Sprint("never confirmed ", i))
+	}
+	claim, err := r.reg.Catalog().ClaimNumber(r.ctx)
+	Must(t, err)
+	wantError(t, "the late writer", first.serve(r.ctx, claim), errTenureOver)
+	if _, rebuilt := copied.stored(); rebuilt["c/confirmed"] == "" {
+		t.Error("a rebuild would lose a change that was confirmed")
+	}
+}

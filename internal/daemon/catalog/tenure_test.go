@@ -22,3 +22,21 @@ func TestATenureCountsOnlyTheCatalogsOwnClaims(t *testing.T) {
 		}
 	}
 }
+
+// A node that had frozen finishes the steps of a tenure whose number another node has had, and lost.
+func TestTheLateStepsOfATenureBringNothingBack(t *testing.T) {
+	r := newRig(t)
+	r.fill(1)
+	first, second := r.loneNode().Writer, r.loneNode().Writer
+	earlier, err := first.takeTenure(r.ctx)
+	Must(t, err)
+	later, err := second.takeTenure(r.ctx)
+	Must(t, err)
+
+	Must(t, store.PutObject(r.ctx, r.Store, first.tenure.object, []byte("the frozen node's name")))
+	wantError(t, "the tenure that had ended", first.checkTenure(r.ctx), ErrInUse)
+	Must(t, r.reg.Catalog().SkipClaims(r.ctx, earlier))
+	if claims := r.state().Claims; claims < later {
+		t.Errorf("the claims have gone back from %d to %d", later, claims)
+	}
+}

@@ -40,6 +40,7 @@ type term struct {
 	firstClaim uint64 // firstClaim is where this process's tenure begins, or zero if it needs none.
 	era        era
 	held       store.Object // held is the tenure of a node that shares its store, or else zero.
+	heldInEra  uint64       // heldInEra is the latest era in which the claims were before held was last found in the store.
 	rival      bool         // rival is set if a snapshot of another history may be on its way. See notice.go.
 
 	mark     registry.Mark
@@ -116,6 +117,7 @@ func (t *term) checkAgain(ctx context.Context, revision int64) error {
 		}
 		if err == nil {
 			err = t.checkSharedTenure(ctx, t.held)
+			t.heldInEra = t.era.first / tenureGap
 		}
 		stop()
 		cancel()
@@ -223,7 +225,7 @@ func (t *term) serve(ctx context.Context, claim registry.Claim) error {
 	putting := len(t.changes) > 0 || t.unlogged || asked
 	if putting {
 		if err := t.putSegment(ctx, claim); err != nil {
-			if t.IsFinal(err) {
+			if t.IsFinal(err) || err == errTenureOver {
 				return err
 			}
 			t.Stats.Failures.Add(1)
@@ -282,6 +284,9 @@ func (t *term) checkStore(ctx context.Context, afterSegment bool) error {
 func (t *term) putSegment(ctx context.Context, claim registry.Claim) error {
 	stop := t.showAlive(ctx, claim.Revision)
 	defer stop()
+	if err := t.checkTenureInEraOf(ctx, claim); err != nil {
+		return err
+	}
 	out := t.newOutput()
 	out.era = t.era
 	err := out.addAll(ctx, t.changes)
