@@ -1,6 +1,7 @@
 package gc
 
 import (
+	"context"
 	"log/slog"
 	"testing"
 
@@ -69,6 +70,11 @@ func TestGarbageWaitsForABackupAndForAnExport(t *testing.T) {
 	for name, keep := range map[string]func(*clan, actor.ID) (letGo func()){
 		"a backup that has copied it": func(c *clan, _ actor.ID) func() {
 			guard := must(c.reg.Garbage().GuardBackup(c.ctx))
+			c.Cleanup(func() {
+				if err := guard.Advance(context.Background(), 0); err != nil {
+					c.Error("the garbage went only with the backup:", err)
+				}
+			})
 			return func() { check(guard.Advance(c.ctx, c.reg.SeenRevision())) }
 		},
 		"an export": func(c *clan, id actor.ID) func() {
@@ -82,6 +88,7 @@ func TestGarbageWaitsForABackupAndForAnExport(t *testing.T) {
 			c.write(id, 48)()
 			c.sleep(id, release)
 			root := first(c.reg.Actors().Get(c.ctx, id)).Head.Root
+			c.drain() // The setup has deleted a template, whose packs would wait for the backup's end.
 			letGo := keep(c, id)
 			c.delete(id)
 			c.scanThrice()

@@ -37,6 +37,9 @@ type Disk struct {
 	warned     atomic.Int64 // warned is the time of the last warning, in Unix seconds.
 	overdue    atomic.Int64 // overdue counts the calls to the disk that were left behind, and have not ended.
 
+	writing sync.RWMutex // writing is shared by the calls of File.Write.
+	closed  bool         // closed is guarded by writing.
+
 	// mu guards the fields below, and is taken after File.mu.
 	mu     sync.Mutex
 	files  *simplelru.LRU[actor.PackID, *File]
@@ -193,7 +196,17 @@ func (d *Disk) Off() bool { return d.limit.Load() <= 0 || d.stuck() }
 // Write stores data at off in the pack's file, if it can. It may wait for the disk, so the caller must bound the bytes
 // that its writes hold. If the disk is stuck, Write may go on using data after it has returned, and then reports that.
 func (f *File) Write(off int, data []byte) (keepsData bool) {
-	return !f.disk.stuck() && !f.disk.inTime(func() { f.reserveAndWrite(off, data) })
+	d := f.disk
+	d.writing.RLock()
+	defer d.writing.RUnlock()
+	return !d.closed && !d.stuck() && !d.inTime(func() { f.reserveAndWrite(off, data) })
+}
+
+// Close waits for the calls of Write that are under way. Later ones do nothing.
+func (d *Disk) Close() {
+	d.writing.Lock()
+	defer d.writing.Unlock()
+	d.closed = true
 }
 
 func (f *File) reserveAndWrite(off int, data []byte) {

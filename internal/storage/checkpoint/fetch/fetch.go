@@ -337,6 +337,7 @@ func (r *Reader) Close() {
 	r.closed = true
 	r.mu.Unlock()
 	r.WaitForCacheWrites()
+	r.Disk.Close()
 }
 
 // Drop forgets those of owner's packs that pass a test: in RAM, and on disk too if disk is set.
