@@ -68,12 +68,24 @@ func (r *Response) Number(header string) uint64 {
 }
 
 // Err returns an *Error if the runtime refused the request, and nil if the
-// answer is a success or is the guest's own, whatever its status.
+// answer is a success or is the guest's own, whatever its status. The failure of a proxy on the way is Unconfirmed.
 func (r *Response) Err() error {
-	if r.Header.Get(headerError) == "" {
+	if errorCode(r.Status, r.Header) == "" {
 		return nil
 	}
 	return r.asError()
+}
+
+// errorCode returns the code of a refusal, or "" for any other answer.
+//
+// A guest's answer always has an epoch, and Torpor's refusal a code. So a server's error that has neither is from a load balancer
+// that has lost its router, which may have had the call.
+func errorCode(status int, header http.Header) string {
+	code := header.Get(headerError)
+	if code == "" && status >= http.StatusInternalServerError && header.Get("Torpor-Epoch") == "" {
+		return Unconfirmed
+	}
+	return code
 }
 
 // asError reads the answer as an error. If the body is not Torpor's JSON, its beginning becomes the detail.
@@ -88,7 +100,7 @@ func (r *Response) asError() *Error {
 	}
 	return &Error{
 		Status:      r.Status,
-		Code:        r.Header.Get(headerError),
+		Code:        errorCode(r.Status, r.Header),
 		Detail:      body.Detail,
 		Key:         r.Header.Get(headerKey),
 		Header:      r.Header,

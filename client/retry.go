@@ -106,7 +106,7 @@ func (c *Client) retry(ctx context.Context, method, path string, header http.Hea
 	}
 
 	seen := c.routers.seen
-	expected := seen.expectRollbacks(path, header)
+	seen.expectRollbacks(path, header)
 	if toGuest && (!canResend || seen.hasNoRevision() && isLarge(body)) {
 		// The request would be refused if its revision were older than its actor.
 		_, _ = c.Do(ctx, http.MethodGet, "/v1/revision", nil, nil) // If this fails, the request itself shows why.
@@ -133,7 +133,7 @@ func (c *Client) retry(ctx context.Context, method, path string, header http.Hea
 		header.Set(headerRevision, revision)
 		router := c.routers.current.Load()
 		resp, sent, err := c.sendOnce(ctx, router, method, path, header, copyBody(), whole)
-		mayBeLate := sent && (err != nil || resp.Header.Get(headerError) == Unconfirmed)
+		mayBeLate := sent && (err != nil || errorCode(resp.StatusCode, resp.Header) == Unconfirmed)
 		if hasSeries && mayBeLate {
 			header.Set(headerEndSeries, "true")
 		}
@@ -141,7 +141,7 @@ func (c *Client) retry(ctx context.Context, method, path string, header http.Hea
 			if putBack := seen.noteRevision(resp); putBack != nil {
 				return nil, giveUp(putBack)
 			}
-			code := resp.Header.Get(headerError)
+			code := errorCode(resp.StatusCode, resp.Header)
 			series := resp.Header.Get(headerSeries)
 			switch {
 			case hasSeries && series != "" && series != header.Get(headerSeries):
@@ -164,12 +164,12 @@ func (c *Client) retry(ctx context.Context, method, path string, header http.Hea
 				// An earlier attempt has deleted it, so the call has succeeded.
 				resp.Body.Close()
 				resp = &http.Response{StatusCode: http.StatusNoContent, Status: "204 No Content", Header: http.Header{}, Body: http.NoBody}
-				seen.noteRollbacks(method, path, header, expected, resp)
+				seen.noteRollbacks(method, path, header, resp)
 				return resp, nil
 			case inDoubt && mayChangeState && slices.Contains(saysNothingOfEarlierAttempts, code):
 				return nil, giveUp(readRefusal(resp))
 			default:
-				seen.noteRollbacks(method, path, header, expected, resp)
+				seen.noteRollbacks(method, path, header, resp)
 				return resp, nil
 			}
 			refused := readRefusal(resp)

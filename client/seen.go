@@ -1,6 +1,8 @@
 package client
 
 import (
+	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -88,23 +90,41 @@ func splitActorPath(path string) (id, verb string) {
 // buildingVerbs lists the calls whose results build on an actor's earlier work.
 var buildingVerbs = []string{"http", "pause", "fork", "snapshot", "export"}
 
-// expectRollbacks has a call expect the count that the client last saw, unless the caller has named a count. It reports whether it did.
-func (s *seen) expectRollbacks(path string, header http.Header) bool {
+// Rollbacks returns an actor's count of rollbacks, for calls that are to expect it.
+// For a retrying client, this is a call that builds on the actor's work: it is refused as StateLost once after each rollback.
+func (c *Client) Rollbacks(ctx context.Context, id string) (uint64, error) {
+	a, err := c.Actor(ctx, id)
+	if err != nil || c.routers == nil {
+		return a.Rollbacks, err
+	}
+	id, _ = splitActorPath(actorPath(id))
+	s := c.routers.seen
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	last, known := s.rollbacks.get(id)
+	s.rollbacks.set(id, a.Rollbacks)
+	if known && last != a.Rollbacks {
+		detail := fmt.Sprintf("the actor's count of rollbacks has gone from %d to %d", last, a.Rollbacks)
+		return a.Rollbacks, &Error{Status: http.StatusPreconditionFailed, Code: StateLost, Detail: detail}
+	}
+	return a.Rollbacks, nil
+}
+
+// expectRollbacks has a call expect the count that the client last saw, unless the caller has named a count.
+func (s *seen) expectRollbacks(path string, header http.Header) {
 	id, verb := splitActorPath(path)
 	if !slices.Contains(buildingVerbs, verb) || header.Get(headerExpectRollbacks) != "" {
-		return false
+		return
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	count, known := s.rollbacks.get(id)
-	if known {
+	if count, known := s.rollbacks.get(id); known {
 		header.Set(headerExpectRollbacks, strconv.FormatUint(count, 10))
 	}
-	return known
 }
 
-// noteRollbacks takes in the answer that a caller gets. sent is the call's header, and expected is the result of expectRollbacks.
-func (s *seen) noteRollbacks(method, path string, sent http.Header, expected bool, resp *http.Response) {
+// noteRollbacks takes in the answer that a caller gets. sent is the call's header.
+func (s *seen) noteRollbacks(method, path string, sent http.Header, resp *http.Response) {
 	id, verb := splitActorPath(path)
 	code := resp.Header.Get(headerError)
 	count, err := strconv.ParseUint(resp.Header.Get(headerRollbacks), 10, 64)
@@ -115,7 +135,7 @@ func (s *seen) noteRollbacks(method, path string, sent http.Header, expected boo
 	defer s.mu.Unlock()
 	last, known := s.rollbacks.get(id)
 	switch {
-	case code == StateLost && expected:
+	case code == StateLost && known && sent.Get(headerExpectRollbacks) == strconv.FormatUint(last, 10):
 		s.rollbacks.remove(id) // The caller has now been told.
 	case code == NotFound && verb == "http", madeOrDeleted:
 		s.rollbacks.remove(id) // The actor that had this count is gone.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -18,11 +19,12 @@ type Session struct {
 	client *Client
 	id     string
 
-	mu          sync.Mutex
-	begun       bool   // begun is set once the first call has read the actor's rollback count.
-	uid         string // uid is the actor's. It does not change once begun is set.
-	rollbacks   uint64 // rollbacks is the count that each call expects the actor to have.
-	acceptedSeq uint64 // acceptedSeq is the last lost request that the session has accepted, or that it began after.
+	mu        sync.Mutex
+	begun     bool   // begun is set once the first call has read the actor's rollback count.
+	uid       string // uid is the actor's. It does not change once begun is set.
+	rollbacks uint64 // rollbacks is the count that each call expects the actor to have.
+	// accepted has the requests that were lost at that count. A rewind can undo earlier ones than a crash has, so no one seq would do.
+	accepted []SeqRange
 }
 
 // Session returns a session with an actor, which begins at its first call. It retries, even if c does not.
@@ -43,6 +45,8 @@ type RollbackError struct {
 	Restores []Restore
 	// Err is the error of the call that discovered the rollback. Its code is StateLost if that call was not delivered.
 	Err error
+
+	allLost []SeqRange // allLost also has the requests that the session had accepted before.
 }
 
 func (e *RollbackError) Error() string {
@@ -74,14 +78,27 @@ func (s *Session) Accept(e *RollbackError) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.rollbacks = e.Rollbacks
-	s.acceptedSeq = max(s.acceptedSeq, lastLostSeq(e.Lost))
+	s.accepted = e.allLost
 }
 
-func lastLostSeq(lost []SeqRange) (last uint64) {
-	for _, r := range lost {
-		last = max(last, uint64(r.Last))
+// without returns the parts of ranges that are in none of others.
+func without(ranges, others []SeqRange) (rest []SeqRange) {
+	others = slices.SortedFunc(slices.Values(others), func(a, b SeqRange) int { return cmp.Compare(a.First, b.First) })
+	for _, r := range ranges {
+		for _, other := range others {
+			if other.Last < r.First || other.First > r.Last {
+				continue
+			}
+			if other.First > r.First {
+				rest = append(rest, SeqRange{First: r.First, Last: other.First - 1})
+			}
+			r.First = other.Last + 1
+		}
+		if r.First <= r.Last {
+			rest = append(rest, r)
+		}
 	}
-	return last
+	return rest
 }
 
 // Call is Client.Call, but a refusal by the runtime is an error. Any answer is the guest's own, whatever its status.
@@ -106,7 +123,7 @@ func (s *Session) Pause(ctx context.Context) (checkpoint uint64, err error) {
 
 // expectedRollbacks returns the rollback count that the next call must find. The first time, it asks the cluster, so that a crash during
 // the very first call is noticed too.
-func (s *Session) expectedRollbacks(ctx context.Context) (rollbacks, acceptedSeq uint64, err error) {
+func (s *Session) expectedRollbacks(ctx context.Context) (rollbacks uint64, accepted []SeqRange, err error) {
 	s.mu.Lock()
 	begun := s.begun
 	s.mu.Unlock()
@@ -114,7 +131,7 @@ func (s *Session) expectedRollbacks(ctx context.Context) (rollbacks, acceptedSeq
 	var resp *Response
 	if !begun {
 		if resp, err = s.client.callAPI(ctx, http.MethodGet, actorPath(s.id), nil, &a); err != nil {
-			return 0, 0, err
+			return 0, nil, err
 		}
 	}
 	s.mu.Lock()
@@ -123,15 +140,15 @@ func (s *Session) expectedRollbacks(ctx context.Context) (rollbacks, acceptedSeq
 		s.begun = true
 		s.uid = resp.Header.Get(headerUID)
 		s.rollbacks = a.Rollbacks
-		s.acceptedSeq = lastLostSeq(a.Lost)
+		s.accepted = a.Lost
 	}
-	return s.rollbacks, s.acceptedSeq, nil
+	return s.rollbacks, s.accepted, nil
 }
 
 // do makes a call that expects the session's rollback count. If the call fails and the count has risen, the error is a
 // *RollbackError.
 func (s *Session) do(ctx context.Context, header http.Header, call func(http.Header) (*Response, error)) (*Response, error) {
-	rollbacks, acceptedSeq, err := s.expectedRollbacks(ctx)
+	rollbacks, accepted, err := s.expectedRollbacks(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -156,8 +173,8 @@ func (s *Session) do(ctx context.Context, header http.Header, call func(http.Hea
 	if statusErr != nil || a.Rollbacks == rollbacks {
 		return nil, errors.Join(err, statusErr)
 	}
-	lost := slices.DeleteFunc(a.Lost, func(r SeqRange) bool { return uint64(r.Last) <= acceptedSeq })
+	lost := without(a.Lost, accepted)
 	// A restore raises the count of rollbacks to just below its NextSeq.
 	restores := slices.DeleteFunc(a.Restores, func(r Restore) bool { return uint64(r.NextSeq)-1 <= rollbacks })
-	return nil, &RollbackError{Actor: s.id, Rollbacks: a.Rollbacks, Lost: lost, Restores: restores, Err: err}
+	return nil, &RollbackError{Actor: s.id, Rollbacks: a.Rollbacks, Lost: lost, Restores: restores, Err: err, allLost: a.Lost}
 }

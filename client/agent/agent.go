@@ -112,7 +112,7 @@ func (c *Client) send(ctx context.Context, req request) (*http.Response, error) 
 	for {
 		h.Set("Torpor-Wait", min(max(time.Until(deadline), shortestHold), longestHold).Round(time.Millisecond).String())
 		resp, err := c.API.Open(ctx, req.method, client.ActorPath(c.Actor, req.path), h, bytes.NewReader(req.body))
-		if err == nil && resp.Header.Get("Torpor-Error") == "" {
+		if err == nil && (&client.Response{Status: resp.StatusCode, Header: resp.Header}).Err() == nil {
 			if c.OnAnswer != nil {
 				c.OnAnswer(resp.Header)
 			}
@@ -122,7 +122,7 @@ func (c *Client) send(ctx context.Context, req request) (*http.Response, error) 
 			body, _ := io.ReadAll(resp.Body) // A failed read does no harm, because the header has the error's code.
 			resp.Body.Close()
 			err = (&client.Response{Status: resp.StatusCode, Header: resp.Header, Body: body}).Err()
-			switch resp.Header.Get("Torpor-Error") {
+			switch client.Code(err) {
 			case client.AlreadyRan:
 				return nil, errAnswerLost
 			case client.RolledBack, client.StateLost:

@@ -18,12 +18,16 @@ func (c *Client) Expecting(rollbacks uint64) *Client {
 }
 
 // UntilRollback returns a client that expects the actor's present rollback count. If c expects one already, that is c.
+// If c.API is retrying, and has yet to tell of a rollback, the error is ErrRolledBack.
 func (c *Client) UntilRollback(ctx context.Context) (*Client, error) {
 	if c.expectedRollbacks != "" {
 		return c, nil
 	}
-	status, err := c.API.Actor(ctx, c.Actor)
-	return c.Expecting(status.Rollbacks), err
+	rollbacks, err := c.API.Rollbacks(ctx, c.Actor)
+	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == client.StateLost && !refusal.PutBack {
+		err = ErrRolledBack
+	}
+	return c.Expecting(rollbacks), err
 }
 
 // ExpectedRollbacks returns the count that a client from Expecting or UntilRollback expects.

@@ -40,10 +40,10 @@ func main() {
 		widen(os.Stdout)
 		out := bufio.NewWriterSize(os.Stdout, copyBuffer)
 		err = cmp.Or(tree.Pack(out, args[1], tree.Whole), out.Flush())
-	case len(args) == 2 && args[0] == "connect":
+	case len(args) == 2 && args[0] == "tunnel":
 		widen(os.Stdin)
 		widen(os.Stdout)
-		err = connect(args[1])
+		err = tunnel(args[1])
 	case len(args) == 1 && args[0] == "start":
 		err = step.ServeStart()
 	case len(args) == 1 && args[0] == "step":

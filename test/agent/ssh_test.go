@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/torpor-dev/torpor/client/agent"
 	"github.com/torpor-dev/torpor/test/rig"
 	"github.com/torpor-dev/torpor/test/skip"
 )
@@ -54,25 +55,67 @@ func TestSSHNeedsNoServerInTheActor(t *testing.T) {
 	prints("hello bye", 0, "hello ", "ssh", "-F", config, "-W", "localhost:7000", host)
 }
 
-func TestAForwardedConnectionOutlastsAMove(t *testing.T) {
-	t.Parallel()
-	b := newBox(t)
-	cmd := torpor(t, "actor", "forward", b.Actor, "0:7000")
+// forward runs `torpor actor forward` until the test ends, and returns the function that connects through it to port 7000.
+func forward(t *testing.T, id string) (dial func() *net.TCPConn) {
+	cmd := torpor(t, "actor", "forward", id, "0:7000")
 	said, err := cmd.StderrPipe()
 	rig.Check(t, err)
 	rig.Check(t, cmd.Start())
-	defer cmd.Wait()
-	defer cmd.Process.Signal(os.Interrupt)
+	t.Cleanup(func() {
+		_ = cmd.Process.Signal(os.Interrupt)
+		_ = cmd.Wait()
+	})
 	var address string
 	_, err = fmt.Fscanf(said, "Forwarding %s", &address)
 	rig.Check(t, err)
-	dial := func() *net.TCPConn {
+	return func() *net.TCPConn {
 		conn, err := net.Dial("tcp", address)
 		rig.Check(t, err)
 		t.Cleanup(func() { conn.Close() })
 		rig.Check(t, conn.SetDeadline(time.Now().Add(patience)))
 		return conn.(*net.TCPConn)
 	}
+}
+
+func TestAForwardedConnectionPassesOnHowEachHalfEnds(t *testing.T) {
+	t.Parallel()
+	b := newBox(t)
+	dial := forward(t, b.Actor)
+	// The server tells each connection what it has read from the one before, and then closes its own half.
+	const server = `import os, socket
+s = socket.create_server(("127.0.0.1", 7000))
+if os.fork(): os._exit(0)
+os.setsid()
+os.closerange(0, 3)
+last = b"nothing"
+while True:
+    c, _ = s.accept()
+    c.sendall(last)
+    c.shutdown(socket.SHUT_WR)
+    try: last = b"%d bytes" % len(c.makefile("rb").read())
+    except ConnectionResetError: last = b"a reset"
+    c.close()`
+	_, err := b.Run(t.Context(), agent.Config{Cmd: "python3", Args: []string{"-c", server}}, nil, io.Discard, io.Discard)
+	rig.Check(t, err)
+	hear := func(want string) *net.TCPConn {
+		conn := dial()
+		got, err := io.ReadAll(conn)
+		rig.Check(t, err)
+		rig.Equal(t, "what the server had read", string(got), want)
+		return conn
+	}
+	conn := hear("nothing")
+	_, err = conn.Write(make([]byte, 60000))
+	rig.Check(t, errors.Join(err, conn.Close()))
+	conn = hear("60000 bytes")
+	rig.Check(t, errors.Join(conn.SetLinger(0), conn.Close()))
+	hear("a reset")
+}
+
+func TestAForwardedConnectionOutlastsAMove(t *testing.T) {
+	t.Parallel()
+	b := newBox(t)
+	dial := forward(t, b.Actor)
 	if _, err := io.ReadAll(dial()); !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("a connection to a closed port ended with %v, want a reset", err)
 	}
@@ -80,7 +123,7 @@ func TestAForwardedConnectionOutlastsAMove(t *testing.T) {
 	b.serveEcho()
 	conn := dial()
 	fmt.Fprint(conn, "before")
-	_, err = io.ReadFull(conn, make([]byte, len("before")))
+	_, err := io.ReadFull(conn, make([]byte, len("before")))
 	rig.Check(t, err)
 	b.move()
 	fmt.Fprint(conn, "after ")

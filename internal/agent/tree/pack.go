@@ -65,8 +65,21 @@ type packer struct {
 	out    *tar.Writer
 	format Format
 	// firstNames has the entry that holds the contents of each file with several names.
-	firstNames map[inode.ID]string
+	firstNames map[inode.ID]firstName
 	omitted    Omissions
+}
+
+// firstName is the name under which a file with several names was written, and what the file was like then.
+type firstName struct {
+	entry, path string
+	info        fs.FileInfo
+}
+
+// stillNames reports whether info is of the file that was written, unchanged. A new file may have got a deleted one's inode.
+func (first firstName) stillNames(info fs.FileInfo) bool {
+	now, err := os.Lstat(first.path)
+	return err == nil && os.SameFile(now, info) &&
+		info.Size() == first.info.Size() && info.Mode() == first.info.Mode() && info.ModTime().Equal(first.info.ModTime())
 }
 
 // Pack writes src as an entry called ".", and then what it holds. It follows src itself if that is a symlink, and no other.
@@ -79,7 +92,7 @@ func Pack(w io.Writer, src string, format Format) error {
 	if !info.IsDir() && !info.Mode().IsRegular() {
 		return fmt.Errorf("%s is neither a file nor a folder", src)
 	}
-	p := packer{out: tar.NewWriter(w), format: format, firstNames: map[inode.ID]string{}}
+	p := packer{out: tar.NewWriter(w), format: format, firstNames: map[inode.ID]firstName{}}
 	if err := p.pack(src, ".", info); err != nil {
 		return err
 	}
@@ -91,19 +104,19 @@ func Pack(w io.Writer, src string, format Format) error {
 
 // pack writes the file at path as the entry name, and then anything that it holds.
 func (p *packer) pack(path, name string, info fs.FileInfo) (err error) {
-	// Only PAX holds the fractions of a second.
-	h := &tar.Header{Format: tar.FormatPAX, Name: name, Mode: int64(info.Mode().Perm()), ModTime: info.ModTime()}
+	h := headerOf(name, info)
 	id, _ := inode.Of(info)
-	if first, linked := p.firstNames[id]; linked && p.format == Whole {
+	first, seen := p.firstNames[id]
+	if linked := seen && first.stillNames(info); linked && p.format == Whole {
 		h.Typeflag = tar.TypeLink
-		h.Linkname = first
+		h.Linkname = first.entry
 		return p.out.WriteHeader(h)
 	} else if linked {
 		p.omitted.Add(path, "it is a separate file in the copy, since the actor's guest agent is too old to make a hard link")
 	}
 	switch kind := info.Mode().Type(); {
 	case kind == 0: // A regular file has no type bits.
-		return p.packFile(path, h, info)
+		return p.packFile(path, name)
 	case kind == fs.ModeDir:
 		return p.packFolder(path, h)
 	case kind == fs.ModeSymlink:
@@ -121,13 +134,18 @@ func (p *packer) pack(path, name string, info fs.FileInfo) (err error) {
 		p.omitted.Add(path, "it is a socket or a device")
 		return nil
 	}
-	return p.writeFirst(h, info)
+	return p.writeFirst(path, h, info)
+}
+
+func headerOf(name string, info fs.FileInfo) *tar.Header {
+	// Only PAX holds the fractions of a second.
+	return &tar.Header{Format: tar.FormatPAX, Name: name, Mode: int64(info.Mode().Perm()), ModTime: info.ModTime()}
 }
 
 // writeFirst writes the header of an entry to which later ones may be hard links.
-func (p *packer) writeFirst(h *tar.Header, info fs.FileInfo) error {
+func (p *packer) writeFirst(path string, h *tar.Header, info fs.FileInfo) error {
 	if id, linked := inode.Of(info); linked {
-		p.firstNames[id] = h.Name
+		p.firstNames[id] = firstName{h.Name, path, info}
 	}
 	return p.out.WriteHeader(h)
 }
@@ -144,12 +162,18 @@ func (p *packer) omit(path, name string, err error) error {
 	return nil
 }
 
-func (p *packer) packFile(path string, h *tar.Header, info fs.FileInfo) error {
+// packFile takes all that it writes from the open file, since a rename may have given the path to another since it was listed.
+func (p *packer) packFile(path, name string) error {
 	f, err := os.Open(path)
 	if err != nil {
-		return p.omit(path, h.Name, err)
+		return p.omit(path, name, err)
 	}
 	defer f.Close()
+	info, err := f.Stat()
+	if err != nil {
+		return p.omit(path, name, err)
+	}
+	h := headerOf(name, info)
 	h.Typeflag = tar.TypeReg
 	h.Size = info.Size()
 	var content io.Reader = f
@@ -165,7 +189,7 @@ func (p *packer) packFile(path string, h *tar.Header, info fs.FileInfo) error {
 		h.Size = int64(len(text))
 		content = bytes.NewReader(text)
 	}
-	if err := p.writeFirst(h, info); err != nil {
+	if err := p.writeFirst(path, h, info); err != nil {
 		return err
 	}
 	if _, err = io.CopyN(p.out, content, h.Size); err == io.EOF {

@@ -1,0 +1,62 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/torpor-dev/torpor/client"
+	guest "github.com/torpor-dev/torpor/internal/agent"
+	"github.com/torpor-dev/torpor/test/skip"
+)
+
+func TestARetryingClientIsToldOnceOfEachRollback(t *testing.T) {
+	if os.Getuid() != 0 {
+		skip.Loudly(t, "the guest agent needs root")
+	}
+	var rollbacks atomic.Uint64
+	var crashAfterGet atomic.Bool
+	real := http.StripPrefix("/v1/actors/a/http", guest.New("root", ""))
+	router := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		count := fmt.Sprint(rollbacks.Load())
+		switch expected := r.Header.Get("Torpor-Expect-Rollbacks"); {
+		case r.URL.Path == "/v1/actors/a":
+			if crashAfterGet.Swap(false) {
+				rollbacks.Add(1)
+			}
+			fmt.Fprintf(w, `{"rollbacks": %s}`, count)
+		case expected != "" && expected != count:
+			w.Header().Set("Torpor-Error", client.StateLost)
+			w.WriteHeader(http.StatusPreconditionFailed)
+		default:
+			w.Header().Set("Torpor-Rollbacks", count)
+			real.ServeHTTP(w, r)
+		}
+	}))
+	defer router.Close()
+
+	c := New(client.New(router.URL, "token").Retrying(), "a")
+	path := filepath.Join(t.TempDir(), "file")
+	if err := c.WriteFile(t.Context(), path, strings.NewReader("new")); err != nil {
+		t.Fatal(err)
+	}
+	for when, crash := range map[string]func(){
+		"between two calls": func() { rollbacks.Add(1) },
+		"during a call":     func() { crashAfterGet.Store(true) },
+	} {
+		crash()
+		if err := c.ReadFile(t.Context(), path, io.Discard); !errors.Is(err, ErrRolledBack) {
+			t.Errorf("after a crash %s, a read gave %v", when, err)
+		}
+		if err := c.ReadFile(t.Context(), path, io.Discard); err != nil {
+			t.Errorf("after a crash %s, the second read gave %v", when, err)
+		}
+	}
+}

@@ -1,0 +1,41 @@
+package client
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"testing"
+)
+
+func TestASessionNamesEachUndoneRequestOnce(t *testing.T) {
+	var now atomic.Pointer[Actor]
+	now.Store(&Actor{Rollbacks: 1, Lost: []SeqRange{{First: 1, Last: 1}}})
+	s := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		a := now.Load()
+		if expected := r.Header.Get(headerExpectRollbacks); expected != "" && expected != fmt.Sprint(a.Rollbacks) {
+			w.Header().Set(headerError, StateLost)
+			w.WriteHeader(http.StatusPreconditionFailed)
+		}
+		json.NewEncoder(w).Encode(a)
+	}).Session("a")
+	if _, err := s.Call(t.Context(), "GET", "/", nil, nil); err != nil {
+		t.Fatal(err)
+	}
+	for _, rewind := range []struct{ lost, want []SeqRange }{
+		{[]SeqRange{{First: 1, Last: 1}, {First: 5, Last: 9}}, []SeqRange{{First: 5, Last: 9}}},
+		{[]SeqRange{{First: 5, Last: 9}, {First: 3, Last: 8}, {First: 10, Last: 11}}, []SeqRange{{First: 3, Last: 4}, {First: 10, Last: 11}}},
+		{[]SeqRange{{First: 2, Last: 12}}, []SeqRange{{First: 2, Last: 2}, {First: 12, Last: 12}}},
+		{[]SeqRange{{First: 2, Last: 12}}, nil},
+	} {
+		now.Store(&Actor{Rollbacks: now.Load().Rollbacks + 1, Lost: rewind.lost})
+		_, err := s.Call(t.Context(), "GET", "/", nil, nil)
+		told, ok := errors.AsType[*RollbackError](err)
+		if !ok || !slices.Equal(told.Lost, rewind.want) {
+			t.Fatalf("the newly lost requests are %v, and the session says: %v", rewind.want, err)
+		}
+		s.Accept(told)
+	}
+}
