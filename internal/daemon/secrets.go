@@ -13,9 +13,8 @@ import (
 func (d *daemon) startSecrets(context.Context) (err error) {
 	d.vault = vault.New(d.packKey.Derive("secrets"), d.registry.Secrets())
 	d.proxy = &headerproxy.Proxy{
-		Fill:      d.vault.Fill,
-		SecretsIn: d.vault.SecretsIn,
-		Count:     func(outcome string) { d.metrics.EgressRequests.WithLabelValues(outcome).Inc() },
+		Fill:  d.vault.Fill,
+		Count: func(outcome string) { d.metrics.EgressRequests.WithLabelValues(outcome).Inc() },
 	}
 	if d.proxy.Roots, err = headerproxy.LoadRoots(d.EgressRoots); err != nil {
 		return fmt.Errorf("read --egress-roots: %w", err)

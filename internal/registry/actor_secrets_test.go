@@ -25,7 +25,9 @@ func TestASecretOfAnOlderReleaseIsOnlyForItsActor(t *testing.T) {
 	check(r.Tokens().NoteOlderTokens(ctx)) // Another node starts.
 	equal(t, "the secrets of the next actor", len(first(v.List(ctx, ownerNow(), "", 10))), 0)
 	must(v.Set(ctx, vault.Write{Owner: ownerNow(), Name: "key", Value: "new"}))
-	equal(t, "what an old fork sends", must(v.Fill(ctx, actor.EgressHeader{Value: "${secrets.key}", Owner: "actor:a"})), "old")
+	sent, _, err := v.Fill(ctx, actor.EgressHeader{Value: "${secrets.key}", Owner: "actor:a"})
+	check(err)
+	equal(t, "what an old fork sends", sent, "old")
 	left := first(r.Secrets().OfDeletedActors(ctx, "", 10))
 	if len(left) != 1 || left[0].Life != actor.FirstLife {
 		t.Errorf("the secrets of deleted actors are %+v", left)

@@ -150,25 +150,27 @@ func normalizeHost(text string) (_ string, ok bool) {
 }
 
 // Fill returns a header's value, with the secrets that it names as they are now. If one does not exist, the error is actor.NotFound.
-func (v *Vault) Fill(ctx context.Context, h actor.EgressHeader) (string, error) {
+// secrets has the texts by which an answer could give the value away.
+func (v *Vault) Fill(ctx context.Context, h actor.EgressHeader) (_ string, secrets []string, _ error) {
 	text, err := v.textOf(h)
 	if err != nil {
-		return "", err
+		return "", nil, err
 	}
 	filled := reference.ReplaceAllStringFunc(text, func(match string) (value string) {
 		if err == nil {
 			value, err = v.value(ctx, h.Owner, strings.ToLower(reference.FindStringSubmatch(match)[1]))
+			secrets = append(secrets, value)
 		}
 		return value
 	})
 	if err != nil {
-		return "", err
+		return "", nil, err
 	}
 	// Base64 has no colon, so this is a user and a password that have yet to be encoded.
 	if pair, ok := strings.CutPrefix(filled, "Basic "); ok && h.Name == "Authorization" && strings.Contains(pair, ":") {
-		return "Basic " + base64.StdEncoding.EncodeToString([]byte(pair)), nil
+		filled = "Basic " + base64.StdEncoding.EncodeToString([]byte(pair))
 	}
-	return filled, nil
+	return filled, append(secrets, otherFormsOf(h.Name, text, filled)...), nil
 }
 
 // descriptive matches the names of headers that describe a request, and whose values answers often repeat.
@@ -187,38 +189,27 @@ func mayBeKey(name, value string) bool {
 	return credentialName.MatchString(name) || !descriptive.MatchString(name) && !plainWords.MatchString(value)
 }
 
-// SecretsIn returns the texts by which an answer could give away what Fill has put in value. It reads no secret.
-func (v *Vault) SecretsIn(h actor.EgressHeader, value string) []string {
-	text, _ := v.textOf(h) // Fill has done this, and succeeded.
-	literals := reference.Split(text, -1)
-	isLiteral := len(literals) <= 1
-	if isLiteral && !mayBeKey(h.Name, value) {
+// otherFormsOf returns what gives a header away, besides the secrets that its text names. value is that text, filled in.
+func otherFormsOf(name, text, value string) []string {
+	isLiteral := !reference.MatchString(text)
+	if isLiteral && !mayBeKey(name, value) {
 		return nil
 	}
 	secrets := []string{value}
 	if encoded, ok := strings.CutPrefix(value, "Basic "); ok {
 		secrets = append(secrets, strings.TrimRight(encoded, "="))
-		if pair, err := base64.StdEncoding.DecodeString(encoded); err == nil {
+		pair, err := base64.StdEncoding.DecodeString(encoded)
+		if err == nil && (isLiteral || !strings.Contains(text, ":")) {
+			// The key may be either, and is the longer.
 			user, password, _ := strings.Cut(string(pair), ":")
-			if isLiteral || !strings.Contains(text, ":") {
-				// The key may be either, and is the longer.
-				secrets = append(secrets, slices.MaxFunc([]string{password, user}, func(a, b string) int { return len(a) - len(b) }))
-			} else {
-				value = "Basic " + string(pair)
-			}
+			secrets = append(secrets, slices.MaxFunc([]string{password, user}, func(a, b string) int { return len(a) - len(b) }))
 		}
 	}
 	if isLiteral {
 		_, afterScheme, _ := strings.Cut(value, " ")
-		return append(secrets, afterScheme)
+		secrets = append(secrets, afterScheme)
 	}
-	rest := strings.TrimSuffix(strings.TrimPrefix(value, literals[0]), literals[len(literals)-1])
-	for _, between := range literals[1 : len(literals)-1] {
-		var secret string
-		secret, rest, _ = strings.Cut(rest, between)
-		secrets = append(secrets, secret)
-	}
-	return append(secrets, rest)
+	return secrets
 }
 
 // textOf returns a header's value, in which the secrets are still only named.

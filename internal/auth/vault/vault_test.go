@@ -42,7 +42,7 @@ func TestFill(t *testing.T) {
 		"a=${e2b.secrets.KEY}; b=2": "a=$1${secrets.key}; b=2",
 		"Basic me:${secrets.key}":   "Basic bWU6JDEke3NlY3JldHMua2V5fQ==",
 	} {
-		got, err := v.Fill(t.Context(), actor.EgressHeader{Name: "Authorization", Value: text, Owner: "admin"})
+		got, _, err := v.Fill(t.Context(), actor.EgressHeader{Name: "Authorization", Value: text, Owner: "admin"})
 		if got != want || err != nil {
 			t.Errorf("%s gave %q and %v", text, got, err)
 		}
@@ -52,12 +52,12 @@ func TestFill(t *testing.T) {
 func TestACiphertextOpensOnlyAsWhatItWasMadeFor(t *testing.T) {
 	v := newVault(t, "value")
 	moved, err := v.Encrypt(admin, "a.test", "Key", "value")
-	if got, _ := v.Fill(t.Context(), moved); got != "value" || err != nil {
+	if got, _, _ := v.Fill(t.Context(), moved); got != "value" || err != nil {
 		t.Fatalf("got %q and %v", got, err)
 	}
 	moved.Host = "evil.test"
 	for _, h := range []actor.EgressHeader{moved, {Value: "${secrets.other}", Owner: "admin"}, {Value: "${secrets.key}", Owner: "prefix:a"}} {
-		if got, err := v.Fill(t.Context(), h); err == nil {
+		if got, _, err := v.Fill(t.Context(), h); err == nil {
 			t.Errorf("%+v gave %q", h, got)
 		}
 	}
@@ -104,12 +104,13 @@ func TestEachFormOfASecretIsWatchedFor(t *testing.T) {
 		"Bearer ${secrets.key}":               {"the-key"},
 		"a=${secrets.key}; b=${secrets.key};": {"the-key"},
 		"Basic x-access-token:${secrets.key}": {"the-key", "eC1hY2Nlc3MtdG9rZW46dGhlLWtleQ"},
+		"${secrets.key}-${secrets.key}":       {"the-key"},
+		"${secrets.key}${secrets.key}":        {"the-key"},
 		"Bearer literal-key":                  {"literal-key"},
 		"Basic me:literal-key":                {"literal-key"},
 	} {
 		h := actor.EgressHeader{Name: "Authorization", Value: text, Owner: "admin"}
-		value, _ := v.Fill(t.Context(), h)
-		got := v.SecretsIn(h, value)
+		_, got, _ := v.Fill(t.Context(), h)
 		for _, want := range wants {
 			if !slices.Contains(got, want) || slices.Contains(got, "x-access-token") {
 				t.Errorf("%s gives %q", text, got)
@@ -121,11 +122,11 @@ func TestEachFormOfASecretIsWatchedFor(t *testing.T) {
 		"X-Api-Key: production": true, "X-Key-Id: 4f9c2a7e": true, "X-Custom: 4f9c2a7e": true, "X-Custom: qwhdkajsnelfiuahzm": true,
 	} {
 		name, value, _ := strings.Cut(line, ": ")
-		if got := v.SecretsIn(actor.EgressHeader{Name: name, Value: value}, value); slices.Contains(got, value) != isSecret {
+		if _, got, _ := v.Fill(t.Context(), actor.EgressHeader{Name: name, Value: value}); slices.Contains(got, value) != isSecret {
 			t.Errorf("%s gives %q", line, got)
 		}
 	}
-	if got := v.SecretsIn(actor.EgressHeader{Name: "Accept", Value: "application/json"}, "application/json"); got != nil {
+	if _, got, _ := v.Fill(t.Context(), actor.EgressHeader{Name: "Accept", Value: "application/json"}); got != nil {
 		t.Errorf("%q passes for a secret", got)
 	}
 }

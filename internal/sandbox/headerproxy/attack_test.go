@@ -115,13 +115,13 @@ func TestAGuestReadsFewSecretsAtATime(t *testing.T) {
 	r := newRig(t, nil)
 	r.guest = r.proxy.For([]actor.EgressHeader{{Host: site, Name: "X-Key"}})
 	var reading atomic.Int64
-	r.proxy.Fill = func(context.Context, actor.EgressHeader) (string, error) {
+	r.proxy.Fill = func(context.Context, actor.EgressHeader) (string, []string, error) {
 		defer reading.Add(-1)
 		if n := reading.Add(1); n > 8 {
 			t.Errorf("%d secrets are being read at once", n)
 		}
 		time.Sleep(50 * time.Millisecond)
-		return "the-key", nil
+		return "the-key", []string{"the-key"}, nil
 	}
 	var conns []*guestConn
 	for range 16 {

@@ -29,9 +29,8 @@ type Proxy struct {
 	// Roots are the authorities that may vouch for a real server. Nil means this machine's.
 	Roots *x509.CertPool
 	// Fill returns a header's value. It is called for each request, so a secret's change or deletion counts at once.
-	Fill func(context.Context, actor.EgressHeader) (string, error)
-	// SecretsIn returns the texts that no answer may quote, given a value that Fill returned. Nil means the whole value.
-	SecretsIn func(h actor.EgressHeader, value string) []string
+	// secrets has the texts that no answer may quote.
+	Fill func(context.Context, actor.EgressHeader) (value string, secrets []string, _ error)
 	// Count is told the outcome of each request: "sent", "refused", "no_secret" or "untrusted_server".
 	// After "sent" it is also told "quoted_secret", if the answer is broken off for that.
 	Count func(outcome string)

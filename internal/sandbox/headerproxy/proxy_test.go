@@ -68,11 +68,11 @@ func newRig(t *testing.T, handle http.HandlerFunc) *rig {
 	must(t, err)
 	r.proxy = &Proxy{Authority: authority, Roots: x509.NewCertPool(), Count: func(string) {}}
 	r.proxy.Roots.AddCert(r.server.Certificate())
-	r.proxy.Fill = func(context.Context, actor.EgressHeader) (string, error) {
+	r.proxy.Fill = func(context.Context, actor.EgressHeader) (string, []string, error) {
 		if value := r.secret.Load().(string); value != "" {
-			return value, nil
+			return value, []string{value}, nil
 		}
-		return "", actor.Errorf(actor.NotFound, "there is no secret")
+		return "", nil, actor.Errorf(actor.NotFound, "there is no secret")
 	}
 	return r
 }

@@ -34,56 +34,44 @@ func (r *refusal) write(w http.ResponseWriter) {
 	http.Error(w, "Torpor did not send this request: "+r.reason, r.status)
 }
 
-// admit returns the headers to add to a request, or why the request may not leave.
-func (s *session) admit(r *http.Request) (http.Header, *refusal) {
+// admit returns the headers to add to a request, and a watch for their secrets, or why the request may not leave.
+func (s *session) admit(r *http.Request) (http.Header, *quoteWatch, *refusal) {
 	if refused := s.check(r); refused != nil {
-		return nil, refused
+		return nil, nil, refused
 	}
 	if s.server == nil {
 		reason := s.distrust + ". An operator can add a private root with --egress-roots"
-		return nil, &refusal{http.StatusBadGateway, "untrusted_server", reason}
+		return nil, nil, &refusal{http.StatusBadGateway, "untrusted_server", reason}
 	}
 	added := http.Header{}
+	var secrets []string
 	size := 0
 	for _, h := range s.headers {
-		value, err := s.fill(r.Context(), h)
+		value, inValue, err := s.fill(r.Context(), h)
 		if actor.CodeOf(err) == actor.NotFound {
-			return nil, &refusal{http.StatusForbidden, "no_secret", err.Error()}
+			return nil, nil, &refusal{http.StatusForbidden, "no_secret", err.Error()}
 		}
 		if err != nil {
-			return nil, &refusal{http.StatusServiceUnavailable, "no_secret", "the secret could not be read: try again"}
+			return nil, nil, &refusal{http.StatusServiceUnavailable, "no_secret", "the secret could not be read: try again"}
 		}
 		size += len(value)
 		if size > maxAddedHeaders {
-			return nil, &refusal{http.StatusRequestHeaderFieldsTooLarge, "refused", "its egress headers are too large"}
+			return nil, nil, &refusal{http.StatusRequestHeaderFieldsTooLarge, "refused", "its egress headers are too large"}
 		}
 		added.Set(h.Name, value)
+		secrets = append(secrets, inValue...)
 	}
-	return added, nil
-}
-
-// watchFor returns a watch for the secrets in the headers that admit has returned.
-func (s *session) watchFor(added http.Header) *quoteWatch {
-	var secrets []string
-	for _, h := range s.headers {
-		value := added.Get(h.Name)
-		if s.proxy.SecretsIn == nil {
-			secrets = append(secrets, value)
-		} else {
-			secrets = append(secrets, s.proxy.SecretsIn(h, value)...)
-		}
-	}
-	return newQuoteWatch(secrets, func() { s.proxy.Count("quoted_secret") })
+	return added, newQuoteWatch(secrets, func() { s.proxy.Count("quoted_secret") }), nil
 }
 
 // fill returns a header's value, once it is this connection's turn to read secrets.
-func (s *session) fill(ctx context.Context, h actor.EgressHeader) (string, error) {
+func (s *session) fill(ctx context.Context, h actor.EgressHeader) (string, []string, error) {
 	select {
 	case s.reading <- struct{}{}:
 		defer func() { <-s.reading }()
 		return s.proxy.Fill(ctx, h)
 	case <-ctx.Done():
-		return "", ctx.Err()
+		return "", nil, ctx.Err()
 	}
 }
 

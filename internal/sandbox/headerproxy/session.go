@@ -166,7 +166,7 @@ func (s *session) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	s.mu.Unlock()
 	defer s.endIfUpgraded()
 
-	added, refused := s.admit(r)
+	added, watch, refused := s.admit(r)
 	if refused != nil {
 		s.proxy.Count(refused.outcome)
 		refused.write(w)
@@ -175,7 +175,6 @@ func (s *session) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	s.proxy.Count("sent")
 	_ = http.NewResponseController(w).EnableFullDuplex() // A server may answer while the guest is still sending.
 	w.Header()["Content-Type"] = nil                     // This keeps net/http from guessing one.
-	watch := s.watchFor(added)
 	r, end := s.outlastHalfClose(r)
 	defer end()
 	var sending *upload
