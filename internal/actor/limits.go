@@ -92,6 +92,19 @@ type LimitChange struct {
 	Ceiling Ceiling `json:",omitzero"`
 	// Owner is the owner of the caller's secrets. Even with OnlyLower, the caller may send those where it likes.
 	Owner string
+	// SetsFilter has To.AllowEgress replace the EgressFilter even if it has none. Only E2B's API can take that off.
+	SetsFilter bool `json:",omitzero"`
+}
+
+// Target returns To as it applies to an actor that has the limits now: with that actor's filter, unless it gives another.
+func (c LimitChange) Target(now Limits) Limits {
+	to := c.To
+	reach, given := SplitEgress(to.AllowEgress)
+	if to.SetsEgress && !c.SetsFilter && len(given.Deny) == 0 {
+		_, kept := SplitEgress(now.AllowEgress)
+		to.AllowEgress = kept.Over(reach)
+	}
+	return to
 }
 
 // Apply returns an actor's own limits after the change.
@@ -105,7 +118,7 @@ func (c LimitChange) Apply(own Limits) (Limits, error) {
 	if c.To.Disk != 0 && c.To.Disk != now.Disk && c.To.Disk < now.Disk+minGrowth {
 		return own, Errorf(BadRequest, "a disk can only grow, and by at least %d MiB. This one has %d bytes", minGrowth>>20, now.Disk)
 	}
-	return own.With(c.To), nil
+	return own.With(c.Target(now)), nil
 }
 
 // CheckLasting refuses a lower limit on memory that a guest might not meet by losing processes.

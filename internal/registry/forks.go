@@ -33,6 +33,7 @@ func (fk Forks) PlanFork(ctx context.Context, rec actor.Record, want actor.ForkT
 	if err == nil {
 		err = checkForkLimits(rec, t, want.Limits)
 	}
+	want.Limits.To = want.Limits.Target(rec.Spec(t).Limits())
 	b := ownership.ForkPlan{ForkTargets: want, Spec: rec.SnapshotSpec(t), Root: rec.Head.Root, Build: rec.Head.Build}
 	b.Lasting = rec.Head.Lasting
 	b.Stored = rec.Usage.Report().Stored

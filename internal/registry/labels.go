@@ -129,6 +129,15 @@ func (ls Labels) Change(ctx context.Context, rec actor.Record, change func(*acto
 	}
 }
 
+// CheckChange returns the error with which Change would be refused now, and changes nothing.
+func (ls Labels) CheckChange(ctx context.Context, rec actor.Record, change func(*actor.Labelling)) error {
+	resp, err := ls.r.read(ctx, get(labellingKey(rec.ID)), get(timersKey(rec.UID)))
+	if err == nil {
+		_, _, err = ls.planChange(ctx, rec, one(resp, 0), one(resp, 1), change)
+	}
+	return err
+}
+
 // planChange returns the labelling after a change, and the writes for it, given the stored labelling and timers.
 func (ls Labels) planChange(ctx context.Context, rec actor.Record, stored, storedTimers *mvccpb.KeyValue,
 	change func(*actor.Labelling)) (next actor.Labelling, ops []*pb.RequestOp, _ error) {

@@ -59,6 +59,8 @@ type Workspace struct {
 	Told uint64 `json:",omitempty"`
 	// Clients has the count that each client has been told of, in the order of their numbers. None is above Told.
 	Clients []ClientRun `json:"ClientRuns,omitempty"`
+	// Callers has the latest API keys that connected while they had yet to be told of a rollback.
+	Callers []Caller `json:",omitempty"`
 	// Connects counts the clients that have connected, to number them.
 	Connects uint64 `json:",omitempty"`
 	// LastConnect is a random number from the latest connect. Without it, two at once could store the same bytes,
@@ -72,6 +74,15 @@ type Workspace struct {
 
 // ClientRun says that the clients from the number From, and up to the next run, have been told of Told rollbacks.
 type ClientRun struct{ From, Told uint64 }
+
+// Caller says that the clients which connect with an API key count as told of Told rollbacks.
+type Caller struct {
+	Key  string // Key has the ids of the key's lineage.
+	Told uint64
+	// Clients has the numbers of the latest that connected after At rollbacks. Once one of those has been told, Told becomes At.
+	Clients []uint64
+	At      uint64
+}
 
 // IsPaused reports whether the workspace is paused in E2B's sense, by its user or by its timeout. Torpor's own sleep does not change that.
 func (w Workspace) IsPaused() bool {

@@ -184,7 +184,7 @@ func (s *server) createActor(w http.ResponseWriter, r *http.Request) error {
 		if err != nil {
 			return err
 		}
-		if !rec.Spec(t).Limits().Has(change.To) {
+		if has := rec.Spec(t).Limits(); !has.Has(change.Target(has)) {
 			return actor.Errorf(actor.Conflict, "actor %q exists, with other limits: change them with PATCH /v1/actors/%[1]s", id)
 		}
 		if err := s.checkHasLabelling(r.Context(), rec, body.labellingJSON, labelling); err != nil {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"encoding/json/jsontext"
 	"net/http"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -90,15 +91,25 @@ func (s *server) patchActor(w http.ResponseWriter, r *http.Request) error {
 		limitsJSON
 		labellingJSON
 	}
-	if err := decodeJSON(r, &body, shape); err != nil {
+	text, err := readJSON(r, shape)
+	if err != nil {
 		return err
+	}
+	var fields map[string]jsontext.Value
+	if err := cmp.Or(decodeStrictly(text, &body, shape), decodeStrictly(text, &fields, shape)); err != nil {
+		return err
+	}
+	for name, value := range fields {
+		if value.Kind() == 'n' { // Its sender may mean that the field is to go, as a label would, or that it is to stay.
+			return actor.Errorf(actor.BadRequest, `the field %q is null: leave out what is to stay, and end an expiry with "ttl": %q`, name, never)
+		}
 	}
 	setsLimits := body.limitsJSON != limitsJSON{}
 	if !setsLimits && body.isZero() {
 		return actor.Errorf(actor.BadRequest, "the body sets nothing: send %s", shape)
 	}
 	relabel, _ := body.change()
-	if _, err := body.ofNewActor(); err != nil { // Labels that no actor can have are refused before any limit changes.
+	if _, err := body.ofNewActor(); err != nil {
 		return err
 	}
 	if req.Limits, err = s.limitChange(r, body.limitsJSON); err != nil {
@@ -113,6 +124,9 @@ func (s *server) patchActor(w http.ResponseWriter, r *http.Request) error {
 		req.UID = cmp.Or(req.UID, rec.UID)
 		rec.UID = req.UID
 		req.Limits.Template = t.Limits()
+		if err == nil && setsLimits && !body.isZero() { // A refusal of the labels must come before any limit changes.
+			err = s.Registry.Labels().CheckChange(r.Context(), rec, relabel)
+		}
 		return err
 	})(w, r)
 	if err == nil && setsLimits {
@@ -121,7 +135,7 @@ func (s *server) patchActor(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return s.withRegistryTimeout(func(w http.ResponseWriter, r *http.Request) error {
+	err = s.withRegistryTimeout(func(w http.ResponseWriter, r *http.Request) error {
 		if !body.isZero() {
 			if err := s.Registry.Labels().Change(r.Context(), rec, relabel); err != nil {
 				return err
@@ -132,6 +146,10 @@ func (s *server) patchActor(w http.ResponseWriter, r *http.Request) error {
 		}
 		return s.getActor(w, r)
 	})(w, r)
+	if code := actor.CodeOf(err); setsLimits && code != "" && code != actor.Unconfirmed && code != actor.NotFound {
+		return actor.Errorf(actor.Unconfirmed, "the limits are set, but the rest of the call failed (%v): repeat it", err)
+	}
+	return err
 }
 
 // setLimits has the actor's holder change its limits, or the router if it has none.

@@ -86,8 +86,8 @@ func (s *server) createToken(w http.ResponseWriter, r *http.Request) error {
 		`and perhaps "ttl": "24h" and a "note"`
 	var body struct {
 		scopeJSON
-		TTL  string `json:"ttl"`
-		Note string `json:"note"`
+		TTL  *string `json:"ttl"`
+		Note string  `json:"note"`
 	}
 	err := decodeJSON(r, &body, shape)
 	if err != nil {
@@ -102,10 +102,10 @@ func (s *server) createToken(w http.ResponseWriter, r *http.Request) error {
 	}
 	t := registry.Token{Note: body.Note, Created: time.Now().UTC().Truncate(time.Millisecond)}
 	var expires time.Time
-	if body.TTL != "" {
-		ttl, err := time.ParseDuration(body.TTL)
+	if body.TTL != nil {
+		ttl, err := time.ParseDuration(*body.TTL)
 		if err != nil || ttl <= 0 {
-			return actor.Errorf(actor.BadRequest, "ttl must be a duration, such as 90s or 720h, not %.40q", body.TTL)
+			return actor.Errorf(actor.BadRequest, "ttl must be a duration, such as 90s or 720h, not %.40q", *body.TTL)
 		}
 		expires = t.Created.Add(ttl)
 	}

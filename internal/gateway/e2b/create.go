@@ -196,6 +196,7 @@ func startWorkspace(ws registry.Workspace, id actor.ID, g token.Grant, now regis
 	ws.Paused = false
 	ws.DropsMemory = false
 	ws.Told = 0
+	ws.Callers = nil
 	ws.Clients = []registry.ClientRun{{}}
 	ws.Connects = 0
 	ws.Rebooted = 0

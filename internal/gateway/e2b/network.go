@@ -97,7 +97,7 @@ func (s *Server) updateNetwork(w http.ResponseWriter, r *http.Request, g token.G
 		return err
 	}
 
-	change := actor.LimitChange{To: to, Template: t.Limits(), OnlyLower: !g.Admin(), Owner: vault.OwnerOf(g)}
+	change := actor.LimitChange{To: to, Template: t.Limits(), OnlyLower: !g.Admin(), Owner: vault.OwnerOf(g), SetsFilter: true}
 	req := requestFor(r.Context(), ws, peer.Request{Limits: change})
 	req.Kind = peer.Limit
 	req.Expects = false // The rules do not depend on the guest's state, so a crash is no reason to refuse them.

@@ -125,6 +125,11 @@ func (s *Server) reboot(ctx context.Context, ws registry.Workspace) error {
 				ws.Clients[i].Told = rollbacks
 			}
 		}
+		for i, caller := range ws.Callers {
+			if rollbacks == caller.Told+1 {
+				ws.Callers[i].Told = rollbacks
+			}
+		}
 		return nil
 	})
 	return err

@@ -34,27 +34,30 @@ const (
 	clientMark = "~"
 )
 
-// addClient numbers a client that connects. It has seen none of the state that earlier rollbacks undid, so it is told of those
-// only if nobody has been.
-func addClient(ws *registry.Workspace) client {
+// addClient numbers a client that connects, and that counts as told of so many rollbacks.
+func addClient(ws *registry.Workspace, told uint64) client {
 	if len(ws.Clients) == 0 {
 		ws.Clients = []registry.ClientRun{{Told: ws.Told}}
 	}
 	ws.Connects++
 	ws.LastConnect = rand.Uint64()
 	c := client(ws.Connects)
-	c.noteTold(ws, ws.Told)
+	c.setTold(ws, told)
 	return c
 }
 
-// noteTold raises the count that a known client has been told of. If that makes too many runs, the oldest connects share the
-// lower of their counts. So one of those may be told again, but none misses a rollback.
+// noteTold raises the count that a known client has been told of.
 func (c client) noteTold(ws *registry.Workspace, rollbacks uint64) {
+	if c.told(*ws) < rollbacks {
+		c.setTold(ws, rollbacks)
+	}
+}
+
+// setTold sets the count that a known client has been told of. If that makes too many runs, the oldest connects share the
+// lower of their counts. So one of those may be told again, but none misses a rollback.
+func (c client) setTold(ws *registry.Workspace, rollbacks uint64) {
 	i := c.runIn(*ws)
 	old := ws.Clients[i]
-	if old.Told >= rollbacks {
-		return
-	}
 	runs := slices.Clone(ws.Clients[:i+1])
 	rest := ws.Clients[i+1:]
 	if old.From == uint64(c) {
@@ -165,12 +168,18 @@ func (s *Server) recordTold(ctx context.Context, report *crashReport) {
 		return
 	}
 	_, _ = s.Registry.Workspaces().Change(ctx, report.ws, func(ws *registry.Workspace) error {
-		ws.Told = max(ws.Told, report.rollbacks)
-		if report.to.isKnownTo(*ws) {
-			report.to.noteTold(ws, report.rollbacks)
-		}
+		report.noteArrival(ws)
 		return nil
 	})
+}
+
+// noteArrival changes a workspace once the report has reached its client.
+func (c *crashReport) noteArrival(ws *registry.Workspace) {
+	ws.Told = max(ws.Told, c.rollbacks)
+	if c.to.isKnownTo(*ws) {
+		c.to.noteTold(ws, c.rollbacks)
+		c.to.noteCallerTold(ws, c.rollbacks)
+	}
 }
 
 // tellings holds the crashReports that this router is sending or recording, by sandbox. A client's next call may come

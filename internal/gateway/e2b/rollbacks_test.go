@@ -19,7 +19,7 @@ func TestClientsThatConnectAtOnceGetDifferentNumbers(t *testing.T) {
 			_, err := call.Registry.Workspaces().Change(t.Context(), call.ws, func(ws *registry.Workspace) error {
 				read()
 				haveRead.Wait()
-				numbers[i] = addClient(ws)
+				numbers[i] = addClient(ws, ws.Told)
 				return nil
 			})
 			if err != nil {
@@ -42,7 +42,7 @@ func TestNoClientCountsAsToldOfMoreThanItWas(t *testing.T) {
 		c := client(random.IntN(len(told)))
 		switch n := random.IntN(100); {
 		case n < 60:
-			c = addClient(&ws)
+			c = addClient(&ws, ws.Told)
 			told = append(told, 0)
 		case n == 99:
 			ws.Told++

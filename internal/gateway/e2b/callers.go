@@ -1,0 +1,62 @@
+package e2b
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/torpor-dev/torpor/internal/auth/token"
+	"github.com/torpor-dev/torpor/internal/registry"
+)
+
+// A program that connects for each job loses work as one client, and comes back as another. Only its API key links the two.
+// So a client that connects is told of a rollback, unless every earlier client has been, or one that its key has connected since.
+
+// These bound Workspace.Callers, and the Clients of each. What is forgotten only has somebody told again. They are judgements.
+const (
+	maxCallers       = 16
+	maxCallerClients = 16
+)
+
+// connectCaller numbers a client that connects with the API key g, while the sandbox has had so many rollbacks.
+func connectCaller(ws *registry.Workspace, g token.Grant, rollbacks uint64) client {
+	caller := registry.Caller{Key: strings.Join(g.Lineage, " ")}
+	others := slices.Clone(ws.Callers)
+	if i := slices.IndexFunc(others, func(other registry.Caller) bool { return other.Key == caller.Key }); i >= 0 {
+		caller = others[i]
+		others = slices.Delete(others, i, i+1)
+	}
+	told := max(caller.Told, toldToAll(*ws))
+	c := addClient(ws, told)
+	if rollbacks > caller.At {
+		caller.At = rollbacks
+		caller.Clients = nil
+	}
+	if told < rollbacks && rollbacks == caller.At {
+		caller.Clients = appendKeeping(maxCallerClients, caller.Clients, uint64(c))
+		ws.Callers = appendKeeping(maxCallers, others, caller)
+	}
+	return c
+}
+
+// appendKeeping returns a copy of list that ends with last, and drops the first elements if there would be more than most.
+func appendKeeping[T any](most int, list []T, last T) []T {
+	return append(slices.Clone(list[max(0, len(list)-most+1):]), last)
+}
+
+// toldToAll returns the count of rollbacks that every client has been told of.
+func toldToAll(ws registry.Workspace) uint64 {
+	if len(ws.Clients) == 0 {
+		return ws.Told
+	}
+	return slices.MinFunc(ws.Clients, func(a, b registry.ClientRun) int { return cmp.Compare(a.Told, b.Told) }).Told
+}
+
+// noteCallerTold records that the client's API key has been told of the rollbacks from before the client connected.
+func (c client) noteCallerTold(ws *registry.Workspace, rollbacks uint64) {
+	for i, caller := range ws.Callers {
+		if slices.Contains(caller.Clients, uint64(c)) {
+			ws.Callers[i].Told = max(caller.Told, min(caller.At, rollbacks))
+		}
+	}
+}

@@ -1,0 +1,24 @@
+# KE-28. An E2B program that connected again was not told that its write was lost
+
+## How it showed
+
+A model that tried the suspected bugs on the real programs showed this. A monitor took the only warning, and the program's next client read the old contents. It is also KD-13.
+
+## Cause
+
+A client that connected counted as told of whatever any client had been told.
+
+## Fix
+
+It counts as told only of what every earlier client has been told, or one that its own API key has connected since that rollback.
+To tell every client for some time after a crash would fail each retry of a program that connects for each job.
+
+Two cases remain, in which the calls of two programs are the same bytes: programs that share one access token, and programs that share one key and all connect after the crash. Only one of those is told. A call with no access token is still told only if nobody has been.
+
+## Test
+
+    go test ./internal/gateway/e2b -run TestAProgramThatConnectsAgain
+
+## Cost
+
+One lookup of the actor at each connect. A program may be told of a rollback once more.
