@@ -30,6 +30,13 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [CLI-17](CLI-17.md): `idempotencyKey` was accepted and ignored.
 - [CLI-18](CLI-18.md): A symlink had the wrong type, `..` after one named the wrong file, and `PATH` was ignored.
 - [CLI-19](CLI-19.md): The command line exited with 0 after a wrong result, and hung on half a line.
+- [CON-1](CON-1.md): The Go client of the guest agent hid rollbacks.
+- [CON-2](CON-2.md): A forwarded connection dropped the client's bytes once the server had closed its half.
+- [CON-4](CON-4.md): The clients took a load balancer's 502 for the actor's answer.
+- [CON-5](CON-5.md): `cp` gave a cut-off file if a rename replaced it meanwhile.
+- [CON-6](CON-6.md): `cp` gave a new file the contents of a deleted one.
+- [KD-38](KD-38.md): A `PATCH` that narrowed `allow_egress` opened an E2B sandbox's network.
+- [KE-28](KE-28.md): An E2B program that connected again was not told that its write was lost.
 - [KNO-1](KNO-1.md): Guests that write files can deadlock a node that has a limit on memory.
 - [KNO-2](KNO-2.md): One guest with a sparse heap got its node killed.
 - [KNO-3](KNO-3.md): Small guests that filled their outbound connections got the node killed.
@@ -42,12 +49,14 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KNO-10](KNO-10.md): A guest that touched 70,000 scattered pages of one shared mapping crashed.
 - [KNO-11](KNO-11.md): The dashboard's test failed by chance.
 - [KNO-12](KNO-12.md): The scenario `ladder` failed by chance.
+- [LEA-8](LEA-8.md): A closed engine went on writing to its disk cache.
 - [LIF-1](LIF-1.md): After a crash, E2B's pause without memory succeeded and saved nothing.
 - [LIF-2](LIF-2.md): A copy of a file deleted a folder that lay behind a symlink.
 - [LIF-3](LIF-3.md): Two snapshots of one name both succeeded, and the later caller got the earlier one.
 - [LIF-4](LIF-4.md): A snapshot of a rescued actor lost the template's command.
 - [LIF-5](LIF-5.md): An image's user lost its other groups.
 - [LIF-6](LIF-6.md): An attribute from a GNU tar was imported under another name.
+- [MOD-1](MOD-1.md): A deposed writer could lead its cluster's late segment into the era of a copy.
 - [NEW-1](NEW-1.md): A member that was removed while it ran could panic.
 - [NEW-10](NEW-10.md): A job that read a pipe delayed its command by 30 s.
 - [NEW-11](NEW-11.md): A download went on in a file that had been rewritten.
@@ -156,6 +165,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [OPS-9](OPS-9.md): A node that was frozen during a change of secret undid it.
 - [OPS-10](OPS-10.md): A cluster's node that was started without `--join` served an empty cluster.
 - [OPS-11](OPS-11.md): A stalled change of the secret, and a change back, erased the data key.
+- [REC-1](REC-1.md): A repeat of a rewind or a reboot took effect again if another had come between.
+- [REC-2](REC-2.md): A session said that undone answers still held.
 - [REG-1](REG-1.md): A node that was cut off from its store, and replaced, destroyed the actors of its replacement when its link returned.
 - [REG-2](REG-2.md): If the store was a few seconds late, a node adopted an old registry for good.
 - [REG-3](REG-3.md): A rebuild believed a store server that had an old disk, and threw away the newer catalog of one that was only down.
@@ -424,3 +435,10 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [NEW-1110](NEW-1110.md): A check of the store trusted what a stopped check had read.
 - [NEW-1111](NEW-1111.md): Two retirements at once counted on one spare server.
 - [NEW-1170](NEW-1170.md): A timer fired though its guest had cancelled it.
+- [STR-1](STR-1.md): One rotten bit in one store server's index stopped every node.
+- [STR-2](STR-2.md): A rewind gave up the actor's state for a snapshot that could not be used.
+- [STR-3](STR-3.md): All three copies of a pack could be on one machine.
+- [SUI-1](SUI-1.md): A test of garbage and backups passed only when its backup had timed out.
+- [TEN-18](TEN-18.md): An answer could quote a secret of a header that named two.
+- [TEN-19](TEN-19.md): A `PATCH` that got 400 had changed the actor's limits.
+- [TEN-20](TEN-20.md): A `PATCH` ignored `"expires": null`.
