@@ -42,7 +42,7 @@ byte objects = 1;
 
 byte highestEra;           /* among the markers and the lone tenures */
 byte tenures;              /* a set: of eras for a lone node, and else of writers */
-byte named[WRITERS + 1];   /* for a lone node, whose name each era's tenure has in it */
+byte named[8];             /* for a lone node, whose name each era's tenure has in it */
 byte notice[WRITERS];      /* the history of a snapshot that may be on its way */
 byte closed;               /* the last generation that has a closure */
 byte bid[WRITERS];
@@ -174,7 +174,7 @@ inline putSnapshot() {
 }
 
 proctype term(byte me) {
-	byte r, life, generation, lineage, era, claim, base, history, endClaim, endGeneration;
+	byte r, life, generation, lineage, era, heldInEra, claim, base, history, endClaim, endGeneration;
 	bool refused, rival, snapshotted;
 
 	if
@@ -247,8 +247,8 @@ proctype term(byte me) {
 
 	do
 	:: atomic { IS_WRITER && changes < CHANGES -> change(); makeClaim() }
-#if defined(SHARED) && !defined(NO_TENURE_IN_EACH_ERA)
-		d_step { ERA(claim) == era || HAS_TENURE -> era = ERA(claim) }
+#if (defined(LONE) || defined(SHARED)) && !defined(NO_TENURE_IN_EACH_ERA)
+		d_step { ERA(claim) == MAX(era, heldInEra) || HAS_TENURE -> heldInEra = ERA(claim) }
 #endif
 		d_step { put(false) }
 		HAS_TENURE && NOT_CLOSED;

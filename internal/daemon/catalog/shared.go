@@ -144,7 +144,7 @@ func (t *term) checkTenureInEraOf(ctx context.Context, claim registry.Claim) err
 	if era == t.heldInEra {
 		return nil
 	}
-	err := t.checkSharedTenure(ctx, t.held)
+	err := t.checkNotOusted(ctx)
 	if err == nil {
 		t.heldInEra = era
 	}

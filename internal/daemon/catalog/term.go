@@ -40,7 +40,7 @@ type term struct {
 	firstClaim uint64 // firstClaim is where this process's tenure begins, or zero if it needs none.
 	era        era
 	held       store.Object // held is the tenure of a node that shares its store, or else zero.
-	heldInEra  uint64       // heldInEra is the latest era in which the claims were before held was last found in the store.
+	heldInEra  uint64       // heldInEra is the latest era in which the claims were before the tenure was last found in the store.
 	rival      bool         // rival is set if a snapshot of another history may be on its way. See notice.go.
 
 	mark     registry.Mark
@@ -117,7 +117,7 @@ func (t *term) checkAgain(ctx context.Context, revision int64) error {
 		}
 		if err == nil {
 			err = t.checkSharedTenure(ctx, t.held)
-			t.heldInEra = t.era.first / tenureGap
+			t.heldInEra = max(t.era.first, t.firstClaim) / tenureGap
 		}
 		stop()
 		cancel()
@@ -267,11 +267,8 @@ func (t *term) serve(ctx context.Context, claim registry.Claim) error {
 func (t *term) checkStore(ctx context.Context, afterSegment bool) error {
 	var looking sync.WaitGroup
 	var ousted, gap error
-	if t.NeedsTenure {
-		looking.Go(func() { ousted = t.checkTenure(ctx) })
-	}
-	if t.SharesStore {
-		looking.Go(func() { ousted = t.checkSharedTenure(ctx, t.held) })
+	if t.NeedsTenure || t.SharesStore {
+		looking.Go(func() { ousted = t.checkNotOusted(ctx) })
 	}
 	if afterSegment {
 		looking.Go(func() { gap = t.checkPrevious(ctx, t.generation, t.mark) })
@@ -279,6 +276,14 @@ func (t *term) checkStore(ctx context.Context, afterSegment bool) error {
 	err := t.checkNoSuccessor(ctx, t.generation)
 	looking.Wait()
 	return cmp.Or(err, ousted, gap)
+}
+
+// checkNotOusted looks for this term's tenure, of whichever kind it needs.
+func (t *term) checkNotOusted(ctx context.Context) error {
+	if t.NeedsTenure {
+		return t.checkTenure(ctx)
+	}
+	return t.checkSharedTenure(ctx, t.held)
 }
 
 func (t *term) putSegment(ctx context.Context, claim registry.Claim) error {
