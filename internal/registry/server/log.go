@@ -14,14 +14,15 @@ import (
 
 // newLogger passes on etcd's warnings, a few of each kind. It calls logIsShort
 // if raft is about to panic because the leader remembers entries that this member does not.
-func newLogger(log *slog.Logger, logIsShort func()) *zap.Logger {
-	return zap.New(zapcore.NewSamplerWithOptions(core{log.With("in", "etcd"), logIsShort}, 10*time.Second, 1, 0))
+// It calls rowIsDamaged if etcd is about to end the process because of our patch 0004.
+func newLogger(log *slog.Logger, logIsShort, rowIsDamaged func()) *zap.Logger {
+	return zap.New(zapcore.NewSamplerWithOptions(core{log.With("in", "etcd"), logIsShort, rowIsDamaged}, 10*time.Second, 1, 0))
 }
 
 // core is a zapcore.Core that writes to a slog.Logger.
 type core struct {
-	log        *slog.Logger
-	logIsShort func()
+	log                      *slog.Logger
+	logIsShort, rowIsDamaged func()
 }
 
 func attrs(fields []zapcore.Field) (args []any) {
@@ -39,7 +40,7 @@ func (c core) Enabled(l zapcore.Level) bool { return l >= zapcore.WarnLevel }
 func (c core) Sync() error                  { return nil }
 
 func (c core) With(fields []zapcore.Field) zapcore.Core {
-	return core{c.log.With(attrs(fields)...), c.logIsShort}
+	return core{c.log.With(attrs(fields)...), c.logIsShort, c.rowIsDamaged}
 }
 
 func (c core) Check(e zapcore.Entry, checked *zapcore.CheckedEntry) *zapcore.CheckedEntry {
@@ -57,6 +58,9 @@ func (c core) Write(e zapcore.Entry, fields []zapcore.Field) error {
 	c.log.Log(context.Background(), level, e.Message, attrs(fields)...)
 	if e.Level == zapcore.PanicLevel && strings.Contains(e.Message, "Was the raft log corrupted, truncated, or lost?") {
 		c.logIsShort()
+	}
+	if e.Level == zapcore.FatalLevel && e.Message == "a row of the database has a wrong checksum" {
+		c.rowIsDamaged()
 	}
 	return nil
 }

@@ -236,3 +236,13 @@ func (m *Member) logIsShort() {
 		m.cfg.Log.Error("this registry member's disk is old: start it again, and it will join afresh")
 	}
 }
+
+// rowIsDamaged is called just before etcd ends the process, which it does before it has used or sent the row.
+func (m *Member) rowIsDamaged() {
+	if m.group == nil {
+		m.cfg.Log.Error("the registry's database is damaged: move its folder aside and start again, and it is rebuilt from the store",
+			"folder", m.cfg.Dir)
+	} else if m.group.markStale() == nil {
+		m.cfg.Log.Error("this registry member's database is damaged: start it again, and it will join afresh")
+	}
+}

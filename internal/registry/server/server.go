@@ -37,7 +37,7 @@ func (m *Member) dataDir() string { return filepath.Join(m.heldDir, "etcd") }
 
 // etcdConfig returns the settings of a founding member. rejoin changes them for one that joins afresh.
 func (m *Member) etcdConfig() config.ServerConfig {
-	log := newLogger(m.cfg.Log, m.logIsShort).WithOptions(zap.WithPanicHook(fullDiskHook{m}))
+	log := newLogger(m.cfg.Log, m.logIsShort, m.rowIsDamaged).WithOptions(zap.WithPanicHook(fullDiskHook{m}))
 	c := config.ServerConfig{
 		Name:       m.cfg.Name,
 		DataDir:    m.dataDir(),
