@@ -83,7 +83,9 @@ func (c *Client) WriteFile(ctx context.Context, path string, r io.Reader) (err e
 		if gathering {
 			target += fmt.Sprintf("&upload=%s&offset=%d&last=%t", name, offset, last)
 		}
-		if err := c.callRepeatable(ctx, post(target, "application/octet-stream", part.Bytes()), nil); err != nil || last {
+		req := post(target, "application/octet-stream", part.Bytes())
+		req.header.Set(protocol.HeaderWrite, name)
+		if err := c.callRepeatable(ctx, req, nil); err != nil || last {
 			return err
 		}
 	}

@@ -33,7 +33,7 @@ type Agent struct {
 	uploads      uploads
 	downloads    downloads
 	transfers    transfers
-	removals     removals
+	removals     namedCalls
 	cpu          cpuMeter
 	jobs         jobs
 

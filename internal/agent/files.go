@@ -106,12 +106,14 @@ type upload struct {
 	uploads   *uploads
 	transfers *transfers
 	part      part
+	name      string // name is that of protocol.HeaderWrite.
 	metadata  map[string]string
 	written   []written
 }
 
 func (a *Agent) upload(c *call) (err error) {
 	u := upload{uploads: &a.uploads, transfers: &a.transfers, metadata: map[string]string{}, written: []written{}}
+	u.name = c.r.Header.Get(protocol.HeaderWrite)
 	query := c.r.URL.Query()
 	if u.account, err = a.accountOf(c); err != nil {
 		return err

@@ -67,7 +67,8 @@ func (a *Agent) remove(c *call, req protocol.Files) (any, error) {
 		// An empty path would mean the whole working folder.
 		return nil, errNoPath
 	}
-	return emptyAnswer, c.runMaybeSlow(a.removals.once(c.r.Header.Get(protocol.HeaderRemoval), path))
+	remove := a.removals.once(c.r.Header.Get(protocol.HeaderRemoval), func() error { return os.RemoveAll(path) })
+	return emptyAnswer, c.runMaybeSlow(remove)
 }
 
 // locateFolder is locate for a path that must be a folder. A symlink to a folder counts, and stays in the path.

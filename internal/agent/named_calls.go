@@ -1,26 +1,23 @@
 package agent
 
-import (
-	"os"
-	"sync"
-)
+import "sync"
 
-// maxRemovals is how many finished removals the agent remembers. It is a judgement.
-const maxRemovals = 1024
+// maxNamedCalls is how many finished calls of one kind the agent remembers. It is a judgement.
+const maxNamedCalls = 1024
 
-// removals makes a Remove that has a name safe to send again. A second run could delete what was made after the first.
-type removals struct {
+// namedCalls makes a call that has a name safe to send again. A second run could delete or overwrite what was made after the first.
+type namedCalls struct {
 	mu sync.Mutex
-	// results has a function for each name, which runs the removal once and then returns its result to every caller.
+	// results has a function for each name, which does the work once and then returns its result to every caller.
 	results map[string]func() error
-	// finished lists the names of the removals that have ended, oldest first. One that still runs is never forgotten.
+	// finished lists the names of the calls that have ended, oldest first. One that still runs is never forgotten.
 	finished []string
 }
 
-// once returns the work of a Remove. If its name is known, that only waits for the result of the first.
-func (r *removals) once(name, path string) func() error {
+// once returns the work of a call. If its name is known, that only waits for the result of the first.
+func (r *namedCalls) once(name string, work func() error) func() error {
 	if name == "" {
-		return func() error { return os.RemoveAll(path) }
+		return work
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -30,17 +27,17 @@ func (r *removals) once(name, path string) func() error {
 	if r.results[name] == nil {
 		r.results[name] = sync.OnceValue(func() error {
 			defer r.finish(name)
-			return os.RemoveAll(path)
+			return work()
 		})
 	}
 	return r.results[name]
 }
 
-func (r *removals) finish(name string) {
+func (r *namedCalls) finish(name string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.finished = append(r.finished, name)
-	if len(r.finished) > maxRemovals {
+	if len(r.finished) > maxNamedCalls {
 		delete(r.results, r.finished[0])
 		r.finished = r.finished[1:]
 	}

@@ -49,6 +49,8 @@ func partOf(query url.Values) (p part, err error) {
 type uploads struct {
 	// folder is on the guest's disk, so that a file can be renamed from there.
 	folder string
+	// writes has the whole files of the requests that had names.
+	writes namedCalls
 
 	mu       sync.Mutex
 	finished []string
@@ -98,7 +100,11 @@ func (u *upload) saveWhole(path string, body io.Reader) error {
 	if err := copyAt(gathered, 0, body); err != nil {
 		return err
 	}
-	return u.putInPlace(path, gathered)
+	name := u.name
+	if name != "" {
+		name += " " + strconv.Itoa(len(u.written))
+	}
+	return u.uploads.writes.once(name, func() error { return u.putInPlace(path, gathered) })()
 }
 
 // savePart adds a part to its upload's file, and puts that in place with the last part. Any part may come twice.

@@ -11,6 +11,7 @@ The guest's program exited after the server's last byte, because a client could 
 ## Fix
 
 The program `tunnel` replaces `connect`. Its output is in pieces, one of which marks the end, and it runs until both directions have ended. Its socket resets unless the input has ended.
+That did not mend `ssh -L`, which closes its channel once both halves have ended. The bridge now passes on what it still has, for up to five minutes.
 A guest agent from an earlier release has only `connect`, which the client still runs there, with the old behaviour.
 
 ## Test

@@ -109,7 +109,19 @@ while True:
 	rig.Check(t, errors.Join(err, conn.Close()))
 	conn = hear("60000 bytes")
 	rig.Check(t, errors.Join(conn.SetLinger(0), conn.Close()))
-	hear("a reset")
+	rig.Check(t, hear("a reset").Close())
+
+	// ssh leaves as soon as it has sent its last byte.
+	ssh := torpor(t, "actor", "ssh", b.Actor, "--", "-W", "localhost:7000")
+	in, err := ssh.StdinPipe()
+	rig.Check(t, err)
+	out, err := ssh.StdoutPipe()
+	rig.Check(t, errors.Join(err, ssh.Start()))
+	_, err = io.ReadFull(out, make([]byte, len("0 bytes")))
+	rig.Check(t, err)
+	_, err = in.Write(make([]byte, 5<<20))
+	rig.Check(t, errors.Join(err, in.Close(), ssh.Wait()))
+	hear("5242880 bytes")
 }
 
 func TestAForwardedConnectionOutlastsAMove(t *testing.T) {

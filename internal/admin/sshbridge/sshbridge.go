@@ -13,11 +13,14 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/crypto/ssh"
 
 	"github.com/torpor-dev/torpor/client/agent"
 	"github.com/torpor-dev/torpor/internal/admin/console"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 // DefaultUser is the login name that stands for the guest's default user.
@@ -85,12 +88,32 @@ func serveTunnel(ctx context.Context, asked ssh.NewChannel, a *agent.Client) {
 		return
 	}
 	defer channel.Close()
-	ctx, cancel := context.WithCancel(ctx)
+	conn := &halfClosable{Channel: channel}
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx)) // The end of the outer one closes the channel.
+	defer cancel()
 	go func() {
 		defer cancel()
 		ssh.DiscardRequests(requests)
+		// Once both halves have ended, ssh closes the channel, though its last bytes may have yet to reach the actor.
+		if conn.closedWrite.Load() {
+			_ = wait.Sleep(ctx, drainLimit)
+		}
 	}()
-	if err := a.Tunnel(ctx, net.JoinHostPort(to.Host, fmt.Sprint(to.Port)), channel); err != nil && ctx.Err() == nil {
+	if err := a.Tunnel(ctx, net.JoinHostPort(to.Host, fmt.Sprint(to.Port)), conn); err != nil && ctx.Err() == nil {
 		fmt.Fprintf(os.Stderr, "torpor: %s\r\n", console.Harmless(err.Error()))
 	}
+}
+
+// drainLimit is how long a server has to read the last bytes of a closed channel, before it gets a reset. It is a judgement.
+const drainLimit = 5 * time.Minute
+
+// halfClosable is a channel that remembers whether the server has sent its last byte.
+type halfClosable struct {
+	ssh.Channel
+	closedWrite atomic.Bool
+}
+
+func (c *halfClosable) CloseWrite() error {
+	c.closedWrite.Store(true)
+	return c.Channel.CloseWrite()
 }

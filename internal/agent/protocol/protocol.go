@@ -45,6 +45,8 @@ const (
 	HeaderInput = "Agent-Input"
 	// HeaderRemoval names a Remove, so that a repeat gets the first one's result and deletes nothing.
 	HeaderRemoval = "Agent-Removal"
+	// HeaderWrite names an upload of whole files, so that a repeat replaces none that the first has put in place.
+	HeaderWrite = "Agent-Write"
 	// HeaderTimeout limits a stream, and a process that it starts, in milliseconds.
 	HeaderTimeout = "Connect-Timeout-Ms"
 	// HeaderJobs is in each answer while a process that was started as a Job runs. The node then holds the actor awake.

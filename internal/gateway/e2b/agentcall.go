@@ -214,7 +214,8 @@ func wasRefused(err error) bool {
 	return code == actor.NotDelivered || code == actor.Overloaded
 }
 
-// mayRunTwice reports whether a call does no harm if it is sent again with a new id. For a Remove, protocol.HeaderRemoval sees to that.
+// mayRunTwice reports whether a call does no harm if it is sent again with a new id.
+// For a Remove and an upload, protocol.HeaderRemoval and protocol.HeaderWrite see to that.
 func mayRunTwice(req peer.Request) bool {
 	target, _, _ := strings.Cut(req.Target, "?")
 	repeatable := []string{"files", "init", "List", "Update", "Stat", "ListDir", "Remove"}
@@ -238,6 +239,9 @@ func (c *agentCall) askWithRetries(ctx context.Context, req peer.Request, onLarg
 	}
 	if path.Base(req.Target) == "Remove" {
 		req.Header.Set(protocol.HeaderRemoval, rand.Text())
+	}
+	if req.Method == http.MethodPost && strings.HasPrefix(req.Target, filesPath) {
+		req.Header.Set(protocol.HeaderWrite, rand.Text())
 	}
 	streaming := false  // Part of the answer has gone to onLarge, so the request cannot be repeated.
 	mayHaveRun := false // An earlier attempt may have been delivered.

@@ -166,7 +166,7 @@ func (s *Server) listSnapshots(w http.ResponseWriter, r *http.Request, g token.G
 		return err
 	}
 	name := templateName(q.Get("name"))
-	source := actor.ID(q.Get("sandboxID"))
+	source := actorOf(q.Get("sandboxID"))
 	page := []any{}
 	var last, next string
 	err = s.eachTemplate(r.Context(), g.Name, q.Get("nextToken"), func(t actor.Template) bool {

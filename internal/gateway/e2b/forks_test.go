@@ -107,3 +107,25 @@ func TestAForkThatMayBeMadeIsNotRefused(t *testing.T) {
 		t.Error("no fork was made")
 	}
 }
+
+func TestASandboxsSnapshotsAreListedByItsLongID(t *testing.T) {
+	call := callTo(t, nil)
+	ctx := context.WithValue(t.Context(), waitKey{}, time.Minute)
+	id := actor.ID("i" + strings.Repeat("a", idLength-1))
+	other, _, err := call.Registry.Actors().Get(ctx, call.ws.ID)
+	must(t, err)
+	rec, _, err := call.Registry.Actors().Create(ctx, id, other.Template)
+	must(t, err)
+	step, err := call.Registry.Forks().PlanFork(ctx, rec, actor.ForkTargets{Snapshot: "saved"}, nil)
+	must(t, err)
+	_, _, err = call.Registry.Steps().Apply(ctx, step)
+	must(t, err)
+
+	call.ChargeList = func(*http.Request) error { return nil }
+	answer := httptest.NewRecorder()
+	r := httptest.NewRequestWithContext(ctx, http.MethodGet, "/snapshots?sandboxID="+string(id)+"-"+call.secretOf(id), nil)
+	must(t, call.listSnapshots(answer, r, token.Grant{Scope: token.ScopeAdmin}))
+	if !strings.Contains(answer.Body.String(), "saved") {
+		t.Errorf("the list is %s", answer.Body)
+	}
+}

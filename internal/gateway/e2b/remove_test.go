@@ -14,6 +14,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/agent"
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
 	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/test/skip"
 )
 
 // movingNode passes requests to a guest agent, and loses the first answer as a move does.
@@ -65,5 +66,21 @@ func TestARemovalWhoseAnswerIsLostSparesWhatIsMadeAfterIt(t *testing.T) {
 	remove()
 	if _, err := os.Stat(path); err == nil {
 		t.Error("a second call removed nothing")
+	}
+}
+
+func TestAnUploadWhoseAnswerIsLostSparesALaterEdit(t *testing.T) {
+	if os.Getuid() != 0 {
+		skip.Loudly(t, "the guest agent needs root")
+	}
+	path := filepath.Join(t.TempDir(), "notes")
+	edit := func() { must(t, os.WriteFile(path, []byte("edited"), 0o600)) }
+	call := callTo(t, &movingNode{agent: agent.New("", ""), meanwhile: edit})
+	for _, want := range []string{"edited", "draft"} {
+		a, err := call.ask(context.WithValue(t.Context(), waitKey{}, time.Hour),
+			peer.Request{Method: http.MethodPost, Target: filesPath + "?path=" + path, Header: http.Header{}, Body: []byte("draft")}, nil)
+		if got, _ := os.ReadFile(path); err != nil || a.Status != http.StatusOK || string(got) != want {
+			t.Errorf("the file has %q, want %q, after %d %s: %v", got, want, a.Status, a.Body, err)
+		}
 	}
 }
