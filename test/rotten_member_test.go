@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -23,10 +24,16 @@ func TestARottenBitInAMembersDatabaseIsNeverServed(t *testing.T) {
 
 	member := c.Info().Role(localcluster.RoleRegistry)[0]
 	database := filepath.Join(member.Dir, "etcd", "member", "snap", "db")
-	rig.Poller{Limit: time.Minute, Every: 100 * time.Millisecond}.Until(func() bool {
-		data, _ := os.ReadFile(database)
-		return bytes.Contains(data, []byte("sound-name"))
-	})
+	awaitSoundDatabase := func() {
+		rig.Poller{Limit: time.Minute, Every: 100 * time.Millisecond}.Eventually(t, func() error {
+			data, _ := os.ReadFile(database)
+			if !bytes.Contains(data, []byte("sound-name")) || bytes.Contains(data, []byte("round-name")) {
+				return errors.New("the member lacks the actor's true record")
+			}
+			return nil
+		})
+	}
+	awaitSoundDatabase()
 	rig.Check(t, c.Signal(member.Name, syscall.SIGTERM))
 	rig.Check(t, c.Wait(ctx, member.Name))
 	data, err := os.ReadFile(database)
@@ -40,9 +47,7 @@ func TestARottenBitInAMembersDatabaseIsNeverServed(t *testing.T) {
 	}
 	rig.Check(t, c.Restart(member.Name))
 	rig.Check(t, c.Ready(ctx, member.Name))
-	if data, _ = os.ReadFile(database); bytes.Contains(data, []byte("round-name")) {
-		t.Error("the member serves the damaged database")
-	}
+	awaitSoundDatabase()
 	_, err = api.Actor(ctx, "sound-name")
 	rig.Check(t, err)
 }

@@ -111,16 +111,25 @@ while True:
 	rig.Check(t, errors.Join(conn.SetLinger(0), conn.Close()))
 	rig.Check(t, hear("a reset").Close())
 
-	// ssh leaves as soon as it has sent its last byte.
-	ssh := torpor(t, "actor", "ssh", b.Actor, "--", "-W", "localhost:7000")
-	in, err := ssh.StdinPipe()
+	// ssh closes its channel as soon as it has sent its last byte.
+	ssh := torpor(t, "actor", "ssh", b.Actor, "--", "-N", "-L", "./s:localhost:7000")
+	ssh.Dir = t.TempDir()
+	rig.Check(t, ssh.Start())
+	defer ssh.Wait()
+	defer ssh.Process.Signal(os.Interrupt)
+	folder, err := os.Open(ssh.Dir) // The whole path may be too long for a socket.
 	rig.Check(t, err)
-	out, err := ssh.StdoutPipe()
-	rig.Check(t, errors.Join(err, ssh.Start()))
-	_, err = io.ReadFull(out, make([]byte, len("0 bytes")))
+	defer folder.Close()
+	var local net.Conn
+	rig.Poller{Limit: patience, Every: 50 * time.Millisecond}.Eventually(t, func() (err error) {
+		local, err = net.Dial("unix", fmt.Sprintf("/proc/self/fd/%d/s", folder.Fd()))
+		return err
+	})
+	rig.Check(t, local.SetDeadline(time.Now().Add(patience)))
+	_, err = io.ReadAll(local)
 	rig.Check(t, err)
-	_, err = in.Write(make([]byte, 5<<20))
-	rig.Check(t, errors.Join(err, in.Close(), ssh.Wait()))
+	_, err = local.Write(make([]byte, 5<<20))
+	rig.Check(t, errors.Join(err, local.Close()))
 	hear("5242880 bytes")
 }
 

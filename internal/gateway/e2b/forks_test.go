@@ -123,7 +123,8 @@ func TestASandboxsSnapshotsAreListedByItsLongID(t *testing.T) {
 
 	call.ChargeList = func(*http.Request) error { return nil }
 	answer := httptest.NewRecorder()
-	r := httptest.NewRequestWithContext(ctx, http.MethodGet, "/snapshots?sandboxID="+string(id)+"-"+call.secretOf(id), nil)
+	long := string(id) + "-" + strings.Repeat("a", secretLength)
+	r := httptest.NewRequestWithContext(ctx, http.MethodGet, "/snapshots?sandboxID="+long, nil)
 	must(t, call.listSnapshots(answer, r, token.Grant{Scope: token.ScopeAdmin}))
 	if !strings.Contains(answer.Body.String(), "saved") {
 		t.Errorf("the list is %s", answer.Body)
