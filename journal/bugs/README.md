@@ -35,6 +35,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [CON-4](CON-4.md): The clients took a load balancer's 502 for the actor's answer.
 - [CON-5](CON-5.md): `cp` gave a cut-off file if a rename replaced it meanwhile.
 - [CON-6](CON-6.md): `cp` gave a new file the contents of a deleted one.
+- [DR-8](DR-8.md): A new `backup create` went ahead on a cluster of an earlier format.
+- [KD-4](KD-4.md): A prune deleted the last sound backup.
 - [KD-38](KD-38.md): A `PATCH` that narrowed `allow_egress` opened an E2B sandbox's network.
 - [KE-28](KE-28.md): An E2B program that connected again was not told that its write was lost.
 - [DR-9](DR-9.md): A timer of an undone request fires in the rewound guest, if the rewind's router dies.
@@ -50,6 +52,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KNO-10](KNO-10.md): A guest that touched 70,000 scattered pages of one shared mapping crashed.
 - [KNO-11](KNO-11.md): The dashboard's test failed by chance.
 - [KNO-12](KNO-12.md): The scenario `ladder` failed by chance.
+- [LEA-2](LEA-2.md): A refused export emptied the earlier export that a symlink named.
+- [LEA-4](LEA-4.md): A restore whose secret came through a pipe left an empty secret.
 - [LEA-8](LEA-8.md): A closed engine went on writing to its disk cache.
 - [LIF-1](LIF-1.md): After a crash, E2B's pause without memory succeeded and saved nothing.
 - [LIF-2](LIF-2.md): A copy of a file deleted a folder that lay behind a symlink.
@@ -158,6 +162,14 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [NEW-215](NEW-215.md): After a stop of the whole cluster, an actor with a hold woke with no request.
 - [NEW-216](NEW-216.md): A client could turn a short delay of its own request into a second for everybody.
 - [NEW-217](NEW-217.md): A guest that went to sleep right after its first request was never measured.
+- [OPR-1](OPR-1.md): The growth to several nodes took an old copy of the store.
+- [OPR-2](OPR-2.md): A token from after the backup worked in the restored cluster, and could not be revoked.
+- [OPR-3](OPR-3.md): One rotten bit cost a whole pack in a growth, a backup or a restore.
+- [OPR-4](OPR-4.md): `backup create` backed up an old copy of the store.
+- [OPR-5](OPR-5.md): After a change of the secret, no secret that was left opened a backup.
+- [OPR-6](OPR-6.md): A backup that lacked a part of its sandbox build was called whole.
+- [OPR-7](OPR-7.md): `backup create` hid a damaged manifest in its destination.
+- [OPR-14](OPR-14.md): `backup create` deleted the files in its destination's folder `tmp`.
 - [OPS-1](OPS-1.md): A node that started before its disk was mounted overwrote what was on that disk.
 - [OPS-2](OPS-2.md): One start on an old copy of the store destroyed the newer data in the real store.
 - [OPS-3](OPS-3.md): A change of secret on a copy of the store threw away the only secret of the real one.
@@ -169,6 +181,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [OPS-9](OPS-9.md): A node that was frozen during a change of secret undid it.
 - [OPS-10](OPS-10.md): A cluster's node that was started without `--join` served an empty cluster.
 - [OPS-11](OPS-11.md): A stalled change of the secret, and a change back, erased the data key.
+- [RCD-1](RCD-1.md): One rotten bit in one member's database spread to all three, and lost an actor.
 - [REC-1](REC-1.md): A repeat of a rewind or a reboot took effect again if another had come between.
 - [REC-2](REC-2.md): A session said that undone answers still held.
 - [PUB-4](PUB-4.md): A build's secret stayed in the template if the step renamed a folder above it.
@@ -224,6 +237,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [SBX-11](SBX-11.md): A guest that had allocated more than 1 TiB could not be saved.
 - [SBX-12](SBX-12.md): A frozen guest that could not run under its new limit was given a request.
 - [SBX-13](SBX-13.md): A program could tell from three calls' results that it had been saved.
+- [SDK-1](SDK-1.md): One upload could run twice, and wipe out a later edit.
+- [SDK-2](SDK-2.md): Over HTTPS, a sandbox's `listSnapshots` was always empty.
 - [SEC-1](SEC-1.md): A stranger with no token could fill a node's memory through the API's port.
 - [SEC-2](SEC-2.md): A guest could redirect its caller to the API, and so delete another actor.
 - [SEC-3](SEC-3.md): A guest could read the secret that the node adds to its requests.
