@@ -382,7 +382,7 @@ func (x *exchange) relay(e peer.Event, out *bodyBuffer) error {
 		}
 		endsDurably := !more && !brokenOff && x.endsDurably()
 		// The end of an answer is output too, so it is confirmed even if it has no bytes.
-		if err := x.clear(endsDurably); err != nil && !x.sealed.Load() {
+		if err := x.clear(endsDurably, len(body) > 0 && (more || brokenOff)); err != nil && !x.sealed.Load() {
 			return x.interrupted(err)
 		}
 		if isHeader || endsDurably {
@@ -408,14 +408,19 @@ func (x *exchange) relay(e peer.Event, out *bodyBuffer) error {
 	}
 }
 
-// clear returns nil once all that the guest has made so far may leave the node.
-func (x *exchange) clear(endsDurably bool) error {
+// clear returns nil once all that the guest has made so far may leave the node. midway is set for bytes that do not end the answer.
+func (x *exchange) clear(endsDurably, midway bool) error {
 	if x.sealed.Load() {
 		return nil
 	}
 	defer x.watchRegistry(x.breakOff)()
 	if endsDurably {
 		if err := x.awaitDurableEnd(); err != nil {
+			return err
+		}
+	}
+	if midway {
+		if err := x.inc.awaitSyncs(x.lifetime, streamPatience); err != nil {
 			return err
 		}
 	}
@@ -432,7 +437,7 @@ func (x *exchange) seal(out *bodyBuffer) {
 	if x.upstream != nil {
 		<-x.upstream.ctx.Done() // The client may be slow to read because it is still sending.
 	}
-	if out.err == nil && x.lifetime.Err() == nil && x.clear(x.endsDurably()) == nil {
+	if out.err == nil && x.lifetime.Err() == nil && x.clear(x.endsDurably(), false) == nil {
 		x.sealed.Store(true)
 		x.cancel(nil)
 	}

@@ -86,7 +86,7 @@ func (a *localActor) splitOpenRequests() []actor.SeqRange {
 // fixEpoch applies rule 1, once the guest has begun its response or never will. If the response names timers, it also waits
 // for any cut that has been decided on, since that must not hold the request without them. An error means that the incarnation has ended.
 func (x *exchange) fixEpoch(namesTimers bool) error {
-	if !x.concurrent {
+	if x.stayedWhole() {
 		return nil
 	}
 	x.updateQuietly(func() {

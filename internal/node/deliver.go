@@ -215,6 +215,7 @@ func (a *localActor) beginCall(req *queuedRequest, entry actor.Entry, conn net.C
 		inc.unanswered.add(x)
 	} else {
 		inc.awaitingResponse = true
+		inc.serial = x
 	}
 	inc.working++
 	a.node.mu.Unlock()

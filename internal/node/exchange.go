@@ -154,22 +154,25 @@ func (x *exchange) updateQuietly(change func()) {
 	}
 }
 
-// awaitCheckpoint returns the number of a complete checkpoint that has reached epoch, once there is one.
-// A client may hear of a checkpoint only when the store's catalog has its commit. It always has that of the one before the head.
+// awaitCheckpoint asks for a checkpoint that has reached epoch, and waits as awaitComplete does.
 func (x *exchange) awaitCheckpoint(ctx context.Context, epoch actor.Epoch) (actor.Epoch, error) {
+	x.update(func() { x.inc.progress.Await(epoch) })
+	return x.inc.awaitComplete(ctx, epoch)
+}
+
+// awaitComplete returns the number of a complete checkpoint that has reached epoch, once there is one.
+// A client may hear of a checkpoint only when the store's catalog has its commit. It always has that of the one before the head.
+func (inc *incarnation) awaitComplete(ctx context.Context, epoch actor.Epoch) (actor.Epoch, error) {
+	n := inc.node
 	for {
-		var committed actor.Record
-		var moved chan struct{}
-		x.update(func() {
-			committed = x.inc.committed
-			moved = x.inc.headMoved
-			x.inc.progress.Await(epoch)
-		})
+		n.mu.Lock()
+		committed, moved := inc.committed, inc.headMoved
+		n.mu.Unlock()
 		if committed.PreviousCheckpoint >= epoch {
-			return committed.Complete(x.local.node.cfg.Registry.CatalogMark()), nil
+			return committed.Complete(n.cfg.Registry.CatalogMark()), nil
 		}
 		if committed.Head.Epoch >= epoch {
-			return committed.Head.Epoch, x.local.node.awaitCommit(ctx, committed.CommitRevision)
+			return committed.Head.Epoch, n.awaitCommit(ctx, committed.CommitRevision)
 		}
 		select {
 		case <-moved:

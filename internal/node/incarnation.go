@@ -45,6 +45,8 @@ type incarnation struct {
 	markRequests chan chan struct{}
 	// workChecks is like markRequests, for a reader of the log. See awaitWorkMarked.
 	workChecks chan chan struct{}
+	// syncChecks is for output that follows a sync. See awaitSyncs.
+	syncChecks chan *heldOutput
 	// owedTurn is lifecycle.Facts.OwedTurn, for other goroutines.
 	owedTurn atomic.Bool
 
@@ -66,6 +68,9 @@ type incarnation struct {
 	tallies       tallies // Only the actor's goroutine changes tallies.
 	inCall        bool    // inCall is set while the guest has an outbound connection in use.
 	unsaved       bool    // unsaved is rec.Unsaved, for other goroutines.
+	// serial is the request that is not concurrent, until its response has been read. heldOutput waits for syncs. See synced.go.
+	serial     *exchange
+	heldOutput map[*heldOutput]struct{}
 	// undisturbed is set while the guest runs, and no request, cut or departure waits for its exchanges.
 	undisturbed bool
 	// abandonedFrom is when a request came whose response has since been broken off from outside. followCallsLocked clears it.
@@ -132,6 +137,8 @@ func newIncarnation(n *Node, spec actor.Spec, before, activated actor.Record) *i
 		headMoved:    make(chan struct{}),
 		markRequests: make(chan chan struct{}),
 		workChecks:   make(chan chan struct{}),
+		syncChecks:   make(chan *heldOutput),
+		heldOutput:   map[*heldOutput]struct{}{},
 		exchanges:    map[*exchange]struct{}{},
 	}
 	inc.ctx, inc.end = context.WithCancelCause(n.ctx)
@@ -194,6 +201,9 @@ func (inc *incarnation) confirm(ctx context.Context) error {
 // outbound is the Gate for the guest's outbound traffic.
 func (inc *incarnation) outbound(ctx context.Context) error {
 	err := inc.awaitMark(ctx)
+	if err == nil {
+		err = inc.awaitSyncs(ctx, 0) // The caller is likely to be the request in progress.
+	}
 	if err == nil {
 		err = inc.confirm(ctx)
 	}

@@ -142,6 +142,7 @@ func (a *localActor) run() {
 func (a *localActor) awaitEvent(v view, alarm <-chan time.Time) {
 	var crashed, ended, uploaded, moved, called, input <-chan struct{}
 	var markRequests, workChecks <-chan chan struct{}
+	var syncChecks <-chan *heldOutput
 	if a.instance != nil {
 		crashed = a.instance.Done()
 	}
@@ -150,6 +151,7 @@ func (a *localActor) awaitEvent(v view, alarm <-chan time.Time) {
 		called = a.inc.outboundCalls.changed
 		markRequests = a.inc.markRequests
 		workChecks = a.inc.workChecks
+		syncChecks = a.inc.syncChecks
 		a.inc.lossCounts.Store(a.inc.staysUnsaved())
 		if a.inc.save != nil && !a.withholdsCommit(v) && !v.CommitAwaitsGrace() {
 			uploaded = a.inc.save.done
@@ -179,6 +181,8 @@ func (a *localActor) awaitEvent(v view, alarm <-chan time.Time) {
 		a.answerMarkRequest(done)
 	case done := <-workChecks:
 		a.answerWorkCheck(done)
+	case check := <-syncChecks:
+		a.answerSyncCheck(check)
 	case <-a.workingSet.done:
 	}
 }

@@ -186,6 +186,7 @@ func (inc *incarnation) factsLocked(f *lifecycle.Facts) *lifecycle.Incarnation {
 	facts := &lifecycle.Incarnation{
 		Fence:            inc.rec.Fence,
 		AwaitingResponse: inc.awaitingResponse,
+		MaySplit:         inc.openSerialLocked(f),
 		AddingTimers:     inc.addingTimers > 0,
 		AfterTimer:       inc.afterTimer,
 		AwaitingAgent:    inc.unanswered.onPort[agentPort] > 0,

@@ -113,7 +113,7 @@ var stepBugs = []bug{
 		step:   "cut: every request of the epoch has begun its response",
 		test:   "TestACutWaitsForTheRequestInProgress",
 		in:     "ShouldCut",
-		sound:  `f.WantsCut() && !f.Inc.AwaitingResponse &&`,
+		sound:  `f.WantsCut() && !f.cutAwaitsResponse() &&`,
 		broken: `f.WantsCut() &&`,
 	},
 	{

@@ -1,0 +1,188 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/node"
+	"github.com/torpor-dev/torpor/internal/node/nodetest"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+)
+
+// onEachBuild runs a test with a guest whose sandbox counts its syncs, and with one whose sandbox is too old for that.
+func onEachBuild(t *testing.T, test func(g *rig, id actor.ID)) {
+	t.Parallel()
+	for name, wrap := range map[string]func(node.Instance) (node.Instance, error){
+		"new": func(in node.Instance) (node.Instance, error) { return in, nil },
+		"old": func(in node.Instance) (node.Instance, error) { return uncounted{in}, nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newRig(t, 1, 1, roomToStayAwake, func(cfg *node.Config) { cfg.Runtime = altered{cfg.Runtime, wrap} })
+			test(g, g.create("a"))
+		})
+	}
+}
+
+// servePath adds a path to the guests' program.
+func (g *rig) servePath(path string, serve func(*nodetest.Instance, http.ResponseWriter, *http.Request)) {
+	others := g.runtime.Serve
+	g.runtime.Serve = func(self *nodetest.Instance, w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == path {
+			serve(self, w, r)
+		} else {
+			others(self, w, r)
+		}
+	}
+}
+
+// confirmInAStream opens a stream that begins with header. Once g.proceed is closed, its guest syncs a line and says so.
+// The result is closed when the client has heard that.
+func (g *rig) confirmInAStream(req *Request, header string) <-chan struct{} {
+	g.servePath(req.Target, func(self *nodetest.Instance, w http.ResponseWriter, _ *http.Request) {
+		conn, _, _ := http.NewResponseController(w).Hijack()
+		defer conn.Close()
+		io.WriteString(conn, header)
+		<-g.proceed
+		self.Append("commit")
+		self.Sync()
+		io.WriteString(conn, "committed")
+		<-self.Done()
+	})
+	begun, heard := make(chan struct{}), make(chan struct{})
+	req.Arrived = time.Now()
+	go g.routers[0].Do(g.Context(), req, func(e peer.Event) error {
+		if e.Stage == peer.Begun {
+			close(begun)
+		}
+		if strings.HasSuffix(string(e.Body), "d") {
+			close(heard)
+		}
+		return nil
+	})
+	g.awaitClosing(begun)
+	return heard
+}
+
+func (g *rig) awaitClosing(c <-chan struct{}) {
+	g.Helper()
+	select {
+	case <-c:
+	case <-time.After(time.Minute):
+		g.Fatal("waited for a minute")
+	}
+}
+
+const eventsHeader = "HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\n\r\n"
+
+func TestASyncThatAStreamHasConfirmedSurvivesACrash(t *testing.T) {
+	onEachBuild(t, func(g *rig, id actor.ID) {
+		heard := g.confirmInAStream(call(id, "1", "/commit"), eventsHeader)
+		close(g.proceed)
+		g.awaitClosing(heard)
+		g.check(g.fence(id))
+		g.want(g.do(0, call(id, "2", "/")), "commit 2")
+	})
+}
+
+func TestASyncThatAWebSocketHasConfirmedSurvivesACrash(t *testing.T) {
+	onEachBuild(t, func(g *rig, id actor.ID) {
+		silent, hangUp := io.Pipe()
+		defer hangUp.Close()
+		req := call(id, "1", "/commit")
+		req.Header.Set("Upgrade", "websocket")
+		req.Upstream = silent
+		heard := g.confirmInAStream(req, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n")
+		close(g.proceed)
+		g.awaitClosing(heard)
+		g.check(g.fence(id))
+		g.want(g.do(0, call(id, "2", "/")), "commit 2")
+	})
+}
+
+func TestARequestMayWaitForTheClientOfAStreamThatFollowsASync(t *testing.T) {
+	onEachBuild(t, func(g *rig, id actor.ID) {
+		answer := make(chan struct{})
+		g.servePath("/wait", func(*nodetest.Instance, http.ResponseWriter, *http.Request) {
+			close(g.proceed)
+			<-answer
+		})
+		heard := g.confirmInAStream(call(id, "1", "/commit"), eventsHeader)
+		waiting := g.start(0, call(id, "2", "/wait"))
+		g.awaitClosing(heard)
+		open := g.record(id).Open
+		close(answer)
+		g.want(<-waiting, "")
+		if !slices.Equal(open, []actor.SeqRange{{First: 2, Last: 2}}) {
+			g.Errorf("the checkpoint that the stream waited for lists %v as open", open)
+		}
+	})
+}
+
+// commitAndCallOut starts a request that syncs, calls out, and answers once g.proceed is closed. It returns when the call has left.
+func (g *rig) commitAndCallOut(id actor.ID) <-chan result {
+	called := make(chan struct{})
+	g.servePath("/commit", func(self *nodetest.Instance, _ http.ResponseWriter, r *http.Request) {
+		self.Append("commit")
+		self.Sync()
+		if self.PassGate(r.Context()) == nil {
+			close(called)
+		}
+		<-g.proceed
+		self.Append("rest")
+	})
+	answer := g.start(0, call(id, "1", "/commit"))
+	g.awaitClosing(called)
+	return answer
+}
+
+func TestASyncThatAHandlersCallHasConfirmedSurvivesACrash(t *testing.T) {
+	onEachBuild(t, func(g *rig, id actor.ID) {
+		answer := g.commitAndCallOut(id)
+		g.check(g.fence(id))
+		close(g.proceed)
+		g.wantError(<-answer, actor.Interrupted)
+		g.want(g.do(0, call(id, "2", "/")), "commit 2", peer.HeaderRollbacks, "1")
+		if lost := g.record(id).Lost; !slices.Equal(lost, []actor.SeqRange{{First: 1, Last: 1}}) {
+			g.Errorf("%v are lost, and the checkpoint has only half of request 1", lost)
+		}
+	})
+}
+
+func TestAHandlerThatSyncsAndCallsOutStillHoldsUpTheNext(t *testing.T) {
+	onEachBuild(t, func(g *rig, id actor.ID) {
+		first := g.commitAndCallOut(id)
+		hasty := call(id, "2", "/")
+		hasty.Wait = 300 * time.Millisecond
+		if res := g.do(0, hasty); res.err == nil {
+			g.Errorf("the guest answered %q in the middle of another request", res.body)
+		}
+		close(g.proceed)
+		g.want(<-first, "", peer.HeaderEpoch, "2")
+		g.want(g.do(0, durableCall(id, "2", "/")), "commit rest 2")
+		g.check(g.fence(id))
+		g.want(g.do(0, call(id, "1", "/commit")), "", peer.HeaderEpoch, "2", peer.HeaderReplayed, "true")
+	})
+}
+
+func TestOnlyACallThatFollowsASyncWaitsForTheStore(t *testing.T) {
+	t.Parallel()
+	g, _, guest := newIdleGuest(t)
+	g.runtime.Full.Store(true)
+	guest.Append("work")
+	g.check(guest.PassGate(t.Context()))
+	guest.Sync()
+	brief, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	if err := guest.PassGate(brief); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("nothing can be saved, and the gate gave %v", err)
+	}
+	g.runtime.Full.Store(false)
+	g.check(guest.PassGate(t.Context()))
+}
