@@ -1,6 +1,6 @@
 # What a guest's fsync means
 
-2027-01-08. Status: in use, with patch 0230.
+2027-01-08. Status: in use, with patch 0230. [KE-8](bugs/KE-8.md) has since made streams and outbound calls wait too.
 
 `fsync` did nothing, so a database in an actor confirmed commits that a crash then undid, and `echo kept > f; sync` lost its file.
 Now an answer is durable if its guest has synced since the last checkpoint. The call itself still returns at once.
