@@ -1,6 +1,6 @@
 # Counting the loss of work that no hold covers
 
-2027-01-08. Status: in use, with patch 0230.
+2027-01-08. Status: in use, with patch 0230. [KD-49](bugs/KD-49.md) has since made stores through a mapping count.
 
 An idle guest runs for up to 10 s, and a checkpoint in that time cleared the record's mark of unsaved work. A crash then lost 30 lines that the log had shown, and counted no rollback.
 Now the sentry counts changes to files and output, the node marks the record when that count moves, and the log waits for the mark.

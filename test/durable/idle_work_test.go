@@ -15,16 +15,33 @@ func TestACrashCountsWhatAnIdleGuestHasChanged(t *testing.T) {
 	for deed, want := range rollbacks {
 		t.Run(deed, func(t *testing.T) {
 			t.Parallel()
-			a := newActor(t, shared(t), "guest")
-			a.get("/last/"+deed, durably)
-			if !poll.Until(func() bool { return a.status().State == "asleep" }) {
-				t.Fatal("the guest has not exited")
-			}
-			status := a.status()
-			rig.Equal(t, "rollbacks", status.Rollbacks, want)
-			rig.Equal(t, "ranges of lost requests", len(status.Lost), 0)
+			wantRollbacksAfter(t, shared(t), deed, want)
 		})
 	}
+}
+
+// Its guests run in turn on a node of their own. One whose worker was wanted would be put to sleep before it could exit.
+func TestACrashCountsTheRarerWaysToChangeAFile(t *testing.T) {
+	t.Parallel()
+	c := ownCluster(t, 2, guest)
+	rollbacks := map[string]uint64{"removexattr": 1, "rmdir": 1, "link": 1, "symlink": 1, "mkfifo": 1, "bind": 1, "chown": 1,
+		"utime": 1, "sendfile": 1, "splice": 1, "tmpfile": 1, "punch-hole": 1,
+		"store": 1, "load-and-store": 1, "read-into-mapping": 1, "load": 0, "private-store": 0}
+	for deed, want := range rollbacks {
+		t.Run(deed, func(t *testing.T) { wantRollbacksAfter(t, c, deed, want) })
+	}
+}
+
+// wantRollbacksAfter has a guest that has been saved do a deed, and exit.
+func wantRollbacksAfter(t *testing.T, c *rig.Cluster, deed string, want uint64) {
+	a := newActor(t, c, "guest")
+	a.get("/last/"+deed, durably)
+	if !poll.Until(func() bool { return a.status().State == "asleep" }) {
+		t.Fatal("the guest has not exited")
+	}
+	status := a.status()
+	rig.Equal(t, "rollbacks", status.Rollbacks, want)
+	rig.Equal(t, "ranges of lost requests", len(status.Lost), 0)
 }
 
 func TestTheDeathOfANodeCountsWorkThatTheLogHasShownAndNoOther(t *testing.T) {

@@ -26,6 +26,16 @@ func TestEachWayToSyncMakesOneAnswerDurable(t *testing.T) {
 	rig.Equal(t, "durable after a wake", wasDurable(t, a.get("/before/write")), false)
 }
 
+func TestEachWayToSyncOnAFUSEMountMakesAnAnswerDurable(t *testing.T) {
+	t.Parallel()
+	a := newActor(t, ownCluster(t, 1, guest), "guest")
+	for _, deed := range []string{"fuse-fsync", "fuse-fsync-folder", "fuse-syncfs", "fuse-o-dsync"} {
+		rig.Equal(t, "durable after "+deed, wasDurable(t, a.get("/before/"+deed)), true)
+		rig.Equal(t, "durable after the write that follows "+deed, wasDurable(t, a.get("/before/write")), false)
+	}
+	rig.Equal(t, "the error of a sync that the server refuses", string(a.get("/before/fuse-refused-sync").Body), "ENOSPC")
+}
+
 func TestAnAnswerEndsOnlyOnceASyncInItsMiddleIsSaved(t *testing.T) {
 	t.Parallel()
 	a := newActor(t, shared(t), "guest")

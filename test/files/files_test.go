@@ -47,7 +47,7 @@ func TestStories(t *testing.T) {
 	for _, name := range []string{
 		"deleted_files", "metadata", "tmpfile", "xattrs", "deleted_folders", "full_volume", "fifos_and_sockets",
 		"waiting_on_a_fifo", "sparse_files", "punch_hole", "rename_onto_link", "setuid", "other_users",
-		"renamed_folders", "locks_and_watches", "races",
+		"renamed_folders", "locks_and_watches", "races", "cleared_setuid",
 		"watched_files", "template_files", "template_races", "moved_fifos", "other_names", "deleted_fifos", "watched_last_name",
 	} {
 		t.Run(name, func(t *testing.T) {

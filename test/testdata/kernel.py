@@ -20,6 +20,7 @@ import sys
 import threading
 import time
 import traceback
+import tty
 
 libc = ctypes.CDLL(None, use_errno=True)
 CLONE_NEWNS, CLONE_NEWUTS, CLONE_NEWIPC = 0x20000, 0x4000000, 0x8000000
@@ -593,6 +594,44 @@ def story_overlay_on_tmpfs():
 def story_overlay_on_volume():
     enter_user_namespace()
     yield from overlay("/tmp/disk")
+
+
+def story_mapped_file_is_copied_up():
+    enter_user_namespace()
+    os.chdir("/tmp")
+    make_folders("lower", "upper", "work", "merged")
+    changes = {"chmod": lambda name: os.chmod(name, 0o700), "touch": os.utime, "rename": lambda name: os.rename(name, "renamed"),
+               "link": lambda name: os.link(name, "linked"), "open": lambda name: os.close(os.open(name, os.O_WRONLY))}
+    for name in changes:
+        write(f"lower/{name}", name)
+    mount("overlay", "merged", "overlay", options="lowerdir=/tmp/lower,upperdir=/tmp/upper,workdir=/tmp/work,userxattr")
+    os.chdir("merged")
+    maps = {name: mmap.mmap(os.open(name, os.O_RDONLY), 0, mmap.MAP_PRIVATE, mmap.PROT_READ) for name in changes}
+    for name, change in changes.items():
+        change(name)
+    for _ in range(2):
+        yield
+        equal([m[:].decode() for m in maps.values()], list(maps))
+
+
+def story_long_writes_to_a_terminal():
+    """A blocking write to either side waits for its reader, and takes every byte."""
+    data = blob("terminal", 400_000)
+    sides = os.openpty()
+    tty.setraw(sides[1])
+    for writer, reader in sides, sides[::-1]:
+        for pieces in [data], [data[:200_000], data[200_000:]]:
+            counts = []
+            thread = threading.Thread(target=lambda *args: counts.append(os.writev(*args)), args=(writer, pieces), daemon=True)
+            thread.start()
+            select.select([reader], [], [], PATIENCE)
+            yield
+            got = b""
+            while len(got) < (counts or [len(data)])[0] and select.select([reader], [], [], PATIENCE)[0]:
+                got += os.read(reader, len(data))
+            thread.join(PATIENCE)
+            equal(counts, [len(data)])
+            equal(got, data)
 
 
 def serve_fuse(device):

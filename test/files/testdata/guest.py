@@ -449,6 +449,16 @@ def setuid():
     yield
 
 
+def cleared_setuid():
+    changes = {"emptied": lambda name: write(name, b""), "truncated": lambda name: os.truncate(name, 1),
+               "allocated": lambda name: os.posix_fallocate(os.open(name, os.O_RDWR), 0, 8192)}
+    for name, change in changes.items():
+        write(name)
+        os.chmod(name, 0o6755)
+        change(name)
+    yield
+
+
 def fsync_often():
     with open("log", "wb", buffering=0) as f:
         for _ in range(1000):

@@ -71,6 +71,7 @@ for path in glob.glob("/extra/*/bin/node"):
     options = subprocess.check_output([path, "--help"], text=True)
     for restriction in re.findall(r"--(?:experimental-)?permission\b(?!-)", options)[:1]:
         subprocess.run([path, restriction, "-e", "0"], check=True)
+        subprocess.run([path, "--title", "app.js", "-e", "0", restriction], check=True)
     if "--env-file" in options:
         with open("/tmp/env", "w") as file:
             file.write("NODE_OPTIONS=--title=from-a-file")
@@ -82,8 +83,8 @@ with open("/tmp/covered.js", "w") as file:
 for command in commands.values():
     report = subprocess.check_output(command + ["--experimental-test-coverage", "--test", "/tmp/covered.js"], text=True)
     assert "covered.js" in report and "torpor" not in report, report
-# The script's own option begins like one of Node's.
-script = ["/tmp/draws.js", "--permission-mode=plan"]
+# The script's own options look like Node's.
+script = ["--no-deprecation", "/tmp/draws.js", "--permission-mode=plan", "--permission", "read"]
 nodes = {name: subprocess.Popen(command + script, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
          for name, command in commands.items()}
 seeded = random.Random(7)
