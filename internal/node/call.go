@@ -381,8 +381,9 @@ func (x *exchange) relay(e peer.Event, out *bodyBuffer) error {
 			return x.interrupted(errBrokenOff)
 		}
 		endsDurably := !more && !brokenOff && x.endsDurably()
+		midway := len(body) > 0 && (more || brokenOff)
 		// The end of an answer is output too, so it is confirmed even if it has no bytes.
-		if err := x.clear(endsDurably, len(body) > 0 && (more || brokenOff)); err != nil && !x.sealed.Load() {
+		if err := x.clear(endsDurably, midway); err != nil && !x.sealed.Load() {
 			return x.interrupted(err)
 		}
 		if isHeader || endsDurably {
