@@ -187,7 +187,7 @@ func (inc *incarnation) factsLocked(f *lifecycle.Facts) *lifecycle.Incarnation {
 		Fence:            inc.rec.Fence,
 		AwaitingResponse: inc.awaitingResponse,
 		MaySplit:         inc.openSerialLocked(f),
-		AddingTimers:     inc.addingTimers > 0,
+		AddingTimers:     inc.owesTimersLocked(),
 		AfterTimer:       inc.afterTimer,
 		AwaitingAgent:    inc.unanswered.onPort[agentPort] > 0,
 		EpochWanted:      len(inc.awaitingEpoch) > 0,

@@ -31,6 +31,12 @@ func (ts Timers) List(ctx context.Context, rec actor.Record) ([]actor.Timer, err
 	return set.Timers, err
 }
 
+// ListLive is List without the timers that rec's lost requests have set, which are never called.
+func (ts Timers) ListLive(ctx context.Context, rec actor.Record) ([]actor.Timer, error) {
+	timers, err := ts.List(ctx, rec)
+	return slices.DeleteFunc(timers, undoneBy(rec.Lost)), err
+}
+
 // Set sets one of the runtime's own timers, in place of any of that name. Once it has returned,
 // the old timer deletes nothing. A pause or a call that it has already sent may still arrive.
 func (ts Timers) Set(ctx context.Context, rec actor.Record, t actor.Timer) error {
