@@ -93,7 +93,7 @@ func (as Actors) register(ctx context.Context, id actor.ID, template string, l a
 		if err := as.r.CheckRoom(); err != nil {
 			return actor.Record{}, false, err
 		}
-		accounts, err := as.r.Tenants().Owning(ctx, id, templateAsID(template))
+		accounts, err := as.r.Tenants().Owning(ctx, id, actor.ID(template))
 		if err != nil {
 			return actor.Record{}, false, err
 		}
