@@ -145,17 +145,23 @@ func readBuildSecrets(flags []string) (map[string][]byte, error) {
 	return secrets, nil
 }
 
-// openStage returns the files that a Dockerfile names, for a build of the template building.
+// hidesImage reports whether a plain name in FROM means t, in a build of the template building. Otherwise t needs template://NAME.
 //
-// A plain name is a template's if there is one. But it is never a snapshot's, which a tenant could have called "node",
-// nor that of the template that is being built, which would grow with each build. Those need template://NAME.
+// Any token could have called a snapshot "node", and a tenant its private template "buildpack-deps".
+// The template that is being built would grow with each build.
+func hidesImage(t client.Template, building string) bool {
+	isTrusted := t.Shared || t.Tenant == "" || slices.Contains(actor.PossibleTenants(actor.ID(building)), t.Tenant)
+	return isTrusted && !t.Snapshot && t.Name != building
+}
+
+// openStage returns the files that a Dockerfile names, for a build of the template building.
 func openStage(ctx context.Context, c *client.Client, building, from string) (*builder.Stage, error) {
 	if name, ok := strings.CutPrefix(from, "template://"); ok || from == base.Name {
 		return builder.FromTemplate(ctx, c, name)
 	}
-	if actor.CheckName("", from) == nil && from != building {
+	if actor.CheckName("", from) == nil {
 		t, err := c.Template(ctx, from)
-		if err == nil && !t.Snapshot {
+		if err == nil && hidesImage(t, building) {
 			return builder.FromTemplate(ctx, c, from)
 		}
 		if err != nil && client.Code(err) != client.NotFound {

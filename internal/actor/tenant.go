@@ -66,15 +66,15 @@ func (c Ceiling) CheckSpec(s Spec, owner string) error {
 	return LimitChange{To: s.Limits(), Owner: owner}.refuseRaise(c.Over(Limits{}))
 }
 
-// CheckShared refuses an actor whose limits come from another's template, if they pass the ceiling. An admin has
-// shared that template, so a tenant that may reach the whole internet may also reach the hosts that the template names.
-func (c Ceiling) CheckShared(l Limits, template string) error {
+// CheckNewActor refuses an actor whose limits, which come from the template or the actor of a name, pass the ceiling.
+// Only an admin can have added other hosts to those, so a tenant that may reach the whole internet may reach them too.
+func (c Ceiling) CheckNewActor(l Limits, kind, name string) error {
 	l.EgressHeaders = nil
 	if slices.Contains(c.AllowEgress, "*") {
 		l.AllowEgress = nil
 	}
 	if err := (LimitChange{To: l}).refuseRaise(c.Over(Limits{})); err != nil {
-		return Errorf(Forbidden, "template %q gives more than the tenant may have (%v): give the actor lower limits", template, err)
+		return Errorf(Forbidden, "%s %q gives more than the tenant may have (%v): give the actor lower limits", kind, name, err)
 	}
 	return nil
 }

@@ -98,7 +98,9 @@ func (d *daemon) build(ctx context.Context, b templateBuild, tar io.Reader) (t a
 		p.Packs, err = d.runtime.Engine.Packs(ctx, t.Root)
 	}
 	if err == nil {
-		err = d.withRegistryTimeout(func(ctx context.Context) error { return d.registry.Templates().Publish(ctx, t, p) })
+		err = d.withRegistryTimeout(func(own context.Context) error {
+			return d.registry.Templates().Publish(registry.ForTokenOf(own, ctx), t, p)
+		})
 	}
 	if err != nil {
 		// This does nothing to a template that was published after all. If it

@@ -156,11 +156,12 @@ func (r *Registry) sender(ctx context.Context, accounts Accounts, id actor.ID) f
 	return func(t *pb.TxnRequest) (*pb.TxnResponse, error) { return r.write(ctx, deletionKey(id), t) }
 }
 
-// admitTargets is admit for the forks or the snapshot of one call.
-func (ts Tenants) admitTargets(ctx context.Context, want actor.ForkTargets) (ownership.Admission, error) {
+// admitTargets is admit for the forks or the snapshot of one call. Their source has the limits inherited.
+func (ts Tenants) admitTargets(ctx context.Context, want actor.ForkTargets, source actor.ID,
+	inherited actor.Limits) (ownership.Admission, error) {
 	names := want.Forks
 	if len(names) == 0 {
-		names = []actor.ID{templateAsID(want.Snapshot)}
+		names = []actor.ID{actor.ID(want.Snapshot)}
 	}
 	accounts, err := ts.Owning(ctx, names...)
 	if err != nil {
@@ -169,6 +170,11 @@ func (ts Tenants) admitTargets(ctx context.Context, want actor.ForkTargets) (own
 	t := accounts.Of(names[0]).Tenant
 	if slices.ContainsFunc(names, func(id actor.ID) bool { return accounts.Of(id).ID != t.ID }) {
 		return ownership.Admission{}, actor.Errorf(actor.BadRequest, "these forks would not all have one owner: make a call for each tenant")
+	}
+	if t.Name != "" && want.Limits.OnlyLower {
+		if err := t.Ceiling.CheckNewActor(inherited.With(want.Limits.To), "actor", string(source)); err != nil {
+			return ownership.Admission{}, err
+		}
 	}
 	return ts.admit(ctx, t, len(want.Forks))
 }

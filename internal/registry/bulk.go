@@ -49,7 +49,7 @@ func (as Actors) createSome(ctx context.Context, ids []actor.ID, template string
 	if stored == nil {
 		return noTemplate(template)
 	}
-	accounts, err := as.r.Tenants().Owning(ctx, append(slices.Clip(ids), templateAsID(template))...)
+	accounts, err := as.r.Tenants().Owning(ctx, append(slices.Clip(ids), actor.ID(template))...)
 	if err != nil {
 		return err
 	}

@@ -54,7 +54,7 @@ func (fk Forks) PlanFork(ctx context.Context, rec actor.Record, want actor.ForkT
 		err = cmp.Or(checkForkSize(rec, b), fk.r.CheckRoom())
 	}
 	if err == nil && !forExport { // A tenant that is full may still take its actors out.
-		b.Admission, err = fk.r.Tenants().admitTargets(ctx, want)
+		b.Admission, err = fk.r.Tenants().admitTargets(ctx, want, rec.ID, b.Spec.Limits())
 	}
 	return ownership.Fork(rec, b), err
 }

@@ -107,6 +107,11 @@ func ForToken(ctx context.Context, g token.Grant) context.Context {
 	return context.WithValue(ctx, contextToken{}, g)
 }
 
+// ForTokenOf returns ctx, with the token that call has from ForToken.
+func ForTokenOf(ctx, call context.Context) context.Context {
+	return context.WithValue(ctx, contextToken{}, call.Value(contextToken{}))
+}
+
 // tokenOfOneActor returns what was given to ForToken, if that was for one actor.
 func tokenOfOneActor(ctx context.Context) (token.Grant, bool) {
 	g, ok := ctx.Value(contextToken{}).(token.Grant)

@@ -63,12 +63,13 @@ func (ss Secrets) Change(ctx context.Context, owner, name string, change func(*a
 		if err := change(&secret); err != nil {
 			return secret, ss.r.AwaitOutcome(ctx, err)
 		}
-		revision, err := ss.r.writeGuarded(ctx, guard, one(resp, 1).GetModRevision(), put(key, encodeJSON(secret)))
+		write := nested(&pb.TxnRequest{Compare: whileTenantLasts(ctx), Success: do(put(key, encodeJSON(secret)))})
+		revision, err := ss.r.writeGuarded(ctx, guard, one(resp, 1).GetModRevision(), write)
 		if err != nil {
 			return secret, err
 		}
 		if revision != 0 {
-			return secret, ss.r.AwaitRecorded(ctx, revision)
+			return secret, cmp.Or(ss.r.Tenants().checkCaller(ctx), ss.r.AwaitRecorded(ctx, revision))
 		}
 	}
 }

@@ -70,7 +70,7 @@ func isCurrent(series actor.Series) *pb.Compare {
 	return valueIs(callerKey(series.Caller), series.Name)
 }
 
-// writeForCall is write, but it does nothing and returns an error if the series of ctx has ended, or the life of its token.
+// writeForCall is write, but it does nothing and returns an error if the series of ctx has ended, or its token's life or tenant.
 func (r *Registry) writeForCall(ctx context.Context, batchKey string, t *pb.TxnRequest) (*pb.TxnResponse, error) {
 	return ifCurrent(ctx, t, func(t *pb.TxnRequest) (*pb.TxnResponse, error) { return r.write(ctx, batchKey, t) })
 }
@@ -81,7 +81,7 @@ func (r *Registry) txnForCall(ctx context.Context, t *pb.TxnRequest) (*pb.TxnRes
 }
 
 func ifCurrent(ctx context.Context, t *pb.TxnRequest, send func(*pb.TxnRequest) (*pb.TxnResponse, error)) (*pb.TxnResponse, error) {
-	var conditions []*pb.Compare
+	conditions := whileTenantLasts(ctx)
 	if series := SeriesOf(ctx); series != (actor.Series{}) {
 		conditions = append(conditions, isCurrent(series))
 	}

@@ -104,7 +104,7 @@ func (ts Templates) startingPoint(ctx context.Context, accounts Accounts, owner 
 // ParentFor returns the template whose files a new one, called name, begins with if it asks for those of from.
 // Unless id is zero, from must still be the template of that id. The error may be a *CopyNeeded.
 func (ts Templates) ParentFor(ctx context.Context, name, from string, id actor.UID) (actor.Template, error) {
-	accounts, err := ts.r.Tenants().Owning(ctx, templateAsID(name), templateAsID(from))
+	accounts, err := ts.r.Tenants().Owning(ctx, actor.ID(name), actor.ID(from))
 	if err != nil {
 		return actor.Template{}, err
 	}
@@ -121,11 +121,11 @@ func (ts Templates) ParentFor(ctx context.Context, name, from string, id actor.U
 	return t, err
 }
 
-// checkCeiling refuses a tenant's new actor of t, if t is another's and would give it more than the tenant may have.
+// checkCeiling refuses a tenant's new actor of t, if it would have more than the tenant may have.
 func (as Accounts) checkCeiling(ctx context.Context, rec actor.Record, t actor.Template) error {
 	owner := as.Of(rec.ID)
-	if owner.Name == "" || isAdmins(ctx) || as.OfTemplate(t.Name).ID == owner.ID {
+	if owner.Name == "" || isAdmins(ctx) {
 		return nil
 	}
-	return owner.Ceiling.CheckShared(rec.Spec(t).Limits(), t.Name)
+	return owner.Ceiling.CheckNewActor(rec.Spec(t).Limits(), "template", t.Name)
 }

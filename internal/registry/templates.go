@@ -142,7 +142,13 @@ func (ts Templates) holderOfName(ctx context.Context, name string,
 	case err != nil && actor.CodeOf(err) != actor.NotFound:
 		return old, nil, err
 	case mayReplace != nil:
-		return old, cmp.Or(old.CheckReplaceable(), mayReplace(old)), nil
+		if refusal = cmp.Or(old.CheckReplaceable(), mayReplace(old)); refusal != nil || err != nil {
+			return old, refusal, nil
+		}
+		if err = ts.r.Tenants().CheckSameOwner(ctx, name, formerName(name, familyOf(old.UID))); actor.CodeOf(err) == actor.Conflict {
+			return old, err, nil
+		}
+		return old, nil, err
 	case err == nil:
 		return old, nameTaken(name), nil
 	}
@@ -209,7 +215,7 @@ func (ts Templates) Publish(ctx context.Context, t actor.Template, p Publication
 			return ts.refusePublication(ctx, t.UID, refusal)
 		}
 		resp, err := ts.r.txn(ctx, &pb.TxnRequest{
-			Compare: slices.Concat(conditions, nameIsFree),
+			Compare: slices.Concat(conditions, nameIsFree, whileTenantLasts(ctx)),
 			Success: slices.Concat(ops, freeName),
 			Failure: do(get(ownerKey(t.UID)), get(buildKey(t.UID)), get(ownerKey(p.Parent.UID))),
 		})
@@ -223,6 +229,9 @@ func (ts Templates) Publish(ctx context.Context, t actor.Template, p Publication
 				"the build of template %q was given up, because its node lost touch with the registry: try again", t.Name)
 		case hasParent && one(resp, 2) == nil:
 			return ts.refusePublication(ctx, t.UID, actor.Errorf(actor.Conflict, "the template that %q is made from has been deleted", t.Name))
+		}
+		if err := ts.r.Tenants().checkCaller(ctx); err != nil {
+			return err
 		}
 		tried = old.UID
 	}

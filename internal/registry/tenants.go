@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/auth/token"
 )
 
 // Account is a tenant with its webhook. The admins have one too, for their webhook, and its Tenant is zero.
@@ -39,11 +40,7 @@ func (as Accounts) Of(id actor.ID) Account {
 }
 
 // OfTemplate is Of for a template.
-func (as Accounts) OfTemplate(name string) Account { return as.Of(templateAsID(name)) }
-
-// templateAsID gives a tenant the template that has its very name too,
-// since the names of that one's tags and earlier builds are the tenant's.
-func templateAsID(name string) actor.ID { return actor.ID(name + "-") }
+func (as Accounts) OfTemplate(name string) Account { return as.Of(actor.ID(name)) }
 
 // Tenants has the calls for tenants, their quotas and their usage.
 type Tenants struct{ r *Registry }
@@ -75,8 +72,10 @@ func (ts Tenants) Known() Accounts {
 }
 
 // Owning reads the accounts of the tenants that own some actors, and that of the admins.
+// It refuses the token of a deleted tenant, which would otherwise pass for one of its names' next owner.
 func (ts Tenants) Owning(ctx context.Context, ids ...actor.ID) (Accounts, error) {
-	names := []string{""}
+	caller := tenantOfCall(ctx)
+	names := []string{"", caller.Name}
 	for _, id := range ids {
 		names = append(names, actor.PossibleTenants(id)...)
 	}
@@ -94,7 +93,47 @@ func (ts Tenants) Owning(ctx context.Context, ids ...actor.ID) (Accounts, error)
 	for _, a := range list {
 		accounts[a.Name] = a
 	}
-	return accounts, err
+	return accounts, cmp.Or(err, checkStillIs(caller, accounts[caller.Name]))
+}
+
+// tenantOfCall returns the name and the id of the tenant whose token was given to ForToken. It is zero if there is none.
+func tenantOfCall(ctx context.Context) actor.Tenant {
+	g, _ := ctx.Value(contextToken{}).(token.Grant)
+	return actor.Tenant{Name: g.Tenant, ID: g.TenantID}
+}
+
+// checkStillIs refuses a caller that is not the tenant which has its name now.
+func checkStillIs(caller actor.Tenant, now Account) error {
+	if caller.ID == now.ID {
+		return nil
+	}
+	return actor.Errorf(actor.Unauthenticated, "this token has ended, since tenant %q has been deleted", caller.Name)
+}
+
+// whileTenantLasts returns the conditions under which the caller's tenant, if it has one, has not been deleted.
+func whileTenantLasts(ctx context.Context) []*pb.Compare {
+	if id := tenantOfCall(ctx).ID; id != "" {
+		return when(absent(revokedPrefix + id))
+	}
+	return nil
+}
+
+// checkCaller refuses the token of a deleted tenant.
+func (ts Tenants) checkCaller(ctx context.Context) (err error) {
+	if tenantOfCall(ctx).ID != "" {
+		_, err = ts.Owning(ctx)
+	}
+	return err
+}
+
+// CheckSameOwner refuses to keep a template under a name made from its own, for a tag or an earlier build, if that is another owner's.
+func (ts Tenants) CheckSameOwner(ctx context.Context, template, derived string) error {
+	accounts, err := ts.Owning(ctx, actor.ID(template), actor.ID(derived))
+	if other := accounts.OfTemplate(derived); err == nil && other.ID != accounts.OfTemplate(template).ID {
+		return actor.Errorf(actor.Conflict, "template %q can have no tags or earlier builds, since tenant %q would own their names: "+
+			"use another name", template, other.Name)
+	}
+	return err
 }
 
 // readKeys returns those of some keys that exist, in the same order.
@@ -151,6 +190,9 @@ func (ts Tenants) change(ctx context.Context, name string, plan func(Account) ([
 		if err != nil && actor.CodeOf(err) != actor.NotFound {
 			return err
 		}
+		if err := ts.checkCaller(ctx); err != nil {
+			return err
+		}
 		ops, err := plan(a)
 		if err != nil {
 			return ts.r.AwaitOutcome(ctx, err)
@@ -204,8 +246,12 @@ func (ts Tenants) checkNamesAreFree(ctx context.Context, t actor.Tenant, adopt b
 	if adopt {
 		return nil
 	}
-	if taken, err := ts.r.anyName(ctx, append(ownedBy(t), only(templatePrefix+t.Name))...); err != nil || taken != "" {
+	if taken, err := ts.r.anyName(ctx, ownedBy(t)...); err != nil || taken != "" {
 		return cmp.Or[error](err, actor.Errorf(actor.Conflict, "%q exists, and would be the tenant's: to give it all such, use --adopt", taken))
+	}
+	if same, err := ts.r.anyName(ctx, only(templatePrefix+t.Name)); err != nil || same != "" {
+		return cmp.Or[error](err, actor.Errorf(actor.Conflict,
+			"template %q would stay the admins', and could not be replaced: use another name, or --adopt", same))
 	}
 	return nil
 }

@@ -168,3 +168,35 @@ func TestTenantCommands(t *testing.T) {
 	run("will be deleted", "actor show NAME-a-1")
 	run("It has 3 actors", "tenant show NAME")
 }
+
+func TestLowerLimitsHoldForEverythingNew(t *testing.T) {
+	t.Parallel()
+	r := pair(t)
+	acme := r.tenant(t, client.TenantSettings{})
+	id := acme.actor(t, "a")
+	expect(t, "201", acme.Client, "POST /v1/actors/"+id+"/snapshot", `{"name": "`+id+`"}`)
+	expect(t, "200", r.admin(t), "PATCH /v1/tenants/"+acme.name, `{"limits": {"cpus": 0.5}}`)
+
+	expect(t, forbidden, acme.Client, "PUT /v1/actors/"+id+"-clone", `{"template": "`+id+`"}`)
+	expect(t, "201", acme.Client, "PUT /v1/actors/"+id+"-clone", `{"template": "`+id+`", "cpus": 0.5}`)
+	fork := "POST /v1/actors/" + id + "/fork"
+	expect(t, forbidden, acme.Client, fork, `{"id": "`+id+`-fork"}`)
+	expect(t, "201", acme.Client, fork, `{"id": "`+id+`-fork", "cpus": 0.5}`)
+	expect(t, "201", r.admin(t), fork, `{"id": "`+id+`-admins"}`)
+}
+
+func TestATemplateInheritsNoDiskBeyondItsTenantsLimit(t *testing.T) {
+	t.Parallel()
+	acme := pair(t).tenant(t, client.TenantSettings{Limits: client.Limits{Disk: 32 << 20}})
+	rig.Equal(t, "the error", client.Code(acme.derive(t, acme.name+"-app", "probe", client.Spec{})), client.Forbidden)
+}
+
+func TestNoTagGivesTheAdminsTemplateToATenant(t *testing.T) {
+	t.Parallel()
+	r := pair(t)
+	name := r.tenant(t, client.TenantSettings{}).name
+	status := func(call, body string) int { return r.e2b(t, 0, call, body, "X-Api-Key: "+r.admin(t).Token).Status }
+	rig.Equal(t, "a build", status("POST /v3/templates", `{"name": "`+name+`"}`), http.StatusAccepted)
+	rig.Equal(t, "a build with a tag", status("POST /v3/templates", `{"name": "`+name+`:v1"}`), http.StatusConflict)
+	rig.Equal(t, "a new tag", status("POST /templates/tags", `{"target": "`+name+`", "tags": ["v1"]}`), http.StatusConflict)
+}

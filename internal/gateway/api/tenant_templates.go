@@ -24,14 +24,27 @@ func (s *server) admitTemplate(r *http.Request, req *actor.TemplateRequest) (don
 	}
 	req.Memory = cmp.Or(req.Memory, min(actor.DefaultMemory, t.Ceiling.Memory))
 	req.CPUs = cmp.Or(req.CPUs, min(actor.DefaultCPUs, t.Ceiling.CPUs))
-	if req.From == "" {
-		req.Disk = cmp.Or(req.Disk, min(actor.DefaultDisk, t.Ceiling.Disk))
+	if req.From != "" && req.Disk == 0 {
+		if req.Disk, err = s.diskOf(r, req.From); err != nil {
+			return nil, err
+		}
 	}
+	req.Disk = cmp.Or(req.Disk, min(actor.DefaultDisk, t.Ceiling.Disk))
 	if err := cmp.Or(t.Ceiling.CheckSpec(req.Spec, vault.OwnerOf(g)), t.CheckStored()); err != nil {
 		return nil, err
 	}
 	turns := s.stateOf(t).importing
 	return func() { <-turns }, awaitTurn(r.Context(), turns)
+}
+
+// diskOf returns the size of a template's disk.
+func (s *server) diskOf(r *http.Request, template string) (disk int64, err error) {
+	err = s.withRegistryTimeout(func(_ http.ResponseWriter, r *http.Request) error {
+		t, err := s.Registry.Templates().Get(r.Context(), template)
+		disk = t.Disk
+		return err
+	})(nil, r)
+	return disk, err
 }
 
 // shareTemplate sets who else may use a template.

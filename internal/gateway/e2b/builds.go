@@ -112,6 +112,9 @@ func (s *Server) requestBuild(w http.ResponseWriter, r *http.Request) error {
 	if err := cmp.Or(checkTags(req.Name, req.Tags), mayBuild(r.Context(), req.Name)); err != nil {
 		return err
 	}
+	if err := s.checkOwnerOfTags(r.Context(), req.Name, req.Tags); err != nil {
+		return err
+	}
 	var id string
 	if err := callRegistry(r.Context(), actor.NotDelivered, func(ctx context.Context) (err error) {
 		first := s.seal(buildEvent{Request: &req, TenantID: grantOfBuilder(ctx).TenantID}, forLog)

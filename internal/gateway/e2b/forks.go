@@ -89,7 +89,7 @@ func (s *Server) fork(w http.ResponseWriter, r *http.Request, g token.Grant) err
 	ctx := context.WithoutCancel(r.Context())
 	life := maxAttempts*stepTimeout(ctx) + unfinishedForkLife
 	expiry := actor.Expiry{At: began.Wall.Add(life), NotBefore: began.Service + life}
-	forkErr := s.createForks(ctx, source, actor.ForkTargets{Forks: ids, Expiry: expiry})
+	forkErr := s.createForks(ctx, source, actor.ForkTargets{Forks: ids, Expiry: expiry, Limits: actor.LimitChange{OnlyLower: !g.Admin()}})
 	now, clockErr := s.now(ctx)
 	results := make([]map[string]any, len(ids))
 	var each errgroup.Group

@@ -76,6 +76,16 @@ func checkTags(name string, tags []string) error {
 	return nil
 }
 
+// checkOwnerOfTags refuses tags whose templates would be another owner's than name is.
+func (s *Server) checkOwnerOfTags(ctx context.Context, name string, tags []string) error {
+	if !slices.ContainsFunc(tags, func(tag string) bool { return nameOfTag(name, tag) != name }) {
+		return nil
+	}
+	return callRegistry(ctx, actor.NotDelivered, func(ctx context.Context) error {
+		return s.Registry.Tenants().CheckSameOwner(ctx, name, name+tagSeparator)
+	})
+}
+
 // addTags gives tags of name to the files and the settings of a template.
 func addTags(ctx context.Context, api *ownapi.Client, t actor.Template, name string, tags []string) error {
 	for _, tag := range tags {
@@ -274,6 +284,9 @@ func (s *Server) assignTags(w http.ResponseWriter, r *http.Request) error {
 	}
 	name, _, _ := strings.Cut(body.Target, ":")
 	if err := checkTags(name, body.Tags); err != nil {
+		return err
+	}
+	if err := s.checkOwnerOfTags(r.Context(), name, body.Tags); err != nil {
 		return err
 	}
 	api := s.builderFor(r).API
