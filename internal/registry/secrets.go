@@ -65,11 +65,14 @@ func (ss Secrets) Change(ctx context.Context, owner, name string, change func(*a
 		}
 		write := nested(&pb.TxnRequest{Compare: whileTenantLasts(ctx), Success: do(put(key, encodeJSON(secret)))})
 		revision, err := ss.r.writeGuarded(ctx, guard, one(resp, 1).GetModRevision(), write)
+		if err == nil {
+			err = ss.r.Tenants().checkCaller(ctx)
+		}
 		if err != nil {
 			return secret, err
 		}
 		if revision != 0 {
-			return secret, cmp.Or(ss.r.Tenants().checkCaller(ctx), ss.r.AwaitRecorded(ctx, revision))
+			return secret, ss.r.AwaitRecorded(ctx, revision)
 		}
 	}
 }
