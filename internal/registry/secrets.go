@@ -63,7 +63,11 @@ func (ss Secrets) Change(ctx context.Context, owner, name string, change func(*a
 		if err := change(&secret); err != nil {
 			return secret, ss.r.AwaitOutcome(ctx, err)
 		}
-		revision, err := ss.r.writeGuarded(ctx, guard, one(resp, 1).GetModRevision(), put(key, encodeJSON(secret)))
+		write := nested(&pb.TxnRequest{Compare: whileTenantLasts(ctx), Success: do(put(key, encodeJSON(secret)))})
+		revision, err := ss.r.writeGuarded(ctx, guard, one(resp, 1).GetModRevision(), write)
+		if err == nil {
+			err = ss.r.Tenants().checkCaller(ctx)
+		}
 		if err != nil {
 			return secret, err
 		}
