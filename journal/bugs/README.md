@@ -36,8 +36,15 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [CON-5](CON-5.md): `cp` gave a cut-off file if a rename replaced it meanwhile.
 - [CON-6](CON-6.md): `cp` gave a new file the contents of a deleted one.
 - [DR-8](DR-8.md): A new `backup create` went ahead on a cluster of an earlier format.
+- [INT-1](INT-1.md): A change to a mapped file in an overlay crashed the sandbox, at every wake if a pause came between.
+- [INT-2](INT-2.md): A command on a terminal lost output when it wrote faster than its reader read.
+- [INT-3](INT-3.md): An fsync on a FUSE mount did not make its answer durable.
+- [INT-6](INT-6.md): A file's setuid and setgid bits vanished over a sleep, if an open had truncated it.
+- [KB-16](KB-16.md): Forks of a Node.js script that had an option `--permission` of its own gave the same UUIDs.
 - [KD-4](KD-4.md): A prune deleted the last sound backup.
 - [KD-38](KD-38.md): A `PATCH` that narrowed `allow_egress` opened an E2B sandbox's network.
+- [KD-49](KD-49.md): A crash undid an idle guest's store to a mapped file, or a hole that it had punched, and counted no rollback.
+- [KE-8](KE-8.md): A commit that was synced, and then confirmed in a stream, a WebSocket or an outbound call, was lost in a crash.
 - [KE-28](KE-28.md): An E2B program that connected again was not told that its write was lost.
 - [DR-9](DR-9.md): A timer of an undone request fires in the rewound guest, if the rewind's router dies.
 - [KNO-1](KNO-1.md): Guests that write files can deadlock a node that has a limit on memory.
@@ -460,6 +467,9 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [STR-2](STR-2.md): A rewind gave up the actor's state for a snapshot that could not be used.
 - [STR-3](STR-3.md): All three copies of a pack could be on one machine.
 - [SUI-1](SUI-1.md): A test of garbage and backups passed only when its backup had timed out.
+- [TEN-6](TEN-6.md): A tenant could read another owner's template that had the tenant's very name.
+- [TEN-7](TEN-7.md): A deleted tenant's token could use the admins' private templates for a second.
+- [TEN-8](TEN-8.md): An admin's `FROM` took a tenant's private template in place of an image.
 - [TEN-18](TEN-18.md): An answer could quote a secret of a header that named two.
 - [TEN-19](TEN-19.md): A `PATCH` that got 400 had changed the actor's limits.
 - [TEN-20](TEN-20.md): A `PATCH` ignored `"expires": null`.
@@ -469,4 +479,6 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [TEN-3](TEN-3.md): A step could have the node keep all that it wrote.
 - [TEN-5](TEN-5.md): A build with 20,000 variables kept a processor busy, even after its token was revoked.
 - [TEN-9](TEN-9.md): A build counted its bytes once for each step, and a cached step's parent not at all.
+- [TEN-22](TEN-22.md): A tenant passed its limit on disk with a template made from a shared one.
+- [TEN-23](TEN-23.md): After its limits were lowered, a tenant made new actors with the old ones.
 - [TEN-29](TEN-29.md): An upload with no body made its handler panic.
