@@ -94,6 +94,7 @@ func (r *Response) asError() *Error {
 		Detail      string
 		NeedsReboot bool `json:"needs_reboot"`
 		PutBack     bool `json:"put_back"`
+		InPart      bool `json:"in_part"`
 	}
 	if json.Unmarshal(r.Body, &body) != nil || body.Detail == "" {
 		body.Detail = fmt.Sprintf("%.200s", bytes.TrimSpace(r.Body))
@@ -106,6 +107,7 @@ func (r *Response) asError() *Error {
 		Header:      r.Header,
 		NeedsReboot: body.NeedsReboot,
 		PutBack:     body.PutBack,
+		InPart:      body.InPart,
 	}
 }
 
@@ -120,6 +122,8 @@ type Error struct {
 	NeedsReboot bool
 	// PutBack is set if the whole cluster has gone back to a time before the client's last answer. See Client.AcceptPutBack.
 	PutBack bool
+	// InPart is set with RolledBack if the actor may have finished the request after its crash. A new id could then do its work twice.
+	InPart bool
 
 	cause error
 }

@@ -980,6 +980,7 @@ components:
               code: {$ref: "#/components/schemas/Code"}
               detail: {type: string}
               needs_reboot: {type: boolean, description: "The actor's memory cannot be restored, so a retry is of no use."}
+              in_part: {type: boolean, description: "The actor may have finished the request after it was rolled back."}
               put_back: {type: boolean, description: "The cluster has gone back to a time before the call's Torpor-Revision."}
 
   schemas:

@@ -34,6 +34,8 @@ type Error struct {
 	Detail string
 	// NeedsReboot is set if the actor's memory cannot be restored, so that to try again is of no use.
 	NeedsReboot bool
+	// InPart is set with RolledBack if the restored guest has the start of the request, and so may have finished it.
+	InPart bool
 	// AsleepAt is set if a stream that can be resumed has ended because its actor went to sleep.
 	AsleepAt *Position
 }
@@ -79,3 +81,9 @@ var (
 	// ErrPackNotFound means that every place that could hold a pack says that it does not.
 	ErrPackNotFound = errors.New("pack not found")
 )
+
+// IsInPart reports whether err is an Error with InPart.
+func IsInPart(err error) bool {
+	e, ok := errors.AsType[*Error](err)
+	return ok && e.InPart
+}

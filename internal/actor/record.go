@@ -216,7 +216,21 @@ type Entry struct {
 	Epoch  Epoch
 	// Undone is set if a crash lost the request's effects.
 	Undone bool
+	// Reach says more of a request that is undone. Only a ledger keeps it.
+	Reach Reach
 }
+
+// Reach is how far a request that counts as undone had come.
+type Reach uint8
+
+// These values are stored.
+const (
+	WhollyUndone Reach = iota
+	// UndoneInPart is for a request that the checkpoint holds the start of. The restored guest may finish it.
+	UndoneInPart
+	// NeverSent is for a request that was cut while it waited for its connection to the guest.
+	NeverSent
+)
 
 // Garbage tells the collector of packs that no head will name again. It is
 // written in the same transaction as the step that made them so.

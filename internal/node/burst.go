@@ -33,17 +33,17 @@ type delivery struct {
 type line struct {
 	lastSent      <-chan struct{}         // lastSent is exchange.sent of the latest request.
 	lastInput     <-chan struct{}         // lastInput is exchange.epochFixed of the latest that carries input.
-	lastConnected map[int]<-chan struct{} // lastConnected is exchange.connected of the latest that had to connect, for each port.
+	lastConnected map[int]<-chan struct{} // lastConnected is exchange.connected of the latest concurrent one, for each port.
 }
 
-// join puts an exchange last. connects is set if it has yet to make its connection.
-func (l *line) join(x *exchange, connects bool) {
+// join puts an exchange last.
+func (l *line) join(x *exchange) {
 	x.sent = make(chan struct{})
 	x.sendAfter, l.lastSent = l.lastSent, x.sent
 	if x.carriesInput() {
 		x.inputAfter, l.lastInput = l.lastInput, x.epochFixed
 	}
-	if !connects {
+	if !x.concurrent {
 		return
 	}
 	if l.lastConnected == nil {
@@ -89,16 +89,39 @@ func (a *localActor) listening(port int) (listens bool, err error) {
 	return listens, err
 }
 
-// connect makes the connection of a request that was delivered without one.
-func (x *exchange) connect() (net.Conn, error) {
-	defer close(x.connected)
-	if x.connectAfter != nil {
-		select {
-		case <-x.connectAfter:
-		case <-x.lifetime.Done():
-		}
+// connect makes a request's connection, unless it was delivered with one.
+//
+// A dial returns before the guest's kernel has finished the handshake, and two handshakes can end in either order.
+// So the next request connects only once this connection is in the server's queue.
+func (x *exchange) connect(conn net.Conn) (_ net.Conn, err error) {
+	if conn == nil {
+		x.awaitOrEnd(x.connectAfter)
+		conn, err = x.instance.Dial(x.lifetime, x.port)
 	}
-	return x.instance.Dial(x.lifetime, x.port)
+	x.reached.Store(err == nil)
+	ordered, tells := conn.(OrderedConn)
+	switch {
+	case !x.concurrent:
+	case err != nil || !tells || x.inputAfter != nil: // Input may wait long before it sends a byte, and keeps its order in another way.
+		close(x.connected)
+	default:
+		go func() {
+			defer close(x.connected)
+			x.awaitOrEnd(ordered.Queued())
+		}()
+	}
+	return conn, err
+}
+
+// awaitOrEnd returns once event is closed, or the exchange has ended. event may be nil.
+func (x *exchange) awaitOrEnd(event <-chan struct{}) {
+	if event == nil {
+		return
+	}
+	select {
+	case <-event:
+	case <-x.lifetime.Done():
+	}
 }
 
 // awaitTurnToSend waits until the request before this one has been written, or is slow.

@@ -77,11 +77,11 @@ func (x *exchange) converse(conn net.Conn) error {
 	tellRouter := sync.OnceFunc(func() { _ = x.emit(peer.Event{Stage: peer.Delivered}) })
 	if conn == nil {
 		tellRouter()
-		var err error
-		if conn, err = x.connect(); err != nil {
-			close(x.sent)
-			return x.endUnanswered(x.noResponse())
-		}
+	}
+	conn, err := x.connect(conn)
+	if err != nil {
+		close(x.sent)
+		return x.endUnanswered(x.noResponse())
 	}
 	defer x.closeGuestConn(conn)
 	stopClosing := context.AfterFunc(x.lifetime, func() { x.closeGuestConn(conn) })

@@ -76,11 +76,25 @@ func (a *localActor) splitOpenRequests() []actor.SeqRange {
 	}
 	a.node.mu.Unlock()
 	for _, x := range split {
-		entry := x.entry
-		entry.Undone = !a.inc.halted // A reboot loses no request, since the files hold what each wrote.
+		entry := x.finalEntry(x.entry.Epoch) // A reboot loses no request, since the files hold what each wrote.
+		if !a.inc.halted {
+			entry.Undone = true
+			entry.Reach = actor.UndoneInPart
+		}
 		a.instance.Ledger().Add(entry)
 	}
 	return ownership.Ranges(slices.Sorted(maps.Keys(split)))
+}
+
+// finalEntry returns the ledger's entry for a request that will get no further than it has.
+func (x *exchange) finalEntry(epoch actor.Epoch) actor.Entry {
+	entry := x.entry
+	entry.Epoch = epoch
+	if !x.reached.Load() {
+		entry.Undone = true
+		entry.Reach = actor.NeverSent
+	}
+	return entry
 }
 
 // fixEpoch applies rule 1, once the guest has begun its response or never will. If the response names timers, it also waits
@@ -90,7 +104,7 @@ func (x *exchange) fixEpoch(namesTimers bool) error {
 		return nil
 	}
 	x.updateQuietly(func() {
-		if !x.split && !namesTimers { // No cut has come since the delivery, and one may come at any time.
+		if !x.split && !namesTimers && x.reached.Load() { // The ledger's entry is right, so a cut may come at any time.
 			x.inc.unanswered.remove(x)
 		}
 	})
@@ -128,9 +142,7 @@ func (a *localActor) fixEpochs() {
 	for _, x := range waiting {
 		x.epoch = epoch
 		x.restorable = inc.restorable()
-		whole := x.entry
-		whole.Epoch = epoch
-		a.instance.Ledger().Add(whole)
+		a.instance.Ledger().Add(x.finalEntry(epoch))
 		x.update(func() { inc.unanswered.remove(x) })
 	}
 }
@@ -143,9 +155,7 @@ func (x *exchange) repeatOpen(first *exchange, again actor.Entry) func() error {
 	return func() error {
 		select {
 		case <-first.epochFixed:
-			entry := first.entry
-			entry.Epoch = first.epoch
-			return x.repeat(entry, again)()
+			return x.repeat(first.finalEntry(first.epoch), again)()
 		case <-time.After(time.Until(x.deadline)):
 		case <-x.ctx.Done():
 		case <-x.lifetime.Done():

@@ -219,7 +219,7 @@ func (a *localActor) beginCall(req *queuedRequest, entry actor.Entry, conn net.C
 	}
 	inc.working++
 	a.node.mu.Unlock()
-	inc.line.join(x, conn == nil)
+	inc.line.join(x)
 	req.next <- func() error { return x.call(conn) }
 }
 

@@ -162,6 +162,8 @@ type MeteredConn interface {
 type OrderedConn interface {
 	// ArrivedAt returns when a byte that has been read came from the guest.
 	ArrivedAt(offset int64) time.Time
+	// Queued is closed once the guest's kernel has acknowledged a byte, and so has given the connection its place in the server's queue.
+	Queued() <-chan struct{}
 }
 
 // Traffic is the part of an Instance that follows its guest's network. network.Network says more of the methods.

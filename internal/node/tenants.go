@@ -1,10 +1,12 @@
 package node
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/policy/lifecycle"
 	"github.com/torpor-dev/torpor/internal/policy/schedule"
 )
 
@@ -41,7 +43,40 @@ func (n *Node) checkStoredQuota(req *queuedRequest) error {
 	if err != nil && req.Remembered { // The actor may have been deleted since, which the router then finds out.
 		return &peer.TurnedBack{Reason: peer.Stale, Detail: err.Error()}
 	}
+	if err == nil || req.Kind != peer.Call {
+		return err
+	}
+	// The refusal says that the request was not delivered, which is not true of a repeat. That gets its answer, and reaches no guest.
+	switch spent, failure := n.isSpent(req); {
+	case failure != nil:
+		return actor.Errorf(actor.NotDelivered, "%v, and it is not known whether this is a repeat: %v", err, failure)
+	case spent:
+		return nil
+	}
 	return err
+}
+
+// isSpent looks a request's id up, in the incarnation's ledger or else in the head's. It wakes nothing.
+func (n *Node) isSpent(req *queuedRequest) (spent bool, err error) {
+	ctx, cancel := context.WithDeadline(req.ctx, req.deadline.Add(lifecycle.WakeGrace))
+	defer cancel()
+	var instance Instance
+	n.mu.Lock()
+	if a := n.actors[req.Record.UID]; a != nil && a.published != nil && a.published.ctx.Err() == nil {
+		instance = a.published.instance
+	}
+	n.mu.Unlock()
+	if instance == nil {
+		if req.Record.Head.Root.IsZero() {
+			return false, nil
+		}
+		if instance, err = n.cfg.Runtime.StartHalted(ctx, req.Record, actor.Template{}); err != nil {
+			return false, err
+		}
+		defer instance.Close()
+	}
+	_, spent, err = instance.Ledger().Lookup(ctx, entryOf(req.Attempt, false).Key)
+	return spent, err
 }
 
 // whyNoWorkerLocked says why the actor has not been given a worker.

@@ -369,6 +369,9 @@ func (s *server) report(w http.ResponseWriter, err error) {
 	if e, ok := errors.AsType[*actor.Error](err); ok && e.NeedsReboot {
 		problem["needs_reboot"] = true
 	}
+	if actor.IsInPart(err) {
+		problem["in_part"] = true
+	}
 	if errors.Is(err, registry.ErrPutBack) {
 		problem["put_back"] = true
 	}

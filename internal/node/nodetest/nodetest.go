@@ -30,6 +30,8 @@ type Runtime struct {
 	Stall sync.RWMutex
 	// BeforeMove, if set, is called by each Lower and Fill with the rung that it leads to. They return its error.
 	BeforeMove func(context.Context, schedule.Rung) error
+	// Backlogged has each Dial wait until its context ends, as if the guest's backlog were full.
+	Backlogged atomic.Bool
 	// Starts counts the instances that have been started.
 	Starts atomic.Int64
 	// Bytes is the RAM of a frozen instance. Zero stands for 1 MiB.
@@ -164,8 +166,14 @@ func (in *Instance) Rollbacks() uint64 { return in.rollbacks }
 
 // Dial implements node.Instance. Every port leads to Runtime.Serve.
 func (in *Instance) Dial(ctx context.Context, _ int) (net.Conn, error) {
+	if in.rt.Backlogged.Load() {
+		<-ctx.Done()
+	}
 	return new(net.Dialer).DialContext(ctx, "tcp", in.addr)
 }
+
+// Listening implements node.Instance. It knows of a listener only while that is backlogged.
+func (in *Instance) Listening(int) (bool, error) { return in.rt.Backlogged.Load(), nil }
 
 // SetLimits implements node.Instance, and does nothing.
 func (in *Instance) SetLimits(actor.Limits) error { return nil }

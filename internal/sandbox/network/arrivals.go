@@ -27,6 +27,11 @@ type arrivalLog struct {
 	connected bool
 	firstByte seqnum.Value
 	segments  []arrival
+
+	// queued is closed once the guest has acknowledged more than ourFirstByte.
+	queued       chan struct{}
+	isQueued     bool
+	ourFirstByte seqnum.Value
 }
 
 // arrival says when a segment came, and the offset of the byte that follows it.
@@ -42,7 +47,7 @@ func (a *arrivals) follow(port uint16) *arrivalLog {
 	if a.byPort == nil {
 		a.byPort = map[uint16]*arrivalLog{}
 	}
-	a.byPort[port] = &arrivalLog{port: port}
+	a.byPort[port] = &arrivalLog{port: port, queued: make(chan struct{})}
 	return a.byPort[port]
 }
 
@@ -63,16 +68,31 @@ func (a *arrivals) note(segment header.TCP) {
 	defer a.mu.Unlock()
 	log := a.byPort[segment.DestinationPort()]
 	size := len(segment) - int(segment.DataOffset())
+	if log == nil {
+		return
+	}
+	log.noteAcknowledgement(segment)
 	switch {
-	case log == nil:
 	case segment.Flags().Contains(header.TCPFlagSyn | header.TCPFlagAck):
 		log.connected = true
+		log.ourFirstByte = seqnum.Value(segment.AckNumber())
 		log.firstByte = seqnum.Value(segment.SequenceNumber()).Add(1)
 	case log.connected && size > 0 && len(log.segments) < maxArrivals:
 		offset := log.firstByte.Size(seqnum.Value(segment.SequenceNumber()))
 		log.segments = append(log.segments, arrival{at: a.nowLocked(), end: int64(offset) + int64(size)})
 	}
 }
+
+func (log *arrivalLog) noteAcknowledgement(segment header.TCP) {
+	acknowledges := segment.Flags().Contains(header.TCPFlagAck) && log.ourFirstByte.LessThan(seqnum.Value(segment.AckNumber()))
+	if log.connected && acknowledges && !log.isQueued {
+		log.isQueued = true
+		close(log.queued)
+	}
+}
+
+// Queued is closed once the guest has acknowledged a byte on a connection of Dial's.
+func (c *conn) Queued() <-chan struct{} { return c.arrivals.queued }
 
 // nowLocked never returns one time twice, however coarse the clock is.
 func (a *arrivals) nowLocked() time.Time {

@@ -54,3 +54,24 @@ func TestBytesArriveInTheOrderInWhichTheGuestWroteThem(t *testing.T) {
 		}
 	}
 }
+
+func TestAConnectionIsQueuedOnceTheGuestHasAcknowledgedAByte(t *testing.T) {
+	g := newGuest(t)
+	nw := g.connect(t)
+	g.listen(t, 80)
+	c, err := nw.Dial(patient(t), 80)
+	must(t, err)
+	defer c.Close()
+	select {
+	case <-c.(*conn).Queued():
+		t.Fatal("the handshake alone has counted")
+	default:
+	}
+	_, err = c.Write([]byte{0})
+	must(t, err)
+	select {
+	case <-c.(*conn).Queued():
+	case <-patient(t).Done():
+		t.Fatal("a connection that has not been accepted is never queued")
+	}
+}

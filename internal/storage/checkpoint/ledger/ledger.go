@@ -21,7 +21,7 @@ import (
 )
 
 // A bucket is the byte 1, a count in two bytes, and so many entries: Key, then
-// Print, Origin, Seq and Epoch in eight bytes each, then Undone in one.
+// Print, Origin, Seq and Epoch in eight bytes each, then one byte: 0 unless Undone is set, and else 1 plus Reach.
 const (
 	// BucketPages is the size of a bucket, in pages.
 	BucketPages = 2
@@ -134,7 +134,7 @@ func encode(entries []actor.Entry) []byte {
 		}
 		b = append(b, 0)
 		if e.Undone {
-			b[len(b)-1] = 1
+			b[len(b)-1] = 1 + byte(e.Reach)
 		}
 	}
 	return b[:BucketSize]
@@ -155,6 +155,7 @@ func Decode(bucket []byte) ([]actor.Entry, error) {
 			Seq:    actor.Seq(le.Uint64(b[32:])),
 			Epoch:  actor.Epoch(le.Uint64(b[40:])),
 			Undone: b[48] != 0,
+			Reach:  actor.Reach(max(b[48], 1) - 1),
 		}
 	}
 	return entries, nil
