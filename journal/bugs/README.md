@@ -42,6 +42,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [INT-6](INT-6.md): A file's setuid and setgid bits vanished over a sleep, if an open had truncated it.
 - [KB-16](KB-16.md): Forks of a Node.js script that had an option `--permission` of its own gave the same UUIDs.
 - [KD-4](KD-4.md): A prune deleted the last sound backup.
+- [KD-18](KD-18.md): A repeat's error advised a new id for a request that the guest had finished.
 - [KD-38](KD-38.md): A `PATCH` that narrowed `allow_egress` opened an E2B sandbox's network.
 - [KD-49](KD-49.md): A crash undid an idle guest's store to a mapped file, or a hole that it had punched, and counted no rollback.
 - [KE-8](KE-8.md): A commit that was synced, and then confirmed in a stream, a WebSocket or an outbound call, was lost in a crash.
@@ -193,6 +194,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [REC-2](REC-2.md): A session said that undone answers still held.
 - [PUB-4](PUB-4.md): A build's secret stayed in the template if the step renamed a folder above it.
 - [REC-1](REC-1.md): A repeat of a rewind or a reboot took effect again if another had come between.
+- [REC-5](REC-5.md): A request that never reached its guest got `already_ran`.
+- [REC-6](REC-6.md): Concurrent requests sometimes reached the guest in the wrong order.
 - [REG-1](REG-1.md): A node that was cut off from its store, and replaced, destroyed the actors of its replacement when its link returned.
 - [REG-2](REG-2.md): If the store was a few seconds late, a node adopted an old registry for good.
 - [REG-3](REG-3.md): A rebuild believed a store server that had an old disk, and threw away the newer catalog of one that was only down.
@@ -479,6 +482,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [TEN-3](TEN-3.md): A step could have the node keep all that it wrote.
 - [TEN-5](TEN-5.md): A build with 20,000 variables kept a processor busy, even after its token was revoked.
 - [TEN-9](TEN-9.md): A build counted its bytes once for each step, and a cached step's parent not at all.
+- [TEN-21](TEN-21.md): A full tenant's repeat was told that it had not been delivered.
 - [TEN-22](TEN-22.md): A tenant passed its limit on disk with a template made from a shared one.
 - [TEN-23](TEN-23.md): After its limits were lowered, a tenant made new actors with the old ones.
 - [TEN-29](TEN-29.md): An upload with no body made its handler panic.
