@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -53,6 +54,50 @@ type interruptedClient struct {
 
 func (c interruptedClient) Write(p []byte) (int, error) {
 	if c.Body.Len() == 0 {
+		c.interrupt()
+	}
+	return c.ResponseRecorder.Write(p)
+}
+
+func TestADownloadEndsWellOnlyIfNoProgramHasChangedWhatItRead(t *testing.T) {
+	const size = 2 * protocol.KeptAbove
+	old := strings.Repeat("o", size)
+	twoPlaces := old[:5000] + "n" + old[5001:size-5001] + "n" + old[size-5000:]
+	for change, content := range map[string]string{
+		"appended to":         old + "more",
+		"saved as it was":     old,
+		"rewritten":           strings.Repeat("n", size),
+		"changed, and longer": twoPlaces + "more",
+	} {
+		for _, ranges := range []string{"", fmt.Sprint("bytes=10-", size-10), "bytes=0-9,20-"} {
+			a := New("", "")
+			path := filepath.Join(t.TempDir(), "file")
+			check(t, os.WriteFile(path, []byte(old), 0o600))
+			check(t, os.Chtimes(path, time.Time{}, time.Unix(1, 0)))
+			req := httptest.NewRequest(http.MethodGet, "/files?path="+path, nil)
+			req.Header.Set(protocol.HeaderDownload, "name")
+			req.Header.Set("Range", ranges)
+			first := lateClient{httptest.NewRecorder(), sync.OnceFunc(func() { check(t, os.WriteFile(path, []byte(content), 0o600)) })}
+			a.ServeHTTP(first, req)
+			whole := fmt.Sprint(first.Body.Len()) == first.Header().Get("Content-Length")
+
+			req.Header.Set("Range", "bytes=-1")
+			req.Header.Set("If-Range", first.Header().Get("ETag"))
+			rest := httptest.NewRecorder()
+			a.ServeHTTP(rest, req)
+			if whole != strings.HasPrefix(content, old) || !whole && rest.Code == http.StatusPartialContent {
+				t.Errorf("of a file that was %s, the download of %q was whole: %v, and its rest got %d", change, ranges, whole, rest.Code)
+			}
+			a.downloads.forget("name")
+		}
+	}
+}
+
+// lateClient calls interrupt whenever it gets more, once it has 10,000 bytes.
+type lateClient interruptedClient
+
+func (c lateClient) Write(p []byte) (int, error) {
+	if c.Body.Len() >= 10_000 {
 		c.interrupt()
 	}
 	return c.ResponseRecorder.Write(p)

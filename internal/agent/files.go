@@ -56,12 +56,19 @@ func (a *Agent) download(c *call) error {
 	defer leave()
 	shared.contents.RLock()
 	f, info, done, err := a.downloads.open(name, path)
-	version := oneVersion{f, shared, shared.overwrites}
+	version := &readLog{from: oneVersion{f, shared, shared.overwrites}}
 	shared.contents.RUnlock()
 	if err != nil {
 		return err
 	}
 	defer done()
+	check := func() error {
+		if version.isStillIn(f, info) {
+			return nil
+		}
+		a.downloads.forget(name) // A request for the rest then gets another ETag.
+		return errOverwritten
+	}
 	h := c.w.Header()
 	// A browser must still only save the file, since it is the guest's, and may come from the API's own origin.
 	h.Set("Content-Type", "application/octet-stream")
@@ -80,11 +87,15 @@ func (a *Agent) download(c *call) error {
 		c.begin()
 		z, _ := gzip.NewWriterLevel(c.w, gzip.BestSpeed)
 		if _, err = io.Copy(z, io.NewSectionReader(version, 0, info.Size())); err == nil {
+			err = check()
+		}
+		if err == nil {
 			err = z.Close()
 		}
 	default:
 		h.Set("ETag", fmt.Sprintf(`"%x-%x-%x"`, info.ModTime().UnixNano(), info.Size(), info.Sys().(*syscall.Stat_t).Ino))
-		http.ServeContent(c.w, c.r, "", info.ModTime(), io.NewSectionReader(version, 0, info.Size()))
+		w := &checkedEnd{ResponseWriter: c.w, check: check}
+		http.ServeContent(w, c.r, "", info.ModTime(), io.NewSectionReader(version, 0, info.Size()))
 	}
 	if err != nil {
 		panic(http.ErrAbortHandler)

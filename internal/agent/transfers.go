@@ -8,7 +8,7 @@ import (
 	"syscall"
 )
 
-var errOverwritten = errors.New("an upload has overwritten the file")
+var errOverwritten = errors.New("the file has been overwritten")
 
 // transfers keeps a download from mixing what a file held before an upload overwrote it with what it holds after.
 // A download that begins during the overwrite waits for its end. One that had begun earlier is broken off.
