@@ -1,4 +1,4 @@
-# A node runs mke2fs to make a template's image, and resize2fs and e2fsck to grow an actor's.
+# A node runs mke2fs to make a template's image, and resize2fs, debugfs and e2fsck to grow an actor's.
 .PHONY: volume
 build: volume
 

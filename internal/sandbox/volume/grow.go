@@ -15,6 +15,9 @@ import (
 // of blocks that is too short for its own inode table, which has at most 8 MiB.
 const slack = 16 << 20
 
+// offLastBackup is the offset in block 0 of the field that names the group with the second backup of the superblock.
+const offLastBackup = 1024 + 0x250
+
 // ErrNotGrown means that Grow failed, and left the device as it was.
 var ErrNotGrown = errors.New("the disk could not be grown")
 
@@ -34,7 +37,8 @@ func (h *Host) Grow(ctx context.Context, dev Device, size int64) error {
 		return nil
 	}
 	d := &draft{under: dev, blocks: map[int64][]byte{}}
-	if err := h.resize(ctx, d, size); err != nil {
+	hasLastBackup := binary.LittleEndian.Uint32(head[offLastBackup:]) != 0
+	if err := h.resize(ctx, d, size, hasLastBackup); err != nil {
 		return fmt.Errorf("%w: %w", ErrNotGrown, err)
 	}
 	for off, block := range d.blocks {
@@ -46,17 +50,22 @@ func (h *Host) Grow(ctx context.Context, dev Device, size int64) error {
 }
 
 // resize replays the journal, grows the file system, and checks the result.
-func (h *Host) resize(ctx context.Context, dev Device, size int64) error {
+func (h *Host) resize(ctx context.Context, dev Device, size int64, hasLastBackup bool) error {
 	v := h.newVolume(dev, size)
 	defer v.Close()
 	if err := v.bind(v.guard); err != nil {
 		return v.rootCause(err)
 	}
-	for _, args := range [][]string{
-		{"e2fsck", "-p", "-E", "journal_only"}, // Every checkpoint is of a mounted file system, which resize2fs refuses.
-		{"resize2fs", "-f"},
-		{"e2fsck", "-f", "-n"},
-	} {
+	check := []string{"e2fsck", "-f", "-n"}
+	// Every checkpoint is of a mounted file system, which resize2fs refuses.
+	steps := [][]string{{"e2fsck", "-p", "-E", "journal_only"}}
+	// resize2fs gives a small file system a backup in its last group, and frees a block too many when it next moves that.
+	// So the backup is dropped first. The check before that makes sure that e2fsck repairs nothing else.
+	repair := []string{"e2fsck", "-f", "-y"}
+	if hasLastBackup {
+		steps = append(steps, check, []string{"debugfs", "-w", "-R", "ssv backup_bgs[1] 0"}, repair)
+	}
+	for _, args := range append(steps, []string{"resize2fs", "-f"}, check) {
 		program, err := findTool(args[0])
 		if err != nil {
 			return err
@@ -65,7 +74,9 @@ func (h *Host) resize(ctx context.Context, dev Device, size int64) error {
 		// Without the first variable, resize2fs writes zeros over every new inode table.
 		cmd.Env = []string{"RESIZE2FS_FORCE_LAZY_ITABLE_INIT=1", "E2FSCK_CONFIG=/dev/null"}
 		cmd.ExtraFiles = append(cmd.ExtraFiles, v.loop)
-		if out, err := cmd.CombinedOutput(); err != nil {
+		out, err := cmd.CombinedOutput()
+		repaired := slices.Equal(args, repair) && cmd.ProcessState.ExitCode() == 1
+		if err != nil && !repaired {
 			return v.rootCause(fmt.Errorf("%s: %w: %.1000s", args[0], errors.Join(err, ctx.Err()), bytes.TrimSpace(out)))
 		}
 	}

@@ -58,6 +58,23 @@ func TestAVolumeGrowsAndKeepsItsInodes(t *testing.T) {
 	}
 }
 
+func TestASmallVolumeGrowsEachTimeThatItIsFull(t *testing.T) {
+	h := newHost(t)
+	disk := build(t, h, 256<<20)
+	for _, size := range []int64{384 << 20, 512 << 20, 1 << 30} {
+		must(t, h.Grow(t.Context(), disk, size))
+		v := attach(t, h, disk, size)
+		filler, err := os.Create(in(v, size))
+		must(t, err)
+		if err := unix.Fallocate(int(filler.Fd()), 0, 0, size); err != unix.ENOSPC {
+			t.Errorf("to fill %d bytes gave %v", size, err)
+		}
+		must(t, filler.Close())
+		disk = cut(t, v, disk)
+		disk.Clone().Fsck(t, size)
+	}
+}
+
 func TestAVolumeThatCannotGrowIsLeftAsItWas(t *testing.T) {
 	h := newHost(t)
 	disk := build(t, h, 64<<20)
