@@ -83,4 +83,22 @@ plt.show()`)).results
     await run(box, 'pkill -9 python; while pgrep python; do sleep .1; done')
     assert.equal((await code('1 + 1')).text, '2')
   })
+
+  it('outlives the end of the call that started it, and gives all the output of a subprocess', async (t) => {
+    const [box, code] = await create(t)
+    await run(box, 'pkill -9 python; while pgrep python; do sleep .1; done')
+    // A timeout kills the call, and all that descends from it.
+    const parent = await code('import psutil; " ".join(psutil.Process().parent().parent().cmdline())')
+    assert.doesNotMatch(parent.text, /call\.py/)
+
+    const printed = async (script, more = '') => {
+      const { logs, error } = await code(`import subprocess, sys; subprocess.run(${JSON.stringify(script)}, shell=True${more})`)
+      assert.ifError(error)
+      return logs.stdout.join('') + logs.stderr.join('')
+    }
+    assert.equal(await printed(`printf ${'語'.repeat(1000)}`), '語'.repeat(1000))
+    assert.equal(await printed("printf 'a\\377b' >&2"), 'a\ufffdb')
+    assert.equal(await printed('echo passed on', ', stdout=sys.stdout'), 'passed on\n')
+    for (let i = 0; i < 10; i++) assert.equal((await printed('seq 50000')).length, 288894)
+  })
 })

@@ -23,7 +23,14 @@ def start_server() -> None:
         listener.listen(socket.SOMAXCONN)
         server = os.path.join(os.path.dirname(__file__), "server.py")
         with open(f"/tmp/.interpreter-{os.getuid()}.log", "w") as log:
-            subprocess.Popen([sys.executable, "-EB", server], stdin=listener.fileno(), stdout=log, stderr=log, start_new_session=True)
+            # The server must not descend from this call, since a timeout kills all that does.
+            if (middle := os.fork()) == 0:
+                try:
+                    subprocess.Popen([sys.executable, "-EB", server], stdin=listener.fileno(), stdout=log, stderr=log,
+                                     start_new_session=True)
+                finally:
+                    os._exit(0)
+            os.waitpid(middle, 0)
 
 
 def connect() -> socket.socket:

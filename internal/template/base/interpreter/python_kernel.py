@@ -1,13 +1,19 @@
 """Starts IPython's kernel, with what the SDK expects beyond it: variables for each run, and results as data."""
 
+import codecs
+import fcntl
 import json
 import math
 import os
 import random
+import select
 import sys
+import termios
+import threading
 from collections.abc import Callable
 from typing import Any
 
+from ipykernel.iostream import OutStream
 from ipykernel.kernelapp import IPKernelApp
 
 import chart_data
@@ -44,11 +50,39 @@ def as_format(name: str, convert: Callable[[Any], Any]) -> Callable[[Any], dict[
     return bundle
 
 
+class Output(OutStream):
+    """Output is stdout or stderr. What subprocesses write to its descriptor comes through a pipe."""
+
+    def __init__(self, *args: Any, **options: Any) -> None:
+        self._decoder = codecs.getincrementaldecoder("utf-8")("replace")
+        self._draining = threading.Lock()
+        super().__init__(*args, **options)
+
+    def fileno(self) -> int:
+        return 1 if self.name == "stdout" else 2  # IPython would give a descriptor that leads to the server's log.
+
+    def _watch_pipe_fd(self) -> None:
+        events = select.poll()
+        events.register(self._fid, select.POLLIN)
+        while events.poll()[0][1] & select.POLLIN:
+            self.drain(final=False)
+
+    def drain(self, final: bool) -> None:
+        """Passes on what the pipe has now. It waits for no more, since a process in the background may print for ever."""
+        if not self._is_master_process():
+            return
+        with self._draining:
+            size = int.from_bytes(fcntl.ioctl(self._fid, termios.FIONREAD, bytes(4)), sys.byteorder)
+            if text := self._decoder.decode(os.read(self._fid, size) if size else b"", final):
+                self.write(text)
+
+
 class Runs:
     """Runs prepares the process for each piece of code."""
 
     def __init__(self, kernel: Any) -> None:
         self._kernel = kernel
+        self._outputs = [stream for stream in (sys.stdout, sys.stderr) if isinstance(stream, Output)]
         self._first = True
         # The sandbox's variables are set only when they change, so that the code may change them too.
         self._sandbox = dict(os.environ)
@@ -73,12 +107,15 @@ class Runs:
             else:
                 os.environ[name] = value
         self._hidden = {}
+        for output in self._outputs:
+            output.drain(final=True)
+            output.flush()
 
 
 def main() -> None:
     del sys.path[0]  # Our modules must not hide the user's.
     app = IPKernelApp.instance()
-    app.initialize([*sys.argv[1:], "--HistoryManager.enabled=False"])
+    app.initialize([*sys.argv[1:], "--HistoryManager.enabled=False", "--IPKernelApp.outstream_class=__main__.Output"])
     app.iopub_thread.socket.sndhwm = 0  # Otherwise a flood of output would be dropped.
     runs = Runs(app.kernel)
     app.shell.events.register("pre_execute", runs.before)
