@@ -65,6 +65,8 @@ type CrashLoop struct {
 	Crashes  uint64    `json:"crashes"` // Crashes counts from the first such checkpoint.
 	Cause    string    `json:"cause"`
 	NextWake time.Time `json:"next_wake"` // NextWake is the earliest time at which it will be woken again.
+	// Fallbacks has the earlier checkpoints that RewindToCheckpoint can go back to, the newest first.
+	Fallbacks []uint64 `json:"fallbacks,omitempty"`
 }
 
 // Node is a live node.

@@ -213,7 +213,7 @@ paths:
 
   /v1/actors/{id}/rewind:
     post:
-      summary: Take an actor back to one of its snapshots, under the same id
+      summary: Take an actor back to one of its snapshots or fallbacks, under the same id
       parameters:
         - $ref: "#/components/parameters/ID"
         - $ref: "#/components/parameters/Wait"
@@ -225,12 +225,13 @@ paths:
           application/json:
             schema:
               type: object
-              required: [snapshot]
+              description: It has either a snapshot's name, or the number of a checkpoint that `crash_loop` lists.
               properties:
                 snapshot: {$ref: "#/components/schemas/Name"}
+                checkpoint: {$ref: "#/components/schemas/Count"}
       responses:
         "200":
-          description: A checkpoint with the snapshot's memory and files is complete.
+          description: A new checkpoint with that memory and those files is complete.
           headers:
             Torpor-Rollbacks: {required: true, schema: {$ref: "#/components/schemas/Count"}}
           content:
@@ -1158,6 +1159,10 @@ components:
             crashes: {$ref: "#/components/schemas/Count"}
             cause: {type: string}
             next_wake: {type: string, format: date-time}
+            fallbacks:
+              type: array
+              description: The earlier checkpoints that a rewind can go back to, the newest first.
+              items: {$ref: "#/components/schemas/Count"}
     SeqRange:
       type: object
       required: [first_seq, last_seq]

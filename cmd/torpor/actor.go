@@ -114,6 +114,9 @@ func actorShowCommand() *cobra.Command {
 			}
 			if loop := a.CrashLoop; loop != nil {
 				fmt.Fprintf(w, "It crashes at each wake, %d times so far: %q\n", loop.Crashes, loop.Cause)
+				for _, n := range loop.Fallbacks {
+					fmt.Fprintf(w, "To go back to checkpoint %d: torpor actor rewind %s --checkpoint %[1]d\n", n, a.ID)
+				}
 			}
 		}}, err
 	})

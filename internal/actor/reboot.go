@@ -13,9 +13,11 @@ type Reboot struct {
 	Command []string // as in Record
 	// Rewind, unless it is zero, gives up the files too. The actor gets a snapshot's memory and files in their place.
 	Rewind Rewind `json:",omitzero"`
+	// ToFallback is set if Rewind is one of the actor's fallbacks. No pin keeps that, so the node must find it in the record.
+	ToFallback bool `json:",omitempty"`
 }
 
-// Rewind is the checkpoint that a snapshot keeps. Its Epoch is the number that it had as the actor's head.
+// Rewind is the checkpoint that a snapshot or a fallback keeps. Its Epoch is the number that it had as the actor's head.
 type Rewind Head
 
 // IsZero reports whether there is no rewind.

@@ -30,6 +30,8 @@ type Record struct {
 	CommitRevision int64
 	// PreviousCheckpoint is the number of the head before this one. The store's catalog has that one already.
 	PreviousCheckpoint Epoch
+	// Fallbacks has at most two earlier heads, oldest first. They need the same sandbox build as Head.
+	Fallbacks []Fallback
 
 	// Unsaved is set while a crash would lose a request, work done under a hold, or what an idle guest has changed.
 	Unsaved bool
@@ -229,8 +231,10 @@ type Garbage struct {
 	Orphans PackID
 	// Deleted, if set, is the last head of an owner that no longer exists.
 	Deleted Root
+	// DeletedFallbacks has the roots of that owner's fallbacks.
+	DeletedFallbacks []Root
 
-	// Lent, if set, says that the packs up to it may still be needed, by a pin or by the owner.
+	// Lent, if set, says that the packs up to it may still be needed, by a pin, or by the owner's head or fallbacks.
 	Lent PackID
 	// Unpin, if set, is a pin that the deleted owner held.
 	Unpin PackID

@@ -51,7 +51,7 @@ func (a *localActor) fail(cause error) {
 	if a.instance != nil && a.crashed() && !errors.Is(cause, actor.ErrFenced) {
 		cause = a.instance.Err() // The crash says more than the call that it broke.
 	}
-	inc.end(cause)
+	inc.end(inc.withCrashAdvice(cause))
 	if inc.save != nil {
 		<-inc.save.done // No pack may be written after the step below, or the garbage collector could miss it.
 	}

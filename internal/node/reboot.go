@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -29,7 +30,17 @@ var errRebooted = errors.New("the actor was rebooted")
 //
 // A reboot has no place in the mailbox, since it is the way out when the mailbox is stuck.
 // Once the instance is halted there is no way back, so a reboot goes on without its client.
-type reboot struct{ *saveRequest }
+type reboot struct {
+	*saveRequest
+	// decided is set by whichever comes first: the halt, or the refusal of a rewind whose fallback has gone.
+	decided atomic.Int32
+}
+
+// These are the values of reboot.decided, once it is set.
+const (
+	toHalt = iota + 1
+	toRefuse
+)
 
 // serveReboot accepts a reboot and waits for its result. It runs in the request's own goroutine.
 func (n *Node) serveReboot(req *queuedRequest) error {
@@ -60,7 +71,7 @@ func (n *Node) acceptReboot(req *queuedRequest) (*reboot, error) {
 	case a.reboot != nil:
 		return nil, &peer.TurnedBack{Reason: peer.Busy, Detail: a.withSaveErrLocked("an earlier reboot was still being saved")}
 	}
-	rb := &reboot{newSaveRequest(a, req)}
+	rb := &reboot{saveRequest: newSaveRequest(a, req)}
 	a.reboot = rb
 	if a.starting.fence == rb.Fence() {
 		a.starting.cancel()
@@ -78,7 +89,8 @@ func (rb *reboot) forceHalt(inc *incarnation) {
 	a := rb.local
 	a.node.mu.Lock()
 	defer a.node.mu.Unlock()
-	if a.published == inc {
+	rb.decided.CompareAndSwap(0, toHalt)
+	if a.published == inc && rb.decided.Load() == toHalt {
 		inc.instance.Halt()
 		rb.overran.Store(false)
 	}
@@ -102,6 +114,8 @@ func (rb *reboot) step(v view) bool {
 	a := rb.local
 	inc := a.inc
 	switch {
+	case rb.lostItsFallback():
+		rb.callOff()
 	case inc == nil && !rb.Record.Held() && rb.Fence() > a.fence:
 		rb.activateHalted()
 	case inc == nil || rb.Fence() < inc.rec.Fence:
@@ -117,6 +131,25 @@ func (rb *reboot) step(v view) bool {
 		rb.halt()
 	}
 	return true
+}
+
+// lostItsFallback reports whether this is a rewind to a fallback that the actor no longer has.
+func (rb *reboot) lostItsFallback() bool {
+	rec := rb.Record
+	if inc := rb.local.inc; inc != nil && inc.rec.Fence == rb.Fence() {
+		rec = inc.rec
+	}
+	return rb.Reboot.ToFallback && !rec.HasFallback(rb.Reboot.Rewind)
+}
+
+// callOff ends a rewind that has lost its fallback. If the instance has been halted already, the actor goes on from its head.
+func (rb *reboot) callOff() {
+	gone := actor.FallbackGone(rb.Reboot.Rewind)
+	if inc := rb.local.inc; rb.decided.CompareAndSwap(0, toRefuse) || inc == nil || inc.rec.Fence != rb.Fence() {
+		rb.refuse(gone)
+	} else {
+		rb.local.fail(gone)
+	}
 }
 
 // activateHalted begins an incarnation for an actor that is asleep. It needs no worker, since its instance runs nothing.
@@ -147,6 +180,7 @@ func (rb *reboot) halt() {
 		x.cancel(errRebooted)
 	}
 	a.node.mu.Unlock()
+	rb.decided.Store(toHalt)
 	a.instance.Halt()
 	a.noteHalted()
 }

@@ -30,6 +30,7 @@ func (a *localActor) rewindIfAsked(s *save) {
 	}
 	if rb := a.rebootFor(a.inc.activated.Fence); rb != nil && !rb.Reboot.Rewind.IsZero() {
 		s.cut = rewindingCut{s.cut.(RewindableCut), rb.Reboot.Rewind, s}
+		s.checkpoint.Fallbacks = ownership.FallbacksAfter(a.inc.rec, rb.Reboot)
 	}
 }
 

@@ -34,6 +34,7 @@ type save struct {
 	// These are complete once done is closed.
 	checkpoint ownership.Checkpoint
 	err        error
+	freesRoom  bool // freesRoom is set if the actor gives up its fallbacks, because the store is short of room.
 }
 
 // cut begins a checkpoint, and with it a new epoch.
@@ -75,10 +76,11 @@ func (a *localActor) cut(v view) {
 		s.span.End(actor.ErrFenced)
 		return
 	}
-	a.rewindIfAsked(s)
 	s.began = time.Now()
 	s.checkpoint.Build = s.cut.Build()
 	s.checkpoint.Lasting = s.cut.Lasting()
+	s.checkpoint.Fallbacks = ownership.NextFallbacks(inc.rec, s.checkpoint)
+	a.rewindIfAsked(s)
 	n.cfg.Metrics.SaveSeconds.WithLabelValues("cut").Observe(s.began.Sub(began).Seconds())
 	s.span.Past("cut", began, s.began)
 	n.cfg.Passed("cut")
@@ -93,22 +95,23 @@ func (a *localActor) cut(v view) {
 	if s.checkpoint.Busy { // The guest's work goes on, so it will need another checkpoint.
 		inc.progress.DueBy(began.Add(inc.checkpointEvery()))
 	}
-	go s.upload(inc, &a.uploaded, inc.rec.Lent, inc.rec.CommitRevision)
+	go s.upload(inc, &a.uploaded, inc.rec)
 }
 
 // upload stores the cut, waits until it may be committed, and closes s.done. It runs in a goroutine of its own.
-// lastCommit is the revision of the actor's previous commit.
-func (s *save) upload(inc *incarnation, progress *atomic.Int64, lent actor.PackID, lastCommit int64) {
+// rec is the record as of the cut.
+func (s *save) upload(inc *incarnation, progress *atomic.Int64, rec actor.Record) {
 	defer close(s.done)
 	n := inc.node
 	ctx := wait.WithProgress(tracing.NewScope(s.span).In(inc.ctx), progress)
 	s.cut.SetNonce(inc.activated.Nonce)
-	s.checkpoint.Root, s.checkpoint.Dropped, s.err = s.cut.Save(ctx, inc.activated.Fence, lent)
+	s.store(ctx, inc, rec)
 	n.cfg.Metrics.SaveSeconds.WithLabelValues("upload").Observe(time.Since(s.began).Seconds())
 	if s.err != nil {
 		s.span.End(s.err)
 		return
 	}
+	lastCommit := rec.CommitRevision
 	// At most one commit of an actor may be missing from the catalog: see actor.Record.Complete.
 	s.err = n.awaitCommit(inc.ctx, lastCommit)
 	if s.err == nil && s.keepsWakeTimer {
@@ -176,6 +179,9 @@ func (a *localActor) commit(v view) {
 	filesOnly := s.checkpoint.Build == ""
 	if s.err != nil {
 		inc.save = nil
+		if !a.freeRoomAfter(s) {
+			return
+		}
 		// If a reboot has halted the instance since the cut, the memory may be what failed, and the reboot has no need of that.
 		if !inc.halted || filesOnly {
 			a.saveFailed(s.err)
@@ -191,6 +197,14 @@ func (a *localActor) commit(v view) {
 			return // The commit is made on new facts, if the incarnation goes on.
 		}
 		s.checkpoint.Hold = hold
+	}
+	if filesOnly && v.reboot.lostItsFallback() {
+		s.span.End(actor.FallbackGone(v.reboot.Reboot.Rewind))
+		v.reboot.callOff()
+		return
+	}
+	if inc.halted && !filesOnly { // A rewind that has come since the cut may be on its way to a fallback.
+		s.checkpoint.Fallbacks = inc.rec.Fallbacks
 	}
 	a.addUsage(v, s.cut)
 	n.cfg.Passed("packs")

@@ -310,7 +310,7 @@ func (as Actors) deletionTxn(ctx context.Context, rec actor.Record, tombstoneVal
 	}
 	mayHavePacks := rec.Held() || !rec.Head.Root.IsZero()
 	if mayHavePacks {
-		g := actor.Garbage{Owner: rec.UID, Deleted: rec.Head.Root, Lent: rec.Lent, Unpin: rec.Origin.Pin}
+		g := actor.Garbage{Owner: rec.UID, Deleted: rec.Head.Root, DeletedFallbacks: rec.FallbackRoots(), Lent: rec.Lent, Unpin: rec.Origin.Pin}
 		if rec.Held() {
 			g.Orphans = ownership.FirstOrphan(rec)
 		}

@@ -41,7 +41,7 @@ import (
 //	lost:    format ranges
 //	ranges:  count (first last)...
 //	entry:   format key[16] print origin seq epoch undone
-//	garbage: format owner[16] count pack... orphans(pack) deleted(root), and then lent(pack) unpin(pack) unless both are zero
+//	garbage: format owner[16] count pack... orphans(pack) deleted(root), and then lent(pack) unpin(pack) fallback(root)... unless all are zero
 //	packs:   format count (first(pack) length)..., where a run's implied owner is that of the run before
 //	root:    0, or 1 pack offset length sum[16]
 //	pack:    0 for the implied owner or 1 owner[16], then fence n. If 2 is added to that first number, a nonce follows
@@ -260,6 +260,7 @@ func encodeRecord(r actor.Record, s stamp) []byte {
 	e.optionalParts(&r)
 	e.usageParts(&r)
 	e.cooledPart(&r)
+	e.fallbacks(&r)
 	return e.Writer
 }
 
@@ -449,6 +450,8 @@ func (d *decoder) optionalPart(r *actor.Record) {
 		r.Open = d.ranges()
 	case tagRestore:
 		r.Restores = append(r.Restores, d.restore())
+	case tagFallback:
+		r.Fallbacks = append(r.Fallbacks, d.fallback(r))
 	case tagStranded:
 		r.Stranded = append(r.Stranded, d.pack(r.UID))
 	case tagCreatedBy:
@@ -516,9 +519,12 @@ func encodeGarbage(g actor.Garbage) []byte {
 	}
 	e.pack(g.Owner, g.Orphans)
 	e.root(g.Owner, g.Deleted)
-	if g.Lent != (actor.PackID{}) || g.Unpin != (actor.PackID{}) {
+	if g.Lent != (actor.PackID{}) || g.Unpin != (actor.PackID{}) || len(g.DeletedFallbacks) > 0 {
 		e.pack(g.Owner, g.Lent)
 		e.pack(g.Owner, g.Unpin)
+	}
+	for _, root := range g.DeletedFallbacks {
+		e.root(g.Owner, root)
 	}
 	return e.Writer
 }
@@ -535,6 +541,9 @@ func decodeGarbage(kv *mvccpb.KeyValue) (actor.Garbage, error) {
 	if d.more() {
 		g.Lent = d.pack(g.Owner)
 		g.Unpin = d.pack(g.Owner)
+	}
+	for d.more() {
+		g.DeletedFallbacks = append(g.DeletedFallbacks, d.root(g.Owner))
 	}
 	return g, d.finish(kv)
 }

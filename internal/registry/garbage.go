@@ -13,9 +13,9 @@ import (
 )
 
 // putGarbage returns the operation that leaves a note for the collector. The note of the
-// deletion of an owner that has lent packs gets a fixed key, so that Deleting can find it.
+// deletion of an owner that has lent packs, or has fallbacks, gets a fixed key, so that Deleting can find it.
 func putGarbage(g actor.Garbage, revision int64) *pb.RequestOp {
-	if !g.Deleted.IsZero() && g.Lent != (actor.PackID{}) {
+	if !g.Deleted.IsZero() && (g.Lent != actor.PackID{} || len(g.DeletedFallbacks) > 0) {
 		return put(deletedKey(g.Owner), encodeGarbage(g))
 	}
 	return put(garbageKey(g.Owner, revision), encodeGarbage(g))

@@ -81,7 +81,7 @@ func (rr *routedRequest) checkCrashLoop(ctx context.Context, rec actor.Record) e
 		return actor.NeedsReboot(rr.ID, fmt.Sprintf("checkpoint %d does not wake: %s", rec.Head.Epoch, rec.Exits.Cause))
 	}
 	rr.failure = fmt.Sprintf("the actor crashes at each wake from checkpoint %d (%s), so it is woken less and less often. %s",
-		rec.Head.Epoch, rec.Exits.Cause, crashAdvice(rec))
+		rec.Head.Epoch, rec.Exits.Cause, rec.CrashAdvice())
 	// The record is read again each second, because the actor may be deleted meanwhile.
 	_ = wait.Sleep(ctx, min(backoff, time.Second))
 	return errCrashBackoff

@@ -63,11 +63,3 @@ func (rr *routedRequest) noteLackOfBuild(rt *route) (firstReport, nobodyHasIt bo
 	}
 	return firstReport, lastNodeLacksIt
 }
-
-// crashAdvice tells the client how to end a crash loop.
-func crashAdvice(rec actor.Record) string {
-	if rec.Head.Build == "" {
-		return "Its command ends as it starts: to get at its files, reboot it with ?rescue=true, or with --rescue"
-	}
-	return actor.RebootAdvice(rec.ID)
-}

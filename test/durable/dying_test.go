@@ -84,7 +84,10 @@ time.sleep(1)`
 
 // doom makes a request that the guest dies of. On a busy machine it may do so before the answer has got out.
 func (a actor) doom(path string, headers ...string) {
-	_, _ = a.api.Call(a.t.Context(), a.id, http.MethodGet, path, rig.Header(append(headers, "Torpor-Wait: 2m")...), nil)
+	a.t.Helper()
+	if err := a.try(path, headers...); client.Code(err) != client.Interrupted {
+		rig.Check(a.t, err)
+	}
 }
 
 // drop pauses an actor, so that its next wake is from packs.

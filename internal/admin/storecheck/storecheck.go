@@ -149,8 +149,8 @@ func eachActor(ctx context.Context, reg *registry.Registry, after, last actor.ID
 	}
 }
 
-// checkActor checks one actor's head. The collector deletes the packs that only an old head used. So it believes a problem only
-// if the head has not moved meanwhile, or if a pack lacks copies under two heads in a row. exists is false if the actor has been deleted.
+// checkActor checks one actor's head and fallbacks. The collector deletes the packs that only older ones used. So it believes a problem
+// only if those have not changed meanwhile, or if a pack lacks copies twice in a row. exists is false if the actor has been deleted.
 func (c *checker) checkActor(ctx context.Context, rec actor.Record) (f Finding, exists bool, err error) {
 	done := newProgress()
 	var short []actor.PackID
@@ -175,10 +175,13 @@ func (c *checker) checkActor(ctx context.Context, rec actor.Record) (f Finding, 
 		}
 		shortBefore := short
 		if f, short = c.check(ctx, f, root, done); f.Problem == "" {
+			f, short = c.checkFallbacks(ctx, f, rec, done)
+		}
+		if f.Problem == "" {
 			return f, true, nil
 		}
 		now, err := c.registry.Garbage().Owner(ctx, rec.UID)
-		if err != nil || now.Actor == nil || now.Actor.Head.Root == rec.Head.Root {
+		if err != nil || now.Actor == nil || slices.Equal(now.Actor.Roots(), rec.Roots()) {
 			return f, now.Actor != nil, err
 		}
 		if i := slices.IndexFunc(short, func(id actor.PackID) bool { return slices.Contains(shortBefore, id) }); i >= 0 {
@@ -191,6 +194,19 @@ func (c *checker) checkActor(ctx context.Context, rec actor.Record) (f Finding, 
 	}
 	f.Problem = "its head moves too fast to be checked: pause it, and check again"
 	return f, true, nil
+}
+
+// checkFallbacks adds the first problem of an actor's fallbacks to the finding of its sound head. Its results are those of check.
+func (c *checker) checkFallbacks(ctx context.Context, f Finding, rec actor.Record, done progress) (Finding, []actor.PackID) {
+	for _, fallback := range rec.Fallbacks {
+		found, short := c.check(ctx, Finding{}, fallback.Root, done)
+		f.Copies = min(f.Copies, found.Copies)
+		if found.Problem != "" {
+			f.Problem = fmt.Sprintf("is sound, but not its fallback, checkpoint %d: %s", fallback.Epoch, found.Problem)
+			return f, short
+		}
+	}
+	return f, nil
 }
 
 // check reads the checkpoint at root, and fills in f. It also returns the packs that it knows to lack copies.

@@ -62,7 +62,7 @@ func (m *mover) move(ctx context.Context, rec actor.Record) error {
 }
 
 func (m *mover) moveSleeper(ctx context.Context, rec actor.Record) error {
-	rewrite, err := checkpoint.OpenRewrite(ctx, m.Store, m.Tiered, m.Key, rec.Head.Root)
+	rewrite, err := checkpoint.OpenRewrite(ctx, m.Store, m.Tiered, m.Key, rec.Head.Root, rec.FallbackRoots()...)
 	if err != nil {
 		return err
 	}
@@ -113,7 +113,7 @@ func (m *mover) writeAndCommit(ctx context.Context, rec actor.Record, move regis
 	rec.Usage.Stored = done.Own
 	rec.Usage.Cold = done.OwnCold
 	rec.Cooled.NeedsTier = done.AllCold > 0
-	return m.Registry.Cooling().Commit(ctx, move, ownership.Move(rec, done.Root, done.Dropped))
+	return m.Registry.Cooling().Commit(ctx, move, ownership.Move(rec, done.Root, done.Dropped, done.Fallbacks...))
 }
 
 // pacer returns the checkpoint.Rewrite.Pace of one move, with which it gives way to wakes.

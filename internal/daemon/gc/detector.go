@@ -37,7 +37,7 @@ type Detector struct {
 type owner struct {
 	registry.Owner
 	mu    sync.Mutex
-	named map[actor.PackID]bool // named has the owner's own packs that its head names. It is nil until the head has been read.
+	named map[actor.PackID]bool // named has the owner's own packs that its checkpoints name. It is nil until they have been read.
 }
 
 // NewDetector returns a Detector for the packs in st.
@@ -80,12 +80,12 @@ func (d *Detector) judgePack(ctx context.Context, id actor.PackID) (dead bool, _
 
 // dropped reports whether the pack's owner has no more use for it.
 func (d *Detector) dropped(ctx context.Context, o *owner, id actor.PackID) (bool, error) {
-	var root actor.Root
+	var roots []actor.Root
 	switch {
 	case o.Template != nil:
-		root = o.Template.Root
+		roots = []actor.Root{o.Template.Root}
 	case o.Actor != nil && id.Fence >= o.Floor && ownership.IsDead(*o.Actor, id):
-		root = o.Actor.Head.Root
+		roots = o.Actor.Roots()
 	case o.Owner == registry.Owner{}: // The owner has been deleted since a rebuild, or else the catalog missed it.
 		return d.registry.Garbage().GaveFence(ctx, id)
 	default:
@@ -95,16 +95,19 @@ func (d *Detector) dropped(ctx context.Context, o *owner, id actor.PackID) (bool
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.named == nil {
-		packs, err := checkpoint.Packs(ctx, d.store, d.key, root)
-		if err != nil {
-			return false, err
-		}
-		o.named = map[actor.PackID]bool{}
-		for _, p := range packs {
-			if p.Owner == id.Owner {
-				o.named[p] = true
+		named := map[actor.PackID]bool{}
+		for _, root := range roots {
+			packs, err := checkpoint.Packs(ctx, d.store, d.key, root)
+			if err != nil {
+				return false, err
+			}
+			for _, p := range packs {
+				if p.Owner == id.Owner {
+					named[p] = true
+				}
 			}
 		}
+		o.named = named
 	}
 	return !o.named[id], nil
 }

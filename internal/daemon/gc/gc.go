@@ -10,6 +10,7 @@
 // that this registry is its present one (proof.go). Without that proof, the garbage is kept.
 //
 // A pack that a fork or a snapshot shares is dead only once its owner has let go of it, and every pin has too.
+// An owner keeps the packs of its fallbacks as it does those of its head.
 package gc
 
 import (
@@ -212,7 +213,7 @@ func (c *collector) attempt(ctx context.Context, note registry.Note, p *progress
 	if err != nil {
 		return false, err
 	}
-	if err := c.deleteCheckpoint(ctx, note.Garbage); err != nil {
+	if err := c.deleteCheckpoints(ctx, note.Garbage); err != nil {
 		return false, err
 	}
 	if note.Orphans == (actor.PackID{}) {
@@ -249,26 +250,32 @@ func (c *collector) delete(ctx context.Context, owner actor.UID, packs []actor.P
 	return found.Load() > 0, err
 }
 
-// deleteCheckpoint deletes the last checkpoint of a deleted owner. The manifest's pack goes last, since it is the only list of the others.
-func (c *collector) deleteCheckpoint(ctx context.Context, g actor.Garbage) error {
-	root := g.Deleted
-	if root.IsZero() || root.Pack.Owner != g.Owner {
-		return nil
+// deleteCheckpoints deletes the checkpoints of a deleted owner. The manifests' packs go last, since they are the only lists of the others.
+func (c *collector) deleteCheckpoints(ctx context.Context, g actor.Garbage) error {
+	var manifests, others []actor.PackID
+	var unread error // A fallback in a bucket that is away must not keep the store from being freed.
+	for _, root := range append([]actor.Root{g.Deleted}, g.DeletedFallbacks...) {
+		if root.IsZero() || root.Pack.Owner != g.Owner {
+			continue
+		}
+		packs, err := checkpoint.Packs(ctx, c.Store, c.Key, root)
+		switch {
+		case errors.Is(err, store.ErrNotFound):
+			continue
+		case errors.Is(err, actor.ErrDamaged):
+			c.Log.Warn("a deleted checkpoint is damaged, so its packs are left for the scrubber", "error", err)
+		case err != nil:
+			unread = err
+		}
+		manifests = append(manifests, root.Pack)
+		others = append(others, packs...)
 	}
-	packs, err := checkpoint.Packs(ctx, c.Store, c.Key, root)
-	switch {
-	case errors.Is(err, store.ErrNotFound):
-		return nil
-	case errors.Is(err, actor.ErrDamaged):
-		c.Log.Warn("a deleted checkpoint is damaged, so its packs are left for the scrubber", "error", err)
-	case err != nil:
+	others = slices.DeleteFunc(others, func(id actor.PackID) bool { return slices.Contains(manifests, id) })
+	slices.SortFunc(others, actor.PackID.Compare)
+	if err := cmp.Or(c.deleteUnneeded(ctx, g, slices.Compact(others)), unread); err != nil {
 		return err
 	}
-	others := slices.DeleteFunc(packs, func(id actor.PackID) bool { return id == root.Pack })
-	if err := c.deleteUnneeded(ctx, g, others); err != nil {
-		return err
-	}
-	return c.deleteUnneeded(ctx, g, []actor.PackID{root.Pack})
+	return c.deleteUnneeded(ctx, g, manifests)
 }
 
 // deleteOrphans deletes packs upward from next until absentRun in a row are absent, and returns the number

@@ -13,10 +13,10 @@ import (
 // errNotYet means that another note has to be finished first.
 var errNotYet = errors.New("not yet")
 
-// unneeded returns those of g.Owner's packs that neither its head nor any pin keeps. Whichever of those
+// unneeded returns those of g.Owner's packs that neither its head, nor a fallback, nor any pin keeps. Whichever of those
 // lets go of a pack last leaves a note afterwards, so what is spared here is not lost from sight.
 //
-// The head is read first. A pack that it has dropped can get a new pin only from a fork that holds an older one.
+// The record is read first. A pack that all its checkpoints have dropped can get a new pin only from a fork that holds an older one.
 //
 // Preconditions: no checkpoint that is still to be committed is the first to name any of packs.
 func (c *collector) unneeded(ctx context.Context, g actor.Garbage, packs []actor.PackID) ([]actor.PackID, error) {
@@ -47,15 +47,11 @@ func (c *collector) unneeded(ctx context.Context, g actor.Garbage, packs []actor
 		}
 	}
 	if o.Actor != nil {
-		named, err := checkpoint.Packs(ctx, c.Store, c.Key, o.Actor.Head.Root)
-		if err != nil {
-			return nil, err
+		for _, root := range o.Actor.Roots() {
+			if lent, err = c.unnamedBy(ctx, root, lent); err != nil {
+				return nil, err
+			}
 		}
-		slices.SortFunc(named, actor.PackID.Compare)
-		lent = slices.DeleteFunc(lent, func(id actor.PackID) bool {
-			_, found := slices.BinarySearchFunc(named, id, actor.PackID.Compare)
-			return found
-		})
 	}
 	lent, err = c.Registry.Garbage().Unpinned(ctx, g.Owner, lent)
 	if err == nil && len(lent) > 0 {
@@ -66,6 +62,23 @@ func (c *collector) unneeded(ctx context.Context, g actor.Garbage, packs []actor
 		err = awaitFinal(ctx, c.Registry, c.Proof, 0)
 	}
 	return append(dead, lent...), err
+}
+
+// unnamedBy returns those of one owner's packs that a checkpoint of that owner's does not name.
+func (c *collector) unnamedBy(ctx context.Context, root actor.Root, packs []actor.PackID) ([]actor.PackID, error) {
+	// A checkpoint names no pack that was written after its manifest.
+	if !slices.ContainsFunc(packs, func(id actor.PackID) bool { return id.Owner == root.Pack.Owner && id.Compare(root.Pack) <= 0 }) {
+		return packs, nil
+	}
+	named, err := checkpoint.Packs(ctx, c.Store, c.Key, root)
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(named, actor.PackID.Compare)
+	return slices.DeleteFunc(packs, func(id actor.PackID) bool {
+		_, found := slices.BinarySearchFunc(named, id, actor.PackID.Compare)
+		return found
+	}), nil
 }
 
 // deleteUnneeded deletes what unneeded returns.

@@ -52,6 +52,8 @@ type crashLoopJSON struct {
 	Crashes  uint64    `json:"crashes"`
 	Cause    string    `json:"cause"`
 	NextWake time.Time `json:"next_wake"`
+	// Fallbacks has the numbers of the earlier checkpoints that a rewind can go back to, the newest first.
+	Fallbacks []actor.Epoch `json:"fallbacks,omitempty"`
 }
 
 // describe returns the status of each record's actor. It asks the nodes that hold them which ones have a worker,
@@ -103,6 +105,7 @@ func (s *server) describe(ctx context.Context, recs ...actor.Record) []actorJSON
 		if ownership.CrashLooping(rec) {
 			now := time.Now().UTC()
 			out[i].CrashLoop = &crashLoopJSON{Crashes: rec.Exits.Count, Cause: rec.Exits.Cause, NextWake: now.Add(ownership.CrashBackoff(rec, now))}
+			out[i].CrashLoop.Fallbacks = rec.FallbackNumbers()
 		}
 	}
 	return out

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -16,15 +17,31 @@ import (
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
-// rewind takes an actor back to one of its snapshots. To its node, that is a reboot with another checkpoint.
-func (s *server) rewind(w http.ResponseWriter, r *http.Request) error {
-	var body struct {
-		Snapshot string `json:"snapshot"`
+// rewindJSON says where a rewind goes. It has one of its fields.
+type rewindJSON struct {
+	Snapshot   string       `json:"snapshot"`
+	Checkpoint *actor.Epoch `json:"checkpoint"` // Checkpoint is the number of a fallback.
+}
+
+// name returns a text that stands for the target, if the caller may use that.
+func (to rewindJSON) name(r *http.Request) (string, error) {
+	switch {
+	case to.Checkpoint == nil:
+		return to.Snapshot, cmp.Or(actor.CheckName("snapshot name", to.Snapshot), mayUseSnapshot(r, to.Snapshot))
+	case to.Snapshot != "":
+		return "", actor.Errorf(actor.BadRequest, "a rewind goes to a snapshot or to a checkpoint: name only one")
 	}
-	if err := decodeJSON(r, &body, `{"snapshot": "NAME"}`); err != nil {
+	return fmt.Sprint("checkpoint ", *to.Checkpoint), nil // No snapshot's name has a space.
+}
+
+// rewind takes an actor back to one of its snapshots or fallbacks. To its node, that is a reboot with another checkpoint.
+func (s *server) rewind(w http.ResponseWriter, r *http.Request) error {
+	var body rewindJSON
+	if err := decodeJSON(r, &body, `{"snapshot": "NAME"} or {"checkpoint": 7}`); err != nil {
 		return err
 	}
-	if err := cmp.Or(actor.CheckName("snapshot name", body.Snapshot), mayUseSnapshot(r, body.Snapshot)); err != nil {
+	target, err := body.name(r)
+	if err != nil {
 		return err
 	}
 	req, err := parse(r, peer.Reboot, r.PathValue("id"))
@@ -35,11 +52,11 @@ func (s *server) rewind(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	req.Reboot.Key = actor.RebootKey(key + "\x00" + body.Snapshot)
-	answer, err := s.tryRewind(r, *req, body.Snapshot)
+	req.Reboot.Key = actor.RebootKey(key + "\x00" + target)
+	answer, err := s.tryRewind(r, *req, body)
 	// Each try expects the count of rollbacks that it has read, whether or not the client does.
-	for actor.CodeOf(err) == actor.StateLost && !req.Expects {
-		answer, err = s.tryRewind(r, *req, body.Snapshot)
+	for actor.CodeOf(err) == actor.StateLost && !req.Expects || err == errPlanAgain {
+		answer, err = s.tryRewind(r, *req, body)
 	}
 	s.Metrics.Requests.WithLabelValues(outcome(err, false)).Inc()
 	if err != nil {
@@ -65,6 +82,8 @@ func (s *server) proveRewind(ctx context.Context, req *router.Request, rec actor
 	switch {
 	case err == nil || actor.CodeOf(err) != "":
 		return err
+	case req.Reboot.ToFallback && s.lostFallback(ctx, req):
+		return errPlanAgain
 	case errors.Is(err, actor.ErrDamaged):
 		return actor.Errorf(actor.Conflict,
 			"the actor stays as it is, since that checkpoint is not whole (%.300s): see `torpor store check`", err)
@@ -72,8 +91,16 @@ func (s *server) proveRewind(ctx context.Context, req *router.Request, rec actor
 	return actor.Errorf(actor.NotDelivered, "the actor stays as it is, since that checkpoint cannot be read (%.300s): try again", err)
 }
 
+// errPlanAgain means that a fallback has left the record while it was being read.
+var errPlanAgain = errors.New("the rewind must be planned again")
+
+func (s *server) lostFallback(ctx context.Context, req *router.Request) bool {
+	now, _, err := s.Registry.Actors().Get(ctx, req.ID)
+	return actor.CodeOf(err) == actor.NotFound || err == nil && !now.HasFallback(req.Reboot.Rewind)
+}
+
 // tryRewind returns the node's answer to a rewind.
-func (s *server) tryRewind(r *http.Request, req router.Request, snapshot string) (answer peer.Event, err error) {
+func (s *server) tryRewind(r *http.Request, req router.Request, to rewindJSON) (answer peer.Event, err error) {
 	release := func(context.Context) {}
 	var rec actor.Record
 	plan := func(ctx context.Context) (err error) {
@@ -87,7 +114,12 @@ func (s *server) tryRewind(r *http.Request, req router.Request, snapshot string)
 			if err := req.CheckRollbacks(rec.Rollbacks); err != nil {
 				return err
 			}
-			req.Reboot.Rewind, release, err = s.Registry.Forks().PlanRewind(ctx, rec, snapshot)
+			req.Reboot.ToFallback = to.Checkpoint != nil
+			if req.Reboot.ToFallback {
+				req.Reboot.Rewind, err = rec.PlanFallback(*to.Checkpoint)
+			} else {
+				req.Reboot.Rewind, release, err = s.Registry.Forks().PlanRewind(ctx, rec, to.Snapshot)
+			}
 		}
 		req.Expects = true
 		req.Rollbacks = rec.Rollbacks

@@ -15,6 +15,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/token"
 	"github.com/torpor-dev/torpor/internal/gateway/listener"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
 	"github.com/torpor-dev/torpor/internal/registry"
 )
 
@@ -123,6 +124,8 @@ type crashReport struct {
 	to client
 	// rollbacks is the count that the report covers. It is read first, so that it includes no crash that comes after the report.
 	rollbacks uint64
+	// advice is empty unless the sandbox is in a crash loop.
+	advice string
 }
 
 // reportCrash returns the error for a call that has met a rollback.
@@ -133,11 +136,15 @@ func (s *Server) reportCrash(ctx context.Context, ws registry.Workspace, to clie
 	if err != nil {
 		return errCrashed // The next call is told again.
 	}
-	return &crashReport{ws: ws, to: to, rollbacks: rec.Rollbacks}
+	report := &crashReport{ws: ws, to: to, rollbacks: rec.Rollbacks}
+	if ownership.CrashLooping(rec) {
+		report.advice = ". It keeps crashing. " + rec.CrashAdvice()
+	}
+	return report
 }
 
-func (*crashReport) Error() string { return errCrashed.Error() }
-func (*crashReport) Unwrap() error { return errCrashed }
+func (c *crashReport) Error() string { return errCrashed.Error() + c.advice }
+func (*crashReport) Unwrap() error   { return errCrashed }
 
 // beginTelling must come before err is written to w, and finish after. If err is a crashReport, finish waits until the
 // client's machine has acknowledged it, and only then records that the client has been told. If anything fails on the way,

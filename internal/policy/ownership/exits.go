@@ -74,6 +74,9 @@ func ExitsUnasked(r actor.Record) bool { return r.Exits.Unasked >= 2 }
 // CrashLooping reports whether the guest keeps exiting, whether or not it answers first.
 func CrashLooping(r actor.Record) bool { return ExitsUnasked(r) || OnProbation(r) }
 
+// LoopsIfItExits reports whether one more exit would leave the guest in a crash loop.
+func LoopsIfItExits(r actor.Record) bool { return r.Exits.Count+1 >= probationAfter }
+
 // CrashBackoff returns how much longer the actor should be left asleep.
 func CrashBackoff(r actor.Record, now time.Time) time.Duration {
 	if !ExitsUnasked(r) || r.Held() {

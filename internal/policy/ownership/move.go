@@ -1,6 +1,10 @@
 package ownership
 
-import "github.com/torpor-dev/torpor/internal/actor"
+import (
+	"slices"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
 
 // A move writes the head of a sleeping actor anew, in other packs. It does not hold the actor, so a wake never waits for it.
 //
@@ -23,16 +27,22 @@ func FirstMoved(r actor.Record, nonce actor.Nonce, to actor.CoolingStage) actor.
 	return first
 }
 
-// Move gives the head a new root, which has the same contents. dropped lists the packs that only the old root names.
+// Move gives the head a new root, which has the same contents. dropped lists the packs that only the old roots name.
+// fallbacks has the new roots of the fallbacks, in the order of Record.FallbackRoots.
 // It changes nothing else that a client can see.
 //
 // Preconditions: MayMove(r); the store's catalog has reached r.CommitRevision.
-func Move(r actor.Record, root actor.Root, dropped []actor.PackID) Step {
+func Move(r actor.Record, root actor.Root, dropped []actor.PackID, fallbacks ...actor.Root) Step {
+	garbage := &actor.Garbage{Owner: r.UID, Packs: dropped, Lent: r.LastKept()}
+	r.Fallbacks = slices.Clone(r.Fallbacks)
+	for i, moved := range fallbacks {
+		r.Fallbacks[len(fallbacks)-1-i].Root = moved
+	}
 	r.Cooled = r.Cooling()
 	r.Cooled.Moves++
 	r.Fence++
 	r.Head.Root = root
 	r.PreviousCheckpoint = r.Head.Epoch
 	r.CommitRevision = 0
-	return Step{Record: r, Garbage: &actor.Garbage{Owner: r.UID, Packs: dropped, Lent: r.Lent}}
+	return Step{Record: r, Garbage: garbage}
 }

@@ -92,13 +92,19 @@ type Checkpoint struct {
 	Hold    actor.Hold       // Hold is set only if the actor is released with this checkpoint, and is to go on with a hold.
 	Lived   time.Duration    // Lived is how long the guest was awake from the cut of the previous head to this one.
 	Dropped []actor.PackID   // Dropped lists the packs that the previous head names and this one does not.
+
+	// Fallbacks takes the place of the record's. Released lists the actor's own packs of each fallback that it leaves out.
+	Fallbacks []actor.Fallback
+	Released  []actor.PackID
 }
 
 // Commit makes a checkpoint the head.
 //
 // Preconditions: the store's catalog has reached r.CommitRevision, unless c.Head is the head already.
 func Commit(r actor.Record, c Checkpoint) Step {
+	lastKept := r.LastKept()
 	if r.Head != c.Head {
+		r, lastKept = withFallbacks(r, c.Fallbacks)
 		r.PreviousCheckpoint = r.Head.Epoch
 		r.Head = c.Head
 		r.CommitRevision = 0
@@ -110,8 +116,8 @@ func Commit(r actor.Record, c Checkpoint) Step {
 	r.Unsaved = c.Busy || r.Seq > c.Seq
 	r.Hold = c.Hold
 	s := Step{Record: r, Alive: r.Holder, Clear: c.Seq}
-	if len(c.Dropped) > 0 {
-		s.Garbage = &actor.Garbage{Owner: r.UID, Packs: c.Dropped, Lent: r.Lent}
+	if packs := slices.Concat(c.Dropped, c.Released); len(packs) > 0 {
+		s.Garbage = &actor.Garbage{Owner: r.UID, Packs: packs, Lent: lastKept}
 	}
 	return s
 }

@@ -27,7 +27,7 @@ func (s *save) returnColdPacks() {
 	if len(cold) == 0 || s.im.noRoom != nil {
 		return
 	}
-	if _, nearlyFull := s.nearlyFull(); nearlyFull {
+	if _, nearlyFull := s.im.engine.nearlyFull(); nearlyFull {
 		return
 	}
 	c := compaction{save: s}

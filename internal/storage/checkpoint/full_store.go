@@ -106,8 +106,8 @@ const (
 )
 
 // nearlyFull is like store.Bounded's NearlyFull, for any store.
-func (s *save) nearlyFull() (room int64, nearlyFull bool) {
-	if bounded, ok := s.im.engine.reader.Store.(store.Bounded); ok {
+func (e *Engine) nearlyFull() (room int64, nearlyFull bool) {
+	if bounded, ok := e.reader.Store.(store.Bounded); ok {
 		return bounded.NearlyFull()
 	}
 	return 0, false
@@ -115,7 +115,7 @@ func (s *save) nearlyFull() (room int64, nearlyFull bool) {
 
 // tightRoom returns the store's room, and reports whether that is tight, or was too little for the image's last save.
 func (s *save) tightRoom() (room int64, tight bool) {
-	room, nearlyFull := s.nearlyFull()
+	room, nearlyFull := s.im.engine.nearlyFull()
 	return room, nearlyFull && (room < tightRoom || s.im.noRoom != nil)
 }
 
@@ -152,7 +152,7 @@ func (s *save) mostlyRewrites(written [index.Spaces][]uint32) bool {
 
 // toFreeRoom picks packs of own to empty if the store is nearly full. Its results are like overLimit's.
 func (c *compaction) toFreeRoom(own, added []index.Pack) (victims map[uint32]bool, cost int64) {
-	room, nearlyFull := c.nearlyFull()
+	room, nearlyFull := c.im.engine.nearlyFull()
 	if !nearlyFull {
 		return nil, 0
 	}

@@ -35,7 +35,7 @@ const (
 // which the caller must store whole.
 func (s *save) writePatches(pages []uint32, get func(uint32) ([]byte, error)) (whole []uint32, err error) {
 	// A patch frees nothing, and a full store has room only for a save that does.
-	_, nearlyFull := s.nearlyFull()
+	_, nearlyFull := s.im.engine.nearlyFull()
 	patching := !nearlyFull && s.im.noRoom == nil
 	for part := range slices.Chunk(pages, window) {
 		var patches map[uint32][]byte

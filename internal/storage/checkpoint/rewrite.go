@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -26,66 +27,77 @@ const (
 	serialPages = 2 * pack.FramePages
 )
 
-// A Rewrite makes a checkpoint with the same contents as another, and without some of its packs. It needs no image,
-// and shares no cache and no buffer with the node's engine, so no wake and no save waits for it.
+// A Rewrite makes checkpoints with the same contents as an actor's head and fallbacks, and without some of their packs. It needs
+// no image, and shares no cache and no buffer with the node's engine, so no wake and no save waits for it.
 type Rewrite struct {
 	// Pace, if set, is called after each few megabytes of pages. It may sleep. Its error ends the rewrite.
 	Pace func(context.Context) error
 
-	from    *storedCheckpoint
-	victims map[uint32]bool // victims has the serials of the packs to empty.
-	edit    *index.Editor
-	out     *writer
+	fallbacks []actor.Root
+	from      []*storedCheckpoint // from has the head, and then those of the fallbacks that its owner has saved.
+	// own has a row for each of the owner's packs. Its Live is the most that any one of the checkpoints uses.
+	own     map[actor.PackID]index.Pack
+	victims map[actor.PackID]bool // victims has the packs to empty.
 }
 
-// Rewritten is the result of a Rewrite.
+// Rewritten is the result of a Rewrite. Its Root and its Sizes are the head's.
 type Rewritten struct {
 	Saved
 	Sizes
+	Fallbacks []actor.Root // Fallbacks is in the order in which OpenRewrite got them.
 }
 
-// OpenRewrite reads the manifest of a checkpoint that its owner has saved. cold is as in Config.
-func OpenRewrite(ctx context.Context, st, cold store.Store, key *Key, root actor.Root) (*Rewrite, error) {
+// OpenRewrite reads the manifests of a head that its owner has saved, and of its fallbacks, the newest first. cold is as in Config.
+func OpenRewrite(ctx context.Context, st, cold store.Store, key *Key, head actor.Root, fallbacks ...actor.Root) (*Rewrite, error) {
 	reader := uncachedReader(st, key)
 	reader.Cold = cold
-	from, err := readCheckpoint(ctx, reader, root.Pack.Owner, root)
-	if err != nil {
-		return nil, fmt.Errorf("read the manifest: %w", err)
+	owner := head.Pack.Owner
+	r := &Rewrite{fallbacks: fallbacks, own: map[actor.PackID]index.Pack{}}
+	for _, root := range append([]actor.Root{head}, fallbacks...) {
+		if root.Pack.Owner != owner {
+			continue
+		}
+		from, err := readCheckpoint(ctx, reader, owner, root)
+		if err != nil {
+			return nil, fmt.Errorf("read the manifest: %w", err)
+		}
+		r.from = append(r.from, from)
+		for _, p := range from.index.Packs {
+			if p.ID.Owner == owner {
+				p.Live = max(p.Live, r.own[p.ID].Live)
+				r.own[p.ID] = p
+			}
+		}
 	}
-	return &Rewrite{from: from}, nil
+	return r, nil
 }
 
-// OwnPacks lists the packs of the checkpoint's owner.
+// OwnPacks lists the packs of the checkpoints' owner.
 func (r *Rewrite) OwnPacks() []actor.PackID {
-	return slices.DeleteFunc(r.from.packs(), func(id actor.PackID) bool { return id.Owner != r.from.owner })
+	return slices.SortedFunc(maps.Keys(r.own), actor.PackID.Compare)
 }
 
-// Live returns the stored bytes of the pages and leaves that the checkpoint uses in those packs.
+// Live returns the stored bytes of the pages and leaves that the checkpoints use in those packs.
 func (r *Rewrite) Live() int64 {
-	_, live := totals(r.rowsOf(r.OwnPacks()), nil)
+	_, live := totals(slices.Collect(maps.Values(r.own)), nil)
 	return live
 }
 
-func (r *Rewrite) rowsOf(packs []actor.PackID) []index.Pack {
-	wanted := map[actor.PackID]bool{}
-	for _, id := range packs {
-		wanted[id] = true
-	}
-	return slices.DeleteFunc(slices.Clone(r.from.index.Packs), func(p index.Pack) bool { return !wanted[p.ID] })
-}
-
 // Choose picks the packs to empty among free, which are those of OwnPacks that nobody else keeps.
-// It reports false if the checkpoint reaches the stage without a rewrite, as far as those packs go.
+// It reports false if the checkpoints reach the stage without a rewrite, as far as those packs go.
 func (r *Rewrite) Choose(free []actor.PackID, to actor.CoolingStage) bool {
-	r.victims = map[uint32]bool{}
+	r.victims = map[actor.PackID]bool{}
 	var freed int64
-	for _, p := range r.rowsOf(free) {
+	for _, id := range free {
+		p := r.own[id]
 		dead := p.Size - p.Live
-		if p.ID == r.from.root.Pack {
-			dead -= int64(r.from.root.Length) + pack.Overhead
+		for _, from := range r.from {
+			if id == from.root.Pack {
+				dead -= int64(from.root.Length) + pack.Overhead
+			}
 		}
-		if to == actor.InBucket || !p.ID.IsCold() && dead > p.Live/worthEmptying {
-			r.victims[p.Serial] = true
+		if to == actor.InBucket || !id.IsCold() && dead > p.Live/worthEmptying {
+			r.victims[id] = true
 			freed += dead
 		}
 	}
@@ -99,6 +111,39 @@ func (r *Rewrite) Choose(free []actor.PackID, to actor.CoolingStage) bool {
 //
 // Preconditions: Choose has reported true, and Run has not been called before.
 func (r *Rewrite) Run(ctx context.Context, first actor.PackID) (Rewritten, error) {
+	done := Rewritten{Fallbacks: slices.Clone(r.fallbacks)}
+	dropped := maps.Clone(r.own)
+	var newer *rewriting
+	for _, from := range r.from {
+		one := &rewriting{Rewrite: r, from: from, newer: newer}
+		if err := one.run(ctx, &first); err != nil {
+			return Rewritten{}, err
+		}
+		if newer == nil {
+			done.Root, done.Sizes = one.child.root, one.child.sizes()
+		} else {
+			done.Fallbacks[slices.Index(r.fallbacks, from.root)] = one.child.root
+		}
+		for _, id := range one.child.packs() {
+			delete(dropped, id)
+		}
+		newer = one
+	}
+	done.Dropped = slices.SortedFunc(maps.Keys(dropped), actor.PackID.Compare)
+	return done, nil
+}
+
+// A rewriting is the part of a Rewrite that makes one checkpoint.
+type rewriting struct {
+	*Rewrite
+	from  *storedCheckpoint
+	newer *rewriting // newer is that of the next newer checkpoint, which has been written. It is nil for the head.
+	edit  *index.Editor
+	out   *writer
+	child *storedCheckpoint // child is the result.
+}
+
+func (r *rewriting) run(ctx context.Context, next *actor.PackID) error {
 	ctx, abort := context.WithCancelCause(iopriority.With(ctx, iopriority.Background))
 	defer abort(nil)
 	apart := &Engine{
@@ -107,34 +152,43 @@ func (r *Rewrite) Run(ctx context.Context, first actor.PackID) (Rewritten, error
 		largePacks: make(chan struct{}, minLargePacks),
 	}
 	r.edit = r.from.index.Edit()
-	r.out = newWriter(ctx, apart, r.edit, &first)
+	r.out = newWriter(ctx, apart, r.edit, next)
 	defer r.out.close()
-	done, err := r.write()
-	if err != nil {
+	if err := r.write(); err != nil {
 		abort(err)
 		_ = r.out.uploads.Wait() // If an upload failed first, err is already that failure.
-		return Rewritten{}, err
+		return err
 	}
-	return done, r.out.uploads.Wait()
+	return r.out.uploads.Wait()
+}
+
+// inVictim reports whether a frame lies in a pack that is to be emptied.
+func (r *rewriting) inVictim(place index.Place) bool {
+	ref, _ := r.from.index.Ref(place) // A place in no pack is in no victim.
+	return r.victims[ref.Pack]
 }
 
 // write copies the pages, the likeliest to be used last, and then writes the leaves and the manifest.
-func (r *Rewrite) write() (Rewritten, error) {
+func (r *rewriting) write() error {
 	if err := r.from.readLeaves(r.out.ctx, slices.Concat(r.from.index.Branches[:]...)); err != nil {
-		return Rewritten{}, fmt.Errorf("read the index: %w", err)
+		return fmt.Errorf("read the index: %w", err)
 	}
 	var unused, remembered, working [index.Spaces][]uint32
 	for space := range index.Spaces {
-		unused[space], remembered[space], working[space] = r.byUse(space, r.pagesToCopy(space))
+		pages, err := r.shareWithNewer(space, r.pagesToCopy(space))
+		if err != nil {
+			return err
+		}
+		unused[space], remembered[space], working[space] = r.byUse(space, pages)
 		for _, b := range r.from.index.Branches[space] {
-			if r.victims[b.Place.Serial] {
+			if r.inVictim(b.Place) {
 				r.edit.Rewrite(space, b.Group)
 			}
 		}
 	}
 	for _, pages := range [][index.Spaces][]uint32{unused, remembered} {
 		if err := r.copy(pages); err != nil {
-			return Rewritten{}, err
+			return err
 		}
 	}
 	child := *r.from
@@ -143,26 +197,25 @@ func (r *Rewrite) write() (Rewritten, error) {
 		child.wakeFrom = position{r.out.serial, uint32(r.out.open.Len() - pack.Overhead)}
 	}
 	if err := r.copy(working); err != nil {
-		return Rewritten{}, err
+		return err
 	}
 
-	var dropped []actor.PackID
-	child.index, dropped = r.edit.Finish(r.out.writeLeaves())
+	child.index, _ = r.edit.Finish(r.out.writeLeaves())
 	if err := r.out.addManifest(&child.manifest); err != nil {
-		return Rewritten{}, err
+		return err
 	}
 	r.out.seal()
 	child.root = r.out.root
 	child.countManifest()
-	dropped = slices.DeleteFunc(dropped, func(id actor.PackID) bool { return id.Owner != child.owner })
-	return Rewritten{Saved{Root: child.root, Dropped: dropped}, child.sizes()}, nil
+	r.child = &child
+	return nil
 }
 
 // pagesToCopy returns a space's pages that lie in the victims. It leaves out a patch whose base is copied, since the two become one page.
-func (r *Rewrite) pagesToCopy(space index.Space) []uint32 {
+func (r *rewriting) pagesToCopy(space index.Space) []uint32 {
 	inVictim := func(space index.Space, n uint32) bool {
 		loc, _ := r.from.index.Get(space, n)
-		return !loc.IsZero() && r.victims[loc.Serial]
+		return !loc.IsZero() && r.inVictim(loc.Place)
 	}
 	return slices.DeleteFunc(storedPages(r.from.index.Branches[space]), func(n uint32) bool {
 		return !inVictim(space, n) || space == index.Patches && inVictim(index.Memory, n)
@@ -170,7 +223,7 @@ func (r *Rewrite) pagesToCopy(space index.Space) []uint32 {
 }
 
 // byUse divides sorted pages into the working set, those that some other remembered wake has used, and the rest.
-func (r *Rewrite) byUse(space index.Space, pages []uint32) (unused, remembered, working []uint32) {
+func (r *rewriting) byUse(space index.Space, pages []uint32) (unused, remembered, working []uint32) {
 	switch {
 	case space == index.Kernel, space == index.Ledger && len(pages) <= smallLedger:
 		return nil, nil, pages
@@ -186,7 +239,7 @@ func (r *Rewrite) byUse(space index.Space, pages []uint32) (unused, remembered, 
 }
 
 // copy stores the sorted pages of each space again. It fails unless it can read them all.
-func (r *Rewrite) copy(pages [index.Spaces][]uint32) error {
+func (r *rewriting) copy(pages [index.Spaces][]uint32) error {
 	for space := range index.Spaces {
 		for part := range slices.Chunk(pages[space], window) {
 			if err := r.copyWindow(space, part); err != nil {
@@ -197,22 +250,10 @@ func (r *Rewrite) copy(pages [index.Spaces][]uint32) error {
 	return nil
 }
 
-func (r *Rewrite) copyWindow(space index.Space, pages []uint32) error {
-	var mu sync.Mutex
-	got := make(map[uint32][]byte, len(pages))
-	err := r.from.readForGuest(r.out.ctx, space, pages, func(batch []page) error {
-		mu.Lock()
-		defer mu.Unlock()
-		for _, p := range batch {
-			got[p.n] = bytes.Clone(p.data)
-		}
-		return nil
-	})
+func (r *rewriting) copyWindow(space index.Space, pages []uint32) error {
+	got, err := r.read(r.from, space, pages)
 	if err != nil {
 		return err
-	}
-	if len(got) != len(pages) {
-		return fmt.Errorf("read %v: %d of %d pages came", space, len(got), len(pages))
 	}
 	if space == index.Memory {
 		r.out.clear(index.Patches, pages)
@@ -222,8 +263,30 @@ func (r *Rewrite) copyWindow(space index.Space, pages []uint32) error {
 			return err
 		}
 	}
+	return r.pace()
+}
+
+func (r *rewriting) pace() error {
 	if r.Pace == nil {
 		return nil
 	}
 	return r.Pace(r.out.ctx)
+}
+
+// read returns sorted pages as the guest would see them. It fails unless it can read them all.
+func (r *rewriting) read(from *storedCheckpoint, space index.Space, pages []uint32) (map[uint32][]byte, error) {
+	var mu sync.Mutex
+	got := make(map[uint32][]byte, len(pages))
+	err := from.readForGuest(r.out.ctx, space, pages, func(batch []page) error {
+		mu.Lock()
+		defer mu.Unlock()
+		for _, p := range batch {
+			got[p.n] = bytes.Clone(p.data)
+		}
+		return nil
+	})
+	if err == nil && len(got) != len(pages) {
+		err = fmt.Errorf("read %v: %d of %d pages came", space, len(got), len(pages))
+	}
+	return got, err
 }

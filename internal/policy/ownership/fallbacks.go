@@ -1,0 +1,66 @@
+package ownership
+
+import (
+	"slices"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// No node can tell whether a checkpoint holds an exit that the guest has yet to make. It can only see, later, that the guest
+// has outlived one. So an actor keeps two fallbacks. The older is the last that was outlived, or else the actor's first checkpoint
+// with memory. The newer waits to be outlived, and only then takes the older's place.
+//
+// A checkpoint is outlived once the guest has been awake for ProofOfLife since its cut, and has then answered one more request,
+// with no exit since its head. All of that must be in checkpoints, so the lives of a crash loop do not add up.
+const (
+	// ProofOfLife is the time that supervisors commonly give a server to shut down, in which it may still answer.
+	ProofOfLife  = 30 * time.Second
+	maxFallbacks = 2
+)
+
+// NextFallbacks returns the fallbacks that r should have once c is its head.
+func NextFallbacks(r actor.Record, c Checkpoint) []actor.Fallback {
+	if r.Head.Build == "" || c.Build != r.Head.Build { // There is no memory to keep, or a client has given it up.
+		return nil
+	}
+	next := append(slices.Clone(r.Fallbacks), actor.Fallback{Head: r.Head})
+	if len(next) > maxFallbacks && next[1].Outlived >= ProofOfLife && r.Exits.Count == 0 && hasNewAnswer(r, c) {
+		next = next[1:]
+	}
+	next = next[:min(len(next), maxFallbacks)]
+	for i := range next {
+		next[i].Outlived += c.Lived
+	}
+	return next
+}
+
+// FallbacksAfter returns the fallbacks that r should have after a reboot or a rewind. One to a fallback leaves the way to an older one.
+func FallbacksAfter(r actor.Record, by actor.Reboot) []actor.Fallback {
+	if !by.ToFallback {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(r.Fallbacks), func(f actor.Fallback) bool { return f.Epoch >= by.Rewind.Epoch })
+}
+
+// hasNewAnswer reports whether a request that came after the cut of r's head had begun its response at the cut of c.
+func hasNewAnswer(r actor.Record, c Checkpoint) bool {
+	allOpen := func(open actor.SeqRange) bool { return open.First <= r.Settled+1 && c.Seq <= open.Last }
+	return c.Seq > r.Settled && !slices.ContainsFunc(c.Open, allOpen)
+}
+
+// GiveUpFallbacks frees the packs that only r's fallbacks name, which must all be among released.
+// It is for a store that has no room for the actor's new work. Only the holder may take this step.
+func GiveUpFallbacks(r actor.Record, released []actor.PackID) Step {
+	garbage := &actor.Garbage{Owner: r.UID, Packs: released, Lent: r.LastKept()}
+	r.Fallbacks = nil
+	return Step{Record: r, Alive: r.Holder, Garbage: garbage}
+}
+
+// withFallbacks replaces r's fallbacks. It also returns the Garbage.Lent for the note of that step. That covers the old fallbacks too,
+// since the note lists all the packs of one that is given up, though the head may name some.
+func withFallbacks(r actor.Record, fallbacks []actor.Fallback) (actor.Record, actor.PackID) {
+	before := r.LastKept()
+	r.Fallbacks = fallbacks
+	return r, slices.MaxFunc([]actor.PackID{before, r.LastKept()}, actor.PackID.Compare)
+}
