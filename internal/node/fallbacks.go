@@ -74,9 +74,12 @@ func (a *localActor) freeRoomAfter(s *save) bool {
 
 // withCrashAdvice adds the way out to the cause of an incarnation's end, if that is an exit of a crash loop.
 func (inc *incarnation) withCrashAdvice(cause error) error {
+	inc.node.mu.Lock()
+	rec := inc.committed
+	inc.node.mu.Unlock()
 	exited := errors.Is(cause, actor.ErrExited) || errors.Is(cause, actor.ErrOutOfMemory)
-	if !exited || inc.rec.Head.Build == "" || !ownership.LoopsIfItExits(inc.rec) {
+	if !exited || rec.Head.Build == "" || !ownership.LoopsIfItExits(rec) {
 		return cause
 	}
-	return fmt.Errorf("%w. The actor keeps crashing. %s", cause, inc.rec.CrashAdvice())
+	return fmt.Errorf("%w. The actor keeps crashing. %s", cause, rec.CrashAdvice())
 }

@@ -41,7 +41,7 @@ import (
 //	lost:    format ranges
 //	ranges:  count (first last)...
 //	entry:   format key[16] print origin seq epoch undone
-//	garbage: format owner[16] count pack... orphans(pack) deleted(root), and then lent(pack) unpin(pack) fallback(root)... unless all are zero
+//	garbage: format owner[16] count pack... orphans(pack) deleted(root), and unless all are zero: lent(pack) unpin(pack) root...
 //	packs:   format count (first(pack) length)..., where a run's implied owner is that of the run before
 //	root:    0, or 1 pack offset length sum[16]
 //	pack:    0 for the implied owner or 1 owner[16], then fence n. If 2 is added to that first number, a nonce follows

@@ -48,7 +48,11 @@ func (c Change) Named(count *Contents) ([]Named, error) {
 	case strings.HasPrefix(c.Key, recordPrefix):
 		count.Actors++
 		rec, err := decodeRecord(kv)
-		return []Named{{Owner: rec.UID, Root: rec.Head.Root, What: "actor " + string(rec.ID), Build: rec.Head.Build}}, err
+		var named []Named
+		for _, root := range rec.Roots() {
+			named = append(named, Named{Owner: rec.UID, Root: root, What: "actor " + string(rec.ID), Build: rec.Head.Build})
+		}
+		return named, err
 	case strings.HasPrefix(c.Key, templatePrefix):
 		count.Templates++
 		t, err := decodeTemplate(kv)

@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"testing"
 
+	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
