@@ -494,7 +494,7 @@ func (x *exchange) awaitExit() {
 		select {
 		case <-x.instance.Done():
 			if err := x.instance.Err(); err != nil { // With no error, the instance has been halted.
-				x.inc.end(err)
+				x.inc.end(x.inc.withCrashAdvice(err))
 			}
 			return
 		case <-x.lifetime.Done():
