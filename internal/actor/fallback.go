@@ -7,7 +7,7 @@ import (
 )
 
 // Fallback is an earlier head that is kept in case the later ones hold an exit that the guest has yet to make.
-// Only a client may take the actor back to it, with a rewind.
+// Only a client may take the actor back to it, with a rewind. The zero Head stands for the actor's template.
 type Fallback struct {
 	Head
 	// Outlived is how long the guest was awake from this checkpoint's cut to that of the present head.
@@ -33,13 +33,16 @@ func (r Record) FallbackNumbers() (numbers []Epoch) {
 	return numbers
 }
 
-// PlanFallback returns the rewind to the fallback that has a checkpoint number.
-func (r Record) PlanFallback(checkpoint Epoch) (Rewind, error) {
+// PlanFallback returns the rewind to the fallback that has a checkpoint number. t is the actor's template.
+func (r Record) PlanFallback(checkpoint Epoch, t Template) (Rewind, error) {
 	i := slices.IndexFunc(r.Fallbacks, func(f Fallback) bool { return f.Epoch == checkpoint })
 	if i < 0 {
 		return Rewind{}, Errorf(Conflict, "actor %q cannot go back to checkpoint %d: its fallbacks are %v", r.ID, checkpoint, r.FallbackNumbers())
 	}
 	to := Rewind(r.Fallbacks[i].Head)
+	if to.IsZero() {
+		to = Rewind{Root: t.Root, Build: t.Build, Lasting: t.Lasting}
+	}
 	if memory := r.Limits.Memory; memory != 0 && to.Lasting > r.Head.Lasting && CheckLasting(to.Lasting, memory) != nil {
 		return Rewind{}, Errorf(Conflict, "checkpoint %d has %d MiB in /dev/shm and the like, which is over half of the actor's memory: "+
 			"raise that first", checkpoint, to.Lasting>>20)
@@ -49,7 +52,7 @@ func (r Record) PlanFallback(checkpoint Epoch) (Rewind, error) {
 
 // HasFallback reports whether r keeps the checkpoint of a rewind as a fallback.
 func (r Record) HasFallback(to Rewind) bool {
-	return slices.ContainsFunc(r.Fallbacks, func(f Fallback) bool { return f.Head == Head(to) })
+	return slices.ContainsFunc(r.Fallbacks, func(f Fallback) bool { return f.Epoch == to.Epoch && (f.Root == to.Root || f.Root.IsZero()) })
 }
 
 // LastKept returns the newest of the actor's own packs that a fallback, a fork or a snapshot may keep after the head has dropped it.
@@ -73,14 +76,17 @@ func (r Record) CrashAdvice() string {
 	if r.Head.Build == "" {
 		return "Its command ends as it starts: to get at its files, reboot it with ?rescue=true, or with --rescue"
 	}
-	if len(r.Fallbacks) == 0 {
-		return RebootAdvice(r.ID)
-	}
-	advice := fmt.Sprintf(`To go back to the memory and files of an earlier checkpoint, and undo the requests since: `+
-		`POST /v1/actors/%s/rewind with {"checkpoint": %d}, or torpor actor rewind %[1]s --checkpoint %[2]d. `,
-		r.ID, r.Fallbacks[len(r.Fallbacks)-1].Epoch)
-	if len(r.Fallbacks) > 1 {
-		advice += fmt.Sprintf("If it crashes from there too, go back to checkpoint %d. ", r.Fallbacks[0].Epoch)
+	var advice string
+	for i, n := range r.FallbackNumbers() {
+		if i == 0 {
+			advice = fmt.Sprintf(`To go back to the memory and files of an earlier checkpoint, and undo the requests since: `+
+				`POST /v1/actors/%s/rewind with {"checkpoint": %d}, or torpor actor rewind %[1]s --checkpoint %[2]d. `, r.ID, n)
+		} else {
+			advice += fmt.Sprintf("If it crashes from there too, go back to checkpoint %d. ", n)
+		}
+		if n == 0 {
+			advice += "Checkpoint 0 is the actor as it was created. "
+		}
 	}
 	return advice + RebootAdvice(r.ID)
 }

@@ -30,7 +30,7 @@ type Record struct {
 	CommitRevision int64
 	// PreviousCheckpoint is the number of the head before this one. The store's catalog has that one already.
 	PreviousCheckpoint Epoch
-	// Fallbacks has at most two earlier heads, oldest first. They need the same sandbox build as Head.
+	// Fallbacks has up to two earlier heads, and perhaps checkpoint 0, oldest first. Each that has a root has the Build of Head.
 	Fallbacks []Fallback
 
 	// Unsaved is set while a crash would lose a request, work done under a hold, or what an idle guest has changed.

@@ -22,7 +22,9 @@ func (e *encoder) fallbacks(r *actor.Record) {
 func (d *decoder) fallback(r *actor.Record) (f actor.Fallback) {
 	f.Epoch = actor.Epoch(d.number())
 	f.Root = d.root(r.UID)
-	f.Build = r.Head.Build
+	if !f.Root.IsZero() {
+		f.Build = r.Head.Build
+	}
 	f.Lasting = int64(d.number())
 	f.Outlived = time.Duration(d.number())
 	return f

@@ -28,3 +28,20 @@ func TestARewindWhoseBucketIsAwayLeavesTheActorAsItIs(t *testing.T) {
 	a.expectWhole()
 	rig.Equal(t, "the rollbacks", a.status().Rollbacks, 0)
 }
+
+func TestFallbacksGoToTheBucketWithTheirHead(t *testing.T) {
+	t.Parallel()
+	c, _, link := startOnBucket(t, 1)
+	a := newActor(t, c)
+	then, checkpoint := *a, a.status().Checkpoint
+	for range 2 {
+		a.change()
+		a.awaitBucket()
+		poll.Eventually(t, func() error { return checkNoHotPack(c) })
+	}
+	_, err := a.api.RewindToCheckpoint(t.Context(), a.id, checkpoint)
+	rig.Check(t, err)
+	then.expectWhole()
+	rig.Check(t, a.api.DeleteActor(t.Context(), a.id))
+	poll.Eventually(t, link.checkEmpty)
+}

@@ -80,6 +80,7 @@ func TestThePromisesHold(t *testing.T) {
 		"gate":                         {"gate.pml", ""},
 		"order":                        {"order.pml", ""},
 		"waiting":                      {"waiting.pml", ""},
+		"fallbacks":                    {"fallbacks.pml", ""},
 		"pins":                         {"pins.pml", ""},
 		// A router names a fence only once every lower one has ended, so going back just wastes a trip.
 		"order, with fences that fall": {"order.pml", "FALLING_FENCES LIVES=2"},
@@ -141,6 +142,15 @@ var guards = map[string]map[string]string{
 		"NO_ONE_READ_OF_PINS":    "headIsWhole",
 		"NO_HOLDERS_IN_UNPIN":    "headIsWhole",
 		"NO_UNPINNING_FIRST":     "nothingLeaks",
+	},
+	"fallbacks.pml": {
+		"NO_ASKING_FOR_FALLBACKS":   "headIsWhole|fallbackIsWhole",
+		"NO_ASKING_AFTER_THE_LAST":  "headIsWhole",
+		"NO_READING_FALLBACKS":      "headIsWhole|fallbackIsWhole",
+		"NO_ONE_READ_OF_THE_RECORD": "headIsWhole|fallbackIsWhole",
+		"NO_FINDING_THE_FALLBACK":   "headIsWhole|fallbackIsWhole",
+		"NO_NOTE_OF_A_RELEASE":      "nothingLeaks",
+		"NO_FALLBACKS_IN_DELETION":  "nothingLeaks",
 	},
 	"order.pml": {
 		"NO_NAMED_FENCE": "inOrder",

@@ -550,7 +550,7 @@ def crash_loop(c):
     s = a.get()
     claim("a guest that exits at every wake spends at most three ids", all(r.error == "not_delivered" for r in tries[3:]), tries)
     claim("its requests are refused on time, with the cause", all(r.took < 3 for r in tries[3:]) and b"status 5" in tries[-1].body, tries[3:])
-    claim("GET shows the loop, and no older checkpoint", s.get("crash_loop", {}).keys() == {"crashes", "cause", "next_wake"} and s["checkpoint"] == saved, s)
+    claim("GET shows the loop, and no older checkpoint", s.get("crash_loop", {}).keys() == {"crashes", "cause", "next_wake", "fallbacks"} and s["checkpoint"] == saved, s)
     claim("it is woken less and less often", s["crash_loop"]["crashes"] < 10, s)
     claim("and can be deleted", c.do("DELETE", "/v1/actors/" + a.id).status == 204)
 

@@ -91,6 +91,14 @@ func (s *server) proveRewind(ctx context.Context, req *router.Request, rec actor
 	return actor.Errorf(actor.NotDelivered, "the actor stays as it is, since that checkpoint cannot be read (%.300s): try again", err)
 }
 
+func (s *server) planFallback(ctx context.Context, rec actor.Record, checkpoint actor.Epoch) (actor.Rewind, error) {
+	t, err := s.Registry.Templates().Of(ctx, rec)
+	if err != nil {
+		return actor.Rewind{}, err
+	}
+	return rec.PlanFallback(checkpoint, t)
+}
+
 // errPlanAgain means that a fallback has left the record while it was being read.
 var errPlanAgain = errors.New("the rewind must be planned again")
 
@@ -116,7 +124,7 @@ func (s *server) tryRewind(r *http.Request, req router.Request, to rewindJSON) (
 			}
 			req.Reboot.ToFallback = to.Checkpoint != nil
 			if req.Reboot.ToFallback {
-				req.Reboot.Rewind, err = rec.PlanFallback(*to.Checkpoint)
+				req.Reboot.Rewind, err = s.planFallback(ctx, rec, *to.Checkpoint)
 			} else {
 				req.Reboot.Rewind, release, err = s.Registry.Forks().PlanRewind(ctx, rec, to.Snapshot)
 			}

@@ -9,7 +9,8 @@ import (
 
 // No node can tell whether a checkpoint holds an exit that the guest has yet to make. It can only see, later, that the guest
 // has outlived one. So an actor keeps two fallbacks. The older is the last that was outlived, or else the actor's first checkpoint
-// with memory. The newer waits to be outlived, and only then takes the older's place.
+// with memory. The newer waits to be outlived, and only then takes the older's place. Until that first happens, the actor
+// also has checkpoint 0, which it began from. That costs nothing, since its template or its pin keeps it anyway.
 //
 // A checkpoint is outlived once the guest has been awake for ProofOfLife since its cut, and has then answered one more request,
 // with no exit since its head. All of that must be in checkpoints, so the lives of a crash loop do not add up.
@@ -21,14 +22,18 @@ const (
 
 // NextFallbacks returns the fallbacks that r should have once c is its head.
 func NextFallbacks(r actor.Record, c Checkpoint) []actor.Fallback {
-	if r.Head.Build == "" || c.Build != r.Head.Build { // There is no memory to keep, or a client has given it up.
+	fromTemplate := r.Head == actor.Head{}
+	if c.Build == "" || c.Build != r.Head.Build && !fromTemplate { // A client gives up the memory, or there was none to keep.
 		return nil
 	}
-	next := append(slices.Clone(r.Fallbacks), actor.Fallback{Head: r.Head})
-	if len(next) > maxFallbacks && next[1].Outlived >= ProofOfLife && r.Exits.Count == 0 && hasNewAnswer(r, c) {
-		next = next[1:]
+	next := slices.Clone(r.Fallbacks)
+	newer := len(next) - 1
+	switch {
+	case len(next) < maxFallbacks, len(next) == maxFallbacks && next[0].Epoch == 0:
+		next = append(next, actor.Fallback{Head: r.Head})
+	case next[newer].Outlived >= ProofOfLife && r.Exits.Count == 0 && hasNewAnswer(r, c):
+		next = []actor.Fallback{next[newer], {Head: r.Head}}
 	}
-	next = next[:min(len(next), maxFallbacks)]
 	for i := range next {
 		next[i].Outlived += c.Lived
 	}
