@@ -14,10 +14,13 @@ import (
 )
 
 // fragileTemplate has a command of its own, whose end is a crash.
-var fragileTemplate = rig.Once(func() (string, error) {
+func fragileTemplate(t *testing.T) string {
 	name := rig.NewName("fragile")
-	return name, createTemplate(name, "--rootfs", rig.Rootfs, "--agent", "--port", "49983", "--", "sleep", "infinity")
-})
+	// With no periodic saves, only a request's own save can keep its work.
+	succeeds(t, "template", "create", name, "--rootfs", rig.Rootfs, "--agent", "--port", "49983", "--checkpoint-every", "1h",
+		"--", "sleep", "infinity")
+	return name
+}
 
 // crash rolls an actor of fragileTemplate back to its last checkpoint.
 func (b *box) crash() {
