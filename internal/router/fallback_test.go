@@ -24,9 +24,30 @@ func (g *rig) withAllFallbacks() actor.ID {
 	return a
 }
 
+// A rewindableGuest lets any rewind succeed.
+type rewindableGuest struct{ node.Instance }
+
+type rewindableCut struct{ node.Cut }
+
+func (g rewindableGuest) Cut() (node.Cut, error) {
+	cut, err := g.Instance.Cut()
+	return rewindableCut{cut}, err
+}
+
+func (rewindableCut) Size() (own, all int64)     { return 0, 0 }
+func (rewindableCut) ColdSize() (own, all int64) { return 0, 0 }
+
+func (c rewindableCut) SaveRewound(ctx context.Context, fence actor.Fence, lent actor.PackID,
+	_ actor.Rewind) (actor.Root, []actor.PackID, []actor.Seq, error) {
+	root, dropped, err := c.Save(ctx, fence, lent)
+	return root, dropped, nil, err
+}
+
 func TestARewindToAFallbackThatHasGoneCostsNothing(t *testing.T) {
 	t.Parallel()
-	g := newRig(t, 1, 1, roomToStayAwake)
+	g := newRig(t, 1, 1, roomToStayAwake, func(cfg *node.Config) {
+		cfg.Runtime = altered{cfg.Runtime, func(guest node.Instance) (node.Instance, error) { return rewindableGuest{guest}, nil }}
+	})
 	a := g.withAllFallbacks()
 	refused := func() {
 		req := reboot(a, "back")
@@ -35,11 +56,12 @@ func TestARewindToAFallbackThatHasGoneCostsNothing(t *testing.T) {
 		req.Reboot.Rewind.Root.Offset++
 		g.wantError(g.do(0, req), actor.NotDelivered)
 	}
-	refused()
 	g.want(g.do(0, call(a, "4", "/hold")), "1 2 3 4")
 	refused()
 	time.Sleep(6 * time.Second) // By now, a reboot that had been accepted would have halted the guest by force.
 	g.want(g.do(0, call(a, "5", "/")), "1 2 3 4 5")
+	g.want(g.do(0, pause(a)), "")
+	refused()
 	if count := g.record(a).Rollbacks; count != 0 {
 		t.Errorf("it has %d rollbacks", count)
 	}

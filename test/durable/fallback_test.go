@@ -38,8 +38,8 @@ func (a actor) try(path string, headers ...string) error {
 
 // newDoomedActor returns an actor in a crash loop, and its last sound checkpoint, which has two requests.
 func newDoomedActor(t *testing.T, c *rig.Cluster, laterAnswers int) (a actor, sound uint64) {
-	a = newActor(t, c, "guest")
-	a.api = c.Client(0) // This one does not object to rollbacks.
+	a = actor{t, c.Client(0), rig.NewName("a")} // A client that retries would object to the rollbacks.
+	rig.Check(t, a.api.Retrying().CreateActor(t.Context(), a.id, "guest"))
 	a.get("/", durably)
 	sound = number(t, a.get("/", durably), "Torpor-Checkpoint")
 	a.get(fmt.Sprint("/doom?", laterAnswers), durably, "Idempotency-Key: fatal")

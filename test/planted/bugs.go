@@ -546,7 +546,7 @@ var stepBugs = []bug{
 		step:   "commit: a fallback is given up only once the guest has long outlived the next",
 		test:   "TestAFallbackIsGivenUpOnlyOnceTheNextHasBeenOutlived",
 		in:     "NextFallbacks",
-		sound:  `next[1].Outlived >= ProofOfLife &&`,
+		sound:  `next[newer].Outlived >= ProofOfLife &&`,
 		broken: ``,
 	},
 	{

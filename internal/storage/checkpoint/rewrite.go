@@ -35,7 +35,7 @@ type Rewrite struct {
 
 	fallbacks []actor.Root
 	from      []*storedCheckpoint // from has the head, and then those of the fallbacks that its owner has saved.
-	// own has a row for each of the owner's packs. Its Live is the most that any one of the checkpoints uses.
+	// own has each of the owner's packs, with its row in the newest of the checkpoints that name it.
 	own     map[actor.PackID]index.Pack
 	victims map[actor.PackID]bool // victims has the packs to empty.
 }
@@ -63,8 +63,7 @@ func OpenRewrite(ctx context.Context, st, cold store.Store, key *Key, head actor
 		}
 		r.from = append(r.from, from)
 		for _, p := range from.index.Packs {
-			if p.ID.Owner == owner {
-				p.Live = max(p.Live, r.own[p.ID].Live)
+			if _, known := r.own[p.ID]; !known && p.ID.Owner == owner {
 				r.own[p.ID] = p
 			}
 		}
