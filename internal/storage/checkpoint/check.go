@@ -122,7 +122,7 @@ func findPack(ctx context.Context, st store.Store, id actor.PackID) error {
 
 // Verify reads all of a checkpoint from the store. It checks every frame, and the table of live bytes.
 func Verify(ctx context.Context, st store.Store, key *Key, root actor.Root) error {
-	return VerifyInPlaceOf(ctx, st, key, root, actor.Root{})
+	return verify(ctx, st, key, root, func(*storedCheckpoint, index.Space, uint32) bool { return false })
 }
 
 // VerifyOwn is like Verify, but skips the pages that are in a template's packs.
@@ -141,7 +141,7 @@ func VerifyInPlaceOf(ctx context.Context, st store.Store, key *Key, root, head a
 		_ = other.readLeaves(brief, slices.Concat(other.index.Branches[:]...))
 	}
 	wait.Progress(ctx)
-	return verify(ctx, st, key, root, func(s *storedCheckpoint, space index.Space, n uint32) bool {
+	return verify(ctx, newBulkReader(st), key, root, func(s *storedCheckpoint, space index.Space, n uint32) bool {
 		return other != nil && s.sharesFrame(other, space, n)
 	})
 }

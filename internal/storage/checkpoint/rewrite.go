@@ -110,6 +110,9 @@ func (r *Rewrite) Choose(free []actor.PackID, to actor.CoolingStage) bool {
 //
 // Preconditions: Choose has reported true, and Run has not been called before.
 func (r *Rewrite) Run(ctx context.Context, first actor.PackID) (Rewritten, error) {
+	if reader := r.from[0].reader; reader.Cold != nil {
+		reader.Cold = newBulkReader(reader.Cold)
+	}
 	done := Rewritten{Fallbacks: slices.Clone(r.fallbacks)}
 	dropped := maps.Clone(r.own)
 	var newer *rewriting
