@@ -77,11 +77,11 @@ func (x *exchange) converse(conn net.Conn) error {
 	tellRouter := sync.OnceFunc(func() { _ = x.emit(peer.Event{Stage: peer.Delivered}) })
 	if conn == nil {
 		tellRouter()
-		var err error
-		if conn, err = x.connect(); err != nil {
-			close(x.sent)
-			return x.endUnanswered(x.noResponse())
-		}
+	}
+	conn, err := x.connect(conn)
+	if err != nil {
+		close(x.sent)
+		return x.endUnanswered(x.noResponse())
 	}
 	defer x.closeGuestConn(conn)
 	stopClosing := context.AfterFunc(x.lifetime, func() { x.closeGuestConn(conn) })
@@ -382,8 +382,9 @@ func (x *exchange) relay(e peer.Event, out *bodyBuffer) error {
 			return x.interrupted(errBrokenOff)
 		}
 		endsDurably := !more && !brokenOff && x.endsDurably()
+		midway := len(body) > 0 && (more || brokenOff)
 		// The end of an answer is output too, so it is confirmed even if it has no bytes.
-		if err := x.clear(endsDurably); err != nil && !x.sealed.Load() {
+		if err := x.clear(endsDurably, midway); err != nil && !x.sealed.Load() {
 			return x.interrupted(err)
 		}
 		if isHeader || endsDurably {
@@ -409,14 +410,19 @@ func (x *exchange) relay(e peer.Event, out *bodyBuffer) error {
 	}
 }
 
-// clear returns nil once all that the guest has made so far may leave the node.
-func (x *exchange) clear(endsDurably bool) error {
+// clear returns nil once all that the guest has made so far may leave the node. midway is set for bytes that do not end the answer.
+func (x *exchange) clear(endsDurably, midway bool) error {
 	if x.sealed.Load() {
 		return nil
 	}
 	defer x.watchRegistry(x.breakOff)()
 	if endsDurably {
 		if err := x.awaitDurableEnd(); err != nil {
+			return err
+		}
+	}
+	if midway {
+		if err := x.inc.awaitSyncs(x.lifetime, streamPatience); err != nil {
 			return err
 		}
 	}
@@ -433,7 +439,7 @@ func (x *exchange) seal(out *bodyBuffer) {
 	if x.upstream != nil {
 		<-x.upstream.ctx.Done() // The client may be slow to read because it is still sending.
 	}
-	if out.err == nil && x.lifetime.Err() == nil && x.clear(x.endsDurably()) == nil {
+	if out.err == nil && x.lifetime.Err() == nil && x.clear(x.endsDurably(), false) == nil {
 		x.sealed.Store(true)
 		x.cancel(nil)
 	}

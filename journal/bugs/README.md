@@ -30,6 +30,23 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [CLI-17](CLI-17.md): `idempotencyKey` was accepted and ignored.
 - [CLI-18](CLI-18.md): A symlink had the wrong type, `..` after one named the wrong file, and `PATH` was ignored.
 - [CLI-19](CLI-19.md): The command line exited with 0 after a wrong result, and hung on half a line.
+- [CON-1](CON-1.md): The Go client of the guest agent hid rollbacks.
+- [CON-2](CON-2.md): A forwarded connection dropped the client's bytes once the server had closed its half.
+- [CON-4](CON-4.md): The clients took a load balancer's 502 for the actor's answer.
+- [CON-5](CON-5.md): `cp` gave a cut-off file if a rename replaced it meanwhile.
+- [CON-6](CON-6.md): `cp` gave a new file the contents of a deleted one.
+- [DR-8](DR-8.md): A new `backup create` went ahead on a cluster of an earlier format.
+- [INT-1](INT-1.md): A change to a mapped file in an overlay crashed the sandbox, at every wake if a pause came between.
+- [INT-2](INT-2.md): A command on a terminal lost output when it wrote faster than its reader read.
+- [INT-3](INT-3.md): An fsync on a FUSE mount did not make its answer durable.
+- [INT-6](INT-6.md): A file's setuid and setgid bits vanished over a sleep, if an open had truncated it.
+- [KB-16](KB-16.md): Forks of a Node.js script that had an option `--permission` of its own gave the same UUIDs.
+- [KD-4](KD-4.md): A prune deleted the last sound backup.
+- [KD-18](KD-18.md): A repeat's error advised a new id for a request that the guest had finished.
+- [KD-38](KD-38.md): A `PATCH` that narrowed `allow_egress` opened an E2B sandbox's network.
+- [KD-49](KD-49.md): A crash undid an idle guest's store to a mapped file, or a hole that it had punched, and counted no rollback.
+- [KE-8](KE-8.md): A commit that was synced, and then confirmed in a stream, a WebSocket or an outbound call, was lost in a crash.
+- [KE-28](KE-28.md): An E2B program that connected again was not told that its write was lost.
 - [DR-9](DR-9.md): A timer of an undone request fires in the rewound guest, if the rewind's router dies.
 - [KNO-1](KNO-1.md): Guests that write files can deadlock a node that has a limit on memory.
 - [KNO-2](KNO-2.md): One guest with a sparse heap got its node killed.
@@ -43,12 +60,16 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KNO-10](KNO-10.md): A guest that touched 70,000 scattered pages of one shared mapping crashed.
 - [KNO-11](KNO-11.md): The dashboard's test failed by chance.
 - [KNO-12](KNO-12.md): The scenario `ladder` failed by chance.
+- [LEA-2](LEA-2.md): A refused export emptied the earlier export that a symlink named.
+- [LEA-4](LEA-4.md): A restore whose secret came through a pipe left an empty secret.
+- [LEA-8](LEA-8.md): A closed engine went on writing to its disk cache.
 - [LIF-1](LIF-1.md): After a crash, E2B's pause without memory succeeded and saved nothing.
 - [LIF-2](LIF-2.md): A copy of a file deleted a folder that lay behind a symlink.
 - [LIF-3](LIF-3.md): Two snapshots of one name both succeeded, and the later caller got the earlier one.
 - [LIF-4](LIF-4.md): A snapshot of a rescued actor lost the template's command.
 - [LIF-5](LIF-5.md): An image's user lost its other groups.
 - [LIF-6](LIF-6.md): An attribute from a GNU tar was imported under another name.
+- [MOD-1](MOD-1.md): A deposed writer could lead its cluster's late segment into the era of a copy.
 - [LOG-1](LOG-1.md): An earlier concurrent response replaces or cancels the timer of a later one.
 - [LOG-2](LOG-2.md): A reboot of a concurrent actor ends the timers whose calls it cuts.
 - [LOG-3](LOG-3.md): Hundreds of concurrent responses that name a timer stop their actor for minutes.
@@ -149,6 +170,14 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [NEW-215](NEW-215.md): After a stop of the whole cluster, an actor with a hold woke with no request.
 - [NEW-216](NEW-216.md): A client could turn a short delay of its own request into a second for everybody.
 - [NEW-217](NEW-217.md): A guest that went to sleep right after its first request was never measured.
+- [OPR-1](OPR-1.md): The growth to several nodes took an old copy of the store.
+- [OPR-2](OPR-2.md): A token from after the backup worked in the restored cluster, and could not be revoked.
+- [OPR-3](OPR-3.md): One rotten bit cost a whole pack in a growth, a backup or a restore.
+- [OPR-4](OPR-4.md): `backup create` backed up an old copy of the store.
+- [OPR-5](OPR-5.md): After a change of the secret, no secret that was left opened a backup.
+- [OPR-6](OPR-6.md): A backup that lacked a part of its sandbox build was called whole.
+- [OPR-7](OPR-7.md): `backup create` hid a damaged manifest in its destination.
+- [OPR-14](OPR-14.md): `backup create` deleted the files in its destination's folder `tmp`.
 - [OPS-1](OPS-1.md): A node that started before its disk was mounted overwrote what was on that disk.
 - [OPS-2](OPS-2.md): One start on an old copy of the store destroyed the newer data in the real store.
 - [OPS-3](OPS-3.md): A change of secret on a copy of the store threw away the only secret of the real one.
@@ -160,8 +189,13 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [OPS-9](OPS-9.md): A node that was frozen during a change of secret undid it.
 - [OPS-10](OPS-10.md): A cluster's node that was started without `--join` served an empty cluster.
 - [OPS-11](OPS-11.md): A stalled change of the secret, and a change back, erased the data key.
+- [RCD-1](RCD-1.md): One rotten bit in one member's database spread to all three, and lost an actor.
+- [REC-1](REC-1.md): A repeat of a rewind or a reboot took effect again if another had come between.
+- [REC-2](REC-2.md): A session said that undone answers still held.
 - [PUB-4](PUB-4.md): A build's secret stayed in the template if the step renamed a folder above it.
 - [REC-1](REC-1.md): A repeat of a rewind or a reboot took effect again if another had come between.
+- [REC-5](REC-5.md): A request that never reached its guest got `already_ran`.
+- [REC-6](REC-6.md): Concurrent requests sometimes reached the guest in the wrong order.
 - [REG-1](REG-1.md): A node that was cut off from its store, and replaced, destroyed the actors of its replacement when its link returned.
 - [REG-2](REG-2.md): If the store was a few seconds late, a node adopted an old registry for good.
 - [REG-3](REG-3.md): A rebuild believed a store server that had an old disk, and threw away the newer catalog of one that was only down.
@@ -213,6 +247,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [SBX-11](SBX-11.md): A guest that had allocated more than 1 TiB could not be saved.
 - [SBX-12](SBX-12.md): A frozen guest that could not run under its new limit was given a request.
 - [SBX-13](SBX-13.md): A program could tell from three calls' results that it had been saved.
+- [SDK-1](SDK-1.md): One upload could run twice, and wipe out a later edit.
+- [SDK-2](SDK-2.md): Over HTTPS, a sandbox's `listSnapshots` was always empty.
 - [SEC-1](SEC-1.md): A stranger with no token could fill a node's memory through the API's port.
 - [SEC-2](SEC-2.md): A guest could redirect its caller to the API, and so delete another actor.
 - [SEC-3](SEC-3.md): A guest could read the secret that the node adds to its requests.
@@ -430,10 +466,23 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [NEW-1110](NEW-1110.md): A check of the store trusted what a stopped check had read.
 - [NEW-1111](NEW-1111.md): Two retirements at once counted on one spare server.
 - [NEW-1170](NEW-1170.md): A timer fired though its guest had cancelled it.
+- [STR-1](STR-1.md): One rotten bit in one store server's index stopped every node.
+- [STR-2](STR-2.md): A rewind gave up the actor's state for a snapshot that could not be used.
+- [STR-3](STR-3.md): All three copies of a pack could be on one machine.
+- [SUI-1](SUI-1.md): A test of garbage and backups passed only when its backup had timed out.
+- [TEN-6](TEN-6.md): A tenant could read another owner's template that had the tenant's very name.
+- [TEN-7](TEN-7.md): A deleted tenant's token could use the admins' private templates for a second.
+- [TEN-8](TEN-8.md): An admin's `FROM` took a tenant's private template in place of an image.
+- [TEN-18](TEN-18.md): An answer could quote a secret of a header that named two.
+- [TEN-19](TEN-19.md): A `PATCH` that got 400 had changed the actor's limits.
+- [TEN-20](TEN-20.md): A `PATCH` ignored `"expires": null`.
 - [STR-2](STR-2.md): A rewind gave up the actor's state for a snapshot that could not be used.
 - [TEN-1](TEN-1.md): One call of 595 bytes ran a node out of memory.
 - [TEN-2](TEN-2.md): An image's very large configuration ran a node out of memory.
 - [TEN-3](TEN-3.md): A step could have the node keep all that it wrote.
 - [TEN-5](TEN-5.md): A build with 20,000 variables kept a processor busy, even after its token was revoked.
 - [TEN-9](TEN-9.md): A build counted its bytes once for each step, and a cached step's parent not at all.
+- [TEN-21](TEN-21.md): A full tenant's repeat was told that it had not been delivered.
+- [TEN-22](TEN-22.md): A tenant passed its limit on disk with a template made from a shared one.
+- [TEN-23](TEN-23.md): After its limits were lowered, a tenant made new actors with the old ones.
 - [TEN-29](TEN-29.md): An upload with no body made its handler panic.
