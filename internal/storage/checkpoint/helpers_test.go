@@ -88,6 +88,9 @@ func (m *memStore) Read(ctx context.Context, id actor.PackID, off, n int, check 
 	if !ok {
 		return nil, store.ErrNotFound
 	}
+	if n < 0 {
+		n = len(data) - off
+	}
 	data = bytes.Clone(data[min(off, len(data)):min(off+n, len(data))])
 	if err := check(data); err != nil {
 		return nil, fmt.Errorf("%w: %v", actor.ErrDamaged, err)
