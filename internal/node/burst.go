@@ -99,7 +99,7 @@ func (x *exchange) connect(conn net.Conn) (_ net.Conn, err error) {
 		conn, err = x.instance.Dial(x.lifetime, x.port)
 	}
 	x.reached.Store(err == nil)
-	ordered, tells := conn.(OrderedConn)
+	queueing, tells := conn.(QueuedConn)
 	switch {
 	case !x.concurrent:
 	case err != nil || !tells || x.inputAfter != nil: // Input may wait long before it sends a byte, and keeps its order in another way.
@@ -107,7 +107,7 @@ func (x *exchange) connect(conn net.Conn) (_ net.Conn, err error) {
 	default:
 		go func() {
 			defer close(x.connected)
-			x.awaitOrEnd(ordered.Queued())
+			x.awaitOrEnd(queueing.Queued())
 		}()
 	}
 	return conn, err

@@ -5,7 +5,6 @@ import (
 	"net"
 	"testing"
 	"testing/synctest"
-	"time"
 )
 
 // lateHandshakes is a guest whose kernel finishes each handshake only when the test says so.
@@ -19,7 +18,6 @@ type halfOpen struct {
 	queued chan struct{}
 }
 
-func (halfOpen) ArrivedAt(int64) time.Time { return time.Now() }
 func (c halfOpen) Queued() <-chan struct{} { return c.queued }
 
 func (g lateHandshakes) Dial(context.Context, int) (net.Conn, error) {

@@ -162,6 +162,10 @@ type MeteredConn interface {
 type OrderedConn interface {
 	// ArrivedAt returns when a byte that has been read came from the guest.
 	ArrivedAt(offset int64) time.Time
+}
+
+// QueuedConn is a connection to a guest that can tell when the guest's kernel has finished its handshake.
+type QueuedConn interface {
 	// Queued is closed once the guest's kernel has acknowledged a byte, and so has given the connection its place in the server's queue.
 	Queued() <-chan struct{}
 }

@@ -137,7 +137,7 @@ var stepBugs = []bug{
 		step:   "cut: the ledger has an open request as undone",
 		test:   "TestARequestThatIsOpenAcrossACutIsLostUntilTheNext",
 		in:     "splitOpenRequests",
-		sound:  `entry.Undone = !a.inc.halted`,
+		sound:  `entry.Undone = true`,
 		broken: ``,
 	},
 	{

@@ -113,6 +113,7 @@ type guestConn interface {
 	net.Conn
 	node.MeteredConn
 	node.OrderedConn
+	node.QueuedConn
 	CloseWrite() error
 	Abort()
 }

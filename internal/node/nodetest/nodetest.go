@@ -173,7 +173,12 @@ func (in *Instance) Dial(ctx context.Context, _ int) (net.Conn, error) {
 }
 
 // Listening implements node.Instance. It knows of a listener only while that is backlogged.
-func (in *Instance) Listening(int) (bool, error) { return in.rt.Backlogged.Load(), nil }
+func (in *Instance) Listening(int) (bool, error) {
+	if in.rt.Backlogged.Load() {
+		return true, nil
+	}
+	return false, errors.ErrUnsupported
+}
 
 // SetLimits implements node.Instance, and does nothing.
 func (in *Instance) SetLimits(actor.Limits) error { return nil }
