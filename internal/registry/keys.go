@@ -47,7 +47,7 @@ const (
 	retiredChangedKey = "brc" // → a nonce; written with each change to the retired builds
 	tokenTimeKey      = "tkc" // → the time by the clock of the last machine that issued a token
 	revokedChangedKey = "trc" // → nothing; written with each revocation
-	seriesPrefix      = "tg/" // a hash of a token's name → the name of the current series of such a token's calls
+	seriesPrefix      = "tg/" // a tenant's id, if any, and a hash of a token's name → the name of the current series of such a token's calls
 )
 
 // These are for nodes' logs, and outlive their leases. NODE is the node's key.
@@ -221,8 +221,10 @@ func deletionKey(id actor.ID) string { return deletionPrefix + bucketOf(id) }
 // lastTimerKey is a tombstone of the same kind, which keeps a late copy from bringing back a timer.
 func lastTimerKey(id actor.ID) string { return lastTimerPrefix + bucketOf(id) }
 
-// callerKey has a caller's current series. Many callers share one, so that these keys never need collecting.
-func callerKey(caller string) string { return seriesPrefix + bucketOf(actor.ID(caller)) }
+// callerKey has a caller's current series. Many callers of one owner share one, so that these keys need only go with a tenant.
+func callerKey(caller string) string {
+	return seriesPrefix + actor.TenantOfCaller(caller) + bucketOf(actor.ID(caller))
+}
 
 // bucketOf hashes an id into one of 1,024 buckets.
 func bucketOf(id actor.ID) string {

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"context"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -80,4 +81,43 @@ func TestATenantsFullestCreationFitsInATransaction(t *testing.T) {
 	call := InSeries(asTenant(ctx, acme), actor.Series{Caller: "token", Name: actor.FirstSeries})
 	check(r.Actors().CreateAll(call, numberedIDs("acme-", createsPerTxn), "box"))
 	equal(t, "the actors", must(r.Tenants().Usage(ctx, acme)).Actors, int64(createsPerTxn))
+}
+
+func TestATenantEndsNoOtherOwnersSeries(t *testing.T) {
+	r, ctx := start(t)
+	acme := newTenant(ctx, r, "acme", 0)
+	for _, other := range []string{actor.CallerOf("", "/"), actor.CallerOf("another", "token")} {
+		caller := actor.CallerOf(acme.ID, "")
+		for n := 0; bucketOf(actor.ID(caller)) != bucketOf(actor.ID(other)); n++ {
+			caller = actor.CallerOf(acme.ID, strconv.Itoa(n))
+		}
+		series := actor.Series{Caller: caller, Name: must(r.Series().Current(ctx, caller))}
+		check(r.Series().End(ctx, series))
+		equal(t, "the tenant's series", actor.CodeOf(r.Series().Check(ctx, series)), actor.Unconfirmed)
+		equal(t, "the other's series", must(r.Series().Current(ctx, other)), actor.FirstSeries)
+	}
+	check(r.Tenants().Delete(ctx, "acme"))
+	equal(t, "a series that outlasts its tenant", must(r.anyName(ctx, prefixed(seriesPrefix))), "")
+}
+
+func TestNotEvenAnAdminGivesAFullTenantATemplate(t *testing.T) {
+	r, ctx := start(t)
+	newTenant(ctx, r, "acme", 0)
+	must(r.Tenants().Update(ctx, "acme", func(t *actor.Tenant) { t.Full = true }))
+	_, err := r.Templates().Begin(ctx, "acme-app", ann)
+	equal(t, "the error", actor.CodeOf(err), actor.OverQuota)
+}
+
+func TestTheCacheOfTemplatesIsBoundedByTheirBytes(t *testing.T) {
+	r, ctx := start(t)
+	const count = 20
+	for _, id := range numberedIDs("large-", count) {
+		uid := must(r.Templates().Begin(ctx, string(id), ann))
+		spec := actor.Spec{Command: make([]string, 1<<18)} // These take 4 MiB.
+		check(r.Templates().Commit(ctx, actor.Template{Name: string(id), UID: uid, Spec: spec}, nil))
+		must(r.Templates().Of(ctx, actor.Record{UID: newActorUID(uid), Template: string(id)}))
+	}
+	if kept := r.templates.Len(); kept == 0 || kept > 16 {
+		t.Errorf("the cache has %d of %d templates", kept, count)
+	}
 }

@@ -25,10 +25,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/registry/logmark"
 )
@@ -55,7 +53,7 @@ type Registry struct {
 	cluster  string // cluster is a random name for the cluster. A rebuild keeps it.
 
 	session   atomic.Pointer[Session] // session is the result of the latest Join, or nil.
-	templates *lru.Cache[family, actor.Template]
+	templates *templateCache
 	accounts  atomic.Pointer[Accounts] // accounts is the result of Tenants.Known, or nil.
 
 	replaced context.Context // replaced ends at the first ErrReplaced, or at Disown.
@@ -103,7 +101,7 @@ func connect(ctx context.Context, addrs []string, keys *trust.Keys, dir string, 
 		return nil, err
 	}
 	r := &Registry{pool: p, mark: newMarkTracker(), log: log}
-	r.templates, _ = lru.New[family, actor.Template](cachedTemplates) // New fails only for a size below 1.
+	r.templates = newTemplateCache()
 	r.life, r.stop = context.WithCancel(context.Background())
 	r.replaced, r.replace = context.WithCancelCause(context.Background())
 	r.reads = &batcher{r: r}

@@ -12,9 +12,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
-// cachedTemplates bounds the cache, since snapshots come and go without end.
-const cachedTemplates = 16 << 10
-
 // storedTemplate is the stored form of an actor.Template, whose own JSON hides some fields from users.
 type storedTemplate struct {
 	Name string
@@ -110,7 +107,8 @@ func (ts Templates) BeginReplacement(ctx context.Context, name string, by actor.
 	if err := actor.CheckName("template name", name); err != nil {
 		return actor.UID{}, err
 	}
-	if err := ts.r.CheckRoom(); err != nil {
+	accounts, err := ts.r.Tenants().Owning(ctx, actor.ID(name))
+	if err := cmp.Or(err, accounts.OfTemplate(name).CheckStored(), ts.r.CheckRoom()); err != nil {
 		return actor.UID{}, err
 	}
 	if _, refusal, err := ts.holderOfName(ctx, name, mayReplace); err != nil {
@@ -269,7 +267,7 @@ func abortTxn(uid actor.UID) *pb.TxnRequest {
 func (ts Templates) Of(ctx context.Context, rec actor.Record) (actor.Template, error) {
 	f := familyOf(rec.UID)
 	if cached, ok := ts.r.templates.Get(f); ok {
-		return cached, nil
+		return cached.Template, nil
 	}
 	resp, err := ts.r.read(ctx, get(templatePrefix+rec.Template), get(templatePrefix+formerName(rec.Template, f)))
 	if err != nil {
@@ -281,7 +279,7 @@ func (ts Templates) Of(ctx context.Context, rec actor.Record) (actor.Template, e
 			return t, err
 		}
 		if familyOf(t.UID) == f {
-			ts.r.templates.Add(f, t)
+			ts.r.templates.keep(t, len(kv.Value))
 			return t, nil
 		}
 	}

@@ -346,7 +346,7 @@ func (ts Tenants) emptyOut(ctx context.Context, tenant actor.Tenant) (left strin
 // removal returns the writes that leave nothing of an account to a later one of its name.
 func (a Account) removal() []*pb.RequestOp {
 	ops := do(del(tenantPrefix+a.Name), put(revokedPrefix+a.ID, nil), put(revokedChangedKey, nil))
-	for _, prefix := range []string{counterPrefix, spentPrefix, spentTotalPrefix, tenantTokenPrefix} {
+	for _, prefix := range []string{counterPrefix, spentPrefix, spentTotalPrefix, tenantTokenPrefix, seriesPrefix} {
 		ops = append(ops, delSpan(prefixed(prefix+a.ID)))
 	}
 	for _, prefix := range []string{secretPrefix + "prefix:", secretPrefix + actor.ActorOwnerPrefix, lifePrefix, olderLifePrefix} {

@@ -19,7 +19,8 @@ func seriesOf(r *http.Request) actor.Series {
 	if name == "" {
 		return actor.Series{}
 	}
-	return actor.Series{Caller: callerOf(grantOf(r)), Name: name}
+	g := grantOf(r)
+	return actor.Series{Caller: actor.CallerOf(g.TenantID, callerOf(g)), Name: name}
 }
 
 // seriesStep returns the step that checks a call's series, if it names one and may change something.
