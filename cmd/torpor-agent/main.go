@@ -1,6 +1,6 @@
 // Torpor-agent is the first process of a guest whose template was made with --agent. See docs/agent.md.
 //
-//	torpor-agent serve USER [COMMAND...]   serves, and runs COMMAND as USER, which is UID:GID or empty
+//	torpor-agent serve USER [COMMAND...]   serves, and runs COMMAND as USER, which is UID:GID, UID:GID:only or empty
 //	torpor-agent pack SRC                  writes a file or a folder to stdout, for `torpor actor cp`
 //	torpor-agent unpack SRC DST            reads one from stdin
 //	torpor-agent connect HOST:PORT         joins stdin and stdout to a connection, for `torpor actor forward`

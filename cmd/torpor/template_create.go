@@ -106,6 +106,9 @@ func templateCreateCommand() *cobra.Command {
 		spec.Workdir = cmp.Or(spec.Workdir, image.Workdir)
 		spec.User = image.User
 		spec.Groups = image.Groups
+		if *withAgent && image.NamesGroup {
+			spec.User += protocol.OnlyGroup
+		}
 		if *withAgent {
 			spec = base.UnderAgent(spec)
 		}

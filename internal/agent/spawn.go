@@ -120,6 +120,7 @@ func (c *child) signal(sig syscall.Signal) error {
 // RunCommand runs a template's own command as user, which is UID:GID or empty, and returns a status to exit with.
 func RunCommand(user string, argv []string) (int, error) {
 	acc := newAccount(userOf(cmp.Or(user, "0:0")))
+	acc.onlyGroup = strings.HasSuffix(user, protocol.OnlyGroup)
 	acc.isTemplates = true
 	files := []*os.File{os.Stdin, os.Stdout, os.Stderr}
 	for _, f := range files[1:] {

@@ -22,6 +22,8 @@ type account struct {
 	workdir string
 	// isTemplates is set for the user whom the template's own command runs as.
 	isTemplates bool
+	// onlyGroup keeps the user's other groups from its commands.
+	onlyGroup bool
 }
 
 // accountOf returns the user that a call is for. If neither the call nor /init names one, that is the template's user,
@@ -41,6 +43,7 @@ func (a *Agent) accountOf(c *call) (account, error) {
 	}
 	acc := newAccount(u)
 	acc.isTemplates = strings.HasPrefix(cmp.Or(a.templateUser, "0:0"), u.Uid+":")
+	acc.onlyGroup = name == "" && strings.HasSuffix(a.templateUser, protocol.OnlyGroup)
 	if defaults.Workdir != "" {
 		acc.workdir = acc.resolve(defaults.Workdir)
 	}
@@ -49,7 +52,7 @@ func (a *Agent) accountOf(c *call) (account, error) {
 
 // userOf returns the user for a UID:GID, which /etc/passwd need not know.
 func userOf(ids string) *user.User {
-	uid, gid, _ := strings.Cut(ids, ":")
+	uid, gid, _ := strings.Cut(strings.TrimSuffix(ids, protocol.OnlyGroup), ":")
 	u, err := user.LookupId(uid)
 	if err != nil {
 		return &user.User{Uid: uid, Gid: gid, Username: uid, HomeDir: "/"}
@@ -71,6 +74,9 @@ func newAccount(u *user.User) account {
 
 func (acc account) credential() *syscall.Credential {
 	cred := &syscall.Credential{Uid: uint32(acc.uid), Gid: uint32(acc.gid), NoSetGroups: os.Getuid() != 0}
+	if acc.onlyGroup {
+		return cred
+	}
 	groups, _ := acc.user.GroupIds() // Without /etc/group there are none.
 	for _, group := range groups {
 		if gid, err := strconv.ParseUint(group, 10, 32); err == nil {

@@ -20,6 +20,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
 	"github.com/torpor-dev/torpor/internal/agent/step"
 	"github.com/torpor-dev/torpor/internal/template/base"
+	"github.com/torpor-dev/torpor/internal/template/rootfs"
 )
 
 // Builder builds templates in one cluster.
@@ -113,6 +114,11 @@ func (b *build) publish(ctx context.Context, name string, stage *Stage, req clie
 			return client.Template{}, fmt.Errorf("USER %s: %w", user, err)
 		}
 		req.User = result.User
+		if from := stage.first().Template; from != nil && user == base.UserOf(from.Spec) {
+			req.User = user // It is in numbers already, which do not say whether its group was named.
+		} else if rootfs.NamesGroup(user) {
+			req.User += protocol.OnlyGroup
+		}
 		workdir = step.ExpandHome(workdir, result.Home)
 	}
 	req.Env = MergeEnv(stage.Config.Env, req.Env)

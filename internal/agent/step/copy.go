@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -33,6 +34,7 @@ func (c *Copy) Unpack(files io.Reader, owner *Owner) error {
 	}
 	u := unpacker{Copy: c, owner: owner, modeOf: modeOf, buf: make([]byte, 256<<10)}
 	u.isFolder = strings.HasSuffix(c.Dest, "/") || isFolder(c.Dest)
+	c.Dest = followLinks(path.Clean(c.Dest))
 	for entries := tar.NewReader(files); ; {
 		h, err := entries.Next()
 		if err == io.EOF {
@@ -71,6 +73,22 @@ func isFolder(name string) bool {
 	return err == nil && info.IsDir()
 }
 
+// followLinks returns where a name leads if it is a symlink, although nothing may be there.
+func followLinks(name string) string {
+	const mostLinks = 40 // Linux follows as many.
+	for range mostLinks {
+		target, err := os.Readlink(name)
+		if err != nil {
+			break
+		}
+		if folder, err := filepath.EvalSymlinks(path.Dir(name)); err == nil && !path.IsAbs(target) {
+			target = path.Join(folder, target)
+		}
+		name = path.Clean(target)
+	}
+	return name
+}
+
 func (u *unpacker) placeOf(name string) string { return path.Join(u.Dest, path.Clean("/"+name)) }
 
 // add makes one entry, whose name it changes to the absolute one.
@@ -83,6 +101,9 @@ func (u *unpacker) add(h *tar.Header, data io.Reader) error {
 	h.Name = u.placeOf(h.Name)
 	if u.isFile {
 		h.Name = u.Dest
+	}
+	if top, _, _ := strings.Cut(h.Name[1:], "/"); slices.Contains(ofTheKernel, top) {
+		return nil
 	}
 	if parent := path.Dir(h.Name); parent != u.lastParent {
 		if err := makeFolders(parent, u.owner); err != nil {
@@ -113,11 +134,14 @@ func (u *unpacker) addFolder(h *tar.Header) error {
 		if !isFolder(h.Name) {
 			return fmt.Errorf("cannot copy a folder to %s, which is a file", h.Name)
 		}
-		if info, err := os.Lstat(h.Name); err != nil || !info.IsDir() || h.Name == path.Clean(u.Dest) {
+		if info, err := os.Lstat(h.Name); err != nil || !info.IsDir() || h.Name == u.Dest {
 			return err
 		}
 	} else if err != nil {
 		return err
+	}
+	if h.Name == u.Dest && path.Dir(u.Dest) != mountsFolder { // A copy takes only what its source holds, and a mount the source itself.
+		h = &tar.Header{Typeflag: tar.TypeDir, Name: h.Name, Mode: 0o755, ModTime: h.ModTime}
 	}
 	u.folders = append(u.folders, h)
 	return nil
@@ -166,9 +190,10 @@ func (u *unpacker) describe(h *tar.Header) error {
 
 // makeFolders is os.MkdirAll, and gives those that it makes to owner, unless that is nil.
 func makeFolders(name string, owner *Owner) error {
-	if isFolder(name) {
-		return nil
+	if info, err := os.Stat(name); err == nil && info.IsDir() || errors.Is(err, unix.ELOOP) {
+		return err
 	}
+	name = followLinks(name)
 	if err := makeFolders(path.Dir(name), owner); err != nil {
 		return err
 	}

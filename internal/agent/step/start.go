@@ -37,12 +37,17 @@ func ServeStart() error {
 			}
 		}()
 	}
-	for len(s.Ready) > 0 && commandOf(s, s.Ready).Run() != nil {
-		select {
-		case err := <-failed:
-			return err
-		case <-time.After(readyEvery):
+	isReady := make(chan struct{})
+	go func() {
+		for len(s.Ready) > 0 && commandOf(s, s.Ready).Run() != nil {
+			time.Sleep(readyEvery)
 		}
+		close(isReady)
+	}()
+	select {
+	case err := <-failed:
+		return err
+	case <-isReady:
 	}
 	ready, err := net.ListenTCP("tcp4", &net.TCPAddr{Port: protocol.ReadyPort})
 	if err != nil {

@@ -70,7 +70,8 @@ func Serve(in io.Reader, out io.Writer) error {
 	who, err := lookUp(op.User)
 	if err == nil {
 		result.User, result.Home = who.String(), who.home
-		err = op.do(who, files)
+		restore := keepResolver()
+		err = cmp.Or(op.do(who, files), restore())
 	}
 	if err != nil {
 		result.Failure = err.Error()
@@ -103,8 +104,11 @@ func (op Op) do(who identity, files io.Reader) error {
 	return nil
 }
 
-// notOfTheImage are the folders whose contents the sandbox provides.
-var notOfTheImage = []string{"proc", "sys", "dev", ".torpor"}
+// The sandbox's kernel provides the contents of some top folders, and Torpor those of one more.
+var (
+	ofTheKernel   = []string{"proc", "sys", "dev"}
+	notOfTheImage = append([]string{".torpor"}, ofTheKernel...)
+)
 
 func pack(out io.Writer, selected Selection) error {
 	w := tar.NewWriter(out)

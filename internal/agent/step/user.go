@@ -6,6 +6,8 @@ import (
 	"os/user"
 	"strconv"
 	"strings"
+
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
 )
 
 // Owner is a user and a group, in numbers.
@@ -36,7 +38,7 @@ func ExpandHome(name, home string) string {
 func (who identity) expandHome(name string) string { return ExpandHome(name, who.home) }
 
 func lookUp(nameAndGroup string) (who identity, _ error) {
-	name, group, _ := strings.Cut(nameAndGroup, ":")
+	name, group, _ := strings.Cut(strings.TrimSuffix(nameAndGroup, protocol.OnlyGroup), ":")
 	if name == "" || name == "root" {
 		name = "0" // An image need not have /etc/passwd.
 	}

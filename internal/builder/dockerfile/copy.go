@@ -99,7 +99,7 @@ func (s *stage) copyOp(dest, chown, chmod string) (step.Op, error) {
 func (s *stage) withHeredocs(c instructions.SourcesAndDest, walk func(step.Visitor) error) (*builder.Files, error) {
 	lex := shell.NewLex(s.escape)
 	lex.SkipProcessQuotes = true
-	if err := c.ExpandRaw(expanderOf(lex, s.variables())); err != nil {
+	if err := c.ExpandRaw(expanderOf(lex, s.variables)); err != nil {
 		return nil, err
 	}
 	return builder.NewFiles(func(visit step.Visitor) error {

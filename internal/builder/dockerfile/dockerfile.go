@@ -24,6 +24,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/builder"
 	"github.com/torpor-dev/torpor/internal/support/textfile"
+	"github.com/torpor-dev/torpor/internal/template/rootfs"
 )
 
 // Options say what to build.
@@ -108,7 +109,7 @@ func Read(ctx context.Context, o Options) (Plan, error) {
 	}
 	target, found := len(p.stages)-1, true
 	if o.Target != "" {
-		target, found = instructions.HasStage(p.stages, o.Target)
+		target, found = findStage(p.stages, o.Target)
 	}
 	if !found {
 		return Plan{}, fmt.Errorf("%s has no stage called %q", o.File, o.Target)
@@ -124,9 +125,19 @@ func Read(ctx context.Context, o Options) (Plan, error) {
 	}
 	plan := Plan{Stage: s.Stage, Ports: slices.Compact(slices.Sorted(slices.Values(s.ports))), Notes: p.notes}
 	if s.setsCommand {
-		plan.Command = slices.Concat(s.Config.Entrypoint, s.Config.Cmd)
+		plan.Command = rootfs.CommandOf(s.Config.Entrypoint, s.Config.Cmd)
 	}
 	return plan, nil
+}
+
+// findStage returns the place of the last stage that has a name.
+func findStage(stages []instructions.Stage, name string) (index int, found bool) {
+	for i, s := range slices.Backward(stages) {
+		if strings.EqualFold(s.Name, name) {
+			return i, true
+		}
+	}
+	return -1, false
 }
 
 func (p *planner) parse() error {
@@ -154,7 +165,7 @@ func (p *planner) parse() error {
 	p.escape = parsed.EscapeToken
 	p.globals = platformArgs
 	for _, c := range globals {
-		if p.globals, err = p.declare(p.globals, nil, &c); err != nil {
+		if p.globals, err = p.declare(p.globals, &c); err != nil {
 			return fmt.Errorf("%s: %w", p.label(c.Location(), c.String()), err)
 		}
 	}
@@ -162,13 +173,13 @@ func (p *planner) parse() error {
 }
 
 // declare returns args with those of an ARG. A value comes from --build-arg, or the instruction, or the ARG before the first FROM.
-func (p *planner) declare(args, env []string, c *instructions.ArgCommand) ([]string, error) {
+func (p *planner) declare(args []string, c *instructions.ArgCommand) ([]string, error) {
 	for _, arg := range c.Args {
 		p.declared[arg.Key] = true
 		value, isSet := p.Args[arg.Key]
 		if !isSet && arg.Value != nil {
 			var err error
-			if value, err = p.expander(builder.MergeEnv(args, env))(*arg.Value); err != nil {
+			if value, err = p.expander(args)(*arg.Value); err != nil {
 				return nil, err
 			}
 			isSet = true
@@ -255,7 +266,7 @@ func (p *planner) begin(index int, label string) (*stage, error) {
 	if name == "" {
 		return nil, errors.New("it names no image: give its ARG a value")
 	}
-	if earlier, ok := instructions.HasStage(p.stages[:index], name); ok {
+	if earlier, ok := findStage(p.stages[:index], name); ok {
 		parent, err := p.stage(earlier)
 		if err != nil {
 			return nil, err
@@ -269,7 +280,7 @@ func (p *planner) begin(index int, label string) (*stage, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &stage{planner: p, Stage: files.Child(label)}, nil
+	return &stage{planner: p, Stage: files.Child(label), variables: files.Config.Env}, nil
 }
 
 // open returns the files of an image or a template, once.
@@ -288,7 +299,7 @@ func (p *planner) open(name string) (s *builder.Stage, err error) {
 
 // copiedFrom returns the stage that a --from names: by its name or its number, or else an image or a template.
 func (p *planner) copiedFrom(name string) (*builder.Stage, error) {
-	index, isStage := instructions.HasStage(p.stages, name)
+	index, isStage := findStage(p.stages, name)
 	if number, err := strconv.Atoi(name); err == nil && !isStage {
 		if number < 0 || number >= len(p.stages) {
 			return nil, fmt.Errorf("there is no stage %d", number)

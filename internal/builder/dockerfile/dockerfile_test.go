@@ -207,3 +207,29 @@ func TestACopyIsCachedByWhatItCopies(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLaterOfTwoNamesakesWins(t *testing.T) {
+	t.Parallel()
+	for text, want := range map[string]string{
+		"FROM scratch\nENV V=env\nARG V\nENV GOT=$V":                     "GOT=given",
+		"FROM scratch\nENV W=env\nARG W=default\nENV GOT=$W":             "GOT=default",
+		"FROM scratch\nENV W=env\nARG W\nENV GOT=$W":                     "GOT=env",
+		"FROM scratch\nENV V=env\nARG V":                                 "V=env",
+		"FROM scratch AS app\nFROM app AS app\nENV GOT=second\nFROM app": "GOT=second",
+	} {
+		plan, err := planOf(t, folderOf(t, "Dockerfile", text), Options{Args: map[string]string{"V": "given"}})
+		check(t, err)
+		if env := plan.Stage.Config.Env; !slices.Contains(env, want) {
+			t.Errorf("%q gives %q, want %s", text, env, want)
+		}
+	}
+}
+
+func TestAnEntryPointOfOneEmptyWordIsNone(t *testing.T) {
+	t.Parallel()
+	plan, err := planOf(t, folderOf(t, "Dockerfile", "FROM scratch\nENTRYPOINT [\"\"]\nCMD [\"serve\"]"), Options{})
+	check(t, err)
+	if !slices.Equal(plan.Command, []string{"serve"}) {
+		t.Errorf("the command is %q", plan.Command)
+	}
+}

@@ -16,7 +16,7 @@ import (
 
 // mounts plans the --mount flags of a RUN. One that is inside another comes after it.
 func (s *stage) mounts(c *instructions.RunCommand) (mounts []builder.Mount, _ error) {
-	if err := c.Expand(s.expander(s.variables())); err != nil {
+	if err := c.Expand(s.expander(s.variables)); err != nil {
 		return nil, err
 	}
 	for _, given := range instructions.GetMounts(c) {

@@ -22,15 +22,12 @@ import (
 type stage struct {
 	*planner
 	*builder.Stage
-	// args has the arguments that are in force, as KEY=VALUE.
-	args  []string
-	ports []int
+	// variables has those that an instruction sees, as KEY=VALUE. Of an ARG and an ENV, the later wins.
+	variables []string
+	ports     []int
 	// setsCommand is set if the Dockerfile has given it a CMD or an ENTRYPOINT, and setsCmd if this very stage has a CMD.
 	setsCommand, setsCmd bool
 }
-
-// variables returns those that an instruction sees. An ENV wins over an ARG.
-func (s *stage) variables() []string { return builder.MergeEnv(s.args, s.Config.Env) }
 
 func (s *stage) addStep(label string, op step.Op) *builder.Step {
 	st := &builder.Step{Label: label, Op: op}
@@ -42,12 +39,12 @@ func (s *stage) addStep(label string, op step.Op) *builder.Step {
 func (s *stage) add(c instructions.Command, label string) (err error) {
 	switch c := c.(type) {
 	case *instructions.ArgCommand:
-		s.args, err = s.declare(s.args, s.Config.Env, c)
+		s.variables, err = s.declare(s.variables, c)
 		return err
 	case *instructions.RunCommand:
 		return s.run(c, label)
 	case instructions.SupportsSingleWordExpansion:
-		if err := c.Expand(s.expander(s.variables())); err != nil {
+		if err := c.Expand(s.expander(s.variables)); err != nil {
 			return err
 		}
 	}
@@ -55,6 +52,7 @@ func (s *stage) add(c instructions.Command, label string) (err error) {
 	case *instructions.EnvCommand:
 		for _, pair := range c.Env {
 			s.Config.Env = builder.MergeEnv(s.Config.Env, []string{pair.String()})
+			s.variables = builder.MergeEnv(s.variables, []string{pair.String()})
 		}
 	case *instructions.UserCommand:
 		s.Config.User = c.User
@@ -136,7 +134,7 @@ func (s *stage) run(c *instructions.RunCommand, label string) error {
 			proxies = append(proxies, name+"="+s.Args[name])
 		}
 	}
-	run := &step.Run{Env: builder.MergeEnv(proxies, s.variables()), Dir: s.Config.Workdir}
+	run := &step.Run{Env: builder.MergeEnv(proxies, s.variables), Dir: s.Config.Workdir}
 	switch {
 	case len(c.Files) == 0:
 		run.Args = s.commandLine(c.ShellDependantCmdLine)
@@ -174,7 +172,7 @@ func (s *stage) run(c *instructions.RunCommand, label string) error {
 // expose notes the TCP ports. Of a range it notes both ends, which is enough to show that there are several.
 func (s *stage) expose(words []string) error {
 	for _, word := range words {
-		ports, err := shell.NewLex(s.escape).ProcessWords(word, shell.EnvsFromSlice(s.variables()))
+		ports, err := shell.NewLex(s.escape).ProcessWords(word, shell.EnvsFromSlice(s.variables))
 		if err != nil {
 			return err
 		}

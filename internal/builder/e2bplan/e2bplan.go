@@ -107,7 +107,11 @@ func (t Template) Plan(ctx context.Context, api *client.Client) (*Plan, error) {
 	if from.Template == nil || from.Config.User == "" {
 		p.setUser("base", defaultUser, t.Force)
 	}
-	return p, p.addAll(t)
+	err = p.addAll(t)
+	if err == nil && p.Spec.Command == nil && from.Template != nil && hasStart(from.Template.Spec) {
+		p.keepStart(from.Config.User)
+	}
+	return p, err
 }
 
 func (t Template) open(ctx context.Context, api *client.Client) (*builder.Stage, error) {
@@ -155,6 +159,9 @@ func (p *Plan) addAll(t Template) error {
 	return p.addStart(t)
 }
 
+// argsWithVariables lists the paths and the users among each kind of step's arguments. A command's own shell expands its variables.
+var argsWithVariables = map[string][]int{"USER": {0}, "WORKDIR": {0}, "COPY": {1, 2}}
+
 func (p *Plan) add(position string, s Step) error {
 	arg := func(i int) string {
 		if i < len(s.Args) {
@@ -164,6 +171,16 @@ func (p *Plan) add(position string, s Step) error {
 	}
 	if arg(0) == "" {
 		return errors.New("it has no argument")
+	}
+	s.Args = slices.Clone(s.Args)
+	for _, i := range argsWithVariables[s.Type] {
+		if arg(i) == "" {
+			continue
+		}
+		var fits bool
+		if s.Args[i], fits = p.expand(arg(i), longestPath); !fits {
+			return fmt.Errorf("a path or a user may have %d bytes", longestPath)
+		}
 	}
 	config := &p.Stage.Config
 	switch s.Type {
@@ -287,7 +304,21 @@ func (p *Plan) addStart(t Template) error {
 	}
 	st := p.addStep("finalize", "the start command", step.Op{User: config.User, Copy: &step.Copy{Dest: protocol.StartFile}}, false)
 	st.Files, err = builder.OneFile(tar.Header{Name: path.Base(protocol.StartFile), Mode: 0o400}, text)
-	p.Spec.Command = []string{protocol.Program, "start"}
-	p.Spec.Port = protocol.ReadyPort
+	p.Spec.Command, p.Spec.Port = startProgram, protocol.ReadyPort
 	return err
+}
+
+// startProgram is the command of a template that has a start command.
+var startProgram = []string{protocol.Program, "start"}
+
+func hasStart(spec client.Spec) bool {
+	return slices.Equal(spec.Command, base.UnderAgent(client.Spec{Command: startProgram, User: base.UserOf(spec)}).Command)
+}
+
+// keepStart runs the start command that is among the files already, which only owner may read.
+func (p *Plan) keepStart(owner string) {
+	p.Spec.Command, p.Spec.Port = startProgram, protocol.ReadyPort
+	if user := p.Stage.Config.User; user != owner {
+		p.addStep("finalize", "the start command", step.Op{Run: &step.Run{Args: []string{"chown", user, protocol.StartFile}}}, false)
+	}
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/torpor-dev/torpor/internal/builder"
 )
 
 func TestEachInputIsBounded(t *testing.T) {
@@ -32,5 +34,24 @@ func TestEachInputIsBounded(t *testing.T) {
 				t.Errorf("a build with %d %s got %v", n, c.what, err)
 			}
 		}
+	}
+}
+
+func TestPathsAndUsersMayHaveVariables(t *testing.T) {
+	t.Parallel()
+	p := &Plan{Stage: builder.Scratch(), positions: map[*builder.Step]string{}}
+	err := p.addAll(Template{Steps: []Step{
+		{Type: "ENV", Args: []string{"APP", "/srv/app", "WHO", "ann"}},
+		{Type: "COPY", Args: []string{"main.py", "$APP/", "$WHO"}, FilesHash: "hash"},
+		{Type: "WORKDIR", Args: []string{"${APP}/$UNSET"}},
+		{Type: "USER", Args: []string{"$WHO"}},
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	copying, config := p.Stage.Steps[0].Op, p.Stage.Config
+	got := []string{copying.Copy.Dest, copying.User, config.Workdir, config.User}
+	if want := []string{"/srv/app/", "ann", "/srv/app/$UNSET", "ann"}; !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
 	}
 }

@@ -15,6 +15,8 @@ import (
 type Image struct {
 	// Spec has its default command, environment, working folder and user.
 	actor.Spec
+	// NamesGroup is set if its user names a group, and so has no others.
+	NamesGroup bool
 	// Ports are the TCP ports that it exposes, the lowest first.
 	Ports []int
 	// Digest is that of its manifest, if it came from a registry.
@@ -58,12 +60,20 @@ func FoldersOf(c v1.Config) []string {
 	return folders
 }
 
+// CommandOf joins an ENTRYPOINT and a CMD. As in Docker, an entry point of one empty word is none.
+func CommandOf(entrypoint, cmd []string) []string {
+	if slices.Equal(entrypoint, []string{""}) {
+		return cmd
+	}
+	return slices.Concat(entrypoint, cmd)
+}
+
 func imageOf(file *v1.ConfigFile, files *layers) (Image, error) {
 	if err := checkPlatform(file); err != nil {
 		return Image{}, err
 	}
 	c := file.Config
-	image := Image{Spec: actor.Spec{Command: slices.Concat(c.Entrypoint, c.Cmd), Env: c.Env, Workdir: c.WorkingDir}}
+	image := Image{Spec: actor.Spec{Command: CommandOf(c.Entrypoint, c.Cmd), Env: c.Env, Workdir: c.WorkingDir}}
 	image.folders = FoldersOf(c)
 	for exposed := range c.ExposedPorts {
 		if port, err := strconv.ParseUint(strings.TrimSuffix(exposed, "/tcp"), 10, 16); err == nil && port > 0 {
@@ -84,6 +94,7 @@ func imageOf(file *v1.ConfigFile, files *layers) (Image, error) {
 		return image, err
 	}
 	image.User, err = numericUser(c.User, string(passwd), string(group))
+	image.NamesGroup = NamesGroup(c.User)
 	image.Groups = otherGroups(c.User, string(passwd), string(group))
 	return image, err
 }

@@ -27,6 +27,12 @@ func numericUser(user, passwd, groups string) (string, error) {
 	return uid + ":" + gid, nil
 }
 
+// NamesGroup reports whether a USER has the form USER:GROUP.
+func NamesGroup(user string) bool {
+	_, group, _ := strings.Cut(user, ":")
+	return group != ""
+}
+
 // otherGroups returns the groups that list an image's USER as a member. As the OCI specification says, a USER that
 // names a group gets no others.
 func otherGroups(user, passwd, groups string) (ids []uint32) {
