@@ -2,7 +2,6 @@ package registry
 
 import (
 	"sync/atomic"
-	"unsafe"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -33,10 +32,10 @@ func newTemplateCache() *templateCache {
 	return c
 }
 
-// keep adds a template whose stored form has so many bytes. In RAM, each of its words also has a header.
+// keep adds a template whose stored form has so many bytes. In RAM, each of its words also has a header of 16.
 func (c *templateCache) keep(t actor.Template, stored int) {
 	words := cap(t.Command) + cap(t.Env) + cap(t.AllowEgress)
-	entry := cachedTemplate{t, int64(stored + words*int(unsafe.Sizeof("")))}
+	entry := cachedTemplate{t, int64(stored + 16*words)}
 	if had, _ := c.ContainsOrAdd(familyOf(t.UID), entry); had {
 		return
 	}
