@@ -29,6 +29,7 @@ import (
 const (
 	kindSummary store.Kind = 17
 	kindTurn    store.Kind = 18
+	kindFlaw    store.Kind = 19
 )
 
 // A backup's number is the Unix time at which it began. Its pages have that number, followed by pageBits of their own.
@@ -66,6 +67,8 @@ func (s Summary) object() store.Object {
 type Destination struct {
 	Store store.Scanner
 	Key   *pack.Key
+	// keys are those with which it was opened. A restored cluster has their secret.
+	keys *trust.Keys
 }
 
 // Progress is how far a call has come. It may be read at any time.
@@ -78,16 +81,16 @@ type Progress struct {
 
 var errNoBackup = errors.New("it holds no backup: give the DEST of `torpor backup create`")
 
-// Open returns the destination in st, which must have been given a backup under this secret.
+// Open returns the destination in st, which must have been given a backup under this secret, or an earlier one.
 func Open(ctx context.Context, st store.Scanner, keys *trust.Keys) (Destination, error) {
 	if _, err := listDestination(ctx, st); err != nil {
 		return Destination{}, err
 	}
-	key, err := datakey.Load(ctx, st, keys)
+	key, err := datakey.LoadEarlier(ctx, st, keys)
 	if errors.Is(err, datakey.ErrNone) {
 		err = errNoBackup
 	}
-	return Destination{st, key}, err
+	return Destination{st, key, keys}, err
 }
 
 // listDestination returns the objects of st, unless that is a cluster's store.
@@ -163,9 +166,7 @@ func (d Destination) put(ctx context.Context, o store.Object, payload []byte) er
 func (d Destination) checkpoints(ctx context.Context, s Summary) (all []registry.Named, count registry.Contents, err error) {
 	err = d.catalog().Pages(s.Pages)(ctx, func(c registry.Change) error {
 		named, err := c.Named(&count)
-		if named != nil && !named.Root.IsZero() {
-			all = append(all, *named)
-		}
+		all = append(all, slices.DeleteFunc(named, func(n registry.Named) bool { return n.Root.IsZero() })...)
 		return err
 	})
 	if err != nil {
@@ -188,5 +189,8 @@ func (d Destination) copyOut(ctx context.Context, s Summary, c *copier) (damaged
 	if err == nil {
 		err = c.copyBuilds(ctx, d.Store)
 	}
-	return c.damage(), err
+	if err == nil {
+		err = c.checkBuilds(ctx, d, all)
+	}
+	return c.takeDamage(), err
 }
