@@ -14,6 +14,9 @@ The cache of templates was bounded only by its count, 16,384.
 
 It is bounded by 64 MiB too. A command gets no bound of its own beyond the call's 1 MiB, since that would refuse templates that work today.
 
+This mends only a part. After 200 rounds the heap is 206 MiB larger, where it was 861, and the reproduction asks for under 200.
+What holds the 140 MiB beyond the cache has not been found. That is about the stored form of 200 such templates.
+
 ## Test
 
     go test ./internal/registry -run TestTheCacheOfTemplatesIsBoundedByTheirBytes
