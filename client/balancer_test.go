@@ -15,8 +15,11 @@ func TestTheErrorOfABalancerIsNotTheGuestsAnswer(t *testing.T) {
 		w.WriteHeader(http.StatusBadGateway)
 	})
 	answer, err := c.Retrying().Call(t.Context(), "a", "POST", "/order", nil, nil)
-	if err != nil || answer.Err() != nil || len(keys) != 2 || <-keys != <-keys {
-		t.Fatalf("the request was not repeated under its id until the guest had answered: %+v, %v", answer, err)
+	if err != nil || answer.Err() != nil || len(keys) != 2 {
+		t.Fatalf("the request was not repeated until the guest had answered: %+v, %v", answer, err)
+	}
+	if first, second := <-keys, <-keys; first != second {
+		t.Errorf("the request %q was repeated as %q", first, second)
 	}
 	answer, err = c.Call(t.Context(), "a", "POST", "/order", nil, nil)
 	if err != nil || Code(answer.Err()) != Unconfirmed {
