@@ -40,6 +40,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [INT-2](INT-2.md): A command on a terminal lost output when it wrote faster than its reader read.
 - [INT-3](INT-3.md): An fsync on a FUSE mount did not make its answer durable.
 - [INT-6](INT-6.md): A file's setuid and setgid bits vanished over a sleep, if an open had truncated it.
+- [KB-1](KB-1.md): A guest that was saved on its way to an exit lost its memory.
 - [KB-16](KB-16.md): Forks of a Node.js script that had an option `--permission` of its own gave the same UUIDs.
 - [KD-4](KD-4.md): A prune deleted the last sound backup.
 - [KD-18](KD-18.md): A repeat's error advised a new id for a request that the guest had finished.
@@ -189,6 +190,17 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [OPS-9](OPS-9.md): A node that was frozen during a change of secret undid it.
 - [OPS-10](OPS-10.md): A cluster's node that was started without `--join` served an empty cluster.
 - [OPS-11](OPS-11.md): A stalled change of the secret, and a change back, erased the data key.
+- [PUB-5](PUB-5.md): `ARG` was ignored after an `ENV` of its name.
+- [PUB-6](PUB-6.md): An E2B build succeeded although its start command had failed.
+- [PUB-7](PUB-7.md): An E2B template lost the start command of the one that it began with.
+- [PUB-8](PUB-8.md): An E2B build copied to a folder that was called `$APP`.
+- [PUB-9](PUB-9.md): `COPY` of a folder gave a new destination that folder's mode and owner.
+- [PUB-10](PUB-10.md): `COPY` onto a symlink replaced the link.
+- [PUB-11](PUB-11.md): Of two stages with one name, the first was used.
+- [PUB-12](PUB-12.md): A `resolv.conf` that a build copied in left its actors unable to look names up.
+- [PUB-13](PUB-13.md): Under `USER NAME:GROUP`, an actor's commands got the user's other groups too.
+- [PUB-14](PUB-14.md): `ADD root.tar /` failed for any usual root file system.
+- [PUB-15](PUB-15.md): `ENTRYPOINT [""]` failed the build at its end.
 - [RCD-1](RCD-1.md): One rotten bit in one member's database spread to all three, and lost an actor.
 - [REC-1](REC-1.md): A repeat of a rewind or a reboot took effect again if another had come between.
 - [REC-2](REC-2.md): A session said that undone answers still held.
@@ -470,9 +482,11 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [STR-2](STR-2.md): A rewind gave up the actor's state for a snapshot that could not be used.
 - [STR-3](STR-3.md): All three copies of a pack could be on one machine.
 - [SUI-1](SUI-1.md): A test of garbage and backups passed only when its backup had timed out.
+- [TEN-4](TEN-4.md): A node kept deleted templates in RAM.
 - [TEN-6](TEN-6.md): A tenant could read another owner's template that had the tenant's very name.
 - [TEN-7](TEN-7.md): A deleted tenant's token could use the admins' private templates for a second.
 - [TEN-8](TEN-8.md): An admin's `FROM` took a tenant's private template in place of an image.
+- [TEN-14](TEN-14.md): A tenant could keep the admin's creations, forks and snapshots from succeeding.
 - [TEN-18](TEN-18.md): An answer could quote a secret of a header that named two.
 - [TEN-19](TEN-19.md): A `PATCH` that got 400 had changed the actor's limits.
 - [TEN-20](TEN-20.md): A `PATCH` ignored `"expires": null`.
@@ -485,4 +499,5 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [TEN-21](TEN-21.md): A full tenant's repeat was told that it had not been delivered.
 - [TEN-22](TEN-22.md): A tenant passed its limit on disk with a template made from a shared one.
 - [TEN-23](TEN-23.md): After its limits were lowered, a tenant made new actors with the old ones.
+- [TEN-27](TEN-27.md): An admin's new template under a full tenant's names was not refused.
 - [TEN-29](TEN-29.md): An upload with no body made its handler panic.
