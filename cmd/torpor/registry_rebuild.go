@@ -20,6 +20,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/daemon/catalog"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/registry/server"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
 	"github.com/torpor-dev/torpor/internal/storage/datakey"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
@@ -152,11 +153,24 @@ func showRebuilt(cmd *cobra.Command, report catalog.Report) error {
 // withRebuild connects to the registry and the store, and calls fn with a Rebuild that is ready to run.
 func (access *directAccess) withRebuild(ctx context.Context, log *slog.Logger, fn func(catalog.Rebuild) error) error {
 	return access.withStore(ctx, log, func(rebuild catalog.Rebuild) (err error) {
-		if rebuild.Key, err = datakey.Load(ctx, rebuild.Store, access.keys); err != nil {
+		if rebuild.Key, err = access.awaitKey(ctx, rebuild); err != nil {
 			return err
 		}
 		return fn(rebuild)
 	})
+}
+
+// awaitKey loads the data key for a rebuild. If too few store servers answer for that, it waits for more.
+func (access *directAccess) awaitKey(ctx context.Context, rebuild catalog.Rebuild) (*checkpoint.Key, error) {
+	key, err := datakey.Load(ctx, rebuild.Store, access.keys)
+	if !errors.Is(err, replica.ErrTooFew) {
+		return key, err
+	}
+	rebuild.AcceptLoss = true // Any copy of the key will do, so this wait need not hear from every server.
+	if err := rebuild.AwaitServers(ctx); err != nil {
+		return nil, err
+	}
+	return datakey.Load(ctx, rebuild.Store, access.keys)
 }
 
 // withStore is withRebuild for a store that may have no data key. It leaves the Rebuild's Key unset.

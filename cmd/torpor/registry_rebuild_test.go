@@ -138,10 +138,13 @@ func (g *grownStore) awaitAnnouncement() {
 // It calls meanwhile once it has looked for the servers.
 func (g *grownStore) rebuild(meanwhile func()) error {
 	access := &directAccess{keys: g.Keys, join: []string{g.registry.Addr()}, rosterDirs: []string{g.oldList}, named: naming(g.older).Servers}
-	return access.withRebuild(g.t.Context(), storetest.Log(g.t), func(rebuild catalog.Rebuild) error {
+	return access.withStore(g.t.Context(), storetest.Log(g.t), func(rebuild catalog.Rebuild) (err error) {
 		meanwhile()
+		if rebuild.Key, err = access.awaitKey(g.t.Context(), rebuild); err != nil {
+			return err
+		}
 		rebuild.InquiryWait = time.Millisecond
-		_, err := rebuild.Run(g.t.Context())
+		_, err = rebuild.Run(g.t.Context())
 		return err
 	})
 }
@@ -177,6 +180,21 @@ func TestARebuildWaitsForServersThatOnlyAnotherServerKnows(t *testing.T) {
 func TestARebuildHearsServersThatNoListHas(t *testing.T) {
 	t.Parallel()
 	g := growStore(t, false)
+	g.startRegistry(g.oldMember)
+	storetest.Must(t, g.rebuild(g.awaitAnnouncement))
+	g.wantNothingLost()
+}
+
+// The older servers know that the catalog has moved, and no list that they have says where its servers are.
+func TestARebuildWaitsForTheServersThatTheCatalogHasMovedTo(t *testing.T) {
+	t.Parallel()
+	g := growStore(t, false)
+	var names []string
+	for _, s := range slices.Concat(g.newer, g.older[:2]) {
+		names = append(names, s.Name)
+	}
+	st := g.Store("")
+	storetest.Eventually(t, func() error { return st.MoveCatalog(t.Context(), names) })
 	g.startRegistry(g.oldMember)
 	storetest.Must(t, g.rebuild(g.awaitAnnouncement))
 	g.wantNothingLost()

@@ -13,6 +13,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/storage/store"
+	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
@@ -79,11 +80,13 @@ func (b Rebuild) AwaitServers(ctx context.Context) error {
 		if !errors.Is(err, store.ErrUnheard) {
 			err = errors.Join(err, b.checkNamed(ctx))
 		}
+		// Too few answer if the catalog has moved to servers that no list has, and that have yet to announce themselves.
+		mayPass := errors.Is(err, store.ErrUnheard) || errors.Is(err, replica.ErrTooFew)
 		switch {
 		case findErr != nil:
 			return findErr
 		case changed:
-		case !errors.Is(err, store.ErrUnheard) || time.Since(began) >= cmp.Or(b.ServerWait, serverWait):
+		case !mayPass || time.Since(began) >= cmp.Or(b.ServerWait, serverWait):
 			return err
 		}
 	}
