@@ -61,6 +61,12 @@ func (c Change) Named(count *Contents) ([]Named, error) {
 	return nil, nil
 }
 
+// RestoreLeap is the fewest generations that a restore skips.
+const RestoreLeap = 64
+
+// MayBeRestored reports false only for a cluster that has never been restored from a backup.
+func (s CatalogState) MayBeRestored() bool { return s.Generation > RestoreLeap }
+
 // ofTheOriginal has the prefixes of the keys that describe a cluster's machines and its cold tier. A restored copy must never call those.
 var ofTheOriginal = []string{storePrefix, usedStorePrefix, gapPrefix, aheadPrefix, logPrefix, coldPrefix}
 

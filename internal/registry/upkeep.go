@@ -47,6 +47,8 @@ type SharedCheck struct {
 	Want  int    // Want is how many good copies each pack should have.
 	// Leaving has the servers that the check must do without, if it is the proof of a retirement.
 	Leaving []actor.StoreServer `json:",omitempty"`
+	// ColdOnServers is set in such a proof if store servers may have packs with cold names, as they do after a restore.
+	ColdOnServers bool `json:",omitempty"`
 	// Groups has a bit for each group whose packs are read, or is empty for all. The others must only be found.
 	Groups []byte `json:",omitempty"`
 	// Ends has the last actor of each part but the final one, which takes all the rest.

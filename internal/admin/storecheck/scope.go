@@ -28,8 +28,10 @@ type scoped struct {
 	check registry.SharedCheck
 }
 
-// needsNoServer reports whether the check is a retirement's, and the pack is in the cold tier.
-func (s scoped) needsNoServer(id actor.PackID) bool { return len(s.check.Leaving) > 0 && id.IsCold() }
+// needsNoServer reports whether the check is a retirement's, and the pack can only be in the cold tier.
+func (s scoped) needsNoServer(id actor.PackID) bool {
+	return len(s.check.Leaving) > 0 && id.IsCold() && !s.check.ColdOnServers
+}
 
 func (s scoped) leavesOut(id actor.PackID) bool {
 	group := seaweed.GroupOfPack(id)

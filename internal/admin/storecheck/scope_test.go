@@ -32,4 +32,8 @@ func TestAPackOfAnotherGroupIsOnlyLookedFor(t *testing.T) {
 	if _, err := s.Copies(ctx, actor.PackID{N: actor.FirstColdPack}, note); err != nil {
 		t.Errorf("a retirement has looked in the cold tier: %v", err)
 	}
+	s.check.ColdOnServers = true
+	if _, err := s.Copies(ctx, actor.PackID{N: actor.FirstColdPack}, note); err == nil {
+		t.Error("in a restored cluster, a retirement has passed a missing pack that has a cold name")
+	}
 }

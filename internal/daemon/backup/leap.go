@@ -10,7 +10,7 @@ import (
 // A store has about 8,000 generations in all, which bounds these judgements.
 const (
 	// leastLeap is how many generations a restore skips. It skips one more for each week since the backup, up to mostWeeks.
-	leastLeap = 64
+	leastLeap = registry.RestoreLeap
 	mostWeeks = 520
 
 	week = 7 * 24 * time.Hour

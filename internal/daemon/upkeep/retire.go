@@ -112,7 +112,11 @@ func (r *Retirement) checkStillRetiring(ctx context.Context) error {
 func (r *Retirement) prove(ctx context.Context) error {
 	others := OpenStaying(ctx, r.Census.Store, r.Servers, r.Keys)
 	defer others.Close()
-	check := registry.SharedCheck{Want: replica.Copies, Leaving: r.Servers}
+	state, err := r.Registry.Catalog().State(ctx)
+	if err != nil {
+		return err
+	}
+	check := registry.SharedCheck{Want: replica.Copies, Leaving: r.Servers, ColdOnServers: state.MayBeRestored()}
 	if r.groups == nil {
 		r.groups = r.groupsAmong(others.Servers())
 	}
