@@ -91,3 +91,17 @@ func TestDamageInADestinationIsNamedAndMended(t *testing.T) {
 	prunes("without a part of the sandbox build", "Deleted 0 backups")
 	mends("a part of the sandbox build missing")
 }
+
+func TestNoOneObjectCostsAWholeBackup(t *testing.T) {
+	t.Parallel()
+	s := start(t, rig.TempDir(t), 1)
+	dest := rig.TempDir(t)
+	s.torpor("backup", "create", dest, "--dir", s.Dir())
+	for _, kind := range []string{"3", "5", "17"} { // These are the wrapped key, the registry's pages and the summary.
+		files, err := filepath.Glob(filepath.Join(dest, "catalog", "*-"+kind))
+		rig.Check(t, err)
+		flipLastBit(t, files[0])
+	}
+	rig.Check(t, s.Stop())
+	s.restore(dest, 1)
+}

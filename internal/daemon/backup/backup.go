@@ -27,9 +27,12 @@ import (
 
 // Only a destination has objects of these kinds. They are beyond store.MaxKind, since no store server ever gets one.
 const (
-	kindSummary store.Kind = 17
-	kindTurn    store.Kind = 18
-	kindFlaw    store.Kind = 19
+	kindSummary   store.Kind = 17
+	kindTurn      store.Kind = 18
+	kindFlaw      store.Kind = 19
+	kindBid       store.Kind = 20
+	kindVictims   store.Kind = 21
+	kindSparePack store.Kind = 22
 )
 
 // A backup's number is the Unix time at which it began. Its pages have that number, followed by pageBits of their own.
@@ -65,7 +68,7 @@ func (s Summary) object() store.Object {
 
 // Destination is a folder or a bucket that holds the backups of one cluster.
 type Destination struct {
-	Store store.Scanner
+	Store spared
 	Key   *pack.Key
 	// keys are those with which it was opened. A restored cluster has their secret.
 	keys *trust.Keys
@@ -81,8 +84,9 @@ type Progress struct {
 
 var errNoBackup = errors.New("it holds no backup: give the DEST of `torpor backup create`")
 
-// Open returns the destination in st, which must have been given a backup under this secret, or an earlier one.
-func Open(ctx context.Context, st store.Scanner, keys *trust.Keys) (Destination, error) {
+// Open returns the destination in a place, which must have been given a backup under this secret, or an earlier one.
+func Open(ctx context.Context, place store.Scanner, keys *trust.Keys) (Destination, error) {
+	st := spared{place}
 	if _, err := listDestination(ctx, st); err != nil {
 		return Destination{}, err
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -71,7 +72,7 @@ func Create(ctx context.Context, from Source, to store.Scanner, o Options, p *Pr
 		return s, err
 	}
 	defer endTurn()
-	c := newCopier(from.Packs, to, d.Key, p)
+	c := newCopier(from.Packs, d.Store, d.Key, p)
 	c.reread = o.Reread
 	c.noteFlaw = d.noteFlaw
 	if o.Rate > 0 {
@@ -122,7 +123,7 @@ func tidy(ctx context.Context, remove func(context.Context) error) {
 
 // prepare sees that a destination is this cluster's, and that the cluster's present secret opens it, and no earlier one.
 func prepare(ctx context.Context, from Source, to store.Scanner) (d Destination, err error) {
-	d.Store = to
+	d.Store = spared{to}
 	if d.Key, err = datakey.Load(ctx, from.Store, from.Keys); err != nil {
 		return d, err
 	}
@@ -130,7 +131,7 @@ func prepare(ctx context.Context, from Source, to store.Scanner) (d Destination,
 	if err != nil {
 		return d, err
 	}
-	objects, err := listDestination(ctx, to)
+	objects, err := listDestination(ctx, d.Store)
 	if err != nil {
 		return d, err
 	}
@@ -139,10 +140,7 @@ func prepare(ctx context.Context, from Source, to store.Scanner) (d Destination,
 	if slices.ContainsFunc(earlier, func(o store.Object) bool { return o.DataKeyID() != wrapping.DataKeyID() }) {
 		return d, errors.New("it holds the backups of another cluster: give each cluster a folder or a prefix of its own")
 	}
-	c := newCopier(from.Store, to, d.Key, new(Progress))
-	c.has[wrapping.ID()] = false
-	c.reread = true
-	if err := errors.Join(store.MarkFormat(ctx, to), c.copyPack(ctx, wrapping.ID())); err != nil {
+	if err := errors.Join(store.MarkFormat(ctx, to), d.keepTwice(ctx, from.Store, wrapping.ID())); err != nil {
 		return d, err
 	}
 	return d, d.delete(ctx, packsHolding(earlier))
@@ -170,13 +168,9 @@ func (d Destination) putKeys(ctx context.Context, from Source, s *Summary) error
 	}
 	const tries = 5 // A try fails if the catalog gets a new snapshot meanwhile.
 	for try := 1; ; try++ {
-		objects, err := d.Store.Objects(ctx)
+		number, err := d.takeNumber(ctx, s.Began)
 		if err != nil {
 			return err
-		}
-		number := uint64(s.Began.Unix())
-		for _, o := range ofKinds(objects, store.KindPart) {
-			number = max(number, o.Number>>pageBits+1)
 		}
 		found, err := catalog.Catalog{Store: from.Store, Key: d.Key}.ReadVerified(ctx, from.Registry)
 		if found == nil {
@@ -187,6 +181,40 @@ func (d Destination) putKeys(ctx context.Context, from Source, s *Summary) error
 		s.Generation, s.Revision = found.Generation, found.Revision
 		if s.Pages, err = d.catalog().PutPages(ctx, number<<pageBits, found.Each); !errors.Is(err, store.ErrNotFound) || try == tries {
 			return err
+		}
+	}
+}
+
+// A bid's number is that of a backup, followed by bidBits random ones.
+const bidBits = 26
+
+// takeNumber returns a number for a new backup, which no other has. It puts a bid and then looks for others, so of two
+// backups that want one number, at least one sees the other. A prune deletes the bids.
+func (d Destination) takeNumber(ctx context.Context, began time.Time) (uint64, error) {
+	var own store.Object
+	for {
+		objects, err := d.Store.Objects(ctx)
+		if err != nil {
+			return 0, err
+		}
+		free := uint64(began.Unix())
+		for _, o := range ofKinds(objects, store.KindPart) {
+			free = max(free, o.Number>>pageBits+1)
+		}
+		contested := false
+		for _, o := range ofKinds(objects, kindBid) {
+			free = max(free, o.Number>>bidBits+1)
+			contested = contested || o != own && o.Number>>bidBits == own.Number>>bidBits
+		}
+		if own.Kind != 0 && !contested {
+			return own.Number >> bidBits, nil
+		}
+		if contested {
+			free += rand.Uint64N(3) // Otherwise two that keep in step would meet again.
+		}
+		own = store.Object{Kind: kindBid, Number: free<<bidBits | rand.Uint64N(1<<bidBits)}
+		if err := d.put(ctx, own, nil); err != nil {
+			return 0, err
 		}
 	}
 }
@@ -248,6 +276,9 @@ func (c *copier) copyAheadOfCollector(ctx context.Context, reg *registry.Registr
 
 // finish sees that the destination lists every pack that the backup needs, and puts the summary.
 func (d Destination) finish(ctx context.Context, s Summary, c *copier) (Summary, error) {
+	if err := d.spareVictims(ctx, c.has); err != nil {
+		return s, fmt.Errorf("keep packs from a prune that has not ended: %w", err)
+	}
 	listed, err := stockOf(ctx, d.Store)
 	if err != nil {
 		return s, err

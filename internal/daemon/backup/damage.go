@@ -15,9 +15,12 @@ import (
 // It is therefore copied as it is. A backup trusts the packs that its destination lists, so there it first gets a flaw.
 
 // flawOf returns the empty object which says that a destination's copy of a pack may be damaged. It stays as long as the pack does.
-func flawOf(id actor.PackID) store.Object {
+func flawOf(id actor.PackID) store.Object { return store.Object{Kind: kindFlaw, Number: hashOf(id)} }
+
+// hashOf returns the number that stands for a pack in the name of an object.
+func hashOf(id actor.PackID) uint64 {
 	sum := sha256.Sum256([]byte(store.Name(id)))
-	return store.Object{Kind: kindFlaw, Number: binary.BigEndian.Uint64(sum[:]) & store.MaxNumber}
+	return binary.BigEndian.Uint64(sum[:]) & store.MaxNumber
 }
 
 func (d Destination) noteFlaw(ctx context.Context, id actor.PackID) error {

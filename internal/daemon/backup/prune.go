@@ -40,14 +40,27 @@ func (d Destination) Prune(ctx context.Context, keep int, p *Progress) (Pruned, 
 	}
 	flaws := map[store.Object]bool{}
 	maps.DeleteFunc(unneeded, func(id actor.PackID, _ bool) bool {
-		if store.IsObject(id) && store.ObjectIn(id).Kind == kindFlaw {
-			flaws[store.ObjectIn(id)] = true
+		if !store.IsObject(id) {
+			return false
 		}
-		return store.IsObject(id) && store.ObjectIn(id).Kind != store.KindPart
+		switch o := store.ObjectIn(id); o.Kind {
+		case store.KindPart, kindBid, kindSparePack:
+			return false
+		case kindVictims:
+			return ageOf(o) < victimsLast
+		case kindFlaw:
+			flaws[o] = true
+		}
+		return true
 	})
 	backups, err := d.List(ctx)
 	if err != nil {
 		return pruned, err
+	}
+	needs := func(id actor.PackID) {
+		spare, _ := spareOf(id)
+		delete(unneeded, id)
+		delete(unneeded, spare)
 	}
 	reader := newCopier(d.Store, nil, d.Key, p)
 	deletesAny := len(backups) > keep
@@ -60,7 +73,7 @@ func (d Destination) Prune(ctx context.Context, keep int, p *Progress) (Pruned, 
 		}
 		all, _, err := d.checkpoints(ctx, s)
 		if err == nil {
-			err = d.eachNeeded(ctx, s, all, p, func(id actor.PackID) { delete(unneeded, id) })
+			err = d.eachNeeded(ctx, s, all, p, needs)
 		}
 		if err == nil && deletesAny {
 			err = cmp.Or(reader.copyAll(ctx, all), reader.checkBuilds(ctx, d, all))
@@ -81,17 +94,22 @@ func (d Destination) Prune(ctx context.Context, keep int, p *Progress) (Pruned, 
 		}
 		_ = d.noteFlaw(ctx, id) // A destination that is full must still be pruned.
 	}
+	victims := slices.Collect(maps.Keys(unneeded))
+	spent, err := d.announce(ctx, victims, backups)
+	if err != nil {
+		return Pruned{}, err
+	}
 	// The summaries go first, so that no backup is ever listed without its packs.
 	if err := d.delete(ctx, old); err != nil {
 		return pruned, err
 	}
-	pruned.Packs = len(unneeded)
-	victims := slices.Collect(maps.Keys(unneeded))
 	if err := d.delete(ctx, victims); err != nil {
 		return pruned, err
 	}
-	var spent []actor.PackID
 	for _, id := range victims {
+		if !store.IsObject(id) || store.ObjectIn(id).Kind != kindBid {
+			pruned.Packs++
+		}
 		if flaws[flawOf(id)] {
 			spent = append(spent, flawOf(id).ID())
 		}

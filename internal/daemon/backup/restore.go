@@ -20,6 +20,10 @@ var ErrHasCluster = errors.New("the store has a cluster already: a restore needs
 // Restore fills an empty store from a backup, so that an empty registry can be rebuilt from that store.
 // It goes on past checkpoints that are damaged, and says which those are. If it is interrupted, it can be run again.
 func (d Destination) Restore(ctx context.Context, s Summary, to store.ObjectStore, p *Progress) (damaged []string, err error) {
+	defer d.keepPrunesOut(ctx)()
+	if d.hasFilled(ctx, s, to) {
+		return d.copyOut(ctx, s, newCopier(to, nil, d.Key, p))
+	}
 	others, _ := d.List(ctx) // A summary that cannot be read must not stop the restore of another backup.
 	now := time.Now()
 	floor := floorAfter(append(others, s), now)
@@ -49,6 +53,18 @@ func (d Destination) Restore(ctx context.Context, s Summary, to store.ObjectStor
 		return nil, err
 	}
 	return damaged, c.complete(ctx, d.Store, to, d.keys, s, keys)
+}
+
+// hasFilled reports whether an earlier call has filled a store from this backup, and no registry has been rebuilt from that since.
+func (d Destination) hasFilled(ctx context.Context, s Summary, st store.ObjectStore) bool {
+	st = store.Under(st, store.Quorum{HearAll: true})
+	key, err := datakey.Load(ctx, st, d.keys)
+	if err != nil || *key != *d.Key {
+		return false
+	}
+	found, err := catalog.Catalog{Store: st, Key: key}.Read(ctx)
+	return err == nil && found.Revision == s.Revision && found.Generation >= s.Generation+leastLeap &&
+		len(ofKinds(found.Objects, store.KindSegment)) == 0
 }
 
 // clearTarget refuses a store that has a cluster, and deletes any catalog that an interrupted call has left.

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,6 +34,42 @@ func newTurn(p purpose, now time.Time) store.Object {
 
 // takeTurn fails if a call of the other purpose is under way. It calls lose if it cannot keep the turn. The caller must call end.
 func (d Destination) takeTurn(ctx context.Context, p purpose, lose context.CancelCauseFunc) (end func(), _ error) {
+	end, err := d.keepTurn(ctx, p, lose)
+	if err != nil {
+		return nil, err
+	}
+	if err := d.checkAlone(ctx, p); err != nil {
+		end()
+		return nil, err
+	}
+	return end, nil
+}
+
+// readersWait is how long a restore waits for its turn to be stored. It is a judgement.
+const readersWait = 3 * time.Second
+
+// keepPrunesOut takes a backup's turn for a restore. That must go on even if it may not write, or if a killed prune has left its turn.
+func (d Destination) keepPrunesOut(ctx context.Context) (end func()) {
+	ctx, stop := context.WithCancel(ctx)
+	waiting, stored := context.WithTimeout(ctx, readersWait)
+	var keeper sync.WaitGroup
+	keeper.Go(func() {
+		endTurn, err := d.keepTurn(ctx, toCreate, func(error) {})
+		stored()
+		if err == nil {
+			<-ctx.Done()
+			endTurn()
+		}
+	})
+	<-waiting.Done()
+	return func() {
+		stop()
+		keeper.Wait()
+	}
+}
+
+// keepTurn is takeTurn, but it looks for no other turn.
+func (d Destination) keepTurn(ctx context.Context, p purpose, lose context.CancelCauseFunc) (end func(), _ error) {
 	var own store.Object
 	renew := func() error {
 		last := own
@@ -48,7 +83,7 @@ func (d Destination) takeTurn(ctx context.Context, p purpose, lose context.Cance
 		return d.delete(ctx, []actor.PackID{last.ID()})
 	}
 	remove := func(ctx context.Context) error { return store.DeleteObject(ctx, d.Store, own) }
-	if err := cmp.Or(renew(), d.checkAlone(ctx, p)); err != nil {
+	if err := renew(); err != nil {
 		tidy(ctx, remove)
 		return nil, err
 	}
