@@ -41,8 +41,10 @@ func selectionOf(r *http.Request) (sel selection, err error) {
 }
 
 func (sel selection) leavesOut(a actorJSON) bool {
+	// The date of use is stored only with a checkpoint.
+	hasUnsavedWork := a.Node != "" && a.Epoch > a.Checkpoint
 	// An older release noted no use, so an actor that has run, and has no date of use, may have run at any time.
-	mayBeInUse := a.State != "asleep" || a.Usage.LastUse.IsZero() && (a.Epoch > 0 || a.Created.IsZero()) ||
+	mayBeInUse := a.State != "asleep" || hasUnsavedWork || a.Usage.LastUse.IsZero() && (a.Epoch > 0 || a.Created.IsZero()) ||
 		a.Usage.LastUse.After(sel.unusedSince) || a.Created.After(sel.unusedSince)
 	return !a.Has(sel.labels) ||
 		sel.template != "" && a.Template != sel.template ||
