@@ -72,9 +72,8 @@ func Create(ctx context.Context, from Source, to store.Scanner, o Options, p *Pr
 		return s, err
 	}
 	defer endTurn()
-	c := newCopier(from.Packs, d.Store, d.Key, p)
+	c := from.copierTo(d, p)
 	c.reread = o.Reread
-	c.noteFlaw = d.noteFlaw
 	if o.Rate > 0 {
 		limiter := rate.NewLimiter(rate.Limit(o.Rate), pack.Size)
 		c.pace = func(ctx context.Context, bytes int) error { return limiter.WaitN(ctx, min(bytes, pack.Size)) }
@@ -112,6 +111,12 @@ func Create(ctx context.Context, from Source, to store.Scanner, o Options, p *Pr
 		return s, err
 	}
 	return d.finish(ctx, s, c)
+}
+
+func (from Source) copierTo(d Destination, p *Progress) *copier {
+	c := newCopier(&coldOrMissing{Store: from.Packs}, d.Store, d.Key, p)
+	c.noteFlaw = d.noteFlaw
+	return c
 }
 
 // tidy makes a last call, even if ctx has ended. What it fails to remove runs out by itself.

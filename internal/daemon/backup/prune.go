@@ -53,10 +53,11 @@ func (d Destination) Prune(ctx context.Context, keep int, p *Progress) (Pruned, 
 		}
 		return true
 	})
-	backups, err := d.List(ctx)
+	objects, err := d.Store.Objects(ctx)
 	if err != nil {
 		return pruned, err
 	}
+	backups := ofKinds(objects, kindSummary)
 	needs := func(id actor.PackID) {
 		spare, _ := spareOf(id)
 		delete(unneeded, id)
@@ -65,11 +66,15 @@ func (d Destination) Prune(ctx context.Context, keep int, p *Progress) (Pruned, 
 	reader := newCopier(d.Store, nil, d.Key, p)
 	deletesAny := len(backups) > keep
 	var old []actor.PackID
-	for _, s := range slices.Backward(backups) {
+	for _, summary := range slices.Backward(backups) {
 		if keep <= 0 {
-			old = append(old, s.object().ID())
-			pruned.Backups = append(pruned.Backups, s.Name)
+			old = append(old, summary.ID())
+			pruned.Backups = append(pruned.Backups, nameOf(summary.Number))
 			continue
+		}
+		s, err := d.readSummary(ctx, summary)
+		if err != nil {
+			return Pruned{}, err
 		}
 		all, _, err := d.checkpoints(ctx, s)
 		if err == nil {

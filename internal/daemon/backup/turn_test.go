@@ -134,3 +134,12 @@ func TestBackupsThatBeginTogetherGetNumbersOfTheirOwn(t *testing.T) {
 		t.Error("both have one number")
 	}
 }
+
+func TestAPruneDeletesAnOldBackupWhoseSummaryIsDamaged(t *testing.T) {
+	d := newDestination(t)
+	Must(t, d.put(t.Context(), store.Object{Kind: kindSummary, Number: 1}, []byte("rot")))
+	addBackup(t, d)
+	if pruned, err := d.Prune(t.Context(), 1, new(Progress)); err != nil || len(pruned.Backups) != 1 {
+		t.Errorf("the prune deleted %v: %v", pruned.Backups, err)
+	}
+}

@@ -24,7 +24,7 @@ const (
 
 // announce stores the lists of a prune's victims, and returns them. They are numbered as turns are.
 // It fails if there is a backup that the prune does not know, whether finished or not.
-func (d Destination) announce(ctx context.Context, victims []actor.PackID, known []Summary) (lists []actor.PackID, _ error) {
+func (d Destination) announce(ctx context.Context, victims []actor.PackID, known []store.Object) (lists []actor.PackID, _ error) {
 	first := newTurn(toPrune, time.Now()).Number
 	for some := range slices.Chunk(victims, victimsPerList) {
 		var hashes []byte
@@ -40,8 +40,8 @@ func (d Destination) announce(ctx context.Context, victims []actor.PackID, known
 	if err := d.checkAlone(ctx, toPrune); err != nil {
 		return nil, err
 	}
-	now, err := d.List(ctx)
-	if err == nil && !slices.EqualFunc(known, now, func(a, b Summary) bool { return a.Name == b.Name }) {
+	now, err := d.Store.Objects(ctx)
+	if err == nil && !slices.Equal(known, ofKinds(now, kindSummary)) {
 		err = errors.New("the backups have changed meanwhile, so nothing was deleted: run the prune again")
 	}
 	return lists, err
