@@ -235,13 +235,6 @@ func (d *daemon) startNode(ctx context.Context) error {
 		return err
 	}
 	d.self.Build = d.nodeRuntime.NewestBuild()
-	retired, err := d.registry.SandboxBuilds().IsRetired(ctx, d.self.Build)
-	if err != nil {
-		return err
-	}
-	if retired {
-		return fmt.Errorf("this node's newest sandbox build, %s, is retired: install a newer Torpor here", d.self.Build)
-	}
 	cfg := node.Config{
 		Self:            d.self.Holder,
 		Registry:        d.registry.Serving(),

@@ -124,6 +124,9 @@ func (t transfers) checkBuild(ctx context.Context, build string) error {
 	if err == nil && !retired {
 		found, err = rt.FetchBuild(ctx, build)
 	}
+	if err == nil && found { // The store loses a build while that is retired, whatever this node remembers.
+		err = rt.keeper.Mend(ctx, build)
+	}
 	if err == nil && !found {
 		return actor.Errorf(actor.Conflict, "the actor's memory needs sandbox build %.40q, which this cluster lacks or has retired: "+
 			"copy that folder into bin/sandbox, or import it with --memory=false, which keeps its files", build)

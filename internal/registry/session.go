@@ -25,6 +25,8 @@ const leastRecovery = 2 * time.Second
 
 var errDisplaced = errors.New("another process has joined under this node's name: stop one of them")
 
+var errBuildRetired = errors.New("is retired: install a newer Torpor here")
+
 // Session is a node's lease. A node has a lease while its key exists.
 type Session struct {
 	// Lapses counts the times that the session found its lease gone.
@@ -89,6 +91,9 @@ func (s *Session) take(ctx context.Context, displace bool) error {
 		if !displace && len(all(resp, 1)) > 0 {
 			return errDisplaced
 		}
+		if one(resp, 4) != nil { // A retirement knows only of the nodes that have leases.
+			return fmt.Errorf("this node's newest sandbox build, %s, %w", s.node.Build, errBuildRetired)
+		}
 		if _, err = s.r.txn(ctx, s.takeTxn(resp, displace)); err == nil {
 			resp, err = s.r.read(ctx, s.takeReads()...)
 		}
@@ -111,7 +116,8 @@ func (s *Session) take(ctx context.Context, displace bool) error {
 // takeReads returns the reads that come before takeTxn.
 func (s *Session) takeReads() []*pb.RequestOp {
 	name := s.node.Node
-	return do(get(nodeKey(s.node.Holder)), getSpan(bootsOf(name)), get(joinedPrefix+name), get(rejoinedPrefix+name))
+	return do(get(nodeKey(s.node.Holder)), getSpan(bootsOf(name)), get(joinedPrefix+name), get(rejoinedPrefix+name),
+		get(retiredPrefix+s.node.Build))
 }
 
 // takeTxn returns the transaction that takes a lease, unless a boot of this node has joined or left since the reads.
@@ -126,7 +132,8 @@ func (s *Session) takeTxn(reads *pb.TxnResponse, isFirst bool) *pb.TxnRequest {
 		guard = joined
 	}
 	return &pb.TxnRequest{
-		Compare: when(unchanged(joined, one(reads, 2).GetModRevision()), unchanged(rejoined, one(reads, 3).GetModRevision())),
+		Compare: when(unchanged(joined, one(reads, 2).GetModRevision()), unchanged(rejoined, one(reads, 3).GetModRevision()),
+			absent(retiredPrefix+s.node.Build)),
 		Success: do(
 			put(guard, nil),
 			put(key, encodeJSON(s.node)),
@@ -174,6 +181,9 @@ func (s *Session) keep(ctx context.Context) {
 		}
 		if err = s.take(ctx, false); err == nil {
 			s.r.log.Warn("this node's lease ran out, and it has taken a new one")
+		} else if errors.Is(err, errBuildRetired) {
+			s.r.Disown(err)
+			return
 		} else if ctx.Err() == nil {
 			s.r.log.Error("this node has no lease", "error", err)
 			wait.Sleep(ctx, s.ttl/2)
