@@ -309,7 +309,7 @@ func (p *rebuildRules) apply(c Change) (*pb.RequestOp, error) {
 
 	case is(templatePrefix):
 		p.Templates++
-	case p.whole && (is(timersPrefix) || is(expiringPrefix) || is(labellingPrefix)): // No expiry has been put off since.
+	case p.whole && (is(timersPrefix) || is(expiringPrefix) || is(labellingPrefix) || is(workspacePrefix)): // No expiry has been put off since.
 
 	case is(timersPrefix):
 		// A timer may have been put off since, and then it must not delete the actor.
@@ -320,6 +320,11 @@ func (p *rebuildRules) apply(c Change) (*pb.RequestOp, error) {
 			}
 		}
 		return put(c.Key, encodeJSON(set)), err
+
+	case is(workspacePrefix):
+		w, err := decodeJSON[Workspace](kv)
+		w.Spared = true
+		return put(c.Key, encodeJSON(w)), err
 
 	case is(expiringPrefix):
 		return nil, nil

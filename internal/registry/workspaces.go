@@ -46,6 +46,8 @@ type Workspace struct {
 	// the same on the service clock. It is deleted only when both have passed.
 	Ends        time.Time
 	ServiceEnds time.Duration `json:",omitempty"`
+	// Spared is set by a rebuild, which may have lost a later timeout. It acts as AutoPause until the timeout is next set.
+	Spared bool `json:",omitempty"`
 
 	// Paused is set while its user has paused it, which stops its timeout.
 	Paused bool `json:",omitempty"`
@@ -75,8 +77,10 @@ type ClientRun struct{ From, Told uint64 }
 
 // IsPaused reports whether the workspace is paused in E2B's sense, by its user or by its timeout. Torpor's own sleep does not change that.
 func (w Workspace) IsPaused() bool {
-	return w.Paused || w.AutoPause && !time.Now().Before(w.Ends)
+	return w.Paused || w.pausesAtTimeout() && !time.Now().Before(w.Ends)
 }
+
+func (w Workspace) pausesAtTimeout() bool { return w.AutoPause || w.Spared }
 
 // Moment is one instant, on a node's wall clock and on the service clock.
 type Moment struct {
@@ -88,12 +92,14 @@ type Moment struct {
 func (w *Workspace) SetTimeout(now Moment, life time.Duration) {
 	w.Ends = now.Wall.Add(life)
 	w.ServiceEnds = now.Service + life
+	w.Spared = false
 }
 
 // ExtendTimeout is SetTimeout, but it shortens the timeout on neither clock.
 func (w *Workspace) ExtendTimeout(now Moment, life time.Duration) {
 	if ends := now.Wall.Add(life); ends.After(w.Ends) {
 		w.Ends = ends
+		w.Spared = false
 	}
 	w.ServiceEnds = max(w.ServiceEnds, now.Service+life)
 }
@@ -102,7 +108,7 @@ func (w *Workspace) ExtendTimeout(now Moment, life time.Duration) {
 func (w Workspace) timeout() actor.Timer {
 	nonce := fmt.Sprintf("%s %d", w.Ends.Format(time.RFC3339Nano), w.ServiceEnds)
 	t := actor.Timer{Name: timeoutTimer, At: w.Ends, NotBefore: w.ServiceEnds, Do: actor.DoDelete, Nonce: nonce}
-	if w.AutoPause {
+	if w.pausesAtTimeout() {
 		t.Do = actor.DoPause
 	}
 	return t
@@ -278,7 +284,7 @@ func (ws Workspaces) WakeIfRunning(ctx context.Context, of Workspace) error {
 
 // wasPausedEarly reports whether w is running by this node's clock, though its timers show that a node has taken it for paused.
 func (w Workspace) wasPausedEarly(timers timerSet) bool {
-	if !w.AutoPause || w.IsPaused() {
+	if !w.pausesAtTimeout() || w.IsPaused() {
 		return false
 	}
 	timeoutHasFired := !slices.ContainsFunc(timers.Timers, runtimeTimerNamed(timeoutTimer))
