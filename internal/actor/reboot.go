@@ -58,5 +58,5 @@ func (r Record) Build(t Template) string {
 // HoldsAnActor reports whether the template is a snapshot of an actor that had run. The memory of any other template is only
 // that of a boot, or of an idle guest agent between two steps of a build. So nothing is lost if an actor boots its files instead.
 func (t Template) HoldsAnActor() bool {
-	return t.Root.Pack.Fence != TemplateFence && !IsBuilders(t.Name)
+	return (t.HasRun || t.Root.Pack.Fence != TemplateFence) && !IsBuilders(t.Name)
 }

@@ -266,6 +266,8 @@ type Template struct {
 	// Snapshot is set if the template was made from an actor, and Of names that actor.
 	Snapshot bool `json:"snapshot,omitempty"`
 	Of       ID   `json:"-"` // that actor
+	// HasRun is set if that actor's memory was more than a warm template's. Releases before format 7 did not set it.
+	HasRun bool `json:"-"`
 	// Origin is all set for a snapshot. For a template that was made from another's files, it has only the pin that keeps those.
 	Origin Origin `json:"-"`
 }

@@ -35,6 +35,7 @@ func (fk Forks) PlanFork(ctx context.Context, rec actor.Record, want actor.ForkT
 	}
 	b := ownership.ForkPlan{ForkTargets: want, Spec: rec.SnapshotSpec(t), Root: rec.Head.Root, Build: rec.Head.Build}
 	b.Lasting = rec.Head.Lasting
+	b.HasRun = !b.Root.IsZero() || t.HasRun
 	if b.Root.IsZero() && (want.Snapshot != "" || forExport) {
 		// The actor has never been saved, so its snapshot is that of its template.
 		b.Root = t.Root
@@ -132,6 +133,7 @@ func forkTxn(source actor.Record, b ownership.ForkPlan, accounts Accounts) (*pb.
 			Stored:  b.Counted.Total(),
 			Counted: encodeCounted(b.Counted),
 			Of:      source.ID,
+			HasRun:  b.HasRun,
 			Origin:  origin,
 			Created: time.Now().UTC(),
 		}

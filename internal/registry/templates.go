@@ -30,6 +30,7 @@ type storedTemplate struct {
 	Ready   bool         `json:",omitzero"`
 	Origin  actor.Origin `json:",omitzero"`
 	Of      actor.ID     `json:",omitzero"`
+	HasRun  bool         `json:",omitzero"`
 
 	Provenance actor.Provenance `json:",omitzero"`
 	Created    time.Time        `json:",omitzero"`
@@ -49,6 +50,7 @@ func encodeTemplate(t actor.Template) []byte {
 		Ready:   t.Ready,
 		Origin:  t.Origin,
 		Of:      t.Of,
+		HasRun:  t.HasRun,
 
 		Provenance: t.Provenance,
 		Created:    t.Created,
@@ -70,6 +72,7 @@ func decodeTemplate(kv *mvccpb.KeyValue) (actor.Template, error) {
 		Ready:    t.Ready,
 		Snapshot: t.Origin.Source != actor.UID{},
 		Of:       t.Of,
+		HasRun:   t.HasRun,
 		Origin:   t.Origin,
 
 		Provenance: t.Provenance,
