@@ -309,7 +309,8 @@ func (p *rebuildRules) apply(c Change) (*pb.RequestOp, error) {
 
 	case is(templatePrefix):
 		p.Templates++
-	case p.whole && (is(timersPrefix) || is(expiringPrefix) || is(labellingPrefix) || is(workspacePrefix)): // No expiry has been put off since.
+	case p.whole && (is(timersPrefix) || is(expiringPrefix) || is(labellingPrefix) || is(workspacePrefix)):
+		// No expiry has been put off since.
 
 	case is(timersPrefix):
 		// A timer may have been put off since, and then it must not delete the actor.

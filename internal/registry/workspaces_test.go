@@ -119,6 +119,7 @@ func TestAWorkspaceOutlivesARebuild(t *testing.T) {
 	r, ctx := start(t)
 	w := addWorkspace(ctx, r, Workspace{ID: "a-b-c", Started: noon, Ends: noon, Metadata: map[string]string{"user": "ann", "app": "shop"}})
 	found := first(rebuilt(ctx, t, r).Workspaces().List(ctx, WorkspaceQuery{Metadata: map[string]string{"user": "ann"}}, 10))
+	w.Spared = true
 	equal(t, "what is listed", found, []Workspace{w})
 }
 
