@@ -35,6 +35,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [CON-4](CON-4.md): The clients took a load balancer's 502 for the actor's answer.
 - [CON-5](CON-5.md): `cp` gave a cut-off file if a rename replaced it meanwhile.
 - [CON-6](CON-6.md): `cp` gave a new file the contents of a deleted one.
+- [DR-5](DR-5.md): A retirement's proof skipped the cold packs that a restore had put on store servers.
+- [DR-6](DR-6.md): A prune deleted what a new backup or a running restore needed.
 - [DR-8](DR-8.md): A new `backup create` went ahead on a cluster of an earlier format.
 - [INT-1](INT-1.md): A change to a mapped file in an overlay crashed the sandbox, at every wake if a pause came between.
 - [INT-2](INT-2.md): A command on a terminal lost output when it wrote faster than its reader read.
@@ -44,8 +46,10 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KB-16](KB-16.md): Forks of a Node.js script that had an option `--permission` of its own gave the same UUIDs.
 - [KD-4](KD-4.md): A prune deleted the last sound backup.
 - [KD-18](KD-18.md): A repeat's error advised a new id for a request that the guest had finished.
+- [KD-33](KD-33.md): A rebuild refused at once if the catalog had moved to servers that its list lacked.
 - [KD-38](KD-38.md): A `PATCH` that narrowed `allow_egress` opened an E2B sandbox's network.
 - [KD-49](KD-49.md): A crash undid an idle guest's store to a mapped file, or a hole that it had punched, and counted no rollback.
+- [KD-54](KD-54.md): Of two backups that began together, one failed.
 - [KE-8](KE-8.md): A commit that was synced, and then confirmed in a stream, a WebSocket or an outbound call, was lost in a crash.
 - [KE-28](KE-28.md): An E2B program that connected again was not told that its write was lost.
 - [DR-9](DR-9.md): A timer of an undone request fires in the rewound guest, if the rewind's router dies.
@@ -179,6 +183,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [OPR-6](OPR-6.md): A backup that lacked a part of its sandbox build was called whole.
 - [OPR-7](OPR-7.md): `backup create` hid a damaged manifest in its destination.
 - [OPR-14](OPR-14.md): `backup create` deleted the files in its destination's folder `tmp`.
+- [OPR-15](OPR-15.md): A restore that was interrupted after its copying refused to run again.
 - [OPS-1](OPS-1.md): A node that started before its disk was mounted overwrote what was on that disk.
 - [OPS-2](OPS-2.md): One start on an old copy of the store destroyed the newer data in the real store.
 - [OPS-3](OPS-3.md): A change of secret on a copy of the store threw away the only secret of the real one.
@@ -486,6 +491,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [TEN-6](TEN-6.md): A tenant could read another owner's template that had the tenant's very name.
 - [TEN-7](TEN-7.md): A deleted tenant's token could use the admins' private templates for a second.
 - [TEN-8](TEN-8.md): An admin's `FROM` took a tenant's private template in place of an image.
+- [TEN-11](TEN-11.md): `unused_for` listed actors that had just answered.
 - [TEN-14](TEN-14.md): A tenant could keep the admin's creations, forks and snapshots from succeeding.
 - [TEN-18](TEN-18.md): An answer could quote a secret of a header that named two.
 - [TEN-19](TEN-19.md): A `PATCH` that got 400 had changed the actor's limits.
@@ -501,3 +507,9 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [TEN-23](TEN-23.md): After its limits were lowered, a tenant made new actors with the old ones.
 - [TEN-27](TEN-27.md): An admin's new template under a full tenant's names was not refused.
 - [TEN-29](TEN-29.md): An upload with no body made its handler panic.
+- [TOO-1](TOO-1.md): A snapshot of an imported actor lost its memory with the next sandbox build.
+- [TOO-2](TOO-2.md): One rotten bit in a destination's wrapped key lost every backup.
+- [TOO-3](TOO-3.md): After a rebuild, an E2B sandbox ran on past its timeout.
+- [TOO-4](TOO-4.md): A node that stalled across a retirement booted guests on the deleted build.
+- [TOO-5](TOO-5.md): One damaged summary stopped every later prune.
+- [TOO-8](TOO-8.md): While the cold tier's bucket was away, no actor was backed up.
