@@ -137,8 +137,8 @@ var stepBugs = []bug{
 		step:   "cut: the ledger has an open request as undone",
 		test:   "TestARequestThatIsOpenAcrossACutIsLostUntilTheNext",
 		in:     "splitOpenRequests",
-		sound:  `entry.Undone = true`,
-		broken: ``,
+		sound:  `if !a.inc.halted {`,
+		broken: `if false {`,
 	},
 	{
 		promise: 1, name: "late-response-shows-an-unrecorded-epoch",
