@@ -48,7 +48,11 @@ func (c Change) Named(count *Contents) ([]Named, error) {
 	case strings.HasPrefix(c.Key, recordPrefix):
 		count.Actors++
 		rec, err := decodeRecord(kv)
-		return []Named{{Owner: rec.UID, Root: rec.Head.Root, What: "actor " + string(rec.ID), Build: rec.Head.Build}}, err
+		var named []Named
+		for _, root := range rec.Roots() {
+			named = append(named, Named{Owner: rec.UID, Root: root, What: "actor " + string(rec.ID), Build: rec.Head.Build})
+		}
+		return named, err
 	case strings.HasPrefix(c.Key, templatePrefix):
 		count.Templates++
 		t, err := decodeTemplate(kv)
@@ -60,6 +64,12 @@ func (c Change) Named(count *Contents) ([]Named, error) {
 	}
 	return nil, nil
 }
+
+// RestoreLeap is the fewest generations that a restore skips.
+const RestoreLeap = 64
+
+// MayBeRestored reports false only for a cluster that has never been restored from a backup.
+func (s CatalogState) MayBeRestored() bool { return s.Generation > RestoreLeap }
 
 // ofTheOriginal has the prefixes of the keys that describe a cluster's machines and its cold tier. A restored copy must never call those.
 var ofTheOriginal = []string{storePrefix, usedStorePrefix, gapPrefix, aheadPrefix, logPrefix, coldPrefix}
