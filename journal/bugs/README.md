@@ -32,18 +32,22 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [CLI-19](CLI-19.md): The command line exited with 0 after a wrong result, and hung on half a line.
 - [CON-1](CON-1.md): The Go client of the guest agent hid rollbacks.
 - [CON-2](CON-2.md): A forwarded connection dropped the client's bytes once the server had closed its half.
+- [CON-3](CON-3.md): The interpreter dropped what subprocesses printed.
 - [CON-4](CON-4.md): The clients took a load balancer's 502 for the actor's answer.
 - [CON-5](CON-5.md): `cp` gave a cut-off file if a rename replaced it meanwhile.
 - [CON-6](CON-6.md): `cp` gave a new file the contents of a deleted one.
+- [CON-8](CON-8.md): The timeout of the first run after a reboot killed the whole interpreter.
 - [DR-5](DR-5.md): A retirement's proof skipped the cold packs that a restore had put on store servers.
 - [DR-6](DR-6.md): A prune deleted what a new backup or a running restore needed.
 - [DR-8](DR-8.md): A new `backup create` went ahead on a cluster of an earlier format.
 - [INT-1](INT-1.md): A change to a mapped file in an overlay crashed the sandbox, at every wake if a pause came between.
 - [INT-2](INT-2.md): A command on a terminal lost output when it wrote faster than its reader read.
 - [INT-3](INT-3.md): An fsync on a FUSE mount did not make its answer durable.
+- [INT-5](INT-5.md): A small disk that had been grown once and then filled could never grow again.
 - [INT-6](INT-6.md): A file's setuid and setgid bits vanished over a sleep, if an open had truncated it.
 - [KB-1](KB-1.md): A guest that was saved on its way to an exit lost its memory.
 - [KB-16](KB-16.md): Forks of a Node.js script that had an option `--permission` of its own gave the same UUIDs.
+- [KB-17](KB-17.md): A download ended well with a mixture of two versions.
 - [KD-4](KD-4.md): A prune deleted the last sound backup.
 - [KD-18](KD-18.md): A repeat's error advised a new id for a request that the guest had finished.
 - [KD-33](KD-33.md): A rebuild refused at once if the catalog had moved to servers that its list lacked.
