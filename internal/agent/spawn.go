@@ -122,11 +122,15 @@ func RunCommand(user string, argv []string) (int, error) {
 	acc := newAccount(userOf(cmp.Or(user, "0:0")))
 	acc.onlyGroup = strings.HasSuffix(user, protocol.OnlyGroup)
 	acc.isTemplates = true
+	dir := "."
+	if owner, found := ownerOfStart(argv); found && owner.uid != acc.uid {
+		acc, dir = owner, "/" // The template's folder may be closed to that user, and a start command names its own.
+	}
 	files := []*os.File{os.Stdin, os.Stdout, os.Stderr}
 	for _, f := range files[1:] {
 		_ = f.Chown(acc.uid, acc.gid) // This only lets the command open /dev/stdout and /dev/stderr.
 	}
-	c, err := spawn(acc, argv, environmentOf(acc), ".", files, false)
+	c, err := spawn(acc, argv, environmentOf(acc), dir, files, false)
 	if err != nil {
 		return 0, err
 	}
@@ -135,6 +139,16 @@ func RunCommand(user string, argv []string) (int, error) {
 		return 128 + int(status.Signal()), nil
 	}
 	return status.ExitStatus(), nil
+}
+
+// ownerOfStart returns the user that a start command was set for, if argv runs one. It stays that user's in the templates that
+// are built from its own. A start file that everybody may read, as the interpreter's, is for any user.
+func ownerOfStart(argv []string) (_ account, found bool) {
+	var file unix.Stat_t
+	if !slices.Equal(argv, []string{protocol.Program, "start"}) || unix.Stat(protocol.StartFile, &file) != nil || file.Mode&unix.S_IROTH != 0 {
+		return account{}, false
+	}
+	return newAccount(userOf(fmt.Sprintf("%d:%d", file.Uid, file.Gid))), true
 }
 
 // openTerminal returns both ends of a new pseudo-terminal. Our end is non-blocking, so its reads can have a deadline.

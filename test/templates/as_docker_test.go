@@ -68,9 +68,10 @@ func TestABuildFailsWithItsStartCommand(t *testing.T) {
 func TestATemplateKeepsTheStartCommandOfTheOneThatItBeginsWith(t *testing.T) {
 	t.Parallel()
 	parent, heir := newSDK(t), newSDK(t)
-	const start = `"startCmd": "id -un >>/tmp/starts-$UID", "readyCmd": "test -s /tmp/starts-$UID"`
+	const start = `"startCmd": "echo $(id -un) $HOME $PWD >>/tmp/starts-$UID; >/tmp/ready", "readyCmd": "rm /tmp/ready"`
 	rig.Equal(t, "the first build's failure", parent.start(fmt.Sprintf(`{"fromImage": %q, %s}`, image, start))(), "")
 	const steps = `"steps": [{"type": "USER", "args": ["other"]}]`
 	rig.Equal(t, "the second build's failure", heir.start(fmt.Sprintf(`{"fromTemplate": %q, %s}`, parent.name, steps))(), "")
-	rig.Equal(t, "who has run it", heir.newBox().sh("cat /tmp/starts-*"), "user\nother")
+	const run = "user /home/user /home/user"
+	rig.Equal(t, "who has run it, and where", heir.newBox().sh("cat /tmp/starts-*"), run+"\n"+run)
 }

@@ -109,7 +109,7 @@ func (t Template) Plan(ctx context.Context, api *client.Client) (*Plan, error) {
 	}
 	err = p.addAll(t)
 	if err == nil && p.Spec.Command == nil && from.Template != nil && hasStart(from.Template.Spec) {
-		p.keepStart(from.Config.User)
+		p.Spec.Command, p.Spec.Port = startProgram, protocol.ReadyPort // The start command is among the files already.
 	}
 	return p, err
 }
@@ -313,12 +313,4 @@ var startProgram = []string{protocol.Program, "start"}
 
 func hasStart(spec client.Spec) bool {
 	return slices.Equal(spec.Command, base.UnderAgent(client.Spec{Command: startProgram, User: base.UserOf(spec)}).Command)
-}
-
-// keepStart runs the start command that is among the files already, which only owner may read.
-func (p *Plan) keepStart(owner string) {
-	p.Spec.Command, p.Spec.Port = startProgram, protocol.ReadyPort
-	if user := p.Stage.Config.User; user != owner {
-		p.addStep("finalize", "the start command", step.Op{Run: &step.Run{Args: []string{"chown", user, protocol.StartFile}}}, false)
-	}
 }
