@@ -25,6 +25,8 @@ If the store goes away in the moment between the proof and the save, the actor s
 
 `TestARewindToADamagedSnapshotCostsTheActorNothing` in `test/backup`, `TestARewindWhoseBucketIsAwayLeavesTheActorAsItIs` in `test/cold`, and a step of `TestAnOldBuildIsFoundAndRetired`.
 
+The bug's script wants the store's check to name only the snapshot. Since [KB-1](KB-1.md) that also names the actor's fallback, which has the same pack. With that finding left out, the script passes.
+
 ## Cost
 
 A rewind reads the snapshot's own bytes once, where it read a few kilobytes. So its time grows with the snapshot's size.
