@@ -206,7 +206,7 @@ func (x *exchange) receive(conn net.Conn, turn time.Time) (*response, error) {
 	if timerErr != nil && actor.CodeOf(timerErr) == "" {
 		return nil, timerErr
 	}
-	x.durable = x.Durable || len(timers) > 0 || ownership.OnProbation(x.rec) || x.hasUnsavedSync()
+	x.durable = x.Durable || len(timers) > 0 || ownership.OnProbation(x.rec) || x.followsSync()
 	x.openEnded = raw.ContentLength < 0 && raw.StatusCode != http.StatusSwitchingProtocols
 
 	resp := &response{body: body, length: raw.ContentLength, timers: timers, upgraded: raw.StatusCode == http.StatusSwitchingProtocols}

@@ -207,6 +207,8 @@ func (a *localActor) beginCall(req *queuedRequest, entry actor.Entry, conn net.C
 	x.restorable = inc.restorable()
 	x.step = inc.latestStep.Load()
 	x.concurrent = inc.isConcurrent(req)
+	_, atCut := inc.lastCut()
+	x.syncsBefore = atCut.Syncs
 	req.span.Past("deliver", began, time.Now())
 	x.lastWake.activation += time.Since(began)
 	a.node.mu.Lock()

@@ -48,6 +48,8 @@ type exchange struct {
 	guestSpan *tracing.Span
 	// durable is set if the answer waits for a checkpoint: the client asked for that, or the guest synced, set a timer or is on probation.
 	durable bool
+	// syncsBefore counts the guest's syncs as of the last cut before the delivery.
+	syncsBefore uint64
 	// openEnded is set if the answer's length is not known, so that the client learns of its end only from this node.
 	openEnded bool
 
@@ -282,7 +284,7 @@ func (x *exchange) replay(ctx context.Context, first actor.Entry, sameRequest bo
 	}
 	endEpoch := max(first.Epoch, takeEndEpoch(e.Header))
 	// The first answer of a durable request names a checkpoint that may not be complete yet.
-	if epoch := checkpointOf(e.Header); x.Durable || epoch >= first.Epoch || x.hasUnsavedSync() {
+	if epoch := checkpointOf(e.Header); x.Durable || epoch >= first.Epoch || x.inc.hasUnsavedSync() {
 		if _, err := x.awaitCheckpoint(ctx, endEpoch); err != nil {
 			return e, err
 		}

@@ -48,10 +48,22 @@ func (inc *incarnation) hasUnsavedSync() bool {
 	return now.Unknown || now.Syncs != saved.Syncs
 }
 
-func (x *exchange) hasUnsavedSync() bool { return x.inc.hasUnsavedSync() }
+// followsSync reports whether a sync makes a delivered request's answer durable. One during the request does so even if it is saved,
+// since its checkpoint has only a part of the request.
+func (x *exchange) followsSync() bool {
+	return x.inc.hasUnsavedSync() || !x.inc.spec.IgnoreSync && x.instance.Tally().Syncs != x.syncsBefore
+}
+
+// lastCut returns the epoch and the Tally of the cut that is being saved, or else of the head. It is for the actor's goroutine.
+func (inc *incarnation) lastCut() (actor.Epoch, Tally) {
+	if inc.save != nil {
+		return inc.save.checkpoint.Epoch, inc.tallies.cut
+	}
+	return inc.rec.Head.Epoch, inc.tallies.head
+}
 
 // endsDurably reports whether the end of an answer that the guest has finished must wait for a checkpoint.
-func (x *exchange) endsDurably() bool { return x.durable || x.hasUnsavedSync() }
+func (x *exchange) endsDurably() bool { return x.durable || x.followsSync() }
 
 // awaitSyncs returns nil once a complete checkpoint has all that the guest synced before the call.
 // A serial request can hold that checkpoint up only for as long as patience.
@@ -80,10 +92,7 @@ func (inc *incarnation) awaitSyncs(ctx context.Context, patience time.Duration) 
 func (a *localActor) answerSyncCheck(held *heldOutput) {
 	defer close(held.known)
 	inc := a.inc
-	needs, atCut := inc.rec.Head.Epoch, inc.tallies.head
-	if inc.save != nil {
-		needs, atCut = inc.save.checkpoint.Epoch, inc.tallies.cut
-	}
+	needs, atCut := inc.lastCut()
 	if now := inc.instance.Tally(); now.Syncs != atCut.Syncs || now.Unknown && inc.progress.Dirty {
 		needs = inc.progress.Epoch
 	}

@@ -186,3 +186,40 @@ func TestOnlyACallThatFollowsASyncWaitsForTheStore(t *testing.T) {
 	g.runtime.Full.Store(false)
 	g.check(guest.PassGate(t.Context()))
 }
+
+func TestAnAnswerIsDurableThoughACallHasSavedItsSync(t *testing.T) {
+	onEachBuild(t, func(g *rig, id actor.ID) {
+		answer := g.commitAndCallOut(id)
+		close(g.proceed)
+		g.want(<-answer, "")
+		g.check(g.fence(id))
+		g.want(g.do(0, call(id, "2", "/")), "commit rest 2")
+		if lost := g.record(id).Lost; len(lost) > 0 {
+			g.Errorf("%v are lost", lost)
+		}
+	})
+}
+
+func TestTheEndOfAnAnswerIsDurableThoughACallHasSavedItsSync(t *testing.T) {
+	onEachBuild(t, func(g *rig, id actor.ID) {
+		g.servePath("/commit", func(self *nodetest.Instance, w http.ResponseWriter, r *http.Request) {
+			http.NewResponseController(w).Flush()
+			<-g.proceed
+			self.Append("commit")
+			self.Sync()
+			if self.PassGate(r.Context()) == nil {
+				self.Append("rest")
+			}
+		})
+		req := call(id, "1", "/commit")
+		req.Arrived = time.Now()
+		g.check(g.routers[0].Do(g.Context(), req, func(e peer.Event) error {
+			if e.Stage == peer.Begun {
+				close(g.proceed)
+			}
+			return nil
+		}))
+		g.check(g.fence(id))
+		g.want(g.do(0, call(id, "2", "/")), "commit rest 2")
+	})
+}

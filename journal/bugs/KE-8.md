@@ -48,3 +48,7 @@ Each job ran three times on one node, with its output in a stream. The machine h
 | 20 times `git commit` with `core.fsync=all` | 1.2 to 2.0 | 1.8 to 2.6 | 1 | 20 |
 
 That guest was small. A cut stops a guest with a large, busy heap for longer, and we have not measured one.
+
+## Review
+
+The cut in the middle of a request kept its answer from being durable: see [RVC-1](RVC-1.md).

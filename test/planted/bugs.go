@@ -306,7 +306,7 @@ var stepBugs = []bug{
 		step:   "so does the replay of a durable answer",
 		test:   "TestADurableAnswerWaitsForItsCheckpoint",
 		in:     "replay",
-		sound:  `x.Durable || epoch >= first.Epoch || x.hasUnsavedSync() {`,
+		sound:  `x.Durable || epoch >= first.Epoch || x.inc.hasUnsavedSync() {`,
 		broken: `false && epoch >= first.Epoch {`,
 	},
 	{
@@ -314,7 +314,7 @@ var stepBugs = []bug{
 		step:   "an answer ends only once its guest's syncs are saved",
 		test:   "TestARepeatWaitsForTheSyncInTheMiddleOfTheFirstAnswer",
 		in:     "endsDurably",
-		sound:  `return x.durable || x.hasUnsavedSync()`,
+		sound:  `return x.durable || x.followsSync()`,
 		broken: `return x.durable`,
 	},
 	{
