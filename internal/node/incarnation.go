@@ -72,9 +72,9 @@ type incarnation struct {
 	tallies       tallies // Only the actor's goroutine changes tallies.
 	inCall        bool    // inCall is set while the guest has an outbound connection in use.
 	unsaved       bool    // unsaved is rec.Unsaved, for other goroutines.
-	// serial is the request that is not concurrent, until its response has been read. heldOutput waits for syncs. See synced.go.
-	serial     *exchange
+	// heldOutput waits for syncs. heldUpAt is when the serial request in progress first held any of it up. See synced.go.
 	heldOutput map[*heldOutput]struct{}
+	heldUpAt   time.Time
 	// undisturbed is set while the guest runs, and no request, cut or departure waits for its exchanges.
 	undisturbed bool
 	// abandonedFrom is when a request came whose response has since been broken off from outside. followCallsLocked clears it.

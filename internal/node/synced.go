@@ -14,18 +14,20 @@ import (
 // are held until a checkpoint has every sync that came before them.
 //
 // A cut waits for the response to a serial request, which is one that is not concurrent. But that response may wait for the held
-// bytes, as when a handler commits and then calls out. So held bytes can have the request opened, and a cut then splits it
-// by the rules of concurrent.go. The next serial request still waits for its response. journal/fsync.md has the reasons.
+// bytes, as when a handler commits and then calls out. So such bytes are let go, and a crash can still undo their syncs.
+// journal/bugs/KE-8.md says why no cut splits the request instead.
 
-// streamPatience is how long a stream's bytes wait before they have a serial request opened. Few requests wait for a stream,
-// so most end by themselves, and stay whole. It is a judgement.
-const streamPatience = time.Second
+// streamPatience is how long a serial request may hold up streams. Few requests wait for a stream, so most end by themselves.
+// It is a judgement.
+const streamPatience = 5 * time.Second
 
 // heldOutput is some bytes that wait for a checkpoint.
 type heldOutput struct {
-	needs   actor.Epoch // needs is that checkpoint. It is set before known is closed.
-	known   chan struct{}
-	splitAt time.Time // From splitAt on, a serial request no longer holds up that checkpoint.
+	needs actor.Epoch // needs is that checkpoint. It is set before known is closed.
+	known chan struct{}
+	// letGo is called once a serial request has held up output for as long as patience.
+	patience time.Duration
+	letGo    context.CancelFunc
 }
 
 // hasUnsavedSync reports whether the guest may have synced files since the cut of the latest checkpoint that a client may hear of.
@@ -66,22 +68,27 @@ func (inc *incarnation) lastCut() (actor.Epoch, Tally) {
 func (x *exchange) endsDurably() bool { return x.durable || x.followsSync() }
 
 // awaitSyncs returns nil once a complete checkpoint has all that the guest synced before the call.
-// A serial request can hold that checkpoint up only for as long as patience.
+// It also returns nil once a serial request has held up the cut for as long as patience.
 func (inc *incarnation) awaitSyncs(ctx context.Context, patience time.Duration) error {
 	if !inc.hasUnsavedSync() {
 		return nil
 	}
 	n := inc.node
-	held := &heldOutput{known: make(chan struct{}), splitAt: time.Now().Add(patience)}
 	ctx, cancel := inc.within(ctx)
 	defer cancel()
+	holding, letGo := context.WithCancel(ctx)
+	defer letGo()
+	held := &heldOutput{known: make(chan struct{}), patience: patience, letGo: letGo}
 	select {
 	case inc.syncChecks <- held:
 	case <-ctx.Done():
 		return cmp.Or(context.Cause(inc.ctx), context.Cause(ctx))
 	}
 	<-held.known
-	_, err := inc.awaitComplete(ctx, held.needs)
+	_, err := inc.awaitComplete(holding, held.needs)
+	if holding.Err() != nil && ctx.Err() == nil { // The bytes have been let go.
+		err = nil
+	}
 	n.mu.Lock()
 	delete(inc.heldOutput, held)
 	n.mu.Unlock()
@@ -103,33 +110,20 @@ func (a *localActor) answerSyncCheck(held *heldOutput) {
 	inc.heldOutput[held] = struct{}{}
 }
 
-// openSerialLocked opens the serial request if held bytes can wait for it no longer. It reports whether a cut may split it.
-// That is decided together with the view, so a response that begins before the cut finds its request open.
-func (inc *incarnation) openSerialLocked(f *lifecycle.Facts) bool {
-	x := inc.serial
-	if x == nil {
-		return false
+// letOutputGoLocked ends the wait of the bytes whose cut a serial request has held up for too long.
+// Each request is waited for only once, or a long one would slow every stream to a crawl.
+func (inc *incarnation) letOutputGoLocked(f *lifecycle.Facts) {
+	if !inc.awaitingResponse {
+		return
 	}
-	maySplit := x.split // A second cut takes nothing more from it.
+	cut, _ := inc.lastCut()
 	for held := range inc.heldOutput {
-		needsCut := inc.save == nil && inc.rec.Head.Epoch < held.needs
-		maySplit = maySplit || needsCut && f.ReachedOrSetAlarm(held.splitAt)
+		if held.needs <= cut {
+			continue
+		}
+		inc.heldUpAt = cmp.Or(inc.heldUpAt, f.Now)
+		if f.ReachedOrSetAlarm(inc.heldUpAt.Add(held.patience)) {
+			held.letGo()
+		}
 	}
-	if maySplit && x.epochFixed == nil {
-		inc.unanswered.add(x)
-	}
-	return maySplit
-}
-
-// stayedWhole is called once the guest has begun its response, or never will. It reports whether the request has never been open.
-// From then on it cannot be opened.
-func (x *exchange) stayedWhole() (whole bool) {
-	if x.concurrent {
-		return false
-	}
-	x.updateQuietly(func() {
-		x.inc.serial = nil
-		whole = x.epochFixed == nil
-	})
-	return whole
 }

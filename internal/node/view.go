@@ -183,10 +183,10 @@ func (req *queuedRequest) facts() *lifecycle.Request {
 
 // factsLocked returns the facts of the incarnation. It sets the alarm of f for when Finishing will change.
 func (inc *incarnation) factsLocked(f *lifecycle.Facts) *lifecycle.Incarnation {
+	inc.letOutputGoLocked(f)
 	facts := &lifecycle.Incarnation{
 		Fence:            inc.rec.Fence,
 		AwaitingResponse: inc.awaitingResponse,
-		MaySplit:         inc.openSerialLocked(f),
 		AddingTimers:     inc.owesTimersLocked(),
 		AfterTimer:       inc.afterTimer,
 		AwaitingAgent:    inc.unanswered.onPort[agentPort] > 0,

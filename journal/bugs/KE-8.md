@@ -13,18 +13,16 @@ This is also KD-8. Models that read the documents and the journal found it, and 
 The node takes the guest's bytes, reads the count of syncs, and holds the bytes until a complete checkpoint has that count. `internal/node/synced.go` does so for streams, upgraded connections and all outbound traffic.
 Bytes share a save that is under way if it has their syncs, and a later sync does not put them off.
 
-Held bytes have the request in progress opened, so that the cut splits it by the rules for [concurrent requests](../concurrent-requests.md). The next request still waits for its response.
-An outbound call does that at once. A stream first waits for a second, in which most requests end whole.
+**A part stays open, as KD-8.** No cut splits a serial request, so the bytes that it may wait for are let go: outbound ones at once, and a stream's after 5 s.
 
 | option for a handler that syncs and then calls out | verdict |
 |---|---|
 | Hold the call, and have the cut wait for the response. | Each waits for the other. |
-| Let the call go while a request is in progress. | That is the commonest case of the bug: commit, and then acknowledge to a queue. |
 | Save the files alone. | A crash would pair new files with old memory, which corrupts a database. |
-| **Cut in the middle of the request.** | Chosen. |
+| Cut in the middle of the request. | Built, and undone. A guest that could not survive the rest of that request crashed at every wake: [RVC-2](RVC-2.md). |
+| **Let the call go while a serial request is in progress.** | Chosen. A crash before the answer still undoes the commit, and counts a rollback. |
 
-Only the last was built. The commit is half of the request, so no design can both keep it and keep no part of an unanswered request. Promise 17 therefore has this exception.
-After a crash such a request is in `lost`, and the guest comes back in the middle of it.
+The commit is half of the request, so no design can both keep it and keep no part of an unanswered request, as promise 17 demands.
 
 A sentry that is too old to count syncs is taken to have synced whenever it has run, as it already was for answers.
 
@@ -37,7 +35,7 @@ All but the last run with a guest that counts its syncs and with one that cannot
 ## Cost
 
 Output that follows a sync waits for a save, and for as long as the store is full or away. Other output costs one more read of 16 bytes.
-On a sentry that cannot count, every piece of a stream and every outbound write costs a save, and every request that calls out is split, until a reboot.
+On a sentry that cannot count, every piece of a stream and every outbound write that waits costs a save, until a reboot.
 
 Each job ran three times on one node, with its output in a stream. The machine had 32 cores and a load of 20 to 50, so only the counts of checkpoints are exact.
 
@@ -51,4 +49,4 @@ That guest was small. A cut stops a guest with a large, busy heap for longer, an
 
 ## Review
 
-The cut in the middle of a request kept its answer from being durable: see [RVC-1](RVC-1.md).
+The cut in the middle of a request kept its answer from being durable: see [RVC-1](RVC-1.md). It also caused [RVC-2](RVC-2.md).

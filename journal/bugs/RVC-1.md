@@ -12,10 +12,11 @@ An answer was durable only if a sync was unsaved when it began. The call had wai
 ## Fix
 
 An answer and its end are also durable if the guest has synced since the last cut before the delivery.
+Since [RVC-2](RVC-2.md), only concurrent requests and the ends of answers need that.
 
 ## Test
 
-    go test ./internal/router -run ThoughACallHasSavedItsSync
+    go test ./internal/router -run IsDurableAfterASyncAndACall
 
 ## Cost
 

@@ -113,7 +113,7 @@ var stepBugs = []bug{
 		step:   "cut: every request of the epoch has begun its response",
 		test:   "TestACutWaitsForTheRequestInProgress",
 		in:     "ShouldCut",
-		sound:  `f.WantsCut() && !f.cutAwaitsResponse() &&`,
+		sound:  `f.WantsCut() && !f.Inc.AwaitingResponse &&`,
 		broken: `f.WantsCut() &&`,
 	},
 	{
@@ -328,7 +328,7 @@ var stepBugs = []bug{
 	{
 		promise: 1, name: "sync-does-not-hold-a-call",
 		step:   "an outbound call waits for the syncs before it",
-		test:   "TestASyncThatAHandlersCallHasConfirmedSurvivesACrash",
+		test:   "TestOnlyACallThatFollowsASyncWaitsForTheStore",
 		in:     "outbound",
 		sound:  `err = inc.awaitSyncs(ctx, 0)`,
 		broken: ``,

@@ -213,13 +213,11 @@ func (f *Facts) gathersTimers() bool {
 }
 
 // ShouldCut reports whether a checkpoint begins now.
-// A cut ends the epoch, so every request of that epoch must have begun its response, unless it is concurrent or may be split.
+// A cut ends the epoch, so every request of that epoch must have begun its response, unless it is concurrent.
 // A guest that settles is about to be frozen, and would then need another cut.
 func (f *Facts) ShouldCut() bool {
-	return f.WantsCut() && !f.cutAwaitsResponse() && !f.Inc.AddingTimers && !f.Inc.Finishing && f.Inc.Uploading.IsZero() && !f.IsSettling()
+	return f.WantsCut() && !f.Inc.AwaitingResponse && !f.Inc.AddingTimers && !f.Inc.Finishing && f.Inc.Uploading.IsZero() && !f.IsSettling()
 }
-
-func (f *Facts) cutAwaitsResponse() bool { return f.Inc.AwaitingResponse && !f.Inc.MaySplit }
 
 // MayRelease reports whether the last cut holds all that the guest has done, and nobody needs the incarnation.
 //
