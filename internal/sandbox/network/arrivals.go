@@ -28,7 +28,7 @@ type arrivalLog struct {
 	firstByte seqnum.Value
 	segments  []arrival
 
-	// queued is closed once the guest has acknowledged more than ourFirstByte.
+	// queued is closed once the guest has acknowledged more than ourFirstByte, or has hung up.
 	queued       chan struct{}
 	isQueued     bool
 	ourFirstByte seqnum.Value
@@ -85,13 +85,14 @@ func (a *arrivals) note(segment header.TCP) {
 
 func (log *arrivalLog) noteAcknowledgement(segment header.TCP) {
 	acknowledges := segment.Flags().Contains(header.TCPFlagAck) && log.ourFirstByte.LessThan(seqnum.Value(segment.AckNumber()))
-	if log.connected && acknowledges && !log.isQueued {
+	ends := segment.Flags().Intersects(header.TCPFlagFin | header.TCPFlagRst)
+	if log.connected && (acknowledges || ends) && !log.isQueued {
 		log.isQueued = true
 		close(log.queued)
 	}
 }
 
-// Queued is closed once the guest has acknowledged a byte on a connection of Dial's.
+// Queued is closed once the guest has acknowledged a byte on a connection of Dial's, or has hung up.
 func (c *conn) Queued() <-chan struct{} { return c.arrivals.queued }
 
 // nowLocked never returns one time twice, however coarse the clock is.

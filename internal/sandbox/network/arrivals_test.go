@@ -6,6 +6,8 @@ import (
 	"net"
 	"testing"
 	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
 )
 
 // The guest writes one byte to each connection in one order, and a second in another. The node reads them in a third.
@@ -73,5 +75,20 @@ func TestAConnectionIsQueuedOnceTheGuestHasAcknowledgedAByte(t *testing.T) {
 	case <-c.(*conn).Queued():
 	case <-patient(t).Done():
 		t.Fatal("a connection that has not been accepted is never queued")
+	}
+}
+
+func TestAConnectionThatTheGuestHasEndedHoldsUpNoOther(t *testing.T) {
+	for _, end := range []header.TCPFlags{header.TCPFlagFin | header.TCPFlagAck, header.TCPFlagRst} {
+		var a arrivals
+		log := a.follow(1000)
+		for _, flags := range []header.TCPFlags{header.TCPFlagSyn | header.TCPFlagAck, end} {
+			segment := make(header.TCP, header.TCPMinimumSize)
+			segment.Encode(&header.TCPFields{DstPort: 1000, AckNum: 7, DataOffset: header.TCPMinimumSize, Flags: flags})
+			a.note(segment)
+		}
+		if !log.isQueued {
+			t.Errorf("after %v, the next connection still waits", end)
+		}
 	}
 }
