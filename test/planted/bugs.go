@@ -113,7 +113,7 @@ var stepBugs = []bug{
 		step:   "cut: every request of the epoch has begun its response",
 		test:   "TestACutWaitsForTheRequestInProgress",
 		in:     "ShouldCut",
-		sound:  `f.WantsCut() && !f.cutAwaitsResponse() &&`,
+		sound:  `f.WantsCut() && !f.Inc.AwaitingResponse &&`,
 		broken: `f.WantsCut() &&`,
 	},
 	{
@@ -306,7 +306,7 @@ var stepBugs = []bug{
 		step:   "so does the replay of a durable answer",
 		test:   "TestADurableAnswerWaitsForItsCheckpoint",
 		in:     "replay",
-		sound:  `x.Durable || epoch >= first.Epoch || x.hasUnsavedSync() {`,
+		sound:  `x.Durable || epoch >= first.Epoch || x.inc.hasUnsavedSync() {`,
 		broken: `false && epoch >= first.Epoch {`,
 	},
 	{
@@ -314,7 +314,7 @@ var stepBugs = []bug{
 		step:   "an answer ends only once its guest's syncs are saved",
 		test:   "TestARepeatWaitsForTheSyncInTheMiddleOfTheFirstAnswer",
 		in:     "endsDurably",
-		sound:  `return x.durable || x.hasUnsavedSync()`,
+		sound:  `return x.durable || x.followsSync()`,
 		broken: `return x.durable`,
 	},
 	{
@@ -328,7 +328,7 @@ var stepBugs = []bug{
 	{
 		promise: 1, name: "sync-does-not-hold-a-call",
 		step:   "an outbound call waits for the syncs before it",
-		test:   "TestASyncThatAHandlersCallHasConfirmedSurvivesACrash",
+		test:   "TestOnlyACallThatFollowsASyncWaitsForTheStore",
 		in:     "outbound",
 		sound:  `err = inc.awaitSyncs(ctx, 0)`,
 		broken: ``,
