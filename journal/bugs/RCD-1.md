@@ -22,3 +22,8 @@ A row from before format 7 has no checksum until its key is next written.
 ## Cost
 
 Five bytes for each row. A lone node with a damaged row stops until its registry's folder is moved aside, and the rebuild counts a rollback for every actor.
+
+## Review
+
+This also mends RCD-5, in which a rotten bit in a row's revision made one member diverge and serve old records. That member now exits at its start, and every answer was right in 2 runs of 2.
+A lone node that followed its log's advice got its actor back whole. Members still do not compare their contents, so rot in a row that has no checksum goes unseen.

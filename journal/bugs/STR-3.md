@@ -19,3 +19,10 @@ A pack's third copy must be on another machine while the cluster has one that is
 ## Cost
 
 Saves wait while only one machine of several can take a pack, as the manual had always said. They used to go on.
+
+## Review
+
+A model that tested this fix found RVS-2. `NearlyFull` and `Room` still counted three servers of one machine, or of one zone. So saves did not free replaced pages while the small machine filled, and four actors that did not grow stopped saving in their sixth turn.
+Both now follow the rule of a put, and the same actors finished all 40 turns.
+
+    go test ./internal/storage/store/replica -run TestTheRoomOfOneMachineOrZone

@@ -139,7 +139,10 @@ func (s *Store) putCopies(ctx context.Context, q store.Quorum, order Servers, id
 	var holders Servers
 	// isTooNear reports whether the last copy must be elsewhere. An object's limit for a machine has been applied above.
 	isTooNear := func(s *Server) bool {
-		return order.hasEnoughIn(s.Zone, holders) || !store.IsObject(id) && order.hasEnoughOn(s.machine(), holders)
+		if store.IsObject(id) {
+			return order.hasEnoughIn(s.Zone, holders)
+		}
+		return order.isTooNear(s, holders)
 	}
 	for synced := 0; synced < Copies; {
 		if err := ctx.Err(); err != nil {

@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -66,26 +68,30 @@ func (s *Store) retryWhileFull(ctx context.Context, put func(context.Context) er
 	}
 }
 
-// NearlyFull implements store.Bounded. A pack needs three servers, so the answer is that of the server with the third most room.
+// NearlyFull implements store.Bounded. The answer is that of the last of the three roomiest servers that may hold one pack.
 func (s *Store) NearlyFull() (room int64, nearlyFull bool) {
-	var scarce []int64 // the room of each server that is nearly full
-	roomy := 0
-	for _, server := range s.Servers() {
-		if server.Retiring || server.Silent() {
-			continue
-		}
+	const plenty = math.MaxInt64
+	all := s.Servers()
+	takers := slices.DeleteFunc(slices.Clone(all), func(s *Server) bool { return s.Retiring || s.Silent() })
+	rooms := make(map[*Server]int64, len(takers))
+	for _, server := range takers {
+		rooms[server] = plenty
 		if left, nearlyFull := server.room.left(); nearlyFull {
-			scarce = append(scarce, left)
-		} else {
-			roomy++
+			rooms[server] = left
 		}
 	}
-	needed := Copies - roomy
-	if needed <= 0 || needed > len(scarce) {
+	slices.SortFunc(takers, func(a, b *Server) int { return cmp.Compare(rooms[b], rooms[a]) })
+	var holders Servers
+	for _, server := range takers {
+		if len(holders) < Copies && !all.isTooNear(server, holders) {
+			holders = append(holders, server)
+			room = rooms[server]
+		}
+	}
+	if len(holders) < Copies || room == plenty {
 		return 0, false
 	}
-	slices.Sort(scarce)
-	return scarce[len(scarce)-needed], true
+	return room, true
 }
 
 // room is what this client knows of the space on one server.

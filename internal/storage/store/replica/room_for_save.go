@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -26,17 +27,35 @@ func (s *Store) Room(ctx context.Context) (now, soon int64) {
 	}
 	r.at = time.Now()
 	staying := slices.DeleteFunc(slices.Clone(s.Servers()), func(s *Server) bool { return s.Retiring })
-	var rooms, withGarbage []int64
-	for _, status := range measureTogether(ctx, staying) {
+	rooms, withGarbage := map[*Server]int64{}, map[*Server]int64{}
+	for server, status := range measureTogether(ctx, staying) {
 		room := status.Room()
-		rooms = append(rooms, room)
+		rooms[server] = room
 		for _, v := range status.Volumes {
 			room += v.WithoutHoles().Garbage
 		}
-		withGarbage = append(withGarbage, room)
+		withGarbage[server] = room
 	}
-	r.now, r.soon = largestSave(rooms), largestSave(withGarbage)
+	r.now, r.soon = staying.largestSpreadSave(rooms), staying.largestSpreadSave(withGarbage)
 	return r.now, r.soon
+}
+
+// largestSpreadSave is largestSave, for a save that also needs a whole copy outside each zone and off each machine.
+func (all Servers) largestSpreadSave(rooms map[*Server]int64) int64 {
+	largest := largestSave(slices.Collect(maps.Values(rooms)))
+	for here := range rooms {
+		var elsewhere int64
+		for other, room := range rooms {
+			if elsewhere >= largest {
+				break
+			}
+			if !all.isTooNear(other, Servers{here, here}) {
+				elsewhere += max(room, 0)
+			}
+		}
+		largest = min(largest, elsewhere)
+	}
+	return largest
 }
 
 // largestSave returns how many bytes fit on servers with so much room each, if no server may have two copies.

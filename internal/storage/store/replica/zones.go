@@ -36,6 +36,11 @@ func (all Servers) hasEnoughOn(machine string, holders Servers) bool {
 	return there >= Copies-1 && slices.ContainsFunc(all, func(s *Server) bool { return s.machine() != machine && !s.Retiring })
 }
 
+// isTooNear reports whether a pack's holders need their last copy to be outside a server's zone, or off its machine.
+func (all Servers) isTooNear(s *Server, holders Servers) bool {
+	return all.hasEnoughIn(s.Zone, holders) || all.hasEnoughOn(s.machine(), holders)
+}
+
 // IsNarrowerThan reports whether the loss of one zone, or of one machine, would take all these servers and not all of the others.
 func (all Servers) IsNarrowerThan(others Servers) bool {
 	return all.InOneZone() && !others.InOneZone() || all.machines() == 1 && others.machines() > 1
