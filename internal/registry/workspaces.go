@@ -82,6 +82,7 @@ type Caller struct {
 	// Clients has the numbers of the latest that connected after At rollbacks. Once one of those has been told, Told becomes At.
 	Clients []uint64
 	At      uint64
+	Since   time.Time `json:",omitzero"` // Since is when the first of those connected.
 }
 
 // IsPaused reports whether the workspace is paused in E2B's sense, by its user or by its timeout. Torpor's own sleep does not change that.
