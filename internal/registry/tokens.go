@@ -117,6 +117,16 @@ func (ts Tokens) Lists(ctx context.Context, id string) (listed, rebuilt bool, er
 	return one(resp, 0) != nil, string(one(resp, 1).GetValue()) > be64(1), nil
 }
 
+// Created returns when a token was issued, or the zero time if List does not have it.
+func (ts Tokens) Created(ctx context.Context, id string) (time.Time, error) {
+	resp, err := ts.r.read(ctx, get(tokenPrefix+id))
+	if err != nil || one(resp, 0) == nil {
+		return time.Time{}, err
+	}
+	t, err := decodeJSON[Token](one(resp, 0))
+	return t.Created, err
+}
+
 // Revoke revokes a token. It succeeds too if the token has been revoked before.
 func (ts Tokens) Revoke(ctx context.Context, id string) error {
 	resp, err := ts.r.txn(ctx, &pb.TxnRequest{

@@ -22,3 +22,11 @@ Two cases remain, in which the calls of two programs are the same bytes: program
 ## Cost
 
 One lookup of the actor at each connect. A program may be told of a rollback once more.
+
+## Review
+
+A model that tested this fix found RVS-1. A program that got a new key for each job failed 12 jobs of 12 after one crash, since no key of it had ever been told.
+A key that was issued after a connect had seen the rollback has lost no work itself. All such keys of one parent now count as one key, so that program is still told, and 2 of its 12 jobs fail. The order is judged by the routers' wall clocks.
+By reading, more than 16 older keys that take turns on one sandbox are still told at each connect.
+
+    go test ./internal/gateway/e2b -run TestAProgramWithAKeyForEachJob

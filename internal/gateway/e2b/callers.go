@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 
-	"github.com/torpor-dev/torpor/internal/auth/token"
 	"github.com/torpor-dev/torpor/internal/registry"
 )
 
@@ -18,9 +18,20 @@ const (
 	maxCallerClients = 16
 )
 
-// connectCaller numbers a client that connects with the API key g, while the sandbox has had so many rollbacks.
-func connectCaller(ws *registry.Workspace, g token.Grant, rollbacks uint64) client {
-	caller := registry.Caller{Key: strings.Join(g.Lineage, " ")}
+// callerKey returns the Caller.Key of an API key. One that is newer than the latest rollback has lost no work, but its program may
+// get a key for each job. So all such keys of one parent are one caller, or else every job of that program would fail.
+func callerKey(ws registry.Workspace, key registry.Token, rollbacks uint64) string {
+	lineage := key.Grant.Lineage
+	sawItEarlier := func(c registry.Caller) bool { return c.At == rollbacks && c.Since.Before(key.Created) }
+	if len(lineage) > 0 && ws.Told == rollbacks && slices.ContainsFunc(ws.Callers, sawItEarlier) {
+		return strings.Join(lineage[:len(lineage)-1], " ") + " new"
+	}
+	return strings.Join(lineage, " ")
+}
+
+// connectCaller numbers a client that connects with an API key, while the sandbox has had so many rollbacks.
+func connectCaller(ws *registry.Workspace, key registry.Token, rollbacks uint64) client {
+	caller := registry.Caller{Key: callerKey(*ws, key, rollbacks)}
 	others := slices.Clone(ws.Callers)
 	if i := slices.IndexFunc(others, func(other registry.Caller) bool { return other.Key == caller.Key }); i >= 0 {
 		caller = others[i]
@@ -30,6 +41,7 @@ func connectCaller(ws *registry.Workspace, g token.Grant, rollbacks uint64) clie
 	c := addClient(ws, told)
 	if rollbacks > caller.At {
 		caller.At = rollbacks
+		caller.Since = time.Now()
 		caller.Clients = nil
 	}
 	if told < rollbacks && rollbacks == caller.At {

@@ -1,7 +1,9 @@
 package e2b
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/auth/token"
 	"github.com/torpor-dev/torpor/internal/registry"
@@ -9,7 +11,7 @@ import (
 
 func TestAProgramThatConnectsAgainIsToldOfARollback(t *testing.T) {
 	ws := registry.Workspace{Clients: []registry.ClientRun{{}}}
-	jobs, monitor := token.Grant{Lineage: []string{"jobs"}}, token.Grant{Lineage: []string{"monitor"}}
+	jobs, monitor := apiKey("jobs", -time.Hour), apiKey("monitor", -time.Hour)
 	rollbacks := uint64(0)
 	call := func(who string, c client, wantNews bool) {
 		t.Helper()
@@ -35,4 +37,35 @@ func TestAProgramThatConnectsAgainIsToldOfARollback(t *testing.T) {
 	connectCaller(&ws, jobs, rollbacks) // This one makes no call.
 	call("the next job", job, true)
 	call("the job after that", connectCaller(&ws, jobs, rollbacks), false)
+}
+
+// apiKey returns a key that is issued so long from now.
+func apiKey(id string, after time.Duration) registry.Token {
+	return registry.Token{Grant: token.Grant{Lineage: []string{id}}, Created: time.Now().Add(after)}
+}
+
+func TestAProgramWithAKeyForEachJobGetsOverARollback(t *testing.T) {
+	ws := registry.Workspace{Clients: []registry.ClientRun{{}}} // The creator has gone, and is never told.
+	isTold := func(key registry.Token, rollbacks uint64) bool {
+		c := connectCaller(&ws, key, rollbacks)
+		news := c.told(ws) < rollbacks
+		if news {
+			(&crashReport{to: c, rollbacks: rollbacks}).noteArrival(&ws)
+		}
+		return news
+	}
+	if !isTold(apiKey("monitor", -time.Hour), 1) {
+		t.Error("the monitor was not told")
+	}
+	for job := range 2 * maxCallers {
+		if told := isTold(apiKey(fmt.Sprint(job), time.Hour), 1); told != (job == 0) {
+			t.Fatalf("whether job %d is told is %v", job, told)
+		}
+	}
+	if !isTold(apiKey("writer", -time.Hour), 1) {
+		t.Error("a key from before the rollback was not told")
+	}
+	if !isTold(apiKey("0", time.Hour), 2) {
+		t.Error("a job's key was not told of the next rollback")
+	}
 }

@@ -197,6 +197,10 @@ func (s *Server) connect(w http.ResponseWriter, r *http.Request, g token.Grant) 
 	looking, cancel := withStepTimeout(r.Context())
 	defer cancel()
 	rec, _ := s.Router.Lookup(looking, ws.ID) // If this fails, the key's next client is only told of a rollback again.
+	key := registry.Token{Grant: g}
+	if toldToAll(ws) < rec.Rollbacks {
+		key.Created, _ = s.Registry.Tokens().Created(looking, g.ID()) // The same is true of this.
+	}
 	status := http.StatusOK
 	ours := s.Tokens.Mint(accessGrant(g, ws.ID))
 	var connected client
@@ -205,7 +209,7 @@ func (s *Server) connect(w http.ResponseWriter, r *http.Request, g token.Grant) 
 			status = http.StatusCreated
 		}
 		resume(ws, now, life)
-		connected = connectCaller(ws, g, rec.Rollbacks)
+		connected = connectCaller(ws, key, rec.Rollbacks)
 		others := slices.DeleteFunc(ws.Grants, func(old token.Grant) bool { return s.Tokens.Mint(old) == ours })
 		newest := others[max(0, len(others)-maxGrants+1):]
 		ws.Grants = append(newest, accessGrant(g, ws.ID))
