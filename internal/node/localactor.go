@@ -313,6 +313,7 @@ func (a *localActor) updateScheduler(s schedule.State) bool {
 		delete(n.actors, a.uid)
 		return false
 	}
+	s.Answering = s.Answering || a.inc != nil && (a.inc.awaitingResponse || a.inc.working > 0) // A report from within an action lacks it.
 	a.expectLocked(&s)
 	a.addRungCostsLocked(&s)
 	a.noteTenantLocked(&s)

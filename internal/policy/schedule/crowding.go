@@ -145,7 +145,8 @@ func (t *Table[K]) chooseClaimant(c *tally[K], now time.Time) {
 		claims.wakeBytes = max(wake.growth(), 1)
 		c.wakeCrowdedOut = t.crowdedOut(c, wake)
 	}
-	wakesTurn := now.Sub(claims.wakeSeen) < longWait
+	wakeWaits := now.Sub(claims.wakeSeen) < longWait
+	wakesTurn := wakeWaits
 	if contested := wakesTurn && returner != nil; contested {
 		claims.contestedAt = cmp.Or(claims.contestedAt, now)
 		if now.Sub(claims.contestedAt) > turnFor {
@@ -155,6 +156,10 @@ func (t *Table[K]) chooseClaimant(c *tally[K], now time.Time) {
 		wakesTurn = !claims.returnersNext
 	} else {
 		claims.contestedAt = time.Time{}
+	}
+
+	if t.backlog.wakesTurn || c.holdsWakes {
+		wakesTurn = wakeWaits && !c.holdsWakes
 	}
 
 	switch {
@@ -177,6 +182,7 @@ func (t *Table[K]) firstInEachLine(c *tally[K], now time.Time) (wake, returner *
 		case e.ready() || e.Since.After(now):
 		case e.Awake && !e.SteppedAside && !e.deferred: // It was lowered while it was quiet, and may yet find room without a turn.
 		case !e.Awake && t.cannotFit(c, e) || t.awaitsOthersSave(c, e):
+		case !e.Awake && e.Returning && c.holdsWakes:
 		case e.returns():
 			if returner == nil || e.Since.Before(returner.Since) {
 				returner = e
@@ -201,6 +207,9 @@ func (c *crowd[K]) reservedAgainst(e *entry[K]) int64 {
 // If it has not, it joins the line for a turn.
 func (t *Table[K]) mayComeBack(c *tally[K], i int, now time.Time) bool {
 	e := c.waiting[i]
+	if t.wouldOutgrowAgain(c, e) {
+		return false
+	}
 	// One that runs only for its timers takes little RAM. But it would keep out a claimant that has to run alone.
 	needsNoRoom := e.growth() == 0 && (e == c.claimant || !t.claimantNeedsAll(c))
 	if needsNoRoom || t.fits(c, i) || e == c.claimant && t.othersAreParked(e) {
@@ -275,6 +284,9 @@ func (t *Table[K]) makeWay(c *tally[K], now time.Time) {
 			return
 		}
 		t.stepAside(c, e)
+		if e.Answering {
+			t.giveWakesATurn()
+		}
 		lowerings++
 		bytes -= e.held() - e.floor()
 	}

@@ -30,6 +30,8 @@ type overrun[K comparable] struct {
 	grown []*entry[K] // These actors are stopped because they have grown. The smallest is first.
 	// allWait is set if no stopped actor may go on until they have been lowered, since any other might grow as well.
 	allWait bool
+	// holdsWakes is set if wakes wait for the backlog.
+	holdsWakes bool
 }
 
 // hasGrown reports whether an actor holds more than it was let in with, and more than when the node was last within its bound.
@@ -97,6 +99,8 @@ func (t *Table[K]) stopGrown(c *tally[K], now time.Time) {
 		e.turn.Withheld = true
 		if bytes > 0 && e.mayBeToldToStepAside() && now.Sub(e.stoppedAt) >= stopFor {
 			t.stepAside(c, e)
+			e.outgrewAt = now
+			e.mayReach = furtherGrowth * e.Bytes
 			bytes -= e.Bytes - e.floor()
 		}
 	}

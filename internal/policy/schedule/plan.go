@@ -82,6 +82,7 @@ func (t *Table[K]) Plan(now time.Time) (changed []K) {
 	t.interleaveTenants(&c)
 	t.holdBackUnpermitted(&c)
 	t.admitRestores(&c)
+	t.followBacklog(&c, now)
 	t.chooseClaimant(&c, now)
 	unserved, wanted := t.admit(&c, now)
 
@@ -300,7 +301,7 @@ func (t *Table[K]) isPassedOver(c *tally[K], e *entry[K]) bool {
 	if e.ready() || e.Awake || e == c.claimant {
 		return false
 	}
-	return c.longBusy > 0 && c.longBusy+e.Expect > t.memory || t.cannotFit(c, e)
+	return c.holdsWakes || c.longBusy > 0 && c.longBusy+e.Expect > t.memory || t.cannotFit(c, e)
 }
 
 // grant gives a waiter a worker.
@@ -330,6 +331,7 @@ func (t *Table[K]) grant(c *tally[K], e *entry[K], now time.Time) {
 	}
 	e.woken = now
 	t.lastWake = now
+	t.noteWake(now)
 	t.grants = append(t.grants[max(0, len(t.grants)+1-paceSample):], now)
 	c.used += e.growth()
 }

@@ -133,6 +133,7 @@ type Table[K comparable] struct {
 	strained       bool        // strained is the result of Strained.
 	passes         int         // passes counts the turns that active actors have got in a storm, since a dormant one got any.
 	claims         claims
+	backlog        backlog
 }
 
 // entry is one actor's row in the table.
@@ -156,6 +157,9 @@ type entry[K comparable] struct {
 	admitted    int64     // admitted is the RAM that it was expected to hold at roseAt.
 	withinBound int64     // withinBound is the RAM that it held when the node was last within its bound.
 	stoppedAt   time.Time // stoppedAt is when it was stopped for having grown past both, if the node has been over its bound since.
+	outgrewAt   time.Time // outgrewAt is when it was told to step aside for that, if it is in the backlog.
+	mayReach    int64     // mayReach is the RAM that it is then taken to be growing to.
+	activeAt    time.Time // activeAt is when it last wanted a worker, or was moving.
 
 	// Plan sets these if there are tenants. nth is how many workers the tenant will have before this actor gets one.
 	owner *tenantTally
