@@ -215,10 +215,11 @@ func (a *localActor) beginCall(req *queuedRequest, entry actor.Entry, conn net.C
 		inc.unanswered.add(x)
 	} else {
 		inc.awaitingResponse = true
+		inc.serial = x
 	}
 	inc.working++
 	a.node.mu.Unlock()
-	inc.line.join(x, conn == nil)
+	inc.line.join(x)
 	req.next <- func() error { return x.call(conn) }
 }
 

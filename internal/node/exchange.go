@@ -38,6 +38,8 @@ type exchange struct {
 	epoch      actor.Epoch
 	restorable []actor.Epoch
 	epochFixed chan struct{}
+	// reached is set once the request has a connection to the guest.
+	reached atomic.Bool
 	// respondedAt is when the first byte of the response came from the guest. It orders what responses do to timers and holds.
 	respondedAt time.Time
 	// recorded is set once the catalog is known to have the delivery. It belongs to the goroutine that sends the answer.
@@ -156,22 +158,25 @@ func (x *exchange) updateQuietly(change func()) {
 	}
 }
 
-// awaitCheckpoint returns the number of a complete checkpoint that has reached epoch, once there is one.
-// A client may hear of a checkpoint only when the store's catalog has its commit. It always has that of the one before the head.
+// awaitCheckpoint asks for a checkpoint that has reached epoch, and waits as awaitComplete does.
 func (x *exchange) awaitCheckpoint(ctx context.Context, epoch actor.Epoch) (actor.Epoch, error) {
+	x.update(func() { x.inc.progress.Await(epoch) })
+	return x.inc.awaitComplete(ctx, epoch)
+}
+
+// awaitComplete returns the number of a complete checkpoint that has reached epoch, once there is one.
+// A client may hear of a checkpoint only when the store's catalog has its commit. It always has that of the one before the head.
+func (inc *incarnation) awaitComplete(ctx context.Context, epoch actor.Epoch) (actor.Epoch, error) {
+	n := inc.node
 	for {
-		var committed actor.Record
-		var moved chan struct{}
-		x.update(func() {
-			committed = x.inc.committed
-			moved = x.inc.headMoved
-			x.inc.progress.Await(epoch)
-		})
+		n.mu.Lock()
+		committed, moved := inc.committed, inc.headMoved
+		n.mu.Unlock()
 		if committed.PreviousCheckpoint >= epoch {
-			return committed.Complete(x.local.node.cfg.Registry.CatalogMark()), nil
+			return committed.Complete(n.cfg.Registry.CatalogMark()), nil
 		}
 		if committed.Head.Epoch >= epoch {
-			return committed.Head.Epoch, x.local.node.awaitCommit(ctx, committed.CommitRevision)
+			return committed.Head.Epoch, n.awaitCommit(ctx, committed.CommitRevision)
 		}
 		select {
 		case <-moved:
@@ -242,6 +247,17 @@ func (x *exchange) repeat(first, again actor.Entry) func() error {
 	case first.Print != again.Print:
 		return x.refuse(actor.Errorf(actor.KeyReused,
 			"this id was used for request %d, with another port, method, path or body: give each request its own id", first.Seq))
+	case first.Undone && sameRequest && first.Reach == actor.UndoneInPart:
+		return x.refuse(actor.Errorf(actor.Interrupted, "the actor crashed during request %d, whose outcome is unknown", first.Seq))
+	case first.Undone && sameRequest && first.Reach == actor.NeverSent:
+		return x.refuse(actor.Errorf(actor.Interrupted, "request %d was cut off before it reached the guest", first.Seq))
+	case first.Undone && first.Reach == actor.UndoneInPart:
+		return x.refuse(&actor.Error{Code: actor.RolledBack, InPart: true, Detail: fmt.Sprintf(
+			"this id was used for request %d, whose outcome is unknown: the actor has gone back to a checkpoint from the middle of it, "+
+				"and may have finished it since. Check that before you do its work again", first.Seq)})
+	case first.Undone && first.Reach == actor.NeverSent:
+		return x.refuse(actor.Errorf(actor.RolledBack,
+			"this id was used for request %d, which was cut off before it reached the guest: use a new id to run it", first.Seq))
 	case first.Undone && sameRequest:
 		return x.refuse(actor.Errorf(actor.Interrupted,
 			"the actor crashed after request %d was delivered, and its effects are lost", first.Seq))

@@ -164,6 +164,12 @@ type OrderedConn interface {
 	ArrivedAt(offset int64) time.Time
 }
 
+// QueuedConn is a connection to a guest that can tell when the guest's kernel has finished its handshake.
+type QueuedConn interface {
+	// Queued is closed once the guest's kernel has acknowledged a byte, and so has given the connection its place in the server's queue.
+	Queued() <-chan struct{}
+}
+
 // Traffic is the part of an Instance that follows its guest's network. network.Network says more of the methods.
 type Traffic interface {
 	// Outbound returns how many outbound connections are in use.

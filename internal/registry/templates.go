@@ -12,9 +12,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
-// cachedTemplates bounds the cache, since snapshots come and go without end.
-const cachedTemplates = 16 << 10
-
 // storedTemplate is the stored form of an actor.Template, whose own JSON hides some fields from users.
 type storedTemplate struct {
 	Name string
@@ -30,6 +27,7 @@ type storedTemplate struct {
 	Ready   bool         `json:",omitzero"`
 	Origin  actor.Origin `json:",omitzero"`
 	Of      actor.ID     `json:",omitzero"`
+	HasRun  bool         `json:",omitzero"`
 
 	Provenance actor.Provenance `json:",omitzero"`
 	Created    time.Time        `json:",omitzero"`
@@ -49,6 +47,7 @@ func encodeTemplate(t actor.Template) []byte {
 		Ready:   t.Ready,
 		Origin:  t.Origin,
 		Of:      t.Of,
+		HasRun:  t.HasRun,
 
 		Provenance: t.Provenance,
 		Created:    t.Created,
@@ -70,6 +69,7 @@ func decodeTemplate(kv *mvccpb.KeyValue) (actor.Template, error) {
 		Ready:    t.Ready,
 		Snapshot: t.Origin.Source != actor.UID{},
 		Of:       t.Of,
+		HasRun:   t.HasRun,
 		Origin:   t.Origin,
 
 		Provenance: t.Provenance,
@@ -110,7 +110,8 @@ func (ts Templates) BeginReplacement(ctx context.Context, name string, by actor.
 	if err := actor.CheckName("template name", name); err != nil {
 		return actor.UID{}, err
 	}
-	if err := ts.r.CheckRoom(); err != nil {
+	accounts, err := ts.r.Tenants().Owning(ctx, actor.ID(name))
+	if err := cmp.Or(err, accounts.OfTemplate(name).CheckStored(), ts.r.CheckRoom()); err != nil {
 		return actor.UID{}, err
 	}
 	if _, refusal, err := ts.holderOfName(ctx, name, mayReplace); err != nil {
@@ -142,7 +143,13 @@ func (ts Templates) holderOfName(ctx context.Context, name string,
 	case err != nil && actor.CodeOf(err) != actor.NotFound:
 		return old, nil, err
 	case mayReplace != nil:
-		return old, cmp.Or(old.CheckReplaceable(), mayReplace(old)), nil
+		if refusal = cmp.Or(old.CheckReplaceable(), mayReplace(old)); refusal != nil || err != nil {
+			return old, refusal, nil
+		}
+		if err = ts.r.Tenants().CheckSameOwner(ctx, name, formerName(name, familyOf(old.UID))); actor.CodeOf(err) == actor.Conflict {
+			return old, err, nil
+		}
+		return old, nil, err
 	case err == nil:
 		return old, nameTaken(name), nil
 	}
@@ -209,7 +216,7 @@ func (ts Templates) Publish(ctx context.Context, t actor.Template, p Publication
 			return ts.refusePublication(ctx, t.UID, refusal)
 		}
 		resp, err := ts.r.txn(ctx, &pb.TxnRequest{
-			Compare: slices.Concat(conditions, nameIsFree),
+			Compare: slices.Concat(conditions, nameIsFree, whileTenantLasts(ctx)),
 			Success: slices.Concat(ops, freeName),
 			Failure: do(get(ownerKey(t.UID)), get(buildKey(t.UID)), get(ownerKey(p.Parent.UID))),
 		})
@@ -223,6 +230,9 @@ func (ts Templates) Publish(ctx context.Context, t actor.Template, p Publication
 				"the build of template %q was given up, because its node lost touch with the registry: try again", t.Name)
 		case hasParent && one(resp, 2) == nil:
 			return ts.refusePublication(ctx, t.UID, actor.Errorf(actor.Conflict, "the template that %q is made from has been deleted", t.Name))
+		}
+		if err := ts.r.Tenants().checkCaller(ctx); err != nil {
+			return err
 		}
 		tried = old.UID
 	}
@@ -260,7 +270,7 @@ func abortTxn(uid actor.UID) *pb.TxnRequest {
 func (ts Templates) Of(ctx context.Context, rec actor.Record) (actor.Template, error) {
 	f := familyOf(rec.UID)
 	if cached, ok := ts.r.templates.Get(f); ok {
-		return cached, nil
+		return cached.Template, nil
 	}
 	resp, err := ts.r.read(ctx, get(templatePrefix+rec.Template), get(templatePrefix+formerName(rec.Template, f)))
 	if err != nil {
@@ -272,7 +282,7 @@ func (ts Templates) Of(ctx context.Context, rec actor.Record) (actor.Template, e
 			return t, err
 		}
 		if familyOf(t.UID) == f {
-			ts.r.templates.Add(f, t)
+			ts.r.templates.keep(t, len(kv.Value))
 			return t, nil
 		}
 	}

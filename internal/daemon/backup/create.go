@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -71,15 +72,20 @@ func Create(ctx context.Context, from Source, to store.Scanner, o Options, p *Pr
 		return s, err
 	}
 	defer endTurn()
-	c := newCopier(from.Packs, to, d.Key, p)
+	c := from.copierTo(d, p)
 	c.reread = o.Reread
 	if o.Rate > 0 {
 		limiter := rate.NewLimiter(rate.Limit(o.Rate), pack.Size)
 		c.pace = func(ctx context.Context, bytes int) error { return limiter.WaitN(ctx, min(bytes, pack.Size)) }
 	}
-	if c.has, err = d.stock(ctx); err != nil {
+	if c.has, err = stockOf(ctx, to); err != nil {
 		return s, err
 	}
+	objects, err := to.Objects(ctx) // A flaw is put before its pack, so it is listed after.
+	if err != nil {
+		return s, err
+	}
+	c.doubt(ofKinds(objects, kindFlaw)...)
 	if s.Unsaved, err = saveHeld(ctx, from, p); err != nil {
 		return s, err
 	}
@@ -101,7 +107,16 @@ func Create(ctx context.Context, from Source, to store.Scanner, o Options, p *Pr
 	if err := c.copyGuarded(ctx, from, &copied, all); err != nil {
 		return s, err
 	}
+	if err := c.completeBuilds(ctx, from.Store, d, all); err != nil {
+		return s, err
+	}
 	return d.finish(ctx, s, c)
+}
+
+func (from Source) copierTo(d Destination, p *Progress) *copier {
+	c := newCopier(&coldOrMissing{Store: from.Packs}, d.Store, d.Key, p)
+	c.noteFlaw = d.noteFlaw
+	return c
 }
 
 // tidy makes a last call, even if ctx has ended. What it fails to remove runs out by itself.
@@ -113,7 +128,7 @@ func tidy(ctx context.Context, remove func(context.Context) error) {
 
 // prepare sees that a destination is this cluster's, and that the cluster's present secret opens it, and no earlier one.
 func prepare(ctx context.Context, from Source, to store.Scanner) (d Destination, err error) {
-	d.Store = to
+	d.Store = spared{to}
 	if d.Key, err = datakey.Load(ctx, from.Store, from.Keys); err != nil {
 		return d, err
 	}
@@ -121,7 +136,7 @@ func prepare(ctx context.Context, from Source, to store.Scanner) (d Destination,
 	if err != nil {
 		return d, err
 	}
-	objects, err := listDestination(ctx, to)
+	objects, err := listDestination(ctx, d.Store)
 	if err != nil {
 		return d, err
 	}
@@ -130,23 +145,20 @@ func prepare(ctx context.Context, from Source, to store.Scanner) (d Destination,
 	if slices.ContainsFunc(earlier, func(o store.Object) bool { return o.DataKeyID() != wrapping.DataKeyID() }) {
 		return d, errors.New("it holds the backups of another cluster: give each cluster a folder or a prefix of its own")
 	}
-	c := newCopier(from.Store, to, d.Key, new(Progress))
-	c.has[wrapping.ID()] = false
-	c.reread = true
-	if err := errors.Join(store.MarkFormat(ctx, to), c.copyPack(ctx, wrapping.ID())); err != nil {
+	if err := errors.Join(store.MarkFormat(ctx, to), d.keepTwice(ctx, from.Store, wrapping.ID())); err != nil {
 		return d, err
 	}
 	return d, d.delete(ctx, packsHolding(earlier))
 }
 
-// stock lists the packs and objects that a destination has. Each is false.
-func (d Destination) stock(ctx context.Context) (map[actor.PackID]bool, error) {
+// stockOf lists the packs and objects that a folder or a bucket has. Each is false.
+func stockOf(ctx context.Context, st store.Scanner) (map[actor.PackID]bool, error) {
 	has := map[actor.PackID]bool{}
-	objects, err := d.Store.Objects(ctx)
+	objects, err := st.Objects(ctx)
 	for _, o := range objects {
 		has[o.ID()] = false
 	}
-	return has, errors.Join(err, d.Store.Scan(ctx, func(id actor.PackID) error {
+	return has, errors.Join(err, st.Scan(ctx, func(id actor.PackID) error {
 		has[id] = false
 		return nil
 	}))
@@ -161,17 +173,13 @@ func (d Destination) putKeys(ctx context.Context, from Source, s *Summary) error
 	}
 	const tries = 5 // A try fails if the catalog gets a new snapshot meanwhile.
 	for try := 1; ; try++ {
-		objects, err := d.Store.Objects(ctx)
+		number, err := d.takeNumber(ctx, s.Began)
 		if err != nil {
 			return err
 		}
-		number := uint64(s.Began.Unix())
-		for _, o := range ofKinds(objects, store.KindPart) {
-			number = max(number, o.Number>>pageBits+1)
-		}
-		found, err := catalog.Catalog{Store: from.Store, Key: d.Key}.Read(ctx)
-		if err != nil {
-			return err
+		found, err := catalog.Catalog{Store: from.Store, Key: d.Key}.ReadVerified(ctx, from.Registry)
+		if found == nil {
+			return cmp.Or(err, catalog.ErrNone)
 		}
 		s.Name = nameOf(number)
 		s.Cluster = found.Cluster
@@ -182,13 +190,47 @@ func (d Destination) putKeys(ctx context.Context, from Source, s *Summary) error
 	}
 }
 
+// A bid's number is that of a backup, followed by bidBits random ones.
+const bidBits = 26
+
+// takeNumber returns a number for a new backup, which no other has. It puts a bid and then looks for others, so of two
+// backups that want one number, at least one sees the other. A prune deletes the bids.
+func (d Destination) takeNumber(ctx context.Context, began time.Time) (uint64, error) {
+	var own store.Object
+	for {
+		objects, err := d.Store.Objects(ctx)
+		if err != nil {
+			return 0, err
+		}
+		free := uint64(began.Unix())
+		for _, o := range ofKinds(objects, store.KindPart) {
+			free = max(free, o.Number>>pageBits+1)
+		}
+		contested := false
+		for _, o := range ofKinds(objects, kindBid) {
+			free = max(free, o.Number>>bidBits+1)
+			contested = contested || o != own && o.Number>>bidBits == own.Number>>bidBits
+		}
+		if own.Kind != 0 && !contested {
+			return own.Number >> bidBits, nil
+		}
+		if contested {
+			free += rand.Uint64N(3) // Otherwise two that keep in step would meet again.
+		}
+		own = store.Object{Kind: kindBid, Number: free<<bidBits | rand.Uint64N(1<<bidBits)}
+		if err := d.put(ctx, own, nil); err != nil {
+			return 0, err
+		}
+	}
+}
+
 // copyGuarded copies every checkpoint and sandbox build. Those of owners that have made garbage go first, so that it need not be kept long.
 func (c *copier) copyGuarded(ctx context.Context, from Source, copied *atomic.Int64, all []registry.Named) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	waiting := map[actor.UID]*registry.Named{}
+	waiting := map[actor.UID][]*registry.Named{}
 	for i, n := range all {
-		waiting[n.Owner] = &all[i]
+		waiting[n.Owner] = append(waiting[n.Owner], &all[i])
 	}
 	defer repeat(ctx, cancel, func(ctx context.Context) error { return c.copyAheadOfCollector(ctx, from.Registry, waiting, copied) })()
 	err := errors.Join(c.copyBuilds(ctx, from.Store), c.copyAll(ctx, all))
@@ -213,7 +255,7 @@ func repeat(ctx context.Context, fail context.CancelCauseFunc, step func(context
 }
 
 // copyAheadOfCollector copies the waiting checkpoints whose owners have garbage, and then sets copied to a revision for the guard.
-func (c *copier) copyAheadOfCollector(ctx context.Context, reg *registry.Registry, waiting map[actor.UID]*registry.Named,
+func (c *copier) copyAheadOfCollector(ctx context.Context, reg *registry.Registry, waiting map[actor.UID][]*registry.Named,
 	copied *atomic.Int64) error {
 	state, err := reg.Catalog().State(ctx)
 	var urgent []registry.Named
@@ -222,10 +264,10 @@ func (c *copier) copyAheadOfCollector(ctx context.Context, reg *registry.Registr
 		notes, more, err = reg.Garbage().Notes(ctx, 0, 1, after, notesPerPage)
 		for _, note := range notes {
 			after = note.Key
-			if n := waiting[note.Owner]; n != nil {
+			for _, n := range waiting[note.Owner] {
 				urgent = append(urgent, *n)
-				delete(waiting, note.Owner)
 			}
+			delete(waiting, note.Owner)
 		}
 	}
 	if err == nil {
@@ -239,7 +281,10 @@ func (c *copier) copyAheadOfCollector(ctx context.Context, reg *registry.Registr
 
 // finish sees that the destination lists every pack that the backup needs, and puts the summary.
 func (d Destination) finish(ctx context.Context, s Summary, c *copier) (Summary, error) {
-	listed, err := d.stock(ctx)
+	if err := d.spareVictims(ctx, c.has); err != nil {
+		return s, fmt.Errorf("keep packs from a prune that has not ended: %w", err)
+	}
+	listed, err := stockOf(ctx, d.Store)
 	if err != nil {
 		return s, err
 	}
@@ -253,7 +298,7 @@ func (d Destination) finish(ctx context.Context, s Summary, c *copier) (Summary,
 		s.Packs++
 	}
 	s.Added = c.progress.Bytes.Load()
-	s.Damaged = c.damage()
+	s.Damaged = c.takeDamage()
 	s.Ended = time.Now().UTC().Truncate(time.Second)
 	return s, d.putSummary(ctx, s)
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -18,10 +19,12 @@ import (
 type Pruned struct {
 	Backups []string `json:"backups"`
 	Packs   int      `json:"packs"`
+	// Damaged has the backups that were kept and not counted, because they are not whole.
+	Damaged []string `json:"damaged,omitempty"`
 }
 
 // Prune deletes the backups that are older than the newest keep whole ones, and all that only they or interrupted backups needed.
-// It deletes nothing unless it can tell what each of the others needs.
+// It reads all of a backup before it deletes an older one, and deletes nothing unless it can tell what each that stays needs.
 func (d Destination) Prune(ctx context.Context, keep int, p *Progress) (Pruned, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -31,54 +34,98 @@ func (d Destination) Prune(ctx context.Context, keep int, p *Progress) (Pruned, 
 		return pruned, err
 	}
 	defer endTurn()
-	stock, err := d.stock(ctx)
+	unneeded, err := stockOf(ctx, d.Store)
 	if err != nil {
 		return pruned, err
 	}
-	unneeded := maps.Clone(stock)
+	flaws := map[store.Object]bool{}
 	maps.DeleteFunc(unneeded, func(id actor.PackID, _ bool) bool {
-		return store.IsObject(id) && store.ObjectIn(id).Kind != store.KindPart
+		if !store.IsObject(id) {
+			return false
+		}
+		switch o := store.ObjectIn(id); o.Kind {
+		case store.KindPart, kindBid, kindSparePack:
+			return false
+		case kindVictims:
+			return ageOf(o) < victimsLast
+		case kindFlaw:
+			flaws[o] = true
+		}
+		return true
 	})
-	all, err := d.List(ctx)
+	objects, err := d.Store.Objects(ctx)
 	if err != nil {
 		return pruned, err
 	}
+	backups := ofKinds(objects, kindSummary)
+	needs := func(id actor.PackID) {
+		spare, _ := spareOf(id)
+		delete(unneeded, id)
+		delete(unneeded, spare)
+	}
+	reader := newCopier(d.Store, nil, d.Key, p)
+	deletesAny := len(backups) > keep
 	var old []actor.PackID
-	for _, s := range slices.Backward(all) {
+	for _, summary := range slices.Backward(backups) {
 		if keep <= 0 {
-			old = append(old, s.object().ID())
-			pruned.Backups = append(pruned.Backups, s.Name)
+			old = append(old, summary.ID())
+			pruned.Backups = append(pruned.Backups, nameOf(summary.Number))
 			continue
 		}
-		whole := len(s.Damaged) == 0
-		err := d.eachNeeded(ctx, s, p, func(id actor.PackID) {
-			delete(unneeded, id)
-			_, there := stock[id]
-			whole = whole && there
-		})
+		s, err := d.readSummary(ctx, summary)
 		if err != nil {
 			return Pruned{}, err
 		}
-		if whole {
-			keep--
+		all, _, err := d.checkpoints(ctx, s)
+		if err == nil {
+			err = d.eachNeeded(ctx, s, all, p, needs)
 		}
+		if err == nil && deletesAny {
+			err = cmp.Or(reader.copyAll(ctx, all), reader.checkBuilds(ctx, d, all))
+		}
+		if err != nil {
+			return Pruned{}, err
+		}
+		if len(reader.takeDamage()) == 0 {
+			keep--
+		} else {
+			pruned.Damaged = append(pruned.Damaged, s.Name)
+		}
+	}
+	// The next backup then mends these. Otherwise it would share them, and no later prune would find a whole one.
+	for id, damage := range reader.verdicts {
+		if damage == nil {
+			continue
+		}
+		_ = d.noteFlaw(ctx, id) // A destination that is full must still be pruned.
+	}
+	victims := slices.Collect(maps.Keys(unneeded))
+	spent, err := d.announce(ctx, victims, backups)
+	if err != nil {
+		return Pruned{}, err
 	}
 	// The summaries go first, so that no backup is ever listed without its packs.
 	if err := d.delete(ctx, old); err != nil {
 		return pruned, err
 	}
-	pruned.Packs = len(unneeded)
-	return pruned, d.delete(ctx, slices.Collect(maps.Keys(unneeded)))
+	if err := d.delete(ctx, victims); err != nil {
+		return pruned, err
+	}
+	for _, id := range victims {
+		if !store.IsObject(id) || store.ObjectIn(id).Kind != kindBid {
+			pruned.Packs++
+		}
+		if flaws[flawOf(id)] {
+			spent = append(spent, flawOf(id).ID())
+		}
+	}
+	return pruned, d.delete(ctx, spent)
 }
 
-// eachNeeded calls needs, one at a time, for each pack that a backup needs.
-func (d Destination) eachNeeded(ctx context.Context, s Summary, p *Progress, needs func(actor.PackID)) error {
+// eachNeeded calls needs, one at a time, for each pack that a backup needs. all has its checkpoints.
+func (d Destination) eachNeeded(ctx context.Context, s Summary, all []registry.Named, p *Progress, needs func(actor.PackID)) error {
 	for _, number := range s.Pages {
 		needs(store.Object{Kind: store.KindPart, Number: number}.ID())
-	}
-	all, _, err := d.checkpoints(ctx, s)
-	if err != nil {
-		return err
 	}
 	p.Total.Add(int64(len(all)))
 	var mu sync.Mutex
