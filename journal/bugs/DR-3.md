@@ -40,6 +40,7 @@ These are all the runs. Each scenario had four cores, which other work shared, s
 |---|---|---|---|
 | The eight requests, without the fix | about 50 | 51 s | the bug |
 | The eight requests, with the two options that were tried | 46 | 23 s | passed |
+| The eight requests | 132 | 24 s | passed |
 | `crash-in-move`, with the two options that were tried | 77 | 26 s | passed |
 | `crash-in-move` | 61 | 30 s | passed |
 | `ladder` | 134 | 34 s | passed |
