@@ -27,8 +27,12 @@ KNOWN_BUG_TESTS = $(shell cat /dev/null $(KNOWN_BUG_FILES) | grep -B1 -F 'if kno
 test: test-queue
 	@$(REPORT_SKIPS) $(QUEUE) $(TESTS)
 
+# This also plays the long and the large scripts of test/knownissues, which `make test` skips.
+KNOWN_BUG_SCRIPTS = $(shell $(TEST_NAMES) test/knownissues/issues_test.go)
+KNOWN_BUG_SCENARIOS := TestStarvedScenarios/.* TestScenarios/full-small-machine
+test-known-bugs: export HEAVY_KNOWN_BUGS := 1
 test-known-bugs: test-queue
-	@$(QUEUE) -run '$(call any,$(KNOWN_BUG_TESTS))'
+	@$(REPORT_SKIPS) $(QUEUE) -run '$(call any,$(KNOWN_BUG_TESTS) $(KNOWN_BUG_SCRIPTS) $(KNOWN_BUG_SCENARIOS))'
 
 QUEUE := build/queue
 # Debian's packages are installed first and at once, since two runs of apt-get would fail on each other's locks.

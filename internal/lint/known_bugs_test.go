@@ -1,7 +1,6 @@
 package lint
 
 import (
-	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -9,52 +8,82 @@ import (
 	"testing"
 )
 
+const bugID = `[A-Z]{2,3}-\d+`
+
 var (
-	// bugMark matches a call of package knownbug, and a line of a table of cases that are expected to fail.
-	bugMark = regexp.MustCompile(`(?m)(?:knownbug\.(?:Open|Expect)\(t, |^\t"[a-z-]+": +)"([A-Z]{3}-\d+)"`)
-	bugID   = regexp.MustCompile(`[A-Z]{3}-\d+`)
+	// bugMark matches a call of package knownbug, a script that is played, and a line of a table of cases that are expected to fail.
+	bugMark = regexp.MustCompile(`(?m)(?:(?:knownbug\.\w+|\tplay|\tplayHeavy)\(t, |^\t"[a-z-]+": +)"(` + bugID + `)"`)
+	// bugRow matches a row of the README's known issues, and captures its first and last cells.
+	bugRow       = regexp.MustCompile(`(?m)^\| (` + bugID + `) \|.*\| (.+) \|$`)
+	testInCell   = regexp.MustCompile("`(Test\\w+)")
+	testFunction = regexp.MustCompile(`(?m)^func (Test\w+)\(`)
+	playedScript = regexp.MustCompile(`"(\w+\.py)"`)
 )
 
-// markedBugs returns the ids of the bugs that have a test which is expected to fail.
-func markedBugs(t *testing.T) map[string]bool {
-	marked := map[string]bool{}
-	for _, folder := range []string{"client", "cmd", "internal", "test"} {
-		err := filepath.WalkDir(filepath.Join("../..", folder), func(path string, _ fs.DirEntry, err error) error {
-			if err != nil || !strings.HasSuffix(path, "_test.go") {
-				return err
-			}
-			source, err := os.ReadFile(path)
-			for _, mark := range bugMark.FindAllSubmatch(source, -1) {
-				marked[string(mark[1])] = true
-			}
-			return err
-		})
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
-	return marked
-}
-
-func TestTheKnownIssuesAreTheMarkedBugs(t *testing.T) {
-	page, err := os.ReadFile("../../docs/known-issues.md")
+func textOf(t *testing.T, path string) string {
+	text, err := os.ReadFile(path)
 	if err != nil {
 		t.Fatal(err)
 	}
-	unlisted := markedBugs(t)
-	for line := range strings.Lines(string(page)) {
-		firstCell, _, isRow := strings.Cut(line, " | ")
-		if !isRow {
-			continue
-		}
-		for _, id := range bugID.FindAllString(firstCell, -1) {
-			if !unlisted[id] {
-				t.Errorf("docs/known-issues.md lists %s, but no test is marked with it, or it is listed twice", id)
-			}
-			delete(unlisted, id)
+	return string(text)
+}
+
+// captures returns what a pattern's first group captures in a text.
+func captures(pattern *regexp.Regexp, text string) map[string]bool {
+	found := map[string]bool{}
+	for _, match := range pattern.FindAllStringSubmatch(text, -1) {
+		found[match[1]] = true
+	}
+	return found
+}
+
+func TestTheKnownIssuesAreTheMarkedBugs(t *testing.T) {
+	var source strings.Builder
+	for _, path := range sourceFiles(t) {
+		if strings.HasSuffix(path, "_test.go") {
+			source.WriteString(textOf(t, path))
 		}
 	}
-	for id := range unlisted {
-		t.Errorf("a test is marked with %s, but docs/known-issues.md does not list that", id)
+	marked, tests := captures(bugMark, source.String()), captures(testFunction, source.String())
+
+	listed := map[string]bool{}
+	for _, row := range bugRow.FindAllStringSubmatch(textOf(t, "../../README.md"), -1) {
+		id, named := row[1], captures(testInCell, row[2])
+		switch {
+		case listed[id]:
+			t.Errorf("README.md lists %s twice", id)
+		case len(named) > 0 && !marked[id]:
+			t.Errorf("README.md names a test for %s, but no test is marked with it", id)
+		case len(named) == 0 && marked[id]:
+			t.Errorf("a test is marked with %s, but its row in README.md names none", id)
+		}
+		listed[id] = true
+		for test := range named {
+			if !tests[test] {
+				t.Errorf("README.md names %s for %s, but there is no such test", test, id)
+			}
+		}
+	}
+	for id := range marked {
+		if !listed[id] {
+			t.Errorf("a test is marked with %s, but the known issues of README.md do not list that", id)
+		}
+	}
+}
+
+func TestTheScriptsOfKnownIssuesAreThoseThatArePlayed(t *testing.T) {
+	played := captures(playedScript, textOf(t, "../../test/knownissues/issues_test.go"))
+	scripts, err := filepath.Glob("../../test/knownissues/testdata/*.py")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, script := range scripts {
+		if !played[filepath.Base(script)] {
+			t.Errorf("no test plays %s", script)
+		}
+		delete(played, filepath.Base(script))
+	}
+	for script := range played {
+		t.Errorf("test/knownissues plays %s, which does not exist", script)
 	}
 }

@@ -2,7 +2,7 @@
 // Its failure is logged and does not fail the suite. Nor does a pass, since some of these bugs depend on timing.
 //
 // With KNOWN_BUGS=fail in the environment, a marked test fails like any other. A fix takes the mark off.
-// docs/known-issues.md lists every marked bug, and a test in internal/lint checks that.
+// The README lists every marked bug, and a test in internal/lint checks that.
 package knownbug
 
 import (
@@ -13,6 +13,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/torpor-dev/torpor/test/skip"
 )
 
 // runLimit ends a marked test that hangs. The slowest of them takes about three minutes.
@@ -64,6 +66,17 @@ func Expect(t testing.TB, id string, err error) {
 	default:
 		t.Logf("known bug %s showed in %s, as expected: %v", id, t.Name(), err)
 	}
+}
+
+// CannotTell ends a test that did not get as far as its bug, as happens on a swamped machine.
+// The test is skipped, unless KNOWN_BUGS=fail is set: it must not then pass for the proof of a fix.
+func CannotTell(t testing.TB, id, reason string) {
+	t.Helper()
+	message := fmt.Sprintf("known bug %s was not tried: %s", id, reason)
+	if failuresCount() {
+		t.Fatal(message)
+	}
+	skip.Loudly(t, message)
 }
 
 // patternFor returns the value of -test.run that selects only the named test.

@@ -61,7 +61,7 @@ func targetsOf(p testPackage, test string) []string {
 	if p.dir == "test" && strings.Contains(test, "Workspace") {
 		targets = append(targets, "workspace-rootfs")
 	}
-	if p.dir == "test/upgrade" {
+	if p.dir == "test/upgrade" || p.dir == "test/knownissues" && strings.Contains(test, "OldBuild") {
 		targets = append(targets, "old-builds")
 	}
 	return targets

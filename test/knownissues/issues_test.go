@@ -1,0 +1,293 @@
+package knownissues
+
+import "testing"
+
+// The tests are in the order of the README. One whose script needs `make old-builds` has OldBuild in its name.
+
+func TestACloneLeavesTheOriginalsColdPacks(t *testing.T) {
+	play(t, "KD-5", "clone_deletes_cold_packs.py")
+}
+
+func TestASnapshotOfAnImportKeepsItsOldBuild(t *testing.T) {
+	play(t, "TOO-1", "snapshot_of_import_loses_memory.py")
+}
+
+func TestAStalledNodeBootsNoGuestOnARetiredOldBuild(t *testing.T) {
+	play(t, "TOO-4", "retire_under_stalled_node.py")
+}
+
+func TestAnImportDoesNotOutliveItsOldBuild(t *testing.T) {
+	play(t, "DR-16", "import_outlives_its_build.py")
+}
+
+func TestRefusedEventsHoldUpNoLaterOnes(t *testing.T) {
+	playHeavy(t, "TEN-10", "webhook_blocked.py")
+}
+
+func TestAnExportHasTheTimersOfItsMemory(t *testing.T) {
+	play(t, "OPR-10", "export_loses_a_timer.py")
+}
+
+func TestATimeoutEndsOnlyItsOwnRun(t *testing.T) {
+	play(t, "CON-8", "interpreter_timeout_kills_all.py")
+}
+
+func TestARebootThatWasGivenUpKeepsTheMemory(t *testing.T) {
+	play(t, "KB-20", "late_reboot.py")
+}
+
+func TestAProxyHidesNoRollback(t *testing.T) {
+	play(t, "SDK-5", "proxy_hides_rollback.py")
+}
+
+func TestEachClientIsToldOfARestore(t *testing.T) {
+	play(t, "TOO-7", "e2b_client_misses_restore.py")
+}
+
+func TestARepeatedForkHoldsNothingLater(t *testing.T) {
+	play(t, "LEA-1", "repeated_fork_mixes_checkpoints.py")
+}
+
+func TestAForkCanBeRepeatedWithoutItsSource(t *testing.T) {
+	play(t, "LEA-3", "repeated_fork_denied.py")
+}
+
+func TestInputDoesNotReachTheNextActor(t *testing.T) {
+	play(t, "CON-9", "exec_in_next_actor.py")
+}
+
+func TestACancellationSparesTheNextActorsTimer(t *testing.T) {
+	play(t, "LOG-6", "timer_delete_ignores_uid.py")
+}
+
+func TestASandboxTimesOutAfterARebuild(t *testing.T) {
+	play(t, "TOO-3", "sandbox_outlives_timeout_after_rebuild.py")
+}
+
+func TestATimeoutKillsACommandWhenRAMIsShort(t *testing.T) {
+	playHeavy(t, "SDK-7", "timeout_in_short_ram.py")
+}
+
+func TestRequestsKeepTheirOrderAcrossRouters(t *testing.T) {
+	play(t, "REC-9", "order_across_routers.py")
+}
+
+func TestAnImportRepeatsNoSeq(t *testing.T) {
+	play(t, "OPR-9", "import_seqs_go_back.py")
+}
+
+func TestACutExportDoesNotLookWhole(t *testing.T) {
+	play(t, "OPR-11", "export_cut_looks_whole.py")
+}
+
+func TestAListIsWholeDuringABuild(t *testing.T) {
+	play(t, "TEN-12", "list_ends_early.py")
+}
+
+func TestAnEmptyPrefixIsRefused(t *testing.T) {
+	play(t, "LEA-5", "empty_prefix_lists_all.py")
+}
+
+func TestTheInterpreterOutlastsTextThatIsNotASCII(t *testing.T) {
+	play(t, "CON-3", "interpreter_goes_deaf.py")
+}
+
+func TestARunHasAllOfItsSubprocessesOutput(t *testing.T) {
+	play(t, "CON-7", "interpreter_drops_tail.py")
+}
+
+func TestADownloadMixesNoVersions(t *testing.T) {
+	play(t, "KB-17", "download_mixes_versions.py")
+}
+
+func TestAGrowthCountsNoRollbackForASleeper(t *testing.T) {
+	play(t, "OPR-13", "growth_after_a_crash.py")
+}
+
+func TestTheNewestCheckpointNeverFalls(t *testing.T) {
+	play(t, "LOG-8", "checkpoint_falls.py")
+}
+
+func TestAGetIsRightWhileTheHolderIsSilent(t *testing.T) {
+	play(t, "KD-19", "get_while_holder_is_silent.py")
+}
+
+func TestACrashThatLostNothingIsNoRollback(t *testing.T) {
+	play(t, "KD-17", "e2b_false_rollback.py")
+}
+
+func TestAStepCannotWriteToAReadOnlyMount(t *testing.T) {
+	play(t, "KD-22", "read_only_mount_is_writable.py")
+}
+
+func TestACopyKeepsModes(t *testing.T) {
+	play(t, "CON-10", "cp_modes.py")
+}
+
+func TestACopyMendsAnInterruptedOne(t *testing.T) {
+	play(t, "CON-11", "cp_after_interrupt.py")
+}
+
+func TestADeletedActorsUsageIsCounted(t *testing.T) {
+	play(t, "TEN-17", "usage_lost_at_deletion.py")
+}
+
+func TestAWatcherSeesAnEditAfterASleep(t *testing.T) {
+	play(t, "KD-16", "watcher_misses_an_edit.py")
+}
+
+func TestAnUploadToAHardLinkIsWhole(t *testing.T) {
+	play(t, "KB-18", "upload_to_hard_link_is_torn.py")
+}
+
+func TestALateUpdateOpensNoNetwork(t *testing.T) {
+	playHeavy(t, "SDK-6", "late_update_opens_network.py")
+}
+
+func TestAFolderThatIsPutBackRepeatsNoKey(t *testing.T) {
+	play(t, "KD-39", "put_back_repeats_random.py")
+}
+
+func TestSavesGoOnOnceAZoneIsReplaced(t *testing.T) {
+	playHeavy(t, "STR-4", "second_zone_replaced.py")
+}
+
+func TestAContextOutlastsAPauseInARun(t *testing.T) {
+	play(t, "SDK-8", "interpreter_stuck_after_pause.py")
+}
+
+func TestATurnThatPollsStaysAwake(t *testing.T) {
+	play(t, "KD-53", "turn_sleeps_in_its_middle.py")
+}
+
+func TestOneTokenDoesNotStallARouter(t *testing.T) {
+	play(t, "REC-4", "one_token_stalls_the_router.py")
+}
+
+func TestARequestWithATokenIsHeldToItsDeadline(t *testing.T) {
+	play(t, "REC-8", "refused_before_its_deadline.py")
+}
+
+func TestAnUpgradeFromAnOldBuildBearsTwoServersDown(t *testing.T) {
+	play(t, "TOO-6", "upgrade_with_two_servers_down.py")
+}
+
+func TestASlowLeaderBlocksNoRequest(t *testing.T) {
+	play(t, "DR-2", "commit_blocks_requests.py")
+}
+
+func TestNoRequestBeginsAfterItsWait(t *testing.T) {
+	play(t, "DR-10", "delivered_after_its_wait.py")
+}
+
+func TestAnOldDiskBringsNoGarbageBackAfterARebuild(t *testing.T) {
+	playHeavy(t, "RCD-4", "garbage_returns_after_rebuild.py")
+}
+
+func TestABusyActorCanBeDeleted(t *testing.T) {
+	playHeavy(t, "LOG-4", "delete_starves.py")
+}
+
+func TestARewoundGuestGetsItsTimer(t *testing.T) {
+	play(t, "KD-55", "rewound_guest_waits_for_a_timer.py")
+}
+
+func TestASlowCallHoldsUpNoLaterTimer(t *testing.T) {
+	play(t, "LOG-5", "timer_behind_slow_call.py")
+}
+
+func TestAnEndedExpiryPausesNothing(t *testing.T) {
+	play(t, "RCD-2", "ended_expiry_still_pauses.py")
+}
+
+func TestAFullTenantFinishesItsWork(t *testing.T) {
+	play(t, "TEN-15", "full_tenant_loses_work_under_way.py")
+}
+
+func TestActorsExpireWhileANodeStops(t *testing.T) {
+	play(t, "TEN-16", "expiry_stops_while_node_stops.py")
+}
+
+func TestABackupHidesNoCrashFromAWebhook(t *testing.T) {
+	play(t, "OPR-12", "backup_swallows_crash.py")
+}
+
+func TestADamagedSummaryStopsNoPrune(t *testing.T) {
+	play(t, "TOO-5", "damaged_summary_stops_prunes.py")
+}
+
+func TestHotActorsAreBackedUpWithoutTheBucket(t *testing.T) {
+	play(t, "TOO-8", "no_backup_while_bucket_away.py")
+}
+
+func TestEachCommandGoesRoundADeadRouter(t *testing.T) {
+	play(t, "LEA-6", "uploads_stay_with_dead_router.py")
+}
+
+func TestUpCanBeRunAgainOnceItsOnlyNodeHasDied(t *testing.T) {
+	play(t, "LEA-7", "up_outlives_its_only_node.py")
+}
+
+func TestAServerIsRetiredWithoutTheBucket(t *testing.T) {
+	playHeavy(t, "STR-5", "retire_waits_for_bucket.py")
+}
+
+func TestARestoredActorGoesCold(t *testing.T) {
+	play(t, "STR-6", "restored_actor_stays_hot.py")
+}
+
+func TestAFullDiskGrowsASecondTime(t *testing.T) {
+	play(t, "INT-5", "second_growth.py")
+}
+
+func TestAMovedActorSleepsOnceItsJobHasEnded(t *testing.T) {
+	play(t, "KD-59", "moved_job_stays_awake.py")
+}
+
+func TestUnreadInputOutlastsPauses(t *testing.T) {
+	playHeavy(t, "CON-12", "input_given_up.py")
+}
+
+func TestAHoldBeginsAgainAfterAPause(t *testing.T) {
+	play(t, "CON-13", "keep_awake_after_pause.py")
+}
+
+func TestSSHUnderNohupOutlastsItsTerminal(t *testing.T) {
+	play(t, "CON-14", "ssh_under_nohup.py")
+}
+
+func TestTheEndOfADetachedCommandsOutputIsKept(t *testing.T) {
+	play(t, "CON-15", "output_keeps_less.py")
+}
+
+func TestAnUnreadBodyBreaksNoAnswerOff(t *testing.T) {
+	play(t, "KB-62", "large_answer_with_unread_body.py")
+}
+
+func TestATokenForALongIDOpensItsSandbox(t *testing.T) {
+	play(t, "SDK-3", "token_for_long_id.py")
+}
+
+func TestAPreviewOpensAfterAConnectByTheShortID(t *testing.T) {
+	play(t, "SDK-4", "preview_after_short_id.py")
+}
+
+func TestARefusalBehindASnapshotNamesTheFullStore(t *testing.T) {
+	play(t, "RCD-3", "full_store_is_not_named.py")
+}
+
+func TestAnEmptyTenantCanBeDeleted(t *testing.T) {
+	play(t, "TEN-24", "tenant_cannot_be_deleted.py")
+}
+
+func TestATenantCanNarrowItsEgress(t *testing.T) {
+	play(t, "TEN-25", "tenant_cannot_narrow_egress.py")
+}
+
+func TestATenantWithASmallDiskCanUpload(t *testing.T) {
+	play(t, "TEN-26", "limited_tenant_cannot_upload.py")
+}
+
+func TestARewindsEventHasLabels(t *testing.T) {
+	play(t, "TEN-28", "rewound_event_has_no_labels.py")
+}
