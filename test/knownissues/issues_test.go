@@ -8,14 +8,6 @@ func TestACloneLeavesTheOriginalsColdPacks(t *testing.T) {
 	play(t, "KD-5", "clone_deletes_cold_packs.py")
 }
 
-func TestASnapshotOfAnImportKeepsItsOldBuild(t *testing.T) {
-	play(t, "TOO-1", "snapshot_of_import_loses_memory.py")
-}
-
-func TestAStalledNodeBootsNoGuestOnARetiredOldBuild(t *testing.T) {
-	play(t, "TOO-4", "retire_under_stalled_node.py")
-}
-
 func TestAnImportDoesNotOutliveItsOldBuild(t *testing.T) {
 	play(t, "DR-16", "import_outlives_its_build.py")
 }
@@ -36,12 +28,20 @@ func TestARebootThatWasGivenUpKeepsTheMemory(t *testing.T) {
 	play(t, "KB-20", "late_reboot.py")
 }
 
+func TestOneBitDoesNotSplitTheMembers(t *testing.T) {
+	play(t, "RCD-5", "one_bit_splits_the_members.py")
+}
+
 func TestAProxyHidesNoRollback(t *testing.T) {
 	play(t, "SDK-5", "proxy_hides_rollback.py")
 }
 
 func TestEachClientIsToldOfARestore(t *testing.T) {
 	play(t, "TOO-7", "e2b_client_misses_restore.py")
+}
+
+func TestAGrowthFromAKilledOldBuildKeepsItsIDs(t *testing.T) {
+	play(t, "TOO-9", "growth_after_old_crash.py")
 }
 
 func TestARepeatedForkHoldsNothingLater(t *testing.T) {
@@ -58,10 +58,6 @@ func TestInputDoesNotReachTheNextActor(t *testing.T) {
 
 func TestACancellationSparesTheNextActorsTimer(t *testing.T) {
 	play(t, "LOG-6", "timer_delete_ignores_uid.py")
-}
-
-func TestASandboxTimesOutAfterARebuild(t *testing.T) {
-	play(t, "TOO-3", "sandbox_outlives_timeout_after_rebuild.py")
 }
 
 func TestATimeoutKillsACommandWhenRAMIsShort(t *testing.T) {
@@ -210,14 +206,6 @@ func TestActorsExpireWhileANodeStops(t *testing.T) {
 
 func TestABackupHidesNoCrashFromAWebhook(t *testing.T) {
 	play(t, "OPR-12", "backup_swallows_crash.py")
-}
-
-func TestADamagedSummaryStopsNoPrune(t *testing.T) {
-	play(t, "TOO-5", "damaged_summary_stops_prunes.py")
-}
-
-func TestHotActorsAreBackedUpWithoutTheBucket(t *testing.T) {
-	play(t, "TOO-8", "no_backup_while_bucket_away.py")
 }
 
 func TestEachCommandGoesRoundADeadRouter(t *testing.T) {

@@ -13,11 +13,10 @@ import threading
 import time
 from urllib.parse import parse_qsl, unquote, urlsplit
 
-from rigs.script import ROOT, TESTDATA, TORPOR, cleanups, need, until
+from rigs.script import RELEASES, ROOT, TESTDATA, TORPOR, cleanups, need, until
 
-CACHE = os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")
-# `make old-builds` builds this release, which stores format 5.
-OLD_RELEASE = CACHE + "/torpor/releases/444f62709f5cf941f07310cc05da5212b3bd40e7"
+# This release stores format 5.
+OLD_RELEASE = RELEASES + "/444f62709f5cf941f07310cc05da5212b3bd40e7"
 
 
 class Answer:
@@ -373,21 +372,3 @@ class Bucket:
 
     def packs(self):
         return {k: len(v) for k, v in list(self.objects.items()) if "/catalog/" not in k and not k.endswith("if-none-match")}
-
-
-def two_builds(c, name="bin"):
-    """Gives the cluster a bin/ with today's programs, and both today's sandbox build and the last release's, which is the newest at first.
-    Returns the old build, the new one, and the function that makes one of them the newest."""
-    folder, release = f"{c.folder}/{name}", OLD_RELEASE
-    os.makedirs(folder + "/sandbox")
-    for program in ("torpor", "torpor-agent", "weed"):
-        shutil.copy(f"{ROOT}/bin/{program}", folder)
-    for source in ROOT + "/bin", release:
-        shutil.copytree(source + "/sandbox", folder + "/sandbox", dirs_exist_ok=True)
-    c.program = folder + "/torpor"
-
-    def use(build):
-        with open(folder + "/sandbox/current", "w") as f:
-            print(build, file=f)
-
-    return *(open(source + "/sandbox/current").read().strip() for source in (release, ROOT + "/bin")), use

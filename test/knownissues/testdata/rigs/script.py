@@ -16,6 +16,8 @@ CONTROL = "--control" in sys.argv
 ROOT = os.getcwd()
 TESTDATA = os.path.dirname(os.path.dirname(os.path.abspath(__file__)))
 TORPOR = ROOT + "/bin/torpor"
+# `make old-builds` fills this folder.
+RELEASES = (os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")) + "/torpor/releases"
 BEGAN = time.time()
 
 # No load on the machine can cause these.
