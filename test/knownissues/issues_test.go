@@ -245,7 +245,7 @@ func TestSSHUnderNohupOutlastsItsTerminal(t *testing.T) {
 }
 
 func TestTheEndOfADetachedCommandsOutputIsKept(t *testing.T) {
-	play(t, "CON-15", "output_keeps_less.py")
+	playHeavy(t, "CON-15", "output_keeps_less.py")
 }
 
 func TestAnUnreadBodyBreaksNoAnswerOff(t *testing.T) {

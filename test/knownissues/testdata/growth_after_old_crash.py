@@ -4,7 +4,6 @@ A lone node of format 3 is killed just after an answer. Today's release starts i
 one node.
 """
 
-import os
 import shutil
 import time
 
