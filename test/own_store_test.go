@@ -135,3 +135,18 @@ func TestTheOldSecretIsKeptUntilTheClusterHasStarted(t *testing.T) {
 		t.Errorf("the cluster has started, and still has %v", left)
 	}
 }
+
+// A frozen node answers no inquiry and writes nothing, so only its lock on the folder keeps its copy out. The test stands in for it.
+func TestALoneNodeRefusesAFolderThatIsLocked(t *testing.T) {
+	t.Parallel()
+	options := withStore(t, "folder")
+	r := ownCluster(t, options)
+	rig.Check(t, r.Stop())
+	folder, err := store.NewFolder(options.Args[1])
+	rig.Check(t, err)
+	const firstGeneration = 1
+	lock, err := folder.Lock(firstGeneration)
+	rig.Check(t, err)
+	defer lock.Close()
+	mentions(t, r.Launch(), "the store is in use")
+}

@@ -43,7 +43,7 @@ var stepBugs = []bug{
 	{
 		promise: 1, name: "deliver-leaves-the-record-saved",
 		step:   "deliver: the record says that there is unsaved work",
-		test:   "TestACrashIsCounted",
+		test:   "TestWhatACrashLoses",
 		in:     "Deliver",
 		sound:  `r.Epoch = last.Epoch; r.Unsaved = true`,
 		broken: `r.Epoch = last.Epoch`,
@@ -432,7 +432,7 @@ var stepBugs = []bug{
 	{
 		promise: 1, name: "copy-of-a-node-shares-its-store", runsProgram: true,
 		step:   "store: a copy of a lone node refuses it",
-		test:   "TestACopyOfALoneNodeRefusesItsStore",
+		test:   "TestALoneNodeRefusesAFolderThatIsLocked",
 		in:     "claimStore",
 		sound:  `if len(d.Registry) > 0 || d.single == nil {`,
 		broken: `if true {`,
@@ -1557,7 +1557,7 @@ var stepBugs = []bug{
 	{
 		promise: 4, name: "attempt-is-delivered-under-any-fence",
 		step:   "order: an attempt names its one fence",
-		test:   "TestALateAttemptOvertakesNothing/under_a_later_fence",
+		test:   "TestNextOffersTheActionsThatAreDueInOrder",
 		in:     "Stale",
 		sound:  `return head.Fence != f.Inc.Fence`,
 		broken: `return false`,

@@ -165,7 +165,7 @@ var logBugs = []bug{
 	{
 		promise: 4, name: "log-is-excused-by-a-rebuild",
 		step:   "a rebuild does without a log only if it is told to",
-		test:   "TestARebuildNeedsTheOperatorsWordToDoWithoutKeepers",
+		test:   "TestARebuildRefusesALogThatIsLostAfterItsCheck",
 		in:     "sealOld",
 		sound:  `if err != nil && !from.AcceptLoss {`,
 		broken: `if false {`,

@@ -223,3 +223,16 @@ func TestARebuildThatCannotReadALogChangesNothing(t *testing.T) {
 		t.Errorf("the rebuild was refused, but has replaced the registry's contents: the record is %+v", a.stored())
 	}
 }
+
+// A rebuild checks the logs before it changes anything, and seals them only once it has loaded the keys.
+func TestARebuildRefusesALogThatIsLostAfterItsCheck(t *testing.T) {
+	g := newRig(t)
+	g.activate("a").deliver(1)
+	source := registrytest.DumpOf(t, g.other).Source()
+	source.Close = func(context.Context) error {
+		g.keepers.Keepers[0].Kill()
+		return nil
+	}
+	_, err := g.rebuild(source)
+	g.wantError("a rebuild whose keeper went down after the check", err, nodelog.ErrUnproven)
+}
