@@ -19,8 +19,9 @@ any = ^($(subst $(empty) $(empty),|,$(strip $(1))))$$
 TEST_NAMES := sed -n 's/^func \(Test[A-Za-z0-9_]*\)(t .*/\1/p'
 
 # The tests of open bugs are expected to fail: see test/knownbug.
-KNOWN_BUG_FILES = $(shell grep -rlF --include='*_test.go' --exclude-dir=lint --exclude-dir=knownbug 'if knownbug.Open' client cmd internal test)
-KNOWN_BUG_TESTS = $(shell cat /dev/null $(KNOWN_BUG_FILES) | grep -B1 -F 'if knownbug.Open' | $(TEST_NAMES))
+KNOWN_BUG_FILES = $(shell grep -rlF --include='*_test.go' --exclude-dir=lint test/knownbug client cmd internal test)
+KNOWN_BUG_TESTS = $(shell cat /dev/null $(KNOWN_BUG_FILES) | grep -E '^func |knownbug\.(Open|Expect).t, "' | \
+	grep -B1 -v '^func ' | $(TEST_NAMES))
 
 # test/queue makes every other target that the tests need, beside the tests that do not need it.
 # TESTS chooses packages and tests: make test TESTS='-run Fork ./test'. For the rest: make test TESTS=-help

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"net/http"
@@ -24,17 +25,15 @@ import (
 // A request that needs a fraction of a second of that processor must not hang.
 //
 // The wait is measured in the neighbour's processor time, so time that the machine gives to other tests does not count.
-func TestAGuestAnswersOnASwampedProcessor(t *testing.T) { answersBeside(t, 1) }
+func TestAGuestAnswersOnASwampedProcessor(t *testing.T) { rig.Check(t, answersBeside(t, 1)) }
 
 // The guests' weight is fixed, so enough such neighbours outweigh their least share.
 func TestAGuestAnswersBesideManyBusyClusters(t *testing.T) {
-	if knownbug.Open(t, "NEW-690") {
-		return
-	}
-	answersBeside(t, 32)
+	knownbug.Expect(t, "NEW-690", answersBeside(t, 32))
 }
 
-func answersBeside(t *testing.T, heavyNeighbours int) {
+// answersBeside returns an error if the request gets no answer.
+func answersBeside(t *testing.T, heavyNeighbours int) error {
 	const command, patience = "for i in 1 2 3 4 5; do python3 -c 'import json'; done", 10 * time.Second
 	cpu := rig.AllowedProcessors(t)[0]
 	launcher, machine := launcherInCgroup(t)
@@ -76,9 +75,9 @@ func answersBeside(t *testing.T, heavyNeighbours int) {
 	t.Logf("the neighbours ran for %v; the sandbox's threads ran for %v, and waited %v for the processor",
 		neighboursTime()-before, ran-ranBefore, waited-waitedBefore)
 	if len(answered) == 0 {
-		t.Fatal("the request was neither answered nor refused")
+		return errors.New("the request was neither answered nor refused")
 	}
-	rig.Check(t, <-answered)
+	return <-answered
 }
 
 // guestsTimes sums the times for which the living threads of a machine's sandboxes have run, and have waited for a processor.

@@ -206,9 +206,6 @@ func (g unlowerable) Footprint(schedule.Rung) int64 { return g.Instance.Footprin
 func (g unlowerable) Resident() int64               { return g.Footprint(schedule.Frozen) }
 
 func TestSandboxesUnderHoldsKeepNoWakeOut(t *testing.T) {
-	if knownbug.Open(t, "NEW-21") {
-		return
-	}
 	g := newRig(t, 1, 2, func(c *node.Config) {
 		c.Memory = 200 << 20
 		c.Runtime = altered{c.Runtime, func(in node.Instance) (node.Instance, error) { return unlowerable{in}, nil }}
@@ -218,5 +215,9 @@ func TestSandboxesUnderHoldsKeepNoWakeOut(t *testing.T) {
 	time.Sleep(aWhile)
 	req := call(g.create("other"), "1", "/")
 	req.Wait = 15 * time.Second
-	g.want(g.do(0, req), "1")
+	res := g.do(0, req)
+	knownbug.Expect(t, "NEW-21", res.err)
+	if res.err == nil {
+		g.want(res, "1")
+	}
 }

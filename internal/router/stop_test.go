@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -110,9 +111,6 @@ func TestAStopWaitsForAnOutboundCallPastItsDrainsDeadline(t *testing.T) {
 }
 
 func TestAStopWaitsForARequestWhoseClientHasGone(t *testing.T) {
-	if knownbug.Open(t, "NEW-132") {
-		return
-	}
 	g := newRig(t, 1, 1)
 	a := g.create("a")
 	client, leave := context.WithCancel(t.Context())
@@ -124,7 +122,8 @@ func TestAStopWaitsForARequestWhoseClientHasGone(t *testing.T) {
 	leave()
 	select {
 	case <-g.closeNode():
-		t.Error("the guest was saved in the middle of its request")
+		knownbug.Expect(t, "NEW-132", errors.New("the guest was saved in the middle of its request"))
 	case <-time.After(2 * time.Minute):
+		knownbug.Expect(t, "NEW-132", nil)
 	}
 }

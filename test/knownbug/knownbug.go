@@ -22,13 +22,14 @@ const runLimit = 6 * time.Minute
 
 func failuresCount() bool { return os.Getenv("KNOWN_BUGS") == "fail" }
 
-// Open marks a whole test, and must be its first statement:
+// Open marks a whole test, and so hides any other fault in it. It is only for a bug that can wedge the test's cleanup.
+// Use Expect for any other. Open must be the test's first statement:
 //
 //	if knownbug.Open(t, "REG-16") {
 //		return
 //	}
 //
-// Go cannot take a failure back, and some of these tests panic. So Open runs the test in a process of its own,
+// Go cannot take a failure back. So Open runs the test in a process of its own,
 // in parallel with other tests, and then returns true. In that process it returns false.
 func Open(t *testing.T, id string) bool {
 	t.Helper()

@@ -197,7 +197,7 @@ func TestAnEndedExpiryPausesNothing(t *testing.T) {
 }
 
 func TestAFullTenantFinishesItsWork(t *testing.T) {
-	play(t, "TEN-15", "full_tenant_loses_work_under_way.py")
+	playHeavy(t, "TEN-15", "full_tenant_loses_work_under_way.py")
 }
 
 func TestActorsExpireWhileANodeStops(t *testing.T) {

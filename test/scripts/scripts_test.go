@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -13,9 +14,15 @@ import (
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
-// run fails the test unless the script exits with 0. The script has a network namespace of its own, which has only
-// the loopback device. So its fixed ports clash with nothing, and nothing that it sends can leave the machine.
+// run fails the test unless the script exits with 0.
 func run(t *testing.T, script string, args ...string) {
+	_, err := try(t, script, args...)
+	rig.Check(t, err)
+}
+
+// try returns a script's output. The script has a network namespace of its own, which has only
+// the loopback device. So its fixed ports clash with nothing, and nothing that it sends can leave the machine.
+func try(t *testing.T, script string, args ...string) (string, error) {
 	t.Parallel()
 	interpreter := "bash"
 	if filepath.Ext(script) == ".py" {
@@ -30,7 +37,7 @@ func run(t *testing.T, script string, args ...string) {
 	cmd.WaitDelay = 30 * time.Second
 	output, err := cmd.CombinedOutput()
 	t.Logf("%s", output)
-	rig.Check(t, err)
+	return string(output), err
 }
 
 func TestAStoreThatIsMountedLateIsNotOverwritten(t *testing.T) {
@@ -238,10 +245,11 @@ func TestASecondClusterDoesNotHarmTheFirst(t *testing.T) {
 }
 
 func TestTimersThatAreDueTogetherFireOnTime(t *testing.T) {
-	if knownbug.Open(t, "NEW-341") {
-		return
+	output, err := try(t, "clients_timers.py", "together", "64")
+	if !strings.Contains(output, "The last of 64 timers was") {
+		t.Fatal("the script did not come to its measurement:", err)
 	}
-	run(t, "clients_timers.py", "together", "64")
+	knownbug.Expect(t, "NEW-341", err)
 }
 
 func TestAGuestsTimerDoesNotRunAPausedSandbox(t *testing.T) {
@@ -290,4 +298,8 @@ func TestTwoDrainsAtOnceLeaveANodeServing(t *testing.T) {
 
 func TestARebuildFindsAServerThatMovedWhileNoNodeRan(t *testing.T) {
 	run(t, "deployed_stale_entry.py")
+}
+
+func TestTheJudgeTellsARewindFromAnOldRegistrysState(t *testing.T) {
+	run(t, "judge_old_registry.py")
 }

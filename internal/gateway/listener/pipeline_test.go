@@ -135,13 +135,13 @@ func TestOnlyAPipelinedRequestThatWasOvertakenIsRefused(t *testing.T) {
 
 // In both cases the server is late, and takes a request for younger than it is. The request is then served after a later one.
 func TestALateServerKnowsWhenEachRequestOfAConnectionArrived(t *testing.T) {
-	if knownbug.Open(t, "NEW-230") {
-		return
-	}
 	inOrder := func(g *rig, earlier, later net.Conn) {
+		var err error
 		if n, m := g.numbers(earlier, 1)[0], g.numbers(later, 1)[0]; n > m && m != refused {
-			g.Errorf("the earlier request was numbered %d, and the later one %d", n, m)
+			err = fmt.Errorf("the earlier request was numbered %d, and the later one %d", n, m)
 		}
+		t := g.T
+		knownbug.Expect(t, "NEW-230", err)
 	}
 	t.Run("it has yet to finish with an answer that the client has", func(t *testing.T) {
 		g := newActorRig(t)

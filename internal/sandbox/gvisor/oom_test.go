@@ -151,7 +151,8 @@ func TestALeakDoesNotOutrunAStarvedSentry(t *testing.T) {
 }
 
 // starveDuringLeak stops the sentry for a while, once a child that leaks in the given way has filled half of the limit.
-func starveDuringLeak(t *testing.T, way string) {
+// The error says that more than that child has ended.
+func starveDuringLeak(t *testing.T, way string) (*guest, error) {
 	g := newCrampedRig(t).boot()
 	outcome := make(chan string, 1)
 	go func() {
@@ -161,30 +162,37 @@ func starveDuringLeak(t *testing.T, way string) {
 	for resident := int64(0); resident < 64*mib && len(outcome) == 0; resident, _ = g.pager.Size() {
 		time.Sleep(time.Millisecond)
 	}
-	check(t, unix.Kill(g.sentry.pid, unix.SIGSTOP))
+	if err := unix.Kill(g.sentry.pid, unix.SIGSTOP); err != nil {
+		return g, fmt.Errorf("the sentry has gone: %w", err)
+	}
 	select {
 	case <-g.Done():
-		t.Fatalf("the whole guest ended: %v", g.Err())
+		return g, fmt.Errorf("the whole guest ended: %v", g.Err())
 	case <-time.After(3 * time.Second):
 	}
 	resident, _ := g.pager.Size()
 	t.Logf("the guest had %d MiB when its sentry ran again", resident/mib)
-	check(t, unix.Kill(g.sentry.pid, unix.SIGCONT))
-	if got := <-outcome; got != killed+", <nil>" {
-		t.Fatalf("the child's outcome was %q", got)
+	if err := unix.Kill(g.sentry.pid, unix.SIGCONT); err != nil {
+		return g, fmt.Errorf("the sentry has gone: %w", err)
 	}
-	g.wantKills(1)
+	if got := <-outcome; got != killed+", <nil>" {
+		return g, fmt.Errorf("the child's outcome was %q", got)
+	}
+	return g, nil
 }
 
 func TestALeakThatIsUnderWayWaitsForAStarvedSentry(t *testing.T) {
-	starveDuringLeak(t, "unseen-threads")
+	g, err := starveDuringLeak(t, "unseen-threads")
+	check(t, err)
+	g.wantKills(1)
 }
 
 func TestACrowdOfLeaksDoesNotOutrunAStarvedSentry(t *testing.T) {
-	if knownbug.Open(t, "NEW-260") {
-		return
+	g, err := starveDuringLeak(t, "unseen-crowd")
+	knownbug.Expect(t, "NEW-260", err)
+	if err == nil {
+		g.wantKills(1)
 	}
-	starveDuringLeak(t, "unseen-crowd")
 }
 
 func TestTheVictimIsTheLargestProcess(t *testing.T) {
