@@ -30,6 +30,8 @@ type Record struct {
 	CommitRevision int64
 	// PreviousCheckpoint is the number of the head before this one. The store's catalog has that one already.
 	PreviousCheckpoint Epoch
+	// Fallbacks has up to two earlier heads, and perhaps checkpoint 0, oldest first. Each that has a root has the Build of Head.
+	Fallbacks []Fallback
 
 	// Unsaved is set while a crash would lose a request, work done under a hold, or what an idle guest has changed.
 	Unsaved bool
@@ -243,8 +245,10 @@ type Garbage struct {
 	Orphans PackID
 	// Deleted, if set, is the last head of an owner that no longer exists.
 	Deleted Root
+	// DeletedFallbacks has the roots of that owner's fallbacks.
+	DeletedFallbacks []Root
 
-	// Lent, if set, says that the packs up to it may still be needed, by a pin or by the owner.
+	// Lent, if set, says that the packs up to it may still be needed, by a pin, or by the owner's head or fallbacks.
 	Lent PackID
 	// Unpin, if set, is a pin that the deleted owner held.
 	Unpin PackID
@@ -280,6 +284,8 @@ type Template struct {
 	// Snapshot is set if the template was made from an actor, and Of names that actor.
 	Snapshot bool `json:"snapshot,omitempty"`
 	Of       ID   `json:"-"` // that actor
+	// HasRun is set if that actor's memory was more than a warm template's. Releases before format 7 did not set it.
+	HasRun bool `json:"-"`
 	// Origin is all set for a snapshot. For a template that was made from another's files, it has only the pin that keeps those.
 	Origin Origin `json:"-"`
 }
