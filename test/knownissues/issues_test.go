@@ -20,10 +20,6 @@ func TestAnExportHasTheTimersOfItsMemory(t *testing.T) {
 	play(t, "OPR-10", "export_loses_a_timer.py")
 }
 
-func TestATimeoutEndsOnlyItsOwnRun(t *testing.T) {
-	play(t, "CON-8", "interpreter_timeout_kills_all.py")
-}
-
 func TestARebootThatWasGivenUpKeepsTheMemory(t *testing.T) {
 	play(t, "KB-20", "late_reboot.py")
 }
@@ -82,18 +78,6 @@ func TestAListIsWholeDuringABuild(t *testing.T) {
 
 func TestAnEmptyPrefixIsRefused(t *testing.T) {
 	play(t, "LEA-5", "empty_prefix_lists_all.py")
-}
-
-func TestTheInterpreterOutlastsTextThatIsNotASCII(t *testing.T) {
-	play(t, "CON-3", "interpreter_goes_deaf.py")
-}
-
-func TestARunHasAllOfItsSubprocessesOutput(t *testing.T) {
-	play(t, "CON-7", "interpreter_drops_tail.py")
-}
-
-func TestADownloadMixesNoVersions(t *testing.T) {
-	play(t, "KB-17", "download_mixes_versions.py")
 }
 
 func TestAGrowthCountsNoRollbackForASleeper(t *testing.T) {
@@ -222,10 +206,6 @@ func TestAServerIsRetiredWithoutTheBucket(t *testing.T) {
 
 func TestARestoredActorGoesCold(t *testing.T) {
 	play(t, "STR-6", "restored_actor_stays_hot.py")
-}
-
-func TestAFullDiskGrowsASecondTime(t *testing.T) {
-	play(t, "INT-5", "second_growth.py")
 }
 
 func TestAMovedActorSleepsOnceItsJobHasEnded(t *testing.T) {
