@@ -37,6 +37,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [CON-5](CON-5.md): `cp` gave a cut-off file if a rename replaced it meanwhile.
 - [CON-6](CON-6.md): `cp` gave a new file the contents of a deleted one.
 - [CON-8](CON-8.md): The timeout of the first run after a reboot killed the whole interpreter.
+- [DR-3](DR-3.md): A delivered request of 3 s takes 50 s, while new wakes go ahead of it.
 - [DR-5](DR-5.md): A retirement's proof skipped the cold packs that a restore had put on store servers.
 - [DR-6](DR-6.md): A prune deleted what a new backup or a running restore needed.
 - [DR-8](DR-8.md): A new `backup create` went ahead on a cluster of an earlier format.
@@ -57,6 +58,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KE-8](KE-8.md): A commit that was synced, and then confirmed in a stream, a WebSocket or an outbound call, was lost in a crash.
 - [KE-28](KE-28.md): An E2B program that connected again was not told that its write was lost.
 - [DR-9](DR-9.md): A timer of an undone request fires in the rewound guest, if the rewind's router dies.
+- [KE-69](KE-69.md): The rule `old-registry-serves-no-old-state` took a rewind for lost work.
+- [KE-71](KE-71.md): A test that was marked as a whole hid any new fault in it.
 - [KNO-1](KNO-1.md): Guests that write files can deadlock a node that has a limit on memory.
 - [KNO-2](KNO-2.md): One guest with a sparse heap got its node killed.
 - [KNO-3](KNO-3.md): Small guests that filled their outbound connections got the node killed.
@@ -255,6 +258,9 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [RUN-1](RUN-1.md): Idle guests that sent a heartbeat kept every other actor from waking.
 - [RUN-2](RUN-2.md): A guest that was slow to exit was saved while it died.
 - [RUN-3](RUN-3.md): A delivered request got no answer while the registry had no quorum.
+- [RVC-1](RVC-1.md): A crash undid an answered request whose guest had synced and then called out.
+- [RVC-2](RVC-2.md): A checkpoint from the middle of a serial request made its guest crash at every wake.
+- [RVC-3](RVC-3.md): A server that hung up at once held up its port's next request for a second.
 - [SBX-1](SBX-1.md): A process that forked after a wake was killed, or crashed its sandbox.
 - [SBX-2](SBX-2.md): A restore of thousands of processes was taken to have hung.
 - [SBX-3](SBX-3.md): A child that leaked while it started a subprocess got pid 1 killed.
@@ -491,6 +497,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [STR-2](STR-2.md): A rewind gave up the actor's state for a snapshot that could not be used.
 - [STR-3](STR-3.md): All three copies of a pack could be on one machine.
 - [SUI-1](SUI-1.md): A test of garbage and backups passed only when its backup had timed out.
+- [SUI-2](SUI-2.md): Four planted bugs were no longer caught.
 - [TEN-4](TEN-4.md): A node kept deleted templates in RAM.
 - [TEN-6](TEN-6.md): A tenant could read another owner's template that had the tenant's very name.
 - [TEN-7](TEN-7.md): A deleted tenant's token could use the admins' private templates for a second.
