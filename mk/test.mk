@@ -18,10 +18,8 @@ empty :=
 any = ^($(subst $(empty) $(empty),|,$(strip $(1))))$$
 TEST_NAMES := sed -n 's/^func \(Test[A-Za-z0-9_]*\)(t .*/\1/p'
 
-# The tests of open bugs are expected to fail: see test/knownbug.
-KNOWN_BUG_FILES = $(shell grep -rlF --include='*_test.go' --exclude-dir=lint test/knownbug client cmd internal test)
-KNOWN_BUG_TESTS = $(shell cat /dev/null $(KNOWN_BUG_FILES) | grep -E '^func |knownbug\.(Open|Expect).t, "' | \
-	grep -B1 -v '^func ' | $(TEST_NAMES))
+# The tests of open bugs are expected to fail: see test/knownbug. The README names them all, and internal/lint checks that.
+KNOWN_BUG_TESTS = $(shell grep -E '^\| [A-Z]+-[0-9]+ ' README.md | grep -oE '\bTest[A-Z]\w+')
 
 # test/queue makes every other target that the tests need, beside the tests that do not need it.
 # TESTS chooses packages and tests: make test TESTS='-run Fork ./test'. For the rest: make test TESTS=-help
@@ -29,11 +27,10 @@ test: test-queue
 	@$(REPORT_SKIPS) $(QUEUE) $(TESTS)
 
 # This also plays the long and the large scripts of test/knownissues, which `make test` skips.
-KNOWN_BUG_SCRIPTS = $(shell $(TEST_NAMES) test/knownissues/issues_test.go)
 KNOWN_BUG_SCENARIOS := TestStarvedScenarios/.* TestScenarios/full-small-machine
 test-known-bugs: export HEAVY_KNOWN_BUGS := 1
 test-known-bugs: test-queue
-	@$(REPORT_SKIPS) $(QUEUE) -run '$(call any,$(KNOWN_BUG_TESTS) $(KNOWN_BUG_SCRIPTS) $(KNOWN_BUG_SCENARIOS))'
+	@$(REPORT_SKIPS) $(QUEUE) -run '$(call any,$(KNOWN_BUG_TESTS) $(KNOWN_BUG_SCENARIOS))'
 
 QUEUE := build/queue
 # Debian's packages are installed first and at once, since two runs of apt-get would fail on each other's locks.

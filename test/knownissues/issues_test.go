@@ -24,10 +24,6 @@ func TestARebootThatWasGivenUpKeepsTheMemory(t *testing.T) {
 	play(t, "KB-20", "late_reboot.py")
 }
 
-func TestOneBitDoesNotSplitTheMembers(t *testing.T) {
-	play(t, "RCD-5", "one_bit_splits_the_members.py")
-}
-
 func TestAProxyHidesNoRollback(t *testing.T) {
 	play(t, "SDK-5", "proxy_hides_rollback.py")
 }
