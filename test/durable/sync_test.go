@@ -65,5 +65,9 @@ func TestWhatACommandHasSyncedOutlivesItsNode(t *testing.T) {
 	}
 	shell("sleep 0.3; echo kept > /tmp/file; sync")
 	crash(t, c)
+	// The crash may have undone the call that let go of the command's stream, and a retrying client is told of that once.
+	if _, err := a.api.Rollbacks(t.Context(), a.id); client.Code(err) != client.StateLost {
+		rig.Check(t, err)
+	}
 	rig.Equal(t, "the file", shell("cat /tmp/file"), "kept\n")
 }
