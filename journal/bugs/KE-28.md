@@ -12,6 +12,7 @@ A client that connected counted as told of whatever any client had been told.
 
 It counts as told only of what every earlier client has been told, or one that its own API key has connected since that rollback.
 To tell every client for some time after a crash would fail each retry of a program that connects for each job.
+Two tests in `test/lifecycle/told_test.go` had demanded the bug. They now demand that the first later client is told, and no other.
 
 Two cases remain, in which the calls of two programs are the same bytes: programs that share one access token, and programs that share one key and all connect after the crash. Only one of those is told. A call with no access token is still told only if nobody has been.
 

@@ -57,6 +57,7 @@ func TestNoNumberOfConnectsHidesARollback(t *testing.T) {
 	read("the patient client", patient, http.StatusOK)
 	c.call("GET", "/crash", "", portOf(id)...)
 	read("the other client", other, http.StatusGone)
+	read("the first later client, which may be the patient one's program", connect(), http.StatusGone)
 	for range 70 {
 		read("a later client", connect(), http.StatusOK)
 	}
@@ -104,6 +105,7 @@ func TestEveryClientIsToldOfARollbackOnce(t *testing.T) {
 	}
 	c.must("GET", link, "")
 	read("the creator", creator, http.StatusGone, http.StatusOK)
+	read("the first later client, which may be the second one's program", connect(), http.StatusGone, http.StatusOK)
 	read("a client that came later", connect(), http.StatusOK)
 
 	// A reboot that was asked for is no news, and hides no crash.
