@@ -1,6 +1,6 @@
 # DR-3. A delivered request of 3 s takes 50 s, while new wakes go ahead of it
 
-It is also KD-24 and KE-2. It made `crash-in-move` and `ladder` fail by chance (KE-57, KE-59).
+It is also KD-24 and KE-2. It is blamed for the chance failures of `crash-in-move` and `ladder` (KE-57, KE-59).
 
 ## How it showed
 
@@ -43,14 +43,18 @@ These are all the runs. Each scenario had four cores, which other work shared, s
 | The eight requests | 132 | 24 s | passed |
 | `crash-in-move`, with the two options that were tried | 77 | 26 s | passed |
 | `crash-in-move` | 61 | 30 s | passed |
+| `crash-in-move` | 128 | 30 s | passed |
+| `crash-in-move`, without the fix | 106 | 31 s | passed |
 | `ladder` | 134 | 34 s | passed |
 | `crash-in-move`, starved | 145 | 55 s, the limit | passed, with hangs beside the neighbour |
 | `ladder`, starved | 109 | 55 s, the limit | passed, with hangs beside the neighbour |
 
-So [NEW-690](NEW-690.md) stays open.
+So [NEW-690](NEW-690.md) stays open. The one run of `crash-in-move` without the fix did as well, so these runs do not show that it now fails less often.
 
 ## Cost
 
 While a node has a backlog, a wake there can wait for 30 s and a turn, even if it is small or another tenant's. With the default wait, it goes to another node or is refused.
 In the run of eight requests, the node served 8 calls before the last of the eight had ended, and had served 12 in the longer run without the fix.
-The effect on `packed`, `thrash` and the crowd of `workspace` has not been measured.
+
+`torpor bench thrash --scale 0.05 --nodes 1 --duration 24s` answered 3.5 requests a second at twice the capacity, with the fix and without. Its peaks were 4.5 and 3.5.
+That is one run each, at a load of over 100. `packed` refused to start for lack of disk, and the crowd of `workspace` was not run.
