@@ -43,7 +43,7 @@ var stepBugs = []bug{
 	{
 		promise: 1, name: "deliver-leaves-the-record-saved",
 		step:   "deliver: the record says that there is unsaved work",
-		test:   "TestACrashIsCounted",
+		test:   "TestWhatACrashLoses",
 		in:     "Deliver",
 		sound:  `r.Epoch = last.Epoch; r.Unsaved = true`,
 		broken: `r.Epoch = last.Epoch`,
@@ -113,7 +113,7 @@ var stepBugs = []bug{
 		step:   "cut: every request of the epoch has begun its response",
 		test:   "TestACutWaitsForTheRequestInProgress",
 		in:     "ShouldCut",
-		sound:  `f.WantsCut() && !f.cutAwaitsResponse() &&`,
+		sound:  `f.WantsCut() && !f.Inc.AwaitingResponse &&`,
 		broken: `f.WantsCut() &&`,
 	},
 	{
@@ -306,7 +306,7 @@ var stepBugs = []bug{
 		step:   "so does the replay of a durable answer",
 		test:   "TestADurableAnswerWaitsForItsCheckpoint",
 		in:     "replay",
-		sound:  `x.Durable || epoch >= first.Epoch || x.hasUnsavedSync() {`,
+		sound:  `x.Durable || epoch >= first.Epoch || x.inc.hasUnsavedSync() {`,
 		broken: `false && epoch >= first.Epoch {`,
 	},
 	{
@@ -314,7 +314,7 @@ var stepBugs = []bug{
 		step:   "an answer ends only once its guest's syncs are saved",
 		test:   "TestARepeatWaitsForTheSyncInTheMiddleOfTheFirstAnswer",
 		in:     "endsDurably",
-		sound:  `return x.durable || x.hasUnsavedSync()`,
+		sound:  `return x.durable || x.followsSync()`,
 		broken: `return x.durable`,
 	},
 	{
@@ -328,7 +328,7 @@ var stepBugs = []bug{
 	{
 		promise: 1, name: "sync-does-not-hold-a-call",
 		step:   "an outbound call waits for the syncs before it",
-		test:   "TestASyncThatAHandlersCallHasConfirmedSurvivesACrash",
+		test:   "TestOnlyACallThatFollowsASyncWaitsForTheStore",
 		in:     "outbound",
 		sound:  `err = inc.awaitSyncs(ctx, 0)`,
 		broken: ``,
@@ -432,7 +432,7 @@ var stepBugs = []bug{
 	{
 		promise: 1, name: "copy-of-a-node-shares-its-store", runsProgram: true,
 		step:   "store: a copy of a lone node refuses it",
-		test:   "TestACopyOfALoneNodeRefusesItsStore",
+		test:   "TestALoneNodeRefusesAFolderThatIsLocked",
 		in:     "claimStore",
 		sound:  `if len(d.Registry) > 0 || d.single == nil {`,
 		broken: `if true {`,
@@ -1589,7 +1589,7 @@ var stepBugs = []bug{
 	{
 		promise: 4, name: "attempt-is-delivered-under-any-fence",
 		step:   "order: an attempt names its one fence",
-		test:   "TestALateAttemptOvertakesNothing/under_a_later_fence",
+		test:   "TestNextOffersTheActionsThatAreDueInOrder",
 		in:     "Stale",
 		sound:  `return head.Fence != f.Inc.Fence`,
 		broken: `return false`,
