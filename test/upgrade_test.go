@@ -150,6 +150,13 @@ func TestAnOldBuildIsFoundAndRetired(t *testing.T) {
 		a.pause(client.DropAll)
 		rig.Equal(t, "the build after a reboot", a.status().Build, "newer")
 	}
+
+	// This actor began from the template's files alone, so its checkpoint 0 needs no old build.
+	_, err = early.router().Retrying().RewindToCheckpoint(t.Context(), early.id, 0)
+	rig.Check(t, err)
+	early.remembers("", "")
+	early.pause(client.DropAll)
+	rig.Equal(t, "the build after a rewind to checkpoint 0", early.status().Build, "newer")
 }
 
 // The command works from a listing. A proxy lets the owners act after it was made.

@@ -42,6 +42,9 @@ func (r Record) PlanFallback(checkpoint Epoch, t Template) (Rewind, error) {
 	to := Rewind(r.Fallbacks[i].Head)
 	if to.IsZero() {
 		to = Rewind{Root: t.Root, Build: t.Build, Lasting: t.Lasting}
+		if !t.HoldsAnActor() && t.Build != r.Head.Build { // The actor booted the template's files, and never had its memory.
+			to = Rewind{Root: t.Root}
+		}
 	}
 	if memory := r.Limits.Memory; memory != 0 && to.Lasting > r.Head.Lasting && CheckLasting(to.Lasting, memory) != nil {
 		return Rewind{}, Errorf(Conflict, "checkpoint %d has %d MiB in /dev/shm and the like, which is over half of the actor's memory: "+

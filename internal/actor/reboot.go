@@ -18,6 +18,7 @@ type Reboot struct {
 }
 
 // Rewind is the checkpoint that a snapshot or a fallback keeps. Its Epoch is the number that it had as the actor's head.
+// If it has no Build, the actor gets only that checkpoint's files.
 type Rewind Head
 
 // IsZero reports whether there is no rewind.

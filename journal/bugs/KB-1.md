@@ -56,3 +56,12 @@ These are the MiB in a folder after 13 durable requests and a pause, from one ru
 
 Backups and cold actors grow alike, and tenants' `stored_bytes` does not count that. A record grows by about 90 bytes. On a loaded machine, the times of those requests did not differ beyond the noise.
 The collector reads the record and up to three manifests for a note with older packs. An actor that goes cold again has its cold fallbacks read from the bucket.
+
+## Review
+
+A model that tested this fix found RVW-1. An actor whose template was warmed on an older sandbox build boots that template's files on the newest.
+A rewind to checkpoint 0 gave it the template's memory, and so put it on the old build. Once that was retired, the rewind got 409.
+Such a rewind now takes only the files. The last step of `TestAnOldBuildIsFoundAndRetired` shows it.
+
+Two more finds are open. RVW-2: a damaged fallback keeps its actor from going cold, and makes backups report that actor as not whole.
+RVW-3: an actor that has come back from the cold tier leaves its fallbacks there, and `cold_bytes` does not show that.

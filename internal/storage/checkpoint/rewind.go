@@ -74,6 +74,11 @@ func (r *rewind) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer r.image.Close()
+	if r.to.Build == "" && r.image.Build() != "" {
+		if err := r.image.ForgetMemory(); err != nil {
+			return err
+		}
+	}
 	// The two images write under one fence and nonce, so they share one count of packs.
 	r.image.next = im.next
 	defer func() { im.next = r.image.next }()
