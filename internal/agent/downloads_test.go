@@ -77,7 +77,14 @@ func TestADownloadEndsWellOnlyIfNoProgramHasChangedWhatItRead(t *testing.T) {
 			req := httptest.NewRequest(http.MethodGet, "/files?path="+path, nil)
 			req.Header.Set(protocol.HeaderDownload, "name")
 			req.Header.Set("Range", ranges)
-			first := lateClient{httptest.NewRecorder(), sync.OnceFunc(func() { check(t, os.WriteFile(path, []byte(content), 0o600)) })}
+			first := lateClient{httptest.NewRecorder(), sync.OnceFunc(func() {
+				// The file is not emptied first, since several ranges are read by a goroutine, which could find it so.
+				f, err := os.OpenFile(path, os.O_WRONLY, 0)
+				check(t, err)
+				defer f.Close()
+				_, err = f.WriteString(content)
+				check(t, err)
+			})}
 			a.ServeHTTP(first, req)
 			whole := fmt.Sprint(first.Body.Len()) == first.Header().Get("Content-Length")
 

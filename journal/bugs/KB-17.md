@@ -23,3 +23,10 @@ An actor with an older guest agent keeps the bug.
 ## Cost
 
 A CRC of each download, and a second read of a file that has changed meanwhile.
+
+## Review
+
+A model that tested the fix found RVB-2: the test failed by chance. It emptied the file before it wrote it, and the goroutine that reads several ranges could meet the empty file.
+To break that download off is right. The test now writes over the file, and asserts what it did before.
+
+A growing log of 40 MiB came whole through E2B's SDK. A file of 4 MiB whose first bytes a program rewrites every 10 ms was broken off at each try: such a file must be copied first.
