@@ -18,6 +18,9 @@ import (
 // No client sees it.
 const headerEndEpoch = "Torpor-End-Epoch"
 
+// headerEndSynced is beside headerEndEpoch if a sync makes that end durable. No client sees it either.
+const headerEndSynced = "Torpor-End-Synced"
+
 // trailerPrefix comes before the name of each field of a kept answer's trailer, which is kept in its header.
 const trailerPrefix = "Torpor-Trailer-"
 
@@ -25,8 +28,12 @@ const trailerPrefix = "Torpor-Trailer-"
 func (x *exchange) keepAnswer(h http.Header, out *bodyBuffer) {
 	h = h.Clone()
 	h.Del(headerEndEpoch)
+	h.Del(headerEndSynced)
 	if out.endEpoch > x.epoch {
 		peer.SetNumber(h, headerEndEpoch, out.endEpoch)
+		if x.hasSynced() {
+			h.Set(headerEndSynced, "true")
+		}
 	}
 	for name, values := range out.trailer {
 		h[trailerPrefix+name] = values

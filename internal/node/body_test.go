@@ -16,6 +16,7 @@ import (
 type forgetful struct{ Instance }
 
 func (forgetful) Ledger() Ledger { return noLedger{} }
+func (forgetful) Tally() Tally   { return Tally{} }
 
 type noLedger struct{ Ledger }
 

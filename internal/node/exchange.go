@@ -283,8 +283,10 @@ func (x *exchange) replay(ctx context.Context, first actor.Entry, sameRequest bo
 		return e, actor.Errorf(actor.Unconfirmed, "the answer to request %d was lost on its way", first.Seq)
 	}
 	endEpoch := max(first.Epoch, takeEndEpoch(e.Header))
+	synced := e.Header.Get(headerEndSynced) != ""
+	e.Header.Del(headerEndSynced)
 	// The first answer of a durable request names a checkpoint that may not be complete yet.
-	if epoch := checkpointOf(e.Header); x.Durable || epoch >= first.Epoch || x.inc.hasUnsavedSync() {
+	if epoch := checkpointOf(e.Header); synced || x.Durable || epoch >= first.Epoch || x.inc.hasUnsavedSync() {
 		if _, err := x.awaitCheckpoint(ctx, endEpoch); err != nil {
 			return e, err
 		}

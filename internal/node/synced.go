@@ -53,7 +53,12 @@ func (inc *incarnation) hasUnsavedSync() bool {
 // followsSync reports whether a sync makes a delivered request's answer durable. One during the request does so even if it is saved,
 // since its checkpoint has only a part of the request.
 func (x *exchange) followsSync() bool {
-	return x.inc.hasUnsavedSync() || !x.inc.spec.IgnoreSync && x.instance.Tally().Syncs != x.syncsBefore
+	return x.inc.hasUnsavedSync() || x.hasSynced()
+}
+
+// hasSynced reports whether the guest has synced since the last cut before the delivery.
+func (x *exchange) hasSynced() bool {
+	return !x.inc.spec.IgnoreSync && x.instance.Tally().Syncs != x.syncsBefore
 }
 
 // lastCut returns the epoch and the Tally of the cut that is being saved, or else of the head. It is for the actor's goroutine.

@@ -260,3 +260,40 @@ func TestTheEndOfAnAnswerIsDurableAfterASyncAndACall(t *testing.T) {
 		g.want(g.do(0, call(id, "2", "/")), "commit rest 2")
 	})
 }
+
+func TestARepeatIsDurableAfterASyncAndACall(t *testing.T) {
+	onEachBuild(t, func(g *rig, id actor.ID) {
+		finished := make(chan struct{})
+		g.servePath("/commit", func(self *nodetest.Instance, w http.ResponseWriter, r *http.Request) {
+			defer close(finished)
+			http.NewResponseController(w).Flush()
+			<-g.proceed
+			self.Append("commit")
+			self.Sync()
+			if self.PassGate(r.Context()) == nil {
+				g.runtime.Full.Store(true)
+				self.Append("rest")
+			}
+		})
+		first := call(id, "1", "/commit")
+		first.Arrived = time.Now()
+		ended := make(chan error, 1)
+		go func() {
+			ended <- g.routers[0].Do(g.Context(), first, func(e peer.Event) error {
+				if e.Stage == peer.Begun {
+					close(g.proceed)
+				}
+				return nil
+			})
+		}()
+		g.awaitClosing(finished)
+		repeat := call(id, "1", "/commit")
+		repeat.Wait = time.Second
+		if g.do(0, repeat).err == nil {
+			g.Error("the repeat has ended, and nothing can be saved")
+		}
+		g.runtime.Full.Store(false)
+		g.check(<-ended)
+		g.want(g.do(0, call(id, "1", "/commit")), "", peer.HeaderReplayed, "true", "Torpor-End-Synced", "")
+	})
+}

@@ -21,3 +21,8 @@ Since [RVC-2](RVC-2.md), only concurrent requests and the ends of answers need t
 ## Cost
 
 Such a request costs two saves.
+
+## Review
+
+A second reader found RVL-2, with a simulated guest. If the sync and the call came after the header, a repeat got the whole answer while the first still waited for its end to be saved.
+The kept answer now says that a sync made its end durable, and a repeat waits for that too. The command above runs its test.
