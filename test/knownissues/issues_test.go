@@ -32,6 +32,10 @@ func TestEachClientIsToldOfARestore(t *testing.T) {
 	play(t, "TOO-7", "e2b_client_misses_restore.py")
 }
 
+func TestLostLeavesOutWhatARewindHasBroughtBack(t *testing.T) {
+	play(t, "KD-18", "lost_lists_what_a_rewind_brought_back.py")
+}
+
 func TestAGrowthFromAKilledOldBuildKeepsItsIDs(t *testing.T) {
 	play(t, "TOO-9", "growth_after_old_crash.py")
 }
