@@ -41,6 +41,9 @@ Each other part has a test with `Fallback` in its name. [`fallbacks.pml`](../../
 The bug's two scripts expect the guest to recover with no call, which would break promise 2. Both pass with one line added: a rewind to the first of `crash_loop.fallbacks`.
 
 The tests that had been eased to avoid this bug, KE-35 and KE-39, are back: `test/agent/fragile_test.go`, and `doom` in `test/durable/dying_test.go`.
+A second reader found KE-39 as strict as before, and KE-35 not fully so: its template saves only once an hour, so no periodic save can hold the order to exit.
+That reader also found the triggers of these tests weaker than those of the scripts that showed the bug, which have a delayed exit saved by a period, a sync or a pause.
+
 The first one's template now has no periodic saves, since one of those can still hold the order to exit, and can also hide a missing save.
 
 ## Cost

@@ -124,6 +124,10 @@ func TestALateUpdateOpensNoNetwork(t *testing.T) {
 	playHeavy(t, "SDK-6", "late_update_opens_network.py")
 }
 
+func TestDeletedTemplatesLeaveANodesRAM(t *testing.T) {
+	playHeavy(t, "TEN-4", "deleted_templates_stay_in_memory.py")
+}
+
 func TestAFolderThatIsPutBackRepeatsNoKey(t *testing.T) {
 	play(t, "KD-39", "put_back_repeats_random.py")
 }
