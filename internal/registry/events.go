@@ -132,6 +132,9 @@ type PendingEvent struct {
 	key  string
 }
 
+// Follows reports whether e comes after other in their webhook's queue. Every event follows the zero one.
+func (e PendingEvent) Follows(other PendingEvent) bool { return e.key > other.key }
+
 // Pending returns up to limit of a webhook's events that follow after, the oldest first. It returns only those that the store's
 // catalog has, so that no rebuild undoes what a webhook was told.
 func (es Events) Pending(ctx context.Context, hookID string, after PendingEvent, limit int) (events []PendingEvent, _ error) {

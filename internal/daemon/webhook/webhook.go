@@ -109,12 +109,13 @@ func (c Config) accountWith(match func(*registry.Hook) bool) registry.Account {
 
 // serve delivers a webhook's events until none is left, or this node no longer leads.
 func (c Config) serve(ctx context.Context, id string) error {
+	var at progress
 	for delay := firstRetry; c.Leads(); delay = min(2*delay, lastRetry) {
 		a := c.accountWith(func(h *registry.Hook) bool { return h.ID == id })
 		if a.Hook == nil {
 			return c.Registry.Events().DropIfDeleted(ctx, id)
 		}
-		r := c.newRound(a)
+		r := c.newRound(a, &at)
 		err := r.run(ctx, delay)
 		r.transport.CloseIdleConnections()
 		if err != nil || r.failure == nil {
@@ -124,17 +125,24 @@ func (c Config) serve(ctx context.Context, id string) error {
 	return nil
 }
 
-// round is one try of each of a webhook's events.
-type round struct {
-	Config
-	account   registry.Account
-	transport *http.Transport
-	last      registry.PendingEvent // last is the latest event that the round has tried.
-	failure   error                 // failure is that of the latest delivery that failed.
+// progress is how far the rounds have come. It outlasts each, so that events which the receiver refuses hold up no others.
+type progress struct {
+	newest registry.PendingEvent // newest is the latest event that has been tried.
+	swept  registry.PendingEvent // swept is where the next sweep begins.
+	isUp   bool                  // isUp is set if the receiver has taken an event since the last sweep.
 }
 
-func (c Config) newRound(a registry.Account) *round {
-	return &round{Config: c, account: a, transport: &http.Transport{
+// round is one sweep of a webhook's events, and the wait for the next.
+type round struct {
+	Config
+	*progress
+	account   registry.Account
+	transport *http.Transport
+	failure   error // failure is that of the latest delivery that failed.
+}
+
+func (c Config) newRound(a registry.Account, at *progress) *round {
+	return &round{Config: c, progress: at, account: a, transport: &http.Transport{
 		DialContext:            func(ctx context.Context, _, address string) (net.Conn, error) { return c.Dial(ctx, a.Tenant, address) },
 		TLSClientConfig:        &tls.Config{RootCAs: c.Roots},
 		TLSHandshakeTimeout:    callTimeout,
@@ -143,20 +151,19 @@ func (c Config) newRound(a registry.Account) *round {
 	}}
 }
 
-// run tries the events that are waiting. If any fails, it goes on with new ones for delay, so that one
-// event which the receiver refuses holds up no other. It sends no more once a whole page has failed.
+// run tries the events that are waiting. If any fails, it goes on with new ones for delay.
 func (r *round) run(ctx context.Context, delay time.Duration) error {
-	isDown, err := r.catchUp(ctx)
-	if err != nil {
+	if err := r.sweep(ctx); err != nil {
 		return err
 	}
 	if r.failure == nil {
 		return r.Registry.Events().NoteOutcome(ctx, r.account.Hook, "", mostPending)
 	}
-	err = r.Registry.Events().NoteOutcome(ctx, r.account.Hook, fmt.Sprintf("%.200v", r.failure), mostPending)
+	err := r.Registry.Events().NoteOutcome(ctx, r.account.Hook, fmt.Sprintf("%.200v", r.failure), mostPending)
 	for end := time.Now().Add(delay); err == nil && time.Now().Before(end) && r.isCurrent(); {
-		if err = wait.Sleep(ctx, pollEvery); err == nil && !isDown {
-			isDown, err = r.catchUp(ctx)
+		var delivered int
+		if _, delivered, err = r.tryPage(ctx, &r.newest); err == nil && delivered == 0 {
+			err = wait.Sleep(ctx, pollEvery)
 		}
 	}
 	return err
@@ -167,23 +174,45 @@ func (r *round) isCurrent() bool {
 	return r.Leads() && reflect.DeepEqual(r.Registry.Tenants().Known()[r.account.Name], r.account)
 }
 
-// catchUp tries the events that follow r.last, but no more than a small part of mostPending, so that a slow receiver is held to that too.
-func (r *round) catchUp(ctx context.Context) (isDown bool, _ error) {
-	for tried := 0; tried < mostPending/10 && r.isCurrent(); tried += eventsPerPage {
-		events, err := r.Registry.Events().Pending(ctx, r.account.Hook.ID, r.last, eventsPerPage)
-		if err != nil || len(events) == 0 {
-			return false, err
+// sweep tries the events from where the last sweep stopped to the end, but no more than a small part of mostPending, so that a slow
+// receiver is held to that too. It stops at a page that fails whole if the receiver seems to be down.
+func (r *round) sweep(ctx context.Context) error {
+	defer func() { r.isUp = false }()
+	beganLater := r.swept.Follows(registry.PendingEvent{})
+	for swept := 0; swept < mostPending/10 && r.isCurrent(); swept += eventsPerPage {
+		tried, _, err := r.tryPage(ctx, &r.swept)
+		if err == nil && tried < eventsPerPage {
+			r.swept = registry.PendingEvent{}
+			if beganLater && r.failure == nil { // The earlier events have yet to be taken.
+				return r.sweep(ctx)
+			}
+			return nil
 		}
-		r.last = events[len(events)-1]
-		delivered := r.sendAll(ctx, events)
-		if len(delivered) == 0 {
-			return len(events) == eventsPerPage, nil
+		if err == nil && r.newest.Follows(r.swept) { // New events wait for no sweep.
+			_, _, err = r.tryPage(ctx, &r.newest)
 		}
-		if err := r.Registry.Events().Delivered(ctx, delivered); err != nil {
-			return false, err
+		if err != nil || !r.isUp {
+			return err
 		}
 	}
-	return false, nil
+	return nil
+}
+
+// tryPage tries a page of the events that follow a place, and moves that place past them.
+func (r *round) tryPage(ctx context.Context, place *registry.PendingEvent) (tried, delivered int, _ error) {
+	events, err := r.Registry.Events().Pending(ctx, r.account.Hook.ID, *place, eventsPerPage)
+	if err != nil || len(events) == 0 {
+		return 0, 0, err
+	}
+	if *place = events[len(events)-1]; place.Follows(r.newest) {
+		r.newest = *place
+	}
+	taken := r.sendAll(ctx, events)
+	if len(taken) == 0 {
+		return len(events), 0, nil
+	}
+	r.isUp = true
+	return len(events), len(taken), r.Registry.Events().Delivered(ctx, taken)
 }
 
 func (r *round) sendAll(ctx context.Context, events []registry.PendingEvent) (delivered []registry.PendingEvent) {
