@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -102,6 +103,26 @@ func TestAListKeepsToItsPrefixAndToItsToken(t *testing.T) {
 	rig.Equal(t, "a tenant's list of a wider prefix", listed(tenant, p), "b-1 b-2")
 	rig.Equal(t, "a tenant's list of a narrower prefix", listed(tenant, p+"b-2"), "b-2")
 	rig.Equal(t, "a tenant's list of another's prefix", listed(tenant, p+"a"), "")
+}
+
+func TestABuildsActorsEndNoListEarly(t *testing.T) {
+	t.Parallel()
+	r, p := pair(t), rig.NewName("list")+"-"
+	hidden := p + actor.BuilderPrefix
+	rig.Check(t, r.admin(t).CreateActors(t.Context(), []string{p + "a", hidden + "1", hidden + "2", hidden + "3", p + "y", p + "z"}, "probe"))
+	c := r.as(t, 1, r.token(t, client.Scope{Prefix: p}, 0).Token)
+	var ids []string
+	for after, more := "", true; more; more = after != "" {
+		page, next, err := c.Actors(t.Context(), after, 1)
+		rig.Check(t, err)
+		for _, a := range page {
+			ids = append(ids, strings.TrimPrefix(a.ID, p))
+		}
+		if after = next; strings.HasPrefix(after, hidden) {
+			t.Errorf("next names %s, which the token may not see", after)
+		}
+	}
+	rig.Equal(t, "the list", strings.Join(ids, " "), "a y z")
 }
 
 func TestAForkTakesLimitsAsItsSourceWould(t *testing.T) {

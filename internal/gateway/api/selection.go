@@ -70,13 +70,21 @@ func (s *server) candidates(r *http.Request, sel selection, limit int) (page []a
 
 	// One more record is read than is shown. The registry's own word on whether there are more would reveal actors that
 	// this token may not see.
-	page, more, err := s.Registry.Actors().List(r.Context(), max(after, justBefore(g.Name), justBefore(sel.prefix)), limit+1)
-	if more {
-		limit = len(page) - 1 // Large records make a short page.
+	after = max(after, justBefore(g.Name), justBefore(sel.prefix))
+	for {
+		read, more, err := s.Registry.Actors().List(r.Context(), after, limit+1)
+		if err != nil || len(read) == 0 {
+			return page, "", err
+		}
+		after = read[len(read)-1].ID
+		more = more && g.Scope != token.ScopeActor && strings.HasPrefix(string(after), g.Name) && strings.HasPrefix(string(after), sel.prefix)
+		isShort := more && len(read) <= limit // Large records make a short page.
+		page = append(page, slices.DeleteFunc(read, isOthers)...)
+		if shown := min(limit, len(page)-1); shown == limit || isShort && shown > 0 {
+			return page[:shown], page[shown-1].ID, nil
+		}
+		if !more {
+			return page, "", nil
+		}
 	}
-	page = slices.DeleteFunc(page, isOthers)
-	if len(page) > limit {
-		return page[:limit], page[limit-1].ID, err
-	}
-	return page, "", err
 }
