@@ -35,7 +35,8 @@ func filterFlags(cmd *cobra.Command) func() (client.Filter, error) {
 	flags.StringVar(&f.State, "state", "", "only those that are running, waiting or asleep")
 	flags.DurationVar(&f.UnusedFor, "unused-for", 0, "only those that have had no work for so long")
 	return func() (client.Filter, error) {
-		for name, isEmpty := range map[string]bool{"template": f.Template == "", "state": f.State == "", "unused-for": f.UnusedFor == 0} {
+		empty := map[string]bool{"prefix": f.Prefix == "", "template": f.Template == "", "state": f.State == "", "unused-for": f.UnusedFor == 0}
+		for name, isEmpty := range empty {
 			if isEmpty && flags.Changed(name) {
 				return f, usageError("--%s would select every actor: give it a value, or leave it out", name)
 			}

@@ -102,6 +102,7 @@ func TestCallsSurviveAndSayWhatWasLost(t *testing.T) {
 	sh.failsAs(t, statusFailed, client.NotFound, "actor", "show", "nobody")
 	sh.failsAs(t, statusFailed, client.NotFound, "template", "show", "nothing")
 	sh.failsAs(t, statusUsage, "usage", "actor", "list", "--no-such-flag")
+	sh.failsAs(t, statusUsage, "usage", "actor", "list", "--prefix", "")
 	sh.failsAs(t, statusOurFault, "usage", "actor", "exec", "a")
 	sh.ok(t, "node", "drain", "node-1", "--force")
 	sh.failsAs(t, statusTryLater, client.NotDelivered, "actor", "call", "a", "--header=Torpor-Wait: 1s")
