@@ -163,6 +163,8 @@ type Node struct {
 	Build string `json:",omitempty"`
 	// Draining is set while it takes no new actors.
 	Draining bool `json:",omitempty"`
+	// Stopping is set once it has begun to stop, and so takes no more of clients' requests.
+	Stopping bool `json:",omitempty"`
 	// Addresses has its machine's addresses, with spaces between them. Guests are kept from them.
 	Addresses string `json:",omitempty"`
 }

@@ -73,6 +73,9 @@ func (d *daemon) setDrainLocked(order peer.Drain) {
 	_ = d.node.Drain(d.lifetime, order) // It never fails.
 	if d.session != nil {
 		d.session.SetDraining(!order.Undo)
+		if d.stopping.Load() {
+			d.session.SetStopping()
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -16,11 +17,26 @@ func (d *daemon) startTimers(context.Context) error {
 		Registry: d.registry,
 		Router:   d.router,
 		Self:     d.Name,
-		Nodes:    func() []string { return *d.nodeNames.Load() },
+		Nodes:    d.timekeepers,
 		Serving:  func() bool { return !d.stopping.Load() },
 		Fired:    func(actor.Timer) { fired.Add(1) },
 		Log:      d.Log,
 	}
 	d.background(func(ctx context.Context) { timer.Run(ctx, cfg) })
 	return nil
+}
+
+// timekeepers returns the names of the nodes that fire timers and keep the service clock.
+// A node that stops leaves that to the others, if there are any.
+func (d *daemon) timekeepers() (names []string) {
+	for _, n := range d.router.Nodes() {
+		if !n.Stopping {
+			names = append(names, n.Node)
+		}
+	}
+	if names == nil {
+		return *d.nodeNames.Load()
+	}
+	slices.Sort(names)
+	return names
 }

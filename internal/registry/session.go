@@ -39,6 +39,7 @@ type Session struct {
 	lastBeatAt atomic.Int64 // lastBeatAt is a revision at which the session had its lease.
 
 	draining atomic.Bool
+	stopping atomic.Bool
 	wake     chan struct{} // wake tells keep to take a new lease, or to announce a change, now.
 	stop     context.CancelFunc
 	done     chan struct{} // done is closed when keep has returned.
@@ -197,6 +198,12 @@ func (s *Session) SetDraining(on bool) {
 	s.wakeKeep()
 }
 
+// SetStopping has the other nodes told, soon, that this one has begun to stop.
+func (s *Session) SetStopping() {
+	s.stopping.Store(true)
+	s.wakeKeep()
+}
+
 func (s *Session) wakeKeep() {
 	select {
 	case s.wake <- struct{}{}:
@@ -208,7 +215,7 @@ func (s *Session) wakeKeep() {
 func (s *Session) announce(ctx context.Context) {
 	key := nodeKey(s.node.Holder)
 	wanted := s.node
-	wanted.Draining = s.draining.Load()
+	wanted.Draining, wanted.Stopping = s.draining.Load(), s.stopping.Load()
 	if wanted == s.node {
 		return
 	}
@@ -221,7 +228,7 @@ func (s *Session) announce(ctx context.Context) {
 			Failure: do(get(key)),
 		})
 		if resp.GetSucceeded() {
-			s.node.Draining = wanted.Draining
+			s.node.Draining, s.node.Stopping = wanted.Draining, wanted.Stopping
 			return
 		}
 	}
