@@ -28,6 +28,8 @@ type incarnation struct {
 	latestStep atomic.Int64
 	// recordedStep is a value of latestStep that the catalog is known to have.
 	recordedStep atomic.Int64
+	// limitsRevision is that of the latest change of limits. Only the actor's goroutine uses it.
+	limitsRevision int64
 
 	// instance is fixed before the incarnation is published.
 	instance Instance

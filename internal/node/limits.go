@@ -52,6 +52,10 @@ func (a *localActor) setLimits(req *queuedRequest) error {
 	if req.ctx.Err() != nil || a.inc == nil || req.Fence() != a.inc.rec.Fence {
 		return &peer.TurnedBack{Reason: peer.Stale, Detail: detailMoved}
 	}
+	// An attempt can lie in the network until long after its client was refused. If its router is still there, it reads again.
+	if req.Record.Revision < a.inc.limitsRevision {
+		return &peer.TurnedBack{Reason: peer.Stale, Detail: "the limits kept changing"}
+	}
 	step, err := ownership.SetLimits(a.inc.rec, req.Limits)
 	if err != nil {
 		return err
@@ -68,6 +72,7 @@ func (a *localActor) setLimits(req *queuedRequest) error {
 	if !a.apply(step) {
 		return errors.New("the incarnation ended during a change of limits")
 	}
+	a.inc.limitsRevision = a.inc.rec.Revision
 	if err := a.applyLimits(); err != nil {
 		// A guest must not run with limits that its record no longer allows. Its next wake has the new ones.
 		a.fail(err)

@@ -3,8 +3,10 @@ package router
 import (
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node/peer"
@@ -183,4 +185,40 @@ func TestARequestFindsItsActorThoughItsRouterRemembersAnEarlierOne(t *testing.T)
 	req := call(g.create("a"), "3", "/")
 	req.UID = g.record(a).UID
 	g.want(g.do(0, req), "3")
+}
+
+// The attempt lies in a buffer until its client has been refused, and has made a later change, which alters nothing.
+func TestALateChangeOfLimitsWithNoSeriesUndoesNoLaterOne(t *testing.T) {
+	g := newRig(t, 2, 1, roomy)
+	id := g.create("a")
+	g.want(g.do(0, call(id, "1", "/hold")), "1")
+	egress := func(hosts ...string) *Request {
+		req := &Request{ID: id, Kind: peer.Limit, Wait: time.Minute}
+		req.Limits = actor.LimitChange{To: actor.Limits{AllowEgress: hosts, SetsEgress: true}}
+		return req
+	}
+	g.check(g.do(0, egress()).err)
+	var arrive func() error
+	keepBack := func(_ context.Context, n peer.Node, a *peer.Attempt, _ func(peer.Event) error) error {
+		late := *a
+		arrive = func() error { return n.Serve(t.Context(), &late, func(peer.Event) error { return nil }) }
+		return actor.Errorf(actor.Unconfirmed, "the link is cut")
+	}
+	g.meddle.Store(&keepBack)
+	g.wantError(g.do(0, egress("*")), actor.Unconfirmed)
+	g.meddle.Store(nil)
+	g.check(g.do(1, egress()).err)
+	if err := arrive(); err == nil || len(g.record(id).Limits.AllowEgress) > 0 {
+		t.Errorf("the late attempt gave %v, and the actor may reach %q", err, g.record(id).Limits.AllowEgress)
+	}
+
+	var together sync.WaitGroup
+	for i := range 16 {
+		together.Go(func() {
+			if err := g.do(i%2, egress("*")).err; err != nil {
+				t.Errorf("one of many changes at once got %v", err)
+			}
+		})
+	}
+	together.Wait()
 }
