@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node/peer"
@@ -34,12 +35,15 @@ func (a *localActor) noteTenantLocked(s *schedule.State) {
 	}
 }
 
-// checkStoredQuota refuses a request that would run the guest of a tenant that stores too much.
+// checkStoredQuota refuses a request that would give new work to the guest of a tenant that stores too much.
 func (n *Node) checkStoredQuota(req *queuedRequest) error {
-	if req.Kind != peer.Call && req.Kind != peer.Resume {
+	if req.Kind != peer.Call && req.Kind != peer.Resume || req.ForHold {
 		return nil
 	}
 	err := n.tenantOf(req.Record.ID).CheckStored()
+	if err != nil && n.goesOnWithWork(req) {
+		return nil
+	}
 	if err != nil && req.Remembered { // The actor may have been deleted since, which the router then finds out.
 		return &peer.TurnedBack{Reason: peer.Stale, Detail: err.Error()}
 	}
@@ -54,6 +58,26 @@ func (n *Node) checkStoredQuota(req *queuedRequest) error {
 		return nil
 	}
 	return err
+}
+
+// underWayFor is how long after its last work an actor may still have a stream to resume. The guest agent keeps one for 7 minutes.
+const underWayFor = 10 * time.Minute
+
+// goesOnWithWork reports whether a request only follows, feeds or ends a command, in an actor that may have one under way.
+func (n *Node) goesOnWithWork(req *queuedRequest) bool {
+	if !followsCommand(req.Port, req.Target) {
+		return false
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	last := time.Unix(req.Record.Usage.LastUse, 0)
+	if a := n.actors[req.Record.UID]; a != nil && a.published != nil {
+		if a.published.open > 0 {
+			return true
+		}
+		last = later(last, later(a.published.lastBusy, a.published.holdUntil))
+	}
+	return time.Since(last) < underWayFor
 }
 
 // isSpent looks a request's id up, in the incarnation's ledger or else in the head's. It wakes nothing.
