@@ -325,6 +325,7 @@ func (p *rebuildRules) apply(c Change) (*pb.RequestOp, error) {
 	case is(workspacePrefix):
 		w, err := decodeJSON[Workspace](kv)
 		w.Spared = true
+		w.skipClients(p.now)
 		return put(c.Key, encodeJSON(w)), err
 
 	case is(expiringPrefix):

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -63,8 +64,10 @@ type Workspace struct {
 	Clients []ClientRun `json:"ClientRuns,omitempty"`
 	// Callers has the latest API keys that connected while they had yet to be told of a rollback.
 	Callers []Caller `json:",omitempty"`
-	// Connects counts the clients that have connected, to number them.
+	// Connects is the number of the latest client that has connected.
 	Connects uint64 `json:",omitempty"`
+	// Skipped has the numbers that rebuilds have left to the clients which they may have forgotten, in order.
+	Skipped []ClientGap `json:",omitempty"`
 	// LastConnect is a random number from the latest connect. Without it, two at once could store the same bytes,
 	// and each take the other's write for a copy of its own.
 	LastConnect uint64 `json:",omitempty"`
@@ -76,6 +79,30 @@ type Workspace struct {
 
 // ClientRun says that the clients from the number From, and up to the next run, have been told of Told rollbacks.
 type ClientRun struct{ From, Told uint64 }
+
+// ClientGap is the Count numbers that follow After.
+type ClientGap struct{ After, Count uint64 }
+
+// skipClients keeps the numbers of clients that connected after this copy was made from being given out again.
+// Those count as told only of what every client has been. It goes by the time, since one backup may be restored twice.
+func (w *Workspace) skipClients(now time.Time) {
+	if len(w.Clients) == 0 {
+		w.Clients = []ClientRun{{Told: w.Told}}
+	}
+	const leastGap = 1 << 32
+	last := max(w.Connects+leastGap, uint64(now.UnixMicro()))
+	w.Clients = append(w.Clients, ClientRun{From: w.Connects + 1, Told: w.ToldToAll()})
+	w.Skipped = append(w.Skipped, ClientGap{After: w.Connects, Count: last - w.Connects})
+	w.Connects = last
+}
+
+// ToldToAll returns the count of rollbacks that every client has been told of.
+func (w Workspace) ToldToAll() uint64 {
+	if len(w.Clients) == 0 {
+		return w.Told
+	}
+	return slices.MinFunc(w.Clients, func(a, b ClientRun) int { return cmp.Compare(a.Told, b.Told) }).Told
+}
 
 // Caller says that the clients which connect with an API key count as told of Told rollbacks.
 type Caller struct {

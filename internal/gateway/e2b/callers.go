@@ -1,7 +1,6 @@
 package e2b
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -37,7 +36,7 @@ func connectCaller(ws *registry.Workspace, key registry.Token, rollbacks uint64)
 		caller = others[i]
 		others = slices.Delete(others, i, i+1)
 	}
-	told := max(caller.Told, toldToAll(*ws))
+	told := max(caller.Told, ws.ToldToAll())
 	c := addClient(ws, told)
 	if rollbacks > caller.At {
 		caller.At = rollbacks
@@ -54,14 +53,6 @@ func connectCaller(ws *registry.Workspace, key registry.Token, rollbacks uint64)
 // appendKeeping returns a copy of list that ends with last, and drops the first elements if there would be more than most.
 func appendKeeping[T any](most int, list []T, last T) []T {
 	return append(slices.Clone(list[max(0, len(list)-most+1):]), last)
-}
-
-// toldToAll returns the count of rollbacks that every client has been told of.
-func toldToAll(ws registry.Workspace) uint64 {
-	if len(ws.Clients) == 0 {
-		return ws.Told
-	}
-	return slices.MinFunc(ws.Clients, func(a, b registry.ClientRun) int { return cmp.Compare(a.Told, b.Told) }).Told
 }
 
 // noteCallerTold records that the client's API key has been told of the rollbacks from before the client connected.

@@ -198,7 +198,7 @@ func startWorkspace(ws registry.Workspace, id actor.ID, g token.Grant, now regis
 	ws.Told = 0
 	ws.Callers = nil
 	ws.Clients = []registry.ClientRun{{}}
-	ws.Connects = 0
+	ws.Connects, ws.Skipped = 0, nil
 	ws.Rebooted = 0
 	ws.Grants = []token.Grant{accessGrant(g, id)}
 	return ws

@@ -198,7 +198,7 @@ func (s *Server) connect(w http.ResponseWriter, r *http.Request, g token.Grant) 
 	defer cancel()
 	rec, _ := s.Router.Lookup(looking, ws.ID) // If this fails, the key's next client is only told of a rollback again.
 	key := registry.Token{Grant: g}
-	if toldToAll(ws) < rec.Rollbacks {
+	if ws.ToldToAll() < rec.Rollbacks {
 		key.Created, _ = s.Registry.Tokens().Created(looking, g.ID()) // The same is true of this.
 	}
 	status := http.StatusOK

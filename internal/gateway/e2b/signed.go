@@ -107,11 +107,28 @@ func (s *signers) join(address string) (l *line, leave func()) {
 // holders describes the access tokens of one E2B sandbox. Any of its clients may hold one for any of its grants.
 type holders struct {
 	grants []token.Grant
-	// newest is the highest number of a client.
-	newest client
+	// newest is the place of the latest client. Places leave out the numbers that were skipped.
+	newest  client
+	skipped []registry.ClientGap
 }
 
-func holdersOf(ws registry.Workspace) holders { return holders{ws.Grants, client(ws.Connects)} }
+func holdersOf(ws registry.Workspace) holders {
+	h := holders{ws.Grants, client(ws.Connects), ws.Skipped}
+	for _, gap := range ws.Skipped {
+		h.newest -= client(gap.Count)
+	}
+	return h
+}
+
+// at returns the client that has a place.
+func (h holders) at(place client) client {
+	for _, gap := range h.skipped {
+		if place > client(gap.After) {
+			place += client(gap.Count)
+		}
+	}
+	return place
+}
 
 func (s *signers) remember(ws registry.Workspace) {
 	s.mu.Lock()
@@ -171,7 +188,7 @@ func (s *Server) signer(sig signature, sandboxes ...holders) string {
 		for _, g := range sandbox.grants {
 			text := s.Tokens.Mint(g)
 			first := sandbox.newest - newestClients + 1
-			if sig.isBy(text, first, sandbox.newest) || first > creator && sig.isBy(text, creator, creator) {
+			if sig.isBy(text, sandbox, first, sandbox.newest) || first > creator && sig.isBy(text, sandbox, creator, creator) {
 				return text
 			}
 		}
@@ -198,7 +215,7 @@ func (s *Server) oldSigner(ctx context.Context, sig signature, sandboxes []holde
 	for ; len(sandboxes) > 0; sandboxes = slices.DeleteFunc(sandboxes, isDone) {
 		for _, sandbox := range sandboxes {
 			for _, g := range sandbox.grants {
-				if text := s.Tokens.Mint(g); sig.isBy(text, sandbox.newest-skipped-step+1, sandbox.newest-skipped) {
+				if text := s.Tokens.Mint(g); sig.isBy(text, sandbox, sandbox.newest-skipped-step+1, sandbox.newest-skipped) {
 					return text, nil
 				}
 			}
@@ -211,13 +228,13 @@ func (s *Server) oldSigner(ctx context.Context, sig signature, sandboxes []holde
 	return "", nil
 }
 
-// isBy reports whether one of the clients from first to last made the signature, with its own form of an access token.
-func (sig signature) isBy(text string, first, last client) bool {
+// isBy reports whether one of the clients at the places from first to last made the signature, with its own form of an access token.
+func (sig signature) isBy(text string, sandbox holders, first, last client) bool {
 	shared, _ := sig.before.Clone() // SHA-256 can always be cloned.
 	_, _ = io.WriteString(shared, text)
 	for c := max(first, creator); c <= last; c++ {
 		h, _ := shared.Clone()
-		_, _ = io.WriteString(h, c.suffix()+sig.after)
+		_, _ = io.WriteString(h, sandbox.at(c).suffix()+sig.after)
 		if subtle.ConstantTimeCompare(h.Sum(nil), sig.sum) == 1 {
 			return true
 		}
