@@ -1,6 +1,6 @@
 .PHONY: vulncheck fuzz
 
-# Where the database cannot be reached, this says so and checks nothing.
+# Where the database cannot be reached, this fails.
 VULNDB ?= https://vuln.go.dev
 vulncheck: build/govulncheck
 	@third_party/govulncheck/check.sh $< $(VULNDB)

@@ -49,10 +49,10 @@ func TestNoFindingPasses(t *testing.T) {
 	}
 }
 
-func TestAMissingDatabaseIsSaidPlainly(t *testing.T) {
+func TestAMissingDatabaseFails(t *testing.T) {
 	server := httptest.NewServer(http.NotFoundHandler())
 	defer server.Close()
-	if out, err := vulncheck(server.URL); err != nil || !strings.Contains(out, "NOT CHECKED") {
+	if out, err := vulncheck(server.URL); err == nil || !strings.Contains(out, "NOT CHECKED") {
 		t.Errorf("got %v:\n%.3000s", err, out)
 	}
 }
