@@ -20,7 +20,7 @@ import (
 
 // These are judgements.
 const (
-	// The steward looks at the tenants once in stewardEvery, and at their copies of templates once in retireEvery.
+	// The steward looks at the tenants once in stewardEvery, and at their copies of templates and their deleted actors once in retireEvery.
 	stewardEvery = 2 * time.Second
 	retireEvery  = time.Minute
 	// measuredPerSecond is about how many records it reads, for all the tenants together. A tenant counts for at least leastMeasured.
@@ -67,12 +67,16 @@ func (d *daemon) dialFor(ctx context.Context, t actor.Tenant, address string) (n
 func (d *daemon) tendTenants(ctx context.Context) {
 	due := map[string]time.Time{}
 	var retired time.Time
+	var spentBy int64
 	for wait.Sleep(ctx, stewardEvery) == nil {
 		if !d.isSteward() || len(d.registry.Tenants().Known()) == 0 {
 			continue
 		}
-		err := errors.Join(d.registry.Tenants().FoldSpent(ctx), d.measureStored(ctx, due))
+		err := d.measureStored(ctx, due)
 		if time.Since(retired) > retireEvery {
+			var folding error
+			spentBy, folding = d.registry.Tenants().FoldSpent(ctx, spentBy)
+			err = errors.Join(err, folding)
 			retired = time.Now()
 			err = errors.Join(err, d.registry.Templates().RetireCopies(ctx))
 		}

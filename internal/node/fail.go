@@ -55,6 +55,9 @@ func (a *localActor) fail(cause error) {
 	if inc.save != nil {
 		<-inc.save.done // No pack may be written after the step below, or the garbage collector could miss it.
 	}
+	if errors.Is(cause, actor.ErrFenced) {
+		a.reportSpent()
+	}
 	inc.rec = a.recordAtCrash()
 	a.discard()
 	if errors.Is(cause, actor.ErrDeleted) {

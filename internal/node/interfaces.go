@@ -31,6 +31,7 @@ type Registry interface {
 	SetWakeTimer(ctx context.Context, rec actor.Record, at time.Time) error
 	SetComeBackTimer(ctx context.Context, rec actor.Record, at time.Time, hold actor.Hold) error
 	BuildRetired(ctx context.Context, build string) (bool, error)
+	RaiseSpent(ctx context.Context, t actor.Tenant, rec actor.Record) error
 }
 
 // Runtime makes instances. Package instance has the real one, and package nodetest has a fake.

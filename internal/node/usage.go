@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -17,10 +18,8 @@ type SizedCut interface{ Size() (own, all int64) }
 
 // addUsage brings the usage in the incarnation's record up to date, for the commit that follows. saved is that commit's cut.
 func (a *localActor) addUsage(v view, saved Cut) {
+	a.takeUsed()
 	used := &a.inc.rec.Usage
-	if counting, ok := a.instance.(CountingInstance); ok {
-		*used = used.Plus(counting.Used())
-	}
 	if sized, ok := saved.(SizedCut); ok {
 		used.Stored, _ = sized.Size()
 	}
@@ -29,4 +28,31 @@ func (a *localActor) addUsage(v view, saved Cut) {
 	if v.HasWork() {
 		used.LastUse = time.Now().Unix()
 	}
+}
+
+// takeUsed adds what the instance has used to the incarnation's record.
+func (a *localActor) takeUsed() {
+	if counting, ok := a.instance.(CountingInstance); ok {
+		a.inc.rec.Usage = a.inc.rec.Usage.Plus(counting.Used())
+	}
+}
+
+// spentWithin bounds the wait for the registry to take a deleted actor's last usage. It is a judgement.
+const spentWithin = 10 * time.Second
+
+// reportSpent counts a fenced incarnation's last usage for its tenant, in case the actor has been deleted.
+func (a *localActor) reportSpent() {
+	n := a.node
+	t := n.tenantOf(a.id)
+	if t.Name == "" {
+		return
+	}
+	a.takeUsed()
+	go func(rec actor.Record) {
+		ctx, cancel := context.WithTimeout(n.ctx, spentWithin)
+		defer cancel()
+		if err := n.cfg.Registry.RaiseSpent(ctx, t, rec); err != nil && n.ctx.Err() == nil {
+			a.log.Warn("cannot count the actor's last usage", "error", err)
+		}
+	}(a.inc.rec)
 }

@@ -148,19 +148,21 @@ func (ls Labels) planChange(ctx context.Context, rec actor.Record, stored, store
 	next = actor.Labelling{Labels: map[string]string{}, Expires: old.Expires}
 	maps.Copy(next.Labels, old.Labels)
 	change(&next)
-	if err := actor.CheckLabels(next.Labels); err != nil || bytes.Equal(encodeJSON(next), encodeJSON(old)) {
+	timers, err := decodeTimers(rec.ID, storedTimers)
+	if err != nil {
+		return next, nil, err
+	}
+	// A rebuild takes an expiry away, but leaves its timer.
+	isLeftOver := next.Expires.IsZero() && slices.ContainsFunc(timers.Timers, runtimeTimerNamed(expiryTimer))
+	if err := actor.CheckLabels(next.Labels); err != nil || bytes.Equal(encodeJSON(next), encodeJSON(old)) && !isLeftOver {
 		return next, nil, err
 	}
 	if err := ls.r.CheckRoom(); err != nil && !old.Has(next.Labels) { // An expiry can be put off even in a full registry.
 		return next, nil, err
 	}
 	ops = append(relabel(rec.ID, old, next), put(labellingKey(rec.ID), encodeJSON(next)))
-	if next.Expires.Equal(old.Expires) {
+	if next.Expires.Equal(old.Expires) && !isLeftOver {
 		return next, ops, nil
-	}
-	timers, err := decodeTimers(rec.ID, storedTimers)
-	if err != nil {
-		return next, nil, err
 	}
 	oldDueKey := timers.dueKey(rec.UID)
 	err = ls.expireAt(ctx, &timers, next.Expires)

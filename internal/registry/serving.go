@@ -38,3 +38,8 @@ func (s Serving) CheckSeries(ctx context.Context, series actor.Series) error {
 func (s Serving) BuildRetired(ctx context.Context, build string) (bool, error) {
 	return s.SandboxBuilds().IsRetired(ctx, build)
 }
+
+// RaiseSpent is Tenants.RaiseSpent.
+func (s Serving) RaiseSpent(ctx context.Context, t actor.Tenant, rec actor.Record) error {
+	return s.Tenants().RaiseSpent(ctx, t, rec)
+}

@@ -14,7 +14,8 @@ import (
 )
 
 // A tenant's usage is the sum of its records' and of what its deleted actors have spent. A deletion leaves a note of that,
-// under a key of its own so that no two deletions conflict. FoldSpent later adds the notes to one total.
+// under a key of its own so that no two deletions conflict. The actor's holder raises the note by what no checkpoint had counted.
+// FoldSpent later adds the notes to one total.
 
 func encodeUsage(u actor.Usage) []byte {
 	e := newEncoder()
@@ -42,10 +43,31 @@ func (a Account) departure(rec actor.Record) []*pb.RequestOp {
 	ops := do(put(counterKey(a.ID, deletionCounter), nil))
 	spent := rec.Usage
 	spent.Stored, spent.Inherited = 0, 0
-	if spent != (actor.Usage{}) {
-		ops = append(ops, put(spentPrefix+a.ID+string(rec.UID[:]), encodeUsage(spent)))
+	if spent != (actor.Usage{}) || rec.Held() {
+		ops = append(ops, put(spentKey(a.Tenant, rec), encodeUsage(spent)))
 	}
 	return ops
+}
+
+func spentKey(t actor.Tenant, rec actor.Record) string {
+	return spentPrefix + t.ID + string(rec.UID[:])
+}
+
+// RaiseSpent raises the note of a deleted actor to the usage in rec. It does nothing if there is no such note.
+func (ts Tenants) RaiseSpent(ctx context.Context, t actor.Tenant, rec actor.Record) error {
+	key := spentKey(t, rec)
+	resp, err := ts.r.read(ctx, get(key))
+	if err != nil || one(resp, 0) == nil {
+		return err
+	}
+	u, err := sumOfUsage(all(resp, 0))
+	if err != nil {
+		return err
+	}
+	u.CPU, u.Wakes = max(u.CPU, rec.Usage.CPU), max(u.Wakes, rec.Usage.Wakes)
+	u.Received, u.Sent = max(u.Received, rec.Usage.Received), max(u.Sent, rec.Usage.Sent)
+	_, err = ts.r.txn(ctx, &pb.TxnRequest{Compare: when(unchanged(key, one(resp, 0).ModRevision)), Success: do(put(key, encodeUsage(u)))})
+	return err
 }
 
 // Usage adds up a tenant's usage at one revision. It reads all of the tenant's records.
@@ -112,34 +134,47 @@ func (r *Registry) eachAt(ctx context.Context, s span, revision int64, visit fun
 	}
 }
 
-// FoldSpent adds the notes of deleted actors to their tenants' totals.
-func (ts Tenants) FoldSpent(ctx context.Context) error {
-	for {
-		notes, _, err := ts.r.peek(ctx, prefixed(spentPrefix), maxBatch)
-		if err != nil || len(notes) == 0 {
-			return err
+// FoldSpent adds the notes of deleted actors to their tenants' totals, but only those that were written by the revision upTo.
+// It returns the revision of the newest note. A caller that passes that some time later leaves the holders that time to raise theirs.
+func (ts Tenants) FoldSpent(ctx context.Context, upTo int64) (newest int64, _ error) {
+	var notes []*mvccpb.KeyValue
+	err := ts.r.eachAt(ctx, prefixed(spentPrefix), 0, func(kv *mvccpb.KeyValue) (err error) {
+		newest = max(newest, kv.CreateRevision)
+		if len(notes) == maxBatch || len(notes) > 0 && spender(notes[0]) != spender(kv) {
+			notes, err = nil, ts.fold(ctx, notes)
 		}
-		tenantOf := func(kv *mvccpb.KeyValue) string {
-			return string(kv.Key[len(spentPrefix) : len(kv.Key)-len(actor.UID{})])
+		if kv.CreateRevision <= upTo {
+			notes = append(notes, kv)
 		}
-		tenant := tenantOf(notes[0])
-		notes = slices.DeleteFunc(notes, func(kv *mvccpb.KeyValue) bool { return tenantOf(kv) != tenant })
-		key := spentTotalPrefix + tenant
-		resp, err := ts.r.read(ctx, get(key))
-		if err != nil {
-			return err
-		}
-		sum, err := sumOfUsage(slices.Concat(notes, all(resp, 0)))
-		if err != nil {
-			return err
-		}
-		txn := &pb.TxnRequest{Compare: when(unchanged(key, one(resp, 0).GetModRevision())), Success: do(put(key, encodeUsage(sum)))}
-		for _, note := range notes {
-			txn.Compare = append(txn.Compare, present(string(note.Key)))
-			txn.Success = append(txn.Success, del(string(note.Key)))
-		}
-		if _, err := ts.r.txn(ctx, txn); err != nil {
-			return err
-		}
+		return err
+	})
+	if err != nil || len(notes) == 0 {
+		return newest, err
 	}
+	return newest, ts.fold(ctx, notes)
+}
+
+// spender returns the id of the tenant of a note.
+func spender(note *mvccpb.KeyValue) string {
+	return string(note.Key[len(spentPrefix) : len(note.Key)-len(actor.UID{})])
+}
+
+// fold adds some notes of one tenant to its total, unless one of them has changed.
+func (ts Tenants) fold(ctx context.Context, notes []*mvccpb.KeyValue) error {
+	key := spentTotalPrefix + spender(notes[0])
+	resp, err := ts.r.read(ctx, get(key))
+	if err != nil {
+		return err
+	}
+	sum, err := sumOfUsage(slices.Concat(notes, all(resp, 0)))
+	if err != nil {
+		return err
+	}
+	txn := &pb.TxnRequest{Compare: when(unchanged(key, one(resp, 0).GetModRevision())), Success: do(put(key, encodeUsage(sum)))}
+	for _, note := range notes {
+		txn.Compare = append(txn.Compare, unchanged(string(note.Key), note.ModRevision))
+		txn.Success = append(txn.Success, del(string(note.Key)))
+	}
+	_, err = ts.r.txn(ctx, txn)
+	return err
 }

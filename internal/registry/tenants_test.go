@@ -88,7 +88,7 @@ func TestATenantsUsageOutlastsItsActors(t *testing.T) {
 		must(r.Actors().Delete(ctx, id))
 		want := actor.UsageReport{CPU: 30, Wakes: 3, Stored: int64(2-i) * 105}
 		equal(t, "the usage", must(r.Tenants().Usage(ctx, acme)).UsageReport, want)
-		check(r.Tenants().FoldSpent(ctx))
+		must(r.Tenants().FoldSpent(ctx, must(r.Tenants().FoldSpent(ctx, 0))))
 		equal(t, "the usage once it is folded", must(r.Tenants().Usage(ctx, acme)).UsageReport, want)
 	}
 	equal(t, "a note that is left", must(r.anyName(ctx, prefixed(spentPrefix))), "")
@@ -171,4 +171,13 @@ func TestARebuildKeepsAQuotaAndLabelsButNoExpiry(t *testing.T) {
 	_, _, err := r.Actors().Create(ctx, "acme-more", "box")
 	equal(t, "the error of one more", actor.CodeOf(err), actor.OverQuota)
 	equal(t, "the labelling", must(r.Labels().Of(ctx, actor.Record{ID: "acme-0"}))["acme-0"], actor.Labelling{Labels: l.Labels})
+}
+
+func TestEndingAnExpiryAfterARebuildEndsItsTimer(t *testing.T) {
+	r, ctx := start(t)
+	l := actor.Labelling{Expires: time.Now().Add(time.Minute)}
+	rec := first(r.Actors().CreateLabelled(ctx, "a", "box", l, func(actor.Template) (actor.Limits, error) { return actor.Limits{}, nil }))
+	r = rebuilt(ctx, t, r)
+	check(r.Labels().Change(ctx, rec, func(l *actor.Labelling) { l.Expires = time.Time{} }))
+	equal(t, "a key that is left", must(r.anyName(ctx, prefixed(timersPrefix), prefixed(duePrefix))), "")
 }

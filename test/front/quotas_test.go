@@ -126,3 +126,24 @@ func TestATenantsActorsTakeTurnsOnItsQuotaOfWorkers(t *testing.T) {
 	}
 	rig.Equal(t, "the most guests that ran at once", slices.Max(slices.AppendSeq([]int{0}, maps.Values(inMidTurn))), 1)
 }
+
+func TestUsageIsCountedUpToARebootAndADeletion(t *testing.T) {
+	t.Parallel()
+	acme := pair(t).tenant(t, client.TenantSettings{})
+	id := acme.actor(t, "job")
+	work := func() { expect(t, "200", acme.Client, "POST "+client.ActorPath(id, "x?size=1000000"), "") }
+	work()
+	expect(t, "200", acme.Client, "POST /v1/actors/"+id+"/reboot", "")
+	a, err := acme.Actor(t.Context(), id)
+	if err != nil || a.Usage.CPU == 0 {
+		t.Errorf("after the reboot, the usage is %+v: %v", a.Usage, err)
+	}
+	work()
+	rig.Check(t, acme.DeleteActor(t.Context(), id))
+	poll.Eventually(t, func() error {
+		if sum, err := acme.TenantUsage(t.Context(), acme.name); err != nil || sum.Wakes != 2 || sum.Sent < 2_000_000 || sum.Sent > 2_500_000 {
+			return fmt.Errorf("after the deletion, the tenant's usage is %+v: %v", sum, err)
+		}
+		return nil
+	})
+}

@@ -28,6 +28,7 @@ func (inst *instance) unlessHalted(err error) error {
 
 // cutFiles is Cut for a halted guest. It asks nothing of the sandbox, so it works if that can no longer be saved.
 func (inst *instance) cutFiles() (node.Cut, error) {
+	inst.cpuAtClose.CompareAndSwap(0, inst.sandbox.TotalCPUTime().Milliseconds())
 	if err := inst.sandbox.Close(); err != nil {
 		return nil, err
 	}

@@ -45,6 +45,8 @@ const smallCache = 32 << 20
 type instance struct {
 	// used is what Used has reported so far.
 	used actor.Usage
+	// cpuAtClose is the processor time of a halted sandbox, in milliseconds. Its count goes with it.
+	cpuAtClose atomic.Int64
 
 	log     *slog.Logger
 	metrics *metrics.Metrics

@@ -9,7 +9,7 @@ func (inst *instance) Used() actor.Usage {
 	}
 	last := inst.used
 	now := &inst.used
-	now.CPU = max(inst.sandbox.TotalCPUTime().Milliseconds(), last.CPU)
+	now.CPU = max(inst.sandbox.TotalCPUTime().Milliseconds(), inst.cpuAtClose.Load(), last.CPU)
 	now.Received, now.Sent = inst.network.Traffic()
 	return actor.Usage{CPU: now.CPU - last.CPU, Received: now.Received - last.Received, Sent: now.Sent - last.Sent}
 }
