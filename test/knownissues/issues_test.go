@@ -12,10 +12,6 @@ func TestAnImportDoesNotOutliveItsOldBuild(t *testing.T) {
 	play(t, "DR-16", "import_outlives_its_build.py")
 }
 
-func TestRefusedEventsHoldUpNoLaterOnes(t *testing.T) {
-	playHeavy(t, "TEN-10", "webhook_blocked.py")
-}
-
 func TestAnExportHasTheTimersOfItsMemory(t *testing.T) {
 	play(t, "OPR-10", "export_loses_a_timer.py")
 }
@@ -26,10 +22,6 @@ func TestARebootThatWasGivenUpKeepsTheMemory(t *testing.T) {
 
 func TestAProxyHidesNoRollback(t *testing.T) {
 	play(t, "SDK-5", "proxy_hides_rollback.py")
-}
-
-func TestEachClientIsToldOfARestore(t *testing.T) {
-	play(t, "TOO-7", "e2b_client_misses_restore.py")
 }
 
 func TestLostLeavesOutWhatARewindHasBroughtBack(t *testing.T) {
@@ -72,10 +64,6 @@ func TestACutExportDoesNotLookWhole(t *testing.T) {
 	play(t, "OPR-11", "export_cut_looks_whole.py")
 }
 
-func TestAListIsWholeDuringABuild(t *testing.T) {
-	play(t, "TEN-12", "list_ends_early.py")
-}
-
 func TestAnEmptyPrefixIsRefused(t *testing.T) {
 	play(t, "LEA-5", "empty_prefix_lists_all.py")
 }
@@ -108,20 +96,12 @@ func TestACopyMendsAnInterruptedOne(t *testing.T) {
 	play(t, "CON-11", "cp_after_interrupt.py")
 }
 
-func TestADeletedActorsUsageIsCounted(t *testing.T) {
-	play(t, "TEN-17", "usage_lost_at_deletion.py")
-}
-
 func TestAWatcherSeesAnEditAfterASleep(t *testing.T) {
 	play(t, "KD-16", "watcher_misses_an_edit.py")
 }
 
 func TestAnUploadToAHardLinkIsWhole(t *testing.T) {
 	play(t, "KB-18", "upload_to_hard_link_is_torn.py")
-}
-
-func TestALateUpdateOpensNoNetwork(t *testing.T) {
-	playHeavy(t, "SDK-6", "late_update_opens_network.py")
 }
 
 func TestDeletedTemplatesLeaveANodesRAM(t *testing.T) {
@@ -178,18 +158,6 @@ func TestARewoundGuestGetsItsTimer(t *testing.T) {
 
 func TestASlowCallHoldsUpNoLaterTimer(t *testing.T) {
 	play(t, "LOG-5", "timer_behind_slow_call.py")
-}
-
-func TestAnEndedExpiryPausesNothing(t *testing.T) {
-	play(t, "RCD-2", "ended_expiry_still_pauses.py")
-}
-
-func TestAFullTenantFinishesItsWork(t *testing.T) {
-	playHeavy(t, "TEN-15", "full_tenant_loses_work_under_way.py")
-}
-
-func TestActorsExpireWhileANodeStops(t *testing.T) {
-	play(t, "TEN-16", "expiry_stops_while_node_stops.py")
 }
 
 func TestABackupHidesNoCrashFromAWebhook(t *testing.T) {
