@@ -40,7 +40,7 @@ type localActor struct {
 	mailbox    mailbox.Box[*queuedRequest]
 	limits     []*queuedRequest // limits has the changes of limits that wait, in order. Only run removes them.
 	drops      []drop
-	reboot     *reboot // reboot is the one in progress, or nil. Only run clears it.
+	reboot     *reboot // reboot is the one in progress, or nil.
 	hint       hint
 	deleted    bool
 	waitingFor string // waitingFor is the reason that a request is given if it expires.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
 )
 
 const (
@@ -18,6 +19,8 @@ const (
 	// stuckAfter is when the instance is halted even if the actor's goroutine is still waiting for a freeze or a cut.
 	// It is half of the default Torpor-Wait, which leaves the other half for the save.
 	stuckAfter = 5 * time.Second
+	// recheckTimeout is how long the registry has to say that a reboot's series still lasts. It is a judgement.
+	recheckTimeout = 5 * time.Second
 )
 
 var errRebooted = errors.New("the actor was rebooted")
@@ -29,10 +32,11 @@ var errRebooted = errors.New("the actor was rebooted")
 // activated with an instance that is halted from the start, so its memory is never read.
 //
 // A reboot has no place in the mailbox, since it is the way out when the mailbox is stuck.
-// Once the instance is halted there is no way back, so a reboot goes on without its client.
+// Once an instance with unsaved work is halted there is no way back, so a reboot goes on without its client.
+// Until then, the end of its series calls it off.
 type reboot struct {
 	*saveRequest
-	// decided is set by whichever comes first: the halt, or the refusal of a rewind whose fallback has gone.
+	// decided is set by whichever comes first: the halt, or a refusal.
 	decided atomic.Int32
 }
 
@@ -86,14 +90,30 @@ func (n *Node) acceptReboot(req *queuedRequest) (*reboot, error) {
 
 // forceHalt halts the instance from outside the actor's goroutine, unless the incarnation has ended.
 func (rb *reboot) forceHalt(inc *incarnation) {
+	if !rb.decide() {
+		return
+	}
 	a := rb.local
 	a.node.mu.Lock()
 	defer a.node.mu.Unlock()
-	rb.decided.CompareAndSwap(0, toHalt)
-	if a.published == inc && rb.decided.Load() == toHalt {
+	if a.published == inc {
 		inc.instance.Halt()
 		rb.overran.Store(false)
 	}
+}
+
+// decide reports whether the instance is to be halted now. It refuses the reboot if its series has ended since it was accepted.
+func (rb *reboot) decide() bool {
+	if rb.decided.Load() == 0 {
+		n := rb.local.node
+		err := n.checkSeriesBy(n.ctx, rb.Series, time.Now().Add(recheckTimeout))
+		if err == nil {
+			rb.decided.CompareAndSwap(0, toHalt)
+		} else if rb.decided.CompareAndSwap(0, toRefuse) {
+			rb.refuse(err)
+		}
+	}
+	return rb.decided.Load() == toHalt
 }
 
 // refusedByStore returns the answer for a reboot whose wait is over while the store refuses its saves. Otherwise it returns nil.
@@ -127,7 +147,7 @@ func (rb *reboot) step(v view) bool {
 		return false
 	case v.open > 0 && !v.ReachedOrSetAlarm(rb.queued.Add(rebootGrace)):
 		return false
-	default:
+	case rb.decide():
 		rb.halt()
 	}
 	return true
@@ -169,6 +189,15 @@ func (rb *reboot) activateHalted() {
 	}
 }
 
+// startsHalted reports whether the instance of a fence is to be halted from its start, because a reboot has been accepted for it.
+func (a *localActor) startsHalted(fence actor.Fence) bool {
+	rb := a.rebootFor(fence)
+	if rb != nil {
+		rb.decided.Store(toHalt)
+	}
+	return rb != nil
+}
+
 // halt ends the guest's processes, and with them its requests, streams and hold.
 func (rb *reboot) halt() {
 	a := rb.local
@@ -183,6 +212,16 @@ func (rb *reboot) halt() {
 	rb.decided.Store(toHalt)
 	a.instance.Halt()
 	a.noteHalted()
+}
+
+// commitStep returns the step that completes the reboot. If the head holds all of the actor's work, the halt has cost nothing yet,
+// so the step is made only while the reboot's series lasts.
+func (rb *reboot) commitStep(rec actor.Record, c ownership.Checkpoint) ownership.Step {
+	step := ownership.Reboot(rec, c, rb.Reboot)
+	if !rec.Unsaved {
+		step.Series = rb.Series
+	}
+	return step
 }
 
 // incarnationEnded answers the reboot, once the incarnation that it was meant for has ended.
@@ -207,11 +246,14 @@ func (rb *reboot) refuseUnsaved(cause error) {
 
 func (rb *reboot) refuse(err error) { rb.end(actor.Record{}, err) }
 
-// end answers the reboot, and lets the actor accept another.
+// end answers the reboot, and lets the actor accept another. Only its first call counts.
 func (rb *reboot) end(rec actor.Record, err error) {
 	a := rb.local
 	a.node.mu.Lock()
 	defer a.node.mu.Unlock()
-	rb.complete(rec, err)
-	a.reboot = nil
+	if a.reboot == rb {
+		rb.complete(rec, err)
+		a.reboot = nil
+		a.notify()
+	}
 }

@@ -247,7 +247,7 @@ func (a *localActor) commitStep(v view, c ownership.Checkpoint, now time.Time) o
 	}
 	switch {
 	case c.Build == "": // Only a reboot halts an instance, and the actor keeps that reboot until the incarnation ends.
-		return timeline.Rebooted(rec, ownership.Reboot(rec, c, v.reboot.Reboot), now)
+		return timeline.Rebooted(rec, v.reboot.commitStep(rec, c), now)
 	case v.MayRelease():
 		rec.GaveWay = a.willComeBack()
 		return timeline.Committed(rec, ownership.CommitAndRelease(rec, c), now)

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node/peer"
@@ -14,9 +15,13 @@ import (
 
 // checkSeries returns nil if the request's series is current. Otherwise it returns the request's answer.
 func (n *Node) checkSeries(ctx context.Context, req *queuedRequest) error {
-	ctx, cancel := context.WithDeadline(ctx, req.deadline.Add(lifecycle.WakeGrace))
+	return n.checkSeriesBy(ctx, req.Series, req.deadline.Add(lifecycle.WakeGrace))
+}
+
+func (n *Node) checkSeriesBy(ctx context.Context, series actor.Series, deadline time.Time) error {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	err := n.cfg.Registry.CheckSeries(ctx, req.Series)
+	err := n.cfg.Registry.CheckSeries(ctx, series)
 	if err != nil && actor.CodeOf(err) == "" {
 		return &peer.TurnedBack{Reason: peer.Failed, Detail: "the registry could not be reached: " + err.Error()}
 	}

@@ -245,9 +245,9 @@ func (a *localActor) startInstance(ctx context.Context, rec actor.Record, templa
 	a.node.mu.Lock()
 	a.starting = starting{fence, cancel}
 	a.node.mu.Unlock()
-	if a.rebootFor(fence) == nil {
+	if !a.startsHalted(fence) {
 		instance, err := a.node.startTimed(restoring, rec, template, gate)
-		interruptedByReboot := err != nil && a.rebootFor(fence) != nil
+		interruptedByReboot := err != nil && a.startsHalted(fence)
 		if !interruptedByReboot {
 			return instance, err
 		}

@@ -31,7 +31,7 @@ func (r *Registry) Steps() Steps { return Steps{r} }
 
 // Apply settles a step: it repeats it until it is known to have happened or never to happen, and waits
 // while s.Alive has no lease. It returns the record with its new revision. The error is actor.ErrFenced if the
-// record has moved on (perhaps after the step happened), ErrAlive, or ctx's, which leaves the step in doubt.
+// record has moved on (perhaps after the step happened), ErrAlive, that of Series.Check, or ctx's, which leaves the step in doubt.
 //
 // Equal steps are one step: to settle one that is in doubt, apply it again. Entries
 // come in order of seq, and are marked Undone if the record has settled them.
@@ -87,7 +87,12 @@ func (st Steps) apply(ctx context.Context, s ownership.Step, sealed LogKey) (act
 		case one(resp, 2).GetModRevision() != sealed.revision:
 			return actor.Record{}, nil, ErrLogChanged
 		}
-		if err := st.awaitLease(ctx, s.Alive, resp.Header.Revision); err != nil {
+		if aliveHasLease := one(resp, 3) != nil; aliveHasLease {
+			err = st.r.Series().Check(ctx, s.Series)
+		} else {
+			err = st.awaitLease(ctx, s.Alive, resp.Header.Revision)
+		}
+		if err != nil {
 			return actor.Record{}, nil, err
 		}
 	}
@@ -130,14 +135,18 @@ func stampOf(s ownership.Step) stamp {
 }
 
 // stepTxn returns the transaction for a step, whose record is encoded as value. If the transaction fails, it reads
-// the record, the key of the Gone holder and the log key. Both branches end by reading the entries, if the step wants them.
+// the record, the key of the Gone holder, the log key and the key of the Alive holder.
+// Both branches end by reading the entries, if the step wants them.
 func stepTxn(s ownership.Step, value []byte, sealed LogKey) *pb.TxnRequest {
 	key := recordKey(s.Record.ID)
 	uid := s.Record.UID
 	txn := &pb.TxnRequest{
 		Compare: when(unchanged(key, s.Record.Revision)),
 		Success: do(put(key, value)),
-		Failure: do(get(key), get(nodeKey(s.Gone)), get(logKey(sealed.Holder))),
+		Failure: do(get(key), get(nodeKey(s.Gone)), get(logKey(sealed.Holder)), get(nodeKey(s.Alive))),
+	}
+	if s.Series != (actor.Series{}) {
+		txn.Compare = append(txn.Compare, isCurrent(s.Series))
 	}
 	if s.Alive != (actor.Holder{}) {
 		txn.Compare = append(txn.Compare, present(nodeKey(s.Alive)))

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/peer"
 )
 
@@ -183,4 +184,79 @@ func TestARequestFindsItsActorThoughItsRouterRemembersAnEarlierOne(t *testing.T)
 	req := call(g.create("a"), "3", "/")
 	req.UID = g.record(a).UID
 	g.want(g.do(0, req), "3")
+}
+
+// endsSeries ends a series just after the node has first found it current, as a client may while the node is frozen.
+type endsSeries struct {
+	node.Registry
+	end func(actor.Series)
+}
+
+func (r endsSeries) CheckSeries(ctx context.Context, series actor.Series) error {
+	err := r.Registry.CheckSeries(ctx, series)
+	if series != (actor.Series{}) {
+		r.end(series)
+	}
+	return err
+}
+
+func TestARebootThatWasGivenUpKeepsTheMemory(t *testing.T) {
+	for _, state := range []string{"awake", "asleep"} {
+		t.Run(state, func(t *testing.T) {
+			var g *rig
+			g = newRig(t, 1, 1, roomToStayAwake, func(cfg *node.Config) {
+				cfg.Registry = endsSeries{cfg.Registry, func(s actor.Series) { _ = g.registry.Series().End(t.Context(), s) }}
+			})
+			a := g.create("a")
+			g.want(g.do(0, call(a, "1", "/hold")), "1")
+			if state == "asleep" {
+				g.want(g.do(0, pause(a)), "")
+			}
+			req := reboot(a, "given-up")
+			req.Series = actor.Series{Caller: "token", Name: actor.FirstSeries}
+			g.wantError(g.do(0, req), actor.Unconfirmed)
+			g.want(g.do(0, call(a, "2", "/")), "1 2", peer.HeaderRollbacks, "0")
+			g.want(g.do(0, reboot(a, "given-up")), "", peer.HeaderRollbacks, "1")
+		})
+	}
+}
+
+// A stuckGuest is a guest whose cut does not end until the guest has been halted.
+type stuckGuest struct {
+	node.Instance
+	cutting, halted *atomic.Bool
+	rig             *rig
+}
+
+func (g stuckGuest) Cut() (node.Cut, error) {
+	g.cutting.Store(true)
+	g.rig.await(g.halted.Load)
+	return g.Instance.Cut()
+}
+
+func (g stuckGuest) Halt() {
+	g.Instance.Halt()
+	g.halted.Store(true)
+}
+
+func TestARebootThatWasGivenUpNeitherHaltsAStuckGuestNorKeepsOutTheNext(t *testing.T) {
+	t.Parallel()
+	var g *rig
+	var cutting, halted atomic.Bool
+	g = newRig(t, 1, 1, func(cfg *node.Config) {
+		cfg.Registry = endsSeries{cfg.Registry, func(s actor.Series) { _ = g.registry.Series().End(t.Context(), s) }}
+		cfg.Runtime = altered{cfg.Runtime, func(in node.Instance) (node.Instance, error) { return stuckGuest{in, &cutting, &halted, g}, nil }}
+	})
+	durable := call(g.create("a"), "1", "/")
+	durable.Durable = true
+	answered := g.start(0, durable)
+	g.await(cutting.Load)
+	req := reboot("a", "given-up")
+	req.Series = actor.Series{Caller: "token", Name: actor.FirstSeries}
+	g.wantError(g.do(0, req), actor.Unconfirmed)
+	if halted.Load() {
+		t.Error("the guest was halted")
+	}
+	g.want(g.do(0, reboot("a", "given-up")), "", peer.HeaderRollbacks, "1")
+	<-answered
 }

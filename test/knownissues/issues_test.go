@@ -20,10 +20,6 @@ func TestAnExportHasTheTimersOfItsMemory(t *testing.T) {
 	play(t, "OPR-10", "export_loses_a_timer.py")
 }
 
-func TestARebootThatWasGivenUpKeepsTheMemory(t *testing.T) {
-	play(t, "KB-20", "late_reboot.py")
-}
-
 func TestAProxyHidesNoRollback(t *testing.T) {
 	play(t, "SDK-5", "proxy_hides_rollback.py")
 }

@@ -28,6 +28,8 @@ type Step struct {
 	Record actor.Record
 	// Alive and Gone are the conditions on leases. A zero holder means no condition.
 	Alive, Gone actor.Holder
+	// Series, if set, is one more condition: it must not have ended.
+	Series actor.Series
 
 	// Work is set in a deliver and in a hold. A node that has a log appends such a step to that, and spares the registry.
 	Work bool
