@@ -49,6 +49,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KB-1](KB-1.md): A guest that was saved on its way to an exit lost its memory.
 - [KB-16](KB-16.md): Forks of a Node.js script that had an option `--permission` of its own gave the same UUIDs.
 - [KB-17](KB-17.md): A download ended well with a mixture of two versions.
+- [KB-20](KB-20.md): A reboot that its client had given up took the memory seconds later.
 - [KD-4](KD-4.md): A prune deleted the last sound backup.
 - [KD-18](KD-18.md): A repeat's error advised a new id for a request that the guest had finished.
 - [KD-33](KD-33.md): A rebuild refused at once if the catalog had moved to servers that its list lacked.
