@@ -15,6 +15,8 @@ type Reboot struct {
 	Rewind Rewind `json:",omitzero"`
 	// ToFallback is set if Rewind is one of the actor's fallbacks. No pin keeps that, so the node must find it in the record.
 	ToFallback bool `json:",omitempty"`
+	// Timers is the snapshot's Template.Timers.
+	Timers []Timer `json:",omitzero"`
 }
 
 // Rewind is the checkpoint that a snapshot or a fallback keeps. Its Epoch is the number that it had as the actor's head.

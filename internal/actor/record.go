@@ -286,6 +286,8 @@ type Template struct {
 	Of       ID   `json:"-"` // that actor
 	// HasRun is set if that actor's memory was more than a warm template's. Releases before format 7 did not set it.
 	HasRun bool `json:"-"`
+	// Timers has those that the actor remembered, for a rewind. It is nil, and not just empty, if a release before format 8 made the snapshot.
+	Timers []Timer `json:"-"`
 	// Origin is all set for a snapshot. For a template that was made from another's files, it has only the pin that keeps those.
 	Origin Origin `json:"-"`
 }

@@ -31,6 +31,8 @@ type Timer struct {
 	// So the guest remembers the timer in the checkpoints from Epoch to just before ReplacedIn, unless a crash has undone either request.
 	Epoch      Epoch `json:"epoch,omitempty"`
 	ReplacedIn Epoch `json:"replaced_in,omitempty"`
+	// ReplacedBy is the seq of the request that moved or cancelled the timer. Releases before format 8 did not set it.
+	ReplacedBy Seq `json:"replaced_by,omitempty"`
 
 	// Away is set only in the timer of an actor that sleeps in the middle of a hold.
 	Away Absence `json:"gave_way,omitzero"`
@@ -50,8 +52,9 @@ type TimerChange struct {
 	// Set has the new timers. Names has their names, and those of the timers that are cancelled.
 	Set   []Timer
 	Names []string
-	// Epoch is the request's.
+	// Epoch and Seq are the request's.
 	Epoch Epoch
+	Seq   Seq
 	// Checkpoints has every checkpoint before that epoch to which a crash or a rebuild can still take the guest back.
 	Checkpoints []Epoch
 }

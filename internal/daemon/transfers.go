@@ -36,7 +36,7 @@ func (t transfers) Export(ctx context.Context, w io.Writer, e registry.Export, w
 	if !onlyFiles {
 		h := actorfile.Header{
 			Template: what.Template.Name, Spec: what.Template.Spec, Build: image.Build(), Lasting: e.Lasting,
-			Seq: e.Seq, Labels: what.Labels, Timers: what.Timers,
+			Seq: e.Seq, Labels: what.Labels, Timers: e.Timers,
 		}
 		return actorfile.Write(iopriority.With(ctx, iopriority.Background), w, h, image)
 	}
@@ -67,7 +67,11 @@ func (t transfers) Import(ctx context.Context, id actor.ID, file io.Reader, with
 		if err := t.checkBuild(ctx, r.Build); err != nil {
 			return instance.SavedTemplate{}, err
 		}
-		return t.saveFile(ctx, template.UID, r)
+		saved, err := t.saveFile(ctx, template.UID, r)
+		if err != nil {
+			return saved, err
+		}
+		return saved, t.checkBuild(ctx, r.Build) // It may have been retired for a part of the upload.
 	})
 }
 
@@ -128,8 +132,7 @@ func (t transfers) checkBuild(ctx context.Context, build string) error {
 		err = rt.keeper.Mend(ctx, build)
 	}
 	if err == nil && !found {
-		return actor.Errorf(actor.Conflict, "the actor's memory needs sandbox build %.40q, which this cluster lacks or has retired: "+
-			"copy that folder into bin/sandbox, or import it with --memory=false, which keeps its files", build)
+		return registry.BuildMissing(build)
 	}
 	return err
 }

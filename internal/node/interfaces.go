@@ -30,6 +30,7 @@ type Registry interface {
 	KeepWakeTimer(ctx context.Context, rec actor.Record) error
 	SetWakeTimer(ctx context.Context, rec actor.Record, at time.Time) error
 	SetComeBackTimer(ctx context.Context, rec actor.Record, at time.Time, hold actor.Hold) error
+	Lost(ctx context.Context, rec actor.Record) ([]actor.SeqRange, error)
 	BuildRetired(ctx context.Context, build string) (bool, error)
 }
 

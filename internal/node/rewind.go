@@ -1,7 +1,9 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
@@ -14,13 +16,17 @@ type RewindableCut interface {
 	TieredCut
 	// SaveRewound is Save for a rewind. It also returns the requests that the new checkpoint no longer holds, in order.
 	SaveRewound(ctx context.Context, fence actor.Fence, lent actor.PackID, to actor.Rewind) (actor.Root, []actor.PackID, []actor.Seq, error)
+	// Requests returns, in order, the requests that the other checkpoint holds, and those that had been wholly undone by its time.
+	Requests(ctx context.Context, of actor.Rewind) (held, undone []actor.Seq, _ error)
 }
 
 // A rewind is a reboot in all but what its checkpoint holds. rewindingCut makes that one difference.
 type rewindingCut struct {
 	RewindableCut
-	to   actor.Rewind
-	save *save
+	to       actor.Rewind
+	save     *save
+	rec      actor.Record // rec is the record as of the cut.
+	registry Registry
 }
 
 // rewindIfAsked has a save go back to a snapshot, if its instance was halted for that.
@@ -29,13 +35,33 @@ func (a *localActor) rewindIfAsked(s *save) {
 		return
 	}
 	if rb := a.rebootFor(a.inc.activated.Fence); rb != nil && !rb.Reboot.Rewind.IsZero() {
-		s.cut = rewindingCut{s.cut.(RewindableCut), rb.Reboot.Rewind, s}
+		s.cut = rewindingCut{s.cut.(RewindableCut), rb.Reboot.Rewind, s, a.inc.rec, a.node.cfg.Registry}
 		s.checkpoint.Fallbacks = ownership.FallbacksAfter(a.inc.rec, rb.Reboot)
 	}
 }
 
 func (c rewindingCut) Save(ctx context.Context, fence actor.Fence, lent actor.PackID) (actor.Root, []actor.PackID, error) {
+	held, lostAgain, err := c.afterEarlierRewinds(ctx)
+	if err != nil {
+		return actor.Root{}, nil, err
+	}
 	root, dropped, undone, err := c.SaveRewound(ctx, fence, lent, c.to)
-	c.save.checkpoint.Open = ownership.Ranges(undone)
+	c.save.checkpoint.Held = held
+	c.save.checkpoint.Open = append(lostAgain, ownership.Ranges(undone)...)
 	return root, dropped, err
+}
+
+// afterEarlierRewinds returns the requests that the snapshot holds, which an earlier rewind may have undone.
+// It also returns those from before the snapshot that it lacks, and that an earlier rewind has brought back.
+func (c rewindingCut) afterEarlierRewinds(ctx context.Context) (held, lostAgain []actor.SeqRange, _ error) {
+	if c.rec.LastReboot == 0 {
+		return nil, nil, nil
+	}
+	lost, err := c.registry.Lost(ctx, c.rec)
+	if err != nil {
+		return nil, nil, err
+	}
+	lost = slices.SortedFunc(slices.Values(lost), func(a, b actor.SeqRange) int { return cmp.Compare(a.First, b.First) })
+	has, lacks, err := c.Requests(ctx, c.to)
+	return ownership.Ranges(has), ownership.Without(ownership.Ranges(lacks), lost), err
 }

@@ -14,7 +14,7 @@ import (
 // A guest sets, moves and cancels timers with a header of its response. A crash may take the guest
 // back to before that request or leave it after, and either way it must get the timers that it
 // believes it has. So the new ones are added before any checkpoint can hold the request, and the old
-// ones go only after one does. A crash in between leaves both, and one fires needlessly.
+// ones go only after one does. A crash in between leaves both, and the record then tells which is to be called.
 // An old one that no checkpoint remembers goes at once, so that they do not pile up while saves fail.
 
 // minTimerDelay keeps a guest from waking itself in a tight loop. It is a judgement.
@@ -34,7 +34,7 @@ func (x *exchange) addTimers(h http.Header) (names []string, err error) {
 		timers[i].Seq = x.entry.Seq
 	}
 	change := &responseTimers{began: x.respondedAt}
-	change.TimerChange = actor.TimerChange{Set: timers, Names: names, Epoch: x.epoch, Checkpoints: x.restorable}
+	change.TimerChange = actor.TimerChange{Set: timers, Names: names, Epoch: x.epoch, Seq: x.entry.Seq, Checkpoints: x.restorable}
 	defer x.watchRegistry(x.letClientGo)()
 	// The context is the incarnation's, because a checkpoint will hold the request even if the exchange is interrupted.
 	if err := x.inc.writeTimers(x.inc.ctx, func(r *timerRound) { r.responses = append(r.responses, change) }); err != nil {

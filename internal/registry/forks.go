@@ -51,6 +51,9 @@ func (fk Forks) PlanFork(ctx context.Context, rec actor.Record, want actor.ForkT
 	if err == nil && want.Snapshot != "" {
 		b.Counted, err = countedAmong(named, rec.UID, t)
 	}
+	if err == nil && (want.Snapshot != "" || forExport) {
+		b.Timers, err = fk.r.timersOfHead(ctx, rec)
+	}
 	// Whatever would refuse the step is found out now, because a holder cannot survive the failure of a step.
 	if err == nil {
 		err = cmp.Or(checkForkSize(rec, b), fk.r.CheckRoom())
@@ -135,6 +138,7 @@ func forkTxn(source actor.Record, b ownership.ForkPlan, accounts Accounts) (*pb.
 			Counted: encodeCounted(b.Counted),
 			Of:      source.ID,
 			HasRun:  b.HasRun,
+			Timers:  b.Timers,
 			Origin:  origin,
 			Created: time.Now().UTC(),
 		}

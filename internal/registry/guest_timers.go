@@ -71,6 +71,7 @@ func (s *timerSet) applyGuestChange(change actor.TimerChange, first actor.Epoch)
 		named := setByGuest(t) && slices.Contains(change.Names, t.Name)
 		if named && !replaced(t) && !slices.ContainsFunc(change.Set, sameNonce(t)) {
 			s.Timers[i].ReplacedIn = change.Epoch
+			s.Timers[i].ReplacedBy = change.Seq
 		}
 	}
 	s.remove(func(t actor.Timer) bool {
@@ -115,14 +116,18 @@ func (s timerSet) checkGuestLimits(replaced func(actor.Timer) bool, namesBefore 
 }
 
 // HasGuestTimer reports whether the actor still has the timer whose call has the request id callID.
-// If one of rec's lost requests set that timer, it is removed instead. So a rewind's commit alone keeps it from firing.
+// If the guest has forgotten that timer, it is removed instead.
 func (ht HolderTimers) HasGuestTimer(ctx context.Context, rec actor.Record, callID string) (bool, error) {
 	set, _, err := ht.r.readTimers(ctx, rec.UID)
 	i := slices.IndexFunc(set.Timers, func(t actor.Timer) bool { return t.CallID() == callID })
-	if i >= 0 && undoneBy(rec.Lost)(set.Timers[i]) {
-		return false, ht.DropUndoneTimers(ctx, rec)
+	if i < 0 {
+		return false, err
 	}
-	return i >= 0, err
+	forgotten, err := ht.r.forgottenBy(ctx, rec)
+	if err == nil && forgotten(set.Timers[i]) {
+		return false, ht.r.removeTimers(ctx, rec, forgotten)
+	}
+	return true, err
 }
 
 // RetryGuestTimers replaces each timer whose call had one of some request ids with one that fires again soon, under a new id.

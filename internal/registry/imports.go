@@ -42,6 +42,12 @@ func idTaken(id actor.ID) error {
 	return actor.Errorf(actor.Conflict, "actor %q exists: delete it first, or use another id", id)
 }
 
+// BuildMissing is the error for an import whose memory needs a sandbox build that cannot be used.
+func BuildMissing(build string) error {
+	return actor.Errorf(actor.Conflict, "the actor's memory needs sandbox build %.40q, which this cluster lacks or has retired: "+
+		"copy that folder into bin/sandbox, or import it with --memory=false, which keeps its files", build)
+}
+
 // BeginImport returns the owner of an import's packs, which are kept as those of Templates.Begin are.
 // It refuses early what FinishImport would refuse now.
 func (ts Templates) BeginImport(ctx context.Context, id actor.ID, by actor.Holder) (actor.UID, error) {
@@ -67,7 +73,7 @@ func (ts Templates) FinishImport(ctx context.Context, in Import) error {
 	if len(in.Dropped) > 0 {
 		ops = append(ops, putGarbage(actor.Garbage{Owner: t.UID, Packs: in.Dropped}, 0))
 	}
-	reads := do(get(ownerKey(t.UID)), get(recordKey(in.ID)), get(buildKey(t.UID)), get(floorKey))
+	reads := do(get(ownerKey(t.UID)), get(recordKey(in.ID)), get(buildKey(t.UID)), get(floorKey), get(retiredPrefix+t.Build))
 	resp, err := ts.r.read(ctx, reads...)
 	for err == nil {
 		switch {
@@ -77,6 +83,8 @@ func (ts Templates) FinishImport(ctx context.Context, in Import) error {
 			return ts.refusePublication(ctx, t.UID, idTaken(in.ID))
 		case one(resp, 2) == nil:
 			return actor.Errorf(actor.NotDelivered, "the import was given up, because its node lost touch with the registry: try again")
+		case one(resp, 4) != nil: // The collector sees no import, so it may have deleted that build.
+			return ts.refusePublication(ctx, t.UID, BuildMissing(t.Build))
 		}
 		var accounts Accounts
 		if accounts, err = ts.r.Tenants().Owning(ctx, in.ID); err != nil {
@@ -84,7 +92,7 @@ func (ts Templates) FinishImport(ctx context.Context, in Import) error {
 		}
 		rec, timers := in.record(decodeFloor(one(resp, 3)))
 		resp, err = ts.r.Actors().writeCreation(ctx, accounts, rec, actor.Labelling{Labels: in.Labels}, &pb.TxnRequest{
-			Compare: when(present(buildKey(t.UID)), absent(recordKey(in.ID))),
+			Compare: when(present(buildKey(t.UID)), absent(recordKey(in.ID)), absent(retiredPrefix+t.Build)),
 			Success: slices.Concat(ops, putActor(rec), timers),
 			Failure: reads,
 		})
@@ -102,13 +110,12 @@ func (in Import) record(floor actor.Fence) (actor.Record, []*pb.RequestOp) {
 	// The checkpoint is the actor's head, since the memory of a mere template is given up for a newer sandbox build.
 	rec.Head = actor.Head{Root: t.Root, Build: t.Build, Lasting: t.Lasting}
 	rec.Usage.Inherited = t.Stored
-	// A rebuild needs every seq to be below the next generation's, whichever generation the other cluster was in.
-	rec.Seq = in.Seq % GenerationSpan
-	set := timerSet{ID: in.ID}
+	rec.Seq = in.Seq
 	for _, timer := range in.Timers {
-		set.add(actor.Timer{Name: timer.Name, At: timer.At, Do: actor.DoCall, Seq: timer.Seq, Nonce: rand.Text()})
-		rec.Seq = max(rec.Seq, timer.Seq%GenerationSpan)
+		rec.Seq = max(rec.Seq, timer.Seq)
 	}
+	set := timerSet{ID: in.ID}
+	set.replaceGuestTimers(in.Timers)
 	rec.Settled = rec.Seq
 	if len(set.Timers) == 0 {
 		return rec, nil

@@ -50,6 +50,13 @@ const (
 	seriesPrefix      = "tg/" // a tenant's id, if any, and a hash of a token's name → the name of the current series of such a token's calls
 )
 
+// These keep what an actor's record has no room for, and go with the actor.
+const (
+	fallbackTimersPrefix = "wf/" // UID → the timers that the actor's fallbacks remember
+)
+
+func fallbackTimersKey(uid actor.UID) string { return fallbackTimersPrefix + string(uid[:]) }
+
 // These are for nodes' logs, and outlive their leases. NODE is the node's key.
 const (
 	logPrefix        = "lg/" // NODE → the node's log, or nothing

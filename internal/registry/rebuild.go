@@ -14,12 +14,12 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
 )
 
 const (
-	// GenerationSpan is how many fences, epochs and seqs an actor has in each generation. Each takes a write
-	// to the registry, so they last an actor 15 years at 2,000 a second. 9,000 generations stay exact in a JSON number.
-	GenerationSpan = 1_000_000_000_000
+	// GenerationSpan is how many fences, epochs and seqs an actor has in each generation.
+	GenerationSpan = ownership.GenerationSpan
 
 	// A rebuild writes keysPerLoad keys in one transaction, and has loadsAtOnce transactions in flight.
 	keysPerLoad = 1000

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
 )
 
 // ErrInUse means that garbage must stay for now, because a rewind, an export or a backup may be using it.
@@ -58,10 +59,10 @@ func (as Actors) HasRebooted(ctx context.Context, rec actor.Record, key uint64) 
 	return kept != nil && string(kept.Value) <= be64(rec.Rollbacks), nil
 }
 
-// PlanRewind returns the checkpoint of one of an actor's snapshots. That is kept, even if the snapshot is deleted, until release is
-// called or the actor's count of rollbacks changes. So the rewind must expect rec.Rollbacks.
+// PlanRewind returns the rewind to one of an actor's snapshots, with no key. Its checkpoint is kept, even if the snapshot is deleted,
+// until release is called or the actor's count of rollbacks changes. So the rewind must expect rec.Rollbacks.
 func (fk Forks) PlanRewind(ctx context.Context, rec actor.Record,
-	snapshot string) (to actor.Rewind, release func(context.Context), _ error) {
+	snapshot string) (to actor.Reboot, release func(context.Context), _ error) {
 	for {
 		t, revision, err := fk.r.Templates().template(ctx, snapshot)
 		if err == nil {
@@ -79,7 +80,8 @@ func (fk Forks) PlanRewind(ctx context.Context, rec actor.Record,
 			return to, nil, err
 		}
 		if resp.Succeeded {
-			to = actor.Rewind{Epoch: t.Origin.Checkpoint, Root: t.Root, Build: t.Build, Lasting: t.Lasting}
+			to.Timers = t.Timers
+			to.Rewind = actor.Rewind{Epoch: t.Origin.Checkpoint, Root: t.Root, Build: t.Build, Lasting: t.Lasting}
 			return to, func(ctx context.Context) { _, _ = fk.r.run(ctx, del(key)) }, nil // If that fails, Unpin removes the key.
 		}
 	}
@@ -100,14 +102,37 @@ func (fk Forks) checkRewind(ctx context.Context, rec actor.Record, snapshot acto
 	return nil
 }
 
-// DropUndoneTimers removes the timers that were set by requests which the actor has lost.
-func (ht HolderTimers) DropUndoneTimers(ctx context.Context, rec actor.Record) error {
-	return ht.r.removeTimers(ctx, rec, undoneBy(rec.Lost))
-}
-
-// undoneBy returns the test of whether a timer was set by one of the lost requests. No checkpoint remembers such a timer.
-func undoneBy(lost []actor.SeqRange) func(actor.Timer) bool {
-	return func(t actor.Timer) bool {
-		return setByGuest(t) && slices.ContainsFunc(lost, func(r actor.SeqRange) bool { return r.First <= t.Seq && t.Seq <= r.Last })
+// withRewind adds to the transaction of a rewind's step all that changes outside the record.
+func (r *Registry) withRewind(ctx context.Context, txn *pb.TxnRequest, s ownership.Step) error {
+	rec := s.Record
+	resp, err := r.read(ctx, get(timersKey(rec.UID)), get(fallbackTimersKey(rec.UID)), get(labellingKey(rec.ID)), getSpan(lostOf(rec.UID)))
+	if err != nil {
+		return err
 	}
+	set, timersErr := decodeTimers(rec.ID, one(resp, 0))
+	kept, keptErr := decodeFallbackTimers(one(resp, 1))
+	labelling, labelsErr := decodeLabelling(one(resp, 2))
+	pages, pagesErr := decodeAll(all(resp, 3), decodeLost)
+	if err := errors.Join(timersErr, keptErr, labelsErr, pagesErr); err != nil {
+		return err
+	}
+
+	remembered := s.Rewind.Timers
+	if s.Rewind.ToFallback {
+		remembered = kept[s.Rewind.Rewind.Epoch]
+	}
+	oldDueKey := set.dueKey(rec.UID)
+	if remembered != nil {
+		set.replaceGuestTimers(remembered)
+	}
+	set.remove(undoneBy(rec.Lost))
+	txn.Compare = append(txn.Compare, unchanged(timersKey(rec.UID), one(resp, 0).GetModRevision()))
+	ops := slices.Concat(set.writes(rec.UID, oldDueKey), r.Tenants().Known().announce(s.Event, rec, labelling))
+	for i, page := range pages {
+		if rest := ownership.Without(page, s.Rewind.Held); !slices.Equal(rest, page) {
+			ops = append(ops, put(string(all(resp, 3)[i].Key), encodeLost(rest)))
+		}
+	}
+	txn.Success = append(txn.Success, folded(ops)...)
+	return nil
 }

@@ -50,23 +50,15 @@ func (st Steps) apply(ctx context.Context, s ownership.Step, sealed LogKey) (act
 	if len(s.Add) > entriesPerBatch {
 		ahead, s.Add = s.Add, nil
 	}
-	txn := stepTxn(s, value, sealed)
-	txn.Success = append(st.r.Tenants().Known().announce(s.Event, rec, actor.Labelling{}), txn.Success...)
-	send := func() (*pb.TxnResponse, error) { return st.r.write(ctx, deletionKey(rec.ID), txn) }
 	if s.Alive != (actor.Holder{}) {
 		ctx = withClaim(ctx) // A holder shows none of its steps until the catalog has it.
 	}
-	if s.ForkPlan != nil {
-		fork, err := forkTxn(rec, *s.ForkPlan, st.r.Tenants().Known())
-		if err != nil {
+	for isFirst := true; ; isFirst = false {
+		txn := stepTxn(s, value, sealed)
+		if err := st.complete(ctx, txn, s, isFirst); err != nil {
 			return actor.Record{}, nil, err
 		}
-		txn.Success = append(txn.Success, nested(fork))
-		// A fork writes other actors' keys, which its batch key does not cover, so it is sent alone.
-		send = func() (*pb.TxnResponse, error) { return st.r.txn(ctx, txn) }
-	}
-	for {
-		resp, err := st.sendAfter(ctx, rec.UID, ahead, txn, send)
+		resp, err := st.sendAfter(ctx, s, ahead, txn)
 		if err != nil {
 			return actor.Record{}, nil, err
 		}
@@ -98,17 +90,39 @@ func (st Steps) apply(ctx context.Context, s ownership.Step, sealed LogKey) (act
 	}
 }
 
-// sendAfter calls send once it has written ids that are too many for the step's own transaction. Each page has the step's conditions,
+// complete adds to a step's transaction what depends on more than the step. isFirst is unset once that transaction has failed.
+func (st Steps) complete(ctx context.Context, txn *pb.TxnRequest, s ownership.Step, isFirst bool) error {
+	if s.Rewind != nil {
+		return st.r.withRewind(ctx, txn, s)
+	}
+	accounts := st.r.Tenants().Known()
+	txn.Success = append(accounts.announce(s.Event, s.Record, actor.Labelling{}), txn.Success...)
+	switch {
+	case s.ForkPlan != nil:
+		fork, err := forkTxn(s.Record, *s.ForkPlan, accounts)
+		txn.Success = append(txn.Success, nested(fork))
+		return err
+	case s.NewFallback != nil && isFirst: // Most actors have no timers, and need no read.
+		txn.Compare = append(txn.Compare, absent(timersKey(s.Record.UID)), absent(fallbackTimersKey(s.Record.UID)))
+	case s.NewFallback != nil:
+		return st.r.withNewFallback(ctx, txn, s)
+	}
+	return nil
+}
+
+// sendAfter sends a step's transaction once it has written ids that are too many for that. Each page has the step's conditions,
 // and if those fail, so has the step. Until the step has happened nobody reads these ids, since the actor is held.
-func (st Steps) sendAfter(ctx context.Context, uid actor.UID, ids []actor.Entry, step *pb.TxnRequest,
-	send func() (*pb.TxnResponse, error)) (*pb.TxnResponse, error) {
+func (st Steps) sendAfter(ctx context.Context, s ownership.Step, ids []actor.Entry, step *pb.TxnRequest) (*pb.TxnResponse, error) {
 	for page := range slices.Chunk(ids, entriesPerTxn) {
-		resp, err := st.r.txn(ctx, &pb.TxnRequest{Compare: step.Compare, Success: putEntries(uid, page), Failure: step.Failure})
+		resp, err := st.r.txn(ctx, &pb.TxnRequest{Compare: step.Compare, Success: putEntries(s.Record.UID, page), Failure: step.Failure})
 		if !resp.GetSucceeded() {
 			return resp, err
 		}
 	}
-	return send()
+	if s.ForkPlan != nil { // A fork writes other actors' keys, which its batch key does not cover, so it is sent alone.
+		return st.r.txn(ctx, step)
+	}
+	return st.r.write(ctx, deletionKey(s.Record.ID), step)
 }
 
 // stampOf hashes all of a step, since two steps that spend different request ids can write equal records.

@@ -19,15 +19,16 @@ type storedTemplate struct {
 	UID  actor.UID
 	Root actor.Root
 
-	Build   string       `json:",omitzero"`
-	Lasting int64        `json:",omitzero"`
-	Stored  int64        `json:",omitzero"`
-	Counted []byte       `json:",omitzero"`
-	Copy    bool         `json:",omitzero"`
-	Ready   bool         `json:",omitzero"`
-	Origin  actor.Origin `json:",omitzero"`
-	Of      actor.ID     `json:",omitzero"`
-	HasRun  bool         `json:",omitzero"`
+	Build   string        `json:",omitzero"`
+	Lasting int64         `json:",omitzero"`
+	Stored  int64         `json:",omitzero"`
+	Counted []byte        `json:",omitzero"`
+	Copy    bool          `json:",omitzero"`
+	Ready   bool          `json:",omitzero"`
+	Origin  actor.Origin  `json:",omitzero"`
+	Of      actor.ID      `json:",omitzero"`
+	HasRun  bool          `json:",omitzero"`
+	Timers  []actor.Timer `json:",omitzero"`
 
 	Provenance actor.Provenance `json:",omitzero"`
 	Created    time.Time        `json:",omitzero"`
@@ -48,6 +49,7 @@ func encodeTemplate(t actor.Template) []byte {
 		Origin:  t.Origin,
 		Of:      t.Of,
 		HasRun:  t.HasRun,
+		Timers:  t.Timers,
 
 		Provenance: t.Provenance,
 		Created:    t.Created,
@@ -70,6 +72,7 @@ func decodeTemplate(kv *mvccpb.KeyValue) (actor.Template, error) {
 		Snapshot: t.Origin.Source != actor.UID{},
 		Of:       t.Of,
 		HasRun:   t.HasRun,
+		Timers:   t.Timers,
 		Origin:   t.Origin,
 
 		Provenance: t.Provenance,

@@ -31,10 +31,14 @@ func (ts Timers) List(ctx context.Context, rec actor.Record) ([]actor.Timer, err
 	return set.Timers, err
 }
 
-// ListLive is List without the timers that rec's lost requests have set, which are never called.
+// ListLive is List without the timers that the guest has forgotten, which are never called.
 func (ts Timers) ListLive(ctx context.Context, rec actor.Record) ([]actor.Timer, error) {
 	timers, err := ts.List(ctx, rec)
-	return slices.DeleteFunc(timers, undoneBy(rec.Lost)), err
+	if err != nil || !slices.ContainsFunc(timers, setByGuest) {
+		return timers, err
+	}
+	forgotten, err := ts.r.forgottenBy(ctx, rec)
+	return slices.DeleteFunc(timers, forgotten), err
 }
 
 // Set sets one of the runtime's own timers, in place of any of that name. Once it has returned,

@@ -206,7 +206,6 @@ func TestAFailedCallDoesNotUndoItsTimersCancellation(t *testing.T) {
 	equal(t, "timers once the cancellation is saved", len(must(r.Timers().List(ctx, rec))), 0)
 }
 
-// A rewind's router removes such timers, but it may die first.
 func TestATimerOfAnUndoneRequestIsNeitherListedNorCalled(t *testing.T) {
 	r, ctx := start(t)
 	join(t, r, ann)

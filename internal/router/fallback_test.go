@@ -43,6 +43,10 @@ func (c rewindableCut) SaveRewound(ctx context.Context, fence actor.Fence, lent 
 	return root, dropped, nil, err
 }
 
+func (rewindableCut) Requests(context.Context, actor.Rewind) (held, undone []actor.Seq, _ error) {
+	return nil, nil, nil
+}
+
 func TestARewindToAFallbackThatHasGoneCostsNothing(t *testing.T) {
 	t.Parallel()
 	g := newRig(t, 1, 1, roomToStayAwake, func(cfg *node.Config) {

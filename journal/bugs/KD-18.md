@@ -20,3 +20,16 @@ It keeps the code `rolled_back` and its place in `lost`, since it must never loo
 ## Cost
 
 None.
+
+## The second part: what a rewind brings back
+
+`lost` went on listing a request that a rewind to a later snapshot had brought back, because it could only grow.
+
+A rewind of an actor that has been rebooted or rewound before now reads the ledger of its snapshot. Its step takes the requests that are held there out of the record and out of the older pages.
+It puts back those that the snapshot lacks and an earlier rewind had taken out. The ledger serves snapshots of earlier releases too, which a list in the snapshot's record would not.
+A `Session` compares the whole list with the one that it last accepted, so it needed no change.
+
+    go test ./test/backup -run TestLostFollowsRewindsBackAndForth
+    go test ./internal/registry -run TestARewindTakesWhatItBringsBack
+
+Such a rewind reads about 70 bytes more for each request of the snapshot.

@@ -152,3 +152,51 @@ func TestARewindToADamagedSnapshotCostsTheActorNothing(t *testing.T) {
 	rig.Equal(t, "the rewind", client.Code(err), client.Conflict)
 	rig.Equal(t, "rollbacks", s.show(id).Rollbacks, 0)
 }
+
+func TestLostFollowsRewindsBackAndForth(t *testing.T) {
+	t.Parallel()
+	s := shared(t)
+	id := s.actor("branched")
+	seqs := map[string]uint64{}
+	work := func(word string) {
+		seqs[word] = s.note(id, word).Number("Torpor-Seq")
+		s.torpor("actor", "snapshot", id, id+"-"+word)
+	}
+	rewind := func(word, wantLost string) {
+		s.torpor("actor", "rewind", id, id+"-"+word)
+		ranges := s.show(id).Lost
+		lost := ""
+		for _, word := range []string{"a", "b", "c"} {
+			if slices.ContainsFunc(ranges, func(r client.SeqRange) bool { return uint64(r.First) <= seqs[word] && seqs[word] <= uint64(r.Last) }) {
+				lost += word
+			}
+		}
+		rig.Equal(t, "what is lost after a rewind to "+word, lost, wantLost)
+	}
+	work("a")
+	work("b")
+	rewind("a", "b")
+	work("c")
+	rewind("b", "c")
+	rewind("c", "b")
+	s.holds(id, "a c")
+	rewind("a", "bc")
+}
+
+func TestARewoundGuestHasJustTheTimersThatItRemembers(t *testing.T) {
+	t.Parallel()
+	s := shared(t)
+	id := s.actor("timed", "a?header=Torpor-Timer:early=1h")
+	timers := func(id string) []string {
+		list := s.torpor("actor", "timers", id)
+		return slices.DeleteFunc([]string{"early", "late"}, func(name string) bool { return !strings.Contains(list, name) })
+	}
+	first, err := s.api.Snapshot(t.Context(), id, id+"-a")
+	rig.Check(t, err)
+	s.note(id, "b?header=Torpor-Timer:early=off,late=1h")
+	s.torpor("actor", "snapshot", id, id+"-b")
+	for _, c := range [][2]string{{fmt.Sprint("--checkpoint=", first.Checkpoint), "[early]"}, {id + "-b", "[late]"}, {id + "-a", "[early]"}} {
+		s.torpor("actor", "rewind", id, c[0])
+		rig.Equal(t, "the timers after a rewind to "+c[0], fmt.Sprint(timers(id)), c[1])
+	}
+}

@@ -8,16 +8,8 @@ func TestACloneLeavesTheOriginalsColdPacks(t *testing.T) {
 	play(t, "KD-5", "clone_deletes_cold_packs.py")
 }
 
-func TestAnImportDoesNotOutliveItsOldBuild(t *testing.T) {
-	play(t, "DR-16", "import_outlives_its_build.py")
-}
-
 func TestRefusedEventsHoldUpNoLaterOnes(t *testing.T) {
 	playHeavy(t, "TEN-10", "webhook_blocked.py")
-}
-
-func TestAnExportHasTheTimersOfItsMemory(t *testing.T) {
-	play(t, "OPR-10", "export_loses_a_timer.py")
 }
 
 func TestAProxyHidesNoRollback(t *testing.T) {
@@ -26,10 +18,6 @@ func TestAProxyHidesNoRollback(t *testing.T) {
 
 func TestEachClientIsToldOfARestore(t *testing.T) {
 	play(t, "TOO-7", "e2b_client_misses_restore.py")
-}
-
-func TestLostLeavesOutWhatARewindHasBroughtBack(t *testing.T) {
-	play(t, "KD-18", "lost_lists_what_a_rewind_brought_back.py")
 }
 
 func TestAGrowthFromAKilledOldBuildKeepsItsIDs(t *testing.T) {
@@ -58,10 +46,6 @@ func TestATimeoutKillsACommandWhenRAMIsShort(t *testing.T) {
 
 func TestRequestsKeepTheirOrderAcrossRouters(t *testing.T) {
 	play(t, "REC-9", "order_across_routers.py")
-}
-
-func TestAnImportRepeatsNoSeq(t *testing.T) {
-	play(t, "OPR-9", "import_seqs_go_back.py")
 }
 
 func TestACutExportDoesNotLookWhole(t *testing.T) {
@@ -168,10 +152,6 @@ func TestABusyActorCanBeDeleted(t *testing.T) {
 	playHeavy(t, "LOG-4", "delete_starves.py")
 }
 
-func TestARewoundGuestGetsItsTimer(t *testing.T) {
-	play(t, "KD-55", "rewound_guest_waits_for_a_timer.py")
-}
-
 func TestASlowCallHoldsUpNoLaterTimer(t *testing.T) {
 	play(t, "LOG-5", "timer_behind_slow_call.py")
 }
@@ -254,8 +234,4 @@ func TestATenantCanNarrowItsEgress(t *testing.T) {
 
 func TestATenantWithASmallDiskCanUpload(t *testing.T) {
 	play(t, "TEN-26", "limited_tenant_cannot_upload.py")
-}
-
-func TestARewindsEventHasLabels(t *testing.T) {
-	play(t, "TEN-28", "rewound_event_has_no_labels.py")
 }

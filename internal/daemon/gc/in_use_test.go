@@ -13,7 +13,7 @@ import (
 // beginRewind saves the checkpoint of a rewind, and returns what commits it. That leaves the pin held, as a router that dies would.
 func (c *clan) beginRewind(id actor.ID, snapshot string, want contents) (commit func()) {
 	in := c.wake(id)
-	to := first(c.reg.Forks().PlanRewind(c.ctx, in.rec, snapshot))
+	to := first(c.reg.Forks().PlanRewind(c.ctx, in.rec, snapshot)).Rewind
 	return func() {
 		saved := first(in.image.Cut().SaveRewound(c.ctx, in.rec.Fence, to))
 		head := actor.Head{Epoch: in.rec.Epoch, Root: saved.Root}

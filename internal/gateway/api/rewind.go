@@ -126,7 +126,9 @@ func (s *server) tryRewind(r *http.Request, req router.Request, to rewindJSON) (
 			if req.Reboot.ToFallback {
 				req.Reboot.Rewind, err = s.planFallback(ctx, rec, *to.Checkpoint)
 			} else {
-				req.Reboot.Rewind, release, err = s.Registry.Forks().PlanRewind(ctx, rec, to.Snapshot)
+				key := req.Reboot.Key
+				req.Reboot, release, err = s.Registry.Forks().PlanRewind(ctx, rec, to.Snapshot)
+				req.Reboot.Key = key
 			}
 		}
 		req.Expects = true
@@ -150,12 +152,5 @@ func (s *server) tryRewind(r *http.Request, req router.Request, to rewindJSON) (
 	if actor.CodeOf(err) != actor.Unconfirmed {
 		release(ctx)
 	}
-	if err != nil {
-		return answer, err
-	}
-	// If this fails, the guest gets calls that it does not remember, as it may after any crash.
-	if rec, _, err := s.Registry.Actors().Get(ctx, req.ID); err == nil && rec.UID == req.UID {
-		_ = s.Registry.HolderTimers().DropUndoneTimers(ctx, rec)
-	}
-	return answer, nil
+	return answer, err
 }

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"slices"
 	"strconv"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -66,7 +65,7 @@ func (s *server) export(w http.ResponseWriter, r *http.Request) error {
 	var e registry.Export
 	err = httpx.CallRegistry(r.Context(), max(req.Wait, minRegistryWait), func(ctx context.Context) (err error) {
 		e, err = s.Registry.Exports().Get(ctx, req.ForkTargets.Export)
-		return cmp.Or(err, describe(ctx)) // The disk may have grown before the checkpoint, or a timer been set.
+		return cmp.Or(err, describe(ctx)) // The disk may have grown before the checkpoint.
 	}, orNotDelivered)
 	if err != nil {
 		return err
@@ -115,7 +114,7 @@ func (s *server) keepExport(ctx context.Context, e registry.Export) {
 	_ = s.Registry.Exports().End(ctx, e)
 }
 
-// describeExport returns all of an actor but its checkpoint, if the token may have that. It binds req to that actor.
+// describeExport returns all of an actor but its checkpoint and timers, if the token may have that. It binds req to that actor.
 func (s *server) describeExport(r *http.Request, req *router.Request) (what registry.Import, _ error) {
 	ctx := r.Context()
 	rec, err := s.record(r)
@@ -141,9 +140,7 @@ func (s *server) describeExport(r *http.Request, req *router.Request) (what regi
 		return what, err
 	}
 	what.Labels = labels[rec.ID].Labels
-	timers, err := s.Registry.Timers().List(ctx, rec)
-	what.Timers = slices.DeleteFunc(timers, func(t actor.Timer) bool { return t.Seq == 0 })
-	return what, err
+	return what, nil
 }
 
 // importActor makes an actor from what export has sent, here or in another cluster.

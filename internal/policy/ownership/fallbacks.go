@@ -40,6 +40,14 @@ func NextFallbacks(r actor.Record, c Checkpoint) []actor.Fallback {
 	return next
 }
 
+// ifHeadBecomesFallback returns r if the commit of c keeps its head as a fallback, and otherwise nil.
+func ifHeadBecomesFallback(r actor.Record, c Checkpoint) *actor.Record {
+	if n := len(c.Fallbacks); n > 0 && c.Fallbacks[n-1].Head == r.Head {
+		return &r
+	}
+	return nil
+}
+
 // FallbacksAfter returns the fallbacks that r should have after a reboot or a rewind. One to a fallback leaves the way to an older one.
 func FallbacksAfter(r actor.Record, by actor.Reboot) []actor.Fallback {
 	if !by.ToFallback {

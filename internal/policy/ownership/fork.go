@@ -13,8 +13,9 @@ type ForkPlan struct {
 	// These are as in actor.Head.
 	Build   string
 	Lasting int64
-	// HasRun is as in actor.Template.
+	// HasRun and Timers are as in actor.Template.
 	HasRun bool
+	Timers []actor.Timer
 	// Series is that of the client's call, if it has one. Once it has ended, the step makes no targets.
 	Series actor.Series
 	// Counted has the packs that a snapshot counts for.

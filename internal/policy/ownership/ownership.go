@@ -51,6 +51,10 @@ type Step struct {
 	WantEntries bool
 	// ForkPlan, if set, makes forks or a snapshot in the same transaction.
 	ForkPlan *ForkPlan
+	// Rewind is set in the step that commits a rewind.
+	Rewind *RewindPlan
+	// NewFallback, if set, is the record whose head becomes a fallback. The registry keeps the timers of that head.
+	NewFallback *actor.Record
 }
 
 // Activate begins an incarnation, in a new epoch. The entries that come back
@@ -98,6 +102,8 @@ type Checkpoint struct {
 	// Fallbacks takes the place of the record's. Released lists the actor's own packs of each fallback that it leaves out.
 	Fallbacks []actor.Fallback
 	Released  []actor.PackID
+	// Held has, in order, the requests that a rewind's checkpoint holds. It may be left out if no earlier rewind can have undone any.
+	Held []actor.SeqRange
 }
 
 // Commit makes a checkpoint the head.
@@ -105,6 +111,7 @@ type Checkpoint struct {
 // Preconditions: the store's catalog has reached r.CommitRevision, unless c.Head is the head already.
 func Commit(r actor.Record, c Checkpoint) Step {
 	lastKept := r.LastKept()
+	newFallback := ifHeadBecomesFallback(r, c)
 	if r.Head != c.Head {
 		r, lastKept = withFallbacks(r, c.Fallbacks)
 		r.PreviousCheckpoint = r.Head.Epoch
@@ -118,6 +125,7 @@ func Commit(r actor.Record, c Checkpoint) Step {
 	r.Unsaved = c.Busy || r.Seq > c.Seq
 	r.Hold = c.Hold
 	s := Step{Record: r, Alive: r.Holder, Clear: c.Seq}
+	s.NewFallback = newFallback
 	if packs := slices.Concat(c.Dropped, c.Released); len(packs) > 0 {
 		s.Garbage = &actor.Garbage{Owner: r.UID, Packs: packs, Lent: lastKept}
 	}
@@ -191,7 +199,7 @@ func Reap(r actor.Record) Step {
 // Rebuild returns a record from the store's catalog as it must be in a new registry. Nobody knows what
 // the actor has done since, so every counter is raised to floor, and all that is not in the head is lost.
 //
-// Preconditions: floor is above every fence, epoch, seq and count of rollbacks that the actor has ever had.
+// Preconditions: floor is above every fence, epoch and count of rollbacks that the actor has ever had, and every seq less its lead.
 func Rebuild(r actor.Record, floor uint64) actor.Record {
 	// Revisions start again in the new registry, and the head is in the store's catalog already.
 	r.CommitRevision = 0
@@ -202,17 +210,29 @@ func Rebuild(r actor.Record, floor uint64) actor.Record {
 	if r.Held() && len(r.Stranded) < maxStranded {
 		r.Stranded = append(slices.Clone(r.Stranded), FirstOrphan(r))
 	}
-	r.Lost = slices.Concat(r.Lost, unsaved(r, actor.Seq(floor)))
+	seq := actor.Seq(floor + seqLead(r))
+	r.Lost = slices.Concat(r.Lost, unsaved(r, seq))
 	r.Open = nil
 	r.Holder = actor.Holder{}
 	r.Unsaved = false
 	r.Hold = actor.Hold{} // A pause may have ended it since.
 	r.Fence = actor.Fence(floor)
 	r.Epoch = actor.Epoch(floor)
-	r.Seq = actor.Seq(floor)
+	r.Seq = seq
 	r.Settled = r.Seq
 	r.Rollbacks = floor
 	return r
+}
+
+// GenerationSpan is how many fences, epochs and seqs an actor has in each generation. Each takes a write
+// to the registry, so they last an actor 15 years at 2,000 a second. 9,000 generations stay exact in a JSON number.
+const GenerationSpan = 1_000_000_000_000
+
+// seqLead returns how far r's seqs are ahead of its fence, in the spans of whole generations. Only an actor that was imported
+// from a cluster in a later generation has a lead. It keeps that lead, so that each rebuild gives it seqs which no other has.
+func seqLead(r actor.Record) uint64 {
+	ofSeq, ofFence := uint64(r.Seq)/GenerationSpan, uint64(r.Fence)/GenerationSpan
+	return (max(ofSeq, ofFence) - ofFence) * GenerationSpan
 }
 
 // FirstOrphan returns the first pack that r's holder has not committed.

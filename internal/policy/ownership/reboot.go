@@ -23,6 +23,8 @@ func Reboot(r actor.Record, c Checkpoint, by actor.Reboot) Step {
 	s.Record.LastReboot = by.Key
 	s.Record.Command = by.Command
 	if !by.Rewind.IsZero() {
+		s.Rewind = &RewindPlan{Reboot: by, Held: c.Held}
+		s.Record.Lost = Without(r.Lost, c.Held)
 		return rewound(s, by.Rewind, undone)
 	}
 	return s

@@ -6,6 +6,12 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
+// RewindPlan is what the registry needs to take an actor's timers, and its pages of lost requests, back with its head.
+type RewindPlan struct {
+	actor.Reboot
+	Held []actor.SeqRange // Held is as in Checkpoint.
+}
+
 // rewound completes the step of a reboot whose checkpoint has a snapshot's memory and files.
 // undone lists, in order, the requests since that snapshot.
 func rewound(s Step, to actor.Rewind, undone []actor.SeqRange) Step {

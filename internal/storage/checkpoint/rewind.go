@@ -33,11 +33,7 @@ func (c *Cut) SaveRewound(ctx context.Context, fence actor.Fence, to actor.Rewin
 	ctx, cancel := withLifetime(ctx, im.life)
 	defer cancel()
 	r := &rewind{cut: c, head: head, fence: fence, to: to}
-	err = r.run(ctx)
-	if errors.Is(err, actor.ErrDamaged) {
-		// No later try would do better. This has the actor go on from its head, as after a crash.
-		err = fmt.Errorf("%w, and %w", err, actor.ErrChangesDamaged)
-	}
+	err = finalIfDamaged(r.run(ctx))
 
 	im.mu.Lock()
 	defer im.mu.Unlock()
@@ -54,6 +50,43 @@ func (c *Cut) SaveRewound(ctx context.Context, fence actor.Fence, to actor.Rewin
 	c.dropped = slices.SortedFunc(maps.Keys(dropped), actor.PackID.Compare)
 	slices.Sort(r.undone)
 	return Saved{Root: c.saved.root, Dropped: slices.Clone(c.dropped)}, slices.Compact(r.undone), nil
+}
+
+// finalIfDamaged has the actor go on from its head, as after a crash, if a rewind has met damage. No later try would do better.
+func finalIfDamaged(err error) error {
+	if errors.Is(err, actor.ErrDamaged) {
+		return fmt.Errorf("%w, and %w", err, actor.ErrChangesDamaged)
+	}
+	return err
+}
+
+// Requests returns, in order, the requests that the checkpoint of a rewind holds, and those that had been wholly undone by its time.
+// Its preconditions are those of SaveRewound.
+func (c *Cut) Requests(ctx context.Context, of actor.Rewind) (held, undone []actor.Seq, _ error) {
+	c.im.mu.Lock()
+	owner := c.im.parent.owner
+	c.im.mu.Unlock()
+	image, err := c.im.engine.Open(ctx, owner, of.Root)
+	if err != nil {
+		return nil, nil, finalIfDamaged(err)
+	}
+	defer image.Close()
+	for pages := range slices.Chunk(image.parent.ledgerPages(), window) {
+		entries, err := image.parent.readEntries(ctx, pages)
+		if err != nil {
+			return nil, nil, finalIfDamaged(err)
+		}
+		for _, e := range entries {
+			if !e.Undone {
+				held = append(held, e.Seq)
+			} else if e.Reach == actor.WhollyUndone {
+				undone = append(undone, e.Seq)
+			}
+		}
+	}
+	slices.Sort(held)
+	slices.Sort(undone)
+	return slices.Compact(held), slices.Compact(undone), nil
 }
 
 // A rewind adds the undone ids to an image of the earlier checkpoint, and saves that.
@@ -99,11 +132,19 @@ func (r *rewind) run(ctx context.Context) (err error) {
 }
 
 // newerLedgerPages lists the pages of the head's buckets of ids. There are none if nothing was saved since the earlier checkpoint.
-func (r *rewind) newerLedgerPages() (pages []uint32) {
-	if !r.head.hasIDs() || r.head.root == r.to.Root {
+func (r *rewind) newerLedgerPages() []uint32 {
+	if r.head.root == r.to.Root {
 		return nil
 	}
-	for _, n := range storedPages(r.head.index.Branches[index.Ledger]) {
+	return r.head.ledgerPages()
+}
+
+// ledgerPages lists the pages of the buckets of the owner's ids.
+func (s *storedCheckpoint) ledgerPages() (pages []uint32) {
+	if !s.hasIDs() {
+		return nil
+	}
+	for _, n := range storedPages(s.index.Branches[index.Ledger]) {
 		if n%ledger.BucketPages == 0 {
 			pages = append(pages, pageRange(n, ledger.BucketPages)...)
 		}
