@@ -1607,7 +1607,7 @@ var stepBugs = []bug{
 		step:   "rebuild: no seq is used again",
 		test:   "TestARebuildReusesNoNumber",
 		in:     "Rebuild",
-		sound:  `r.Seq = actor.Seq(floor)`,
+		sound:  `r.Seq = seq`,
 		broken: ``,
 	},
 	{
