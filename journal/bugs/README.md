@@ -41,12 +41,14 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [DR-5](DR-5.md): A retirement's proof skipped the cold packs that a restore had put on store servers.
 - [DR-6](DR-6.md): A prune deleted what a new backup or a running restore needed.
 - [DR-8](DR-8.md): A new `backup create` went ahead on a cluster of an earlier format.
+- [DR-16](DR-16.md): A retired build was deleted under an import.
 - [INT-1](INT-1.md): A change to a mapped file in an overlay crashed the sandbox, at every wake if a pause came between.
 - [INT-2](INT-2.md): A command on a terminal lost output when it wrote faster than its reader read.
 - [INT-3](INT-3.md): An fsync on a FUSE mount did not make its answer durable.
 - [INT-5](INT-5.md): A small disk that had been grown once and then filled could never grow again.
 - [INT-6](INT-6.md): A file's setuid and setgid bits vanished over a sleep, if an open had truncated it.
 - [KB-1](KB-1.md): A guest that was saved on its way to an exit lost its memory.
+- [KB-15](KB-15.md): A timer that the guest had cancelled was called after a crash.
 - [KB-16](KB-16.md): Forks of a Node.js script that had an option `--permission` of its own gave the same UUIDs.
 - [KB-17](KB-17.md): A download ended well with a mixture of two versions.
 - [KB-20](KB-20.md): A reboot that its client had given up took the memory seconds later.
@@ -56,6 +58,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KD-38](KD-38.md): A `PATCH` that narrowed `allow_egress` opened an E2B sandbox's network.
 - [KD-49](KD-49.md): A crash undid an idle guest's store to a mapped file, or a hole that it had punched, and counted no rollback.
 - [KD-54](KD-54.md): Of two backups that began together, one failed.
+- [KD-55](KD-55.md): A rewound guest waited for a timer that never came.
 - [KE-8](KE-8.md): A commit that was synced, and then confirmed in a stream, a WebSocket or an outbound call, was lost in a crash.
 - [KE-28](KE-28.md): An E2B program that connected again was not told that its write was lost.
 - [DR-9](DR-9.md): A timer of an undone request fires in the rewound guest, if the rewind's router dies.
@@ -190,6 +193,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [OPR-5](OPR-5.md): After a change of the secret, no secret that was left opened a backup.
 - [OPR-6](OPR-6.md): A backup that lacked a part of its sandbox build was called whole.
 - [OPR-7](OPR-7.md): `backup create` hid a damaged manifest in its destination.
+- [OPR-9](OPR-9.md): An import from a rebuilt cluster repeated seqs.
+- [OPR-10](OPR-10.md): An export took its timers later than its memory.
 - [OPR-14](OPR-14.md): `backup create` deleted the files in its destination's folder `tmp`.
 - [OPR-15](OPR-15.md): A restore that was interrupted after its copying refused to run again.
 - [OPS-1](OPS-1.md): A node that started before its disk was mounted overwrote what was on that disk.
@@ -518,6 +523,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [TEN-22](TEN-22.md): A tenant passed its limit on disk with a template made from a shared one.
 - [TEN-23](TEN-23.md): After its limits were lowered, a tenant made new actors with the old ones.
 - [TEN-27](TEN-27.md): An admin's new template under a full tenant's names was not refused.
+- [TEN-28](TEN-28.md): The event of a rewind had no labels and no expiry.
 - [TEN-29](TEN-29.md): An upload with no body made its handler panic.
 - [TOO-1](TOO-1.md): A snapshot of an imported actor lost its memory with the next sandbox build.
 - [TOO-2](TOO-2.md): One rotten bit in a destination's wrapped key lost every backup.
