@@ -164,12 +164,12 @@ func (c *Client) retry(ctx context.Context, method, path string, header http.Hea
 				// An earlier attempt has deleted it, so the call has succeeded.
 				resp.Body.Close()
 				resp = &http.Response{StatusCode: http.StatusNoContent, Status: "204 No Content", Header: http.Header{}, Body: http.NoBody}
-				seen.noteRollbacks(method, path, header, resp)
+				c.noteAnswer(ctx, method, path, header, resp)
 				return resp, nil
 			case inDoubt && mayChangeState && slices.Contains(saysNothingOfEarlierAttempts, code):
 				return nil, giveUp(readRefusal(resp))
 			default:
-				seen.noteRollbacks(method, path, header, resp)
+				c.noteAnswer(ctx, method, path, header, resp)
 				return resp, nil
 			}
 			refused := readRefusal(resp)

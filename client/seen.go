@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -116,15 +117,32 @@ func (s *seen) expectRollbacks(path string, header http.Header) {
 	if !slices.Contains(buildingVerbs, verb) || header.Get(headerExpectRollbacks) != "" {
 		return
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if count, known := s.rollbacks.get(id); known {
+	if count, known := s.lastRollbacks(id); known {
 		header.Set(headerExpectRollbacks, strconv.FormatUint(count, 10))
 	}
 }
 
-// noteRollbacks takes in the answer that a caller gets. sent is the call's header.
-func (s *seen) noteRollbacks(method, path string, sent http.Header, resp *http.Response) {
+// noteAnswer takes in the answer that a caller is about to get. sent is the call's header.
+func (c *Client) noteAnswer(ctx context.Context, method, path string, sent http.Header, resp *http.Response) {
+	if !c.routers.seen.noteRollbacks(method, path, sent, resp) {
+		return
+	}
+	// The refusal covers each rollback up to now. If the count cannot be read, the caller is told again.
+	escaped, _ := splitActorPath(path)
+	if id, err := url.PathUnescape(escaped); err == nil {
+		_, _ = c.Rollbacks(ctx, id)
+	}
+}
+
+// lastRollbacks returns the count that the client expects an actor to have, if it has one.
+func (s *seen) lastRollbacks(id string) (count uint64, known bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.rollbacks.get(id)
+}
+
+// noteRollbacks is the part of noteAnswer that makes no call. It reports whether the answer tells of a rollback that the client had not seen.
+func (s *seen) noteRollbacks(method, path string, sent http.Header, resp *http.Response) (tells bool) {
 	id, verb := splitActorPath(path)
 	code := resp.Header.Get(headerError)
 	count, err := strconv.ParseUint(resp.Header.Get(headerRollbacks), 10, 64)
@@ -136,7 +154,7 @@ func (s *seen) noteRollbacks(method, path string, sent http.Header, resp *http.R
 	last, known := s.rollbacks.get(id)
 	switch {
 	case code == StateLost && known && sent.Get(headerExpectRollbacks) == strconv.FormatUint(last, 10):
-		s.rollbacks.remove(id) // The caller has now been told.
+		return true
 	case code == NotFound && verb == "http", madeOrDeleted:
 		s.rollbacks.remove(id) // The actor that had this count is gone.
 	case hasCount && (verb == "reboot" || verb == "rewind") && known && count == last+1:
@@ -144,6 +162,7 @@ func (s *seen) noteRollbacks(method, path string, sent http.Header, resp *http.R
 	case hasCount && slices.Contains(buildingVerbs, verb) && (!known || sent.Get(headerExpectRollbacks) != ""):
 		s.rollbacks.set(id, count)
 	}
+	return false
 }
 
 // hasNoRevision reports whether no answer has had a revision yet.

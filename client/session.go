@@ -141,6 +141,10 @@ func (s *Session) expectedRollbacks(ctx context.Context) (rollbacks uint64, acce
 		s.uid = resp.Header.Get(headerUID)
 		s.rollbacks = a.Rollbacks
 		s.accepted = a.Lost
+		id, _ := splitActorPath(actorPath(s.id))
+		if last, known := s.client.routers.seen.lastRollbacks(id); known && last < a.Rollbacks {
+			s.rollbacks, s.accepted = last, nil // The client has yet to be told.
+		}
 	}
 	return s.rollbacks, s.accepted, nil
 }

@@ -39,3 +39,40 @@ func TestASessionNamesEachUndoneRequestOnce(t *testing.T) {
 		s.Accept(told)
 	}
 }
+
+// rollingBack returns a retrying client of an actor that has the count of rollbacks in count.
+func rollingBack(t *testing.T, count *atomic.Uint64) *Client {
+	return serve(t, func(w http.ResponseWriter, r *http.Request) {
+		now := count.Load()
+		if expected := r.Header.Get(headerExpectRollbacks); expected != "" && expected != fmt.Sprint(now) {
+			w.Header().Set(headerError, StateLost)
+			w.WriteHeader(http.StatusPreconditionFailed)
+			return
+		}
+		w.Header().Set(headerRollbacks, fmt.Sprint(now))
+		json.NewEncoder(w).Encode(Actor{Rollbacks: now})
+	}).Retrying()
+}
+
+func TestANewSessionReportsARollbackThatItsClientHasNotBeenToldOf(t *testing.T) {
+	var count atomic.Uint64
+	c := rollingBack(t, &count)
+	for i, isTold := range []bool{false, true, false} {
+		_, err := c.Session("a").Call(t.Context(), "GET", "/", nil, nil)
+		if _, told := errors.AsType[*RollbackError](err); told != isTold || !told && err != nil {
+			t.Errorf("job %d gave %v", i+1, err)
+		}
+		count.Store(1)
+	}
+}
+
+func TestARetryingClientIsToldOfARollbackJustAfterAnother(t *testing.T) {
+	var count atomic.Uint64
+	c := rollingBack(t, &count)
+	for i, want := range []string{"", StateLost, StateLost, ""} {
+		count.Store(uint64(min(i, 2)))
+		if resp, err := c.Call(t.Context(), "a", "GET", "/", nil, nil); err != nil || Code(resp.Err()) != want {
+			t.Errorf("call %d gave %+v and %v, want %q", i+1, resp, err, want)
+		}
+	}
+}

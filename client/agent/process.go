@@ -287,7 +287,7 @@ func (c *Client) Run(ctx context.Context, cmd Config, stdin io.Reader, stdout, s
 			}
 			// After an error the input stays open. If it were closed, the command would take a part of it for the whole.
 			if err != nil {
-				cancel(err)
+				cancel(afterBeginning(err))
 			}
 		}()
 	}

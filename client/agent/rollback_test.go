@@ -11,9 +11,11 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/torpor-dev/torpor/client"
 	guest "github.com/torpor-dev/torpor/internal/agent"
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
 	"github.com/torpor-dev/torpor/test/skip"
 )
 
@@ -57,6 +59,36 @@ func TestARetryingClientIsToldOnceOfEachRollback(t *testing.T) {
 		}
 		if err := c.ReadFile(t.Context(), path, io.Discard); err != nil {
 			t.Errorf("after a crash %s, the second read gave %v", when, err)
+		}
+	}
+}
+
+func TestACommandThatHasBegunIsNeverCalledUndelivered(t *testing.T) {
+	for _, refusal := range []string{client.NotDelivered, client.Unauthenticated, client.OverQuota} {
+		for _, stdin := range []io.Reader{nil, strings.NewReader("input")} {
+			router := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				switch {
+				case r.URL.Path == "/v1/actors/a":
+					fmt.Fprint(w, "{}")
+				case strings.HasSuffix(r.URL.Path, "/Start"):
+					io.Copy(io.Discard, r.Body)
+					w.Header().Set("Torpor-Rollbacks", "0")
+					w.Write(protocol.AppendFrame(nil, 0, []byte(`{"seq": 1, "event": {"start": {"pid": 1}}}`)))
+					http.NewResponseController(w).Flush()
+					if stdin != nil {
+						<-r.Context().Done()
+					}
+				default:
+					w.Header().Set("Torpor-Error", refusal)
+					w.WriteHeader(http.StatusServiceUnavailable)
+				}
+			}))
+			c := New(client.New(router.URL, "token"), "a")
+			c.Wait = time.Millisecond
+			if _, err := c.Run(t.Context(), Config{}, stdin, io.Discard, io.Discard); client.Code(err) != client.Unconfirmed {
+				t.Errorf("with the input %v, a later %s gave %v", stdin, refusal, err)
+			}
+			router.Close()
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
@@ -104,7 +105,20 @@ func (s *stream) closeBody() {
 }
 
 func (s *stream) resume() error {
-	return s.sendAndSwitch(streamRequest("agent.Stream/Resume", protocol.Resume{Stream: s.name, After: s.after.Load()}))
+	return afterBeginning(s.sendAndSwitch(streamRequest("agent.Stream/Resume", protocol.Resume{Stream: s.name, After: s.after.Load()})))
+}
+
+// afterBeginning returns the error of a call that has begun, given that of one of its later requests.
+// Such a request's refusal must not be taken for the whole call's.
+func afterBeginning(err error) error {
+	refusal, ok := errors.AsType[*client.Error](err)
+	if !ok || refusal.PutBack || refusal.Code == client.NotFound || refusal.Code == client.Unconfirmed {
+		return err
+	}
+	unknown := *refusal
+	unknown.Status, unknown.Code = http.StatusGatewayTimeout, client.Unconfirmed
+	unknown.Detail = "the command has begun, and may still be running, but could not be followed: " + refusal.Error()
+	return &unknown
 }
 
 // next returns the next message, and resumes the stream if need be. It returns io.EOF at the stream's clean end.

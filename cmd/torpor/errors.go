@@ -65,6 +65,9 @@ func advise(cmd *cobra.Command, c *client.Client, args []string, err error) erro
 	if cmd.Name() == "call" && refusal != nil {
 		next = fmt.Sprintf("To find out, run it again with --id %s. It will not run twice", shellWord(refusal.Key))
 	}
+	if cmd.Name() == "exec" {
+		next = "Look at what the command has done before you run it again"
+	}
 	switch {
 	case errors.Is(cause, errSilent):
 		err = &client.Error{Status: 504, Code: client.Unconfirmed, Detail: cause.Error(), Key: cmp.Or(refusal, &client.Error{}).Key}
