@@ -134,6 +134,8 @@ func readBody(ctx context.Context, data string) ([]byte, error) {
 	}
 }
 
+const sinceYourLast = "torpor: since your last request, %s has been rolled back or rebooted: see `torpor actor timeline %[1]s`\n"
+
 // warnOfRollback prints a warning if this request is the first after some were lost, or its caller's first since then.
 func warnOfRollback(cmd *cobra.Command, c *client.Client, id string, answer *client.Response) {
 	rollbacks := answer.Number("Torpor-Rollbacks")
@@ -163,8 +165,7 @@ func warnOfRollback(cmd *cobra.Command, c *client.Client, id string, answer *cli
 		fmt.Fprintf(cmd.ErrOrStderr(),
 			"torpor: before this request, %s crashed and was rolled back, which undid the work since its last checkpoint\n", id)
 	} else if known && rollbacks > last {
-		fmt.Fprintf(cmd.ErrOrStderr(),
-			"torpor: since your last request, %s has been rolled back or rebooted: see `torpor actor timeline %[1]s`\n", id)
+		fmt.Fprintf(cmd.ErrOrStderr(), sinceYourLast, id)
 	}
 }
 

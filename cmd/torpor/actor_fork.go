@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -26,6 +27,7 @@ func actorForkCommand() *cobra.Command {
 		progress(cmd).Say("Saving %s, to fork it", args[0])
 		limits, _ := readLimits()
 		f, err := c.ForkWithLimits(cmd.Context(), args[0], limits, args[1:]...)
+		warnOfForkedRollback(cmd, c, args[0], f, err)
 		return says(f, "Forked %s at checkpoint %d into %s", args[0], f.Checkpoint, strings.Join(args[1:], ", ")), err
 	})
 }
@@ -40,6 +42,17 @@ func actorSnapshotCommand() *cobra.Command {
 	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
 		progress(cmd).Say("Saving %s, to make a template of it", args[0])
 		f, err := c.Snapshot(cmd.Context(), args[0], args[1])
+		warnOfForkedRollback(cmd, c, args[0], f, err)
 		return says(f, "Made template %s of %s at checkpoint %d", args[1], args[0], f.Checkpoint), err
 	})
+}
+
+// warnOfForkedRollback prints a warning if the source has been rolled back since this caller last met it. No copy would tell of that.
+func warnOfForkedRollback(cmd *cobra.Command, c *client.Client, id string, f client.Forked, err error) {
+	if err != nil {
+		return
+	}
+	if last, known := swapSeenRollbacks(c.URL, id, f.Rollbacks); known && f.Rollbacks > last && !wasAskedFor(c.URL, id, f.Rollbacks) {
+		fmt.Fprintf(cmd.ErrOrStderr(), sinceYourLast, id)
+	}
 }

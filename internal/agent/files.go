@@ -15,6 +15,7 @@ import (
 	"syscall"
 
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
+	"github.com/torpor-dev/torpor/internal/agent/tree"
 )
 
 // openFile refuses all but a regular file. A FIFO or a device could keep the mailbox waiting for ever.
@@ -56,14 +57,14 @@ func (a *Agent) download(c *call) error {
 	defer leave()
 	shared.contents.RLock()
 	f, info, done, err := a.downloads.open(name, path)
-	version := &readLog{from: oneVersion{f, shared, shared.overwrites}}
+	version := &tree.ReadLog{From: oneVersion{f, shared, shared.overwrites}}
 	shared.contents.RUnlock()
 	if err != nil {
 		return err
 	}
 	defer done()
 	check := func() error {
-		if version.isStillIn(f, info) {
+		if version.IsStillIn(f, info) {
 			return nil
 		}
 		a.downloads.forget(name) // A request for the rest then gets another ETag.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 )
 
@@ -65,5 +66,20 @@ func TestAFileWithTheInodeOfADeletedOneKeepsItsContents(t *testing.T) {
 	must(t, Unpack(&w.stream, "out", "out"))
 	if got, err := os.ReadFile("out/src/a.c"); string(got) != "new" {
 		t.Errorf("the new file was copied as %q: %v", got, err)
+	}
+}
+
+func TestAFileIsCopiedOnlyIfWhatWasReadIsStillInIt(t *testing.T) {
+	const part = 32 << 10 // io.Copy writes so much at a time.
+	old := strings.Repeat("a", part) + strings.Repeat("b", part)
+	for version, isCopied := range map[string]bool{strings.Repeat("n", 2*part+1): false, old + "appended": true} {
+		t.Chdir(t.TempDir())
+		must(t, os.WriteFile("in", []byte(old), 0o600))
+		w := &tripwire{text: old[:part], then: func() { must(t, os.WriteFile("in", []byte(version), 0o600)) }}
+		packing, unpacking := Pack(w, "in", Whole), Unpack(&w.stream, "out", "out")
+		got, missing := os.ReadFile("out")
+		if (packing == nil) != isCopied || (missing == nil) != isCopied || isCopied && string(got) != old {
+			t.Errorf("after a save of %.5q, the copy has %d bytes: %v, %v", version, len(got), packing, unpacking)
+		}
 	}
 }

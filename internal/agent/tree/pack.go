@@ -2,7 +2,6 @@ package tree
 
 import (
 	"archive/tar"
-	"bytes"
 	"fmt"
 	"io"
 	"io/fs"
@@ -176,25 +175,44 @@ func (p *packer) packFile(path, name string) error {
 	h := headerOf(name, info)
 	h.Typeflag = tar.TypeReg
 	h.Size = info.Size()
-	var content io.Reader = f
+	var unsized []byte
 	if h.Size == 0 {
 		// The files of /proc claim to be empty.
-		text, err := io.ReadAll(io.LimitReader(f, maxUnsized+1))
-		if err != nil {
+		if unsized, err = io.ReadAll(io.LimitReader(f, maxUnsized+1)); err != nil {
 			return p.omit(path, h.Name, err)
 		}
-		if len(text) > maxUnsized {
+		if len(unsized) > maxUnsized {
 			return fmt.Errorf("%s claims to be empty, and has over %d MiB", path, maxUnsized>>20)
 		}
-		h.Size = int64(len(text))
-		content = bytes.NewReader(text)
+		h.Size = int64(len(unsized))
 	}
 	if err := p.writeFirst(path, h, info); err != nil {
 		return err
 	}
-	if _, err = io.CopyN(p.out, content, h.Size); err == io.EOF {
-		err = fmt.Errorf("%s shrank while it was being copied", path)
+	if info.Size() == 0 {
+		_, err = p.out.Write(unsized)
+		return err
 	}
+	return p.copyOneVersion(f, info)
+}
+
+// copyOneVersion writes the last byte of a file only if no program has changed the others since they were read.
+func (p *packer) copyOneVersion(f *os.File, info fs.FileInfo) error {
+	read := &ReadLog{From: f}
+	var last [1]byte
+	_, err := io.Copy(p.out, io.NewSectionReader(read, 0, info.Size()-1))
+	if err == nil {
+		_, err = read.ReadAt(last[:], info.Size()-1)
+	}
+	switch {
+	case err == io.EOF:
+		return fmt.Errorf("%s shrank while it was being copied", f.Name())
+	case err != nil:
+		return err
+	case !read.IsStillIn(f, info):
+		return fmt.Errorf("%s changed while it was being copied", f.Name())
+	}
+	_, err = p.out.Write(last[:])
 	return err
 }
 
