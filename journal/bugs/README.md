@@ -51,6 +51,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KB-15](KB-15.md): A timer that the guest had cancelled was called after a crash.
 - [KB-16](KB-16.md): Forks of a Node.js script that had an option `--permission` of its own gave the same UUIDs.
 - [KB-17](KB-17.md): A download ended well with a mixture of two versions.
+- [KB-19](KB-19.md): Two fast clocks pause an E2B sandbox early.
 - [KB-20](KB-20.md): A reboot that its client had given up took the memory seconds later.
 - [KD-4](KD-4.md): A prune deleted the last sound backup.
 - [KD-18](KD-18.md): A repeat's error advised a new id for a request that the guest had finished.
@@ -78,6 +79,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KNO-12](KNO-12.md): The scenario `ladder` failed by chance.
 - [LEA-2](LEA-2.md): A refused export emptied the earlier export that a symlink named.
 - [LEA-4](LEA-4.md): A restore whose secret came through a pipe left an empty secret.
+- [LEA-5](LEA-5.md): An empty prefix listed every actor.
 - [LEA-8](LEA-8.md): A closed engine went on writing to its disk cache.
 - [LIF-1](LIF-1.md): After a crash, E2B's pause without memory succeeded and saved nothing.
 - [LIF-2](LIF-2.md): A copy of a file deleted a folder that lay behind a symlink.
@@ -220,6 +222,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [PUB-14](PUB-14.md): `ADD root.tar /` failed for any usual root file system.
 - [PUB-15](PUB-15.md): `ENTRYPOINT [""]` failed the build at its end.
 - [RCD-1](RCD-1.md): One rotten bit in one member's database spread to all three, and lost an actor.
+- [RCD-2](RCD-2.md): An expiry that had been ended still paused its actor.
 - [REC-1](REC-1.md): A repeat of a rewind or a reboot took effect again if another had come between.
 - [REC-2](REC-2.md): A session said that undone answers still held.
 - [PUB-4](PUB-4.md): A build's secret stayed in the template if the step renamed a folder above it.
@@ -282,6 +285,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [SBX-13](SBX-13.md): A program could tell from three calls' results that it had been saved.
 - [SDK-1](SDK-1.md): One upload could run twice, and wipe out a later edit.
 - [SDK-2](SDK-2.md): Over HTTPS, a sandbox's `listSnapshots` was always empty.
+- [SDK-5](SDK-5.md): Behind a proxy, a cut link can hide a rollback from an E2B client.
+- [SDK-6](SDK-6.md): A router's late attempt opened a sandbox's network again.
 - [SEC-1](SEC-1.md): A stranger with no token could fill a node's memory through the API's port.
 - [SEC-2](SEC-2.md): A guest could redirect its caller to the API, and so delete another actor.
 - [SEC-3](SEC-3.md): A guest could read the secret that the node adds to its requests.
@@ -508,8 +513,13 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [TEN-6](TEN-6.md): A tenant could read another owner's template that had the tenant's very name.
 - [TEN-7](TEN-7.md): A deleted tenant's token could use the admins' private templates for a second.
 - [TEN-8](TEN-8.md): An admin's `FROM` took a tenant's private template in place of an image.
+- [TEN-10](TEN-10.md): Refused events held up all later ones.
 - [TEN-11](TEN-11.md): `unused_for` listed actors that had just answered.
+- [TEN-12](TEN-12.md): A build's actor ended a list early.
 - [TEN-14](TEN-14.md): A tenant could keep the admin's creations, forks and snapshots from succeeding.
+- [TEN-15](TEN-15.md): A full tenant's work under way was cut off.
+- [TEN-16](TEN-16.md): No actor expired while one of two nodes stopped.
+- [TEN-17](TEN-17.md): A deleted actor's last usage was never counted.
 - [TEN-18](TEN-18.md): An answer could quote a secret of a header that named two.
 - [TEN-19](TEN-19.md): A `PATCH` that got 400 had changed the actor's limits.
 - [TEN-20](TEN-20.md): A `PATCH` ignored `"expires": null`.
@@ -530,4 +540,5 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [TOO-3](TOO-3.md): After a rebuild, an E2B sandbox ran on past its timeout.
 - [TOO-4](TOO-4.md): A node that stalled across a retirement booted guests on the deleted build.
 - [TOO-5](TOO-5.md): One damaged summary stopped every later prune.
+- [TOO-7](TOO-7.md): An E2B client that connected after the backup missed the restore.
 - [TOO-8](TOO-8.md): While the cold tier's bucket was away, no actor was backed up.
