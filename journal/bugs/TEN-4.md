@@ -14,13 +14,15 @@ The cache of templates was bounded only by its count, 16,384.
 
 It is bounded by 64 MiB too. A command gets no bound of its own beyond the call's 1 MiB, since that would refuse templates that work today.
 
-This mends only a part. After 200 rounds the heap is 206 MiB larger, where it was 861, and the reproduction asks for under 200.
-What holds the 140 MiB beyond the cache has not been found. That is about the stored form of 200 such templates.
+That left 206 MiB after 200 rounds, of 861. A profile of the heap showed the rest in the registry's member: etcd keeps its last 5,000 entries in RAM, whatever their size.
+A patch now bounds those by 64 MiB too. Up to 100 more wait for the next trimming.
 
 ## Test
 
     go test ./internal/registry -run TestTheCacheOfTemplatesIsBoundedByTheirBytes
+    go test ./test/front -run TestDeletedTemplatesLeaveANodesRAM
 
 ## Cost
 
 A tenant's large templates can push others' out, whose next wake then reads the registry once more.
+A member that falls over 64 MiB behind needs a snapshot.
