@@ -93,6 +93,7 @@ func (s *server) createToken(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	body.Actor = s.e2b.ShortID(body.Actor)
 	scope, name := body.parse()
 	if scope == "" {
 		return actor.Errorf(actor.BadRequest, "say what the token is for, with one of %s", shape)

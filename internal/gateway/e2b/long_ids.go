@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/base32"
 	"net/http"
+	"net/url"
 	"regexp"
 	"strconv"
 	"strings"
@@ -61,17 +62,39 @@ const apiLabel = "api."
 
 func usesDomain(r *http.Request) bool { return strings.HasPrefix(r.Host, apiLabel) }
 
-// ShortenID lets a call of Torpor's own API name an actor by its long id. It leaves any id whose secret is wrong, since that may be
-// the name of another actor.
+// ShortID returns the actor's id in a long id. It leaves any id whose secret is wrong, since that may be the name of another actor.
+func (s *Server) ShortID(long string) string {
+	if id := actorOf(long); string(id) != long && equalSecrets(long[len(id)+1:], s.secretOf(id)) {
+		return string(id)
+	}
+	return long
+}
+
+// ShortenID lets a call of Torpor's own API name an actor by its long id, in its path or its query.
 func (s *Server) ShortenID(r *http.Request) {
 	const actors = "/v1/actors/"
-	rest, isActors := strings.CutPrefix(r.URL.Path, actors)
-	long, _, _ := strings.Cut(rest, "/")
-	id := actorOf(long)
-	if !isActors || string(id) == long || !equalSecrets(long[len(id)+1:], s.secretOf(id)) {
-		return
+	switch rest, isActors := strings.CutPrefix(r.URL.Path, actors); {
+	case isActors:
+		long, _, _ := strings.Cut(rest, "/")
+		id := s.ShortID(long)
+		if id == long {
+			return
+		}
+		for _, path := range []*string{&r.URL.Path, &r.URL.RawPath, &r.RequestURI} {
+			*path = strings.Replace(*path, actors+long, actors+id, 1)
+		}
+	case r.URL.Path == "/v1/actors":
+		s.shortenParameter(r, "prefix", "")
+	case strings.HasPrefix(r.URL.Path, "/v1/secrets"):
+		s.shortenParameter(r, "owner", actor.ActorOwnerPrefix)
 	}
-	for _, path := range []*string{&r.URL.Path, &r.URL.RawPath, &r.RequestURI} {
-		*path = strings.Replace(*path, actors+long, actors+string(id), 1)
+}
+
+// shortenParameter shortens the id that follows before in a parameter. It leaves a bad query for its call to refuse.
+func (s *Server) shortenParameter(r *http.Request, name, before string) {
+	query, err := url.ParseQuery(r.URL.RawQuery)
+	if long, ok := strings.CutPrefix(query.Get(name), before); err == nil && ok && s.ShortID(long) != long {
+		query[name][0] = before + s.ShortID(long)
+		r.URL.RawQuery = query.Encode()
 	}
 }
