@@ -10,6 +10,7 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/test/knownbug"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -91,22 +92,30 @@ func TestATenantCannotTellWhichFilesAnotherHasRead(t *testing.T) {
 	const loaded = `torpor_loaded_bytes_total{for="disk"}`
 	_, err := r.Client(0).ShareTemplate(t.Context(), template, client.Sharing{Shared: true})
 	rig.Check(t, err)
-	loadedFor := func(tenant string) float64 {
-		_, err := r.Client(0).CreateTenant(t.Context(), tenant, client.TenantSettings{})
+	loadedWith := func(scope client.Scope, id string) float64 {
+		issued, err := r.Client(0).CreateToken(t.Context(), scope, 0, "")
 		rig.Check(t, err)
-		issued, err := r.Client(0).CreateToken(t.Context(), client.Scope{Tenant: tenant}, 0, "")
-		rig.Check(t, err)
-		a := r.handle(t, tenant+"-reader")
+		a := r.handle(t, id)
 		rig.Check(t, client.New(r.Info().Routers[0], issued.Token).CreateActor(t.Context(), a.id, template))
 		a.shell("true")
 		before := r.sumOfMetric(t, loaded)
 		rig.Equal(t, "the exit status", a.shell("cat /usr/lib/*/libnode.so.* >/dev/null").Exit, 0)
 		return r.sumOfMetric(t, loaded) - before
 	}
+	loadedFor := func(tenant string) float64 {
+		_, err := r.Client(0).CreateTenant(t.Context(), tenant, client.TenantSettings{})
+		rig.Check(t, err)
+		return loadedWith(client.Scope{Tenant: tenant}, tenant+"-reader")
+	}
 	first := loadedFor("ann")
 	if second := loadedFor("bob"); second < first/2 {
 		t.Errorf("the node loaded %.0f bytes for the first tenant to read a file, and only %.0f for the second", first, second)
 	}
+	first = loadedWith(client.Scope{Prefix: "cy-"}, "cy-reader")
+	if second := loadedWith(client.Scope{Prefix: "di-"}, "di-reader"); second < first/2 {
+		err = fmt.Errorf("the node loaded %.0f bytes for the first prefix, and only %.0f for the second", first, second)
+	}
+	t.Run("prefixes", func(t *testing.T) { knownbug.Expect(t, "KB-42", err) })
 }
 
 func TestADamagedPageOfATemplateEndsOnlyItsReader(t *testing.T) {

@@ -99,6 +99,7 @@ type LimitChange struct {
 // Target returns To as it applies to an actor that has the limits now: with that actor's filter, unless it gives another.
 func (c LimitChange) Target(now Limits) Limits {
 	to := c.To
+	to.AllowEgress = c.Ceiling.Narrow(to.AllowEgress, now.AllowEgress)
 	reach, given := SplitEgress(to.AllowEgress)
 	if to.SetsEgress && !c.SetsFilter && len(given.Deny) == 0 {
 		_, kept := SplitEgress(now.AllowEgress)
@@ -110,6 +111,7 @@ func (c LimitChange) Target(now Limits) Limits {
 // Apply returns an actor's own limits after the change.
 func (c LimitChange) Apply(own Limits) (Limits, error) {
 	now := c.Template.With(own)
+	c.To = c.Target(now)
 	if c.OnlyLower {
 		if err := c.refuseRaise(c.Ceiling.Over(now)); err != nil {
 			return own, err
@@ -118,7 +120,7 @@ func (c LimitChange) Apply(own Limits) (Limits, error) {
 	if c.To.Disk != 0 && c.To.Disk != now.Disk && c.To.Disk < now.Disk+minGrowth {
 		return own, Errorf(BadRequest, "a disk can only grow, and by at least %d MiB. This one has %d bytes", minGrowth>>20, now.Disk)
 	}
-	return own.With(c.Target(now)), nil
+	return own.With(c.To), nil
 }
 
 // CheckLasting refuses a lower limit on memory that a guest might not meet by losing processes.
@@ -149,7 +151,7 @@ func (c LimitChange) refuseRaise(now Limits) error {
 	// An entry that looks narrower may reach more: a host that is named outright may be a private one, and * never is.
 	reach, _ := SplitEgress(to.AllowEgress)
 	for _, entry := range reach {
-		if !slices.Contains(now.AllowEgress, entry) {
+		if !slices.Contains(now.AllowEgress, entry) && (entry == "" || c.Ceiling.asPartOfInternet(entry) != entry) {
 			return Errorf(Forbidden, "only an admin may add to allow_egress, and %.80q is not in it", entry)
 		}
 	}

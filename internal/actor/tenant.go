@@ -63,7 +63,7 @@ func (c Ceiling) CheckSpec(s Spec, owner string) error {
 	if s.Processes > mostProcesses || s.MaxBusy > longestBusy {
 		return Errorf(Forbidden, "only an admin may give a template more than %d processes, or a --max-busy over %v", mostProcesses, longestBusy)
 	}
-	return LimitChange{To: s.Limits(), Owner: owner}.refuseRaise(c.Over(Limits{}))
+	return LimitChange{To: s.Limits(), Owner: owner, Ceiling: c}.refuseRaise(c.Over(Limits{}))
 }
 
 // CheckNewActor refuses an actor whose limits, which come from the template or the actor of a name, pass the ceiling.
@@ -73,7 +73,7 @@ func (c Ceiling) CheckNewActor(l Limits, kind, name string) error {
 	if slices.Contains(c.AllowEgress, "*") {
 		l.AllowEgress = nil
 	}
-	if err := (LimitChange{To: l}).refuseRaise(c.Over(Limits{})); err != nil {
+	if err := (LimitChange{To: l, Ceiling: c}).refuseRaise(c.Over(Limits{})); err != nil {
 		return Errorf(Forbidden, "%s %q gives more than the tenant may have (%v): give the actor lower limits", kind, name, err)
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -246,7 +247,7 @@ func (ts Tenants) checkNamesAreFree(ctx context.Context, t actor.Tenant, adopt b
 	if adopt {
 		return nil
 	}
-	if taken, err := ts.r.anyName(ctx, ownedBy(t)...); err != nil || taken != "" {
+	if taken, err := ts.anyOwned(ctx, t, func(t actor.Template) bool { return !t.Copy }); err != nil || taken != "" {
 		return cmp.Or[error](err, actor.Errorf(actor.Conflict, "%q exists, and would be the tenant's: to give it all such, use --adopt", taken))
 	}
 	if same, err := ts.r.anyName(ctx, only(templatePrefix+t.Name)); err != nil || same != "" {
@@ -302,11 +303,17 @@ func (ts Tenants) Delete(ctx context.Context, name string) error {
 			return nil, noTenant(name)
 		}
 		deleted = a.Tenant
+		before, err := ts.r.read(ctx, get(tenantPrefix+name))
+		if err != nil {
+			return nil, err
+		}
 		if left, err := ts.emptyOut(ctx, a.Tenant); err != nil || left != "" {
 			return nil, cmp.Or(err, notEmpty(fmt.Sprintf(", such as %q", left)))
 		}
 		owned := ownedBy(a.Tenant)
-		return do(nested(&pb.TxnRequest{Compare: when(empty(owned[0]), empty(owned[1])), Success: a.removal()})), nil
+		noNewTemplate := &pb.Compare{Key: []byte(owned[1].from), RangeEnd: []byte(owned[1].to), Target: pb.Compare_CREATE,
+			Result: pb.Compare_LESS, TargetUnion: &pb.Compare_CreateRevision{CreateRevision: before.Header.Revision + 1}}
+		return do(nested(&pb.TxnRequest{Compare: when(empty(owned[0]), noNewTemplate), Success: a.removal()})), nil
 	})
 	if err != nil {
 		return err
@@ -321,26 +328,41 @@ func (ts Tenants) Delete(ctx context.Context, name string) error {
 	return ts.r.Templates().RetireCopies(ctx)
 }
 
-// emptyOut returns the name of an actor or a template that a tenant has. If it has none, it deletes what its builds have left behind.
-func (ts Tenants) emptyOut(ctx context.Context, tenant actor.Tenant) (left string, _ error) {
-	owned := ownedBy(tenant)
-	if left, err := ts.r.anyName(ctx, owned[0]); err != nil || left != "" {
-		return left, err
+// anyOwned returns the name of one of a tenant's actors, or else that of a template under its names for which counts returns true.
+func (ts Tenants) anyOwned(ctx context.Context, tenant actor.Tenant, counts func(actor.Template) bool) (string, error) {
+	if name, err := ts.r.anyName(ctx, ownedBy(tenant)[0]); err != nil || name != "" {
+		return name, err
 	}
-	for {
-		some, _, err := ts.r.Templates().ListAfter(ctx, tenant.Prefix(), "")
+	for after := ""; ; {
+		some, _, err := ts.r.Templates().ListAfter(ctx, tenant.Prefix(), after)
 		if err != nil || len(some) == 0 {
 			return "", err
 		}
-		if i := slices.IndexFunc(some, func(t actor.Template) bool { return !t.Replaced && !actor.IsBuilders(t.Name) }); i >= 0 {
+		if i := slices.IndexFunc(some, counts); i >= 0 {
 			return some[i].Name, nil
 		}
-		for _, t := range some {
-			if err := ts.r.Templates().Delete(ctx, t.Name); err != nil && actor.CodeOf(err) != actor.NotFound {
-				return "", err
-			}
+		after = some[len(some)-1].Name
+	}
+}
+
+// emptyOut returns the name of an actor or a template that a tenant has. If it has none, it deletes what its builds have left behind.
+// A copy has the name of its source, so one that another owner's actors use is left.
+func (ts Tenants) emptyOut(ctx context.Context, tenant actor.Tenant) (left string, _ error) {
+	isCopy := map[string]bool{}
+	left, err := ts.anyOwned(ctx, tenant, func(t actor.Template) bool {
+		isCopy[t.Name] = t.Copy
+		return !t.Replaced && !actor.IsBuilders(t.Name)
+	})
+	if err != nil || left != "" {
+		return left, err
+	}
+	for _, name := range slices.Sorted(maps.Keys(isCopy)) {
+		err := ts.r.Templates().Delete(ctx, name)
+		if code := actor.CodeOf(err); err != nil && code != actor.NotFound && (code != actor.Conflict || !isCopy[name]) {
+			return "", err
 		}
 	}
+	return "", nil
 }
 
 // removal returns the writes that leave nothing of an account to a later one of its name.

@@ -181,3 +181,13 @@ func TestEndingAnExpiryAfterARebuildEndsItsTimer(t *testing.T) {
 	check(r.Labels().Change(ctx, rec, func(l *actor.Labelling) { l.Expires = time.Time{} }))
 	equal(t, "a key that is left", must(r.anyName(ctx, prefixed(timersPrefix), prefixed(duePrefix))), "")
 }
+
+func TestAnothersCopyOfItsTemplateKeepsNoTenant(t *testing.T) {
+	r, ctx := start(t)
+	newTenant(ctx, r, "acme", 0)
+	uid := must(r.Templates().BeginImport(ctx, "other", ann))
+	check(r.Templates().FinishImport(ctx, Import{ID: "other", Template: actor.Template{Name: "acme-app", UID: uid}}))
+	check(r.Tenants().Delete(ctx, "acme"))
+	first(r.Tenants().Create(ctx, "acme", false, func(*actor.Tenant) {}))
+	equal(t, "the other's template", must(r.Templates().Of(ctx, first(r.Actors().Get(ctx, "other")))).UID, uid)
+}

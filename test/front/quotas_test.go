@@ -147,3 +147,21 @@ func TestUsageIsCountedUpToARebootAndADeletion(t *testing.T) {
 		return nil
 	})
 }
+
+func TestATenantThatMayReachTheInternetMayNameAPublicHost(t *testing.T) {
+	t.Parallel()
+	acme := pair(t).tenant(t, client.TenantSettings{})
+	id := acme.actor(t, "a")
+	rig.Check(t, acme.derive(t, acme.name+"-narrow", "probe", client.Spec{AllowEgress: []string{"api.example.com:443"}}))
+	for entry, stored := range map[string]string{
+		"api.example.com:443": "api.example.com.:443", "example.com.": "example.com.", "*.example.com": "*.example.com", "*:443": "*:443",
+		"localhost": "", "localhost.": "", "db.Internal.": "", "10.0.0.1": "", "10.0.0.1.": "", "10.0.0.0/8": "",
+	} {
+		body := fmt.Sprintf(`{"allow_egress": [%q]}`, entry)
+		if stored == "" {
+			expect(t, forbidden, acme.Client, "PATCH /v1/actors/"+id, body)
+		} else if got := expect(t, "200", acme.Client, "PATCH /v1/actors/"+id, body).Body; !strings.Contains(string(got), `["`+stored+`"]`) {
+			t.Errorf("%s gave %s", entry, got)
+		}
+	}
+}

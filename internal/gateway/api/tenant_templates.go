@@ -30,6 +30,7 @@ func (s *server) admitTemplate(r *http.Request, req *actor.TemplateRequest) (don
 		}
 	}
 	req.Disk = cmp.Or(req.Disk, min(actor.DefaultDisk, t.Ceiling.Disk))
+	req.AllowEgress = t.Ceiling.Narrow(req.AllowEgress, nil)
 	if err := cmp.Or(t.Ceiling.CheckSpec(req.Spec, vault.OwnerOf(g)), t.CheckStored()); err != nil {
 		return nil, err
 	}

@@ -120,7 +120,9 @@ func (p *Policy) match(to netip.AddrPort) (target, bool) {
 		loopback := r.host == "localhost" || r.addr.IsLoopback()
 		return r.hasPort(port) && (r.addr == addr || loopback && addr == HostIP)
 	}
-	if r, ok := p.find(isExplicit); ok {
+	if r, ok := p.find(isExplicit); ok && r.rooted {
+		return target{host: r.host + ".", port: port}, true
+	} else if ok {
 		return target{host: r.host, port: port, explicit: true}, true
 	}
 	name := p.aliases.name(addr)
@@ -148,14 +150,6 @@ var hostsFile = &net.Resolver{PreferGo: true, Dial: func(context.Context, string
 // publicDNS is replaced by tests.
 var publicDNS = net.DefaultResolver
 
-// isInternal reports whether a name is of a kind that no stranger can own.
-func isInternal(name string) bool {
-	return !strings.Contains(name, ".") ||
-		strings.HasSuffix(name, ".internal") ||
-		strings.HasSuffix(name, ".local") ||
-		strings.HasSuffix(name, ".home.arpa")
-}
-
 // dial connects to t. shared says that it went by a public name, whose address may serve other sites too.
 func (p *Policy) dial(ctx context.Context, t target, b *buffers) (_ *net.TCPConn, shared bool, _ error) {
 	trusted := true
@@ -170,7 +164,7 @@ func (p *Policy) dial(ctx context.Context, t target, b *buffers) (_ *net.TCPConn
 	}}
 	if _, err := hostsFile.LookupHost(ctx, t.host); err != nil || !t.explicit {
 		d.Resolver = publicDNS
-		trusted = t.explicit && isInternal(t.host)
+		trusted = t.explicit && actor.IsInternalHost(t.host)
 	}
 	c, err := d.DialContext(ctx, "tcp", net.JoinHostPort(t.host, strconv.Itoa(int(t.port))))
 	if err != nil {

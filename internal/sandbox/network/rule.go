@@ -43,6 +43,8 @@ type rule struct {
 	// the template's list, so an address that a guest has cached works after any sleep or move.
 	addr   netip.Addr
 	prefix netip.Prefix // prefix is set for a range of addresses.
+	// rooted is set for a public name that was written with a last dot. It is not looked for in /etc/hosts.
+	rooted bool
 }
 
 func (r rule) hasPort(port uint16) bool { return r.port == 0 || r.port == port }
@@ -119,5 +121,6 @@ func parseRule(entry string) (r rule, ok bool) {
 		r.host = r.host[1:]
 		return r, isHostName(r.host[1:])
 	}
+	r.rooted = strings.HasSuffix(host, ".") && !actor.IsInternalHost(r.host)
 	return r, isHostName(r.host)
 }
