@@ -20,6 +20,7 @@ import (
 	"os/signal"
 	"runtime"
 	"runtime/debug"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -85,7 +86,7 @@ func serve(user string, command []string) error {
 		return err
 	}
 	workdir, _ := os.Getwd()
-	if workdir == "/" {
+	if workdir == "/" && !strings.Contains(os.Getenv(protocol.Stated), "PWD") {
 		workdir = ""
 	}
 	failed := make(chan error)

@@ -17,9 +17,10 @@ func environmentOf(acc account) map[string]string {
 		env[key] = value
 	}
 	// If the template sets no HOME, the runtime sets root's, as whom the agent runs.
-	if !acc.isTemplates || env["HOME"] == "" || env["HOME"] == userOf("0:0").HomeDir {
+	if !acc.isTemplates || env["HOME"] == "" || env["HOME"] == userOf("0:0").HomeDir && !strings.Contains(env[protocol.Stated], "HOME") {
 		env["HOME"] = acc.user.HomeDir
 	}
+	delete(env, protocol.Stated)
 	return env
 }
 

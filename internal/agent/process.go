@@ -113,8 +113,11 @@ func (p *process) spawn(acc account, req protocol.Start, defaults map[string]str
 	}
 
 	env := environmentOf(acc)
-	env["USER"] = acc.user.Username
-	env["LOGNAME"] = acc.user.Username
+	for _, name := range []string{"USER", "LOGNAME"} {
+		if !acc.isTemplates || env[name] == "" {
+			env[name] = acc.user.Username
+		}
+	}
 	maps.Copy(env, defaults)
 	maps.Copy(env, p.Config.Envs)
 	argv := append([]string{p.Config.Cmd}, p.Config.Args...)

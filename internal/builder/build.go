@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -38,6 +39,9 @@ type Builder struct {
 	CacheSize int64
 	// Log gets a line for each step, and all that the steps print.
 	Log io.Writer
+
+	// ceiling is that of the tenant who builds. It is zero for an admin.
+	ceiling actor.Ceiling
 
 	// prefix begins the names in the build cache of the API's token. prepare sets it.
 	prefix string
@@ -75,12 +79,13 @@ func (builder *Builder) Build(ctx context.Context, name string, stage *Stage, re
 			return t, fmt.Errorf("the template %s has a disk of %d MiB, and a disk can only grow: give a larger --disk", from.Name, from.Disk>>20)
 		}
 	}
-	req.Memory = cmp.Or(req.Memory, actor.DefaultMemory)
-	req.Disk = cmp.Or(req.Disk, actor.DefaultDisk)
-	b := &build{Builder: new(*builder), spec: req.Spec, built: map[*Stage]client.CachedStep{}, filledCaches: map[string]bool{}}
+	b := &build{Builder: new(*builder), built: map[*Stage]client.CachedStep{}, filledCaches: map[string]bool{}}
 	if b.agent, err = b.prepare(ctx); err != nil {
 		return t, err
 	}
+	req.Memory = cmp.Or(req.Memory, atMost(actor.DefaultMemory, b.ceiling.Memory))
+	req.Disk = cmp.Or(req.Disk, atMost(actor.DefaultDisk, b.ceiling.Disk))
+	b.spec = req.Spec
 	stopKeeping := b.keepUsed(ctx)
 	t, err = b.publish(ctx, name, stage, req)
 	stopKeeping()
@@ -106,7 +111,7 @@ func (b *build) publish(ctx context.Context, name string, stage *Stage, req clie
 		var result step.Result
 		err := b.untilDone(func() (err error) {
 			if err = b.moveWorker(ctx, last, false); err == nil {
-				result, err = b.run(ctx, step.Op{User: user}, nil)
+				result, err = b.run(ctx, step.Op{User: user, Expand: workdir}, nil)
 			}
 			return err
 		})
@@ -119,7 +124,7 @@ func (b *build) publish(ctx context.Context, name string, stage *Stage, req clie
 		} else if rootfs.NamesGroup(user) {
 			req.User += protocol.OnlyGroup
 		}
-		workdir = step.ExpandHome(workdir, result.Home)
+		workdir = result.Expanded
 	}
 	req.Env = MergeEnv(stage.Config.Env, req.Env)
 	req.Workdir = cmp.Or(req.Workdir, workdir)
@@ -271,5 +276,18 @@ func (b *Builder) prepare(ctx context.Context) (agent []byte, err error) {
 	if b.prefix, err = b.API.BuildCachePrefix(ctx); err != nil {
 		return nil, err
 	}
+	if name, isTenants := strings.CutSuffix(b.prefix, "-"+actor.BuilderPrefix); isTenants {
+		tenant, err := b.API.Tenant(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		b.ceiling = tenant.Ceiling
+		if i := slices.Index(b.Egress, "*"); i >= 0 && !slices.Contains(b.ceiling.AllowEgress, "*") {
+			b.Egress = slices.Concat(b.Egress[:i], b.ceiling.AllowEgress, b.Egress[i+1:])
+		}
+	}
 	return os.ReadFile(b.Agent)
 }
+
+// atMost lowers a default to a tenant's limit, which is zero for none.
+func atMost[T int64 | float64](usual, limit T) T { return min(usual, cmp.Or(limit, usual)) }

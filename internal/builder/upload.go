@@ -70,7 +70,7 @@ func (b *Builder) upload(ctx context.Context, key, label string, archive io.Read
 		return err
 	}
 	name := b.uploadName(key, agent)
-	req := client.TemplateRequest{Spec: specOfSteps(uploadDisk, 0), Replace: true}
+	req := client.TemplateRequest{Spec: specOfSteps(atMost(uploadDisk, b.ceiling.Disk), 0), Replace: true}
 	sent, err := b.putFiles(ctx, name, req, func(out *tar.Writer) error { return writeUpload(out, archive, agent) })
 	if err == nil {
 		_, err = b.API.UseCachedSteps(ctx, client.CachedStep{Name: name, Step: fmt.Sprintf("%.120s", label), Bytes: sent})

@@ -66,7 +66,8 @@ func (b *build) moveWorker(ctx context.Context, at client.CachedStep, offline bo
 	if !offline {
 		egress = append(egress, slices.Concat(b.Egress, b.spec.AllowEgress)...)
 	}
-	limits := client.Limits{Memory: b.spec.Memory, CPUs: cmp.Or(b.spec.CPUs, actor.DefaultCPUs), AllowEgress: egress}
+	cpus := cmp.Or(b.spec.CPUs, atMost(actor.DefaultCPUs, b.ceiling.CPUs))
+	limits := client.Limits{Memory: b.spec.Memory, CPUs: cpus, AllowEgress: egress}
 	return b.API.CreateActorWithLimits(ctx, b.worker.Actor, at.Name, limits)
 }
 

@@ -10,7 +10,7 @@ A model that tested the clients found it. A program saved a file of 100 MiB duri
 
 ## Fix
 
-Both use the same check. The last byte of a file is sent only if the file still has all that was read, so a changed file fails the copy and does not appear.
+Both use the same check. The last bytes of a file are sent only if the file still has all that was read, so a changed file fails the copy and does not appear.
 An actor with an older guest agent keeps the bug for copies out of it.
 
 ## Test

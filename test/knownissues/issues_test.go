@@ -84,10 +84,6 @@ func TestAnUploadToAHardLinkIsWhole(t *testing.T) {
 	play(t, "KB-18", "upload_to_hard_link_is_torn.py")
 }
 
-func TestDeletedTemplatesLeaveANodesRAM(t *testing.T) {
-	playHeavy(t, "TEN-4", "deleted_templates_stay_in_memory.py")
-}
-
 func TestAFolderThatIsPutBackRepeatsNoKey(t *testing.T) {
 	play(t, "KD-39", "put_back_repeats_random.py")
 }
@@ -180,26 +176,10 @@ func TestAnUnreadBodyBreaksNoAnswerOff(t *testing.T) {
 	play(t, "KB-62", "large_answer_with_unread_body.py")
 }
 
-func TestATokenForALongIDOpensItsSandbox(t *testing.T) {
-	play(t, "SDK-3", "token_for_long_id.py")
-}
-
 func TestAPreviewOpensAfterAConnectByTheShortID(t *testing.T) {
 	play(t, "SDK-4", "preview_after_short_id.py")
 }
 
 func TestARefusalBehindASnapshotNamesTheFullStore(t *testing.T) {
 	play(t, "RCD-3", "full_store_is_not_named.py")
-}
-
-func TestAnEmptyTenantCanBeDeleted(t *testing.T) {
-	play(t, "TEN-24", "tenant_cannot_be_deleted.py")
-}
-
-func TestATenantCanNarrowItsEgress(t *testing.T) {
-	play(t, "TEN-25", "tenant_cannot_narrow_egress.py")
-}
-
-func TestATenantWithASmallDiskCanUpload(t *testing.T) {
-	play(t, "TEN-26", "limited_tenant_cannot_upload.py")
 }

@@ -75,3 +75,23 @@ func TestATemplateKeepsTheStartCommandOfTheOneThatItBeginsWith(t *testing.T) {
 	const run = "user /home/user /home/user"
 	rig.Equal(t, "who has run it, and where", heir.newBox().sh("cat /tmp/starts-*"), run+"\n"+run)
 }
+
+func TestCommandsGetAFolderAndVariablesThatLookLikeDefaults(t *testing.T) {
+	t.Parallel()
+	const account = "FROM IMAGE\nRUN echo app:x:1234:1234::/tmp:/bin/sh >>/etc/passwd\nUSER app\n"
+	for lines, want := range map[string]string{"": "/tmp app app /tmp", "WORKDIR /\nENV USER=ci LOGNAME=ci HOME=/root": "/ ci ci /root"} {
+		p := newProject(t, "Dockerfile", account+lines)
+		p.build()
+		rig.Equal(t, "what a command sees", p.newBox().sh("echo $PWD $USER $LOGNAME $HOME $TORPOR_STATED"), want)
+	}
+}
+
+func TestARelativeFolderStaysWhereItWasSetWhoeverRunsAStep(t *testing.T) {
+	t.Parallel()
+	s := newSDK(t)
+	const steps = `"steps": [{"type": "WORKDIR", "args": ["proj"]}, {"type": "RUN", "args": [">key; >main"]},
+		{"type": "ENV", "args": ["TOOLS", "$HOME/.tools"]}, {"type": "RUN", "args": ["rm -f key; mkdir -p $TOOLS", "root"]},
+		{"type": "USER", "args": ["root"]}]`
+	rig.Equal(t, "the build's failure", s.start(fmt.Sprintf(`{"fromImage": %q, %s}`, image, steps))(), "")
+	rig.Equal(t, "the folders", s.newBox().sh("echo $PWD * /root/.too*"), "/home/user/proj main /root/.tools")
+}

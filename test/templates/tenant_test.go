@@ -1,10 +1,13 @@
 package templates
 
 import (
+	"fmt"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
+	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -44,4 +47,26 @@ func TestATenantBuildsWithE2BsSDK(t *testing.T) {
 	if out, err := cmd.CombinedOutput(); err != nil {
 		t.Errorf("%v\n%s", err, out)
 	}
+}
+
+func TestATenantWithLowLimitsBuildsWithTheDefaults(t *testing.T) {
+	t.Parallel()
+	p, tenant := newProject(t, "Dockerfile", "FROM IMAGE\nRUN true\n"), rig.NewName("small")
+	limits := client.Limits{Memory: 512 << 20, Disk: 1 << 30, CPUs: 1, AllowEgress: []string{}}
+	_, err := shared.Client(0).CreateTenant(t.Context(), tenant, client.TenantSettings{Limits: limits})
+	rig.Check(t, err)
+	s := &sdk{p, strings.TrimSpace(p.output("token", "create", "--tenant", tenant))}
+	p.succeeds("env", "TORPOR_TOKEN="+s.key, rig.Program, "template", "build", tenant+"-app", ".")
+
+	// E2B's SDK uploads all of a build's copies at once.
+	var uploads sync.WaitGroup
+	for i := range 20 {
+		_, path, _ := strings.Cut(s.call("GET", fmt.Sprint("/templates/app/files/hash", i), "").URL, "/templates/")
+		uploads.Go(func() {
+			if code := s.call("PUT", "/templates/"+path, string(layerOf(t, "file", "text"))).Code; code != 0 {
+				t.Errorf("an upload got %d", code)
+			}
+		})
+	}
+	uploads.Wait()
 }

@@ -181,3 +181,6 @@ type Init struct {
 	User    string            `json:"defaultUser,omitempty"`
 	Workdir string            `json:"defaultWorkdir,omitempty"`
 }
+
+// Stated is a variable of the agent's own. It lists PWD and HOME if the template has given them the values that they have by default.
+const Stated = "TORPOR_STATED"

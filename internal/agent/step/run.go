@@ -44,7 +44,10 @@ func (r *Run) do(who identity) error {
 }
 
 func (r *Run) execute(who identity) error {
-	dir := who.expandHome(cmp.Or(r.Dir, "/"))
+	dir, err := expandHome(cmp.Or(r.Dir, "/"), who.home)
+	if err != nil {
+		return err
+	}
 	if err := makeFolders(dir, nil); err != nil {
 		return err
 	}
@@ -77,7 +80,7 @@ func (r *Run) execute(who identity) error {
 	if err := cmd.Start(); err != nil {
 		return fmt.Errorf("cannot start %q: %w", args[0], cmp.Or(errors.Unwrap(err), err))
 	}
-	err := cmd.Wait()
+	err = cmd.Wait()
 	if status := cmd.ProcessState.Sys().(syscall.WaitStatus); status.Signal() == syscall.SIGKILL || status.ExitStatus() == 137 {
 		err = fmt.Errorf("%w, which may mean that it needs more memory than the template has", err)
 	}

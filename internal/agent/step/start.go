@@ -25,6 +25,9 @@ func ServeStart() error {
 	if err := json.Unmarshal(text, &s); err != nil {
 		return err
 	}
+	if s.Dir, err = expandHome(s.Dir, os.Getenv("HOME")); err != nil {
+		return err
+	}
 	failed := make(chan error, 1)
 	if len(s.Command) > 0 {
 		cmd := commandOf(s, s.Command)
@@ -66,7 +69,7 @@ func ServeStart() error {
 func commandOf(s protocol.StartCommand, args []string) *exec.Cmd {
 	cmd := exec.Command(args[0], args[1:]...)
 	cmd.Env = append(os.Environ(), s.Env...)
-	cmd.Dir = ExpandHome(s.Dir, os.Getenv("HOME"))
+	cmd.Dir = s.Dir
 	cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
 	return cmd
 }

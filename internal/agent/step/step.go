@@ -26,6 +26,8 @@ type Op struct {
 	// User is NAME or NAME:GROUP, in names or numbers. It runs the command, or owns the files and folders that are made.
 	// If it is empty, a command runs as root, and a copy keeps the owners that it came with.
 	User string `json:",omitzero"`
+	// Expand is a path that may begin with Home.
+	Expand string `json:",omitzero"`
 
 	Run     *Run       `json:",omitzero"`
 	Copy    *Copy      `json:",omitzero"`
@@ -44,8 +46,8 @@ type Result struct {
 	Bytes int64
 	// User is Op.User as UID:GID.
 	User string
-	// Home is the home of Op.User.
-	Home string
+	// Expanded is Op.Expand as an absolute path.
+	Expanded string
 }
 
 // Serve carries out the Op that begins in, and writes the answer to out.
@@ -69,7 +71,10 @@ func Serve(in io.Reader, out io.Writer) error {
 	var result Result
 	who, err := lookUp(op.User)
 	if err == nil {
-		result.User, result.Home = who.String(), who.home
+		result.User = who.String()
+		result.Expanded, err = expandHome(op.Expand, who.home)
+	}
+	if err == nil {
 		restore := keepResolver()
 		err = cmp.Or(op.do(who, files), restore())
 	}
@@ -80,9 +85,11 @@ func Serve(in io.Reader, out io.Writer) error {
 	return json.NewEncoder(out).Encode(result)
 }
 
-func (op Op) do(who identity, files io.Reader) error {
+func (op Op) do(who identity, files io.Reader) (err error) {
 	if op.Copy != nil {
-		op.Copy.Dest = who.expandHome(op.Copy.Dest)
+		if op.Copy.Dest, err = expandHome(op.Copy.Dest, who.home); err != nil {
+			return err
+		}
 	}
 	switch {
 	case op.Account != "":
@@ -97,7 +104,10 @@ func (op Op) do(who identity, files io.Reader) error {
 		return op.Copy.Unpack(files, &who.owner)
 	}
 	for _, folder := range op.Folders {
-		if err := makeFolders(who.expandHome(folder), &who.owner); err != nil {
+		if folder, err = expandHome(folder, who.home); err != nil {
+			return err
+		}
+		if err := makeFolders(folder, &who.owner); err != nil {
 			return err
 		}
 	}

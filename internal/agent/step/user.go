@@ -24,18 +24,22 @@ type identity struct {
 
 func (who identity) String() string { return fmt.Sprintf("%d:%d", who.runner.UID, who.runner.GID) }
 
-// Home may begin a folder or a destination in an Op, and stands for the home of its user.
+// Home may begin a folder or a destination in an Op. It stands for the home of the Op's user, or of one whose name follows it.
 const Home = "~"
 
-// ExpandHome returns a path that may begin with Home as an absolute one.
-func ExpandHome(name, home string) string {
-	if rest, ok := strings.CutPrefix(name, Home); ok {
-		return home + rest
+// expandHome returns a path that may begin with Home as an absolute one. own is the home that Home alone stands for.
+func expandHome(name, own string) (string, error) {
+	rest, ok := strings.CutPrefix(name, Home)
+	if !ok {
+		return name, nil
 	}
-	return name
+	user, _, _ := strings.Cut(rest, "/")
+	if user == "" {
+		return own + rest, nil
+	}
+	who, err := lookUp(user)
+	return who.home + rest[len(user):], err
 }
-
-func (who identity) expandHome(name string) string { return ExpandHome(name, who.home) }
 
 func lookUp(nameAndGroup string) (who identity, _ error) {
 	name, group, _ := strings.Cut(strings.TrimSuffix(nameAndGroup, protocol.OnlyGroup), ":")

@@ -196,13 +196,14 @@ func (p *packer) packFile(path, name string) error {
 	return p.copyOneVersion(f, info)
 }
 
-// copyOneVersion writes the last byte of a file only if no program has changed the others since they were read.
+// copyOneVersion writes the last bytes of a file only if no program has changed the others since they were read.
 func (p *packer) copyOneVersion(f *os.File, info fs.FileInfo) error {
 	read := &ReadLog{From: f}
-	var last [1]byte
-	_, err := io.Copy(p.out, io.NewSectionReader(read, 0, info.Size()-1))
+	last := make([]byte, min(info.Size(), 4<<10))
+	head := info.Size() - int64(len(last))
+	_, err := io.Copy(p.out, io.NewSectionReader(read, 0, head))
 	if err == nil {
-		_, err = read.ReadAt(last[:], info.Size()-1)
+		_, err = read.ReadAt(last, head)
 	}
 	switch {
 	case err == io.EOF:
@@ -212,7 +213,7 @@ func (p *packer) copyOneVersion(f *os.File, info fs.FileInfo) error {
 	case !read.IsStillIn(f, info):
 		return fmt.Errorf("%s changed while it was being copied", f.Name())
 	}
-	_, err = p.out.Write(last[:])
+	_, err = p.out.Write(last)
 	return err
 }
 

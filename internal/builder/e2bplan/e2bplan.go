@@ -103,6 +103,8 @@ func (t Template) Plan(ctx context.Context, api *client.Client) (*Plan, error) {
 	p.Spec = client.Spec{Warm: true, AllowEgress: base.Spec().AllowEgress}
 	if from.Template != nil {
 		p.Spec.AllowEgress = from.Template.AllowEgress
+	} else if p.Stage.Config.Workdir == "/" { // Many images say that, and mean none.
+		p.Stage.Config.Workdir = ""
 	}
 	if from.Template == nil || from.Config.User == "" {
 		p.setUser("base", defaultUser, t.Force)
@@ -178,7 +180,7 @@ func (p *Plan) add(position string, s Step) error {
 			continue
 		}
 		var fits bool
-		if s.Args[i], fits = p.expand(arg(i), longestPath); !fits {
+		if s.Args[i], fits = p.expand(arg(i), step.Home, longestPath); !fits {
 			return fmt.Errorf("a path or a user may have %d bytes", longestPath)
 		}
 	}
@@ -196,7 +198,7 @@ func (p *Plan) add(position string, s Step) error {
 	case "USER":
 		p.setUser(position, arg(0), s.Force)
 	case "WORKDIR":
-		config.Workdir = p.absolute(arg(0))
+		config.Workdir = p.ofCurrentUser(p.absolute(arg(0)))
 		if len(config.Workdir) > longestPath {
 			return fmt.Errorf("a path may have %d bytes", longestPath)
 		}
@@ -236,9 +238,18 @@ func (p *Plan) absolute(name string) string {
 	case name == step.Home || strings.HasPrefix(name, step.Home+"/"):
 		return step.Home + path.Clean("/"+name[1:])
 	case config.Workdir == "":
-		return step.Home + path.Clean("/"+name)
+		return p.ofCurrentUser(step.Home + path.Clean("/"+name))
 	}
 	return path.Join(config.Workdir, name)
+}
+
+// ofCurrentUser keeps a path in the home of the current user there, whoever runs a later step.
+func (p *Plan) ofCurrentUser(name string) string {
+	user, _, _ := strings.Cut(cmp.Or(p.Stage.Config.User, "root"), ":")
+	if rest, ok := strings.CutPrefix(name, step.Home+"/"); ok {
+		return step.Home + user + "/" + rest
+	}
+	return name
 }
 
 var variable = regexp.MustCompile(`\$(\w+|\{\w+\})`)
@@ -248,7 +259,7 @@ func (p *Plan) setVariable(name, value string) error {
 	if p.variablesSet > mostVariables {
 		return fmt.Errorf("a build may set %d variables: put the rest in a file", mostVariables)
 	}
-	value, fits := p.expand(value, MostVariableBytes-p.variableBytes)
+	value, fits := p.expand(value, "/root", MostVariableBytes-p.variableBytes) // E2B expands a value as root.
 	if !fits {
 		return fmt.Errorf("the values that a build sets may have %d KiB in all: put the rest in a file", MostVariableBytes>>10)
 	}
@@ -258,8 +269,10 @@ func (p *Plan) setVariable(name, value string) error {
 }
 
 // expand puts in the variables that are set, and leaves any other dollar sign as it is. It gives up beyond room bytes.
-func (p *Plan) expand(text string, room int) (_ string, fits bool) {
+// home stands for HOME, unless that is set.
+func (p *Plan) expand(text, home string, room int) (_ string, fits bool) {
 	values := p.values()
+	values["HOME"] = cmp.Or(values["HOME"], home)
 	left := room
 	text = variable.ReplaceAllStringFunc(text, func(name string) string {
 		value, isSet := values[strings.Trim(name, "${}")]

@@ -19,6 +19,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/builder/e2bplan"
 	"github.com/torpor-dev/torpor/internal/gateway/httpx"
 	"github.com/torpor-dev/torpor/internal/gateway/listener"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 	"github.com/torpor-dev/torpor/internal/template/base"
 )
 
@@ -44,7 +45,10 @@ const (
 	uploadLinkLife = time.Hour
 	// uploadMemory is about what an upload holds in its buffers, with the guest agent's program.
 	uploadMemory = 32 << 20
-	uploadsPath  = "/templates/uploads/"
+	// An upload waits for that for at most uploadWait, and looks once in uploadPoll.
+	uploadWait  = 5 * time.Minute
+	uploadPoll  = 50 * time.Millisecond
+	uploadsPath = "/templates/uploads/"
 )
 
 // handleBuilds adds a call that only an admin or a tenant may make, as for every other way to make a template.
@@ -169,6 +173,7 @@ func (s *Server) linkForUpload(w http.ResponseWriter, r *http.Request) error {
 
 // receiveUpload serves an upload as a call that has the key which asked for its link.
 func (s *Server) receiveUpload(w http.ResponseWriter, r *http.Request) {
+	began := time.Now()
 	var link uploadLink
 	sealed, err := base64.RawURLEncoding.DecodeString(r.PathValue("link"))
 	if err != nil || s.unseal(sealed, forUpload, &link) != nil || time.Now().After(link.Expires) {
@@ -177,10 +182,14 @@ func (s *Server) receiveUpload(w http.ResponseWriter, r *http.Request) {
 	}
 	r.Header.Set(headerAPIKey, link.APIKey)
 	s.keyed(s.forBuilds(func(w http.ResponseWriter, r *http.Request) error {
-		if err := s.Streamed(r, uploadMemory); err != nil {
-			return err
-		}
 		listener.ConnOf(r).AllowSlowBody()
+		// The SDK begins all of a build's uploads at once, and repeats none. So each waits for room.
+		for err := s.Streamed(r, uploadMemory); err != nil; err = s.Streamed(r, uploadMemory) {
+			listener.ConnOf(r).Pass()
+			if time.Since(began) > uploadWait || wait.Sleep(r.Context(), uploadPoll) != nil {
+				return err
+			}
+		}
 		return httpx.NoContent(w, s.builderFor(r).Upload(r.Context(), link.Hash, r.Body))
 	}))(w, r)
 }

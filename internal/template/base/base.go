@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -78,6 +79,17 @@ func UnderAgent(spec actor.Spec) actor.Spec {
 	spec.Command = append([]string{protocol.Program, "serve", spec.User}, spec.Command...)
 	spec.User = ""
 	spec.Groups = nil // The agent finds them in /etc/group.
+	var stated []string
+	if spec.Workdir == "/" {
+		stated = append(stated, "PWD")
+	}
+	if slices.Contains(spec.Env, "HOME=/root") {
+		stated = append(stated, "HOME")
+	}
+	if pair := protocol.Stated + "=" + strings.Join(stated, ","); stated != nil && !slices.Contains(spec.Env, pair) {
+		isEarlier := func(other string) bool { return strings.HasPrefix(other, protocol.Stated+"=") }
+		spec.Env = append(slices.DeleteFunc(slices.Clone(spec.Env), isEarlier), pair)
+	}
 	return spec
 }
 
