@@ -201,6 +201,10 @@ func (a *localActor) step(v view) bool {
 // do carries out an action. It returns false if the action has to wait for something, so that a less urgent one may be done.
 // Each method whose name begins with "step" reports the same.
 func (a *localActor) do(action lifecycle.Action, v view) bool {
+	takesHead := action == lifecycle.Deliver || action == lifecycle.BeginFork || action == lifecycle.BeginPause
+	if takesHead && a.yieldsToReservation(v) {
+		return false
+	}
 	switch action {
 	case lifecycle.Fail:
 		a.throwAway(v.failure)
@@ -225,7 +229,7 @@ func (a *localActor) do(action lifecycle.Action, v view) bool {
 	case lifecycle.Move:
 		return a.stepMove(v)
 	case lifecycle.RejectStale:
-		a.withdraw(v.head, peer.Stale, detailMoved)
+		a.rejectStale(v.head)
 	case lifecycle.BeginFork:
 		beginFork(a, v.head)
 	case lifecycle.FinishFork:

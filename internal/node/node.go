@@ -63,6 +63,8 @@ type Config struct {
 	CheckpointEvery time.Duration
 	// RegistryWait is how long an answer waits for a registry that is silent. Zero stands for a minute.
 	RegistryWait time.Duration
+	// ReservationWait is zero, unless a test replaces reservationWait.
+	ReservationWait time.Duration
 
 	// Tenants is nil if no actor has one.
 	Tenants Tenants

@@ -99,6 +99,8 @@ func (n *Node) serve(ctx context.Context, attempt *peer.Attempt, span *tracing.S
 		return n.serveReboot(req)
 	case peer.Limit:
 		return n.serveLimits(req)
+	case peer.Reserve:
+		return n.serveReservation(req)
 	}
 
 	req.slot = &mailbox.QueuedRequest[*queuedRequest]{

@@ -203,8 +203,11 @@ func (a *activeAttempt) handle(ctx context.Context, e peer.Event) error {
 		if !a.route.rec.Held() { // Otherwise the node of one busy actor would soon be all that the router had heard of.
 			rr.router.paces.Heard(e.Pace)
 		}
+		rr.reservation.end()
 		if a.kind == peer.Call {
 			rr.router.setQueued(rr, a.route)
+		} else {
+			rr.router.setReserved(rr, a.route)
 		}
 	case e.Stage == peer.Delivered && a.kind != peer.Call:
 		rr.saving = true

@@ -3,9 +3,13 @@ package router
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/peer"
 )
 
@@ -56,4 +60,38 @@ func TestRequestsAreDeliveredOneAtATime(t *testing.T) {
 	close(g.proceed)
 	g.want(<-first, "1")
 	g.want(<-second, "1 2")
+}
+
+// Router 0 has to keep a call back, behind a request of another kind. Router 1 then gets a later call.
+func TestRequestsKeepTheirOrderAcrossRouters(t *testing.T) {
+	save := &Request{ID: "a", Kind: peer.Fork, Wait: time.Minute}
+	save.ForkTargets.SaveOnly = true
+	for _, between := range []*Request{save, pause("a"), resume("a", "")} {
+		t.Run(between.Kind.String(), func(t *testing.T) {
+			g := newRig(t, 2, 1, func(c *node.Config) { c.ReservationWait = time.Minute })
+			for _, r := range g.routers { // A move would give the calls a new mailbox.
+				r.SetNodes(slices.DeleteFunc(slices.Clone(r.Nodes()), func(n actor.Node) bool { return n.Node != "node-0" }))
+			}
+			a := g.create("a")
+			var known atomic.Int64
+			g.meddle.Store(new(func(ctx context.Context, n peer.Node, at *peer.Attempt, emit func(peer.Event) error) error {
+				return n.Serve(ctx, at, func(e peer.Event) error {
+					if e.Stage == peer.Queued {
+						known.Add(1)
+					}
+					return emit(e)
+				})
+			}))
+			var results []<-chan result
+			for i, req := range []*Request{call(a, "slow", "/block"), between, call(a, "1", "/"), call(a, "2", "/"), call(a, "3", "/")} {
+				results = append(results, g.start(i/4, req))
+				g.await(func() bool { return known.Load() > int64(i) })
+			}
+			close(g.proceed)
+			g.want(<-results[4], "slow 1 2 3")
+			for _, done := range results[:4] {
+				g.want(<-done, "")
+			}
+		})
+	}
 }

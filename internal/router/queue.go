@@ -117,12 +117,16 @@ func (r *Router) awaitTurn(ctx context.Context, rr *routedRequest, mayFollow boo
 	for {
 		r.mu.Lock()
 		follow, after, ok := rr.queue.Turn(rr.place, mayFollow)
+		reserveAt := rr.queue.WhereToReserve(rr.place)
 		r.mu.Unlock()
 		if follow != nil {
 			follow.after = after
 		}
 		if ok {
 			return follow, nil
+		}
+		if reserveAt != nil {
+			rr.reserve(ctx, reserveAt)
 		}
 		select {
 		case <-rr.turnSignal:

@@ -82,7 +82,8 @@ type routedRequest struct {
 	queue *actorQueue
 	place *mailbox.Place[route]
 	// turnSignal wakes the request when its turn may have come.
-	turnSignal chan struct{}
+	turnSignal  chan struct{}
+	reservation reservation
 
 	// These fields hold what the attempts so far have shown.
 	search       placement.Search

@@ -9,6 +9,7 @@
 //
 //	request.go   has the loop: plan, attempt, and retry until the deadline
 //	queue.go     holds the request behind this router's earlier requests for the actor
+//	reserve.go   keeps its place at the node meanwhile
 //	plan.go      chooses a node, from those in nodes.go
 //	reading.go   reads the record for that
 //	holdings.go  spares a call to a held actor that read

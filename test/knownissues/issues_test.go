@@ -60,10 +60,6 @@ func TestATimeoutKillsACommandWhenRAMIsShort(t *testing.T) {
 	playHeavy(t, "SDK-7", "timeout_in_short_ram.py")
 }
 
-func TestRequestsKeepTheirOrderAcrossRouters(t *testing.T) {
-	play(t, "REC-9", "order_across_routers.py")
-}
-
 func TestAnImportRepeatsNoSeq(t *testing.T) {
 	play(t, "OPR-9", "import_seqs_go_back.py")
 }

@@ -43,10 +43,12 @@ const (
 	Fork
 	Reboot
 	Limit // Limit changes the actor's limits.
+	// Reserve keeps a place in the mailbox for a request that still waits at its router. It has no answer, and lasts until it is cancelled.
+	Reserve
 )
 
 func (k Kind) String() string {
-	return [...]string{"call", "pause", "resume", "fork", "reboot", "limit"}[k%6]
+	return [...]string{"call", "pause", "resume", "fork", "reboot", "limit", "reserve"}[k%7]
 }
 
 // Attempt is one try at getting a request to an actor.

@@ -44,6 +44,8 @@ type Box[T any] struct {
 	requests []*QueuedRequest[T]
 	bytes    int
 	taken    map[uint64]uint64 // taken has, for each router, the highest Counter that Take has removed.
+
+	reservations []*Reservation
 }
 
 // Put adds a request in order of arrival, so one that is sent again keeps its place.
@@ -73,6 +75,7 @@ func (b *Box[T]) Put(req *QueuedRequest[T]) error {
 	}
 	b.requests = slices.Insert(b.requests, at, req)
 	b.bytes += req.Bytes
+	b.reservations = slices.DeleteFunc(b.reservations, func(r *Reservation) bool { return r.Router == req.Router && r.Counter <= req.Counter })
 	return nil
 }
 
@@ -87,9 +90,15 @@ func (b *Box[T]) Head() *QueuedRequest[T] {
 	return b.requests[0]
 }
 
-// First returns the first n requests, or all if there are fewer.
+// First returns the first n requests, or all if there are fewer. It stops at one that a reservation precedes.
 func (b *Box[T]) First(n int) []*QueuedRequest[T] {
-	return slices.Clone(b.requests[:min(n, len(b.requests))])
+	first := b.requests[:min(n, len(b.requests))]
+	for i, req := range first {
+		if slices.ContainsFunc(b.reservations, req.yieldsTo) {
+			return slices.Clone(first[:i])
+		}
+	}
+	return slices.Clone(first)
 }
 
 // Take removes req, to deal with it for good. ok is false if it is no longer

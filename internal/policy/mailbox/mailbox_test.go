@@ -92,3 +92,16 @@ func TestARequestNeedsTheOneThatItFollows(t *testing.T) {
 		t.Error("in order, they were refused")
 	}
 }
+
+func TestAReservationHoldsUpLaterRequestsOnlyForAWhile(t *testing.T) {
+	var b Box[int]
+	start := time.Unix(1, 0)
+	b.Reserve(&Reservation{Router: 1, Counter: 1, Arrived: start, Until: start.Add(time.Hour)}, start)
+	later := &QueuedRequest[int]{Router: 2, Counter: 1, Arrived: start.Add(time.Second)}
+	turn := start.Add(time.Minute)
+	for _, now := range []time.Time{turn, turn.Add(time.Second / 2), turn.Add(time.Second)} {
+		if got := b.YieldUntil(later, now, time.Second).Sub(turn); got != time.Second {
+			t.Errorf("%v into its turn, the request waits for %v in all", now.Sub(turn), got)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package mailbox
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -31,6 +32,8 @@ type Place[R any] struct {
 	Urgent bool
 	// queued is the route to the mailbox that the request is in, or nil.
 	queued *R
+	// reserved is the route to a mailbox that knows of the request, though no other may follow it there. It may be nil.
+	reserved *R
 }
 
 // Enter puts p last, or returns ErrFull.
@@ -59,7 +62,23 @@ func (q *RouterQueue[R]) Leave(p *Place[R]) {
 // SetQueued says which mailbox p is in, or nil if it is in none.
 func (q *RouterQueue[R]) SetQueued(p *Place[R], at *R) {
 	p.queued = at
+	p.reserved = nil
 	q.notifyNext(p)
+}
+
+// SetReserved says in which mailbox p has a place that no request may follow.
+func (q *RouterQueue[R]) SetReserved(p *Place[R], at *R) {
+	p.reserved = at
+	q.notifyNext(p)
+}
+
+// WhereToReserve returns the route to the mailbox in which the request before p has a place, or nil.
+func (q *RouterQueue[R]) WhereToReserve(p *Place[R]) *R {
+	i := slices.Index(q.waiting, p)
+	if i <= 0 {
+		return nil
+	}
+	return cmp.Or(q.waiting[i-1].queued, q.waiting[i-1].reserved)
 }
 
 // notifyNext notifies the request behind p. It returns p's index, or -1 if p is not in the queue.
