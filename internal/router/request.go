@@ -61,6 +61,8 @@ type Request struct {
 
 // ArrivalOrder keeps a request from being numbered before those that arrived earlier. *listener.Conn implements it.
 type ArrivalOrder interface {
+	// SetActor says which actor the request is for.
+	SetActor(actor.ID)
 	// Await returns once the earlier requests have been numbered.
 	Await(context.Context) error
 	// Arrival says how the request came.
@@ -204,6 +206,7 @@ func (rr *routedRequest) enqueue(ctx context.Context) error {
 		untilDeadline, cancel := context.WithDeadline(ctx, rr.deadline)
 		defer cancel()
 		defer rr.ArrivalOrder.Pass()
+		rr.ArrivalOrder.SetActor(rr.ID)
 		if rr.ArrivalOrder.Await(untilDeadline) != nil {
 			rr.obstacle = "the router was too busy"
 			return cmp.Or(ctx.Err(), rr.refusal())

@@ -1,6 +1,6 @@
 # NEW-230. A router that is late can take a request for younger than it is
 
-This bug is open. It is what [NEW-143](NEW-143.md) left.
+It is what [NEW-143](NEW-143.md) left.
 
 ## How it showed
 
@@ -16,13 +16,18 @@ In the second the kernel keeps only the time of a connection's last bytes.
 
 ## Fix
 
-None has been built. The first request could be refused as a pipelined one is, but then clients that do nothing unusual would get 503 from a busy router.
-It would be better to hold the later requests, for which the listener must know where each answer ends. The second case needs the time of each packet, which TCP loses when it merges packets that wait to be read.
+The listener now follows where each request and each answer ends.
+Bytes that come after the last write of an answer, which the client has acknowledged, hold later requests up, and count from when they came.
+
+In the second case the time cannot be had: TCP keeps only the newest when it merges packets that wait to be read.
+So a request with another behind it is treated as a pipelined one. It is refused with `not_delivered` if one that may be later has gone ahead of it, for the same actor.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./internal/gateway/listener -run TestALateServerKnowsWhenEachRequestOfAConnectionArrived
+    go test ./internal/gateway/listener -run 'TestALateServerKnowsWhenEachRequestOfAConnectionArrived|TestAFraming'
+
+A case of `TestOnlyAPipelinedRequestThatWasOvertakenIsRefused` had demanded the wrong order. It now demands the right one, and still that nothing is refused.
 
 ## Cost
 
-None, since nothing has changed.
+The heads of requests and answers are scanned once more, and a request makes two more calls of `getsockopt`. A client that pipelines to a frozen router can get a 503 that it did not get before.

@@ -219,6 +219,9 @@ func (s *server) fail(w http.ResponseWriter, r *http.Request, err error) {
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if e2b.Handles(r) {
 		// This comes first, since any path may be a guest's.
+		if id := e2b.Addressee(r); id != "" {
+			listener.ConnOf(r).SetActor(id)
+		}
 		s.e2b.ServeHTTP(w, r)
 		return
 	}
@@ -234,6 +237,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	s.e2b.ShortenID(r)
+	narrowOrder(r)
 	admitted, stop, err := s.authenticate(r)
 	if err != nil {
 		s.fail(w, r, err)
@@ -256,10 +260,20 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		s.fail(w, r, noSuchCall(r)) // The path is not clean, so the mux would redirect, or answer in its own words.
 		return
 	}
-	if !isOrdered(r) {
+	s.mux.ServeHTTP(w, r)
+}
+
+// narrowOrder has a request hold up only those whose order it shares. It comes before anything that may wait for the registry.
+func narrowOrder(r *http.Request) {
+	id, _, isCall := splitCall(r)
+	switch {
+	case isCall:
+		listener.ConnOf(r).SetActor(actor.ID(id))
+	case isOrdered(r):
+		listener.ConnOf(r).SetActor(actor.ID(path.Base(path.Dir(r.URL.Path))))
+	default:
 		listener.ConnOf(r).Pass()
 	}
-	s.mux.ServeHTTP(w, r)
 }
 
 // orderedCalls lists the calls that take a place in an actor's order. Any other call must not hold up those that do.

@@ -29,6 +29,7 @@ type body struct {
 func paceBody(r *http.Request) *http.Request {
 	c := ConnOf(r)
 	c.body = &body{ReadCloser: r.Body, conn: c, slack: c.listener.StallTimeout, left: c.listener.StallTimeout}
+	c.bodyUnread.Store(true)
 	// The deadline is set now, because net/http may read the body itself, to discard it.
 	_ = c.SetReadDeadline(time.Now().Add(c.listener.StallTimeout))
 	paced := *r
@@ -53,7 +54,7 @@ func (c *Conn) AllowIdleBody() {
 }
 
 // HasUnreadBody reports whether some of the request's body may be still to come.
-func (c *Conn) HasUnreadBody() bool { return c.body != nil && c.body.err != io.EOF }
+func (c *Conn) HasUnreadBody() bool { return c.bodyUnread.Load() }
 
 // Read returns io.EOF or an *actor.Error.
 func (b *body) Read(p []byte) (n int, _ error) {
@@ -72,7 +73,9 @@ func (b *body) Read(p []byte) (n int, _ error) {
 	switch {
 	case errors.Is(b.err, os.ErrDeadlineExceeded):
 		b.err = errSlowBody
-	case b.err != nil && b.err != io.EOF:
+	case b.err == io.EOF:
+		b.conn.bodyUnread.Store(false)
+	case b.err != nil:
 		b.err = actor.Errorf(actor.BadRequest, "the body could not be read: %v", b.err)
 	}
 	return n, b.err

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/internal/actor"
 )
 
 // ErrOvertaken means that a request held up the others for so long that they went ahead. It must not be delivered.
@@ -31,6 +33,14 @@ type Conn struct {
 	// lastAnswerEnd is the moment at which the last answer ended. A request that was sent earlier counts as arriving then,
 	// but see pipeline.go.
 	lastAnswerEnd atomic.Int64
+	// lastAnswerWrite takes the place of lastAnswerEnd for the order. It is the moment just before that answer's last write.
+	lastAnswerWrite atomic.Int64
+	// emptyAt is the latest moment at which the connection is known to have had no whole request that lacked its place.
+	emptyAt atomic.Int64
+	// bodyUnread is set while some of the request's body may be still to come.
+	bodyUnread atomic.Bool
+	// actor is the one that the current request is for, or nil while that is not known.
+	actor atomic.Pointer[actor.ID]
 	// reserved is nil unless the router has kept the rest of the current request from coming.
 	reserved atomic.Pointer[reservation]
 	blocked  blockedTime
@@ -42,6 +52,9 @@ type Conn struct {
 	// handlerDeadline is set while a handler has set its own deadline for writes.
 	handlerDeadline atomic.Bool
 	writeCharge     atomic.Pointer[WriteCharge]
+
+	// ahead has the byte that readPlain has taken from TLS before the server asked for it. Only one read runs at a time.
+	ahead []byte
 
 	// Only the server's goroutine changes the fields below.
 
@@ -70,8 +83,12 @@ func (c *Conn) Arrived() time.Time {
 	return processStart.Add(time.Duration(min(arrived+moment(kernelTick), now())))
 }
 
-// Await returns once all the requests that arrived an OrderGap before this one have their places. The caller then gives
-// this one its place, and calls Pass. The error is ErrOvertaken, or that of ctx.
+// SetActor says which actor the request is for. It then holds up only the requests for that actor, just as it will in the
+// router's queue, and is never overtaken. So it may wait for the registry before it takes its place.
+func (c *Conn) SetActor(id actor.ID) { c.actor.Store(&id) }
+
+// Await returns once all the requests that arrived an OrderGap before this one have their places, unless they are for other
+// actors. The caller then gives this one its place, and calls Pass. The error is ErrOvertaken, or that of ctx.
 func (c *Conn) Await(ctx context.Context) error {
 	c.order.CompareAndSwap(undecided, awaiting)
 	if c.order.Load() == overtaken {
@@ -80,7 +97,7 @@ func (c *Conn) Await(ctx context.Context) error {
 	arrived, _ := c.place()
 	// Both of the times that are compared may be off by a tick.
 	mustBeOrdered := arrived - moment(OrderGap-2*kernelTick)
-	behind := func() bool { return c.listener.orderedUntil.Load() < mustBeOrdered }
+	behind := func() bool { return c.listener.ordered.Load().until(c.actor.Load()) < mustBeOrdered }
 	for behind() && ctx.Err() == nil {
 		c.listener.sweep()
 		if behind() {
@@ -129,11 +146,13 @@ func (c *Conn) resetAfterAnswer() {
 		c.head = nil
 	}
 	c.body = nil
+	c.bodyUnread.Store(false)
 	c.handled.Store(false)
 	c.handlerDeadline.Store(false)
 	c.writeCharge.Store(nil)
 	c.lastAnswerEnd.Store(now())
-	c.pipeline.noteAnswerEnd()
+	c.lastAnswerWrite.Store(c.pipeline.noteAnswerEnd())
+	c.actor.Store(nil)
 	c.reserved.Store(nil)
 	c.order.Store(undecided)
 	c.passed.Store(false)
@@ -144,7 +163,7 @@ func (c *Conn) resetAfterAnswer() {
 func (c *Conn) Read(p []byte) (int, error) {
 	serverWaiting := c.asksForMore(p)
 	c.socket.serverWaiting.Store(serverWaiting)
-	n, err := c.Conn.Read(p)
+	n, err := c.readPlain(p)
 	if serverWaiting {
 		c.pipeline.noteNeeded(c.socket.read.Load())
 	}
@@ -153,6 +172,29 @@ func (c *Conn) Read(p []byte) (int, error) {
 		if errors.Is(err, os.ErrDeadlineExceeded) && len(c.head) > 0 {
 			c.refuse(errSlowHead)
 		}
+	}
+	return n, err
+}
+
+// readPlain reads from above any TLS, and shows the pipeline all that has left the socket. TLS may keep some of that back,
+// so readPlain takes a byte more, if there is one.
+func (c *Conn) readPlain(p []byte) (n int, err error) {
+	n = copy(p, c.ahead)
+	c.ahead = c.ahead[:len(c.ahead)-n]
+	c.socket.withheld = n > 0
+	defer func() { c.socket.withheld = false }()
+	more, err := c.Conn.Read(p[n:])
+	c.pipeline.noteRead(p[n : n+more])
+	if n > 0 {
+		err = nil // TLS will repeat any real error.
+	}
+	n += more
+	if c.listener.TLS != nil && n > 0 && err == nil {
+		c.socket.withheld = true
+		c.ahead = append(c.ahead, 0)
+		taken, _ := c.Conn.Read(c.ahead)
+		c.ahead = c.ahead[:taken]
+		c.pipeline.noteRead(c.ahead)
 	}
 	return n, err
 }
@@ -187,7 +229,7 @@ func (c *Conn) write(p []byte) (int, error) {
 		defer c.socket.continuing.Store(false)
 	} else {
 		c.Pass()
-		c.pipeline.noteWrite(c.socket)
+		c.pipeline.noteWrite(c.socket, p, c.bodyUnread.Load())
 	}
 	if !c.handlerDeadline.Load() {
 		_ = c.Conn.SetWriteDeadline(time.Now().Add(c.listener.StallTimeout)) // If this fails, so does Write.
@@ -204,8 +246,8 @@ func (c *Conn) SetWriteDeadline(t time.Time) error {
 
 // CloseWrite lets net/http get a refusal to a client that is still sending.
 func (c *Conn) CloseWrite() error {
+	c.socket.closing.Store(true)
 	if secure, ok := c.Conn.(*tls.Conn); ok {
-		c.socket.closing.Store(true)
 		_ = secure.CloseWrite() // The client learns of the close below in any case.
 	}
 	return c.socket.CloseWrite()
@@ -235,9 +277,15 @@ func (c *Conn) ResetOnClose(on bool) {
 	_ = c.socket.SetLinger(seconds) // This fails only if the connection is closed.
 }
 
-// arrival returns when the newest bytes arrived, and whether the server has yet to deal with them.
+// arrival is lastBytes, except that bytes which came before the end of the last answer count as arriving then.
 func (c *Conn) arrival() (arrived moment, unseen bool) {
+	arrived, unseen = c.lastBytes()
+	return max(arrived, c.lastAnswerEnd.Load()), unseen
+}
+
+// lastBytes returns when the newest bytes arrived, and whether the server has yet to deal with them.
+func (c *Conn) lastBytes() (arrived moment, unseen bool) {
 	seen := c.socket.seen.Load()
 	info, at := c.socket.info()
-	return max(momentBefore(at, info.Last_data_recv), c.lastAnswerEnd.Load()), info.Bytes_received > seen
+	return max(momentBefore(at, info.Last_data_recv), c.lastAnswerWrite.Load()), info.Bytes_received > seen
 }

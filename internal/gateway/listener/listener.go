@@ -80,8 +80,8 @@ type Listener struct {
 	acceptFailing atomic.Bool
 	// lastConnected is the moment at which the last accepted connection was made. Those in the queue are younger.
 	lastConnected atomic.Int64
-	// orderedUntil is a moment before which every request that arrived has its place in the order.
-	orderedUntil atomic.Int64
+	// ordered is what the latest sweep has found.
+	ordered atomic.Pointer[ordered]
 	// nextSweep is the earliest moment for the next sweep. It is math.MaxInt64 while one runs.
 	nextSweep atomic.Int64
 }
@@ -114,6 +114,7 @@ func Listen(ctx context.Context, addr string, s *http.Server) (*Listener, error)
 		unread:        unread,
 		dupFile:       dupFile,
 	}
+	l.ordered.Store(&ordered{})
 	l.acceptQueue, _ = dupFile.SyscallConn() // It fails only for a nil receiver.
 	// Without SO_OOBINLINE, a client could send an urgent byte that is counted and never read, and so hold up all the
 	// others.
@@ -178,10 +179,11 @@ func (l *Listener) acceptOne() (*Conn, error) {
 		tcp.Close()
 		return nil, nil
 	}
-	l.conns.Store(c, nil)
 	info, at := s.info()
-	// The server has sent nothing yet, so this is the age of the connection.
-	l.lastConnected.Store(momentBefore(at, info.Last_data_sent))
+	connected := momentBefore(at, info.Last_data_sent) // The server has sent nothing yet.
+	c.emptyAt.Store(connected)
+	l.conns.Store(c, nil)
+	l.lastConnected.Store(connected)
 	return c, nil
 }
 

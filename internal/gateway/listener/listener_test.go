@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/internal/actor"
 )
 
 // rig is a server that numbers requests, and answers with the number.
@@ -42,6 +44,9 @@ func newRig(t *testing.T) *rig {
 func (g *rig) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	c := ConnOf(r)
 	g.arrived.Store(r.URL.Path, c.Arrived())
+	if id := r.URL.Query().Get("actor"); id != "" {
+		c.SetActor(actor.ID(id))
+	}
 	io.Copy(io.Discard, r.Body)
 	if r.URL.Path == "/late" {
 		<-g.proceed
@@ -176,4 +181,19 @@ func TestNoClientCanHoldUpAnother(t *testing.T) {
 	c := g.dial()
 	g.want(g.send(c, get("/")), 2)
 	g.want(g.send(c, get("/")), 3)
+}
+
+// The first request stands for one that waits for the registry, for longer than any request may hold up all others.
+func TestARequestHoldsUpOnlyThoseForItsActor(t *testing.T) {
+	t.Parallel()
+	g := newRig(t)
+	g.listener.maxBlocking = maxBlocking
+	go g.server.Serve(g.listener)
+	first := g.send(g.dial(), get("/late?actor=a"))
+	second := g.send(g.dial(), get("/?actor=a"))
+	g.want(g.send(g.dial(), get("/?actor=b")), 1)
+	time.Sleep(maxBlocking + time.Second)
+	close(g.proceed)
+	g.want(first, 2)
+	g.want(second, 3)
 }

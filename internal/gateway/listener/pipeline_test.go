@@ -8,10 +8,10 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/policy/mailbox"
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // refused is the number of a request that newActorRig has refused.
@@ -125,23 +125,19 @@ func TestOnlyAPipelinedRequestThatWasOvertakenIsRefused(t *testing.T) {
 		patient := g.say(dial(), get("/linger"))
 		g.want(patient, 1)
 		g.say(patient, get("/"))
-		g.want(g.say(dial(), get("/")), 2)
+		later := g.say(dial(), get("/"))
 		close(g.proceed)
-		if n := g.numbers(patient, 1)[0]; n == refused {
-			g.Error("a request that was not pipelined has been refused")
-		}
+		g.want(patient, 2)
+		g.want(later, 3)
 	})
 }
 
-// In both cases the server is late, and takes a request for younger than it is. The request is then served after a later one.
+// In each case the server is late, and could take a request for younger than it is.
 func TestALateServerKnowsWhenEachRequestOfAConnectionArrived(t *testing.T) {
 	inOrder := func(g *rig, earlier, later net.Conn) {
-		var err error
 		if n, m := g.numbers(earlier, 1)[0], g.numbers(later, 1)[0]; n > m && m != refused {
-			err = fmt.Errorf("the earlier request was numbered %d, and the later one %d", n, m)
+			g.Errorf("the earlier request was numbered %d, and the later one %d", n, m)
 		}
-		t := g.T
-		knownbug.Expect(t, "NEW-230", err)
 	}
 	t.Run("it has yet to finish with an answer that the client has", func(t *testing.T) {
 		g := newActorRig(t)
@@ -161,4 +157,47 @@ func TestALateServerKnowsWhenEachRequestOfAConnectionArrived(t *testing.T) {
 		go g.server.Serve(g.listener)
 		inOrder(g, first, second)
 	})
+	t.Run("TLS has both requests, and has given the server one", func(t *testing.T) {
+		g := newActorRig(t)
+		g.secure()
+		reading := g.server.ConnState
+		var once sync.Once
+		g.server.ConnState = func(c net.Conn, state http.ConnState) {
+			reading(c, state)
+			if state == http.StateIdle && unwrap(c).number == 1 {
+				once.Do(func() { <-g.proceed })
+			}
+		}
+		go g.server.Serve(g.listener)
+		first := g.say(g.shake(g.dial(), tls.VersionTLS13), get("/"))
+		g.want(first, 1)
+		g.say(first, get("/"))
+		second := g.say(g.shake(g.dial(), tls.VersionTLS13), get("/"))
+		g.say(first, get("/"))
+		close(g.proceed)
+		inOrder(g, first, second)
+	})
+}
+
+func TestAFramingFindsTheEndOfAMessage(t *testing.T) {
+	for _, message := range []string{
+		get("/"),
+		"GET / HTTP/1.1\nHost: x\n\n",
+		post("/", 4, "") + "\r\n\r\n",
+		"POST / HTTP/1.1\r\ntransfer-encoding: chunked\r\n\r\na;x=y\r\n\r\n0\r\n\r\nabc\r\n0\r\nSum: 1\r\n\r\n",
+		"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nhi",
+		"HTTP/1.1 304 Not Modified\r\nContent-Length: 2\r\n\r\n",
+	} {
+		var f framing
+		for i := range len(message) {
+			f.feed([]byte{message[i]}, false)
+			if f.atEnd() != (i == len(message)-1) {
+				t.Errorf("atEnd is %v after %q", f.atEnd(), message[:i+1])
+			}
+		}
+		f.feed([]byte(message+message), false)
+		if f.begun != 3 || !f.atEnd() {
+			t.Errorf("three times %q counts as %d", message, f.begun)
+		}
+	}
 }

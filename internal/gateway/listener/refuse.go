@@ -112,8 +112,7 @@ func withChecks(next http.Handler) http.HandlerFunc {
 		}
 		ambiguous, sure := checkFraming(r, c.head)
 		c.handled.Store(true)
-		arrived, _ := c.arrival()
-		c.pipeline.noteRequest(arrived)
+		c.pipeline.noteRequest(c, r.Method)
 		if r.ContentLength != 0 {
 			r = paceBody(r)
 		}

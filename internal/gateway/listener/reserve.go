@@ -64,7 +64,7 @@ func (c *Conn) reservation() *reservation {
 
 // place is arrival for the sake of the order.
 func (c *Conn) place() (arrived moment, unseen bool) {
-	arrived, unseen = c.arrival() // This comes first, since a reservation is made before the time of arrival moves.
+	arrived, unseen = c.lastBytes() // This comes first, since a reservation is made before the time of arrival moves.
 	if r := c.reservation(); r != nil {
 		arrived = r.arrived
 	}

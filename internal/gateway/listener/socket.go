@@ -31,12 +31,17 @@ type socket struct {
 	closing atomic.Bool
 	// continuing is set while the server writes "100 Continue".
 	continuing atomic.Bool
+	// withheld makes reads time out at once, so that TLS gives only what it already has. It belongs to the read in progress.
+	withheld bool
 }
 
 // Read makes the system call itself, so that a sweep never finds bytes that are neither in the kernel nor counted.
 func (s *socket) Read(p []byte) (n int, err error) {
 	if len(p) == 0 {
 		return 0, nil
+	}
+	if s.withheld {
+		return 0, os.ErrDeadlineExceeded
 	}
 	p = s.conn.pipeline.limit(p, s.read.Load())
 	if s.serverWaiting.Load() {

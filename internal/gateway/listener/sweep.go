@@ -6,9 +6,28 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/internal/actor"
 )
 
-// sweep moves l.orderedUntil up to the arrival of the oldest request that has no place yet.
+// ordered says up to when the requests that have arrived have their places. It never changes.
+type ordered struct {
+	// all holds for every request but those that are known to be for one of the actors in byActor.
+	all     moment
+	byActor map[actor.ID]moment
+}
+
+// until returns the moment for the requests for an actor, which may be nil.
+func (o *ordered) until(id *actor.ID) moment {
+	if id != nil {
+		if oldest, ok := o.byActor[*id]; ok {
+			return min(o.all, oldest)
+		}
+	}
+	return o.all
+}
+
+// sweep moves l.ordered up to the arrival of the oldest request that has no place yet.
 //
 // A request is first in the kernel's queue of connections, then in a socket's buffer, and then in the server's hands.
 // sweep looks in that same order, and so misses none that moves on meanwhile.
@@ -32,31 +51,59 @@ func (l *Listener) sweep() {
 	// The time since the last sweep is capped, so that time in which this process did not run is not held against a request.
 	elapsed := min(time.Duration(began-due)+sweepEvery, 5*sweepEvery)
 	readable := l.unread.sockets()
+	found := &ordered{all: oldest, byActor: map[actor.ID]moment{}}
 	for key := range l.conns.Range {
 		c := key.(*Conn)
-		if c.passed.Load() || c.order.Load() == overtaken {
-			continue
+		id := c.actor.Load() // This comes first, since the next request may be for another actor.
+		passed := c.passed.Load()
+		arrived, holdsUp := c.unplaced(passed, readable, elapsed)
+		switch {
+		case !holdsUp:
+			if !passed {
+				c.emptyAt.Store(began)
+			}
+		case !passed && id != nil && id == c.actor.Load():
+			found.byActor[*id] = min(found.until(id), arrived)
+		case c.blocked.add(arrived, elapsed) < l.maxBlocking:
+			found.all = min(found.all, arrived)
+		case passed:
+			c.pipeline.markNow(c.socket)
+		case !c.order.CompareAndSwap(undecided, overtaken):
+			found.all = min(found.all, arrived)
 		}
-		s := c.socket
-		hasNewBytes := readable(s.fd) || s.taking.Load() || s.read.Load() != s.seen.Load()
-		var arrived moment
-		holdsUp := false
-		if hasNewBytes {
-			arrived, holdsUp = c.place()
-		}
-		if !holdsUp {
-			arrived, holdsUp = c.awaitsRest(elapsed)
-		}
-		if !holdsUp {
-			continue
-		}
-		blockedTooLong := c.blocked.add(arrived, elapsed) >= l.maxBlocking
-		if blockedTooLong && c.order.CompareAndSwap(undecided, overtaken) {
-			continue
-		}
-		oldest = min(oldest, arrived)
 	}
-	l.orderedUntil.Store(max(l.orderedUntil.Load(), oldest))
+	found.all = max(found.all, l.ordered.Load().all)
+	l.ordered.Store(found)
+}
+
+// unplaced reports whether later requests must wait for one of this connection, and if so when that counts as having arrived.
+func (c *Conn) unplaced(passed bool, readable func(fd int32) bool, elapsed time.Duration) (arrived moment, holdsUp bool) {
+	s := c.socket
+	if passed {
+		return c.nextRequest()
+	}
+	if c.order.Load() == overtaken {
+		return 0, false
+	}
+	if hasNewBytes := readable(s.fd) || s.taking.Load() || s.read.Load() != s.seen.Load(); hasNewBytes {
+		arrived, holdsUp = c.place()
+	}
+	if !holdsUp {
+		return c.awaitsRest(elapsed)
+	}
+	return arrived, true
+}
+
+// nextRequest reports whether the client has had its whole answer and has sent more, though the server has yet to notice the answer's end.
+// The client must have acknowledged the answer, since the server might otherwise be waiting for it.
+func (c *Conn) nextRequest() (arrived moment, waits bool) {
+	lastWrite, ended := c.pipeline.answerEnd()
+	if !ended || c.socket.closing.Load() {
+		return 0, false
+	}
+	info, at := c.socket.info()
+	acknowledged := info.Unacked == 0 && info.Notsent_bytes == 0
+	return momentBefore(at, info.Last_data_recv), acknowledged && info.Bytes_received > lastWrite.received
 }
 
 // blockedTime is how long sweeps have seen one request hold up the others. Only sweeps touch it.
