@@ -24,6 +24,8 @@ const (
 	redialEvery = 5 * time.Millisecond
 	// dialTimeout keeps a guest that never accepts from holding up its checkpoints.
 	dialTimeout = time.Second
+	// latestDelivery is how long after its deadline a request may be handed to the guest. Promise 5 allows a second.
+	latestDelivery = 900 * time.Millisecond
 )
 
 // tryDeliver deals with the first request. It answers the request from the ledger, refuses it, or hands it to the guest.
@@ -186,11 +188,16 @@ func (a *localActor) deliver(burst []delivery, conn net.Conn) bool {
 	a.resumedAt = time.Time{}
 	inc.progress.DueBy(began.Add(inc.checkpointEvery()))
 	for i, entry := range entries {
+		if time.Since(taken[i].deadline) > latestDelivery {
+			// The ledger does not get the id, so a retry runs. But a crash would count it as spent, so this is no refusal.
+			taken[i].finish(actor.Errorf(actor.Unconfirmed, "the request's id was not recorded in time: send it again with the same id"))
+			continue
+		}
 		a.instance.Ledger().Add(entry)
 		a.beginCall(taken[i], entry, conn, began)
 		conn = nil
 	}
-	return true
+	return conn == nil
 }
 
 // beginCall has the goroutine of a request whose id has been spent send it on conn. began is when the request had its turn.

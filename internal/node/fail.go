@@ -52,6 +52,9 @@ func (a *localActor) fail(cause error) {
 		cause = a.instance.Err() // The crash says more than the call that it broke.
 	}
 	inc.end(inc.withCrashAdvice(cause))
+	if inc.committing() {
+		_ = a.settleCommit() // If the commit has failed, so will the step below.
+	}
 	if inc.save != nil {
 		<-inc.save.done // No pack may be written after the step below, or the garbage collector could miss it.
 	}

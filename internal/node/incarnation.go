@@ -229,6 +229,9 @@ func (inc *incarnation) within(ctx context.Context) (context.Context, context.Ca
 
 // apply makes a step of the incarnation in the registry. If that cannot be done, it ends the incarnation and returns false.
 func (a *localActor) apply(s ownership.Step) bool {
+	if a.inc.committing() {
+		return a.applyDuringCommit(s)
+	}
 	rec, _, err := a.node.cfg.Registry.Apply(a.node.ctx, s)
 	if err != nil {
 		a.fail(err)

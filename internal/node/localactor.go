@@ -153,7 +153,7 @@ func (a *localActor) awaitEvent(v view, alarm <-chan time.Time) {
 		workChecks = a.inc.workChecks
 		syncChecks = a.inc.syncChecks
 		a.inc.lossCounts.Store(a.inc.staysUnsaved())
-		if a.inc.save != nil && !a.withholdsCommit(v) && !v.CommitAwaitsGrace() {
+		if a.inc.save != nil && !a.inc.committing() && !a.withholdsCommit(v) && !v.CommitAwaitsGrace() {
 			uploaded = a.inc.save.done
 		}
 	}

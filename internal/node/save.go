@@ -30,6 +30,8 @@ type save struct {
 	sound bool
 	// grace is open until the guest has run on after the cut.
 	grace lifecycle.Grace
+	// commit is set while the commit is on its way to the registry.
+	commit *pendingCommit
 
 	// These are complete once done is closed.
 	checkpoint ownership.Checkpoint
@@ -171,11 +173,15 @@ func (a *localActor) saveFailed(err error) {
 	a.noteSave(err)
 }
 
-// commit completes a checkpoint whose upload has ended, or notes that the upload failed.
+// commit begins or completes the commit of a checkpoint whose upload has ended, or notes that the upload failed.
 func (a *localActor) commit(v view) {
 	inc := a.inc
 	n := a.node
 	s := inc.save
+	if s.commit != nil {
+		a.awaitCommitStep()
+		return
+	}
 	filesOnly := s.checkpoint.Build == ""
 	if s.err != nil {
 		inc.save = nil
@@ -209,11 +215,23 @@ func (a *localActor) commit(v view) {
 	a.addUsage(v, s.cut)
 	n.cfg.Passed("packs")
 	began := time.Now()
-	if !a.apply(a.commitStep(v, s.checkpoint, began)) {
+	step := a.commitStep(v, s.checkpoint, began)
+	switch {
+	case step.Record.Held() && !inc.halted:
+		a.beginCommitStep(step, began)
+	case a.apply(step):
+		a.afterCommit(began)
+	default:
 		s.span.End(actor.ErrFenced)
-		return
 	}
-	inc.rebooted = filesOnly
+}
+
+// afterCommit ends the save in progress, whose commit inc.rec now has.
+func (a *localActor) afterCommit(began time.Time) {
+	inc := a.inc
+	n := a.node
+	s := inc.save
+	inc.rebooted = s.checkpoint.Build == ""
 	inc.awakeAtHead += s.checkpoint.Lived
 	inc.hasWakeTimer = inc.hasWakeTimer || s.keepsWakeTimer
 	s.span.Past("commit", began, time.Now())

@@ -50,7 +50,10 @@ func (a *localActor) observe() view {
 	if a.inc != nil && v.Inc.Unmarked {
 		v.Inc.Changed = a.changedSinceCut()
 	}
-	if a.inc != nil && a.inc.save != nil {
+	if a.inc != nil && a.inc.committing() {
+		v.Inc.Committing = true
+		v.Inc.UploadEnded = closed(a.inc.save.commit.done)
+	} else if a.inc != nil && a.inc.save != nil {
 		v.Inc.UploadEnded = closed(a.inc.save.done) && !a.withholdsCommit(v)
 		if v.Inc.UploadEnded && a.inc.save.err == nil {
 			v.Inc.CutGrace = a.inc.save.grace

@@ -19,7 +19,7 @@ To check the token after the request has its place would have mended only Torpor
 ## Test
 
     go test ./internal/gateway/listener -run TestARequestHoldsUpOnlyThoseForItsActor
-    sudo make test TESTS='-run TestOneTokenDoesNotStallARouter ./test/knownissues'
+    go test ./internal/gateway/api -run TestATokenThatWaits
 
 ## Cost
 

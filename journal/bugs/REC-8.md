@@ -15,7 +15,7 @@ A request whose actor is known holds up no other actor's, and so is never overta
 ## Test
 
     go test ./internal/gateway/listener -run TestARequestHoldsUpOnlyThoseForItsActor
-    sudo make test TESTS='-run TestARequestWithATokenIsHeldToItsDeadline ./test/knownissues'
+    go test ./internal/gateway/api -run TestATokenThatWaits
 
 ## Cost
 

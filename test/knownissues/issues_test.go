@@ -140,24 +140,8 @@ func TestATurnThatPollsStaysAwake(t *testing.T) {
 	play(t, "KD-53", "turn_sleeps_in_its_middle.py")
 }
 
-func TestOneTokenDoesNotStallARouter(t *testing.T) {
-	play(t, "REC-4", "one_token_stalls_the_router.py")
-}
-
-func TestARequestWithATokenIsHeldToItsDeadline(t *testing.T) {
-	play(t, "REC-8", "refused_before_its_deadline.py")
-}
-
 func TestAnUpgradeFromAnOldBuildBearsTwoServersDown(t *testing.T) {
 	play(t, "TOO-6", "upgrade_with_two_servers_down.py")
-}
-
-func TestASlowLeaderBlocksNoRequest(t *testing.T) {
-	play(t, "DR-2", "commit_blocks_requests.py")
-}
-
-func TestNoRequestBeginsAfterItsWait(t *testing.T) {
-	play(t, "DR-10", "delivered_after_its_wait.py")
 }
 
 func TestAnOldDiskBringsNoGarbageBackAfterARebuild(t *testing.T) {

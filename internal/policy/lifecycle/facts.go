@@ -150,6 +150,8 @@ type Incarnation struct {
 	UploadEnded bool        // UploadEnded is set once that upload has succeeded or failed.
 	CutGrace    Grace       // CutGrace is the grace that began with its cut. A failed upload has none.
 	SaveFailed  bool        // SaveFailed is set if the last save failed.
+	// Committing is set while the commit of that upload is on its way. UploadEnded then says whether the commit has ended.
+	Committing bool
 	// LoweringFailed is set if the guest could not be lowered while it waited, less than LoweringRetry ago.
 	LoweringFailed bool
 	RetryAt        time.Time // RetryAt is when a failed save may be tried again.

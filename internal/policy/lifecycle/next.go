@@ -72,6 +72,9 @@ func (f *Facts) Skip(action Action) { f.skipped = action }
 // callFor reports whether an action is due, if no more urgent one is.
 func (f *Facts) callFor(action Action) bool {
 	held := f.Inc != nil
+	if held && f.Inc.Committing && (action == Reboot || action == SetLimits || action == FinishFork) {
+		return false // These act on the record, which the commit is about to change.
+	}
 	switch action {
 	case Fail:
 		return f.Broken

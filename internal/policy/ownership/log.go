@@ -54,3 +54,17 @@ func CatchUp(r actor.Record, log []LogEntry) Step {
 	slices.SortFunc(ids, func(a, b actor.Entry) int { return cmp.Compare(a.Seq, b.Seq) })
 	return Step{Record: r, Add: slices.Compact(ids)}
 }
+
+// WithWorkOf returns a record that a commit has left, with the delivers and holds that were made beside that commit.
+// worked is the record that those have left.
+func WithWorkOf(committed, worked actor.Record) actor.Record {
+	r := committed
+	if worked.Seq > r.Seq {
+		r.Seq = worked.Seq
+		r.Exits.Unasked = 0
+	}
+	r.Epoch = max(r.Epoch, worked.Epoch)
+	r.Unsaved = r.Unsaved || worked.Unsaved
+	r.Timeline = worked.Timeline
+	return r
+}

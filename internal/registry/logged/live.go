@@ -98,8 +98,23 @@ func (inc *incarnation) addLocked(entry ownership.LogEntry) {
 	if inc.live != nil {
 		ids = inc.live.IDs
 	}
-	entry.IDs = append(ids, entry.IDs...)
+	for _, id := range entry.IDs {
+		if len(ids) == 0 || id.Seq > ids[len(ids)-1].Seq { // Apply may repeat what LogDuringCommit has begun.
+			ids = append(ids, id)
+		}
+	}
+	entry.IDs = ids
 	inc.live = &entry
+}
+
+// withLive returns a record that has caught up with the incarnation's live entry.
+func (r *Registry) withLive(inc *incarnation, rec actor.Record) actor.Record {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if inc.live == nil {
+		return rec
+	}
+	return ownership.CatchUp(rec, []ownership.LogEntry{*inc.live}).Record
 }
 
 // splitIDsLocked divides the live ids into those up to a seq, and the rest.
@@ -133,7 +148,8 @@ func (r *Registry) noteWritten(inc *incarnation, rec actor.Record) {
 		r.forgetLocked(inc)
 		return
 	}
-	inc.progress = progressOf(rec)
+	inc.progress.Epoch = max(inc.progress.Epoch, rec.Epoch)
+	inc.progress.Seq = max(inc.progress.Seq, rec.Seq)
 	if rec.CommitRevision > r.latestCommit {
 		r.latestCommit = rec.CommitRevision
 		select {
@@ -141,12 +157,16 @@ func (r *Registry) noteWritten(inc *incarnation, rec actor.Record) {
 		default:
 		}
 	}
-	if inc.live == nil || inc.live.Head >= rec.Head.Epoch {
+	if inc.live == nil {
 		return
 	}
 	covered := *inc.live
 	covered.IDs, inc.live.IDs = inc.splitIDsLocked(rec.Settled)
-	if len(inc.live.IDs) == 0 {
+	followsHead := covered.Head >= rec.Head.Epoch
+	if followsHead && len(covered.IDs) == 0 {
+		return
+	}
+	if !followsHead && len(inc.live.IDs) == 0 {
 		inc.live = nil
 	}
 	r.supersedeLocked(covered)

@@ -82,7 +82,7 @@ func (r *Registry) HasLog() bool { return !r.currentRoute().registry }
 
 // Apply is registry.Registry.Apply. A step that has gone only to the log leaves the record's revision as it was.
 //
-// Preconditions: no other step of that actor is in progress on this node.
+// Preconditions: no other step of that actor is in progress on this node. But see LogDuringCommit.
 func (r *Registry) Apply(ctx context.Context, s ownership.Step) (actor.Record, []actor.Entry, error) {
 	if s.WantEntries {
 		return r.activate(ctx, s)
@@ -112,10 +112,34 @@ func (r *Registry) activate(ctx context.Context, s ownership.Step) (actor.Record
 	return rec, undone, r.noteFenced(inc, err)
 }
 
-// work settles a deliver or a hold. An append that has failed may yet be found by a seal, so it is never given up.
-// Its entry is live, and the next change carries it to another place.
+// work settles a deliver or a hold.
 func (r *Registry) work(ctx context.Context, inc *incarnation, s ownership.Step) (actor.Record, error) {
+	logged, err := r.append(ctx, inc, s, ownership.LogEntryOf(s))
+	switch {
+	case err != nil:
+		return actor.Record{}, err
+	case logged:
+		return s.Record, nil
+	}
+	return r.write(ctx, inc, s)
+}
+
+// LogDuringCommit implements node.LoggingRegistry.
+func (r *Registry) LogDuringCommit(ctx context.Context, s ownership.Step, checkpoint actor.Epoch) (bool, error) {
+	inc := r.incarnationOf(s.Record)
+	if inc == nil || !r.HasLog() {
+		return false, nil
+	}
 	entry := ownership.LogEntryOf(s)
+	entry.Head = checkpoint // The work is unsaved, whether or not the commit happens.
+	logged, err := r.append(ctx, inc, s, entry)
+	return logged, r.noteFenced(inc, err)
+}
+
+// append adds a step's entry to the logs. It returns false if the step has to go to the registry too.
+// An append that has failed may yet be found by a seal, so it is never given up.
+// Its entry is live, and the next change carries it to another place.
+func (r *Registry) append(ctx context.Context, inc *incarnation, s ownership.Step, entry ownership.LogEntry) (bool, error) {
 	encoded := registry.EncodeLogEntry(entry)
 	r.mu.Lock()
 	inc.addLocked(entry)
@@ -124,23 +148,21 @@ func (r *Registry) work(ctx context.Context, inc *incarnation, s ownership.Step)
 	r.mu.Unlock()
 
 	rt, err := r.await(ctx, rt, tickets, func(w *nodelog.Writer) nodelog.Ticket { return w.Append() })
-	if err != nil {
-		return actor.Record{}, err
-	}
-	if rt.registry {
-		return r.write(ctx, inc, s)
+	if err != nil || rt.registry {
+		return false, err
 	}
 	if err := r.verify(ctx, inc, rt); err != nil {
-		return actor.Record{}, err
+		return false, err
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	inc.progress = progressOf(s.Record)
-	return s.Record, nil
+	return true, nil
 }
 
 // write makes a step in the registry. The stored record may have caught up with the log since the node last wrote it.
-// That adds nothing which the node does not know, so the step is then made on the new revision.
+// That adds nothing which the node does not know, so the step is then made on the new revision. It must not undo
+// what was logged after it began, since that log may be gone.
 func (r *Registry) write(ctx context.Context, inc *incarnation, s ownership.Step) (actor.Record, error) {
 	for {
 		rec, _, err := r.Registry.Steps().Apply(ctx, s)
@@ -159,6 +181,7 @@ func (r *Registry) write(ctx context.Context, inc *incarnation, s ownership.Step
 		case !stored.Held() || !inc.is(stored) || stored.Revision <= s.Record.Revision:
 			return rec, actor.ErrFenced
 		}
+		s.Record = r.withLive(inc, s.Record)
 		s.Record.Revision = stored.Revision
 	}
 }
