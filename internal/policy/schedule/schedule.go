@@ -131,7 +131,7 @@ type Table[K comparable] struct {
 	awaitsRAM      bool        // awaitsRAM is the result of AwaitsRAM.
 	overSince      time.Time   // overSince is since when the actors have held more than the bound. It is zero while they do not.
 	strained       bool        // strained is the result of Strained.
-	passes         int         // passes counts the turns that active actors have got in a storm, since a dormant one got any.
+	passes         passes
 	claims         claims
 	backlog        backlog
 }

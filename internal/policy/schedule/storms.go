@@ -31,6 +31,10 @@ type storm struct {
 	active            int // These are the other actors that are busy on a worker, or want one.
 }
 
+// passes counts the turns that active actors have taken since a storm last had one.
+// Wakes are also counted alone, or the storm's awake actors could use all its turns, and keep its wakes out of RAM for good.
+type passes struct{ all, wakes int }
+
 // LimitRestores bounds how many of a storm's actors are restored at once, while active actors have work too.
 // It is for when the machine's processors or disks are strained. Zero is no bound.
 func (t *Table[K]) LimitRestores(n int) { t.mostRestores = n }
@@ -60,14 +64,12 @@ func (t *Table[K]) countStorm(c *tally[K], now time.Time) {
 			}
 		}
 	}
-	// While busy actors take turns in RAM, a turn is seconds away for everybody. To be passed over then could keep a wake out for good.
-	turnsInRAM := slices.ContainsFunc(t.entries, func(e *entry[K]) bool { return e.SteppedAside })
-	s.storming = dormant+c.fetching > max(2, t.workers/4) && !turnsInRAM
+	s.storming = dormant+c.fetching > max(2, t.workers/4)
 	t.strained = s.storming && s.active > 0 && t.mostRestores > 0
 	if s.storming {
 		c.storm = s
 	} else {
-		t.passes = 0
+		t.passes = passes{}
 	}
 }
 
@@ -76,10 +78,14 @@ func (t *Table[K]) putActiveFirst(c *tally[K]) {
 	if !c.storming {
 		return
 	}
-	owed := t.passes >= mostPasses
+	owed, owedWake := t.passes.all >= mostPasses, t.passes.wakes >= mostPasses
+	// While actors take turns in RAM, others have many turns on a worker for each wake. Those take nothing from a wake that lacks room.
+	turnsInRAM := slices.ContainsFunc(t.entries, func(e *entry[K]) bool { return e.SteppedAside })
 	c.waiting = moveToEnd(c.waiting, func(e *entry[K]) bool {
-		if owed && c.inStorm(e) {
+		needsOnlyAWorker := e.Awake || e.ready() || !turnsInRAM
+		if c.inStorm(e) && (owed && needsOnlyAWorker || owedWake && !e.Awake) {
 			owed = false
+			owedWake = owedWake && e.Awake
 			return false
 		}
 		return c.inStorm(e)
@@ -128,9 +134,15 @@ func (t *Table[K]) ramFor(c *tally[K], e *entry[K]) int64 {
 func (t *Table[K]) countTurn(c *tally[K], e *entry[K]) {
 	if c.inStorm(e) {
 		c.dormantRunning++
-		t.passes = 0
+		t.passes.all = 0
+		if !e.Awake {
+			t.passes.wakes = 0
+		}
 	} else if c.storming {
-		t.passes++
+		t.passes.all++
+		if !e.Awake {
+			t.passes.wakes++
+		}
 	}
 }
 

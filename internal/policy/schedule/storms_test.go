@@ -140,11 +140,49 @@ func TestAStormKeepsNoWakeOutOfRAMThatBusyActorsHold(t *testing.T) {
 	wantOrders(t, table, map[string]Order{"storm0": Run})
 }
 
-func TestWakesGoByAgeWhileActorsTakeTurnsInRAM(t *testing.T) {
+// Three actors that never end share RAM that has room for one. An active actor always waits, and so does a storm.
+func TestAStormGetsEveryFourthWakeWhileActorsTakeTurnsInRAM(t *testing.T) {
 	t.Parallel()
-	table := New(1, 1000, next{})
-	table.Update("aside", State{Awake: true, SteppedAside: true, Bytes: 10})
-	addStorm(table, 3, 0)
-	table.Update("active", State{Wants: true, Since: start})
-	wantOrders(t, table, map[string]Order{"storm0": Run, "active": None})
+	for _, dormantHogs := range []bool{false, true} {
+		const size = crowdMemory * 2 / 3
+		table := New(2, crowdMemory, new(Predictor[int]))
+		var models []*model
+		now := start
+		add := func(h habit, dormant bool) {
+			models = append(models, &model{habit: h, size: size, State: State{Wants: true, Since: now, Expect: size, Dormant: dormant}})
+		}
+		wakes := ""
+		for step := 0; len(wakes) < 16 && now.Sub(start) < time.Hour; step++ {
+			switch {
+			case step < 3:
+				add(computes, dormantHogs)
+			case step >= 1000 && step < 1010:
+				add(finishes, step > 1001)
+			}
+			for k, m := range models {
+				if m != nil {
+					table.Update(k, m.State)
+				}
+			}
+			table.Plan(now)
+			for k, m := range models {
+				if m == nil {
+					continue
+				}
+				dormant := m.Dormant
+				m.step(table, k, now)
+				m.Dormant = dormant
+				if m.habit == finishes && m.Awake {
+					table.Remove(k)
+					models[k] = nil
+					add(finishes, dormant)
+					wakes += map[bool]string{false: "a", true: "s"}[dormant]
+				}
+			}
+			now = now.Add(crowdStep)
+		}
+		if want := "aaasaaasaaasaaas"; wakes != want {
+			t.Errorf("the wakes went to %s, want %s", wakes, want)
+		}
+	}
 }
