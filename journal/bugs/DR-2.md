@@ -19,7 +19,7 @@ Two steps of one actor can now overlap, which took three rules:
 - If the commit clears the mark of unsaved work, the node takes it for cleared from the start, and logs a hold for any new work.
 - The log may be moved into the record, and freed, before the commit arrives. The commit is then made again with what the log had, where it would have erased those ids.
 
-The simulator and the models in `test/model` still make one step at a time.
+`test/model/log_record.pml` has the first two, and finds a silent rollback without either. The simulator still makes one step at a time.
 
 ## Test
 

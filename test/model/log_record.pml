@@ -25,7 +25,7 @@
 hidden byte atMostOnce = 1, inOrder = 1, seqsOnlyRise = 1, epochsOnlyRise = 1, noSilentRollback = 1, noFalseRollback = 1,
 	pauseHoldsAll = 1;
 
-/* A deliver has an id and a seq. A hold has neither. Both name the head that the record had. */
+/* A deliver has an id and a seq. A hold has neither. Both name the head that the record had, or was being given. */
 typedef Entry { byte fence, head, epoch, seq, id }
 Entry log[ENTRIES];
 byte length, acked;        /* Entries are acknowledged in order. */
@@ -45,6 +45,8 @@ bool asleep, busy;         /* busy: the guest has a hold, or an open request */
 bool worked;               /* The guest has worked since the last cut. */
 bool cut, cutBusy;         /* cutBusy: the commit of that cut must leave the mark */
 byte cutEpoch, cutSeq, cutLedger;
+bool sent, sentMark;       /* The commit of that cut is on its way, and has this mark. */
+bool keepsMark;            /* The mark is there both before and after it. */
 
 /* For the checks only. */
 byte delivered, lastSeq, seenEpoch;
@@ -54,15 +56,21 @@ byte floorEpoch;           /* seenEpoch, when it began */
 
 hidden byte i, rollback;
 
+#ifdef NO_NEW_HEAD_BESIDE_A_COMMIT
+#define OWN_HEAD headEpoch
+#else
+#define OWN_HEAD (sent -> cutEpoch : headEpoch)
+#endif
+
 inline append(withSeq, withId) {
 	log[length].fence = fence; log[length].epoch = ownEpoch; log[length].seq = withSeq; log[length].id = withId;
-	log[length].head = headEpoch; length++; appends++; workEpoch = ownEpoch
+	log[length].head = OWN_HEAD; length++; appends++; workEpoch = ownEpoch
 }
 
 /* The last acknowledged entry, if it is of this incarnation, has such a field. */
 #define LAST_HAS(field, value) (acked > 0 && log[acked - 1].fence == fence && log[acked - 1].field == value)
 /* The holder's own copy of the record has the mark, and will still have it after the save in progress. */
-#define MARKED ((mark || LAST_HAS(head, headEpoch)) && (!cut || cutBusy || ownSeq > cutSeq))
+#define MARKED (((sent -> keepsMark : mark) || LAST_HAS(head, OWN_HEAD)) && (!cut || sent || cutBusy || ownSeq > cutSeq))
 #ifdef NO_HOLD_FOR_A_NEW_EPOCH
 #define EPOCH_IS_KNOWN true
 #else
@@ -113,7 +121,7 @@ inline endWith(n) {
 	dropCut()
 }
 
-inline dropCut() { cut = false; cutBusy = false; cutEpoch = 0; cutSeq = 0; cutLedger = 0 }
+inline dropCut() { cut = false; sent = false; sentMark = false; keepsMark = false; cutBusy = false; cutEpoch = 0; cutSeq = 0; cutLedger = 0 }
 
 inline work() { worked = true; workEpoch = ownEpoch }
 
@@ -139,7 +147,7 @@ end:	do
 		n = (taken & 1 -> 2 : 1); taken = taken | n; ownSeq++; append(ownSeq, n); n = 0
 	   }
 	:: d_step { HELD && appends < ENTRIES && !asleep && !(MARKED && EPOCH_IS_KNOWN) -> append(0, 0); cutBusy = cut }
-	:: d_step { cut && !cutBusy && !asleep -> cutBusy = true; workEpoch = ownEpoch }
+	:: d_step { cut && !sent && !cutBusy && !asleep -> cutBusy = true; workEpoch = ownEpoch }
 	:: d_step { HELD && acked < length -> acked++ }
 	:: atomic { HELD && handed != BIT(acked) - 1 -> select (n : 0 .. ENTRIES - 1);
 		if
@@ -186,15 +194,25 @@ end:	do
 		cutSeq = handedSeq
 #endif
 	   }
-	/* A commit cancels every entry before it, so it must itself say whether there is unsaved work. An actor's steps take turns. */
-	:: d_step { cut && acked == length ->
+	/* A commit cancels every entry before it, so it must itself say whether there is unsaved work. */
+	:: d_step { cut && !sent && acked == length ->
 #if defined(NO_BUSY_IN_THE_COMMIT)
-		mark = ownSeq > cutSeq;
+		sentMark = ownSeq > cutSeq;
 #elif defined(NO_SEQ_IN_THE_COMMIT)
-		mark = cutBusy;
+		sentMark = cutBusy;
 #else
-		mark = cutBusy || ownSeq > cutSeq;
+		sentMark = cutBusy || ownSeq > cutSeq;
 #endif
+#ifdef NO_NEW_MARK_BESIDE_A_COMMIT
+		keepsMark = mark || LAST_HAS(head, headEpoch);
+#else
+		keepsMark = MARKED;
+#endif
+		sent = true
+	   }
+	/* Delivers and holds go on until the registry has it. */
+	:: d_step { sent ->
+		mark = sentMark;
 		headEpoch = cutEpoch; headSeq = cutSeq; headLedger = cutLedger; spent = spent & ~headLedger;
 		epoch = MAX(epoch, headEpoch); seq = MAX(seq, headSeq);
 		dropCut()

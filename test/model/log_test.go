@@ -101,6 +101,8 @@ func TestAReapWritesTheRightRecord(t *testing.T) {
 			"NO_BUSY_IN_THE_COMMIT CUTS=1":        "noSilentRollback",
 			"NO_SPARING_THE_SLEEPER CUTS=1":       "noFalseRollback",
 			"NO_FENCE_IN_ENTRIES CUTS=1":          "noFalseRollback",
+			"NO_NEW_HEAD_BESIDE_A_COMMIT CUTS=1":  "noSilentRollback",
+			"NO_NEW_MARK_BESIDE_A_COMMIT CUTS=1":  "noSilentRollback",
 			"NO_ASKING_THE_HOLDER CUTS=1":         "pauseHoldsAll",
 		},
 	}.check(t, "log_record.pml")
