@@ -15,9 +15,9 @@ import (
 // New returns a log that writes text to a terminal, and a line of JSON to anything else.
 func New(to *os.File) *slog.Logger {
 	if term.IsTerminal(int(to.Fd())) {
-		return slog.New(slog.NewTextHandler(to, nil))
+		return slog.New(slog.NewTextHandler(newQueue(to), nil))
 	}
-	return slog.New(slog.NewJSONHandler(to, &slog.HandlerOptions{ReplaceAttr: formatAsText}))
+	return slog.New(slog.NewJSONHandler(newQueue(to), &slog.HandlerOptions{ReplaceAttr: formatAsText}))
 }
 
 // SetDefault has libraries and package log write to l.
