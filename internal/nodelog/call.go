@@ -4,11 +4,13 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"iter"
 	"net"
 	"slices"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/nodelog/wire"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 const (
@@ -16,6 +18,8 @@ const (
 	dialTimeout = 3 * time.Second
 	// callTimeout leaves time to read the longest log at 20 Mbit/s.
 	callTimeout = 30 * time.Second
+	// askAgainAfter is the pause before a site that has failed is asked again. It is a judgement.
+	askAgainAfter = 500 * time.Millisecond
 )
 
 // dialer has the kernel watch over a connection that is idle, so that an idle node learns of a dead machine without waking.
@@ -85,6 +89,40 @@ func (c *Client) askAll(ctx context.Context, log Log, op wire.Op) <-chan answer 
 		go func() { answers <- c.ask(ctx, at, op, log.name()) }()
 	}
 	return answers
+}
+
+// hearAll yields one answer of each of a log's sites. A site that fails is asked again for as long as another has yet to answer
+// for the first time, since one that hangs would otherwise keep a site that is back from being heard.
+func (c *Client) hearAll(ctx context.Context, log Log, op wire.Op) iter.Seq[answer] {
+	return func(yield func(answer) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		first := c.askAll(ctx, log, op)
+		again := make(chan answer, len(log.sites()))
+		var failed []answer
+		for unheard := len(log.sites()); unheard > 0; {
+			var a answer
+			select {
+			case a = <-first:
+				unheard--
+			case a = <-again:
+				failed = slices.DeleteFunc(failed, func(earlier answer) bool { return earlier.site.is(a.site) })
+			}
+			if a.err != nil {
+				failed = append(failed, a)
+				go c.askAgain(ctx, a.site, op, log.name(), again)
+			} else if !yield(a) {
+				return
+			}
+		}
+		slices.Values(failed)(yield)
+	}
+}
+
+func (c *Client) askAgain(ctx context.Context, at site, op wire.Op, log wire.Name, answers chan<- answer) {
+	if wait.Sleep(ctx, askAgainAfter) == nil {
+		answers <- c.ask(ctx, at, op, log)
+	}
 }
 
 // is reports whether two sites are the same keeper, which may have moved.

@@ -45,14 +45,10 @@ func (c *Client) read(ctx context.Context, log Log, proof Proof, op wire.Op) ([]
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	h := hearing{log: log, proof: proof, codec: codec}
 	h.awaited = slices.DeleteFunc(log.sites(), proof.excuses)
 	var problems []string
-	answers := c.askAll(ctx, log, op)
-	for range log.sites() {
-		a := <-answers
+	for a := range c.hearAll(ctx, log, op) {
 		if err := h.hear(a); err != nil {
 			problems = append(problems, fmt.Sprintf("%s: %v", a.site, err))
 		}
@@ -65,13 +61,9 @@ func (c *Client) read(ctx context.Context, log Log, proof Proof, op wire.Op) ([]
 
 // Fence seals a log without reading it. No check passes once it has succeeded.
 func (c *Client) Fence(ctx context.Context, log Log) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	var heard, lasted tally
 	var problems []string
-	answers := c.askAll(ctx, log, wire.Fence)
-	for range log.sites() {
-		a := <-answers
+	for a := range c.hearAll(ctx, log, wire.Fence) {
 		if a.err != nil {
 			problems = append(problems, fmt.Sprintf("%s: %v", a.site, a.err))
 			continue

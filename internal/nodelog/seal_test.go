@@ -1,7 +1,10 @@
 package nodelog_test
 
 import (
+	"crypto/tls"
 	"errors"
+	"io"
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -103,5 +106,45 @@ func TestAKeeperDoesNotAnswerForAnotherWhoseAddressItHas(t *testing.T) {
 	}
 	if err := nodelog.NewClient(cfg).Fence(t.Context(), w.Log()); !errors.Is(err, nodelog.ErrUnproven) {
 		t.Errorf("a fence that heard one keeper four times: %v", err)
+	}
+}
+
+// Two anchors are needed. One is frozen, and another drops its first call, as it would if its link had just come back.
+func TestASealHearsACopyThatIsBackWhileAnotherHangs(t *testing.T) {
+	t.Parallel()
+	set, w := strike(t, ".... ...")
+	cluster := set.Cluster()
+	relay := func(anchor int, serve func(call int, conn net.Conn, addr string)) {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		must(t, err)
+		t.Cleanup(func() { l.Close() })
+		addr := cluster.Anchors[anchor].Addr
+		cluster.Anchors[anchor].Addr = l.Addr().String()
+		go func() {
+			for call := 0; ; call++ {
+				conn, err := l.Accept()
+				if err != nil {
+					return
+				}
+				serve(call, conn, addr)
+				conn.Close()
+			}
+		}()
+	}
+	relay(0, func(_ int, conn net.Conn, _ string) { io.Copy(io.Discard, tls.Server(conn, set.Keys.TLS())) })
+	relay(1, func(call int, conn net.Conn, addr string) {
+		if call == 0 {
+			return
+		}
+		if anchor, err := net.Dial("tcp", addr); err == nil {
+			defer anchor.Close()
+			go io.Copy(conn, anchor)
+			io.Copy(anchor, conn)
+		}
+	})
+	cfg := set.Config("reaper")
+	cfg.Cluster = func() nodelog.Cluster { return cluster }
+	if entries, err := nodelog.NewClient(cfg).Seal(t.Context(), w.Log(), nodelog.Proof{}); len(entries) != 1 {
+		t.Errorf("the seal found %q: %v", entries, err)
 	}
 }

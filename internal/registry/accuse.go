@@ -19,7 +19,7 @@ import (
 const (
 	// An accuser looks at the suspect's heartbeat looksPerLease times in the time of a lease.
 	looksPerLease = 20
-	// looksToAccuse is how many looks in a row must find it unchanged. They take as long as two heartbeats.
+	// looksToAccuse is how many prompt looks must find it unchanged. They take as long as two heartbeats.
 	looksToAccuse = 7
 )
 
@@ -42,7 +42,7 @@ func (s *Session) Suspect(ctx context.Context, h actor.Holder) (ended bool, _ er
 }
 
 // awaitSilence returns the revision of a node's last heartbeat, which look reads, once that has stayed the same for long enough.
-// A look that is late begins the count again, since whatever held up this node or the registry may have held up the suspect.
+// A look that is late does not count, since whatever held up this node or the registry may have held up the suspect.
 func (s *Session) awaitSilence(ctx context.Context, look func() (int64, error)) (int64, error) {
 	period := s.ttl / looksPerLease
 	first, err := look()
@@ -60,9 +60,9 @@ func (s *Session) awaitSilence(ctx context.Context, look func() (int64, error)) 
 			return 0, err
 		case beat != first:
 			return 0, errHeard
-		case time.Since(began) > 2*period || s.Recovering():
+		case s.Recovering():
 			looks = 0
-		default:
+		case time.Since(began) <= 2*period:
 			looks++
 		}
 	}

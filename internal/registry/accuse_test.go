@@ -51,7 +51,7 @@ func TestAnAccuserCountsOnlyTheSilenceThatItHasWatchedPromptly(t *testing.T) {
 		"the accuser or the registry stalls": {func(*Session) int64 {
 			time.Sleep(300 * ms)
 			return 9
-		}, nil, 3050 * ms},
+		}, nil, 2300 * ms},
 		"the accuser loses its own lease": {func(s *Session) int64 {
 			s.missingAt(1)
 			return 9
