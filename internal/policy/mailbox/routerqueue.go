@@ -74,11 +74,10 @@ func (q *RouterQueue[R]) SetReserved(p *Place[R], at *R) {
 
 // WhereToReserve returns the route to the mailbox in which the request before p has a place, or nil.
 func (q *RouterQueue[R]) WhereToReserve(p *Place[R]) *R {
-	i := slices.Index(q.waiting, p)
-	if i <= 0 {
-		return nil
+	if i := slices.Index(q.waiting, p); i > 0 {
+		return cmp.Or(q.waiting[i-1].queued, q.waiting[i-1].reserved)
 	}
-	return cmp.Or(q.waiting[i-1].queued, q.waiting[i-1].reserved)
+	return nil
 }
 
 // notifyNext notifies the request behind p. It returns p's index, or -1 if p is not in the queue.
