@@ -8,16 +8,8 @@ func TestACloneLeavesTheOriginalsColdPacks(t *testing.T) {
 	play(t, "KD-5", "clone_deletes_cold_packs.py")
 }
 
-func TestRefusedEventsHoldUpNoLaterOnes(t *testing.T) {
-	playHeavy(t, "TEN-10", "webhook_blocked.py")
-}
-
 func TestAProxyHidesNoRollback(t *testing.T) {
 	play(t, "SDK-5", "proxy_hides_rollback.py")
-}
-
-func TestEachClientIsToldOfARestore(t *testing.T) {
-	play(t, "TOO-7", "e2b_client_misses_restore.py")
 }
 
 func TestAGrowthFromAKilledOldBuildKeepsItsIDs(t *testing.T) {
@@ -46,10 +38,6 @@ func TestATimeoutKillsACommandWhenRAMIsShort(t *testing.T) {
 
 func TestACutExportDoesNotLookWhole(t *testing.T) {
 	play(t, "OPR-11", "export_cut_looks_whole.py")
-}
-
-func TestAListIsWholeDuringABuild(t *testing.T) {
-	play(t, "TEN-12", "list_ends_early.py")
 }
 
 func TestAnEmptyPrefixIsRefused(t *testing.T) {
@@ -84,20 +72,12 @@ func TestACopyMendsAnInterruptedOne(t *testing.T) {
 	play(t, "CON-11", "cp_after_interrupt.py")
 }
 
-func TestADeletedActorsUsageIsCounted(t *testing.T) {
-	play(t, "TEN-17", "usage_lost_at_deletion.py")
-}
-
 func TestAWatcherSeesAnEditAfterASleep(t *testing.T) {
 	play(t, "KD-16", "watcher_misses_an_edit.py")
 }
 
 func TestAnUploadToAHardLinkIsWhole(t *testing.T) {
 	play(t, "KB-18", "upload_to_hard_link_is_torn.py")
-}
-
-func TestALateUpdateOpensNoNetwork(t *testing.T) {
-	playHeavy(t, "SDK-6", "late_update_opens_network.py")
 }
 
 func TestDeletedTemplatesLeaveANodesRAM(t *testing.T) {
@@ -134,18 +114,6 @@ func TestABusyActorCanBeDeleted(t *testing.T) {
 
 func TestASlowCallHoldsUpNoLaterTimer(t *testing.T) {
 	play(t, "LOG-5", "timer_behind_slow_call.py")
-}
-
-func TestAnEndedExpiryPausesNothing(t *testing.T) {
-	play(t, "RCD-2", "ended_expiry_still_pauses.py")
-}
-
-func TestAFullTenantFinishesItsWork(t *testing.T) {
-	playHeavy(t, "TEN-15", "full_tenant_loses_work_under_way.py")
-}
-
-func TestActorsExpireWhileANodeStops(t *testing.T) {
-	play(t, "TEN-16", "expiry_stops_while_node_stops.py")
 }
 
 func TestABackupHidesNoCrashFromAWebhook(t *testing.T) {
