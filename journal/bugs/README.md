@@ -37,10 +37,14 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [CON-5](CON-5.md): `cp` gave a cut-off file if a rename replaced it meanwhile.
 - [CON-6](CON-6.md): `cp` gave a new file the contents of a deleted one.
 - [CON-8](CON-8.md): The timeout of the first run after a reboot killed the whole interpreter.
+- [DR-2](DR-2.md): A commit held up its actor's requests, and its worker, until the registry answered.
 - [DR-3](DR-3.md): A delivered request of 3 s takes 50 s, while new wakes go ahead of it.
 - [DR-5](DR-5.md): A retirement's proof skipped the cold packs that a restore had put on store servers.
 - [DR-6](DR-6.md): A prune deleted what a new backup or a running restore needed.
 - [DR-8](DR-8.md): A new `backup create` went ahead on a cluster of an earlier format.
+- [DR-10](DR-10.md): A guest could begin a request seconds after its wait was over.
+- [DR-12](DR-12.md): A takeover waited for one slow look, or for one copy of the log that hung.
+- [DR-13](DR-13.md): A log that stalled stopped every goroutine that logged.
 - [DR-16](DR-16.md): A retired build was deleted under an import.
 - [INT-1](INT-1.md): A change to a mapped file in an overlay crashed the sandbox, at every wake if a pause came between.
 - [INT-2](INT-2.md): A command on a terminal lost output when it wrote faster than its reader read.
@@ -60,6 +64,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KD-49](KD-49.md): A crash undid an idle guest's store to a mapped file, or a hole that it had punched, and counted no rollback.
 - [KD-54](KD-54.md): Of two backups that began together, one failed.
 - [KD-55](KD-55.md): A rewound guest waited for a timer that never came.
+- [KD-57](KD-57.md): While actors took turns in RAM, active ones had no protection from a storm.
 - [KE-8](KE-8.md): A commit that was synced, and then confirmed in a stream, a WebSocket or an outbound call, was lost in a crash.
 - [KE-28](KE-28.md): An E2B program that connected again was not told that its write was lost.
 - [DR-9](DR-9.md): A timer of an undone request fires in the rewound guest, if the rewind's router dies.
@@ -227,8 +232,11 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [REC-2](REC-2.md): A session said that undone answers still held.
 - [PUB-4](PUB-4.md): A build's secret stayed in the template if the step renamed a folder above it.
 - [REC-1](REC-1.md): A repeat of a rewind or a reboot took effect again if another had come between.
+- [REC-4](REC-4.md): One request with an issued token stalled a router that could not reach the registry.
 - [REC-5](REC-5.md): A request that never reached its guest got `already_ran`.
 - [REC-6](REC-6.md): Concurrent requests sometimes reached the guest in the wrong order.
+- [REC-8](REC-8.md): A request with an issued token was refused long before its deadline.
+- [REC-9](REC-9.md): A request passed one that had reached another router half a second earlier.
 - [REG-1](REG-1.md): A node that was cut off from its store, and replaced, destroyed the actors of its replacement when its link returned.
 - [REG-2](REG-2.md): If the store was a few seconds late, a node adopted an old registry for good.
 - [REG-3](REG-3.md): A rebuild believed a store server that had an old disk, and threw away the newer catalog of one that was only down.
