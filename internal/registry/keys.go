@@ -81,6 +81,7 @@ const (
 	olderLifePrefix = "to/" // ID → nothing; the tokens for that actor that have no life still hold
 	outlivedPrefix  = "tx/" // NAME → nothing; the template of that name has outlived an actor that had the name as its id
 	startPrefix     = "ns/" // START → whether that start of a node has ended
+	lastBeatPrefix  = "nb/" // START → nothing; written with each heartbeat of a start that has not ended
 	lastStartPrefix = "nl/" // NAME → the key of that node's latest start
 )
 

@@ -1,9 +1,13 @@
 package registry
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"math"
 	"math/rand/v2"
+	"slices"
+	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -15,7 +19,8 @@ import (
 //
 // The number of a revision cannot show that for long, since the cluster soon reaches it again. But no cluster is put back
 // without starting its nodes again. So each start gets a random name, and ends the last start of the same node. A client's
-// revision names a start. It is of a lost history if the registry lacks that start, or if the start ended before that revision.
+// revision names a start, and one of its heartbeats. It is of a lost history if the registry lacks that start, or if its last
+// heartbeat in the registry is an earlier one.
 
 // ErrPutBack is the refusal of a client that has seen what the cluster has lost.
 var ErrPutBack = actor.Errorf(actor.StateLost,
@@ -25,30 +30,45 @@ var ErrPutBack = actor.Errorf(actor.StateLost,
 // The value of a start's key is one of these.
 const (
 	startIsLatest = "latest"
-	startHasEnded = "ended" // The key's revision says when.
+	// An endOfStart follows this, as JSON. If none does, the key's revision stands for the last heartbeat.
+	startHasEnded = "ended"
 )
+
+// endOfStart is the revision of a start's last heartbeat.
+type endOfStart struct {
+	Generation uint64
+	LastBeat   int64
+}
+
+func lastBeatKey(startKey string) string { return lastBeatPrefix + startKey[len(startPrefix):] }
+
+// keptBeats bounds Revisions.beats. It is a judgement.
+const keptBeats = 64
 
 // rememberedStarts is more than the nodes of the largest cluster that has been tried.
 const rememberedStarts = 4096
 
 // Revisions gives one router's answers their actor.Revision, and checks those that clients send back.
 type Revisions struct {
-	r       *Registry
-	session *Session
+	r *Registry
 
 	generation uint64
 	start      uint64
 	startedAt  int64 // startedAt is a revision at which the registry had this start.
-	// latest has the starts that were their nodes' latest when they were read.
-	latest *lru.Cache[uint64, struct{}]
+	// reached has, for starts of this generation, a revision up to which their heartbeats are known to be in this history.
+	reached *lru.Cache[uint64, int64]
+
+	mu sync.Mutex
+	// beats has the revisions of this start's heartbeats, from the latest that the catalog has.
+	beats []int64
 }
 
 // BeginRevisions records this node's start.
 //
 // Preconditions: Join has succeeded, so the node's last start no longer has a lease.
 func (r *Registry) BeginRevisions(ctx context.Context, node string) (*Revisions, error) {
-	v := &Revisions{r: r, session: r.session.Load(), start: 1 + rand.N[uint64](math.MaxUint64)}
-	v.latest, _ = lru.New[uint64, struct{}](rememberedStarts) // New fails only for a size below 1.
+	v := &Revisions{r: r, start: 1 + rand.N[uint64](math.MaxUint64)}
+	v.reached, _ = lru.New[uint64, int64](rememberedStarts) // New fails only for a size below 1.
 	pointer := lastStartPrefix + node
 	own := startKey(v.start)
 	for {
@@ -56,16 +76,22 @@ func (r *Registry) BeginRevisions(ctx context.Context, node string) (*Revisions,
 		if err != nil {
 			return nil, err
 		}
+		v.generation = r.Catalog().stateIn(ctx, resp).Generation
 		if one(resp, 1) != nil {
 			v.startedAt = one(resp, 1).CreateRevision
-			v.generation = r.Catalog().stateIn(ctx, resp).Generation
-			v.latest.Add(v.start, struct{}{})
+			v.beats = []int64{v.startedAt}
+			v.reached.Add(v.start, math.MaxInt64)
+			r.session.Load().revisions.Store(v)
 			return v, nil
 		}
 		last := one(resp, 0)
-		ops := do(put(pointer, []byte(own)), put(own, []byte(startIsLatest)))
+		ops := do(put(pointer, []byte(own)), put(own, []byte(startIsLatest)), put(lastBeatKey(own), nil))
 		if last != nil {
-			ops = append(ops, put(string(last.Value), []byte(startHasEnded)))
+			ending, err := v.ending(ctx, string(last.Value))
+			if err != nil {
+				return nil, err
+			}
+			ops = append(ops, ending...)
 		}
 		if _, err := r.txn(ctx, &pb.TxnRequest{Compare: when(unchanged(pointer, last.GetModRevision())), Success: ops}); err != nil {
 			return nil, err
@@ -73,14 +99,52 @@ func (r *Registry) BeginRevisions(ctx context.Context, node string) (*Revisions,
 	}
 }
 
+// ending returns the writes that end the start of a key.
+func (v *Revisions) ending(ctx context.Context, key string) ([]*pb.RequestOp, error) {
+	resp, err := v.r.read(ctx, get(lastBeatKey(key)))
+	if err != nil {
+		return nil, err
+	}
+	value := []byte(startHasEnded)
+	if beat := one(resp, 0); beat != nil {
+		value = append(value, encodeJSON(endOfStart{v.generation, beat.ModRevision})...)
+	}
+	return do(put(key, value), del(lastBeatKey(key))), nil
+}
+
+// noteBeat is given the revision of each heartbeat. v may be nil.
+func (v *Revisions) noteBeat(revision int64) {
+	if v == nil {
+		return
+	}
+	v.storedBeat()
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.beats = append(v.beats, revision); len(v.beats) > keptBeats {
+		v.beats = slices.Delete(v.beats, 1, 2)
+	}
+}
+
+// storedBeat returns the latest heartbeat that the catalog has passed, or 0, and forgets those before it.
+func (v *Revisions) storedBeat() int64 {
+	logged := v.r.mark.lastLogged()
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for len(v.beats) > 1 && v.beats[1] <= logged {
+		v.beats = v.beats[1:]
+	}
+	if v.beats[0] > logged {
+		return 0
+	}
+	return v.beats[0]
+}
+
 // Present returns the revision for an answer. It makes no call.
 func (v *Revisions) Present() actor.Revision {
-	present := actor.Revision{Generation: v.generation, Number: v.r.highestRevision.Load()}
 	// A registry may lose whatever the catalog lacks, and no harm is done. So only the rest is claimed.
-	if stored := v.r.mark.lastLogged(); stored >= v.startedAt {
+	present := actor.Revision{Generation: v.generation, Stored: v.storedBeat(), Number: v.r.highestRevision.Load()}
+	if present.Stored > 0 {
 		present.Start = v.start
-		// A process that another has displaced may go on as a router. It must claim nothing beyond the end of its start.
-		present.Stored = min(stored, v.session.lastBeatAt.Load())
 	}
 	return present
 }
@@ -98,7 +162,8 @@ func (v *Revisions) CreatedUpTo(seen actor.Revision) int64 {
 
 // Knows reports whether Check would surely return nil. It makes no call.
 func (v *Revisions) Knows(seen actor.Revision) bool {
-	return seen.Start == 0 || seen.Generation == v.generation && v.latest.Contains(seen.Start) && seen.Stored <= v.r.highestRevision.Load()
+	reached, _ := v.reached.Peek(seen.Start)
+	return seen.Start == 0 || seen.Generation == v.generation && reached > 0 && seen.Stored <= min(reached, v.r.highestRevision.Load())
 }
 
 // Check returns ErrPutBack if the cluster has lost something that it had stored when a client was given seen.
@@ -106,23 +171,33 @@ func (v *Revisions) Check(ctx context.Context, seen actor.Revision) error {
 	if v.Knows(seen) {
 		return nil
 	}
-	resp, err := v.r.read(ctx, get(startKey(seen.Start)))
+	key := startKey(seen.Start)
+	resp, err := v.r.read(ctx, get(key), get(lastBeatKey(key)))
 	if err != nil {
 		return err
 	}
-	start := one(resp, 0)
+	start, beat := one(resp, 0), one(resp, 1)
 	if start == nil || seen.Generation > v.generation {
 		return ErrPutBack
 	}
-	if seen.Generation < v.generation {
+	end := endOfStart{v.generation, start.ModRevision}
+	switch recorded, ended := bytes.CutPrefix(start.Value, []byte(startHasEnded)); {
+	case ended && len(recorded) > 0:
+		if err := json.Unmarshal(recorded, &end); err != nil {
+			return err
+		}
+	case beat != nil && beat.ModRevision < v.startedAt:
+		end.LastBeat = beat.ModRevision
+	case !ended: // It has run beside this process, and so in the same history.
+		end.LastBeat = math.MaxInt64
+	}
+	if seen.Generation != end.Generation {
 		return nil // Revisions of two generations cannot be compared, and the rebuild has counted a rollback of every actor.
 	}
-	end := start.ModRevision
-	if string(start.Value) == startIsLatest {
-		v.latest.Add(seen.Start, struct{}{})
-		end = resp.Header.Revision
+	if end.Generation == v.generation {
+		v.reached.Add(seen.Start, end.LastBeat)
 	}
-	if seen.Stored > end {
+	if seen.Stored > end.LastBeat || end.Generation == v.generation && seen.Stored > resp.Header.Revision {
 		return ErrPutBack
 	}
 	return nil

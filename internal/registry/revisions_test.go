@@ -49,3 +49,32 @@ func TestARevisionBeyondTheEndOfItsStartIsOfALostHistory(t *testing.T) {
 	check(later.Check(ctx, older))
 	equal(t, "the newest actor that an older generation's revision covers", later.CreatedUpTo(older), int64(BeforeEveryActor))
 }
+
+// In the history that was lost, a node went on for a few revisions. In this one it died, and others have used those numbers.
+func TestAPutBackShowsThoughTheRevisionHasCaughtUp(t *testing.T) {
+	r, ctx := start(t)
+	must(r.Catalog().Begin(ctx))
+	begin := func(h actor.Holder) (*Session, *Revisions) {
+		own := dial(t, r.pool.seeds...)
+		return join(t, own, h), must(own.BeginRevisions(ctx, h.Node))
+	}
+	session, dead := begin(ann)
+	session.stop()
+	<-session.done
+	lost := actor.Revision{Generation: dead.generation, Start: dead.start, Stored: must(r.Catalog().State(ctx)).Revision + 1}
+	kept := lost
+	kept.Stored = dead.startedAt
+
+	_, other := begin(bob)
+	expect := func(when string, v *Revisions) {
+		for range 2 { // The second time, it may be remembered.
+			equal(t, "the check of what was kept, "+when, v.Check(ctx, kept), nil)
+			equal(t, "the check of what was lost, "+when, v.Check(ctx, lost), error(ErrPutBack))
+		}
+	}
+	expect("before that node is back", other)
+	begin(actor.Holder{Node: ann.Node, Boot: ann.Boot + 1})
+	expect("once it is back", other)
+	other.generation++
+	expect("after a growth", other)
+}

@@ -36,7 +36,7 @@ type Session struct {
 	node actor.Node // node is what was last announced. Once Join has returned, only keep changes it.
 	ttl  time.Duration
 
-	lastBeatAt atomic.Int64 // lastBeatAt is a revision at which the session had its lease.
+	revisions atomic.Pointer[Revisions] // revisions is nil until the node has recorded its start.
 
 	draining atomic.Bool
 	stopping atomic.Bool
@@ -106,7 +106,6 @@ func (s *Session) take(ctx context.Context, displace bool) error {
 	defer s.mu.Unlock()
 	s.renewed = time.Now()
 	s.since = resp.Header.Revision
-	s.lastBeatAt.Store(s.since)
 	if !s.lapsed.IsZero() {
 		s.lapsed = time.Now()
 		s.beatsToRecover = beatsPerLease
@@ -167,6 +166,10 @@ func (s *Session) keep(ctx context.Context) {
 		if lengths != nil && !bytes.Equal(lengths, toldLengths) {
 			beat.Success = append(beat.Success, put(logLengthsKey(s.node.Holder), lengths))
 		}
+		v := s.revisions.Load()
+		if v != nil {
+			beat.Success = append(beat.Success, put(lastBeatKey(startKey(v.start)), nil))
+		}
 		// The heartbeat is not sent in a batch, where it would queue behind the node's other work.
 		resp, err := s.r.txn(ctx, beat)
 		if err == nil && !resp.Succeeded {
@@ -174,7 +177,7 @@ func (s *Session) keep(ctx context.Context) {
 		} else if err == nil {
 			toldLengths = lengths
 			s.noteBeat()
-			s.lastBeatAt.Store(resp.Header.Revision)
+			v.noteBeat(resp.Header.Revision)
 		}
 		if s.hasLease() && err == nil {
 			s.announce(ctx)
