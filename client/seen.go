@@ -141,7 +141,8 @@ func (s *seen) lastRollbacks(id string) (count uint64, known bool) {
 	return s.rollbacks.get(id)
 }
 
-// noteRollbacks is the part of noteAnswer that makes no call. It reports whether the answer tells of a rollback that the client had not seen.
+// noteRollbacks is the part of noteAnswer that makes no call.
+// It reports whether the answer tells of a rollback that the client had not seen.
 func (s *seen) noteRollbacks(method, path string, sent http.Header, resp *http.Response) (tells bool) {
 	id, verb := splitActorPath(path)
 	code := resp.Header.Get(headerError)

@@ -38,7 +38,8 @@ func (c Ceiling) Narrow(entries, held []string) []string {
 	entries = slices.Clone(entries)
 	for i, entry := range entries {
 		isFilters := strings.HasPrefix(entry, denyMark) || strings.HasPrefix(entry, allowMark)
-		if part := c.asPartOfInternet(entry); part != "" && !isFilters && !slices.Contains(c.AllowEgress, entry) && !slices.Contains(held, entry) {
+		isGiven := slices.Contains(c.AllowEgress, entry) || slices.Contains(held, entry)
+		if part := c.asPartOfInternet(entry); part != "" && !isFilters && !isGiven {
 			entries[i] = part
 		}
 	}

@@ -120,7 +120,8 @@ func (v *Revisions) noteBeat(revision int64) {
 	v.storedBeat()
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.beats = append(v.beats, revision); len(v.beats) > keptBeats {
+	v.beats = append(v.beats, revision)
+	if len(v.beats) > keptBeats {
 		v.beats = slices.Delete(v.beats, 1, 2)
 	}
 }

@@ -204,7 +204,8 @@ func (r *round) tryPage(ctx context.Context, place *registry.PendingEvent) (trie
 	if err != nil || len(events) == 0 {
 		return 0, 0, err
 	}
-	if *place = events[len(events)-1]; place.Follows(r.newest) {
+	*place = events[len(events)-1]
+	if place.Follows(r.newest) {
 		r.newest = *place
 	}
 	taken := r.sendAll(ctx, events)
