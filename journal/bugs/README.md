@@ -3,6 +3,8 @@
 Each entry says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
 An audit of commit ecc1796 found most of them, and gave them their ids. [The known issues](../../docs/known-issues.md) list those that are still open.
 
+- [ADM-2](ADM-2.md): A put-back was hidden once the revision had caught up.
+- [ADM-3](ADM-3.md): A growth hid an earlier put-back.
 - [CHK-1](CHK-1.md): A node on a registry that was put back overwrote the packs of newer checkpoints.
 - [CHK-2](CHK-2.md): Nodes that had refused an old registry still collected its notes, and deleted the packs of live heads.
 - [CHK-3](CHK-3.md): A node on a registry that had been put back answered from before a durable write, with the same count of rollbacks.
@@ -293,6 +295,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [SBX-13](SBX-13.md): A program could tell from three calls' results that it had been saved.
 - [SDK-1](SDK-1.md): One upload could run twice, and wipe out a later edit.
 - [SDK-2](SDK-2.md): Over HTTPS, a sandbox's `listSnapshots` was always empty.
+- [SDK-3](SDK-3.md): A token that was made for a long id did not open its sandbox.
 - [SDK-5](SDK-5.md): Behind a proxy, a cut link can hide a rollback from an E2B client.
 - [SDK-6](SDK-6.md): A router's late attempt opened a sandbox's network again.
 - [SEC-1](SEC-1.md): A stranger with no token could fill a node's memory through the API's port.
@@ -540,6 +543,9 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [TEN-21](TEN-21.md): A full tenant's repeat was told that it had not been delivered.
 - [TEN-22](TEN-22.md): A tenant passed its limit on disk with a template made from a shared one.
 - [TEN-23](TEN-23.md): After its limits were lowered, a tenant made new actors with the old ones.
+- [TEN-24](TEN-24.md): Another's actor kept an empty tenant from being deleted.
+- [TEN-25](TEN-25.md): A tenant whose limit is `*` could not name one public host.
+- [TEN-26](TEN-26.md): A build's defaults ignored its tenant's limits.
 - [TEN-27](TEN-27.md): An admin's new template under a full tenant's names was not refused.
 - [TEN-28](TEN-28.md): The event of a rewind had no labels and no expiry.
 - [TEN-29](TEN-29.md): An upload with no body made its handler panic.
@@ -550,3 +556,12 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [TOO-5](TOO-5.md): One damaged summary stopped every later prune.
 - [TOO-7](TOO-7.md): An E2B client that connected after the backup missed the restore.
 - [TOO-8](TOO-8.md): While the cold tier's bucket was away, no actor was backed up.
+- [USE-1](USE-1.md): `exec` said that a command which had run was not delivered.
+- [USE-2](USE-2.md): A new `Session` hid a rollback from its retrying client.
+- [USE-3](USE-3.md): A retrying client missed a rollback that followed one that it was told of.
+- [USE-4](USE-4.md): `actor fork` and `actor snapshot` gave no sign of a rollback.
+- [USE-5](USE-5.md): `cp` gave a mixture of two versions of a file.
+- [USE-6](USE-6.md): In an E2B build, a relative working folder moved with each step's user.
+- [USE-7](USE-7.md): An E2B build with 20 small copies got 429.
+- [USE-8](USE-8.md): `WORKDIR /`, `ENV USER` and `ENV HOME=/root` did not hold for commands.
+- [USE-9](USE-9.md): An E2B build kept `$HOME` as text.
