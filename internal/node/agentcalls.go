@@ -17,16 +17,16 @@ const agentPort = 49983
 // inputPaths begin the targets of the calls that carry input, or end it.
 var inputPaths = []string{"/agent.Input/", "/process.Process/SendInput", "/process.Process/StreamInput", "/process.Process/CloseStdin"}
 
-func isAgentCall(port int, target string, paths ...string) bool {
-	return port == agentPort && slices.ContainsFunc(paths, func(path string) bool { return strings.HasPrefix(target, path) })
+func hasPath(target string, paths ...string) bool {
+	return slices.ContainsFunc(paths, func(path string) bool { return strings.HasPrefix(target, path) })
 }
 
-func (x *exchange) carriesInput() bool { return isAgentCall(x.port, x.Target, inputPaths...) }
+func (x *exchange) carriesInput() bool { return x.port == agentPort && hasPath(x.Target, inputPaths...) }
 
 // followsCommand reports whether a call begins nothing, but belongs to a command that has begun.
 func followsCommand(port int, target string) bool {
-	return isAgentCall(port, target, inputPaths...) ||
-		isAgentCall(port, target, "/agent.Stream/", "/process.Process/SendSignal", "/process.Process/Update")
+	return port == agentPort &&
+		(hasPath(target, inputPaths...) || hasPath(target, "/agent.Stream/", "/process.Process/SendSignal", "/process.Process/Update"))
 }
 
 // mayBeLongPollLocked reports whether the request has not begun its response, and is not waited for without end.
