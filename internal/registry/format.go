@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strconv"
+	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -30,15 +31,28 @@ func (r *Registry) CheckSameFormat(ctx context.Context) error {
 }
 
 // RaiseFormat is CheckFormat, and also keeps nodes of earlier formats from starting any more.
-func (r *Registry) RaiseFormat(ctx context.Context) error {
+// While one of those has a lease under another name than self, it only returns that name.
+func (r *Registry) RaiseFormat(ctx context.Context, self string) (older string, _ error) {
+	nodes, own := prefixed(nodePrefix), bootsOf(self)
+	before, after := span{nodes.from, own.from}, span{own.to, nodes.to}
 	for {
+		name, err := r.anyName(ctx, before, after)
+		if err != nil {
+			return "", err
+		}
 		format, revision, err := r.readFormat(ctx)
 		if err != nil || format == actor.Format {
-			return err
+			return "", err
 		}
-		raise := &pb.TxnRequest{Compare: when(unchanged(formatKey, revision)), Success: do(put(formatKey, []byte(strconv.Itoa(actor.Format))))}
+		if older, _, _ = strings.Cut(name, "\x00"); older != "" {
+			return older, nil
+		}
+		raise := &pb.TxnRequest{
+			Compare: when(unchanged(formatKey, revision), empty(before), empty(after)),
+			Success: do(put(formatKey, []byte(strconv.Itoa(actor.Format)))),
+		}
 		if _, err := r.txn(ctx, raise); err != nil {
-			return fmt.Errorf("record the cluster's format: %w", err)
+			return "", fmt.Errorf("record the cluster's format: %w", err)
 		}
 	}
 }

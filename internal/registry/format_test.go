@@ -41,3 +41,15 @@ func TestAHalfRebuiltRegistryIsNotTakenForAnOldOne(t *testing.T) {
 	defer again.Close()
 	equal(t, "half rebuilt", again.HalfRebuilt(), true)
 }
+
+func TestTheFormatIsNotRaisedWhileAnotherNodeHasALease(t *testing.T) {
+	r, ctx := start(t)
+	join(t, r, ann)
+	join(t, r, bob)
+	equal(t, "the node that is in the way", must(r.RaiseFormat(ctx, ann.Node)), bob.Node)
+	equal(t, "whether the format is as it was", r.CheckSameFormat(ctx) != nil, true)
+	check(r.Nodes().EndLease(ctx, bob))
+	equal(t, "the node that is in the way then", must(r.RaiseFormat(ctx, ann.Node)), "")
+	check(r.CheckSameFormat(ctx))
+	equal(t, "the one in the next node's way", must(r.RaiseFormat(ctx, bob.Node)), "")
+}

@@ -1,0 +1,22 @@
+# ADM-4. A node that an upgrade had missed hid a rollback
+
+## How it showed
+
+A model that tested the operator's tools found it. A node of format 5 was left running. It took over a dead new node's actor, with 0 rollbacks for five lost answers, and ran an id twice.
+
+## Cause
+
+A node looks at the cluster's format only when it starts, and the new node raised it at once. Format 5 knows of no logs, and so sealed none.
+
+## Fix
+
+The format is raised only while no other node has a lease. A new node waits for that, and says which node it waits for.
+The script that showed it now ends at that wait, before its crash. An old node that is frozen or cut off during the whole upgrade, and then comes back, is still not stopped.
+
+## Test
+
+    go test ./internal/registry -run TestTheFormatIsNotRaisedWhile
+
+## Cost
+
+After old nodes were killed, the first start waits for their leases to end.
