@@ -3,7 +3,6 @@ package network
 import (
 	"context"
 	"errors"
-	"maps"
 	"net"
 	"sync"
 	"time"
@@ -173,18 +172,17 @@ func (c *call) end() {
 	c.all.mu.Lock()
 	defer c.all.mu.Unlock()
 	c.ended = true
-	// Even an older build keeps what has come on a connection that was reset.
-	if !c.dropsUnread || c.readingUntil.IsZero() || c.ctx.Err() != nil {
+	if !c.dropsUnread || c.readingUntil.IsZero() {
 		delete(c.all.open, c)
 	}
 	c.all.notify()
 }
 
-// forgetEnded ends the wait for the guest to read from connections that have ended.
-func (c *calls) forgetEnded() {
+// forgetAll follows the reset of every connection, and ends the wait for the guest to read from them.
+func (c *calls) forgetAll() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	maps.DeleteFunc(c.open, func(call *call, _ struct{}) bool { return call.ended })
+	clear(c.open)
 }
 
 // inUseUntilLocked returns until when the connection is in use, or when to ask again if it waits only for an acknowledgement.
@@ -286,7 +284,9 @@ func (c *call) readEnded(err error) {
 	}
 	c.all.mu.Lock()
 	defer c.all.mu.Unlock()
-	c.guestEnded = true
+	if c.ctx.Err() == nil { // Otherwise the node has reset the connection.
+		c.guestEnded = true
+	}
 }
 
 // guestClosed notes that the guest has no more to say. It may still wait for an answer.

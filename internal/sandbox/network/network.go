@@ -182,7 +182,7 @@ func (nw *Network) CloseEgress() {
 	for f := range nw.flows {
 		f.reset()
 	}
-	nw.calls.forgetEnded()
+	nw.calls.forgetAll()
 	nw.HoldCalls(false)
 }
 

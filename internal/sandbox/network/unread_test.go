@@ -156,3 +156,30 @@ func TestOnAnOlderBuildACallIsInUseUntilItsAnswerIsRead(t *testing.T) {
 		})
 	}
 }
+
+// The guest's bytes make the node reset a copied connection. An older sentry then cannot say how much was read, and may drop the rest.
+func TestAnAnswerStaysUnreadThoughTheGuestGoesOnSending(t *testing.T) {
+	t.Parallel()
+	eachKindOfCall(t, func(t *testing.T, nw *Network, guest *gonet.TCPConn, server net.Conn) {
+		kernel := &olderKernel{looks: make(chan struct{}, 1)}
+		nw.SetKernel(kernel)
+		_, err := io.WriteString(server, answer)
+		must(t, err)
+		must(t, server.Close())
+		_, err = io.ReadAll(guest) // The node cannot see this, and it makes sure that the server's close has come through.
+		must(t, err)
+		for looks := 0; looks < 4; {
+			io.WriteString(guest, "the rest of an upload")
+			if inUse, _ := nw.Outbound(); inUse != 1 {
+				t.Fatal("the answer counts as read, so the actor would leave without it")
+			}
+			select {
+			case <-kernel.looks:
+				looks++
+			case <-time.After(10 * time.Millisecond):
+			}
+		}
+		nw.CloseEgress()
+		awaitOutbound(t, nw, 0, 0)
+	})
+}
