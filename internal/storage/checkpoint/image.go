@@ -180,7 +180,7 @@ func (im *Image) Unsaved() int64 {
 
 // Resident returns the bytes of RAM that the image holds, apart from the engine's cache.
 func (im *Image) Resident() int64 {
-	const spilledPageCost = 32 // These two are estimates, in bytes, of the bookkeeping.
+	const spilledPageCost = 64 // These two are estimates, in bytes, of the bookkeeping.
 	const entryCost = 96
 	n, spilled := im.holder.Bytes()
 	n += spilled / pageSize * spilledPageCost

@@ -2,7 +2,9 @@ package overlay
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -79,6 +81,7 @@ type Holder struct {
 	mu           sync.Mutex
 	ram, spilled int64    // These count bytes.
 	file         *os.File // file is the spill file. It has no name, so a crash leaves nothing behind.
+	parity       *parity
 	warm         *pagecache.File
 	slots        int64   // slots is how many pages the file has room for.
 	free         []int64 // free lists the slots that are not in use.
@@ -128,7 +131,7 @@ func (h *Holder) countLocked(ram, spilled int64) {
 
 // spill encrypts data into the spill file, and fills pages. It makes one write for each run of neighbouring slots.
 func (h *Holder) spill(data []byte, pages []*Page) error {
-	file, warm, err := h.allocate(pages)
+	parity, warm, err := h.allocate(pages)
 	if err != nil {
 		return err
 	}
@@ -142,7 +145,7 @@ func (h *Holder) spill(data []byte, pages []*Page) error {
 		for i := start; i < end; i++ {
 			run, pages[i].seal = sealPage(run, data[i*pageSize:][:pageSize])
 		}
-		if _, err := file.WriteAt(run, pages[start].slot*pageSize); err != nil {
+		if err := parity.write(run, pages[start].slot*pageSize); err != nil {
 			h.Release(pages)
 			return err
 		}
@@ -153,7 +156,7 @@ func (h *Holder) spill(data []byte, pages []*Page) error {
 }
 
 // allocate fills pages with places in the spill file.
-func (h *Holder) allocate(pages []*Page) (*os.File, *pagecache.File, error) {
+func (h *Holder) allocate(pages []*Page) (*parity, *pagecache.File, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.closed {
@@ -170,6 +173,7 @@ func (h *Holder) allocate(pages []*Page) (*os.File, *pagecache.File, error) {
 		os.Remove(file.Name()) // If this fails, the node's next start removes the file.
 		pagecache.NoReadAhead(file)
 		h.file = file
+		h.parity = newParity(file)
 		h.warm = h.pool.Warm.Track(func() { pagecache.Drop(file) })
 	}
 	keep := max(len(h.free)-len(pages), 0)
@@ -185,7 +189,7 @@ func (h *Holder) allocate(pages []*Page) (*os.File, *pagecache.File, error) {
 	}
 	h.free = h.free[:keep]
 	h.countLocked(0, int64(len(pages))*pageSize)
-	return h.file, h.warm, nil
+	return h.parity, h.warm, nil
 }
 
 // Prefetch starts to read those of the pages that have spilled, and does not wait for them. The disk can then work on
@@ -225,6 +229,7 @@ func (h *Holder) Read(p *Page) ([]byte, error) {
 	h.mu.Lock()
 	file := h.file
 	warm := h.warm
+	parity := h.parity
 	closed := h.closed
 	h.mu.Unlock()
 	if closed {
@@ -238,12 +243,15 @@ func (h *Holder) Read(p *Page) ([]byte, error) {
 	}
 	defer warm.Used(start, size)
 	data := make([]byte, pageSize, pageSize+tagSize)
-	if _, err := file.ReadAt(data, off); err != nil {
-		return nil, fmt.Errorf("read a spilled page: %w: %w", err, errSpillDamaged)
+	_, err := file.ReadAt(data, off)
+	if err == nil && p.seal.open(data) {
+		return data, nil
 	}
-	if !p.seal.open(data) {
-		return nil, fmt.Errorf("a page that spilled to %s fails its checksum: %w", h.pool.Dir, errSpillDamaged)
+	err = cmp.Or(err, errors.New("it fails its checksum"))
+	if data = parity.repair(off, p.seal); data == nil {
+		return nil, fmt.Errorf("read a page that spilled to %s: %w: %w", h.pool.Dir, err, errSpillDamaged)
 	}
+	h.pool.Log.Warn("repaired an unsaved page that the disk had damaged", "dir", h.pool.Dir, "error", err)
 	return data, nil
 }
 
@@ -276,6 +284,7 @@ func (h *Holder) dropFileLocked() {
 		}()
 	}
 	h.file = nil
+	h.parity = nil
 	h.slots = 0
 	h.free = nil
 }

@@ -2,12 +2,15 @@ package overlay
 
 import (
 	"bytes"
+	"crypto/rand"
+	"errors"
 	"os"
 	"slices"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
 	"github.com/torpor-dev/torpor/internal/support/diskroom"
 	"github.com/torpor-dev/torpor/internal/support/pagecache"
@@ -101,5 +104,42 @@ func TestPrefetchAsksForItsOwnPagesAndCountsThem(t *testing.T) {
 		if !holder.warm.Cached(page.slot * pageSize) {
 			t.Fatalf("the budget does not count the page in slot %d", page.slot)
 		}
+	}
+}
+
+func TestSpilledPagesOutlastDamage(t *testing.T) {
+	const size = 20 << 20
+	pool := &Pool{Dir: t.TempDir(), Warm: &pagecache.Budget{Limit: 2 * size}, Yield: func(int64) {}, Log: storetest.Log(t)}
+	holder := pool.NewHolder()
+	defer holder.Close()
+	want := make([]byte, size)
+	rand.Read(want)
+	pages := holder.Hold(t.Context(), want)
+
+	for _, damage := range []struct{ at, length int64 }{{5, 1}, {0, 64 << 10}, {8<<20 - 9000, 20000}, {size - 1, 1}} {
+		for i := 1; i < len(pages); i += 3 { // These pages take slots that have been used before.
+			holder.Release(pages[i : i+1])
+			page := want[i*pageSize:][:pageSize]
+			rand.Read(page)
+			pages[i] = holder.Hold(t.Context(), page)[0]
+		}
+		rotten := make([]byte, damage.length)
+		_, err := holder.file.ReadAt(rotten, damage.at)
+		storetest.Must(t, err)
+		for i := range rotten {
+			rotten[i] ^= 1
+		}
+		_, err = holder.file.WriteAt(rotten, damage.at)
+		storetest.Must(t, err)
+		for i, page := range pages {
+			if got, err := holder.Read(page); !bytes.Equal(got, want[i*pageSize:][:pageSize]) {
+				t.Fatalf("after the damage %+v, page %d is wrong: %v", damage, i, err)
+			}
+		}
+	}
+
+	storetest.Must(t, holder.file.Truncate(0))
+	if _, err := holder.Read(pages[0]); !errors.Is(err, actor.ErrChangesDamaged) {
+		t.Errorf("a page of a file that is all gone gave %v", err)
 	}
 }
