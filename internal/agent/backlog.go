@@ -12,7 +12,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
 )
 
-// segmentSize is the size at which a backlog begins a new file, and deletes the one before the last. It holds a full stream.
+// segmentSize is the output after which a backlog begins a new file, and deletes the one before the last. It holds a full stream.
 const segmentSize = capacity
 
 const recordHeadSize = 13
@@ -37,13 +37,14 @@ type backlog struct {
 // segment has the length of one file's whole records, and that of the output in them.
 type segment struct{ size, output int64 }
 
-func (b *backlog) size() int64 { return b.older.size + b.newer.size }
+// size returns how much output is kept.
+func (b *backlog) size() int64 { return b.older.output + b.newer.output }
 
 func (b *backlog) file(number int) string { return b.path + "." + strconv.Itoa(number) }
 
 func (b *backlog) add(pieces ...chunk) {
 	for _, piece := range inOrder(pieces, 0) {
-		if b.newer.size >= segmentSize {
+		if b.newer.output >= segmentSize {
 			_ = os.Remove(b.file(b.number - 1)) // The first has none before it.
 			b.dropped += b.older.output
 			b.older, b.newer = b.newer, segment{}

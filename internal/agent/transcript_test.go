@@ -189,3 +189,17 @@ func TestOnlyTheNewestTranscriptsAreKept(t *testing.T) {
 		t.Errorf("there are %d files, and the oldest process is %d", len(files), oldest)
 	}
 }
+
+func TestABacklogKeepsAsMuchOfSmallPiecesAsOfLarge(t *testing.T) {
+	b := backlog{path: filepath.Join(t.TempDir(), "output")}
+	line := bytes.Repeat([]byte("x"), 200)
+	for printed := int64(len(line)); printed < 5<<20; printed += int64(len(line)) {
+		b.add(chunk{line, protocol.Stdout, printed})
+		if kept := printed - b.dropped; kept < min(printed, 2<<20) {
+			t.Fatalf("of %d bytes, %d are kept", printed, kept)
+		}
+	}
+	if kept := lengthOf(b.read()); kept < 2<<20 {
+		t.Errorf("%d bytes can be read", kept)
+	}
+}

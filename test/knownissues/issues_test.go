@@ -228,10 +228,6 @@ func TestSSHUnderNohupOutlastsItsTerminal(t *testing.T) {
 	play(t, "CON-14", "ssh_under_nohup.py")
 }
 
-func TestTheEndOfADetachedCommandsOutputIsKept(t *testing.T) {
-	playHeavy(t, "CON-15", "output_keeps_less.py")
-}
-
 func TestAnUnreadBodyBreaksNoAnswerOff(t *testing.T) {
 	play(t, "KB-62", "large_answer_with_unread_body.py")
 }
