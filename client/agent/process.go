@@ -192,7 +192,9 @@ func (p *Process) sendInput(part []byte) error {
 			return p.ctx.Err()
 		case errors.Is(err, errAnswerLost):
 			req.path = pathOfRepeat
-		case !hasCode(err, protocol.ResourceExhausted):
+		case hasCode(err, protocol.ResourceExhausted): // Nothing has failed, so this wait does not count towards the limit.
+			b.waited = min(b.waited, retryLimit/10)
+		default:
 			return err
 		}
 		if b.sleep(p.ctx, err) != nil {

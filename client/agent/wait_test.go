@@ -58,3 +58,24 @@ func TestASaveThatStallsIsGivenUpAsUnconfirmed(t *testing.T) {
 		}
 	})
 }
+
+// fullAgent refuses all input until a time.
+type fullAgent struct{ until time.Time }
+
+func (a fullAgent) RoundTrip(*http.Request) (*http.Response, error) {
+	if time.Now().Before(a.until) {
+		refusal := io.NopCloser(strings.NewReader(`{"code": "resource_exhausted"}`))
+		return &http.Response{StatusCode: http.StatusTooManyRequests, Body: refusal}, nil
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader("{}"))}, nil
+}
+
+func TestInputWaitsForAsLongAsItsProcessDoesNotRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		api := &client.Client{URL: "http://router.test", HTTP: &http.Client{Transport: fullAgent{time.Now().Add(time.Hour)}}}
+		p := &Process{ctx: t.Context(), stream: &stream{c: New(api, "a").Expecting(0)}}
+		if _, err := p.Write([]byte("input")); err != nil {
+			t.Error(err)
+		}
+	})
+}

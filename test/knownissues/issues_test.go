@@ -216,10 +216,6 @@ func TestAMovedActorSleepsOnceItsJobHasEnded(t *testing.T) {
 	play(t, "KD-59", "moved_job_stays_awake.py")
 }
 
-func TestUnreadInputOutlastsPauses(t *testing.T) {
-	playHeavy(t, "CON-12", "input_given_up.py")
-}
-
 func TestAHoldBeginsAgainAfterAPause(t *testing.T) {
 	play(t, "CON-13", "keep_awake_after_pause.py")
 }
