@@ -110,7 +110,7 @@ func (c lateClient) Write(p []byte) (int, error) {
 	return c.ResponseRecorder.Write(p)
 }
 
-// linkedFile makes an empty file that has a hard link, so that an upload overwrites it.
+// linkedFile makes an empty file that has a hard link, so that an upload with no time to look for that overwrites it.
 func linkedFile(t *testing.T) string {
 	path := filepath.Join(t.TempDir(), "file")
 	check(t, os.WriteFile(path, nil, 0o600))
@@ -127,6 +127,7 @@ func downloadDuringUpload(t *testing.T, path string) {
 	const size = 1 << 20
 	a := New("", "")
 	a.uploads.folder = t.TempDir()
+	a.uploads.linkSearchLimit = 0
 	target := "/files?username=root&path=" + path
 	upload := func(letter string) {
 		answer := httptest.NewRecorder()
@@ -208,6 +209,7 @@ func TestAnUploadThatWaitsForAnotherKeepsNoneOfItsBytes(t *testing.T) {
 	want := strings.Repeat("b", len(half)+1)
 	a := New("", "")
 	a.uploads.folder = t.TempDir()
+	a.uploads.linkSearchLimit = 0
 	path := linkedFile(t)
 	upload := func(body io.Reader) {
 		a.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/files?username=root&path="+path, body))

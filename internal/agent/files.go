@@ -120,11 +120,14 @@ type upload struct {
 	name      string // name is that of protocol.HeaderWrite.
 	metadata  map[string]string
 	written   []written
+	// throughE2B is set if the request has come through E2B's API.
+	throughE2B bool
 }
 
 func (a *Agent) upload(c *call) (err error) {
 	u := upload{uploads: &a.uploads, transfers: &a.transfers, metadata: map[string]string{}, written: []written{}}
 	u.name = c.r.Header.Get(protocol.HeaderWrite)
+	u.throughE2B = c.r.Header.Get(protocol.HeaderSandbox) != ""
 	query := c.r.URL.Query()
 	if u.account, err = a.accountOf(c); err != nil {
 		return err

@@ -15,33 +15,42 @@ import (
 )
 
 // An upload takes its target's place by a rename, so that no program reads a part of it. Only where a rename cannot do is the
-// target overwritten: if it has hard links, is a mount point, or is a setting in /proc or /sys.
+// target overwritten: if it has a hard link that cannot be found, is a mount point, or is a setting in /proc or /sys.
 //
 // Nothing here calls fsync, which would have every upload's answer wait for a checkpoint.
 
-// putInPlace gives the file at path the contents of gathered. It keeps its owner, its mode, its attributes and its links.
+// putInPlace gives the file at path the contents of gathered. It keeps its mode, its attributes, its links and, but for takeOver, its owner.
 func (u *upload) putInPlace(path string, gathered *os.File) error {
 	old, err := os.Stat(path)
+	if hasLinks(old) {
+		u.uploads.relinking.Lock()
+		defer u.uploads.relinking.Unlock()
+		old, err = os.Stat(path)
+	}
 	switch {
 	case isNotFound(err):
 		err = u.makeFolders(filepath.Dir(path))
 	case err == nil && !old.Mode().IsRegular():
 		err = notAFile(path)
-	case err == nil && old.Sys().(*syscall.Stat_t).Nlink > 1:
-		return u.overwriteWith(path, gathered)
 	}
 	if err != nil {
 		return err
 	}
 	path = endOfLinks(path)
-	err = u.renameOver(gathered, path, old)
+	names := []string{path}
+	if hasLinks(old) {
+		if names = allNames(path, old, u.uploads.linkSearchLimit); names == nil {
+			return u.overwriteWith(path, gathered)
+		}
+	}
+	err = u.renameOver(gathered, names, old)
 	if errors.Is(err, syscall.EXDEV) {
 		var beside *os.File
 		if beside, err = os.CreateTemp(filepath.Dir(path), ".upload-"); err != nil && old != nil && !errors.Is(err, syscall.ENOSPC) {
 			return u.overwriteWith(path, gathered)
 		}
 		if err == nil {
-			err = u.copyAndRename(gathered, beside, path, old)
+			err = u.copyAndRename(gathered, beside, names, old)
 		}
 	}
 	if errors.Is(err, syscall.EBUSY) {
@@ -49,6 +58,8 @@ func (u *upload) putInPlace(path string, gathered *os.File) error {
 	}
 	return err
 }
+
+func hasLinks(file fs.FileInfo) bool { return file != nil && file.Sys().(*syscall.Stat_t).Nlink > 1 }
 
 // endOfLinks returns the name that path leads to, which need not exist.
 func endOfLinks(path string) string {
@@ -68,14 +79,14 @@ func endOfLinks(path string) string {
 }
 
 // copyAndRename is renameOver for a target on another file system, where beside is.
-func (u *upload) copyAndRename(gathered, beside *os.File, path string, old fs.FileInfo) error {
+func (u *upload) copyAndRename(gathered, beside *os.File, names []string, old fs.FileInfo) error {
 	defer beside.Close()
 	_, err := gathered.Seek(0, io.SeekStart)
 	if err == nil {
 		err = copyAt(beside, 0, gathered)
 	}
 	if err == nil {
-		err = u.renameOver(beside, path, old)
+		err = u.renameOver(beside, names, old)
 	}
 	if err != nil {
 		_ = os.Remove(beside.Name())
@@ -83,26 +94,37 @@ func (u *upload) copyAndRename(gathered, beside *os.File, path string, old fs.Fi
 	return err
 }
 
-// renameOver puts a file at path, which is no symlink. old describes the file that is there, or is nil.
-func (u *upload) renameOver(f *os.File, path string, old fs.FileInfo) error {
+// renameOver gives a file each of names, of which none is a symlink. old describes the file that has them, or is nil.
+func (u *upload) renameOver(f *os.File, names []string, old fs.FileInfo) error {
 	var err error
 	if old == nil {
 		err = cmp.Or(f.Chown(u.uid, u.gid), f.Chmod(0o644))
 	} else {
 		owner := old.Sys().(*syscall.Stat_t)
-		err = cmp.Or(f.Chown(int(owner.Uid), int(owner.Gid)), f.Chmod(old.Mode()), copyAttributes(path, f.Name()))
+		err = cmp.Or(f.Chown(int(owner.Uid), int(owner.Gid)), f.Chmod(old.Mode()), copyAttributes(names[0], f.Name()), u.takeOver(f, old))
 	}
 	if err == nil {
 		err = setMetadata(f.Name(), u.metadata)
 	}
 	if err == nil {
-		err = os.Rename(f.Name(), path)
+		err = renameToAll(f.Name(), names)
 	}
-	if err == nil {
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
 		// To those who watch the folder, a rename is only a creation. Setting this time alone reports a write, which they wait for.
-		_ = os.Chtimes(path, time.Time{}, time.Now()) // The file may be gone again.
+		_ = os.Chtimes(name, time.Time{}, time.Now()) // The file may be gone again.
 	}
-	return err
+	return nil
+}
+
+// takeOver gives a file to the user who writes it, if the call has come through E2B's API. That clears its setuid bit.
+func (u *upload) takeOver(f *os.File, old fs.FileInfo) error {
+	if owner := old.Sys().(*syscall.Stat_t); !u.throughE2B || int(owner.Uid) == u.uid && int(owner.Gid) == u.gid {
+		return nil
+	}
+	return f.Chown(u.uid, u.gid)
 }
 
 func copyAttributes(from, to string) error {
@@ -132,6 +154,9 @@ func (u *upload) overwriteWith(path string, gathered *os.File) error {
 		return err
 	}
 	err = u.transfers.overwrite(info, func() error { return overwrite(target, gathered, size) })
+	if err == nil && hasLinks(info) { // Any other file here is a mount point or a setting.
+		err = u.takeOver(target, info)
+	}
 	if err = cmp.Or(err, target.Close()); err != nil {
 		return err
 	}

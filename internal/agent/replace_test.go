@@ -1,13 +1,20 @@
 package agent
 
 import (
+	"errors"
+	"fmt"
 	"io"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
+	"github.com/torpor-dev/torpor/test/skip"
 )
 
 func TestAProgramNeverReadsAPartOfAnUpload(t *testing.T) {
@@ -54,5 +61,58 @@ func TestAnUploadToALinkThatLeadsNowhereMakesItsTarget(t *testing.T) {
 	uploadTo(a, dir+"/link", "", strings.NewReader("new"))
 	if got, err := os.ReadFile(dir + "/target"); string(got) != "new" {
 		t.Errorf("the target has %q: %v", got, err)
+	}
+}
+
+func TestAnUploadToAHardLinkIsWhole(t *testing.T) {
+	a := New("", "")
+	a.uploads.folder = t.TempDir()
+	dir := t.TempDir()
+	names := []string{dir + "/a/b/file", dir + "/a/b/beside", dir + "/a/b/c/below", dir + "/far/d/away"}
+	for i, name := range names {
+		check(t, os.MkdirAll(filepath.Dir(name), 0o755))
+		if i == 0 {
+			check(t, os.WriteFile(name, []byte("old"), 0o600))
+		} else {
+			check(t, os.Link(names[0], name))
+		}
+	}
+	check(t, os.Symlink("a/b", dir+"/way"))
+	reader, err := os.Open(names[3])
+	check(t, err)
+	defer reader.Close()
+
+	if !uploadTo(a, dir+"/way/file", "", strings.NewReader("new")) {
+		t.Fatal("the upload was refused")
+	}
+	if got, _ := io.ReadAll(reader); string(got) != "old" {
+		t.Errorf("a program that had opened the old file read %q", got)
+	}
+	for _, name := range names {
+		var info unix.Stat_t
+		check(t, unix.Stat(name, &info))
+		if got, _ := os.ReadFile(name); string(got) != "new" || int(info.Nlink) != len(names) {
+			t.Errorf("%s has %q, and %d names", name, got, info.Nlink)
+		}
+	}
+}
+
+func TestOnlyAnUploadThroughE2BTakesAFileFromItsOwner(t *testing.T) {
+	if os.Getuid() != 0 {
+		skip.Loudly(t, "the guest agent needs root")
+	}
+	for sandbox, want := range map[string]string{"": "7:8 4755", "box": "0:0 755"} {
+		a := New("", "")
+		a.uploads.folder = t.TempDir()
+		path := filepath.Join(t.TempDir(), "file")
+		check(t, errors.Join(os.WriteFile(path, nil, 0o600), os.Chown(path, 7, 8), unix.Chmod(path, 0o4755)))
+		req := httptest.NewRequest(http.MethodPost, "/files?username=root&path="+path, strings.NewReader("new"))
+		req.Header.Set(protocol.HeaderSandbox, sandbox)
+		a.ServeHTTP(httptest.NewRecorder(), req)
+		var info unix.Stat_t
+		check(t, unix.Stat(path, &info))
+		if got := fmt.Sprintf("%d:%d %o", info.Uid, info.Gid, info.Mode&0o7777); got != want || info.Size != 3 {
+			t.Errorf("in the sandbox %q, the file has %d bytes and %s, want %s", sandbox, info.Size, got, want)
+		}
 	}
 }

@@ -116,10 +116,6 @@ func TestAWatcherSeesAnEditAfterASleep(t *testing.T) {
 	play(t, "KD-16", "watcher_misses_an_edit.py")
 }
 
-func TestAnUploadToAHardLinkIsWhole(t *testing.T) {
-	play(t, "KB-18", "upload_to_hard_link_is_torn.py")
-}
-
 func TestALateUpdateOpensNoNetwork(t *testing.T) {
 	playHeavy(t, "SDK-6", "late_update_opens_network.py")
 }
