@@ -52,6 +52,7 @@ func New(user, workdir string) *Agent {
 	mux := http.NewServeMux()
 	a := &Agent{mux: mux, templateUser: user, defaults: protocol.Init{Workdir: workdir, Envs: map[string]string{}}}
 	a.uploads.folder = protocol.Program + "-uploads"
+	a.uploads.linkSearchLimit = linkSearchLimit
 	a.cpu.at = time.Now()
 	for pattern, h := range map[string]http.HandlerFunc{
 		"POST /process.Process/Start":       streaming(a.start),
@@ -98,6 +99,7 @@ func (a *Agent) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	a.jobs.announce(w)
+	a.keepAwake(w, 0)
 	a.streams.noteActor(r.Header.Get("Torpor-Actor"))
 	a.streams.notePauses(r.Header.Get(protocol.HeaderPauses))
 	a.downloads.forget("") // The agent has no timer for this.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -34,6 +35,8 @@ type process struct {
 	logged bool
 	// isJob is set if it holds the actor awake.
 	isJob bool
+	// tie is nil unless it is tied. Agent.mu guards it.
+	tie *tie
 }
 
 func (a *Agent) start(c *call, req protocol.Start) error {
@@ -56,27 +59,32 @@ func (a *Agent) start(c *call, req protocol.Start) error {
 		a.mu.Lock()
 		a.processes = append(a.processes, p)
 		a.mu.Unlock()
-		a.keepAwake(c, time.Duration(req.KeepAwakeMs)*time.Millisecond)
+		a.keepAwake(c.w, time.Duration(req.KeepAwakeMs)*time.Millisecond)
 		if req.Job {
 			p.isJob = true
 			a.jobs.add()
 			a.jobs.announce(c.w)
 		}
-		go a.supervise(p, outputs, s, c.duration(protocol.HeaderTimeout, time.Millisecond), req.WaitOutput)
+		if req.Tied {
+			a.tie(p, s)
+		}
+		timeout := c.duration(protocol.HeaderTimeout, time.Millisecond)
+		cancelTimeout := p.child.killAfter(timeout, func() { s.finish(timedOut(timeout)) })
+		go a.supervise(p, outputs, cancelTimeout, req.WaitOutput)
 		return nil
 	})
 }
 
-// keepAwake has a call's answer ask for a hold. An actor has one hold, so that must not end before one that is in force.
-func (a *Agent) keepAwake(c *call, hold time.Duration) {
-	if hold == 0 {
-		return
-	}
+// keepAwake makes the agent's hold last for at least so long, and has an answer ask for all that is left of it.
+// Every answer does so, since a pause ends the hold that the node knows of.
+func (a *Agent) keepAwake(w http.ResponseWriter, atLeast time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	hold = max(hold, time.Until(a.awakeUntil))
-	a.awakeUntil = time.Now().Add(hold)
-	c.w.Header().Set("Torpor-Keep-Awake", hold.String())
+	now := time.Now()
+	if hold := max(atLeast, a.awakeUntil.Sub(now)); hold > 0 {
+		a.awakeUntil = now.Add(hold)
+		w.Header().Set("Torpor-Keep-Awake", hold.String())
+	}
 }
 
 // stdio is the files of a process that is about to start.
@@ -173,18 +181,11 @@ func closeAll(files []*os.File) {
 	}
 }
 
-// supervise copies a process's output until it ends, and then tells its streams. first is the stream that started it.
-func (a *Agent) supervise(p *process, outputs []output, first *stream, timeout time.Duration, waitOutput bool) {
+// supervise copies a process's output until it ends, and then tells its streams.
+func (a *Agent) supervise(p *process, outputs []output, cancelTimeout func(), waitOutput bool) {
 	drained := make(chan bool, len(outputs))
 	for _, o := range outputs {
 		go func() { drained <- o.copy(p.transcript) }()
-	}
-	stop := func() bool { return false }
-	if timeout > 0 {
-		stop = time.AfterFunc(timeout, func() {
-			first.finish(timedOut(timeout))
-			_ = p.child.signal(syscall.SIGKILL) // The process may just have ended.
-		}).Stop
 	}
 	open := len(outputs)
 	// The child is reaped only after this, so that its pid still names its jobs to a signal.
@@ -198,9 +199,7 @@ func (a *Agent) supervise(p *process, outputs []output, first *stream, timeout t
 	}
 	status := p.child.wait()
 	p.child.passOnFatalSignal(status)
-	if stop() {
-		forgetStoppedTimers()
-	}
+	cancelTimeout()
 	end := endOf(status)
 	p.log("ended: %s", end.Status)
 	end.OutputOpen = p.awaitOutput(outputs, open, drained)

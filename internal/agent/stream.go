@@ -54,6 +54,8 @@ type stream struct {
 	releases bool
 	// pauses is the client's HeaderPauses.
 	pauses string
+	// tied is set if its end kills its process.
+	tied bool
 	// sentWhole is set once a response has been given the stream's end, which is then taken to arrive.
 	// It stays unset if the client has been asked to release the stream, since only that release shows that the end has arrived.
 	sentWhole bool
@@ -81,15 +83,23 @@ func (s *stream) push(message []byte) bool {
 
 // awaitRoom returns once the stream has room, or has ended. It ends a stream that nobody comes back for.
 func (s *stream) awaitRoom() {
+	if !s.awaitWhileWanted(func() bool { return s.size < capacity }) {
+		s.finish(protocol.Errorf(protocol.DataLoss, "nobody read the full stream for %v or more, so it was given up", fullTimeout))
+		s.settle(0)
+	}
+}
+
+// awaitWhileWanted returns true once the stream has ended, or isSoLocked does. It returns false if nobody comes back for the stream.
+func (s *stream) awaitWhileWanted(isSoLocked func() bool) bool {
 	for steps := 0; ; {
 		s.mu.Lock()
-		if s.last != nil || s.size < capacity {
+		if s.last != nil || isSoLocked() {
 			s.mu.Unlock()
-			return
+			return true
 		}
 		if s.reader == nil && steps >= fullTimeoutSteps && !s.awaitsClientLocked(time.Now()) {
 			s.mu.Unlock()
-			break
+			return false
 		}
 		changed := s.changed
 		var step <-chan time.Time
@@ -105,8 +115,6 @@ func (s *stream) awaitRoom() {
 			steps++
 		}
 	}
-	s.finish(protocol.Errorf(protocol.DataLoss, "nobody read the full stream for %v or more, so it was given up", fullTimeout))
-	s.settle(0)
 }
 
 // add is push for the first and the last message, which do not wait for room.

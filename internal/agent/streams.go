@@ -137,10 +137,14 @@ func (t *streams) notePauses(header string) {
 	t.pauses = pauses
 	for _, s := range t.named {
 		s.mu.Lock()
-		if own, err := strconv.ParseUint(s.pauses, 10, 64); err == nil && own < pauses {
-			s.releases = false
-		}
+		own, err := strconv.ParseUint(s.pauses, 10, 64)
+		lost := err == nil && own < pauses
+		s.releases = s.releases && !lost
+		tied := s.tied
 		s.mu.Unlock()
+		if lost && tied {
+			s.finish(errNobodyFollows)
+		}
 	}
 }
 

@@ -56,10 +56,6 @@ func TestACancellationSparesTheNextActorsTimer(t *testing.T) {
 	play(t, "LOG-6", "timer_delete_ignores_uid.py")
 }
 
-func TestATimeoutKillsACommandWhenRAMIsShort(t *testing.T) {
-	playHeavy(t, "SDK-7", "timeout_in_short_ram.py")
-}
-
 func TestRequestsKeepTheirOrderAcrossRouters(t *testing.T) {
 	play(t, "REC-9", "order_across_routers.py")
 }
@@ -130,10 +126,6 @@ func TestAFolderThatIsPutBackRepeatsNoKey(t *testing.T) {
 
 func TestSavesGoOnOnceAZoneIsReplaced(t *testing.T) {
 	playHeavy(t, "STR-4", "second_zone_replaced.py")
-}
-
-func TestAContextOutlastsAPauseInARun(t *testing.T) {
-	play(t, "SDK-8", "interpreter_stuck_after_pause.py")
 }
 
 func TestATurnThatPollsStaysAwake(t *testing.T) {
@@ -210,10 +202,6 @@ func TestARestoredActorGoesCold(t *testing.T) {
 
 func TestAMovedActorSleepsOnceItsJobHasEnded(t *testing.T) {
 	play(t, "KD-59", "moved_job_stays_awake.py")
-}
-
-func TestAHoldBeginsAgainAfterAPause(t *testing.T) {
-	play(t, "CON-13", "keep_awake_after_pause.py")
 }
 
 func TestSSHUnderNohupOutlastsItsTerminal(t *testing.T) {

@@ -34,6 +34,8 @@ type Start struct {
 	WaitOutput bool `json:"waitOutput,omitempty"`
 	// Job has the actor held awake until the process ends, whether or not anybody follows it. An older agent ignores it.
 	Job bool `json:"job,omitempty"`
+	// Tied has the process killed once no client can follow its stream any more. An older agent ignores it.
+	Tied bool `json:"tied,omitempty"`
 	// KeepAwakeMs has the actor held awake for this long, whether or not anybody follows the process.
 	KeepAwakeMs uint32 `json:"keepAwakeMs,omitempty"`
 }

@@ -79,6 +79,7 @@ func (s *Server) callInterpreter(answer *interpreterAnswer, r *http.Request, id 
 	start := protocol.Start{
 		Process: protocol.Config{Cmd: base.InterpreterCall[0], Args: base.InterpreterCall[1:], Cwd: "/"},
 		Input:   fmt.Appendf(nil, "%s %s\n%s", r.Method, r.URL.EscapedPath(), body),
+		Tied:    true,
 	}
 	err = c.stream(ctx, &clientResponse{w: answer.to.w, divert: answer.take}, peer.Request{
 		Method: http.MethodPost,

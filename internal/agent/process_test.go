@@ -1,0 +1,98 @@
+package agent
+
+import (
+	"bytes"
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
+	"github.com/torpor-dev/torpor/test/skip"
+)
+
+// startAndHangUp starts a command that does not end by itself. The header has pairs of a name and a value.
+func startAndHangUp(t *testing.T, a *Agent, start protocol.Start, header ...string) *process {
+	if os.Getuid() != 0 {
+		skip.Loudly(t, "the guest agent needs root")
+	}
+	start.Tag = "endless"
+	start.Process = protocol.Config{Cmd: "cat", Cwd: "/"}
+	gone, hangUp := context.WithCancel(t.Context())
+	hangUp()
+	body := bytes.NewReader(protocol.AppendFrame(nil, 0, encode(start)))
+	req := httptest.NewRequestWithContext(gone, http.MethodPost, "/process.Process/Start?username=root", body)
+	req.Header.Set("Content-Type", protocol.StreamType)
+	for i := 0; i < len(header); i += 2 {
+		req.Header.Set(header[i], header[i+1])
+	}
+	a.ServeHTTP(httptest.NewRecorder(), req)
+	p, err := a.find(protocol.Selector{Tag: start.Tag})
+	check(t, err)
+	t.Cleanup(func() { p.child.signal(syscall.SIGKILL) })
+	return p
+}
+
+func TestEachAnswerAsksForWhatIsLeftOfAHold(t *testing.T) {
+	a := New("", "")
+	asked := func() string {
+		answer := httptest.NewRecorder()
+		a.ServeHTTP(answer, httptest.NewRequest(http.MethodGet, "/health", nil))
+		return answer.Header().Get("Torpor-Keep-Awake")
+	}
+	startAndHangUp(t, a, protocol.Start{KeepAwakeMs: 1})
+	time.Sleep(time.Millisecond)
+	if got := asked(); got != "" {
+		t.Errorf("after the hold's end, an answer asks for %q", got)
+	}
+	startAndHangUp(t, a, protocol.Start{KeepAwakeMs: 3_600_000})
+	if left, err := time.ParseDuration(asked()); left < time.Minute || left > time.Hour {
+		t.Errorf("during a hold of an hour, an answer asks for %v: %v", left, err)
+	}
+}
+
+func TestAPauseOrARollbackKillsOnlyATiedProcess(t *testing.T) {
+	for _, event := range []string{"a pause", "a rollback"} {
+		a := New("", "")
+		start := func(name string, tied bool, pauses string) *process {
+			return startAndHangUp(t, a, protocol.Start{Tied: tied}, protocol.HeaderStream, name, protocol.HeaderPauses, pauses)
+		}
+		free, tied := start("free", false, "0"), start("tied", true, "0")
+		pauses := "1"
+		if event == "a rollback" {
+			pauses = "0"
+			tied.tie.generation = "an earlier one"
+		}
+		next := start("next", true, pauses)
+		select {
+		case <-tied.child.killed:
+		case <-time.After(time.Minute / 2):
+			t.Errorf("after %s, the tied process lives on", event)
+		}
+		if free.child.signal(0) != nil || next.tie.stream.finished() {
+			t.Errorf("%s has ended another process", event)
+		}
+	}
+}
+
+func TestATiedStreamWaitsForItsClientAndThenEnds(t *testing.T) {
+	for _, returns := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			s := open(t, new(streams), "run")
+			s.releases = true
+			go s.endIfNobodyReturns()
+			time.Sleep(protocol.KeptFor - time.Minute)
+			if returns {
+				read(s, 0).hangUp()
+			}
+			time.Sleep(2 * time.Minute)
+			if s.finished() == returns {
+				t.Errorf("the client returns: %v, and the stream has ended: %v", returns, s.finished())
+			}
+		})
+	}
+}
