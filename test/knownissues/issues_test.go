@@ -120,10 +120,6 @@ func TestDeletedTemplatesLeaveANodesRAM(t *testing.T) {
 	playHeavy(t, "TEN-4", "deleted_templates_stay_in_memory.py")
 }
 
-func TestAFolderThatIsPutBackRepeatsNoKey(t *testing.T) {
-	play(t, "KD-39", "put_back_repeats_random.py")
-}
-
 func TestSavesGoOnOnceAZoneIsReplaced(t *testing.T) {
 	playHeavy(t, "STR-4", "second_zone_replaced.py")
 }

@@ -98,6 +98,7 @@ func TestACopyDrawsOtherRandomNumbers(t *testing.T) {
 		}
 	}
 	wantNew(woken)
+	wantNew(r.restoreAs("source", saved)) // A cluster whose disks have been put back does this, and cannot know.
 	for _, frozen := range []bool{false, true} {
 		r.restoreFrozen = frozen
 		fork := r.restoreAs(fmt.Sprint("fork ", frozen), saved)
