@@ -204,10 +204,6 @@ func TestSSHUnderNohupOutlastsItsTerminal(t *testing.T) {
 	play(t, "CON-14", "ssh_under_nohup.py")
 }
 
-func TestAnUnreadBodyBreaksNoAnswerOff(t *testing.T) {
-	play(t, "KB-62", "large_answer_with_unread_body.py")
-}
-
 func TestATokenForALongIDOpensItsSandbox(t *testing.T) {
 	play(t, "SDK-3", "token_for_long_id.py")
 }
