@@ -79,6 +79,28 @@ def typing():
     note("output after -IXON", attempt(os.write, slave, b"free"))
 
 
+def flow():
+    """A step in bytes is typed, and a number is an action of tcflow's."""
+    off, on = termios.TCOOFF, termios.TCOON
+    for steps in [off, on], [off, b"\x11", on], [b"\x13", on, off, on], [termios.TCIOFF, termios.TCION]:
+        master, slave = terminal("")
+        for step in steps:
+            os.write(master, step) if isinstance(step, bytes) else termios.tcflow(slave, step)
+            drain(slave)
+            note("after", repr(step), "output gives", attempt(os.write, slave, b"x"), "and shows", b"".join(drain(master)))
+
+
+def locks():
+    with tempfile.NamedTemporaryFile() as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        fcntl.lockf(os.dup(file.fileno()), fcntl.LOCK_SH, 10, 5)
+        # Linux can leave a line out while other programs' locks change, so the list is read several times.
+        held = [line.split() for _ in range(20) for line in open("/proc/locks") if f":{os.fstat(file.fileno()).st_ino} " in line]
+        note("locks", sorted({(*lock[1:4], *lock[6:]) for lock in held if lock[4] == str(os.getpid())}))
+    for name in "max_queued_events", "max_user_instances", "max_user_watches":
+        note(name, int(open("/proc/sys/fs/inotify/" + name).read()) > 0)
+
+
 def waiting():
     for settings, typed, late, size in [
         ("VMIN=0 VTIME=0", b"", b"", 9), ("VMIN=0 VTIME=2", b"", b"", 9), ("VMIN=0 VTIME=250", b"", b"a", 9),
@@ -228,7 +250,8 @@ def many_call_sites():
     note("bytes that have changed in a page after the table:", mmap.PAGESIZE - ctypes.string_at(page, mmap.PAGESIZE).count(0))
 
 
-for story in typing, waiting, job_control, watchpoint, seccomp_and_ptrace, private_mapping, asynchronous_append, many_call_sites:
+for story in (typing, flow, locks, waiting, job_control, watchpoint, seccomp_and_ptrace, private_mapping, asynchronous_append,
+              many_call_sites):
     story()
 result = os.environ.get("RESULT", "/result")
 with open(result + ".new", "w") as file:
