@@ -5,6 +5,7 @@
 //	torpor-agent unpack SRC DST            reads one from stdin
 //	torpor-agent connect HOST:PORT         joins stdin and stdout to a connection, for `torpor actor forward`
 //	torpor-agent step                      carries out a step of `torpor template build`
+//	torpor-agent view MODE:PATH...         holds the read-only mounts of such a step
 //	torpor-agent start                     runs the start command of a template that E2B's SDK has built
 package main
 
@@ -51,6 +52,8 @@ func main() {
 		widen(os.Stdout)
 		out := bufio.NewWriterSize(os.Stdout, copyBuffer)
 		err = cmp.Or(step.Serve(os.Stdin, out), out.Flush())
+	case len(args) >= 2 && args[0] == "view":
+		err = step.ServeView(args[1:])
 	case len(args) == 3 && args[0] == "unpack":
 		widen(os.Stdin)
 		if err = tree.Unpack(bufio.NewReaderSize(os.Stdin, copyBuffer), args[1], args[2]); err == nil {

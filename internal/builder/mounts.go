@@ -15,8 +15,6 @@ type Mount struct {
 	// Cache, if it is set, names the files that the last command with such a mount left in it. They take the place of Input.
 	// They are an upload, and so are bounded with the rest of the build cache.
 	Cache string
-	// ReadOnly leaves the cache as it was.
-	ReadOnly bool
 	// IsSecret keeps Files out of the step's key.
 	IsSecret bool
 }

@@ -92,10 +92,6 @@ func TestACrashThatLostNothingIsNoRollback(t *testing.T) {
 	play(t, "KD-17", "e2b_false_rollback.py")
 }
 
-func TestAStepCannotWriteToAReadOnlyMount(t *testing.T) {
-	play(t, "KD-22", "read_only_mount_is_writable.py")
-}
-
 func TestACopyKeepsModes(t *testing.T) {
 	play(t, "CON-10", "cp_modes.py")
 }

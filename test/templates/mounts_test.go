@@ -45,11 +45,11 @@ func TestNoRenameTakesAMountIntoTheTemplate(t *testing.T) {
 	const run = "FROM IMAGE\nRUN mkdir /stage && echo covered >/stage/key\nRUN --mount=type=secret,id=key,target=/stage/key "
 	p := newProject(t, "key", "hidden\n", ".dockerignore", "key")
 	for command, want := range map[string]string{
-		"--mount=target=/stage/src mv /stage /app":                "/app/key:covered",
-		"mv /stage /app && mkdir /stage && echo new >/stage/key":  "/app/key:covered\n/stage/key:new",
-		"--mount=target=/stage/src rm -r /stage":                  "/stage/key:covered",
-		"--mount=target=/stage/src rm -r /stage/* && >/stage/key": "/stage/key:covered",
-		"sed -i s/h/H/ /stage/key":                                "/stage/key:covered",
+		"--mount=target=/stage/src mv /stage /app":                   "/app/key:covered",
+		"mv /stage /app && mkdir /stage && echo new >/stage/key":     "/app/key:covered\n/stage/key:new",
+		"--mount=target=/stage/src,rw rm -r /stage":                  "/stage/key:covered",
+		"--mount=target=/stage/src,rw rm -r /stage/* && >/stage/key": "/stage/key:covered",
+		"sed -i s/h/H/ /stage/key":                                   "/stage/key:covered",
 	} {
 		p.write("Dockerfile", run+command)
 		p.build("--secret", "id=key,src=key")
@@ -57,6 +57,22 @@ func TestNoRenameTakesAMountIntoTheTemplate(t *testing.T) {
 	}
 	p.write("Dockerfile", run+"mv /stage/key /kept")
 	contains(t, p.buildFails("--secret", "id=key,src=key"), "has moved the mount /stage/key")
+}
+
+func TestAStepCannotWriteToAReadOnlyMount(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, "Dockerfile", "FROM IMAGE\nRUN --mount=target=/src echo built >/src/output", "list", "first\n")
+	contains(t, p.buildFails(), "Read-only file system")
+
+	p.write("Dockerfile", `FROM IMAGE
+WORKDIR /src
+RUN --mount=target=/src --mount=type=tmpfs,target=/src/inner --mount=type=cache,target=/cache,ro --mount=source=list,target=/one <<EOF
+for f in list inner/new /cache/new /one /other; do touch $f && echo $f; done >/seen
+cat list /one >>/seen && chown 7:8 /seen && echo done >/dev/stdout
+EOF
+`)
+	p.build()
+	rig.Equal(t, "what the step could write and read", p.newBox().sh("cat /seen; ls /src"), "inner/new\n/other\nfirst\nfirst")
 }
 
 func TestACacheMountLastsFromStepToStepAndFromBuildToBuild(t *testing.T) {

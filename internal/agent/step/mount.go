@@ -27,6 +27,8 @@ type Mount struct {
 	// Owner and Mode are those of the empty folder that the command gets if there are no files.
 	Owner Owner  `json:",omitzero"`
 	Mode  uint32 `json:",omitzero"`
+	// ReadOnly makes each write to the files fail.
+	ReadOnly bool `json:",omitzero"`
 }
 
 const mountsFolder = protocol.Program + "-mounts"

@@ -74,10 +74,16 @@ func (r *Run) execute(who identity) error {
 	_ = os.Stderr.Chown(who.runner.UID, who.runner.GID) // This only lets the command open /dev/stdout and /dev/stderr.
 	credential := &syscall.Credential{Uid: uint32(who.runner.UID), Gid: uint32(who.runner.GID), Groups: who.groups}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Credential: credential}
+	root, err := readOnlyView(r.Mounts)
+	if err != nil {
+		return fmt.Errorf("make a mount read-only: %w", err)
+	}
+	cmd.SysProcAttr.Chroot = root
+	cmd.Dir = dir
 	if err := cmd.Start(); err != nil {
 		return fmt.Errorf("cannot start %q: %w", args[0], cmp.Or(errors.Unwrap(err), err))
 	}
-	err := cmd.Wait()
+	err = cmd.Wait()
 	if status := cmd.ProcessState.Sys().(syscall.WaitStatus); status.Signal() == syscall.SIGKILL || status.ExitStatus() == 137 {
 		err = fmt.Errorf("%w, which may mean that it needs more memory than the template has", err)
 	}

@@ -45,14 +45,13 @@ func (s *stage) mount(given *instructions.Mount) (_ *builder.Mount, err error) {
 	case given.Target == "" || s.absolute(given.Target) == "/":
 		return nil, errors.New("it needs a target, other than /")
 	}
-	m := &builder.Mount{Mount: step.Mount{Target: s.absolute(given.Target)}}
+	m := &builder.Mount{Mount: step.Mount{Target: s.absolute(given.Target), ReadOnly: given.ReadOnly}}
 	switch given.Type {
 	case instructions.MountTypeTmpfs:
 		m.Mode = 0o1777
 	case instructions.MountTypeCache:
 		m.Owner, m.Mode = ownerOf(given), uint32(valueOr(given.Mode, 0o755))
 		m.Cache = fmt.Sprint(cmp.Or(given.CacheID, path.Clean(given.Target)), m.Owner, m.Mode)
-		m.ReadOnly = given.ReadOnly
 	}
 	if given.Type == instructions.MountTypeBind || given.From != "" {
 		m.Input, err = s.input(given.From, step.Selection{Sources: []string{cmp.Or(given.Source, "/")}})
