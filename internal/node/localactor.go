@@ -240,6 +240,8 @@ func (a *localActor) do(action lifecycle.Action, v view) bool {
 		a.keepRunning = true
 	case lifecycle.MarkHeld:
 		a.markHeld()
+	case lifecycle.PlanSave:
+		a.inc.progress.DueBy(v.Now.Add(a.inc.checkpointEvery()))
 	case lifecycle.EndStuckStreams:
 		a.inc.endStreamsBetweenCalls(v)
 		return false // The streams end in their own goroutines.

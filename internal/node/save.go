@@ -46,7 +46,7 @@ func (a *localActor) cut(v view) {
 	s.checkpoint.Epoch = inc.progress.Epoch
 	s.checkpoint.Seq = inc.rec.Seq
 	s.checkpoint.Lived = inc.awake.read() - inc.awakeAtHead
-	s.checkpoint.Busy = v.HasWork()
+	s.checkpoint.Busy = v.HasOpenWork()
 	if !s.checkpoint.Busy { // This checkpoint will clear the mark, and holds only what the guest has done before the cut.
 		inc.lossCounts.Store(false)
 	}
@@ -242,7 +242,7 @@ func (a *localActor) commit(v view) {
 // commitStep returns the step that makes a checkpoint complete.
 func (a *localActor) commitStep(v view, c ownership.Checkpoint, now time.Time) ownership.Step {
 	rec := a.inc.rec
-	if v.MayRelease() || v.Saved() && !v.HasWork() { // No work is done until the next wake.
+	if v.MayRelease() || v.Saved() && !v.HasOpenWork() { // No work is done until the next wake.
 		c.Busy = false
 	}
 	switch {

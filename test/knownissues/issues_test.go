@@ -84,10 +84,6 @@ func TestAGetIsRightWhileTheHolderIsSilent(t *testing.T) {
 	play(t, "KD-19", "get_while_holder_is_silent.py")
 }
 
-func TestACrashThatLostNothingIsNoRollback(t *testing.T) {
-	play(t, "KD-17", "e2b_false_rollback.py")
-}
-
 func TestACopyKeepsModes(t *testing.T) {
 	play(t, "CON-10", "cp_modes.py")
 }

@@ -271,7 +271,7 @@ func (f *Facts) ReadyForRequest() bool {
 
 // hasUnheldWork reports whether the guest is doing, or has done since its last cut, work that no delivery has marked as unsaved.
 func (f *Facts) hasUnheldWork() bool {
-	if f.Awake() && (f.calling() || f.inBackground()) {
+	if f.Awake() && f.calling() {
 		return true
 	}
 	if f.Running() && f.Unused && f.Head != nil { // The delivery is about to mark the record, so a wake makes no step for this.

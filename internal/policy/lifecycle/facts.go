@@ -187,11 +187,15 @@ func (f *Facts) Doubted() bool { return f.Awake() && f.Inc != nil && !f.Inc.Prob
 func (f *Facts) Busy() bool { return f.Doubted() || f.HasWork() }
 
 // HasWork is Busy, but for a doubt, which is no work that a crash could lose.
-func (f *Facts) HasWork() bool {
+func (f *Facts) HasWork() bool { return f.HasOpenWork() || f.Inc != nil && f.inBackground() }
+
+// HasOpenWork reports whether a crash would lose work even if the guest only waited from now on.
+// To be awake in the background is not enough for that.
+func (f *Facts) HasOpenWork() bool {
 	if f.OwedTurn() {
 		return true
 	}
-	return f.Inc != nil && (f.Inc.Working > 0 || !f.ReachedOrSetAlarm(f.Inc.HoldUntil) || f.calling() || f.inBackground())
+	return f.Inc != nil && (f.Inc.Working > 0 || !f.ReachedOrSetAlarm(f.Inc.HoldUntil) || f.calling())
 }
 
 func later(a, b time.Time) time.Time {

@@ -32,6 +32,7 @@ const (
 	Leave           // Leave gives up a pause that has failed, or ends the answers that outlast a pause or a shutdown.
 	ResumeHold      // ResumeHold asks for a worker for a frozen guest that has a hold, as after a drain that was undone.
 	MarkHeld        // MarkHeld has work that no request began count as unsaved.
+	PlanSave        // PlanSave has a checkpoint fall due for a guest that is awake in the background.
 	EndStuckStreams // EndStuckStreams ends the streams that wait for a call that is held back.
 	EndStreams      // EndStreams ends the streams that outlast a drain.
 	Probe           // Probe tries the port of a guest that may be dying.
@@ -111,6 +112,8 @@ func (f *Facts) callFor(action Action) bool {
 		return held && f.Frozen && !f.KeepRunning && !f.Leaving() && f.Busy()
 	case MarkHeld:
 		return held && f.Inc.Unmarked && f.hasUnheldWork()
+	case PlanSave:
+		return held && f.Inc.DueAt.IsZero() && f.inBackground()
 	case EndStuckStreams:
 		return held && f.stuckBetweenCalls()
 	case EndStreams:

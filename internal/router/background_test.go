@@ -1,0 +1,41 @@
+package router
+
+import (
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/node"
+	"github.com/torpor-dev/torpor/internal/node/nodetest"
+	"github.com/torpor-dev/torpor/internal/registry"
+)
+
+// ticking is a guest that always has a timer within a second, and so stays awake in the background.
+type ticking struct{ node.Instance }
+
+func (ticking) CanStop() bool                     { return true }
+func (ticking) NextTimer() (time.Duration, error) { return time.Second, nil }
+
+func TestACrashThatLostNothingIsNoRollback(t *testing.T) {
+	t.Parallel()
+	guests := make(chan *nodetest.Instance, 2)
+	g := newRig(t, 1, 1, roomToStayAwake, func(cfg *node.Config) {
+		cfg.Runtime = altered{cfg.Runtime, func(in node.Instance) (node.Instance, error) {
+			guests <- in.(*nodetest.Instance)
+			return ticking{in}, nil
+		}}
+	})
+	for works, id := range []actor.ID{"waits", "works"} {
+		w := &registry.Workspace{ID: id, Background: true}
+		g.check(g.registry.Workspaces().Create(t.Context(), w, func(actor.Template) (actor.Limits, error) { return actor.Limits{}, nil }))
+		g.want(g.do(0, durableCall(id, "1", "/")), "1")
+		if guest := <-guests; works == 1 {
+			guest.Append("work")
+			g.await(func() bool { return g.record(id).Unsaved })
+		}
+		g.check(g.fence(id))
+		if got := g.record(id).Rollbacks; got != uint64(works) {
+			t.Errorf("a background actor that %s after its checkpoint has %d rollbacks", id, got)
+		}
+	}
+}
