@@ -179,6 +179,8 @@ type Traffic interface {
 	Connections() int
 	// Unfinished counts those that may be in the middle of an answer.
 	Unfinished() int
+	// Awaited counts those that are seen to be in the middle of a call.
+	Awaited() int
 	// LastAnswered returns when a server last answered a call.
 	LastAnswered() time.Time
 	// HoldCalls has new calls wait, or lets them go on. HeldCalls counts those that wait.

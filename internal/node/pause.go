@@ -55,13 +55,22 @@ func (p *pause) giveUpIfHopeless(v view) bool {
 			saveErr = errDoubted
 		}
 	}
+	refusal := notPaused(saveErr)
 	hopeless := p.ctx.Err() != nil || p.fate.Load() == pauseRefused || saveErr != nil && v.ReachedOrSetAlarm(p.deadline)
-	if !hopeless {
+	if p.wouldCutCall(v) {
+		refusal = actor.Errorf(actor.NotDelivered, "the actor was not moved, since it is still in an outbound call: wait longer, or pause it")
+	} else if !hopeless {
 		return false
 	}
-	p.end(notPaused(saveErr))
+	p.end(refusal)
 	a.keepRunning = a.state == frozen && (saveErr != nil || v.Busy())
 	return true
+}
+
+// wouldCutCall reports whether the pause is for a move whose time is up in the middle of a call. The guest would make that call again.
+func (p *pause) wouldCutCall(v view) bool {
+	inCall := v.Awake() && v.Calls.InUse > 0 && v.Now.Before(v.Calls.Limit)
+	return p.Move && inCall && v.ReachedOrSetAlarm(p.deadline) && p.local.instance.Awaited() > 0
 }
 
 func notPaused(cause error) error {

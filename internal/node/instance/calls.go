@@ -10,7 +10,8 @@ func (inst *instance) ArrivedSinceCut() bool            { return inst.network.Ar
 func (inst *instance) HoldCalls(hold bool)              { inst.network.HoldCalls(hold) }
 func (inst *instance) HeldCalls() int                   { return inst.network.HeldCalls() }
 
-// Unfinished and StartedWithin implement node.Instance.
+// Awaited, Unfinished and StartedWithin implement node.Instance.
+func (inst *instance) Awaited() int    { return inst.network.Awaited() }
 func (inst *instance) Unfinished() int { return inst.network.Unfinished() }
 
 func (inst *instance) StartedWithin(period, longest time.Duration) (bool, time.Duration) {

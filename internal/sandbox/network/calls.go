@@ -111,6 +111,18 @@ func (nw *Network) Unfinished() (count int) {
 	return count
 }
 
+// Awaited returns how many connections are seen to be in the middle of a call, which the guest would make again after a reset.
+func (nw *Network) Awaited() (count int) {
+	nw.calls.mu.Lock()
+	defer nw.calls.mu.Unlock()
+	for call := range nw.calls.open {
+		if call.ctx.Err() == nil && !call.held && call.usage.isInCall(call.answered, time.Now()) {
+			count++
+		}
+	}
+	return count
+}
+
 // LastAnswered returns when a server last sent anything on an outbound connection, or zero.
 func (nw *Network) LastAnswered() time.Time {
 	nw.calls.mu.Lock()

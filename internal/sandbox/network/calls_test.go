@@ -149,3 +149,31 @@ func TestAnAnswerUnderTLSMayBeUnfinishedUntilASideCloses(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyACallThatIsSeenToBeInProgressIsAwaited(t *testing.T) {
+	const hello, get = "\x16\x03\x01 and so on", "GET / HTTP/1.1\r\n\r\n"
+	for _, c := range []struct {
+		sent, got string
+		silence   time.Duration
+		want      bool
+	}{
+		{get, "", time.Minute, true},
+		{get, "", time.Hour, false},
+		{get, "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\na", time.Minute, true},
+		{get, "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nab", 0, false},
+		{get, "HTTP/1.1 101 Switching Protocols\r\n\r\n", 0, false},
+		{hello, "a word", time.Second, true},
+		{hello, "the last word", time.Minute, false},
+		{"another protocol", "", 0, false},
+	} {
+		var u usage
+		now := time.Unix(1e9, 0)
+		u.sent([]byte(c.sent), now)
+		if c.got != "" {
+			u.got([]byte(c.got), now)
+		}
+		if got := u.isInCall(c.got != "", now.Add(c.silence)); got != c.want {
+			t.Errorf("%v after %q and %q, a call is in progress: %v", c.silence, c.sent, c.got, got)
+		}
+	}
+}

@@ -42,6 +42,8 @@ type usage struct {
 	sentAny bool
 	// expectsAnswers is set if the guest began with HTTP or TLS, or the server has ever spoken.
 	expectsAnswers bool
+	// makesCalls is set if the guest began with HTTP or TLS, until the server is seen to switch protocols.
+	makesCalls bool
 	// oneWay is set if the guest has sent a second message. It counts only while expectsAnswers is not set.
 	oneWay bool
 
@@ -55,7 +57,8 @@ type usage struct {
 // sent notes bytes from the guest.
 func (u *usage) sent(data []byte, now time.Time) {
 	if !u.sentAny {
-		u.expectsAnswers = u.expectsAnswers || beginsHTTPOrTLS(data)
+		u.makesCalls = beginsHTTPOrTLS(data)
+		u.expectsAnswers = u.expectsAnswers || u.makesCalls
 	} else if now.Sub(u.last) >= betweenMessages {
 		u.oneWay = true
 	}
@@ -69,6 +72,7 @@ func (u *usage) sent(data []byte, now time.Time) {
 func (u *usage) got(data []byte, now time.Time) {
 	if u.received == 0 {
 		u.answer.begin(data)
+		u.makesCalls = u.makesCalls && !bytes.HasPrefix(data, []byte("HTTP/1.1 101"))
 	} else {
 		u.answer.add(data)
 	}
@@ -105,6 +109,16 @@ func (u *usage) silenceAllowed(hurried bool) time.Duration {
 		return afterPreamble
 	}
 	return forever
+}
+
+// isInCall reports whether a call is seen to be in progress, where idleAt only fears that. answered is as in call.
+func (u *usage) isInCall(answered bool, now time.Time) bool {
+	const betweenWords = 5 * time.Second // An answer whose end cannot be seen may pause for so long. It is a judgement.
+	if !u.makesCalls || u.serverClosed || u.guestClosed || u.answer.ended {
+		return false
+	}
+	silence := now.Sub(u.last)
+	return silence < betweenWords || (!answered || u.answer.known) && silence < afterPreamble
 }
 
 // mayBeUnfinished reports whether the server has begun an answer, and nothing has shown that it has ended.
