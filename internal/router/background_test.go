@@ -26,7 +26,7 @@ func TestACrashThatLostNothingIsNoRollback(t *testing.T) {
 		}}
 	})
 	for works, id := range []actor.ID{"waits", "works"} {
-		w := &registry.Workspace{ID: id, Background: true}
+		w := &registry.Workspace{ID: id, Template: "t", Background: true}
 		g.check(g.registry.Workspaces().Create(t.Context(), w, func(actor.Template) (actor.Limits, error) { return actor.Limits{}, nil }))
 		g.want(g.do(0, durableCall(id, "1", "/")), "1")
 		if guest := <-guests; works == 1 {
