@@ -82,13 +82,15 @@ type Hold struct {
 	Until int64
 	// CallsUntil is set if the guest is between two outbound calls. It is when its calls cease to hold it.
 	CallsUntil int64
+	// JobsUntil is set if the guest has detached commands. It is when they cease to hold it, unless they have ended before.
+	JobsUntil int64
 }
 
 // IsZero reports whether there is no hold.
 func (h Hold) IsZero() bool { return h == Hold{} }
 
 // End returns the time after which the hold keeps the actor awake no longer.
-func (h Hold) End() time.Time { return time.UnixMilli(max(h.Until, h.CallsUntil)) }
+func (h Hold) End() time.Time { return time.UnixMilli(max(h.Until, h.CallsUntil, h.JobsUntil)) }
 
 // Position is how far an actor had got when it went to sleep: the fence of that incarnation, and its last request.
 type Position struct {

@@ -19,7 +19,8 @@ import (
 //
 // Nothing here calls fsync, which would have every upload's answer wait for a checkpoint.
 
-// putInPlace gives the file at path the contents of gathered. It keeps its mode, its attributes, its links and, but for takeOver, its owner.
+// putInPlace gives the file at path the contents of gathered.
+// It keeps its mode, its attributes, its links and, but for takeOver, its owner.
 func (u *upload) putInPlace(path string, gathered *os.File) error {
 	old, err := os.Stat(path)
 	if hasLinks(old) {

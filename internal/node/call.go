@@ -278,7 +278,7 @@ func (x *exchange) begin(resp *response) *bodyBuffer {
 		x.update(func() { x.setHoldLocked(resp.holdFor) })
 	}
 	if resp.hasJobs {
-		x.update(func() { x.inc.holdForJobsLocked(x.local.notify) })
+		x.update(func() { x.inc.holdForJobsLocked(time.Now().Add(x.inc.spec.MaxBusy), x.local.notify) })
 	}
 	if len(resp.timers) > 0 {
 		x.update(func() { x.settingTimers = resp.timers })

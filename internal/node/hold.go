@@ -42,8 +42,11 @@ func (a *localActor) holdToKeep() (hold actor.Hold) {
 	a.node.mu.Lock()
 	defer a.node.mu.Unlock()
 	// The times are counted from now, since the wall clock may have been set since they were taken.
-	if left := inc.holdUntil.Sub(now); left > 0 {
+	if left := inc.askedHoldLocked().Sub(now); left > 0 {
 		hold.Until = now.Add(left).UnixMilli()
+	}
+	if inc.jobs != nil && inc.jobs.forJobs.After(now) {
+		hold.JobsUntil = now.Add(inc.jobs.forJobs.Sub(now)).UnixMilli()
 	}
 	if inc.gaveWay || inc.calls.InProgress(now) {
 		hold.CallsUntil = now.Add(inc.calls.Limit.Sub(now)).UnixMilli()
@@ -108,6 +111,9 @@ func takeHold(a *localActor) {
 	}
 	a.node.mu.Lock()
 	inc.holdUntil = onThisClock(hold.Until)
+	if hold.JobsUntil != 0 {
+		inc.holdForJobsLocked(onThisClock(hold.JobsUntil), a.notify)
+	}
 	a.node.mu.Unlock()
 	a.markHeld()
 }

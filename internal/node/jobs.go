@@ -10,7 +10,7 @@ import (
 
 // A detached command holds its actor awake until it ends. Each answer of the guest agent says whether there are such jobs, which
 // asks for the longest hold that the template allows. No answer may come when the last has ended, so the node itself asks to hear of that.
-// If it cannot, as after a move, the hold runs out as any other does. See journal/detached-jobs.md.
+// So does the next node, after a move. If it cannot, the hold runs out as any other does. See journal/detached-jobs.md.
 
 // These repeat package protocol, which this one may not import.
 const (
@@ -41,12 +41,12 @@ func (inc *incarnation) setAskedHoldLocked(until time.Time) {
 }
 
 // holdForJobsLocked begins the hold for jobs, or renews it. notify tells the actor of its end.
-func (inc *incarnation) holdForJobsLocked(notify func()) {
+func (inc *incarnation) holdForJobsLocked(until time.Time, notify func()) {
 	if inc.jobs == nil {
 		inc.jobs = &jobHold{asked: inc.holdUntil}
 		inc.node.work.Go(func() { inc.followJobs(notify) })
 	}
-	inc.jobs.forJobs = time.Now().Add(inc.spec.MaxBusy)
+	inc.jobs.forJobs = until
 	inc.setAskedHoldLocked(inc.jobs.asked)
 }
 

@@ -36,6 +36,7 @@ import (
 //	  16     originCall
 //	  17     probation, in nanoseconds
 //	  20     ranges, of the requests that were open at the head's cut
+//	  21     jobsUntil
 //	texts:   count text...
 //	origin:  source[16] checkpoint rollbacks pin(pack)
 //	lost:    format ranges
@@ -68,7 +69,10 @@ const (
 	tagProbation
 )
 
-const tagOpen = 20
+const (
+	tagOpen = iota + 20
+	tagJobs
+)
 
 // These are the bits of the number that begins a pack's name.
 const (
@@ -342,6 +346,10 @@ func (e *encoder) optionalParts(r *actor.Record) {
 		e.Uint(uint64(r.Hold.Until))
 		e.Uint(uint64(r.Hold.CallsUntil))
 	}
+	if r.Hold.JobsUntil != 0 {
+		e.Uint(tagJobs)
+		e.Uint(uint64(r.Hold.JobsUntil))
+	}
 	e.restores(r.Restores)
 	if len(r.Open) > 0 {
 		e.Uint(tagOpen)
@@ -446,6 +454,8 @@ func (d *decoder) optionalPart(r *actor.Record) {
 	case tagHold:
 		r.Hold.Until = int64(d.number())
 		r.Hold.CallsUntil = int64(d.number())
+	case tagJobs:
+		r.Hold.JobsUntil = int64(d.number())
 	case tagOpen:
 		r.Open = d.ranges()
 	case tagRestore:

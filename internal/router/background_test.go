@@ -29,7 +29,8 @@ func TestACrashThatLostNothingIsNoRollback(t *testing.T) {
 		w := &registry.Workspace{ID: id, Template: "t", Background: true}
 		g.check(g.registry.Workspaces().Create(t.Context(), w, func(actor.Template) (actor.Limits, error) { return actor.Limits{}, nil }))
 		g.want(g.do(0, durableCall(id, "1", "/")), "1")
-		if guest := <-guests; works == 1 {
+		guest := <-guests
+		if works == 1 {
 			guest.Append("work")
 			g.await(func() bool { return g.record(id).Unsaved })
 		}

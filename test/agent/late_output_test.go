@@ -116,6 +116,17 @@ func TestADetachedCommandKeepsItsActorAwakeUntilItEnds(t *testing.T) {
 	rig.Equal(t, "what is left of the command", b.sh("ls done; ps -o comm= "+pid+" || true"), "done")
 }
 
+func TestAMovedActorSleepsOnceItsJobHasEnded(t *testing.T) {
+	t.Parallel()
+	b := newBox(t)
+	succeeds(t, "actor", "exec", b.Actor, "--detach", "--", "sh", "-c", "sleep 15; touch done")
+	for _, node := range []string{"node-1", "node-2"} {
+		b.insist("/resume?node=" + node)
+	}
+	rig.Equal(t, "it sleeps in the end", poll.Until(func() bool { return b.status().State == "asleep" }), true)
+	rig.Equal(t, "what the command has left", b.sh("ls done"), "done")
+}
+
 func TestACommandWaitsForItsFiltersAndNotForItsServers(t *testing.T) {
 	t.Parallel()
 	b := newBox(t)

@@ -184,10 +184,6 @@ func TestARestoredActorGoesCold(t *testing.T) {
 	play(t, "STR-6", "restored_actor_stays_hot.py")
 }
 
-func TestAMovedActorSleepsOnceItsJobHasEnded(t *testing.T) {
-	play(t, "KD-59", "moved_job_stays_awake.py")
-}
-
 func TestSSHUnderNohupOutlastsItsTerminal(t *testing.T) {
 	play(t, "CON-14", "ssh_under_nohup.py")
 }

@@ -36,7 +36,8 @@ func readOnlyView(mounts []Mount) (root string, err error) {
 	}
 	helper := exec.Command(protocol.Program, append([]string{"view"}, args...)...)
 	everybody := []syscall.SysProcIDMap{{Size: math.MaxUint32}}
-	helper.SysProcAttr = &syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWUSER | unix.CLONE_NEWNS, UidMappings: everybody, GidMappings: everybody}
+	helper.SysProcAttr = &syscall.SysProcAttr{UidMappings: everybody, GidMappings: everybody}
+	helper.SysProcAttr.Cloneflags = unix.CLONE_NEWUSER | unix.CLONE_NEWNS
 	said, err := helper.StderrPipe()
 	if err == nil {
 		err = helper.Start()

@@ -113,7 +113,7 @@ func (f *Facts) callFor(action Action) bool {
 	case MarkHeld:
 		return held && f.Inc.Unmarked && f.hasUnheldWork()
 	case PlanSave:
-		return held && f.Inc.DueAt.IsZero() && f.inBackground()
+		return held && f.Inc.DueAt.IsZero() && f.inBackground() && !f.Leaving()
 	case EndStuckStreams:
 		return held && f.stuckBetweenCalls()
 	case EndStreams:
