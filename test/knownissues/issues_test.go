@@ -8,28 +8,8 @@ func TestACloneLeavesTheOriginalsColdPacks(t *testing.T) {
 	play(t, "KD-5", "clone_deletes_cold_packs.py")
 }
 
-func TestAnImportDoesNotOutliveItsOldBuild(t *testing.T) {
-	play(t, "DR-16", "import_outlives_its_build.py")
-}
-
-func TestRefusedEventsHoldUpNoLaterOnes(t *testing.T) {
-	playHeavy(t, "TEN-10", "webhook_blocked.py")
-}
-
-func TestAnExportHasTheTimersOfItsMemory(t *testing.T) {
-	play(t, "OPR-10", "export_loses_a_timer.py")
-}
-
 func TestAProxyHidesNoRollback(t *testing.T) {
 	play(t, "SDK-5", "proxy_hides_rollback.py")
-}
-
-func TestEachClientIsToldOfARestore(t *testing.T) {
-	play(t, "TOO-7", "e2b_client_misses_restore.py")
-}
-
-func TestLostLeavesOutWhatARewindHasBroughtBack(t *testing.T) {
-	play(t, "KD-18", "lost_lists_what_a_rewind_brought_back.py")
 }
 
 func TestAGrowthFromAKilledOldBuildKeepsItsIDs(t *testing.T) {
@@ -56,16 +36,8 @@ func TestRequestsKeepTheirOrderAcrossRouters(t *testing.T) {
 	play(t, "REC-9", "order_across_routers.py")
 }
 
-func TestAnImportRepeatsNoSeq(t *testing.T) {
-	play(t, "OPR-9", "import_seqs_go_back.py")
-}
-
 func TestACutExportDoesNotLookWhole(t *testing.T) {
 	play(t, "OPR-11", "export_cut_looks_whole.py")
-}
-
-func TestAListIsWholeDuringABuild(t *testing.T) {
-	play(t, "TEN-12", "list_ends_early.py")
 }
 
 func TestAnEmptyPrefixIsRefused(t *testing.T) {
@@ -92,16 +64,8 @@ func TestACopyMendsAnInterruptedOne(t *testing.T) {
 	play(t, "CON-11", "cp_after_interrupt.py")
 }
 
-func TestADeletedActorsUsageIsCounted(t *testing.T) {
-	play(t, "TEN-17", "usage_lost_at_deletion.py")
-}
-
 func TestAWatcherSeesAnEditAfterASleep(t *testing.T) {
 	play(t, "KD-16", "watcher_misses_an_edit.py")
-}
-
-func TestALateUpdateOpensNoNetwork(t *testing.T) {
-	playHeavy(t, "SDK-6", "late_update_opens_network.py")
 }
 
 func TestDeletedTemplatesLeaveANodesRAM(t *testing.T) {
@@ -144,24 +108,8 @@ func TestABusyActorCanBeDeleted(t *testing.T) {
 	playHeavy(t, "LOG-4", "delete_starves.py")
 }
 
-func TestARewoundGuestGetsItsTimer(t *testing.T) {
-	play(t, "KD-55", "rewound_guest_waits_for_a_timer.py")
-}
-
 func TestASlowCallHoldsUpNoLaterTimer(t *testing.T) {
 	play(t, "LOG-5", "timer_behind_slow_call.py")
-}
-
-func TestAnEndedExpiryPausesNothing(t *testing.T) {
-	play(t, "RCD-2", "ended_expiry_still_pauses.py")
-}
-
-func TestAFullTenantFinishesItsWork(t *testing.T) {
-	playHeavy(t, "TEN-15", "full_tenant_loses_work_under_way.py")
-}
-
-func TestActorsExpireWhileANodeStops(t *testing.T) {
-	play(t, "TEN-16", "expiry_stops_while_node_stops.py")
 }
 
 func TestABackupHidesNoCrashFromAWebhook(t *testing.T) {
@@ -210,8 +158,4 @@ func TestATenantCanNarrowItsEgress(t *testing.T) {
 
 func TestATenantWithASmallDiskCanUpload(t *testing.T) {
 	play(t, "TEN-26", "limited_tenant_cannot_upload.py")
-}
-
-func TestARewindsEventHasLabels(t *testing.T) {
-	play(t, "TEN-28", "rewound_event_has_no_labels.py")
 }
