@@ -1,6 +1,4 @@
-# NEW-260. Dozens of threads that leak at once can outrun a sentry that gets no processor
-
-This bug is open.
+# NEW-260. Dozens of threads that leak at once could outrun a sentry that got no processor
 
 ## How it showed
 
@@ -14,15 +12,20 @@ A smaller crowd can pass the node's ceiling, which ends the guest if the sentry 
 
 ## Fix
 
-NEW-157's is as far as we got. We weighed two hard bounds, and built neither:
+A process has only one host thread for each of the guest's processors. But those took one task after another from a queue, with no word to the sentry.
+Patch 0410 lets only two tasks for each host thread into that queue. A task that now waits in the sentry would have waited in the queue, so nothing runs later for it.
+In five runs, the test's guest had 103 to 176 MiB when its sentry ran again.
+
+That is a bound for each process. Dozens of processes that all fill pages which they mapped earlier, at once, can still outrun a sentry that gets no processor.
+We weighed two bounds for the whole guest, and built neither:
 
 - To let only so many tasks run at once would let tasks that wait for a page from the store keep all others from running.
 - To map single pages once 128 MiB are mapped and untouched would make a fault of every page, for any guest with many processes or a sparse heap.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./internal/sandbox/gvisor -run TestACrowdOfLeaksDoesNotOutrunAStarvedSentry
+    go test ./internal/sandbox/gvisor -run TestACrowdOfLeaksDoesNotOutrunAStarvedSentry
 
 ## Cost
 
-None.
+Each system call takes and frees a place in a channel. We have not measured that.

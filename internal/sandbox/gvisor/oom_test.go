@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 const killed = "signal: killed"
@@ -189,10 +187,8 @@ func TestALeakThatIsUnderWayWaitsForAStarvedSentry(t *testing.T) {
 
 func TestACrowdOfLeaksDoesNotOutrunAStarvedSentry(t *testing.T) {
 	g, err := starveDuringLeak(t, "unseen-crowd")
-	knownbug.Expect(t, "NEW-260", err)
-	if err == nil {
-		g.wantKills(1)
-	}
+	check(t, err)
+	g.wantKills(1)
 }
 
 func TestTheVictimIsTheLargestProcess(t *testing.T) {
