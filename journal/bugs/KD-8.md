@@ -1,0 +1,38 @@
+# KD-8. A crash can undo a sync that a call or a stream has confirmed during a serial request
+
+This bug is open. It is what [KE-8](KE-8.md) left.
+
+## How it showed
+
+A model that read the journal found it. A handler commits, tells another service so, and its node dies before the response. The commit is gone, and a rollback is counted.
+The same goes for a stream, once a serial request has gone 5 s without beginning its response.
+
+## Cause
+
+No cut may split a serial request, so the bytes that such a request may be waiting for are let go with no checkpoint.
+
+## Fix
+
+There is none that keeps the other promises. Take a handler that syncs, calls out, and answers only when that call has returned.
+The node must either hold the call until the response, or let it go before. If it lets it go and then dies, the actor must resume from something.
+
+| design | what it breaks | how we know |
+|---|---|---|
+| Hold the bytes until the response. | The request never ends. | We built it. Both tests of this bug then hung, and so did `TestAHandlerThatSyncsAndCallsOutStillHoldsUpTheNext` and `TestARequestMayWaitForTheClientOfAStreamThatFollowsASync`. |
+| Hold them, and then reset their connection. | No handler that commits and then calls a model could work. | It follows from the first row. |
+| Resume from a cut in the middle of the request. | Promise 17. A request that crashes its guest does so at every wake. | It was built and undone: [RVC-2](RVC-2.md). |
+| Resume from that cut, and go back to the one before if the guest crashes. | Promise 17 still, and promise 1, by which only a client may go back. | It was weighed. |
+| Pair that cut's files with the memory from before the request. | Promise 18. A database would meet pages that it has not written. | It was weighed. |
+| Boot afresh on that cut's files. | Promise 1. Memory that durable answers have confirmed is lost. | It was weighed. |
+| **Resume from before the request.** | The sync, with a rollback counted and the request in `lost`. | It is in use. |
+
+A stream is the same case, since the node cannot know whether the request waits for that stream's client.
+A template with `--concurrent` gives promise 17 up, and so does not have this bug.
+
+## Test
+
+    KNOWN_BUGS=fail go test ./internal/router -run 'TestASyncThatAHandlersCall|TestASyncThatAStreamHasConfirmedDuring'
+
+## Cost
+
+None.
