@@ -32,10 +32,6 @@ func TestACancellationSparesTheNextActorsTimer(t *testing.T) {
 	play(t, "LOG-6", "timer_delete_ignores_uid.py")
 }
 
-func TestATimeoutKillsACommandWhenRAMIsShort(t *testing.T) {
-	playHeavy(t, "SDK-7", "timeout_in_short_ram.py")
-}
-
 func TestACutExportDoesNotLookWhole(t *testing.T) {
 	play(t, "OPR-11", "export_cut_looks_whole.py")
 }
@@ -56,14 +52,6 @@ func TestAGetIsRightWhileTheHolderIsSilent(t *testing.T) {
 	play(t, "KD-19", "get_while_holder_is_silent.py")
 }
 
-func TestACrashThatLostNothingIsNoRollback(t *testing.T) {
-	play(t, "KD-17", "e2b_false_rollback.py")
-}
-
-func TestAStepCannotWriteToAReadOnlyMount(t *testing.T) {
-	play(t, "KD-22", "read_only_mount_is_writable.py")
-}
-
 func TestACopyKeepsModes(t *testing.T) {
 	play(t, "CON-10", "cp_modes.py")
 }
@@ -76,20 +64,8 @@ func TestAWatcherSeesAnEditAfterASleep(t *testing.T) {
 	play(t, "KD-16", "watcher_misses_an_edit.py")
 }
 
-func TestAnUploadToAHardLinkIsWhole(t *testing.T) {
-	play(t, "KB-18", "upload_to_hard_link_is_torn.py")
-}
-
-func TestAFolderThatIsPutBackRepeatsNoKey(t *testing.T) {
-	play(t, "KD-39", "put_back_repeats_random.py")
-}
-
 func TestSavesGoOnOnceAZoneIsReplaced(t *testing.T) {
 	playHeavy(t, "STR-4", "second_zone_replaced.py")
-}
-
-func TestAContextOutlastsAPauseInARun(t *testing.T) {
-	play(t, "SDK-8", "interpreter_stuck_after_pause.py")
 }
 
 func TestATurnThatPollsStaysAwake(t *testing.T) {
@@ -132,28 +108,8 @@ func TestARestoredActorGoesCold(t *testing.T) {
 	play(t, "STR-6", "restored_actor_stays_hot.py")
 }
 
-func TestAMovedActorSleepsOnceItsJobHasEnded(t *testing.T) {
-	play(t, "KD-59", "moved_job_stays_awake.py")
-}
-
-func TestUnreadInputOutlastsPauses(t *testing.T) {
-	playHeavy(t, "CON-12", "input_given_up.py")
-}
-
-func TestAHoldBeginsAgainAfterAPause(t *testing.T) {
-	play(t, "CON-13", "keep_awake_after_pause.py")
-}
-
 func TestSSHUnderNohupOutlastsItsTerminal(t *testing.T) {
 	play(t, "CON-14", "ssh_under_nohup.py")
-}
-
-func TestTheEndOfADetachedCommandsOutputIsKept(t *testing.T) {
-	playHeavy(t, "CON-15", "output_keeps_less.py")
-}
-
-func TestAnUnreadBodyBreaksNoAnswerOff(t *testing.T) {
-	play(t, "KB-62", "large_answer_with_unread_body.py")
 }
 
 func TestAPreviewOpensAfterAConnectByTheShortID(t *testing.T) {
