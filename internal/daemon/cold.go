@@ -22,7 +22,7 @@ func (d *daemon) joinTiers(context.Context) (err error) {
 	d.tiered.URL = d.ColdStore
 	if d.ColdStore != "" {
 		d.tiered.Ledger = d.registry.ColdClaims()
-		d.tiered.Home, err = cold.HomeOf(d.Dir)
+		d.tiered.Home, d.tiered.FormerHome, err = cold.HomeOf(d.Dir)
 	}
 	return err
 }

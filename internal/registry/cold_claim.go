@@ -53,6 +53,17 @@ func (c ColdClaims) Ask(ctx context.Context, home uint64) error {
 	return err
 }
 
+// Succeed admits a home in place of its former number, if that is admitted. It reports whether the home is admitted now.
+func (c ColdClaims) Succeed(ctx context.Context, former, home uint64) (admitted bool, _ error) {
+	old, key := homeKey(admittedHomePrefix, former), homeKey(admittedHomePrefix, home)
+	resp, err := c.r.txn(ctx, &pb.TxnRequest{
+		Compare: when(valueIs(old, string(encodeJSON(former)))),
+		Success: do(del(old), put(key, encodeJSON(home))),
+		Failure: do(get(key)),
+	})
+	return err == nil && (resp.Succeeded || one(resp, 0) != nil), err
+}
+
 // AdmitAll admits every home that waits.
 func (c ColdClaims) AdmitAll(ctx context.Context) error {
 	resp, err := c.r.read(ctx, getSpan(prefixed(waitingHomePrefix)))

@@ -4,10 +4,6 @@ import "testing"
 
 // The tests are in the order of the README. One whose script needs `make old-builds` has OldBuild in its name.
 
-func TestACloneLeavesTheOriginalsColdPacks(t *testing.T) {
-	play(t, "KD-5", "clone_deletes_cold_packs.py")
-}
-
 func TestAnImportDoesNotOutliveItsOldBuild(t *testing.T) {
 	play(t, "DR-16", "import_outlives_its_build.py")
 }

@@ -269,3 +269,17 @@ func TestABucketThatHangsHoldsUpNoOtherGarbage(t *testing.T) {
 	w.bucket.SetFront(nil)
 	w.settle()
 }
+
+func TestAHomeOfAnOlderReleaseIsAdmittedUnderItsNewNumberOnce(t *testing.T) {
+	w := newWorld(t, actor.InBucket)
+	w.newMover("ann")
+	for _, c := range []struct {
+		home, former uint64
+		deletes      bool
+	}{{1, 0, true}, {2, 1, true}, {2, 1, true}, {3, 1, false}} {
+		w.tiered.Home, w.tiered.FormerHome = c.home, c.former
+		if deletes, err := w.tiered.MayDelete(w.Context()); deletes != c.deletes || err != nil {
+			t.Fatalf("%+v: got %v, %v", c, deletes, err)
+		}
+	}
+}

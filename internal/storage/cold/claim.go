@@ -33,6 +33,7 @@ type Ledger interface {
 	Found(ctx context.Context, claim, home uint64) error
 	Replace(ctx context.Context, claim uint64) error
 	Ask(ctx context.Context, home uint64) error
+	Succeed(ctx context.Context, former, home uint64) (admitted bool, _ error)
 	AdmitAll(ctx context.Context) error
 }
 
@@ -42,6 +43,9 @@ func newClaim() uint64 { return 1 + rand.Uint64N(store.MaxNumber) }
 // It returns the claim that the node should have there.
 func (s *Store) Enroll(ctx context.Context) (claim uint64, admitted bool, err error) {
 	claim, admitted, err = s.Ledger.Standing(ctx, s.Home)
+	if err == nil && claim != 0 && !admitted && s.FormerHome != 0 {
+		admitted, err = s.Ledger.Succeed(ctx, s.FormerHome, s.Home)
+	}
 	switch {
 	case err != nil:
 		return 0, false, err

@@ -2,12 +2,14 @@ package cold
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
+	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // A ledger stands for the registry. A home that waits is false.
@@ -34,6 +36,8 @@ func (l *ledger) Ask(_ context.Context, home uint64) error {
 	l.admitted[home] = false
 	return nil
 }
+
+func (l *ledger) Succeed(context.Context, uint64, uint64) (bool, error) { return false, nil }
 
 func (l *ledger) AdmitAll(context.Context) error {
 	for home := range l.admitted {
@@ -103,7 +107,7 @@ func TestAFolderKeepsItsHomeAndAnotherInItsPlaceHasItsOwn(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "node")
 	homeWith := func(child string) uint64 {
 		storetest.Must(t, os.MkdirAll(filepath.Join(dir, child), 0o700))
-		home, err := HomeOf(dir)
+		home, _, err := HomeOf(dir)
 		storetest.Must(t, err)
 		return home
 	}
@@ -115,4 +119,19 @@ func TestAFolderKeepsItsHomeAndAnotherInItsPlaceHasItsOwn(t *testing.T) {
 	if homeWith("a") == first {
 		t.Error("another folder has the same home")
 	}
+}
+
+func TestACopyThatHasNeverRunKeepsItsColdPacks(t *testing.T) {
+	original, _ := newTiers(t)
+	_, err := original.MayDelete(t.Context())
+	storetest.Must(t, err)
+	copied := copyOf(original, 2)
+	_, err = original.Delete(t.Context(), coldID)
+	storetest.Must(t, err)
+	copies, err := copied.Copies(t.Context(), coldID, isWhole)
+	storetest.Must(t, err)
+	if copies == 0 {
+		err = errors.New("the original has deleted a pack that the copy names")
+	}
+	knownbug.Expect(t, "KD-7", err)
 }

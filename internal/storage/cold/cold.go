@@ -37,6 +37,8 @@ type Store struct {
 	// Ledger and Home must be set if URL is. They settle whether this node may delete, as claim.go describes.
 	Ledger Ledger
 	Home   uint64
+	// FormerHome, if it is set, is the number under which an older release may have had this node admitted.
+	FormerHome uint64
 
 	hot     store.Counter
 	locator Locator
