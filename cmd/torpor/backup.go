@@ -75,6 +75,9 @@ It is encrypted, and is of no use without the cluster's secret, so keep a copy o
 		for _, line := range s.Unsaved {
 			fmt.Fprintln(cmd.ErrOrStderr(), console.Harmless("torpor: the backup may lack the latest work of "+line))
 		}
+		for what, why := range s.LeftOut {
+			fmt.Fprintln(cmd.ErrOrStderr(), console.Harmless("torpor: the backup does without "+what+": "+why))
+		}
 		return says(s, "Made backup %s of %d actors and %d templates, which added %s. A restore needs the cluster's secret.",
 			s.Name, s.Actors, s.Templates, humanize.IBytes(uint64(s.Added))), s.Damaged, cmp.Or(context.Cause(ctx), err)
 	})

@@ -13,7 +13,12 @@ type ColdPlace struct {
 	Folder string
 	// URL names the bucket and the prefix. It is empty until the folder has been made there.
 	URL string
+	// FirstFence is the lowest fence that a pack in the folder can have. A cold pack with a lower one came from a backup.
+	FirstFence Fence `json:",omitempty"`
 }
+
+// Takes reports whether a pack belongs in the folder, and not in the store.
+func (c ColdPlace) Takes(p PackID) bool { return p.IsCold() && p.Fence >= c.FirstFence }
 
 // Cooled says what has been done for an actor that has slept for long. See docs/cold-tier.md.
 type Cooled struct {

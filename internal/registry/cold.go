@@ -38,7 +38,11 @@ func (r *Registry) Cooling() Cooling { return Cooling{r} }
 
 // AgreeOnPlace is Registry.ColdPlace, but first draws the name of the folder if nobody has.
 func (c Cooling) AgreeOnPlace(ctx context.Context) (actor.ColdPlace, error) {
-	proposal := actor.ColdPlace{Folder: strings.ToLower(rand.Text())}
+	floor, err := c.r.read(ctx, get(floorKey))
+	if err != nil {
+		return actor.ColdPlace{}, err
+	}
+	proposal := actor.ColdPlace{Folder: strings.ToLower(rand.Text()), FirstFence: decodeFloor(one(floor, 0))}
 	resp, err := c.r.txn(ctx, setIfAbsent(coldPlaceKey, string(encodeJSON(proposal))))
 	if err != nil {
 		return actor.ColdPlace{}, err

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -35,8 +36,9 @@ func (d *decoder) restore() (r actor.Restore) {
 type Named struct {
 	Owner actor.UID
 	Root  actor.Root
-	// What is "actor ID" or "template NAME".
-	What string
+	// What is "actor ID", "template NAME" or "fallback N of actor ID".
+	What       string
+	IsFallback bool
 	// Build is the sandbox build without which its memory is lost, if there is one.
 	Build string
 }
@@ -48,9 +50,9 @@ func (c Change) Named(count *Contents) ([]Named, error) {
 	case strings.HasPrefix(c.Key, recordPrefix):
 		count.Actors++
 		rec, err := decodeRecord(kv)
-		var named []Named
-		for _, root := range rec.Roots() {
-			named = append(named, Named{Owner: rec.UID, Root: root, What: "actor " + string(rec.ID), Build: rec.Head.Build})
+		named := []Named{{Owner: rec.UID, Root: rec.Head.Root, What: "actor " + string(rec.ID), Build: rec.Head.Build}}
+		for _, f := range rec.Fallbacks { // Their build is the head's.
+			named = append(named, Named{Owner: rec.UID, Root: f.Root, What: nameOfFallback(rec, f), IsFallback: true})
 		}
 		return named, err
 	case strings.HasPrefix(c.Key, templatePrefix):
@@ -63,6 +65,21 @@ func (c Change) Named(count *Contents) ([]Named, error) {
 		return []Named{named}, err
 	}
 	return nil, nil
+}
+
+func nameOfFallback(rec actor.Record, f actor.Fallback) string {
+	return fmt.Sprintf("fallback %d of actor %s", f.Epoch, rec.ID)
+}
+
+// WithoutFallbacks returns a key as it is, unless it is a record. That loses the fallbacks for whose Named.What lacks is true.
+func (c Change) WithoutFallbacks(lacks func(what string) bool) (Change, error) {
+	if !strings.HasPrefix(c.Key, recordPrefix) {
+		return c, nil
+	}
+	rec, err := decodeRecord(&mvccpb.KeyValue{Key: []byte(c.Key), Value: c.Value})
+	rec.Fallbacks = slices.DeleteFunc(rec.Fallbacks, func(f actor.Fallback) bool { return lacks(nameOfFallback(rec, f)) })
+	c.Value = encodeRecord(rec, stamp{})
+	return c, err
 }
 
 // RestoreLeap is the fewest generations that a restore skips.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
@@ -53,4 +54,52 @@ func TestAColdActorIsExportedBackedUpAndRewound(t *testing.T) {
 	torpor("actor", "import", then.id, file)
 	then.expectWhole()
 	rig.Check(t, checkStore(c))
+}
+
+// restoredCopy backs a cluster up, stops it, and starts one from that backup.
+func restoredCopy(t *testing.T, c *rig.Cluster, args ...string) *rig.Cluster {
+	dest, dir := rig.TempDir(t), rig.TempDir(t)
+	run(t, rig.Program, "backup", "create", dest, "--dir", c.Dir())
+	rig.Check(t, c.Stop())
+	run(t, rig.Program, "backup", "restore", dest, "--dir", dir, "--secret-file", localcluster.SecretPath(c.Dir()))
+	return rig.Start(t, localcluster.Options{Dir: dir, Workers: 1, Args: coldArgs(args...)})
+}
+
+func TestARestoredActorGoesColdAgain(t *testing.T) {
+	t.Parallel()
+	c, bucket, link := startOnBucket(t, 1)
+	bucket.SetFront(link.pass)
+	a := newActor(t, c)
+	a.awaitBucket()
+	c = restoredCopy(t, c, "--cold-store", bucket.URL)
+	a.api = c.Client(0).Retrying()
+	a.awaitBucket()
+	a.expectWhole()
+}
+
+func TestABackupOfAHotActorDoesWithoutItsColdFallbacks(t *testing.T) {
+	t.Parallel()
+	c, bucket, link := startOnBucket(t, 1)
+	bucket.SetFront(link.pass)
+	a := newActor(t, c)
+	a.awaitBucket()
+	rig.Check(t, c.Stop())
+	c = rig.Start(t, localcluster.Options{Dir: c.Dir(), Workers: 1, Args: coldArgs("--cold-after=0", "--cold-store", bucket.URL)})
+	a.api = c.Client(0).Retrying()
+	for a.change(); a.status().Usage.Cold > 0; {
+		a.change()
+	}
+	bucket.SetFront(func(w http.ResponseWriter, r *http.Request, service http.Handler) {
+		if !strings.HasSuffix(r.URL.Path, "/") && !strings.Contains(r.URL.Path, "/catalog/") {
+			w.Header().Set("Content-Type", "application/xml")
+			w.WriteHeader(http.StatusNotFound)
+			_, _ = w.Write([]byte("<Error><Code>NoSuchKey</Code></Error>"))
+			return
+		}
+		service.ServeHTTP(w, r)
+	})
+	c = restoredCopy(t, c, "--cold-after=0")
+	a.api = c.Client(0).Retrying()
+	rig.Check(t, checkStore(c))
+	a.expectWhole()
 }

@@ -204,10 +204,6 @@ func TestAServerIsRetiredWithoutTheBucket(t *testing.T) {
 	playHeavy(t, "STR-5", "retire_waits_for_bucket.py")
 }
 
-func TestARestoredActorGoesCold(t *testing.T) {
-	play(t, "STR-6", "restored_actor_stays_hot.py")
-}
-
 func TestAMovedActorSleepsOnceItsJobHasEnded(t *testing.T) {
 	play(t, "KD-59", "moved_job_stays_awake.py")
 }

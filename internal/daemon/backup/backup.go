@@ -52,6 +52,8 @@ type Summary struct {
 	Unsaved []string `json:"unsaved,omitempty"`
 	// Damaged says of which actors and templates the store had no whole checkpoint.
 	Damaged []string `json:"damaged,omitempty"`
+	// LeftOut has each fallback that could not be read, and why. The backup is whole without them, and a restored actor lacks them.
+	LeftOut map[string]string `json:"fallbacks_left_out,omitempty"`
 
 	// These say which registry it has, at which revision, and in which pages.
 	Cluster    string   `json:"cluster"`
@@ -59,6 +61,8 @@ type Summary struct {
 	Revision   int64    `json:"revision"`
 	Pages      []uint64 `json:"pages"`
 }
+
+func (s Summary) lacksFallback(what string) bool { return s.LeftOut[what] != "" }
 
 func nameOf(number uint64) string { return time.Unix(int64(number), 0).UTC().Format("20060102-150405") }
 
@@ -170,7 +174,7 @@ func (d Destination) put(ctx context.Context, o store.Object, payload []byte) er
 func (d Destination) checkpoints(ctx context.Context, s Summary) (all []registry.Named, count registry.Contents, err error) {
 	err = d.catalog().Pages(s.Pages)(ctx, func(c registry.Change) error {
 		named, err := c.Named(&count)
-		all = append(all, slices.DeleteFunc(named, func(n registry.Named) bool { return n.Root.IsZero() })...)
+		all = append(all, slices.DeleteFunc(named, func(n registry.Named) bool { return n.Root.IsZero() || s.lacksFallback(n.What) })...)
 		return err
 	})
 	if err != nil {

@@ -242,6 +242,20 @@ func (c *copier) noteDamage(what string, err error) {
 	c.damaged[what] = err
 }
 
+// takeDamagedFallbacks returns a Summary.LeftOut for some checkpoints. Those fallbacks then no longer count as damage.
+func (c *copier) takeDamagedFallbacks(all []registry.Named) map[string]string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	taken := map[string]string{}
+	for _, n := range all {
+		if err := c.damaged[n.What]; err != nil && n.IsFallback {
+			taken[n.What] = err.Error()
+			delete(c.damaged, n.What)
+		}
+	}
+	return taken
+}
+
 // takeDamage returns a line for each checkpoint that could not be read whole since its last call.
 func (c *copier) takeDamage() (lines []string) {
 	c.mu.Lock()

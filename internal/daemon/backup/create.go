@@ -110,6 +110,7 @@ func Create(ctx context.Context, from Source, to store.Scanner, o Options, p *Pr
 	if err := c.completeBuilds(ctx, from.Store, d, all); err != nil {
 		return s, err
 	}
+	s.LeftOut = c.takeDamagedFallbacks(all)
 	return d.finish(ctx, s, c)
 }
 

@@ -35,6 +35,9 @@ func (d Destination) Restore(ctx context.Context, s Summary, to store.ObjectStor
 			if err != nil || c.Deleted {
 				return err
 			}
+			if c, err = c.WithoutFallbacks(s.lacksFallback); err != nil {
+				return err
+			}
 			return each(c)
 		})
 	}

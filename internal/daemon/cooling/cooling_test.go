@@ -283,3 +283,25 @@ func TestAHomeOfAnOlderReleaseIsAdmittedUnderItsNewNumberOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestADamagedFallbackKeepsNoSoundActorHot(t *testing.T) {
+	w := newWorld(t, actor.InBucket)
+	w.addSleeper("a")
+	var fallbacks []actor.Fallback
+	for range 2 {
+		fallbacks = append(fallbacks, actor.Fallback{Head: w.record("a").Head})
+		w.use("a", diskBytes, 24*time.Hour)
+	}
+	rec := w.record("a")
+	rec.Fallbacks = fallbacks
+	w.apply(ownership.Step{Record: rec})
+	_, err := w.hot.Delete(w.Context(), fallbacks[0].Root.Pack)
+	w.must(err)
+
+	w.pass(w.newMover("ann"), 1)
+	kept := w.record("a").Fallbacks
+	if len(kept) != 1 || kept[0].Epoch != fallbacks[1].Epoch {
+		t.Fatalf("the actor had the fallbacks %v, and keeps %v", fallbacks, kept)
+	}
+	w.settle(kept[0].Root)
+}

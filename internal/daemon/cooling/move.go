@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
+	"github.com/torpor-dev/torpor/internal/storage/cold"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
@@ -51,19 +53,47 @@ func (m *mover) move(ctx context.Context, rec actor.Record) error {
 	if err != nil || !m.isDue(rec) || !ownership.MayMove(rec) {
 		return fencedIfDeleted(err)
 	}
-	if err := m.moveSleeper(ctx, rec); err != nil {
-		// The packs of an actor that has woken may have been collected, which is no failure.
-		if errors.Is(m.checkUnchanged(ctx, rec), actor.ErrFenced) {
-			return actor.ErrFenced
-		}
-		return err
+	err = m.moveSleeper(ctx, rec)
+	// The packs of an actor that has woken may have been collected, which is no failure.
+	if err != nil && errors.Is(m.checkUnchanged(ctx, rec), actor.ErrFenced) {
+		return actor.ErrFenced
 	}
-	return nil
+	if errors.Is(err, actor.ErrDamaged) {
+		if rec, shed := m.shedDamagedFallbacks(ctx, rec); shed {
+			return m.move(ctx, rec)
+		}
+	}
+	return err
+}
+
+// shedDamagedFallbacks gives up those fallbacks of a sound head that the store has lost, since no rewind to them can succeed.
+// The bucket's word is not taken for a loss. The scrubber frees their packs.
+func (m *mover) shedDamagedFallbacks(ctx context.Context, rec actor.Record) (_ actor.Record, shed bool) {
+	verify := func(root actor.Root) error {
+		defer wait.Progress(ctx)
+		return checkpoint.VerifyOwn(ctx, cold.Doubting(m.Tiered), m.Key, root)
+	}
+	if verify(rec.Head.Root) != nil {
+		return rec, false
+	}
+	had := rec.FallbackNumbers()
+	rec.Fallbacks = slices.DeleteFunc(slices.Clone(rec.Fallbacks), func(f actor.Fallback) bool {
+		return f.Root.Pack.Owner == rec.UID && errors.Is(verify(f.Root), actor.ErrDamaged)
+	})
+	if len(rec.Fallbacks) == len(had) {
+		return rec, false
+	}
+	m.Log.Warn("giving up the damaged fallbacks of a sound actor", "actor", rec.ID, "had", had, "keeps", rec.FallbackNumbers())
+	rec, _, err := m.Registry.Steps().Apply(ctx, ownership.Step{Record: rec})
+	return rec, err == nil
 }
 
 func (m *mover) moveSleeper(ctx context.Context, rec actor.Record) error {
 	rewrite, err := checkpoint.OpenRewrite(ctx, m.Store, m.Tiered, m.Key, rec.Head.Root, rec.FallbackRoots()...)
 	if err != nil {
+		return err
+	}
+	if rewrite.Tier, err = m.Registry.ColdPlace(ctx); err != nil {
 		return err
 	}
 	own := rewrite.OwnPacks()

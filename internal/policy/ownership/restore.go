@@ -15,6 +15,7 @@ func Restore(r actor.Record, floor uint64, backup time.Time) actor.Record {
 	restored.Stranded = nil // A backup has only the packs that heads name.
 	restored.Usage.Cold = 0 // Those are all in the new store.
 	restored.Cooled.NeedsTier = false
+	restored.Cooled.Stage = min(r.Cooled.Stage, actor.Compacted)
 	return restored
 }
 

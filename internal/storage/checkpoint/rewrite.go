@@ -32,6 +32,8 @@ const (
 type Rewrite struct {
 	// Pace, if set, is called after each few megabytes of pages. It may sleep. Its error ends the rewrite.
 	Pace func(context.Context) error
+	// Tier tells Choose which packs are in the bucket already.
+	Tier actor.ColdPlace
 
 	fallbacks []actor.Root
 	from      []*storedCheckpoint // from has the head, and then those of the fallbacks that its owner has saved.
@@ -101,7 +103,7 @@ func (r *Rewrite) Choose(free []actor.PackID, to actor.CoolingStage) bool {
 		}
 	}
 	if to == actor.InBucket {
-		return slices.ContainsFunc(free, func(id actor.PackID) bool { return !id.IsCold() })
+		return slices.ContainsFunc(free, func(id actor.PackID) bool { return !r.Tier.Takes(id) })
 	}
 	return freed > r.Live()/worthCompacting
 }

@@ -42,7 +42,13 @@ type Store struct {
 
 	hot     store.Counter
 	locator Locator
-	opened  atomic.Pointer[store.S3]
+	opened  atomic.Pointer[folder]
+}
+
+// A folder is zero if the cluster has no cold tier.
+type folder struct {
+	place  actor.ColdPlace
+	bucket *store.S3
 }
 
 // Tiered returns hot, together with its cold tier. It does no I/O, and calls for hot packs never wait for the locator or the bucket.
@@ -50,19 +56,24 @@ func Tiered(hot store.Counter, locator Locator) *Store { return &Store{hot: hot,
 
 // Bucket returns the cluster's folder in the bucket, or nil if the cluster has no cold tier.
 func (s *Store) Bucket(ctx context.Context) (*store.S3, error) {
-	if bucket := s.opened.Load(); bucket != nil {
-		return bucket, nil
+	f, err := s.open(ctx)
+	return f.bucket, err
+}
+
+func (s *Store) open(ctx context.Context) (folder, error) {
+	if f := s.opened.Load(); f != nil {
+		return *f, nil
 	}
 	place, err := s.locator.ColdPlace(ctx)
 	if err != nil || place.URL == "" {
-		return nil, err
+		return folder{}, err
 	}
 	bucket, err := store.NewS3Folder(cmp.Or(s.URL, place.URL), place.Folder)
 	if err != nil {
-		return nil, err
+		return folder{}, err
 	}
-	s.opened.CompareAndSwap(nil, bucket)
-	return s.opened.Load(), nil
+	s.opened.CompareAndSwap(nil, &folder{place, bucket})
+	return *s.opened.Load(), nil
 }
 
 // Prepare returns nil once the bucket at url has the cluster's folder. It makes the folder only if that has never been made anywhere.
@@ -110,7 +121,11 @@ func (s *Store) bucketOf(ctx context.Context, id actor.PackID) (*store.S3, error
 	if !id.IsCold() {
 		return nil, nil
 	}
-	return s.Bucket(ctx)
+	f, err := s.open(ctx)
+	if !f.place.Takes(id) {
+		return nil, err
+	}
+	return f.bucket, err
 }
 
 // Put implements store.Store. A cold pack will be the only copy, so Put reads all of it back.

@@ -171,3 +171,12 @@ func TestAnImpatientReaderWaitsOnlyOnceForABucketThatHangs(t *testing.T) {
 	}
 	expectPack(t, hasty, hotID)
 }
+
+func TestAPackFromABackupIsReadWithoutTheBucket(t *testing.T) {
+	s, bucket := newTiers(t)
+	storetest.Must(t, s.hot.Put(t.Context(), coldID, contents))
+	bucket.SetFront(func(_ http.ResponseWriter, r *http.Request, _ http.Handler) {
+		t.Errorf("the bucket is asked for %s", r.URL)
+	})
+	expectPack(t, Tiered(s.hot, at{Folder: "ours", URL: bucket.URL, FirstFence: coldID.Fence + 1}), coldID)
+}
