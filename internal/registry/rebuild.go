@@ -43,7 +43,7 @@ type Source struct {
 	Without []string
 	// AcceptLoss goes on without a node's log that cannot be read, and so forgets the request ids in it.
 	AcceptLoss bool
-	// Whole says that no node has run since the source's revision. An actor that no node held then counts no rollback.
+	// Whole says that no node has run since the source's revision, or has left a log. The rebuild then counts no rollback of its own.
 	Whole bool
 	// Close, if set, is called once the keys are loaded. It ends the old generation, so that no old node can take a new log.
 	Close func(context.Context) error

@@ -111,7 +111,7 @@ func (p *rebuildRules) record(rec actor.Record) actor.Record {
 	switch {
 	case !p.backup.IsZero():
 		return timeline.Rebuilt(rec, ownership.Restore(rec, p.floor, p.backup), p.now)
-	case justRestored, p.whole && !rec.Held():
+	case justRestored, p.whole:
 		return ownership.Carry(rec, p.floor)
 	}
 	return timeline.Rebuilt(rec, ownership.Rebuild(rec, p.floor), p.now)

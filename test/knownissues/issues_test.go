@@ -76,10 +76,6 @@ func TestAnEmptyPrefixIsRefused(t *testing.T) {
 	play(t, "LEA-5", "empty_prefix_lists_all.py")
 }
 
-func TestAGrowthCountsNoRollbackForASleeper(t *testing.T) {
-	play(t, "OPR-13", "growth_after_a_crash.py")
-}
-
 func TestTheNewestCheckpointNeverFalls(t *testing.T) {
 	play(t, "LOG-8", "checkpoint_falls.py")
 }

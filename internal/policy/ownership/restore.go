@@ -20,9 +20,14 @@ func Restore(r actor.Record, floor uint64, backup time.Time) actor.Record {
 }
 
 // Carry is Rebuild for a record that is known to be the actor's last. The actor loses nothing, so only its fence is raised to floor.
+// An incarnation that a dead node has left ends as it would have in the old registry.
 //
-// Preconditions: !r.Held().
+// Preconditions: r's holder, if it has one, is dead and has left no log.
 func Carry(r actor.Record, floor uint64) actor.Record {
+	if r.Held() {
+		r.Stranded = Rebuild(r, floor).Stranded
+		r = Abandon(r).Record
+	}
 	r.CommitRevision = 0
 	r.PreviousCheckpoint = r.Head.Epoch
 	r.Fence = max(r.Fence, actor.Fence(floor))
