@@ -184,10 +184,6 @@ func TestActorsExpireWhileANodeStops(t *testing.T) {
 	play(t, "TEN-16", "expiry_stops_while_node_stops.py")
 }
 
-func TestABackupHidesNoCrashFromAWebhook(t *testing.T) {
-	play(t, "OPR-12", "backup_swallows_crash.py")
-}
-
 func TestEachCommandGoesRoundADeadRouter(t *testing.T) {
 	play(t, "LEA-6", "uploads_stay_with_dead_router.py")
 }

@@ -53,6 +53,10 @@ func saveHeld(ctx context.Context, from Source, p *Progress) (unsaved []string, 
 	if err != nil {
 		return nil, err
 	}
+	// The router may end a dead node's incarnation, and that step tells the webhooks which it knows.
+	if err := from.Registry.Tenants().Watch(ctx); err != nil {
+		return nil, err
+	}
 	byNode, err := listHeld(ctx, from.Registry)
 	if err != nil {
 		return nil, err
