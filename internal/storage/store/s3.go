@@ -74,7 +74,11 @@ func NewS3Folder(where, folder string) (*S3, error) {
 }
 
 func newS3Client(parameters url.Values) (*minio.Core, error) {
-	endpoint, err := url.Parse(cmp.Or(parameters.Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com"))
+	address, err := chooseEndpoint(parameters.Get("endpoint"))
+	if err != nil {
+		return nil, err
+	}
+	endpoint, err := url.Parse(address)
 	if err != nil || endpoint.Host == "" || endpoint.Scheme != "http" && endpoint.Scheme != "https" {
 		return nil, errors.New("the endpoint must be a URL, such as https://HOST:PORT")
 	}
