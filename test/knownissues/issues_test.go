@@ -124,10 +124,6 @@ func TestAFolderThatIsPutBackRepeatsNoKey(t *testing.T) {
 	play(t, "KD-39", "put_back_repeats_random.py")
 }
 
-func TestSavesGoOnOnceAZoneIsReplaced(t *testing.T) {
-	playHeavy(t, "STR-4", "second_zone_replaced.py")
-}
-
 func TestAContextOutlastsAPauseInARun(t *testing.T) {
 	play(t, "SDK-8", "interpreter_stuck_after_pause.py")
 }

@@ -26,10 +26,18 @@ func (s *Store) putObject(ctx context.Context, q store.Quorum, id actor.PackID, 
 	for {
 		l := s.knownLayout(ctx, q)
 		var putting errgroup.Group
-		for _, set := range l.sets() {
-			putting.Go(func() error { return s.putInSet(ctx, q, set, id, data) })
+		for i, set := range l.sets() {
+			putting.Go(func() error {
+				if set.ID != 0 && len(set.Names) < setSize && !q.SettleForTwo {
+					return s.putInSmallSet(ctx, q, set, i < len(l.proposed), id, data)
+				}
+				return s.putInSet(ctx, q, set, id, data)
+			})
 		}
 		failure := putting.Wait()
+		if s.layout.Load() != l {
+			continue
+		}
 		stands, err := s.stands(ctx, q, l) // A failure, too, may be that of a set which is no longer in use.
 		switch {
 		case failure != nil && (stands || err != nil):

@@ -163,3 +163,31 @@ func TestPacksAreDeletedWhileAMinorityOfServersIsDown(t *testing.T) {
 		t.Errorf("the deletion gave %v, %v", found, err)
 	}
 }
+
+func TestASetOfFourIsLeftOnceItsLostHalfRetires(t *testing.T) {
+	t.Parallel()
+	c := NewCluster(t, 6)
+	mover, stale := c.Store(""), c.Store("")
+	Must(t, mover.MoveCatalog(t.Context(), Names(c.Servers[:4])))
+	before := putSegment(t, stale, 1)
+	lost := c.Servers[:2]
+	KillAll(lost)
+	if err := mover.MoveCatalog(t.Context(), Names(c.Servers[2:])); !errors.Is(err, replica.ErrTooFew) {
+		t.Fatalf("while the other half may only be cut off, a move gave %v", err)
+	}
+	list := c.List()
+	list[1].Retiring = true
+	mover.SetServers(list[1:])
+	Must(t, mover.MoveCatalog(t.Context(), Names(c.Servers[2:])))
+	after := putSegment(t, mover, 2)
+
+	for _, server := range lost {
+		server.Start()
+	}
+	late := store.Object{Kind: store.KindSegment, Number: 3}
+	Eventually(t, func() error { return store.PutObject(t.Context(), stale, late, nil) })
+	if got := stale.CatalogServers(); !slices.Equal(got, mover.CatalogServers()) {
+		t.Errorf("a process that missed the move has put its object on %v", got)
+	}
+	mustFind(t, mover, before, after, late)
+}

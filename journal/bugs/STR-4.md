@@ -1,0 +1,25 @@
+# STR-4. A store of two zones never saved again after one was replaced
+
+## How it showed
+
+A model that tested the store found it. One zone was lost, a new one was added, and the lost servers were retired. Still nothing was saved.
+
+## Cause
+
+In two zones the catalog's set has four servers. A move had to put its proposal on three of the old set, and two were left. The same held for any set of three or four that had lost two.
+
+## Fix
+
+If the lost servers are retiring or retired, by a current list, a move's steps need only all the others of the set that it leaves. Any three of that set include one of those.
+So a put in such a set now hears three servers say that it has no successor, where two were enough. A process that missed the move thus learns of it, even if the lost servers return.
+
+We did not let the move go on before the retirement. The two halves of a set that is only cut in two could then each move it, and never meet. The refusal now advises the retirement.
+The model of the sets does not have this rule. A cluster whose nodes all restart before the move still waits at its start, since the lost pair may have an interim segment.
+
+## Test
+
+    go test ./internal/storage/store/replica -run TestASetOfFour
+
+## Cost
+
+In a set of three or four, each put of an object takes one more round trip.
