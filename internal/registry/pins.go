@@ -132,6 +132,18 @@ func (gb Garbage) Unpin(ctx context.Context, id actor.PackID) error {
 	}
 }
 
+// Pinned returns the packs that a fork's or a snapshot's pin keeps. It returns none if there is no such pin.
+func (gb Garbage) Pinned(ctx context.Context, o actor.Origin) ([]actor.PackID, error) {
+	if o.Pin == (actor.PackID{}) {
+		return nil, nil
+	}
+	resp, err := gb.r.read(ctx, get(pinKey(o.Pin)))
+	if err != nil || one(resp, 0) == nil {
+		return nil, err
+	}
+	return decodePacks(one(resp, 0))
+}
+
 // Unpinned returns those of owner's packs that, at one moment during the call, no pin kept.
 // If owner's head had dropped them before the call, no pin will ever keep them again.
 func (gb Garbage) Unpinned(ctx context.Context, owner actor.UID, packs []actor.PackID) ([]actor.PackID, error) {

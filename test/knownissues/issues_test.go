@@ -188,10 +188,6 @@ func TestUpCanBeRunAgainOnceItsOnlyNodeHasDied(t *testing.T) {
 	play(t, "LEA-7", "up_outlives_its_only_node.py")
 }
 
-func TestAServerIsRetiredWithoutTheBucket(t *testing.T) {
-	playHeavy(t, "STR-5", "retire_waits_for_bucket.py")
-}
-
 func TestAMovedActorSleepsOnceItsJobHasEnded(t *testing.T) {
 	play(t, "KD-59", "moved_job_stays_awake.py")
 }

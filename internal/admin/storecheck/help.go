@@ -144,7 +144,7 @@ func (c *checker) learnTemplateOf(ctx context.Context, rec actor.Record) error {
 		return err
 	}
 	done := newProgress()
-	f, _ := c.check(ctx, Finding{Kind: "template", Name: t.Name}, t.Root, done)
+	f, _ := c.checkTemplate(ctx, Finding{Kind: "template", Name: t.Name}, t, done)
 	c.templates[t.UID] = checkedTemplate{f, done}
 	return nil
 }

@@ -58,3 +58,43 @@ func (c *checker) leavesOut(id actor.PackID) bool {
 	s, ok := c.store.(scoped)
 	return ok && s.leavesOut(id)
 }
+
+func (c *checker) needsNoServer(id actor.PackID) bool {
+	s, ok := c.store.(scoped)
+	return ok && s.needsNoServer(id)
+}
+
+// checkInherited is check for an actor that has no pack of its own on any server. It does not call the bucket.
+// Any other pack that the actor names is its template's, or is kept by its pin.
+func (c *checker) checkInherited(ctx context.Context, f Finding, rec actor.Record, done progress) (Finding, []actor.PackID) {
+	f, short := c.checkPin(ctx, f, rec.Origin, done)
+	t, err := c.registry.Templates().Of(ctx, rec)
+	if err != nil {
+		f.Problem = err.Error()
+	}
+	if f.Problem != "" {
+		return f, short
+	}
+	if known, ok := c.templates[t.UID]; ok {
+		f.Problem = known.Problem
+		return f, nil
+	}
+	return c.checkTemplate(ctx, f, t, done)
+}
+
+// checkTemplate is check for a template. A snapshot's pin lists the same packs as its manifest, which may be in the bucket.
+func (c *checker) checkTemplate(ctx context.Context, f Finding, t actor.Template, done progress) (Finding, []actor.PackID) {
+	if c.needsNoServer(t.Root.Pack) && t.Origin.Pin != (actor.PackID{}) {
+		return c.checkPin(ctx, f, t.Origin, done)
+	}
+	return c.check(ctx, f, t.Root, done)
+}
+
+func (c *checker) checkPin(ctx context.Context, f Finding, o actor.Origin, done progress) (Finding, []actor.PackID) {
+	packs, err := c.registry.Garbage().Pinned(ctx, o)
+	if err != nil {
+		f.Problem = err.Error()
+		return f, nil
+	}
+	return c.checkPacks(ctx, f, actor.Root{}, packs, done)
+}

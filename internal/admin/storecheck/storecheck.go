@@ -84,7 +84,7 @@ func (c *checker) checkTemplates(ctx context.Context, report func(Finding)) erro
 	}
 	for _, t := range templates {
 		done := newProgress()
-		f, _ := c.check(ctx, Finding{Kind: "template", Name: t.Name}, t.Root, done)
+		f, _ := c.checkTemplate(ctx, Finding{Kind: "template", Name: t.Name}, t, done)
 		if f.Problem != "" {
 			now, err := c.registry.Garbage().Owner(ctx, t.UID)
 			if err != nil {
@@ -174,7 +174,9 @@ func (c *checker) checkActor(ctx context.Context, rec actor.Record) (f Finding, 
 			root = t.Root
 		}
 		shortBefore := short
-		if f, short = c.check(ctx, f, root, done); f.Problem == "" {
+		if c.needsNoServer(root.Pack) && (root.Pack.Owner != rec.UID || rec.Cooling().Stage == actor.InBucket) {
+			f, short = c.checkInherited(ctx, f, rec, done)
+		} else if f, short = c.check(ctx, f, root, done); f.Problem == "" {
 			f, short = c.checkFallbacks(ctx, f, rec, done)
 		}
 		if f.Problem == "" {
@@ -217,6 +219,15 @@ func (c *checker) check(ctx context.Context, f Finding, root actor.Root, done pr
 		f.Problem = err.Error()
 		return f, nil
 	}
+	if slices.ContainsFunc(packs, c.needsNoServer) {
+		root = actor.Root{} // Its index may be in the bucket.
+	}
+	return c.checkPacks(ctx, f, root, packs, done)
+}
+
+// checkPacks is check for packs that have been listed. If root is zero, it only counts their good copies.
+func (c *checker) checkPacks(ctx context.Context, f Finding, root actor.Root, packs []actor.PackID,
+	done progress) (_ Finding, short []actor.PackID) {
 	copies := make([]int, len(packs))
 	errs := make([]error, len(packs))
 	var work errgroup.Group
@@ -274,7 +285,8 @@ func (c *checker) check(ctx context.Context, f Finding, root actor.Root, done pr
 	return f, short
 }
 
-// goodCopies counts the good copies of a pack. If any is authentic, only those count. The oldest packs have no tag to show that.
+// goodCopies counts the good copies of a pack. If any is authentic, only those count. The oldest packs have no tag to show that,
+// but their names have no nonce either.
 func (c *checker) goodCopies(ctx context.Context, id actor.PackID) (int, error) {
 	var untagged atomic.Int32
 	authentic, err := c.store.Copies(ctx, id, func(data []byte) error {
@@ -284,7 +296,7 @@ func (c *checker) goodCopies(ctx context.Context, id actor.PackID) (int, error) 
 		untagged.Add(1)
 		return errors.New("it has no valid tag")
 	})
-	if authentic == 0 && untagged.Load() > 0 {
+	if authentic == 0 && untagged.Load() > 0 && id.Nonce == 0 {
 		return int(untagged.Load()), ctx.Err()
 	}
 	return authentic, err

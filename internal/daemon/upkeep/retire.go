@@ -13,6 +13,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/admin/storecheck"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/storage/cold"
 	"github.com/torpor-dev/torpor/internal/storage/store/repair"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
@@ -84,7 +85,9 @@ func (r *Retirement) Await(ctx context.Context) error {
 			if err == nil {
 				return nil
 			}
-			if unneeded && ctx.Err() == nil {
+			if cold.BlamesBucket(err) {
+				r.Tell(fmt.Sprintf("waiting for the bucket, which alone says what an actor needs of %s: %v", names, err))
+			} else if unneeded && ctx.Err() == nil {
 				r.Tell(fmt.Sprintf("waiting: %s may have the last copy of a pack, so start it on its own disk, or use --accept-loss: %v", names, err))
 			}
 			// A proof may fail only because a copy is on its way. One that keeps failing gets a fifth of the time.

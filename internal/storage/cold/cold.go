@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -109,11 +110,16 @@ func findMarker(ctx context.Context, bucket *store.S3) error {
 	return nil
 }
 
+const bucketLabel = "the cold tier's bucket"
+
+// BlamesBucket reports whether an error tells of a call to the bucket. It reads the text, since the error may come from another node.
+func BlamesBucket(err error) bool { return strings.Contains(err.Error(), bucketLabel) }
+
 func inBucket(err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("the cold tier's bucket: %w", err)
+	return fmt.Errorf("%s: %w", bucketLabel, err)
 }
 
 // bucketOf returns the bucket in which a pack belongs, or nil if it belongs in the hot store.
