@@ -49,3 +49,32 @@ func withoutHoles(status seaweed.Status) seaweed.Status {
 	}
 	return status
 }
+
+// ebbShare is the part of their peak to which deletions must fall to count as a trickle. It is a judgement.
+const ebbShare = 10
+
+// A tide follows the pace of a server's deletions. A trickle, as the scrubber makes, may never pause.
+type tide struct {
+	recent []int64 // recent has the bytes that were deleted before each of the last quietChecks checks.
+	peak   int64   // peak is the highest sum of those since the last ebb.
+}
+
+// hasEbbed notes one check, and reports whether deletions have just fallen to a trickle. Under a steady load they never do.
+func (t *tide) hasEbbed(last, now []seaweed.Volume) bool {
+	var deleted, sum int64
+	for i, v := range last {
+		if now[i].Vacuums != v.Vacuums {
+			v.Garbage = 0
+		}
+		deleted += max(now[i].Garbage-v.Garbage, 0)
+	}
+	t.recent = append(t.recent[max(len(t.recent)+1-quietChecks, 0):], deleted)
+	for _, bytes := range t.recent {
+		sum += bytes
+	}
+	hasEbbed := sum < t.peak/ebbShare
+	if hasEbbed || sum > t.peak {
+		t.peak = sum
+	}
+	return hasEbbed
+}

@@ -49,6 +49,7 @@ func (r *repairer) maintain(ctx context.Context, name string) {
 	var (
 		last       []seaweed.Volume // last has the volumes at the check before.
 		quiet      int              // quiet counts the checks since the last new deletion.
+		tide       tide
 		reopenedAt time.Time
 		rest       time.Duration
 	)
@@ -86,11 +87,12 @@ func (r *repairer) maintain(ctx context.Context, name string) {
 				r.Stats.Vacuums.Add(1)
 			}
 		}
+		hasEbbed := tide.hasEbbed(last, status.Volumes)
 		last = status.Volumes
 		status.Volumes = r.punch(ctx, server, status.Volumes)
 		punchedAt := time.Now()
-		// A server at rest loses its holes too, because a copy of its folder may not keep them.
-		if quiet < quietChecks || shortOfRoom {
+		// A server at rest, or nearly so, loses its holes too, because a copy of its folder may not keep them.
+		if quiet < quietChecks && !hasEbbed || shortOfRoom {
 			status = withoutHoles(status)
 		}
 		for _, volume := range dirty(status, quiet >= quietChecks) {
