@@ -2,6 +2,7 @@ package registry
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -17,6 +18,11 @@ type Gap struct {
 	After, Before uint64
 	// Heard names the servers that answered. An object in the gap that one of them has came too late to be confirmed.
 	Heard []string
+}
+
+// InAGap reports whether an object's number is in one of the gaps.
+func InAGap(gaps []Gap, number uint64) bool {
+	return slices.ContainsFunc(gaps, func(gap Gap) bool { return gap.After < number && number < gap.Before })
 }
 
 // RecordGap is called by a rebuild, before it saves the registry. Later rebuilds keep the record.

@@ -31,8 +31,7 @@ func reportIfAhead(ctx context.Context, s actor.StoreServer, join []string, keys
 	}
 	gaps = slices.DeleteFunc(gaps, func(gap registry.Gap) bool { return slices.Contains(gap.Heard, s.Name) })
 	for o := range objects {
-		skipped := slices.ContainsFunc(gaps, func(gap registry.Gap) bool { return gap.After < o.Number && o.Number < gap.Before })
-		if skipped && slices.Contains(changeKinds, o.Kind) {
+		if registry.InAGap(gaps, o.Number) && slices.Contains(changeKinds, o.Kind) {
 			return reg.Stores().SetAhead(ctx, s, true)
 		}
 	}

@@ -96,7 +96,11 @@ func (u *maintenance) step(ctx context.Context) error {
 	if u.pruned || u.snapshot.number == 0 {
 		return nil
 	}
-	err := u.prune(ctx, u.snapshot)
+	gaps, err := u.Registry.Gaps(ctx)
+	if err != nil {
+		return err
+	}
+	err = u.prune(ctx, u.snapshot, gaps...)
 	u.pruned = err == nil
 	return err
 }

@@ -213,7 +213,11 @@ func (b Rebuild) Run(ctx context.Context) (report Report, err error) {
 	}
 
 	var saved snapshot
+	var earlierGaps []registry.Gap
 	save := func(ctx context.Context) (revision int64, err error) {
+		if earlierGaps, err = b.Registry.Gaps(ctx); err != nil {
+			return 0, err
+		}
 		saved, err = b.save(ctx, found.Generation, report.Generation)
 		return saved.revision, err
 	}
@@ -231,7 +235,7 @@ func (b Rebuild) Run(ctx context.Context) (report Report, err error) {
 	if report.Contents, err = b.Registry.Rebuild(ctx, source); err != nil {
 		return Report{}, err
 	}
-	if err := b.prune(ctx, saved); err != nil {
+	if err := b.prune(ctx, saved, earlierGaps...); err != nil {
 		b.Log.Warn("the old catalog stays in the store until the next snapshot", "error", err)
 	}
 	return report, nil

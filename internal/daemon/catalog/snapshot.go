@@ -101,10 +101,11 @@ func (o *output) discardParts(ctx context.Context) {
 }
 
 // prune deletes the objects that a snapshot has replaced. The error is ErrSuperseded if its generation
-// is over, since a rebuild may be reading those objects.
+// is over, since a rebuild may be reading those objects. It spares each generation that has an object in one of the gaps,
+// since that is the last record of work which a rebuild has missed.
 //
 // Preconditions: that snapshot's put has succeeded.
-func (c Catalog) prune(ctx context.Context, by snapshot) error {
+func (c Catalog) prune(ctx context.Context, by snapshot, gaps ...registry.Gap) error {
 	objects, over, err := c.surveyFor(ctx, func(o store.Object) bool { return hasChanges(o) || o.Kind == kindEra || o.Kind == kindNotice })
 	if err != nil {
 		return err
@@ -112,11 +113,20 @@ func (c Catalog) prune(ctx context.Context, by snapshot) error {
 	if over >= by.number>>claimBits {
 		return ErrSuperseded
 	}
+	missed := map[uint64]bool{}
+	for _, o := range objects {
+		if (isSegment(o) || o.Kind == kindSnapshot) && registry.InAGap(gaps, o.Number) {
+			missed[generationOf(o)] = true
+		}
+	}
 	var deleting errgroup.Group
 	deleting.SetLimit(objectsAtOnce)
 	for _, o := range objects {
 		if o.Number >= by.number || ctx.Err() != nil {
 			break
+		}
+		if missed[generationOf(o)] {
+			continue
 		}
 		deleting.Go(func() error {
 			if err := store.DeleteObject(ctx, c.Store, o); err != nil {
