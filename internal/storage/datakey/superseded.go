@@ -2,8 +2,10 @@ package datakey
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
 	"github.com/torpor-dev/torpor/internal/storage/store"
@@ -30,11 +32,32 @@ func Superseded(ctx context.Context, st store.ObjectStore, keys *trust.Keys, key
 		}
 		for _, id := range earlier {
 			if (wrapper{secretID: id}).generationOf(o) < w.generationOf(own) {
-				return true, nil
+				return hasAllCopies(ctx, st, Authenticator(keys, key), own)
 			}
 		}
 	}
 	return false, nil
+}
+
+// hasAllCopies returns an error while a wrapping lacks copies, as it may after a change that was interrupted in its put.
+func hasAllCopies(ctx context.Context, st store.ObjectStore, authentic func([]byte) bool, wrapping store.Object) (bool, error) {
+	servers, ok := st.(interface {
+		store.Counter
+		store.Replicated
+	})
+	if !ok {
+		return true, nil
+	}
+	copies, err := servers.Copies(ctx, wrapping.ID(), func(data []byte) error {
+		if !authentic(data) {
+			return actor.ErrDamaged
+		}
+		return nil
+	})
+	if copies < actor.Copies {
+		return false, fmt.Errorf("the data key has only %d good copies under the present secret (%v)", copies, err)
+	}
+	return true, nil
 }
 
 // earlierSecrets returns the names of the secrets that a change from before to after leaves behind: before itself,

@@ -1,8 +1,10 @@
 package datakey
 
 import (
+	"context"
 	"testing"
 
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
@@ -37,4 +39,30 @@ func TestOnlyWhatAChangeOfSecretHasReplacedIsSuperseded(t *testing.T) {
 
 	storetest.Must(t, store.DeleteObject(ctx, st, wrapping(c, 2)))
 	expect("an old wrapping that is the only one left", c, wrapping(a, 0), false)
+}
+
+// withCopies is a folder that passes for store servers, on which each object has so many copies.
+type withCopies struct {
+	store.Scanner
+	copies int
+}
+
+func (s withCopies) Under(store.Quorum) store.ObjectStore { return s }
+
+func (s withCopies) Copies(ctx context.Context, id actor.PackID, check func([]byte) error) (int, error) {
+	n, err := s.Scanner.Copies(ctx, id, check)
+	return n * s.copies, err
+}
+
+func TestAnOldWrappingStaysUntilTheNewOneHasAllItsCopies(t *testing.T) {
+	st := newFolder(t)
+	before, after := newKeys(t), newKeys(t)
+	key := create(t, st, before)
+	storetest.Must(t, ChangeSecret(t.Context(), st, before, after, quiet))
+	for copies := 1; copies <= actor.Copies; copies++ {
+		got, err := Superseded(t.Context(), withCopies{st.(store.Scanner), copies}, after, key, newWrapper(before).wrapping(key, 0))
+		if got != (copies == actor.Copies) {
+			t.Errorf("with %d copies, superseded is %v, with the error %v", copies, got, err)
+		}
+	}
 }
