@@ -85,18 +85,23 @@ func checkStore(ctx context.Context, reg *registry.Registry, st store.ObjectStor
 
 // checkLoneStore is checkStore for a stopped node that has its own registry in a folder.
 func checkLoneStore(ctx context.Context, registryDir string, st store.ObjectStore, secrets ...*trust.Keys) error {
+	return withLoneRegistry(ctx, registryDir, secrets[0], func(reg *registry.Registry) error { return checkStore(ctx, reg, st, secrets...) })
+}
+
+// withLoneRegistry runs the registry of a stopped node during a call of use.
+func withLoneRegistry(ctx context.Context, registryDir string, keys *trust.Keys, use func(*registry.Registry) error) error {
 	if _, err := os.Stat(registryDir); errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: its folder is missing", catalog.ErrBehind)
 	}
-	member, err := server.Start(ctx, server.Config{Dir: registryDir, Keys: secrets[0]})
+	member, err := server.Start(ctx, server.Config{Dir: registryDir, Keys: keys})
 	if err != nil {
 		return err
 	}
 	defer member.Close()
-	reg, err := registry.ConnectToRebuild(ctx, []string{member.Addr()}, secrets[0])
+	reg, err := registry.ConnectToRebuild(ctx, []string{member.Addr()}, keys)
 	if err != nil {
 		return err
 	}
 	defer reg.Close()
-	return checkStore(ctx, reg, st, secrets...)
+	return use(reg)
 }

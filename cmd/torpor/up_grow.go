@@ -11,6 +11,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/daemon/backup"
 	"github.com/torpor-dev/torpor/internal/daemon/catalog"
+	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/storage/datakey"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/roster"
@@ -24,12 +25,16 @@ func checkGrowth(ctx context.Context, keys *trust.Keys, registryDir, where strin
 		return false, err
 	}
 	defer st.Close()
-	err = checkLoneStore(ctx, registryDir, st, keys)
-	if err != nil && !errors.Is(err, catalog.ErrBehind) {
-		return false, err
-	}
+	err = withLoneRegistry(ctx, registryDir, keys, func(reg *registry.Registry) error {
+		if err := checkStore(ctx, reg, st, keys); err != nil {
+			return err
+		}
+		return backup.CheckCaughtUp(ctx, reg, st, keys)
+	})
 	proven = err == nil
-	_, _, err = backup.ReadStopped(ctx, st, keys)
+	if errors.Is(err, catalog.ErrBehind) {
+		_, _, err = backup.ReadStopped(ctx, st, keys)
+	}
 	if errors.Is(err, backup.ErrNotStopped) {
 		err = fmt.Errorf("%w: run it with --nodes 1 for a minute, stop it, and try again", err)
 	}

@@ -32,10 +32,6 @@ func TestLostLeavesOutWhatARewindHasBroughtBack(t *testing.T) {
 	play(t, "KD-18", "lost_lists_what_a_rewind_brought_back.py")
 }
 
-func TestAGrowthFromAKilledOldBuildKeepsItsIDs(t *testing.T) {
-	play(t, "TOO-9", "growth_after_old_crash.py")
-}
-
 func TestARepeatedForkHoldsNothingLater(t *testing.T) {
 	play(t, "LEA-1", "repeated_fork_mixes_checkpoints.py")
 }

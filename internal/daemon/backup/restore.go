@@ -104,7 +104,7 @@ func (c *copier) complete(ctx context.Context, from, to store.ObjectStore, secre
 	return inParallel(ctx, packsHolding(wrappings), 1, c.copyPack)
 }
 
-// ErrNotStopped means that a cluster's node may have requests in its log, of which the catalog knows nothing.
+// ErrNotStopped means that a cluster's node may have requests in its log or its registry, of which the catalog knows nothing.
 var ErrNotStopped = errors.New("its node was not stopped in order")
 
 // ReadStopped returns the catalog of a cluster whose nodes have all stopped. The error may be ErrNotStopped.
@@ -123,6 +123,23 @@ func ReadStopped(ctx context.Context, st store.ObjectStore, keys *trust.Keys) (*
 		}
 		return nil
 	})
+}
+
+// CheckCaughtUp returns ErrNotStopped unless a stopped cluster's catalog has every step that its registry has.
+// A node of format 3 has no log, and answers before its catalog has the request.
+func CheckCaughtUp(ctx context.Context, reg *registry.Registry, st store.ObjectStore, keys *trust.Keys) error {
+	found, _, err := ReadStopped(ctx, st, keys)
+	for after, more := actor.ID(""), true; more && err == nil; {
+		var recs []actor.Record
+		recs, more, err = reg.Actors().List(ctx, after, recordsPerPage)
+		for _, rec := range recs {
+			if rec.Revision > found.Revision {
+				return ErrNotStopped
+			}
+			after = rec.ID
+		}
+	}
+	return err
 }
 
 // Move fills an empty store with all that a stopped cluster has in a folder. It says what was damaged there, and can be run again.

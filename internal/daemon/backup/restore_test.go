@@ -1,0 +1,46 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/daemon/catalog"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/registrytest"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
+	"github.com/torpor-dev/torpor/internal/storage/datakey"
+	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
+)
+
+func TestAGrowthRefusesACatalogThatLacksANodesLastStep(t *testing.T) {
+	ctx := t.Context()
+	server := registrytest.Start(t)
+	reg := server.Connect(t)
+	node := actor.Holder{Node: "old", Boot: 1}
+	_, err := reg.Nodes().Join(ctx, actor.Node{Holder: node}, time.Minute)
+	Must(t, err)
+	uid, err := reg.Templates().Begin(ctx, "box", node)
+	Must(t, err)
+	Must(t, reg.Templates().Commit(ctx, actor.Template{Name: "box", UID: uid}, nil))
+	rec, _, err := reg.Actors().Create(ctx, "a", "box")
+	Must(t, err)
+
+	st, key := newFolder(t), &pack.Key{1}
+	_, err = datakey.Repair(ctx, st, server.Keys, key)
+	Must(t, err)
+	keys := func(ctx context.Context, each func(registry.Change) error) error {
+		return reg.Catalog().LastingKeys(ctx, each)
+	}
+	Must(t, catalog.Catalog{Store: st, Key: key}.Seed(ctx, reg.Identity(), 1, rec.Revision, keys))
+	Must(t, CheckCaughtUp(ctx, reg, st, server.Keys))
+
+	_, _, err = reg.Steps().Apply(ctx, ownership.Activate(rec, node))
+	Must(t, err)
+	if err := CheckCaughtUp(ctx, reg, st, server.Keys); !errors.Is(err, ErrNotStopped) {
+		t.Errorf("with a step that only the registry has, the check gave %v", err)
+	}
+}
