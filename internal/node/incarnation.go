@@ -28,6 +28,8 @@ type incarnation struct {
 	latestStep atomic.Int64
 	// recordedStep is a value of latestStep that the catalog is known to have.
 	recordedStep atomic.Int64
+	// limitsRevision is that of the latest change of limits. Only the actor's goroutine uses it.
+	limitsRevision int64
 
 	// instance is fixed before the incarnation is published.
 	instance Instance
@@ -229,6 +231,9 @@ func (inc *incarnation) within(ctx context.Context) (context.Context, context.Ca
 
 // apply makes a step of the incarnation in the registry. If that cannot be done, it ends the incarnation and returns false.
 func (a *localActor) apply(s ownership.Step) bool {
+	if a.inc.committing() {
+		return a.applyDuringCommit(s)
+	}
 	rec, _, err := a.node.cfg.Registry.Apply(a.node.ctx, s)
 	if err != nil {
 		a.fail(err)

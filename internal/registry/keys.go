@@ -50,6 +50,13 @@ const (
 	seriesPrefix      = "tg/" // a tenant's id, if any, and a hash of a token's name → the name of the current series of such a token's calls
 )
 
+// These keep what an actor's record has no room for, and go with the actor.
+const (
+	fallbackTimersPrefix = "wf/" // UID → the timers that the actor's fallbacks remember
+)
+
+func fallbackTimersKey(uid actor.UID) string { return fallbackTimersPrefix + string(uid[:]) }
+
 // These are for nodes' logs, and outlive their leases. NODE is the node's key.
 const (
 	logPrefix        = "lg/" // NODE → the node's log, or nothing
@@ -74,6 +81,7 @@ const (
 	olderLifePrefix = "to/" // ID → nothing; the tokens for that actor that have no life still hold
 	outlivedPrefix  = "tx/" // NAME → nothing; the template of that name has outlived an actor that had the name as its id
 	startPrefix     = "ns/" // START → whether that start of a node has ended
+	lastBeatPrefix  = "nb/" // START → nothing; written with each heartbeat of a start that has not ended
 	lastStartPrefix = "nl/" // NAME → the key of that node's latest start
 )
 

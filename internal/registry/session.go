@@ -36,9 +36,10 @@ type Session struct {
 	node actor.Node // node is what was last announced. Once Join has returned, only keep changes it.
 	ttl  time.Duration
 
-	lastBeatAt atomic.Int64 // lastBeatAt is a revision at which the session had its lease.
+	revisions atomic.Pointer[Revisions] // revisions is nil until the node has recorded its start.
 
 	draining atomic.Bool
+	stopping atomic.Bool
 	wake     chan struct{} // wake tells keep to take a new lease, or to announce a change, now.
 	stop     context.CancelFunc
 	done     chan struct{} // done is closed when keep has returned.
@@ -105,7 +106,6 @@ func (s *Session) take(ctx context.Context, displace bool) error {
 	defer s.mu.Unlock()
 	s.renewed = time.Now()
 	s.since = resp.Header.Revision
-	s.lastBeatAt.Store(s.since)
 	if !s.lapsed.IsZero() {
 		s.lapsed = time.Now()
 		s.beatsToRecover = beatsPerLease
@@ -166,6 +166,10 @@ func (s *Session) keep(ctx context.Context) {
 		if lengths != nil && !bytes.Equal(lengths, toldLengths) {
 			beat.Success = append(beat.Success, put(logLengthsKey(s.node.Holder), lengths))
 		}
+		v := s.revisions.Load()
+		if v != nil {
+			beat.Success = append(beat.Success, put(lastBeatKey(startKey(v.start)), nil))
+		}
 		// The heartbeat is not sent in a batch, where it would queue behind the node's other work.
 		resp, err := s.r.txn(ctx, beat)
 		if err == nil && !resp.Succeeded {
@@ -173,7 +177,7 @@ func (s *Session) keep(ctx context.Context) {
 		} else if err == nil {
 			toldLengths = lengths
 			s.noteBeat()
-			s.lastBeatAt.Store(resp.Header.Revision)
+			v.noteBeat(resp.Header.Revision)
 		}
 		if s.hasLease() && err == nil {
 			s.announce(ctx)
@@ -197,6 +201,12 @@ func (s *Session) SetDraining(on bool) {
 	s.wakeKeep()
 }
 
+// SetStopping has the other nodes told, soon, that this one has begun to stop.
+func (s *Session) SetStopping() {
+	s.stopping.Store(true)
+	s.wakeKeep()
+}
+
 func (s *Session) wakeKeep() {
 	select {
 	case s.wake <- struct{}{}:
@@ -208,7 +218,7 @@ func (s *Session) wakeKeep() {
 func (s *Session) announce(ctx context.Context) {
 	key := nodeKey(s.node.Holder)
 	wanted := s.node
-	wanted.Draining = s.draining.Load()
+	wanted.Draining, wanted.Stopping = s.draining.Load(), s.stopping.Load()
 	if wanted == s.node {
 		return
 	}
@@ -221,7 +231,7 @@ func (s *Session) announce(ctx context.Context) {
 			Failure: do(get(key)),
 		})
 		if resp.GetSucceeded() {
-			s.node.Draining = wanted.Draining
+			s.node.Draining, s.node.Stopping = wanted.Draining, wanted.Stopping
 			return
 		}
 	}

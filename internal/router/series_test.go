@@ -3,10 +3,13 @@ package router
 import (
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/peer"
 )
 
@@ -183,4 +186,115 @@ func TestARequestFindsItsActorThoughItsRouterRemembersAnEarlierOne(t *testing.T)
 	req := call(g.create("a"), "3", "/")
 	req.UID = g.record(a).UID
 	g.want(g.do(0, req), "3")
+}
+
+// The attempt lies in a buffer until its client has been refused, and has made a later change, which alters nothing.
+func TestALateChangeOfLimitsWithNoSeriesUndoesNoLaterOne(t *testing.T) {
+	g := newRig(t, 2, 1, roomy)
+	id := g.create("a")
+	g.want(g.do(0, call(id, "1", "/hold")), "1")
+	egress := func(hosts ...string) *Request {
+		req := &Request{ID: id, Kind: peer.Limit, Wait: time.Minute}
+		req.Limits = actor.LimitChange{To: actor.Limits{AllowEgress: hosts, SetsEgress: true}}
+		return req
+	}
+	g.check(g.do(0, egress()).err)
+	var arrive func() error
+	keepBack := func(_ context.Context, n peer.Node, a *peer.Attempt, _ func(peer.Event) error) error {
+		late := *a
+		arrive = func() error { return n.Serve(t.Context(), &late, func(peer.Event) error { return nil }) }
+		return actor.Errorf(actor.Unconfirmed, "the link is cut")
+	}
+	g.meddle.Store(&keepBack)
+	g.wantError(g.do(0, egress("*")), actor.Unconfirmed)
+	g.meddle.Store(nil)
+	g.check(g.do(1, egress()).err)
+	if err := arrive(); err == nil || len(g.record(id).Limits.AllowEgress) > 0 {
+		t.Errorf("the late attempt gave %v, and the actor may reach %q", err, g.record(id).Limits.AllowEgress)
+	}
+
+	var together sync.WaitGroup
+	for i := range 16 {
+		together.Go(func() {
+			if err := g.do(i%2, egress("*")).err; err != nil {
+				t.Errorf("one of many changes at once got %v", err)
+			}
+		})
+	}
+	together.Wait()
+}
+
+// endsSeries ends a series just after the node has first found it current, as a client may while the node is frozen.
+type endsSeries struct {
+	node.Registry
+	end func(actor.Series)
+}
+
+func (r endsSeries) CheckSeries(ctx context.Context, series actor.Series) error {
+	err := r.Registry.CheckSeries(ctx, series)
+	if series != (actor.Series{}) {
+		r.end(series)
+	}
+	return err
+}
+
+func TestARebootThatWasGivenUpKeepsTheMemory(t *testing.T) {
+	for _, state := range []string{"awake", "asleep"} {
+		t.Run(state, func(t *testing.T) {
+			var g *rig
+			g = newRig(t, 1, 1, roomToStayAwake, func(cfg *node.Config) {
+				cfg.Registry = endsSeries{cfg.Registry, func(s actor.Series) { _ = g.registry.Series().End(t.Context(), s) }}
+			})
+			a := g.create("a")
+			g.want(g.do(0, call(a, "1", "/hold")), "1")
+			if state == "asleep" {
+				g.want(g.do(0, pause(a)), "")
+			}
+			req := reboot(a, "given-up")
+			req.Series = actor.Series{Caller: "token", Name: actor.FirstSeries}
+			g.wantError(g.do(0, req), actor.Unconfirmed)
+			g.want(g.do(0, call(a, "2", "/")), "1 2", peer.HeaderRollbacks, "0")
+			g.want(g.do(0, reboot(a, "given-up")), "", peer.HeaderRollbacks, "1")
+		})
+	}
+}
+
+// A stuckGuest is a guest whose cut does not end until the guest has been halted.
+type stuckGuest struct {
+	node.Instance
+	cutting, halted *atomic.Bool
+	rig             *rig
+}
+
+func (g stuckGuest) Cut() (node.Cut, error) {
+	g.cutting.Store(true)
+	g.rig.await(g.halted.Load)
+	return g.Instance.Cut()
+}
+
+func (g stuckGuest) Halt() {
+	g.Instance.Halt()
+	g.halted.Store(true)
+}
+
+func TestARebootThatWasGivenUpNeitherHaltsAStuckGuestNorKeepsOutTheNext(t *testing.T) {
+	t.Parallel()
+	var g *rig
+	var cutting, halted atomic.Bool
+	g = newRig(t, 1, 1, func(cfg *node.Config) {
+		cfg.Registry = endsSeries{cfg.Registry, func(s actor.Series) { _ = g.registry.Series().End(t.Context(), s) }}
+		cfg.Runtime = altered{cfg.Runtime, func(in node.Instance) (node.Instance, error) { return stuckGuest{in, &cutting, &halted, g}, nil }}
+	})
+	durable := call(g.create("a"), "1", "/")
+	durable.Durable = true
+	answered := g.start(0, durable)
+	g.await(cutting.Load)
+	req := reboot("a", "given-up")
+	req.Series = actor.Series{Caller: "token", Name: actor.FirstSeries}
+	g.wantError(g.do(0, req), actor.Unconfirmed)
+	if halted.Load() {
+		t.Error("the guest was halted")
+	}
+	g.want(g.do(0, reboot("a", "given-up")), "", peer.HeaderRollbacks, "1")
+	<-answered
 }

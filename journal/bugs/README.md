@@ -3,6 +3,8 @@
 Each entry says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
 An audit of commit ecc1796 found most of them, and gave them their ids. [The known issues](../../docs/known-issues.md) list those that are still open.
 
+- [ADM-2](ADM-2.md): A put-back was hidden once the revision had caught up.
+- [ADM-3](ADM-3.md): A growth hid an earlier put-back.
 - [CHK-1](CHK-1.md): A node on a registry that was put back overwrote the packs of newer checkpoints.
 - [CHK-2](CHK-2.md): Nodes that had refused an old registry still collected its notes, and deleted the packs of live heads.
 - [CHK-3](CHK-3.md): A node on a registry that had been put back answered from before a durable write, with the same count of rollbacks.
@@ -37,24 +39,34 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [CON-5](CON-5.md): `cp` gave a cut-off file if a rename replaced it meanwhile.
 - [CON-6](CON-6.md): `cp` gave a new file the contents of a deleted one.
 - [CON-8](CON-8.md): The timeout of the first run after a reboot killed the whole interpreter.
+- [DR-2](DR-2.md): A commit held up its actor's requests, and its worker, until the registry answered.
 - [DR-3](DR-3.md): A delivered request of 3 s takes 50 s, while new wakes go ahead of it.
 - [DR-5](DR-5.md): A retirement's proof skipped the cold packs that a restore had put on store servers.
 - [DR-6](DR-6.md): A prune deleted what a new backup or a running restore needed.
 - [DR-8](DR-8.md): A new `backup create` went ahead on a cluster of an earlier format.
+- [DR-10](DR-10.md): A guest could begin a request seconds after its wait was over.
+- [DR-12](DR-12.md): A takeover waited for one slow look, or for one copy of the log that hung.
+- [DR-13](DR-13.md): A log that stalled stopped every goroutine that logged.
+- [DR-16](DR-16.md): A retired build was deleted under an import.
 - [INT-1](INT-1.md): A change to a mapped file in an overlay crashed the sandbox, at every wake if a pause came between.
 - [INT-2](INT-2.md): A command on a terminal lost output when it wrote faster than its reader read.
 - [INT-3](INT-3.md): An fsync on a FUSE mount did not make its answer durable.
 - [INT-5](INT-5.md): A small disk that had been grown once and then filled could never grow again.
 - [INT-6](INT-6.md): A file's setuid and setgid bits vanished over a sleep, if an open had truncated it.
 - [KB-1](KB-1.md): A guest that was saved on its way to an exit lost its memory.
+- [KB-15](KB-15.md): A timer that the guest had cancelled was called after a crash.
 - [KB-16](KB-16.md): Forks of a Node.js script that had an option `--permission` of its own gave the same UUIDs.
 - [KB-17](KB-17.md): A download ended well with a mixture of two versions.
+- [KB-19](KB-19.md): Two fast clocks pause an E2B sandbox early.
+- [KB-20](KB-20.md): A reboot that its client had given up took the memory seconds later.
 - [KD-4](KD-4.md): A prune deleted the last sound backup.
 - [KD-18](KD-18.md): A repeat's error advised a new id for a request that the guest had finished.
 - [KD-33](KD-33.md): A rebuild refused at once if the catalog had moved to servers that its list lacked.
 - [KD-38](KD-38.md): A `PATCH` that narrowed `allow_egress` opened an E2B sandbox's network.
 - [KD-49](KD-49.md): A crash undid an idle guest's store to a mapped file, or a hole that it had punched, and counted no rollback.
 - [KD-54](KD-54.md): Of two backups that began together, one failed.
+- [KD-55](KD-55.md): A rewound guest waited for a timer that never came.
+- [KD-57](KD-57.md): While actors took turns in RAM, active ones had no protection from a storm.
 - [KE-8](KE-8.md): A commit that was synced, and then confirmed in a stream, a WebSocket or an outbound call, was lost in a crash.
 - [KE-28](KE-28.md): An E2B program that connected again was not told that its write was lost.
 - [DR-9](DR-9.md): A timer of an undone request fires in the rewound guest, if the rewind's router dies.
@@ -74,6 +86,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KNO-12](KNO-12.md): The scenario `ladder` failed by chance.
 - [LEA-2](LEA-2.md): A refused export emptied the earlier export that a symlink named.
 - [LEA-4](LEA-4.md): A restore whose secret came through a pipe left an empty secret.
+- [LEA-5](LEA-5.md): An empty prefix listed every actor.
 - [LEA-8](LEA-8.md): A closed engine went on writing to its disk cache.
 - [LIF-1](LIF-1.md): After a crash, E2B's pause without memory succeeded and saved nothing.
 - [LIF-2](LIF-2.md): A copy of a file deleted a folder that lay behind a symlink.
@@ -189,6 +202,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [OPR-5](OPR-5.md): After a change of the secret, no secret that was left opened a backup.
 - [OPR-6](OPR-6.md): A backup that lacked a part of its sandbox build was called whole.
 - [OPR-7](OPR-7.md): `backup create` hid a damaged manifest in its destination.
+- [OPR-9](OPR-9.md): An import from a rebuilt cluster repeated seqs.
+- [OPR-10](OPR-10.md): An export took its timers later than its memory.
 - [OPR-14](OPR-14.md): `backup create` deleted the files in its destination's folder `tmp`.
 - [OPR-15](OPR-15.md): A restore that was interrupted after its copying refused to run again.
 - [OPS-1](OPS-1.md): A node that started before its disk was mounted overwrote what was on that disk.
@@ -214,12 +229,16 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [PUB-14](PUB-14.md): `ADD root.tar /` failed for any usual root file system.
 - [PUB-15](PUB-15.md): `ENTRYPOINT [""]` failed the build at its end.
 - [RCD-1](RCD-1.md): One rotten bit in one member's database spread to all three, and lost an actor.
+- [RCD-2](RCD-2.md): An expiry that had been ended still paused its actor.
 - [REC-1](REC-1.md): A repeat of a rewind or a reboot took effect again if another had come between.
 - [REC-2](REC-2.md): A session said that undone answers still held.
 - [PUB-4](PUB-4.md): A build's secret stayed in the template if the step renamed a folder above it.
 - [REC-1](REC-1.md): A repeat of a rewind or a reboot took effect again if another had come between.
+- [REC-4](REC-4.md): One request with an issued token stalled a router that could not reach the registry.
 - [REC-5](REC-5.md): A request that never reached its guest got `already_ran`.
 - [REC-6](REC-6.md): Concurrent requests sometimes reached the guest in the wrong order.
+- [REC-8](REC-8.md): A request with an issued token was refused long before its deadline.
+- [REC-9](REC-9.md): A request passed one that had reached another router half a second earlier.
 - [REG-1](REG-1.md): A node that was cut off from its store, and replaced, destroyed the actors of its replacement when its link returned.
 - [REG-2](REG-2.md): If the store was a few seconds late, a node adopted an old registry for good.
 - [REG-3](REG-3.md): A rebuild believed a store server that had an old disk, and threw away the newer catalog of one that was only down.
@@ -276,6 +295,9 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [SBX-13](SBX-13.md): A program could tell from three calls' results that it had been saved.
 - [SDK-1](SDK-1.md): One upload could run twice, and wipe out a later edit.
 - [SDK-2](SDK-2.md): Over HTTPS, a sandbox's `listSnapshots` was always empty.
+- [SDK-3](SDK-3.md): A token that was made for a long id did not open its sandbox.
+- [SDK-5](SDK-5.md): Behind a proxy, a cut link can hide a rollback from an E2B client.
+- [SDK-6](SDK-6.md): A router's late attempt opened a sandbox's network again.
 - [SEC-1](SEC-1.md): A stranger with no token could fill a node's memory through the API's port.
 - [SEC-2](SEC-2.md): A guest could redirect its caller to the API, and so delete another actor.
 - [SEC-3](SEC-3.md): A guest could read the secret that the node adds to its requests.
@@ -502,8 +524,13 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [TEN-6](TEN-6.md): A tenant could read another owner's template that had the tenant's very name.
 - [TEN-7](TEN-7.md): A deleted tenant's token could use the admins' private templates for a second.
 - [TEN-8](TEN-8.md): An admin's `FROM` took a tenant's private template in place of an image.
+- [TEN-10](TEN-10.md): Refused events held up all later ones.
 - [TEN-11](TEN-11.md): `unused_for` listed actors that had just answered.
+- [TEN-12](TEN-12.md): A build's actor ended a list early.
 - [TEN-14](TEN-14.md): A tenant could keep the admin's creations, forks and snapshots from succeeding.
+- [TEN-15](TEN-15.md): A full tenant's work under way was cut off.
+- [TEN-16](TEN-16.md): No actor expired while one of two nodes stopped.
+- [TEN-17](TEN-17.md): A deleted actor's last usage was never counted.
 - [TEN-18](TEN-18.md): An answer could quote a secret of a header that named two.
 - [TEN-19](TEN-19.md): A `PATCH` that got 400 had changed the actor's limits.
 - [TEN-20](TEN-20.md): A `PATCH` ignored `"expires": null`.
@@ -516,11 +543,25 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [TEN-21](TEN-21.md): A full tenant's repeat was told that it had not been delivered.
 - [TEN-22](TEN-22.md): A tenant passed its limit on disk with a template made from a shared one.
 - [TEN-23](TEN-23.md): After its limits were lowered, a tenant made new actors with the old ones.
+- [TEN-24](TEN-24.md): Another's actor kept an empty tenant from being deleted.
+- [TEN-25](TEN-25.md): A tenant whose limit is `*` could not name one public host.
+- [TEN-26](TEN-26.md): A build's defaults ignored its tenant's limits.
 - [TEN-27](TEN-27.md): An admin's new template under a full tenant's names was not refused.
+- [TEN-28](TEN-28.md): The event of a rewind had no labels and no expiry.
 - [TEN-29](TEN-29.md): An upload with no body made its handler panic.
 - [TOO-1](TOO-1.md): A snapshot of an imported actor lost its memory with the next sandbox build.
 - [TOO-2](TOO-2.md): One rotten bit in a destination's wrapped key lost every backup.
 - [TOO-3](TOO-3.md): After a rebuild, an E2B sandbox ran on past its timeout.
 - [TOO-4](TOO-4.md): A node that stalled across a retirement booted guests on the deleted build.
 - [TOO-5](TOO-5.md): One damaged summary stopped every later prune.
+- [TOO-7](TOO-7.md): An E2B client that connected after the backup missed the restore.
 - [TOO-8](TOO-8.md): While the cold tier's bucket was away, no actor was backed up.
+- [USE-1](USE-1.md): `exec` said that a command which had run was not delivered.
+- [USE-2](USE-2.md): A new `Session` hid a rollback from its retrying client.
+- [USE-3](USE-3.md): A retrying client missed a rollback that followed one that it was told of.
+- [USE-4](USE-4.md): `actor fork` and `actor snapshot` gave no sign of a rollback.
+- [USE-5](USE-5.md): `cp` gave a mixture of two versions of a file.
+- [USE-6](USE-6.md): In an E2B build, a relative working folder moved with each step's user.
+- [USE-7](USE-7.md): An E2B build with 20 small copies got 429.
+- [USE-8](USE-8.md): `WORKDIR /`, `ENV USER` and `ENV HOME=/root` did not hold for commands.
+- [USE-9](USE-9.md): An E2B build kept `$HOME` as text.
