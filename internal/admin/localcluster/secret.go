@@ -61,6 +61,9 @@ func ChangeSecret(ctx context.Context, cfg Config, rewrap func(oldKeys, newKeys 
 	if _, err := os.Stat(SecretPath(r.Dir)); err != nil || !r.layout.Served {
 		return fmt.Errorf("%s holds no cluster that has served, or no secret", r.Dir)
 	}
+	if r.layout.Growing { // The data is then in two stores, and a change would reach only one.
+		return fmt.Errorf("the cluster's growth was interrupted: first finish it with `torpor up --dir %s`", r.Dir)
+	}
 	oldKeys, err := readOrMakeSecret(SecretPath(r.Dir))
 	if err != nil {
 		return err
