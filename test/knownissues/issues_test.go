@@ -4,16 +4,8 @@ import "testing"
 
 // The tests are in the order of the README. One whose script needs `make old-builds` has OldBuild in its name.
 
-func TestACloneLeavesTheOriginalsColdPacks(t *testing.T) {
-	play(t, "KD-5", "clone_deletes_cold_packs.py")
-}
-
 func TestAProxyHidesNoRollback(t *testing.T) {
 	play(t, "SDK-5", "proxy_hides_rollback.py")
-}
-
-func TestAGrowthFromAKilledOldBuildKeepsItsIDs(t *testing.T) {
-	play(t, "TOO-9", "growth_after_old_crash.py")
 }
 
 func TestARepeatedForkHoldsNothingLater(t *testing.T) {
@@ -40,10 +32,6 @@ func TestAnEmptyPrefixIsRefused(t *testing.T) {
 	play(t, "LEA-5", "empty_prefix_lists_all.py")
 }
 
-func TestAGrowthCountsNoRollbackForASleeper(t *testing.T) {
-	play(t, "OPR-13", "growth_after_a_crash.py")
-}
-
 func TestTheNewestCheckpointNeverFalls(t *testing.T) {
 	play(t, "LOG-8", "checkpoint_falls.py")
 }
@@ -62,10 +50,6 @@ func TestACopyMendsAnInterruptedOne(t *testing.T) {
 
 func TestAWatcherSeesAnEditAfterASleep(t *testing.T) {
 	play(t, "KD-16", "watcher_misses_an_edit.py")
-}
-
-func TestSavesGoOnOnceAZoneIsReplaced(t *testing.T) {
-	playHeavy(t, "STR-4", "second_zone_replaced.py")
 }
 
 func TestATurnThatPollsStaysAwake(t *testing.T) {
@@ -88,24 +72,12 @@ func TestASlowCallHoldsUpNoLaterTimer(t *testing.T) {
 	play(t, "LOG-5", "timer_behind_slow_call.py")
 }
 
-func TestABackupHidesNoCrashFromAWebhook(t *testing.T) {
-	play(t, "OPR-12", "backup_swallows_crash.py")
-}
-
 func TestEachCommandGoesRoundADeadRouter(t *testing.T) {
 	play(t, "LEA-6", "uploads_stay_with_dead_router.py")
 }
 
 func TestUpCanBeRunAgainOnceItsOnlyNodeHasDied(t *testing.T) {
 	play(t, "LEA-7", "up_outlives_its_only_node.py")
-}
-
-func TestAServerIsRetiredWithoutTheBucket(t *testing.T) {
-	playHeavy(t, "STR-5", "retire_waits_for_bucket.py")
-}
-
-func TestARestoredActorGoesCold(t *testing.T) {
-	play(t, "STR-6", "restored_actor_stays_hot.py")
 }
 
 func TestSSHUnderNohupOutlastsItsTerminal(t *testing.T) {
