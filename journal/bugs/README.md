@@ -3,8 +3,10 @@
 Each entry says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
 An audit of commit ecc1796 found most of them, and gave them their ids. [The known issues](../../docs/known-issues.md) list those that are still open.
 
+- [ADM-1](ADM-1.md): A change of the secret during an interrupted growth left a cluster that nothing could start.
 - [ADM-2](ADM-2.md): A put-back was hidden once the revision had caught up.
 - [ADM-3](ADM-3.md): A growth hid an earlier put-back.
+- [ADM-4](ADM-4.md): A node that an upgrade had missed hid a rollback.
 - [CHK-1](CHK-1.md): A node on a registry that was put back overwrote the packs of newer checkpoints.
 - [CHK-2](CHK-2.md): Nodes that had refused an old registry still collected its notes, and deleted the packs of live heads.
 - [CHK-3](CHK-3.md): A node on a registry that had been put back answered from before a durable write, with the same count of rollbacks.
@@ -39,6 +41,9 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [CON-5](CON-5.md): `cp` gave a cut-off file if a rename replaced it meanwhile.
 - [CON-6](CON-6.md): `cp` gave a new file the contents of a deleted one.
 - [CON-8](CON-8.md): The timeout of the first run after a reboot killed the whole interpreter.
+- [CON-12](CON-12.md): After a few pauses, `exec` failed if its command left a large input unread for five minutes.
+- [CON-13](CON-13.md): After a pause, no call began the hold of `--keep-awake` again.
+- [CON-15](CON-15.md): Less than the last 2 MiB of a detached command's output was kept.
 - [DR-2](DR-2.md): A commit held up its actor's requests, and its worker, until the registry answered.
 - [DR-3](DR-3.md): A delivered request of 3 s takes 50 s, while new wakes go ahead of it.
 - [DR-5](DR-5.md): A retirement's proof skipped the cold packs that a restore had put on store servers.
@@ -48,26 +53,45 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [DR-12](DR-12.md): A takeover waited for one slow look, or for one copy of the log that hung.
 - [DR-13](DR-13.md): A log that stalled stopped every goroutine that logged.
 - [DR-16](DR-16.md): A retired build was deleted under an import.
+- [INP-2](INP-2.md): `AWS_ENDPOINT_URL_S3` was ignored.
+- [INP-3](INP-3.md): E2B's `files.write` over an existing file did not give it to the user who wrote.
+- [INP-4](INP-4.md): `tcflow`, `lslocks` and `sysctl fs.inotify.max_user_watches` failed in a guest.
 - [INT-1](INT-1.md): A change to a mapped file in an overlay crashed the sandbox, at every wake if a pause came between.
 - [INT-2](INT-2.md): A command on a terminal lost output when it wrote faster than its reader read.
 - [INT-3](INT-3.md): An fsync on a FUSE mount did not make its answer durable.
 - [INT-5](INT-5.md): A small disk that had been grown once and then filled could never grow again.
 - [INT-6](INT-6.md): A file's setuid and setgid bits vanished over a sleep, if an open had truncated it.
 - [KB-1](KB-1.md): A guest that was saved on its way to an exit lost its memory.
+- [KB-4](KB-4.md): One rotten bit in a node's spilled pages rolled an actor back.
+- [KB-13](KB-13.md): Repair could erase the old wrappings of the key on the word of one new copy.
 - [KB-15](KB-15.md): A timer that the guest had cancelled was called after a crash.
 - [KB-16](KB-16.md): Forks of a Node.js script that had an option `--permission` of its own gave the same UUIDs.
 - [KB-17](KB-17.md): A download ended well with a mixture of two versions.
+- [KB-18](KB-18.md): A program could read a part of an upload to a file that had a hard link.
 - [KB-19](KB-19.md): Two fast clocks pause an E2B sandbox early.
 - [KB-20](KB-20.md): A reboot that its client had given up took the memory seconds later.
+- [KB-23](KB-23.md): `torpor store check` counted copies with no valid tag as good.
+- [KB-54](KB-54.md): A trickle of deletions kept the volumes' holes.
+- [KB-62](KB-62.md): A large answer was broken off if the guest closed with the request's body unread.
 - [KD-4](KD-4.md): A prune deleted the last sound backup.
+- [KD-5](KD-5.md): A clone of a cluster's disk deleted the original's cold packs.
+- [KD-7](KD-7.md): A cluster deletes the cold packs of a copy that has never run (open).
+- [KD-8](KD-8.md): A crash can undo a sync that a call or a stream has confirmed during a serial request.
+- [KD-9](KD-9.md): An actor on an older sandbox build was saved with an answer unread, once its connection had been reset.
+- [KD-15](KD-15.md): A move cut a guest's slow outbound call, and the guest made it again.
+- [KD-17](KD-17.md): A running E2B sandbox reported a rollback after a crash that had lost nothing.
 - [KD-18](KD-18.md): A repeat's error advised a new id for a request that the guest had finished.
+- [KD-22](KD-22.md): A build's step could write into a read-only mount, and what it wrote was dropped.
 - [KD-33](KD-33.md): A rebuild refused at once if the catalog had moved to servers that its list lacked.
 - [KD-38](KD-38.md): A `PATCH` that narrowed `allow_egress` opened an E2B sandbox's network.
+- [KD-39](KD-39.md): After a cluster's folder was put back, a guest's OpenSSL drew the same keys again.
 - [KD-49](KD-49.md): A crash undid an idle guest's store to a mapped file, or a hole that it had punched, and counted no rollback.
 - [KD-54](KD-54.md): Of two backups that began together, one failed.
 - [KD-55](KD-55.md): A rewound guest waited for a timer that never came.
 - [KD-57](KD-57.md): While actors took turns in RAM, active ones had no protection from a storm.
+- [KD-59](KD-59.md): After a move, an actor whose detached command had ended stayed awake.
 - [KE-8](KE-8.md): A commit that was synced, and then confirmed in a stream, a WebSocket or an outbound call, was lost in a crash.
+- [KE-13](KE-13.md): The cluster pruned the last record of work that a rebuild had missed.
 - [KE-28](KE-28.md): An E2B program that connected again was not told that its write was lost.
 - [DR-9](DR-9.md): A timer of an undone request fires in the rewound guest, if the rewind's router dies.
 - [KE-69](KE-69.md): The rule `old-registry-serves-no-old-state` took a rewind for lost work.
@@ -204,6 +228,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [OPR-7](OPR-7.md): `backup create` hid a damaged manifest in its destination.
 - [OPR-9](OPR-9.md): An import from a rebuilt cluster repeated seqs.
 - [OPR-10](OPR-10.md): An export took its timers later than its memory.
+- [OPR-12](OPR-12.md): A backup hid a crash from the webhooks.
+- [OPR-13](OPR-13.md): A growth counted false rollbacks for a sleeper whose node had once died.
 - [OPR-14](OPR-14.md): `backup create` deleted the files in its destination's folder `tmp`.
 - [OPR-15](OPR-15.md): A restore that was interrupted after its copying refused to run again.
 - [OPS-1](OPS-1.md): A node that started before its disk was mounted overwrote what was on that disk.
@@ -280,6 +306,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [RVC-1](RVC-1.md): A crash undid an answered request whose guest had synced and then called out.
 - [RVC-2](RVC-2.md): A checkpoint from the middle of a serial request made its guest crash at every wake.
 - [RVC-3](RVC-3.md): A server that hung up at once held up its port's next request for a second.
+- [RVW-2](RVW-2.md): A damaged fallback kept a sound actor hot, and failed its backups.
+- [RVW-3](RVW-3.md): The backups of an actor that was back from the cold tier still needed the bucket.
 - [SBX-1](SBX-1.md): A process that forked after a wake was killed, or crashed its sandbox.
 - [SBX-2](SBX-2.md): A restore of thousands of processes was taken to have hung.
 - [SBX-3](SBX-3.md): A child that leaked while it started a subprocess got pid 1 killed.
@@ -298,6 +326,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [SDK-3](SDK-3.md): A token that was made for a long id did not open its sandbox.
 - [SDK-5](SDK-5.md): Behind a proxy, a cut link can hide a rollback from an E2B client.
 - [SDK-6](SDK-6.md): A router's late attempt opened a sandbox's network again.
+- [SDK-7](SDK-7.md): When RAM was short, a command that had timed out still ran its later steps.
+- [SDK-8](SDK-8.md): An endless run that a pause broke off blocked its context for good.
 - [SEC-1](SEC-1.md): A stranger with no token could fill a node's memory through the API's port.
 - [SEC-2](SEC-2.md): A guest could redirect its caller to the API, and so delete another actor.
 - [SEC-3](SEC-3.md): A guest could read the secret that the node adds to its requests.
@@ -518,6 +548,9 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [STR-1](STR-1.md): One rotten bit in one store server's index stopped every node.
 - [STR-2](STR-2.md): A rewind gave up the actor's state for a snapshot that could not be used.
 - [STR-3](STR-3.md): All three copies of a pack could be on one machine.
+- [STR-4](STR-4.md): A store of two zones never saved again after one was replaced.
+- [STR-5](STR-5.md): No store server could be retired while the cold bucket was away.
+- [STR-6](STR-6.md): A restored actor never went cold again, and yet needed the bucket to wake.
 - [SUI-1](SUI-1.md): A test of garbage and backups passed only when its backup had timed out.
 - [SUI-2](SUI-2.md): Four planted bugs were no longer caught.
 - [TEN-4](TEN-4.md): A node kept deleted templates in RAM.
@@ -556,6 +589,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [TOO-5](TOO-5.md): One damaged summary stopped every later prune.
 - [TOO-7](TOO-7.md): An E2B client that connected after the backup missed the restore.
 - [TOO-8](TOO-8.md): While the cold tier's bucket was away, no actor was backed up.
+- [TOO-9](TOO-9.md): A growth accepted a killed node of format 3, and a request then ran twice.
 - [USE-1](USE-1.md): `exec` said that a command which had run was not delivered.
 - [USE-2](USE-2.md): A new `Session` hid a rollback from its retrying client.
 - [USE-3](USE-3.md): A retrying client missed a rollback that followed one that it was told of.
