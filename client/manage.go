@@ -30,6 +30,8 @@ type (
 
 // Actor is an actor's status.
 type Actor struct {
+	// UID tells the actor from the earlier and later ones of its id. A list leaves it empty.
+	UID      string `json:"-"`
 	ID       string `json:"id"`
 	Template string `json:"template"`
 	State    string `json:"state"` // State is "running", "waiting" or "asleep".
@@ -133,7 +135,10 @@ func (c *Client) CreateActors(ctx context.Context, ids []string, template string
 
 // Actor returns an actor's status, without waking it.
 func (c *Client) Actor(ctx context.Context, id string) (a Actor, err error) {
-	_, err = c.callAPI(ctx, http.MethodGet, actorPath(id), nil, &a)
+	resp, err := c.callAPI(ctx, http.MethodGet, actorPath(id), nil, &a)
+	if err == nil {
+		a.UID = resp.Header.Get(headerUID)
+	}
 	return a, err
 }
 

@@ -93,9 +93,15 @@ var buildingVerbs = []string{"http", "pause", "fork", "snapshot", "export"}
 // Rollbacks returns an actor's count of rollbacks, for calls that are to expect it.
 // For a retrying client, this is a call that builds on the actor's work: it is refused as StateLost once after each rollback.
 func (c *Client) Rollbacks(ctx context.Context, id string) (uint64, error) {
+	a, err := c.ActorToBuildOn(ctx, id)
+	return a.Rollbacks, err
+}
+
+// ActorToBuildOn is like Rollbacks, but returns all of the actor's status.
+func (c *Client) ActorToBuildOn(ctx context.Context, id string) (Actor, error) {
 	a, err := c.Actor(ctx, id)
 	if err != nil || c.routers == nil {
-		return a.Rollbacks, err
+		return a, err
 	}
 	id, _ = splitActorPath(actorPath(id))
 	s := c.routers.seen
@@ -105,9 +111,9 @@ func (c *Client) Rollbacks(ctx context.Context, id string) (uint64, error) {
 	s.rollbacks.set(id, a.Rollbacks)
 	if known && last != a.Rollbacks {
 		detail := fmt.Sprintf("the actor's count of rollbacks has gone from %d to %d", last, a.Rollbacks)
-		return a.Rollbacks, &Error{Status: http.StatusPreconditionFailed, Code: StateLost, Detail: detail}
+		return a, &Error{Status: http.StatusPreconditionFailed, Code: StateLost, Detail: detail}
 	}
-	return a.Rollbacks, nil
+	return a, nil
 }
 
 // expectRollbacks has a call expect the count that the client last saw, unless the caller has named a count.

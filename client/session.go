@@ -128,9 +128,8 @@ func (s *Session) expectedRollbacks(ctx context.Context) (rollbacks uint64, acce
 	begun := s.begun
 	s.mu.Unlock()
 	var a Actor
-	var resp *Response
 	if !begun {
-		if resp, err = s.client.callAPI(ctx, http.MethodGet, actorPath(s.id), nil, &a); err != nil {
+		if a, err = s.client.Actor(ctx, s.id); err != nil {
 			return 0, nil, err
 		}
 	}
@@ -138,7 +137,7 @@ func (s *Session) expectedRollbacks(ctx context.Context) (rollbacks uint64, acce
 	defer s.mu.Unlock()
 	if !s.begun {
 		s.begun = true
-		s.uid = resp.Header.Get(headerUID)
+		s.uid = a.UID
 		s.rollbacks = a.Rollbacks
 		s.accepted = a.Lost
 	}
@@ -170,7 +169,7 @@ func (s *Session) do(ctx context.Context, header http.Header, call func(http.Hea
 		return nil, err
 	}
 	a, statusErr := s.client.Actor(ctx, s.id)
-	if statusErr != nil || a.Rollbacks == rollbacks {
+	if statusErr != nil || a.UID != s.uid || a.Rollbacks == rollbacks {
 		return nil, errors.Join(err, statusErr)
 	}
 	lost := without(a.Lost, accepted)

@@ -67,6 +67,8 @@ type Client struct {
 
 	// expectedRollbacks is the rollback count that every call expects. It is set only in a copy that Expecting made.
 	expectedRollbacks string
+	// uid is the Torpor-Uid of every call. It is set only in a copy that BoundTo made.
+	uid string
 }
 
 // New returns a client of the actor with this id.
@@ -104,6 +106,9 @@ func (c *Client) send(ctx context.Context, req request) (*http.Response, error) 
 	}
 	if c.expectedRollbacks != "" {
 		h.Set("Torpor-Expect-Rollbacks", c.expectedRollbacks)
+	}
+	if c.uid != "" {
+		h.Set("Torpor-Uid", c.uid)
 	}
 	ctx = client.Resumable(ctx) // Every caller copes with an answer that is broken off, since a move does that too.
 	deadline := time.Now().Add(c.waitLimit())

@@ -17,17 +17,24 @@ func (c *Client) Expecting(rollbacks uint64) *Client {
 	return &bound
 }
 
-// UntilRollback returns a client that expects the actor's present rollback count. If c expects one already, that is c.
+// BoundTo is Expecting for the count in a status. Its calls are also not_found once that actor has been deleted, whatever has its id then.
+func (c *Client) BoundTo(status client.Actor) *Client {
+	bound := c.Expecting(status.Rollbacks)
+	bound.uid = status.UID
+	return bound
+}
+
+// UntilRollback returns a client that is BoundTo the actor's present status. If c expects a count already, that is c.
 // If c.API is retrying, and has yet to tell of a rollback, the error is ErrRolledBack.
 func (c *Client) UntilRollback(ctx context.Context) (*Client, error) {
 	if c.expectedRollbacks != "" {
 		return c, nil
 	}
-	rollbacks, err := c.API.Rollbacks(ctx, c.Actor)
+	status, err := c.API.ActorToBuildOn(ctx, c.Actor)
 	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == client.StateLost && !refusal.PutBack {
 		err = ErrRolledBack
 	}
-	return c.Expecting(rollbacks), err
+	return c.BoundTo(status), err
 }
 
 // ExpectedRollbacks returns the count that a client from Expecting or UntilRollback expects.

@@ -60,3 +60,28 @@ func TestARetryingClientIsToldOnceOfEachRollback(t *testing.T) {
 		}
 	}
 }
+
+func TestABoundClientDoesNotReachTheNextActorOfItsID(t *testing.T) {
+	var actors atomic.Int64
+	router := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		uid := fmt.Sprint("uid-", actors.Load())
+		if named := r.Header.Get("Torpor-Uid"); named != "" && named != uid {
+			w.Header().Set("Torpor-Error", client.NotFound)
+			w.WriteHeader(http.StatusNotFound)
+		}
+		w.Header().Set("Torpor-Uid", uid)
+		fmt.Fprint(w, "{}")
+	}))
+	defer router.Close()
+	c, err := New(client.New(router.URL, "token").Retrying(), "a").UntilRollback(t.Context())
+	if err == nil {
+		err = c.callOnce(t.Context(), jsonRequest("process.Process/SendInput", nil), nil)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	actors.Add(1)
+	if err := c.callOnce(t.Context(), jsonRequest("process.Process/SendInput", nil), nil); client.Code(err) != client.NotFound {
+		t.Errorf("input for a deleted actor gave %v", err)
+	}
+}

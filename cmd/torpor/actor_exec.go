@@ -69,7 +69,7 @@ The exit status is the command's; or 127 if there is no such command, and 125 if
 		}
 		p, err := a.Start(cmd.Context(), run)
 		if err != nil {
-			return result{}, execError(a, err)
+			return result{}, startError(a, err)
 		}
 		p.Detach()
 		if !p.KeepsOutput() {
@@ -168,8 +168,10 @@ func exitErrorFor(a *agent.Client, end console.Outcome, err error) error {
 	switch {
 	case errors.Is(err, syscall.EPIPE):
 		return exitError{status: 128 + int(syscall.SIGPIPE)}
+	case err != nil && end.Process == nil:
+		return startError(a, err)
 	case err != nil:
-		return execError(a, err)
+		return explainRollback(a, err)
 	case end.Signal != 0:
 		return exitError{status: 128 + end.Signal&0x7f}
 	case end.ExitCode != 0:
@@ -178,8 +180,8 @@ func exitErrorFor(a *agent.Client, end console.Outcome, err error) error {
 	return nil
 }
 
-// execError gives an exit status to the failure to start or to follow a command.
-func execError(a *agent.Client, err error) error {
+// startError gives an exit status to the failure to start a command.
+func startError(a *agent.Client, err error) error {
 	if refusal, ok := errors.AsType[*agent.Error](err); ok && refusal.Code == "not_found" {
 		return exitError{statusNotFound, err}
 	}

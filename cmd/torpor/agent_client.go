@@ -67,5 +67,5 @@ func wakeAgent(cmd *cobra.Command, c *client.Client, id, user string) (*agent.Cl
 			warnOfRollback(cmd, c, id, &client.Response{Header: h})
 		}
 	}
-	return a.Expecting(status.Rollbacks), nil
+	return a.BoundTo(status), nil
 }

@@ -3,6 +3,8 @@ package actor
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"time"
 )
 
@@ -19,6 +21,8 @@ type ForkTargets struct {
 	SaveOnly bool `json:",omitempty"`
 	// Call stands for the call, and each target has it in its Origin. So a repeat can tell its own targets from another call's.
 	Call uint64 `json:",omitempty"`
+	// Source is the id of the actor, if Call stands for a request id. Such a call takes effect once, whatever is deleted before its repeat.
+	Source ID `json:",omitempty"`
 	// Limits changes the limits that each fork takes over from its source. Its Template is filled in when the forks are planned.
 	Limits LimitChange `json:",omitzero"`
 	// Expiry, if it is set, gives each fork a timeout that deletes it. It is for a caller that has more to do to them, and may die first.
@@ -36,6 +40,15 @@ func (o ForkTargets) Empty() bool {
 	return len(o.Forks) == 0 && o.Snapshot == "" && o.Export == UID{} && !o.SaveOnly
 }
 
+// Mark returns the Origin.Call of the targets. With a Source, it tells this call from all others without that actor's uid.
+func (o ForkTargets) Mark() uint64 {
+	if o.Source == "" {
+		return o.Call
+	}
+	sum := sha256.Sum256([]byte(o.Source))
+	return o.Call ^ binary.LittleEndian.Uint64(sum[:])
+}
+
 // Origin is where a fork or a snapshot came from. It is zero for any other actor or template.
 type Origin struct {
 	Source UID
@@ -45,7 +58,7 @@ type Origin struct {
 	// Pin names the pin that keeps the source's packs from being deleted, by the pack of the checkpoint's manifest. It is zero
 	// if no pin is needed.
 	Pin PackID
-	// Call is the ForkTargets.Call that made the copy.
+	// Call is the ForkTargets.Mark of the call that made the copy.
 	Call uint64 `json:",omitempty"`
 }
 

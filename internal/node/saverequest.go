@@ -94,6 +94,12 @@ func (s *saveRequest) await(giveUp func() error) error {
 			if s.err != nil {
 				return s.err
 			}
+			// The guest goes on after a fork, and its next answer names only a checkpoint that this node knows the catalog to have.
+			if s.Kind == peer.Fork {
+				if err := a.node.awaitCommit(s.ctx, s.rec.CommitRevision); err != nil {
+					return err
+				}
+			}
 			// The commit was conditional on the lease, so this answer needs no gate.
 			return s.emit(peer.Checkpointed(s.rec))
 		}

@@ -300,6 +300,7 @@ func (as Actors) deletionTxn(ctx context.Context, rec actor.Record, tombstoneVal
 		delSpan(entriesOf(rec.UID)),
 		delSpan(lostOf(rec.UID)),
 		delSpan(rebootsOf(rec.UID)),
+		delSpan(forksOf(rec.UID)),
 		del(fallbackTimersKey(rec.UID)),
 		del(crashOutputKey(rec)),
 		put(tombstone, tombstoneValue),

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -91,7 +92,7 @@ func checkForkSize(source actor.Record, b ownership.ForkPlan) error {
 // forkTxn makes all of a step's forks and its snapshot, or none of them if a name is taken or the call's series has ended.
 // The step that holds this transaction happens either way, which makes its late copies fail. MissingForkTargets tells the outcome.
 func forkTxn(source actor.Record, b ownership.ForkPlan, accounts Accounts) (*pb.TxnRequest, error) {
-	origin := actor.Origin{Source: source.UID, Checkpoint: source.Head.Epoch, Rollbacks: source.Rollbacks, Pin: b.Root.Pack, Call: b.Call}
+	origin := actor.Origin{Source: source.UID, Checkpoint: source.Head.Epoch, Rollbacks: source.Rollbacks, Pin: b.Root.Pack, Call: b.Mark()}
 	txn := new(pb.TxnRequest)
 	if b.Series != (actor.Series{}) {
 		txn.Compare = when(isCurrent(b.Series))
@@ -151,8 +152,28 @@ func forkTxn(source actor.Record, b ownership.ForkPlan, accounts Accounts) (*pb.
 		txn.Compare = append(txn.Compare, absent(exportKey(b.Export)))
 		ops = append(ops, beginExport(source, b)...)
 	}
+	if b.Source != "" {
+		key := forkedKey(source.UID, b.Call)
+		txn.Compare = append(txn.Compare, absent(key))
+		ops = append(ops, put(key, encodeForked(origin)))
+	}
 	txn.Success = folded(ops)
 	return withAdmission(txn, b.Admission), nil
+}
+
+func encodeForked(o actor.Origin) []byte {
+	e := newEncoder()
+	e.Uint(uint64(o.Checkpoint))
+	e.Uint(o.Rollbacks)
+	return e.Writer
+}
+
+func decodeForked(source actor.UID, kv *mvccpb.KeyValue) (actor.Origin, error) {
+	d := newDecoder(kv)
+	o := actor.Origin{Source: source}
+	o.Checkpoint = actor.Epoch(d.number())
+	o.Rollbacks = d.number()
+	return o, d.finish(kv)
 }
 
 // putActor returns the operations that write a new record, and the keys that follow from it.
@@ -169,6 +190,7 @@ func putTemplate(t actor.Template) []*pb.RequestOp {
 
 // MissingForkTargets returns, as rest, the forks and the snapshot in want that do not exist. from has the oldest checkpoint and the
 // highest count of rollbacks among those that do. The error is Conflict if a name belongs to something that this call has not made.
+// Nothing is missing for a call with a Source that has taken effect, even if its targets have been deleted since.
 // It says that all of them exist only once the store's catalog has them, because a fork is a checkpoint too.
 func (fk Forks) MissingForkTargets(ctx context.Context, source actor.UID,
 	want actor.ForkTargets) (rest actor.ForkTargets, from actor.Origin, err error) {
@@ -179,6 +201,7 @@ func (fk Forks) MissingForkTargets(ctx context.Context, source actor.UID,
 		return want, from, nil
 	}
 	rest.Call = want.Call
+	rest.Source = want.Source
 	rest.Expiry = want.Expiry
 	rest.Limits = want.Limits
 	var gets []*pb.RequestOp
@@ -186,17 +209,30 @@ func (fk Forks) MissingForkTargets(ctx context.Context, source actor.UID,
 		gets = append(gets, get(recordKey(id)))
 	}
 	// The read is too large for a batch. It is made at one revision, so it shows all that a fork's step made, or none.
-	resp, err := fk.r.run(ctx, append(gets, get(templatePrefix+want.Snapshot))...)
+	resp, err := fk.r.run(ctx, append(gets, get(templatePrefix+want.Snapshot), get(forkedKey(source, want.Call)))...)
 	if err != nil {
 		return rest, from, err
 	}
-	madeByThisCall := func(o actor.Origin) bool { return o.Source == source && o.Call == want.Call }
-	include := func(o actor.Origin) {
-		if from.Source != source {
+	if kv := one(resp, len(gets)+1); kv != nil {
+		from, err = decodeForked(source, kv)
+		return actor.ForkTargets{}, from, cmp.Or(err, fk.r.AwaitCatalog(ctx, kv.CreateRevision, false))
+	}
+
+	var conflict error
+	var latest int64 // latest is the revision at which this call last made a target.
+	include := func(kv *mvccpb.KeyValue, o actor.Origin, ifAnothers error) {
+		// Releases before format 8 left no mark of the source's id.
+		madeByThisCall := o.Source == source && o.Call == want.Call || want.Source != "" && o.Call == want.Mark()
+		if !madeByThisCall {
+			conflict = cmp.Or(conflict, ifAnothers)
+			return
+		}
+		if latest == 0 {
 			from = o
 		}
 		from.Checkpoint = min(from.Checkpoint, o.Checkpoint)
 		from.Rollbacks = max(from.Rollbacks, o.Rollbacks)
+		latest = max(latest, kv.CreateRevision)
 	}
 	for i, id := range want.Forks {
 		kv := one(resp, i)
@@ -208,10 +244,7 @@ func (fk Forks) MissingForkTargets(ctx context.Context, source actor.UID,
 		if err != nil {
 			return rest, from, err
 		}
-		include(rec.Origin)
-		if !madeByThisCall(rec.Origin) {
-			return rest, from, actor.Errorf(actor.Conflict, "actor %q exists: delete it first, or use another id", id)
-		}
+		include(kv, rec.Origin, idTaken(id))
 	}
 	if kv := one(resp, len(gets)); kv == nil {
 		rest.Snapshot = want.Snapshot
@@ -220,18 +253,12 @@ func (fk Forks) MissingForkTargets(ctx context.Context, source actor.UID,
 		if err != nil {
 			return rest, from, err
 		}
-		include(t.Origin)
-		if !madeByThisCall(t.Origin) {
-			return rest, from, actor.Errorf(actor.Conflict,
-				"template %q exists, and cannot be replaced: delete it first, or use another name", t.Name)
-		}
+		taken := actor.Errorf(actor.Conflict, "template %q exists, and cannot be replaced: delete it first, or use another name", t.Name)
+		include(kv, t.Origin, taken)
 	}
-	if !rest.Empty() {
-		return rest, from, nil
+	hasTakenEffect := want.Source != "" && latest != 0 // One step made all of its targets.
+	if !hasTakenEffect && (conflict != nil || !rest.Empty()) {
+		return rest, from, conflict
 	}
-	var latest int64
-	for i := range resp.Responses {
-		latest = max(latest, one(resp, i).GetCreateRevision())
-	}
-	return rest, from, fk.r.AwaitCatalog(ctx, latest, false)
+	return actor.ForkTargets{}, from, fk.r.AwaitCatalog(ctx, latest, false)
 }

@@ -53,7 +53,12 @@ const (
 // These keep what an actor's record has no room for, and go with the actor.
 const (
 	fallbackTimersPrefix = "wf/" // UID → the timers that the actor's fallbacks remember
+	forkedPrefix         = "lf/" // UID CALL → the checkpoint and the count of rollbacks at which that call forked the actor, or made a snapshot
 )
+
+func forksOf(uid actor.UID) span { return prefixed(forkedPrefix + string(uid[:])) }
+
+func forkedKey(uid actor.UID, call uint64) string { return forksOf(uid).from + be64(call) }
 
 func fallbackTimersKey(uid actor.UID) string { return fallbackTimersPrefix + string(uid[:]) }
 

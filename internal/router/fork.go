@@ -36,7 +36,8 @@ func (r *Router) Fork(ctx context.Context, req *Request) (Forked, error) {
 	req.Kind = peer.Fork
 	rr := r.newRoutedRequest(req, func(peer.Event) error { return nil })
 	err := rr.do(ctx)
-	if err != nil && !rr.uncertain {
+	mayBeRepeat := actor.CodeOf(err) == actor.NotFound && want.Source != "" // Targets outlive their source.
+	if err != nil && !rr.uncertain && !mayBeRepeat {
 		return Forked{}, err
 	}
 	// Only the registry knows if a name was taken meanwhile, or what became of an attempt that was lost.
@@ -46,8 +47,13 @@ func (r *Router) Fork(ctx context.Context, req *Request) (Forked, error) {
 	}
 	asking, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	missing, from, checkErr := r.cfg.Forks.MissingForkTargets(asking, rr.uid, want)
+	missing, from, checkErr := r.cfg.Forks.MissingForkTargets(asking, cmp.Or(rr.uid, req.UID), want)
+	if from.Source != (actor.UID{}) && !rr.isFor(actor.Record{UID: from.Source}) {
+		checkErr = actor.Errorf(actor.Conflict, "the targets exist, and were made from another actor of the id %q", req.ID)
+	}
 	switch {
+	case mayBeRepeat && actor.CodeOf(checkErr) == actor.Conflict:
+		return Forked{}, err
 	case checkErr == nil && missing.Empty():
 		return Forked{Created: rr.forkPending, Checkpoint: from.Checkpoint, Rollbacks: from.Rollbacks}, nil
 	case actor.CodeOf(checkErr) != "":

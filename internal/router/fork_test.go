@@ -195,3 +195,27 @@ func TestForksRaceWithEverything(t *testing.T) {
 		t.Errorf("the source was rolled back: %+v", rec)
 	}
 }
+
+// deafToTheMark is the registry of a node that has a log. It hears of the catalog's progress only when it waits for that.
+type deafToTheMark struct {
+	node.Registry
+	mark *atomic.Int64
+}
+
+func (r deafToTheMark) CatalogMark() int64 { return r.mark.Load() }
+
+func (r deafToTheMark) AwaitCatalog(ctx context.Context, revision int64, giveUp bool) error {
+	time.Sleep(100 * time.Millisecond) // A wait in the background would not have ended by the next request.
+	err := r.Registry.AwaitCatalog(ctx, revision, giveUp)
+	r.mark.Store(r.Registry.CatalogMark())
+	return err
+}
+
+func TestTheAnswerAfterAForkNamesItsCheckpoint(t *testing.T) {
+	g := newRig(t, 1, 2, roomToStayAwake, func(cfg *node.Config) { cfg.Registry = deafToTheMark{cfg.Registry, new(atomic.Int64)} })
+	a := g.create("a")
+	g.want(g.do(0, call(a, "1", "/hold")), "1")
+	forked, err := g.fork(0, a, "f")
+	g.check(err)
+	g.want(g.do(0, call(a, "2", "/")), "1 2", peer.HeaderCheckpoint, fmt.Sprint(forked.Checkpoint))
+}

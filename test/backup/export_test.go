@@ -1,8 +1,11 @@
 package backup
 
 import (
+	"bufio"
 	"bytes"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -85,4 +88,33 @@ func TestATenantMovesFilesAndOnlyAnAdminImportsMemory(t *testing.T) {
 
 	admin.as(client.Scope{Actor: id}).refuses("no guest agent", "actor", "export", id, file)
 	s.refuses("this token", "actor", "export", admin.actor("others"), file)
+}
+
+func TestStreamsWhoseRouterDiesDoNotLookWholeOverHTTP10(t *testing.T) {
+	t.Parallel()
+	s := start(t, "", 2, "--store", rig.TempDir(t))
+	id := s.actor("cut", "a")
+	s.ask(id, "sh", "echo some output >/proc/1/fd/1; head -c 30000000 /dev/urandom >/large")
+	s.torpor("actor", "pause", id, "--wait=3m")
+	open := func(method, rest string) io.Reader {
+		conn, err := net.Dial("tcp", strings.TrimPrefix(s.api.URL, "http://"))
+		rig.Check(t, err)
+		t.Cleanup(func() { conn.Close() })
+		fmt.Fprintf(conn, "%s /v1/actors/%s/%s HTTP/1.0\r\nAuthorization: Bearer %s\r\nTorpor-Wait: 5m\r\n\r\n", method, id, rest, s.api.Token)
+		resp, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		rig.Check(t, err)
+		rig.Equal(t, "the status of "+rest, resp.StatusCode, http.StatusOK)
+		return resp.Body
+	}
+	for method, rest := range map[string]string{"POST": "export", "GET": "logs"} {
+		_, err := io.Copy(io.Discard, open(method, rest))
+		rig.Check(t, err)
+	}
+	streams := map[string]io.Reader{"an export": open("POST", "export"), "a log": open("GET", "logs?follow=true")}
+	rig.Check(t, s.Signal("node-1", os.Kill))
+	for what, body := range streams {
+		if n, err := io.Copy(io.Discard, body); err == nil {
+			t.Errorf("%s ended with no error after %d bytes", what, n)
+		}
+	}
 }

@@ -24,32 +24,12 @@ func TestAGrowthFromAKilledOldBuildKeepsItsIDs(t *testing.T) {
 	play(t, "TOO-9", "growth_after_old_crash.py")
 }
 
-func TestARepeatedForkHoldsNothingLater(t *testing.T) {
-	play(t, "LEA-1", "repeated_fork_mixes_checkpoints.py")
-}
-
-func TestAForkCanBeRepeatedWithoutItsSource(t *testing.T) {
-	play(t, "LEA-3", "repeated_fork_denied.py")
-}
-
-func TestInputDoesNotReachTheNextActor(t *testing.T) {
-	play(t, "CON-9", "exec_in_next_actor.py")
-}
-
-func TestACancellationSparesTheNextActorsTimer(t *testing.T) {
-	play(t, "LOG-6", "timer_delete_ignores_uid.py")
-}
-
 func TestATimeoutKillsACommandWhenRAMIsShort(t *testing.T) {
 	playHeavy(t, "SDK-7", "timeout_in_short_ram.py")
 }
 
 func TestRequestsKeepTheirOrderAcrossRouters(t *testing.T) {
 	play(t, "REC-9", "order_across_routers.py")
-}
-
-func TestACutExportDoesNotLookWhole(t *testing.T) {
-	play(t, "OPR-11", "export_cut_looks_whole.py")
 }
 
 func TestAListIsWholeDuringABuild(t *testing.T) {
@@ -62,10 +42,6 @@ func TestAnEmptyPrefixIsRefused(t *testing.T) {
 
 func TestAGrowthCountsNoRollbackForASleeper(t *testing.T) {
 	play(t, "OPR-13", "growth_after_a_crash.py")
-}
-
-func TestTheNewestCheckpointNeverFalls(t *testing.T) {
-	play(t, "LOG-8", "checkpoint_falls.py")
 }
 
 func TestAGetIsRightWhileTheHolderIsSilent(t *testing.T) {

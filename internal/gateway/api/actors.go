@@ -243,7 +243,7 @@ func (s *server) record(r *http.Request) (actor.Record, error) {
 	if err != nil {
 		return actor.Record{}, err
 	}
-	return rec, s.checkLife(r.Context(), r)
+	return rec, cmp.Or(s.checkLife(r.Context(), r), checkUID(r, rec))
 }
 
 func (s *server) getActor(w http.ResponseWriter, r *http.Request) error {

@@ -47,7 +47,7 @@ func (s *server) serveAdmitted(w http.ResponseWriter, r *http.Request, h handler
 	if isOrdered(r) {
 		return h(w, r)
 	}
-	if admit := allOf(s.revisionStep(w), s.lifeStep(r), s.seriesStep(w, r)); admit != nil {
+	if admit := allOf(s.revisionStep(w), s.lifeStep(r), s.seriesStep(w, r), s.uidStep(r)); admit != nil {
 		check := func(_ http.ResponseWriter, r *http.Request) error { return admit(r.Context()) }
 		if err := s.withRegistryTimeout(check)(w, r); err != nil {
 			return err

@@ -75,10 +75,8 @@ func parse(r *http.Request, kind peer.Kind, id string) (req *router.Request, err
 	if req.Wait, err = waitOf(r); err != nil {
 		return nil, err
 	}
-	if text := r.Header.Get(headerUID); text != "" {
-		if req.UID, err = parseUID(headerUID, text); err != nil {
-			return nil, err
-		}
+	if req.UID, err = uidOf(r); err != nil {
+		return nil, err
 	}
 	if text := r.Header.Get(peer.HeaderDurable); text != "" {
 		if req.Durable, err = strconv.ParseBool(text); err != nil {

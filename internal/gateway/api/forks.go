@@ -84,6 +84,8 @@ func (s *server) createForks(w http.ResponseWriter, r *http.Request, want actor.
 	}
 	if olderClient, _, ok := strings.Cut(r.Header.Get(headerAttempt), "-"); ok && r.Header.Get(peer.HeaderKey) == "" {
 		r.Header.Set(peer.HeaderKey, olderClient)
+	} else {
+		want.Source = req.ID
 	}
 	key, err := keyOf(w, r)
 	if err != nil {

@@ -121,8 +121,7 @@ func (s *server) patchActor(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 		t, err := s.Registry.Templates().Of(r.Context(), rec)
-		req.UID = cmp.Or(req.UID, rec.UID)
-		rec.UID = req.UID
+		req.UID = rec.UID
 		req.Limits.Template = t.Limits()
 		if err == nil && setsLimits && !body.isZero() { // A refusal of the labels must come before any limit changes.
 			err = s.Registry.Labels().CheckChange(r.Context(), rec, relabel)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/gateway/listener"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 	"github.com/torpor-dev/torpor/internal/telemetry/guestlog"
 	"github.com/torpor-dev/torpor/internal/telemetry/guestlog/gather"
@@ -50,8 +51,8 @@ func (s *server) getLogs(w http.ResponseWriter, r *http.Request) error {
 	first, cancel := context.WithTimeout(r.Context(), max(timeout, minRegistryWait))
 	defer cancel()
 	text, err := reader.Next(first)
-	if err == nil {
-		err = s.checkLife(first, r)
+	if isSameActor := allOf(s.lifeStep(r), s.uidStep(r)); err == nil && isSameActor != nil {
+		err = isSameActor(first)
 	}
 	if err != nil {
 		return err
@@ -60,8 +61,13 @@ func (s *server) getLogs(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set("Cache-Control", "no-store")
 	text = guestlog.LastLines(lines, text)
+	markWhole := beginStream(r)
 	for {
-		if _, err := w.Write(text); err != nil || !follow {
+		if _, err := w.Write(text); err != nil {
+			return nil
+		}
+		if !follow {
+			markWhole()
 			return nil
 		}
 		if err := http.NewResponseController(w).Flush(); err != nil {
@@ -69,9 +75,13 @@ func (s *server) getLogs(w http.ResponseWriter, r *http.Request) error {
 		}
 		_ = wait.Sleep(r.Context(), followEvery) // The end of the context is noticed below.
 		if text, err = reader.Next(r.Context()); actor.CodeOf(err) == actor.NotFound {
+			markWhole()
 			return nil
 		}
 		if err != nil || r.Context().Err() != nil {
+			if !r.ProtoAtLeast(1, 1) {
+				listener.ConnOf(r).Reset() // TLS would announce a clean close.
+			}
 			panic(http.ErrAbortHandler) // Only the actor's deletion is a clean end.
 		}
 	}

@@ -113,10 +113,10 @@ func (s *server) tryRewind(r *http.Request, req router.Request, to rewindJSON) (
 	var rec actor.Record
 	plan := func(ctx context.Context) (err error) {
 		rec, err = s.record(r.WithContext(ctx))
-		req.UID = cmp.Or(req.UID, rec.UID)
-		if err != nil || req.UID != rec.UID { // The router refuses a call for an earlier actor.
+		if err != nil {
 			return err
 		}
+		req.UID = rec.UID
 		repeat, err := s.Registry.Actors().HasRebooted(ctx, rec, req.Reboot.Key)
 		if err == nil && !repeat { // The router answers a repeat from the record.
 			if err := req.CheckRollbacks(rec.Rollbacks); err != nil {

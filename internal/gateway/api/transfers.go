@@ -77,6 +77,7 @@ func (s *server) export(w http.ResponseWriter, r *http.Request) error {
 	peer.SetNumber(w.Header(), peer.HeaderCheckpoint, e.Epoch)
 	peer.SetNumber(w.Header(), peer.HeaderRollbacks, e.Rollbacks)
 	w.Header().Set("Content-Type", "application/octet-stream")
+	markWhole := beginStream(r)
 	sent := &watchedWriter{Writer: w}
 	out := bufio.NewWriterSize(sent, 256<<10)
 	if err = s.Transfers.Export(ctx, out, e, what, onlyFiles); err == nil {
@@ -87,10 +88,22 @@ func (s *server) export(w http.ResponseWriter, r *http.Request) error {
 		listener.ConnOf(r).Reset()
 		panic(http.ErrAbortHandler) // The client must not take a part for the whole.
 	}
+	markWhole()
 	if err != nil {
 		return actor.Errorf(actor.NotDelivered, "the actor's checkpoint could not be read: %.500v", err)
 	}
 	return nil
+}
+
+// beginStream has an answer of unknown length end in a reset unless markWhole is called, even if this process dies.
+// An HTTP/1.0 client gets no chunks, and would take a clean close for the end.
+func beginStream(r *http.Request) (markWhole func()) {
+	if r.ProtoAtLeast(1, 1) {
+		return func() {}
+	}
+	conn := listener.ConnOf(r)
+	conn.ResetOnClose(true)
+	return func() { conn.ResetOnClose(false) }
 }
 
 // A watchedWriter notes whether it has been written to.

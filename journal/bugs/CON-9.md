@@ -1,0 +1,23 @@
+# CON-9. A command's input went to the next actor of the same id
+
+## How it showed
+
+A model that tested the clients found it. An `exec` was stopped, and its actor was deleted and made again. When it went on, its input reached a process of the new actor, and it exited with 127.
+
+## Cause
+
+The guest agent's client bound its calls only to a count of rollbacks. The command line took every `not_found` of the guest agent for a missing command.
+
+## Fix
+
+`UntilRollback` and the command line bind the uid too, and so do all streams, copies and signals that begin with those. Only a failed start gives 127.
+A `Session` no longer takes the next actor's count for a rollback of its own. A client from `Expecting` knows no uid, and `BoundTo` is for a caller that has one.
+
+## Test
+
+    go test ./client/agent -run TestABoundClientDoesNotReach
+    go test ./cmd/torpor -run TestOnlyACommandThatDidNotStart
+
+## Cost
+
+One more header in each call.
