@@ -31,6 +31,9 @@ type Timer struct {
 	// So the guest remembers the timer in the checkpoints from Epoch to just before ReplacedIn, unless a crash has undone either request.
 	Epoch      Epoch `json:"epoch,omitempty"`
 	ReplacedIn Epoch `json:"replaced_in,omitempty"`
+	// AtCut is set if the request was open at the last cut, and its response may have come just before that. That checkpoint may
+	// then remember the timer, even once the request counts as lost. Epoch is the number of that checkpoint.
+	AtCut bool `json:"at_cut,omitempty"`
 	// ReplacedBy is the seq of the request that moved or cancelled the timer. Releases before format 8 did not set it.
 	ReplacedBy Seq `json:"replaced_by,omitempty"`
 

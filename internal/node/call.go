@@ -87,6 +87,7 @@ func (x *exchange) converse(conn net.Conn) error {
 	stopClosing := context.AfterFunc(x.lifetime, func() { x.closeGuestConn(conn) })
 	defer stopClosing()
 
+	x.header.Store(&headerReader{Conn: conn})
 	turn := time.Now()
 	x.send(conn, turn)
 	tellRouter()
@@ -189,13 +190,17 @@ func (x *exchange) reading() (read int64, more bool) {
 
 // receive reads the header of the guest's response, and adds the timers that it sets.
 func (x *exchange) receive(conn net.Conn, turn time.Time) (*response, error) {
+	header := x.header.Load()
+	defer header.done.Store(true)
 	raw, body, err := x.readResponse(conn)
 	if err != nil {
+		header.done.Store(true)
 		return nil, x.noResponse()
 	}
 	x.guestSpan.SetNumber("status", int64(raw.StatusCode))
 	namesTimers := raw.Header[peer.HeaderTimer] != nil
 	if namesTimers {
+		header.namesTimers.Store(true)
 		x.update(func() { x.inc.addingTimers++ })
 		defer x.update(func() { x.inc.addingTimers-- })
 	}

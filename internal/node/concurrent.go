@@ -67,8 +67,8 @@ func (o *openRequests) room(port int) int {
 	return min(maxOpen-len(o.bySeq), maxOpenPerPort-o.onPort[port])
 }
 
-// splitOpenRequests comes just before a cut, and applies rule 2. It returns the value for ownership.Checkpoint.Open.
-func (a *localActor) splitOpenRequests() []actor.SeqRange {
+// splitOpenRequests comes just before a cut, and applies rule 2.
+func (a *localActor) splitOpenRequests(s *save) {
 	a.node.mu.Lock()
 	split := maps.Clone(a.inc.unanswered.bySeq)
 	for _, x := range split {
@@ -83,7 +83,8 @@ func (a *localActor) splitOpenRequests() []actor.SeqRange {
 		}
 		a.instance.Ledger().Add(entry)
 	}
-	return ownership.Ranges(slices.Sorted(maps.Keys(split)))
+	s.split = slices.Collect(maps.Values(split))
+	s.checkpoint.Open = ownership.Ranges(slices.Sorted(maps.Keys(split)))
 }
 
 // finalEntry returns the ledger's entry for a request that will get no further than it has.
@@ -141,6 +142,7 @@ func (a *localActor) fixEpochs() {
 	a.node.mu.Unlock()
 	for _, x := range waiting {
 		x.epoch = epoch
+		x.mayBeSaved = inc.save != nil && slices.Contains(inc.save.split, x)
 		x.restorable = inc.restorable()
 		a.instance.Ledger().Add(x.finalEntry(epoch))
 		x.update(func() { inc.unanswered.remove(x) })

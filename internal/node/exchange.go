@@ -38,6 +38,10 @@ type exchange struct {
 	epoch      actor.Epoch
 	restorable []actor.Epoch
 	epochFixed chan struct{}
+	// mayBeSaved is set if the response may have begun before the cut that split the request. It too is fixed with the epoch.
+	mayBeSaved bool
+	// header reads the start of the response. It is nil until the request has a connection.
+	header atomic.Pointer[headerReader]
 	// reached is set once the request has a connection to the guest.
 	reached atomic.Bool
 	// respondedAt is when the first byte of the response came from the guest. It orders what responses do to timers and holds.

@@ -83,7 +83,7 @@ func (x *exchange) writeBody(w io.Writer) {
 // readResponse reads the header of the guest's final response, and returns it with its body.
 // It skips informational responses. After an upgrade, the body is the rest of the connection. It sets x.respondedAt.
 func (x *exchange) readResponse(conn net.Conn) (*http.Response, io.Reader, error) {
-	limited := &io.LimitedReader{R: conn, N: maxHeader}
+	limited := &io.LimitedReader{R: x.header.Load(), N: maxHeader}
 	reader := bufio.NewReader(limited)
 	for {
 		offset := maxHeader - limited.N - int64(reader.Buffered())

@@ -166,6 +166,12 @@ type OrderedConn interface {
 	ArrivedAt(offset int64) time.Time
 }
 
+// CountingConn is a connection to a guest that knows of bytes which have not been read yet.
+type CountingConn interface {
+	// Sent returns how many bytes the guest had sent before the call. It need not count beyond a response's header.
+	Sent(context.Context) int64
+}
+
 // QueuedConn is a connection to a guest that can tell when the guest's kernel has finished its handshake.
 type QueuedConn interface {
 	// Queued is closed once the guest's kernel has acknowledged a byte, and so has given the connection its place in the server's queue.

@@ -16,7 +16,7 @@ type RewindableCut interface {
 	TieredCut
 	// SaveRewound is Save for a rewind. It also returns the requests that the new checkpoint no longer holds, in order.
 	SaveRewound(ctx context.Context, fence actor.Fence, lent actor.PackID, to actor.Rewind) (actor.Root, []actor.PackID, []actor.Seq, error)
-	// Requests returns, in order, the requests that the other checkpoint holds, and those that had been wholly undone by its time.
+	// Requests returns, in order, the requests that the other checkpoint holds, and those earlier ones that it lacks, wholly or in part.
 	Requests(ctx context.Context, of actor.Rewind) (held, undone []actor.Seq, _ error)
 }
 
@@ -47,12 +47,13 @@ func (c rewindingCut) Save(ctx context.Context, fence actor.Fence, lent actor.Pa
 	}
 	root, dropped, undone, err := c.SaveRewound(ctx, fence, lent, c.to)
 	c.save.checkpoint.Held = held
-	c.save.checkpoint.Open = append(lostAgain, ownership.Ranges(undone)...)
+	since := ownership.Ranges(undone)
+	c.save.checkpoint.Open = inOrder(append(ownership.Without(lostAgain, since), since...))
 	return root, dropped, err
 }
 
 // afterEarlierRewinds returns the requests that the snapshot holds, which an earlier rewind may have undone.
-// It also returns those from before the snapshot that it lacks, and that an earlier rewind has brought back.
+// It also returns those from before the snapshot that it lacks, and that a rewind or a reboot has kept out of the lost ones.
 func (c rewindingCut) afterEarlierRewinds(ctx context.Context) (held, lostAgain []actor.SeqRange, _ error) {
 	if c.rec.LastReboot == 0 {
 		return nil, nil, nil
@@ -61,7 +62,10 @@ func (c rewindingCut) afterEarlierRewinds(ctx context.Context) (held, lostAgain 
 	if err != nil {
 		return nil, nil, err
 	}
-	lost = slices.SortedFunc(slices.Values(lost), func(a, b actor.SeqRange) int { return cmp.Compare(a.First, b.First) })
 	has, lacks, err := c.Requests(ctx, c.to)
-	return ownership.Ranges(has), ownership.Without(ownership.Ranges(lacks), lost), err
+	return ownership.Ranges(has), ownership.Without(ownership.Ranges(lacks), inOrder(lost)), err
+}
+
+func inOrder(ranges []actor.SeqRange) []actor.SeqRange {
+	return slices.SortedFunc(slices.Values(ranges), func(a, b actor.SeqRange) int { return cmp.Compare(a.First, b.First) })
 }

@@ -24,6 +24,8 @@ type save struct {
 	began time.Time // began is when the upload did.
 	done  chan struct{}
 	span  *tracing.Span
+	// split has the concurrent requests that were open just before the cut.
+	split []*exchange
 	// keepsWakeTimer is set if the actor must have a wake timer before the commit.
 	keepsWakeTimer bool
 	// sound is set once a doubted guest has been seen to listen well after the cut. No doubt then withholds the commit.
@@ -55,7 +57,7 @@ func (a *localActor) cut(v view) {
 
 	began := time.Now()
 	s.span = a.traceSave(began)
-	s.checkpoint.Open = a.splitOpenRequests()
+	a.splitOpenRequests(s)
 	inc.cutMu.Lock()
 	n.mu.Lock()
 	inc.progress.BeginCut()
@@ -114,6 +116,9 @@ func (s *save) upload(inc *incarnation, progress *atomic.Int64, rec actor.Record
 	lastCommit := rec.CommitRevision
 	// At most one commit of an actor may be missing from the catalog: see actor.Record.Complete.
 	s.err = n.awaitCommit(inc.ctx, lastCommit)
+	if s.err == nil {
+		s.err = awaitTimersOf(inc.ctx, s.split)
+	}
 	if s.err == nil && s.keepsWakeTimer {
 		s.err = n.cfg.Registry.KeepWakeTimer(inc.ctx, inc.activated)
 	}

@@ -2,13 +2,16 @@ package node
 
 import (
 	"context"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 // A guest sets, moves and cancels timers with a header of its response. A crash may take the guest
@@ -32,6 +35,7 @@ func (x *exchange) addTimers(h http.Header) (names []string, err error) {
 	}
 	for i := range timers {
 		timers[i].Seq = x.entry.Seq
+		timers[i].AtCut = x.mayBeSaved
 	}
 	change := &responseTimers{began: x.respondedAt}
 	change.TimerChange = actor.TimerChange{Set: timers, Names: names, Epoch: x.epoch, Seq: x.entry.Seq, Checkpoints: x.restorable}
@@ -57,6 +61,52 @@ func (inc *incarnation) owesTimersLocked() bool {
 		}
 	}
 	return inc.addingTimers > 0
+}
+
+// headerReader reads a guest's response, and shows other goroutines how far it has come with the header.
+type headerReader struct {
+	net.Conn
+	read int64
+	// used counts the bytes that have been read, and have proved to be less than the header.
+	used atomic.Int64
+	// namesTimers is set once the header has been read, if it names any.
+	namesTimers atomic.Bool
+	// done is set once the header's timers are in the registry, or there will be none.
+	done atomic.Bool
+}
+
+func (h *headerReader) Read(p []byte) (int, error) {
+	h.used.Store(h.read)
+	n, err := h.Conn.Read(p)
+	h.read += int64(n)
+	return n, err
+}
+
+// gapWait is how long a save waits for bytes that the guest has sent and the node has not read, which may follow a lost segment.
+// A guest that is stopped would not send that again. It is a judgement.
+const gapWait = 5 * time.Second
+
+// awaitTimersOf returns once the registry has the timers of each header that the guest has sent for some requests.
+// A guest runs on for a moment after its open requests were split, so the checkpoint may remember those timers.
+func awaitTimersOf(ctx context.Context, split []*exchange) error {
+	reading, cancel := context.WithTimeout(ctx, gapWait)
+	defer cancel()
+	for _, x := range split {
+		h := x.header.Load()
+		if h == nil || h.done.Load() {
+			continue
+		}
+		var sent int64
+		if counting, ok := h.Conn.(CountingConn); ok {
+			sent = counting.Sent(reading)
+		}
+		for !h.done.Load() && (h.used.Load() < sent && reading.Err() == nil || h.namesTimers.Load()) {
+			if wait.Sleep(ctx, time.Millisecond) != nil {
+				break
+			}
+		}
+	}
+	return context.Cause(ctx) // A write of timers that fails ends the incarnation.
 }
 
 // restorable returns the checkpoints before this epoch to which the guest can still be taken back. A crash goes to the head,

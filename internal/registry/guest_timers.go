@@ -34,6 +34,9 @@ func (ht HolderTimers) AddGuestTimers(ctx context.Context, activated actor.Recor
 		timers := slices.Clone(change.Set)
 		for j := range timers {
 			timers[j].Epoch = change.Epoch
+			if timers[j].AtCut {
+				timers[j].Epoch--
+			}
 			timers[j].Nonce = rand.Text()
 		}
 		changes[i].Set = timers

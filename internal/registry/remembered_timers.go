@@ -20,9 +20,9 @@ func isAmong(seq actor.Seq, ranges []actor.SeqRange) bool {
 	return slices.ContainsFunc(ranges, func(r actor.SeqRange) bool { return r.First <= seq && seq <= r.Last })
 }
 
-// undoneBy returns the test of whether a timer was set by one of the lost requests.
+// undoneBy returns the test of whether a timer was set by one of the lost requests, and so is remembered by no checkpoint.
 func undoneBy(lost []actor.SeqRange) func(actor.Timer) bool {
-	return func(t actor.Timer) bool { return setByGuest(t) && isAmong(t.Seq, lost) }
+	return func(t actor.Timer) bool { return setByGuest(t) && !t.AtCut && isAmong(t.Seq, lost) }
 }
 
 // forgottenBy returns the test of whether a timer was set by a request that rec has lost, or replaced by one that its head holds.
@@ -43,9 +43,8 @@ func (r *Registry) timersOfHead(ctx context.Context, rec actor.Record) ([]actor.
 	live, err := r.Timers().ListLive(ctx, rec)
 	remembered := []actor.Timer{}
 	for _, t := range live {
-		// A request that was open at the cut may have decided on its timer before that.
-		if setByGuest(t) && (t.Epoch <= rec.Head.Epoch || t.Seq <= rec.Settled) {
-			remembered = append(remembered, actor.Timer{Name: t.Name, At: t.At, Do: actor.DoCall, Seq: t.Seq})
+		if setByGuest(t) && t.Epoch <= rec.Head.Epoch {
+			remembered = append(remembered, actor.Timer{Name: t.Name, At: t.At, Do: actor.DoCall, Seq: t.Seq, AtCut: t.AtCut})
 		}
 	}
 	return remembered, err
@@ -55,7 +54,7 @@ func (r *Registry) timersOfHead(ctx context.Context, rec actor.Record) ([]actor.
 func (s *timerSet) replaceGuestTimers(remembered []actor.Timer) {
 	s.remove(setByGuest)
 	for _, t := range remembered {
-		s.add(actor.Timer{Name: t.Name, At: t.At, Do: actor.DoCall, Seq: t.Seq, Nonce: rand.Text()})
+		s.add(actor.Timer{Name: t.Name, At: t.At, Do: actor.DoCall, Seq: t.Seq, AtCut: t.AtCut, Nonce: rand.Text()})
 	}
 }
 

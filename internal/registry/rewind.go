@@ -124,8 +124,10 @@ func (r *Registry) withRewind(ctx context.Context, txn *pb.TxnRequest, s ownersh
 	oldDueKey := set.dueKey(rec.UID)
 	if remembered != nil {
 		set.replaceGuestTimers(remembered)
+	} else {
+		set.remove(undoneBy(rec.Lost))
+		set.remove(func(t actor.Timer) bool { return t.Epoch > s.Rewind.Rewind.Epoch })
 	}
-	set.remove(undoneBy(rec.Lost))
 	txn.Compare = append(txn.Compare, unchanged(timersKey(rec.UID), one(resp, 0).GetModRevision()))
 	ops := slices.Concat(set.writes(rec.UID, oldDueKey), r.Tenants().Known().announce(s.Event, rec, labelling))
 	for i, page := range pages {

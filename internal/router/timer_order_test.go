@@ -24,6 +24,7 @@ type lateReader struct {
 	*rig
 	id            actor.ID
 	arrived, read chan struct{}
+	counts        atomic.Bool // counts is set if the connections know of that response.
 }
 
 type lateGuest struct {
@@ -209,5 +210,65 @@ func TestARebootHasTheTimersWhoseCallsItCutsFireAgain(t *testing.T) {
 	again := slices.DeleteFunc(g.timers(id), func(timer actor.Timer) bool { return timer.Undone == 0 })
 	if len(again) != 3 {
 		t.Errorf("%d of 3 timers have a new call", len(again))
+	}
+}
+
+// answersInCut is a guest that writes a response during a cut, before it is stopped.
+type answersInCut struct {
+	lateGuest
+	answer func()
+}
+
+func (g answersInCut) Cut() (node.Cut, error) {
+	g.answer()
+	<-g.arrived
+	return g.Instance.Cut()
+}
+
+// Sent says that the response which the node is slow to read has been sent.
+func (c *lateConn) Sent(context.Context) int64 {
+	if c.rig.counts.Load() {
+		return 1
+	}
+	return 0
+}
+
+func TestACrashLosesNoTimerThatWasSetDuringTheCut(t *testing.T) {
+	g := &lateReader{arrived: make(chan struct{}), read: make(chan struct{})}
+	g.counts.Store(true)
+	cutting, guest := make(chan struct{}), make(chan *nodetest.Instance, 1)
+	letRead := sync.OnceFunc(func() { close(g.read) })
+	answer := sync.OnceFunc(func() { close(cutting) })
+	g.rig = newRig(t, 1, 1, func(cfg *node.Config) {
+		cfg.Runtime = altered{cfg.Runtime, func(in node.Instance) (node.Instance, error) { return answersInCut{lateGuest{in, g}, answer}, nil }}
+		cfg.Passed = func(step string) {
+			switch step {
+			case "cut":
+				time.AfterFunc(300*time.Millisecond, letRead)
+			case "commit":
+				(<-guest).Close()
+			}
+		}
+	})
+	g.runtime.Serve = func(self *nodetest.Instance, w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/open" {
+			guest <- self
+			<-cutting
+			w.Header().Set(peer.HeaderTimer, "report=1h")
+			w.Header().Set("Late", "true")
+		}
+	}
+	a := g.create("a")
+	open := g.start(0, concurrent(a, "1", "/open"))
+	g.await(func() bool { return len(guest) > 0 })
+	durable := concurrent(a, "2", "/")
+	durable.Durable = true
+	g.do(0, durable)
+	<-open
+	g.await(func() bool { return !g.record(a).Held() })
+	rec := g.record(a)
+	timers, err := g.registry.Timers().ListLive(t.Context(), rec)
+	if err != nil || len(timers) != 1 || rec.Head.Epoch != 1 || len(rec.Lost) == 0 {
+		t.Errorf("the actor is at checkpoint %d, has lost %v, and has the timers %v (%v)", rec.Head.Epoch, rec.Lost, timers, err)
 	}
 }

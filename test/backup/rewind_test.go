@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/torpor-dev/torpor/client"
@@ -198,5 +199,44 @@ func TestARewoundGuestHasJustTheTimersThatItRemembers(t *testing.T) {
 	for _, c := range [][2]string{{fmt.Sprint("--checkpoint=", first.Checkpoint), "[early]"}, {id + "-b", "[late]"}, {id + "-a", "[early]"}} {
 		s.torpor("actor", "rewind", id, c[0])
 		rig.Equal(t, "the timers after a rewind to "+c[0], fmt.Sprint(timers(id)), c[1])
+	}
+}
+
+func TestARequestThatIsOpenAtASnapshotIsUndoneInPartByARewind(t *testing.T) {
+	t.Parallel()
+	s := shared(t)
+	script, err := os.ReadFile(filepath.Join(rig.Root, "test", "testdata", "probe.py"))
+	rig.Check(t, err)
+	rig.Check(t, rig.CreatePythonTemplate(t.Context(), s.api, "overlapping", client.Spec{Concurrent: true}, script))
+	const requests = 8
+	for _, end := range []string{"answered", "rebooted"} {
+		id := rig.NewName(end)
+		rig.Check(t, s.api.CreateActor(t.Context(), id, "overlapping"))
+		send := func(i int) (*client.Response, error) {
+			const wait = "echo begun >/proc/1/fd/1; until [ -e /tmp/go ]; do sleep 0.2; done"
+			return s.api.Call(t.Context(), id, http.MethodPost, "sh", rig.Header(fmt.Sprint("Idempotency-Key: ", i)), []byte(wait))
+		}
+		var open sync.WaitGroup
+		for i := range requests {
+			open.Go(func() { _, _ = send(i) })
+		}
+		rig.Equal(t, "whether all have begun",
+			soon.Until(func() bool { return strings.Count(s.torpor("actor", "logs", id), "begun") == requests }), true)
+		s.torpor("actor", "snapshot", id, id, "--wait=3m")
+		if end == "answered" {
+			s.ask(id, "sh", "touch /tmp/go")
+		} else {
+			s.torpor("actor", "reboot", id, "--wait=3m")
+		}
+		open.Wait()
+		s.torpor("actor", "rewind", id, id, "--wait=3m")
+		lost := s.show(id).Lost
+		for i := range requests {
+			isListed := slices.ContainsFunc(lost, func(r client.SeqRange) bool { return int(r.First) <= i+1 && i+1 <= int(r.Last) })
+			rig.Equal(t, "whether lost lists a request that was "+end, isListed, true)
+			repeat, err := send(i)
+			rig.Check(t, err)
+			rig.Equal(t, "whether one that was "+end+" is undone in part", strings.Contains(string(repeat.Body), `"in_part":true`), true)
+		}
 	}
 }

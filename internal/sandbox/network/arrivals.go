@@ -1,6 +1,7 @@
 package network
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -117,4 +118,16 @@ func (c *conn) ArrivedAt(offset int64) time.Time {
 		}
 	}
 	return a.nowLocked()
+}
+
+// Sent returns how many bytes the guest has sent on a connection of Dial's, as far as its first segments go. They may not be readable yet.
+func (c *conn) Sent(ctx context.Context) (sent int64) {
+	c.network.link.catchUp(ctx)
+	a := &c.network.link.arrivals
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, segment := range c.arrivals.segments {
+		sent = max(sent, segment.end)
+	}
+	return sent
 }

@@ -92,3 +92,25 @@ func TestAConnectionThatTheGuestHasEndedHoldsUpNoOther(t *testing.T) {
 		}
 	}
 }
+
+func TestAConnectionKnowsWhatTheGuestHasSentBeforeThatIsRead(t *testing.T) {
+	g := newGuest(t)
+	nw := g.connect(t)
+	listener := g.listen(t, 80)
+	ours, err := nw.Dial(patient(t), 80)
+	must(t, err)
+	defer ours.Close()
+	var theirs net.Conn
+	for theirs == nil || theirs.RemoteAddr().String() != ours.LocalAddr().String() { // Dial may have given up an earlier port.
+		theirs, err = listener.Accept()
+		must(t, err)
+		defer theirs.Close()
+	}
+	_, err = theirs.Write([]byte("header"))
+	must(t, err)
+	ctx := patient(t)
+	for ours.(*conn).Sent(ctx) != int64(len("header")) {
+		must(t, ctx.Err())
+		time.Sleep(time.Millisecond)
+	}
+}

@@ -2,6 +2,7 @@ package network
 
 import (
 	"bytes"
+	"context"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -29,6 +30,12 @@ type endpoint struct {
 	lastSent atomic.Int64
 	sent     chan struct{}
 	arrivals arrivals
+
+	// taken counts the bytes that have been read from the link, and handled those that have also been passed on.
+	// taking is held during a read, and guards taken.
+	taking  sync.Mutex
+	taken   int64
+	handled atomic.Int64
 
 	file       *os.File
 	raw        syscall.RawConn
@@ -68,17 +75,33 @@ func (e *endpoint) receive() {
 		var readErr error
 		err := e.raw.Read(func(fd uintptr) bool {
 			frame = frames.Get().(*[1 << 16]byte)
+			e.taking.Lock()
+			defer e.taking.Unlock()
 			if n, _, readErr = unix.Recvfrom(int(fd), frame[:], unix.MSG_DONTWAIT); readErr == unix.EAGAIN {
 				frames.Put(frame)
 				return false
 			}
+			e.taken += int64(max(n, 0))
 			return true
 		})
 		if err != nil || readErr != nil || n == 0 {
 			return
 		}
 		e.handle(frame[:n])
+		e.handled.Add(int64(n))
 		frames.Put(frame)
+	}
+}
+
+// catchUp returns once the frames that the guest has sent so far have been handled, or ctx has ended.
+func (e *endpoint) catchUp(ctx context.Context) {
+	var waiting int
+	e.taking.Lock()
+	_ = e.raw.Control(func(fd uintptr) { waiting, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ) }) // Nothing waits in a closed link.
+	sent := e.taken + int64(waiting)
+	e.taking.Unlock()
+	for e.handled.Load() < sent && ctx.Err() == nil {
+		time.Sleep(time.Millisecond)
 	}
 }
 

@@ -60,7 +60,7 @@ func finalIfDamaged(err error) error {
 	return err
 }
 
-// Requests returns, in order, the requests that the checkpoint of a rewind holds, and those that had been wholly undone by its time.
+// Requests returns, in order, the requests that the checkpoint of a rewind holds, and those earlier ones that it lacks, wholly or in part.
 // Its preconditions are those of SaveRewound.
 func (c *Cut) Requests(ctx context.Context, of actor.Rewind) (held, undone []actor.Seq, _ error) {
 	c.im.mu.Lock()
@@ -71,22 +71,16 @@ func (c *Cut) Requests(ctx context.Context, of actor.Rewind) (held, undone []act
 		return nil, nil, finalIfDamaged(err)
 	}
 	defer image.Close()
-	for pages := range slices.Chunk(image.parent.ledgerPages(), window) {
-		entries, err := image.parent.readEntries(ctx, pages)
-		if err != nil {
-			return nil, nil, finalIfDamaged(err)
+	err = image.parent.eachEntry(ctx, func(e actor.Entry) {
+		if !e.Undone {
+			held = append(held, e.Seq)
+		} else if e.Reach != actor.NeverSent {
+			undone = append(undone, e.Seq)
 		}
-		for _, e := range entries {
-			if !e.Undone {
-				held = append(held, e.Seq)
-			} else if e.Reach == actor.WhollyUndone {
-				undone = append(undone, e.Seq)
-			}
-		}
-	}
+	})
 	slices.Sort(held)
 	slices.Sort(undone)
-	return slices.Compact(held), slices.Compact(undone), nil
+	return slices.Compact(held), slices.Compact(undone), finalIfDamaged(err)
 }
 
 // A rewind adds the undone ids to an image of the earlier checkpoint, and saves that.
@@ -97,6 +91,7 @@ type rewind struct {
 	to    actor.Rewind
 
 	image   *Image
+	inPart  map[actor.Seq]bool // inPart has the requests that the earlier checkpoint holds the start of.
 	undone  []actor.Seq
 	written []actor.PackID // written has every pack that may have been put.
 }
@@ -116,6 +111,15 @@ func (r *rewind) run(ctx context.Context) (err error) {
 	r.image.next = im.next
 	defer func() { im.next = r.image.next }()
 
+	r.inPart = map[actor.Seq]bool{}
+	err = r.image.parent.eachEntry(ctx, func(e actor.Entry) {
+		if e.Undone && e.Reach == actor.UndoneInPart {
+			r.inPart[e.Seq] = true
+		}
+	})
+	if err != nil {
+		return err
+	}
 	for pages := range slices.Chunk(r.newerLedgerPages(), window) {
 		entries, err := r.head.readEntries(ctx, pages)
 		if err != nil {
@@ -155,6 +159,9 @@ func (s *storedCheckpoint) ledgerPages() (pages []uint32) {
 func (r *rewind) undo(ctx context.Context, entries []actor.Entry) error {
 	for _, e := range entries {
 		e.Undone = true
+		if r.inPart[e.Seq] {
+			e.Reach = actor.UndoneInPart
+		}
 		r.image.Ledger.Add(e)
 		r.undone = append(r.undone, e.Seq)
 		if len(r.undone)%undonePerSave != 0 {
@@ -177,6 +184,20 @@ func (r *rewind) save(ctx context.Context) error {
 		cut.Committed()
 	}
 	return cmp.Or(err, context.Cause(r.image.life))
+}
+
+// eachEntry calls fn with each of the owner's request ids.
+func (s *storedCheckpoint) eachEntry(ctx context.Context, fn func(actor.Entry)) error {
+	for pages := range slices.Chunk(s.ledgerPages(), window) {
+		entries, err := s.readEntries(ctx, pages)
+		if err != nil {
+			return err
+		}
+		for _, e := range entries {
+			fn(e)
+		}
+	}
+	return nil
 }
 
 // readEntries returns the request ids in the sorted pages, which are whole buckets.
