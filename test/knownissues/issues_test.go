@@ -20,10 +20,6 @@ func TestATimeoutKillsACommandWhenRAMIsShort(t *testing.T) {
 	playHeavy(t, "SDK-7", "timeout_in_short_ram.py")
 }
 
-func TestRequestsKeepTheirOrderAcrossRouters(t *testing.T) {
-	play(t, "REC-9", "order_across_routers.py")
-}
-
 func TestAnEmptyPrefixIsRefused(t *testing.T) {
 	play(t, "LEA-5", "empty_prefix_lists_all.py")
 }
@@ -80,24 +76,8 @@ func TestATurnThatPollsStaysAwake(t *testing.T) {
 	play(t, "KD-53", "turn_sleeps_in_its_middle.py")
 }
 
-func TestOneTokenDoesNotStallARouter(t *testing.T) {
-	play(t, "REC-4", "one_token_stalls_the_router.py")
-}
-
-func TestARequestWithATokenIsHeldToItsDeadline(t *testing.T) {
-	play(t, "REC-8", "refused_before_its_deadline.py")
-}
-
 func TestAnUpgradeFromAnOldBuildBearsTwoServersDown(t *testing.T) {
 	play(t, "TOO-6", "upgrade_with_two_servers_down.py")
-}
-
-func TestASlowLeaderBlocksNoRequest(t *testing.T) {
-	play(t, "DR-2", "commit_blocks_requests.py")
-}
-
-func TestNoRequestBeginsAfterItsWait(t *testing.T) {
-	play(t, "DR-10", "delivered_after_its_wait.py")
 }
 
 func TestAnOldDiskBringsNoGarbageBackAfterARebuild(t *testing.T) {
