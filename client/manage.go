@@ -36,6 +36,8 @@ type Actor struct {
 	Template string `json:"template"`
 	State    string `json:"state"` // State is "running", "waiting" or "asleep".
 	Node     string `json:"node"`
+	// Stale is set if the actor's node has not answered. State is then a guess, and Epoch may be too low.
+	Stale bool `json:"stale,omitempty"`
 	// Epoch numbers a period of the actor's life that ends in the checkpoint of that number, or is lost in a crash.
 	Epoch uint64 `json:"epoch"`
 	// Checkpoint is the number of the newest complete checkpoint.

@@ -42,6 +42,8 @@ type Timer struct {
 
 	// Nonce is unique to this timer. The registry sets it, and the fields below.
 	Nonce string `json:"nonce"`
+	// Claimed is set once the timer's call has been delivered, and has proved slow. The timer is not fired again before that time.
+	Claimed time.Time `json:"claimed,omitzero"`
 	// Failed counts the times that the timer has fired without success.
 	Failed int `json:"failed,omitempty"`
 	// Undone counts the failed calls that used up their request ids.

@@ -114,9 +114,10 @@ func (d *daemon) warnHolder(ctx context.Context, rec actor.Record) error {
 }
 
 // catchUp raises the epoch and the seq in each held record to those that its holder has given out, if that answers.
-func (d *daemon) catchUp(ctx context.Context, recs []actor.Record) {
+// It returns the holders that did not.
+func (d *daemon) catchUp(ctx context.Context, recs []actor.Record) (silent []actor.Holder) {
 	if d.logged == nil {
-		return
+		return nil
 	}
 	byHolder := map[actor.Holder][]*actor.Record{}
 	for i, rec := range recs {
@@ -125,13 +126,19 @@ func (d *daemon) catchUp(ctx context.Context, recs []actor.Record) {
 		}
 	}
 	var asking sync.WaitGroup
+	var mu sync.Mutex
 	for holder, held := range byHolder {
 		asking.Go(func() {
 			q := peer.Held{Holder: holder}
 			for _, rec := range held {
 				q.UIDs = append(q.UIDs, rec.UID)
 			}
-			answers, _ := d.askHolder(ctx, q) // After an error there are none.
+			answers, err := d.askHolder(ctx, q)
+			if err != nil {
+				mu.Lock()
+				defer mu.Unlock()
+				silent = append(silent, holder)
+			}
 			for i, p := range answers {
 				if rec := held[i]; p.Fence == rec.Fence {
 					rec.Epoch = max(rec.Epoch, p.Epoch)
@@ -141,4 +148,5 @@ func (d *daemon) catchUp(ctx context.Context, recs []actor.Record) {
 		})
 	}
 	asking.Wait()
+	return silent
 }

@@ -239,7 +239,7 @@ func (as Actors) deleteIf(ctx context.Context, id actor.ID, uid *actor.UID, why 
 	}
 	// The tombstone's value says which uid was deleted, and by which call.
 	ours := append(bytes.Clone(rec.UID[:]), rand.Text()...)
-	for {
+	for hasLost := false; ; hasLost = true {
 		txn, err := as.deletionTxn(ctx, rec, ours, check)
 		if err == nil {
 			err = as.r.withFarewell(ctx, txn, accounts, rec, why)
@@ -252,6 +252,9 @@ func (as Actors) deleteIf(ctx context.Context, id actor.ID, uid *actor.UID, why 
 			return actor.Record{}, err
 		}
 		txn.Compare = append(txn.Compare, silent...)
+		if hasLost {
+			withPrecedence(txn, rec.UID)
+		}
 		resp, err := as.r.sender(ctx, accounts, id)(txn)
 		if err != nil || resp.Succeeded {
 			return rec, err
@@ -301,6 +304,7 @@ func (as Actors) deletionTxn(ctx context.Context, rec actor.Record, tombstoneVal
 		delSpan(lostOf(rec.UID)),
 		delSpan(rebootsOf(rec.UID)),
 		delSpan(forksOf(rec.UID)),
+		del(precedenceKey(rec.UID)),
 		del(fallbackTimersKey(rec.UID)),
 		del(crashOutputKey(rec)),
 		put(tombstone, tombstoneValue),

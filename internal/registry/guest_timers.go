@@ -144,6 +144,7 @@ func (ht HolderTimers) RetryGuestTimers(ctx context.Context, rec actor.Record, c
 			}
 			t.At = time.Now().Add(t.RetryDelay())
 			t.Nonce = rand.Text()
+			t.Claimed = time.Time{}
 			t.Failed++
 			t.Undone++
 			set.Claimed = time.Time{}

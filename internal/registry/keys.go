@@ -53,8 +53,11 @@ const (
 // These keep what an actor's record has no room for, and go with the actor.
 const (
 	fallbackTimersPrefix = "wf/" // UID → the timers that the actor's fallbacks remember
-	forkedPrefix         = "lf/" // UID CALL → the checkpoint and the count of rollbacks at which that call forked the actor, or made a snapshot
+	forkedPrefix         = "lf/" // UID CALL → the checkpoint and the count of rollbacks of that fork or snapshot
+	precedencePrefix     = "ap/" // UID → nothing; the actor's steps are to wait for another write
 )
+
+func precedenceKey(uid actor.UID) string { return precedencePrefix + string(uid[:]) }
 
 func forksOf(uid actor.UID) span { return prefixed(forkedPrefix + string(uid[:])) }
 

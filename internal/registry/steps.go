@@ -79,7 +79,9 @@ func (st Steps) apply(ctx context.Context, s ownership.Step, sealed LogKey) (act
 		case one(resp, 2).GetModRevision() != sealed.revision:
 			return actor.Record{}, nil, ErrLogChanged
 		}
-		if aliveHasLease := one(resp, 3) != nil; aliveHasLease {
+		if precedence := one(resp, 4); precedence != nil {
+			err = st.r.giveWay(ctx, precedence)
+		} else if aliveHasLease := one(resp, 3) != nil; aliveHasLease {
 			err = st.r.Series().Check(ctx, s.Series)
 		} else {
 			err = st.awaitLease(ctx, s.Alive, resp.Header.Revision)
@@ -149,15 +151,15 @@ func stampOf(s ownership.Step) stamp {
 }
 
 // stepTxn returns the transaction for a step, whose record is encoded as value. If the transaction fails, it reads
-// the record, the key of the Gone holder, the log key and the key of the Alive holder.
+// the record, the key of the Gone holder, the log key, the key of the Alive holder and that of a precedence.
 // Both branches end by reading the entries, if the step wants them.
 func stepTxn(s ownership.Step, value []byte, sealed LogKey) *pb.TxnRequest {
 	key := recordKey(s.Record.ID)
 	uid := s.Record.UID
 	txn := &pb.TxnRequest{
-		Compare: when(unchanged(key, s.Record.Revision)),
+		Compare: when(unchanged(key, s.Record.Revision), absent(precedenceKey(uid))),
 		Success: do(put(key, value)),
-		Failure: do(get(key), get(nodeKey(s.Gone)), get(logKey(sealed.Holder)), get(nodeKey(s.Alive))),
+		Failure: do(get(key), get(nodeKey(s.Gone)), get(logKey(sealed.Holder)), get(nodeKey(s.Alive)), get(precedenceKey(uid))),
 	}
 	if s.Series != (actor.Series{}) {
 		txn.Compare = append(txn.Compare, isCurrent(s.Series))

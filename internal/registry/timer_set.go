@@ -47,6 +47,9 @@ func dueTime(t actor.Timer) time.Time {
 	if t.Suspended {
 		return t.At.AddDate(1000, 0, 0)
 	}
+	if t.Claimed.After(t.At) {
+		return t.Claimed
+	}
 	return t.At
 }
 
@@ -137,7 +140,7 @@ func (r *Registry) changeTimers(ctx context.Context, rec actor.Record, fenced fe
 	if err != nil {
 		return err
 	}
-	for {
+	for hasLost := false; ; hasLost = true {
 		var current actor.Record
 		if kv := one(resp, 0); kv != nil {
 			if current, err = decodeRecord(kv); err != nil {
@@ -170,12 +173,15 @@ func (r *Registry) changeTimers(ctx context.Context, rec actor.Record, fenced fe
 			Success: set.writes(rec.UID, oldDueKey),
 			Failure: reads,
 		}
-		if fenced == sameIncarnation {
-			txn.Compare = append(txn.Compare, unchanged(recordKey(rec.ID), current.Revision))
-		}
 		if stored == nil {
 			// Without the tombstone, a late copy could bring back a timer that has been cancelled.
 			txn.Compare = append(txn.Compare, unchanged(tombstone, one(resp, 2).GetModRevision()))
+		}
+		if fenced == sameIncarnation {
+			if hasLost {
+				withPrecedence(txn, rec.UID, slices.Clone(txn.Compare)...)
+			}
+			txn.Compare = append(txn.Compare, unchanged(recordKey(rec.ID), current.Revision))
 		}
 		resp, err = r.writeForCall(ctx, deletionKey(rec.ID), txn)
 		if err != nil || resp.Succeeded {

@@ -107,6 +107,30 @@ func (ts Timers) Claim(ctx context.Context, d Due, now, until time.Time) (claime
 	return claimed, err
 }
 
+// Narrow turns the claim that lasts until a time into one on some timers alone, whose calls are open. The others may then fire.
+func (ts Timers) Narrow(ctx context.Context, d Due, until time.Time, open []actor.Timer) error {
+	return ts.change(ctx, d, func(set *timerSet) error {
+		if !set.Claimed.Equal(until) {
+			return nil
+		}
+		set.Claimed = time.Time{}
+		for i, t := range set.Timers {
+			if among(open)(t) {
+				set.Timers[i].Claimed = until
+			}
+		}
+		return nil
+	})
+}
+
+// putOff makes t due at next, even if it has been claimed for longer.
+func putOff(t *actor.Timer, next time.Time) {
+	t.At = next
+	if t.Claimed.After(next) {
+		t.Claimed = next
+	}
+}
+
 // Remove removes timers that have fired, and keeps the claim.
 func (ts Timers) Remove(ctx context.Context, d Due, fired []actor.Timer) error {
 	return ts.r.removeTimers(ctx, actor.Record{ID: d.ID, UID: d.UID}, among(fired))
@@ -138,10 +162,11 @@ func (ts Timers) Failed(ctx context.Context, d Due, t actor.Timer, undone bool, 
 		i := slices.IndexFunc(set.Timers, sameNonce(t))
 		if i >= 0 && set.Timers[i].Failed == t.Failed { // Otherwise the timer is gone, or this failure has been counted.
 			retry := &set.Timers[i] // Unlike t, this knows of a cancellation since the claim.
-			retry.At = next
+			putOff(retry, next)
 			retry.Failed++
 			if undone {
 				retry.Undone++
+				retry.Claimed = time.Time{}
 			}
 			set.Claimed = time.Time{}
 		}
@@ -153,7 +178,7 @@ func (ts Timers) Failed(ctx context.Context, d Due, t actor.Timer, undone bool, 
 func (ts Timers) Postpone(ctx context.Context, d Due, t actor.Timer, next time.Time) error {
 	return ts.change(ctx, d, func(set *timerSet) error {
 		if i := slices.IndexFunc(set.Timers, sameNonce(t)); i >= 0 {
-			set.Timers[i].At = next
+			putOff(&set.Timers[i], next)
 		}
 		set.Claimed = time.Time{}
 		return nil

@@ -3,7 +3,9 @@ package backup
 import (
 	"net/http"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/test/rig"
@@ -61,5 +63,22 @@ func TestTheRepeatOfAForkMakesNothingWhateverHasBeenDeleted(t *testing.T) {
 		if deleted[0] == "" {
 			rig.Equal(t, "another call's status", fork("another").Status, http.StatusNotFound)
 		}
+	}
+}
+
+func TestAGetIsRightWhileTheHolderIsSilent(t *testing.T) {
+	t.Parallel()
+	s := start(t, "", 2, "--store", rig.TempDir(t))
+	id := s.actor("silent")
+	rig.Check(t, s.api.Resume(t.Context(), id, "node-2"))
+	holder := s.note(id, "a?header=Torpor-Keep-Awake:1h").Header.Get("Torpor-Node")
+	if holder != "node-2" {
+		s.api = s.Client(1)
+	}
+	rig.Check(t, s.Signal(holder, syscall.SIGSTOP))
+	defer s.Signal(holder, syscall.SIGCONT)
+	time.Sleep(300 * time.Millisecond) // The signal takes a moment to stop every thread.
+	if a := s.show(id); a.Node != "" && !a.Stale {
+		t.Errorf("a GET passed a guess off as the truth: %+v", a)
 	}
 }

@@ -28,10 +28,6 @@ func TestAGrowthCountsNoRollbackForASleeper(t *testing.T) {
 	play(t, "OPR-13", "growth_after_a_crash.py")
 }
 
-func TestAGetIsRightWhileTheHolderIsSilent(t *testing.T) {
-	play(t, "KD-19", "get_while_holder_is_silent.py")
-}
-
 func TestACrashThatLostNothingIsNoRollback(t *testing.T) {
 	play(t, "KD-17", "e2b_false_rollback.py")
 }
@@ -82,14 +78,6 @@ func TestAnUpgradeFromAnOldBuildBearsTwoServersDown(t *testing.T) {
 
 func TestAnOldDiskBringsNoGarbageBackAfterARebuild(t *testing.T) {
 	playHeavy(t, "RCD-4", "garbage_returns_after_rebuild.py")
-}
-
-func TestABusyActorCanBeDeleted(t *testing.T) {
-	playHeavy(t, "LOG-4", "delete_starves.py")
-}
-
-func TestASlowCallHoldsUpNoLaterTimer(t *testing.T) {
-	play(t, "LOG-5", "timer_behind_slow_call.py")
 }
 
 func TestABackupHidesNoCrashFromAWebhook(t *testing.T) {

@@ -181,14 +181,21 @@ func (c Config) fire(running context.Context, d registry.Due) error {
 	}
 	var answered bool
 	var recordErr error
-	calls := &batch{Config: c, due: d, isCall: t.Do == actor.DoCall, pending: 1}
+	calls := &batch{Config: c, due: d, isCall: t.Do == actor.DoCall, pending: 1, until: until}
+	defer calls.stopWatching()
 	defer calls.followers.Wait()
+	if !t.Claimed.IsZero() { // This only repeats the id of a slow call, so no delivery will be reported.
+		calls.noteOpen(running, t)
+	}
 	onAnswer := func() {
 		answered = true
 		recordErr = calls.end(running, t)
 	}
 	first := requestOf(d, t)
-	first.OnDelivery = func() { calls.follow(running, t) }
+	first.OnDelivery = func() {
+		calls.follow(running, t)
+		calls.noteOpen(running, t)
+	}
 	err = c.await(ctx, first, onAnswer)
 	if !answered && actor.CodeOf(err) == actor.Interrupted { // A repeat of the request finds out whether it was undone.
 		err = c.send(ctx, d, t, onAnswer)

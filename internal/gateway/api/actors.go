@@ -13,6 +13,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/gateway/httpx"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
 	"github.com/torpor-dev/torpor/internal/router"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 const (
@@ -21,6 +22,9 @@ const (
 	maxPage     = 1000
 	// catalogWait is long enough for another node to take over the writing of the catalog.
 	catalogWait = 500 * time.Millisecond
+	// A GET asks a silent node again after askAgainAfter, if it has timeToAskAgain left. Both are judgements.
+	askAgainAfter  = 100 * time.Millisecond
+	timeToAskAgain = 2 * time.Second
 )
 
 // headerUID tells an actor from the earlier and later actors of its id.
@@ -43,6 +47,8 @@ type actorJSON struct {
 	Tenant     string            `json:"tenant,omitempty"`
 	Created    time.Time         `json:"created,omitzero"`
 	Usage      actor.UsageReport `json:"usage"`
+	// Stale is set if the actor's node has not answered. State is then a guess, and Epoch may be too low.
+	Stale bool `json:"stale,omitempty"`
 	actor.Labelling
 	limitsJSON
 }
@@ -67,8 +73,9 @@ func (s *server) describe(ctx context.Context, recs ...actor.Record) []actorJSON
 		}
 	}
 	var catchingUp sync.WaitGroup
+	var silent []actor.Holder
 	if s.CatchUp != nil {
-		catchingUp.Go(func() { s.CatchUp(ctx, recs) })
+		catchingUp.Go(func() { silent = s.CatchUp(ctx, recs) })
 	}
 	for _, load := range s.Router.Loads(ctx, func(h actor.Holder) bool { return holders[h] != nil }) {
 		for _, uid := range holders[load.Holder] {
@@ -101,6 +108,7 @@ func (s *server) describe(ctx context.Context, recs ...actor.Record) []actorJSON
 		}
 		if rec.Held() {
 			out[i].State = cmp.Or(states[rec.UID], "running")
+			out[i].Stale = states[rec.UID] == "" || slices.Contains(silent, rec.Holder)
 		}
 		if ownership.CrashLooping(rec) {
 			now := time.Now().UTC()
@@ -111,10 +119,12 @@ func (s *server) describe(ctx context.Context, recs ...actor.Record) []actorJSON
 	return out
 }
 
-// stateOn returns the state of an actor that a node holds. If the node does not answer, the actor may well be running.
+// stateOn returns the state of an actor that a node holds. It is empty if the node has not answered.
 func stateOn(load router.NodeLoad, uid actor.UID) string {
 	switch {
-	case !load.Reachable || slices.Contains(load.Running, uid):
+	case !load.Reachable:
+		return ""
+	case slices.Contains(load.Running, uid):
 		return "running"
 	case slices.Contains(load.Waiting, uid):
 		return "waiting"
@@ -246,20 +256,31 @@ func (s *server) record(r *http.Request) (actor.Record, error) {
 	return rec, cmp.Or(s.checkLife(r.Context(), r), checkUID(r, rec))
 }
 
+// getActor shows an actor. While its node is silent, a GET asks again, until that node answers or has lost its lease.
 func (s *server) getActor(w http.ResponseWriter, r *http.Request) error {
-	rec, err := s.record(r)
-	if err == nil {
-		rec.Lost, err = s.Registry.Actors().Lost(r.Context(), rec)
+	waiting, cancel := context.WithTimeout(r.Context(), defaultWait)
+	defer cancel()
+	deadline, _ := waiting.Deadline()
+	for {
+		rec, err := s.record(r)
+		if err == nil {
+			rec.Lost, err = s.Registry.Actors().Lost(r.Context(), rec)
+		}
+		if err != nil {
+			return err
+		}
+		shown, err := s.describeLabelled(r, rec)
+		if err != nil {
+			return err
+		}
+		if !shown[0].Stale || r.Method != http.MethodGet || time.Until(deadline) < timeToAskAgain {
+			w.Header().Set(headerUID, rec.UID.String())
+			return httpx.Reply(w, http.StatusOK, shown[0])
+		}
+		if err := wait.Sleep(waiting, askAgainAfter); err != nil {
+			return err
+		}
 	}
-	if err != nil {
-		return err
-	}
-	shown, err := s.describeLabelled(r, rec)
-	if err != nil {
-		return err
-	}
-	w.Header().Set(headerUID, rec.UID.String())
-	return httpx.Reply(w, http.StatusOK, shown[0])
 }
 
 // pageSizeOf returns how many items a list may have, from the parameter limit.

@@ -76,7 +76,7 @@ type Config struct {
 	// CheckLimits refuses limits that no sandbox can have.
 	CheckLimits func(actor.Limits) error
 	// CatchUp, if set, brings the epochs and the seqs of held records up to date. They lag while their holders have logs.
-	CatchUp func(context.Context, []actor.Record)
+	CatchUp func(context.Context, []actor.Record) (silent []actor.Holder)
 	// Members examines every process of the cluster.
 	Members func(ctx context.Context) ([]actor.Member, error)
 	// WakeTimes asks the nodes of an actor's timeline how long its latest wakes took.
