@@ -25,7 +25,7 @@ That is wrong for a rewind forwards: after going back to A and then on to B, the
 So the new checkpoint begins with the snapshot's ledger, and gets each later id as undone. A rewind therefore reads the head's whole ledger, about 70 bytes a request.
 It saves after each 100,000 ids, which bounds its RAM but for 8 bytes an id.
 
-`lost` cannot shrink, since its older pages are fixed. So it still lists what a rewind forwards has brought back.
+At first `lost` could not shrink, and still listed what a rewind forwards had brought back. That was [KD-18](bugs/KD-18.md).
 
 ## The collector
 
@@ -38,8 +38,8 @@ It saves after each 100,000 ids, which bounds its RAM but for 8 bytes an id.
 | The rewind holds the pin until its commit, and the collector reads the count of rollbacks again (chosen) | One more read for each note of lent packs. |
 
 The hold names the count that the rewind expects. So if its router dies, the collector can tell with no clock when the hold is over.
-A hold whose rewind never began stays until the actor's next rollback or its deletion. `test/model/pins.pml` does not have rewinds.
+A hold whose rewind never began [runs out](bugs/KD-60.md). `test/model/pins.pml` does not have rewinds.
 
 ## Not done
 
-Timers are in the registry and not in a checkpoint, so one that has fired since the snapshot does not come back. The timeline calls a rewind a reboot, since its three bits of causes are used up.
+The timeline calls a rewind a reboot, since its three bits of causes are used up.

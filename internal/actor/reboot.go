@@ -15,6 +15,8 @@ type Reboot struct {
 	Rewind Rewind `json:",omitzero"`
 	// ToFallback is set if Rewind is one of the actor's fallbacks. No pin keeps that, so the node must find it in the record.
 	ToFallback bool `json:",omitempty"`
+	// Hold is the registry's key that keeps the snapshot's checkpoint. The rewind is committed only while that exists.
+	Hold []byte `json:",omitempty"`
 	// Timers is the snapshot's Template.Timers.
 	Timers []Timer `json:",omitzero"`
 }

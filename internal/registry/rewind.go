@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -15,12 +16,17 @@ import (
 // ErrInUse means that garbage must stay for now, because a rewind, an export or a backup may be using it.
 var ErrInUse = errors.New("a rewind, an export or a backup may be using these packs")
 
+// rewindMayWait is how long a rewind has to reach a node. A wrong clock can only make a rewind fail. It is a judgement.
+const rewindMayWait = time.Hour
+
 // A passingHolder holds a pin only for one call. Its key has this as its value, where that of a fork or a snapshot has nothing.
 // The call removes the key. If its router dies first, Unpin does, once the call can no longer be under way.
 type passingHolder struct {
 	// A rewind of Actor can be committed only while that has so many Rollbacks.
 	Actor     actor.UID
 	Rollbacks uint64
+	// Until is when a rewind that has not begun may be given up. Releases before format 8 left it zero.
+	Until time.Time `json:",omitzero"`
 	// Export, if it is set instead, lasts while the exportKey of that name is renewed.
 	Export actor.UID `json:",omitzero"`
 }
@@ -38,7 +44,7 @@ func (fk Forks) dismissIfOver(ctx context.Context, kv *mvccpb.KeyValue) error {
 	if err != nil {
 		return err
 	}
-	if o.Actor != nil && o.Actor.Rollbacks == h.Rollbacks {
+	if o.Actor != nil && o.Actor.Rollbacks == h.Rollbacks && (o.Actor.Held() || time.Now().Before(h.Until)) {
 		return ErrInUse
 	}
 	_, err = fk.r.run(ctx, del(string(kv.Key)))
@@ -74,12 +80,13 @@ func (fk Forks) PlanRewind(ctx context.Context, rec actor.Record,
 		key := holderKey(t.Origin.Pin, newTemplateUID())
 		resp, err := fk.r.txn(ctx, &pb.TxnRequest{
 			Compare: when(unchanged(templatePrefix+snapshot, revision)),
-			Success: do(put(key, encodeJSON(passingHolder{Actor: rec.UID, Rollbacks: rec.Rollbacks}))),
+			Success: do(put(key, encodeJSON(passingHolder{Actor: rec.UID, Rollbacks: rec.Rollbacks, Until: time.Now().Add(rewindMayWait)}))),
 		})
 		if err != nil {
 			return to, nil, err
 		}
 		if resp.Succeeded {
+			to.Hold = []byte(key)
 			to.Timers = t.Timers
 			to.Rewind = actor.Rewind{Epoch: t.Origin.Checkpoint, Root: t.Root, Build: t.Build, Lasting: t.Lasting}
 			return to, func(ctx context.Context) { _, _ = fk.r.run(ctx, del(key)) }, nil // If that fails, Unpin removes the key.
@@ -104,6 +111,16 @@ func (fk Forks) checkRewind(ctx context.Context, rec actor.Record, snapshot acto
 
 // withRewind adds to the transaction of a rewind's step all that changes outside the record.
 func (r *Registry) withRewind(ctx context.Context, txn *pb.TxnRequest, s ownership.Step) error {
+	if hold := string(s.Rewind.Hold); hold != "" {
+		resp, err := r.read(ctx, get(hold))
+		if err != nil {
+			return err
+		}
+		if one(resp, 0) == nil {
+			return errors.New("the rewind came so late that its snapshot is no longer kept")
+		}
+		txn.Compare = append(txn.Compare, present(hold))
+	}
 	rec := s.Record
 	resp, err := r.read(ctx, get(timersKey(rec.UID)), get(fallbackTimersKey(rec.UID)), get(labellingKey(rec.ID)), getSpan(lostOf(rec.UID)))
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // doomed is a guest whose end counts as its own exit.
@@ -58,4 +59,20 @@ func TestAGuestThatAnswersBeforeEachExitUndoesNoAnswerAfterItsThird(t *testing.T
 	if rec := g.record(a); rec.Rollbacks != 3 || len(rec.Lost) != 3 {
 		t.Errorf("it has %d rollbacks, and has lost %v", rec.Rollbacks, rec.Lost)
 	}
+}
+
+func TestAGuestsFirstExitUndoesNoAnswer(t *testing.T) {
+	t.Parallel()
+	g := newRig(t, 1, 1, roomToStayAwake, func(cfg *node.Config) {
+		cfg.Runtime = altered{cfg.Runtime, func(guest node.Instance) (node.Instance, error) { return doomed{guest}, nil }}
+	})
+	a := g.create("a")
+	g.want(g.do(0, call(a, "1", "/hold")), "1")
+	g.wantError(g.do(0, call(a, "2", "/crash")), actor.Interrupted)
+	g.await(func() bool { return !g.record(a).Held() })
+	var undone error
+	if rec := g.record(a); rec.Lost[0].First == 1 {
+		undone = fmt.Errorf("an answered request is among the lost ones, %v", rec.Lost)
+	}
+	knownbug.Expect(t, "KB-14", undone)
 }

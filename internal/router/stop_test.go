@@ -127,3 +127,19 @@ func TestAStopWaitsForARequestWhoseClientHasGone(t *testing.T) {
 		knownbug.Expect(t, "NEW-132", nil)
 	}
 }
+
+func TestAStopRollsBackNoActorWhoseSavesAreRefused(t *testing.T) {
+	t.Parallel()
+	g := newRig(t, 1, 1, func(cfg *node.Config) {
+		cfg.Runtime = altered{cfg.Runtime, func(g node.Instance) (node.Instance, error) { return refusing{g}, nil }}
+	})
+	a := g.create("a")
+	g.want(g.do(0, call(a, "1", "/")), "1")
+	closed := g.closeNode()
+	var lost error
+	g.await(func() bool {
+		lost = errors.Join(lost, g.nodes[0].GiveUpUnsaveable(0))
+		return len(closed) > 0
+	})
+	knownbug.Expect(t, "KB-3", lost)
+}

@@ -40,3 +40,8 @@ The first two let no save end until the later calls have been delivered. The las
 
 Each timer's call makes up to two more reads of the registry. A crash can undo several calls, which are then made again, each by itself.
 The save of a quick call may wait for a slow one after it to begin its response.
+
+## Why the rest stays open
+
+An actor gets its requests one at a time, and a timer's call is a request. So the last of 64 cannot come sooner than 64 requests take, which was 0.5 s on the busy cores above, and has no bound for a slower guest.
+One call for several timers would change what a guest is sent, and so break every guest that follows the documents.
