@@ -157,10 +157,11 @@ func stepTxn(s ownership.Step, value []byte, sealed LogKey) *pb.TxnRequest {
 	key := recordKey(s.Record.ID)
 	uid := s.Record.UID
 	txn := &pb.TxnRequest{
-		Compare: when(unchanged(key, s.Record.Revision), absent(precedenceKey(uid))),
+		Compare: when(unchanged(key, s.Record.Revision)),
 		Success: do(put(key, value)),
 		Failure: do(get(key), get(nodeKey(s.Gone)), get(logKey(sealed.Holder)), get(nodeKey(s.Alive)), get(precedenceKey(uid))),
 	}
+	txn.Compare = append(txn.Compare, absent(precedenceKey(uid)))
 	if s.Series != (actor.Series{}) {
 		txn.Compare = append(txn.Compare, isCurrent(s.Series))
 	}

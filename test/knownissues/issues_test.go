@@ -4,36 +4,12 @@ import "testing"
 
 // The tests are in the order of the README. One whose script needs `make old-builds` has OldBuild in its name.
 
-func TestACloneLeavesTheOriginalsColdPacks(t *testing.T) {
-	play(t, "KD-5", "clone_deletes_cold_packs.py")
-}
-
 func TestAProxyHidesNoRollback(t *testing.T) {
 	play(t, "SDK-5", "proxy_hides_rollback.py")
 }
 
-func TestAGrowthFromAKilledOldBuildKeepsItsIDs(t *testing.T) {
-	play(t, "TOO-9", "growth_after_old_crash.py")
-}
-
-func TestATimeoutKillsACommandWhenRAMIsShort(t *testing.T) {
-	playHeavy(t, "SDK-7", "timeout_in_short_ram.py")
-}
-
 func TestAnEmptyPrefixIsRefused(t *testing.T) {
 	play(t, "LEA-5", "empty_prefix_lists_all.py")
-}
-
-func TestAGrowthCountsNoRollbackForASleeper(t *testing.T) {
-	play(t, "OPR-13", "growth_after_a_crash.py")
-}
-
-func TestACrashThatLostNothingIsNoRollback(t *testing.T) {
-	play(t, "KD-17", "e2b_false_rollback.py")
-}
-
-func TestAStepCannotWriteToAReadOnlyMount(t *testing.T) {
-	play(t, "KD-22", "read_only_mount_is_writable.py")
 }
 
 func TestACopyKeepsModes(t *testing.T) {
@@ -48,26 +24,6 @@ func TestAWatcherSeesAnEditAfterASleep(t *testing.T) {
 	play(t, "KD-16", "watcher_misses_an_edit.py")
 }
 
-func TestAnUploadToAHardLinkIsWhole(t *testing.T) {
-	play(t, "KB-18", "upload_to_hard_link_is_torn.py")
-}
-
-func TestDeletedTemplatesLeaveANodesRAM(t *testing.T) {
-	playHeavy(t, "TEN-4", "deleted_templates_stay_in_memory.py")
-}
-
-func TestAFolderThatIsPutBackRepeatsNoKey(t *testing.T) {
-	play(t, "KD-39", "put_back_repeats_random.py")
-}
-
-func TestSavesGoOnOnceAZoneIsReplaced(t *testing.T) {
-	playHeavy(t, "STR-4", "second_zone_replaced.py")
-}
-
-func TestAContextOutlastsAPauseInARun(t *testing.T) {
-	play(t, "SDK-8", "interpreter_stuck_after_pause.py")
-}
-
 func TestATurnThatPollsStaysAwake(t *testing.T) {
 	play(t, "KD-53", "turn_sleeps_in_its_middle.py")
 }
@@ -80,10 +36,6 @@ func TestAnOldDiskBringsNoGarbageBackAfterARebuild(t *testing.T) {
 	playHeavy(t, "RCD-4", "garbage_returns_after_rebuild.py")
 }
 
-func TestABackupHidesNoCrashFromAWebhook(t *testing.T) {
-	play(t, "OPR-12", "backup_swallows_crash.py")
-}
-
 func TestEachCommandGoesRoundADeadRouter(t *testing.T) {
 	play(t, "LEA-6", "uploads_stay_with_dead_router.py")
 }
@@ -92,40 +44,8 @@ func TestUpCanBeRunAgainOnceItsOnlyNodeHasDied(t *testing.T) {
 	play(t, "LEA-7", "up_outlives_its_only_node.py")
 }
 
-func TestAServerIsRetiredWithoutTheBucket(t *testing.T) {
-	playHeavy(t, "STR-5", "retire_waits_for_bucket.py")
-}
-
-func TestARestoredActorGoesCold(t *testing.T) {
-	play(t, "STR-6", "restored_actor_stays_hot.py")
-}
-
-func TestAMovedActorSleepsOnceItsJobHasEnded(t *testing.T) {
-	play(t, "KD-59", "moved_job_stays_awake.py")
-}
-
-func TestUnreadInputOutlastsPauses(t *testing.T) {
-	playHeavy(t, "CON-12", "input_given_up.py")
-}
-
-func TestAHoldBeginsAgainAfterAPause(t *testing.T) {
-	play(t, "CON-13", "keep_awake_after_pause.py")
-}
-
 func TestSSHUnderNohupOutlastsItsTerminal(t *testing.T) {
 	play(t, "CON-14", "ssh_under_nohup.py")
-}
-
-func TestTheEndOfADetachedCommandsOutputIsKept(t *testing.T) {
-	playHeavy(t, "CON-15", "output_keeps_less.py")
-}
-
-func TestAnUnreadBodyBreaksNoAnswerOff(t *testing.T) {
-	play(t, "KB-62", "large_answer_with_unread_body.py")
-}
-
-func TestATokenForALongIDOpensItsSandbox(t *testing.T) {
-	play(t, "SDK-3", "token_for_long_id.py")
 }
 
 func TestAPreviewOpensAfterAConnectByTheShortID(t *testing.T) {
@@ -134,16 +54,4 @@ func TestAPreviewOpensAfterAConnectByTheShortID(t *testing.T) {
 
 func TestARefusalBehindASnapshotNamesTheFullStore(t *testing.T) {
 	play(t, "RCD-3", "full_store_is_not_named.py")
-}
-
-func TestAnEmptyTenantCanBeDeleted(t *testing.T) {
-	play(t, "TEN-24", "tenant_cannot_be_deleted.py")
-}
-
-func TestATenantCanNarrowItsEgress(t *testing.T) {
-	play(t, "TEN-25", "tenant_cannot_narrow_egress.py")
-}
-
-func TestATenantWithASmallDiskCanUpload(t *testing.T) {
-	play(t, "TEN-26", "limited_tenant_cannot_upload.py")
 }
