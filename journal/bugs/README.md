@@ -41,6 +41,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [CON-5](CON-5.md): `cp` gave a cut-off file if a rename replaced it meanwhile.
 - [CON-6](CON-6.md): `cp` gave a new file the contents of a deleted one.
 - [CON-8](CON-8.md): The timeout of the first run after a reboot killed the whole interpreter.
+- [CON-9](CON-9.md): A command's input went to the next actor of the same id.
 - [CON-12](CON-12.md): After a few pauses, `exec` failed if its command left a large input unread for five minutes.
 - [CON-13](CON-13.md): After a pause, no call began the hold of `--keep-awake` again.
 - [CON-15](CON-15.md): Less than the last 2 MiB of a detached command's output was kept.
@@ -53,6 +54,9 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [DR-12](DR-12.md): A takeover waited for one slow look, or for one copy of the log that hung.
 - [DR-13](DR-13.md): A log that stalled stopped every goroutine that logged.
 - [DR-16](DR-16.md): A retired build was deleted under an import.
+- [HIS-1](HIS-1.md): After a rewind, a request that the guest had finished was to be run again.
+- [HIS-2](HIS-2.md): A crash lost timers that a concurrent guest had set during a cut.
+- [HIS-4](HIS-4.md): After a reboot and a rewind, `lost` lacked requests that were open at the snapshot.
 - [INP-2](INP-2.md): `AWS_ENDPOINT_URL_S3` was ignored.
 - [INP-3](INP-3.md): E2B's `files.write` over an existing file did not give it to the user who wrote.
 - [INP-4](INP-4.md): `tcflow`, `lslocks` and `sysctl fs.inotify.max_user_watches` failed in a guest.
@@ -62,15 +66,19 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [INT-5](INT-5.md): A small disk that had been grown once and then filled could never grow again.
 - [INT-6](INT-6.md): A file's setuid and setgid bits vanished over a sleep, if an open had truncated it.
 - [KB-1](KB-1.md): A guest that was saved on its way to an exit lost its memory.
+- [KB-3](KB-3.md): An orderly stop rolls back an actor whose saves are refused.
 - [KB-4](KB-4.md): One rotten bit in a node's spilled pages rolled an actor back.
 - [KB-13](KB-13.md): Repair could erase the old wrappings of the key on the word of one new copy.
+- [KB-14](KB-14.md): A guest that exits soon after each wake undoes its answers, until its third exit.
 - [KB-15](KB-15.md): A timer that the guest had cancelled was called after a crash.
 - [KB-16](KB-16.md): Forks of a Node.js script that had an option `--permission` of its own gave the same UUIDs.
 - [KB-17](KB-17.md): A download ended well with a mixture of two versions.
 - [KB-18](KB-18.md): A program could read a part of an upload to a file that had a hard link.
 - [KB-19](KB-19.md): Two fast clocks pause an E2B sandbox early.
 - [KB-20](KB-20.md): A reboot that its client had given up took the memory seconds later.
+- [KB-21](KB-21.md): A client that sends no revision can reach the next actor of an id.
 - [KB-23](KB-23.md): `torpor store check` counted copies with no valid tag as good.
+- [KB-31](KB-31.md): A stop waits without limit for a store, a registry or a guest.
 - [KB-54](KB-54.md): A trickle of deletions kept the volumes' holes.
 - [KB-62](KB-62.md): A large answer was broken off if the guest closed with the request's body unread.
 - [KD-4](KD-4.md): A prune deleted the last sound backup.
@@ -81,6 +89,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KD-15](KD-15.md): A move cut a guest's slow outbound call, and the guest made it again.
 - [KD-17](KD-17.md): A running E2B sandbox reported a rollback after a crash that had lost nothing.
 - [KD-18](KD-18.md): A repeat's error advised a new id for a request that the guest had finished.
+- [KD-19](KD-19.md): While its node was silent, a GET showed a sleeper as running, and an old epoch.
 - [KD-22](KD-22.md): A build's step could write into a read-only mount, and what it wrote was dropped.
 - [KD-33](KD-33.md): A rebuild refused at once if the catalog had moved to servers that its list lacked.
 - [KD-38](KD-38.md): A `PATCH` that narrowed `allow_egress` opened an E2B sandbox's network.
@@ -90,6 +99,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KD-55](KD-55.md): A rewound guest waited for a timer that never came.
 - [KD-57](KD-57.md): While actors took turns in RAM, active ones had no protection from a storm.
 - [KD-59](KD-59.md): After a move, an actor whose detached command had ended stayed awake.
+- [KD-60](KD-60.md): A rewind's pin could leak.
 - [KE-8](KE-8.md): A commit that was synced, and then confirmed in a stream, a WebSocket or an outbound call, was lost in a crash.
 - [KE-13](KE-13.md): The cluster pruned the last record of work that a rebuild had missed.
 - [KE-28](KE-28.md): An E2B program that connected again was not told that its write was lost.
@@ -108,7 +118,9 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KNO-10](KNO-10.md): A guest that touched 70,000 scattered pages of one shared mapping crashed.
 - [KNO-11](KNO-11.md): The dashboard's test failed by chance.
 - [KNO-12](KNO-12.md): The scenario `ladder` failed by chance.
+- [LEA-1](LEA-1.md): The repeat of a fork made a deleted fork again.
 - [LEA-2](LEA-2.md): A refused export emptied the earlier export that a symlink named.
+- [LEA-3](LEA-3.md): The repeat of a fork got 404 once its source had been deleted.
 - [LEA-4](LEA-4.md): A restore whose secret came through a pipe left an empty secret.
 - [LEA-5](LEA-5.md): An empty prefix listed every actor.
 - [LEA-8](LEA-8.md): A closed engine went on writing to its disk cache.
@@ -118,6 +130,10 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [LIF-4](LIF-4.md): A snapshot of a rescued actor lost the template's command.
 - [LIF-5](LIF-5.md): An image's user lost its other groups.
 - [LIF-6](LIF-6.md): An attribute from a GNU tar was imported under another name.
+- [LOG-4](LOG-4.md): A busy actor starved its own deletion.
+- [LOG-5](LOG-5.md): A slow call of one timer held up the actor's other timers.
+- [LOG-6](LOG-6.md): The cancellation of a timer ignored `Torpor-Uid`.
+- [LOG-8](LOG-8.md): The answer after a fork named an older checkpoint than the fork had.
 - [MOD-1](MOD-1.md): A deposed writer could lead its cluster's late segment into the era of a copy.
 - [LOG-1](LOG-1.md): An earlier concurrent response replaces or cancels the timer of a later one.
 - [LOG-2](LOG-2.md): A reboot of a concurrent actor ends the timers whose calls it cuts.
@@ -228,6 +244,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [OPR-7](OPR-7.md): `backup create` hid a damaged manifest in its destination.
 - [OPR-9](OPR-9.md): An import from a rebuilt cluster repeated seqs.
 - [OPR-10](OPR-10.md): An export took its timers later than its memory.
+- [OPR-11](OPR-11.md): An export whose router died looked whole over HTTP/1.0.
 - [OPR-12](OPR-12.md): A backup hid a crash from the webhooks.
 - [OPR-13](OPR-13.md): A growth counted false rollbacks for a sleeper whose node had once died.
 - [OPR-14](OPR-14.md): `backup create` deleted the files in its destination's folder `tmp`.
