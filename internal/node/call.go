@@ -121,6 +121,7 @@ func (x *exchange) letNextGoLocked() {
 // noResponse follows a connection that ended before its response began, and returns the error for that.
 func (x *exchange) noResponse() error {
 	x.awaitExit()
+	x.noteUnanswered()
 	x.retryTimer()
 	_ = x.fixEpoch(false) // If the incarnation has ended, the client is told of that.
 	return errNoResponse

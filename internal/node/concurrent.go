@@ -77,9 +77,8 @@ func (a *localActor) splitOpenRequests() []actor.SeqRange {
 	a.node.mu.Unlock()
 	for _, x := range split {
 		entry := x.finalEntry(x.entry.Epoch) // A reboot loses no request, since the files hold what each wrote.
-		if !a.inc.halted {
-			entry.Undone = true
-			entry.Reach = actor.UndoneInPart
+		if !a.inc.halted || x.receipt.doubted.Load() {
+			entry = ofUnknownOutcome(entry)
 		}
 		a.instance.Ledger().Add(entry)
 	}
@@ -90,6 +89,9 @@ func (a *localActor) splitOpenRequests() []actor.SeqRange {
 func (x *exchange) finalEntry(epoch actor.Epoch) actor.Entry {
 	entry := x.entry
 	entry.Epoch = epoch
+	if x.unread.Load() {
+		entry = ofUnknownOutcome(entry)
+	}
 	if !x.reached.Load() {
 		entry.Undone = true
 		entry.Reach = actor.NeverSent
@@ -104,7 +106,7 @@ func (x *exchange) fixEpoch(namesTimers bool) error {
 		return nil
 	}
 	x.updateQuietly(func() {
-		if !x.split && !namesTimers && x.reached.Load() { // The ledger's entry is right, so a cut may come at any time.
+		if !x.split && !namesTimers && x.reached.Load() && !x.unread.Load() { // The ledger's entry is right, so a cut may come at any time.
 			x.inc.unanswered.remove(x)
 		}
 	})

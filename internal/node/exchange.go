@@ -40,6 +40,9 @@ type exchange struct {
 	epochFixed chan struct{}
 	// reached is set once the request has a connection to the guest.
 	reached atomic.Bool
+	receipt receipt
+	// unread is set if the request has ended with no response, and the guest may never have had all of it.
+	unread atomic.Bool
 	// respondedAt is when the first byte of the response came from the guest. It orders what responses do to timers and holds.
 	respondedAt time.Time
 	// recorded is set once the catalog is known to have the delivery. It belongs to the goroutine that sends the answer.
@@ -250,13 +253,13 @@ func (x *exchange) repeat(first, again actor.Entry) func() error {
 		return x.refuse(actor.Errorf(actor.KeyReused,
 			"this id was used for request %d, with another port, method, path or body: give each request its own id", first.Seq))
 	case first.Undone && sameRequest && first.Reach == actor.UndoneInPart:
-		return x.refuse(actor.Errorf(actor.Interrupted, "the actor crashed during request %d, whose outcome is unknown", first.Seq))
+		return x.refuse(actor.Errorf(actor.Interrupted, "request %d was cut off in its middle, and its outcome is unknown", first.Seq))
 	case first.Undone && sameRequest && first.Reach == actor.NeverSent:
 		return x.refuse(actor.Errorf(actor.Interrupted, "request %d was cut off before it reached the guest", first.Seq))
 	case first.Undone && first.Reach == actor.UndoneInPart:
 		return x.refuse(&actor.Error{Code: actor.RolledBack, InPart: true, Detail: fmt.Sprintf(
-			"this id was used for request %d, whose outcome is unknown: the actor has gone back to a checkpoint from the middle of it, "+
-				"and may have finished it since. Check that before you do its work again", first.Seq)})
+			"this id was used for request %d, whose outcome is unknown: a crash, a reboot or a pause came in the middle of it, "+
+				"and the guest may have finished it. Check that before you do its work again", first.Seq)})
 	case first.Undone && first.Reach == actor.NeverSent:
 		return x.refuse(actor.Errorf(actor.RolledBack,
 			"this id was used for request %d, which was cut off before it reached the guest: use a new id to run it", first.Seq))
