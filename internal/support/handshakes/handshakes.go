@@ -7,7 +7,9 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"syscall"
 
+	"golang.org/x/sys/unix"
 	"google.golang.org/grpc/credentials"
 )
 
@@ -21,7 +23,14 @@ var unfinished struct {
 }
 
 // begin notes a handshake, until end is called. If there are too many, it closes the oldest.
+//
+// It also closes a connection whose client has given up. A server that has stalled finds thousands of those in its queue,
+// and to sign a reply to each would keep it from its live clients until those had given up too.
 func begin(c net.Conn) (end func()) {
+	if isAbandoned(c) {
+		c.Close()
+		return func() {}
+	}
 	var oldest net.Conn
 	unfinished.Lock()
 	if unfinished.Len() >= maxUnfinished {
@@ -37,6 +46,21 @@ func begin(c net.Conn) (end func()) {
 		defer unfinished.Unlock()
 		unfinished.Remove(e) // This does nothing if it has been removed already.
 	}
+}
+
+// isAbandoned reports whether the other end has closed a connection, even if it has left bytes to read.
+func isAbandoned(c net.Conn) (abandoned bool) {
+	socket, ok := c.(syscall.Conn)
+	if !ok {
+		return false
+	}
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { // If this fails, so does the handshake.
+			ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
+			abandoned = ready > 0
+		})
+	}
+	return abandoned
 }
 
 // Bound bounds the handshakes of a server that has yet to serve.
