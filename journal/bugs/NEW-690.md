@@ -17,6 +17,9 @@ All the guests together had 18% of the four processors, which is about their lea
 It is open. The fix of NEW-421 was the attempt, and it holds beside one other cluster. A greater weight would starve the machine's other programs, as [NEW-665](NEW-665.md) showed.
 [Long guests now yield](../storms.md) to the other guests of their node. That does nothing against other clusters, so this stays open.
 
+Three causes of lateness have been fixed since: [a commit](DR-2.md) that kept a worker, [a delivery](DR-10.md) after a slow append, and [a stalled log](DR-13.md). None was shown to be what those runs met.
+To raise the guests' weight while the node waits for a sentry (DR-11) was not built. It would not help the first test, in which the guest itself lacks the processor.
+
 ## Test
 
     KNOWN_BUGS=fail go test ./test -run TestAGuestAnswersBesideManyBusyClusters

@@ -1,0 +1,26 @@
+# KB-52. No request to a held actor was answered quickly while the leader was frozen
+
+This bug is open. It is also KE-68.
+
+## How it showed
+
+The check of the promises broke a rule in two runs, with seeds 150201 and 160101.
+
+## Cause
+
+It is not known. [DR-2](DR-2.md) held up an actor whose commit met the freeze, but that cannot explain all of three freezes.
+In the first run the median was 1.8 s with no freeze, so those actors were probably waiting for RAM or a worker, as in [KB-27](KB-27.md).
+
+## Fix
+
+DR-2 is fixed. We then froze the leader of three nodes three times, with one held actor and no other load. Over 100 requests were answered within 0.6 s of each freeze, and the slowest took 50 ms.
+
+## Test
+
+    make check-promises
+
+Its rule is `held-actors-need-no-leader`. That check has not been run since these changes.
+
+## Cost
+
+None so far.
