@@ -3,7 +3,6 @@ package network
 import (
 	"context"
 	"errors"
-	"maps"
 	"net"
 	"sync"
 	"time"
@@ -112,6 +111,18 @@ func (nw *Network) Unfinished() (count int) {
 	return count
 }
 
+// Awaited returns how many connections are seen to be in the middle of a call, which the guest would make again after a reset.
+func (nw *Network) Awaited() (count int) {
+	nw.calls.mu.Lock()
+	defer nw.calls.mu.Unlock()
+	for call := range nw.calls.open {
+		if call.ctx.Err() == nil && !call.held && call.usage.isInCall(call.answered, time.Now()) {
+			count++
+		}
+	}
+	return count
+}
+
 // LastAnswered returns when a server last sent anything on an outbound connection, or zero.
 func (nw *Network) LastAnswered() time.Time {
 	nw.calls.mu.Lock()
@@ -173,18 +184,17 @@ func (c *call) end() {
 	c.all.mu.Lock()
 	defer c.all.mu.Unlock()
 	c.ended = true
-	// Even an older build keeps what has come on a connection that was reset.
-	if !c.dropsUnread || c.readingUntil.IsZero() || c.ctx.Err() != nil {
+	if !c.dropsUnread || c.readingUntil.IsZero() {
 		delete(c.all.open, c)
 	}
 	c.all.notify()
 }
 
-// forgetEnded ends the wait for the guest to read from connections that have ended.
-func (c *calls) forgetEnded() {
+// forgetAll follows the reset of every connection, and ends the wait for the guest to read from them.
+func (c *calls) forgetAll() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	maps.DeleteFunc(c.open, func(call *call, _ struct{}) bool { return call.ended })
+	clear(c.open)
 }
 
 // inUseUntilLocked returns until when the connection is in use, or when to ask again if it waits only for an acknowledgement.
@@ -286,7 +296,9 @@ func (c *call) readEnded(err error) {
 	}
 	c.all.mu.Lock()
 	defer c.all.mu.Unlock()
-	c.guestEnded = true
+	if c.ctx.Err() == nil { // Otherwise the node has reset the connection.
+		c.guestEnded = true
+	}
 }
 
 // guestClosed notes that the guest has no more to say. It may still wait for an answer.
