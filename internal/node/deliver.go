@@ -96,6 +96,10 @@ func (a *localActor) connectAndDeliver(ctx context.Context, first delivery, port
 				a.deliver(burst, nil)
 				return
 			}
+			if !closed(inc.line.lastConnected[port]) { // The dial below would pass those requests.
+				a.retryLater(fmt.Sprintf("earlier requests were still connecting to port %d", port))
+				return
+			}
 		}
 	}
 	conn, err := a.dial(ctx, port)

@@ -137,7 +137,7 @@ var stepBugs = []bug{
 		step:   "cut: the ledger has an open request as undone",
 		test:   "TestARequestThatIsOpenAcrossACutIsLostUntilTheNext",
 		in:     "splitOpenRequests",
-		sound:  `if !a.inc.halted {`,
+		sound:  `if !a.inc.halted || x.receipt.doubted.Load() {`,
 		broken: `if false {`,
 	},
 	{
