@@ -56,7 +56,9 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [DR-16](DR-16.md): A retired build was deleted under an import.
 - [HIS-1](HIS-1.md): After a rewind, a request that the guest had finished was to be run again.
 - [HIS-2](HIS-2.md): A crash lost timers that a concurrent guest had set during a cut.
+- [HIS-3](HIS-3.md): A request that its guest never read got `already_ran`.
 - [HIS-4](HIS-4.md): After a reboot and a rewind, `lost` lacked requests that were open at the snapshot.
+- [HIS-6](HIS-6.md): On the oldest sandbox build, concurrent requests reached the guest out of order.
 - [INP-2](INP-2.md): `AWS_ENDPOINT_URL_S3` was ignored.
 - [INP-3](INP-3.md): E2B's `files.write` over an existing file did not give it to the user who wrote.
 - [INP-4](INP-4.md): `tcflow`, `lslocks` and `sysctl fs.inotify.max_user_watches` failed in a guest.
@@ -78,7 +80,11 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KB-20](KB-20.md): A reboot that its client had given up took the memory seconds later.
 - [KB-21](KB-21.md): A client that sends no revision can reach the next actor of an id.
 - [KB-23](KB-23.md): `torpor store check` counted copies with no valid tag as good.
+- [KB-27](KB-27.md): Commands and turns stand still while actors take turns in RAM.
 - [KB-31](KB-31.md): A stop waits without limit for a store, a registry or a guest.
+- [KB-51](KB-51.md): The actors of a node that was lost with copies of its log waited over 20 s.
+- [KB-52](KB-52.md): No request to a held actor was answered quickly while the leader was frozen.
+- [KB-53](KB-53.md): A silent node's actors were taken over after 3.6 to 3.9 s.
 - [KB-54](KB-54.md): A trickle of deletions kept the volumes' holes.
 - [KB-62](KB-62.md): A large answer was broken off if the guest closed with the request's body unread.
 - [KD-4](KD-4.md): A prune deleted the last sound backup.
@@ -95,6 +101,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KD-38](KD-38.md): A `PATCH` that narrowed `allow_egress` opened an E2B sandbox's network.
 - [KD-39](KD-39.md): After a cluster's folder was put back, a guest's OpenSSL drew the same keys again.
 - [KD-49](KD-49.md): A crash undid an idle guest's store to a mapped file, or a hole that it had punched, and counted no rollback.
+- [KD-53](KD-53.md): A turn that looks for its job once a second is put to sleep in its middle.
 - [KD-54](KD-54.md): Of two backups that began together, one failed.
 - [KD-55](KD-55.md): A rewound guest waited for a timer that never came.
 - [KD-57](KD-57.md): While actors took turns in RAM, active ones had no protection from a storm.
