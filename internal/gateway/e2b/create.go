@@ -118,6 +118,10 @@ func (s *Server) create(w http.ResponseWriter, r *http.Request, g token.Grant) e
 	if err := decode(r, &body); err != nil {
 		return err
 	}
+	// The clients that use the older path send true unless their user has chosen, so there it asks for nothing.
+	if !strings.HasPrefix(r.URL.Path, "/v2/") && !isFalse(body.Internet) {
+		body.Internet = nil
+	}
 	life, err := timeoutOf(body.Timeout)
 	if err != nil {
 		return err
