@@ -17,6 +17,8 @@ type Member = actor.Member
 type Members struct {
 	Ready   bool     `json:"ready"`
 	Members []Member `json:"members"`
+	// Missing has the nodes that have died, or were stopped without a drain. They do not count for Ready, and MayStop leaves them out.
+	Missing []Member `json:"missing,omitempty"`
 	// Obstacles is set only by MayStop, and says why the machine or zone is not Ready to stop.
 	Obstacles []string `json:"obstacles,omitempty"`
 }

@@ -22,5 +22,5 @@ We built only the last of each row. The others lost by reasoning.
 ## What it does not do
 
 - A dead node's actors are rolled back only when something asks for them, so the list fills as that happens.
-- A node that starts after another has died does not know of it. If it is the first by name, it gathers, and the dead node leaves the view.
+- A node that starts after another has died does not know of it. If it is the first by name, it gathers, and the dead node leaves the view. [DAS-1](bugs/DAS-1.md) has since moved that knowledge to the registry.
 - E2B's API has errors of its own, which are not counted among the refusals.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,7 +23,7 @@ func readyCommand() *cobra.Command {
 		Short: "Say whether every process of the cluster serves, so that one may be restarted",
 		Long: "Say whether every registry member, store server and live node serves, so that one may be restarted.\n" +
 			"It fails if not, while the store is full or refuses saves, and until the copies that a store server lacked at its start are back.\n" +
-			"A node that is stopped is no longer listed: give --nodes to miss it.\n" +
+			"It also fails if a node has died, unless --nodes says how many are enough. Only --nodes misses one that was stopped.\n" +
 			"With --machine or --zone, it says only whether all the processes there may stop, and others may be down.",
 		Args: takes(0),
 	}
@@ -42,7 +43,14 @@ func readyCommand() *cobra.Command {
 				return found, found.Obstacles, err
 			}
 			found, err := c.Members(ctx)
-			return found, problems(found.Members), err
+			counted := slices.Clone(found.Members)
+			for _, m := range found.Missing {
+				if m.State == "down" && !cmd.Flags().Changed("nodes") {
+					m.Problem += ": start it, or give --nodes if it is gone for good"
+					counted = append(counted, m)
+				}
+			}
+			return found, problems(counted), err
 		}
 		for {
 			found, obstacles, err := look()
@@ -53,7 +61,7 @@ func readyCommand() *cobra.Command {
 				found.Ready = verdict == nil
 				return result{found, func(w io.Writer) {
 					fmt.Fprintln(w, "ROLE\tNAME\tADDRESS\tSTATE")
-					for _, m := range found.Members {
+					for _, m := range slices.Concat(found.Members, found.Missing) {
 						fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", m.Role, m.Name, m.Addr, m.State)
 					}
 				}}, err

@@ -31,9 +31,9 @@ func statusCommand() *cobra.Command {
 		once.KeepTrying = oneRound(nil)
 		overview, overviewErr := once.Overview(cmd.Context())
 		members, membersErr := once.Members(cmd.Context())
-		found := problems(members.Members)
+		found := problems(slices.Concat(members.Members, members.Missing))
 		if membersErr != nil {
-			found = append(found, fmt.Sprintf("the cluster's members could not be examined: %v", membersErr))
+			found = append(problems(overview.Problems), fmt.Sprintf("the cluster's members could not be examined: %v", membersErr))
 		}
 		value := map[string]any{"nodes": nodes, "overview": overview, "problems": found}
 		if overviewErr != nil {
@@ -47,6 +47,9 @@ func statusCommand() *cobra.Command {
 			fmt.Fprintln(w, "NODE\tWORKERS\tFREE\tSTATE\tWAITING\tIN LINE")
 			for _, n := range nodes {
 				fmt.Fprintf(w, "%s\t%d\t%d\t%s\t%s\n", n.Name, n.Workers, n.FreeWorkers, n.State, cmp.Or(counts[n.Name], "-\t-"))
+			}
+			for _, m := range members.Missing {
+				fmt.Fprintf(w, "%s\t-\t-\t%s\t-\t-\n", m.Name, m.State)
 			}
 			if len(found) > 0 {
 				fmt.Fprintf(w, "\nPROBLEMS\n%s\n", strings.Join(found, "\n"))
@@ -63,6 +66,9 @@ func statusCommand() *cobra.Command {
 
 func writeOverview(w io.Writer, overview client.Overview) {
 	count := func(name string, n int64) string {
+		if overview.Actors.Stale && (name == "registered" || name == "stored") {
+			return "unknown"
+		}
 		if slices.Contains(overview.Actors.Estimated, name) {
 			return "about " + humanize.Comma(n)
 		}
@@ -72,9 +78,6 @@ func writeOverview(w io.Writer, overview client.Overview) {
 	fmt.Fprintf(w, "\nACTORS\tRUNNING\tWAITING\tIN MEMORY\tON DISK\tSTORED OR NEVER RUN\n%s\t%d\t%d\t%s\t%s\t%s\n",
 		count("registered", a.Registered), a.Running, a.Waiting,
 		count("memory", a.Memory), count("disk", a.Disk), count("stored", a.Stored))
-	if a.Stale {
-		fmt.Fprintln(w, "The registry has not answered yet, so the first and the last are out of date.")
-	}
 	fmt.Fprintln(w, "\nWAKES FROM\tIN THE LAST MINUTE\tP50\tP99")
 	for _, wakes := range overview.Wakes {
 		if wakes.Count > 0 || wakes.From == "all" {

@@ -23,3 +23,9 @@ func (e *StoreError) Error() string { return e.Err.Error() }
 
 // Unwrap returns e.Err.
 func (e *StoreError) Unwrap() error { return e.Err }
+
+// StoreWait is the error of a call to the registry that was waiting for the store.
+type StoreWait struct{ Err error }
+
+func (w StoreWait) Error() string { return w.Err.Error() }
+func (w StoreWait) Unwrap() error { return w.Err }

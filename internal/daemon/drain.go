@@ -72,10 +72,10 @@ func (d *daemon) setDrainLocked(order peer.Drain) {
 	d.draining.Store(!order.Undo)
 	_ = d.node.Drain(d.lifetime, order) // It never fails.
 	if d.session != nil {
-		d.session.SetDraining(!order.Undo)
-		if d.stopping.Load() {
+		if d.stopping.Load() { // This comes first, or the stop could be announced as an operator's drain.
 			d.session.SetStopping()
 		}
+		d.session.SetDraining(!order.Undo)
 	}
 }
 

@@ -3,7 +3,9 @@ package daemon
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -47,7 +49,8 @@ func (d *daemon) startOverview(dialer *peer.Dialer) {
 	}))
 }
 
-// examineForOverview examines the registry and the store. It goes by this node's own list of servers, since the registry may be down.
+// examineForOverview examines the registry and the store, and finds the missing nodes.
+// It goes by this node's own list of servers, since the registry may be down.
 func (d *daemon) examineForOverview(ctx context.Context) []actor.Member {
 	var stores []actor.Member
 	var examining sync.WaitGroup
@@ -63,8 +66,13 @@ func (d *daemon) examineForOverview(ctx context.Context) []actor.Member {
 	if err != nil {
 		members = []actor.Member{{Role: "registry", State: "down", Problem: "most of its members do not answer"}}
 	}
+	missing, unread := d.registry.Nodes().Missing(ctx)
+	if err == nil && unread != nil {
+		problem := fmt.Sprintf("it cannot read which nodes are missing: %v", unread)
+		missing = []actor.Member{{Role: "node", Name: d.Name, State: "serving", Problem: problem}}
+	}
 	examining.Wait()
-	return append(members, stores...)
+	return slices.Concat(members, stores, missing)
 }
 
 // report returns this node's part of the overview.

@@ -320,7 +320,6 @@ func (d *daemon) startRouter(ctx context.Context) error {
 		d.nodeNames.Store(&names)
 		dialer.SetNodes(nodes)
 		d.router.SetNodes(nodes)
-		d.board.Load().NoteNodes(nodes)
 		lifelines.setNodes(watch, nodes)
 	})
 }

@@ -76,6 +76,9 @@ func (b *batcher) do(ctx context.Context, key string, ops ...*pb.RequestOp) (*pb
 	case <-j.done:
 		return j.resp, j.err
 	case <-ctx.Done():
+		if _, inDoubt, _ := b.r.pool.contact.state(); inDoubt {
+			return nil, errUnchecked(ctx)
+		}
 		return nil, fmt.Errorf("wait for the registry: %w", ctx.Err())
 	}
 }

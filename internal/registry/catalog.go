@@ -359,7 +359,7 @@ type Change struct {
 func lasting(key string) bool {
 	fleeting := []string{
 		heartbeat.Prefix, nodePrefix, rejoinedPrefix, accuserPrefix, catalogPrefix, storeListPrefix, buildLogPrefix, logLengthsPrefix,
-		lastBeatPrefix,
+		lastBeatPrefix, expectedPrefix,
 	}
 	for _, prefix := range fleeting {
 		if strings.HasPrefix(key, prefix) {

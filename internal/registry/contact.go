@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/registry/logmark"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
@@ -255,11 +256,16 @@ func (r *Registry) awaitCheck(ctx context.Context) error {
 		select {
 		case <-changed:
 		case <-ctx.Done():
-			return fmt.Errorf("wait for a check of the registry against the store's catalog: %w", ctx.Err())
+			return errUnchecked(ctx)
 		case <-r.replaced.Done():
 			return ErrReplaced
 		case <-r.life.Done():
 			return errClosed
 		}
 	}
+}
+
+// errUnchecked is the error of a call whose context has ended while it waited for a check.
+func errUnchecked(ctx context.Context) error {
+	return actor.StoreWait{Err: fmt.Errorf("wait for a check of the registry against the store's catalog: %w", ctx.Err())}
 }

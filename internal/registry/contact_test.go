@@ -58,3 +58,18 @@ func TestASlowCheckDoesNotNeedAnotherForEver(t *testing.T) {
 		t.Errorf("the client's calls still wait: %v", err)
 	}
 }
+
+// A node that has lost touch reads nothing until the store answers, so a look at a cluster whose store was dead once blinded it.
+func TestALookAtTheMembersIsNoLossOfTouch(t *testing.T) {
+	r, ctx := start(t)
+	dials := func() uint64 {
+		r.pool.contact.mu.Lock()
+		defer r.pool.contact.mu.Unlock()
+		return r.pool.contact.dials
+	}
+	eventually(t, "a look has counted as no new connection", func() bool {
+		before := dials()
+		must(r.Members(ctx))
+		return dials() == before
+	})
+}

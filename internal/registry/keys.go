@@ -22,6 +22,7 @@ const (
 	gonePrefix        = "go/" // UID → nothing; that owner is from before a rebuild, and has been deleted if it has no record
 	joinedPrefix      = "j/"  // NAME → nothing; written when a node of that name starts, joins or leaves
 	rejoinedPrefix    = "jr/" // NAME → nothing; written when a node of that name takes a new lease
+	expectedPrefix    = "je/" // NAME → an expectedNode
 	accuserPrefix     = "ja/" // NAME → the name of the latest node to find a node of that name silent
 	lostPrefix        = "l/"  // UID NUMBER → a page of the ranges of requests that crashes have undone
 	rebootedPrefix    = "lr/" // UID KEY → the count of rollbacks once another reboot or rewind had followed the one with that key

@@ -73,7 +73,7 @@ func (r *Registry) memberStatus(ctx context.Context, m *pb.Member, addr string) 
 	if m.IsLearner || addr == "" {
 		return nil, errors.New("it is catching up, and has no vote yet")
 	}
-	c, err := r.pool.dial(addr)
+	c, err := r.pool.dialAside(addr)
 	if err != nil {
 		return nil, err
 	}

@@ -91,7 +91,17 @@ func newPool(seeds []string, keys *trust.Keys, dir string, w *witness) (*pool, e
 
 const scheme = "passthrough:///"
 
+// dial returns a connection for the pool's own calls.
 func (p *pool) dial(addr string, more ...grpc.DialOption) (*grpc.ClientConn, error) {
+	return p.dialNoting(addr, p.contact.dialed, more...)
+}
+
+// dialAside returns a connection that carries no transaction, and so says nothing of whether the pool is in touch.
+func (p *pool) dialAside(addr string) (*grpc.ClientConn, error) {
+	return p.dialNoting(addr, func(string) {})
+}
+
+func (p *pool) dialNoting(addr string, dialed func(addr string), more ...grpc.DialOption) (*grpc.ClientConn, error) {
 	// After a partition, TCP backs off for as long as it lasted. A new connection is quicker, so a silent one is dropped after 2.5 s.
 	dialer := net.Dialer{
 		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second},
@@ -107,7 +117,7 @@ func (p *pool) dial(addr string, more ...grpc.DialOption) (*grpc.ClientConn, err
 		grpc.WithContextDialer(func(ctx context.Context, addr string) (net.Conn, error) {
 			conn, err := dialer.DialContext(ctx, "tcp", addr)
 			if err == nil {
-				p.contact.dialed(addr)
+				dialed(addr)
 			}
 			return conn, err
 		}),

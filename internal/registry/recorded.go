@@ -38,7 +38,7 @@ func (r *Registry) AwaitRecorded(ctx context.Context, revision int64) error {
 		return r.awaitInterim(ctx, revision, err)
 	}
 	if err != nil {
-		return fmt.Errorf("wait for the store to record the change: %w", err)
+		return actor.StoreWait{Err: fmt.Errorf("wait for the store to record the change: %w", err)}
 	}
 	return nil
 }

@@ -134,7 +134,7 @@ func (s *Session) takeTxn(reads *pb.TxnResponse, isFirst bool) *pb.TxnRequest {
 	return &pb.TxnRequest{
 		Compare: when(unchanged(joined, one(reads, 2).GetModRevision()), unchanged(rejoined, one(reads, 3).GetModRevision()),
 			absent(retiredPrefix+s.node.Build)),
-		Success: do(
+		Success: append(expectation(s.node),
 			put(guard, nil),
 			put(key, encodeJSON(s.node)),
 			heartbeat.Beat(key, s.ttl),
@@ -227,7 +227,7 @@ func (s *Session) announce(ctx context.Context) {
 	for err == nil && one(resp, 0) != nil {
 		resp, err = s.r.txn(ctx, &pb.TxnRequest{
 			Compare: when(unchanged(key, one(resp, 0).ModRevision)),
-			Success: do(put(key, encodeJSON(wanted))),
+			Success: append(expectation(wanted), put(key, encodeJSON(wanted))),
 			Failure: do(get(key)),
 		})
 		if resp.GetSucceeded() {
@@ -337,6 +337,9 @@ func (s *Session) Leave(ctx context.Context) error {
 	s.missingAt(math.MaxInt64)
 	// Writing the node's joined key keeps a late copy of take from bringing the lease back.
 	ops := append(heartbeat.End(nodeKey(s.node.Holder)), put(joinedPrefix+s.node.Node, nil))
+	if s.stopping.Load() {
+		ops = append(ops, noteStopped(s.node))
+	}
 	_, err := s.r.txn(ctx, &pb.TxnRequest{Success: ops})
 	return err
 }

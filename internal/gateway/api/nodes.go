@@ -78,8 +78,12 @@ func (s *server) listMembers(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	missing, err := s.Registry.Nodes().Missing(r.Context())
+	if err != nil {
+		return err
+	}
 	unsettled := slices.ContainsFunc(members, func(m actor.Member) bool { return m.Problem != "" })
-	return httpx.Reply(w, http.StatusOK, map[string]any{"ready": !unsettled, "members": members})
+	return httpx.Reply(w, http.StatusOK, map[string]any{"ready": !unsettled, "members": members, "missing": missing})
 }
 
 // askMayStop is listMembers for a caller who means to stop one machine or zone.

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"strings"
@@ -114,5 +115,9 @@ func CallRegistry(ctx context.Context, timeout time.Duration, step func(context.
 	if err == nil || actor.CodeOf(err) != "" {
 		return err
 	}
-	return unanswered(err)
+	refusal := unanswered(err)
+	if _, waited := errors.AsType[actor.StoreWait](err); waited && actor.CodeOf(refusal) != "" {
+		return actor.Errorf(actor.CodeOf(refusal), "the call was waiting for the store (%v): try again", err)
+	}
+	return refusal
 }

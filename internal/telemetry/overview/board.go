@@ -32,7 +32,7 @@ type Config struct {
 	Gather func(context.Context, actor.Node) (actor.Overview, error)
 	// Count is registry.Count.
 	Count func(ctx context.Context, most int64) (n int64, exact bool, err error)
-	// Examine asks every registry member and store server for its state. It may be nil.
+	// Examine asks every registry member and store server for its state, and adds the nodes that are missing. It may be nil.
 	Examine func(context.Context) []actor.Member
 }
 
@@ -50,7 +50,7 @@ type Board struct {
 // New returns a Board. It does nothing until it is asked.
 func New(cfg Config) *Board {
 	b := &Board{cfg: cfg}
-	b.gatherer = gatherer{cfg: &b.cfg, nodes: map[string]*nodeState{}, dead: map[string]death{}, asks: make(chan struct{}, asksAtOnce)}
+	b.gatherer = gatherer{cfg: &b.cfg, nodes: map[string]*nodeState{}, asks: make(chan struct{}, asksAtOnce)}
 	return b
 }
 

@@ -39,8 +39,6 @@ type gatherer struct {
 	registered count
 	counting   bool
 	examined   examination
-	live       []actor.Node     // live is from the last call of NoteNodes.
-	dead       map[string]death // dead is by name.
 }
 
 // nodeState is what the gatherer knows of one node.
@@ -168,7 +166,7 @@ func (g *gatherer) compose(began time.Time, interval time.Duration) actor.Overvi
 		}
 		nodes = append(nodes, n)
 	}
-	nodes, dead := g.withDeadLocked(nodes)
+	nodes, problems := g.withMissingLocked(nodes)
 	// Shorter names first, so that node-2 comes before node-10.
 	slices.SortFunc(nodes, func(a, b actor.NodeOverview) int { return cmp.Or(len(a.Name)-len(b.Name), cmp.Compare(a.Name, b.Name)) })
 
@@ -179,7 +177,7 @@ func (g *gatherer) compose(began time.Time, interval time.Duration) actor.Overvi
 		g.sample = next
 	}
 	o.Nodes = nodes
-	o.Problems = slices.Concat(g.examined.problems, dead)
+	o.Problems = problems
 	for _, n := range nodes {
 		if n.State == "silent" {
 			o.Problems = append(o.Problems, actor.Member{Role: "node", Name: n.Name, State: "down", Problem: "it has a lease, but does not answer"})

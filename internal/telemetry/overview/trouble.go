@@ -2,7 +2,6 @@ package overview
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -10,8 +9,6 @@ import (
 )
 
 const (
-	// A node that has lost its lease without draining stays in view for deadFor, or until it is back.
-	deadFor = 24 * time.Hour
 	// The registry's members and the store's servers are examined every minExamineInterval, or examinePerMember for each if that is longer.
 	minExamineInterval = 2 * time.Second
 	examinePerMember   = 10 * time.Millisecond
@@ -35,43 +32,12 @@ func (g *gatherer) examine() {
 	g.examined = examination{problems: slices.DeleteFunc(members, func(m actor.Member) bool { return m.Problem == "" }), nextAt: nextAt}
 }
 
-// A death is the loss of a lease by a node that was not draining.
-type death struct {
-	workers int
-	at      time.Time
-}
-
-// NoteNodes is told of each change to the nodes that have a lease. So every node knows of one that died while nobody looked.
-// It keeps the slice.
-func (b *Board) NoteNodes(nodes []actor.Node) {
-	g := &b.gatherer
-	live := make(map[string]bool, len(nodes))
-	for _, n := range nodes {
-		live[n.Node] = true
-	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	for _, n := range g.live {
-		if !live[n.Node] && !n.Draining {
-			g.dead[n.Node] = death{n.Workers, time.Now()}
+// withMissingLocked returns the problems that were last found, and adds the nodes that they name to an overview's.
+func (g *gatherer) withMissingLocked(nodes []actor.NodeOverview) ([]actor.NodeOverview, []actor.Member) {
+	for _, m := range g.examined.problems {
+		if m.Role == "node" && g.nodes[m.Name] == nil {
+			nodes = append(nodes, actor.NodeOverview{Name: m.Name, State: "gone"})
 		}
 	}
-	g.live = nodes
-	maps.DeleteFunc(g.dead, func(name string, d death) bool { return live[name] || time.Since(d.at) > deadFor })
-}
-
-// withDeadLocked adds the nodes that have died to an overview.
-func (g *gatherer) withDeadLocked(nodes []actor.NodeOverview) (_ []actor.NodeOverview, problems []actor.Member) {
-	for _, name := range slices.Sorted(maps.Keys(g.dead)) {
-		d := g.dead[name]
-		if time.Since(d.at) > deadFor {
-			continue
-		}
-		if g.nodes[name] == nil {
-			nodes = append(nodes, actor.NodeOverview{Name: name, Workers: d.workers, State: "gone"})
-		}
-		why := "it lost its lease at " + d.at.UTC().Format(time.DateTime) + " UTC"
-		problems = append(problems, actor.Member{Role: "node", Name: name, State: "down", Problem: why})
-	}
-	return nodes, problems
+	return nodes, slices.Clone(g.examined.problems)
 }

@@ -62,7 +62,7 @@ function newTile({ name }) {
 function showTile(tile, node) {
   const load = `${node.running.length} of ${node.workers} in use, ${node.stopped} waiting, ${node.waiting} in line`;
   tile.title = `${node.name}: ${trouble[node.state] ?? load}`;
-  tile.style.setProperty("--full", percent(node.running.length / node.workers));
+  tile.style.setProperty("--full", percent(node.running.length / (node.workers || 1)));
   tile.classList.toggle("picked", node.name === picked);
 }
 

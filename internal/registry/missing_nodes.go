@@ -1,0 +1,86 @@
+package registry
+
+import (
+	"context"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// missedFor is how long a node is reported, from when it was first missed. A dead one cannot say that it is gone for good.
+const missedFor = 24 * time.Hour
+
+// expectedNode is kept for each node that has joined and has not been drained. It outlasts the node's lease.
+type expectedNode struct {
+	Addr    string
+	Stopped bool      `json:",omitempty"`
+	Missed  time.Time `json:",omitzero"`
+}
+
+// expectation returns the writes that go with the announcement of n. A node that stops drains too, but is expected back.
+func expectation(n actor.Node) []*pb.RequestOp {
+	switch {
+	case n.Stopping:
+		return nil
+	case n.Draining:
+		return do(del(expectedPrefix + n.Node))
+	}
+	return do(put(expectedPrefix+n.Node, encodeJSON(expectedNode{Addr: n.Addr})))
+}
+
+// noteStopped returns the write that tells the orderly stop of n from a death.
+func noteStopped(n actor.Node) *pb.RequestOp {
+	key := expectedPrefix + n.Node
+	return nested(&pb.TxnRequest{
+		Compare: when(present(key), present(nodeKey(n.Holder))),
+		Success: do(put(key, encodeJSON(expectedNode{Addr: n.Addr, Stopped: true}))),
+	})
+}
+
+// Missing returns the nodes that have no lease, though nobody has drained them. Their state is "down" or "stopped".
+func (ns Nodes) Missing(ctx context.Context) ([]actor.Member, error) {
+	resp, err := ns.r.read(ctx, getSpan(prefixed(nodePrefix)), getSpan(prefixed(expectedPrefix)))
+	if err != nil {
+		return nil, err
+	}
+	live, err := decodeAll(all(resp, 0), decodeJSON[actor.Node])
+	if err != nil {
+		return nil, err
+	}
+	hasLease := map[string]bool{}
+	for _, n := range live {
+		hasLease[n.Node] = true
+	}
+	missing := []actor.Member{}
+	for _, kv := range all(resp, 1) {
+		key := string(kv.Key)
+		name := key[len(expectedPrefix):]
+		if hasLease[name] {
+			continue
+		}
+		n, err := decodeJSON[expectedNode](kv)
+		if err != nil {
+			return nil, err
+		}
+		if n.Missed.IsZero() {
+			n.Missed = time.Now()
+			// If this fails, the next caller notes the time.
+			_, _ = ns.r.txn(ctx, &pb.TxnRequest{Compare: when(unchanged(key, kv.ModRevision)), Success: do(put(key, encodeJSON(n)))})
+		}
+		if time.Since(n.Missed) < missedFor {
+			missing = append(missing, n.describe(name))
+		}
+	}
+	return missing, nil
+}
+
+func (n expectedNode) describe(name string) actor.Member {
+	m := actor.Member{Role: "node", Name: name, Addr: n.Addr, State: "down", Problem: "it has lost its lease"}
+	if n.Stopped {
+		m.State, m.Problem = "stopped", "it was stopped without `torpor node drain`"
+	}
+	m.Problem += ", and was first missed at " + n.Missed.UTC().Format(time.DateTime) + " UTC"
+	return m
+}
