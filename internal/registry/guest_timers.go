@@ -34,6 +34,9 @@ func (ht HolderTimers) AddGuestTimers(ctx context.Context, activated actor.Recor
 		timers := slices.Clone(change.Set)
 		for j := range timers {
 			timers[j].Epoch = change.Epoch
+			if timers[j].AtCut {
+				timers[j].Epoch--
+			}
 			timers[j].Nonce = rand.Text()
 		}
 		changes[i].Set = timers
@@ -141,6 +144,7 @@ func (ht HolderTimers) RetryGuestTimers(ctx context.Context, rec actor.Record, c
 			}
 			t.At = time.Now().Add(t.RetryDelay())
 			t.Nonce = rand.Text()
+			t.Claimed = time.Time{}
 			t.Failed++
 			t.Undone++
 			set.Claimed = time.Time{}
