@@ -57,7 +57,7 @@ func main() {
 		err = step.ServeView(args[1:])
 	case len(args) == 3 && args[0] == "unpack":
 		widen(os.Stdin)
-		if err = tree.Unpack(bufio.NewReaderSize(os.Stdin, copyBuffer), args[1], args[2]); err == nil {
+		if err = tree.UnpackInActor(bufio.NewReaderSize(os.Stdin, copyBuffer), args[1], args[2]); err == nil {
 			_, err = io.Copy(io.Discard, os.Stdin)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 
 	"github.com/torpor-dev/torpor/internal/agent/inode"
@@ -137,8 +138,15 @@ func (p *packer) pack(path, name string, info fs.FileInfo) (err error) {
 }
 
 func headerOf(name string, info fs.FileInfo) *tar.Header {
+	mode := int64(info.Mode().Perm())
+	if info.Mode()&fs.ModeSticky != 0 {
+		mode |= stickyBit
+	}
+	if runtime.GOOS == "windows" {
+		mode &^= 0o022 // Windows has no modes, and Go calls all its files writable by everybody.
+	}
 	// Only PAX holds the fractions of a second.
-	return &tar.Header{Format: tar.FormatPAX, Name: name, Mode: int64(info.Mode().Perm()), ModTime: info.ModTime()}
+	return &tar.Header{Format: tar.FormatPAX, Name: name, Mode: mode, ModTime: info.ModTime()}
 }
 
 // writeFirst writes the header of an entry to which later ones may be hard links.

@@ -16,8 +16,21 @@ import (
 
 // Unpack makes what Pack wrote into dst, as cp would: if dst is a folder, the copy goes into it,
 // under the last part of src. Nothing outside the copy is written, whatever r holds.
-// Owners and setuid bits are not kept.
-func Unpack(r io.Reader, src, dst string) error {
+// Owners and setuid bits are not kept. Nothing becomes writable by all, and what exists already keeps its mode.
+func Unpack(r io.Reader, src, dst string) error { return guarded.unpack(r, src, dst) }
+
+// UnpackInActor is like Unpack, but everything gets its source's mode.
+func UnpackInActor(r io.Reader, src, dst string) error { return exact.unpack(r, src, dst) }
+
+// A manner says how far the side that packs may choose modes.
+type manner int
+
+const (
+	guarded manner = iota
+	exact
+)
+
+func (m manner) unpack(r io.Reader, src, dst string) error {
 	if info, err := os.Stat(dst); err == nil && info.IsDir() {
 		if name := filepath.Base(src); filepath.IsLocal(name) {
 			dst += "/" + name
@@ -33,7 +46,7 @@ func Unpack(r io.Reader, src, dst string) error {
 	case err != nil:
 		return fmt.Errorf("read the copy: %w", err)
 	case top.Typeflag == tar.TypeDir:
-		return unpackFolder(in, top, dst)
+		return m.unpackFolder(in, top, dst)
 	case top.Typeflag != tar.TypeReg:
 		return errors.New("the copy is neither a file nor a folder")
 	}
@@ -51,7 +64,10 @@ func Unpack(r io.Reader, src, dst string) error {
 		return err
 	}
 	defer root.Close()
-	w := newWriter(root)
+	if m == exact {
+		removeStrays(root, ".")
+	}
+	w := newWriter(root, m)
 	defer w.close()
 	return w.write(name, top, in)
 }
@@ -66,11 +82,10 @@ func writeInto(path string, data io.Reader) error {
 	return cmp.Or(err, f.Close())
 }
 
-func unpackFolder(in *tar.Reader, top *tar.Header, dst string) error {
-	made := map[string]*tar.Header{} // It holds only the new folders, since those that existed keep their modes.
-	if err := os.Mkdir(dst, 0o700); err == nil {
-		made["."] = top
-	} else if info, _ := os.Lstat(dst); info == nil || !info.IsDir() {
+func (m manner) unpackFolder(in *tar.Reader, top *tar.Header, dst string) error {
+	err := os.Mkdir(dst, m.whileFilling(top))
+	isNew := err == nil
+	if info, _ := os.Lstat(dst); !isNew && (info == nil || !info.IsDir()) {
 		// A symlink is not followed, since an earlier copy may have planted it.
 		return err
 	}
@@ -79,15 +94,23 @@ func unpackFolder(in *tar.Reader, top *tar.Header, dst string) error {
 		return err
 	}
 	defer root.Close()
-	w := newWriter(root)
+	w := newWriter(root, m)
 	defer w.close()
-	order := []string{"."}
+	var folders []*tar.Header // These get their modes and times at the end.
+	top.Name = "."
+	// If only what a folder holds is copied, the folder that takes it is no part of the copy.
+	if isNew || m == exact && !strings.HasSuffix(dst, "/.") {
+		folders = append(folders, top)
+	}
+	if !isNew && m == exact {
+		removeStrays(root, ".")
+	}
 	copied := map[string]bool{} // It has the names that a hard link may lead to.
 	for {
 		h, err := in.Next()
 		switch {
 		case err == io.EOF:
-			return finishFolders(root, order, made)
+			return m.finishFolders(root, folders)
 		case err != nil:
 			return fmt.Errorf("read the copy: %w", err)
 		case !filepath.IsLocal(h.Name) || filepath.ToSlash(filepath.Clean(h.Name)) != h.Name:
@@ -98,11 +121,14 @@ func unpackFolder(in *tar.Reader, top *tar.Header, dst string) error {
 			err = w.write(h.Name, h, in)
 			copied[strings.Clone(h.Name)] = true
 		default:
-			if err = root.Mkdir(h.Name, 0o700); err == nil {
-				order = append(order, h.Name)
-				made[h.Name] = h
+			if err = root.Mkdir(h.Name, m.whileFilling(h)); err == nil {
+				folders = append(folders, h)
 			} else if info, _ := root.Lstat(h.Name); info != nil && info.IsDir() {
 				err = nil
+				if m == exact {
+					folders = append(folders, h)
+					removeStrays(root, h.Name)
+				}
 			} else if info != nil && info.Mode().Type() == fs.ModeSymlink {
 				// To follow it would overwrite files that the copy does not name.
 				err = fmt.Errorf("%s is a symlink, and the copy has a folder of that name: remove the link", filepath.Join(dst, h.Name))
@@ -114,18 +140,36 @@ func unpackFolder(in *tar.Reader, top *tar.Header, dst string) error {
 	}
 }
 
-// finishFolders sets the modes and times of the new folders. It comes last, and goes from the inside out, because a
+// finishFolders sets the modes and times of folders. It comes last, and goes from the inside out, because a
 // folder may be read-only.
-func finishFolders(root *os.Root, order []string, made map[string]*tar.Header) error {
-	for _, name := range slices.Backward(order) {
-		if h := made[name]; h != nil {
-			if err := errors.Join(root.Chtimes(name, h.ModTime, h.ModTime), root.Chmod(name, modeOf(h))); err != nil {
-				return err
-			}
+func (m manner) finishFolders(root *os.Root, folders []*tar.Header) error {
+	for _, h := range slices.Backward(folders) {
+		info, err := root.Lstat(h.Name)
+		if err != nil {
+			return err
+		}
+		mode := m.modeOf(h)
+		if m == exact {
+			mode |= info.Mode() & fs.ModeSetgid // The copy has no say in that bit.
+		}
+		err = errors.Join(root.Chtimes(h.Name, h.ModTime, h.ModTime), root.Chmod(h.Name, mode))
+		isAnothers := m == exact && errors.Is(err, fs.ErrPermission)
+		if err != nil && !isAnothers {
+			return err
 		}
 	}
 	return nil
 }
 
-// modeOf returns an entry's mode, without the bit that would let every user of this machine write.
-func modeOf(h *tar.Header) fs.FileMode { return fs.FileMode(h.Mode) & 0o775 }
+// stickyBit is fs.ModeSticky in a tar.
+const stickyBit = 0o1000
+
+func (m manner) modeOf(h *tar.Header) fs.FileMode {
+	if m == guarded {
+		return fs.FileMode(h.Mode) & 0o775
+	}
+	return h.FileInfo().Mode() & (fs.ModePerm | fs.ModeSticky)
+}
+
+// whileFilling returns the mode that a folder has until the end. A copy that is cut leaves it so.
+func (m manner) whileFilling(h *tar.Header) fs.FileMode { return m.modeOf(h).Perm() | 0o700 }

@@ -5,7 +5,6 @@ package tree
 import (
 	"archive/tar"
 	"cmp"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -24,7 +23,8 @@ const deviceFlags = os.O_WRONLY | syscall.O_NOFOLLOW | syscall.O_NOCTTY
 // Only root finds a folder, which keeps the copy inside it. Each call after that takes the folder's descriptor and a name with no
 // slash, and follows no symlink. Root's own calls would walk the whole path again, at several times the cost.
 type writer struct {
-	root *os.Root
+	root   *os.Root
+	manner manner
 	// folder is that of the last entry, or nil. folderName is its name in root.
 	folder     *os.File
 	folderName string
@@ -33,8 +33,8 @@ type writer struct {
 	buffer []byte
 }
 
-func newWriter(root *os.Root) *writer {
-	return &writer{root: root, temp: ".copy-" + rand.Text(), buffer: make([]byte, 256<<10)}
+func newWriter(root *os.Root, m manner) *writer {
+	return &writer{root: root, manner: m, temp: tempName(), buffer: make([]byte, 256<<10)}
 }
 
 func (w *writer) close() {
@@ -68,7 +68,7 @@ func (w *writer) write(name string, h *tar.Header, data io.Reader) error {
 	return nil
 }
 
-// replace gives a file that replaces another its mode, and its owner if this user may give that.
+// replace gives a file that replaces another its owner, if this user may give that. A guarded copy gives it its mode too.
 func (w *writer) replace(folder int, name string, h *tar.Header, data io.Reader) error {
 	var old unix.Stat_t
 	exists := unix.Fstatat(folder, name, &old, unix.AT_SYMLINK_NOFOLLOW) == nil
@@ -84,7 +84,10 @@ func (w *writer) replace(folder int, name string, h *tar.Header, data io.Reader)
 	case tar.TypeSymlink:
 		err = unix.Symlinkat(h.Linkname, folder, w.temp)
 	case tar.TypeFifo:
-		err = makeFIFO(folder, w.temp, modeOf(h))
+		mode := w.manner.modeOf(h).Perm()
+		if err = makeFIFO(folder, w.temp, mode); err == nil && w.manner == exact {
+			err = unix.Fchmodat(folder, w.temp, uint32(mode), 0)
+		}
 	case tar.TypeReg:
 		err = w.makeFile(folder, h, data, old)
 	default:
@@ -105,7 +108,7 @@ func (w *writer) replace(folder int, name string, h *tar.Header, data io.Reader)
 // makeFile writes a regular file. old describes what it will replace, or is zero.
 func (w *writer) makeFile(folder int, h *tar.Header, data io.Reader, old unix.Stat_t) error {
 	inherits := old.Mode&unix.S_IFMT == unix.S_IFREG
-	mode := modeOf(h)
+	mode := w.manner.modeOf(h).Perm()
 	if inherits {
 		mode = 0o600 // Nobody else may open it while it is written.
 	}
@@ -117,6 +120,10 @@ func (w *writer) makeFile(folder int, h *tar.Header, data io.Reader, old unix.St
 	_, err = io.CopyBuffer(struct{ io.Writer }{f}, data, w.buffer)
 	if err == nil && inherits {
 		_ = f.Chown(int(old.Uid), int(old.Gid))
+	}
+	if err == nil && w.manner == exact {
+		err = f.Chmod(w.manner.modeOf(h))
+	} else if err == nil && inherits {
 		err = f.Chmod(os.FileMode(old.Mode).Perm())
 	}
 	return cmp.Or(err, f.Close())

@@ -3,7 +3,6 @@ package tree
 import (
 	"archive/tar"
 	"cmp"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -15,15 +14,18 @@ import (
 const deviceFlags = os.O_WRONLY
 
 // writer makes the entries of a copy that are not folders.
-type writer struct{ root *os.Root }
+type writer struct {
+	root   *os.Root
+	manner manner
+}
 
-func newWriter(root *os.Root) *writer { return &writer{root} }
+func newWriter(root *os.Root, m manner) *writer { return &writer{root, m} }
 
 func (w *writer) close() {}
 
 // write makes an entry, and renames it to name once it is whole. So it never writes through a link.
 func (w *writer) write(name string, h *tar.Header, data io.Reader) error {
-	temp := filepath.Join(filepath.Dir(name), ".copy-"+rand.Text())
+	temp := filepath.Join(filepath.Dir(name), tempName())
 	defer w.root.Remove(temp)
 	err := w.make(temp, h, data)
 	if err == nil {
@@ -42,7 +44,7 @@ func (w *writer) make(name string, h *tar.Header, data io.Reader) error {
 	case tar.TypeSymlink:
 		return w.root.Symlink(h.Linkname, name)
 	case tar.TypeReg:
-		f, err := w.root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, modeOf(h))
+		f, err := w.root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, w.manner.modeOf(h).Perm())
 		if err != nil {
 			return err
 		}
