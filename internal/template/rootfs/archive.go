@@ -2,16 +2,10 @@ package rootfs
 
 import (
 	"archive/tar"
-	"bufio"
 	"bytes"
-	"compress/bzip2"
 	"fmt"
 	"io"
 	"os"
-
-	"github.com/klauspost/compress/gzip"
-	"github.com/klauspost/compress/zstd"
-	"github.com/ulikunitz/xz"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/support/tarstream"
@@ -111,22 +105,4 @@ func (o overlaid) writeTo(out *output) error {
 		}
 	}
 	return nil
-}
-
-// Decompress recognises a compression by its first bytes. It passes anything else on as it is.
-func Decompress(r io.Reader) (io.Reader, error) {
-	buf := bufio.NewReaderSize(r, 256<<10)
-	head, _ := buf.Peek(10) // The next read repeats any error.
-	switch {
-	case bytes.HasPrefix(head, []byte("\x1f\x8b")):
-		return gzip.NewReader(buf)
-	case bytes.HasPrefix(head, []byte("\x28\xb5\x2f\xfd")):
-		// With a concurrency of 1 the reader starts no goroutine, so it needs no Close.
-		return zstd.NewReader(buf, zstd.WithDecoderConcurrency(1))
-	case bytes.HasPrefix(head, []byte("\xfd7zXZ\x00")):
-		return xz.NewReader(buf)
-	case bytes.HasPrefix(head, []byte("BZh")) && bytes.HasSuffix(head, []byte("1AY&SY")):
-		return bzip2.NewReader(buf), nil
-	}
-	return buf, nil
 }
