@@ -20,6 +20,8 @@ type Timeline struct {
 	Stays []Stay `json:"stays"`
 	// Wakes has the times of its latest wakes, newest first, as far as their nodes remember them.
 	Wakes []actor.WakeTimes `json:"wakes,omitempty"`
+	// UntimedOn names the nodes whose part of Wakes is missing.
+	UntimedOn []string `json:"untimed_on,omitempty"`
 }
 
 // Overview returns what the dashboard shows of the cluster. It needs an admin's token.

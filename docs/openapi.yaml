@@ -746,6 +746,7 @@ paths:
                 properties:
                   actor: {$ref: "#/components/schemas/Actor"}
                   stays: {type: array, items: {$ref: "#/components/schemas/Stay"}}
+                  untimed_on: {type: array, items: {type: string}, description: The nodes whose part of the wakes is missing.}
                   wakes:
                     type: array
                     items:
@@ -857,6 +858,17 @@ paths:
                 properties:
                   ready: {type: boolean}
                   obstacles: {type: array, items: {type: string}, description: Why the machine or zone may not stop.}
+                  missing:
+                    type: array
+                    description: The nodes that have died, or were stopped without a drain.
+                    items:
+                      type: object
+                      properties:
+                        role: {type: string, enum: [node]}
+                        name: {type: string}
+                        addr: {type: string}
+                        state: {type: string, enum: [down, stopped]}
+                        problem: {type: string}
                   members:
                     type: array
                     items:

@@ -14,8 +14,9 @@ import (
 // wakeTimesWait is how long a timeline waits for a node's part. It is a judgement.
 const wakeTimesWait = 500 * time.Millisecond
 
-// wakeTimes asks the nodes of an actor's timeline how long its latest wakes took. It leaves out a node that does not answer.
-func (d *daemon) wakeTimes(ctx context.Context, uid actor.UID, stays []actor.TimelineEntry) []actor.WakeTimes {
+// wakeTimes asks the nodes of an actor's timeline how long its latest wakes took.
+// It also names the nodes that have forgotten some of those, or do not answer.
+func (d *daemon) wakeTimes(ctx context.Context, uid actor.UID, stays []actor.TimelineEntry) ([]actor.WakeTimes, []string) {
 	ctx, cancel := context.WithTimeout(ctx, wakeTimesWait)
 	defer cancel()
 	nodes := d.router.Nodes()
@@ -29,5 +30,9 @@ func (d *daemon) wakeTimes(ctx context.Context, uid actor.UID, stays []actor.Tim
 		}
 	}
 	asking.Wait()
-	return overview.LatestWakes(slices.Concat(answers...))
+	byNode := map[string][]actor.WakeTimes{}
+	for i, n := range nodes {
+		byNode[n.Node] = answers[i]
+	}
+	return overview.LatestWakes(slices.Concat(answers...)), overview.UntimedOn(stays, byNode)
 }

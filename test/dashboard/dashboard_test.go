@@ -44,6 +44,7 @@ func TestDashboard(t *testing.T) {
 		t.Run("ATimelineOutlivesItsNode", r.aTimelineOutlivesItsNode) &&
 		t.Run("ALimitedTokenSeesOnlyItsActors", r.aLimitedTokenSeesOnlyItsActors) &&
 		t.Run("TextIsNeverMarkup", r.textIsNeverMarkup) &&
+		t.Run("ScrollingHidesNothingNew", r.scrollingHidesNothingNew) &&
 		t.Run("AThousandNodes", r.aThousandNodes) &&
 		t.Run("AFrozenNodeAndAFrozenRouter", r.aFrozenNodeAndAFrozenRouter)
 }
@@ -144,6 +145,8 @@ func (r fixture) aTimelineOutlivesItsNode(t *testing.T) {
 	p.shows("#actor .move", `Moved from node-1 to node-3 .* From the store.*`)
 	p.shows("#actor li:first-child", `Rolled back to checkpoint \d+ .* Its node was lost\. Lost requests 2–3\.`)
 	p.shows("#actor li:last-child", `Woke on node-1 .* From its template.*`)
+	p.shows(".wake-times .warning", `The times of its wakes on node-3 are not known, so these may not be the latest\.`)
+	p.shows(".wake-times .note", `.* then the guest had no request`)
 
 	if err := post(t, r.api, "cy/http/?crash=exit"); err == nil {
 		t.Fatal("a guest that exited has answered")
@@ -182,6 +185,7 @@ func (r fixture) aLimitedTokenSeesOnlyItsActors(t *testing.T) {
 
 	rig.Check(t, r.api.RevokeToken(t.Context(), token.ID))
 	p.shows("#sign-in button, #app", "Sign in")
+	p.shows("#refusal", "The token has expired.*")
 }
 
 func (r fixture) textIsNeverMarkup(t *testing.T) {
@@ -208,6 +212,23 @@ func (r fixture) textIsNeverMarkup(t *testing.T) {
 			} catch {} // it is being cut off
 		}, 20);
 	})`, "cut off")
+}
+
+func (r fixture) scrollingHidesNothingNew(t *testing.T) {
+	r.admin(t).yields(`import("./details.js").then((m) => {
+		const pre = () => document.querySelector("#output pre");
+		const show = (lines) => m.showOutput("line\n".repeat(lines), "");
+		const atEnd = () => pre().scrollHeight - pre().scrollTop - pre().clientHeight < 2;
+		show(100);
+		const opensAtEnd = atEnd();
+		show(110);
+		const follows = atEnd();
+		pre().scrollTop = 50;
+		show(120);
+		document.querySelector("#columns").style.minHeight = "5000px";
+		scrollTo(0, 2000);
+		return [opensAtEnd, follows, pre().scrollTop, document.querySelector("#status").getBoundingClientRect().top >= 0];
+	})`, "true,true,50,true")
 }
 
 func (r fixture) aThousandNodes(t *testing.T) {

@@ -80,7 +80,7 @@ type Config struct {
 	// Members examines every process of the cluster.
 	Members func(ctx context.Context) ([]actor.Member, error)
 	// WakeTimes asks the nodes of an actor's timeline how long its latest wakes took.
-	WakeTimes func(context.Context, actor.UID, []actor.TimelineEntry) []actor.WakeTimes
+	WakeTimes func(context.Context, actor.UID, []actor.TimelineEntry) (_ []actor.WakeTimes, untimedOn []string)
 	// MayStop is like Members, and also returns the reasons why a machine, or else a zone, may not stop.
 	MayStop func(ctx context.Context, machine, zone string) ([]actor.Member, []string, error)
 	// Draining reports whether this node is on its way out.
@@ -213,7 +213,7 @@ func (s *server) fail(w http.ResponseWriter, r *http.Request, err error) {
 		err = actor.Errorf(actor.Unconfirmed, "the request was given up half way: %v", cause)
 	}
 	httpx.CloseIfBodyUnread(w, r)
-	s.report(w, cmp.Or(bodyError(r), err))
+	s.report(w, r, cmp.Or(bodyError(r), err))
 }
 
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -228,7 +228,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	// The probes and the dashboard need no token, so nothing that their clients do may hold up the others.
 	if r.URL.Path == "/healthz" || r.URL.Path == "/readyz" {
 		listener.ConnOf(r).Pass()
-		s.report(w, s.probe(w, r))
+		s.report(w, r, s.probe(w, r))
 		return
 	}
 	if dashboard.Handles(r) {
@@ -346,7 +346,7 @@ var statuses = map[actor.Code]int{
 }
 
 // report is the one place where an error becomes a response.
-func (s *server) report(w http.ResponseWriter, err error) {
+func (s *server) report(w http.ResponseWriter, r *http.Request, err error) {
 	if err == nil {
 		return
 	}
@@ -369,7 +369,7 @@ func (s *server) report(w http.ResponseWriter, err error) {
 		w.Header().Set("WWW-Authenticate", "Bearer")
 	}
 	status := statuses[code]
-	s.noteIfRefusal(status, code, err)
+	s.noteIfRefusal(r, status, code, err)
 	w.Header().Set(peer.HeaderError, string(code))
 	w.Header().Set("Content-Type", "application/problem+json")
 	w.WriteHeader(status)

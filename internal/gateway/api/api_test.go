@@ -3,15 +3,18 @@ package api
 import (
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/token"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/gateway/listener"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/telemetry/metrics"
+	"github.com/torpor-dev/torpor/internal/telemetry/overview"
 )
 
 // newServer returns an API with nothing behind it, and its admin's token.
@@ -55,4 +58,17 @@ func TestASlowCreationHoldsUpNoRequest(t *testing.T) {
 		t.Fatal(err)
 	}
 	resp.Body.Close()
+}
+
+func TestTheDashboardsOwnCallsAreNotCountedAsRefusals(t *testing.T) {
+	api, _ := newServer(t)
+	for _, sender := range []string{"", "torpor-dashboard"} {
+		r := &http.Request{Header: http.Header{"X-Requested-With": {sender}}}
+		api.report(httptest.NewRecorder(), r, actor.Errorf(actor.NotDelivered, "not now"))
+	}
+	var report overview.Report
+	api.Metrics.Recent.AddTo(&report, time.Now())
+	if len(report.Refusals) != 1 || report.Refusals[0].Count != 1 {
+		t.Errorf("the refusals are %v", report.Refusals)
+	}
 }

@@ -93,9 +93,30 @@ func (r *Recent) WakesOf(uid actor.UID) (times []actor.WakeTimes) {
 
 // LatestWakes sorts wakes, newest first, and returns the first few.
 func LatestWakes(times []actor.WakeTimes) []actor.WakeTimes {
-	const shown = 8
 	slices.SortFunc(times, func(a, b actor.WakeTimes) int { return b.At.Compare(a.At) })
-	return times[:min(len(times), shown)]
+	return times[:min(len(times), wakesShown)]
+}
+
+// wakesShown is how many wakes LatestWakes returns.
+const wakesShown = 8
+
+// UntimedOn names the nodes that have not given the times of a stay's wakes, if those would be among the latest.
+func UntimedOn(stays []actor.TimelineEntry, byNode map[string][]actor.WakeTimes) (nodes []string) {
+	later := 0
+	for _, stay := range slices.Backward(stays) {
+		timed := 0
+		for _, w := range byNode[stay.Node] {
+			// A stay's times are in whole seconds.
+			if !w.At.Before(stay.Began) && (stay.Ended.IsZero() || w.At.Before(stay.Ended.Add(time.Second))) {
+				timed++
+			}
+		}
+		if timed == 0 && len(stay.Wakes) > 0 && later < wakesShown && !slices.Contains(nodes, stay.Node) {
+			nodes = append(nodes, stay.Node)
+		}
+		later += timed
+	}
+	return nodes
 }
 
 // AddTo puts the last minute's refusals and the recent rollbacks in a report.

@@ -44,7 +44,7 @@ export function showNote(id, text, temporary) {
   }
 }
 
-export function showActor({ actor, stays: entries, wakes }) {
+export function showActor({ actor, stays: entries, wakes = [], untimed_on: untimedOn = [] }) {
   showing = actor.id;
   const facts = [["Epoch", actor.epoch], ["Checkpoint", actor.checkpoint], ["Rollbacks", actor.rollbacks]];
   const shown = new Set(entries.map((entry) => entry.lost?.last_seq));
@@ -60,7 +60,7 @@ export function showActor({ actor, stays: entries, wakes }) {
     loop && el("p.warning", `It crashes at each wake, ${plural(loop.crashes, "time")} so far: `, el("code", loop.cause)),
     entries.length === 0 ? el("p.empty", noEntries) : el("ol", entries.flatMap((entry, i) => events(entry, entries[i - 1])).reverse()),
     earlier.length > 0 && el("p.note", `Other crashes lost ${earlierText}.`),
-    wakes && wakeTimes(wakes));
+    wakes.length > 0 && wakeTimes(wakes, untimedOn));
 }
 
 const event = (kind, time, title, ...details) =>
@@ -76,7 +76,7 @@ function events(entry, previous) {
     out.push(wakeEvent(entry, tiers));
   }
   if (entry.end === "rebooted") {
-    const detail = `Its files are in checkpoint ${entry.checkpoint}, and its memory was given up.`;
+    const detail = `Its files are in checkpoint ${entry.checkpoint}, and its memory was given up. That counts as a rollback.`;
     out.push(event("ended", entry.ended, "Rebooted", el("p", detail)));
   } else if (ends[entry.end]) {
     out.push(failureEvent(entry, woke));

@@ -39,20 +39,21 @@ const get = async (path, bearer) => (await call(path, bearer)).json();
 
 async function call(path, bearer = token) {
   const response = await fetch("../v1/" + path, {
-    headers: { Authorization: "Bearer " + bearer, "Torpor-Wait": "3s" },
+    headers: { Authorization: "Bearer " + bearer, "Torpor-Wait": "3s", "X-Requested-With": "torpor-dashboard" },
     credentials: "omit", cache: "no-store", redirect: "error", signal: AbortSignal.timeout(token ? timeout : signInTimeout),
   });
   if (response.ok) return response;
   const problem = await response.json().catch(() => ({}));
-  if (response.status === 401 && token) signOut();
+  if (response.status === 401 && token) signOut("The token has expired, or has been revoked.");
   throw new Refusal(response.status, problem.detail ?? `The router answered ${response.status}.`);
 }
 
 const explain = (err) => (err instanceof Refusal ? err.message : "The router does not answer.");
 
-// signOut drops the token, and all that it has shown.
-function signOut() {
+// signOut drops the token, and all that it has shown. The next page says why.
+function signOut(why) {
   token = "";
+  history.replaceState({ why }, "");
   location.reload();
 }
 
@@ -201,6 +202,8 @@ addEventListener("hashchange", () => {
   watchActor();
   switchOutput();
 });
-$("#sign-out").addEventListener("click", signOut);
+$("#sign-out").addEventListener("click", () => signOut(""));
+$("#refusal").textContent = history.state?.why ?? "";
+history.replaceState(null, "");
 $("#sign-in").hidden = false;
 $("#token").focus();

@@ -18,13 +18,15 @@ const took = (ms) => millis(ms).join(" ");
 
 /**
  * @param {Wake[]} wakes
+ * @param {string[]} untimedOn
  * @returns {HTMLElement}
  */
-export function wakeTimes(wakes) {
-  return el("div.wake-times", el("h3", "Latest wakes"), wakes.map((w) => el("p",
+export function wakeTimes(wakes, untimedOn) {
+  const gap = `The times of its wakes on ${untimedOn.join(", ")} are not known, so these may not be the latest.`;
+  return el("div.wake-times", el("h3", "Latest wakes"), untimedOn.length > 0 && el("div.warning", gap), wakes.map((w) => el("p",
     el("b", took(w.queue_ms + w.lease_ms + w.restore_ms)), ` from ${tierNames[w.from]} `, el("time", clock(w.at)),
     el("span.note", `queue ${took(w.queue_ms)} · lease ${took(w.lease_ms)} · restore ${took(w.restore_ms)}`,
-      ` · then the guest ${took(w.actor_ms)}`))));
+      ` · then the guest ${w.actor_ms > 0 ? "began its answer in " + took(w.actor_ms) : "had no request"}`))));
 }
 
 /**
@@ -33,5 +35,10 @@ export function wakeTimes(wakes) {
  * @param {string} note
  */
 export function showOutput(text, note) {
+  const old = $("#output pre");
+  const scrolledUp = old && old.scrollHeight - old.scrollTop - old.clientHeight > 2;
+  const top = old?.scrollTop;
   fill($("#output"), (text || note) && [el("h3", "Output"), text ? el("pre", text) : el("p.note", note)]);
+  const pre = $("#output pre");
+  if (pre && pre !== old) pre.scrollTop = scrolledUp ? top : pre.scrollHeight;
 }
