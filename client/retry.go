@@ -42,7 +42,7 @@ type routers struct {
 // It goes round c.URL and the other routers, and heeds Retry-After.
 //
 // A request to an actor, a fork or a snapshot gets an id, unless it has an Idempotency-Key, and so runs at most once. Other calls are
-// repeated only if that is harmless, or the last attempt surely did nothing. Nothing is repeated whose body cannot be read
+// repeated only if that is harmless, or the last attempt surely did nothing. Nothing is sent again whose body cannot be read
 // twice: use a bytes.Reader or a strings.Reader. If it cannot find out whether a call had its effect, the error's code is Unconfirmed.
 //
 // The client remembers the count of rollbacks of the last 100,000 actors that it has called. Once one has changed, its next request, pause,
@@ -119,6 +119,12 @@ func (c *Client) retry(ctx context.Context, method, path string, header http.Hea
 		}
 		return err
 	}
+	wasSent := false
+	defer func() {
+		if closer, ok := body.(io.Closer); ok && !wasSent {
+			closer.Close()
+		}
+	}()
 	since := time.Now()
 	pause := firstPause
 	for tries := 1; ; tries++ {
@@ -133,6 +139,7 @@ func (c *Client) retry(ctx context.Context, method, path string, header http.Hea
 		header.Set(headerRevision, revision)
 		router := c.routers.current.Load()
 		resp, sent, err := c.sendOnce(ctx, router, method, path, header, copyBody(), whole)
+		wasSent = wasSent || sent
 		mayBeLate := sent && (err != nil || errorCode(resp.StatusCode, resp.Header) == Unconfirmed)
 		if hasSeries && mayBeLate {
 			header.Set(headerEndSeries, "true")
@@ -183,7 +190,7 @@ func (c *Client) retry(ctx context.Context, method, path string, header http.Hea
 			return nil, giveUp(err)
 		}
 
-		if !canResend || (inDoubt && !repeatable) {
+		if !canResend && sent || (inDoubt && !repeatable) {
 			return nil, giveUp(err)
 		}
 		c.routers.current.CompareAndSwap(router, router+1) // Another call may have moved on already.
@@ -277,6 +284,9 @@ func (c *Client) sendOnce(
 
 	var connected atomic.Bool
 	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }}
+	if closer, ok := body.(io.ReadCloser); ok && body != http.NoBody {
+		body = keptUnlessSent{closer, &connected}
+	}
 	resp, err := c.plainClient(router).Open(httptrace.WithClientTrace(ctx, trace), method, path, header, body)
 	if err == nil && whole {
 		err = bufferBody(resp)
@@ -287,6 +297,19 @@ func (c *Client) sendOnce(
 	}
 	resp.Body = cancelOnClose{resp.Body, cancel}
 	return resp, true, nil
+}
+
+// keptUnlessSent is a request's body that stays open for the next attempt, if this one gets no connection.
+type keptUnlessSent struct {
+	io.ReadCloser
+	connected *atomic.Bool
+}
+
+func (k keptUnlessSent) Close() error {
+	if !k.connected.Load() {
+		return nil
+	}
+	return k.ReadCloser.Close()
 }
 
 // plainClient returns a client, which never retries, of the router with the given number.
