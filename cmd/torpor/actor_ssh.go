@@ -113,7 +113,12 @@ func actorSSHProxyCommand() *cobra.Command {
 		}
 		progress(cmd).Hide()
 		// ssh sends SIGHUP as it leaves, and the commands that still run must be told of that.
-		ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGHUP, syscall.SIGPIPE)
+		// Under nohup it must stay ignored, and the end of the input tells instead.
+		signals := []os.Signal{syscall.SIGPIPE}
+		if !signal.Ignored(syscall.SIGHUP) {
+			signals = append(signals, syscall.SIGHUP)
+		}
+		ctx, stop := signal.NotifyContext(cmd.Context(), signals...)
 		defer stop()
 		return result{}, sshbridge.Serve(ctx, os.Stdin, os.Stdout, a, loginShell)
 	})

@@ -100,6 +100,9 @@ that you leave out then keeps its last value.`,
 			}()
 		}
 		if cfg.Check() == nil { // If the check fails, Up reports that.
+			if err := localcluster.EndEmptyRun(ctx, cfg); err != nil {
+				return err
+			}
 			undo := prioritize(cfg.Dir, cfg.Log)
 			defer undo()
 		}

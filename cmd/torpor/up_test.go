@@ -194,3 +194,15 @@ func TestAStopReconnectsNodesThatWereLeftCutOff(t *testing.T) {
 	wantNothingLeft(t, options.Dir, info)
 	clientOf(launch(t, options).Info()).counts(t, 2)
 }
+
+func TestUpCanBeRunAgainOnceItsOnlyNodeHasDied(t *testing.T) {
+	t.Parallel()
+	options := localcluster.Options{Dir: t.TempDir(), Nodes: 1}
+	first := launch(t, options)
+	sh := clientOf(first.Info())
+	sh.newActor(t)
+	sh.counts(t, 1)
+	sh.ok(t, "actor", "pause", "a")
+	end(t, first, syscall.SIGKILL, "node-1")
+	clientOf(launch(t, options).Info()).counts(t, 2)
+}

@@ -55,6 +55,29 @@ func TestSSHNeedsNoServerInTheActor(t *testing.T) {
 	prints("hello bye", 0, "hello ", "ssh", "-F", config, "-W", "localhost:7000", host)
 }
 
+func TestSSHUnderNohupOutlastsItsTerminal(t *testing.T) {
+	t.Parallel()
+	if _, err := exec.LookPath("ssh"); err != nil {
+		skip.Loudly(t, "this machine has no ssh")
+	}
+	b := newBox(t)
+	config := filepath.Join(t.TempDir(), "config")
+	rig.Check(t, os.WriteFile(config, []byte(succeeds(t, "actor", "ssh-config")), 0o600))
+	job := exec.CommandContext(b.ctx, "nohup", "ssh", "-F", config, b.Actor+".torpor", "echo begun; cat; sleep 1")
+	job.Env = torpor(t).Env
+	job.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	in, err := job.StdinPipe()
+	rig.Check(t, err)
+	out, err := job.StdoutPipe()
+	rig.Check(t, err)
+	rig.Check(t, job.Start())
+	_, err = fmt.Fscanf(out, "begun\n")
+	rig.Check(t, err)
+	rig.Check(t, syscall.Kill(-job.Process.Pid, syscall.SIGHUP))
+	in.Close()
+	rig.Check(t, job.Wait())
+}
+
 // forward runs `torpor actor forward` until the test ends, and returns the function that connects through it to port 7000.
 func forward(t *testing.T, id string) (dial func() *net.TCPConn) {
 	cmd := torpor(t, "actor", "forward", id, "0:7000")

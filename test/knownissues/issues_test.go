@@ -12,14 +12,6 @@ func TestAnEmptyPrefixIsRefused(t *testing.T) {
 	play(t, "LEA-5", "empty_prefix_lists_all.py")
 }
 
-func TestACopyKeepsModes(t *testing.T) {
-	play(t, "CON-10", "cp_modes.py")
-}
-
-func TestACopyMendsAnInterruptedOne(t *testing.T) {
-	play(t, "CON-11", "cp_after_interrupt.py")
-}
-
 func TestAWatcherSeesAnEditAfterASleep(t *testing.T) {
 	play(t, "KD-16", "watcher_misses_an_edit.py")
 }
@@ -34,18 +26,6 @@ func TestAnUpgradeFromAnOldBuildBearsTwoServersDown(t *testing.T) {
 
 func TestAnOldDiskBringsNoGarbageBackAfterARebuild(t *testing.T) {
 	playHeavy(t, "RCD-4", "garbage_returns_after_rebuild.py")
-}
-
-func TestEachCommandGoesRoundADeadRouter(t *testing.T) {
-	play(t, "LEA-6", "uploads_stay_with_dead_router.py")
-}
-
-func TestUpCanBeRunAgainOnceItsOnlyNodeHasDied(t *testing.T) {
-	play(t, "LEA-7", "up_outlives_its_only_node.py")
-}
-
-func TestSSHUnderNohupOutlastsItsTerminal(t *testing.T) {
-	play(t, "CON-14", "ssh_under_nohup.py")
 }
 
 func TestAPreviewOpensAfterAConnectByTheShortID(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/auth/trust"
@@ -95,6 +96,32 @@ func Up(ctx context.Context, cfg Config) error {
 	r.readPIDs()
 	return errors.Join(err, r.stop(), r.removeInfo())
 }
+
+// EndEmptyRun stops an earlier `torpor up` of this folder, if all its processes have died.
+// That one cannot end by itself, since its user may yet start them again by their argv.
+func EndEmptyRun(ctx context.Context, cfg Config) error {
+	info, err := Read(cfg.Dir)
+	if err != nil || info.PID <= 0 || info.PID == os.Getpid() {
+		return nil
+	}
+	hasEnded := func() (bool, error) { return lockHolder(cfg.Dir) != info.PID, nil }
+	if ended, _ := hasEnded(); ended || slices.ContainsFunc(info.Processes, Process.Alive) {
+		return nil
+	}
+	cfg.Log.Info("stopping the last run, which has no process left", "pid", info.PID)
+	if syscall.Kill(info.PID, syscall.SIGTERM) != nil {
+		return nil // It has gone, or else LockDir names it.
+	}
+	ctx, cancel := context.WithTimeout(ctx, emptyRunTimeout)
+	defer cancel()
+	if err := poll(ctx, hasEnded); err != nil {
+		return fmt.Errorf("wait for process %d to give up %s: %w", info.PID, cfg.Dir, err)
+	}
+	return nil
+}
+
+// emptyRunTimeout is how long such a run gets to clean up. It is a judgement.
+const emptyRunTimeout = 2 * time.Minute
 
 // clearLastRun stops what an earlier `torpor up` left running when it was killed.
 // It first removes that run's cluster.json, which someone who waits for this run could take for ours.
