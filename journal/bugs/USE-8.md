@@ -20,3 +20,10 @@ An E2B build takes an image's `/` for no folder, since the SDK's relative paths 
 ## Cost
 
 In a new template of an image whose working folder is `/`, commands begin there, as they do in Docker.
+
+## Review
+
+A model that tested this fix found RWL-1. An E2B build adds the account `user`, which now got its base's `HOME=/root` and `USER=root`, and could not write in `~`.
+A base template's `/` likewise became the folder of the SDK's relative paths. Such a build now passes none of those on, but for a `/` that an earlier E2B build set.
+
+    go test ./internal/builder/e2bplan -run TestASandboxsUserKeepsItsHome

@@ -19,3 +19,9 @@ The plan knew only the variables that the image and the build had set.
 ## Cost
 
 None.
+
+## Review
+
+A model that tested this fix found RWL-2: `setWorkdir('/srv$HOME/x')` made `/srv~/x`. Only a `$HOME` that begins a path is now the user's home, and any other is `/root`.
+
+    go test ./internal/builder/e2bplan -run TestHomeInAPathIsNeverATilde

@@ -50,6 +50,8 @@ type Step struct {
 // defaultUser is who runs the steps, until one names another.
 const defaultUser = "user"
 
+const rootsHome = "/root"
+
 // These bound a template, since a node checks it before the build has a process of its own. They are judgements, but for Linux's PATH_MAX.
 const (
 	mostSteps     = 1000
@@ -103,9 +105,8 @@ func (t Template) Plan(ctx context.Context, api *client.Client) (*Plan, error) {
 	p.Spec = client.Spec{Warm: true, AllowEgress: base.Spec().AllowEgress}
 	if from.Template != nil {
 		p.Spec.AllowEgress = from.Template.AllowEgress
-	} else if p.Stage.Config.Workdir == "/" { // Many images say that, and mean none.
-		p.Stage.Config.Workdir = ""
 	}
+	p.dropRootsDefaults(from.Template)
 	if from.Template == nil || from.Config.User == "" {
 		p.setUser("base", defaultUser, t.Force)
 	}
@@ -114,6 +115,19 @@ func (t Template) Plan(ctx context.Context, api *client.Client) (*Plan, error) {
 		p.Spec.Command, p.Spec.Port = startProgram, protocol.ReadyPort // The start command is among the files already.
 	}
 	return p, err
+}
+
+// dropRootsDefaults keeps from a sandbox's commands what many images say, and mean only for root. from is nil for an image.
+func (p *Plan) dropRootsDefaults(from *client.Template) {
+	config := &p.Stage.Config
+	wasSetBySDK := from != nil && from.E2BBuild != "" && strings.Contains(p.values()[protocol.Stated], "PWD")
+	if config.Workdir == "/" && !wasSetBySDK {
+		config.Workdir = ""
+	}
+	config.Env = slices.DeleteFunc(slices.Clone(config.Env), func(pair string) bool {
+		name, _, _ := strings.Cut(pair, "=")
+		return pair == "HOME="+rootsHome || name == "USER" || name == "LOGNAME" || name == protocol.Stated
+	})
 }
 
 func (t Template) open(ctx context.Context, api *client.Client) (*builder.Stage, error) {
@@ -179,8 +193,11 @@ func (p *Plan) add(position string, s Step) error {
 		if arg(i) == "" {
 			continue
 		}
+		if p.values()["HOME"] == "" {
+			s.Args[i] = leadingHome.ReplaceAllString(arg(i), step.Home+"$2")
+		}
 		var fits bool
-		if s.Args[i], fits = p.expand(arg(i), step.Home, longestPath); !fits {
+		if s.Args[i], fits = p.expand(arg(i), longestPath); !fits {
 			return fmt.Errorf("a path or a user may have %d bytes", longestPath)
 		}
 	}
@@ -252,14 +269,17 @@ func (p *Plan) ofCurrentUser(name string) string {
 	return name
 }
 
-var variable = regexp.MustCompile(`\$(\w+|\{\w+\})`)
+var (
+	variable    = regexp.MustCompile(`\$(\w+|\{\w+\})`)
+	leadingHome = regexp.MustCompile(`^\$(HOME|\{HOME\})(/|$)`)
+)
 
 func (p *Plan) setVariable(name, value string) error {
 	p.variablesSet++
 	if p.variablesSet > mostVariables {
 		return fmt.Errorf("a build may set %d variables: put the rest in a file", mostVariables)
 	}
-	value, fits := p.expand(value, "/root", MostVariableBytes-p.variableBytes) // E2B expands a value as root.
+	value, fits := p.expand(value, MostVariableBytes-p.variableBytes)
 	if !fits {
 		return fmt.Errorf("the values that a build sets may have %d KiB in all: put the rest in a file", MostVariableBytes>>10)
 	}
@@ -269,10 +289,9 @@ func (p *Plan) setVariable(name, value string) error {
 }
 
 // expand puts in the variables that are set, and leaves any other dollar sign as it is. It gives up beyond room bytes.
-// home stands for HOME, unless that is set.
-func (p *Plan) expand(text, home string, room int) (_ string, fits bool) {
+func (p *Plan) expand(text string, room int) (_ string, fits bool) {
 	values := p.values()
-	values["HOME"] = cmp.Or(values["HOME"], home)
+	values["HOME"] = cmp.Or(values["HOME"], rootsHome) // E2B expands a value as root.
 	left := room
 	text = variable.ReplaceAllStringFunc(text, func(name string) string {
 		value, isSet := values[strings.Trim(name, "${}")]

@@ -2,10 +2,13 @@ package e2bplan
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/builder"
 )
 
@@ -53,5 +56,39 @@ func TestPathsAndUsersMayHaveVariables(t *testing.T) {
 	got := []string{copying.Copy.Dest, copying.User, config.Workdir, config.User}
 	if want := []string{"/srv/app/", "ann", "/srv/app/$UNSET", "ann"}; !slices.Equal(got, want) {
 		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+func TestHomeInAPathIsNeverATilde(t *testing.T) {
+	t.Parallel()
+	for given, want := range map[string]string{"$HOME": "~ann/", "${HOME}/x": "~ann/x", "/srv$HOME/x": "/srv/root/x", "$HOMES": "~ann/$HOMES"} {
+		p := &Plan{Stage: builder.Scratch()}
+		err := p.addAll(Template{Steps: []Step{{Type: "USER", Args: []string{"ann"}}, {Type: "WORKDIR", Args: []string{given}}}})
+		if got := p.Stage.Config.Workdir; err != nil || got != want {
+			t.Errorf("%s became %s, %v, want %s", given, got, err, want)
+		}
+	}
+}
+
+func TestASandboxsUserKeepsItsHomeWhateverItsBaseSaysOfRoot(t *testing.T) {
+	t.Parallel()
+	for template, want := range map[string]string{
+		`{"workdir": "/", "env": ["HOME=/root", "USER=root", "LOGNAME=root", "TORPOR_STATED=PWD,HOME", "A=b"]}`: " [A=b]",
+		`{"workdir": "/srv", "env": ["HOME=/srv"]}`:                                                             "/srv [HOME=/srv]",
+		`{"e2b_build": "old", "workdir": "/"}`:                                                                  " []",
+		`{"e2b_build": "new", "workdir": "/", "env": ["TORPOR_STATED=PWD"]}`:                                    "/ []",
+	} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			fmt.Fprintf(w, `{"templates": [{"name": "parent", %s]}`, template[1:])
+		}))
+		p, err := Template{FromTemplate: "parent"}.Plan(t.Context(), client.New(server.URL, "token"))
+		server.Close()
+		if err != nil {
+			t.Fatal(err)
+		}
+		env := slices.DeleteFunc(p.Stage.Config.Env, func(pair string) bool { return strings.HasPrefix(pair, "PATH=") })
+		if got := fmt.Sprintf("%s %s", p.Stage.Config.Workdir, env); got != want {
+			t.Errorf("from %s, the folder and the variables are %q, want %q", template, got, want)
+		}
 	}
 }
