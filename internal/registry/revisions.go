@@ -20,7 +20,7 @@ import (
 // The number of a revision cannot show that for long, since the cluster soon reaches it again. But no cluster is put back
 // without starting its nodes again. So each start gets a random name, and ends the last start of the same node. A client's
 // revision names a start, and one of its heartbeats. It is of a lost history if the registry lacks that start, or if its last
-// heartbeat in the registry is an earlier one.
+// heartbeat in the registry is an earlier one. It is also if it names a further revision, and the start was ended before that.
 
 // ErrPutBack is the refusal of a client that has seen what the cluster has lost.
 var ErrPutBack = actor.Errorf(actor.StateLost,
@@ -34,10 +34,11 @@ const (
 	startHasEnded = "ended"
 )
 
-// endOfStart is the revision of a start's last heartbeat.
+// endOfStart has the revision of a start's last heartbeat, and that at which its node's next start found it so.
 type endOfStart struct {
 	Generation uint64
 	LastBeat   int64
+	Found      int64
 }
 
 func lastBeatKey(startKey string) string { return lastBeatPrefix + startKey[len(startPrefix):] }
@@ -107,7 +108,7 @@ func (v *Revisions) ending(ctx context.Context, key string) ([]*pb.RequestOp, er
 	}
 	value := []byte(startHasEnded)
 	if beat := one(resp, 0); beat != nil {
-		value = append(value, encodeJSON(endOfStart{v.generation, beat.ModRevision})...)
+		value = append(value, encodeJSON(endOfStart{v.generation, beat.ModRevision, resp.Header.Revision})...)
 	}
 	return do(put(key, value), del(lastBeatKey(key))), nil
 }
@@ -117,7 +118,7 @@ func (v *Revisions) noteBeat(revision int64) {
 	if v == nil {
 		return
 	}
-	v.storedBeat()
+	v.stored()
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.beats = append(v.beats, revision)
@@ -126,24 +127,29 @@ func (v *Revisions) noteBeat(revision int64) {
 	}
 }
 
-// storedBeat returns the latest heartbeat that the catalog has passed, or 0, and forgets those before it.
-func (v *Revisions) storedBeat() int64 {
+// stored returns the latest heartbeat that the catalog has passed, or 0, and forgets those before it.
+// further is where the catalog ends, if the start has had a heartbeat since.
+func (v *Revisions) stored() (beat, further int64) {
 	logged := v.r.mark.lastLogged()
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	for len(v.beats) > 1 && v.beats[1] <= logged {
 		v.beats = v.beats[1:]
 	}
-	if v.beats[0] > logged {
-		return 0
+	switch {
+	case v.beats[0] > logged:
+		return 0, 0
+	case len(v.beats) == 1:
+		return v.beats[0], 0
 	}
-	return v.beats[0]
+	return v.beats[0], logged
 }
 
 // Present returns the revision for an answer. It makes no call.
 func (v *Revisions) Present() actor.Revision {
 	// A registry may lose whatever the catalog lacks, and no harm is done. So only the rest is claimed.
-	present := actor.Revision{Generation: v.generation, Stored: v.storedBeat(), Number: v.r.highestRevision.Load()}
+	present := actor.Revision{Generation: v.generation, Number: v.r.highestRevision.Load()}
+	present.Stored, present.Further = v.stored()
 	if present.Stored > 0 {
 		present.Start = v.start
 	}
@@ -164,7 +170,8 @@ func (v *Revisions) CreatedUpTo(seen actor.Revision) int64 {
 // Knows reports whether Check would surely return nil. It makes no call.
 func (v *Revisions) Knows(seen actor.Revision) bool {
 	reached, _ := v.reached.Peek(seen.Start)
-	return seen.Start == 0 || seen.Generation == v.generation && reached > 0 && seen.Stored <= min(reached, v.r.highestRevision.Load())
+	claimed := max(seen.Stored, seen.Further)
+	return seen.Start == 0 || seen.Generation == v.generation && reached > 0 && claimed <= min(reached, v.r.highestRevision.Load())
 }
 
 // Check returns ErrPutBack if the cluster has lost something that it had stored when a client was given seen.
@@ -181,7 +188,7 @@ func (v *Revisions) Check(ctx context.Context, seen actor.Revision) error {
 	if start == nil || seen.Generation > v.generation {
 		return ErrPutBack
 	}
-	end := endOfStart{v.generation, start.ModRevision}
+	end := endOfStart{v.generation, start.ModRevision, resp.Header.Revision}
 	switch recorded, ended := bytes.CutPrefix(start.Value, []byte(startHasEnded)); {
 	case ended && len(recorded) > 0:
 		if err := json.Unmarshal(recorded, &end); err != nil {
@@ -198,7 +205,7 @@ func (v *Revisions) Check(ctx context.Context, seen actor.Revision) error {
 	if end.Generation == v.generation {
 		v.reached.Add(seen.Start, end.LastBeat)
 	}
-	if seen.Stored > end.LastBeat || end.Generation == v.generation && seen.Stored > resp.Header.Revision {
+	if seen.Stored > end.LastBeat || max(seen.Stored, seen.Further) > end.Found {
 		return ErrPutBack
 	}
 	return nil

@@ -78,3 +78,26 @@ func TestAPutBackShowsThoughTheRevisionHasCaughtUp(t *testing.T) {
 	other.generation++
 	expect("after a growth", other)
 }
+
+// The copy and the lost changes lie between the same two heartbeats, and the catalog gets nothing after those changes.
+func TestAPutBackShowsThoughNoHeartbeatCameBeforeTheLostChanges(t *testing.T) {
+	r, ctx := start(t)
+	must(r.Catalog().Begin(ctx))
+	session := join(t, r, ann)
+	dead := must(r.BeginRevisions(ctx, ann.Node))
+	session.stop()
+	<-session.done
+	restarted := dial(t, r.pool.seeds...)
+	join(t, restarted, actor.Holder{Node: ann.Node, Boot: ann.Boot + 1})
+	later := must(restarted.BeginRevisions(ctx, ann.Node))
+
+	changed := later.startedAt + 1
+	check(r.Catalog().RaiseMark(ctx, Mark{Reached: later.startedAt, Logged: later.startedAt}))
+	check(r.Catalog().RaiseMark(ctx, Mark{Reached: changed, Logged: changed}))
+	check(later.Check(ctx, dead.Present()))
+	dead.noteBeat(changed + 1)
+	lost, _ := actor.ParseRevision(dead.Present().String())
+	equal(t, "the check", later.Check(ctx, lost), error(ErrPutBack))
+	later.generation++
+	equal(t, "the check after a growth", later.Check(ctx, lost), error(ErrPutBack))
+}

@@ -22,3 +22,11 @@ A copy that was taken less than one heartbeat before the last lost work still go
 ## Cost
 
 One more small key in each heartbeat.
+
+## Review
+
+A model that tested this fix found RWL-3. A lone node was copied, took 40 changes before its next heartbeat, and then only reads. The release before told of that put-back, and this fix did not,
+since the catalog of an idle cluster never passes the next heartbeat. So a client's revision also names the catalog's end, once a heartbeat has followed it, and that is compared with the node's next start, as before.
+To compare it with the last heartbeat would give false alarms, since a registry may lose heartbeats that the catalog lacks.
+
+    go test ./internal/registry -run TestAPutBackShowsThoughNoHeartbeat
