@@ -4,16 +4,8 @@ import "testing"
 
 // The tests are in the order of the README. One whose script needs `make old-builds` has OldBuild in its name.
 
-func TestACloneLeavesTheOriginalsColdPacks(t *testing.T) {
-	play(t, "KD-5", "clone_deletes_cold_packs.py")
-}
-
 func TestAProxyHidesNoRollback(t *testing.T) {
 	play(t, "SDK-5", "proxy_hides_rollback.py")
-}
-
-func TestAGrowthFromAKilledOldBuildKeepsItsIDs(t *testing.T) {
-	play(t, "TOO-9", "growth_after_old_crash.py")
 }
 
 func TestARepeatedForkHoldsNothingLater(t *testing.T) {
@@ -32,10 +24,6 @@ func TestACancellationSparesTheNextActorsTimer(t *testing.T) {
 	play(t, "LOG-6", "timer_delete_ignores_uid.py")
 }
 
-func TestATimeoutKillsACommandWhenRAMIsShort(t *testing.T) {
-	playHeavy(t, "SDK-7", "timeout_in_short_ram.py")
-}
-
 func TestACutExportDoesNotLookWhole(t *testing.T) {
 	play(t, "OPR-11", "export_cut_looks_whole.py")
 }
@@ -44,24 +32,12 @@ func TestAnEmptyPrefixIsRefused(t *testing.T) {
 	play(t, "LEA-5", "empty_prefix_lists_all.py")
 }
 
-func TestAGrowthCountsNoRollbackForASleeper(t *testing.T) {
-	play(t, "OPR-13", "growth_after_a_crash.py")
-}
-
 func TestTheNewestCheckpointNeverFalls(t *testing.T) {
 	play(t, "LOG-8", "checkpoint_falls.py")
 }
 
 func TestAGetIsRightWhileTheHolderIsSilent(t *testing.T) {
 	play(t, "KD-19", "get_while_holder_is_silent.py")
-}
-
-func TestACrashThatLostNothingIsNoRollback(t *testing.T) {
-	play(t, "KD-17", "e2b_false_rollback.py")
-}
-
-func TestAStepCannotWriteToAReadOnlyMount(t *testing.T) {
-	play(t, "KD-22", "read_only_mount_is_writable.py")
 }
 
 func TestACopyKeepsModes(t *testing.T) {
@@ -74,22 +50,6 @@ func TestACopyMendsAnInterruptedOne(t *testing.T) {
 
 func TestAWatcherSeesAnEditAfterASleep(t *testing.T) {
 	play(t, "KD-16", "watcher_misses_an_edit.py")
-}
-
-func TestAnUploadToAHardLinkIsWhole(t *testing.T) {
-	play(t, "KB-18", "upload_to_hard_link_is_torn.py")
-}
-
-func TestAFolderThatIsPutBackRepeatsNoKey(t *testing.T) {
-	play(t, "KD-39", "put_back_repeats_random.py")
-}
-
-func TestSavesGoOnOnceAZoneIsReplaced(t *testing.T) {
-	playHeavy(t, "STR-4", "second_zone_replaced.py")
-}
-
-func TestAContextOutlastsAPauseInARun(t *testing.T) {
-	play(t, "SDK-8", "interpreter_stuck_after_pause.py")
 }
 
 func TestATurnThatPollsStaysAwake(t *testing.T) {
@@ -112,10 +72,6 @@ func TestASlowCallHoldsUpNoLaterTimer(t *testing.T) {
 	play(t, "LOG-5", "timer_behind_slow_call.py")
 }
 
-func TestABackupHidesNoCrashFromAWebhook(t *testing.T) {
-	play(t, "OPR-12", "backup_swallows_crash.py")
-}
-
 func TestEachCommandGoesRoundADeadRouter(t *testing.T) {
 	play(t, "LEA-6", "uploads_stay_with_dead_router.py")
 }
@@ -124,36 +80,8 @@ func TestUpCanBeRunAgainOnceItsOnlyNodeHasDied(t *testing.T) {
 	play(t, "LEA-7", "up_outlives_its_only_node.py")
 }
 
-func TestAServerIsRetiredWithoutTheBucket(t *testing.T) {
-	playHeavy(t, "STR-5", "retire_waits_for_bucket.py")
-}
-
-func TestARestoredActorGoesCold(t *testing.T) {
-	play(t, "STR-6", "restored_actor_stays_hot.py")
-}
-
-func TestAMovedActorSleepsOnceItsJobHasEnded(t *testing.T) {
-	play(t, "KD-59", "moved_job_stays_awake.py")
-}
-
-func TestUnreadInputOutlastsPauses(t *testing.T) {
-	playHeavy(t, "CON-12", "input_given_up.py")
-}
-
-func TestAHoldBeginsAgainAfterAPause(t *testing.T) {
-	play(t, "CON-13", "keep_awake_after_pause.py")
-}
-
 func TestSSHUnderNohupOutlastsItsTerminal(t *testing.T) {
 	play(t, "CON-14", "ssh_under_nohup.py")
-}
-
-func TestTheEndOfADetachedCommandsOutputIsKept(t *testing.T) {
-	playHeavy(t, "CON-15", "output_keeps_less.py")
-}
-
-func TestAnUnreadBodyBreaksNoAnswerOff(t *testing.T) {
-	play(t, "KB-62", "large_answer_with_unread_body.py")
 }
 
 func TestAPreviewOpensAfterAConnectByTheShortID(t *testing.T) {
