@@ -151,7 +151,8 @@ func (c LimitChange) refuseRaise(now Limits) error {
 	// An entry that looks narrower may reach more: a host that is named outright may be a private one, and * never is.
 	reach, _ := SplitEgress(to.AllowEgress)
 	for _, entry := range reach {
-		if !slices.Contains(now.AllowEgress, entry) && (entry == "" || c.Ceiling.asPartOfInternet(entry) != entry) {
+		isHeld := slices.Contains(now.AllowEgress, entry) || slices.Contains(now.AllowEgress, withoutLastDot(entry))
+		if !isHeld && (entry == "" || c.Ceiling.asPartOfInternet(entry) != entry) {
 			return Errorf(Forbidden, "only an admin may add to allow_egress, and %.80q is not in it", entry)
 		}
 	}

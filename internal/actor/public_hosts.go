@@ -17,6 +17,12 @@ func IsInternalHost(name string) bool {
 		strings.HasSuffix(name, ".home.arpa")
 }
 
+// withoutLastDot returns the form of an entry that reaches at least as much.
+func withoutLastDot(entry string) string {
+	host, _, _ := strings.Cut(entry, ":")
+	return strings.TrimSuffix(host, ".") + entry[len(host):]
+}
+
 // asPartOfInternet returns an entry of AllowEgress in a form that reaches no more than the ceiling's * does, or "" if it has none.
 func (c Ceiling) asPartOfInternet(entry string) string {
 	host, _, _ := strings.Cut(entry, ":")

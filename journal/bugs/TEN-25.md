@@ -21,3 +21,10 @@ Addresses, ranges and internal names still need an admin, since an explicit addr
 ## Cost
 
 An admin's entry that ends with a dot no longer finds a public-looking name in `/etc/hosts`.
+
+## Review
+
+A model that tested this fix reached no private address with 21 forms of entry. Go's resolver does look for a name with a last dot in `/etc/hosts`, but the address is then checked like one from DNS.
+It found RWL-5: once an admin had lowered the limit from `*` to the very host that a template named, no actor could be made of that template. An entry now also allows its form with the dot.
+
+    go test ./internal/actor -run TestALimitThatNamesAHost

@@ -19,3 +19,9 @@ It reads the tenant's limits, and takes the lower of each and its default. Steps
 ## Cost
 
 One more call for a tenant's build or upload.
+
+## Review
+
+A model that tested this fix found RWL-4. An E2B build from an image still asked for the sizes of `base`, and for `*`, so such a tenant could upload its files but not build. Those defaults are now lowered too.
+
+    go test ./test/templates -run TestATenantWithLowLimitsBuildsFromAnImage

@@ -70,3 +70,15 @@ func TestATenantWithLowLimitsBuildsWithTheDefaults(t *testing.T) {
 	}
 	uploads.Wait()
 }
+
+func TestATenantWithLowLimitsBuildsFromAnImageWithE2BsSDK(t *testing.T) {
+	t.Parallel()
+	p, tenant := newProject(t), rig.NewName("small")
+	p.name = tenant + "-app"
+	registry, _, _ := strings.Cut(image, "/")
+	limits := client.Limits{Memory: 512 << 20, Disk: 1 << 30, CPUs: 1, AllowEgress: []string{registry}}
+	_, err := shared.Client(0).CreateTenant(t.Context(), tenant, client.TenantSettings{Limits: limits})
+	rig.Check(t, err)
+	s := &sdk{p, strings.TrimSpace(p.output("token", "create", "--tenant", tenant))}
+	rig.Equal(t, "the build's failure", s.start(fmt.Sprintf(`{"fromImage": %q}`, image))(), "")
+}

@@ -48,27 +48,31 @@ type buildJob struct {
 	IsAdmins          bool
 	Request           buildRequest
 	Template          e2bplan.Template
+	Ceiling           *actor.Ceiling // processFor sets it for a tenant.
 }
 
 // processFor returns the process of one of the caller's builds. A tenant's pulls images only from where its guests may go.
 // It has one temporary file at a time, for a layer or a copy, which may be as large as one of the tenant's disks.
 func (s *Server) processFor(ctx context.Context, job buildJob) (confine.Process, error) {
+	p := confine.Process{Limits: confine.Limits{Memory: builderMemory, CPU: builderCPU, Time: builderTime}}
+	if !job.IsAdmins {
+		err := callRegistry(ctx, actor.NotDelivered, func(ctx context.Context) error {
+			a, err := s.Registry.Tenants().Get(ctx, grantOfBuilder(ctx).Tenant)
+			p.File, job.Ceiling = a.Ceiling.Disk, &a.Ceiling
+			p.Dial = func(ctx context.Context, _, address string) (net.Conn, error) {
+				return s.DialFor(ctx, a.Tenant, address)
+			}
+			return err
+		})
+		if err != nil {
+			return p, err
+		}
+	}
 	var input bytes.Buffer
 	encoder := json.NewEncoder(&input)
 	encoder.SetEscapeHTML(false) // That could make the steps six times as long.
 	err := encoder.Encode(job)
-	p := confine.Process{Input: input.Bytes(), Limits: confine.Limits{Memory: builderMemory, CPU: builderCPU, Time: builderTime}}
-	if err != nil || job.IsAdmins {
-		return p, err
-	}
-	err = callRegistry(ctx, actor.NotDelivered, func(ctx context.Context) error {
-		a, err := s.Registry.Tenants().Get(ctx, grantOfBuilder(ctx).Tenant)
-		p.File = a.Ceiling.Disk
-		p.Dial = func(ctx context.Context, _, address string) (net.Conn, error) {
-			return s.DialFor(ctx, a.Tenant, address)
-		}
-		return err
-	})
+	p.Input = input.Bytes()
 	return p, err
 }
 
@@ -93,7 +97,7 @@ func (job buildJob) run(ctx context.Context, log io.Writer) buildOutcome {
 	if err != nil {
 		return outcomeAt("base", err)
 	}
-	first := ownapi.TemplateRequest{Spec: req.limit(plan)}
+	first := ownapi.TemplateRequest{Spec: req.limit(plan, job.Ceiling)}
 	first.Provenance = actor.Provenance{Source: "E2B's SDK, " + plan.Stage.Label, Tag: req.Tags[0], E2BBuild: job.ID}
 	built, err := b.Build(ctx, nameOfTag(req.Name, req.Tags[0]), plan.Stage, first)
 	if err == nil {

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -214,7 +215,7 @@ func (s *Server) startBuild(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	b := s.builderFor(r)
-	process, err := s.processFor(r.Context(), buildJob{b.API.URL, b.API.Token, b.Agent, id, g.Admin(), *events[0].Request, t})
+	process, err := s.processFor(r.Context(), buildJob{b.API.URL, b.API.Token, b.Agent, id, g.Admin(), *events[0].Request, t, nil})
 	if err != nil {
 		return err
 	}
@@ -268,11 +269,16 @@ func (s *Server) runBuild(g token.Grant, line *buildLine, process confine.Proces
 }
 
 // limit returns the plan's spec with the limits that were asked for. They are ceilings, so the larger of two is taken.
-func (req buildRequest) limit(plan *e2bplan.Plan) ownapi.Spec {
+func (req buildRequest) limit(plan *e2bplan.Plan, ceiling *actor.Ceiling) ownapi.Spec {
 	spec := plan.Spec
 	from := base.Spec()
 	if t := plan.Stage.Parent.Template; t != nil {
 		from = t.Spec
+	} else if ceiling != nil {
+		from.Memory, from.Disk = min(from.Memory, ceiling.Memory), min(from.Disk, ceiling.Disk)
+		if !slices.Contains(ceiling.AllowEgress, "*") {
+			spec.AllowEgress = ceiling.AllowEgress
+		}
 	}
 	spec.CPUs = float64(max(req.CPUCount, req.MaxCPUCount))
 	spec.Memory = cmp.Or(int64(max(req.MemoryMB, req.MaxMemoryMB))<<20, from.Memory)
