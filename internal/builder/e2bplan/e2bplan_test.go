@@ -61,7 +61,8 @@ func TestPathsAndUsersMayHaveVariables(t *testing.T) {
 
 func TestHomeInAPathIsNeverATilde(t *testing.T) {
 	t.Parallel()
-	for given, want := range map[string]string{"$HOME": "~ann/", "${HOME}/x": "~ann/x", "/srv$HOME/x": "/srv/root/x", "$HOMES": "~ann/$HOMES"} {
+	paths := map[string]string{"$HOME": "~ann/", "${HOME}/x": "~ann/x", "/srv$HOME/x": "/srv/root/x", "$HOMES": "~ann/$HOMES"}
+	for given, want := range paths {
 		p := &Plan{Stage: builder.Scratch()}
 		err := p.addAll(Template{Steps: []Step{{Type: "USER", Args: []string{"ann"}}, {Type: "WORKDIR", Args: []string{given}}}})
 		if got := p.Stage.Config.Workdir; err != nil || got != want {
