@@ -31,6 +31,9 @@ type Timer struct {
 	// So the guest remembers the timer in the checkpoints from Epoch to just before ReplacedIn, unless a crash has undone either request.
 	Epoch      Epoch `json:"epoch,omitempty"`
 	ReplacedIn Epoch `json:"replaced_in,omitempty"`
+	// AtCut is set if the request was open at the last cut, and its response may have come just before that. That checkpoint may
+	// then remember the timer, even once the request counts as lost. Epoch is the number of that checkpoint.
+	AtCut bool `json:"at_cut,omitempty"`
 	// ReplacedBy is the seq of the request that moved or cancelled the timer. Releases before format 8 did not set it.
 	ReplacedBy Seq `json:"replaced_by,omitempty"`
 
@@ -39,6 +42,8 @@ type Timer struct {
 
 	// Nonce is unique to this timer. The registry sets it, and the fields below.
 	Nonce string `json:"nonce"`
+	// Claimed is set once the timer's call has been delivered, and has proved slow. The timer is not fired again before that time.
+	Claimed time.Time `json:"claimed,omitzero"`
 	// Failed counts the times that the timer has fired without success.
 	Failed int `json:"failed,omitempty"`
 	// Undone counts the failed calls that used up their request ids.
