@@ -1,6 +1,6 @@
 # A wake reads its record once
 
-2027-01-08. Status: in use.
+2027-01-08. Status: in use, but for the read beside an old holding, which [KE-40](bugs/KE-40.md) took out.
 
 On [16 machines](full-count.md#where-the-time-goes), a wake from `disk` waited 27 ms before it had a worker, and one from `remote` waited 57. The slowest of those waited over 100.
 A router now reads the record while it tries an old holding, and uses that reading again when a node declines the wake.

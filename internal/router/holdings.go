@@ -27,31 +27,20 @@ const (
 	directoryTimeout = 30 * time.Millisecond
 )
 
-// doubtHoldingAfter is the age from which a holding is tried beside a read of the record. In the traffic
-// of journal/wake-reads.md, that was so for 84% of the wakes from packs, and for 42% of the other requests.
-const doubtHoldingAfter = 5 * time.Second
-
-// A sighting is a holding, and when this node last heard of it.
-type sighting struct {
-	peer.Holding
-	at time.Time
-}
-
 // Holdings is what one node remembers of where actors are held, for its own router and as a directory.
 type Holdings struct {
-	known *lru.Cache[actor.ID, sighting]
+	known *lru.Cache[actor.ID, peer.Holding]
 	// dialer is nil if the node shares nothing.
-	dialer     *peer.Dialer
-	timeout    time.Duration
-	doubtAfter time.Duration
+	dialer  *peer.Dialer
+	timeout time.Duration
 }
 
 func newHoldings() *Holdings {
-	known, _ := lru.New[actor.ID, sighting](maxHoldings) // Only a size below 1 is an error.
-	return &Holdings{known: known, timeout: directoryTimeout, doubtAfter: doubtHoldingAfter}
+	known, _ := lru.New[actor.ID, peer.Holding](maxHoldings) // Only a size below 1 is an error.
+	return &Holdings{known: known, timeout: directoryTimeout}
 }
 
-func (h *Holdings) add(holding peer.Holding) { h.known.Add(holding.ID, sighting{holding, time.Now()}) }
+func (h *Holdings) add(holding peer.Holding) { h.known.Add(holding.ID, holding) }
 
 // ShareHoldings returns Holdings that answer other routers through s, and ask them through dialer. Call it before s serves.
 func ShareHoldings(s *http.Server, dialer *peer.Dialer) *Holdings {
@@ -59,7 +48,7 @@ func ShareHoldings(s *http.Server, dialer *peer.Dialer) *Holdings {
 	h.dialer = dialer
 	peer.HoldingQuestion.Handle(s, func(id actor.ID) (peer.Holding, error) {
 		known, _ := h.known.Get(id)
-		return known.Holding, nil
+		return known, nil
 	})
 	peer.HoldingNotice.Handle(s, func(holding peer.Holding) (bool, error) {
 		h.add(holding)
@@ -79,7 +68,7 @@ func (r *Router) remember(holding peer.Holding) {
 	h := r.cfg.Holdings
 	known, _ := h.known.Get(holding.ID)
 	h.add(holding)
-	if known.Holding == holding {
+	if known == holding {
 		return
 	}
 	if addr, ok := r.otherDirectoryOf(holding.ID); ok {
@@ -108,12 +97,9 @@ func (rr *routedRequest) rememberedRecord(ctx context.Context) (_ actor.Record, 
 	}
 	if rr.recall.shared == nil {
 		rr.recall.shared = sync.OnceValue(func() peer.Holding { return r.askDirectory(ctx, rr.ID) })
-		if own, _ := r.cfg.Holdings.known.Get(rr.ID); rr.isWorthTrying(own.Holding) {
+		if own, _ := r.cfg.Holdings.known.Get(rr.ID); rr.isWorthTrying(own) {
 			if !rr.queue.hasDelivered.Load() {
 				go rr.recall.shared() // The actor may well have left RAM, and its wake should not wait for two round trips in turn.
-			}
-			if time.Since(own.at) >= r.cfg.Holdings.doubtAfter {
-				rr.readAhead(ctx)
 			}
 			return own.Record(), true
 		}

@@ -43,7 +43,6 @@ func TestNoRouterReadsTheRegistryForACallToAHeldActor(t *testing.T) {
 	for _, r := range g.routers {
 		r.cfg.Registry = readCounter{r.cfg.Registry, &reads}
 		r.cfg.Holdings.timeout = time.Minute
-		r.cfg.Holdings.doubtAfter = time.Hour
 		r.cfg.Lease = time.Hour // No node then counts as silent, however busy the machine.
 	}
 	id := g.create("a")

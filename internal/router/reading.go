@@ -9,8 +9,8 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
-// A wake from packs needs the actor's record, and a read takes longer than a trip to a node. So a request reads it beside
-// its try of an old holding, and does not read it again merely because a node has declined the wake.
+// A wake from packs needs the actor's record, and a read takes longer than a trip to a node. So a request
+// does not read it again merely because a node has declined the wake.
 //
 // Such a record was still read after the request arrived, so an error may be drawn from it. If it has changed since,
 // the activation fails and the attempt is turned back as stale, just as when it changes during any other attempt.
@@ -27,21 +27,9 @@ type reading struct {
 
 // readings is what one request has read.
 type readings struct {
-	// ahead is set while the read of readAhead has not been collected.
-	ahead  chan reading
 	latest reading
 	// stands is set if the last attempt has shown nothing against the latest reading.
 	stands bool
-}
-
-// readAhead begins a read, which readRecord may use.
-func (rr *routedRequest) readAhead(ctx context.Context) {
-	ahead := make(chan reading, 1)
-	rr.readings.ahead = ahead
-	go func() {
-		rec, _, err := rr.router.cfg.Registry.Get(ctx, rr.ID)
-		ahead <- reading{rec, err, time.Now()}
-	}()
 }
 
 // readRecord returns the actor's record, as the registry had it at some time since the request arrived.
@@ -64,14 +52,9 @@ func (rr *routedRequest) readRecord(ctx context.Context) (actor.Record, error) {
 }
 
 // showSleeper reports whether the latest reading stands, is no older than maxAge, and found the actor with no holder.
-// It waits for a read that is in progress.
 func (rs *readings) showSleeper(maxAge time.Duration) bool {
 	if !rs.stands {
 		return false
-	}
-	if rs.ahead != nil {
-		rs.latest = <-rs.ahead
-		rs.ahead = nil
 	}
 	read := rs.latest
 	return !read.ended.IsZero() && time.Since(read.ended) < maxAge && read.err == nil && !read.rec.Held()

@@ -10,12 +10,11 @@ import (
 	"github.com/torpor-dev/torpor/internal/node/peer"
 )
 
-// countReads counts the reads of the first router. It takes every holding for old, and no reading.
+// countReads counts the reads of the first router. It takes no reading for old.
 func (g *rig) countReads() *atomic.Int64 {
 	reads := new(atomic.Int64)
 	r := g.routers[0]
 	r.cfg.Registry = readCounter{r.cfg.Registry, reads}
-	r.cfg.Holdings.doubtAfter = 0
 	r.readingLasts = time.Hour
 	r.cfg.Lease = time.Hour // No node then counts as silent, however busy the machine.
 	return reads
@@ -47,7 +46,7 @@ func TestAWakeThatNodesDeclineReadsItsRecordOnce(t *testing.T) {
 	}
 }
 
-func TestTheRecordIsReadWhileAnOldHoldingIsTried(t *testing.T) {
+func TestAWakeAfterAStaleHoldingReadsItsRecordOnce(t *testing.T) {
 	t.Parallel()
 	g := newRig(t, 2, 1)
 	reads := g.countReads()
@@ -56,14 +55,7 @@ func TestTheRecordIsReadWhileAnOldHoldingIsTried(t *testing.T) {
 	g.want(g.do(1, pause(id)), "")
 	g.await(func() bool { return !g.record(id).Held() })
 	reads.Store(0)
-	awaitRead := func(ctx context.Context, n peer.Node, a *peer.Attempt, emit func(peer.Event) error) error {
-		for reads.Load() == 0 && ctx.Err() == nil {
-			time.Sleep(time.Millisecond)
-		}
-		a.WorkerWait = 0
-		return n.Serve(ctx, a, emit)
-	}
-	g.meddle.Store(&awaitRead)
+	g.declineFirst(0, func() {})
 	g.want(g.do(0, call(id, "2", "/")), "1 2")
 	if n := reads.Load(); n != 1 {
 		t.Errorf("the wake read its record %d times", n)
@@ -86,23 +78,17 @@ func TestAWakeFindsOutWhatHasChangedSinceItsReading(t *testing.T) {
 	g.wantError(g.do(0, call(deleted, "1", "/")), actor.NotFound)
 }
 
-func TestOneDeliveryEndsTheReadsForAHeldActor(t *testing.T) {
+func TestNoRecordIsReadForAHeldActorThatHasBeenIdle(t *testing.T) {
 	t.Parallel()
 	g := newRig(t, 1, 1)
 	reads := g.countReads()
-	holdings := g.routers[0].cfg.Holdings
-	holdings.doubtAfter = time.Hour
 	id := g.create("a")
 	g.want(g.do(0, call(id, "1", "/hold")), "1")
-	seen, _ := holdings.known.Get(id)
-	holdings.known.Add(id, sighting{seen.Holding, seen.at.Add(-time.Hour)})
 	reads.Store(0)
-
+	time.Sleep(6 * time.Second)
 	g.want(g.do(0, call(id, "2", "/hold")), "1 2")
-	g.await(func() bool { return reads.Load() > 0 })
 	g.want(g.do(0, call(id, "3", "/hold")), "1 2 3")
-	g.want(g.do(0, call(id, "4", "/hold")), "1 2 3 4")
-	if n := reads.Load(); n != 1 {
-		t.Errorf("three calls read %d records", n)
+	if n := reads.Load(); n > 0 {
+		t.Errorf("two calls read %d records", n)
 	}
 }

@@ -69,7 +69,6 @@ func (rr *routedRequest) noteTurnedBack(rt *route, back *peer.TurnedBack, onlyCh
 	switch back.Reason {
 	case peer.Stale:
 		if rt.remembered && rt.after == 0 {
-			rr.readings.stands = true
 			return 0, nil // That is usual, and a request tries at most two holdings.
 		}
 		return rr.search.Stale(), nil
