@@ -26,6 +26,9 @@ func (g *rig) fence(id actor.ID) error {
 	if err != nil {
 		return err
 	}
+	if g.logs != nil {
+		return g.sealAndReap(rec)
+	}
 	_, _, err = g.registry.Steps().Apply(g.Context(), ownership.Abandon(rec))
 	return err
 }

@@ -29,6 +29,7 @@ type rig struct {
 
 	*testing.T
 	etcd     registrytest.Server
+	logs     *nodeLogs // logs is nil if the nodes have none.
 	registry *registry.Registry
 	runtime  *nodetest.Runtime
 	routers  []*Router
@@ -55,8 +56,8 @@ func (m meddled) Serve(ctx context.Context, a *peer.Attempt, emit func(peer.Even
 
 func newRig(t *testing.T, nodes, workers int, tweaks ...func(*node.Config)) *rig {
 	const lease = 30 * time.Second
-	etcd := registrytest.Start(t)
-	g := &rig{T: t, etcd: etcd, registry: etcd.Connect(t), proceed: make(chan struct{})}
+	etcd, logs := startRegistry(t)
+	g := &rig{T: t, etcd: etcd, logs: logs, registry: etcd.Connect(t), proceed: make(chan struct{})}
 	g.runtime = &nodetest.Runtime{Serve: g.guest}
 	log := slog.New(slog.DiscardHandler)
 	var all []actor.Node
@@ -71,6 +72,9 @@ func newRig(t *testing.T, nodes, workers int, tweaks ...func(*node.Config)) *rig
 		cfg := node.Config{Self: self.Holder, Registry: reg.Serving(), Runtime: g.runtime, PlanFork: forks{reg.Forks()}.PlanFork,
 			Workers: workers, Memory: 4 << 20,
 			CheckpointEvery: time.Hour, Passed: func(string) {}, Metrics: m, Log: log}
+		if logs != nil {
+			g.giveLog(&cfg, reg, self, session)
+		}
 		for _, tweak := range tweaks {
 			tweak(&cfg)
 		}
@@ -176,7 +180,7 @@ func (g *rig) create(id actor.ID) actor.ID {
 func (g *rig) record(id actor.ID) actor.Record {
 	rec, err := g.routers[0].Lookup(g.Context(), id)
 	g.check(err)
-	return rec
+	return g.logs.catchUp(rec)
 }
 
 func call(id actor.ID, key, path string) *Request {

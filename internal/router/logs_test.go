@@ -1,0 +1,178 @@
+package router
+
+import (
+	"context"
+	"path"
+	"reflect"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/node"
+	"github.com/torpor-dev/torpor/internal/nodelog"
+	"github.com/torpor-dev/torpor/internal/nodelog/nodelogtest"
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/logged"
+	"github.com/torpor-dev/torpor/internal/registry/registrytest"
+)
+
+// The rig's nodes have no log, except under this test. It plays the faults again on the path that a cluster takes by default.
+func TestWithLogs(t *testing.T) {
+	for _, test := range []func(*testing.T){
+		TestNothingOfAFencedIncarnationGetsOut,
+		TestAFencedAnswerIsCountedThoughItsClientHasGone,
+		TestAServerThatDiesDuringAFreezeOrAnUploadIsNotSaved,
+		TestAStarvedGuestWhoseServerDiedIsNotSaved,
+		TestAnAnswerThatEndsDuringACutIsNotInThatCheckpoint,
+		TestTheEndOfADurableAnswerWaitsForItsCheckpoint,
+		TestAGuestThatHungUpIsSavedOnlyOnceItListensAgain,
+		TestACutIsNotCommittedOnceAStreamInItHasBroken,
+		TestAGuestThatKeepsHangingUpIsSavedMeanwhile,
+		TestAGuestThatHungUpOnAnotherPortIsSavedIfThatPortListens,
+		TestAGuestWhoseServerDiedBetweenRequestsIsNotSaved,
+		TestAPauseCutsOnlyAResponseWhoseHeaderHasGoneOut,
+		TestARequestThatHasRunIsNotRefusedAsNotFound,
+		TestARebootThatHasHappenedIsNotRefusedAsStateLost,
+		TestAPauseStopsAWakeThatHadPassedItsCheck,
+		TestARequestBehindAPauseIsCheckedBeforeItWakesTheActor,
+		TestARepeatIsAnsweredThoughItsTenantIsFull,
+		TestARequestThatNeverReachedItsGuestIsNotSaidToHaveRun,
+		TestTheOutcomeOfARequestThatACheckpointHoldsHalfOfIsUnknown,
+		TestSleepsMovesAndReplays,
+		TestACrashIsCounted,
+		TestAHoldCountsAsUnsavedAndARequestWithoutAWorkerIsRefused,
+		TestAFailedSaveKeepsTheChanges,
+		TestAPauseCutsAStream,
+		TestAnUpgradeCarriesBytesBothWays,
+		TestRoutersShareOneMailbox,
+		TestOrderSurvivesABadNetwork,
+		TestAnOldRouteDoesNotDenyANewActor,
+		TestAnActorFindsTheOneNodeThatCanWakeIt,
+		TestASaveThatMeetsDamageEndsTheIncarnation,
+		TestASaveOutlastsDamageInTheStore,
+		TestDeletingAStuckActorFreesItsWorker,
+		TestAGuestThatIsSlowToDieGetsNoFurtherRequest,
+		TestALateAttemptOvertakesNothing,
+		TestRequestsAreDeliveredOneAtATime,
+		TestAFrozenSandboxIsNotUsedOnceTheActorHasRunElsewhere,
+		TestACheckpointThatIsDueComesBeforeTheNextRequest,
+		TestACutWaitsForTheRequestInProgress,
+		TestADurableAnswerWaitsForItsCheckpoint,
+		TestAPauseHoldsWhatCameDuringAnUpload,
+		TestAPauseWaitsForAStream,
+		TestAnIDThatWasSpentDuringAnUploadStaysSpent,
+		TestASyncThatAStreamHasConfirmedSurvivesACrash,
+		TestASyncThatAWebSocketHasConfirmedSurvivesACrash,
+		TestARequestMayWaitForTheClientOfAStreamThatFollowsASync,
+		TestASyncThatAStreamHasConfirmedDuringALongRequestSurvivesACrash,
+		TestASyncThatAHandlersCallHasConfirmedSurvivesACrash,
+		TestAHandlerThatSyncsAndCallsOutStillHoldsUpTheNext,
+		TestOnlyACallThatFollowsASyncWaitsForTheStore,
+		TestAnAnswerIsDurableAfterASyncAndACall,
+		TestTheEndOfAnAnswerIsDurableAfterASyncAndACall,
+		TestARepeatIsDurableAfterASyncAndACall,
+		TestWorkWithNoHoldIsMarkedBeforeTheLogShowsIt,
+		TestAGuestOfAnOldBuildIsTakenToSyncAndToWork,
+		TestARepeatWaitsForTheSyncInTheMiddleOfTheFirstAnswer,
+		TestAFencingIsLoggedAndADeletionIsNot,
+		TestAPauseOrResumeThatMayHaveReachedItsNodeIsUnconfirmed,
+	} {
+		function := runtime.FuncForPC(reflect.ValueOf(test).Pointer()).Name()
+		t.Run(strings.TrimPrefix(path.Ext(function), ".Test"), test)
+	}
+}
+
+// nodeLogs is the real keepers of a rig, and the nodes whose logs they keep.
+type nodeLogs struct {
+	keepers *nodelogtest.Set
+	stores  []actor.StoreServer
+	nodes   map[actor.Holder]*loggedNode
+}
+
+type loggedNode struct {
+	*logged.Registry
+	self    actor.Node
+	session *registry.Session
+}
+
+// outlasting is a test whose context lasts into its cleanup, where the nodes make their last saves.
+type outlasting struct {
+	*testing.T
+	lifetime context.Context
+}
+
+func (t outlasting) Context() context.Context { return t.lifetime }
+
+// startRegistry starts a rig's registry, and under TestWithLogs its keepers too.
+func startRegistry(t *testing.T) (registrytest.Server, *nodeLogs) {
+	if !strings.HasPrefix(t.Name(), "TestWithLogs/") {
+		return registrytest.Start(t), nil
+	}
+	logs := &nodeLogs{keepers: nodelogtest.Start(t, 4, 0), nodes: map[actor.Holder]*loggedNode{}}
+	etcd := registrytest.StartWith(t, logs.keepers.Keys, registrytest.AddressApart())
+	lifetime, stop := context.WithCancel(context.Background())
+	etcd.StartCatalog(outlasting{t, lifetime})
+	t.Cleanup(stop)
+	reg := etcd.Connect(t)
+	for _, place := range logs.keepers.Cluster().Keepers {
+		server := actor.StoreServer{Name: place.Name, Addr: place.Addr, Machine: place.Name}
+		if err := reg.Stores().Put(t.Context(), server); err != nil {
+			t.Fatal(err)
+		}
+		logs.stores = append(logs.stores, server)
+	}
+	return etcd, logs
+}
+
+// giveLog has a node's steps go through a log, as the daemon does. It returns once the node has one.
+func (g *rig) giveLog(cfg *node.Config, reg *registry.Registry, self actor.Node, session *registry.Session) {
+	keepers := g.logs.keepers.Config(self.Node)
+	keepers.Cluster = func() nodelog.Cluster { return reg.LogPlaces(g.logs.stores) }
+	own := logged.New(logged.Config{Self: self.Holder, Registry: reg, Keepers: nodelog.NewClient(keepers), Lease: time.Second, Log: cfg.Log})
+	g.logs.nodes[self.Holder] = &loggedNode{own, self, session}
+	reg.NodeLogs().SetHooks(registry.LogHooks{Acknowledged: own.Acknowledged, WarnHolder: g.logs.warnHolder})
+	cfg.Registry = own
+	cfg.HasLog = own.HasLog
+	var running sync.WaitGroup
+	lifetime, stop := context.WithCancel(context.Background()) // The node needs its log until it has closed.
+	running.Go(func() { own.Run(lifetime, func() {}) })
+	g.Cleanup(func() {
+		stop()
+		running.Wait()
+		_ = own.Leave(lifetime) // This only closes the log's connections.
+	})
+	g.await(own.HasLog)
+}
+
+// sealAndReap ends an incarnation as another node would once its holder's lease had run out. The holder then has a lease again.
+func (g *rig) sealAndReap(rec actor.Record) (err error) {
+	holder := g.logs.nodes[rec.Holder]
+	if err := holder.session.Leave(g.Context()); err != nil {
+		return err
+	}
+	if _, err := g.registry.Steps().Reap(g.Context(), rec); err != nil {
+		return err
+	}
+	holder.session, err = g.registry.Nodes().Join(g.Context(), holder.self, time.Hour)
+	return err
+}
+
+func (l *nodeLogs) warnHolder(_ context.Context, rec actor.Record) error {
+	l.nodes[rec.Holder].Warn(rec.UID)
+	return nil
+}
+
+// catchUp adds to a record what only its holder's log has, as a GET does.
+func (l *nodeLogs) catchUp(rec actor.Record) actor.Record {
+	if l == nil || !rec.Held() {
+		return rec
+	}
+	if p := l.nodes[rec.Holder].Progress(rec.UID); p.Fence == rec.Fence {
+		rec.Epoch = max(rec.Epoch, p.Epoch)
+		rec.Seq = max(rec.Seq, p.Seq)
+	}
+	return rec
+}
