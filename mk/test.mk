@@ -27,7 +27,7 @@ test: test-queue
 	@$(REPORT_SKIPS) $(QUEUE) $(TESTS)
 
 # This also plays the long and the large scripts of test/knownissues, which `make test` skips.
-KNOWN_BUG_SCENARIOS := TestStarvedScenarios/.* TestScenarios/full-small-machine
+KNOWN_BUG_SCENARIOS := TestUnaidedScenarios/.* TestStarvedScenarios/.* TestScenarios/full-small-machine
 test-known-bugs: export HEAVY_KNOWN_BUGS := 1
 test-known-bugs: test-queue
 	@$(REPORT_SKIPS) $(QUEUE) -run '$(call any,$(KNOWN_BUG_TESTS) $(KNOWN_BUG_SCENARIOS))'
@@ -63,6 +63,7 @@ test-strict: export STRICT_TESTS := 1
 test-strict: test-queue
 	@status=0; \
 	$(QUEUE) -run '$(call any,$(sort $(filter-out $(KNOWN_BUG_TESTS),$(STRICT_TESTS_OF_CLUSTERS))))' ./test || status=1; \
+	$(QUEUE) -run 'AGuestsExitUndoes|ExpectsOtherRollbacks|ClientsLastBytes|GetsTheClientsBytes' ./test/agent ./test/requestpath || status=1; \
 	go test -count=1 -timeout=25m -run '^(TestNamesAreBounded|TestVacuumsRaceWrites|TestHardCases)$$/^calls-in-a-queue$$' \
 		./internal/template/rootfs ./internal/storage/store/seaweed ./test/e2b || status=1; \
 	exit $$status

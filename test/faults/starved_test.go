@@ -49,22 +49,27 @@ func TestStarvedScenarios(t *testing.T) {
 			if err := verify.Play(t.Context(), cfg, s); err != nil {
 				t.Error(err)
 			}
-			h := loadHistory(t, cfg)
-			t.Log(checker.Summarize(h))
-			var late, wrong []error
-			for _, violation := range checker.Check(h) {
-				if checker.IsLateness(violation) {
-					late = append(late, violation)
-				} else {
-					wrong = append(wrong, violation)
-				}
-			}
-			knownbug.Expect(t, "NEW-690", errors.Join(timedOut, checker.Verdict(late)))
-			if err := checker.Verdict(wrong); err != nil {
-				t.Errorf("%s:\n%v", s.About, err)
-			}
+			knownbug.Expect(t, "NEW-690", errors.Join(timedOut, checkAllButLateness(t, cfg, s)))
 		})
 	}
+}
+
+// checkAllButLateness fails the test if its history has a wrong result, and returns what was only late.
+func checkAllButLateness(t *testing.T, cfg verify.Config, s faults.Scenario) error {
+	h := loadHistory(t, cfg)
+	t.Log(checker.Summarize(h))
+	var late, wrong []error
+	for _, violation := range checker.Check(h) {
+		if checker.IsLateness(violation) {
+			late = append(late, violation)
+		} else {
+			wrong = append(wrong, violation)
+		}
+	}
+	if err := checker.Verdict(wrong); err != nil {
+		t.Errorf("%s:\n%v", s.About, err)
+	}
+	return checker.Verdict(late)
 }
 
 // confineSelf keeps this process and its children to a few processors until the test ends, and returns their number.

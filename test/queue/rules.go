@@ -24,6 +24,7 @@ var countingTests = []string{
 var splitTests = []string{
 	"test/faults TestScenarios",
 	"test/faults TestStarvedScenarios",
+	"test/faults TestUnaidedScenarios",
 }
 
 // wedgingTests can leave processes that nothing can kill, or stall the machine's disk. They run after all others.

@@ -83,6 +83,10 @@ func withCluster(ctx context.Context, cfg Config, scenario faults.Scenario, test
 	info := running.Info()
 	target := Target{Routers: info.Routers, Token: info.Token, Witness: net.JoinHostPort(info.Host, "0"), Skew: 250 * time.Millisecond}
 	cfg.ladder = scenario.Ladder
+	cfg.pairBallast = pairBallast
+	if scenario.LargePairs {
+		cfg.pairBallast = ballast
+	}
 	run := checker.Run{Name: scenario.Name, Calm: scenario.Calm(), Harmless: scenario.Harmless, Gentle: scenario.Gentle}
 	if scenario.Waiting {
 		run.Workers = workers

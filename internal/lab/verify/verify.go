@@ -59,7 +59,8 @@ type Config struct {
 	// The cluster has started before it, and the last audit comes after it.
 	AroundFaults func(play func() error) error
 
-	ladder bool // see faults.Scenario
+	ladder      bool // see faults.Scenario
+	pairBallast int  // in MiB
 }
 
 // Target is a cluster that serves.
@@ -167,7 +168,7 @@ func install(ctx context.Context, cfg Config, c *clients.Client, witness string,
 	spec := client.Spec{Command: []string{"/guest", witness, fmt.Sprint(start.UnixNano())}, Env: []string{"GOMAXPROCS=2"},
 		Port: 8080, AllowEgress: []string{witness}, Memory: 256 << 20, Disk: 256 << 20}
 	if cfg.ladder {
-		for name, mib := range map[string]int{c.LightTemplate(): 0, c.PairTemplate(): pairBallast} {
+		for name, mib := range map[string]int{c.LightTemplate(): 0, c.PairTemplate(): cfg.pairBallast} {
 			if _, err := api.CreateTemplate(ctx, name, withBallast(spec, mib), bytes.NewReader(rootfs.Bytes())); err != nil {
 				return nil, fmt.Errorf("create the template %s: %w", name, err)
 			}

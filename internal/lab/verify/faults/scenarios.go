@@ -22,6 +22,8 @@ type Scenario struct {
 	Gentle bool
 	// Ladder is set if the guests are so large that nodes compress and park them, and clients send prefetches.
 	Ladder bool
+	// LargePairs gives the guests of Canary.PlayPairs as much ballast as the load's.
+	LargePairs bool
 	// Waiting is set if some guests make outbound calls with no client, and others compute in turns.
 	Waiting bool
 
@@ -35,7 +37,9 @@ type Scenario struct {
 }
 
 // Calm reports whether s has no fault but the crashes of guests.
-func (s Scenario) Calm() bool { return s.Name == "calm" }
+func (s Scenario) Calm() bool {
+	return len(s.rounds) == 1 && len(s.rounds[0].faults) == 0
+}
 
 const (
 	brief = 3 * time.Second  // less than a lease
