@@ -24,13 +24,17 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
 	"github.com/torpor-dev/torpor/test/rig"
 	"github.com/torpor-dev/torpor/test/skip"
 )
 
 var poll = rig.Poller{Every: 200 * time.Millisecond, Limit: rig.Patience}
 
-func TestMain(m *testing.M) { rig.Main(m, serveDigests) }
+func TestMain(m *testing.M) {
+	storetest.SetBucketEnv()
+	rig.Main(m, serveDigests)
+}
 
 // args are the flags of every start. The lease outlasts a stall of the machine, which would roll actors back.
 var args = []string{"--node-memory", "1GiB", "--node-cache", "256MiB", "--lease", "1m"}
@@ -77,7 +81,7 @@ type cluster struct {
 	old, new string // These are the folders of the two programs. The test may change what is in new.
 }
 
-func newCluster(t *testing.T, from release, nodes int) *cluster {
+func newCluster(t *testing.T, from release, nodes int, flags ...string) *cluster {
 	c := &cluster{t: t, old: from.bin(t), new: rig.TempDir(t)}
 	ours := filepath.Dir(rig.Program)
 	// A program finds the rest of its install beside itself, so it alone must be a copy.
@@ -93,7 +97,7 @@ func newCluster(t *testing.T, from release, nodes int) *cluster {
 		Program: filepath.Join(c.old, "torpor"),
 		Nodes:   nodes,
 		Workers: 3,
-		Args:    args,
+		Args:    append(flags, args...),
 		Env:     []string{"SSL_CERT_FILE=" + certificatePath()},
 	}
 	c.Start(t)

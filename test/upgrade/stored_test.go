@@ -53,11 +53,15 @@ func (s *stored) change(id string, size int) {
 	s.states[id] = s.stateOf(id)
 }
 
+func (s *stored) createTemplate() {
+	s.torpor("template", "create", "warm", "--rootfs", rig.Rootfs, "--agent", "--warm", "--copy", "testdata/guest.py:/guest.py",
+		"--", "python3", "/guest.py")
+}
+
 // populate stores something of every kind.
 func populate(c *cluster) *stored {
 	s := &stored{cluster: c, states: map[string]state{}, latest: map[string]written{}, secret: rand.Text()}
-	s.torpor("template", "create", "warm", "--rootfs", rig.Rootfs, "--agent", "--warm", "--copy", "testdata/guest.py:/guest.py",
-		"--", "python3", "/guest.py")
+	s.createTemplate()
 	for _, id := range []string{"dropped", "cached", "doomed", "clock", "team-a", "awake", "unborn"} {
 		s.torpor("actor", "create", id, "--template", "warm")
 	}
