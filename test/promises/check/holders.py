@@ -189,7 +189,17 @@ def freeze_leader_under_held_actors(f, noted):
 @fault("harmful")
 def silent_nodes_on_a_calm_machine(f, noted):
     """A node stalls for less than two fifths of its lease. Then one is cut off, and one is frozen. A swamped machine gives no early verdict."""
-    load, cores, deadline = f.load, len(os.sched_getaffinity(0)), time.time() + CALMING
+    silence_nodes(f, noted, loaded=False)
+
+
+@fault("harmful")
+def silent_nodes_under_load(f, noted):
+    """This is silent_nodes_on_a_calm_machine under the load. No early verdict is then owed, but one that comes too early is as wrong."""
+    silence_nodes(f, noted, loaded=True)
+
+
+def silence_nodes(f, noted, loaded):
+    load, cores, deadline = f.load, len(os.sched_getaffinity(0)), time.time() + (0 if loaded else CALMING)
     for how, seconds in (("stalled", 1.5), ("cut off", 6), ("frozen", 6)):
         node, other = f.dice.sample(f.cluster.nodes, 2)
         time.sleep(STEADY)
@@ -199,7 +209,7 @@ def silent_nodes_on_a_calm_machine(f, noted):
         calls = [lambda: load.attempt(subject, {}, load.new_id(), node=other, wait=3)] * int(seconds * 5)
         with noted():
             with f.cut(node, ["in", "out"]) if how == "cut off" else f.frozen(node):
-                struck, swamped = time.time(), os.getloadavg()[0] > 2 * cores
+                struck, swamped = time.time(), loaded or os.getloadavg()[0] > 2 * cores
                 calling = f.recorder.spawn(load.together, calls, 0.2)
                 time.sleep(seconds)
             healed = time.time()

@@ -29,7 +29,7 @@ SECONDS = {"long-stop-while-the-store-is-away": 200, "full-disk": 75, "stop-in-a
            "empty-node-and-store-and-kill-leader": 60, "registry-hiccups": 55, "heartbeats": 70, "orderly-restart": 45,
            "repeats-after-failed-saves": 60, "kill-node-beside-empty-keepers": 55, "kill-node-beside-old-keepers": 45, "kill-node": 60,
            "all-frozen-beside-a-slow-store": 45, "stop-while-the-store-is-away": 45, "all-drained-at-once": 10, "pause-after-a-crash": 10,
-           "silent-nodes-on-a-calm-machine": 110, backups.NAME: 90, successor.NAME: 35}
+           "silent-nodes-on-a-calm-machine": 110, "silent-nodes-under-load": 120, backups.NAME: 90, successor.NAME: 35}
 
 
 def in_order(names: list[str], dice: random.Random) -> list[str]:
