@@ -31,7 +31,7 @@ func TestAGuestWaitsWhileAProxyAnswersInItsBucketsPlace(t *testing.T) {
 
 		// The outage begins with the guest's first read of its file, and outlasts all the tries of any one call.
 		var refused atomic.Int64
-		const reads = 16
+		const reads = 100
 		bucket.SetFront(func(w http.ResponseWriter, req *http.Request, service http.Handler) {
 			readsAPack := req.Header.Get("Range") != "" && !strings.Contains(req.URL.Path, "/catalog/")
 			if readsAPack && refused.Add(1) < reads || refused.Load() > 0 && refused.Load() < reads {

@@ -6,19 +6,25 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/torpor-dev/torpor/client/agent"
 	"github.com/torpor-dev/torpor/test/rig"
+	"github.com/torpor-dev/torpor/test/strict"
 )
 
 // fragileTemplate has a command of its own, whose end is a crash.
 func fragileTemplate(t *testing.T) string {
 	name := rig.NewName("fragile")
 	// With no periodic saves, only a request's own save can keep its work.
-	succeeds(t, "template", "create", name, "--rootfs", rig.Rootfs, "--agent", "--port", "49983", "--checkpoint-every", "1h",
-		"--", "sleep", "infinity")
+	flags := []string{"--checkpoint-every", "1h"}
+	if strict.On() { // A periodic save may then hold the order to exit, and only a rewind helps such a guest.
+		flags = nil
+	}
+	create := []string{"template", "create", name, "--rootfs", rig.Rootfs, "--agent", "--port", "49983"}
+	succeeds(t, slices.Concat(create, flags, []string{"--", "sleep", "infinity"})...)
 	return name
 }
 

@@ -30,7 +30,6 @@ func checkNoGarbage(t *testing.T, c *rig.Cluster) error {
 func TestACopyOfAClustersDisksAndItsOriginalKeepEachOthersColdActors(t *testing.T) {
 	t.Parallel()
 	c, bucket, link := startOnBucket(t, 1)
-	bucket.SetFront(link.pass) // A check of the store rightly fails if the bucket does.
 	a, b := newActor(t, c), newActor(t, c)
 	a.awaitBucket()
 	b.awaitBucket()
@@ -41,6 +40,12 @@ func TestACopyOfAClustersDisksAndItsOriginalKeepEachOthersColdActors(t *testing.
 		c = rig.Start(t, localcluster.Options{Dir: dir, Workers: 1, Args: coldArgs("--cold-store", bucket.URL)})
 		a.api = c.Client(0).Retrying()
 		b.api = a.api
+	}
+	// A check of the store rightly fails if the bucket does.
+	checkOverSoundLink := func() {
+		bucket.SetFront(link.pass)
+		rig.Check(t, checkStore(c))
+		bucket.SetFront(link.serve)
 	}
 	// outgrow makes garbage of an actor's cold packs, in the cluster that is running.
 	outgrow := func(a actor) actor {
@@ -55,13 +60,13 @@ func TestACopyOfAClustersDisksAndItsOriginalKeepEachOthersColdActors(t *testing.
 	rig.Check(t, c.Stop())
 
 	start(original)
-	rig.Check(t, checkStore(c))
+	checkOverSoundLink()
 	a.expectWhole()
 	outgrow(*b)
 	rig.Check(t, c.Stop())
 
 	start(copied)
-	rig.Check(t, checkStore(c))
+	checkOverSoundLink()
 	a.state = changed.state
 	for _, each := range []*actor{a, b} {
 		each.expectWhole()

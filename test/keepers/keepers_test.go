@@ -13,6 +13,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/registry/server"
 	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
+	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 var must = storetest.Must
@@ -160,6 +161,33 @@ func TestAKeeperWorksOnAFullDisk(t *testing.T) {
 	must(t, kept.write(25, 100_000))
 	store.Kill()
 	store.Start()
+	kept.checkKept()
+}
+
+func TestAKeeperTakesLargeLogsOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	dir := storetest.SmallDisk(t, 64<<20)
+	client, _ := start(t, dir)
+	fill(t, dir)
+	kept := open(t, client)
+	writeAll := func() error {
+		for range 20 {
+			if err := kept.write(1, 100); err != nil {
+				return err
+			}
+			log := open(t, client)
+			if err := log.write(5, 100_000); err != nil {
+				return err
+			}
+			client.Free(t.Context(), log.Log())
+		}
+		return kept.write(5, 100_000)
+	}
+	err := writeAll()
+	if err != nil {
+		kept.checkBroken(err)
+	}
+	knownbug.Expect(t, "KE-36", err)
 	kept.checkKept()
 }
 

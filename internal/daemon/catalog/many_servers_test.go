@@ -21,7 +21,7 @@ import (
 
 var (
 	manyServers = flag.Int("servers", 12, "how many store servers TestTheCatalogOutlivesItsServers starts")
-	faultRounds = flag.Int("rounds", 2, "how many faults it plays")
+	faultRounds = flag.Int("rounds", 3, "how many faults it plays")
 	faultSeed   = flag.Uint64("fault-seed", 1, "the seed of those faults")
 )
 

@@ -56,7 +56,7 @@ func TestUpkeepGoesOnWhileServersAreDown(t *testing.T) {
 	census := r.startNodes(max(2, *manyServers/10))
 	stopWarden := r.background(r.warden(census).Run)
 	stopSaving := r.background(func(ctx context.Context) {
-		for wait.Sleep(ctx, 10*time.Second/time.Duration(*manyServers)) == nil {
+		for wait.Sleep(ctx, min(250*time.Millisecond, 10*time.Second/time.Duration(*manyServers))) == nil {
 			if err := r.addActor(); err != nil && ctx.Err() == nil {
 				t.Errorf("a save has failed: %v", err)
 				return

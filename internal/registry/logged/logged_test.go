@@ -46,7 +46,7 @@ func TestANodeWhoseRegistryIsReplacedConfirmsNothingThroughItsLog(t *testing.T) 
 // Each actor has a twin, whose steps all go to the registry.
 func TestEveryEndLeavesWhatItWouldWithNoLog(t *testing.T) {
 	g := newRig(t)
-	for seed := range uint64(24) {
+	for seed := range uint64(40) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		a := g.activate(actor.ID(fmt.Sprint("a", seed)))
 		twin := g.activateThrough(g.node.Serving, actor.ID(fmt.Sprint("twin", seed)))

@@ -95,7 +95,7 @@ func TestAForgedCopyIsNotSpreadOverRottenTrueOnes(t *testing.T) {
 		p.putVersion(2000, s)
 		storetest.Rot(t, s.File(seaweed.PlaceOf(p.id).Volume, ".dat"), p.id, storetest.AtData+i*pieceSize*2)
 	}
-	p.repair(func(int) {})
+	p.repairWithAllAnswering()
 	p.mustHaveVersion(2000, p.staying...)
 }
 
