@@ -64,6 +64,7 @@ test-strict: test-queue
 	@status=0; \
 	$(QUEUE) -run '$(call any,$(sort $(filter-out $(KNOWN_BUG_TESTS),$(STRICT_TESTS_OF_CLUSTERS))))' ./test || status=1; \
 	$(QUEUE) -run 'AGuestsExitUndoes|ExpectsOtherRollbacks|ClientsLastBytes|GetsTheClientsBytes' ./test/agent ./test/requestpath || status=1; \
+	$(QUEUE) -run WhatEachReleaseStored ./test/upgrade || status=1; \
 	go test -count=1 -timeout=25m -run '^(TestNamesAreBounded|TestVacuumsRaceWrites|TestHardCases)$$/^calls-in-a-queue$$' \
 		./internal/template/rootfs ./internal/storage/store/seaweed ./test/e2b || status=1; \
 	exit $$status

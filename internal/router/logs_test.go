@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"errors"
 	"path"
 	"reflect"
 	"runtime"
@@ -153,8 +154,15 @@ func (g *rig) sealAndReap(rec actor.Record) (err error) {
 	if err := holder.session.Leave(g.Context()); err != nil {
 		return err
 	}
-	if _, err := g.registry.Steps().Reap(g.Context(), rec); err != nil {
-		return err
+	// A router too tries again if the node has just changed its log, or its record.
+	for fence := rec.Fence; rec.Held() && rec.Fence == fence; {
+		_, err := g.registry.Steps().Reap(g.Context(), rec)
+		if err != nil && !errors.Is(err, registry.ErrLogChanged) && !errors.Is(err, actor.ErrFenced) {
+			return err
+		}
+		if rec, _, err = g.registry.Actors().Get(g.Context(), rec.ID); err != nil {
+			return err
+		}
 	}
 	holder.session, err = g.registry.Nodes().Join(g.Context(), holder.self, time.Hour)
 	return err

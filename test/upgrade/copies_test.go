@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/torpor-dev/torpor/client"
@@ -105,9 +106,12 @@ func TestEachReleasesExportsImportWhole(t *testing.T) {
 func TestEachReleasesColdPacksWakeWhole(t *testing.T) {
 	forEachReleaseWithCopies(t, func(t *testing.T, from release) {
 		cold := []string{"--cold-store", storetest.NewRealBucket(t).URL, "--cold-after=1s", "--hurry"}
-		s := populate(newCluster(t, from, 1, cold...))
+		s := populate(newCluster(t, from, 1))
 		sleepers := []string{"unborn", "team-a"} // The packs that a fork has pinned stay hot.
 		s.change("unborn", 3<<20)
+		rig.Check(t, s.Stop())
+		s.Options.Args = slices.Concat(cold, args)
+		rig.Check(t, s.Launch())
 		s.awaitCold(sleepers)
 		rig.Check(t, s.Stop())
 		for _, node := range s.Info().Role(localcluster.RoleNode) {

@@ -17,6 +17,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -27,12 +28,16 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
 	"github.com/torpor-dev/torpor/test/rig"
 	"github.com/torpor-dev/torpor/test/skip"
+	"github.com/torpor-dev/torpor/test/strict"
 )
 
 var poll = rig.Poller{Every: 200 * time.Millisecond, Limit: rig.Patience}
 
 func TestMain(m *testing.M) {
 	storetest.SetBucketEnv()
+	if strict.On() { // The old program's upkeep, and then today's, meets every step.
+		args = slices.Concat(args, []string{"--hurry"})
+	}
 	rig.Main(m, serveDigests)
 }
 
@@ -81,7 +86,7 @@ type cluster struct {
 	old, new string // These are the folders of the two programs. The test may change what is in new.
 }
 
-func newCluster(t *testing.T, from release, nodes int, flags ...string) *cluster {
+func newCluster(t *testing.T, from release, nodes int) *cluster {
 	c := &cluster{t: t, old: from.bin(t), new: rig.TempDir(t)}
 	ours := filepath.Dir(rig.Program)
 	// A program finds the rest of its install beside itself, so it alone must be a copy.
@@ -97,7 +102,7 @@ func newCluster(t *testing.T, from release, nodes int, flags ...string) *cluster
 		Program: filepath.Join(c.old, "torpor"),
 		Nodes:   nodes,
 		Workers: 3,
-		Args:    append(flags, args...),
+		Args:    args,
 		Env:     []string{"SSL_CERT_FILE=" + certificatePath()},
 	}
 	c.Start(t)
