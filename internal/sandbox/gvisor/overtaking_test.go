@@ -1,15 +1,17 @@
 package gvisor
 
 import (
+	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
-// The guest has a processor for each of its four readers. With only two, both can come to wait for pages of the one held load.
-func TestAnyOneFaultCanBeOvertaken(t *testing.T) {
+// TestFaultsAreServedConcurrently is content if any fault is overtaken. This wants that of the twentieth.
+func TestAGivenFaultIsOvertaken(t *testing.T) {
 	bothWays(t, func(t *testing.T, r *rig) {
-		r.spec.CPUs = 4
 		g := r.boot()
 		g.do("heap", 64, 1)
 		saved := g.sleep()
@@ -18,13 +20,15 @@ func TestAnyOneFaultCanBeOvertaken(t *testing.T) {
 
 		g.do("verify", 4096)
 		var loads atomic.Int64
+		outcome := make(chan error, 1)
 		another := make(chan struct{})
 		g.memory.intercept(func(string) error {
 			if n := loads.Add(1); n == 20 {
 				select {
 				case <-another:
-				case <-time.After(30 * time.Second):
-					t.Error("no fault was served while the twentieth waited")
+					outcome <- nil
+				case <-time.After(10 * time.Second):
+					outcome <- errors.New("no fault was served while the twentieth waited")
 				}
 			} else if n == 21 {
 				close(another)
@@ -32,5 +36,9 @@ func TestAnyOneFaultCanBeOvertaken(t *testing.T) {
 			return nil
 		})
 		g.do("verify", 1)
+		if loads.Load() < 20 {
+			t.Fatalf("there were only %d loads", loads.Load())
+		}
+		knownbug.Expect(t, "KE-51", <-outcome)
 	})
 }
