@@ -15,6 +15,7 @@ import (
 	"syscall"
 
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
+	"github.com/torpor-dev/torpor/internal/agent/tree"
 )
 
 // openFile refuses all but a regular file. A FIFO or a device could keep the mailbox waiting for ever.
@@ -56,14 +57,14 @@ func (a *Agent) download(c *call) error {
 	defer leave()
 	shared.contents.RLock()
 	f, info, done, err := a.downloads.open(name, path)
-	version := &readLog{from: oneVersion{f, shared, shared.overwrites}}
+	version := &tree.ReadLog{From: oneVersion{f, shared, shared.overwrites}}
 	shared.contents.RUnlock()
 	if err != nil {
 		return err
 	}
 	defer done()
 	check := func() error {
-		if version.isStillIn(f, info) {
+		if version.IsStillIn(f, info) {
 			return nil
 		}
 		a.downloads.forget(name) // A request for the rest then gets another ETag.
@@ -120,11 +121,14 @@ type upload struct {
 	name      string // name is that of protocol.HeaderWrite.
 	metadata  map[string]string
 	written   []written
+	// throughE2B is set if the request has come through E2B's API.
+	throughE2B bool
 }
 
 func (a *Agent) upload(c *call) (err error) {
 	u := upload{uploads: &a.uploads, transfers: &a.transfers, metadata: map[string]string{}, written: []written{}}
 	u.name = c.r.Header.Get(protocol.HeaderWrite)
+	u.throughE2B = c.r.Header.Get(protocol.HeaderSandbox) != ""
 	query := c.r.URL.Query()
 	if u.account, err = a.accountOf(c); err != nil {
 		return err
