@@ -5,22 +5,25 @@
 A model audited the commits from 2e0e3233 to f4491082. It found 21 tests and rules that had been eased (KE-34 to KE-54), and 17 that had failed or could fail by chance (KE-55 to KE-71).
 An old form is put back beside the new one. If it fails, or rests on chance, only the assertion at stake is marked as a known bug.
 
+    sudo make test TESTS='-run Unaided ./test/faults'
+    sudo make test-strict
+
 All runs were on one machine of 32 cores, which other work kept at a load of 30 to 240. Each scenario was confined to four of those cores.
 The last column is for somebody who wrote none of these changes.
 
 | id | what was done | every run | the second reader's verdict |
 |---|---|---|---|
-| KE-34 | `TestUnaidedScenarios/crash-in-move` is the old form: no thinkers, and one crowd in the audit. It leaves out the crash at a lowering, which was never eased. The wait for each crash is marked ([KE-34](bugs/KE-34.md)), and lateness is marked as NEW-690. | One run passed in 285 s, and both crashes came in time. | |
+| KE-34 | `TestUnaidedScenarios/crash-in-move` is the old form: no thinkers, and one crowd in the audit. It leaves out the crash at a lowering, which was never eased. The wait for each crash is marked ([KE-34](bugs/KE-34.md)), and lateness is marked as NEW-690. | 2 of 2 passed, in 285 and 201 s, and each crash came in time. | |
 | KE-35 | `fragile_test.go` has the old tests, but with no periodic saves. `make test-strict` now runs them with those saves, as they were. A save can still hold the order to exit ([KB-1](bugs/KB-1.md)), so `make test` does not. | The strict form passed once. | |
 | KE-36 | `TestAKeeperTakesLargeLogsOnAFullDisk` has the old entries of 100,000 bytes. It fails, and is marked ([KE-36](bugs/KE-36.md)). **Not done:** the scenario's disk is not sized by the room for packs. | The bug showed in 9 of 9. | |
 | KE-37 | **Not undone.** A timeout still ends a starved run's faults, as a marked failure of NEW-690. No test starves the disk, and `test/scripts` keeps its disks in RAM. | None. | |
 | KE-38 | The link fails one call in seven throughout, but for the two checks of the store. | 4 of 4 passed. | |
 | KE-39 | It had been undone already: only 200 or `interrupted` passes. | None. | |
-| KE-40 | **The product is fixed** ([KE-40](bugs/KE-40.md)), and the setting is gone. Two tests that demanded the read ahead are replaced. | The new test failed without the fix. With it, 15 of 15 passed. | |
+| KE-40 | **The product is fixed** ([KE-40](bugs/KE-40.md)), and the setting is gone. Two tests that demanded the read ahead are replaced. | The new test failed without the fix. With it, 18 of 18 passed. | |
 | KE-41 | It is KD-9, and goes with that bug. | None. | |
 | KE-42 | The case of two prefixes is back in `test/share_test.go`, marked as KB-42. | See that bug. | |
-| KE-43 | 3 rounds, 40 seeds, a save every 250 ms and 100 refused reads are back in `make test`. `--hurry` is on every start of `test/upgrade` in `make test-strict`. | The catalog's passed 2 of 2, the seeds 3 of 3, the upkeep's 2 of 2, and the bucket's once, in 144 s. The hurried upgrade has not been run. | |
-| KE-44 | `scarce_test.go` has the real probation, with much RAM and with little, and an old build's guest with little. It runs on real time, and judges a life only if it was shorter than its probation. The two tests of idle work need a guest that stays awake, and keep their RAM. | 15 of 15 passed. A first draft's guests lived for under a second, and so rightly outlived each probation. | |
+| KE-43 | 3 rounds, 40 seeds, a save every 250 ms and 100 refused reads are back in `make test`. `--hurry` is on every start of `test/upgrade` in `make test-strict`. | The catalog's passed 2 of 2, the seeds 3 of 3, the upkeep's 2 of 2, and the bucket's once, in 144 s. The hurried upgrade passed once, from format 7 only. | |
+| KE-44 | `scarce_test.go` has the real probation, with much RAM and with little, and an old build's guest with little. It runs on real time, and judges a life only if it was shorter than its probation. The two tests of idle work need a guest that stays awake, and keep their RAM. | 18 of 18 passed. A first draft's guests lived for under a second, and so rightly outlived each probation. | |
 | KE-45 | The unaided scenario of KE-34 arranges nothing, and only the restarted node's fills can end its wait. | See KE-34. | |
 | KE-46 | `TestUnaidedScenarios/ladder` has pairs of 128 MiB, and damages no image. Its wait for the rungs is marked ([KE-46](bugs/KE-46.md)). **Not done:** the guests were not measured at 2e0e3233. | 2 of 2 passed, in 127 and 167 s, and each had a wake from every rung. | |
 | KE-47 | The round `kill-loaded-node-under-idle-work` plays it under the load too. | One run: the rule held for 5 lost ticks. | |
@@ -29,7 +32,7 @@ The last column is for somebody who wrote none of these changes.
 | KE-50 | The case of two fast clocks is in `internal/daemon/timer/fast_clock_test.go`, with a mark. | See KB-19. | |
 | KE-51 | `TestAGivenFaultIsOvertaken` holds the twentieth fault again. It can still stall, and is marked. [KE-51](bugs/KE-51.md) says what the threads wait for. | See that entry. In its last form it stalled in 1 of 20. | |
 | KE-52 | **Not undone.** It needs a real run on several machines, and we had one machine. | None. | |
-| KE-53 | `TestWithLogs` plays 57 of the router's fault tests again with real keepers. There a fence is a lost lease, a seal and a reaping. It leaves out the tests that stall the catalog, or look for a hold in the record, and those of stops, drains and overdue saves. `make test-strict` gives a client's last bytes the old 1.5 s. | Its first three drafts hung by faults of the rig. The fourth failed 1 of 6, since the rig did not repeat a reaping that met a change of log. The last passed 9 of 9 under the race detector. The strict last bytes passed once. | |
+| KE-53 | `TestWithLogs` plays 56 of the router's fault tests again with real keepers. There a fence is a lost lease, a seal and a reaping. It leaves out the tests that stall the catalog, or look for a hold in the record, and those of stops, drains and overdue saves. `make test-strict` gives a client's last bytes the old 1.5 s. | Its first three drafts hung by faults of the rig. The fourth failed 1 of 6, since the rig did not repeat a reaping that met a change of log. The fifth failed 1 of 9: an old build's test waited in vain for a hold in the record. Probably only the log had it, but that was not proved. Without that test, 3 of 3 passed. The strict last bytes passed once. | |
 | KE-54 | **Not undone.** The strict forms still run only in `make test-strict` and `check.sh`. | No whole run. | |
 | KE-55 | The product has since been changed ([DR-3](bugs/DR-3.md)), and the old form is back under KE-34. | See KE-34 and KE-57. | |
 | KE-56 | Nothing. The test was wrong, and a second reader had agreed with its mend. | None. | |

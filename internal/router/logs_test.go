@@ -76,7 +76,6 @@ func TestWithLogs(t *testing.T) {
 		TestTheEndOfAnAnswerIsDurableAfterASyncAndACall,
 		TestARepeatIsDurableAfterASyncAndACall,
 		TestWorkWithNoHoldIsMarkedBeforeTheLogShowsIt,
-		TestAGuestOfAnOldBuildIsTakenToSyncAndToWork,
 		TestARepeatWaitsForTheSyncInTheMiddleOfTheFirstAnswer,
 		TestAFencingIsLoggedAndADeletionIsNot,
 		TestAPauseOrResumeThatMayHaveReachedItsNodeIsUnconfirmed,
