@@ -17,6 +17,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -24,13 +25,21 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
 	"github.com/torpor-dev/torpor/test/rig"
 	"github.com/torpor-dev/torpor/test/skip"
+	"github.com/torpor-dev/torpor/test/strict"
 )
 
 var poll = rig.Poller{Every: 200 * time.Millisecond, Limit: rig.Patience}
 
-func TestMain(m *testing.M) { rig.Main(m, serveDigests) }
+func TestMain(m *testing.M) {
+	storetest.SetBucketEnv()
+	if strict.On() { // The old program's upkeep, and then today's, meets every step.
+		args = slices.Concat(args, []string{"--hurry"})
+	}
+	rig.Main(m, serveDigests)
+}
 
 // args are the flags of every start. The lease outlasts a stall of the machine, which would roll actors back.
 var args = []string{"--node-memory", "1GiB", "--node-cache", "256MiB", "--lease", "1m"}
