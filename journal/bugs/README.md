@@ -42,9 +42,17 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [CON-6](CON-6.md): `cp` gave a new file the contents of a deleted one.
 - [CON-8](CON-8.md): The timeout of the first run after a reboot killed the whole interpreter.
 - [CON-9](CON-9.md): A command's input went to the next actor of the same id.
+- [CON-10](CON-10.md): `cp` did not keep modes, and said nothing.
+- [CON-11](CON-11.md): A `cp` that was repeated after Ctrl-C left folders with the mode 700, and a piece of a file.
 - [CON-12](CON-12.md): After a few pauses, `exec` failed if its command left a large input unread for five minutes.
 - [CON-13](CON-13.md): After a pause, no call began the hold of `--keep-awake` again.
+- [CON-14](CON-14.md): `nohup ssh` was ended when its terminal closed.
 - [CON-15](CON-15.md): Less than the last 2 MiB of a detached command's output was kept.
+- [DAS-1](DAS-1.md): The dashboard forgot a dead node once the first surviving node restarted.
+- [DAS-2](DAS-2.md): `torpor status` and `torpor ready` did not name a node that had been killed.
+- [DAS-3](DAS-3.md): "Latest wakes" showed an older wake as the latest.
+- [DAS-4](DAS-4.md): With every store server dead, the errors blamed the registry, and `status` printed no actors.
+- [DAS-5](DAS-5.md): Lesser faults of the dashboard.
 - [DR-2](DR-2.md): A commit held up its actor's requests, and its worker, until the registry answered.
 - [DR-3](DR-3.md): A delivered request of 3 s takes 50 s, while new wakes go ahead of it.
 - [DR-5](DR-5.md): A retirement's proof skipped the cold packs that a restore had put on store servers.
@@ -59,6 +67,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [HIS-3](HIS-3.md): A request that its guest never read got `already_ran`.
 - [HIS-4](HIS-4.md): After a reboot and a rewind, `lost` lacked requests that were open at the snapshot.
 - [HIS-6](HIS-6.md): On the oldest sandbox build, concurrent requests reached the guest out of order.
+- [INP-1](INP-1.md): `--rootfs` refused compressed tars that `tar` reads.
 - [INP-2](INP-2.md): `AWS_ENDPOINT_URL_S3` was ignored.
 - [INP-3](INP-3.md): E2B's `files.write` over an existing file did not give it to the user who wrote.
 - [INP-4](INP-4.md): `tcflow`, `lslocks` and `sysctl fs.inotify.max_user_watches` failed in a guest.
@@ -111,6 +120,11 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KE-13](KE-13.md): The cluster pruned the last record of work that a rebuild had missed.
 - [KE-28](KE-28.md): An E2B program that connected again was not told that its write was lost.
 - [DR-9](DR-9.md): A timer of an undone request fires in the rewound guest, if the rewind's router dies.
+- [KE-34](KE-34.md): Under load, prefetches may move no large guest.
+- [KE-36](KE-36.md): A keeper on a full disk refuses logs that it used to take.
+- [KE-40](KE-40.md): A router read the registry for calls to held actors.
+- [KE-46](KE-46.md): A large guest may never wake from the compressed rung.
+- [KE-51](KE-51.md): One held load can stop all of a guest's threads.
 - [KE-69](KE-69.md): The rule `old-registry-serves-no-old-state` took a rewind for lost work.
 - [KE-71](KE-71.md): A test that was marked as a whole hid any new fault in it.
 - [KNO-1](KNO-1.md): Guests that write files can deadlock a node that has a limit on memory.
@@ -130,6 +144,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [LEA-3](LEA-3.md): The repeat of a fork got 404 once its source had been deleted.
 - [LEA-4](LEA-4.md): A restore whose secret came through a pipe left an empty secret.
 - [LEA-5](LEA-5.md): An empty prefix listed every actor.
+- [LEA-6](LEA-6.md): `torpor actor import` did not go round a router that was down.
+- [LEA-7](LEA-7.md): `torpor up` ran on after its only node had died, and the advised command was refused.
 - [LEA-8](LEA-8.md): A closed engine went on writing to its disk cache.
 - [LIF-1](LIF-1.md): After a crash, E2B's pause without memory succeeded and saved nothing.
 - [LIF-2](LIF-2.md): A copy of a file deleted a folder that lay behind a symlink.
@@ -623,3 +639,4 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [USE-7](USE-7.md): An E2B build with 20 small copies got 429.
 - [USE-8](USE-8.md): `WORKDIR /`, `ENV USER` and `ENV HOME=/root` did not hold for commands.
 - [USE-9](USE-9.md): An E2B build kept `$HOME` as text.
+- [USE-10](USE-10.md): `e2b sandbox create` opened the network of a snapshot that had none.
