@@ -28,7 +28,7 @@ var fates = map[fate][]string{
 	fleeting: {
 		catalogPrefix, backupPrefix, slowPaceKey, interimTurnKey, claimKey, generationKey, interimKey, markKey, skippedKey, troubleKey, writerKey,
 		nodePrefix, rejoinedPrefix, accuserPrefix, lastBeatPrefix, logLengthsPrefix, identityKey, filledStartsKey, storeListPrefix,
-		buildLogPrefix, coldCursorKey, upkeepPrefix, roomClaimsPrefix, scrubPrefix, checkPrefix, partPrefix,
+		expectedPrefix, buildLogPrefix, coldCursorKey, upkeepPrefix, roomClaimsPrefix, scrubPrefix, checkPrefix, partPrefix,
 	},
 	dropped: {clusterKey, floorKey, gonePrefix, expiringPrefix, storePrefix, logPrefix},
 	originalOnly: {
