@@ -83,6 +83,9 @@ func (s *saveRequest) await(giveUp func() error) error {
 		if stalled && s.refuseStalled != nil && !closed(s.done) {
 			return s.refuseStalled()
 		}
+		if refusal := a.storeRefusal(); refusal != nil {
+			_ = s.emit(peer.Event{Stage: peer.Delivered, Obstacle: refusal.Error()}) // If this fails, s.ctx ends.
+		}
 		if moving || s.refuseStalled != nil {
 			_ = s.emit(peer.Event{Stage: peer.Delivered}) // If this fails, s.ctx ends.
 		}

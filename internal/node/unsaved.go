@@ -31,6 +31,13 @@ func (a *localActor) noteSave(err error) {
 	}
 }
 
+// storeRefusal returns the error of the actor's latest save, if the store refused that. Any goroutine may call it.
+func (a *localActor) storeRefusal() *actor.StoreError {
+	a.node.mu.Lock()
+	defer a.node.mu.Unlock()
+	return a.node.refused[a.uid]
+}
+
 // storeProblemLocked says why this node cannot save some of its actors. It is empty unless the store is to blame.
 func (n *Node) storeProblemLocked() string {
 	if len(n.refused) == 0 {

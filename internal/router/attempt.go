@@ -198,6 +198,8 @@ func (a *activeAttempt) await(ctx context.Context) error {
 func (a *activeAttempt) handle(ctx context.Context, e peer.Event) error {
 	rr := a.rr
 	switch {
+	case e.Obstacle != "":
+		rr.router.setObstacle(rr.queue, e.Obstacle)
 	case e.Stage == peer.Queued:
 		a.giveUp.Reset(rr.timeLeft())
 		if !a.route.rec.Held() { // Otherwise the node of one busy actor would soon be all that the router had heard of.

@@ -131,7 +131,3 @@ func TestAnUnreadBodyBreaksNoAnswerOff(t *testing.T) {
 func TestAPreviewOpensAfterAConnectByTheShortID(t *testing.T) {
 	play(t, "SDK-4", "preview_after_short_id.py")
 }
-
-func TestARefusalBehindASnapshotNamesTheFullStore(t *testing.T) {
-	play(t, "RCD-3", "full_store_is_not_named.py")
-}

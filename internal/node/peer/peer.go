@@ -165,6 +165,8 @@ type Event struct {
 	CommitRevision int64
 	// Pace is the node's placement.Pace.Time. It is set at the stage Queued.
 	Pace time.Duration
+	// Obstacle, if set, says why the save for which the attempt waits has failed so far. The event then says nothing else.
+	Obstacle string
 }
 
 // Reason is why an attempt was turned back.
