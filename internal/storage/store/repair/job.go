@@ -47,7 +47,7 @@ func (r *repairer) repairKeyBy(
 			return r.repair(ctx, pace, view(), id, holders)
 		}
 		// A copy that cannot be named is not deleted, because the disk may read again tomorrow.
-		if len(damaged) == len(holders) {
+		if len(damaged) == len(holders) && !isRottenRow(ctx, holders, volume, key) {
 			r.Stats.Unrepairable.Add(1)
 			r.Log.Error("every copy of a pack is damaged; `torpor store check` says whose it is",
 				"volume", volume, "error", fmt.Sprint(unnamed))
@@ -60,6 +60,12 @@ func (r *repairer) repairKeyBy(
 		done = r.repair(ctx, pace, view(), id, holders) && done
 	}
 	return done
+}
+
+// isRottenRow reports whether a key is no pack's, but has come from rot in the index of the one server that lists it.
+func isRottenRow(ctx context.Context, holders replica.Servers, volume int, key seaweed.Key) bool {
+	check := func(ctx context.Context) error { return holders[0].CheckRow(ctx, volume, key) }
+	return len(holders) == 1 && errors.Is(holders[0].Do(ctx, check), seaweed.ErrRottenRow)
 }
 
 // eraseMisfiled erases a copy of a pack that is under another's key, unless it may be the last copy.
