@@ -24,8 +24,10 @@ import (
 const (
 	// claimLasts is how long a claim outlives its image's last try. A node tries a failed save again every second.
 	claimLasts = time.Minute
-	// On store servers a smaller save than minServerClaim has no claim. Those are many, and soon find room by themselves.
-	minServerClaim = 8 * pack.Size
+	// On store servers a smaller save than minServerClaim has no claim until it has waited for smallClaimAfter.
+	// Those are many, and most soon find room by themselves.
+	minServerClaim  = 8 * pack.Size
+	smallClaimAfter = 15 * time.Second
 	// garbageWait is how long a claim may count on garbage that has yet to be vacuumed.
 	garbageWait = 2 * time.Minute
 	// sharedClaims is how many of a node's claims the others are told of.
@@ -151,7 +153,8 @@ func (c *claims) note(im *Image, bytes int64, st store.Store, room storeRoom, re
 	_, inFolder := st.(*store.Folder)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if refusal == nil || !inFolder && (!onServers || bytes < minServerClaim) {
+	isDue := bytes >= minServerClaim || time.Since(im.noRoomSince) >= smallClaimAfter
+	if refusal == nil || !inFolder && (!onServers || !isDue) {
 		c.list = slices.DeleteFunc(c.list, func(each *claim) bool { return each.im == im })
 		return
 	}

@@ -73,6 +73,9 @@ func (s *save) runInTurn(fence actor.Fence) (child *storedCheckpoint, unused []a
 		}
 		defer func() { im.engine.retrying.release(im.noRoom != nil && s.out.storedAny.Load()) }()
 	}
+	if im.noRoom == nil {
+		im.noRoomSince = time.Now()
+	}
 	room := im.engine.claims.begin(im, st)
 	child, unused, err = s.run(fence)
 	im.noRoom = nil

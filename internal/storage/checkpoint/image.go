@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"sync"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/index"
@@ -29,6 +30,7 @@ type Image struct {
 	// saving is held for the whole of a Save, and is taken before mu. It guards the four fields below.
 	saving      sync.Mutex
 	noRoom      error          // noRoom is the error of the last save, if that found the store full.
+	noRoomSince time.Time      // noRoomSince is when the first of those saves in a row began.
 	leftovers   []actor.PackID // leftovers are the packs of such saves that may still exist.
 	next        actor.PackID   // next is the first name for a pack that has not been used.
 	compactions int            // compactions counts the saves that have had room to compact.

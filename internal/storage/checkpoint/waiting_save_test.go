@@ -1,14 +1,18 @@
 package checkpoint
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
+	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // A waitingSave is a save of 12 MiB that a folder with no room has refused.
@@ -115,4 +119,52 @@ func TestAnotherNodeLeavesTheRoomToTheSaveThatHasWaited(t *testing.T) {
 	if err := w.retry(); err != nil {
 		t.Fatalf("the deletion freed 16 MiB, and a save of 12 MiB still waits: %v", err)
 	}
+}
+
+// withQuota is a store that takes only so many more bytes, and like a bucket does not say how many.
+type withQuota struct {
+	store.Store
+	room *atomic.Int64
+}
+
+func (s withQuota) Put(ctx context.Context, id actor.PackID, data []byte) error {
+	if s.room.Load() < int64(len(data)) {
+		return &actor.StoreError{Cause: actor.StoreFull, Err: errors.New("no room")}
+	}
+	s.room.Add(-int64(len(data)))
+	return s.Store.Put(ctx, id, data)
+}
+
+// likeServers does say.
+type likeServers struct{ withQuota }
+
+func (s likeServers) Room(context.Context) (now, soon int64) { return s.room.Load(), s.room.Load() }
+
+// retrySmallSave has a save of 2 MiB wait for a minute. It then frees room for one such save, and lets a new actor try first.
+func retrySmallSave(t *testing.T, as func(withQuota) store.Store) error {
+	r := newRig(t, 0, 64*mib)
+	room := new(atomic.Int64)
+	r.cfg.Store = as(withQuota{r.cfg.Store, room})
+	r.restart()
+	w := waitingSave{rig: r, image: r.open(actor.UID{1}, actor.Root{})}
+	r.write(w.image.Memory, 0, noise(newRand(1), 2*mib/pageSize))
+	for range 2 {
+		if w.retry() == nil {
+			t.Fatal("a full store has taken a save")
+		}
+		w.image.noRoomSince = w.image.noRoomSince.Add(-time.Minute)
+	}
+	room.Store(3 * mib)
+	_ = r.saveNewActor(2 * mib)
+	return w.retry()
+}
+
+func TestServersKeepRoomForASmallSaveThatHasWaitedLong(t *testing.T) {
+	if err := retrySmallSave(t, func(s withQuota) store.Store { return likeServers{s} }); err != nil {
+		t.Errorf("a new actor has taken the room: %v", err)
+	}
+}
+
+func TestABucketKeepsRoomForASaveThatHasWaited(t *testing.T) {
+	knownbug.Expect(t, "KB-58", retrySmallSave(t, func(s withQuota) store.Store { return s }))
 }
