@@ -166,6 +166,12 @@ type OrderedConn interface {
 	ArrivedAt(offset int64) time.Time
 }
 
+// CountingConn is a connection to a guest that knows of bytes which have not been read yet.
+type CountingConn interface {
+	// Sent returns how many bytes the guest had sent before the call. It need not count beyond a response's header.
+	Sent(context.Context) int64
+}
+
 // QueuedConn is a connection to a guest that can tell when the guest's kernel has finished its handshake.
 type QueuedConn interface {
 	// Queued is closed once the guest's kernel has acknowledged a byte, and so has given the connection its place in the server's queue.
@@ -181,6 +187,8 @@ type Traffic interface {
 	Connections() int
 	// Unfinished counts those that may be in the middle of an answer.
 	Unfinished() int
+	// Awaited counts those that are seen to be in the middle of a call.
+	Awaited() int
 	// LastAnswered returns when a server last answered a call.
 	LastAnswered() time.Time
 	// HoldCalls has new calls wait, or lets them go on. HeldCalls counts those that wait.
