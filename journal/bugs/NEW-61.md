@@ -54,6 +54,11 @@ Three saves of the canary took 8.7, 3.4 and 4.7 s with punching, and 0.7 and 1 s
 `full-machine` and `full-cluster` each passed their one run with it.
 No run failed its first `torpor ready`, so they cannot show that this failure has gone. The marks stay.
 
+## Claims for small saves, which are unproved
+
+Since [KB-58](KB-58.md), a save that has been refused for 15 s has a claim to room, which the other nodes' saves heed, whether or not they may borrow.
+The bug did not show in two runs with that, on a busy machine. It often does not show without it either, so the marks stay.
+
 ## Test
 
     KNOWN_BUGS=fail go test ./test/faults -run TestScenarios/full-small-machine
