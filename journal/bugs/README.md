@@ -66,6 +66,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [HIS-2](HIS-2.md): A crash lost timers that a concurrent guest had set during a cut.
 - [HIS-3](HIS-3.md): A request that its guest never read got `already_ran`.
 - [HIS-4](HIS-4.md): After a reboot and a rewind, `lost` lacked requests that were open at the snapshot.
+- [HIS-5](HIS-5.md): One rotten bit in an index kept raising `TorporPackLost`.
 - [HIS-6](HIS-6.md): On the oldest sandbox build, concurrent requests reached the guest out of order.
 - [INP-1](INP-1.md): `--rootfs` refused compressed tars that `tar` reads.
 - [INP-2](INP-2.md): `AWS_ENDPOINT_URL_S3` was ignored.
@@ -95,6 +96,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KB-52](KB-52.md): No request to a held actor was answered quickly while the leader was frozen.
 - [KB-53](KB-53.md): A silent node's actors were taken over after 3.6 to 3.9 s.
 - [KB-54](KB-54.md): A trickle of deletions kept the volumes' holes.
+- [KB-58](KB-58.md): Growing actors take freed room before a save that has waited (open for buckets).
 - [KB-62](KB-62.md): A large answer was broken off if the guest closed with the request's body unread.
 - [KD-4](KD-4.md): A prune deleted the last sound backup.
 - [KD-5](KD-5.md): A clone of a cluster's disk deleted the original's cold packs.
@@ -113,6 +115,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KD-53](KD-53.md): A turn that looks for its job once a second is put to sleep in its middle.
 - [KD-54](KD-54.md): Of two backups that began together, one failed.
 - [KD-55](KD-55.md): A rewound guest waited for a timer that never came.
+- [KD-56](KD-56.md): An emptied store server can still be filling after 60 s (open).
 - [KD-57](KD-57.md): While actors took turns in RAM, active ones had no protection from a storm.
 - [KD-59](KD-59.md): After a move, an actor whose detached command had ended stayed awake.
 - [KD-60](KD-60.md): A rewind's pin could leak.
@@ -296,6 +299,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [PUB-15](PUB-15.md): `ENTRYPOINT [""]` failed the build at its end.
 - [RCD-1](RCD-1.md): One rotten bit in one member's database spread to all three, and lost an actor.
 - [RCD-2](RCD-2.md): An expiry that had been ended still paused its actor.
+- [RCD-3](RCD-3.md): On a full store, a request behind a snapshot was refused with no word of the store.
+- [RCD-4](RCD-4.md): After a rebuild, an old disk brings deleted actors' packs back for good (open).
 - [REC-1](REC-1.md): A repeat of a rewind or a reboot took effect again if another had come between.
 - [REC-2](REC-2.md): A session said that undone answers still held.
 - [PUB-4](PUB-4.md): A build's secret stayed in the template if the step renamed a folder above it.
@@ -627,6 +632,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [TOO-3](TOO-3.md): After a rebuild, an E2B sandbox ran on past its timeout.
 - [TOO-4](TOO-4.md): A node that stalled across a retirement booted guests on the deleted build.
 - [TOO-5](TOO-5.md): One damaged summary stopped every later prune.
+- [TOO-6](TOO-6.md): With two of five store servers down, no node serves after an upgrade from format 5 (open).
 - [TOO-7](TOO-7.md): An E2B client that connected after the backup missed the restore.
 - [TOO-8](TOO-8.md): While the cold tier's bucket was away, no actor was backed up.
 - [TOO-9](TOO-9.md): A growth accepted a killed node of format 3, and a request then ran twice.
