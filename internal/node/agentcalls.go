@@ -21,7 +21,9 @@ func hasPath(target string, paths ...string) bool {
 	return slices.ContainsFunc(paths, func(path string) bool { return strings.HasPrefix(target, path) })
 }
 
-func (x *exchange) carriesInput() bool { return x.port == agentPort && hasPath(x.Target, inputPaths...) }
+func (x *exchange) carriesInput() bool {
+	return x.port == agentPort && hasPath(x.Target, inputPaths...)
+}
 
 // followsCommand reports whether a call begins nothing, but belongs to a command that has begun.
 func followsCommand(port int, target string) bool {
