@@ -41,6 +41,15 @@ func (a *localActor) backgroundLocked() lifecycle.Background {
 // resumableLocked reports whether the exchange is a stream that its router can resume.
 func (x *exchange) resumableLocked() bool { return x.Resumable && x.working && !x.began.IsZero() }
 
+// settle begins the wait that comes before a freeze.
+func (a *localActor) settle(v view) {
+	a.settling.Begin(v.Now, a.instance.CPUTime())
+	_ = a.interruptibly(func() error { // If the incarnation has ended, the next view says so.
+		a.settling.WatchEvent = a.instance.LastWatchEvent()
+		return nil
+	})
+}
+
 // readTimer asks a stopped guest when its next timer expires. If it cannot say, the timer counts as due.
 func (a *localActor) readTimer() {
 	var next time.Duration

@@ -24,6 +24,7 @@ func (Inert) BatchTrickles(bool)                  {}
 func (Inert) CanStop() bool                                          { return false }
 func (Inert) NextTimer() (time.Duration, error)                      { return 0, errors.ErrUnsupported }
 func (Inert) StartedWithin(_, _ time.Duration) (bool, time.Duration) { return false, 0 }
+func (Inert) LastWatchEvent() time.Time                              { return time.Time{} }
 func (Inert) Listening(int) (bool, error)                            { return false, errors.ErrUnsupported }
 func (Inert) ServerLoss(int) (bool, bool)                            { return false, false }
 func (Inert) Exiting() bool                                          { return false }

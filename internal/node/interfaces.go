@@ -202,6 +202,8 @@ type Inspector interface {
 	CanStop() bool
 	// NextTimer returns how long it is until a stopped guest's next timer expires.
 	NextTimer() (time.Duration, error)
+	// LastWatchEvent returns when a watcher of files in the guest was last told of a change.
+	LastWatchEvent() time.Time
 	// StartedWithin reports whether a process that began within period is still there, and what is left of a wait that began within it.
 	StartedWithin(period, longest time.Duration) (process bool, wait time.Duration)
 	// Listening reports whether the guest listens on a port, with no connection that it would see. An older sandbox build cannot say.

@@ -253,7 +253,7 @@ func (a *localActor) do(action lifecycle.Action, v view) bool {
 	case lifecycle.LookAtGrace:
 		a.lookAtGrace()
 	case lifecycle.Settle:
-		a.settling.Begin(v.Now, a.instance.CPUTime())
+		a.settle(v)
 	case lifecycle.ReadTimer:
 		a.readTimer()
 	case lifecycle.Freeze:

@@ -21,6 +21,8 @@ var (
 	guest []byte
 	//go:embed testdata/watcher.py
 	watcher []byte
+	//go:embed testdata/throttle.py
+	throttle []byte
 )
 
 const durably = "Torpor-Durable: true"

@@ -30,6 +30,16 @@ func TestAWatcherSeesEachEditThoughItsActorSleepsBetweenThem(t *testing.T) {
 	}
 }
 
+func TestAWatcherSeesAnEditAfterASleep(t *testing.T) {
+	t.Parallel()
+	a := newActor(t, ownCluster(t, 1, throttle), "guest")
+	for range 3 {
+		rig.Equal(t, "an edit", string(a.get("/").Body), "seen")
+		a.pause()
+		time.Sleep(400 * time.Millisecond)
+	}
+}
+
 func TestAGuestThatNeverSettlesStillSleeps(t *testing.T) {
 	t.Parallel()
 	for _, deed := range []string{"tick", "spin"} {

@@ -64,10 +64,6 @@ func TestACopyMendsAnInterruptedOne(t *testing.T) {
 	play(t, "CON-11", "cp_after_interrupt.py")
 }
 
-func TestAWatcherSeesAnEditAfterASleep(t *testing.T) {
-	play(t, "KD-16", "watcher_misses_an_edit.py")
-}
-
 func TestDeletedTemplatesLeaveANodesRAM(t *testing.T) {
 	playHeavy(t, "TEN-4", "deleted_templates_stay_in_memory.py")
 }

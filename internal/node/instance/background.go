@@ -12,3 +12,5 @@ func (inst *instance) NextTimer() (time.Duration, error) {
 	next, err := inst.sandbox.NextTimer()
 	return next, inst.unlessHalted(err)
 }
+
+func (inst *instance) LastWatchEvent() time.Time { return inst.sandbox.LastWatchEvent() }

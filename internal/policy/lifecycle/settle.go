@@ -16,6 +16,9 @@ const (
 	settleHorizon = 100 * time.Millisecond
 	// longestSettle bounds the wait for the timers of a guest that computes, or that waits for a worker.
 	longestSettle = 250 * time.Millisecond
+	// A watcher may drop a change by comparing the clock, with no timer. So a guest stays awake for afterWatchEvent
+	// after a watcher has been told of one. It is a judgement.
+	afterWatchEvent = 500 * time.Millisecond
 	// settleSlice is how long a guest that settles may compute on a worker that another actor wants.
 	settleSlice = 20 * time.Millisecond
 	// A timer may expire and wake no task. The timers are then read again after settleReread.
@@ -26,6 +29,8 @@ const (
 type Settling struct {
 	began   time.Time
 	horizon time.Time // horizon is zero until its timers have been read.
+	// WatchEvent is when a watcher of files was last told of a change, before the guest began to settle.
+	WatchEvent time.Time
 	// Grace can keep a guest that is not blocked awake for longer than its timers do.
 	Grace Grace
 }
@@ -59,7 +64,14 @@ func (f *Facts) shouldSettle() bool {
 }
 
 // IsSettling reports whether the guest has begun to settle, and has not finished.
-func (f *Facts) IsSettling() bool { return f.awaitsNearTimers() || f.inGrace(f.Settling.Grace) }
+func (f *Facts) IsSettling() bool {
+	return f.awaitsNearTimers() || f.inGrace(f.Settling.Grace) || f.awaitsThrottles()
+}
+
+// awaitsThrottles reports whether a guest that settles may have a watcher that would drop the next change.
+func (f *Facts) awaitsThrottles() bool {
+	return f.Settling.Begun() && f.Awake() && !f.ReachedOrSetAlarm(f.Settling.WatchEvent.Add(afterWatchEvent))
+}
 
 // awaitsNearTimers reports whether a guest that settles may still have a timer that is near.
 func (f *Facts) awaitsNearTimers() bool {

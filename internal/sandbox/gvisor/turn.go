@@ -15,3 +15,12 @@ func (s *Sandbox) StartedWithin(period, longest time.Duration) (process bool, wa
 	}
 	return reply.Process, min(reply.Wait, longest)
 }
+
+// LastWatchEvent returns when inotify last told the guest of a change, or a time long past. An older build cannot tell.
+func (s *Sandbox) LastWatchEvent() time.Time {
+	var since time.Duration
+	if s.ask("SinceWatchEvent", struct{}{}, &since) != nil {
+		return time.Time{}
+	}
+	return time.Now().Add(-min(max(since, 0), time.Hour))
+}
