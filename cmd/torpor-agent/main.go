@@ -21,6 +21,7 @@ import (
 	"os/signal"
 	"runtime"
 	"runtime/debug"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -88,7 +89,7 @@ func serve(user string, command []string) error {
 		return err
 	}
 	workdir, _ := os.Getwd()
-	if workdir == "/" {
+	if workdir == "/" && !strings.Contains(os.Getenv(protocol.Stated), "PWD") {
 		workdir = ""
 	}
 	failed := make(chan error)

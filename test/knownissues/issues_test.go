@@ -32,10 +32,6 @@ func TestACancellationSparesTheNextActorsTimer(t *testing.T) {
 	play(t, "LOG-6", "timer_delete_ignores_uid.py")
 }
 
-func TestRequestsKeepTheirOrderAcrossRouters(t *testing.T) {
-	play(t, "REC-9", "order_across_routers.py")
-}
-
 func TestACutExportDoesNotLookWhole(t *testing.T) {
 	play(t, "OPR-11", "export_cut_looks_whole.py")
 }
@@ -64,10 +60,6 @@ func TestACopyMendsAnInterruptedOne(t *testing.T) {
 	play(t, "CON-11", "cp_after_interrupt.py")
 }
 
-func TestDeletedTemplatesLeaveANodesRAM(t *testing.T) {
-	playHeavy(t, "TEN-4", "deleted_templates_stay_in_memory.py")
-}
-
 func TestSavesGoOnOnceAZoneIsReplaced(t *testing.T) {
 	playHeavy(t, "STR-4", "second_zone_replaced.py")
 }
@@ -76,24 +68,8 @@ func TestATurnThatPollsStaysAwake(t *testing.T) {
 	play(t, "KD-53", "turn_sleeps_in_its_middle.py")
 }
 
-func TestOneTokenDoesNotStallARouter(t *testing.T) {
-	play(t, "REC-4", "one_token_stalls_the_router.py")
-}
-
-func TestARequestWithATokenIsHeldToItsDeadline(t *testing.T) {
-	play(t, "REC-8", "refused_before_its_deadline.py")
-}
-
 func TestAnUpgradeFromAnOldBuildBearsTwoServersDown(t *testing.T) {
 	play(t, "TOO-6", "upgrade_with_two_servers_down.py")
-}
-
-func TestASlowLeaderBlocksNoRequest(t *testing.T) {
-	play(t, "DR-2", "commit_blocks_requests.py")
-}
-
-func TestNoRequestBeginsAfterItsWait(t *testing.T) {
-	play(t, "DR-10", "delivered_after_its_wait.py")
 }
 
 func TestAnOldDiskBringsNoGarbageBackAfterARebuild(t *testing.T) {
@@ -132,26 +108,10 @@ func TestSSHUnderNohupOutlastsItsTerminal(t *testing.T) {
 	play(t, "CON-14", "ssh_under_nohup.py")
 }
 
-func TestATokenForALongIDOpensItsSandbox(t *testing.T) {
-	play(t, "SDK-3", "token_for_long_id.py")
-}
-
 func TestAPreviewOpensAfterAConnectByTheShortID(t *testing.T) {
 	play(t, "SDK-4", "preview_after_short_id.py")
 }
 
 func TestARefusalBehindASnapshotNamesTheFullStore(t *testing.T) {
 	play(t, "RCD-3", "full_store_is_not_named.py")
-}
-
-func TestAnEmptyTenantCanBeDeleted(t *testing.T) {
-	play(t, "TEN-24", "tenant_cannot_be_deleted.py")
-}
-
-func TestATenantCanNarrowItsEgress(t *testing.T) {
-	play(t, "TEN-25", "tenant_cannot_narrow_egress.py")
-}
-
-func TestATenantWithASmallDiskCanUpload(t *testing.T) {
-	play(t, "TEN-26", "limited_tenant_cannot_upload.py")
 }

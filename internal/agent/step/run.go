@@ -44,7 +44,10 @@ func (r *Run) do(who identity) error {
 }
 
 func (r *Run) execute(who identity) error {
-	dir := who.expandHome(cmp.Or(r.Dir, "/"))
+	dir, err := expandHome(cmp.Or(r.Dir, "/"), who.home)
+	if err != nil {
+		return err
+	}
 	if err := makeFolders(dir, nil); err != nil {
 		return err
 	}
