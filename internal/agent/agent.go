@@ -53,6 +53,7 @@ func New(user, workdir string) *Agent {
 	a := &Agent{mux: mux, templateUser: user, defaults: protocol.Init{Workdir: workdir, Envs: map[string]string{}}}
 	a.uploads.folder = protocol.Program + "-uploads"
 	a.uploads.linkSearchLimit = linkSearchLimit
+	a.streams.generationFile = "/proc/torpor/generation"
 	a.cpu.at = time.Now()
 	for pattern, h := range map[string]http.HandlerFunc{
 		"POST /process.Process/Start":       streaming(a.start),

@@ -35,8 +35,6 @@ type process struct {
 	logged bool
 	// isJob is set if it holds the actor awake.
 	isJob bool
-	// tie is nil unless it is tied. Agent.mu guards it.
-	tie *tie
 }
 
 func (a *Agent) start(c *call, req protocol.Start) error {
@@ -66,7 +64,7 @@ func (a *Agent) start(c *call, req protocol.Start) error {
 			a.jobs.announce(c.w)
 		}
 		if req.Tied {
-			a.tie(p, s)
+			a.streams.tie(p.child, s)
 		}
 		timeout := c.duration(protocol.HeaderTimeout, time.Millisecond)
 		cancelTimeout := p.child.killAfter(timeout, func() { s.finish(timedOut(timeout)) })

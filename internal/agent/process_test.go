@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -58,6 +59,7 @@ func TestEachAnswerAsksForWhatIsLeftOfAHold(t *testing.T) {
 func TestAPauseOrARollbackKillsOnlyATiedProcess(t *testing.T) {
 	for _, event := range []string{"a pause", "a rollback"} {
 		a := New("", "")
+		becomeCopy := inSandbox(t, &a.streams)
 		start := func(name string, tied bool, pauses string) *process {
 			return startAndHangUp(t, a, protocol.Start{Tied: tied}, protocol.HeaderStream, name, protocol.HeaderPauses, pauses)
 		}
@@ -65,7 +67,7 @@ func TestAPauseOrARollbackKillsOnlyATiedProcess(t *testing.T) {
 		pauses := "1"
 		if event == "a rollback" {
 			pauses = "0"
-			tied.tie.generation = "an earlier one"
+			becomeCopy()
 		}
 		next := start("next", true, pauses)
 		select {
@@ -73,7 +75,7 @@ func TestAPauseOrARollbackKillsOnlyATiedProcess(t *testing.T) {
 		case <-time.After(time.Minute / 2):
 			t.Errorf("after %s, the tied process lives on", event)
 		}
-		if free.child.signal(0) != nil || next.tie.stream.finished() {
+		if free.child.signal(0) != nil || next.child.signal(0) != nil {
 			t.Errorf("%s has ended another process", event)
 		}
 	}
@@ -95,4 +97,28 @@ func TestATiedStreamWaitsForItsClientAndThenEnds(t *testing.T) {
 			}
 		})
 	}
+}
+
+// inSandbox gives the streams a generation, and returns what makes their guest a copy.
+func inSandbox(t *testing.T, table *streams) (becomeCopy func()) {
+	table.generationFile = filepath.Join(t.TempDir(), "generation")
+	check(t, os.WriteFile(table.generationFile, []byte("1"), 0o600))
+	return func() { check(t, os.WriteFile(table.generationFile, []byte("2"), 0o600)) }
+}
+
+func TestAFullStreamWaitsForNobodyInACopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := new(streams)
+		becomeCopy := inSandbox(t, table)
+		s := open(t, table, "server")
+		s.releases = true
+		read(s, 0).hangUp()
+		becomeCopy()
+		began := time.Now()
+		for s.push(make([]byte, batch)) {
+		}
+		if waited := time.Since(began); waited > 0 {
+			t.Errorf("the process was blocked for %v", waited)
+		}
+	})
 }

@@ -1,7 +1,9 @@
 package agent
 
 import (
+	"cmp"
 	"fmt"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -54,8 +56,10 @@ type stream struct {
 	releases bool
 	// pauses is the client's HeaderPauses.
 	pauses string
-	// tied is set if its end kills its process.
+	// tied is set if its end kills its process. The table's mu guards it.
 	tied bool
+	// generation is the guest's, as of the start of the last response.
+	generation string
 	// sentWhole is set once a response has been given the stream's end, which is then taken to arrive.
 	// It stays unset if the client has been asked to release the stream, since only that release shows that the end has arrived.
 	sentWhole bool
@@ -73,6 +77,18 @@ func (s *stream) changeLocked() {
 // awaitsClientLocked reports whether the stream's client may still be trying to come back to it.
 func (s *stream) awaitsClientLocked(now time.Time) bool {
 	return s.releases && now.Sub(s.lastReadAt) < protocol.KeptFor
+}
+
+// generation changes in a fork, and with each rollback or rewind.
+// It is empty if it cannot be read, as outside a sandbox.
+func (t *streams) generation() string {
+	text, _ := os.ReadFile(t.generationFile)
+	return string(text)
+}
+
+// isInheritedLocked reports whether the guest has become a copy since the stream's last response. Its client has stayed behind.
+func (s *stream) isInheritedLocked() bool {
+	return s.generation != "" && s.generation != cmp.Or(s.table.generation(), s.generation)
 }
 
 // push adds a message once there is room. It reports whether the stream goes on.
@@ -97,7 +113,7 @@ func (s *stream) awaitWhileWanted(isSoLocked func() bool) bool {
 			s.mu.Unlock()
 			return true
 		}
-		if s.reader == nil && steps >= fullTimeoutSteps && !s.awaitsClientLocked(time.Now()) {
+		if s.reader == nil && (s.isInheritedLocked() || steps >= fullTimeoutSteps && !s.awaitsClientLocked(time.Now())) {
 			s.mu.Unlock()
 			return false
 		}
@@ -245,6 +261,7 @@ func (s *stream) attach(c *call, after uint64) error {
 	}
 	s.reader = c
 	s.releases = s.releases || c.r.Header.Get(protocol.HeaderReleases) == "true"
+	s.generation = s.table.generation()
 	s.pauses = c.r.Header.Get(protocol.HeaderPauses)
 	s.forgetLocked(int(after - s.forgotten))
 	return nil

@@ -36,6 +36,8 @@ const (
 
 // streams finds streams by name.
 type streams struct {
+	generationFile string
+
 	// mu is taken before any stream's mu.
 	mu    sync.Mutex
 	named []namedStream
@@ -140,9 +142,8 @@ func (t *streams) notePauses(header string) {
 		own, err := strconv.ParseUint(s.pauses, 10, 64)
 		lost := err == nil && own < pauses
 		s.releases = s.releases && !lost
-		tied := s.tied
 		s.mu.Unlock()
-		if lost && tied {
+		if lost && s.tied {
 			s.finish(errNobodyFollows)
 		}
 	}
