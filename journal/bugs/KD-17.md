@@ -11,6 +11,8 @@ A background actor counted as having work for as long as it was awake, so no com
 ## Fix
 
 It is now marked as [an idle guest](../unheld-work.md) is: by a request, a stream, a hold or a call, and once it changes a file, writes output or computes for long. It is still saved as often.
+Our first version did only that, and failed `faults.test.mjs`, whose sandbox crashes between two ticks. So one that is woken for its work, or that changes files
+with no request, is still taken to be at work until a checkpoint finds nothing changed.
 
 The report proposed to clear the mark only if the guest has not run since its cut. But the guest agent always runs after the cut of a durable answer, to close that connection.
 
@@ -20,4 +22,4 @@ The report proposed to clear the mark only if the guest has not run since its cu
 
 ## Cost
 
-A sandbox that works in the background adds one entry to its node's log after each checkpoint.
+None.
