@@ -128,9 +128,9 @@ var stepBugs = []bug{
 		promise: 1, name: "split-request-is-not-lost",
 		step:   "cut: `lost` will name the open requests",
 		test:   "TestARequestThatIsOpenAcrossACutIsLostUntilTheNext",
-		in:     "cut",
-		sound:  `s.checkpoint.Open = a.splitOpenRequests()`,
-		broken: `a.splitOpenRequests()`,
+		in:     "splitOpenRequests",
+		sound:  `s.checkpoint.Open = ownership.Ranges(slices.Sorted(maps.Keys(split)))`,
+		broken: ``,
 	},
 	{
 		promise: 1, name: "split-request-counts-as-run",
