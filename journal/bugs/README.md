@@ -104,6 +104,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KD-8](KD-8.md): A crash can undo a sync that a call or a stream has confirmed during a serial request.
 - [KD-9](KD-9.md): An actor on an older sandbox build was saved with an answer unread, once its connection had been reset.
 - [KD-15](KD-15.md): A move cut a guest's slow outbound call, and the guest made it again.
+- [KD-16](KD-16.md): A watcher with a throttle missed an edit if its actor had slept since the last.
 - [KD-17](KD-17.md): A running E2B sandbox reported a rollback after a crash that had lost nothing.
 - [KD-18](KD-18.md): A repeat's error advised a new id for a request that the guest had finished.
 - [KD-19](KD-19.md): While its node was silent, a GET showed a sleeper as running, and an old epoch.
@@ -646,3 +647,4 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [USE-8](USE-8.md): `WORKDIR /`, `ENV USER` and `ENV HOME=/root` did not hold for commands.
 - [USE-9](USE-9.md): An E2B build kept `$HOME` as text.
 - [USE-10](USE-10.md): `e2b sandbox create` opened the network of a snapshot that had none.
+- [USE-11](USE-11.md): A server that `exec` had followed hung for 7 minutes in a fork, and after a rewind.
