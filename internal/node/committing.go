@@ -21,6 +21,8 @@ type LoggingRegistry interface {
 // pendingCommit is a commit that is on its way to the registry.
 type pendingCommit struct {
 	began time.Time
+	// wasUnsaved is the mark from before the commit. It stands until the commit has succeeded.
+	wasUnsaved bool
 	// done is closed once rec and err have the result.
 	done chan struct{}
 	rec  actor.Record
@@ -29,11 +31,16 @@ type pendingCommit struct {
 
 func (inc *incarnation) committing() bool { return inc.save != nil && inc.save.commit != nil }
 
+// hasUnsavedWork reports whether a crash could now count as a rollback.
+func (inc *incarnation) hasUnsavedWork() bool {
+	return inc.rec.Unsaved || inc.committing() && inc.save.commit.wasUnsaved
+}
+
 // beginCommitStep sends the commit of the save in progress. Until that has ended, inc.rec keeps the old head.
 func (a *localActor) beginCommitStep(step ownership.Step, began time.Time) {
 	inc := a.inc
 	s := inc.save
-	c := &pendingCommit{began: began, done: make(chan struct{})}
+	c := &pendingCommit{began: began, wasUnsaved: inc.rec.Unsaved, done: make(chan struct{})}
 	s.commit = c
 	// The commit can no longer be made to keep the mark of unsaved work. If it clears that, new work needs a step of its own.
 	inc.rec.Unsaved = inc.rec.Unsaved && step.Record.Unsaved
@@ -63,6 +70,7 @@ func (a *localActor) settleCommit() error {
 	<-c.done
 	inc.save.commit = nil
 	if c.err != nil {
+		inc.rec.Unsaved = inc.rec.Unsaved || c.wasUnsaved
 		inc.save.span.End(actor.ErrFenced)
 		return c.err
 	}

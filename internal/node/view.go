@@ -80,7 +80,7 @@ func (a *localActor) observeLocked() view {
 	}
 	if a.inc != nil {
 		v.CheckpointEvery = a.inc.checkpointEvery()
-		a.inc.unsaved = a.inc.rec.Unsaved
+		a.inc.unsaved = a.inc.hasUnsavedWork()
 		a.followCallsLocked(v.Facts)
 		v.Calls = a.inc.calls
 		v.Background = a.backgroundLocked()

@@ -28,3 +28,14 @@ Two steps of one actor can now overlap, which took three rules:
 ## Cost
 
 One more goroutine for each such commit.
+
+## Review
+
+A model that tested this fix found RWC-1. While a commit that would clear the mark was on its way, the node took the actor's work for saved in two more places.
+
+- An orderly stop did not wait for that actor. With the registry away, the node ended after two minutes, and the actor was rolled back.
+- If the commit failed, and the node could still record the crash, it counted no rollback. Only a test has shown this.
+
+The old mark now counts for both until the commit has succeeded.
+
+    go test ./internal/router -run TestWorkIsUnsavedUntilItsCommitHasSucceeded

@@ -31,3 +31,11 @@ A case of `TestOnlyAPipelinedRequestThatWasOvertakenIsRefused` had demanded the 
 ## Cost
 
 The heads of requests and answers are scanned once more, and a request makes two more calls of `getsockopt`. A client that pipelines to a frozen router can get a 503 that it did not get before.
+
+## Review
+
+A model that tested this fix found RWC-2. If an answer seemed whole while its handler went on, the client's next bytes held up every request of that router for 5 s.
+That happened after a guest's `101` with a `Content-Length`, and after a `HEAD` of a log with `follow=true`.
+An upgrade now lasts as long as its connection, whatever its headers say, and a `HEAD` follows no log.
+
+    go test ./internal/gateway/listener ./internal/gateway/api -run 'TestAnUpgradeLasts|TestAHeadFollowsNoLog'

@@ -61,7 +61,7 @@ func (s *server) getLogs(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("Cache-Control", "no-store")
 	text = guestlog.LastLines(lines, text)
 	for {
-		if _, err := w.Write(text); err != nil || !follow {
+		if _, err := w.Write(text); err != nil || !follow || r.Method == http.MethodHead {
 			return nil
 		}
 		if err := http.NewResponseController(w).Flush(); err != nil {

@@ -22,6 +22,7 @@ type framing struct {
 	length   int64
 	chunked  bool
 	bodiless bool
+	upgraded bool // An upgrade lasts as long too, whatever its headers say.
 }
 
 type messagePart uint8
@@ -69,6 +70,7 @@ func (f *framing) endLine(line []byte) {
 		if bytes.HasPrefix(line, []byte("HTTP/")) {
 			_, status, _ := bytes.Cut(line, []byte(" "))
 			f.length = -1
+			f.upgraded = bytes.HasPrefix(status, []byte("101"))
 			f.bodiless = f.bodiless || bytes.HasPrefix(status, []byte("204")) || bytes.HasPrefix(status, []byte("304"))
 		}
 	case f.part == inHeaders && len(line) > 0:
@@ -93,6 +95,8 @@ func (f *framing) endLine(line []byte) {
 func (f *framing) beginBody() {
 	f.part = betweenMessages
 	switch {
+	case f.upgraded:
+		f.skip = math.MaxInt64
 	case f.bodiless:
 	case f.chunked:
 		f.part = inChunks

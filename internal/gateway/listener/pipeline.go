@@ -54,7 +54,7 @@ type pipeline struct {
 func (p *pipeline) noteRead(data []byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if upgraded := p.answer.length < 0 && !p.answer.chunked && p.answer.skip > 0; !upgraded {
+	if !p.answer.upgraded {
 		p.requests.feed(data, false)
 	}
 }

@@ -201,3 +201,16 @@ func TestAFramingFindsTheEndOfAMessage(t *testing.T) {
 		}
 	}
 }
+
+// If the answer seemed to end, the client's next bytes would be taken for a request, and would hold up all others.
+func TestAnUpgradeLastsAsLongAsItsConnection(t *testing.T) {
+	for _, rest := range []string{"\r\n", "Content-Length: 0\r\n\r\n", "Transfer-Encoding: chunked\r\n\r\n0\r\n\r\n"} {
+		for _, headOnly := range []bool{false, true} {
+			var f framing
+			f.feed([]byte("HTTP/1.1 101 Switching Protocols\r\n"+rest), headOnly)
+			if f.atEnd() {
+				t.Errorf("it has ended after %q", rest)
+			}
+		}
+	}
+}
