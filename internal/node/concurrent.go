@@ -67,8 +67,8 @@ func (o *openRequests) room(port int) int {
 	return min(maxOpen-len(o.bySeq), maxOpenPerPort-o.onPort[port])
 }
 
-// splitOpenRequests comes just before a cut, and applies rule 2. It returns the value for ownership.Checkpoint.Open.
-func (a *localActor) splitOpenRequests() []actor.SeqRange {
+// splitOpenRequests comes just before a cut, and applies rule 2.
+func (a *localActor) splitOpenRequests(s *save) {
 	a.node.mu.Lock()
 	split := maps.Clone(a.inc.unanswered.bySeq)
 	for _, x := range split {
@@ -77,19 +77,22 @@ func (a *localActor) splitOpenRequests() []actor.SeqRange {
 	a.node.mu.Unlock()
 	for _, x := range split {
 		entry := x.finalEntry(x.entry.Epoch) // A reboot loses no request, since the files hold what each wrote.
-		if !a.inc.halted {
-			entry.Undone = true
-			entry.Reach = actor.UndoneInPart
+		if !a.inc.halted || x.receipt.doubted.Load() {
+			entry = ofUnknownOutcome(entry)
 		}
 		a.instance.Ledger().Add(entry)
 	}
-	return ownership.Ranges(slices.Sorted(maps.Keys(split)))
+	s.split = slices.Collect(maps.Values(split))
+	s.checkpoint.Open = ownership.Ranges(slices.Sorted(maps.Keys(split)))
 }
 
 // finalEntry returns the ledger's entry for a request that will get no further than it has.
 func (x *exchange) finalEntry(epoch actor.Epoch) actor.Entry {
 	entry := x.entry
 	entry.Epoch = epoch
+	if x.unread.Load() {
+		entry = ofUnknownOutcome(entry)
+	}
 	if !x.reached.Load() {
 		entry.Undone = true
 		entry.Reach = actor.NeverSent
@@ -104,7 +107,7 @@ func (x *exchange) fixEpoch(namesTimers bool) error {
 		return nil
 	}
 	x.updateQuietly(func() {
-		if !x.split && !namesTimers && x.reached.Load() { // The ledger's entry is right, so a cut may come at any time.
+		if !x.split && !namesTimers && x.reached.Load() && !x.unread.Load() { // The ledger's entry is right, so a cut may come at any time.
 			x.inc.unanswered.remove(x)
 		}
 	})
@@ -141,6 +144,7 @@ func (a *localActor) fixEpochs() {
 	a.node.mu.Unlock()
 	for _, x := range waiting {
 		x.epoch = epoch
+		x.mayBeSaved = inc.save != nil && slices.Contains(inc.save.split, x)
 		x.restorable = inc.restorable()
 		a.instance.Ledger().Add(x.finalEntry(epoch))
 		x.update(func() { inc.unanswered.remove(x) })
