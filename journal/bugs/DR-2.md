@@ -33,8 +33,10 @@ One more goroutine for each such commit.
 
 A model that tested this fix found RWC-1. While a commit that would clear the mark was on its way, the node took the actor's work for saved in two more places.
 
-- An orderly stop did not wait for that actor. With the registry away, the node ended after two minutes, and the actor was rolled back.
-- If the commit failed, and the node could still record the crash, it counted no rollback. Only a test has shown this.
+- An orderly stop did not wait for that actor. With the registry away, the node would end after two minutes, and so roll the actor back.
+- If the commit failed, and the node could still record the crash, it counted no rollback.
+
+Only the test has shown these. Two tries on a real cluster missed the moment, since an upload ends with a read of the registry.
 
 The old mark now counts for both until the commit has succeeded.
 
