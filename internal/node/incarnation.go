@@ -71,9 +71,10 @@ type incarnation struct {
 	unanswered    openRequests
 	awaitingEpoch []*exchange
 	doubt         doubt
-	tallies       tallies // Only the actor's goroutine changes tallies.
-	inCall        bool    // inCall is set while the guest has an outbound connection in use.
-	unsaved       bool    // unsaved is rec.Unsaved, for other goroutines.
+	tallies       tallies       // Only the actor's goroutine changes tallies.
+	usedAtCut     time.Duration // usedAtCut is a background actor's processor time at the end of its latest cut.
+	inCall        bool          // inCall is set while the guest has an outbound connection in use.
+	unsaved       bool          // unsaved is rec.Unsaved, for other goroutines.
 	// heldOutput waits for syncs. heldUpAt is when the serial request in progress first held any of it up. See synced.go.
 	heldOutput map[*heldOutput]struct{}
 	heldUpAt   time.Time

@@ -50,7 +50,7 @@ func (a *localActor) cut(v view) {
 	s.checkpoint.Epoch = inc.progress.Epoch
 	s.checkpoint.Seq = inc.rec.Seq
 	s.checkpoint.Lived = inc.awake.read() - inc.awakeAtHead
-	worksByItself := v.HasWork() && inc.rec.Seq == inc.rec.Settled && a.changedSinceCut() // No request has asked for those changes.
+	worksByItself := v.HasWork() && inc.rec.Seq == inc.rec.Settled && a.workedSinceCut(v) // No request has asked for that work.
 	s.checkpoint.Busy = v.HasOpenWork() || worksByItself
 	if !s.checkpoint.Busy { // This checkpoint will clear the mark, and holds only what the guest has done before the cut.
 		inc.lossCounts.Store(false)
@@ -80,6 +80,9 @@ func (a *localActor) cut(v view) {
 	if !a.markCutWork(s.cut.Tally()) {
 		s.span.End(actor.ErrFenced)
 		return
+	}
+	if inc.rec.Background {
+		inc.usedAtCut = a.instance.CPUTime()
 	}
 	s.began = time.Now()
 	s.checkpoint.Build = s.cut.Build()

@@ -48,7 +48,7 @@ func (a *localActor) observe() view {
 	v.failure = a.failure(v)
 	v.Broken = v.failure != nil
 	if a.inc != nil && v.Inc.Unmarked {
-		v.Inc.Changed = a.changedSinceCut()
+		v.Inc.Changed = a.workedSinceCut(v)
 	}
 	if a.inc != nil && a.inc.committing() {
 		v.Inc.Committing = true

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -39,4 +40,27 @@ func TestACrashThatLostNothingIsNoRollback(t *testing.T) {
 			t.Errorf("a background actor that %s after its checkpoint has %d rollbacks", id, got)
 		}
 	}
+}
+
+// thinking is a ticking guest whose processor time the test sets.
+type thinking struct {
+	ticking
+	used *atomic.Int64
+}
+
+func (g thinking) CPUTime() time.Duration { return time.Duration(g.used.Load()) }
+
+func TestACrashCountsWhatWasComputedInTheBackground(t *testing.T) {
+	t.Parallel()
+	var used atomic.Int64
+	g := newRig(t, 1, 1, roomToStayAwake, func(cfg *node.Config) {
+		cfg.Runtime = altered{cfg.Runtime, func(in node.Instance) (node.Instance, error) { return thinking{ticking{in}, &used}, nil }}
+	})
+	w := &registry.Workspace{ID: "a", Template: "t", Background: true}
+	g.check(g.registry.Workspaces().Create(t.Context(), w, func(actor.Template) (actor.Limits, error) { return actor.Limits{}, nil }))
+	g.want(g.do(0, durableCall(w.ID, "1", "/")), "1")
+	g.await(func() bool {
+		used.Add(int64(time.Second))
+		return g.record(w.ID).Unsaved
+	})
 }

@@ -23,3 +23,11 @@ The report proposed to clear the mark only if the guest has not run since its cu
 ## Cost
 
 None.
+
+## Review
+
+A model that tested this fix found that a sandbox which only computed was never marked (RWX-1). Its node was killed after 3 s of that, and no rollback was counted.
+The node read the processor time only of idle guests, which a background actor never is. Such an actor is now marked once it has used 200 ms since its cut.
+That costs a read of its cgroup at each look while it has no mark. Lighter work in memory alone, which nothing has shown, stays uncounted, as an idle guest's does.
+
+    go test ./internal/router -run TestACrashCountsWhatWasComputedInTheBackground

@@ -138,6 +138,7 @@ type Incarnation struct {
 	// Unmarked is set if a crash might not count as a rollback, or if no checkpoint is due.
 	Unmarked bool
 	// Changed is set if it is Unmarked, and the guest has changed its files or written output since the last cut.
+	// For a background actor, long computing counts too.
 	Changed bool
 
 	Dirty bool      // Dirty is set if the instance differs from the last cut, or if that cut was not saved.
