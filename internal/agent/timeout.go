@@ -33,7 +33,7 @@ func (c *child) killAfter(timeout time.Duration, expired func()) (cancel func())
 			forgetStoppedTimers()
 		}
 		if err == nil {
-			c.release(brake)
+			releaseBrake(brake)
 		}
 	}
 }
@@ -61,13 +61,10 @@ func (c *child) stopAfter(timeout time.Duration) (fd int, err error) {
 	return fd, err
 }
 
-// release closes the result of stopAfter. If the child ended by itself just before its timeout, the jobs that it has left go on.
-func (c *child) release(brake int) {
-	defer unix.Close(brake)
-	var left unix.ItimerSpec
-	if unix.TimerfdSettime(brake, 0, &unix.ItimerSpec{}, &left) == nil && left.Value.Nano() == 0 {
-		for _, r := range c.family().findMore() {
-			_ = syscall.Kill(r.pid, syscall.SIGCONT) // It may have ended.
-		}
-	}
+// releaseBrake closes the result of stopAfter. If the child ended by itself just before its timeout, the jobs that it has left go on.
+// The sentry continues them when the file loses its owner, since only it still knows whose a daemon was.
+func releaseBrake(brake int) {
+	_ = unix.TimerfdSettime(brake, 0, &unix.ItimerSpec{}, nil) // Neither call can fail, since stopAfter has made both.
+	_ = setOwner(brake, ownerGroup, 0)
+	unix.Close(brake)
 }

@@ -22,3 +22,10 @@ We did not make the node keep such a guest in RAM. A guest that only waits for a
 ## Cost
 
 A command with a timeout costs seven more system calls. An actor gets the fix at its next reboot.
+
+## Review
+
+A model that tested this fix found that a daemon stayed stopped for good, if its command was in the middle of its exit at the timeout (RWX-3). Of 40 that were timed so, 11 did.
+The daemon had lost its parent before the agent looked, so it was neither killed nor continued. The sentry now remembers what it has stopped, and continues that when the command has been waited for.
+
+    go test ./internal/sandbox/gvisor -run TestATimeoutLeavesNoDaemonStopped
