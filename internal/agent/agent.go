@@ -100,8 +100,10 @@ func (a *Agent) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	a.jobs.announce(w)
+	if a.streams.noteActor(r.Header.Get("Torpor-Actor")) {
+		a.forgetHold()
+	}
 	a.keepAwake(w, 0)
-	a.streams.noteActor(r.Header.Get("Torpor-Actor"))
 	a.streams.notePauses(r.Header.Get(protocol.HeaderPauses))
 	a.downloads.forget("") // The agent has no timer for this.
 	w.Header().Set(protocol.HeaderVersion, protocol.Version)

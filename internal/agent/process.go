@@ -85,6 +85,13 @@ func (a *Agent) keepAwake(w http.ResponseWriter, atLeast time.Duration) {
 	}
 }
 
+// forgetHold ends the agent's hold, which a fork does not take from its source.
+func (a *Agent) forgetHold() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.awakeUntil = time.Time{}
+}
+
 // stdio is the files of a process that is about to start.
 type stdio struct {
 	ours    []*os.File

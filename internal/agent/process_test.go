@@ -56,6 +56,20 @@ func TestEachAnswerAsksForWhatIsLeftOfAHold(t *testing.T) {
 	}
 }
 
+func TestAForkAsksForNoHoldOfItsSource(t *testing.T) {
+	a := New("", "")
+	startAndHangUp(t, a, protocol.Start{KeepAwakeMs: 3_600_000}, "Torpor-Actor", "source")
+	for _, actor := range []string{"source", "fork"} {
+		req := httptest.NewRequest(http.MethodGet, "/health", nil)
+		req.Header.Set("Torpor-Actor", actor)
+		answer := httptest.NewRecorder()
+		a.ServeHTTP(answer, req)
+		if got := answer.Header().Get("Torpor-Keep-Awake"); (got == "") != (actor == "fork") {
+			t.Errorf("the %s asks for %q", actor, got)
+		}
+	}
+}
+
 func TestAPauseOrARollbackKillsOnlyATiedProcess(t *testing.T) {
 	for _, event := range []string{"a pause", "a rollback"} {
 		a := New("", "")

@@ -111,11 +111,11 @@ func (t *streams) forget(name string, after uint64) {
 // noteActor notices that the agent is now in a fork or a clone, and forgets the streams that it has from its source.
 // Their clients stayed there, so they would only block their processes. A watcher that is polled blocks none, and is
 // kept.
-func (t *streams) noteActor(actor string) {
+func (t *streams) noteActor(actor string) (isNew bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if actor == t.actor || actor == "" {
-		return
+		return false
 	}
 	t.actor = actor
 	t.named = slices.DeleteFunc(t.named, func(s namedStream) bool {
@@ -125,6 +125,7 @@ func (t *streams) noteActor(actor string) {
 		}
 		return !polled
 	})
+	return true
 }
 
 // notePauses notices that the E2B sandbox has been paused, which has ended the handles that were open then.

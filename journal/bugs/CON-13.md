@@ -18,4 +18,11 @@ Every answer of the guest agent asks for what is left of it. Time asleep does no
 
 ## Cost
 
-A fork takes over what is left of the hold at its first call, as it does a job.
+None.
+
+## Review
+
+A model that tested this fix found that a fork took over what was left of the hold at its first call, though a fork is promised to have none (RWX-4).
+The guest agent now forgets the hold when its actor's id changes.
+
+    go test ./internal/agent -run TestAForkAsksForNoHoldOfItsSource
