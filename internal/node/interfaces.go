@@ -166,6 +166,12 @@ type OrderedConn interface {
 	ArrivedAt(offset int64) time.Time
 }
 
+// CountingConn is a connection to a guest that knows of bytes which have not been read yet.
+type CountingConn interface {
+	// Sent returns how many bytes the guest had sent before the call. It need not count beyond a response's header.
+	Sent(context.Context) int64
+}
+
 // QueuedConn is a connection to a guest that can tell when the guest's kernel has finished its handshake.
 type QueuedConn interface {
 	// Queued is closed once the guest's kernel has acknowledged a byte, and so has given the connection its place in the server's queue.
@@ -202,6 +208,8 @@ type Inspector interface {
 	CanStop() bool
 	// NextTimer returns how long it is until a stopped guest's next timer expires.
 	NextTimer() (time.Duration, error)
+	// LastWatchEvent returns when a watcher of files in the guest was last told of a change.
+	LastWatchEvent() time.Time
 	// StartedWithin reports whether a process that began within period is still there, and what is left of a wait that began within it.
 	StartedWithin(period, longest time.Duration) (process bool, wait time.Duration)
 	// Listening reports whether the guest listens on a port, with no connection that it would see. An older sandbox build cannot say.

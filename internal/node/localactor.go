@@ -244,8 +244,6 @@ func (a *localActor) do(action lifecycle.Action, v view) bool {
 		a.keepRunning = true
 	case lifecycle.MarkHeld:
 		a.markHeld()
-	case lifecycle.PlanSave:
-		a.inc.progress.DueBy(v.Now.Add(a.inc.checkpointEvery()))
 	case lifecycle.EndStuckStreams:
 		a.inc.endStreamsBetweenCalls(v)
 		return false // The streams end in their own goroutines.
@@ -257,7 +255,7 @@ func (a *localActor) do(action lifecycle.Action, v view) bool {
 	case lifecycle.LookAtGrace:
 		a.lookAtGrace()
 	case lifecycle.Settle:
-		a.settling.Begin(v.Now, a.instance.CPUTime())
+		a.settle(v)
 	case lifecycle.ReadTimer:
 		a.readTimer()
 	case lifecycle.Freeze:

@@ -24,6 +24,8 @@ type save struct {
 	began time.Time // began is when the upload did.
 	done  chan struct{}
 	span  *tracing.Span
+	// split has the concurrent requests that were open just before the cut.
+	split []*exchange
 	// keepsWakeTimer is set if the actor must have a wake timer before the commit.
 	keepsWakeTimer bool
 	// sound is set once a doubted guest has been seen to listen well after the cut. No doubt then withholds the commit.
@@ -48,7 +50,8 @@ func (a *localActor) cut(v view) {
 	s.checkpoint.Epoch = inc.progress.Epoch
 	s.checkpoint.Seq = inc.rec.Seq
 	s.checkpoint.Lived = inc.awake.read() - inc.awakeAtHead
-	s.checkpoint.Busy = v.HasOpenWork()
+	worksByItself := v.HasWork() && inc.rec.Seq == inc.rec.Settled && a.changedSinceCut() // No request has asked for those changes.
+	s.checkpoint.Busy = v.HasOpenWork() || worksByItself
 	if !s.checkpoint.Busy { // This checkpoint will clear the mark, and holds only what the guest has done before the cut.
 		inc.lossCounts.Store(false)
 	}
@@ -57,7 +60,7 @@ func (a *localActor) cut(v view) {
 
 	began := time.Now()
 	s.span = a.traceSave(began)
-	s.checkpoint.Open = a.splitOpenRequests()
+	a.splitOpenRequests(s)
 	inc.cutMu.Lock()
 	n.mu.Lock()
 	inc.progress.BeginCut()
@@ -94,7 +97,7 @@ func (a *localActor) cut(v view) {
 	s.grace = a.graceAfterCut()
 	inc.save = s
 	inc.progress.EndCut(a.running() || a.stopped() && a.instance.RanSinceCut())
-	if s.checkpoint.Busy { // The guest's work goes on, so it will need another checkpoint.
+	if v.HasWork() { // The guest's work goes on, so it will need another checkpoint.
 		inc.progress.DueBy(began.Add(inc.checkpointEvery()))
 	}
 	go s.upload(inc, &a.uploaded, inc.rec)
@@ -116,6 +119,9 @@ func (s *save) upload(inc *incarnation, progress *atomic.Int64, rec actor.Record
 	lastCommit := rec.CommitRevision
 	// At most one commit of an actor may be missing from the catalog: see actor.Record.Complete.
 	s.err = n.awaitCommit(inc.ctx, lastCommit)
+	if s.err == nil {
+		s.err = awaitTimersOf(inc.ctx, s.split)
+	}
 	if s.err == nil && s.keepsWakeTimer {
 		s.err = n.cfg.Registry.KeepWakeTimer(inc.ctx, inc.activated)
 	}
@@ -260,7 +266,7 @@ func (a *localActor) afterCommit(began time.Time) {
 // commitStep returns the step that makes a checkpoint complete.
 func (a *localActor) commitStep(v view, c ownership.Checkpoint, now time.Time) ownership.Step {
 	rec := a.inc.rec
-	if v.MayRelease() || v.Saved() && !v.HasOpenWork() { // No work is done until the next wake.
+	if v.MayRelease() || v.Saved() && !v.HasWork() { // No work is done until the next wake.
 		c.Busy = false
 	}
 	switch {

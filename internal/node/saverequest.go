@@ -83,6 +83,9 @@ func (s *saveRequest) await(giveUp func() error) error {
 		if stalled && s.refuseStalled != nil && !closed(s.done) {
 			return s.refuseStalled()
 		}
+		if refusal := a.storeRefusal(); refusal != nil {
+			_ = s.emit(peer.Event{Stage: peer.Delivered, Obstacle: refusal.Error()}) // If this fails, s.ctx ends.
+		}
 		if moving || s.refuseStalled != nil {
 			_ = s.emit(peer.Event{Stage: peer.Delivered}) // If this fails, s.ctx ends.
 		}
@@ -93,6 +96,12 @@ func (s *saveRequest) await(giveUp func() error) error {
 		case <-s.done:
 			if s.err != nil {
 				return s.err
+			}
+			// The guest goes on after a fork, and its next answer names only a checkpoint that this node knows the catalog to have.
+			if s.Kind == peer.Fork {
+				if err := a.node.awaitCommit(s.ctx, s.rec.CommitRevision); err != nil {
+					return err
+				}
 			}
 			// The commit was conditional on the lease, so this answer needs no gate.
 			return s.emit(peer.Checkpointed(s.rec))

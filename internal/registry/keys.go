@@ -22,6 +22,7 @@ const (
 	gonePrefix        = "go/" // UID → nothing; that owner is from before a rebuild, and has been deleted if it has no record
 	joinedPrefix      = "j/"  // NAME → nothing; written when a node of that name starts, joins or leaves
 	rejoinedPrefix    = "jr/" // NAME → nothing; written when a node of that name takes a new lease
+	expectedPrefix    = "je/" // NAME → an expectedNode
 	accuserPrefix     = "ja/" // NAME → the name of the latest node to find a node of that name silent
 	lostPrefix        = "l/"  // UID NUMBER → a page of the ranges of requests that crashes have undone
 	rebootedPrefix    = "lr/" // UID KEY → the count of rollbacks once another reboot or rewind had followed the one with that key
@@ -53,7 +54,15 @@ const (
 // These keep what an actor's record has no room for, and go with the actor.
 const (
 	fallbackTimersPrefix = "wf/" // UID → the timers that the actor's fallbacks remember
+	forkedPrefix         = "lf/" // UID CALL → the checkpoint and the count of rollbacks of that fork or snapshot
+	precedencePrefix     = "ap/" // UID → nothing; the actor's steps are to wait for another write
 )
+
+func precedenceKey(uid actor.UID) string { return precedencePrefix + string(uid[:]) }
+
+func forksOf(uid actor.UID) span { return prefixed(forkedPrefix + string(uid[:])) }
+
+func forkedKey(uid actor.UID, call uint64) string { return forksOf(uid).from + be64(call) }
 
 func fallbackTimersKey(uid actor.UID) string { return fallbackTimersPrefix + string(uid[:]) }
 
