@@ -90,6 +90,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KB-20](KB-20.md): A reboot that its client had given up took the memory seconds later.
 - [KB-21](KB-21.md): A client that sends no revision can reach the next actor of an id.
 - [KB-23](KB-23.md): `torpor store check` counted copies with no valid tag as good.
+- [KB-26](KB-26.md): A large cluster is slow to serve again after its store has frozen.
 - [KB-27](KB-27.md): Commands and turns stand still while actors take turns in RAM.
 - [KB-31](KB-31.md): A stop waits without limit for a store, a registry or a guest.
 - [KB-51](KB-51.md): The actors of a node that was lost with copies of its log waited over 20 s.
