@@ -20,3 +20,7 @@ the test's two cases have the same inputs, and want opposite results. NEW-649 ha
 ## Cost
 
 None.
+
+## Review
+
+A model that tested the fixes found that argument sound only across a real outage. Nodes that have run all along could see a step of their wall clocks against their monotonic ones. That has not been tried.
