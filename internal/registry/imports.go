@@ -12,6 +12,9 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
+// maxImportedSeq is far above any real actor's seqs, and leaves room for all later ones, so that they never wrap around.
+const maxImportedSeq = 1 << 62
+
 // Import is an actor that comes from outside, with a checkpoint of its own.
 //
 // That checkpoint is stored as a template which has only a former name, and so goes with its last actor, as an owner's copy does.
@@ -30,10 +33,13 @@ type Import struct {
 // Check refuses what no actor can have.
 func (in Import) Check() error {
 	isWrong := func(t actor.Timer) bool {
-		return t.Do != actor.DoCall || t.Seq == 0 || actor.CheckName("timer", t.Name) != nil
+		return t.Do != actor.DoCall || t.Seq == 0 || t.Seq > maxImportedSeq || actor.CheckName("timer", t.Name) != nil
 	}
 	if len(in.Timers) > maxTimerVersions || slices.ContainsFunc(in.Timers, isWrong) {
 		return actor.Errorf(actor.BadRequest, "the actor has timers that no guest can set")
+	}
+	if in.Seq > maxImportedSeq {
+		return actor.Errorf(actor.BadRequest, "the actor's last seq is %d, which no actor can reach: export it again", in.Seq)
 	}
 	return cmp.Or(actor.CheckName("template name", in.Template.Name), actor.CheckLabels(in.Labels))
 }

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"math"
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -41,4 +42,29 @@ func TestAnImportRepeatsNoSeq(t *testing.T) {
 		last = rec.Seq
 		equal(t, "its timers", len(must(r.Timers().ListLive(ctx, rec))), 1)
 	}
+}
+
+// Clients tell whether they have heard of a restore by comparing its NextSeq with a count of rollbacks.
+func TestARestoreTakesAnImportsRollbacksToItsSeq(t *testing.T) {
+	imported, _ := Import{ID: "moved", Seq: 65*GenerationSpan + 2}.record(0)
+	restore := rebuildRules{floor: 65*GenerationSpan + 7, backup: noon}
+	restored := restore.record(imported)
+	equal(t, "the count of rollbacks", restored.Rollbacks, uint64(restored.Restores[0].NextSeq)-1)
+
+	firstStart := rebuildRules{floor: 65 * GenerationSpan}
+	equal(t, "the count after the first start", firstStart.record(restored).Rollbacks, restored.Rollbacks)
+	rebuild := rebuildRules{floor: 66 * GenerationSpan}
+	if rebuilt := rebuild.record(restored); rebuilt.Rollbacks <= restored.Rollbacks {
+		t.Errorf("a later rebuild took the count from %d to %d", restored.Rollbacks, rebuilt.Rollbacks)
+	}
+}
+
+func TestAnImportsSeqsCannotWrapAround(t *testing.T) {
+	in := Import{Template: actor.Template{Name: "app"}, Seq: 20_000 * GenerationSpan}
+	check(in.Check())
+	in.Timers = []actor.Timer{{Name: "report", Do: actor.DoCall, Seq: math.MaxUint64}}
+	equal(t, "the error for a timer's seq", actor.CodeOf(in.Check()), actor.BadRequest)
+	in.Timers = nil
+	in.Seq = math.MaxUint64 - 1
+	equal(t, "the error for the actor's seq", actor.CodeOf(in.Check()), actor.BadRequest)
 }

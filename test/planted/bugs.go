@@ -786,7 +786,7 @@ var stepBugs = []bug{
 		step:   "rebuild: `Torpor-Rollbacks` rises",
 		test:   "TestARebuildReusesNoNumber",
 		in:     "Rebuild",
-		sound:  `r.Rollbacks = floor`,
+		sound:  `r.Rollbacks = uint64(seq)`,
 		broken: ``,
 	},
 	{

@@ -199,7 +199,7 @@ func Reap(r actor.Record) Step {
 // Rebuild returns a record from the store's catalog as it must be in a new registry. Nobody knows what
 // the actor has done since, so every counter is raised to floor, and all that is not in the head is lost.
 //
-// Preconditions: floor is above every fence, epoch and count of rollbacks that the actor has ever had, and every seq less its lead.
+// Preconditions: floor is above every fence and epoch that the actor has ever had, and every seq and count of rollbacks less its lead.
 func Rebuild(r actor.Record, floor uint64) actor.Record {
 	// Revisions start again in the new registry, and the head is in the store's catalog already.
 	r.CommitRevision = 0
@@ -220,7 +220,7 @@ func Rebuild(r actor.Record, floor uint64) actor.Record {
 	r.Epoch = actor.Epoch(floor)
 	r.Seq = seq
 	r.Settled = r.Seq
-	r.Rollbacks = floor
+	r.Rollbacks = uint64(seq) // Clients compare this count with a restore's NextSeq.
 	return r
 }
 
