@@ -50,7 +50,8 @@ func (a *localActor) cut(v view) {
 	s.checkpoint.Epoch = inc.progress.Epoch
 	s.checkpoint.Seq = inc.rec.Seq
 	s.checkpoint.Lived = inc.awake.read() - inc.awakeAtHead
-	s.checkpoint.Busy = v.HasOpenWork()
+	worksByItself := v.HasWork() && inc.rec.Seq == inc.rec.Settled && a.changedSinceCut() // No request has asked for those changes.
+	s.checkpoint.Busy = v.HasOpenWork() || worksByItself
 	if !s.checkpoint.Busy { // This checkpoint will clear the mark, and holds only what the guest has done before the cut.
 		inc.lossCounts.Store(false)
 	}
@@ -96,7 +97,7 @@ func (a *localActor) cut(v view) {
 	s.grace = a.graceAfterCut()
 	inc.save = s
 	inc.progress.EndCut(a.running() || a.stopped() && a.instance.RanSinceCut())
-	if s.checkpoint.Busy { // The guest's work goes on, so it will need another checkpoint.
+	if v.HasWork() { // The guest's work goes on, so it will need another checkpoint.
 		inc.progress.DueBy(began.Add(inc.checkpointEvery()))
 	}
 	go s.upload(inc, &a.uploaded, inc.rec)
@@ -265,7 +266,7 @@ func (a *localActor) afterCommit(began time.Time) {
 // commitStep returns the step that makes a checkpoint complete.
 func (a *localActor) commitStep(v view, c ownership.Checkpoint, now time.Time) ownership.Step {
 	rec := a.inc.rec
-	if v.MayRelease() || v.Saved() && !v.HasOpenWork() { // No work is done until the next wake.
+	if v.MayRelease() || v.Saved() && !v.HasWork() { // No work is done until the next wake.
 		c.Busy = false
 	}
 	switch {

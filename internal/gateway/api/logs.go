@@ -66,7 +66,7 @@ func (s *server) getLogs(w http.ResponseWriter, r *http.Request) error {
 		if _, err := w.Write(text); err != nil {
 			return nil
 		}
-		if !follow {
+		if !follow || r.Method == http.MethodHead {
 			markWhole()
 			return nil
 		}
