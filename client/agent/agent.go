@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strconv"
 	"time"
@@ -113,7 +114,8 @@ func (c *Client) send(ctx context.Context, req request) (*http.Response, error) 
 	ctx = client.Resumable(ctx) // Every caller copes with an answer that is broken off, since a move does that too.
 	deadline := time.Now().Add(c.waitLimit())
 	var b backoff
-	var doubt error // doubt is the error of the latest attempt that may have been delivered.
+	var doubt error  // doubt is the error of the latest attempt that may have been delivered.
+	var reached bool // reached is set once such an attempt has had a connection.
 	for {
 		h.Set("Torpor-Wait", min(max(time.Until(deadline), shortestHold), longestHold).Round(time.Millisecond).String())
 		resp, err := c.API.Open(ctx, req.method, client.ActorPath(c.Actor, req.path), h, bytes.NewReader(req.body))
@@ -139,11 +141,16 @@ func (c *Client) send(ctx context.Context, req request) (*http.Response, error) 
 			case client.Interrupted:
 				// Try again, because the answer to a repeat tells whether the request was undone.
 			default:
+				if reached {
+					err = mayHaveRun(err)
+				}
 				return nil, err
 			}
 		}
 		if code := client.Code(err); code != client.NotDelivered && code != client.Overloaded {
 			doubt = err
+			failure, ok := errors.AsType[*net.OpError](err)
+			reached = reached || code != "" || !ok || failure.Op != "dial"
 		}
 		if refusal, ok := errors.AsType[*client.Error](err); ok && (refusal.NeedsReboot || refusal.PutBack) || !time.Now().Before(deadline) {
 			return nil, cmp.Or(doubt, err)
@@ -155,6 +162,12 @@ func (c *Client) send(ctx context.Context, req request) (*http.Response, error) 
 			return nil, err
 		}
 	}
+}
+
+// mayHaveRun returns the error of a call whose last refusal says nothing of its earlier attempts.
+func mayHaveRun(refusal error) error {
+	detail := "it is not known whether the call had its effect: " + refusal.Error()
+	return &client.Error{Status: http.StatusGatewayTimeout, Code: client.Unconfirmed, Detail: detail}
 }
 
 func (c *Client) waitLimit() time.Duration { return cmp.Or(c.Wait, retryLimit) }

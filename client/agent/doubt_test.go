@@ -32,3 +32,34 @@ func TestACallThatMayHaveRunIsNotGivenUpAsUndelivered(t *testing.T) {
 		})
 	}
 }
+
+// inTurn gives each request the next of its codes, and repeats the last. An empty code is the agent's own not_found.
+type inTurn []string
+
+func (codes *inTurn) RoundTrip(*http.Request) (*http.Response, error) {
+	header := http.Header{}
+	if code := (*codes)[0]; code != "" {
+		header.Set("Torpor-Error", code)
+	}
+	if len(*codes) > 1 {
+		*codes = (*codes)[1:]
+	}
+	return &http.Response{StatusCode: http.StatusNotFound, Header: header, Body: io.NopCloser(strings.NewReader(`{}`))}, nil
+}
+
+func TestALaterRefusalDoesNotDenyACommandThatMayHaveRun(t *testing.T) {
+	for _, codes := range []inTurn{
+		{client.Unconfirmed, client.Unauthenticated},
+		{client.Interrupted, client.Forbidden},
+		{client.Unconfirmed, client.NotFound},
+		{client.AlreadyRan, ""},
+	} {
+		api := client.New("http://router.test", "token")
+		api.HTTP = &http.Client{Transport: new(codes)}
+		c := New(api, "a")
+		c.expectedRollbacks, c.uid = "0", "uid"
+		if _, err := c.Start(t.Context(), Command{}); client.Code(err) != client.Unconfirmed {
+			t.Errorf("after %q, the call ended with: %v", codes, err)
+		}
+	}
+}

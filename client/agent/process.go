@@ -42,6 +42,8 @@ type Process struct {
 	mayRunOn bool
 }
 
+const startPath = "process.Process/Start"
+
 // Start runs a command. Then call Wait or Detach.
 func (c *Client) Start(ctx context.Context, cmd Command) (*Process, error) {
 	texts := append([]string{cmd.Cmd, cmd.Cwd, cmd.Tag}, cmd.Args...)
@@ -62,7 +64,7 @@ func (c *Client) Start(ctx context.Context, cmd Command) (*Process, error) {
 	if cmd.Terminal != nil {
 		req.PTY = &protocol.PTY{Size: *cmd.Terminal}
 	}
-	return c.follow(ctx, "process.Process/Start", req, cmd.Timeout)
+	return c.follow(ctx, startPath, req, cmd.Timeout)
 }
 
 // Output returns a process whose Wait gives all that the agent keeps of its output: what it printed while nobody followed it, and what

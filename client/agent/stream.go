@@ -34,6 +34,7 @@ type stream struct {
 	body  io.ReadCloser // body is the current response. It is nil if the stream has to be resumed.
 
 	current      atomic.Bool // current is set once an answer has shown that the agent is of this client's version, or later.
+	resumed      bool        // resumed is set once a response has been lost or cut.
 	releaseAsked bool        // releaseAsked is set if the last frame has asked for a release.
 	callerAway   atomic.Bool // callerAway is set between a message and the next call of next.
 }
@@ -59,6 +60,9 @@ func (c *Client) open(ctx context.Context, path string, message any, timeout tim
 	}
 	if err = s.sendAndSwitch(req); err == nil {
 		first, err = s.next()
+		if s.resumed && hasCode(err, protocol.NotFound) && path == startPath { // The agent may just have forgotten the stream.
+			err = mayHaveRun(err)
+		}
 	}
 	if err != nil {
 		s.stop()
@@ -105,6 +109,7 @@ func (s *stream) closeBody() {
 }
 
 func (s *stream) resume() error {
+	s.resumed = true
 	return afterBeginning(s.sendAndSwitch(streamRequest("agent.Stream/Resume", protocol.Resume{Stream: s.name, After: s.after.Load()})))
 }
 

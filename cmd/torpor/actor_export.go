@@ -35,6 +35,7 @@ It runs on, or sleeps on. The file is not encrypted. If FILE is -, it goes to st
 		var e client.Exported
 		write := func(w io.Writer) (err error) {
 			e, err = export(cmd.Context(), id, io.MultiWriter(w, written))
+			warnOfForkedRollback(cmd, c, id, e, err)
 			return err
 		}
 		if file == "-" {

@@ -30,9 +30,9 @@ func TestEachCallerIsWarnedOfARollbackOnce(t *testing.T) {
 			t.Errorf("call %d of the second caller gave %v and %q", i+1, err, errs)
 		}
 	}
-	for _, verb := range []string{"fork", "snapshot"} {
+	for verb, target := range map[string]string{"fork": "a-fork", "snapshot": "a-snapshot", "export": t.TempDir() + "/a.actor"} {
 		sh.failsAs(t, statusUnknown, client.Interrupted, "actor", "call", "a", "-d", "kill -9 $PPID", longWait)
-		if _, errs, err := sh.run(t, "actor", verb, "a", "a-"+verb); err != nil || !strings.Contains(errs, "rolled back") {
+		if _, errs, err := sh.run(t, "actor", verb, "a", target); err != nil || !strings.Contains(errs, "rolled back") {
 			t.Errorf("the first %s after a crash gave %v and %q", verb, err, errs)
 		}
 	}
