@@ -42,9 +42,17 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [CON-6](CON-6.md): `cp` gave a new file the contents of a deleted one.
 - [CON-8](CON-8.md): The timeout of the first run after a reboot killed the whole interpreter.
 - [CON-9](CON-9.md): A command's input went to the next actor of the same id.
+- [CON-10](CON-10.md): `cp` did not keep modes, and said nothing.
+- [CON-11](CON-11.md): A `cp` that was repeated after Ctrl-C left folders with the mode 700, and a piece of a file.
 - [CON-12](CON-12.md): After a few pauses, `exec` failed if its command left a large input unread for five minutes.
 - [CON-13](CON-13.md): After a pause, no call began the hold of `--keep-awake` again.
+- [CON-14](CON-14.md): `nohup ssh` was ended when its terminal closed.
 - [CON-15](CON-15.md): Less than the last 2 MiB of a detached command's output was kept.
+- [DAS-1](DAS-1.md): The dashboard forgot a dead node once the first surviving node restarted.
+- [DAS-2](DAS-2.md): `torpor status` and `torpor ready` did not name a node that had been killed.
+- [DAS-3](DAS-3.md): "Latest wakes" showed an older wake as the latest.
+- [DAS-4](DAS-4.md): With every store server dead, the errors blamed the registry, and `status` printed no actors.
+- [DAS-5](DAS-5.md): Lesser faults of the dashboard.
 - [DR-2](DR-2.md): A commit held up its actor's requests, and its worker, until the registry answered.
 - [DR-3](DR-3.md): A delivered request of 3 s takes 50 s, while new wakes go ahead of it.
 - [DR-5](DR-5.md): A retirement's proof skipped the cold packs that a restore had put on store servers.
@@ -56,7 +64,11 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [DR-16](DR-16.md): A retired build was deleted under an import.
 - [HIS-1](HIS-1.md): After a rewind, a request that the guest had finished was to be run again.
 - [HIS-2](HIS-2.md): A crash lost timers that a concurrent guest had set during a cut.
+- [HIS-3](HIS-3.md): A request that its guest never read got `already_ran`.
 - [HIS-4](HIS-4.md): After a reboot and a rewind, `lost` lacked requests that were open at the snapshot.
+- [HIS-5](HIS-5.md): One rotten bit in an index kept raising `TorporPackLost`.
+- [HIS-6](HIS-6.md): On the oldest sandbox build, concurrent requests reached the guest out of order.
+- [INP-1](INP-1.md): `--rootfs` refused compressed tars that `tar` reads.
 - [INP-2](INP-2.md): `AWS_ENDPOINT_URL_S3` was ignored.
 - [INP-3](INP-3.md): E2B's `files.write` over an existing file did not give it to the user who wrote.
 - [INP-4](INP-4.md): `tcflow`, `lslocks` and `sysctl fs.inotify.max_user_watches` failed in a guest.
@@ -78,8 +90,13 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KB-20](KB-20.md): A reboot that its client had given up took the memory seconds later.
 - [KB-21](KB-21.md): A client that sends no revision can reach the next actor of an id.
 - [KB-23](KB-23.md): `torpor store check` counted copies with no valid tag as good.
+- [KB-27](KB-27.md): Commands and turns stand still while actors take turns in RAM.
 - [KB-31](KB-31.md): A stop waits without limit for a store, a registry or a guest.
+- [KB-51](KB-51.md): The actors of a node that was lost with copies of its log waited over 20 s.
+- [KB-52](KB-52.md): No request to a held actor was answered quickly while the leader was frozen.
+- [KB-53](KB-53.md): A silent node's actors were taken over after 3.6 to 3.9 s.
 - [KB-54](KB-54.md): A trickle of deletions kept the volumes' holes.
+- [KB-58](KB-58.md): Growing actors take freed room before a save that has waited (open for buckets).
 - [KB-62](KB-62.md): A large answer was broken off if the guest closed with the request's body unread.
 - [KD-4](KD-4.md): A prune deleted the last sound backup.
 - [KD-5](KD-5.md): A clone of a cluster's disk deleted the original's cold packs.
@@ -95,8 +112,10 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KD-38](KD-38.md): A `PATCH` that narrowed `allow_egress` opened an E2B sandbox's network.
 - [KD-39](KD-39.md): After a cluster's folder was put back, a guest's OpenSSL drew the same keys again.
 - [KD-49](KD-49.md): A crash undid an idle guest's store to a mapped file, or a hole that it had punched, and counted no rollback.
+- [KD-53](KD-53.md): A turn that looks for its job once a second is put to sleep in its middle.
 - [KD-54](KD-54.md): Of two backups that began together, one failed.
 - [KD-55](KD-55.md): A rewound guest waited for a timer that never came.
+- [KD-56](KD-56.md): An emptied store server can still be filling after 60 s (open).
 - [KD-57](KD-57.md): While actors took turns in RAM, active ones had no protection from a storm.
 - [KD-59](KD-59.md): After a move, an actor whose detached command had ended stayed awake.
 - [KD-60](KD-60.md): A rewind's pin could leak.
@@ -104,6 +123,11 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KE-13](KE-13.md): The cluster pruned the last record of work that a rebuild had missed.
 - [KE-28](KE-28.md): An E2B program that connected again was not told that its write was lost.
 - [DR-9](DR-9.md): A timer of an undone request fires in the rewound guest, if the rewind's router dies.
+- [KE-34](KE-34.md): Under load, prefetches may move no large guest.
+- [KE-36](KE-36.md): A keeper on a full disk refuses logs that it used to take.
+- [KE-40](KE-40.md): A router read the registry for calls to held actors.
+- [KE-46](KE-46.md): A large guest may never wake from the compressed rung.
+- [KE-51](KE-51.md): One held load can stop all of a guest's threads.
 - [KE-69](KE-69.md): The rule `old-registry-serves-no-old-state` took a rewind for lost work.
 - [KE-71](KE-71.md): A test that was marked as a whole hid any new fault in it.
 - [KNO-1](KNO-1.md): Guests that write files can deadlock a node that has a limit on memory.
@@ -123,6 +147,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [LEA-3](LEA-3.md): The repeat of a fork got 404 once its source had been deleted.
 - [LEA-4](LEA-4.md): A restore whose secret came through a pipe left an empty secret.
 - [LEA-5](LEA-5.md): An empty prefix listed every actor.
+- [LEA-6](LEA-6.md): `torpor actor import` did not go round a router that was down.
+- [LEA-7](LEA-7.md): `torpor up` ran on after its only node had died, and the advised command was refused.
 - [LEA-8](LEA-8.md): A closed engine went on writing to its disk cache.
 - [LIF-1](LIF-1.md): After a crash, E2B's pause without memory succeeded and saved nothing.
 - [LIF-2](LIF-2.md): A copy of a file deleted a folder that lay behind a symlink.
@@ -273,6 +299,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [PUB-15](PUB-15.md): `ENTRYPOINT [""]` failed the build at its end.
 - [RCD-1](RCD-1.md): One rotten bit in one member's database spread to all three, and lost an actor.
 - [RCD-2](RCD-2.md): An expiry that had been ended still paused its actor.
+- [RCD-3](RCD-3.md): On a full store, a request behind a snapshot was refused with no word of the store.
+- [RCD-4](RCD-4.md): After a rebuild, an old disk brings deleted actors' packs back for good (open).
 - [REC-1](REC-1.md): A repeat of a rewind or a reboot took effect again if another had come between.
 - [REC-2](REC-2.md): A session said that undone answers still held.
 - [PUB-4](PUB-4.md): A build's secret stayed in the template if the step renamed a folder above it.
@@ -604,6 +632,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [TOO-3](TOO-3.md): After a rebuild, an E2B sandbox ran on past its timeout.
 - [TOO-4](TOO-4.md): A node that stalled across a retirement booted guests on the deleted build.
 - [TOO-5](TOO-5.md): One damaged summary stopped every later prune.
+- [TOO-6](TOO-6.md): With two of five store servers down, no node serves after an upgrade from format 5 (open).
 - [TOO-7](TOO-7.md): An E2B client that connected after the backup missed the restore.
 - [TOO-8](TOO-8.md): While the cold tier's bucket was away, no actor was backed up.
 - [TOO-9](TOO-9.md): A growth accepted a killed node of format 3, and a request then ran twice.
@@ -616,3 +645,4 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [USE-7](USE-7.md): An E2B build with 20 small copies got 429.
 - [USE-8](USE-8.md): `WORKDIR /`, `ENV USER` and `ENV HOME=/root` did not hold for commands.
 - [USE-9](USE-9.md): An E2B build kept `$HOME` as text.
+- [USE-10](USE-10.md): `e2b sandbox create` opened the network of a snapshot that had none.
