@@ -34,6 +34,9 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [CLI-17](CLI-17.md): `idempotencyKey` was accepted and ignored.
 - [CLI-18](CLI-18.md): A symlink had the wrong type, `..` after one named the wrong file, and `PATH` was ignored.
 - [CLI-19](CLI-19.md): The command line exited with 0 after a wrong result, and hung on half a line.
+- [CLI-101](CLI-101.md): A call of the guest agent that may have run ended with 401, 403 or 404.
+- [CLI-102](CLI-102.md): `exec` gave the status 127 for a command that had run.
+- [CLI-103](CLI-103.md): `actor export` did not warn of a rollback.
 - [CON-1](CON-1.md): The Go client of the guest agent hid rollbacks.
 - [CON-2](CON-2.md): A forwarded connection dropped the client's bytes once the server had closed its half.
 - [CON-3](CON-3.md): The interpreter dropped what subprocesses printed.
@@ -113,6 +116,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KD-33](KD-33.md): A rebuild refused at once if the catalog had moved to servers that its list lacked.
 - [KD-38](KD-38.md): A `PATCH` that narrowed `allow_egress` opened an E2B sandbox's network.
 - [KD-39](KD-39.md): After a cluster's folder was put back, a guest's OpenSSL drew the same keys again.
+- [KD-42](KD-42.md): A revoked API key's long id still opens a sandbox's ports.
 - [KD-49](KD-49.md): A crash undid an idle guest's store to a mapped file, or a hole that it had punched, and counted no rollback.
 - [KD-53](KD-53.md): A turn that looks for its job once a second is put to sleep in its middle.
 - [KD-54](KD-54.md): Of two backups that began together, one failed.
@@ -372,6 +376,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [SDK-1](SDK-1.md): One upload could run twice, and wipe out a later edit.
 - [SDK-2](SDK-2.md): Over HTTPS, a sandbox's `listSnapshots` was always empty.
 - [SDK-3](SDK-3.md): A token that was made for a long id did not open its sandbox.
+- [SDK-4](SDK-4.md): Under `E2B_DOMAIN`, the name from `getHost` gets 403 after a `connect` by the short id.
 - [SDK-5](SDK-5.md): Behind a proxy, a cut link can hide a rollback from an E2B client.
 - [SDK-6](SDK-6.md): A router's late attempt opened a sandbox's network again.
 - [SDK-7](SDK-7.md): When RAM was short, a command that had timed out still ran its later steps.
