@@ -23,3 +23,13 @@ The model of the sets does not have this rule. A cluster whose nodes all restart
 ## Cost
 
 In a set of three or four, each put of an object takes one more round trip.
+
+## Review
+
+A model that read the fix found that it covered only puts of three copies (RWS-1). If the retiring half returned and the other half failed, a process that had missed the move
+listed the old set with no error, and had a put of two copies confirmed there. This was seen in a Go test on real store servers, and not on a whole cluster.
+A listing or a look that hears fewer than three servers of a set must now hear one that stays. Otherwise it asks the rest, and so learns of the move.
+
+    go test ./internal/storage/store/replica -run HidesNoMove
+
+That rests on the marks in the process's list of servers. It does not cover a pair whose retirement is cancelled after the move, or that is readmitted.

@@ -50,35 +50,38 @@ func (all Servers) lookIn(ctx context.Context, set store.ServerSet, o store.Obje
 	// To cancel a call closes its connection, and the next look would pay for a handshake. So the last ones get time to end.
 	asking, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer time.AfterFunc(silentAfter, cancel)
-	asked := slices.DeleteFunc(servers, (*Server).Silent)
-	answers := make(chan error, len(asked))
+	asked := slices.DeleteFunc(slices.Clone(servers), (*Server).Silent)
+	answers := make(chan answer, len(asked))
 	for _, server := range asked {
 		go func() {
-			answers <- server.callUnlessSilent(asking, silentAfter, func(ctx context.Context) error {
+			answers <- answer{server: server, err: server.callUnlessSilent(asking, silentAfter, func(ctx context.Context) error {
 				_, err := server.Get(ctx, o.ID(), 0, -1)
 				return err
-			})
+			})}
 		}()
 	}
 
 	// The holder that answers first may have lost its disk, so the last servers still get a moment.
 	var late <-chan time.Time
-	for left := len(asked); left > 0 && unheard > spared; left-- {
+	var heard Servers
+	for left := len(asked); left > 0 && (unheard > spared || !sure); left-- {
 		select {
 		case <-ctx.Done():
 			return false, false
 		case <-late:
 			return false, true
-		case err := <-answers:
-			if errors.Is(err, store.ErrNotFound) {
+		case a := <-answers:
+			if errors.Is(a.err, store.ErrNotFound) {
 				unheard--
-			} else if err == nil || isVerdict(err) {
+				heard = append(heard, a.server)
+			} else if a.err == nil || isVerdict(a.err) {
 				return true, true
 			}
 		}
-		if unheard < Copies && late == nil {
+		sure = unheard < Copies && !mayHideMove(set, servers, heard)
+		if sure && late == nil {
 			late = time.After(tick)
 		}
 	}
-	return false, unheard < Copies
+	return false, sure
 }

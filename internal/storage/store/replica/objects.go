@@ -168,17 +168,21 @@ func (r *lister) listSet(ctx context.Context, set store.ServerSet) error {
 	if set.ID == 0 || len(unknown) > 0 && nameless {
 		return r.listFront(ctx)
 	}
-	failed := listObjects(ctx, r.quorum, members, len(unknown), !r.quorum.DoubtsDisks(), r.found)
+	// The servers that stay may always be the slowest, and mayHideMove needs one of them.
+	mayNeedSlowest := len(set.Names) < setSize && slices.ContainsFunc(members, func(s *Server) bool { return s.Retiring })
+	failed := listObjects(ctx, r.quorum, members, len(unknown), !r.quorum.DoubtsDisks() && !mayNeedSlowest, r.found)
 	var absent absence
 	for _, server := range members {
 		absent.add(server, failed[server])
 	}
+	heard := slices.DeleteFunc(slices.Clone(members), func(s *Server) bool { return failed[s] != nil })
+	isInDoubt := mayHideMove(set, members, heard)
 	for _, name := range unknown {
 		standIn := &Server{StoreServer: actor.StoreServer{Name: name, Addr: name}}
 		members = append(members, standIn)
 		absent.add(standIn, errUnlisted)
 	}
-	if len(absent.servers) >= Copies {
+	if len(absent.servers) >= Copies || isInDoubt {
 		return fmt.Errorf("%w: %v", ErrTooFew, absent.failures)
 	}
 	return absent.checkHeard(r.quorum, members)

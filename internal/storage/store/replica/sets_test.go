@@ -191,3 +191,45 @@ func TestASetOfFourIsLeftOnceItsLostHalfRetires(t *testing.T) {
 	}
 	mustFind(t, mover, before, after, late)
 }
+
+// Only the half that stayed knows of such a move, so the word of the other half proves nothing.
+func TestTheRetiringHalfOfASetHidesNoMove(t *testing.T) {
+	t.Parallel()
+	c := NewCluster(t, 7)
+	mover, looker, lister, putter := c.Store(""), c.Store(""), c.Store(""), c.Store("")
+	Must(t, mover.MoveCatalog(t.Context(), Names(c.Servers[:4])))
+	list := c.List()
+	list[0].Retiring, list[1].Retiring = true, true
+	for i, st := range []*replica.Store{mover, looker, lister, putter} {
+		putSegment(t, st, uint64(i+1))
+		st.SetServers(list)
+	}
+	lost := c.Servers[:2]
+	KillAll(lost)
+	Must(t, mover.MoveCatalog(t.Context(), Names(c.Servers[4:])))
+	after := putSegment(t, mover, 5)
+	for _, server := range lost {
+		server.Start()
+	}
+	KillAll(c.Servers[2:4])
+
+	Eventually(t, func() error {
+		has, err := looker.HasObject(t.Context(), after)
+		if err == nil && !has {
+			t.Error("HasObject has missed an object")
+		}
+		return err
+	})
+	Eventually(t, func() error {
+		listed, err := lister.Objects(t.Context())
+		if err == nil && !slices.Contains(listed, after) {
+			t.Error("a listing has missed an object")
+		}
+		return err
+	})
+	late := store.Object{Kind: store.KindSegment, Number: 6}
+	Eventually(t, func() error {
+		return store.PutObject(t.Context(), putter.Under(store.Quorum{SettleForTwo: true}), late, nil)
+	})
+	mustFind(t, mover, late)
+}

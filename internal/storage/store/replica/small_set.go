@@ -17,6 +17,13 @@ import (
 //
 // Any three of the set include one of those. So a put in such a set hears three servers say that it has no flag, and still either
 // learns of the move or is found by the move's listing. The registry says which servers retire, so no two moves use different halves.
+// A listing or a look may hear fewer than three, so one of those must be a server that stays.
+
+// mayHideMove reports whether the catalog may have left a set with no word to the servers that were heard.
+func mayHideMove(set store.ServerSet, members, heard Servers) bool {
+	stays := func(s *Server) bool { return !s.Retiring }
+	return set.ID != 0 && len(heard) < Copies && slices.ContainsFunc(members, stays) && !slices.ContainsFunc(heard, stays)
+}
 
 // putInSmallSet is putInSet for such a set. isLeft says that a later set has been proposed.
 func (s *Store) putInSmallSet(ctx context.Context, q store.Quorum, set store.ServerSet, isLeft bool, id actor.PackID, data []byte) error {
