@@ -20,3 +20,9 @@ The region stays as it was. Without one the client asks the service, whereas a p
 ## Cost
 
 A node whose environment names an endpoint that it used to ignore now goes there. It then refuses to start, since that store is not its own.
+
+## Review
+
+A model that tested the fix found that no bucket opened if `HOME` was `/dev/null`, or if any profile had a value on two lines (RWS-2). Both are now accepted.
+
+    go test ./internal/storage/store -run HidesNoEndpoint

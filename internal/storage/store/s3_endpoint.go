@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"gopkg.in/ini.v1"
 )
@@ -42,11 +43,11 @@ func chooseEndpoint(given string) (string, error) {
 	return cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), ofService, ofProfile, amazonEndpoint), nil
 }
 
-// loadAWSConfig takes a file that is missing, or is another user's, for an empty one.
+// loadAWSConfig takes a file that is missing, or is another user's, for an empty one. It skips the further lines of a long value.
 func loadAWSConfig() (*ini.File, error) {
 	path := cmp.Or(os.Getenv("AWS_CONFIG_FILE"), filepath.Join("/", os.Getenv("HOME"), ".aws", "config"))
-	config, err := ini.LoadSources(ini.LoadOptions{AllowNestedValues: true}, path)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
+	config, err := ini.LoadSources(ini.LoadOptions{AllowNestedValues: true, SkipUnrecognizableLines: true}, path)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, fs.ErrPermission) {
 		return ini.Empty(), nil
 	}
 	return config, err

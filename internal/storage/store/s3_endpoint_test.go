@@ -44,3 +44,19 @@ sqs =
 		}
 	}
 }
+
+func TestAConfigurationThatTheAWSToolsAcceptHidesNoEndpoint(t *testing.T) {
+	config := filepath.Join(t.TempDir(), "config")
+	if err := os.WriteFile(config, []byte("[profile other]\ncredential_process = tool\n  --flag\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	t.Setenv("HOME", os.DevNull)
+	t.Setenv("AWS_ENDPOINT_URL_S3", "http://s3")
+	t.Setenv("AWS_IGNORE_CONFIGURED_ENDPOINT_URLS", "")
+	for _, file := range []string{"", config} {
+		t.Setenv("AWS_CONFIG_FILE", file)
+		if got, err := chooseEndpoint(""); got != "http://s3" {
+			t.Errorf("with the file %q the endpoint is %q: %v", file, got, err)
+		}
+	}
+}
