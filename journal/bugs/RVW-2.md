@@ -20,3 +20,9 @@ A backup names a fallback as one. Its summary lists those that it could not read
 ## Cost
 
 A move that meets damage reads the actor once more for each checkpoint.
+
+## Review
+
+A model that tested the fix found that a backup of format 7 which lacked a fallback's manifest stopped a prune (RWS-3). Its summary names the actor, and the prune looked only for the fallback's name. It now accepts either.
+
+    go test ./internal/daemon/backup -run Format7

@@ -132,7 +132,10 @@ func (d Destination) eachNeeded(ctx context.Context, s Summary, all []registry.N
 	return inParallel(ctx, all, checkpointsAtOnce, func(ctx context.Context, n registry.Named) error {
 		defer p.Done.Add(1)
 		packs, err := checkpoint.Packs(ctx, d.Store, d.Key, n.Root)
-		neverHad := slices.ContainsFunc(s.Damaged, func(line string) bool { return strings.HasPrefix(line, n.What+":") })
+		neverHad := slices.ContainsFunc(s.Damaged, func(line string) bool {
+			what, _, _ := strings.Cut(line, ": ")
+			return what == n.What || n.IsFallback && strings.HasSuffix(n.What, " of "+what) // Format 7 names only a fallback's actor.
+		})
 		if err != nil && !(isLost(err) && neverHad) {
 			return fmt.Errorf("nothing was deleted, because it is not known what %s needs in backup %s: %w", n.What, s.Name, err)
 		}
