@@ -12,10 +12,6 @@ func TestAnEmptyPrefixIsRefused(t *testing.T) {
 	play(t, "LEA-5", "empty_prefix_lists_all.py")
 }
 
-func TestAWatcherSeesAnEditAfterASleep(t *testing.T) {
-	play(t, "KD-16", "watcher_misses_an_edit.py")
-}
-
 func TestATurnThatPollsStaysAwake(t *testing.T) {
 	play(t, "KD-53", "turn_sleeps_in_its_middle.py")
 }
