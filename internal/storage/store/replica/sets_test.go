@@ -196,7 +196,8 @@ func TestASetOfFourIsLeftOnceItsLostHalfRetires(t *testing.T) {
 func TestTheRetiringHalfOfASetHidesNoMove(t *testing.T) {
 	t.Parallel()
 	c := NewCluster(t, 7)
-	mover, looker, lister, putter := c.Store(""), c.Store(""), c.Store(""), c.Store("")
+	mover, looker := c.Store(""), c.Store("")
+	lister, putter := c.Store(""), c.Store("")
 	Must(t, mover.MoveCatalog(t.Context(), Names(c.Servers[:4])))
 	list := c.List()
 	list[0].Retiring, list[1].Retiring = true, true
