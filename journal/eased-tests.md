@@ -9,45 +9,63 @@ An old form is put back beside the new one. If it fails, or rests on chance, onl
     sudo make test-strict
 
 All runs were on one machine of 32 cores, which other work kept at a load of 30 to 240. Each scenario was confined to four of those cores.
-The last column is for somebody who wrote none of these changes.
+The last column is by a model that wrote none of these changes, and rests on reading. An old assertion that is now only logged, or runs only in `make test-strict`, does not count as strict.
 
 | id | what was done | every run | the second reader's verdict |
 |---|---|---|---|
-| KE-34 | `TestUnaidedScenarios/crash-in-move` is the old form: no thinkers, and one crowd in the audit. It leaves out the crash at a lowering, which was never eased. The wait for each crash is marked ([KE-34](bugs/KE-34.md)), and lateness is marked as NEW-690. | 2 of 2 passed, in 285 and 201 s, and each crash came in time. | |
-| KE-35 | `fragile_test.go` has the old tests, but with no periodic saves. `make test-strict` now runs them with those saves, as they were. A save can still hold the order to exit ([KB-1](bugs/KB-1.md)), so `make test` does not. | The strict form passed once. | |
-| KE-36 | `TestAKeeperTakesLargeLogsOnAFullDisk` has the old entries of 100,000 bytes. It fails, and is marked ([KE-36](bugs/KE-36.md)). **Not done:** the scenario's disk is not sized by the room for packs. | The bug showed in 9 of 9. | |
-| KE-37 | **Not undone.** A timeout still ends a starved run's faults, as a marked failure of NEW-690. No test starves the disk, and `test/scripts` keeps its disks in RAM. | None. | |
-| KE-38 | The link fails one call in seven throughout, but for the two checks of the store. | 4 of 4 passed. | |
-| KE-39 | It had been undone already: only 200 or `interrupted` passes. | None. | |
-| KE-40 | **The product is fixed** ([KE-40](bugs/KE-40.md)), and the setting is gone. Two tests that demanded the read ahead are replaced. | The new test failed without the fix. With it, 18 of 18 passed. | |
-| KE-41 | It is KD-9, and goes with that bug. | None. | |
-| KE-42 | The case of two prefixes is back in `test/share_test.go`, marked as KB-42. | See that bug. | |
-| KE-43 | 3 rounds, 40 seeds, a save every 250 ms and 100 refused reads are back in `make test`. `--hurry` is on every start of `test/upgrade` in `make test-strict`. | The catalog's passed 2 of 2, the seeds 3 of 3, the upkeep's 2 of 2, and the bucket's once, in 144 s. The hurried upgrade passed once, from format 7 only. | |
-| KE-44 | `scarce_test.go` has the real probation, with much RAM and with little, and an old build's guest with little. It runs on real time, and judges a life only if it was shorter than its probation. The two tests of idle work need a guest that stays awake, and keep their RAM. | 18 of 18 passed. A first draft's guests lived for under a second, and so rightly outlived each probation. | |
-| KE-45 | The unaided scenario of KE-34 arranges nothing, and only the restarted node's fills can end its wait. | See KE-34. | |
-| KE-46 | `TestUnaidedScenarios/ladder` has pairs of 128 MiB, and damages no image. Its wait for the rungs is marked ([KE-46](bugs/KE-46.md)). **Not done:** the guests were not measured at 2e0e3233. | 2 of 2 passed, in 127 and 167 s, and each had a wake from every rung. | |
-| KE-47 | The round `kill-loaded-node-under-idle-work` plays it under the load too. | One run: the rule held for 5 lost ticks. | |
-| KE-48 | The round `silent-nodes-under-load` has `silent-node-is-not-given-up-too-early` judge three silences under the load. **Not done:** no long run has counted wrong verdicts, and W14 and the sleeper's test are unchanged. | One run: the rule held. | |
-| KE-49 | **Not undone.** No run has had all rounds on one cluster, and the cause of the growth is not known. | None. | |
-| KE-50 | The case of two fast clocks is in `internal/daemon/timer/fast_clock_test.go`, with a mark. | See KB-19. | |
-| KE-51 | `TestAGivenFaultIsOvertaken` holds the twentieth fault again. It can still stall, and is marked. [KE-51](bugs/KE-51.md) says what the threads wait for. | See that entry. In its last form it stalled in 1 of 20. | |
-| KE-52 | **Not undone.** It needs a real run on several machines, and we had one machine. | None. | |
-| KE-53 | `TestWithLogs` plays 56 of the router's fault tests again with real keepers. There a fence is a lost lease, a seal and a reaping. It leaves out the tests that stall the catalog, or look for a hold in the record, and those of stops, drains and overdue saves. `make test-strict` gives a client's last bytes the old 1.5 s. | Its first three drafts hung by faults of the rig. The fourth failed 1 of 6, since the rig did not repeat a reaping that met a change of log. The fifth failed 1 of 9: an old build's test waited in vain for a hold in the record. Probably only the log had it, but that was not proved. Without that test, 3 of 3 passed. The strict last bytes passed once. | |
-| KE-54 | **Not undone.** The strict forms still run only in `make test-strict` and `check.sh`. | No whole run. | |
-| KE-55 | The product has since been changed ([DR-3](bugs/DR-3.md)), and the old form is back under KE-34. | See KE-34 and KE-57. | |
-| KE-56 | Nothing. The test was wrong, and a second reader had agreed with its mend. | None. | |
-| KE-57 | Nothing beyond DR-3, whose runs do not show that it fails less often. It may still fail. | The plain scenario passed once, in 222 s. | |
-| KE-58 | Its cause is NEW-61, and it goes with that bug. | None. | |
-| KE-59 | Nothing beyond DR-3. | See KE-46. | |
-| KE-60 | The product had been fixed already ([KD-33](bugs/KD-33.md)). | None. | |
-| KE-61 | **Nothing.** Why a start costs more than it did is still not known. | None. | |
-| KE-62 | It did not fail, so no cause was found. It was not tried on one core. | See KE-43. | |
-| KE-63 | It is KB-27, a bug of the product. | None. | |
-| KE-64 | It is KB-27, a bug of the product. | None. | |
-| KE-65 | It is KB-53, a bug of the product. | None. | |
-| KE-66 | It is KB-54, a bug of the product. | None. | |
-| KE-67 | It is KB-51, a bug of the product. | None. | |
-| KE-68 | It is KB-52, a bug of the product. | None. | |
-| KE-69 | The rule had been replaced already ([KE-69](bugs/KE-69.md)). | See that entry. | |
-| KE-70 | `TestAForgedCopyIsNotSpreadOverRottenTrueOnes` makes another pass only if a server was silent in the last, and then wants the same result. **The other four are unchanged.** | That test passed 10 of 10, and no server was silent. The member's test took 46 s of its 300. | |
-| KE-71 | It had been done already for all but KNO-1 ([KE-71](bugs/KE-71.md)). | See that entry. | |
+| KE-34 | `TestUnaidedScenarios/crash-in-move` is the old form: no thinkers, and one crowd in the audit. It leaves out the crash at a lowering, which was never eased. The wait for each crash is marked ([KE-34](bugs/KE-34.md)), and lateness is marked as NEW-690. | 2 of 2 passed, in 285 and 201 s, and each crash came in time. | **Partly.** The workload is the old one, without its first crash. But a crash that never comes, a hang and a late save are only logged, and each used to fail. |
+| KE-35 | `fragile_test.go` has the old tests, but with no periodic saves. `make test-strict` now runs them with those saves, as they were. A save can still hold the order to exit ([KB-1](bugs/KB-1.md)), so `make test` does not. | The strict form passed once. | **Partly.** The steps and assertions are the old ones. Only `make test-strict` has the periodic saves, which are what met the bug. |
+| KE-36 | `TestAKeeperTakesLargeLogsOnAFullDisk` has the old entries of 100,000 bytes. It fails, and is marked ([KE-36](bugs/KE-36.md)). **Not done:** the scenario's disk is not sized by the room for packs. | The bug showed in 9 of 9. | **Not.** The old entries are back, but their refusal fails nothing, and ends the workload early. The scenario is unchanged. |
+| KE-37 | **Not undone.** A timeout still ends a starved run's faults, as a marked failure of NEW-690. No test starves the disk, and `test/scripts` keeps its disks in RAM. | None. | **Not.** |
+| KE-38 | The link fails one call in seven throughout, but for the two checks of the store. | 4 of 4 passed. | **As strict,** but for the two checks of the store, in which the old test was wrong. |
+| KE-39 | It had been undone already: only 200 or `interrupted` passes. | None. | **As strict,** but for `interrupted`, which the old test was wrong to refuse. |
+| KE-40 | **The product is fixed** ([KE-40](bugs/KE-40.md)), and the setting is gone. Two tests that demanded the read ahead are replaced. | The new test failed without the fix. With it, 18 of 18 passed. | **As strict,** with the product's own settings. Of the two replacements, one keeps its count of one read, and the other allows none where it demanded one. |
+| KE-41 | It is KD-9, and goes with that bug. | None. | **As strict.** The test is back, with no mark. Its guest sends for four of the node's looks, and the answer must count as unread throughout. |
+| KE-42 | The case of two prefixes is back in `test/share_test.go`, marked as KB-42. | See that bug. | **Not.** The old case is played, but its failure is only logged. |
+| KE-43 | 3 rounds, 40 seeds, a save every 250 ms and 100 refused reads are back in `make test`. `--hurry` is on every start of `test/upgrade` in `make test-strict`. | The catalog's passed 2 of 2, the seeds 3 of 3, the upkeep's 2 of 2, and the bucket's once, in 144 s. The hurried upgrade passed once, from format 7 only. | **Partly.** The four numbers are the old ones, and the catalog meets its three old faults in another order. `make test` still lacks `--hurry`. |
+| KE-44 | `scarce_test.go` has the real probation, with much RAM and with little, and an old build's guest with little. It runs on real time, and judges a life only if it was shorter than its probation. The two tests of idle work need a guest that stays awake, and keep their RAM. | 18 of 18 passed. A first draft's guests lived for under a second, and so rightly outlived each probation. | **Partly.** Nothing demands that any life was on probation, so a slow run can judge none. Idle work is not tried with little RAM. |
+| KE-45 | The unaided scenario of KE-34 arranges nothing, and only the restarted node's fills can end its wait. | See KE-34. | **Partly.** The crash is the old one, but a node that fills nothing is only logged. |
+| KE-46 | `TestUnaidedScenarios/ladder` has pairs of 128 MiB, and damages no image. Its wait for the rungs is marked ([KE-46](bugs/KE-46.md)). **Not done:** the guests were not measured at 2e0e3233. | 2 of 2 passed, in 127 and 167 s, and each had a wake from every rung. | **Partly.** The ballast is the old one. No image is damaged beside it, and a rung with no wake is only logged. |
+| KE-47 | The round `kill-loaded-node-under-idle-work` plays it under the load too. | One run: the rule held for 5 lost ticks. | **As strict.** The same round meets the load again. A loaded node that wakes none of its guests adds no case to the rule. |
+| KE-48 | The round `silent-nodes-under-load` has `silent-node-is-not-given-up-too-early` judge three silences under the load. **Not done:** no long run has counted wrong verdicts, and W14 and the sleeper's test are unchanged. | One run: the rule held. | **Partly.** A verdict before two fifths of a lease is now judged under load. Nothing else has changed. |
+| KE-49 | **Not undone.** No run has had all rounds on one cluster, and the cause of the growth is not known. | None. | **Not.** |
+| KE-50 | The case of two fast clocks is in `internal/daemon/timer/fast_clock_test.go`, with a mark. | See KB-19. | **Not.** The marked case has the same input as the case of an outage, and wants the opposite result. So it records the bug, but no fix could pass both. |
+| KE-51 | `TestAGivenFaultIsOvertaken` holds the twentieth fault again. It can still stall, and is marked. [KE-51](bugs/KE-51.md) says what the threads wait for. | See that entry. In its last form it stalled in 1 of 20. | **Partly.** The old hold is back, but its stall is only logged. The unmarked test still fails if no fault at all is overtaken. |
+| KE-52 | **Not undone.** It needs a real run on several machines, and we had one machine. | None. | **Not.** |
+| KE-53 | `TestWithLogs` plays 58 of the router's fault tests again with real keepers. There a fence is a lost lease, a seal and a reaping. It leaves out the tests that stall the catalog, most that look for a hold in the record, and those of stops, drains and overdue saves. `make test-strict` gives a client's last bytes the old 1.5 s. | Its first three drafts hung by faults of the rig. The fourth failed 1 of 6, since the rig did not repeat a reaping that met a change of log. The fifth failed 1 of 9: an old build's test waited in vain for a hold in the record. Without that test, 3 of 3 passed. It is back: see below. The strict last bytes passed once. | **Partly.** The tests that run with logs keep all their assertions, but others run only without. `make test` gives the last bytes more than 1.5 s. |
+| KE-54 | **Not undone.** The strict forms still run only in `make test-strict` and `check.sh`. | No whole run. | **Not.** |
+| KE-55 | The product has since been changed ([DR-3](bugs/DR-3.md)), and the old form is back under KE-34. | See KE-34 and KE-57. | **Partly,** as KE-34. The old form is not played starved, which is how it failed. |
+| KE-56 | Nothing. The test was wrong, and a second reader had agreed with its mend. | None. | **As strict,** by that earlier reading. It was not compared again. |
+| KE-57 | Nothing beyond DR-3, whose runs do not show that it fails less often. It may still fail. | The plain scenario passed once, in 222 s. | **Partly,** as KE-34. Its failures by chance are not shown to be over. |
+| KE-58 | Its cause is NEW-61, and it goes with that bug. | None. | **Not,** as KE-36. NEW-61 is open. |
+| KE-59 | Nothing beyond DR-3. | See KE-46. | **Partly,** as KE-46. Its failures by chance are not shown to be over. |
+| KE-60 | The product had been fixed already ([KD-33](bugs/KD-33.md)). | None. | It was not eased. The likely cause is fixed, and has its own test. |
+| KE-61 | **Nothing.** Why a start costs more than it did is still not known. | None. | **Not.** The scripts still claim four cores. |
+| KE-62 | It did not fail, so no cause was found. It was not tried on one core. | See KE-43. | **As strict,** as in KE-43. It may still fail by chance. |
+| KE-63 | It is KB-27, a bug of the product. | None. | It was not eased. The bug is open. |
+| KE-64 | It is KB-27, a bug of the product. | None. | It was not eased. The bug is open. |
+| KE-65 | It is KB-53, a bug of the product. | None. | It was not eased. The bug is open. |
+| KE-66 | It is KB-54, a bug of the product. | None. | It was not eased. The bug has a fix and a test, but its entry records no run of the rule. |
+| KE-67 | It is KB-51, a bug of the product. | None. | It was not eased. The bug is open. |
+| KE-68 | It is KB-52, a bug of the product. | None. | It was not eased. The bug is open. |
+| KE-69 | The rule had been replaced already ([KE-69](bugs/KE-69.md)). | See that entry. | **As strict,** but for what a rewind undid, by the review in that entry. It was not compared again. |
+| KE-70 | `TestAForgedCopyIsNotSpreadOverRottenTrueOnes` makes another pass only if a server was silent in the last, and then wants the same result. **The other four are unchanged.** | That test passed 10 of 10, and no server was silent. The member's test took 46 s of its 300. | **As strict** in its result, and a pass with a silent server was wrongly judged. The other four may still fail by chance. |
+| KE-71 | It had been done already for all but KNO-1 ([KE-71](bugs/KE-71.md)). | See that entry. | **Partly.** KNO-1's test still hides any fault. |
+
+## Why an old build's test failed with logs
+
+After a cut, the node both marks the guest's further work and commits the checkpoint. The mark usually comes first, and the commit then carries it into the record.
+If the upload ends first, the mark follows the commit, and goes only to the log. The rig added the log's epoch and seq to a record, but not its mark. It now adds that too.
+
+| a probe that reads the record after 2 or 3 s, and then fences the actor | runs | the rig showed no mark | the fence counted a rollback |
+|---|---|---|---|
+| the old rig | 72 | 1 | 72 |
+| the old rig, with 30 ms added to each look at the guest, so that the upload wins | 8 | 8 | 8 |
+| the new rig, with that delay | 8 | 0 | 8 |
+
+So the product was right. `TestWorkWithNoHoldIsMarkedThoughNobodyLooks` now runs with logs too. Its mark always follows the commit, so it needs this part of the rig every time.
+
+## What can still fail there by chance
+
+At a load of over 400, `ARepeatWaitsForTheSyncInTheMiddleOfTheFirstAnswer` got `unconfirmed`, and wants `not_delivered`. The node refuses that repeat 400 ms after its deadline, and the router gives up soon afterwards.
+A stall can let the router come first, and its answer is then right. Logs play no part: the test failed in the same way without them, when its process was stopped for 0.6 s at a time. It is unchanged.

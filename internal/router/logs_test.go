@@ -15,6 +15,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/nodelog"
 	"github.com/torpor-dev/torpor/internal/nodelog/nodelogtest"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/registry/logged"
 	"github.com/torpor-dev/torpor/internal/registry/registrytest"
@@ -75,7 +76,9 @@ func TestWithLogs(t *testing.T) {
 		TestAnAnswerIsDurableAfterASyncAndACall,
 		TestTheEndOfAnAnswerIsDurableAfterASyncAndACall,
 		TestARepeatIsDurableAfterASyncAndACall,
+		TestWorkWithNoHoldIsMarkedThoughNobodyLooks,
 		TestWorkWithNoHoldIsMarkedBeforeTheLogShowsIt,
+		TestAGuestOfAnOldBuildIsTakenToSyncAndToWork,
 		TestARepeatWaitsForTheSyncInTheMiddleOfTheFirstAnswer,
 		TestAFencingIsLoggedAndADeletionIsNot,
 		TestAPauseOrResumeThatMayHaveReachedItsNodeIsUnconfirmed,
@@ -96,6 +99,34 @@ type loggedNode struct {
 	*logged.Registry
 	self    actor.Node
 	session *registry.Session
+
+	mu sync.Mutex
+	// acknowledged has the delivers and holds that have succeeded. A seal would find them all.
+	acknowledged []ownership.LogEntry
+}
+
+func (n *loggedNode) Apply(ctx context.Context, s ownership.Step) (actor.Record, []actor.Entry, error) {
+	rec, undone, err := n.Registry.Apply(ctx, s)
+	if err == nil && s.Work {
+		n.note(ownership.LogEntryOf(s))
+	}
+	return rec, undone, err
+}
+
+func (n *loggedNode) LogDuringCommit(ctx context.Context, s ownership.Step, checkpoint actor.Epoch) (bool, error) {
+	inLog, err := n.Registry.LogDuringCommit(ctx, s, checkpoint)
+	if inLog {
+		entry := ownership.LogEntryOf(s)
+		entry.Head = checkpoint
+		n.note(entry)
+	}
+	return inLog, err
+}
+
+func (n *loggedNode) note(entry ownership.LogEntry) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.acknowledged = append(n.acknowledged, entry)
 }
 
 // outlasting is a test whose context lasts into its cleanup, where the nodes make their last saves.
@@ -132,9 +163,9 @@ func (g *rig) giveLog(cfg *node.Config, reg *registry.Registry, self actor.Node,
 	keepers := g.logs.keepers.Config(self.Node)
 	keepers.Cluster = func() nodelog.Cluster { return reg.LogPlaces(g.logs.stores) }
 	own := logged.New(logged.Config{Self: self.Holder, Registry: reg, Keepers: nodelog.NewClient(keepers), Lease: time.Second, Log: cfg.Log})
-	g.logs.nodes[self.Holder] = &loggedNode{own, self, session}
+	g.logs.nodes[self.Holder] = &loggedNode{Registry: own, self: self, session: session}
 	reg.NodeLogs().SetHooks(registry.LogHooks{Acknowledged: own.Acknowledged, WarnHolder: g.logs.warnHolder})
-	cfg.Registry = own
+	cfg.Registry = g.logs.nodes[self.Holder]
 	cfg.HasLog = own.HasLog
 	var running sync.WaitGroup
 	lifetime, stop := context.WithCancel(context.Background()) // The node needs its log until it has closed.
@@ -172,14 +203,18 @@ func (l *nodeLogs) warnHolder(_ context.Context, rec actor.Record) error {
 	return nil
 }
 
-// catchUp adds to a record what only its holder's log has, as a GET does.
+// catchUp adds to a record what only its holder's log has. That is the progress which a GET shows, and the mark of unsaved work.
 func (l *nodeLogs) catchUp(rec actor.Record) actor.Record {
 	if l == nil || !rec.Held() {
 		return rec
 	}
-	if p := l.nodes[rec.Holder].Progress(rec.UID); p.Fence == rec.Fence {
+	holder := l.nodes[rec.Holder]
+	if p := holder.Progress(rec.UID); p.Fence == rec.Fence {
 		rec.Epoch = max(rec.Epoch, p.Epoch)
 		rec.Seq = max(rec.Seq, p.Seq)
 	}
+	holder.mu.Lock()
+	defer holder.mu.Unlock()
+	rec.Unsaved = ownership.CatchUp(rec, holder.acknowledged).Record.Unsaved
 	return rec
 }
