@@ -19,3 +19,9 @@ In an actor, files, FIFOs and folders get their source's mode, with its sticky b
 ## Cost
 
 One more `fchmod` for each file. An actor keeps the guest agent of its template, so only new templates have the fix. Windows has no bit for execution, so a copy from there clears that of a file which it replaces.
+
+## Review
+
+A model that reviewed the fix found RWT-2, which is older than it. A second copy of a tree with a read-only folder stopped half way, with "permission denied", since a file is replaced by a rename.
+In an actor, such a folder is now open to its owner until the copy ends. `TestACopyOfAReadOnlyFolderIntoAnActorCanBeRepeated` failed without that.
+A copy out of an actor changes no folder that exists, and so is not mended.

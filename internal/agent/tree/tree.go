@@ -101,6 +101,7 @@ func (m manner) unpackFolder(in *tar.Reader, top *tar.Header, dst string) error 
 	// If only what a folder holds is copied, the folder that takes it is no part of the copy.
 	if isNew || m == exact && !strings.HasSuffix(dst, "/.") {
 		folders = append(folders, top)
+		letOwnerWrite(root, ".")
 	}
 	if !isNew && m == exact {
 		removeStrays(root, ".")
@@ -127,6 +128,7 @@ func (m manner) unpackFolder(in *tar.Reader, top *tar.Header, dst string) error 
 				err = nil
 				if m == exact {
 					folders = append(folders, h)
+					letOwnerWrite(root, h.Name)
 					removeStrays(root, h.Name)
 				}
 			} else if info != nil && info.Mode().Type() == fs.ModeSymlink {
@@ -137,6 +139,13 @@ func (m manner) unpackFolder(in *tar.Reader, top *tar.Header, dst string) error 
 		if err != nil {
 			return err
 		}
+	}
+}
+
+// letOwnerWrite opens a folder that an earlier copy has left read-only. If that fails, so will any write that needs it.
+func letOwnerWrite(root *os.Root, folder string) {
+	if info, err := root.Lstat(folder); err == nil && info.Mode()&0o700 != 0o700 {
+		_ = root.Chmod(folder, info.Mode()|0o700)
 	}
 }
 
