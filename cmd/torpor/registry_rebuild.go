@@ -266,6 +266,7 @@ func (access *directAccess) noteProcesses(processes []localcluster.Process) {
 }
 
 // catchUp rebuilds the registry of `torpor up` if its members' folders are old or empty. Its members and its store are running.
+// It also has the registry forget the nodes that this run leaves out.
 func catchUp(ctx context.Context, cfg localcluster.Config, keys *trust.Keys, processes []localcluster.Process) error {
 	if !slices.ContainsFunc(processes, func(p localcluster.Process) bool { return p.Role == localcluster.RoleRegistry }) {
 		return nil // A single node has its own registry, and rebuilds that by itself.
@@ -277,7 +278,16 @@ func catchUp(ctx context.Context, cfg localcluster.Config, keys *trust.Keys, pro
 		return err
 	}
 	access.named = file.Servers
-	err = access.withRebuild(ctx, cfg.Log, func(rebuild catalog.Rebuild) error { return rebuild.RunIfNeeded(ctx) })
+	var nodes []string
+	for _, p := range (localcluster.Info{Processes: processes}).Role(localcluster.RoleNode) {
+		nodes = append(nodes, p.Name)
+	}
+	err = access.withRebuild(ctx, cfg.Log, func(rebuild catalog.Rebuild) error {
+		if err := rebuild.Registry.Nodes().ExpectOnly(ctx, nodes); err != nil {
+			cfg.Log.Warn("the nodes of an earlier, larger run may be reported as missing", "error", err)
+		}
+		return rebuild.RunIfNeeded(ctx)
+	})
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, datakey.ErrNone) {
 		return nil // The store is new, so there is nothing to rebuild from.
 	}

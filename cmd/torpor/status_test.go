@@ -51,6 +51,23 @@ func TestStatusNamesAMissingNodeThoughAllWhoSawItGoHaveRestarted(t *testing.T) {
 	sh.ok(t, "ready", "--wait", "4m")
 }
 
+func TestASmallerUpMissesNoNodeOfTheLastRun(t *testing.T) {
+	t.Parallel()
+	options := localcluster.Options{Dir: t.TempDir(), Nodes: 3}
+	first := launch(t, options)
+	end(t, first, syscall.SIGKILL, "node-3")
+	rig.Check(t, first.Stop())
+	options.Nodes = 2
+	second := launch(t, options)
+	waitUntil(t, "two nodes have a lease", func() bool {
+		nodes, _ := second.Client(0).Nodes(t.Context())
+		return len(nodes) == 2
+	})
+	if listed := clientOf(second.Info()).ok(t, "ready", "--nodes", "2", "--wait", "4m"); strings.Contains(listed, "node-3") {
+		t.Errorf("a node that this cluster no longer has is listed:\n%s", listed)
+	}
+}
+
 func TestADeadStoreIsNotBlamedOnTheRegistry(t *testing.T) {
 	t.Parallel()
 	r := launch(t, localcluster.Options{Dir: t.TempDir(), Nodes: 3})

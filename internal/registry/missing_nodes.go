@@ -2,6 +2,7 @@ package registry
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -74,6 +75,24 @@ func (ns Nodes) Missing(ctx context.Context) ([]actor.Member, error) {
 		}
 	}
 	return missing, nil
+}
+
+// ExpectOnly has no node count as missing but those with the given names. Any other is expected again once it joins.
+func (ns Nodes) ExpectOnly(ctx context.Context, names []string) error {
+	resp, err := ns.r.read(ctx, getSpan(prefixed(expectedPrefix)))
+	if err != nil {
+		return err
+	}
+	var forget []*pb.RequestOp
+	for _, kv := range all(resp, 0) {
+		if key := string(kv.Key); !slices.Contains(names, key[len(expectedPrefix):]) {
+			forget = append(forget, del(key))
+		}
+	}
+	if len(forget) > 0 {
+		_, err = ns.r.txn(ctx, &pb.TxnRequest{Success: forget})
+	}
+	return err
 }
 
 func (n expectedNode) describe(name string) actor.Member {

@@ -23,3 +23,8 @@ The key is not in the catalog, since a new lease must write nothing lasting. So 
 ## Cost
 
 One small key for each node. A death shows as a problem with the next examination, up to 2 s later, or 10 s with 1,000 servers.
+
+## Review
+
+`TestDeadProcessesAreShownThoughNobodyLookedWhenTheyDied` keeps its assertions, but is now told which node is missing. So it no longer shows that a death is noticed, or that a drained node is left out.
+The test above shows both on real processes, so the two together are as strict. Neither form tests that a node is forgotten after a day.

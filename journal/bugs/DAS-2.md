@@ -20,3 +20,10 @@ One that was stopped in order does not fail it, as its help had promised. The ca
 ## Cost
 
 A script that runs plain `torpor ready` within a day of a machine's loss must give `--nodes`.
+
+## Review
+
+A model that reviewed the fix found RWT-1. After a `torpor up` had been killed, one with fewer nodes failed `ready` for a day. After an orderly stop, `status` listed the others as problems.
+`torpor up` now has the registry forget the nodes that it leaves out. `TestASmallerUpMissesNoNodeOfTheLastRun` failed without that. The runbook's last step now mentions `--nodes`.
+
+A deployment still has no way to dismiss a dead node before its day is over.
