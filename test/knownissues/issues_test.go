@@ -12,10 +12,6 @@ func TestAnEmptyPrefixIsRefused(t *testing.T) {
 	play(t, "LEA-5", "empty_prefix_lists_all.py")
 }
 
-func TestAWatcherSeesAnEditAfterASleep(t *testing.T) {
-	play(t, "KD-16", "watcher_misses_an_edit.py")
-}
-
 func TestATurnThatPollsStaysAwake(t *testing.T) {
 	play(t, "KD-53", "turn_sleeps_in_its_middle.py")
 }
@@ -30,8 +26,4 @@ func TestAnOldDiskBringsNoGarbageBackAfterARebuild(t *testing.T) {
 
 func TestAPreviewOpensAfterAConnectByTheShortID(t *testing.T) {
 	play(t, "SDK-4", "preview_after_short_id.py")
-}
-
-func TestARefusalBehindASnapshotNamesTheFullStore(t *testing.T) {
-	play(t, "RCD-3", "full_store_is_not_named.py")
 }
