@@ -65,7 +65,7 @@ If the upload ends first, the mark follows the commit, and goes only to the log.
 
 So the product was right. `TestWorkWithNoHoldIsMarkedThoughNobodyLooks` now runs with logs too. Its mark always follows the commit, so it needs this part of the rig every time.
 
-## What can still fail there by chance
+## A second failure with logs
 
-At a load of over 400, `ARepeatWaitsForTheSyncInTheMiddleOfTheFirstAnswer` got `unconfirmed`, and wants `not_delivered`. The node refuses that repeat 400 ms after its deadline, and the router gives up soon afterwards.
-A stall can let the router come first, and its answer is then right. Logs play no part: the test failed in the same way without them, when its process was stopped for 0.6 s at a time. It is unchanged.
+At a load of over 400, `ARepeatWaitsForTheSyncInTheMiddleOfTheFirstAnswer` failed once. That was the product: see [RWT-3](bugs/RWT-3.md).
+Any test there that waits for a refusal can still fail if the machine stalls for about 400 ms at its deadline.

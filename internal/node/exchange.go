@@ -18,6 +18,9 @@ import (
 // repeatWait is how long a repeat waits for the guest to finish the first answer. It is a judgement.
 const repeatWait = time.Second
 
+// timeToConfirm is what an answer that the guest does not see still gets, if a wake has used up its request's time.
+const timeToConfirm = 100 * time.Millisecond
+
 // exchange is a request that has had its turn, and is being answered in its own goroutine.
 // The incarnation is not released while it has one.
 type exchange struct {
@@ -217,7 +220,6 @@ func (x *exchange) describeWake(h http.Header, turn time.Time, inGuest time.Dura
 func (x *exchange) undelivered(answer func(context.Context) (peer.Event, error)) func() error {
 	return func() error {
 		defer x.cancel(nil)
-		const timeToConfirm = 100 * time.Millisecond
 		ctx, cancel := context.WithDeadline(x.lifetime, x.deadline.Add(lifecycle.WakeGrace+timeToConfirm))
 		defer cancel()
 		stop := context.AfterFunc(x.ctx, cancel)
@@ -294,7 +296,10 @@ func (x *exchange) replay(ctx context.Context, first actor.Entry, sameRequest bo
 	e.Header.Del(headerEndSynced)
 	// The first answer of a durable request names a checkpoint that may not be complete yet.
 	if epoch := checkpointOf(e.Header); synced || x.Durable || epoch >= first.Epoch || x.inc.hasUnsavedSync() {
-		if _, err := x.awaitCheckpoint(ctx, endEpoch); err != nil {
+		// Only a wake needs the grace of ctx. A refusal at its end could find that the router has given up.
+		saving, cancel := context.WithTimeout(ctx, max(time.Until(x.deadline), timeToConfirm))
+		defer cancel()
+		if _, err := x.awaitCheckpoint(saving, endEpoch); err != nil {
 			return e, err
 		}
 	}

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"context"
 	"log/slog"
 	"net/http"
 	"strings"
@@ -114,6 +115,12 @@ func TestARepeatWaitsForTheSyncInTheMiddleOfTheFirstAnswer(t *testing.T) {
 
 	repeat := call(a, "1", "/")
 	repeat.Wait = time.Second
+	// The refusal must come early enough to bear some delay on its way to the router.
+	g.meddle.Store(new(func(ctx context.Context, n peer.Node, a *peer.Attempt, emit func(peer.Event) error) error {
+		g.meddle.Store(nil)
+		defer time.Sleep(60 * time.Millisecond)
+		return n.Serve(ctx, a, emit)
+	}))
 	g.wantError(g.do(0, repeat), actor.NotDelivered)
 	if len(ended) > 0 {
 		t.Fatal("the answer has ended, and nothing can be saved")
