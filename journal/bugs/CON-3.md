@@ -19,6 +19,8 @@ A sandbox keeps the interpreter of the template that it was made from.
 
     go test ./test/e2b/packages -run Packages/interpreter
 
+Its ten runs of `seq` can pass without the fix of CON-7. So it also stops the thread, and demands the output of one more run.
+
 ## Cost
 
 Each run ends with two more `ioctl` calls and flushes. The class relies on private names of ipykernel.

@@ -100,5 +100,12 @@ plt.show()`)).results
     assert.equal(await printed("printf 'a\\377b' >&2"), 'a\ufffdb')
     assert.equal(await printed('echo passed on', ', stdout=sys.stdout'), 'passed on\n')
     for (let i = 0; i < 10; i++) assert.equal((await printed('seq 50000')).length, 288894)
+
+    // This stops the thread that reads the pipe, as a busy machine might. The end of the run must not rely on it.
+    const stopped = await code(`import threading
+drain = sys.stdout.drain
+sys.stdout.drain = lambda final: drain(final) if final else threading.Event().wait()`)
+    assert.ifError(stopped.error)
+    assert.equal(await printed('echo last'), 'last\n')
   })
 })
