@@ -1,7 +1,14 @@
 package registry
 
 import (
+	"context"
+	"net"
+	"slices"
 	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
@@ -41,4 +48,42 @@ func TestAnImportRepeatsNoSeq(t *testing.T) {
 		last = rec.Seq
 		equal(t, "its timers", len(must(r.Timers().ListLive(ctx, rec))), 1)
 	}
+}
+
+// hookedMember passes calls on to a real member, but first calls before with each transaction.
+type hookedMember struct {
+	slowMember
+	before func(*pb.TxnRequest)
+}
+
+func (m hookedMember) Txn(ctx context.Context, t *pb.TxnRequest) (*pb.TxnResponse, error) {
+	m.before(t)
+	return m.real.pool.txn(ctx, t)
+}
+
+func mayPut(t *pb.TxnRequest, key string) bool {
+	return slices.ContainsFunc(t.GetSuccess(), func(op *pb.RequestOp) bool {
+		return string(op.GetRequestPut().GetKey()) == key || mayPut(op.GetRequestTxn(), key)
+	})
+}
+
+func TestABuildThatIsRetiredJustBeforeAnImportsStepRefusesIt(t *testing.T) {
+	r, ctx := start(t)
+	in := beginImport(t, r)
+	member := hookedMember{slowMember{real: r}, func(txn *pb.TxnRequest) {
+		if mayPut(txn, recordKey(in.ID)) {
+			check(r.SandboxBuilds().SetRetired(ctx, "old", true))
+		}
+	}}
+	port := must(net.Listen("tcp", "127.0.0.1:0"))
+	proxy := grpc.NewServer(grpc.Creds(credentials.NewTLS(keys.TLS())), grpc.WaitForHandlers(true))
+	pb.RegisterKVServer(proxy, member)
+	pb.RegisterClusterServer(proxy, member)
+	go proxy.Serve(port)
+	defer proxy.Stop()
+
+	importer := dial(t, port.Addr().String())
+	equal(t, "the import's error", actor.CodeOf(importer.Templates().FinishImport(ctx, in)), actor.Conflict)
+	_, _, err := r.Actors().Get(ctx, in.ID)
+	equal(t, "a look for the actor", actor.CodeOf(err), actor.NotFound)
 }

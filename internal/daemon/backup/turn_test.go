@@ -143,3 +143,23 @@ func TestAPruneDeletesAnOldBackupWhoseSummaryIsDamaged(t *testing.T) {
 		t.Errorf("the prune deleted %v: %v", pruned.Backups, err)
 	}
 }
+
+func TestAPruneSparesABackupThatIsMadeBeforeItsAnnouncement(t *testing.T) {
+	ctx := t.Context()
+	d := newDestination(t)
+	leftOver := actor.PackID{Owner: actor.UID{1}, Fence: 1}
+	Must(t, d.Store.Put(ctx, leftOver, []byte("from an interrupted backup")))
+	backUp := sync.OnceFunc(func() { addBackup(t, d, leftOver) })
+	slow := d
+	slow.Store.Scanner = hooked{d.Store.Scanner, func(id actor.PackID) {
+		if store.IsObject(id) && store.ObjectIn(id).Kind == kindVictims {
+			backUp()
+		}
+	}}
+	_, pruneErr := slow.Prune(ctx, 1, new(Progress))
+	stock, err := stockOf(ctx, d.Store)
+	Must(t, err)
+	if _, kept := stock[leftOver]; !kept {
+		t.Errorf("the new backup has lost its pack, and the prune gave %v", pruneErr)
+	}
+}

@@ -1,6 +1,7 @@
 package cooling
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"reflect"
@@ -304,4 +305,24 @@ func TestADamagedFallbackKeepsNoSoundActorHot(t *testing.T) {
 		t.Fatalf("the actor had the fallbacks %v, and keeps %v", fallbacks, kept)
 	}
 	w.settle(kept[0].Root)
+}
+
+// What is left of a damaged fallback may be the last copy of what the head has lost.
+func TestAnActorWhoseHeadIsDamagedKeepsEveryFallback(t *testing.T) {
+	w := newWorld(t, actor.InBucket)
+	w.addSleeper("a")
+	fallback := actor.Fallback{Head: w.record("a").Head}
+	w.use("a", diskBytes, 24*time.Hour)
+	rec := w.record("a")
+	rec.Fallbacks = []actor.Fallback{fallback}
+	rec = w.apply(ownership.Step{Record: rec})
+	for _, root := range rec.Roots() {
+		_, err := w.hot.Delete(w.Context(), root.Pack)
+		w.must(err)
+	}
+
+	err := w.newMover("ann").move(w.Context(), rec)
+	if kept := w.record("a").Fallbacks; !errors.Is(err, actor.ErrDamaged) || len(kept) != 1 {
+		t.Errorf("the move gave %v, and left the fallbacks %v", err, kept)
+	}
 }

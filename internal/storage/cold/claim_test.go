@@ -135,3 +135,11 @@ func TestACopyThatHasNeverRunKeepsItsColdPacks(t *testing.T) {
 	}
 	knownbug.Expect(t, "KD-7", err)
 }
+
+// The original was copied before it had put its claim.
+func TestACopyDeletesNothingFromABucketThatHasNoOtherClaim(t *testing.T) {
+	original, _ := newTiers(t)
+	_, _, err := original.Enroll(t.Context())
+	storetest.Must(t, err)
+	expectDeletes(t, "the copy", copyOf(original, 2), false)
+}
