@@ -34,6 +34,9 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [CLI-17](CLI-17.md): `idempotencyKey` was accepted and ignored.
 - [CLI-18](CLI-18.md): A symlink had the wrong type, `..` after one named the wrong file, and `PATH` was ignored.
 - [CLI-19](CLI-19.md): The command line exited with 0 after a wrong result, and hung on half a line.
+- [CLI-101](CLI-101.md): A call of the guest agent that may have run ended with 401, 403 or 404.
+- [CLI-102](CLI-102.md): `exec` gave the status 127 for a command that had run.
+- [CLI-103](CLI-103.md): `actor export` did not warn of a rollback.
 - [CON-1](CON-1.md): The Go client of the guest agent hid rollbacks.
 - [CON-2](CON-2.md): A forwarded connection dropped the client's bytes once the server had closed its half.
 - [CON-3](CON-3.md): The interpreter dropped what subprocesses printed.
@@ -90,6 +93,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KB-20](KB-20.md): A reboot that its client had given up took the memory seconds later.
 - [KB-21](KB-21.md): A client that sends no revision can reach the next actor of an id.
 - [KB-23](KB-23.md): `torpor store check` counted copies with no valid tag as good.
+- [KB-26](KB-26.md): A large cluster is slow to serve again after its store has frozen.
 - [KB-27](KB-27.md): Commands and turns stand still while actors take turns in RAM.
 - [KB-31](KB-31.md): A stop waits without limit for a store, a registry or a guest.
 - [KB-51](KB-51.md): The actors of a node that was lost with copies of its log waited over 20 s.
@@ -112,6 +116,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KD-33](KD-33.md): A rebuild refused at once if the catalog had moved to servers that its list lacked.
 - [KD-38](KD-38.md): A `PATCH` that narrowed `allow_egress` opened an E2B sandbox's network.
 - [KD-39](KD-39.md): After a cluster's folder was put back, a guest's OpenSSL drew the same keys again.
+- [KD-42](KD-42.md): A revoked API key's long id still opens a sandbox's ports.
 - [KD-49](KD-49.md): A crash undid an idle guest's store to a mapped file, or a hole that it had punched, and counted no rollback.
 - [KD-53](KD-53.md): A turn that looks for its job once a second is put to sleep in its middle.
 - [KD-54](KD-54.md): Of two backups that began together, one failed.
@@ -354,6 +359,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [RVC-3](RVC-3.md): A server that hung up at once held up its port's next request for a second.
 - [RVW-2](RVW-2.md): A damaged fallback kept a sound actor hot, and failed its backups.
 - [RVW-3](RVW-3.md): The backups of an actor that was back from the cold tier still needed the bucket.
+- [RWA-3](RWA-3.md): A rewind keeps a timer that was set while its snapshot was being saved.
 - [SBX-1](SBX-1.md): A process that forked after a wake was killed, or crashed its sandbox.
 - [SBX-2](SBX-2.md): A restore of thousands of processes was taken to have hung.
 - [SBX-3](SBX-3.md): A child that leaked while it started a subprocess got pid 1 killed.
@@ -370,6 +376,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [SDK-1](SDK-1.md): One upload could run twice, and wipe out a later edit.
 - [SDK-2](SDK-2.md): Over HTTPS, a sandbox's `listSnapshots` was always empty.
 - [SDK-3](SDK-3.md): A token that was made for a long id did not open its sandbox.
+- [SDK-4](SDK-4.md): Under `E2B_DOMAIN`, the name from `getHost` gets 403 after a `connect` by the short id.
 - [SDK-5](SDK-5.md): Behind a proxy, a cut link can hide a rollback from an E2B client.
 - [SDK-6](SDK-6.md): A router's late attempt opened a sandbox's network again.
 - [SDK-7](SDK-7.md): When RAM was short, a command that had timed out still ran its later steps.
