@@ -148,8 +148,8 @@ func (s *seen) lastRollbacks(id string) (count uint64, known bool) {
 }
 
 // noteRollbacks is the part of noteAnswer that makes no call.
-// It reports whether the answer tells of a rollback that the client had not seen.
-func (s *seen) noteRollbacks(method, path string, sent http.Header, resp *http.Response) (tells bool) {
+// It reports whether the count has to be read.
+func (s *seen) noteRollbacks(method, path string, sent http.Header, resp *http.Response) (mustRead bool) {
 	id, verb := splitActorPath(path)
 	code := resp.Header.Get(headerError)
 	count, err := strconv.ParseUint(resp.Header.Get(headerRollbacks), 10, 64)
@@ -161,6 +161,8 @@ func (s *seen) noteRollbacks(method, path string, sent http.Header, resp *http.R
 	last, known := s.rollbacks.get(id)
 	switch {
 	case code == StateLost && known && sent.Get(headerExpectRollbacks) == strconv.FormatUint(last, 10):
+		return true
+	case code == AlreadyRan && !known: // The call has done work, and its answer has no count.
 		return true
 	case code == NotFound && verb == "http", madeOrDeleted:
 		s.rollbacks.remove(id) // The actor that had this count is gone.

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,6 +9,8 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+
+	"github.com/torpor-dev/torpor/internal/actor"
 )
 
 // Session is a series of calls to one actor that cannot overlook a crash. Once a crash has undone some of the actor's work, each
@@ -79,26 +80,6 @@ func (s *Session) Accept(e *RollbackError) {
 	defer s.mu.Unlock()
 	s.rollbacks = e.Rollbacks
 	s.accepted = e.allLost
-}
-
-// without returns the parts of ranges that are in none of others.
-func without(ranges, others []SeqRange) (rest []SeqRange) {
-	others = slices.SortedFunc(slices.Values(others), func(a, b SeqRange) int { return cmp.Compare(a.First, b.First) })
-	for _, r := range ranges {
-		for _, other := range others {
-			if other.Last < r.First || other.First > r.Last {
-				continue
-			}
-			if other.First > r.First {
-				rest = append(rest, SeqRange{First: r.First, Last: other.First - 1})
-			}
-			r.First = other.Last + 1
-		}
-		if r.First <= r.Last {
-			rest = append(rest, r)
-		}
-	}
-	return rest
 }
 
 // Call is Client.Call, but a refusal by the runtime is an error. Any answer is the guest's own, whatever its status.
@@ -176,7 +157,7 @@ func (s *Session) do(ctx context.Context, header http.Header, call func(http.Hea
 	if statusErr != nil || a.UID != s.uid || a.Rollbacks == rollbacks {
 		return nil, errors.Join(err, statusErr)
 	}
-	lost := without(a.Lost, accepted)
+	lost := actor.Without(a.Lost, accepted)
 	// A restore raises the count of rollbacks to just below its NextSeq.
 	restores := slices.DeleteFunc(a.Restores, func(r Restore) bool { return uint64(r.NextSeq)-1 <= rollbacks })
 	return nil, &RollbackError{Actor: s.id, Rollbacks: a.Rollbacks, Lost: lost, Restores: restores, Err: err, allLost: a.Lost}

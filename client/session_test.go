@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 )
@@ -49,6 +50,11 @@ func rollingBack(t *testing.T, count *atomic.Uint64) *Client {
 			w.WriteHeader(http.StatusPreconditionFailed)
 			return
 		}
+		if strings.HasSuffix(r.URL.Path, "/lost") {
+			w.Header().Set(headerError, AlreadyRan)
+			w.WriteHeader(http.StatusConflict)
+			return
+		}
 		w.Header().Set(headerRollbacks, fmt.Sprint(now))
 		json.NewEncoder(w).Encode(Actor{Rollbacks: now})
 	}).Retrying()
@@ -73,6 +79,17 @@ func TestARetryingClientIsToldOfARollbackJustAfterAnother(t *testing.T) {
 		count.Store(uint64(min(i, 2)))
 		if resp, err := c.Call(t.Context(), "a", "GET", "/", nil, nil); err != nil || Code(resp.Err()) != want {
 			t.Errorf("call %d gave %+v and %v, want %q", i+1, resp, err, want)
+		}
+	}
+}
+
+func TestARetryingClientIsToldOfTheRollbackOfAFirstCallWhoseAnswerWasLost(t *testing.T) {
+	var count atomic.Uint64
+	c := rollingBack(t, &count)
+	for i, call := range []struct{ path, want string }{{"/lost", AlreadyRan}, {"/", StateLost}} {
+		count.Store(uint64(i))
+		if resp, err := c.Call(t.Context(), "a", "GET", call.path, nil, nil); err != nil || Code(resp.Err()) != call.want {
+			t.Errorf("call %d gave %+v and %v, want %q", i+1, resp, err, call.want)
 		}
 	}
 }

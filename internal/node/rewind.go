@@ -48,7 +48,7 @@ func (c rewindingCut) Save(ctx context.Context, fence actor.Fence, lent actor.Pa
 	root, dropped, undone, err := c.SaveRewound(ctx, fence, lent, c.to)
 	c.save.checkpoint.Held = held
 	since := ownership.Ranges(undone)
-	c.save.checkpoint.Open = inOrder(append(ownership.Without(lostAgain, since), since...))
+	c.save.checkpoint.Open = inOrder(append(actor.Without(lostAgain, since), since...))
 	return root, dropped, err
 }
 
@@ -63,7 +63,7 @@ func (c rewindingCut) afterEarlierRewinds(ctx context.Context) (held, lostAgain 
 		return nil, nil, err
 	}
 	has, lacks, err := c.Requests(ctx, c.to)
-	return ownership.Ranges(has), ownership.Without(ownership.Ranges(lacks), inOrder(lost)), err
+	return ownership.Ranges(has), actor.Without(ownership.Ranges(lacks), inOrder(lost)), err
 }
 
 func inOrder(ranges []actor.SeqRange) []actor.SeqRange {

@@ -148,7 +148,7 @@ func (r *Registry) withRewind(ctx context.Context, txn *pb.TxnRequest, s ownersh
 	txn.Compare = append(txn.Compare, unchanged(timersKey(rec.UID), one(resp, 0).GetModRevision()))
 	ops := slices.Concat(set.writes(rec.UID, oldDueKey), r.Tenants().Known().announce(s.Event, rec, labelling))
 	for i, page := range pages {
-		if rest := ownership.Without(page, s.Rewind.Held); !slices.Equal(rest, page) {
+		if rest := actor.Without(page, s.Rewind.Held); !slices.Equal(rest, page) {
 			ops = append(ops, put(string(all(resp, 3)[i].Key), encodeLost(rest)))
 		}
 	}

@@ -19,3 +19,5 @@ Before it returns the refusal, the client reads the count and remembers that. If
 ## Cost
 
 One GET for each `state_lost`.
+
+A client whose first call got `already_ran` remembered no count either. It now reads it in the same way.

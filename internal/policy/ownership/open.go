@@ -14,25 +14,6 @@ func Ranges(seqs []actor.Seq) (ranges []actor.SeqRange) {
 	return ranges
 }
 
-// Without returns the parts of ranges that are in none of others. Those must be in order of their first requests.
-func Without(ranges, others []actor.SeqRange) (rest []actor.SeqRange) {
-	for _, r := range ranges {
-		for _, other := range others {
-			if other.Last < r.First || other.First > r.Last {
-				continue
-			}
-			if other.First > r.First {
-				rest = append(rest, actor.SeqRange{First: r.First, Last: other.First - 1})
-			}
-			r.First = other.Last + 1
-		}
-		if r.First <= r.Last {
-			rest = append(rest, r)
-		}
-	}
-	return rest
-}
-
 // unsaved returns the requests up to last that are not yet in r.Lost, and that the head holds only in part or not at all.
 func unsaved(r actor.Record, last actor.Seq) []actor.SeqRange {
 	if last <= r.Settled {

@@ -24,7 +24,7 @@ func Reboot(r actor.Record, c Checkpoint, by actor.Reboot) Step {
 	s.Record.Command = by.Command
 	if !by.Rewind.IsZero() {
 		s.Rewind = &RewindPlan{Reboot: by, Held: c.Held}
-		s.Record.Lost = Without(r.Lost, c.Held)
+		s.Record.Lost = actor.Without(r.Lost, c.Held)
 		return rewound(s, by.Rewind, undone)
 	}
 	return s
