@@ -23,3 +23,8 @@ since that looks just like a connection that is kept alive.
 ## Cost
 
 An actor that follows an endless stream moves only after a pause, or once `--max-busy` has passed.
+
+## Review
+
+A model that tested this fix found that a move was refused after a plain `HEAD` had been answered on a connection that was kept alive (RWX-5). The node awaited the body, and now knows that there is none.
+`TestOnlyACallThatIsSeenToBeInProgressIsAwaited` has that case. A plain answer that ends with a trailer is still taken for an unfinished one, until its connection closes or for 10 minutes.

@@ -50,6 +50,8 @@ type usage struct {
 	// received counts the server's bytes since the guest last spoke, and answer follows them if they are plain HTTP.
 	received int
 	answer   httpAnswer
+	// isHead is set if the latest call is a plain HEAD, whose answer has no body.
+	isHead bool
 
 	guestClosed, serverClosed bool
 }
@@ -62,6 +64,9 @@ func (u *usage) sent(data []byte, now time.Time) {
 	} else if now.Sub(u.last) >= betweenMessages {
 		u.oneWay = true
 	}
+	if !u.sentAny || u.received > 0 {
+		u.isHead = (!u.sentAny || u.answer.ended) && bytes.HasPrefix(data, []byte("HEAD "))
+	}
 	u.sentAny = true
 	u.last = now
 	u.received = 0
@@ -71,7 +76,7 @@ func (u *usage) sent(data []byte, now time.Time) {
 // got notes bytes from the server.
 func (u *usage) got(data []byte, now time.Time) {
 	if u.received == 0 {
-		u.answer.begin(data)
+		u.answer.begin(data, u.isHead)
 		u.makesCalls = u.makesCalls && !bytes.HasPrefix(data, []byte("HTTP/1.1 101"))
 	} else {
 		u.answer.add(data)
@@ -155,7 +160,7 @@ type httpAnswer struct {
 	closes bool
 }
 
-func (a *httpAnswer) begin(data []byte) {
+func (a *httpAnswer) begin(data []byte, isHead bool) {
 	if !bytes.HasPrefix(data, []byte("HTTP/1.")) {
 		return
 	}
@@ -163,6 +168,9 @@ func (a *httpAnswer) begin(data []byte) {
 	resp, err := http.ReadResponse(bufio.NewReader(bytes.NewReader(data)), nil)
 	if !whole || err != nil || resp.StatusCode < http.StatusOK {
 		return
+	}
+	if isHead {
+		resp.ContentLength = 0
 	}
 	a.known = resp.ContentLength >= 0 || len(resp.TransferEncoding) > 0
 	a.left = resp.ContentLength
