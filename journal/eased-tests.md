@@ -69,3 +69,4 @@ So the product was right. `TestWorkWithNoHoldIsMarkedThoughNobodyLooks` now runs
 
 At a load of over 400, `ARepeatWaitsForTheSyncInTheMiddleOfTheFirstAnswer` failed once. That was the product: see [RWT-3](bugs/RWT-3.md).
 Any test there that waits for a refusal can still fail if the machine stalls for about 400 ms at its deadline.
+Under the race detector, 5 of 6 whole runs passed before that fix, and 8 of 8 after it.
