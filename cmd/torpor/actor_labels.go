@@ -38,7 +38,7 @@ func filterFlags(cmd *cobra.Command) func() (client.Filter, error) {
 		empty := map[string]bool{"prefix": f.Prefix == "", "template": f.Template == "", "state": f.State == "", "unused-for": f.UnusedFor == 0}
 		for name, isEmpty := range empty {
 			if isEmpty && flags.Changed(name) {
-				return f, usageError("--%s would select every actor: give it a value, or leave it out", name)
+				return f, usageError("--%s would select every actor\nGive it a value, or leave it out", name)
 			}
 		}
 		_, err := parseLabels(f.Labels)

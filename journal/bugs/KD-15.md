@@ -27,4 +27,4 @@ An actor that follows an endless stream moves only after a pause, or once `--max
 ## Review
 
 A model that tested this fix found that a move was refused after a plain `HEAD` had been answered on a connection that was kept alive (RWX-5). The node awaited the body, and now knows that there is none.
-`TestOnlyACallThatIsSeenToBeInProgressIsAwaited` has that case. A plain answer that ends with a trailer is still taken for an unfinished one, until its connection closes or for 10 minutes.
+`TestOnlyACallThatIsSeenToBeInProgressIsAwaited` has that case. It also has that of an answer that ends with a trailer, whose end is now seen too.

@@ -2,12 +2,14 @@ package templates
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
 
+	"github.com/torpor-dev/torpor/test/knownbug"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -119,4 +121,18 @@ COPY --from=all --exclude=*.json --exclude=deep /src/a /to/rest
 			"url/file.bin:600 700 remote")
 	p.write("Dockerfile", "FROM IMAGE\n"+strings.Replace(add, "sha256:", "sha256:0", 1))
 	contains(t, p.buildFails(), "Dockerfile:2:", "has the checksum")
+}
+
+func TestAStepWithAReadOnlyMountCanMakeAUserNamespace(t *testing.T) {
+	t.Parallel()
+	const try = "unshare -Ur id -u >>/said 2>&1 || true\n"
+	p := newProject(t, "Dockerfile", "FROM IMAGE\nRUN "+try+"RUN --mount=target=/src "+try)
+	p.build()
+	without, with, _ := strings.Cut(p.newBox().sh("cat /said"), "\n")
+	rig.Equal(t, "what a step with no mount said", without, "0")
+	var err error
+	if with != "0" {
+		err = errors.New(with)
+	}
+	knownbug.Expect(t, "RWX-2", err)
 }

@@ -162,6 +162,7 @@ func TestOnlyACallThatIsSeenToBeInProgressIsAwaited(t *testing.T) {
 		{get, "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\na", time.Minute, true},
 		{get, "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nab", 0, false},
 		{"HEAD / HTTP/1.1\r\n\r\n", "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n", 0, false},
+		{get, "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\nSum: 1\r\n\r\n", 0, false},
 		{get, "HTTP/1.1 101 Switching Protocols\r\n\r\n", 0, false},
 		{hello, "a word", time.Second, true},
 		{hello, "the last word", time.Minute, false},

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"net/http"
+	"regexp"
 	"time"
 )
 
@@ -178,12 +179,14 @@ func (a *httpAnswer) begin(data []byte, isHead bool) {
 	a.add(body)
 }
 
+// lastChunk matches the end of a body in chunks, with any trailer.
+var lastChunk = regexp.MustCompile(`(^|\r\n)0\r\n([\w-]+:[^\r\n]*\r\n)*\r\n$`)
+
 func (a *httpAnswer) add(data []byte) {
-	const lastChunk = "0\r\n\r\n"
 	switch {
 	case !a.known:
 	case a.left < 0:
-		a.ended = string(data) == lastChunk || bytes.HasSuffix(data, []byte("\r\n"+lastChunk))
+		a.ended = bytes.HasSuffix(data, []byte("\r\n\r\n")) && lastChunk.Match(data)
 	default:
 		a.left = max(a.left-int64(len(data)), 0)
 		a.ended = a.left == 0
