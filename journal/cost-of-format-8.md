@@ -1,5 +1,7 @@
 # What the fixes of format 8 cost a small request
 
+2027-01-09. Status: a record.
+
 Several fixes add work to each request: the listener follows each message's framing ([NEW-230](bugs/NEW-230.md)), and each system call of a guest has one more step ([NEW-260](bugs/NEW-260.md)).
 We measured them only together, and have not found out which takes what.
 
