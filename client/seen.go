@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 )
@@ -128,12 +129,17 @@ func (s *seen) expectRollbacks(path string, header http.Header) {
 	}
 }
 
+// countTimeout is how long an answer may wait for the read of its actor's count of rollbacks. It is a judgement.
+const countTimeout = 30 * time.Second
+
 // noteAnswer takes in the answer that a caller is about to get. sent is the call's header.
 func (c *Client) noteAnswer(ctx context.Context, method, path string, sent http.Header, resp *http.Response) {
 	if !c.routers.seen.noteRollbacks(method, path, sent, resp) {
 		return
 	}
 	// The refusal covers each rollback up to now. If the count cannot be read, the caller is told again.
+	ctx, cancel := context.WithTimeout(ctx, countTimeout)
+	defer cancel()
 	escaped, _ := splitActorPath(path)
 	if id, err := url.PathUnescape(escaped); err == nil {
 		_, _ = c.Rollbacks(ctx, id)
@@ -162,7 +168,7 @@ func (s *seen) noteRollbacks(method, path string, sent http.Header, resp *http.R
 	switch {
 	case code == StateLost && known && sent.Get(headerExpectRollbacks) == strconv.FormatUint(last, 10):
 		return true
-	case code == AlreadyRan && !known: // The call has done work, and its answer has no count.
+	case code == AlreadyRan && verb == "http" && !known: // The call has done work, and its answer has no count.
 		return true
 	case code == NotFound && verb == "http", madeOrDeleted:
 		s.rollbacks.remove(id) // The actor that had this count is gone.
