@@ -51,7 +51,9 @@ func (a *localActor) rejectStale(req *queuedRequest) {
 	slots := a.mailbox.Withdraw(req.slot)
 	for _, s := range slots {
 		if s.Value.Kind == peer.Call {
-			a.mailbox.Reserve(s.Value.reservation(now.Add(a.node.reservationWait())), now)
+			r := s.Value.reservation(now.Add(a.node.reservationWait()))
+			r.Arrived = s.Arrived
+			a.mailbox.Reserve(r, now)
 		}
 	}
 	turnBack(slots, peer.Stale, detailMoved)
@@ -61,5 +63,9 @@ func (a *localActor) rejectStale(req *queuedRequest) {
 func (a *localActor) yieldsToReservation(v view) bool {
 	a.node.mu.Lock()
 	defer a.node.mu.Unlock()
+	if a.mailbox.Head() != v.head.slot { // Such a request has come since the view, and so its reservation is gone.
+		a.notify()
+		return true
+	}
 	return !v.ReachedOrSetAlarm(a.mailbox.YieldUntil(v.head.slot, v.Now, a.node.reservationWait()))
 }

@@ -3,8 +3,9 @@ package router
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"testing"
 	"time"
 
@@ -73,11 +74,11 @@ func TestRequestsKeepTheirOrderAcrossRouters(t *testing.T) {
 				r.SetNodes(slices.DeleteFunc(slices.Clone(r.Nodes()), func(n actor.Node) bool { return n.Node != "node-0" }))
 			}
 			a := g.create("a")
-			var known atomic.Int64
+			var known sync.Map // A request may be queued twice: once as a reservation.
 			g.meddle.Store(new(func(ctx context.Context, n peer.Node, at *peer.Attempt, emit func(peer.Event) error) error {
 				return n.Serve(ctx, at, func(e peer.Event) error {
 					if e.Stage == peer.Queued {
-						known.Add(1)
+						known.Store([2]uint64{at.Router, at.Counter}, true)
 					}
 					return emit(e)
 				})
@@ -85,7 +86,7 @@ func TestRequestsKeepTheirOrderAcrossRouters(t *testing.T) {
 			var results []<-chan result
 			for i, req := range []*Request{call(a, "slow", "/block"), between, call(a, "1", "/"), call(a, "2", "/"), call(a, "3", "/")} {
 				results = append(results, g.start(i/4, req))
-				g.await(func() bool { return known.Load() > int64(i) })
+				g.await(func() bool { return len(maps.Collect(known.Range)) > i })
 			}
 			close(g.proceed)
 			g.want(<-results[4], "slow 1 2 3")

@@ -33,3 +33,11 @@ It has not heard of one that is on its way, that waits for the registry, or that
 ## Cost
 
 One more call to the node for each request that is kept back. If a call that was turned back never comes again, other routers' requests wait for up to 500 ms.
+
+## A failure by chance
+
+Its test failed in a run of the whole suite, and then in 3 runs of 180 on a busy machine. A node dates an arrival by the message's age, so the message's time on the way made a request seem later than its own reservation.
+A request now takes the earlier date of its reservation. The test also counted a request twice if that had reserved first, and now counts each once.
+
+That left 9 failures in 480, whose cause a trace of the mailbox showed. The actor had chosen its next request when the earlier ones came and ended their reservations, and it then found none to wait for.
+It now checks, under the same lock, that its choice is still the first.

@@ -69,6 +69,11 @@ func (b *Box[T]) Put(req *QueuedRequest[T]) error {
 	if !follows {
 		return ErrOutOfOrder
 	}
+	for _, r := range b.reservations { // Each message makes the arrival seem later, by its time on the way.
+		if r.Router == req.Router && r.Counter >= req.Counter && r.Arrived.Before(req.Arrived) {
+			req.Arrived = r.Arrived
+		}
+	}
 	at := len(b.requests)
 	for at > first && b.requests[at-1].Arrived.After(req.Arrived) {
 		at--
