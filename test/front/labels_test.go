@@ -54,7 +54,12 @@ func TestFiltersFindActorsByTheirLabels(t *testing.T) {
 		`{"ttl": ""}`, `{"expires": "2001-01-01T00:00:00Z"}`, `{"ttl": "1h", "expires": "2099-01-01T00:00:00Z"}`} {
 		expect(t, "400 bad_request", acme.Client, "PATCH "+at+"-1", bad)
 	}
-	for _, bad := range []string{"labels=plan", "labels=", "labels=a=1,a=2", "state=gone", "unused_for=30d"} {
+	for _, bad := range []string{"labels=plan", "labels=", "labels=a=1,a=2", "state=gone", "unused_for=30d",
+		"template=", "state=", "unused_for="} {
 		expect(t, "400 bad_request", acme.Client, "GET /v1/actors?"+bad, "")
 	}
+	// Every id begins with the empty prefix, and Actors sends one.
+	all, _, err := acme.ActorsWithPrefix(t.Context(), "", "", 100)
+	rig.Check(t, err)
+	rig.Equal(t, "the tenant's actors that have the empty prefix", len(all), 4)
 }

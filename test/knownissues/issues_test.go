@@ -8,10 +8,6 @@ func TestAProxyHidesNoRollback(t *testing.T) {
 	play(t, "SDK-5", "proxy_hides_rollback.py")
 }
 
-func TestAnEmptyPrefixIsRefused(t *testing.T) {
-	play(t, "LEA-5", "empty_prefix_lists_all.py")
-}
-
 func TestATurnThatPollsStaysAwake(t *testing.T) {
 	play(t, "KD-53", "turn_sleeps_in_its_middle.py")
 }
