@@ -103,8 +103,8 @@ func serve(user string, command []string) error {
 		}()
 	}
 	server := agent.New(user, workdir)
-	server.KeepDefaults(protocol.Program + ".json")
-	server.KeepOutput(protocol.Program + "-output")
+	server.KeepDefaults(protocol.DefaultsFile)
+	server.KeepOutput(protocol.OutputFolder)
 	go func() { failed <- http.Serve(fromNode{listener}, server) }()
 	return <-failed
 }

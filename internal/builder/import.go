@@ -42,8 +42,18 @@ func (b *build) importFiles(ctx context.Context, s *Stage) (client.CachedStep, e
 		req.From, req.FromID = s.Template.Name, s.Template.UID
 		req.Disk = max(req.Disk, s.Template.Disk)
 	}
-	return b.importOver(ctx, req, "", s.Label, func(out *tar.Writer) error { return addAgent(out, b.agent) })
+	return b.importOver(ctx, req, fmt.Sprint("without ", agentState), s.Label, func(out *tar.Writer) error {
+		for _, name := range agentState {
+			if err := out.WriteHeader(tarstream.RemoveName.Of(name)); err != nil {
+				return err
+			}
+		}
+		return addAgent(out, b.agent)
+	})
 }
+
+// agentState is what the guest agent keeps for one sandbox. A snapshot has it, and it may hold secrets, so a build leaves it out.
+var agentState = []string{protocol.DefaultsFile, protocol.OutputFolder}
 
 // importLayers makes a cached step of each layer of an image. So images that begin with the same layers store those once.
 func (b *build) importLayers(ctx context.Context, s *Stage, req client.TemplateRequest) (at client.CachedStep, err error) {

@@ -103,3 +103,18 @@ test('the default image is the template base', async (t) => {
   await build(Template().fromTemplate(name).runCmd('touch more'), `${name}-more`)
   assert.equal(await run(await create(t, `${name}-more`), 'echo $(ls /built more) $(whoami)'), '/built more user')
 })
+
+test("a build from a snapshot has none of the sandbox's envs", async (t) => {
+  const name = `${prefix}-envs`
+  await build(fromImage(), name)
+  const source = await Sandbox.create(name, { envs: { SECRET: 'of-one-sandbox' }, ...patient })
+  t.after(() => source.kill())
+  await run(source, 'touch kept')
+  const { snapshotId } = await source.createSnapshot(patient)
+  await build(Template().fromTemplate(snapshotId).runCmd('echo ${SECRET-unset} >>kept'), `${name}-built`)
+  const built = await create(t, `${name}-built`)
+  assert.equal(await run(built, 'echo $(cat kept) ${SECRET-unset}'), 'unset unset')
+  const search = await built.commands.run('grep -rl "of-one-sandbo[x]" /.torpor || true', { user: 'root', timeoutMs: 0, ...patient })
+  assert.equal(search.stdout, '')
+  assert.equal(await run(await create(t, snapshotId), 'echo $SECRET'), 'of-one-sandbox')
+})

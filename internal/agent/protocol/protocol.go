@@ -14,6 +14,9 @@ const (
 	Port = 49983
 	// Program is where a template has the agent.
 	Program = "/.torpor/agent"
+	// DefaultsFile has what /init has told the agent, and OutputFolder the output of commands that nobody has read.
+	DefaultsFile = Program + ".json"
+	OutputFolder = Program + "-output"
 
 	// HeaderVersion is in every answer, and has Version. An actor keeps the agent that it was made with, and the first ones send none.
 	HeaderVersion = "Agent-Version"
