@@ -68,8 +68,9 @@ type Client struct {
 
 	// expectedRollbacks is the rollback count that every call expects. It is set only in a copy that Expecting made.
 	expectedRollbacks string
-	// uid is the Torpor-Uid of every call. It is set only in a copy that BoundTo made.
-	uid string
+	// isBound is set in a copy that BoundTo made. uid is then the Torpor-Uid of every call, unless its status had none.
+	isBound bool
+	uid     string
 }
 
 // New returns a client of the actor with this id.

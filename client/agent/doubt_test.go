@@ -56,8 +56,7 @@ func TestALaterRefusalDoesNotDenyACommandThatMayHaveRun(t *testing.T) {
 	} {
 		api := client.New("http://router.test", "token")
 		api.HTTP = &http.Client{Transport: new(codes)}
-		c := New(api, "a")
-		c.expectedRollbacks, c.uid = "0", "uid"
+		c := New(api, "a").BoundTo(client.Actor{UID: "uid"})
 		if _, err := c.Start(t.Context(), Command{}); client.Code(err) != client.Unconfirmed {
 			t.Errorf("after %q, the call ended with: %v", codes, err)
 		}

@@ -21,14 +21,20 @@ func (c *Client) Expecting(rollbacks uint64) *Client {
 func (c *Client) BoundTo(status client.Actor) *Client {
 	bound := c.Expecting(status.Rollbacks)
 	bound.uid = status.UID
+	bound.isBound = true
 	return bound
 }
 
-// UntilRollback returns a client that is BoundTo the actor's present status. If c expects a count already, that is c.
+// UntilRollback returns a client that is BoundTo the actor's present status. It keeps a count that c expects already.
 // If c.API is retrying, and has yet to tell of a rollback, the error is ErrRolledBack.
 func (c *Client) UntilRollback(ctx context.Context) (*Client, error) {
-	if c.expectedRollbacks != "" {
+	if c.isBound {
 		return c, nil
+	}
+	if c.expectedRollbacks != "" {
+		status, err := c.API.Actor(ctx, c.Actor)
+		status.Rollbacks = c.ExpectedRollbacks()
+		return c.BoundTo(status), err
 	}
 	status, err := c.API.ActorToBuildOn(ctx, c.Actor)
 	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == client.StateLost && !refusal.PutBack {

@@ -64,6 +64,11 @@ func TestARetryingClientIsToldOnceOfEachRollback(t *testing.T) {
 }
 
 func TestABoundClientDoesNotReachTheNextActorOfItsID(t *testing.T) {
+	t.Run("with no count", func(t *testing.T) { callAcrossDeletion(t, func(c *Client) *Client { return c }) })
+	t.Run("from Expecting", func(t *testing.T) { callAcrossDeletion(t, func(c *Client) *Client { return c.Expecting(0) }) })
+}
+
+func callAcrossDeletion(t *testing.T, prepare func(*Client) *Client) {
 	var actors atomic.Int64
 	router := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		uid := fmt.Sprint("uid-", actors.Load())
@@ -75,7 +80,7 @@ func TestABoundClientDoesNotReachTheNextActorOfItsID(t *testing.T) {
 		fmt.Fprint(w, "{}")
 	}))
 	defer router.Close()
-	c, err := New(client.New(router.URL, "token").Retrying(), "a").UntilRollback(t.Context())
+	c, err := prepare(New(client.New(router.URL, "token").Retrying(), "a")).UntilRollback(t.Context())
 	if err == nil {
 		err = c.callOnce(t.Context(), jsonRequest("process.Process/SendInput", nil), nil)
 	}

@@ -31,7 +31,7 @@ func (holdingRouter) RoundTrip(r *http.Request) (*http.Response, error) {
 
 func heldClient(limit time.Duration) *Client {
 	api := &client.Client{URL: "http://router.test", HTTP: &http.Client{Transport: holdingRouter{}}}
-	return (&Client{API: api, Actor: "a", Wait: limit}).Expecting(0)
+	return (&Client{API: api, Actor: "a", Wait: limit}).BoundTo(client.Actor{})
 }
 
 func TestTheTimeForWhichACallIsHeldCountsAgainstItsWait(t *testing.T) {

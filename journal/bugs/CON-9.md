@@ -11,7 +11,7 @@ The guest agent's client bound its calls only to a count of rollbacks. The comma
 ## Fix
 
 `UntilRollback` and the command line bind the uid too, and so do all streams, copies and signals that begin with those. Only a failed start gives 127.
-A `Session` no longer takes the next actor's count for a rollback of its own. A client from `Expecting` knows no uid, and `BoundTo` is for a caller that has one.
+A `Session` no longer takes the next actor's count for a rollback of its own. A client from `Expecting` knows no uid, so each of its commands and copies reads one as it begins. `BoundTo` also binds a series of them.
 
 ## Test
 
@@ -20,4 +20,4 @@ A `Session` no longer takes the next actor's count for a rollback of its own. A 
 
 ## Cost
 
-One more header in each call.
+One more header in each call. A client from `Expecting` reads the actor's status once for each command or copy, as a plain client does.
