@@ -943,6 +943,7 @@ components:
                   properties:
                     name: {$ref: "#/components/schemas/Name"}
                     id: {type: string}
+                    of: {type: string, description: "The actor that ran it, unless it only imported files."}
                     step: {type: string, description: The instruction.}
                     bytes: {type: integer, format: int64, description: About how much it added to the files.}
                     created: {type: string, format: date-time}

@@ -63,6 +63,8 @@ func (t Template) CheckReplaceable() error {
 type CachedStep struct {
 	Name string `json:"name"`
 	ID   UID    `json:"id,omitzero"`
+	// Of is the actor that ran the step, unless the step only imported files.
+	Of ID `json:"of,omitempty"`
 	// Step is the instruction, and Bytes is about how much it added to the files. The builder reports both.
 	Step    string    `json:"step,omitempty"`
 	Bytes   int64     `json:"bytes,omitempty"`

@@ -58,6 +58,8 @@ type build struct {
 	filledCaches map[string]bool
 	// worker is the one actor that the build has, or nil. With only one at a time, a build fits in a cluster of one worker.
 	worker *worker
+	// isRepeat is set once the build has begun again. It then replaces no more steps, or two builds could keep restarting each other.
+	isRepeat bool
 
 	mu sync.Mutex
 	// used lists the cached steps that the build has found or made.
@@ -88,6 +90,12 @@ func (builder *Builder) Build(ctx context.Context, name string, stage *Stage, re
 	b.spec = req.Spec
 	stopKeeping := b.keepUsed(ctx)
 	t, err = b.publish(ctx, name, stage, req)
+	for tries := 1; errors.Is(err, errStepGone) && tries < mostTries; tries++ {
+		fmt.Fprintln(b.Log, "==> An earlier step has been replaced or deleted in the build cache, so the build begins again")
+		b.isRepeat = true
+		clear(b.built)
+		t, err = b.publish(ctx, name, stage, req)
+	}
 	stopKeeping()
 	b.tidy(ctx)
 	return t, err
@@ -133,10 +141,25 @@ func (b *build) publish(ctx context.Context, name string, stage *Stage, req clie
 	}
 	req.Spec = base.UnderAgent(req.Spec)
 	req.Digest = fmt.Sprintf("sha256:%x", hashOf(last.ID, req.Spec))
-	req.From = last.Name
+	req.From, req.FromID = last.Name, last.ID
 	req.Replace = true
 	fmt.Fprintf(b.Log, "==> Saving the template %s, and booting it once\n", name)
-	return b.API.PutTemplate(ctx, name, req, http.NoBody)
+	t, err := b.API.PutTemplate(ctx, name, req, http.NoBody)
+	if client.Code(err) == client.NotFound {
+		err = cmp.Or(b.checkCached(ctx, last), err)
+	}
+	return t, err
+}
+
+var errStepGone = errors.New("a step was replaced or deleted in the build cache while this build used it: build again")
+
+// checkCached returns errStepGone unless a cached step still has its name. Another run of that step may have made other files.
+func (b *build) checkCached(ctx context.Context, s client.CachedStep) error {
+	found, err := b.findStep(ctx, s.Name)
+	if err == nil && (len(found) == 0 || found[0].ID != s.ID) {
+		return errStepGone
+	}
+	return err
 }
 
 // stage returns the cached step that has a stage's files, and first runs whatever is not cached.
@@ -171,7 +194,7 @@ func (b *build) stage(ctx context.Context, s *Stage) (at client.CachedStep, err 
 	return at, nil
 }
 
-// mostTries bounds the runs of one step that crashes cut short. It is a judgement.
+// mostTries bounds the runs of one step that crashes cut short, and those of a build that loses a cached step. It is a judgement.
 const mostTries = 3
 
 // step returns the cached step that follows from running st on the files of at.
@@ -181,7 +204,10 @@ func (b *build) step(ctx context.Context, at client.CachedStep, st *Step) (clien
 		key = append(key, input.Files, b.built[input.From].ID, input.Selection)
 	}
 	name := b.cacheName(key...)
-	if (b.NoCache || st.Force) && !b.hasUsed(name) {
+	mustRun := (b.NoCache || st.Force) && !b.hasUsed(name)
+	if mustRun && b.isRepeat {
+		name = b.cacheName(rand.Text())
+	} else if mustRun {
 		switch err := b.API.DeleteTemplate(ctx, name); client.Code(err) {
 		case client.Conflict: // Another build is at this step, so this one's result gets a name that nobody looks for.
 			name = b.cacheName(rand.Text())
@@ -228,7 +254,7 @@ func (b *build) cached(ctx context.Context, name, label string, create func() (b
 		}
 		found, err = b.API.UseCachedSteps(ctx, client.CachedStep{Name: name, Step: fmt.Sprintf("%.120s", label), Bytes: bytes})
 		if err == nil && len(found) == 0 {
-			err = cmp.Or(failure, errors.New("the step was deleted from the build cache as soon as it was made: build again"))
+			err = cmp.Or(failure, errStepGone)
 		}
 		if err != nil {
 			return client.CachedStep{}, err

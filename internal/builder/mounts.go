@@ -30,7 +30,7 @@ func (b *build) inputOf(ctx context.Context, m Mount) (Input, error) {
 	if err != nil || len(found) == 0 {
 		return m.Input, err
 	}
-	cache := &Stage{}
+	cache := Uploaded(m.cacheKey(), "")
 	b.built[cache] = found[0]
 	return Input{From: cache, Selection: step.Selection{Sources: []string{UploadFolder}}}, nil
 }

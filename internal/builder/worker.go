@@ -25,9 +25,14 @@ import (
 type worker struct {
 	// Client expects no rollback, so a crash can never pass for a step that was done.
 	*agent.Client
-	// at names the cached step whose files the actor has. It is empty once they may have changed.
-	at      string
+	// at is the cached step whose files the actor has. It is zero once they may have changed, and has no id if the actor has just saved it.
+	at      client.CachedStep
 	offline bool
+}
+
+// has reports whether the actor has the files of s. The name does not tell, since another build may have run that step again.
+func (w *worker) has(s client.CachedStep) bool {
+	return w.at.Name == s.Name && (w.at.ID == s.ID || string(s.Of) == w.Actor)
 }
 
 func newActorID(prefix string) string { return withPrefix(prefix, strings.ToLower(rand.Text())) }
@@ -55,20 +60,32 @@ func (b *build) dropWorker(ctx context.Context) error {
 
 // moveWorker sees to it that the build's actor has the files of at, and no network if offline is set.
 func (b *build) moveWorker(ctx context.Context, at client.CachedStep, offline bool) error {
-	if b.worker != nil && b.worker.at == at.Name && b.worker.offline == offline {
+	if b.worker != nil && b.worker.has(at) && b.worker.offline == offline {
 		return nil
 	}
+	err := b.replaceWorker(ctx, at.Name, offline)
+	if err == nil || client.Code(err) == client.NotFound {
+		// No step gets its name back. So if it has the name now, the actor was made of it.
+		err = cmp.Or(b.checkCached(ctx, at), err)
+	}
+	return err
+}
+
+// replaceWorker gives the build a new actor, of the cached step that now has a name.
+func (b *build) replaceWorker(ctx context.Context, name string, offline bool) error {
 	if err := b.dropWorker(ctx); err != nil {
 		return err
 	}
-	b.worker = &worker{Client: (&agent.Client{API: b.API, Actor: newActorID(b.prefix), User: "root"}).Expecting(0), offline: offline}
+	c := &agent.Client{API: b.API, Actor: newActorID(b.prefix), User: "root"}
+	// No id is used twice, so the client needs no uid.
+	b.worker = &worker{Client: c.BoundTo(client.Actor{}), offline: offline}
 	egress := []string{} // It is never nil, which would keep an earlier build's.
 	if !offline {
 		egress = append(egress, slices.Concat(b.Egress, b.spec.AllowEgress)...)
 	}
 	cpus := cmp.Or(b.spec.CPUs, atMost(actor.DefaultCPUs, b.ceiling.CPUs))
 	limits := client.Limits{Memory: b.spec.Memory, CPUs: cpus, AllowEgress: egress}
-	return b.API.CreateActorWithLimits(ctx, b.worker.Actor, at.Name, limits)
+	return b.API.CreateActorWithLimits(ctx, b.worker.Actor, name, limits)
 }
 
 // wasUndone reports whether a step failed only because a crash rolled its actor back.
@@ -124,7 +141,7 @@ func (b *build) runAndSave(ctx context.Context, at client.CachedStep, st *Step, 
 	if _, err := b.API.SnapshotExpecting(ctx, b.worker.Actor, name, 0); err != nil {
 		return 0, err
 	}
-	b.worker.at = name
+	b.worker.at = client.CachedStep{Name: name}
 	return max(0, added), nil
 }
 
@@ -137,14 +154,20 @@ func (b *build) fetch(ctx context.Context, input Input) (files func(io.Writer) e
 		return files, func() {}, nil
 	}
 	from := b.built[input.From]
-	if err := b.moveWorker(ctx, from, false); err != nil {
+	var err error
+	if input.From.upload != "" {
+		err = b.replaceWorker(ctx, from.Name, false) // Any upload of a key is as good as another.
+	} else {
+		err = b.moveWorker(ctx, from, false)
+	}
+	if err != nil {
 		return nil, nil, err
 	}
 	packed, err := b.pack(ctx, input.Selection)
 	if err != nil {
 		return nil, nil, err
 	}
-	b.worker.at = from.Name
+	b.worker.at = from
 	files = func(w io.Writer) error {
 		_, err := io.Copy(w, packed)
 		return err
@@ -193,7 +216,7 @@ func (b *build) run(ctx context.Context, op step.Op, files func(io.Writer) error
 
 // exchange has the guest agent's program carry out op, and gives it the files.
 func (b *build) exchange(ctx context.Context, op step.Op, files func(io.Writer) error, stdout, stderr io.Writer) (agent.End, error) {
-	b.worker.at = ""
+	b.worker.at = client.CachedStep{}
 	r, w := io.Pipe()
 	written := make(chan error, 1)
 	go func() {

@@ -70,7 +70,9 @@ func (tb TemplateBuilds) readSteps(ctx context.Context, names []string) (steps [
 			if err != nil {
 				return nil, err
 			}
-			steps = append(steps, actor.CachedStep{Name: t.Name, ID: t.UID, Step: use.Step, Bytes: use.Bytes, Created: t.Created, Used: use.Used})
+			steps = append(steps, actor.CachedStep{
+				Name: t.Name, ID: t.UID, Of: t.Of, Step: use.Step, Bytes: use.Bytes, Created: t.Created, Used: use.Used,
+			})
 		}
 	}
 	return steps, nil
