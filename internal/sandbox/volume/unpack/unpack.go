@@ -24,21 +24,25 @@ const (
 	defaultACL = "system.posix_acl_default"
 	// maxHoles is by how much a tar's files may be longer than the disk. Holes take no room, but time.
 	maxHoles = 64 << 30
-	// folderMemory bounds what is remembered of folders. It is enough for a million.
-	folderMemory = 256 << 20
 )
 
 // Tar unpacks r into root, and adds what every guest needs. Later entries
 // replace earlier ones. Device nodes are left out: the sandbox has its own /dev.
 // A fault of the tar is an actor.BadRequest; a full disk wraps ENOSPC.
+// It is actor.Overloaded if other tars hold the memory that this one needs.
 func Tar(ctx context.Context, root *os.File, r io.Reader) error {
+	return tarWithin(ctx, root, r, folderPool)
+}
+
+func tarWithin(ctx context.Context, root *os.File, r io.Reader, pool *memoryPool) error {
 	u := &unpacker{
 		ctx:     ctx,
 		tree:    tree{int(root.Fd())},
 		folders: map[string]folderState{},
-		memory:  folderMemory,
+		memory:  pool.open(),
 		buf:     make([]byte, 256<<10),
 	}
+	defer u.memory.release()
 	var disk unix.Statfs_t
 	if err := unix.Fstatfs(u.root, &disk); err != nil {
 		return err
@@ -91,7 +95,7 @@ type unpacker struct {
 	ctx context.Context
 	tree
 	folders map[string]folderState
-	memory  tarstream.Budget // memory bounds what folders holds.
+	memory  *memoryShare // memory bounds what folders holds.
 	buf     []byte
 }
 
@@ -150,7 +154,7 @@ func (u *unpacker) create(h *tar.Header, data io.Reader) error {
 	case tar.TypeDir:
 		acl := strings.Clone(h.PAXRecords[tarstream.XattrPrefix+defaultACL]) // Without a copy, it would keep the whole header.
 		u.folders[name] = folderState{times(h), acl}
-		if err = u.memory.Spend(len(h.Name) + len(acl)); err == nil && !p.isFolder() {
+		if err = u.memory.spend(len(h.Name) + len(acl)); err == nil && !p.isFolder() {
 			err = p.replace(func() error { return unix.Mkdirat(p.dir, p.name, 0o700) })
 		}
 	case tar.TypeSymlink:
