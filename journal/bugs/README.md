@@ -68,6 +68,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [GAT-1](GAT-1.md): A snapshot's `envs` passed into a template that was built from it.
 - [GAT-2](GAT-2.md): One build could swap another's cached step.
 - [GAT-3](GAT-3.md): Each tenant's imports could take 512 MiB more of a node's RAM.
+- [GAT-4](GAT-4.md): An E2B client that was cut off held up its sandbox's other clients after a crash.
 - [HIS-1](HIS-1.md): After a rewind, a request that the guest had finished was to be run again.
 - [HIS-2](HIS-2.md): A crash lost timers that a concurrent guest had set during a cut.
 - [HIS-3](HIS-3.md): A request that its guest never read got `already_ran`.

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/token"
@@ -157,15 +158,15 @@ func (s *Server) beginTelling(w http.ResponseWriter, r *http.Request, err error)
 	if !ok {
 		return func() {}
 	}
-	done := s.tellings.add(report.ws.ID)
+	conn := listener.ConnOf(r)
+	conn.Pass() // The wait is for a client, so it must hold up no other.
+	tell := s.tellings.begin(report.ws.ID)
 	return func() {
-		defer done()
 		// A client may hang up as soon as it has the error.
 		ctx, cancel := withStepTimeout(context.WithoutCancel(r.Context()))
 		defer cancel()
-		if http.NewResponseController(w).Flush() == nil && listener.ConnOf(r).AwaitAcknowledged(ctx) {
-			s.recordTold(ctx, report)
-		}
+		deliver := func() bool { return http.NewResponseController(w).Flush() == nil && conn.AwaitAcknowledged(ctx) }
+		tell(deliver, func() { s.recordTold(ctx, report) })
 	}
 }
 
@@ -196,6 +197,25 @@ type tellings struct {
 	open map[actor.ID]map[chan struct{}]bool
 }
 
+// deliveryWait is how long a report that has not been acknowledged holds up its sandbox's calls. It allows for a delayed
+// acknowledgement and a few lost packets. A client that is slower than that may be told twice.
+const deliveryWait = 2 * time.Second
+
+// begin opens a telling. tell ends it: it calls deliver, and then record if the report has arrived.
+func (t *tellings) begin(id actor.ID) (tell func(deliver func() bool, record func())) {
+	endDelivery := sync.OnceFunc(t.add(id))
+	overdue := time.AfterFunc(deliveryWait, endDelivery)
+	return func(deliver func() bool, record func()) {
+		defer overdue.Stop()
+		defer endDelivery()
+		if deliver() {
+			endRecord := t.add(id)
+			defer endRecord()
+			record()
+		}
+	}
+}
+
 func (t *tellings) add(id actor.ID) (done func()) {
 	ended := make(chan struct{})
 	t.mu.Lock()
@@ -215,12 +235,16 @@ func (t *tellings) add(id actor.ID) (done func()) {
 	}
 }
 
+// of returns a channel for each open telling of a sandbox, which is closed at its end.
+func (t *tellings) of(id actor.ID) []chan struct{} {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.Collect(maps.Keys(t.open[id]))
+}
+
 // await returns when those of a sandbox that are open now have ended, or r has.
 func (t *tellings) await(r *http.Request, id actor.ID) {
-	t.mu.Lock()
-	open := slices.Collect(maps.Keys(t.open[id]))
-	t.mu.Unlock()
-	for _, ended := range open {
+	for _, ended := range t.of(id) {
 		listener.ConnOf(r).Pass() // The wait is for a client, so it must hold up no other.
 		select {
 		case <-ended:

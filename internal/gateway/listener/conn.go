@@ -112,7 +112,7 @@ func (c *Conn) Pass() { c.passed.Store(true) }
 
 // AwaitAcknowledged reports whether the client's machine has acknowledged all that was written, before ctx ended.
 func (c *Conn) AwaitAcknowledged(ctx context.Context) bool {
-	for ctx.Err() == nil {
+	for began := time.Now(); ctx.Err() == nil; {
 		var unacknowledged int
 		var failed error
 		err := c.socket.raw.Control(func(fd uintptr) { unacknowledged, failed = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) })
@@ -125,7 +125,7 @@ func (c *Conn) AwaitAcknowledged(ctx context.Context) bool {
 		if info, _ := c.socket.info(); info.State == unix.BPF_TCP_CLOSE {
 			return false // It has been reset.
 		}
-		time.Sleep(sweepEvery)
+		time.Sleep(max(sweepEvery, time.Since(began)/100)) // A client that stays silent must cost little.
 	}
 	return false
 }
