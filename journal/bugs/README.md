@@ -69,6 +69,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [GAT-2](GAT-2.md): One build could swap another's cached step.
 - [GAT-3](GAT-3.md): Each tenant's imports could take 512 MiB more of a node's RAM.
 - [GAT-4](GAT-4.md): An E2B client that was cut off held up its sandbox's other clients after a crash.
+- [GAT-5](GAT-5.md): Over 16 keys that take turns on a sandbox are told of its rollback at each connect.
 - [HIS-1](HIS-1.md): After a rewind, a request that the guest had finished was to be run again.
 - [HIS-2](HIS-2.md): A crash lost timers that a concurrent guest had set during a cut.
 - [HIS-3](HIS-3.md): A request that its guest never read got `already_ran`.
@@ -100,6 +101,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KB-26](KB-26.md): A large cluster is slow to serve again after its store has frozen.
 - [KB-27](KB-27.md): Commands and turns stand still while actors take turns in RAM.
 - [KB-31](KB-31.md): A stop waits without limit for a store, a registry or a guest.
+- [KB-42](KB-42.md): Customers with tokens for prefixes share pages.
 - [KB-51](KB-51.md): The actors of a node that was lost with copies of its log waited over 20 s.
 - [KB-52](KB-52.md): No request to a held actor was answered quickly while the leader was frozen.
 - [KB-53](KB-53.md): A silent node's actors were taken over after 3.6 to 3.9 s.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/auth/token"
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 func TestAProgramThatConnectsAgainIsToldOfARollback(t *testing.T) {
@@ -68,4 +69,26 @@ func TestAProgramWithAKeyForEachJobGetsOverARollback(t *testing.T) {
 	if !isTold(apiKey("0", time.Hour), 2) {
 		t.Error("a job's key was not told of the next rollback")
 	}
+}
+
+func TestManyKeysThatTakeTurnsAreEachToldOnce(t *testing.T) {
+	ws := registry.Workspace{Clients: []registry.ClientRun{{}}} // The creator has gone, and is never told.
+	const keys = maxCallers + 1
+	toldInRound := func() (told int) {
+		for key := range keys {
+			if c := connectCaller(&ws, apiKey(fmt.Sprint(key), -time.Hour), 1); c.told(ws) == 0 {
+				(&crashReport{to: c, rollbacks: 1}).noteArrival(&ws)
+				told++
+			}
+		}
+		return told
+	}
+	if told := toldInRound(); told != keys {
+		t.Fatalf("only %d of %d keys were told", told, keys)
+	}
+	var err error
+	if told := toldInRound(); told > 0 {
+		err = fmt.Errorf("%d keys were told of the same rollback again", told)
+	}
+	knownbug.Expect(t, "GAT-5", err)
 }
