@@ -3,7 +3,9 @@
 2027-01-09. Status: in use.
 
 A model went through the lines under "Security" in [the known issues](../docs/known-issues.md#security), to mend those that need no new feature. These were left.
-Each was judged from its description and the manual. None was run, and no fix was built.
+Each was judged from its description and the manual. None was run, and no fix was built. This plays the fault of KB-45:
+
+    go test ./internal/storage/datakey -run TestAChangeThatWasOvertakenByAThirdSecretDoesNotSucceed
 
 | id | the limit | why it was left |
 |---|---|---|

@@ -84,6 +84,16 @@ plt.show()`)).results
     assert.equal((await code('1 + 1')).text, '2')
   })
 
+  it('interrupts an endless run that a pause has broken off', async (t) => {
+    const [box, code] = await create(t)
+    const brokenOff = assert.rejects(code('import time; x = 1; open("begun", "w").close(); time.sleep(10000)'))
+    await run(box, 'until [ -e begun ]; do sleep .1; done')
+    await box.pause(slow)
+    await brokenOff
+    await box.connect({ timeoutMs: 3_600_000, ...slow })
+    assert.equal((await code('x', { timeoutMs: patience })).text, '1')
+  })
+
   it('outlives the end of the call that started it, and gives all the output of a subprocess', async (t) => {
     const [box, code] = await create(t)
     await run(box, 'pkill -9 python; while pgrep python; do sleep .1; done')
