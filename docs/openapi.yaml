@@ -414,6 +414,8 @@ paths:
           A Template as one line of JSON, without `id`, `created`, `replaced`, `build` and `snapshot`, and then its files as a tar stream.
           With `"replace": true` the name moves from the template that has it. With `"from": NAME` the files are unpacked over
           that template's, and may be left out. `from_id` is the `id` which that template must still have.
+          E2B's tags use two more fields. With `"as_is": true` nothing boots, and the settings, files and memory are those of `from`.
+          `"also": {NAME: TAG}` makes up to 19 more templates like the new one, all or none. With either, all the names must have one owner.
         content:
           application/octet-stream: {schema: {type: string, format: binary}}
       responses:

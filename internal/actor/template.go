@@ -36,7 +36,14 @@ type TemplateRequest struct {
 	FromID UID `json:"from_id,omitzero"`
 	// Replace moves the name to the new template if another has it. That one's actors keep it.
 	Replace bool `json:"replace,omitempty"`
+	// AsIs gives the new template the settings, files and memory of From. Nothing is unpacked, and nothing boots.
+	AsIs bool `json:"as_is,omitempty"`
+	// Also has more names, each with its Provenance.Tag. They get templates just like this one, in the same step.
+	Also map[string]string `json:"also,omitempty"`
 }
+
+// MaxNamesAtOnce bounds the templates that one TemplateRequest makes, so that they fit in one transaction.
+const MaxNamesAtOnce = 20
 
 // BuilderPrefix begins the names of the actors that run a build's steps, and of the templates that are the build cache.
 // They hold whatever a build was given, so only an admin may use such a name. Those of a tenant's builds have its prefix first.

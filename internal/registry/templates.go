@@ -180,64 +180,110 @@ func (ts Templates) Commit(ctx context.Context, t actor.Template, dropped []acto
 // Publish gives a template that has been built its name, in one step.
 // It is Conflict if the name has been taken, the parent has been deleted, or the build has been given up.
 func (ts Templates) Publish(ctx context.Context, t actor.Template, p Publication) error {
-	counted, err := countedAmong(p.Packs, t.UID, p.Parent)
+	return ts.PublishAll(ctx, []Built{{t, p}})
+}
+
+// Built is a template that is ready to be published.
+type Built struct {
+	Template actor.Template
+	Publication
+}
+
+// puts returns the operations that publish the template, once its name is free. It fills in what they store.
+func (b *Built) puts() ([]*pb.RequestOp, error) {
+	t := &b.Template
+	counted, err := countedAmong(b.Packs, t.UID, b.Parent)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	t.Stored, t.Counted = counted.Total(), encodeCounted(counted)
-	conditions := when(present(buildKey(t.UID)))
 	ops := do(del(buildKey(t.UID)))
-	hasParent := p.Parent.UID != actor.UID{}
-	if hasParent {
+	if b.Parent.UID != (actor.UID{}) {
 		// While the parent exists, so do its packs. From this step on, the pin keeps those that are shared.
-		shared, err := newPin(t.Root.Pack, p.Packs.IDs())
+		shared, err := newPin(t.Root.Pack, b.Packs.IDs())
 		if err != nil {
-			return err
+			return nil, err
 		}
 		t.Origin = actor.Origin{Pin: shared.id}
-		conditions = append(conditions, present(ownerKey(p.Parent.UID)))
 		ops = append(ops, folded(shared.puts())...)
 	}
-	ops = append(ops, putTemplate(t)...)
-	if len(p.Dropped) > 0 {
-		ops = append(ops, putGarbage(actor.Garbage{Owner: t.UID, Packs: p.Dropped}, 0))
+	ops = append(ops, putTemplate(*t)...)
+	if len(b.Dropped) > 0 {
+		ops = append(ops, putGarbage(actor.Garbage{Owner: t.UID, Packs: b.Dropped}, 0))
 	}
-	var tried actor.UID // tried is the template that the last attempt was to replace.
-	for {
-		old, refusal, err := ts.holderOfName(ctx, t.Name, p.MayReplace)
+	return ops, nil
+}
+
+// PublishAll is Publish for several templates: all get their names, or none does. After an error, the caller must Abort each.
+//
+// Preconditions: the names are distinct. Each template but the first was made from the first, and needs no Parent.
+func (ts Templates) PublishAll(ctx context.Context, all []Built) error {
+	first, parent := &all[0].Template, all[0].Parent.UID
+	hasParent := parent != actor.UID{}
+	conditions := whileTenantLasts(ctx)
+	if hasParent {
+		conditions = append(conditions, present(ownerKey(parent)))
+	}
+	reads := do(get(ownerKey(first.UID)), get(ownerKey(parent)))
+	var puts [][]*pb.RequestOp
+	for i := range all {
+		if i > 0 {
+			all[i].Parent = *first
+		}
+		ops, err := all[i].puts()
 		if err != nil {
 			return err
 		}
-		nameIsFree, freeName := when(absent(templatePrefix+t.Name)), do()
-		if old.Name != "" {
-			nameIsFree, freeName = giveUpName(old)
+		puts = append(puts, ops)
+		conditions = append(conditions, present(buildKey(all[i].Template.UID)))
+		reads = append(reads, get(buildKey(all[i].Template.UID)))
+	}
+	var tried []actor.UID // tried has the templates that the last attempt was to replace.
+	for {
+		txn := &pb.TxnRequest{Compare: slices.Clone(conditions), Failure: reads}
+		var replaced []actor.UID
+		var former string
+		for i, b := range all {
+			old, refusal, err := ts.holderOfName(ctx, b.Template.Name, b.MayReplace)
+			if err != nil {
+				return err
+			}
+			if refusal != nil || old.UID == b.Template.UID {
+				return ts.refusePublication(ctx, first.UID, refusal)
+			}
+			nameIsFree, freeName := when(absent(templatePrefix+b.Template.Name)), do()
+			if old.Name != "" {
+				nameIsFree, freeName = giveUpName(old)
+				replaced = append(replaced, old.UID)
+				former = formerName(old.Name, familyOf(old.UID))
+			}
+			txn.Compare = append(txn.Compare, nameIsFree...)
+			txn.Success = append(txn.Success, nested(&pb.TxnRequest{Success: slices.Concat(puts[i], freeName)}))
 		}
-		if old.Name != "" && old.UID == tried { // It still has its name, so the attempt failed for its former name.
-			refusal = nameTaken(formerName(old.Name, familyOf(old.UID)))
+		if former != "" && slices.Equal(replaced, tried) { // They still have their names, so the attempt failed for a former name.
+			return ts.refusePublication(ctx, first.UID, nameTaken(former))
 		}
-		if refusal != nil || old.UID == t.UID {
-			return ts.refusePublication(ctx, t.UID, refusal)
-		}
-		resp, err := ts.r.txn(ctx, &pb.TxnRequest{
-			Compare: slices.Concat(conditions, nameIsFree, whileTenantLasts(ctx)),
-			Success: slices.Concat(ops, freeName),
-			Failure: do(get(ownerKey(t.UID)), get(buildKey(t.UID)), get(ownerKey(p.Parent.UID))),
-		})
-		switch {
-		case err != nil:
+		resp, err := ts.r.txn(ctx, txn)
+		if err != nil {
 			return err
-		case resp.Succeeded || one(resp, 0) != nil: // This copy of the transaction succeeded, or an earlier one did.
+		}
+		if resp.Succeeded || one(resp, 0) != nil { // This copy of the transaction succeeded, or an earlier one did.
 			return ts.r.AwaitRecorded(ctx, resp.Header.Revision)
-		case one(resp, 1) == nil:
-			return actor.Errorf(actor.Conflict,
-				"the build of template %q was given up, because its node lost touch with the registry: try again", t.Name)
-		case hasParent && one(resp, 2) == nil:
-			return ts.refusePublication(ctx, t.UID, actor.Errorf(actor.Conflict, "the template that %q is made from has been deleted", t.Name))
+		}
+		for i := range all {
+			if one(resp, 2+i) == nil {
+				return actor.Errorf(actor.Conflict,
+					"the build of template %q was given up, because its node lost touch with the registry: try again", first.Name)
+			}
+		}
+		if hasParent && one(resp, 1) == nil {
+			gone := actor.Errorf(actor.Conflict, "the template that %q is made from has been deleted", first.Name)
+			return ts.refusePublication(ctx, first.UID, gone)
 		}
 		if err := ts.r.Tenants().checkCaller(ctx); err != nil {
 			return err
 		}
-		tried = old.UID
+		tried = replaced
 	}
 }
 
@@ -356,28 +402,14 @@ func (ts Templates) Delete(ctx context.Context, name string) error {
 		return err
 	}
 	key := templatePrefix + name
-	g := actor.Garbage{Owner: t.UID, Deleted: t.Root, Unpin: t.Origin.Pin}
-	if t.Root.Pack.Owner == t.UID {
-		g.Lent = t.Root.Pack // Snapshots may have pinned its packs, and they outlive it.
-	}
-	deletions := do(del(key), del(ownerKey(t.UID)), del(replacedKey(t.UID)))
-	deletions = append(deletions, del(stepUsePrefix+name), del(sharingPrefix+name), del(outlivedKey(name)))
-	goneIfRebuilt := nested(&pb.TxnRequest{Compare: when(valueIs(familyKey(t.UID), rebuiltFamily)), Success: do(put(goneKey(t.UID), nil))})
 	for {
-		// The transaction checks this too, but would read every user to do so.
-		users, _, err := ts.r.page(ctx, usersOf(t.UID), 1)
-		if err != nil {
+		if err := ts.checkUnused(ctx, t); err != nil {
 			return err
 		}
-		if len(users) > 0 {
-			return actor.Errorf(actor.Conflict, "template %q is in use: delete its actors first, such as %q", name, users[0].Value)
-		}
-		// A failure gives the key a new revision. Otherwise a late copy could delete the template after the caller has got Conflict.
-		touchIfUnchanged := nested(&pb.TxnRequest{Compare: when(unchanged(key, revision)), Success: do(touch(key))})
 		resp, err := ts.r.txnForCall(ctx, &pb.TxnRequest{
 			Compare: when(unchanged(key, revision), empty(usersOf(t.UID))),
-			Success: slices.Concat(deletions, do(putGarbage(g, revision), goneIfRebuilt), releasePin(t.Origin, t.UID)),
-			Failure: do(touchIfUnchanged, get(key), get(ownerKey(t.UID))),
+			Success: deleteTemplate(t, revision),
+			Failure: do(touchIfUnchanged(key, revision), get(key), get(ownerKey(t.UID))),
 		})
 		if err != nil {
 			return err
@@ -389,5 +421,71 @@ func (ts Templates) Delete(ctx context.Context, name string) error {
 			return ts.Delete(ctx, name) // Another template has taken the name, so all that was read is of the wrong one.
 		}
 		revision = one(resp, 1).GetModRevision()
+	}
+}
+
+// checkUnused is Conflict if an actor uses t. A deletion's transaction checks this too, but would read every user to do so.
+func (ts Templates) checkUnused(ctx context.Context, t actor.Template) error {
+	users, _, err := ts.r.page(ctx, usersOf(t.UID), 1)
+	if err == nil && len(users) > 0 {
+		return actor.Errorf(actor.Conflict, "template %q is in use: delete its actors first, such as %q", t.Name, users[0].Value)
+	}
+	return err
+}
+
+// touchIfUnchanged is for a deletion that fails. Without a new revision, a late copy could succeed after the caller has got Conflict.
+func touchIfUnchanged(key string, revision int64) *pb.RequestOp {
+	return nested(&pb.TxnRequest{Compare: when(unchanged(key, revision)), Success: do(touch(key))})
+}
+
+// deleteTemplate returns the operations that delete t, which was read at revision.
+func deleteTemplate(t actor.Template, revision int64) []*pb.RequestOp {
+	g := actor.Garbage{Owner: t.UID, Deleted: t.Root, Unpin: t.Origin.Pin}
+	if t.Root.Pack.Owner == t.UID {
+		g.Lent = t.Root.Pack // Snapshots may have pinned its packs, and they outlive it.
+	}
+	deletions := do(del(templatePrefix+t.Name), del(ownerKey(t.UID)), del(replacedKey(t.UID)))
+	deletions = append(deletions, del(stepUsePrefix+t.Name), del(sharingPrefix+t.Name), del(outlivedKey(t.Name)))
+	goneIfRebuilt := nested(&pb.TxnRequest{Compare: when(valueIs(familyKey(t.UID), rebuiltFamily)), Success: do(put(goneKey(t.UID), nil))})
+	return slices.Concat(deletions, do(putGarbage(g, revision), goneIfRebuilt), releasePin(t.Origin, t.UID))
+}
+
+// DeleteAll deletes templates that are no snapshots, unless they have lost their names already. If an actor uses one, it is Conflict,
+// and none is deleted. More than maxBatch take several steps, and an actor that is made between those makes it Unconfirmed.
+func (ts Templates) DeleteAll(ctx context.Context, templates []actor.Template) error {
+	for before := -1; ; {
+		txn := &pb.TxnRequest{}
+		var left []actor.Template
+		var refusal error
+		for _, doomed := range templates {
+			t, revision, err := ts.template(ctx, doomed.Name)
+			if err != nil && actor.CodeOf(err) != actor.NotFound {
+				return err
+			}
+			if t.UID != doomed.UID {
+				continue
+			}
+			refusal = cmp.Or(refusal, ts.checkUnused(ctx, t))
+			left = append(left, t)
+			if len(left) <= maxBatch {
+				key := templatePrefix + t.Name
+				txn.Compare = append(txn.Compare, unchanged(key, revision), empty(usersOf(t.UID)))
+				txn.Success = append(txn.Success, nested(&pb.TxnRequest{Success: deleteTemplate(t, revision)}))
+				txn.Failure = append(txn.Failure, touchIfUnchanged(key, revision))
+			}
+		}
+		switch {
+		case refusal != nil && len(left) < before:
+			return actor.Errorf(actor.Unconfirmed, "only some of the templates have been deleted: %v", refusal)
+		case refusal != nil:
+			return refusal
+		case len(left) == 0:
+			return ts.r.AwaitRecorded(ctx, 0)
+		}
+		if _, err := ts.r.txnForCall(ctx, txn); err != nil {
+			return err
+		}
+		before = max(before, len(left))
+		templates = left
 	}
 }

@@ -37,6 +37,10 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [CLI-101](CLI-101.md): A call of the guest agent that may have run ended with 401, 403 or 404.
 - [CLI-102](CLI-102.md): `exec` gave the status 127 for a command that had run.
 - [CLI-103](CLI-103.md): `actor export` did not warn of a rollback.
+- [CNX-1](CNX-1.md): An E2B build that failed had replaced the template.
+- [CNX-2](CNX-2.md): Each E2B tag ran the start command again.
+- [CNX-3](CNX-3.md): A deletion of an E2B template that got 409 had deleted its other tags.
+- [CNX-7](CNX-7.md): In an E2B build, a copy with a wildcard makes a folder.
 - [CON-1](CON-1.md): The Go client of the guest agent hid rollbacks.
 - [CON-2](CON-2.md): A forwarded connection dropped the client's bytes once the server had closed its half.
 - [CON-3](CON-3.md): The interpreter dropped what subprocesses printed.

@@ -118,3 +118,35 @@ test("a build from a snapshot has none of the sandbox's envs", async (t) => {
   assert.equal(search.stdout, '')
   assert.equal(await run(await create(t, snapshotId), 'echo $SECRET'), 'of-one-sandbox')
 })
+
+test('the tags of a build share one run of its start command', async (t) => {
+  const name = `${prefix}-once`
+  const start = 'mkdir once && cp /proc/sys/kernel/random/uuid once/seed && touch ready && exec sleep infinity'
+  const tags = ['default', ...Array.from({ length: 19 }, (_, n) => `v${n}`)]
+  const stateOf = async (tag) => {
+    const box = await create(t, `${name}:${tag}`)
+    return run(box, 'cat once/seed && grep -lx sleep /proc/[0-9]*/comm').finally(() => box.kill())
+  }
+  await build(fromImage().setStartCmd(start, 'rm ready'), name, { tags })
+  const first = await stateOf('default')
+  await Template.assignTags(`${name}:v1`, ['prod', 'stable'], patient)
+  await Template.removeTags(name, tags)
+  assert.deepEqual([await stateOf('prod'), await stateOf('stable')], [first, first])
+})
+
+test('a build or a deletion that fails changes no tag', async (t) => {
+  const name = `${prefix}-whole`
+  const tags = async () => (await Template.getTags(name)).map((tag) => [tag.tag, tag.buildId])
+  await build(fromImage(), name, { tags: ['default', 'used'] })
+  const before = await tags()
+  const box = await create(t, `${name}:used`)
+  await box.createSnapshot({ name: `${name}--taken`, ...patient })
+  await t.test('a build', async () => {
+    await assert.rejects(build(fromImage(), name, { tags: ['default', 'taken'] }), /snapshot/)
+    assert.deepEqual(await tags(), before)
+  })
+  await t.test('a deletion', async () => {
+    await assert.rejects(Template.removeTags(name, ['default', 'used']), /in use/)
+    assert.equal((await tags()).length, before.length)
+  })
+})

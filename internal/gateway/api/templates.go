@@ -2,9 +2,12 @@ package api
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
+	"maps"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -27,6 +30,9 @@ func (s *server) createTemplate(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if err := s.checkOtherNames(r, name, req); err != nil {
+		return err
+	}
 	if req.EgressHeaders, err = vault.Accept(grantOf(r), req.EgressHeaders, s.lives(r)); err != nil {
 		return err
 	}
@@ -43,6 +49,29 @@ func (s *server) createTemplate(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	return httpx.Reply(w, http.StatusCreated, s.describeTemplate(r, t))
+}
+
+// checkOtherNames checks the names of the templates that are to have the same memory as name.
+func (s *server) checkOtherNames(r *http.Request, name string, req actor.TemplateRequest) error {
+	others := slices.Collect(maps.Keys(req.Also))
+	if len(others) >= actor.MaxNamesAtOnce || slices.Contains(others, name) {
+		return actor.Errorf(actor.BadRequest, "also may have %d names, and not the template's own", actor.MaxNamesAtOnce-1)
+	}
+	if req.AsIs {
+		others = append(others, req.From)
+	}
+	for _, other := range others {
+		if err := cmp.Or(actor.CheckName("template name", other), mayUse(r, actor.ID(other))); err != nil {
+			return err
+		}
+		err := s.withRegistryTimeout(func(_ http.ResponseWriter, r *http.Request) error {
+			return s.Registry.Tenants().CheckSameOwner(r.Context(), name, other)
+		})(nil, r)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // readTemplateRequest reads the first line of a template's body.

@@ -98,10 +98,8 @@ func (job buildJob) run(ctx context.Context, log io.Writer) buildOutcome {
 		return outcomeAt("base", err)
 	}
 	first := ownapi.TemplateRequest{Spec: req.limit(plan, job.Ceiling)}
-	first.Provenance = actor.Provenance{Source: "E2B's SDK, " + plan.Stage.Label, Tag: req.Tags[0], E2BBuild: job.ID}
-	built, err := b.Build(ctx, nameOfTag(req.Name, req.Tags[0]), plan.Stage, first)
-	if err == nil {
-		err = addTags(ctx, b.API, built, req.Name, req.Tags[1:])
-	}
+	first.Provenance = actor.Provenance{Source: "E2B's SDK, " + plan.Stage.Label, E2BBuild: job.ID}
+	name, first := withTags(first, req.Name, req.Tags)
+	_, err = b.Build(ctx, name, plan.Stage, first)
 	return outcomeAt(plan.PositionOf(err), err)
 }

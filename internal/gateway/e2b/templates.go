@@ -26,7 +26,7 @@ import (
 const (
 	defaultTag   = "default"
 	tagSeparator = "--"
-	maxTags      = 20
+	maxTags      = actor.MaxNamesAtOnce
 )
 
 var (
@@ -86,19 +86,29 @@ func (s *Server) checkOwnerOfTags(ctx context.Context, name string, tags []strin
 	})
 }
 
-// addTags gives tags of name to the files and the settings of a template.
-func addTags(ctx context.Context, api *ownapi.Client, t actor.Template, name string, tags []string) error {
+// withTags returns the name and the request that make a template under all the tags of a name, in one step.
+func withTags(req ownapi.TemplateRequest, name string, tags []string) (string, ownapi.TemplateRequest) {
+	req.Tag = tags[0]
+	first := nameOfTag(name, req.Tag)
+	req.Also = map[string]string{}
 	for _, tag := range tags {
-		if nameOfTag(name, tag) == t.Name {
-			continue
-		}
-		req := ownapi.TemplateRequest{Spec: t.Spec, Provenance: t.Provenance, From: t.Name, FromID: t.UID, Replace: true}
-		req.Tag, req.E2BBuild = tag, buildIDOf(t)
-		if _, err := api.PutTemplate(ctx, nameOfTag(name, tag), req, http.NoBody); err != nil {
-			return err
-		}
+		req.Also[nameOfTag(name, tag)] = tag
 	}
-	return nil
+	delete(req.Also, first)
+	return first, req
+}
+
+// addTags gives tags of name to the files, the memory and the settings of a template.
+func addTags(ctx context.Context, api *ownapi.Client, t actor.Template, name string, tags []string) error {
+	tags = slices.DeleteFunc(slices.Clone(tags), func(tag string) bool { return nameOfTag(name, tag) == t.Name })
+	if len(tags) == 0 {
+		return nil
+	}
+	req := ownapi.TemplateRequest{Spec: t.Spec, Provenance: t.Provenance, From: t.Name, FromID: t.UID, Replace: true, AsIs: true}
+	req.E2BBuild = buildIDOf(t)
+	first, req := withTags(req, name, tags)
+	_, err := api.PutTemplate(ctx, first, req, http.NoBody)
+	return err
 }
 
 func buildIDOf(t actor.Template) string { return cmp.Or(t.E2BBuild, t.UID.String()) }
@@ -337,13 +347,7 @@ func (s *Server) deleteBuilt(ctx context.Context, templates []actor.Template) er
 			return actor.Errorf(actor.Forbidden, "template %q was not built by the SDK: use torpor template delete", t.Name)
 		}
 	}
-	for _, t := range templates {
-		err := callRegistry(ctx, actor.Unconfirmed, func(ctx context.Context) error { return s.Registry.Templates().Delete(ctx, t.Name) })
-		if err != nil && actor.CodeOf(err) != actor.NotFound {
-			return err
-		}
-	}
-	return nil
+	return callRegistry(ctx, actor.Unconfirmed, func(ctx context.Context) error { return s.Registry.Templates().DeleteAll(ctx, templates) })
 }
 
 // deleteTemplate deletes a snapshot, a template with all its tags, or some tags. Only the last call has a body.

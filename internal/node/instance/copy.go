@@ -38,15 +38,36 @@ func (rt *Runtime) CopyTemplate(ctx context.Context, uid actor.UID, t actor.Temp
 	return rt.warmUp(ctx, uid, t.Spec, saved)
 }
 
+// CloneTemplate stores a checkpoint of uid that has a template's files and memory, and shares its packs.
+func (rt *Runtime) CloneTemplate(ctx context.Context, uid actor.UID, t actor.Template) (SavedTemplate, error) {
+	image, err := rt.Engine.Open(ctx, uid, t.Root)
+	if err != nil {
+		return SavedTemplate{}, err
+	}
+	defer image.Close()
+	if err := copyKernel(ctx, image, image); err != nil {
+		return SavedTemplate{}, err
+	}
+	return saveTemplate(ctx, cut{Cut: image.Cut(), lasting: t.Lasting})
+}
+
+// copyKernel gives the next cut of to the sandbox's state that from has, if any.
+func copyKernel(ctx context.Context, to, from *checkpoint.Image) error {
+	if from.Build() == "" {
+		return nil
+	}
+	state, build, err := from.Kernel(ctx)
+	if err == nil {
+		to.SetKernel(state, build)
+	}
+	return err
+}
+
 func copyImage(ctx context.Context, to, from *checkpoint.Image) error {
 	copying, ctx := errgroup.WithContext(ctx)
 	copying.SetLimit(readsAtOnce)
-	if from.Build() != "" {
-		state, build, err := from.Kernel(ctx)
-		if err != nil {
-			return err
-		}
-		to.SetKernel(state, build)
+	if err := copyKernel(ctx, to, from); err != nil {
+		return err
 	}
 	for target, source := range map[*checkpoint.Space]*checkpoint.Space{to.Memory: from.Memory, to.Disk: from.Disk} {
 		source.Extents(func(first, count uint32) {
