@@ -22,6 +22,9 @@ const (
 	leastRun = 2 * time.Second
 	// Slack is how long a guest that has given way, or been paused, is left asleep, whatever its timers say.
 	Slack = 30 * time.Second
+	// A client counts as following a guest for followedFor after the guest's network was last in use.
+	// Such a guest is left asleep for only that long, if it has to give way.
+	followedFor = 10 * time.Second
 )
 
 // Background is what is known of an actor that may sleep in the middle of its work.
@@ -97,6 +100,12 @@ func (f *Facts) mayGiveWay() bool {
 	return f.ReachedOrSetAlarm(f.Inc.LastBusy.Add(leastRun))
 }
 
+// followed reports whether a client is waiting for the work of a guest: a stream is open, and has lately begun or carried something.
+// The guest's output counts too, since its acknowledgement is input. Such a guest takes turns in RAM, and sleeps only as a last resort.
+func (f *Facts) followed() bool {
+	return f.Background.Streams > 0 && !f.ReachedOrSetAlarm(f.LastInput.Add(followedFor))
+}
+
 // shouldSleepUnattended reports whether a guest should be put to sleep, although it is busy.
 func (f *Facts) shouldSleepUnattended() bool {
 	if f.Turn.GiveWay && f.mayGiveWay() {
@@ -126,6 +135,9 @@ func (f *Facts) WakeAt() time.Time {
 	}
 	if at.IsZero() || f.Closing {
 		return at
+	}
+	if !f.Leaving() && f.followed() {
+		return later(at, f.Now.Add(followedFor))
 	}
 	return later(at, f.Now.Add(Slack))
 }

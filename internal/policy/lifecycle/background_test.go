@@ -3,6 +3,8 @@ package lifecycle
 import (
 	"testing"
 	"time"
+
+	"github.com/torpor-dev/torpor/internal/policy/schedule"
 )
 
 func TestWhenABackgroundActorSleepsAndIsWoken(t *testing.T) {
@@ -63,5 +65,47 @@ func TestTheTimersOfAGuestThatWasPreemptedWhileBlockedAreRead(t *testing.T) {
 	f.Turns.RunnableAt = stopped
 	if f.shouldReadTimer() {
 		t.Error("the timers of a guest that has a reason to run are read")
+	}
+}
+
+// A command prints a line now and then, and soon after its start a wake needs the RAM of its sandbox.
+func TestACommandThatAClientFollowsSleepsOnlyAsALastResort(t *testing.T) {
+	woken := time.Unix(1e9, 0)
+	now := woken.Add(leastRun + time.Second)
+	for name, c := range map[string]struct {
+		streams   int
+		silent    time.Duration
+		floor     int64
+		sleepsFor time.Duration
+	}{
+		"a client":                    {1, time.Second, 50, 0},
+		"a client and a full node":    {1, time.Second, 600, followedFor},
+		"no client":                   {0, time.Second, 50, Slack},
+		"a handle that hears nothing": {1, time.Minute, 50, Slack},
+	} {
+		f := &Facts{Now: now, HasInstance: true, LastInput: now.Add(-c.silent)}
+		f.Background = Background{On: true, Streams: c.streams}
+		f.Inc = &Incarnation{LastBusy: woken, Working: c.streams}
+		f.Turns.NoteStop(now, false)
+		s := f.State()
+		s.Awake = true
+		s.Bytes, s.Floor = 700, c.floor
+		table := schedule.New(4, 1000, new(schedule.Predictor[string]))
+		table.Update("sandbox", schedule.State{Wants: true, Since: woken, Expect: 700})
+		table.Plan(woken)
+		table.Update("sandbox", s)
+		table.Update("wake", schedule.State{Wants: true, Since: now.Add(-time.Second), Expect: 700})
+		table.Plan(now)
+		f.Turn, f.Move = table.Turn("sandbox"), table.Move("sandbox")
+
+		var sleepsFor time.Duration
+		if f.ShouldFreeze() {
+			sleepsFor = f.WakeAt().Sub(now)
+		} else if !f.ShouldStepAside() {
+			t.Errorf("with %s, the sandbox keeps the wake out", name)
+		}
+		if sleepsFor != c.sleepsFor {
+			t.Errorf("with %s, the sandbox sleeps for %v, want %v", name, sleepsFor, c.sleepsFor)
+		}
 	}
 }

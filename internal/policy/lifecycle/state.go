@@ -20,11 +20,12 @@ func (f *Facts) State() schedule.State {
 	s.Reason = f.ReasonToFill()
 	s.Idle = f.Running() && f.Head == nil && !f.Busy()
 	s.Computing = s.Idle && f.Now.Before(f.ComputingUntil)
-	s.MayGiveWay = f.mayGiveWay()
+	s.Followed = f.mayGiveWay() && f.followed()
+	s.MayGiveWay = f.mayGiveWay() && !s.Followed
 	s.MayStepAside = f.mayStepAside()
 	s.MayAwaitSave = f.mayAwaitSave()
 	s.SteppedAside = f.Stopped() && f.Turns.SteppedAside
-	s.MaySleep = f.maySleepBetweenCalls()
+	s.MaySleep = f.maySleepBetweenCalls() || s.Followed
 	if inc := f.Inc; inc != nil {
 		s.Answering = inc.AwaitingResponse || inc.Working > 0
 		s.Pinned = inc.SaveFailed

@@ -328,5 +328,8 @@ func (e *entry[K]) hasStayed(now time.Time) bool {
 	if e.Answering && !e.returned {
 		stay = max(stay, firstAnswerStay)
 	}
+	if e.Followed { // Work in the background must keep no wake waiting for long.
+		stay = leastStay
+	}
 	return now.Sub(e.roseAt) >= stay
 }

@@ -44,6 +44,8 @@ type State struct {
 	Idle bool
 	// MayGiveWay is set if the actor is awake only for its work in the background, and would sleep if its RAM were needed.
 	MayGiveWay bool
+	// Followed is set instead if a client waits for that work. The actor then takes short turns in RAM.
+	Followed bool
 	// MayStepAside is set if the actor is awake and busy, and could be lowered whatever it is doing. It would then hold Floor bytes.
 	MayStepAside bool
 	Floor        int64
@@ -51,9 +53,9 @@ type State struct {
 	MayAwaitSave bool
 	// SteppedAside is set from when the actor obeys Turn.StepAside until it has a worker again.
 	SteppedAside bool
-	// MaySleep is set if only the gap between two outbound calls keeps the actor awake, and it could sleep there and be resumed.
+	// MaySleep is set if the actor could sleep and be resumed, should lowering not be enough. It is Followed, or between two calls.
 	MaySleep bool
-	// Returning is set if the actor waits for that resume.
+	// Returning is set if the actor has slept between two calls, and waits to be resumed.
 	Returning bool
 	// Answering is set while a request has been delivered, and the guest has not ended its response.
 	Answering bool
