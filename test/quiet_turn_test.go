@@ -2,6 +2,7 @@ package test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/torpor-dev/torpor/test/rig"
@@ -13,9 +14,11 @@ func TestATurnGoesOnAfterALongSleep(t *testing.T) {
 	const python = `python3 -c "import time, urllib.request as u; u.urlopen('%[1]s1').read(); time.sleep(35); u.urlopen('%[1]s2').read()"`
 	// The tool has no timeout of its own that would show how long it takes.
 	const tool = `curl -sS %[1]s1; python3 -c "import time; [time.sleep(0.5) for _ in range(100)]"; curl -sS %[1]s2`
+	// The thread that has made the call looks for its job once a second.
+	polling := strings.Replace(python, "time.sleep(35)", "[time.sleep(1) for _ in range(45)]", 1)
 	var actors []*actor
 	var sites []*site
-	for _, turn := range []string{python, tool} {
+	for _, turn := range []string{python, tool, polling} {
 		s := newSite(t)
 		a := one.get(t).actor(t, probe)
 		s.admit(a)

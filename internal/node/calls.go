@@ -58,13 +58,12 @@ func (a *localActor) askForWork() {
 	if !ask {
 		return
 	}
-	var process bool
-	var wait time.Duration
+	var work lifecycle.Work
 	_ = a.interruptibly(func() error { // If the incarnation has ended, the next view says so.
-		process, wait = a.instance.StartedWithin(period, lifecycle.LongestPause)
+		work = a.instance.StartedWithin(period, lifecycle.LongestPause)
 		return nil
 	})
-	a.inc.calls.NoteWork(process, wait, time.Now())
+	a.inc.calls.NoteWork(work, time.Now())
 }
 
 // followCallsLocked brings the facts about the incarnation's calls up to date.

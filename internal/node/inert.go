@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/torpor-dev/torpor/internal/policy/lifecycle"
 	"github.com/torpor-dev/torpor/internal/telemetry/guestlog"
 )
 
@@ -21,17 +22,17 @@ func (Inert) ArrivedSinceCut() bool               { return false }
 func (Inert) Input() (time.Time, <-chan struct{}) { return time.Time{}, nil }
 func (Inert) BatchTrickles(bool)                  {}
 
-func (Inert) CanStop() bool                                          { return false }
-func (Inert) NextTimer() (time.Duration, error)                      { return 0, errors.ErrUnsupported }
-func (Inert) StartedWithin(_, _ time.Duration) (bool, time.Duration) { return false, 0 }
-func (Inert) LastWatchEvent() time.Time                              { return time.Time{} }
-func (Inert) Listening(int) (bool, error)                            { return false, errors.ErrUnsupported }
-func (Inert) ServerLoss(int) (bool, bool)                            { return false, false }
-func (Inert) Exiting() bool                                          { return false }
-func (Inert) AwaitsStore() bool                                      { return false }
-func (Inert) Stalled() time.Duration                                 { return 0 }
-func (Inert) CPUTime() time.Duration                                 { return 0 }
-func (Inert) Output() *guestlog.Buffer                               { return new(guestlog.Buffer) }
+func (Inert) CanStop() bool                                   { return false }
+func (Inert) NextTimer() (time.Duration, error)               { return 0, errors.ErrUnsupported }
+func (Inert) StartedWithin(_, _ time.Duration) lifecycle.Work { return lifecycle.Work{} }
+func (Inert) LastWatchEvent() time.Time                       { return time.Time{} }
+func (Inert) Listening(int) (bool, error)                     { return false, errors.ErrUnsupported }
+func (Inert) ServerLoss(int) (bool, bool)                     { return false, false }
+func (Inert) Exiting() bool                                   { return false }
+func (Inert) AwaitsStore() bool                               { return false }
+func (Inert) Stalled() time.Duration                          { return 0 }
+func (Inert) CPUTime() time.Duration                          { return 0 }
+func (Inert) Output() *guestlog.Buffer                        { return new(guestlog.Buffer) }
 
 func (Inert) CountSleep() error       { return nil }
 func (Inert) CheckMemory(int64) error { return nil }

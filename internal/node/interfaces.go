@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/policy/lifecycle"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
 	"github.com/torpor-dev/torpor/internal/policy/schedule"
 	"github.com/torpor-dev/torpor/internal/telemetry/guestlog"
@@ -210,8 +211,8 @@ type Inspector interface {
 	NextTimer() (time.Duration, error)
 	// LastWatchEvent returns when a watcher of files in the guest was last told of a change.
 	LastWatchEvent() time.Time
-	// StartedWithin reports whether a process that began within period is still there, and what is left of a wait that began within it.
-	StartedWithin(period, longest time.Duration) (process bool, wait time.Duration)
+	// StartedWithin tells what the guest has begun within period, and has not finished. Only waits count that have at most longest left.
+	StartedWithin(period, longest time.Duration) lifecycle.Work
 	// Listening reports whether the guest listens on a port, with no connection that it would see. An older sandbox build cannot say.
 	Listening(port int) (bool, error)
 	// ServerLoss reports whether a port has lost its server since the last such call, and whether it still accepts for one that is exiting.

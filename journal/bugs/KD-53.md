@@ -1,6 +1,6 @@
 # KD-53. A turn that looks for its job once a second is put to sleep in its middle
 
-This bug is open.
+This bug is fixed for a thread that sleeps, and is open for an event loop.
 
 ## How it showed
 
@@ -17,12 +17,19 @@ That is any Python or Node server that has made a call, and `TestAGapLastsWhileT
 
 No rule can be right for both. Take one program that sleeps for a second N times and then calls, and another that does so for ever.
 For N seconds they make the same system calls, so a node that ever puts the second to sleep also stops the first, for some N.
-To count waits for the first minute would pass the test below, and only move N, so we did not. The guest has to say which it is, with `Torpor-Keep-Awake`.
+
+One case can be told from an idle server, though. With patch 0421, the sentry remembers which thread last read from a server outside, and says whether that thread is in a plain sleep or has just ended one.
+A server's timer is in another thread, or waits for descriptors too. Such sleeps now count as one pause, for the 10 minutes that a single sleep gets.
+
+An event loop waits in one way for a turn's timers and for a server's, so it still needs `Torpor-Keep-Awake`. So does a thread that is moved in the middle of its sleeps, since the sentry does not save which it was.
 
 ## Test
 
+    go test ./test -run TestATurnGoesOnAfterALongSleep
     sudo KNOWN_BUGS=fail make test TESTS='-run TestATurnThatPollsStaysAwake ./test/knownissues'
+
+The second passed with the fix, so its case went into the first. It now polls with `asyncio`.
 
 ## Cost
 
-None so far.
+A guest whose thread makes a call with no client, and then sleeps in a loop for good, stays waiting for 10 minutes. It gives way if RAM is short.

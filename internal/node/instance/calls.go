@@ -1,6 +1,10 @@
 package instance
 
-import "time"
+import (
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/policy/lifecycle"
+)
 
 // These methods tell of the guest's outbound calls. They are described in node.Instance.
 
@@ -14,7 +18,7 @@ func (inst *instance) HeldCalls() int                   { return inst.network.He
 func (inst *instance) Awaited() int    { return inst.network.Awaited() }
 func (inst *instance) Unfinished() int { return inst.network.Unfinished() }
 
-func (inst *instance) StartedWithin(period, longest time.Duration) (bool, time.Duration) {
+func (inst *instance) StartedWithin(period, longest time.Duration) lifecycle.Work {
 	return inst.sandbox.StartedWithin(period, longest)
 }
 

@@ -26,17 +26,27 @@ func (c *Calls) ShouldAskForWork(now time.Time) (period time.Duration, ask bool)
 	return now.Sub(c.stepBegan), ask
 }
 
-// NoteWork takes the answer to that question. A process that is still there is a tool, and the gap goes on.
+// Work is the answer to that question.
+type Work struct {
+	Process bool          // Process is set if a process that began in the period is still there.
+	Wait    time.Duration // Wait is the most that is left of a timed wait that began in it.
+	// CallerSleeps is set if the thread that read the last answer is in a plain sleep, or between two.
+	CallerSleeps bool
+}
+
+// NoteWork takes that answer. A process that is still there is a tool, and the gap goes on.
 // A wait may be a pause before the next call, or an idle server's timer. So only one is waited for after each answer.
-func (c *Calls) NoteWork(process bool, wait time.Duration, now time.Time) {
+// The caller's own sleeps are no server's timer, and count as one pause together.
+func (c *Calls) NoteWork(w Work, now time.Time) {
 	c.askedFor = c.gapUntil
-	if process || c.hadTool { // A whole gap follows the tool's end.
+	polls := w.CallerSleeps && now.Sub(c.stepBegan) < LongestPause
+	if w.Process || c.hadTool || polls { // A whole gap follows the tool's end.
 		c.BeginGap(now)
 	}
-	c.hadTool = process
-	if !process && wait > 0 && !c.paused {
+	c.hadTool = w.Process
+	if !w.Process && w.Wait > 0 && !c.paused {
 		c.paused = true
-		c.gapUntil = later(c.gapUntil, now.Add(wait+callGap))
+		c.gapUntil = later(c.gapUntil, now.Add(w.Wait+callGap))
 	}
 }
 

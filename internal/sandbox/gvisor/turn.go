@@ -1,19 +1,19 @@
 package gvisor
 
-import "time"
+import (
+	"time"
 
-// StartedWithin tells what the guest has started in the latest period, and has not finished. process is set if that is a process.
-// wait is the most time that is left of such a wait with a timeout, among those that have at most longest left.
-// An older build cannot tell, and reports neither. The other end is patch 0060-clocks.
-func (s *Sandbox) StartedWithin(period, longest time.Duration) (process bool, wait time.Duration) {
-	var reply struct {
-		Process bool
-		Wait    time.Duration
+	"github.com/torpor-dev/torpor/internal/policy/lifecycle"
+)
+
+// StartedWithin tells what the guest has started in the latest period, and has not finished. Only waits count that have
+// at most longest left. An older build reports nothing of what it cannot tell. The other end is patches 0060-clocks and 0421.
+func (s *Sandbox) StartedWithin(period, longest time.Duration) (work lifecycle.Work) {
+	if s.ask("StartedWithin", struct{ Period, Longest time.Duration }{period, longest}, &work) != nil {
+		return lifecycle.Work{}
 	}
-	if s.ask("StartedWithin", struct{ Period, Longest time.Duration }{period, longest}, &reply) != nil {
-		return false, 0
-	}
-	return reply.Process, min(reply.Wait, longest)
+	work.Wait = min(work.Wait, longest)
+	return work
 }
 
 // LastWatchEvent returns when inotify last told the guest of a change, or a time long past. An older build cannot tell.

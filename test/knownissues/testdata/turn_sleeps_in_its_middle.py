@@ -1,7 +1,7 @@
 """A guest that works with no client is held between two calls, so a hang-up stalls no turn.
 
-After its answer, an agent calls its model, waits 40 s for a job by looking once a second, and calls the model again. --control waits
-in one sleep.
+After its answer, an agent calls its model, waits 40 s for a job by looking once a second from an event loop, and calls the model again.
+--control waits in one sleep.
 """
 
 import http.server
@@ -34,15 +34,15 @@ def test():
     c.create(
         "a",
         f"""
-import urllib.request
-def turn():
+import asyncio, urllib.request
+async def turn():
     urllib.request.urlopen("http://169.254.7.1:{server.server_port}").close()
     for seconds in {[40] if CONTROL else [1] * 40}:
-        time.sleep(seconds)
+        await asyncio.sleep(seconds)
     urllib.request.urlopen("http://169.254.7.1:{server.server_port}").close()
 """,
     )
-    c.run("a", "threading.Thread(target=turn).start()")
+    c.run("a", "threading.Thread(target=asyncio.run, args=[turn()]).start()")
     need(until(lambda: calls, 10), "the turn did not begin")
     until(lambda: len(calls) == 2, 55)
     return (
