@@ -30,7 +30,7 @@ The last column is by a model that wrote none of these changes, and rests on rea
 | KE-48 | The round `silent-nodes-under-load` has `silent-node-is-not-given-up-too-early` judge three silences under the load. **Not done:** no long run has counted wrong verdicts, and W14 and the sleeper's test are unchanged. | One run: the rule held. | **Partly.** A verdict before two fifths of a lease is now judged under load. Nothing else has changed. |
 | KE-49 | **Not undone.** No run has had all rounds on one cluster, and the cause of the growth is not known. | None. | **Not.** |
 | KE-50 | The case of two fast clocks is in `internal/daemon/timer/fast_clock_test.go`, with a mark. | See KB-19. | **Not.** The marked case has the same input as the case of an outage, and wants the opposite result. So it records the bug, but no fix could pass both. |
-| KE-51 | `TestAGivenFaultIsOvertaken` holds the twentieth fault again. It can still stall, and is marked. [KE-51](bugs/KE-51.md) says what the threads wait for. | See that entry. In its last form it stalled in 1 of 20. | **Partly.** The old hold is back, but its stall is only logged. The unmarked test still fails if no fault at all is overtaken. |
+| KE-51 | `TestAGivenFaultIsOvertaken` holds a known page, for which eight threads wait. [KE-51](bugs/KE-51.md) says why the twentieth fault was the wrong one to hold. | 20 of 20 passed on two processors. | **Yes.** A stall fails it, and it wants a whole heap read meanwhile. |
 | KE-52 | **Not undone.** It needs a real run on several machines, and we had one machine. | None. | **Not.** |
 | KE-53 | `TestWithLogs` plays 58 of the router's fault tests again with real keepers. There a fence is a lost lease, a seal and a reaping. It leaves out the tests that stall the catalog, most that look for a hold in the record, and those of stops, drains and overdue saves. `make test-strict` gives a client's last bytes the old 1.5 s. | Its first three drafts hung by faults of the rig. The fourth failed 1 of 6, since the rig did not repeat a reaping that met a change of log. The fifth failed 1 of 9: an old build's test waited in vain for a hold in the record. Without that test, 3 of 3 passed. It is back: see below. The strict last bytes passed once. | **Partly.** The tests that run with logs keep all their assertions, but others run only without. `make test` gives the last bytes more than 1.5 s. |
 | KE-54 | **Not undone.** The strict forms still run only in `make test-strict` and `check.sh`. | No whole run. | **Not.** |

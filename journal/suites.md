@@ -162,7 +162,7 @@ It ran with `-parallel 28`, at a load of about 150 on 32 cores, and took 16 minu
 |---|---|---|---|---|---|
 | 769 | 6,887 | 40,338 | 2 | 0 | 0 |
 
-The nodes logged no error. The two are `test_time`'s `test_process_time` and its job. That difference is now [NEW-522](bugs/NEW-522.md), which is open.
+The nodes logged no error. The two are `test_time`'s `test_process_time` and its job. That difference is now [NEW-522](bugs/NEW-522.md).
 Patch 0216 came later, and was not in this run.
 
 ## Part of the suites on patches up to 0216

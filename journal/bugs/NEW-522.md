@@ -1,6 +1,4 @@
-# NEW-522. A wake can add tens of milliseconds to an idle process's processor time
-
-This bug is open.
+# NEW-522. A wake could add tens of milliseconds to an idle process's processor time
 
 ## How it showed
 
@@ -9,20 +7,25 @@ allows a sleep of 100 ms less than 20 ms of processor time, and was charged 40 m
 
 ## Cause
 
-It is not proved. gVisor counts processor time in ticks of 10 ms, for each task that is not blocked, and a woken task has its memory to map again.
-We suspected that waits for the store are counted, but a load of pages that we stalled for 3 s was not charged even half of that.
+gVisor charged a tick of 10 ms to each task in a running state. A task that waits in the host, for a page or for a processor, is in one too, and a wake is full of such waits.
+A thread whose page we held for 2 s was charged 1.8 s. An earlier probe had wrongly cleared those waits.
 
 ## Fix
 
-None has been tried. By reading, `runCPUClockTicker` charges a whole tick to each task in a running state. A thread that waits in the host, for a page or for a processor, is in one too.
-A fix would charge the processor time that the host has counted. That changes every processor clock and timer of a guest, so it needs a whole run of the suites.
+With patch 0420, a task is charged a tick only if the host has counted 5 ms of work since its last one, or since its restore.
+That is work of its process's host threads, or of the sentry if the task is there for something other than a page fault.
+
+We did not read the host's clock at each switch, which would be exact, since that adds two host calls to each system call.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./test -run TestAWakeIsNotCountedAsProcessorTime
+    go test ./internal/sandbox/gvisor -run TestAWaitForAPageIsNotProcessorTime
+    go test ./test -run TestAWakeIsNotCountedAsProcessorTime
 
-It repeats the probe through 20 wakes, and depends on timing. The test itself has not been run yet.
+The first fails without the patch. The second is the probe, and passed twice without it too.
 
 ## Cost
 
-None.
+Each tick reads a few of the host's clocks for each running task. The time is still only sampled, and can now be too low.
+At a load of 165, five kinds of loop were charged 117 to 163% of their sandbox's time on the host without the patch, and 55 to 129% with it. Loops of short system calls were the lowest.
+A thread that waits is still charged while another thread of its process computes. `make suites` has not been run with the patch.

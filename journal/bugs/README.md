@@ -133,7 +133,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KE-36](KE-36.md): A keeper on a full disk refuses logs that it used to take.
 - [KE-40](KE-40.md): A router read the registry for calls to held actors.
 - [KE-46](KE-46.md): A large guest may never wake from the compressed rung.
-- [KE-51](KE-51.md): One held load can stop all of a guest's threads.
+- [KE-51](KE-51.md): One held load could stop all of a guest's threads.
 - [KE-69](KE-69.md): The rule `old-registry-serves-no-old-state` took a rewind for lost work.
 - [KE-71](KE-71.md): A test that was marked as a whole hid any new fault in it.
 - [KNO-1](KNO-1.md): Guests that write files can deadlock a node that has a limit on memory.
@@ -495,7 +495,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [NEW-403](NEW-403.md): After racing renames, a recursive watch could report changes outside its tree.
 - [NEW-520](NEW-520.md): An upload could succeed and leave other bytes at the end of its file.
 - [NEW-521](NEW-521.md): A wake repeats the edges of an epoll that is in flight on a socket.
-- [NEW-522](NEW-522.md): A wake can add tens of milliseconds to an idle process's processor time.
+- [NEW-522](NEW-522.md): A wake could add tens of milliseconds to an idle process's processor time.
 - [NEW-450](NEW-450.md): Repair wrote a forged copy over a rotten true one.
 - [NEW-451](NEW-451.md): A store server's announcer inherited its operator's secrets.
 - [NEW-470](NEW-470.md): Ctrl-C did nothing once Enter had been pressed, and later hit the next program.

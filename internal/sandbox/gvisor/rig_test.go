@@ -87,6 +87,8 @@ type ram struct {
 	used, ahead []uint32
 	// before, if set, can delay or fail each call, by name.
 	before func(call string) error
+	// beforePage, if set, can delay the load of a page, by its bytes.
+	beforePage func(data []byte)
 }
 
 func (m *ram) enter(call string) error {
@@ -132,10 +134,13 @@ func (m *ram) Load(_ context.Context, pages []uint32, fn func(uint32, []byte) er
 	var run []byte
 	for i, page := range pages {
 		m.mu.Lock()
-		data := m.pages[page]
+		data, beforePage := m.pages[page], m.beforePage
 		m.mu.Unlock()
 		if data == nil {
 			return nil
+		}
+		if beforePage != nil {
+			beforePage(data)
 		}
 		run = append(run, data...)
 		if i+1 == len(pages) || pages[i+1] != page+1 || page%16 == 15 {

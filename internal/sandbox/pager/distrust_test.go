@@ -29,7 +29,7 @@ func number(b byte) uint64 {
 // FuzzSentry plays a sentry that is taken over. Each three bytes are one thing that it does to its socket, its bitmaps or its memory file.
 func FuzzSentry(f *testing.F) {
 	const (
-		write = opLower + 1 + iota
+		write = opTryLoad + 1 + iota
 		punch
 		truncate
 		scribble

@@ -2,6 +2,7 @@ package pager
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/bits"
 	"slices"
@@ -99,14 +100,21 @@ func (p *Pager) endLoading(pages []uint32) {
 	p.arrived.Broadcast()
 }
 
+var errStillLoading = errors.New("another load has yet to bring the pages")
+
 // fault returns when no page of s is absent. It may also load other pages of the wider span within.
-func (p *Pager) fault(s, within span) error {
+// Unless patience is zero, it returns errStillLoading once it has waited that long for other loads.
+func (p *Pager) fault(s, within span, patience time.Duration) error {
 	began := time.Now()
 	defer func() {
 		p.faults.Add(1)
 		p.faultTime.Add(int64(time.Since(began)))
 	}()
-	for pages := p.beginLoading(s, within); len(pages) > 0; pages = p.beginLoading(s, within) {
+	for {
+		pages, err := p.beginLoading(s, within, patience)
+		if len(pages) == 0 {
+			return err
+		}
 		p.noteMiss(s.start, len(pages))
 		asked := time.Now()
 		if err := p.load(p.ctx, pages, &p.faulted); err != nil {
@@ -116,14 +124,14 @@ func (p *Pager) fault(s, within span) error {
 		p.noteFaultTime(time.Since(asked))
 		p.fillIfMispredicted(asked)
 	}
-	return nil
 }
 
 // beginLoading returns the pages to load for a fault on s, and marks them as loading. If other loads are already
-// fetching all that s lacks, it waits for them. It returns nothing once no page of s is absent.
-func (p *Pager) beginLoading(s, within span) (pages []uint32) {
+// fetching all that s lacks, it waits for them as fault says. It returns nothing once no page of s is absent.
+func (p *Pager) beginLoading(s, within span, patience time.Duration) (pages []uint32, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	var deadline time.Time
 	for {
 		var anyAbsent, anyUnclaimed bool
 		for n, b := range p.blocks.within(s.start, s.end) {
@@ -132,10 +140,18 @@ func (p *Pager) beginLoading(s, within span) (pages []uint32) {
 			anyUnclaimed = anyUnclaimed || wanted&^b.loading != 0
 		}
 		if !anyAbsent {
-			return nil
+			return nil, nil
 		}
 		if anyUnclaimed {
 			break
+		}
+		switch {
+		case patience == 0:
+		case deadline.IsZero():
+			deadline = time.Now().Add(patience)
+			defer time.AfterFunc(patience, func() { p.endLoading(nil) }).Stop() // This only ends the wait below.
+		case !time.Now().Before(deadline):
+			return nil, errStillLoading
 		}
 		p.arrived.Wait()
 	}
@@ -148,7 +164,7 @@ func (p *Pager) beginLoading(s, within span) (pages []uint32) {
 		b.faulted |= set
 		pages = appendPages(pages, n, set)
 	}
-	return pages
+	return pages, nil
 }
 
 // noteFaultTime keeps a moving average of the share of slow faults, over about the last 16. That share can only prevent

@@ -6,24 +6,29 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 )
 
 // The sentry sends requests over sockets, one at a time on each. A request is three little-endian uint64s: an operation
-// and two arguments. For opLoad and opDrop, those are the start and the end of a span of pages. The reply is one byte,
-// whose value matters only for opWatch and opLower. There is no reply for an error: the pager kills the sandbox.
+// and two arguments. For a load or a drop, those are the start and the end of a span of pages. The reply is one byte,
+// whose value matters only for opWatch, opLower and opTryLoad. There is no reply for an error: the pager kills the sandbox.
 //
 // Sleeping actors are restored by the sandbox build that saved them, so these numbers must never change.
 const (
-	opLoad  = iota + 1 // The sentry is about to use the pages, and waits until none is absent.
-	opDrop             // The sentry has freed the pages, so the pager must never install them.
-	opSave             // The guest is stopped, and the memory file will not change until the reply. See save.go.
-	opWatch            // The sentry has mapped absent pages into a process. See watch.go.
-	opScan             // A fork is about to empty the page tables, so now is the time to read them. See touched.go.
-	opLower            // The guest is frozen, and the sentry uses no page until the reply. See lower.go.
+	opLoad    = iota + 1 // The sentry is about to use the pages, and waits until none is absent.
+	opDrop               // The sentry has freed the pages, so the pager must never install them.
+	opSave               // The guest is stopped, and the memory file will not change until the reply. See save.go.
+	opWatch              // The sentry has mapped absent pages into a process. See watch.go.
+	opScan               // A fork is about to empty the page tables, so now is the time to read them. See touched.go.
+	opLower              // The guest is frozen, and the sentry uses no page until the reply. See lower.go.
+	opTryLoad            // This is opLoad, but the reply is 0 if another load has claimed some of the pages, and is slow.
 )
 
 // socketCount is how many requests the sentry can have open at once.
 const socketCount = 4
+
+// othersLoadWait is how long opTryLoad keeps a socket from other faults, for a load that is not its own. It is a judgement.
+const othersLoadWait = 50 * time.Millisecond
 
 // serve answers the requests on one socket, until it closes or a request fails.
 func (p *Pager) serve(socket *os.File) {
@@ -46,7 +51,9 @@ func (p *Pager) serve(socket *os.File) {
 		default:
 			err = p.handle(op, first, second)
 		}
-		if err != nil {
+		if errors.Is(err, errStillLoading) {
+			message[0] = 0
+		} else if err != nil {
 			p.failUnlessClosed(err)
 			return
 		}
@@ -64,7 +71,9 @@ func (p *Pager) handle(op, start, end uint64) error {
 	s := span{uint32(min(start, maxPages)), uint32(min(end, maxPages))}
 	switch op {
 	case opLoad:
-		return p.fault(s, span{0, maxPages})
+		return p.fault(s, span{0, maxPages}, 0)
+	case opTryLoad:
+		return p.fault(s, span{0, maxPages}, othersLoadWait)
 	case opDrop:
 		p.drop(s)
 		return nil

@@ -207,7 +207,7 @@ func (p *Pager) resolve(s *addressSpace, at uint64) error {
 	}
 	p.mu.Unlock()
 	if absent {
-		return p.fault(span{page, page + 1}, m.span)
+		return p.fault(span{page, page + 1}, m.span, 0)
 	}
 	return p.makeZeros(s.zerosFor(page, m.end))
 }

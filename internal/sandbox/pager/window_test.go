@@ -27,7 +27,8 @@ func TestTheWindowFollowsTheWalk(t *testing.T) {
 			first := 16 + random.IntN(size-c.length-100)
 			for i := range c.length {
 				page := uint32(first + i*c.step)
-				pages := p.beginLoading(span{page, page + 1}, span{0, size})
+				pages, err := p.beginLoading(span{page, page + 1}, span{0, size}, 0)
+				check(t, err)
 				for _, n := range pages {
 					p.blocks.find(n / blockPages).absent &^= 1 << (n % blockPages)
 				}
