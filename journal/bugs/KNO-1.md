@@ -12,14 +12,20 @@ On cgroup v1 that can wait for the writeback of a guest's page, which only those
 ## Fix
 
 This is open. It has become rarer, since the fix of [KNO-4](KNO-4.md) stops guests that grow, and counts their cached files as growth.
-The test's node then stays short of its cgroup's limit, so the test often passes. Nothing has changed in what happens at that limit.
+The first test's node then stays short of its cgroup's limit, at 974 MiB of 1,280, so that test passes. Nothing has changed in what happens at the limit.
+The second test lowers the limit to 800 MiB after the node's start, as another program in that cgroup would. The node deadlocked in 2 of 2 runs, within about 10 s.
 
 - We tried to leave the node its true part, 512 MiB, when the sandboxes' own limit is set. The node did not deadlock, but a guest that was within its limits was killed, since guests grow faster than they are stopped. We did not keep that.
+- We tried to leave nothing to write back, by mounting volumes with `sync`. In one run nothing deadlocked, but three writers were ended for lack of memory, and the fourth had not finished after 200 s.
+  We did not keep that. Every write would wait for the node, and one page under writeback is still enough for the wait.
 - `PR_SET_IO_FLUSHER` in both processes should end the wait itself. It needs `CAP_SYS_RESOURCE`, which our test machine does not grant, so we could not try it, and have not added it.
 
 ## Test
 
     KNOWN_BUGS=fail go test ./test -run TestWritingFilesDoesNotDeadlockANodeUnderAHardLimit
+    HEAVY_KNOWN_BUGS=1 KNOWN_BUGS=fail go test ./test -run TestANodeThatReachesAHardLimitDoesNotDeadlock
+
+The second marks only the deadlock.
 
 ## Cost
 

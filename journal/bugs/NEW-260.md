@@ -22,6 +22,9 @@ We weighed two bounds for the whole guest, and built neither:
 - To let only so many tasks run at once would let tasks that wait for a page from the store keep all others from running.
 - To map single pages once 128 MiB are mapped and untouched would make a fault of every page, for any guest with many processes or a sparse heap.
 
+A model that worked on the sandbox later tried to show what is left. It had 36 or 40 processes begin to fill 64 MiB each, in a guest of 256 MiB, and stopped the sentry for 3 s once they had taken 32 MiB.
+In six runs the guest lived, with 186 to 275 MiB. Not all the processes may have begun by then, so that does not show the case to be impossible.
+
 ## Test
 
     go test ./internal/sandbox/gvisor -run TestACrowdOfLeaksDoesNotOutrunAStarvedSentry

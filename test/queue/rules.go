@@ -29,6 +29,7 @@ var splitTests = []string{
 
 // wedgingTests can leave processes that nothing can kill, or stall the machine's disk. They run after all others.
 var wedgingTests = []string{
+	"test TestANodeThatReachesAHardLimitDoesNotDeadlock",
 	"test TestWritingFilesDoesNotDeadlockANodeUnderAHardLimit",
 }
 
