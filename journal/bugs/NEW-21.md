@@ -19,6 +19,9 @@ Each held actor keeps a sandbox of at least 11 MiB, even when it has been parked
 The node therefore refuses the wake with `not_delivered`, which loses nothing, and a router tries the other nodes.
 A real fix would be a sleep that keeps a guest's connections without its sandbox.
 
+A model that worked on the scheduler checked on a real node that the refusal comes no sooner than it must. With `--node-memory 512MiB`, 13 Python actors took holds, and the next wake was refused after 20 s.
+They were then down to 12 MiB each, and the node had no other RAM to give. A held actor still answered, and once one was paused the wake was served in 0.4 s.
+
 ### An attempt that we undid
 
 We let an actor whose only hold is `Torpor-Keep-Awake` give way, as one does between two outbound calls (`maySleepBetweenCalls`). Its record keeps the hold, and it is resumed later.
