@@ -19,7 +19,7 @@ func (inst *instance) Awaited() int    { return inst.network.Awaited() }
 func (inst *instance) Unfinished() int { return inst.network.Unfinished() }
 
 func (inst *instance) StartedWithin(period, longest time.Duration) lifecycle.Work {
-	return inst.sandbox.StartedWithin(period, longest)
+	return lifecycle.Work(inst.sandbox.StartedWithin(period, longest))
 }
 
 // Input implements node.Instance.

@@ -1,16 +1,19 @@
 package gvisor
 
-import (
-	"time"
+import "time"
 
-	"github.com/torpor-dev/torpor/internal/policy/lifecycle"
-)
+// Work is the sentry's answer to StartedWithin. Its fields are described in lifecycle.Work.
+type Work struct {
+	Process      bool
+	Wait         time.Duration
+	CallerSleeps bool
+}
 
 // StartedWithin tells what the guest has started in the latest period, and has not finished. Only waits count that have
 // at most longest left. An older build reports nothing of what it cannot tell. The other end is patches 0060-clocks and 0421.
-func (s *Sandbox) StartedWithin(period, longest time.Duration) (work lifecycle.Work) {
+func (s *Sandbox) StartedWithin(period, longest time.Duration) (work Work) {
 	if s.ask("StartedWithin", struct{ Period, Longest time.Duration }{period, longest}, &work) != nil {
-		return lifecycle.Work{}
+		return Work{}
 	}
 	work.Wait = min(work.Wait, longest)
 	return work
