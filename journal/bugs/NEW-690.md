@@ -18,7 +18,17 @@ It is open. The fix of NEW-421 was the attempt, and it holds beside one other cl
 [Long guests now yield](../storms.md) to the other guests of their node. That does nothing against other clusters, so this stays open.
 
 Three causes of lateness have been fixed since: [a commit](DR-2.md) that kept a worker, [a delivery](DR-10.md) after a slow append, and [a stalled log](DR-13.md). None was shown to be what those runs met.
-To raise the guests' weight while the node waits for a sentry (DR-11) was not built. It would not help the first test, in which the guest itself lacks the processor.
+
+We then built DR-11, which gives the guests the servers' weight while the node waits for a sentry. The bug still showed in both tests, so we did not keep it. Each row is one run.
+
+| the guests' weight | test | machine's load | result |
+|---|---|---|---|
+| Raised while the node waits for a sentry | Beside 32 busy clusters | about 140 | No answer. The guest ran for 0.1 s in 10, and needs up to 0.6. |
+| Raised while the node waits for a sentry | Starved `crash-in-move` | 77 to 140 | Two requests hung, for 47 and 55 s. Both were sent in the first 5 s. |
+| Always that of the servers | Starved `ladder` | 149 | Nothing was late. |
+| Unchanged | Starved `ladder` | 142 | Nothing was late. |
+
+No weight can close the first test's case. The servers have the most that cgroup v2 allows, so beside N such neighbours the guests get at most one part in N+1.
 
 ## Test
 
