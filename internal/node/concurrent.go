@@ -145,6 +145,9 @@ func (a *localActor) fixEpochs() {
 	for _, x := range waiting {
 		x.epoch = epoch
 		x.mayBeSaved = inc.save != nil && slices.Contains(inc.save.split, x)
+		if a.fork != nil {
+			a.fork.noteResponse(x)
+		}
 		x.restorable = inc.restorable()
 		a.instance.Ledger().Add(x.finalEntry(epoch))
 		x.update(func() { inc.unanswered.remove(x) })

@@ -24,16 +24,33 @@ func beginFork(a *localActor, req *queuedRequest) {
 		return
 	}
 	inc := a.inc
-	f := &fork{saveRequest: turn, needs: inc.progress.Epoch}
+	needs := inc.progress.Epoch
 	if !inc.progress.Dirty { // The last cut will do. If its upload fails, so will the save that follows.
-		f.needs--
+		needs--
 	}
+	f := &fork{saveRequest: turn}
 	a.fork = f
 	inc.progress.AllowSaveNow()
-	a.node.mu.Lock()
-	inc.progress.Await(f.needs)
-	a.node.mu.Unlock()
+	f.askFor(needs)
 	req.next <- func() error { return f.await(nil) }
+}
+
+// askFor has the fork wait for a checkpoint.
+func (f *fork) askFor(checkpoint actor.Epoch) {
+	f.needs = checkpoint
+	f.local.node.mu.Lock()
+	defer f.local.node.mu.Unlock()
+	f.local.inc.progress.Await(checkpoint)
+}
+
+// noteResponse is told of each concurrent request whose epoch has just been fixed. If its response names timers, and came during a
+// save, nobody knows whether that checkpoint remembers them. A snapshot keeps timers, so it takes the next one, which surely does.
+// That can happen only once for each open request, since the guest gets no new ones.
+func (f *fork) noteResponse(x *exchange) {
+	header := x.header.Load()
+	if f.ForkTargets.Snapshot != "" && x.mayBeSaved && header != nil && header.namesTimers.Load() {
+		f.askFor(x.epoch)
+	}
 }
 
 // step makes the fork once the actor has been saved, or gives it up. It returns false while the fork waits.

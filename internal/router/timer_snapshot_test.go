@@ -1,7 +1,6 @@
 package router
 
 import (
-	"fmt"
 	"net/http"
 	"slices"
 	"sync"
@@ -12,9 +11,9 @@ import (
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/nodetest"
 	"github.com/torpor-dev/torpor/internal/node/peer"
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
+// The guest decides on its timer after the first cut, so only a checkpoint of the answer's epoch remembers it.
 func TestASnapshotHasNoTimerFromAfterItsCut(t *testing.T) {
 	t.Parallel()
 	begun, cut := make(chan struct{}), make(chan struct{})
@@ -37,8 +36,10 @@ func TestASnapshotHasNoTimerFromAfterItsCut(t *testing.T) {
 	g.awaitClosing(begun)
 	resume := g.stallSaves()
 	made := make(chan error, 1)
+	var forked Forked
 	go func() {
-		_, err := g.fork(0, a, "", func(r *Request) { r.ForkTargets = actor.ForkTargets{Snapshot: "before"} })
+		var err error
+		forked, err = g.fork(0, a, "", func(r *Request) { r.ForkTargets = actor.ForkTargets{Snapshot: "before"} })
 		made <- err
 	}()
 	g.await(func() bool {
@@ -46,12 +47,11 @@ func TestASnapshotHasNoTimerFromAfterItsCut(t *testing.T) {
 	})
 	resume()
 	g.check(<-made)
-	<-open
+	g.want(<-open, "", peer.HeaderEpoch, "2")
 	snapshot, err := g.registry.Templates().Get(t.Context(), "before")
 	g.check(err)
-	var later error
-	if len(snapshot.Timers) > 0 {
-		later = fmt.Errorf("the snapshot has the timers %v", snapshot.Timers)
+	remembers := forked.Checkpoint >= 2
+	if has := len(snapshot.Timers) > 0; has != remembers {
+		t.Errorf("the snapshot has the timers %v, and whether its guest remembers one is %v", snapshot.Timers, remembers)
 	}
-	knownbug.Expect(t, "RWA-3", later)
 }
