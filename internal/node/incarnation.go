@@ -209,7 +209,7 @@ func (inc *incarnation) confirm(ctx context.Context) error {
 func (inc *incarnation) outbound(ctx context.Context) error {
 	err := inc.awaitMark(ctx)
 	if err == nil {
-		err = inc.awaitSyncs(ctx, 0) // The caller is likely to be the request in progress.
+		err = inc.awaitSyncs(ctx, callPatience)
 	}
 	if err == nil {
 		err = inc.confirm(ctx)

@@ -17,9 +17,13 @@ import (
 // bytes, as when a handler commits and then calls out. So such bytes are let go, and a crash can still undo their syncs.
 // journal/bugs/KE-8.md says why no cut splits the request instead.
 
-// streamPatience is how long a serial request may hold up streams. Few requests wait for a stream, so most end by themselves.
-// It is a judgement.
-const streamPatience = 5 * time.Second
+// These are how long a serial request may hold up such bytes. Both are judgements.
+const (
+	// Few requests wait for a stream, so most end by themselves.
+	streamPatience = 5 * time.Second
+	// The caller may be the request itself, which then loses this time. But a call from elsewhere in the guest outwaits most requests.
+	callPatience = 250 * time.Millisecond
+)
 
 // heldOutput is some bytes that wait for a checkpoint.
 type heldOutput struct {

@@ -187,6 +187,28 @@ func TestASyncThatAHandlersCallHasConfirmedSurvivesACrash(t *testing.T) {
 	})
 }
 
+// A worker in the guest commits and calls out, while a handler that does not wait for it is at work.
+func TestAShortRequestLetsNoCallPassItsSync(t *testing.T) {
+	onEachBuild(t, func(g *rig, id actor.ID) {
+		called := make(chan error, 1)
+		g.servePath("/short", func(self *nodetest.Instance, _ http.ResponseWriter, _ *http.Request) {
+			self.Sync()
+			go func() {
+				began := time.Now()
+				err := self.PassGate(g.Context())
+				wasShort := time.Since(began) < 250*time.Millisecond // A busy machine can make any request long.
+				if wasShort && g.record(id).Head.Epoch == 0 {
+					err = errors.New("the call left before its sync was saved")
+				}
+				called <- err
+			}()
+			time.Sleep(50 * time.Millisecond)
+		})
+		g.want(g.do(0, call(id, "1", "/short")), "")
+		g.check(<-called)
+	})
+}
+
 func TestAHandlerThatSyncsAndCallsOutStillHoldsUpTheNext(t *testing.T) {
 	onEachBuild(t, func(g *rig, id actor.ID) {
 		first := g.commitAndCallOut(call(id, "1", "/commit"))

@@ -29,10 +29,21 @@ The node must either hold the call until the response, or let it go before. If i
 A stream is the same case, since the node cannot know whether the request waits for that stream's client.
 A template with `--concurrent` gives promise 17 up, and so does not have this bug.
 
+Fallbacks do not change this. A guest that resumed from a cut in the middle of the request would crash at every wake until a client rewound it, and a crash of its node alone would have caused that.
+The commit is a part of the request, so to keep it is to break promise 17.
+
+## What has been narrowed
+
+An outbound call was let go at once during any serial request, even one that had nothing to do with it. So a worker thread that committed and then called a webhook was unprotected whenever its actor was in use.
+Such a call now waits 250 ms for the request to end (`callPatience`), and then for its checkpoint.
+
+On a real node, one client sent requests of 80 ms in a row, and the node was killed as the worker's call arrived. The commit was lost in 9 of 10 runs before the change, and in none of 5 after it.
+
 ## Test
 
+    go test ./internal/router -run TestAShortRequestLetsNoCallPassItsSync
     KNOWN_BUGS=fail go test ./internal/router -run 'TestASyncThatAHandlersCall|TestASyncThatAStreamHasConfirmedDuring'
 
 ## Cost
 
-None.
+A serial handler that calls out after an unsaved sync waits 250 ms, once. Ours went from about 70 ms to about 330 ms. On a sandbox build that cannot count syncs, every handler that calls out does.

@@ -13,7 +13,7 @@ This is also KD-8. Models that read the documents and the journal found it, and 
 The node takes the guest's bytes, reads the count of syncs, and holds the bytes until a complete checkpoint has that count. `internal/node/synced.go` does so for streams, upgraded connections and all outbound traffic.
 Bytes share a save that is under way if it has their syncs, and a later sync does not put them off.
 
-**A part stays open, as KD-8.** No cut splits a serial request, so the bytes that it may wait for are let go: outbound ones at once, and a stream's after 5 s.
+**A part stays open, as KD-8.** No cut splits a serial request, so the bytes that it may wait for are let go: outbound ones at once, or after 250 ms since [KD-8](KD-8.md) was narrowed, and a stream's after 5 s.
 
 | option for a handler that syncs and then calls out | verdict |
 |---|---|
