@@ -1,6 +1,7 @@
 package router
 
 import (
+	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/nodetest"
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // ticking is a guest that always has a timer within a second, and so stays awake in the background.
@@ -63,4 +65,34 @@ func TestACrashCountsWhatWasComputedInTheBackground(t *testing.T) {
 		used.Add(int64(time.Second))
 		return g.record(w.ID).Unsaved
 	})
+}
+
+// The guest wakes by itself after its checkpoint, and changes only its memory. No client has seen that.
+func TestACrashCountsLightWorkInTheBackground(t *testing.T) {
+	t.Parallel()
+	guests := make(chan *nodetest.Instance, 1)
+	g := newRig(t, 1, 1, roomToStayAwake, func(cfg *node.Config) {
+		cfg.Runtime = altered{cfg.Runtime, func(in node.Instance) (node.Instance, error) {
+			guests <- in.(*nodetest.Instance)
+			return ticking{in}, nil
+		}}
+	})
+	w := &registry.Workspace{ID: "a", Template: "t", Background: true}
+	g.check(g.registry.Workspaces().Create(t.Context(), w, func(actor.Template) (actor.Limits, error) { return actor.Limits{}, nil }))
+	g.want(g.do(0, durableCall(w.ID, "1", "/")), "1")
+	guest := <-guests
+	tick, worked := make(chan struct{}), make(chan struct{})
+	go func() {
+		guest.Block(tick)
+		close(worked)
+	}()
+	g.await(guest.Stopped)
+	close(tick)
+	g.awaitClosing(worked)
+	g.check(g.fence(w.ID))
+	var uncounted error
+	if g.record(w.ID).Rollbacks == 0 {
+		uncounted = errors.New("the guest had run since its checkpoint, and no rollback was counted")
+	}
+	knownbug.Expect(t, "KD-17", uncounted)
 }

@@ -31,3 +31,22 @@ The node read the processor time only of idle guests, which a background actor n
 That costs a read of its cgroup at each look while it has no mark. Lighter work in memory alone, which nothing has shown, stays uncounted, as an idle guest's does.
 
     go test ./internal/router -run TestACrashCountsWhatWasComputedInTheBackground
+
+## What stays open
+
+That light work is still uncounted, and no fix is possible within promise 265, by which a guest that only polled counts no rollback.
+A poll wakes, changes a few words of memory and blocks again, and so does a counter. To count every wake would bring this bug back for any sandbox that runs a server.
+
+We ran four E2B sandboxes whose Python thread woke every 2 s, and killed their node 35 s after their last calls:
+
+| the thread | rollbacks |
+|---|---|
+| only slept | 0 |
+| counted in memory | 0 |
+| counted, and a request had just read the count | 1 |
+| counted, and printed to a command's open stream | 1 |
+
+With ten wakes a second, on a busy machine, all four counted one. By reading, no byte of the guest's reaches a client with no mark: a delivery, an open stream, outbound traffic and the log each set it.
+Only a refusal with `port_closed` speaks of the guest's state without one.
+
+    KNOWN_BUGS=fail go test ./internal/router -run TestACrashCountsLightWorkInTheBackground
