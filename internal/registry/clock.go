@@ -20,6 +20,20 @@ type Clock struct {
 	// Wall is a time that the wall clocks of the last two writers had both reached, and ProposedWall is the last writer's.
 	Wall         time.Time `json:",omitzero"`
 	ProposedWall time.Time `json:",omitzero"`
+	// Stepped is the furthest that the wall clock of any writer has been set forward while it ran. It never falls.
+	Stepped time.Duration `json:",omitempty"`
+}
+
+var processStart = time.Now()
+
+// wallStep returns how far this machine's wall clock has been set forward since the process began.
+func (r *Registry) wallStep() time.Duration {
+	now := time.Now()
+	step := now.Round(0).Sub(processStart) - now.Sub(processStart) + r.pretendedStep // Round drops the monotonic reading.
+	if step < time.Second {
+		return 0 // The two clocks are not read at the same instant.
+	}
+	return step
 }
 
 // ServiceClock has the calls that read and advance the cluster's Clock.
@@ -62,6 +76,7 @@ func (c ServiceClock) Advance(ctx context.Context, advance func(Clock) Clock) er
 		if err != nil {
 			return err
 		}
+		clock.Stepped = max(clock.Stepped, c.r.wallStep())
 		value := encodeJSON(advance(clock))
 		if bytes.Equal(value, stored.GetValue()) {
 			return nil

@@ -2,13 +2,19 @@ package registry
 
 import (
 	"context"
+	"sync"
 	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 // Each router tells by its own wall clock whether a timeout has paused a workspace. But the node that fires its timers stops
 // its work for everybody. So that node first asks the service clock, whose writers also note the time by their wall clocks.
+//
+// Wall clocks get ahead of the service clock by outages, which count towards a pause, and by being set forward, which does not.
+// A node that runs through such a step sees it against its monotonic clock, and the service clock's writers note that too.
 
 const (
 	// secondOpinion is how far the service clock must move to show that two nodes have written it since. It is four of their steps.
@@ -18,17 +24,42 @@ const (
 	opinionPoll     = 50 * time.Millisecond
 )
 
-// TimeLeft is for a workspace that is paused by this node's clock. If that is only because this clock is fast, it returns
+// decode decodes a workspace for a caller that may ask whether it is paused.
+func (ws Workspaces) decode(ctx context.Context, kv *mvccpb.KeyValue) (Workspace, error) {
+	return ws.decoder(ctx)(kv)
+}
+
+// decoder is decode for many workspaces. It reads the service clock once at most, and only if a timeout seems to have run out.
+func (ws Workspaces) decoder(ctx context.Context) func(*mvccpb.KeyValue) (Workspace, error) {
+	readClock := sync.OnceValues(func() (Clock, error) { return ws.r.ServiceClock().read(ctx) })
+	return func(kv *mvccpb.KeyValue) (Workspace, error) {
+		w, err := decodeJSON[Workspace](kv)
+		if err != nil || w.Paused || !w.IsPaused() {
+			return w, err
+		}
+		clock, err := readClock()
+		if left := w.ServiceEnds - clock.Now; left > 0 {
+			stepped := max(clock.Stepped, ws.r.wallStep())
+			w.leeway = min(stepped, time.Since(w.Ends)+left)
+		}
+		return w, err
+	}
+}
+
+// TimeLeft is for a workspace whose timeout has run out by this node's clock. If that is only because this clock is fast, it returns
 // how long the workspace has left. Otherwise it returns zero, as it does if no other node gives an opinion.
 func (ws Workspaces) TimeLeft(ctx context.Context, w Workspace) (time.Duration, error) {
-	if w.Paused || !w.IsPaused() {
+	if w.Paused || !w.pausesAtTimeout() {
 		return 0, nil
+	}
+	if left := time.Until(w.Ends.Add(w.leeway)); left > 0 {
+		return left, nil
 	}
 	first, err := ws.r.ServiceClock().read(ctx)
 	clock := first
 	for began := time.Now(); err == nil; clock, err = ws.r.ServiceClock().read(ctx) {
 		// The service clock is behind after an outage, and the wall clock of two nodes is behind if one of them is slow.
-		left := min(w.ServiceEnds-clock.Now, w.Ends.Sub(clock.Wall))
+		left := min(w.ServiceEnds-clock.Now, w.Ends.Add(clock.Stepped).Sub(clock.Wall))
 		switch {
 		case left <= 0:
 			return 0, nil

@@ -212,7 +212,7 @@ func (ws Workspaces) readListed(ctx context.Context, entries []*mvccpb.KeyValue,
 	for i := range gets {
 		kvs = append(kvs, all(resp, i)...)
 	}
-	return decodeAll(kvs, decodeJSON[Workspace])
+	return decodeAll(kvs, ws.decoder(ctx))
 }
 
 // lastPage returns some of the last keys of a label's span, backwards. etcd would read all of

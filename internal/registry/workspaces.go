@@ -75,6 +75,9 @@ type Workspace struct {
 	Rebooted uint64 `json:",omitempty"`
 	// Grants are those of the latest access tokens. Without the cluster's secret they are of no use.
 	Grants []token.Grant
+
+	// leeway puts off its pause beyond Ends, because a wall clock has been set forward. It is not stored. See timeouts.go.
+	leeway time.Duration
 }
 
 // ClientRun says that the clients from the number From, and up to the next run, have been told of Told rollbacks.
@@ -116,7 +119,7 @@ type Caller struct {
 
 // IsPaused reports whether the workspace is paused in E2B's sense, by its user or by its timeout. Torpor's own sleep does not change that.
 func (w Workspace) IsPaused() bool {
-	return w.Paused || w.pausesAtTimeout() && !time.Now().Before(w.Ends)
+	return w.Paused || w.pausesAtTimeout() && !time.Now().Before(w.Ends.Add(w.leeway))
 }
 
 func (w Workspace) pausesAtTimeout() bool { return w.AutoPause || w.Spared }
@@ -131,6 +134,7 @@ type Moment struct {
 func (w *Workspace) SetTimeout(now Moment, life time.Duration) {
 	w.Ends = now.Wall.Add(life)
 	w.ServiceEnds = now.Service + life
+	w.leeway = 0
 	w.Spared = false
 }
 
@@ -166,7 +170,7 @@ func (ws Workspaces) Get(ctx context.Context, id actor.ID) (w Workspace, rec act
 	if one(resp, 0) == nil || one(resp, 1) == nil {
 		return w, rec, noWorkspace(id)
 	}
-	w, err = decodeJSON[Workspace](one(resp, 0))
+	w, err = ws.decode(ctx, one(resp, 0))
 	if err != nil {
 		return w, rec, err
 	}
@@ -241,7 +245,7 @@ func (ws Workspaces) update(ctx context.Context, initial Workspace, mayAdd bool,
 
 		w = initial
 		if stored != nil {
-			if w, err = decodeJSON[Workspace](stored); err != nil {
+			if w, err = ws.decode(ctx, stored); err != nil {
 				return w, err
 			}
 		}
@@ -297,7 +301,7 @@ func (ws Workspaces) WakeIfRunning(ctx context.Context, of Workspace) error {
 			return nil
 		}
 		var w Workspace
-		if w, err = decodeJSON[Workspace](stored); err != nil || w.IsPaused() {
+		if w, err = ws.decode(ctx, stored); err != nil || w.IsPaused() {
 			return err
 		}
 		var timers timerSet
@@ -358,7 +362,7 @@ func (ts Timers) SuspendIfPaused(ctx context.Context, d Due, t actor.Timer) (boo
 			return false, nil
 		}
 		var w Workspace
-		if w, err = decodeJSON[Workspace](stored); err != nil {
+		if w, err = ts.r.Workspaces().decode(ctx, stored); err != nil {
 			return false, err
 		}
 		if paused, err := ts.r.Workspaces().IsPausedForAll(ctx, w); !paused {

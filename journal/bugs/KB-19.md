@@ -10,17 +10,23 @@ A pause by a timeout needs only the wall clocks of the two nodes that last wrote
 
 ## Fix
 
-It is open. An outage counts towards such a pause, and only wall clocks can measure an outage. So two clocks that are an hour fast leave the same state as an outage of an hour:
-the test's two cases have the same inputs, and want opposite results. NEW-649 has three designs that were tried. A pause loses nothing, and a deletion still waits for the service clock.
+It was at first left open, since an outage counts towards such a pause, and only wall clocks can measure an outage. A model that tested the fixes found that argument sound only across a real outage.
+
+A node now compares its wall clock with its monotonic one, and the service clock keeps the largest step forward that any of its writers has seen (`Stepped`).
+A workspace whose timeout seems to have run out is given that much more, but never more than the service clock has left (`decoder` in `internal/registry/timeouts.go`). Routers and timers both go by that.
+A node also goes by its own step at once, before any writer has noted it. In a cluster that has seen no step, nothing changes.
+
+Clocks that are set forward while their nodes are down are not seen, and nor is a step on only those nodes that do not write the service clock, once they restart.
+If every node was down, no fix is possible: the nodes find exactly what an outage leaves.
 
 ## Test
 
-    go test ./internal/daemon/timer -run TestOneFastClockStopsNoSandboxsWork
+    go test ./internal/registry -run TestClocksThatWereSetForwardPauseNoSandbox
+
+It replaces the marked case of `TestOneFastClockStopsNoSandboxsWork`, which had the same inputs as that test's case of an outage, and wanted the opposite result.
+The step is pretended. It has not been tried with a real one, since that would set the clock of the whole machine.
 
 ## Cost
 
-None.
-
-## Review
-
-A model that tested the fixes found that argument sound only across a real outage. Nodes that have run all along could see a step of their wall clocks against their monotonic ones. That has not been tried.
+Each read of a workspace that its timeout has paused makes one more read of the registry. `Stepped` never falls, so after a step of an hour, pauses count later outages short by up to an hour.
+A machine that was suspended looks like a step, so that time no longer counts towards a pause.
