@@ -155,6 +155,11 @@ func (d *daemon) stop(gently bool) error {
 		return d.node.Close(d.lifetime, 0)
 	}
 	d.Log.Info("saving every actor, and stopping")
+	saving, giveUp := context.WithCancel(d.lifetime)
+	defer giveUp()
+	if gently {
+		d.followRelief(saving)
+	}
 	d.changing.Lock()
 	d.stopping.Store(true)
 	d.setDrainLocked(peer.Drain{Streams: d.drainGrace})
@@ -180,8 +185,6 @@ func (d *daemon) stop(gently bool) error {
 			}
 		}
 	}
-	saving, giveUp := context.WithCancel(d.lifetime)
-	defer giveUp()
 	lost := make(chan error, 1)
 	go func() {
 		lost <- d.awaitSaves(saving)
@@ -190,6 +193,22 @@ func (d *daemon) stop(gently bool) error {
 	err := d.node.Close(saving, d.requestGrace)
 	giveUp()
 	return errors.Join(err, <-lost)
+}
+
+// followRelief keeps telling the node, until ctx ends, whenever another node serves.
+// So a moment in which none does is not taken for a stop of the whole cluster, which would cut slow requests.
+func (d *daemon) followRelief(ctx context.Context) {
+	look := func() {
+		if d.router.Relieved(d.Name) {
+			d.node.NoteRelieved()
+		}
+	}
+	look()
+	go func() {
+		for wait.Sleep(ctx, time.Second) == nil {
+			look()
+		}
+	}()
 }
 
 // awaitSaves returns when ctx ends, or when the node has had nothing that it could save for closeGrace.

@@ -17,7 +17,11 @@ import (
 // The guest answers long after every grace of the stop has run out, and sets a timer.
 func TestAStopLosesNoTimerWhileAnotherNodeServes(t *testing.T) {
 	t.Parallel()
-	for name, clientLeaves := range map[string]bool{"its client waits": false, "its client has gone": true} {
+	for name, c := range map[string]struct{ clientLeaves, otherFalters bool }{
+		"its client waits":              {},
+		"its client has gone":           {clientLeaves: true},
+		"the other is away for a while": {otherFalters: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			must := func(err error) {
@@ -75,16 +79,26 @@ func TestAStopLosesNoTimerWhileAnotherNodeServes(t *testing.T) {
 				}
 			}()
 			<-delivered
-			if clientLeaves {
+			if c.clientLeaves {
 				leave()
 			}
 			other := actor.Node{Holder: actor.Holder{Node: "other", Boot: 1 << 40}, Addr: "127.0.0.1:1"}
-			_, err = etcd.Connect(t).Nodes().Join(t.Context(), other, time.Minute)
+			session, err := etcd.Connect(t).Nodes().Join(t.Context(), other, time.Minute)
 			must(err)
 			for !d.router.Relieved(d.Name) {
 				time.Sleep(10 * time.Millisecond)
 			}
 
+			if c.otherFalters {
+				go func() {
+					for !d.draining.Load() {
+						time.Sleep(10 * time.Millisecond)
+					}
+					session.SetDraining(true)
+					time.Sleep(time.Second)
+					session.SetDraining(false)
+				}()
+			}
 			time.AfterFunc(closeNotice+3*time.Second, letProceed)
 			must(d.stop(true))
 			rec, err := d.router.Lookup(t.Context(), "a")

@@ -66,7 +66,7 @@ func (x *exchange) sparedLocked(v view) bool {
 	case x.atGate:
 		return v.closeDeadline.IsZero() || !v.ReachedOrSetAlarm(v.closeDeadline.Add(closeGateWait))
 	case x.working && x.began.IsZero() && !v.closeDeadline.IsZero():
-		return x.awaitedByShutdown(v)
+		return x.awaitedByShutdownLocked(v)
 	case x.working && x.mayBeLongPollLocked():
 		return !v.ReachedOrSetAlarm(x.turn.Add(finishWait))
 	case x.working && !x.keeping:
@@ -76,10 +76,14 @@ func (x *exchange) sparedLocked(v view) bool {
 	return !saved || !v.ReachedOrSetAlarm(later(inc.progress.SavedAt, x.passedGate).Add(flushFor))
 }
 
-// awaitedByShutdown reports whether a shutdown still waits for a request that has not begun its response.
+// awaitedByShutdownLocked reports whether a shutdown still waits for a request that has not begun its response.
 // If that were cut, the guest would finish it after its next wake, and the timers in its answer would go nowhere.
-func (x *exchange) awaitedByShutdown(v view) bool {
-	return !x.isTimerCall() && !v.ReachedOrSetAlarm(v.closeDeadline.Add(responseWait))
+func (x *exchange) awaitedByShutdownLocked(v view) bool {
+	since := v.closeDeadline
+	if !x.concurrent {
+		since = later(since, x.inc.node.relievedAt)
+	}
+	return !x.isTimerCall() && !v.ReachedOrSetAlarm(since.Add(responseWait))
 }
 
 // isTimerCall reports whether the request is a timer's call. A shutdown need not wait for one, since it is made again.

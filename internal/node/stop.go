@@ -17,6 +17,13 @@ func (n *Node) AwaitCalls(limit time.Duration) {
 	n.callDeadline = time.Now().Add(limit)
 }
 
+// NoteRelieved says that another node serves. Close cuts no serial request for as long as it keeps hearing that.
+func (n *Node) NoteRelieved() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.relievedAt = time.Now()
+}
+
 // Calling reports whether any actor has an outbound call in progress.
 func (n *Node) Calling() bool {
 	n.mu.Lock()

@@ -18,3 +18,7 @@ It would also show `crash_loop` after any single exit. Only making every answer 
 ## Test
 
     KNOWN_BUGS=fail go test ./internal/router -run TestAGuestsFirstExitUndoesNoAnswer
+
+## Review
+
+A second model read the argument, and found it sound for the first exit. For the second and third it is a choice: an earlier probation would make every answer cost a save after any single exit.

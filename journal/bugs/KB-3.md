@@ -23,3 +23,7 @@ Only the causes of a refusal can be removed, one by one. Nothing that was confir
 ## Test
 
     KNOWN_BUGS=fail go test ./internal/router -run TestAStopRollsBackNoActorWhoseSavesAreRefused
+
+## Review
+
+A second model read the argument after actors had got fallbacks, and found it sound. A fallback is older than the head, so it has none of the work.

@@ -10,7 +10,7 @@ A stop cut every request after 5 s, or 35 s if other nodes served, and saved it 
 
 ## Fix
 
-A stop waits for a request that has not begun its response, as a drain does (`awaitedByShutdown` in `internal/node/leave.go`). A timer's call is still cut, since it is made again.
+A stop waits for a request that has not begun its response, as a drain does (`awaitedByShutdownLocked` in `internal/node/leave.go`). A timer's call is still cut, since it is made again.
 
 It waits 30 s longer than before, or 10 minutes if other nodes serve and the client still waits. Otherwise one guest that hangs would keep a stop waiting for `--max-busy`, an hour.
 A slower request can still lose its timer. That is [NEW-132](NEW-132.md), which has since removed the limit while other nodes serve.

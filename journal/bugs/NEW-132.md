@@ -21,7 +21,7 @@ When the whole cluster stops, the wait keeps every actor from being served, and 
 
 | option | result |
 |---|---|
-| Wait there too | We tried it, in `awaitedByShutdown`, and undid it. It brings [NEW-195](NEW-195.md) back: `TestAStopEndsThoughAClientWaitsForAGuestThatHangs` does not end, and one guest could keep a cluster down for an hour |
+| Wait there too | We tried it, in `awaitedByShutdownLocked`, and undid it. It brings [NEW-195](NEW-195.md) back: `TestAStopEndsThoughAClientWaitsForAGuestThatHangs` does not end, and one guest could keep a cluster down for an hour |
 | Roll the guest back | It loses acknowledged work, and an orderly stop must roll back no actor |
 | Keep the connection through the checkpoint, and read the answer after the next start | This is the real fix, and we have not built it. The sentry and the node's network would have to restore one TCP connection, and the record would have to name the request |
 
@@ -44,3 +44,17 @@ The log says so once a minute. A reboot or a deletion of the actor ends the wait
 A second engineer stopped one node of three, and killed another at the same moment. Two guests on the stopping node began their responses after 85 s, and the client of one had gone.
 Both timers were set, the client that waited got its answer, and neither actor was rolled back. The systemd unit puts no limit on the stop.
 By reading, the wait ends as soon as no other node serves, even for a moment, and the open part of this bug then applies. A timer's job that the stopping node had fired was cut, which is [NEW-375](NEW-375.md).
+
+## A moment with no other node
+
+We reproduced what that review had read, and fixed it. A stop now keeps looking for other nodes (`followRelief`), and cuts a serial request only once it has seen none for 30 s.
+The first test has that case. If another node comes back in that time, a guest that hangs holds the stop up as in any rolling restart.
+
+## Another look at the open part
+
+Two more designs were weighed, and neither was built:
+
+| design | why not |
+|---|---|
+| The sentry keeps what a restored guest writes on the severed connection, and the node takes the timers from that | A restore ends that connection, and a server that then drops its request writes nothing. To hide the end would leave a handler that waits for it hanging after the restart too |
+| Roll back only if the last checkpoint has every earlier request | No answer is lost, but the request's work is, with its outbound calls already made. An orderly stop must roll back no actor |

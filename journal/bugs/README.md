@@ -129,6 +129,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KE-13](KE-13.md): The cluster pruned the last record of work that a rebuild had missed.
 - [KE-28](KE-28.md): An E2B program that connected again was not told that its write was lost.
 - [DR-9](DR-9.md): A timer of an undone request fires in the rewound guest, if the rewind's router dies.
+- [KE-31](KE-31.md): Work after the start of a response is undone with no entry in `lost`.
 - [KE-34](KE-34.md): Under load, prefetches may move no large guest.
 - [KE-36](KE-36.md): A keeper on a full disk refuses logs that it used to take.
 - [KE-40](KE-40.md): A router read the registry for calls to held actors.

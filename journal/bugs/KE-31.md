@@ -1,0 +1,17 @@
+# KE-31. Work after the start of a response is undone with no entry in `lost`
+
+## How it showed
+
+A model that read the documents listed it, with the body that a guest leaves unread. Neither has been reproduced for this entry.
+
+## Cause
+
+`lost` names requests whose work up to the start of the response is gone. Later work counts as work under a hold, whose loss raises `Torpor-Rollbacks`.
+
+## Why it stays
+
+A client takes an entry in `lost` to mean that it may send the request again. The checkpoint holds the first part of this one, so that part would be done twice.
+A client that needs all of it saved can send `Torpor-Durable`, which also holds back the end of the answer.
+
+A guest that has answered, and reads nothing of a large body for 8 s, looks the same whether it has refused the body or will read it later.
+To wait longer would hold up the answer of the first kind. The second gets a reset, and so never takes a part of the body for the whole.
