@@ -73,8 +73,11 @@ func TestAStopLosesNoTimerWhileAnotherNodeServes(t *testing.T) {
 			must(err)
 			req.Header.Set("Authorization", "Bearer "+etcd.Keys.Token())
 			req.Header.Set("Torpor-Wait", "5m")
+			status := make(chan int, 1)
 			go func() {
+				defer close(status)
 				if resp, err := http.DefaultClient.Do(req); err == nil {
+					status <- resp.StatusCode
 					resp.Body.Close()
 				}
 			}()
@@ -101,6 +104,9 @@ func TestAStopLosesNoTimerWhileAnotherNodeServes(t *testing.T) {
 			}
 			time.AfterFunc(closeNotice+3*time.Second, letProceed)
 			must(d.stop(true))
+			if got := <-status; got != http.StatusOK && !c.clientLeaves {
+				t.Errorf("the client got the status %d", got)
+			}
 			rec, err := d.router.Lookup(t.Context(), "a")
 			must(err)
 			timers, err := d.registry.Timers().List(t.Context(), rec)

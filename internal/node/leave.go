@@ -64,7 +64,7 @@ func (x *exchange) sparedLocked(v view) bool {
 	inc := x.inc
 	switch {
 	case x.atGate:
-		return v.closeDeadline.IsZero() || !v.ReachedOrSetAlarm(v.closeDeadline.Add(closeGateWait))
+		return v.closeDeadline.IsZero() || !v.ReachedOrSetAlarm(x.closeDeadlineLocked(v).Add(closeGateWait))
 	case x.working && x.began.IsZero() && !v.closeDeadline.IsZero():
 		return x.awaitedByShutdownLocked(v)
 	case x.working && x.mayBeLongPollLocked():
@@ -79,11 +79,15 @@ func (x *exchange) sparedLocked(v view) bool {
 // awaitedByShutdownLocked reports whether a shutdown still waits for a request that has not begun its response.
 // If that were cut, the guest would finish it after its next wake, and the timers in its answer would go nowhere.
 func (x *exchange) awaitedByShutdownLocked(v view) bool {
-	since := v.closeDeadline
-	if !x.concurrent {
-		since = later(since, x.inc.node.relievedAt)
+	return !x.isTimerCall() && !v.ReachedOrSetAlarm(x.closeDeadlineLocked(v).Add(responseWait))
+}
+
+// closeDeadlineLocked returns the shutdown's deadline for this request. That of a serial one is put off while another node serves.
+func (x *exchange) closeDeadlineLocked(v view) time.Time {
+	if x.concurrent {
+		return v.closeDeadline
 	}
-	return !x.isTimerCall() && !v.ReachedOrSetAlarm(since.Add(responseWait))
+	return later(v.closeDeadline, x.inc.node.relievedAt)
 }
 
 // isTimerCall reports whether the request is a timer's call. A shutdown need not wait for one, since it is made again.
