@@ -33,6 +33,7 @@ func (c *Client) Node(ctx context.Context, name string) (n Node, err error) {
 
 // Drain has a node hand its actors over and take no more. It does not wait: Node shows the progress.
 // Streams that are open may go on for the time given. The last node that serves is drained only with force.
+// With force, a node that is dead or stopped is no longer reported as missing, and its State is "dismissed".
 func (c *Client) Drain(ctx context.Context, name string, streams time.Duration, force bool) (n Node, err error) {
 	query := url.Values{"streams": {streams.String()}, "force": {strconv.FormatBool(force)}}
 	_, err = c.callAPI(ctx, http.MethodPost, nodePath(name)+"/drain?"+query.Encode(), nil, &n)

@@ -824,7 +824,7 @@ paths:
       summary: Have a node hand its actors over and take no more
       parameters:
         - {name: streams, in: query, description: How long open streams may go on., schema: {type: string, default: 30s}}
-        - {name: force, in: query, description: Drain even the last node that serves., schema: {type: boolean}}
+        - {name: force, in: query, description: "Drain even the last node that serves, or dismiss one that is gone for good.", schema: {type: boolean}}
       responses:
         "200":
           description: The drain has begun.
@@ -1003,7 +1003,7 @@ components:
         name: {type: string}
         workers: {type: integer}
         free_workers: {type: integer}
-        state: {type: string, enum: [serving, draining, drained, unreachable]}
+        state: {type: string, enum: [serving, draining, drained, unreachable, dismissed]}
         actors_left: {type: integer, description: While it is draining.}
     Name: {type: string, pattern: "^[a-z0-9][a-z0-9-]{0,62}$"}
     Count: {type: integer, format: int64, minimum: 0}

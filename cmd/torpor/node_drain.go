@@ -25,13 +25,15 @@ The node goes on draining if this command is stopped, and stays drained through 
 	streams := cmd.Flags().Duration("streams", 30*time.Second, "how long open streams may go on before they are cut")
 	// --force empties the last node that serves. It is off because no actor can then be woken. Turn it on to bring the whole cluster
 	// to rest. It has no gain to measure. See journal/drain.md.
-	force := cmd.Flags().Bool("force", false, "drain even the last node that serves")
+	force := cmd.Flags().Bool("force", false, "drain even the last node that serves, or dismiss one that is gone for good")
 	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
 		ctx := cmd.Context()
 		n, err := c.Drain(ctx, args[0], *streams, *force)
 		for err == nil && n.State != "drained" {
 			news := fmt.Sprintf("%s has %d actors left", n.Name, n.ActorsLeft)
 			switch n.State {
+			case "dismissed":
+				return says(n, "%s is no longer expected back. If it does start again, it takes actors", n.Name), nil
 			case "serving":
 				return result{}, fmt.Errorf("the drain of %s has been undone", n.Name)
 			case "unreachable":

@@ -46,7 +46,7 @@ func readyCommand() *cobra.Command {
 			counted := slices.Clone(found.Members)
 			for _, m := range found.Missing {
 				if m.State == "down" && !cmd.Flags().Changed("nodes") {
-					m.Problem += ": start it, or give --nodes if it is gone for good"
+					m.Problem += ": start it, or run `torpor node drain --force " + m.Name + "` if it is gone for good"
 					counted = append(counted, m)
 				}
 			}

@@ -51,6 +51,33 @@ func TestStatusNamesAMissingNodeThoughAllWhoSawItGoHaveRestarted(t *testing.T) {
 	sh.ok(t, "ready", "--wait", "4m")
 }
 
+func TestAForcedDrainDismissesADeadNode(t *testing.T) {
+	t.Parallel()
+	r := launch(t, localcluster.Options{Dir: t.TempDir(), Nodes: 3})
+	sh := clientOf(r.Info())
+	kill := func() {
+		end(t, r, syscall.SIGKILL, "node-2")
+		waitUntil(t, "the node is missed", func() bool {
+			found, _ := r.Client(0).Members(t.Context())
+			return len(found.Missing) == 1
+		})
+	}
+	kill()
+	sh.fails(t, "force the drain if it is gone for good", "node", "drain", "node-2")
+	sh.fails(t, "no live node", "node", "undrain", "node-2")
+	sh.fails(t, "no live node", "node", "drain", "node-9", "--force")
+	sh.fails(t, "node node-2: it has lost its lease", "ready")
+	sh.prints(t, "node-2 is no longer expected back", "node", "drain", "node-2", "--force")
+	if listed := sh.ok(t, "ready", "--wait", "4m"); strings.Contains(listed, "node-2") {
+		t.Fatalf("a node that was dismissed is listed:\n%s", listed)
+	}
+
+	// A node that returns after all is expected again.
+	rig.Check(t, r.Restart("node-2"))
+	sh.ok(t, "ready", "--nodes", "3", "--wait", "4m")
+	kill()
+}
+
 func TestASmallerUpMissesNoNodeOfTheLastRun(t *testing.T) {
 	t.Parallel()
 	options := localcluster.Options{Dir: t.TempDir(), Nodes: 3}

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -10,7 +11,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
-// missedFor is how long a node is reported, from when it was first missed. A dead one cannot say that it is gone for good.
+// missedFor is how long a node is reported, from when it was first missed, unless it is dismissed.
 const missedFor = 24 * time.Hour
 
 // expectedNode is kept for each node that has joined and has not been drained. It outlasts the node's lease.
@@ -75,6 +76,25 @@ func (ns Nodes) Missing(ctx context.Context) ([]actor.Member, error) {
 		}
 	}
 	return missing, nil
+}
+
+// Dismiss has a missing node count as such no longer. It is expected again once it joins.
+func (ns Nodes) Dismiss(ctx context.Context, name string) error {
+	key := expectedPrefix + name
+	resp, err := ns.r.read(ctx, get(key))
+	if err != nil {
+		return err
+	}
+	back := actor.Errorf(actor.NotDelivered, "%s may have just come back: try again", name)
+	if hasLease, err := ns.HasLease(ctx, name); err != nil || hasLease {
+		return cmp.Or(err, error(back))
+	}
+	// A node that takes a lease writes its key again.
+	resp, err = ns.r.txn(ctx, &pb.TxnRequest{Compare: when(unchanged(key, one(resp, 0).GetModRevision())), Success: do(del(key))})
+	if err == nil && !resp.Succeeded {
+		return back
+	}
+	return err
 }
 
 // ExpectOnly has no node count as missing but those with the given names. Any other is expected again once it joins.

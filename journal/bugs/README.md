@@ -652,6 +652,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [USE-4](USE-4.md): `actor fork` and `actor snapshot` gave no sign of a rollback.
 - [USE-5](USE-5.md): `cp` gave a mixture of two versions of a file.
 - [USE-6](USE-6.md): In an E2B build, a relative working folder moved with each step's user.
+- [PRO-1](PRO-1.md): A node that had died for good could not be dismissed.
 - [USE-7](USE-7.md): An E2B build with 20 small copies got 429.
 - [USE-8](USE-8.md): `WORKDIR /`, `ENV USER` and `ENV HOME=/root` did not hold for commands.
 - [USE-9](USE-9.md): An E2B build kept `$HOME` as text.

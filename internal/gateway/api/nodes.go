@@ -63,10 +63,34 @@ func (s *server) drainNode(w http.ResponseWriter, r *http.Request) error {
 	ctx, cancel := context.WithTimeout(r.Context(), defaultWait)
 	defer cancel()
 	d := peer.Drain{Undo: r.Method == http.MethodDelete, Streams: streams}
-	if err := s.Router.Drain(ctx, r.PathValue("name"), d, force == "true"); err != nil {
+	name := r.PathValue("name")
+	err = s.Router.Drain(ctx, name, d, force == "true")
+	if actor.CodeOf(err) == actor.NotFound && !d.Undo {
+		return s.drainMissingNode(ctx, w, name, force == "true", err)
+	}
+	if err != nil {
 		return err
 	}
 	return s.getNode(w, r)
+}
+
+// drainMissingNode dismisses a node that is dead or stopped, and returns notFound for any other name.
+// It takes force, because such a node cannot be told to stay drained if it returns.
+func (s *server) drainMissingNode(ctx context.Context, w http.ResponseWriter, name string, force bool, notFound error) error {
+	missing, err := s.Registry.Nodes().Missing(ctx)
+	if err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(missing, func(m actor.Member) bool { return m.Name == name }) {
+		return notFound
+	}
+	if !force {
+		return actor.Errorf(actor.NotFound, "no live node is called %q: start it, or force the drain if it is gone for good", name)
+	}
+	if err := s.Registry.Nodes().Dismiss(ctx, name); err != nil {
+		return err
+	}
+	return httpx.Reply(w, http.StatusOK, nodeJSON{Name: name, State: "dismissed"})
 }
 
 // listMembers lists every process of the cluster: nodes, registry members and store servers.
