@@ -121,7 +121,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KD-53](KD-53.md): A turn that looks for its job once a second is put to sleep in its middle.
 - [KD-54](KD-54.md): Of two backups that began together, one failed.
 - [KD-55](KD-55.md): A rewound guest waited for a timer that never came.
-- [KD-56](KD-56.md): An emptied store server can still be filling after 60 s (open).
+- [KD-56](KD-56.md): An emptied store server was still filling after 60 s.
 - [KD-57](KD-57.md): While actors took turns in RAM, active ones had no protection from a storm.
 - [KD-59](KD-59.md): After a move, an actor whose detached command had ended stayed awake.
 - [KD-60](KD-60.md): A rewind's pin could leak.

@@ -121,11 +121,26 @@ func TestWhoGoesWhileWakesWait(t *testing.T) {
 	add(Upload, 5)
 	add(Background, 5)
 	add(Fault, 5)
-	want("all faults, and the floor of each other class", [classes]int{5, 1, 2, 1})
+	want("all faults, and the floor of each other class", [classes]int{5, 1, 2, 0, 1})
 	q.Hurry(awaited, now)
-	want("a prefetch that a fault waits for", [classes]int{5, 2, 2, 1})
+	want("a prefetch that a fault waits for", [classes]int{5, 2, 2, 0, 1})
 	q.Step(now.Add(2 * stuckAfter))
-	want("once those are stuck, and no wake waits", [classes]int{5, 3, 5, 2})
+	want("once those are stuck, and no wake waits", [classes]int{5, 3, 5, 0, 2})
+}
+
+func TestRepairGoesBeforeOlderBackgroundWorkAndStarvesNone(t *testing.T) {
+	var q Queue
+	now := time.Unix(1000, 0)
+	var started [classes]int
+	for _, c := range []Class{Background, Repair, Prefetch} {
+		now = now.Add(time.Millisecond)
+		for range 5 {
+			q.Add(&Request{Class: c, Since: now, Bytes: 4 * mib, Start: func() { started[c]++ }}, now)
+		}
+	}
+	if want := ([classes]int{Prefetch: 1, Repair: 1, Background: 1}); started != want {
+		t.Errorf("started %v, want %v", started, want)
+	}
 }
 
 func TestAWaiterCanGiveUpOrBeHurried(t *testing.T) {

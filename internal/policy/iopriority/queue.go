@@ -21,7 +21,8 @@ const (
 	Fault      Class = iota // Fault is a read that a guest is stopped for. It never waits.
 	Prefetch                // Prefetch reads a wake's working set. The oldest wake goes first.
 	Upload                  // Upload uses the other direction of the link, so it is held back only while wakes are.
-	Background              // Background is for compaction and repair.
+	Repair                  // Repair makes copies that the store lacks. It must not queue behind a backup, which may take hours.
+	Background              // Background is for the rest, such as compaction, scrubbing and backups. The oldest job goes first.
 	classes
 )
 
@@ -203,8 +204,10 @@ func mayStart(class Class, inFlight [classes]int64, window int64, wakesWait bool
 		return urgent < window || inFlight[Prefetch] < minFloor
 	case class == Upload:
 		return !wakesWait || inFlight[Upload] < uploadFloor
+	case class == Repair:
+		return urgent+inFlight[Repair] < window
 	}
-	return urgent+inFlight[Background] < window
+	return urgent+inFlight[Repair]+inFlight[Background] < window
 }
 
 // Step starts the requests that may go. While any request waits, it should be called a few times a second.

@@ -10,6 +10,8 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
+	"github.com/torpor-dev/torpor/internal/policy/iopriority"
+	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/repair"
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
 )
@@ -28,9 +30,33 @@ func TestAServerIsFilledOnceEveryPackThatCanBeCopiedHasThreeCopies(t *testing.T)
 	r := newRig(t, 4, 60)
 	Must(t, r.Servers[1].Put(t.Context(), NewID(), []byte("this is no pack")))
 	r.replaceDisk(r.Servers[0])
+	r.repairUntilFilled(new(iopriority.Link))
+}
 
+// A backup, an export or a compaction may keep reads waiting on the link for as long as it lasts.
+func TestAServerIsFilledWhileOlderBackgroundWorkWaitsForTheLink(t *testing.T) {
+	r := newRig(t, 4, 10)
+	r.replaceDisk(r.Servers[0])
+
+	// The link lets one of these go each second, so they outlast the test.
+	const reads = 200
+	link := new(iopriority.Link)
+	backup := iopriority.With(t.Context(), iopriority.Background)
+	for range reads {
+		go link.Do(backup, store.UsualPack, func() error {
+			<-backup.Done()
+			return nil
+		})
+	}
+	r.repairUntilFilled(link)
+}
+
+// repairUntilFilled runs one node's repair until it says that a server is filled, and checks that every pack then has its copies.
+func (r *rig) repairUntilFilled(link *iopriority.Link) {
+	t := r.t
 	filled := make(chan struct{})
 	cfg := r.config(r.clients[0])
+	cfg.Link = link
 	cfg.ScrubPause = time.Hour
 	var once sync.Once
 	cfg.Filled = func(context.Context, actor.StoreServer) error {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/policy/iopriority"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
@@ -230,7 +231,7 @@ func (j *job) inspect(ctx context.Context, server *replica.Server) error {
 	if err, ok := j.verdicts[server.Name]; ok {
 		return err
 	}
-	data, err := j.fetch(ctx, server, j.id)
+	data, err := j.fetch(ctx, server, j.id, demand{iopriority.Repair, len(j.data)})
 	if err == nil {
 		err = j.judge(server, data)
 	}
@@ -297,7 +298,7 @@ func (j *job) judge(server *replica.Server, data []byte) error {
 func (j *job) put(ctx context.Context, server *replica.Server, data []byte, put func(context.Context, actor.PackID, []byte) error) error {
 	j.pace.spend(ctx, len(data))
 	j.wrote = true
-	err := j.transfer(ctx, server, func(ctx context.Context) error { return put(ctx, j.id, data) })
+	err := j.transfer(ctx, server, demand{iopriority.Repair, len(data)}, func(ctx context.Context) error { return put(ctx, j.id, data) })
 	j.synced[server.Name] = err == nil
 	return err
 }

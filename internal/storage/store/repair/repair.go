@@ -137,14 +137,21 @@ type repairer struct {
 	mirrors              mirrors
 }
 
+// A demand is what a transfer asks of the link.
+type demand struct {
+	class iopriority.Class
+	// bytes is the pack's size, or zero if that is not known. A guess takes the link's whole window, though most packs are small.
+	bytes int
+}
+
 // transfer calls a server to move a pack, when the link has room.
-func (r *repairer) transfer(ctx context.Context, server *replica.Server, fn func(context.Context) error) error {
-	return r.Link.Do(iopriority.With(ctx, iopriority.Background), store.UsualPack, func() error { return server.Do(ctx, fn) })
+func (r *repairer) transfer(ctx context.Context, server *replica.Server, d demand, fn func(context.Context) error) error {
+	return r.Link.Do(iopriority.With(ctx, d.class), cmp.Or(d.bytes, store.UsualPack), func() error { return server.Do(ctx, fn) })
 }
 
 // fetch reads a server's whole copy of a pack, and checks it. It returns the bytes even if they fail.
-func (r *repairer) fetch(ctx context.Context, server *replica.Server, id actor.PackID) (data []byte, _ error) {
-	err := r.transfer(ctx, server, func(ctx context.Context) (err error) {
+func (r *repairer) fetch(ctx context.Context, server *replica.Server, id actor.PackID, d demand) (data []byte, _ error) {
+	err := r.transfer(ctx, server, d, func(ctx context.Context) (err error) {
 		data, err = server.Get(ctx, id, 0, -1)
 		return err
 	})

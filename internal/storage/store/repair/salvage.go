@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/policy/iopriority"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 )
@@ -24,7 +25,7 @@ func (r *repairer) salvage(ctx context.Context, pace pace, volume int, key seawe
 	byLength := make(map[int][][]byte) // A copy whose length is corrupt cannot be compared with the others.
 	for _, server := range holders {
 		var data []byte
-		err := r.transfer(ctx, server, func(ctx context.Context) (err error) {
+		err := r.transfer(ctx, server, demand{class: iopriority.Repair}, func(ctx context.Context) (err error) {
 			data, err = server.Salvage(ctx, volume, key)
 			return err
 		})

@@ -114,7 +114,7 @@ func (r *repairer) scrubCopy(ctx context.Context, pace pace, server *replica.Ser
 	var data []byte
 	id, err := identify(ctx, server, volume, key)
 	if err == nil {
-		data, err = r.fetch(ctx, server, id)
+		data, err = r.fetch(ctx, server, id, demand{class: iopriority.Background})
 	}
 	if err != nil && !isVerdict(err) && server.Do(ctx, server.Ping) != nil {
 		return false
