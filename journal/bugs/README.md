@@ -121,7 +121,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KD-53](KD-53.md): A turn that looks for its job once a second is put to sleep in its middle.
 - [KD-54](KD-54.md): Of two backups that began together, one failed.
 - [KD-55](KD-55.md): A rewound guest waited for a timer that never came.
-- [KD-56](KD-56.md): An emptied store server can still be filling after 60 s (open).
+- [KD-56](KD-56.md): An emptied store server was still filling after 60 s.
 - [KD-57](KD-57.md): While actors took turns in RAM, active ones had no protection from a storm.
 - [KD-59](KD-59.md): After a move, an actor whose detached command had ended stayed awake.
 - [KD-60](KD-60.md): A rewind's pin could leak.
@@ -653,6 +653,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [USE-4](USE-4.md): `actor fork` and `actor snapshot` gave no sign of a rollback.
 - [USE-5](USE-5.md): `cp` gave a mixture of two versions of a file.
 - [USE-6](USE-6.md): In an E2B build, a relative working folder moved with each step's user.
+- [PRO-1](PRO-1.md): A node that had died for good could not be dismissed.
 - [USE-7](USE-7.md): An E2B build with 20 small copies got 429.
 - [USE-8](USE-8.md): `WORKDIR /`, `ENV USER` and `ENV HOME=/root` did not hold for commands.
 - [USE-9](USE-9.md): An E2B build kept `$HOME` as text.
