@@ -377,10 +377,13 @@ func awaitRepair(ctx context.Context, in *Injector) error {
 	return errors.Join(err, in.CheckStore(ctx))
 }
 
-// checkFencedAndRejoined checks that the thawed node has counted the output that it held back, and can run the canary
-// again.
+// checkFencedAndRejoined checks that the thawed node can run the canary again, and has counted the output that it held back.
+// A node may have a new lease before it learns of the fence, but it cannot take the canary back before that. So the counts are read last.
 func checkFencedAndRejoined(ctx context.Context, in *Injector) error {
 	p, _ := in.Cluster.Info().Process(in.busy)
+	if node, err := in.Canary.Work(ctx, p.Name); err != nil || node != p.Name {
+		return errors.Join(fmt.Errorf("%s did not take the canary back", p.Name), err)
+	}
 	c := in.Cluster.Client(0)
 	c.URL = p.Router
 	defer c.HTTP.CloseIdleConnections()
@@ -392,9 +395,6 @@ func checkFencedAndRejoined(ctx context.Context, in *Injector) error {
 		if !regexp.MustCompile(`(?m)^torpor_fenced_total\{kind="` + kind + `"\} [1-9]`).Match(resp.Body) {
 			return fmt.Errorf("%s counted no fenced %s", p.Name, kind)
 		}
-	}
-	if node, err := in.Canary.Work(ctx, p.Name); err != nil || node != p.Name {
-		return errors.Join(fmt.Errorf("%s did not take the canary back", p.Name), err)
 	}
 	return in.Canary.Pause(ctx)
 }
