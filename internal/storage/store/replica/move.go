@@ -22,7 +22,7 @@ var errOvertaken = errors.New("another process is moving the catalog too")
 //
 // Preconditions: there are from Copies to setSize names.
 func (s *Store) MoveCatalog(ctx context.Context, names []string) error {
-	if _, err := s.list(ctx, store.Quorum{SkipSilent: true}); err != nil {
+	if _, err := s.list(ctx, store.Quorum{}); err != nil {
 		return err
 	}
 	known := s.layout.Load().sets()
@@ -70,7 +70,7 @@ func (s *Store) propose(ctx context.Context, next store.ServerSet) (listing, err
 				return nil, err
 			}
 		}
-		found, err := s.list(ctx, store.Quorum{SkipSilent: true})
+		found, err := s.list(ctx, store.Quorum{})
 		if err != nil || s.layout.Load() == l {
 			return found, err
 		}
