@@ -7,6 +7,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [ADM-2](ADM-2.md): A put-back was hidden once the revision had caught up.
 - [ADM-3](ADM-3.md): A growth hid an earlier put-back.
 - [ADM-4](ADM-4.md): A node that an upgrade had missed hid a rollback.
+- [CHC-1](CHC-1.md): The scenario `double-activation` read a count before the node had made it.
+- [CHC-2](CHC-2.md): A move of the catalog failed if its servers stalled for 300 ms.
 - [CHK-1](CHK-1.md): A node on a registry that was put back overwrote the packs of newer checkpoints.
 - [CHK-2](CHK-2.md): Nodes that had refused an old registry still collected its notes, and deleted the packs of live heads.
 - [CHK-3](CHK-3.md): A node on a registry that had been put back answered from before a durable write, with the same count of rollbacks.
@@ -484,6 +486,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [OPS-10](OPS-10.md): A cluster's node that was started without `--join` served an empty cluster.
 - [OPS-11](OPS-11.md): A stalled change of the secret, and a change back, erased the data key.
 - [PRO-1](PRO-1.md): A node that had died for good could not be dismissed.
+- [PUB-4](PUB-4.md): A build's secret stayed in the template if the step renamed a folder above it.
 - [PUB-4](PUB-4.md): A build's secret stayed in the template if the step renamed a folder above it.
 - [PUB-5](PUB-5.md): `ARG` was ignored after an `ENV` of its name.
 - [PUB-6](PUB-6.md): An E2B build succeeded although its start command had failed.
