@@ -487,7 +487,6 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [OPS-11](OPS-11.md): A stalled change of the secret, and a change back, erased the data key.
 - [PRO-1](PRO-1.md): A node that had died for good could not be dismissed.
 - [PUB-4](PUB-4.md): A build's secret stayed in the template if the step renamed a folder above it.
-- [PUB-4](PUB-4.md): A build's secret stayed in the template if the step renamed a folder above it.
 - [PUB-5](PUB-5.md): `ARG` was ignored after an `ENV` of its name.
 - [PUB-6](PUB-6.md): An E2B build succeeded although its start command had failed.
 - [PUB-7](PUB-7.md): An E2B template lost the start command of the one that it began with.
