@@ -382,7 +382,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [NEW-516](NEW-516.md): A store server that enrolled again could undo a change of its retirement.
 - [NEW-520](NEW-520.md): An upload could succeed and leave other bytes at the end of its file.
 - [NEW-521](NEW-521.md): A wake repeats the edges of an epoll that is in flight on a socket.
-- [NEW-522](NEW-522.md): A wake can add tens of milliseconds to an idle process's processor time.
+- [NEW-522](NEW-522.md): A wake could add tens of milliseconds to an idle process's processor time.
 - [NEW-545](NEW-545.md): The last node could be drained without `--force` while another was slow to answer.
 - [NEW-550](NEW-550.md): A background job took what was typed for the foreground.
 - [NEW-551](NEW-551.md): After a wake, an epoll inside another could lose an edge.
@@ -604,201 +604,6 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [STO-10](STO-10.md): A call to a bucket had no time limit.
 - [STO-11](STO-11.md): Upkeep threw away the last copy of a pack.
 - [STO-12](STO-12.md): Repair reported lost data when nothing was lost.
-- [D14](D14.md): Only one of an E2B sandbox's clients was told of a rollback.
-- [D15](D15.md): A timeout with `keepMemory: false` ended a sandbox's processes early, after a wrong clock or an outage.
-- [D2](D2.md): A save did not fit, because the room was on the wrong server.
-- [G4](G4.md): A checkpoint cut calls short, even in a guest that never slept.
-- [NEW-180](NEW-180.md): A test's S3 gateway could choose a port that was taken.
-- [NEW-250](NEW-250.md): A guest's error of 1 MiB became 6 MiB that the router did not count.
-- [NEW-181](NEW-181.md): A field of the guest agent's own protocol reached E2B's clients.
-- [NEW-182](NEW-182.md): On a swamped machine, a guest whose server has died outlasts its doubt, and is saved as it dies.
-- [NEW-210](NEW-210.md): Repair overwrote an object's three copies with a spare that differed.
-- [NEW-280](NEW-280.md): Retiring a build rebooted actors that had already left it.
-- [NEW-281](NEW-281.md): A quiet command was lost at its 163rd pause or move.
-- [NEW-282](NEW-282.md): A loud command woke its sandbox after a pause through another router.
-- [NEW-283](NEW-283.md): A download returned half of an old file and half of a new one.
-- [NEW-284](NEW-284.md): A recursive watch missed a file that was replaced by a rename.
-- [NEW-285](NEW-285.md): With an egress header, an answer that was broken off looked whole to an HTTP/1.0 guest.
-- [NEW-310](NEW-310.md): A guest that closes its side of an upgraded connection loses the client's later bytes.
-- [NEW-311](NEW-311.md): A guest that answers before it reads gets only the start of a large body.
-- [NEW-287](NEW-287.md): A call that the Go client has given up can arrive late, and undo a later one.
-- [NEW-286](NEW-286.md): A deletion that the Go client had given up arrived late, and deleted the next actor of that id.
-- [NEW-300](NEW-300.md): A node on a copy of its cluster's `--store` confirms writes that the real store never gets.
-- [NEW-301](NEW-301.md): A node founds a second cluster on a registry that was emptied for a rebuild.
-- [NEW-302](NEW-302.md): A copy of an idle cluster starts beside the original, on the same `--store`.
-- [NEW-288](NEW-288.md): A timer's call was hung up on after 16 s, and its job was frozen half way.
-- [NEW-289](NEW-289.md): A retirement that had been cancelled still removed its server.
-- [NEW-295](NEW-295.md): A waiting save lost its claim as soon as it began to write.
-- [NEW-318](NEW-318.md): After a failed save, some of the last 64 answers were no longer replayed.
-- [NEW-312](NEW-312.md): The command line said nothing of a rollback that undid the end of a long command.
-- [NEW-290](NEW-290.md): A stream whose reader was behind woke its sandbox after the pause.
-- [NEW-291](NEW-291.md): A download that began during an upload could succeed with the first part of the file.
-- [NEW-235](NEW-235.md): A timer's job was still cut if its answer began after 15 s.
-- [NEW-236](NEW-236.md): A guest could pile up open calls of its timers without limit.
-- [NEW-380](NEW-380.md): A rollback for writes that the registry had forgotten was not in the timeline.
-- [NEW-381](NEW-381.md): An upload that waited for another could keep the end of the other's bytes.
-- [NEW-382](NEW-382.md): A stream could wake a paused sandbox after a pause whose client had hung up.
-- [NEW-365](NEW-365.md): A node that started on a copy of a full store let the other nodes confirm writes that the copy never got.
-- [NEW-366](NEW-366.md): A cluster and its copy that started together both confirmed writes.
-- [NEW-367](NEW-367.md): The deletion of a sandbox that had been awake at many rebuilds could fail a whole batch of writes.
-- [NEW-313](NEW-313.md): A short outage of the store made a response's timers be refused.
-- [NEW-314](NEW-314.md): A guest that often broke answers off was saved late.
-- [NEW-410](NEW-410.md): After a crash in a swap of timers, a guest could move none of its 64.
-- [NEW-411](NEW-411.md): Timers that crashes leave behind count towards a guest's limits.
-- [NEW-376](NEW-376.md): A cancellation listed a retired server again, and two retirements counted on each other.
-- [NEW-375](NEW-375.md): A timer's job was cut when the node that had fired it stopped.
-- [NEW-315](NEW-315.md): `torpor ready` passed while a replaced store disk was still empty.
-- [NEW-316](NEW-316.md): One old store disk undid a change of the secret.
-- [NEW-317](NEW-317.md): After a rebuild, an actor that was deleted while a store server restarted was never freed.
-- [NEW-340](NEW-340.md): A recursive watch missed the changes in a folder that had just been renamed.
-- [NEW-341](NEW-341.md): Timers of one actor that are due together fire one at a time, and late.
-- [NEW-342](NEW-342.md): A guest's timer runs an E2B sandbox that is paused.
-- [NEW-343](NEW-343.md): A terminal that was killed left its foreground program running.
-- [NEW-344](NEW-344.md): When a router died, the client of an upgraded connection saw a clean end.
-- [NEW-345](NEW-345.md): Two pauses or moves failed E2B's `files.list` of a small folder.
-- [NEW-350](NEW-350.md): A rebuild on a machine that was put back from a snapshot used its old catalog, if the store had grown since.
-- [NEW-351](NEW-351.md): A node that was frozen through a retirement commits packs that only retired servers have.
-- [NEW-352](NEW-352.md): A copy of a running cluster's folder stopped the original.
-- [NEW-353](NEW-353.md): Two retirements at once can leave too few store servers.
-- [NEW-354](NEW-354.md): A store server could not be retired once another had its address.
-- [NEW-355](NEW-355.md): `torpor up` cannot rebuild its registry in a folder that has moved.
-- [NEW-354](NEW-354.md): A store server cannot be retired once another has its address.
-- [NEW-355](NEW-355.md): `torpor up` could not rebuild its registry in a folder that had moved.
-- [NEW-420](NEW-420.md): A guest that answers before each exit spends more than three ids.
-- [NEW-545](NEW-545.md): The last node could be drained without `--force` while another was slow to answer.
-- [NEW-421](NEW-421.md): On a swamped machine, requests are delivered or refused late, and some hang.
-- [NEW-395](NEW-395.md): New machines found a second cluster if every store server with data is down.
-- [NEW-396](NEW-396.md): A node on a copy of the store accepts a checkpoint that only the original has.
-- [NEW-397](NEW-397.md): A late snapshot of a cluster can hide from a rebuild what its copy confirmed.
-- [NEW-398](NEW-398.md): A first start that was interrupted could not go on once a store server had moved.
-- [NEW-500](NEW-500.md): `torpor store check` failed a sound, busy actor, and read a failed template again for each actor.
-- [NEW-501](NEW-501.md): `torpor store check` passed while the catalog or the data key lacked copies.
-- [NEW-502](NEW-502.md): A new store server never enrolled again if the registry lost its enrolment before the catalog had it.
-- [NEW-360](NEW-360.md): `torpor ready` passed while a store server on an old disk still lacked its newer packs.
-- [NEW-390](NEW-390.md): `torpor ready` passed while an empty store server had a lost one's address under a new name.
-- [NEW-356](NEW-356.md): An old registry could not be rebuilt once three of its store servers had been retired.
-- [NEW-490](NEW-490.md): A rebuild uses an old catalog if everything that knows of the newer store servers is down.
-- [NEW-400](NEW-400.md): A client could forge the runtime's headers with an underscore.
-- [NEW-401](NEW-401.md): A pause that a client had given up could end a later hold.
-- [NEW-402](NEW-402.md): A guest that answered first and read slowly lost the rest of the body.
-- [NEW-510](NEW-510.md): A resume that was refused with 412 woke its actor.
-- [NEW-513](NEW-513.md): A client could forge the runtime's headers with a dot.
-- [NEW-514](NEW-514.md): `torpor actor call` reported a request that had run as failed.
-- [NEW-515](NEW-515.md): A server could be removed on the proof for a retirement that had been cancelled.
-- [NEW-516](NEW-516.md): A store server that enrolled again could undo a change of its retirement.
-- [NEW-511](NEW-511.md): A guest was put to sleep while it slowly read a download.
-- [NEW-512](NEW-512.md): A guest's refusal was broken off if it left the request's body unread.
-- [NEW-403](NEW-403.md): After racing renames, a recursive watch can report changes outside its tree.
-- [NEW-401](NEW-401.md): A pause that a client has given up can still end a later hold.
-- [NEW-402](NEW-402.md): A guest that answers first and reads slowly loses the rest of the body.
-- [NEW-403](NEW-403.md): After racing renames, a recursive watch could report changes outside its tree.
-- [NEW-520](NEW-520.md): An upload could succeed and leave other bytes at the end of its file.
-- [NEW-521](NEW-521.md): A wake repeats the edges of an epoll that is in flight on a socket.
-- [NEW-522](NEW-522.md): A wake could add tens of milliseconds to an idle process's processor time.
-- [NEW-450](NEW-450.md): Repair wrote a forged copy over a rotten true one.
-- [NEW-451](NEW-451.md): A store server's announcer inherited its operator's secrets.
-- [NEW-470](NEW-470.md): Ctrl-C did nothing once Enter had been pressed, and later hit the next program.
-- [NEW-471](NEW-471.md): A terminal lost Ctrl-D.
-- [NEW-472](NEW-472.md): A line that was cancelled with Ctrl-C or Ctrl-U was delivered all the same.
-- [NEW-474](NEW-474.md): A job that a terminal left behind blocked for good on its output.
-- [NEW-475](NEW-475.md): `torpor actor cp work:~ FOLDER` replaced that folder's own files.
-- [NEW-476](NEW-476.md): With an egress header, the node changed a request's path.
-- [NEW-477](NEW-477.md): The Go client sent an empty POST or PUT with no length.
-- [NEW-478](NEW-478.md): `nohup torpor actor exec` abandoned its command.
-- [NEW-480](NEW-480.md): A restore drill that left one store server out took the real cluster over.
-- [NEW-481](NEW-481.md): An empty store server with the name of one that ran unlisted it.
-- [NEW-483](NEW-483.md): A rebuild listed a store server that had moved at its old address, and then failed.
-- [NEW-479](NEW-479.md): An E2B pause that was refused destroyed the memory that an earlier pause had saved.
-- [NEW-495](NEW-495.md): Commands that were given a copy of a cluster's folder acted on the original.
-- [NEW-496](NEW-496.md): A first start that was interrupted could not go on once a store server had been retired or replaced.
-- [NEW-497](NEW-497.md): A save on a full store failed for as long as the store was slow to read.
-- [NEW-462](NEW-462.md): A timer that had been put off or cancelled fired at its old time, if that save was slow.
-- [NEW-482](NEW-482.md): Two drains at once drained the last node without `--force`.
-- [NEW-550](NEW-550.md): A background job took what was typed for the foreground.
-- [NEW-551](NEW-551.md): After a wake, an epoll inside another could lose an edge.
-- [NEW-570](NEW-570.md): The guest agent's client could call a command undelivered that had run.
-- [NEW-575](NEW-575.md): A rebuild of an old registry took a store server for the one that once had its address.
-- [NEW-576](NEW-576.md): `torpor store retire` asked for no proof if the server had just lost its disk.
-- [NEW-577](NEW-577.md): `torpor store check` failed on a sound store if a server was added or retired meanwhile.
-- [NEW-578](NEW-578.md): A rebuild of an old registry refused the names of hosts in `--servers`.
-- [NEW-590](NEW-590.md): `torpor store retire` asks for no proof once a server that lost its disk has stopped filling.
-- [NEW-460](NEW-460.md): A request that had run got 404, if its actor was deleted while the router tried again.
-- [NEW-461](NEW-461.md): A fork that a client had given up could bring a deleted actor back.
-- [NEW-473](NEW-473.md): A request whose body was still arriving at an E2B pause ran the paused sandbox.
-- [NEW-615](NEW-615.md): The reboot of an E2B pause could follow the `connect` that ended the pause.
-- [NEW-616](NEW-616.md): A `files.remove` that a move cut ran twice.
-- [NEW-617](NEW-617.md): A pause that a `connect` overtook stalled a running sandbox.
-- [NEW-645](NEW-645.md): A request that the Go client has given up can run in the next actor of that id.
-- [NEW-646](NEW-646.md): Input for a command that had closed its stdin was taken, and dropped.
-- [NEW-647](NEW-647.md): A fork or a snapshot had the processes that its source's timeout was to end.
-- [NEW-648](NEW-648.md): `connect` did not end a pause that a node with a fast clock had begun.
-- [NEW-649](NEW-649.md): A sandbox that a fast clock has paused is called running.
-- [NEW-650](NEW-650.md): `torpor secret change --dir` could not finish in a folder that had moved.
-- [NEW-630](NEW-630.md): A node that thawed took its new lease only after a check against the store.
-- [NEW-631](NEW-631.md): After a stall that struck every node, routers gave up on the others too soon.
-- [NEW-632](NEW-632.md): The scenario `all-leases` could thaw the nodes before their leases had run out.
-- [NEW-633](NEW-633.md): Two tests of the catalog failed if their node was idle for 3 s.
-- [NEW-610](NEW-610.md): `torpor actor cp` wrote a folder through a symlink, and overwrote other files.
-- [NEW-611](NEW-611.md): E2B's `createSnapshot` was refused with 429, although it had made the snapshot.
-- [NEW-612](NEW-612.md): With an egress header, an upload was cut short while the guest saw it succeed.
-- [NEW-614](NEW-614.md): With an egress header, a guest that closes its sending side gets no answer.
-- [NEW-613](NEW-613.md): An E2B pause that was refused for a rollback paused the sandbox all the same.
-- [NEW-620](NEW-620.md): A store server that was listed by a host name could be counted twice.
-- [NEW-621](NEW-621.md): A rebuild can keep an old registry's stale entry of a store server, and then fail.
-- [NEW-601](NEW-601.md): A durable repeat got the whole answer of a request whose work a crash had undone.
-- [NEW-680](NEW-680.md): A pause cut a durable answer that the guest had finished.
-- [NEW-600](NEW-600.md): A pause got `not_delivered`, though it had taken effect and ended the hold.
-- [NEW-660](NEW-660.md): The test of NEW-611 failed if the registry stalled as it made the fork.
-- [NEW-661](NEW-661.md): A test of a second cluster knew only one of two right errors.
-- [NEW-665](NEW-665.md): The busy guests of four nodes starved a client on a small machine.
-- [NEW-690](NEW-690.md): On an overloaded machine, requests can still be delivered or refused late.
-- [NEW-700](NEW-700.md): On the sandbox build of format 3, an answer that was cut short looked whole.
-- [NEW-701](NEW-701.md): Trailers were dropped, so a failure that a guest reported in one was lost.
-- [NEW-710](NEW-710.md): A guest cannot tell a timer's call that it does not want.
-- [NEW-711](NEW-711.md): Deleting an actor that a node holds logs a warning.
-- [NEW-720](NEW-720.md): A killed node that gets a new disk never finds its old cgroups.
-- [NEW-721](NEW-721.md): `torpor up` never rotates its logs.
-- [NEW-730](NEW-730.md): Any answer on the way to a bucket was taken for a fact about its data.
-- [NEW-731](NEW-731.md): After an upgrade from format 3, the data key counted as lost, and rot in old packs stayed.
-- [NEW-740](NEW-740.md): A terminal accepted modes that it ignored.
-- [NEW-741](NEW-741.md): A hardware watchpoint was accepted, and never fired.
-- [NEW-742](NEW-742.md): A new actor had an uptime of minutes.
-- [NEW-743](NEW-743.md): A write to a private mapping detached its neighbours from the file.
-- [NEW-750](NEW-750.md): Calls dropped the fields and parameters that they did not know, and reported success.
-- [NEW-751](NEW-751.md): A second snapshot or fork under one name kept the old state, and reported success.
-- [NEW-752](NEW-752.md): A deleted actor's token opened the next actor of that id.
-- [NEW-753](NEW-753.md): A node served plain HTTP on any address, unless it was told not to.
-- [NEW-754](NEW-754.md): A token for reading showed the values of templates' variables.
-- [NEW-770](NEW-770.md): `--wait` did not bound a command whose actor was awake.
-- [NEW-702](NEW-702.md): deploy.md said that `--deny-egress` denies more than it does.
-- [NEW-732](NEW-732.md): A deleted actor's packs stayed in nodes' disk caches.
-- [NEW-755](NEW-755.md): A pause that met a crash undid another pause, which had succeeded.
-- [NEW-756](NEW-756.md): A write of several files put a file under another name.
-- [NEW-757](NEW-757.md): Newer clients of E2B's API were refused, or misled.
-- [NEW-771](NEW-771.md): A program in the guest could read half of an upload.
-- [NEW-772](NEW-772.md): `cp` dropped FIFOs and split hard links.
-- [NEW-773](NEW-773.md): A command that was killed left children in other process groups.
-- [NEW-774](NEW-774.md): An image's settings were lost.
-- [NEW-775](NEW-775.md): Ordinary files were misread.
-- [NEW-800](NEW-800.md): The file that Node loads first spoilt reports of coverage, and a script's own option turned it off.
-- [NEW-801](NEW-801.md): An asynchronous write ignored `RWF_DSYNC` and `RWF_APPEND`.
-- [NEW-802](NEW-802.md): `torpor cluster init` founded a second cluster while the first one's servers announced their data.
-- [NEW-803](NEW-803.md): A tenure took the random number of a wrapped key for a claim.
-- [NEW-880](NEW-880.md): A put to a shared folder fails while another node clears up.
-- [NEW-881](NEW-881.md): A change was confirmed by a mark of another copy of the store.
-- [NEW-970](NEW-970.md): The secrets and the snapshot of a deleted actor passed to the next actor of that id.
-- [NEW-980](NEW-980.md): A thawed member took a minute to catch up.
-- [NEW-981](NEW-981.md): A move reset a call whose server had yet to close.
-- [NEW-920](NEW-920.md): A hold stood still while a drain could not save its guest.
-- [NEW-921](NEW-921.md): A full node forgot a resume.
-- [NEW-990](NEW-990.md): A rebuild emptied the registry before it found that a node's log was missing.
-- [NEW-991](NEW-991.md): The test of network floods counted some sockets many times.
-- [NEW-1000](NEW-1000.md): A deleted actor's note stays for as long as any store server is down.
-- [NEW-1030](NEW-1030.md): A guest that had begun to die was saved, and crashed at every wake.
-- [NEW-1010](NEW-1010.md): Half of a burst of E2B calls failed, where they should have queued.
-- [NEW-1110](NEW-1110.md): A check of the store trusted what a stopped check had read.
-- [NEW-1111](NEW-1111.md): Two retirements at once counted on one spare server.
-- [NEW-1170](NEW-1170.md): A timer fired though its guest had cancelled it.
 - [STR-1](STR-1.md): One rotten bit in one store server's index stopped every node.
 - [STR-2](STR-2.md): A rewind gave up the actor's state for a snapshot that could not be used.
 - [STR-3](STR-3.md): All three copies of a pack could be on one machine.
