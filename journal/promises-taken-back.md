@@ -6,6 +6,8 @@ A model that listed the promises of commit f4491082 found 46 places, T1 to T46, 
 The aim was to make the stronger promise true. Where that needs a feature or speed work, would change the public API, or cannot be done, the limit now stands beside the promise.
 This table rests on reading. An id links to its fix, or to the attempts if it is still among [the known issues](../README.md#known-issues).
 
+    sudo make test-known-bugs
+
 | place | the promise | bugs | the limit that stays, and why |
 |---|---|---|---|
 | T1 | No actor resumes from an older checkpoint. | [ADM-2](bugs/ADM-2.md) | If every disk is put back, nothing in the cluster can know. `--accept-loss` is the operator's own choice. |
