@@ -1,6 +1,12 @@
 package registry
 
-import "context"
+import (
+	"context"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
 
 // SandboxBuilds has the calls that say which sandbox builds are retired.
 type SandboxBuilds struct{ r *Registry }
@@ -9,6 +15,7 @@ type SandboxBuilds struct{ r *Registry }
 func (r *Registry) SandboxBuilds() SandboxBuilds { return SandboxBuilds{r} }
 
 // SetRetired says whether nodes must refuse to restore memory on a sandbox build.
+// It refuses to retire the newest build of a node that has a lease, as Session.take refuses a lease on a retired one.
 func (sb SandboxBuilds) SetRetired(ctx context.Context, build string, retired bool) error {
 	op := del(retiredPrefix + build)
 	if retired {
@@ -19,7 +26,13 @@ func (sb SandboxBuilds) SetRetired(ctx context.Context, build string, retired bo
 		if err != nil {
 			return err
 		}
-		revision, err := sb.r.writeGuarded(ctx, retiredChangedKey, one(resp, 0).GetModRevision(), op)
+		var unused []*pb.Compare
+		if retired {
+			if unused, err = sb.whileNoNodeBootsOn(ctx, build); err != nil {
+				return err
+			}
+		}
+		revision, err := sb.r.writeGuarded(ctx, retiredChangedKey, one(resp, 0).GetModRevision(), op, unused...)
 		if err != nil {
 			return err
 		}
@@ -27,6 +40,29 @@ func (sb SandboxBuilds) SetRetired(ctx context.Context, build string, retired bo
 			return sb.r.AwaitRecorded(ctx, revision)
 		}
 	}
+}
+
+// whileNoNodeBootsOn fails if a build is a live node's newest. Otherwise it returns conditions that hold until any node takes a lease.
+func (sb SandboxBuilds) whileNoNodeBootsOn(ctx context.Context, build string) (conditions []*pb.Compare, _ error) {
+	resp, err := sb.r.read(ctx, getSpan(prefixed(nodePrefix)))
+	if err != nil {
+		return nil, err
+	}
+	nodes, err := decodeAll(all(resp, 0), decodeJSON[actor.Node])
+	if err != nil {
+		return nil, err
+	}
+	for _, n := range nodes {
+		if n.Build == build {
+			return nil, actor.Errorf(actor.Conflict, "%s still boots guests on build %s: upgrade every node first", n.Node, build)
+		}
+	}
+	for _, prefix := range []string{joinedPrefix, rejoinedPrefix} {
+		c := modified(prefix, pb.Compare_LESS, resp.Header.Revision+1)
+		c.RangeEnd = []byte(prefixed(prefix).to)
+		conditions = append(conditions, c)
+	}
+	return conditions, nil
 }
 
 // IsRetired reports whether a sandbox build is retired.

@@ -11,14 +11,15 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
-// writeGuarded applies op and writes the key guard, unless guard has changed since the revision seen. It returns the
-// revision of the write, or 0 if no copy of it has been applied or ever will be. The error is Unconfirmed if nobody can tell.
+// writeGuarded applies op and writes the key guard, unless guard has changed since the revision seen, or one of also fails.
+// It returns the revision of the write, or 0 if no copy of it has been applied or ever will be.
+// The error is Unconfirmed if nobody can tell.
 //
 // Others may have written both keys between two copies of the transaction, so only the guard's history can show an earlier copy.
-func (r *Registry) writeGuarded(ctx context.Context, guard string, seen int64, op *pb.RequestOp) (revision int64, err error) {
+func (r *Registry) writeGuarded(ctx context.Context, guard string, seen int64, op *pb.RequestOp, also ...*pb.Compare) (int64, error) {
 	nonce := rand.Text()
 	resp, err := r.txn(ctx, &pb.TxnRequest{
-		Compare: when(unchanged(guard, seen)),
+		Compare: append(when(unchanged(guard, seen)), also...),
 		Success: do(op, put(guard, []byte(nonce))),
 		Failure: do(get(guard)),
 	})

@@ -74,9 +74,6 @@ func (s *server) retireBuild(w http.ResponseWriter, r *http.Request) error {
 	if build == oldBuilds {
 		return actor.Errorf(actor.BadRequest, "name one build: GET /v1/builds lists them")
 	}
-	if nodes := s.newestOn(build); retire && len(nodes) > 0 {
-		return actor.Errorf(actor.Conflict, "%s still boots guests on build %s: upgrade every node first", nodes[0], build)
-	}
 	if err := s.Registry.SandboxBuilds().SetRetired(r.Context(), build, retire); err != nil {
 		return err
 	}
