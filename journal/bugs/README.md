@@ -65,6 +65,9 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [DR-12](DR-12.md): A takeover waited for one slow look, or for one copy of the log that hung.
 - [DR-13](DR-13.md): A log that stalled stopped every goroutine that logged.
 - [DR-16](DR-16.md): A retired build was deleted under an import.
+- [FST-1](FST-1.md): A restore made a cluster of a backup that a prune was deleting.
+- [FST-2](FST-2.md): A prune lowered the counters of the next restore.
+- [FST-3](FST-3.md): A node that took its lease during `build retire` booted guests on that build.
 - [HIS-1](HIS-1.md): After a rewind, a request that the guest had finished was to be run again.
 - [HIS-2](HIS-2.md): A crash lost timers that a concurrent guest had set during a cut.
 - [HIS-3](HIS-3.md): A request that its guest never read got `already_ran`.

@@ -33,6 +33,7 @@ const (
 	kindBid       store.Kind = 20
 	kindVictims   store.Kind = 21
 	kindSparePack store.Kind = 22
+	kindFloor     store.Kind = 23
 )
 
 // A backup's number is the Unix time at which it began. Its pages have that number, followed by pageBits of their own.
@@ -159,11 +160,15 @@ func (d Destination) readSummary(ctx context.Context, o store.Object) (s Summary
 }
 
 func (d Destination) putSummary(ctx context.Context, s Summary) error {
+	return d.putSummaryAs(ctx, s.object(), s)
+}
+
+func (d Destination) putSummaryAs(ctx context.Context, o store.Object, s Summary) error {
 	text, err := json.Marshal(s)
 	if err != nil {
 		return err
 	}
-	return d.put(ctx, s.object(), datakey.Seal(d.Key, s.object(), text))
+	return d.put(ctx, o, datakey.Seal(d.Key, o, text))
 }
 
 func (d Destination) put(ctx context.Context, o store.Object, payload []byte) error {

@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/torpor-dev/torpor/internal/daemon/catalog"
 	"github.com/torpor-dev/torpor/internal/registry"
+	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
 )
 
 func TestALaterRestoreBeginsAboveAllThatAnEarlierOneCanHaveServed(t *testing.T) {
@@ -17,5 +19,25 @@ func TestALaterRestoreBeginsAboveAllThatAnEarlierOneCanHaveServed(t *testing.T) 
 			t.Fatalf("at %v the floor is %d, and a client may have seen %d", now, floor, reached)
 		}
 		reached = floor + 3600*50_000
+	}
+}
+
+func TestAPruneDoesNotLowerTheNextRestoresCounters(t *testing.T) {
+	ctx := t.Context()
+	d := newDestination(t)
+	Must(t, d.putSummary(ctx, Summary{Generation: 1, Began: time.Now().Add(-4 * week), Pages: []uint64{1 << pageBits}}))
+	var reached uint64
+	for prunes := range 3 {
+		to := newFolder(t)
+		_, err := d.Restore(ctx, addBackup(t, d), to, new(Progress))
+		Must(t, err)
+		restored, err := catalog.Catalog{Store: to, Key: d.Key}.Read(ctx)
+		Must(t, err)
+		if restored.Generation < reached {
+			t.Fatalf("after %d prunes a restore has generation %d, and an earlier one had %d", prunes, restored.Generation, reached)
+		}
+		reached = restored.Generation
+		_, err = d.Prune(ctx, 1, new(Progress))
+		Must(t, err)
 	}
 }

@@ -99,6 +99,9 @@ func (d Destination) Prune(ctx context.Context, keep int, p *Progress) (Pruned, 
 		}
 		_ = d.noteFlaw(ctx, id) // A destination that is full must still be pruned.
 	}
+	if err := d.keepFloor(ctx, old); err != nil {
+		return Pruned{}, err
+	}
 	victims := slices.Collect(maps.Keys(unneeded))
 	spent, err := d.announce(ctx, victims, backups)
 	if err != nil {

@@ -3,6 +3,8 @@ package backup
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -17,6 +19,8 @@ import (
 // ErrHasCluster means that a store cannot be filled, because it has a data key.
 var ErrHasCluster = errors.New("the store has a cluster already: a restore needs an empty one")
 
+var errPruned = errors.New("a prune has deleted this backup meanwhile: restore another, into the same place")
+
 // Restore fills an empty store from a backup, so that an empty registry can be rebuilt from that store.
 // It goes on past checkpoints that are damaged, and says which those are. If it is interrupted, it can be run again.
 func (d Destination) Restore(ctx context.Context, s Summary, to store.ObjectStore, p *Progress) (damaged []string, err error) {
@@ -24,9 +28,9 @@ func (d Destination) Restore(ctx context.Context, s Summary, to store.ObjectStor
 	if d.hasFilled(ctx, s, to) {
 		return d.copyOut(ctx, s, newCopier(to, nil, d.Key, p))
 	}
-	others, _ := d.List(ctx) // A summary that cannot be read must not stop the restore of another backup.
+	others, _ := d.floorSummaries(ctx) // A summary that cannot be read must not stop the restore of another backup.
 	now := time.Now()
-	floor := floorAfter(append(others, s), now)
+	floor := floorAfter(slices.AppendSeq([]Summary{s}, maps.Values(others)), now)
 	s.Generation = floor / registry.GenerationSpan // The first start begins the next one, which has the floor.
 	keys := func(ctx context.Context, each func(registry.Change) error) error {
 		restore := registry.Restoring(floor, s.Began, now)
@@ -55,7 +59,21 @@ func (d Destination) Restore(ctx context.Context, s Summary, to store.ObjectStor
 	if damaged, err = d.copyOut(ctx, s, c); err != nil {
 		return nil, err
 	}
+	if len(damaged) > 0 {
+		if err := d.checkNotPruned(ctx, s); err != nil {
+			return nil, err
+		}
+	}
 	return damaged, c.complete(ctx, d.Store, to, d.keys, s, keys)
+}
+
+// checkNotPruned finds out a prune that began before a restore, or that was not kept out. It deletes the summary before any pack.
+func (d Destination) checkNotPruned(ctx context.Context, s Summary) error {
+	objects, err := d.Store.Objects(ctx)
+	if err == nil && !slices.Contains(objects, s.object()) {
+		return errPruned
+	}
+	return err
 }
 
 // hasFilled reports whether an earlier call has filled a store from this backup, and no registry has been rebuilt from that since.

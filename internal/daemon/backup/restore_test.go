@@ -44,3 +44,28 @@ func TestAGrowthRefusesACatalogThatLacksANodesLastStep(t *testing.T) {
 		t.Errorf("with a step that only the registry has, the check gave %v", err)
 	}
 }
+
+func TestARestoreMakesNoClusterOfABackupThatAPruneHasDeleted(t *testing.T) {
+	ctx := t.Context()
+	d, to := newDestination(t), newFolder(t)
+	reg := registrytest.Start(t).Connect(t)
+	node := actor.Holder{Node: "node", Boot: 1}
+	_, err := reg.Nodes().Join(ctx, actor.Node{Holder: node}, time.Minute)
+	Must(t, err)
+	uid, err := reg.Templates().Begin(ctx, "box", node)
+	Must(t, err)
+	files := pack.NewBuilder(d.Key, actor.PackID{Owner: uid}, 1, nil).AddRoot(pack.Body{})
+	Must(t, reg.Templates().Commit(ctx, actor.Template{Name: "box", UID: uid, Root: files}, nil))
+	// A prune that began before the restore has deleted this backup's summary and its pack, but not yet its pages.
+	pruned := Summary{Began: time.Now(), Cluster: "cluster", Generation: 1, Revision: 1}
+	pruned.Pages, err = d.catalog().PutPages(ctx, 1<<pageBits, func(ctx context.Context, each func(registry.Change) error) error {
+		return reg.Catalog().LastingKeys(ctx, each)
+	})
+	Must(t, err)
+
+	if damaged, err := d.Restore(ctx, pruned, to, new(Progress)); !errors.Is(err, errPruned) {
+		t.Errorf("the restore gave %v, with the damage %v", err, damaged)
+	}
+	_, err = d.Restore(ctx, addBackup(t, d), to, new(Progress))
+	Must(t, err)
+}

@@ -17,7 +17,7 @@ type spared struct{ store.Scanner }
 const spareKinds = 32
 
 func isVital(kind store.Kind) bool {
-	return slices.Contains([]store.Kind{store.KindKey, store.KindPart, kindSummary}, kind)
+	return slices.Contains([]store.Kind{store.KindKey, store.KindPart, kindSummary, kindFloor}, kind)
 }
 
 // spareOf returns the name of a pack's spare, and reports whether it always has one.
