@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
@@ -199,6 +200,8 @@ type job struct {
 	disputed bool
 	// witnesses counts the servers whose copies held data, or gave it when they were pieced together, before this job wrote any.
 	witnesses int
+	// mayHaveTag is set if any copy, even a damaged one, is of a format that has tags, or if a damaged one could not be read this time.
+	mayHaveTag bool
 }
 
 func (r *repairer) newJob(pace pace, id actor.PackID) *job {
@@ -235,6 +238,9 @@ func (j *job) inspect(ctx context.Context, server *replica.Server) error {
 		err = j.judge(server, data)
 	}
 	j.setVerdict(server.Name, err)
+	if !j.proved && mayLackTag(j.id) {
+		j.lookForTag(ctx, server, data, err)
+	}
 	if j.pace == j.scrubbing && store.IsObject(j.id) { // scrubCopy counts the others.
 		j.Stats.ScrubbedBytes.Add(int64(len(data)))
 	}
@@ -258,8 +264,23 @@ func (j *job) mayBeTruer(verdict error) bool { return !j.proved && !j.agreed() &
 
 // agreed reports whether the job's bytes have the best proof that a pack of format 3 can have: two servers vouch for them, and
 // none contradicts them. Such a pack has no tag. Its name has no nonce either, so no actor's later pack can pass for one.
+// A template's later pack has such a name, and only its header tells it apart.
 func (j *job) agreed() bool {
-	return j.id.Nonce == 0 && !store.IsObject(j.id) && j.witnesses >= 2 && !j.disputed
+	return mayLackTag(j.id) && j.witnesses >= 2 && !j.disputed && !j.mayHaveTag
+}
+
+// mayLackTag reports whether a pack's name can be one of format 3.
+func mayLackTag(id actor.PackID) bool { return id.Nonce == 0 && !store.IsObject(id) }
+
+// lookForTag sets j.mayHaveTag if a server's copy says that it has a tag. data and verdict are what inspect has found.
+func (j *job) lookForTag(ctx context.Context, server *replica.Server, data []byte, verdict error) {
+	var err error
+	if isBadCopy(verdict) {
+		data, err = j.readDamaged(ctx, j.pace, server, j.place.Volume, j.place.Key)
+	}
+	if pack.HasTaggedFormat(data) || err != nil && !needsNewCopy(err) {
+		j.mayHaveTag = true
+	}
 }
 
 // noteProof records that the job has met its first authentic copy. So those that it has taken for good until now are forged.

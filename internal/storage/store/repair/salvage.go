@@ -23,13 +23,7 @@ const (
 func (r *repairer) salvage(ctx context.Context, pace pace, volume int, key seaweed.Key, holders replica.Servers) (actor.PackID, []byte) {
 	byLength := make(map[int][][]byte) // A copy whose length is corrupt cannot be compared with the others.
 	for _, server := range holders {
-		var data []byte
-		err := r.transfer(ctx, server, func(ctx context.Context) (err error) {
-			data, err = server.Salvage(ctx, volume, key)
-			return err
-		})
-		pace.spend(ctx, len(data))
-		if err == nil {
+		if data, err := r.readDamaged(ctx, pace, server, volume, key); err == nil {
 			byLength[len(data)] = append(byLength[len(data)], data)
 		}
 	}
@@ -46,6 +40,16 @@ func (r *repairer) salvage(ctx context.Context, pace pace, volume int, key seawe
 		}
 	}
 	return actor.PackID{}, nil
+}
+
+// readDamaged returns a server's copy as it is on the disk.
+func (r *repairer) readDamaged(ctx context.Context, pace pace, server *replica.Server, volume int, key seaweed.Key) (data []byte, _ error) {
+	err := r.transfer(ctx, server, func(ctx context.Context) (err error) {
+		data, err = server.Salvage(ctx, volume, key)
+		return err
+	})
+	pace.spend(ctx, len(data))
+	return data, err
 }
 
 // pieceTogether returns a combination of some copies of one length that sound accepts, or nil. It first lets the copies

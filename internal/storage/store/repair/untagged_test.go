@@ -1,10 +1,17 @@
 package repair
 
 import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
 	"testing"
 
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
+	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 func (p sparePack) rot(servers ...*storetest.Server) {
@@ -36,4 +43,51 @@ func TestTwoForgedCopiesOfAPackWithANonceDisplaceNoRottenTrueOne(t *testing.T) {
 	p.repair(func(int) {})
 	p.rot(p.staying[0]) // The disk recovers.
 	p.mustHaveVersion(2000, p.staying[0])
+}
+
+// A template's pack has no nonce, and its forgery may claim to be of a format that had no tags.
+func TestTwoForgedCopiesOfAPackWithNoNonceDisplaceNoRottenTrueOne(t *testing.T) {
+	p, _ := newOneSpare(t)
+	key := &pack.Key{1}
+	p.authentic = key.Authentic
+	build := func(key *pack.Key, format byte) []byte {
+		b := pack.NewBuilder(key, p.id, 1, nil)
+		b.AddAt(pack.Margin, make([]byte, 4000))
+		data := b.Finish()
+		data[len(pack.Magic)] = format
+		sum := pack.Sum(data[:len(data)-16])
+		return append(data[:len(data)-16], sum[:]...)
+	}
+	try := func(trueFormat, forgedFormat byte) error {
+		p.id = storetest.NewID()
+		truth := build(key, trueFormat)
+		holder := p.staying[0]
+		storetest.Must(t, holder.Put(t.Context(), p.id, truth))
+		for _, s := range p.staying[1:] {
+			storetest.Must(t, s.Put(t.Context(), p.id, build(&pack.Key{2}, forgedFormat)))
+		}
+		volume, err := os.OpenFile(holder.File(seaweed.PlaceOf(p.id).Volume, ".dat"), os.O_RDWR, 0)
+		storetest.Must(t, err)
+		defer volume.Close()
+		content, err := io.ReadAll(volume)
+		storetest.Must(t, err)
+		at := bytes.Index(content, truth) + len(truth)/2
+		write := func(b byte) {
+			_, err := volume.WriteAt([]byte{b}, int64(at))
+			storetest.Must(t, err)
+		}
+
+		write(^content[at])
+		st := p.cluster.Store("")
+		r := p.repairer(st)
+		r.Check = pack.Check
+		r.repair(t.Context(), r.repairing, survey(t.Context(), st.Servers()), p.id, st.Servers())
+		write(content[at]) // The disk recovers.
+		if data, err := holder.Get(t.Context(), p.id, 0, -1); !bytes.Equal(data, truth) {
+			return fmt.Errorf("forgeries of format %d have displaced a pack of format %d (%v)", forgedFormat, trueFormat, err)
+		}
+		return nil
+	}
+	storetest.Must(t, errors.Join(try(pack.Version, pack.Version), try(pack.Version, pack.OldestVersion)))
+	knownbug.Expect(t, "KB-12", try(pack.OldestVersion, pack.OldestVersion))
 }
