@@ -64,6 +64,9 @@ func (d *daemon) examineServers(ctx context.Context, servers []actor.StoreServer
 			defer cancel()
 			members[i] = actor.Member{Role: "store", Name: s.Name, Addr: s.Addr, State: "serving"}
 			status, err := seaweed.Examine(ctx, s.Addr, d.Keys)
+			if err == nil {
+				err = d.census.Load().NoteStatus(ctx, s.Name, status)
+			}
 			starts[i] = status.Start
 			if len(status.Disks) > 0 {
 				members[i].Size = status.Disks[0].All

@@ -69,14 +69,21 @@ func TestAFillingServerDoesNotRetireWhileItsLostCopiesAreMissing(t *testing.T) {
 
 // recordedStarts is a repair.Starts that passes each new record on.
 type recordedStarts struct {
+	mu       sync.Mutex
 	last     actor.StoreStarts
 	recorded chan actor.StoreStarts
 }
 
-func (s *recordedStarts) FilledStarts(context.Context) (actor.StoreStarts, error) { return s.last, nil }
+func (s *recordedStarts) FilledStarts(context.Context) (actor.StoreStarts, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return maps.Clone(s.last), nil
+}
 
 func (s *recordedStarts) PutFilledStarts(ctx context.Context, starts actor.StoreStarts) error {
+	s.mu.Lock()
 	s.last = maps.Clone(starts)
+	s.mu.Unlock()
 	select {
 	case s.recorded <- starts:
 	case <-ctx.Done():
@@ -129,6 +136,51 @@ func TestAStartIsRecordedOnceTheCopiesThatItLackedAreBack(t *testing.T) {
 		if n := len(r.holders(id)); n < 3 {
 			t.Errorf("the start is recorded while pack %s has %d copies", id, n)
 		}
+	}
+}
+
+// A server that starts again with the same keys has the same start, as one does whose machine is put back with its RAM.
+func TestAStartComesOffTheRecordIfItsDiskGoesBack(t *testing.T) {
+	r := newRig(t, 3, 5)
+	starts := &recordedStarts{recorded: make(chan actor.StoreStarts)}
+	cfg := r.config(r.clients[0])
+	cfg.Starts = starts
+	server, oldDisk := r.Servers[0], t.TempDir()
+	server.Kill()
+	Run(t, "cp", "-a", server.Config.Dir+"/.", oldDisk)
+	server.Start()
+	late := NewID()
+	for _, s := range r.Servers {
+		Eventually(t, func() error { return s.Put(t.Context(), late, Pack(late, 4096)) })
+	}
+	cfg.Dead = func(context.Context, actor.PackID) (bool, error) { return false, nil }
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+	running.Go(func() { repair.Run(ctx, cfg) })
+	awaitRecord := func(hasServer bool) {
+		for {
+			select {
+			case record := <-starts.recorded:
+				if (record[server.Addr] != "") == hasServer {
+					return
+				}
+			case <-ctx.Done():
+				t.Fatalf("no record comes in which the server's start is there: %v", hasServer)
+			}
+		}
+	}
+	awaitRecord(true)
+
+	server.Kill()
+	Must(t, os.RemoveAll(server.Config.Dir))
+	Run(t, "cp", "-a", oldDisk, server.Config.Dir)
+	server.Start()
+	awaitRecord(false)
+	awaitRecord(true)
+	if !server.Has(late) {
+		t.Error("the start is recorded again while the server lacks a pack")
 	}
 }
 

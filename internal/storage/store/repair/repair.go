@@ -135,6 +135,7 @@ type repairer struct {
 	repairing, scrubbing pace                 // These limit the rates of repairs and of the scrubber.
 	asking               pace                 // asking limits the scrubbers' questions to the registry.
 	mirrors              mirrors
+	lastStatus           sync.Map // lastStatus has the last seaweed.Status that each server has given, by its address.
 }
 
 // transfer calls a server to move a pack, when the link has room.

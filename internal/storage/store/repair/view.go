@@ -72,7 +72,14 @@ func (r *repairer) refreshView(ctx context.Context) {
 	if r.hasVolumes() {
 		servers := r.store.Servers()
 		maxAge := r.Every * time.Duration(min(len(servers)/serversPerSkip, maxSkips))
-		r.view.Store(r.view.Load().renew(ctx, servers, maxAge, r.Grace))
+		began := time.Now()
+		next := r.view.Load().renew(ctx, servers, maxAge, r.Grace)
+		r.view.Store(next)
+		for _, server := range servers {
+			if s := next.states[server.Name]; s.up() && s.asked.After(began) {
+				_ = r.noteStatus(ctx, server, s.Status) // The next survey tries again.
+			}
+		}
 	}
 }
 

@@ -1,0 +1,25 @@
+# KB-9. `torpor ready` passed a store server whose machine was put back with its RAM
+
+## How it showed
+
+[NEW-360](NEW-360.md) left it. A model that worked on the store showed it with a server that came back on an old disk with the same certificate. The record still said that its start had been made up for. No virtual machine was tried.
+
+## Cause
+
+Only a new start made the nodes doubt a server's disk.
+
+## Fix
+
+Within one start, a volume's counts of vacuums and of puts since the last vacuum only go forward. Each node remembers each server's last status, from repair's surveys and from `/v1/members`.
+If a count has fallen, it takes that start off the record (`repair/setback.go`). The server is then `filling`, as after a restart.
+It first asks for the status again, so that an answer which was overtaken raises no alarm.
+
+A node knows only what it has seen. So the puts since its last survey, which is 5 s ago in a small cluster, can be undone with no sign. Repair replaces those at its next review.
+
+## Test
+
+    go test ./internal/storage/store/repair -run TestAStartComesOffTheRecord
+
+## Cost
+
+A node keeps one status for each server.
