@@ -48,7 +48,7 @@ func storeRetireCommand() *cobra.Command {
 		defer reg.Close()
 		cluster := upkeep.Cluster{Registry: reg, Keys: access.keys, Tell: newsTo(cmd.ErrOrStderr())}
 		if *cancel {
-			return reg.Stores().MarkRetiring(ctx, name, false, replica.Copies)
+			return cancelRetirement(ctx, cluster, name, *acceptLoss)
 		}
 		if err := cluster.BeginRetirement(ctx, name); err != nil {
 			return err
@@ -63,6 +63,26 @@ func storeRetireCommand() *cobra.Command {
 		return err
 	}
 	return cmd
+}
+
+// cancelRetirement keeps a retiring server.
+func cancelRetirement(ctx context.Context, c upkeep.Cluster, name string, acceptLoss bool) error {
+	unmark := func() error { return c.Registry.Stores().MarkRetiring(ctx, name, false, replica.Copies) }
+	if acceptLoss {
+		return unmark()
+	}
+	servers, err := c.Registry.Stores().List(ctx)
+	if err != nil {
+		return err
+	}
+	st := replica.New(c.Keys, "", newLog())
+	defer st.Close()
+	st.SetServers(servers)
+	err = st.Reinstate(ctx, name, unmark)
+	if errors.Is(err, replica.ErrNotTold) {
+		return fmt.Errorf("%w. Start the servers that are down, and run this again. With --accept-loss it does without them", err)
+	}
+	return err
 }
 
 // finishRetirement removes a retiring server, once it is not needed.

@@ -32,4 +32,15 @@ A listing or a look that hears fewer than three servers of a set must now hear o
 
     go test ./internal/storage/store/replica -run HidesNoMove
 
-That rests on the marks in the process's list of servers. It does not cover a pair whose retirement is cancelled after the move, or that is readmitted.
+That rests on the marks in the process's list of servers.
+
+## A retirement that is cancelled
+
+With the marks off, the pair hid the move again. A model that worked on the store showed that in the same way: a look and a listing missed an object, and a put of two copies was confirmed where nobody would find it.
+
+So `store retire --cancel` and a readmission first give the server the names of the sets, and the flag of any small set that was left without it (`replica/reinstate.go`).
+They look again once the mark is off, and a move checks its list of servers again after each such step. So a move that races with them either fails or is told of.
+
+    go test ./internal/storage/store/replica -run TestAReinstatedHalf
+
+In a store of five servers or more, each now costs two listings, and fails if the catalog cannot be listed or the server cannot be told. `--accept-loss` cancels all the same.

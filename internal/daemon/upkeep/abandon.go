@@ -91,7 +91,7 @@ func (w Warden) judge(ctx context.Context, servers replica.Servers, failed map[s
 		switch {
 		case s.Abandoned != 0 && failed[s.Name] == 0:
 			w.Log.Info("an abandoned store server answers again, and is readmitted", "server", s.Name)
-			w.warn(ctx, w.Registry.Stores().Readmit(ctx, s.StoreServer))
+			w.warn(ctx, w.Census.Store.Reinstate(ctx, s.Name, func() error { return w.Registry.Stores().Readmit(ctx, s.StoreServer) }))
 		case !isDead:
 		case !s.Retiring:
 			w.Log.Warn("a store server has long been down, and is abandoned", "server", s.Name)

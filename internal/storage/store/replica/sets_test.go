@@ -193,7 +193,11 @@ func TestASetOfFourIsLeftOnceItsLostHalfRetires(t *testing.T) {
 }
 
 // Only the half that stayed knows of such a move, so the word of the other half proves nothing.
-func TestTheRetiringHalfOfASetHidesNoMove(t *testing.T) {
+func TestTheRetiringHalfOfASetHidesNoMove(t *testing.T) { checkThatAHalfHidesNoMove(t, false) }
+
+func TestAReinstatedHalfOfASetHidesNoMove(t *testing.T) { checkThatAHalfHidesNoMove(t, true) }
+
+func checkThatAHalfHidesNoMove(t *testing.T, isReinstated bool) {
 	t.Parallel()
 	c := NewCluster(t, 7)
 	mover, looker := c.Store(""), c.Store("")
@@ -211,6 +215,16 @@ func TestTheRetiringHalfOfASetHidesNoMove(t *testing.T) {
 	after := putSegment(t, mover, 5)
 	for _, server := range lost {
 		server.Start()
+	}
+	if isReinstated {
+		for _, server := range lost {
+			command := c.Store("")
+			command.SetServers(list)
+			Eventually(t, func() error { return command.Reinstate(t.Context(), server.Name, func() error { return nil }) })
+		}
+		for _, st := range []*replica.Store{mover, looker, lister, putter} {
+			st.SetServers(c.List())
+		}
 	}
 	KillAll(c.Servers[2:4])
 

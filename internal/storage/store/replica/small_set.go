@@ -51,6 +51,9 @@ func (s *Store) putInSmallSet(ctx context.Context, q store.Quorum, set store.Ser
 			return failure
 		}
 	}
+	if current, _ := s.Current(ctx, all); !current { // So whoever reinstates a server that was left out will find this step.
+		return failure
+	}
 	return s.heedFlag(ctx, set, staying, len(staying))
 }
 
