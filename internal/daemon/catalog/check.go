@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -74,10 +75,38 @@ func (c Catalog) compare(ctx context.Context, reg *registry.Registry) error {
 		return nil
 	}
 	// If neither has all that the other has, a rebuild would lose what only the registry knows of.
-	if err := c.checkMark(ctx, objects, before); err != nil {
-		return err
+	replacement, err := c.checkMark(ctx, objects, before)
+	if err != nil || old != nil {
+		return cmp.Or(err, old)
 	}
-	return old
+	return checkReplacement(ctx, reg, replacement)
+}
+
+// mostKeysCompared keeps a check of a large registry to about a tenth of a second.
+const mostKeysCompared = 50_000
+
+// checkReplacement returns ErrStoreBehind if the snapshot that has replaced the mark's segment is of another history.
+// Its claim can no longer be looked up. But a snapshot of this registry has each key's last change up to its end.
+func checkReplacement(ctx context.Context, reg *registry.Registry, snapshot header) error {
+	if snapshot.Changed == 0 { // There is no such snapshot, or it does not say.
+		return nil
+	}
+	errEnough := errors.New("enough keys have been compared")
+	compared := 0
+	err := reg.Catalog().LastingKeys(ctx, func(c registry.Change) error {
+		if snapshot.Changed < c.Revision && c.Revision <= snapshot.To {
+			return storeIsBehind("its catalog lacks the change of revision %d", c.Revision)
+		}
+		compared++
+		if compared == mostKeysCompared {
+			return errEnough
+		}
+		return nil
+	})
+	if err == errEnough {
+		return nil
+	}
+	return err
 }
 
 func storeIsBehind(format string, args ...any) error {
@@ -142,18 +171,20 @@ func (c Catalog) checkPrevious(ctx context.Context, generation uint64, mark regi
 		if err != nil || listsMark(objects, state) {
 			return err
 		}
-		return c.checkMark(ctx, objects, state)
+		_, err = c.checkMark(ctx, objects, state)
+		return err
 	})
 }
 
 // checkMark returns ErrStoreBehind unless objects has the one at which the registry's mark was logged, or a snapshot that has
-// replaced it. A damaged object may be either, if its number is high enough. The writer then puts a new snapshot.
+// replaced it, whose header it returns. A damaged object may be either, if its number is high enough.
+// The writer then puts a new snapshot.
 //
 // It returns ErrBehind if the store has a change from a time in which this registry was idle. That is the work of a copy
 // of the registry. The counters cannot show it, since an idle registry uses up claims and revisions without any segment.
-func (c Catalog) checkMark(ctx context.Context, objects []store.Object, state registry.CatalogState) error {
+func (c Catalog) checkMark(ctx context.Context, objects []store.Object, state registry.CatalogState) (replacement header, _ error) {
 	if state.Reached == 0 {
-		return nil
+		return header{}, nil
 	}
 	objects = slices.DeleteFunc(slices.Clone(objects), func(o store.Object) bool {
 		return o.Kind == kindPart || generationOf(o) != state.Generation
@@ -168,7 +199,10 @@ func (c Catalog) checkMark(ctx context.Context, objects []store.Object, state re
 		switch {
 		case errors.Is(err, store.ErrNotFound), isLost(err) && claimOf(o) < state.Claim:
 			return nil
-		case isLost(err), err == nil && (found.To == state.Logged || o.Kind == kindSnapshot && found.To > state.Logged):
+		case isLost(err), err == nil && found.To == state.Logged:
+			return errFound
+		case err == nil && o.Kind == kindSnapshot && found.To > state.Logged:
+			replacement = found.header
 			return errFound
 		}
 		return err
@@ -181,11 +215,11 @@ func (c Catalog) checkMark(ctx context.Context, objects []store.Object, state re
 	}
 	switch err {
 	case errFound:
-		return behind
+		return replacement, behind
 	case nil:
-		return storeIsBehind("its catalog lacks revision %d of generation %d", state.Logged, state.Generation)
+		return header{}, storeIsBehind("its catalog lacks revision %d of generation %d", state.Logged, state.Generation)
 	}
-	return err
+	return header{}, err
 }
 
 // closure is the object with which a rebuild ends a generation. It is never deleted.

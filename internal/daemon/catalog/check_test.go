@@ -320,3 +320,34 @@ func TestANodeThatLostTouchWaitsUntilItCanCheck(t *testing.T) {
 	_, _, err = w.Registry.Actors().Get(r.ctx, "early-0")
 	Must(t, err)
 }
+
+// A registry and its store were copied together, and both pairs have gone on, and have then been idle.
+func TestCheckRefusesAStoreWhoseOtherHistoryHasBeenPruned(t *testing.T) {
+	r := newRig(t)
+	r.fill(1)
+	first, second := r.Catalog, r.copyStore()
+	putBack := r.copyRegistry()
+	work := func(name string, changes, idleClaims int) *node {
+		n := r.start("node")
+		for i := range changes {
+			r.change(fmt.Sprint(name, i))
+		}
+		r.await()
+		for range idleClaims {
+			_, err := r.reg.Catalog().ClaimNumber(r.ctx)
+			Must(t, err)
+		}
+		s, err := n.writeSnapshot(r.ctx)
+		Must(t, err)
+		Must(t, r.prune(r.ctx, s))
+		r.markPasses()
+		return n
+	}
+	work("first", 1, 100).kill()
+	Must(t, first.Check(r.ctx, r.reg))
+	putBack()
+	r.Catalog = second
+	work("second", 20, 200).kill()
+	Must(t, second.Check(r.ctx, r.reg))
+	wantError(t, "the other history", first.Check(r.ctx, r.reg), ErrStoreBehind)
+}

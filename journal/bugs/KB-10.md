@@ -1,0 +1,24 @@
+# KB-10. A registry passed its check against the store of its own copy
+
+## How it showed
+
+[OPS-2](OPS-2.md) suspected it. A model that worked on the store showed it in a Go test. A registry and its store were copied, and both pairs made changes, idled, and pruned their catalogs. One registry then passed against the other's store.
+
+## Cause
+
+Any snapshot that ended after the mark's segment was taken to have replaced it. Its claim was too old to look up. The check saw only changes that the store had from the registry's idle time, and not changes that the store lacked.
+
+## Fix
+
+A snapshot's header already has the revision of its latest change. If a key of the registry was last changed after that, and before the snapshot's end, the snapshot is not this registry's. The check now looks for such a key, when a snapshot stands in for the segment.
+
+It reads only the first 50,000 keys, since every node of an idle cluster of millions would otherwise read them all at its start. Two histories whose last changes have the same revision also still pass.
+A random name for each change, in the mark and in each snapshot, would close both. That changes the mark's format, and was not built.
+
+## Test
+
+    go test ./internal/daemon/catalog -run WhoseOtherHistoryHasBeenPruned
+
+## Cost
+
+Up to ten more reads of the registry in a check, if nothing has changed since the catalog's last snapshot. The time was not measured.
