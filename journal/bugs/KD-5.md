@@ -15,6 +15,7 @@ A device with none is known only until the next boot, or until it is detached. A
 A home that an older release admitted takes its new number once, so an upgrade needs no step.
 
 No program can tell a clone in which all that it can observe is the same: a virtual machine with the original's hardware UUID, and its disk's name or its RAM.
+A token in the bucket that each deletion renews would show the second of the two that it is second. But by then the first has deleted packs that both name, which is [KD-7](KD-7.md).
 Nor did an older release record its device. Btrfs and ZFS show no device, so there a clone that takes the original's place within one boot may get its number too.
 
 A delay before each deletion was rejected again, since it only puts the loss off. So was the mount's id, which changes with each mount namespace. [KD-7](KD-7.md) stays open.

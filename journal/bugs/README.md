@@ -83,8 +83,10 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [INT-3](INT-3.md): An fsync on a FUSE mount did not make its answer durable.
 - [INT-5](INT-5.md): A small disk that had been grown once and then filled could never grow again.
 - [INT-6](INT-6.md): A file's setuid and setgid bits vanished over a sleep, if an open had truncated it.
+- [KB-10](KB-10.md): A registry passed its check against the store of its own copy.
 - [KB-12](KB-12.md): Two forged copies of a pack made repair overwrite a true one (open for formats 3 and 4).
 - [KB-1](KB-1.md): A guest that was saved on its way to an exit lost its memory.
+- [KB-33](KB-33.md): A pack that vanishes just after its commit stops every node (open).
 - [KB-3](KB-3.md): An orderly stop rolls back an actor whose saves are refused.
 - [KB-4](KB-4.md): One rotten bit in a node's spilled pages rolled an actor back.
 - [KB-13](KB-13.md): Repair could erase the old wrappings of the key on the word of one new copy.
@@ -105,8 +107,12 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KB-53](KB-53.md): A silent node's actors were taken over after 3.6 to 3.9 s.
 - [KB-54](KB-54.md): A trickle of deletions kept the volumes' holes.
 - [KB-58](KB-58.md): Growing actors take freed room before a save that has waited (open for buckets).
+- [KB-5](KB-5.md): An old registry passes its check if the catalog's holders are old or silent (open).
 - [KB-62](KB-62.md): A large answer was broken off if the guest closed with the request's body unread.
+- [KB-7](KB-7.md): A rebuild believes an old join file (open).
+- [KB-8](KB-8.md): `cluster init` founds a second cluster while the first one's servers are down (open).
 - [KB-9](KB-9.md): `torpor ready` passed a store server whose machine was put back with its RAM.
+- [KD-30](KD-30.md): A guest whose cold pack is gone waits for ever (open).
 - [KD-4](KD-4.md): A prune deleted the last sound backup.
 - [KD-5](KD-5.md): A clone of a cluster's disk deleted the original's cold packs.
 - [KD-7](KD-7.md): A cluster deletes the cold packs of a copy that has never run (open).

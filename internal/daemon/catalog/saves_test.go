@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
 	"github.com/torpor-dev/torpor/internal/registry"
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
+	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // commit puts a pack, and commits it as an actor's head.
@@ -102,4 +104,18 @@ func TestALostPackOfARecordedSaveStopsNoWriter(t *testing.T) {
 	}
 	_, err = n.writeSnapshot(r.ctx)
 	Must(t, err)
+}
+
+func TestAPackThatVanishesBeforeItsSegmentStopsNoNode(t *testing.T) {
+	r := newRig(t)
+	through, rec := r.holdActor()
+	rec = r.commit(through, rec)
+	_, err := r.Store.Delete(r.ctx, rec.Head.Root.Pack)
+	Must(t, err)
+	n := r.sharer("node")
+	r.run(n)
+	if !confirms(r.ctx, n, r.state().Revision) {
+		err = fmt.Errorf("the node has stopped: %v", n.stop())
+	}
+	knownbug.Expect(t, "KB-33", err)
 }

@@ -1,0 +1,22 @@
+# KD-30. A guest whose cold pack is gone waits for ever (open)
+
+## How it showed
+
+It follows from [the cold tier's design](../cold-tier.md), and was not run again.
+
+## Cause
+
+No failure of a cold read counts as a loss.
+
+## Fix
+
+None is possible within the promises. Promise 475 says that such a guest waits, and that a cold pack which seems missing is never taken for lost. Promise 368 says that a confused bucket rolls no actor back.
+A bucket that has lost a pack answers as one does that will have it again tomorrow. So any limit on the wait ends some guest that would have gone on. A reboot or a deletion ends the wait.
+
+## Test
+
+None is marked, since a test that demanded an end would contradict those promises.
+
+## Cost
+
+None.
