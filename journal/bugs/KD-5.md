@@ -1,4 +1,4 @@
-# KD-5. A clone of a cluster's disk deleted the original's cold packs
+# KD-5. A clone of a cluster's disk deleted the original's cold packs (open for an exact clone)
 
 ## How it showed
 
@@ -22,7 +22,9 @@ A delay before each deletion was rejected again, since it only puts the loss off
 
 ## Test
 
-    go test ./internal/storage/cold ./internal/daemon/cooling -run Home
+    go test ./internal/storage/cold ./internal/daemon/cooling -run 'Home|ExactClone'
+
+The test of an exact clone is marked.
 
 ## Cost
 

@@ -136,6 +136,20 @@ func TestACopyThatHasNeverRunKeepsItsColdPacks(t *testing.T) {
 	knownbug.Expect(t, "KD-7", err)
 }
 
+// An exact clone of a virtual machine has the original's home.
+func TestAnExactCloneKeepsTheOriginalsColdPacks(t *testing.T) {
+	original, _ := newTiers(t)
+	_, err := original.MayDelete(t.Context())
+	storetest.Must(t, err)
+	_, _ = copyOf(original, original.Home).Delete(t.Context(), coldID) // A refusal would be right.
+	copies, err := original.Copies(t.Context(), coldID, isWhole)
+	storetest.Must(t, err)
+	if copies == 0 {
+		err = errors.New("the clone has deleted a pack that the original names")
+	}
+	knownbug.Expect(t, "KD-5", err)
+}
+
 // The original was copied before it had put its claim.
 func TestACopyDeletesNothingFromABucketThatHasNoOtherClaim(t *testing.T) {
 	original, _ := newTiers(t)
