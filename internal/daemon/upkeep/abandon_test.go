@@ -13,6 +13,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/nodelog"
 	"github.com/torpor-dev/torpor/internal/registry/registrytest"
 	"github.com/torpor-dev/torpor/internal/storage/store"
+	"github.com/torpor-dev/torpor/internal/storage/store/repair"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
@@ -85,8 +86,11 @@ func listOf(zones ...string) (list []actor.StoreServer) {
 func TestWhichDeadServersTheWardenRetires(t *testing.T) {
 	t.Parallel()
 	ctx := t.Context()
-	reg := registrytest.Start(t).Connect(t)
+	member := registrytest.Start(t)
+	reg := member.Connect(t)
 	w := Warden{Cluster: Cluster{Registry: reg}, Log: quiet, Every: time.Second, AbandonAfter: time.Minute, RemoveAfter: time.Hour}
+	w.Census = &repair.Census{Store: replica.New(member.Keys, "", quiet)}
+	defer w.Census.Store.Close()
 	holder := actor.Holder{Node: "node", Boot: 1}
 	_, err := reg.Nodes().Join(ctx, actor.Node{Holder: holder}, time.Minute)
 	must(t, err)
