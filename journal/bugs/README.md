@@ -77,6 +77,9 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [GAT-3](GAT-3.md): Each tenant's imports could take 512 MiB more of a node's RAM.
 - [GAT-4](GAT-4.md): An E2B client that was cut off held up its sandbox's other clients after a crash.
 - [GAT-5](GAT-5.md): Over 16 keys that take turns on a sandbox are told of its rollback at each connect.
+- [FST-1](FST-1.md): A restore made a cluster of a backup that a prune was deleting.
+- [FST-2](FST-2.md): A prune lowered the counters of the next restore.
+- [FST-3](FST-3.md): A node that took its lease during `build retire` booted guests on that build.
 - [HIS-1](HIS-1.md): After a rewind, a request that the guest had finished was to be run again.
 - [HIS-2](HIS-2.md): A crash lost timers that a concurrent guest had set during a cut.
 - [HIS-3](HIS-3.md): A request that its guest never read got `already_ran`.
@@ -92,7 +95,10 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [INT-3](INT-3.md): An fsync on a FUSE mount did not make its answer durable.
 - [INT-5](INT-5.md): A small disk that had been grown once and then filled could never grow again.
 - [INT-6](INT-6.md): A file's setuid and setgid bits vanished over a sleep, if an open had truncated it.
+- [KB-10](KB-10.md): A registry passed its check against the store of its own copy.
+- [KB-12](KB-12.md): Two forged copies of a pack made repair overwrite a true one (open for formats 3 and 4).
 - [KB-1](KB-1.md): A guest that was saved on its way to an exit lost its memory.
+- [KB-33](KB-33.md): A pack that vanishes just after its commit stops every node (open).
 - [KB-3](KB-3.md): An orderly stop rolls back an actor whose saves are refused.
 - [KB-4](KB-4.md): One rotten bit in a node's spilled pages rolled an actor back.
 - [KB-13](KB-13.md): Repair could erase the old wrappings of the key on the word of one new copy.
@@ -114,7 +120,12 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KB-53](KB-53.md): A silent node's actors were taken over after 3.6 to 3.9 s.
 - [KB-54](KB-54.md): A trickle of deletions kept the volumes' holes.
 - [KB-58](KB-58.md): Growing actors take freed room before a save that has waited (open for buckets).
+- [KB-5](KB-5.md): An old registry passes its check if the catalog's holders are old or silent (open).
 - [KB-62](KB-62.md): A large answer was broken off if the guest closed with the request's body unread.
+- [KB-7](KB-7.md): A rebuild believes an old join file (open).
+- [KB-8](KB-8.md): `cluster init` founds a second cluster while the first one's servers are down (open).
+- [KB-9](KB-9.md): `torpor ready` passed a store server whose machine was put back with its RAM.
+- [KD-30](KD-30.md): A guest whose cold pack is gone waits for ever (open).
 - [KD-4](KD-4.md): A prune deleted the last sound backup.
 - [KD-5](KD-5.md): A clone of a cluster's disk deleted the original's cold packs.
 - [KD-7](KD-7.md): A cluster deletes the cold packs of a copy that has never run (open).
