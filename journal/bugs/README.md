@@ -71,15 +71,15 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [DR-12](DR-12.md): A takeover waited for one slow look, or for one copy of the log that hung.
 - [DR-13](DR-13.md): A log that stalled stopped every goroutine that logged.
 - [DR-16](DR-16.md): A retired build was deleted under an import.
+- [FST-1](FST-1.md): A restore made a cluster of a backup that a prune was deleting.
+- [FST-2](FST-2.md): A prune lowered the counters of the next restore.
+- [FST-3](FST-3.md): A node that took its lease during `build retire` booted guests on that build.
 - [G4](G4.md): A checkpoint cut calls short, even in a guest that never slept.
 - [GAT-1](GAT-1.md): A snapshot's `envs` passed into a template that was built from it.
 - [GAT-2](GAT-2.md): One build could swap another's cached step.
 - [GAT-3](GAT-3.md): Each tenant's imports could take 512 MiB more of a node's RAM.
 - [GAT-4](GAT-4.md): An E2B client that was cut off held up its sandbox's other clients after a crash.
 - [GAT-5](GAT-5.md): Over 16 keys that take turns on a sandbox are told of its rollback at each connect.
-- [FST-1](FST-1.md): A restore made a cluster of a backup that a prune was deleting.
-- [FST-2](FST-2.md): A prune lowered the counters of the next restore.
-- [FST-3](FST-3.md): A node that took its lease during `build retire` booted guests on that build.
 - [HIS-1](HIS-1.md): After a rewind, a request that the guest had finished was to be run again.
 - [HIS-2](HIS-2.md): A crash lost timers that a concurrent guest had set during a cut.
 - [HIS-3](HIS-3.md): A request that its guest never read got `already_ran`.
@@ -95,12 +95,15 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [INT-3](INT-3.md): An fsync on a FUSE mount did not make its answer durable.
 - [INT-5](INT-5.md): A small disk that had been grown once and then filled could never grow again.
 - [INT-6](INT-6.md): A file's setuid and setgid bits vanished over a sleep, if an open had truncated it.
-- [KB-10](KB-10.md): A registry passed its check against the store of its own copy.
-- [KB-12](KB-12.md): Two forged copies of a pack made repair overwrite a true one (open for formats 3 and 4).
 - [KB-1](KB-1.md): A guest that was saved on its way to an exit lost its memory.
-- [KB-33](KB-33.md): A pack that vanishes just after its commit stops every node (open).
 - [KB-3](KB-3.md): An orderly stop rolls back an actor whose saves are refused.
 - [KB-4](KB-4.md): One rotten bit in a node's spilled pages rolled an actor back.
+- [KB-5](KB-5.md): An old registry passes its check if the catalog's holders are old or silent (open).
+- [KB-7](KB-7.md): A rebuild believes an old join file (open).
+- [KB-8](KB-8.md): `cluster init` founds a second cluster while the first one's servers are down (open).
+- [KB-9](KB-9.md): `torpor ready` passed a store server whose machine was put back with its RAM.
+- [KB-10](KB-10.md): A registry passed its check against the store of its own copy.
+- [KB-12](KB-12.md): Two forged copies of a pack made repair overwrite a true one (open for formats 3 and 4).
 - [KB-13](KB-13.md): Repair could erase the old wrappings of the key on the word of one new copy.
 - [KB-14](KB-14.md): A guest that exits soon after each wake undoes its answers, until its third exit.
 - [KB-15](KB-15.md): A timer that the guest had cancelled was called after a crash.
@@ -114,18 +117,14 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KB-26](KB-26.md): A large cluster is slow to serve again after its store has frozen.
 - [KB-27](KB-27.md): Commands and turns stand still while actors take turns in RAM.
 - [KB-31](KB-31.md): A stop waits without limit for a store, a registry or a guest.
+- [KB-33](KB-33.md): A pack that vanishes just after its commit stops every node (open).
 - [KB-42](KB-42.md): Customers with tokens for prefixes share pages.
 - [KB-51](KB-51.md): The actors of a node that was lost with copies of its log waited over 20 s.
 - [KB-52](KB-52.md): No request to a held actor was answered quickly while the leader was frozen.
 - [KB-53](KB-53.md): A silent node's actors were taken over after 3.6 to 3.9 s.
 - [KB-54](KB-54.md): A trickle of deletions kept the volumes' holes.
 - [KB-58](KB-58.md): Growing actors take freed room before a save that has waited (open for buckets).
-- [KB-5](KB-5.md): An old registry passes its check if the catalog's holders are old or silent (open).
 - [KB-62](KB-62.md): A large answer was broken off if the guest closed with the request's body unread.
-- [KB-7](KB-7.md): A rebuild believes an old join file (open).
-- [KB-8](KB-8.md): `cluster init` founds a second cluster while the first one's servers are down (open).
-- [KB-9](KB-9.md): `torpor ready` passed a store server whose machine was put back with its RAM.
-- [KD-30](KD-30.md): A guest whose cold pack is gone waits for ever (open).
 - [KD-4](KD-4.md): A prune deleted the last sound backup.
 - [KD-5](KD-5.md): A clone of a cluster's disk deleted the original's cold packs.
 - [KD-7](KD-7.md): A cluster deletes the cold packs of a copy that has never run (open).
@@ -137,6 +136,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KD-18](KD-18.md): A repeat's error advised a new id for a request that the guest had finished.
 - [KD-19](KD-19.md): While its node was silent, a GET showed a sleeper as running, and an old epoch.
 - [KD-22](KD-22.md): A build's step could write into a read-only mount, and what it wrote was dropped.
+- [KD-30](KD-30.md): A guest whose cold pack is gone waits for ever (open).
 - [KD-33](KD-33.md): A rebuild refused at once if the catalog had moved to servers that its list lacked.
 - [KD-38](KD-38.md): A `PATCH` that narrowed `allow_egress` opened an E2B sandbox's network.
 - [KD-39](KD-39.md): After a cluster's folder was put back, a guest's OpenSSL drew the same keys again.
