@@ -10,6 +10,8 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
+	"github.com/torpor-dev/torpor/internal/policy/iopriority"
+	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/repair"
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
 )
@@ -28,9 +30,33 @@ func TestAServerIsFilledOnceEveryPackThatCanBeCopiedHasThreeCopies(t *testing.T)
 	r := newRig(t, 4, 60)
 	Must(t, r.Servers[1].Put(t.Context(), NewID(), []byte("this is no pack")))
 	r.replaceDisk(r.Servers[0])
+	r.repairUntilFilled(new(iopriority.Link))
+}
 
+// A backup, an export or a compaction may keep reads waiting on the link for as long as it lasts.
+func TestAServerIsFilledWhileOlderBackgroundWorkWaitsForTheLink(t *testing.T) {
+	r := newRig(t, 4, 10)
+	r.replaceDisk(r.Servers[0])
+
+	// The link lets one of these go each second, so they outlast the test.
+	const reads = 200
+	link := new(iopriority.Link)
+	backup := iopriority.With(t.Context(), iopriority.Background)
+	for range reads {
+		go link.Do(backup, store.UsualPack, func() error {
+			<-backup.Done()
+			return nil
+		})
+	}
+	r.repairUntilFilled(link)
+}
+
+// repairUntilFilled runs one node's repair until it says that a server is filled, and checks that every pack then has its copies.
+func (r *rig) repairUntilFilled(link *iopriority.Link) {
+	t := r.t
 	filled := make(chan struct{})
 	cfg := r.config(r.clients[0])
+	cfg.Link = link
 	cfg.ScrubPause = time.Hour
 	var once sync.Once
 	cfg.Filled = func(context.Context, actor.StoreServer) error {
@@ -69,14 +95,21 @@ func TestAFillingServerDoesNotRetireWhileItsLostCopiesAreMissing(t *testing.T) {
 
 // recordedStarts is a repair.Starts that passes each new record on.
 type recordedStarts struct {
+	mu       sync.Mutex
 	last     actor.StoreStarts
 	recorded chan actor.StoreStarts
 }
 
-func (s *recordedStarts) FilledStarts(context.Context) (actor.StoreStarts, error) { return s.last, nil }
+func (s *recordedStarts) FilledStarts(context.Context) (actor.StoreStarts, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return maps.Clone(s.last), nil
+}
 
 func (s *recordedStarts) PutFilledStarts(ctx context.Context, starts actor.StoreStarts) error {
+	s.mu.Lock()
 	s.last = maps.Clone(starts)
+	s.mu.Unlock()
 	select {
 	case s.recorded <- starts:
 	case <-ctx.Done():
@@ -129,6 +162,51 @@ func TestAStartIsRecordedOnceTheCopiesThatItLackedAreBack(t *testing.T) {
 		if n := len(r.holders(id)); n < 3 {
 			t.Errorf("the start is recorded while pack %s has %d copies", id, n)
 		}
+	}
+}
+
+// A server that starts again with the same keys has the same start, as one does whose machine is put back with its RAM.
+func TestAStartComesOffTheRecordIfItsDiskGoesBack(t *testing.T) {
+	r := newRig(t, 3, 5)
+	starts := &recordedStarts{recorded: make(chan actor.StoreStarts)}
+	cfg := r.config(r.clients[0])
+	cfg.Starts = starts
+	server, oldDisk := r.Servers[0], t.TempDir()
+	server.Kill()
+	Run(t, "cp", "-a", server.Config.Dir+"/.", oldDisk)
+	server.Start()
+	late := NewID()
+	for _, s := range r.Servers {
+		Eventually(t, func() error { return s.Put(t.Context(), late, Pack(late, 4096)) })
+	}
+	cfg.Dead = func(context.Context, actor.PackID) (bool, error) { return false, nil }
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+	running.Go(func() { repair.Run(ctx, cfg) })
+	awaitRecord := func(hasServer bool) {
+		for {
+			select {
+			case record := <-starts.recorded:
+				if (record[server.Addr] != "") == hasServer {
+					return
+				}
+			case <-ctx.Done():
+				t.Fatalf("no record comes in which the server's start is there: %v", hasServer)
+			}
+		}
+	}
+	awaitRecord(true)
+
+	server.Kill()
+	Must(t, os.RemoveAll(server.Config.Dir))
+	Run(t, "cp", "-a", oldDisk, server.Config.Dir)
+	server.Start()
+	awaitRecord(false)
+	awaitRecord(true)
+	if !server.Has(late) {
+		t.Error("the start is recorded again while the server lacks a pack")
 	}
 }
 
