@@ -164,8 +164,12 @@ func (n *count) shortPacks(ctx context.Context, volume int) map[seaweed.Key]repl
 	}
 	lookAgain()
 	if r := n.repairer; n.Mend && r != nil && len(short) > 0 && len(short) <= fewPacks && !r.hasTwoClusters(ctx, view, volume) {
-		for key, holders := range short {
-			r.repairKeyBy(ctx, r.repairing, n.latestView, volume, key, holders)
+		if work := &r.work[volume]; work.lockSoon(ctx) {
+			lookAgain()
+			for key, holders := range short {
+				r.repairKeyBy(ctx, r.repairing, n.latestView, volume, key, holders)
+			}
+			work.repairing.Unlock()
 		}
 		lookAgain()
 	}
@@ -226,13 +230,26 @@ func (n *count) isBeyondRepair(ctx context.Context, volume int, key seaweed.Key,
 	for _, server := range holders {
 		id, err := identify(ctx, server, volume, key)
 		if r := n.repairer; err == nil && r != nil && len(n.HeldBy) == 0 {
-			err = r.newJob(r.repairing, id).inspect(ctx, server)
+			err = r.inspectSeldom(ctx, server, volume, id)
 		}
 		if !needsNewCopy(err) {
 			return false
 		}
 	}
 	return true
+}
+
+// inspectSeldom reads a copy, unless one of its volume was found sound within Config.Grace. It then takes this one for sound too.
+func (r *repairer) inspectSeldom(ctx context.Context, server *replica.Server, volume int, id actor.PackID) error {
+	found := &r.work[volume].foundCopyable
+	if at := found.Load(); at != nil && time.Since(*at) < r.Grace {
+		return nil
+	}
+	err := r.newJob(r.repairing, id).inspect(ctx, server)
+	if err == nil {
+		found.Store(new(time.Now()))
+	}
+	return err
 }
 
 // firstUnsound has the servers check the copies that count, of a few packs that seem to have enough. It returns one that has too few.

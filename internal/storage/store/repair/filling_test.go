@@ -5,6 +5,7 @@ import (
 	"maps"
 	"os"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,7 +31,7 @@ func TestAServerIsFilledOnceEveryPackThatCanBeCopiedHasThreeCopies(t *testing.T)
 	r := newRig(t, 4, 60)
 	Must(t, r.Servers[1].Put(t.Context(), NewID(), []byte("this is no pack")))
 	r.replaceDisk(r.Servers[0])
-	r.repairUntilFilled(new(iopriority.Link))
+	r.repairUntilFilled(r.config(r.clients[0]))
 }
 
 // A backup, an export or a compaction may keep reads waiting on the link for as long as it lasts.
@@ -40,23 +41,58 @@ func TestAServerIsFilledWhileOlderBackgroundWorkWaitsForTheLink(t *testing.T) {
 
 	// The link lets one of these go each second, so they outlast the test.
 	const reads = 200
-	link := new(iopriority.Link)
+	cfg := r.config(r.clients[0])
+	cfg.Link = new(iopriority.Link)
 	backup := iopriority.With(t.Context(), iopriority.Background)
 	for range reads {
-		go link.Do(backup, store.UsualPack, func() error {
+		go cfg.Link.Do(backup, store.UsualPack, func() error {
 			<-backup.Done()
 			return nil
 		})
 	}
-	r.repairUntilFilled(link)
+	r.repairUntilFilled(cfg)
+}
+
+// Every read counts against repair's rate, so a needless one puts off the last copy.
+func TestAskingWhetherAServerIsFilledDoesNotMultiplyItsRepair(t *testing.T) {
+	r := newRig(t, 4, 300)
+	r.replaceDisk(r.Servers[0])
+	var lost int64
+	for _, id := range r.live {
+		if len(r.holders(id)) < 3 {
+			lost++
+		}
+	}
+	cfg := r.config(r.clients[0])
+	cfg.Grace = time.Hour
+	var reads atomic.Int64
+	cfg.Check = func(data []byte) (actor.PackID, error) {
+		reads.Add(1)
+		return CheckPack(data)
+	}
+	asked := make(chan chan<- struct{})
+	cfg.Asked = asked
+	go func() {
+		for {
+			select {
+			case asked <- make(chan struct{}):
+			case <-t.Context().Done():
+				return
+			}
+		}
+	}()
+	r.repairUntilFilled(cfg)
+	// A repair reads three copies. The questions may read a pack of each volume, and those are fewer than the packs.
+	// A put that went round a slow server leaves a pack to be moved, which takes four reads.
+	if moved := r.stats.Trimmed.Load(); reads.Load() > 4*(lost+moved) {
+		t.Errorf("%d lost copies and %d moves took %d reads", lost, moved, reads.Load())
+	}
 }
 
 // repairUntilFilled runs one node's repair until it says that a server is filled, and checks that every pack then has its copies.
-func (r *rig) repairUntilFilled(link *iopriority.Link) {
+func (r *rig) repairUntilFilled(cfg repair.Config) {
 	t := r.t
 	filled := make(chan struct{})
-	cfg := r.config(r.clients[0])
-	cfg.Link = link
 	cfg.ScrubPause = time.Hour
 	var once sync.Once
 	cfg.Filled = func(context.Context, actor.StoreServer) error {

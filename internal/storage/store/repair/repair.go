@@ -26,6 +26,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/policy/iopriority"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
+	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
@@ -135,6 +136,7 @@ type repairer struct {
 	repairing, scrubbing pace                 // These limit the rates of repairs and of the scrubber.
 	asking               pace                 // asking limits the scrubbers' questions to the registry.
 	mirrors              mirrors
+	work                 [seaweed.Volumes + 1]volumeWork
 }
 
 // A demand is what a transfer asks of the link.

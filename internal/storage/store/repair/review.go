@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +18,27 @@ import (
 
 // parallelVolumes is how many volumes a node repairs at once.
 const parallelVolumes = 4
+
+// volumeWork keeps a node's reviews and its answers to a census from repeating each other's reads of one volume.
+// Those all share Config.Rate, so a cluster that was asked whether it is ready would otherwise be much slower to become so.
+type volumeWork struct {
+	// repairing is held from a listing of the volume until the packs that it showed have been repaired.
+	repairing sync.Mutex
+	// foundCopyable is when a census last read a pack that lacked copies, and found it sound.
+	foundCopyable atomic.Pointer[time.Time]
+}
+
+// lockSoon takes w.repairing, unless somebody has more than a few packs to repair. The second that it waits is a judgement.
+func (w *volumeWork) lockSoon(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	for !w.repairing.TryLock() {
+		if wait.Sleep(ctx, 10*time.Millisecond) != nil {
+			return false
+		}
+	}
+	return true
+}
 
 // A volumeState is all that a view says of one volume on one server. While none changes, neither does what a review would
 // find.
@@ -73,6 +95,8 @@ func (r *repairer) keepReviewing(ctx context.Context) {
 // The volume is in order only if there was nothing to repair. A repair goes by the newest view, so it may have done
 // nothing because a server was down or full for a moment, which this view does not show.
 func (r *repairer) review(ctx context.Context, view *view, volume int, moves *allowance) (left int, inOrder bool) {
+	r.work[volume].repairing.Lock()
+	defer r.work[volume].repairing.Unlock()
 	m := r.mirrors.lock(volume, view.servers)
 	rows, failed := m.refresh(ctx, view, false)
 	r.Stats.ReviewedRows.Add(int64(rows))
