@@ -199,14 +199,17 @@ def silent_nodes_under_load(f, noted):
 
 
 def silence_nodes(f, noted, loaded):
+    """Each node has two actors with unsaved work. One has a checkpoint to wake from, and the other is so new that it must boot again."""
     load, cores, deadline = f.load, len(os.sched_getaffinity(0)), time.time() + (0 if loaded else CALMING)
     for how, seconds in (("stalled", 1.5), ("cut off", 6), ("frozen", 6)):
         node, other = f.dice.sample(f.cluster.nodes, 2)
         time.sleep(STEADY)
         wait_until(lambda: os.getloadavg()[0] < 1.75 * cores, deadline - time.time(), 1)
-        subject, = start_holds(f, node, [how]).values()
-        before = load.request(subject, node=other)
-        calls = [lambda: load.attempt(subject, {}, load.new_id(), node=other, wait=3)] * int(seconds * 5)
+        saved, = start_holds(f, node, [how]).values()
+        load.request(saved, durable=True)
+        subjects = [saved, *start_holds(f, node, [how]).values()]
+        last_answers = [load.request(subject, node=other) for subject in subjects]
+        calls = [lambda: load.each(lambda subject: load.attempt(subject, {}, load.new_id(), node=other, wait=3), subjects)] * int(seconds * 5)
         with noted():
             with f.cut(node, ["in", "out"]) if how == "cut off" else f.frozen(node):
                 struck, swamped = time.time(), loaded or os.getloadavg()[0] > 2 * cores
@@ -214,6 +217,7 @@ def silence_nodes(f, noted, loaded):
                 time.sleep(seconds)
             healed = time.time()
             calling.join()
-        load.request(subject)
-        f.recorder.write("silence", how=how, before=before["n"], began=f.began, struck=struck, ended=healed, swamped=swamped)
-        load.delete(subject)
+        for subject, before in zip(subjects, last_answers):
+            load.request(subject)
+            f.recorder.write("silence", how=how, before=before["n"], began=f.began, struck=struck, ended=healed, swamped=swamped)
+            load.delete(subject)
