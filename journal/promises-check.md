@@ -9,7 +9,7 @@ Every run is here, the failures too. No run was repeated to get a pass.
     sudo test/promises/check/run.py --seed 70202
     sudo test/verify/check.sh
 
-[A second check](#the-second-check-after-the-later-fixes), [a third](#the-third-check) and [a fourth](#the-fourth-check) follow this one. [The tenth](#the-tenth-check-with-the-grace) is the latest, and [the very first runs](promises-first-check.md) have an entry of their own.
+[A second check](#the-second-check-after-the-later-fixes), [a third](#the-third-check) and [a fourth](#the-fourth-check) follow this one. [The eleventh](#the-eleventh-check) is the latest, and [the very first runs](promises-first-check.md) have an entry of their own.
 Models wrote every one of these checks, and read every record.
 
 No run was of the last commit. The three seeds broke promises 112 and 144, and under a load of 500 promise 52.
@@ -777,3 +777,35 @@ A model that wrote none of the product ran it. The lead, also a model, wrote thi
 | `garbage-is-collected` | 91, 131, 179 | Two minutes after deletions, the store had 5,544 MiB where 3,834 were allowed, and 1,261 where 1,143 were. | Not found. The holes that wait while deletions trickle in were not mended. |
 
 The judge noticed 89 of the 90 ways in which the records were then spoiled. It missed that of `held-actors-need-no-leader`, whose only case was already broken.
+
+# The eleventh check
+
+2027-01-09. The model that ran it also fixed what it showed, and changed two things in the check. Nobody else has read those changes yet.
+
+## Seed 170101, one part at a time
+
+All of the default rounds were played, with 119,139 calls and 1,620 actors. **Two rules were broken as the parts were first judged,** and both faults were the check's.
+With those mended, the same four records hold all 114 rules, and the judge notices all 90 spoilings. No part was repeated to get a pass.
+
+It is not a run of `make check-promises` on one commit. The parts ran in turn, on 32 cores that other work shared, and the load was mostly far below that of the last two checks.
+A first start of part 1 was ended after a minute, before any fault, so that part 3 could go first.
+
+| part | code | load: median, highest | rounds that were added | first verdict |
+|---|---|---|---|---|
+| 3 | 3bfd8607 | 44, 63 | None. | `silent-node-is-given-up-early` broke in both of its cases. |
+| 4 | 3bfd8607 | 112, 175 | None. | No rule broke. |
+| 1 | with the first half of the fix of [KD-56](bugs/KD-56.md) | 124, 393 | `freeze-leader-under-held-actors`, `empty-node-and-store-and-kill-leader`, `silent-nodes-on-a-calm-machine` | No rule broke. |
+| 2, with compaction on | with all of that fix | 130, 234 | `empty-node-and-store-and-kill-leader` | `repeats-are-told-the-truth` broke for one id. |
+
+| rule | what the record shows | change to the check |
+|---|---|---|
+| `silent-node-is-given-up-early` | The actors were given up after 2.24 and 2.56 s. They had no checkpoint, and Python then took 2 to 3 s to start. | See [KB-53](bugs/KB-53.md). **The new round has run only on a swamped machine, so its saved actor has not yet been held to 3.5 s.** |
+| `repeats-are-told-the-truth` | A request was delivered before a fault, and lasted: its link leads to the actor's last. Its answer left a frozen router after the registry had been put back. The judge left that call out, lost its delivery with it, and so convicted three true replays. | Such a call's delivery now counts, for the rules against second deliveries too. |
+
+| open question | what these parts show |
+|---|---|
+| [KB-51](bugs/KB-51.md) | All five nodes that were lost with copies of their logs had their actors served in time. The longest of those rounds took 11.1 s. |
+| [KB-52](bugs/KB-52.md) | 3 to 13 requests were answered within 0.6 s of each of six freezes, and 2 to 9 in the 0.6 s before each. |
+| [KD-52](bugs/KD-52.md) | Three nodes were given up early, all in part 3, and each 2.2 to 2.3 s after it was frozen or cut off. |
+| [KD-56](bugs/KD-56.md) | An emptied server was filled after 45 s in part 3, after 48 s in part 1, and after 16 s in part 2, there at a load of 220. |
+| [KB-27](bugs/KB-27.md) | None of 152 turns was late, and none of 1,271 outputs and downloads failed. |

@@ -16,9 +16,10 @@ DR-12 is fixed. We then killed one of three idle nodes, and froze a keeper and a
 
 ## Test
 
-    make check-promises
+    sudo HEAVY_KNOWN_BUGS=1 KNOWN_BUGS=fail go test ./test/promises -run TestACrowdedClusterServesALostMachinesActorsInTime
 
-Its rule is `log-is-sealed-without-some-copies`. That check has not been run since these changes.
+It plays three of the check's rounds on eight cores. The bug did not show in the five cases of [the eleventh check](../promises-check.md#the-eleventh-check).
+It stays open because it showed with four parts at once, and that has not been run since.
 
 ## Cost
 

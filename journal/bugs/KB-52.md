@@ -17,9 +17,10 @@ DR-2 is fixed. We then froze the leader of three nodes three times, with one hel
 
 ## Test
 
-    make check-promises
+    sudo HEAVY_KNOWN_BUGS=1 KNOWN_BUGS=fail go test ./test/promises -run TestACrowdedClustersHeldActorsNeedNoLeader
 
-Its rule is `held-actors-need-no-leader`. That check has not been run since these changes.
+It plays the check's round on eight cores. The bug did not show in its one run, at a load of about 100, nor twice in [the eleventh check](../promises-check.md#the-eleventh-check).
+It stays open because it showed with four parts at once, and that has not been run since.
 
 ## Cost
 

@@ -31,6 +31,7 @@ The scrubber's reads of packs stay in the lowest class.
     go test ./internal/policy/iopriority -run TestRepairGoesBeforeOlderBackgroundWorkAndStarvesNone
 
 Without the fix, 225 lost copies took 1,296 reads, where each needs three. Behind other work, a server that lacked at most ten packs was not filled in two minutes.
+With the fix, the check's round took 16 s, in one run at a load of over 100.
 
 ## Cost
 

@@ -118,6 +118,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KD-39](KD-39.md): After a cluster's folder was put back, a guest's OpenSSL drew the same keys again.
 - [KD-42](KD-42.md): A revoked API key's long id still opens a sandbox's ports.
 - [KD-49](KD-49.md): A crash undid an idle guest's store to a mapped file, or a hole that it had punched, and counted no rollback.
+- [KD-52](KD-52.md): A stall that is shorter than the lease can cost a rollback.
 - [KD-53](KD-53.md): A turn that looks for its job once a second is put to sleep in its middle.
 - [KD-54](KD-54.md): Of two backups that began together, one failed.
 - [KD-55](KD-55.md): A rewound guest waited for a timer that never came.
