@@ -137,6 +137,7 @@ type repairer struct {
 	asking               pace                 // asking limits the scrubbers' questions to the registry.
 	mirrors              mirrors
 	work                 [seaweed.Volumes + 1]volumeWork
+	lastStatus           sync.Map // lastStatus has the last seaweed.Status that each server has given, by its address.
 }
 
 // A demand is what a transfer asks of the link.
