@@ -18,7 +18,7 @@ DR-12 is fixed. We then killed one of three idle nodes, and froze a keeper and a
 
     sudo HEAVY_KNOWN_BUGS=1 KNOWN_BUGS=fail go test ./test/promises -run TestACrowdedClusterServesALostMachinesActorsInTime
 
-It plays three of the check's rounds on eight cores. The bug did not show in the five cases of [the eleventh check](../promises-check.md#the-eleventh-check).
+It plays three of the check's rounds on eight cores. The bug did not show in its one run, at a load of about 150, nor in the five cases of [the eleventh check](../promises-check.md#the-eleventh-check).
 It stays open because it showed with four parts at once, and that has not been run since.
 
 ## Cost
