@@ -159,7 +159,7 @@ func (r *Router) Lookup(ctx context.Context, id actor.ID) (actor.Record, error) 
 		}
 		if r.nodes.mayReturn(rec.Holder) {
 			if err := wait.Sleep(ctx, pollEvery); err != nil {
-				return rec, err
+				return rec, fmt.Errorf("%w: %w", err, unreaped{rec.Holder, errors.New("that node may yet return")})
 			}
 			continue
 		}

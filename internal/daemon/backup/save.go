@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -36,17 +37,18 @@ func saveHeld(ctx context.Context, from Source, p *Progress) (unsaved []string, 
 	defer cancel()
 	dialer := peer.NewDialer(from.Keys.ResumingTLS(), nodeSilence)
 	defer dialer.Close()
+	onlooker := from.Registry.Nodes().Onlooker()
 	through := router.New(router.Config{
 		Self:       actor.Holder{Node: "backup", Boot: uint64(time.Now().UnixNano())},
 		Registry:   from.Registry.Serving(),
 		Reach:      func(n actor.Node) peer.Node { return dialer.Node(n.Addr) },
 		Machines:   func(actor.UID) []string { return nil },
-		Recovering: func() bool { return false },
+		Recovering: onlooker.Recovering,
 		Lease:      nodeSilence,
 		Metrics:    metrics.New(),
 		Log:        slog.New(slog.DiscardHandler),
 	})
-	err := from.Registry.Nodes().Watch(ctx, func(nodes []actor.Node) {
+	err := onlooker.Watch(ctx, func(nodes []actor.Node) {
 		dialer.SetNodes(nodes)
 		through.SetNodes(nodes)
 	})
@@ -57,7 +59,7 @@ func saveHeld(ctx context.Context, from Source, p *Progress) (unsaved []string, 
 	if err := from.Registry.Tenants().Watch(ctx); err != nil {
 		return nil, err
 	}
-	byNode, err := listHeld(ctx, from.Registry)
+	byNode, before, err := listHeld(ctx, from.Registry)
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +68,11 @@ func saveHeld(ctx context.Context, from Source, p *Progress) (unsaved []string, 
 		defer p.Unsaved.Add(-1)
 		ctx, cancel := context.WithTimeout(ctx, saveLimit)
 		defer cancel()
-		if err := through.Save(ctx, id, saveWait); err != nil && actor.CodeOf(err) != actor.NotFound {
+		err := through.Save(ctx, id, saveWait)
+		if err == nil {
+			err = checkNoRollback(ctx, from.Registry, id, before[id])
+		}
+		if err != nil && actor.CodeOf(err) != actor.NotFound {
 			mu.Lock()
 			defer mu.Unlock()
 			unsaved = append(unsaved, fmt.Sprintf("actor %s: %v", id, err))
@@ -100,18 +106,30 @@ func saveInTurn(ctx context.Context, ids []actor.ID, save func(actor.ID)) {
 	})
 }
 
-func listHeld(ctx context.Context, reg *registry.Registry) (map[string][]actor.ID, error) {
+// checkNoRollback returns an error if an actor's count of rollbacks has risen. A save succeeds then too, with nothing left to save.
+func checkNoRollback(ctx context.Context, reg *registry.Registry, id actor.ID, before uint64) error {
+	rec, _, err := reg.Serving().Get(ctx, id)
+	if err == nil && rec.Rollbacks > before {
+		return errors.New("it was rolled back while the backup waited for its save")
+	}
+	return err
+}
+
+// listHeld returns the actors that each node holds, and their counts of rollbacks.
+func listHeld(ctx context.Context, reg *registry.Registry) (map[string][]actor.ID, map[actor.ID]uint64, error) {
 	byNode := map[string][]actor.ID{}
+	rollbacks := map[actor.ID]uint64{}
 	for after := actor.ID(""); ; {
 		recs, more, err := reg.Actors().List(ctx, after, recordsPerPage)
 		for _, rec := range recs {
 			after = rec.ID
 			if rec.Held() {
 				byNode[rec.Holder.Node] = append(byNode[rec.Holder.Node], rec.ID)
+				rollbacks[rec.ID] = rec.Rollbacks
 			}
 		}
 		if err != nil || !more {
-			return byNode, err
+			return byNode, rollbacks, err
 		}
 	}
 }
