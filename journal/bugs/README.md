@@ -71,6 +71,9 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [DR-12](DR-12.md): A takeover waited for one slow look, or for one copy of the log that hung.
 - [DR-13](DR-13.md): A log that stalled stopped every goroutine that logged.
 - [DR-16](DR-16.md): A retired build was deleted under an import.
+- [FST-1](FST-1.md): A restore made a cluster of a backup that a prune was deleting.
+- [FST-2](FST-2.md): A prune lowered the counters of the next restore.
+- [FST-3](FST-3.md): A node that took its lease during `build retire` booted guests on that build.
 - [G4](G4.md): A checkpoint cut calls short, even in a guest that never slept.
 - [GAT-1](GAT-1.md): A snapshot's `envs` passed into a template that was built from it.
 - [GAT-2](GAT-2.md): One build could swap another's cached step.
@@ -95,6 +98,12 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KB-1](KB-1.md): A guest that was saved on its way to an exit lost its memory.
 - [KB-3](KB-3.md): An orderly stop rolls back an actor whose saves are refused.
 - [KB-4](KB-4.md): One rotten bit in a node's spilled pages rolled an actor back.
+- [KB-5](KB-5.md): An old registry passes its check if the catalog's holders are old or silent (open).
+- [KB-7](KB-7.md): A rebuild believes an old join file (open).
+- [KB-8](KB-8.md): `cluster init` founds a second cluster while the first one's servers are down (open).
+- [KB-9](KB-9.md): `torpor ready` passed a store server whose machine was put back with its RAM.
+- [KB-10](KB-10.md): A registry passed its check against the store of its own copy.
+- [KB-12](KB-12.md): Two forged copies of a pack made repair overwrite a true one (open for formats 3 and 4).
 - [KB-13](KB-13.md): Repair could erase the old wrappings of the key on the word of one new copy.
 - [KB-14](KB-14.md): A guest that exits soon after each wake undoes its answers, until its third exit.
 - [KB-15](KB-15.md): A timer that the guest had cancelled was called after a crash.
@@ -108,6 +117,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KB-26](KB-26.md): A large cluster is slow to serve again after its store has frozen.
 - [KB-27](KB-27.md): Commands and turns stand still while actors take turns in RAM.
 - [KB-31](KB-31.md): A stop waits without limit for a store, a registry or a guest.
+- [KB-33](KB-33.md): A pack that vanishes just after its commit stops every node (open).
 - [KB-42](KB-42.md): Customers with tokens for prefixes share pages.
 - [KB-51](KB-51.md): The actors of a node that was lost with copies of its log waited over 20 s.
 - [KB-52](KB-52.md): No request to a held actor was answered quickly while the leader was frozen.
@@ -126,6 +136,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KD-18](KD-18.md): A repeat's error advised a new id for a request that the guest had finished.
 - [KD-19](KD-19.md): While its node was silent, a GET showed a sleeper as running, and an old epoch.
 - [KD-22](KD-22.md): A build's step could write into a read-only mount, and what it wrote was dropped.
+- [KD-30](KD-30.md): A guest whose cold pack is gone waits for ever (open).
 - [KD-33](KD-33.md): A rebuild refused at once if the catalog had moved to servers that its list lacked.
 - [KD-38](KD-38.md): A `PATCH` that narrowed `allow_egress` opened an E2B sandbox's network.
 - [KD-39](KD-39.md): After a cluster's folder was put back, a guest's OpenSSL drew the same keys again.
