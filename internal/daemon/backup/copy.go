@@ -177,12 +177,23 @@ func (c *copier) transfer(ctx context.Context, id actor.PackID) error {
 		return cmp.Or(c.keepDamaged(ctx, id, listed, err), err)
 	}
 	if err == nil && listed {
-		_, err = c.to.Delete(ctx, id)
+		id, err = c.makeWay(ctx, id)
 	}
 	if err != nil {
 		return err
 	}
 	return c.put(ctx, id, data)
+}
+
+// makeWay deletes the target's damaged copy of a pack, and returns the name for a sound one.
+// A file whose inode has rotted cannot be deleted, so a destination then gets the pack as a spare.
+func (c *copier) makeWay(ctx context.Context, id actor.PackID) (actor.PackID, error) {
+	_, err := c.to.Delete(ctx, id)
+	if _, hasSpares := c.to.(spared); hasSpares && store.IsDiskFault(err) {
+		id, _ = spareOf(id)
+		_, err = c.to.Delete(ctx, id)
+	}
+	return id, err
 }
 
 // keepDamaged leaves the target with what there is of a pack that the source has lost.

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -258,6 +259,14 @@ func (f *Folder) gatherFile(path string, ranges []Range) ([]byte, error) {
 	return data, nil
 }
 
+// DiskFaults are the errors by which a file system reports damage: a bad sector, a failure of its own checksum, and a broken structure.
+var DiskFaults = []error{syscall.EIO, syscall.EBADMSG, syscall.EUCLEAN}
+
+// IsDiskFault reports whether err is one of DiskFaults.
+func IsDiskFault(err error) bool {
+	return slices.ContainsFunc(DiskFaults, func(fault error) bool { return errors.Is(err, fault) })
+}
+
 // readResult turns the result of reading a pack's file into the result of Store.Read.
 func readResult(id actor.PackID, data []byte, err error, check func([]byte) error) ([]byte, error) {
 	switch {
@@ -265,7 +274,7 @@ func readResult(id actor.PackID, data []byte, err error, check func([]byte) erro
 		return nil, ErrNotFound
 	case errors.Is(err, io.EOF):
 		return nil, Damaged(id, ErrShort)
-	case errors.Is(err, syscall.EIO): // This is a bad sector, or a failure of the file system's own checksum.
+	case IsDiskFault(err):
 		return nil, Damaged(id, err)
 	case err != nil:
 		return nil, fmt.Errorf("read pack %s: %w", id, err)

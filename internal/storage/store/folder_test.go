@@ -115,6 +115,9 @@ func TestFolderTakesAnIOErrorForDamage(t *testing.T) {
 			t.Errorf("reading %d bytes: %v", n, err)
 		}
 	}
+	if err := st.Put(t.Context(), id, Pack(id, 1000)); err == nil || errors.Is(err, store.ErrTaken) {
+		t.Errorf("a file that cannot be read shows no rival, but a put gives: %v", err)
+	}
 }
 
 func TestFolderGathers(t *testing.T) {

@@ -38,7 +38,7 @@ func (r *rivalry) compare(ctx context.Context, st Store, id actor.PackID, data [
 	if err == nil {
 		return nil
 	}
-	if !errors.Is(err, actor.ErrDamaged) {
+	if !errors.Is(err, actor.ErrDamaged) || IsDiskFault(err) {
 		return fmt.Errorf("its name exists, and cannot be read: %v", err)
 	}
 	if hasManyWriters(id) {

@@ -11,8 +11,8 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"google.golang.org/grpc"
@@ -177,7 +177,7 @@ func (c *Client) examine(ctx context.Context, volume int, key Key) (Place, error
 		return Place{}, store.ErrNotFound
 	case s.Code() == codes.DataLoss:
 		return Place{}, fmt.Errorf("%w: %w: %s", actor.ErrDamaged, store.ErrRuined, s.Message())
-	case strings.HasSuffix(s.Message(), syscall.EIO.Error()):
+	case slices.ContainsFunc(store.DiskFaults, func(fault error) bool { return strings.HasSuffix(s.Message(), fault.Error()) }):
 		return Place{}, fmt.Errorf("%w: %s", ErrUnreadable, s.Message())
 	}
 	cookie, _ := protowire.ConsumeVarint(reply.field(2))

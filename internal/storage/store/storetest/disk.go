@@ -101,3 +101,12 @@ func (d *Disk) LoseWrite(path string, off int64) {
 	_, err = image.WriteAt(make([]byte, blockSize-off), int64(block)*blockSize+off)
 	Must(d.t, err)
 }
+
+// RotInode makes a file's inode fail its checksum. The file can then be neither opened nor removed. It mounts the disk anew.
+func (d *Disk) RotInode(path string) {
+	var file unix.Stat_t
+	Must(d.t, unix.Stat(path, &file))
+	Run(d.t, "mount", "-o", "remount,ro", d.Dir) // This empties the journal.
+	Run(d.t, "debugfs", "-w", "-n", "-R", fmt.Sprintf("set_inode_field <%d> checksum 1", file.Ino), d.image)
+	d.RestorePower()
+}
