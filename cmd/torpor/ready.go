@@ -100,7 +100,7 @@ func problems(members []client.Member) []string {
 		if m.Problem != "" {
 			found = append(found, fmt.Sprintf("%s %s: %s", m.Role, m.Name, m.Problem))
 		}
-		if m.Role == "store" && m.Name != actor.FolderStore {
+		if m.Role == "store" && m.Name != actor.FolderStore && m.Name != actor.BucketStore {
 			storeServers[m.State]++
 		}
 	}

@@ -1,7 +1,10 @@
 package actor
 
-// FolderStore is the name of the Member that stands for a store that is one folder.
-const FolderStore = "folder"
+// These are the names of the Member that stands for a store that is one folder, or one bucket.
+const (
+	FolderStore = "folder"
+	BucketStore = "bucket"
+)
 
 // Member is a process of the cluster, as one node finds it.
 type Member struct {
@@ -15,4 +18,9 @@ type Member struct {
 	// Size is a registry member's quota or a store server's disk, in bytes. Free is how much of it may still be filled. Only
 	// the metrics use them.
 	Size, Free int64 `json:"-"`
+}
+
+// IsWholeStore reports whether the member stands for a folder or a bucket.
+func (m Member) IsWholeStore() bool {
+	return m.Role == "store" && (m.Name == FolderStore || m.Name == BucketStore)
 }

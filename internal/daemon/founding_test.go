@@ -29,10 +29,10 @@ func found(t *testing.T, d *daemon) {
 	defer reg.Close()
 	var st datakey.Store
 	if d.Store != "" {
-		folder, err := store.FindFolder(d.Store)
+		single, err := store.Find(ctx, d.Store)
 		storetest.Must(t, err)
-		defer folder.Close()
-		st = folder
+		defer single.Close()
+		st = single.(datakey.Store)
 	} else {
 		servers, err := reg.Stores().List(ctx)
 		storetest.Must(t, err)

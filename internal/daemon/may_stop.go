@@ -13,6 +13,7 @@ func (d *daemon) mayStop(ctx context.Context, machine, zone string) ([]actor.Mem
 	if err != nil {
 		return nil, nil, err
 	}
+	members = d.withStoreRefusal(ctx, members)
 	servers, err := d.registry.Stores().List(ctx)
 	if err != nil {
 		return nil, nil, err

@@ -355,7 +355,7 @@ func (d *daemon) startAPI(ctx context.Context) error {
 			Transfers:     transfers{d},
 			ProveRewind:   d.proveRewind,
 			CatchUp:       d.catchUp,
-			Members:       d.members,
+			Members:       d.membersAndStore,
 			WakeTimes:     d.wakeTimes,
 			MayStop:       d.mayStop,
 			Copy:          d.copier.copy,

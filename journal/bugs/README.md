@@ -194,6 +194,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [LOG-6](LOG-6.md): The cancellation of a timer ignored `Torpor-Uid`.
 - [LOG-8](LOG-8.md): The answer after a fork named an older checkpoint than the fork had.
 - [MNT-1](MNT-1.md): One rotten inode stopped a restore, and stranded a growth.
+- [MNT-2](MNT-2.md): `ready` passed while the bucket refused every call.
 - [MNT-3](MNT-3.md): A backup rolled back the actors of nodes that had only stalled.
 - [MOD-1](MOD-1.md): A deposed writer could lead its cluster's late segment into the era of a copy.
 - [NEW-1](NEW-1.md): A member that was removed while it ran could panic.

@@ -131,6 +131,8 @@ func (s Stop) ofNodes(stopping map[string]bool) (obstacles []string) {
 	takers := 0
 	for _, m := range s.Members {
 		switch {
+		case m.IsWholeStore() && m.Problem != "" && len(leaving) > 0:
+			obstacles = append(obstacles, fmt.Sprintf("no node can save its actors in the store's %s: %s", m.Name, m.Problem))
 		case m.Role != "node":
 		case !leaving[m.Name] && m.State == "serving":
 			takers++

@@ -16,6 +16,8 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/support/pagecache"
 )
@@ -37,6 +39,8 @@ type Folder struct {
 	prepared  atomic.Bool
 	// ballastDropped is set while the file named torpor-ballast is missing. See Ballast.
 	ballastDropped atomic.Bool
+
+	probes singleflight.Group
 }
 
 // FindFolder opens the store in dir, and makes nothing there before the first Put. A missing folder is an empty store.
