@@ -23,4 +23,8 @@ No test has EUCLEAN, or a store server that gives one of the two new errors.
 
 ## Cost
 
-The file stays until `fsck` has run.
+The file stays until the file system is repaired.
+
+## Still open
+
+A prune fails once that pack is unneeded, as it did before: `TestAPrunePassesOverARottenInode`. No fix has been tried. `Destination.delete` could pass over a pack, though not a summary, whose error is one of `store.DiskFaults`.
