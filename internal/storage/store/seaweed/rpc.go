@@ -10,8 +10,8 @@ import (
 	"mime"
 	"net"
 	"net/http"
-	"strconv"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
