@@ -192,6 +192,9 @@ func (u *upload) save(name string, body io.Reader) error {
 	if name == "" {
 		return errNoPath
 	}
+	if err := checkFileName(name); err != nil {
+		return err
+	}
 	path := u.resolve(name)
 	var err error
 	if u.part.upload == "" {

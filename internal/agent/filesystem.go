@@ -4,6 +4,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
+	"unicode/utf8"
 
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
 )
@@ -37,6 +39,14 @@ func (a *Agent) makeDir(c *call, req protocol.Files) (any, error) {
 
 var errNoPath = protocol.Errorf(protocol.InvalidArgument, "give a path")
 
+// checkFileName refuses a path that only a folder can have. Once it is resolved, nothing shows that.
+func checkFileName(path string) error {
+	if strings.HasSuffix(path, "/") || strings.HasSuffix(path, "/.") {
+		return protocol.Errorf(protocol.InvalidArgument, "%s names a folder: add the file's own name", path)
+	}
+	return nil
+}
+
 func (a *Agent) move(c *call, req protocol.Files) (any, error) {
 	acc, from, err := a.locate(c, req.Source)
 	if err != nil {
@@ -46,7 +56,11 @@ func (a *Agent) move(c *call, req protocol.Files) (any, error) {
 		return nil, errNoPath
 	}
 	to := acc.resolve(req.Destination)
-	if _, err := os.Lstat(from); err != nil {
+	info, err := os.Lstat(from)
+	if err == nil && !info.IsDir() {
+		err = checkFileName(req.Destination)
+	}
+	if err != nil {
 		return nil, err
 	}
 	if err := acc.makeFolders(filepath.Dir(to)); err != nil {
@@ -67,8 +81,18 @@ func (a *Agent) remove(c *call, req protocol.Files) (any, error) {
 		// An empty path would mean the whole working folder.
 		return nil, errNoPath
 	}
-	remove := a.removals.once(c.r.Header.Get(protocol.HeaderRemoval), func() error { return os.RemoveAll(path) })
+	remove := a.removals.once(c.r.Header.Get(protocol.HeaderRemoval), func() error { return removeAll(path) })
 	return emptyAnswer, c.runMaybeSlow(remove)
+}
+
+// removeAll takes a missing path for removed, unless it may be how a list has shown a name that is not UTF-8.
+func removeAll(path string) error {
+	if strings.ContainsRune(path, utf8.RuneError) {
+		if _, err := os.Lstat(path); isNotFound(err) {
+			return protocol.Errorf(protocol.InvalidArgument, "%s may stand for a name that is not UTF-8: remove that with a command", path)
+		}
+	}
+	return os.RemoveAll(path)
 }
 
 // locateFolder is locate for a path that must be a folder. A symlink to a folder counts, and stays in the path.
