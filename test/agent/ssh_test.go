@@ -51,6 +51,7 @@ func TestSSHNeedsNoServerInTheActor(t *testing.T) {
 	host := b.Actor + ".torpor"
 	prints("user\n3000000", 7, strings.Repeat("x", 3e6), rig.Program, "actor", "ssh", b.Actor, "--", "id -un; wc -c; exit 7")
 	prints("root", 0, "", "ssh", "-F", config, "root@"+host, "id -un")
+	prints("early\nlate", 0, "", "ssh", "-F", config, host, "echo early; (sleep 2; echo late) &")
 	prints("/dev/pts/", 3, "tty; exit 3\n", "ssh", "-F", config, "-tt", host)
 	prints("hello bye", 0, "hello ", "ssh", "-F", config, "-W", "localhost:7000", host)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"syscall"
@@ -49,7 +50,7 @@ func serveSession(ctx context.Context, asked ssh.NewChannel, a *agent.Client, sh
 		if s.process != nil || s.command.Args == nil {
 			continue
 		}
-		if s.process, err = a.Start(ctx, s.command); err != nil {
+		if s.process, err = start(ctx, a, s.command); err != nil {
 			s.exit(agent.End{}, err)
 			return
 		}
@@ -65,6 +66,17 @@ func serveSession(ctx context.Context, asked ssh.NewChannel, a *agent.Client, sh
 		_ = s.process.Signal(syscall.SIGHUP)
 		s.process.Detach()
 	}
+}
+
+// start runs a command. As under sshd, one that has no terminal lasts until its output is closed, if the guest agent can wait for that.
+func start(ctx context.Context, a *agent.Client, command agent.Command) (*agent.Process, error) {
+	waiting := command
+	waiting.WaitOutput = command.Terminal == nil
+	process, err := a.Start(ctx, waiting)
+	if errors.Is(err, agent.ErrOldAgent) {
+		return a.Start(ctx, command)
+	}
+	return process, err
 }
 
 // apply acts on one of the client's requests, and reports whether it could. One that names the command sets its Args.
