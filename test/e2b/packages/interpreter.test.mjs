@@ -12,6 +12,40 @@ async function create(t, options) {
 }
 
 describe('the interpreter', { concurrency: true }, () => {
+  it('hides no error, and changes no value', async (t) => {
+    const [, code] = await create(t)
+    const half = await code('print("cut \\ud83d"); raise ValueError("\\ud83d")')
+    const magic = await code('%nosuch')
+    const first = async (text) => (await code(text)).results[0]
+    const table = await first(`import pandas as pd, matplotlib.pyplot as plt
+pd.DataFrame([[1.5e-15, 2, pd.Timestamp("2020-01-01 00:00:00.123456")]], columns=["a", "a", "t"])`)
+    const bars = await first('plt.bar([20240101, 20240102], [3, 4]); plt.show()')
+    const days = await first('pd.Series([1, 2, 3], pd.date_range("2024-01-01", periods=3)).plot(); plt.show()')
+    assert.deepEqual({
+      half: [half.logs.stdout.join(''), half.error?.name],
+      magic: magic.error?.name,
+      table: table.data,
+      bars: bars.chart.elements.map((bar) => bar.label),
+      day: days.chart.elements[0].points[1],
+    }, {
+      half: ['cut \ud83d\n', 'ValueError'],
+      magic: 'UsageError',
+      table: { a: [1.5e-15], 'a.1': [2], t: ['2020-01-01T00:00:00.123456'] },
+      bars: ['20240101', '20240102'],
+      day: ['2024-01-02T00:00:00', 2],
+    })
+  })
+
+  it('interrupts a run that awaits', async (t) => {
+    const [, code] = await create(t)
+    await code('import asyncio; slept = False')
+    // The timer wakes the event loop, so that a kernel which misses the interrupt gives a wrong answer, and does not hang.
+    const nap = 'timer = asyncio.get_running_loop().call_later(45, lambda: globals().update(slept=True))\n' +
+      'try: await asyncio.sleep(3600)\nfinally: timer.cancel()'
+    await assert.rejects(code(nap, { timeoutMs: 3000 }), /timed out/)
+    assert.equal((await code('slept')).text, 'False')
+  })
+
   it('gives results, output, errors and charts', async (t) => {
     const [box, code] = await create(t, { envs: { KEPT: 'sandbox' } })
     const first = await code('import os, sys; print("é" * 100000); print("oh", file=sys.stderr); {"a": [1, float("nan")]}')

@@ -37,7 +37,14 @@ def of_axes(axes: Any) -> Chart:
     return {**chart, "type": "unknown", "elements": []}
 
 
+def counts_periods(axis: Any) -> bool:
+    """Reports whether pandas has drawn a regular series of times on an axis, whose numbers then count its periods."""
+    return type(axis.converter).__name__ == "PeriodConverter" and hasattr(axis, "freq")
+
+
 def scale_of(axis: Any) -> str:
+    if counts_periods(axis):
+        return "datetime"
     by_converter = {"matplotlib.dates": "datetime", "matplotlib.category": "categorical"}
     return by_converter.get(type(axis.converter).__module__, axis.get_scale())
 
@@ -45,6 +52,10 @@ def scale_of(axis: Any) -> str:
 def values_on(axis: Any, numbers: Any) -> list[Any]:
     from matplotlib.dates import num2date
 
+    if counts_periods(axis):
+        from pandas import Period
+
+        return [Period(ordinal=round(number), freq=axis.freq).start_time for number in numbers]
     return list(num2date(numbers) if scale_of(axis) == "datetime" else numbers)
 
 
@@ -62,7 +73,7 @@ def label_at(axis: Any, position: float) -> str:
         at, label = min(ticks, key=lambda tick: abs(tick[0] - position))
         if abs(at - position) <= 0.5:
             return str(label.get_text())
-    return values_on(axis, [position])[0].isoformat() if scale_of(axis) == "datetime" else f"{position:g}"
+    return values_on(axis, [position])[0].isoformat() if scale_of(axis) == "datetime" else f"{position:.14g}"
 
 
 def points_of(axes: Any, pairs: Any) -> list[Any]:

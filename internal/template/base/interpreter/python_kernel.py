@@ -1,12 +1,15 @@
 """Starts IPython's kernel, with what the SDK expects beyond it: variables for each run, and results as data."""
 
 import codecs
+import contextlib
+import datetime
 import fcntl
 import json
 import math
 import os
 import random
 import select
+import signal
 import sys
 import termios
 import threading
@@ -15,6 +18,8 @@ from typing import Any
 
 from ipykernel.iostream import OutStream
 from ipykernel.kernelapp import IPKernelApp
+from jupyter_client.jsonutil import json_default
+from tornado.ioloop import IOLoop
 
 import chart_data
 
@@ -35,9 +40,28 @@ def plain(value: Any) -> Any:
     return value
 
 
+def exact(value: Any, rounded: Any) -> Any:
+    """Returns a DataFrame's cell, given the form that pandas has for it in JSON. That rounds floats and times."""
+    if isinstance(value, (float, list, tuple, dict)):
+        with contextlib.suppress(TypeError):
+            return plain(value)
+    if isinstance(value, datetime.datetime) and rounded and (value.microsecond % 1000 or getattr(value, "nanosecond", 0)):
+        return value.isoformat()
+    return rounded
+
+
 def columns_of(frame: Any) -> dict[str, list[Any]]:
     table = json.loads(frame.to_json(orient="split", date_format="iso", double_precision=15, default_handler=str))
-    return {str(name): [row[i] for row in table["data"]] for i, name in enumerate(table["columns"])}
+    names = [str(name) for name in table["columns"]]
+    columns: dict[str, list[Any]] = {}
+    for i, name in enumerate(names):
+        key = name
+        repeats = 0
+        while key in columns or repeats and key in names:  # A repeated name is numbered, as read_csv does it.
+            repeats += 1
+            key = f"{name}.{repeats}"
+        columns[key] = [exact(value, row[i]) for value, row in zip(frame.iloc[:, i], table["data"])]
+    return columns
 
 
 def as_format(name: str, convert: Callable[[Any], Any]) -> Callable[[Any], dict[str, Any]]:
@@ -112,11 +136,33 @@ class Runs:
             output.flush()
 
 
+def send_surrogates(session: Any) -> None:
+    """Jupyter drops a message that UTF-8 cannot hold, such as one with half of a surrogate pair. JSON's escapes can hold it."""
+    pack = session.pack
+
+    def pack_or_escape(message: Any) -> bytes:
+        try:
+            return bytes(pack(message))
+        except UnicodeEncodeError:
+            return json.dumps(plain(json.loads(json.dumps(message, default=json_default)))).encode()
+
+    session.pack = pack_or_escape
+
+
+def report_usage_errors(shell: Any) -> None:
+    """IPython only prints the error of a misused magic, though it ends the run."""
+    shell.show_usage_error = lambda error: shell._showtraceback(type(error), error, [f"UsageError: {error}"])
+
+
 def main() -> None:
     del sys.path[0]  # Our modules must not hide the user's.
     app = IPKernelApp.instance()
     app.initialize([*sys.argv[1:], "--HistoryManager.enabled=False", "--IPKernelApp.outstream_class=__main__.Output"])
     app.iopub_thread.socket.sndhwm = 0  # Otherwise a flood of output would be dropped.
+    send_surrogates(app.session)
+    report_usage_errors(app.shell)
+    # Once the event loop handles one signal, every signal wakes it. Otherwise code that awaits would sleep through an interrupt.
+    IOLoop.current().asyncio_loop.add_signal_handler(signal.SIGURG, lambda: None)
     runs = Runs(app.kernel)
     app.shell.events.register("pre_execute", runs.before)
     app.shell.events.register("post_execute", runs.after)
