@@ -39,6 +39,15 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [CLI-101](CLI-101.md): A call of the guest agent that may have run ended with 401, 403 or 404.
 - [CLI-102](CLI-102.md): `exec` gave the status 127 for a command that had run.
 - [CLI-103](CLI-103.md): `actor export` did not warn of a rollback.
+- [CNX-4](CNX-4.md): A run that timed out in an `await` blocked its context.
+- [CNX-5](CNX-5.md): A run lost its error and its output to half of a surrogate pair.
+- [CNX-6](CNX-6.md): A DataFrame's `data` had other values than the frame.
+- [CNX-8](CNX-8.md): A move to `archive/` made a file, which the next such move destroyed.
+- [CNX-9](CNX-9.md): A watch of one file ends at the first upload.
+- [CNX-10](CNX-10.md): A run that stopped at a misused magic had no error.
+- [CNX-11](CNX-11.md): The removal of a name that is not UTF-8 succeeded, and removed nothing.
+- [CNX-12](CNX-12.md): ssh dropped a command's late output.
+- [CNX-13](CNX-13.md): A chart's data had wrong labels and times.
 - [CON-1](CON-1.md): The Go client of the guest agent hid rollbacks.
 - [CON-2](CON-2.md): A forwarded connection dropped the client's bytes once the server had closed its half.
 - [CON-3](CON-3.md): The interpreter dropped what subprocesses printed.
