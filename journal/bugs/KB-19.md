@@ -30,3 +30,10 @@ The step is pretended. It has not been tried with a real one, since that would s
 
 Each read of a workspace that its timeout has paused makes one more read of the registry. `Stepped` never falls, so after a step of an hour, pauses count later outages short by up to an hour.
 A machine that was suspended looks like a step, so that time no longer counts towards a pause.
+
+## Review
+
+A second engineer agrees that the marked case was wrong, since no code could pass both it and the case of an outage. Its replacement was less strict, as it fired no timers.
+So `TestOneFastClockStopsNoSandboxsWork` has the case again, with a step noted in the service clock. Both tests fail without the fix. The comparison of the two clocks in `wallStep` was only read.
+
+By reading, a timeout's pause is no longer final. If a sandbox timed out in an outage, and one node's clock is then set forward by more than it is overdue, the other nodes take it for running until its service time is up. That was not reproduced.

@@ -28,11 +28,12 @@ func (r kindsRouter) Do(_ context.Context, req *router.Request, emit func(peer.E
 // A test cannot set this node's clock forward, so it sets the other node's back. By this node's, the timeout was an hour ago.
 func TestOneFastClockStopsNoSandboxsWork(t *testing.T) {
 	for name, c := range map[string]struct {
-		otherIsBehind time.Duration
-		want          []peer.Kind
+		otherIsBehind, stepped time.Duration
+		want                   []peer.Kind
 	}{
-		"the other node finds an hour left":   {2 * time.Hour, []peer.Kind{peer.Call, peer.Resume}},
-		"both agree, as they do in an outage": {0, []peer.Kind{peer.Pause}},
+		"the other node finds an hour left":   {2 * time.Hour, 0, []peer.Kind{peer.Call, peer.Resume}},
+		"both agree, as they do in an outage": {0, 0, []peer.Kind{peer.Pause}},
+		"both clocks were set forward":        {0, 2 * time.Hour, []peer.Kind{peer.Call, peer.Resume}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -59,6 +60,10 @@ func TestOneFastClockStopsNoSandboxsWork(t *testing.T) {
 			job := actor.Timer{Name: "job", At: past, Do: actor.DoCall, Seq: 1}
 			check(reg.HolderTimers().AddGuestTimers(ctx, rec, actor.TimerChange{Set: []actor.Timer{job}}))
 
+			check(reg.ServiceClock().Advance(ctx, func(clock registry.Clock) registry.Clock {
+				clock.Stepped = c.stepped
+				return clock
+			}))
 			go func() {
 				counters := []*counter{{self: "a"}, {self: "b"}}
 				for i := 0; wait.Sleep(ctx, 10*time.Millisecond) == nil; i = 1 - i {
@@ -86,7 +91,7 @@ func TestOneFastClockStopsNoSandboxsWork(t *testing.T) {
 			timers, err := reg.Timers().List(ctx, rec)
 			check(err)
 			stillEnds := slices.ContainsFunc(timers, func(t actor.Timer) bool { return t.Do == actor.DoPause })
-			if stillEnds != (c.otherIsBehind > 0) {
+			if stillEnds != (c.otherIsBehind > 0 || c.stepped > 0) {
 				t.Errorf("its timers are %+v", timers)
 			}
 		})
