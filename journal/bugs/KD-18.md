@@ -1,5 +1,7 @@
 # KD-18. A repeat's error advised a new id for a request that the guest had finished
 
+The error's advice is fixed, and so is what a rewind brings back. The bug is open for `lost` itself.
+
 ## How it showed
 
 A model that tried the suspected bugs on the real programs showed this. A checkpoint held the start of a concurrent request. After a crash the guest finished it, and a client that followed the advice paid twice. It is also KE-22.
@@ -33,3 +35,23 @@ A `Session` compares the whole list with the one that it last accepted, so it ne
     go test ./internal/registry -run TestARewindTakesWhatItBringsBack
 
 Such a rewind reads about 70 bytes more for each request of the snapshot.
+
+## Review
+
+A second engineer compared the tests with the scripts that showed this bug. For rewinds the tests are as strict, and the scripts pass.
+For a concurrent request they were not: they check only the repeat's error, while two scripts check the guest's work, and both still fail.
+
+- One sends everything in `lost` again, and pays twice. Nothing in `lost` tells that request from one that was wholly undone, and a client with no id for it cannot ask.
+- The other sees the request's last step run before the crash, and again after it. The crash undid the first run in the guest, but would not have undone an outbound call.
+
+That part now has a marked test:
+
+    sudo KNOWN_BUGS=fail go test ./test/backup -run TestLostListsNoRequestWhoseWorkTheGuestHas
+
+Three fixes were weighed, and none was built:
+
+| design | why not |
+|---|---|
+| Leave the request out of `lost` | The guest may never finish it, and the loss would be silent. The API promises to list it |
+| Cut no checkpoint while one is open | A long poll would stop all saves. The API promises that checkpoints do not wait |
+| Mark such ranges in `lost` | It would tell a client that reads the mark, and is the one left to try. It changes the stored record and the API |

@@ -12,6 +12,7 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/storage/store"
+	"github.com/torpor-dev/torpor/test/knownbug"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -239,4 +240,29 @@ func TestARequestThatIsOpenAtASnapshotIsUndoneInPartByARewind(t *testing.T) {
 			rig.Equal(t, "whether one that was "+end+" is undone in part", strings.Contains(string(repeat.Body), `"in_part":true`), true)
 		}
 	}
+}
+
+// A checkpoint holds the start of a concurrent request, and the restored guest finishes it. A client that goes by lost would send it again.
+func TestLostListsNoRequestWhoseWorkTheGuestHas(t *testing.T) {
+	t.Parallel()
+	s := shared(t)
+	script, err := os.ReadFile(filepath.Join(rig.Root, "test", "testdata", "probe.py"))
+	rig.Check(t, err)
+	id := rig.NewName("finishing")
+	rig.Check(t, rig.CreatePythonTemplate(t.Context(), s.api, id, client.Spec{Concurrent: true}, script))
+	rig.Check(t, s.api.CreateActor(t.Context(), id, id))
+	const pay = "echo begun >/proc/1/fd/1; until [ -e /tmp/go ]; do sleep 0.2; done; echo paid >>/tmp/paid"
+	var open sync.WaitGroup
+	open.Go(func() { _, _ = s.api.Call(t.Context(), id, http.MethodPost, "sh", rig.Header("Idempotency-Key: pay"), []byte(pay)) })
+	rig.Equal(t, "whether it has begun", soon.Until(func() bool { return strings.Contains(s.torpor("actor", "logs", id), "begun") }), true)
+	s.torpor("actor", "snapshot", id, id+"-saved", "--wait=3m")
+	s.call(id, "end?crash=exit", "Torpor-Wait: 3m")
+	open.Wait()
+
+	paid := s.ask(id, "sh", "touch /tmp/paid /tmp/go; for i in $(seq 100); do [ -s /tmp/paid ] || sleep 0.2; done; cat /tmp/paid").Output
+	var wrong error
+	if lost := s.show(id).Lost; paid != "" && len(lost) > 0 && lost[0].First == 1 {
+		wrong = fmt.Errorf("the guest has finished request 1, and lost is %v", lost)
+	}
+	knownbug.Expect(t, "KD-18", wrong)
 }
