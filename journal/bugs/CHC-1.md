@@ -22,3 +22,9 @@ The two steps of the check have changed places. The node must first take the can
 ## Cost
 
 None.
+
+## Review
+
+A second engineer finds the check as strict: it has the same assertions, still reads the counts once, and retries nothing. It passed three runs of three.
+By reading, the fenced checkpoint is counted before the actor can return. The answer and the outbound call are counted by other goroutines, which the fence wakes.
+So it can still lose that race, but only if one of those gets no processor during a sandbox's end, a wake and a call.

@@ -47,3 +47,9 @@ On a real node, one client sent requests of 80 ms in a row, and the node was kil
 ## Cost
 
 A serial handler that calls out after an unsaved sync waits 250 ms, once. Ours went from about 70 ms to about 330 ms. On a sandbox build that cannot count syncs, every handler that calls out does.
+
+## Review
+
+A second engineer repeated the worker's case on real sandbox builds of formats 4, 5 and 8. None of five commits was lost on any. The test fails without the wait.
+Ten commits and calls in one handler waited once. A handler that only calls out took 30 ms on the builds of formats 5 and 8, and 300 ms on that of format 4.
+By reading, the 250 ms are for each request, so a later call during the same request does not wait at all.

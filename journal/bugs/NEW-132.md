@@ -58,3 +58,9 @@ Two more designs were weighed, and neither was built:
 |---|---|
 | The sentry keeps what a restored guest writes on the severed connection, and the node takes the timers from that | A restore ends that connection, and a server that then drops its request writes nothing. To hide the end would leave a handler that waits for it hanging after the restart too |
 | Roll back only if the last checkpoint has every earlier request | No answer is lost, but the request's work is, with its outbound calls already made. An orderly stop must roll back no actor |
+
+## Review of the wait for other nodes
+
+A third engineer signalled three real nodes at once, while three guests hung on one. The stop took 36 s.
+When the other two were started again at once, the first kept waiting, as it does when it stops alone. A reboot, a deletion and `--max-busy` each ended one guest's wait, and the node then stopped.
+So a restart of every node at once can now leave one down for as long as `--max-busy`, while the others serve.

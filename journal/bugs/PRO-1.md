@@ -20,3 +20,8 @@ A plain drain still gives 404, and now says what to do. It cannot answer `draine
 ## Cost
 
 None.
+
+## Review
+
+A second engineer dismissed a killed node and a frozen one, on real processes. `torpor ready` passed, their actors woke elsewhere with their ids still spent, and the thawed node was expected again. A token for a prefix got 403.
+A repeat of the dismissal gets 404, so a client whose first answer was lost sees an error, though the node is dismissed.

@@ -29,3 +29,8 @@ On real processes, with the store frozen for 1.8 s during the snapshot, three of
 ## Cost
 
 A snapshot, and the requests behind it, wait one more save for each such round. At worst that lasts until every request that was open has been answered.
+
+## Review
+
+A second engineer took 14 snapshots on two real nodes while 12 open requests set and cancelled timers, with the store frozen for 1 s in half of them. After each rewind the actor had just the timers that its guest remembered.
+The new test is as strict as the old: it fails without the fix, and also refuses a lost timer. Fallbacks were not tried.
