@@ -253,7 +253,9 @@ func TestLostListsNoRequestWhoseWorkTheGuestHas(t *testing.T) {
 	rig.Check(t, s.api.CreateActor(t.Context(), id, id))
 	const pay = "echo begun >/proc/1/fd/1; until [ -e /tmp/go ]; do sleep 0.2; done; echo paid >>/tmp/paid"
 	var open sync.WaitGroup
-	open.Go(func() { _, _ = s.api.Call(t.Context(), id, http.MethodPost, "sh", rig.Header("Idempotency-Key: pay"), []byte(pay)) })
+	open.Go(func() {
+		_, _ = s.api.Call(t.Context(), id, http.MethodPost, "sh", rig.Header("Idempotency-Key: pay"), []byte(pay))
+	})
 	rig.Equal(t, "whether it has begun", soon.Until(func() bool { return strings.Contains(s.torpor("actor", "logs", id), "begun") }), true)
 	s.torpor("actor", "snapshot", id, id+"-saved", "--wait=3m")
 	s.call(id, "end?crash=exit", "Torpor-Wait: 3m")
