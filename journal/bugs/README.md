@@ -42,10 +42,10 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [CNX-1](CNX-1.md): An E2B build that failed had replaced the template.
 - [CNX-2](CNX-2.md): Each E2B tag ran the start command again.
 - [CNX-3](CNX-3.md): A deletion of an E2B template that got 409 had deleted its other tags.
-- [CNX-7](CNX-7.md): In an E2B build, a copy with a wildcard makes a folder.
 - [CNX-4](CNX-4.md): A run that timed out in an `await` blocked its context.
 - [CNX-5](CNX-5.md): A run lost its error and its output to half of a surrogate pair.
 - [CNX-6](CNX-6.md): A DataFrame's `data` had other values than the frame.
+- [CNX-7](CNX-7.md): In an E2B build, a copy with a wildcard makes a folder.
 - [CNX-8](CNX-8.md): A move to `archive/` made a file, which the next such move destroyed.
 - [CNX-9](CNX-9.md): A watch of one file ends at the first upload.
 - [CNX-10](CNX-10.md): A run that stopped at a misused magic had no error.
