@@ -60,8 +60,39 @@ func (tb TemplateBuilds) Log(ctx context.Context, id string) ([][]byte, error) {
 	return decodeAll(all(resp, 0), func(kv *mvccpb.KeyValue) ([]byte, error) { return kv.Value, nil })
 }
 
-// IsAlive reports whether one start of a node has its lease.
-func (ns Nodes) IsAlive(ctx context.Context, h actor.Holder) (bool, error) {
-	resp, err := ns.r.read(ctx, get(nodeKey(h)))
-	return err == nil && one(resp, 0) != nil, err
+// A BuildFate is what the registry knows of a build without its log.
+type BuildFate int
+
+// These are the fates.
+const (
+	BuildGoesOn    BuildFate = iota // Its node has a lease, and will end the log.
+	BuildPublished                  // It had published its templates when its node was lost.
+	BuildGivenUp                    // It has published nothing, and never will.
+)
+
+// These two keys decide a build's fate, and exclude each other. They go with its log.
+func publishedKey(id string) string { return buildLogPrefix + id + "\x01published" }
+func givenUpKey(id string) string   { return buildLogPrefix + id + "\x01given-up" }
+
+// Settle returns the fate of a build that node runs. If that node has no lease, it gives the build up, unless that is too late.
+// The node may only have stalled, so nobody may be told of a failure before this.
+func (tb TemplateBuilds) Settle(ctx context.Context, id string, node actor.Holder) (BuildFate, error) {
+	resp, err := tb.r.read(ctx, get(givenUpKey(id)), get(nodeKey(node)))
+	if err != nil || one(resp, 0) == nil && one(resp, 1) != nil {
+		return BuildGoesOn, err
+	}
+	resp, err = tb.r.txn(ctx, &pb.TxnRequest{Compare: when(absent(publishedKey(id))), Success: do(put(givenUpKey(id), nil))})
+	switch {
+	case err != nil:
+		return BuildGoesOn, err
+	case resp.Succeeded:
+		return BuildGivenUp, nil
+	}
+	return BuildPublished, tb.r.AwaitRecorded(ctx, resp.Header.Revision)
+}
+
+// notePublished is the operation by which a build's publication keeps Settle from giving it up.
+func notePublished(id string) *pb.RequestOp {
+	hasLog := present(buildLogOf(id).from + be64(0))
+	return nested(&pb.TxnRequest{Compare: when(hasLog), Success: do(put(publishedKey(id), nil))})
 }

@@ -79,7 +79,7 @@ func logLengthsKey(h actor.Holder) string { return logLengthsPrefix + nodeKey(h)
 const (
 	replacedPrefix = "tf/" // UID → the former name of a template whose own name has moved to another
 	stepUsePrefix  = "tu/" // NAME → the last use of that template of the build cache
-	buildLogPrefix = "tl/" // ID 0 NUMBER → an entry of the log of a build that E2B's SDK asked for, encrypted
+	buildLogPrefix = "tl/" // ID 0 NUMBER → an entry of the log of a build that E2B's SDK asked for, encrypted; ID 1 FATE → nothing
 )
 
 func replacedKey(uid actor.UID) string { return replacedPrefix + string(uid[:]) }

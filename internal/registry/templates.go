@@ -224,7 +224,12 @@ func (ts Templates) PublishAll(ctx context.Context, all []Built) error {
 	if hasParent {
 		conditions = append(conditions, present(ownerKey(parent)))
 	}
-	reads := do(get(ownerKey(first.UID)), get(ownerKey(parent)))
+	var notes []*pb.RequestOp
+	if first.E2BBuild != "" {
+		conditions = append(conditions, absent(givenUpKey(first.E2BBuild)))
+		notes = do(notePublished(first.E2BBuild))
+	}
+	reads := do(get(ownerKey(first.UID)), get(ownerKey(parent)), get(givenUpKey(first.E2BBuild)))
 	var puts [][]*pb.RequestOp
 	for i := range all {
 		if i > 0 {
@@ -240,7 +245,7 @@ func (ts Templates) PublishAll(ctx context.Context, all []Built) error {
 	}
 	var tried []actor.UID // tried has the templates that the last attempt was to replace.
 	for {
-		txn := &pb.TxnRequest{Compare: slices.Clone(conditions), Failure: reads}
+		txn := &pb.TxnRequest{Compare: slices.Clone(conditions), Success: slices.Clone(notes), Failure: reads}
 		var replaced []actor.UID
 		var former string
 		for i, b := range all {
@@ -271,7 +276,7 @@ func (ts Templates) PublishAll(ctx context.Context, all []Built) error {
 			return ts.r.AwaitRecorded(ctx, resp.Header.Revision)
 		}
 		for i := range all {
-			if one(resp, 2+i) == nil {
+			if one(resp, 2) != nil || one(resp, 3+i) == nil {
 				return actor.Errorf(actor.Conflict,
 					"the build of template %q was given up, because its node lost touch with the registry: try again", first.Name)
 			}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/gateway/httpx"
+	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
@@ -173,12 +174,15 @@ func (s *Server) outcomeOf(ctx context.Context, id string) ([]buildEvent, *build
 		return events, outcome, nil
 	}
 	node := *events[1].StartedOn
-	var alive bool
+	var fate registry.BuildFate
 	if err := callRegistry(ctx, actor.NotDelivered, func(ctx context.Context) (err error) {
-		alive, err = s.Registry.Nodes().IsAlive(ctx, node)
+		fate, err = s.Registry.TemplateBuilds().Settle(ctx, id, node)
 		return err
-	}); err != nil || alive {
+	}); err != nil || fate == registry.BuildGoesOn {
 		return events, nil, err
+	}
+	if fate == registry.BuildPublished {
+		return events, &buildOutcome{}, nil
 	}
 	// The node may have ended the build just before it stopped.
 	if events, err = s.readBuildLog(ctx, id); err != nil {
