@@ -21,3 +21,7 @@ We did not try to stop such a prune. No store can refuse a deletion that is on i
 ## Cost
 
 One listing, in a restore that has met damage. Packs that the failed restore has copied stay in the new store.
+
+## Review
+
+A model read the fix, and found no fault. It did not run the race.

@@ -26,3 +26,8 @@ A prune reads every summary, and may write two small objects. A restore skips a 
 
 The same reading asked about that. Its backups count as the original's, so a prune may delete the original's for them. No rule can prevent it:
 a drill is the same commands on the same backup as a real recovery, whose backups must be taken there. The page on backups now says so. This was not run.
+
+## Review
+
+A model dated a real backup's summary four weeks back, and pruned it. The release of format 8 then listed, checked, pruned and restored that destination, and kept the new objects.
+Its restore had generation 65, and today's had 69. On a full disk with no ballast, a prune that keeps the floor needs 16 KiB, where 8 KiB were enough. With less it fails, and says why.

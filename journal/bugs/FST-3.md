@@ -21,3 +21,8 @@ The test of TOO-4 retired the build of a node that had a lease. It now writes th
 ## Cost
 
 One more read of the registry in a retirement.
+
+## Review
+
+A model read the fix, and did not run it. `TestANodeWhoseBuildWasRetiredTakesNoNewLease` is as strict. It tests the lease's side, with the same key and the same assertion,
+and the call that it made is now rightly refused.

@@ -22,3 +22,10 @@ A random name for each change, in the mark and in each snapshot, would close bot
 ## Cost
 
 Up to ten more reads of the registry in a check, if nothing has changed since the catalog's last snapshot. The time was not measured.
+
+## Review
+
+A model tried to make the check refuse a sound store, and could not. Under `--hurry` it left a snapshot last in the catalog, let the cluster idle, killed every process, and started it.
+It did so after a restore, a growth, a rebuild and a change of the secret, and with the snapshots of the releases of formats 3 to 8.
+Its build had one line more, which showed that the check ran each time, but for format 3, whose headers lack the revision. After a stop in order the check never ran.
+It read that every key which lasts today lasted in each release. To make a fleeting key last would break that, and could refuse an upgrade. No large registry was tried.

@@ -25,3 +25,7 @@ Its last case is marked.
 ## Cost
 
 One more read of a damaged copy. Rot that raises an old pack's format in one copy keeps that copy from being mended.
+
+## Review
+
+A model read the fix, repeated its test four times, and found no fault. It tried no forgery on a cluster.

@@ -23,3 +23,9 @@ A node knows only what it has seen. So the puts since its last survey, which is 
 ## Cost
 
 A node keeps one status for each server.
+
+## Review
+
+A model ran `ready` 226 times on five nodes under `--hurry`, while actors were saved and deleted. The nodes counted 713 vacuums. It never failed, and no node doubted a server, even after a retirement.
+A full disk was not tried. By reading, a false alarm lasts only until repair's next census.
+`recordedStarts` gained a mutex and returns a copy, as the registry does. Its tests are as strict. The new test passed 32 times of 32 on a busy machine.

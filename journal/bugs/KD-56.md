@@ -37,3 +37,8 @@ With the fix, the check's round took 16 s, in one run at a load of over 100.
 
 Each class may always have one transfer in flight. So while repair and other background work both run, a fault on a slow link can wait behind one more pack.
 A backup is slower while a server is being filled. A pack that cannot be copied may keep a server `filling` for 30 s longer.
+
+## Review
+
+A model read the queue, and measured nothing. Faults, prefetches and uploads do not count repair's bytes when they start. A backup keeps one transfer in flight, so it slows and does not stop.
+It shares that one with the filling of guests and with compaction, which slow too.

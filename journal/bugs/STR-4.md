@@ -44,3 +44,6 @@ They look again once the mark is off, and a move checks its list of servers agai
     go test ./internal/storage/store/replica -run TestAReinstatedHalf
 
 In a store of five servers or more, each now costs two listings, and fails if the catalog cannot be listed or the server cannot be told. `--accept-loss` cancels all the same.
+
+Another model cancelled a retirement among five servers under load, and later retired that server. `ready` passed after each. It did not try a lost zone or a readmission on a cluster.
+`TestWhichDeadServersTheWardenRetires` keeps its steps and assertions, so it is as strict. Its store has no servers, so it does not show that the warden tells a server of a move.
