@@ -33,3 +33,7 @@ The second passed with the fix, so its case went into the first. It now polls wi
 ## Cost
 
 A guest whose thread makes a call with no client, and then sleeps in a loop for good, stays waiting for 10 minutes. It gives way if RAM is short.
+
+## Review
+
+We only read the marked script. Its times and assertion are as before, and its old case is now in an unmarked test.

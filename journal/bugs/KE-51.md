@@ -32,4 +32,7 @@ Its case `unwatched` hangs without the fix.
 ## Cost
 
 A fault that has waited over 50 ms for another's load ends up to 5 ms later, and the rest of its wait is not in the pager's time for faults.
-A node of an older release cannot run the new sandbox build.
+
+## Review
+
+The fix broke an undone upgrade, which is [RXN-1](RXN-1.md). We only read the new test. It asks for more than the old one, but has no limit of 10 s.

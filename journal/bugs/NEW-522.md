@@ -29,3 +29,8 @@ The first fails without the patch. The second is the probe, and passed twice wit
 Each tick reads a few of the host's clocks for each running task. The time is still only sampled, and can now be too low.
 At a load of 165, five kinds of loop were charged 117 to 163% of their sandbox's time on the host without the patch, and 55 to 129% with it. Loops of short system calls were the lowest.
 A thread that waits is still charged while another thread of its process computes. `make suites` has not been run with the patch.
+
+## Review
+
+We ran nine loads once on each build. `RLIMIT_CPU` and `ITIMER_PROF` work. Loops of system calls were charged 54 and 59% of their time on the host, and 32 threads 275%.
+The probe can still fail by chance, if two ticks land in one sleep. We only read that.

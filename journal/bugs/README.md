@@ -147,6 +147,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KE-40](KE-40.md): A router read the registry for calls to held actors.
 - [KE-46](KE-46.md): A large guest may never wake from the compressed rung.
 - [KE-51](KE-51.md): One held load could stop all of a guest's threads.
+- [RXN-1](RXN-1.md): After an undone upgrade, a new actor crashed at a fault.
 - [KE-69](KE-69.md): The rule `old-registry-serves-no-old-state` took a rewind for lost work.
 - [KE-71](KE-71.md): A test that was marked as a whole hid any new fault in it.
 - [KNO-1](KNO-1.md): Guests that write files can deadlock a node that has a limit on memory.

@@ -138,6 +138,7 @@ func (s *Sandbox) prepare(theirs []*os.File, known prepared) (result prepared, e
 		"MTU":       network.MTU,
 		"Filter":    known.Filter,
 		"Types":     known.Types,
+		"TryLoad":   true, // A build must also run under the node before it, so it makes no new request of the pager unasked.
 	}
 	s.memoryFiles, err = s.sentry.call("Prepare", args, &result, theirs, 2)
 	if err != nil {
