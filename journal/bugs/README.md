@@ -52,6 +52,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [CNX-11](CNX-11.md): The removal of a name that is not UTF-8 succeeded, and removed nothing.
 - [CNX-12](CNX-12.md): ssh dropped a command's late output.
 - [CNX-13](CNX-13.md): A chart's data had wrong labels and times.
+- [CNX-14](CNX-14.md): An E2B build that was reported as failed went on, and replaced a newer one.
 - [CON-1](CON-1.md): The Go client of the guest agent hid rollbacks.
 - [CON-2](CON-2.md): A forwarded connection dropped the client's bytes once the server had closed its half.
 - [CON-3](CON-3.md): The interpreter dropped what subprocesses printed.
@@ -172,7 +173,6 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KE-40](KE-40.md): A router read the registry for calls to held actors.
 - [KE-46](KE-46.md): A large guest may never wake from the compressed rung.
 - [KE-51](KE-51.md): One held load could stop all of a guest's threads.
-- [RXN-1](RXN-1.md): After an undone upgrade, a new actor crashed at a fault.
 - [KE-69](KE-69.md): The rule `old-registry-serves-no-old-state` took a rewind for lost work.
 - [KE-71](KE-71.md): A test that was marked as a whole hid any new fault in it.
 - [KNO-1](KNO-1.md): Guests that write files can deadlock a node that has a limit on memory.
@@ -590,6 +590,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [RWA-3](RWA-3.md): A rewind keeps a timer that was set while its snapshot was being saved.
 - [RWT-3](RWT-3.md): A repeat that waited in vain for a checkpoint could get `unconfirmed` from a healthy node.
 - [RWX-2](RWX-2.md): A step with a read-only mount cannot make a user namespace.
+- [RXN-1](RXN-1.md): After an undone upgrade, a new actor crashed at a fault.
+- [RXT-1](RXT-1.md): A test of holes can fail on a swamped machine (open).
 - [SBX-1](SBX-1.md): A process that forked after a wake was killed, or crashed its sandbox.
 - [SBX-2](SBX-2.md): A restore of thousands of processes was taken to have hung.
 - [SBX-3](SBX-3.md): A child that leaked while it started a subprocess got pid 1 killed.
