@@ -1,4 +1,4 @@
-# NEW-522. A wake could add tens of milliseconds to an idle process's processor time
+# NEW-522. A wake could add tens of milliseconds to an idle process's processor time (open)
 
 ## How it showed
 
@@ -10,9 +10,12 @@ allows a sleep of 100 ms less than 20 ms of processor time, and was charged 40 m
 gVisor charged a tick of 10 ms to each task in a running state. A task that waits in the host, for a page or for a processor, is in one too, and a wake is full of such waits.
 A thread whose page we held for 2 s was charged 1.8 s. An earlier probe had wrongly cleared those waits.
 
-## Fix
+## A fix that was undone
 
-With patch 0420, a task is charged a tick only if the host has counted 5 ms of work since its last one, or since its restore.
+It made the count wrong for ordinary busy programs, which is worse than the bug: see the review below. It is patch 0420 of commit c4f28f5b.
+Left to try is its smaller half alone, which skips only the ticks of a task that is in a page fault.
+
+With that patch, a task is charged a tick only if the host has counted 5 ms of work since its last one, or since its restore.
 That is work of its process's host threads, or of the sentry if the task is there for something other than a page fault.
 
 We did not read the host's clock at each switch, which would be exact, since that adds two host calls to each system call.
@@ -22,9 +25,9 @@ We did not read the host's clock at each switch, which would be exact, since tha
     go test ./internal/sandbox/gvisor -run TestAWaitForAPageIsNotProcessorTime
     go test ./test -run TestAWakeIsNotCountedAsProcessorTime
 
-The first fails without the patch. The second is the probe, and passed twice without it too.
+Both are marked. The first fails without the patch. The second is the probe, and passed twice without it too.
 
-## Cost
+## What that fix cost
 
 Each tick reads a few of the host's clocks for each running task. The time is still only sampled, and can now be too low.
 At a load of 165, five kinds of loop were charged 117 to 163% of their sandbox's time on the host without the patch, and 55 to 129% with it. Loops of short system calls were the lowest.

@@ -14,7 +14,7 @@ The node says in `Prepare` that its pager knows the request. Otherwise the sentr
 
 ## Test
 
-The project has none yet. A script woke such an actor under the old program several times, and failed only without the fix.
+    sudo make test TESTS='-run AnUndoneUpgrade ./test/upgrade'
 
 ## Cost
 

@@ -2,10 +2,13 @@ package gvisor
 
 import (
 	"bytes"
+	"fmt"
 	"strconv"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // stallReaders restores a guest, and has so many of its threads read one page, whose load it holds.
@@ -74,8 +77,10 @@ func TestAWaitForAPageIsNotProcessorTime(t *testing.T) {
 		const stall = 2 * time.Second
 		_, finish := stallReaders(t, r, 1)
 		time.Sleep(stall)
+		var err error
 		if charged := finish(); charged > stall/4 {
-			t.Errorf("a thread that waited %v for a page was charged %v", stall, charged)
+			err = fmt.Errorf("a thread that waited %v for a page was charged %v", stall, charged)
 		}
+		knownbug.Expect(t, "NEW-522", err)
 	})
 }
