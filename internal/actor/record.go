@@ -1,5 +1,7 @@
 package actor
 
+import "crypto/sha256"
+
 import "time"
 
 // Record is what the registry knows of an actor. Package lease makes every change to it.
@@ -224,6 +226,12 @@ type Entry struct {
 	Undone bool
 	// Reach says more of a request that is undone. Only a ledger keeps it.
 	Reach Reach
+}
+
+// KeyOf returns the Entry.Key of a request id.
+func KeyOf(id string) [16]byte {
+	sum := sha256.Sum256([]byte(id))
+	return [16]byte(sum[:16])
 }
 
 // Reach is how far a request that counts as undone had come.

@@ -2,22 +2,57 @@ package daemon
 
 import (
 	"context"
+	"errors"
+	"slices"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
 )
 
+// firedEarlyBy is how far ahead of this node's clock that of a node which has fired a timer may be. It is a judgement.
+const firedEarlyBy = time.Minute
+
 // forks implements router.Forks.
 type forks struct{ d *daemon }
 
 func (f forks) PlanFork(ctx context.Context, rec actor.Record, want actor.ForkTargets) (ownership.Step, error) {
-	return f.d.registry.Forks().PlanFork(ctx, rec, want, func(ctx context.Context, root actor.Root) (actor.PackSizes, error) {
+	planner := f.d.registry.Forks()
+	planner.Unserved = f.unserved
+	return planner.PlanFork(ctx, rec, want, func(ctx context.Context, root actor.Root) (actor.PackSizes, error) {
 		if f.d.runtime == nil {
 			return checkpoint.SizedPacks(ctx, f.d.tiered, f.d.packKey, root)
 		}
 		return f.d.runtime.Engine.Packs(ctx, root)
 	})
+}
+
+// unserved implements registry.Forks.Unserved, by looking for the calls' ids in the head's ledger.
+func (f forks) unserved(ctx context.Context, rec actor.Record, timers []actor.Timer) ([]actor.Timer, error) {
+	mayHaveFired := func(t actor.Timer) bool { return t.Do == actor.DoCall && time.Until(t.At) < firedEarlyBy }
+	if f.d.runtime == nil || rec.Head.Root.IsZero() || !slices.ContainsFunc(timers, mayHaveFired) {
+		return timers, nil
+	}
+	image, err := f.d.runtime.Engine.Open(ctx, rec.UID, rec.Head.Root)
+	if err != nil {
+		return nil, err
+	}
+	defer image.Close()
+	var left []actor.Timer
+	for _, t := range timers {
+		if mayHaveFired(t) {
+			call, found, err := image.Ledger.Lookup(ctx, actor.KeyOf(t.CallID()))
+			if err != nil && !errors.Is(err, actor.ErrDamaged) { // An export does not need the ledger.
+				return nil, err
+			}
+			if err == nil && found && !call.Undone {
+				continue
+			}
+		}
+		left = append(left, t)
+	}
+	return left, nil
 }
 
 func (f forks) MissingForkTargets(ctx context.Context, source actor.UID, want actor.ForkTargets) (actor.ForkTargets, actor.Origin, error) {

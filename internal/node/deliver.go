@@ -293,7 +293,6 @@ func (a *localActor) retryLater(why string) {
 // entryOf returns a request's entry for the ledger. Key is a hash of its id, and Print is a fingerprint of what it asks.
 // The fingerprint leaves out the headers, which a retry may change.
 func entryOf(attempt *peer.Attempt, otherPort bool) actor.Entry {
-	key := sha256.Sum256([]byte(attempt.Key))
 	h := sha256.New()
 	if otherPort { // No method has a colon, so this cannot be taken for a request to the template's port.
 		fmt.Fprintf(h, ":%d ", attempt.Port)
@@ -301,7 +300,7 @@ func entryOf(attempt *peer.Attempt, otherPort bool) actor.Entry {
 	fmt.Fprintf(h, "%s %s\n", attempt.Method, attempt.Target)
 	h.Write(attempt.Body)
 	return actor.Entry{
-		Key:    [16]byte(key[:16]),
+		Key:    actor.KeyOf(attempt.Key),
 		Print:  binary.LittleEndian.Uint64(h.Sum(nil)),
 		Origin: attempt.Router + attempt.Counter,
 	}

@@ -14,10 +14,14 @@ import (
 )
 
 // Forks has the calls that plan a fork, a snapshot or a rewind. Steps.Apply carries a plan out.
-type Forks struct{ r *Registry }
+type Forks struct {
+	r *Registry
+	// Unserved returns those of some timers whose calls rec's head does not hold. If it is nil, all count as unserved.
+	Unserved func(ctx context.Context, rec actor.Record, timers []actor.Timer) ([]actor.Timer, error)
+}
 
 // Forks returns the calls for forks and rewinds.
-func (r *Registry) Forks() Forks { return Forks{r} }
+func (r *Registry) Forks() Forks { return Forks{r: r} }
 
 // PlanFork returns the step that makes the forks and the snapshot that are wanted from rec's head.
 // packs lists the packs that a checkpoint names. The error is actor.ErrFenced if the actor has been deleted.
@@ -53,7 +57,7 @@ func (fk Forks) PlanFork(ctx context.Context, rec actor.Record, want actor.ForkT
 		b.Counted, err = countedAmong(named, rec.UID, t)
 	}
 	if err == nil && (want.Snapshot != "" || forExport) {
-		b.Timers, err = fk.r.timersOfHead(ctx, rec)
+		b.Timers, err = fk.timersOfHead(ctx, rec)
 	}
 	// Whatever would refuse the step is found out now, because a holder cannot survive the failure of a step.
 	if err == nil {

@@ -39,8 +39,11 @@ func (r *Registry) forgottenBy(ctx context.Context, rec actor.Record) (func(acto
 }
 
 // timersOfHead returns the timers that rec's head remembers. The registry has them all until the next commit. The result is never nil.
-func (r *Registry) timersOfHead(ctx context.Context, rec actor.Record) ([]actor.Timer, error) {
-	live, err := r.Timers().ListLive(ctx, rec)
+func (fk Forks) timersOfHead(ctx context.Context, rec actor.Record) ([]actor.Timer, error) {
+	live, err := fk.r.Timers().ListLive(ctx, rec)
+	if err == nil && fk.Unserved != nil { // A timer is removed only some time after the commit that holds its call.
+		live, err = fk.Unserved(ctx, rec, live)
+	}
 	remembered := []actor.Timer{}
 	for _, t := range live {
 		if setByGuest(t) && t.Epoch <= rec.Head.Epoch {
@@ -79,7 +82,7 @@ func (r *Registry) withNewFallback(ctx context.Context, txn *pb.TxnRequest, s ow
 	if err != nil {
 		return err
 	}
-	kept[s.NewFallback.Head.Epoch], err = r.timersOfHead(ctx, *s.NewFallback)
+	kept[s.NewFallback.Head.Epoch], err = r.Forks().timersOfHead(ctx, *s.NewFallback)
 	if actor.CodeOf(err) == actor.NotFound {
 		return actor.ErrDeleted
 	}

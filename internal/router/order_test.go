@@ -12,6 +12,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // The network keeps an attempt until its router has given it up, and a later request has been delivered.
@@ -95,4 +96,45 @@ func TestRequestsKeepTheirOrderAcrossRouters(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Both calls are known to the old node when the move begins. The move's wake is then slower than router 1.
+func TestRequestsKeepTheirOrderThroughAMove(t *testing.T) {
+	t.Parallel()
+	g := newRig(t, 2, 1)
+	a := g.create("a")
+	g.want(g.do(0, resume(a, "node-0")), "")
+	var known sync.Map
+	passed := make(chan struct{})
+	g.meddle.Store(new(func(ctx context.Context, n peer.Node, at *peer.Attempt, emit func(peer.Event) error) error {
+		if at.Kind == peer.Resume {
+			select {
+			case <-passed:
+			case <-time.After(5 * time.Second):
+			}
+		}
+		return n.Serve(ctx, at, func(e peer.Event) error {
+			if e.Stage == peer.Queued {
+				known.Store([2]uint64{at.Router, at.Counter}, true)
+			}
+			return emit(e)
+		})
+	}))
+	var results []<-chan result
+	for i, req := range []*Request{call(a, "slow", "/block"), resume(a, "node-1"), call(a, "1", "/"), call(a, "2", "/")} {
+		results = append(results, g.start(i/3, req))
+		g.await(func() bool { return len(maps.Collect(known.Range)) > i })
+	}
+	close(g.proceed)
+	last := <-results[3]
+	close(passed)
+	g.want(last, "")
+	for _, done := range results[:3] {
+		g.want(<-done, "")
+	}
+	var err error
+	if last.body != "slow 1 2" {
+		err = errors.New("the later call found that the guest had run: " + last.body)
+	}
+	knownbug.Expect(t, "COR-2", err)
 }

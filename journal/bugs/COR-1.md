@@ -1,0 +1,26 @@
+# COR-1. A snapshot or an export kept a timer that its guest had served
+
+## How it showed
+
+A model that recorded clients found it. A snapshot arrived during a timer's call, and so held all of its work. After a rewind, the guest got the call again.
+So did an actor that was imported from such an export. That happened to 16 guests of 16, and seven times in [the records](../record-of-format-8.md).
+
+## Cause
+
+The node that fires a timer removes it only after the durable answer. A snapshot that waits is made straight after the same commit, and copied every timer that the registry still had.
+A rewind gives their calls new ids, so the ledger did not stop the second one.
+
+## Fix
+
+A snapshot and an export look for the call's id in their checkpoint's ledger, and leave the timer out if it is there and not undone.
+That is the same test by which a timer ends. A call that got no answer has a new id before any checkpoint holds it, and one that is open at the cut counts as undone.
+
+A fallback's timers are copied one commit later, in the registry, which has no ledger. By reading, it can keep a served timer if the firing node is that late. Nobody has tried that.
+
+## Test
+
+    sudo make test TESTS='-run TestARewoundGuestServesATimerOnce ./test'
+
+## Cost
+
+A snapshot or an export reads its manifest again, and a part of its ledger, if a timer is due within a minute.
