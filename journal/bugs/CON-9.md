@@ -21,3 +21,9 @@ A `Session` no longer takes the next actor's count for a rollback of its own. A 
 ## Cost
 
 One more header in each call. A client from `Expecting` reads the actor's status once for each command or copy, as a plain client does.
+
+## Review
+
+A model that did not write the change read the two edited tests, in `doubt_test.go` and `wait_test.go`. Both are as strict as before: their faults, limits and assertions are the same.
+Each now gets its client from `BoundTo`, so the fake router's answers still go to the command, and not to a read of the status.
+No test times that read for a client from `Expecting`. The case of a stopped `exec` was not run again on a cluster.

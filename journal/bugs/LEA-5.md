@@ -23,3 +23,8 @@ A marked test had demanded that the API refuse it, which was wrong. The second t
 ## Cost
 
 None.
+
+## Review
+
+A model that did not write the change read it, and agrees. No promise has the API refuse an empty prefix, and `ActorsWithPrefix` does send one.
+The new test demands the opposite of the marked one on that point, and keeps all four refusals of its control. `cmd/torpor` still tests the refusal of `--prefix ""`.

@@ -589,6 +589,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [RWA-3](RWA-3.md): A rewind keeps a timer that was set while its snapshot was being saved.
 - [RWT-3](RWT-3.md): A repeat that waited in vain for a checkpoint could get `unconfirmed` from a healthy node.
 - [RWX-2](RWX-2.md): A step with a read-only mount cannot make a user namespace.
+- [RXG-1](RXG-1.md): The tags in `also` had no bound.
 - [SBX-1](SBX-1.md): A process that forked after a wake was killed, or crashed its sandbox.
 - [SBX-2](SBX-2.md): A restore of thousands of processes was taken to have hung.
 - [SBX-3](SBX-3.md): A child that leaked while it started a subprocess got pid 1 killed.

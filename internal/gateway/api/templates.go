@@ -91,7 +91,11 @@ func readTemplateRequest(body *bufio.Reader, name string) (actor.TemplateRequest
 	if asked.Name != "" && asked.Name != name {
 		return actor.TemplateRequest{}, actor.Errorf(actor.BadRequest, "the path names template %q, and the body %.80q", name, asked.Name)
 	}
-	return asked.TemplateRequest, asked.Provenance.Check()
+	err = asked.Provenance.Check()
+	for _, tag := range asked.Also {
+		err = cmp.Or(err, actor.Provenance{Tag: tag}.Check())
+	}
+	return asked.TemplateRequest, err
 }
 
 // listTemplates also names, as offered, the ready-made template if it can be made and does not exist yet.
