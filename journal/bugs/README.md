@@ -52,6 +52,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [CNX-11](CNX-11.md): The removal of a name that is not UTF-8 succeeded, and removed nothing.
 - [CNX-12](CNX-12.md): ssh dropped a command's late output.
 - [CNX-13](CNX-13.md): A chart's data had wrong labels and times.
+- [CNX-14](CNX-14.md): An E2B build that was reported as failed went on, and replaced a newer one.
 - [CON-1](CON-1.md): The Go client of the guest agent hid rollbacks.
 - [CON-2](CON-2.md): A forwarded connection dropped the client's bytes once the server had closed its half.
 - [CON-3](CON-3.md): The interpreter dropped what subprocesses printed.
@@ -590,6 +591,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [RWT-3](RWT-3.md): A repeat that waited in vain for a checkpoint could get `unconfirmed` from a healthy node.
 - [RWX-2](RWX-2.md): A step with a read-only mount cannot make a user namespace.
 - [RXG-1](RXG-1.md): The tags in `also` had no bound.
+- [RXN-1](RXN-1.md): After an undone upgrade, a new actor crashed at a fault.
+- [RXT-1](RXT-1.md): A test of holes can fail on a swamped machine (open).
 - [SBX-1](SBX-1.md): A process that forked after a wake was killed, or crashed its sandbox.
 - [SBX-2](SBX-2.md): A restore of thousands of processes was taken to have hung.
 - [SBX-3](SBX-3.md): A child that leaked while it started a subprocess got pid 1 killed.
