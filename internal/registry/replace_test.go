@@ -50,6 +50,19 @@ func TestAReplacedTemplateStaysUntilItsLastActorGoes(t *testing.T) {
 	equal(t, "the index of replaced templates", len(first(r.page(ctx, prefixed(replacedPrefix), 10))), 0)
 }
 
+func TestTemplatesThatDoNotFitInOneStepAreRefused(t *testing.T) {
+	r, ctx := start(t)
+	spec := actor.Spec{Env: []string{"K=" + strings.Repeat("v", 500_000)}}
+	var all []Built
+	for i := range actor.MaxNamesAtOnce {
+		name := strings.Repeat("n", i+1)
+		uid := must(r.Templates().Begin(ctx, name, ann))
+		all = append(all, Built{Template: actor.Template{Name: name, UID: uid, Root: rootAt(uid, 0, 0), Spec: spec}})
+	}
+	equal(t, "the answer", actor.CodeOf(r.Templates().PublishAll(ctx, all)), actor.TooLarge)
+	equal(t, "the templates", templateNames(ctx, r), []string{"box"})
+}
+
 func TestBuildsThatRaceForANameAllSucceed(t *testing.T) {
 	r, ctx := start(t)
 	var builds sync.WaitGroup

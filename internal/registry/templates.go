@@ -8,6 +8,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 )
@@ -267,6 +268,10 @@ func (ts Templates) PublishAll(ctx context.Context, all []Built) error {
 		}
 		if former != "" && slices.Equal(replaced, tried) { // They still have their names, so the attempt failed for a former name.
 			return ts.refusePublication(ctx, first.UID, nameTaken(former))
+		}
+		if size := proto.Size(txn); len(all) > 1 && size > maxForkBytes {
+			return ts.refusePublication(ctx, first.UID, actor.Errorf(actor.TooLarge, "these templates, and any that they replace, would take "+
+				"%d KiB of the registry, and one call may take %d: give fewer tags at a time", size>>10, maxForkBytes>>10))
 		}
 		resp, err := ts.r.txn(ctx, txn)
 		if err != nil {

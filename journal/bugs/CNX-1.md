@@ -18,4 +18,4 @@ One call now stores a checkpoint for each tag, and one transaction gives all of 
 
 ## Cost
 
-The call that makes a template has one more field, `also`. A build whose node dies just after that transaction is still reported as failed, with all of its tags moved.
+The call that makes a template has one more field, `also`.

@@ -591,6 +591,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [RWT-3](RWT-3.md): A repeat that waited in vain for a checkpoint could get `unconfirmed` from a healthy node.
 - [RWX-2](RWX-2.md): A step with a read-only mount cannot make a user namespace.
 - [RXG-1](RXG-1.md): The tags in `also` had no bound.
+- [RXG-2](RXG-2.md): Many tags with large settings got `unconfirmed`.
 - [RXN-1](RXN-1.md): After an undone upgrade, a new actor crashed at a fault.
 - [RXT-1](RXT-1.md): A test of holes can fail on a swamped machine (open).
 - [SBX-1](SBX-1.md): A process that forked after a wake was killed, or crashed its sandbox.
