@@ -20,3 +20,8 @@ The registry decides. Before a router reports such a failure, it marks the build
 
 A build whose node loses its lease while a client asks for its status now really fails. Its finished steps stay cached. Each build has one more key in the registry, for a day.
 During a rolling upgrade, the fix holds only once both nodes are new.
+
+## Review
+
+A model that did not write the change found no fault. It ran the first case once on a cluster: the stalled build stayed failed, and the newer one kept the name.
+By reading, the two marks exclude each other and expire with the log, and `assignTags` never meets the first. A node that dies just after it has published was not tried on a cluster.
