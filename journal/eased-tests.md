@@ -44,7 +44,7 @@ The last column is by a model that wrote none of these changes, and rests on rea
 | KE-62 | It did not fail, so no cause was found. It was not tried on one core. | See KE-43. | **As strict,** as in KE-43. It may still fail by chance. |
 | KE-63 | It is KB-27, a bug of the product. | None. | It was not eased. The bug is open. |
 | KE-64 | It is KB-27, a bug of the product. | None. | It was not eased. The bug is open. |
-| KE-65 | It is KB-53. The rule timed a guest's start as if it were a wake. | The round has a saved actor too, and the rule counts a start as 0.75 s at most: see [KB-53](bugs/KB-53.md). | Nobody else has checked it yet. |
+| KE-65 | It is KB-53. The rule timed a guest's start as if it were a wake. | The round has a saved actor too: see [KB-53](bugs/KB-53.md). | **As strict,** now that a cap on the counted start is undone. The bug is open. |
 | KE-66 | It is KB-54, a bug of the product. | None. | It was not eased. The bug has a fix and a test, but its entry records no run of the rule. |
 | KE-67 | It is KB-51, a bug of the product. | None. | It was not eased. The bug is open. |
 | KE-68 | It is KB-52, a bug of the product. | None. | It was not eased. The bug is open. |

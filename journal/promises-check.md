@@ -780,12 +780,12 @@ The judge noticed 89 of the 90 ways in which the records were then spoiled. It m
 
 # The eleventh check
 
-2027-01-09. The model that ran it also fixed what it showed, and changed two things in the check. Nobody else has read those changes yet.
+2027-01-09. The model that ran it also fixed what it showed, and changed two things in the check. [A second reader](#the-second-reader) undid one of them.
 
 ## Seed 170101, one part at a time
 
-All of the default rounds were played, with 119,139 calls and 1,620 actors. **Two rules were broken as the parts were first judged,** and both faults were the check's.
-With those mended, the same four records hold all 114 rules, and the judge notices all 90 spoilings. No part was repeated to get a pass.
+All of the default rounds were played, with 119,139 calls and 1,620 actors. **Two rules were broken as the parts were first judged,** and `silent-node-is-given-up-early` still is.
+With both changes, the same four records held all 114 rules, and the judge noticed all 90 spoilings. No part was repeated to get a pass.
 
 It is not a run of `make check-promises` on one commit. The parts ran in turn, on 32 cores that other work shared, and the load was mostly far below that of the last two checks.
 A first start of part 1 was ended after a minute, before any fault, so that part 3 could go first.
@@ -809,3 +809,10 @@ A first start of part 1 was ended after a minute, before any fault, so that part
 | [KD-52](bugs/KD-52.md) | Three nodes were given up early, all in part 3, and each 2.2 to 2.3 s after it was frozen or cut off. |
 | [KD-56](bugs/KD-56.md) | An emptied server was filled after 45 s in part 3, after 48 s in part 1, and after 16 s in part 2, there at a load of 220. |
 | [KB-27](bugs/KB-27.md) | None of 152 turns was late, and none of 1,271 outputs and downloads failed. |
+
+## The second reader
+
+The change to `silent-node-is-given-up-early` was not as strict, and is undone: see [KB-53](bugs/KB-53.md#review).
+
+The change to the deliveries is as strict. Part 2 was judged with and without it, and the four rules that use them had the same numbers of cases.
+Only the three convictions went. Their request was delivered 1.9 s before the thaw, and lasted. A delivery during a thaw is still left out.

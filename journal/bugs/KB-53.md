@@ -1,6 +1,6 @@
 # KB-53. A silent node's actors were taken over after 3.6 to 3.9 s
 
-It is also KD-51 and KE-65. The fault was the check's.
+This bug is open. It is also KD-51 and KE-65.
 
 ## How it showed
 
@@ -21,14 +21,22 @@ The first of those guests had taken 4.04 s to start before the fault. The earlie
 ## Fix
 
 The limit is still 3.5 s. The round now also strikes an actor that has a checkpoint, and all of that one's time counts.
-For the actor that must boot, the rule counts the start as 0.75 s at most. So its takeover has 2.75 s, which is the most that it ever had.
+For the actor that must boot, we had the rule count the start as 0.75 s at most. The review undid that.
 
 ## Test
 
     sudo make check-promises CHECK='--rounds silent-nodes-on-a-calm-machine --only silent-node-is-given-up-early'
 
-Judged again, the record above holds. [The journal of the check](../promises-check.md#the-eleventh-check) has the runs of the new round.
+The record above breaks that rule. [The journal of the check](../promises-check.md#the-eleventh-check) has the runs of the new round.
 
 ## Cost
 
 None.
+
+## Review
+
+A model that wrote none of this read the change and the records. The saved actor makes the round stricter, and stays. The subtraction was **not as strict:**
+it passed both cases that had failed, with no change to the product, and `restore;dur` does not tell the guest's start from Torpor's own work.
+
+A slow start does explain those two cases. But no record shows an answer within 3.5 s: the saved actor ran only on a swamped machine, where it took 5.32 and 5.06 s and was not judged.
+The machine was swamped during the review too, so the round was not run.
