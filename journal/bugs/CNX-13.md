@@ -19,3 +19,8 @@ Labels have 14 digits, and a period is given as the time at which it begins. A s
 ## Cost
 
 None.
+
+## Review
+
+Another model found the times right for business days, quarters of an hour, subplots and a second axis. A point at the end of a week or a month has the date of its first day.
+A bar at a float32 0.1 is now labelled `0.10000000149012`, and a chart of periods in the year 1500 has no data.

@@ -21,3 +21,8 @@ The catalog's trouble alone would not do, since an idle cluster writes nothing.
 ## Cost
 
 One write for each `GET /v1/members`, which may take 3 s longer. The overview and the metrics make no such write, so they do not show this.
+
+## Review
+
+Another model listed the members of a cluster on a folder 160 times, at a load of about 130. None had a problem, and no file was left.
+By its reading, a caller whose `Torpor-Wait` is under 3 s is told that the registry is out of reach when it is the store that stalls.

@@ -23,3 +23,8 @@ We did not forbid the command to end incarnations. Nothing ends those of a dead 
 ## Cost
 
 A backup that finds actors on a dead node waits a little over one lease. With a lease near a minute, or no live node, it names them instead.
+
+## Review
+
+Another model froze one of three nodes, and a second for six seconds in every seven. The backup ended after 55 s, and named the first one's actor.
+With all three frozen, it failed after three minutes, saying that it needs a running node, and no actor lost a request. Each case ran once.

@@ -589,6 +589,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [RWA-3](RWA-3.md): A rewind keeps a timer that was set while its snapshot was being saved.
 - [RWT-3](RWT-3.md): A repeat that waited in vain for a checkpoint could get `unconfirmed` from a healthy node.
 - [RWX-2](RWX-2.md): A step with a read-only mount cannot make a user namespace.
+- [RXO-1](RXO-1.md): A run that handled many signals hung its context.
+- [RXO-2](RXO-2.md): A missing time in a DataFrame's list became the text "NaT".
 - [SBX-1](SBX-1.md): A process that forked after a wake was killed, or crashed its sandbox.
 - [SBX-2](SBX-2.md): A restore of thousands of processes was taken to have hung.
 - [SBX-3](SBX-3.md): A child that leaked while it started a subprocess got pid 1 killed.

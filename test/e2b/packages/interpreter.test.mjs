@@ -21,6 +21,11 @@ describe('the interpreter', { concurrency: true }, () => {
 pd.DataFrame([[1.5e-15, 2, pd.Timestamp("2020-01-01 00:00:00.123456")]], columns=["a", "a", "t"])`)
     const bars = await first('plt.bar([20240101, 20240102], [3, 4]); plt.show()')
     const days = await first('pd.Series([1, 2, 3], pd.date_range("2024-01-01", periods=3)).plot(); plt.show()')
+    const nested = await first('pd.DataFrame({"a": [[pd.NaT, {"b": 1.5e-15}]]})')
+    const signals = await code(`import os, signal
+signal.signal(signal.SIGUSR1, lambda *_: None)
+for _ in range(3000): os.kill(os.getpid(), signal.SIGUSR1)`)
+    assert.deepEqual([nested.data, signals.logs.stderr], [{ a: [[null, { b: 1.5e-15 }]] }, []])
     assert.deepEqual({
       half: [half.logs.stdout.join(''), half.error?.name],
       magic: magic.error?.name,

@@ -1,7 +1,6 @@
 """Starts IPython's kernel, with what the SDK expects beyond it: variables for each run, and results as data."""
 
 import codecs
-import contextlib
 import datetime
 import fcntl
 import json
@@ -42,9 +41,12 @@ def plain(value: Any) -> Any:
 
 def exact(value: Any, rounded: Any) -> Any:
     """Returns a DataFrame's cell, given the form that pandas has for it in JSON. That rounds floats and times."""
-    if isinstance(value, (float, list, tuple, dict)):
-        with contextlib.suppress(TypeError):
-            return plain(value)
+    if isinstance(value, float):
+        return plain(value)
+    if isinstance(value, (list, tuple)) and isinstance(rounded, list):
+        return [exact(item, form) for item, form in zip(value, rounded)]
+    if isinstance(value, dict) and isinstance(rounded, dict) and len(value) == len(rounded):
+        return {key: exact(item, rounded[key]) for key, item in zip(rounded, value.values())}
     if isinstance(value, datetime.datetime) and rounded and (value.microsecond % 1000 or getattr(value, "nanosecond", 0)):
         return value.isoformat()
     return rounded
@@ -163,6 +165,8 @@ def main() -> None:
     report_usage_errors(app.shell)
     # Once the event loop handles one signal, every signal wakes it. Otherwise code that awaits would sleep through an interrupt.
     IOLoop.current().asyncio_loop.add_signal_handler(signal.SIGURG, lambda: None)
+    # The loop reads nothing while code runs, so many signals fill its descriptor. Python must not report that from within a handler.
+    signal.set_wakeup_fd(signal.set_wakeup_fd(-1), warn_on_full_buffer=False)
     runs = Runs(app.kernel)
     app.shell.events.register("pre_execute", runs.before)
     app.shell.events.register("post_execute", runs.after)
