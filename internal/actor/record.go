@@ -1,8 +1,9 @@
 package actor
 
-import "crypto/sha256"
-
-import "time"
+import (
+	"crypto/sha256"
+	"time"
+)
 
 // Record is what the registry knows of an actor. Package lease makes every change to it.
 type Record struct {
