@@ -141,6 +141,9 @@ func backupPruneCommand() *cobra.Command {
 		for _, name := range pruned.Damaged {
 			fmt.Fprintf(cmd.ErrOrStderr(), "torpor: backup %s is not whole, and was not counted: see `torpor backup check`\n", name)
 		}
+		if pruned.Stuck > 0 {
+			fmt.Fprintf(cmd.ErrOrStderr(), "torpor: %d unneeded packs cannot be deleted: repair the destination's file system\n", pruned.Stuck)
+		}
 		return says(pruned, "Deleted %d backups and %d packs.", len(pruned.Backups), pruned.Packs), nil, err
 	})
 }

@@ -25,6 +25,17 @@ No test has EUCLEAN, or a store server that gives one of the two new errors.
 
 The file stays until the file system is repaired.
 
+## The prune
+
+A prune failed once that pack was unneeded. It now passes over a victim whose deletion gives one of `store.DiskFaults`, and counts it as `stuck` and not as deleted.
+The pack is still listed and its spare is gone, so it keeps its flaw, or gets one. A later backup that needs it then reads it, and stores a spare. Nothing is deleted sooner than before.
+
+    go test ./internal/daemon/backup -run TestAPrunePassesOverARottenInode
+
+`keepFloor` still fails a prune if a summary cannot be read for a reason other than damage. That is right: the summary may give the highest floor, and no backup has been deleted yet.
+
 ## Still open
 
-A prune fails once that pack is unneeded, as it did before: `TestAPrunePassesOverARottenInode`. No fix has been tried. `Destination.delete` could pass over a pack, though not a summary, whose error is one of `store.DiskFaults`.
+A prune fails if the file that it cannot delete is an old backup's summary: `TestAPruneEndsThoughAnOldSummaryHasARottenInode`. So it does for its own small objects, such as a flaw or a floor.
+The same passing over would not do for a summary. A restore relies on its going before any pack, and one that stays would be a listed backup without its packs once the file system is repaired.
+To keep all that it needs, and delete the rest, cannot be done if it is unreadable. So the prune stops before any pack is deleted, and names the file.

@@ -21,6 +21,8 @@ type Pruned struct {
 	Packs   int      `json:"packs"`
 	// Damaged has the backups that were kept and not counted, because they are not whole.
 	Damaged []string `json:"damaged,omitempty"`
+	// Stuck counts the unneeded packs that are left, because the destination's file system reports damage at their deletion.
+	Stuck int `json:"stuck,omitempty"`
 }
 
 // Prune deletes the backups that are older than the newest keep whole ones, and all that only they or interrupted backups needed.
@@ -111,10 +113,19 @@ func (d Destination) Prune(ctx context.Context, keep int, p *Progress) (Pruned, 
 	if err := d.delete(ctx, old); err != nil {
 		return pruned, err
 	}
-	if err := d.delete(ctx, victims); err != nil {
+	stuck, err := d.deleteVictims(ctx, victims)
+	if err != nil {
 		return pruned, err
 	}
+	pruned.Stuck = len(stuck)
 	for _, id := range victims {
+		if stuck[id] {
+			// The pack is still listed, and its spare is gone. A later backup that needs it must not trust it.
+			if err := d.noteFlaw(ctx, id); err != nil {
+				return pruned, err
+			}
+			continue
+		}
 		if !store.IsObject(id) || store.ObjectIn(id).Kind != kindBid {
 			pruned.Packs++
 		}
@@ -148,6 +159,24 @@ func (d Destination) eachNeeded(ctx context.Context, s Summary, all []registry.N
 			needs(id)
 		}
 		return nil
+	})
+}
+
+// deleteVictims deletes unneeded packs. It passes over those that the file system is too damaged to delete, and returns them.
+func (d Destination) deleteVictims(ctx context.Context, victims []actor.PackID) (stuck map[actor.PackID]bool, _ error) {
+	stuck = map[actor.PackID]bool{}
+	var mu sync.Mutex
+	return stuck, inParallel(ctx, victims, checkpointsAtOnce, func(ctx context.Context, id actor.PackID) error {
+		return patiently(ctx, func() error {
+			_, err := d.Store.Delete(ctx, id)
+			if !store.IsDiskFault(err) {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			stuck[id] = true
+			return nil
+		})
 	})
 }
 

@@ -1,11 +1,13 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"path/filepath"
 	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
@@ -59,11 +61,56 @@ func TestAPackWithARottenInodeIsDamageThatARereadMends(t *testing.T) {
 	}
 }
 
+// undeletable is a store in which the deletion of one pack fails as it does if the file's inode has rotted.
+type undeletable struct {
+	store.Scanner
+	id actor.PackID
+}
+
+func (s undeletable) Delete(ctx context.Context, id actor.PackID) (bool, error) {
+	if id == s.id {
+		return false, syscall.EBADMSG
+	}
+	return s.Scanner.Delete(ctx, id)
+}
+
+func isListed(t *testing.T, d Destination, id actor.PackID) bool {
+	stock, err := stockOf(t.Context(), d.Store)
+	Must(t, err)
+	_, listed := stock[id]
+	return listed
+}
+
 func TestAPrunePassesOverARottenInode(t *testing.T) {
 	t.Parallel()
-	id := NewID()
-	d := Destination{Store: spared{withRottenInode(t, id, Pack(id, 1000))}}
-	var err error
-	synctest.Test(t, func(t *testing.T) { err = d.delete(t.Context(), []actor.PackID{id}) })
-	knownbug.Expect(t, "MNT-1", err)
+	ctx := t.Context()
+	rotten, sound := NewID(), NewID()
+	d := newDestination(t)
+	d.Store = spared{withRottenInode(t, rotten, Pack(rotten, 1000))}
+	Must(t, d.Store.Put(ctx, sound, Pack(sound, 1000)))
+	for _, deleted := range []int{1, 0} {
+		pruned, err := d.Prune(ctx, 1, new(Progress))
+		if err != nil || pruned.Packs != deleted || pruned.Stuck != 1 || isListed(t, d, sound) {
+			t.Fatalf("a prune that should delete %d packs gives %+v: %v", deleted, pruned, err)
+		}
+		if !isListed(t, d, flawOf(rotten).ID()) {
+			t.Fatal("a later backup would trust the pack that is left")
+		}
+	}
+}
+
+func TestAPruneEndsThoughAnOldSummaryHasARottenInode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDestination(t)
+		old := addBackup(t, d)
+		time.Sleep(time.Minute)
+		addBackup(t, d)
+		d.Store.Scanner = undeletable{d.Store.Scanner, old.object().ID()}
+		_, err := d.Prune(t.Context(), 1, new(Progress))
+		page := store.Object{Kind: store.KindPart, Number: old.Pages[0]}
+		if isListed(t, d, old.object().ID()) && !isListed(t, d, page.ID()) {
+			t.Error("a backup is listed without its packs")
+		}
+		knownbug.Expect(t, "MNT-1", err)
+	})
 }
