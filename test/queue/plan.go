@@ -141,7 +141,7 @@ func (p *planner) testJob(pkg testPackage, test string) *job {
 		n = unknownTest
 	}
 	n.cores = max(n.cores, leastCores)
-	if startsInTime(pkg.dir, test) {
+	if failsOnOneCore(pkg.dir, test) {
 		n.cores = coresPerScenario
 	}
 	j := &job{name: pkg.dir + " " + test, dir: pkg.dir, tests: []string{test}, needs: n}

@@ -38,10 +38,11 @@ func keepsDeadlines(dir, test string) bool {
 	return dir == "test/faults" && strings.Contains(test, "Scenarios")
 }
 
-// startsInTime reports whether a test gives a start of four nodes 15 s.
-// A start takes that long on one core, so it claims as many as a scenario.
-func startsInTime(dir, test string) bool {
-	return dir == "test/scripts" && strings.HasPrefix(test, "TestFourNodes")
+// failsOnOneCore reports whether a test has a limit that one core may not meet, so that it claims as many as a scenario.
+// A start of four nodes has 15 s. The replacement of three store servers has 2 minutes, beside a fixed load.
+func failsOnOneCore(dir, test string) bool {
+	return dir == "test/scripts" && strings.HasPrefix(test, "TestFourNodes") ||
+		dir == "internal/storage/store/repair" && test == "TestReplaceEveryServerUnderLoad"
 }
 
 // coresPerScenario is what such a test is given when it wants them. Each is 11 servers and 8 sandboxes.

@@ -21,3 +21,9 @@ func Key(ctx context.Context, cfg Config, volume int, key seaweed.Key, server st
 	r.refreshView(ctx)
 	r.repairKey(ctx, newPace(cfg.Rate), volume, key, replica.Servers{r.serverNamed(server)})
 }
+
+// Maintain tends one server's volumes, as Run does, but in the caller's goroutine.
+func Maintain(ctx context.Context, cfg Config, server string) {
+	r := &repairer{Config: cfg, store: cfg.Store.(*replica.Store)}
+	r.maintain(ctx, server)
+}
