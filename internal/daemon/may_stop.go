@@ -13,7 +13,9 @@ func (d *daemon) mayStop(ctx context.Context, machine, zone string) ([]actor.Mem
 	if err != nil {
 		return nil, nil, err
 	}
-	members = d.withStoreRefusal(ctx, members)
+	if members, err = d.withStoreRefusal(ctx, members); err != nil {
+		return nil, nil, err
+	}
 	servers, err := d.registry.Stores().List(ctx)
 	if err != nil {
 		return nil, nil, err

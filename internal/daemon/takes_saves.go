@@ -20,28 +20,31 @@ func (d *daemon) membersAndStore(ctx context.Context) ([]actor.Member, error) {
 	if err != nil {
 		return nil, err
 	}
-	return d.withStoreRefusal(ctx, members), nil
+	return d.withStoreRefusal(ctx, members)
 }
 
 // withStoreRefusal lists the store's folder or bucket as down if it takes no writes. A bucket is not listed otherwise.
-func (d *daemon) withStoreRefusal(ctx context.Context, members []actor.Member) []actor.Member {
+func (d *daemon) withStoreRefusal(ctx context.Context, members []actor.Member) ([]actor.Member, error) {
 	st, ok := d.store.(store.Prober)
 	folder := slices.IndexFunc(members, actor.Member.IsWholeStore)
 	if !ok || folder >= 0 && members[folder].Problem != "" {
-		return members
+		return members, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	probing, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	err := cmp.Or(st.Probe(ctx), d.registry.CatalogTrouble())
-	if err == nil {
-		return members
+	err := st.Probe(probing)
+	if err != nil && ctx.Err() != nil { // The caller's time was too short to judge the store.
+		return nil, actor.StoreWait{Err: err}
+	}
+	if err = cmp.Or(err, d.registry.CatalogTrouble()); err == nil {
+		return members, nil
 	}
 	down := actor.Member{Role: "store", Name: actor.FolderStore, Addr: d.Store, State: "down", Problem: "it takes no saves: " + err.Error()}
 	if folder >= 0 {
 		members[folder] = down
-		return members
+		return members, nil
 	}
 	down.Name = actor.BucketStore
 	down.Addr, _, _ = strings.Cut(d.Store, "?")
-	return append(members, down)
+	return append(members, down), nil
 }

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/registry/registrytest"
+	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
 )
 
@@ -59,4 +61,25 @@ func TestAClusterIsNotReadyWhileItsBucketRefuses(t *testing.T) {
 func TestAClusterIsNotReadyWhileItsFolderRefuses(t *testing.T) {
 	dir := filepath.Join(storetest.NewDisk(t).Dir, "store")
 	checkNotReadyAfter(t, dir, func() { storetest.RefuseWrites(t, filepath.Join(dir, "tmp")) })
+}
+
+// stallingStore is a store whose probe lasts until its caller has given up.
+type stallingStore struct {
+	store.Store
+	giveUp context.CancelFunc
+}
+
+func (s stallingStore) Probe(ctx context.Context) error {
+	s.giveUp()
+	return ctx.Err()
+}
+
+func TestACallerWhoseTimeRunsOutInAProbeIsToldOfTheStore(t *testing.T) {
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	d := &daemon{store: stallingStore{giveUp: giveUp}, registry: registrytest.Start(t).Connect(t)}
+	_, err := d.withStoreRefusal(ctx, nil)
+	if _, ok := errors.AsType[actor.StoreWait](err); !ok {
+		t.Errorf("the error is %v", err)
+	}
 }

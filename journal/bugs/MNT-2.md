@@ -26,3 +26,4 @@ One write for each `GET /v1/members`, which may take 3 s longer. The overview an
 
 Another model listed the members of a cluster on a folder 160 times, at a load of about 130. None had a problem, and no file was left.
 By its reading, a caller whose `Torpor-Wait` is under 3 s is told that the registry is out of reach when it is the store that stalls.
+That caller is now told that the call was waiting for the store: `TestACallerWhoseTimeRunsOutInAProbeIsToldOfTheStore`. To shorten the probe instead would have listed a sound but distant bucket as down.
