@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 )
@@ -63,11 +64,17 @@ func (r *Registry) readFormat(ctx context.Context) (format uint64, revision int6
 		return 0, 0, fmt.Errorf("read the cluster's format: %w", err)
 	}
 	kv := one(resp, 0)
+	format, err = formatIn(kv)
+	return format, kv.GetModRevision(), err
+}
+
+// formatIn decodes the row of formatKey, which may be nil. Any error wraps actor.ErrTooNew.
+func formatIn(kv *mvccpb.KeyValue) (format uint64, err error) {
 	if kv == nil {
-		return 0, 0, nil
+		return 0, nil
 	}
 	if format, err = strconv.ParseUint(string(kv.Value), 10, 64); err != nil {
-		return 0, 0, fmt.Errorf("the registry has the unknown format %.20q: %w", kv.Value, actor.ErrTooNew)
+		return 0, fmt.Errorf("the registry has the unknown format %.20q: %w", kv.Value, actor.ErrTooNew)
 	}
-	return format, kv.ModRevision, actor.CheckFormat("the registry", format)
+	return format, actor.CheckFormat("the registry", format)
 }

@@ -1,11 +1,16 @@
 package registry
 
 import (
+	"context"
 	"errors"
+	"strconv"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry/heartbeat"
 	"github.com/torpor-dev/torpor/internal/registry/logmark"
 	"github.com/torpor-dev/torpor/internal/registry/server"
 )
@@ -52,4 +57,22 @@ func TestTheFormatIsNotRaisedWhileAnotherNodeHasALease(t *testing.T) {
 	equal(t, "the node that is in the way then", must(r.RaiseFormat(ctx, ann.Node)), "")
 	check(r.CheckSameFormat(ctx))
 	equal(t, "the one in the next node's way", must(r.RaiseFormat(ctx, bob.Node)), "")
+}
+
+func TestANodeThatHasMissedAnUpgradeTakesNoNewLease(t *testing.T) {
+	r, ctx := start(t)
+	old := dial(t, r.pool.seeds...)
+	session := must(old.Nodes().Join(ctx, actor.Node{Holder: ann}, time.Hour))
+	later := put(formatKey, []byte(strconv.Itoa(actor.Format+1)))
+	must(r.txn(ctx, &pb.TxnRequest{Success: append(heartbeat.End(nodeKey(ann)), later)}))
+	session.wakeKeep()
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute) // The limit only turns a hang into a failure.
+	defer cancel()
+	select {
+	case <-old.Replaced():
+	case <-ctx.Done():
+		t.Fatal("the node goes on")
+	}
+	equal(t, "whether it says why it stops", errors.Is(old.WhyReplaced(), actor.ErrTooNew), true)
+	equal(t, "whether it has a lease", must(r.Nodes().HasLease(ctx, ann.Node)), false)
 }

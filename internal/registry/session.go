@@ -95,6 +95,9 @@ func (s *Session) take(ctx context.Context, displace bool) error {
 		if one(resp, 4) != nil { // A retirement knows only of the nodes that have leases.
 			return fmt.Errorf("this node's newest sandbox build, %s, %w", s.node.Build, errBuildRetired)
 		}
+		if _, err := formatIn(one(resp, 5)); err != nil { // So does an upgrade.
+			return err
+		}
 		if _, err = s.r.txn(ctx, s.takeTxn(resp, displace)); err == nil {
 			resp, err = s.r.read(ctx, s.takeReads()...)
 		}
@@ -117,7 +120,7 @@ func (s *Session) take(ctx context.Context, displace bool) error {
 func (s *Session) takeReads() []*pb.RequestOp {
 	name := s.node.Node
 	return do(get(nodeKey(s.node.Holder)), getSpan(bootsOf(name)), get(joinedPrefix+name), get(rejoinedPrefix+name),
-		get(retiredPrefix+s.node.Build))
+		get(retiredPrefix+s.node.Build), get(formatKey))
 }
 
 // takeTxn returns the transaction that takes a lease, unless a boot of this node has joined or left since the reads.
@@ -133,7 +136,7 @@ func (s *Session) takeTxn(reads *pb.TxnResponse, isFirst bool) *pb.TxnRequest {
 	}
 	return &pb.TxnRequest{
 		Compare: when(unchanged(joined, one(reads, 2).GetModRevision()), unchanged(rejoined, one(reads, 3).GetModRevision()),
-			absent(retiredPrefix+s.node.Build)),
+			absent(retiredPrefix+s.node.Build), unchanged(formatKey, one(reads, 5).GetModRevision())),
 		Success: append(expectation(s.node),
 			put(guard, nil),
 			put(key, encodeJSON(s.node)),
@@ -185,7 +188,7 @@ func (s *Session) keep(ctx context.Context) {
 		}
 		if err = s.take(ctx, false); err == nil {
 			s.r.log.Warn("this node's lease ran out, and it has taken a new one")
-		} else if errors.Is(err, errBuildRetired) {
+		} else if errors.Is(err, errBuildRetired) || errors.Is(err, actor.ErrTooNew) {
 			s.r.Disown(err)
 			return
 		} else if ctx.Err() == nil {

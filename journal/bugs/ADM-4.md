@@ -11,12 +11,18 @@ A node looks at the cluster's format only when it starts, and the new node raise
 ## Fix
 
 The format is raised only while no other node has a lease. A new node waits for that, and says which node it waits for.
-The script that showed it now ends at that wait, before its crash. An old node that is frozen or cut off during the whole upgrade, and then comes back, is still not stopped.
+The script that showed it now ends at that wait, before its crash.
+
+A node that is frozen or cut off during the whole upgrade has no lease meanwhile. So a node now also reads the format whenever it takes a new lease, and stops if that is later than its own.
 
 ## Test
 
-    go test ./internal/registry -run TestTheFormatIsNotRaisedWhile
+    go test ./internal/registry -run 'TestTheFormatIsNotRaisedWhile|TestANodeThatHasMissedAnUpgrade'
 
 ## Cost
 
 After old nodes were killed, the first start waits for their leases to end.
+
+## Still open
+
+That helps only from the next change of format. The programs that have been released do not look, and cannot be changed: `TestAnOldBuildThatMissedAnUpgradeDoesNotServe` shows one of format 5 join again.
