@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
+	"github.com/torpor-dev/torpor/test/knownbug"
 	"github.com/torpor-dev/torpor/test/skip"
 )
 
@@ -115,4 +116,29 @@ func TestOnlyAnUploadThroughE2BTakesAFileFromItsOwner(t *testing.T) {
 			t.Errorf("in the sandbox %q, the file has %d bytes and %s, want %s", sandbox, info.Size, got, want)
 		}
 	}
+}
+
+func TestAnUploadIsWholeThoughItsHardLinksAreNotFoundInTime(t *testing.T) {
+	a := New("", "")
+	a.uploads.folder = t.TempDir()
+	a.uploads.linkSearchLimit = 0
+	dir := t.TempDir()
+	check(t, os.WriteFile(dir+"/file", []byte("old"), 0o600))
+	check(t, os.Link(dir+"/file", dir+"/link"))
+	reader, err := os.Open(dir + "/file")
+	check(t, err)
+	defer reader.Close()
+	first := make([]byte, 1)
+	_, err = reader.Read(first)
+	check(t, err)
+
+	if !uploadTo(a, dir+"/file", "", strings.NewReader("new")) {
+		t.Fatal("the upload was refused")
+	}
+	rest, err := io.ReadAll(reader)
+	check(t, err)
+	if got := string(first) + string(rest); got != "old" {
+		err = fmt.Errorf("a program that was reading the file got %q", got)
+	}
+	knownbug.Expect(t, "KB-18", err)
 }

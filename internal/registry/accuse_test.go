@@ -2,6 +2,8 @@ package registry
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/registry/heartbeat"
+	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 func TestALeaseEndsOnceTwoNodesHaveAccusedItSinceItsLastHeartbeat(t *testing.T) {
@@ -76,4 +79,18 @@ func TestAnAccuserCountsOnlyTheSilenceThatItHasWatchedPromptly(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAStallThatIsShorterThanTheLeaseBringsNoAccusation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lease, stall = 5 * time.Second, 3 * time.Second
+		began := time.Now()
+		s := &Session{ttl: lease, since: 1, renewed: began}
+		_, err := s.awaitSilence(t.Context(), func() (int64, error) { return 1 + int64(time.Since(began)/stall), nil })
+		var bug error
+		if !errors.Is(err, errHeard) {
+			bug = fmt.Errorf("the node is accused after %v of a stall of %v", time.Since(began), stall)
+		}
+		knownbug.Expect(t, "KD-52", bug)
+	})
 }

@@ -1,10 +1,12 @@
 package registry
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // Every wall clock says that the timeout was an hour ago, and the service clock has an hour of it left.
@@ -38,4 +40,28 @@ func TestClocksThatWereSetForwardPauseNoSandbox(t *testing.T) {
 	wantPaused("at a node that has started since", false)
 	advanceTo(time.Hour)
 	wantPaused("once it has had its time", true)
+}
+
+// The nodes have seen no step at first, as if their clocks had been set forward while they were down.
+func TestAPauseByTimeoutIsNeitherEarlyNorUndone(t *testing.T) {
+	r, ctx := start(t)
+	w := addWorkspace(ctx, r, Workspace{ID: "w", AutoPause: true, Ends: time.Now().Add(-time.Hour), ServiceEnds: time.Hour})
+	check(r.ServiceClock().Advance(ctx, func(clock Clock) Clock {
+		clock.Wall = time.Now()
+		return clock
+	}))
+	isPaused := func() bool {
+		w, _, err := r.Workspaces().Get(ctx, w.ID)
+		check(err)
+		return must(r.Workspaces().IsPausedForAll(ctx, w))
+	}
+	var early, undone error
+	if isPaused() {
+		early = errors.New("a sandbox that has had none of its hour is paused")
+		r.pretendedStep = 2 * time.Hour
+		if !isPaused() {
+			undone = errors.New("after a step of the clock, it runs again")
+		}
+	}
+	knownbug.Expect(t, "KB-19", errors.Join(early, undone))
 }

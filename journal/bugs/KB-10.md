@@ -29,3 +29,7 @@ A model tried to make the check refuse a sound store, and could not. Under `--hu
 It did so after a restore, a growth, a rebuild and a change of the secret, and with the snapshots of the releases of formats 3 to 8.
 Its build had one line more, which showed that the check ran each time, but for format 3, whose headers lack the revision. After a stop in order the check never ran.
 It read that every key which lasts today lasted in each release. To make a fleeting key last would break that, and could refuse an upgrade. No large registry was tried.
+
+## Still open
+
+The case `many-keys` of the test shows the bound, which it lowers to ten keys. Etcd can filter keys by their last change, but still reads them all to do so, so that is no cheaper. It was only weighed.

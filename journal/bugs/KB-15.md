@@ -22,3 +22,7 @@ A call that was cut still comes again under a new id. No fix is possible there: 
 ## Cost
 
 Each timer's call to an actor with over 32 lost ranges makes one more read of the registry.
+
+## Still open
+
+`TestATimersCallThatACrashHasCutKeepsItsID` shows the new id. The old one is spent, so a call that kept it would be refused, and the timer lost.

@@ -24,3 +24,8 @@ Two tests of the overwrite had used a hard link to reach it. They now also give 
 ## Cost
 
 An upload to a file whose other name is far away lists the folders between them. For a moment, one name has the new file and another the old.
+
+## Still open
+
+`TestAnUploadIsWholeThoughItsHardLinksAreNotFoundInTime` shows the mixture, with a search that has no time. A file system does not list a file's names, so the search cannot be made short.
+An upload must then split the links, be refused, or be written in place. The first two would break programs that work today.

@@ -37,3 +37,8 @@ A second engineer agrees that the marked case was wrong, since no code could pas
 So `TestOneFastClockStopsNoSandboxsWork` has the case again, with a step noted in the service clock. Both tests fail without the fix. The comparison of the two clocks in `wallStep` was only read.
 
 By reading, a timeout's pause is no longer final. If a sandbox timed out in an outage, and one node's clock is then set forward by more than it is overdue, the other nodes take it for running until its service time is up. That was not reproduced.
+
+## Still open
+
+`TestAPauseByTimeoutIsNeitherEarlyNorUndone` shows both cases that are left, with a pretended step. Its first has the inputs of an outage, so it shows the bug, and cannot pass while an outage counts towards a pause.
+The second would need the pause to be written down by whoever first reads it, which makes a write of each such read. That was not built.

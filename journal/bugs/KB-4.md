@@ -28,3 +28,7 @@ the pages spill because neither RAM nor the store can take them, and nobody has 
 ## Cost
 
 A spilled page takes 32 more bytes of RAM, which is 8 MiB for each GiB. A page that takes a used slot first reads it.
+
+## Still open
+
+`TestSpilledPagesOutlastDamageToTwoRows` shows the least damage that parity cannot mend: the same page of two rows. More parity would only move that bound.

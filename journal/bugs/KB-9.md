@@ -29,3 +29,8 @@ A node keeps one status for each server.
 A model ran `ready` 226 times on five nodes under `--hurry`, while actors were saved and deleted. The nodes counted 713 vacuums. It never failed, and no node doubted a server, even after a retirement.
 A full disk was not tried. By reading, a false alarm lasts only until repair's next census.
 `recordedStarts` gained a mutex and returns a copy, as the registry does. Its tests are as strict. The new test passed 32 times of 32 on a busy machine.
+
+## Still open
+
+`TestAStartComesOffTheRecordIfAPutSinceTheLastSurveyIsUndone` shows what is left, with a real server and no survey between the put and the setback.
+The server then gives just the status that the node last saw, so no comparison of statuses can tell. Each node that puts would have to share a count of its puts, and that was not built.

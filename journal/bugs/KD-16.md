@@ -22,3 +22,7 @@ one of over 500 ms still drops such an edit, as it would on a laptop that is shu
 ## Cost
 
 A pause that follows an edit to a watched file takes up to 500 ms longer, and the guest keeps its RAM for as long. Any other costs one more call to the sentry.
+
+## Still open
+
+`TestAWatcherWithALongThrottleSeesAnEditAfterASleep` shows it on a real cluster, with a throttle of 2 s.

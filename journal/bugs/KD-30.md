@@ -2,7 +2,7 @@
 
 ## How it showed
 
-It follows from [the cold tier's design](../cold-tier.md), and was not run again.
+A model that read [the cold tier's design](../cold-tier.md) listed it.
 
 ## Cause
 
@@ -15,7 +15,9 @@ A bucket that has lost a pack answers as one does that will have it again tomorr
 
 ## Test
 
-None is marked, since a test that demanded an end would contradict those promises.
+    go test ./internal/storage/checkpoint -run TestTheWaitForAColdPackThatIsGoneEnds
+
+It is marked, and shows an open that still waits after 10 minutes. It cannot pass while those promises stand.
 
 ## Cost
 

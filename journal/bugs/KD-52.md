@@ -4,7 +4,7 @@ This follows from promise 346, and stays.
 
 ## How it showed
 
-It was known from [the design](../silent-nodes.md). With seed 170101 the check of the promises froze a node for 3.4 s, and its lease was ended after 2.3 s.
+A model that read [the design](../silent-nodes.md) listed it. With seed 170101 the check of the promises froze a node for 3.4 s, and its lease was ended after 2.3 s.
 
 ## Cause
 
@@ -18,6 +18,7 @@ There was none: each verdict fell on a node that the check had frozen or cut off
 ## Test
 
 The check's rule `silent-node-is-not-given-up-too-early` wants no rollback within two fifths of the lease.
+`TestAStallThatIsShorterThanTheLeaseBringsNoAccusation` is marked, and shows the accusation. It cannot pass while that promise stands.
 
 ## Cost
 

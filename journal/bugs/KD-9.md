@@ -24,3 +24,7 @@ and only that build can read its checkpoints. The same holds for the random numb
 ## Cost
 
 An old sentry cannot say how much was read from a connection that has been reset. So such a call holds its actor for the whole 2 minutes, and a move until its deadline.
+
+## Still open
+
+`TestAnOlderBuildIsNotLetGoWithAnAnswerUnread` shows that the node stops waiting for such a guest. No test shows the old sentry itself drop the bytes.

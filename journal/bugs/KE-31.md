@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A model that read the documents listed it, with the body that a guest leaves unread. Neither has been reproduced for this entry.
+A model that read the documents listed it, with the body that a guest leaves unread. The first has since been shown on a real cluster, and the second has not.
 
 ## Cause
 
@@ -15,3 +15,13 @@ A client that needs all of it saved can send `Torpor-Durable`, which also holds 
 
 A guest that has answered, and reads nothing of a large body for 8 s, looks the same whether it has refused the body or will read it later.
 To wait longer would hold up the answer of the first kind. The second gets a reset, and so never takes a part of the body for the whole.
+
+## Test
+
+    sudo go test ./test/durable -run TestLostListsARequestWhoseLateWorkIsUndone
+
+It is marked.
+
+## Cost
+
+None, since nothing was changed.

@@ -20,3 +20,8 @@ Nor are they counted, since `cold_bytes` is a part of `stored_bytes`, which is t
 ## Cost
 
 None. A backup still waits up to a minute for a bucket that is away, before it goes on.
+
+## Still open
+
+`cold_bytes` is zero while the bucket has the fallbacks: see the case `cold-bytes` of the test. The API defines it as a part of `stored_bytes`, so to count them there would break programs that subtract one from the other.
+It would take a new field, which was not built.

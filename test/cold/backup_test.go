@@ -1,6 +1,7 @@
 package cold
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
@@ -9,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/test/knownbug"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -89,6 +91,13 @@ func TestABackupOfAHotActorDoesWithoutItsColdFallbacks(t *testing.T) {
 	for a.change(); a.status().Usage.Cold > 0; {
 		a.change()
 	}
+	t.Run("cold-bytes", func(t *testing.T) {
+		var bug error
+		if err := link.checkEmpty(); err != nil {
+			bug = fmt.Errorf("the actor has no cold_bytes, but %w", err)
+		}
+		knownbug.Expect(t, "RVW-3", bug)
+	})
 	bucket.SetFront(func(w http.ResponseWriter, r *http.Request, service http.Handler) {
 		if !strings.HasSuffix(r.URL.Path, "/") && !strings.Contains(r.URL.Path, "/catalog/") {
 			w.Header().Set("Content-Type", "application/xml")

@@ -1,9 +1,12 @@
 package durable
 
 import (
+	"bytes"
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/torpor-dev/torpor/test/knownbug"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -38,6 +41,19 @@ func TestAWatcherSeesAnEditAfterASleep(t *testing.T) {
 		a.pause()
 		time.Sleep(400 * time.Millisecond)
 	}
+}
+
+func TestAWatcherWithALongThrottleSeesAnEditAfterASleep(t *testing.T) {
+	t.Parallel()
+	a := newActor(t, ownCluster(t, 1, bytes.Replace(throttle, []byte("> 0.3"), []byte("> 2"), 1)), "guest")
+	a.get("/")
+	a.pause()
+	time.Sleep(2100 * time.Millisecond)
+	var bug error
+	if string(a.get("/").Body) != "seen" {
+		bug = errors.New("a throttle of 2 s has dropped an edit that came over 2 s after the last")
+	}
+	knownbug.Expect(t, "KD-16", bug)
 }
 
 func TestAGuestThatNeverSettlesStillSleeps(t *testing.T) {

@@ -8,6 +8,10 @@ func TestAProxyHidesNoRollback(t *testing.T) {
 	play(t, "SDK-5", "proxy_hides_rollback.py")
 }
 
+func TestAnOldBuildThatMissedAnUpgradeDoesNotServe(t *testing.T) {
+	play(t, "ADM-4", "old_node_misses_upgrade.py")
+}
+
 func TestATurnThatPollsStaysAwake(t *testing.T) {
 	play(t, "KD-53", "turn_sleeps_in_its_middle.py")
 }

@@ -79,7 +79,7 @@ func (c Catalog) compare(ctx context.Context, reg *registry.Registry) error {
 	if err != nil || old != nil {
 		return cmp.Or(err, old)
 	}
-	return checkReplacement(ctx, reg, replacement)
+	return c.checkReplacement(ctx, reg, replacement)
 }
 
 // mostKeysCompared keeps a check of a large registry to about a tenth of a second.
@@ -87,18 +87,18 @@ const mostKeysCompared = 50_000
 
 // checkReplacement returns ErrStoreBehind if the snapshot that has replaced the mark's segment is of another history.
 // Its claim can no longer be looked up. But a snapshot of this registry has each key's last change up to its end.
-func checkReplacement(ctx context.Context, reg *registry.Registry, snapshot header) error {
+func (c Catalog) checkReplacement(ctx context.Context, reg *registry.Registry, snapshot header) error {
 	if snapshot.Changed == 0 { // There is no such snapshot, or it does not say.
 		return nil
 	}
 	errEnough := errors.New("enough keys have been compared")
-	compared := 0
-	err := reg.Catalog().LastingKeys(ctx, func(c registry.Change) error {
-		if snapshot.Changed < c.Revision && c.Revision <= snapshot.To {
-			return storeIsBehind("its catalog lacks the change of revision %d", c.Revision)
+	left := cmp.Or(c.keysCompared, mostKeysCompared)
+	err := reg.Catalog().LastingKeys(ctx, func(last registry.Change) error {
+		if snapshot.Changed < last.Revision && last.Revision <= snapshot.To {
+			return storeIsBehind("its catalog lacks the change of revision %d", last.Revision)
 		}
-		compared++
-		if compared == mostKeysCompared {
+		left--
+		if left == 0 {
 			return errEnough
 		}
 		return nil

@@ -13,6 +13,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
+	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // copyRegistry copies the registry's disk, and returns the function that puts the copy back.
@@ -350,4 +351,13 @@ func TestCheckRefusesAStoreWhoseOtherHistoryHasBeenPruned(t *testing.T) {
 	work("second", 20, 200).kill()
 	Must(t, second.Check(r.ctx, r.reg))
 	wantError(t, "the other history", first.Check(r.ctx, r.reg), ErrStoreBehind)
+
+	t.Run("many-keys", func(t *testing.T) {
+		first.keysCompared = 10 // The records of the early actors come first, and both histories have those.
+		var bug error
+		if err := first.Check(r.ctx, r.reg); !errors.Is(err, ErrStoreBehind) {
+			bug = fmt.Errorf("the check of a registry with more keys than it compares gives %v", err)
+		}
+		knownbug.Expect(t, "KB-10", bug)
+	})
 }

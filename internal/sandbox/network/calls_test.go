@@ -1,11 +1,14 @@
 package network
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // awaitOutbound waits, on the signs alone, until so many connections are in use and so many calls are held back.
@@ -178,4 +181,16 @@ func TestOnlyACallThatIsSeenToBeInProgressIsAwaited(t *testing.T) {
 			t.Errorf("%v after %q and %q, a call is in progress: %v", c.silence, c.sent, c.got, got)
 		}
 	}
+}
+
+func TestATLSCallWhoseAnswerPausesIsAwaited(t *testing.T) {
+	var u usage
+	now := time.Unix(1e9, 0)
+	u.sent([]byte("\x16\x03\x01 and so on"), now)
+	u.got([]byte("the first part of an answer"), now)
+	var bug error
+	if !u.isInCall(true, now.Add(6*time.Second)) {
+		bug = errors.New("after 6 s of silence, a move would cut the call")
+	}
+	knownbug.Expect(t, "KD-15", bug)
 }

@@ -1,14 +1,18 @@
 package network
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/adapters/gonet"
+
+	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 const answer = "an answer that the guest has yet to read"
@@ -181,5 +185,19 @@ func TestAnAnswerStaysUnreadThoughTheGuestGoesOnSending(t *testing.T) {
 		}
 		nw.CloseEgress()
 		awaitOutbound(t, nw, 0, 0)
+	})
+}
+
+func TestAnOlderBuildIsNotLetGoWithAnAnswerUnread(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &call{all: newCalls(), ctx: t.Context(), dropsUnread: true}
+		c.noteProgressLocked(time.Now())
+		time.Sleep(3 * time.Minute)
+		c.noteReading(true, false, true)
+		var bug error
+		if !c.awaitsReader() {
+			bug = errors.New("after 3 minutes the actor may sleep, and its build then drops the answer")
+		}
+		knownbug.Expect(t, "KD-9", bug)
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
 	"github.com/torpor-dev/torpor/internal/support/diskroom"
 	"github.com/torpor-dev/torpor/internal/support/pagecache"
+	"github.com/torpor-dev/torpor/test/knownbug"
 	"github.com/torpor-dev/torpor/test/skip"
 )
 
@@ -142,4 +143,21 @@ func TestSpilledPagesOutlastDamage(t *testing.T) {
 	if _, err := holder.Read(pages[0]); !errors.Is(err, actor.ErrChangesDamaged) {
 		t.Errorf("a page of a file that is all gone gave %v", err)
 	}
+}
+
+func TestSpilledPagesOutlastDamageToTwoRows(t *testing.T) {
+	const size, row = 1 << 20, 64 << 10
+	pool := &Pool{Dir: t.TempDir(), Warm: &pagecache.Budget{Limit: 2 * size}, Yield: func(int64) {}, Log: storetest.Log(t)}
+	holder := pool.NewHolder()
+	defer holder.Close()
+	want := make([]byte, size)
+	rand.Read(want)
+	pages := holder.Hold(t.Context(), want)
+	_, err := holder.file.WriteAt(make([]byte, 2*row), 0)
+	storetest.Must(t, err)
+	got, err := holder.Read(pages[0])
+	if err == nil && !bytes.Equal(got, want[:pageSize]) {
+		t.Error("a damaged page is taken for sound")
+	}
+	knownbug.Expect(t, "KB-4", err)
 }

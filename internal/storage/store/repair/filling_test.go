@@ -2,6 +2,7 @@ package repair_test
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"os"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/repair"
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
+	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // replaceDisk starts a server again on an empty disk, and marks it as it would mark itself.
@@ -256,4 +258,56 @@ func TestEitherNameOfOneAddressCanBeRetired(t *testing.T) {
 			t.Errorf("%d packs still need %s: %v", left, name, err)
 		}
 	}
+}
+
+// No survey comes between the put and the setback, since none is due for an hour.
+func TestAStartComesOffTheRecordIfAPutSinceTheLastSurveyIsUndone(t *testing.T) {
+	r := newRig(t, 3, 5)
+	server, oldDisk := r.Servers[0], t.TempDir()
+	server.Kill()
+	Run(t, "cp", "-a", server.Config.Dir+"/.", oldDisk)
+	server.Start()
+	starts := &recordedStarts{recorded: make(chan actor.StoreStarts, 100)}
+	asked := make(chan chan<- struct{})
+	cfg := r.config(r.clients[0])
+	cfg.Starts = starts
+	cfg.Asked = asked
+	cfg.Census = &repair.Census{Store: r.clients[0]}
+	cfg.Every = time.Hour
+	cfg.ScrubPause = time.Hour
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+	running.Go(func() { repair.Run(ctx, cfg) })
+	for record := (actor.StoreStarts{}); record[server.Addr] == ""; {
+		select {
+		case record = <-starts.recorded:
+		case asked <- make(chan struct{}):
+		case <-ctx.Done():
+			knownbug.CannotTell(t, "KB-9", "the start was not recorded in time")
+		}
+	}
+	late := NewID()
+	for _, s := range r.Servers {
+		Eventually(t, func() error { return s.Put(t.Context(), late, Pack(late, 4096)) })
+	}
+
+	server.Kill()
+	Must(t, os.RemoveAll(server.Config.Dir))
+	Run(t, "cp", "-a", oldDisk, server.Config.Dir)
+	server.Start()
+	Eventually(t, func() error { // The list of members does this.
+		status, err := server.Status(t.Context())
+		if err != nil {
+			return err
+		}
+		return cfg.Census.NoteStatus(t.Context(), server.Name, status)
+	})
+	record, err := starts.FilledStarts(ctx)
+	Must(t, err)
+	if record[server.Addr] != "" && !server.Has(late) {
+		err = errors.New("the server counts as filled, and lacks a pack")
+	}
+	knownbug.Expect(t, "KB-9", err)
 }

@@ -1,0 +1,33 @@
+package durable
+
+import (
+	_ "embed"
+	"errors"
+	"io"
+	"net/http"
+	"testing"
+
+	"github.com/torpor-dev/torpor/test/knownbug"
+	"github.com/torpor-dev/torpor/test/rig"
+)
+
+//go:embed testdata/late_work.py
+var lateWork []byte
+
+func TestLostListsARequestWhoseLateWorkIsUndone(t *testing.T) {
+	t.Parallel()
+	c := ownCluster(t, 1, lateWork)
+	a := newActor(t, c, "guest")
+	resp, err := a.api.Open(t.Context(), http.MethodGet, "/v1/actors/"+a.id+"/http/work", rig.Header(durably, "Torpor-Wait: 2m"), nil)
+	rig.Check(t, err)
+	defer resp.Body.Close()
+	if _, err := io.ReadFull(resp.Body, make([]byte, len("done!"))); err != nil {
+		knownbug.CannotTell(t, "KE-31", "the answer broke off: "+err.Error())
+	}
+	crash(t, c)
+	a.api = c.Client(0).Retrying() // The first client would be told of the rollback.
+	if string(a.get("/").Body) == "0" && len(a.status().Lost) == 0 {
+		err = errors.New("work that an answer had shown is undone, and no request is listed as lost")
+	}
+	knownbug.Expect(t, "KE-31", err)
+}
