@@ -253,7 +253,7 @@ func (in *Injector) play(ctx context.Context, r round) (err error) {
 		w.Start = in.Record.Now()
 		in.begun = true
 		if err := w.do(ctx, in, w.process); err != nil {
-			return errors.Join(fmt.Errorf("%s %s: %w", w.kind, w.Target, err), in.heal(ctx, active[:i+1]))
+			return errors.Join(fmt.Errorf("%s %s: %w", w.kind, w.Target, err), in.abandon(ctx, r, active[:i+1], struck))
 		}
 	}
 	injectedAt := in.Record.Now()
@@ -278,6 +278,18 @@ func (in *Injector) play(ctx context.Context, r round) (err error) {
 		return errors.Join(err, callErr)
 	}
 	return errors.Join(in.awaitNodes(ctx), in.Canary.Pause(ctx))
+}
+
+// abandon ends a round whose last fault has failed. That fault may have struck all the same: one that waits in vain for
+// a crash has already restarted its node. So the canary is called as in any round, and the history shows what became of its work.
+func (in *Injector) abandon(ctx context.Context, r round, active []*activeFault, struck []string) error {
+	var calling sync.WaitGroup
+	defer calling.Wait()
+	calling.Go(func() { in.Canary.CallUntilAnswered(ctx, struck) }) // The checker judges these calls.
+	if !r.outage {
+		calling.Wait()
+	}
+	return in.heal(ctx, active)
 }
 
 // plan picks the target processes, and lists the routers among them.
