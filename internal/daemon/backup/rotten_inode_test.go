@@ -6,8 +6,6 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
@@ -69,7 +67,7 @@ type undeletable struct {
 
 func (s undeletable) Delete(ctx context.Context, id actor.PackID) (bool, error) {
 	if id == s.id {
-		return false, syscall.EBADMSG
+		return false, store.Damaged(id, syscall.EBADMSG) // A folder's plain error would be tried again for 30 s.
 	}
 	return s.Scanner.Delete(ctx, id)
 }
@@ -100,17 +98,14 @@ func TestAPrunePassesOverARottenInode(t *testing.T) {
 }
 
 func TestAPruneEndsThoughAnOldSummaryHasARottenInode(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		d := newDestination(t)
-		old := addBackup(t, d)
-		time.Sleep(time.Minute)
-		addBackup(t, d)
-		d.Store.Scanner = undeletable{d.Store.Scanner, old.object().ID()}
-		_, err := d.Prune(t.Context(), 1, new(Progress))
-		page := store.Object{Kind: store.KindPart, Number: old.Pages[0]}
-		if isListed(t, d, old.object().ID()) && !isListed(t, d, page.ID()) {
-			t.Error("a backup is listed without its packs")
-		}
-		knownbug.Expect(t, "MNT-1", err)
-	})
+	d := newDestination(t)
+	old := addBackup(t, d)
+	addBackup(t, d)
+	d.Store.Scanner = undeletable{d.Store.Scanner, old.object().ID()}
+	_, err := d.Prune(t.Context(), 1, new(Progress))
+	page := store.Object{Kind: store.KindPart, Number: old.Pages[0]}
+	if isListed(t, d, old.object().ID()) && !isListed(t, d, page.ID()) {
+		t.Error("a backup is listed without its packs")
+	}
+	knownbug.Expect(t, "MNT-1", err)
 }
