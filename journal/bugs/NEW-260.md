@@ -24,6 +24,8 @@ We weighed two bounds for the whole guest, and built neither:
 
 A model that worked on the sandbox later tried to show what is left. It had 36 or 40 processes begin to fill 64 MiB each, in a guest of 256 MiB, and stopped the sentry for 3 s once they had taken 32 MiB.
 In six runs the guest lived, with 186 to 275 MiB. Not all the processes may have begun by then, so that does not show the case to be impossible.
+Another had 48 such processes spin on a flag in shared memory, so that all began together, on four cores. It stopped the sentry for 7 s once the guest had 200 MiB.
+In three runs the guest lived, with 294 to 374 MiB. The case has never been seen, so no test is marked with it.
 
 ## Test
 
