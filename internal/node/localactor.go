@@ -51,6 +51,7 @@ type localActor struct {
 	published      *incarnation            // published is inc for other goroutines, once inc has an instance.
 	endIncarnation context.CancelCauseFunc // endIncarnation ends the latest incarnation. It is nil if there has been none.
 	lastFence      actor.Fence             // lastFence is the fence of that incarnation.
+	departure      departure
 	// unsaveableSince is when saves began to fail because of the actor itself. It is zero unless saveErr is such a failure.
 	unsaveableSince time.Time
 
@@ -65,6 +66,7 @@ type localActor struct {
 	fork       *fork       // fork is the one in progress, or nil.
 	lastWake   wakeReport
 	resumedAt  time.Time  // resumedAt is when a client resumed the actor here. Its next request or pause clears it.
+	movedInAt  time.Time  // movedInAt is when the resume of a move last had its turn here.
 	waited     workerWait // waited is the request for whose sake the actor last stopped resting.
 	workingSet workingSet
 	dormant    bool // dormant is as in schedule.State.
@@ -202,7 +204,7 @@ func (a *localActor) step(v view) bool {
 // Each method whose name begins with "step" reports the same.
 func (a *localActor) do(action lifecycle.Action, v view) bool {
 	takesHead := action == lifecycle.Deliver || action == lifecycle.BeginFork || action == lifecycle.BeginPause
-	if takesHead && a.yieldsToReservation(v) {
+	if takesHead && (a.yieldsToReservation(v) || a.yieldsAfterMove(v)) {
 		return false
 	}
 	switch action {

@@ -93,6 +93,9 @@ func (a *localActor) claimPause(v view) bool {
 	p := a.pause
 	if p == nil || p.ctx.Err() == nil && p.fate.CompareAndSwap(pauseOpen, pauseTakesEffect) {
 		a.uploaded.Add(1) // This is progress, so the step in the registry gets a time of its own.
+		if p != nil && p.Move {
+			a.noteDeparture()
+		}
 		return true
 	}
 	p.giveUpIfHopeless(v)

@@ -188,6 +188,9 @@ func (n *Node) enqueue(req *queuedRequest, cached bool) (*localActor, error) {
 		// This is usual for an actor that has left RAM, so the actor's goroutine is not started just to say so.
 		return nil, &peer.TurnedBack{Reason: peer.Stale, Detail: detailMoved}
 	}
+	if a != nil && a.departure.turnsBack(req) {
+		return nil, &peer.TurnedBack{Reason: peer.Stale, Detail: detailMoved}
+	}
 	if a == nil {
 		switch {
 		case n.drain.active():

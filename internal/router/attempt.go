@@ -105,7 +105,7 @@ func (rr *routedRequest) newMessage(kind peer.Kind, rt *route) *peer.Attempt {
 		IfWarm:     rt.ifWarm,
 		PaceLimit:  rt.paceLimit,
 		Dormant:    rr.dormant,
-		Move:       kind != rr.Kind,
+		Move:       rr.moving,
 		Request:    rr.Request.Request,
 	}
 	if rr.attempts <= maxTraced {

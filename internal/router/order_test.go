@@ -6,12 +6,14 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
@@ -98,39 +100,89 @@ func TestRequestsKeepTheirOrderAcrossRouters(t *testing.T) {
 	}
 }
 
-// Both calls are known to the old node when the move begins. The move's wake is then slower than router 1.
-func TestRequestsKeepTheirOrderThroughAMove(t *testing.T) {
-	t.Parallel()
-	g := newRig(t, 2, 1)
-	a := g.create("a")
-	g.want(g.do(0, resume(a, "node-0")), "")
+// newMoveRig has the actor "a" on node-0. Each attempt first passes before. start returns once a node has heard of its request.
+func newMoveRig(t *testing.T, before func(*peer.Attempt), queued func(*peer.Attempt)) (_ *rig, start func(int, *Request) <-chan result) {
+	g := newRig(t, 2, 1, func(c *node.Config) { c.ReservationWait = 16 * time.Second })
+	g.want(g.do(0, resume(g.create("a"), "node-0")), "")
 	var known sync.Map
-	passed := make(chan struct{})
 	g.meddle.Store(new(func(ctx context.Context, n peer.Node, at *peer.Attempt, emit func(peer.Event) error) error {
-		if at.Kind == peer.Resume {
-			select {
-			case <-passed:
-			case <-time.After(5 * time.Second):
-			}
+		began := time.Now()
+		before(at)
+		at.Age += time.Since(began)            // The router was slow, and not the network.
+		if at.Record.Holder.Node == "node-1" { // The calls came so close together that their times on the way could swap them.
+			at.Age += map[string]time.Duration{"1": 2 * time.Minute, "2": time.Minute}[at.Key]
 		}
 		return n.Serve(ctx, at, func(e peer.Event) error {
 			if e.Stage == peer.Queued {
 				known.Store([2]uint64{at.Router, at.Counter}, true)
+				queued(at)
 			}
 			return emit(e)
 		})
 	}))
-	var results []<-chan result
-	for i, req := range []*Request{call(a, "slow", "/block"), resume(a, "node-1"), call(a, "1", "/"), call(a, "2", "/")} {
-		results = append(results, g.start(i/3, req))
-		g.await(func() bool { return len(maps.Collect(known.Range)) > i })
+	return g, func(router int, req *Request) <-chan result {
+		others := len(maps.Collect(known.Range))
+		done := g.start(router, req)
+		g.await(func() bool { return len(maps.Collect(known.Range)) > others })
+		return done
 	}
+}
+
+// All the calls are known to the old node when the move begins. Router 1 is then quicker than the move's wake, and slower to follow it.
+func TestRequestsKeepTheirOrderThroughAMove(t *testing.T) {
+	t.Parallel()
+	triedToWake, noteTry := context.WithCancel(t.Context())
+	defer noteTry()
+	lastQueued, noteLast := context.WithCancel(t.Context())
+	defer noteLast()
+	g, start := newMoveRig(t, func(at *peer.Attempt) {
+		switch {
+		case at.Key == "2" && !at.Record.Held():
+			noteTry()
+		case at.Kind == peer.Resume:
+			<-triedToWake.Done()
+			time.Sleep(aWhile)
+		case at.Key == "2" && at.Record.Holder.Node == "node-1":
+			<-lastQueued.Done()
+			time.Sleep(aWhile)
+		}
+	}, func(at *peer.Attempt) {
+		if at.Key == "3" {
+			noteLast()
+		}
+	})
+	earlier := []<-chan result{
+		start(0, call("a", "slow", "/block")), start(0, resume("a", "node-1")), start(0, call("a", "1", "/")), start(1, call("a", "2", "/")),
+	}
+	last := start(0, call("a", "3", "/"))
 	close(g.proceed)
-	last := <-results[3]
-	close(passed)
-	g.want(last, "")
-	for _, done := range results[:3] {
+	g.want(<-last, "slow 1 2 3", peer.HeaderNode, "node-1")
+	for _, done := range earlier {
 		g.want(<-done, "")
+	}
+}
+
+// Both calls are known to the old node when the drain begins. Router 0 is then slower than router 1.
+func TestRequestsKeepTheirOrderThroughADrain(t *testing.T) {
+	t.Parallel()
+	passed, notePassed := context.WithCancel(t.Context())
+	defer notePassed()
+	var draining atomic.Bool
+	g, start := newMoveRig(t, func(at *peer.Attempt) {
+		if at.Key == "1" && draining.Load() {
+			_ = wait.Sleep(passed, 10*time.Second)
+		}
+	}, func(*peer.Attempt) {})
+	slow := start(0, call("a", "slow", "/block"))
+	first := start(0, call("a", "1", "/"))
+	second := start(1, call("a", "2", "/"))
+	draining.Store(true)
+	g.drain(time.Hour)
+	close(g.proceed)
+	last := <-second
+	notePassed()
+	for _, res := range []result{last, <-slow, <-first} {
+		g.want(res, "")
 	}
 	var err error
 	if last.body != "slow 1 2" {

@@ -79,6 +79,7 @@ type Attempt struct {
 	// Dormant is set if a node has said so, in turning back an earlier attempt.
 	Dormant bool
 	// Move is set on a Pause that the router makes in order to wake the actor on another node. It waits for an outbound call to end.
+	// It is also set on the Resume that follows.
 	Move bool
 	// Trace is the router's span, if the node should add its own.
 	Trace tracing.Parent
