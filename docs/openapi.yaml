@@ -1135,7 +1135,7 @@ components:
         id: {$ref: "#/components/schemas/Name"}
         template: {$ref: "#/components/schemas/Name"}
         state: {type: string, enum: [running, waiting, asleep]}
-        stale: {type: boolean, description: "Set if its node has not answered. The state is then a guess, and the epoch may be too low."}
+        stale: {type: boolean, description: "Set if its node has not answered, or no longer has it. The state is then a guess, and the epoch may be too low."}
         node: {type: string}
         epoch: {$ref: "#/components/schemas/Count"}
         checkpoint: {$ref: "#/components/schemas/Count"}

@@ -17,7 +17,7 @@ type Reboot struct {
 	ToFallback bool `json:",omitempty"`
 	// Hold is the registry's key that keeps the snapshot's checkpoint. The rewind is committed only while that exists.
 	Hold []byte `json:",omitempty"`
-	// Timers is the snapshot's Template.Timers.
+	// Timers is the snapshot's Template.Timers. The registry has a fallback's, and Timers then has those of them that it has served.
 	Timers []Timer `json:",omitzero"`
 }
 

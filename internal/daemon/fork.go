@@ -8,6 +8,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
 )
 
@@ -17,10 +18,14 @@ const firedEarlyBy = time.Minute
 // forks implements router.Forks.
 type forks struct{ d *daemon }
 
-func (f forks) PlanFork(ctx context.Context, rec actor.Record, want actor.ForkTargets) (ownership.Step, error) {
+func (f forks) planner() registry.Forks {
 	planner := f.d.registry.Forks()
 	planner.Unserved = f.unserved
-	return planner.PlanFork(ctx, rec, want, func(ctx context.Context, root actor.Root) (actor.PackSizes, error) {
+	return planner
+}
+
+func (f forks) PlanFork(ctx context.Context, rec actor.Record, want actor.ForkTargets) (ownership.Step, error) {
+	return f.planner().PlanFork(ctx, rec, want, func(ctx context.Context, root actor.Root) (actor.PackSizes, error) {
 		if f.d.runtime == nil {
 			return checkpoint.SizedPacks(ctx, f.d.tiered, f.d.packKey, root)
 		}

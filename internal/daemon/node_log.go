@@ -114,8 +114,8 @@ func (d *daemon) warnHolder(ctx context.Context, rec actor.Record) error {
 }
 
 // catchUp raises the epoch and the seq in each held record to those that its holder has given out, if that answers.
-// It returns the holders that did not.
-func (d *daemon) catchUp(ctx context.Context, recs []actor.Record) (silent []actor.Holder) {
+// It returns the actors whose records may still lag: their holders are silent, or have let them go since the records were read.
+func (d *daemon) catchUp(ctx context.Context, recs []actor.Record) (stale map[actor.UID]bool) {
 	if d.logged == nil {
 		return nil
 	}
@@ -125,6 +125,7 @@ func (d *daemon) catchUp(ctx context.Context, recs []actor.Record) (silent []act
 			byHolder[rec.Holder] = append(byHolder[rec.Holder], &recs[i])
 		}
 	}
+	stale = map[actor.UID]bool{}
 	var asking sync.WaitGroup
 	var mu sync.Mutex
 	for holder, held := range byHolder {
@@ -134,19 +135,18 @@ func (d *daemon) catchUp(ctx context.Context, recs []actor.Record) (silent []act
 				q.UIDs = append(q.UIDs, rec.UID)
 			}
 			answers, err := d.askHolder(ctx, q)
-			if err != nil {
-				mu.Lock()
-				defer mu.Unlock()
-				silent = append(silent, holder)
-			}
-			for i, p := range answers {
-				if rec := held[i]; p.Fence == rec.Fence {
-					rec.Epoch = max(rec.Epoch, p.Epoch)
-					rec.Seq = max(rec.Seq, p.Seq)
+			mu.Lock()
+			defer mu.Unlock()
+			for i, rec := range held {
+				if err != nil || i >= len(answers) || answers[i].Fence != rec.Fence {
+					stale[rec.UID] = true
+					continue
 				}
+				rec.Epoch = max(rec.Epoch, answers[i].Epoch)
+				rec.Seq = max(rec.Seq, answers[i].Seq)
 			}
 		})
 	}
 	asking.Wait()
-	return silent
+	return stale
 }

@@ -354,6 +354,7 @@ func (d *daemon) startAPI(ctx context.Context) error {
 			Base:          d.base,
 			Transfers:     transfers{d},
 			ProveRewind:   d.proveRewind,
+			ServedTimers:  forks{d}.planner().ServedByFallback,
 			CatchUp:       d.catchUp,
 			Members:       d.membersAndStore,
 			WakeTimes:     d.wakeTimes,

@@ -38,30 +38,61 @@ func (r *Registry) forgottenBy(ctx context.Context, rec actor.Record) (func(acto
 	}, err
 }
 
-// timersOfHead returns the timers that rec's head remembers. The registry has them all until the next commit. The result is never nil.
+// asRemembered returns all that a checkpoint's guest knows of a timer.
+func asRemembered(t actor.Timer) actor.Timer {
+	return actor.Timer{Name: t.Name, At: t.At, Do: actor.DoCall, Seq: t.Seq, AtCut: t.AtCut}
+}
+
+// timersSetInHead returns the timers that rec's head has set and not replaced. The registry has them all until the next commit.
+// The head may have served some, since a timer is removed only some time after the commit that holds its call.
+func (r *Registry) timersSetInHead(ctx context.Context, rec actor.Record) ([]actor.Timer, error) {
+	live, err := r.Timers().ListLive(ctx, rec)
+	return slices.DeleteFunc(live, func(t actor.Timer) bool { return !setByGuest(t) || t.Epoch > rec.Head.Epoch }), err
+}
+
+// timersOfHead returns the timers that rec's head remembers. The result is never nil.
 func (fk Forks) timersOfHead(ctx context.Context, rec actor.Record) ([]actor.Timer, error) {
-	live, err := fk.r.Timers().ListLive(ctx, rec)
-	if err == nil && fk.Unserved != nil { // A timer is removed only some time after the commit that holds its call.
-		live, err = fk.Unserved(ctx, rec, live)
+	timers, err := fk.r.timersSetInHead(ctx, rec)
+	if err == nil && fk.Unserved != nil {
+		timers, err = fk.Unserved(ctx, rec, timers)
 	}
 	remembered := []actor.Timer{}
-	for _, t := range live {
-		if setByGuest(t) && t.Epoch <= rec.Head.Epoch {
-			remembered = append(remembered, actor.Timer{Name: t.Name, At: t.At, Do: actor.DoCall, Seq: t.Seq, AtCut: t.AtCut})
-		}
+	for _, t := range timers {
+		remembered = append(remembered, asRemembered(t))
 	}
 	return remembered, err
 }
 
-// replaceGuestTimers gives the guest the timers from timersOfHead, and no others. Their calls get new ids.
-func (s *timerSet) replaceGuestTimers(remembered []actor.Timer) {
+// ServedByFallback returns those of a fallback's timers whose calls it holds.
+//
+// Preconditions: fk.Unserved != nil.
+func (fk Forks) ServedByFallback(ctx context.Context, rec actor.Record, fallback actor.Rewind) ([]actor.Timer, error) {
+	resp, err := fk.r.read(ctx, get(fallbackTimersKey(rec.UID)))
+	if err != nil {
+		return nil, err
+	}
+	kept, err := decodeFallbackTimers(one(resp, 0))
+	if err != nil {
+		return nil, err
+	}
+	rec.Head = actor.Head(fallback)
+	unserved, err := fk.Unserved(ctx, rec, kept[fallback.Epoch])
+	return slices.DeleteFunc(slices.Clone(kept[fallback.Epoch]), among(unserved)), err
+}
+
+// replaceGuestTimers gives the guest some timers, and no others, from the checkpoint since on. Their calls get new ids.
+func (s *timerSet) replaceGuestTimers(remembered []actor.Timer, since actor.Epoch) {
 	s.remove(setByGuest)
 	for _, t := range remembered {
-		s.add(actor.Timer{Name: t.Name, At: t.At, Do: actor.DoCall, Seq: t.Seq, AtCut: t.AtCut, Nonce: rand.Text()})
+		t = asRemembered(t)
+		t.Epoch = since
+		t.Nonce = rand.Text()
+		s.add(t)
 	}
 }
 
 // fallbackTimers has the timers of each of an actor's fallbacks that remembers any, by the number of the checkpoint.
+// A commit cannot wait for the store, so they include those that the fallback has served. A rewind finds these by their calls' ids.
 type fallbackTimers map[actor.Epoch][]actor.Timer
 
 func decodeFallbackTimers(kv *mvccpb.KeyValue) (fallbackTimers, error) {
@@ -82,7 +113,7 @@ func (r *Registry) withNewFallback(ctx context.Context, txn *pb.TxnRequest, s ow
 	if err != nil {
 		return err
 	}
-	kept[s.NewFallback.Head.Epoch], err = r.Forks().timersOfHead(ctx, *s.NewFallback)
+	kept[s.NewFallback.Head.Epoch], err = r.timersSetInHead(ctx, *s.NewFallback)
 	if actor.CodeOf(err) == actor.NotFound {
 		return actor.ErrDeleted
 	}

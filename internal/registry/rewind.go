@@ -136,11 +136,11 @@ func (r *Registry) withRewind(ctx context.Context, txn *pb.TxnRequest, s ownersh
 
 	remembered := s.Rewind.Timers
 	if s.Rewind.ToFallback {
-		remembered = kept[s.Rewind.Rewind.Epoch]
+		remembered = slices.DeleteFunc(kept[s.Rewind.Rewind.Epoch], among(s.Rewind.Timers))
 	}
 	oldDueKey := set.dueKey(rec.UID)
 	if remembered != nil {
-		set.replaceGuestTimers(remembered)
+		set.replaceGuestTimers(remembered, rec.Head.Epoch)
 	} else {
 		set.remove(undoneBy(rec.Lost))
 		set.remove(func(t actor.Timer) bool { return t.Epoch > s.Rewind.Rewind.Epoch })

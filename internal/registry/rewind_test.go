@@ -1,6 +1,9 @@
 package registry
 
 import (
+	"context"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -23,6 +26,73 @@ func TestARewindTakesWhatItBringsBackOutOfOldPagesOfLostRequests(t *testing.T) {
 	}
 	g.rewind(actor.SeqRange{First: 1, Last: g.rec.Seq - 1})
 	equal(t, "the lost requests", must(g.r.Actors().Lost(g.ctx, g.rec)), []actor.SeqRange{{First: g.rec.Seq, Last: g.rec.Seq}})
+}
+
+// saveAsFallback commits a checkpoint, and keeps the one before it.
+func (g *timerGuest) saveAsFallback() {
+	c := ownership.Checkpoint{Head: actor.Head{Epoch: g.rec.Epoch}, Seq: g.rec.Seq}
+	c.Fallbacks = append(slices.Clone(g.rec.Fallbacks), actor.Fallback{Head: g.rec.Head})
+	g.apply(ownership.Commit(g.rec, c))
+}
+
+// timersAfter makes a rewind to a checkpoint, and returns the names of the timers that it leaves.
+// The record lists no request as lost, as when those are in an old page.
+func (g *timerGuest) timersAfter(by actor.Reboot) string {
+	by.Key = uint64(g.rec.Fence)
+	by.Rewind.Root = actor.Root{Pack: actor.PackID{Owner: g.rec.UID, Fence: g.rec.Fence}, Length: 1}
+	c := ownership.Checkpoint{Head: actor.Head{Epoch: g.rec.Head.Epoch + 1, Root: by.Rewind.Root}, Seq: g.rec.Seq}
+	c.Fallbacks = ownership.FallbacksAfter(g.rec, by)
+	g.apply(ownership.Reboot(g.rec, c, by))
+	g.apply(ownership.Activate(g.rec, ann))
+	var names []string
+	for _, timer := range must(g.r.Timers().List(g.ctx, g.rec)) {
+		names = append(names, timer.Name)
+	}
+	return strings.Join(names, " ")
+}
+
+func TestASecondRewindLeavesNoTimerThatTheFirstBroughtBack(t *testing.T) {
+	g := newTimerGuest(t)
+	g.answer("report", false)
+	g.saveAsFallback()
+	without := actor.Rewind(g.rec.Head)
+	g.answer("report", true)
+	g.saveAsFallback()
+	with := actor.Rewind(g.rec.Head)
+	timers := must(g.r.Forks().timersOfHead(g.ctx, g.rec))
+	g.answer("report", false)
+	g.saveAsFallback()
+	later := actor.Rewind(g.rec.Head)
+
+	equal(t, "the timers of the newer fallback", g.timersAfter(actor.Reboot{ToFallback: true, Rewind: with}), "report")
+	equal(t, "the timers of the older", g.timersAfter(actor.Reboot{ToFallback: true, Rewind: without}), "")
+	equal(t, "the timers of a snapshot", g.timersAfter(actor.Reboot{Rewind: with, Timers: timers}), "report")
+	equal(t, "those of a later one, whose empty list came from another node", g.timersAfter(actor.Reboot{Rewind: later}), "")
+}
+
+// The node that fired the timer has not removed it by the time of the next commit.
+func TestARewindToAFallbackLeavesOutTheTimersThatItServed(t *testing.T) {
+	t.Parallel()
+	for name, want := range map[string]string{"its only timer": "", "one of two": "waiting"} {
+		t.Run(name, func(t *testing.T) {
+			g := newTimerGuest(t)
+			g.answer("served", true)
+			callID := must(g.r.Timers().List(g.ctx, g.rec))[0].CallID()
+			g.answer("waiting", want != "")
+			g.saveAsFallback()
+			to := actor.Rewind(g.rec.Head)
+			g.answer("other", false)
+			g.saveAsFallback()
+
+			planner := g.r.Forks()
+			planner.Unserved = func(_ context.Context, rec actor.Record, timers []actor.Timer) ([]actor.Timer, error) {
+				equal(t, "the checkpoint whose ledger is read", rec.Head, actor.Head(to))
+				return slices.DeleteFunc(slices.Clone(timers), func(t actor.Timer) bool { return t.CallID() == callID }), nil
+			}
+			served := must(planner.ServedByFallback(g.ctx, g.rec, to))
+			equal(t, "the timers", g.timersAfter(actor.Reboot{ToFallback: true, Rewind: to, Timers: served}), want)
+		})
+	}
 }
 
 func TestARewindsEventHasLabels(t *testing.T) {

@@ -15,7 +15,7 @@ A rewind gives their calls new ids, so the ledger did not stop the second one.
 A snapshot and an export look for the call's id in their checkpoint's ledger, and leave the timer out if it is there and not undone.
 That is the same test by which a timer ends. A call that got no answer has a new id before any checkpoint holds it, and one that is open at the cut counts as undone.
 
-A fallback's timers are copied one commit later, in the registry, which has no ledger. By reading, it can keep a served timer if the firing node is that late. Nobody has tried that.
+A fallback's timers are copied one commit later, in the registry, which has no ledger. It could keep a served timer if the firing node was that late. That is [COR-5](COR-5.md).
 
 ## Test
 

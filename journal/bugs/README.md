@@ -68,8 +68,10 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [CON-14](CON-14.md): `nohup ssh` was ended when its terminal closed.
 - [CON-15](CON-15.md): Less than the last 2 MiB of a detached command's output was kept.
 - [COR-1](COR-1.md): A snapshot or an export kept a timer that its guest had served.
-- [COR-2](COR-2.md): Requests that wait behind a move run out of order.
+- [COR-2](COR-2.md): Requests that waited behind a move ran out of order. In a drain they still can (open).
 - [COR-3](COR-3.md): A pipelined request runs after a later one of another router.
+- [COR-4](COR-4.md): A `GET` that met a pause showed an old epoch, and did not say `stale`.
+- [COR-5](COR-5.md): A rewind brought back a timer that its guest had served or cancelled.
 - [D2](D2.md): A save did not fit, because the room was on the wrong server.
 - [D14](D14.md): Only one of an E2B sandbox's clients was told of a rollback.
 - [D15](D15.md): A timeout with `keepMemory: false` ended a sandbox's processes early, after a wrong clock or an outage.

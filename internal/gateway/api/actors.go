@@ -47,7 +47,7 @@ type actorJSON struct {
 	Tenant     string            `json:"tenant,omitempty"`
 	Created    time.Time         `json:"created,omitzero"`
 	Usage      actor.UsageReport `json:"usage"`
-	// Stale is set if the actor's node has not answered. State is then a guess, and Epoch may be too low.
+	// Stale is set if the actor's node has not answered, or no longer has it. State is then a guess, and Epoch may be too low.
 	Stale bool `json:"stale,omitempty"`
 	actor.Labelling
 	limitsJSON
@@ -73,9 +73,9 @@ func (s *server) describe(ctx context.Context, recs ...actor.Record) []actorJSON
 		}
 	}
 	var catchingUp sync.WaitGroup
-	var silent []actor.Holder
+	var stale map[actor.UID]bool
 	if s.CatchUp != nil {
-		catchingUp.Go(func() { silent = s.CatchUp(ctx, recs) })
+		catchingUp.Go(func() { stale = s.CatchUp(ctx, recs) })
 	}
 	for _, load := range s.Router.Loads(ctx, func(h actor.Holder) bool { return holders[h] != nil }) {
 		for _, uid := range holders[load.Holder] {
@@ -108,7 +108,7 @@ func (s *server) describe(ctx context.Context, recs ...actor.Record) []actorJSON
 		}
 		if rec.Held() {
 			out[i].State = cmp.Or(states[rec.UID], "running")
-			out[i].Stale = states[rec.UID] == "" || slices.Contains(silent, rec.Holder)
+			out[i].Stale = states[rec.UID] == "" || stale[rec.UID]
 		}
 		if ownership.CrashLooping(rec) {
 			now := time.Now().UTC()
@@ -256,7 +256,7 @@ func (s *server) record(r *http.Request) (actor.Record, error) {
 	return rec, cmp.Or(s.checkLife(r.Context(), r), checkUID(r, rec))
 }
 
-// getActor shows an actor. While its node is silent, a GET asks again, until that node answers or has lost its lease.
+// getActor shows an actor. While the answer would be stale, a GET reads the record and asks its node again.
 func (s *server) getActor(w http.ResponseWriter, r *http.Request) error {
 	waiting, cancel := context.WithTimeout(r.Context(), defaultWait)
 	defer cancel()

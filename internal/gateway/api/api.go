@@ -75,8 +75,11 @@ type Config struct {
 	WebhookSecret func(registry.Hook) string
 	// CheckLimits refuses limits that no sandbox can have.
 	CheckLimits func(actor.Limits) error
+	// ServedTimers is registry.Forks.ServedByFallback.
+	ServedTimers func(context.Context, actor.Record, actor.Rewind) ([]actor.Timer, error)
 	// CatchUp, if set, brings the epochs and the seqs of held records up to date. They lag while their holders have logs.
-	CatchUp func(context.Context, []actor.Record) (silent []actor.Holder)
+	// It returns the actors for which it could not.
+	CatchUp func(context.Context, []actor.Record) (stale map[actor.UID]bool)
 	// Members examines every process of the cluster.
 	Members func(ctx context.Context) ([]actor.Member, error)
 	// WakeTimes asks the nodes of an actor's timeline how long its latest wakes took.

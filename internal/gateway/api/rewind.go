@@ -70,6 +70,7 @@ func (s *server) rewind(w http.ResponseWriter, r *http.Request) error {
 
 // proveRewind returns nil once it has seen that the actor could wake from the checkpoint of a rewind, if req has one.
 // That goes on for as long as it makes progress, as a save does, and its time is added to the request's wait.
+// It also notes in req which timers a fallback has served.
 func (s *server) proveRewind(ctx context.Context, req *router.Request, rec actor.Record) error {
 	if req.Reboot.Rewind.IsZero() {
 		return nil
@@ -78,6 +79,9 @@ func (s *server) proveRewind(ctx context.Context, req *router.Request, rec actor
 	defer cancel()
 	began := time.Now()
 	err := s.ProveRewind(ctx, req.Reboot.Rewind, rec.Head.Root)
+	if err == nil && req.Reboot.ToFallback {
+		req.Reboot.Timers, err = s.ServedTimers(ctx, rec, req.Reboot.Rewind)
+	}
 	req.Wait += time.Since(began).Round(time.Millisecond)
 	switch {
 	case err == nil || actor.CodeOf(err) != "":

@@ -1,0 +1,25 @@
+# COR-4. A `GET` that met a pause showed an old epoch, and did not say `stale`
+
+## How it showed
+
+A model that recorded clients saw it once, in [the records](../record-of-format-8.md), and could not repeat it.
+It repeats if the router of the `GET` is stopped for 150 ms while another router pauses the actor: 69 `GET`s of 608 had a lower epoch than an earlier answer.
+
+## Cause
+
+A record lags behind its holder's log, so a `GET` reads the record and then asks the holder. If the holder had released the actor between the two, it knew nothing of it.
+The router took that for an answer, and showed the record that it had read.
+
+## Fix
+
+An answer under another fence now counts as none. A `GET` then reads the record again, as it does for a silent node. A list, a timeline and a `GET` with a short wait say `stale`.
+
+In the same run, none of 641 had a lower epoch, and none said `stale`.
+
+## Test
+
+    go test ./internal/daemon -run TestARecordIsStaleOnceItsHolderHasLetGo
+
+## Cost
+
+A `GET` that meets a release takes 100 ms longer.

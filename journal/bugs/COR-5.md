@@ -1,0 +1,33 @@
+# COR-5. A rewind brought back a timer that its guest had served or cancelled
+
+## How it showed
+
+The model that fixed [COR-1](COR-1.md) suspected it. Another then showed two cases, on three nodes.
+
+- A node was stopped for 1.6 s while a timer that it had fired was served, and the actor was saved again. After a rewind to that fallback, 1 guest of 8 served the timer twice.
+- With no fault, a guest set a timer and cancelled it, with a snapshot after each. After rewinds to the first and then the second, 7 actors of 9 had the timer.
+
+## Cause
+
+A fallback's timers are copied at the next commit. The node that fires a timer may not have removed it by then.
+
+A rewind that has no list of timers removes those from after its checkpoint, by their epochs. A timer that an earlier rewind had brought back had no epoch, and so stayed.
+An empty list counts as none: the registry keeps none for a fallback, and a snapshot's becomes nil on its way to another node.
+
+## Fix
+
+A fallback's timers keep their nonces. A rewind looks for their calls in the fallback's ledger, as a snapshot does, and leaves out those that it finds.
+The commit itself does not look, since it must not wait for the store.
+
+A timer that a rewind brings back has the epoch of that rewind's checkpoint.
+
+Neither case showed again in the same runs. An older node ignores the list of served timers, and an older release can read the key.
+
+## Test
+
+    go test ./internal/registry -run 'TestASecondRewind|TestARewindToAFallbackLeavesOut'
+
+## Cost
+
+A rewind to a fallback reads one more key, and a part of the ledger if a timer is due. The timers of fallbacks and rewinds from before the fix stay as they were stored.
+A rewind to a snapshot from before format 8 now removes the timers that an earlier rewind brought back, though its guest may have them too.
