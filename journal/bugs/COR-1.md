@@ -24,3 +24,14 @@ A fallback's timers are copied one commit later, in the registry, which has no l
 ## Cost
 
 A snapshot or an export reads its manifest again, and a part of its ledger, if a timer is due within a minute.
+
+## Review
+
+A model that did not write the fix read it, and tried it on three nodes. It holds.
+
+- With a snapshot or an export behind the call, none of 8 guests served the timer twice.
+- Snapshots were made at six moments, from before the call to after it, and through other routers than the rewinds. Each of 6 guests served the timer once, and kept one that was not yet due.
+- Of 6 concurrent guests, the 3 whose snapshots came during the call got it again. That call was open at the cut, so it counts as undone. None lost a timer.
+
+It found [COR-5](COR-5.md) beside it. One suspicion was not tried: the ledger is asked only about a timer that is due within a minute.
+A served timer is put off for longer than that if its answer has failed to reach the firing node about six times in a row, and a snapshot would then keep it.

@@ -46,3 +46,5 @@ The new one lengthens the wait, as REC-9's does, and fails if either of the two 
 
 A request that comes during a move is delivered up to 250 ms after it, and its actor keeps a worker meanwhile. One with a short `Torpor-Wait` can be refused for that.
 If a move's wake fails or waits, other requests wait for up to 500 ms, in which each router reads the record about 30 times.
+
+With six clients calling an actor that is moved without a break, the median call took 440 ms, where it took 209 ms. The slowest took 556 ms, where it took 1,174 ms. None failed.
