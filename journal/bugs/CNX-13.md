@@ -23,4 +23,4 @@ None.
 ## Review
 
 Another model found the times right for business days, quarters of an hour, subplots and a second axis. A point at the end of a week or a month has the date of its first day.
-A bar at a float32 0.1 is now labelled `0.10000000149012`, and a chart of periods in the year 1500 has no data.
+A bar at a float32 0.1 is now labelled `0.10000000149012`, and a chart of periods in the year 1500 has no data. Those are [CNX-15](CNX-15.md).

@@ -53,6 +53,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [CNX-12](CNX-12.md): ssh dropped a command's late output.
 - [CNX-13](CNX-13.md): A chart's data had wrong labels and times.
 - [CNX-14](CNX-14.md): An E2B build that was reported as failed went on, and replaced a newer one.
+- [CNX-15](CNX-15.md): A chart's data dated a month's end on its first day, and had noisy labels.
 - [CON-1](CON-1.md): The Go client of the guest agent hid rollbacks.
 - [CON-2](CON-2.md): A forwarded connection dropped the client's bytes once the server had closed its half.
 - [CON-3](CON-3.md): The interpreter dropped what subprocesses printed.

@@ -21,6 +21,23 @@ describe('the interpreter', { concurrency: true }, () => {
 pd.DataFrame([[1.5e-15, 2, pd.Timestamp("2020-01-01 00:00:00.123456")]], columns=["a", "a", "t"])`)
     const bars = await first('plt.bar([20240101, 20240102], [3, 4]); plt.show()')
     const days = await first('pd.Series([1, 2, 3], pd.date_range("2024-01-01", periods=3)).plot(); plt.show()')
+    const places = async (plot) => {
+      const { chart } = await first(`import numpy as np; ${plot}; plt.show()`)
+      return [chart?.x_scale, ...chart?.elements.flatMap((e) => e.points?.map(([x]) => x) ?? e.label) ?? []]
+    }
+    assert.deepEqual([
+      await places('pd.Series([1, 2], pd.date_range("2024-01-31", periods=2, freq="M")).plot()'),
+      await places('pd.Series([1, 2], pd.date_range("2024-01-31", periods=2, freq="M")).plot(x_compat=True)'),
+      await places('pd.Series([1, 2], pd.period_range("1500-01-01", periods=2, freq="D")).plot()'),
+      await places('plt.plot(pd.to_datetime(["2024-01-01", None]), [1, 2])'),
+      await places('plt.bar(np.float32([0.1, 1234.56]), 1); plt.bar([1e-5, 2**30, 1700000000000001], 1)'),
+    ], [
+      ['categorical', '2024-01-01/2024-01-31', '2024-02-01/2024-02-29'],
+      ['datetime', '2024-01-31T00:00:00+00:00', '2024-02-29T00:00:00+00:00'],
+      ['datetime', '1500-01-01T00:00:00', '1500-01-02T00:00:00'],
+      ['datetime', '2024-01-01T00:00:00+00:00', null],
+      ['linear', '0.1', '1234.56', '1e-05', '1073741824', '1700000000000001'],
+    ])
     const nested = await first('pd.DataFrame({"a": [[pd.NaT, {"b": 1.5e-15}]]})')
     const signals = await code(`import os, signal
 signal.signal(signal.SIGUSR1, lambda *_: None)

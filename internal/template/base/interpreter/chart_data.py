@@ -3,6 +3,7 @@
 Matplotlib is imported only once there is a figure, so that a kernel which draws none does not hold it.
 """
 
+import math
 import re
 from typing import Any
 
@@ -42,8 +43,28 @@ def counts_periods(axis: Any) -> bool:
     return type(axis.converter).__name__ == "PeriodConverter" and hasattr(axis, "freq")
 
 
+def period_at(axis: Any, number: float) -> Any:
+    from pandas import Period
+
+    return Period(ordinal=round(number), freq=axis.freq)
+
+
+def time_of(period: Any) -> str:
+    """Returns a period's start in ISO 8601. A Timestamp would not do, since it has only the years 1677 to 2262."""
+    rest = period.strftime("-%m-%dT%H:%M:%S.%n").removesuffix("000").removesuffix(".000000")
+    return f"{period.year:04}{rest}"
+
+
+def days_of(period: Any) -> list[str]:
+    """Returns a period's first and last day."""
+    return [time_of(period.asfreq("D", end)).partition("T")[0] for end in ("start", "end")]
+
+
 def scale_of(axis: Any) -> str:
     if counts_periods(axis):
+        first, last = days_of(period_at(axis, 0))
+        return "datetime" if first == last else "categorical"
+    if type(axis.converter).__name__ == "DatetimeConverter":  # pandas has its own, which counts days as Matplotlib's does.
         return "datetime"
     by_converter = {"matplotlib.dates": "datetime", "matplotlib.category": "categorical"}
     return by_converter.get(type(axis.converter).__module__, axis.get_scale())
@@ -52,11 +73,19 @@ def scale_of(axis: Any) -> str:
 def values_on(axis: Any, numbers: Any) -> list[Any]:
     from matplotlib.dates import num2date
 
-    if counts_periods(axis):
-        from pandas import Period
+    scale = scale_of(axis)
+    has_periods = counts_periods(axis)
+    if scale != "datetime" and not has_periods:
+        return list(numbers)
 
-        return [Period(ordinal=round(number), freq=axis.freq).start_time for number in numbers]
-    return list(num2date(numbers) if scale_of(axis) == "datetime" else numbers)
+    def text_of(number: float) -> str:
+        if not has_periods:
+            return str(num2date(number).isoformat())
+        period = period_at(axis, number)
+        # The figure does not know which day of a week or a month the series had, so such a period is given whole.
+        return time_of(period) if scale == "datetime" else "/".join(days_of(period))
+
+    return [text_of(number) if number > -math.inf else None for number in numbers]  # A missing time is NaN, or is masked.
 
 
 def name_of(artist: Any, otherwise: str) -> str:
@@ -64,16 +93,38 @@ def name_of(artist: Any, otherwise: str) -> str:
     return label if label and not label.startswith("_") else otherwise
 
 
-def label_at(axis: Any, position: float) -> str:
-    """Returns the name of the category at a position, or else the position itself."""
+def number_at(edge: float, width: float) -> str:
+    """Returns the number that a bar was put at. The figure has only its edge and its width, whose sum is rounded."""
+    from numpy import float32, spacing
+
+    position = float(edge) + float(width) / 2
+    if not math.isfinite(position):
+        return str(position)
+    noise = 2 * float(spacing(abs(edge) + abs(width)))
+    if abs(position) < 1e16 and abs(position - round(position)) <= noise:
+        return str(round(position))
+    roundings = [float(f"{position:.{digits}g}") for digits in range(1, 15)]
+    numbers = [number for number in roundings if abs(number - position) <= noise] or roundings[-1:]
+    # The figure has also forgotten that a number was a float32. Only such a one is equal to a float32 of many digits.
+    single = float32(position if abs(position) < 1e38 else 0)
+    if abs(float(single) - position) <= noise and float(f"{single:.12g}") != float(single):
+        numbers.append(float(str(single)))
+    return min((f"{number:.14g}" for number in numbers), key=len)
+
+
+def label_at(axis: Any, edge: float, width: float = 0) -> str:
+    """Returns the name of the category at a bar's middle, or else that position itself."""
     from matplotlib.ticker import FixedLocator
 
+    position = edge + width / 2
+    if counts_periods(axis):
+        return str(values_on(axis, [position])[0])
     ticks = list(zip(axis.get_ticklocs(), axis.get_ticklabels()))
     if ticks and (scale_of(axis) == "categorical" or isinstance(axis.get_major_locator(), FixedLocator)):
         at, label = min(ticks, key=lambda tick: abs(tick[0] - position))
         if abs(at - position) <= 0.5:
             return str(label.get_text())
-    return values_on(axis, [position])[0].isoformat() if scale_of(axis) == "datetime" else f"{position:.14g}"
+    return str(values_on(axis, [position])[0]) if scale_of(axis) == "datetime" else number_at(edge, width)
 
 
 def points_of(axes: Any, pairs: Any) -> list[Any]:
@@ -106,9 +157,9 @@ def bars_of(axes: Any) -> list[Chart]:
     for i, group in enumerate(c for c in axes.containers if isinstance(c, BarContainer)):
         for bar, value in zip(group, group.datavalues):
             if group.orientation == "horizontal":
-                label = label_at(axes.yaxis, bar.get_y() + bar.get_height() / 2)
+                label = label_at(axes.yaxis, bar.get_y(), bar.get_height())
             else:
-                label = label_at(axes.xaxis, bar.get_x() + bar.get_width() / 2)
+                label = label_at(axes.xaxis, bar.get_x(), bar.get_width())
             bars.append({"label": label, "value": value, "group": name_of(group, f"Group {i}")})
     return bars
 
