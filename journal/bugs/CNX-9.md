@@ -10,8 +10,10 @@ An upload gives the name a new inode, and an inotify watch stays with the old on
 
 ## Fix
 
-It is open, and no fix was built. To write in place would keep the watch, but a reader could then see a part of an upload, which is [KB-18](KB-18.md).
+It is open. To write in place would keep the watch, but a reader could then see a part of an upload, which is [KB-18](KB-18.md).
 The guest agent cannot give both. The sandbox's kernel would have to move the watches to the new inode.
+
+That was built: a flag of `renameat2`, which only the guest agent passes, hands the old file's watches to the new one. It needs a new sandbox build, and was not landed.
 
 ## Test
 

@@ -55,3 +55,6 @@ Three fixes were weighed, and none was built:
 | Leave the request out of `lost` | The guest may never finish it, and the loss would be silent. The API promises to list it |
 | Cut no checkpoint while one is open | A long poll would stop all saves. The API promises that checkpoints do not wait |
 | Mark such ranges in `lost` | It would tell a client that reads the mark, and is the one left to try. It changes the stored record and the API |
+
+We later read the code for that mark, and again built nothing. `Abandon` joins the record's `Open` and the later requests into one range, so the difference is gone once the crash is counted.
+The ledger has it, but a `GET` reads no checkpoint. So the record, its older pages and the store's catalog would need a new format, and a rewind would have to move the marks.

@@ -1,4 +1,4 @@
-# NEW-522. A wake could add tens of milliseconds to an idle process's processor time (open)
+# NEW-522. A wake can add tens of milliseconds to an idle process's processor time (open)
 
 ## How it showed
 
@@ -13,7 +13,6 @@ A thread whose page we held for 2 s was charged 1.8 s. An earlier probe had wron
 ## A fix that was undone
 
 It made the count wrong for ordinary busy programs, which is worse than the bug: see the review below. It is patch 0420 of commit c4f28f5b.
-Left to try is its smaller half alone, which skips only the ticks of a task that is in a page fault.
 
 With that patch, a task is charged a tick only if the host has counted 5 ms of work since its last one, or since its restore.
 That is work of its process's host threads, or of the sentry if the task is there for something other than a page fault.
@@ -37,3 +36,18 @@ A thread that waits is still charged while another thread of its process compute
 
 We ran nine loads once on each build. `RLIMIT_CPU` and `ITIMER_PROF` work. Loops of system calls were charged 54 and 59% of their time on the host, and 32 threads 275%.
 The probe can still fail by chance, if two ticks land in one sleep. We only read that.
+
+A second reader found the undoing whole: no code, changelog line or page still has the patch, and both marks are back.
+
+## The smaller half, which does not help
+
+We then built only the half that skips the tick of a task inside `HandleUserFault`, and did not land it. This is what a thread was charged whose page we held for 2 s, in one run each:
+
+| memory | without it | with it |
+|---|---|---|
+| watched, as is usual | 1.83 s | 1.85 s |
+| unwatched | 1.86 s | 0 |
+
+A fault on watched memory goes from the host to the pager, and the sentry never sees it. To the sentry that task runs its own code.
+At a load of about 85, loops of computing, of system calls and of faults were charged 3.1 to 4.0 s for 3 s on either build, while the host gave their sandbox 1.5 to 2.7 s. We had no quiet machine.
+So the half leaves the bug where it matters. Only the host knows of such a wait, and reading its clocks is the fix that was undone.

@@ -415,7 +415,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [NEW-516](NEW-516.md): A store server that enrolled again could undo a change of its retirement.
 - [NEW-520](NEW-520.md): An upload could succeed and leave other bytes at the end of its file.
 - [NEW-521](NEW-521.md): A wake repeats the edges of an epoll that is in flight on a socket.
-- [NEW-522](NEW-522.md): A wake could add tens of milliseconds to an idle process's processor time.
+- [NEW-522](NEW-522.md): A wake can add tens of milliseconds to an idle process's processor time.
 - [NEW-545](NEW-545.md): The last node could be drained without `--force` while another was slow to answer.
 - [NEW-550](NEW-550.md): A background job took what was typed for the foreground.
 - [NEW-551](NEW-551.md): After a wake, an epoll inside another could lose an edge.
