@@ -144,7 +144,7 @@ func (as Actors) writeCreation(ctx context.Context, accounts Accounts, rec actor
 // newRecord returns the record of a new actor of t.
 func newRecord(id actor.ID, t actor.Template, floor actor.Fence) actor.Record {
 	rec := actor.Record{ID: id, UID: newActorUID(t.UID), Template: t.Name, Fence: floor, Born: time.Now().Unix()}
-	rec.Cooled.NeedsTier = t.Root.Pack.IsCold()
+	rec.Cooled.NeedsTier = namesColdPack(t)
 	return rec
 }
 

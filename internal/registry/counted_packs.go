@@ -51,6 +51,18 @@ func encodeCounted(counted actor.PackSizes) []byte {
 
 // addCounted adds the packs that t lists to a set.
 func addCounted(to actor.PackSizes, t actor.Template) error {
+	return eachCounted(t, func(p actor.PackID, size int64) { to[p] = size })
+}
+
+// namesColdPack reports whether t's checkpoint has a pack in the cold tier. Only an actor's packs go there, and those all count.
+func namesColdPack(t actor.Template) bool {
+	found := t.Root.Pack.IsCold()
+	_ = eachCounted(t, func(p actor.PackID, _ int64) { found = found || p.IsCold() }) // A wrong answer only makes a wake hold a worker.
+	return found
+}
+
+// eachCounted calls visit for each pack that t lists.
+func eachCounted(t actor.Template, visit func(p actor.PackID, size int64)) error {
 	if len(t.Counted) == 0 {
 		return nil
 	}
@@ -60,7 +72,7 @@ func addCounted(to actor.PackSizes, t actor.Template) error {
 	for range d.Len() {
 		p = d.pack(p.Owner)
 		for range d.Len() {
-			to[p] = int64(d.Uint(math.MaxInt64))
+			visit(p, int64(d.Uint(math.MaxInt64)))
 			p.N++
 		}
 	}

@@ -121,6 +121,7 @@ func forkTxn(source actor.Record, b ownership.ForkPlan, accounts Accounts) (*pb.
 			Limits:   source.Limits.With(b.Limits.To),
 			Command:  source.Command,
 			Usage:    actor.Usage{Inherited: source.Usage.Report().Stored},
+			Cooled:   actor.Cooled{NeedsTier: source.Cooled.NeedsTier},
 			Born:     time.Now().Unix(),
 		}
 		txn.Compare = append(txn.Compare, absent(recordKey(id)))

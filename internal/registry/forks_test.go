@@ -103,3 +103,21 @@ func TestAPackIsFreeOnlyWhenNoneOfManyPinsKeepsIt(t *testing.T) {
 	}
 	equal(t, "the free packs", must(r.Garbage().Unpinned(ctx, rec.UID, all)), all[3*firstLoans:])
 }
+
+// The actor has woken from the cold tier and been saved once, so its manifest is in the store and an older pack is not.
+func TestACopyOfAPartlyColdActorNeedsTheColdTier(t *testing.T) {
+	r, ctx := start(t)
+	join(t, r, ann)
+	for name, isCold := range map[actor.ID]bool{"cold": true, "hot": false} {
+		rec := activate(t, r, name, ann)
+		named := packs(rec.UID, 2)
+		if isCold {
+			named[0].N = actor.FirstColdPack
+		}
+		rec.Cooled.NeedsTier = isCold
+		must(bear(ctx, r, rec, actor.ForkTargets{Forks: []actor.ID{name + "-fork"}, Snapshot: string(name)}, named))
+		equal(t, "whether the fork needs the tier", first(r.Actors().Get(ctx, name+"-fork")).NeedsColdTier(), isCold)
+		clone := first(r.Actors().Create(ctx, name+"-clone", string(name)))
+		equal(t, "whether the snapshot's actor needs the tier", clone.NeedsColdTier(), isCold)
+	}
+}
