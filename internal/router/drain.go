@@ -76,17 +76,26 @@ func lastNodeRefusal(name string) error {
 
 // checkAnotherServes returns nil once a node besides the named one has said that it is not draining. The registry may be behind,
 // so its word is taken only for a node that answers in another version of the protocol, as in an upgrade.
+// That word counts once it shows this drain, so that of two drains at least one sees both.
 func (r *Router) checkAnotherServes(ctx context.Context, name string) error {
 	for range drainAsks {
+		announced := slices.ContainsFunc(r.nodes.all(), func(n actor.Node) bool { return n.Node == name && n.Draining })
 		others := r.Loads(ctx, func(h actor.Holder) bool { return h.Node != name })
 		others = slices.DeleteFunc(others, func(other NodeLoad) bool { return other.Draining })
 		if len(others) == 0 {
 			return lastNodeRefusal(name)
 		}
-		if slices.ContainsFunc(others, func(other NodeLoad) bool { return other.Reachable || other.Problem != "" }) {
+		if slices.ContainsFunc(others, func(other NodeLoad) bool { return other.Reachable }) {
 			return nil
 		}
-		_ = wait.Sleep(ctx, pollEvery)
+		pause := pollEvery
+		if slices.ContainsFunc(others, func(other NodeLoad) bool { return other.Problem != "" }) {
+			if announced {
+				return nil
+			}
+			pause = askTimeout // The registry gets as long as a silent node.
+		}
+		_ = wait.Sleep(ctx, pause)
 	}
 	return actor.Errorf(actor.Conflict, "%s may be the last node that serves, since no other answers: try again, or force the drain", name)
 }

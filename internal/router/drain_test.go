@@ -231,3 +231,38 @@ func TestTheLastNodeIsNotDrainedWhileTheOtherIsSilent(t *testing.T) {
 	t.Parallel()
 	wantLastNodeKept(t, 1000)
 }
+
+// ofAnotherVersion is a node that refuses every question about its load. It calls asked first.
+type ofAnotherVersion struct {
+	peer.Node
+	asked func()
+}
+
+func (n ofAnotherVersion) Load(context.Context) (peer.Load, error) {
+	n.asked()
+	return peer.Load{}, &peer.VersionError{Other: "v1"}
+}
+
+// The registry's news comes late. It then says that this node is draining, and whether the other was drained before.
+func TestTheLastNodeIsNotDrainedBesideADrainedOneOfAnotherVersion(t *testing.T) {
+	t.Parallel()
+	for otherIsDrained, want := range map[bool]actor.Code{true: actor.Conflict, false: ""} {
+		nodes := map[string]peer.Node{}
+		reach := func(n actor.Node) peer.Node { return nodes[n.Node] }
+		r := New(Config{Metrics: metrics.New(), Log: slog.New(slog.DiscardHandler), Reach: reach})
+		announce := func(last, other bool) {
+			r.SetNodes([]actor.Node{
+				{Holder: actor.Holder{Node: "last"}, Draining: last},
+				{Holder: actor.Holder{Node: "other"}, Draining: other},
+			})
+		}
+		last := new(slowToAnswer)
+		nodes["last"] = last
+		nodes["other"] = ofAnotherVersion{asked: func() { announce(true, otherIsDrained) }}
+		announce(false, false)
+		err := r.Drain(t.Context(), "last", peer.Drain{}, false)
+		if actor.CodeOf(err) != want || last.draining == otherIsDrained {
+			t.Errorf("if the other is drained (%v), the drain got %v, and the node is draining: %v", otherIsDrained, err, last.draining)
+		}
+	}
+}
