@@ -5,6 +5,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -160,19 +161,51 @@ func (access *directAccess) awaitOwnMember(ctx context.Context) error {
 		starting := false
 		for _, dir := range access.memberDirs {
 			held, listens, err := server.LookIn(dir)
-			if listens || err != nil {
+			if err != nil {
 				return err
+			}
+			if listens {
+				return access.refuseOthersMembers(ctx)
 			}
 			starting = starting || held
 		}
 		if answering >= 0 && !starting {
-			return fmt.Errorf("no cluster runs in %s, and another has its address %s\nIf that folder is a copy, give the original's --dir, "+
-				"or start the copy first", access.dir, access.join[answering])
+			return fmt.Errorf("no cluster runs in %s, and another has its address %s\n%s", access.dir, access.join[answering], adviceForACopy)
 		}
 		if err := wait.Sleep(ctx, memberPoll); err != nil {
 			return fmt.Errorf("no registry member runs in %s: %w\nStart the cluster first", access.dir, err)
 		}
 	}
+}
+
+const adviceForACopy = "If that folder is a copy, give the original's --dir, or start the copy first"
+
+// refuseOthersMembers fails if a member with this secret has one of the addresses, and does not run in the folder for that address.
+// One member of a copy can listen while the original's member of that name is down.
+func (access *directAccess) refuseOthersMembers(ctx context.Context) error {
+	for i, dir := range access.memberDirs {
+		isVacant := func() bool {
+			held, _, err := server.LookIn(dir)
+			return err == nil && !held
+		}
+		if isVacant() && access.knowsSecret(ctx, access.join[i]) && isVacant() { // The folder's own member may have started meanwhile.
+			return fmt.Errorf("the member at %s does not run in %s\n%s", access.join[i], access.dir, adviceForACopy)
+		}
+	}
+	return nil
+}
+
+// knowsSecret reports whether a process of a cluster with this secret listens at addr.
+func (access *directAccess) knowsSecret(ctx context.Context, addr string) bool {
+	if !accepts(ctx, addr) {
+		return false
+	}
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: 5 * time.Second}, Config: access.keys.TLS()}
+	conn, err := dialer.DialContext(ctx, "tcp", addr)
+	if err == nil {
+		conn.Close()
+	}
+	return err == nil
 }
 
 // accepts reports whether anything listens at addr.

@@ -45,6 +45,15 @@ func TestCommandsForACopyOfAFolderLeaveTheOriginalAlone(t *testing.T) {
 			time.AfterFunc(time.Second, func() { folder.Close() })
 			sh.fails(t, "is a copy", "store", "check", "--dir", copied)
 
+			if nodes > 1 { // One of the copy's members listens, and the original's others still have their addresses.
+				listening, err := os.Open(member)
+				rig.Check(t, err)
+				defer listening.Close()
+				rig.Check(t, unix.Flock(int(listening.Fd()), unix.LOCK_EX))
+				rig.Check(t, unix.FcntlFlock(listening.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK}))
+				sh.fails(t, "is a copy", "store", "check", "--dir", copied)
+			}
+
 			sh.prints(t, r.Info().Routers[0], "env", "--dir", dir)
 			sh.ok(t, "store", "check", "--dir", dir)
 			sh.ok(t, "actor", "list")
