@@ -131,6 +131,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [changed-tests](changed-tests.md): a second reading of the tests that changed after 2e0e3233.
 - [eased-tests](eased-tests.md): 38 tests that had been eased or that fail by chance, and what was done about each.
 - [promises-taken-back](promises-taken-back.md): 46 places where one page limited what another promised, and what became of each.
+- [narrower-bugs](narrower-bugs.md): 33 narrower faults, which of them were reproduced, and why each one that stays was not mended.
 - [whole-checks](whole-checks.md): the scripts of the known bugs, and the large models, on format 8.
 - [cost-of-format-8](cost-of-format-8.md): what a round of fixes cost a small request.
 - [promises-first-check](promises-first-check.md): the first check of the promises.

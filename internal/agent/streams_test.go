@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
+	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 func TestAForkDoesNotWaitForItsSourcesClients(t *testing.T) {
@@ -228,4 +229,18 @@ func TestNewCommandsPushOutNoStreamWhoseClientMayComeBack(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAFullStreamOutlastsALongAbsenceOfItsClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := open(t, new(streams), "cut off")
+		feed(s, 100, 100<<10)
+		serveCut(t, s)
+		time.Sleep(10 * time.Minute)
+		var lost error
+		if s.finished() {
+			lost = fmt.Errorf("the stream was given up: %v", s.last.Error)
+		}
+		knownbug.Expect(t, "KB-63", lost)
+	})
 }

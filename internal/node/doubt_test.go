@@ -1,9 +1,12 @@
 package node
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // A dying guest that cannot run cannot exit either. If that time counted, it would be believed and saved.
@@ -53,4 +56,21 @@ func TestADoubtCountsOnlyTheTimeInWhichItsGuestLives(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The guest has closed its port on purpose, and computes on a tenth of a processor. A pause waits for the end of its doubt.
+func TestASlowGuestsClosedPortIsBelievedWithinTheDefaultWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const defaultWait = 2 * briefDoubtFor
+		d := doubt{since: time.Now(), brief: true}
+		for time.Since(d.since) < defaultWait {
+			time.Sleep(probeEvery)
+			d.noteSample(lifeSample{at: time.Now(), used: time.Since(d.since) / 10})
+		}
+		var err error
+		if !d.outlived() {
+			err = fmt.Errorf("the guest is still doubted after %v", defaultWait)
+		}
+		knownbug.Expect(t, "KB-61", err)
+	})
 }

@@ -88,6 +88,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [DR-12](DR-12.md): A takeover waited for one slow look, or for one copy of the log that hung.
 - [DR-13](DR-13.md): A log that stalled stopped every goroutine that logged.
 - [DR-16](DR-16.md): A retired build was deleted under an import.
+- [DR-17](DR-17.md): A fork of a partly cold actor held a worker while it waited for the bucket.
 - [FST-1](FST-1.md): A restore made a cluster of a backup that a prune was deleting.
 - [FST-2](FST-2.md): A prune lowered the counters of the next restore.
 - [FST-3](FST-3.md): A node that took its lease during `build retire` booted guests on that build.
@@ -133,15 +134,24 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KB-23](KB-23.md): `torpor store check` counted copies with no valid tag as good.
 - [KB-26](KB-26.md): A large cluster is slow to serve again after its store has frozen.
 - [KB-27](KB-27.md): Commands and turns stand still while actors take turns in RAM.
+- [KB-28](KB-28.md): A caller whose save has failed keeps its parked callee out of RAM (open).
+- [KB-29](KB-29.md): A hung save of a grown actor stops its node's other waiting actors (open).
 - [KB-31](KB-31.md): A stop waits without limit for a store, a registry or a guest.
 - [KB-33](KB-33.md): A pack that vanishes just after its commit stops every node (open).
+- [KB-34](KB-34.md): A pack that is beyond repair holds up the retirement of its servers (open).
+- [KB-38](KB-38.md): A prompt with no line end is held back on a host with egress headers (open).
 - [KB-42](KB-42.md): Customers with tokens for prefixes share pages.
 - [KB-51](KB-51.md): The actors of a node that was lost with copies of its log waited over 20 s.
 - [KB-52](KB-52.md): No request to a held actor was answered quickly while the leader was frozen.
 - [KB-53](KB-53.md): A silent node's actors were taken over after 3.6 to 3.9 s.
 - [KB-54](KB-54.md): A trickle of deletions kept the volumes' holes.
+- [KB-57](KB-57.md): Timers that wait for workers delay those that need none (open).
 - [KB-58](KB-58.md): Growing actors take freed room before a save that has waited (open for buckets).
+- [KB-61](KB-61.md): A slow guest that closes its port is doubted for longer than a pause waits (open).
 - [KB-62](KB-62.md): A large answer was broken off if the guest closed with the request's body unread.
+- [KB-63](KB-63.md): A command's output is given up if its client is cut off for 7 minutes (open).
+- [KB-65](KB-65.md): The last node could be drained beside a drained one of another protocol.
+- [KB-66](KB-66.md): A command for a copy's folder acted on the original, if one member listened in the copy.
 - [KD-4](KD-4.md): A prune deleted the last sound backup.
 - [KD-5](KD-5.md): A clone of a cluster's disk deleted the original's cold packs.
 - [KD-7](KD-7.md): A cluster deletes the cold packs of a copy that has never run (open).
@@ -154,7 +164,10 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KD-19](KD-19.md): While its node was silent, a GET showed a sleeper as running, and an old epoch.
 - [KD-22](KD-22.md): A build's step could write into a read-only mount, and what it wrote was dropped.
 - [KD-30](KD-30.md): A guest whose cold pack is gone waits for ever (open).
+- [KD-31](KD-31.md): The catalog stops if three of its five servers fail at once (open).
+- [KD-32](KD-32.md): A store server with a dead disk is not abandoned (open).
 - [KD-33](KD-33.md): A rebuild refused at once if the catalog had moved to servers that its list lacked.
+- [KD-36](KD-36.md): A full store was thought to refuse a new sandbox build.
 - [KD-38](KD-38.md): A `PATCH` that narrowed `allow_egress` opened an E2B sandbox's network.
 - [KD-39](KD-39.md): After a cluster's folder was put back, a guest's OpenSSL drew the same keys again.
 - [KD-42](KD-42.md): A revoked API key's long id still opens a sandbox's ports.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -17,6 +18,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
+	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 var (
@@ -195,4 +197,19 @@ func TestALostRegistryIsRebuiltFromServersThatTheCatalogHasMovedTo(t *testing.T)
 	if report, err := b.Run(r.ctx); err != nil || report.Actors != 1 {
 		t.Fatalf("the rebuild gave %+v, %v", report, err)
 	}
+}
+
+func TestTheCatalogOutlivesThreeOfItsServersThatFailAtOnce(t *testing.T) {
+	if os.Getenv("HEAVY_KNOWN_BUGS") == "" {
+		knownbug.CannotTell(t, "KD-31", "it waits for long, so only `make test-known-bugs` runs it")
+	}
+	z := newZonedCluster(t, 8)
+	kill := z.startNode()
+	first := z.awaitSet(5, nil)
+	kill()
+	KillAll(first[:3])
+	_, others := z.servers.Split(Names(first))
+	ctx, cancel := context.WithTimeout(z.ctx, 15*time.Second)
+	defer cancel()
+	knownbug.Expect(t, "KD-31", z.observer.MoveCatalog(ctx, Names(slices.Concat(others, first[3:]))))
 }

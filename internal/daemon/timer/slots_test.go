@@ -15,6 +15,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
 	"github.com/torpor-dev/torpor/internal/registry/registrytest"
 	"github.com/torpor-dev/torpor/internal/router"
+	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // slowGuests is a router at which only the actor "quick" answers. The other calls last until ended is closed.
@@ -34,6 +35,22 @@ func (s slowGuests) Do(_ context.Context, req *router.Request, emit func(peer.Ev
 }
 
 func TestGuestsThatAreSlowToAnswerTheirTimersDelayNoOther(t *testing.T) {
+	if !firesBesideACrowd(t, false, 3*time.Minute) {
+		t.Errorf("a timer did not fire while %d guests were answering theirs", maxFiring)
+	}
+}
+
+func TestTimersThatWaitForWorkersDelayNoneThatNeedsNoWorker(t *testing.T) {
+	const patience = 4 * time.Second
+	var late error
+	if !firesBesideACrowd(t, true, patience) {
+		late = fmt.Errorf("an awake actor's timer did not fire in %v", patience)
+	}
+	knownbug.Expect(t, "KB-57", late)
+}
+
+// firesBesideACrowd reports whether an awake actor's timer fires in time, while the calls of maxFiring other timers do not end.
+func firesBesideACrowd(t *testing.T, crowdSleeps bool, patience time.Duration) bool {
 	check := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -48,7 +65,7 @@ func TestGuestsThatAreSlowToAnswerTheirTimersDelayNoOther(t *testing.T) {
 	uid, err := reg.Templates().Begin(ctx, "t", self.Holder)
 	check(err)
 	check(reg.Templates().Commit(ctx, actor.Template{Name: "t", UID: uid}, nil))
-	awakeWithADueTimer := func(id actor.ID) error {
+	withADueTimer := func(id actor.ID, sleeps bool) error {
 		rec, _, err := reg.Actors().Create(ctx, id, "t")
 		if err == nil {
 			rec, _, err = reg.Steps().Apply(ctx, ownership.Activate(rec, self.Holder))
@@ -57,30 +74,33 @@ func TestGuestsThatAreSlowToAnswerTheirTimersDelayNoOther(t *testing.T) {
 			return err
 		}
 		change := actor.TimerChange{Set: []actor.Timer{{Name: "n", At: time.Now(), Do: actor.DoCall, Seq: 1}}}
-		return reg.HolderTimers().AddGuestTimers(ctx, rec, change)
+		err = reg.HolderTimers().AddGuestTimers(ctx, rec, change)
+		if err == nil && sleeps {
+			_, _, err = reg.Steps().Apply(ctx, ownership.CommitAndRelease(rec, ownership.Checkpoint{Head: rec.Head, Seq: rec.Seq}))
+		}
+		return err
 	}
 	var creating errgroup.Group
 	creating.SetLimit(32)
 	for i := range maxFiring {
-		creating.Go(func() error { return awakeWithADueTimer(actor.ID(fmt.Sprint("slow-", i))) })
+		creating.Go(func() error { return withADueTimer(actor.ID(fmt.Sprint("slow-", i)), crowdSleeps) })
 	}
 	check(creating.Wait())
 
-	running, stop := context.WithTimeout(ctx, 3*time.Minute)
+	running, stop := context.WithTimeout(ctx, patience)
 	defer stop()
 	guests := slowGuests{called: new(atomic.Int64), ended: running.Done()}
 	creating.Go(func() error {
 		for guests.called.Load() < maxFiring && running.Err() == nil {
 			time.Sleep(10 * time.Millisecond)
 		}
-		return awakeWithADueTimer("quick")
+		return withADueTimer("quick", false)
 	})
 	Run(running, Config{Registry: reg, Router: guests, Self: "a", Nodes: func() []string { return []string{"a"} },
 		Serving: func() bool { return true }, Fired: func(actor.Timer) { stop() }, Log: slog.New(slog.DiscardHandler)})
 	check(creating.Wait())
-	if running.Err() == context.DeadlineExceeded {
-		t.Errorf("a timer did not fire while %d guests were answering theirs", maxFiring)
-	}
+	t.Logf("%d of the crowd's calls were made", guests.called.Load())
+	return running.Err() != context.DeadlineExceeded
 }
 
 // longAnswer is a router at which each answer begins at once. It calls during, and then ends the answer.

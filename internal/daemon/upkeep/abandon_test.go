@@ -17,6 +17,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
+	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 func TestADeadServerWithTheLastCopyIsKeptUntilItReturns(t *testing.T) {
@@ -158,4 +159,22 @@ func TestARetirementCoversOnlyItsServersGroups(t *testing.T) {
 	if share := float64(covered) / (1 << 16); share < 0.3 || share > 0.37 {
 		t.Errorf("the proof covers %.2f of the groups, and the server is among the first six of a third", share)
 	}
+}
+
+// Only a server that fails its pings is abandoned.
+func TestAServerWithADeadDiskFailsTheWardensPing(t *testing.T) {
+	t.Parallel()
+	cluster, disk := storetest.NewCluster(t, 0), storetest.NewDisk(t)
+	s := cluster.Add(disk.Dir)
+	s.Start()
+	disk.CutPower()
+	id := storetest.NewID()
+	if s.Put(t.Context(), id, storetest.Pack(id, 1000)) == nil {
+		t.Fatal("a dead disk has taken a pack")
+	}
+	var err error
+	if ping(t.Context(), cluster.Store("").Servers(), nil)[s.Name] == 0 {
+		err = errors.New("the server passes for sound")
+	}
+	knownbug.Expect(t, "KD-32", err)
 }

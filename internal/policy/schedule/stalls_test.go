@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -39,4 +40,45 @@ func TestWorkInProgressDoesNotStandStillForLong(t *testing.T) {
 		err = fmt.Errorf("a command stood still for %v", longest)
 	}
 	knownbug.Expect(t, "KB-27", err)
+}
+
+// The store hangs, so the saves of the actors that have grown neither end nor fail.
+func TestAHungSaveOfAGrownActorHoldsUpNoOther(t *testing.T) {
+	table := grownTable(func(s *State) { s.Saving = true }, 400, 400, 400)
+	table.Plan(start.Add(stopFor))
+	table.Plan(start.Add(time.Minute))
+	var err error
+	if table.Order("bystander") != Run {
+		err = errors.New("an actor that is in RAM and has not grown has had no worker for a minute")
+	}
+	knownbug.Expect(t, "KB-29", err)
+
+	for k := range 3 {
+		failed := State{Awake: true, Bytes: 400 * mib, Floor: 20 * mib}
+		pin(&failed)
+		table.Update(fmt.Sprint(k), failed)
+	}
+	table.Plan(start.Add(2 * time.Minute))
+	if table.Order("bystander") != Run {
+		t.Error("the bystander has no worker even once those saves have failed")
+	}
+}
+
+// The caller's last save has failed, and it is not saved again during its request. That request waits for the callee, which is parked.
+func TestACallerWhoseSaveHasFailedKeepsNoCalleeOut(t *testing.T) {
+	table := New(2, 1000*mib, next{})
+	caller := State{Awake: true, Blocked: true, Answering: true, Bytes: 700 * mib, Floor: 20 * mib}
+	callee := State{Wants: true, Since: start, Awake: true, SteppedAside: true, Bytes: 20 * mib, Expect: 700 * mib}
+	callee.Rung = Parked
+	pin(&caller)
+	table.Update("caller", caller)
+	table.Update("callee", callee)
+	for now := start; now.Sub(start) < 10*time.Minute; now = now.Add(time.Second) {
+		table.Plan(now)
+	}
+	var err error
+	if table.Order("callee") != Run && !table.Turn("caller").StepAside {
+		err = errors.New("the callee has no worker, and no room is being made for it")
+	}
+	knownbug.Expect(t, "KB-28", err)
 }

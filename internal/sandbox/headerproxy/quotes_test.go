@@ -1,6 +1,7 @@
 package headerproxy
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"strings"
@@ -8,6 +9,8 @@ import (
 	"testing/iotest"
 	"testing/synctest"
 	"time"
+
+	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 func TestNoPartOfAnAnswerMayQuoteTheKey(t *testing.T) {
@@ -123,5 +126,25 @@ func TestSpacesThatKeepAnAnswerAliveDoNotWait(t *testing.T) {
 			t.Errorf("the guest then got %q and %v", rest, err)
 		}
 		time.Sleep(time.Hour) // This lets the server end.
+	})
+}
+
+// The server sends a prompt with no line end, and says no more until the guest has answered it.
+func TestAPromptWithNoLineEndReachesTheGuest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const prompt, patience = "login: ", time.Hour
+		from, server := io.Pipe()
+		defer server.Close()
+		defer time.AfterFunc(patience, func() { server.Close() }).Stop()
+		go io.WriteString(server, prompt)
+		began := time.Now()
+		if _, err := io.ReadFull(watched(from), make([]byte, len(prompt))); err != nil {
+			t.Fatal(err)
+		}
+		var held error
+		if time.Since(began) >= patience {
+			held = errors.New("the prompt was held back until the server gave up")
+		}
+		knownbug.Expect(t, "KB-38", held)
 	})
 }

@@ -191,3 +191,20 @@ func TestDeletingOneBuildLeavesAnother(t *testing.T) {
 	r.mustLack(r.node(), "a")
 	r.mustFetch("b")
 }
+
+// No checkpoint of a new build is saved until the store has that build, so it may use the disk's reserve.
+func TestAStoreThatIsFullOfPacksTakesANewBuild(t *testing.T) {
+	r := newRig(t)
+	folder, err := store.NewFolder(storetest.SmallDisk(t, 128<<20))
+	must(t, err)
+	r.store.Folder = folder
+	for err == nil {
+		id := storetest.NewID()
+		err = folder.Put(t.Context(), id, storetest.Pack(id, 1<<20))
+	}
+	if refusal, ok := errors.AsType[*actor.StoreError](err); !ok || refusal.Cause != actor.StoreFull {
+		t.Fatal(err)
+	}
+	must(t, r.node("a").Keep(t.Context(), "a"))
+	r.mustFetch("a")
+}

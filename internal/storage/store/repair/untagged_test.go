@@ -91,3 +91,22 @@ func TestTwoForgedCopiesOfAPackWithNoNonceDisplaceNoRottenTrueOne(t *testing.T) 
 	storetest.Must(t, errors.Join(try(pack.Version, pack.Version), try(pack.Version, pack.OldestVersion)))
 	knownbug.Expect(t, "KB-12", try(pack.OldestVersion, pack.OldestVersion))
 }
+
+// The retiring server's copy is forged, so nothing would be lost with it. The true copies have all rotted in one place.
+func TestAPackThatIsBeyondRepairHoldsUpNoRetirement(t *testing.T) {
+	p, spare := newOneSpare(t)
+	p.authentic = ofSize(2000)
+	p.id.Nonce = 7
+	p.putVersion(2001, spare)
+	p.putVersion(2000, p.staying...)
+	for _, s := range p.staying {
+		p.rot(s)
+	}
+	p.repair(func(int) {})
+	p.repair(func(int) {})
+	left, err := Remaining(t.Context(), p.cluster.Store(""), spare.Name)
+	if err == nil && left > 0 {
+		err = fmt.Errorf("%d packs still need the server", left)
+	}
+	knownbug.Expect(t, "KB-34", err)
+}
