@@ -5,7 +5,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/test/rig"
@@ -75,9 +74,8 @@ func TestAGetIsRightWhileTheHolderIsSilent(t *testing.T) {
 	if holder != "node-2" {
 		s.api = s.Client(1)
 	}
-	rig.Check(t, s.Signal(holder, syscall.SIGSTOP))
+	s.Freeze(t, holder)
 	defer s.Signal(holder, syscall.SIGCONT)
-	time.Sleep(300 * time.Millisecond) // The signal takes a moment to stop every thread.
 	if a := s.show(id); a.Node != "" && !a.Stale {
 		t.Errorf("a GET passed a guess off as the truth: %+v", a)
 	}

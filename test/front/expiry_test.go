@@ -2,10 +2,10 @@ package front
 
 import (
 	"net/http"
+	"strings"
 	"syscall"
 	"testing"
 
-	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -14,8 +14,9 @@ func TestActorsExpireWhileANodeStops(t *testing.T) {
 	r := own(t, 2)
 	admin, slow := r.admin(t), r.actor(t, "slow")
 	expect(t, "200", admin, "POST /v1/actors/"+slow+"/resume?node=node-2", "")
-	go r.Client(0).Call(t.Context(), slow, http.MethodPost, "slow?sleep=3000", nil, nil)
-	until(t, "503 not_delivered", admin, "GET "+client.ActorPath(slow, "log"), "Torpor-Wait: 1s") // The slow request has begun.
+	go r.Client(0).Call(t.Context(), slow, http.MethodPost, "sh", nil, []byte("echo begun >/proc/1/fd/1; sleep 3000"))
+	hasBegun := func() bool { return strings.Contains(string(send(t, admin, "GET /v1/actors/"+slow+"/logs", "").Body), "begun") }
+	rig.Equal(t, "whether the slow request has begun", poll.Until(hasBegun), true)
 	rig.Check(t, r.Signal("node-2", syscall.SIGTERM))
 	defer r.kill(t, "node-2")
 	expect(t, "201", admin, "PUT /v1/actors/trial", `{"template": "probe", "ttl": "5s"}`)

@@ -17,8 +17,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/prometheus/procfs"
-
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/test/rig"
@@ -29,22 +27,6 @@ func (r *testCluster) signalAll(t *testing.T, role string, sig syscall.Signal) {
 	for _, p := range r.Info().Role(role) {
 		rig.Check(t, r.Signal(p.Name, sig))
 	}
-}
-
-// freeze returns once every thread of a process has stopped.
-func (r *testCluster) freeze(t *testing.T, name string) {
-	t.Helper()
-	rig.Check(t, r.Signal(name, syscall.SIGSTOP))
-	p, _ := r.Info().Process(name)
-	poll.Eventually(t, func() error {
-		threads, err := procfs.AllThreads(p.PID)
-		for _, thread := range threads {
-			if stat, err := thread.Stat(); err == nil && stat.State != "T" {
-				return errors.New("a thread still runs")
-			}
-		}
-		return err
-	})
 }
 
 func (r *testCluster) kill(t *testing.T, name string) {
@@ -388,7 +370,7 @@ func TestADeadNodeIsNotWaitedForAndAFrozenOneIs(t *testing.T) {
 		return nil
 	})
 
-	r.freeze(t, "node-2")
+	r.Freeze(t, "node-2")
 	defer r.Signal("node-2", syscall.SIGCONT)
 	if resp := send(t, admin, held, "", "Torpor-Wait: 2s"); resp.Status == http.StatusOK {
 		t.Errorf("%s answered for the frozen node", resp.Header.Get("Torpor-Node"))

@@ -127,9 +127,10 @@ func TestATenantsActorsTakeTurnsOnItsQuotaOfWorkers(t *testing.T) {
 	rig.Equal(t, "the most guests that ran at once", slices.Max(slices.AppendSeq([]int{0}, maps.Values(inMidTurn))), 1)
 }
 
+// It has its own cluster, since an actor that gave way to another test's would need one more wake for its reboot.
 func TestUsageIsCountedUpToARebootAndADeletion(t *testing.T) {
 	t.Parallel()
-	acme := pair(t).tenant(t, client.TenantSettings{})
+	acme := own(t, 2).tenant(t, client.TenantSettings{})
 	id := acme.actor(t, "job")
 	work := func() { expect(t, "200", acme.Client, "POST "+client.ActorPath(id, "x?size=1000000"), "") }
 	work()

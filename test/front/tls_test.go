@@ -135,7 +135,7 @@ func TestRenewalAndOrderOverTLS(t *testing.T) {
 			conns = append(conns, r.dial(t, 0))
 		}
 		expect(t, "200", r.admin(t), "POST /v1/actors/"+id+"/resume", "")
-		r.freeze(t, "node-1")
+		r.Freeze(t, "node-1")
 		defer r.Signal("node-1", syscall.SIGCONT)
 		var want []string
 		for _, i := range []int{9, 3, 7, 0, 5, 8, 1, 6, 2, 4} {
@@ -155,7 +155,7 @@ func TestRenewalAndOrderOverTLS(t *testing.T) {
 
 	t.Run("a wait counts from the arrival", func(t *testing.T) {
 		w := r.dial(t, 0)
-		r.freeze(t, "node-1")
+		r.Freeze(t, "node-1")
 		defer r.Signal("node-1", syscall.SIGCONT)
 		w.write(strings.Replace(head("POST "+client.ActorPath(id, "late"), token), patience.String(), "1s", 1) + "\r\n")
 		time.Sleep(2 * time.Second)
