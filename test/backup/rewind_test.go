@@ -208,11 +208,12 @@ func TestARequestThatIsOpenAtASnapshotIsUndoneInPartByARewind(t *testing.T) {
 	s := shared(t)
 	script, err := os.ReadFile(filepath.Join(rig.Root, "test", "testdata", "probe.py"))
 	rig.Check(t, err)
-	rig.Check(t, rig.CreatePythonTemplate(t.Context(), s.api, "overlapping", client.Spec{Concurrent: true}, script))
+	template := rig.NewName("overlapping")
+	rig.Check(t, rig.CreatePythonTemplate(t.Context(), s.api, template, client.Spec{Concurrent: true}, script))
 	const requests = 8
 	for _, end := range []string{"answered", "rebooted"} {
 		id := rig.NewName(end)
-		rig.Check(t, s.api.CreateActor(t.Context(), id, "overlapping"))
+		rig.Check(t, s.api.CreateActor(t.Context(), id, template))
 		send := func(i int) (*client.Response, error) {
 			const wait = "echo begun >/proc/1/fd/1; until [ -e /tmp/go ]; do sleep 0.2; done"
 			return s.api.Call(t.Context(), id, http.MethodPost, "sh", rig.Header(fmt.Sprint("Idempotency-Key: ", i)), []byte(wait))

@@ -15,7 +15,9 @@ func TestActorsExpireWhileANodeStops(t *testing.T) {
 	admin, slow := r.admin(t), r.actor(t, "slow")
 	expect(t, "200", admin, "POST /v1/actors/"+slow+"/resume?node=node-2", "")
 	go r.Client(0).Call(t.Context(), slow, http.MethodPost, "sh", nil, []byte("echo begun >/proc/1/fd/1; sleep 3000"))
-	hasBegun := func() bool { return strings.Contains(string(send(t, admin, "GET /v1/actors/"+slow+"/logs", "").Body), "begun") }
+	hasBegun := func() bool {
+		return strings.Contains(string(send(t, admin, "GET /v1/actors/"+slow+"/logs", "").Body), "begun")
+	}
 	rig.Equal(t, "whether the slow request has begun", poll.Until(hasBegun), true)
 	rig.Check(t, r.Signal("node-2", syscall.SIGTERM))
 	defer r.kill(t, "node-2")
