@@ -29,8 +29,8 @@ The last column is by a model that wrote none of these changes, and rests on rea
 | KE-47 | The round `kill-loaded-node-under-idle-work` plays it under the load too. | One run: the rule held for 5 lost ticks. | **As strict.** The same round meets the load again. A loaded node that wakes none of its guests adds no case to the rule. |
 | KE-48 | The round `silent-nodes-under-load` has `silent-node-is-not-given-up-too-early` judge three silences under the load. **Not done:** no long run has counted wrong verdicts, and W14 and the sleeper's test are unchanged. | One run: the rule held. | **Partly.** A verdict before two fifths of a lease is now judged under load. Nothing else has changed. |
 | KE-49 | **Not undone.** No run has had all rounds on one cluster, and the cause of the growth is not known. | None. | **Not.** |
-| KE-50 | The case of two fast clocks is in `internal/daemon/timer/fast_clock_test.go`, with a mark. | See KB-19. | **Not.** The marked case has the same input as the case of an outage, and wants the opposite result. So it records the bug, but no fix could pass both. |
-| KE-51 | `TestAGivenFaultIsOvertaken` holds a known page, for which eight threads wait. [KE-51](bugs/KE-51.md) says why the twentieth fault was the wrong one to hold. | 20 of 20 passed on two processors. | **Yes.** A stall fails it, and it wants a whole heap read meanwhile. |
+| KE-50 | **The product is fixed** ([KB-19](bugs/KB-19.md)). The case of two fast clocks is in `internal/daemon/timer/fast_clock_test.go`, with no mark. | It fails without the fix, by the review in that entry. | **As strict** for clocks that are set forward while their nodes run, though the step is pretended. A step while they are down looks like an outage, and has no test. |
+| KE-51 | **The product is fixed** ([KE-51](bugs/KE-51.md)). `TestAGivenFaultIsOvertaken` holds a known page, for which eight threads wait. That entry says why the twentieth fault was the wrong one to hold. | 20 of 20 passed on two processors. | **As strict** in its result: a stall fails it, and it wants a whole heap read meanwhile. It waits longer than the old 10 s. |
 | KE-52 | **Not undone.** It needs a real run on several machines, and we had one machine. | None. | **Not.** |
 | KE-53 | `TestWithLogs` plays 58 of the router's fault tests again with real keepers. There a fence is a lost lease, a seal and a reaping. It leaves out the tests that stall the catalog, most that look for a hold in the record, and those of stops, drains and overdue saves. `make test-strict` gives a client's last bytes the old 1.5 s. | Its first three drafts hung by faults of the rig. The fourth failed 1 of 6, since the rig did not repeat a reaping that met a change of log. The fifth failed 1 of 9: an old build's test waited in vain for a hold in the record. Without that test, 3 of 3 passed. It is back: see below. The strict last bytes passed once. | **Partly.** The tests that run with logs keep all their assertions, but others run only without. `make test` gives the last bytes more than 1.5 s. |
 | KE-54 | **Not undone.** The strict forms still run only in `make test-strict` and `check.sh`. | No whole run. | **Not.** |
@@ -70,3 +70,42 @@ So the product was right. `TestWorkWithNoHoldIsMarkedThoughNobodyLooks` now runs
 At a load of over 400, `ARepeatWaitsForTheSyncInTheMiddleOfTheFirstAnswer` failed once. That was the product: see [RWT-3](bugs/RWT-3.md).
 Any test there that waits for a refusal can still fail if the machine stalls for about 400 ms at its deadline.
 Under the race detector, 5 of 6 whole runs passed before that fix, and 8 of 8 after it.
+
+## The tests that lost lines after f4491082
+
+A model that wrote none of them read each of these files' changes, up to 012bf562.
+
+| file | what went | verdict |
+|---|---|---|
+| `internal/lint/known_bugs_test.go` | It reads the README, in place of `docs/known-issues.md`. | **Weaker, and put back but for one bug.** A row that named no test passed. Now only KB-53's does, which still has no marked test. It also checks that each named test exists. |
+| `test/promises/promises.md` | Rows were reworded. | **As strict.** No row is gone, and each changed one says as much or more. Row 316 named a test that is gone, and now names its successor. |
+| `test/planted/bugs.go` | Bugs follow the code, and three name other tests. | **As strict** for the suite: each breaks the same step. Two of the three are now caught by the policy's tests, and no longer through a node ([SUI-2](bugs/SUI-2.md)). |
+| `internal/router/reading_test.go` | Two tests that demanded a read ahead. | **Stricter.** That read broke promise 316. One keeps its count of one read, and the other allows none. |
+| `test/queue/needs.txt` | Rows of tests that did not exist, and of one that was renamed. | It has no assertions. |
+| `test/model/catalog_test.go` | Only spaces. | **Stricter,** by two guards. |
+| `test/model/log_record.pml` | A commit was one step, and is two. | **Stricter.** The checks are the same, and more orders are tried. |
+| `test/faults/starved_test.go` | Its judging moved into a function. | **As strict.** |
+| `internal/lab/verify/faults/scenarios.go` | The counts of fenced output are read after the canary's return. `Calm` goes by the rounds. | **As strict** in what must be counted, though the counts may come later. A scenario with any fault must still strike. |
+| `internal/sandbox/gvisor/oom_test.go` | The mark of NEW-260. | **Stricter.** |
+| `test/reclaim_deadlock_test.go` | Its body moved into a function. | **As strict,** and it has a harder case. The first test is still marked as a whole. |
+| `internal/gateway/listener/pipeline_test.go` | The mark of NEW-230, and a request that could pass an earlier one. | **Stricter.** It demands their order. |
+| `test/starved_guest_test.go`, `test/scripts/scripts_test.go` | Marks of whole tests. | **Stricter.** Their set-up must now pass. |
+| `test/promises/check/holders.py` | The round has a second actor, and a loaded twin. | **Stricter.** The old actor is struck and judged as before. |
+| `test/durable/idle_work_test.go`, `test/agent/ssh_test.go` | Their steps moved into functions. | **As strict,** with more cases. |
+| `internal/auth/vault/vault_test.go` | It follows `Fill`, which now returns the secrets. | **As strict,** with two more cases. |
+| `internal/policy/schedule/storms_test.go` | A test that demanded [KD-57](bugs/KD-57.md). | **Stricter.** It wants the exact order of sixteen wakes. |
+| `internal/daemon/timer/fast_clock_test.go` | Its table has another column. | **Stricter,** by one case. |
+
+## Tests that a busy machine could have broken
+
+The same model read each marked test, and the newer system tests. None of these had been seen to fail in CI, and no assertion has changed.
+
+| test | what it rested on | what it does now |
+|---|---|---|
+| `TestAGetIsRightWhileTheHolderIsSilent` | That SIGSTOP takes effect within 300 ms. | It waits until every thread has stopped. |
+| `TestActorsExpireWhileANodeStops` | That a refusal after 1 s means that the slow request has begun. If it had not, the node would stop at once, and the cleanup's kill would fail. | It waits for the guest to say so. |
+| `TestUsageIsCountedUpToARebootAndADeletion` | That no other test's actor takes its worker. With pauses between its steps we counted three wakes, where it wants two. | It has its own cluster. |
+| `TestARequestThatIsOpenAtASnapshotIsUndoneInPartByARewind` | Its template's fixed name, so it could not be repeated. | Each run has its own name. |
+
+One risk is left, by reading. [NEW-61](bugs/NEW-61.md) refuses saves, but `full-small-machine` marks only its refusals and `torpor ready`.
+If that bug held up the canary's saves, or another save past its deadline, the test would fail. Marking those would ease it, so we did not.

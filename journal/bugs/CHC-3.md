@@ -22,3 +22,10 @@ We also played the real scenario with a crash at a step that its load never pass
 ## Cost
 
 None to the product.
+
+## Review
+
+A model that wrote none of this finds the scenarios **as strict.** The change acts only in a round that has already failed, and that round's error is still returned.
+The call's own error is dropped, but it can only be a timeout, and the checker still judges each try. The fault lasts longer in the history by the time of that call. The test fails without the fix.
+
+One gap is left, by reading. If an unaided scenario times out before its first fault, it fails as too weak, where a starved one plays its faults again. The plain scenario would fail at that step too.

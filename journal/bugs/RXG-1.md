@@ -19,3 +19,7 @@ Each tag gets the same check.
 ## Cost
 
 None.
+
+## Review
+
+A second model read the fix, and found no fault. The test fails without it: a tag of 513 bytes in `also` is accepted.

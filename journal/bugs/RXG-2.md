@@ -19,3 +19,8 @@ Over 6 MiB, the call gets `too_large`, as a call for too many forks does.
 ## Cost
 
 Such a build must give fewer tags, and assign the others afterwards.
+
+## Review
+
+A second model read the fix, and found no fault. The size is measured at each attempt, before anything is sent, so it includes the templates that are replaced.
+The test fails without it. It has only new templates, so the replacement that showed the bug is covered by reading alone.

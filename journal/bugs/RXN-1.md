@@ -19,3 +19,8 @@ The node says in `Prepare` that its pager knows the request. Otherwise the sentr
 ## Cost
 
 Under an older node, the build still has KE-51.
+
+## Review
+
+A second model read the fix, and found no fault. An older node sends no `TryLoad`, and the sentry then asks as it did before.
+The test was seen to fail, with "the sandbox sent request 7". For that we made the older program claim to know the request, since the sentry then acts as it did without the fix.

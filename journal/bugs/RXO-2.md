@@ -19,3 +19,7 @@ Each item is now treated as a cell is: only floats and finer times come from the
 ## Cost
 
 None.
+
+## Review
+
+A second model read the fix, and found no fault. Without it, the test fails in a real sandbox, with `'NaT'` where it wants `null`.
