@@ -10,9 +10,6 @@ import (
 
 const bugID = `[A-Z]{2,3}-\d+`
 
-// shownOnlyByTheCheck is the one open bug with no marked test. Its round of `make check-promises` needs a calm machine.
-const shownOnlyByTheCheck = "KB-53"
-
 var (
 	// bugMark matches a call of package knownbug, a script that is played, and a line of a table of cases that are expected to fail.
 	bugMark = regexp.MustCompile(`(?m)(?:(?:knownbug\.\w+|\tplay|\tplayHeavy)\(t, |^\t"[a-z-]+": +)"(` + bugID + `)"`)
@@ -59,7 +56,7 @@ func TestTheKnownIssuesAreTheMarkedBugs(t *testing.T) {
 			t.Errorf("README.md names a test for %s, but no test is marked with it", id)
 		case len(named) == 0 && marked[id]:
 			t.Errorf("a test is marked with %s, but its row in README.md names none", id)
-		case len(named) == 0 && id != shownOnlyByTheCheck:
+		case len(named) == 0:
 			t.Errorf("README.md lists %s, but no test is marked with it", id)
 		}
 		listed[id] = true
