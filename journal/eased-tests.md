@@ -77,7 +77,7 @@ A model that wrote none of them read each of these files' changes, up to 012bf56
 
 | file | what went | verdict |
 |---|---|---|
-| `internal/lint/known_bugs_test.go` | It reads the README, in place of `docs/known-issues.md`. | **Weaker, and put back but for one bug.** A row that named no test passed. Now only KB-53's does, which still has no marked test. It also checks that each named test exists. |
+| `internal/lint/known_bugs_test.go` | It reads the README, in place of `docs/known-issues.md`. | **Weaker, and put back.** A row that named no test passed. It also checks that each named test exists. |
 | `test/promises/promises.md` | Rows were reworded. | **As strict.** No row is gone, and each changed one says as much or more. Row 316 named a test that is gone, and now names its successor. |
 | `test/planted/bugs.go` | Bugs follow the code, and three name other tests. | **As strict** for the suite: each breaks the same step. Two of the three are now caught by the policy's tests, and no longer through a node ([SUI-2](bugs/SUI-2.md)). |
 | `internal/router/reading_test.go` | Two tests that demanded a read ahead. | **Stricter.** That read broke promise 316. One keeps its count of one read, and the other allows none. |
