@@ -28,6 +28,7 @@ For the actor that must boot, we had the rule count the start as 0.75 s at most.
     sudo make check-promises CHECK='--rounds silent-nodes-on-a-calm-machine --only silent-node-is-given-up-early'
 
 `TestASilentNodesActorsAnswerElsewhereInTime` plays that round, and is marked. Only `make test-known-bugs` runs it.
+We began it once, at a load of 163, and stopped it before the round. So it has not yet given a verdict.
 
 The record above breaks that rule. [The journal of the check](../promises-check.md#the-eleventh-check) has the runs of the new round.
 
