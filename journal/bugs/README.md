@@ -54,6 +54,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [CNX-12](CNX-12.md): ssh dropped a command's late output.
 - [CNX-13](CNX-13.md): A chart's data had wrong labels and times.
 - [CNX-14](CNX-14.md): An E2B build that was reported as failed went on, and replaced a newer one.
+- [CNX-15](CNX-15.md): A chart's data dated a month's end on its first day, and had noisy labels.
 - [CON-1](CON-1.md): The Go client of the guest agent hid rollbacks.
 - [CON-2](CON-2.md): A forwarded connection dropped the client's bytes once the server had closed its half.
 - [CON-3](CON-3.md): The interpreter dropped what subprocesses printed.
@@ -69,8 +70,10 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [CON-14](CON-14.md): `nohup ssh` was ended when its terminal closed.
 - [CON-15](CON-15.md): Less than the last 2 MiB of a detached command's output was kept.
 - [COR-1](COR-1.md): A snapshot or an export kept a timer that its guest had served.
-- [COR-2](COR-2.md): Requests that wait behind a move run out of order.
+- [COR-2](COR-2.md): Requests that waited behind a move ran out of order. In a drain they still can (open).
 - [COR-3](COR-3.md): A pipelined request runs after a later one of another router.
+- [COR-4](COR-4.md): A `GET` that met a pause showed an old epoch, and did not say `stale`.
+- [COR-5](COR-5.md): A rewind brought back a timer that its guest had served or cancelled.
 - [D2](D2.md): A save did not fit, because the room was on the wrong server.
 - [D14](D14.md): Only one of an E2B sandbox's clients was told of a rollback.
 - [D15](D15.md): A timeout with `keepMemory: false` ended a sandbox's processes early, after a wrong clock or an outage.
@@ -428,7 +431,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [NEW-516](NEW-516.md): A store server that enrolled again could undo a change of its retirement.
 - [NEW-520](NEW-520.md): An upload could succeed and leave other bytes at the end of its file.
 - [NEW-521](NEW-521.md): A wake repeats the edges of an epoll that is in flight on a socket.
-- [NEW-522](NEW-522.md): A wake could add tens of milliseconds to an idle process's processor time.
+- [NEW-522](NEW-522.md): A wake can add tens of milliseconds to an idle process's processor time.
 - [NEW-545](NEW-545.md): The last node could be drained without `--force` while another was slow to answer.
 - [NEW-550](NEW-550.md): A background job took what was typed for the foreground.
 - [NEW-551](NEW-551.md): After a wake, an epoll inside another could lose an edge.
@@ -612,7 +615,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [RXN-1](RXN-1.md): After an undone upgrade, a new actor crashed at a fault.
 - [RXO-1](RXO-1.md): A run that handled many signals hung its context.
 - [RXO-2](RXO-2.md): A missing time in a DataFrame's list became the text "NaT".
-- [RXT-1](RXT-1.md): A test of holes can fail on a swamped machine (open).
+- [RXT-1](RXT-1.md): Two tests of repair could fail on a swamped machine.
 - [SBX-1](SBX-1.md): A process that forked after a wake was killed, or crashed its sandbox.
 - [SBX-2](SBX-2.md): A restore of thousands of processes was taken to have hung.
 - [SBX-3](SBX-3.md): A child that leaked while it started a subprocess got pid 1 killed.
