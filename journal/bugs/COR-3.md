@@ -13,7 +13,7 @@ A router reads a pipelined request only after the answer before it, so the reque
 
 Later requests cannot wait for it, since the answer before it may take any time, or depend on them. So it can only be refused, or run late.
 
-A fix was built and measured. The attempt said how early a pipelined request may have come. The mailbox remembered the latest arrival that it had taken from each router,
+[A fix](../order/refuse-passed.patch) was built and measured. The attempt said how early a pipelined request may have come. The mailbox remembered the latest arrival that it had taken from each router,
 and refused the request if one of another router was later.
 
 | on three nodes | as it is | with the attempt |
