@@ -158,7 +158,15 @@ func (s *Session) do(ctx context.Context, header http.Header, call func(http.Hea
 		return nil, errors.Join(err, statusErr)
 	}
 	lost := actor.Without(a.Lost, accepted)
-	// A restore raises the count of rollbacks to just below its NextSeq.
-	restores := slices.DeleteFunc(a.Restores, func(r Restore) bool { return uint64(r.NextSeq)-1 <= rollbacks })
+	restores := restoresSince(a, rollbacks)
 	return nil, &RollbackError{Actor: s.id, Rollbacks: a.Rollbacks, Lost: lost, Restores: restores, Err: err, allLost: a.Lost}
+}
+
+// restoresSince returns the restores that an actor has had since its count of rollbacks was at some number.
+func restoresSince(a Actor, rollbacks uint64) []Restore {
+	if n := len(a.Restores); n > 0 && a.Rollbacks < rollbacks { // Only a restore lowers the count.
+		return a.Restores[n-1:]
+	}
+	// A restore takes the count to just below its NextSeq.
+	return slices.DeleteFunc(a.Restores, func(r Restore) bool { return uint64(r.NextSeq)-1 <= rollbacks })
 }

@@ -93,3 +93,28 @@ func TestARetryingClientIsToldOfTheRollbackOfAFirstCallWhoseAnswerWasLost(t *tes
 		}
 	}
 }
+
+func TestASessionNamesWhatARestoreUndidAlsoIfTheCountHasFallen(t *testing.T) {
+	earlier, latest := Restore{LastSeq: 1, NextSeq: 101}, Restore{LastSeq: 102, NextSeq: 201}
+	var now atomic.Pointer[Actor]
+	now.Store(&Actor{Rollbacks: 300, Restores: []Restore{earlier}})
+	s := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		a := now.Load()
+		w.Header().Set(headerRollbacks, fmt.Sprint(a.Rollbacks))
+		w.Header().Set("Torpor-Seq", fmt.Sprint(a.Rollbacks+1))
+		if expected := r.Header.Get(headerExpectRollbacks); expected != "" && expected != fmt.Sprint(a.Rollbacks) {
+			w.Header().Set(headerError, StateLost)
+			w.WriteHeader(http.StatusPreconditionFailed)
+		}
+		json.NewEncoder(w).Encode(a)
+	}).Session("a")
+	answer, err := s.Call(t.Context(), "GET", "/", nil, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	now.Store(&Actor{Rollbacks: 200, Restores: []Restore{earlier, latest}})
+	_, err = s.Call(t.Context(), "GET", "/", nil, nil)
+	if told, ok := errors.AsType[*RollbackError](err); !ok || !told.Undid(answer) || !slices.Equal(told.Restores, []Restore{latest}) {
+		t.Errorf("a restore has undone the request, and the session says: %v", err)
+	}
+}
