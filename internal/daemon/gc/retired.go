@@ -64,7 +64,11 @@ func (c *collector) freeIfUnused(ctx context.Context, shelf builds.Shelf, build 
 // usesBuild reports whether a snapshot, or an actor whose id follows after, has memory that needs a build.
 func (c *collector) usesBuild(ctx context.Context, build string, after actor.ID) (bool, error) {
 	templates, err := c.Registry.Templates().List(ctx)
-	if err != nil || slices.ContainsFunc(templates, func(t actor.Template) bool { return t.HoldsAnActor() && t.Build == build }) {
+	needsIt := func(t actor.Template) bool {
+		// A rewind restores a snapshot's memory even if that is only a warm template's.
+		return t.Build == build && (t.HoldsAnActor() || t.Snapshot && !actor.IsBuilders(t.Name))
+	}
+	if err != nil || slices.ContainsFunc(templates, needsIt) {
 		return true, err
 	}
 	for {
