@@ -35,6 +35,8 @@ type Source struct {
 	Cluster string
 	// Generation is the new generation. It must be above that of any registry which has ever served from this store.
 	Generation uint64
+	// Unused counts the generations just before it that were taken by rebuilds which did not finish, and so never served.
+	Unused uint64
 	// Each calls its function once with each lasting key that the registry had at one revision.
 	Each func(context.Context, func(Change) error) error
 	// Locate, if set, is given the source's store servers. It returns what gives a server's entry its present address.
@@ -188,6 +190,7 @@ func (r *Registry) load(ctx context.Context, from Source, logs oldLogs) (Content
 		return Contents{}, err
 	}
 	rules := rebuildRules{floor: (from.Generation - 1) * GenerationSpan, now: time.Now(), logs: logs, whole: from.Whole}
+	rules.unused = from.Unused * GenerationSpan
 	writing, ctx := errgroup.WithContext(ctx)
 	writing.SetLimit(loadsAtOnce)
 	batch := do(put(floorKey, []byte(be64(rules.floor))))
@@ -274,8 +277,9 @@ func goneKeyFor(key string) string {
 // rebuildRules says what each key becomes in a new generation. A key that it does not know stays as it is.
 type rebuildRules struct {
 	Contents
-	floor uint64 // floor is where the new generation's fences, epochs and seqs begin.
-	now   time.Time
+	floor  uint64 // floor is where the new generation's fences, epochs and seqs begin.
+	unused uint64 // unused is how many of those just below floor no registry has given out.
+	now    time.Time
 	// stores collects the store servers, which are written last.
 	stores []actor.StoreServer
 	logs   oldLogs

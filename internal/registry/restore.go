@@ -107,7 +107,7 @@ func Restoring(floor uint64, backup, now time.Time) func(Change) (Change, error)
 
 // record returns what a record becomes in a new generation.
 func (p *rebuildRules) record(rec actor.Record) actor.Record {
-	justRestored := len(rec.Restores) > 0 && uint64(rec.Epoch) >= p.floor
+	justRestored := len(rec.Restores) > 0 && uint64(rec.Epoch) >= p.floor-p.unused
 	switch {
 	case !p.backup.IsZero():
 		return timeline.Rebuilt(rec, ownership.Restore(rec, p.floor, p.backup), p.now)

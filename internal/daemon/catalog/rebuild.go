@@ -232,6 +232,9 @@ func (b Rebuild) Run(ctx context.Context) (report Report, err error) {
 		Close:      func(ctx context.Context) error { return b.close(ctx, end, found.Generation, report.Generation) },
 		Save:       save,
 	}
+	if b.Registry.HalfRebuilt() && !b.AcceptLoss { // With AcceptLoss, a later generation than the one that was read may have served.
+		source.Unused = report.Generation - found.Generation - 1
+	}
 	if report.Contents, err = b.Registry.Rebuild(ctx, source); err != nil {
 		return Report{}, err
 	}
