@@ -529,10 +529,6 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [OPR-13](OPR-13.md): A growth counted false rollbacks for a sleeper whose node had once died.
 - [OPR-14](OPR-14.md): `backup create` deleted the files in its destination's folder `tmp`.
 - [OPR-15](OPR-15.md): A restore that was interrupted after its copying refused to run again.
-- [OPT-1](OPT-1.md): A restore that was interrupted and run again made the count of rollbacks fall at the next restore.
-- [OPT-2](OPT-2.md): After a restore that lowered the count of rollbacks, `Undid` said that an undone request stood.
-- [OPT-3](OPT-3.md): A retired build was deleted from the store although a rewind needed it.
-- [OPT-4](OPT-4.md): A restore that is killed just before its last write refuses to run again.
 - [OPS-1](OPS-1.md): A node that started before its disk was mounted overwrote what was on that disk.
 - [OPS-2](OPS-2.md): One start on an old copy of the store destroyed the newer data in the real store.
 - [OPS-3](OPS-3.md): A change of secret on a copy of the store threw away the only secret of the real one.
@@ -544,6 +540,10 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [OPS-9](OPS-9.md): A node that was frozen during a change of secret undid it.
 - [OPS-10](OPS-10.md): A cluster's node that was started without `--join` served an empty cluster.
 - [OPS-11](OPS-11.md): A stalled change of the secret, and a change back, erased the data key.
+- [OPT-1](OPT-1.md): A restore that was interrupted and run again made the count of rollbacks fall at the next restore.
+- [OPT-2](OPT-2.md): After a restore that lowered the count of rollbacks, `Undid` said that an undone request stood.
+- [OPT-3](OPT-3.md): A retired build was deleted from the store although a rewind needed it.
+- [OPT-4](OPT-4.md): A restore that is killed just before its last write refuses to run again.
 - [PRO-1](PRO-1.md): A node that had died for good could not be dismissed.
 - [PUB-4](PUB-4.md): A build's secret stayed in the template if the step renamed a folder above it.
 - [PUB-5](PUB-5.md): `ARG` was ignored after an `ENV` of its name.
