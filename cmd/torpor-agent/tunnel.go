@@ -3,9 +3,12 @@ package main
 import (
 	"bufio"
 	"encoding/binary"
+	"errors"
 	"io"
 	"net"
 	"os"
+	"sync"
+	"syscall"
 )
 
 // tunnel joins stdin and stdout to a TCP connection, until both directions have ended.
@@ -22,9 +25,10 @@ func tunnel(address string) error {
 	if err := conn.SetLinger(0); err != nil {
 		return err
 	}
+	server := &serverWriter{conn: conn}
 	sent := make(chan error, 1)
 	go func() {
-		_, err := io.Copy(conn, os.Stdin)
+		_, err := io.Copy(server, os.Stdin)
 		if err == nil {
 			err = conn.SetLinger(-1)
 			_ = conn.CloseWrite() // This fails if the server has closed first.
@@ -38,10 +42,47 @@ func tunnel(address string) error {
 	if _, err := io.Copy(out, conn); err != nil {
 		return err
 	}
+	if err := server.takenError(); err != nil {
+		return err
+	}
 	if _, err := out.Write(nil); err != nil {
 		return err
 	}
 	return <-sent
+}
+
+// serverWriter keeps the error that a write has taken from the connection's reader, which then sees a clean end.
+// It follows wait.Writes, which has the reasoning, and which the guest agent may not import.
+type serverWriter struct {
+	conn *net.TCPConn
+
+	mu    sync.Mutex // mu is held during a write.
+	taken error
+}
+
+func (w *serverWriter) Write(p []byte) (int, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	n, err := w.conn.Write(p)
+	if err != nil && !errors.Is(err, syscall.EPIPE) {
+		w.taken = err
+	}
+	return n, err
+}
+
+// takenError returns nil if the end that the reader has seen was the server's own.
+func (w *serverWriter) takenError() error {
+	raw, err := w.conn.SyscallConn()
+	if err != nil {
+		return err
+	}
+	_ = raw.Control(func(fd uintptr) { _, err = syscall.Getpeername(int(fd)) }) // Nothing closes the connection.
+	if err == nil {
+		return nil
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.taken
 }
 
 // pieceWriter makes each write one piece.

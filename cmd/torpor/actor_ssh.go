@@ -22,6 +22,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/admin/console"
 	"github.com/torpor-dev/torpor/internal/admin/sshbridge"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 
 	"github.com/torpor-dev/torpor/client/agent"
 )
@@ -155,11 +156,33 @@ func actorForwardCommand() *cobra.Command {
 			}
 			open.Go(func() {
 				defer conn.Close()
-				if err := agent.New(c, args[0]).Tunnel(cmd.Context(), "localhost:"+remote, conn); err != nil {
-					_ = conn.(*net.TCPConn).SetLinger(0) // The client gets a reset, since bytes may be missing.
+				local := &forwardedConn{conn: conn.(*net.TCPConn)}
+				if err := agent.New(c, args[0]).Tunnel(cmd.Context(), "localhost:"+remote, local); err != nil {
+					_ = local.conn.SetLinger(0) // The client gets a reset, since bytes may be missing.
 					fmt.Fprintln(cmd.ErrOrStderr(), "torpor:", console.Harmless(err.Error()))
 				}
 			})
 		}
 	})
 }
+
+// forwardedConn is a client's connection to `forward`. It gives io.EOF only for the client's clean end.
+type forwardedConn struct {
+	conn   *net.TCPConn
+	writes wait.Writes
+}
+
+func (c *forwardedConn) Read(p []byte) (int, error) {
+	n, err := c.conn.Read(p)
+	return n, c.writes.ReadError(c.conn, err)
+}
+
+func (c *forwardedConn) Write(p []byte) (n int, err error) {
+	err = c.writes.Do(func() error {
+		n, err = c.conn.Write(p)
+		return err
+	})
+	return n, err
+}
+
+func (c *forwardedConn) CloseWrite() error { return c.conn.CloseWrite() }

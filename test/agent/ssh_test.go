@@ -157,6 +157,63 @@ while True:
 	hear("5242880 bytes")
 }
 
+// The kernel reports a reset to one call only. Each connection gives the relay's blocked write a chance to take it.
+func TestAForwardedConnectionPassesOnAResetToAnEndThatIsSending(t *testing.T) {
+	t.Parallel()
+	b := newBox(t)
+	dial := forward(t, b.Actor)
+	// A connection's first byte asks the server to reset it, to send until it ends, or to tell how such a one has ended.
+	const server = `import os, queue, select, socket, struct, threading, time
+s = socket.create_server(("127.0.0.1", 7000))
+if os.fork(): os._exit(0)
+os.setsid()
+os.closerange(0, 3)
+ends = queue.Queue()
+def serve(c):
+    asked = c.recv(1)
+    if asked == b"r":
+        time.sleep(1)
+        c.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    elif asked == b"s":
+        c.setblocking(False)
+        try:
+            while not select.select([c], [c], [])[0]: c.send(bytes(65536))
+            c.recv(1)
+            ends.put(b"a clean end")
+        except ConnectionResetError: ends.put(b"a reset")
+        except OSError as e: ends.put(repr(e).encode())
+    else: c.sendall(ends.get())
+    c.close()
+while True: threading.Thread(target=serve, args=(s.accept()[0],)).start()`
+	_, err := b.Run(t.Context(), agent.Config{Cmd: "python3", Args: []string{"-c", server}}, nil, io.Discard, io.Discard)
+	rig.Check(t, err)
+	ask := func(what string) *net.TCPConn {
+		conn := dial()
+		_, err := io.WriteString(conn, what)
+		rig.Check(t, err)
+		return conn
+	}
+	for range 4 {
+		download := ask("s")
+		_, err := download.Read(make([]byte, 1))
+		rig.Check(t, err)
+
+		upload := ask("r")
+		var sendErr error
+		for sendErr == nil {
+			_, sendErr = upload.Write(make([]byte, 1<<20))
+		}
+		if !errors.Is(sendErr, syscall.ECONNRESET) { // After a clean end, it is EPIPE.
+			t.Errorf("an upload that the server had reset ended with %v, want a reset", sendErr)
+		}
+
+		rig.Check(t, errors.Join(download.SetLinger(0), download.Close()))
+		got, err := io.ReadAll(ask("t"))
+		rig.Check(t, err)
+		rig.Equal(t, "what the server had read after its client's reset", string(got), "a reset")
+	}
+}
+
 func TestAForwardedConnectionOutlastsAMove(t *testing.T) {
 	t.Parallel()
 	b := newBox(t)

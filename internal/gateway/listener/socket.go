@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 // socket is a connection below any TLS, where its bytes can be compared with the kernel's count.
@@ -18,6 +20,8 @@ type socket struct {
 	conn *Conn
 	raw  syscall.RawConn
 	fd   int32
+
+	writes wait.Writes
 
 	// serverWaiting is set if the server waits for the read in progress. See Conn.asksForMore.
 	serverWaiting atomic.Bool
@@ -76,7 +80,7 @@ func (s *socket) Read(p []byte) (n int, err error) {
 	case err != nil:
 		return 0, &net.OpError{Op: "read", Net: "tcp", Err: os.NewSyscallError("read", err)}
 	case n == 0:
-		return 0, io.EOF
+		return 0, s.writes.ReadError(s, io.EOF)
 	}
 	s.conn.chargeRead(n)
 	return n, nil
@@ -103,8 +107,19 @@ func (s *socket) Write(p []byte) (int, error) {
 
 // writeNow writes what the kernel has room for.
 func (s *socket) writeNow(p []byte) (n int) {
-	_ = s.raw.Control(func(fd uintptr) { n, _ = unix.SendmsgN(int(fd), p, nil, nil, unix.MSG_NOSIGNAL) })
+	_ = s.writes.Do(func() (err error) { // The caller learns of a failure from n.
+		_ = s.raw.Control(func(fd uintptr) { n, err = unix.SendmsgN(int(fd), p, nil, nil, unix.MSG_NOSIGNAL) })
+		return err
+	})
 	return max(n, 0)
+}
+
+func (s *socket) writeUntilDeadline(p []byte) (n int, err error) {
+	err = s.writes.Do(func() error {
+		n, err = s.TCPConn.Write(p)
+		return err
+	})
+	return n, err
 }
 
 // writeAll goes on past the listener's deadline as long as the client takes anything. The kernel lets a writer go on
@@ -117,7 +132,7 @@ func (s *socket) writeAll(p []byte) (sent int, _ error) {
 		refund, err := (*charge)()
 		if err != nil {
 			_ = s.SetWriteDeadline(time.Now().Add(unchargedWriteTimeout))
-			n, err := s.TCPConn.Write(p[sent:])
+			n, err := s.writeUntilDeadline(p[sent:])
 			if err != nil {
 				_ = s.SetLinger(0) // The close will be a reset. Otherwise the kernel would go on holding the unsent bytes.
 			}
@@ -126,7 +141,7 @@ func (s *socket) writeAll(p []byte) (sent int, _ error) {
 		defer refund()
 	}
 	for {
-		n, err := s.TCPConn.Write(p[sent:])
+		n, err := s.writeUntilDeadline(p[sent:])
 		sent += n
 		if !errors.Is(err, os.ErrDeadlineExceeded) || s.conn.handlerDeadline.Load() {
 			return sent, err

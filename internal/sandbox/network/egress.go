@@ -12,6 +12,8 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/network/ipv4"
 	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
 	"gvisor.dev/gvisor/pkg/waiter"
+
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 const (
@@ -43,6 +45,8 @@ type flow struct {
 	// These are for the flow's trickleReader.
 	trickles   *trickles
 	guestSpoke atomic.Bool
+
+	writes wait.Writes // writes are those to remote.
 
 	mu     sync.Mutex   // mu is taken after Network.mu.
 	guest  *conn        // guest is nil until both sides are connected.

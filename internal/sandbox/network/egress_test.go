@@ -322,3 +322,22 @@ func TestAliasesAreBoundedAndOutliveTheirPolicy(t *testing.T) {
 		}
 	}
 }
+
+func TestAServersResetThatAWriteTookIsNoCleanEnd(t *testing.T) {
+	l, port := outside(t)
+	remote, err := net.DialTCP("tcp", nil, &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: int(port)})
+	must(t, err)
+	defer remote.Close()
+	server, err := l.AcceptTCP()
+	must(t, err)
+	must(t, errors.Join(server.SetLinger(0), server.Close()))
+	f := &flow{ctx: t.Context(), gate: alwaysOpen, remote: remote, trickles: new(trickles)}
+	for err == nil {
+		var c chunk
+		c.append([]byte("more"))
+		err = f.confirmAndWrite(c)
+	}
+	if _, err := f.input().Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the read gave %v, want a reset", err)
+	}
+}

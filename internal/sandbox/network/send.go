@@ -58,8 +58,10 @@ func (f *flow) confirmAndWrite(c chunk) error {
 	}
 	f.guestSpoke.Store(true)
 	unwritten := net.Buffers(slices.Clone(c.blocks)) // WriteTo uses up its list.
-	_, err := unwritten.WriteTo(f.remote)
-	return err
+	return f.writes.Do(func() error {
+		_, err := unwritten.WriteTo(f.remote)
+		return err
+	})
 }
 
 // chunk is the bytes that leave on one confirmation.

@@ -6,6 +6,8 @@ import (
 	"os"
 	"sync/atomic"
 	"time"
+
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 // A model streams its answer in about 40 small writes a second. We call that a trickle. A guest that is run for each write
@@ -41,9 +43,20 @@ type trickleReader struct {
 	lastGap  time.Duration // lastGap is the time between the last two reads.
 }
 
+// remoteReader gives io.EOF only for the server's clean end.
+type remoteReader struct {
+	*net.TCPConn
+	writes *wait.Writes
+}
+
+func (r remoteReader) Read(p []byte) (int, error) {
+	n, err := r.TCPConn.Read(p)
+	return n, r.writes.ReadError(r.TCPConn, err)
+}
+
 // input returns the reader of what the server sends. A flow must have only one.
 func (f *flow) input() *trickleReader {
-	return &trickleReader{server: f.remote, all: f.trickles, guestSpoke: &f.guestSpoke}
+	return &trickleReader{server: remoteReader{f.remote, &f.writes}, all: f.trickles, guestSpoke: &f.guestSpoke}
 }
 
 func (r *trickleReader) Read(p []byte) (int, error) {

@@ -1,4 +1,4 @@
-// Package wait sleeps in a way that a context can end.
+// Package wait sleeps in a way that a context can end, and has other small ways to wait.
 package wait
 
 import (
