@@ -202,6 +202,9 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [LEA-6](LEA-6.md): `torpor actor import` did not go round a router that was down.
 - [LEA-7](LEA-7.md): `torpor up` ran on after its only node had died, and the advised command was refused.
 - [LEA-8](LEA-8.md): A closed engine went on writing to its disk cache.
+- [LIB-4](LIB-4.md): `forward` turned a reset into a clean end, if the other end was sending.
+- [LIB-5](LIB-5.md): A guest that was uploading read a clean end when its outside server reset the connection.
+- [LIB-6](LIB-6.md): A guest that was sending on a WebSocket read a clean end when its client reset.
 - [LIF-1](LIF-1.md): After a crash, E2B's pause without memory succeeded and saved nothing.
 - [LIF-2](LIF-2.md): A copy of a file deleted a folder that lay behind a symlink.
 - [LIF-3](LIF-3.md): Two snapshots of one name both succeeded, and the later caller got the earlier one.
