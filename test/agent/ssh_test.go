@@ -163,7 +163,7 @@ func TestAForwardedConnectionPassesOnAResetToAnEndThatIsSending(t *testing.T) {
 	b := newBox(t)
 	dial := forward(t, b.Actor)
 	// A connection's first byte asks the server to reset it, to send until it ends, or to tell how such a one has ended.
-	const server = `import os, queue, select, socket, struct, threading, time
+	const server = `import contextlib, os, queue, select, socket, struct, threading, time
 s = socket.create_server(("127.0.0.1", 7000))
 if os.fork(): os._exit(0)
 os.setsid()
@@ -177,7 +177,8 @@ def serve(c):
     elif asked == b"s":
         c.setblocking(False)
         try:
-            while not select.select([c], [c], [])[0]: c.send(bytes(65536))
+            while not select.select([c], [c], [])[0]:
+                with contextlib.suppress(BlockingIOError): c.send(bytes(65536))
             c.recv(1)
             ends.put(b"a clean end")
         except ConnectionResetError: ends.put(b"a reset")
