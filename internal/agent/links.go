@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/internal/agent/inode"
 )
 
 // linkSearchLimit bounds the search for a file's other names, which holds up the mailbox. It is a judgement.
@@ -94,8 +96,8 @@ func renameToAll(from string, names []string) error {
 		sources = append(sources, link)
 	}
 	for i, name := range names {
-		if err := os.Rename(sources[i], name); err != nil {
-			return err
+		if err := inode.Replace(unix.AT_FDCWD, sources[i], name, time.Now()); err != nil {
+			return &os.LinkError{Op: "rename", Old: sources[i], New: name, Err: err}
 		}
 	}
 	return nil

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -107,17 +106,10 @@ func (u *upload) renameOver(f *os.File, names []string, old fs.FileInfo) error {
 	if err == nil {
 		err = setMetadata(f.Name(), u.metadata)
 	}
-	if err == nil {
-		err = renameToAll(f.Name(), names)
-	}
 	if err != nil {
 		return err
 	}
-	for _, name := range names {
-		// To those who watch the folder, a rename is only a creation. Setting this time alone reports a write, which they wait for.
-		_ = os.Chtimes(name, time.Time{}, time.Now()) // The file may be gone again.
-	}
-	return nil
+	return renameToAll(f.Name(), names)
 }
 
 // takeOver gives a file to the user who writes it, if the call has come through E2B's API. That clears its setuid bit.

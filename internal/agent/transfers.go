@@ -14,10 +14,10 @@ var errOverwritten = errors.New("the file has been overwritten")
 // A download that begins during the overwrite waits for its end. One that had begun earlier is broken off.
 type transfers struct {
 	mu    sync.Mutex
-	files map[inode]*sharedFile
+	files map[fileID]*sharedFile
 }
 
-type inode struct{ device, number uint64 }
+type fileID struct{ device, number uint64 }
 
 // sharedFile is a file that some transfer is using.
 type sharedFile struct {
@@ -30,11 +30,11 @@ type sharedFile struct {
 // join returns the file that info describes. The caller must call leave.
 func (t *transfers) join(info fs.FileInfo) (_ *sharedFile, leave func()) {
 	stat := info.Sys().(*syscall.Stat_t)
-	key := inode{stat.Dev, stat.Ino}
+	key := fileID{stat.Dev, stat.Ino}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.files == nil {
-		t.files = map[inode]*sharedFile{}
+		t.files = map[fileID]*sharedFile{}
 	}
 	if t.files[key] == nil {
 		t.files[key] = new(sharedFile)

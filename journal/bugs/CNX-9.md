@@ -1,4 +1,4 @@
-# CNX-9. A watch of one file ends at the first upload
+# CNX-9. A watch of one file ended at the first upload
 
 ## How it showed
 
@@ -6,19 +6,21 @@ A model that tested the clients found it. `node --watch s.js` ran the version of
 
 ## Cause
 
-An upload gives the name a new inode, and an inotify watch stays with the old one. A watch of the folder is not affected.
+An upload gives the name a new inode, and an inotify watch stayed with the old one. `torpor actor cp` did the same. A watch of the folder was not affected.
 
 ## Fix
 
-It is open. To write in place would keep the watch, but a reader could then see a part of an upload, which is [KB-18](KB-18.md).
-The guest agent cannot give both. The sandbox's kernel would have to move the watches to the new inode.
+To write in place would keep the watch, but a reader could then see a part of an upload, which is [KB-18](KB-18.md). So the sandbox's kernel moves the watches.
+Patch 0423 gives `renameat2` a flag that hands the old file's watches to the new one, under the rename's own lock. The guest agent passes it, and then causes the event of a write. A program's own rename is as on Linux.
 
-That was built: a flag of `renameat2`, which only the guest agent passes, hands the old file's watches to the new one. It needs a new sandbox build, and was not landed.
+A separate call after the rename would have served every file system, but two uploads at once could then leave the watch on the file that lost.
 
 ## Test
 
     go test ./test/agent -run TestAWatchOfOneFileOutlastsAnUpload
 
+It now wants the exact events of uploads and copies, also through a hard link, in `/dev/shm` and after a wake.
+
 ## Cost
 
-None.
+There is a new sandbox build. An existing actor keeps the bug until it has that build and the new guest agent. On an older build, the agent makes one more system call for each file.

@@ -47,7 +47,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [CNX-6](CNX-6.md): A DataFrame's `data` had other values than the frame.
 - [CNX-7](CNX-7.md): In an E2B build, a copy with a wildcard makes a folder.
 - [CNX-8](CNX-8.md): A move to `archive/` made a file, which the next such move destroyed.
-- [CNX-9](CNX-9.md): A watch of one file ends at the first upload.
+- [CNX-9](CNX-9.md): A watch of one file ended at the first upload.
 - [CNX-10](CNX-10.md): A run that stopped at a misused magic had no error.
 - [CNX-11](CNX-11.md): The removal of a name that is not UTF-8 succeeded, and removed nothing.
 - [CNX-12](CNX-12.md): ssh dropped a command's late output.

@@ -1,11 +1,13 @@
 package agent
 
 import (
-	"fmt"
+	"io"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
-	"github.com/torpor-dev/torpor/test/knownbug"
+	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -33,23 +35,31 @@ func TestARemovalOfAGarbledNameDoesNotSucceed(t *testing.T) {
 	rig.Equal(t, "what is left", b.sh("ls"), "")
 }
 
+// A watch that has lost its file gets an event with "rename" in Node.
 func TestAWatchOfOneFileOutlastsAnUpload(t *testing.T) {
 	t.Parallel()
 	b := newBox(t)
-	// The watcher prints its events once the file "last" has changed. One queue has both files' events, in their order.
-	b.sh(`touch app last; mkfifo ready seen
-node -e 'let events = []
-fs.watch("app", () => events.push("app"))
-fs.watch(".", (_, name) => { if (name == "between") events = [] })
-fs.watch("last", () => { fs.writeFileSync("seen", events.join()); process.exit() })
+	local := filepath.Join(t.TempDir(), "app")
+	rig.Check(t, os.WriteFile(local, []byte("copied"), 0o644))
+	b.sh(`touch app linked /dev/shm/app ask; ln linked other; mkfifo ready seen
+# One queue has all the files' events, in their order. So when "ask" changes, the watcher has had all the earlier ones.
+node -e 'let events = new Set()
+for (const name of ["app", "other", "/dev/shm/app"]) fs.watch(name, (kind) => events.add(name + ":" + kind))
+fs.watch("ask", () => { fs.writeFileSync("seen", [...events].join(" ")); events.clear() })
 fs.writeFileSync("ready", "")' >/dev/null 2>&1 &
 cat ready`)
-	rig.Check(t, b.WriteFile(b.ctx, "app", strings.NewReader("1")))
-	b.sh("mkdir between")
-	rig.Check(t, b.WriteFile(b.ctx, "app", strings.NewReader("2")))
-	var err error
-	if seen := b.sh("echo >>last; cat seen"); !strings.Contains(seen, "app") {
-		err = fmt.Errorf("the second upload gave the events %q", seen)
+	for round := range 3 {
+		for _, name := range []string{"app", "linked", "/dev/shm/app"} {
+			rig.Check(t, b.WriteFile(b.ctx, name, strings.NewReader("uploaded")))
+		}
+		const all = "app:change other:change /dev/shm/app:change"
+		rig.Equal(t, "the events of uploads", b.sh("echo >>ask; cat seen"), all)
+		rig.Check(t, b.CopyIn(b.ctx, local, "app", io.Discard))
+		rig.Equal(t, "the events of a copy", b.sh("echo >>ask; cat seen"), "app:change")
+		if round == 1 {
+			_, err := b.API.Pause(b.ctx, b.Actor, client.DropAll)
+			rig.Check(t, err)
+		}
 	}
-	knownbug.Expect(t, "CNX-9", err)
+	rig.Equal(t, "the events of a program's own rename", b.sh("touch new; mv new app; echo >>ask; cat seen"), "app:rename")
 }

@@ -1,4 +1,4 @@
-// Package inode finds the names that are hard links to one file.
+// Package inode finds the names that are hard links to one file, and gives a name to another file.
 package inode
 
 // ID is the same for all the names of one file.

@@ -13,6 +13,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/internal/agent/inode"
 )
 
 // deviceFlags open a device or a FIFO.
@@ -96,7 +98,9 @@ func (w *writer) replace(folder int, name string, h *tar.Header, data io.Reader)
 	if err == nil && h.Typeflag != tar.TypeLink {
 		err = setTimes(folder, w.temp, h)
 	}
-	if err == nil {
+	if err == nil && w.manner == exact && kind == unix.S_IFREG && h.Typeflag == tar.TypeReg {
+		err = inode.Replace(folder, w.temp, name, h.ModTime)
+	} else if err == nil {
 		err = unix.Renameat(folder, w.temp, folder, name)
 	}
 	if err != nil || h.Typeflag == tar.TypeLink { // A rename leaves both names if they were of one file.
