@@ -259,7 +259,8 @@ func peekRefusal(resp *http.Response) *Error {
 // isTransient reports whether a failure to connect may go away by itself. A bad certificate or header will not.
 func isTransient(err error) bool {
 	_, network := errors.AsType[*net.OpError](err)
-	return network || errors.Is(err, io.EOF) || errors.Is(err, errSilentRouter) || os.IsTimeout(err)
+	cut := errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+	return network || cut || errors.Is(err, errSilentRouter) || os.IsTimeout(err)
 }
 
 type resumableKey struct{}

@@ -132,9 +132,17 @@ func (s *seen) expectRollbacks(path string, header http.Header) {
 // countTimeout is how long an answer may wait for the read of its actor's count of rollbacks. It is a judgement.
 const countTimeout = 30 * time.Second
 
+type unheededKey struct{}
+
+// Unheeded marks the calls whose errors nobody will see, such as those that clean up. If a retrying client refuses
+// one for a rollback, it refuses a later call too.
+func Unheeded(ctx context.Context) context.Context {
+	return context.WithValue(ctx, unheededKey{}, true)
+}
+
 // noteAnswer takes in the answer that a caller is about to get. sent is the call's header.
 func (c *Client) noteAnswer(ctx context.Context, method, path string, sent http.Header, resp *http.Response) {
-	if !c.routers.seen.noteRollbacks(method, path, sent, resp) {
+	if ctx.Value(unheededKey{}) != nil || !c.routers.seen.noteRollbacks(method, path, sent, resp) {
 		return
 	}
 	// The refusal covers each rollback up to now. If the count cannot be read, the caller is told again.
@@ -170,7 +178,7 @@ func (s *seen) noteRollbacks(method, path string, sent http.Header, resp *http.R
 		return true
 	case code == AlreadyRan && verb == "http" && !known: // The call has done work, and its answer has no count.
 		return true
-	case code == NotFound && verb == "http", madeOrDeleted:
+	case code == NotFound && verb == "http" && sent.Get(headerUID) == "", madeOrDeleted: // A uid may be an earlier actor's.
 		s.rollbacks.remove(id) // The actor that had this count is gone.
 	case hasCount && (verb == "reboot" || verb == "rewind") && known && count == last+1:
 		s.rollbacks.set(id, count) // The caller has asked for this rise.

@@ -45,6 +45,11 @@ func TestASessionNamesEachUndoneRequestOnce(t *testing.T) {
 func rollingBack(t *testing.T, count *atomic.Uint64) *Client {
 	return serve(t, func(w http.ResponseWriter, r *http.Request) {
 		now := count.Load()
+		if r.Header.Get(headerUID) == "earlier" {
+			w.Header().Set(headerError, NotFound)
+			w.WriteHeader(http.StatusNotFound)
+			return
+		}
 		if expected := r.Header.Get(headerExpectRollbacks); expected != "" && expected != fmt.Sprint(now) {
 			w.Header().Set(headerError, StateLost)
 			w.WriteHeader(http.StatusPreconditionFailed)
@@ -89,6 +94,18 @@ func TestARetryingClientIsToldOfTheRollbackOfAFirstCallWhoseAnswerWasLost(t *tes
 	for i, call := range []struct{ path, want string }{{"/lost", AlreadyRan}, {"/", StateLost}} {
 		count.Store(uint64(i))
 		if resp, err := c.Call(t.Context(), "a", "GET", call.path, nil, nil); err != nil || Code(resp.Err()) != call.want {
+			t.Errorf("call %d gave %+v and %v, want %q", i+1, resp, err, call.want)
+		}
+	}
+}
+
+func TestACallForAnEarlierActorOfAnIDHidesNoRollback(t *testing.T) {
+	var count atomic.Uint64
+	c := rollingBack(t, &count)
+	for i, call := range []struct{ uid, want string }{{"", ""}, {"earlier", NotFound}, {"", StateLost}} {
+		count.Store(uint64(i / 2))
+		resp, err := c.Call(t.Context(), "a", "GET", "/", http.Header{headerUID: {call.uid}}, nil)
+		if err != nil || Code(resp.Err()) != call.want {
 			t.Errorf("call %d gave %+v and %v, want %q", i+1, resp, err, call.want)
 		}
 	}

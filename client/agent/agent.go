@@ -101,7 +101,7 @@ func (c *Client) send(ctx context.Context, req request) (*http.Response, error) 
 		return nil, req.err
 	}
 	h := req.header.Clone()
-	h.Set("Idempotency-Key", rand.Text())
+	h.Set("Idempotency-Key", cmp.Or(h.Get("Idempotency-Key"), rand.Text()))
 	h.Set("Torpor-Port", strconv.Itoa(protocol.Port))
 	if c.User != "" {
 		h.Set(protocol.HeaderUser, c.User)
@@ -172,6 +172,11 @@ func mayHaveRun(refusal error) error {
 }
 
 func (c *Client) waitLimit() time.Duration { return cmp.Or(c.Wait, retryLimit) }
+
+// forCleanup returns the context of a short call that is made even if ctx has ended, and whose error is dropped.
+func forCleanup(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(client.Unheeded(context.WithoutCancel(ctx)), 5*time.Second)
+}
 
 // backoff spaces out the tries of something that fails.
 type backoff struct{ waited time.Duration }

@@ -9,7 +9,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"time"
 
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
 )
@@ -48,7 +47,16 @@ func (c *Client) MakeDir(ctx context.Context, path string) error {
 
 // Move renames a file or a folder.
 func (c *Client) Move(ctx context.Context, from, to string) error {
-	return c.callOnce(ctx, filesRequest("Move", protocol.Files{Source: from, Destination: to}), nil)
+	req := filesRequest("Move", protocol.Files{Source: from, Destination: to})
+	req.header.Set("Idempotency-Key", rand.Text())
+	if err := c.callOnce(ctx, req, nil); !errors.Is(err, errBodyLost) {
+		return err
+	}
+	// The answer has begun with a success. A repeat of its id only tells whether a crash has undone the move.
+	if err := c.callOnce(ctx, req, nil); !errors.Is(err, errAnswerLost) {
+		return afterBeginning(err)
+	}
+	return nil
 }
 
 // Remove deletes a file, or a folder with all that it holds, if it exists.
@@ -93,7 +101,7 @@ func (c *Client) WriteFile(ctx context.Context, path string, r io.Reader) (err e
 
 // releaseName has the agent drop what it keeps for a transfer, if that can be done soon. Otherwise it does so in the end.
 func (c *Client) releaseName(ctx context.Context, name string) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
+	ctx, cancel := forCleanup(ctx)
 	defer cancel()
 	_ = c.callRepeatable(ctx, jsonRequest("agent.Stream/Release", protocol.Resume{Stream: name}), nil)
 }

@@ -307,7 +307,7 @@ func (c *Client) Run(ctx context.Context, cmd Config, stdin io.Reader, stdout, s
 
 // abandon kills a process that nobody will wait for, if that can be done soon.
 func (p *Process) abandon() {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(p.ctx), 5*time.Second)
+	ctx, cancel := forCleanup(p.ctx)
 	defer cancel()
 	_ = (&Process{PID: p.PID, ctx: ctx, stream: p.stream}).Signal(syscall.SIGKILL)
 }

@@ -77,7 +77,8 @@ func (c *Client) open(ctx context.Context, path string, message any, timeout tim
 func (s *stream) keepWhileBehind() {
 	for wait.Sleep(s.ctx, protocol.KeepEvery) == nil {
 		if s.callerAway.Load() {
-			_ = s.c.callOnce(s.ctx, jsonRequest("agent.Stream/Keep", protocol.Resume{Stream: s.name}), nil) // The next one may succeed.
+			keep := jsonRequest("agent.Stream/Keep", protocol.Resume{Stream: s.name})
+			_ = s.c.callOnce(client.Unheeded(s.ctx), keep, nil) // The next one may succeed.
 		}
 	}
 }
@@ -194,7 +195,7 @@ func (s *stream) handleLast(message []byte, b *backoff) error {
 // release frees what the agent keeps for the stream. If that fails, the agent does so later.
 func (s *stream) release() {
 	s.stop()
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(s.ctx), 5*time.Second)
+	ctx, cancel := forCleanup(s.ctx)
 	defer cancel()
 	_ = s.c.callOnce(ctx, jsonRequest("agent.Stream/Release", protocol.Resume{Stream: s.name, After: s.after.Load()}), nil)
 }

@@ -1,0 +1,22 @@
+# LIB-3. `Move` failed if a cut link broke its answer off
+
+## How it showed
+
+A model that tested the clients found it. Through a proxy that cut links, 5 of 66 moves of a file returned an error, though each answer had begun with a success.
+
+## Cause
+
+A move must not be made twice, so the Go client did not ask again.
+
+## Fix
+
+It repeats the request once with the same id, which shows whether a crash has undone the move.
+If not even the answer's status arrives, and the node no longer has that answer, the error still says that the answer was lost.
+
+## Test
+
+    go test ./client/agent -run TestAMoveWhoseAnswerIsCutSucceedsUnlessItWasUndone
+
+## Cost
+
+None.
