@@ -185,6 +185,9 @@ func (s *Server) connect(w http.ResponseWriter, r *http.Request, g token.Grant) 
 	if err != nil {
 		return err
 	}
+	if err := s.Registry.Tenants().Known().Of(ws.ID).CheckStored(); err != nil && ws.IsPaused() {
+		return err // No node would wake the sandbox, and yet its timeout would run.
+	}
 	timedOut, err := s.needsReboot(r.Context(), ws)
 	if err != nil {
 		return err
