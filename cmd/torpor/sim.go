@@ -3,14 +3,15 @@
 package main
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/torpor-dev/torpor/internal/lab/sim"
+	"github.com/torpor-dev/torpor/internal/support/textfile"
 )
 
 func init() {
@@ -103,12 +104,11 @@ func simCompareCommand() *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		var runs [2]*sim.Bench
 		for i, path := range args {
-			f, err := os.Open(path)
+			text, err := textfile.Read(path)
 			if err != nil {
 				return err
 			}
-			defer f.Close()
-			if runs[i], err = sim.ReadBench(f); err != nil {
+			if runs[i], err = sim.ReadBench(bytes.NewReader(text)); err != nil {
 				return fmt.Errorf("read %s: %w", path, err)
 			}
 		}

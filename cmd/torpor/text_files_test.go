@@ -72,3 +72,11 @@ func TestAnAuthorityIsReadHoweverItWasSaved(t *testing.T) {
 		rig.Check(t, err)
 	}
 }
+
+func TestABenchmarksReportIsReadHoweverItWasSaved(t *testing.T) {
+	t.Parallel()
+	for _, text := range savedOnWindows(t, "{}\n") {
+		path := fileWith(t, text)
+		shell{}.fails(t, "give what `torpor bench packed --json` prints", "sim", "compare", path, path)
+	}
+}
