@@ -56,6 +56,8 @@ func TestTheKnownIssuesAreTheMarkedBugs(t *testing.T) {
 			t.Errorf("README.md names a test for %s, but no test is marked with it", id)
 		case len(named) == 0 && marked[id]:
 			t.Errorf("a test is marked with %s, but its row in README.md names none", id)
+		case len(named) == 0:
+			t.Errorf("README.md lists %s, but no test is marked with it", id)
 		}
 		listed[id] = true
 		for test := range named {
