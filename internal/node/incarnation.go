@@ -51,6 +51,9 @@ type incarnation struct {
 	syncChecks chan *heldOutput
 	// owedTurn is lifecycle.Facts.OwedTurn, for other goroutines.
 	owedTurn atomic.Bool
+	// checkingFence is set while the question of checkFenceIfStuck is open. foundFenced has its answer, if that was a fence.
+	checkingFence atomic.Bool
+	foundFenced   atomic.Pointer[error]
 
 	// cutMu is held during a cut, and while an answer that has ended is put in the ledger. It is taken before Node.mu.
 	// A guest goes on before its cut has fixed the ledger, so the cut could otherwise hold an answer without the work behind it.
@@ -111,6 +114,8 @@ type incarnation struct {
 	streamsAsleep bool
 	// watchedCommit is the revision of the last commit that watchCatalog has waited for.
 	watchedCommit int64
+	// fenceCheckedAt is when checkFenceIfStuck last asked.
+	fenceCheckedAt time.Time
 	// After obstacle has kept a request from being delivered, the request is tried again at dialAt.
 	obstacle   string
 	dialAt     time.Time

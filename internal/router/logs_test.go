@@ -26,6 +26,8 @@ func TestWithLogs(t *testing.T) {
 	for _, test := range []func(*testing.T){
 		TestNothingOfAFencedIncarnationGetsOut,
 		TestAFencedAnswerIsCountedThoughItsClientHasGone,
+		TestAFencedIncarnationHoldsNoRequest,
+		TestAFencedIncarnationDoesNotKeepTryingToSave,
 		TestAServerThatDiesDuringAFreezeOrAnUploadIsNotSaved,
 		TestAStarvedGuestWhoseServerDiedIsNotSaved,
 		TestAnAnswerThatEndsDuringACutIsNotInThatCheckpoint,
