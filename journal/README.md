@@ -119,6 +119,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [promises-check](promises-check.md): checking the frozen list of promises after the fixes, with every run and every broken rule.
 - [records-across-disks](records-across-disks.md): records of clients through rebuilds, backups, full stores, and old or damaged disks.
 - [record-of-format-8](record-of-format-8.md): records of clients under faults, after the fixes that made format 8.
+- [last-record](last-record.md): records of clients through rebuilds, restores and full servers, with WebSockets, series, revisions and E2B's SDK.
 - [strict-again](strict-again.md): the checks and promises that had been weakened, the failures that nobody had explained, and the state of each.
 - [model](model.md): checking every order of events in a small model of the protocol.
 - [planted-bugs](planted-bugs.md): planting bugs to find tests that pass when they should fail.

@@ -89,6 +89,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [DR-12](DR-12.md): A takeover waited for one slow look, or for one copy of the log that hung.
 - [DR-13](DR-13.md): A log that stalled stopped every goroutine that logged.
 - [DR-16](DR-16.md): A retired build was deleted under an import.
+- [FIN-2](FIN-2.md): After a stall, a fenced incarnation held and refused a router's requests.
 - [FST-1](FST-1.md): A restore made a cluster of a backup that a prune was deleting.
 - [FST-2](FST-2.md): A prune lowered the counters of the next restore.
 - [FST-3](FST-3.md): A node that took its lease during `build retire` booted guests on that build.
