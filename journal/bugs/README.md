@@ -94,6 +94,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [DR-16](DR-16.md): A retired build was deleted under an import.
 - [FIN-2](FIN-2.md): After a stall, a fenced incarnation held and refused a router's requests.
 - [DR-17](DR-17.md): A fork of a partly cold actor held a worker while it waited for the bucket.
+- [FIN-3](FIN-3.md): A rotten leftover of a deleted pack keeps raising `TorporPackLost`.
 - [FST-1](FST-1.md): A restore made a cluster of a backup that a prune was deleting.
 - [FST-2](FST-2.md): A prune lowered the counters of the next restore.
 - [FST-3](FST-3.md): A node that took its lease during `build retire` booted guests on that build.
