@@ -23,3 +23,7 @@ In the same run, none of 641 had a lower epoch, and none said `stale`.
 ## Cost
 
 A `GET` that meets a release takes 100 ms longer.
+
+## Review
+
+A model that recorded clients repeated it apart, by losing the packets from the `GET`'s router to the holder for 0.15 s. 8 `GET`s of 8 had an old epoch in each of three runs, and none of 8 with the fix.

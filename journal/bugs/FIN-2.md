@@ -7,7 +7,7 @@ After the thaw, some of that actor's requests were refused for over two minutes,
 The node's stop then waited for it, and said that it could not be saved.
 
 It needs no rewind. If the guest is in a long request at the stall, each request through a router that remembers the old holder gets "the actor was busy with earlier requests".
-That happened to 4 requests of 4, and to none of 4 if no request was in progress. It lasts for as long as the old request, which may be an hour.
+That happened to 4 requests of 4 in each of two runs, and to none of 4 if no request was in progress. It lasts for as long as the old request, which may be an hour.
 
 ## Cause
 
