@@ -92,8 +92,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [DR-12](DR-12.md): A takeover waited for one slow look, or for one copy of the log that hung.
 - [DR-13](DR-13.md): A log that stalled stopped every goroutine that logged.
 - [DR-16](DR-16.md): A retired build was deleted under an import.
-- [FIN-2](FIN-2.md): After a stall, a fenced incarnation held and refused a router's requests.
 - [DR-17](DR-17.md): A fork of a partly cold actor held a worker while it waited for the bucket.
+- [FIN-2](FIN-2.md): After a stall, a fenced incarnation held and refused a router's requests.
 - [FIN-3](FIN-3.md): A rotten leftover of a deleted pack keeps raising `TorporPackLost`.
 - [FST-1](FST-1.md): A restore made a cluster of a backup that a prune was deleting.
 - [FST-2](FST-2.md): A prune lowered the counters of the next restore.
@@ -217,12 +217,12 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [LEA-6](LEA-6.md): `torpor actor import` did not go round a router that was down.
 - [LEA-7](LEA-7.md): `torpor up` ran on after its only node had died, and the advised command was refused.
 - [LEA-8](LEA-8.md): A closed engine went on writing to its disk cache.
-- [LIB-4](LIB-4.md): `forward` turned a reset into a clean end, if the other end was sending.
-- [LIB-5](LIB-5.md): A guest that was uploading read a clean end when its outside server reset the connection.
-- [LIB-6](LIB-6.md): A guest that was sending on a WebSocket read a clean end when its client reset.
 - [LIB-1](LIB-1.md): Closing a watch after a crash hid the rollback from a retrying client.
 - [LIB-2](LIB-2.md): A call for an earlier actor of an id hid the present one's rollback.
 - [LIB-3](LIB-3.md): `Move` failed if a cut link broke its answer off.
+- [LIB-4](LIB-4.md): `forward` turned a reset into a clean end, if the other end was sending.
+- [LIB-5](LIB-5.md): A guest that was uploading read a clean end when its outside server reset the connection.
+- [LIB-6](LIB-6.md): A guest that was sending on a WebSocket read a clean end when its client reset.
 - [LIB-7](LIB-7.md): `connect` resumed a full tenant's sandbox, which then stood still.
 - [LIB-8](LIB-8.md): A retrying client gave up if its link was cut in a TLS handshake.
 - [LIB-9](LIB-9.md): `sim compare` refused a report that had a byte order mark.
