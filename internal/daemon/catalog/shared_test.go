@@ -1,9 +1,11 @@
 package catalog
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 	"testing"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/registry/server"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 // sharer returns a node that shares its store. It has passed its first check, and does not run yet.
@@ -22,6 +25,21 @@ func (r *rig) sharer(name string) *node {
 	w.SharesStore = true
 	w.Registry.Catalog().HoldMarks()
 	return &node{Writer: w, store: st, done: make(chan struct{})}
+}
+
+// keepInTouch has an idle writer call its registry, as a node does for its lease. After a silence it would check the store again.
+func (r *rig) keepInTouch(w *Writer) {
+	ctx, cancel := context.WithCancel(r.ctx)
+	var calling sync.WaitGroup
+	calling.Go(func() {
+		for wait.Sleep(ctx, 200*time.Millisecond) == nil {
+			_, _ = w.Registry.Catalog().State(ctx) // Only the answer's coming matters.
+		}
+	})
+	r.Cleanup(func() {
+		cancel()
+		calling.Wait()
+	})
 }
 
 // copyCluster returns a rig on the same store, whose registry is a copy.
@@ -220,6 +238,8 @@ func TestALateSegmentStaysOutOfTheEraOfTheClustersCopy(t *testing.T) {
 	copied := r.copyCluster()
 	deposed, second := r.sharer("deposed"), copied.sharer("node")
 	first := &term{Writer: r.sharer("node").Writer, mark: r.state().Mark, raised: r.state().Mark, unlogged: true}
+	r.keepInTouch(deposed.Writer)
+	r.keepInTouch(first.Writer)
 	Must(t, first.checkAgain(r.ctx, 0))
 	Must(t, (&term{Writer: second.Writer}).checkAgain(r.ctx, 0))
 	for range 3 { // The copy's segment gets a higher number than the late one.
