@@ -25,19 +25,20 @@ The records up to 10107 are of commit 012bf562. The later ones have the fix of F
 | 10107 | 120 s | 4 nodes | 11: a rebuild, old disks, and single faults; a backup and its restore | 2,887 | failed, and passed after c |
 | 10108 | 150 s | 3 nodes | 14: rot twice, and faults of nodes; two backups and a restore | 3,191 | failed: a. Its logs showed FIN-3 |
 | 10109 | 120 s | 3 nodes, a folder | 10: a full store, two rebuilds, and single faults | 2,934 | passed |
+| 10110 | 110 s | 4 nodes, 3 zones, a cold bucket | 13: empty disks, a zone, a kill of all, and others; two backups and a restore | 2,156 | passed |
 
-10103 and 10105 were stopped early, to correct the load, and are not counted.
+10103 and 10105 were stopped early, to correct the load, and are not counted. Before its stop, 10105 showed c, known bugs, and one `GET` with an old epoch.
 
 - a. `store check` exited with 1 for packs with "2 of 3 good copies", after the rot. In 10108 it still did three minutes later. On an idle, smaller store, all rot was mended within 83 s, in two runs of two.
 - b. The tester's disk became full. Two requests were refused for that. One backup named the cause, and the other said only "context canceled".
 - c. A rewind's checkpoint has the number of the epoch that it undid. A rule took such a fallback to hold that epoch's requests, and was corrected. No second reader has checked that.
 
-| known bugs that the records up to 10109 showed | cases |
+| known bugs that the records showed | cases |
 |---|---|
-| A request was passed by a later one of another router, during or just after a fault. These were not traced. | 190 |
+| A request was passed by a later one of another router, during or just after a fault. These were not traced. | 240 |
 | The same with no fault. These were not traced, and may be [COR-2](bugs/COR-2.md) or [COR-3](bugs/COR-3.md). Two came after the fix of COR-2. | 34 |
-| `lost` listed a request that the guest had. Those that were read were concurrent ones, as in [KD-18](bugs/KD-18.md). | 50 |
-| A restored guest began a concurrent request again, from the same delivery. | 19 |
+| `lost` listed a request that the guest had. Those that were read were concurrent ones, as in [KD-18](bugs/KD-18.md). | 53 |
+| A restored guest began a concurrent request again, from the same delivery. | 25 |
 | A guest served a timer twice. The two that were read were slow calls of a concurrent guest. | 5 |
 
 ## The other runs
