@@ -48,7 +48,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [CNX-6](CNX-6.md): A DataFrame's `data` had other values than the frame.
 - [CNX-7](CNX-7.md): In an E2B build, a copy with a wildcard makes a folder.
 - [CNX-8](CNX-8.md): A move to `archive/` made a file, which the next such move destroyed.
-- [CNX-9](CNX-9.md): A watch of one file ends at the first upload.
+- [CNX-9](CNX-9.md): A watch of one file ended at the first upload.
 - [CNX-10](CNX-10.md): A run that stopped at a misused magic had no error.
 - [CNX-11](CNX-11.md): The removal of a name that is not UTF-8 succeeded, and removed nothing.
 - [CNX-12](CNX-12.md): ssh dropped a command's late output.
@@ -92,8 +92,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [DR-12](DR-12.md): A takeover waited for one slow look, or for one copy of the log that hung.
 - [DR-13](DR-13.md): A log that stalled stopped every goroutine that logged.
 - [DR-16](DR-16.md): A retired build was deleted under an import.
-- [FIN-2](FIN-2.md): After a stall, a fenced incarnation held and refused a router's requests.
 - [DR-17](DR-17.md): A fork of a partly cold actor held a worker while it waited for the bucket.
+- [FIN-2](FIN-2.md): After a stall, a fenced incarnation held and refused a router's requests.
 - [FIN-3](FIN-3.md): A rotten leftover of a deleted pack keeps raising `TorporPackLost`.
 - [FST-1](FST-1.md): A restore made a cluster of a backup that a prune was deleting.
 - [FST-2](FST-2.md): A prune lowered the counters of the next restore.
@@ -217,6 +217,15 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [LEA-6](LEA-6.md): `torpor actor import` did not go round a router that was down.
 - [LEA-7](LEA-7.md): `torpor up` ran on after its only node had died, and the advised command was refused.
 - [LEA-8](LEA-8.md): A closed engine went on writing to its disk cache.
+- [LIB-1](LIB-1.md): Closing a watch after a crash hid the rollback from a retrying client.
+- [LIB-2](LIB-2.md): A call for an earlier actor of an id hid the present one's rollback.
+- [LIB-3](LIB-3.md): `Move` failed if a cut link broke its answer off.
+- [LIB-4](LIB-4.md): `forward` turned a reset into a clean end, if the other end was sending.
+- [LIB-5](LIB-5.md): A guest that was uploading read a clean end when its outside server reset the connection.
+- [LIB-6](LIB-6.md): A guest that was sending on a WebSocket read a clean end when its client reset.
+- [LIB-7](LIB-7.md): `connect` resumed a full tenant's sandbox, which then stood still.
+- [LIB-8](LIB-8.md): A retrying client gave up if its link was cut in a TLS handshake.
+- [LIB-9](LIB-9.md): `sim compare` refused a report that had a byte order mark.
 - [LIF-1](LIF-1.md): After a crash, E2B's pause without memory succeeded and saved nothing.
 - [LIF-2](LIF-2.md): A copy of a file deleted a folder that lay behind a symlink.
 - [LIF-3](LIF-3.md): Two snapshots of one name both succeeded, and the later caller got the earlier one.
@@ -542,6 +551,10 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [OPS-9](OPS-9.md): A node that was frozen during a change of secret undid it.
 - [OPS-10](OPS-10.md): A cluster's node that was started without `--join` served an empty cluster.
 - [OPS-11](OPS-11.md): A stalled change of the secret, and a change back, erased the data key.
+- [OPT-1](OPT-1.md): A restore that was interrupted and run again made the count of rollbacks fall at the next restore.
+- [OPT-2](OPT-2.md): After a restore that lowered the count of rollbacks, `Undid` said that an undone request stood.
+- [OPT-3](OPT-3.md): A retired build was deleted from the store although a rewind needed it.
+- [OPT-4](OPT-4.md): A restore that is killed just before its last write refuses to run again.
 - [PRO-1](PRO-1.md): A node that had died for good could not be dismissed.
 - [PUB-4](PUB-4.md): A build's secret stayed in the template if the step renamed a folder above it.
 - [PUB-5](PUB-5.md): `ARG` was ignored after an `ENV` of its name.
