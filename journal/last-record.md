@@ -63,4 +63,4 @@ The numbers are as in [an earlier record](records-across-disks.md#which-promises
 336, 339-344, 346-349, 353-359, 362, 365-368, 370-374, 404, 406-421, 424, 426, 428-434, 436-445, 447, 450-451, 454, 456-524, 526-546, 548-549, 551-554, 556-632,
 634-635, 637-644, 646, 648, 650, 652-699.
 
-No record had a rebuild with absent servers, a restore with `--join`, a store that was put back, a growth, an upgrade, a rewind to checkpoint 0, or the Go client. E2B's sandboxes were not read after a restore.
+No record had a retirement, a rebuild with absent servers, a restore with `--join`, a store that was put back, a growth, an upgrade, a rewind to checkpoint 0, or the Go client. E2B's sandboxes were not read after a restore.
