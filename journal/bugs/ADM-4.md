@@ -26,3 +26,8 @@ After old nodes were killed, the first start waits for their leases to end.
 ## Still open
 
 That helps only from the next change of format. The programs that have been released do not look, and cannot be changed: `TestAnOldBuildThatMissedAnUpgradeDoesNotServe` shows one of format 5 join again.
+
+## Review
+
+Another model froze real nodes past their leases after an upgrade from format 5, after a growth and after a restore. Each took a new lease. Nodes also joined after a rebuild.
+A node's stop at a later format was seen only in the unit test, since no such program exists.

@@ -21,3 +21,8 @@ With a sleep of 12 s in its middle, it failed twice of twice before, and now pas
 ## Cost
 
 None to the product.
+
+## Review
+
+A model that did not write the change found it as strict: the added calls only read, and no step or assertion differs. The test passed 20 times under the race detector.
+With 11 s added before each writer's start, it passed, and so did the seven other tests of its file. The reviewer did not try it against a writer that skips the tenure.

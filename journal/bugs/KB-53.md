@@ -43,3 +43,5 @@ it passed both cases that had failed, with no change to the product, and `restor
 
 A slow start does explain those two cases. But no record shows an answer within 3.5 s: the saved actor ran only on a swamped machine, where it took 5.32 and 5.06 s and was not judged.
 The machine was swamped during the review too, so the round was not run.
+
+Another model read the code that the marked test shares with those of KB-51 and KB-52. Those keep their arguments, limit and verdicts. It saw all three skip without `HEAVY_KNOWN_BUGS`, and ran none of them with it.

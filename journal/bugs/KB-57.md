@@ -20,3 +20,8 @@ A fair share for each token needs another order of the timers' keys, which is a 
 ## Cost
 
 None.
+
+## Review
+
+A model that did not write it read the helper that the marked test shares with `TestGuestsThatAreSlowToAnswerTheirTimersDelayNoOther`. That test keeps its crowd, its 3 minutes and its assertion.
+The marked test's 4 s decide only whether the bug shows. Both passed three times on two cores.

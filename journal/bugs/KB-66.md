@@ -22,3 +22,8 @@ It asks for the secret so that another program, on the port of a member that is 
 
 A command makes one more connection for each member that is down. It waits 5 s if a silent program has that port.
 If a member of `torpor up` has been started by hand in another folder, commands need `--join` in place of `--dir`.
+
+## Review
+
+Another model ran `store check --dir` on a real cluster that grew from one node to three, shrank to two, and was rebuilt and restored. It also did so through a link, with a member frozen, with a member's folder gone, and 54 times while members restarted. None was refused.
+The test's new step fails with the program from before the fix. `--netns` was not tried.

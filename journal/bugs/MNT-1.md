@@ -39,3 +39,8 @@ The pack is still listed and its spare is gone, so it keeps its flaw, or gets on
 A prune fails if the file that it cannot delete is an old backup's summary: `TestAPruneEndsThoughAnOldSummaryHasARottenInode`. So it does for its own small objects, such as a flaw or a floor.
 The same passing over would not do for a summary. A restore relies on its going before any pack, and one that stays would be a listed backup without its packs once the file system is repaired.
 To keep all that it needs, and delete the rest, cannot be done if it is unreadable. So the prune stops before any pack is deleted, and names the file.
+
+## Review
+
+Another model rotted the inodes of a needed and an unneeded pack on ext4, and made a backup with `--reread`. Three prunes passed, each with one pack stuck. Two checks passed, and a restore gave the actor whole.
+The program from before the fix failed at its first prune. It did not try a backup that needs a stuck pack again, and only read that code.

@@ -27,3 +27,5 @@ One write for each `GET /v1/members`, which may take 3 s longer. The overview an
 Another model listed the members of a cluster on a folder 160 times, at a load of about 130. None had a problem, and no file was left.
 By its reading, a caller whose `Torpor-Wait` is under 3 s is told that the registry is out of reach when it is the store that stalls.
 That caller is now told that the call was waiting for the store: `TestACallerWhoseTimeRunsOutInAProbeIsToldOfTheStore`. To shorten the probe instead would have listed a sound but distant bucket as down.
+
+A third model froze the file system of a real store. A wait of 1 s got 503 and named the store, a wait of 8 s listed the store as down, and `ready` failed. All three passed after the thaw. It tried no bucket.

@@ -21,3 +21,7 @@ A rebuild of a half-rebuilt registry leaves out the generations that were taken 
 ## Cost
 
 None. The counters still leap if the members are emptied between the two runs, or in the case of [OPT-4](OPT-4.md).
+
+## Review
+
+Another model ran the script again, and the count rose at the second restore. By its reading, only a record that no generation has served can be taken for fresh, unless the store has been put back to the very state that the restore left.

@@ -20,3 +20,7 @@ If the count has fallen, the error has the actor's latest restore.
 ## Cost
 
 None.
+
+## Review
+
+Another model ran the script again on a real cluster. The error named the restore, and `Undid` was true.

@@ -23,3 +23,8 @@ So such a rewind still takes the actor to the old build. `store check` and a bac
 ## Cost
 
 A retired build stays in the store until such a snapshot is deleted.
+
+## Review
+
+Another model ran the script again. The build stayed in the store, and the rewind worked after `build unretire`.
+The export of an actor that has never run still names the retired build, so its import is refused without `--memory=false`.

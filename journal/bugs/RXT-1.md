@@ -28,3 +28,8 @@ It passes with a second added to each deletion, and fails if a busy server's hol
 ## Cost
 
 The suite keeps two more cores for half a minute.
+
+## Review
+
+A model that wrote neither change read both. The first test is as strict: it fails if the server punches no holes, and if a busy server's holes count as garbage. It passed 8 times of 8 on two cores.
+The second keeps its limit, load and assertions, and the queue's claim changes only its share of the machine. That makes a chance failure rarer, and makes repair no faster on less than a core.
