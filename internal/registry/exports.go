@@ -41,7 +41,7 @@ func (r *Registry) Exports() Exports { return Exports{r} }
 func beginExport(source actor.Record, plan ownership.ForkPlan) []*pb.RequestOp {
 	e := Export{Name: plan.Export, Actor: source.UID, Seq: source.Settled, Rollbacks: source.Rollbacks, Until: time.Now().Add(ExportLasts)}
 	e.Head = actor.Head{Epoch: source.Head.Epoch, Root: plan.Root, Build: plan.Build, Lasting: plan.Lasting}
-	e.Timers = plan.Timers
+	e.Timers = withoutEpochs(plan.Timers)
 	return do(
 		put(exportKey(e.Name), encodeJSON(e)),
 		put(holderKey(e.Root.Pack, e.Name), encodeJSON(passingHolder{Export: e.Name})),

@@ -121,7 +121,7 @@ func (in Import) record(floor actor.Fence) (actor.Record, []*pb.RequestOp) {
 		rec.Seq = max(rec.Seq, timer.Seq)
 	}
 	set := timerSet{ID: in.ID}
-	set.replaceGuestTimers(in.Timers, 0)
+	set.replaceGuestTimers(withoutEpochs(in.Timers))
 	rec.Settled = rec.Seq
 	if len(set.Timers) == 0 {
 		return rec, nil

@@ -40,7 +40,16 @@ func (r *Registry) forgottenBy(ctx context.Context, rec actor.Record) (func(acto
 
 // asRemembered returns all that a checkpoint's guest knows of a timer.
 func asRemembered(t actor.Timer) actor.Timer {
-	return actor.Timer{Name: t.Name, At: t.At, Do: actor.DoCall, Seq: t.Seq, AtCut: t.AtCut}
+	return actor.Timer{Name: t.Name, At: t.At, Do: actor.DoCall, Seq: t.Seq, Epoch: t.Epoch, AtCut: t.AtCut}
+}
+
+// withoutEpochs returns timers for another actor, whose epochs begin again. Its first checkpoint has them all.
+func withoutEpochs(timers []actor.Timer) []actor.Timer {
+	timers = slices.Clone(timers)
+	for i := range timers {
+		timers[i].Epoch = 0
+	}
+	return timers
 }
 
 // timersSetInHead returns the timers that rec's head has set and not replaced. The registry has them all until the next commit.
@@ -80,12 +89,11 @@ func (fk Forks) ServedByFallback(ctx context.Context, rec actor.Record, fallback
 	return slices.DeleteFunc(slices.Clone(kept[fallback.Epoch]), among(unserved)), err
 }
 
-// replaceGuestTimers gives the guest some timers, and no others, from the checkpoint since on. Their calls get new ids.
-func (s *timerSet) replaceGuestTimers(remembered []actor.Timer, since actor.Epoch) {
+// replaceGuestTimers gives the guest some timers, and no others. Their calls get new ids.
+func (s *timerSet) replaceGuestTimers(remembered []actor.Timer) {
 	s.remove(setByGuest)
 	for _, t := range remembered {
 		t = asRemembered(t)
-		t.Epoch = since
 		t.Nonce = rand.Text()
 		s.add(t)
 	}

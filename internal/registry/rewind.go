@@ -27,6 +27,8 @@ type passingHolder struct {
 	Rollbacks uint64
 	// Until is when a rewind that has not begun may be given up. Releases before format 8 left it zero.
 	Until time.Time `json:",omitzero"`
+	// ListsTimers is set if the snapshot has Template.Timers. Reboot.Timers does not show that, since an empty list reaches a node as nil.
+	ListsTimers bool `json:",omitzero"`
 	// Export, if it is set instead, lasts while the exportKey of that name is renewed.
 	Export actor.UID `json:",omitzero"`
 }
@@ -78,9 +80,10 @@ func (fk Forks) PlanRewind(ctx context.Context, rec actor.Record,
 			return to, nil, err
 		}
 		key := holderKey(t.Origin.Pin, newTemplateUID())
+		holder := passingHolder{Actor: rec.UID, Rollbacks: rec.Rollbacks, Until: time.Now().Add(rewindMayWait), ListsTimers: t.Timers != nil}
 		resp, err := fk.r.txn(ctx, &pb.TxnRequest{
 			Compare: when(unchanged(templatePrefix+snapshot, revision)),
-			Success: do(put(key, encodeJSON(passingHolder{Actor: rec.UID, Rollbacks: rec.Rollbacks, Until: time.Now().Add(rewindMayWait)}))),
+			Success: do(put(key, encodeJSON(holder))),
 		})
 		if err != nil {
 			return to, nil, err
@@ -111,6 +114,7 @@ func (fk Forks) checkRewind(ctx context.Context, rec actor.Record, snapshot acto
 
 // withRewind adds to the transaction of a rewind's step all that changes outside the record.
 func (r *Registry) withRewind(ctx context.Context, txn *pb.TxnRequest, s ownership.Step) error {
+	var holder passingHolder
 	if hold := string(s.Rewind.Hold); hold != "" {
 		resp, err := r.read(ctx, get(hold))
 		if err != nil {
@@ -118,6 +122,9 @@ func (r *Registry) withRewind(ctx context.Context, txn *pb.TxnRequest, s ownersh
 		}
 		if one(resp, 0) == nil {
 			return errors.New("the rewind came so late that its snapshot is no longer kept")
+		}
+		if holder, err = decodeJSON[passingHolder](one(resp, 0)); err != nil {
+			return err
 		}
 		txn.Compare = append(txn.Compare, present(hold))
 	}
@@ -139,8 +146,8 @@ func (r *Registry) withRewind(ctx context.Context, txn *pb.TxnRequest, s ownersh
 		remembered = slices.DeleteFunc(kept[s.Rewind.Rewind.Epoch], among(s.Rewind.Timers))
 	}
 	oldDueKey := set.dueKey(rec.UID)
-	if remembered != nil {
-		set.replaceGuestTimers(remembered, rec.Head.Epoch)
+	if remembered != nil || holder.ListsTimers {
+		set.replaceGuestTimers(remembered)
 	} else {
 		set.remove(undoneBy(rec.Lost))
 		set.remove(func(t actor.Timer) bool { return t.Epoch > s.Rewind.Rewind.Epoch })

@@ -62,12 +62,36 @@ func TestASecondRewindLeavesNoTimerThatTheFirstBroughtBack(t *testing.T) {
 	timers := must(g.r.Forks().timersOfHead(g.ctx, g.rec))
 	g.answer("report", false)
 	g.saveAsFallback()
-	later := actor.Rewind(g.rec.Head)
 
 	equal(t, "the timers of the newer fallback", g.timersAfter(actor.Reboot{ToFallback: true, Rewind: with}), "report")
 	equal(t, "the timers of the older", g.timersAfter(actor.Reboot{ToFallback: true, Rewind: without}), "")
 	equal(t, "the timers of a snapshot", g.timersAfter(actor.Reboot{Rewind: with, Timers: timers}), "report")
-	equal(t, "those of a later one, whose empty list came from another node", g.timersAfter(actor.Reboot{Rewind: later}), "")
+}
+
+// A snapshot from before format 8 has no list of timers. A later one may have an empty list, which is nil once it reaches another node.
+func TestARewindTellsAnOldSnapshotFromOneWithNoTimers(t *testing.T) {
+	g := newTimerGuest(t)
+	snapshot := func(name string, sets bool) {
+		g.answer("report", sets)
+		pack := actor.PackID{Owner: g.rec.UID, Fence: g.rec.Fence, N: uint32(g.rec.Seq)}
+		g.rec = must(bear(g.ctx, g.r, g.rec, actor.ForkTargets{Snapshot: name}, []actor.PackID{pack}))
+	}
+	rewind := func(name string) string {
+		to := first(g.r.Forks().PlanRewind(g.ctx, g.rec, name))
+		to.Timers = append([]actor.Timer(nil), to.Timers...)
+		return g.timersAfter(to)
+	}
+	snapshot("old", true)
+	old := must(g.r.Templates().Get(g.ctx, "old"))
+	old.Timers = nil
+	must(g.r.run(g.ctx, put(templatePrefix+"old", encodeTemplate(old))))
+	g.answer("other", false)
+	g.rec = must(bear(g.ctx, g.r, g.rec, actor.ForkTargets{Snapshot: "with"}, packs(g.rec.UID, 1)))
+	snapshot("without", false)
+
+	equal(t, "the timers of a snapshot", rewind("with"), "report")
+	equal(t, "those of one from before format 8", rewind("old"), "report")
+	equal(t, "those of one with none", rewind("without"), "")
 }
 
 // The node that fired the timer has not removed it by the time of the next commit.

@@ -19,7 +19,7 @@ An empty list counts as none: the registry keeps none for a fallback, and a snap
 A fallback's timers keep their nonces. A rewind looks for their calls in the fallback's ledger, as a snapshot does, and leaves out those that it finds.
 The commit itself does not look, since it must not wait for the store.
 
-A timer that a rewind brings back has the epoch of that rewind's checkpoint.
+A timer that a rewind brings back keeps its epoch, and a snapshot's empty list counts as a list. That is as [RZO-1](RZO-1.md) left it.
 
 Neither case showed again in the same runs. An older node ignores the list of served timers, and an older release can read the key.
 
@@ -30,4 +30,3 @@ Neither case showed again in the same runs. An older node ignores the list of se
 ## Cost
 
 A rewind to a fallback reads one more key, and a part of the ledger if a timer is due. The timers of fallbacks and rewinds from before the fix stay as they were stored.
-A rewind to a snapshot from before format 8 now removes the timers that an earlier rewind brought back, though its guest may have them too.
