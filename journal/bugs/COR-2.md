@@ -48,3 +48,14 @@ A request that comes during a move is delivered up to 250 ms after it, and its a
 If a move's wake fails or waits, other requests wait for up to 500 ms, in which each router reads the record about 30 times.
 
 With six clients calling an actor that is moved without a break, the median call took 440 ms, where it took 209 ms. The slowest took 556 ms, where it took 1,174 ms. None failed.
+
+## Review
+
+A model that did not write the fix read it, and tried it on three nodes. It holds: none of 18 rounds was out of order, and the scenarios `drain`, `rolling` and `waiting-drain` passed once.
+With one node of the release before, 4 rounds of 18 were out of order, each in a move away from that node. No request failed.
+
+The new test is as strict for a delay within the bound, and checks three calls and the node. The old one also asked for order beyond the bound, which the fix does not give.
+It passed 30 times with the race detector on a swamped machine. That it fails without either wait was not tried again.
+
+The fake guest of the router's tests may log "a frozen guest got a request". That is not from this fix: the release before logs it too.
+A test of a stop cuts a request off and freezes the guest, before the goroutine of the guest's handler has run.

@@ -23,3 +23,11 @@ In the same run, none of 641 had a lower epoch, and none said `stale`.
 ## Cost
 
 A `GET` that meets a release takes 100 ms longer.
+
+## Review
+
+A model that did not write the fix tried it on three nodes, with actors that were idle, held, paused, moved, rebooted and crashed. It holds.
+None of 1,490 `GET`s said `stale` or showed a lower epoch, and the slowest took 0.29 s. In 238 lists, 13 entries said `stale`, all of actors that were being released.
+With one node of the release before, none of 1,616 said `stale`, and one had a lower epoch.
+
+By reading, a node with no log answers as one with a log does. That was not run.

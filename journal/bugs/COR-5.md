@@ -30,3 +30,10 @@ Neither case showed again in the same runs. An older node ignores the list of se
 ## Cost
 
 A rewind to a fallback reads one more key, and a part of the ledger if a timer is due. The timers of fallbacks and rewinds from before the fix stay as they were stored.
+
+## Review
+
+A model that did not write the fix read it, and found [RZO-1](RZO-1.md). With that mended, it made rewinds of 12 actors on three nodes, through each router.
+Each had the right timers after rewinds to fallbacks and snapshots, a repeat with the same key, and an import. With one node of the release before, none lost a timer, and 3 kept a cancelled one.
+
+By reading, a call that is open at a fallback's cut counts as undone, so its timer is not lost. The stop of a firing node was not tried again.

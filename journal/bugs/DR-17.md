@@ -20,3 +20,7 @@ A fork takes its source's flag. A new actor gets it if its snapshot lists a cold
 ## Cost
 
 Each creation from a template decodes that template's list of packs. The time was not measured.
+
+## Review
+
+A model that did not write the fix read it and repeated its test, and found no fault. It did not try it on a cluster.

@@ -20,3 +20,7 @@ That holds only if both routers have this fix. An older release may still confir
 ## Cost
 
 If only nodes of another protocol serve, a drain usually takes half a second longer. It is refused after 10 s if the registry is away.
+
+## Review
+
+A model that did not write the fix read it and repeated its test, and found no fault. It did not try it on a cluster.
