@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A model that reviewed [COR-5](COR-5.md) took it from that fix's own list of costs. A test of the registry showed it. It was not run on a cluster of format 7.
+A model that reviewed [COR-5](COR-5.md) took it from that fix's own list of costs. On one node that was upgraded from format 7, 6 actors of 6 lost the timer with that fix. None did without the first rewind, or now.
 
 A guest sets a timer and is snapshotted under format 7, and again under format 8. It is rewound to the second snapshot, and then to the first. Its guest remembers the timer, which is gone.
 
