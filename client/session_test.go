@@ -45,6 +45,11 @@ func TestASessionNamesEachUndoneRequestOnce(t *testing.T) {
 func rollingBack(t *testing.T, count *atomic.Uint64) *Client {
 	return serve(t, func(w http.ResponseWriter, r *http.Request) {
 		now := count.Load()
+		if r.Header.Get(headerUID) == "earlier" {
+			w.Header().Set(headerError, NotFound)
+			w.WriteHeader(http.StatusNotFound)
+			return
+		}
 		if expected := r.Header.Get(headerExpectRollbacks); expected != "" && expected != fmt.Sprint(now) {
 			w.Header().Set(headerError, StateLost)
 			w.WriteHeader(http.StatusPreconditionFailed)
@@ -91,5 +96,42 @@ func TestARetryingClientIsToldOfTheRollbackOfAFirstCallWhoseAnswerWasLost(t *tes
 		if resp, err := c.Call(t.Context(), "a", "GET", call.path, nil, nil); err != nil || Code(resp.Err()) != call.want {
 			t.Errorf("call %d gave %+v and %v, want %q", i+1, resp, err, call.want)
 		}
+	}
+}
+
+func TestACallForAnEarlierActorOfAnIDHidesNoRollback(t *testing.T) {
+	var count atomic.Uint64
+	c := rollingBack(t, &count)
+	for i, call := range []struct{ uid, want string }{{"", ""}, {"earlier", NotFound}, {"", StateLost}} {
+		count.Store(uint64(i / 2))
+		resp, err := c.Call(t.Context(), "a", "GET", "/", http.Header{headerUID: {call.uid}}, nil)
+		if err != nil || Code(resp.Err()) != call.want {
+			t.Errorf("call %d gave %+v and %v, want %q", i+1, resp, err, call.want)
+		}
+	}
+}
+
+func TestASessionNamesWhatARestoreUndidAlsoIfTheCountHasFallen(t *testing.T) {
+	earlier, latest := Restore{LastSeq: 1, NextSeq: 101}, Restore{LastSeq: 102, NextSeq: 201}
+	var now atomic.Pointer[Actor]
+	now.Store(&Actor{Rollbacks: 300, Restores: []Restore{earlier}})
+	s := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		a := now.Load()
+		w.Header().Set(headerRollbacks, fmt.Sprint(a.Rollbacks))
+		w.Header().Set("Torpor-Seq", fmt.Sprint(a.Rollbacks+1))
+		if expected := r.Header.Get(headerExpectRollbacks); expected != "" && expected != fmt.Sprint(a.Rollbacks) {
+			w.Header().Set(headerError, StateLost)
+			w.WriteHeader(http.StatusPreconditionFailed)
+		}
+		json.NewEncoder(w).Encode(a)
+	}).Session("a")
+	answer, err := s.Call(t.Context(), "GET", "/", nil, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	now.Store(&Actor{Rollbacks: 200, Restores: []Restore{earlier, latest}})
+	_, err = s.Call(t.Context(), "GET", "/", nil, nil)
+	if told, ok := errors.AsType[*RollbackError](err); !ok || !told.Undid(answer) || !slices.Equal(told.Restores, []Restore{latest}) {
+		t.Errorf("a restore has undone the request, and the session says: %v", err)
 	}
 }

@@ -31,3 +31,5 @@ None of 1,490 `GET`s said `stale` or showed a lower epoch, and the slowest took 
 With one node of the release before, none of 1,616 said `stale`, and one had a lower epoch.
 
 By reading, a node with no log answers as one with a log does. That was not run.
+
+A model that recorded clients repeated it apart, by losing the packets from the `GET`'s router to the holder for 0.15 s. 8 `GET`s of 8 had an old epoch in each of three runs, and none of 8 with the fix.
