@@ -63,9 +63,10 @@ func (n *Node) checkStoredQuota(req *queuedRequest) error {
 // underWayFor is how long after its last work an actor may still have a stream to resume. The guest agent keeps one for 7 minutes.
 const underWayFor = 10 * time.Minute
 
-// goesOnWithWork reports whether a request only follows, feeds or ends a command, in an actor that may have one under way.
+// goesOnWithWork reports whether a request only follows, feeds, ends or saves a command, in an actor that may have one under way.
 func (n *Node) goesOnWithWork(req *queuedRequest) bool {
-	if !followsCommand(req.Port, req.Target) {
+	onlySaves := req.Durable && req.Port == agentPort && hasPath(req.Target, "/health")
+	if !onlySaves && !followsCommand(req.Port, req.Target) {
 		return false
 	}
 	n.mu.Lock()

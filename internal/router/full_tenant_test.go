@@ -25,3 +25,20 @@ func TestAFullTenantsWorkUnderWayGoesOn(t *testing.T) {
 	g.wantError(toAgent(busy, "3", "/process.Process/Start"), actor.OverQuota)
 	g.wantError(toAgent(unused, "4", "/agent.Stream/Resume"), actor.OverQuota)
 }
+
+func TestAFullTenantsWorkCanBeMadeDurable(t *testing.T) {
+	tenant := new(oneTenant)
+	g, busy := newDrainRig(t, "/hold", func(c *node.Config) { c.Tenants = tenant })
+	unused := g.create("unused")
+	tenant.full.Store(true)
+
+	health := func(id actor.ID, key string, durable bool) result {
+		req := call(id, key, "/health")
+		req.Port = 49983
+		req.Durable = durable
+		return g.do(0, req)
+	}
+	g.want(health(busy, "2", true), "a 2")
+	g.wantError(health(busy, "3", false), actor.OverQuota)
+	g.wantError(health(unused, "4", true), actor.OverQuota)
+}

@@ -216,6 +216,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [LEA-7](LEA-7.md): `torpor up` ran on after its only node had died, and the advised command was refused.
 - [LEA-8](LEA-8.md): A closed engine went on writing to its disk cache.
 - [LIB-1](LIB-1.md): Closing a watch after a crash hid the rollback from a retrying client.
+- [LIB-10](LIB-10.md): `exec --durable` failed at its end if its tenant had become full.
 - [LIB-2](LIB-2.md): A call for an earlier actor of an id hid the present one's rollback.
 - [LIB-3](LIB-3.md): `Move` failed if a cut link broke its answer off.
 - [LIB-7](LIB-7.md): `connect` resumed a full tenant's sandbox, which then stood still.
