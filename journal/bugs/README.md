@@ -219,7 +219,6 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [LEA-7](LEA-7.md): `torpor up` ran on after its only node had died, and the advised command was refused.
 - [LEA-8](LEA-8.md): A closed engine went on writing to its disk cache.
 - [LIB-1](LIB-1.md): Closing a watch after a crash hid the rollback from a retrying client.
-- [LIB-10](LIB-10.md): `exec --durable` failed at its end if its tenant had become full.
 - [LIB-2](LIB-2.md): A call for an earlier actor of an id hid the present one's rollback.
 - [LIB-3](LIB-3.md): `Move` failed if a cut link broke its answer off.
 - [LIB-4](LIB-4.md): `forward` turned a reset into a clean end, if the other end was sending.
@@ -228,6 +227,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [LIB-7](LIB-7.md): `connect` resumed a full tenant's sandbox, which then stood still.
 - [LIB-8](LIB-8.md): A retrying client gave up if its link was cut in a TLS handshake.
 - [LIB-9](LIB-9.md): `sim compare` refused a report that had a byte order mark.
+- [LIB-10](LIB-10.md): `exec --durable` failed at its end if its tenant had become full.
 - [LIF-1](LIF-1.md): After a crash, E2B's pause without memory succeeded and saved nothing.
 - [LIF-2](LIF-2.md): A copy of a file deleted a folder that lay behind a symlink.
 - [LIF-3](LIF-3.md): Two snapshots of one name both succeeded, and the later caller got the earlier one.
