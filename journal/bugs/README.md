@@ -228,6 +228,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [LIB-8](LIB-8.md): A retrying client gave up if its link was cut in a TLS handshake.
 - [LIB-9](LIB-9.md): `sim compare` refused a report that had a byte order mark.
 - [LIB-10](LIB-10.md): `exec --durable` failed at its end if its tenant had become full.
+- [LIB-11](LIB-11.md): A `.dockerignore` with CR as its line ends left nothing out.
 - [LIF-1](LIF-1.md): After a crash, E2B's pause without memory succeeded and saved nothing.
 - [LIF-2](LIF-2.md): A copy of a file deleted a folder that lay behind a symlink.
 - [LIF-3](LIF-3.md): Two snapshots of one name both succeeded, and the later caller got the earlier one.

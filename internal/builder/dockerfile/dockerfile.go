@@ -68,7 +68,11 @@ func readText(path string) ([]byte, error) {
 	if err == nil {
 		text, err = textfile.Decode(text)
 	}
-	return bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")), err
+	lineEnd := "\r\n"
+	if !bytes.Contains(text, []byte("\n")) { // In any other file, a lone CR is part of its line.
+		lineEnd = "\r"
+	}
+	return bytes.ReplaceAll(text, []byte(lineEnd), []byte("\n")), err
 }
 
 // planner holds what the stages of one Dockerfile share.

@@ -165,7 +165,7 @@ func TestWhatCannotBeBuiltIsRefusedByNameAndLine(t *testing.T) {
 func TestFilesAsEditorsSaveThemGiveTheSameSteps(t *testing.T) {
 	t.Parallel()
 	const text = "# syntax=docker/dockerfile:1\n" + several + "COPY <<EOF /note\n$V\nEOF\nCOPY src /src\n"
-	const ignore = "src/junk\n"
+	const ignore = "logs\nsrc/junk\n"
 	withCRLF := func(s string) string { return strings.ReplaceAll(s, "\n", "\r\n") }
 	stepsAs := func(save func(string) string) []string {
 		return stepsOf(t, folderOf(t, "Dockerfile", save(text), ".dockerignore", save(ignore), "src/a", "a", "src/junk", save("junk\n")))
@@ -174,6 +174,7 @@ func TestFilesAsEditorsSaveThemGiveTheSameSteps(t *testing.T) {
 	for name, save := range map[string]func(string) string{
 		"a BOM": func(s string) string { return "\ufeff" + s },
 		"CRLF":  withCRLF,
+		"CR":    func(s string) string { return strings.ReplaceAll(s, "\n", "\r") },
 		"UTF-16": func(s string) string {
 			s, _ = unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(withCRLF(s))
 			return s
