@@ -2,6 +2,7 @@ package headerproxy
 
 import (
 	"context"
+	"crypto/tls"
 	"io"
 	"net"
 	"net/http"
@@ -45,7 +46,7 @@ func (s *session) outlastHalfClose(r *http.Request) (_ *http.Request, end func()
 		}
 		select {
 		case <-sent:
-			s.conn.closeOurSide()
+			_ = closeOurSide(s.conn.Conn) // If this fails, so does the read of the answer.
 		case <-ctx.Done():
 		}
 	})
@@ -57,10 +58,11 @@ func (s *session) outlastHalfClose(r *http.Request) (_ *http.Request, end func()
 	}
 }
 
-// closeOurSide ends what the server is sent, in TLS and in TCP. If either fails, so does the read of the answer.
-func (c *serverConn) closeOurSide() {
-	_ = c.CloseWrite()
+// closeOurSide ends what a peer is sent, in TLS and in TCP.
+func closeOurSide(c *tls.Conn) error {
+	err := c.CloseWrite()
 	if half, ok := c.NetConn().(interface{ CloseWrite() error }); ok {
-		_ = half.CloseWrite()
+		_ = half.CloseWrite() // TLS has told the peer, or has failed to.
 	}
+	return err
 }

@@ -105,7 +105,7 @@ func (r *rig) dial(host string) net.Conn {
 	relaying.Go(func() {
 		defer server.Close()
 		defer accepted.Close()
-		relay(context.Background(), abortable{accepted.(*net.TCPConn)}, server)
+		relay(context.Background(), abortable{accepted.(*net.TCPConn)}, abortable{server.(*net.TCPConn)})
 	})
 	r.t.Cleanup(func() {
 		guest.Close()

@@ -180,20 +180,17 @@ type watchedSocket struct {
 	io.Writer
 }
 
-// CloseWrite passes on the end of what the guest sends.
-func (s watchedSocket) CloseWrite() error {
-	if server, ok := s.Writer.(interface{ CloseWrite() error }); ok {
-		return server.CloseWrite()
-	}
-	return errors.ErrUnsupported
-}
-
-// frameCounter follows the frames that a WebSocket's server sends, so that a whole message is never held back.
+// frameCounter follows the frames that one end of a WebSocket sends, so that a whole message is never held back.
 type frameCounter struct {
 	head []byte // head has the present frame's header, as far as it has come.
 	left uint64 // left is how many bytes of its payload are to come, once the header is whole.
 	open int    // open counts the bytes since the end of the last whole message.
+
+	closed bool // closed is set once a close frame has come whole.
 }
+
+// closeOpcode marks a close frame.
+const closeOpcode = 8
 
 // pass takes the next bytes, and returns how many have come since the end of the last whole message.
 func (f *frameCounter) pass(data []byte) int {
@@ -204,7 +201,11 @@ func (f *frameCounter) pass(data []byte) int {
 			f.left -= uint64(n)
 		} else {
 			f.head = append(f.head, data[0])
-			f.left, _ = payloadSize(f.head)
+			var whole bool
+			f.left, whole = payloadSize(f.head)
+			if whole && f.head[1]&0x80 != 0 {
+				f.left += 4 // A guest's frame has a mask before its payload.
+			}
 		}
 		data = data[n:]
 		f.open += n
@@ -212,13 +213,14 @@ func (f *frameCounter) pass(data []byte) int {
 			if final := f.head[0]&0x80 != 0; final {
 				f.open = 0
 			}
+			f.closed = f.closed || f.head[0]&0x0f == closeOpcode
 			f.head = f.head[:0]
 		}
 	}
 	return f.open
 }
 
-// payloadSize reads the header of a frame that has no mask, as RFC 6455 lays it out, if the header is whole.
+// payloadSize reads the header of a frame up to its mask, as RFC 6455 lays it out, if the header is whole.
 func payloadSize(head []byte) (size uint64, whole bool) {
 	switch {
 	case len(head) == 2 && head[1]&0x7f < 126:

@@ -181,12 +181,14 @@ func (s *session) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.ContentLength != 0 {
 		sending, r = s.beginUpload(r)
 	}
+	socket := &webSocket{ResponseWriter: interimGuard{w, watch}, session: s}
 	reverse := httputil.ReverseProxy{
 		Rewrite:       func(p *httputil.ProxyRequest) { s.rewrite(p, added) },
 		Transport:     s.server,
 		FlushInterval: -1,
 		ModifyResponse: func(resp *http.Response) error {
 			err := cmp.Or(checkResponse(resp), watch.guard(resp))
+			socket.follow(resp)
 			if sending != nil {
 				sending.follow(resp)
 			}
@@ -203,13 +205,18 @@ func (s *session) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			s.resetGuest()
 		}
 	}()
-	reverse.ServeHTTP(interimGuard{w, watch}, r) // It panics if the answer is broken off.
+	reverse.ServeHTTP(socket, r) // It panics if the answer is broken off.
 	whole = true
 }
 
 // resetGuest ends the guest's connection with a reset, and without the alert by which TLS marks a clean end.
-func (s *session) resetGuest() {
-	if conn, ok := s.guest.NetConn().(interface{ Abort() }); ok {
+func (s *session) resetGuest() { abort(s.guest.NetConn()) }
+
+// resetServer is resetGuest for the server's connection.
+func (s *session) resetServer() { abort(s.conn.NetConn().(*handshakeConn).Conn) }
+
+func abort(conn net.Conn) {
+	if conn, ok := conn.(interface{ Abort() }); ok {
 		conn.Abort()
 	}
 }

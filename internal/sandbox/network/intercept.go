@@ -155,6 +155,9 @@ func (c *pipeConn) Write(p []byte) (int, error) { return c.out.Write(p) }
 
 func (c *pipeConn) CloseWrite() error { return c.out.Close() }
 
+// Abort resets the flow, once what has been written has passed the gate.
+func (c *pipeConn) Abort() { c.out.CloseWithError(net.ErrClosed) }
+
 func (c *pipeConn) Close() error {
 	c.in.Close()
 	return c.out.Close()
