@@ -305,9 +305,15 @@ func (c *Client) Run(ctx context.Context, cmd Config, stdin io.Reader, stdout, s
 	return end, err
 }
 
-// abandon kills a process that nobody will wait for, if that can be done soon.
+// abandon kills a process that nobody will wait for. It waits only briefly, and the kill goes on if it is held up, as by a pause.
 func (p *Process) abandon() {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(p.ctx), 5*time.Second)
-	defer cancel()
-	_ = (&Process{PID: p.PID, ctx: ctx, stream: p.stream}).Signal(syscall.SIGKILL)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(p.ctx), retryLimit)
+	go func() {
+		defer cancel()
+		_ = (&Process{PID: p.PID, ctx: ctx, stream: p.stream}).Signal(syscall.SIGKILL)
+	}()
+	select {
+	case <-ctx.Done():
+	case <-time.After(5 * time.Second):
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"path"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/iotest"
 	"testing/synctest"
@@ -128,6 +129,51 @@ func TestACommandHasNotEndedUntilItsResponseHas(t *testing.T) {
 		}
 		if _, err := p.Wait(io.Discard, io.Discard); err == nil {
 			t.Error("a command that a crash has undone ended with no error")
+		}
+	})
+}
+
+// pausingAgent runs a command that prints one byte. Signals wait behind a pause, and those that get through are noted.
+type pausingAgent struct {
+	pauseEnded chan struct{}
+	signalled  atomic.Bool
+}
+
+func (a *pausingAgent) RoundTrip(r *http.Request) (*http.Response, error) {
+	body := []byte("{}")
+	switch path.Base(r.URL.Path) {
+	case "Start":
+		body = protocol.AppendFrame(nil, 0, []byte(`{"seq":1,"event":{"start":{"pid":2}}}`))
+		body = protocol.AppendFrame(body, 0, []byte(`{"seq":2,"event":{"data":{"stdout":"eA=="}}}`))
+	case "SendSignal":
+		select {
+		case <-a.pauseEnded:
+			a.signalled.Store(true)
+		case <-r.Context().Done():
+			return nil, r.Context().Err()
+		}
+	}
+	answer := httptest.NewRecorder()
+	answer.Write(body)
+	return answer.Result(), nil
+}
+
+func TestTheKillOfAnAbandonedCommandOutlastsAPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		guest := &pausingAgent{pauseEnded: make(chan struct{})}
+		api := &client.Client{URL: "http://router", HTTP: &http.Client{Transport: guest}}
+		reader, stdout := io.Pipe()
+		reader.Close()
+		began := time.Now()
+		_, err := New(api, "a").Run(t.Context(), Config{Cmd: "yes"}, nil, stdout, io.Discard)
+		if took := time.Since(began); err != io.ErrClosedPipe || took > 5*time.Second {
+			t.Errorf("Run gave %v after %v", err, took)
+		}
+		time.Sleep(time.Minute)
+		close(guest.pauseEnded)
+		synctest.Wait()
+		if !guest.signalled.Load() {
+			t.Error("the command was not killed")
 		}
 	})
 }

@@ -26,3 +26,9 @@ The node's connections to a guest already asked their stack whether they had bee
 ## Cost
 
 Each write takes a lock, and each end of a file makes one more system call. An actor keeps its template's guest agent, so a server's reset is mended only in actors of new templates.
+
+## Review
+
+A model that did not write the fix tried it, with those of LIB-5 and LIB-6, on a cluster. Each relay got half closes, a reset after a clean end, and plain resets, in both directions, with the other end idle or sending 12 MB.
+No clean end read as a reset, no reset read as a clean end, and each half close passed whole. That held also with TLS at the gateway.
+Pauses showed the older bug [RZR-2](RZR-2.md). By reading, no caller loses a method by the wrappers. macOS and Windows were only built for.
