@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
 )
 
@@ -307,7 +308,7 @@ func (c *Client) Run(ctx context.Context, cmd Config, stdin io.Reader, stdout, s
 
 // abandon kills a process that nobody will wait for. It waits only briefly, and the kill goes on if it is held up, as by a pause.
 func (p *Process) abandon() {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(p.ctx), retryLimit)
+	ctx, cancel := context.WithTimeout(client.Unheeded(context.WithoutCancel(p.ctx)), retryLimit)
 	go func() {
 		defer cancel()
 		_ = (&Process{PID: p.PID, ctx: ctx, stream: p.stream}).Signal(syscall.SIGKILL)

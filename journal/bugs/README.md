@@ -10,6 +10,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [CHC-1](CHC-1.md): The scenario `double-activation` read a count before the node had made it.
 - [CHC-2](CHC-2.md): A move of the catalog failed if its servers stalled for 300 ms.
 - [CHC-3](CHC-3.md): A scenario whose first crash never came was called too weak.
+- [CHC-4](CHC-4.md): A test of the catalog failed if its first half took 10 s.
 - [CHK-1](CHK-1.md): A node on a registry that was put back overwrote the packs of newer checkpoints.
 - [CHK-2](CHK-2.md): Nodes that had refused an old registry still collected its notes, and deleted the packs of live heads.
 - [CHK-3](CHK-3.md): A node on a registry that had been put back answered from before a durable write, with the same count of rollbacks.
@@ -48,7 +49,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [CNX-6](CNX-6.md): A DataFrame's `data` had other values than the frame.
 - [CNX-7](CNX-7.md): In an E2B build, a copy with a wildcard makes a folder.
 - [CNX-8](CNX-8.md): A move to `archive/` made a file, which the next such move destroyed.
-- [CNX-9](CNX-9.md): A watch of one file ends at the first upload.
+- [CNX-9](CNX-9.md): A watch of one file ended at the first upload.
 - [CNX-10](CNX-10.md): A run that stopped at a misused magic had no error.
 - [CNX-11](CNX-11.md): The removal of a name that is not UTF-8 succeeded, and removed nothing.
 - [CNX-12](CNX-12.md): ssh dropped a command's late output.
@@ -93,6 +94,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [DR-13](DR-13.md): A log that stalled stopped every goroutine that logged.
 - [DR-16](DR-16.md): A retired build was deleted under an import.
 - [DR-17](DR-17.md): A fork of a partly cold actor held a worker while it waited for the bucket.
+- [FIN-2](FIN-2.md): After a stall, a fenced incarnation held and refused a router's requests.
+- [FIN-3](FIN-3.md): A rotten leftover of a deleted pack keeps raising `TorporPackLost`.
 - [FST-1](FST-1.md): A restore made a cluster of a backup that a prune was deleting.
 - [FST-2](FST-2.md): A prune lowered the counters of the next restore.
 - [FST-3](FST-3.md): A node that took its lease during `build retire` booted guests on that build.
@@ -215,9 +218,15 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [LEA-6](LEA-6.md): `torpor actor import` did not go round a router that was down.
 - [LEA-7](LEA-7.md): `torpor up` ran on after its only node had died, and the advised command was refused.
 - [LEA-8](LEA-8.md): A closed engine went on writing to its disk cache.
+- [LIB-1](LIB-1.md): Closing a watch after a crash hid the rollback from a retrying client.
+- [LIB-2](LIB-2.md): A call for an earlier actor of an id hid the present one's rollback.
+- [LIB-3](LIB-3.md): `Move` failed if a cut link broke its answer off.
 - [LIB-4](LIB-4.md): `forward` turned a reset into a clean end, if the other end was sending.
 - [LIB-5](LIB-5.md): A guest that was uploading read a clean end when its outside server reset the connection.
 - [LIB-6](LIB-6.md): A guest that was sending on a WebSocket read a clean end when its client reset.
+- [LIB-7](LIB-7.md): `connect` resumed a full tenant's sandbox, which then stood still.
+- [LIB-8](LIB-8.md): A retrying client gave up if its link was cut in a TLS handshake.
+- [LIB-9](LIB-9.md): `sim compare` refused a report that had a byte order mark.
 - [LIF-1](LIF-1.md): After a crash, E2B's pause without memory succeeded and saved nothing.
 - [LIF-2](LIF-2.md): A copy of a file deleted a folder that lay behind a symlink.
 - [LIF-3](LIF-3.md): Two snapshots of one name both succeeded, and the later caller got the earlier one.
@@ -625,6 +634,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [RXT-1](RXT-1.md): Two tests of repair could fail on a swamped machine.
 - [RZR-1](RZR-1.md): A WebSocket to a host with egress headers turned a reset into a clean end.
 - [RZR-2](RZR-2.md): A forwarded client's reset never reached its server, if it came during a slow pause.
+- [RZO-1](RZO-1.md): A rewind to a snapshot from before format 8 lost a timer that an earlier rewind had brought back.
 - [SBX-1](SBX-1.md): A process that forked after a wake was killed, or crashed its sandbox.
 - [SBX-2](SBX-2.md): A restore of thousands of processes was taken to have hung.
 - [SBX-3](SBX-3.md): A child that leaked while it started a subprocess got pid 1 killed.
