@@ -27,6 +27,7 @@ func TestWithLogs(t *testing.T) {
 		TestNothingOfAFencedIncarnationGetsOut,
 		TestAFencedAnswerIsCountedThoughItsClientHasGone,
 		TestAFencedIncarnationHoldsNoRequest,
+		TestAFencedIncarnationHoldsNoPause,
 		TestAFencedIncarnationDoesNotKeepTryingToSave,
 		TestAServerThatDiesDuringAFreezeOrAnUploadIsNotSaved,
 		TestAStarvedGuestWhoseServerDiedIsNotSaved,

@@ -22,6 +22,17 @@ func TestAFencedIncarnationHoldsNoRequest(t *testing.T) {
 	g.want(g.do(1, call(id, "next", "/")), "next", peer.HeaderRollbacks, "1")
 }
 
+// A pause is never sent from memory, but its fence can grow old while it waits.
+func TestAFencedIncarnationHoldsNoPause(t *testing.T) {
+	t.Parallel()
+	g := newRig(t, 1, 1)
+	id := g.create("a")
+	g.start(0, call(id, "slow", "/block"))
+	g.await(func() bool { return g.record(id).Seq == 1 })
+	g.fenceUnderNextAttempt(id)
+	g.want(g.do(0, pause(id)), "", peer.HeaderRollbacks, "1")
+}
+
 // Once the actor has gone on elsewhere, the collector deletes the packs on which the fenced incarnation's save builds.
 func TestAFencedIncarnationDoesNotKeepTryingToSave(t *testing.T) {
 	t.Parallel()

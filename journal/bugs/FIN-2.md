@@ -31,3 +31,9 @@ A fenced guest in a long request for which nothing waits still keeps its RAM unt
 ## Cost
 
 An actor whose requests wait costs one check of the node's log a second, or one read of the registry on a node with no log.
+
+## Review
+
+A second model found one case that the fix had left, [RZN-1](RZN-1.md), and no way to end a healthy incarnation.
+It kept requests waiting on 8 actors through 88 pauses, moves, forks, reboots and rewinds, a drain, and a registry that was frozen for 2 s and for 12 s. No incarnation failed, and only the reboots and rewinds counted as rollbacks.
+A node used a tenth of a core during the long freeze. The router's tests also pass if the node asks every millisecond, for any request that waits. A rebuild and a crowd of thousands were only read.
