@@ -24,3 +24,10 @@ It now wants the exact events of uploads and copies, also through a hard link, i
 ## Cost
 
 There is a new sandbox build. An existing actor keeps the bug until it has that build and the new guest agent. On an older build, the agent makes one more system call for each file.
+
+## Review
+
+A second model made 720 renames with the flag, of files, folders, links, FIFOs and sockets, also with `RENAME_EXCHANGE` and onto themselves. Each had the result that it has without the flag. The watches that it checked lasted through moves and a fork.
+Then 12 threads made 20,000 such renames while they added, removed and closed watches, through 10 pauses and wakes. Nothing crashed or hung. It found [RZN-2](RZN-2.md).
+
+The new test is stricter than the old, which wanted any event of a second upload. It waits on no clock, and passed 10 times of 10 on a saturated machine.

@@ -632,6 +632,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [RXO-1](RXO-1.md): A run that handled many signals hung its context.
 - [RXO-2](RXO-2.md): A missing time in a DataFrame's list became the text "NaT".
 - [RXT-1](RXT-1.md): Two tests of repair could fail on a swamped machine.
+- [RZN-1](RZN-1.md): A fenced incarnation still held requests behind a pause or a fork.
+- [RZN-2](RZN-2.md): A copy onto one name of a hard link takes the watch of the other name.
 - [RZO-1](RZO-1.md): A rewind to a snapshot from before format 8 lost a timer that an earlier rewind had brought back.
 - [SBX-1](SBX-1.md): A process that forked after a wake was killed, or crashed its sandbox.
 - [SBX-2](SBX-2.md): A restore of thousands of processes was taken to have hung.

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -8,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/test/knownbug"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -62,4 +64,24 @@ cat ready`)
 		}
 	}
 	rig.Equal(t, "the events of a program's own rename", b.sh("touch new; mv new app; echo >>ask; cat seen"), "app:rename")
+}
+
+func TestACopyLeavesTheWatchOfAnotherHardLink(t *testing.T) {
+	t.Parallel()
+	b := newBox(t)
+	local := filepath.Join(t.TempDir(), "copied")
+	rig.Check(t, os.WriteFile(local, []byte("copied"), 0o644))
+	b.sh(`touch /dev/shm/copied between ask; ln /dev/shm/copied /dev/shm/other; mkfifo ready seen
+node -e 'let events = []
+fs.watch("/dev/shm/other", (kind) => events.push(kind))
+fs.watch("between", () => { events = [] })
+fs.watch("ask", () => { fs.writeFileSync("seen", events.join()); process.exit() })
+fs.writeFileSync("ready", "")' >/dev/null 2>&1 &
+cat ready`)
+	rig.Check(t, b.CopyIn(b.ctx, local, "/dev/shm/copied", io.Discard))
+	var err error
+	if seen := b.sh("echo >>between; echo >>/dev/shm/other; echo >>ask; cat seen"); seen != "change" {
+		err = fmt.Errorf("a write to the watched name gave the events %q", seen)
+	}
+	knownbug.Expect(t, "RZN-2", err)
 }
