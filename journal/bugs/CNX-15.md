@@ -25,3 +25,8 @@ The series' own dates could be had only by hooking a private function of pandas 
 ## Cost
 
 A series of months' starts had the right dates, and now has intervals too. A sandbox keeps the interpreter of the template that it was made from.
+
+## Review
+
+Another model compared over 80 plots before and after, in a real sandbox. Plain bars, boxes, and series of days or less are unchanged, and irregular series now have dates.
+Each regular series of weeks, months, quarters or years has intervals, as the changelog says. The data of 200,000 times took 12 s where it had taken 7 s with Matplotlib's `plot`, and 18 s for 29 s with pandas', in one run on a busy machine.

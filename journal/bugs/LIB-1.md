@@ -21,3 +21,7 @@ The release of a stream or a transfer, the kill after a failed `Run`, and a slow
 ## Cost
 
 None.
+
+## Review
+
+Another model killed a node before `Close` and before `Detach`. In each case the next read was refused, and the calls after it went through.

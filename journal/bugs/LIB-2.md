@@ -21,3 +21,7 @@ The client keeps the count if the request has a `Torpor-Uid`.
 
 If somebody else deletes an actor that has had rollbacks and makes it again, the client may get one `state_lost` for the new actor.
 That was so already, unless a call had come between the two.
+
+## Review
+
+Another model repeated the case with a killed node. The next read was refused, and the calls after it went through.

@@ -20,3 +20,8 @@ If not even the answer's status arrives, and the node no longer has that answer,
 ## Cost
 
 None.
+
+## Review
+
+Another model cut the answer's body, and held the repeat back for a pause, a move, a reboot, and a crash before and after a save. With a plain and a retrying client, the file was moved once, and the error was right.
+If the actor is deleted and made again meanwhile, the repeat runs in the new one, as any retry of a call that names only an id does. `BoundTo` is for that.

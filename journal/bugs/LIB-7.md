@@ -11,7 +11,6 @@ A model that tested the clients found it. The E2B sandbox read `running`, and it
 ## Fix
 
 `connect` gets 403 if the sandbox is paused and its tenant is full. A sandbox that is running can still be connected to, since it may have a command to follow.
-A refused call still ends the pause of a sandbox that has `autoResume`. That was read, and not tried.
 
 ## Test
 
@@ -20,3 +19,8 @@ A refused call still ends the pause of a sandbox that has `autoResume`. That was
 ## Cost
 
 None.
+
+## Review
+
+Another model saw a full tenant connect to a running sandbox, kill a paused one, and resume another once its quota was raised.
+A refused call still ended the pause of a sandbox that had `autoResume`. That is [RZC-1](RZC-1.md).

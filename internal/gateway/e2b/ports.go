@@ -212,6 +212,9 @@ func (s *Server) ensureRunning(ctx context.Context, ws registry.Workspace) (regi
 	case !ws.AutoResume:
 		return ws, pausedError(ws)
 	}
+	if err := s.checkResume(ws); err != nil {
+		return ws, err
+	}
 	return s.changeToRunning(ctx, ws, func(ws *registry.Workspace, now registry.Moment) error {
 		if ws.IsPaused() {
 			resume(ws, now, max(ws.Life, defaultTimeout))

@@ -168,6 +168,14 @@ func resume(ws *registry.Workspace, now registry.Moment, life time.Duration) {
 	}
 }
 
+// checkResume refuses to end the pause of a full tenant's sandbox. No node would wake it, and yet its timeout would run.
+func (s *Server) checkResume(ws registry.Workspace) error {
+	if !ws.IsPaused() {
+		return nil
+	}
+	return s.Registry.Tenants().Known().Of(ws.ID).CheckStored()
+}
+
 // connect ends a pause, and gives the client an access token. It does not wake the actor: the next call will.
 func (s *Server) connect(w http.ResponseWriter, r *http.Request, g token.Grant) error {
 	var body struct {
@@ -185,8 +193,8 @@ func (s *Server) connect(w http.ResponseWriter, r *http.Request, g token.Grant) 
 	if err != nil {
 		return err
 	}
-	if err := s.Registry.Tenants().Known().Of(ws.ID).CheckStored(); err != nil && ws.IsPaused() {
-		return err // No node would wake the sandbox, and yet its timeout would run.
+	if err := s.checkResume(ws); err != nil {
+		return err
 	}
 	timedOut, err := s.needsReboot(r.Context(), ws)
 	if err != nil {
