@@ -631,7 +631,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [RXO-1](RXO-1.md): A run that handled many signals hung its context.
 - [RXO-2](RXO-2.md): A missing time in a DataFrame's list became the text "NaT".
 - [RXT-1](RXT-1.md): Two tests of repair could fail on a swamped machine.
-- [RZC-1](RZC-1.md): a refused call ended the pause of a full tenant's sandbox.
+- [RZC-1](RZC-1.md): A refused call ended the pause of a full tenant's sandbox.
 - [SBX-1](SBX-1.md): A process that forked after a wake was killed, or crashed its sandbox.
 - [SBX-2](SBX-2.md): A restore of thousands of processes was taken to have hung.
 - [SBX-3](SBX-3.md): A child that leaked while it started a subprocess got pid 1 killed.
