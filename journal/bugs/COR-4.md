@@ -26,4 +26,10 @@ A `GET` that meets a release takes 100 ms longer.
 
 ## Review
 
+A model that did not write the fix tried it on three nodes, with actors that were idle, held, paused, moved, rebooted and crashed. It holds.
+None of 1,490 `GET`s said `stale` or showed a lower epoch, and the slowest took 0.29 s. In 238 lists, 13 entries said `stale`, all of actors that were being released.
+With one node of the release before, none of 1,616 said `stale`, and one had a lower epoch.
+
+By reading, a node with no log answers as one with a log does. That was not run.
+
 A model that recorded clients repeated it apart, by losing the packets from the `GET`'s router to the holder for 0.15 s. 8 `GET`s of 8 had an old epoch in each of three runs, and none of 8 with the fix.

@@ -10,6 +10,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [CHC-1](CHC-1.md): The scenario `double-activation` read a count before the node had made it.
 - [CHC-2](CHC-2.md): A move of the catalog failed if its servers stalled for 300 ms.
 - [CHC-3](CHC-3.md): A scenario whose first crash never came was called too weak.
+- [CHC-4](CHC-4.md): A test of the catalog failed if its first half took 10 s.
 - [CHK-1](CHK-1.md): A node on a registry that was put back overwrote the packs of newer checkpoints.
 - [CHK-2](CHK-2.md): Nodes that had refused an old registry still collected its notes, and deleted the packs of live heads.
 - [CHK-3](CHK-3.md): A node on a registry that had been put back answered from before a durable write, with the same count of rollbacks.
@@ -226,6 +227,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [LIB-7](LIB-7.md): `connect` resumed a full tenant's sandbox, which then stood still.
 - [LIB-8](LIB-8.md): A retrying client gave up if its link was cut in a TLS handshake.
 - [LIB-9](LIB-9.md): `sim compare` refused a report that had a byte order mark.
+- [LIB-10](LIB-10.md): `exec --durable` failed at its end if its tenant had become full.
+- [LIB-11](LIB-11.md): A `.dockerignore` with CR as its line ends left nothing out.
 - [LIF-1](LIF-1.md): After a crash, E2B's pause without memory succeeded and saved nothing.
 - [LIF-2](LIF-2.md): A copy of a file deleted a folder that lay behind a symlink.
 - [LIF-3](LIF-3.md): Two snapshots of one name both succeeded, and the later caller got the earlier one.
@@ -632,6 +635,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [RXO-2](RXO-2.md): A missing time in a DataFrame's list became the text "NaT".
 - [RXT-1](RXT-1.md): Two tests of repair could fail on a swamped machine.
 - [RZC-1](RZC-1.md): A refused call ended the pause of a full tenant's sandbox.
+- [RZO-1](RZO-1.md): A rewind to a snapshot from before format 8 lost a timer that an earlier rewind had brought back.
 - [SBX-1](SBX-1.md): A process that forked after a wake was killed, or crashed its sandbox.
 - [SBX-2](SBX-2.md): A restore of thousands of processes was taken to have hung.
 - [SBX-3](SBX-3.md): A child that leaked while it started a subprocess got pid 1 killed.
