@@ -634,9 +634,9 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [RXO-1](RXO-1.md): A run that handled many signals hung its context.
 - [RXO-2](RXO-2.md): A missing time in a DataFrame's list became the text "NaT".
 - [RXT-1](RXT-1.md): Two tests of repair could fail on a swamped machine.
+- [RZC-1](RZC-1.md): A refused call ended the pause of a full tenant's sandbox.
 - [RZN-1](RZN-1.md): A fenced incarnation still held requests behind a pause or a fork.
 - [RZN-2](RZN-2.md): A copy onto one name of a hard link takes the watch of the other name.
-- [RZC-1](RZC-1.md): A refused call ended the pause of a full tenant's sandbox.
 - [RZO-1](RZO-1.md): A rewind to a snapshot from before format 8 lost a timer that an earlier rewind had brought back.
 - [RZR-1](RZR-1.md): A WebSocket to a host with egress headers turned a reset into a clean end.
 - [RZR-2](RZR-2.md): A forwarded client's reset never reached its server, if it came during a slow pause.
