@@ -18,4 +18,6 @@ Each fix had been tried by itself, but nobody had played all the bugs' scripts o
 | [TEN-17](bugs/TEN-17.md) | It showed in both runs, with 12.4 and 13.8 s counted where it wants 15. | Its wakes and bytes were all counted. Its guests stop by their own count of processor time, which is [too high on a busy machine](bugs/NEW-522.md). That is likely the cause. |
 | [CON-15](bugs/CON-15.md) | It timed out in both runs. | It hands over 80,000 lines one at a time. That the load is the cause was not proved. |
 
+TEN-17 and CON-15 both held in one later run, on a quiet machine and the code of 012bf562.
+
 The unit tests that format 8 added were each repeated 12 times, most under the race detector. One failed, which is [CHC-2](bugs/CHC-2.md). The router's did not finish in 12 minutes, and the network's were not run.

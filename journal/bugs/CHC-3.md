@@ -19,6 +19,8 @@ Such a round now calls the canary before it heals, as every other round does. Th
 
 We also played the real scenario with a crash at a step that its load never passes, and `-rate 0.3`. Without the fix it failed with CI's words. With the fix it passed, and 1 of 1 faults struck.
 
+The seven scenarios with large guests or few processors, and `full-small-machine`, then passed 13 runs of 13 between them, one at a time, at a load of 50 to 230.
+
 ## Cost
 
 None to the product.

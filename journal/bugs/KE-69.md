@@ -20,6 +20,10 @@ A rewind that is itself answered while a node runs on an old registry is left ou
 `TestTheJudgeTellsARewindFromAnOldRegistrysState` judges five small records. The old rule fails the one with a rightful rewind, and the new rule still fails the other four.
 No whole run of `make check-promises` was made for this change.
 
+## Cost
+
+None to the product.
+
 ## Review
 
 A second reader found RVL-1. The rule also excused a state from between the snapshot and the rewind, if a crash had raised the count. An old registry would serve just such a state.

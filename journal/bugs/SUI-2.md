@@ -23,3 +23,7 @@ The product is unchanged, and so are the four old tests. Each planted bug now na
 ## Test
 
 A run of these four planted bugs caught all four. The others were not run again. The new test of `claimStore` covers a folder, and not a bucket.
+
+## Cost
+
+None to the product.
