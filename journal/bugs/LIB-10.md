@@ -20,3 +20,8 @@ The later parts of an upload still get 403, since each is a request that stores 
 ## Cost
 
 None.
+
+## Review
+
+Another model saw `exec --durable` succeed as its tenant became full. No path that begins with `/health` stored a file, and an unused actor still refused the check.
+By reading, each such check counts as work for the next 10 minutes, as the other calls that pass do.

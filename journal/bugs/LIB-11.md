@@ -19,3 +19,7 @@ In a Dockerfile or a `.dockerignore` that has no LF, each CR ends a line.
 ## Cost
 
 None.
+
+## Review
+
+Another model built one folder with LF, CR and CRLF. Each build left the ignored file out, and copied the other unchanged.

@@ -635,6 +635,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [RXO-2](RXO-2.md): A missing time in a DataFrame's list became the text "NaT".
 - [RXT-1](RXT-1.md): Two tests of repair could fail on a swamped machine.
 - [RZC-1](RZC-1.md): A refused call ended the pause of a full tenant's sandbox.
+- [RZL-1](RZL-1.md): A slow guest lost a WebSocket's last messages after its server had closed cleanly.
 - [RZN-1](RZN-1.md): A fenced incarnation still held requests behind a pause or a fork.
 - [RZN-2](RZN-2.md): A copy onto one name of a hard link takes the watch of the other name.
 - [RZO-1](RZO-1.md): A rewind to a snapshot from before format 8 lost a timer that an earlier rewind had brought back.

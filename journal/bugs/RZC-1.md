@@ -19,3 +19,7 @@ A call that would resume the sandbox makes the same check.
 ## Cost
 
 While its tenant is full, a paused sandbox also refuses the calls that only follow, feed or end a command. It can still be killed.
+
+## Review
+
+Another model repeated the case. The sandboxes stayed paused after a refused command and a refused read.

@@ -22,3 +22,7 @@ To ask for any request that waits is simpler. But each wake of over a second wou
 ## Cost
 
 It is that of FIN-2, for a few more requests.
+
+## Review
+
+Another model kept requests queued through pauses, moves, forks, rewinds, a drain and a frozen registry. No healthy incarnation ended.

@@ -29,3 +29,7 @@ Leaving out TLS's closing alert would not do. Go and Python read a connection th
 
 As with any other host, a reset can destroy messages that are on their way, and a connection that only the server has closed lasts until the guest closes it.
 A WebSocket that is broken off for quoting a secret now ends with a reset.
+
+## Review
+
+Another model found [RZL-1](RZL-1.md). It also ran 4,500 WebSockets whose ends sent junk, masked frames and split quotes, and ended in random ways. The node did not panic, no goroutine was left, and no guest saw the start of the secret.

@@ -20,3 +20,7 @@ A reset is passed on by killing the `tunnel` program. That call queues behind a 
 ## Cost
 
 A call can outlive `Run` by up to 5 minutes. A program that exits meanwhile takes the call with it, as one that is killed does.
+
+## Review
+
+Another model repeated the case, and every reset arrived. By reading, the late kill is bound to the actor's uid, so it cannot reach the next actor of the same id.

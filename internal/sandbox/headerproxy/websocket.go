@@ -30,8 +30,12 @@ func (w *webSocket) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	guest := w.session.guest
-	return hijackedEnd{conn, w.newEnd(conn, func() error { return closeOurSide(guest) }, w.session.resetServer)}, buffered, nil
+	closeWrite := func() error {
+		// TLS gives up its alert after 5 s if the guest is not reading, which breaks nothing. If the guest has gone, a read fails.
+		_ = closeOurSide(w.session.guest)
+		return nil
+	}
+	return hijackedEnd{conn, w.newEnd(conn, closeWrite, w.session.resetServer)}, buffered, nil
 }
 
 // follow makes the body of an upgrade the server's end.

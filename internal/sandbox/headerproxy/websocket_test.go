@@ -1,6 +1,7 @@
 package headerproxy
 
 import (
+	"bufio"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -105,4 +106,33 @@ func TestAFailedWriteWaitsForACloseFrame(t *testing.T) {
 			}
 		})
 	}
+}
+
+// hijackable is the ResponseWriter of a connection.
+type hijackable struct {
+	http.ResponseWriter
+	conn net.Conn
+}
+
+func (h hijackable) Hijack() (net.Conn, *bufio.ReadWriter, error) { return h.conn, nil, nil }
+
+// An error would end both directions, with a reset that destroys what the guest has yet to read.
+func TestAHalfCloseDoesNotFailIfTheGuestIsSlowToRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		authority, err := NewAuthority([32]byte{1})
+		must(t, err)
+		certificate, err := authority.issue("example.com")
+		must(t, err)
+		ours, theirs := net.Pipe()
+		defer theirs.Close()
+		guest := tls.Server(ours, &tls.Config{Certificates: []tls.Certificate{*certificate}, SessionTicketsDisabled: true})
+		go tls.Client(theirs, &tls.Config{InsecureSkipVerify: true}).Handshake()
+		must(t, guest.Handshake())
+
+		server := &serverConn{Conn: tls.Client(&handshakeConn{}, nil)}
+		socket := &webSocket{ResponseWriter: hijackable{conn: guest}, session: &session{guest: guest, conn: server}}
+		conn, _, err := socket.Hijack()
+		must(t, err)
+		must(t, conn.(hijackedEnd).CloseWrite())
+	})
 }
