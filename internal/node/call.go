@@ -573,8 +573,7 @@ func (x *exchange) describe(resp *http.Response, turn time.Time) peer.Event {
 	}
 	head := x.epoch // That checkpoint will be complete by the time that a durable answer gets out.
 	if !x.durable {
-		mark := x.local.node.cfg.Registry.CatalogMark()
-		x.updateQuietly(func() { head = x.inc.committed.Complete(mark) })
+		head = x.completeCheckpoint()
 	}
 	h.Set(peer.HeaderKey, x.Key)
 	peer.SetNumber(h, peer.HeaderEpoch, x.epoch)

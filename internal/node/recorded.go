@@ -20,6 +20,8 @@ const (
 	spentWait = 5 * time.Second
 	// markWait is how long a resume waits for the catalog to have the actor's latest commit.
 	markWait = 100 * time.Millisecond
+	// rereadWait is how long an answer waits for a read of the catalog's mark.
+	rereadWait = 500 * time.Millisecond
 )
 
 const detailUnrecordable = "the request's id could not be recorded"
@@ -62,6 +64,24 @@ func (x *exchange) refreshMark(ctx context.Context) error {
 		return nil
 	}
 	return x.local.node.cfg.Registry.RefreshMark(ctx)
+}
+
+// completeCheckpoint returns the checkpoint that an answer names, unless it is durable.
+//
+// A wake can come before the catalog has the commit that it starts from. A router may since have seen the catalog get that,
+// and answered a pause with it. A node that has a log would hear of it only later, so it reads the mark again.
+func (x *exchange) completeCheckpoint() actor.Epoch {
+	registry := x.local.node.cfg.Registry
+	mark := registry.CatalogMark()
+	var committed actor.Record
+	x.updateQuietly(func() { committed = x.inc.committed })
+	if committed.Fence < x.inc.activated.Fence && committed.CommitRevision > mark {
+		ctx, cancel := context.WithTimeout(x.lifetime, rereadWait)
+		defer cancel()
+		_ = registry.RefreshMark(ctx) // After an error, the checkpoint before is named.
+		mark = registry.CatalogMark()
+	}
+	return committed.Complete(mark)
 }
 
 // checkRecordable returns why no request should be delivered now: its id could not be recorded, so it could get no answer.

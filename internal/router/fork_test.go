@@ -211,6 +211,21 @@ func (r deafToTheMark) AwaitCatalog(ctx context.Context, revision int64, giveUp 
 	return err
 }
 
+func (r deafToTheMark) RefreshMark(ctx context.Context) error {
+	err := r.Registry.RefreshMark(ctx)
+	r.mark.Store(r.Registry.CatalogMark())
+	return err
+}
+
+// A request that waits behind a pause can wake the actor before the catalog has that pause, so the wake tells the node nothing of it.
+func TestTheAnswerAfterAPauseNamesItsCheckpoint(t *testing.T) {
+	g := newRig(t, 1, 2, roomToStayAwake, func(cfg *node.Config) { cfg.Registry = deafToTheMark{cfg.Registry, new(atomic.Int64)} })
+	a := g.create("a")
+	g.want(g.do(0, call(a, "1", "/hold")), "1")
+	g.want(g.do(0, pause(a)), "", peer.HeaderCheckpoint, "1")
+	g.want(g.do(0, call(a, "2", "/")), "1 2", peer.HeaderCheckpoint, "1")
+}
+
 func TestTheAnswerAfterAForkNamesItsCheckpoint(t *testing.T) {
 	g := newRig(t, 1, 2, roomToStayAwake, func(cfg *node.Config) { cfg.Registry = deafToTheMark{cfg.Registry, new(atomic.Int64)} })
 	a := g.create("a")
