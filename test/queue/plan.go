@@ -30,6 +30,7 @@ type job struct {
 	advisory  bool // An advisory job's output is shown, and its failure does not fail the run.
 	last      bool // A last job waits until only such jobs are left.
 	deadlines bool // See keepsDeadlines.
+	large     bool // See hasLargeGuests.
 
 	// These are set only in a job that runs tests.
 	dir   string
@@ -147,6 +148,7 @@ func (p *planner) testJob(pkg testPackage, test string) *job {
 	j := &job{name: pkg.dir + " " + test, dir: pkg.dir, tests: []string{test}, needs: n}
 	j.last = slices.Contains(wedgingTests, pkg.dir+" "+parent)
 	j.deadlines = keepsDeadlines(pkg.dir, test)
+	j.large = hasLargeGuests(pkg.dir, test)
 	// The timeout only catches a hang. A job's needs were measured with this -parallel, so it is the same on every machine.
 	j.argv = []string{programPath(pkg.dir, race), "-test.v=test2json", "-test.paniconexit0", "-test.timeout=15m", "-test.parallel=4"}
 	j.after = []*job{p.link(pkg.dir, race)}
@@ -156,6 +158,17 @@ func (p *planner) testJob(pkg testPackage, test string) *job {
 		}
 	}
 	return j
+}
+
+// scenarios returns how many of capacity.scenarios a job takes.
+func (j *job) scenarios() int {
+	switch {
+	case j.large:
+		return 2
+	case j.deadlines:
+		return 1
+	}
+	return 0
 }
 
 // absorb adds another job's test to j.

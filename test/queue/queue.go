@@ -81,16 +81,7 @@ func (q *queue) ready(j *job) bool {
 		}
 	}
 	earlierPhase := func(other *job) bool { return other.phase() < j.phase() }
-	if slices.ContainsFunc(q.running, earlierPhase) || slices.ContainsFunc(q.waiting, earlierPhase) {
-		return false
-	}
-	scenarios := 0
-	for _, other := range q.running {
-		if other.deadlines {
-			scenarios++
-		}
-	}
-	return !j.deadlines || scenarios < q.capacity.scenarios()
+	return !slices.ContainsFunc(q.running, earlierPhase) && !slices.ContainsFunc(q.waiting, earlierPhase)
 }
 
 // fits lets a job that is larger than the machine run by itself.
@@ -98,12 +89,13 @@ func (q *queue) fits(j *job) bool {
 	if len(q.running) == 0 {
 		return true
 	}
-	claimed := j.needs
+	claimed, scenarios := j.needs, j.scenarios()
 	for _, other := range q.running {
+		scenarios += other.scenarios()
 		claimed.cores += other.needs.cores
 		claimed.mib += other.needs.mib
 	}
-	if claimed.cores > q.capacity.cores || claimed.mib > q.capacity.mib {
+	if claimed.cores > q.capacity.cores || claimed.mib > q.capacity.mib || j.deadlines && scenarios > q.capacity.scenarios() {
 		return false
 	}
 	// As many scenarios run at once on a busy machine as on an idle one. Nor do builds wait, since the tests wait for them.

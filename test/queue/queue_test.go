@@ -41,6 +41,7 @@ func TestJobsFillTheMachineAndNoMore(t *testing.T) {
 		"RAM":                         {job{needs: needs{cores: 1, mib: 300}}, load{}, 3},
 		"scenarios":                   {job{needs: needs{cores: 1}, deadlines: true}, load{}, 2},
 		"tests on a busy machine":     {job{tests: []string{"T"}}, load{cores: true}, 1},
+		"scenarios with large guests": {job{needs: needs{cores: 1}, deadlines: true, large: true}, load{}, 1},
 		"scenarios on a busy machine": {job{tests: []string{"T"}, deadlines: true}, load{cores: true}, 2},
 		"little RAM available":        {job{}, load{ram: true}, 1},
 		"larger than the machine":     {job{needs: needs{cores: 20}}, load{}, 1},

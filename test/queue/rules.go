@@ -48,6 +48,12 @@ func failsOnOneCore(dir, test string) bool {
 // coresPerScenario is what such a test is given when it wants them. Each is 11 servers and 8 sandboxes.
 const coresPerScenario = 4
 
+// hasLargeGuests reports whether a scenario's guests have ballast, and it is not confined. It then uses the cores of two.
+func hasLargeGuests(dir, test string) bool {
+	return keepsDeadlines(dir, test) && !strings.HasPrefix(test, "TestStarvedScenarios") &&
+		(strings.HasSuffix(test, "/ladder") || strings.HasSuffix(test, "/crash-in-move"))
+}
+
 func usesRaceDetector(dir, test string) bool {
 	return !systemPackages.MatchString(dir) && !slices.Contains(countingTests, dir+" "+test)
 }

@@ -1,0 +1,24 @@
+# CHC-6. The suite gave its heaviest scenarios half of the cores that they use
+
+## How it showed
+
+`TestScenarios/ladder` failed in a whole run of the suite, at a load of about 320. Two requests hung for 55 s, a save was late, and no guest was started for a hint. No result was wrong.
+
+## Cause
+
+The hangs are [NEW-690](NEW-690.md), which is open: the product does not keep its deadlines when it is short of processors.
+The queue starts the longest scenarios first, and gave each four cores. So all six with large guests ran at once. At f4491082 there were four, and `TestUnaidedScenarios` has added two.
+
+## Fix
+
+The product is unchanged. The four of those that are not confined now each take the place of two scenarios, and so get eight cores. Their load, limits, seed and checks are the same.
+
+**That makes their machine easier,** and so they show NEW-690 less often. `TestStarvedScenarios` still plays both on four cores beside a neighbour, where a wrong result fails and lateness is marked.
+
+## Test
+
+    go test ./test/queue -run TestJobsFillTheMachineAndNoMore
+
+## Cost
+
+None to the product.
