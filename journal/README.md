@@ -135,6 +135,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [narrower-bugs](narrower-bugs.md): 33 narrower faults, which of them were reproduced, and why each one that stays was not mended.
 - [whole-checks](whole-checks.md): the scripts of the known bugs, and the large models, on format 8.
 - [cost-of-format-8](cost-of-format-8.md): what a round of fixes cost a small request.
+- [cost-of-the-fixes](cost-of-the-fixes.md): what a later round of fixes cost `packed` and a small request, and a comparison of `thrash` that failed.
 - [promises-first-check](promises-first-check.md): the first check of the promises.
 - [breaking-new-code](breaking-new-code.md): trying to break what was new after 2e0e3233.
 - [breaking-the-log](breaking-the-log.md): an attempt to break the log and held sleepers.
