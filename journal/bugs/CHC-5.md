@@ -21,3 +21,14 @@ If that read takes over 500 ms, the answer still names the checkpoint before, wh
 ## Cost
 
 One read of the registry for each such answer. A wake that comes after the catalog has the commit needs none.
+
+## Review
+
+A second reader finds that the cause fits the history, which does not show when the wake was made. The fix cannot name too high a checkpoint, and holds no lock while it reads.
+**It narrows the bug, and does not close it.** A read that fails, or takes over 500 ms, still lets the number fall. In that history the first answer came 430 ms after the guest's work.
+
+An incarnation's first answer waits for the catalog to have the wake, which ends these reads. So a frozen registry does not usually hold up a held actor.
+The exception is a wake that only an interim segment has. Each answer then reads the registry, against promise 316, and waits 500 ms if that is frozen too.
+
+The new test passed, and so did six of the router's that count reads, silence the registry or stall the catalog. `TestEveryBugStillApplies` failed at 8eca31fd, since a planted bug names the line that the fix replaced.
+The rest is from reading. No cluster, race detector or run without the fix was tried.

@@ -22,3 +22,14 @@ The product is unchanged. The four of those that are not confined now each take 
 ## Cost
 
 None to the product.
+
+## Review
+
+A second reader finds the suite **less strict than before, and than at f4491082.** The checks are the same, but the test that failed now has an easier machine, and so do the scenarios beside it.
+On 32 cores, five scenarios start together where eight did. On 8, one with large guests runs alone. On 4, nothing changes.
+
+From 8 cores up, no test now fails if large guests are late with four cores for each cluster. The starved and unaided scenarios only mark lateness, so a new cause of it would pass for NEW-690.
+Wrong results are still caught, though races that need a swamped machine get fewer chances. `needs.txt` gives these scenarios four cores, and this entry has no measurement of eight.
+
+The queue cannot stall on 4, 8 or 32 cores, since a job always fits when none is running. A place can stay empty while a large scenario waits for two.
+`TestJobsFillTheMachineAndNoMore` passed. The rest is from reading, and no scenario was run.
