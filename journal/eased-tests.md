@@ -109,3 +109,5 @@ The same model read each marked test, and the newer system tests. None of these 
 
 One risk is left, by reading. [NEW-61](bugs/NEW-61.md) refuses saves, but `full-small-machine` marks only its refusals and `torpor ready`.
 If that bug held up the canary's saves, or another save past its deadline, the test would fail. Marking those would ease it, so we did not.
+
+The queue now runs at most four scenarios with large guests at once, as it did at f4491082. It had run six since `TestUnaidedScenarios` came. [CHC-6](bugs/CHC-6.md) has the failure that led to this.

@@ -12,11 +12,14 @@ The holder had a log, so it read nothing more from the registry, and heard of th
 ## Fix
 
 Until an incarnation has made a commit, and while its node has not seen the catalog get the one before, each answer reads the catalog's mark first.
-If that read takes over 500 ms, the answer still names the checkpoint before, which is complete too.
+If that read takes over 500 ms, the answer still names the checkpoint before, which is complete too. **That case stays open.**
+A wait with no limit would hold a held actor's answers for as long as the registry is away, so it was not built.
 
 ## Test
 
     go test ./internal/router -run TestTheAnswerAfterAPauseNamesItsCheckpoint
+
+One of those two tests has the open case, and is marked.
 
 ## Cost
 

@@ -1,4 +1,4 @@
-# CHC-6. The suite gave its heaviest scenarios half of the cores that they use
+# CHC-6. The suite ran six scenarios with large guests at once, where it had run four
 
 ## How it showed
 
@@ -7,29 +7,19 @@
 ## Cause
 
 The hangs are [NEW-690](NEW-690.md), which is open: the product does not keep its deadlines when it is short of processors.
-The queue starts the longest scenarios first, and gave each four cores. So all six with large guests ran at once. At f4491082 there were four, and `TestUnaidedScenarios` has added two.
+The queue starts the longest scenarios first, and those with large guests take all the cores that they can get. At f4491082 there were four of them. `TestUnaidedScenarios` added two, which took the places of lighter ones.
 
 ## Fix
 
-The product is unchanged. The four of those that are not confined now each take the place of two scenarios, and so get eight cores. Their load, limits, seed and checks are the same.
+The product is unchanged. At most four such scenarios now run at once, as at f4491082. Eight scenarios still run together on 32 cores, with the same load, limits, seed and checks.
+That is an easier machine than the one on which the test failed, and `ladder` can still fail by NEW-690.
 
-**That makes their machine easier,** and so they show NEW-690 less often. `TestStarvedScenarios` still plays both on four cores beside a neighbour, where a wrong result fails and lateness is marked.
+Our first change gave four of them eight cores each. A second reader found that **less strict than at f4491082**: no test would have failed if large guests were late with four cores for each cluster. So it was undone.
 
 ## Test
 
-    go test ./test/queue -run TestJobsFillTheMachineAndNoMore
+    go test ./test/queue -run TestLightScenariosTakeThePlacesThatLargeOnesMayNot
 
 ## Cost
 
 None to the product.
-
-## Review
-
-A second reader finds the suite **less strict than before, and than at f4491082.** The checks are the same, but the test that failed now has an easier machine, and so do the scenarios beside it.
-On 32 cores, five scenarios start together where eight did. On 8, one with large guests runs alone. On 4, nothing changes.
-
-From 8 cores up, no test now fails if large guests are late with four cores for each cluster. The starved and unaided scenarios only mark lateness, so a new cause of it would pass for NEW-690.
-Wrong results are still caught, though races that need a swamped machine get fewer chances. `needs.txt` gives these scenarios four cores, and this entry has no measurement of eight.
-
-The queue cannot stall on 4, 8 or 32 cores, since a job always fits when none is running. A place can stay empty while a large scenario waits for two.
-`TestJobsFillTheMachineAndNoMore` passed. The rest is from reading, and no scenario was run.

@@ -809,9 +809,9 @@ var stepBugs = []bug{
 		promise: 1, name: "header-names-an-unrecorded-checkpoint",
 		step:   "catalog: `Torpor-Checkpoint` names only a commit that it has",
 		test:   "TestAWakeNeedsNoMoreThanAnInterimSegment",
-		in:     "describe",
-		sound:  `head = x.inc.committed.Complete(mark)`,
-		broken: `head = x.inc.committed.Complete(mark + 1<<40)`,
+		in:     "completeCheckpoint",
+		sound:  `return committed.Complete(mark)`,
+		broken: `return committed.Complete(mark + 1<<40)`,
 	},
 	{
 		promise: 1, name: "two-commits-are-unrecorded",

@@ -73,10 +73,10 @@ func (m *machine) close() {
 }
 
 // weight is a job's part of the processors when they are scarce. It follows the job's claim.
-// That of a scenario is the cores that it is given.
+// The scenarios all weigh the same.
 func (j *job) weight() int {
 	if j.deadlines {
-		return 2 * coresPerScenario * j.scenarios()
+		return 2 * coresPerScenario
 	}
 	return int(math.Ceil(2 * max(j.needs.cores, 2)))
 }

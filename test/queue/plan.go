@@ -160,17 +160,6 @@ func (p *planner) testJob(pkg testPackage, test string) *job {
 	return j
 }
 
-// scenarios returns how many of capacity.scenarios a job takes.
-func (j *job) scenarios() int {
-	switch {
-	case j.large:
-		return 2
-	case j.deadlines:
-		return 1
-	}
-	return 0
-}
-
 // absorb adds another job's test to j.
 func (j *job) absorb(other *job) {
 	j.tests = append(j.tests, other.tests...)

@@ -81,7 +81,22 @@ func (q *queue) ready(j *job) bool {
 		}
 	}
 	earlierPhase := func(other *job) bool { return other.phase() < j.phase() }
-	return !slices.ContainsFunc(q.running, earlierPhase) && !slices.ContainsFunc(q.waiting, earlierPhase)
+	if slices.ContainsFunc(q.running, earlierPhase) || slices.ContainsFunc(q.waiting, earlierPhase) {
+		return false
+	}
+	scenarios, large := 0, 0
+	for _, other := range q.running {
+		if other.deadlines {
+			scenarios++
+		}
+		if other.large {
+			large++
+		}
+	}
+	if j.large && large >= mostLarge {
+		return false
+	}
+	return !j.deadlines || scenarios < q.capacity.scenarios()
 }
 
 // fits lets a job that is larger than the machine run by itself.
@@ -89,13 +104,12 @@ func (q *queue) fits(j *job) bool {
 	if len(q.running) == 0 {
 		return true
 	}
-	claimed, scenarios := j.needs, j.scenarios()
+	claimed := j.needs
 	for _, other := range q.running {
-		scenarios += other.scenarios()
 		claimed.cores += other.needs.cores
 		claimed.mib += other.needs.mib
 	}
-	if claimed.cores > q.capacity.cores || claimed.mib > q.capacity.mib || j.deadlines && scenarios > q.capacity.scenarios() {
+	if claimed.cores > q.capacity.cores || claimed.mib > q.capacity.mib {
 		return false
 	}
 	// As many scenarios run at once on a busy machine as on an idle one. Nor do builds wait, since the tests wait for them.

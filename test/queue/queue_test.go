@@ -41,7 +41,6 @@ func TestJobsFillTheMachineAndNoMore(t *testing.T) {
 		"RAM":                         {job{needs: needs{cores: 1, mib: 300}}, load{}, 3},
 		"scenarios":                   {job{needs: needs{cores: 1}, deadlines: true}, load{}, 2},
 		"tests on a busy machine":     {job{tests: []string{"T"}}, load{cores: true}, 1},
-		"scenarios with large guests": {job{needs: needs{cores: 1}, deadlines: true, large: true}, load{}, 1},
 		"scenarios on a busy machine": {job{tests: []string{"T"}, deadlines: true}, load{cores: true}, 2},
 		"little RAM available":        {job{}, load{ram: true}, 1},
 		"larger than the machine":     {job{needs: needs{cores: 20}}, load{}, 1},
@@ -72,6 +71,21 @@ func TestAFailureStopsOnlyTheJobsThatNeedIt(t *testing.T) {
 	for _, r := range results {
 		rig.Equal(t, r.job.name+" failed", r.failed(), r.job.name != "other" && r.job.name != "wedge")
 	}
+}
+
+func TestLightScenariosTakeThePlacesThatLargeOnesMayNot(t *testing.T) {
+	t.Parallel()
+	var jobs []*job
+	for i := range 12 {
+		jobs = append(jobs, &job{deadlines: true, large: i < 6})
+	}
+	most, large := 0, 0
+	play(capacity{cores: 32}, load{}, jobs, func(running []*job) {
+		most = max(most, len(running))
+		large = max(large, len(slices.DeleteFunc(running, func(j *job) bool { return !j.large })))
+	})
+	rig.Equal(t, "the most scenarios at once", most, 8)
+	rig.Equal(t, "the most large ones at once", large, 4)
 }
 
 func TestScenariosRunBesideEachOtherAndNothingElse(t *testing.T) {

@@ -48,11 +48,13 @@ func failsOnOneCore(dir, test string) bool {
 // coresPerScenario is what such a test is given when it wants them. Each is 11 servers and 8 sandboxes.
 const coresPerScenario = 4
 
-// hasLargeGuests reports whether a scenario's guests have ballast, and it is not confined. It then uses the cores of two.
+// hasLargeGuests reports whether a scenario's guests have ballast. It then takes all the cores that it can get.
 func hasLargeGuests(dir, test string) bool {
-	return keepsDeadlines(dir, test) && !strings.HasPrefix(test, "TestStarvedScenarios") &&
-		(strings.HasSuffix(test, "/ladder") || strings.HasSuffix(test, "/crash-in-move"))
+	return keepsDeadlines(dir, test) && (strings.HasSuffix(test, "/ladder") || strings.HasSuffix(test, "/crash-in-move"))
 }
+
+// mostLarge is how many such scenarios run at once. Lighter ones take the other places. See journal/bugs/CHC-6.md.
+const mostLarge = 4
 
 func usesRaceDetector(dir, test string) bool {
 	return !systemPackages.MatchString(dir) && !slices.Contains(countingTests, dir+" "+test)
