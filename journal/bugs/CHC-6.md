@@ -23,3 +23,10 @@ Our first change gave four of them eight cores each. A second reader found that 
 ## Cost
 
 None to the product.
+
+## Review
+
+This rests on reading; nothing was run. On 4 and 8 cores (one and two scenarios at once) the cap never applies: as strict as at f4491082 and 44c8092b.
+On 32 cores it is **less strict than at 44c8092b**: four large scenarios at once, not six. The peak is that of f4491082: four large, four others.
+But by the table's times `TestScenarios/ladder` now starts at 200 s and has three large neighbours for 100 of its 170 s, not throughout: a little easier than at f4491082.
+The queue cannot stall: the cap counts only running jobs, and a job that it holds back is passed over.
