@@ -8,6 +8,7 @@
 
 The hangs are [NEW-690](NEW-690.md), which is open: the product does not keep its deadlines when it is short of processors.
 The queue starts the longest scenarios first, and those with large guests take all the cores that they can get. At f4491082 there were four of them. `TestUnaidedScenarios` added two, which took the places of lighter ones.
+We saw no regression: on six cores each, `ladder` passed once at 012bf562 and once at f56c4aa3, with 286 and 310 answers.
 
 ## Fix
 
