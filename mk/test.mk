@@ -34,10 +34,12 @@ test-known-bugs: test-queue
 
 QUEUE := build/queue
 # Debian's packages are installed first and at once, since two runs of apt-get would fail on each other's locks.
+# Tests have no route out, and some run the go command. So every module is fetched now, those of other systems too.
 test-queue:
 	@[ "$$(id -u)" = 0 ] || { echo "The tests start sandboxes and mount images: run them as root." >&2; exit 1; }
 	@$(NEED_GO)
 	@missing=$$($(MISSING_PACKAGES)); [ -z "$$missing" ] || $(call install,$$missing)
+	@go mod download
 	@go build -o $(QUEUE) ./test/queue
 
 # `make test-unit` needs no root, and nothing built. It leaves out the packages whose tests start sandboxes, mounts, store
