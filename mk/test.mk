@@ -1,5 +1,5 @@
 # `make test` sets up, builds, lints and runs every test. It needs root.
-.PHONY: test test-queue test-unit test-tools test-known-bugs test-strict iproute2
+.PHONY: test test-affected test-queue test-unit test-tools test-known-bugs test-strict iproute2
 
 # A file in mk/ whose tests need a tool adds it with `test-tools: its-target`.
 test-tools:
@@ -25,6 +25,10 @@ KNOWN_BUG_TESTS = $(shell grep -E '^\| [A-Z]+-[0-9]+ ' README.md | grep -oE '\bT
 # TESTS chooses packages and tests: make test TESTS='-run Fork ./test'. For the rest: make test TESTS=-help
 test: test-queue
 	@$(REPORT_SKIPS) $(QUEUE) $(TESTS)
+
+# This runs the lint, and the tests that the changes since origin/main can reach, uncommitted ones too. SINCE names another base.
+test-affected: test-queue
+	@$(REPORT_SKIPS) $(QUEUE) -affected -since '$(SINCE)' $(TESTS)
 
 # This also plays the long and the large scripts of test/knownissues, which `make test` skips.
 KNOWN_BUG_SCENARIOS := TestUnaidedScenarios/.* TestStarvedScenarios/.* TestScenarios/full-small-machine

@@ -27,6 +27,7 @@ var (
 	atOnce  = flag.Int("parallel", max(1, runtime.NumCPU()/8), "how many bugs to try at once")
 	verbose = flag.Bool("v", false, "print all the output of each test that catches a bug")
 	table   = flag.Bool("table", false, "only write the table in README.md again")
+	list    = flag.Bool("list", false, "only print each bug's file, and the folder and name of its test")
 )
 
 func main() {
@@ -44,6 +45,10 @@ func run() error {
 	}
 	if *table {
 		return writeTable(source)
+	}
+	if *list {
+		printPlaces(source)
+		return nil
 	}
 	wanted, err := regexp.Compile(*chosen)
 	if err != nil {

@@ -46,6 +46,9 @@ func findAll(declaration, wanted []word, allowRenames bool) []match {
 	var matches []match
 	for i := 0; i+len(wanted) <= len(declaration); i++ {
 		found := declaration[i : i+len(wanted)]
+		if !allowRenames && found[0].text != wanted[0].text {
+			continue // This spares nearly every call of compare.
+		}
 		newNames, ok := compare(found, wanted)
 		if !ok {
 			continue

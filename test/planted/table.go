@@ -33,3 +33,13 @@ func writeTable(source *tree) error {
 	introduction, _, _ := strings.Cut(string(readme), tableHead)
 	return os.WriteFile(path, []byte(introduction+formatTable()), 0o644)
 }
+
+// printPlaces is for `make test-affected`. What it cannot find is left empty, and TestEveryBugStillApplies says why.
+func printPlaces(source *tree) {
+	for _, b := range bugs {
+		file, _, _ := source.plant(b)
+		dir, _ := source.findTest(b.test)
+		function, _, _ := strings.Cut(b.test[strings.Index(b.test, "Test"):], "/")
+		fmt.Printf("%s\t%s\t%s\n", file, dir, function)
+	}
+}

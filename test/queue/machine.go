@@ -138,14 +138,23 @@ func (r *result) runInGroup(ctx context.Context, group cgroup.Group) error {
 	}
 	ended := make(chan error)
 	go func() { ended <- cmd.Wait() }()
+	measure := func() {
+		busy, _ := group.CPUTime() // A host that does not count it measures no cores.
+		r.used.seconds = time.Since(began).Seconds()
+		r.used.cores = busy.Seconds() / r.used.seconds
+	}
+	settingUp := r.job.tests != nil
 	for tick := time.Tick(500 * time.Millisecond); ; {
 		select {
 		case <-tick:
 			r.used.mib = max(r.used.mib, int((group.MemoryHeld()+scratchBytes(disk))>>20))
+			settingUp = settingUp && !r.hasBegunATest()
+			if settingUp {
+				measure()
+				r.setUp = r.used
+			}
 		case err := <-ended:
-			busy, _ := group.CPUTime() // A host that does not count it measures no cores.
-			r.used.seconds = time.Since(began).Seconds()
-			r.used.cores = busy.Seconds() / r.used.seconds
+			measure()
 			r.written = 512 * cmd.ProcessState.SysUsage().(*syscall.Rusage).Oublock
 			return err
 		}

@@ -2,6 +2,7 @@
 //
 //	make test
 //	make test TESTS='-run Fork ./test ./internal/router'
+//	make test-affected
 //
 // A job is a make target, a compilation, or a process that runs one long test or a few short ones. needs.txt says how
 // long each takes, and how many cores and how much RAM it uses. The longest job that is ready goes first, as soon as
@@ -26,6 +27,8 @@ const (
 	tablePath = "test/queue/needs.txt"
 	// workDir holds the last run's logs and its measured table, and each test program while it is needed.
 	workDir = "build/test"
+	// leftOutPath lists the tests that a run of -affected had no time for.
+	leftOutPath = workDir + "/left-out.txt"
 )
 
 var (
@@ -33,6 +36,9 @@ var (
 	cores      = flag.Float64("cores", float64(runtime.NumCPU()), "how many cores the jobs may claim together")
 	noSetUp    = flag.Bool("no-set-up", false, "use bin/ and build/ as they are")
 	record     = flag.Bool("record", false, "write what this run measures to "+tablePath)
+	affected   = flag.Bool("affected", false, "run the lint, and the tests that the changes since a base reach most closely")
+	since      = flag.String("since", "", "the base `commit` of -affected (default origin/main, or else main, or else HEAD)")
+	budget     = flag.Float64("budget", defaultBudget, "the processor `seconds` that -affected may spend on tests")
 )
 
 func main() {
@@ -72,8 +78,15 @@ func runSuite(ctx context.Context, patterns []string) error {
 	if err != nil {
 		return err
 	}
-	whole := len(patterns) == 0 && *runPattern == ""
-	jobs, err := planner{table: known, selected: selected, setUp: !*noSetUp, checks: whole}.plan(packages)
+	var chosen selection
+	if *affected {
+		if chosen, err = chooseAffected(ctx, packages, known); err != nil {
+			return err
+		}
+		packages = chosen.narrow(packages)
+	}
+	whole := len(patterns) == 0 && *runPattern == "" && !*affected
+	jobs, err := planner{table: known, selected: selected, setUp: !*noSetUp, lint: whole || *affected, whole: whole}.plan(packages)
 	if err != nil {
 		return err
 	}
@@ -100,5 +113,26 @@ func runSuite(ctx context.Context, patterns []string) error {
 	if err := r.writeTimeline(workDir + "/jobs.txt"); err != nil {
 		return err
 	}
-	return r.conclude()
+	if !*affected {
+		return r.conclude("")
+	}
+	if err := os.WriteFile(leftOutPath, chosen.list(), 0o644); err != nil {
+		return err
+	}
+	return r.conclude(chosen.summary())
+}
+
+func chooseAffected(ctx context.Context, packages []testPackage, known table) (selection, error) {
+	c, err := readChange(ctx, ".", *since)
+	if err != nil {
+		return selection{}, err
+	}
+	source, err := readTree(ctx, packages)
+	if err != nil {
+		return selection{}, err
+	}
+	s := choose(source.reach(c), known, *budget)
+	fmt.Printf("Files changed since %s: %d. They can reach %d tests, of which %d are chosen, for about %.0f processor seconds.\n",
+		c.base, len(c.files), len(s.chosen)+len(s.leftOut), len(s.chosen), s.cost)
+	return s, nil
 }

@@ -15,6 +15,13 @@ const (
 	shortTest = 12.0
 	// batchSeconds bounds the sum of those tests' times.
 	batchSeconds = 60.0
+	// Where a set-up is dear, a test is short unless it takes shortSetUps times as long as that, and a batch may take batchSetUps times.
+	shortSetUps, batchSetUps = 4, 10
+	// longestBatch keeps a batch far from its timeout, however slow the set-up was when it was measured.
+	longestBatch = 240.0
+	// In a whole run, a batch of unit tests starts as early as a job that takes quickLead seconds longer. So most failures show in
+	// the first minutes, and only the few longest tests begin sooner. The checks of the source go before all.
+	quickLead, checkLead = 120.0, 1000.0
 	// leastCores is the claim of a job that mostly waits. Even that needs a processor on time when it wakes.
 	leastCores = 0.5
 )
@@ -26,6 +33,7 @@ type job struct {
 	needs needs
 	after []*job  // after lists the jobs that must have passed first.
 	rank  float64 // rank is the time from this job's start to the end of the longest chain of jobs that wait for it.
+	lead  float64 // lead is added to the rank of a job whose verdict is wanted early.
 
 	advisory  bool // An advisory job's output is shown, and its failure does not fail the run.
 	last      bool // A last job waits until only such jobs are left.
@@ -55,7 +63,8 @@ type planner struct {
 	table    table
 	selected *regexp.Regexp
 	setUp    bool // setUp has the make targets made that the tests need.
-	checks   bool // checks adds the lint and the check for known vulnerabilities.
+	lint     bool
+	whole    bool // whole adds the check for known vulnerabilities, and puts quick tests first.
 
 	jobs   []*job
 	shared map[string]*job // shared holds the jobs that others wait for, by name.
@@ -70,15 +79,29 @@ func (p planner) plan(packages []testPackage) ([]*job, error) {
 	if len(p.jobs) == 0 {
 		return nil, errors.New("no test matches")
 	}
-	if p.checks {
-		p.target("lint")
+	if p.lint {
+		p.target("lint").lead = checkLead
+	}
+	if p.whole {
 		p.target("vulncheck").advisory = true // Its database changes without us.
 	}
+	p.orderTargets()
 	for _, j := range p.jobs {
-		raiseRank(j, j.needs.seconds)
+		raiseRank(j, j.needs.seconds+j.lead)
 	}
 	slices.SortStableFunc(p.jobs, func(a, b *job) int { return cmp.Compare(b.rank, a.rank) })
 	return p.jobs, nil
+}
+
+// orderTargets has each of the run's targets wait for those others of them that targetsBefore lists.
+func (p *planner) orderTargets() {
+	for name, earlierNames := range targetsBefore {
+		for _, earlierName := range earlierNames {
+			if j, earlier := p.shared["make "+name], p.shared["make "+earlierName]; j != nil && earlier != nil {
+				j.after = append(j.after, earlier)
+			}
+		}
+	}
 }
 
 func raiseRank(j *job, rank float64) {
@@ -89,6 +112,8 @@ func raiseRank(j *job, rank float64) {
 }
 
 func (p *planner) addPackage(pkg testPackage) {
+	setUp := p.table.setUpOf(pkg.dir)
+	room := min(max(batchSeconds, batchSetUps*setUp.seconds), longestBatch)
 	var batch *job
 	for _, test := range pkg.tests {
 		if slices.Contains(splitTests, pkg.dir+" "+test) {
@@ -99,14 +124,22 @@ func (p *planner) addPackage(pkg testPackage) {
 			continue
 		}
 		j := p.testJob(pkg, test)
-		short := j.needs.seconds < shortTest && !j.last
-		if short && batch != nil && slices.Equal(batch.after, j.after) && batch.needs.seconds+j.needs.seconds <= batchSeconds {
+		short := j.needs.seconds < max(shortTest, shortSetUps*setUp.seconds) && !j.last
+		if short && batch != nil && slices.Equal(batch.after, j.after) && batch.needs.seconds+j.needs.seconds <= setUp.seconds+room {
 			batch.absorb(j)
 			continue
 		}
+		j.needs.seconds += setUp.seconds
+		j.needs.mib = max(j.needs.mib, setUp.mib)
 		p.jobs = append(p.jobs, j)
 		if short {
 			batch = j
+		}
+		switch {
+		case p.whole && pkg.dir == plantedPackage:
+			j.lead = checkLead
+		case p.whole && short && !systemPackages.MatchString(pkg.dir):
+			j.lead = quickLead
 		}
 	}
 }
@@ -135,12 +168,7 @@ func (p *planner) addSplit(pkg testPackage, test string) {
 func (p *planner) testJob(pkg testPackage, test string) *job {
 	parent, _, _ := strings.Cut(test, "/")
 	race := usesRaceDetector(pkg.dir, parent)
-	n, known := p.table[pkg.dir+" "+test]
-	if !known && systemPackages.MatchString(pkg.dir) {
-		n = unknownSystemTest
-	} else if !known {
-		n = unknownTest
-	}
+	n := p.table.needsOf(pkg.dir, test)
 	n.cores = max(n.cores, leastCores)
 	if failsOnOneCore(pkg.dir, test) {
 		n.cores = coresPerScenario
@@ -198,13 +226,7 @@ func (p *planner) once(name string, n needs, argv ...string) (j *job, isNew bool
 }
 
 func (p *planner) target(name string) *job {
-	j, isNew := p.once("make "+name, cmp.Or(targetNeeds[name], unknownTarget), "make", "--no-print-directory", "--jobs=8", name)
-	if !isNew {
-		return j
-	}
-	for _, earlier := range targetsBefore[name] {
-		j.after = append(j.after, p.target(earlier))
-	}
+	j, _ := p.once("make "+name, cmp.Or(targetNeeds[name], unknownTarget), "make", "--no-print-directory", "--jobs=8", name)
 	return j
 }
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -135,6 +136,57 @@ func TestEachTestIsPlannedOnceAndTheLongestFirst(t *testing.T) {
 	}, "\n"))
 }
 
+// planned returns the jobs of tests, in their order, each as its tests' names and its seconds.
+func planned(t *testing.T, p planner, packages ...testPackage) string {
+	p.selected = regexp.MustCompile("")
+	jobs, err := p.plan(packages)
+	rig.Check(t, err)
+	var got []string
+	for _, j := range jobs {
+		if j.tests != nil {
+			got = append(got, fmt.Sprint(strings.Join(j.tests, "+"), " ", j.needs.seconds))
+		}
+	}
+	return strings.Join(got, ", ")
+}
+
+func TestTestsShareADearSetUp(t *testing.T) {
+	t.Parallel()
+	pkg := testPackage{dir: "test/agent", tests: []string{"TestA", "TestLong", "TestNew", "TestB", "TestC"}}
+	known := table{"test/agent TestA": {seconds: 20}, "test/agent TestLong": {seconds: 100}}
+	known["test/agent TestB"], known["test/agent TestC"] = needs{seconds: 70}, needs{seconds: 55}
+	rig.Equal(t, "with no set-up", planned(t, planner{table: known}, pkg), "TestLong 100, TestB 70, TestNew 60, TestC 55, TestA 20")
+	known["test/agent TestMain"] = needs{seconds: 20}
+	rig.Equal(t, "with one of 20 s", planned(t, planner{table: known}, pkg), "TestA+TestNew+TestB 170, TestLong 120, TestC 75")
+}
+
+func TestAWholeRunBeginsWithTheChecksAndTheQuickTests(t *testing.T) {
+	t.Parallel()
+	packages := []testPackage{
+		{dir: "test", tests: []string{"TestLongest", "TestSystem"}},
+		{dir: "client", tests: []string{"TestQuick", "TestSlow"}},
+		{dir: plantedPackage, tests: []string{"TestApplies"}},
+	}
+	known := table{
+		"test TestLongest": {seconds: 300}, "test TestSystem": {seconds: 60},
+		"client TestQuick": {seconds: 1}, "client TestSlow": {seconds: 30}, "test/planted TestApplies": {seconds: 2},
+	}
+	rig.Equal(t, "a whole run", planned(t, planner{table: known, whole: true}, packages...),
+		"TestApplies 2, TestLongest 300, TestQuick 1, TestSystem 60, TestSlow 30")
+	rig.Equal(t, "a part", planned(t, planner{table: known}, packages...),
+		"TestLongest 300, TestSystem 60, TestSlow 30, TestApplies 2, TestQuick 1")
+}
+
+func TestTheLintWaitsOnlyForBuildsThatTheTestsNeed(t *testing.T) {
+	t.Parallel()
+	for dir, want := range map[string]int{"client": 0, "test": 2} {
+		jobs, err := planner{selected: regexp.MustCompile(""), setUp: true, lint: true}.plan([]testPackage{{dir: dir, tests: []string{"T"}}})
+		rig.Check(t, err)
+		lint := slices.IndexFunc(jobs, func(j *job) bool { return j.name == "make lint" })
+		rig.Equal(t, "the jobs before the lint, with a test in "+dir, len(jobs[lint].after), want)
+	}
+}
+
 // ended returns the result of a job for TestA and TestB, whose program has printed these lines and exited with 0.
 func ended(t *testing.T, lines ...string) result {
 	r := result{job: &job{name: "the job", dir: "p", tests: []string{"TestA", "TestB"}}, used: needs{9, 2, 100}}
@@ -163,7 +215,8 @@ func TestTheRunPassesOnlyIfEachTestPassedOnce(t *testing.T) {
 		result := ended(t, lines...)
 		r := newReport(&out, []*job{result.job}, time.Now())
 		r.add(result)
-		passed := r.conclude() == nil
+		rig.Equal(t, want+": a failure is named at once", strings.Contains(out.String(), "\nFAILED: "), want != "2 passed, 0 failed")
+		passed := r.conclude("") == nil
 		rig.Equal(t, want+": the run passed", passed, want == "2 passed, 0 failed")
 		rig.Equal(t, want+": the package passed", strings.Contains(out.String(), "\nok  \t"+module+"/p\t"), passed)
 		if !strings.Contains(out.String(), want) || strings.Contains(out.String(), "all is well") {
@@ -191,11 +244,33 @@ func TestTheTableLearnsOnlyFromJobsThatPassed(t *testing.T) {
 	}
 }
 
+func TestAFailedJobAddsTheRowsOfItsTestsThatPassed(t *testing.T) {
+	t.Parallel()
+	got := table{}.updated([]result{ended(t, passOfA, failureOfB)}, true)
+	rig.Equal(t, "the table", fmt.Sprint(got), fmt.Sprint(table{"p TestA": {1, 2, 100}}))
+}
+
+func TestTheTableHasTheQuickestSetUpOfAJobThatPassed(t *testing.T) {
+	t.Parallel()
+	after := func(setUp float64, lines ...string) result {
+		r := ended(t, lines...)
+		r.setUp = needs{seconds: setUp}
+		return r
+	}
+	for want, results := range map[float64][]result{
+		5:  {after(7, passOfA, passOfB), after(5, passOfA, passOfB), after(4, passOfA, failureOfB), after(6, passOfA, passOfB)},
+		30: {after(4, passOfA, failureOfB)},
+		0:  {after(1, passOfA, passOfB)},
+	} {
+		rig.Equal(t, "the set-up", table{"p TestMain": {seconds: 30}}.updated(results, true).setUpOf("p").seconds, want)
+	}
+}
+
 func TestTheRulesNameTestsThatExist(t *testing.T) {
 	t.Parallel()
 	packages, err := listPackages(t.Context(), []string{module + "/..."})
 	rig.Check(t, err)
-	for _, name := range slices.Concat(countingTests, splitTests, wedgingTests) {
+	for _, name := range slices.Concat(countingTests, splitTests, wedgingTests, smokeTests) {
 		dir, test, _ := strings.Cut(name, " ")
 		if !slices.ContainsFunc(packages, func(p testPackage) bool { return p.dir == dir && slices.Contains(p.tests, test) }) {
 			t.Errorf("rules.go names %s, which is no test", name)

@@ -13,20 +13,29 @@ import (
 	"time"
 )
 
-const slowestShown = 15
+const (
+	slowestShown = 15
+	// progressPeriod is the least time between two lines that say how far the run has come.
+	progressPeriod = time.Minute
+)
 
 var errFailed = errors.New("the run has failed")
 
 // A report prints each failure as it comes, a line like that of `go test` for each package, and the sums at the end.
+// Each failure has a line that begins with "FAILED: ", at once and again at the end.
 type report struct {
 	out     io.Writer
 	began   time.Time
 	results []result
 	left    map[string]int // left counts each package's jobs that have not ended.
+
+	jobs       int
+	failures   []string  // failures has those lines.
+	progressAt time.Time // progressAt is when the run last said how far it had come.
 }
 
 func newReport(out io.Writer, jobs []*job, began time.Time) *report {
-	r := &report{out: out, began: began, left: map[string]int{}}
+	r := &report{out: out, began: began, left: map[string]int{}, jobs: len(jobs), progressAt: began}
 	for _, j := range jobs {
 		r.left[j.dir]++
 	}
@@ -46,10 +55,42 @@ func (r *report) add(ended result) {
 	case strings.HasPrefix(j.name, "make "):
 		fmt.Fprintf(r.out, "%s took %.0f s\n", j.name, ended.used.seconds)
 	}
+	failures := ended.failureLines()
+	r.failures = append(r.failures, failures...)
+	if !errors.Is(ended.err, errInterrupted) {
+		fmt.Fprint(r.out, strings.Join(failures, ""))
+	}
 	r.left[j.dir]--
 	if j.tests != nil && r.left[j.dir] == 0 {
 		r.printPackage(j.dir)
 	}
+	if time.Since(r.progressAt) >= progressPeriod {
+		r.progressAt = time.Now()
+		fmt.Fprintf(r.out, "After %v, %d of %d jobs have ended. Failures so far: %d\n",
+			time.Since(r.began).Round(time.Second), len(r.results), r.jobs, len(r.failures))
+	}
+}
+
+// failureLines names each test that ran and failed, or else a job that fails by itself.
+func (r *result) failureLines() (lines []string) {
+	if !r.failed() || r.job.advisory {
+		return nil
+	}
+	verdicts := r.verdicts()
+	for _, test := range r.job.tests {
+		if verdicts[test] == "fail" && r.log != "" {
+			lines = append(lines, fmt.Sprintf("FAILED: %s %s, see %s\n", r.job.dir, test, r.log))
+		}
+	}
+	if r.failsByItself() {
+		lines = append(lines, fmt.Sprintf("FAILED: %s, see %s\n", r.job.name, cmp.Or(r.log, "above")))
+	}
+	return lines
+}
+
+// failsByItself reports whether a job has failed though none of its tests has. It is a build, or a package's clean-up has failed.
+func (r *result) failsByItself() bool {
+	return r.failed() && !r.job.advisory && !slices.Contains(slices.Collect(maps.Values(r.verdicts())), "fail")
 }
 
 // printPackage gives the sum of the times of the package's jobs.
@@ -80,26 +121,20 @@ func (r *report) writeTimeline(path string) error {
 	return os.WriteFile(path, []byte(text.String()), 0o644)
 }
 
-// conclude prints the closing lines. It returns errFailed unless every job has passed.
-func (r *report) conclude() error {
+// conclude prints the closing lines, with a note on what the run has left out. It returns errFailed unless every job has passed.
+func (r *report) conclude(note string) error {
 	r.printSlowest()
 	r.printKnownBugs()
 	counts := map[string]int{}
 	for _, ended := range r.results {
-		failures := counts["fail"]
-		verdicts := ended.verdicts()
-		for _, test := range ended.job.tests {
-			counts[verdicts[test]]++
-			if verdicts[test] == "fail" && ended.log != "" {
-				fmt.Fprintf(r.out, "FAILED: %s %s, see %s\n", ended.job.dir, test, ended.log)
-			}
+		for _, verdict := range ended.verdicts() {
+			counts[verdict]++
 		}
-		// A build has failed, or a package's set-up or clean-up.
-		if ended.failed() && !ended.job.advisory && counts["fail"] == failures {
+		if ended.failsByItself() {
 			counts["fail"]++
-			fmt.Fprintf(r.out, "FAILED: %s, see %s\n", ended.job.name, cmp.Or(ended.log, "above"))
 		}
 	}
+	fmt.Fprint(r.out, note, strings.Join(r.failures, ""))
 	fmt.Fprintf(r.out, "%d passed, %d failed, %d skipped in %.0fs\n",
 		counts["pass"], counts["fail"], counts["skip"], time.Since(r.began).Seconds())
 	if counts["fail"] > 0 {

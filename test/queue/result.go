@@ -19,6 +19,7 @@ type result struct {
 	job     *job
 	began   time.Time
 	used    needs
+	setUp   needs   // setUp is the part of that which came before the first test.
 	written int64   // written counts the bytes that went to disks, from the processes that were waited for.
 	err     error   // err says why the job failed.
 	log     string  // log is the file with its output. It is empty if the job did not start.
@@ -36,6 +37,12 @@ func (e event) endsTest() bool {
 }
 
 func (r *result) failed() bool { return r.err != nil }
+
+// hasBegunATest reports whether a job that is still running has come through its package's set-up.
+func (r *result) hasBegunATest() bool {
+	text, _ := os.ReadFile(r.log)
+	return bytes.Contains(text, []byte("=== RUN "))
+}
 
 // readEvents reads the log, and fails the job unless that shows each of its tests to have run exactly once.
 func (r *result) readEvents() {

@@ -56,6 +56,35 @@ func hasLargeGuests(dir, test string) bool {
 // mostLarge is how many such scenarios run at once. Lighter ones take the other places. See journal/bugs/CHC-6.md.
 const mostLarge = 4
 
+// plantedPackage checks that each planted bug still applies. Like the lint it only reads the source, and any change can fail it.
+const plantedPackage = "test/planted"
+
+// programs are the packages that are built into bin/, and so reach every system test.
+var programs = regexp.MustCompile(`^(cmd/|internal/lab/verify/guest$)`)
+
+// smokeTests stand for the system tests in `make test-affected`. They save, move, fork and wake actors, on one node and on four.
+var smokeTests = []string{
+	"test TestAwkwardGuest",
+	"test TestStorage",
+}
+
+// packagesOfOtherFiles has, for paths that begin outside our packages, the packages that count as changed with them.
+var packagesOfOtherFiles = map[string][]string{
+	"Makefile":                 {"cmd/torpor"},
+	"mk/":                      {"cmd/torpor"},
+	"deploy/":                  {"test/ops", "test/release"},
+	"deploy/base/":             {"test/agent"},
+	"deploy/prometheus/":       {"test/monitor"},
+	"examples/":                {"test/examples"},
+	"internal/nodelog/keeper/": {"internal/storage/store/storetest"}, // It is built into bin/weed, which that package starts.
+	"internal/nodelog/wire/":   {"internal/storage/store/storetest"},
+	"third_party/etcd/":        {"internal/registry/server"},
+	"third_party/go/":          {"internal/sandbox/gvisor", "internal/storage/store/storetest"},
+	"third_party/govulncheck/": {"test/vulncheck"},
+	"third_party/gvisor/":      {"internal/sandbox/gvisor"},
+	"third_party/seaweedfs/":   {"internal/storage/store/seaweed", "internal/storage/store/storetest"},
+}
+
 func usesRaceDetector(dir, test string) bool {
 	return !systemPackages.MatchString(dir) && !slices.Contains(countingTests, dir+" "+test)
 }
@@ -64,6 +93,7 @@ func usesRaceDetector(dir, test string) bool {
 func targetsOf(p testPackage, test string) []string {
 	var targets []string
 	switch {
+	case p.dir == plantedPackage:
 	case systemPackages.MatchString(p.dir):
 		targets = []string{"build", "base", "rootfs", "test-tools"}
 	case slices.Contains(p.deps, module+"/internal/storage/store/storetest"):
@@ -79,6 +109,7 @@ func targetsOf(p testPackage, test string) []string {
 }
 
 // targetsBefore lists the targets that must have been made before another begins, since they write files that it uses.
+// It adds none to a run.
 var targetsBefore = map[string][]string{
 	"base":      {"build"},
 	"lint":      {"build", "test-tools"}, // It walks through their folders.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"os"
@@ -15,9 +16,33 @@ type needs struct {
 	mib     int     // mib is the most RAM, with the job's disk and without files' cache.
 }
 
+// processorSeconds counts a test that the table rounds to no time as half a second of it.
+func (n needs) processorSeconds() float64 { return max(n.seconds, 0.5) * n.cores }
+
 // A table has the needs of each test, under its package's folder, a space, and its name.
 // A test that shared its job has its own time, and the whole job's cores and RAM.
 type table map[string]needs
+
+const (
+	// setUpRow is the name under which the table has what a package's jobs take before their first test.
+	setUpRow = "TestMain"
+	// leastSetUp is the seconds below which a package gets no such row. Any program may take that long to start on a busy machine.
+	leastSetUp = 3.0
+)
+
+// needsOf returns a test's row, or a guess if it has none.
+func (t table) needsOf(dir, test string) needs {
+	n, known := t[dir+" "+test]
+	switch {
+	case known:
+		return n
+	case systemPackages.MatchString(dir):
+		return unknownSystemTest
+	}
+	return unknownTest
+}
+
+func (t table) setUpOf(dir string) needs { return t[dir+" "+setUpRow] }
 
 const tableHead = "# What each test took when it was last measured. `make test TESTS=-record` writes this file.\n" +
 	"# package test seconds cores MiB\n"
@@ -62,25 +87,49 @@ func (t table) subtests(dir, test string) (names []string) {
 	return names
 }
 
-// updated returns the table with what the jobs that passed have measured. After a whole run it drops the tests that are gone.
+// updated returns the table with what a run has measured. After a whole run it drops the tests that are gone.
+// A failure can cut a job short or draw it out. So a job that failed changes no row, and adds rows only for its tests that passed.
 func (t table) updated(results []result, whole bool) table {
 	updated := table{}
 	if !whole {
 		updated = maps.Clone(t)
 	}
 	for _, r := range results {
+		verdicts := r.verdicts()
+		for test, seconds := range r.secondsByTest() {
+			if !r.failed() || verdicts[test] == "pass" {
+				updated[r.job.dir+" "+test] = needs{seconds: seconds, cores: r.used.cores, mib: r.used.mib}
+			}
+		}
 		for _, test := range r.job.tests {
 			name := r.job.dir + " " + test
 			if old, known := t[name]; known && r.failed() {
 				updated[name] = old
 			}
 		}
-		if r.failed() {
-			continue
-		}
-		for test, seconds := range r.secondsByTest() {
-			updated[r.job.dir+" "+test] = needs{seconds: seconds, cores: r.used.cores, mib: r.used.mib}
+	}
+	for dir, setUp := range t.setUpsIn(results) {
+		delete(updated, dir+" "+setUpRow)
+		if setUp.seconds >= leastSetUp {
+			updated[dir+" "+setUpRow] = setUp
 		}
 	}
 	return updated
+}
+
+// setUpsIn returns the set-up of each package that had a job: the quickest in a job that passed, or else the table's.
+func (t table) setUpsIn(results []result) map[string]needs {
+	setUps := map[string]needs{}
+	for _, r := range results {
+		if r.job.tests != nil {
+			setUps[r.job.dir] = t.setUpOf(r.job.dir)
+		}
+	}
+	slowestFirst := func(a, b result) int { return cmp.Compare(b.setUp.seconds, a.setUp.seconds) }
+	for _, r := range slices.SortedFunc(slices.Values(results), slowestFirst) {
+		if r.job.tests != nil && !r.failed() {
+			setUps[r.job.dir] = r.setUp
+		}
+	}
+	return setUps
 }
