@@ -34,13 +34,11 @@ endif
 
 $(BASE_FILES) &:
 	@$(BASE_TOOLS)
-	mkdir -p bin
-	tmp=$$(mktemp -d bin/.base-XXXXXX) && trap 'rm -rf $$tmp' EXIT && \
-	timeout 15m mmdebstrap --variant=apt --include='$(BASE_PACKAGES)' $(ROOTFS_TRIM) $(BASE_TRIM) --dpkgopt=force-unsafe-io \
+	mk/cached.sh bin $(ROOTFS_SOURCES) deploy/base/* -- \
+		timeout 15m mmdebstrap --variant=apt --include='$(BASE_PACKAGES)' $(ROOTFS_TRIM) $(BASE_TRIM) --dpkgopt=force-unsafe-io \
 		$(BASE_NODE) \
 		--customize-hook=deploy/base/settings.sh \
 		--customize-hook='deploy/base/interpreter.sh "$$1" $(INTERPRETER_PACKAGES)' \
-		--customize-hook="download /interpreter.tar.zst $$tmp/code-interpreter-v1.tar.zst" \
+		--customize-hook='download /interpreter.tar.zst "@OUT@/code-interpreter-v1.tar.zst"' \
 		--customize-hook='rm "$$1/interpreter.tar.zst"' \
-		$(ROOTFS_SUITE) $$tmp/base.tar.zst $(ROOTFS_SOURCES) </dev/null && \
-	chmod 644 $$tmp/* && mv $$tmp/* bin
+		$(ROOTFS_SUITE) @OUT@/base.tar.zst $(ROOTFS_SOURCES)

@@ -15,14 +15,10 @@ ROOTFS_TRIM := $(foreach d,man info locale doc,--dpkgopt='path-exclude=/usr/shar
 	--dpkgopt='path-include=/usr/share/doc/*/copyright' --dpkgopt='path-include=/usr/share/man/man[0-9]'
 
 build/rootfs.tar:
-	@command -v mmdebstrap >/dev/null || \
-		{ apt-get update -qq && DEBIAN_FRONTEND=noninteractive apt-get -o DPkg::Lock::Timeout=600 install -y -qq --no-install-recommends mmdebstrap; }
-	mkdir -p build
-	tmp=$$(mktemp $@.XXXXXX) && trap 'rm -f $$tmp' EXIT && \
-	mmdebstrap --variant=apt --format=tar --include=$(ROOTFS_PACKAGES) $(ROOTFS_TRIM) \
+	@$(call need,mmdebstrap,mmdebstrap)
+	mk/cached.sh build $(ROOTFS_SOURCES) -- mmdebstrap --variant=apt --format=tar --include=$(ROOTFS_PACKAGES) $(ROOTFS_TRIM) \
 		--customize-hook='echo torpor >"$$1/etc/hostname"' \
-		$(ROOTFS_SUITE) $$tmp $(ROOTFS_SOURCES) </dev/null && \
-	chmod 644 $$tmp && mv $$tmp $@
+		$(ROOTFS_SUITE) @OUT@/rootfs.tar $(ROOTFS_SOURCES)
 
 # Most tests need only Python, curl and a shell. Each imports its tar into a cluster of its own, so this one leaves out Node, git and Perl.
 NOT_FOR_PYTHON := ./usr/bin/git* ./usr/bin/node* ./usr/bin/perl* ./usr/lib/git-core ./usr/lib/*/libicu* ./usr/lib/*/libnode* \

@@ -5,7 +5,12 @@ VULNDB ?= https://vuln.go.dev
 vulncheck: build/govulncheck
 	@third_party/govulncheck/check.sh $< $(VULNDB)
 
-test-tools: build/govulncheck
+# test/vulncheck reads the sources of gVisor and SeaweedFS, which a build that has nothing to do would not fetch.
+.PHONY: pinned-sources
+test-tools: build/govulncheck pinned-sources
+pinned-sources:
+	@go -C third_party/gvisor mod download && go -C third_party/seaweedfs mod download
+
 build/govulncheck: third_party/govulncheck/go.mod third_party/govulncheck/go.sum
 	go build -C third_party/govulncheck -o $(CURDIR)/$@ golang.org/x/vuln/cmd/govulncheck
 	touch $@

@@ -3,11 +3,9 @@ SUITES_PACKAGES := bubblewrap,gcc,iproute2,iptables,libc6-dev,libpython3.11-test
 
 build/suites.tar:
 	@$(call need,mmdebstrap,mmdebstrap)
-	mkdir -p build
-	tmp=$$(mktemp $@.XXXXXX) && trap 'rm -f $$tmp' EXIT && \
-	mmdebstrap --variant=apt --format=tar --include=$(SUITES_PACKAGES) $(ROOTFS_TRIM) --dpkgopt=force-unsafe-io \
-		$(ROOTFS_SUITE) $$tmp $(ROOTFS_SOURCES) </dev/null && \
-	chmod 644 $$tmp && mv $$tmp $@
+	mk/cached.sh build $(ROOTFS_SOURCES) -- \
+		mmdebstrap --variant=apt --format=tar --include=$(SUITES_PACKAGES) $(ROOTFS_TRIM) --dpkgopt=force-unsafe-io \
+		$(ROOTFS_SUITE) @OUT@/suites.tar $(ROOTFS_SOURCES)
 
 # It needs root, and about an hour on 6 cores. For one part: make suites SUITES_FLAGS='-run cpython/test_socket'
 .PHONY: suites

@@ -10,10 +10,8 @@ WORKSPACE_SOURCES := internal/lab/bench/workspace/rootfs
 build/workspace.tar: $(wildcard $(WORKSPACE_SOURCES)/*)
 	@$(call need,mmdebstrap,mmdebstrap)
 	@$(call need,npm,npm)
-	mkdir -p build
-	tmp=$$(mktemp $@.XXXXXX) && trap 'rm -f $$tmp' EXIT && \
-	mmdebstrap --variant=apt --format=tar --include=$(WORKSPACE_PACKAGES) $(ROOTFS_TRIM) --dpkgopt=force-unsafe-io \
+	mk/cached.sh build $(ROOTFS_SOURCES) $(WORKSPACE_SOURCES)/* -- \
+		mmdebstrap --variant=apt --format=tar --include=$(WORKSPACE_PACKAGES) $(ROOTFS_TRIM) --dpkgopt=force-unsafe-io \
 		--customize-hook='echo localhost >"$$1/etc/hostname"' \
-		--customize-hook='$(CURDIR)/$(WORKSPACE_SOURCES)/projects.sh "$$1"' \
-		$(ROOTFS_SUITE) $$tmp $(ROOTFS_SOURCES) </dev/null && \
-	chmod 644 $$tmp && mv $$tmp $@
+		--customize-hook='$(WORKSPACE_SOURCES)/projects.sh "$$1"' \
+		$(ROOTFS_SUITE) @OUT@/workspace.tar $(ROOTFS_SOURCES)
