@@ -6,10 +6,12 @@ vulncheck: build/govulncheck
 	@third_party/govulncheck/check.sh $< $(VULNDB)
 
 # test/vulncheck reads the sources of gVisor and SeaweedFS, which a build that has nothing to do would not fetch.
+# A listing fetches only the modules that it needs, which is a gigabyte less than `go mod download`.
 .PHONY: pinned-sources
 test-tools: build/govulncheck pinned-sources
 pinned-sources:
-	@go -C third_party/gvisor mod download && go -C third_party/seaweedfs mod download
+	@go -C third_party/gvisor list -deps gvisor.dev/gvisor/runsc/cmd/sentry ./launch >/dev/null
+	@go -C third_party/seaweedfs list -deps github.com/seaweedfs/seaweedfs/weed >/dev/null
 
 build/govulncheck: third_party/govulncheck/go.mod third_party/govulncheck/go.sum
 	go build -C third_party/govulncheck -o $(CURDIR)/$@ golang.org/x/vuln/cmd/govulncheck
