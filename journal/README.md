@@ -67,6 +67,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [code-interpreter](code-interpreter.md): the code interpreter.
 - [detached-jobs](detached-jobs.md): a detached command keeps running.
 - [e2b-domain](e2b-domain.md): E2B_DOMAIN, and a preview's name with one label.
+- [previews](previews.md): which headers of a preview are Torpor's, and which proxies it believes.
 - [e2b-network](e2b-network.md): a network for one E2B sandbox.
 
 ## Checkpoints and the store

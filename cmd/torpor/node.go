@@ -112,6 +112,10 @@ func nodeFlags(flags *pflag.FlagSet, cfg *daemon.Config) {
 	flags.DurationVar(&cfg.Lease, "lease", 5*time.Second, "the longest that a silent node keeps its actors")
 	flags.BoolVar(&cfg.DirectReads, "direct-reads", true, "read the files of a store server on the same machine, rather than ask it")
 	flags.BoolVar(&cfg.ShareTemplates, "share-templates", true, "cache a template's files once for all of a node's actors; see SECURITY.md")
+	// --trusted-proxies lets a preview learn its visitors' addresses and scheme from a proxy in front. It is empty because any other
+	// caller could claim what it liked. Give it behind a proxy. See journal/previews.md.
+	flags.IPNetSliceVar(&cfg.TrustedProxies, "trusted-proxies", nil,
+		"`ranges`, such as 10.0.0.0/24, of the proxies whose X-Forwarded-For and X-Forwarded-Proto E2B's previews get")
 	// --deny-egress keeps guests from addresses of the cluster that are on no interface. It is empty because a node cannot find those
 	// itself. Set it on a machine behind NAT. It has no gain to measure. See journal/egress.md.
 	flags.StringSliceVar(&cfg.DenyEgress, "deny-egress", nil,

@@ -127,6 +127,9 @@ func nodeArgs(node daemon.Config) []string {
 	for _, denied := range node.DenyEgress {
 		args = append(args, "--deny-egress", denied)
 	}
+	for _, proxies := range node.TrustedProxies {
+		args = append(args, "--trusted-proxies", proxies.String())
+	}
 	if node.EgressRoots != "" {
 		args = append(args, "--egress-roots", node.EgressRoots)
 	}

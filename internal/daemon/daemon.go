@@ -99,8 +99,10 @@ type Config struct {
 	CheckpointEvery time.Duration
 	// E2BBackground makes the E2B sandboxes that this node creates background actors.
 	E2BBackground bool
-	Lease         time.Duration
-	Log           *slog.Logger
+	// TrustedProxies may tell a preview where its visitors are.
+	TrustedProxies []net.IPNet
+	Lease          time.Duration
+	Log            *slog.Logger
 }
 
 // Check says what this host lacks, and how to mend it.

@@ -38,11 +38,13 @@ func (x *exchange) writeRequest(conn net.Conn) error {
 		h = http.Header{}
 	}
 	// If the node is not tracing the request, the client's own Traceparent goes through.
-	if parent := cmp.Or(x.guestSpan, x.span).Parent(); parent != (tracing.Parent{}) {
+	if parent := cmp.Or(x.guestSpan, x.span).Parent(); parent != (tracing.Parent{}) && !x.Preview {
 		h.Set("Traceparent", parent.Span)
 	}
 	h.Set(peer.HeaderActor, string(x.rec.ID))
-	h.Set(peer.HeaderKey, x.Key)
+	if !x.Preview {
+		h.Set(peer.HeaderKey, x.Key)
+	}
 	peer.SetNumber(h, peer.HeaderEpoch, x.entry.Epoch)
 	peer.SetNumber(h, peer.HeaderSeq, x.entry.Seq)
 	if h.Get("Upgrade") == "" {

@@ -41,6 +41,7 @@ type Workspace struct {
 	AutoPause  bool              `json:",omitempty"` // AutoPause has it paused at Ends, and not deleted.
 	FilesOnly  bool              `json:",omitempty"` // FilesOnly has that pause keep no memory.
 	AutoResume bool              `json:",omitempty"` // AutoResume lets a request end a pause.
+	HostMask   string            `json:",omitempty"` // HostMask, if it is set, is the Host that its ports see.
 	Public     *bool             `json:",omitempty"` // Public, if the user gave it, says whether its ports need no credentials.
 
 	// Ends is when its timeout runs out, by the wall clock of the node that set it, and ServiceEnds is

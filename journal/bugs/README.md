@@ -743,3 +743,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [USE-9](USE-9.md): An E2B build kept `$HOME` as text.
 - [USE-10](USE-10.md): `e2b sandbox create` opened the network of a snapshot that had none.
 - [USE-11](USE-11.md): A server that `exec` had followed hung for 7 minutes in a fork, and after a rewind.
+- [USR-3](USR-3.md): Some of E2B's SDKs refused the documented key.
+- [USR-4](USR-4.md): One visitor of a preview got another's answer.
+- [USR-5](USR-5.md): A preview never got its app's own key.
+- [USR-6](USR-6.md): A preview could not tell that its visitor used HTTPS.

@@ -100,6 +100,12 @@ func (a *Authority) Check(ctx context.Context, text string) (Grant, error) {
 	return g, nil
 }
 
+// IsOurs reports whether text is a token of this cluster, even one that has expired or been revoked.
+func (a *Authority) IsOurs(text string) bool {
+	_, signed := a.verify(text)
+	return signed || subtle.ConstantTimeCompare([]byte(text), a.root) == 1
+}
+
 // verify returns the grant in a token. It checks the signature first, so it parses nothing that this cluster did not
 // sign.
 func (a *Authority) verify(text string) (g Grant, ok bool) {

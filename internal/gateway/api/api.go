@@ -48,6 +48,8 @@ type Config struct {
 	Revisions *registry.Revisions
 	// E2BBackground is e2b.Config.Background.
 	E2BBackground bool
+	// TrustedProxies is e2b.Config.TrustedProxies.
+	TrustedProxies []net.IPNet
 	// E2BBuilds is e2b.Config.Builds.
 	E2BBuilds *e2b.Builds
 	// EnvKey encrypts the environment variables of E2B sandboxes. All routers have the same key.
@@ -256,7 +258,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if id, target, ok := splitCall(r); ok {
 		filter := answerFilter(r, actor.ID(id), e2b.OtherAPI)
 		r.Header.Del("Authorization") // The guest never sees the token.
-		s.fail(w, r, s.call(w, r, id, target, filter, nil))
+		s.fail(w, r, s.call(w, r, id, target, e2b.Way{Entry: e2b.OtherAPI, Filter: filter}))
 		return
 	}
 	if at := r.URL.EscapedPath(); path.Clean("/"+at) != strings.TrimSuffix(at, "/") {

@@ -130,9 +130,7 @@ func (s *server) prefetch(w http.ResponseWriter, r *http.Request) error {
 }
 
 // call is the API's main job: it hands a request to an actor as target, and writes the actor's answer.
-// beforeWake is as in router.Request.
-func (s *server) call(w http.ResponseWriter, r *http.Request, id, target string, filter e2b.Filter,
-	beforeWake func(context.Context) error) error {
+func (s *server) call(w http.ResponseWriter, r *http.Request, id, target string, way e2b.Way) error {
 	if err := mayUse(r, actor.ID(id)); err != nil {
 		return err
 	}
@@ -140,7 +138,10 @@ func (s *server) call(w http.ResponseWriter, r *http.Request, id, target string,
 	if err != nil {
 		return err
 	}
-	if req.Key, err = keyOf(w, r); err != nil {
+	req.Preview = way.Entry == e2b.OwnHost
+	if req.Preview {
+		req.Key = rand.Text() // Any Idempotency-Key is the guest's, and two of its visitors may send the same.
+	} else if req.Key, err = keyOf(w, r); err != nil {
 		return err
 	}
 	if text := r.Header.Get(peer.HeaderPort); text != "" {
@@ -162,18 +163,18 @@ func (s *server) call(w http.ResponseWriter, r *http.Request, id, target string,
 	if answer, hasRevision := w.(*revisionWriter); hasRevision {
 		req.CreatedUpTo = s.Revisions.CreatedUpTo(answer.seen)
 	}
-	req.BeforeWake = beforeWake
+	req.BeforeWake = way.BeforeWake
 	req.Method = r.Method
 	req.Target = target
 	req.Header = r.Header.Clone()
-	peer.Scrub(req.Header)
+	req.Scrub(req.Header)
 	req.Header.Del("Expect")
 	req.Header.Set("Host", cmp.Or(r.Host, "localhost"))
 	req.Trailer = peer.ScrubTrailer(r.Trailer)
 	if r.ContentLength < 0 {
 		peer.SetNumber(req.Header, "Content-Length", len(req.Body))
 	}
-	return s.routeThrough(filter, w, r, req)
+	return s.routeThrough(way.Filter, w, r, req)
 }
 
 func headSize(r *http.Request) int {

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"context"
 	"net/http"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -32,10 +31,10 @@ func (s *server) newE2B() *e2b.Server {
 			markStreamed(r)
 			return charge(r.Context(), keeps)
 		},
-		Forward: func(w http.ResponseWriter, r *http.Request, id actor.ID, target string, filter e2b.Filter,
-			beforeWake func(context.Context) error) error {
-			err := s.call(w, r, string(id), target, filter, beforeWake)
-			if e2b.IsPaused(err) {
+		TrustedProxies: s.TrustedProxies,
+		Forward: func(w http.ResponseWriter, r *http.Request, id actor.ID, target string, way e2b.Way) error {
+			err := s.call(w, r, string(id), target, way)
+			if e2b.IsNotRunning(err) {
 				return err
 			}
 			s.fail(w, r, err)

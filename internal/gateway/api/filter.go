@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -12,11 +13,12 @@ import (
 // answerFilter returns the filter for the head of a guest's answer to r. Every such answer passes it, on every port and
 // through both APIs, even one that upgrades its connection.
 //
-// Preconditions: r still has its credentials.
+// Preconditions: r still has its tokens.
 func answerFilter(r *http.Request, id actor.ID, entry e2b.Entry) e2b.Filter {
 	redirects := redirectFilter{from: r.URL, id: string(id), e2bToken: e2b.HasToken(r), bearer: entry == e2b.OtherAPI, host: r.Host}
 	if entry == e2b.OwnHost && !redirects.e2bToken && r.Header["Authorization"] == nil {
-		redirects.ownHost = r.Host
+		// The caller has no token that a redirect could misuse.
+		return func(_ int, h http.Header) { guardSite(h, r.Host) }
 	}
 	return func(status int, h http.Header) {
 		redirects.clean(status, h)
@@ -26,23 +28,37 @@ func answerFilter(r *http.Request, id actor.ID, entry e2b.Entry) e2b.Filter {
 			h.Del("Refresh")
 		}
 		// A browser cannot be sent to Torpor's own API, which takes a token only in a header.
-		if entry != e2b.OtherAPI {
-			guardBrowser(h, entry == e2b.OwnHost)
+		if entry == e2b.OwnHost {
+			guardSite(h, r.Host)
+		} else if entry != e2b.OtherAPI {
+			guardOrigin(h)
 		}
 	}
 }
 
-// guardBrowser keeps a guest's answer from doing anything, in a browser, to the router's origin or to another E2B
-// sandbox's. own says that the origin is the E2B sandbox's own.
-func guardBrowser(h http.Header, own bool) {
+// guardSite keeps an answer under a guest's own host name from setting or clearing, in a browser, the cookies of any other.
+func guardSite(h http.Header, host string) {
+	name := (&url.URL{Host: host}).Hostname()
 	h["Set-Cookie"] = slices.DeleteFunc(h["Set-Cookie"], func(line string) bool {
-		_, attributes, _ := strings.Cut(strings.ToLower(line), ";")
-		return !own || strings.Contains(attributes, "domain")
+		return slices.ContainsFunc(strings.Split(line, ";")[1:], func(attribute string) bool {
+			key, domain, _ := strings.Cut(attribute, "=")
+			domain = strings.TrimPrefix(strings.Trim(domain, " \t"), ".")
+			return strings.EqualFold(strings.TrimSpace(key), "Domain") && domain != "" && !strings.EqualFold(domain, name)
+		})
 	})
-	h.Del("Clear-Site-Data") // This header would clear the cookies of the whole site.
-	if own {
-		return
+	asked := strings.Join(h["Clear-Site-Data"], ",")
+	h.Del("Clear-Site-Data")
+	for _, kind := range []string{`"cache"`, `"storage"`, `"executionContexts"`} { // A browser clears "cookies" for the whole site.
+		if strings.Contains(asked, kind) || strings.Contains(asked, `"*"`) {
+			h.Add("Clear-Site-Data", kind)
+		}
 	}
+}
+
+// guardOrigin keeps an answer under the router's own host name from doing anything, in a browser, to that origin.
+func guardOrigin(h http.Header) {
+	h.Del("Set-Cookie")
+	h.Del("Clear-Site-Data")
 	for _, name := range []string{"Strict-Transport-Security", "Alt-Svc", "Service-Worker-Allowed", "Nel", "Report-To"} {
 		h.Del(name)
 	}

@@ -40,7 +40,7 @@ func TestWhatTheFilterDropsAtEachEntry(t *testing.T) {
 		{e2b.OwnHost, "Authorization", 307, "Location: /v1/actors/you", false},
 		{e2b.OwnHost, "X-Access-Token", 307, "Location: http://127.0.0.1/process.Process/Start", false},
 		{e2b.OwnHost, "X-Access-Token", 307, "Location: http://" + own + "/login", true},
-		{e2b.OwnHost, "", 307, "Location: http://127.0.0.1/v1/actors/you", false},
+		{e2b.OwnHost, "", 307, "Location: http://127.0.0.1/v1/actors/you", true},
 		{e2b.OwnHost, "", 307, "Location: /metrics", true},
 		{e2b.OwnHost, "", 200, "Set-Cookie: a=b", true},
 		{e2b.OwnHost, "", 101, "Set-Cookie: a=b; Domain=localhost", false},

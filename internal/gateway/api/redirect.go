@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"net/http"
 	"net/url"
 	"path"
@@ -27,8 +26,6 @@ type redirectFilter struct {
 	bearer bool
 	// host is the one that the request came to.
 	host string
-	// ownHost is the E2B sandbox's own host name, if the request came to that with no token. Every path there is the guest's.
-	ownHost string
 }
 
 // clean drops such a redirect from an answer's headers. Clients differ in what they make of several, and some join them.
@@ -81,9 +78,6 @@ func (c redirectFilter) leadsToAPI(location string) bool {
 		}
 		if c.e2bToken && to.Host != "" && !strings.EqualFold(to.Host, c.host) {
 			return true
-		}
-		if c.ownHost != "" && cmp.Or(to.Host, c.ownHost) == c.ownHost {
-			continue
 		}
 		// Clients turn some letters that are not ASCII into ones that are.
 		foreignLetters := strings.ContainsFunc(to.Host, func(r rune) bool { return r > unicode.MaxASCII })

@@ -91,7 +91,7 @@ func fromOwnAPI(err error) error {
 }
 
 func (s *Server) builderFor(r *http.Request) *builder.Builder {
-	return s.Builds.Builder(strings.TrimPrefix(apiKeyOf(r), keyPrefix))
+	return s.Builds.Builder(s.tokenIn(apiKeyOf(r)))
 }
 
 // buildRequest is the body of the call that asks for a build.
@@ -165,7 +165,7 @@ func (s *Server) linkForUpload(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	scheme, _, _ := strings.Cut(b.API.URL, ":")
-	if r.Header.Get("X-Forwarded-Proto") == "https" {
+	if r.Header.Get(headerForwardedProto) == "https" {
 		scheme = "https"
 	}
 	link := base64.RawURLEncoding.EncodeToString(s.seal(uploadLink{apiKeyOf(r), hash, time.Now().Add(uploadLinkLife)}, forUpload))

@@ -43,6 +43,7 @@ type createJSON struct {
 	Internet        *bool `json:"allow_internet_access"`
 	Network         struct {
 		AllowPublicTraffic *bool
+		MaskRequestHost    string
 		egressJSON
 	}
 	VolumeMounts []json.RawMessage
@@ -63,7 +64,7 @@ func (c createJSON) check() error {
 	case len(c.VolumeMounts) > 0:
 		return actor.Errorf(unsupported, "Torpor does not support volumes: a sandbox's own files last as long as it does")
 	}
-	return nil
+	return checkHostMask(c.Network.MaskRequestHost)
 }
 
 // limitsFor returns the limits that a new E2B sandbox has in place of its template's.
@@ -143,6 +144,7 @@ func (s *Server) create(w http.ResponseWriter, r *http.Request, g token.Grant) e
 		AutoPause:  body.AutoPause,
 		FilesOnly:  isFalse(body.AutoPauseMemory),
 		AutoResume: body.AutoResume.Enabled,
+		HostMask:   body.Network.MaskRequestHost,
 		Public:     body.Network.AllowPublicTraffic,
 	}
 	env := encode(map[string]any{"envVars": body.EnvVars})

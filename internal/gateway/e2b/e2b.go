@@ -11,6 +11,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"io"
@@ -68,6 +69,8 @@ type Config struct {
 	EnvKey [32]byte
 	// Background makes new E2B sandboxes go on with their work while no call is open. Without it they sleep then, as other actors do.
 	Background bool
+	// TrustedProxies have the addresses whose X-Forwarded-For and X-Forwarded-Proto are passed on to guests.
+	TrustedProxies []net.IPNet
 	// Admit gives a request its share of the router's memory, and a context that ends with its grant. The caller must call
 	// stop when the request ends.
 	Admit func(*http.Request, token.Grant) (_ *http.Request, stop func(), _ error)
@@ -90,11 +93,10 @@ type Config struct {
 	Copy func(context.Context, registry.CopyNeeded) error
 	// DialFor connects to a HOST:PORT, if a tenant's guests could reach it.
 	DialFor func(ctx context.Context, t actor.Tenant, address string) (net.Conn, error)
-	// Forward hands an admitted request to a guest, as Torpor's own API does. beforeWake is as in router.Request.
-	// It reports every error itself, but for one of which IsPaused is true, which it returns.
-	Forward func(w http.ResponseWriter, r *http.Request, id actor.ID, target string, filter Filter,
-		beforeWake func(context.Context) error) error
-	// FilterFor returns the filter for a guest's answer to a request, which must still have its credentials.
+	// Forward hands an admitted request to a guest, as Torpor's own API does.
+	// It reports every error itself, but for one of which IsNotRunning is true, which it returns.
+	Forward func(w http.ResponseWriter, r *http.Request, id actor.ID, target string, way Way) error
+	// FilterFor returns the filter for a guest's answer to a request, which must have no credentials but Torpor's.
 	FilterFor func(r *http.Request, id actor.ID, entry Entry) Filter
 	// Count is told how each request to an actor ended, and whether its answer had begun.
 	Count func(err error, begun bool)
@@ -245,12 +247,20 @@ func (s *Server) serveWithGrant(r *http.Request, g token.Grant, serve func(*http
 	return err
 }
 
+// tokenIn returns the token in an API key or an access token. A key may have it in hexadecimal, since some SDKs take no other.
+func (s *Server) tokenIn(text string) string {
+	text, _, _ = strings.Cut(strings.TrimPrefix(text, keyPrefix), clientMark)
+	if decoded, err := hex.DecodeString(text); err == nil && s.Tokens.IsOurs(string(decoded)) {
+		return string(decoded)
+	}
+	return text
+}
+
 // check returns a token's grant. If the token is no good, the error ends in advice.
 func (s *Server) check(ctx context.Context, text, advice string) (token.Grant, error) {
 	checking, cancel := withStepTimeout(ctx)
 	defer cancel()
-	text, _, _ = strings.Cut(strings.TrimPrefix(text, keyPrefix), clientMark)
-	g, err := s.Tokens.Check(checking, text)
+	g, err := s.Tokens.Check(checking, s.tokenIn(text))
 	if g.ForOneLife {
 		g.ForOneLife = false // This check is enough, since no other sandbox ever has the same id.
 		err = callRegistry(ctx, actor.NotDelivered, func(ctx context.Context) error {

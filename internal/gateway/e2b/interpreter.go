@@ -44,7 +44,7 @@ func (s *Server) serveInterpreter(w http.ResponseWriter, r *http.Request, to add
 		guarded.Grants = nil
 	}
 	answer := &interpreterAnswer{to: &clientResponse{w: w, filter: s.FilterFor(r, to.id, Agent)}}
-	g, err := s.portGrant(r, to, guarded)
+	g, err := s.portGrant(r.Clone(r.Context()), to, guarded) // clientOf needs the access token.
 	if err != nil {
 		return err
 	}

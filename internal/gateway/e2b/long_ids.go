@@ -50,7 +50,7 @@ func (s *Server) secretOf(id actor.ID) string {
 
 // shownID returns the id by which an answer names an E2B sandbox. A grant that may only see the sandbox gets no secret.
 func (s *Server) shownID(r *http.Request, g token.Grant, ws registry.Workspace) string {
-	overHTTPS := r.TLS != nil || r.Header.Get("X-Forwarded-Proto") == "https" || usesDomain(r)
+	overHTTPS := r.TLS != nil || r.Header.Get(headerForwardedProto) == "https" || usesDomain(r)
 	if !overHTTPS || ws.Public != nil || !g.Allows(ws.ID) || len(ws.ID)+1+secretLength > longestID {
 		return string(ws.ID)
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
 	"github.com/torpor-dev/torpor/internal/auth/token"
+	"github.com/torpor-dev/torpor/internal/gateway/httpx"
 	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/registry"
 )
@@ -103,49 +104,60 @@ func (s *Server) servePort(w http.ResponseWriter, r *http.Request, to address) e
 	if interprets {
 		return s.serveInterpreter(w, r, to, ws)
 	}
-	entry := SharedHost
-	if to.own {
-		entry = OwnHost
+	switch {
+	case err == nil:
+		err = s.forward(w, r, to, ws)
+	case !to.own:
+		// By headers, a caller without a token cannot learn whether the E2B sandbox exists.
+		if _, refusal := s.portGrant(r, to, ws); refusal != nil {
+			return refusal
+		}
 	}
-	filter := s.FilterFor(r, to.id, entry)
-	g, refusal := s.portGrant(r, to, ws)
-	if refusal != nil {
-		// The refusal comes first, so that a caller without a token cannot learn whether the E2B sandbox exists.
-		return refusal
+	if actor.CodeOf(err) != actor.NotFound {
+		return err
 	}
+	httpx.CloseIfBodyUnread(w, r)
+	replyGone(w, to.id)
+	return nil
+}
+
+// forward is servePort for an E2B sandbox that exists.
+func (s *Server) forward(w http.ResponseWriter, r *http.Request, to address, ws registry.Workspace) error {
+	asSent := r.Clone(r.Context())
+	g, err := s.portGrant(r, to, ws)
 	if err == nil {
 		_, err = s.ensureRunning(r.Context(), ws)
 	}
 	if err != nil {
 		return err
 	}
-	for _, name := range []string{headerAPIKey, headerAccess, headerTraffic, headerID, headerPort} {
-		r.Header.Del(name)
+	for _, name := range tokenHeaders {
+		if len(r.Header[name]) == len(asSent.Header[name]) {
+			delete(asSent.Header, name) // This header held no token of Torpor's.
+		}
 	}
+	way := Way{Entry: OwnHost, BeforeWake: s.wakeCheck(ws.ID, true)}
 	if !to.own {
+		way.Entry = SharedHost
+		r.Header.Del(headerID)
+		r.Header.Del(headerPort)
 		r.Header.Del("Cookie") // On the router's own host name, the cookies are not the guest's.
 	}
+	way.Filter = s.FilterFor(asSent, to.id, way.Entry)
+	r.Header.Del(headerTraffic)
 	r.Header.Set(peer.HeaderPort, strconv.Itoa(to.port))
+	s.describeVisit(r, ws, to.port)
 	target := r.RequestURI
 	if !strings.HasPrefix(target, "/") {
 		target = r.URL.RequestURI()
 	}
-	return s.serveWithGrant(r, g, func(r *http.Request) error {
-		return s.Forward(w, r, ws.ID, target, filter, s.wakeCheck(ws.ID, true))
-	})
+	return s.serveWithGrant(r, g, func(r *http.Request) error { return s.Forward(w, r, ws.ID, target, way) })
 }
 
-// portGrant returns the grant that lets a request through to a port. The Authorization header is left for the guest,
-// unless it holds a token of ours.
+// portGrant returns the grant that lets a request through to a port. It takes Torpor's tokens out of the request.
 func (s *Server) portGrant(r *http.Request, to address, ws registry.Workspace) (token.Grant, error) {
 	const advice = "use the host that getHost returns for the whole sandboxId, or send the sandbox's trafficAccessToken in " + headerTraffic
-	texts := []string{r.Header.Get(headerAccess), r.Header.Get(headerAPIKey)}
-	if _, text, _ := strings.Cut(r.Header.Get("Authorization"), " "); text != "" {
-		if _, err := s.check(r.Context(), text, advice); actor.CodeOf(err) != actor.Unauthenticated {
-			texts = append(texts, text)
-			r.Header.Del("Authorization")
-		}
-	}
+	texts := s.takeTokens(r.Header)
 	if ws.Public != nil && *ws.Public {
 		// All the public E2B sandboxes of one prefix have one share of the router's memory. Otherwise a caller could get more
 		// by making more of them.
@@ -184,8 +196,10 @@ func pausedError(ws registry.Workspace) error {
 	return actor.Errorf(paused, "sandbox %s is paused, so it %s among those that run: connect to it first", ws.ID, wasNotFound)
 }
 
-// IsPaused reports whether err refuses a request because its E2B sandbox is paused.
-func IsPaused(err error) bool { return actor.CodeOf(err) == paused }
+// IsNotRunning reports whether err refuses a request because its E2B sandbox is paused or gone.
+func IsNotRunning(err error) bool {
+	return actor.CodeOf(err) == paused || actor.CodeOf(err) == actor.NotFound
+}
 
 // wakeCheck returns the router.Request.BeforeWake that keeps a request from waking an E2B sandbox which has been paused since the request
 // was admitted, perhaps while its body was arriving. If mayResume is set, the request may end the pause as ensureRunning does.
@@ -233,6 +247,13 @@ const (
 	SharedHost              // SharedHost is a request to a port, under the router's own host name.
 	OwnHost                 // OwnHost is a request to a port, under the E2B sandbox's own host name.
 )
+
+// Way says how a request is handed to a guest. BeforeWake is as in router.Request, and may be nil.
+type Way struct {
+	Entry      Entry
+	Filter     Filter
+	BeforeWake func(context.Context) error
+}
 
 // Filter takes out of the head of a guest's answer what could harm its caller.
 type Filter func(status int, h http.Header)

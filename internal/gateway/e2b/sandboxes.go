@@ -409,6 +409,9 @@ func (s *Server) describe(r *http.Request, g token.Grant, ws registry.Workspace,
 	if rules := describeRules(t.EgressHeaders); len(rules) > 0 {
 		network["rules"] = rules
 	}
+	if ws.HostMask != "" {
+		network["maskRequestHost"] = ws.HostMask
+	}
 	if ws.Public != nil {
 		network["allowPublicTraffic"] = *ws.Public
 	}

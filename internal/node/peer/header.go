@@ -14,8 +14,10 @@ import (
 var hopByHop = []string{"Connection", "Keep-Alive", "Proxy-Authenticate", "Proxy-Authorization",
 	"Proxy-Connection", "Te", "Trailer", "Transfer-Encoding", "Upgrade"}
 
-// hyphenForPunctuation shows a header's name as some servers see it. WSGI cannot tell an underscore from a hyphen, nor PHP a dot,
+// NameAsSeen shows a header's name as some servers see it. WSGI cannot tell an underscore from a hyphen, nor PHP a dot,
 // and some CGI servers take all punctuation for the same.
+func NameAsSeen(name string) string { return http.CanonicalHeaderKey(strings.Map(hyphenForPunctuation, name)) }
+
 func hyphenForPunctuation(r rune) rune {
 	if unicode.IsLetter(r) || unicode.IsDigit(r) {
 		return r
@@ -26,7 +28,10 @@ func hyphenForPunctuation(r rune) rune {
 // Scrub removes the headers that may not pass between a client and a guest:
 // those that belong to one connection, and those that are the runtime's to set.
 // A protocol upgrade is kept.
-func Scrub(h http.Header) {
+func Scrub(h http.Header) { new(Request).Scrub(h) }
+
+// Scrub is the function Scrub for the head of this request, or of its answer. A preview keeps all that is not named for Torpor.
+func (r *Request) Scrub(h http.Header) {
 	var upgrade string
 	for _, line := range h["Connection"] {
 		for name := range strings.SplitSeq(line, ",") {
@@ -41,8 +46,8 @@ func Scrub(h http.Header) {
 		delete(h, name)
 	}
 	for name := range h {
-		seenAs := http.CanonicalHeaderKey(strings.Map(hyphenForPunctuation, name))
-		if strings.HasPrefix(seenAs, "Torpor-") || seenAs == HeaderKey || seenAs == HeaderTiming {
+		seenAs := NameAsSeen(name)
+		if strings.HasPrefix(seenAs, "Torpor-") || !r.Preview && (seenAs == HeaderKey || seenAs == HeaderTiming) {
 			delete(h, name)
 		}
 	}
