@@ -34,7 +34,7 @@ func TestTheWallClockAloneEndsNoProcessOfASandbox(t *testing.T) {
 	_, id := callE2B(t, r, http.MethodPost, "/sandboxes", spec)
 	sandbox := r.handle(t, id)
 	rollbacks := sandbox.call("/one").ok().rollbacks()
-	rollbacksAfter := func(change func(*registry.Workspace)) uint64 {
+	rollbacksAfter := func(wantStatus int, change func(*registry.Workspace)) uint64 {
 		w, _, err := reg.Workspaces().Get(t.Context(), core.ID(id))
 		rig.Check(t, err)
 		_, err = reg.Workspaces().Change(t.Context(), w, func(w *registry.Workspace) error {
@@ -43,14 +43,14 @@ func TestTheWallClockAloneEndsNoProcessOfASandbox(t *testing.T) {
 		})
 		rig.Check(t, err)
 		status, _ := callE2B(t, r, http.MethodPost, "/sandboxes/"+id+"/connect", `{"timeout": 3600}`)
-		rig.Equal(t, "the status of a connect that ends a pause", status, http.StatusCreated)
+		rig.Equal(t, "the status of a connect, which is 201 if it ends a pause", status, wantStatus)
 		return sandbox.call("/log").ok().rollbacks()
 	}
 
 	past := time.Now().Add(-time.Hour)
-	got := rollbacksAfter(func(w *registry.Workspace) { w.Ends = past })
+	got := rollbacksAfter(http.StatusOK, func(w *registry.Workspace) { w.Ends = past })
 	rig.Equal(t, "the rollbacks with an hour left on the service clock", got, rollbacks)
 	want := got + 1
-	got = rollbacksAfter(func(w *registry.Workspace) { w.SetTimeout(registry.Moment{Wall: past}, 0) })
+	got = rollbacksAfter(http.StatusCreated, func(w *registry.Workspace) { w.SetTimeout(registry.Moment{Wall: past}, 0) })
 	rig.Equal(t, "the rollbacks once both clocks have passed its end", got, want)
 }

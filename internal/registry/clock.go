@@ -17,23 +17,6 @@ type Clock struct {
 	// Proposed is the count of the node that wrote last. Now follows it only as far as another node has counted too.
 	Proposed   time.Duration
 	ProposedBy string
-	// Wall is a time that the wall clocks of the last two writers had both reached, and ProposedWall is the last writer's.
-	Wall         time.Time `json:",omitzero"`
-	ProposedWall time.Time `json:",omitzero"`
-	// Stepped is the furthest that the wall clock of any writer has been set forward while it ran. It never falls.
-	Stepped time.Duration `json:",omitempty"`
-}
-
-var processStart = time.Now()
-
-// wallStep returns how far this machine's wall clock has been set forward since the process began.
-func (r *Registry) wallStep() time.Duration {
-	now := time.Now()
-	step := now.Round(0).Sub(processStart) - now.Sub(processStart) + r.pretendedStep // Round drops the monotonic reading.
-	if step < time.Second {
-		return 0 // The two clocks are not read at the same instant.
-	}
-	return step
 }
 
 // ServiceClock has the calls that read and advance the cluster's Clock.
@@ -51,16 +34,12 @@ func decodeClock(kv *mvccpb.KeyValue) (Clock, error) {
 
 // Now reads the service clock.
 func (c ServiceClock) Now(ctx context.Context) (time.Duration, error) {
-	clock, err := c.read(ctx)
-	return clock.Now, err
-}
-
-func (c ServiceClock) read(ctx context.Context) (Clock, error) {
 	resp, err := c.r.read(ctx, get(clockKey))
 	if err != nil {
-		return Clock{}, err
+		return 0, err
 	}
-	return decodeClock(one(resp, 0))
+	clock, err := decodeClock(one(resp, 0))
+	return clock.Now, err
 }
 
 // Advance stores what advance makes of the service clock. advance may be called several times, and may be given its own result.
@@ -76,7 +55,6 @@ func (c ServiceClock) Advance(ctx context.Context, advance func(Clock) Clock) er
 		if err != nil {
 			return err
 		}
-		clock.Stepped = max(clock.Stepped, c.r.wallStep())
 		value := encodeJSON(advance(clock))
 		if bytes.Equal(value, stored.GetValue()) {
 			return nil

@@ -45,7 +45,7 @@ type Workspace struct {
 	Public     *bool             `json:",omitempty"` // Public, if the user gave it, says whether its ports need no credentials.
 
 	// Ends is when its timeout runs out, by the wall clock of the node that set it, and ServiceEnds is
-	// the same on the service clock. It is deleted only when both have passed.
+	// the same on the service clock. It is deleted or paused only when both have passed.
 	Ends        time.Time
 	ServiceEnds time.Duration `json:",omitempty"`
 	// Spared is set by a rebuild, which may have lost a later timeout. It acts as AutoPause until the timeout is next set.
@@ -77,8 +77,8 @@ type Workspace struct {
 	// Grants are those of the latest access tokens. Without the cluster's secret they are of no use.
 	Grants []token.Grant
 
-	// leeway puts off its pause beyond Ends, because a wall clock has been set forward. It is not stored. See timeouts.go.
-	leeway time.Duration
+	// left is what a timeout that pauses it had left, by either clock, when it was read. It is not stored. See timeouts.go.
+	left time.Duration
 }
 
 // ClientRun says that the clients from the number From, and up to the next run, have been told of Told rollbacks.
@@ -120,7 +120,7 @@ type Caller struct {
 
 // IsPaused reports whether the workspace is paused in E2B's sense, by its user or by its timeout. Torpor's own sleep does not change that.
 func (w Workspace) IsPaused() bool {
-	return w.Paused || w.pausesAtTimeout() && !time.Now().Before(w.Ends.Add(w.leeway))
+	return w.Paused || w.pausesAtTimeout() && w.left == 0 && !time.Now().Before(w.Ends)
 }
 
 func (w Workspace) pausesAtTimeout() bool { return w.AutoPause || w.Spared }
@@ -135,7 +135,7 @@ type Moment struct {
 func (w *Workspace) SetTimeout(now Moment, life time.Duration) {
 	w.Ends = now.Wall.Add(life)
 	w.ServiceEnds = now.Service + life
-	w.leeway = 0
+	w.left = life
 	w.Spared = false
 }
 
@@ -366,8 +366,8 @@ func (ts Timers) SuspendIfPaused(ctx context.Context, d Due, t actor.Timer) (boo
 		if w, err = ts.r.Workspaces().decode(ctx, stored); err != nil {
 			return false, err
 		}
-		if paused, err := ts.r.Workspaces().IsPausedForAll(ctx, w); !paused {
-			return false, err
+		if !w.IsPaused() {
+			return false, nil
 		}
 		var timers timerSet
 		if timers, err = decodeTimers(d.ID, storedTimers); err != nil || storedTimers == nil {

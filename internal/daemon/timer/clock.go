@@ -32,18 +32,14 @@ type counter struct {
 	count time.Duration
 }
 
-// advance returns the service clock with this node's count taken into account. alone says that no other node is live,
-// and wall is the time by this node's wall clock.
-func (c *counter) advance(clock registry.Clock, alone bool, wall time.Time) registry.Clock {
+// advance returns the service clock with this node's count taken into account. alone says that no other node is live.
+func (c *counter) advance(clock registry.Clock, alone bool) registry.Clock {
 	c.count = min(max(c.count, clock.Now), clock.Now+maxLead)
 	if alone {
 		clock.Now = c.count
-		clock.Wall = wall
 	} else if clock.ProposedBy != c.self {
 		clock.Now = max(clock.Now, min(c.count, clock.Proposed))
-		clock.Wall = slices.MinFunc([]time.Time{wall, clock.ProposedWall}, time.Time.Compare)
 	}
-	clock.ProposedWall = wall
 	clock.Proposed = c.count
 	clock.ProposedBy = c.self
 	return clock
@@ -70,7 +66,7 @@ func (c Config) keepClock(ctx context.Context) {
 		if err == nil && needed {
 			own.count += step
 			err = c.Registry.ServiceClock().Advance(ctx, func(clock registry.Clock) registry.Clock {
-				return own.advance(clock, len(nodes) == 1, time.Now().UTC())
+				return own.advance(clock, len(nodes) == 1)
 			})
 		}
 		if err != nil && ctx.Err() == nil {

@@ -34,7 +34,7 @@ func TestOneNodeThatCountsTooFastOrTooSlowlyCannotHurryTheClock(t *testing.T) {
 					continue
 				}
 				nodes[i].count += time.Duration(rate * float64(countEvery))
-				clock = nodes[i].advance(clock, len(test.rates) == 1, time.Time{})
+				clock = nodes[i].advance(clock, len(test.rates) == 1)
 			}
 		}
 		if (clock.Now - test.want).Abs() > maxLead {

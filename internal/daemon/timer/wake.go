@@ -42,11 +42,7 @@ func (c Config) keepAwake(ctx context.Context, d registry.Due) (time.Duration, e
 	if err != nil {
 		return 0, err
 	}
-	paused, err := c.Registry.Workspaces().IsPausedForAll(ctx, ws)
-	if err != nil {
-		return 0, err
-	}
-	if paused {
+	if ws.IsPaused() {
 		if rec.Held() || !rec.Hold.IsZero() {
 			err = c.ask(ctx, d, peer.Pause)
 		}
@@ -67,16 +63,13 @@ func (c Config) keepAwake(ctx context.Context, d registry.Due) (time.Duration, e
 	}
 	// A pause that came meanwhile may have found the actor still asleep.
 	ws, _, err = c.Registry.Workspaces().Get(ctx, d.ID)
-	if err == nil {
-		paused, err = c.Registry.Workspaces().IsPausedForAll(ctx, ws)
-	}
-	if paused {
+	if err == nil && ws.IsPaused() {
 		return untilResumed, c.ask(ctx, d, peer.Pause)
 	}
 	return actor.WakeCheck, err
 }
 
-// putOffIfEarly postpones the timer of a pause, and reports true, if only this node's clock says that its timeout has run out.
+// putOffIfEarly postpones the timer of a pause, and reports true, if its timeout has yet to run out by either clock.
 func (c Config) putOffIfEarly(ctx context.Context, d registry.Due, t actor.Timer) (bool, error) {
 	ws, _, err := c.Registry.Workspaces().Get(ctx, d.ID)
 	if actor.CodeOf(err) == actor.NotFound {
@@ -85,9 +78,9 @@ func (c Config) putOffIfEarly(ctx context.Context, d registry.Due, t actor.Timer
 	if err != nil {
 		return false, err
 	}
-	left, err := c.Registry.Workspaces().TimeLeft(ctx, ws)
+	left := ws.TimeLeft()
 	if left == 0 {
-		return false, err
+		return false, nil
 	}
 	return true, c.Registry.Timers().Postpone(ctx, d, t, time.Now().Add(left))
 }

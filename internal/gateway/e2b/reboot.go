@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
-	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node/peer"
@@ -15,32 +14,20 @@ import (
 // isFalse reports whether a client has said no, as opposed to yes or nothing.
 func isFalse(choice *bool) bool { return choice != nil && !*choice }
 
-// serviceClockLag is how far the service clock may be behind the time that the cluster has served.
-const serviceClockLag = 3 * time.Second
-
 // needsReboot reports whether a timeout has paused a sandbox that was to keep only its files then.
 // The timer itself only pauses it. Its memory is given up before anything can run in it again.
-//
-// That cannot be undone, so the service clock must agree. A sandbox that a wrong clock or an outage has paused early keeps its memory.
-func (s *Server) needsReboot(ctx context.Context, ws registry.Workspace) (bool, error) {
-	if !ws.FilesOnly || !ws.IsPaused() || ws.Paused {
-		return false, nil
-	}
-	now, err := s.now(ctx)
-	return err == nil && ws.ServiceEnds <= now.Service+serviceClockLag, err
-}
+func needsReboot(ws registry.Workspace) bool { return ws.FilesOnly && ws.IsPaused() && !ws.Paused }
 
 // rebootIfTimedOut gives up the memory that a timeout was to end, so that no copy of the sandbox has those processes.
 // It returns the workspace as it is afterwards, since a reboot raises the count of rollbacks that a request must expect.
 func (s *Server) rebootIfTimedOut(ctx context.Context, ws registry.Workspace) (registry.Workspace, error) {
-	timedOut, err := s.needsReboot(ctx, ws)
-	if err != nil || !timedOut {
-		return ws, err
+	if !needsReboot(ws) {
+		return ws, nil
 	}
 	if err := s.reboot(ctx, ws); err != nil {
 		return ws, err
 	}
-	ws, _, err = s.load(ctx, ws.ID)
+	ws, _, err := s.load(ctx, ws.ID)
 	return ws, err
 }
 

@@ -196,11 +196,7 @@ func (s *Server) connect(w http.ResponseWriter, r *http.Request, g token.Grant) 
 	if err := s.checkResume(ws); err != nil {
 		return err
 	}
-	timedOut, err := s.needsReboot(r.Context(), ws)
-	if err != nil {
-		return err
-	}
-	if ws.IsPaused() && isFalse(body.Memory) || timedOut {
+	if ws.IsPaused() && isFalse(body.Memory) || needsReboot(ws) {
 		if err := s.reboot(r.Context(), ws); err != nil {
 			return err
 		}
@@ -269,11 +265,7 @@ func (s *Server) pause(w http.ResponseWriter, r *http.Request, g token.Grant) er
 	}
 	ctx := r.Context()
 	already := false
-	timedOut, err := s.needsReboot(ctx, ws)
-	if err != nil {
-		return err
-	}
-	if timedOut {
+	if needsReboot(ws) {
 		// This must come before the change below, after which nothing would show that a reboot was due.
 		if err := s.reboot(ctx, ws); err != nil {
 			return err
