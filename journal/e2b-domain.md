@@ -1,6 +1,6 @@
 # E2B_DOMAIN, and a preview's name with one label
 
-2027-01-08. Status: in use.
+2027-01-08. Status: in use, but each key now has its own secret: see [KD-42](bugs/KD-42.md).
 
 The SDK is dropping its two URL variables. It then calls `api.DOMAIN` and `PORT-SANDBOXID.DOMAIN` by HTTPS, and our name `PORT-ID.SECRET.DOMAIN` fitted no wildcard certificate.
 Over HTTPS the SDK is now told a long id, which ends in the secret. The cost is that `sandboxId` is longer than the actor's id, and that the secret is the same for every API key.

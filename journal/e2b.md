@@ -113,3 +113,10 @@ The price is that a server with an open handle is awake for about an eighth of t
 **Six quick pauses ended a silent command.** The router gave up after five short responses with no message, to protect itself from a broken agent.
 It also counted responses that a pause or a move had broken off. It now counts only those that the agent itself ended. The wait for a move paces the others,
 and the router gives up on them only when the agent has not answered for five minutes.
+
+## A signed URL after a rollback
+
+Added on 2027-01-10. A URL counted as told once any client had been, and then served the older file with no error. The signature shows which client made it, so it now goes by that client.
+
+To take the URL for the client itself would let a browser use up the program's notice. Never to count it as told would kill the URLs of a program that has ended.
+So each client's URLs have a count of their own, beside the client's (`Workspace.Links`).

@@ -41,7 +41,7 @@ var fates = map[fate][]string{
 		templatePrefix, buildPrefix, userPrefix, ownerPrefix, replacedPrefix, stepUsePrefix, sharingPrefix, copyPrefix, outlivedPrefix,
 		agreedPrefix, formatKey, joinedPrefix, startPrefix, lastStartPrefix, storesChangedKey, retiredPrefix, retiredChangedKey,
 		tokenPrefix, revokedPrefix, tokenTimeKey, revokedChangedKey, seriesPrefix, lifePrefix, olderLifePrefix,
-		secretPrefix, secretsChangedPrefix, eventPrefix, hookTroublePrefix,
+		toldKeyPrefix, secretPrefix, secretsChangedPrefix, eventPrefix, hookTroublePrefix,
 		tenantPrefix, tenantsChangedKey, counterPrefix, spentPrefix, spentTotalPrefix, tenantTokenPrefix,
 	},
 }

@@ -109,9 +109,10 @@ const (
 
 // These are for the actors that E2B's API has made.
 const (
-	labelPrefix     = "i/" // a hash of a label, AGE ID → nothing
-	workspacePrefix = "k/" // ID → workspace
-	clockKey        = "ck" // → the service clock
+	labelPrefix     = "i/"  // a hash of a label, AGE ID → nothing
+	workspacePrefix = "k/"  // ID → workspace
+	toldKeyPrefix   = "kt/" // UID, a hash of an API key → the count of rollbacks that the key has been told of
+	clockKey        = "ck"  // → the service clock
 )
 
 // These are for the secrets that nodes add to guests' requests.

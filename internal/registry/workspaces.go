@@ -63,6 +63,8 @@ type Workspace struct {
 	Told uint64 `json:",omitempty"`
 	// Clients has the count that each client has been told of, in the order of their numbers. None is above Told.
 	Clients []ClientRun `json:"ClientRuns,omitempty"`
+	// Links is the same for the URLs that each client has signed. It is empty until one has been told.
+	Links []ClientRun `json:",omitempty"`
 	// Callers has the latest API keys that connected while they had yet to be told of a rollback.
 	Callers []Caller `json:",omitempty"`
 	// Connects is the number of the latest client that has connected.
@@ -414,7 +416,7 @@ func (r *Registry) dropWorkspace(ctx context.Context, id actor.ID) (*pb.Compare,
 		return absent(key), nil, err
 	}
 	w, err := decodeJSON[Workspace](one(resp, 0))
-	ops := do(del(key))
+	ops := do(del(key), delSpan(toldKeysOf(w.UID)))
 	for _, key := range w.indexKeys() {
 		ops = append(ops, del(key))
 	}

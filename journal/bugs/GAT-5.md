@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A model that read the code listed it, and a unit test shows it. It needs keys from before the crash, and an earlier client that never calls again.
+A model that read the code listed it, and a unit test showed it. It needs keys from before the crash, and an earlier client that never calls again.
 
 ## Cause
 
@@ -10,13 +10,13 @@ A sandbox's record, which every call reads, remembers the last 16 keys that were
 
 ## Fix
 
-**It is open.** A record of bounded size cannot say exactly which of any number of keys have been told, so a larger bound only moves the bug. A filter that guesses would hide a rollback from some key, which is worse.
-A row of the registry for each key and sandbox would be exact. That is a new kind of stored data, and has not been built. Keys that are issued after the crash share one entry, so a change of keys ends it.
+Each key that has been told also gets a row of the registry, which goes with the sandbox. A connect reads it only if the record's 16 entries are full and lack the key.
+A larger bound would only move the bug, and a filter that guesses would hide a rollback from some key.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./internal/gateway/e2b -run TestManyKeysThatTakeTurnsAreEachToldOnce
+    go test ./internal/gateway/e2b -run TestManyKeysThatTakeTurnsAreEachToldOnce
 
 ## Cost
 
-None.
+One small write for each key and rollback. A key that is only in such a row is also told once of a reboot that another asked for.

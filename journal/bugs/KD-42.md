@@ -2,24 +2,26 @@
 
 ## How it showed
 
-A model that read the design's entries listed it. It is also KE-15. Over HTTPS, the id opens the ports while any other key that has connected is good.
+A model that read the design's entries listed it. It is also KE-15. Over HTTPS, the id opened the ports while any other key that had connected was good.
 
 ## Cause
 
-All keys are told the same secret: see [the design's entry](../e2b-domain.md).
+All keys were told the same secret: see [the design's entry](../e2b-domain.md).
 
 ## Fix
 
-**It is open.** A secret for each key was built, and the test then passed. It was taken out, because two keys then know one sandbox by two ids, and a stored id's previews die when its key expires.
-`docs/e2b.md` promises that they do not. The SDK goes on with the id that it was given, so no answer to `connect` can mend that.
+Each key has its own secret. That had been built once and taken out, because a stored id's previews then die with its key.
+But the holder of a revoked key, and a program that has stored the id and changed its key, send the same bytes. So any fix ends both.
 
-The holder of a revoked key, and a program that has stored the id and changed its key, send the same bytes. So any fix ends that program's previews too.
-The narrowest would change the secret only when a key that has been told it is revoked. That has not been built: it needs a stored epoch, and `list` and `getInfo` tell the secret without recording to whom.
+Torpor's own API must know any key's long id from the name of an ordinary actor, before it has checked a token, and so with no read of the registry.
+So 6 characters come from the key, and 5 are a keyed check of those and the id. A guess still has to find all 55 bits.
+
+The cluster's own token keeps the secret that all keys had, so its stored previews outlast the upgrade. If it has connected to an older sandbox, so do those that other keys were told before then.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./internal/gateway/e2b -run TestARevokedKeysLongIDOpensNoPort
+    go test ./internal/gateway/e2b -run TestARevokedKeysLongIDOpensNoPort
 
 ## Cost
 
-None.
+Two keys know one sandbox by two ids.

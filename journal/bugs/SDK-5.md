@@ -6,19 +6,22 @@ A model that tested the clients found it. A node crashed, and the link from the 
 
 ## Cause
 
-The router counts a client as told once its TCP peer has acknowledged the error. Behind a proxy, that peer is the proxy.
+The router counted a client as told once its TCP peer had acknowledged the error. Behind a proxy, that peer is the proxy.
 
 ## Fix
 
-It is open, and no fix is possible while the SDK is unchanged and its calls go on after the error. Take two runs: in one the client reads the error and calls again,
-and in the other the proxy's answer is lost, and the client times out and calls again. The SDK echoes nothing from an answer, so the router gets the same bytes in both, and must act alike.
-To tell N times only moves the fault to N lost answers, and fails programs that repeat a call once. To refuse until the client connects again breaks every program that goes on after the error.
-A balancer that passes TCP on, as one that forwards packets does, has no such gap.
+Behind a proxy, a client from before the crash is never counted as told, so its calls fail until its program connects again. At E2B a crashed sandbox is gone altogether.
+A client that connects afterwards has lost no work itself. It is told once, and that notice can still be lost with its link.
+
+The SDK echoes nothing from an answer, so a client that has read the error sends the same bytes as one that has not. To tell it N times would only move the fault to N lost answers.
+The bug was first left open for that reason, since this fix breaks programs that go on after the error. A wrong answer is the worse of the two.
+
+A request has come through a proxy if it has `X-Forwarded-Proto`, `X-Forwarded-For`, `Forwarded` or `Via`, or is from `--trusted-proxies`. One that ends TCP and is none of those cannot be seen.
 
 ## Test
 
-    go test ./test/knownissues -run TestAProxyHidesNoRollback
+    go test ./test/lifecycle -run TestAProxyHidesNoRollback
 
 ## Cost
 
-None.
+Programs behind a proxy must connect again after a crash.

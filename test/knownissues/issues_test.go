@@ -4,10 +4,6 @@ import "testing"
 
 // The tests are in the order of the README. One whose script needs `make old-builds` has OldBuild in its name.
 
-func TestAProxyHidesNoRollback(t *testing.T) {
-	play(t, "SDK-5", "proxy_hides_rollback.py")
-}
-
 func TestAnOldBuildThatMissedAnUpgradeDoesNotServe(t *testing.T) {
 	play(t, "ADM-4", "old_node_misses_upgrade.py")
 }

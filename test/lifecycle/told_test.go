@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"net/http"
+	"net/url"
 	"strings"
 	"testing"
 
@@ -113,4 +114,68 @@ func TestEveryClientIsToldOfARollbackOnce(t *testing.T) {
 	connect()
 	read("the creator, after the reboot", creator, http.StatusOK)
 	read("the second client", second, http.StatusGone, http.StatusOK)
+}
+
+// crashedBox is a sandbox that has been rolled back since two clients got their access tokens.
+type crashedBox struct {
+	cluster
+	id, first, second string
+}
+
+func newCrashedBox(t *testing.T) crashedBox {
+	b := crashedBox{cluster: start(t, 1)}
+	b.template("--rootfs", rig.Rootfs, "--agent")
+	b.id = b.sandbox("notes")
+	b.first, b.second = b.connect(), b.connect()
+	b.call("GET", "/crash", "", portOf(b.id)...)
+	return b
+}
+
+func (b crashedBox) connect() string {
+	var box struct{ EnvdAccessToken string }
+	rig.Check(b.t, json.Unmarshal([]byte(b.must("POST", "/sandboxes/"+b.id+"/connect", `{"timeout":3600}`)), &box))
+	return box.EnvdAccessToken
+}
+
+// reads returns the statuses of two reads with an access token, or else by a URL that it has signed.
+func (b crashedBox) reads(token string, signed bool, header ...string) (statuses [2]int) {
+	path := "/files?path=/guest.py"
+	if sum := sha256.Sum256([]byte("/guest.py:read::" + token)); signed {
+		path += "&signature=v1_" + url.QueryEscape(base64.RawStdEncoding.EncodeToString(sum[:]))
+	} else {
+		header = append(header, "X-Access-Token: "+token)
+	}
+	for i := range statuses {
+		statuses[i], _ = b.call("GET", path, "", header...)
+	}
+	return statuses
+}
+
+var (
+	toldOnce   = [2]int{http.StatusGone, http.StatusOK}
+	toldAlways = [2]int{http.StatusGone, http.StatusGone}
+	notTold    = [2]int{http.StatusOK, http.StatusOK}
+)
+
+func TestASignedURLIsToldOfARollbackUnlessItsSignerHasBeen(t *testing.T) {
+	b := newCrashedBox(t)
+	rig.Equal(t, "the first client", b.reads(b.first, false), toldOnce)
+	rig.Equal(t, "the first client's link", b.reads(b.first, true), notTold)
+	rig.Equal(t, "the second client's link", b.reads(b.second, true), toldOnce)
+	rig.Equal(t, "a later client's link", b.reads(b.connect(), true), toldOnce)
+	rig.Equal(t, "the second client", b.reads(b.second, false), toldOnce)
+}
+
+// The router cannot tell whether the proxy has passed an error on, so no number of errors may let a client through.
+func TestAProxyHidesNoRollback(t *testing.T) {
+	b := newCrashedBox(t)
+	const proxy = "X-Forwarded-Proto: https"
+	rig.Equal(t, "a client from before the crash", b.reads(b.first, false, proxy), toldAlways)
+	rig.Equal(t, "its link", b.reads(b.first, true, proxy), toldAlways)
+	later := b.connect()
+	rig.Equal(t, "the first client since", b.reads(later, false, proxy), toldOnce)
+	rig.Equal(t, "the next client since", b.reads(b.connect(), false, proxy), notTold)
+	rig.Equal(t, "a client from before the crash, with no proxy", b.reads(b.second, false), toldOnce)
+	b.call("GET", "/crash", "", portOf(b.id)...)
+	rig.Equal(t, "the first client since, after another crash", b.reads(later, false, proxy), toldAlways)
 }

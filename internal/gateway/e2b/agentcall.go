@@ -53,9 +53,9 @@ func (s *Server) newAgentCall(r *http.Request, ws registry.Workspace, caller cli
 // serveAgent serves a call into an E2B sandbox, and reports any error in the form that the call's protocol has.
 func (s *Server) serveAgent(w http.ResponseWriter, r *http.Request, id actor.ID) {
 	out := &clientResponse{w: w, filter: s.FilterFor(r, id, Agent)}
-	id, g, err := s.agentGrant(r, id)
+	id, g, caller, err := s.agentGrant(r, id)
 	if err == nil {
-		err = s.serveWithGrant(r, g, func(r *http.Request) error { return s.serveAgentCall(out, r, id, clientOf(r, g)) })
+		err = s.serveWithGrant(r, g, func(r *http.Request) error { return s.serveAgentCall(out, r, id, caller) })
 	}
 	if errors.Is(err, context.Canceled) {
 		// Either the router is stopping, or the client has gone and will not see this.
@@ -97,25 +97,30 @@ func isStream(r *http.Request) bool {
 	return strings.HasPrefix(r.Header.Get("Content-Type"), "application/connect+") && isConnect(r)
 }
 
-// agentGrant returns the E2B sandbox that a call is for, and the grant that lets it in. id may be empty.
-func (s *Server) agentGrant(r *http.Request, id actor.ID) (_ actor.ID, g token.Grant, err error) {
+// agentGrant returns the E2B sandbox that a call is for, the grant that lets it in, and its client. id may be empty.
+func (s *Server) agentGrant(r *http.Request, id actor.ID) (_ actor.ID, g token.Grant, caller client, err error) {
 	text := r.Header.Get(headerAccess)
-	if text == "" && r.URL.Path == filesPath {
+	isSigned := text == "" && r.URL.Path == filesPath
+	if isSigned {
 		listener.ConnOf(r).Pass()
 		if text, err = s.signedBy(r, id); err != nil {
-			return "", g, err
+			return "", g, anyClient, err
 		}
 	}
 	if g, err = s.checkAccessToken(r.Context(), text, "connect to the sandbox again, for a new "+headerAccess); err != nil {
-		return "", g, err
+		return "", g, anyClient, err
 	}
 	if id == "" && g.Scope == token.ScopeActor {
 		id = actor.ID(g.Name)
 	}
 	if !g.Allows(id) {
-		return "", g, forbidden(g, id)
+		return "", g, anyClient, forbidden(g, id)
 	}
-	return id, g, nil
+	caller = clientOf(text, g)
+	if isSigned {
+		caller = caller.links()
+	}
+	return id, g, caller, nil
 }
 
 // serveAgentCall serves a call that has been admitted.

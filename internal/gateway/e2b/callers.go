@@ -1,6 +1,7 @@
 package e2b
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"time"
@@ -29,12 +30,14 @@ func callerKey(ws registry.Workspace, key registry.Token, rollbacks uint64) stri
 }
 
 // connectCaller numbers a client that connects with an API key, while the sandbox has had so many rollbacks.
-func connectCaller(ws *registry.Workspace, key registry.Token, rollbacks uint64) client {
+func (s *Server) connectCaller(ctx context.Context, ws *registry.Workspace, key registry.Token, rollbacks uint64) client {
 	caller := registry.Caller{Key: callerKey(*ws, key, rollbacks)}
 	others := slices.Clone(ws.Callers)
 	if i := slices.IndexFunc(others, func(other registry.Caller) bool { return other.Key == caller.Key }); i >= 0 {
 		caller = others[i]
 		others = slices.Delete(others, i, i+1)
+	} else if len(others) == maxCallers && ws.ToldToAll() < rollbacks {
+		caller.Told, _ = s.Registry.Workspaces().KeyTold(ctx, *ws, caller.Key) // If this fails, the key is only told again.
 	}
 	told := max(caller.Told, ws.ToldToAll())
 	c := addClient(ws, told)
@@ -55,11 +58,12 @@ func appendKeeping[T any](most int, list []T, last T) []T {
 	return append(slices.Clone(list[max(0, len(list)-most+1):]), last)
 }
 
-// noteCallerTold records that the client's API key has been told of the rollbacks from before the client connected.
-func (c client) noteCallerTold(ws *registry.Workspace, rollbacks uint64) {
+// callerIn returns the entry of the client's API key, if that lists the client. Otherwise it returns nil.
+func (c client) callerIn(ws *registry.Workspace) *registry.Caller {
 	for i, caller := range ws.Callers {
 		if slices.Contains(caller.Clients, uint64(c)) {
-			ws.Callers[i].Told = max(caller.Told, min(caller.At, rollbacks))
+			return &ws.Callers[i]
 		}
 	}
+	return nil
 }

@@ -1,19 +1,20 @@
 package e2b
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/auth/token"
 	"github.com/torpor-dev/torpor/internal/registry"
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 func TestAProgramThatConnectsAgainIsToldOfARollback(t *testing.T) {
 	ws := registry.Workspace{Clients: []registry.ClientRun{{}}}
 	jobs, monitor := apiKey("jobs", -time.Hour), apiKey("monitor", -time.Hour)
 	rollbacks := uint64(0)
+	connect := func(key registry.Token) client { return new(Server).connectCaller(t.Context(), &ws, key, rollbacks) }
 	call := func(who string, c client, wantNews bool) {
 		t.Helper()
 		news := c.told(ws) < rollbacks
@@ -26,18 +27,18 @@ func TestAProgramThatConnectsAgainIsToldOfARollback(t *testing.T) {
 	}
 	rollbacks++
 	call("the only client", creator, true)
-	call("a client after all have been told", connectCaller(&ws, jobs, rollbacks), false)
-	watcher := connectCaller(&ws, jobs, rollbacks)
+	call("a client after all have been told", connect(jobs), false)
+	watcher := connect(jobs)
 
 	rollbacks++
 	call("the creator", creator, true)
 	call("a client that stays connected", watcher, true)
-	call("a client of another key", connectCaller(&ws, monitor, rollbacks), true)
-	call("the next client of that key", connectCaller(&ws, monitor, rollbacks), false)
-	job := connectCaller(&ws, jobs, rollbacks)
-	connectCaller(&ws, jobs, rollbacks) // This one makes no call.
+	call("a client of another key", connect(monitor), true)
+	call("the next client of that key", connect(monitor), false)
+	job := connect(jobs)
+	connect(jobs) // This one makes no call.
 	call("the next job", job, true)
-	call("the job after that", connectCaller(&ws, jobs, rollbacks), false)
+	call("the job after that", connect(jobs), false)
 }
 
 // apiKey returns a key that is issued so long from now.
@@ -48,7 +49,7 @@ func apiKey(id string, after time.Duration) registry.Token {
 func TestAProgramWithAKeyForEachJobGetsOverARollback(t *testing.T) {
 	ws := registry.Workspace{Clients: []registry.ClientRun{{}}} // The creator has gone, and is never told.
 	isTold := func(key registry.Token, rollbacks uint64) bool {
-		c := connectCaller(&ws, key, rollbacks)
+		c := new(Server).connectCaller(t.Context(), &ws, key, rollbacks)
 		news := c.told(ws) < rollbacks
 		if news {
 			(&crashReport{to: c, rollbacks: rollbacks}).noteArrival(&ws)
@@ -72,23 +73,34 @@ func TestAProgramWithAKeyForEachJobGetsOverARollback(t *testing.T) {
 }
 
 func TestManyKeysThatTakeTurnsAreEachToldOnce(t *testing.T) {
-	ws := registry.Workspace{Clients: []registry.ClientRun{{}}} // The creator has gone, and is never told.
-	const keys = maxCallers + 1
-	toldInRound := func() (told int) {
+	s := callTo(t, nil) // The creator has gone, and is never told.
+	ctx := context.WithValue(t.Context(), waitKey{}, time.Minute)
+	const keys = 2*maxCallers + 1
+	toldInRound := func(rollbacks uint64) (told int) {
 		for key := range keys {
-			if c := connectCaller(&ws, apiKey(fmt.Sprint(key), -time.Hour), 1); c.told(ws) == 0 {
-				(&crashReport{to: c, rollbacks: 1}).noteArrival(&ws)
+			var c client
+			ws, err := s.change(ctx, s.ws, func(ws *registry.Workspace) error {
+				c = s.connectCaller(ctx, ws, apiKey(fmt.Sprint(key), -time.Hour), rollbacks)
+				return nil
+			})
+			must(t, err)
+			if c.told(ws) < rollbacks {
+				s.recordTold(ctx, &crashReport{ws: ws, to: c, rollbacks: rollbacks})
 				told++
 			}
 		}
 		return told
 	}
-	if told := toldInRound(); told != keys {
-		t.Fatalf("only %d of %d keys were told", told, keys)
+	for rollbacks := uint64(1); rollbacks <= 2; rollbacks++ {
+		if told := toldInRound(rollbacks); told != keys {
+			t.Fatalf("only %d of %d keys were told", told, keys)
+		}
+		if told := toldInRound(rollbacks); told > 0 {
+			t.Errorf("%d keys were told of the same rollback again", told)
+		}
 	}
-	var err error
-	if told := toldInRound(); told > 0 {
-		err = fmt.Errorf("%d keys were told of the same rollback again", told)
+	must(t, s.delete(ctx, s.ws.ID))
+	if told, err := s.Registry.Workspaces().KeyTold(ctx, s.ws, "0"); told != 0 || err != nil {
+		t.Errorf("a key's row has outlived its sandbox: %d, %v", told, err)
 	}
-	knownbug.Expect(t, "GAT-5", err)
 }

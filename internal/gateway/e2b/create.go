@@ -202,7 +202,7 @@ func startWorkspace(ws registry.Workspace, id actor.ID, g token.Grant, now regis
 	ws.Paused = false
 	ws.DropsMemory = false
 	ws.Told = 0
-	ws.Callers = nil
+	ws.Callers, ws.Links = nil, nil
 	ws.Clients = []registry.ClientRun{{}}
 	ws.Connects, ws.Skipped = 0, nil
 	ws.Rebooted = 0

@@ -44,11 +44,12 @@ func (s *Server) serveInterpreter(w http.ResponseWriter, r *http.Request, to add
 		guarded.Grants = nil
 	}
 	answer := &interpreterAnswer{to: &clientResponse{w: w, filter: s.FilterFor(r, to.id, Agent)}}
-	g, err := s.portGrant(r.Clone(r.Context()), to, guarded) // clientOf needs the access token.
+	access := r.Header.Get(headerAccess)
+	g, err := s.portGrant(r, to, guarded)
 	if err != nil {
 		return err
 	}
-	err = s.serveWithGrant(r, g, func(r *http.Request) error { return s.callInterpreter(answer, r, ws.ID, clientOf(r, g)) })
+	err = s.serveWithGrant(r, g, func(r *http.Request) error { return s.callInterpreter(answer, r, ws.ID, clientOf(access, g)) })
 	if err != nil && answer.to.begun {
 		if r.Context().Err() == nil && err != errClientGone {
 			s.Log.Warn("broke off an answer of the interpreter", "actor", ws.ID, "error", err) // The client cannot be told why.

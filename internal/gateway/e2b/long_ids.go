@@ -21,6 +21,8 @@ import (
 const (
 	// secretLength is what a label leaves beside the longest id of a tenant's. It holds 55 bits, and each guess costs a request.
 	secretLength = 11
+	// keyPartLength is how much of a secret tells one API key from another.
+	keyPartLength = 6
 	// longestID is what a label leaves after a port.
 	longestID = 63 - len("65535-")
 )
@@ -42,9 +44,30 @@ func actorOf(id string) actor.ID {
 	return actor.ID(id)
 }
 
-// secretOf returns the secret of a long id. It is the same for every API key, since programs store ids and compare them.
-func (s *Server) secretOf(id actor.ID) string {
-	sum := sha256.Sum256([]byte("preview " + s.Tokens.Mint(token.Grant{Scope: token.ScopeInside, Name: string(id)})))
+// secretOf returns the secret of the long id that goes with an access token, so that its previews end with its API key.
+// The secret ends in a check of its start, by which isSecretOf knows it whatever has become of that key.
+func (s *Server) secretOf(id actor.ID, access token.Grant) string {
+	secret := digestOf(s.Tokens.Mint(access))
+	if len(access.Lineage) == 0 && access.Expires.IsZero() {
+		return secret // This is the cluster's own token, which never ends.
+	}
+	return s.withCheck(id, secret[:keyPartLength])
+}
+
+func (s *Server) withCheck(id actor.ID, keyPart string) string {
+	return (keyPart + digestOf(keyPart+s.Tokens.Mint(accessGrant(clustersOwn, id))))[:secretLength]
+}
+
+// isSecretOf reports whether secretOf could have returned a secret for an id.
+func (s *Server) isSecretOf(id actor.ID, secret string) bool {
+	admins := s.secretOf(id, accessGrant(clustersOwn, id))
+	return equalSecrets(secret, admins) || equalSecrets(secret, s.withCheck(id, secret[:keyPartLength]))
+}
+
+var clustersOwn = token.Grant{Scope: token.ScopeAdmin}
+
+func digestOf(text string) string {
+	sum := sha256.Sum256([]byte("preview " + text))
 	return strings.ToLower(base32.StdEncoding.EncodeToString(sum[:])[:secretLength])
 }
 
@@ -54,7 +77,7 @@ func (s *Server) shownID(r *http.Request, g token.Grant, ws registry.Workspace) 
 	if !overHTTPS || ws.Public != nil || !g.Allows(ws.ID) || len(ws.ID)+1+secretLength > longestID {
 		return string(ws.ID)
 	}
-	return string(ws.ID) + "-" + s.secretOf(ws.ID)
+	return string(ws.ID) + "-" + s.secretOf(ws.ID, accessGrant(g, ws.ID))
 }
 
 // apiLabel is what the SDK puts before E2B_DOMAIN, for the calls that take an API key.
@@ -64,7 +87,7 @@ func usesDomain(r *http.Request) bool { return strings.HasPrefix(r.Host, apiLabe
 
 // ShortID returns the actor's id in a long id. It leaves any id whose secret is wrong, since that may be the name of another actor.
 func (s *Server) ShortID(long string) string {
-	if id := actorOf(long); string(id) != long && equalSecrets(long[len(id)+1:], s.secretOf(id)) {
+	if id := actorOf(long); string(id) != long && s.isSecretOf(id, long[len(id)+1:]) {
 		return string(id)
 	}
 	return long

@@ -2,7 +2,6 @@ package e2b
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -13,7 +12,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/auth/token"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/registry"
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // oneRevoked is a registry in which the token "revoked" is so.
@@ -41,6 +39,9 @@ func TestARevokedKeysLongIDOpensNoPort(t *testing.T) {
 	ws := registry.Workspace{ID: id, Grants: []token.Grant{accessGrant(revoked, id), accessGrant(good, id)}}
 	opens := func(key token.Grant) bool {
 		longID := s.shownID(httptest.NewRequest(http.MethodGet, "https://api.sandboxes.test/", nil), key, ws)
+		if short := s.ShortID(longID); short != string(id) {
+			t.Errorf("%s names %s", longID, short)
+		}
 		ctx := context.WithValue(t.Context(), waitKey{}, time.Minute)
 		r := httptest.NewRequestWithContext(ctx, http.MethodGet, "https://3000-"+longID+".sandboxes.test/", nil)
 		to, _ := addressOf(r)
@@ -50,8 +51,10 @@ func TestARevokedKeysLongIDOpensNoPort(t *testing.T) {
 	if !opens(good) {
 		t.Fatal("a good key's long id opens no port")
 	}
-	if opens(revoked) {
-		err = errors.New("the long id that a key was told still opens a port, though the key has been revoked")
+	if opens(clustersOwn) {
+		t.Error("the long id of a key that has not connected opens a port")
 	}
-	knownbug.Expect(t, "KD-42", err)
+	if opens(revoked) {
+		t.Error("the long id that a key was told still opens a port, though the key has been revoked")
+	}
 }

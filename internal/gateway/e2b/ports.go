@@ -164,11 +164,11 @@ func (s *Server) portGrant(r *http.Request, to address, ws registry.Workspace) (
 		prefix := string(ws.ID[:len(ws.ID)-idLength])
 		return token.Grant{Scope: token.ScopeActor, Name: string(ws.ID), Payer: "public " + prefix}, nil
 	}
-	hasLongID := to.secret != "" && equalSecrets(to.secret, s.secretOf(to.id))
 	for _, g := range ws.Grants {
 		access := s.Tokens.Mint(g)
 		want := trafficToken(ws, access)
 		inHeader := equalSecrets(want, r.Header.Get(headerTraffic))
+		hasLongID := to.secret != "" && equalSecrets(to.secret, s.secretOf(to.id, g))
 		inHostName := ws.Public == nil && (hasLongID || equalSecrets(want, to.nextLabel))
 		if inHeader || inHostName {
 			texts = append(texts, access)

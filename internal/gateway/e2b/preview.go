@@ -88,6 +88,13 @@ func (s *Server) visitorOf(r *http.Request) (from netip.Addr, scheme string) {
 	return from, scheme
 }
 
+// cameThroughProxy reports whether the other end of a request's connection may not be its client. A false claim harms only its maker.
+func (s *Server) cameThroughProxy(r *http.Request) bool {
+	has := func(name string) bool { return r.Header[name] != nil }
+	marks := []string{headerForwardedProto, headerForwardedFor, "Forwarded", "Via"}
+	return slices.ContainsFunc(marks, has) || s.trusts(addressIn(r.RemoteAddr))
+}
+
 func (s *Server) trusts(proxy netip.Addr) bool {
 	return slices.ContainsFunc(s.TrustedProxies, func(n net.IPNet) bool { return n.Contains(proxy.AsSlice()) })
 }

@@ -107,9 +107,11 @@ func (s *Server) reboot(ctx context.Context, ws registry.Workspace) error {
 		if rollbacks == ws.Told+1 {
 			ws.Told = rollbacks
 		}
-		for i, run := range ws.Clients {
-			if rollbacks == run.Told+1 {
-				ws.Clients[i].Told = rollbacks
+		for _, runs := range [][]registry.ClientRun{ws.Clients, ws.Links} {
+			for i, run := range runs {
+				if rollbacks == run.Told+1 {
+					runs[i].Told = rollbacks
+				}
 			}
 		}
 		for i, caller := range ws.Callers {

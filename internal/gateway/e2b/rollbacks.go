@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -27,7 +28,7 @@ import (
 type client int
 
 const (
-	// anyClient stands for a caller with no access token of its own, such as one with an API key or a signed URL.
+	// anyClient stands for a caller with no access token of its own, such as one with an API key.
 	anyClient client = -1
 	creator   client = 0
 	// maxRuns bounds Workspace.Clients. It is a judgement.
@@ -35,6 +36,21 @@ const (
 	// clientMark comes between an access token and its client's number. The number needs no signature, since it allows nothing.
 	clientMark = "~"
 )
+
+// links returns the client that stands for all who follow the URLs which c has signed. They are told apart from c, so that
+// neither uses up the other's notice. Such a client is below anyClient.
+func (c client) links() client { return anyClient - 1 - c }
+
+// signer is the reverse of links. It returns any other client as it is.
+func (c client) signer() client { return max(c, c.links()) }
+
+// linksOf returns a workspace whose clients stand for the links of those of ws.
+func linksOf(ws registry.Workspace) registry.Workspace {
+	if ws.Links == nil {
+		ws.Links = []registry.ClientRun{{}}
+	}
+	return registry.Workspace{Clients: ws.Links, Connects: math.MaxInt64} // No later client then shares the count of an earlier one.
+}
 
 // addClient numbers a client that connects, and that counts as told of so many rollbacks.
 func addClient(ws *registry.Workspace, told uint64) client {
@@ -94,9 +110,8 @@ func (c client) suffix() string {
 	return clientMark + strconv.Itoa(int(c))
 }
 
-// clientOf returns the client that makes a call into a sandbox. g is the grant that has let the call in.
-func clientOf(r *http.Request, g token.Grant) client {
-	text := r.Header.Get(headerAccess)
+// clientOf returns the client that has an access token. g is the grant that has let its call in.
+func clientOf(text string, g token.Grant) client {
 	if text == "" || g.Scope != token.ScopeActor {
 		return anyClient
 	}
@@ -114,6 +129,9 @@ func (c client) told(ws registry.Workspace) uint64 {
 	if c.isKnownTo(ws) {
 		return ws.Clients[c.runIn(ws)].Told
 	}
+	if signer := c.signer(); signer.isKnownTo(ws) {
+		return max(signer.told(ws), signer.told(linksOf(ws)))
+	}
 	return ws.Told
 }
 
@@ -128,7 +146,9 @@ type crashReport struct {
 	to client
 	// rollbacks is the count that the report covers. It is read first, so that it includes no crash that comes after the report.
 	rollbacks uint64
-	// advice is empty unless the sandbox is in a crash loop.
+	// throughProxy is set if only a proxy can acknowledge the report.
+	throughProxy bool
+	// advice may be empty.
 	advice string
 }
 
@@ -158,6 +178,10 @@ func (s *Server) beginTelling(w http.ResponseWriter, r *http.Request, err error)
 	if !ok {
 		return func() {}
 	}
+	report.throughProxy = s.cameThroughProxy(r)
+	if report.throughProxy && report.to != anyClient {
+		report.advice += ". Then go on with a new object from Sandbox.connect, since behind a proxy the old one keeps failing"
+	}
 	conn := listener.ConnOf(r)
 	conn.Pass() // The wait is for a client, so it must hold up no other.
 	tell := s.tellings.begin(report.ws.ID)
@@ -175,18 +199,35 @@ func (s *Server) recordTold(ctx context.Context, report *crashReport) {
 	if s.restoreEnv(ctx, report.ws, report.rollbacks) != nil {
 		return
 	}
-	_, _ = s.Registry.Workspaces().Change(ctx, report.ws, func(ws *registry.Workspace) error {
+	ws, err := s.Registry.Workspaces().Change(ctx, report.ws, func(ws *registry.Workspace) error {
 		report.noteArrival(ws)
 		return nil
 	})
+	if caller := report.to.callerIn(&ws); err == nil && caller != nil {
+		_ = s.Registry.Workspaces().NoteKeyTold(ctx, ws, *caller) // If this fails, the key may be told again.
+	}
 }
 
-// noteArrival changes a workspace once the report has reached its client.
+// noteArrival changes a workspace once the report has been acknowledged.
+//
+// A proxy's acknowledgement proves nothing about its client, and nor does any later call of that client's. So behind a proxy, a client
+// that may have lost work is never let through again. One that has connected since the crash has lost none, and is told once.
 func (c *crashReport) noteArrival(ws *registry.Workspace) {
 	ws.Told = max(ws.Told, c.rollbacks)
-	if c.to.isKnownTo(*ws) {
-		c.to.noteTold(ws, c.rollbacks)
-		c.to.noteCallerTold(ws, c.rollbacks)
+	to := c.to.signer()
+	caller := to.callerIn(ws)
+	connectedSince := caller != nil && caller.At >= c.rollbacks
+	switch {
+	case !to.isKnownTo(*ws) || c.throughProxy && !connectedSince:
+	case to != c.to:
+		links := linksOf(*ws)
+		to.noteTold(&links, c.rollbacks)
+		ws.Links = links.Clients
+	default:
+		to.noteTold(ws, c.rollbacks)
+		if caller != nil {
+			caller.Told = max(caller.Told, min(caller.At, c.rollbacks))
+		}
 	}
 }
 

@@ -216,7 +216,7 @@ func (s *Server) connect(w http.ResponseWriter, r *http.Request, g token.Grant) 
 			status = http.StatusCreated
 		}
 		resume(ws, now, life)
-		connected = connectCaller(ws, key, rec.Rollbacks)
+		connected = s.connectCaller(looking, ws, key, rec.Rollbacks)
 		others := slices.DeleteFunc(ws.Grants, func(old token.Grant) bool { return s.Tokens.Mint(old) == ours })
 		newest := others[max(0, len(others)-maxGrants+1):]
 		ws.Grants = append(newest, accessGrant(g, ws.ID))

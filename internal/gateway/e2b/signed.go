@@ -182,14 +182,18 @@ func signatureOf(r *http.Request) (signature, error) {
 	return sig, nil
 }
 
-// signer returns the access token that made sig, without its client's number, or "". It tries only creators and the newest clients.
+// signer returns the access token that made sig, or "". It tries only creators and the newest clients.
 func (s *Server) signer(sig signature, sandboxes ...holders) string {
 	for _, sandbox := range sandboxes {
 		for _, g := range sandbox.grants {
 			text := s.Tokens.Mint(g)
 			first := sandbox.newest - newestClients + 1
-			if sig.isBy(text, sandbox, first, sandbox.newest) || first > creator && sig.isBy(text, sandbox, creator, creator) {
-				return text
+			found := sig.madeWith(text, sandbox, first, sandbox.newest)
+			if found == "" && first > creator {
+				found = sig.madeWith(text, sandbox, creator, creator)
+			}
+			if found != "" {
+				return found
 			}
 		}
 	}
@@ -215,7 +219,7 @@ func (s *Server) oldSigner(ctx context.Context, sig signature, sandboxes []holde
 	for ; len(sandboxes) > 0; sandboxes = slices.DeleteFunc(sandboxes, isDone) {
 		for _, sandbox := range sandboxes {
 			for _, g := range sandbox.grants {
-				if text := s.Tokens.Mint(g); sig.isBy(text, sandbox, sandbox.newest-skipped-step+1, sandbox.newest-skipped) {
+				if text := sig.madeWith(s.Tokens.Mint(g), sandbox, sandbox.newest-skipped-step+1, sandbox.newest-skipped); text != "" {
 					return text, nil
 				}
 			}
@@ -228,18 +232,18 @@ func (s *Server) oldSigner(ctx context.Context, sig signature, sandboxes []holde
 	return "", nil
 }
 
-// isBy reports whether one of the clients at the places from first to last made the signature, with its own form of an access token.
-func (sig signature) isBy(text string, sandbox holders, first, last client) bool {
+// madeWith returns the form of an access token with which a client at the places from first to last made the signature, or "".
+func (sig signature) madeWith(text string, sandbox holders, first, last client) string {
 	shared, _ := sig.before.Clone() // SHA-256 can always be cloned.
 	_, _ = io.WriteString(shared, text)
 	for c := max(first, creator); c <= last; c++ {
 		h, _ := shared.Clone()
 		_, _ = io.WriteString(h, sandbox.at(c).suffix()+sig.after)
 		if subtle.ConstantTimeCompare(h.Sum(nil), sig.sum) == 1 {
-			return true
+			return text + sandbox.at(c).suffix()
 		}
 	}
-	return false
+	return ""
 }
 
 // signedBy returns the access token that has signed a request for a file. id may be empty.
