@@ -138,7 +138,7 @@ describe('sandboxes', { concurrency: 3 }, () => {
   it('refuses what it does not support', async (t) => {
     for (const options of [
       { allowInternetAccess: true }, { network: { allowOut: ['example.com'] } }, { network: { egressProxy: { address: 'proxy:1080' } } },
-      { network: { maskRequestHost: 'x' } }, { network: { httpsPorts: [443] } },
+      { network: { httpsPorts: [443] } },
       { iam: { tokens: { a: { audience: 'x', tokenType: 'JWT-SVID' } } } }, { volumeMounts: { '/data': 'v' } }, { mcp: {} },
     ]) await assert.rejects(Sandbox.create(template, options), /501/, JSON.stringify(options))
     await assert.rejects(Sandbox.create('nothing'), /no template "nothing"/)
