@@ -140,7 +140,8 @@ func (b crashedBox) connect() string {
 // reads returns the statuses of two reads with an access token, or else by a URL that it has signed.
 func (b crashedBox) reads(token string, signed bool, header ...string) (statuses [2]int) {
 	path := "/files?path=/guest.py"
-	if sum := sha256.Sum256([]byte("/guest.py:read::" + token)); signed {
+	if signed {
+		sum := sha256.Sum256([]byte("/guest.py:read::" + token))
 		path += "&signature=v1_" + url.QueryEscape(base64.RawStdEncoding.EncodeToString(sum[:]))
 	} else {
 		header = append(header, "X-Access-Token: "+token)
