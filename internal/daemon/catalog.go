@@ -57,6 +57,9 @@ func (d *daemon) startCatalog(ctx context.Context) error {
 	w.StandsAlone = len(d.Registry) == 0
 	w.NeedsTenure = onBucket && w.StandsAlone
 	w.SharesStore = d.sharesStore()
+	if !w.StandsAlone {
+		w.MemoDir = d.Dir
+	}
 	if err := d.untilChecked(ctx, w, w.Begin); err != nil {
 		return err
 	}

@@ -72,20 +72,23 @@ type Mark struct {
 	Logged int64
 	// Claim is the number of the claim that was made at Logged. It is zero until a generation's first segment.
 	Claim uint64
+	// ClaimID is that claim's ID, which no other history has. A mark from before format 9 has none.
+	ClaimID string
 }
 
 // encode writes Reached first, so that etcd's comparison of two values compares the marks.
 func (m Mark) encode() []byte {
-	return []byte(be64(uint64(m.Reached)) + be64(uint64(m.Logged)) + be64(m.Claim))
+	return []byte(be64(uint64(m.Reached)) + be64(uint64(m.Logged)) + be64(m.Claim) + m.ClaimID)
 }
 
 func decodeMark(value []byte) Mark {
 	var fields [24]byte
-	copy(fields[:], value)
+	copied := copy(fields[:], value)
 	return Mark{
 		Reached: int64(binary.BigEndian.Uint64(fields[:])),
 		Logged:  int64(binary.BigEndian.Uint64(fields[8:])),
 		Claim:   binary.BigEndian.Uint64(fields[16:]),
+		ClaimID: string(value[copied:]),
 	}
 }
 

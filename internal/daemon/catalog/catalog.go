@@ -55,8 +55,6 @@ type Catalog struct {
 	Key   *pack.Key // Key is the cluster's data key.
 
 	listed *listedClaims // listed is set in a Writer's own Catalog.
-	// keysCompared replaces mostKeysCompared in a test.
-	keysCompared int
 }
 
 // under returns the same catalog, to be listed and put under q.

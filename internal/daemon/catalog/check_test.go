@@ -13,7 +13,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // copyRegistry copies the registry's disk, and returns the function that puts the copy back.
@@ -324,15 +323,32 @@ func TestANodeThatLostTouchWaitsUntilItCanCheck(t *testing.T) {
 
 // A registry and its store were copied together, and both pairs have gone on, and have then been idle.
 func TestCheckRefusesAStoreWhoseOtherHistoryHasBeenPruned(t *testing.T) {
+	checkOtherHistory(t, func(r *rig, name string, changes int) {
+		for i := range changes {
+			r.change(fmt.Sprint(name, i))
+		}
+	})
+}
+
+// No key of the registry shows its own history, so no comparison of keys could tell, however many it read.
+func TestCheckRefusesAStoreWhoseOtherHistoryLacksADeletion(t *testing.T) {
+	checkOtherHistory(t, func(r *rig, name string, _ int) {
+		if name == "first" {
+			return
+		}
+		_, err := r.reg.Actors().Delete(r.ctx, "early-0")
+		Must(r, err)
+	})
+}
+
+func checkOtherHistory(t *testing.T, change func(r *rig, name string, changes int)) {
 	r := newRig(t)
 	r.fill(1)
 	first, second := r.Catalog, r.copyStore()
 	putBack := r.copyRegistry()
 	work := func(name string, changes, idleClaims int) *node {
 		n := r.start("node")
-		for i := range changes {
-			r.change(fmt.Sprint(name, i))
-		}
+		change(r, name, changes)
 		r.await()
 		for range idleClaims {
 			_, err := r.reg.Catalog().ClaimNumber(r.ctx)
@@ -351,13 +367,4 @@ func TestCheckRefusesAStoreWhoseOtherHistoryHasBeenPruned(t *testing.T) {
 	work("second", 20, 200).kill()
 	Must(t, second.Check(r.ctx, r.reg))
 	wantError(t, "the other history", first.Check(r.ctx, r.reg), ErrStoreBehind)
-
-	t.Run("many-keys", func(t *testing.T) {
-		first.keysCompared = 10 // The records of the early actors come first, and both histories have those.
-		var bug error
-		if err := first.Check(r.ctx, r.reg); !errors.Is(err, ErrStoreBehind) {
-			bug = fmt.Errorf("the check of a registry with more keys than it compares gives %v", err)
-		}
-		knownbug.Expect(t, "KB-10", bug)
-	})
 }

@@ -83,6 +83,8 @@ type header struct {
 	Point logmark.Point `json:",omitzero"`
 	// Claim is the ID of the claim that was made at revision To.
 	Claim string `json:",omitzero"`
+	// Logged is the ClaimID of a mark that had reached To. Only a snapshot has it, and only if the mark was rising meanwhile.
+	Logged string `json:",omitzero"`
 	// Parts has the numbers of the objects that hold its earlier changes, in order. A later change to a key replaces an earlier one.
 	Parts []uint64 `json:",omitzero"`
 	// Pages counts the first Parts that hold no deletion and no key twice. A reader need not keep those in memory.

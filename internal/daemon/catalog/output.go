@@ -29,6 +29,9 @@ type output struct {
 	// checkTenure is set for a snapshot that needs a notice. See notice.go.
 	checkTenure func(context.Context) error
 
+	// markRises is set for a snapshot that is written beside the segments. The mark stands still for a term's first.
+	markRises bool
+
 	doubtedUpTo int64                    // doubtedUpTo is zero if findSaves has nothing to do. See saves.go.
 	saves       map[string]registry.Save // saves has, by key, what findSaves must look for.
 

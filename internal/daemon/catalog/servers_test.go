@@ -16,7 +16,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 	"github.com/torpor-dev/torpor/internal/storage/store/roster"
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // onServers starts some store servers, a registry with one template, and a writer. The rig's client is the writer's own.
@@ -374,22 +373,4 @@ func TestARebuildNeedsEveryServerOfTheJoinFile(t *testing.T) {
 	if report, err := b.Run(r.ctx); err != nil || report.Actors != 1 {
 		t.Fatalf("without that server, the rebuild gave %+v, %v", report, err)
 	}
-}
-
-func TestNoOldRegistryPassesWithOneHolderDownAndTheOthersOld(t *testing.T) {
-	r, c, kill := onServers(t, 4)
-	kill()
-	r.reg = r.server.Connect(t)
-	end, holders := r.outdateRegistry(c)
-	holders[0].Kill()
-	for _, s := range holders[1:] {
-		_, err := s.Delete(r.ctx, end.ID())
-		Must(t, err)
-	}
-	w := &Writer{Catalog: Catalog{Store: c.Store(""), Key: r.Key}, Registry: r.server.Connect(t), Node: "node", Log: quiet}
-	var err error
-	if w.Begin(r.ctx) == nil {
-		err = errors.New("a node has started on an old registry")
-	}
-	knownbug.Expect(t, "KB-5", err)
 }

@@ -52,6 +52,7 @@ func (o *output) writeSnapshot(ctx context.Context) (snapshot, error) {
 	if err := o.addAll(ctx, changes); err != nil {
 		return snapshot{}, err
 	}
+	o.header.Logged = o.segmentAt(ctx, last.Revision)
 	if err := o.findSaves(ctx); err != nil {
 		return snapshot{}, err
 	}
@@ -75,6 +76,26 @@ func (o *output) writeSnapshot(ctx context.Context) (snapshot, error) {
 		revision: last.Revision,
 		size:     o.stored,
 	}, nil
+}
+
+// markWait bounds a snapshot's wait for the mark. A store that is full may need the snapshot before it takes a segment.
+const markWait = 2 * time.Second
+
+// segmentAt returns the ClaimID of a mark that has reached a revision, or "" if the mark is not rising.
+func (o *output) segmentAt(ctx context.Context, revision int64) string {
+	if !o.markRises {
+		return ""
+	}
+	ctx, cancel := context.WithTimeout(ctx, markWait)
+	defer cancel()
+	if o.reg.AwaitCatalog(ctx, revision, true) != nil {
+		return ""
+	}
+	state, err := o.reg.Catalog().State(ctx)
+	if err != nil || state.Reached < revision {
+		return ""
+	}
+	return state.ClaimID
 }
 
 // announce puts a snapshot's last part, and then reads the registry. If that has been put back meanwhile, the era ends

@@ -1,0 +1,116 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"github.com/torpor-dev/torpor/internal/storage/store"
+	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
+)
+
+// recordWithMemo runs a node until its memo has a new change, and then kills it.
+func (r *rig) recordWithMemo(dir, key string) {
+	w := &Writer{Catalog: r.Catalog, Registry: r.server.Connect(r), Node: "node", Log: quiet, MemoDir: dir}
+	Eventually(r, func() error { return w.Begin(r.ctx) })
+	ctx, cancel := context.WithCancel(r.ctx)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+	defer w.Registry.Close()
+	running.Go(func() { _ = w.Run(ctx) })
+	r.change(key)
+	r.await()
+	claim := r.state().Claim
+	Eventually(r, func() error {
+		seen, err := readMemo(dir)
+		if err == nil && (seen.lineage != r.reg.Catalog().Lineage() || seen.claim < claim) {
+			return fmt.Errorf("the memo is %v, and the mark has claim %d", seen, claim)
+		}
+		return err
+	})
+}
+
+func TestNoOldRegistryPassesWithOneHolderDownAndTheOthersOld(t *testing.T) {
+	r, c, kill := onServers(t, 4)
+	kill()
+	putBack := r.copyRegistry()
+	r.reg = r.server.Connect(t)
+	old := map[store.Object]bool{}
+	for _, o := range r.everything() {
+		old[o] = true
+	}
+	dir := t.TempDir()
+	r.recordWithMemo(dir, "confirmed")
+	start := func(dir string) (*Writer, error) {
+		own := Catalog{Store: c.Store(""), Key: r.Key}
+		w := &Writer{Catalog: own, Registry: r.server.Connect(t), Node: "node", Log: quiet, MemoDir: dir}
+		return w, w.Begin(r.ctx)
+	}
+	_, err := start(dir)
+	Must(t, err)
+
+	putBack()
+	segments := r.objects(kindSegment)
+	var down *Server
+	for _, s := range c.Servers {
+		if _, err := s.Get(r.ctx, segments[len(segments)-1].ID(), 0, -1); err == nil {
+			down = s
+		}
+	}
+	all := r.everything()
+	down.Kill()
+	for _, o := range all {
+		for _, s := range c.Servers {
+			if s != down && !old[o] {
+				_, err := s.Delete(r.ctx, o.ID())
+				Must(t, err)
+			}
+		}
+	}
+	w, err := start(dir)
+	wantError(t, "the start of a node that has seen more", err, ErrStoreBehind)
+	if w.IsFinal(err) {
+		t.Error("the node does not wait for the server that is down")
+	}
+
+	// This is F6 of the failure model. If the node's disk is old or new too, all is as after a power cut with one dead machine.
+	_, err = start(t.TempDir())
+	Must(t, err)
+
+	down.Start()
+	Eventually(t, func() error {
+		if w, err := start(dir); !w.IsFinal(err) {
+			return fmt.Errorf("with every server up, the start gave %v", err)
+		}
+		return nil
+	})
+}
+
+func TestAMemoHoldsUpNoRegistryThatHasBeenRebuilt(t *testing.T) {
+	r := newRig(t)
+	dir := t.TempDir()
+	Must(t, writeMemo(dir, memo{lineage: "an earlier and rather longer lineage than any real one", claim: 1 << 40}))
+	r.recordWithMemo(dir, "key")
+}
+
+func TestADamagedMemoSaysNothing(t *testing.T) {
+	dir, sound := t.TempDir(), memo{lineage: "abc", claim: 1234}
+	Must(t, writeMemo(dir, sound))
+	if seen, err := readMemo(dir); seen != sound || err != nil {
+		t.Fatalf("the memo reads as %v, %v", seen, err)
+	}
+	for i := range len(sound.String()) {
+		flipped := []byte(sound.String())
+		flipped[i] ^= 1
+		for _, text := range [][]byte{flipped, flipped[:i]} {
+			Must(t, os.WriteFile(filepath.Join(dir, memoName), text, 0o600))
+			if seen, err := readMemo(dir); seen != (memo{}) || err != nil {
+				t.Errorf("%q reads as %v, %v", text, seen, err)
+			}
+		}
+	}
+}
