@@ -19,7 +19,7 @@ type Members struct {
 	Members []Member `json:"members"`
 	// Missing has the nodes that have died, or were stopped without a drain. They do not count for Ready, and MayStop leaves them out.
 	Missing []Member `json:"missing,omitempty"`
-	// Obstacles is set only by MayStop, and says why the machine or zone is not Ready to stop.
+	// Obstacles is set only by MayStop and Census, and has the reasons against Ready that no member shows.
 	Obstacles []string `json:"obstacles,omitempty"`
 }
 
@@ -49,6 +49,12 @@ func (c *Client) Undrain(ctx context.Context, name string) (n Node, err error) {
 // Members examines every registry member, store server and live node.
 func (c *Client) Members(ctx context.Context) (m Members, err error) {
 	_, err = c.callAPI(ctx, http.MethodGet, "/v1/members", nil, &m)
+	return m, err
+}
+
+// Census is like Members, but is Ready only if a count that begins with the call finds every pack with all its copies.
+func (c *Client) Census(ctx context.Context) (m Members, err error) {
+	_, err = c.callAPI(ctx, http.MethodGet, "/v1/members?census=true", nil, &m)
 	return m, err
 }
 

@@ -850,6 +850,7 @@ paths:
       parameters:
         - {name: machine, in: query, description: Ask only whether this machine may stop., schema: {type: string}}
         - {name: zone, in: query, description: Ask only whether this zone may stop., schema: {type: string}}
+        - {name: census, in: query, description: "Also count the copies of every pack, as a machine or a zone always does.", schema: {type: boolean}}
       responses:
         "200":
           description: If it is ready, any one of them may be restarted.
@@ -859,7 +860,7 @@ paths:
                 type: object
                 properties:
                   ready: {type: boolean}
-                  obstacles: {type: array, items: {type: string}, description: Why the machine or zone may not stop.}
+                  obstacles: {type: array, items: {type: string}, description: "Why the machine or zone may not stop, or what the census has found."}
                   missing:
                     type: array
                     description: The nodes that have died, or were stopped without a drain.

@@ -22,7 +22,7 @@ func readyCommand() *cobra.Command {
 		Use:   "ready",
 		Short: "Say whether every process of the cluster serves, so that one may be restarted",
 		Long: "Say whether every registry member, store server and live node serves, so that one may be restarted.\n" +
-			"It fails if not, while the store is full or refuses saves, and until the copies that a store server lacked at its start are back.\n" +
+			"It fails if not, while the store is full or refuses saves, and until every pack has all its copies, which it has the nodes count.\n" +
 			"It also fails if a node has died, unless --nodes says how many are enough. Only --nodes misses one that was stopped.\n" +
 			"With --machine or --zone, it says only whether all the processes there may stop, and others may be down.",
 		Args: takes(0),
@@ -42,7 +42,7 @@ func readyCommand() *cobra.Command {
 				found, err := c.MayStop(ctx, *machine, *zone)
 				return found, found.Obstacles, err
 			}
-			found, err := c.Members(ctx)
+			found, err := c.Census(ctx)
 			counted := slices.Clone(found.Members)
 			for _, m := range found.Missing {
 				if m.State == "down" && !cmd.Flags().Changed("nodes") {
@@ -50,7 +50,7 @@ func readyCommand() *cobra.Command {
 					counted = append(counted, m)
 				}
 			}
-			return found, problems(counted), err
+			return found, append(problems(counted), found.Obstacles...), err
 		}
 		for {
 			found, obstacles, err := look()

@@ -24,3 +24,11 @@ func (d *daemon) mayStop(ctx context.Context, machine, zone string) ([]actor.Mem
 	obstacles, err := stop.Obstacles(ctx)
 	return members, obstacles, err
 }
+
+// checkCopies counts the copies on the store servers. A folder or a bucket keeps its own.
+func (d *daemon) checkCopies(ctx context.Context) error {
+	if census := d.census.Load(); census != nil {
+		return census.CheckWhole(ctx)
+	}
+	return nil
+}

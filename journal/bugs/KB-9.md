@@ -30,7 +30,11 @@ A model ran `ready` 226 times on five nodes under `--hurry`, while actors were s
 A full disk was not tried. By reading, a false alarm lasts only until repair's next census.
 `recordedStarts` gained a mutex and returns a copy, as the registry does. Its tests are as strict. The new test passed 32 times of 32 on a busy machine.
 
-## Still open
+## The rest
 
-`TestAStartComesOffTheRecordIfAPutSinceTheLastSurveyIsUndone` shows what is left, with a real server and no survey between the put and the setback.
-The server then gives just the status that the node last saw, so no comparison of statuses can tell. Each node that puts would have to share a count of its puts, and that was not built.
+With no survey between the put and the setback, the server gives just the status that the node last saw, so no comparison of statuses can tell. To share a count of each node's puts was weighed.
+Instead `torpor ready` now asks for a census that begins with its call (`repair/whole.go`). The other servers have the pack, so it shows as short, and a few such packs are repaired at once.
+
+A pack must be short in four answers in a row, since a busy store always has a put that is half done. Plain `GET /v1/members` takes no census, because `torpor status` and scripts poll it. Its time at full size was not measured.
+
+    go test ./internal/storage/store/repair -run TestACensus

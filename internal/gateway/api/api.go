@@ -88,6 +88,8 @@ type Config struct {
 	WakeTimes func(context.Context, actor.UID, []actor.TimelineEntry) (_ []actor.WakeTimes, untimedOn []string)
 	// MayStop is like Members, and also returns the reasons why a machine, or else a zone, may not stop.
 	MayStop func(ctx context.Context, machine, zone string) ([]actor.Member, []string, error)
+	// CheckCopies says why not, unless a census that begins now finds every pack with all its copies.
+	CheckCopies func(context.Context) error
 	// Draining reports whether this node is on its way out.
 	Draining func() bool
 	Metrics  *metrics.Metrics
@@ -169,7 +171,7 @@ func New(cfg Config) http.Handler {
 	s.handle("GET /v1/nodes/{name}", observers, s.getNode)
 	s.handle("POST /v1/nodes/{name}/drain", admins, s.drainNode, "streams", "force")
 	s.handle("DELETE /v1/nodes/{name}/drain", admins, s.drainNode)
-	s.handle("GET /v1/members", observers, s.withRegistryTimeout(s.listMembers), "machine", "zone")
+	s.handle("GET /v1/members", observers, s.withRegistryTimeout(s.listMembers), "machine", "zone", "census")
 	s.handle("GET /v1/revision", anyToken, s.withRegistryTimeout(s.getRevision))
 	s.handle("GET /v1/overview", observers, s.getOverview)
 	s.handle("GET /metrics", observers, infallible(cfg.Metrics.Handler().ServeHTTP))

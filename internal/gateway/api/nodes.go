@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -95,8 +96,13 @@ func (s *server) drainMissingNode(ctx context.Context, w http.ResponseWriter, na
 
 // listMembers lists every process of the cluster: nodes, registry members and store servers.
 func (s *server) listMembers(w http.ResponseWriter, r *http.Request) error {
-	if len(r.URL.Query()) > 0 {
+	query := r.URL.Query()
+	if query.Has("machine") || query.Has("zone") {
 		return s.askMayStop(w, r)
+	}
+	census, err := strconv.ParseBool(cmp.Or(query.Get("census"), "false"))
+	if err != nil {
+		return actor.Errorf(actor.BadRequest, "census must be true or false")
 	}
 	members, err := s.Members(r.Context())
 	if err != nil {
@@ -107,7 +113,14 @@ func (s *server) listMembers(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	unsettled := slices.ContainsFunc(members, func(m actor.Member) bool { return m.Problem != "" })
-	return httpx.Reply(w, http.StatusOK, map[string]any{"ready": !unsettled, "members": members, "missing": missing})
+	answer := map[string]any{"ready": !unsettled, "members": members, "missing": missing}
+	if census && !unsettled {
+		if err := s.CheckCopies(r.Context()); err != nil {
+			answer["ready"] = false
+			answer["obstacles"] = []string{err.Error()}
+		}
+	}
+	return httpx.Reply(w, http.StatusOK, answer)
 }
 
 // askMayStop is listMembers for a caller who means to stop one machine or zone.

@@ -2,9 +2,9 @@ package repair_test
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,7 +16,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/repair"
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // replaceDisk starts a server again on an empty disk, and marks it as it would mark itself.
@@ -261,7 +260,7 @@ func TestEitherNameOfOneAddressCanBeRetired(t *testing.T) {
 }
 
 // No survey comes between the put and the setback, since none is due for an hour.
-func TestAStartComesOffTheRecordIfAPutSinceTheLastSurveyIsUndone(t *testing.T) {
+func TestACensusSeesThatAPutSinceTheLastSurveyIsUndone(t *testing.T) {
 	r := newRig(t, 3, 5)
 	server, oldDisk := r.Servers[0], t.TempDir()
 	server.Kill()
@@ -285,7 +284,7 @@ func TestAStartComesOffTheRecordIfAPutSinceTheLastSurveyIsUndone(t *testing.T) {
 		case record = <-starts.recorded:
 		case asked <- make(chan struct{}):
 		case <-ctx.Done():
-			knownbug.CannotTell(t, "KB-9", "the start was not recorded in time")
+			t.Fatal("the start was not recorded in time")
 		}
 	}
 	late := NewID()
@@ -304,10 +303,21 @@ func TestAStartComesOffTheRecordIfAPutSinceTheLastSurveyIsUndone(t *testing.T) {
 		}
 		return cfg.Census.NoteStatus(t.Context(), server.Name, status)
 	})
-	record, err := starts.FilledStarts(ctx)
-	Must(t, err)
-	if record[server.Addr] != "" && !server.Has(late) {
-		err = errors.New("the server counts as filled, and lacks a pack")
+	Eventually(t, func() error { return cfg.Census.CheckWhole(ctx) })
+	if !server.Has(late) {
+		t.Error("the store counts as whole, and a server lacks a pack")
 	}
-	knownbug.Expect(t, "KB-9", err)
+}
+
+func TestACensusWithNoRepairNamesThePacksThatAreShort(t *testing.T) {
+	r := newRig(t, 3, 5)
+	census := &repair.Census{Store: r.st}
+	Eventually(t, func() error { return census.CheckWhole(t.Context()) })
+	short := NewID()
+	for _, s := range r.Servers[:2] {
+		Must(t, s.Put(t.Context(), short, Pack(short, 4096)))
+	}
+	if err := census.CheckWhole(t.Context()); err == nil || !strings.Contains(err.Error(), "1 packs have fewer than 3") {
+		t.Errorf("with a pack on two servers, the census gives %v", err)
+	}
 }
