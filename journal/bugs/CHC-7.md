@@ -1,7 +1,5 @@
 # CHC-7. Two tests failed by chance in a whole run
 
-It is still open.
-
 ## How it showed
 
 A run of the suite on a clean clone of e2f7c94b failed two tests that had passed at 44c8092b.
@@ -11,11 +9,19 @@ A run of the suite on a clean clone of e2f7c94b failed two tests that had passed
 
 ## Cause
 
-That of the first is not known. The node may have had a good copy that the test missed, but a wrong answer has not been ruled out. The second came on saturated processors.
+The first was the test's fault. A put that is slow at one store server goes on to the fourth, and the save completes with three copies. The slow server stores its own later.
+If that comes after the test has damaged three, there is a good fourth. The guest reads it, and repair mends the others. A model stopped one server from the last pause until the damage was done:
+
+| | tries | the guest answered | the answer was wrong | good copies found afterwards |
+|---|---|---|---|---|
+| one server is slow | 8 | 7 | 0 | 1 or 3 |
+| none is slow | 10 | 0 | | |
+
+That cannot be proved of the one recorded failure, but its saturated processors suit it. The second failure is [NEW-690](NEW-690.md).
 
 ## Fix
 
-None was tried, and neither test was changed.
+If the guest answers, the test checks the audit against the model, and must find a good copy in the store. It damages that too, and still needs two refusals in a row.
 
 ## Test
 
