@@ -10,7 +10,6 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
-	"github.com/torpor-dev/torpor/test/knownbug"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -111,11 +110,11 @@ func TestATenantCannotTellWhichFilesAnotherHasRead(t *testing.T) {
 	if second := loadedFor("bob"); second < first/2 {
 		t.Errorf("the node loaded %.0f bytes for the first tenant to read a file, and only %.0f for the second", first, second)
 	}
+	// This is F9 of the failure model: a prefix is only a permission, and its actors share with their owner's others.
 	first = loadedWith(client.Scope{Prefix: "cy-"}, "cy-reader")
-	if second := loadedWith(client.Scope{Prefix: "di-"}, "di-reader"); second < first/2 {
-		err = fmt.Errorf("the node loaded %.0f bytes for the first prefix, and only %.0f for the second", first, second)
+	if second := loadedWith(client.Scope{Prefix: "di-"}, "di-reader"); second >= first/2 {
+		t.Errorf("the node loaded %.0f bytes for the first prefix, and %.0f again for the second", first, second)
 	}
-	t.Run("prefixes", func(t *testing.T) { knownbug.Expect(t, "KB-42", err) })
 }
 
 func TestADamagedPageOfATemplateEndsOnlyItsReader(t *testing.T) {

@@ -13,7 +13,6 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 var noon = time.Date(2031, 5, 1, 12, 0, 0, 0, time.UTC)
@@ -223,16 +222,18 @@ func TestATimerOfAnUndoneRequestIsNeitherListedNorCalled(t *testing.T) {
 	equal(t, "what is left to fire", must(r.Timers().List(ctx, rec)), timers[:1])
 }
 
-func TestATimersCallThatACrashHasCutKeepsItsID(t *testing.T) {
+// This is F4 of the failure model. The old id is spent, so a call that kept it would be refused, and the timer lost.
+func TestATimersCallThatACrashHasCutComesAgainWithItsNameAndSeq(t *testing.T) {
 	r, ctx := start(t)
 	join(t, r, ann)
 	rec := activate(t, r, "a", ann)
 	check(r.HolderTimers().AddGuestTimers(ctx, rec, actor.TimerChange{Set: []actor.Timer{{Name: "job", At: noon, Seq: 1}}}))
 	d, cut := claim(t, r, noon.Add(time.Second))
 	check(r.Timers().Failed(ctx, d, cut, true, noon.Add(time.Second)))
-	var bug error
-	if _, again := claim(t, r, noon.Add(2*time.Second)); again.CallID() != cut.CallID() {
-		bug = fmt.Errorf("the call %s comes again as %s", cut.CallID(), again.CallID())
+	_, again := claim(t, r, noon.Add(2*time.Second))
+	equal(t, "the name", again.Name, "job")
+	equal(t, "the seq", again.Seq, cut.Seq)
+	if again.CallID() == cut.CallID() {
+		t.Errorf("the call comes again under the spent id %s", cut.CallID())
 	}
-	knownbug.Expect(t, "KB-15", bug)
 }

@@ -1,7 +1,6 @@
 package router
 
 import (
-	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/nodetest"
 	"github.com/torpor-dev/torpor/internal/registry"
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // ticking is a guest that always has a timer within a second, and so stays awake in the background.
@@ -68,7 +66,8 @@ func TestACrashCountsWhatWasComputedInTheBackground(t *testing.T) {
 }
 
 // The guest wakes by itself after its checkpoint, and changes only its memory. No client has seen that.
-func TestACrashCountsLightWorkInTheBackground(t *testing.T) {
+// This is F3 of the failure model.
+func TestACrashThatUndoesOnlyUnseenLightWorkRaisesOnlyTheEpoch(t *testing.T) {
 	t.Parallel()
 	guests := make(chan *nodetest.Instance, 1)
 	g := newRig(t, 1, 1, roomToStayAwake, func(cfg *node.Config) {
@@ -89,10 +88,10 @@ func TestACrashCountsLightWorkInTheBackground(t *testing.T) {
 	g.await(guest.Stopped)
 	close(tick)
 	g.awaitClosing(worked)
+	before := g.record(w.ID)
 	g.check(g.fence(w.ID))
-	var uncounted error
-	if g.record(w.ID).Rollbacks == 0 {
-		uncounted = errors.New("the guest had run since its checkpoint, and no rollback was counted")
+	g.want(g.do(0, durableCall(w.ID, "2", "/")), "1 2")
+	if after := g.record(w.ID); after.Rollbacks != 0 || after.Head.Epoch <= before.Epoch {
+		t.Errorf("a crash in epoch %d led to checkpoint %d, and %d rollbacks", before.Epoch, after.Head.Epoch, after.Rollbacks)
 	}
-	knownbug.Expect(t, "KD-17", uncounted)
 }

@@ -23,6 +23,7 @@ A call that was cut still comes again under a new id. No fix is possible there: 
 
 Each timer's call to an actor with over 32 lost ranges makes one more read of the registry.
 
-## Still open
+## What is left
 
-`TestATimersCallThatACrashHasCutKeepsItsID` shows the new id. The old one is spent, so a call that kept it would be refused, and the timer lost.
+`TestATimersCallThatACrashHasCutComesAgainWithItsNameAndSeq` shows the new id. The old one is spent, so a call that kept it would be refused, and the timer lost.
+A second reading weighed showing the guest the old id while the ledger takes a new one. That would deliver one id twice, against promise 4, and the name and the seq already serve. It is F4 of the failure model.

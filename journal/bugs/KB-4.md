@@ -29,6 +29,7 @@ the pages spill because neither RAM nor the store can take them, and nobody has 
 
 A spilled page takes 32 more bytes of RAM, which is 8 MiB for each GiB. A page that takes a used slot first reads it.
 
-## Still open
+## What is left
 
-`TestSpilledPagesOutlastDamageToTwoRows` shows the least damage that parity cannot mend: the same page of two rows. More parity would only move that bound.
+`TestDamageToTwoRowsOfSpilledPagesIsDetected` shows the least damage that parity cannot mend: the same page of two rows. More parity would only move that bound, and a second reading found no better.
+Nothing confirmed is lost, and the rollback is counted, so it is F1 of the failure model.

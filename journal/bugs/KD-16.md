@@ -23,6 +23,6 @@ one of over 500 ms still drops such an edit, as it would on a laptop that is shu
 
 A pause that follows an edit to a watched file takes up to 500 ms longer, and the guest keeps its RAM for as long. Any other costs one more call to the sentry.
 
-## Still open
+## What is left
 
-`TestAWatcherWithALongThrottleSeesAnEditAfterASleep` shows it on a real cluster, with a throttle of 2 s.
+`TestALongThrottleStandsStillDuringASleep` shows it on a real cluster. A second reading found only longer waits, which move the bound and delay every pause after an edit. It is F5 of the failure model.

@@ -32,7 +32,7 @@ That costs a read of its cgroup at each look while it has no mark. Lighter work 
 
     go test ./internal/router -run TestACrashCountsWhatWasComputedInTheBackground
 
-## What stays open
+## What is left: F3 of the failure model
 
 That light work is still uncounted, and no fix is possible within promise 265, by which a guest that only polled counts no rollback.
 A poll wakes, changes a few words of memory and blocks again, and so does a counter. To count every wake would bring this bug back for any sandbox that runs a server.
@@ -49,4 +49,4 @@ We ran four E2B sandboxes whose Python thread woke every 2 s, and killed their n
 With ten wakes a second, on a busy machine, all four counted one. By reading, no byte of the guest's reaches a client with no mark: a delivery, an open stream, outbound traffic and the log each set it.
 Only a refusal with `port_closed` speaks of the guest's state without one.
 
-    KNOWN_BUGS=fail go test ./internal/router -run TestACrashCountsLightWorkInTheBackground
+    go test ./internal/router -run TestACrashThatUndoesOnlyUnseenLightWorkRaisesOnlyTheEpoch

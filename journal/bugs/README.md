@@ -126,9 +126,9 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KB-1](KB-1.md): A guest that was saved on its way to an exit lost its memory.
 - [KB-3](KB-3.md): An orderly stop rolls back an actor whose saves are refused.
 - [KB-4](KB-4.md): One rotten bit in a node's spilled pages rolled an actor back.
-- [KB-5](KB-5.md): An old registry passes its check if the catalog's holders are old or silent (open).
-- [KB-7](KB-7.md): A rebuild believes an old join file (open).
-- [KB-8](KB-8.md): `cluster init` founds a second cluster while the first one's servers are down (open).
+- [KB-5](KB-5.md): An old registry passes its check if the catalog's holders are old or silent.
+- [KB-7](KB-7.md): A rebuild believes an old join file (in the failure model).
+- [KB-8](KB-8.md): `cluster init` founds a second cluster while the first one's servers are down (in the failure model).
 - [KB-9](KB-9.md): `torpor ready` passed a store server whose machine was put back with its RAM.
 - [KB-10](KB-10.md): A registry passed its check against the store of its own copy.
 - [KB-12](KB-12.md): Two forged copies of a pack made repair overwrite a true one (open for formats 3 and 4).

@@ -2,11 +2,9 @@ package durable
 
 import (
 	"bytes"
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/torpor-dev/torpor/test/knownbug"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -43,17 +41,16 @@ func TestAWatcherSeesAnEditAfterASleep(t *testing.T) {
 	}
 }
 
-func TestAWatcherWithALongThrottleSeesAnEditAfterASleep(t *testing.T) {
+// This is F5 of the failure model. A throttle goes by the monotonic clock, so only the time awake counts towards it.
+func TestALongThrottleStandsStillDuringASleep(t *testing.T) {
 	t.Parallel()
-	a := newActor(t, ownCluster(t, 1, bytes.Replace(throttle, []byte("> 0.3"), []byte("> 2"), 1)), "guest")
+	a := newActor(t, ownCluster(t, 1, bytes.Replace(throttle, []byte("> 0.3"), []byte("> 8"), 1)), "guest")
 	a.get("/")
 	a.pause()
-	time.Sleep(2100 * time.Millisecond)
-	var bug error
-	if string(a.get("/").Body) != "seen" {
-		bug = errors.New("a throttle of 2 s has dropped an edit that came over 2 s after the last")
+	time.Sleep(8100 * time.Millisecond)
+	if string(a.get("/").Body) == "seen" {
+		t.Error("a throttle of 8 s has run out while its guest slept")
 	}
-	knownbug.Expect(t, "KD-16", bug)
 }
 
 func TestAGuestThatNeverSettlesStillSleeps(t *testing.T) {

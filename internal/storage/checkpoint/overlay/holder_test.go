@@ -14,7 +14,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
 	"github.com/torpor-dev/torpor/internal/support/diskroom"
 	"github.com/torpor-dev/torpor/internal/support/pagecache"
-	"github.com/torpor-dev/torpor/test/knownbug"
 	"github.com/torpor-dev/torpor/test/skip"
 )
 
@@ -145,7 +144,8 @@ func TestSpilledPagesOutlastDamage(t *testing.T) {
 	}
 }
 
-func TestSpilledPagesOutlastDamageToTwoRows(t *testing.T) {
+// This is F1 of the failure model: parity cannot mend the same page of two rows, and the error ends the incarnation.
+func TestDamageToTwoRowsOfSpilledPagesIsDetected(t *testing.T) {
 	const size, row = 1 << 20, 64 << 10
 	pool := &Pool{Dir: t.TempDir(), Warm: &pagecache.Budget{Limit: 2 * size}, Yield: func(int64) {}, Log: storetest.Log(t)}
 	holder := pool.NewHolder()
@@ -155,9 +155,7 @@ func TestSpilledPagesOutlastDamageToTwoRows(t *testing.T) {
 	pages := holder.Hold(t.Context(), want)
 	_, err := holder.file.WriteAt(make([]byte, 2*row), 0)
 	storetest.Must(t, err)
-	got, err := holder.Read(pages[0])
-	if err == nil && !bytes.Equal(got, want[:pageSize]) {
-		t.Error("a damaged page is taken for sound")
+	if _, err := holder.Read(pages[0]); !errors.Is(err, actor.ErrChangesDamaged) {
+		t.Errorf("a page that is beyond repair gave %v", err)
 	}
-	knownbug.Expect(t, "KB-4", err)
 }
