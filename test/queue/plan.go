@@ -15,8 +15,8 @@ const (
 	shortTest = 12.0
 	// batchSeconds bounds the sum of those tests' times.
 	batchSeconds = 60.0
-	// Where a set-up is dear, a test is short unless it takes shortSetUps times as long as that, and a batch may take batchSetUps times.
-	shortSetUps, batchSetUps = 4, 10
+	// Where a package's set-up is dear, those two limits are these multiples of its processor seconds.
+	shortSetUps, batchSetUps = 2, 5
 	// longestBatch keeps a batch far from its timeout, however slow the set-up was when it was measured.
 	longestBatch = 240.0
 	// In a whole run, a batch of unit tests starts as early as a job that takes quickLead seconds longer. So most failures show in
@@ -113,7 +113,7 @@ func raiseRank(j *job, rank float64) {
 
 func (p *planner) addPackage(pkg testPackage) {
 	setUp := p.table.setUpOf(pkg.dir)
-	room := min(max(batchSeconds, batchSetUps*setUp.seconds), longestBatch)
+	room := min(max(batchSeconds, batchSetUps*setUp.processorSeconds()), longestBatch)
 	var batch *job
 	for _, test := range pkg.tests {
 		if slices.Contains(splitTests, pkg.dir+" "+test) {
@@ -124,7 +124,7 @@ func (p *planner) addPackage(pkg testPackage) {
 			continue
 		}
 		j := p.testJob(pkg, test)
-		short := j.needs.seconds < max(shortTest, shortSetUps*setUp.seconds) && !j.last
+		short := j.needs.seconds < max(shortTest, shortSetUps*setUp.processorSeconds()) && !j.last
 		if short && batch != nil && slices.Equal(batch.after, j.after) && batch.needs.seconds+j.needs.seconds <= setUp.seconds+room {
 			batch.absorb(j)
 			continue

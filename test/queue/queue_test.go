@@ -156,7 +156,7 @@ func TestTestsShareADearSetUp(t *testing.T) {
 	known := table{"test/agent TestA": {seconds: 20}, "test/agent TestLong": {seconds: 100}}
 	known["test/agent TestB"], known["test/agent TestC"] = needs{seconds: 70}, needs{seconds: 55}
 	rig.Equal(t, "with no set-up", planned(t, planner{table: known}, pkg), "TestLong 100, TestB 70, TestNew 60, TestC 55, TestA 20")
-	known["test/agent TestMain"] = needs{seconds: 20}
+	known["test/agent TestMain"] = needs{seconds: 20, cores: 2}
 	rig.Equal(t, "with one of 20 s", planned(t, planner{table: known}, pkg), "TestA+TestNew+TestB 170, TestLong 120, TestC 75")
 }
 
