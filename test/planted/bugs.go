@@ -113,8 +113,8 @@ var stepBugs = []bug{
 		step:   "cut: every request of the epoch has begun its response",
 		test:   "TestACutWaitsForTheRequestInProgress",
 		in:     "ShouldCut",
-		sound:  `f.WantsCut() && !f.Inc.AwaitingResponse &&`,
-		broken: `f.WantsCut() &&`,
+		sound:  `if !f.WantsCut() || f.Inc.AwaitingResponse && !f.Inc.MaySplit {`,
+		broken: `if !f.WantsCut() {`,
 	},
 	{
 		promise: 1, name: "split-request-keeps-its-epoch",
@@ -344,7 +344,7 @@ var stepBugs = []bug{
 	{
 		promise: 1, name: "crash-loop-undoes-answers",
 		step:   "a guest that keeps exiting gives only durable answers",
-		test:   "TestAGuestThatAnswersBeforeEachExitUndoesNoAnswerAfterItsThird",
+		test:   "TestAGuestThatAnswersBeforeEachExitUndoesNoAnswerAfterItsFirst",
 		in:     "receive",
 		sound:  `|| ownership.OnProbation(x.rec) ||`,
 		broken: `|| false && ownership.OnProbation(x.rec) ||`,
