@@ -49,6 +49,7 @@ func TestStories(t *testing.T) {
 		"waiting_on_a_fifo", "sparse_files", "punch_hole", "rename_onto_link", "setuid", "other_users",
 		"renamed_folders", "locks_and_watches", "races", "cleared_setuid",
 		"watched_files", "template_files", "template_races", "moved_fifos", "other_names", "deleted_fifos", "watched_last_name",
+		"removed_watch_of_a_deleted_name", "root_is_a_disk", "counters", "notice_of_a_wake",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -103,7 +104,13 @@ func TestStories(t *testing.T) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint("random_calls/", seed), func(t *testing.T) {
 			t.Parallel()
-			r.compareWithLinux(t, fmt.Sprint("SEED=", seed))
+			r.compareWithLinux(t, "random_calls", fmt.Sprint("SEED=", seed))
+		})
+	}
+	for _, sleeps := range []string{"SLEEPS=no", "SLEEPS=yes"} {
+		t.Run("watched_links/"+sleeps, func(t *testing.T) {
+			t.Parallel()
+			r.compareWithLinux(t, "watched_links", sleeps)
 		})
 	}
 }
@@ -168,8 +175,8 @@ func hostPath(v *volume.Volume) string {
 	return fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), v.Root.Fd())
 }
 
-// compareWithLinux makes the same random calls in a sandbox that keeps sleeping, and on the host.
-func (r *nodeParts) compareWithLinux(t *testing.T, seed string) {
+// compareWithLinux tells a story in a sandbox and on the host, with one variable set, and compares the logs of its calls.
+func (r *nodeParts) compareWithLinux(t *testing.T, name, variable string) {
 	mount := func(disk *volumetest.Disk) string {
 		v, err := r.volumes.Attach(disk, diskSize)
 		rig.Check(t, err)
@@ -182,10 +189,10 @@ func (r *nodeParts) compareWithLinux(t *testing.T, seed string) {
 		return strings.Split(string(log), "\n")
 	}
 	linux := mount(r.template.Clone())
-	cmd := exec.Command("/usr/sbin/chroot", linux, "/usr/bin/python3", "/guest.py", "random_calls", "/story")
-	cmd.Env, cmd.Stderr = []string{seed}, t.Output()
+	cmd := exec.Command("/usr/sbin/chroot", linux, "/usr/bin/python3", "/guest.py", name, "/story")
+	cmd.Env, cmd.Stderr = []string{variable}, t.Output()
 	rig.Check(t, cmd.Run())
-	disks := r.tell(t, story{name: "random_calls", env: []string{seed}})
+	disks := r.tell(t, story{name: name, env: []string{variable}})
 	got := calls(mount(disks[len(disks)-1]))
 	want := calls(linux)
 	for i := range want {
@@ -204,6 +211,7 @@ func TestFewDescriptors(t *testing.T) {
 		r := newNodeParts(t)
 		r.tell(t, story{name: "many_files"})
 		r.tell(t, story{name: "watches_and_no_descriptors"})
+		r.tell(t, story{name: "too_many_watches"})
 		return
 	}
 	t.Parallel()

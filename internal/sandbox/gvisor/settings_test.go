@@ -12,17 +12,24 @@ import (
 )
 
 // The guest is moved again and again meanwhile, so its reads must keep their bytes and their deadlines.
-func TestSettingsDoWhatTheyDoOnLinux(t *testing.T) {
+func TestSettingsDoWhatTheyDoOnLinux(t *testing.T) { compareWithLinux(t, "settings.py") }
+
+func TestListenersShareAPortOnlyAsOnLinux(t *testing.T) { compareWithLinux(t, "listeners.py") }
+
+// compareWithLinux runs a file of testdata/programs on the host and in a guest that keeps moving, and compares what they write.
+func compareWithLinux(t *testing.T, program string) {
 	r := newRig(t)
 	onLinux := filepath.Join(r.dir, "on-linux")
-	python := exec.CommandContext(t.Context(), "python3", "testdata/programs/settings.py")
+	// A network namespace keeps the program from the host's ports.
+	python := exec.CommandContext(t.Context(), "unshare", "--net", "sh", "-c", `ip link set lo up && exec python3 "$0"`,
+		"testdata/programs/"+program)
 	python.Env = append(os.Environ(), "RESULT="+onLinux)
 	python.Stderr = os.Stderr
 	check(t, python.Run())
 	want, err := os.ReadFile(onLinux)
 	check(t, err)
 
-	g := r.startProgram("python3", "settings.py", noServer)
+	g := r.startProgram("python3", program, noServer)
 	defer func() { g.Close() }()
 	var got []byte
 	eventually(t, "the guest has written its result", func() bool {

@@ -3,7 +3,8 @@ that stat and readdir say must stay the same. A story starts in an empty folder,
 
 `guest.py STORY FOLDER` tells one with no sandbox, to show that it asks only for what Linux does.
 """
-import contextlib, ctypes, errno, fcntl, mmap, os, random, shutil, signal, socket, stat, struct, subprocess, sys, threading, time, traceback
+import contextlib, ctypes, errno, fcntl, mmap, os, random, resource, select, shutil, signal, socket, stat, struct, subprocess, sys
+import threading, time, traceback
 
 libc = ctypes.CDLL(None, use_errno=True)
 
@@ -290,6 +291,33 @@ def watches_and_no_descriptors():
         os.close(fd)
 
 
+def too_many_watches():
+    """A watch is refused if a wake could not keep a descriptor for its file and its folders. All the others stay usable."""
+    w, watched = Watcher(), []
+    unwatched = [f"/watched/{i}/file" for i in range(600)]
+    for name in unwatched:
+        os.makedirs(os.path.dirname(name))
+        os.mknod(name)
+    for i in range(1100):
+        write(f"/tmp/{i}")
+    for _ in range(2):
+        while libc.inotify_add_watch(w.fd, unwatched[-1].encode(), w.ATTRIB) > 0:
+            watched.append(unwatched.pop())
+        equal(errno.errorcode.get(ctypes.get_errno()), "ENOSPC")
+        assert 200 < len(watched) <= 256, f"{len(watched)} watches were allowed"
+        yield
+    equal(read("/proc/sys/fs/inotify/max_user_watches"), b"512\n")
+    held = []
+    with fails(errno.EMFILE):
+        for i in range(1100):
+            held.append(os.open(f"/tmp/{i}", os.O_PATH))
+    for each in watched:
+        os.chmod(each, 0o600)
+    for fd in held + [w.fd]:
+        os.close(fd)
+    Watcher().add(unwatched[-1])
+
+
 def fifos_and_sockets():
     os.mkdir("dir")
     os.mkfifo("dir/fifo")
@@ -403,6 +431,138 @@ def watched_last_name():
     watch = w.add("/last")
     os.unlink("/last")
     equal(w.events(), [(watch, w.ATTRIB), (watch, w.DELETE_SELF), (watch, w.IGNORED)])
+
+
+def watched_links():
+    """Writes what each watch hears of each change in a count of links to /calls.log, for comparison with a run on Linux."""
+    def over(name):
+        write("new")
+        os.rename("new", name)
+
+    def folder_over(name):
+        os.mkdir("new")
+        os.rename("new", name)
+
+    steps = {
+        "link": lambda: os.link("dir/a", "b"), "link again": lambda: os.link("b", "c"),
+        "unlink a": lambda: os.unlink("dir/a"), "unlink b": lambda: os.unlink("b"), "rmdir": lambda: os.rmdir("dir"),
+        "over a": lambda: over("dir/a"), "over b": lambda: over("b"), "over dir": lambda: folder_over("dir"),
+        "a onto b": lambda: os.rename("dir/a", "b"), "write b": lambda: write("b"), "chmod b": lambda: os.chmod("b", 0o600),
+    }
+    histories = [
+        "over a", "unlink a", "unlink a, over dir", "link, link again, a onto b, unlink a", "link, unlink b, over a", "link, over b, unlink a",
+        "link, unlink a, rmdir, write b, chmod b, unlink b", "link, over a, write b, over b", "link, unlink a, link again, unlink b",
+    ]
+    cases = []
+    # The files are outside the story's folder, where a snapshot would give each name a dentry.
+    for root in "/links", "/dev/shm/links":
+        for history in histories:
+            # In a tmpfs, the end of a folder is told at once, though a file that was in it is open. Linux waits for the close.
+            for is_open in [False] if "shm" in root and "dir" in history else [False, True]:
+                folder = f"{root}/{len(cases)}"
+                os.makedirs(folder + "/dir")
+                write(folder + "/dir/a")
+                w = Watcher()
+                names = {w.add(f"{folder}/{name}"): name for name in ("dir/a", "dir")}
+                held = os.open(folder + "/dir/a", os.O_RDONLY) if is_open else None
+                # If a file is open by one name and loses another as its last, the guest tells of its end at once, and Linux 7.3 later.
+                cases.append((folder, history.split(", ")[:-1 if is_open and history.endswith(" b") else None], w, names, held))
+    with open("/calls.log", "w") as log:
+        for i in range(7):
+            for folder, history, w, names, held in cases:
+                os.chdir(folder)
+                if i < len(history):
+                    steps[history[i]]()
+                elif i == len(history) and held:
+                    os.close(held)
+                events = w.events()
+                heard = {name: [hex(mask) for watch, mask in events if watch == wanted] for wanted, name in names.items()}
+                print(folder, "open" if held else "closed", history[:i + 1], heard, file=log)
+            os.chdir("/story")
+            if os.environ["SLEEPS"] == "yes":
+                yield
+
+
+def removed_watch_of_a_deleted_name():
+    """The deleted name by which a file is watched keeps no room once the watch or the file is gone."""
+    free = free_bytes()
+    watchers = {name: Watcher() for name in ("/unwatched", "/deleted")}
+    for name, w in watchers.items():
+        write(name + ".first", b"x" * (4 << 20))
+        os.link(name + ".first", name)
+        w.add(name + ".first")
+        os.unlink(name + ".first")
+    yield
+    os.close(watchers["/unwatched"].fd)
+    for name in watchers:
+        os.unlink(name)
+    yield
+    assert free - free_bytes() < 1 << 20, "a deleted file still takes room"
+
+
+def root_is_a_disk():
+    """This is how psutil and Gradle find a local disk."""
+    on_devices = [line.strip() for line in open("/proc/filesystems") if not line.startswith("nodev")]
+    for _ in range(2):
+        equal([line.split()[:3] for line in open("/proc/mounts") if line.split()[2] in on_devices], [["/dev/root", "/", "ext4"]])
+        equal([line.split(" - ")[1].split()[0] for line in open("/proc/self/mountinfo") if line.split()[4] == "/"], ["ext4"])
+        equal(subprocess.check_output(["stat", "-f", "-c", "%t", "/"]), b"ef53\n")
+        yield
+
+
+def counters():
+    """No counter or clock falls in a sleep, and the processors are not idle in it."""
+    def look():
+        found = {f"clock {clock}": time.clock_gettime_ns(clock) for clock in range(8)}
+        found.update({f"rusage {who} {i}": n for who in (0, -1) for i, n in enumerate(resource.getrusage(who))})
+        found.update({f"times {i}": n for i, n in enumerate(os.times())})
+        found["uptime"] = float(read("/proc/uptime").split()[0])
+        for name in "net/dev", "net/snmp", "self/io":
+            for i, line in enumerate(read("/proc/" + name).splitlines()):
+                words = line.replace(b":", b" ").split()
+                gauge = 9 if words[0] == b"Tcp" else None  # CurrEstab
+                key = words[0] if name == "net/dev" else (words[0], i)
+                found.update({f"{name} {key} {j}": int(word) for j, word in enumerate(words) if word.isdigit() and j != gauge})
+        found["ticks"] = sum(map(int, read("/proc/stat").splitlines()[0].split()[1:]))
+        return found
+
+    sink = socket.socket(type=socket.SOCK_DGRAM)
+    sink.bind(("", 0))
+    for _ in range(3):
+        for address in ("127.0.0.1", sink.getsockname()[1]), ("169.254.7.1", 9):
+            for _ in range(50):
+                sink.sendto(bytes(1000), address)
+        subprocess.run(["true"], check=True)
+        before = look()
+        yield
+        after = look()
+        equal({name: (n, after[name]) for name, n in before.items() if after[name] < n}, {})
+        awake = (time.monotonic_ns() - before["clock 1"]) / 1e9
+        ticks = after["ticks"] - before["ticks"]
+        assert ticks <= (100 * awake + 5) * os.cpu_count(), f"the processors counted {ticks} ticks in {awake} s of being awake"
+
+
+def notice_of_a_wake():
+    """As after a suspend, a timer is cancelled if it has asked to hear of steps of the wall clock."""
+    ABSTIME, CANCEL_ON_SET = 1, 2
+    next_year = struct.pack("4q", 0, 0, int(time.time()) + 365 * 86400, 0)
+
+    def timer(flags):
+        fd = libc.timerfd_create(time.CLOCK_REALTIME, os.O_NONBLOCK)
+        equal(libc.timerfd_settime(fd, flags, next_year, None), 0)
+        return fd
+
+    asked, plain, relative = timer(ABSTIME | CANCEL_ON_SET), timer(ABSTIME), timer(CANCEL_ON_SET)
+    poller = select.epoll()
+    for fd in asked, plain, relative:
+        poller.register(fd, select.EPOLLIN | select.EPOLLET)
+    for _ in range(2):
+        equal(poller.poll(0), [])
+        yield
+        equal(poller.poll(0), [(asked, select.EPOLLIN)])
+        for code in errno.ECANCELED, errno.EAGAIN:
+            with fails(code):
+                os.read(asked, 8)
 
 
 def sparse_files():
