@@ -35,6 +35,9 @@ func (d *daemon) holdFolders(ctx context.Context) (err error) {
 	if d.single, err = store.Find(ctx, d.Store); err != nil {
 		return err
 	}
+	if bucket, ok := d.single.(*store.S3); ok {
+		d.Log.Info("the store is a bucket", "endpoint", bucket.Endpoint())
+	}
 	d.atExit(d.single.Close)
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"strings"
 	"sync/atomic"
 
@@ -73,7 +74,9 @@ func (s *Store) open(ctx context.Context) (folder, error) {
 	if err != nil {
 		return folder{}, err
 	}
-	s.opened.CompareAndSwap(nil, &folder{place, bucket})
+	if s.opened.CompareAndSwap(nil, &folder{place, bucket}) {
+		slog.Info("the cold tier is a bucket", "endpoint", bucket.Endpoint())
+	}
 	return *s.opened.Load(), nil
 }
 

@@ -41,15 +41,18 @@ func NewS3(ctx context.Context, where string) (*S3, error) {
 	}
 	_, _, err = s.listedSize(ctx, s.prefix+probeName)
 	if minio.ToErrorResponse(errors.Unwrap(err)).Code == minio.NoSuchBucket {
-		return nil, fmt.Errorf("the bucket %s does not exist: make it first", s.bucket)
+		return nil, fmt.Errorf("the bucket %s does not exist: make it first (its endpoint is %s)", s.bucket, s.Endpoint())
 	}
 	if err != nil {
-		return nil, fmt.Errorf("open %s: %w", where, err)
+		return nil, fmt.Errorf("open %s at %s: %w", where, s.Endpoint(), err)
 	}
 	return s, nil
 }
 
-// NewS3Folder is NewS3 for a folder below the prefix. It does no I/O, so it does not find out whether the bucket exists.
+// Endpoint returns the URL of the service that was chosen.
+func (s *S3) Endpoint() string { return s.client.EndpointURL().String() }
+
+// NewS3Folder is NewS3 for a folder below the prefix. It asks the service nothing, so it does not find out whether the bucket exists.
 func NewS3Folder(where, folder string) (*S3, error) {
 	u, err := url.Parse(where)
 	if err != nil || u.Scheme != "s3" || u.Host == "" {
@@ -96,7 +99,7 @@ func newS3Client(parameters url.Values) (*minio.Core, error) {
 	return minio.NewCore(endpoint.Host, &minio.Options{
 		Secure:     secure,
 		Region:     cmp.Or(parameters.Get("region"), os.Getenv("AWS_REGION")),
-		Creds:      credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}, role}),
+		Creds:      credentials.NewChainCredentials(append(findAWSSetup().keySources(), role)),
 		Transport:  vetting{transport},
 		MaxRetries: 3,
 	})

@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"net/netip"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -60,7 +63,8 @@ func readLines(path string) ([]string, error) {
 	if !utf8.Valid(data) {
 		return nil, fmt.Errorf("the join file %s is not UTF-8: save it in that encoding", path)
 	}
-	return slices.Collect(strings.Lines(strings.TrimPrefix(string(data), "\ufeff"))), nil
+	text := strings.NewReplacer("\r\n", "\n", "\r", "\n", "\u0085", "\n", "\u2028", "\n", "\u2029", "\n").Replace(string(data))
+	return slices.Collect(strings.Lines(strings.TrimPrefix(text, "\ufeff"))), nil
 }
 
 // add takes in one line. Its errors do not quote the line, because a secret's file may have been given by mistake.
@@ -69,6 +73,8 @@ func (f *JoinFile) add(line string) error {
 	words := strings.Fields(line)
 	switch {
 	case len(words) == 0:
+	case strings.ContainsFunc(strings.Join(words, ""), func(r rune) bool { return !unicode.IsGraphic(r) }):
+		return errors.New("it has a character that cannot be seen: type the line again")
 	case len(words) == 2 && words[0] == "cluster":
 		if f.Cluster != "" {
 			return errors.New("it names a second cluster")
@@ -78,15 +84,42 @@ func (f *JoinFile) add(line string) error {
 		if f.Names(words[1]) {
 			return fmt.Errorf("it names the store server %s a second time", words[1])
 		}
-		addr := words[2]
-		if _, _, err := net.SplitHostPort(addr); err != nil {
-			addr = net.JoinHostPort(strings.Trim(addr, "[]"), strconv.Itoa(DefaultPort))
+		addr, err := serverAddress(words[2])
+		if err != nil {
+			return err
 		}
 		f.Servers = append(f.Servers, actor.StoreServer{Name: words[1], Addr: addr})
 	default:
 		return errors.New(`write "store NAME HOST[:PORT]" or "cluster ID"`)
 	}
 	return nil
+}
+
+// hostName matches a name whose last label is no number, so that it cannot be a mistyped IP address.
+var hostName = regexp.MustCompile(`^(\w([\w-]{0,61}\w)?\.)*(\d+-*)*[A-Za-z_]([\w-]{0,61}\w)?\.?$`)
+
+// serverAddress returns HOST:PORT for a word that is HOST[:PORT].
+func serverAddress(word string) (string, error) {
+	host, port, err := net.SplitHostPort(word)
+	if err != nil {
+		host, port = word, strconv.Itoa(DefaultPort)
+		if strings.HasPrefix(word, "[") && strings.HasSuffix(word, "]") {
+			host = word[1 : len(word)-1]
+		}
+	}
+	ip, err := netip.ParseAddr(host)
+	switch {
+	case strings.Contains(word, "/"):
+		return "", errors.New("write its address as HOST[:PORT], with no scheme, path or mask")
+	case err != nil && (!hostName.MatchString(host) || len(host) > 254):
+		return "", errors.New("its host is neither a name nor an IP address")
+	case err == nil && (ip.Unmap().IsUnspecified() || ip.IsMulticast() || ip.Unmap() == netip.AddrFrom4([4]byte{255, 255, 255, 255})):
+		return "", errors.New("its address is not that of one machine")
+	}
+	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 {
+		return "", errors.New("its port is not a number from 1 to 65535")
+	}
+	return net.JoinHostPort(host, port), nil
 }
 
 // AmendJoinFile puts the id and the servers of change in the file at path, which it makes if need be, and returns once that is synced.

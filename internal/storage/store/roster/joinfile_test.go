@@ -24,7 +24,8 @@ func TestAJoinFileIsReadAsEditorsSaveIt(t *testing.T) {
 		{Name: "a", Addr: "10.0.0.1:7440"}, {Name: "b", Addr: "b.internal:8000"}, {Name: "c", Addr: "[fd00::3]:7440"},
 	}}
 	const clean = "store a 10.0.0.1\n\n# rack 2\nstore b b.internal:8000 # large\n\tstore  c fd00::3\ncluster c0ffee\n"
-	for _, text := range []string{clean, "\ufeff" + strings.ReplaceAll(clean, "\n", "\r\n"), strings.TrimSpace(clean)} {
+	onlyCR := "# ours\r" + strings.ReplaceAll(clean, "\n", "\r")
+	for _, text := range []string{clean, "\ufeff" + strings.ReplaceAll(clean, "\n", "\r\n"), strings.TrimSpace(clean), onlyCR} {
 		if got, err := roster.ReadJoinFile(joinFile(t, text)); err != nil || !reflect.DeepEqual(got, want) {
 			t.Errorf("%q gave %+v, %v", text, got, err)
 		}
@@ -42,6 +43,26 @@ func TestAJoinFileWithABadLineIsRefused(t *testing.T) {
 	} {
 		if _, err := roster.ReadJoinFile(joinFile(t, text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q gave %v", text, err)
+		}
+	}
+}
+
+func TestAJoinFileTakesOnlyAddressesThatCanBeDialled(t *testing.T) {
+	t.Parallel()
+	for _, address := range []string{
+		"http://a:7440", "http://a", "a/", "10.0.0.1/24", "a,", "a,b", "a;", `"a"`, "root@a", "<host>", "$HOST", "*", "-a", "a..b", "7440",
+		"a:74400", "a:0", "a:", ":7440", "a:http", "a:-1", "a:+1", "a:1:2", "a:7440,", "10.0.0", "10.0.0.256", "10.0.0.1.", "010.0.0.1",
+		"0.0.0.0", "[::]:7440", "224.0.0.1", "255.255.255.255", "[fd00::3", "fd00::3]", "[]", "a\u200b", "a\x00", "a\uff1a7440",
+	} {
+		if _, err := roster.ReadJoinFile(joinFile(t, "# ours\nstore a "+address)); err == nil || !strings.Contains(err.Error(), "line 2") {
+			t.Errorf("%q gave %v", address, err)
+		}
+	}
+	for _, address := range []string{
+		"a", "node0", "10-0-0-1.pods.local.", "3f2a9c", "store_1:65535", "xn--bcher-kva.example", "[::1]", "[fe80::1%eth0]:1", "127.0.0.1",
+	} {
+		if _, err := roster.ReadJoinFile(joinFile(t, "store a "+address)); err != nil {
+			t.Errorf("%q gave %v", address, err)
 		}
 	}
 }
