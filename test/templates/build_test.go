@@ -28,6 +28,9 @@ RUN echo app:x:1234:1234::/home/app:/bin/sh >>/etc/passwd && echo extra:x:77:app
 COPY --from=tools /out /opt/out
 COPY --from=data only /opt/
 COPY --chown=app:extra --chmod=750 src/*.txt /owned/deep/
+RUN echo odd:x:1200:77::/:/bin/sh >>/etc/passwd
+COPY --chown=1200 src/a.txt /by/number
+COPY --chown=odd src/a.txt /by/name
 COPY src/a.txt /renamed
 COPY bin /bin
 ADD packed.tgz /unpacked
@@ -59,6 +62,7 @@ EOF
 		`echo $(stat -c %u:%g /owned) $(stat -c %u:%g:%a /owned/*/*)`: "1234:77 1234:77:750 1234:77:750",
 		`echo $(cat /opt/only /renamed /added/b.txt /note)`:           "a a b hello there",
 		`echo $(readlink /bin) $(ls /usr/bin/tool)`:                   "usr/bin /usr/bin/tool",
+		`echo $(stat -c %u:%g /by /by/number /by/name)`:               "1200:1200 1200:1200 1200:77",
 		`stat -c %u /unpacked/src/sub/c`:                              "9",
 	} {
 		rig.Equal(t, script, b.sh(script), want)

@@ -15,8 +15,8 @@ type Owner struct{ UID, GID int }
 
 // identity is an Op's user, as the files so far define it.
 type identity struct {
-	// owner is for files. It differs from runner for a number that has no account: its files get the group of the same
-	// number, and its commands get root's group.
+	// owner is for files. It differs from runner for a number with no group. As in Docker, its files get the group of the same
+	// number, and its commands get the group of its account, or else root's.
 	owner, runner Owner
 	groups        []uint32
 	home          string
@@ -56,13 +56,16 @@ func lookUp(nameAndGroup string) (who identity, _ error) {
 	case err == nil:
 		who.runner.UID, _ = number(account.Uid)
 		who.runner.GID, _ = number(account.Gid)
-		who.owner = who.runner
 		who.home = account.HomeDir
 		who.groups = groupsOf(account)
 	case isNumber:
-		who.owner, who.runner = Owner{uid, uid}, Owner{uid, 0}
+		who.runner = Owner{uid, 0}
 	default:
 		return who, fmt.Errorf("/etc/passwd has no user %q", name)
+	}
+	who.owner = who.runner
+	if isNumber {
+		who.owner.GID = uid
 	}
 	who.home = cmp.Or(who.home, "/")
 	if group == "" {

@@ -74,6 +74,8 @@ type Plan struct {
 	env []string
 	// variablesSet and variableBytes count against mostVariables and MostVariableBytes.
 	variablesSet, variableBytes int
+	// patternWork counts against mostPatternWork.
+	patternWork int
 }
 
 // ErrUnsupported is in the errors of Check that are not the caller's mistake.
@@ -196,9 +198,16 @@ func (p *Plan) add(position string, s Step) error {
 		if p.values()["HOME"] == "" {
 			s.Args[i] = leadingHome.ReplaceAllString(arg(i), step.Home+"$2")
 		}
-		var fits bool
-		if s.Args[i], fits = p.expand(arg(i), longestPath); !fits {
+		expanded, err := p.expand(arg(i), longestPath)
+		switch {
+		case errors.Is(err, errNoRoom):
 			return fmt.Errorf("a path or a user may have %d bytes", longestPath)
+		case err != nil:
+			return err
+		case expanded != "":
+			s.Args[i] = expanded
+		case p.positions != nil: // A mere check lacks the image's variables.
+			return fmt.Errorf("%.100q is empty once its variables have been put in", arg(i))
 		}
 	}
 	config := &p.Stage.Config
@@ -269,39 +278,37 @@ func (p *Plan) ofCurrentUser(name string) string {
 	return name
 }
 
-var (
-	variable    = regexp.MustCompile(`\$(\w+|\{\w+\})`)
-	leadingHome = regexp.MustCompile(`^\$(HOME|\{HOME\})(/|$)`)
-)
+var leadingHome = regexp.MustCompile(`^\$(HOME|\{HOME\})(/|$)`)
 
 func (p *Plan) setVariable(name, value string) error {
 	p.variablesSet++
 	if p.variablesSet > mostVariables {
 		return fmt.Errorf("a build may set %d variables: put the rest in a file", mostVariables)
 	}
-	value, fits := p.expand(value, MostVariableBytes-p.variableBytes)
-	if !fits {
+	value, err := p.expand(value, MostVariableBytes-p.variableBytes)
+	if errors.Is(err, errNoRoom) {
 		return fmt.Errorf("the values that a build sets may have %d KiB in all: put the rest in a file", MostVariableBytes>>10)
+	}
+	if err != nil {
+		return fmt.Errorf("the value of %.100s: %w", name, err)
 	}
 	p.variableBytes += len(value)
 	p.env = builder.MergeEnv(p.env, []string{name + "=" + value})
 	return nil
 }
 
-// expand puts in the variables that are set, and leaves any other dollar sign as it is. It gives up beyond room bytes.
-func (p *Plan) expand(text string, room int) (_ string, fits bool) {
+// expand puts variables into text as root's shell would, since E2B does. It returns errNoRoom beyond room bytes.
+func (p *Plan) expand(text string, room int) (string, error) {
 	values := p.values()
-	values["HOME"] = cmp.Or(values["HOME"], rootsHome) // E2B expands a value as root.
-	left := room
-	text = variable.ReplaceAllStringFunc(text, func(name string) string {
-		value, isSet := values[strings.Trim(name, "${}")]
-		left -= len(value)
-		if !isSet || left < 0 {
-			return name
-		}
-		return value
-	})
-	return text, left >= 0 && len(text) <= room
+	for name, value := range map[string]string{"HOME": rootsHome, "USER": "root", "PATH": protocol.DefaultPath} {
+		values[name] = cmp.Or(values[name], value)
+	}
+	e := expansion{values: values, partial: p.positions == nil, room: room, patternWork: &p.patternWork}
+	text, err := e.expand(text)
+	if err == nil && len(text) > room {
+		err = errNoRoom
+	}
+	return text, err
 }
 
 func (p *Plan) values() map[string]string {

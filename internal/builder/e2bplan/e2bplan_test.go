@@ -54,14 +54,14 @@ func TestPathsAndUsersMayHaveVariables(t *testing.T) {
 	}
 	copying, config := p.Stage.Steps[0].Op, p.Stage.Config
 	got := []string{copying.Copy.Dest, copying.User, config.Workdir, config.User}
-	if want := []string{"/srv/app/", "ann", "/srv/app/$UNSET", "ann"}; !slices.Equal(got, want) {
+	if want := []string{"/srv/app/", "ann", "/srv/app", "ann"}; !slices.Equal(got, want) {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }
 
 func TestHomeInAPathIsNeverATilde(t *testing.T) {
 	t.Parallel()
-	paths := map[string]string{"$HOME": "~ann/", "${HOME}/x": "~ann/x", "/srv$HOME/x": "/srv/root/x", "$HOMES": "~ann/$HOMES"}
+	paths := map[string]string{"$HOME": "~ann/", "${HOME}/x": "~ann/x", "/srv$HOME/x": "/srv/root/x", "$HOMES/x": "/x"}
 	for given, want := range paths {
 		p := &Plan{Stage: builder.Scratch()}
 		err := p.addAll(Template{Steps: []Step{{Type: "USER", Args: []string{"ann"}}, {Type: "WORKDIR", Args: []string{given}}}})

@@ -134,6 +134,7 @@ func TestBuildAddsWhatAGuestNeeds(t *testing.T) {
 		{file("only", "")},
 		{folder("tmp"), file("proc", ""), symlink("etc/resolv.conf", "/run/gone"), other(tar.TypeFifo, "etc/hosts", "")},
 		{file("etc/hosts", "10.0.0.1 db\n"), file("etc/resolv.conf", "nameserver 8.8.8.8\n")},
+		{file("etc/mtab", ""), file("etc/hostname", "")},
 	} {
 		v := unpacked(t, entries...)
 		for name, mode := range map[string]uint32{"tmp": 0o1777, "proc": 0o755, "dev": 0o755, "sys": 0o755} {
@@ -143,6 +144,10 @@ func TestBuildAddsWhatAGuestNeeds(t *testing.T) {
 		}
 		wantFile(t, in(v, "etc/resolv.conf"), []byte("nameserver "+network.HostIP.String()+"\n"))
 		wantFile(t, in(v, "etc/hosts"), []byte("127.0.0.1\tlocalhost\n"+entries[0].data))
+		wantFile(t, in(v, "etc/hostname"), []byte("localhost\n"))
+		if target, err := os.Readlink(in(v, "etc/mtab")); target != "/proc/mounts" {
+			t.Errorf("/etc/mtab leads to %q: %v", target, err)
+		}
 	}
 }
 

@@ -126,6 +126,8 @@ func (r *Reader) finish() error {
 func (r *Reader) explain(err error) error {
 	short := errors.Is(err, io.ErrUnexpectedEOF)
 	switch {
+	case actor.CodeOf(err) == actor.BadRequest: // The source has explained itself.
+		return err
 	case r.entries == 0 && (short || errors.Is(err, tar.ErrHeader)):
 		return actor.Errorf(actor.BadRequest,
 			"the root file system is not a tar, or is an empty one: give a folder, or a file made by `tar -C FOLDER -cf FILE .`")

@@ -5,19 +5,21 @@ import (
 	"bytes"
 	"compress/bzip2"
 	"errors"
-	"fmt"
 	"io"
 	"strings"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
 	"github.com/mikelolasagasti/xz"
+
+	"github.com/torpor-dev/torpor/internal/actor"
 )
 
 // maxWindow bounds the history that a file may have its decoder keep in RAM. It is eight times that of `xz -9`.
 const maxWindow = 512 << 20
 
-var errWindow = fmt.Errorf("it was compressed with a window of more than %d MiB", maxWindow>>20)
+var errWindow = actor.Errorf(actor.BadRequest, "the file was compressed with a window of more than %d MiB: "+
+	"decompress it first (`zstd -d --long=31`, or `xz -d`), or compress it again with the default settings", maxWindow>>20)
 
 // Decompress recognises a compression by its first bytes. It passes anything else on as it is.
 func Decompress(r io.Reader) (io.Reader, error) {

@@ -47,7 +47,7 @@ func TestEachFormOfACompressedTarIsRead(t *testing.T) {
 	}
 	const needsAGibibyte = "\x28\xb5\x2f\xfd\x00\xa0\x01\x00\x00"
 	_, err := list(t, Source{Path: writeFile(t, "long", []byte(needsAGibibyte))})
-	if err == nil || !strings.Contains(err.Error(), "512 MiB") {
+	if err == nil || !strings.Contains(err.Error(), "512 MiB: decompress it first") || strings.Contains(err.Error(), "download") {
 		t.Errorf("a window past the limit gave %v", err)
 	}
 }

@@ -41,6 +41,14 @@ func (u *unpacker) addEssentials() error {
 			return err
 		}
 	}
+	if u.readText("/etc/hostname") == "" {
+		if err := write("/etc/hostname", "localhost\n"); err != nil {
+			return err
+		}
+	}
+	if err := u.add(&tar.Header{Typeflag: tar.TypeSymlink, Name: "/etc/mtab", Linkname: "/proc/mounts", ModTime: now}, nil); err != nil {
+		return err
+	}
 	return write("/etc/resolv.conf", "nameserver "+network.HostIP.String()+"\n")
 }
 
