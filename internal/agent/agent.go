@@ -52,7 +52,6 @@ func New(user, workdir string) *Agent {
 	mux := http.NewServeMux()
 	a := &Agent{mux: mux, templateUser: user, defaults: protocol.Init{Workdir: workdir, Envs: map[string]string{}}}
 	a.uploads.folder = protocol.Program + "-uploads"
-	a.uploads.linkSearchLimit = linkSearchLimit
 	a.streams.generationFile = "/proc/torpor/generation"
 	a.cpu.at = time.Now()
 	for pattern, h := range map[string]http.HandlerFunc{

@@ -12,7 +12,10 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
+	"github.com/torpor-dev/torpor/test/skip"
 )
 
 func TestADownloadGoesOnOnlyWhileItsBytesAreThere(t *testing.T) {
@@ -110,24 +113,31 @@ func (c lateClient) Write(p []byte) (int, error) {
 	return c.ResponseRecorder.Write(p)
 }
 
-// linkedFile makes an empty file that has a hard link, so that an upload with no time to look for that overwrites it.
-func linkedFile(t *testing.T) string {
+// mountedFile makes an empty file that is a mount point, so that an upload overwrites it.
+func mountedFile(t *testing.T) string {
 	path := filepath.Join(t.TempDir(), "file")
 	check(t, os.WriteFile(path, nil, 0o600))
-	check(t, os.Link(path, path+"-link"))
+	mount(t, path, path, "", unix.MS_BIND)
 	return path
+}
+
+func mount(t *testing.T, source, target, kind string, flags uintptr) {
+	if os.Getuid() != 0 {
+		skip.Loudly(t, "a mount needs root")
+	}
+	check(t, unix.Mount(source, target, kind, flags, ""))
+	t.Cleanup(func() { _ = unix.Unmount(target, unix.MNT_DETACH) })
 }
 
 func TestADownloadNeverMixesTwoUploads(t *testing.T) {
 	t.Run("of a file that is replaced", func(t *testing.T) { downloadDuringUpload(t, filepath.Join(t.TempDir(), "file")) })
-	t.Run("of a file that is overwritten", func(t *testing.T) { downloadDuringUpload(t, linkedFile(t)) })
+	t.Run("of a file that is overwritten", func(t *testing.T) { downloadDuringUpload(t, mountedFile(t)) })
 }
 
 func downloadDuringUpload(t *testing.T, path string) {
 	const size = 1 << 20
 	a := New("", "")
 	a.uploads.folder = t.TempDir()
-	a.uploads.linkSearchLimit = 0
 	target := "/files?username=root&path=" + path
 	upload := func(letter string) {
 		answer := httptest.NewRecorder()
@@ -209,8 +219,7 @@ func TestAnUploadThatWaitsForAnotherKeepsNoneOfItsBytes(t *testing.T) {
 	want := strings.Repeat("b", len(half)+1)
 	a := New("", "")
 	a.uploads.folder = t.TempDir()
-	a.uploads.linkSearchLimit = 0
-	path := linkedFile(t)
+	path := mountedFile(t)
 	upload := func(body io.Reader) {
 		a.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/files?username=root&path="+path, body))
 	}

@@ -15,20 +15,16 @@ import (
 	"github.com/torpor-dev/torpor/internal/agent/inode"
 )
 
-// linkSearchLimit bounds the search for a file's other names, which holds up the mailbox. It is a judgement.
-const linkSearchLimit = 5 * time.Second
-
 // linkSearch looks for the names of one file.
 type linkSearch struct {
 	file  *syscall.Stat_t
-	until time.Time
 	names []string
 }
 
-// allNames returns every name of the file at path, which is no symlink, or nil if it cannot find them all in time.
+// allNames returns every name of the file at path, which is no symlink, or nil if it cannot find them all.
 // Links are mostly near one another, so it looks in the file's own folder first, and then in each above that.
-func allNames(path string, file fs.FileInfo, limit time.Duration) []string {
-	s := linkSearch{file: file.Sys().(*syscall.Stat_t), until: time.Now().Add(limit)}
+func allNames(path string, file fs.FileInfo) []string {
+	s := linkSearch{file: file.Sys().(*syscall.Stat_t)}
 	searched, err := filepath.EvalSymlinks(path)
 	for ; err == nil && searched != "/" && !s.isOver(); searched = filepath.Dir(searched) {
 		s.search(filepath.Dir(searched), searched)
@@ -39,9 +35,7 @@ func allNames(path string, file fs.FileInfo, limit time.Duration) []string {
 	return s.names
 }
 
-func (s *linkSearch) isOver() bool {
-	return len(s.names) >= int(s.file.Nlink) || !time.Now().Before(s.until)
-}
+func (s *linkSearch) isOver() bool { return len(s.names) >= int(s.file.Nlink) }
 
 // search looks through a tree, but for one folder and for other file systems.
 func (s *linkSearch) search(top, except string) {

@@ -11,10 +11,12 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
 )
 
 // An upload takes its target's place by a rename, so that no program reads a part of it. Only where a rename cannot do is the
-// target overwritten: if it has a hard link that cannot be found, is a mount point, or is a setting in /proc or /sys.
+// target overwritten: if it is a mount point, or is a setting in /proc or /sys.
 //
 // Nothing here calls fsync, which would have every upload's answer wait for a checkpoint.
 
@@ -39,8 +41,9 @@ func (u *upload) putInPlace(path string, gathered *os.File) error {
 	path = endOfLinks(path)
 	names := []string{path}
 	if hasLinks(old) {
-		if names = allNames(path, old, u.uploads.linkSearchLimit); names == nil {
-			return u.overwriteWith(path, gathered)
+		if names = allNames(path, old); names == nil {
+			return protocol.Errorf(protocol.AlreadyExists, "%s has hard links that were not found, since they are under a mount "+
+				"or have just changed: try again, or remove the file first", path)
 		}
 	}
 	err = u.renameOver(gathered, names, old)

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
-	"github.com/torpor-dev/torpor/test/knownbug"
 	"github.com/torpor-dev/torpor/test/skip"
 )
 
@@ -118,27 +117,25 @@ func TestOnlyAnUploadThroughE2BTakesAFileFromItsOwner(t *testing.T) {
 	}
 }
 
-func TestAnUploadIsWholeThoughItsHardLinksAreNotFoundInTime(t *testing.T) {
+func TestAnUploadChangesNothingIfAHardLinkIsNotFound(t *testing.T) {
 	a := New("", "")
 	a.uploads.folder = t.TempDir()
-	a.uploads.linkSearchLimit = 0
 	dir := t.TempDir()
-	check(t, os.WriteFile(dir+"/file", []byte("old"), 0o600))
-	check(t, os.Link(dir+"/file", dir+"/link"))
+	mount(t, "none", dir, "tmpfs", 0) // The search stays within one file system.
+	check(t, errors.Join(os.WriteFile(dir+"/file", []byte("old"), 0o600), os.Mkdir(dir+"/hidden", 0o700)))
+	check(t, os.Link(dir+"/file", dir+"/hidden/link"))
+	mount(t, "none", dir+"/hidden", "tmpfs", 0)
 	reader, err := os.Open(dir + "/file")
 	check(t, err)
 	defer reader.Close()
-	first := make([]byte, 1)
-	_, err = reader.Read(first)
-	check(t, err)
 
-	if !uploadTo(a, dir+"/file", "", strings.NewReader("new")) {
-		t.Fatal("the upload was refused")
-	}
-	rest, err := io.ReadAll(reader)
+	answer := httptest.NewRecorder()
+	a.ServeHTTP(answer, httptest.NewRequest(http.MethodPost, "/files?path="+dir+"/file", strings.NewReader("new")))
+	read, err := io.ReadAll(reader)
 	check(t, err)
-	if got := string(first) + string(rest); got != "old" {
-		err = fmt.Errorf("a program that was reading the file got %q", got)
+	named, err := os.ReadFile(dir + "/file")
+	check(t, err)
+	if answer.Code != http.StatusConflict || string(read) != "old" || string(named) != "old" {
+		t.Errorf("the upload got %d, a program that had the file open read %q, and its name has %q", answer.Code, read, named)
 	}
-	knownbug.Expect(t, "KB-18", err)
 }

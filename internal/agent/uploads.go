@@ -51,9 +51,8 @@ type uploads struct {
 	folder string
 	// writes has the whole files of the requests that had names.
 	writes namedCalls
-	// linkSearchLimit is the constant of that name. relinking is held while a file that has several names is replaced.
-	linkSearchLimit time.Duration
-	relinking       sync.Mutex
+	// relinking is held while a file that has several names is replaced.
+	relinking sync.Mutex
 
 	mu       sync.Mutex
 	finished []string

@@ -13,19 +13,16 @@ Such a file was overwritten in place, so as to keep its links.
 The guest agent finds the file's other names, links the new file once for each, and renames those links into place. It looks in the file's folder first, and then ever further up, and stops when it has as many names as the file has links.
 To rename over the one name alone would have been simpler, but would leave the others with the old bytes.
 
-The search holds up the actor's next call, so it ends after 5 s. A file whose names are not all found by then is still overwritten in place.
+The search at first ended after 5 s, since it holds up the actor's next call, and the file was then still overwritten in place. So the bug stayed, in large trees and on busy machines.
+Now the search has no limit. If it ends without all the names, as when one is under a mount, the upload gets 409 and changes nothing.
+To split the links then would have been a wrong result in silence. A slow upload is only slow.
 
 ## Test
 
-    go test ./internal/agent -run TestAnUploadToAHardLinkIsWhole
+    go test ./internal/agent -run 'TestAnUploadToAHardLinkIsWhole|TestAnUploadChangesNothingIfAHardLinkIsNotFound'
 
-Two tests of the overwrite had used a hard link to reach it. They now also give the search no time.
+Two tests of the overwrite had used a hard link to reach it. They now use a mount point.
 
 ## Cost
 
 An upload to a file whose other name is far away lists the folders between them. For a moment, one name has the new file and another the old.
-
-## Still open
-
-`TestAnUploadIsWholeThoughItsHardLinksAreNotFoundInTime` shows the mixture, with a search that has no time. A file system does not list a file's names, so the search cannot be made short.
-An upload must then split the links, be refused, or be written in place. The first two would break programs that work today.

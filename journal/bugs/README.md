@@ -561,6 +561,15 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [OPT-2](OPT-2.md): After a restore that lowered the count of rollbacks, `Undid` said that an undone request stood.
 - [OPT-3](OPT-3.md): A retired build was deleted from the store although a rewind needed it.
 - [OPT-4](OPT-4.md): A restore that is killed just before its last write refuses to run again.
+- [PBL-1](PBL-1.md): Two servers could listen on one port.
+- [PBL-2](PBL-2.md): When its endpoint was not found, a node went to Amazon in silence.
+- [PBL-3](PBL-3.md): A watch of a file was not told of some changes to its links.
+- [PBL-4](PBL-4.md): `/etc/mtab` and `/etc/hostname` were missing.
+- [PBL-5](PBL-5.md): A wake changed, or failed to report, what a laptop's suspend does not.
+- [PBL-6](PBL-6.md): The root was called `9p`, so tools did not take it for a disk.
+- [PBL-7](PBL-7.md): The join file took any word for an address.
+- [PBL-9](PBL-9.md): `COPY --chown=1200` gave the group of that account, and not 1200.
+- [PBL-10](PBL-10.md): An E2B build kept `${NAME:-DEFAULT}` and unset names as text.
 - [PRO-1](PRO-1.md): A node that had died for good could not be dismissed.
 - [PUB-4](PUB-4.md): A build's secret stayed in the template if the step renamed a folder above it.
 - [PUB-5](PUB-5.md): `ARG` was ignored after an `ENV` of its name.

@@ -63,7 +63,8 @@ cat ready`)
 			rig.Check(t, err)
 		}
 	}
-	rig.Equal(t, "the events of a program's own rename", b.sh("touch new; mv new app; echo >>ask; cat seen"), "app:rename")
+	// As on Linux, the old file first loses its link, which Node calls a change.
+	rig.Equal(t, "the events of a program's own rename", b.sh("touch new; mv new app; echo >>ask; cat seen"), "app:change app:rename")
 }
 
 func TestACopyLeavesTheWatchOfAnotherHardLink(t *testing.T) {
