@@ -1211,6 +1211,7 @@ components:
       properties:
         age_ms: {type: integer}
         every_ms: {type: integer}
+        outage: {type: string, description: "What the whole cluster cannot do, if its registry or its store has too few processes left."}
         problems:
           type: array
           items:

@@ -40,6 +40,8 @@ type Overview struct {
 	Wakes  []Wakes        `json:"wakes"`
 	Queues Queues         `json:"queues"`
 	Nodes  []NodeOverview `json:"nodes"`
+	// Outage says what the whole cluster cannot do, if its registry or its store has too few processes left.
+	Outage string `json:"outage,omitempty"`
 	// Problems has each process that is down or full.
 	Problems  []Member   `json:"problems"`
 	Refusals  []Refusals `json:"refusals"`

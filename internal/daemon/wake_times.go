@@ -21,18 +21,21 @@ func (d *daemon) wakeTimes(ctx context.Context, uid actor.UID, stays []actor.Tim
 	defer cancel()
 	nodes := d.router.Nodes()
 	answers := make([][]actor.WakeTimes, len(nodes))
+	failures := make([]error, len(nodes))
 	var asking sync.WaitGroup
 	for i, n := range nodes {
 		if n.Holder == d.self.Holder {
 			answers[i] = d.metrics.Recent.WakesOf(uid)
 		} else if slices.ContainsFunc(stays, func(stay actor.TimelineEntry) bool { return stay.Node == n.Node }) {
-			asking.Go(func() { answers[i], _ = peer.WakesQuestion.Ask(ctx, d.dialer, n.Addr, uid) })
+			asking.Go(func() { answers[i], failures[i] = peer.WakesQuestion.Ask(ctx, d.dialer, n.Addr, uid) })
 		}
 	}
 	asking.Wait()
 	byNode := map[string][]actor.WakeTimes{}
 	for i, n := range nodes {
-		byNode[n.Node] = answers[i]
+		if failures[i] == nil {
+			byNode[n.Node] = answers[i]
+		}
 	}
-	return overview.LatestWakes(slices.Concat(answers...)), overview.UntimedOn(stays, byNode)
+	return overview.LatestWakes(slices.Concat(answers...)), overview.UntimedOn(stays, byNode, time.Now())
 }

@@ -86,6 +86,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [DAS-3](DAS-3.md): "Latest wakes" showed an older wake as the latest.
 - [DAS-4](DAS-4.md): With every store server dead, the errors blamed the registry, and `status` printed no actors.
 - [DAS-5](DAS-5.md): Lesser faults of the dashboard.
+- [DAS-6](DAS-6.md): The dashboard said five untrue things, hid ids, and showed an outage as a small fault.
 - [DR-2](DR-2.md): A commit held up its actor's requests, and its worker, until the registry answered.
 - [DR-3](DR-3.md): A delivered request of 3 s takes 50 s, while new wakes go ahead of it.
 - [DR-5](DR-5.md): A retirement's proof skipped the cold packs that a restore had put on store servers.

@@ -43,6 +43,8 @@ func TestDashboard(t *testing.T) {
 		t.Run("AWorkerFillsAndEmpties", r.aWorkerFillsAndEmpties) &&
 		t.Run("ATimelineOutlivesItsNode", r.aTimelineOutlivesItsNode) &&
 		t.Run("ALimitedTokenSeesOnlyItsActors", r.aLimitedTokenSeesOnlyItsActors) &&
+		t.Run("ASlowRequestsWakeCountsAtOnce", r.aSlowRequestsWakeCountsAtOnce) &&
+		t.Run("ALongListHasPages", r.aLongListHasPages) &&
 		t.Run("TextIsNeverMarkup", r.textIsNeverMarkup) &&
 		t.Run("ScrollingHidesNothingNew", r.scrollingHidesNothingNew) &&
 		t.Run("AThousandNodes", r.aThousandNodes) &&
@@ -146,7 +148,7 @@ func (r fixture) aTimelineOutlivesItsNode(t *testing.T) {
 	p.shows("#actor li:first-child", `Rolled back to checkpoint \d+ .* Its node was lost\. Lost requests 2–3\.`)
 	p.shows("#actor li:last-child", `Woke on node-1 .* From its template.*`)
 	p.shows(".wake-times .warning", `The times of its wakes on node-3 are not known, so these may not be the latest\.`)
-	p.shows(".wake-times .note", `.* then the guest had no request`)
+	p.shows(".wake-times .note", `queue [^·]* · lease [^·]* · restore [^·]*`)
 
 	if err := post(t, r.api, "cy/http/?crash=exit"); err == nil {
 		t.Fatal("a guest that exited has answered")
@@ -155,7 +157,10 @@ func (r fixture) aTimelineOutlivesItsNode(t *testing.T) {
 
 	p.shows("#rollbacks li:first-child", `cy .*, on node-\d: the guest exited with status 3`)
 	p.shows("#refusals li", `.*\d+ × interrupted .*`)
-	p.shows(".wake-times p", `.*\d m?s from its template .* queue .* lease .* restore .* then the guest .*`)
+	p.yields(`[...document.querySelectorAll(".trouble li")].some((li) => getComputedStyle(li, "::after").content !== "none")`, "false")
+	// The wake for the request that crashed is listed, and is the latest.
+	p.shows(".wake-times p", `.*\d m?s from .* \| \d.* m?s from its template .* queue .* lease .* restore .*`)
+	p.shows(".wake-times div", `The times of its earlier wakes on node-3 are not known\.`)
 
 	cmd := exec.CommandContext(t.Context(), "../../bin/torpor", "actor", "timeline", "cy")
 	cmd.Env = append(os.Environ(), "TORPOR_URL="+r.api.URL, "TORPOR_TOKEN="+r.Info().Token)
@@ -186,6 +191,40 @@ func (r fixture) aLimitedTokenSeesOnlyItsActors(t *testing.T) {
 	rig.Check(t, r.api.RevokeToken(t.Context(), token.ID))
 	p.shows("#sign-in button, #app", "Sign in")
 	p.shows("#refusal", "The token has expired.*")
+}
+
+func (r fixture) aSlowRequestsWakeCountsAtOnce(t *testing.T) {
+	rig.Check(t, r.api.CreateActors(t.Context(), []string{"slow"}, "probe"))
+	waiting, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	go r.api.Call(waiting, "slow", http.MethodGet, "/?sleep=3600", http.Header{"Torpor-Wait": {"5m"}}, nil) // The test gives this call up.
+	p := r.admin(t)
+	p.enter("#prefix", "slo\r")
+	p.shows(".wake-times p, .wake-times div", `\d.* from its template .* restore [^·|]*`)
+	p.shows("#output .note", "Its main program has written nothing.*torpor actor output.*")
+	giveUp()
+	rig.Check(t, r.api.DeleteActor(t.Context(), "slow"))
+
+	p.yields(`import("./details.js").then((m) => {
+		m.showOutput("\x1b[1;31mred\x1b[0m \x1b]0;title\x07plain", "");
+		const text = document.querySelector("#output pre").innerText;
+		return [text, m.wakeTimes([], ["node-9"], "2020-01-01").querySelector(".warning").innerText];
+	})`, "red plain,The times of its wakes on node-9 are not known.")
+}
+
+func (r fixture) aLongListHasPages(t *testing.T) {
+	var ids []string
+	for i := range 17 {
+		ids = append(ids, fmt.Sprintf("many-%02d", i))
+	}
+	rig.Check(t, r.api.CreateActors(t.Context(), ids, "probe"))
+	p := r.admin(t)
+	p.enter("#prefix", "many\r")
+	p.shows(".result .id, .pages button", `many-00 .* many-14 \| Next`)
+	p.do(chromedp.Click(chromedp.CSS(".pages button")))
+	p.shows(".result .id, .pages button", `many-15 \| many-16 \| Previous`)
+	p.do(chromedp.Click(chromedp.CSS(".pages button")))
+	p.shows(".result .id, .pages button", `many-00 .* many-14 \| Next`)
 }
 
 func (r fixture) textIsNeverMarkup(t *testing.T) {

@@ -34,10 +34,12 @@ func TestTheDashboardNamesEachDeadProcess(t *testing.T) {
 	p.shows("#problems b", `.*node node-3 is down.*`)
 	p.shows("#node-count", `3 nodes.* · 1 gone`)
 	p.shows("#rollbacks li", `ada .*, on node-3: its node was lost`)
+	p.shows("#outage, #rollbacks .warning", `Actors that were on node-3 may have lost work.*`)
 
 	stores := []string{"store-1", "store-2", "store-3", "store-4"}
 	kill(stores...)
-	p.shows("#status, #problems b", `\d problems .*store store-1 is down .*store-2 is down .*store-3 is down .*store-4 is down.*`)
+	p.shows("#outage p", `0 of 4 store servers can be used.*Nothing can be saved.*`)
+	p.shows("#status, #problems b", `Outage · \d problems .*store store-1 is down .*store-2 is down .*store-3 is down .*store-4 is down.*`)
 	poll.Eventually(t, func() error {
 		_, err := api.Do(t.Context(), http.MethodGet, "/v1/actors/bob/http/", http.Header{"Torpor-Wait": {"1s"}}, nil)
 		return err
@@ -50,5 +52,5 @@ func TestTheDashboardNamesEachDeadProcess(t *testing.T) {
 		rig.Check(t, c.Wait(t.Context(), name))
 		rig.Check(t, c.Restart(name))
 	}
-	p.shows("#status, #problems", "Live")
+	p.shows("#status, #outage, #problems", "Live")
 }

@@ -177,6 +177,7 @@ func (g *gatherer) compose(began time.Time, interval time.Duration) actor.Overvi
 		g.sample = next
 	}
 	o.Nodes = nodes
+	o.Outage = g.examined.outage
 	o.Problems = problems
 	for _, n := range nodes {
 		if n.State == "silent" {

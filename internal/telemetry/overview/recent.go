@@ -1,7 +1,6 @@
 package overview
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -41,7 +40,7 @@ type wake struct {
 // NoteRefusal records that a call has failed through no fault of its client's.
 func (r *Recent) NoteRefusal(code actor.Code, cause error, now time.Time) {
 	number := now.UnixNano() / int64(slice)
-	latest := actor.Refusals{Code: code, Detail: fmt.Sprintf("%.400s", cause), At: now}
+	latest := actor.Refusals{Code: code, Detail: shorten(cause.Error()), At: now}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.refusals == nil {
@@ -58,6 +57,19 @@ func (r *Recent) NoteRefusal(code actor.Code, cause error, now time.Time) {
 	s.count++
 }
 
+// shorten cuts a long text at the end of a word.
+func shorten(text string) string {
+	const longest = 400
+	if len(text) <= longest {
+		return text
+	}
+	text = text[:longest]
+	if space := strings.LastIndexByte(text, ' '); space > 0 {
+		text = text[:space]
+	}
+	return strings.ToValidUTF8(text, "") + " …"
+}
+
 // NoteRollback records that an actor has lost work.
 func (r *Recent) NoteRollback(rollback actor.Rollback) {
 	r.mu.Lock()
@@ -65,13 +77,20 @@ func (r *Recent) NoteRollback(rollback actor.Rollback) {
 	r.rollbacks = newest(append(r.rollbacks, rollback))
 }
 
-// NoteWake records the times of the request that woke an actor. It does nothing if times.From is not one of actor.Tiers.
+// NoteWake records the times of the request that woke an actor. Those with the guest's own time replace any with the same At.
+// It does nothing if times.From is not one of actor.Tiers.
 func (r *Recent) NoteWake(uid actor.UID, times actor.WakeTimes) {
 	if !slices.Contains(actor.Tiers[:], times.From) {
 		return
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	for back := 1; times.Actor > 0 && back <= len(r.wakes); back++ {
+		if w := &r.wakes[(r.wakesSeen-back)%maxWakes]; w.uid == uid && w.At.Equal(times.At) {
+			w.WakeTimes = times
+			return
+		}
+	}
 	if len(r.wakes) < maxWakes {
 		r.wakes = append(r.wakes, wake{})
 	}
@@ -100,18 +119,30 @@ func LatestWakes(times []actor.WakeTimes) []actor.WakeTimes {
 // wakesShown is how many wakes LatestWakes returns.
 const wakesShown = 8
 
+// stillWakingFor is how long a stay that has no timed wake is taken to be in its first. It is a judgement.
+const stillWakingFor = time.Minute
+
 // UntimedOn names the nodes that have not given the times of a stay's wakes, if those would be among the latest.
-func UntimedOn(stays []actor.TimelineEntry, byNode map[string][]actor.WakeTimes) (nodes []string) {
+// byNode has only the nodes that have answered.
+func UntimedOn(stays []actor.TimelineEntry, byNode map[string][]actor.WakeTimes, now time.Time) (nodes []string) {
 	later := 0
+	claimed := map[actor.WakeTimes]bool{}
 	for _, stay := range slices.Backward(stays) {
 		timed := 0
+		var own uint64
+		for _, n := range stay.Wakes {
+			own += n
+		}
 		for _, w := range byNode[stay.Node] {
-			// A stay's times are in whole seconds.
-			if !w.At.Before(stay.Began) && (stay.Ended.IsZero() || w.At.Before(stay.Ended.Add(time.Second))) {
+			// A stay's times are in whole seconds, so a wake can fit two stays. Each keeps its own, the latest, from those before it.
+			if !claimed[w] && !w.At.Before(stay.Began) && (stay.Ended.IsZero() || w.At.Before(stay.Ended.Add(time.Second))) {
 				timed++
+				claimed[w] = uint64(timed) <= own
 			}
 		}
-		if timed == 0 && len(stay.Wakes) > 0 && later < wakesShown && !slices.Contains(nodes, stay.Node) {
+		_, answered := byNode[stay.Node]
+		waking := answered && stay.Ended.IsZero() && now.Sub(stay.Began) < stillWakingFor
+		if timed == 0 && !waking && len(stay.Wakes) > 0 && later < wakesShown && !slices.Contains(nodes, stay.Node) {
 			nodes = append(nodes, stay.Node)
 		}
 		later += timed

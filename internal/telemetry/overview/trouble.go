@@ -2,6 +2,7 @@ package overview
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -18,6 +19,7 @@ const (
 // examination is what Config.Examine last found.
 type examination struct {
 	problems []actor.Member
+	outage   string
 	nextAt   time.Time
 	running  bool
 }
@@ -29,7 +31,35 @@ func (g *gatherer) examine() {
 	nextAt := time.Now().Add(max(minExamineInterval, time.Duration(len(members))*examinePerMember))
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.examined = examination{problems: slices.DeleteFunc(members, func(m actor.Member) bool { return m.Problem == "" }), nextAt: nextAt}
+	g.examined = examination{outage: outageOf(members), nextAt: nextAt}
+	g.examined.problems = slices.DeleteFunc(members, func(m actor.Member) bool { return m.Problem == "" })
+}
+
+// outageOf returns nothing unless the members' problems together stop the cluster.
+func outageOf(members []actor.Member) string {
+	all, sound := map[string]int{}, map[string]int{}
+	needed := actor.Copies
+	for _, m := range members {
+		all[m.Role]++
+		if m.Problem == "" {
+			sound[m.Role]++
+		}
+		if m.IsWholeStore() {
+			needed = 1
+		}
+	}
+	const noSaves = "Nothing can be saved, and no request that needs the store can be served."
+	switch {
+	case all["registry"] > 0 && 2*sound["registry"] <= all["registry"]:
+		return "Most of the registry's members do not answer. Nothing can be served until they are back."
+	case all["store"] == 0 || sound["store"] >= needed:
+		return ""
+	case !slices.ContainsFunc(members, func(m actor.Member) bool { return m.Role == "store" && m.Problem != "" && m.State != "full" }):
+		return "The store is full. Nothing can be saved, so requests are held."
+	case needed == 1:
+		return "The store cannot be used. " + noSaves
+	}
+	return fmt.Sprintf("%d of %d store servers can be used, and %d are needed. %s", sound["store"], all["store"], needed, noSaves)
 }
 
 // withMissingLocked returns the problems that were last found, and adds the nodes that they name to an overview's.

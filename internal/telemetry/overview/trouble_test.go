@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -90,5 +91,58 @@ func TestANodeRemembersOnlyItsLatestWakes(t *testing.T) {
 	latest := r.WakesOf(actor.UID{2})
 	if len(r.WakesOf(actor.UID{1})) != 0 || len(latest) != 8 || latest[0].At != time.Unix(maxWakes-1, 0) {
 		t.Errorf("the latest wakes are %v", latest)
+	}
+}
+
+func TestAnOutageIsToldFromASmallFault(t *testing.T) {
+	of := func(role string, states ...string) (members []actor.Member) {
+		for _, state := range states {
+			members = append(members, actor.Member{Role: role, State: state, Problem: strings.TrimPrefix(state, "up")})
+		}
+		return members
+	}
+	for _, c := range []struct {
+		members []actor.Member
+		want    string
+	}{
+		{slices.Concat(of("registry", "up", "up", "down"), of("store", "up", "up", "up", "down"), of("node", "down")), ""},
+		{of("registry", "down"), "Nothing can be served"},
+		{of("store", "up", "up", "full", "down"), "2 of 4 store servers"},
+		{of("store", "up", "full", "full", "full"), "The store is full"},
+		{[]actor.Member{{Role: "store", Name: actor.FolderStore}}, ""},
+		{[]actor.Member{{Role: "store", Name: actor.FolderStore, State: "down", Problem: "it is gone"}}, "The store cannot be used"},
+	} {
+		if got := outageOf(c.members); !strings.Contains(got, c.want) || (got == "") != (c.want == "") {
+			t.Errorf("%+v gave %q, want %q", c.members, got, c.want)
+		}
+	}
+}
+
+func TestAWakeIsListedOnceFromWhenTheGuestGetsItsRequest(t *testing.T) {
+	var r Recent
+	var uid actor.UID
+	now := time.Now()
+	stays := []actor.TimelineEntry{{Node: "a", Began: now, Wakes: map[string]uint64{"disk": 1}}}
+	answered := map[string][]actor.WakeTimes{"a": nil}
+	if got := UntimedOn(stays, answered, now); got != nil {
+		t.Errorf("a wake that is under way is called untimed on %v", got)
+	}
+	if UntimedOn(stays, nil, now) == nil || UntimedOn(stays, answered, now.Add(time.Hour)) == nil {
+		t.Error("a node that does not answer, or has forgotten, is not named")
+	}
+	lost := stays[0]
+	lost.Ended = now
+	if UntimedOn(append([]actor.TimelineEntry{lost}, stays...), map[string][]actor.WakeTimes{"a": {{At: now}}}, now) == nil {
+		t.Error("one wake has passed for those of two stays")
+	}
+	for range maxWakes + 1 {
+		r.NoteWake(actor.UID{1}, actor.WakeTimes{At: now, From: "disk"})
+	}
+	for _, inGuest := range []float64{0, 15_000} {
+		r.NoteWake(uid, actor.WakeTimes{At: now, From: "disk", Actor: inGuest})
+		r.NoteWake(actor.UID{1}, actor.WakeTimes{At: now, From: "disk"})
+		if got := r.WakesOf(uid); len(got) != 1 || got[0].Actor != inGuest {
+			t.Errorf("after %v ms in the guest, the wakes are %+v", inGuest, got)
+		}
 	}
 }

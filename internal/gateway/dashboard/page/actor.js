@@ -21,7 +21,8 @@ const state = (a) => (awake[a.state] ? el("span.pill.awake", awake[a.state] + a.
 const span = (word, first, last) => (first === last ? `${word} ${first}` : `${word}s ${first}–${last}`);
 const requests = (range) => span("request", range.first_seq, range.last_seq);
 
-export function showFound(prefix, actors, more) {
+// showFound shows one page of a search. pages has a function for each button that leads to another, by its label.
+export function showFound(prefix, actors, pages) {
   showing = "";
   fill($("#actor"));
   const none = prefix
@@ -31,7 +32,7 @@ export function showFound(prefix, actors, more) {
     actors.map((a) => el("a.result", { href: actorHash(a.id) }, el("span.id", a.id),
       a.rollbacks > 0 && el("span.note.bad", plural(a.rollbacks, "rollback")), a.epoch === 0 ? el("span.note", "never run") : state(a))),
     actors.length === 0 && el("p.empty", none),
-    more && el("p.empty", "There are more. Type to narrow them down."));
+    el("div.pages", Object.entries(pages).map(([label, onclick]) => onclick && el("button", { onclick }, label))));
 }
 
 // showNote says why there is nothing new. If the fault is temporary, an actor's last timeline is kept in view.
@@ -60,7 +61,7 @@ export function showActor({ actor, stays: entries, wakes = [], untimed_on: untim
     loop && el("p.warning", `It crashes at each wake, ${plural(loop.crashes, "time")} so far: `, el("code", loop.cause)),
     entries.length === 0 ? el("p.empty", noEntries) : el("ol", entries.flatMap((entry, i) => events(entry, entries[i - 1])).reverse()),
     earlier.length > 0 && el("p.note", `Other crashes lost ${earlierText}.`),
-    wakes.length > 0 && wakeTimes(wakes, untimedOn));
+    wakes.length + untimedOn.length > 0 && wakeTimes(wakes, untimedOn, entries.findLast((entry) => entry.node)?.began));
 }
 
 const event = (kind, time, title, ...details) =>
@@ -91,12 +92,12 @@ function wakeEvent(entry, tiers) {
     ? `${whole(entry.checkpoints)} checkpoints, to ${entry.checkpoint}`
     : entry.checkpoints === 1 && `checkpoint ${entry.checkpoint}`;
   const lasted = entry.ended && duration((new Date(entry.ended) - new Date(entry.began)) / 1000);
-  const wokeOnce = tiers.length === 1 && entry.wakes[tiers[0]] === 1;
-  const slept = entry.end === "slept" && (wokeOnce ? ` · slept after ${lasted}` : ` · over ${lasted}`);
+  // A stay lasts until its node lets go of the actor, which may be long after that has fallen asleep.
+  const stayed = entry.end === "slept" && ` · its stay lasted ${lasted}, awake or asleep`;
   const title = entry.moved_from ? `Moved from ${entry.moved_from} to ${entry.node}` : `Woke on ${entry.node}`;
   const facts = [span("Epoch", entry.first_epoch, entry.last_epoch), entry.requests && requests(entry.requests), saved];
   return event(tiers[0] + (entry.moved_from ? ".move" : ""), entry.began, title,
-    el("p", "From " + new Intl.ListFormat("en").format(wakes), slept),
+    el("p", "From " + new Intl.ListFormat("en").format(wakes), stayed),
     el("p", facts.filter(Boolean).join(" · ")));
 }
 

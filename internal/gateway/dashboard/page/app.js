@@ -15,6 +15,8 @@ const outputEvery = 3000;
 // listed is how many actors a search shows.
 const listed = 15;
 const outputLines = 100;
+const noOutput = "Its main program has written nothing. " +
+  "A command’s output goes to whoever ran it, and “torpor actor output” shows that of a detached one.";
 
 // Guests' answers share this origin, so the token is in no cookie and no storage: only here.
 let token = "";
@@ -27,6 +29,11 @@ let failure = "";
 let limited = false;
 // problems counts the processes that are down or full.
 let problems = 0;
+// outage is set while the registry or the store has too few processes to serve.
+let outage = false;
+// afters has the id after which each page of the search begins, up to the one in view and but for the first. next is that of the next.
+let afters = [];
+let next = "";
 
 class Refusal extends Error {
   constructor(status, detail) {
@@ -84,7 +91,8 @@ function noteAnswer(age = 0) {
 function showStatus() {
   const age = performance.now() - answeredAt;
   const state = failure ? "Unreachable" : age > 2 * pace + staleAfter ? "Stale" : "Live";
-  $("#status").textContent = state === "Live" && problems > 0 ? plural(problems, "problem") : state;
+  const trouble = (outage ? "Outage · " : "") + plural(problems, "problem");
+  $("#status").textContent = state === "Live" && problems > 0 ? trouble : state;
   $("#app").classList.toggle("troubled", problems > 0);
   $("#app").dataset.state = state.toLowerCase();
   $("#banner").hidden = state === "Live";
@@ -99,6 +107,7 @@ const watchCluster = repeat(async (current) => {
     if (current()) {
       pace = overview.every_ms;
       problems = overview.problems.length;
+      outage = Boolean(overview.outage);
       showCluster(overview);
       noteAnswer(overview.age_ms);
     }
@@ -111,6 +120,18 @@ const watchCluster = repeat(async (current) => {
 const typed = () => $("#prefix").value.trim().toLowerCase();
 const chosen = () => location.hash.match(/^#\/actors\/([a-z0-9-]+)$/)?.[1];
 
+const search = (prefix, after) => get("actors?" + new URLSearchParams({ limit: listed, prefix, ...(after && { after }) }));
+
+function pageOn() {
+  if (next !== "" && next !== afters.at(-1)) afters.push(next);
+  watchActor();
+}
+
+function pageBack() {
+  afters.pop();
+  watchActor();
+}
+
 const watchActor = repeat(async (current) => {
   const id = chosen();
   const prefix = typed();
@@ -119,8 +140,11 @@ const watchActor = repeat(async (current) => {
       const timeline = await get(`actors/${id}/timeline`);
       if (current()) showActor(timeline);
     } else {
-      const page = await get(`actors?limit=${listed}&prefix=${encodeURIComponent(prefix)}`);
-      if (current()) showFound(prefix, page.actors, page.next !== "");
+      const page = await search(prefix, afters.at(-1));
+      if (current()) {
+        next = page.next;
+        showFound(prefix, page.actors, { Previous: afters.length > 0 && pageBack, Next: next !== "" && pageOn });
+      }
     }
     if (limited) noteAnswer();
   } catch (err) {
@@ -137,7 +161,7 @@ const watchOutput = repeat(async (current) => {
   if (!id) return outputEvery;
   try {
     const text = await (await call(`actors/${id}/logs?tail=${outputLines}`)).text();
-    if (current()) showOutput(text, "It has written nothing.");
+    if (current()) showOutput(text, noOutput);
   } catch (err) {
     const reasons = { 403: "This token may not read it.", 404: "" };
     if (current()) showOutput("", reasons[err.status] ?? explain(err));
@@ -189,13 +213,18 @@ $("#sign-in").addEventListener("submit", async (event) => {
 let typing;
 $("#prefix").addEventListener("input", () => {
   if (chosen()) history.pushState(null, "", "#/");
+  afters = [];
   switchOutput();
   clearTimeout(typing);
   typing = setTimeout(watchActor, 120);
 });
-$("#find").addEventListener("submit", (event) => {
+// Enter opens the actor of that id, or the only one whose id begins so. If several do, their list stays.
+$("#find").addEventListener("submit", async (event) => {
   event.preventDefault();
-  if (typed()) location.hash = actorHash(typed());
+  const prefix = typed();
+  if (!prefix) return;
+  const { actors } = await search(prefix).catch(() => ({ actors: [] }));
+  if (prefix === typed() && (actors.length <= 1 || actors[0].id === prefix)) location.hash = actorHash(actors[0]?.id ?? prefix);
 });
 addEventListener("hashchange", () => {
   $("aside").scrollIntoView({ block: "nearest" });

@@ -22,7 +22,7 @@ export function showCluster(overview) {
 }
 
 function showFigures({ nodes, actors, wakes, queues }) {
-  const workers = nodes.reduce((n, node) => n + (node.state === "gone" ? 0 : node.workers), 0);
+  const workers = nodes.reduce((n, node) => n + (node.state === "gone" || node.draining ? node.running.length : node.workers), 0);
   const all = wakes.find((w) => w.from === "all");
   const now = performance.now();
   samples = now - samples.at(-1)?.now > chartGap ? [] : samples.filter((s) => now - s.now < chartSpan);
