@@ -30,6 +30,13 @@ func CheckName(kind, name string) error {
 // UID identifies one actor or template, and is never used again. Packs, caches and request ids are keyed by it.
 type UID [16]byte
 
+// Heir returns the uid of the actor that an import makes, given that of the template which holds its checkpoint.
+// No other actor has that uid, and only the heir takes over the request ids in a template's checkpoint.
+func (u UID) Heir() UID {
+	u[0] ^= 1
+	return u
+}
+
 func (u UID) String() string { return hex.EncodeToString(u[:]) }
 
 // MarshalText implements encoding.TextMarshaler.

@@ -8,15 +8,13 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/instance"
 	"github.com/torpor-dev/torpor/internal/policy/iopriority"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/storage/actorfile"
 	"github.com/torpor-dev/torpor/internal/template/rootfs"
 )
-
-// importPart is how much of an import is held before it is saved. It is a judgement.
-const importPart = 32 << 20
 
 var errNoSandboxes = actor.Errorf(actor.NotDelivered, "this node has no sandboxes: try another")
 
@@ -38,7 +36,11 @@ func (t transfers) Export(ctx context.Context, w io.Writer, e registry.Export, w
 			Template: what.Template.Name, Spec: what.Template.Spec, Build: image.Build(), Lasting: e.Lasting,
 			Seq: e.Seq, Labels: what.Labels, Timers: e.Timers,
 		}
-		return actorfile.Write(iopriority.With(ctx, iopriority.Background), w, h, image)
+		undone, err := t.d.registry.Exports().Undone(ctx, e)
+		if err != nil {
+			return err
+		}
+		return actorfile.Write(iopriority.With(ctx, iopriority.Background), w, h, image, undone)
 	}
 	stop := context.AfterFunc(ctx, image.Close) // Nothing else ends a volume's reads.
 	defer stop()
@@ -156,12 +158,7 @@ func (t transfers) saveFile(ctx context.Context, uid actor.UID, r *actorfile.Rea
 		cut.Committed()
 		return nil
 	}
-	err = r.Fill(image, func() error {
-		if image.Unsaved() < importPart {
-			return nil
-		}
-		return save()
-	})
+	err = r.Fill(image, save, node.ImportedAnswer)
 	if err == nil {
 		err = save()
 	}

@@ -61,6 +61,19 @@ func (es Exports) Get(ctx context.Context, name actor.UID) (Export, error) {
 	return decodeJSON[Export](one(resp, 0))
 }
 
+// Undone returns the ids of the requests before an export that a crash has undone, and that no checkpoint holds yet.
+func (es Exports) Undone(ctx context.Context, e Export) ([]actor.Entry, error) {
+	resp, err := es.r.read(ctx, getSpan(span{entriesOf(e.Actor).from, entryKey(e.Actor, e.Seq+1)}))
+	if err != nil {
+		return nil, err
+	}
+	entries, err := decodeAll(all(resp, 0), decodeEntry)
+	for i := range entries {
+		entries[i].Undone = true
+	}
+	return entries, err
+}
+
 // Renew keeps an export's checkpoint for ExportLasts from now, unless it is over.
 func (es Exports) Renew(ctx context.Context, e Export) error {
 	e.Until = time.Now().Add(ExportLasts)

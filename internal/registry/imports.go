@@ -113,6 +113,7 @@ func (ts Templates) FinishImport(ctx context.Context, in Import) error {
 func (in Import) record(floor actor.Fence) (actor.Record, []*pb.RequestOp) {
 	t := in.Template
 	rec := newRecord(in.ID, t, floor)
+	rec.UID = t.UID.Heir()
 	// The checkpoint is the actor's head, since the memory of a mere template is given up for a newer sandbox build.
 	rec.Head = actor.Head{Root: t.Root, Build: t.Build, Lasting: t.Lasting}
 	rec.Usage.Inherited = t.Stored

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
@@ -112,4 +113,14 @@ func TestABuildThatIsRetiredJustBeforeAnImportsStepRefusesIt(t *testing.T) {
 	equal(t, "the import's error", actor.CodeOf(importer.Templates().FinishImport(ctx, in)), actor.Conflict)
 	_, _, err := r.Actors().Get(ctx, in.ID)
 	equal(t, "a look for the actor", actor.CodeOf(err), actor.NotFound)
+}
+
+func TestASnapshotOfFormat6Or7MayHoldAnImport(t *testing.T) {
+	holds := func(snapshot actor.Template) bool {
+		snapshot.Origin.Source = actor.UID{1}
+		return must(decodeTemplate(&mvccpb.KeyValue{Value: encodeTemplate(snapshot)})).HoldsAnActor()
+	}
+	equal(t, "one from before there were imports", holds(actor.Template{}), false)
+	equal(t, "one of format 6 or 7", holds(actor.Template{Created: noon}), true)
+	equal(t, "a later one of an actor that had not run", holds(actor.Template{Created: noon, Timers: []actor.Timer{}}), false)
 }

@@ -35,6 +35,12 @@ type storedTemplate struct {
 	Created    time.Time        `json:",omitzero"`
 }
 
+// mayHoldAnImport reports whether t is a snapshot from formats 6 and 7, which have dates and no timers.
+// The checkpoint of an import that has not been saved looks like a warm template's, and such a snapshot may not say which it has.
+func (t storedTemplate) mayHoldAnImport() bool {
+	return t.Origin.Source != actor.UID{} && t.Timers == nil && !t.Created.IsZero()
+}
+
 func encodeTemplate(t actor.Template) []byte {
 	return encodeJSON(storedTemplate{
 		Name:    t.Name,
@@ -72,7 +78,7 @@ func decodeTemplate(kv *mvccpb.KeyValue) (actor.Template, error) {
 		Ready:    t.Ready,
 		Snapshot: t.Origin.Source != actor.UID{},
 		Of:       t.Of,
-		HasRun:   t.HasRun,
+		HasRun:   t.HasRun || t.mayHoldAnImport(),
 		Timers:   t.Timers,
 		Origin:   t.Origin,
 

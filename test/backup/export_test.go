@@ -66,6 +66,47 @@ func TestAnActorMovesToAnotherClusterWithItsMemory(t *testing.T) {
 	})
 }
 
+func TestAnImportKeepsSpentIDsAndAnswers(t *testing.T) {
+	t.Parallel()
+	s := start(t, "", 1, "--checkpoint-every", "1h")
+	id := s.actor("spender", "a")
+	s.torpor("actor", "pause", id)
+	first := s.call(id, "b", "Torpor-Durable: true")
+	s.note(id, "undone")
+	rig.Check(t, s.Signal("node-1", os.Kill))
+	rig.Check(t, s.Restart("node-1"))
+	rig.Check(t, s.Ready(rig.Context(t, rig.Patience), "node-1"))
+	imported := func(from string) string {
+		to := rig.NewName("import")
+		rig.Check(t, s.api.Import(t.Context(), to, bytes.NewReader(s.export(from))))
+		return to
+	}
+	knowsItsIDs := func(id string) {
+		t.Helper()
+		again := s.call(id, "b", "Torpor-Durable: true")
+		rig.Equal(t, "a repeat's answer", string(again.Body), string(first.Body))
+		rig.Equal(t, "whether it is a replay", again.Header.Get("Torpor-Replayed"), "true")
+		rig.Equal(t, "its seq", again.Number("Torpor-Seq"), first.Number("Torpor-Seq"))
+		rig.Equal(t, "its checkpoint", again.Number("Torpor-Checkpoint"), 0)
+		rig.Equal(t, "a repeat of an undone request", client.Code(s.call(id, "undone").Err()), client.RolledBack)
+		s.holds(id, "a b")
+	}
+	once := imported(id)
+	twice := imported(once) // The first import has no checkpoint of its own yet.
+	s.torpor("actor", "snapshot", once, once)
+	s.torpor("actor", "fork", once, once+"-fork")
+	knowsItsIDs(twice)
+	knowsItsIDs(once)
+	s.note(once, "c")
+	s.torpor("actor", "pause", once, "--drop")
+	s.torpor("actor", "rewind", once, once)
+	knowsItsIDs(once)
+	rig.Equal(t, "a repeat of what the rewind undid", client.Code(s.call(once, "c").Err()), client.RolledBack)
+
+	s.note(once+"-fork", "b")
+	s.holds(once+"-fork", "a b b")
+}
+
 func TestATenantMovesFilesAndOnlyAnAdminImportsMemory(t *testing.T) {
 	t.Parallel()
 	admin := shared(t)

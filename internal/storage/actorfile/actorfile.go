@@ -1,13 +1,15 @@
 // Package actorfile writes and reads the file that an actor is exported as. It is not encrypted, and needs nothing of its cluster.
 //
-//	file:    "TORPOR ACTOR 1\n" record...
+//	file:    "TORPOR ACTOR 2\n" record...
 //	record:  a length in 4 bytes, and a zstd frame of that length with its checksum. The frame holds a kind in 1 byte, and then:
 //	  1      the Header, in JSON. This record is the first
 //	  2      the next part of the kernel's state
 //	  3, 4   a count in 4 bytes, so many numbers of pages in 4 bytes each, and those pages: of memory, or of the disk
 //	  5      the count of all earlier records, in 8 bytes. This record is the last
+//	  6      some spent request ids, as a bucket of package ledger. A later entry for an id replaces an earlier one
+//	  7      a seq in 8 bytes, and the answer that is kept for repeats of that request. The oldest comes first
 //
-// Numbers are little-endian. A page that is in no record is zeros.
+// Numbers are little-endian. A page that is in no record is zeros. A file of version 1 is the same, and has no ids or answers.
 package actorfile
 
 import (
@@ -18,7 +20,9 @@ import (
 
 const (
 	family = "TORPOR ACTOR "
-	magic  = family + "1\n"
+	magic  = family + "2\n"
+	// magicWithoutIDs begins the files of formats 6 to 8.
+	magicWithoutIDs = family + "1\n"
 )
 
 const (
@@ -27,6 +31,8 @@ const (
 	kindMemory
 	kindDisk
 	kindEnd
+	kindIDs
+	kindAnswer
 )
 
 const (

@@ -3,7 +3,6 @@ package actorfile
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"io"
@@ -13,6 +12,14 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/ledger"
+)
+
+const (
+	// maxUnsaved is how much of an import is held in RAM before it is saved. It is a judgement.
+	maxUnsaved = 32 << 20
+	// idCost is about how many bytes an unsaved request id takes, with its bucket.
+	idCost = 200
 )
 
 // Reader reads one file. Whatever is wrong with that file is an actor.BadRequest.
@@ -42,7 +49,7 @@ func NewReader(in io.Reader) (*Reader, error) {
 	case !bytes.HasPrefix(start, []byte(family)):
 		return nil, actor.Errorf(actor.BadRequest,
 			"this is no file of `torpor actor export`: it begins %q. A tar of files needs a template, for its command", start)
-	case string(start) != magic:
+	case string(start) != magic && string(start) != magicWithoutIDs:
 		return nil, actor.Errorf(actor.BadRequest, "the actor's file is from a newer Torpor, or has been saved as text: it begins %q", start)
 	}
 	kind, text, err := r.next()
@@ -71,11 +78,18 @@ func (r *Reader) next() (kind byte, contents []byte, err error) {
 	return r.contents[0], r.contents[1:], nil
 }
 
-// Fill reads the rest of the file into an empty image. It calls flush after each record of pages, which may save the image.
-// If Build is empty, it leaves the memory out.
-func (r *Reader) Fill(image *checkpoint.Image, flush func() error) error {
+// Fill reads the rest of the file into an empty image. It calls save whenever the image holds much in RAM, but not at the end.
+// It keeps what adapt makes of each answer. If Build is empty, it leaves the memory out.
+func (r *Reader) Fill(image *checkpoint.Image, save func() error, adapt func(answer []byte) []byte) error {
 	var state []byte
+	var unsavedIDs int64
 	for {
+		if image.Unsaved()+unsavedIDs*idCost >= maxUnsaved {
+			if err := save(); err != nil {
+				return err
+			}
+			unsavedIDs = 0
+		}
 		kind, contents, err := r.next()
 		switch {
 		case err != nil:
@@ -85,9 +99,14 @@ func (r *Reader) Fill(image *checkpoint.Image, flush func() error) error {
 		case kind == kindKernel && len(state)+len(contents) <= maxKernel:
 			state = append(state, contents...)
 		case kind == kindMemory:
-			err = cmp.Or(fillPages(image.Memory, contents, math.MaxUint32), flush())
+			err = fillPages(image.Memory, contents, math.MaxUint32)
 		case kind == kindDisk:
-			err = cmp.Or(fillPages(image.Disk, contents, r.Spec.Disk/actor.PageSize), flush())
+			err = fillPages(image.Disk, contents, r.Spec.Disk/actor.PageSize)
+		case kind == kindIDs:
+			err = fillIDs(image.Ledger, contents)
+			unsavedIDs += ledger.Capacity
+		case kind == kindAnswer && len(contents) >= 8:
+			image.Ledger.Keep(actor.Seq(le.Uint64(contents)), adapt(contents[8:]))
 		default:
 			err = malformed("record %d is out of place", r.records-1)
 		}
@@ -95,6 +114,19 @@ func (r *Reader) Fill(image *checkpoint.Image, flush func() error) error {
 			return err
 		}
 	}
+}
+
+// fillIDs adds the request ids of one record. The new actor's epochs begin afresh, so all of them belong to its checkpoint 0.
+func fillIDs(to *checkpoint.Ledger, contents []byte) error {
+	entries, err := ledger.Decode(contents)
+	if err != nil {
+		return malformed("a record of request ids is not well formed")
+	}
+	for _, e := range entries {
+		e.Epoch = 0
+		to.Add(e)
+	}
+	return nil
 }
 
 // fillPages writes the pages of one record to a space that has limit pages.

@@ -3,6 +3,8 @@ package actorfile
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"sync"
@@ -12,6 +14,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/ledger"
 )
 
 // A writer may be used concurrently.
@@ -24,7 +27,8 @@ type writer struct {
 }
 
 // Write writes the file of an actor whose checkpoint is image. A file that it has not finished cannot be read.
-func Write(ctx context.Context, out io.Writer, h Header, image *checkpoint.Image) error {
+// undone has the spent ids that no checkpoint holds yet.
+func Write(ctx context.Context, out io.Writer, h Header, image *checkpoint.Image, undone []actor.Entry) error {
 	compressor, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(recordsAtOnce),
 		zstd.WithWindowSize(1<<20), zstd.WithLowerEncoderMem(true))
 	if err != nil {
@@ -43,6 +47,9 @@ func Write(ctx context.Context, out io.Writer, h Header, image *checkpoint.Image
 		return err
 	}
 	if err := w.record(append([]byte{kindHeader}, text...)); err != nil {
+		return err
+	}
+	if err := w.ledger(ctx, image.Ledger, undone); err != nil {
 		return err
 	}
 	for part := range slices.Chunk(state, maxRecord/2) {
@@ -67,6 +74,38 @@ func (w *writer) record(contents []byte) error {
 	w.records++
 	_, err := w.out.Write(data)
 	return err
+}
+
+func (w *writer) ledger(ctx context.Context, l *checkpoint.Ledger, undone []actor.Entry) error {
+	var entries []actor.Entry
+	flush := func() error {
+		for some := range slices.Chunk(entries, ledger.Capacity) {
+			if err := w.record(append([]byte{kindIDs}, ledger.Encode(some)...)); err != nil {
+				return err
+			}
+		}
+		entries = entries[:0]
+		return nil
+	}
+	id := func(e actor.Entry) error {
+		entries = append(entries, e)
+		if len(entries) < ledger.Capacity {
+			return nil
+		}
+		return flush()
+	}
+	answer := func(seq actor.Seq, data []byte) error {
+		return w.record(append(le.AppendUint64([]byte{kindAnswer}, uint64(seq)), data...))
+	}
+	err := l.EachSaved(ctx, id, answer)
+	if errors.Is(err, actor.ErrDamaged) {
+		return fmt.Errorf("its request ids are damaged, so export a fork of it, which has none: %w", err)
+	}
+	if err != nil {
+		return err
+	}
+	entries = append(entries, undone...)
+	return flush()
 }
 
 func (w *writer) space(ctx context.Context, kind byte, space *checkpoint.Space) error {

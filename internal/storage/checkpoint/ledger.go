@@ -121,3 +121,37 @@ func (l *Ledger) Answer(ctx context.Context, seq actor.Seq) (data []byte, ok boo
 	}
 	return data, true, nil
 }
+
+// EachSaved calls id with every request id of the image's checkpoint, and then kept with each answer, oldest first.
+// It leaves out what has been added since that was saved.
+func (l *Ledger) EachSaved(ctx context.Context, id func(actor.Entry) error, kept func(actor.Seq, []byte) error) error {
+	parent, err := l.inLayers(func(*changes) bool { return false })
+	if err != nil {
+		return err
+	}
+	for pages := range slices.Chunk(parent.ledgerPages(), window) {
+		var entries []actor.Entry
+		err := l.im.read(ctx, parent, func(ctx context.Context, s *storedCheckpoint) (err error) {
+			entries, err = s.readEntries(ctx, pages)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		for _, e := range entries {
+			if err := id(e); err != nil {
+				return err
+			}
+		}
+	}
+	for _, slot := range parent.answers {
+		data, _, err := l.Answer(ctx, slot.Seq)
+		if err == nil {
+			err = kept(slot.Seq, data)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -68,7 +68,12 @@ func (s *storedCheckpoint) sharesFrame(other *storedCheckpoint, space index.Spac
 }
 
 // foreign reports whether another actor saved the checkpoint. Its ledger and answers then count as empty.
-func (s *storedCheckpoint) foreign() bool { return !s.root.IsZero() && s.root.Pack.Owner != s.owner }
+// An import's checkpoint is stored as a template's, and is not foreign to the actor that the import has made.
+func (s *storedCheckpoint) foreign() bool {
+	saver := s.root.Pack.Owner
+	isHeir := s.root.Pack.Fence == actor.TemplateFence && saver.Heir() == s.owner
+	return !s.root.IsZero() && saver != s.owner && !isHeir
+}
 
 // movable reports whether compaction may copy a pack, which is so unless it is a template's. Inherited packs are
 // movable, because otherwise a long line of forks would collect the small packs of every generation.

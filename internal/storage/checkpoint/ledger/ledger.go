@@ -28,9 +28,11 @@ const (
 	// BucketSize is the size of a bucket, in bytes.
 	BucketSize = BucketPages * actor.PageSize
 
+	// Capacity is the most entries that a bucket holds.
+	Capacity = (BucketSize - headerSize) / entrySize
+
 	headerSize = 3
 	entrySize  = 49
-	capacity   = (BucketSize - headerSize) / entrySize
 	maxDepth   = 30
 )
 
@@ -108,8 +110,8 @@ func (t Table) Update(entries map[[16]byte]actor.Entry, read ReadBuckets) (map[u
 
 // place puts entries in a node, or below it if they do not fit.
 func (t Table) place(node uint32, entries []actor.Entry, buckets map[uint32][]byte) error {
-	if len(entries) <= capacity {
-		buckets[node*BucketPages] = encode(entries)
+	if len(entries) <= Capacity {
+		buckets[node*BucketPages] = Encode(entries)
 		return nil
 	}
 	if bits.Len32(node) == maxDepth {
@@ -123,7 +125,10 @@ func (t Table) place(node uint32, entries []actor.Entry, buckets map[uint32][]by
 	return errors.Join(t.place(2*node, halves[0], buckets), t.place(2*node+1, halves[1], buckets))
 }
 
-func encode(entries []actor.Entry) []byte {
+// Encode returns the bucket that has some entries.
+//
+// Preconditions: len(entries) <= Capacity.
+func Encode(entries []actor.Entry) []byte {
 	b := make([]byte, 0, BucketSize)
 	b = append(b, 1)
 	b = le.AppendUint16(b, uint16(len(entries)))
@@ -142,7 +147,7 @@ func encode(entries []actor.Entry) []byte {
 
 // Decode returns a bucket's entries.
 func Decode(bucket []byte) ([]actor.Entry, error) {
-	if len(bucket) != BucketSize || bucket[0] != 1 || le.Uint16(bucket[1:]) > capacity {
+	if len(bucket) != BucketSize || bucket[0] != 1 || le.Uint16(bucket[1:]) > Capacity {
 		return nil, fmt.Errorf("malformed ledger bucket: %w", actor.ErrDamaged)
 	}
 	entries := make([]actor.Entry, le.Uint16(bucket[1:]))

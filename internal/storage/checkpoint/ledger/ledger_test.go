@@ -9,8 +9,8 @@ import (
 )
 
 func FuzzBucket(f *testing.F) {
-	f.Add(encode(nil)[:headerSize])
-	f.Add(encode([]actor.Entry{{Key: [16]byte{1}, Print: 2, Origin: 3, Seq: 4, Epoch: 5, Undone: true}})[:headerSize+entrySize])
+	f.Add(Encode(nil)[:headerSize])
+	f.Add(Encode([]actor.Entry{{Key: [16]byte{1}, Print: 2, Origin: 3, Seq: 4, Epoch: 5, Undone: true}})[:headerSize+entrySize])
 	f.Fuzz(func(t *testing.T, start []byte) {
 		bucket := make([]byte, max(BucketSize, len(start)))
 		copy(bucket, start)
@@ -21,7 +21,7 @@ func FuzzBucket(f *testing.F) {
 			}
 			return
 		}
-		if again, err := Decode(encode(entries)); err != nil || !slices.Equal(again, entries) {
+		if again, err := Decode(Encode(entries)); err != nil || !slices.Equal(again, entries) {
 			t.Fatalf("it does not survive encoding: %v", err)
 		}
 	})
