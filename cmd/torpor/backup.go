@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -36,7 +37,8 @@ func backupCreateCommand() *cobra.Command {
 		Short: "Back up a running cluster to a folder or a bucket",
 		Long: `Back up a running cluster to DEST, which is a folder or s3://BUCKET/PREFIX.
 
-The backup has every request that was answered before it began. It copies only what DEST lacks.
+The backup has every request that was answered before it began, or else the command names the
+actor and exits with 1. It copies only what DEST lacks.
 It is encrypted, and is of no use without the cluster's secret, so keep a copy of that elsewhere.`,
 		Example: "  torpor backup create /mnt/backups/torpor --dir /var/lib/torpor",
 		Args:    takes(1),
@@ -72,14 +74,15 @@ It is encrypted, and is of no use without the cluster's secret, so keep a copy o
 		defer to.Close()
 		from := backup.Source{Registry: reg, Store: st, Packs: cold.Tiered(st, reg), Keys: access.keys}
 		s, err := backup.Create(ctx, from, to, options, p)
+		flaws := slices.Clone(s.Damaged)
 		for _, line := range s.Unsaved {
-			fmt.Fprintln(cmd.ErrOrStderr(), console.Harmless("torpor: the backup may lack the latest work of "+line))
+			flaws = append(flaws, console.Harmless("the backup may lack the latest work of "+line))
 		}
 		for what, why := range s.LeftOut {
 			fmt.Fprintln(cmd.ErrOrStderr(), console.Harmless("torpor: the backup does without "+what+": "+why))
 		}
 		return says(s, "Made backup %s of %d actors and %d templates, which added %s. A restore needs the cluster's secret.",
-			s.Name, s.Actors, s.Templates, humanize.IBytes(uint64(s.Added))), s.Damaged, cmp.Or(context.Cause(ctx), err)
+			s.Name, s.Actors, s.Templates, humanize.IBytes(uint64(s.Added))), flaws, cmp.Or(context.Cause(ctx), err)
 	})
 }
 
@@ -96,10 +99,10 @@ func backupListCommand() *cobra.Command {
 			damaged, err = []string{err.Error()}, nil
 		}
 		return result{all, func(w io.Writer) {
-			fmt.Fprintln(w, "NAME\tTOOK\tACTORS\tTEMPLATES\tADDED\tDAMAGED")
+			fmt.Fprintln(w, "NAME\tTOOK\tACTORS\tTEMPLATES\tADDED\tDAMAGED\tRESTORE")
 			for _, s := range all {
-				fmt.Fprintf(w, "%s\t%v\t%d\t%d\t%s\t%d\n",
-					s.Name, s.Ended.Sub(s.Began), s.Actors, s.Templates, humanize.IBytes(uint64(s.Added)), len(s.Damaged))
+				fmt.Fprintf(w, "%s\t%v\t%d\t%d\t%s\t%d\t%s\n",
+					s.Name, s.Ended.Sub(s.Began), s.Actors, s.Templates, humanize.IBytes(uint64(s.Added)), len(s.Damaged), s.Line())
 			}
 		}}, damaged, err
 	})
@@ -132,12 +135,13 @@ func backupPruneCommand() *cobra.Command {
 		Short:   "Delete all but the newest backups, and free what only they needed",
 		Example: "  torpor backup prune /mnt/backups/torpor --keep 7 --secret-file /var/lib/torpor/secret",
 	}
-	keep := cmd.Flags().Int("keep", 0, "how many backups to keep; one that is not whole does not count")
+	keep := cmd.Flags().Int("keep", 0, "how many backups to keep of the original, and of each restore; one that is not whole does not count")
+	abandon := cmd.Flags().StringSlice("abandon", nil, "keep no backup of this `RESTORE`, which torpor backup list names")
 	return withDestination(cmd, "prune", func(ctx context.Context, d backup.Destination, p *backup.Progress) (result, []string, error) {
 		if *keep < 1 {
 			return result{}, nil, usageError("give --keep 1 or more")
 		}
-		pruned, err := d.Prune(ctx, *keep, p)
+		pruned, err := d.Prune(ctx, *keep, p, *abandon...)
 		for _, name := range pruned.Damaged {
 			fmt.Fprintf(cmd.ErrOrStderr(), "torpor: backup %s is not whole, and was not counted: see `torpor backup check`\n", name)
 		}

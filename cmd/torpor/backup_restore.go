@@ -23,7 +23,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store/roster"
 )
 
-func init() { register("backup", backupRestoreCommand) }
+func init() { register("backup", backupRestoreCommand, backupReleaseCommand) }
 
 func backupRestoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -34,7 +34,9 @@ func backupRestoreCommand() *cobra.Command {
 With --dir it fills an empty folder, for "torpor up" with any number of nodes.
 With --join, start the registry's members and the store servers first, on empty folders, and
 the nodes afterwards. The join file must name the new store servers, unless you give --store.
-If it is interrupted, run it again. docs/backup.md has the details.`,
+The new cluster takes only the token of cluster.json, and fires no timers or webhooks until you
+run "torpor backup release". If the restore is interrupted, run it again.
+docs/backup.md has the details.`,
 		Example: "  torpor backup restore /mnt/backups/torpor --dir /var/lib/torpor --secret-file ~/secret",
 	}
 	access := directAccessFlags(cmd)
@@ -52,7 +54,7 @@ If it is interrupted, run it again. docs/backup.md has the details.`,
 			return result{}, nil, err
 		}
 		defer d.Store.Close()
-		s, err := d.Find(ctx, *name)
+		s, err := d.FindToRestore(ctx, *name)
 		if err != nil {
 			return result{}, nil, err
 		}
@@ -67,8 +69,41 @@ If it is interrupted, run it again. docs/backup.md has the details.`,
 		} else {
 			err = access.restoreToCluster(ctx, joinFile.path(), d.Key, fill)
 		}
-		return says(s, "Restored backup %s, with %d actors and %d templates. %s", s.Name, s.Actors, s.Templates, next), s.Damaged, err
+		return says(s, "Restored backup %s, with %d actors and %d templates. All tokens have ended but that of cluster.json.\n"+
+			"Timers, expiries and webhooks wait until you run `torpor backup release` on the running cluster.\n%s",
+			s.Name, s.Actors, s.Templates, next), s.Damaged, err
 	})
+}
+
+func backupReleaseCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "release (--dir DIR | --join HOST[:PORT])",
+		Short: "Let a restored cluster fire its timers and call its webhooks",
+		Long: `Let a restored cluster fire its timers, delete actors at their expiries, and call its webhooks.
+
+Run it once the cluster is to take the original's place, and never on a drill. First put off any
+expiry that was put off after the backup. The cluster must be running. It cannot be undone.`,
+		Example: "  torpor backup release --dir /var/lib/torpor",
+		Args:    takes(0),
+	}
+	access := directAccessFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		reg, err := access.connectAsPeer(cmd)
+		if err != nil {
+			return err
+		}
+		defer reg.Close()
+		wasHeld, err := reg.Release(cmd.Context())
+		if err != nil {
+			return fmt.Errorf("release the cluster: %w", err)
+		}
+		text := "The cluster now fires its timers and calls its webhooks."
+		if !wasHeld {
+			text = "The cluster was holding nothing back."
+		}
+		return says(map[string]bool{"was_held": wasHeld}, "%s", text).print(cmd)
+	}
+	return cmd
 }
 
 // resolveNew is resolve for a --dir that holds no cluster yet.

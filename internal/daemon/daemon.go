@@ -131,6 +131,8 @@ type daemon struct {
 	cleanups []func() error
 	// failed gets the error of any part that stops by itself. The node then stops.
 	failed chan error
+	// released is closed once this is known to be no restored cluster that waits for its operator.
+	released chan struct{}
 
 	// dir is the node's own folder. single is its store if that is a folder or a bucket, and otherwise nil.
 	dir    *os.File
@@ -191,7 +193,7 @@ type daemon struct {
 }
 
 func newDaemon(ctx context.Context, cfg Config) *daemon {
-	d := &daemon{Config: cfg, metrics: metrics.New(), failed: make(chan error, 4)}
+	d := &daemon{Config: cfg, metrics: metrics.New(), failed: make(chan error, 4), released: make(chan struct{})}
 	d.drainGrace = drainGrace
 	d.callGrace = callGrace
 	d.requestGrace = requestGrace

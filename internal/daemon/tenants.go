@@ -33,7 +33,7 @@ func (d *daemon) startTenants(ctx context.Context) error {
 	d.copier = &copier{d: d, running: make(chan struct{}, copiesAtOnce)}
 	d.quotas = &workerQuotas{d: d, wanted: make(chan struct{}, 1)}
 	hooks := webhook.Config{Registry: d.registry, Key: d.webhookKey(), Leads: d.isSteward, Dial: d.dialFor, Roots: d.proxy.Roots, Log: d.Log}
-	d.background(func(ctx context.Context) { webhook.Run(ctx, hooks) })
+	d.onceReleased(func(ctx context.Context) { webhook.Run(ctx, hooks) })
 	d.background(d.tendTenants)
 	watch, started := d.watching(ctx)
 	defer started()

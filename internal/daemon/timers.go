@@ -22,7 +22,8 @@ func (d *daemon) startTimers(context.Context) error {
 		Fired:    func(actor.Timer) { fired.Add(1) },
 		Log:      d.Log,
 	}
-	d.background(func(ctx context.Context) { timer.Run(ctx, cfg) })
+	d.background(d.awaitRelease)
+	d.onceReleased(func(ctx context.Context) { timer.Run(ctx, cfg) })
 	return nil
 }
 

@@ -30,19 +30,20 @@ var fates = map[fate][]string{
 		nodePrefix, rejoinedPrefix, accuserPrefix, lastBeatPrefix, logLengthsPrefix, identityKey, filledStartsKey, storeListPrefix,
 		expectedPrefix, buildLogPrefix, coldCursorKey, upkeepPrefix, roomClaimsPrefix, scrubPrefix, checkPrefix, partPrefix,
 	},
-	dropped: {clusterKey, floorKey, gonePrefix, expiringPrefix, storePrefix, logPrefix},
+	dropped: {clusterKey, floorKey, gonePrefix, storePrefix, logPrefix},
 	originalOnly: {
 		usedStorePrefix, gapPrefix, aheadPrefix, coldPrefix, coldPlaceKey, movePrefix, coldClaimKey, admittedHomePrefix, waitingHomePrefix,
+		tokenPrefix, tenantTokenPrefix, restoreKey,
 	},
-	reworked: {recordPrefix, familyPrefix, garbagePrefix, timersPrefix, workspacePrefix, labellingPrefix},
+	reworked: {recordPrefix, familyPrefix, garbagePrefix, timersPrefix, workspacePrefix},
 	carried: {
 		deletionPrefix, entryPrefix, lostPrefix, rebootedPrefix, forkedPrefix, precedencePrefix, crashOutputPrefix, exportPrefix,
 		duePrefix, lastTimerPrefix, fallbackTimersPrefix, clockKey, labelPrefix, labelledPrefix, loanPrefix, pinPrefix, holderPrefix,
 		templatePrefix, buildPrefix, userPrefix, ownerPrefix, replacedPrefix, stepUsePrefix, sharingPrefix, copyPrefix, outlivedPrefix,
 		agreedPrefix, formatKey, joinedPrefix, startPrefix, lastStartPrefix, storesChangedKey, retiredPrefix, retiredChangedKey,
-		tokenPrefix, revokedPrefix, tokenTimeKey, revokedChangedKey, seriesPrefix, lifePrefix, olderLifePrefix,
+		labellingPrefix, expiringPrefix, revokedPrefix, tokenTimeKey, revokedChangedKey, seriesPrefix, lifePrefix, olderLifePrefix,
 		toldKeyPrefix, secretPrefix, secretsChangedPrefix, eventPrefix, hookTroublePrefix,
-		tenantPrefix, tenantsChangedKey, counterPrefix, spentPrefix, spentTotalPrefix, tenantTokenPrefix,
+		tenantPrefix, tenantsChangedKey, counterPrefix, spentPrefix, spentTotalPrefix,
 	},
 }
 

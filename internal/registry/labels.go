@@ -152,7 +152,7 @@ func (ls Labels) planChange(ctx context.Context, rec actor.Record, stored, store
 	if err != nil {
 		return next, nil, err
 	}
-	// A rebuild takes an expiry away, but leaves its timer.
+	// A rebuild that accepts a loss takes an expiry away, but leaves its timer.
 	isLeftOver := next.Expires.IsZero() && slices.ContainsFunc(timers.Timers, runtimeTimerNamed(expiryTimer))
 	if err := actor.CheckLabels(next.Labels); err != nil || bytes.Equal(encodeJSON(next), encodeJSON(old)) && !isLeftOver {
 		return next, nil, err

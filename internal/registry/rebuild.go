@@ -190,6 +190,7 @@ func (r *Registry) load(ctx context.Context, from Source, logs oldLogs) (Content
 		return Contents{}, err
 	}
 	rules := rebuildRules{floor: (from.Generation - 1) * GenerationSpan, now: time.Now(), logs: logs, whole: from.Whole}
+	rules.mayLackChanges = from.AcceptLoss
 	rules.unused = from.Unused * GenerationSpan
 	writing, ctx := errgroup.WithContext(ctx)
 	writing.SetLimit(loadsAtOnce)
@@ -285,6 +286,14 @@ type rebuildRules struct {
 	logs   oldLogs
 	whole  bool      // whole is as in Source.
 	backup time.Time // backup is set if the keys are from the backup of that time.
+	// mayLackChanges is set if the catalog may have lost confirmed changes. Otherwise it has the latest of every expiry and timeout.
+	mayLackChanges bool
+}
+
+// spares reports whether a timer that deletes must only pause its actor, because it may have been put off since.
+// A restore keeps expiries, which an operator can put off before the release. E2B's timeouts are too short for that.
+func (p *rebuildRules) spares(timer string) bool {
+	return p.mayLackChanges || !p.backup.IsZero() && timer != expiryTimer
 }
 
 // apply returns the write for one key, or nil if the key is dropped.
@@ -313,14 +322,15 @@ func (p *rebuildRules) apply(c Change) (*pb.RequestOp, error) {
 
 	case is(templatePrefix):
 		p.Templates++
-	case p.whole && (is(timersPrefix) || is(expiringPrefix) || is(labellingPrefix) || is(workspacePrefix)):
-		// No expiry has been put off since.
+	case p.whole && is(workspacePrefix):
+		// No client has connected since.
+	case !p.mayLackChanges && (is(expiringPrefix) || is(labellingPrefix)):
+		// The service clock goes on from where it stood, so the outage puts each expiry off.
 
 	case is(timersPrefix):
-		// A timer may have been put off since, and then it must not delete the actor.
 		set, err := decodeJSON[timerSet](kv)
 		for i, t := range set.Timers {
-			if t.Do == actor.DoDelete {
+			if t.Do == actor.DoDelete && p.spares(t.Name) {
 				set.Timers[i].Do = actor.DoPause
 			}
 		}
@@ -328,7 +338,7 @@ func (p *rebuildRules) apply(c Change) (*pb.RequestOp, error) {
 
 	case is(workspacePrefix):
 		w, err := decodeJSON[Workspace](kv)
-		w.Spared = true
+		w.Spared = w.Spared || p.spares(timeoutTimer)
 		w.skipClients(p.now)
 		return put(c.Key, encodeJSON(w)), err
 

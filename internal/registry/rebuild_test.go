@@ -39,6 +39,15 @@ func rebuilt(ctx context.Context, t *testing.T, r *Registry) *Registry {
 	return dial(t, addr)
 }
 
+// rebuiltWithLoss is rebuilt, for a rebuild that accepts a loss.
+func rebuiltWithLoss(ctx context.Context, t *testing.T, r *Registry) *Registry {
+	source := sourceOf(ctx, r, 2)
+	source.AcceptLoss = true
+	addr := startMember(t, t.TempDir()).Addr()
+	must(dial(t, addr).Rebuild(ctx, source))
+	return dial(t, addr)
+}
+
 func TestARebuildReusesNothingAndShowsItsRollback(t *testing.T) {
 	r, ctx := start(t)
 	join(t, r, ann)

@@ -8,9 +8,9 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
-func TestAWorkspaceIsPausedAtATimeoutThatARebuildHasSpared(t *testing.T) {
+func TestAWorkspaceIsPausedAtATimeoutThatARestoreHasSpared(t *testing.T) {
 	w := Workspace{ID: "a", Ends: time.Unix(1, 0)}
-	write := must(new(rebuildRules).apply(Change{Key: workspaceKey(w.ID), Value: encodeJSON(w)}))
+	write := must((&rebuildRules{backup: noon}).apply(Change{Key: workspaceKey(w.ID), Value: encodeJSON(w)}))
 	check(json.Unmarshal(write.GetRequestPut().Value, &w))
 	equal(t, "whether it is paused", w.IsPaused(), true)
 	equal(t, "what its timer does", w.timeout().Do, actor.DoPause)

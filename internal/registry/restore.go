@@ -91,12 +91,17 @@ func (s CatalogState) MayBeRestored() bool { return s.Generation > RestoreLeap }
 // ofTheOriginal has the prefixes of the keys that describe a cluster's machines and its cold tier. A restored copy must never call those.
 var ofTheOriginal = []string{storePrefix, usedStorePrefix, gapPrefix, aheadPrefix, logPrefix, coldPrefix}
 
+// issuedTokens has the prefixes of the keys that list tokens. A backup cannot know which have been revoked since,
+// so a restore lists none, and that ends them all.
+var issuedTokens = []string{tokenPrefix, tenantTokenPrefix}
+
 // Restoring returns what turns each key of a backup into that of a catalog from which a new cluster can be rebuilt.
 // It returns a deletion for a key that is left out. floor is where each actor's counters go on.
 func Restoring(floor uint64, backup, now time.Time) func(Change) (Change, error) {
 	rules := rebuildRules{floor: floor, now: now, logs: newOldLogs(), backup: backup}
 	return func(c Change) (Change, error) {
-		if slices.ContainsFunc(ofTheOriginal, func(prefix string) bool { return strings.HasPrefix(c.Key, prefix) }) {
+		is := func(prefix string) bool { return strings.HasPrefix(c.Key, prefix) }
+		if slices.ContainsFunc(ofTheOriginal, is) || slices.ContainsFunc(issuedTokens, is) || c.Key == restoreKey {
 			return Change{Deleted: true}, nil
 		}
 		op, err := rules.apply(c)

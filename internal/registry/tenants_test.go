@@ -160,7 +160,7 @@ func TestAnExpiryThatWasPutOffDeletesNothing(t *testing.T) {
 	equal(t, "a key that is left", must(r.anyName(ctx, prefixed(labellingPrefix), prefixed(labelledPrefix), prefixed(duePrefix))), "")
 }
 
-func TestARebuildKeepsAQuotaAndLabelsButNoExpiry(t *testing.T) {
+func TestARebuildKeepsAQuotaLabelsAndExpiries(t *testing.T) {
 	r, ctx := start(t)
 	newTenant(ctx, r, "acme", 3)
 	l := actor.Labelling{Labels: map[string]string{"k": "v"}, Expires: time.Now().Add(time.Minute)}
@@ -170,14 +170,23 @@ func TestARebuildKeepsAQuotaAndLabelsButNoExpiry(t *testing.T) {
 	r = rebuilt(ctx, t, r)
 	_, _, err := r.Actors().Create(ctx, "acme-more", "box")
 	equal(t, "the error of one more", actor.CodeOf(err), actor.OverQuota)
-	equal(t, "the labelling", must(r.Labels().Of(ctx, actor.Record{ID: "acme-0"}))["acme-0"], actor.Labelling{Labels: l.Labels})
+	kept := must(r.Labels().Of(ctx, actor.Record{ID: "acme-0"}))["acme-0"]
+	equal(t, "the labels", kept.Labels, l.Labels)
+	equal(t, "whether the expiry is kept", kept.Expires.Equal(l.Expires), true)
+	equal(t, "whether it needs the service clock", must(r.Labels().AnyExpiry(ctx)), true)
+	timer := must(r.Timers().List(ctx, first(r.Actors().Get(ctx, "acme-0"))))[0]
+	equal(t, "what its timer does", timer.Do, actor.DoDelete)
+	equal(t, "whether that waits for the service clock", timer.NotBefore > must(r.ServiceClock().Now(ctx)), true)
 }
 
-func TestEndingAnExpiryAfterARebuildEndsItsTimer(t *testing.T) {
+// Such a rebuild may have lost the change that put the expiry off.
+func TestARebuildThatAcceptsALossTakesAnExpiryAway(t *testing.T) {
 	r, ctx := start(t)
 	l := actor.Labelling{Expires: time.Now().Add(time.Minute)}
 	rec := first(r.Actors().CreateLabelled(ctx, "a", "box", l, func(actor.Template) (actor.Limits, error) { return actor.Limits{}, nil }))
-	r = rebuilt(ctx, t, r)
+	r = rebuiltWithLoss(ctx, t, r)
+	equal(t, "the labelling", must(r.Labels().Of(ctx, rec))["a"], actor.Labelling{})
+	equal(t, "what its timer does", must(r.Timers().List(ctx, rec))[0].Do, actor.DoPause)
 	check(r.Labels().Change(ctx, rec, func(l *actor.Labelling) { l.Expires = time.Time{} }))
 	equal(t, "a key that is left", must(r.anyName(ctx, prefixed(timersPrefix), prefixed(duePrefix))), "")
 }

@@ -154,11 +154,13 @@ func TestATimerThatWasPutOffDeletesNothing(t *testing.T) {
 	equal(t, "a timer of an earlier actor of that id", err, ErrNotDue)
 }
 
-func TestARebuiltTimerFiresAndDeletesNothing(t *testing.T) {
+func TestARebuiltTimerFiresAndDeletesOnlyIfNoLossWasAccepted(t *testing.T) {
 	r, ctx := start(t)
 	check(r.Timers().Set(ctx, first(r.Actors().Create(ctx, "a", "box")), actor.Timer{Name: "end", At: noon, Do: actor.DoDelete}))
-	_, timer := claim(t, rebuilt(ctx, t, r), noon.Add(time.Second))
-	equal(t, "what it does", timer.Do, actor.DoPause)
+	_, timer := claim(t, rebuiltWithLoss(ctx, t, r), noon.Add(time.Second))
+	equal(t, "what it does after a loss", timer.Do, actor.DoPause)
+	_, timer = claim(t, rebuilt(ctx, t, r), noon.Add(time.Second))
+	equal(t, "what it does otherwise", timer.Do, actor.DoDelete)
 }
 
 // Each step is a response that sets the timer "a", or cancels it. The timers that are left are named by their seqs.

@@ -48,7 +48,7 @@ type Workspace struct {
 	// the same on the service clock. It is deleted or paused only when both have passed.
 	Ends        time.Time
 	ServiceEnds time.Duration `json:",omitempty"`
-	// Spared is set by a rebuild, which may have lost a later timeout. It acts as AutoPause until the timeout is next set.
+	// Spared is set by a restore or a rebuild that may have lost a later timeout. It acts as AutoPause until the timeout is next set.
 	Spared bool `json:",omitempty"`
 
 	// Paused is set while its user has paused it, which stops its timeout.

@@ -16,7 +16,7 @@ The rest of KD-40 has no fix: a token that the backup has, and that was revoked 
 
 ## Test
 
-    go test ./test/backup -run TestATokenFromAfterTheBackupEndsWithARestore
+    go test ./test/backup -run TestEveryTokenEndsWithARestore
 
 ## Cost
 

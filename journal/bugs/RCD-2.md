@@ -14,7 +14,7 @@ A change that leaves no expiry also removes that timer.
 
 ## Test
 
-    go test ./internal/registry -run TestEndingAnExpiryAfterARebuildEndsItsTimer
+    go test ./internal/registry -run TestARebuildThatAcceptsALossTakesAnExpiryAway
 
 ## Cost
 

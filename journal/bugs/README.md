@@ -631,6 +631,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [REQ-16](REQ-16.md): A slow client kept a sleeping actor in RAM.
 - [REQ-17](REQ-17.md): A request with a large body was overtaken by a later one while its router was frozen.
 - [RST-1](RST-1.md): An export and an import forgot spent ids.
+- [RST-2](RST-2.md): A restore and a backup gave five wrong results that only the manual mentioned.
 - [RUN-1](RUN-1.md): Idle guests that sent a heartbeat kept every other actor from waking.
 - [RUN-2](RUN-2.md): A guest that was slow to exit was saved while it died.
 - [RUN-3](RUN-3.md): A delivered request got no answer while the registry had no quorum.

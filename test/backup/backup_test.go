@@ -86,7 +86,7 @@ func TestARestoreBringsBackTheWholeClusterAndTellsOnlyOfRealLoss(t *testing.T) {
 	s.torpor("actor", "snapshot", idle, "snap")
 	s.torpor("actor", "fork", idle, "fork")
 	s.torpor("actor", "pause", idle)
-	token := s.as(client.Scope{Actor: idle}).api.Token
+	s.as(client.Scope{Actor: idle})
 	_, err := s.api.Do(t.Context(), http.MethodPut, "/v1/secrets/key", nil, strings.NewReader(`{"value": "v"}`))
 	rig.Check(t, err)
 	working := s.actor("working")
@@ -104,7 +104,7 @@ func TestARestoreBringsBackTheWholeClusterAndTellsOnlyOfRealLoss(t *testing.T) {
 	if said := r.torpor("actor", "call", idle, "/log"); !strings.Contains(said, "any request after number 2,") {
 		t.Errorf("the first call after the restore says: %s", said)
 	}
-	r.with(token).holds(idle, "a b")
+	r.as(client.Scope{Actor: idle}).holds(idle, "a b")
 	r.holds("fork", "a b")
 	r.holds(working, "a")
 	r.torpor("actor", "create", "new", "--template", "snap")

@@ -15,6 +15,18 @@ import (
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
+func TestABackupThatMayLackAnsweredWorkFails(t *testing.T) {
+	t.Parallel()
+	s := start(t, "", 1, "--checkpoint-every", "1h")
+	id := s.actor("busy", "a")
+	go s.api.Call(t.Context(), id, http.MethodPost, "sh", nil, []byte("echo begun >/proc/1/fd/1; sleep 1000"))
+	soon.Until(func() bool { return strings.Contains(s.torpor("actor", "logs", id), "begun") })
+	dest := rig.TempDir(t)
+	s.refuses("may lack the latest work of actor "+id, "backup", "create", dest, "--dir", s.Dir())
+	s.torpor("backup", "check", dest, "--secret-file", s.secret())
+	s.torpor("actor", "delete", id)
+}
+
 func TestABackupHidesNoCrashFromAWebhook(t *testing.T) {
 	t.Parallel()
 	var told atomic.Bool

@@ -44,6 +44,9 @@ func (s *stored) restoreInto(dir, dest string) {
 	s.today("backup", "restore", dest, "--dir", dir, "--secret-file", secret)
 	s.Options.Dir = dir
 	s.startNew()
+	s.torpor("backup", "release", "--dir", dir)
+	s.revoked = s.token // A restore ends every token.
+	s.ok("POST", "/v1/tokens", `{"prefix": "team-"}`, &s.token)
 }
 
 func TestEachReleasesBackupRestoresWhole(t *testing.T) {
@@ -62,7 +65,7 @@ func TestEachReleasesBackupRestoresWhole(t *testing.T) {
 		// The next backup shares the old one's packs, and the prune must spare those.
 		s.change("twin", 1<<20)
 		s.torpor("backup", "create", dest, "--dir", s.Dir())
-		s.torpor("backup", "prune", dest, "--keep", "1", "--secret-file", filepath.Join(s.Dir(), "secret"))
+		s.torpor("backup", "prune", dest, "--keep", "1", "--abandon", "original", "--secret-file", filepath.Join(s.Dir(), "secret"))
 		s.restoreInto(second, dest)
 		s.check("after a restore of a new backup in the old destination", true)
 		s.awaitSoundStore()

@@ -13,7 +13,7 @@ import (
 const maxListings = 100_000
 
 var errUnlisted = actor.Errorf(actor.Unauthenticated,
-	"this token has been revoked, or was made after the backup from which this cluster was restored: get a new one")
+	"this token has been revoked, or is from before this cluster was restored from a backup: get a new one")
 
 // listings refuses the tokens that the registry does not list, since nobody could revoke those.
 // Only a registry that has been rebuilt or restored can have lost any, and no router outlives a rebuild.

@@ -56,6 +56,9 @@ type Summary struct {
 	// LeftOut has each fallback that could not be read, and why. The backup is whole without them, and a restored actor lacks them.
 	LeftOut map[string]string `json:"fallbacks_left_out,omitempty"`
 
+	// Restore names the latest restore that the cluster had come from, if any.
+	Restore string `json:"restore,omitempty"`
+
 	// These say which registry it has, at which revision, and in which pages.
 	Cluster    string   `json:"cluster"`
 	Generation uint64   `json:"generation"`
@@ -64,6 +67,17 @@ type Summary struct {
 }
 
 func (s Summary) lacksFallback(what string) bool { return s.LeftOut[what] != "" }
+
+// Original stands for the name of a restore, in the backups of a cluster that has come from none.
+const Original = "original"
+
+// Line tells the backups of a cluster from those of its drills, and of the clusters that came before and after it.
+func (s Summary) Line() string {
+	if s.Restore == "" && s.Generation > leastLeap { // Restores before format 9 had no names.
+		return "unnamed"
+	}
+	return cmp.Or(s.Restore, Original)
+}
 
 func nameOf(number uint64) string { return time.Unix(int64(number), 0).UTC().Format("20060102-150405") }
 
@@ -146,6 +160,23 @@ func (d Destination) Find(ctx context.Context, name string) (Summary, error) {
 		return Summary{}, errNoBackup
 	}
 	return Summary{}, fmt.Errorf("there is no backup %q: see `torpor backup list`", name)
+}
+
+// FindToRestore is Find, but it does not choose a backup that seems to be a drill's: one of a restored cluster,
+// if an older cluster has been backed up since that restore.
+func (d Destination) FindToRestore(ctx context.Context, name string) (Summary, error) {
+	s, err := d.Find(ctx, name)
+	if err != nil || name != "" {
+		return s, err
+	}
+	all, _ := d.List(ctx) // A summary that cannot be read must not stop the restore of another backup.
+	for _, other := range slices.Backward(all) {
+		if other.Restore < s.Restore && other.Name > s.Restore {
+			return s, fmt.Errorf("the newest backup, %s, is of a restored copy that ran beside the cluster of backup %s: choose with --backup",
+				s.Name, other.Name)
+		}
+	}
+	return s, nil
 }
 
 func (d Destination) readSummary(ctx context.Context, o store.Object) (s Summary, _ error) {

@@ -172,6 +172,11 @@ func (d Destination) putKeys(ctx context.Context, from Source, s *Summary) error
 	if err := from.Registry.AwaitCatalog(waiting, 0, true); err != nil {
 		return fmt.Errorf("%w: a backup needs a running node, and a store that takes writes", err)
 	}
+	restored, err := from.Registry.Restored(waiting)
+	if err != nil {
+		return err
+	}
+	s.Restore = restored.Name
 	const tries = 5 // A try fails if the catalog gets a new snapshot meanwhile.
 	for try := 1; ; try++ {
 		number, err := d.takeNumber(ctx, s.Began)

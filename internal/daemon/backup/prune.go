@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -25,9 +26,10 @@ type Pruned struct {
 	Stuck int `json:"stuck,omitempty"`
 }
 
-// Prune deletes the backups that are older than the newest keep whole ones, and all that only they or interrupted backups needed.
+// Prune deletes the backups that are older than the newest keep whole ones of their Line, and all that only they or
+// interrupted backups needed. It keeps none of the lines in abandon.
 // It reads all of a backup before it deletes an older one, and deletes nothing unless it can tell what each that stays needs.
-func (d Destination) Prune(ctx context.Context, keep int, p *Progress) (Pruned, error) {
+func (d Destination) Prune(ctx context.Context, keep int, p *Progress, abandon ...string) (Pruned, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	pruned := Pruned{Backups: []string{}}
@@ -66,17 +68,23 @@ func (d Destination) Prune(ctx context.Context, keep int, p *Progress) (Pruned, 
 		delete(unneeded, spare)
 	}
 	reader := newCopier(d.Store, nil, d.Key, p)
-	deletesAny := len(backups) > keep
+	if err := d.checkAbandoned(ctx, abandon); err != nil {
+		return pruned, err
+	}
+	deletesAny := len(backups) > keep || len(abandon) > 0
+	whole := map[string]int{} // whole counts those of each line that are kept.
+	anyLineIsFull := false
 	var old []actor.PackID
 	for _, summary := range slices.Backward(backups) {
-		if keep <= 0 {
+		s, err := d.readSummary(ctx, summary)
+		isUseless := isLost(err) && anyLineIsFull // Nothing can be restored without its summary.
+		if err != nil && !isUseless {
+			return Pruned{}, err
+		}
+		if isUseless || whole[s.Line()] >= keep || slices.Contains(abandon, s.Line()) {
 			old = append(old, summary.ID())
 			pruned.Backups = append(pruned.Backups, nameOf(summary.Number))
 			continue
-		}
-		s, err := d.readSummary(ctx, summary)
-		if err != nil {
-			return Pruned{}, err
 		}
 		all, _, err := d.checkpoints(ctx, s)
 		if err == nil {
@@ -89,10 +97,14 @@ func (d Destination) Prune(ctx context.Context, keep int, p *Progress) (Pruned, 
 			return Pruned{}, err
 		}
 		if len(reader.takeDamage()) == 0 {
-			keep--
+			whole[s.Line()]++
+			anyLineIsFull = anyLineIsFull || whole[s.Line()] >= keep
 		} else {
 			pruned.Damaged = append(pruned.Damaged, s.Name)
 		}
+	}
+	if len(abandon) > 0 && len(whole) == 0 {
+		return Pruned{}, errors.New("nothing was deleted, because no whole backup would be left")
 	}
 	// The next backup then mends these. Otherwise it would share them, and no later prune would find a whole one.
 	for id, damage := range reader.verdicts {
@@ -134,6 +146,17 @@ func (d Destination) Prune(ctx context.Context, keep int, p *Progress) (Pruned, 
 		}
 	}
 	return pruned, d.delete(ctx, spent)
+}
+
+// checkAbandoned refuses a line that has no backups, since its name is probably misspelt.
+func (d Destination) checkAbandoned(ctx context.Context, lines []string) error {
+	for _, line := range lines {
+		all, err := d.List(ctx)
+		if !slices.ContainsFunc(all, func(s Summary) bool { return s.Line() == line }) {
+			return cmp.Or(err, fmt.Errorf("no backup is of the restore %q: see `torpor backup list`", line))
+		}
+	}
+	return nil
 }
 
 // eachNeeded calls needs, one at a time, for each pack that a backup needs. all has its checkpoints.

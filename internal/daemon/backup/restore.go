@@ -2,9 +2,11 @@ package backup
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -32,7 +34,11 @@ func (d Destination) Restore(ctx context.Context, s Summary, to store.ObjectStor
 	now := time.Now()
 	floor := floorAfter(slices.AppendSeq([]Summary{s}, maps.Values(others)), now)
 	s.Generation = floor / registry.GenerationSpan // The first start begins the next one, which has the floor.
+	restored := registry.Restored{Name: nameOf(uint64(now.Unix())) + "-" + strings.ToLower(rand.Text()[:4]), Held: true}
 	keys := func(ctx context.Context, each func(registry.Change) error) error {
+		if err := each(restored.Key()); err != nil {
+			return err
+		}
 		restore := registry.Restoring(floor, s.Began, now)
 		return d.catalog().Pages(s.Pages)(ctx, func(c registry.Change) error {
 			c, err := restore(c)
