@@ -1,5 +1,7 @@
 package actor
 
+import "time"
+
 // FirstColdPack is the number of the first pack that a move writes to the cold tier. No incarnation writes so many packs,
 // so a pack's name says where it is, in a manifest, a pin or a note of garbage alike.
 const FirstColdPack = 1 << 31
@@ -19,6 +21,14 @@ type ColdPlace struct {
 
 // Takes reports whether a pack belongs in the folder, and not in the store.
 func (c ColdPlace) Takes(p PackID) bool { return p.IsCold() && p.Fence >= c.FirstFence }
+
+// ColdBeat is a cluster's latest sign of life in the cold tier's bucket. storage/cold/beat.go says what it is for.
+type ColdBeat struct {
+	// Number counts the beats, and Nonce is random.
+	Number, Nonce uint64
+	// Served is the time that the beats have counted. No wall clock has a part in it.
+	Served time.Duration
+}
 
 // Cooled says what has been done for an actor that has slept for long. See docs/cold-tier.md.
 type Cooled struct {

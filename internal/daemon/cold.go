@@ -9,12 +9,15 @@ import (
 	"github.com/torpor-dev/torpor/internal/daemon/gc"
 	"github.com/torpor-dev/torpor/internal/storage/cold"
 	"github.com/torpor-dev/torpor/internal/storage/store"
-	"github.com/torpor-dev/torpor/internal/storage/store/repair"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
-// bucketSweepPause is the rest between two sweeps of the cold tier. The collector misses few packs, and each listing costs money.
-const bucketSweepPause = 12 * time.Hour
+// bucketTimes are judgements. The collector misses few packs, and each listing costs money.
+type bucketTimes struct {
+	beat, retry time.Duration // These are the rests after a beat, and after a first beat that has failed.
+	sweep       time.Duration // sweep is the time between two sweeps.
+	grace       time.Duration // grace is how long a dead pack stays, for a copy of the cluster that has yet to show itself.
+}
 
 // joinTiers makes the store of both tiers. It does not call the bucket, so a node starts while that is away.
 func (d *daemon) joinTiers(context.Context) (err error) {
@@ -52,6 +55,7 @@ func (d *daemon) startCooling(context.Context) error {
 	}
 	d.background(func(ctx context.Context) { cooling.Run(ctx, cfg) })
 	if d.ColdStore != "" {
+		d.background(d.beatInBucket)
 		d.background(d.sweepBucket)
 	}
 	m := d.metrics
@@ -63,24 +67,46 @@ func (d *daemon) startCooling(context.Context) error {
 	return nil
 }
 
-// sweepBucket deletes the dead cold packs that the collector has missed, until ctx ends.
-func (d *daemon) sweepBucket(ctx context.Context) {
-	pause := bucketSweepPause
+// bucketTimes returns the pace of the work in the bucket.
+func (d *daemon) bucketTimes() bucketTimes {
 	if d.Hurry {
-		pause = time.Second
+		return bucketTimes{beat: time.Second, retry: time.Second, sweep: time.Second, grace: 3 * time.Second}
 	}
+	return bucketTimes{beat: time.Hour, retry: 15 * time.Second, sweep: 12 * time.Hour, grace: 7 * 24 * time.Hour}
+}
+
+// beatInBucket puts a beat now, and takes part in the later ones until ctx ends. The looks of package cooling report a bucket that fails.
+func (d *daemon) beatInBucket(ctx context.Context) {
+	times := d.bucketTimes()
+	for d.tiered.Beat(ctx, 0, 0) != nil {
+		if wait.Sleep(ctx, times.retry) != nil {
+			return
+		}
+	}
+	for ctx.Err() == nil {
+		served, err := d.tiered.Served(ctx)
+		if wait.Sleep(ctx, times.beat) == nil && err == nil {
+			_ = d.tiered.Beat(ctx, served, times.beat) // A beat that fails only puts deletions off.
+		}
+	}
+}
+
+// sweepBucket frees the bucket's garbage until ctx ends. One node does it all, because each would have to list it all.
+// It goes by the time that the beats count, so that nodes which are often restarted sweep too.
+func (d *daemon) sweepBucket(ctx context.Context) {
+	times := d.bucketTimes()
 	detector := gc.NewDetector(d.registry, d.tiered, d.packKey)
 	detector.Proof = &gc.Proof{Check: d.checkBeforeDeleting}
-	nodes := func() []string { return *d.nodeNames.Load() }
-	dead := func(ctx context.Context, id actor.PackID) (bool, error) {
-		if dead, err := detector.Dead(ctx, id); !dead {
-			return false, err
+	for ctx.Err() == nil {
+		before, err := d.tiered.Served(ctx)
+		for now := before; wait.Sleep(ctx, times.beat/4) == nil && err == nil && now/times.sweep == before/times.sweep; {
+			now, err = d.tiered.Served(ctx)
 		}
-		return d.tiered.MayDelete(ctx)
-	}
-	for wait.Sleep(ctx, pause) == nil {
-		if bucket, _ := d.tiered.Bucket(ctx); bucket != nil { // Otherwise the cluster's folder has yet to be made, or found.
-			repair.Run(ctx, repair.Config{Store: bucket, Self: d.Name, Nodes: nodes, Dead: dead, ScrubPause: pause, Log: d.Log})
+		if err == nil && d.isSteward() {
+			err = d.tiered.Sweep(ctx, detector, times.grace)
+		}
+		if err != nil && ctx.Err() == nil {
+			d.Log.Warn("cannot sweep all of the cold tier", "error", err)
 		}
 	}
 }

@@ -5,11 +5,14 @@ import (
 	"strconv"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/torpor-dev/torpor/internal/actor"
 )
 
 // These keys tell a cluster from a copy of its disks. storage/cold/claim.go has the argument.
 const (
 	coldClaimKey       = coldPrefix + "claim"     // → the number of the cluster's claim
+	coldBeatKey        = coldPrefix + "beat"      // → actor.ColdBeat
 	admittedHomePrefix = coldPrefix + "admitted/" // a home → its number
 	waitingHomePrefix  = coldPrefix + "waiting/"  // a home → its number
 )
@@ -78,4 +81,28 @@ func (c ColdClaims) AdmitAll(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// LastBeat returns the cluster's latest beat, once no rebuild can forget it. It is zero before the first.
+func (c ColdClaims) LastBeat(ctx context.Context) (actor.ColdBeat, error) {
+	resp, err := c.r.read(ctx, get(coldBeatKey))
+	if err != nil || one(resp, 0) == nil {
+		return actor.ColdBeat{}, err
+	}
+	if err := c.r.AwaitRecorded(ctx, one(resp, 0).ModRevision); err != nil {
+		return actor.ColdBeat{}, err
+	}
+	return decodeJSON[actor.ColdBeat](one(resp, 0))
+}
+
+// Advance replaces the latest beat if that is still from, and then returns LastBeat.
+func (c ColdClaims) Advance(ctx context.Context, from, to actor.ColdBeat) (actor.ColdBeat, error) {
+	isLatest := valueIs(coldBeatKey, string(encodeJSON(from)))
+	if from == (actor.ColdBeat{}) {
+		isLatest = absent(coldBeatKey)
+	}
+	if _, err := c.r.txn(ctx, &pb.TxnRequest{Compare: when(isLatest), Success: do(put(coldBeatKey, encodeJSON(to)))}); err != nil {
+		return actor.ColdBeat{}, err
+	}
+	return c.LastBeat(ctx)
 }

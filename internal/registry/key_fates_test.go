@@ -33,7 +33,7 @@ var fates = map[fate][]string{
 	dropped: {clusterKey, floorKey, gonePrefix, storePrefix, logPrefix},
 	originalOnly: {
 		usedStorePrefix, gapPrefix, aheadPrefix, coldPrefix, coldPlaceKey, movePrefix, coldClaimKey, admittedHomePrefix, waitingHomePrefix,
-		tokenPrefix, tenantTokenPrefix, restoreKey,
+		tokenPrefix, tenantTokenPrefix, restoreKey, coldBeatKey,
 	},
 	reworked: {recordPrefix, familyPrefix, garbagePrefix, timersPrefix, workspacePrefix},
 	carried: {

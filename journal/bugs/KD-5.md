@@ -1,4 +1,4 @@
-# KD-5. A clone of a cluster's disk deleted the original's cold packs (open for an exact clone)
+# KD-5. A clone of a cluster's disk deleted the original's cold packs
 
 ## How it showed
 
@@ -14,18 +14,27 @@ A home also has the device that holds the folder, as the kernel names it, since 
 A device with none is known only until the next boot, or until it is detached. A doubt thus keeps garbage, and never deletes a pack.
 A home that an older release admitted takes its new number once, so an upgrade needs no step.
 
-No program can tell a clone in which all that it can observe is the same: a virtual machine with the original's hardware UUID, and its disk's name or its RAM.
-A token in the bucket that each deletion renews would show the second of the two that it is second. But by then the first has deleted packs that both name, which is [KD-7](KD-7.md).
-Nor did an older release record its device. Btrfs and ZFS show no device, so there a clone that takes the original's place within one boot may get its number too.
+No program can tell a clone in which all that it can observe is the same. Two things together deal with that one, and each had been rejected alone.
+A token in the bucket shows the second of the two that it is second, but too late. A delay only puts the loss off. With both, the token shows the clone within the delay.
 
-A delay before each deletion was rejected again, since it only puts the loss off. So was the mount's id, which changes with each mount namespace. [KD-7](KD-7.md) stays open.
+- **Beats.** Each start, and each hour, puts the next numbered object with `If-None-Match` and random contents that the registry has first. Two clones collide, and the loser puts a claim that stops both.
+- **A week's grace,** counted by those beats. So no wall clock can shorten it, starts count for nothing, and 168 beats have shown no rival before any pack goes.
+
+The design had the sweep alone find and delete dead packs, after 7 days and 14 sweeps. Two parts of it did not survive:
+
+| part | what was wrong | in its place |
+|---|---|---|
+| Only the sweep judges. | Its detector spares every pack from before a rebuild, since the catalog may have missed a head. Only the collector knows that those were dropped, so they would have stayed for good. | The collector leaves a tombstone for each pack. The sweep asks only whether this cluster still names the pack, since the tombstone may be a clone's. |
+| It counts sweeps. | A node swept 12 hours after its start, so one that is restarted daily would never have freed anything. | Hours are counted in the registry, and a sweep follows each twelfth. |
+
+Tombstones in the registry were rejected for their number: a week of garbage of millions of actors. The mount's id was rejected as a name of a disk, since it changes with each mount namespace.
 
 ## Test
 
-    go test ./internal/storage/cold ./internal/daemon/cooling -run 'Home|ExactClone'
-
-The test of an exact clone is marked.
+    go test ./internal/storage/cold ./internal/daemon/cooling -run 'Home|Clone|ARebuiltRegistry'
 
 ## Cost
 
 If all machines are rebooted at once and no disk has a worldwide name, cold garbage stays until `torpor store claim`. The nodes warn of that. Disks with such a name were tried only through a made-up `/sys`.
+
+Cold garbage stays for a week. Each dead pack costs a put, and a read in each of 14 sweeps. A cluster with a cold tier writes its catalog once an hour even when idle.

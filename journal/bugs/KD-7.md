@@ -1,4 +1,4 @@
-# KD-7. A cluster deletes the cold packs of a copy that has never run (open)
+# KD-7. A cluster deletes the cold packs of a copy that has never run, after a week
 
 ## How it showed
 
@@ -11,7 +11,7 @@ To copy a disk changes nothing in the disk or in the bucket. So a cluster that h
 ## Fix
 
 None is possible. Any rule that ever frees a pack in the second cluster frees it in the first, and the copy may start later than that. Only a cold tier that never deletes would be safe.
-Since [KD-5](KD-5.md), the case of the report passes, because its original is attached anew and so keeps its garbage. A copy by `cp -a` or by a live snapshot still goes stale. A backup does not, since it has its own packs.
+Since [KD-5](KD-5.md), the case of the report passes, because its original is attached anew and so keeps its garbage. A copy by `cp -a` or by a live snapshot goes stale after the week for which a dead pack now stays. The failure model says so, as F7. A backup does not, since it has its own packs.
 
 ## Test
 
@@ -19,4 +19,4 @@ Since [KD-5](KD-5.md), the case of the report passes, because its original is at
 
 ## Cost
 
-None.
+That of [KD-5](KD-5.md).

@@ -165,7 +165,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KB-66](KB-66.md): A command for a copy's folder acted on the original, if one member listened in the copy.
 - [KD-4](KD-4.md): A prune deleted the last sound backup.
 - [KD-5](KD-5.md): A clone of a cluster's disk deleted the original's cold packs.
-- [KD-7](KD-7.md): A cluster deletes the cold packs of a copy that has never run (open).
+- [KD-7](KD-7.md): A cluster deletes the cold packs of a copy that has never run, after a week.
 - [KD-8](KD-8.md): A crash can undo a sync that a call or a stream has confirmed during a serial request.
 - [KD-9](KD-9.md): An actor on an older sandbox build was saved with an answer unread, once its connection had been reset.
 - [KD-15](KD-15.md): A move cut a guest's slow outbound call, and the guest made it again.

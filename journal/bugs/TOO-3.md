@@ -14,7 +14,7 @@ The rebuild marks the workspace too, so that it counts as paused at that timeout
 
 ## Test
 
-    go test ./internal/registry -run TestAWorkspaceIsPausedAtATimeoutThatARebuildHasSpared
+    go test ./internal/registry -run TestAWorkspaceIsPausedAtATimeoutThatARestoreHasSpared
 
 ## Cost
 

@@ -522,8 +522,8 @@ var stepBugs = []bug{
 		step:   "collector: a pack that may yet be committed lives",
 		test:   "TestTheDetectorFindsOnlyTheDead",
 		in:     "dropped",
-		sound:  `ownership.IsDead(*o.Actor, id)`,
-		broken: `(ownership.IsDead(*o.Actor, id) || true)`,
+		sound:  `o.Floor && ownership.IsDead(*o.Actor, id)`,
+		broken: `o.Floor && (ownership.IsDead(*o.Actor, id) || true)`,
 	},
 	{
 		promise: 1, name: "judge-condemns-an-unknown-owner",

@@ -240,6 +240,14 @@ func TestARebuiltRegistryKnowsOfTheTierAndOfAMoveInProgress(t *testing.T) {
 	}
 	w.pass(w.newMover("ann"), 1)
 	w.settle()
+
+	// The scrubber spares packs from before a rebuild, but the collector's word still frees them.
+	_, err = w.reg.Nodes().Join(t.Context(), actor.Node{Holder: ann}, time.Minute)
+	w.must(err)
+	w.use("moved", diskBytes, 0)
+	w.settle()
+	w.delete("moving")
+	w.settle()
 }
 
 func TestABucketThatHangsHoldsUpNoOtherGarbage(t *testing.T) {

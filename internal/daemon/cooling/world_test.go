@@ -192,6 +192,11 @@ func (w *world) collect() (stop func()) {
 	}
 }
 
+// onlyBuried keeps a sweep from making up for what the collector has missed.
+type onlyBuried struct{ *gc.Detector }
+
+func (onlyBuried) Dead(context.Context, actor.PackID) (bool, error) { return false, nil }
+
 // settle collects all garbage. It checks that every actor is whole, and that the tiers hold just the packs of the heads and of pinned.
 func (w *world) settle(pinned ...actor.Root) {
 	w.Helper()
@@ -203,6 +208,12 @@ func (w *world) settle(pinned ...actor.Root) {
 		}
 		return nil
 	})
+	if w.tiered.URL != "" {
+		served, err := w.tiered.Served(w.Context())
+		w.must(err)
+		w.must(w.tiered.Beat(w.Context(), served, time.Hour))
+		w.must(w.tiered.Sweep(w.Context(), onlyBuried{gc.NewDetector(w.reg, w.tiered, testKey)}, 0))
+	}
 	for id, want := range w.disks {
 		rec := w.record(id)
 		pinned = append(pinned, rec.Head.Root)

@@ -3,6 +3,7 @@ package gc
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -48,20 +49,41 @@ func NewDetector(reg *registry.Registry, st store.Store, key *checkpoint.Key) *D
 // Dead reports whether no checkpoint names the pack, or ever will. On any doubt the pack
 // counts as live. So do those of owners that the registry never knew, or may have forgotten in a rebuild.
 func (d *Detector) Dead(ctx context.Context, id actor.PackID) (bool, error) {
-	dead, err := d.judgePack(ctx, id)
+	dead, err := d.judgePack(ctx, id, false)
 	if errors.Is(err, registry.ErrInUse) {
 		return false, nil
 	}
 	return dead, err
 }
 
-func (d *Detector) judgePack(ctx context.Context, id actor.PackID) (dead bool, _ error) {
+// Unneeded is Dead for a pack that a collector has found dead, perhaps that of a copy of this cluster. So it is no head that
+// a rebuild has missed, and is spared only if this registry has a use for it. The error may be registry.ErrInUse.
+func (d *Detector) Unneeded(ctx context.Context, id actor.PackID) (bool, error) {
+	o, err := d.owner(ctx, id.Owner)
+	if err != nil {
+		return false, err
+	}
+	if o.Actor != nil && !ownership.IsDead(*o.Actor, id) {
+		// The pack's move has been given up, unless only a copy has done that. So no move may be under way before the record is read.
+		moves, err := d.registry.Cooling().Moves(ctx)
+		writesIt := func(m registry.Move) bool { return m.First.Owner == id.Owner && m.First.Nonce == id.Nonce }
+		if err != nil || slices.ContainsFunc(moves, writesIt) {
+			return false, err
+		}
+		d.mu.Lock()
+		delete(d.owners, id.Owner)
+		d.mu.Unlock()
+	}
+	return d.judgePack(ctx, id, true)
+}
+
+func (d *Detector) judgePack(ctx context.Context, id actor.PackID, wasFoundDead bool) (dead bool, _ error) {
 	// The head must be read before the pins, for the reason that unneeded gives.
 	o, err := d.owner(ctx, id.Owner)
 	if err != nil {
 		return false, err
 	}
-	if dropped, err := d.dropped(ctx, o, id); err != nil || !dropped {
+	if dropped, err := d.dropped(ctx, o, id, wasFoundDead); err != nil || !dropped {
 		return false, err
 	}
 	free, err := d.registry.Garbage().Unpinned(ctx, id.Owner, []actor.PackID{id})
@@ -79,13 +101,15 @@ func (d *Detector) judgePack(ctx context.Context, id actor.PackID) (dead bool, _
 }
 
 // dropped reports whether the pack's owner has no more use for it.
-func (d *Detector) dropped(ctx context.Context, o *owner, id actor.PackID) (bool, error) {
+func (d *Detector) dropped(ctx context.Context, o *owner, id actor.PackID, wasFoundDead bool) (bool, error) {
 	var roots []actor.Root
 	switch {
 	case o.Template != nil:
 		roots = []actor.Root{o.Template.Root}
-	case o.Actor != nil && id.Fence >= o.Floor && ownership.IsDead(*o.Actor, id):
+	case o.Actor != nil && (wasFoundDead || id.Fence >= o.Floor && ownership.IsDead(*o.Actor, id)):
 		roots = o.Actor.Roots()
+	case o.Owner == registry.Owner{} && wasFoundDead:
+		return true, nil
 	case o.Owner == registry.Owner{}: // The owner has been deleted since a rebuild, or else the catalog missed it.
 		return d.registry.Garbage().GaveFence(ctx, id)
 	default:

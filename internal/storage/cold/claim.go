@@ -12,7 +12,7 @@ import (
 )
 
 // A copy of a cluster's disks names the original's cold packs, so what is garbage to one may be an actor of the other.
-// Both may read and put, since each pack's name has a nonce. Neither may delete. Two rules see to that.
+// Both may read and put, since each pack's name has a nonce. Neither may delete. Two rules see to that, and beat.go has a third.
 //
 // Only a node whose home is admitted deletes. A home is a node's folder, known by what no copy takes along. The first home admits
 // itself, and any other is admitted by an admitted node that finds its request in the registry. A copy has no such node.
@@ -35,6 +35,8 @@ type Ledger interface {
 	Ask(ctx context.Context, home uint64) error
 	Succeed(ctx context.Context, former, home uint64) (admitted bool, _ error)
 	AdmitAll(ctx context.Context) error
+	LastBeat(ctx context.Context) (actor.ColdBeat, error)
+	Advance(ctx context.Context, from, to actor.ColdBeat) (actor.ColdBeat, error)
 }
 
 func newClaim() uint64 { return 1 + rand.Uint64N(store.MaxNumber) }
@@ -83,8 +85,15 @@ func (s *Store) MayDelete(ctx context.Context) (bool, error) {
 
 // TakeOver lets this cluster delete from the bucket, whoever else has claimed it. A copy that still runs will claim it again.
 func (s *Store) TakeOver(ctx context.Context) error {
+	bucket, err := s.Bucket(ctx)
+	if bucket == nil {
+		return cmp.Or(err, errNoTier)
+	}
+	if err := s.overtake(ctx, bucket); err != nil {
+		return err
+	}
 	own := newClaim() // The original has the old claim too.
-	bucket, others, err := s.putClaim(ctx, own)
+	_, others, err := s.putClaim(ctx, own)
 	if err != nil {
 		return err
 	}
@@ -118,13 +127,4 @@ func (s *Store) putClaim(ctx context.Context, number uint64) (_ *store.S3, other
 	}
 	others = slices.DeleteFunc(objects, func(o store.Object) bool { return o.Kind != kindClaim || o == own })
 	return bucket, others, inBucket(err)
-}
-
-// deleteUnlessShared leaves a pack that another cluster may need, and says that it found none. So no note of garbage waits for an
-// operator, and the sweep of the bucket deletes the pack once it may.
-func (s *Store) deleteUnlessShared(ctx context.Context, bucket *store.S3, id actor.PackID) (found bool, _ error) {
-	if may, err := s.MayDelete(ctx); !may {
-		return false, err
-	}
-	return bucket.Delete(ctx, id)
 }

@@ -7,15 +7,26 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // A ledger stands for the registry. A home that waits is false.
 type ledger struct {
 	claim    uint64
 	admitted map[uint64]bool
+	beat     actor.ColdBeat
+}
+
+func (l *ledger) LastBeat(context.Context) (actor.ColdBeat, error) { return l.beat, nil }
+
+func (l *ledger) Advance(_ context.Context, from, to actor.ColdBeat) (actor.ColdBeat, error) {
+	if l.beat == from {
+		l.beat = to
+	}
+	return l.beat, nil
 }
 
 func (l *ledger) Standing(_ context.Context, home uint64) (uint64, bool, error) {
@@ -55,18 +66,42 @@ func nodeOf(s *Store, home uint64) *Store {
 func copyOf(s *Store, home uint64) *Store {
 	original := s.Ledger.(*ledger)
 	copied := nodeOf(s, home)
-	copied.Ledger = &ledger{original.claim, maps.Clone(original.admitted)}
+	copied.Ledger = &ledger{original.claim, maps.Clone(original.admitted), original.beat}
 	return copied
 }
 
+const (
+	day   = 24 * time.Hour
+	grace = 7 * day
+)
+
+// verdict is a Judge that says the same of every pack.
+type verdict struct{ dead, unneeded bool }
+
+func (v verdict) Dead(context.Context, actor.PackID) (bool, error)     { return v.dead, nil }
+func (v verdict) Unneeded(context.Context, actor.PackID) (bool, error) { return v.unneeded, nil }
+
+// runFor has each of some nodes beat and sweep once a day. It reports whether the cold pack is gone then.
+func runFor(t *testing.T, days int, judge Judge, nodes ...*Store) (deleted bool) {
+	t.Helper()
+	for range days {
+		for _, s := range nodes {
+			served, err := s.Served(t.Context())
+			storetest.Must(t, errors.Join(err, s.Beat(t.Context(), served, day), s.Sweep(t.Context(), judge, grace)))
+		}
+	}
+	copies, err := nodes[0].Copies(t.Context(), coldID, isWhole)
+	storetest.Must(t, err)
+	return copies == 0
+}
+
+// expectDeletes has a node's collector delete a pack, and gives the node a week and a day.
 func expectDeletes(t *testing.T, who string, s *Store, want bool) {
 	t.Helper()
 	storetest.Must(t, s.Put(t.Context(), coldID, contents))
 	_, err := s.Delete(t.Context(), coldID)
 	storetest.Must(t, err)
-	copies, err := s.Copies(t.Context(), coldID, isWhole)
-	storetest.Must(t, err)
-	if deleted := copies == 0; deleted != want {
+	if deleted := runFor(t, 8, verdict{unneeded: true}, s); deleted != want {
 		t.Errorf("whether %s deletes a pack is %v", who, deleted)
 	}
 }
@@ -121,33 +156,67 @@ func TestAFolderKeepsItsHomeAndAnotherInItsPlaceHasItsOwn(t *testing.T) {
 	}
 }
 
-func TestACopyThatHasNeverRunKeepsItsColdPacks(t *testing.T) {
+// This is F7 of the failure model: a copy of a cluster's disks is no backup, and its cold actors last for a week.
+func TestACopyThatHasNeverRunKeepsItsColdPacksForAWeek(t *testing.T) {
 	original, _ := newTiers(t)
-	_, err := original.MayDelete(t.Context())
-	storetest.Must(t, err)
+	runFor(t, 30, verdict{}, original)
 	copied := copyOf(original, 2)
-	_, err = original.Delete(t.Context(), coldID)
+	_, err := original.Delete(t.Context(), coldID)
 	storetest.Must(t, err)
-	copies, err := copied.Copies(t.Context(), coldID, isWhole)
-	storetest.Must(t, err)
-	if copies == 0 {
-		err = errors.New("the original has deleted a pack that the copy names")
+	for range 200 { // Starts count for no time.
+		storetest.Must(t, original.Beat(t.Context(), 0, 0))
 	}
-	knownbug.Expect(t, "KD-7", err)
+	runFor(t, 7, verdict{true, true}, original)
+	expectPack(t, copied, coldID)
+	if !runFor(t, 1, verdict{true, true}, original) {
+		t.Error("the pack is still there after a week and a day")
+	}
 }
 
-// An exact clone of a virtual machine has the original's home.
+// An exact clone of a virtual machine has the original's home. Either may beat first.
 func TestAnExactCloneKeepsTheOriginalsColdPacks(t *testing.T) {
-	original, _ := newTiers(t)
-	_, err := original.MayDelete(t.Context())
-	storetest.Must(t, err)
-	_, _ = copyOf(original, original.Home).Delete(t.Context(), coldID) // A refusal would be right.
-	copies, err := original.Copies(t.Context(), coldID, isWhole)
-	storetest.Must(t, err)
-	if copies == 0 {
-		err = errors.New("the clone has deleted a pack that the original names")
+	for name, daysAhead := range map[string]int{"the clone beats first": 0, "the original is ahead": 5} {
+		t.Run(name, func(t *testing.T) {
+			original, _ := newTiers(t)
+			runFor(t, 30, verdict{}, original)
+			clone := copyOf(original, original.Home)
+			runFor(t, daysAhead, verdict{}, original)
+			_, err := clone.Delete(t.Context(), coldID)
+			storetest.Must(t, err)
+			for range 20 {
+				runFor(t, 1, verdict{true, true}, clone)
+				runFor(t, 1, verdict{}, original)
+			}
+			expectPack(t, original, coldID)
+			expectDeletes(t, "the original beside its clone", original, false)
+			storetest.Must(t, original.TakeOver(t.Context()))
+			expectDeletes(t, "the original that has taken over", original, true)
+		})
 	}
-	knownbug.Expect(t, "KD-5", err)
+}
+
+// A clone that has its RAM does not start, and may be destroyed before its first beat.
+func TestTheTombstoneOfACloneDeletesNothingThatIsNeeded(t *testing.T) {
+	original, _ := newTiers(t)
+	runFor(t, 1, verdict{}, original)
+	_, err := copyOf(original, original.Home).Delete(t.Context(), coldID)
+	storetest.Must(t, err)
+	if runFor(t, 10, verdict{}, original) || runFor(t, 8, verdict{true, true}, original) {
+		t.Error("the pack has gone before the original had done without it for a week")
+	}
+	if !runFor(t, 1, verdict{true, true}, original) {
+		t.Error("the sweep has not freed a pack that the collector missed")
+	}
+}
+
+func TestNodesThatWaitTogetherCountTheTimeOnce(t *testing.T) {
+	s, _ := newTiers(t)
+	for home := range uint64(3) {
+		storetest.Must(t, nodeOf(s, home).Beat(t.Context(), 0, day))
+	}
+	if served, err := s.Served(t.Context()); served != day {
+		t.Errorf("they have counted %v: %v", served, err)
+	}
 }
 
 // The original was copied before it had put its claim.

@@ -49,8 +49,8 @@ type Store struct {
 
 // A folder is zero if the cluster has no cold tier.
 type folder struct {
-	place  actor.ColdPlace
-	bucket *store.S3
+	place              actor.ColdPlace
+	bucket, tombstones *store.S3
 }
 
 // Tiered returns hot, together with its cold tier. It does no I/O, and calls for hot packs never wait for the locator or the bucket.
@@ -74,7 +74,7 @@ func (s *Store) open(ctx context.Context) (folder, error) {
 	if err != nil {
 		return folder{}, err
 	}
-	if s.opened.CompareAndSwap(nil, &folder{place, bucket}) {
+	if s.opened.CompareAndSwap(nil, &folder{place, bucket, bucket.Folder(tombstoneFolder)}) {
 		slog.Info("the cold tier is a bucket", "endpoint", bucket.Endpoint())
 	}
 	return *s.opened.Load(), nil
@@ -197,7 +197,7 @@ func (s *Store) Copies(ctx context.Context, id actor.PackID, check func([]byte) 
 	return s.hot.Copies(ctx, id, check)
 }
 
-// Delete implements store.Store.
+// Delete implements store.Store. It only buries a pack that is in the bucket, as sweep.go describes.
 func (s *Store) Delete(ctx context.Context, id actor.PackID) (found bool, err error) {
 	bucket, err := s.bucketOf(ctx, id)
 	if err != nil {
@@ -207,7 +207,7 @@ func (s *Store) Delete(ctx context.Context, id actor.PackID) (found bool, err er
 		if s.URL == "" {
 			return false, errReadOnly
 		}
-		if found, err = s.deleteUnlessShared(ctx, bucket, id); found || err != nil {
+		if found, err = s.bury(ctx, *s.opened.Load(), id); found || err != nil {
 			return found, inBucket(err)
 		}
 		if err := findMarker(ctx, bucket); err != nil {

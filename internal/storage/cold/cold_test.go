@@ -70,6 +70,7 @@ func TestAColdPackIsOnlyInTheBucketAndHasAllItsCopies(t *testing.T) {
 	if found, err := s.Delete(t.Context(), coldID); !found {
 		t.Errorf("it was not deleted: %v", err)
 	}
+	runFor(t, 8, verdict{unneeded: true}, s)
 	if _, err := s.Read(t.Context(), coldID, 0, -1, nil); !errors.Is(err, store.ErrNotFound) {
 		t.Errorf("after its deletion, a read gives %v", err)
 	}

@@ -105,6 +105,11 @@ func newS3Client(parameters url.Values) (*minio.Core, error) {
 	})
 }
 
+// Folder returns the store of a folder below this one.
+func (s *S3) Folder(name string) *S3 {
+	return &S3{client: s.client, bucket: s.bucket, prefix: s.prefix + name + "/"}
+}
+
 // Close implements Scanner.
 func (s *S3) Close() error { return nil }
 
@@ -132,6 +137,11 @@ func (s *S3) Put(ctx context.Context, id actor.PackID, data []byte) error {
 		return fmt.Errorf("put pack %s: %w", id, err)
 	}
 	return nil
+}
+
+// PutIfAbsent is Put for a name that two writers may rightly want. It leaves any pack of that name as it is, and says so.
+func (s *S3) PutIfAbsent(ctx context.Context, id actor.PackID, data []byte) (taken bool, _ error) {
+	return s.putIfAbsent(ctx, s.key(id), data)
 }
 
 // putIfAbsent puts an object, unless the service says that its key is taken.
