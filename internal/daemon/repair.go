@@ -57,13 +57,14 @@ func (d *daemon) startRepair(context.Context) error {
 		Stats: stats,
 		Log:   d.Log,
 
-		Filled:    d.registry.Stores().MarkFilled,
-		Starts:    d.registry.Stores(),
-		Asked:     d.askRepair,
-		Census:    d.startUpkeep(nodes),
-		NodesOn:   d.nodesByMachine(),
-		Bookmarks: d.registry.Stores(),
-		Authentic: datakey.Authenticator(d.Keys, d.packKey),
+		Filled:     d.registry.Stores().MarkFilled,
+		Starts:     d.registry.Stores(),
+		Asked:      d.askRepair,
+		Census:     d.startUpkeep(nodes),
+		NodesOn:    d.nodesByMachine(),
+		Bookmarks:  d.registry.Stores(),
+		Authentic:  datakey.Authenticator(d.Keys, d.packKey),
+		TrueFrames: d.packKey.HasOnlyTrueFrames,
 		Superseded: func(ctx context.Context, o store.Object) (bool, error) {
 			return datakey.Superseded(ctx, d.store.(store.ObjectStore), d.Keys, d.packKey, o)
 		},

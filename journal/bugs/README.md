@@ -132,7 +132,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KB-8](KB-8.md): `cluster init` founds a second cluster while the first one's servers are down (in the failure model).
 - [KB-9](KB-9.md): `torpor ready` passed a store server whose machine was put back with its RAM.
 - [KB-10](KB-10.md): A registry passed its check against the store of its own copy.
-- [KB-12](KB-12.md): Two forged copies of a pack made repair overwrite a true one (open for formats 3 and 4).
+- [KB-12](KB-12.md): Two forged copies of a pack made repair overwrite a true one.
 - [KB-13](KB-13.md): Repair could erase the old wrappings of the key on the word of one new copy.
 - [KB-14](KB-14.md): A guest that exits soon after each wake undoes its answers, until its third exit.
 - [KB-15](KB-15.md): A timer that the guest had cancelled was called after a crash.

@@ -139,3 +139,21 @@ func readGolden(r *rig, version int) golden {
 	r.must(gob.NewDecoder(bytes.NewReader(file)).Decode(&g))
 	return g
 }
+
+// Repair has no other proof of such a pack.
+func TestEachFrameOfAPackOfFormat3IsProved(t *testing.T) {
+	for id, data := range readGolden(newRig(t, mib, 0), oldestVersion).Packs {
+		if !testKey.HasOnlyTrueFrames(data) || (&Key{99}).HasOnlyTrueFrames(data) {
+			t.Errorf("pack %s is not proved under its own key alone", id)
+		}
+		body := len(data) - 16
+		for at := pack.Margin; at < body; at += 37 {
+			forged := bytes.Clone(data[:body])
+			forged[at] ^= 1
+			sum := pack.Sum(forged)
+			if testKey.HasOnlyTrueFrames(append(forged, sum[:]...)) {
+				t.Errorf("pack %s is proved with byte %d changed", id, at)
+			}
+		}
+	}
+}

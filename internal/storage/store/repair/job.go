@@ -203,6 +203,10 @@ type job struct {
 	witnesses int
 	// mayHaveTag is set if any copy, even a damaged one, is of a format that has tags, or if a damaged one could not be read this time.
 	mayHaveTag bool
+	// longest is the size of the longest copy of a pack that may have no tag, damaged or not.
+	longest int
+	// hasTrueFrames has the result of Config.TrueFrames for data, once that has been asked.
+	hasTrueFrames *bool
 }
 
 func (r *repairer) newJob(pace pace, id actor.PackID) *job {
@@ -261,24 +265,33 @@ var errForged = errors.New("it has a good checksum, but is forged")
 
 // mayBeTruer reports whether a copy with this verdict must stay, because it is damaged and the job's own bytes may be forged.
 // A later job may piece the pack together from it.
-func (j *job) mayBeTruer(verdict error) bool { return !j.proved && !j.agreed() && isBadCopy(verdict) }
+func (j *job) mayBeTruer(verdict error) bool { return !j.proved && isBadCopy(verdict) && !j.agreed() }
 
 // agreed reports whether the job's bytes have the best proof that a pack of format 3 can have: two servers vouch for them, and
 // none contradicts them. Such a pack has no tag. Its name has no nonce either, so no actor's later pack can pass for one.
 // A template's later pack has such a name, and only its header tells it apart.
+//
+// Two servers may have one forgery, so each frame must open too. If no copy is longer, none then has a frame that these bytes lack.
 func (j *job) agreed() bool {
-	return mayLackTag(j.id) && j.witnesses >= 2 && !j.disputed && !j.mayHaveTag
+	if !mayLackTag(j.id) || j.witnesses < 2 || j.disputed || j.mayHaveTag || j.longest > len(j.data) {
+		return false
+	}
+	if j.hasTrueFrames == nil {
+		j.hasTrueFrames = new(j.TrueFrames != nil && j.TrueFrames(j.data))
+	}
+	return *j.hasTrueFrames
 }
 
 // mayLackTag reports whether a pack's name can be one of format 3.
 func mayLackTag(id actor.PackID) bool { return id.Nonce == 0 && !store.IsObject(id) }
 
-// lookForTag sets j.mayHaveTag if a server's copy says that it has a tag. data and verdict are what inspect has found.
+// lookForTag sets j.mayHaveTag if a server's copy says that it has a tag, and notes its size. data and verdict are what inspect has found.
 func (j *job) lookForTag(ctx context.Context, server *replica.Server, data []byte, verdict error) {
 	var err error
 	if isBadCopy(verdict) {
 		data, err = j.readDamaged(ctx, j.pace, server, j.place.Volume, j.place.Key)
 	}
+	j.longest = max(j.longest, len(data))
 	if pack.HasTaggedFormat(data) || err != nil && !needsNewCopy(err) {
 		j.mayHaveTag = true
 	}

@@ -43,6 +43,8 @@ type Config struct {
 	// Authentic reports whether a pack that has passed Check is proved to be the cluster's own. Some true packs have no proof,
 	// so a copy counts as forged only beside one that has. If Authentic is nil, Check is taken for the proof.
 	Authentic func([]byte) bool
+	// TrueFrames is the lesser proof that a pack with no tag can have: see pack.Key.HasOnlyTrueFrames. If it is nil, none has that.
+	TrueFrames func([]byte) bool
 	// Dead reports whether a pack will never be needed again.
 	Dead func(context.Context, actor.PackID) (bool, error)
 	// Superseded reports whether an object that an old disk has brought back must be erased. It may be nil.

@@ -17,7 +17,8 @@ type sparePack struct {
 	id      actor.PackID
 	staying []*storetest.Server
 
-	authentic func([]byte) bool
+	authentic  func([]byte) bool
+	trueFrames func([]byte) bool
 }
 
 // newThreeSpares puts a pack on all of six servers, of which three are retiring.
@@ -55,7 +56,8 @@ func (p sparePack) repairer(st *replica.Store) *repairer {
 		Log:   storetest.Log(p.t),
 		Link:  new(iopriority.Link),
 
-		Authentic: p.authentic,
+		Authentic:  p.authentic,
+		TrueFrames: p.trueFrames,
 	}
 	return &repairer{Config: cfg, store: st, repairing: newPace(1 << 30)}
 }

@@ -24,6 +24,7 @@ func (p sparePack) rot(servers ...*storetest.Server) {
 func TestRotInAPackWithNoTagIsMended(t *testing.T) {
 	p, _ := newOneSpare(t)
 	p.authentic = func([]byte) bool { return false }
+	p.trueFrames = ofSize(4000)
 	for rotten := 1; rotten <= len(p.staying); rotten++ {
 		p.id = storetest.NewID()
 		p.putVersion(4000, p.staying...)
@@ -45,11 +46,26 @@ func TestTwoForgedCopiesOfAPackWithANonceDisplaceNoRottenTrueOne(t *testing.T) {
 	p.mustHaveVersion(2000, p.staying[0])
 }
 
+// A forger needs no key to cut a pack off after one of its frames.
+func TestTwoCopiesOfAPackWithNoTagThatAreCutShortDisplaceNoRottenWholeOne(t *testing.T) {
+	p, _ := newOneSpare(t)
+	p.authentic = func([]byte) bool { return false }
+	p.trueFrames = func([]byte) bool { return true }
+	p.id = storetest.NewID()
+	p.putVersion(2000, p.staying[1:]...)
+	p.putVersion(4000, p.staying[0])
+	p.rot(p.staying[0])
+	p.repair(func(int) {})
+	p.rot(p.staying[0]) // The disk recovers.
+	p.mustHaveVersion(4000, p.staying[0])
+}
+
 // A template's pack has no nonce, and its forgery may claim to be of a format that had no tags.
 func TestTwoForgedCopiesOfAPackWithNoNonceDisplaceNoRottenTrueOne(t *testing.T) {
 	p, _ := newOneSpare(t)
 	key := &pack.Key{1}
 	p.authentic = key.Authentic
+	p.trueFrames = key.HasOnlyTrueFrames
 	build := func(key *pack.Key, format byte) []byte {
 		b := pack.NewBuilder(key, p.id, 1, nil)
 		b.AddAt(pack.Margin, make([]byte, 4000))
@@ -89,7 +105,7 @@ func TestTwoForgedCopiesOfAPackWithNoNonceDisplaceNoRottenTrueOne(t *testing.T) 
 		return nil
 	}
 	storetest.Must(t, errors.Join(try(pack.Version, pack.Version), try(pack.Version, pack.OldestVersion)))
-	knownbug.Expect(t, "KB-12", try(pack.OldestVersion, pack.OldestVersion))
+	storetest.Must(t, try(pack.OldestVersion, pack.OldestVersion))
 }
 
 // The retiring server's copy is forged, so nothing would be lost with it. The true copies have all rotted in one place.
