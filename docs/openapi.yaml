@@ -1040,6 +1040,7 @@ components:
         sent_bytes: {$ref: "#/components/schemas/Bytes"}
         stored_bytes: {$ref: "#/components/schemas/Bytes"}
         cold_bytes: {$ref: "#/components/schemas/Bytes"}
+        cold_fallback_bytes: {$ref: "#/components/schemas/Bytes"}
         last_use: {$ref: "#/components/schemas/Time"}
     TenantUsage:
       type: object

@@ -12,6 +12,17 @@ type Fallback struct {
 	Head
 	// Outlived is how long the guest was awake from this checkpoint's cut to that of the present head.
 	Outlived time.Duration
+	// Cold is the size of the actor's own cold packs that this checkpoint names. A move also counts those that the newer ones name.
+	Cold int64
+}
+
+// UsageReport returns the actor's usage as the API shows it.
+func (r Record) UsageReport() UsageReport {
+	report := r.Usage.Report()
+	for _, f := range r.Fallbacks {
+		report.ColdFallbacks = max(report.ColdFallbacks, f.Cold-r.Usage.Cold)
+	}
+	return report
 }
 
 // FallbackRoots returns the roots of r's fallbacks, the newest first.

@@ -41,6 +41,8 @@ type UsageReport struct {
 	Stored   int64     `json:"stored_bytes"`
 	Cold     int64     `json:"cold_bytes,omitempty"`
 	LastUse  time.Time `json:"last_use,omitzero"`
+	// ColdFallbacks is about how much more than Cold an actor has in the cold tier, for its fallbacks.
+	ColdFallbacks int64 `json:"cold_fallback_bytes,omitempty"`
 }
 
 // Report returns u as the API shows it.

@@ -50,7 +50,7 @@ func (as Accounts) announce(what actor.EventType, rec actor.Record, l actor.Labe
 		}
 		e := actor.Event{ID: "evt_" + strings.ToLower(rand.Text()), Type: what, Timestamp: time.Now().UTC()}
 		e.Data = actor.EventData{ID: rec.ID, UID: rec.UID, Tenant: owner.Name, Template: rec.Template, Rollbacks: rec.Rollbacks, Labelling: l}
-		e.Data.Usage = rec.Usage.Report()
+		e.Data.Usage = rec.UsageReport()
 		ops = append(ops, put(eventsOf(h.ID).from+be64(uint64(e.Timestamp.UnixNano()))+e.ID, encodeJSON(e)))
 	}
 	return ops

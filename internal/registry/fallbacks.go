@@ -9,6 +9,9 @@ import (
 // tagFallback is the tag of one of a record's fallbacks: epoch root lasting outlived, in nanoseconds. It follows the head's build.
 const tagFallback = 30
 
+// tagColdFallback is the tag of the cold bytes of the fallback just before it. It is left out if there are none.
+const tagColdFallback = 40
+
 func (e *encoder) fallbacks(r *actor.Record) {
 	for _, f := range r.Fallbacks {
 		e.Uint(tagFallback)
@@ -16,6 +19,10 @@ func (e *encoder) fallbacks(r *actor.Record) {
 		e.root(r.UID, f.Root)
 		e.Uint(uint64(f.Lasting))
 		e.Uint(uint64(f.Outlived))
+		if f.Cold != 0 {
+			e.Uint(tagColdFallback)
+			e.Uint(uint64(f.Cold))
+		}
 	}
 }
 
@@ -27,5 +34,9 @@ func (d *decoder) fallback(r *actor.Record) (f actor.Fallback) {
 	}
 	f.Lasting = int64(d.number())
 	f.Outlived = time.Duration(d.number())
+	if ahead := *d; ahead.more() && ahead.number() == tagColdFallback {
+		*d = ahead
+		f.Cold = int64(d.number())
+	}
 	return f
 }

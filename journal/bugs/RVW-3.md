@@ -21,7 +21,10 @@ Nor are they counted, since `cold_bytes` is a part of `stored_bytes`, which is t
 
 None. A backup still waits up to a minute for a bucket that is away, before it goes on.
 
-## Still open
+## Counting them
 
-`cold_bytes` is zero while the bucket has the fallbacks: see the case `cold-bytes` of the test. The API defines it as a part of `stored_bytes`, so to count them there would break programs that subtract one from the other.
-It would take a new field, which was not built.
+`cold_bytes` was zero while the bucket had the fallbacks. The API defines it as a part of `stored_bytes`, so to count them there would break programs that subtract one from the other. They have a field of their own, `cold_fallback_bytes`.
+
+An exact figure at every commit would need the fallbacks' manifests, which are in the bucket, and a save must not wait for that. So each fallback has one number. A move gives it the size of the cold packs that it or a newer checkpoint names,
+and a head that becomes a fallback brings its `cold_bytes` along. The field is the largest of those, less the head's. It falls as fallbacks are given up, and is zero with the last.
+It can be too high if a head between two kept checkpoints was dropped. A fallback that format 8 moved has no number until its actor is moved again.

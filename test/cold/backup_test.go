@@ -1,7 +1,6 @@
 package cold
 
 import (
-	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
@@ -10,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
-	"github.com/torpor-dev/torpor/test/knownbug"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -85,19 +83,16 @@ func TestABackupOfAHotActorDoesWithoutItsColdFallbacks(t *testing.T) {
 	bucket.SetFront(link.pass)
 	a := newActor(t, c)
 	a.awaitBucket()
+	wasCold := a.status().Usage.Cold
 	rig.Check(t, c.Stop())
 	c = rig.Start(t, localcluster.Options{Dir: c.Dir(), Workers: 1, Args: coldArgs("--cold-after=0", "--cold-store", bucket.URL)})
 	a.api = c.Client(0).Retrying()
 	for a.change(); a.status().Usage.Cold > 0; {
 		a.change()
 	}
-	t.Run("cold-bytes", func(t *testing.T) {
-		var bug error
-		if err := link.checkEmpty(); err != nil {
-			bug = fmt.Errorf("the actor has no cold_bytes, but %w", err)
-		}
-		knownbug.Expect(t, "RVW-3", bug)
-	})
+	if used := a.status().Usage; used.ColdFallbacks < wasCold {
+		t.Errorf("the actor had %d bytes in the bucket, which its fallbacks still name, and now reports %+v", wasCold, used)
+	}
 	bucket.SetFront(func(w http.ResponseWriter, r *http.Request, service http.Handler) {
 		if !strings.HasSuffix(r.URL.Path, "/") && !strings.Contains(r.URL.Path, "/catalog/") {
 			w.Header().Set("Content-Type", "application/xml")
@@ -110,5 +105,6 @@ func TestABackupOfAHotActorDoesWithoutItsColdFallbacks(t *testing.T) {
 	c = restoredCopy(t, c, "--cold-after=0")
 	a.api = c.Client(0).Retrying()
 	rig.Check(t, checkStore(c))
+	rig.Equal(t, "the cold fallbacks of the restored actor", a.status().Usage.ColdFallbacks, 0)
 	a.expectWhole()
 }

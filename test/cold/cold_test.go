@@ -81,6 +81,7 @@ func TestAColdActorAndItsCopiesWakeWholeFromTheBucket(t *testing.T) {
 	a.awaitBucket()
 	after := a.status()
 	before.Usage.Stored, before.Usage.Cold = after.Usage.Stored, after.Usage.Cold
+	before.Usage.ColdFallbacks = after.Usage.ColdFallbacks
 	rig.Equal(t, "the actor after its move", fmt.Sprintf("%+v", after), fmt.Sprintf("%+v", before))
 
 	output, err := a.api.Logs(t.Context(), a.id, 100, false)

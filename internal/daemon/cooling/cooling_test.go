@@ -313,6 +313,18 @@ func TestADamagedFallbackKeepsNoSoundActorHot(t *testing.T) {
 		t.Fatalf("the actor had the fallbacks %v, and keeps %v", fallbacks, kept)
 	}
 	w.settle(kept[0].Root)
+	rec = w.record("a")
+	var inBucket int64
+	bucket, err := w.tiered.Bucket(w.Context())
+	w.must(err)
+	for id := range w.coldPacks() {
+		data, err := bucket.Read(w.Context(), id, 0, -1, nil)
+		w.must(err)
+		inBucket += int64(len(data))
+	}
+	if used := rec.UsageReport(); used.ColdFallbacks < diskBytes || used.Cold+used.ColdFallbacks != inBucket {
+		t.Errorf("the bucket has %d bytes, and the actor reports %+v", inBucket, used)
+	}
 }
 
 // What is left of a damaged fallback may be the last copy of what the head has lost.

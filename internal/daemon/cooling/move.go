@@ -142,6 +142,10 @@ func (m *mover) writeAndCommit(ctx context.Context, rec actor.Record, move regis
 	m.Passed(stepWritten)
 	rec.Usage.Stored = done.Own
 	rec.Usage.Cold = done.OwnCold
+	rec.Fallbacks = slices.Clone(rec.Fallbacks)
+	for i, bytes := range done.ColdUpTo {
+		rec.Fallbacks[len(rec.Fallbacks)-1-i].Cold = bytes
+	}
 	rec.Cooled.NeedsTier = done.AllCold > 0
 	return m.Registry.Cooling().Commit(ctx, move, ownership.Move(rec, done.Root, done.Dropped, done.Fallbacks...))
 }

@@ -30,9 +30,9 @@ func NextFallbacks(r actor.Record, c Checkpoint) []actor.Fallback {
 	newer := len(next) - 1
 	switch {
 	case len(next) < maxFallbacks, len(next) == maxFallbacks && next[0].Epoch == 0:
-		next = append(next, actor.Fallback{Head: r.Head})
+		next = append(next, actor.Fallback{Head: r.Head, Cold: r.Usage.Cold})
 	case next[newer].Outlived >= ProofOfLife && r.Exits.Count == 0 && hasNewAnswer(r, c):
-		next = []actor.Fallback{next[newer], {Head: r.Head}}
+		next = []actor.Fallback{next[newer], {Head: r.Head, Cold: r.Usage.Cold}}
 	}
 	for i := range next {
 		next[i].Outlived += c.Lived

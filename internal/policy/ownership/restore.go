@@ -14,6 +14,10 @@ func Restore(r actor.Record, floor uint64, backup time.Time) actor.Record {
 	restored.Restores = append(slices.Clone(r.Restores), actor.Restore{Backup: backup, LastSeq: r.Seq, NextSeq: restored.Seq + 1})
 	restored.Stranded = nil // A backup has only the packs that heads name.
 	restored.Usage.Cold = 0 // Those are all in the new store.
+	restored.Fallbacks = slices.Clone(restored.Fallbacks)
+	for i := range restored.Fallbacks {
+		restored.Fallbacks[i].Cold = 0
+	}
 	restored.Cooled.NeedsTier = false
 	restored.Cooled.Stage = min(r.Cooled.Stage, actor.Compacted)
 	return restored

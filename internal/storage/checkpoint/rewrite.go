@@ -47,6 +47,8 @@ type Rewritten struct {
 	Saved
 	Sizes
 	Fallbacks []actor.Root // Fallbacks is in the order in which OpenRewrite got them.
+	// ColdUpTo has, for each of those, the size of the owner's cold packs that it or a newer checkpoint names.
+	ColdUpTo []int64
 }
 
 // OpenRewrite reads the manifests of a head that its owner has saved, and of its fallbacks, the newest first. cold is as in Config.
@@ -115,7 +117,8 @@ func (r *Rewrite) Run(ctx context.Context, first actor.PackID) (Rewritten, error
 	if reader := r.from[0].reader; reader.Cold != nil {
 		reader.Cold = newBulkReader(reader.Cold)
 	}
-	done := Rewritten{Fallbacks: slices.Clone(r.fallbacks)}
+	done := Rewritten{Fallbacks: slices.Clone(r.fallbacks), ColdUpTo: make([]int64, len(r.fallbacks))}
+	cold := actor.PackSizes{}
 	dropped := maps.Clone(r.own)
 	var newer *rewriting
 	for _, from := range r.from {
@@ -123,10 +126,16 @@ func (r *Rewrite) Run(ctx context.Context, first actor.PackID) (Rewritten, error
 		if err := one.run(ctx, &first); err != nil {
 			return Rewritten{}, err
 		}
+		for _, p := range one.child.index.Packs {
+			if p.ID.IsCold() && p.ID.Owner == from.owner {
+				cold[p.ID] = p.Size
+			}
+		}
 		if newer == nil {
 			done.Root, done.Sizes = one.child.root, one.child.sizes()
 		} else {
-			done.Fallbacks[slices.Index(r.fallbacks, from.root)] = one.child.root
+			i := slices.Index(r.fallbacks, from.root)
+			done.Fallbacks[i], done.ColdUpTo[i] = one.child.root, cold.Total()
 		}
 		for _, id := range one.child.packs() {
 			delete(dropped, id)
