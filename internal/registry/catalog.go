@@ -425,7 +425,7 @@ func (c Catalog) FollowChanges(ctx context.Context, after int64, f Follower) err
 	if err != nil {
 		return err
 	}
-	if len(start.kvs) == 0 || string(start.kvs[0].Value) != c.r.identity {
+	if len(start.kvs) == 0 || logmark.IdentityIn(start.kvs[0].Value) != c.r.identity {
 		c.r.replace(ErrReplaced)
 		return ErrReplaced
 	}

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/torpor-dev/torpor/internal/auth/trust"
+	"github.com/torpor-dev/torpor/internal/registry/logmark"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
@@ -34,7 +35,7 @@ func AwaitEnrolment(ctx context.Context, addrs []string, keys *trust.Keys, name,
 		if err != nil {
 			continue
 		}
-		now := string(one(resp, 0).GetValue())
+		now := logmark.IdentityIn(one(resp, 0).GetValue())
 		entry := one(resp, 1)
 		if entry == nil {
 			return now != instance, nil

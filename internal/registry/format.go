@@ -10,10 +10,11 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry/logmark"
 )
 
 // formatKey holds the latest format of any node that has joined the cluster. A node of format 4 heeds it too.
-const formatKey = agreedPrefix + "checkpoint-format"
+const formatKey = logmark.FormatKey
 
 // CheckFormat returns an error that wraps actor.ErrTooNew if a node of a later format has joined the cluster. It writes nothing.
 func (r *Registry) CheckFormat(ctx context.Context) error {
@@ -31,7 +32,7 @@ func (r *Registry) CheckSameFormat(ctx context.Context) error {
 	return err
 }
 
-// RaiseFormat is CheckFormat, and also keeps nodes of earlier formats from starting any more.
+// RaiseFormat is CheckFormat, and also keeps processes of earlier formats from starting, or from going on.
 // While one of those has a lease under another name than self, it only returns that name.
 func (r *Registry) RaiseFormat(ctx context.Context, self string) (older string, _ error) {
 	nodes, own := prefixed(nodePrefix), bootsOf(self)
@@ -51,6 +52,9 @@ func (r *Registry) RaiseFormat(ctx context.Context, self string) (older string, 
 		raise := &pb.TxnRequest{
 			Compare: when(unchanged(formatKey, revision), empty(before), empty(after)),
 			Success: do(put(formatKey, []byte(strconv.Itoa(actor.Format)))),
+		}
+		if format != 0 { // Otherwise the cluster is new, or is of format 3, which only its members can lock out.
+			raise.Success = append(raise.Success, put(identityKey, []byte(r.identity+logmark.Raised+strconv.Itoa(actor.Format))))
 		}
 		if _, err := r.txn(ctx, raise); err != nil {
 			return "", fmt.Errorf("record the cluster's format: %w", err)
@@ -77,4 +81,30 @@ func formatIn(kv *mvccpb.KeyValue) (format uint64, err error) {
 		return 0, fmt.Errorf("the registry has the unknown format %.20q: %w", kv.Value, actor.ErrTooNew)
 	}
 	return format, actor.CheckFormat("the registry", format)
+}
+
+// storedIdentity returns the value of identityKey, as this client last saw it.
+func (r *Registry) storedIdentity() string {
+	if raised := r.raisedIdentity.Load(); raised != nil {
+		return *raised
+	}
+	return r.identity
+}
+
+// txnIfSame runs a transaction, on the further condition that the registry is still this client's.
+// A raise to this client's own format leaves it so.
+func (r *Registry) txnIfSame(ctx context.Context, also []*pb.Compare, ops []*pb.RequestOp) (*pb.TxnResponse, error) {
+	for {
+		expected := r.storedIdentity()
+		same := append(when(valueIs(identityKey, expected)), also...)
+		resp, err := r.pool.txn(ctx, &pb.TxnRequest{Compare: same, Success: ops, Failure: do(get(identityKey))})
+		if err != nil || resp.Succeeded {
+			return resp, err
+		}
+		found := string(one(resp, 0).GetValue())
+		if found == expected || found != r.identity+logmark.Raised+strconv.Itoa(actor.Format) {
+			return resp, nil
+		}
+		r.raisedIdentity.Store(&found)
+	}
 }

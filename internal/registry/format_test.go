@@ -3,11 +3,15 @@ package registry
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/registry/heartbeat"
@@ -75,4 +79,26 @@ func TestANodeThatHasMissedAnUpgradeTakesNoNewLease(t *testing.T) {
 	}
 	equal(t, "whether it says why it stops", errors.Is(old.WhyReplaced(), actor.ErrTooNew), true)
 	equal(t, "whether it has a lease", must(r.Nodes().HasLease(ctx, ann.Node)), false)
+}
+
+func TestARaiseOfTheFormatLocksOutEarlierClientsAndNoOthers(t *testing.T) {
+	r, ctx := start(t)
+	must(r.run(ctx, put(formatKey, []byte("8"))))
+	waiting := dial(t, r.pool.seeds...)
+	conn := must(grpc.NewClient(r.pool.seeds[0], grpc.WithTransportCredentials(credentials.NewTLS(keys.TLS())), grpc.WithNoProxy()))
+	defer conn.Close()
+	// An earlier release makes each transaction conditional on the value that it first read.
+	asOfOld := &pb.TxnRequest{Compare: when(valueIs(identityKey, r.identity)), Success: do(get(clusterKey))}
+	equal(t, "whether an old client is served before", must(pb.NewKVClient(conn).Txn(ctx, asOfOld)).Succeeded, true)
+
+	must(r.RaiseFormat(ctx, ann.Node))
+	_, err := pb.NewKVClient(conn).Txn(ctx, asOfOld)
+	equal(t, "whether a new member refuses it", strings.Contains(fmt.Sprint(err), actor.ErrTooNew.Error()), true)
+	equal(t, "whether an old member would serve it", must(r.pool.txn(ctx, asOfOld)).Succeeded, false)
+	for _, client := range []*Registry{r, waiting, dial(t, r.pool.seeds...)} {
+		check(client.CheckSameFormat(ctx))
+		equal(t, "the registry's instance", client.Instance(), r.identity)
+	}
+	must(waiting.Rebuild(ctx, sourceOf(ctx, r, 2)))
+	equal(t, "a client after a rebuild", errors.Is(r.CheckFormat(ctx), ErrReplaced), true)
 }

@@ -141,11 +141,7 @@ func (r *Registry) oldStores(ctx context.Context, cluster string) (names []strin
 
 // become changes the registry's identity and applies ops. Every transaction that was made for the last identity then fails.
 func (r *Registry) become(ctx context.Context, identity string, ops ...*pb.RequestOp) error {
-	resp, err := r.pool.txn(ctx, &pb.TxnRequest{
-		Compare: when(valueIs(identityKey, r.identity)),
-		Success: append(ops, put(identityKey, []byte(identity))),
-		Failure: do(get(identityKey)),
-	})
+	resp, err := r.txnIfSame(ctx, nil, append(ops, put(identityKey, []byte(identity))))
 	if err != nil {
 		return err
 	}
@@ -153,6 +149,7 @@ func (r *Registry) become(ctx context.Context, identity string, ops ...*pb.Reque
 		return errors.New("another rebuild has taken over")
 	}
 	r.identity = identity
+	r.raisedIdentity.Store(nil)
 	return nil
 }
 

@@ -23,9 +23,26 @@ A node that is frozen or cut off during the whole upgrade has no lease meanwhile
 
 After old nodes were killed, the first start waits for their leases to end.
 
-## Still open
+## Locking out the programs that do not look
 
-That helps only from the next change of format. The programs that have been released do not look, and cannot be changed: `TestAnOldBuildThatMissedAnUpgradeDoesNotServe` shows one of format 5 join again.
+That helped only from the next change of format, since released programs cannot be changed. Format 9 locks them out.
+
+The design was one interceptor: a member refuses a client that does not name the cluster's format. It is built, but it is not enough. What is frozen is usually a whole machine, so the old node comes back beside an old member, which rejoins and serves it.
+
+| way to deal with the old member | verdict |
+|---|---|
+| Raise the format only once every member has answered as a new one. | An upgrade with one dead machine would never serve. |
+| Refuse the old member's raft messages. | Raft's streams are dialled both ways and name no release, so it needs a patch of etcd. |
+| Change the value on which every transaction of every release is conditional. | Chosen. The raise adds a suffix to the registry's identity, so an old process takes the registry for rebuilt, and stops. |
+
+New clients and members leave the suffix out wherever they use the identity, so store servers do not enrol again, and witnesses keep their points. A client that connected before the raise pays one more round trip, once.
+A cluster of format 3 recorded no format, and cannot be told from a new one, so only the interceptor guards that.
+
+    go test ./internal/registry -run LocksOutEarlierClients
+    sudo go test ./test/knownissues -run TestAnOldBuildThatMissedAnUpgradeDoesNotServe
+
+The same start gives checksums to the rows from before format 7. Each member rewrites its own file. To put each key again through the log was rejected, since some keys' versions are counters, and revisions are compared.
+Rot that came before that start gets a checksum too.
 
 ## Review
 

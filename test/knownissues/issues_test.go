@@ -4,10 +4,6 @@ import "testing"
 
 // The tests are in the order of the README. One whose script needs `make old-builds` has OldBuild in its name.
 
-func TestAnOldBuildThatMissedAnUpgradeDoesNotServe(t *testing.T) {
-	play(t, "ADM-4", "old_node_misses_upgrade.py")
-}
-
 func TestATurnThatPollsStaysAwake(t *testing.T) {
 	play(t, "KD-53", "turn_sleeps_in_its_middle.py")
 }
@@ -22,4 +18,9 @@ func TestAnOldDiskBringsNoGarbageBackAfterARebuild(t *testing.T) {
 
 func TestAPreviewOpensAfterAConnectByTheShortID(t *testing.T) {
 	play(t, "SDK-4", "preview_after_short_id.py")
+}
+
+// This bug is fixed. Its script stays, since no other rig runs two releases in one cluster.
+func TestAnOldBuildThatMissedAnUpgradeDoesNotServe(t *testing.T) {
+	expectFixed(t, "old_node_misses_upgrade.py")
 }

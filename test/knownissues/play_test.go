@@ -70,6 +70,22 @@ func playWithin(t *testing.T, id, script string, limit time.Duration) {
 	}
 }
 
+// expectFixed runs the script of a bug that has been fixed.
+func expectFixed(t *testing.T, script string) {
+	t.Helper()
+	if os.Geteuid() != 0 {
+		skip.Loudly(t, "it needs root")
+	}
+	output, err := run(rig.Context(t, lightLimit), t, filepath.Join("test/knownissues/testdata", script))
+	switch verdict, saw := verdictOf(output); verdict {
+	case "HOLDS":
+	case "UNABLE":
+		skip.Loudly(t, "its script could not set the scene: "+saw)
+	default:
+		t.Errorf("%s: %v: %s", script, err, output)
+	}
+}
+
 func wasKilled(err error) bool {
 	exit, ok := errors.AsType[*exec.ExitError](err)
 	return ok && exit.Sys().(syscall.WaitStatus).Signal() == syscall.SIGKILL

@@ -16,7 +16,9 @@ var hopByHop = []string{"Connection", "Keep-Alive", "Proxy-Authenticate", "Proxy
 
 // NameAsSeen shows a header's name as some servers see it. WSGI cannot tell an underscore from a hyphen, nor PHP a dot,
 // and some CGI servers take all punctuation for the same.
-func NameAsSeen(name string) string { return http.CanonicalHeaderKey(strings.Map(hyphenForPunctuation, name)) }
+func NameAsSeen(name string) string {
+	return http.CanonicalHeaderKey(strings.Map(hyphenForPunctuation, name))
+}
 
 func hyphenForPunctuation(r rune) rune {
 	if unicode.IsLetter(r) || unicode.IsDigit(r) {

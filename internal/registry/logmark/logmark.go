@@ -42,6 +42,23 @@ const Room = 8 << 30
 // IdentityKey is the registry's key whose value is random, and new after a rebuild.
 const IdentityKey = "i"
 
+// Raised follows the identity in the value of IdentityKey, and is followed by a format. It is added when a cluster is upgraded.
+// Each transaction is conditional on that value. So a process of an earlier release stops, as it does after a rebuild, whichever
+// release its member runs.
+const Raised = " raised to "
+
+// IdentityIn returns the registry's identity, given the value of IdentityKey.
+func IdentityIn(value []byte) string {
+	identity, _, _ := strings.Cut(string(value), Raised)
+	return identity
+}
+
+// FormatKey is the registry's key whose value is the latest format of any node that has joined the cluster, in decimal.
+const FormatKey = "c/checkpoint-format"
+
+// FormatAgent begins the user agent of a client, and is followed by its format. A client from before format 9 names none.
+const FormatAgent = "torpor-format/"
+
 // Rebuilding begins the value of IdentityKey while a rebuild has not finished.
 const Rebuilding = "rebuilding "
 

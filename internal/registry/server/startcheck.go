@@ -44,7 +44,7 @@ func (m *Member) learnIdentity(ctx context.Context, s *etcdserver.EtcdServer) {
 		return
 	}
 	h := fnv.New64a()
-	h.Write(found.KVs[0].Value)
+	h.Write([]byte(logmark.IdentityIn(found.KVs[0].Value)))
 	id := h.Sum64()
 	changed := m.identity.Swap(id) != id
 	if changed && m.group != nil {
