@@ -160,7 +160,7 @@ func (t *tree) reachByFiles(c change, note func(test, closeness)) {
 	var names []string
 	for _, file := range c.files {
 		if !strings.HasSuffix(file, ".go") {
-			names = append(names, regexp.QuoteMeta(filepath.Base(file)))
+			names = append(names, regexp.QuoteMeta(strings.ToValidUTF8(filepath.Base(file), "?")))
 		}
 	}
 	mention := regexp.MustCompile(`["/ ](` + strings.Join(names, "|") + ")[\"`]")

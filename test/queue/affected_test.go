@@ -118,9 +118,10 @@ func TestTheClosestTestsAreChosenAndTheRestAreNamed(t *testing.T) {
 		"code that nothing imports": {of("internal/beside/page.html"), 99, "TestBeside", ""},
 		"a long test, with no time": {of("internal/leaf/a_test.go", test{"internal/leaf", "TestLong"}, test{"internal/leaf", "helper"}), 0,
 			"TestLong", "TestLeaf"},
-		"a script":   {of("test/scripts/testdata/cut.py"), 1.5, "TestScript", "TestOtherScript"},
-		"a document": {of("internal/leaf/README.md"), 99, "", ""},
-		"nothing":    {change{}, 99, "", ""},
+		"a script":                {of("test/scripts/testdata/cut.py"), 1.5, "TestScript", "TestOtherScript"},
+		"a document":              {of("internal/leaf/README.md"), 99, "", ""},
+		"a name that is no UTF-8": {of("notes/\xff(.txt"), 99, "", ""},
+		"nothing":                 {change{}, 99, "", ""},
 	} {
 		s := choose(smallTree().reach(c.change), known, 100*c.room)
 		var chosen []string

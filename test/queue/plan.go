@@ -85,7 +85,7 @@ func (p planner) plan(packages []testPackage) ([]*job, error) {
 	if p.whole {
 		p.target("vulncheck").advisory = true // Its database changes without us.
 	}
-	p.orderTargets()
+	p.addWaits()
 	for _, j := range p.jobs {
 		raiseRank(j, j.needs.seconds+j.lead)
 	}
@@ -93,11 +93,11 @@ func (p planner) plan(packages []testPackage) ([]*job, error) {
 	return p.jobs, nil
 }
 
-// orderTargets has each of the run's targets wait for those others of them that targetsBefore lists.
-func (p *planner) orderTargets() {
-	for name, earlierNames := range targetsBefore {
-		for _, earlierName := range earlierNames {
-			if j, earlier := p.shared["make "+name], p.shared["make "+earlierName]; j != nil && earlier != nil {
+// addWaits has each job wait for those of the run's targets that targetsBefore lists for it, or for its package.
+func (p *planner) addWaits() {
+	for _, j := range p.jobs {
+		for _, name := range targetsBefore[cmp.Or(j.dir, j.name)] {
+			if earlier := p.shared["make "+name]; earlier != nil {
 				j.after = append(j.after, earlier)
 			}
 		}

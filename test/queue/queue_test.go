@@ -180,10 +180,14 @@ func TestAWholeRunBeginsWithTheChecksAndTheQuickTests(t *testing.T) {
 func TestTheLintWaitsOnlyForBuildsThatTheTestsNeed(t *testing.T) {
 	t.Parallel()
 	for dir, want := range map[string]int{"client": 0, "test": 2} {
-		jobs, err := planner{selected: regexp.MustCompile(""), setUp: true, lint: true}.plan([]testPackage{{dir: dir, tests: []string{"T"}}})
+		packages := []testPackage{{dir: dir, tests: []string{"T"}}, {dir: "internal/lint", tests: []string{"T"}}}
+		jobs, err := planner{selected: regexp.MustCompile(""), setUp: true, lint: true}.plan(packages)
 		rig.Check(t, err)
-		lint := slices.IndexFunc(jobs, func(j *job) bool { return j.name == "make lint" })
-		rig.Equal(t, "the jobs before the lint, with a test in "+dir, len(jobs[lint].after), want)
+		for _, name := range []string{"make lint", "internal/lint T"} {
+			after := jobs[slices.IndexFunc(jobs, func(j *job) bool { return j.name == name })].after
+			targets := slices.DeleteFunc(after, func(j *job) bool { return !strings.HasPrefix(j.name, "make ") })
+			rig.Equal(t, "the targets before "+name+", with a test in "+dir, len(targets), want)
+		}
 	}
 }
 

@@ -108,12 +108,13 @@ func targetsOf(p testPackage, test string) []string {
 	return targets
 }
 
-// targetsBefore lists the targets that must have been made before another begins, since they write files that it uses.
-// It adds none to a run.
+// targetsBefore lists the targets that must have been made before a job or a package's tests begin, since they write
+// files that those use. It adds none to a run.
 var targetsBefore = map[string][]string{
-	"base":      {"build"},
-	"lint":      {"build", "test-tools"}, // It walks through their folders.
-	"vulncheck": {"build", "test-tools"},
+	"make base":      {"build"},
+	"make lint":      {"build", "test-tools"}, // It walks through their folders.
+	"internal/lint":  {"build", "test-tools"},
+	"make vulncheck": {"build", "test-tools"},
 }
 
 // These are the needs of what the table does not know. A new system test is taken for a cluster of four nodes at work.
