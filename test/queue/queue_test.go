@@ -254,6 +254,13 @@ func TestAFailedJobAddsTheRowsOfItsTestsThatPassed(t *testing.T) {
 	rig.Equal(t, "the table", fmt.Sprint(got), fmt.Sprint(table{"p TestA": {1, 2, 100}}))
 }
 
+func TestASkipIsNoMeasurement(t *testing.T) {
+	t.Parallel()
+	results := []result{ended(t, "=== RUN   TestA\n--- SKIP: TestA (0.00s)", "=== RUN   TestB\n--- SKIP: TestB (0.00s)")}
+	old := table{"p TestA": {50, 1, 10}}
+	rig.Equal(t, "the table", fmt.Sprint(old.updated(results, true)), fmt.Sprint(old))
+}
+
 func TestTheTableHasTheQuickestSetUpOfAJobThatPassed(t *testing.T) {
 	t.Parallel()
 	after := func(setUp float64, lines ...string) result {

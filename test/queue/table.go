@@ -89,6 +89,7 @@ func (t table) subtests(dir, test string) (names []string) {
 
 // updated returns the table with what a run has measured. After a whole run it drops the tests that are gone.
 // A failure can cut a job short or draw it out. So a job that failed changes no row, and adds rows only for its tests that passed.
+// A skip changes no row either: some of the largest tests are skipped unless `make test-known-bugs` runs them.
 func (t table) updated(results []result, whole bool) table {
 	updated := table{}
 	if !whole {
@@ -97,13 +98,13 @@ func (t table) updated(results []result, whole bool) table {
 	for _, r := range results {
 		verdicts := r.verdicts()
 		for test, seconds := range r.secondsByTest() {
-			if !r.failed() || verdicts[test] == "pass" {
+			if !r.failed() && verdicts[test] != "skip" || verdicts[test] == "pass" {
 				updated[r.job.dir+" "+test] = needs{seconds: seconds, cores: r.used.cores, mib: r.used.mib}
 			}
 		}
 		for _, test := range r.job.tests {
 			name := r.job.dir + " " + test
-			if old, known := t[name]; known && r.failed() {
+			if old, known := t[name]; known && (r.failed() || verdicts[test] == "skip") {
 				updated[name] = old
 			}
 		}
