@@ -1336,6 +1336,7 @@ components:
         digest: {type: string, description: "That of the image, or of a build's steps, or else of the tar that was sent."}
         tag: {type: string, description: "Its tag, if E2B's SDK made it."}
         e2b_build: {type: string, description: "The id of the build, if E2B's SDK made it."}
+        e2b_name: {type: string, description: "The name that E2B's SDK gave it, unless that is its own."}
         allow_egress: {type: array, items: {type: string}, description: "HOST or HOST:PORT, where HOST is a name, *.DOMAIN, an IPv4 address or range, or * for the public internet"}
         egress_headers: {$ref: "#/components/schemas/EgressHeaders"}
         memory: {type: integer, format: int64, description: Bytes.}

@@ -68,6 +68,8 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [detached-jobs](detached-jobs.md): a detached command keeps running.
 - [e2b-domain](e2b-domain.md): E2B_DOMAIN, and a preview's name with one label.
 - [previews](previews.md): which headers of a preview are Torpor's, and which proxies it believes.
+- [e2b-names](e2b-names.md): how any name of E2B's becomes one of Torpor's.
+- [e2b-idempotency](e2b-idempotency.md): `idempotencyKey`, the retention of paused sandboxes, and a run of Python's SDK.
 - [e2b-network](e2b-network.md): a network for one E2B sandbox.
 
 ## Checkpoints and the store

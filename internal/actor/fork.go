@@ -15,6 +15,8 @@ const MaxForks = 100
 type ForkTargets struct {
 	Forks    []ID
 	Snapshot string // a template's name
+	// E2BName is the snapshot's Provenance.E2BName.
+	E2BName string `json:",omitempty"`
 	// Export, in place of those, is the random name of an export, for which the checkpoint is only pinned.
 	Export UID `json:",omitzero"`
 	// SaveOnly, in place of those, asks for nothing but the checkpoint.

@@ -24,6 +24,8 @@ type Provenance struct {
 	// Tag and E2BBuild are set if E2B's SDK made the template. E2BBuild is the id that the SDK was given for the build.
 	Tag      string `json:"tag,omitempty"`
 	E2BBuild string `json:"e2b_build,omitempty"`
+	// E2BName is the name that the SDK gave it, unless that is its own.
+	E2BName string `json:"e2b_name,omitempty"`
 }
 
 // TemplateRequest asks for a template. A tar stream of files goes with it.
@@ -83,7 +85,9 @@ type CachedStep struct {
 const maxProvenance = 512
 
 // Check refuses a text that is too long for the registry.
-func (p Provenance) Check() error { return checkShort(p.Source, p.Digest, p.Tag, p.E2BBuild) }
+func (p Provenance) Check() error {
+	return checkShort(p.Source, p.Digest, p.Tag, p.E2BBuild, p.E2BName)
+}
 
 // Check refuses a report that is not about the build cache.
 func (s CachedStep) Check() error {

@@ -112,8 +112,21 @@ func (u *upload) renameOver(f *os.File, names []string, old fs.FileInfo) error {
 	if err != nil {
 		return err
 	}
-	return renameToAll(f.Name(), names)
+	from := f.Name()
+	if old != nil {
+		from += overwriteMark
+		if err := os.Rename(f.Name(), from); err != nil {
+			return err
+		}
+	}
+	if err = renameToAll(from, names); err != nil {
+		_ = os.Rename(from, f.Name()) // The caller removes it by that name.
+	}
+	return err
 }
+
+// overwriteMark is in the name that an upload has just before it replaces a file. A watch tells that from a creation by it.
+const overwriteMark = ".torpor-overwrite"
 
 // takeOver gives a file to the user who writes it, if the call has come through E2B's API. That clears its setuid bit.
 func (u *upload) takeOver(f *os.File, old fs.FileInfo) error {

@@ -9,6 +9,8 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -34,6 +36,8 @@ type watch struct {
 	// folders has the watched folders by their inotify descriptors.
 	folders map[int]*folder
 	move    move
+	// overwrites has the cookies of the latest renames by which uploads replaced files.
+	overwrites [8]uint32
 
 	// A new folder may be filled before we watch it. What we then find in it is reported as created,
 	// and noted here, so that it is not reported twice.
@@ -108,6 +112,10 @@ func (a *Agent) newWatch(c *call, req protocol.Files, s *stream, wrap func(*prot
 		folders: map[int]*folder{},
 		found:   map[place]foundFile{},
 	}
+	// If this fails, as on a full disk, an upload over a file is only reported as a creation too.
+	if os.MkdirAll(a.uploads.folder, 0o700) == nil {
+		_, _ = unix.InotifyAddWatch(fd, a.uploads.folder, unix.IN_MOVED_FROM)
+	}
 	go func() {
 		<-s.done
 		w.inotify.Close()
@@ -135,7 +143,7 @@ func (w *watch) readEvents(buf []byte) error {
 		end := unix.SizeofInotifyEvent + word(3)
 		wd := int(int32(word(0)))
 		name := unix.ByteSliceToString(events[unix.SizeofInotifyEvent:end])
-		if err = w.followMove(wd, word(1), word(2), name); err == nil {
+		if err = w.followMove(wd, word(1), word(2), name); err == nil && !w.isPartOfOverwrite(word(1), word(2), name) {
 			err = w.handle(wd, word(1), name)
 		}
 		events = events[end:]
@@ -145,6 +153,18 @@ func (w *watch) readEvents(buf []byte) error {
 		maps.DeleteFunc(w.found, func(_ place, f foundFile) bool { return f.read < w.reads })
 	}
 	return err
+}
+
+// isPartOfOverwrite reports whether an event is of a rename by which an upload replaces a file. The write that follows stands for it.
+func (w *watch) isPartOfOverwrite(mask, cookie uint32, name string) bool {
+	if !strings.Contains(name, overwriteMark) {
+		return mask&unix.IN_MOVED_TO != 0 && slices.Contains(w.overwrites[:], cookie)
+	}
+	if mask&unix.IN_MOVED_FROM != 0 {
+		copy(w.overwrites[1:], w.overwrites[:])
+		w.overwrites[0] = cookie
+	}
+	return true
 }
 
 func (w *watch) handle(wd int, mask uint32, name string) error {

@@ -148,6 +148,7 @@ func forkTxn(source actor.Record, b ownership.ForkPlan, accounts Accounts) (*pb.
 			Origin:  origin,
 			Created: time.Now().UTC(),
 		}
+		t.E2BName = b.E2BName
 		t.Warm = t.Warm || !source.Head.Root.IsZero()
 		txn.Compare = append(txn.Compare, absent(templatePrefix+t.Name), absent(familyKey(t.UID)))
 		ops = append(ops, put(familyKey(t.UID), nil))
@@ -208,6 +209,7 @@ func (fk Forks) MissingForkTargets(ctx context.Context, source actor.UID,
 	rest.Call = want.Call
 	rest.Source = want.Source
 	rest.Expiry = want.Expiry
+	rest.E2BName = want.E2BName
 	rest.Limits = want.Limits
 	var gets []*pb.RequestOp
 	for _, id := range want.Forks {

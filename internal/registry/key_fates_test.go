@@ -42,7 +42,7 @@ var fates = map[fate][]string{
 		templatePrefix, buildPrefix, userPrefix, ownerPrefix, replacedPrefix, stepUsePrefix, sharingPrefix, copyPrefix, outlivedPrefix,
 		agreedPrefix, formatKey, joinedPrefix, startPrefix, lastStartPrefix, storesChangedKey, retiredPrefix, retiredChangedKey,
 		labellingPrefix, expiringPrefix, revokedPrefix, tokenTimeKey, revokedChangedKey, seriesPrefix, lifePrefix, olderLifePrefix,
-		toldKeyPrefix, secretPrefix, secretsChangedPrefix, eventPrefix, hookTroublePrefix,
+		toldKeyPrefix, attemptPrefix, secretPrefix, secretsChangedPrefix, eventPrefix, hookTroublePrefix,
 		tenantPrefix, tenantsChangedKey, counterPrefix, spentPrefix, spentTotalPrefix,
 	},
 }

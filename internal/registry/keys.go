@@ -112,6 +112,7 @@ const (
 	labelPrefix     = "i/"  // a hash of a label, AGE ID → nothing
 	workspacePrefix = "k/"  // ID → workspace
 	toldKeyPrefix   = "kt/" // UID, a hash of an API key → the count of rollbacks that the key has been told of
+	attemptPrefix   = "ki/" // SHARD DAY, hashes of an owner and of an idempotency key → the attempt that has that key
 	clockKey        = "ck"  // → the service clock
 )
 

@@ -53,6 +53,10 @@ type Workspace struct {
 
 	// Paused is set while its user has paused it, which stops its timeout.
 	Paused bool `json:",omitempty"`
+	// Retention, unless it is zero, is how long a pause may last before it is deleted. See retention.go.
+	Retention time.Duration `json:",omitempty"`
+	// RetainedFrom is when its user paused it, or last set Retention during a pause. It is zero while it runs.
+	RetainedFrom Moment `json:",omitzero"`
 	// DropsMemory is set during such a pause if it was to keep no memory.
 	DropsMemory bool `json:",omitempty"`
 	// LastPause is a random number from the latest pause that may succeed whatever becomes of those before it.
@@ -138,6 +142,7 @@ func (w *Workspace) SetTimeout(now Moment, life time.Duration) {
 	w.Ends = now.Wall.Add(life)
 	w.ServiceEnds = now.Service + life
 	w.left = life
+	w.RetainedFrom = Moment{}
 	w.Spared = false
 }
 
@@ -145,6 +150,7 @@ func (w *Workspace) SetTimeout(now Moment, life time.Duration) {
 func (w *Workspace) ExtendTimeout(now Moment, life time.Duration) {
 	if ends := now.Wall.Add(life); ends.After(w.Ends) {
 		w.Ends = ends
+		w.RetainedFrom = Moment{}
 		w.Spared = false
 	}
 	w.ServiceEnds = max(w.ServiceEnds, now.Service+life)
@@ -187,6 +193,7 @@ func (ws Workspaces) Create(ctx context.Context, w *Workspace, accept func(actor
 	with := func(t actor.Template, rec *actor.Record) ([]*pb.RequestOp, error) {
 		w.UID = rec.UID
 		timers := timerSet{ID: w.ID, Timers: []actor.Timer{w.timeout()}}
+		w.setRetention(&timers)
 		rec.Background = w.Background
 		if w.Background && t.Snapshot { // The snapshot's processes may be in the middle of their work.
 			timers.setWake(w.Started)
@@ -271,7 +278,8 @@ func (ws Workspaces) update(ctx context.Context, initial Workspace, mayAdd bool,
 		}
 		timeoutChanged := w.Paused != before.Paused || w.timeout().Nonce != before.timeout().Nonce
 		pausedEarly := stored != nil && w.wasPausedEarly(timers)
-		if stored == nil || timeoutChanged || pausedEarly {
+		retentionChanged := w.retention().Nonce != before.retention().Nonce
+		if stored == nil || timeoutChanged || retentionChanged || pausedEarly {
 			_, hasWork := timers.wakeAt()
 			isNew := stored == nil && w.Background
 			resumed := pausedEarly || before.IsPaused() && !w.IsPaused()
@@ -343,6 +351,7 @@ func (w Workspace) replaceTimers(timers timerSet, uid actor.UID, wake bool) []*p
 	if wake {
 		timers.setWake(time.Now())
 	}
+	w.setRetention(&timers)
 	timers.remove(runtimeTimerNamed(timeoutTimer))
 	if !w.Paused {
 		timers.add(w.timeout())

@@ -571,6 +571,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [PBL-7](PBL-7.md): The join file took any word for an address.
 - [PBL-9](PBL-9.md): `COPY --chown=1200` gave the group of that account, and not 1200.
 - [PBL-10](PBL-10.md): An E2B build kept `${NAME:-DEFAULT}` and unset names as text.
+- [PBL-8](PBL-8.md): `Secret.fill` threw for a secret that had just been made.
 - [PRO-1](PRO-1.md): A node that had died for good could not be dismissed.
 - [PUB-4](PUB-4.md): A build's secret stayed in the template if the step renamed a folder above it.
 - [PUB-5](PUB-5.md): `ARG` was ignored after an `ENV` of its name.
@@ -755,7 +756,10 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [USE-9](USE-9.md): An E2B build kept `$HOME` as text.
 - [USE-10](USE-10.md): `e2b sandbox create` opened the network of a snapshot that had none.
 - [USE-11](USE-11.md): A server that `exec` had followed hung for 7 minutes in a fork, and after a rewind.
+- [USR-1](USR-1.md): Python's SDK failed at `get_info` and `list`.
+- [USR-2](USR-2.md): A template or a snapshot with an underscore in its name got 400.
 - [USR-3](USR-3.md): Some of E2B's SDKs refused the documented key.
 - [USR-4](USR-4.md): One visitor of a preview got another's answer.
 - [USR-5](USR-5.md): A preview never got its app's own key.
 - [USR-6](USR-6.md): A preview could not tell that its visitor used HTTPS.
+- [USR-7](USR-7.md): A watch reported an upload over a file as a creation.

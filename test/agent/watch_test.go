@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -78,6 +79,34 @@ os.mkdir("w/end")'`)
 		}
 		if strings.HasSuffix(change.Name, "stranger") {
 			t.Errorf("a change outside the tree was reported as %s %s", change.Type, change.Name)
+		}
+	}
+}
+
+func TestAWatchReportsAnUploadOverAFileAsAWrite(t *testing.T) {
+	t.Parallel()
+	b := newBox(t)
+	for _, folder := range []string{"/home/user/w", "/dev/shm/w"} { // An upload is gathered on the first one's file system.
+		b.sh("mkdir " + folder + " && cd " + folder + " && touch old linked moved && ln linked other")
+		watch, err := b.Watch(b.ctx, folder, false)
+		rig.Check(t, err)
+		defer watch.Close()
+		for _, name := range []string{"old", "linked", "new", "new"} {
+			b.raw("POST", "/files?path="+folder+"/"+name, "text", "Content-Type", "application/octet-stream")
+		}
+		b.sh("cd " + folder + " && mv new moved && mkdir end")
+
+		got := map[string]string{}
+		for got["end"] == "" {
+			change, err := watch.Next()
+			rig.Check(t, err)
+			if change.Type != protocol.Chmodded && !strings.HasPrefix(change.Name, ".upload-") {
+				got[change.Name] += strings.TrimPrefix(change.Type, "EVENT_TYPE_")[:1]
+			}
+		}
+		want := map[string]string{"old": "W", "linked": "W", "other": "W", "new": "CWWR", "moved": "C", "end": "C"}
+		if !maps.Equal(got, want) {
+			t.Errorf("in %s the watch reported %v, want %v", folder, got, want)
 		}
 	}
 }

@@ -79,7 +79,7 @@ func TestSDK(t *testing.T) {
 
 	node, _ := filepath.Abs("../../build/node")
 	t.Run("unharmed", func(t *testing.T) {
-		for _, name := range []string{"sandboxes", "inside", "sleep", "running", "reboot", "rules"} {
+		for _, name := range []string{"sandboxes", "inside", "sleep", "running", "reboot", "rules", "types"} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
 				run(t, node, name+".test.mjs")

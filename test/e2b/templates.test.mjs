@@ -65,7 +65,7 @@ test('a failure says which step and why, and makes nothing', async () => {
   await assert.rejects(build(Template().fromImage(image + '-missing'), name), /cannot pull/)
   await assert.rejects(build(Template().fromTemplate('nothing'), name), /no template "nothing"/)
   await assert.rejects(build(fromImage().setStartCmd('echo broken; false', 'false'), name), /broken/)
-  await assert.rejects(build(fromImage(), 'Not_A_Name'), /not a valid template name/)
+  await assert.rejects(build(fromImage(), 'Not a name'), /not a valid template name/)
   await assert.rejects(build(fromImage(), name, { apiKey: process.env.TENANT_KEY.trim(), validateApiKey: false }), /only an admin/)
   assert.equal(await Template.exists(name), false)
 })

@@ -63,6 +63,9 @@ func (s *Server) serveAgent(w http.ResponseWriter, r *http.Request, id actor.ID)
 	}
 	if actor.CodeOf(err) == actor.NotFound {
 		err = actor.Errorf(actor.NotFound, "the sandbox %s: %v", wasNotFound, err)
+		if out.begun { // Programs know this end of a handle by E2B's words.
+			err = actor.Errorf(actor.NotFound, "the call ended before the stream completed, since %v", err)
+		}
 	}
 	switch {
 	case isStream(r):

@@ -98,7 +98,7 @@ func (job buildJob) run(ctx context.Context, log io.Writer) buildOutcome {
 		return outcomeAt("base", err)
 	}
 	first := ownapi.TemplateRequest{Spec: req.limit(plan, job.Ceiling)}
-	first.Provenance = actor.Provenance{Source: "E2B's SDK, " + plan.Stage.Label, E2BBuild: job.ID}
+	first.Provenance = actor.Provenance{Source: "E2B's SDK, " + plan.Stage.Label, E2BBuild: job.ID, E2BName: req.Alias}
 	name, first := withTags(first, req.Name, req.Tags)
 	_, err = b.Build(ctx, name, plan.Stage, first)
 	return outcomeAt(plan.PositionOf(err), err)

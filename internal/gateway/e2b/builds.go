@@ -96,7 +96,8 @@ func (s *Server) builderFor(r *http.Request) *builder.Builder {
 
 // buildRequest is the body of the call that asks for a build.
 type buildRequest struct {
-	Name                  string
+	// The client gives Name or, in older SDKs, Alias. In the log, Name is Torpor's and Alias is Provenance.E2BName.
+	Name, Alias           string
 	Tags                  []string
 	CPUCount, MaxCPUCount uint16
 	MemoryMB, MaxMemoryMB uint32
@@ -108,13 +109,16 @@ func (s *Server) requestBuild(w http.ResponseWriter, r *http.Request) error {
 	if err := decode(r, &req); err != nil {
 		return err
 	}
+	req.Name = cmp.Or(req.Name, req.Alias)
 	if name, tag, hasTag := strings.Cut(req.Name, ":"); hasTag {
 		req.Name, req.Tags = name, append([]string{tag}, req.Tags...)
 	}
 	if len(req.Tags) == 0 {
 		req.Tags = []string{defaultTag}
 	}
-	if err := cmp.Or(checkTags(req.Name, req.Tags), mayBuild(r.Context(), req.Name)); err != nil {
+	own, err := nameToMake(grantOfBuilder(r.Context()), req.Name)
+	req.Name, req.Alias = own, givenName(own, req.Name)
+	if err := cmp.Or(err, checkTags(req.Name, req.Tags), mayBuild(r.Context(), req.Name)); err != nil {
 		return err
 	}
 	if err := s.checkOwnerOfTags(r.Context(), req.Name, req.Tags); err != nil {
@@ -128,7 +132,7 @@ func (s *Server) requestBuild(w http.ResponseWriter, r *http.Request) error {
 	}); err != nil {
 		return err
 	}
-	names := []string{req.Name}
+	names := []string{cmp.Or(req.Alias, req.Name)}
 	return httpx.Reply(w, http.StatusAccepted,
 		map[string]any{"templateID": req.Name, "buildID": id, "names": names, "aliases": names, "tags": req.Tags, "public": false})
 }
@@ -203,7 +207,10 @@ func (s *Server) startBuild(w http.ResponseWriter, r *http.Request) error {
 	if err := s.Charge(r.Context(), e2bplan.MostVariableBytes); err != nil {
 		return err
 	}
-	t.FromTemplate = taggedName(t.FromTemplate)
+	var err error
+	if t.FromTemplate, err = s.findTagged(r.Context(), grantOfBuilder(r.Context()), t.FromTemplate); err != nil {
+		return err
+	}
 	if err := t.Check(); errors.Is(err, e2bplan.ErrUnsupported) {
 		return actor.Errorf(unsupported, "%v", err)
 	} else if err != nil {

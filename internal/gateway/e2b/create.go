@@ -2,7 +2,6 @@ package e2b
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"math"
@@ -38,6 +37,8 @@ type createJSON struct {
 	AutoPause  bool
 	AutoResume struct{ Enabled bool }
 	Secure     bool // It is ignored, since every E2B sandbox needs a token.
+
+	PausedRetentionSeconds json.RawMessage
 
 	AutoPauseMemory *bool
 	Internet        *bool `json:"allow_internet_access"`
@@ -99,9 +100,9 @@ func timeoutOf(given json.RawMessage) (time.Duration, error) {
 	return time.Duration(*seconds) * time.Second, nil
 }
 
-// newName returns an id, or a snapshot's name, that g allows.
-func newName(g token.Grant) (string, error) {
-	name := strings.ToLower(rand.Text()[:idLength])
+// newName returns the nth id, or the snapshot's name, that a call makes. g allows it.
+func newName(ctx context.Context, g token.Grant, n int) (string, error) {
+	name := randomPart(ctx, n)
 	if g.Name != "" {
 		name = strings.TrimSuffix(g.Name, "-") + "-" + name
 	}
@@ -127,7 +128,23 @@ func (s *Server) create(w http.ResponseWriter, r *http.Request, g token.Grant) e
 	if err != nil {
 		return err
 	}
-	id, err := newName(g)
+	retention, err := retentionOf(body.PausedRetentionSeconds)
+	if err != nil {
+		return err
+	}
+	ctx := r.Context()
+	id, err := newName(ctx, g, 0)
+	if err != nil {
+		return err
+	}
+	if isRepeat(ctx) {
+		answer, err := s.accessAgain(r, g, actor.ID(id))
+		if err != nil {
+			return err
+		}
+		return httpx.Reply(w, http.StatusCreated, answer)
+	}
+	template, err := s.findTagged(ctx, g, body.TemplateID)
 	if err != nil {
 		return err
 	}
@@ -135,9 +152,9 @@ func (s *Server) create(w http.ResponseWriter, r *http.Request, g token.Grant) e
 	if err != nil {
 		return err
 	}
-	ctx := r.Context()
 	ws := registry.Workspace{
-		Template:   taggedName(body.TemplateID),
+		Template:   template,
+		Retention:  retention,
 		Metadata:   body.Metadata,
 		Life:       life,
 		Background: s.Background,
@@ -181,6 +198,9 @@ func (s *Server) create(w http.ResponseWriter, r *http.Request, g token.Grant) e
 		if err = s.Copy(ctx, *needed); err == nil {
 			err = callRegistry(ctx, actor.Unconfirmed, register)
 		}
+	}
+	if actor.CodeOf(err) == actor.NotFound && template != body.TemplateID {
+		err = actor.Errorf(actor.NotFound, "there is no template %.200q", body.TemplateID)
 	}
 	if err != nil {
 		return err

@@ -32,7 +32,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/auth/vault"
 	"github.com/torpor-dev/torpor/internal/gateway/httpx"
 	"github.com/torpor-dev/torpor/internal/gateway/listener"
-	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/router"
 	"github.com/torpor-dev/torpor/internal/telemetry/guestlog/gather"
@@ -124,8 +123,8 @@ func New(cfg Config) *Server {
 	s.signers.waiting = map[string]*line{}
 	s.tellings.open = map[actor.ID]map[chan struct{}]bool{}
 	s.streams.open = map[actor.UID]map[*stream]bool{}
-	s.handle("POST /sandboxes", s.create)
-	s.handle("POST /v2/sandboxes", s.create)
+	s.handleOnce("POST /sandboxes", s.create)
+	s.handleOnce("POST /v2/sandboxes", s.create)
 	s.handle("GET /v2/sandboxes", s.list)
 	s.handle("GET /sandboxes/{id}", s.info)
 	s.handle("DELETE /sandboxes/{id}", s.kill)
@@ -133,9 +132,10 @@ func New(cfg Config) *Server {
 	s.handle("POST /v2/sandboxes/{id}/connect", s.connect)
 	s.handle("POST /sandboxes/{id}/timeout", s.setTimeout)
 	s.handle("POST /sandboxes/{id}/pause", s.pause)
-	s.handle("POST /sandboxes/{id}/fork", s.fork)
-	s.handle("POST /sandboxes/{id}/snapshots", s.snapshot)
+	s.handleOnce("POST /sandboxes/{id}/fork", s.fork)
+	s.handleOnce("POST /sandboxes/{id}/snapshots", s.snapshot)
 	s.handle("PUT /sandboxes/{id}/network", s.updateNetwork)
+	s.handle("PUT /sandboxes/{id}/paused-retention", s.setRetention)
 	s.handle("GET /sandboxes/{id}/metrics", s.metrics)
 	s.handle("GET /sandboxes/{id}/logs", s.logs)
 	s.handle("GET /snapshots", s.listSnapshots)
@@ -224,9 +224,6 @@ func (s *Server) keyed(h func(http.ResponseWriter, *http.Request, token.Grant) e
 	return func(w http.ResponseWriter, r *http.Request) {
 		g, err := s.check(r.Context(), apiKeyOf(r),
 			"set E2B_API_KEY to the token from cluster.json, or to one from torpor token create")
-		if err == nil && makesSomething(r) && r.Header.Get(peer.HeaderKey) != "" {
-			err = actor.Errorf(unsupported, "Torpor does not support idempotencyKey: see docs/e2b.md")
-		}
 		if err == nil {
 			err = s.serveWithGrant(r, g, func(r *http.Request) error { return h(w, r, g) })
 		}
@@ -301,6 +298,9 @@ var statuses = map[actor.Code]int{
 	actor.NotDelivered: http.StatusTooManyRequests,
 	actor.Overloaded:   http.StatusTooManyRequests,
 	actor.Unconfirmed:  http.StatusGatewayTimeout,
+	keyMismatch:        http.StatusConflict,
+	keyInProgress:      http.StatusConflict,
+	keyUnknown:         http.StatusUnprocessableEntity,
 	unsupported:        http.StatusNotImplemented,
 	paused:             http.StatusBadGateway,
 }
@@ -308,6 +308,8 @@ var statuses = map[actor.Code]int{
 type errorJSON struct {
 	Code    int    `json:"code"`
 	Message string `json:"message"`
+	// ErrorCode is set only to the codes that E2B has too.
+	ErrorCode actor.Code `json:"error_code,omitempty"`
 }
 
 func (s *Server) describeError(err error) errorJSON {
@@ -318,7 +320,11 @@ func (s *Server) describeError(err error) errorJSON {
 	if actor.CodeOf(err) == "" && !errors.Is(err, context.Canceled) {
 		s.Log.Error("an E2B call failed", "error", err)
 	}
-	return errorJSON{status, err.Error()}
+	e := errorJSON{Code: status, Message: err.Error()}
+	if code := actor.CodeOf(err); code == keyMismatch || code == keyInProgress || code == keyUnknown {
+		e.ErrorCode = code
+	}
+	return e
 }
 
 // report writes err as the response, unless it is nil.
@@ -330,6 +336,9 @@ func (s *Server) report(w http.ResponseWriter, r *http.Request, err error) {
 	e := s.describeError(err)
 	if e.Code == http.StatusTooManyRequests {
 		w.Header().Set("Retry-After", "1")
+	}
+	if e.ErrorCode != "" {
+		w.Header().Set("Should-Retry", strconv.FormatBool(e.ErrorCode == keyInProgress))
 	}
 	if e.Code == http.StatusGatewayTimeout && makesSomething(r) {
 		w.Header().Set("Should-Retry", "false") // The newest SDK would try again, and so make a second one.

@@ -22,11 +22,6 @@ import (
 // unfinishedForkLife is how long a fork lasts if the router that made it dies before it has made it a sandbox. It is a judgement.
 const unfinishedForkLife = 10 * time.Minute
 
-// templateName drops the tag that E2B gives a template that has only one version.
-func templateName(id string) string {
-	return strings.TrimSuffix(strings.TrimSuffix(id, ":default"), ":latest")
-}
-
 // forbiddenSnapshot returns the error for a snapshot that g does not allow. A snapshot's name counts as an actor's id,
 // since it holds all that an actor knew.
 func forbiddenSnapshot(g token.Grant, name string) error {
@@ -65,6 +60,17 @@ func (s *Server) fork(w http.ResponseWriter, r *http.Request, g token.Grant) err
 	if body.Count < 1 || body.Count > actor.MaxForks {
 		return actor.Errorf(actor.BadRequest, "count must be from 1 to %d: for more, make a snapshot", actor.MaxForks)
 	}
+	ids := make([]actor.ID, body.Count)
+	for i := range ids {
+		name, err := newName(r.Context(), g, i)
+		ids[i] = actor.ID(name)
+		if err != nil {
+			return err
+		}
+	}
+	if isRepeat(r.Context()) {
+		return s.describeForksAgain(w, r, g, ids)
+	}
 	source, err := s.ownedWorkspace(r, g)
 	if err != nil {
 		return err
@@ -73,14 +79,6 @@ func (s *Server) fork(w http.ResponseWriter, r *http.Request, g token.Grant) err
 		return err
 	}
 	source.Env = nil // A fork begins with a checkpoint that has the variables.
-	ids := make([]actor.ID, body.Count)
-	for i := range ids {
-		name, err := newName(g)
-		ids[i] = actor.ID(name)
-		if err != nil {
-			return err
-		}
-	}
 	began, err := s.now(r.Context())
 	if err != nil {
 		return err
@@ -122,8 +120,45 @@ func (s *Server) fork(w http.ResponseWriter, r *http.Request, g token.Grant) err
 	return httpx.Reply(w, http.StatusCreated, results)
 }
 
-func describeSnapshot(name string) any {
-	return map[string]any{"snapshotID": name, "names": []string{name}}
+// describeForksAgain answers the repeat of a fork.
+func (s *Server) describeForksAgain(w http.ResponseWriter, r *http.Request, g token.Grant, ids []actor.ID) error {
+	var results []map[string]any
+	for _, id := range ids {
+		switch answer, err := s.accessAgain(r, g, id); {
+		case err == nil:
+			results = append(results, map[string]any{"sandbox": answer})
+		case actor.CodeOf(err) == actor.Conflict:
+			results = append(results, map[string]any{"error": s.describeError(err)})
+		default:
+			return err
+		}
+	}
+	return httpx.Reply(w, http.StatusCreated, results)
+}
+
+func describeSnapshot(own, given string) any {
+	return map[string]any{"snapshotID": own, "names": []string{cmp.Or(given, own)}}
+}
+
+// snapshotName returns Torpor's name for the snapshot that a call makes. id is NAME, NAME:TAG or empty.
+func snapshotName(ctx context.Context, g token.Grant, id string) (string, error) {
+	if id == "" {
+		return newName(ctx, g, 0)
+	}
+	name, tag := splitTag(id)
+	own := name
+	var err error
+	if actor.CheckName("", name) != nil || !g.Allows(actor.ID(name)) { // Unlike a build's, its name may have a tagSeparator.
+		own, err = nameToMake(g, name)
+	}
+	if err == nil && nameOfTag(own, tag) != own {
+		err = checkTags(own, []string{tag})
+	}
+	own = nameOfTag(own, tag)
+	if err == nil && !g.Allows(actor.ID(own)) {
+		err = forbiddenSnapshot(g, own)
+	}
+	return own, cmp.Or(err, base.CheckSnapshotName(g, own))
 }
 
 func (s *Server) snapshot(w http.ResponseWriter, r *http.Request, g token.Grant) error {
@@ -137,23 +172,21 @@ func (s *Server) snapshot(w http.ResponseWriter, r *http.Request, g token.Grant)
 	if isFalse(body.Memory) {
 		return actor.Errorf(unsupported, "Torpor does not support a snapshot of files alone: pause with keepMemory: false, and then make one")
 	}
-	ws, err := s.ownedWorkspace(r, g)
+	name, err := snapshotName(r.Context(), g, body.Name)
 	if err != nil {
 		return err
 	}
-	name := templateName(body.Name)
-	if name == "" {
-		name, err = newName(g)
-	} else if err = actor.CheckName("snapshot name", name); err == nil && !g.Allows(actor.ID(name)) {
-		err = forbiddenSnapshot(g, name)
+	given := givenName(name, strings.TrimSuffix(strings.TrimSuffix(body.Name, ":"+defaultTag), ":latest"))
+	if !isRepeat(r.Context()) {
+		ws, err := s.ownedWorkspace(r, g)
+		if err == nil {
+			err = s.createForks(r.Context(), ws, actor.ForkTargets{Snapshot: name, E2BName: given})
+		}
+		if err != nil {
+			return err
+		}
 	}
-	if err = cmp.Or(err, base.CheckSnapshotName(g, name)); err != nil {
-		return err
-	}
-	if err := s.createForks(r.Context(), ws, actor.ForkTargets{Snapshot: name}); err != nil {
-		return err
-	}
-	return httpx.Reply(w, http.StatusCreated, describeSnapshot(name))
+	return httpx.Reply(w, http.StatusCreated, describeSnapshot(name, given))
 }
 
 func (s *Server) listSnapshots(w http.ResponseWriter, r *http.Request, g token.Grant) error {
@@ -165,7 +198,10 @@ func (s *Server) listSnapshots(w http.ResponseWriter, r *http.Request, g token.G
 	if err := s.ChargeList(r); err != nil {
 		return err
 	}
-	name := templateName(q.Get("name"))
+	name, err := s.findTagged(r.Context(), g, q.Get("name"))
+	if err != nil {
+		return err
+	}
 	source := actorOf(q.Get("sandboxID"))
 	page := []any{}
 	var last, next string
@@ -179,7 +215,7 @@ func (s *Server) listSnapshots(w http.ResponseWriter, r *http.Request, g token.G
 			next = last
 			return false
 		}
-		page = append(page, describeSnapshot(t.Name))
+		page = append(page, describeSnapshot(t.Name, t.E2BName))
 		last = t.Name
 		return true
 	})
@@ -189,8 +225,7 @@ func (s *Server) listSnapshots(w http.ResponseWriter, r *http.Request, g token.G
 	return replyPage(w, page, next)
 }
 
-func (s *Server) deleteSnapshot(w http.ResponseWriter, r *http.Request, g token.Grant) error {
-	name := templateName(r.PathValue("name"))
+func (s *Server) deleteSnapshot(w http.ResponseWriter, r *http.Request, g token.Grant, name string) error {
 	if !g.Allows(actor.ID(name)) {
 		return forbiddenSnapshot(g, name)
 	}

@@ -272,9 +272,10 @@ func (s *Server) pause(w http.ResponseWriter, r *http.Request, g token.Grant) er
 		}
 	}
 	keepsMemory := !isFalse(body.Memory)
-	ws, err = s.change(ctx, ws, func(ws *registry.Workspace) error {
+	ws, err = s.changeTimeout(ctx, ws, func(ws *registry.Workspace, now registry.Moment) error {
 		already = ws.IsPaused()
 		if !already {
+			ws.RetainedFrom = now
 			ws.DropsMemory = !keepsMemory
 		}
 		if !already || !keepsMemory { // A pause that keeps no memory reports no crash, so it does not fail with the one that it has joined.
@@ -319,6 +320,7 @@ func (s *Server) undoPause(ctx context.Context, marked registry.Workspace) error
 			return actor.Errorf(actor.Conflict, "another call has changed it meanwhile")
 		}
 		ws.Paused = false
+		ws.RetainedFrom = registry.Moment{}
 		return nil
 	})
 	return err
@@ -407,10 +409,11 @@ func (s *Server) describe(r *http.Request, g token.Grant, ws registry.Workspace,
 	if ws.Public != nil {
 		network["allowPublicTraffic"] = *ws.Public
 	}
+	retention, expires := describeRetention(ws)
 	return map[string]any{
 		"sandboxID":           s.shownID(r, g, ws),
 		"templateID":          ws.Template,
-		"alias":               ws.Template,
+		"alias":               cmp.Or(t.E2BName, ws.Template),
 		"clientID":            "torpor",
 		"startedAt":           ws.Started,
 		"endAt":               ws.Ends,
@@ -423,6 +426,9 @@ func (s *Server) describe(r *http.Request, g token.Grant, ws registry.Workspace,
 		"envdVersion":         agentVersion,
 		"network":             network,
 		"allowInternetAccess": hasInternet,
+
+		"pausedRetentionSeconds": retention,
+		"expiresAt":              expires,
 	}, err
 }
 
@@ -434,8 +440,8 @@ func pageSizeOf(q url.Values) (int, error) {
 	return min(n, maxPage), nil
 }
 
-// queryOf turns the parameters of a list into a query that finds only what g may see.
-func queryOf(params url.Values, g token.Grant) (q registry.WorkspaceQuery, err error) {
+// queryOf turns the parameters of a list into a query that finds only what g may see. template may be empty.
+func queryOf(params url.Values, g token.Grant, template string) (q registry.WorkspaceQuery, err error) {
 	q = registry.WorkspaceQuery{
 		Prefix:      g.Name,
 		Metadata:    map[string]string{},
@@ -459,7 +465,6 @@ func queryOf(params url.Values, g token.Grant) (q registry.WorkspaceQuery, err e
 		return q, actor.Errorf(actor.BadRequest, "metadata must be escaped pairs, such as user=ann&app=shop")
 	}
 	states := strings.Join(params["state"], ",")
-	template := taggedName(params.Get("template"))
 	q.Keep = func(ws registry.Workspace) bool {
 		stateMatches := states == "" || strings.Contains(states, stateOf(ws))
 		templateMatches := template == "" || template == ws.Template
@@ -472,7 +477,11 @@ func queryOf(params url.Values, g token.Grant) (q registry.WorkspaceQuery, err e
 }
 
 func (s *Server) list(w http.ResponseWriter, r *http.Request, g token.Grant) error {
-	q, err := queryOf(r.URL.Query(), g)
+	template, err := s.findTagged(r.Context(), g, r.URL.Query().Get("template"))
+	if err != nil {
+		return err
+	}
+	q, err := queryOf(r.URL.Query(), g, template)
 	if err != nil {
 		return err
 	}

@@ -42,8 +42,11 @@ func describeSecret(secret actor.Secret) any {
 		"name":           secret.Name,
 		"currentVersion": secret.Version,
 		"metadata":       secret.Metadata,
+		"placeholder":    "${e2b.secrets." + secret.Name + "}",
 		"createdAt":      secret.Created,
 		"updatedAt":      secret.Updated,
+
+		"randomizedPlaceholder": false,
 	}
 }
 
@@ -51,9 +54,14 @@ func (s *Server) createSecret(w http.ResponseWriter, r *http.Request, owner stri
 	var body struct {
 		Name, Value string
 		Metadata    map[string]string
+
+		RandomizedPlaceholder bool
 	}
 	if err := decode(r, &body); err != nil {
 		return err
+	}
+	if body.RandomizedPlaceholder {
+		return actor.Errorf(unsupported, "Torpor does not support randomizedPlaceholder: see docs/e2b.md")
 	}
 	name := strings.ToLower(body.Name)
 	if strings.HasPrefix(name, secretIDPrefix) {

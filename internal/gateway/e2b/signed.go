@@ -175,7 +175,7 @@ func signatureOf(r *http.Request) (signature, error) {
 	_, _ = io.WriteString(sig.before, q.Get("path")+":"+operation+":"+q.Get("username")+":")
 	if text := q.Get("signature_expiration"); text != "" {
 		if end, err := strconv.ParseInt(text, 10, 64); err != nil || end < time.Now().Unix() || len(text) > 20 {
-			return sig, actor.Errorf(actor.Unauthenticated, "the URL's signature has expired")
+			return sig, actor.Errorf(actor.Unauthenticated, "signature is already expired")
 		}
 		sig.after = ":" + text
 	}

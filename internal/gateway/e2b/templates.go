@@ -3,78 +3,19 @@ package e2b
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"fmt"
 	"maps"
 	"math"
 	"net/http"
-	"regexp"
 	"slices"
 	"strings"
 
 	ownapi "github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/token"
-	"github.com/torpor-dev/torpor/internal/builder"
 	"github.com/torpor-dev/torpor/internal/gateway/httpx"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/template/base"
 )
-
-// Each tag of an E2B template is a template of Torpor's. That of the default tag has the plain name, and any other is NAME--TAG.
-// The tags of one build share its files in the store.
-const (
-	defaultTag   = "default"
-	tagSeparator = "--"
-	maxTags      = actor.MaxNamesAtOnce
-)
-
-var (
-	tagPattern = regexp.MustCompile(`^[\w.-]{1,64}$`)
-	notInNames = regexp.MustCompile(`[^a-z0-9]+`)
-)
-
-// nameOfTag returns Torpor's name for a tag. One that a name cannot hold as it is, such as v1.0, gets a hash to tell it from v1-0.
-func nameOfTag(name, tag string) string {
-	if tag == defaultTag || tag == "latest" {
-		return name
-	}
-	if plain := notInNames.ReplaceAllString(strings.ToLower(tag), "-"); plain != tag {
-		sum := sha256.Sum256([]byte(tag))
-		tag = fmt.Sprintf("%s-%x", plain, sum[:3])
-	}
-	return name + tagSeparator + tag
-}
-
-// taggedName returns Torpor's name for NAME or NAME:TAG.
-func taggedName(id string) string {
-	if name, tag, hasTag := strings.Cut(id, ":"); hasTag {
-		return nameOfTag(name, tag)
-	}
-	return id
-}
-
-// e2bName returns the name and the tag by which the SDK knows a template.
-func e2bName(t actor.Template) (name, tag string) {
-	tag = cmp.Or(t.Tag, defaultTag)
-	return strings.TrimSuffix(t.Name, nameOfTag("", tag)), tag
-}
-
-func checkTags(name string, tags []string) error {
-	if err := builder.CheckName(name); err != nil {
-		return err
-	}
-	if strings.Contains(name, tagSeparator) || len(tags) == 0 || len(tags) > maxTags {
-		return actor.Errorf(actor.BadRequest, "give a name that has no %s in it, and from 1 to %d tags", tagSeparator, maxTags)
-	}
-	for _, tag := range tags {
-		if !tagPattern.MatchString(tag) || actor.CheckName("", nameOfTag(name, tag)) != nil {
-			return actor.Errorf(actor.BadRequest,
-				"%.80q is not a valid tag: use letters, digits, dots, hyphens and underscores, and at most 54 with the name's", tag)
-		}
-	}
-	return nil
-}
 
 // checkOwnerOfTags refuses tags whose templates would be another owner's than name is.
 func (s *Server) checkOwnerOfTags(ctx context.Context, name string, tags []string) error {
@@ -157,8 +98,9 @@ func (s *Server) tagsOf(r *http.Request, g token.Grant, name string) (tags []act
 		return nil, err
 	}
 	notFound := actor.Errorf(actor.NotFound, "there is no template %.80q", name)
-	if actor.CheckName("", name) != nil {
-		return nil, notFound
+	name, err := s.findName(r.Context(), g, name)
+	if err != nil || actor.CheckName("", name) != nil {
+		return nil, cmp.Or(err, error(notFound))
 	}
 	sees, err := s.visibleTo(r.Context(), g, name)
 	if err != nil {
@@ -188,12 +130,16 @@ func (s *Server) aboutTemplate(w http.ResponseWriter, r *http.Request, g token.G
 }
 
 func (s *Server) templateExists(w http.ResponseWriter, r *http.Request, g token.Grant, alias string) error {
-	name, _, hasTag := strings.Cut(alias, ":")
+	name, tag := splitTag(alias)
+	hasTag := name != alias
 	tags, err := s.tagsOf(r, g, name)
-	if err == nil && hasTag && !slices.ContainsFunc(tags, func(t actor.Template) bool { return t.Name == taggedName(alias) }) {
+	if err == nil {
+		name, _ = e2bName(tags[0])
+	}
+	if err == nil && hasTag && !slices.ContainsFunc(tags, func(t actor.Template) bool { return t.Name == nameOfTag(name, tag) }) {
 		err = actor.Errorf(actor.NotFound, "there is no template %.80q", alias)
 	}
-	isOffered := actor.CodeOf(err) == actor.NotFound && s.Base.Offers(taggedName(alias))
+	isOffered := actor.CodeOf(err) == actor.NotFound && s.Base.Offers(nameOfTag(name, tag))
 	if err != nil && !isOffered {
 		return err
 	}
@@ -225,9 +171,10 @@ func describeTemplate(tags []actor.Template) map[string]any {
 		"buildID": buildIDOf(t), "status": "ready", "cpuCount": math.Ceil(t.CPUs), "memoryMB": t.Memory >> 20, "diskSizeMB": t.Disk >> 20,
 		"envdVersion": agentVersion, "createdAt": t.Created, "updatedAt": t.Created, "finishedAt": t.Created,
 	}
+	names := []string{cmp.Or(t.E2BName, name)}
 	all := map[string]any{
-		"templateID": name, "names": []string{name}, "aliases": []string{name}, "public": false, "isDefault": name == base.Name,
-		"buildStatus": "ready", "buildCount": len(builds), "spawnCount": 0,
+		"templateID": name, "names": names, "aliases": names, "public": false, "isDefault": name == base.Name,
+		"buildStatus": "ready", "buildCount": len(builds), "spawnCount": 0, "createdBy": nil, "lastSpawnedAt": nil,
 	}
 	maps.Copy(all, build)
 	if t.Name == name {
@@ -292,15 +239,16 @@ func (s *Server) assignTags(w http.ResponseWriter, r *http.Request) error {
 	if err := decode(r, &body); err != nil {
 		return err
 	}
-	name, _, _ := strings.Cut(body.Target, ":")
-	if err := checkTags(name, body.Tags); err != nil {
+	name, tag := splitTag(body.Target)
+	name, err := s.findName(r.Context(), grantOfBuilder(r.Context()), name)
+	if err := cmp.Or(err, checkTags(name, body.Tags)); err != nil {
 		return err
 	}
 	if err := s.checkOwnerOfTags(r.Context(), name, body.Tags); err != nil {
 		return err
 	}
 	api := s.builderFor(r).API
-	t, err := api.Template(r.Context(), taggedName(body.Target))
+	t, err := api.Template(r.Context(), nameOfTag(name, tag))
 	if err != nil {
 		return err
 	}
@@ -321,12 +269,13 @@ func (s *Server) removeTags(w http.ResponseWriter, r *http.Request) error {
 	if err := decode(r, &body); err != nil {
 		return err
 	}
-	if err := cmp.Or(checkTags(body.Name, body.Tags), mayBuild(r.Context(), body.Name)); err != nil {
+	name, err := s.findName(r.Context(), grantOfBuilder(r.Context()), body.Name)
+	if err := cmp.Or(err, checkTags(name, body.Tags), mayBuild(r.Context(), name)); err != nil {
 		return err
 	}
 	var doomed []actor.Template
-	err := s.eachTemplate(r.Context(), body.Name, "", func(t actor.Template) bool {
-		if slices.ContainsFunc(body.Tags, func(tag string) bool { return nameOfTag(body.Name, tag) == t.Name }) {
+	err = s.eachTemplate(r.Context(), name, "", func(t actor.Template) bool {
+		if slices.ContainsFunc(body.Tags, func(tag string) bool { return nameOfTag(name, tag) == t.Name }) {
 			doomed = append(doomed, t)
 		}
 		return true
@@ -352,16 +301,23 @@ func (s *Server) deleteBuilt(ctx context.Context, templates []actor.Template) er
 
 // deleteTemplate deletes a snapshot, a template with all its tags, or some tags. Only the last call has a body.
 func (s *Server) deleteTemplate(w http.ResponseWriter, r *http.Request, g token.Grant) error {
-	name := templateName(r.PathValue("name"))
-	if name == "tags" && r.ContentLength != 0 {
+	if r.PathValue("name") == "tags" && r.ContentLength != 0 {
 		return s.forBuilds(s.removeTags)(w, r, g)
 	}
-	if !g.Manages() || !g.Allows(actor.ID(name)) {
-		return s.deleteSnapshot(w, r, g)
+	name, err := s.findTagged(r.Context(), g, r.PathValue("name"))
+	if err != nil {
+		return err
+	}
+	if g.IsTenants() && !g.Allows(actor.ID(name)) { // The name may be that of one which an earlier call has deleted.
+		none := actor.Errorf(actor.NotFound, "tenant %q has no template or snapshot %.200q of its own", g.Tenant, r.PathValue("name"))
+		return callRegistry(r.Context(), actor.Unconfirmed, func(ctx context.Context) error { return s.Registry.AwaitOutcome(ctx, none) })
+	}
+	if !g.Manages() {
+		return s.deleteSnapshot(w, r, g, name)
 	}
 	tags, err := s.tagsOf(r, g, name)
 	if actor.CodeOf(err) == actor.NotFound || err == nil && tags[0].Snapshot {
-		return s.deleteSnapshot(w, r, g)
+		return s.deleteSnapshot(w, r, g, name)
 	}
 	if err != nil {
 		return err

@@ -1,0 +1,89 @@
+package registry
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// A call of E2B's API that has an idempotency key leaves a row, which lasts for one or two days of the service clock.
+// The rows are spread over 256 shards, and each new row deletes the old ones of its shard. So no sweep is needed, and no deletion is large.
+const (
+	attemptDay = 24 * time.Hour
+	// attemptsPerShard bounds one owner's rows of a day to about 100,000, which take about 25 MB.
+	attemptsPerShard = 400
+)
+
+// Attempt is the one attempt at a call that its idempotency key allows.
+type Attempt struct {
+	// Digest stands for the request, and Seed is a random text from which the ids of all that it makes follow.
+	Digest []byte
+	Seed   string
+	Began  time.Time
+	// Neither Succeeded nor Unknown is set while it runs, or if its router has died.
+	Succeeded bool `json:",omitempty"`
+	Unknown   bool `json:",omitempty"`
+
+	row      string
+	revision int64
+}
+
+// BeginAttempt stores a, unless the owner has used the key. It returns the attempt that has the key.
+// If bounded is set, it refuses an owner that has used too many keys.
+func (ws Workspaces) BeginAttempt(ctx context.Context, owner, key string, bounded bool, a Attempt) (Attempt, error) {
+	served, err := ws.r.ServiceClock().Now(ctx)
+	if err != nil {
+		return a, err
+	}
+	ownerSum := sha256.Sum256([]byte(owner))
+	keySum := sha256.Sum256(append(ownerSum[:], key...))
+	shard := attemptPrefix + string(keySum[:1])
+	today := uint64(served/attemptDay) + 1
+	rowsOf := func(day uint64) string { return shard + be64(day) + string(ownerSum[:8]) }
+	rowOf := func(day uint64) string { return rowsOf(day) + string(keySum[:16]) }
+
+	txn := new(pb.TxnRequest)
+	for day := today - 1; day <= today+1; day++ { // Another router may have read the clock after midnight.
+		txn.Compare = append(txn.Compare, absent(rowOf(day)))
+		txn.Failure = append(txn.Failure, get(rowOf(day)))
+	}
+	isFull := false
+	if bounded {
+		if _, isFull, err = ws.r.page(ctx, prefixed(rowsOf(today)), attemptsPerShard); err != nil {
+			return a, err
+		}
+	}
+	if !isFull {
+		txn.Success = do(put(rowOf(today), encodeJSON(a)), get(rowOf(today)), delSpan(span{shard, shard + be64(today-1)}))
+	}
+	resp, err := ws.r.write(ctx, shard, txn)
+	if err != nil {
+		return a, err
+	}
+	if resp.Succeeded && isFull {
+		return a, actor.Errorf(actor.Overloaded, "this API key's owner has used about 100,000 idempotency keys today: call without one")
+	}
+	kv := one(resp, 1)
+	if !resp.Succeeded {
+		kv = cmp.Or(one(resp, 0), kv, one(resp, 2))
+	}
+	a, err = decodeJSON[Attempt](kv)
+	a.row, a.revision = string(kv.Key), kv.ModRevision
+	return a, err
+}
+
+// EndAttempt records the outcome of an attempt that BeginAttempt has stored. If it has none, it has made nothing, and its key is freed.
+func (ws Workspaces) EndAttempt(ctx context.Context, a Attempt) error {
+	end := del(a.row)
+	if a.Succeeded || a.Unknown {
+		end = put(a.row, encodeJSON(a))
+	}
+	shard := a.row[:len(attemptPrefix)+1]
+	_, err := ws.r.write(ctx, shard, &pb.TxnRequest{Compare: when(unchanged(a.row, a.revision)), Success: do(end)})
+	return err
+}

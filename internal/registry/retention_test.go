@@ -1,0 +1,35 @@
+package registry
+
+import (
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+func TestARetentionCountsFromThePauseAndEndsWithIt(t *testing.T) {
+	r, ctx := start(t)
+	ends := time.Now().Add(-2 * time.Hour)
+	add := func(id actor.ID) Workspace {
+		return addWorkspace(ctx, r, Workspace{ID: id, AutoPause: true, Ends: ends, ServiceEnds: time.Minute, Retention: time.Hour})
+	}
+	claimRetention := func() (Due, actor.Timer) {
+		d, timer := claim(t, r, time.Now())
+		equal(t, "the timer", []any{timer.Do, timer.At.Sub(ends), timer.NotBefore}, []any{actor.DoDelete, time.Hour, time.Hour + time.Minute})
+		return d, timer
+	}
+	w := add("resumed")
+	d, timer := claimRetention()
+	must(r.Workspaces().Change(ctx, w, func(w *Workspace) error {
+		w.SetTimeout(Moment{Wall: time.Now()}, time.Hour)
+		return nil
+	}))
+	_, err := r.Timers().DeleteActor(ctx, d, timer)
+	equal(t, "the outcome of a deletion that a resume has overtaken", err, ErrNotDue)
+
+	w = add("left")
+	d, timer = claimRetention()
+	must(r.Timers().DeleteActor(ctx, d, timer))
+	_, _, err = r.Workspaces().Get(ctx, w.ID)
+	equal(t, "the code for one that was left", actor.CodeOf(err), actor.NotFound)
+}
