@@ -10,7 +10,7 @@ Answers lacked `pausedRetentionSeconds` and `expiresAt`. JavaScript does not not
 
 ## Fix
 
-They have both, and templates have `createdBy` and `lastSpawnedAt`. `types.test.mjs` makes every call that the router serves, and has `tsc` check each answer against the types that E2B's npm package exports.
+They have both, and templates have `createdBy` and `lastSpawnedAt`. `types.test.mjs` makes every call that the router serves, and has `tsc` check each answer against the types that E2B's npm package exports. It found one more: `metadata` was null if there was none.
 
 ## Test
 

@@ -89,17 +89,25 @@ function routesServed() {
   return [...source.matchAll(/s\.handle\w*\("([A-Z]+ [^"]+)"/g)].map(([, route]) => new RegExp(`^${route.replace(/{\w+}/g, '[^/]+')}$`))
 }
 
+// An answer may have more fields than its type, for other versions of the SDK. The last line shows that a missing one is noticed.
+const preamble = `
+import type { paths } from 'e2b-newest'
+type Open<T> = T extends (infer E)[] ? Open<E>[] : T extends object ? { [K in keyof T]: Open<T[K]> } & Record<string, unknown> : T
+type Answer<R extends { content: { 'application/json': unknown } }> = Open<R['content']['application/json']>
+// @ts-expect-error
+void ([{ snapshotID: 'a' }] satisfies Answer<paths['/snapshots']['get']['responses'][200]>)`
+
 test("every answer has the type that E2B's SDK gives it", async (t) => {
   await Promise.all([callSandboxes(), callTemplates(), callSecrets()])
   assert.ok(routesServed().length > 0)
   assert.deepEqual(routesServed().filter((route) => !answers.some((a) => route.test(`${a.method} ${a.pattern}`))), [], 'calls that were not made')
 
   const checks = answers.filter(({ text }) => text.trim() !== '' && text.trim() !== '{}').map(({ method, pattern, status, text }) =>
-    `void (${text.trim()} satisfies paths['${pattern}']['${method.toLowerCase()}']['responses'][${status}]['content']['application/json'])`)
+    `void (${text.trim()} satisfies Answer<paths['${pattern}']['${method.toLowerCase()}']['responses'][${status}]>)`)
   const dir = fs.mkdtempSync(path.join(os.tmpdir(), 'types-'))
   t.after(() => fs.rmSync(dir, { recursive: true }))
   fs.symlinkSync(path.resolve('node_modules'), path.join(dir, 'node_modules'))
-  fs.writeFileSync(path.join(dir, 'answers.mts'), ["import type { paths } from 'e2b-newest'", ...new Set(checks)].join('\n'))
+  fs.writeFileSync(path.join(dir, 'answers.mts'), [preamble, ...new Set(checks)].join('\n'))
   const flags = ['--noEmit', '--strict', '--skipLibCheck', '--module', 'nodenext']
   const tsc = spawnSync(process.execPath, ['node_modules/typescript/lib/tsc.js', ...flags, 'answers.mts'], { cwd: dir, encoding: 'utf8' })
   assert.equal(tsc.status, 0, tsc.stdout + tsc.stderr)

@@ -409,6 +409,9 @@ func (s *Server) describe(r *http.Request, g token.Grant, ws registry.Workspace,
 	if ws.Public != nil {
 		network["allowPublicTraffic"] = *ws.Public
 	}
+	if ws.Metadata == nil {
+		ws.Metadata = map[string]string{} // E2B's types allow no null.
+	}
 	retention, expires := describeRetention(ws)
 	return map[string]any{
 		"sandboxID":           s.shownID(r, g, ws),
