@@ -288,9 +288,9 @@ type rebuildRules struct {
 }
 
 // spares reports whether a timer that deletes must only pause its actor, because it may have been put off since.
-// A restore keeps expiries, which an operator can put off before the release. E2B's timeouts are too short for that.
+// A restore keeps expiries and retentions, which an operator can put off before the release. E2B's timeouts are too short.
 func (p *rebuildRules) spares(timer string) bool {
-	return p.mayLackChanges || !p.backup.IsZero() && timer != expiryTimer
+	return p.mayLackChanges || !p.backup.IsZero() && timer != expiryTimer && timer != retentionTimer
 }
 
 // apply returns the write for one key, or nil if the key is dropped.
@@ -336,6 +336,9 @@ func (p *rebuildRules) apply(c Change) (*pb.RequestOp, error) {
 	case is(workspacePrefix):
 		w, err := decodeJSON[Workspace](kv)
 		w.Spared = w.Spared || p.spares(timeoutTimer)
+		if p.spares(retentionTimer) {
+			w.Retention = 0
+		}
 		w.skipClients(p.now)
 		return put(c.Key, encodeJSON(w)), err
 

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"encoding/json"
 	"testing"
 	"time"
 
@@ -32,4 +33,20 @@ func TestARetentionCountsFromThePauseAndEndsWithIt(t *testing.T) {
 	must(r.Timers().DeleteActor(ctx, d, timer))
 	_, _, err = r.Workspaces().Get(ctx, w.ID)
 	equal(t, "the code for one that was left", actor.CodeOf(err), actor.NotFound)
+}
+
+func TestARetentionOutlivesARebuildUnlessAResumeMayBeLost(t *testing.T) {
+	w := Workspace{ID: "w", Paused: true, Retention: time.Hour, RetainedFrom: Moment{Wall: noon}}
+	for name, rules := range map[string]rebuildRules{"a rebuild": {}, "a restore": {backup: noon}, "a loss": {mayLackChanges: true}} {
+		rebuild := func(key string, value, into any) {
+			check(json.Unmarshal(must(rules.apply(Change{Key: key, Value: encodeJSON(value)})).GetRequestPut().Value, into))
+		}
+		var after Workspace
+		var timers timerSet
+		rebuild(workspaceKey(w.ID), w, &after)
+		rebuild(timersKey(w.UID), timerSet{Timers: []actor.Timer{w.retention()}}, &timers)
+		_, expires := after.Expires()
+		want := !rules.mayLackChanges
+		equal(t, "whether it expires after "+name, []bool{expires, timers.Timers[0].Do == actor.DoDelete}, []bool{want, want})
+	}
 }
