@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	nouns "github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/lab/bench"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/test/rig"
 )
@@ -26,6 +27,9 @@ func TestBenchPeerAndFloor(t *testing.T) {
 		}
 		if f.Phase != p.Name || f.Warm <= 0 || cold != (f.Floor > f.Warm) {
 			t.Errorf("%s: the floor is %+v", p.Name, f)
+		}
+		if slices.ContainsFunc(p.Samples, func(s bench.Sample) bool { return s.Twin <= 0 }) {
+			t.Errorf("%s: a request was not repeated in the twin", p.Name)
 		}
 	}
 	// The data cannot be compressed, so an image without the files would be smaller.

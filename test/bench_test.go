@@ -40,7 +40,7 @@ func TestCostFollowsUse(t *testing.T) {
 	for _, times := range []float64{1, 4} {
 		t.Run(fmt.Sprint("size=", times), func(t *testing.T) {
 			t.Parallel()
-			report := runBench(t, nil, "full", "--nodes=1", "--workers=1", "--actors=1", "--tiers=store", "--rate=0",
+			report := runBench(t, nil, "full", "--nodes=1", "--workers=1", "--actors=1", "--tiers=store", "--rate=0", "--twin=false",
 				fmt.Sprint("--wakes=", *cycles), fmt.Sprint("--scale=", times**scale))
 			for _, p := range report.Phases {
 				fetched := float64(p.Cost.Fetched) / (1 << 20)
@@ -80,10 +80,36 @@ func TestBenchCrowds(t *testing.T) {
 			t.Parallel()
 			report := runBench(t, nil, kind, "--nodes=1", "--workers=1", "--per-worker=4", "--scale=0.01", "--duration=6s",
 				"--", "--node-memory=512MiB")
+			for _, p := range report.Phases {
+				if len(p.Samples) > 0 && (p.Rows[0].Floor == nil || p.Rows[0].Floor.P50 <= 0 || p.Machine == nil) {
+					t.Errorf("%s lacks its floor, or the machine's state", p.Name)
+				}
+			}
 			if report.Checked < 2*report.Actors+10 {
 				t.Errorf("only %d answers", report.Checked)
 			}
 		})
+	}
+}
+
+// Three processes hold the actor's memory, and git, Node and a shell must each print the hashes of its files.
+func TestAVariedActorWakesIntact(t *testing.T) {
+	t.Parallel()
+	report := runBench(t, nil, "thrash", "--varied", "--nodes=1", "--workers=1", "--per-worker=2", "--scale=0.01", "--loads=1",
+		"--duration=2s", "--", "--node-memory=512MiB", "--lease=1m")
+	rig.Equal(t, "requests in the first lap", len(report.Phases[0].Samples), 2)
+	for _, s := range report.Phases[1].Samples {
+		rig.Equal(t, "a request has a tool", s.Tool != "", true)
+	}
+}
+
+func TestBenchIdleFindsWhatAPollingSandboxCosts(t *testing.T) {
+	t.Parallel()
+	report := runBench(t, nil, "idle", "--sandboxes=2", "--settle=0", "--duration=2s", "--rootfs", rig.PythonRootfs,
+		"--", "--lease=1m")
+	rig.Equal(t, "next requests", len(report.Phases[0].Samples), 2)
+	if report.Idle.Memory <= 0 {
+		t.Errorf("the sandboxes hold no RAM: %+v", report.Idle)
 	}
 }
 
@@ -94,4 +120,7 @@ func TestARealWorkspaceWakesIntact(t *testing.T) {
 	p := report.Phases[0]
 	rig.Equal(t, "woke from", p.Rows[1].Name, "remote")
 	rig.Equal(t, "requests", p.Rows[1].Requests, 3)
+	for _, s := range p.Samples {
+		rig.Equal(t, "the twin's time is what was taken off", s.Twin > 0 && s.Hold == s.Twin, true)
+	}
 }

@@ -36,5 +36,6 @@ func benchAgentsCommand() *cobra.Command {
 	// --secret adds the nodes' proxy for secrets to each turn. It is off so that the figures are those of waiting alone. Turn it on to
 	// try both together. It makes nothing faster. See journal/agents.md.
 	f.BoolVar(&w.Secret, "secret", false, "keep the model's key out of the agents, and have the nodes add it to each call")
+	shortForm(cmd, "--phases=own-worker,shared", "--per-worker=12", "--duration=40s")
 	return cmd
 }

@@ -17,11 +17,12 @@ func init() { register("bench", benchColdCommand, benchCoolingCommand) }
 func benchColdCommand() *cobra.Command {
 	w := bench.Cold{Edits: bench.Edits{DropEvery: 5}}
 	const short = "What a cold workspace takes on the servers and in a bucket, and its wake from there"
-	cmd := workspaceCommand("cold", short, 3, func(*bench.Config) bench.Workload { return w })
+	cmd := workspaceCommand("cold", short, 3, 4, func(*bench.Config) bench.Workload { return w })
 	f := cmd.Flags()
 	f.StringVar(&w.Kind, "kind", workspace.Kinds[0], "the project: one of "+strings.Join(workspace.Kinds, ", "))
 	f.IntVar(&w.Count, "edits", 20, "how many edits the workspace has before it goes cold")
 	f.IntVar(&w.Wakes, "wakes", 9, "wakes from the store, and from the bucket")
+	shortForm(cmd, "--kind=cpp", "--edits=5", "--wakes=3")
 	farBucketFlags(cmd, &w.Bucket)
 	return cmd
 }
@@ -33,6 +34,7 @@ func benchCoolingCommand() *cobra.Command {
 	cmd.Flags().DurationVar(&w.Length, "duration", 2*time.Minute, "how long each of the two phases lasts")
 	cmd.Flags().Float64Var(&w.Scale, "scale", 1, "multiplies the size of the template")
 	cmd.Flags().IntVar(&w.Sleepers, "sleepers", 200, "how many actors there are to move")
+	shortForm(cmd, "--nodes=3", "--workers=1", "--scale=0.05", "--sleepers=40", "--duration=30s")
 	farBucketFlags(cmd, &w.Bucket)
 	return cmd
 }

@@ -196,7 +196,7 @@ func TestAHostileGuestCannotWriteOutsideACopy(t *testing.T) {
 func TestTheWorkspaceBenchmarkRuns(t *testing.T) {
 	t.Parallel()
 	out := succeeds(t, "bench", "first-use", "--at-once", "2", "--rounds", "1", "--files", "20")
-	for _, row := range []string{"a first command", "from the store", "git status", "tar x", "node -e 0"} {
+	for _, row := range []string{"a first command", "from the store", "git status", "tar x", "rg", "process starts", "node -e 0"} {
 		rig.Equal(t, "it reports "+row, strings.Contains(out, row), true)
 	}
 }

@@ -66,6 +66,8 @@ type agentRun struct {
 	Agents
 	model  *codingagent.Model
 	agents []*agent
+	// inSandboxes makes each agent an E2B sandbox.
+	inSandboxes bool
 }
 
 // agent is an actor with a coding agent in it.
@@ -116,7 +118,7 @@ func (w Agents) run(ctx context.Context, r *run) error {
 	}
 	defer scripted.Close()
 	a := &agentRun{run: r, Agents: w, model: scripted}
-	if err := a.create(ctx); err != nil {
+	if err := a.create(ctx, w.PerWorker*r.config.Nodes*r.config.Workers); err != nil {
 		return err
 	}
 	lanes := drawLanes(r.rand, max(1, int(math.Round(w.Share*float64(len(a.agents))))), w.Length)
@@ -165,8 +167,8 @@ func (Agents) audit(ctx context.Context, r *run) error {
 	return nil
 }
 
-// create makes the template and the agents, and gives each its first turn.
-func (a *agentRun) create(ctx context.Context) error {
+// create makes the template and so many agents, and gives each its first turn.
+func (a *agentRun) create(ctx context.Context, count int) error {
 	a.progress.begin("creating the template", 0)
 	spec := client.Spec{
 		Command:     []string{codingagent.Node, "/guest.js"},
@@ -180,14 +182,24 @@ func (a *agentRun) create(ctx context.Context) error {
 		return err
 	}
 	files := io.MultiReader(model.TarEntry("guest.js", codingagent.Guest), model.TarEntry("model.pem", a.model.Certificate))
-	if err := a.uploadTemplate(ctx, spec, files); err != nil {
+	upload := a.uploadTemplate
+	if a.inSandboxes {
+		upload = a.uploadSandboxTemplate
+	}
+	if err := upload(ctx, spec, files); err != nil {
 		return err
 	}
-	for i := range a.PerWorker * a.config.Nodes * a.config.Workers {
+	for i := range count {
 		s := &benchActor{id: fmt.Sprint(a.name, "-", i), router: i}
 		a.actors = append(a.actors, s)
 		a.agents = append(a.agents, &agent{benchActor: s})
-		if err := a.routerOf(s, 0).CreateActor(ctx, s.id, a.name); err != nil {
+		var err error
+		if a.inSandboxes {
+			err = a.createSandbox(ctx, s)
+		} else {
+			err = a.routerOf(s, 0).CreateActor(ctx, s.id, a.name)
+		}
+		if err != nil {
 			return fmt.Errorf("create %s: %w", s.id, err)
 		}
 	}
@@ -224,20 +236,25 @@ func (a *agentRun) restartWith(ctx context.Context, workers int) error {
 // quickTurns gives each agent a short turn that is checked, but not measured.
 func (a *agentRun) quickTurns(ctx context.Context, stage string) error {
 	a.progress.begin(stage, len(a.agents))
-	var times codingagent.Times
-	for i := range times.Model {
-		times.Model[i] = 100 * time.Millisecond
-	}
 	return each(ctx, a.agents, min(2*a.workers, runtime.NumCPU()), func(ctx context.Context, s *agent) error {
 		defer a.progress.step()
 		if s.broken {
 			return nil
 		}
-		if sample := a.playTurn(ctx, plannedTurn{agent: s, times: times}, time.Now()); sample.Error != "" {
+		if sample := a.playTurn(ctx, quickTurn(s), time.Now()); sample.Error != "" {
 			return fmt.Errorf("a turn of %s: %s", s.id, sample.Error)
 		}
 		return nil
 	})
+}
+
+// quickTurn returns a turn in which the model takes hardly any time.
+func quickTurn(s *agent) plannedTurn {
+	turn := plannedTurn{agent: s}
+	for i := range turn.times.Model {
+		turn.times.Model[i] = 100 * time.Millisecond
+	}
+	return turn
 }
 
 func (a *agentRun) pauseAll(ctx context.Context, drop client.Drop) error {

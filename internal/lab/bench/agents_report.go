@@ -115,7 +115,7 @@ func (r *Report) turnCostTable() Table {
 	for _, p := range r.TurnPhases {
 		if p.Cost.CPU > 0 {
 			t.Add(p.Name, inSeconds(p.Cost.CPU), inSeconds(p.NodeCPU), mib(p.Cost.Stored), fmt.Sprintf("%.1f", p.Saves),
-				processorsCell(p.Processors), mib(p.Memory))
+				tenthsOrDash(p.Processors), mib(p.Memory))
 		}
 	}
 	return t

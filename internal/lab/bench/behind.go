@@ -67,6 +67,8 @@ func behindRows(samples []Sample) []Row {
 			s.Timing = maps.Clone(s.Timing)
 			s.Timing["queue"] -= s.Behind
 		}
+		s.Twin = 0 // The table of twins is of whole requests.
+		s.Floor = nil
 		rest = append(rest, s)
 	}
 	return []Row{newRow("waits behind others", waits), newRow("all but those waits", rest)}
@@ -75,7 +77,7 @@ func behindRows(samples []Sample) []Row {
 // slowestTable shows where the time of a workspace's slowest requests went.
 func (r *Report) slowestTable() Table {
 	t := Table{Title: "The requests with the most added time (ms)"}
-	t.Add("phase, tool", "woke from", "warm", "added", "behind others", "queue", "lease", "restore", "actor")
+	t.Add("phase, tool", "woke from", "twin", "added", "behind others", "queue", "lease", "restore", "actor")
 	if len(r.Tools) == 0 {
 		return t
 	}

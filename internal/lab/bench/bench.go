@@ -27,7 +27,7 @@ type Config struct {
 	Routers []*client.Client
 
 	// The next fields describe the cluster that Run starts.
-	Program string   // Program is the path of the torpor program.
+	Program string   // Program is the path of the torpor program, which may be of another build.
 	Dir     string   // Dir is the cluster's folder, which is kept afterwards. If it is empty, a temporary one is used.
 	Nodes   int      // Nodes is the number of nodes.
 	Workers int      // Workers is the number of workers on each node.
@@ -41,7 +41,7 @@ type Config struct {
 	Progress io.Writer // Progress gets a line that shows how far the run is.
 }
 
-// A Workload is one of Full, Crowd, Workspaces and Agents.
+// A Workload is one of this package's, such as Full, Crowd or Workspaces.
 type Workload interface {
 	// needs returns the bytes that its actors will hold, and its flags for `torpor up`.
 	needs(Config) (bytes int64, upArgs []string)
@@ -65,6 +65,12 @@ type run struct {
 	store    store.Store // store is nil if the benchmark cannot reach it directly.
 	// kept is set if the actors and their template are to stay after the run.
 	kept bool
+	// env is added to the environment of its guests.
+	env []string
+	// twins is the run of the actors that never sleep, if there are any. It has a cluster of its own.
+	twins *run
+	// warmTimes has a request's time in a guest that never slept, by its tool. Unless it is nil, each phase that is played gets a floor.
+	warmTimes map[string]Millis
 }
 
 // Run measures a workload. If an answer was wrong, it returns the report as well as an error.
@@ -104,6 +110,7 @@ func Run(ctx context.Context, cfg Config, w Workload) (_ *Report, err error) {
 		return nil, err
 	}
 	r.report.StoreBytes = r.storeBytes()
+	r.checkTwins()
 	if err := w.audit(ctx, r); err != nil {
 		return r.report, err
 	}
@@ -114,14 +121,15 @@ func Run(ctx context.Context, cfg Config, w Workload) (_ *Report, err error) {
 }
 
 // cleanUp deletes the actors and the template, unless they are kept, and stops a cluster that the benchmark started.
-func (r *run) cleanUp() error {
+func (r *run) cleanUp() (err error) {
 	r.progress.begin("cleaning up", 0)
+	defer func() { err = errors.Join(err, r.stopTwins()) }()
 	if r.kept {
 		return r.close()
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Minute)
 	defer cancel()
-	err := each(ctx, r.actors, max(16, r.parallelism()), func(ctx context.Context, s *benchActor) error {
+	err = each(ctx, r.actors, max(16, r.parallelism()), func(ctx context.Context, s *benchActor) error {
 		return ignoreNotFound(r.routers[0].DeleteActor(ctx, s.id))
 	})
 	templateErr := ignoreNotFound(r.routers[0].DeleteTemplate(ctx, r.name))

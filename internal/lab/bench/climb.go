@@ -45,7 +45,7 @@ func (c Crowd) playStep(ctx context.Context, r *run, name string, active int, ra
 	for i := range arrivals {
 		arrivals[i].At -= leadIn
 	}
-	phases, err := r.play(ctx, arrivals, length, []string{name}, nil)
+	phases, err := r.play(ctx, arrivals, nil, Stretch{name, length})
 	if err != nil {
 		return Phase{}, err
 	}

@@ -119,9 +119,7 @@ func (c Cold) measureWakes(ctx context.Context, r *run, name string, settle func
 			return err
 		}
 	}
-	phase := r.newPhase(name, before.at, time.Since(before.at), samples, before, r.usage(ctx))
-	phase.Rows = withoutGroups(phase.Rows)
-	r.report.Phases = append(r.report.Phases, phase)
+	r.addToolPhase(ctx, name, samples, before)
 	return nil
 }
 
@@ -225,7 +223,7 @@ func (c Cooling) run(ctx context.Context, r *run) error {
 		if err := cmp.Or(r.awaitMoves(ctx, moves), useActive()); err != nil {
 			return err
 		}
-		phases, err := r.play(ctx, arrivals, c.Length, []string{name}, nil)
+		phases, err := r.play(ctx, arrivals, nil, Stretch{name, c.Length})
 		if err != nil {
 			return err
 		}

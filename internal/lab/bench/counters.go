@@ -74,6 +74,7 @@ func (c *counters) send(ctx context.Context, s *benchActor, due time.Time, _ wor
 	var got struct {
 		Path  string
 		Count int
+		Polls int64
 	}
 	counts := c.counts[s]
 	before := counts.sending()
@@ -84,12 +85,15 @@ func (c *counters) send(ctx context.Context, s *benchActor, due time.Time, _ wor
 		c.report.noteCheck(s.id, fmt.Errorf("request %s got the answer to %s, after %d rollbacks", key, got.Path, sample.rollbacks))
 	default:
 		c.report.noteCheck(s.id, counts.answered(got.Count, before))
+		counts.polls.Store(got.Polls)
 	}
 	return sample
 }
 
 // countsSeen is the model of one counter.
 type countsSeen struct {
+	polls atomic.Int64 // polls is how often a guest that polls had done so, at its last answer.
+
 	mu      sync.Mutex
 	sent    int
 	seen    map[int]bool

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -37,14 +36,12 @@ func (Edits) needs(Config) (int64, []string) { return templateBytes + workspaceB
 
 func (e Edits) check(cfg Config) error {
 	switch {
-	case !slices.Contains(workspace.Kinds, e.Kind):
-		return fmt.Errorf("%q is not a kind of workspace: choose from %s", e.Kind, strings.Join(workspace.Kinds, ", "))
 	case len(cfg.Routers) > 0 || cfg.Nodes < 3:
 		return errors.New("this benchmark needs store servers that it starts: give --nodes 3")
 	case e.Count < 1 || e.DropEvery < 1:
 		return errors.New("--edits and --drop-every must be above zero")
 	}
-	return nil
+	return checkKind(e.Kind)
 }
 
 func (e Edits) run(ctx context.Context, r *run) error {
@@ -65,9 +62,7 @@ func (e Edits) run(ctx context.Context, r *run) error {
 		r.progress.addSample(sample)
 		samples = append(samples, sample)
 	}
-	phase := r.newPhase("edits", before.at, time.Since(before.at), samples, before, r.usage(ctx))
-	phase.Rows = withoutGroups(phase.Rows)
-	r.report.Phases = append(r.report.Phases, phase)
+	phase := r.addToolPhase(ctx, "edits", samples, before)
 	r.report.Tools = toolTimes(r.actors, r.report.Phases)
 
 	perEdit := func(written int64) float64 { return float64(written-writtenBefore) / 1e6 / float64(e.Count) }

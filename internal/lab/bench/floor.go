@@ -69,6 +69,8 @@ func (r *run) warmTime(ctx context.Context) (Millis, error) {
 	var samples []Sample
 	if p := r.report.phase("running"); p != nil {
 		samples = p.Samples
+	} else if twinned := r.report.Phases[len(r.report.Phases)-1].Rows[0].Twinned; twinned != nil {
+		return twinned.Twin.P50, nil
 	} else {
 		s := r.actors[0]
 		if err := r.preload(ctx, s); err != nil {
@@ -150,12 +152,16 @@ func (r *run) owner(near bool) (uid actor.UID, ok bool) {
 func (r *Report) floorTable() Table {
 	t := Table{Title: fmt.Sprintf("Against the floor: %s over the link, and the guest's warm time (ms)", mib(r.Touched))}
 	t.Add("phase", "link MB/s", "warm", "floor", "p50 / floor", "p99 / floor")
-	for _, f := range r.Floors {
+	for i, f := range r.Floors {
+		p99 := "-"
+		if len(r.Phases[i].Samples) >= MinForP99 {
+			p99 = times(float64(f.P99))
+		}
 		link := "-"
 		if f.Rate > 0 {
 			link = fmt.Sprintf("%.0f", f.Rate/1e6)
 		}
-		t.Add(f.Phase, link, f.Warm, f.Floor, times(float64(f.P50)), times(float64(f.P99)))
+		t.Add(f.Phase, link, f.Warm, f.Floor, times(float64(f.P50)), p99)
 	}
 	return t
 }

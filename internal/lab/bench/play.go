@@ -17,9 +17,9 @@ type Stretch struct {
 }
 
 // play sends each request when it is due, whatever became of those before it.
-// It returns a phase for each name, one step long. Requests that are due before 0 are in none.
-func (r *run) play(ctx context.Context, arrivals []workload.Arrival, step time.Duration, names []string, f *fault) ([]Phase, error) {
-	return r.playWith(ctx, r.workSender(func(time.Time) *fault { return f }), arrivals, step, names)
+// It returns a phase for each stretch. Requests that are due before 0 are in none.
+func (r *run) play(ctx context.Context, arrivals []workload.Arrival, f *fault, stretches ...Stretch) ([]Phase, error) {
+	return r.playWith(ctx, r.workSender(func(time.Time) *fault { return f }), arrivals, stretches...)
 }
 
 // sender makes the request of one arrival, which is due now.
@@ -41,16 +41,12 @@ func (r *run) workSender(faultAt func(due time.Time) *fault) sender {
 }
 
 // playWith is play for any kind of request.
-func (r *run) playWith(ctx context.Context, send sender, arrivals []workload.Arrival, step time.Duration, names []string) ([]Phase, error) {
+func (r *run) playWith(ctx context.Context, send sender, arrivals []workload.Arrival, stretches ...Stretch) ([]Phase, error) {
 	what := r.report.Workload
-	if len(names) == 1 {
-		what = names[0]
+	if len(stretches) == 1 {
+		what = stretches[0].Name
 	}
 	r.progress.begin(what, len(arrivals))
-	var stretches []Stretch
-	for _, name := range names {
-		stretches = append(stretches, Stretch{name, step})
-	}
 	first := r.usage(ctx)
 	start := time.Now()
 	if len(arrivals) > 0 && arrivals[0].At < 0 {
@@ -59,6 +55,9 @@ func (r *run) playWith(ctx context.Context, send sender, arrivals []workload.Arr
 	samples, marks := r.sendAll(ctx, send, arrivals, start, stretches, first)
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
+	}
+	if r.warmTimes != nil {
+		setFloors(samples, r.workers, r.warmTimes)
 	}
 	return r.sumUp(start, stretches, samples, marks), nil
 }
@@ -116,6 +115,10 @@ func (r *run) sumUp(start time.Time, stretches []Stretch, samples []Sample, mark
 		// Under overload, much of what is answered in a phase was due in an earlier one.
 		p.Goodput, p.Serving = throughput(samples, from.Seconds(), to.Seconds(), r.workers)
 		p.Cost = newCost(int(p.Goodput*p.Seconds+0.5), marks[i], marks[i+1])
+		if r.warmTimes != nil {
+			p.FloorGoodput = floorGoodput(samples, from.Seconds(), to.Seconds())
+			p.WorkerTime = newWorkerTime(p, samples, from.Seconds(), r.workers, r.warmTimes)
+		}
 		phases = append(phases, p)
 		from = to
 	}

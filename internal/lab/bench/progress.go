@@ -47,8 +47,11 @@ func newProgress(out io.Writer) *progress {
 	return p
 }
 
-// begin starts a new stage, of total steps if that is known.
+// begin starts a new stage, of total steps if that is known. Only one goroutine may call it.
 func (p *progress) begin(what string, total int) {
+	if p.what != "" && !p.terminal { // A log then shows how long each stage took.
+		p.draw()
+	}
 	p.mu.Lock()
 	p.what = what
 	p.since = time.Now()
@@ -56,7 +59,9 @@ func (p *progress) begin(what string, total int) {
 	p.total = total
 	p.latencies = nil
 	p.mu.Unlock()
-	p.draw()
+	if p.terminal {
+		p.draw()
+	}
 }
 
 // step counts one step of the stage as done.
@@ -84,7 +89,7 @@ func (p *progress) draw() {
 	}
 	if len(p.latencies) > 0 {
 		s := spread(p.latencies)
-		line += fmt.Sprintf(" p50 %v p99 %v", s.P50, s.P99)
+		line += fmt.Sprintf(" p50 %v max %v", s.P50, s.Max)
 	}
 	if p.terminal {
 		fmt.Fprint(p.out, "\r\x1b[K", line)

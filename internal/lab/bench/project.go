@@ -21,7 +21,8 @@ const warmRuns = 3
 type project struct {
 	kind  string
 	tools []string
-	// warm has each tool's median time in this actor while it is awake. It does not change once all actors have started.
+	// warm has each tool's median time in this actor while it is awake. It does not change once the actor has started.
+	// A time from minutes ago is good enough to plan traffic by, but a tail is taken against the twin.
 	warm map[string]time.Duration
 
 	// The rest is guarded by subject.mu while requests are in progress.
@@ -70,22 +71,15 @@ func (r *run) startWorkspace(ctx context.Context, s *benchActor) error {
 		return fmt.Errorf("start a %s workspace: %s", p.kind, started.Error)
 	}
 
-	if err := r.timeTools(ctx, s, 1, 0, timesByTool{}); err != nil {
+	if err := r.timeTools(ctx, s, 1, timesByTool{}); err != nil {
 		return err
 	}
 	times := timesByTool{}
-	if err := r.timeTools(ctx, s, warmRuns, 0, times); err != nil {
+	if err := r.timeTools(ctx, s, warmRuns, times); err != nil {
 		return err
 	}
 	p.warm = times.medians()
 	return nil
-}
-
-// limitWarmTimes shortens each warm time that is longer than the tool's limit.
-func (p *project) limitWarmTimes(limits map[string]time.Duration) {
-	for tool, limit := range limits {
-		p.warm[tool] = min(p.warm[tool], limit)
-	}
 }
 
 // timesByTool has the whole times of each tool's runs.
@@ -99,13 +93,10 @@ func (times timesByTool) medians() map[string]time.Duration {
 	return medians
 }
 
-// timeTools runs all of a workspace's tools in each of some rounds, waits for gap before each run, and adds the runs to times.
-func (r *run) timeTools(ctx context.Context, s *benchActor, rounds int, gap time.Duration, times timesByTool) error {
+// timeTools runs all of a workspace's tools in each of some rounds, and adds the runs to times.
+func (r *run) timeTools(ctx context.Context, s *benchActor, rounds int, times timesByTool) error {
 	for range rounds {
 		for _, tool := range s.project.tools {
-			if err := sleepUntil(ctx, time.Now().Add(gap)); err != nil {
-				return err
-			}
 			sample := r.useTool(ctx, s, tool, time.Now())
 			if sample.Error != "" {
 				return fmt.Errorf("%s in %s: %s", tool, s.id, sample.Error)
@@ -116,7 +107,7 @@ func (r *run) timeTools(ctx context.Context, s *benchActor, rounds int, gap time
 	return nil
 }
 
-// useTool sends a workspace a request, and keeps the answer for checkToolAnswers. The sample's latency is the added time.
+// useTool sends a workspace a request, and keeps the answer for checkToolAnswers. The tool's warm time is the sample's Hold.
 func (r *run) useTool(ctx context.Context, s *benchActor, tool string, due time.Time) Sample {
 	p := s.project
 	s.mu.Lock()

@@ -29,11 +29,15 @@ type Report struct {
 	LiveBytes  int64 `json:"live_bytes"`
 	StoreBytes int64 `json:"store_bytes,omitempty"`
 
-	Phases     []Phase     `json:"phases"`
+	Phases []Phase `json:"phases"`
+	// Pooled has rows that each sum up several phases.
+	Pooled     []Row       `json:"pooled,omitempty"`
 	TurnPhases []TurnPhase `json:"turn_phases,omitempty"`
 	Floors     []Floor     `json:"floors,omitempty"`
 	Stock      *Stock      `json:"peer,omitempty"`
 	Capped     *Capped     `json:"capped,omitempty"`
+	Idle       *IdleCost   `json:"idle,omitempty"`
+	Forks      *ForkCost   `json:"forks,omitempty"`
 	Tools      []ToolTimes `json:"tools,omitempty"`
 	Notes      []string    `json:"notes,omitempty"`
 	Rollbacks  uint64      `json:"rollbacks"`
@@ -52,6 +56,11 @@ type Phase struct {
 	// Offered and Goodput count the requests that were due, and that were answered, in each second.
 	Offered float64 `json:"offered_per_s"`
 	Goodput float64 `json:"goodput_per_s"`
+	// FloorGoodput is the goodput that the same arrivals would have had if wakes were free.
+	FloorGoodput float64     `json:"floor_goodput_per_s,omitempty"`
+	WorkerTime   *WorkerTime `json:"worker_ms,omitempty"`
+	// Machine is known only if the benchmark started the cluster.
+	Machine *Machine `json:"machine,omitempty"`
 	// Serving is the share of the workers' time that guests spent on requests.
 	Serving float64 `json:"serving_share"`
 	// Saving is the share that they spent saving, or waiting on a save.
@@ -60,7 +69,7 @@ type Phase struct {
 	Processors float64        `json:"processors,omitempty"`
 	Retries    map[string]int `json:"retries,omitempty"` // Retries counts them by error code.
 
-	// Rows are all requests, then each Torpor-Woke-From, then each group.
+	// Rows are all requests, then each Torpor-Woke-From, then each group, then the first wakes.
 	Rows   []Row   `json:"rows"`
 	Pause  *Spread `json:"pause_ms,omitempty"`
 	Cost   Cost    `json:"per_request"`
@@ -77,6 +86,9 @@ type Row struct {
 	Unserved int     `json:"unserved"`
 	Latency  Spread  `json:"latency_ms"`
 	Pause    *Spread `json:"pause_ms,omitempty"`
+	// Floor is what Latency would have been if wakes were free.
+	Floor   *Spread  `json:"floor_ms,omitempty"`
+	Twinned *Twinned `json:"against_twin,omitempty"`
 	// Timing is the mean of each of timingParts, so that they add up.
 	Timing map[string]Millis `json:"mean_timing_ms"`
 }
@@ -90,6 +102,17 @@ type Spread struct {
 	P90 Millis `json:"p90"`
 	P99 Millis `json:"p99"`
 	Max Millis `json:"max"`
+}
+
+// MinForP99 is the fewest samples whose p99 is shown. That of fewer is only their worst, or their second or third worst.
+const MinForP99 = 300
+
+// p99Of returns the p99 of so many samples, as a table's cell.
+func (s Spread) p99Of(samples int) string {
+	if samples < MinForP99 {
+		return "-"
+	}
+	return s.P99.String()
 }
 
 // Cost is what the cluster spent on a request, on average.
@@ -167,6 +190,12 @@ func (r *Report) describe(workload string, s model.Shape) {
 	r.Shape = fmt.Sprintf("Each is %s with %d MiB of memory and %d MiB in %d files. "+
 		"A request reads %s and rewrites %s in runs of %d KiB, reads %d files and edits %d.",
 		guest, s.Memory>>20, (s.Size()-s.Memory)>>20, s.Files, mib(s.Read), mib(s.Rewrite), s.Run>>10, s.ReadFiles, s.EditFiles)
+	if s.Varied {
+		r.Shape += " Its memory is in three processes, and each request starts git, node or a shell, and uses other pages than the last."
+	}
+	if s.CollectEvery > 0 {
+		r.Shape += fmt.Sprintf(" One request in %d collects the whole heap.", s.CollectEvery)
+	}
 }
 
 // describeCrowd is describe for actors that have a warm template under them.
@@ -196,11 +225,15 @@ func (r *Report) noteCheck(actor string, err error) {
 // wokeFrom lists the values of Torpor-Woke-From, nearest first.
 var wokeFrom = []string{"running", "memory", "disk", "remote", "template"}
 
+// firstWakes names the row of the samples that have FirstWake set.
+const firstWakes = "first wakes"
+
 // newPhase sums up the requests that were due in the length of time after start.
 func (r *run) newPhase(name string, start time.Time, length time.Duration, samples []Sample, before, after usage) Phase {
 	p := Phase{Name: name, Seconds: length.Seconds(), Retries: map[string]int{}, Counters: after.since(before), Samples: samples}
 	p.Saving = p.Counters["torpor_worker_saving_seconds_total"] / p.Seconds / float64(r.workers)
 	p.Processors = after.processorsSince(before)
+	p.Machine = r.machineBetween(before, after, samples)
 	subsets := map[string][]Sample{}
 	groups := []string{}
 	for i := range samples {
@@ -210,6 +243,9 @@ func (r *run) newPhase(name string, start time.Time, length time.Duration, sampl
 			p.Retries[code]++
 		}
 		subsets[s.From] = append(subsets[s.From], *s)
+		if s.FirstWake {
+			subsets[firstWakes] = append(subsets[firstWakes], *s)
+		}
 		if s.Group != "" {
 			subsets[s.Group] = append(subsets[s.Group], *s)
 			groups = append(groups, s.Group)
@@ -221,6 +257,9 @@ func (r *run) newPhase(name string, start time.Time, length time.Duration, sampl
 		if len(subsets[name]) > 0 {
 			p.Rows = append(p.Rows, newRow(name, subsets[name]))
 		}
+	}
+	if first := subsets[firstWakes]; len(first) > 0 {
+		p.Rows = append(p.Rows, newRow(firstWakes, first))
 	}
 	p.Offered = float64(len(samples)) / p.Seconds
 	p.Goodput, p.Serving = throughput(samples, 0, p.Seconds, r.workers)
@@ -239,13 +278,18 @@ func throughput(samples []Sample, from, to float64, workers int) (goodput, servi
 			goodput++
 		}
 		begin := s.end() - (s.Timing["actor"] + s.Hold).seconds()
-		serving += max(0, min(s.end(), to)-max(begin, from))
+		if inGuest := s.end() - begin; inGuest > 0 {
+			// Nothing says when a guest was stalled, so that is spread over its time.
+			serving += max(0, min(s.end(), to)-max(begin, from)) * (1 - s.Stalled.seconds()/inGuest)
+		}
 	}
 	return goodput / (to - from), serving / (to - from) / float64(workers)
 }
 
 func newRow(name string, samples []Sample) Row {
 	row := Row{Name: name, Requests: len(samples), Latency: spread(latencies(samples)), Pause: pauses(samples), Timing: map[string]Millis{}}
+	row.Floor = floorOf(samples)
+	row.Twinned = newTwinned(samples)
 	for _, s := range samples {
 		if s.Latency == never {
 			row.Unserved++

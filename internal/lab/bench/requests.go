@@ -161,7 +161,7 @@ func (w Requests) climb(ctx context.Context, c *counters) error {
 
 // playPhase plays a load, and adds it to the report.
 func (c *counters) playPhase(ctx context.Context, name string, arrivals []workload.Arrival, length time.Duration) (Phase, error) {
-	phases, err := c.playWith(ctx, c.send, arrivals, length, []string{name})
+	phases, err := c.playWith(ctx, c.send, arrivals, Stretch{name, length})
 	if err != nil {
 		return Phase{}, err
 	}

@@ -114,7 +114,7 @@ func (s Saves) playTier(ctx context.Context, r *run, tier string) (Phase, error)
 		return Phase{}, err
 	}
 	arrivals := workload.Agents(r.rand, len(r.actors), s.Rate*float64(r.workers), s.Length)
-	phases, err := r.playWith(ctx, send, arrivals, s.Length, []string{tier})
+	phases, err := r.playWith(ctx, send, arrivals, Stretch{tier, s.Length})
 	if err != nil {
 		return Phase{}, err
 	}

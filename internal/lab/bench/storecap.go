@@ -134,7 +134,7 @@ func (c *storeCap) outcome(samples []Sample, touched int64, from, length float64
 	to := from + length // This grows to the time of the storm's last answer.
 	stormRequests := 0.0
 	for _, s := range samples {
-		if s.Group == "storm" {
+		if s.Group == stormGroup {
 			stormRequests++
 			if s.Latency != never {
 				to = max(to, s.end()-s.Hold.seconds())
@@ -155,7 +155,7 @@ func (c *storeCap) outcome(samples []Sample, touched int64, from, length float64
 	out.Demand = stormRequests / length / out.Allowed
 	for _, s := range samples {
 		// A storm's actor may have woken for an attempt that was refused, so its answer need not say "remote".
-		cold := s.Group == "storm" || s.From == "remote"
+		cold := s.Group == stormGroup || s.From == "remote"
 		end := s.end() - s.Hold.seconds()
 		if cold && from <= end && end <= to {
 			out.Goodput += 1 / out.Seconds

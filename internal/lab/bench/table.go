@@ -33,8 +33,8 @@ func (r *Report) title() string {
 // tables returns those of the report's tables that have more than a heading.
 func (r *Report) tables() []Table {
 	all := []Table{
-		r.latencyTable(), r.slowestTable(), r.toolTable(), r.durableTable(), r.costTable(),
-		r.floorTable(), r.stockTable(), r.loadTable(), r.ageingTable(),
+		r.idleTable(), r.forkTable(), r.latencyTable(), r.twinTable(), r.slowestTable(), r.toolTable(), r.durableTable(), r.costTable(),
+		r.floorTable(), r.stockTable(), r.loadTable(), r.workerTable(), r.machineTable(), r.ageingTable(),
 		r.turnTable(), r.wordTable(), r.turnCostTable(),
 	}
 	all = append(all, r.Tables...)
@@ -44,13 +44,17 @@ func (r *Report) tables() []Table {
 func (r *Report) latencyTable() Table {
 	t := Table{Title: "Wake to answer, and the mean of each part (ms)"}
 	if len(r.Tools) > 0 {
-		t.Title = "Time added to the tool's warm time, and the mean of each part (ms)"
+		t.Title = "Time added to the tool's own, and the mean of each part (ms)"
 	}
-	t.Add("phase / woke from", "requests", "p50", "p90", "p99", "max", "queue", "lease", "restore", "actor", "other")
+	t.Add("phase / woke from", "requests", "p50", "p90", "p99", "max", "floor p99", "floor max", "queue", "lease", "restore", "actor", "other")
 	addRow := func(label string, row Row) {
 		latency := row.Latency
 		parts := row.Timing
-		t.Add(label, row.Requests, latency.P50, latency.P90, latency.P99, latency.Max,
+		floorP99, floorMax := "-", "-"
+		if row.Floor != nil {
+			floorP99, floorMax = row.Floor.p99Of(row.Requests), row.Floor.Max.String()
+		}
+		t.Add(label, row.Requests, latency.P50, latency.P90, latency.p99Of(row.Requests), latency.Max, floorP99, floorMax,
 			parts["queue"], parts["lease"], parts["restore"], parts["actor"], parts["other"])
 	}
 	for _, p := range r.Phases {
@@ -64,22 +68,25 @@ func (r *Report) latencyTable() Table {
 			addRow("  "+row.Name, row)
 		}
 	}
+	for _, row := range r.Pooled {
+		addRow(row.Name, row)
+	}
 	return t
 }
 
 func (r *Report) costTable() Table {
 	t := Table{Title: fmt.Sprintf("Cost of a request, which touches %s and changes %s", mib(r.Touched), mib(r.Changed))}
-	if len(r.Tools) > 0 {
+	if r.Touched == 0 {
 		t.Title = "Cost of a request"
 	}
 	t.Add("phase", "fetched", "reads", "from cache", "stored", "CPU ms", "pause p50", "pause p99")
 	for _, p := range r.Phases {
 		c := p.Cost
-		p50, p99 := pauseCells(p.Pause)
+		p50, p99 := pauseCells(p.Pause, len(p.Samples))
 		t.Add(p.Name, mib(c.Fetched), fmt.Sprintf("%.0f", c.Reads), mib(c.CacheRead), mib(c.Stored), orDash(c.CPU), p50, p99)
 		for _, row := range p.Rows {
 			if strings.HasPrefix(row.Name, scaleGroup) {
-				p50, p99 := pauseCells(row.Pause)
+				p50, p99 := pauseCells(row.Pause, row.Requests)
 				t.Add("  "+row.Name, "", "", "", "", "", p50, p99)
 			}
 		}
@@ -89,10 +96,11 @@ func (r *Report) costTable() Table {
 
 func (r *Report) loadTable() Table {
 	t := Table{Title: "Load"}
-	t.Add("phase", "seconds", "offered/s", "answered/s", "workers serving", "saving", "processors", "unserved", "retried")
+	t.Add("phase", "seconds", "offered/s", "answered/s", "floor", "workers serving", "saving", "processors", "unserved", "retried")
 	for _, p := range r.Phases {
-		t.Add(p.Name, fmt.Sprintf("%.0f", p.Seconds), fmt.Sprintf("%.1f", p.Offered), fmt.Sprintf("%.1f", p.Goodput),
-			fmt.Sprintf("%.0f%%", 100*p.Serving), fmt.Sprintf("%.1f%%", 100*p.Saving), processorsCell(p.Processors),
+		t.Add(p.Name, fmt.Sprintf("%.0f", p.Seconds), fmt.Sprintf("%.1f", p.Offered),
+			fmt.Sprintf("%.1f", p.Goodput), tenthsOrDash(p.FloorGoodput),
+			fmt.Sprintf("%.0f%%", 100*p.Serving), fmt.Sprintf("%.1f%%", 100*p.Saving), tenthsOrDash(p.Processors),
 			p.Rows[0].Unserved, counts(p.Retries))
 	}
 	return t
@@ -100,29 +108,29 @@ func (r *Report) loadTable() Table {
 
 func (r *Report) ageingTable() Table {
 	t := Table{Title: "Ageing (ms)"}
-	t.Add("phase", "p50", "p99", "pause p50", "reads", "fetched", "stored")
+	t.Add("phase", "p50", "p90", "pause p50", "reads", "fetched", "stored")
 	for _, p := range r.Phases {
 		for _, tenth := range p.Tenths {
-			pause, _ := pauseCells(tenth.Pause)
-			t.Add(p.Name+", "+tenth.Name, tenth.Latency.P50, tenth.Latency.P99, pause,
+			pause, _ := pauseCells(tenth.Pause, 0)
+			t.Add(p.Name+", "+tenth.Name, tenth.Latency.P50, tenth.Latency.P90, pause,
 				fmt.Sprintf("%.0f", tenth.Cost.Reads), mib(tenth.Cost.Fetched), mib(tenth.Cost.Stored))
 		}
 	}
 	return t
 }
 
-func pauseCells(s *Spread) (p50, p99 string) {
+func pauseCells(s *Spread, samples int) (p50, p99 string) {
 	if s == nil {
 		return "-", "-"
 	}
-	return s.P50.String(), s.P99.String()
+	return s.P50.String(), s.p99Of(samples)
 }
 
-func processorsCell(processors float64) string {
-	if processors == 0 {
+func tenthsOrDash(n float64) string {
+	if n == 0 {
 		return "-"
 	}
-	return fmt.Sprintf("%.1f", processors)
+	return fmt.Sprintf("%.1f", n)
 }
 
 func orDash(m Millis) string {
@@ -145,7 +153,10 @@ func counts(byName map[string]int) string {
 
 // remarks returns what a reader must know beside the tables.
 func (r *Report) remarks() []string {
-	lines := slices.Concat(r.Notes, r.Capped.remarks(), r.turnRemarks())
+	lines := slices.Concat(r.Notes, r.Capped.remarks(), r.turnRemarks(), r.machineRemarks())
+	if len(r.Phases) > 0 {
+		lines = append(lines, fmt.Sprintf("A row of fewer than %d requests has no p99.", MinForP99))
+	}
 	for _, p := range r.Phases {
 		if i := slices.IndexFunc(p.Samples, func(s Sample) bool { return s.Error != "" }); i >= 0 {
 			lines = append(lines, fmt.Sprintf("The first request unserved in %q: %s", p.Name, p.Samples[i].Error))

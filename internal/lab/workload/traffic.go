@@ -119,13 +119,34 @@ func Storm(r *rand.Rand, first, n int, start, length time.Duration) (arrivals []
 // ThrashLoads are the steps of thrash, as shares of what the workers could serve if waking took no time.
 var ThrashLoads = []float64{0.25, 0.5, 0.75, 1, 1.5, 2}
 
-// Thrash goes round the actors, so that the next is always the one that LRU would evict first.
-func Thrash(actors, workers int, step time.Duration) (arrivals []Arrival) {
-	for i, load := range ThrashLoads {
-		gap := time.Duration(float64(MeanHold) / float64(workers) / load)
-		for at := time.Duration(0); at < step; at += gap {
-			arrivals = append(arrivals, Arrival{At: time.Duration(i)*step + at, Hold: MeanHold, Actor: len(arrivals) % actors})
+// Thrash plays each of ThrashLoads for the same time.
+func Thrash(actors, workers int, length time.Duration) []Arrival {
+	var steps []Step
+	for _, load := range ThrashLoads {
+		steps = append(steps, Step{load, length})
+	}
+	return Rounds(actors, workers, steps...)
+}
+
+// Step is a time of even load.
+type Step struct {
+	Load   float64 // Load is a share of what the workers could serve if waking took no time.
+	Length time.Duration
+}
+
+// Gap returns the time between two requests at a load.
+func Gap(workers int, load float64) time.Duration {
+	return time.Duration(float64(MeanHold) / float64(workers) / load)
+}
+
+// Rounds goes round the actors, so that the next is always the one that LRU would evict first.
+func Rounds(actors, workers int, steps ...Step) (arrivals []Arrival) {
+	var start time.Duration
+	for _, step := range steps {
+		for at := time.Duration(0); at < step.Length; at += Gap(workers, step.Load) {
+			arrivals = append(arrivals, Arrival{At: start + at, Hold: MeanHold, Actor: len(arrivals) % actors})
 		}
+		start += step.Length
 	}
 	return arrivals
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/client/agent"
+	"github.com/torpor-dev/torpor/internal/lab/bench"
 )
 
 // Bench is one run's settings.
@@ -25,6 +26,7 @@ type Bench struct {
 	Rounds   int          // Rounds is how often that is done.
 	Files    int          // Files is the number of files in the repository and in the tar.
 	Rootfs   string       // Rootfs is a tar of the template's files, for the native side.
+	Projects bool         // Projects is set if those files are the ones from `make tools-rootfs`, which have more tools.
 	Say      func(string) // Say is told of each step as it begins.
 }
 
@@ -33,12 +35,18 @@ type Latency struct {
 	What   string  `json:"what"`
 	Count  int     `json:"count"`
 	Median float64 `json:"p50_ms"`
-	P99    float64 `json:"p99_ms"`
+	// P99 is zero if Count is too low for one.
+	P99 float64 `json:"p99_ms,omitempty"`
+	Max float64 `json:"max_ms"`
 }
 
 func latency(what string, ms []float64) Latency {
 	slices.Sort(ms)
-	return Latency{What: what, Count: len(ms), Median: ms[len(ms)/2], P99: ms[(len(ms)*99+99)/100-1]}
+	l := Latency{What: what, Count: len(ms), Median: ms[len(ms)/2], Max: ms[len(ms)-1]}
+	if len(ms) >= bench.MinForP99 {
+		l.P99 = ms[(len(ms)*99+99)/100-1]
+	}
+	return l
 }
 
 // shell runs a script as E2B's SDK does, and returns what it prints.
@@ -107,7 +115,6 @@ func (b Bench) Commands(ctx context.Context) ([]Latency, error) {
 }
 
 // round makes some actors, pauses them and wakes them. It appends the times of their first commands to fresh, and of the wakes to asleep.
-
 func (b Bench) round(ctx context.Context, fresh, asleep *[]float64) error {
 	actors := make([]*agent.Client, b.AtOnce)
 	defer b.delete(ctx, actors...)

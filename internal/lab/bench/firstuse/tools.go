@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"github.com/torpor-dev/torpor/internal/template/rootfs"
 )
@@ -33,17 +32,54 @@ for i in range(%d):
 tar cf ../repo.tar .; sleep 2
 git init -q; git add .; git -c user.name=bench -c user.email=bench@localhost -c gc.auto=0 commit -qm all; git status >/dev/null`
 
-// timed prints the microseconds that a command takes, by the clock of where it runs.
-const timed = `set -e; cd /tmp; %s; began=${EPOCHREALTIME/./}; %s >/dev/null; echo $((${EPOCHREALTIME/./} - began))`
+// timed prints the microseconds that a command takes, by the clock of where it runs, and then what its check prints.
+const timed = `set -e; cd /tmp; %s; began=${EPOCHREALTIME/./}; (%s) >/tmp/printed; echo $((${EPOCHREALTIME/./} - began)); %s`
 
-// tools are the commands that are compared. Each is timed so many times, after its untimed command before.
-var tools = []struct {
+// tool is a command that is compared. It is timed so many times, after its untimed command before.
+type tool struct {
 	what, before, command string
-	times                 int
-}{
-	{"git status", "cd repo", "git status", 7},
-	{"tar x", "cd $(mktemp -d)", "tar xf ../repo.tar", 3},
-	{"node -e 0", ":", "node -e 0", 15},
+	// The command check, which is untimed too, must then print want. It finds the command's output in /tmp/printed.
+	check, want string
+	times       int
+}
+
+// tools returns those that the template base has, for a repository of so many files.
+func tools(files int) []tool {
+	const lines = "wc -l </tmp/printed"
+	return []tool{
+		{"git status", "cd repo", "git status", "tail -n 1 /tmp/printed", "nothing to commit, working tree clean", 7},
+		{"tar x", "cd $(mktemp -d)", "tar xf ../repo.tar", "find . -type f | wc -l", fmt.Sprint(files), 3},
+		{"rg", "cd repo", "rg -c padding .", lines, fmt.Sprint(files), 7},
+		{"300 process starts", ":", "for i in {1..300}; do /bin/true && echo; done", lines, "300", 3},
+		{"node -e 0", ":", "node -e 0", lines, "0", 15},
+	}
+}
+
+// projectTools are those that need the files of `make tools-rootfs`.
+var projectTools = []tool{
+	{
+		"npm ci", "cd /work/app; rm -rf node_modules", "npm ci --offline --cache /work/cache --ignore-scripts --no-audit --no-fund",
+		"node -p 'require(`zod`).string().parse(`installed`)'", "installed", 3,
+	},
+	{
+		"vitest, 20 files", "cd /work/app", "node_modules/.bin/vitest run --maxWorkers 3 --no-color tests",
+		"grep -o 'Tests  20 passed' /tmp/printed", "Tests  20 passed", 3,
+	},
+	{"java Hello.java", "cd /work", "java Hello.java", "cat /tmp/printed", "hello", 3},
+}
+
+// time runs the tool once, checks it, and returns its milliseconds.
+func (t tool) time(run func(script string) (string, error)) (float64, error) {
+	out, err := run(fmt.Sprintf(timed, t.before, t.command, t.check))
+	if err != nil {
+		return 0, err
+	}
+	took, got, _ := strings.Cut(out, "\n")
+	if got != t.want {
+		return 0, fmt.Errorf("after %s, `%s` printed %q, want %q", t.what, t.check, got, t.want)
+	}
+	micros, err := strconv.ParseFloat(took, 64)
+	return micros / 1000, err
 }
 
 // Tools runs each tool in turn in an actor and natively: in a chroot of the same files on this machine, which takes root.
@@ -72,19 +108,19 @@ func (b Bench) Tools(ctx context.Context) (ratios []Ratio, err error) {
 			return nil, err
 		}
 	}
-	for _, tool := range tools {
+	all := tools(b.Files)
+	if b.Projects {
+		all = append(all, projectTools...)
+	}
+	for _, tool := range all {
 		b.Say("Timing " + tool.what)
 		var ms [2][]float64
 		for i := range 2 * tool.times {
-			out, err := sides[i%2](fmt.Sprintf(timed, tool.before, tool.command))
+			took, err := tool.time(sides[i%2])
 			if err != nil {
 				return nil, err
 			}
-			micros, err := strconv.ParseFloat(out, 64)
-			if err != nil {
-				return nil, err
-			}
-			ms[i%2] = append(ms[i%2], micros/1000)
+			ms[i%2] = append(ms[i%2], took)
 		}
 		slices.Sort(ms[0])
 		slices.Sort(ms[1])
@@ -109,14 +145,14 @@ func unpack(ctx context.Context, archive, root string) error {
 
 // native runs a script in a chroot on this machine, and returns what it prints.
 func native(ctx context.Context, root, script string) (string, error) {
-	cmd := exec.CommandContext(ctx, "/bin/bash", "-l", "-c", script)
-	cmd.Dir = "/"
-	// The chroot has no /proc, from which the loader would learn where Node is, and so where its libraries are.
-	cmd.Env = []string{"HOME=/root", "LANG=C.UTF-8", "LD_ORIGIN_PATH=/opt/node/bin"}
-	cmd.SysProcAttr = &syscall.SysProcAttr{Chroot: root}
-	out, err := cmd.CombinedOutput()
+	// Node and Java learn from /proc where their libraries are. Its mount ends with the script.
+	cmd := exec.CommandContext(ctx, "unshare", "--root", root, "--mount-proc", "/bin/bash", "-l", "-c", script)
+	cmd.Env = []string{"HOME=/root", "LANG=C.UTF-8"}
+	var stderr strings.Builder
+	cmd.Stderr = &stderr
+	out, err := cmd.Output()
 	if err != nil {
-		return "", fmt.Errorf("run natively: %w: %s", err, out)
+		return "", fmt.Errorf("run natively: %w: %s", err, &stderr)
 	}
 	return strings.TrimSpace(string(out)), nil
 }

@@ -17,11 +17,16 @@ var (
 )
 
 // TarEntry returns a guest's script as the start of a tar stream, which a root file system can continue.
-func TarEntry(name string, script []byte) io.Reader {
+func TarEntry(name string, script []byte) io.Reader { return tarEntry(name, 0o644, script) }
+
+// TarProgram is TarEntry for a file that can be run.
+func TarProgram(name string, program []byte) io.Reader { return tarEntry(name, 0o755, program) }
+
+func tarEntry(name string, mode int64, content []byte) io.Reader {
 	var b bytes.Buffer // Writes to a buffer cannot fail.
 	w := tar.NewWriter(&b)
-	w.WriteHeader(&tar.Header{Name: name, Mode: 0o644, Size: int64(len(script))})
-	w.Write(script)
+	w.WriteHeader(&tar.Header{Name: name, Mode: mode, Size: int64(len(content))})
+	w.Write(content)
 	w.Flush()
 	return &b
 }
@@ -34,6 +39,12 @@ type Shape struct {
 	Run int64
 	// Objects is set for the Node guest, whose random bytes are three quarters of its heap.
 	Objects bool
+	// CollectEvery, if not zero, has the Node guest collect its whole heap at the end of its fill, and in one of so many requests.
+	// Left to itself, V8 collects at limits that follow from a race in its first second, so that no two runs are alike.
+	CollectEvery int
+	// Varied spreads the Python guest's memory over several processes. Each request then starts one of Tools,
+	// and uses none of the memory that the last one used.
+	Varied bool
 
 	// The guest has Files files of FileBytes each. Each request reads ReadFiles of them, and rewrites EditFiles.
 	Files, ReadFiles, EditFiles int
@@ -76,13 +87,24 @@ type Layout struct {
 	RunBytes  int    `json:"run_bytes"`
 	Files     int    `json:"files"`
 	FileBytes int    `json:"file_bytes"`
+	// Helpers is the number of further processes, each of which holds as many of the runs as the first.
+	Helpers int `json:"helpers,omitempty"`
+	// Collect ends the fill with a full collection of the heap.
+	Collect bool `json:"collect,omitempty"`
 }
+
+// variedHelpers stands for a language server and a dev server, beside an agent's own process.
+const variedHelpers = 2
 
 // newLayout returns a layout with a seed of its own, so no two guests and no two runs share any data.
 func newLayout(s Shape) Layout {
 	l := Layout{Seed: rand.Text(), Runs: int(s.Memory / s.Run), RunBytes: int(s.Run), Files: s.Files, FileBytes: s.FileBytes}
 	if s.Objects {
 		l.RunBytes = l.RunBytes / 4 * 3
+	}
+	l.Collect = s.CollectEvery > 0
+	if s.Varied {
+		l.Helpers = variedHelpers
 	}
 	return l
 }

@@ -272,6 +272,8 @@ class Handler(http.server.BaseHTTPRequestHandler):
         body = json.dumps(answer).encode()
         self.send_response(200)
         self.send_header("Content-Length", str(len(body)))
+        if "BENCH_KEEP_AWAKE" in os.environ:  # A twin never sleeps.
+            self.send_header("Torpor-Keep-Awake", os.environ["BENCH_KEEP_AWAKE"])
         self.end_headers()
         self.wfile.write(body)
 

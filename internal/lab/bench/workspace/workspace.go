@@ -69,6 +69,11 @@ type Model struct {
 	Found string   // Found has the lines that the first Search found in the project's own files.
 }
 
+// Fork returns the model of a fork of the actor.
+func (m *Model) Fork() Model {
+	return Model{Notes: slices.Clone(m.Notes), Page: slices.Clone(m.Page), Found: m.Found}
+}
+
 // Check takes the actor's next request, and returns an error if its answer is wrong.
 //
 // Preconditions: requests come in the order in which the actor ran them.
