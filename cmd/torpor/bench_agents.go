@@ -32,7 +32,7 @@ func benchAgentsCommand() *cobra.Command {
 	f.Float64Var(&w.Share, "mid-turn", 0.25, "the `share` of the agents that are in the middle of a turn")
 	f.DurationVar(&w.Length, "duration", 3*time.Minute, "how long each phase lasts")
 	f.DurationVar(&w.DrainDeadline, "drain-deadline", 2*time.Minute,
-		"how long a drain waits for streams and calls; at 0, a restart is a SIGTERM with no drain before it")
+		"how long a drain waits for streams; at 0, a restart is a SIGTERM with no drain before it")
 	// --secret adds the nodes' proxy for secrets to each turn. It is off so that the figures are those of waiting alone. Turn it on to
 	// try both together. It makes nothing faster. See journal/agents.md.
 	f.BoolVar(&w.Secret, "secret", false, "keep the model's key out of the agents, and have the nodes add it to each call")

@@ -18,6 +18,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/sandbox/headerproxy"
 	"github.com/torpor-dev/torpor/internal/sandbox/network"
 	"github.com/torpor-dev/torpor/internal/storage/store"
+	"github.com/torpor-dev/torpor/internal/support/stopsignal"
 	"github.com/torpor-dev/torpor/internal/support/textfile"
 	"github.com/torpor-dev/torpor/internal/telemetry/tracing"
 )
@@ -31,7 +32,8 @@ func nodeCommand() *cobra.Command {
 		Long: `Run a node, which routes requests and hosts workers.
 
 Without --join it stands alone, with its own registry and store under --dir.
-SIGINT or SIGTERM drains it, with 30 s for streams, and stops it once every actor is saved.`,
+SIGINT or SIGTERM drains it, with 30 s for streams, and stops it once every actor is saved.
+If a guest hangs or cannot be saved, the log names it, and a second signal ends the wait.`,
 		Args: takes(0),
 	}
 	var cfg daemon.Config
@@ -48,6 +50,9 @@ SIGINT or SIGTERM drains it, with 30 s for streams, and stops it once every acto
 	nodeFlags(cmd.Flags(), &cfg)
 	joinFile := addJoinFileFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		stopping, giveUp := stopsignal.Notify(cmd.Context())
+		cmd.SetContext(stopping)
+		cfg.GiveUp = giveUp
 		if err := checkNodeFlags(&cfg); err != nil {
 			return err
 		}

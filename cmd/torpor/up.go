@@ -20,6 +20,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/internal/daemon"
 	"github.com/torpor-dev/torpor/internal/registry/server"
+	"github.com/torpor-dev/torpor/internal/support/stopsignal"
 )
 
 func init() { register("", upCommand) }
@@ -35,7 +36,8 @@ come with 3 registry members and at least 4 store servers. Once they all serve,
 DIR/cluster.json lists the token, the routers and the processes.
 
 Ctrl-C checkpoints every actor and stops. The same --dir brings it all back, and a flag
-that you leave out then keeps its last value.`,
+that you leave out then keeps its last value. If a guest hangs or cannot be saved, the stop
+names it and waits, until a second Ctrl-C.`,
 		Args: takes(0),
 	}
 	cfg := localcluster.Config{Clean: daemon.Clean, CatchUp: catchUp, Log: newLog(), Flags: map[string]string{}}
@@ -87,7 +89,9 @@ that you leave out then keeps its last value.`,
 
 		// A closed terminal or pipe must not end this process before it has cleaned up.
 		signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
-		ctx, stop := context.WithCancel(cmd.Context())
+		ctx, giveUp := stopsignal.Notify(cmd.Context())
+		cfg.GiveUp = giveUp
+		ctx, stop := context.WithCancel(ctx)
 		defer stop()
 		if !signal.Ignored(syscall.SIGHUP) { // Under nohup, SIGHUP must stay ignored.
 			ctx, _ = signal.NotifyContext(ctx, syscall.SIGHUP)

@@ -103,6 +103,8 @@ type Config struct {
 	TrustedProxies []net.IPNet
 	Lease          time.Duration
 	Log            *slog.Logger
+	// GiveUp is closed when a stop is to wait no longer for guests that hang, or that cannot be saved.
+	GiveUp <-chan struct{}
 }
 
 // Check says what this host lacks, and how to mend it.
@@ -198,6 +200,7 @@ func newDaemon(ctx context.Context, cfg Config) *daemon {
 	d.callGrace = callGrace
 	d.requestGrace = requestGrace
 	d.closeGrace = closeGrace
+	d.lookEvery = lookEvery
 	d.inquiryWait = catalog.InquiryWait
 	d.lifetime, d.end = context.WithCancel(context.WithoutCancel(ctx))
 	d.self = actor.Node{

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -16,21 +17,25 @@ import (
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/router"
+	"github.com/torpor-dev/torpor/internal/support/stopsignal"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 // The steps of a stop. It has no limit as a whole, because the node has the only copy of its actors' unsaved work.
+// It gives up none of that until Config.GiveUp is closed.
 const (
 	// Clients are told to close their connections for this long, before the listener takes no new ones.
 	closeNotice = time.Second
 	// Requests and streams in progress get this long to end, while other nodes can take over.
 	drainGrace = 30 * time.Second
-	// Outbound calls in progress get this long, while other nodes can take over. The models' SDKs wait as long for an answer.
+	// Outbound calls in progress get this long in a drain too, while other nodes can take over. The models' SDKs wait as long for an answer.
 	callGrace = 10 * time.Minute
 	// Streams and calls that are still open then get this much longer.
 	requestGrace = 5 * time.Second
-	// A node that has nothing left to save gets this long for the rest.
+	// A node that has nothing left to save, or has been told to give up, gets this long for the rest.
 	closeGrace = 2 * time.Minute
+	// A stop looks at its actors this often.
+	lookEvery = 5 * time.Second
 )
 
 // drain says whether a node is draining or stopping.
@@ -41,7 +46,7 @@ type drain struct {
 	// ownRegistryStopped is set if the registry in this process has stopped, so that nothing can be saved any more.
 	ownRegistryStopped atomic.Bool
 	// These are the constants of their names, but in tests.
-	drainGrace, callGrace, requestGrace, closeGrace time.Duration
+	drainGrace, callGrace, requestGrace, closeGrace, lookEvery time.Duration
 }
 
 // localNode is this node as routers see it. It adds two things to a drain: the registry hears of it, and it lasts through a restart.
@@ -69,7 +74,10 @@ func (n localNode) Drain(ctx context.Context, order peer.Drain) error {
 //
 // Preconditions: d.changing is held.
 func (d *daemon) setDrainLocked(order peer.Drain) {
-	d.draining.Store(!order.Undo)
+	wasDraining := d.draining.Swap(!order.Undo)
+	if !order.Undo && !wasDraining {
+		d.node.AwaitCalls(d.callGrace)
+	}
 	_ = d.node.Drain(d.lifetime, order) // It never fails.
 	if d.session != nil {
 		if d.stopping.Load() { // This comes first, or the stop could be announced as an operator's drain.
@@ -157,14 +165,11 @@ func (d *daemon) stop(gently bool) error {
 	d.Log.Info("saving every actor, and stopping")
 	saving, giveUp := context.WithCancel(d.lifetime)
 	defer giveUp()
-	if gently {
-		d.followRelief(saving)
-	}
 	d.changing.Lock()
 	d.stopping.Store(true)
 	d.setDrainLocked(peer.Drain{Streams: d.drainGrace})
-	d.node.AwaitCalls(d.callGrace)
 	d.changing.Unlock()
+	go d.sayWhatIsAwaited(saving)
 
 	if gently && d.awaitWhileRelieved(closeNotice, func() bool { return false }) {
 		d.listener.CloseGracefully()
@@ -178,12 +183,7 @@ func (d *daemon) stop(gently bool) error {
 			return load.Left == 0 && d.listener.Empty()
 		})
 		// The timers in a response are lost if its request is cut. So only the template's limit on a request bounds this wait.
-		for d.node.Awaited() && d.awaitWhileRelieved(time.Minute, func() bool { return !d.node.Awaited() }) {
-			if d.node.Awaited() {
-				_, why := d.node.Held()
-				d.Log.Warn("the stop waits for guests to begin their responses: reboot or delete an actor that hangs", "one", why)
-			}
-		}
+		d.awaitWhileRelieved(math.MaxInt64, func() bool { return !d.node.Awaited() })
 	}
 	lost := make(chan error, 1)
 	go func() {
@@ -195,50 +195,57 @@ func (d *daemon) stop(gently bool) error {
 	return errors.Join(err, <-lost)
 }
 
-// followRelief keeps telling the node, until ctx ends, whenever another node serves.
-// So a moment in which none does is not taken for a stop of the whole cluster, which would cut slow requests.
-func (d *daemon) followRelief(ctx context.Context) {
-	look := func() {
-		if d.router.Relieved(d.Name) {
-			d.node.NoteRelieved()
+// sayWhatIsAwaited keeps saying in the log what the stop waits for, until ctx ends. `torpor up` repeats those lines.
+func (d *daemon) sayWhatIsAwaited(ctx context.Context) {
+	for wait.Sleep(ctx, d.lookEvery) == nil {
+		if held, why := d.node.Held(); held > 0 {
+			d.Log.Warn(stopsignal.Waits+": reboot or delete one that is stuck, or send a second signal to give up what cannot be saved",
+				"actors", held, "why", why, "api", d.Listen)
 		}
 	}
-	look()
-	go func() {
-		for wait.Sleep(ctx, time.Second) == nil {
-			look()
-		}
-	}()
 }
 
-// awaitSaves returns when ctx ends, or when the node has had nothing that it could save for closeGrace.
-// Meanwhile it says in the log what the stop waits for. Its error names the actors that it has found to be unsaveable.
+// awaitSaves returns when ctx ends, when the node has had nothing that it could save for closeGrace,
+// or that long after it was told to give up. Its error names the actors that it has given up.
 func (d *daemon) awaitSaves(ctx context.Context) (lost error) {
-	const looks = 12
-	// An unsaveable actor gets so many looks, in which a client can still reboot it.
-	const unsaveableLooks = 3
-	every := d.closeGrace / looks
-	for look, idle := 1, 0; idle < looks && wait.Sleep(ctx, every) == nil; look++ {
-		if look >= unsaveableLooks {
-			lost = errors.Join(lost, d.node.GiveUpUnsaveable((unsaveableLooks-1)*every))
+	// After the order to give up, a store that has just come back gets so many looks to take the saves.
+	const storeLooks = 3
+	looks := int(d.closeGrace / d.lookEvery)
+	for idle, impatient := 0, 0; idle < looks && impatient < looks; {
+		if d.toldToGiveUp() {
+			d.node.StopWaiting()
+			lost = errors.Join(lost, d.node.GiveUpUnsaveable(d.lookEvery))
+			if impatient >= storeLooks {
+				lost = errors.Join(lost, d.node.GiveUpFailing())
+			}
+			impatient++
 		}
-		held, why := d.node.Held()
-		if held == 0 || d.ownRegistryStopped.Load() {
-			idle++
-			continue
+		if wait.Sleep(ctx, d.lookEvery) != nil {
+			break
 		}
-		idle = 0
-		d.Log.Warn("the stop waits until every actor is saved: SIGKILL would lose their unsaved work", "actors", held, "one", why)
+		idle++
+		if held, _ := d.node.Held(); held > 0 && !d.ownRegistryStopped.Load() {
+			idle = 0
+		}
 	}
 	return lost
 }
 
+func (d *daemon) toldToGiveUp() bool {
+	select {
+	case <-d.GiveUp:
+		return true
+	default:
+		return false
+	}
+}
+
 // awaitWhileRelieved waits until done returns true or the limit has passed. It returns false as soon as no other node serves,
-// because when the whole cluster stops there is nowhere for clients and actors to go.
+// because when the whole cluster stops there is nowhere for clients and actors to go. It does so too once the node is told to give up.
 func (d *daemon) awaitWhileRelieved(limit time.Duration, done func() bool) bool {
-	deadline := time.Now().Add(limit)
-	for d.lifetime.Err() == nil && d.router.Relieved(d.Name) {
-		if done() || time.Now().After(deadline) {
+	began := time.Now()
+	for d.lifetime.Err() == nil && !d.toldToGiveUp() && d.router.Relieved(d.Name) {
+		if done() || time.Since(began) > limit {
 			return true
 		}
 		time.Sleep(20 * time.Millisecond)

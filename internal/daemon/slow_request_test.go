@@ -17,10 +17,11 @@ import (
 // The guest answers long after every grace of the stop has run out, and sets a timer.
 func TestAStopLosesNoTimerWhileAnotherNodeServes(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct{ clientLeaves, otherFalters bool }{
+	for name, c := range map[string]struct{ clientLeaves, otherFalters, alone bool }{
 		"its client waits":              {},
 		"its client has gone":           {clientLeaves: true},
 		"the other is away for a while": {otherFalters: true},
+		"the whole cluster stops":       {alone: true, clientLeaves: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -55,7 +56,7 @@ func TestAStopLosesNoTimerWhileAnotherNodeServes(t *testing.T) {
 			found(t, d)
 			d.drainGrace = time.Millisecond
 			d.callGrace = time.Millisecond
-			d.requestGrace = -time.Minute // This also uses up the time for which a node that closes waits for a response.
+			d.requestGrace = -time.Minute
 			defer func() {
 				d.end()
 				_ = d.cleanUp() // Its parts fail in many ways once the node's lifetime is over.
@@ -92,6 +93,9 @@ func TestAStopLosesNoTimerWhileAnotherNodeServes(t *testing.T) {
 				time.Sleep(10 * time.Millisecond)
 			}
 
+			if c.alone {
+				session.SetDraining(true)
+			}
 			if c.otherFalters {
 				go func() {
 					for !d.draining.Load() {

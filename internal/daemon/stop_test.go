@@ -46,6 +46,7 @@ func TestAStopWaitsForAStoreThatIsFull(t *testing.T) {
 	})
 	found(t, d)
 	d.closeGrace = 120 * time.Millisecond
+	d.lookEvery = 10 * time.Millisecond
 	defer func() {
 		d.end()
 		_ = d.cleanUp() // Its parts fail in many ways once the node's lifetime is over.

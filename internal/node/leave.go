@@ -13,7 +13,7 @@ const (
 	flushFor = time.Second
 	// closeGateWait is how long after its deadline a shutdown waits for an answer that is at the gate.
 	closeGateWait = 30 * time.Second
-	// responseWait is how long after its deadline a shutdown waits for a response to begin. A guest that hangs must not hold it up for long.
+	// responseWait is how long after its deadline a shutdown waits for the response to a concurrent request, which may be a long poll.
 	responseWait = 30 * time.Second
 )
 
@@ -64,7 +64,7 @@ func (x *exchange) sparedLocked(v view) bool {
 	inc := x.inc
 	switch {
 	case x.atGate:
-		return v.closeDeadline.IsZero() || !v.ReachedOrSetAlarm(x.closeDeadlineLocked(v).Add(closeGateWait))
+		return v.closeDeadline.IsZero() || x.awaitedWithoutLimitLocked() || !v.ReachedOrSetAlarm(v.closeDeadline.Add(closeGateWait))
 	case x.working && x.began.IsZero() && !v.closeDeadline.IsZero():
 		return x.awaitedByShutdownLocked(v)
 	case x.working && x.mayBeLongPollLocked():
@@ -79,15 +79,15 @@ func (x *exchange) sparedLocked(v view) bool {
 // awaitedByShutdownLocked reports whether a shutdown still waits for a request that has not begun its response.
 // If that were cut, the guest would finish it after its next wake, and the timers in its answer would go nowhere.
 func (x *exchange) awaitedByShutdownLocked(v view) bool {
-	return !x.isTimerCall() && !v.ReachedOrSetAlarm(x.closeDeadlineLocked(v).Add(responseWait))
+	if x.isTimerCall() || x.inc.node.impatient {
+		return false
+	}
+	return x.awaitedWithoutLimitLocked() || !v.ReachedOrSetAlarm(v.closeDeadline.Add(responseWait))
 }
 
-// closeDeadlineLocked returns the shutdown's deadline for this request. That of a serial one is put off while another node serves.
-func (x *exchange) closeDeadlineLocked(v view) time.Time {
-	if x.concurrent {
-		return v.closeDeadline
-	}
-	return later(v.closeDeadline, x.inc.node.relievedAt)
+// awaitedWithoutLimitLocked reports whether only the template's limit on a request, or StopWaiting, ends a shutdown's wait for this one.
+func (x *exchange) awaitedWithoutLimitLocked() bool {
+	return !x.concurrent && !x.isTimerCall() && !x.inc.node.impatient
 }
 
 // isTimerCall reports whether the request is a timer's call. A shutdown need not wait for one, since it is made again.

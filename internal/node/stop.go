@@ -3,6 +3,8 @@ package node
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -17,11 +19,14 @@ func (n *Node) AwaitCalls(limit time.Duration) {
 	n.callDeadline = time.Now().Add(limit)
 }
 
-// NoteRelieved says that another node serves. Close cuts no serial request for as long as it keeps hearing that.
-func (n *Node) NoteRelieved() {
+// StopWaiting has Close cut the requests that have not begun their responses. Their guests are saved in the middle of them.
+func (n *Node) StopWaiting() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.relievedAt = time.Now()
+	n.impatient = true
+	for _, a := range n.actors {
+		a.notify()
+	}
 }
 
 // Calling reports whether any actor has an outbound call in progress.
@@ -57,12 +62,23 @@ func (n *Node) Awaited() bool {
 // or its last checkpoint is damaged. A stop has frozen their guests, so more waiting would change nothing. It returns an error for each.
 //
 // It does not reboot them. That would keep their newest files, but lose the memory in a checkpoint that clients know to be saved.
-func (n *Node) GiveUpUnsaveable(atLeast time.Duration) (lost error) {
+func (n *Node) GiveUpUnsaveable(atLeast time.Duration) error {
+	return n.giveUp(func(a *localActor) bool {
+		return !a.unsaveableSince.IsZero() && time.Since(a.unsaveableSince) >= atLeast
+	})
+}
+
+// GiveUpFailing is GiveUpUnsaveable for every actor whose last save has failed, whatever the cause.
+func (n *Node) GiveUpFailing() error {
+	return n.giveUp(func(a *localActor) bool { return a.saveErr != nil })
+}
+
+func (n *Node) giveUp(hopeless func(*localActor) bool) (lost error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, a := range n.actors {
 		inc := a.published
-		if inc == nil || inc.ctx.Err() != nil || a.unsaveableSince.IsZero() || time.Since(a.unsaveableSince) < atLeast {
+		if inc == nil || inc.ctx.Err() != nil || !hopeless(a) {
 			continue
 		}
 		inc.end(a.saveErr)
@@ -71,26 +87,34 @@ func (n *Node) GiveUpUnsaveable(atLeast time.Duration) (lost error) {
 	return lost
 }
 
-// Held returns how many actors would lose acknowledged work if the node ended now. why names one of them, and says what keeps it.
+// maxNamed is how many actors Held names, so that its text fits a line of the log.
+const maxNamed = 5
+
+// Held returns how many actors would lose work if the node ended now. why names a few, and says what keeps each.
+// Those that more time may not help come first.
 func (n *Node) Held() (count int, why string) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	var stuck, slow []string
 	for _, a := range n.actors {
 		inc := a.published
-		if inc == nil || inc.ctx.Err() != nil || !inc.unsaved {
+		if inc == nil || inc.ctx.Err() != nil {
 			continue
 		}
-		count++
 		switch {
 		case inc.owesResponseLocked():
-			why = fmt.Sprintf("%s has a request that has not begun its response", a.id)
+			stuck = append(stuck, fmt.Sprintf("%s has a request that has not begun its response", a.id))
+		case !inc.unsaved:
 		case !a.unsaveableSince.IsZero():
-			why = fmt.Sprintf("%s will soon be rolled back: %v. %s", a.id, a.saveErr, actor.RebootAdvice(a.id))
+			stuck = append(stuck, fmt.Sprintf("%s cannot be saved: %v. %s", a.id, a.saveErr, actor.RebootAdvice(a.id)))
 		case a.saveErr != nil:
-			why = fmt.Sprintf("the last save of %s failed: %v", a.id, a.saveErr)
-		case why == "":
-			why = fmt.Sprintf("%s waits for its save, the store or the registry", a.id)
+			stuck = append(stuck, fmt.Sprintf("the last save of %s failed: %v", a.id, a.saveErr))
+		default:
+			slow = append(slow, fmt.Sprintf("%s waits for its save, the store or the registry", a.id))
 		}
 	}
-	return count, why
+	slices.Sort(stuck)
+	slices.Sort(slow)
+	all := append(stuck, slow...)
+	return len(all), strings.Join(all[:min(len(all), maxNamed)], "; ")
 }

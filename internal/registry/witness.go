@@ -152,7 +152,7 @@ func (r *Registry) countRollback(ctx context.Context, id actor.ID) error {
 			return err
 		}
 		if rec.Held() {
-			_, err = r.NodeLogs().end(ctx, rec, count)
+			_, err = r.NodeLogs().end(ctx, rec, func(rec actor.Record) (ownership.Step, error) { return count(rec), nil })
 		} else {
 			_, _, err = r.Steps().Apply(ctx, count(rec))
 		}

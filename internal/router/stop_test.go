@@ -2,7 +2,6 @@ package router
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -13,7 +12,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/nodetest"
 	"github.com/torpor-dev/torpor/internal/node/peer"
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // closeNode closes the first node in the background, with no grace.
@@ -42,8 +40,8 @@ func TestAStopEndsThoughAClientWaitsForAGuestThatHangs(t *testing.T) {
 	a := g.create("a")
 	g.start(0, call(a, "1", "/block"))
 	g.await(g.nodes[0].Awaited)
-	// The deadline is so far past that the wait for the response is over too.
-	g.check(g.nodes[0].Close(t.Context(), -time.Minute))
+	g.nodes[0].StopWaiting()
+	g.check(g.nodes[0].Close(t.Context(), 0))
 	if rec := g.record(a); rec.Held() || rec.Rollbacks > 0 || rec.Head.Epoch == 0 {
 		t.Errorf("the actor was not saved: %+v", rec)
 	}
@@ -120,26 +118,9 @@ func TestAStopWaitsForARequestWhoseClientHasGone(t *testing.T) {
 	go g.routers[0].Do(client, req, func(peer.Event) error { return nil })
 	g.await(func() bool { return g.record(a).Seq == 1 })
 	leave()
-	select {
-	case <-g.closeNode():
-		knownbug.Expect(t, "NEW-132", errors.New("the guest was saved in the middle of its request"))
-	case <-time.After(2 * time.Minute):
-		knownbug.Expect(t, "NEW-132", nil)
-	}
-}
-
-func TestAStopRollsBackNoActorWhoseSavesAreRefused(t *testing.T) {
-	t.Parallel()
-	g := newRig(t, 1, 1, func(cfg *node.Config) {
-		cfg.Runtime = altered{cfg.Runtime, func(g node.Instance) (node.Instance, error) { return refusing{g}, nil }}
-	})
-	a := g.create("a")
-	g.want(g.do(0, call(a, "1", "/")), "1")
-	closed := g.closeNode()
-	var lost error
-	g.await(func() bool {
-		lost = errors.Join(lost, g.nodes[0].GiveUpUnsaveable(0))
-		return len(closed) > 0
-	})
-	knownbug.Expect(t, "KB-3", lost)
+	closed := make(chan result, 1)
+	go func() { closed <- result{err: g.nodes[0].Close(g.Context(), -24*time.Hour)} }() // Every grace is long over.
+	g.wantHeld("the stop", closed)
+	close(g.proceed)
+	g.want(<-closed, "")
 }

@@ -1,6 +1,6 @@
 # NEW-132. A stop loses the timer of a very slow request
 
-This bug is fixed for a node that stops while others serve. It is open for a stop of the whole cluster.
+This bug is fixed. The part below that is called open, a stop of the whole cluster, was closed by [the second signal](../second-signal.md), which also replaced `followRelief`.
 
 ## How it showed
 
@@ -30,9 +30,7 @@ A forced drain of every node before the stop waits for such a request.
 ## Test
 
     go test ./internal/daemon -run TestAStopLosesNoTimerWhileAnotherNodeServes
-    KNOWN_BUGS=fail go test ./internal/router -run TestAStopWaitsForARequestWhoseClientHasGone
-
-The second shows the part that is open.
+    go test ./internal/router -run TestAStopWaitsForARequestWhoseClientHasGone
 
 ## Cost
 

@@ -89,6 +89,13 @@ func (p Process) livePID() int {
 	return 0
 }
 
+// runs reports whether p runs the very file that is at a path now.
+func (p Process) runs(program string) bool {
+	running, err := os.Stat(fmt.Sprintf("/proc/%d/exe", p.livePID()))
+	file, fileErr := os.Stat(program)
+	return err == nil && fileErr == nil && os.SameFile(running, file)
+}
+
 // Alive reports whether p runs, or is stopped by a signal.
 func (p Process) Alive() bool { return p.livePID() != 0 }
 

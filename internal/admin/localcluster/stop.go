@@ -1,21 +1,26 @@
 package localcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
+	"github.com/torpor-dev/torpor/internal/support/stopsignal"
 )
 
 const (
 	// nodeStopTimeout is ample time for a node to take the last checkpoint of every actor, if nothing is wrong.
 	nodeStopTimeout = 3 * time.Minute
+	// disposablePatience is how long the stop of a disposable cluster waits before it acts as at a second signal. It is a judgement.
+	disposablePatience = 40 * time.Second
 	// lookEvery is how often a stop looks at the nodes that have not ended yet.
 	lookEvery = 5 * time.Second
 	// patientLooks is how many looks come between two lines in the log, and how many in a row must find that a node can never save.
@@ -90,9 +95,10 @@ func (r *run) forEachInParallel(match func(Process) bool, do func(Process) error
 // stoppingNode is a node that has been told to stop.
 type stoppingNode struct {
 	Process
-	startedHere bool  // startedHere is set if it was a live child of this run's when the stop began.
-	hopeless    int   // hopeless counts the looks in a row that have found that it can never save.
-	err         error // err says why it was killed.
+	startedHere bool   // startedHere is set if it was a live child of this run's when the stop began.
+	hopeless    int    // hopeless counts the looks in a row that have found that it can never save.
+	err         error  // err says why it was killed.
+	awaits      string // awaits is what it last said that it waits for.
 }
 
 // stopNodes stops every node, and removes whatever they have left behind.
@@ -107,10 +113,16 @@ func (r *run) stopNodes() error {
 	}
 	isNode := func(p Process) bool { return p.Role == RoleNode }
 	awaited := func(p Process) bool { return isNode(p) && nodes[p.Name].err == nil && !r.hasEnded(p) }
+	for _, n := range nodes {
+		if !n.runs(r.Program) { // Another build, which an earlier run has left, may know no other signal.
+			r.signal(n.Process, syscall.SIGTERM)
+		}
+	}
 	began := time.Now()
 	for look := 1; ; look++ {
+		sig := r.signalForNodes(time.Since(began))
 		_ = r.forEachInParallel(awaited, func(p Process) error {
-			r.signalAndWait(p, syscall.SIGTERM, lookEvery)
+			r.signalAndWait(p, sig, lookEvery)
 			return nil
 		})
 		if !slices.ContainsFunc(r.processes, awaited) {
@@ -130,8 +142,32 @@ func (r *run) stopNodes() error {
 	return r.forEachInParallel(isNode, func(p Process) error { return r.cleanUpAfter(nodes[p.Name]) })
 }
 
-// lookAt kills a node that is not worth waiting for.
+// signalForNodes returns the signal that passes on what this process has been told.
+func (r *run) signalForNodes(waited time.Duration) os.Signal {
+	select {
+	case <-r.GiveUp:
+		return stopsignal.GiveUp
+	default:
+	}
+	if r.Disposable && waited > disposablePatience {
+		return stopsignal.GiveUp
+	}
+	return stopsignal.Stop
+}
+
+// lastAwaited returns what a node's log has last said that its stop waits for, if that is near the log's end.
+func lastAwaited(log string) (why string) {
+	for line := range strings.Lines(tail(log)) {
+		if _, fields, ok := strings.Cut(line, stopsignal.Waits); ok {
+			_, why, _ = strings.Cut(fields, "why=")
+		}
+	}
+	return strings.ReplaceAll(strings.TrimSpace(why), `"`, "")
+}
+
+// lookAt says what a node waits for, and kills one that is not worth waiting for.
 func (r *run) lookAt(n *stoppingNode, look int, waited time.Duration) {
+	awaits := cmp.Or(lastAwaited(n.Log()), n.awaits)
 	why := r.whyHopeless(n.Process)
 	n.hopeless++
 	if why == nil {
@@ -142,9 +178,10 @@ func (r *run) lookAt(n *stoppingNode, look int, waited time.Duration) {
 		n.err = fmt.Errorf("%s could not save, because %w", n.Name, why)
 	case r.Disposable && waited > nodeStopTimeout:
 		n.err = fmt.Errorf("%s did not stop within %s", n.Name, nodeStopTimeout)
-	case look%patientLooks == 0:
-		r.Log.Warn("waiting for a node to save its actors: its log says why, and SIGKILL to it would lose their unsaved work",
-			"process", n.Name, "pid", n.livePID(), "log", n.Log())
+	case look%patientLooks == 0 || awaits != n.awaits:
+		n.awaits = awaits
+		r.Log.Warn("waiting for a node to save its actors: reboot or delete one that is stuck, or press Ctrl-C again to give it up",
+			"process", n.Name, "why", awaits, "pid", n.livePID(), "log", n.Log())
 	}
 	if n.err != nil {
 		n.err = errors.Join(fmt.Errorf("%w, so its actors will resume from their last checkpoints: see %s", n.err, n.Log()), r.kill(n.Process))

@@ -28,8 +28,10 @@ type Config struct {
 	Zones    int               // Zones is how many zones the store servers are dealt out among, or 0 for none.
 	NodeArgs []string          // NodeArgs are more flags for `torpor node`.
 	Flags    map[string]string // Flags are saved, for LastFlags to return.
-	// Disposable is set for the cluster of a test or a benchmark. A node that is slow to stop is then killed.
+	// Disposable is set for the cluster of a test or a benchmark. A node that is slow to stop is then told to give up, and later killed.
 	Disposable bool
+	// GiveUp is closed when a stop is to wait no longer for guests that hang, or that cannot be saved.
+	GiveUp <-chan struct{}
 
 	Check func() error               // Check says what this machine lacks for a node.
 	Clean func(nodeDir string) error // Clean removes what a killed node left behind.

@@ -26,6 +26,8 @@ type Runtime struct {
 	Serve func(*Instance, http.ResponseWriter, *http.Request)
 	// Full makes saves fail.
 	Full atomic.Bool
+	// Refuses makes cuts fail, but those of a halted guest.
+	Refuses atomic.Bool
 	// Stall holds saves up for as long as it is locked.
 	Stall sync.RWMutex
 	// BeforeMove, if set, is called by each Lower and Fill with the rung that it leads to. They return its error.
@@ -283,6 +285,9 @@ func (in *Instance) Cut() (node.Cut, error) {
 	defer in.mu.Unlock()
 	if in.halted.Load() {
 		return cut{in, in.clone(), "", in.tally}, nil
+	}
+	if in.rt.Refuses.Load() {
+		return nil, actor.ErrSaveRefused
 	}
 	return cut{in, in.clone(), Build, in.tally}, nil
 }

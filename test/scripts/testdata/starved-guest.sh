@@ -7,7 +7,7 @@ set -u
 dir=$(mktemp -d)
 bin/torpor up --dir "$dir/cluster" --port 0 --deny-egress 0.0.0.0/0,::/0 >/dev/null 2>&1 &
 up=$!
-trap 'kill $up; wait $up; rm -rf "$dir"' EXIT
+trap 'kill $up; kill -INT $up; wait $up; rm -rf "$dir"' EXIT
 for _ in $(seq 1200); do [ -s "$dir/cluster/cluster.json" ] && break; sleep 0.1; done
 eval "$(bin/torpor env --dir "$dir/cluster")"
 cat >"$dir/guest.py" <<'PY'

@@ -154,7 +154,7 @@ class Cluster:
                 stderr=log,
                 env=self.env,
             )
-        cleanups.append(lambda: (up.terminate(), up.wait()))
+        cleanups.append(lambda: (up.terminate(), up.send_signal(signal.SIGINT), up.wait()))
         self.await_node()
         return up
 

@@ -1,0 +1,63 @@
+//go:build linux
+
+// Package stopsignal tells the signal that begins a stop from the second one, which has it give up what it cannot save.
+package stopsignal
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+)
+
+// `torpor up` passes its two signals on to its nodes as these. They can be repeated, and are not added to any that a node has had already.
+const (
+	Stop   = syscall.SIGUSR1
+	GiveUp = syscall.SIGUSR2
+)
+
+// Waits begins the line in which a node's log names the actors that keep it from stopping.
+const Waits = "the stop waits for actors"
+
+const (
+	// echoWithin is how soon the same signal must come again to count as the first one.
+	// sudo and timeout pass on a signal that the process group has had too, which takes them about a millisecond.
+	echoWithin = 50 * time.Millisecond
+	// leastPatience is how long a stop goes on in the usual way, however early the second signal comes. It is a judgement.
+	leastPatience = 10 * time.Second
+)
+
+// Notify returns a context that ends at the first SIGINT or SIGTERM, and a channel that the second closes.
+// Call it before parent can end by one of those signals, or that one is not counted.
+func Notify(parent context.Context) (stopping context.Context, giveUp <-chan struct{}) {
+	signals := make(chan os.Signal, 8)
+	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM, Stop, GiveUp)
+	return follow(parent, signals)
+}
+
+func follow(parent context.Context, signals <-chan os.Signal) (context.Context, <-chan struct{}) {
+	stopping, stop := context.WithCancel(parent)
+	giveUp := make(chan struct{})
+	go func() {
+		defer stop()
+		var first os.Signal
+		var firstAt time.Time
+		for sig := range signals {
+			stop()
+			switch {
+			case sig == GiveUp: // `torpor up` has been patient already.
+			case sig == Stop, sig == first && time.Since(firstAt) < echoWithin:
+				continue
+			case first == nil:
+				first, firstAt = sig, time.Now()
+				continue
+			default:
+				time.Sleep(leastPatience - time.Since(firstAt))
+			}
+			close(giveUp)
+			return
+		}
+	}()
+	return stopping, giveUp
+}
