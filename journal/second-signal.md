@@ -1,5 +1,12 @@
 # A stop gives up no work until a second signal
 
+2027-01-10. Status: in use.
+
+A stop rolled back an actor that could not be saved, and cut slow requests, after about 30 s.
+Now it names the actors that it waits for, and gives up only at a second signal. The price is that a script must send one if a guest hangs.
+
+    go test ./internal/daemon -run TestAStopGivesUpNoWorkByItself
+
 ## The problem
 
 A stop rolled back an actor whose saves were refused after 30 s ([KB-3](bugs/KB-3.md)). A stop of the whole cluster cut a request after 35 s, and lost its timers ([NEW-132](bugs/NEW-132.md)).

@@ -56,7 +56,8 @@ var groups = []group{
 	}},
 	{"client", []string{"agent/protocol", "agent/tree", "support/wait", "support/textfile"}},
 	{"builder", []string{"client", "template", "support", "agent/protocol", "agent/step"}},
-	{"admin", []string{"client", "registry", "storage", "sandbox", "template", "auth", "policy", "support/wait", "support/textfile"}},
+	{"admin", []string{"client", "registry", "storage", "sandbox", "template", "auth", "policy", "support/wait", "support/textfile",
+		"support/stopsignal"}},
 }
 
 // unrestricted lists the folders whose packages may import anything. No group may import them.

@@ -193,6 +193,9 @@ func EncodeLogEntry(entry ownership.LogEntry) []byte {
 	for _, id := range entry.IDs {
 		e.entry(id)
 	}
+	if entry.Order != (actor.Order{}) {
+		e.order(entry.Order)
+	}
 	return e.Writer
 }
 
@@ -206,6 +209,9 @@ func decodeLogEntry(h actor.Holder, encoded []byte) (entry ownership.LogEntry, e
 	entry.Epoch = actor.Epoch(d.number())
 	for range d.Len() {
 		entry.IDs = append(entry.IDs, d.entry())
+	}
+	if d.more() {
+		entry.Order = d.order()
 	}
 	return entry, d.finish(kv)
 }

@@ -31,7 +31,8 @@ func (rr *routedRequest) reserve(ctx context.Context, at *route) {
 		Record:  at.rec,
 		Router:  r.cfg.Self.Boot,
 		Counter: rr.place.Counter,
-		Age:     time.Since(rr.Arrived),
+		Age:     time.Since(rr.complete),
+		Sent:    uptime(),
 		Wait:    time.Until(rr.deadline),
 	}
 	go func() {

@@ -35,3 +35,8 @@ The exception is a wake that only an interim segment has. Each answer then reads
 
 The new test passed, and so did six of the router's that count reads, silence the registry or stall the catalog. `TestEveryBugStillApplies` failed at 8eca31fd, since a planted bug names the line that the fix replaced.
 The rest is from reading. No cluster, race detector or run without the fix was tried.
+
+## The rest of the fix
+
+An answer still named the older checkpoint if one read of the catalog's mark took over 0.5 s. It now waits with no limit, for a fresh mark or for the pause's commit (`completeCheckpoint`).
+A first answer waits for the catalog anyway, so that costs time only under an interim segment. `TestTheAnswerAfterAPauseNamesItsCheckpointThoughTheRegistryIsSlow` is no longer marked.

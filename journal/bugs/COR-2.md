@@ -1,6 +1,6 @@
 # COR-2. Requests that wait behind a move run out of order
 
-It is fixed for a move that a client asks for, and open for a drain.
+This bug is fixed: see [order by refusal](../order-by-refusal.md). What follows was written before that.
 
 ## How it showed
 
@@ -25,7 +25,7 @@ On three nodes, 23 rounds of 40 were out of order before, and none of 40 after.
 
 It is that of REC-9. A router that needs over 250 ms to follow can be passed, and so can the move itself if its wake has not begun in 500 ms.
 
-## What is open
+## What was left open
 
 An actor also changes nodes in a drain, a stop, or when its node has no worker. With a drain in place of the move, 3 rounds of 48 were out of order.
 
@@ -37,7 +37,7 @@ Two designs were worked through, and not built.
 ## Test
 
     go test ./internal/router -run TestRequestsKeepTheirOrderThroughAMove
-    KNOWN_BUGS=fail go test ./internal/router -run TestRequestsKeepTheirOrderThroughADrain
+    go test ./internal/router -run TestRequestsKeepTheirOrderThroughADrain
 
 The first replaces a marked test of the same name. That stalled the move's router for 5 s and left the wait at 500 ms, so no fix within REC-9's bound could pass it.
 The new one lengthens the wait, as REC-9's does, and fails if either of the two waits is taken out.

@@ -1,5 +1,7 @@
 # COR-3. A pipelined request runs after a later one of another router
 
+This bug is fixed: see [order by refusal](../order-by-refusal.md). What follows was written before that.
+
 ## How it showed
 
 A model that recorded clients sent two requests on one connection, of which the first was slow. A third reached another router 500 ms later, and ran before the second, in 12 rounds of 12.
@@ -9,7 +11,7 @@ With a connection for each, that happened in none of 6.
 
 A router reads a pipelined request only after the answer before it, so the request reserves no place. The router refuses it if a later one of its own has gone ahead, but knows nothing of other routers'.
 
-## Why it is open
+## Why it was left open
 
 Later requests cannot wait for it, since the answer before it may take any time, or depend on them. So it can only be refused, or run late.
 
@@ -33,7 +35,7 @@ A pipelined request arrives, for other routers, when the answer before it ends. 
 
 ## Test
 
-    sudo make test KNOWN_BUGS=fail TESTS='-run TestAnotherRoutersRequestPassesNoPipelinedOne ./test'
+    sudo make test TESTS='-run TestAnotherRoutersRequestPassesNoPipelinedOne ./test'
 
 ## Cost
 

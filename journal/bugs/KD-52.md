@@ -1,6 +1,6 @@
 # KD-52. A stall that is shorter than the lease can cost a rollback
 
-This follows from promise 346, and stays.
+This bug is fixed.
 
 ## How it showed
 
@@ -12,14 +12,16 @@ Promise 346 has a node that stalls lose its actors after half of its lease. At t
 
 ## Fix
 
-None is possible while that promise stands. What can be avoided is a verdict on a node that is only busy, so we counted those in [the eleventh check](../promises-check.md#the-eleventh-check).
-There was none: each verdict fell on a node that the check had frozen or cut off. But no verdict is given on a swamped machine, and most of that check's load ran on one.
+We first wrote that none was possible while promise 346 stood. But that promise need not treat all actors alike: to take a saved one early loses nothing.
+An accusation now deletes the node's key, and leaves its heartbeat to run out. While that lasts, `Steps.Reap` takes only the actors that have nothing unsaved, by the record and the sealed log. A process that dies still loses all at once.
+
+To give no early verdict at all would have been simpler, and would have doubled the wait of the saved actors too.
 
 ## Test
 
-The check's rule `silent-node-is-not-given-up-too-early` wants no rollback within two fifths of the lease.
-`TestAStallThatIsShorterThanTheLeaseBringsNoAccusation` is marked, and shows the accusation. It cannot pass while that promise stands.
+`TestAnAccusedNodeKeepsItsUnsavedActorsForTheWholeLease`. The check's rule `silent-node-is-not-given-up-too-early` now wants no rollback within 4 s, where it had 2 s.
 
 ## Cost
 
-None.
+When a machine dies or is cut off, its actors with unsaved work are taken over after the whole lease of 5 s, and not after 2.3 s. Those are the actors that have had a request since their last checkpoint, and so the busy ones.
+In a freeze of 4.2 s, an unsaved actor was rolled back in both of two runs before the change. After it, in two runs, it answered at the thaw with its work, and a saved actor answered from another node after 2.7 and 3.2 s.

@@ -1688,8 +1688,8 @@ var stepBugs = []bug{
 		step:  "deliver: the guest sees a request only after the step",
 		test:  "TestNothingOfAFencedIncarnationGetsOut/delivery",
 		in:    "deliver",
-		sound: `if !a.apply(ownership.Deliver(inc.rec, entries...)) {`,
-		broken: `if rec, _, err := a.node.cfg.Registry.Apply(a.node.ctx, ownership.Deliver(inc.rec, entries...)); err == nil {
+		sound: `if !a.apply(ownership.Deliver(rec, entries...)) {`,
+		broken: `if rec, _, err := a.node.cfg.Registry.Apply(a.node.ctx, ownership.Deliver(rec, entries...)); err == nil {
 			inc.rec = rec
 		} else if false {`,
 	},

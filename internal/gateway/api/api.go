@@ -369,7 +369,7 @@ func (s *server) report(w http.ResponseWriter, r *http.Request, err error) {
 		// The delay is random, so that clients who were refused together do not all come back together.
 		w.Header().Set("Retry-After", strconv.Itoa(1+rand.IntN(2)))
 	}
-	if errors.Is(err, router.ErrCreatedSince) {
+	if errors.Is(err, router.ErrCreatedSince) || actor.WasPassed(err) {
 		w.Header().Set("Retry-After", "0")
 	}
 	if code == actor.Unauthenticated {

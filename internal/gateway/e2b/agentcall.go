@@ -191,6 +191,7 @@ func (c *agentCall) send(ctx context.Context, req peer.Request, emit func(peer.E
 	routed := requestFor(ctx, c.ws, req)
 	begun := false
 	routed.ArrivalOrder = c.conn
+	routed.MayBePassed = true
 	if !c.evenIfPaused {
 		// Only a call's first request may end a pause. A pause ends every stream that began before it.
 		routed.BeforeWake = c.wakeCheck(c.ws.ID, c.conn != nil && !req.Resumable)

@@ -1,5 +1,7 @@
 package checker
 
+import "time"
+
 // checkOrder is promise 4: an id is delivered at most once, and requests keep their order.
 func (l *actorHistory) checkOrder() {
 	first := map[string]*linkNode{}
@@ -26,10 +28,17 @@ func (l *actorHistory) checkOrder() {
 		}
 		byRouter[n.op.Router] = append(byRouter[n.op.Router], n)
 	}
+	gap := transit
+	if l.h.Run.Strict {
+		gap = orderGap
+	}
 	for _, n := range l.requests {
 		if list := byRouter[n.op.Router]; list[0] == n {
-			l.routerKeepsOrder(list)
+			l.keepsOrder(list, gap)
 		}
+	}
+	if l.h.Run.Strict && len(l.requests) > 0 { // Two routers' times each have a kernel's tick and a transit in them.
+		l.keepsOrder(l.requests, 2*orderGap)
 	}
 }
 
@@ -38,13 +47,8 @@ func usesUpID(op *Op) bool {
 	return op.Code == "interrupted" || op.Code == "rolled_back" || op.Code == "already_ran"
 }
 
-// routerKeepsOrder checks that no request overtook one that the same router had received earlier. Its argument has the
-// requests that came through one router, sorted by seq.
-func (l *actorHistory) routerKeepsOrder(requests []*linkNode) {
-	gap := transit
-	if l.h.Run.Strict {
-		gap = orderGap
-	}
+// keepsOrder checks that none of some requests, which are sorted by seq, overtook one that had come over a gap earlier.
+func (l *actorHistory) keepsOrder(requests []*linkNode, gap time.Duration) {
 	latest := requests[0].op
 	for _, n := range requests[1:] {
 		op := n.op
@@ -52,7 +56,7 @@ func (l *actorHistory) routerKeepsOrder(requests []*linkNode) {
 			latest = op
 		} else if op.Wrote > 0 && latest.Sent > op.Wrote+gap+l.h.lag(op.Wrote, latest.Sent) &&
 			!l.h.stalled(op.Router, op.Sent, latest.Sent) {
-			l.fail(ErrOrder, "%s overtook %s, which the same router had first", latest, op)
+			l.fail(ErrOrder, "%s overtook %s, which had come first", latest, op)
 		}
 	}
 }

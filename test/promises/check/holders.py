@@ -188,7 +188,7 @@ def freeze_leader_under_held_actors(f, noted):
 
 @fault("harmful")
 def silent_nodes_on_a_calm_machine(f, noted):
-    """A node stalls for less than two fifths of its lease. Then one is cut off, and one is frozen. A swamped machine gives no early verdict."""
+    """Nodes stall for less than the lease. Then one is cut off, and one is frozen. A swamped machine gives no early verdict."""
     silence_nodes(f, noted, loaded=False)
 
 
@@ -199,16 +199,23 @@ def silent_nodes_under_load(f, noted):
 
 
 def silence_nodes(f, noted, loaded):
-    """Each node has two actors with unsaved work. One has a checkpoint to wake from, and the other is so new that it must boot again."""
+    """Each node has two actors with unsaved work. One has a checkpoint to wake from, and the other is so new that it must boot again.
+
+    A third has nothing unsaved.
+    """
     load, cores, deadline = f.load, len(os.sched_getaffinity(0)), time.time() + (0 if loaded else CALMING)
-    for how, seconds in (("stalled", 1.5), ("cut off", 6), ("frozen", 6)):
+    for how, seconds in (("stalled", 1.5), ("stalled", 3.5), ("cut off", 7), ("frozen", 7)):
         node, other = f.dice.sample(f.cluster.nodes, 2)
         time.sleep(STEADY)
         wait_until(lambda: os.getloadavg()[0] < 1.75 * cores, deadline - time.time(), 1)
         saved, = start_holds(f, node, [how]).values()
         load.request(saved, durable=True)
         subjects = [saved, *start_holds(f, node, [how]).values()]
-        last_answers = [load.request(subject, node=other) for subject in subjects]
+        idle = f"idle-{load.new_id()}"
+        load.create(idle)
+        load.insist(lambda: load.act("resume", idle, "?node=" + node.name))
+        subjects.append(idle)
+        last_answers = [load.request(subject, node=other, durable=subject == idle) for subject in subjects]
         calls = [lambda: load.each(lambda subject: load.attempt(subject, {}, load.new_id(), node=other, wait=3), subjects)] * int(seconds * 5)
         with noted():
             with f.cut(node, ["in", "out"]) if how == "cut off" else f.frozen(node):
@@ -219,5 +226,6 @@ def silence_nodes(f, noted, loaded):
             calling.join()
         for subject, before in zip(subjects, last_answers):
             load.request(subject)
-            f.recorder.write("silence", how=how, before=before["n"], began=f.began, struck=struck, ended=healed, swamped=swamped)
+            f.recorder.write("silence", how=how, before=before["n"], began=f.began, struck=struck, ended=healed, swamped=swamped,
+                             unsaved=subject != idle)
             load.delete(subject)
