@@ -167,6 +167,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 
 - [deploying](deploying.md): following the deployment guide under systemd, on five machines.
 - [order-by-refusal](order-by-refusal.md): how requests at different routers keep their order.
+- [short-machine](short-machine.md): guests are stopped and parked when the machine is short of RAM.
 - [second-signal](second-signal.md): a stop gives up no work until a second signal.
 - [drain](drain.md): restarting nodes in turn with no loss, and failover when the registry's leader dies too.
 - [waiting](waiting.md): giving up the worker in the middle of a request, time slices, and leaving a node between two outbound calls.

@@ -90,7 +90,7 @@ func (d *daemon) isStrained() bool { return d.liveHeap.Load() > d.strainedHeap()
 // spares returns how many sandboxes are started ahead of need: one for each worker, as far as the RAM allows, and at most 16.
 func (d *daemon) spares() int { return int(min(int64(d.Workers), 16, 1+d.Memory/(256<<20))) }
 
-// startMemoryBound gives the guests what the rest of the node leaves of its bound.
+// startMemoryBound gives the guests what the rest of the node leaves of its bound, or what the machine has room for if that is less.
 func (d *daemon) startMemoryBound() {
 	network.SetFlowMemory(d.flowMemory())
 	var own atomic.Int64
@@ -99,7 +99,9 @@ func (d *daemon) startMemoryBound() {
 		d.shareCache(lowered)
 		d.limitHeap()
 		own.Store(d.ownMemory())
-		forGuests := max(d.Memory-own.Load(), min(d.Memory, minGuestMemory))
+		room := max(d.runtime.Sandboxes.Room(d.node.GuestBytes()), minGuestMemory)
+		d.node.SetMachineRoom(room)
+		forGuests := min(max(d.Memory-own.Load(), min(d.Memory, minGuestMemory)), room)
 
 		// The templates' cached files are the guests' too, and may take up to half of their part.
 		d.runtime.Templates.Shrink(forGuests / 2)

@@ -29,7 +29,7 @@ type hogCluster struct {
 	bystander string // bystander is the name of a template.
 }
 
-func newHogCluster(t *testing.T, memory int64, threads int) hogCluster {
+func newHogCluster(t *testing.T, memory int64, threads int, flags ...string) hogCluster {
 	own, err := cgroup.Own()
 	rig.Check(t, err)
 	machine := own.Child(rig.NewName(filepath.Base(scratch)))
@@ -44,7 +44,7 @@ func newHogCluster(t *testing.T, memory int64, threads int) hogCluster {
 	rig.Check(t, rig.WriteCgroupLauncher(launcher, machine.JoinFiles()))
 
 	r := hogCluster{machine: machine, testCluster: newCluster(t, localcluster.Options{Program: launcher, Nodes: 1, Workers: 4,
-		Args: []string{"--node-memory", "1GiB", "--node-cache", "256MiB", "--checkpoint-every", "1s"}})}
+		Args: append([]string{"--node-memory", "1GiB", "--node-cache", "256MiB", "--checkpoint-every", "1s"}, flags...)})}
 	r.node = r.Info().Role(localcluster.RoleNode)[0]
 	r.bystander = r.template(t, client.Spec{Memory: 128 * mib, Disk: 64 * mib, AllowEgress: []string{site}})
 	return r

@@ -9,6 +9,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -205,4 +206,22 @@ func TestASmallMachine(t *testing.T) {
 	r.attack(t, "anonymous", template, func(_ *testing.T, a actor) { a.dies("/anonymous?n=1500", "machine had no more") })
 	r.attack(t, "unmapped", template, func(_ *testing.T, a actor) { a.dies("/unmapped?n=1500", "machine had no more") })
 	r.attack(t, "woken", template, func(_ *testing.T, a actor) { a.sleeps(); a.dies("/anonymous?n=1500", "machine had no more") })
+}
+
+// The node's bound is far above what its machine has. Each guest fits alone, and the four do not.
+func TestGuestsTakeTurnsOnAMachineThatIsShortOfMemory(t *testing.T) {
+	t.Parallel()
+	r := newHogCluster(t, 1536*mib, 3000, "--node-memory", "8GiB")
+	template := r.template(t, client.Spec{Memory: 1 << 30, Disk: 64 * mib})
+	var all sync.WaitGroup
+	for range 4 {
+		a := r.actor(t, template)
+		a.must("/http/poured")
+		all.Go(func() {
+			if body, err := a.post("/http/anonymous?n=450"); err != nil || !strings.Contains(body, "done") {
+				t.Errorf("a guest that kept to its limit gave %.300q, %v", body, err)
+			}
+		})
+	}
+	all.Wait()
 }

@@ -19,6 +19,8 @@ import (
 const (
 	// growthSlack is how much an actor may grow by without counting as having grown.
 	growthSlack = 8 << 20
+	// leastToAwait is how much an actor must be able to give up, for another to be stopped until it has.
+	leastToAwait = 32 << 20
 	// stopFor is how long a stopped actor waits for cheaper ways to free RAM, before it steps aside.
 	stopFor = time.Second
 	// overFor is how long the node may stay over its bound before actors step aside that have not grown.
@@ -28,6 +30,8 @@ const (
 // overrun is the part of a tally that says who is kept from running while the node is over its bound.
 type overrun[K comparable] struct {
 	grown []*entry[K] // These actors are stopped because they have grown. The smallest is first.
+	// awaitsRoom is the largest that has grown, if it is stopped until the others have made room. It does not step aside.
+	awaitsRoom *entry[K]
 	// allWait is set if no stopped actor may go on until they have been lowered, since any other might grow as well.
 	allWait bool
 	// holdsWakes is set if wakes wait for the backlog.
@@ -41,12 +45,28 @@ func (e *entry[K]) hasGrown() bool {
 	return stoppable && e.Rung == Frozen && e.Bytes > max(e.admitted, e.withinBound)+growthSlack
 }
 
-// findGrown decides which actors must stop growing.
-func (t *Table[K]) findGrown(c *tally[K], now time.Time) {
-	var bytes int64
+// Held returns the RAM of all the actors.
+func (t *Table[K]) Held() (bytes int64) {
 	for _, e := range t.entries {
 		bytes += e.Bytes
 	}
+	return bytes
+}
+
+// SetMachineRoom says how much RAM the machine has for actors. The bound may be passed, but far past this a guest loses a process.
+func (t *Table[K]) SetMachineRoom(bytes int64) { t.machineRoom = bytes }
+
+// othersCanMakeRoom reports whether any other actor has RAM that it can be made to give up.
+func (t *Table[K]) othersCanMakeRoom(e *entry[K]) bool {
+	return slices.ContainsFunc(t.entries, func(other *entry[K]) bool {
+		movable := !other.Awake || other.Idle || other.lowerable() || other.MayAwaitSave || other.Moving.Lowers()
+		return other != e && other.Rung == Frozen && movable && !other.Pinned && other.Bytes > other.Floor+leastToAwait
+	})
+}
+
+// findGrown decides which actors must stop growing.
+func (t *Table[K]) findGrown(c *tally[K], now time.Time) {
+	bytes := t.Held()
 	if bytes <= t.memory {
 		t.overSince = time.Time{}
 		for _, e := range t.entries {
@@ -71,6 +91,9 @@ func (t *Table[K]) findGrown(c *tally[K], now time.Time) {
 		c.allWait = slices.ContainsFunc(c.grown, func(e *entry[K]) bool { return e.MayStepAside })
 	case !largest.Pinned: // What a pinned actor writes to its files may stay in RAM too, and its own limit does not bound that.
 		c.grown = c.grown[:len(c.grown)-1]
+		if t.machineRoom > 0 && bytes > t.machineRoom && t.othersCanMakeRoom(largest) {
+			c.awaitsRoom = largest
+		}
 	}
 	for _, e := range c.grown {
 		e.stoppedAt = cmp.Or(e.stoppedAt, now)
@@ -79,7 +102,7 @@ func (t *Table[K]) findGrown(c *tally[K], now time.Time) {
 
 // mustNotGrow reports whether an actor that is in RAM gets no worker, because the node is over its bound.
 func (c *overrun[K]) mustNotGrow(e *entry[K]) bool {
-	return e.Awake && c.allWait || slices.Contains(c.grown, e)
+	return e.Awake && c.allWait || e == c.awaitsRoom || slices.Contains(c.grown, e)
 }
 
 // stopGrown stops the actors that have grown, and has them step aside until the node will be within its bound.
@@ -94,6 +117,9 @@ func (t *Table[K]) stopGrown(c *tally[K], now time.Time) {
 		} else {
 			bytes += e.Bytes
 		}
+	}
+	if c.awaitsRoom != nil {
+		c.awaitsRoom.turn.Withheld = true
 	}
 	for _, e := range c.grown {
 		e.turn.Withheld = true

@@ -161,3 +161,17 @@ func TestACrowdThatGrowsAtOnceTakesTurns(t *testing.T) {
 		}
 	}
 }
+
+func TestOnAFullMachineTheLargestWaitsForTheOthersToMakeRoom(t *testing.T) {
+	table := grownTable(func(*State) {}, 200, 250, 300)
+	table.SetMachineRoom(1000 * mib)
+	table.Plan(start.Add(stopFor))
+	if got := table.Turn("2"); !got.Withheld || got.StepAside {
+		t.Errorf("the largest has the turn %+v", got)
+	}
+	table.Update("0", State{})
+	table.Plan(start.Add(2 * stopFor))
+	if got := table.Turn("2"); got.Withheld {
+		t.Errorf("once there is room, the largest has the turn %+v", got)
+	}
+}

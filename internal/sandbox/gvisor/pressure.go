@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
@@ -35,7 +36,8 @@ const checkPoolEvery = 32 << 20
 // so this only bounds what a sentry that does not answer can do. It is a guess, far above what we have seen.
 const killProcessTimeout = 10 * time.Second
 
-// killIfFull has the guest that is most to blame lose its largest process, for as long as the pool is about to run out of memory. The
+// killIfFull is for what the node cannot mend by keeping its guests within Room, such as one guest that is larger than the machine.
+// It has the guest that is most to blame lose its largest process, for as long as the pool is about to run out of memory. The
 // kernel would kill too, but only a whole sandbox, and only after it has evicted every program's text, which it may
 // read in and evict again for minutes. journal/hogs.md has the measurements.
 func (p *Pool) killIfFull() {
@@ -76,30 +78,53 @@ func (s *Sandbox) noteGrowth(bytes int64) {
 // victimIfFull returns the guest that is most to blame for a full pool, or nil if the pool has enough left.
 // What a guest has just grown by counts four times, so one that keeps its size goes first only if it is far larger.
 func (p *Pool) victimIfFull() (victim *Sandbox) {
-	const perSandbox = 9 << 20 // This is about what a sandbox holds besides its guest's memory.
-	p.mu.Lock()
-	live := slices.Collect(maps.Keys(p.live))
-	p.mu.Unlock()
-	var most, sum int64
-	for _, s := range live {
-		if !s.started.Load() || s.Err() != nil {
-			continue
-		}
-		resident, _ := s.pager.Size()
-		sum += resident + perSandbox
+	sizes, sum := p.sizes()
+	if sum <= p.fullMark() {
+		return nil
+	}
+	var most int64
+	for s, resident := range sizes {
 		if blame := resident + 3*min(s.recentGrowth(), resident); blame > most {
 			victim = s
 			most = blame
 		}
 	}
-	capacity := p.capacity.Bytes
-	margin := min(max(capacity/16, 128<<20), capacity/4)
-	if sum <= capacity-margin {
-		return nil
-	}
 	return victim
 }
 
+// sizes returns the RAM of each guest, and that of all with their sandboxes.
+func (p *Pool) sizes() (sizes map[*Sandbox]int64, sum int64) {
+	const perSandbox = 9 << 20 // This is about what a sandbox holds besides its guest's memory.
+	p.mu.Lock()
+	live := slices.Collect(maps.Keys(p.live))
+	p.mu.Unlock()
+	sizes = make(map[*Sandbox]int64, len(live))
+	for _, s := range live {
+		if s.started.Load() && s.Err() == nil {
+			sizes[s], _ = s.pager.Size()
+			sum += sizes[s] + perSandbox
+		}
+	}
+	return sizes, sum
+}
+
+// fullMark is the size past which the pool is full.
+func (p *Pool) fullMark() int64 {
+	capacity := p.capacity.Bytes
+	return capacity - min(max(capacity/16, 128<<20), capacity/4)
+}
+
+// Room returns how much RAM the guests should hold at most, for none to lose a process. held is what they hold now.
+// It allows for other programs on the machine, and leaves guests something to grow by until the node has stopped them.
+func (p *Pool) Room(held int64) int64 {
+	const mostSlack = 4 << 30 // Sixteen guests that each take a GiB a second need this until they are stopped.
+	room := p.fullMark()
+	fs, _ := procfs.NewDefaultFS()
+	if info, err := fs.Meminfo(); err == nil && info.MemAvailableBytes != nil {
+		room = min(room, held+int64(*info.MemAvailableBytes))
+	}
+	return room - min(room/3, mostSlack)
+}
 // setOOMScore tells the host's kernel to kill the largest guest first, if it must kill. By itself it goes by what a
 // process has mapped, and a guest can hold any amount with none of it mapped.
 func (s *Sandbox) setOOMScore(resident int64) {
