@@ -36,11 +36,13 @@ func (d *daemon) startRepair(context.Context) error {
 	proof := &gc.Proof{Check: d.checkBeforeDeleting}
 	detector := gc.NewDetector(d.registry, cold.Impatient(d.tiered), d.packKey)
 	detector.Proof = proof
+	detector.StandIn, _ = d.nodeRuntime.(gc.StandIn)
 	collecting := gc.Config{
 		Registry: d.registry,
 		Store:    d.store,
 		Key:      d.packKey,
 		Proof:    proof,
+		StandIn:  detector.StandIn,
 		Self:     d.Name,
 		Nodes:    nodes,
 		Stats:    collected,

@@ -13,6 +13,9 @@ import (
 // model knows which answers one actor may give. Its client sends one request at a time.
 type model struct {
 	id string
+	// node is the number of the node that last answered, or -1. touched is set if the current request has met a node that is down.
+	node    int
+	touched bool
 	// These three are the counters of the last answer.
 	seq, epoch, rollbacks uint64
 	// states lists the states that the actor may be in, oldest first. The first is the newest that a checkpoint is known to hold.
@@ -27,7 +30,7 @@ type state struct {
 	epoch uint64 // epoch is the one in which the state was reached, or zero if that is not known.
 }
 
-func newModel(id string) *model { return &model{id: id, states: []state{{}}} }
+func newModel(id string) *model { return &model{id: id, node: -1, states: []state{{}}} }
 
 // unanswered notes a request that may have run, and will never be answered.
 func (m *model) unanswered(key string) {

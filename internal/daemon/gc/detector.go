@@ -25,6 +25,9 @@ const (
 type Detector struct {
 	Proof *Proof // Proof is set before the first call of Dead.
 
+	// StandIn is as in Config.
+	StandIn StandIn
+
 	registry *registry.Registry
 	store    store.Store
 	key      *checkpoint.Key
@@ -121,7 +124,7 @@ func (d *Detector) dropped(ctx context.Context, o *owner, id actor.PackID, wasFo
 	if o.named == nil {
 		named := map[actor.PackID]bool{}
 		for _, root := range roots {
-			packs, err := checkpoint.Packs(ctx, d.store, d.key, root)
+			packs, err := packsOf(ctx, d.StandIn, d.store, d.key, root)
 			if err != nil {
 				return false, err
 			}

@@ -110,6 +110,9 @@ func (rt *runtime) StartHalted(ctx context.Context, rec actor.Record, t actor.Te
 	return g, err
 }
 
+// Packs implements gc.StandIn.
+func (rt *runtime) Packs(root actor.Root) []actor.PackID { return []actor.PackID{root.Pack} }
+
 func (rt *runtime) NewestBuild() string       { return build }
 func (rt *runtime) HasBuild(name string) bool { return name == build }
 
