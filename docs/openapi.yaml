@@ -889,7 +889,7 @@ paths:
       summary: Whether a load balancer should use this node
       security: []
       responses:
-        "200": {description: It is neither drained nor stopping.}
+        "200": {description: "It is not drained, stopping or cut off from the store or the registry."}
         default: {$ref: "#/components/responses/Problem"}
 
   /metrics:

@@ -241,4 +241,6 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [fleet-collapse](fleet-collapse.md): why a fleet of 1,000 nodes collapses.
 - [full-count](full-count.md): the steps of the run at the full count.
 - [fleet-costs](fleet-costs.md): what 1,000 nodes cost at rest, and after an outage.
+- [outages-make-no-work](outages-make-no-work.md): fewer connections and takeovers while the store is down, and a mended fleet.
+- [partial-cuts](partial-cuts.md): a node that cannot serve takes no wakes.
 - [final-figures](final-figures.md): the figures of format 6.

@@ -167,6 +167,9 @@ type daemon struct {
 	vault *vault.Vault
 	proxy *headerproxy.Proxy
 
+	// inTouch is set if the node reached the store and the registry at its last look. See cut_off.go.
+	inTouch atomic.Bool
+
 	// runtime is nil if Config.StandIn is set. nodeRuntime is what the node uses: runtime, or its stand-in.
 	runtime     *instance.Runtime
 	nodeRuntime node.Runtime
@@ -253,6 +256,7 @@ func (d *daemon) start(ctx context.Context) error {
 		d.startRouter,
 		d.startLog,
 		d.startRepair,
+		d.startReachWatch,
 		d.exportGauges,
 		d.startBaseTemplate,
 		d.startCooling,

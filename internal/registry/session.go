@@ -278,6 +278,13 @@ func (s *Session) Recovering() bool {
 	return s.since == 0 || s.beatsToRecover > 0 || s.overdueLocked() || time.Since(s.lapsed) < leastRecovery
 }
 
+// Unheard reports whether the session has no lease, or has had no answer to its last two heartbeats.
+func (s *Session) Unheard() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.since == 0 || time.Since(s.renewed) > s.ttl*5/(2*beatsPerLease)
+}
+
 // overdueLocked reports whether the lease has gone unrenewed for so long that the same stall may have ended another node's.
 func (s *Session) overdueLocked() bool { return time.Since(s.renewed) > s.ttl*2/3 }
 

@@ -90,10 +90,10 @@ type Config struct {
 	MayStop func(ctx context.Context, machine, zone string) ([]actor.Member, []string, error)
 	// CheckCopies says why not, unless a census that begins now finds every pack with all its copies.
 	CheckCopies func(context.Context) error
-	// Draining reports whether this node is on its way out.
-	Draining func() bool
-	Metrics  *metrics.Metrics
-	Log      *slog.Logger
+	// WhyNotReady says why a load balancer should use another node. It is empty if this one is ready.
+	WhyNotReady func() string
+	Metrics     *metrics.Metrics
+	Log         *slog.Logger
 }
 
 type server struct {

@@ -142,8 +142,10 @@ func (s *server) probe(w io.Writer, r *http.Request) error {
 	if err := checkQuery(r, nil); err != nil {
 		return err
 	}
-	if r.URL.Path == "/readyz" && s.Draining() {
-		return actor.Errorf(actor.NotDelivered, "this node is draining: use another")
+	if r.URL.Path == "/readyz" {
+		if why := s.WhyNotReady(); why != "" {
+			return actor.Errorf(actor.NotDelivered, "%s: use another", why)
+		}
 	}
 	_, _ = io.WriteString(w, "ok\n")
 	return nil

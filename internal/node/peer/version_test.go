@@ -64,6 +64,8 @@ func describeProtocol() []string {
 		PermitsQuestion.shape(),
 		OutputQuestion.shape(),
 		HeldQuestion.shape(),
+		ReachQuestion.shape(),
+		RelayQuestion.shape(),
 		HoldingQuestion.shape(),
 		HoldingNotice.shape(),
 		ReportQuestion.shape(),
