@@ -26,7 +26,8 @@ func TestANodeStandsBackOnlyForAFaultOfItsOwn(t *testing.T) {
 			return true, nil
 		}
 	)
-	nothing, store, registry := peer.Reach{}, peer.Reach{Store: true}, peer.Reach{Registry: true}
+	nothing := peer.Reach{}
+	store, registry := peer.Reach{Store: true}, peer.Reach{Registry: true}
 	for name, c := range map[string]struct {
 		lost, still peer.Reach // still is what the node fails to reach once a witness has answered.
 		witnesses   []witness
