@@ -18,9 +18,9 @@ import (
 //
 // These values are judgements.
 const (
-	// A node that serves looks at what it reaches once in lookEvery. One that has a problem does so once in lookAgainEvery.
-	lookEvery      = time.Second
-	lookAgainEvery = 250 * time.Millisecond
+	// A node that serves looks at what it reaches once in reachEvery. One that has a problem does so once in reachAgainEvery.
+	reachEvery      = time.Second
+	reachAgainEvery = 250 * time.Millisecond
 	// maxWitnesses is how many nodes are asked.
 	maxWitnesses = 3
 )
@@ -79,7 +79,7 @@ func (w reachWatch) askUntilOneReaches(ctx context.Context, witnesses []actor.No
 			}(witnesses[0])
 			witnesses = witnesses[1:]
 			waiting++
-			slow = time.After(lookAgainEvery / 2)
+			slow = time.After(reachAgainEvery / 2)
 		}
 		select {
 		case a := <-answers:
@@ -103,7 +103,7 @@ func (d *daemon) startReachWatch(context.Context) error {
 	d.metrics.Gauge("torpor_cut_off", "1 while this node takes no wakes, because it fails to reach what another node reaches.",
 		func() int64 { return boolToInt(d.node.CutOff().Declines()) })
 	d.background(func(ctx context.Context) {
-		for pause := lookEvery; wait.Sleep(ctx, pause) == nil; {
+		for pause := reachEvery; wait.Sleep(ctx, pause) == nil; {
 			cut := w.look(ctx)
 			if ctx.Err() != nil || d.stopping.Load() { // When the whole cluster stops, the other nodes fall silent.
 				return
@@ -112,9 +112,9 @@ func (d *daemon) startReachWatch(context.Context) error {
 				d.Log.Warn("what this node is cut off from has changed", "registry", cut.Registry, "store", cut.Store, "nodes", cut.Nodes)
 			}
 			d.node.SetCutOff(cut)
-			pause = lookEvery
+			pause = reachEvery
 			if cut.Declines() {
-				pause = lookAgainEvery
+				pause = reachAgainEvery
 			}
 		}
 	})
