@@ -21,6 +21,8 @@ type Members struct {
 	Missing []Member `json:"missing,omitempty"`
 	// Obstacles is set only by MayStop and Census, and has the reasons against Ready that no member shows.
 	Obstacles []string `json:"obstacles,omitempty"`
+	// Unreleased is set in a restored cluster that fires no timers or webhooks yet. It does not count for Ready.
+	Unreleased bool `json:"unreleased,omitempty"`
 }
 
 func nodePath(name string) string { return "/v1/nodes/" + url.PathEscape(name) }

@@ -860,6 +860,7 @@ paths:
                 type: object
                 properties:
                   ready: {type: boolean}
+                  unreleased: {type: boolean, description: "Set in a restored cluster that fires no timers or webhooks yet. It does not count for `ready`."}
                   obstacles: {type: array, items: {type: string}, description: "Why the machine or zone may not stop, or what the census has found."}
                   missing:
                     type: array

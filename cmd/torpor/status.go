@@ -35,6 +35,9 @@ func statusCommand() *cobra.Command {
 		if membersErr != nil {
 			found = append(problems(overview.Problems), fmt.Sprintf("the cluster's members could not be examined: %v", membersErr))
 		}
+		if members.Unreleased {
+			found = append(found, "this restored cluster fires no timers or webhooks: unless it is a drill, run `torpor backup release`")
+		}
 		value := map[string]any{"nodes": nodes, "overview": overview, "problems": found}
 		if overviewErr != nil {
 			value["overview"] = nil

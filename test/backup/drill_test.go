@@ -47,8 +47,11 @@ func TestARestoredClusterHoldsTimersExpiriesAndWebhooksUntilItsRelease(t *testin
 	}
 	time.Sleep(3 * time.Second) // A node looks for timers and events four times a second.
 	rig.Equal(t, "whether the timer, the expiry and the webhook have acted", done(), "false false false")
+	saysSo := func() bool { return strings.Contains(r.torpor("status"), "backup release") }
+	rig.Equal(t, "whether the status says so", saysSo(), true)
 
 	r.torpor("backup", "release", "--dir", r.Dir())
+	rig.Equal(t, "whether it still does", saysSo(), false)
 	soon.Eventually(t, func() error {
 		if acted := done(); acted != "true true true" {
 			return errors.New("whether the timer, the expiry and the webhook have acted: " + acted)

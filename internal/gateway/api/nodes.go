@@ -114,6 +114,13 @@ func (s *server) listMembers(w http.ResponseWriter, r *http.Request) error {
 	}
 	unsettled := slices.ContainsFunc(members, func(m actor.Member) bool { return m.Problem != "" })
 	answer := map[string]any{"ready": !unsettled, "members": members, "missing": missing}
+	restored, err := s.Registry.Restored(r.Context())
+	if err != nil {
+		return err
+	}
+	if restored.Held {
+		answer["unreleased"] = true
+	}
 	if census && !unsettled {
 		if err := s.CheckCopies(r.Context()); err != nil {
 			answer["ready"] = false

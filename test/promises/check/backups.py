@@ -21,10 +21,12 @@ def create(cluster: Cluster) -> bool:
     began = time.time()
     done = subprocess.run([cluster.torpor, "backup", "create", destination(cluster), "--dir", cluster.dir, "--rate", "100MiB", "--json"],
                           capture_output=True, text=True, env=ENV, timeout=240)
-    summary = json.loads(done.stdout) if done.returncode == 0 else {}
+    summary = json.loads(done.stdout or "{}")
+    # The command must exit with 1 if it names an actor that it could not save, and must not fail for any other cause.
+    made = bool(summary) and not summary.get("damaged") and done.returncode == (1 if summary.get("unsaved") else 0)
     cluster.recorder.write("backup", began=began, ended=time.time(), unsaved=summary.get("unsaved", []),
-                           problem=f"{done.returncode}: {done.stdout[-1000:]} {done.stderr[-500:]}" if done.returncode else "")
-    return done.returncode == 0
+                           problem="" if made else f"{done.returncode}: {done.stdout[-1000:]} {done.stderr[-500:]}")
+    return made
 
 
 @fault("harmful")
