@@ -118,7 +118,7 @@ type Error struct {
 	Detail string // Detail says what went wrong, for people.
 	Key    string // Key is the request's id, with which it can safely be sent again.
 	Header http.Header
-	// NeedsReboot is set if the actor's memory cannot be restored. A client that retries gives up at once.
+	// NeedsReboot is set if the actor's memory cannot be restored or run. A client that retries gives up at once.
 	NeedsReboot bool
 	// PutBack is set if the whole cluster has gone back to a time before the client's last answer. See Client.AcceptPutBack.
 	PutBack bool

@@ -24,9 +24,12 @@ type Session struct {
 	begun     bool   // begun is set once the first call has read the actor's rollback count.
 	uid       string // uid is the actor's. It does not change once begun is set.
 	rollbacks uint64 // rollbacks is the count that each call expects the actor to have.
-	// accepted has the requests that were lost at that count. A rewind can undo earlier ones than a crash has, so no one seq would do.
-	accepted []SeqRange
+	// accepted has the requests that were undone at that count. A rewind can undo earlier ones than a crash has, so no one seq would do.
+	accepted undone
 }
+
+// undone is an actor's Lost and InPart.
+type undone struct{ lost, inPart []SeqRange }
 
 // Session returns a session with an actor, which begins at its first call. It retries, even if c does not.
 func (c *Client) Session(id string) *Session {
@@ -42,12 +45,14 @@ type RollbackError struct {
 	Rollbacks uint64 // Rollbacks is the actor's count now.
 	// Lost has the requests that were undone, by their Torpor-Seq. It is empty if only work in the background was lost.
 	Lost []SeqRange
+	// InPart has the requests that were undone only in part, as Actor.InPart does. They may be in Lost too.
+	InPart []SeqRange
 	// Restores has the actor's restores from backups. Each has undone any request that came after its backup.
 	Restores []Restore
 	// Err is the error of the call that discovered the rollback. Its code is StateLost if that call was not delivered.
 	Err error
 
-	allLost []SeqRange // allLost also has the requests that the session had accepted before.
+	all undone // all also has the requests that the session had accepted before.
 }
 
 func (e *RollbackError) Error() string {
@@ -56,13 +61,17 @@ func (e *RollbackError) Error() string {
 		return fmt.Sprintf("actor %s has been restored from the backup of %v, and has lost the requests %v and any after %d: %v",
 			e.Actor, last.Backup, e.Lost, last.LastSeq, e.Err)
 	}
+	if len(e.InPart) > 0 {
+		return fmt.Sprintf("actor %s has been rolled back, has lost the requests %v, and has only a part of %v: %v",
+			e.Actor, e.Lost, e.InPart, e.Err)
+	}
 	return fmt.Sprintf("actor %s has been rolled back, and has lost the requests %v: %v", e.Actor, e.Lost, e.Err)
 }
 
 // Unwrap returns e.Err.
 func (e *RollbackError) Unwrap() error { return e.Err }
 
-// Undid reports whether the request that got this answer is among those lost.
+// Undid reports whether any of the work of the request that got this answer is gone. Before you send it again, ask UndidInPart.
 func (e *RollbackError) Undid(answer *Response) bool {
 	if len(e.Restores) > 0 && answer.Number("Torpor-Rollbacks") > e.Rollbacks {
 		return true // The cluster that answered had gone further than the restore could know.
@@ -71,7 +80,13 @@ func (e *RollbackError) Undid(answer *Response) bool {
 	if slices.ContainsFunc(e.Restores, func(r Restore) bool { return r.Undid(seq) }) {
 		return true
 	}
-	return slices.ContainsFunc(e.Lost, func(r SeqRange) bool { return uint64(r.First) <= seq && seq <= uint64(r.Last) })
+	return actor.Among(actor.Seq(seq), e.Lost) || actor.Among(actor.Seq(seq), e.InPart)
+}
+
+// UndidInPart reports whether the guest has the start of a request that Undid reports, and so may have finished it.
+// To send that request again could do its work twice.
+func (e *RollbackError) UndidInPart(answer *Response) bool {
+	return e.Undid(answer) && actor.Among(actor.Seq(answer.Number("Torpor-Seq")), e.all.inPart)
 }
 
 // Accept lets the session go on from where the actor was rolled back to. A later rollback is a new error.
@@ -79,7 +94,7 @@ func (s *Session) Accept(e *RollbackError) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.rollbacks = e.Rollbacks
-	s.accepted = e.allLost
+	s.accepted = e.all
 }
 
 // Call is Client.Call, but a refusal by the runtime is an error. Any answer is the guest's own, whatever its status.
@@ -104,14 +119,14 @@ func (s *Session) Pause(ctx context.Context) (checkpoint uint64, err error) {
 
 // expectedRollbacks returns the rollback count that the next call must find. The first time, it asks the cluster, so that a crash during
 // the very first call is noticed too.
-func (s *Session) expectedRollbacks(ctx context.Context) (rollbacks uint64, accepted []SeqRange, err error) {
+func (s *Session) expectedRollbacks(ctx context.Context) (rollbacks uint64, accepted undone, err error) {
 	s.mu.Lock()
 	begun := s.begun
 	s.mu.Unlock()
 	var a Actor
 	if !begun {
 		if a, err = s.client.Actor(ctx, s.id); err != nil {
-			return 0, nil, err
+			return 0, undone{}, err
 		}
 	}
 	s.mu.Lock()
@@ -120,10 +135,10 @@ func (s *Session) expectedRollbacks(ctx context.Context) (rollbacks uint64, acce
 		s.begun = true
 		s.uid = a.UID
 		s.rollbacks = a.Rollbacks
-		s.accepted = a.Lost
+		s.accepted = undone{a.Lost, a.InPart}
 		id, _ := splitActorPath(actorPath(s.id))
 		if last, known := s.client.routers.seen.lastRollbacks(id); known && last < a.Rollbacks {
-			s.rollbacks, s.accepted = last, nil // The client has yet to be told.
+			s.rollbacks, s.accepted = last, undone{} // The client has yet to be told.
 		}
 	}
 	return s.rollbacks, s.accepted, nil
@@ -157,9 +172,16 @@ func (s *Session) do(ctx context.Context, header http.Header, call func(http.Hea
 	if statusErr != nil || a.UID != s.uid || a.Rollbacks == rollbacks {
 		return nil, errors.Join(err, statusErr)
 	}
-	lost := actor.Without(a.Lost, accepted)
-	restores := restoresSince(a, rollbacks)
-	return nil, &RollbackError{Actor: s.id, Rollbacks: a.Rollbacks, Lost: lost, Restores: restores, Err: err, allLost: a.Lost}
+	return nil, &RollbackError{
+		Actor:     s.id,
+		Rollbacks: a.Rollbacks,
+		// A rewind can undo the rest of a request that was accepted as undone in part.
+		Lost:     actor.Without(a.Lost, actor.Without(accepted.lost, actor.Without(accepted.inPart, a.InPart))),
+		InPart:   actor.Without(a.InPart, accepted.inPart),
+		Restores: restoresSince(a, rollbacks),
+		Err:      err,
+		all:      undone{a.Lost, a.InPart},
+	}
 }
 
 // restoresSince returns the restores that an actor has had since its count of rollbacks was at some number.

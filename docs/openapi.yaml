@@ -225,7 +225,7 @@ paths:
           application/json:
             schema:
               type: object
-              description: It has either a snapshot's name, or the number of a checkpoint that `crash_loop` lists.
+              description: It has either a snapshot's name, or the number of a checkpoint that `crash_loop` lists. That takes an admin's or a tenant's token.
               properties:
                 snapshot: {$ref: "#/components/schemas/Name"}
                 checkpoint: {$ref: "#/components/schemas/Count"}
@@ -997,7 +997,7 @@ components:
               status: {type: integer}
               code: {$ref: "#/components/schemas/Code"}
               detail: {type: string}
-              needs_reboot: {type: boolean, description: "The actor's memory cannot be restored, so a retry is of no use."}
+              needs_reboot: {type: boolean, description: "The actor's memory cannot be restored or run, so a retry is of no use."}
               in_part: {type: boolean, description: "The actor may have finished the request after it was rolled back."}
               put_back: {type: boolean, description: "The cluster has gone back to a time before the call's Torpor-Revision."}
 
@@ -1133,7 +1133,7 @@ components:
              conflict, bad_request, unauthenticated, forbidden, not_found, too_large, port_closed, over_quota]
     Actor:
       type: object
-      required: [id, template, state, node, epoch, checkpoint, rollbacks, lost]
+      required: [id, template, state, node, epoch, checkpoint, rollbacks, lost, in_part]
       properties:
         id: {$ref: "#/components/schemas/Name"}
         template: {$ref: "#/components/schemas/Name"}
@@ -1160,6 +1160,10 @@ components:
             properties:
               first_seq: {$ref: "#/components/schemas/Count"}
               last_seq: {$ref: "#/components/schemas/Count"}
+        in_part:
+          type: array
+          description: The requests in whose middle a crash or a rewind has left the guest. It may have finished them since, even if `lost` has them.
+          items: {$ref: "#/components/schemas/SeqRange"}
         group: {type: array, items: {type: string}, description: The nodes on whose machines its packs belong.}
         build: {type: string, description: "The sandbox build that its memory needs, if it has any."}
         memory: {$ref: "#/components/schemas/Bytes"}
@@ -1179,6 +1183,7 @@ components:
             crashes: {$ref: "#/components/schemas/Count"}
             cause: {type: string}
             next_wake: {type: string, format: date-time}
+            needs_reboot: {type: boolean, description: "It is not woken again, even at `next_wake`, until it is rebooted or rewound."}
             fallbacks:
               type: array
               description: The earlier checkpoints that a rewind can go back to, the newest first.

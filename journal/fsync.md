@@ -109,3 +109,10 @@ Over the 40 pairs of tools' cells, the new time is 0.99 of the old at the median
   That fits the [missed edit](near-timers.md) of that commit, but we did not confirm the cause. No new run failed.
 - **Pauses are longer** for TypeScript, by about 35 ms, and for Python, by about 8 ms. The likely cause is that a guest's [near timers](near-timers.md) now run out first. We did not measure that change alone.
 - **C++'s `test` from RAM is faster,** and we do not know why. That tool took from 95 to 368 ms in a running actor too, so it may be chance.
+
+## The log
+
+A guest printed "committed" after an `fsync`, a client read that in its log, and a crash undid the write. A running guest's log now waits for its syncs, as a stream does.
+So reading it can cost a save, and fails while the store is full. The last output of a crashed guest does not wait, since its rollback is counted by then, and it is what explains the crash.
+
+    go test ./internal/router -run TestASyncThatTheLogHasShownSurvivesACrash

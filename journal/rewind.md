@@ -43,3 +43,11 @@ A hold whose rewind never began [runs out](bugs/KD-60.md). `test/model/pins.pml`
 ## Not done
 
 The timeline calls a rewind a reboot, since its three bits of causes are used up.
+
+## Who may go back to a fallback
+
+A token for one actor rewound it to a fallback, and read a key that had been erased before that token was made. Such a rewind now needs an admin's or a tenant's token.
+To allow only fallbacks that are younger than the token would need a date on each, and would still let it undo durable work.
+We looked for other ways into the past. Checkpoint 0 is a fallback too. A snapshot is open only to tokens that allow its name, which its maker chose. Forks and exports have only the head.
+
+    sudo go test ./test/front -run TestOnlyAnAdminOrATenantMayRewindToAFallback

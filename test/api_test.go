@@ -76,6 +76,7 @@ func TestRegister(t *testing.T) {
 			"checkpoint": 0,
 			"rollbacks":  0,
 			"lost":       []int{},
+			"in_part":    []int{},
 		}
 		for name, want := range wanted {
 			rig.Equal(t, name, string(marshal(fields[name])), string(marshal(want)))

@@ -72,3 +72,30 @@ func TestAMoveWhoseAnswerIsCutSucceedsUnlessItWasUndone(t *testing.T) {
 		}
 	}
 }
+
+// The input meets a rollback. The command's stream is from before it, and ends well.
+func TestARunWhoseInputMeetsARollbackLeavesThatToBeTold(t *testing.T) {
+	var rollbacks atomic.Uint64
+	router := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		io.Copy(io.Discard, r.Body)
+		count := fmt.Sprint(rollbacks.Load())
+		switch {
+		case r.URL.Path == "/v1/actors/a":
+			fmt.Fprintf(w, `{"rollbacks": %s}`, count)
+		case r.Header.Get("Torpor-Expect-Rollbacks") != count:
+			w.Header().Set("Torpor-Error", client.StateLost)
+			w.WriteHeader(http.StatusPreconditionFailed)
+		case strings.HasSuffix(r.URL.Path, startPath):
+			rollbacks.Add(1)
+			w.Write(protocol.AppendFrame(nil, 0, []byte(`{"seq": 1, "event": {"start": {"pid": 1}}}`)))
+			http.NewResponseController(w).Flush()
+			<-r.Context().Done()
+		}
+	}))
+	defer router.Close()
+	c := New(client.New(router.URL, "token").Retrying(), "a")
+	c.Run(t.Context(), Config{}, strings.NewReader("input"), io.Discard, io.Discard)
+	if err := c.ReadFile(t.Context(), "file", io.Discard); !errors.Is(err, ErrRolledBack) {
+		t.Errorf("the next call gave %v", err)
+	}
+}

@@ -286,9 +286,11 @@ func (c *Client) Run(ctx context.Context, cmd Config, stdin io.Reader, stdout, s
 	}
 	if stdin != nil {
 		go func() {
-			err := p.Feed(stdin)
+			// The command may end just as its input meets a rollback, and nobody then sees that error.
+			input := &Process{PID: p.PID, ctx: client.Unheeded(ctx), stream: p.stream}
+			err := input.Feed(stdin)
 			if err == nil {
-				err = p.CloseStdin()
+				err = input.CloseStdin()
 			}
 			// After an error the input stays open. If it were closed, the command would take a part of it for the whole.
 			if err != nil {

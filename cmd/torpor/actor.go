@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/template/base"
 )
 
@@ -109,11 +110,17 @@ func actorShowCommand() *cobra.Command {
 			for _, restore := range a.Restores {
 				fmt.Fprintln(w, "It", describeRestore(restore))
 			}
-			for _, lost := range a.Lost {
+			for _, lost := range actor.Without(a.Lost, a.InPart) {
 				fmt.Fprintf(w, "A crash lost requests %d to %d\n", lost.First, lost.Last)
+			}
+			for _, part := range a.InPart {
+				fmt.Fprintf(w, "A crash undid only a part of requests %d to %d: check their work before you send them again\n", part.First, part.Last)
 			}
 			if loop := a.CrashLoop; loop != nil {
 				fmt.Fprintf(w, "It crashes at each wake, %d times so far: %q\n", loop.Crashes, loop.Cause)
+				if loop.NeedsReboot {
+					fmt.Fprintf(w, "It is not woken again. To keep its files and start it afresh: torpor actor reboot %s\n", a.ID)
+				}
 				for _, n := range loop.Fallbacks {
 					fmt.Fprintf(w, "To go back to checkpoint %d: torpor actor rewind %s --checkpoint %[1]d\n", n, a.ID)
 				}

@@ -156,8 +156,8 @@ func warnOfRollback(cmd *cobra.Command, c *client.Client, id string, answer *cli
 	for _, lost := range t.Actor.Lost {
 		if uint64(lost.Last)+1 == seq {
 			fmt.Fprintf(cmd.ErrOrStderr(),
-				"torpor: before this request, %s crashed and was rolled back, which undid any of the requests %s\n",
-				id, span(lost.First, lost.Last))
+				"torpor: before this request, %s crashed and was rolled back, which undid any of the requests %s%s\n",
+				id, span(lost.First, lost.Last), describeInPart(t.Actor, lost))
 			return
 		}
 	}

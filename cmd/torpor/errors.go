@@ -142,9 +142,18 @@ func describeLoss(ctx context.Context, c *client.Client, id string) string {
 		return fmt.Sprintf("%s %s. Its rollback count is now %d", id, describeRestore(a.Restores[n-1]), a.Rollbacks)
 	}
 	if n := len(a.Lost); n > 0 {
-		next = fmt.Sprintf("The last requests that it lost were %s. %s", span(a.Lost[n-1].First, a.Lost[n-1].Last), next)
+		last := a.Lost[n-1]
+		next = fmt.Sprintf("The last requests that it lost were %s%s. %s", span(last.First, last.Last), describeInPart(a, last), next)
 	}
 	return fmt.Sprintf("The rollback count of %s is now %d. %s", id, a.Rollbacks, next)
+}
+
+// describeInPart returns a warning if some of the lost requests were undone only in part, and otherwise nothing.
+func describeInPart(a client.Actor, lost client.SeqRange) string {
+	if !slices.ContainsFunc(a.InPart, func(part client.SeqRange) bool { return part.First <= lost.Last && lost.First <= part.Last }) {
+		return ""
+	}
+	return fmt.Sprintf(", some only in part: see `torpor actor show %s` before you send them again", a.ID)
 }
 
 // report prints an error, as one line of JSON if args ask for that, and returns the exit status.

@@ -43,7 +43,7 @@ func main() {
 	}
 	fmt.Printf("rollbacks: %d\n", lost.Rollbacks)
 	s.Accept(lost)
-	if lost.Undid(second) {
+	if lost.Undid(second) && !lost.UndidInPart(second) {
 		must(s.Call(ctx, "POST", "/add", nil, nil))
 	}
 	fmt.Printf("mended: %s\n", must(s.Call(ctx, "GET", "/", nil, nil)).Body)

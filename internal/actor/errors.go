@@ -32,7 +32,7 @@ const (
 type Error struct {
 	Code   Code
 	Detail string
-	// NeedsReboot is set if the actor's memory cannot be restored, so that to try again is of no use.
+	// NeedsReboot is set if the actor's memory cannot be restored or run, so that to try again is of no use.
 	NeedsReboot bool
 	// InPart is set with RolledBack if the restored guest has the start of the request, and so may have finished it.
 	InPart bool

@@ -12,6 +12,8 @@ type Fallback struct {
 	Head
 	// Outlived is how long the guest was awake from this checkpoint's cut to that of the present head.
 	Outlived time.Duration
+	// BeforeSplit is set on the newest fallback if it is kept only while the head is split. See Record.Split.
+	BeforeSplit bool
 	// Cold is the size of the actor's own cold packs that this checkpoint names. A move also counts those that the newer ones name.
 	Cold int64
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"time"
@@ -57,9 +58,10 @@ func (x *exchange) readBody(resp *response) *bodyBuffer {
 			return
 		}
 		out.trailer = peer.ScrubTrailer(*resp.trailer)
-		if err := x.awaitSent(); err != nil {
+		if err := x.awaitSent(out.status); err != nil {
 			out.err = err
 			out.keep = false
+			out.last = nil // Those bytes would make the answer look whole.
 		}
 		if out.keep {
 			x.updateQuietly(func() { x.keeping = true })
@@ -107,6 +109,14 @@ func (x *exchange) copyBody(out *bodyBuffer, resp *response) error {
 			return err
 		}
 	}
+}
+
+// whyBrokenOff returns what the client may be told of b.err.
+func (b *bodyBuffer) whyBrokenOff() error {
+	if errors.Is(b.err, errBodyUnread) {
+		return errBodyUnread
+	}
+	return errBrokenOff
 }
 
 // isUrgent reports whether waiting can gather no more, because the body has ended or the buffer is full.

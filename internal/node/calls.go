@@ -22,6 +22,7 @@ var errBetweenCalls = errors.New("the actor has left its node, between two outbo
 type outboundCalls struct {
 	inUse, held int
 	unfinished  int
+	unread      int
 	last        time.Time
 	changed     <-chan struct{}
 }
@@ -41,6 +42,10 @@ func (a *localActor) readCalls() {
 	c.inUse, c.changed = a.instance.Outbound()
 	c.held = a.instance.HeldCalls()
 	c.last = a.instance.LastAnswered()
+	c.unread = 0
+	if c.inUse > 0 && a.hasToLeave() {
+		c.unread = a.instance.Unread()
+	}
 	// A stopped guest's kernel takes in what no task waits for. One that is to be lowered keeps its sentry, and those bytes with it.
 	if a.stopped() && !a.aside() && a.instance.ArrivedSinceCut() {
 		inc.progress.Dirty = true
@@ -50,6 +55,13 @@ func (a *localActor) readCalls() {
 		c.unfinished = a.instance.Unfinished()
 		a.askForWork()
 	}
+}
+
+// hasToLeave reports whether a pause, a move, a drain or a shutdown wants the actor off this node.
+func (a *localActor) hasToLeave() bool {
+	a.node.mu.Lock()
+	defer a.node.mu.Unlock()
+	return a.pause != nil || !a.departureLocked().Deadline.IsZero()
 }
 
 // askForWork keeps a gap between two calls from ending while a tool, or a pause before the next call, goes on.
@@ -72,6 +84,7 @@ func (a *localActor) followCallsLocked(f *lifecycle.Facts) {
 	c := &inc.calls
 	c.InUse = inc.outboundCalls.inUse
 	c.Held = inc.outboundCalls.held
+	c.Unread = inc.outboundCalls.unread
 	c.MayComeBack = a.node.cfg.ComeBack != nil
 	c.Limit = cmp.Or(inc.callsUntil, inc.lastBusy.Add(inc.spec.MaxBusy))
 	if inc.working > 0 {

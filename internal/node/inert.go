@@ -14,6 +14,7 @@ type Inert struct{}
 func (Inert) Outbound() (int, <-chan struct{})    { return 0, nil }
 func (Inert) Connections() int                    { return 0 }
 func (Inert) Awaited() int                        { return 0 }
+func (Inert) Unread() int                         { return 0 }
 func (Inert) Unfinished() int                     { return 0 }
 func (Inert) LastAnswered() time.Time             { return time.Time{} }
 func (Inert) HoldCalls(bool)                      {}

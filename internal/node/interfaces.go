@@ -190,6 +190,8 @@ type Traffic interface {
 	Unfinished() int
 	// Awaited counts those that are seen to be in the middle of a call.
 	Awaited() int
+	// Unread counts those with bytes that the guest has not read, and that its sandbox build would drop in a sleep.
+	Unread() int
 	// LastAnswered returns when a server last answered a call.
 	LastAnswered() time.Time
 	// HoldCalls has new calls wait, or lets them go on. HeldCalls counts those that wait.

@@ -26,6 +26,9 @@ func (n *Node) Output(ctx context.Context, uid actor.UID, fence actor.Fence, fro
 	if err := inc.awaitWorkMarked(ctx); err != nil {
 		return nil, err
 	}
+	if err := inc.awaitSyncs(ctx, streamPatience); err != nil { // The output may say that a commit has been made.
+		return nil, err
+	}
 	if err := inc.confirm(ctx); err != nil {
 		return nil, err
 	}

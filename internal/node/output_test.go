@@ -26,6 +26,8 @@ type gate struct {
 
 func (gate) AwaitRecorded(context.Context, int64) error { return nil }
 
+func (gate) CatalogMark() int64 { return 0 }
+
 func (g gate) Confirm(context.Context, actor.Record) error { return g.confirm() }
 
 func TestLiveOutputPassesTheGate(t *testing.T) {

@@ -57,7 +57,10 @@ func (p *pause) giveUpIfHopeless(v view) bool {
 	}
 	refusal := notPaused(saveErr)
 	hopeless := p.ctx.Err() != nil || p.fate.Load() == pauseRefused || saveErr != nil && v.ReachedOrSetAlarm(p.deadline)
-	if p.wouldCutCall(v) {
+	if v.Calls.Unread > 0 && v.Now.Before(v.Calls.Limit) && v.ReachedOrSetAlarm(p.deadline) {
+		refusal = actor.Errorf(actor.NotDelivered,
+			"the actor goes on running, since it has not read an answer that its old sandbox build would drop: wait longer")
+	} else if p.wouldCutCall(v) {
 		refusal = actor.Errorf(actor.NotDelivered, "the actor was not moved, since it is still in an outbound call: wait longer, or pause it")
 	} else if !hopeless {
 		return false

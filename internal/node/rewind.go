@@ -1,9 +1,7 @@
 package node
 
 import (
-	"cmp"
 	"context"
-	"slices"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
@@ -16,8 +14,9 @@ type RewindableCut interface {
 	TieredCut
 	// SaveRewound is Save for a rewind. It also returns the requests that the new checkpoint no longer holds, in order.
 	SaveRewound(ctx context.Context, fence actor.Fence, lent actor.PackID, to actor.Rewind) (actor.Root, []actor.PackID, []actor.Seq, error)
-	// Requests returns, in order, the requests that the other checkpoint holds, and those earlier ones that it lacks, wholly or in part.
-	Requests(ctx context.Context, of actor.Rewind) (held, undone []actor.Seq, _ error)
+	// Requests returns, in order, the requests that the other checkpoint holds, and those earlier ones that it counts as undone.
+	// inPart has those of either kind that it was cut in the middle of.
+	Requests(ctx context.Context, of actor.Rewind) (held, undone, inPart []actor.Seq, _ error)
 }
 
 // A rewind is a reboot in all but what its checkpoint holds. rewindingCut makes that one difference.
@@ -41,31 +40,26 @@ func (a *localActor) rewindIfAsked(s *save) {
 }
 
 func (c rewindingCut) Save(ctx context.Context, fence actor.Fence, lent actor.PackID) (actor.Root, []actor.PackID, error) {
-	held, lostAgain, err := c.afterEarlierRewinds(ctx)
+	has, lacks, inPart, err := c.Requests(ctx, c.to)
+	if err != nil {
+		return actor.Root{}, nil, err
+	}
+	lostAgain, err := c.lostAgain(ctx, lacks)
 	if err != nil {
 		return actor.Root{}, nil, err
 	}
 	root, dropped, undone, err := c.SaveRewound(ctx, fence, lent, c.to)
-	c.save.checkpoint.Held = held
-	since := ownership.Ranges(undone)
-	c.save.checkpoint.Open = inOrder(append(actor.Without(lostAgain, since), since...))
+	c.save.checkpoint.Held = ownership.Ranges(has)
+	c.save.checkpoint.InPart = ownership.Ranges(inPart)
+	c.save.checkpoint.Open = actor.Disjoint(append(lostAgain, ownership.Ranges(undone)...))
 	return root, dropped, err
 }
 
-// afterEarlierRewinds returns the requests that the snapshot holds, which an earlier rewind may have undone.
-// It also returns those from before the snapshot that it lacks, and that a rewind or a reboot has kept out of the lost ones.
-func (c rewindingCut) afterEarlierRewinds(ctx context.Context) (held, lostAgain []actor.SeqRange, _ error) {
+// lostAgain returns those of the requests that the snapshot lacks which a rewind or a reboot has kept out of the lost ones.
+func (c rewindingCut) lostAgain(ctx context.Context, lacks []actor.Seq) ([]actor.SeqRange, error) {
 	if c.rec.LastReboot == 0 {
-		return nil, nil, nil
+		return nil, nil
 	}
 	lost, err := c.registry.Lost(ctx, c.rec)
-	if err != nil {
-		return nil, nil, err
-	}
-	has, lacks, err := c.Requests(ctx, c.to)
-	return ownership.Ranges(has), actor.Without(ownership.Ranges(lacks), inOrder(lost)), err
-}
-
-func inOrder(ranges []actor.SeqRange) []actor.SeqRange {
-	return slices.SortedFunc(slices.Values(ranges), func(a, b actor.SeqRange) int { return cmp.Compare(a.First, b.First) })
+	return actor.Without(ownership.Ranges(lacks), lost), err
 }

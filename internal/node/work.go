@@ -10,9 +10,10 @@ import (
 // An idle guest runs until it is frozen, and may work meanwhile, with no request and no hold. A crash that loses such work
 // must count as a rollback, so the record is marked as soon as the guest has changed a file, written output or computed for long.
 //
-// The mark always comes before the work can show. An answer follows a delivery, which marks the record. Outbound traffic waits
-// in awaitMark, and a reader of the log in awaitWorkMarked. So no client can tell a guest that is lost with no mark from one that
-// was frozen at its cut. That spares a server which only wakes to poll a rollback that would have lost nothing.
+// The mark always comes before the work can show. An answer follows a delivery, which marks the record.
+// So does the refusal of a closed port. Outbound traffic waits in awaitMark, and a reader of the log in awaitWorkMarked.
+// So no client can tell a guest that is lost with no mark from one that was frozen at its cut.
+// That spares a server which only wakes to poll a rollback that would have lost nothing.
 // journal/unheld-work.md compares the other designs.
 
 // Tally counts what a guest has done since its instance started. It is described at gvisor.Tally.

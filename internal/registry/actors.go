@@ -179,22 +179,6 @@ func (as Actors) Get(ctx context.Context, id actor.ID) (rec actor.Record, alive 
 	}
 }
 
-// Lost returns every range of requests that crashes had undone, as of rec.
-func (as Actors) Lost(ctx context.Context, rec actor.Record) ([]actor.SeqRange, error) {
-	if rec.LostPages == 0 {
-		return rec.Lost, nil
-	}
-	resp, err := as.r.read(ctx, getSpan(span{lostKey(rec.UID, 0), lostKey(rec.UID, rec.LostPages)}))
-	if err != nil {
-		return nil, err
-	}
-	if uint64(len(all(resp, 0))) != rec.LostPages { // The pages are deleted only with the actor.
-		return nil, noActor(rec.ID)
-	}
-	pages, err := decodeAll(all(resp, 0), decodeLost)
-	return slices.Concat(append(pages, rec.Lost)...), err
-}
-
 // List returns up to limit records whose ids follow after, and whether there are more. It returns fewer if they are large.
 func (as Actors) List(ctx context.Context, after actor.ID, limit int) (recs []actor.Record, more bool, err error) {
 	kvs, more, err := as.r.pageWithin(ctx, prefixed(recordPrefix).beyond(recordKey(after)), max(limit, 0), pageBytes)

@@ -109,8 +109,17 @@ func TestTheStoredFormOfRequestIDsAndLostRanges(t *testing.T) {
 	entry := actor.Entry{Key: [16]byte{1, 15: 2}, Print: 1 << 63, Origin: 77, Seq: 1000, Epoch: 12, Undone: true}
 	checkStoredForm(t, entry, encodeEntry, decodeEntry,
 		"0101000000000000000000000000000002808080808080808080014de8070c01")
-	checkStoredForm(t, fullRecord().Lost, encodeLost, decodeLost,
-		"01020304a0068407")
+	page := actor.LostPage{Lost: fullRecord().Lost}
+	checkStoredForm(t, page, encodeLost, decodeLost, "01020304a0068407")
+	page.InPart = []actor.SeqRange{{First: 2, Last: 3}}
+	checkStoredForm(t, page, encodeLost, decodeLost, "01020304a0068407"+"010203")
+}
+
+func TestTheStoredFormOfASplit(t *testing.T) {
+	encode := func(r actor.Record) []byte { return encodeRecord(r, stamp{1, 7: 2}) }
+	rec := actor.Record{ID: "a", UID: ownUID, Template: "box", Split: actor.SplitFatal, Fallbacks: []actor.Fallback{{}, {BeforeSplit: true}}}
+	checkStoredForm(t, rec, encode, decodeRecord,
+		"0101000000000000020102030000000000000000000000000403626f78000000000000000000000000"+"3203"+"1e00000000"+"1e00000000"+"33")
 }
 
 func TestTheStoredFormOfGarbageAndPins(t *testing.T) {

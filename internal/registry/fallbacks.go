@@ -23,6 +23,9 @@ func (e *encoder) fallbacks(r *actor.Record) {
 			e.Uint(tagColdFallback)
 			e.Uint(uint64(f.Cold))
 		}
+		if f.BeforeSplit {
+			e.Uint(tagBeforeSplit)
+		}
 	}
 }
 
@@ -39,4 +42,13 @@ func (d *decoder) fallback(r *actor.Record) (f actor.Fallback) {
 		f.Cold = int64(d.number())
 	}
 	return f
+}
+
+// markBeforeSplit marks the fallback that has just been read.
+func (d *decoder) markBeforeSplit(r *actor.Record) {
+	n := len(r.Fallbacks)
+	d.Require(n > 0)
+	if n > 0 {
+		r.Fallbacks[n-1].BeforeSplit = true
+	}
 }

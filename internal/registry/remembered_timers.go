@@ -16,13 +16,9 @@ import (
 // A guest's timers are part of its state, but are in no checkpoint. So a snapshot, an export and a fallback each keep
 // those that their checkpoint remembers.
 
-func isAmong(seq actor.Seq, ranges []actor.SeqRange) bool {
-	return slices.ContainsFunc(ranges, func(r actor.SeqRange) bool { return r.First <= seq && seq <= r.Last })
-}
-
 // undoneBy returns the test of whether a timer was set by one of the lost requests, and so is remembered by no checkpoint.
 func undoneBy(lost []actor.SeqRange) func(actor.Timer) bool {
-	return func(t actor.Timer) bool { return setByGuest(t) && !t.AtCut && isAmong(t.Seq, lost) }
+	return func(t actor.Timer) bool { return setByGuest(t) && !t.AtCut && actor.Among(t.Seq, lost) }
 }
 
 // forgottenBy returns the test of whether a timer was set by a request that rec has lost, or replaced by one that its head holds.
@@ -34,7 +30,7 @@ func (r *Registry) forgottenBy(ctx context.Context, rec actor.Record) (func(acto
 	}
 	return func(t actor.Timer) bool {
 		replaced := t.ReplacedBy != 0 && t.ReplacedBy <= rec.Settled && t.ReplacedIn <= rec.Head.Epoch
-		return replaced && !isAmong(t.ReplacedBy, notHeld) || undoneBy(lost)(t)
+		return replaced && !actor.Among(t.ReplacedBy, notHeld) || undoneBy(lost)(t)
 	}, err
 }
 

@@ -129,14 +129,15 @@ func (r *Registry) withRewind(ctx context.Context, txn *pb.TxnRequest, s ownersh
 		txn.Compare = append(txn.Compare, present(hold))
 	}
 	rec := s.Record
-	resp, err := r.read(ctx, get(timersKey(rec.UID)), get(fallbackTimersKey(rec.UID)), get(labellingKey(rec.ID)), getSpan(lostOf(rec.UID)))
+	resp, err := r.read(ctx, get(timersKey(rec.UID)), get(fallbackTimersKey(rec.UID)), get(labellingKey(rec.ID)),
+		getSpan(earlierLostPages(s)))
 	if err != nil {
 		return err
 	}
 	set, timersErr := decodeTimers(rec.ID, one(resp, 0))
 	kept, keptErr := decodeFallbackTimers(one(resp, 1))
 	labelling, labelsErr := decodeLabelling(one(resp, 2))
-	pages, pagesErr := decodeAll(all(resp, 3), decodeLost)
+	pages, pagesErr := rewindLostPages(all(resp, 3), s)
 	if err := errors.Join(timersErr, keptErr, labelsErr, pagesErr); err != nil {
 		return err
 	}
@@ -153,12 +154,7 @@ func (r *Registry) withRewind(ctx context.Context, txn *pb.TxnRequest, s ownersh
 		set.remove(func(t actor.Timer) bool { return t.Epoch > s.Rewind.Rewind.Epoch })
 	}
 	txn.Compare = append(txn.Compare, unchanged(timersKey(rec.UID), one(resp, 0).GetModRevision()))
-	ops := slices.Concat(set.writes(rec.UID, oldDueKey), r.Tenants().Known().announce(s.Event, rec, labelling))
-	for i, page := range pages {
-		if rest := actor.Without(page, s.Rewind.Held); !slices.Equal(rest, page) {
-			ops = append(ops, put(string(all(resp, 3)[i].Key), encodeLost(rest)))
-		}
-	}
+	ops := slices.Concat(set.writes(rec.UID, oldDueKey), r.Tenants().Known().announce(s.Event, rec, labelling), pages)
 	txn.Success = append(txn.Success, folded(ops)...)
 	return nil
 }

@@ -154,3 +154,56 @@ func TestTheHoldOfARewindThatNeverBeganRunsOut(t *testing.T) {
 		t.Error("a rewind was committed to packs that nothing keeps")
 	}
 }
+
+// rewindUndoing makes a rewind that undoes some requests, and leaves others undone in part. It wakes the actor again.
+func (g *timerGuest) rewindUndoing(undone, inPart []actor.SeqRange) {
+	root := actor.Root{Pack: actor.PackID{Owner: g.rec.UID, Fence: g.rec.Fence}, Length: 1}
+	c := ownership.Checkpoint{Head: actor.Head{Epoch: g.rec.Epoch, Root: root}, Seq: g.rec.Seq, Open: undone, InPart: inPart}
+	g.apply(ownership.Reboot(g.rec, c, actor.Reboot{Key: uint64(g.rec.Fence), Rewind: actor.Rewind{Root: root}}))
+	g.apply(ownership.Activate(g.rec, ann))
+}
+
+func everyOther(count actor.Seq) (ranges []actor.SeqRange) {
+	for i := range count {
+		ranges = append(ranges, actor.SeqRange{First: 2*i + 1, Last: 2*i + 1})
+	}
+	return ranges
+}
+
+func TestRewindsStoreEachLostRequestOnce(t *testing.T) {
+	g := newTimerGuest(t)
+	undone := everyOther(40)
+	g.rec.Lost, g.rec.LostPages = undone, 1 // An earlier release has stored each three times.
+	g.apply(ownership.Step{Record: g.rec, LostPage: &actor.LostPage{Lost: slices.Concat(undone, undone)}})
+	equal(t, "what is shown at first", must(g.r.Actors().Lost(g.ctx, g.rec)), undone)
+	for _, again := range [][]actor.SeqRange{nil, undone, undone[5:], undone} {
+		g.rewindUndoing(again, nil)
+		stored := slices.Clone(g.rec.Lost)
+		for _, page := range must(g.r.Actors().lostPages(g.ctx, g.rec)) {
+			stored = append(stored, page.Lost...)
+		}
+		equal(t, "the count of stored ranges", len(stored), len(undone))
+		equal(t, "what is shown", must(g.r.Actors().Lost(g.ctx, g.rec)), undone)
+	}
+}
+
+func TestInPartHasPagesAndGoesBackWithARewind(t *testing.T) {
+	g := newTimerGuest(t)
+	var want []actor.SeqRange
+	for g.rec.LostPages < 2 { // Each crash cuts a stream, and loses no whole request.
+		g.answer("any", false)
+		want = append(want, actor.SeqRange{First: g.rec.Seq, Last: g.rec.Seq})
+		cut := ownership.Checkpoint{Head: actor.Head{Epoch: g.rec.Epoch}, Seq: g.rec.Seq, Busy: true, Streaming: want[len(want)-1:]}
+		g.apply(ownership.Commit(g.rec, cut))
+		g.apply(ownership.Abandon(g.rec))
+		g.apply(ownership.Activate(g.rec, ann))
+	}
+	shown := must(g.r.Actors().WithLostPages(g.ctx, g.rec))
+	equal(t, "what is undone in part", shown.InPart, want)
+	equal(t, "the count of lost ranges", len(shown.Lost), 0)
+	for _, then := range [][]actor.SeqRange{want[:3], want[:40], nil} {
+		g.rewindUndoing(nil, then)
+		equal(t, "that, after a rewind", must(g.r.Actors().WithLostPages(g.ctx, g.rec)).InPart, then)
+		equal(t, "whether the record stays small", len(g.rec.InPart) < 32, true)
+	}
+}

@@ -184,7 +184,7 @@ func stepTxn(s ownership.Step, value []byte, sealed LogKey) *pb.TxnRequest {
 		txn.Success = append(txn.Success, putGarbage(*s.Garbage, s.Record.Revision))
 	}
 	if s.LostPage != nil {
-		txn.Success = append(txn.Success, put(lostKey(uid, s.Record.LostPages-1), encodeLost(s.LostPage)))
+		txn.Success = append(txn.Success, put(lostKey(uid, s.Record.LostPages-1), encodeLost(*s.LostPage)))
 	}
 	if s.EarlierReboot != 0 {
 		txn.Success = append(txn.Success, put(rebootedKey(uid, s.EarlierReboot), []byte(be64(s.Record.Rollbacks))))

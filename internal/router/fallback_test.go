@@ -43,8 +43,8 @@ func (c rewindableCut) SaveRewound(ctx context.Context, fence actor.Fence, lent 
 	return root, dropped, nil, err
 }
 
-func (rewindableCut) Requests(context.Context, actor.Rewind) (held, undone []actor.Seq, _ error) {
-	return nil, nil, nil
+func (rewindableCut) Requests(context.Context, actor.Rewind) (held, undone, inPart []actor.Seq, _ error) {
+	return nil, nil, nil, nil
 }
 
 func TestARewindToAFallbackThatHasGoneCostsNothing(t *testing.T) {

@@ -38,3 +38,32 @@ func TestAMoveIsRefusedRatherThanCutACall(t *testing.T) {
 	guest.Load().SetOutbound(0)
 	g.want(g.do(1, resume(id, "node-1")), "")
 }
+
+// slowReader is a guest on an old sandbox build, which has not read the answers to the calls that are in use.
+type slowReader struct{ *nodetest.Instance }
+
+func (g slowReader) Unread() int {
+	inUse, _ := g.Outbound()
+	return inUse
+}
+
+func TestAPauseIsRefusedRatherThanDropAnUnreadAnswer(t *testing.T) {
+	var guest atomic.Pointer[nodetest.Instance]
+	g, id := newDrainRig(t, "/hold", func(cfg *node.Config) {
+		cfg.Runtime = altered{cfg.Runtime, func(in node.Instance) (node.Instance, error) {
+			guest.Store(in.(*nodetest.Instance))
+			return slowReader{guest.Load()}, nil
+		}}
+	})
+	guest.Load().SetOutbound(1)
+	before := g.record(id)
+	hasty := pause(id)
+	hasty.Wait = time.Second
+	g.wantError(g.do(1, hasty), actor.NotDelivered)
+	if after := g.record(id); after.Fence != before.Fence {
+		t.Error("the incarnation has ended with its answer unread")
+	}
+	patient := g.start(1, pause(id))
+	guest.Load().SetOutbound(0)
+	g.want(<-patient, "")
+}

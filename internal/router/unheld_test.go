@@ -3,9 +3,11 @@ package router
 import (
 	"context"
 	"log/slog"
+	"net"
 	"net/http"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -71,6 +73,51 @@ func TestWorkWithNoHoldIsMarkedBeforeTheLogShowsIt(t *testing.T) {
 	g.check(g.fence(a))
 	if rec = g.record(a); len(shown) != 1 || rec.Rollbacks != 1 || len(rec.Lost) != 0 {
 		t.Errorf("the log showed %q, and a crash left %d rollbacks and the lost requests %v", guestlog.Text(shown), rec.Rollbacks, rec.Lost)
+	}
+}
+
+func TestASyncThatTheLogHasShownSurvivesACrash(t *testing.T) {
+	t.Parallel()
+	g, a, guest := newIdleGuest(t)
+	rec := g.record(a)
+	guest.Append("commit")
+	guest.Sync()
+	guest.log.Write([]byte("committed"))
+	shown, err := g.nodes[0].Output(t.Context(), rec.UID, rec.Fence, guestlog.Position{})
+	g.check(err)
+	if len(shown) != 1 {
+		t.Fatalf("the log showed %q", guestlog.Text(shown))
+	}
+	g.check(g.fence(a))
+	g.want(g.do(0, call(a, "2", "/")), "1 commit 2")
+}
+
+// onePort is a guest that listens only on its template's port.
+type onePort struct{ node.Instance }
+
+const closedPort = 7
+
+func (g onePort) Dial(ctx context.Context, port int) (net.Conn, error) {
+	if port == closedPort {
+		return nil, syscall.ECONNREFUSED
+	}
+	return g.Instance.Dial(ctx, port)
+}
+
+// The guest may have closed that port since its checkpoint, and a crash would open it again.
+func TestTheRecordIsMarkedBeforeAPortIsSaidToBeClosed(t *testing.T) {
+	t.Parallel()
+	g := newRig(t, 1, 1, roomToStayAwake, func(cfg *node.Config) {
+		cfg.Runtime = altered{cfg.Runtime, func(in node.Instance) (node.Instance, error) { return onePort{in}, nil }}
+	})
+	a := g.create("a")
+	g.want(g.do(0, durableCall(a, "1", "/")), "1")
+	probe := call(a, "2", "/")
+	probe.Port = closedPort
+	g.wantError(g.do(0, probe), actor.PortClosed)
+	g.check(g.fence(a))
+	if rec := g.record(a); rec.Rollbacks != 1 || len(rec.Lost) != 0 {
+		t.Errorf("a crash left %d rollbacks and the lost requests %v", rec.Rollbacks, rec.Lost)
 	}
 }
 

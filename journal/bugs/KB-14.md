@@ -1,6 +1,4 @@
-# KB-14. A guest that exits soon after each wake undoes its answers, until its third exit
-
-This bug is open.
+# KB-14. A guest that exited soon after each wake undid its answers, until its third exit
 
 ## How it showed
 
@@ -8,17 +6,19 @@ It is what [NEW-420](NEW-420.md) left, and the engineer who fixed that recorded 
 
 ## Cause
 
-An answer that is not durable leaves before a checkpoint holds it, and an exit is a crash.
+An answer that is not durable leaves before a checkpoint holds it, and an exit is a crash. The probation began only at the third exit.
 
-## Why no fix is possible
+## Fix
 
-Until its first exit, nothing tells such a guest from a sound one. We tried a probation that begins at the first exit, and not the third. The test below still failed, as it must.
-It would also show `crash_loop` after any single exit. Only making every answer of every guest durable would do, and a client can ask for that with `Torpor-Durable`. Each rollback is counted, and is in `lost`.
+The probation begins at the first. We had tried that, and dropped it because `crash_loop` then showed after any single exit. The two are now apart, and `crash_loop` still needs three.
+
+Until its first exit, nothing tells such a guest from a sound one. That exit is a crash like any other, which is counted and listed: F1 of [the failure model](../../docs/architecture.md#the-failure-model).
+Only making every answer of every guest durable would prevent it, and a client can ask for that with `Torpor-Durable`.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./internal/router -run TestAGuestsFirstExitUndoesNoAnswer
+    go test ./internal/router -run 'TestAGuestThatAnswersBeforeEachExit|TestAnAnswerThatAGuestsFirstExitUndoes'
 
-## Review
+## Cost
 
-A second model read the argument, and found it sound for the first exit. For the second and third it is a choice: an earlier probation would make every answer cost a save after any single exit.
+After any exit, each answer costs a save until the guest has lived for twice the time that it lost, plus a second.

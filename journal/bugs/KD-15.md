@@ -29,6 +29,7 @@ An actor that follows an endless stream moves only after a pause, or once `--max
 A model that tested this fix found that a move was refused after a plain `HEAD` had been answered on a connection that was kept alive (RWX-5). The node awaited the body, and now knows that there is none.
 `TestOnlyACallThatIsSeenToBeInProgressIsAwaited` has that case. It also has that of an answer that ends with a trailer, whose end is now seen too.
 
-## Still open
+## The silent TLS call
 
-`TestATLSCallWhoseAnswerPausesIsAwaited` shows the call that is cut. Its bytes and times could be those of an idle connection, so no rule that sees only those can mend it and still let such actors move.
+Its bytes and times could be those of an idle connection. But a move is optional, so it now goes by the rule for sleep: such an answer counts for 2 minutes of silence, and not for 5 s.
+A move is refused for that much longer after a call on a connection that is kept alive, and a pause still forces it. `TestATLSCallWhoseAnswerPausesIsAwaited` fails with the 5 s.

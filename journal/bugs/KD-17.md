@@ -47,6 +47,6 @@ We ran four E2B sandboxes whose Python thread woke every 2 s, and killed their n
 | counted, and printed to a command's open stream | 1 |
 
 With ten wakes a second, on a busy machine, all four counted one. By reading, no byte of the guest's reaches a client with no mark: a delivery, an open stream, outbound traffic and the log each set it.
-Only a refusal with `port_closed` speaks of the guest's state without one.
+A refusal with `port_closed` spoke of the guest's state without one, and now sets it too: `TestTheRecordIsMarkedBeforeAPortIsSaidToBeClosed`.
 
     go test ./internal/router -run TestACrashThatUndoesOnlyUnseenLightWorkRaisesOnlyTheEpoch

@@ -1,6 +1,6 @@
 # KD-18. A repeat's error advised a new id for a request that the guest had finished
 
-The error's advice is fixed, and so is what a rewind brings back. The bug is open for `lost` itself.
+The error's advice was fixed first, and then what a rewind brings back. The mark that the review asks for is now `in_part`: see [split-requests](../split-requests.md).
 
 ## How it showed
 
@@ -44,9 +44,9 @@ For a concurrent request they were not: they check only the repeat's error, whil
 - One sends everything in `lost` again, and pays twice. Nothing in `lost` tells that request from one that was wholly undone, and a client with no id for it cannot ask.
 - The other sees the request's last step run before the crash, and again after it. The crash undid the first run in the guest, but would not have undone an outbound call.
 
-That part now has a marked test:
+That part has a test:
 
-    sudo KNOWN_BUGS=fail go test ./test/backup -run TestLostListsNoRequestWhoseWorkTheGuestHas
+    sudo go test ./test/backup -run TestLostListsNoRequestWhoseWorkTheGuestHas
 
 Three fixes were weighed, and none was built:
 

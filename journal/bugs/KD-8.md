@@ -1,6 +1,7 @@
-# KD-8. A crash can undo a sync that a call or a stream has confirmed during a serial request
+# KD-8. A crash could undo a sync that a call or a stream had confirmed during a serial request
 
-This bug is open. It is what [KE-8](KE-8.md) left.
+It is what [KE-8](KE-8.md) left. It has since been fixed by the third design below, with a guard: see [split-requests](../split-requests.md).
+The rest of this entry is the case as it stood before that.
 
 ## How it showed
 
@@ -42,7 +43,7 @@ On a real node, one client sent requests of 80 ms in a row, and the node was kil
 ## Test
 
     go test ./internal/router -run TestAShortRequestLetsNoCallPassItsSync
-    KNOWN_BUGS=fail go test ./internal/router -run 'TestASyncThatAHandlersCall|TestASyncThatAStreamHasConfirmedDuring'
+    go test ./internal/router -run 'TestASyncThatAHandlersCall|TestASyncThatAStreamHasConfirmedDuring'
 
 ## Cost
 

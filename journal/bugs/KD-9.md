@@ -25,6 +25,13 @@ and only that build can read its checkpoints. The same holds for the random numb
 
 An old sentry cannot say how much was read from a connection that has been reset. So such a call holds its actor for the whole 2 minutes, and a move until its deadline.
 
-## Still open
+## No sleep with bytes unread
 
-`TestAnOlderBuildIsNotLetGoWithAnAnswerUnread` shows that the node stops waiting for such a guest. No test shows the old sentry itself drop the bytes.
+"No fix is possible" was too strong. The node cannot keep the bytes, but it need not let the guest go. To refuse formats 3 and 4 was weighed too, and would have stranded their actors.
+Such a call now stays in use until it has been read, for up to `--max-busy`. A pause, a move and a drain ask the guest's kernel every 100 ms, and the first two are refused at their deadlines.
+A TLS alert at the end does not count, since no guest need read one.
+
+Where the kernel cannot say, the actor stays awake until the guest closes the connection. A pause still resets that call: to refuse would leave an actor with one idle connection no way to pause.
+No test runs an old sentry for this.
+
+    go test ./internal/sandbox/network ./internal/router -run 'TestAnOlderBuildIsNotLetGo|TestOnlyWhatAnOlderBuild|TestAPauseIsRefusedRatherThanDrop'

@@ -30,7 +30,7 @@ In the same stress test, 14 requests now got 200, and the rest were refused with
 
 ## Test
 
-`TestAGuestThatAnswersBeforeEachExitUndoesNoAnswerAfterItsThird` replaces the test that asked for at most three ids. `TestProbationLastsUntilCheckpointsHaveTakenTheGuestPastItsExit` checks the end of the probation.
+`TestAGuestThatAnswersBeforeEachExitUndoesNoAnswerAfterItsFirst` replaces the test that asked for at most three ids. `TestProbationLastsUntilCheckpointsHaveTakenTheGuestPastItsExit` checks the end of the probation.
 
 ## Cost
 

@@ -134,7 +134,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KB-10](KB-10.md): A registry passed its check against the store of its own copy.
 - [KB-12](KB-12.md): Two forged copies of a pack made repair overwrite a true one.
 - [KB-13](KB-13.md): Repair could erase the old wrappings of the key on the word of one new copy.
-- [KB-14](KB-14.md): A guest that exits soon after each wake undoes its answers, until its third exit.
+- [KB-14](KB-14.md): A guest that exited soon after each wake undid its answers, until its third exit.
 - [KB-15](KB-15.md): A timer that the guest had cancelled was called after a crash.
 - [KB-16](KB-16.md): Forks of a Node.js script that had an option `--permission` of its own gave the same UUIDs.
 - [KB-17](KB-17.md): A download ended well with a mixture of two versions.
@@ -167,6 +167,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KD-5](KD-5.md): A clone of a cluster's disk deleted the original's cold packs.
 - [KD-7](KD-7.md): A cluster deletes the cold packs of a copy that has never run, after a week.
 - [KD-8](KD-8.md): A crash can undo a sync that a call or a stream has confirmed during a serial request.
+- [KD-7](KD-7.md): A cluster deletes the cold packs of a copy that has never run (open).
+- [KD-8](KD-8.md): A crash could undo a sync that a call or a stream had confirmed during a serial request.
 - [KD-9](KD-9.md): An actor on an older sandbox build was saved with an answer unread, once its connection had been reset.
 - [KD-15](KD-15.md): A move cut a guest's slow outbound call, and the guest made it again.
 - [KD-16](KD-16.md): A watcher with a throttle missed an edit if its actor had slept since the last.
@@ -194,7 +196,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KE-8](KE-8.md): A commit that was synced, and then confirmed in a stream, a WebSocket or an outbound call, was lost in a crash.
 - [KE-13](KE-13.md): The cluster pruned the last record of work that a rebuild had missed.
 - [KE-28](KE-28.md): An E2B program that connected again was not told that its write was lost.
-- [KE-31](KE-31.md): Work after the start of a response is undone with no entry in `lost`.
+- [KE-31](KE-31.md): Work after the start of a response was undone with no entry in `lost`.
 - [KE-34](KE-34.md): Under load, prefetches may move no large guest.
 - [KE-36](KE-36.md): A keeper on a full disk refuses logs that it used to take.
 - [KE-40](KE-40.md): A router read the registry for calls to held actors.

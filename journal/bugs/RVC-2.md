@@ -14,6 +14,8 @@ The call waited for a checkpoint of the sync, and the cut split the request for 
 No cut splits a serial request. The bytes that it may wait for are let go, which leaves that part of KE-8 open.
 To go back to an earlier checkpoint after such crashes would break promise 1, and was not built.
 
+Cuts have since come to split such requests again, and a guest that exits from there is woken only once: see [split-requests](../split-requests.md).
+
 ## Test
 
     go test ./internal/router -run 'TestARequestMayWaitFor|TestAHandlerThatSyncs'

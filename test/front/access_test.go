@@ -72,6 +72,26 @@ func TestEachCallTakesOnlyTheTokensOfItsRow(t *testing.T) {
 	}
 }
 
+// A fallback may hold what was erased before the token was made.
+func TestOnlyAnAdminOrATenantMayRewindToAFallback(t *testing.T) {
+	t.Parallel()
+	r := pair(t)
+	acme := r.tenant(t, client.TenantSettings{})
+	id := acme.name + "-absent"
+	with := func(scope client.Scope) *client.Client { return r.as(t, 0, r.token(t, scope, 0).Token) }
+	for c, want := range map[*client.Client]string{
+		r.admin(t):  client.NotFound,
+		acme.Client: client.NotFound,
+		with(client.Scope{Prefix: acme.name + "-"}): client.Forbidden,
+		with(client.Scope{Actor: id}):               client.Forbidden,
+	} {
+		for _, checkpoint := range []uint64{0, 1} {
+			_, err := c.RewindToCheckpoint(t.Context(), id, checkpoint)
+			rig.Equal(t, "the answer", client.Code(err), want)
+		}
+	}
+}
+
 func TestALongIDNamesItsSandboxInEveryPlace(t *testing.T) {
 	t.Parallel()
 	r := pair(t)

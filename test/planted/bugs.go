@@ -561,8 +561,8 @@ var stepBugs = []bug{
 		promise: 1, name: "one-answer-outlives-a-checkpoint",
 		step:   "commit: a fallback is given up only once the guest has long outlived the next",
 		test:   "TestAFallbackIsGivenUpOnlyOnceTheNextHasBeenOutlived",
-		in:     "NextFallbacks",
-		sound:  `next[newer].Outlived >= ProofOfLife &&`,
+		in:     "withCandidate",
+		sound:  `kept[newer].Outlived >= ProofOfLife &&`,
 		broken: ``,
 	},
 	{

@@ -218,7 +218,7 @@ def readme(c):
 def edges(c):
     a = c.actor("plain")
     s = a.get()
-    claim("a new actor has every field", s.keys() >= set("id template state node epoch checkpoint rollbacks lost".split()) and s["lost"] == [] and s["state"] == "asleep", s)
+    claim("a new actor has every field", s.keys() >= set("id template state node epoch checkpoint rollbacks lost in_part".split()) and s["lost"] == s["in_part"] == [] and s["state"] == "asleep", s)
     r = a.post("/pause")
     claim("one that never ran can be paused", r.status == 200 and "checkpoint" in r.json() and r.h.get("rollbacks") == 0, r)
     claim("its first wake is from the template", (r := a.call()).h.get("woke-from") == "template", r)

@@ -18,7 +18,7 @@ func (s *server) getOverview(w http.ResponseWriter, _ *http.Request) error {
 func (s *server) getTimeline(w http.ResponseWriter, r *http.Request) error {
 	rec, err := s.record(r)
 	if err == nil {
-		rec.Lost, err = s.Registry.Actors().Lost(r.Context(), rec)
+		rec, err = s.Registry.Actors().WithLostPages(r.Context(), rec)
 	}
 	if err != nil {
 		return err

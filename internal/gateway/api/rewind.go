@@ -30,6 +30,8 @@ func (to rewindJSON) name(r *http.Request) (string, error) {
 		return to.Snapshot, cmp.Or(actor.CheckName("snapshot name", to.Snapshot), mayUseSnapshot(r, to.Snapshot))
 	case to.Snapshot != "":
 		return "", actor.Errorf(actor.BadRequest, "a rewind goes to a snapshot or to a checkpoint: name only one")
+	case !grantOf(r).Manages(): // Nobody chose to share a fallback, which may hold what was erased before the token was made.
+		return "", actor.Errorf(actor.Forbidden, "this token is %v: a rewind to a checkpoint needs an admin's or a tenant's", grantOf(r))
 	}
 	return fmt.Sprint("checkpoint ", *to.Checkpoint), nil // No snapshot's name has a space.
 }

@@ -110,6 +110,15 @@ var planted = []struct {
 		s.crash()
 		s.losses--
 	}},
+	{"a cut stream that is called kept", ErrRollback, "calls its request kept", func(s *story) {
+		stream := s.call()
+		stream.Work.Stream = 1
+		s.save()
+		s.tick(stream, ViaStream)
+		s.crash()
+		s.call()
+		s.view(Get)
+	}},
 	{"an older checkpoint", ErrRollback, "was safe", func(s *story) {
 		old := s.saved
 		s.call()
@@ -139,6 +148,10 @@ var planted = []struct {
 	{"a falling checkpoint", ErrRollback, "checkpoint fell", func(s *story) { s.durable(); s.view(Get).Checkpoint-- }},
 	{"an unlisted loss", ErrRollback, "does not list", func(s *story) { s.view(Get).Lost = nil }},
 	{"a false loss", ErrRollback, "lists as lost", func(s *story) { s.view(Get).Lost = []Range{{1, 2}} }},
+	{"a whole answer in part", ErrRollback, "undone in part", func(s *story) {
+		seq := s.durable().Seq
+		s.view(Get).InPart = []Range{{seq, seq}}
+	}},
 	{"no periodic save", ErrRollback, "in no checkpoint", func(s *story) { s.call(); s.now += time.Minute; s.view(Get) }},
 	{"a replay of undone work", ErrRollback, "hides", func(s *story) { a := s.call(); s.crash(); s.call(); s.replay(a) }},
 

@@ -146,6 +146,7 @@ type Answer struct {
 	State  string  `json:"state,omitempty"`
 	Holder string  `json:"holder,omitempty"`
 	Lost   []Range `json:"lost,omitempty"`
+	InPart []Range `json:"in_part,omitempty"`
 
 	// Flaws lists headers and fields that were missing, malformed or forged.
 	Flaws []string `json:"flaws,omitempty"`

@@ -7,6 +7,7 @@ func (l *actorHistory) checkRollback() {
 	l.lossesAreCounted()
 	l.lostTicksAreCounted()
 	l.lossesAreListed()
+	l.wholeAnswersAreNotInPart()
 	l.epochsRise()
 	l.countersRise()
 	l.safeStaysSafe()
@@ -56,13 +57,45 @@ func (l *actorHistory) lostTicksAreCounted() {
 		for next != nil && next.op.Sent < out.Seen {
 			next = l.nextAnswer(next.Seq)
 		}
-		if next == nil || next.includes(tick) || next.op.Rollbacks != tick.op.Rollbacks {
+		if next == nil || next.includes(tick) {
+			continue
+		}
+		if next.op.Rollbacks != tick.op.Rollbacks {
+			if out.Via == ViaStream {
+				l.cutStreamIsListed(tick, next.op)
+			}
 			continue
 		}
 		if out.Via == ViaStream || !l.busy(tick.op.Sent, out.Seen, endsHold) {
 			l.fail(ErrRollback, "%s got out at %v and was lost, but %s has the same count", tick, out.Seen, next.op)
 		}
 	}
+}
+
+// cutStreamIsListed checks that each GET after an answer that lacks a stream's tick lists that request as lost, or as undone in part.
+func (l *actorHistory) cutStreamIsListed(tick *linkNode, lacking *Op) {
+	for _, get := range l.views {
+		if get.Kind == Get && get.Sent > lacking.Ended && !lists(get.Lost, tick.op.Seq) && !lists(get.InPart, tick.op.Seq) {
+			l.fail(ErrRollback, "%s was streamed and then undone, but %s calls its request kept", tick, get)
+			return
+		}
+	}
+}
+
+// wholeAnswersAreNotInPart checks that no GET lists a request as undone in part whose durable answer has ended.
+func (l *actorHistory) wholeAnswersAreNotInPart() {
+	for _, get := range filter(l.views, func(op *Op) bool { return len(op.InPart) > 0 }) {
+		for _, n := range l.answered {
+			if n.op.Durable && n.op.Failure == "" && !n.op.Replayed && lists(get.InPart, n.Seq) {
+				l.fail(ErrRollback, "%s lists as undone in part the durable %s", get, n.op)
+				return
+			}
+		}
+	}
+}
+
+func lists(ranges []Range, seq uint64) bool {
+	return slices.ContainsFunc(ranges, func(r Range) bool { return r.First <= seq && seq <= r.Last })
 }
 
 func endsHold(op *Op) bool { return op.Kind == Pause || op.Kind == Resume || op.Kind == Delete }
@@ -74,7 +107,7 @@ func (l *actorHistory) lossesAreListed() {
 			continue
 		}
 		for _, n := range l.requests {
-			listed := slices.ContainsFunc(get.Lost, func(r Range) bool { return r.First <= n.Seq && n.Seq <= r.Last })
+			listed := lists(get.Lost, n.Seq)
 			if listed && n.alive > get.Answered {
 				l.fail(ErrRollback, "%s lists as lost %s, which lived on", get, n)
 				break

@@ -14,8 +14,9 @@ func (inst *instance) ArrivedSinceCut() bool            { return inst.network.Ar
 func (inst *instance) HoldCalls(hold bool)              { inst.network.HoldCalls(hold) }
 func (inst *instance) HeldCalls() int                   { return inst.network.HeldCalls() }
 
-// Awaited, Unfinished and StartedWithin implement node.Instance.
+// Awaited, Unread, Unfinished and StartedWithin implement node.Instance.
 func (inst *instance) Awaited() int    { return inst.network.Awaited() }
+func (inst *instance) Unread() int     { return inst.network.Unread() }
 func (inst *instance) Unfinished() int { return inst.network.Unfinished() }
 
 func (inst *instance) StartedWithin(period, longest time.Duration) lifecycle.Work {

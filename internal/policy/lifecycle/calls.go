@@ -8,10 +8,15 @@ import "time"
 // callGap is how long that gap may last while the guest does not compute. Nine in ten runs of a tool take less than 14 s.
 const callGap = 15 * time.Second
 
+// unreadPoll is how often a guest that has to leave is asked whether it has read its answers. It is a judgement.
+const unreadPoll = 100 * time.Millisecond
+
 // Calls is what is known of a guest's outbound calls. The zero value is ready.
 type Calls struct {
 	InUse int // InUse counts the connections that are in use.
 	Held  int // Held counts the calls that wait, because Holding is set.
+	// Unread counts those that have bytes which a sleep would drop. It is followed only while the actor has to leave.
+	Unread int
 	// MayComeBack is set if the node can have an actor resumed that has gone to sleep between two calls.
 	MayComeBack bool
 	// Holding is set while the guest's new calls are held back.
@@ -96,6 +101,9 @@ func (f *Facts) maySleepBetweenCalls() bool {
 // AwaitsCall reports whether an actor that has to leave the node should first finish a call.
 func (f *Facts) AwaitsCall() bool {
 	c := &f.Calls
+	if c.Unread > 0 && !f.ReachedOrSetAlarm(c.Limit) {
+		return !f.ReachedOrSetAlarm(f.Now.Add(unreadPoll))
+	}
 	return c.InUse > 0 && !f.ReachedOrSetAlarm(c.Departure.CallsEnd()) && !f.ReachedOrSetAlarm(c.Limit)
 }
 

@@ -14,6 +14,8 @@ import (
 //
 // A checkpoint is outlived once the guest has been awake for ProofOfLife since its cut, and has then answered one more request,
 // with no exit since its head. All of that must be in checkpoints, so the lives of a crash loop do not add up.
+//
+// While the head is cut in the middle of a serial request, the last head that was not is a fallback too.
 const (
 	// ProofOfLife is the time that supervisors commonly give a server to shut down, in which it may still answer.
 	ProofOfLife  = 30 * time.Second
@@ -27,17 +29,35 @@ func NextFallbacks(r actor.Record, c Checkpoint) []actor.Fallback {
 		return nil
 	}
 	next := slices.Clone(r.Fallbacks)
-	newer := len(next) - 1
+	isSplit := splitAfter(r, c) != actor.NotSplit
+	last := len(next) - 1
 	switch {
-	case len(next) < maxFallbacks, len(next) == maxFallbacks && next[0].Epoch == 0:
-		next = append(next, actor.Fallback{Head: r.Head, Cold: r.Usage.Cold})
-	case next[newer].Outlived >= ProofOfLife && r.Exits.Count == 0 && hasNewAnswer(r, c):
-		next = []actor.Fallback{next[newer], {Head: r.Head, Cold: r.Usage.Cold}}
+	case r.Split == actor.NotSplit:
+		next = withCandidate(next, actor.Fallback{Head: r.Head, Cold: r.Usage.Cold}, r.Exits.Count == 0 && hasNewAnswer(r, c))
+		if isSplit && next[len(next)-1].Head != r.Head {
+			next = append(next, actor.Fallback{Head: r.Head, Cold: r.Usage.Cold, BeforeSplit: true})
+		}
+	case !isSplit && last >= 0 && next[last].BeforeSplit: // It has the turn of the split head, which is no place to go back to.
+		next[last].BeforeSplit = false
+		next = withCandidate(next[:last], next[last], r.Exits.Count == 0)
 	}
 	for i := range next {
 		next[i].Outlived += c.Lived
 	}
 	return next
+}
+
+// withCandidate adds a later checkpoint to the fallbacks, if there is room or the newer one has been outlived.
+// answered is set if the guest has answered since the head, and has not exited.
+func withCandidate(kept []actor.Fallback, candidate actor.Fallback, answered bool) []actor.Fallback {
+	newer := len(kept) - 1
+	switch {
+	case len(kept) < maxFallbacks, len(kept) == maxFallbacks && kept[0].Epoch == 0:
+		return append(kept, candidate)
+	case kept[newer].Outlived >= ProofOfLife && answered:
+		return []actor.Fallback{kept[newer], candidate}
+	}
+	return kept
 }
 
 // ifHeadBecomesFallback returns r if the commit of c keeps its head as a fallback, and otherwise nil.

@@ -30,7 +30,13 @@ func Restore(r actor.Record, floor uint64, backup time.Time) actor.Record {
 func Carry(r actor.Record, floor uint64) actor.Record {
 	if r.Held() {
 		r.Stranded = Rebuild(r, floor).Stranded
-		r = Abandon(r).Record
+		end := Abandon(r)
+		r = end.Record
+		if page := end.LostPage; page != nil { // Nobody applies that step, so the page stays in the record.
+			r.Lost = slices.Concat(page.Lost, r.Lost)
+			r.InPart = slices.Concat(page.InPart, r.InPart)
+			r.LostPages--
+		}
 	}
 	r.CommitRevision = 0
 	r.PreviousCheckpoint = r.Head.Epoch

@@ -19,25 +19,18 @@ func rewound(s Step, to actor.Rewind, undone []actor.SeqRange) Step {
 	s.Event = actor.EventRewound
 	r.Head.Build = to.Build
 	r.Head.Lasting = to.Lasting
-	if len(undone) == 0 {
-		return s
+	if len(undone) > 0 {
+		undone = slices.Clone(undone)
+		last := &undone[len(undone)-1]
+		if n := len(r.Lost); n > 0 && r.Lost[n-1].Last == r.Seq && last.Last == r.Seq && undone[0].First < r.Lost[n-1].First {
+			// A client takes a range for new only if it ends after the last that it has accepted. So this one gets a seq of no request.
+			r.Seq++
+			r.Settled = r.Seq
+			last.Last = r.Seq
+		}
 	}
-	undone = slices.Clone(undone)
-	last := &undone[len(undone)-1]
-	if n := len(r.Lost); n > 0 && r.Lost[n-1].Last == r.Seq && last.Last == r.Seq && undone[0].First < r.Lost[n-1].First {
-		// A client takes a range for new only if it ends after the last that it has accepted. So this one gets a seq of no request.
-		r.Seq++
-		r.Settled = r.Seq
-		last.Last = r.Seq
-	}
-	r.Lost = slices.DeleteFunc(slices.Clone(r.Lost), func(old actor.SeqRange) bool {
-		return slices.ContainsFunc(undone, func(u actor.SeqRange) bool { return u.First <= old.First && old.Last <= u.Last })
-	})
-	if len(r.Lost) >= maxLost {
-		s.LostPage = r.Lost
-		r.Lost = nil
-		r.LostPages++
-	}
+	r.Lost = actor.Without(r.Lost, undone)
+	*r, s.LostPage = turnPage(*r)
 	r.Lost = append(r.Lost, undone...)
 	return s
 }

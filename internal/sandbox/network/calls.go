@@ -51,6 +51,8 @@ type call struct {
 	readingUntil time.Time
 	// dropsUnread is set on an older sandbox build. The call then counts until its answer is read, even once ended is set.
 	dropsUnread, ended bool
+	// answerEnd counts the bytes that have been written to the guest, but for any TLS alert at their end. No guest need read that.
+	answerEnd int64
 	// guestEnded is set if the guest has closed its side, or reset the connection, since the server last spoke.
 	guestEnded bool
 }

@@ -10,13 +10,14 @@ import (
 // Over a megabyte can wait for the guest in the buffers of one connection, and TCP does not show the guest taking that.
 // So this file asks the guest's own kernel how much it has read, and keeps a guest awake that is working through a download.
 //
-// The sentry of an older sandbox build drops at a restore what its guest has not read. Such a guest is followed through every answer.
+// The sentry of an older sandbox build drops at a restore what its guest has not read. Such a guest is followed through every answer,
+// and its connection stays in use until it has read that, however long it takes.
 
 // These values are judgements.
 const (
 	// Once a server has sent downloadBytes, its connection stays in use while the guest is still reading them.
 	downloadBytes = 16 << 10
-	// afterRead is how long the guest may then go without reading. On an older build it may do so for afterAnswer.
+	// afterRead is how long the guest may then go without reading.
 	afterRead = 15 * time.Second
 	// lookEvery is how often it is looked at. That begins only when the connection would otherwise soon be idle.
 	lookEvery = time.Second
@@ -67,6 +68,7 @@ func (c *conn) noteWrite(data []byte) {
 		go c.followReading(*kernel)
 	}
 	c.call.dropsUnread = !keeps
+	c.call.answerEnd = written
 	c.call.guestEnded = false
 	c.call.noteProgressLocked(time.Now())
 }
@@ -83,7 +85,7 @@ func (c *conn) followReading(kernel Kernel) {
 			continue
 		}
 		read, known := kernel.BytesRead(c.id)
-		if !c.call.noteReading(known, read != last, read < c.written.Load()) {
+		if !c.call.noteReading(known, read != last, c.call.hasUnread(read)) {
 			return
 		}
 		last = read
@@ -109,7 +111,7 @@ func (c *call) noteReading(known, moved, more bool) (again bool) {
 	c.changeLocked(func(now time.Time) {
 		switch {
 		case now.Sub(c.usage.last) < lookEvery: // More may have come since the look.
-		case more && moved:
+		case more && (moved || c.dropsUnread):
 			c.noteProgressLocked(now)
 		case !more || now.After(c.readingUntil):
 			c.readingUntil = time.Time{}
@@ -123,9 +125,34 @@ func (c *call) noteReading(known, moved, more bool) (again bool) {
 
 func (c *call) noteProgressLocked(now time.Time) {
 	c.readingUntil = now.Add(afterRead)
-	if c.dropsUnread {
+	if c.dropsUnread { // Each look renews this, and the margin is for a look that is late.
 		c.readingUntil = now.Add(afterAnswer)
 	}
+}
+
+// hasUnread reports whether a guest that has read so many bytes has yet to read some of its answer.
+func (c *call) hasUnread(read int64) bool {
+	c.all.mu.Lock()
+	defer c.all.mu.Unlock()
+	return read < c.answerEnd
+}
+
+// Unread returns how many connections have bytes that the guest is seen not to have read, and that its sandbox build would drop in a sleep.
+func (nw *Network) Unread() (count int) {
+	var followed []*call
+	nw.calls.mu.Lock()
+	for call := range nw.calls.open {
+		if call.dropsUnread && !call.readingUntil.IsZero() {
+			followed = append(followed, call)
+		}
+	}
+	nw.calls.mu.Unlock()
+	for _, call := range followed {
+		if read, known := (*nw.kernel.Load()).BytesRead(call.guest.id); known && call.hasUnread(read) {
+			count++
+		}
+	}
+	return count
 }
 
 // awaitsReader reports whether a sleep might still lose an answer that has been delivered.

@@ -1,7 +1,6 @@
 package network
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -11,8 +10,6 @@ import (
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/adapters/gonet"
-
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 const answer = "an answer that the guest has yet to read"
@@ -194,10 +191,25 @@ func TestAnOlderBuildIsNotLetGoWithAnAnswerUnread(t *testing.T) {
 		c.noteProgressLocked(time.Now())
 		time.Sleep(3 * time.Minute)
 		c.noteReading(true, false, true)
-		var bug error
-		if !c.awaitsReader() {
-			bug = errors.New("after 3 minutes the actor may sleep, and its build then drops the answer")
+		if !c.awaitsReader() || !c.idleAtLocked().After(time.Now()) {
+			t.Error("after 3 minutes the actor may sleep, and its build then drops the answer")
 		}
-		knownbug.Expect(t, "KD-9", bug)
+	})
+}
+
+func TestOnlyWhatAnOlderBuildIsSeenNotToHaveReadCountsAsUnread(t *testing.T) {
+	t.Parallel()
+	eachKindOfCall(t, func(t *testing.T, nw *Network, guest *gonet.TCPConn, server net.Conn) {
+		kernel := &olderKernel{metered: true, looks: make(chan struct{}, 1)}
+		nw.SetKernel(kernel)
+		_, err := io.WriteString(server, answer)
+		must(t, err)
+		_, err = io.ReadFull(guest, make([]byte, len(answer))) // The kernel above does not yet say so.
+		must(t, err)
+		before := nw.Unread()
+		kernel.read.Store(1 << 20)
+		if after := nw.Unread(); before != 1 || after != 0 {
+			t.Errorf("%d connections were unread before the guest read, and %d after", before, after)
+		}
 	})
 }

@@ -60,15 +60,15 @@ func finalIfDamaged(err error) error {
 	return err
 }
 
-// Requests returns, in order, the requests that the checkpoint of a rewind holds, and those earlier ones that it lacks, wholly or in part.
-// Its preconditions are those of SaveRewound.
-func (c *Cut) Requests(ctx context.Context, of actor.Rewind) (held, undone []actor.Seq, _ error) {
+// Requests returns, in order, the requests that the checkpoint of a rewind holds, and those earlier ones that it counts as undone.
+// inPart has those of either kind that it was cut in the middle of. The preconditions are those of SaveRewound.
+func (c *Cut) Requests(ctx context.Context, of actor.Rewind) (held, undone, inPart []actor.Seq, _ error) {
 	c.im.mu.Lock()
 	owner := c.im.parent.owner
 	c.im.mu.Unlock()
 	image, err := c.im.engine.Open(ctx, owner, of.Root)
 	if err != nil {
-		return nil, nil, finalIfDamaged(err)
+		return nil, nil, nil, finalIfDamaged(err)
 	}
 	defer image.Close()
 	err = image.parent.eachEntry(ctx, func(e actor.Entry) {
@@ -77,10 +77,14 @@ func (c *Cut) Requests(ctx context.Context, of actor.Rewind) (held, undone []act
 		} else if e.Reach != actor.NeverSent {
 			undone = append(undone, e.Seq)
 		}
+		if e.Reach == actor.UndoneInPart || e.Reach == actor.InStream {
+			inPart = append(inPart, e.Seq)
+		}
 	})
 	slices.Sort(held)
 	slices.Sort(undone)
-	return slices.Compact(held), slices.Compact(undone), finalIfDamaged(err)
+	slices.Sort(inPart)
+	return slices.Compact(held), slices.Compact(undone), slices.Compact(inPart), finalIfDamaged(err)
 }
 
 // A rewind adds the undone ids to an image of the earlier checkpoint, and saves that.
@@ -91,7 +95,7 @@ type rewind struct {
 	to    actor.Rewind
 
 	image   *Image
-	inPart  map[actor.Seq]bool // inPart has the requests that the earlier checkpoint holds the start of.
+	inPart  map[actor.Seq]actor.Reach // inPart has the requests that the earlier checkpoint holds the start of.
 	undone  []actor.Seq
 	written []actor.PackID // written has every pack that may have been put.
 }
@@ -111,10 +115,10 @@ func (r *rewind) run(ctx context.Context) (err error) {
 	r.image.next = im.next
 	defer func() { im.next = r.image.next }()
 
-	r.inPart = map[actor.Seq]bool{}
+	r.inPart = map[actor.Seq]actor.Reach{}
 	err = r.image.parent.eachEntry(ctx, func(e actor.Entry) {
-		if e.Undone && e.Reach == actor.UndoneInPart {
-			r.inPart[e.Seq] = true
+		if e.Reach == actor.UndoneInPart || e.Reach == actor.InStream {
+			r.inPart[e.Seq] = e.Reach
 		}
 	})
 	if err != nil {
@@ -158,9 +162,13 @@ func (s *storedCheckpoint) ledgerPages() (pages []uint32) {
 
 func (r *rewind) undo(ctx context.Context, entries []actor.Entry) error {
 	for _, e := range entries {
+		reach := r.inPart[e.Seq]
+		if reach == actor.InStream { // Only the end of its response has come since.
+			continue
+		}
 		e.Undone = true
-		if r.inPart[e.Seq] {
-			e.Reach = actor.UndoneInPart
+		if reach == actor.UndoneInPart || e.Reach != actor.NeverSent {
+			e.Reach = reach
 		}
 		r.image.Ledger.Add(e)
 		r.undone = append(r.undone, e.Seq)

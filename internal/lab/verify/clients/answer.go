@@ -65,7 +65,7 @@ func (c *Client) read(resp *http.Response, op *checker.Op) error {
 		r.problem(body)
 	case op.Kind == checker.Get:
 		r.fields(body, map[string]any{"id": new(string), "template": new(string), "node": &op.Holder, "state": &op.State,
-			"epoch": &op.Epoch, "checkpoint": &op.Checkpoint, "rollbacks": &op.Rollbacks, "lost": &op.Lost})
+			"epoch": &op.Epoch, "checkpoint": &op.Checkpoint, "rollbacks": &op.Rollbacks, "lost": &op.Lost, "in_part": &op.InPart})
 		if op.State != "running" && op.State != "waiting" && op.State != "asleep" {
 			r.flaw("the state is %q", op.State)
 		}

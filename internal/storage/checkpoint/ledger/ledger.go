@@ -21,7 +21,7 @@ import (
 )
 
 // A bucket is the byte 1, a count in two bytes, and so many entries: Key, then
-// Print, Origin, Seq and Epoch in eight bytes each, then one byte: 0 unless Undone is set, and else 1 plus Reach.
+// Print, Origin, Seq and Epoch in eight bytes each, then one byte: 0 unless Undone or Reach is set, and else 1 plus Reach.
 const (
 	// BucketPages is the size of a bucket, in pages.
 	BucketPages = 2
@@ -138,7 +138,7 @@ func Encode(entries []actor.Entry) []byte {
 			b = le.AppendUint64(b, v)
 		}
 		b = append(b, 0)
-		if e.Undone {
+		if e.Undone || e.Reach == actor.InStream {
 			b[len(b)-1] = 1 + byte(e.Reach)
 		}
 	}
@@ -159,7 +159,7 @@ func Decode(bucket []byte) ([]actor.Entry, error) {
 			Origin: le.Uint64(b[24:]),
 			Seq:    actor.Seq(le.Uint64(b[32:])),
 			Epoch:  actor.Epoch(le.Uint64(b[40:])),
-			Undone: b[48] != 0,
+			Undone: b[48] != 0 && b[48] != 1+byte(actor.InStream),
 			Reach:  actor.Reach(max(b[48], 1) - 1),
 		}
 	}
