@@ -27,6 +27,10 @@ Nothing is written when a timeout pauses a sandbox. So that retention's timer is
 ## Python's SDK
 
 Version 2.68.1 was run from its source, with its own tests of sandboxes, of the API and of secrets, sync and async. A stand-in over `httpx` took the place of its Rust transport.
-The tests that call hosts on the internet were left out. PYRESULT
+The tests that call hosts on the internet were left out. Of 413, 401 passed, and 404 once two messages had E2B's words. Of the 333 about sandboxes, 324 passed.
+An earlier run, before any of these fixes, had passed 294 of a somewhat different 347.
 
-Two of the failures count three events for a new file, where we give a creation and a write. E2B's third is its change of the owner, which our upload makes before the file has its name.
+Six failures are options that get 501: `mcp`, `httpsPorts`, and a snapshot of files alone.
+One comes and goes: it types ahead of a shell, and the terminal echoes a letter just before the line that it looks for. No byte was lost in the ten such failures that were read.
+
+Two count three events for a new file, where we give a creation and a write. E2B's third is its change of the owner, which our upload makes before the file has its name.

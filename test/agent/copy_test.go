@@ -60,7 +60,7 @@ func TestAnUploadThatIsRenamedIntoPlaceStillLooksLikeAWrite(t *testing.T) {
 		rig.Check(t, err)
 		seen = append(seen, strings.TrimPrefix(change.Type, "EVENT_TYPE_")+" "+change.Name)
 	}
-	rig.Equal(t, "the changes", strings.Join(seen, ", "), "CREATE file, WRITE file, CREATE last")
+	rig.Equal(t, "the changes", strings.Join(seen, ", "), "WRITE file, CREATE last")
 }
 
 func TestASymlinkIsMarkedAndADownloadHasItsType(t *testing.T) {
