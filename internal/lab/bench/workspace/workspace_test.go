@@ -43,3 +43,20 @@ func TestTheModelObjectsToWrongOutput(t *testing.T) {
 		}
 	}
 }
+
+func TestAForksModelObjectsToItsSiblingsNote(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	inherited := NewRequest(Edit, random).Word
+	source := Model{Notes: append(make([]string, 0, 8), inherited)} // Its spare room must not be shared.
+	fork, sibling := source.Fork(), source.Fork()
+	own, others := NewRequest(Edit, random), NewRequest(Edit, random)
+	if err := fork.Check(own, Answer{Output: inherited + own.Word}); err != nil {
+		t.Fatal(err)
+	}
+	if sibling.Check(others, Answer{Output: inherited + own.Word + others.Word}) == nil {
+		t.Error("a fork may show its sibling's note")
+	}
+	if err := fork.Check(Request{Tool: Git}, Answer{Output: inherited + own.Word}); err != nil {
+		t.Error(err)
+	}
+}
