@@ -16,11 +16,13 @@ Patches 0425 and 0429 mend all five. The hard one is a watch whose own name is r
 So the deleted dentry is kept, as that of an open file is, and saves and restores already know those.
 It is moved under the root, or its hold on its folder would have put off that folder's `IN_DELETE_SELF` for good, as after `rm -r node_modules` with pnpm.
 
+A test of six threads that race on four names then hung, on the old build too. A one-shot watch that ended took two locks in the wrong order. Patch 0430 mends that.
+
 What is left is in files.md: hard links in an overlay, and two cases in which `IN_DELETE_SELF` comes at once, where Linux 7.3 waits for a close.
 
 ## Test
 
-    go test ./test/files -run 'Stories/(watched_links|removed_watch)'
+    go test ./test/files -run 'Stories/(watched_links|random_watches|watch_races|removed_watch)'
 
 ## Cost
 

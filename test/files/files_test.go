@@ -49,7 +49,7 @@ func TestStories(t *testing.T) {
 		"waiting_on_a_fifo", "sparse_files", "punch_hole", "rename_onto_link", "setuid", "other_users",
 		"renamed_folders", "locks_and_watches", "races", "cleared_setuid",
 		"watched_files", "template_files", "template_races", "moved_fifos", "other_names", "deleted_fifos", "watched_last_name",
-		"removed_watch_of_a_deleted_name", "root_is_a_disk", "counters", "notice_of_a_wake",
+		"removed_watch_of_a_deleted_name", "root_is_a_disk", "counters", "notice_of_a_wake", "watch_races",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -105,6 +105,10 @@ func TestStories(t *testing.T) {
 		t.Run(fmt.Sprint("random_calls/", seed), func(t *testing.T) {
 			t.Parallel()
 			r.compareWithLinux(t, "random_calls", fmt.Sprint("SEED=", seed))
+		})
+		t.Run(fmt.Sprint("random_watches/", seed), func(t *testing.T) {
+			t.Parallel()
+			r.compareWithLinux(t, "random_watches", fmt.Sprint("SEED=", seed))
 		})
 	}
 	for _, sleeps := range []string{"SLEEPS=no", "SLEEPS=yes"} {

@@ -483,6 +483,65 @@ def watched_links():
                 yield
 
 
+def random_watches():
+    """Writes what three watchers hear of random calls on a few names to /calls.log, for comparison with a run on Linux."""
+    rng = random.Random(os.environ["SEED"])
+    for folder in "/links/x", "/links/y":
+        os.makedirs(folder)
+    watchers = [Watcher() for _ in range(3)]
+    calls = {
+        "create": lambda: os.mknod(a), "link": lambda: os.link(a, b), "unlink": lambda: os.unlink(a), "rename": lambda: os.rename(a, b),
+        "chmod": lambda: os.chmod(a, 0o600), "watch": lambda: os.stat(a) and w.add(a),
+        "unwatch": lambda: libc.inotify_rm_watch(w.fd, rng.randrange(1, 2 + i // 50)),
+    }
+    with open("/calls.log", "w") as log:
+        for i in range(1, 3001):
+            a, b = (f"/links/{rng.choice('xy')}/{rng.choice('abc')}" for _ in "ab")
+            call, w = rng.choice(list(calls) + ["link"]), rng.choice(watchers)
+            try:
+                result = calls[call]()
+            except OSError:
+                result = "failed"
+            print(i, call, a, b, result, [sorted(each.events(), key=lambda event: event[0]) for each in watchers], file=log)
+            if i % 300 == 0:
+                yield
+
+
+def watch_races():
+    """Watches come and go while their files gain and lose names, and the guest sleeps."""
+    os.mkdir("/links")
+    done = threading.Event()
+
+    def churn(rng):
+        w = Watcher()
+        while not done.is_set():
+            a, b = (f"/links/{rng.choice('abcd')}" for _ in "ab")
+            with contextlib.suppress(OSError):
+                rng.choice([
+                    lambda: write(a), lambda: os.link(a, b), lambda: os.link(a, b), lambda: os.unlink(a), lambda: os.rename(a, b), w.events,
+                    lambda: libc.inotify_add_watch(w.fd, a.encode(), 0xfff | rng.choice([0, 1 << 31])),  # The last bit is IN_ONESHOT.
+                ])()
+            if rng.random() < 0.01:
+                os.close(w.fd)
+                w = Watcher()
+        os.close(w.fd)
+
+    free = os.statvfs("/").f_ffree
+    threads = [threading.Thread(target=churn, args=[random.Random(seed)]) for seed in range(6)]
+    for thread in threads:
+        thread.start()
+    for _ in range(5):
+        time.sleep(0.2)
+        yield
+    done.set()
+    for thread in threads:
+        thread.join()
+    for name in os.listdir("/links"):
+        os.unlink("/links/" + name)
+    yield
+    equal(os.statvfs("/").f_ffree, free)
+
+
 def removed_watch_of_a_deleted_name():
     """The deleted name by which a file is watched keeps no room once the watch or the file is gone."""
     free = free_bytes()
