@@ -50,7 +50,7 @@ func outageOf(members []actor.Member) string {
 	}
 	const noSaves = "Nothing can be saved, and no request that needs the store can be served."
 	switch {
-	case all["registry"] > 0 && 2*sound["registry"] <= all["registry"]:
+	case all["registry"] > 0 && sound["registry"] == 0: // A member is sound only if a majority answers it.
 		return "Most of the registry's members do not answer. Nothing can be served until they are back."
 	case all["store"] == 0 || sound["store"] >= needed:
 		return ""

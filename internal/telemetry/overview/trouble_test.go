@@ -106,6 +106,7 @@ func TestAnOutageIsToldFromASmallFault(t *testing.T) {
 		want    string
 	}{
 		{slices.Concat(of("registry", "up", "up", "down"), of("store", "up", "up", "up", "down"), of("node", "down")), ""},
+		{of("registry", "up", "down", "down"), ""}, // The others are joining, and have no vote yet.
 		{of("registry", "down"), "Nothing can be served"},
 		{of("store", "up", "up", "full", "down"), "2 of 4 store servers"},
 		{of("store", "up", "full", "full", "full"), "The store is full"},

@@ -55,7 +55,8 @@ async function call(path, bearer = token) {
   throw new Refusal(response.status, problem.detail ?? `The router answered ${response.status}.`);
 }
 
-const explain = (err) => (err instanceof Refusal ? err.message : "The router does not answer.");
+// explain leaves out the chain of errors that a refusal has in brackets.
+const explain = (err) => (err instanceof Refusal ? err.message.replace(/ \(.*\):/s, ":") : "The router does not answer.");
 
 // signOut drops the token, and all that it has shown. The next page says why.
 function signOut(why) {
