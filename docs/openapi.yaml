@@ -755,6 +755,7 @@ paths:
                       type: object
                       properties:
                         at: {type: string, format: date-time}
+                        node: {type: string}
                         from: {type: string, enum: [memory, disk, remote, template]}
                         queue_ms: {type: number}
                         lease_ms: {type: number}

@@ -67,6 +67,7 @@ type Rollback struct {
 // WakeTimes is where the time of a request that woke an actor went, in milliseconds, as in its Server-Timing.
 type WakeTimes struct {
 	At      time.Time `json:"at"`
+	Node    string    `json:"node"`
 	From    string    `json:"from"`
 	Queue   float64   `json:"queue_ms"`
 	Lease   float64   `json:"lease_ms"`

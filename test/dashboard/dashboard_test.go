@@ -208,8 +208,11 @@ func (r fixture) aSlowRequestsWakeCountsAtOnce(t *testing.T) {
 	p.yields(`import("./details.js").then((m) => {
 		m.showOutput("\x1b[1;31mred\x1b[0m \x1b]0;title\x07plain", "");
 		const text = document.querySelector("#output pre").innerText;
-		return [text, m.wakeTimes([], ["node-9"], "2020-01-01").querySelector(".warning").innerText];
-	})`, "red plain,The times of its wakes on node-9 are not known.")
+		const stay = { node: "node-9", began: "2020-01-01T00:00:00Z" };
+		const warning = (...wakes) => m.wakeTimes(wakes, ["node-9"], stay).querySelector(".warning").innerText;
+		return [text, warning(), warning({ node: "node-1", at: "2020-01-01T00:00:00.1Z" })];
+	})`, "red plain,The times of its wakes on node-9 are not known.,"+
+		"The times of its wakes on node-9 are not known, so these may not be the latest.")
 }
 
 func (r fixture) aLongListHasPages(t *testing.T) {

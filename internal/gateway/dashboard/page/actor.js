@@ -61,7 +61,7 @@ export function showActor({ actor, stays: entries, wakes = [], untimed_on: untim
     loop && el("p.warning", `It crashes at each wake, ${plural(loop.crashes, "time")} so far: `, el("code", loop.cause)),
     entries.length === 0 ? el("p.empty", noEntries) : el("ol", entries.flatMap((entry, i) => events(entry, entries[i - 1])).reverse()),
     earlier.length > 0 && el("p.note", `Other crashes lost ${earlierText}.`),
-    wakes.length + untimedOn.length > 0 && wakeTimes(wakes, untimedOn, entries.findLast((entry) => entry.node)?.began));
+    wakes.length + untimedOn.length > 0 && wakeTimes(wakes, untimedOn, entries.findLast((entry) => entry.node) ?? {}));
 }
 
 const event = (kind, time, title, ...details) =>

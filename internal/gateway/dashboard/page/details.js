@@ -6,6 +6,7 @@ import { $, clock, el, fill, millis, tierNames } from "./dom.js";
 /**
  * @typedef {object} Wake
  * @property {string} at
+ * @property {string} node
  * @property {keyof typeof tierNames} from
  * @property {number} queue_ms
  * @property {number} lease_ms
@@ -19,11 +20,12 @@ const took = (ms) => millis(ms).join(" ");
 /**
  * @param {Wake[]} wakes
  * @param {string[]} untimedOn
- * @param {string} lastBegan is when the actor's latest stay began.
+ * @param {{node: string, began: string}} lastStay
  * @returns {HTMLElement}
  */
-export function wakeTimes(wakes, untimedOn, lastBegan) {
-  const hasLatest = wakes.length > 0 && new Date(wakes[0].at) >= new Date(lastBegan);
+export function wakeTimes(wakes, untimedOn, lastStay) {
+  // A stay's times are in whole seconds, so they alone cannot tell whose a wake is.
+  const hasLatest = wakes.length > 0 && wakes[0].node === lastStay.node && new Date(wakes[0].at) >= new Date(lastStay.began);
   const gap = `wakes on ${untimedOn.join(", ")} are not known`;
   return el("div.wake-times", el("h3", "Latest wakes"),
     untimedOn.length > 0 && !hasLatest &&
