@@ -38,6 +38,8 @@ These were found by reading, and have tests. Their gains were not measured one b
 - **A stalled node took its requests for new,** since an attempt carries only its age when it was sent. The router's wall clock would mend that, but a router that was behind would be locked out. So the node compares monotonic clocks with that router's promptest message (`mailbox.Transit`).
 - **After a failover, the routers' requests race,** and the losers would be refused. A request that reaches the node over 100 ms old now waits until 250 ms after that, if its actor is shared or it is a second old. The wake runs meanwhile.
 
+With all of these, one more run gave the same counts for the first three cases, and the six clients had 0 of 1,221 requests refused with no fault, and 0 of 836 with drops and drains. The machine was crowded.
+
 ## What is left
 
 A router's first message to a node has nothing to be compared with. The simulator and the models have no clocks of routers, and do not have this rule.

@@ -3,6 +3,7 @@ package localcluster
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -158,11 +159,12 @@ func (r *run) signalForNodes(waited time.Duration) os.Signal {
 // lastAwaited returns what a node's log has last said that its stop waits for, if that is near the log's end.
 func lastAwaited(log string) (why string) {
 	for line := range strings.Lines(tail(log)) {
-		if _, fields, ok := strings.Cut(line, stopsignal.Waits); ok {
-			_, why, _ = strings.Cut(fields, "why=")
+		var said struct{ Msg, Why, API string }
+		if json.Unmarshal([]byte(line), &said) == nil && strings.HasPrefix(said.Msg, stopsignal.Waits) {
+			why = fmt.Sprintf("%s (the node listens at %s)", said.Why, said.API)
 		}
 	}
-	return strings.ReplaceAll(strings.TrimSpace(why), `"`, "")
+	return why
 }
 
 // lookAt says what a node waits for, and kills one that is not worth waiting for.
