@@ -125,6 +125,7 @@ func (p *Pool) Room(held int64) int64 {
 	}
 	return room - min(room/3, mostSlack)
 }
+
 // setOOMScore tells the host's kernel to kill the largest guest first, if it must kill. By itself it goes by what a
 // process has mapped, and a guest can hold any amount with none of it mapped.
 func (s *Sandbox) setOOMScore(resident int64) {
