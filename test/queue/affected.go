@@ -18,7 +18,7 @@ const (
 	// defaultBudget is in processor seconds. It is under two minutes of the 22 cores that the queue keeps busy on 32.
 	defaultBudget = 2400
 	// longestAffected is the seconds that a test may take, unless its own function has changed.
-	longestAffected = 100
+	longestAffected = 130
 )
 
 // A closeness says how a change reaches a test. The lowest is the closest.

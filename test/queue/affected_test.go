@@ -104,7 +104,7 @@ func TestTheClosestTestsAreChosenAndTheRestAreNamed(t *testing.T) {
 			known[p.dir+" "+name] = needs{seconds: 100, cores: 1}
 		}
 	}
-	known["internal/leaf TestLong"] = needs{seconds: 101, cores: 1}
+	known["internal/leaf TestLong"] = needs{seconds: longestAffected + 1, cores: 1}
 	of := func(file string, tests ...test) change { return change{files: []string{file}, tests: tests} }
 	for name, c := range map[string]struct {
 		change       change
