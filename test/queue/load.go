@@ -9,6 +9,7 @@ import (
 const (
 	// leastIdle is the part of the processors' time that must be idle for another job to start. With 4% idle, the
 	// heaviest scenarios missed their deadlines, whatever their weight. This much is a cautious guess: see journal/test-queue.md.
+	// A fifth would save about three minutes of a whole run, if no test then fails by chance: see journal/shorter-suite.md.
 	leastIdle = 0.3
 	// leastAvailable is the part of the RAM that must be available.
 	leastAvailable = 0.25

@@ -6,8 +6,8 @@
 //
 // A job is a make target, a compilation, or a process that runs one long test or a few short ones. needs.txt says how
 // long each takes, and how many cores and how much RAM it uses. The longest job that is ready goes first, as soon as
-// the machine has room for it. No job is tried twice, and a failure stops only the jobs that need its result.
-// journal/test-queue.md has the reasons.
+// the machine has room for it, but a whole run begins with its quick tests. No job is tried twice, and a failure stops
+// only the jobs that need its result. journal/test-queue.md has the reasons.
 package main
 
 import (
