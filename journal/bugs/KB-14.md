@@ -22,3 +22,8 @@ Only making every answer of every guest durable would prevent it, and a client c
 ## Cost
 
 After any exit, each answer costs a save until the guest has lived for twice the time that it lost, plus a second.
+
+## What it brought to light
+
+With the earlier probation, a checkpoint came between a guest's rollback and its next `epoll_wait`, and the guest missed the rise of `/proc/torpor/generation`.
+A save asks each watched file for its events, and such a file reports a change only once. Any checkpoint at that moment had always done so. Patch 0431 has the save look without taking the event.
