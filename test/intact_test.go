@@ -116,6 +116,11 @@ func (a *awkwardActor) crashAfterLiveCheckpoints(n int, crash func()) {
 		a.step("Torpor-Durable: true")
 	}
 	lost := a.step()
+	for began := time.Now(); lost.checkpoint() >= lost.epoch(); lost = a.step() { // An earlier exit makes answers durable for a while.
+		if time.Since(began) > rig.Patience {
+			a.t.Fatal("every answer is still durable")
+		}
+	}
 	crash()
 	a.next--
 	woke := a.step()

@@ -43,7 +43,7 @@ func (a *localActor) readCalls() {
 	c.held = a.instance.HeldCalls()
 	c.last = a.instance.LastAnswered()
 	c.unread = 0
-	if c.inUse > 0 && a.hasToLeave() {
+	if c.inUse > 0 && a.mayWaitToLeave() {
 		c.unread = a.instance.Unread()
 	}
 	// A stopped guest's kernel takes in what no task waits for. One that is to be lowered keeps its sentry, and those bytes with it.
@@ -57,11 +57,11 @@ func (a *localActor) readCalls() {
 	}
 }
 
-// hasToLeave reports whether a pause, a move, a drain or a shutdown wants the actor off this node.
-func (a *localActor) hasToLeave() bool {
+// mayWaitToLeave reports whether a pause, a move, a drain or a shutdown wants the actor off this node, and has not been told to hurry.
+func (a *localActor) mayWaitToLeave() bool {
 	a.node.mu.Lock()
 	defer a.node.mu.Unlock()
-	return a.pause != nil || !a.departureLocked().Deadline.IsZero()
+	return !a.node.impatient && (a.pause != nil || !a.departureLocked().Deadline.IsZero())
 }
 
 // askForWork keeps a gap between two calls from ending while a tool, or a pause before the next call, goes on.
