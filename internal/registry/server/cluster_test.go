@@ -190,6 +190,9 @@ func (p *process) contents() string {
 	if err != nil {
 		return ""
 	}
+	for _, kv := range resp.Kvs {
+		kv.ProtoReflect().SetUnknown(nil) // A test's etcd lacks our patches, and so shows the checksum that a restart has added to a row.
+	}
 	return fmt.Sprint(resp.Kvs)
 }
 
